@@ -1,0 +1,28 @@
+cmake_minimum_required(VERSION 3.25)
+project(pairkv VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+
+option(PAIRKV_BUILD_TESTS "Build the tests and the simulator" ${PROJECT_IS_TOP_LEVEL})
+option(PAIRKV_PLANTED_BUGS "Compile the planted protocol bugs; never for a release" OFF)
+set(PAIRKV_SANITIZER "" CACHE STRING "Value for -fsanitize=, such as address,undefined")
+
+include(cmake/modules.cmake)
+
+if(PAIRKV_BUILD_TESTS)
+  enable_testing()
+endif()
+
+file(GLOB module_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt bench/CMakeLists.txt)
+if(PAIRKV_BUILD_TESTS)
+  file(GLOB test_lists CONFIGURE_DEPENDS tests/*/CMakeLists.txt tests/unit/*/CMakeLists.txt)
+  list(APPEND module_lists ${test_lists})
+endif()
+foreach(module_list IN LISTS module_lists)
+  cmake_path(GET module_list PARENT_PATH module_directory)
+  add_subdirectory(${module_directory})
+endforeach()

@@ -1,0 +1,44 @@
+# Dependencies, compiler options and the two functions that declare targets.
+find_package(absl REQUIRED)
+find_package(fmt REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(OpenSSL REQUIRED)
+find_package(Threads REQUIRED)
+
+add_library(pairkv_options INTERFACE)
+target_include_directories(pairkv_options INTERFACE
+  $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
+  $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>
+  $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}>)
+target_compile_options(pairkv_options INTERFACE -Wall -Wextra -Wno-missing-field-initializers)
+if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
+  # GCC 12 reports false positives for these inside libstdc++ (GCC bugs 105329 and 105562).
+  target_compile_options(pairkv_options INTERFACE -Wno-restrict -Wno-maybe-uninitialized)
+endif()
+if(PAIRKV_PLANTED_BUGS)
+  target_compile_definitions(pairkv_options INTERFACE PAIRKV_PLANTED_BUGS)
+endif()
+if(PAIRKV_SANITIZER)
+  add_compile_options(-fsanitize=${PAIRKV_SANITIZER} -fno-sanitize-recover=all
+                      -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${PAIRKV_SANITIZER})
+endif()
+
+# Declares the static library pairkv_<name> from every .cc file in the current directory.
+# The remaining arguments are its dependencies.
+function(pairkv_add_module name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_library(pairkv_${name} STATIC ${sources})
+  target_compile_options(pairkv_${name} PRIVATE -Werror)
+  target_link_libraries(pairkv_${name} PUBLIC pairkv_options ${ARGN})
+endfunction()
+
+# Declares the GoogleTest executable <name>_test from every .cc file in the current directory.
+# The remaining arguments are its dependencies.
+function(pairkv_add_test name)
+  find_package(GTest REQUIRED)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_executable(${name}_test ${sources})
+  target_link_libraries(${name}_test PRIVATE pairkv_options GTest::gmock GTest::gtest_main ${ARGN})
+  add_test(NAME ${name} COMMAND ${name}_test)
+endfunction()

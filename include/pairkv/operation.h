@@ -1,0 +1,126 @@
+// The operations of a transaction and their results.
+#ifndef PAIRKV_OPERATION_H_
+#define PAIRKV_OPERATION_H_
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace pairkv {
+
+inline constexpr size_t kMaxKeyBytes = 1024;  // Also the limit of a hash field name and a token.
+inline constexpr size_t kMaxValueBytes = size_t{4} << 20;         // A string, or a whole hash.
+inline constexpr size_t kMaxTransactionBytes = size_t{16} << 20;  // Keys, fields and values.
+inline constexpr size_t kMaxResultBytes = size_t{32} << 20;
+inline constexpr size_t kMaxOperationCount = 100'000;
+
+// Each comment names the Operation fields that the code reads, then the OperationResult fields
+// that it sets. The numeric values are part of the wire format.
+enum class OpCode : uint8_t {
+  // Reads.
+  kGet,         // -> found, value. With kIgnoreWrongType a hash reads as not found.
+  kGetType,     // -> found, number (a ValueType).
+  kGetLength,   // -> number (bytes of a string).
+  kGetTtl,      // -> found, number (milliseconds left; -1 without an expiry time).
+  kHashGet,     // field -> found, value.
+  kHashExists,  // field -> found.
+  kHashGetAll,  // -> found, items (field, value, field, value, ...).
+  kHashLength,  // -> number.
+
+  // Checks. A failed check aborts the transaction. With kOnField they test `field` of a hash;
+  // the version of a field is the version of its key, or 0 if the field is absent.
+  kCheckVersion,  // number (0 means absent).
+  kCheckEqual,    // value.
+  kCheckExists,
+  kCheckAbsent,
+  kCheckMin,  // number. An absent key or field counts as 0.
+  kCheckMax,  // number. An absent key or field counts as 0.
+
+  // Writes.
+  kSet,            // value, number (TTL in ms; 0 for none) -> found (before), number (1 if set).
+  kDelete,         // -> found (before).
+  kIncrement,      // number -> number (the sum).
+  kAppend,         // value -> number (the new length).
+  kExpire,         // number (TTL in ms; <= 0 deletes) -> number (1 if the key exists).
+  kPersist,        // -> number (1 if an expiry time was removed).
+  kHashSet,        // field, value -> found (before), number (1 if set). Accepts kIfAbsent.
+  kHashDelete,     // field -> found (before).
+  kHashIncrement,  // field, number -> number (the sum).
+  kStoreResults,   // Internal, for tokens: kSet of `value` followed by the transaction's results.
+};
+
+// Bits of Operation::flags.
+enum OpFlag : uint8_t {
+  kIfAbsent = 1U << 0U,         // kSet, kHashSet.
+  kIfPresent = 1U << 1U,        // kSet.
+  kKeepTtl = 1U << 2U,          // kSet.
+  kReturnPrevious = 1U << 3U,   // kSet, kDelete: the result's value is the previous string.
+  kAbsoluteTime = 1U << 4U,     // kSet, kExpire: number is Unix time in ms.
+  kOnField = 1U << 5U,          // Checks.
+  kIgnoreWrongType = 1U << 6U,  // kGet.
+};
+
+enum class ValueType : uint8_t { kNone, kString, kHash };
+
+constexpr bool IsWrite(OpCode code) { return code >= OpCode::kSet; }
+constexpr bool IsCheck(OpCode code) { return code >= OpCode::kCheckVersion && !IsWrite(code); }
+
+struct Operation {
+  OpCode code = OpCode::kGet;
+  uint8_t flags = 0;
+  std::string key;
+  std::string field;
+  std::string value;
+  int64_t number = 0;
+};
+
+struct OperationResult {
+  bool found = false;
+  // The key's version after the operation; 0 if it is absent.
+  uint64_t version = 0;
+  int64_t number = 0;
+  std::string value;
+  std::vector<std::string> items;
+};
+
+// Every outcome except kCommitted and kUnknown means "did not and will not apply".
+enum class Outcome : uint8_t {
+  kCommitted,
+  kConflict,     // Another transaction holds a lock on one of the keys.
+  kCheckFailed,  // See Result::failed_index and Result::current.
+  kUnavailable,  // A bucket is failing over, or the cluster or the client is overloaded.
+  kUnknown,      // The write may have been applied, or may still be.
+  kInvalid,      // See Result::error.
+};
+
+// The numeric values are part of the wire format.
+enum class ErrorCode : uint8_t {
+  kNone,
+  kWrongType,
+  kNotInteger,
+  kOverflow,
+  kKeyTooLarge,
+  kValueTooLarge,
+  kTransactionTooLarge,
+  kResultTooLarge,
+  kBucketFull,
+  kInvalidOperation,
+  kTokenReused,
+  kPermissionDenied,
+};
+
+struct Result {
+  Outcome outcome = Outcome::kUnavailable;
+  // With kCommitted: one result for each operation, in order.
+  std::vector<OperationResult> results;
+  // With kCheckFailed and kInvalid: the index of the operation that failed.
+  size_t failed_index = 0;
+  // With kCheckFailed: found, value and version of the checked key or field.
+  OperationResult current;
+  ErrorCode error = ErrorCode::kNone;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_OPERATION_H_

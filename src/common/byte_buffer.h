@@ -1,0 +1,72 @@
+// A byte queue that is filled in place, without the zero-initialization of std::string.
+#ifndef PAIRKV_COMMON_BYTE_BUFFER_H_
+#define PAIRKV_COMMON_BYTE_BUFFER_H_
+
+#include <cstddef>
+#include <cstring>
+#include <memory>
+#include <string_view>
+#include <utility>
+
+namespace pairkv {
+
+class ByteBuffer {
+ public:
+  ByteBuffer() = default;
+  ByteBuffer(ByteBuffer&& other) noexcept { *this = std::move(other); }
+  ByteBuffer& operator=(ByteBuffer&& other) noexcept {
+    storage_ = std::move(other.storage_);
+    begin_ = std::exchange(other.begin_, nullptr);
+    end_ = std::exchange(other.end_, nullptr);
+    limit_ = std::exchange(other.limit_, nullptr);
+    return *this;
+  }
+
+  char* data() { return begin_; }
+  size_t size() const { return static_cast<size_t>(end_ - begin_); }
+  bool empty() const { return begin_ == end_; }
+  size_t capacity() const { return static_cast<size_t>(limit_ - storage_.get()); }
+  std::string_view view() const { return {begin_, size()}; }
+
+  // Returns room for `byte_count` bytes after the content; Commit adds them to it.
+  // Invalidates earlier pointers and views.
+  char* Reserve(size_t byte_count) {
+    if (static_cast<size_t>(limit_ - end_) < byte_count) [[unlikely]] {
+      Grow(byte_count);
+    }
+    return end_;
+  }
+  void Commit(size_t byte_count) { end_ += byte_count; }
+
+  void Append(std::string_view bytes) {
+    if (bytes.empty()) return;
+    std::memcpy(Reserve(bytes.size()), bytes.data(), bytes.size());
+    Commit(bytes.size());
+  }
+
+  // Removes `byte_count` bytes from the front.
+  void Consume(size_t byte_count) {
+    begin_ += byte_count;
+    if (begin_ == end_) Clear();
+  }
+  void Truncate(size_t byte_count) { end_ = begin_ + byte_count; }
+  void Clear() { begin_ = end_ = storage_.get(); }
+
+  // Clears the buffer, and frees its storage if that is larger than `max_capacity`.
+  void Reset(size_t max_capacity) {
+    if (capacity() > max_capacity) *this = ByteBuffer();
+    Clear();
+  }
+
+ private:
+  void Grow(size_t byte_count);
+
+  std::unique_ptr<char[]> storage_;
+  char* begin_ = nullptr;
+  char* end_ = nullptr;
+  char* limit_ = nullptr;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_COMMON_BYTE_BUFFER_H_

@@ -1,0 +1,166 @@
+// The binary encoding of messages and log records. See docs/formats.md.
+//
+// Unsigned integers, booleans and enums are LEB128 varints, signed integers are zigzag varints,
+// strings and sequences have a varint length prefix, and a struct is its PAIRKV_FIELDS in order.
+// Decoding into a std::string_view borrows from the input.
+#ifndef PAIRKV_COMMON_CODEC_H_
+#define PAIRKV_COMMON_CODEC_H_
+
+#include <concepts>
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <tuple>
+#include <type_traits>
+
+#include "common/byte_buffer.h"
+
+#define PAIRKV_FIELDS(...)                           \
+  auto TieFields() { return std::tie(__VA_ARGS__); } \
+  auto TieFields() const { return std::tie(__VA_ARGS__); }
+
+namespace pairkv {
+
+inline constexpr size_t kMaxVarintBytes = 10;
+
+inline char* WriteVarint(char* output, uint64_t value) {
+  for (; value >= 0x80; value >>= 7U) *output++ = static_cast<char>(value | 0x80U);
+  *output++ = static_cast<char>(value);
+  return output;
+}
+
+template <typename T>
+concept HasFields = requires(T value) {
+  value.TieFields();
+};
+
+template <typename T>
+inline constexpr bool kIsOptional = false;
+template <typename T>
+inline constexpr bool kIsOptional<std::optional<T>> = true;
+
+class Encoder {
+ public:
+  explicit Encoder(ByteBuffer& output) : output_(output) {}
+
+  template <typename... Values>
+  void Write(const Values&... values) {
+    (WriteValue(values), ...);
+  }
+
+ private:
+  template <typename T>
+  void WriteValue(const T& value) {
+    if constexpr (std::is_enum_v<T> || std::unsigned_integral<T>) {
+      char* start = output_.Reserve(kMaxVarintBytes);
+      output_.Commit(static_cast<size_t>(WriteVarint(start, static_cast<uint64_t>(value)) - start));
+    } else if constexpr (std::signed_integral<T>) {
+      WriteValue((static_cast<uint64_t>(value) << 1U) ^ (value < 0 ? ~uint64_t{0} : 0));
+    } else if constexpr (std::convertible_to<T, std::string_view>) {
+      const std::string_view bytes = value;
+      WriteValue(bytes.size());
+      output_.Append(bytes);
+    } else if constexpr (HasFields<T>) {
+      std::apply([this](const auto&... fields) { this->Write(fields...); }, value.TieFields());
+    } else if constexpr (kIsOptional<T>) {
+      WriteValue(value.has_value());
+      if (value) WriteValue(*value);
+    } else {
+      WriteValue(value.size());
+      for (const auto& element : value) WriteValue(element);
+    }
+  }
+
+  ByteBuffer& output_;
+};
+
+// Reads untrusted input. After the first error every Read returns false. An enum is only checked
+// against its underlying type, so its user handles unknown values.
+class Decoder {
+ public:
+  // The longest sequence accepted; it bounds the memory that a short input can claim.
+  static constexpr size_t kMaxElementCount = size_t{1} << 20U;
+
+  explicit Decoder(std::string_view input)
+      : next_(input.data()), end_(input.data() + input.size()) {}
+
+  template <typename... Values>
+  bool Read(Values&... values) {
+    (ReadValue(values), ...);
+    return ok_;
+  }
+
+  bool ok() const { return ok_; }
+  bool empty() const { return next_ == end_; }
+  std::string_view remaining() const { return {next_, static_cast<size_t>(end_ - next_)}; }
+
+ private:
+  uint64_t Fail() {
+    ok_ = false;
+    next_ = end_;
+    return 0;
+  }
+
+  uint64_t ReadVarint(uint64_t max_value) {
+    uint64_t value = 0;
+    for (unsigned shift = 0; shift < 64 && next_ != end_; shift += 7) {
+      const auto byte = static_cast<uint8_t>(*next_++);
+      value |= uint64_t{byte & 0x7FU} << shift;
+      if (byte < 0x80) return value <= max_value ? value : Fail();
+    }
+    return Fail();
+  }
+
+  size_t ReadLength(size_t max_length) {
+    const uint64_t length = ReadVarint(max_length);
+    return length <= remaining().size() ? length : Fail();
+  }
+
+  template <typename T>
+  void ReadValue(T& value) {
+    if constexpr (std::is_enum_v<T>) {
+      value = static_cast<T>(ReadVarint(std::numeric_limits<std::underlying_type_t<T>>::max()));
+    } else if constexpr (std::unsigned_integral<T>) {
+      value = static_cast<T>(ReadVarint(std::numeric_limits<T>::max()));
+    } else if constexpr (std::signed_integral<T>) {
+      const uint64_t zigzag = ReadVarint(std::numeric_limits<std::make_unsigned_t<T>>::max());
+      value = static_cast<T>((zigzag >> 1U) ^ (0 - (zigzag & 1U)));
+    } else if constexpr (std::convertible_to<T, std::string_view>) {
+      const size_t length = ReadLength(std::numeric_limits<size_t>::max());
+      value = std::string_view(next_, length);
+      next_ += length;
+    } else if constexpr (HasFields<T>) {
+      std::apply([this](auto&... fields) { this->Read(fields...); }, value.TieFields());
+    } else if constexpr (kIsOptional<T>) {
+      value.reset();
+      if (ReadVarint(1) == 1) ReadValue(value.emplace());
+    } else {
+      value.resize(ReadLength(kMaxElementCount));
+      for (auto& element : value) ReadValue(element);
+    }
+  }
+
+  const char* next_;
+  const char* end_;
+  bool ok_ = true;
+};
+
+template <typename... Values>
+std::string EncodeToString(const Values&... values) {
+  ByteBuffer buffer;
+  Encoder(buffer).Write(values...);
+  return std::string(buffer.view());
+}
+
+// Returns false unless `input` is exactly the encoding of `values`.
+template <typename... Values>
+[[nodiscard]] bool Decode(std::string_view input, Values&... values) {
+  Decoder decoder(input);
+  return decoder.Read(values...) && decoder.empty();
+}
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_COMMON_CODEC_H_

@@ -1,0 +1,32 @@
+// Named event counters. /metrics exports them, and the simulator uses them to show that rare
+// recovery paths ran.
+#ifndef PAIRKV_COMMON_COUNTERS_H_
+#define PAIRKV_COMMON_COUNTERS_H_
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <string>
+#include <string_view>
+
+namespace pairkv {
+
+class Counters {
+ public:
+  using Map = std::map<std::string, uint64_t, std::less<>>;
+
+  // Returns the counter `name`, in snake_case. The reference stays valid, so a hot path keeps it.
+  uint64_t& Get(std::string_view name) {
+    const auto iterator = values_.find(name);
+    return iterator != values_.end() ? iterator->second : values_[std::string(name)];
+  }
+  void Increment(std::string_view name) { ++Get(name); }
+  const Map& values() const { return values_; }
+
+ private:
+  Map values_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_COMMON_COUNTERS_H_

@@ -1,0 +1,34 @@
+// Scalar types that every module shares.
+#ifndef PAIRKV_COMMON_TYPES_H_
+#define PAIRKV_COMMON_TYPES_H_
+
+#include <chrono>
+#include <cstdint>
+
+#include "absl/functional/any_invocable.h"
+
+namespace pairkv {
+
+using NodeId = uint32_t;
+using BucketId = uint32_t;
+using Epoch = uint32_t;
+using Incarnation = uint32_t;  // 0 means none.
+using ClusterId = uint64_t;    // 0 means not known yet.
+using MapVersion = uint64_t;
+using LogIndex = uint64_t;     // Counts the entries of one bucket.
+using LogPosition = uint64_t;  // Grows with every record of one node's write-ahead log.
+
+inline constexpr NodeId kMaxNodeId = 65'534;
+inline constexpr NodeId kNoNode = kMaxNodeId + 1;
+
+using Duration = std::chrono::microseconds;
+using Time = std::chrono::microseconds;  // Since an arbitrary origin; monotonic.
+using Callback = absl::AnyInvocable<void()>;
+
+constexpr int64_t ToMilliseconds(Duration duration) {
+  return std::chrono::duration_cast<std::chrono::milliseconds>(duration).count();
+}
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_COMMON_TYPES_H_

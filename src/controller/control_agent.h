@@ -1,0 +1,73 @@
+// The node's side of the control protocol: registration, heartbeats, map updates and reports.
+#ifndef PAIRKV_CONTROLLER_CONTROL_AGENT_H_
+#define PAIRKV_CONTROLLER_CONTROL_AGENT_H_
+
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "protocol/cluster_map.h"
+#include "runtime/runtime.h"
+
+namespace pairkv {
+
+struct AgentOptions {
+  NodeId node = kNoNode;
+  std::string address;
+  std::string host;
+  std::vector<std::string> controller_addresses;
+  std::string cluster_password;
+  // What the write-ahead log held at start-up; all 0 for an empty disk.
+  ClusterId disk_cluster_id = 0;
+  Incarnation disk_incarnation = 0;
+  LogPosition disk_position = 0;
+};
+
+struct DiskHealth {
+  // The incarnation in the last durable identity record. A node is only given buckets once this
+  // is its current incarnation.
+  Incarnation durable_incarnation = 0;
+  LogPosition durable_position = 0;
+  Duration stall_duration{};
+  bool has_failed = false;
+};
+
+class ControlAgent {
+ public:
+  class Delegate {
+   public:
+    virtual ~Delegate() = default;
+    // Called once, before the first OnMapDelta, whose version is at least the registration's.
+    virtual void OnRegistered(ClusterId cluster_id, Incarnation incarnation) = 0;
+    // Applies `delta` to the map that the agent was created with.
+    virtual void OnMapDelta(const MapDelta& delta) = 0;
+    // The controller refused this process for good: another cluster, a removed or replaced node.
+    virtual void OnRejected(const absl::Status& reason) = 0;
+    virtual DiskHealth GetDiskHealth() const = 0;
+    virtual std::vector<std::pair<BucketId, CopyPosition>> ListCopies() const = 0;
+  };
+
+  static std::unique_ptr<ControlAgent> Create(Runtime& runtime, AgentOptions options,
+                                              const ClusterMap& map, Delegate& delegate);
+  virtual ~ControlAgent() = default;
+
+  // The agent batches these three, and repeats them to each new controller until the map shows
+  // that they are obsolete.
+  // From the source: both members hold the marker of the inactive `epoch` durably.
+  virtual void ReportCopyReady(BucketId bucket, Epoch epoch) = 0;
+  // From the move source: `target` holds an image from the active `epoch`.
+  virtual void ReportMoveReady(BucketId bucket, Epoch epoch, Member target) = 0;
+  // This node is a member of `epoch` but cannot continue in it; the bucket needs a new one.
+  virtual void ReportBrokenEpoch(BucketId bucket, Epoch epoch) = 0;
+
+  // `peer` has left replication or a copy unanswered for `silence`, or its connection was reset.
+  // The node repeats this about every 50 ms while it lasts.
+  virtual void ReportSuspect(NodeId peer, Duration silence) = 0;
+  // Sends a heartbeat now, because durable_incarnation or has_failed has changed.
+  virtual void ReportDiskHealth() = 0;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CONTROLLER_CONTROL_AGENT_H_

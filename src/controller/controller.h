@@ -1,0 +1,38 @@
+// A controller process: one of a few, of which one is active.
+#ifndef PAIRKV_CONTROLLER_CONTROLLER_H_
+#define PAIRKV_CONTROLLER_CONTROLLER_H_
+
+#include <memory>
+#include <string>
+
+#include "protocol/cluster_map.h"
+#include "protocol/credentials.h"
+#include "runtime/config_store.h"
+#include "runtime/runtime.h"
+
+namespace pairkv {
+
+struct ControllerOptions {
+  std::string listen_address;
+  std::string advertise_address;
+  Credentials credentials;
+  // These two only apply when the cluster is created.
+  uint32_t bucket_count = 16'384;
+  uint32_t initial_node_count = 2;  // Buckets are first placed once this many nodes are up.
+  uint32_t partner_count = 16;
+};
+
+class Controller {
+ public:
+  static absl::StatusOr<std::unique_ptr<Controller>> Start(Runtime& runtime,
+                                                           std::unique_ptr<ConfigStore> store,
+                                                           ControllerOptions options);
+  virtual ~Controller() = default;
+
+  virtual bool IsActive() const = 0;
+  virtual const ClusterMap& GetMap() const = 0;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CONTROLLER_CONTROLLER_H_

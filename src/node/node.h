@@ -1,0 +1,53 @@
+// A storage node: its buckets, its log and its native port.
+#ifndef PAIRKV_NODE_NODE_H_
+#define PAIRKV_NODE_NODE_H_
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "persistence/write_ahead_log.h"
+#include "protocol/client_messages.h"
+#include "protocol/credentials.h"
+
+namespace pairkv {
+
+struct NodeOptions {
+  NodeId node = kNoNode;
+  std::string listen_address;
+  std::string advertise_address;
+  std::string host;
+  std::vector<std::string> controller_addresses;
+  Credentials credentials;
+  LogOptions log;
+  size_t max_connection_count = 16'000;
+};
+
+// One local copy of a bucket, for tests that compare copies directly.
+struct CopySummary {
+  BucketId bucket = 0;
+  CopyPosition position;
+  uint64_t digest = 0;
+  size_t prepared_count = 0;
+  size_t outcome_count = 0;
+  size_t result_count = 0;
+};
+
+class Node {
+ public:
+  // Called at most once, when the node cannot continue and its process should exit.
+  using FatalCallback = absl::AnyInvocable<void(const absl::Status&)>;
+
+  // Replays the log on `disk`, listens, and starts to register with the controllers.
+  static absl::StatusOr<std::unique_ptr<Node>> Start(Runtime& runtime, std::unique_ptr<Disk> disk,
+                                                     NodeOptions options, FatalCallback on_fatal);
+  virtual ~Node() = default;
+
+  virtual NodeStatus GetStatus() = 0;
+  virtual const ClusterMap& GetMap() const = 0;
+  virtual std::vector<CopySummary> SummarizeCopies() const = 0;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_NODE_NODE_H_

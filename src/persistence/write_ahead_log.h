@@ -1,0 +1,82 @@
+// A node's only on-disk structure: a segmented, checksummed log of bucket entries and images.
+//
+// An image is a snapshot of one bucket. The log bounds its own size by appending new images of
+// the buckets that pin its oldest segment, and then reusing that segment.
+#ifndef PAIRKV_PERSISTENCE_WRITE_AHEAD_LOG_H_
+#define PAIRKV_PERSISTENCE_WRITE_AHEAD_LOG_H_
+
+#include <memory>
+#include <string_view>
+
+#include "runtime/disk.h"
+#include "runtime/runtime.h"
+
+namespace pairkv {
+
+struct LogOptions {
+  size_t min_segment_bytes = size_t{1} << 20U;
+  size_t max_segment_bytes = size_t{64} << 20U;
+  // Compaction keeps the log near max(min_log_bytes, 3 * Delegate::GetLiveBytes()).
+  size_t min_log_bytes = size_t{64} << 20U;
+};
+
+// Which run of which node wrote the log.
+struct LogIdentity {
+  ClusterId cluster_id = 0;  // 0 in a new log.
+  NodeId node = kNoNode;
+  Incarnation incarnation = 0;
+};
+
+class WriteAheadLog {
+ public:
+  class Delegate {
+   public:
+    virtual ~Delegate() = default;
+    // Called by Open: for each bucket that was not dropped, its last image and then its later
+    // entries, in order. False means that the bytes are malformed, and fails Open.
+    virtual bool RestoreImage(BucketId bucket, std::string_view image) = 0;
+    virtual bool ReplayEntry(BucketId bucket, std::string_view entry) = 0;
+    // Called for compaction, never from inside an Append method. The image reflects every entry
+    // appended so far.
+    virtual void EncodeImage(BucketId bucket, ByteBuffer& output) = 0;
+    // Estimates the total size of the images of all buckets, in constant time.
+    virtual size_t GetLiveBytes() const = 0;
+    // GetDurablePosition() has advanced.
+    virtual void OnDurable() = 0;
+    // A write failed. The durable position never advances again, and appends are discarded.
+    virtual void OnLogFailure(const absl::Status& reason) = 0;
+  };
+
+  // Replays the log on `disk`. A torn last write is dropped. A log with any other damage is kept
+  // under other file names and replaced by an empty one, without any call to `delegate`.
+  // The log owns `disk`.
+  static absl::StatusOr<std::unique_ptr<WriteAheadLog>> Open(Runtime& runtime,
+                                                             std::unique_ptr<Disk> disk,
+                                                             const LogOptions& options,
+                                                             Delegate& delegate);
+  virtual ~WriteAheadLog() = default;
+
+  // Each buffers one atomic record, and returns the position at which it is durable. Records
+  // become durable in order. Positions keep growing across restarts.
+  virtual LogPosition AppendEntry(BucketId bucket, std::string_view entry) = 0;
+  virtual LogPosition AppendImage(BucketId bucket, std::string_view image) = 0;
+  virtual LogPosition AppendDrop(BucketId bucket) = 0;
+  virtual LogPosition AppendIdentity(const LogIdentity& identity) = 0;
+
+  // Makes everything appended so far durable, in one write with whatever else is appended until
+  // the end of this loop iteration or of the write in progress. Without it, records may stay
+  // buffered indefinitely.
+  virtual void RequestSync() = 0;
+
+  virtual const LogIdentity& GetIdentity() const = 0;
+  virtual LogPosition GetAppendedPosition() const = 0;
+  virtual LogPosition GetDurablePosition() const = 0;
+  virtual size_t GetUnsyncedBytes() const = 0;
+  virtual size_t GetTotalBytes() const = 0;
+  // For how long a requested sync has made no progress; 0 if none is outstanding.
+  virtual Duration GetStallDuration() const = 0;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_PERSISTENCE_WRITE_AHEAD_LOG_H_

@@ -1,0 +1,1 @@
+pairkv_add_module(protocol pairkv_common OpenSSL::Crypto)

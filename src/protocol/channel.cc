@@ -1,0 +1,172 @@
+#include "protocol/channel.h"
+
+#include <bit>
+#include <cstring>
+#include <utility>
+
+#include "common/check.h"
+
+namespace pairkv {
+namespace {
+
+static_assert(std::endian::native == std::endian::little);
+
+constexpr size_t kMaxHandshakeFrameBytes = 4096;
+constexpr Duration kHandshakeTimeout = std::chrono::seconds(5);
+constexpr Duration kDeadPeerTimeout = std::chrono::seconds(3);
+
+struct Refusal {
+  static constexpr MessageType kType = MessageType::kRefusal;
+  uint8_t status_code = 0;
+  std::string message;
+  PAIRKV_FIELDS(status_code, message)
+};
+
+absl::Status DecodeRefusal(std::string_view payload) {
+  Refusal refusal;
+  if (!Decode(payload, refusal) || refusal.status_code == 0) {
+    return absl::InvalidArgumentError("malformed refusal frame");
+  }
+  return {static_cast<absl::StatusCode>(refusal.status_code), refusal.message};
+}
+
+}  // namespace
+
+size_t BeginFrame(ByteBuffer& output, MessageType type) {
+  const size_t frame_offset = output.size();
+  output.Reserve(kFrameHeaderBytes)[kFrameHeaderBytes - 1] = static_cast<char>(type);
+  output.Commit(kFrameHeaderBytes);
+  return frame_offset;
+}
+
+void EndFrame(ByteBuffer& output, size_t frame_offset) {
+  const size_t payload_bytes = output.size() - frame_offset - kFrameHeaderBytes;
+  PAIRKV_CHECK(payload_bytes <= kMaxFrameBytes, "payload_bytes={}", payload_bytes);
+  const auto size_field = static_cast<uint32_t>(payload_bytes);
+  std::memcpy(output.data() + frame_offset, &size_field, sizeof(size_field));
+}
+
+Channel::Channel(Runtime& runtime, const std::string& address, Hello local, Handler& handler)
+    : Channel(runtime, runtime.Connect(address), std::move(local), nullptr, handler) {
+  Send(local_);
+}
+
+Channel::Channel(Runtime& runtime, std::unique_ptr<Connection> connection, Hello local,
+                 const Credentials& credentials, Handler& handler)
+    : Channel(runtime, std::move(connection), std::move(local), &credentials, handler) {
+  local_.password.clear();
+}
+
+Channel::Channel(Runtime& runtime, std::unique_ptr<Connection> connection, Hello local,
+                 const Credentials* credentials, Handler& handler)
+    : runtime_(runtime),
+      connection_(std::move(connection)),
+      handler_(&handler),
+      credentials_(credentials),
+      local_(std::move(local)) {
+  connection_->SetHandler(this);
+  connection_->SetDeadPeerTimeout(kDeadPeerTimeout);
+  handshake_timer_ = runtime_.Schedule(kHandshakeTimeout, [this] {
+    OnClosed(absl::DeadlineExceededError("no Hello frame within the handshake timeout"));
+  });
+}
+
+Channel::~Channel() {
+  runtime_.Cancel(handshake_timer_);
+  if (destroyed_flag_ != nullptr) *destroyed_flag_ = true;
+}
+
+void Channel::SendPayload(MessageType type, std::string_view payload) {
+  ByteBuffer& output = connection_->GetOutput();
+  const size_t frame_offset = BeginFrame(output, type);
+  output.Append(payload);
+  EndFrame(output, frame_offset);
+}
+
+void Channel::SendRefusal(const absl::Status& reason) {
+  Send(Refusal{static_cast<uint8_t>(reason.code()), std::string(reason.message())});
+}
+
+size_t Channel::OnData(std::string_view input) {
+  if (is_closed_) return input.size();
+  bool destroyed = false;
+  destroyed_flag_ = &destroyed;
+  size_t offset = 0;
+  absl::Status status;
+  MessageType type{};
+  while (status.ok() && input.size() - offset >= kFrameHeaderBytes) {
+    uint32_t payload_bytes = 0;
+    std::memcpy(&payload_bytes, input.data() + offset, sizeof(payload_bytes));
+    type = static_cast<MessageType>(input[offset + kFrameHeaderBytes - 1]);
+    const size_t limit = is_open_ ? kMaxFrameBytes : kMaxHandshakeFrameBytes;
+    if (payload_bytes > limit) {
+      status = absl::InvalidArgumentError(
+          fmt::format("frame size {} exceeds the limit of {} bytes; this port speaks the pairkv "
+                      "native protocol",
+                      payload_bytes, limit));
+      break;
+    }
+    if (input.size() - offset - kFrameHeaderBytes < payload_bytes) break;
+    status = HandleFrame(type, input.substr(offset + kFrameHeaderBytes, payload_bytes));
+    if (destroyed) return 0;
+    offset += kFrameHeaderBytes + payload_bytes;
+  }
+  destroyed_flag_ = nullptr;
+  if (status.ok()) return offset;
+  if (type != MessageType::kRefusal) SendRefusal(status);
+  OnClosed(status);
+  return input.size();
+}
+
+void Channel::OnClosed(const absl::Status& reason) {
+  if (std::exchange(is_closed_, true)) return;
+  is_open_ = false;
+  handler_->OnClose(*this, reason);
+}
+
+absl::Status Channel::HandleFrame(MessageType type, std::string_view payload) {
+  if (type == MessageType::kRefusal) return DecodeRefusal(payload);
+  if (is_open_) {
+    if (handler_->OnMessage(*this, type, payload)) return absl::OkStatus();
+    return absl::InvalidArgumentError(
+        fmt::format("malformed or unexpected message of type {}", static_cast<int>(type)));
+  }
+  if (type != MessageType::kHello) {
+    return absl::InvalidArgumentError("the first frame must be a Hello");
+  }
+  if (absl::Status status = AcceptHello(payload); !status.ok()) return status;
+  runtime_.Cancel(handshake_timer_);
+  is_open_ = true;
+  if (credentials_ != nullptr) Send(local_);
+  handler_->OnOpen(*this);
+  return absl::OkStatus();
+}
+
+absl::Status Channel::AcceptHello(std::string_view payload) {
+  uint32_t wire_version = 0;
+  if (Decoder(payload).Read(wire_version) && wire_version != kWireVersion) {
+    return absl::FailedPreconditionError(
+        fmt::format("wire version {} is not supported; expected {}", wire_version, kWireVersion));
+  }
+  if (!Decode(payload, remote_) || remote_.kind > ChannelKind::kControl) {
+    return absl::InvalidArgumentError("malformed Hello frame");
+  }
+  if (credentials_ != nullptr) {
+    role_ = credentials_->Authenticate(std::exchange(remote_.password, {}));
+    if (role_ < (remote_.kind == ChannelKind::kClient ? Role::kApplication : Role::kCluster)) {
+      return absl::PermissionDeniedError("the password is wrong or lacks the required role");
+    }
+  }
+  if (remote_.cluster_id != 0 && local_.cluster_id != 0 &&
+      remote_.cluster_id != local_.cluster_id) {
+    return absl::FailedPreconditionError(fmt::format("cluster ID {:016x} differs from {:016x}",
+                                                     remote_.cluster_id, local_.cluster_id));
+  }
+  if (remote_.target_node != kNoNode && remote_.target_node != local_.node) {
+    return absl::FailedPreconditionError(
+        fmt::format("this address does not belong to node {}", remote_.target_node));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace pairkv

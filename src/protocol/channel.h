@@ -1,0 +1,110 @@
+// Frames and the handshake of the native protocol. See docs/formats.md.
+#ifndef PAIRKV_PROTOCOL_CHANNEL_H_
+#define PAIRKV_PROTOCOL_CHANNEL_H_
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "common/codec.h"
+#include "protocol/credentials.h"
+#include "protocol/message_type.h"
+#include "runtime/runtime.h"
+
+namespace pairkv {
+
+inline constexpr uint32_t kWireVersion = 1;
+inline constexpr size_t kFrameHeaderBytes = 5;  // Little-endian payload size (4), type (1).
+inline constexpr size_t kMaxFrameBytes = size_t{96} << 20U;
+
+// kPeer, kBulk and kControl need Role::kCluster; kClient needs Role::kApplication.
+enum class ChannelKind : uint8_t { kClient, kPeer, kBulk, kControl };
+
+// The first frame in each direction.
+struct Hello {
+  static constexpr MessageType kType = MessageType::kHello;
+  uint32_t wire_version = kWireVersion;
+  ChannelKind kind = ChannelKind::kClient;
+  ClusterId cluster_id = 0;      // Refused if both sides know theirs and they differ.
+  std::string password;          // Sent by the dialer only.
+  NodeId target_node = kNoNode;  // If set, any other acceptor refuses.
+  NodeId node = kNoNode;         // The sender, if it is a node.
+  // A client's random ID. A node that accepts a client's channel first closes that client's
+  // channels with a lower `generation`, which fences every request still in flight on them.
+  uint64_t client_id = 0;
+  uint64_t generation = 0;
+  uint64_t node_time_ms = 0;  // From a node; see Reply::node_time_ms.
+  PAIRKV_FIELDS(wire_version, kind, cluster_id, password, target_node, node, client_id, generation,
+                node_time_ms)
+};
+
+// Appends the header of a frame, and returns the offset to pass to EndFrame after the payload.
+size_t BeginFrame(ByteBuffer& output, MessageType type);
+void EndFrame(ByteBuffer& output, size_t frame_offset);
+
+// May be destroyed inside any of its callbacks.
+class Channel final : private Connection::Handler {
+ public:
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    // The remote Hello was accepted.
+    virtual void OnOpen(Channel& /*channel*/) {}
+    // Returns false if the message is malformed or not allowed, which closes the channel.
+    virtual bool OnMessage(Channel& channel, MessageType type, std::string_view payload) = 0;
+    // The last callback. A refused password is absl::StatusCode::kPermissionDenied.
+    virtual void OnClose(Channel& channel, const absl::Status& reason) = 0;
+    virtual void OnDrained(Channel& /*channel*/) {}
+  };
+
+  // Dials `address`. Messages sent before OnOpen follow the Hello.
+  Channel(Runtime& runtime, const std::string& address, Hello local, Handler& handler);
+  // Accepts `connection`. Nothing may be sent before OnOpen. `credentials` outlives the channel.
+  Channel(Runtime& runtime, std::unique_ptr<Connection> connection, Hello local,
+          const Credentials& credentials, Handler& handler);
+  ~Channel() override;
+
+  bool is_open() const { return is_open_; }
+  const Hello& remote() const { return remote_; }
+  Role role() const { return role_; }  // Of the dialer; valid on the accepting side.
+  Connection& connection() { return *connection_; }
+  void set_handler(Handler& handler) { handler_ = &handler; }
+
+  template <typename Message>
+  void Send(const Message& message) {
+    ByteBuffer& output = connection_->GetOutput();
+    const size_t frame_offset = BeginFrame(output, Message::kType);
+    Encoder(output).Write(message);
+    EndFrame(output, frame_offset);
+  }
+  void SendPayload(MessageType type, std::string_view payload);
+  // Tells the remote side why the caller is about to destroy the channel.
+  void SendRefusal(const absl::Status& reason);
+
+ private:
+  Channel(Runtime& runtime, std::unique_ptr<Connection> connection, Hello local,
+          const Credentials* credentials, Handler& handler);
+
+  size_t OnData(std::string_view input) override;
+  void OnClosed(const absl::Status& reason) override;
+  void OnDrained() override { handler_->OnDrained(*this); }
+
+  absl::Status HandleFrame(MessageType type, std::string_view payload);
+  absl::Status AcceptHello(std::string_view payload);
+
+  Runtime& runtime_;
+  std::unique_ptr<Connection> connection_;
+  Handler* handler_;
+  const Credentials* credentials_;  // Null on the dialing side.
+  Hello local_;
+  Hello remote_;
+  Role role_ = Role::kNone;
+  bool is_open_ = false;
+  bool is_closed_ = false;
+  bool* destroyed_flag_ = nullptr;
+  Runtime::TimerId handshake_timer_ = 0;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_PROTOCOL_CHANNEL_H_

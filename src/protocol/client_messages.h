@@ -1,0 +1,173 @@
+// Messages between a client and a node, on a ChannelKind::kClient channel.
+#ifndef PAIRKV_PROTOCOL_CLIENT_MESSAGES_H_
+#define PAIRKV_PROTOCOL_CLIENT_MESSAGES_H_
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "pairkv/operation.h"
+#include "protocol/cluster_map.h"
+#include "protocol/message_type.h"
+
+namespace pairkv {
+
+// How long a bucket keeps the result of a write for RequestKind::kResolve.
+inline constexpr Duration kResultRetention = std::chrono::seconds(10);
+
+// An Operation that borrows its strings. `key` is in stored form (keys.h).
+struct OperationView {
+  OpCode code = OpCode::kGet;
+  uint8_t flags = 0;
+  std::string_view key;
+  std::string_view field;
+  std::string_view value;
+  int64_t number = 0;
+  PAIRKV_FIELDS(code, flags, key, field, value, number)
+};
+
+// An OperationResult that borrows its value. For kHashGetAll, `value` is the items, each encoded
+// as a string, without a count.
+struct ResultView {
+  bool found = false;
+  uint8_t heat = 0;  // 0 for a cold key, else log2 of its recent writes per second.
+  uint64_t version = 0;
+  int64_t number = 0;
+  std::string_view value;
+  PAIRKV_FIELDS(found, heat, version, number, value)
+};
+
+enum class RequestKind : uint8_t {
+  // Body: a sequence of OperationView, at least one of them in the request's bucket, which is the
+  // home. Operations in several buckets always run as a two-phase commit, even if all are reads.
+  // Reply body: one ResultView for each operation, concatenated without a count.
+  kExecute,
+  // Body: ResolveBody. Sent to the home's current primary after a kExecute write got no reply or
+  // kUnknown. Replies kOk with the original body, kNotApplied, kPending or kUnknown (expired).
+  kResolve,
+  // Body: ListKeysBody. Reply body: KeyPage.
+  kListKeys,
+  // No body. Reply body: the number of user keys, as a varint.
+  kCountKeys,
+  // No body; needs Role::kAdmin. Compares the two copies at one log index. Reply: VerifyReport.
+  kVerify,
+};
+
+struct Request {
+  static constexpr MessageType kType = MessageType::kRequest;
+  uint64_t id = 0;  // Unique for the client ID; each attempt has a new one.
+  RequestKind kind = RequestKind::kExecute;
+  BucketId bucket = 0;
+  Epoch epoch = 0;
+  std::string_view body;
+  PAIRKV_FIELDS(id, kind, bucket, epoch, body)
+};
+
+struct ResolveBody {
+  uint64_t request_id = 0;
+  Epoch epoch = 0;  // Of the attempt.
+  // The latest node_time_ms that the client had received on the attempt's channel before sending
+  // it. If results stored since then have been dropped, the answer is kUnknown.
+  uint64_t node_time_ms = 0;
+  PAIRKV_FIELDS(request_id, epoch, node_time_ms)
+};
+
+struct ListKeysBody {
+  uint32_t min_hash = 0;  // 0, or KeyPage::next_hash.
+  PAIRKV_FIELDS(min_hash)
+};
+
+struct KeyPage {
+  struct Item {
+    std::string key;  // A user key, not escaped.
+    ValueType type = ValueType::kNone;
+    PAIRKV_FIELDS(key, type)
+  };
+  std::vector<Item> items;
+  uint32_t next_hash = 0;  // 0 after the bucket's last page.
+  PAIRKV_FIELDS(items, next_hash)
+};
+
+struct VerifyReport {
+  bool is_equal = false;
+  uint64_t key_count = 0;
+  uint64_t prepared_count = 0;
+  uint64_t outcome_count = 0;
+  PAIRKV_FIELDS(is_equal, key_count, prepared_count, outcome_count)
+};
+
+// For kExecute, every code except kOk and kUnknown means that the attempt did not and will not
+// apply. For kResolve, only kNotApplied says so of the original attempt.
+enum class ReplyCode : uint8_t {
+  kOk,
+  kConflict,     // At failed_index. Body: a ResultView with only `heat`, or empty.
+  kCheckFailed,  // At failed_index. Body: the ResultView of the checked key or field.
+  kInvalid,      // `error`, at failed_index.
+  kWrongRoute,   // The node is not the active primary of this epoch. Body: its Route, or empty.
+  kUnavailable,  // A participant did not vote in time, or a lock outlasted a read.
+  kOverloaded,
+  kUnknown,
+  kPending,  // kResolve: the attempt is still running.
+  kNotApplied,
+};
+
+struct Reply {
+  static constexpr MessageType kType = MessageType::kReply;
+  uint64_t id = 0;
+  ReplyCode code = ReplyCode::kOk;
+  ErrorCode error = ErrorCode::kNone;
+  uint32_t failed_index = 0;
+  // For a one-bucket request without writes: a number that changes whenever one of its keys is
+  // written, created or deleted. Multi-bucket reads compare it between two passes.
+  uint64_t read_stamp = 0;
+  MapVersion map_version = 0;  // The node's; a client that is behind sends a MapRequest.
+  uint64_t node_time_ms = 0;   // Monotonic within one run of the node.
+  std::string_view body;
+  PAIRKV_FIELDS(id, code, error, failed_index, read_stamp, map_version, node_time_ms, body)
+};
+
+struct MapRequest {
+  static constexpr MessageType kType = MessageType::kMapRequest;
+  MapVersion base_version = 0;
+  // If true, the reply waits up to 1 s for a version after `base_version`. A later MapRequest on
+  // the channel replaces a waiting one.
+  bool wait_for_change = false;
+  PAIRKV_FIELDS(base_version, wait_for_change)
+};
+
+struct MapReply {
+  static constexpr MessageType kType = MessageType::kMapReply;
+  uint64_t node_time_ms = 0;
+  MapDelta delta;
+  PAIRKV_FIELDS(node_time_ms, delta)
+};
+
+// Needs Role::kAdmin.
+struct StatusRequest {
+  static constexpr MessageType kType = MessageType::kStatusRequest;
+  PAIRKV_FIELDS()
+};
+
+struct NodeStatus {
+  static constexpr MessageType kType = MessageType::kStatusReply;
+  struct Metric {
+    std::string name;
+    uint64_t value = 0;
+    PAIRKV_FIELDS(name, value)
+  };
+  Member member;
+  // Registered, in contact with a controller at least once, and with a working disk.
+  bool is_ready = false;
+  std::vector<std::string> controller_addresses;
+  // primary_buckets, backup_buckets, copying_buckets, keys, data_bytes, log_bytes,
+  // prepared_transactions, oldest_prepared_ms, outcome_records, result_records,
+  // client_connections, map_version.
+  std::vector<Metric> gauges;
+  std::vector<Metric> counters;
+  std::vector<Metric> hot_keys;  // The key and its writes per second, hottest first.
+  PAIRKV_FIELDS(member, is_ready, controller_addresses, gauges, counters, hot_keys)
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_PROTOCOL_CLIENT_MESSAGES_H_

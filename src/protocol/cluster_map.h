@@ -1,0 +1,125 @@
+// The configuration that controllers decide and that nodes and clients route by.
+#ifndef PAIRKV_PROTOCOL_CLUSTER_MAP_H_
+#define PAIRKV_PROTOCOL_CLUSTER_MAP_H_
+
+#include <compare>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/codec.h"
+#include "common/types.h"
+
+namespace pairkv {
+
+inline constexpr size_t kMaxBucketCount = size_t{1} << 18U;
+
+// One run of a node's process.
+struct Member {
+  NodeId node = kNoNode;
+  Incarnation incarnation = 0;
+  PAIRKV_FIELDS(node, incarnation)
+  bool operator==(const Member&) const = default;
+};
+
+// The progress of one copy of a bucket. Copies at equal positions are equal.
+struct CopyPosition {
+  Epoch marker_epoch = 0;  // Of the last epoch marker in the bucket's log; 0 without a copy.
+  LogIndex index = 0;
+  PAIRKV_FIELDS(marker_epoch, index)
+  auto operator<=>(const CopyPosition&) const = default;
+};
+
+// Where the source of an inactive epoch takes the bucket's state from.
+enum class Origin : uint8_t {
+  kHolder,  // Its own copy, which has every acknowledged write.
+  kNew,     // Nowhere: the bucket has never been active, and starts empty.
+  kForced,  // Whatever copy it has, or none: an operator has accepted data loss.
+};
+
+struct Route {
+  BucketId bucket = 0;
+  MapVersion version = 0;  // The map version that last changed this route.
+  Epoch epoch = 0;         // 0 until the first placement.
+  // While false, the source copies the bucket to the other member and nobody serves it.
+  bool is_active = false;
+  Member primary;
+  Member backup;
+  // These two apply while the epoch is inactive.
+  bool is_backup_source = false;
+  Origin origin = Origin::kHolder;
+  // The last activated pair: primary and backup themselves while the epoch is active.
+  Member first_holder;
+  Member second_holder;
+  // A planned move of an active epoch: `move_source`, a member of the pair, copies the bucket to
+  // `move_target` ahead of the next epoch, in which they are the source and the target.
+  NodeId move_source = kNoNode;
+  Member move_target;
+  PAIRKV_FIELDS(bucket, version, epoch, is_active, primary, backup, is_backup_source, origin,
+                first_holder, second_holder, move_source, move_target)
+  bool operator==(const Route&) const = default;
+
+  const Member& source() const { return is_backup_source ? backup : primary; }
+  const Member& target() const { return is_backup_source ? primary : backup; }
+  bool IsHolder(NodeId node) const {
+    return first_holder.node == node || second_holder.node == node;
+  }
+};
+
+struct NodeInfo {
+  NodeId node = kNoNode;
+  MapVersion version = 0;  // The map version that last changed this record.
+  Incarnation incarnation = 0;
+  bool is_up = false;   // False while the controller considers the node failed, or removed.
+  std::string address;  // Of the native protocol.
+  std::string host;     // The two members of a pair never share a host label.
+  PAIRKV_FIELDS(node, version, incarnation, is_up, address, host)
+  bool operator==(const NodeInfo&) const = default;
+};
+
+// Everything that changed after `base_version`, up to `version`.
+struct MapDelta {
+  ClusterId cluster_id = 0;
+  uint32_t bucket_count = 0;
+  MapVersion base_version = 0;
+  MapVersion version = 0;
+  std::vector<NodeInfo> nodes;
+  std::vector<Route> routes;
+  PAIRKV_FIELDS(cluster_id, bucket_count, base_version, version, nodes, routes)
+};
+
+// Records only move forward, so deltas and single routes may arrive in any order.
+class ClusterMap {
+ public:
+  ClusterId cluster_id() const { return cluster_id_; }
+  // Every change up to this version has been applied; single records may be newer.
+  MapVersion version() const { return version_; }
+  size_t bucket_count() const { return routes_.size(); }  // 0 before the first delta.
+  const std::vector<Route>& routes() const { return routes_; }
+  const Route& GetRoute(BucketId bucket) const { return routes_[bucket]; }
+  // Indexed by node ID; unused IDs have incarnation 0.
+  const std::vector<NodeInfo>& nodes() const { return nodes_; }
+  const NodeInfo* FindNode(NodeId node) const {
+    return node < nodes_.size() && nodes_[node].incarnation != 0 ? &nodes_[node] : nullptr;
+  }
+
+  // Returns the buckets whose route changed. Returns nullopt and changes nothing if `delta` is
+  // malformed, belongs to another cluster, or starts after version().
+  std::optional<std::vector<BucketId>> Apply(const MapDelta& delta);
+  // Returns true if `route` is valid and newer than the stored one, which it then replaces.
+  bool LearnRoute(const Route& route);
+  MapDelta BuildDelta(MapVersion base_version) const;
+
+ private:
+  ClusterId cluster_id_ = 0;
+  MapVersion version_ = 0;
+  std::vector<NodeInfo> nodes_;
+  std::vector<Route> routes_;
+  // The highest Route::version in each run of kRoutesPerGroup routes, to keep BuildDelta cheap.
+  static constexpr size_t kRoutesPerGroup = 16;
+  std::vector<MapVersion> group_versions_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_PROTOCOL_CLUSTER_MAP_H_

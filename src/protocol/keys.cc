@@ -1,0 +1,20 @@
+#include "protocol/keys.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+namespace pairkv {
+
+uint64_t HashBytes(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+BucketId ComputeBucket(std::string_view stored_key, size_t bucket_count) {
+  if (const size_t open = stored_key.find('{'); open != std::string_view::npos) {
+    const size_t close = stored_key.find('}', open);
+    if (close != std::string_view::npos && close > open + 1) {
+      stored_key = stored_key.substr(open + 1, close - open - 1);
+    }
+  }
+  return static_cast<BucketId>(((HashBytes(stored_key) >> 32U) * bucket_count) >> 32U);
+}
+
+}  // namespace pairkv

@@ -1,0 +1,38 @@
+// The frame types of the native protocol. The numeric values are part of the wire format.
+#ifndef PAIRKV_PROTOCOL_MESSAGE_TYPE_H_
+#define PAIRKV_PROTOCOL_MESSAGE_TYPE_H_
+
+#include <cstdint>
+
+namespace pairkv {
+
+enum class MessageType : uint8_t {
+  // channel.h
+  kHello = 1,
+  kRefusal = 2,
+  // client_messages.h
+  kRequest = 10,
+  kReply = 11,
+  kMapRequest = 12,
+  kMapReply = 13,
+  kStatusRequest = 14,
+  kStatusReply = 15,
+  // replication/messages.h
+  kBatch = 20,
+  kBatchAck = 21,
+  kImageChunk = 22,
+  kCopyEnd = 23,
+  kCopyResult = 24,
+  // transaction/messages.h
+  kPrepare = 30,
+  kVote = 31,
+  kDecision = 32,
+  kDecisionAck = 33,
+  kDecisionQuery = 34,
+  // controller/: the payload is a Protobuf message.
+  kControl = 40,
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_PROTOCOL_MESSAGE_TYPE_H_

@@ -1,0 +1,42 @@
+// The files of one data directory. It has a real and a simulated implementation.
+#ifndef PAIRKV_RUNTIME_DISK_H_
+#define PAIRKV_RUNTIME_DISK_H_
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/functional/any_invocable.h"
+#include "absl/status/statusor.h"
+
+namespace pairkv {
+
+// The offset, the size and the memory address of every Disk::Write are multiples of this.
+inline constexpr size_t kDiskBlockBytes = 4096;
+
+// An asynchronous operation is durable when its callback runs on the event loop with an OK
+// status. After a crash, an unfinished one may have taken effect wholly, not at all or, for
+// CreateFile and Write, in any subset of its sectors. Operations may complete in any order.
+// The destructor waits for operations in progress and drops their callbacks.
+class Disk {
+ public:
+  using StatusCallback = absl::AnyInvocable<void(absl::Status)>;
+
+  virtual ~Disk() = default;
+
+  // These two block, and are only for start-up. They return only durable content.
+  virtual absl::StatusOr<std::vector<std::string>> ListFiles() = 0;
+  virtual absl::StatusOr<std::string> ReadFile(const std::string& name) = 0;
+
+  // Creates or replaces `name` with `byte_count` zero bytes.
+  virtual void CreateFile(const std::string& name, size_t byte_count, StatusCallback done) = 0;
+  // Writes into an existing file, extending it if needed. `bytes` stays valid until `done`.
+  virtual void Write(const std::string& name, size_t offset, std::string_view bytes,
+                     StatusCallback done) = 0;
+  virtual void RenameFile(const std::string& from, const std::string& to, StatusCallback done) = 0;
+  virtual void RemoveFile(const std::string& name, StatusCallback done) = 0;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_RUNTIME_DISK_H_

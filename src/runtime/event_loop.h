@@ -1,0 +1,43 @@
+// The real Runtime.
+#ifndef PAIRKV_RUNTIME_EVENT_LOOP_H_
+#define PAIRKV_RUNTIME_EVENT_LOOP_H_
+
+#include <memory>
+#include <string>
+
+#include "runtime/disk.h"
+#include "runtime/runtime.h"
+
+namespace pairkv {
+
+// PEM files. With `ca_file`, every outgoing connection uses TLS and verifies the server's
+// certificate and name. With `certificate_file` and `key_file`, every listener requires TLS.
+struct TlsOptions {
+  std::string ca_file;
+  std::string certificate_file;
+  std::string key_file;
+};
+
+struct EventLoopOptions {
+  TlsOptions tls;
+};
+
+class EventLoop : public Runtime {
+ public:
+  static absl::StatusOr<std::unique_ptr<EventLoop>> Create(const EventLoopOptions& options = {});
+
+  // Runs until Stop(), and may be called again afterwards.
+  virtual void Run() = 0;
+  // These two may be called from any thread.
+  virtual void Stop() = 0;
+  virtual void Post(Callback callback) = 0;
+  // Makes SIGINT and SIGTERM call Stop().
+  virtual void StopOnSignals() = 0;
+
+  // Creates `directory` if needed and locks it against other processes.
+  virtual absl::StatusOr<std::unique_ptr<Disk>> OpenDisk(const std::string& directory) = 0;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_RUNTIME_EVENT_LOOP_H_

@@ -1,0 +1,124 @@
+// The interface between protocol code and the outside world: clocks, entropy and the network.
+// It has a real and a simulated implementation. A Runtime and its objects belong to one thread,
+// and no method invokes a callback before it returns.
+#ifndef PAIRKV_RUNTIME_RUNTIME_H_
+#define PAIRKV_RUNTIME_RUNTIME_H_
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "absl/status/statusor.h"
+#include "common/byte_buffer.h"
+#include "common/counters.h"
+#include "common/types.h"
+
+namespace pairkv {
+
+// An ordered byte stream. Destroying it makes one non-blocking attempt to send the remaining
+// output and closes it; that is allowed inside any callback, and no callback follows.
+class Connection {
+ public:
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    // Receives all unconsumed input and returns the number of bytes consumed. The remainder is
+    // passed again when more arrives. The handler is responsible for bounding it.
+    virtual size_t OnData(std::string_view input) = 0;
+    // Reports a failed connect, an error or the end of input. After the end of input
+    // (absl::StatusCode::kOutOfRange) output is still sent until the connection is destroyed.
+    virtual void OnClosed(const absl::Status& reason) = 0;
+    // Reports that GetUnsentBytes() fell to 0 after NotifyWhenDrained().
+    virtual void OnDrained() {}
+  };
+
+  virtual ~Connection() = default;
+
+  // Must be called before control returns to the event loop.
+  virtual void SetHandler(Handler* handler) = 0;
+  // Returns the buffer to append to; call it for each append. Everything appended in one loop
+  // iteration is sent together at its end, or once the connection is established.
+  virtual ByteBuffer& GetOutput() = 0;
+  virtual size_t GetUnsentBytes() const = 0;
+  virtual void NotifyWhenDrained() = 0;
+  // While paused, OnData is not called. Resuming passes any unconsumed input again.
+  virtual void SetReadingPaused(bool paused) = 0;
+  // Fails the connection when connecting, or the peer's host acknowledging sent data or a
+  // keepalive, takes longer than `timeout`. A paused process on a reachable host acknowledges.
+  virtual void SetDeadPeerTimeout(Duration timeout) = 0;
+};
+
+// Stops listening when destroyed.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+};
+
+class Runtime {
+ public:
+  using TimerId = uint64_t;  // Never 0.
+  using AcceptCallback = absl::AnyInvocable<void(std::unique_ptr<Connection>)>;
+
+  virtual ~Runtime() = default;
+
+  // Both clocks are cheap: they may be cached between events.
+  virtual Time GetTime() const = 0;
+  virtual int64_t GetUnixTimeMs() const = 0;
+  virtual uint64_t GenerateRandom() = 0;
+
+  // A `delay` of 0 runs `callback` in the next loop iteration, after polling for input.
+  virtual TimerId Schedule(Duration delay, Callback callback) = 0;
+  // Runs `callback` after the ready events of this loop iteration and before its output is sent.
+  // Callbacks deferred by a deferred callback run in the same iteration.
+  virtual TimerId Defer(Callback callback) = 0;
+  // Ignores an `id` that has run or was cancelled.
+  virtual void Cancel(TimerId id) = 0;
+
+  // An address is "host:port".
+  virtual absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
+                                                           AcceptCallback on_accept) = 0;
+  virtual std::unique_ptr<Connection> Connect(const std::string& address) = 0;
+
+  Counters& counters() { return counters_; }
+
+ private:
+  Counters counters_;
+};
+
+// A restartable one-shot callback that is cancelled by its destructor. The callback may restart
+// the timer, but must not destroy it.
+class Timer {
+ public:
+  Timer(Runtime& runtime, Callback callback) : runtime_(runtime), callback_(std::move(callback)) {}
+  Timer(const Timer&) = delete;
+  Timer& operator=(const Timer&) = delete;
+  ~Timer() { Stop(); }
+
+  bool is_running() const { return id_ != 0; }
+
+  // Start and Defer do nothing while the timer is running.
+  void Start(Duration delay) {
+    if (id_ == 0) id_ = runtime_.Schedule(delay, [this] { Fire(); });
+  }
+  void Defer() {
+    if (id_ == 0) id_ = runtime_.Defer([this] { Fire(); });
+  }
+  void Stop() {
+    if (id_ != 0) runtime_.Cancel(std::exchange(id_, 0));
+  }
+
+ private:
+  void Fire() {
+    id_ = 0;
+    callback_();
+  }
+
+  Runtime& runtime_;
+  Callback callback_;
+  Runtime::TimerId id_ = 0;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_RUNTIME_RUNTIME_H_
