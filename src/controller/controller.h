@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "controller/admin.h"
 #include "protocol/cluster_map.h"
 #include "protocol/credentials.h"
 #include "runtime/config_store.h"
@@ -31,6 +32,8 @@ class Controller {
 
   virtual bool IsActive() const = 0;
   virtual const ClusterMap& GetMap() const = 0;
+  // A standby reports the stored state only: no refusals and no recent failovers.
+  virtual ClusterStatus GetStatus() const = 0;
 };
 
 }  // namespace pairkv
