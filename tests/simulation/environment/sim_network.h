@@ -1,0 +1,117 @@
+// Simulated hosts and the TCP connections between them.
+#ifndef PAIRKV_TESTS_SIMULATION_ENVIRONMENT_SIM_NETWORK_H_
+#define PAIRKV_TESTS_SIMULATION_ENVIRONMENT_SIM_NETWORK_H_
+
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "protocol/message_type.h"
+#include "runtime/runtime.h"
+#include "tests/simulation/environment/simulation.h"
+
+namespace pairkv {
+
+class SimLink;
+class SimProcess;
+
+using HostIndex = size_t;
+
+struct SimNetworkOptions {
+  Duration min_latency{20};
+  Duration max_latency{400};
+  // The share of segments that take up to `max_delay` instead.
+  double delay_probability = 0;
+  Duration max_delay = std::chrono::milliseconds(200);
+  // The share of sends that arrive as two segments.
+  double split_probability = 0.05;
+  // The bytes that one direction accepts ahead of the reader.
+  size_t window_bytes = size_t{256} << 10U;
+  // From an event to the loop iteration that handles it; a longer one makes larger batches.
+  Duration max_scheduling_delay{50};
+};
+
+// One frame of the native protocol, at the moment when its sender flushes it.
+struct SimFrame {
+  std::string_view sender;  // Process names.
+  std::string_view receiver;
+  MessageType type;
+  std::string_view payload;
+};
+
+// TCP cannot lose or reorder one frame alone, so an action also affects the frames behind it.
+enum class FrameAction : uint8_t {
+  kDeliver,
+  kHold,  // Until ReleaseHeldFrames(). The connection stays healthy meanwhile.
+  kDrop,  // The connection is reset once the earlier frames have arrived.
+};
+
+// Must outlive its processes. Hosts are named by the part of an address before the colon.
+class SimNetwork {
+ public:
+  // A hook that injects a fault does so with Simulation::Schedule.
+  using FrameHook = absl::AnyInvocable<FrameAction(const SimFrame&)>;
+
+  explicit SimNetwork(Simulation& simulation, SimNetworkOptions options = {})
+      : simulation_(simulation), options_(options) {}
+
+  Simulation& simulation() { return simulation_; }
+  SimNetworkOptions& options() { return options_; }
+  HostIndex ResolveHost(std::string_view host_or_address);
+  size_t host_count() const { return hosts_.size(); }
+
+  // Loses the packets from `sender` to `receiver`. Calls nest: each needs its own UnblockPath.
+  void BlockPath(HostIndex sender, HostIndex receiver);
+  void UnblockPath(HostIndex sender, HostIndex receiver);
+  // A host without power answers nothing and forgets its connections. The caller crashes the
+  // processes of the host right after turning it off.
+  void SetPower(HostIndex host, bool is_powered);
+  bool is_powered(HostIndex host) const { return hosts_[host].is_powered; }
+  // Resets each connection of `host` with `probability`; data in flight is lost.
+  void ResetConnections(HostIndex host, double probability = 1);
+
+  // Only for runs in which every connection carries native frames.
+  void set_frame_hook(FrameHook hook) { frame_hook_ = std::move(hook); }
+  void ReleaseHeldFrames();
+
+  bool IsPathOpen(HostIndex sender, HostIndex receiver) const;
+  bool IsReachable(HostIndex first, HostIndex second) const {
+    return IsPathOpen(first, second) && IsPathOpen(second, first);
+  }
+  Duration DrawLatency();
+
+ private:
+  friend class SimLink;
+  friend class SimProcess;
+
+  struct Host {
+    std::string name;
+    bool is_powered = true;
+    std::map<HostIndex, int> block_counts;  // By receiver.
+  };
+  struct Acceptor {
+    std::shared_ptr<SimProcess*> process;
+    Runtime::AcceptCallback on_accept;
+  };
+
+  absl::StatusOr<std::unique_ptr<Listener>> Listen(SimProcess& process, const std::string& address,
+                                                   Runtime::AcceptCallback on_accept);
+  std::unique_ptr<Connection> Connect(SimProcess& process, const std::string& address);
+  // Returns null unless a live process listens on `address`.
+  std::shared_ptr<Acceptor> FindAcceptor(const std::string& address);
+  void CloseOrphanedSockets();
+  void ForEachLink(absl::FunctionRef<void(SimLink&)> visit);
+
+  Simulation& simulation_;
+  SimNetworkOptions options_;
+  FrameHook frame_hook_;
+  std::vector<Host> hosts_;
+  std::map<std::string, std::weak_ptr<Acceptor>> acceptors_;
+  std::vector<std::shared_ptr<SimLink>> links_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_TESTS_SIMULATION_ENVIRONMENT_SIM_NETWORK_H_
