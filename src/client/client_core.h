@@ -13,6 +13,26 @@
 
 namespace pairkv {
 
+// Which bucket coordinates a transaction. See journal/home-selection.md.
+enum class HomePolicy : uint8_t {
+  kHottestKey,
+  // Off by default: it locks a hot key across a round trip whenever that key is not written first.
+  // It saves the heat lookups; turn it on only if the application orders its keys itself.
+  kFirstKey,
+};
+
+// The delay before a conflicting write is retried. See journal/conflict-backoff.md.
+enum class BackoffPolicy : uint8_t {
+  kRoundTrip,      // Uniform up to the observed round trip, doubling to a small multiple of it.
+  kNone,           // Retries in the next loop iteration.
+  kExponential,    // Uniform up to 1 ms, doubling to 128 ms.
+  kWaitForUnlock,  // Reads the conflicting key, which waits for its lock, then retries.
+};
+
+// One copy of the cluster map for several ClientCores of one Runtime and one cluster.
+struct SharedMap;
+std::shared_ptr<SharedMap> CreateSharedMap();
+
 struct ClientCoreOptions {
   std::vector<std::string> seed_addresses;  // Native addresses of any nodes.
   std::string password;
@@ -21,6 +41,17 @@ struct ClientCoreOptions {
   Duration token_retention = std::chrono::minutes(10);
   // Calls beyond this many unfinished ones fail at once with Outcome::kUnavailable.
   size_t max_pending_calls = 16'384;
+  // The most requests in flight to one (primary, backup) pair; further ones queue in the client.
+  size_t max_requests_per_pair = 256;
+  // While a responsive pair's queue is older than this, new calls to it fail at once.
+  Duration max_queue_delay = std::chrono::milliseconds(250);
+  // Connects to every node as soon as the map names it, instead of on first use. It saves each
+  // first request a handshake, and is off because an idle client would hold a socket on every
+  // node. Turn it on in a client that uses all nodes. See journal/route-discovery.md.
+  bool connect_eagerly = false;
+  HomePolicy home_policy = HomePolicy::kHottestKey;
+  BackoffPolicy backoff_policy = BackoffPolicy::kRoundTrip;
+  std::shared_ptr<SharedMap> shared_map;  // Null for a private map.
 };
 
 struct CallOptions {
@@ -32,7 +63,8 @@ struct CallOptions {
   Duration timeout{};  // 0 for ClientCoreOptions::timeout.
 };
 
-// Callbacks never run inside the call that takes them. The destructor drops pending callbacks.
+// Callbacks never run inside the call that takes them. The destructor drops pending callbacks,
+// and may be called from a callback.
 class ClientCore {
  public:
   using ResultCallback = absl::AnyInvocable<void(Result)>;

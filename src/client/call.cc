@@ -1,0 +1,57 @@
+#include "client/call.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace pairkv {
+namespace {
+
+constexpr Duration kMaxTimeout = std::chrono::hours(24);
+constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(50);
+// A write whose reply misses the deadline turns a definite failure into kUnknown.
+constexpr Duration kReplyMargin = std::chrono::milliseconds(100);
+
+}  // namespace
+
+Call::Call(CallContext& context, Duration timeout)
+    : context_(context),
+      start_time_(context.runtime.GetTime()),
+      deadline_(
+          start_time_ +
+          std::min(timeout > Duration::zero() ? timeout : context.options.timeout, kMaxTimeout)) {
+  context.retry_budget.RecordCall();
+}
+
+void Call::Finish() {
+  CancelRetry();
+  CancelRequests();
+  context_.calls.MarkFinished(*this);
+}
+
+void Call::ScheduleRetry(Duration delay) {
+  const Duration margin = std::min(kReplyMargin, (deadline_ - start_time_) / 8);
+  if (context_.runtime.GetTime() + delay + margin >= deadline_) {
+    Abort(ErrorCode::kNone);
+    return;
+  }
+  retry_timer_ = context_.runtime.Schedule(delay, [this] {
+    retry_timer_ = 0;
+    Retry();
+  });
+}
+
+void Call::RetryWithBackoff(ReplyCode code) {
+  if (code == ReplyCode::kOverloaded && !context_.retry_budget.TrySpendRetry()) {
+    context_.runtime.counters().Increment("client_retry_budget_refusals");
+    Abort(ErrorCode::kNone);
+    return;
+  }
+  ScheduleRetry(
+      DrawBackoff(context_.runtime, dispatcher().round_trip(), retry_count_++, kMaxRetryDelay));
+}
+
+void Call::CancelRetry() {
+  if (retry_timer_ != 0) context_.runtime.Cancel(std::exchange(retry_timer_, 0));
+}
+
+}  // namespace pairkv

@@ -1,0 +1,70 @@
+// The base class of one user call, from its start to its result.
+#ifndef PAIRKV_CLIENT_CALL_H_
+#define PAIRKV_CLIENT_CALL_H_
+
+#include "client/backoff.h"
+#include "client/call_table.h"
+#include "client/dispatcher.h"
+#include "client/heat_cache.h"
+
+namespace pairkv {
+
+// The state that the calls of one client share.
+struct CallContext {
+  Runtime& runtime;
+  const ClientCoreOptions& options;
+  Dispatcher& dispatcher;
+  CallTable& calls;
+  HeatCache heat;
+  RetryBudget retry_budget;
+  ByteBuffer encode_buffer;
+};
+
+// A finished call no longer refers to its context, and may outlive it.
+class Call {
+ public:
+  // A `timeout` of 0 means the client's.
+  Call(CallContext& context, Duration timeout);
+  virtual ~Call() { CancelRetry(); }
+
+  ListHook<Call>& hook() { return hook_; }
+  Time start_time() const { return start_time_; }
+  Time deadline() const { return deadline_; }
+
+  // Returns false after finishing the call if its result needs no node.
+  virtual bool Validate() { return true; }
+  // Needs a map.
+  virtual void Start() = 0;
+  // Finishes the call with what is known now. `error` is kNone for a timeout or overload.
+  virtual void Abort(ErrorCode error) = 0;
+  // Returns true if Abort would neither waste a request nor end in kUnknown.
+  virtual bool IsEvictable() const = 0;
+  virtual void InvokeCallback() = 0;
+
+ protected:
+  CallContext& context() const { return context_; }
+  Dispatcher& dispatcher() const { return context_.dispatcher; }
+
+  virtual void CancelRequests() = 0;
+  virtual void Retry() = 0;
+
+  void Finish();
+  // Calls Retry after `delay`, or Abort at once if its reply could not arrive by the deadline.
+  void ScheduleRetry(Duration delay);
+  // ScheduleRetry after a transient failure; a kOverloaded one is charged to the retry budget.
+  void RetryWithBackoff(ReplyCode code);
+
+ private:
+  void CancelRetry();
+
+  CallContext& context_;
+  ListHook<Call> hook_{this};
+  const Time start_time_;
+  const Time deadline_;
+  Runtime::TimerId retry_timer_ = 0;
+  uint32_t retry_count_ = 0;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CLIENT_CALL_H_

@@ -1,0 +1,70 @@
+#include "client/client_core.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "absl/strings/str_cat.h"
+#include "client/query_call.h"
+#include "client/read_call.h"
+#include "client/write_call.h"
+
+namespace pairkv {
+namespace {
+
+class ClientCoreImpl final : public ClientCore, private Dispatcher::Observer {
+ public:
+  ClientCoreImpl(Runtime& runtime, ClientCoreOptions options)
+      : options_(std::move(options)),
+        dispatcher_(runtime, options_, *this),
+        context_{runtime, options_, dispatcher_, calls_},
+        calls_(runtime, options_.max_pending_calls) {}
+
+  void Execute(std::vector<Operation> operations, CallOptions options,
+               ResultCallback done) override {
+    const auto is_write = [](const Operation& operation) { return IsWrite(operation.code); };
+    if (options.token.empty() && std::none_of(operations.begin(), operations.end(), is_write)) {
+      calls_.AddCall(std::make_unique<ReadCall>(context_, std::move(operations), options.timeout,
+                                                std::move(done)));
+    } else {
+      calls_.AddCall(std::make_unique<WriteCall>(context_, std::move(operations),
+                                                 std::move(options), std::move(done)));
+    }
+  }
+
+  void QueryBucket(RequestKind kind, BucketId bucket, std::string body,
+                   BodyCallback done) override {
+    calls_.AddCall(
+        std::make_unique<QueryCall>(context_, kind, bucket, std::move(body), std::move(done)));
+  }
+
+  void WaitForMap(absl::AnyInvocable<void(absl::Status)> done) override {
+    calls_.AddCall(std::make_unique<MapWaitCall>(context_, seed_error_, std::move(done)));
+  }
+
+  const ClusterMap& GetMap() const override { return dispatcher_.map(); }
+
+ private:
+  void OnMapChanged() override { calls_.StartCalls(); }
+
+  void OnSeedFailed(const std::string& address, const absl::Status& reason) override {
+    seed_error_ = absl::Status(reason.code(), absl::StrCat(address, ": ", reason.message()));
+    if (absl::IsPermissionDenied(reason) && GetMap().bucket_count() == 0) {
+      calls_.AbortCalls(ErrorCode::kPermissionDenied);
+    }
+  }
+
+  const ClientCoreOptions options_;
+  absl::Status seed_error_;
+  Dispatcher dispatcher_;
+  CallContext context_;
+  CallTable calls_;  // Last, because running calls refer to the other members.
+};
+
+}  // namespace
+
+std::unique_ptr<ClientCore> ClientCore::Create(Runtime& runtime, ClientCoreOptions options) {
+  if (options.shared_map == nullptr) options.shared_map = CreateSharedMap();
+  return std::make_unique<ClientCoreImpl>(runtime, std::move(options));
+}
+
+}  // namespace pairkv

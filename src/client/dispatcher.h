@@ -1,0 +1,132 @@
+// Delivers requests to the current primary of their bucket, through route changes and reconnects.
+#ifndef PAIRKV_CLIENT_DISPATCHER_H_
+#define PAIRKV_CLIENT_DISPATCHER_H_
+
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "client/intrusive_list.h"
+#include "client/link_pool.h"
+#include "client/pair_window.h"
+#include "client/route_tracker.h"
+
+namespace pairkv {
+
+class BucketRequest;
+
+// The requests to one (primary, backup) pair.
+struct PairQueue {
+  PairQueue(NodeLink& primary_link, size_t max_window_size)
+      : link(primary_link), window(max_window_size) {}
+
+  NodeLink& link;
+  PairWindow window;
+  IntrusiveList<BucketRequest> waiting;
+};
+
+// The state of one request. Its owner may submit it again after the reply or Cancel.
+class BucketRequest {
+ public:
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    // Never receives kWrongRoute. If a request that is not idempotent can no longer get a reply,
+    // it receives kUnknown; an idempotent one is resent instead.
+    virtual void OnReply(const Reply& reply) = 0;
+  };
+
+  struct Content {
+    RequestKind kind = RequestKind::kExecute;
+    BucketId bucket = 0;
+    std::string_view body;  // Must stay valid until the reply or Cancel.
+    bool is_idempotent = true;
+  };
+
+  explicit BucketRequest(Handler& handler) : handler_(handler) {}
+
+  bool is_in_flight() const { return is_in_flight_; }
+  // Identifies the latest transmission.
+  const ResolveBody& attempt() const { return attempt_; }
+
+ private:
+  friend class Dispatcher;
+
+  Handler& handler_;
+  Content content_;
+  ResolveBody attempt_;
+  PairQueue* queue_ = nullptr;  // Null while waiting for a usable route.
+  bool is_in_flight_ = false;
+  uint32_t rejection_count_ = 0;
+  uint64_t generation_ = 0;
+  Time submit_time_{};
+  // When the request was queued or sent or, without `queue_`, when it will be routed again.
+  Time event_time_{};
+  ListHook<BucketRequest> submitted_hook_{this};
+  ListHook<BucketRequest> waiting_hook_{this};
+};
+
+class Dispatcher final : private NodeLink::Handler {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    virtual void OnMapChanged() = 0;
+    virtual void OnSeedFailed(const std::string& address, const absl::Status& reason) = 0;
+  };
+
+  // Every argument outlives the dispatcher; `options.shared_map` is not null.
+  Dispatcher(Runtime& runtime, const ClientCoreOptions& options, Observer& observer);
+
+  const ClusterMap& map() const { return map_; }
+  Duration round_trip() const { return round_trip_; }
+
+  // Needs a map. Never invokes the handler before it returns.
+  void Submit(BucketRequest& request, const BucketRequest::Content& content);
+  // Does nothing unless `request` is submitted.
+  void Cancel(BucketRequest& request);
+
+  // Returns true if the pair of `bucket` answers, but too slowly to take another call.
+  bool IsOverloaded(BucketId bucket);
+  // Returns true if `bucket` is failing over, or its pair has stopped answering.
+  bool IsSuspect(BucketId bucket);
+
+ private:
+  void OnLinkReady(NodeLink& link) override;
+  void OnLinkClosed(NodeLink& link, const absl::Status& reason) override;
+  void OnReply(NodeLink& link, const Reply& reply) override;
+  void OnMapReply(const MapDelta& delta) override { routes_.ApplyDelta(delta); }
+
+  PairQueue* FindQueue(const Route& route) const;
+  PairQueue* GetQueue(const Route& route);
+  void RouteRequest(BucketRequest& request);
+  void DelayRequest(BucketRequest& request);
+  void SendRequest(BucketRequest& request);
+  void SendWaiting(PairQueue& queue);
+  void Detach(BucketRequest& request);
+  void Complete(BucketRequest& request, const Reply& reply);
+  void HandleWrongRoute(BucketRequest& request, const Reply& reply);
+  void RedriveRequests();
+  void CheckProgress();
+
+  Runtime& runtime_;
+  const ClientCoreOptions& options_;
+  const ClusterMap& map_;
+  Observer& observer_;
+  LinkPool links_;
+  RouteTracker routes_;
+  // Indexed by primary; each element lists that node's queues with their backup.
+  std::vector<std::vector<std::pair<NodeId, std::unique_ptr<PairQueue>>>> queues_;
+  IntrusiveList<BucketRequest> submitted_;  // Oldest first.
+  IntrusiveList<BucketRequest> delayed_;
+  absl::flat_hash_map<uint64_t, BucketRequest*> in_flight_;
+  uint64_t last_request_id_ = 0;
+  Duration round_trip_ = std::chrono::milliseconds(1);
+  Timer redrive_timer_;
+  Timer progress_timer_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CLIENT_DISPATCHER_H_

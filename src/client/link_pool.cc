@@ -1,0 +1,46 @@
+#include "client/link_pool.h"
+
+namespace pairkv {
+namespace {
+
+uint64_t GenerateClientId(Runtime& runtime) { return runtime.GenerateRandom() | 1U; }
+
+}  // namespace
+
+LinkPool::LinkPool(Runtime& runtime, const ClientCoreOptions& options, const ClusterMap& map,
+                   NodeLink::Handler& handler)
+    : runtime_(runtime),
+      options_(options),
+      map_(map),
+      handler_(handler),
+      client_id_(GenerateClientId(runtime)) {
+  for (const std::string& address : options.seed_addresses) {
+    // With `client_id_`, a seed's channel and the same node's request channel would fence each
+    // other.
+    seeds_.push_back(std::make_unique<NodeLink>(runtime, map, kNoNode, GenerateClientId(runtime),
+                                                options.password, handler));
+    seeds_.back()->SetEndpoint(address, 0);
+  }
+}
+
+void LinkPool::UpdateEndpoints() {
+  for (const NodeInfo& info : map_.nodes()) {
+    const bool should_connect = options_.connect_eagerly && info.is_up;
+    NodeLink* link = should_connect ? GetLink(info.node) : FindLink(info.node);
+    if (link == nullptr) continue;
+    link->SetEndpoint(info.address, info.incarnation);
+    if (should_connect) link->Connect();
+  }
+}
+
+NodeLink* LinkPool::CreateLink(NodeId node) {
+  const NodeInfo* info = map_.FindNode(node);
+  if (info == nullptr) return nullptr;
+  if (node >= links_.size()) links_.resize(node + 1);
+  links_[node] =
+      std::make_unique<NodeLink>(runtime_, map_, node, client_id_, options_.password, handler_);
+  links_[node]->SetEndpoint(info->address, info->incarnation);
+  return links_[node].get();
+}
+
+}  // namespace pairkv

@@ -1,0 +1,78 @@
+// A client's channel to one node: connecting on demand, reconnecting and refreshing.
+#ifndef PAIRKV_CLIENT_NODE_LINK_H_
+#define PAIRKV_CLIENT_NODE_LINK_H_
+
+#include <memory>
+#include <string>
+
+#include "protocol/channel.h"
+#include "protocol/client_messages.h"
+
+namespace pairkv {
+
+class NodeLink final : private Channel::Handler {
+ public:
+  // No callback may destroy the link.
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    // PrepareToSend would now return true.
+    virtual void OnLinkReady(NodeLink& link) = 0;
+    virtual void OnLinkClosed(NodeLink& link, const absl::Status& reason) = 0;
+    virtual void OnReply(NodeLink& link, const Reply& reply) = 0;
+    virtual void OnMapReply(const MapDelta& delta) = 0;
+  };
+
+  // `node` is kNoNode for a seed. `map` and `handler` outlive the link.
+  NodeLink(Runtime& runtime, const ClusterMap& map, NodeId node, uint64_t client_id,
+           std::string password, Handler& handler);
+
+  NodeId node() const { return hello_.target_node; }
+  const std::string& address() const { return address_; }
+  bool is_open() const { return channel_ != nullptr && channel_->is_open(); }
+  // True from the loss of a channel until the next one opens.
+  bool has_failed() const { return has_failed_; }
+  bool is_awaiting_map() const { return is_awaiting_map_; }
+  // Identifies the current channel. Requests sent with an older value will get no reply.
+  uint64_t generation() const { return hello_.generation; }
+  uint64_t node_time_ms() const { return node_time_ms_; }
+
+  // Disconnects if either value differs from the previous call's.
+  void SetEndpoint(const std::string& address, Incarnation incarnation);
+  // Drops the channel without a callback.
+  void Disconnect();
+  // Does nothing if a channel exists. After a failure the attempt is delayed.
+  void Connect();
+  // Returns true if Send is allowed. Otherwise OnLinkReady or OnLinkClosed follows.
+  bool PrepareToSend();
+  void Send(const Request& request) { channel_->Send(request); }
+  // Asks for the changes after the map's version, connecting first if needed.
+  void RequestMap(bool wait_for_change);
+
+ private:
+  void OnOpen(Channel& channel) override;
+  bool OnMessage(Channel& channel, MessageType type, std::string_view payload) override;
+  void OnClose(Channel& channel, const absl::Status& reason) override;
+  void RecordNodeTime(uint64_t node_time_ms);
+
+  Runtime& runtime_;
+  const ClusterMap& map_;
+  Handler& handler_;
+  Hello hello_;
+  std::string address_;
+  Incarnation incarnation_ = 0;
+  std::unique_ptr<Channel> channel_;
+  uint64_t node_time_ms_ = 0;
+  Time last_receive_time_{};
+  bool is_refreshing_ = false;
+  bool is_awaiting_map_ = false;
+  bool wait_for_change_ = false;
+  bool has_failed_ = false;
+  uint32_t failure_count_ = 0;
+  Time next_connect_time_{};
+  Timer connect_timer_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CLIENT_NODE_LINK_H_

@@ -1,0 +1,49 @@
+#include "client/operation_codec.h"
+
+namespace pairkv {
+
+std::optional<Result> FindViolation(std::span<const Operation> operations) {
+  size_t byte_count = 0;
+  for (size_t index = 0; index < operations.size(); ++index) {
+    const Operation& operation = operations[index];
+    byte_count += operation.key.size() + operation.field.size() + operation.value.size();
+    if (operation.code >= OpCode::kStoreResults) {
+      return MakeInvalidResult(ErrorCode::kInvalidOperation, index);
+    }
+    if (operation.key.size() > kMaxKeyBytes || operation.field.size() > kMaxKeyBytes) {
+      return MakeInvalidResult(ErrorCode::kKeyTooLarge, index);
+    }
+    if (operation.value.size() > kMaxValueBytes) {
+      return MakeInvalidResult(ErrorCode::kValueTooLarge, index);
+    }
+    if (byte_count > kMaxTransactionBytes || index == kMaxOperationCount) {
+      return MakeInvalidResult(ErrorCode::kTransactionTooLarge, index);
+    }
+  }
+  return std::nullopt;
+}
+
+bool ConvertResult(OpCode code, const ResultView& view, OperationResult& result) {
+  result.found = view.found;
+  result.version = view.version;
+  result.number = view.number;
+  if (code != OpCode::kHashGetAll) {
+    result.value = view.value;
+    return true;
+  }
+  result.items.clear();
+  Decoder decoder(view.value);
+  while (!decoder.empty()) decoder.Read(result.items.emplace_back());
+  return decoder.ok();
+}
+
+std::optional<Result> ConvertFailure(const Reply& reply, size_t failed_index) {
+  if (reply.code == ReplyCode::kInvalid) return MakeInvalidResult(reply.error, failed_index);
+  ResultView view;
+  if (!Decode(reply.body, view)) return std::nullopt;
+  Result result{.outcome = Outcome::kCheckFailed, .failed_index = failed_index};
+  ConvertResult(OpCode::kGet, view, result.current);
+  return result;
+}
+
+}  // namespace pairkv

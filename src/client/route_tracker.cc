@@ -1,0 +1,140 @@
+#include "client/route_tracker.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "client/backoff.h"
+
+namespace pairkv {
+namespace {
+
+constexpr Duration kSeedInterval = std::chrono::milliseconds(100);
+constexpr Duration kPullJitter = std::chrono::milliseconds(20);
+constexpr Duration kMinPullInterval = std::chrono::milliseconds(50);
+constexpr Duration kMinPollInterval = std::chrono::milliseconds(5);
+// A long poll on a paused node looks like one without news, so another node is added this often.
+constexpr Duration kExtraPollInterval = std::chrono::milliseconds(200);
+constexpr Duration kLongPollDuration = std::chrono::seconds(1);
+constexpr uint32_t kUnansweredRoundsBeforeSeeds = 8;
+
+}  // namespace
+
+std::shared_ptr<SharedMap> CreateSharedMap() { return std::make_shared<SharedMap>(); }
+
+RouteTracker::RouteTracker(Runtime& runtime, SharedMap& shared, LinkPool& links, Callback on_change)
+    : runtime_(runtime),
+      shared_(shared),
+      links_(links),
+      change_timer_(runtime,
+                    [this, on_change = std::move(on_change)]() mutable {
+                      for (const auto& seed : links_.seeds()) seed->Disconnect();
+                      links_.UpdateEndpoints();
+                      on_change();
+                    }),
+      bootstrap_timer_(runtime, [this] { Bootstrap(); }),
+      next_seed_index_(static_cast<uint32_t>(runtime.GenerateRandom())),
+      pull_timer_(runtime, [this] { PullMap(); }) {
+  shared_.change_timers.push_back(&change_timer_);
+  if (has_map()) {
+    change_timer_.Defer();
+  } else if (shared_.change_timers.size() == 1) {
+    Bootstrap();
+  } else {
+    bootstrap_timer_.Start(kSeedInterval);
+  }
+}
+
+RouteTracker::~RouteTracker() { std::erase(shared_.change_timers, &change_timer_); }
+
+void RouteTracker::ApplyDelta(const MapDelta& delta) {
+  unanswered_round_count_ = 0;
+  const bool is_newer = !has_map() || delta.version > shared_.map.version();
+  if (is_newer && shared_.map.Apply(delta)) NotifyTrackers();
+}
+
+void RouteTracker::LearnRoute(const Route& route) {
+  if (shared_.map.LearnRoute(route)) NotifyTrackers();
+}
+
+void RouteTracker::NotifyTrackers() {
+  for (Timer* timer : shared_.change_timers) timer->Defer();
+}
+
+void RouteTracker::SchedulePull(NodeId node, MapVersion version) {
+  pull_node_ = node;
+  pull_version_ = version;
+  if (pull_timer_.is_running()) return;
+  pull_timer_.Start(std::max(next_pull_time_ - runtime_.GetTime(), Duration::zero()) +
+                    DrawBackoff(runtime_, kPullJitter, 0, kPullJitter));
+}
+
+void RouteTracker::PullMap() {
+  NodeLink* link = links_.FindLink(pull_node_);
+  if (pull_version_ <= shared_.map.version() || link == nullptr) return;
+  next_pull_time_ = runtime_.GetTime() + kMinPullInterval;
+  runtime_.counters().Increment("client_map_pulls");
+  link->RequestMap(/*wait_for_change=*/false);
+}
+
+void RouteTracker::WatchForChange(BucketId bucket) {
+  const Duration elapsed = runtime_.GetTime() - last_poll_time_;
+  const bool has_open_poll =
+      polled_version_ == shared_.map.version() && elapsed < kLongPollDuration;
+  if (elapsed < (has_open_poll ? kExtraPollInterval : kMinPollInterval)) return;
+  last_poll_time_ = runtime_.GetTime();
+  polled_version_ = shared_.map.version();
+
+  // The backup is the first to learn of its primary's failure, but may be the failed node itself.
+  const Route& route = shared_.map.GetRoute(bucket);
+  NodeLink* other = ChooseNodeOutside(route, /*prefer_open=*/!has_open_poll);
+  if (other != nullptr) PollNode(*other);
+  if (!has_open_poll || other == nullptr) {
+    if (NodeLink* backup = links_.GetLink(route.backup.node)) PollNode(*backup);
+  }
+  if (other == nullptr) {
+    if (NodeLink* primary = links_.GetLink(route.primary.node)) PollNode(*primary);
+  }
+  if (++unanswered_round_count_ > kUnansweredRoundsBeforeSeeds || route.epoch == 0) PollNextSeed();
+}
+
+void RouteTracker::HandleClosedLink(const NodeLink& link) {
+  polled_version_ = 0;
+  if (link.node() == kNoNode && !has_map()) PollNextSeed();
+}
+
+void RouteTracker::Bootstrap() {
+  if (has_map()) return;
+  PollNextSeed();
+  bootstrap_timer_.Start(kSeedInterval);
+}
+
+void RouteTracker::PollNextSeed() {
+  const auto& seeds = links_.seeds();
+  if (seeds.empty()) return;
+  NodeLink& seed = *seeds[next_seed_index_++ % seeds.size()];
+  if (!seed.is_awaiting_map()) seed.RequestMap(/*wait_for_change=*/true);
+}
+
+void RouteTracker::PollNode(NodeLink& link) {
+  // The reply to an outstanding request triggers the next round if it has news.
+  if (link.is_awaiting_map()) return;
+  runtime_.counters().Increment("client_map_polls");
+  link.RequestMap(/*wait_for_change=*/true);
+}
+
+NodeLink* RouteTracker::ChooseNodeOutside(const Route& route, bool prefer_open) {
+  const std::vector<NodeInfo>& nodes = shared_.map.nodes();
+  const uint64_t start = static_cast<uint32_t>(runtime_.GenerateRandom());
+  NodeId fallback = kNoNode;
+  for (size_t offset = 0; offset < nodes.size(); ++offset) {
+    const NodeInfo& info = nodes[(start + offset) % nodes.size()];
+    if (!info.is_up || info.node == route.primary.node || info.node == route.backup.node) continue;
+    NodeLink* link = links_.FindLink(info.node);
+    if (link != nullptr && link->is_awaiting_map()) continue;
+    if (!prefer_open || (link != nullptr && link->is_open())) return links_.GetLink(info.node);
+    if (fallback == kNoNode) fallback = info.node;
+  }
+  return links_.GetLink(fallback);
+}
+
+}  // namespace pairkv

@@ -1,0 +1,63 @@
+// Keeps a client's cluster map current. See journal/route-discovery.md.
+#ifndef PAIRKV_CLIENT_ROUTE_TRACKER_H_
+#define PAIRKV_CLIENT_ROUTE_TRACKER_H_
+
+#include <vector>
+
+#include "client/link_pool.h"
+
+namespace pairkv {
+
+struct SharedMap {
+  ClusterMap map;
+  std::vector<Timer*> change_timers;  // One for each RouteTracker.
+};
+
+class RouteTracker {
+ public:
+  // Starts fetching the first map. `on_change` runs deferred after any change of the map.
+  RouteTracker(Runtime& runtime, SharedMap& shared, LinkPool& links, Callback on_change);
+  ~RouteTracker();
+
+  void ApplyDelta(const MapDelta& delta);
+  void LearnRoute(const Route& route);
+  // Schedules a rate-limited pull from `node` if its map is newer.
+  void RecordNodeVersion(NodeId node, MapVersion version) {
+    if (version > shared_.map.version()) [[unlikely]] {
+      SchedulePull(node, version);
+    }
+  }
+  // Keeps long polls open on other nodes. Call it repeatedly while a request to `bucket` stalls.
+  void WatchForChange(BucketId bucket);
+  void HandleClosedLink(const NodeLink& link);
+
+ private:
+  bool has_map() const { return shared_.map.bucket_count() != 0; }
+  void NotifyTrackers();
+  void SchedulePull(NodeId node, MapVersion version);
+  void PullMap();
+  void Bootstrap();
+  void PollNextSeed();
+  void PollNode(NodeLink& link);
+  NodeLink* ChooseNodeOutside(const Route& route, bool prefer_open);
+
+  Runtime& runtime_;
+  SharedMap& shared_;
+  LinkPool& links_;
+  Timer change_timer_;
+  Timer bootstrap_timer_;
+  size_t next_seed_index_;
+
+  Timer pull_timer_;
+  NodeId pull_node_ = kNoNode;
+  MapVersion pull_version_ = 0;
+  Time next_pull_time_{};
+
+  MapVersion polled_version_ = 0;  // 0 if no poll is believed to be open.
+  Time last_poll_time_ = Time::min() / 2;
+  uint32_t unanswered_round_count_ = 0;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CLIENT_ROUTE_TRACKER_H_

@@ -1,0 +1,248 @@
+#include "client/write_call.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "client/operation_codec.h"
+#include "common/planted_bug.h"
+
+namespace pairkv {
+namespace {
+
+// Probes run one after another, so a large transaction checks only some of its participants.
+constexpr size_t kMaxProbeCount = 6;
+
+}  // namespace
+
+WriteCall::WriteCall(CallContext& context, std::vector<Operation> operations, CallOptions options,
+                     ClientCore::ResultCallback done)
+    : TransactionCall(context, std::move(operations), options.timeout, std::move(done)),
+      options_(std::move(options)) {}
+
+bool WriteCall::Validate() {
+  if (options_.token.size() > kMaxKeyBytes) {
+    FinishWith(MakeInvalidResult(ErrorCode::kKeyTooLarge));
+    return false;
+  }
+  return ValidateOperations();
+}
+
+void WriteCall::Start() {
+  body_ = EncodeOperations();
+  if (!options_.token.empty()) {
+    token_ = std::make_unique<Token>(options_.token, body_, context().options.token_retention);
+    Encoder encoder(context().encode_buffer);
+    encoder.Write(Token::kGuardOperationCount + operations().size());
+    token_->EncodeGuard(encoder);
+    for (const Operation& operation : operations()) encoder.Write(ToView(operation));
+    body_ = TakeEncodedBytes();
+  }
+  ChooseHome();
+  if (!RefuseIfOverloaded(home_)) BeginAttempt(/*probe_all=*/false);
+}
+
+void WriteCall::Abort(ErrorCode error) {
+  // Without a sealed record, an earlier or concurrent call with the same token may have applied.
+  if (!options_.token.empty() || phase_ == Phase::kResolve ||
+      (phase_ == Phase::kExecute && request_.is_in_flight())) {
+    context().runtime.counters().Increment("client_unknown_outcomes");
+    FinishWith({.outcome = Outcome::kUnknown, .error = error});
+  } else if (error != ErrorCode::kNone) {
+    FinishWith(MakeInvalidResult(error));
+  } else if (has_conflicted_) {
+    FinishWith({.outcome = Outcome::kConflict, .failed_index = conflict_index_});
+  } else {
+    FinishWith({.outcome = Outcome::kUnavailable});
+  }
+}
+
+bool WriteCall::IsEvictable() const {
+  // A call with a token ends in kUnknown, but resending it is safe.
+  return phase_ <= Phase::kExecute && !request_.is_in_flight();
+}
+
+void WriteCall::OnReply(const Reply& reply) {
+  switch (phase_) {
+    case Phase::kProbe:
+      return SendProbeOrAttempt();
+    case Phase::kExecute:
+      return HandleExecuteReply(reply);
+    case Phase::kResolve:
+      return HandleResolveReply(reply);
+    case Phase::kSeal:
+      return HandleSealReply(reply);
+  }
+}
+
+void WriteCall::Retry() {
+  if (phase_ != Phase::kExecute) return SendAuxiliaryRequest();
+  ChooseHome();
+  BeginAttempt(/*probe_all=*/was_unavailable_);
+}
+
+void WriteCall::ChooseHome() {
+  if (operations().empty()) {
+    home_ = ComputeKeyBucket(token_->key());
+    return;
+  }
+  const auto first_write = std::find_if(operations().begin(), operations().end(),
+                                        [](const Operation& each) { return IsWrite(each.code); });
+  const size_t default_index =
+      static_cast<size_t>(first_write - operations().begin()) % operations().size();
+  home_ = ComputeKeyBucket(operations()[ChooseHomeOperation(default_index)].key);
+}
+
+void WriteCall::BeginAttempt(bool probe_all) {
+  const auto consider_key = [&](std::string_view key) {
+    if (probe_keys_.size() == kMaxProbeCount) return;
+    const BucketId bucket = ComputeKeyBucket(key);
+    if (bucket == home_ || !(probe_all || dispatcher().IsSuspect(bucket))) return;
+    const auto is_same_bucket = [&](std::string_view other) {
+      return ComputeKeyBucket(other) == bucket;
+    };
+    if (std::none_of(probe_keys_.begin(), probe_keys_.end(), is_same_bucket)) {
+      probe_keys_.push_back(key);
+    }
+  };
+  if (token_ != nullptr) consider_key(token_->key());
+  if (operations().size() > 1) {
+    for (const Operation& operation : operations()) consider_key(operation.key);
+  }
+  SendProbeOrAttempt();
+}
+
+void WriteCall::SendProbeOrAttempt() {
+  if (probe_keys_.empty()) {
+    phase_ = Phase::kExecute;
+    dispatcher().Submit(request_, {RequestKind::kExecute, home_, body_, /*is_idempotent=*/false});
+    return;
+  }
+  context().runtime.counters().Increment("client_probes");
+  phase_ = Phase::kProbe;
+  const std::string_view key = probe_keys_.back();
+  probe_keys_.pop_back();
+  auxiliary_body_ = EncodeToString(size_t{1}, OperationView{.code = OpCode::kGetType, .key = key});
+  dispatcher().Submit(request_, {RequestKind::kExecute, ComputeKeyBucket(key), auxiliary_body_});
+}
+
+void WriteCall::SendAuxiliaryRequest() {
+  if (phase_ == Phase::kResolve) {
+    dispatcher().Submit(request_, {RequestKind::kResolve, home_, auxiliary_body_});
+  } else {
+    dispatcher().Submit(request_,
+                        {RequestKind::kExecute, ComputeKeyBucket(token_->key()), auxiliary_body_});
+  }
+}
+
+void WriteCall::HandleExecuteReply(const Reply& reply) {
+  was_unavailable_ = reply.code == ReplyCode::kUnavailable;
+  has_conflicted_ = reply.code == ReplyCode::kConflict;
+  switch (reply.code) {
+    case ReplyCode::kOk:
+      return FinishCommitted(reply.body);
+    case ReplyCode::kConflict:
+      return HandleConflict(reply);
+    case ReplyCode::kCheckFailed:
+    case ReplyCode::kInvalid: {
+      const size_t index = ToUserIndex(reply.failed_index);
+      std::optional<Result> failure = ConvertFailure(reply, index);
+      if (!failure) return Abort(ErrorCode::kNone);
+      if (token_ != nullptr && reply.code == ReplyCode::kCheckFailed && reply.failed_index == 0) {
+        return FinishFromRecord(failure->current.value);
+      }
+      RecordFailureHeat(reply, index);
+      return FinishFailed(*std::move(failure));
+    }
+    case ReplyCode::kUnavailable:
+    case ReplyCode::kOverloaded:
+      return RetryWithBackoff(reply.code);
+    default:
+      if (IsPlanted(PlantedBug::kResendWithoutResolve)) return Retry();
+      context().runtime.counters().Increment("client_resolves");
+      phase_ = Phase::kResolve;
+      auxiliary_body_ = EncodeToString(request_.attempt());
+      return SendAuxiliaryRequest();
+  }
+}
+
+void WriteCall::HandleConflict(const Reply& reply) {
+  context().runtime.counters().Increment("client_conflicts");
+  // A lock on the token belongs to another send of this call, whose outcome is the one to report.
+  if (token_ != nullptr && reply.failed_index < Token::kGuardOperationCount) {
+    return RetryWithBackoff(reply.code);
+  }
+  conflict_index_ = ToUserIndex(reply.failed_index);
+  RecordFailureHeat(reply, conflict_index_);
+  if (!options_.retry_conflicts) {
+    return FinishFailed({.outcome = Outcome::kConflict, .failed_index = conflict_index_});
+  }
+  const BackoffPolicy policy = context().options.backoff_policy;
+  if (policy == BackoffPolicy::kWaitForUnlock && !operations().empty()) {
+    probe_keys_.push_back(operations()[conflict_index_].key);
+  }
+  ScheduleRetry(
+      DrawConflictBackoff(context().runtime, policy, dispatcher().round_trip(), conflict_count_++));
+}
+
+void WriteCall::HandleResolveReply(const Reply& reply) {
+  switch (reply.code) {
+    case ReplyCode::kOk:
+      context().runtime.counters().Increment("client_resolved_committed");
+      return FinishCommitted(reply.body);
+    case ReplyCode::kNotApplied:
+      context().runtime.counters().Increment("client_resolved_not_applied");
+      phase_ = Phase::kExecute;
+      return ScheduleRetry(Duration::zero());
+    case ReplyCode::kUnknown:
+    case ReplyCode::kInvalid:
+      return Abort(reply.error);
+    default:
+      // Not charged to the retry budget: giving up would leave the outcome unknown.
+      return RetryWithBackoff(ReplyCode::kPending);
+  }
+}
+
+void WriteCall::HandleSealReply(const Reply& reply) {
+  if (reply.code == ReplyCode::kInvalid) return Abort(reply.error);
+  if (reply.code != ReplyCode::kOk) return RetryWithBackoff(ReplyCode::kPending);
+  ResultView previous;
+  size_t operation_count = 0;
+  OperationView seal;
+  if (!Decode(reply.body, previous) || !Decode(auxiliary_body_, operation_count, seal)) {
+    return Abort(ErrorCode::kNone);
+  }
+  FinishFromRecord(previous.found ? previous.value : seal.value);
+}
+
+void WriteCall::FinishCommitted(std::string_view body) {
+  Decoder decoder(body);
+  if (token_ != nullptr) {
+    ResultView ignored;
+    for (uint32_t index = 0; index < Token::kGuardOperationCount; ++index) decoder.Read(ignored);
+  }
+  if (!TryFinishCommitted(decoder)) FinishWith({.outcome = Outcome::kUnknown});
+}
+
+void WriteCall::FinishFromRecord(std::string_view value) {
+  if (phase_ == Phase::kExecute) context().runtime.counters().Increment("client_token_replays");
+  std::optional<Token::Record> record = token_->DecodeRecord(value);
+  if (!record) return Abort(ErrorCode::kNone);
+  if (record->failure) return FinishWith(*std::move(record->failure));
+  FinishCommitted(record->results);
+}
+
+void WriteCall::FinishFailed(Result failure) {
+  if (token_ == nullptr) return FinishWith(std::move(failure));
+  context().runtime.counters().Increment("client_token_seals");
+  phase_ = Phase::kSeal;
+  auxiliary_body_ = token_->EncodeSeal(failure);
+  SendAuxiliaryRequest();
+}
+
+size_t WriteCall::ToUserIndex(uint32_t wire_index) const {
+  const uint32_t guard_count = token_ != nullptr ? Token::kGuardOperationCount : 0;
+  if (wire_index < guard_count || operations().empty()) return 0;
+  return std::min<size_t>(wire_index - guard_count, operations().size() - 1);
+}
+
+}  // namespace pairkv

@@ -1,0 +1,68 @@
+// A transaction that writes or has a token. See journal/at-most-once.md.
+#ifndef PAIRKV_CLIENT_WRITE_CALL_H_
+#define PAIRKV_CLIENT_WRITE_CALL_H_
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/token.h"
+#include "client/transaction_call.h"
+
+namespace pairkv {
+
+// At most one attempt is unresolved at any time, and a new one starts only after a node has said
+// that the previous one did not and will not apply.
+class WriteCall final : public TransactionCall, private BucketRequest::Handler {
+ public:
+  WriteCall(CallContext& context, std::vector<Operation> operations, CallOptions options,
+            ClientCore::ResultCallback done);
+
+  bool Validate() override;
+  void Start() override;
+  void Abort(ErrorCode error) override;
+  bool IsEvictable() const override;
+
+ private:
+  enum class Phase : uint8_t {
+    kProbe,    // Reading a key, to wait for its bucket or its lock without holding other locks.
+    kExecute,  // Before, during or between attempts.
+    kResolve,  // Asking for the outcome of an attempt that has none.
+    kSeal,     // Storing a failure under the token.
+  };
+
+  void OnReply(const Reply& reply) override;
+  void CancelRequests() override { dispatcher().Cancel(request_); }
+  void Retry() override;
+
+  void ChooseHome();
+  // Probes the participants that are suspect, or `probe_all` of them, and then executes.
+  void BeginAttempt(bool probe_all);
+  void SendProbeOrAttempt();
+  void SendAuxiliaryRequest();
+  void HandleExecuteReply(const Reply& reply);
+  void HandleConflict(const Reply& reply);
+  void HandleResolveReply(const Reply& reply);
+  void HandleSealReply(const Reply& reply);
+  void FinishCommitted(std::string_view body);
+  void FinishFromRecord(std::string_view value);
+  void FinishFailed(Result failure);
+  size_t ToUserIndex(uint32_t wire_index) const;
+
+  CallOptions options_;
+  std::unique_ptr<Token> token_;
+  BucketRequest request_{*this};
+  Phase phase_ = Phase::kExecute;
+  BucketId home_ = 0;
+  std::string body_;
+  std::string auxiliary_body_;                // Of the probe, resolve or seal request.
+  std::vector<std::string_view> probe_keys_;  // Still to be read before the next attempt.
+  bool was_unavailable_ = false;              // The last attempt's reply was kUnavailable.
+  bool has_conflicted_ = false;               // The last attempt's reply was kConflict.
+  uint32_t conflict_count_ = 0;
+  size_t conflict_index_ = 0;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CLIENT_WRITE_CALL_H_
