@@ -20,8 +20,11 @@ struct TlsOptions {
 
 struct EventLoopOptions {
   TlsOptions tls;
+  // If false, or if the system refuses io_uring, a thread performs Disk::Write.
+  bool use_io_uring_for_disk = true;
 };
 
+// Must outlive its connections, listeners, disks and timers.
 class EventLoop : public Runtime {
  public:
   static absl::StatusOr<std::unique_ptr<EventLoop>> Create(const EventLoopOptions& options = {});

@@ -1,0 +1,1 @@
+pairkv_add_module(runtime pairkv_common OpenSSL::SSL Threads::Threads uring)

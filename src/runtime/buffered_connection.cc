@@ -1,0 +1,163 @@
+#include "runtime/buffered_connection.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace pairkv {
+namespace {
+
+constexpr size_t kMaxSpareBytes = size_t{2} << 20U;
+constexpr size_t kMaxSpareBufferBytes = size_t{512} << 10U;
+
+}  // namespace
+
+void FlushQueue::FlushConnections() {
+  const size_t count = connections_.size();
+  for (size_t index = 0; index < count; ++index) {
+    BufferedConnection* connection = std::exchange(connections_[index], nullptr);
+    if (connection == nullptr) continue;
+    connection->is_flush_queued_ = false;
+    if (connection->has_failed_ || connection->output_.empty()) {
+      connection->ConsumeOutput(connection->output_.size());
+    } else {
+      connection->Flush();
+    }
+  }
+  connections_.erase(connections_.begin(), connections_.begin() + static_cast<ptrdiff_t>(count));
+}
+
+BufferedConnection::BufferedConnection(Runtime& runtime, FlushQueue& flush_queue)
+    : flush_queue_(flush_queue),
+      input_timer_(runtime, [this] { DeliverPendingInput(); }),
+      drain_timer_(runtime, [this] { ReportDrained(); }) {}
+
+BufferedConnection::~BufferedConnection() {
+  if (destroyed_flag_ != nullptr) *destroyed_flag_ = true;
+  if (is_flush_queued_) {
+    *std::find(flush_queue_.connections_.rbegin(), flush_queue_.connections_.rend(), this) =
+        nullptr;
+  }
+}
+
+ByteBuffer& BufferedConnection::GetOutput() {
+  if (!is_flush_queued_) {
+    RequestFlush();
+    if (output_.capacity() == 0 && !flush_queue_.spare_buffers_.empty()) {
+      output_ = std::move(flush_queue_.spare_buffers_.back());
+      flush_queue_.spare_buffers_.pop_back();
+      flush_queue_.spare_bytes_ -= output_.capacity();
+    }
+  }
+  return output_;
+}
+
+void BufferedConnection::NotifyWhenDrained() {
+  is_drain_requested_ = true;
+  RequestFlush();
+}
+
+void BufferedConnection::SetReadingPaused(bool paused) {
+  if (std::exchange(is_paused_, paused) == paused || paused) return;
+  if (destroyed_flag_ != nullptr || !input_.empty() || !close_reason_.ok() || is_input_blocked_) {
+    is_input_pending_ = true;
+    input_timer_.Defer();
+  }
+}
+
+void BufferedConnection::RequestFlush() {
+  if (!std::exchange(is_flush_queued_, true)) flush_queue_.connections_.push_back(this);
+}
+
+void BufferedConnection::ConsumeOutput(size_t byte_count) {
+  output_.Consume(byte_count);
+  if (!output_.empty()) return;
+  const size_t capacity = output_.capacity();
+  if (capacity > 0 && capacity <= kMaxSpareBufferBytes &&
+      flush_queue_.spare_bytes_ + capacity <= kMaxSpareBytes) {
+    flush_queue_.spare_bytes_ += capacity;
+    flush_queue_.spare_buffers_.push_back(std::move(output_));
+  }
+  output_.Reset(0);
+  if (is_drain_requested_) drain_timer_.Start(Duration::zero());
+}
+
+void BufferedConnection::DeliverInput(std::string_view bytes) {
+  if (is_paused_) {
+    QueueInput(bytes);
+  } else if (!is_close_reported_) {
+    CallOnData(bytes);
+  }
+}
+
+void BufferedConnection::QueueInput(std::string_view bytes) {
+  input_.Append(bytes);
+  is_input_pending_ = true;
+  if (!is_paused_) {
+    input_timer_.Defer();
+  } else if (!std::exchange(is_input_blocked_, true)) {
+    SetInputBlocked(true);
+  }
+}
+
+void BufferedConnection::EndInput() {
+  close_reason_.Update(absl::OutOfRangeError("the peer closed the connection"));
+  input_timer_.Defer();
+}
+
+void BufferedConnection::Fail(const absl::Status& reason) {
+  if (std::exchange(has_failed_, true)) return;
+  close_reason_ = reason;
+  RequestFlush();
+  // Not deferred: a handler that reconnects at once must not keep one iteration from ending.
+  input_timer_.Start(Duration::zero());
+}
+
+bool BufferedConnection::CallOnData(std::string_view bytes) {
+  PAIRKV_CHECK(handler_ != nullptr, "SetHandler was not called");
+  // A local owner keeps the handler's view valid even if it destroys this connection.
+  ByteBuffer buffered = std::move(input_);
+  if (!buffered.empty()) {
+    buffered.Append(bytes);
+    bytes = buffered.view();
+  }
+  is_input_pending_ = false;
+  if (bytes.empty()) return true;
+  bool destroyed = false;
+  destroyed_flag_ = &destroyed;
+  const size_t consumed_bytes = handler_->OnData(bytes);
+  if (destroyed) return false;
+  destroyed_flag_ = nullptr;
+  PAIRKV_CHECK(consumed_bytes <= bytes.size(), "consumed {} of {}", consumed_bytes, bytes.size());
+  if (consumed_bytes == bytes.size()) return true;
+  if (buffered.empty()) {
+    buffered.Append(bytes.substr(consumed_bytes));
+  } else {
+    buffered.Consume(consumed_bytes);
+  }
+  buffered.Append(input_.view());  // Input that was queued during the call.
+  input_ = std::move(buffered);
+  return true;
+}
+
+void BufferedConnection::DeliverPendingInput() {
+  if (is_close_reported_) return;
+  if (is_input_pending_ && !is_paused_ && !CallOnData({})) return;
+  if (!has_failed_) {
+    if (is_paused_ || is_input_pending_) return;
+    if (std::exchange(is_input_blocked_, false)) SetInputBlocked(false);
+  }
+  if (close_reason_.ok()) return;
+  PAIRKV_CHECK(handler_ != nullptr, "SetHandler was not called");
+  is_close_reported_ = true;
+  is_end_of_input_reported_ = !has_failed_;
+  handler_->OnClosed(absl::Status(close_reason_));
+}
+
+void BufferedConnection::ReportDrained() {
+  // A handler that was told of the end of input learns of a later failure only by this call.
+  if (has_failed_ && !is_end_of_input_reported_) return;
+  if (GetUnsentBytes() == 0 && std::exchange(is_drain_requested_, false)) handler_->OnDrained();
+}
+
+}  // namespace pairkv

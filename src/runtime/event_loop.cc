@@ -1,0 +1,205 @@
+#include "runtime/event_loop.h"
+
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+#include <mutex>
+#include <random>
+
+#include "runtime/file_descriptor.h"
+#include "runtime/file_disk.h"
+#include "runtime/tcp.h"
+#include "runtime/timer_queue.h"
+
+namespace pairkv {
+namespace {
+
+constexpr Duration kMaxWaitTimeout = std::chrono::hours(1);
+constexpr Duration kMaxTimerDelay = std::chrono::hours(24 * 365 * 100);
+// A wait that returns this much too late indicates that the process was paused.
+constexpr Duration kPauseThreshold = std::chrono::milliseconds(10);
+
+std::atomic<EventLoop*> signal_target = nullptr;
+
+void HandleStopSignal(int /*signal_number*/) {
+  const int saved_errno = errno;
+  if (EventLoop* loop = signal_target.load()) loop->Stop();
+  errno = saved_errno;
+}
+
+template <typename Clock>
+Duration ReadClock() {
+  return std::chrono::duration_cast<Duration>(Clock::now().time_since_epoch());
+}
+
+std::mt19937_64 CreateRandomGenerator() {
+  std::random_device device("/dev/urandom");
+  std::seed_seq seed{device(), device(), device(), device(), device(), device()};
+  return std::mt19937_64(seed);
+}
+
+class LinuxEventLoop final : public EventLoop {
+ public:
+  LinuxEventLoop(EventLoopOptions options, std::unique_ptr<Poller> poller, FileDescriptor wakeup)
+      : options_(std::move(options)),
+        poller_(std::move(poller)),
+        wakeup_(std::move(wakeup)),
+        wakeup_watcher_(*poller_, wakeup_.get(), [this] { RunPosted(); }) {
+    const int error = wakeup_watcher_.SetEnabled(true);
+    PAIRKV_CHECK(error == 0, "watching the eventfd failed: errno={}", error);
+  }
+
+  ~LinuxEventLoop() override {
+    EventLoop* expected = this;
+    signal_target.compare_exchange_strong(expected, nullptr);
+    // Callbacks may own connections, which need the other members.
+    TakePosted();
+    timers_.CancelAll();
+  }
+
+  Time GetTime() const override {
+    return is_running_ ? cached_time_ : ReadClock<std::chrono::steady_clock>();
+  }
+  int64_t GetUnixTimeMs() const override {
+    if (!is_running_ || unix_time_ms_ == 0) {
+      unix_time_ms_ = ToMilliseconds(ReadClock<std::chrono::system_clock>());
+    }
+    return unix_time_ms_;
+  }
+  uint64_t GenerateRandom() override { return random_(); }
+
+  TimerId Schedule(Duration delay, Callback callback) override {
+    return timers_.Schedule(GetTime() + std::clamp(delay, Duration::zero(), kMaxTimerDelay),
+                            std::move(callback));
+  }
+  TimerId Defer(Callback callback) override { return timers_.Defer(std::move(callback)); }
+  void Cancel(TimerId id) override { timers_.Cancel(id); }
+
+  absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
+                                                   AcceptCallback on_accept) override {
+    return ListenTcp(socket_context_, address, std::move(on_accept));
+  }
+
+  std::unique_ptr<Connection> Connect(const std::string& address) override {
+    return ConnectTcp(socket_context_, address);
+  }
+
+  absl::StatusOr<std::unique_ptr<Disk>> OpenDisk(const std::string& directory) override {
+    return OpenFileDisk(*this, *poller_, directory, options_.use_io_uring_for_disk);
+  }
+
+  void Run() override {
+    PAIRKV_CHECK(!is_running_, "Run was called from a callback");
+    is_running_ = true;
+    UpdateTime();
+    FinishIteration();
+    while (!is_stop_requested_.load(std::memory_order_acquire)) RunIteration();
+    is_stop_requested_ = false;
+    is_running_ = false;
+  }
+
+  void Stop() override {
+    is_stop_requested_ = true;
+    eventfd_write(wakeup_.get(), 1);
+  }
+
+  void Post(Callback callback) override {
+    std::unique_lock lock(posted_mutex_);
+    posted_.push_back(std::move(callback));
+    if (posted_.size() > 1) return;
+    lock.unlock();
+    eventfd_write(wakeup_.get(), 1);
+  }
+
+  void StopOnSignals() override {
+    signal_target = this;
+    struct sigaction action {};
+    action.sa_handler = HandleStopSignal;
+    action.sa_flags = SA_RESTART;
+    sigaction(SIGINT, &action, nullptr);
+    sigaction(SIGTERM, &action, nullptr);
+  }
+
+ private:
+  Time UpdateTime() {
+    unix_time_ms_ = 0;
+    return cached_time_ = ReadClock<std::chrono::steady_clock>();
+  }
+
+  void RunIteration() {
+    const Time start_time = UpdateTime();
+    const Duration timeout = GetWaitTimeout();
+    const uint64_t sequence_limit = timers_.next_sequence();
+    poller_->Wait(timeout);
+    ++iteration_count_;
+    const Time wake_time = UpdateTime();
+    poller_->DispatchEvents();
+    UpdateTime();
+    // Input that arrived during a pause may have missed this poll. The timers that expired
+    // during the pause wait for the next one, so that a timeout never overtakes its reply.
+    const bool was_paused = wake_time > start_time + timeout + kPauseThreshold;
+    timers_.RunExpired(was_paused ? start_time : wake_time, sequence_limit);
+    FinishIteration();
+  }
+
+  Duration GetWaitTimeout() const {
+    if (timers_.has_deferred() || !socket_queue_.empty()) return Duration::zero();
+    const std::optional<Time> deadline = timers_.GetNextDeadline();
+    if (!deadline) return kMaxWaitTimeout;
+    return std::clamp(*deadline - cached_time_, Duration::zero(), kMaxWaitTimeout);
+  }
+
+  void FinishIteration() {
+    timers_.RunDeferred();
+    socket_queue_.FlushConnections();
+    poller_->CompleteSends();
+  }
+
+  std::vector<Callback> TakePosted() {
+    const std::lock_guard lock(posted_mutex_);
+    return std::exchange(posted_, {});
+  }
+
+  void RunPosted() {
+    eventfd_t count = 0;
+    eventfd_read(wakeup_.get(), &count);
+    for (Callback& callback : TakePosted()) callback();
+  }
+
+  const EventLoopOptions options_;
+  const std::unique_ptr<Poller> poller_;
+  const FileDescriptor wakeup_;
+  ReadWatcher wakeup_watcher_;
+  TimerQueue timers_;
+  FlushQueue socket_queue_;
+  std::mt19937_64 random_ = CreateRandomGenerator();
+  bool is_running_ = false;
+  Time cached_time_{};
+  mutable int64_t unix_time_ms_ = 0;  // 0 until it is read after UpdateTime.
+  uint64_t& iteration_count_ = counters().Get("event_loop_iterations");
+
+  std::atomic<bool> is_stop_requested_ = false;
+  std::mutex posted_mutex_;
+  std::vector<Callback> posted_;
+
+  // Its threads call Post, so it is destroyed before the members above.
+  Resolver resolver_{*this};
+  const SocketContext socket_context_{*this, *poller_, resolver_, socket_queue_};
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<EventLoop>> EventLoop::Create(const EventLoopOptions& options) {
+  if (!(options.tls.ca_file + options.tls.certificate_file + options.tls.key_file).empty()) {
+    return absl::UnimplementedError("TLS is not supported yet");
+  }
+  absl::StatusOr<std::unique_ptr<Poller>> poller = CreateEpollPoller();
+  if (!poller.ok()) return poller.status();
+  FileDescriptor wakeup(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
+  if (!wakeup.is_open()) return MakeSystemError(errno, "eventfd");
+  return std::make_unique<LinuxEventLoop>(options, *std::move(poller), std::move(wakeup));
+}
+
+}  // namespace pairkv

@@ -1,0 +1,44 @@
+// Ownership of a file descriptor, and the status of a failed system call.
+#ifndef PAIRKV_RUNTIME_FILE_DESCRIPTOR_H_
+#define PAIRKV_RUNTIME_FILE_DESCRIPTOR_H_
+
+#include <unistd.h>
+
+#include <cerrno>
+#include <string_view>
+#include <system_error>
+#include <utility>
+
+#include "absl/status/status.h"
+#include "common/check.h"
+
+namespace pairkv {
+
+class FileDescriptor {
+ public:
+  FileDescriptor() = default;
+  explicit FileDescriptor(int value) : value_(value) {}
+  FileDescriptor(FileDescriptor&& other) noexcept : value_(std::exchange(other.value_, -1)) {}
+  FileDescriptor& operator=(FileDescriptor other) noexcept {
+    std::swap(value_, other.value_);
+    return *this;
+  }
+  ~FileDescriptor() {
+    if (is_open()) close(value_);
+  }
+
+  int get() const { return value_; }
+  bool is_open() const { return value_ >= 0; }
+
+ private:
+  int value_ = -1;
+};
+
+inline absl::Status MakeSystemError(int error_number, std::string_view operation) {
+  return absl::UnavailableError(
+      fmt::format("{}: {}", operation, std::generic_category().message(error_number)));
+}
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_RUNTIME_FILE_DESCRIPTOR_H_

@@ -1,0 +1,291 @@
+#include "runtime/file_disk.h"
+
+#include <fcntl.h>
+#include <liburing.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <map>
+#include <optional>
+
+#include "runtime/file_descriptor.h"
+#include "runtime/thread_pool.h"
+
+namespace pairkv {
+namespace {
+
+constexpr unsigned kRingEntryCount = 8;
+constexpr size_t kMaxOpenFileCount = 4;
+// Small enough that a log write queued behind one of these on the device is not delayed much.
+constexpr size_t kZeroFillChunkBytes = size_t{256} << 10U;
+
+struct WritableFile {
+  FileDescriptor descriptor;
+  std::string path;
+  bool is_direct = false;
+};
+
+// Uses O_DIRECT where the file system supports it. On failure, errno holds the error.
+WritableFile OpenForWriting(const std::string& path, int flags) {
+  WritableFile file{.path = path};
+  file.descriptor = FileDescriptor(open(path.c_str(), flags | O_WRONLY | O_CLOEXEC, 0600));
+  if (file.descriptor.is_open()) {
+    file.is_direct = fcntl(file.descriptor.get(), F_SETFL, O_DIRECT) == 0;
+    // An io_uring write can outlive a killed process. It keeps this lock, which ReadFile awaits.
+    flock(file.descriptor.get(), LOCK_SH | LOCK_NB);
+  }
+  return file;
+}
+
+absl::Status CheckResult(ssize_t result, const char* operation, const std::string& path) {
+  if (result >= 0) return absl::OkStatus();
+  const int error = errno;
+  return MakeSystemError(error, fmt::format("{} {}", operation, path));
+}
+
+absl::Status WriteFully(const WritableFile& file, size_t offset, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t result =
+        pwrite(file.descriptor.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (result < 0 && errno == EINTR) continue;
+    if (result < 0) return CheckResult(result, "write", file.path);
+    bytes.remove_prefix(static_cast<size_t>(result));
+    offset += static_cast<size_t>(result);
+  }
+  return absl::OkStatus();
+}
+
+// Writes real zeros, because the first write into a block from fallocate also syncs metadata.
+absl::Status CreateZeroFilledFile(const std::string& path, size_t byte_count) {
+  alignas(kDiskBlockBytes) static char zeros[kZeroFillChunkBytes];
+  const WritableFile file = OpenForWriting(path, O_CREAT | O_TRUNC);
+  absl::Status status = CheckResult(file.descriptor.get(), "create", path);
+  const size_t aligned_bytes = byte_count / kDiskBlockBytes * kDiskBlockBytes;
+  for (size_t offset = 0; status.ok() && offset < aligned_bytes; offset += sizeof(zeros)) {
+    status = WriteFully(file, offset, {zeros, std::min(sizeof(zeros), aligned_bytes - offset)});
+  }
+  if (!status.ok()) return status;
+  status = CheckResult(ftruncate(file.descriptor.get(), static_cast<off_t>(byte_count)), "truncate",
+                       path);
+  status.Update(CheckResult(fsync(file.descriptor.get()), "sync", path));
+  return status;
+}
+
+absl::Status SyncDirectory(const std::string& path) {
+  const FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return CheckResult(directory.is_open() ? fsync(directory.get()) : -1, "sync", path);
+}
+
+absl::Status CreateDirectoryDurably(const std::filesystem::path& path) {
+  std::error_code error;
+  if (std::filesystem::is_directory(path, error)) return absl::OkStatus();
+  const std::filesystem::path parent = path.has_parent_path() ? path.parent_path() : ".";
+  if (absl::Status status = CreateDirectoryDurably(parent); !status.ok()) return status;
+  if (mkdir(path.c_str(), 0755) != 0 && errno != EEXIST) {
+    return CheckResult(-1, "create directory", path);
+  }
+  return SyncDirectory(parent);
+}
+
+class FileDisk final : public Disk {
+ public:
+  FileDisk(EventLoop& loop, Poller& poller, std::string directory, FileDescriptor lock,
+           bool use_io_uring)
+      : loop_(loop), directory_(std::move(directory)), lock_(std::move(lock)) {
+    if (use_io_uring && io_uring_queue_init(kRingEntryCount, &ring_, 0) == 0) {
+      ring_watcher_.emplace(poller, ring_.ring_fd, [this] { ReapCompletion(); });
+      is_ring_usable_ = ring_watcher_->SetEnabled(true) == 0;
+    }
+  }
+
+  ~FileDisk() override {
+    *is_alive_ = false;
+    if (!ring_watcher_) return;
+    ring_watcher_.reset();
+    while (!ring_writes_.empty()) {
+      io_uring_cqe* completion = nullptr;
+      if (io_uring_wait_cqe(&ring_, &completion) != 0) continue;
+      ring_writes_.erase(completion->user_data);
+      io_uring_cqe_seen(&ring_, completion);
+    }
+    io_uring_queue_exit(&ring_);
+  }
+
+  absl::StatusOr<std::vector<std::string>> ListFiles() override {
+    if (absl::Status status = SyncDirectory(directory_); !status.ok()) return status;
+    std::vector<std::string> names;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(directory_, error), end; !error && entry != end;
+         entry.increment(error)) {
+      std::error_code ignored;
+      if (!entry->is_directory(ignored)) names.push_back(entry->path().filename());
+    }
+    if (error) return MakeSystemError(error.value(), "list " + directory_);
+    std::sort(names.begin(), names.end());
+    return names;
+  }
+
+  absl::StatusOr<std::string> ReadFile(const std::string& name) override {
+    const std::string path = GetPath(name);
+    const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file.is_open()) return CheckResult(-1, "open", path);
+    open_files_.erase(name);
+    while (ring_writes_.empty() && flock(file.get(), LOCK_EX) != 0 && errno == EINTR) {
+    }
+    struct stat attributes {};
+    if (fdatasync(file.get()) != 0 || fstat(file.get(), &attributes) != 0) {
+      return CheckResult(-1, "sync", path);
+    }
+    std::string content(static_cast<size_t>(attributes.st_size), '\0');
+    for (size_t offset = 0; offset < content.size();) {
+      const ssize_t result = read(file.get(), &content[offset], content.size() - offset);
+      if (result < 0 && errno != EINTR) return CheckResult(result, "read", path);
+      if (result == 0) content.resize(offset);
+      if (result > 0) offset += static_cast<size_t>(result);
+    }
+    return content;
+  }
+
+  void CreateFile(const std::string& name, size_t byte_count, StatusCallback done) override {
+    open_files_.erase(name);
+    RunMetadataOperation(
+        [path = GetPath(name), byte_count] { return CreateZeroFilledFile(path, byte_count); },
+        std::move(done));
+  }
+
+  void Write(const std::string& name, size_t offset, std::string_view bytes,
+             StatusCallback done) override {
+    absl::StatusOr<std::shared_ptr<WritableFile>> file = GetOpenFile(name);
+    if (!file.ok()) return PostResult(file.status(), std::move(done));
+    PendingWrite write{*std::move(file), offset, bytes, std::move(done)};
+    if (!SubmitToRing(write)) WriteOnThread(std::move(write));
+  }
+
+  void RenameFile(const std::string& from, const std::string& to, StatusCallback done) override {
+    open_files_.erase(from);
+    open_files_.erase(to);
+    RunMetadataOperation(
+        [source = GetPath(from), target = GetPath(to)] {
+          return CheckResult(rename(source.c_str(), target.c_str()), "rename", source);
+        },
+        std::move(done));
+  }
+
+  void RemoveFile(const std::string& name, StatusCallback done) override {
+    open_files_.erase(name);
+    RunMetadataOperation(
+        [path = GetPath(name)] { return CheckResult(unlink(path.c_str()), "remove", path); },
+        std::move(done));
+  }
+
+ private:
+  struct PendingWrite {
+    std::shared_ptr<WritableFile> file;
+    size_t offset;
+    std::string_view bytes;
+    StatusCallback done;
+  };
+
+  std::string GetPath(const std::string& name) const { return directory_ + "/" + name; }
+
+  // Opens on the loop: the inode of a file that this process created or read is cached.
+  absl::StatusOr<std::shared_ptr<WritableFile>> GetOpenFile(const std::string& name) {
+    if (const auto found = open_files_.find(name); found != open_files_.end()) return found->second;
+    if (open_files_.size() >= kMaxOpenFileCount) open_files_.clear();
+    WritableFile file = OpenForWriting(GetPath(name), O_DSYNC);
+    if (!file.descriptor.is_open()) return CheckResult(-1, "open", file.path);
+    return open_files_[name] = std::make_shared<WritableFile>(std::move(file));
+  }
+
+  // May be called from any thread.
+  void PostResult(absl::Status status, StatusCallback done) {
+    loop_.Post(
+        [is_alive = is_alive_, status = std::move(status), done = std::move(done)]() mutable {
+          if (*is_alive) done(status);
+        });
+  }
+
+  void RunMetadataOperation(absl::AnyInvocable<absl::Status()> change, StatusCallback done) {
+    metadata_thread_.Submit([this, change = std::move(change), done = std::move(done)]() mutable {
+      const absl::Status status = change();
+      PostResult(status.ok() ? SyncDirectory(directory_) : status, std::move(done));
+    });
+  }
+
+  void WriteOnThread(PendingWrite write) {
+    loop_.counters().Increment("disk_writes_on_thread");
+    write_thread_.Submit([this, write = std::move(write)]() mutable {
+      const absl::Status status = WriteFully(*write.file, write.offset, write.bytes);
+      write.file.reset();
+      PostResult(status, std::move(write.done));
+    });
+  }
+
+  // Takes `write` only if it returns true.
+  bool SubmitToRing(PendingWrite& write) {
+    if (!is_ring_usable_ || !write.file->is_direct || ring_writes_.size() >= kRingEntryCount) {
+      return false;
+    }
+    io_uring_sqe* submission = io_uring_get_sqe(&ring_);
+    io_uring_prep_write(submission, write.file->descriptor.get(), write.bytes.data(),
+                        static_cast<unsigned>(std::min<size_t>(write.bytes.size(), 1U << 30U)),
+                        write.offset);
+    submission->user_data = ++last_write_id_;
+    // After a failure nothing is submitted again, so the queued entry never runs.
+    is_ring_usable_ = io_uring_submit(&ring_) == 1;
+    if (is_ring_usable_) ring_writes_.emplace(last_write_id_, std::move(write));
+    return is_ring_usable_;
+  }
+
+  // Handles one completion, because its callback may destroy this object.
+  void ReapCompletion() {
+    io_uring_cqe* completion = nullptr;
+    if (io_uring_peek_cqe(&ring_, &completion) != 0) return;
+    const int result = completion->res;
+    PendingWrite write = std::move(ring_writes_.extract(completion->user_data).mapped());
+    io_uring_cqe_seen(&ring_, completion);
+    if (result == -EIO) {
+      write.done(MakeSystemError(EIO, "write " + write.file->path));
+    } else if (static_cast<size_t>(result) == write.bytes.size()) {
+      write.file.reset();
+      write.done(absl::OkStatus());
+    } else {
+      // A short, cancelled or unsupported write: repeating it completes it or gives its error.
+      WriteOnThread(std::move(write));
+    }
+  }
+
+  EventLoop& loop_;
+  const std::string directory_;
+  const FileDescriptor lock_;
+  const std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
+  std::map<std::string, std::shared_ptr<WritableFile>> open_files_;
+  io_uring ring_{};
+  std::optional<ReadWatcher> ring_watcher_;  // Present if ring_ is initialized.
+  bool is_ring_usable_ = false;
+  std::map<uint64_t, PendingWrite> ring_writes_;
+  uint64_t last_write_id_ = 0;
+  // Separate, so that a write never waits for zero-filling.
+  ThreadPool metadata_thread_{1};
+  ThreadPool write_thread_{1};
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Disk>> OpenFileDisk(EventLoop& loop, Poller& poller,
+                                                   const std::string& directory,
+                                                   bool use_io_uring) {
+  if (absl::Status status = CreateDirectoryDurably(directory); !status.ok()) return status;
+  FileDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock.is_open()) return CheckResult(-1, "open directory", directory);
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return CheckResult(-1, "lock", directory);
+    return absl::FailedPreconditionError(
+        fmt::format("data directory {} is locked by another process", directory));
+  }
+  return std::make_unique<FileDisk>(loop, poller, directory, std::move(lock), use_io_uring);
+}
+
+}  // namespace pairkv

@@ -1,0 +1,31 @@
+// TCP connections and listeners.
+#ifndef PAIRKV_RUNTIME_TCP_H_
+#define PAIRKV_RUNTIME_TCP_H_
+
+#include <memory>
+#include <string>
+
+#include "runtime/buffered_connection.h"
+#include "runtime/poller.h"
+#include "runtime/resolver.h"
+
+namespace pairkv {
+
+// The parts of the event loop that sockets use.
+struct SocketContext {
+  Runtime& runtime;
+  Poller& poller;
+  Resolver& resolver;
+  FlushQueue& flush_queue;
+};
+
+std::unique_ptr<Connection> ConnectTcp(const SocketContext& context, const std::string& address);
+
+// Blocks while it looks up a host name.
+absl::StatusOr<std::unique_ptr<Listener>> ListenTcp(const SocketContext& context,
+                                                    const std::string& address,
+                                                    Runtime::AcceptCallback on_accept);
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_RUNTIME_TCP_H_

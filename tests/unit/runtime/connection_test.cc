@@ -1,0 +1,132 @@
+#include <sys/resource.h>
+
+#include <random>
+
+#include "tests/unit/runtime/loop_fixture.h"
+
+namespace pairkv {
+namespace {
+
+using std::chrono::milliseconds;
+
+class ConnectionTest : public LoopFixture, public testing::WithParamInterface<std::string> {
+ protected:
+  void SetUp() override {
+    listener_ = loop_
+                    ->Listen("127.0.0.1:" + port_,
+                             [this](auto connection) { server_.Attach(std::move(connection)); })
+                    .value();
+    client_.Attach(loop_->Connect("127.0.0.1:" + port_));
+    ASSERT_TRUE(RunUntil([&] { return server_.connection != nullptr; }));
+    client_.Send("hello");
+    ASSERT_TRUE(RunUntil([&] { return server_.received == "hello"; }));
+    server_.received.clear();
+  }
+
+  const std::string port_ = FindFreePort();
+  std::unique_ptr<Listener> listener_;
+  RecordingPeer client_;
+  RecordingPeer server_;
+};
+
+TEST_P(ConnectionTest, AccumulatesALargeFrameAndReportsTheDrainOnce) {
+  std::string frame(size_t{24} << 20U, '\0');
+  std::minstd_rand random(1);
+  for (size_t index = 0; index < frame.size(); index += 97) frame[index] = char(random());
+  server_.on_data = [&](std::string_view input) {
+    return input.size() < frame.size() ? 0 : frame.size();
+  };
+  client_.Send(frame);
+  client_.connection->NotifyWhenDrained();
+  ASSERT_TRUE(RunUntil([&] { return !server_.received.empty() && client_.drain_count > 0; }));
+  EXPECT_TRUE(server_.received == frame);
+  EXPECT_EQ(client_.drain_count, 1);
+  EXPECT_EQ(client_.connection->GetUnsentBytes(), 0);
+}
+
+TEST_P(ConnectionTest, PauseAppliesBackpressure) {
+  server_.connection->SetReadingPaused(true);
+  const std::string chunk(size_t{1} << 20U, 'x');
+  constexpr size_t kChunkCount = 48;
+  for (size_t index = 0; index < kChunkCount; ++index) {
+    client_.Send(chunk);
+    RunFor(milliseconds(1));
+  }
+  EXPECT_EQ(server_.received.size(), 0);
+  EXPECT_GT(client_.connection->GetUnsentBytes(), 0);
+  client_.connection->NotifyWhenDrained();
+  server_.connection->SetReadingPaused(false);
+  EXPECT_TRUE(RunUntil([&] {
+    return server_.received.size() == kChunkCount * chunk.size() && client_.drain_count == 1;
+  }));
+}
+
+TEST_P(ConnectionTest, ResumePassesUnconsumedInputBeforeTheEndOfInput) {
+  server_.on_data = [&](std::string_view) {
+    server_.connection->SetReadingPaused(true);
+    return 1;
+  };
+  client_.Send("abc");
+  client_.connection.reset();
+  for (const char* expected : {"a", "ab", "abc"}) {
+    ASSERT_TRUE(RunUntil([&] { return server_.received == expected; }));
+    RunFor(milliseconds(2));
+    EXPECT_FALSE(server_.close_reason.has_value());
+    server_.connection->SetReadingPaused(false);
+  }
+  ASSERT_TRUE(RunUntil([&] { return server_.close_reason.has_value(); }));
+  EXPECT_TRUE(absl::IsOutOfRange(*server_.close_reason)) << *server_.close_reason;
+}
+
+TEST_P(ConnectionTest, HandlerMayReplyAndDestroyTheConnection) {
+  server_.on_data = [&](std::string_view input) {
+    server_.Send(input);
+    server_.connection.reset();
+    return input.size();
+  };
+  client_.Send("last");
+  ASSERT_TRUE(RunUntil([&] { return client_.close_reason.has_value(); }));
+  EXPECT_EQ(client_.received, "last");
+  EXPECT_FALSE(server_.close_reason.has_value());
+}
+
+TEST_P(ConnectionTest, DrainIsReportedWhenThePeerIsGoneAfterTheEndOfInput) {
+  client_.connection.reset();
+  ASSERT_TRUE(RunUntil([&] { return server_.close_reason.has_value(); }));
+  server_.Send(std::string(size_t{16} << 20U, 'x'));
+  server_.connection->NotifyWhenDrained();
+  EXPECT_TRUE(RunUntil([&] { return server_.drain_count == 1; }));
+}
+
+TEST_P(ConnectionTest, ResolvesHostNames) {
+  RecordingPeer named;
+  loop_->Connect("localhost:" + port_);  // Destroyed during its lookup.
+  named.Attach(loop_->Connect("localhost:" + port_));
+  named.connection->SetDeadPeerTimeout(std::chrono::seconds(30));
+  named.Send("named");
+  EXPECT_TRUE(RunUntil([&] { return server_.received == "named"; }));
+}
+
+TEST_P(ConnectionTest, ReportsFailedConnects) {
+  RecordingPeer orphan;
+  orphan.Attach(loop_->Connect("127.0.0.1:" + port_));
+  listener_.reset();
+  EXPECT_TRUE(RunUntil([&] { return orphan.close_reason.has_value(); }));
+  for (const std::string& address : {"127.0.0.1:" + port_, std::string("no port")}) {
+    RecordingPeer peer;
+    peer.Attach(loop_->Connect(address));
+    peer.Send("discarded");
+    ASSERT_TRUE(RunUntil([&] { return peer.close_reason.has_value(); }));
+    EXPECT_FALSE(peer.close_reason->ok() || absl::IsOutOfRange(*peer.close_reason));
+  }
+}
+
+TEST_P(ConnectionTest, ListenRefusesAnAddressInUse) {
+  EXPECT_FALSE(loop_->Listen("127.0.0.1:" + port_, [](auto) {}).ok());
+}
+
+INSTANTIATE_TEST_SUITE_P(Transports, ConnectionTest, testing::Values("epoll"),
+                         [](const auto& info) { return info.param; });
+
+}  // namespace
+}  // namespace pairkv

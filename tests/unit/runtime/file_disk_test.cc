@@ -1,0 +1,65 @@
+#include <gmock/gmock.h>
+
+#include "tests/unit/runtime/loop_fixture.h"
+
+namespace pairkv {
+namespace {
+
+class FileDiskTest : public LoopFixture, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    loop_ = EventLoop::Create({.use_io_uring_for_disk = GetParam()}).value();
+    disk_ = loop_->OpenDisk(path_).value();
+    std::memset(block_, 'x', sizeof(block_));
+  }
+
+  Disk::StatusCallback RecordResult() {
+    return [this](absl::Status status) { result_ = std::move(status); };
+  }
+  absl::Status WaitForResult() {
+    EXPECT_TRUE(RunUntil([&] { return result_.has_value(); }));
+    return std::exchange(result_, std::nullopt).value();
+  }
+  std::string_view GetBlock() const { return {block_, sizeof(block_)}; }
+
+  alignas(kDiskBlockBytes) char block_[kDiskBlockBytes];
+  const std::string path_ = directory_ + "/nested/data";
+  std::unique_ptr<Disk> disk_;
+  std::optional<absl::Status> result_;
+};
+
+TEST_P(FileDiskTest, CreatesOverwritesExtendsRenamesAndRemoves) {
+  disk_->CreateFile("a", 2 * kDiskBlockBytes, RecordResult());
+  ASSERT_TRUE(WaitForResult().ok());
+  for (const size_t offset : {kDiskBlockBytes, 2 * kDiskBlockBytes}) {
+    disk_->Write("a", offset, GetBlock(), RecordResult());
+    ASSERT_TRUE(WaitForResult().ok());
+  }
+  disk_->RenameFile("a", "b", RecordResult());
+  ASSERT_TRUE(WaitForResult().ok());
+  EXPECT_THAT(disk_->ListFiles().value(), testing::ElementsAre("b"));
+  EXPECT_EQ(disk_->ReadFile("b").value(),
+            std::string(kDiskBlockBytes, '\0') + std::string(2 * kDiskBlockBytes, 'x'));
+  disk_->Write("a", 0, GetBlock(), RecordResult());
+  EXPECT_FALSE(WaitForResult().ok());
+  disk_->RemoveFile("b", RecordResult());
+  ASSERT_TRUE(WaitForResult().ok());
+  EXPECT_THAT(disk_->ListFiles().value(), testing::IsEmpty());
+}
+
+TEST_P(FileDiskTest, LocksTheDirectoryUntilDestroyedAndDropsCallbacks) {
+  EXPECT_TRUE(absl::IsFailedPrecondition(loop_->OpenDisk(path_).status()));
+  disk_->CreateFile("a", 0, RecordResult());
+  ASSERT_TRUE(WaitForResult().ok());
+  disk_->Write("a", 0, GetBlock(), RecordResult());
+  disk_->CreateFile("b", kDiskBlockBytes, RecordResult());
+  disk_.reset();
+  RunFor(std::chrono::milliseconds(5));
+  EXPECT_FALSE(result_.has_value());
+  EXPECT_TRUE(loop_->OpenDisk(path_).ok());
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutIoUring, FileDiskTest, testing::Bool());
+
+}  // namespace
+}  // namespace pairkv
