@@ -1,0 +1,2 @@
+find_package(nlohmann_json REQUIRED)
+pairkv_add_module(cluster pairkv_protocol pairkv_runtime nlohmann_json::nlohmann_json)

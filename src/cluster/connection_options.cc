@@ -1,0 +1,53 @@
+#include "cluster/connection_options.h"
+
+#include <CLI/CLI.hpp>
+#include <iostream>
+
+#include "cluster/files.h"
+#include "cluster/manifest.h"
+#include "cluster/status_macros.h"
+
+namespace pairkv {
+
+void AddConnectionOptions(CLI::App& command, ConnectionOptions& options) {
+  CLI::Option* directory =
+      command.add_option("--dir", options.directory, "Directory of `pairkv cluster up`");
+  command.add_option("--seeds", options.seeds, "Native HOST:PORT of some nodes, comma-separated")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->excludes(directory);
+  command.add_option("--password-file", options.password_file,
+                     "File with the password; with --dir, the admin's by default");
+  command.add_option("--tls-ca-file", options.tls.ca_file,
+                     "Connect with TLS and trust this PEM certificate authority");
+  command.add_flag("--json", options.print_json, "Print the result as JSON");
+}
+
+absl::StatusOr<ConnectionSettings> ResolveConnection(const ConnectionOptions& options) {
+  ConnectionSettings settings{.seed_addresses = options.seeds, .tls = options.tls};
+  std::string password_file = options.password_file;
+  if (!options.directory.empty()) {
+    PAIRKV_TRY_VALUE(manifest, LoadManifest(options.directory));
+    for (const ProcessRecord& node : manifest.nodes) {
+      settings.seed_addresses.push_back(manifest.FormatAddress(node.port));
+    }
+    settings.seed_addresses.insert(settings.seed_addresses.end(), manifest.remote_seeds.begin(),
+                                   manifest.remote_seeds.end());
+    if (password_file.empty()) password_file = manifest.GetNodeSetting("admin-password-file");
+    if (settings.tls.ca_file.empty()) settings.tls.ca_file = manifest.GetNodeSetting("tls-ca-file");
+  }
+  if (settings.seed_addresses.empty()) {
+    return absl::InvalidArgumentError("--dir or --seeds is required");
+  }
+  PAIRKV_TRY_VALUE(password, ReadPasswordFile(password_file));
+  settings.password = std::move(password);
+  return settings;
+}
+
+int ReportStatus(const absl::Status& status) {
+  if (status.ok()) return EXIT_SUCCESS;
+  std::cerr << "pairkv: " << status.message() << '\n';
+  return EXIT_FAILURE;
+}
+
+}  // namespace pairkv

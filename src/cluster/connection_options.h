@@ -1,0 +1,45 @@
+// The options that every command which talks to a running cluster shares.
+#ifndef PAIRKV_CLUSTER_CONNECTION_OPTIONS_H_
+#define PAIRKV_CLUSTER_CONNECTION_OPTIONS_H_
+
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "runtime/event_loop.h"
+
+namespace CLI {
+class App;
+}
+
+namespace pairkv {
+
+// As typed by the user.
+struct ConnectionOptions {
+  std::string directory;           // --dir; empty if --seeds was given.
+  std::vector<std::string> seeds;  // --seeds
+  std::string password_file;       // --password-file
+  TlsOptions tls;                  // --tls-ca-file
+  bool print_json = false;         // --json
+};
+
+// For EventLoopOptions and ClientCoreOptions.
+struct ConnectionSettings {
+  std::vector<std::string> seed_addresses;
+  std::string password;
+  TlsOptions tls;
+};
+
+// `options` must outlive `command`.
+void AddConnectionOptions(CLI::App& command, ConnectionOptions& options);
+
+// Reads the password file. With a directory, cluster.json supplies the seeds, and the defaults
+// for the password file (the admin's) and the CA file.
+absl::StatusOr<ConnectionSettings> ResolveConnection(const ConnectionOptions& options);
+
+// Returns the exit code for `status`, after printing an error to stderr unless it is OK.
+int ReportStatus(const absl::Status& status);
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CLUSTER_CONNECTION_OPTIONS_H_

@@ -1,0 +1,83 @@
+#include "cluster/files.h"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <fstream>
+#include <sstream>
+
+#include "absl/strings/str_replace.h"
+#include "absl/strings/str_split.h"
+#include "cluster/status_macros.h"
+
+namespace pairkv {
+namespace {
+
+std::error_code GetLastError() { return {errno, std::generic_category()}; }
+
+}  // namespace
+
+absl::Status ConvertFileError(const std::error_code& error, std::string_view action,
+                              const std::filesystem::path& path) {
+  if (!error) return absl::OkStatus();
+  return absl::ErrnoToStatus(error.value(), fmt::format("cannot {} {}", action, path.string()));
+}
+
+absl::StatusOr<std::string> ReadTextFile(const std::filesystem::path& path) {
+  const std::ifstream input(path, std::ios::binary);
+  if (!input) return ConvertFileError(GetLastError(), "read", path);
+  std::ostringstream content;
+  content << input.rdbuf();
+  std::string text = content.str();
+  if (text.find('\0') != std::string::npos) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} contains NUL bytes; save it as UTF-8 text", path.string()));
+  }
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
+  return text;
+}
+
+absl::Status WriteTextFile(const std::filesystem::path& path, std::string_view text) {
+  const std::string temporary_path = path.string() + ".tmp";
+  std::FILE* file = std::fopen(temporary_path.c_str(), "we");
+  if (file == nullptr) return ConvertFileError(GetLastError(), "create", temporary_path);
+  std::error_code error;
+  if (std::fwrite(text.data(), 1, text.size(), file) != text.size() || std::fflush(file) != 0 ||
+      fsync(fileno(file)) != 0) {
+    error = GetLastError();
+  }
+  if (std::fclose(file) != 0 && !error) error = GetLastError();
+  if (!error) std::filesystem::rename(temporary_path, path, error);
+  return ConvertFileError(error, "write", path);
+}
+
+absl::StatusOr<std::vector<ContentLine>> ReadContentLines(const std::filesystem::path& path) {
+  PAIRKV_TRY_VALUE(text, ReadTextFile(path));
+  absl::StrReplaceAll({{"\r\n", "\n"}, {"\r", "\n"}, {"\t", " "}}, &text);
+  const std::vector<std::string> raw_lines = absl::StrSplit(text, '\n');
+  std::vector<ContentLine> lines;
+  for (size_t index = 0; index < raw_lines.size(); ++index) {
+    std::string line = raw_lines[index].substr(0, raw_lines[index].find(" #"));
+    absl::StripAsciiWhitespace(&line);
+    if (line.empty() || line.starts_with('#')) continue;
+    lines.push_back({fmt::format("{}:{}", path.string(), index + 1), std::move(line)});
+  }
+  return lines;
+}
+
+absl::StatusOr<std::string> ReadPasswordFile(const std::string& path) {
+  if (path.empty()) return std::string();
+  PAIRKV_TRY_VALUE(password, ReadTextFile(path));
+  absl::StripAsciiWhitespace(&password);
+  constexpr size_t kMaxPasswordBytes = 256;
+  if (password.empty() || password.size() > kMaxPasswordBytes ||
+      password.find_first_of("\r\n") != std::string::npos) {
+    return absl::InvalidArgumentError(fmt::format(
+        "password file {} must hold one line of 1 to {} bytes", path, kMaxPasswordBytes));
+  }
+  return password;
+}
+
+}  // namespace pairkv

@@ -1,0 +1,296 @@
+#include "cluster/local_cluster.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <numeric>
+
+#include "absl/cleanup/cleanup.h"
+#include "cluster/files.h"
+#include "cluster/readiness.h"
+#include "cluster/status_macros.h"
+
+namespace pairkv {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::array kStartOrder = {ProcessKind::kEtcd, ProcessKind::kController,
+                                    ProcessKind::kNode};
+
+fs::path NormalizeDirectory(const fs::path& directory) {
+  return fs::weakly_canonical(fs::absolute(directory));
+}
+
+fs::path GetSavedDirectory(const fs::path& data_directory) {
+  return data_directory.string() + ".saved";
+}
+
+absl::Status ReplaceDirectory(const fs::path& source, const fs::path& target) {
+  if (!fs::is_directory(source)) {
+    return absl::NotFoundError(fmt::format("{} does not exist", source.string()));
+  }
+  std::error_code error;
+  fs::remove_all(target, error);
+  if (!error) fs::copy(source, target, fs::copy_options::recursive, error);
+  return ConvertFileError(error, "replace", target);
+}
+
+absl::StatusOr<ClusterProbe> CreateProbe(const fs::path& directory) {
+  PAIRKV_TRY_VALUE(settings, ResolveConnection({.directory = directory}));
+  return ClusterProbe::Create(std::move(settings));
+}
+
+}  // namespace
+
+absl::StatusOr<LocalCluster> LocalCluster::Create(const fs::path& directory, uint32_t node_count,
+                                                  const LayoutOptions& options) {
+  const HostSpec host{
+      .name = "127.0.0.1", .node_count = node_count, .directory = NormalizeDirectory(directory)};
+  PAIRKV_TRY(LoadCredentials(options.security, {}).status());
+  std::vector<uint16_t> ports(
+      std::min(kControlPortCount + kPortsPerNode * node_count, 65'536U - options.base_port));
+  std::iota(ports.begin(), ports.end(), options.base_port);
+  PAIRKV_TRY(CheckPortsFree(host.name, ports));
+  PAIRKV_TRY(WriteLayout({host}, options));
+  return Open(directory);
+}
+
+absl::StatusOr<LocalCluster> LocalCluster::Open(const fs::path& directory) {
+  LocalCluster cluster(NormalizeDirectory(directory));
+  PAIRKV_TRY(cluster.Reload());
+  return cluster;
+}
+
+absl::Status LocalCluster::Reload() {
+  PAIRKV_TRY_VALUE(manifest, LoadManifest(directory_));
+  manifest_ = std::move(manifest);
+  return absl::OkStatus();
+}
+
+absl::Status LocalCluster::Update(absl::FunctionRef<absl::Status()> change) {
+  const int descriptor = open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) return absl::ErrnoToStatus(errno, "cannot open " + directory_.string());
+  const absl::Cleanup unlock = [descriptor] { close(descriptor); };
+  if (flock(descriptor, LOCK_EX) != 0) {
+    return absl::ErrnoToStatus(errno, "cannot lock " + directory_.string());
+  }
+  PAIRKV_TRY(Reload());
+  absl::Status status = change();
+  status.Update(SaveManifest(directory_, manifest_));
+  return status;
+}
+
+absl::StatusOr<ProcessRecord*> LocalCluster::FindRecord(ProcessKind kind, uint32_t id) {
+  for (ProcessRecord& record : manifest_.GetRecords(kind)) {
+    if (record.id == id) return &record;
+  }
+  return absl::NotFoundError(fmt::format("{} has no {}", directory_.string(),
+                                         ProcessRecord{.kind = kind, .id = id}.GetName()));
+}
+
+absl::Status LocalCluster::UpdateRecord(ProcessKind kind, uint32_t id,
+                                        absl::FunctionRef<absl::Status(ProcessRecord&)> change) {
+  return Update([&]() -> absl::Status {
+    PAIRKV_TRY_VALUE(record, FindRecord(kind, id));
+    return change(*record);
+  });
+}
+
+absl::Status LocalCluster::Spawn(ProcessRecord& record) {
+  PAIRKV_TRY(CheckPortsFree(manifest_.listen_host,
+                            {record.port, record.resp_port, record.http_port, record.peer_port}));
+  const std::string config_file = directory_ / (record.GetName() + ".conf");
+  std::vector<std::string> arguments = {FindProgram("etcd"), "--config-file", config_file};
+  if (record.kind != ProcessKind::kEtcd) {
+    const char* command = record.kind == ProcessKind::kNode ? "node" : "controller";
+    arguments = {FindProgram("pairkv"), command, "--config", config_file};
+  }
+  arguments.insert(arguments.end(), record.extra_arguments.begin(), record.extra_arguments.end());
+  PAIRKV_TRY_VALUE(identity, SpawnProcess(std::move(arguments), directory_,
+                                          directory_ / (record.GetName() + ".log")));
+  record.identity = identity;
+  return absl::OkStatus();
+}
+
+absl::Status LocalCluster::StartMissing(std::vector<ProcessRecord>& started) {
+  return Update([&]() -> absl::Status {
+    for (const ProcessKind kind : kStartOrder) {
+      for (ProcessRecord& record : manifest_.GetRecords(kind)) {
+        if (IsProcessRunning(record.identity)) continue;
+        PAIRKV_TRY(Spawn(record));
+        started.push_back(record);
+      }
+    }
+    return absl::OkStatus();
+  });
+}
+
+// Controllers stop first, so that they do not start to repair after the nodes that stop.
+absl::Status LocalCluster::StopRecords(const std::vector<ProcessRecord>& records) {
+  std::vector<ProcessIdentity> controllers;
+  std::vector<ProcessIdentity> nodes;
+  std::vector<ProcessIdentity> etcd_members;
+  for (const ProcessRecord& record : records) {
+    if (record.kind == ProcessKind::kController) controllers.push_back(record.identity);
+    if (record.kind == ProcessKind::kNode) nodes.push_back(record.identity);
+    if (record.kind == ProcessKind::kEtcd) etcd_members.push_back(record.identity);
+  }
+  absl::Status status = StopProcesses(controllers, SIGTERM);
+  status.Update(StopProcesses(nodes, SIGTERM));
+  // One at a time: a leader that stops together with its followers waits seconds to hand over.
+  for (const ProcessIdentity& member : etcd_members)
+    status.Update(StopProcesses({member}, SIGTERM));
+  status.Update(Update([&] {
+    for (const ProcessKind kind : kStartOrder) {
+      for (ProcessRecord& record : manifest_.GetRecords(kind)) {
+        if (!IsProcessRunning(record.identity)) record.identity = {};
+      }
+    }
+    return absl::OkStatus();
+  }));
+  return status;
+}
+
+absl::Status LocalCluster::Up(Duration timeout) {
+  std::vector<ProcessRecord> started;
+  absl::Status status = StartMissing(started);
+  if (status.ok() && timeout > Duration::zero()) status = WaitUntilServing(timeout);
+  if (!status.ok()) StopRecords(started).IgnoreError();
+  return status;
+}
+
+absl::Status LocalCluster::Down() {
+  PAIRKV_TRY(Reload());
+  std::vector<ProcessRecord> records;
+  for (const ProcessKind kind : kStartOrder) {
+    for (const ProcessRecord& record : manifest_.GetRecords(kind)) records.push_back(record);
+  }
+  return StopRecords(records);
+}
+
+absl::Status LocalCluster::WaitUntilServing(Duration timeout) const {
+  PAIRKV_TRY_VALUE(probe, CreateProbe(directory_));
+  std::vector<ProcessRecord> running;
+  std::vector<std::string> addresses;
+  for (const auto* records : {&manifest_.etcd_members, &manifest_.controllers, &manifest_.nodes}) {
+    for (const ProcessRecord& record : *records) {
+      if (record.identity.pid == 0) continue;
+      running.push_back(record);
+      if (record.kind == ProcessKind::kNode) {
+        addresses.push_back(manifest_.FormatAddress(record.port));
+      }
+    }
+  }
+  return RetryUntilReady(timeout, [&]() -> absl::Status {
+    PAIRKV_TRY(CheckStillRunning(directory_, running));
+    return CheckAllBucketsServe(probe, addresses);
+  });
+}
+
+absl::Status LocalCluster::WaitForNode(NodeId node, Duration timeout) const {
+  const auto record = std::find_if(nodes().begin(), nodes().end(),
+                                   [&](const ProcessRecord& other) { return other.id == node; });
+  if (record == nodes().end()) return absl::NotFoundError(fmt::format("there is no node {}", node));
+  PAIRKV_TRY_VALUE(probe, CreateProbe(directory_));
+  return RetryUntilReady(timeout, [&]() -> absl::Status {
+    PAIRKV_TRY(CheckStillRunning(directory_, {*record}));
+    return CheckNodesReady(probe, {manifest_.FormatAddress(record->port)}).status();
+  });
+}
+
+absl::Status LocalCluster::Start(ProcessKind kind, uint32_t id) {
+  return UpdateRecord(kind, id, [&](ProcessRecord& record) {
+    if (!IsProcessRunning(record.identity)) return Spawn(record);
+    return absl::AlreadyExistsError(
+        fmt::format("{} is already running as process {}", record.GetName(), record.identity.pid));
+  });
+}
+
+absl::Status LocalCluster::Stop(ProcessKind kind, uint32_t id, int signal_number) {
+  return UpdateRecord(kind, id, [&](ProcessRecord& record) -> absl::Status {
+    PAIRKV_TRY(StopProcesses({record.identity}, signal_number));
+    record.identity = {};
+    return absl::OkStatus();
+  });
+}
+
+absl::Status LocalCluster::Signal(ProcessKind kind, uint32_t id, int signal_number) {
+  PAIRKV_TRY(Reload());
+  PAIRKV_TRY_VALUE(record, FindRecord(kind, id));
+  return SignalProcess(record->identity, signal_number);
+}
+
+absl::Status LocalCluster::SetExtraArguments(ProcessKind kind, uint32_t id,
+                                             std::vector<std::string> arguments) {
+  return UpdateRecord(kind, id, [&](ProcessRecord& record) {
+    record.extra_arguments = std::move(arguments);
+    return absl::OkStatus();
+  });
+}
+
+absl::StatusOr<NodeId> LocalCluster::AddNode(std::optional<NodeId> node, const std::string& label) {
+  PAIRKV_TRY(Update([&]() -> absl::Status {
+    if (!manifest_.remote_seeds.empty() && (!node || label.empty())) {
+      return absl::InvalidArgumentError(
+          "this directory holds one host of several, so --id and --host-label are required");
+    }
+    if (node && *node < manifest_.next_node_id) {
+      return absl::AlreadyExistsError(
+          fmt::format("--id {} is taken; use at least {}", *node, manifest_.next_node_id));
+    }
+    manifest_.next_node_id = node.value_or(manifest_.next_node_id);
+    return AppendNode(directory_, label, {}, manifest_);
+  }));
+  return manifest_.nodes.back().id;
+}
+
+absl::Status LocalCluster::ForgetNode(NodeId node) {
+  return UpdateRecord(ProcessKind::kNode, node, [&](ProcessRecord& record) -> absl::Status {
+    PAIRKV_TRY(StopProcesses({record.identity}, SIGTERM));
+    std::erase_if(manifest_.nodes, [&](const ProcessRecord& other) { return other.id == node; });
+    return absl::OkStatus();
+  });
+}
+
+absl::StatusOr<fs::path> LocalCluster::GetNodeDirectory(NodeId node, bool must_be_stopped) {
+  PAIRKV_TRY(Reload());
+  PAIRKV_TRY_VALUE(record, FindRecord(ProcessKind::kNode, node));
+  if (must_be_stopped && IsProcessRunning(record->identity)) {
+    return absl::FailedPreconditionError(fmt::format("node {} is running", node));
+  }
+  return directory_ / record->GetName();
+}
+
+absl::Status LocalCluster::WipeNodeData(NodeId node) {
+  PAIRKV_TRY_VALUE(data_directory, GetNodeDirectory(node, /*must_be_stopped=*/true));
+  std::error_code error;
+  fs::remove_all(data_directory, error);
+  return ConvertFileError(error, "delete", data_directory);
+}
+
+absl::Status LocalCluster::SaveNodeData(NodeId node) {
+  PAIRKV_TRY_VALUE(data_directory, GetNodeDirectory(node, /*must_be_stopped=*/false));
+  return ReplaceDirectory(data_directory, GetSavedDirectory(data_directory));
+}
+
+absl::Status LocalCluster::RestoreNodeData(NodeId node) {
+  PAIRKV_TRY_VALUE(data_directory, GetNodeDirectory(node, /*must_be_stopped=*/true));
+  return ReplaceDirectory(GetSavedDirectory(data_directory), data_directory);
+}
+
+ProcessUsage LocalCluster::ReadUsage(ProcessKind kind) {
+  ProcessUsage total;
+  for (const ProcessRecord& record : manifest_.GetRecords(kind)) {
+    const ProcessUsage usage = ReadProcessUsage(record.identity).value_or(ProcessUsage{});
+    total.cpu_seconds += usage.cpu_seconds;
+    total.rss_bytes += usage.rss_bytes;
+  }
+  return total;
+}
+
+}  // namespace pairkv

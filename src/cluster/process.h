@@ -1,0 +1,48 @@
+// Detached operating system processes, identified so that a reused PID is never signalled.
+#ifndef PAIRKV_CLUSTER_PROCESS_H_
+#define PAIRKV_CLUSTER_PROCESS_H_
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+
+namespace pairkv {
+
+struct ProcessIdentity {
+  int pid = 0;           // 0 if never started, or stopped by LocalCluster.
+  std::string start_id;  // The boot ID and the start time in clock ticks.
+};
+
+struct ProcessUsage {
+  double cpu_seconds = 0;  // User and system time of all threads.
+  uint64_t rss_bytes = 0;
+};
+
+// Starts `arguments` in its own session, with `directory` as its working directory, output
+// appended to `log_file`, and no other inherited file descriptor.
+absl::StatusOr<ProcessIdentity> SpawnProcess(std::vector<std::string> arguments,
+                                             const std::filesystem::path& directory,
+                                             const std::filesystem::path& log_file);
+
+// Returns nullopt once every thread of the process has exited. A paused process is running.
+std::optional<ProcessUsage> ReadProcessUsage(const ProcessIdentity& process);
+inline bool IsProcessRunning(const ProcessIdentity& process) {
+  return ReadProcessUsage(process).has_value();
+}
+
+// Returns absl::StatusCode::kNotFound if the process is not running.
+absl::Status SignalProcess(const ProcessIdentity& process, int signal_number);
+
+// Sends `signal_number` and SIGCONT, then SIGKILL after 10 s, and waits until all have exited.
+absl::Status StopProcesses(const std::vector<ProcessIdentity>& processes, int signal_number);
+
+// Returns the path of `name` in the directory of this executable if it exists there, else `name`,
+// which SpawnProcess looks up in PATH.
+std::string FindProgram(const std::string& name);
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CLUSTER_PROCESS_H_

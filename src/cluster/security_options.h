@@ -1,0 +1,37 @@
+// The password and TLS files of a server process, and the rule for listening beyond loopback.
+#ifndef PAIRKV_CLUSTER_SECURITY_OPTIONS_H_
+#define PAIRKV_CLUSTER_SECURITY_OPTIONS_H_
+
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "protocol/credentials.h"
+#include "runtime/event_loop.h"
+
+namespace pairkv {
+
+struct SecurityOptions {
+  std::string application_password_file;
+  std::string admin_password_file;
+  std::string cluster_password_file;
+  TlsOptions tls;
+  // Allows listening beyond loopback without credentials. It saves distributing secrets, and is
+  // off because anybody who can reach a port then has every role. Turn it on only for a test on an
+  // isolated network. See journal/operations.md.
+  bool allow_insecure = false;
+};
+
+// Reads the password files. Fails unless all three or none are given, or if the TLS files are
+// incomplete, or if there are no passwords and one of `listen_addresses` is not on loopback.
+absl::StatusOr<Credentials> LoadCredentials(const SecurityOptions& options,
+                                            const std::vector<std::string>& listen_addresses);
+
+// Returns the host of "host:port", without the brackets of an IPv6 address.
+std::string GetAddressHost(const std::string& address);
+// True for "localhost", 127.0.0.0/8 and ::1. Other names are not resolved.
+bool IsLoopbackHost(const std::string& host);
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CLUSTER_SECURITY_OPTIONS_H_
