@@ -119,6 +119,10 @@ struct Result {
   // With kCheckFailed: found, value and version of the checked key or field.
   OperationResult current;
   ErrorCode error = ErrorCode::kNone;
+
+  bool is_committed() const { return outcome == Outcome::kCommitted; }
+  // If both are false, the transaction did not and will not apply.
+  bool is_unknown() const { return outcome == Outcome::kUnknown; }
 };
 
 }  // namespace pairkv

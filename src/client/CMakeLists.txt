@@ -1,1 +1,1 @@
-pairkv_add_module(client pairkv_protocol)
+pairkv_add_module(client pairkv_protocol pairkv_runtime)

@@ -13,12 +13,13 @@ constexpr Duration kReplyMargin = std::chrono::milliseconds(100);
 
 }  // namespace
 
-Call::Call(CallContext& context, Duration timeout)
+Call::Call(CallContext& context, Duration timeout, bool is_single_attempt)
     : context_(context),
       start_time_(context.runtime.GetTime()),
       deadline_(
           start_time_ +
-          std::min(timeout > Duration::zero() ? timeout : context.options.timeout, kMaxTimeout)) {
+          std::min(timeout > Duration::zero() ? timeout : context.options.timeout, kMaxTimeout)),
+      is_single_attempt_(is_single_attempt) {
   context.retry_budget.RecordCall();
 }
 
@@ -28,9 +29,10 @@ void Call::Finish() {
   context_.calls.MarkFinished(*this);
 }
 
-void Call::ScheduleRetry(Duration delay) {
+void Call::ScheduleRetry(Duration delay, bool is_new_attempt) {
   const Duration margin = std::min(kReplyMargin, (deadline_ - start_time_) / 8);
-  if (context_.runtime.GetTime() + delay + margin >= deadline_) {
+  if (is_new_attempt &&
+      (is_single_attempt_ || context_.runtime.GetTime() + delay + margin >= deadline_)) {
     Abort(ErrorCode::kNone);
     return;
   }
@@ -47,7 +49,8 @@ void Call::RetryWithBackoff(ReplyCode code) {
     return;
   }
   ScheduleRetry(
-      DrawBackoff(context_.runtime, dispatcher().round_trip(), retry_count_++, kMaxRetryDelay));
+      DrawBackoff(context_.runtime, dispatcher().round_trip(), retry_count_++, kMaxRetryDelay),
+      /*is_new_attempt=*/code != ReplyCode::kPending);
 }
 
 void Call::CancelRetry() {

@@ -24,7 +24,7 @@ struct CallContext {
 class Call {
  public:
   // A `timeout` of 0 means the client's.
-  Call(CallContext& context, Duration timeout);
+  Call(CallContext& context, Duration timeout, bool is_single_attempt = false);
   virtual ~Call() { CancelRetry(); }
 
   ListHook<Call>& hook() { return hook_; }
@@ -45,13 +45,17 @@ class Call {
   CallContext& context() const { return context_; }
   Dispatcher& dispatcher() const { return context_.dispatcher; }
 
+  bool is_single_attempt() const { return is_single_attempt_; }
+
   virtual void CancelRequests() = 0;
   virtual void Retry() = 0;
 
   void Finish();
   // Calls Retry after `delay`, or Abort at once if its reply could not arrive by the deadline.
-  void ScheduleRetry(Duration delay);
-  // ScheduleRetry after a transient failure; a kOverloaded one is charged to the retry budget.
+  // `is_new_attempt` is false for a request that only learns or records an outcome.
+  void ScheduleRetry(Duration delay, bool is_new_attempt = true);
+  // ScheduleRetry after a transient failure; kOverloaded is charged to the retry budget, and
+  // kPending is not a new attempt.
   void RetryWithBackoff(ReplyCode code);
 
  private:
@@ -61,6 +65,7 @@ class Call {
   ListHook<Call> hook_{this};
   const Time start_time_;
   const Time deadline_;
+  const bool is_single_attempt_;
   Runtime::TimerId retry_timer_ = 0;
   uint32_t retry_count_ = 0;
 };

@@ -23,8 +23,8 @@ class ClientCoreImpl final : public ClientCore, private Dispatcher::Observer {
                ResultCallback done) override {
     const auto is_write = [](const Operation& operation) { return IsWrite(operation.code); };
     if (options.token.empty() && std::none_of(operations.begin(), operations.end(), is_write)) {
-      calls_.AddCall(std::make_unique<ReadCall>(context_, std::move(operations), options.timeout,
-                                                std::move(done)));
+      calls_.AddCall(
+          std::make_unique<ReadCall>(context_, std::move(operations), options, std::move(done)));
     } else {
       calls_.AddCall(std::make_unique<WriteCall>(context_, std::move(operations),
                                                  std::move(options), std::move(done)));

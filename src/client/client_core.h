@@ -61,6 +61,10 @@ struct CallOptions {
   // than kUnknown is final, and a replay returns it.
   std::string token;
   Duration timeout{};  // 0 for ClientCoreOptions::timeout.
+  // For speculative batches, which the caller splits on failure; not for calls with a token. The
+  // call ends with kConflict or kUnavailable instead of waiting for a failover or sending again.
+  // An attempt without a reply is still resolved. A read that fails validation is kConflict.
+  bool single_attempt = false;
 };
 
 // Callbacks never run inside the call that takes them. The destructor drops pending callbacks,

@@ -79,17 +79,20 @@ void Dispatcher::OnLinkClosed(NodeLink& link, const absl::Status& reason) {
     observer_.OnSeedFailed(link.address(), reason);
     return;
   }
+  const bool is_denied = absl::IsPermissionDenied(reason);
   IntrusiveList<BucketRequest> refused;
   submitted_.ForEach([&](BucketRequest& request) {
     if (request.queue_ == nullptr || &request.queue_->link != &link) return;
     routes_.WatchForChange(request.content_.bucket);
     redrive_timer_.Defer();
-    if (!request.is_in_flight_ && absl::IsPermissionDenied(reason)) {
+    if (!request.is_in_flight_ && (is_denied || request.content_.is_single_attempt)) {
       refused.PushBack(request.waiting_hook_);
     }
   });
   while (BucketRequest* request = refused.PopFront()) {
-    Complete(*request, {.code = ReplyCode::kInvalid, .error = ErrorCode::kPermissionDenied});
+    Complete(*request,
+             is_denied ? Reply{.code = ReplyCode::kInvalid, .error = ErrorCode::kPermissionDenied}
+                       : Reply{.code = ReplyCode::kUnavailable});
   }
 }
 
@@ -149,6 +152,13 @@ void Dispatcher::RouteRequest(BucketRequest& request) {
   if (queue->link.has_failed()) routes_.WatchForChange(route.bucket);
 }
 
+void Dispatcher::RerouteRequest(BucketRequest& request) {
+  if (request.content_.is_single_attempt)
+    return Complete(request, {.code = ReplyCode::kUnavailable});
+  Detach(request);
+  RouteRequest(request);
+}
+
 void Dispatcher::DelayRequest(BucketRequest& request) {
   request.event_time_ =
       runtime_.GetTime() + DrawBackoff(runtime_, kRejectionBackoffBase, request.rejection_count_++,
@@ -195,8 +205,9 @@ void Dispatcher::HandleWrongRoute(BucketRequest& request, const Reply& reply) {
   runtime_.counters().Increment("client_wrong_routes");
   Detach(request);
   if (Route route; Decode(reply.body, route)) routes_.LearnRoute(route);
-  if (map_.GetRoute(request.content_.bucket).epoch != request.attempt_.epoch) {
-    RouteRequest(request);
+  if (map_.GetRoute(request.content_.bucket).epoch != request.attempt_.epoch ||
+      request.content_.is_single_attempt) {
+    RerouteRequest(request);
   } else {
     DelayRequest(request);
   }
@@ -216,8 +227,7 @@ void Dispatcher::RedriveRequests() {
     if (request->is_in_flight_ && !request->content_.is_idempotent) {
       Complete(*request, {.code = ReplyCode::kUnknown});
     } else {
-      Detach(*request);
-      RouteRequest(*request);
+      RerouteRequest(*request);
     }
   }
   for (auto& node_queues : queues_) {
@@ -236,7 +246,7 @@ void Dispatcher::CheckProgress() {
   delayed_.ForEach([&](BucketRequest& request) {
     if (request.event_time_ <= now) due.PushBack(request.waiting_hook_);
   });
-  while (BucketRequest* request = due.PopFront()) RouteRequest(*request);
+  while (BucketRequest* request = due.PopFront()) RerouteRequest(*request);
   progress_timer_.Start(kProgressInterval);
 }
 

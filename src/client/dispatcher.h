@@ -42,6 +42,7 @@ class BucketRequest {
     BucketId bucket = 0;
     std::string_view body;  // Must stay valid until the reply or Cancel.
     bool is_idempotent = true;
+    bool is_single_attempt = false;  // Receives kUnavailable instead of being routed again.
   };
 
   explicit BucketRequest(Handler& handler) : handler_(handler) {}
@@ -101,6 +102,7 @@ class Dispatcher final : private NodeLink::Handler {
   PairQueue* FindQueue(const Route& route) const;
   PairQueue* GetQueue(const Route& route);
   void RouteRequest(BucketRequest& request);
+  void RerouteRequest(BucketRequest& request);
   void DelayRequest(BucketRequest& request);
   void SendRequest(BucketRequest& request);
   void SendWaiting(PairQueue& queue);

@@ -57,13 +57,18 @@ void ReadCall::CancelRequests() {
 }
 
 void ReadCall::Retry() {
-  if (!body_.empty()) return dispatcher().Submit(request_, {RequestKind::kExecute, home_, body_});
+  if (!body_.empty()) return SubmitRead(request_, home_, body_);
   passes_->retry_code = ReplyCode::kOk;
   for (Part& part : passes_->parts) {
     if (part.has_answer) continue;
     ++passes_->pending_count;
-    dispatcher().Submit(part.request, {RequestKind::kExecute, part.bucket, part.body});
+    SubmitRead(part.request, part.bucket, part.body);
   }
+}
+
+void ReadCall::SubmitRead(BucketRequest& request, BucketId bucket, std::string_view body) {
+  dispatcher().Submit(
+      request, {RequestKind::kExecute, bucket, body, /*is_idempotent=*/true, is_single_attempt()});
 }
 
 void ReadCall::SplitByBucket() {
@@ -109,6 +114,8 @@ void ReadCall::HandlePartReply(Part& part, const Reply& reply) {
   if (!part.has_answer) {
     passes.retry_code = reply.code == ReplyCode::kOverloaded ? reply.code : ReplyCode::kUnavailable;
   }
+  if (passes.retry_code != ReplyCode::kOk && is_single_attempt() && !passes.failure)
+    return Abort(ErrorCode::kNone);
   if (--passes.pending_count > 0) return;
   if (passes.failure) return FinishWith(*std::move(passes.failure));
   if (passes.retry_code != ReplyCode::kOk) return RetryWithBackoff(passes.retry_code);
@@ -138,6 +145,7 @@ void ReadCall::CompletePass() {
     return FinishWith({.outcome = Outcome::kCommitted, .results = std::move(passes.results)});
   }
   if (!is_first_pass) context().runtime.counters().Increment("client_read_validation_failures");
+  if (!is_first_pass && is_single_attempt()) return FinishWith({.outcome = Outcome::kConflict});
   if (passes.completed_count == kMaxPassCount) {
     context().runtime.counters().Increment("client_locking_reads");
     return SendWhole(

@@ -54,6 +54,7 @@ class ReadCall final : public TransactionCall, private BucketRequest::Handler {
   void CancelRequests() override;
   void Retry() override;
 
+  void SubmitRead(BucketRequest& request, BucketId bucket, std::string_view body);
   void SplitByBucket();
   void SendWhole(BucketId home);
   void HandlePartReply(Part& part, const Reply& reply);

@@ -13,8 +13,10 @@ constexpr size_t kMaxIdleEncodeBufferBytes = size_t{256} << 10U;
 }  // namespace
 
 TransactionCall::TransactionCall(CallContext& context, std::vector<Operation> operations,
-                                 Duration timeout, ClientCore::ResultCallback done)
-    : Call(context, timeout), operations_(std::move(operations)), done_(std::move(done)) {}
+                                 const CallOptions& options, ClientCore::ResultCallback done)
+    : Call(context, options.timeout, options.single_attempt),
+      operations_(std::move(operations)),
+      done_(std::move(done)) {}
 
 bool TransactionCall::ValidateOperations() {
   if (std::optional<Result> violation = FindViolation(operations_)) {

@@ -11,8 +11,8 @@ namespace pairkv {
 
 class TransactionCall : public Call {
  public:
-  TransactionCall(CallContext& context, std::vector<Operation> operations, Duration timeout,
-                  ClientCore::ResultCallback done);
+  TransactionCall(CallContext& context, std::vector<Operation> operations,
+                  const CallOptions& options, ClientCore::ResultCallback done);
 
   void InvokeCallback() final { done_(std::move(result_)); }
 

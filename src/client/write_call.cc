@@ -16,7 +16,7 @@ constexpr size_t kMaxProbeCount = 6;
 
 WriteCall::WriteCall(CallContext& context, std::vector<Operation> operations, CallOptions options,
                      ClientCore::ResultCallback done)
-    : TransactionCall(context, std::move(operations), options.timeout, std::move(done)),
+    : TransactionCall(context, std::move(operations), options, std::move(done)),
       options_(std::move(options)) {}
 
 bool WriteCall::Validate() {
@@ -114,9 +114,11 @@ void WriteCall::BeginAttempt(bool probe_all) {
 void WriteCall::SendProbeOrAttempt() {
   if (probe_keys_.empty()) {
     phase_ = Phase::kExecute;
-    dispatcher().Submit(request_, {RequestKind::kExecute, home_, body_, /*is_idempotent=*/false});
+    dispatcher().Submit(request_, {RequestKind::kExecute, home_, body_, /*is_idempotent=*/false,
+                                   is_single_attempt()});
     return;
   }
+  if (is_single_attempt()) return Abort(ErrorCode::kNone);
   context().runtime.counters().Increment("client_probes");
   phase_ = Phase::kProbe;
   const std::string_view key = probe_keys_.back();

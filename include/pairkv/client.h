@@ -1,0 +1,81 @@
+// The pairkv client. See docs/client.md.
+#ifndef PAIRKV_CLIENT_H_
+#define PAIRKV_CLIENT_H_
+
+#include <chrono>
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "pairkv/operation.h"
+#include "pairkv/transaction.h"
+
+namespace pairkv {
+
+struct ClientOptions {
+  std::vector<std::string> seed_addresses;  // "host:port" of the native port of any nodes.
+  std::string password;
+  // A PEM file. If set, connections use TLS and verify each node's certificate and name.
+  std::string tls_ca_file;
+  // Every call, including Connect, completes within this time.
+  std::chrono::milliseconds timeout{2500};
+  std::chrono::milliseconds token_retention = std::chrono::minutes(10);
+  // Calls beyond this many unfinished ones fail at once with Outcome::kUnavailable.
+  size_t max_pending_calls = 16'384;
+  // Connects to every node at the start, instead of on first use.
+  bool connect_eagerly = false;
+};
+
+// Thread-safe; one instance serves a whole process. Transactions are atomic and strictly
+// serializable. The client follows failovers and resends by itself, and never applies a call twice.
+// Calls that overlap in time may apply in any order.
+class Client {
+ public:
+  // Runs exactly once, on the client's thread. It must not block, throw or destroy the client, and
+  // may start asynchronous calls. A blocking call made from it fails with kInvalidOperation.
+  using ResultCallback = std::function<void(Result)>;
+  // Receives the value and version of each key, and adds the operations to commit.
+  using UpdateFunction =
+      std::function<void(const std::vector<OperationResult>& values, Transaction& transaction)>;
+
+  // Blocks until a seed has returned the cluster map. On failure, returns null and sets `error`.
+  static std::unique_ptr<Client> Connect(const ClientOptions& options, std::string& error);
+  // Waits for unfinished calls and their callbacks.
+  virtual ~Client() = default;
+
+  // Retries lock conflicts with backoff until the timeout.
+  [[nodiscard]] virtual Result Commit(Transaction transaction) = 0;
+  virtual void CommitAsync(Transaction transaction, ResultCallback done) = 0;
+
+  // Tries once: on a lock conflict, is_committed() is false and the outcome is kConflict. Check
+  // is_unknown() before treating a result that is not committed as "did not apply".
+  [[nodiscard]] virtual Result TryCommit(Transaction transaction) = 0;
+  virtual void TryCommitAsync(Transaction transaction, ResultCallback done) = 0;
+
+  // Reads the string `keys`, and commits what `update` adds if none of them has changed since.
+  // Otherwise calls `update` again with the value that the failed check returned, and ends with
+  // kConflict at the timeout. Only the last call's `values` are known to be a consistent snapshot,
+  // so `update` must have no lasting side effects. It runs on the calling thread, and may not set a
+  // token. The result's indexes refer to the operations that `update` added.
+  [[nodiscard]] virtual Result Update(const std::vector<std::string>& keys,
+                                      const UpdateFunction& update) = 0;
+
+  // With kCommitted, results[0] has `found`, `value` and `version`.
+  [[nodiscard]] Result Get(std::string key) {
+    return Commit(std::move(Transaction().Get(std::move(key))));
+  }
+  [[nodiscard]] Result Set(std::string key, std::string value) {
+    return Commit(std::move(Transaction().Set(std::move(key), std::move(value))));
+  }
+};
+
+// These return a name in snake_case, such as "check_failed".
+std::string_view GetOutcomeName(Outcome outcome);
+std::string_view GetErrorName(ErrorCode error);
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CLIENT_H_

@@ -1,0 +1,199 @@
+// pairkv::Client: a ClientCore on its own event loop thread.
+#include <condition_variable>
+#include <future>
+#include <mutex>
+#include <thread>
+#include <utility>
+
+#include "client/client_core.h"
+#include "client/operation_codec.h"
+#include "client/optimistic_update.h"
+#include "pairkv/client.h"
+#include "runtime/event_loop.h"
+
+namespace pairkv {
+namespace {
+
+// A thread that submits faster than the event loop starts calls waits at this queue length.
+constexpr size_t kMaxSubmissionCount = 4096;
+
+class ThreadedClient final : public Client {
+ public:
+  ThreadedClient(std::unique_ptr<EventLoop> loop, Duration timeout)
+      : loop_(std::move(loop)), timeout_(timeout), thread_([this] {
+          loop_->Run();
+          core_.reset();
+        }) {}
+
+  ~ThreadedClient() override {
+    loop_->Post([this] {
+      is_closing_ = true;
+      StopIfIdle();
+    });
+    thread_.join();
+  }
+
+  absl::Status StartCore(ClientCoreOptions options) {
+    std::promise<absl::Status> promise;
+    std::future<absl::Status> future = promise.get_future();
+    loop_->Post([this, options = std::move(options), promise = std::move(promise)]() mutable {
+      core_ = ClientCore::Create(*loop_, std::move(options));
+      core_->WaitForMap(FulfillPromise(std::move(promise)));
+    });
+    return future.get();
+  }
+
+  Result Commit(Transaction transaction) override {
+    return SubmitForFuture(std::move(transaction), {}).get();
+  }
+  void CommitAsync(Transaction transaction, ResultCallback done) override {
+    SubmitForCallback(std::move(transaction), {}, std::move(done));
+  }
+  Result TryCommit(Transaction transaction) override {
+    return SubmitForFuture(std::move(transaction), {.retry_conflicts = false}).get();
+  }
+  void TryCommitAsync(Transaction transaction, ResultCallback done) override {
+    SubmitForCallback(std::move(transaction), {.retry_conflicts = false}, std::move(done));
+  }
+
+  Result Update(const std::vector<std::string>& keys, const UpdateFunction& update) override {
+    const auto deadline = std::chrono::steady_clock::now() + timeout_;
+    // Separate reads take one round trip instead of two, and the commit validates them anyway.
+    std::vector<std::future<Result>> reads;
+    reads.reserve(keys.size());
+    for (const std::string& key : keys) {
+      reads.push_back(SubmitForFuture(std::move(Transaction().Get(key)), {}));
+    }
+    std::vector<OperationResult> values;
+    for (std::future<Result>& read : reads) {
+      Result result = read.get();
+      if (!result.is_committed()) return result;
+      values.push_back(std::move(result.results.front()));
+    }
+    const auto commit = [&](Transaction transaction) -> std::optional<Result> {
+      const auto remaining =
+          std::chrono::duration_cast<Duration>(deadline - std::chrono::steady_clock::now());
+      // A commit that starts just before the deadline would end in kUnknown.
+      if (remaining <= timeout_ / 16) return std::nullopt;
+      return SubmitForFuture(std::move(transaction), {.timeout = remaining}).get();
+    };
+    return RunOptimisticUpdate(keys, std::move(values), update, commit);
+  }
+
+ private:
+  struct Submission {
+    std::vector<Operation> operations;
+    CallOptions options;
+    ClientCore::ResultCallback done;
+  };
+
+  template <typename T>
+  static absl::AnyInvocable<void(T)> FulfillPromise(std::promise<T> promise) {
+    return [promise = std::move(promise)](T value) mutable { promise.set_value(std::move(value)); };
+  }
+
+  bool IsLoopThread() const { return std::this_thread::get_id() == thread_.get_id(); }
+
+  std::future<Result> SubmitForFuture(Transaction transaction, CallOptions options) {
+    std::promise<Result> promise;
+    std::future<Result> future = promise.get_future();
+    if (IsLoopThread()) {
+      promise.set_value(MakeInvalidResult(ErrorCode::kInvalidOperation));
+    } else {
+      Submit(std::move(transaction), std::move(options), FulfillPromise(std::move(promise)));
+    }
+    return future;
+  }
+
+  void SubmitForCallback(Transaction transaction, CallOptions options, ResultCallback done) {
+    if (done == nullptr) done = [](const Result&) {};
+    Submit(std::move(transaction), std::move(options), std::move(done));
+  }
+
+  void Submit(Transaction transaction, CallOptions options, ClientCore::ResultCallback done) {
+    options.token = transaction.token();
+    Submission submission{transaction.TakeOperations(), std::move(options), std::move(done)};
+    if (IsLoopThread()) return StartCall(std::move(submission));
+    std::unique_lock lock(mutex_);
+    has_room_.wait(lock, [this] { return submissions_.size() < kMaxSubmissionCount; });
+    submissions_.push_back(std::move(submission));
+    // Posting under the lock orders it before the destructor's Post.
+    if (submissions_.size() == 1) loop_->Post([this] { StartSubmissions(); });
+  }
+
+  void StartSubmissions() {
+    {
+      const std::lock_guard lock(mutex_);
+      starting_.swap(submissions_);
+    }
+    has_room_.notify_all();
+    for (Submission& submission : starting_) StartCall(std::move(submission));
+    starting_.clear();
+  }
+
+  void StartCall(Submission submission) {
+    ++pending_count_;
+    core_->Execute(std::move(submission.operations), std::move(submission.options),
+                   [this, done = std::move(submission.done)](Result result) mutable {
+                     done(std::move(result));
+                     --pending_count_;
+                     StopIfIdle();
+                   });
+  }
+
+  void StopIfIdle() {
+    if (is_closing_ && pending_count_ == 0) loop_->Stop();
+  }
+
+  const std::unique_ptr<EventLoop> loop_;
+  const Duration timeout_;
+
+  std::mutex mutex_;
+  std::condition_variable has_room_;
+  std::vector<Submission> submissions_;  // Guarded by `mutex_`.
+
+  // Used only on `thread_`.
+  std::unique_ptr<ClientCore> core_;
+  std::vector<Submission> starting_;
+  size_t pending_count_ = 0;
+  bool is_closing_ = false;
+
+  std::thread thread_;
+};
+
+absl::Status ValidateOptions(const ClientOptions& options) {
+  if (options.seed_addresses.empty()) return absl::InvalidArgumentError("seed_addresses is empty");
+  if (options.timeout.count() <= 0 || options.timeout > std::chrono::hours(24)) {
+    return absl::InvalidArgumentError("timeout must be between 1 ms and 24 hours");
+  }
+  if (options.token_retention.count() <= 0 || options.token_retention > std::chrono::years(1)) {
+    return absl::InvalidArgumentError("token_retention must be between 1 ms and 1 year");
+  }
+  if (options.max_pending_calls == 0) return absl::InvalidArgumentError("max_pending_calls is 0");
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::unique_ptr<Client>> CreateClient(const ClientOptions& options) {
+  if (absl::Status status = ValidateOptions(options); !status.ok()) return status;
+  auto loop = EventLoop::Create({.tls = {.ca_file = options.tls_ca_file}});
+  if (!loop.ok()) return loop.status();
+  auto client = std::make_unique<ThreadedClient>(*std::move(loop), options.timeout);
+  const absl::Status status = client->StartCore({.seed_addresses = options.seed_addresses,
+                                                 .password = options.password,
+                                                 .timeout = options.timeout,
+                                                 .token_retention = options.token_retention,
+                                                 .max_pending_calls = options.max_pending_calls,
+                                                 .connect_eagerly = options.connect_eagerly});
+  if (!status.ok()) return status;
+  return client;
+}
+
+}  // namespace
+
+std::unique_ptr<Client> Client::Connect(const ClientOptions& options, std::string& error) {
+  absl::StatusOr<std::unique_ptr<Client>> client = CreateClient(options);
+  error = std::string(client.status().message());
+  return client.ok() ? *std::move(client) : nullptr;
+}
+
+}  // namespace pairkv
