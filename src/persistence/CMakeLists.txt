@@ -1,0 +1,1 @@
+pairkv_add_module(persistence pairkv_common xxhash)

@@ -1,0 +1,39 @@
+// The oldest record that recovery needs for each bucket: its last image, or else its first entry.
+#ifndef PAIRKV_PERSISTENCE_BUCKET_PINS_H_
+#define PAIRKV_PERSISTENCE_BUCKET_PINS_H_
+
+#include "absl/container/btree_map.h"
+#include "absl/container/flat_hash_map.h"
+#include "persistence/log_format.h"
+
+namespace pairkv {
+
+class BucketPins {
+ public:
+  // Accounts for a record that starts at `position`.
+  void AddRecord(const LogRecord& record, LogPosition position) {
+    if (record.type == RecordType::kIdentity) return;
+    if (const auto found = positions_.find(record.bucket); found != positions_.end()) {
+      if (record.type == RecordType::kEntry) return;
+      buckets_.erase(found->second);
+      positions_.erase(found);
+    }
+    if (record.type == RecordType::kDrop) return;
+    positions_.emplace(record.bucket, position);
+    buckets_.emplace(position, record.bucket);
+  }
+
+  LogPosition GetOldestPosition(LogPosition default_position) const {
+    return buckets_.empty() ? default_position : buckets_.begin()->first;
+  }
+  // Requires at least one pin.
+  BucketId GetOldestBucket() const { return buckets_.begin()->second; }
+
+ private:
+  absl::flat_hash_map<BucketId, LogPosition> positions_;
+  absl::btree_map<LogPosition, BucketId> buckets_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_PERSISTENCE_BUCKET_PINS_H_

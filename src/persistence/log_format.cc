@@ -1,0 +1,105 @@
+#include "persistence/log_format.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <bit>
+#include <vector>
+
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_split.h"
+#include "common/check.h"
+
+namespace pairkv {
+namespace {
+
+static_assert(std::endian::native == std::endian::little);
+static_assert(sizeof(BatchHeader) == 56 && std::has_unique_object_representations_v<BatchHeader>);
+
+constexpr std::string_view kSegmentSuffix = ".wal";
+
+uint64_t ComputeHeaderChecksum(const BatchHeader& header, const SegmentName& segment,
+                               size_t offset) {
+  constexpr size_t kSkippedBytes = sizeof(header.header_checksum);
+  return XXH3_64bits_withSeed(reinterpret_cast<const char*>(&header) + kSkippedBytes,
+                              sizeof(header) - kSkippedBytes,
+                              segment.salt ^ (segment.sequence << 32U) ^ offset);
+}
+
+}  // namespace
+
+std::string SegmentName::ToString() const {
+  return fmt::format("v{}-{}-{:010}-{:016x}{}", kLogFormatVersion, generation, sequence, salt,
+                     kSegmentSuffix);
+}
+
+absl::StatusOr<std::optional<SegmentName>> ParseSegmentName(std::string_view file_name) {
+  if (!file_name.starts_with('v') || !file_name.ends_with(kSegmentSuffix)) return std::nullopt;
+  const std::vector<std::string> fields = absl::StrSplit(
+      std::string(file_name.substr(1, file_name.size() - 1 - kSegmentSuffix.size())), '-');
+  uint32_t version = 0;
+  if (!absl::SimpleAtoi(fields[0], &version)) return std::nullopt;
+  if (version != kLogFormatVersion) {
+    return absl::FailedPreconditionError(
+        fmt::format("the log has format version {}, but this program reads only version {}",
+                    version, kLogFormatVersion));
+  }
+  SegmentName name;
+  if (fields.size() != 4 || !absl::SimpleAtoi(fields[1], &name.generation) ||
+      !absl::SimpleAtoi(fields[2], &name.sequence) || !absl::SimpleHexAtoi(fields[3], &name.salt) ||
+      name.ToString() != file_name) {
+    return std::nullopt;
+  }
+  return name;
+}
+
+size_t BatchBuilder::AppendRecord(const LogRecord& record) {
+  PAIRKV_CHECK(record.bytes.size() <= kMaxRecordBytes, "bucket={} record_bytes={}", record.bucket,
+               record.bytes.size());
+  const size_t used_bytes = sizeof(BatchHeader) + header_.payload_bytes;
+  const size_t required_bytes = used_bytes + 3 * kMaxVarintBytes + record.bytes.size();
+  if (required_bytes > capacity_) {
+    capacity_ = RoundUpToBlock(std::max(required_bytes, 2 * capacity_));
+    decltype(storage_) storage(static_cast<char*>(std::aligned_alloc(kDiskBlockBytes, capacity_)));
+    PAIRKV_CHECK(storage != nullptr, "allocating {} bytes failed", capacity_);
+    if (storage_ != nullptr) std::memcpy(storage.get(), storage_.get(), used_bytes);
+    storage_ = std::move(storage);
+  }
+  char* const start = storage_.get() + used_bytes;
+  char* end = WriteVarint(start, static_cast<uint64_t>(record.type));
+  end = WriteVarint(WriteVarint(end, record.bucket), record.bytes.size());
+  end = std::copy(record.bytes.begin(), record.bytes.end(), end);
+  const auto record_bytes = static_cast<size_t>(end - start);
+  header_.payload_bytes += record_bytes;
+  return record_bytes;
+}
+
+std::string_view BatchBuilder::Finish(const SegmentName& segment, size_t offset) {
+  char* const payload = storage_.get() + sizeof(BatchHeader);
+  header_.payload_checksum = XXH3_64bits(payload, header_.payload_bytes);
+  header_.header_checksum = ComputeHeaderChecksum(header_, segment, offset);
+  std::memcpy(storage_.get(), &header_, sizeof(header_));
+  std::fill(payload + header_.payload_bytes, storage_.get() + header_.GetPaddedBytes(), 0);
+  return {storage_.get(), header_.GetPaddedBytes()};
+}
+
+std::optional<BatchHeader> ReadBatchHeader(const SegmentName& segment, std::string_view content,
+                                           size_t offset) {
+  BatchHeader header;
+  if (offset + sizeof(header) > content.size()) return std::nullopt;
+  std::memcpy(&header, content.data() + offset, sizeof(header));
+  if (header.header_checksum != ComputeHeaderChecksum(header, segment, offset)) return std::nullopt;
+  return header;
+}
+
+std::optional<std::string_view> ReadBatchPayload(const BatchHeader& header,
+                                                 std::string_view content, size_t offset) {
+  const std::string_view payload = content.substr(offset + sizeof(header), header.payload_bytes);
+  if (payload.size() != header.payload_bytes ||
+      XXH3_64bits(payload.data(), payload.size()) != header.payload_checksum) {
+    return std::nullopt;
+  }
+  return payload;
+}
+
+}  // namespace pairkv

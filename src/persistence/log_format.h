@@ -1,0 +1,90 @@
+// The on-disk format of the write-ahead log. See docs/log-format.md.
+#ifndef PAIRKV_PERSISTENCE_LOG_FORMAT_H_
+#define PAIRKV_PERSISTENCE_LOG_FORMAT_H_
+
+#include <cstdlib>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/codec.h"
+#include "persistence/write_ahead_log.h"
+
+namespace pairkv {
+
+inline constexpr uint32_t kLogFormatVersion = 1;
+inline constexpr size_t kMaxRecordBytes = size_t{512} << 20U;
+
+constexpr size_t RoundUpToBlock(size_t byte_count) {
+  return (byte_count + kDiskBlockBytes - 1) / kDiskBlockBytes * kDiskBlockBytes;
+}
+
+struct SegmentName {
+  uint64_t generation = 0;  // Grows when a damaged log is replaced.
+  uint64_t sequence = 0;    // Consecutive from 1 within a generation.
+  uint64_t salt = 0;        // Random, so that no earlier content of the file passes a checksum.
+
+  auto operator<=>(const SegmentName&) const = default;
+  std::string ToString() const;
+};
+
+// Returns nullopt for a file that is not a segment, and an error for an unknown format version.
+absl::StatusOr<std::optional<SegmentName>> ParseSegmentName(std::string_view file_name);
+
+// Begins each batch, which is the whole records of one Disk::Write.
+struct BatchHeader {
+  uint64_t header_checksum = 0;  // Of the fields below.
+  uint64_t payload_checksum = 0;
+  LogPosition start_position = 0;     // The total size of all earlier records.
+  LogPosition retained_position = 0;  // Recovery needs no record that starts before this.
+  ClusterId cluster_id = 0;
+  NodeId node = 0;
+  Incarnation incarnation = 0;
+  uint64_t payload_bytes = 0;
+
+  LogPosition GetEndPosition() const { return start_position + payload_bytes; }
+  size_t GetPaddedBytes() const { return RoundUpToBlock(sizeof(BatchHeader) + payload_bytes); }
+};
+
+enum class RecordType : uint8_t { kEntry, kImage, kDrop, kIdentity };
+
+struct LogRecord {
+  RecordType type = RecordType::kEntry;
+  BucketId bucket = 0;
+  std::string_view bytes;
+  PAIRKV_FIELDS(type, bucket, bytes)
+};
+
+// Builds one batch in block-aligned memory.
+class BatchBuilder {
+ public:
+  BatchHeader& header() { return header_; }
+  const BatchHeader& header() const { return header_; }
+  size_t capacity() const { return capacity_; }
+
+  // Returns the encoded size of `record`.
+  size_t AppendRecord(const LogRecord& record);
+  // Returns the bytes to write at `offset` of `segment`.
+  std::string_view Finish(const SegmentName& segment, size_t offset);
+
+ private:
+  struct FreeDeleter {
+    void operator()(char* storage) const { std::free(storage); }
+  };
+
+  BatchHeader header_;
+  std::unique_ptr<char, FreeDeleter> storage_;
+  size_t capacity_ = 0;
+};
+
+// Returns the header at `offset` of the `content` of `segment`, if its checksum matches.
+std::optional<BatchHeader> ReadBatchHeader(const SegmentName& segment, std::string_view content,
+                                           size_t offset);
+// Returns the records that follow `header`, if they are complete and their checksum matches.
+std::optional<std::string_view> ReadBatchPayload(const BatchHeader& header,
+                                                 std::string_view content, size_t offset);
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_PERSISTENCE_LOG_FORMAT_H_

@@ -1,0 +1,190 @@
+#include "persistence/log_recovery.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "absl/functional/function_ref.h"
+
+namespace pairkv {
+namespace {
+
+// The valid batches at the start of a segment.
+struct SegmentScan {
+  size_t file_bytes = 0;
+  LogPosition start_position = 0;
+  std::optional<BatchHeader> last_batch;
+  bool has_torn_write = false;
+  std::string damage;  // Empty if there is none.
+};
+
+using RecordVisitor = absl::FunctionRef<bool(const LogRecord&, LogPosition)>;
+
+absl::Status VisitRecords(const BatchHeader& header, std::string_view payload,
+                          RecordVisitor visit) {
+  for (Decoder decoder(payload); !decoder.empty();) {
+    const LogPosition position = header.GetEndPosition() - decoder.remaining().size();
+    LogRecord record;
+    if (!decoder.Read(record) || record.type > RecordType::kIdentity || !visit(record, position)) {
+      return absl::DataLossError(fmt::format(
+          "the log record of bucket {} at position {} is malformed", record.bucket, position));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<SegmentScan> ScanSegment(Disk& disk, const SegmentName& name, RecordVisitor visit) {
+  const absl::StatusOr<std::string> content = disk.ReadFile(name.ToString());
+  if (!content.ok()) return content.status();
+  SegmentScan scan{.file_bytes = content->size()};
+  size_t offset = 0;
+  while (const std::optional<BatchHeader> header = ReadBatchHeader(name, *content, offset)) {
+    const std::optional<std::string_view> payload = ReadBatchPayload(*header, *content, offset);
+    scan.has_torn_write = !payload;
+    if (!payload) break;
+    if (!scan.last_batch) scan.start_position = header->start_position;
+    if (absl::Status status = VisitRecords(*header, *payload, visit); !status.ok()) return status;
+    scan.last_batch = header;
+    offset += header->GetPaddedBytes();
+  }
+  // A batch is written only after its predecessor is durable, so no header follows a torn write.
+  for (size_t later = offset + kDiskBlockBytes; later < content->size(); later += kDiskBlockBytes) {
+    if (ReadBatchHeader(name, *content, later)) {
+      scan.damage = fmt::format("{} has an invalid batch at offset {} and a valid one at {}",
+                                name.ToString(), offset, later);
+      break;
+    }
+  }
+  return scan;
+}
+
+class LogRecovery {
+ public:
+  LogRecovery(Disk& disk, Counters& counters) : disk_(disk), counters_(counters) {}
+
+  absl::StatusOr<RecoveredLog> Recover(WriteAheadLog::Delegate& delegate) {
+    if (absl::Status status = ListSegments(); !status.ok()) return status;
+    const absl::StatusOr<std::string> damage = ValidateSegments();
+    if (!damage.ok()) return damage.status();
+    if (!damage->empty()) return ReplaceDamagedLog(*damage);
+    if (absl::Status status = ReplayRecords(delegate); !status.ok()) return status;
+    return std::move(log_);
+  }
+
+ private:
+  absl::Status ListSegments() {
+    const absl::StatusOr<std::vector<std::string>> file_names = disk_.ListFiles();
+    if (!file_names.ok()) return file_names.status();
+    for (const std::string& file_name : *file_names) {
+      const absl::StatusOr<std::optional<SegmentName>> name = ParseSegmentName(file_name);
+      if (!name.ok()) return name.status();
+      if (*name) names_.push_back(**name);
+    }
+    if (names_.empty()) return absl::OkStatus();
+    std::sort(names_.begin(), names_.end());
+    log_.files.generation = names_.back().generation;
+    const auto first =
+        std::lower_bound(names_.begin(), names_.end(), SegmentName{log_.files.generation});
+    log_.files.damaged.assign(names_.begin(), first);
+    names_.erase(names_.begin(), first);
+    return absl::OkStatus();
+  }
+
+  // Reads from the newest segment back to the oldest needed one, and finds the last image or
+  // drop of each bucket. Returns a description of the damage, or an empty string.
+  absl::StatusOr<std::string> ValidateSegments() {
+    const auto find_bases = [this](const LogRecord& record, LogPosition position) {
+      if (record.type == RecordType::kImage || record.type == RecordType::kDrop) {
+        LogPosition& base = base_positions_[record.bucket];
+        base = std::max(base, position);
+      }
+      return true;
+    };
+    SegmentInventory& files = log_.files;
+    LogPosition start_position = 0;  // Of files.retained.
+    for (size_t index = names_.size(); index-- > 0;) {
+      const SegmentName& name = names_[index];
+      if (!files.retained.empty() && start_position <= retained_position_) {
+        files.released.push_back({.name = name});  // With no known size, it is not reused.
+        continue;
+      }
+      if (index + 1 < names_.size() && name.sequence + 1 != names_[index + 1].sequence) {
+        return fmt::format("segment {} is missing", name.sequence + 1);
+      }
+      const absl::StatusOr<SegmentScan> scan = ScanSegment(disk_, name, find_bases);
+      if (!scan.ok()) return scan.status();
+      if (!scan->damage.empty()) return scan->damage;
+      if (files.retained.empty()) {
+        if (scan->has_torn_write) counters_.Increment("log_torn_writes");
+        if (!scan->last_batch) {
+          files.unused.push_front({name, scan->file_bytes});
+          continue;
+        }
+        AdoptLastBatch(name, *scan->last_batch);
+      } else if (!scan->last_batch || scan->last_batch->GetEndPosition() != start_position) {
+        return fmt::format("{} does not end at position {}", name.ToString(), start_position);
+      }
+      files.retained.push_front({name, scan->file_bytes, scan->last_batch->GetEndPosition()});
+      start_position = scan->start_position;
+    }
+    if (start_position > retained_position_ ||
+        (files.retained.empty() && !names_.empty() && names_.front().sequence != 1)) {
+      return fmt::format("segment {} is missing", names_.front().sequence - 1);
+    }
+    return std::string();
+  }
+
+  void AdoptLastBatch(const SegmentName& name, const BatchHeader& header) {
+    log_.files.next_sequence = name.sequence + 1;
+    log_.identity = {header.cluster_id, header.node, header.incarnation};
+    log_.end_position = header.GetEndPosition();
+    retained_position_ = header.retained_position;
+  }
+
+  absl::Status ReplayRecords(WriteAheadLog::Delegate& delegate) {
+    const auto replay = [&](const LogRecord& record, LogPosition position) {
+      if (record.type == RecordType::kIdentity || record.type == RecordType::kDrop ||
+          position < base_positions_[record.bucket]) {
+        return true;
+      }
+      log_.pins.AddRecord(record, position);
+      return record.type == RecordType::kImage ? delegate.RestoreImage(record.bucket, record.bytes)
+                                               : delegate.ReplayEntry(record.bucket, record.bytes);
+    };
+    for (const Segment& segment : log_.files.retained) {
+      const absl::StatusOr<SegmentScan> scan = ScanSegment(disk_, segment.name, replay);
+      if (!scan.ok()) return scan.status();
+      if (!scan->last_batch || scan->last_batch->GetEndPosition() != segment.end_position) {
+        return absl::DataLossError(segment.name.ToString() + " changed during recovery");
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  RecoveredLog ReplaceDamagedLog(const std::string& damage) {
+    spdlog::error("The log is damaged: {}. Keeping its files as *.damaged and starting empty.",
+                  damage);
+    counters_.Increment("log_quarantines");
+    RecoveredLog empty_log;
+    empty_log.files.generation = log_.files.generation + 1;
+    empty_log.files.damaged = std::move(log_.files.damaged);
+    empty_log.files.damaged.insert(empty_log.files.damaged.end(), names_.begin(), names_.end());
+    return empty_log;
+  }
+
+  Disk& disk_;
+  Counters& counters_;
+  std::vector<SegmentName> names_;  // Of the newest generation, in order.
+  absl::flat_hash_map<BucketId, LogPosition> base_positions_;  // Of the last image or drop.
+  LogPosition retained_position_ = 0;
+  RecoveredLog log_;
+};
+
+}  // namespace
+
+absl::StatusOr<RecoveredLog> RecoverLog(Disk& disk, Counters& counters,
+                                        WriteAheadLog::Delegate& delegate) {
+  return LogRecovery(disk, counters).Recover(delegate);
+}
+
+}  // namespace pairkv

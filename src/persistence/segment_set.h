@@ -1,0 +1,66 @@
+// The files of the log: creating them ahead of time, switching between them and reusing them.
+#ifndef PAIRKV_PERSISTENCE_SEGMENT_SET_H_
+#define PAIRKV_PERSISTENCE_SEGMENT_SET_H_
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "persistence/log_format.h"
+
+namespace pairkv {
+
+struct Segment {
+  SegmentName name;
+  size_t file_bytes = 0;
+  LogPosition end_position = 0;  // Of its last batch.
+};
+
+// The files that recovery found.
+struct SegmentInventory {
+  uint64_t generation = 1;
+  uint64_t next_sequence = 1;
+  std::deque<Segment> retained;      // Hold the log, oldest first.
+  std::deque<Segment> unused;        // Follow `retained`, and hold at most a torn write.
+  std::vector<Segment> released;     // Precede `retained`.
+  std::vector<SegmentName> damaged;  // Belong to earlier generations.
+};
+
+class SegmentSet {
+ public:
+  // Calls `on_change` with OK when a segment became writable, or with the error of the disk.
+  SegmentSet(Runtime& runtime, Disk& disk, const LogOptions& options, SegmentInventory inventory,
+             Disk::StatusCallback on_change);
+
+  bool is_writable() const { return has_active_segment_ || spare_.has_value(); }
+  // Writes `batch` after the previous one, which must be durable. Requires is_writable().
+  void WriteBatch(BatchBuilder& batch, Disk::StatusCallback done);
+  // Reuses or removes the segments that end at or before `position`.
+  void ReleaseSegments(LogPosition position);
+
+  // Returns the size of the segments that end after `position`, or 0 if that is only the last.
+  size_t GetBytesAfter(LogPosition position) const;
+  size_t GetTotalBytes() const;
+
+ private:
+  size_t GetPreferredSegmentBytes() const;
+  void PrepareSpare();
+  void QuarantineDamagedFiles();
+  void RemoveSurplusFiles();
+  Disk::StatusCallback MakeErrorReporter();
+
+  Runtime& runtime_;
+  Disk& disk_;
+  const LogOptions options_;
+  SegmentInventory files_;
+  Disk::StatusCallback on_change_;
+  // Whether the last retained segment takes writes. A recovered one never does: the next write
+  // could complete the remains of a torn one.
+  bool has_active_segment_ = false;
+  size_t write_offset_ = 0;
+  std::optional<Segment> spare_;  // The next segment, once it is durable under its name.
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_PERSISTENCE_SEGMENT_SET_H_

@@ -1,0 +1,1 @@
+pairkv_add_test(persistence pairkv_persistence pairkv_runtime)

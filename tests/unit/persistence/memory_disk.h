@@ -1,0 +1,90 @@
+// An in-memory Disk whose operations complete, or are torn by a crash, as the test decides.
+#ifndef PAIRKV_TESTS_UNIT_PERSISTENCE_MEMORY_DISK_H_
+#define PAIRKV_TESTS_UNIT_PERSISTENCE_MEMORY_DISK_H_
+
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <map>
+#include <random>
+
+#include "runtime/disk.h"
+
+namespace pairkv {
+
+using FileMap = std::map<std::string, std::string>;
+
+class MemoryDisk : public Disk {
+ public:
+  MemoryDisk(FileMap& files, std::mt19937_64& random) : files_(files), random_(random) {}
+  // A crash: each unfinished operation takes effect wholly, partly or not at all.
+  ~MemoryDisk() override {
+    for (Operation& operation : operations_) {
+      if (random_() % 4 != 0) operation.apply(random_() % 4 == 0 ? 100 : random_() % 100);
+    }
+  }
+
+  // Completes a random operation with `status`. Returns false if there is none.
+  bool CompleteOperation(const absl::Status& status = absl::OkStatus()) {
+    if (operations_.empty()) return false;
+    std::swap(operations_[random_() % operations_.size()], operations_.back());
+    Operation operation = std::move(operations_.back());
+    operations_.pop_back();
+    if (status.ok()) operation.apply(100);
+    operation.done(status);
+    return true;
+  }
+
+  absl::StatusOr<std::vector<std::string>> ListFiles() override {
+    std::vector<std::string> names;
+    for (const auto& file : files_) names.push_back(file.first);
+    return names;
+  }
+  absl::StatusOr<std::string> ReadFile(const std::string& name) override { return files_.at(name); }
+
+  void CreateFile(const std::string& name, size_t byte_count, StatusCallback done) override {
+    operations_.push_back(
+        {[=, this](size_t percent) { files_[name].assign(byte_count * percent / 100, '\0'); },
+         std::move(done)});
+  }
+  void Write(const std::string& name, size_t offset, std::string_view bytes,
+             StatusCallback done) override {
+    EXPECT_EQ((offset | bytes.size() | reinterpret_cast<uintptr_t>(bytes.data())) % kDiskBlockBytes,
+              0);
+    const auto apply = [=, this](size_t percent) {
+      constexpr size_t kSectorBytes = 512;
+      std::string& file = files_.at(name);
+      for (size_t start = 0; start < bytes.size(); start += kSectorBytes) {
+        if (random_() % 100 >= percent) continue;
+        file.resize(std::max(file.size(), offset + start + kSectorBytes));
+        file.replace(offset + start, kSectorBytes, bytes.substr(start, kSectorBytes));
+      }
+    };
+    operations_.push_back({apply, std::move(done)});
+  }
+  void RenameFile(const std::string& from, const std::string& to, StatusCallback done) override {
+    const auto apply = [=, this](size_t) {
+      files_[to] = std::move(files_.at(from));
+      files_.erase(from);
+    };
+    operations_.push_back({apply, std::move(done)});
+  }
+  void RemoveFile(const std::string& name, StatusCallback done) override {
+    operations_.push_back(
+        {[=, this](size_t) { EXPECT_EQ(files_.erase(name), 1); }, std::move(done)});
+  }
+
+ private:
+  struct Operation {
+    std::function<void(size_t sector_percent)> apply;
+    StatusCallback done;
+  };
+
+  FileMap& files_;
+  std::mt19937_64& random_;
+  std::vector<Operation> operations_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_TESTS_UNIT_PERSISTENCE_MEMORY_DISK_H_

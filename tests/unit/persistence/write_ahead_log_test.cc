@@ -1,0 +1,263 @@
+#include "persistence/write_ahead_log.h"
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "runtime/timer_queue.h"
+#include "tests/unit/persistence/memory_disk.h"
+
+namespace pairkv {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr LogOptions kSmallLog{16 << 10, 64 << 10, 64 << 10};
+constexpr BucketId kBucketCount = 8;
+
+class ManualRuntime : public Runtime {
+ public:
+  explicit ManualRuntime(std::mt19937_64& random) : random_(random) {}
+
+  void RunIteration(Duration elapsed) {
+    time_ += elapsed;
+    timers_.RunExpired(time_, timers_.next_sequence());
+    timers_.RunDeferred();
+  }
+
+  Time GetTime() const override { return time_; }
+  int64_t GetUnixTimeMs() const override { return ToMilliseconds(time_); }
+  uint64_t GenerateRandom() override { return random_(); }
+  TimerId Schedule(Duration delay, Callback callback) override {
+    return timers_.Schedule(time_ + delay, std::move(callback));
+  }
+  TimerId Defer(Callback callback) override { return timers_.Defer(std::move(callback)); }
+  void Cancel(TimerId id) override { timers_.Cancel(id); }
+  absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string&, AcceptCallback) override {
+    return absl::UnimplementedError("the log uses no network");
+  }
+  std::unique_ptr<Connection> Connect(const std::string&) override { return nullptr; }
+
+ private:
+  std::mt19937_64& random_;
+  TimerQueue timers_;
+  Time time_{};
+};
+
+// A bucket's state is its image followed by its entries.
+class WriteAheadLogTest : public testing::Test, public WriteAheadLog::Delegate {
+ protected:
+  using Buckets = std::map<BucketId, std::string>;
+
+  WriteAheadLogTest() { spdlog::set_level(spdlog::level::off); }
+
+  bool RestoreImage(BucketId bucket, std::string_view image) override {
+    EXPECT_TRUE(buckets_.emplace(bucket, image).second) << "a superseded record was replayed";
+    return image != "malformed";
+  }
+  bool ReplayEntry(BucketId bucket, std::string_view entry) override {
+    buckets_[bucket] += entry;
+    return true;
+  }
+  void EncodeImage(BucketId bucket, ByteBuffer& output) override {
+    output.Append(buckets_.at(bucket));
+  }
+  size_t GetLiveBytes() const override {
+    size_t byte_count = 0;
+    for (const auto& bucket : buckets_) byte_count += bucket.second.size();
+    return byte_count;
+  }
+  void OnDurable() override { ++durable_count_; }
+  void OnLogFailure(const absl::Status&) override { ++failure_count_; }
+
+  // Crashes the log if it is open.
+  absl::Status Reopen() {
+    log_.reset();
+    buckets_.clear();
+    auto disk = std::make_unique<MemoryDisk>(files_, random_);
+    disk_ = disk.get();
+    auto log = WriteAheadLog::Open(runtime_, std::move(disk), kSmallLog, *this);
+    if (log.ok()) log_ = *std::move(log);
+    return log.status();
+  }
+
+  void Sync() {
+    log_->RequestSync();
+    do {
+      runtime_.RunIteration(Duration(1));
+    } while (disk_->CompleteOperation());
+    ASSERT_EQ(log_->GetUnsyncedBytes(), 0);
+  }
+
+  std::string GenerateBytes(size_t max_bytes) {
+    return std::string(random_() % max_bytes, static_cast<char>(random_()));
+  }
+
+  LogPosition AppendRandomRecord() {
+    const auto bucket = static_cast<BucketId>(random_() % (1 + random_() % kBucketCount));
+    const uint64_t choice = random_() % 100;
+    if (choice < 2) return log_->AppendIdentity({7, 3, log_->GetIdentity().incarnation + 1});
+    if (choice < 4) {
+      buckets_.erase(bucket);
+      return log_->AppendDrop(bucket);
+    }
+    if (choice < 10 && bucket < kBucketCount / 2) {
+      return log_->AppendImage(bucket, buckets_[bucket] = GenerateBytes(choice < 5 ? 90'000 : 900));
+    }
+    const std::string entry = GenerateBytes(300);
+    buckets_[bucket] += entry;
+    return log_->AppendEntry(bucket, entry);
+  }
+
+  // Writes 4 full segments and half of a fifth, none of which is released.
+  void WriteSeveralSegments() {
+    ASSERT_TRUE(Reopen().ok());
+    for (BucketId bucket = 0; bucket < 18; ++bucket) {
+      log_->AppendImage(bucket, buckets_[bucket] = std::string(4000, 'x'));
+      Sync();
+    }
+    log_.reset();
+    ASSERT_EQ(files_.size(), 6);
+  }
+
+  uint64_t GetCounter(std::string_view name) { return runtime_.counters().Get(name); }
+
+  std::mt19937_64 random_{1};
+  ManualRuntime runtime_{random_};
+  FileMap files_;
+  Buckets buckets_;
+  MemoryDisk* disk_ = nullptr;
+  std::unique_ptr<WriteAheadLog> log_;
+  int durable_count_ = 0;
+  int failure_count_ = 0;
+};
+
+TEST_F(WriteAheadLogTest, EveryCrashRecoversAPrefixThatContainsAllDurableRecords) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    log_.reset();
+    files_.clear();
+    random_.seed(seed);
+    ASSERT_TRUE(Reopen().ok());
+    for (int crash_index = 0; crash_index < 25; ++crash_index) {
+      std::map<LogPosition, std::pair<Buckets, Incarnation>> states;
+      states[log_->GetAppendedPosition()] = {buckets_, log_->GetIdentity().incarnation};
+      for (uint64_t step = random_() % (1 + random_() % 400); step > 0; --step) {
+        if (random_() % 2 == 0) {
+          const LogPosition position = AppendRandomRecord();
+          states[position] = {buckets_, log_->GetIdentity().incarnation};
+        }
+        if (random_() % 3 == 0) log_->RequestSync();
+        if (random_() % 3 == 0) disk_->CompleteOperation();
+        runtime_.RunIteration(Duration(random_() % 500));
+      }
+      const LogPosition durable_position = log_->GetDurablePosition();
+      ASSERT_TRUE(Reopen().ok());
+      ASSERT_GE(log_->GetDurablePosition(), durable_position);
+      const auto& expected = std::prev(states.upper_bound(log_->GetDurablePosition()))->second;
+      ASSERT_TRUE(buckets_ == expected.first);
+      ASSERT_EQ(log_->GetIdentity().incarnation, expected.second);
+    }
+  }
+  EXPECT_EQ(GetCounter("log_quarantines"), 0);
+  for (const char* name : {"log_torn_writes", "log_compaction_images", "log_segments_released",
+                           "log_segments_reused", "log_segment_extensions"}) {
+    EXPECT_GT(GetCounter(name), 0) << name;
+  }
+}
+
+TEST_F(WriteAheadLogTest, CompactionBoundsTheSizeAndStopsWhenIdle) {
+  ASSERT_TRUE(Reopen().ok());
+  log_->AppendIdentity({7, 3, 5});
+  for (BucketId bucket = 0; bucket < 100; ++bucket) {
+    log_->AppendImage(bucket, buckets_[bucket] = std::string(5000, 'x'));
+  }
+  for (int index = 0; index < 5000; ++index) {
+    log_->AppendEntry(0, "");
+    Sync();
+    ASSERT_LT(log_->GetTotalBytes(), 5 * GetLiveBytes());
+  }
+  for (BucketId bucket = 2; bucket < 100; ++bucket) log_->AppendDrop(bucket);
+  buckets_.erase(buckets_.find(2), buckets_.end());
+  uint64_t write_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    if (index == 50) write_count = GetCounter("log_writes");
+    runtime_.RunIteration(milliseconds(10));
+    Sync();
+  }
+  EXPECT_EQ(GetCounter("log_writes"), write_count);
+  EXPECT_LE(log_->GetTotalBytes(), 5 * kSmallLog.max_segment_bytes);
+  const Buckets expected = buckets_;
+  ASSERT_TRUE(Reopen().ok());
+  EXPECT_TRUE(buckets_ == expected);
+  EXPECT_THAT(log_->GetIdentity(), testing::FieldsAre(7, 3, 5));
+}
+
+TEST_F(WriteAheadLogTest, DamageIsQuarantinedEvenAcrossCrashes) {
+  WriteSeveralSegments();
+  const FileMap intact_files = files_;
+  enum Damage { kRemove, kTruncate, kFlipHeader, kFlipPayload };
+  for (int index = 0; index < 5; ++index) {
+    for (const Damage damage : {kRemove, kTruncate, kFlipHeader, kFlipPayload}) {
+      if (index == 4 && damage == kTruncate) continue;  // Indistinguishable from a torn write.
+      SCOPED_TRACE(testing::Message() << "segment " << index << ", damage " << damage);
+      log_.reset();
+      files_ = intact_files;
+      const auto file = std::next(files_.begin(), index);
+      if (damage == kTruncate) file->second.resize(file->second.size() - kDiskBlockBytes);
+      if (damage == kFlipHeader) file->second[20] ^= 1;
+      if (damage == kFlipPayload) file->second[2000] ^= 1;
+      if (damage == kRemove) files_.erase(file);
+      const FileMap damaged_files = files_;
+      for (int crash_index = 0; crash_index < 4; ++crash_index) {
+        ASSERT_TRUE(Reopen().ok());
+        ASSERT_TRUE(buckets_.empty());
+        ASSERT_EQ(log_->GetDurablePosition(), 0);
+        disk_->CompleteOperation();
+      }
+      log_->AppendImage(1, "new");
+      Sync();
+      for (const auto& kept : damaged_files) {
+        EXPECT_TRUE(files_.at(kept.first + ".damaged") == kept.second);
+      }
+      ASSERT_TRUE(Reopen().ok());
+      EXPECT_EQ(buckets_, (Buckets{{1, "new"}}));
+    }
+  }
+}
+
+TEST_F(WriteAheadLogTest, UnknownVersionAndMalformedImageFailWithoutChangingFiles) {
+  ASSERT_TRUE(Reopen().ok());
+  log_->AppendImage(1, "malformed");
+  Sync();
+  EXPECT_TRUE(absl::IsDataLoss(Reopen()));
+  files_["v2-future.wal"] = "data";
+  const FileMap expected = files_;
+  EXPECT_THAT(Reopen().ToString(), testing::HasSubstr("format version 2"));
+  EXPECT_TRUE(files_ == expected);
+}
+
+TEST_F(WriteAheadLogTest, GroupsAppendsAndReportsAStallAndAFailure) {
+  ASSERT_TRUE(Reopen().ok());
+  log_->AppendEntry(1, "a");
+  log_->RequestSync();
+  log_->AppendEntry(2, "b");
+  Sync();
+  EXPECT_EQ(durable_count_, 1);
+  const LogPosition durable_position = log_->GetDurablePosition();
+  log_->AppendEntry(1, "c");
+  runtime_.RunIteration(milliseconds(5));
+  EXPECT_EQ(log_->GetStallDuration(), Duration::zero());
+  log_->RequestSync();
+  runtime_.RunIteration(milliseconds(7));
+  EXPECT_EQ(log_->GetStallDuration(), milliseconds(7));
+  ASSERT_TRUE(disk_->CompleteOperation(absl::UnavailableError("no space left")));
+  EXPECT_GT(log_->AppendEntry(1, "d"), durable_position);
+  log_->RequestSync();
+  runtime_.RunIteration(milliseconds(1));
+  EXPECT_FALSE(disk_->CompleteOperation());
+  EXPECT_EQ(failure_count_, 1);
+  EXPECT_EQ(log_->GetDurablePosition(), durable_position);
+}
+
+}  // namespace
+}  // namespace pairkv
