@@ -1,0 +1,1 @@
+pairkv_add_test(client pairkv_client pairkv_simulation)

@@ -1,0 +1,80 @@
+// Transactions with a token.
+#include "protocol/keys.h"
+#include "tests/unit/client/fake_cluster.h"
+
+namespace pairkv {
+namespace {
+
+class TokenTest : public ClientTest {
+ protected:
+  ResultSlot ExecuteWithToken(BucketId bucket = 1) {
+    return Execute({MakeIncrement(bucket)}, {.retry_conflicts = false, .token = "trade-1"});
+  }
+  // Commits with `number` as the result, and returns the record that a node would store.
+  std::string CommitAndBuildRecord(const ReceivedRequest& request, int64_t number) {
+    const std::string body =
+        EncodeToString(ResultView{}, ResultView{}, ResultView{.number = number});
+    SendReply(request, {.body = body});
+    return std::string(request.DecodeOperations().at(1).value) + body;
+  }
+  void RejectWithRecord(const ReceivedRequest& request, const std::string& record) {
+    const std::string body = EncodeToString(ResultView{.found = true, .value = record});
+    SendReply(request, {.code = ReplyCode::kCheckFailed, .failed_index = 0, .body = body});
+  }
+};
+
+TEST_F(TokenTest, ReplaysFirstResultAndRejectsOtherPayload) {
+  const ResultSlot first = ExecuteWithToken();
+  const ReceivedRequest request = AwaitRequest();
+  EXPECT_EQ(request.bucket, 1);
+  EXPECT_EQ(request.DecodeOperations().at(0).key, MakeTokenKey("trade-1"));
+  const std::string record = CommitAndBuildRecord(request, 5);
+  EXPECT_EQ(AwaitResult(first).results.at(0).number, 5);
+
+  const ResultSlot replay = ExecuteWithToken();
+  RejectWithRecord(AwaitRequest(), record);
+  EXPECT_EQ(AwaitResult(replay).results.at(0).number, 5);
+
+  const ResultSlot reuse = ExecuteWithToken(2);
+  RejectWithRecord(AwaitRequest(), record);
+  EXPECT_EQ(AwaitResult(reuse).error, ErrorCode::kTokenReused);
+}
+
+TEST_F(TokenTest, SealsFailureAndReplaysIt) {
+  const ResultSlot first = ExecuteWithToken();
+  SendReply(AwaitRequest(),
+            {.code = ReplyCode::kInvalid, .error = ErrorCode::kNotInteger, .failed_index = 2});
+  const ReceivedRequest seal = AwaitRequest();
+  EXPECT_FALSE(first->has_value());
+  SendResults(seal, 1);
+  EXPECT_EQ(AwaitResult(first).error, ErrorCode::kNotInteger);
+  EXPECT_EQ(AwaitResult(first).failed_index, 0);
+
+  const ResultSlot replay = ExecuteWithToken();
+  RejectWithRecord(AwaitRequest(), std::string(seal.DecodeOperations().at(0).value));
+  EXPECT_EQ(AwaitResult(replay).error, ErrorCode::kNotInteger);
+}
+
+TEST_F(TokenTest, ReturnsEarlierCommitFoundBySeal) {
+  ExecuteWithToken();
+  const std::string record = CommitAndBuildRecord(AwaitRequest(), 5);
+  const ResultSlot resend = ExecuteWithToken();
+  SendReply(AwaitRequest(), {.code = ReplyCode::kConflict, .failed_index = 2});
+  SendResults(AwaitRequest(), 1, {.found = true, .value = record});
+  EXPECT_EQ(AwaitResult(resend).results.at(0).number, 5);
+}
+
+TEST_F(TokenTest, ReportsUnknownWithoutSeal) {
+  const ResultSlot slot = ExecuteWithToken();
+  SendReply(AwaitRequest(), {.code = ReplyCode::kConflict, .failed_index = 2});
+  EXPECT_TRUE(AwaitResult(slot).is_unknown());
+}
+
+TEST_F(TokenTest, UserKeyCannotNameTokenKey) {
+  Execute({{.key = MakeTokenKey("trade-1")}});
+  const ReceivedRequest request = AwaitRequest();
+  EXPECT_FALSE(IsTokenKey(request.DecodeOperations().at(0).key));
+}
+
+}  // namespace
+}  // namespace pairkv
