@@ -1,1 +1,1 @@
-pairkv_add_module(resp pairkv_protocol)
+pairkv_add_module(resp pairkv_client)

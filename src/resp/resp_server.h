@@ -19,10 +19,21 @@ struct RespOptions {
   // Of all connections together: incomplete input, queued commands and unsent replies. Beyond it
   // the connection that holds the most is closed.
   size_t max_buffer_bytes = size_t{1} << 30U;
-  // From the arrival of a command to its reply, at most.
+  // From the arrival of a command to its reply during an outage. See Pipeline for the 450 ms that
+  // may follow.
   Duration reply_timeout = std::chrono::milliseconds(2500);
   // A connection that has not authenticated within this time is closed.
   Duration authentication_timeout = std::chrono::seconds(10);
+  // Starts every connection as if it had sent CLIENT ORDERING KEY, so that commands on different
+  // keys run concurrently. Off because Redis clients expect a pipeline to take effect in order;
+  // turn it on if every client multiplexes unrelated requests. See journal/resp-front-end.md.
+  bool order_by_key = false;
+  // The most pipelined commands that run as one transaction; 1 disables merging.
+  size_t max_merged_command_count = 256;
+  // Also merges reads with writes in other buckets, which speeds up mixed pipelines. Off because
+  // the keys read are then locked, so a TXN.NORETRY writer can conflict with a mere reader; turn
+  // it on if all writers retry. See journal/resp-front-end.md.
+  bool merge_reads_with_writes = false;
 };
 
 class RespServer {

@@ -1,0 +1,210 @@
+#include "resp/command_parser.h"
+
+#include <algorithm>
+#include <cctype>
+#include <charconv>
+
+#include "pairkv/operation.h"
+#include "resp/errors.h"
+
+namespace pairkv::resp {
+namespace {
+
+constexpr size_t kMaxHeaderBytes = 32;
+constexpr size_t kMaxInlineBytes = size_t{64} << 10U;
+constexpr size_t kMaxArgumentCount = 2 * kMaxOperationCount + 2;
+// Leaves room for the name and the options, which do not count as transaction bytes.
+constexpr size_t kMaxCommandBytes = kMaxTransactionBytes + 1024;
+// A header beyond these two is taken for garbage rather than for an oversized command.
+constexpr int64_t kMaxDiscardedBulkBytes = int64_t{512} << 20U;
+constexpr int64_t kMaxDiscardedArgumentCount = int64_t{1} << 24U;
+constexpr int64_t kMaxUnauthenticatedArgumentCount = 10;
+constexpr size_t kMaxUnauthenticatedBytes = size_t{16} << 10U;
+constexpr size_t kRetainedArgumentCapacity = 256;
+
+struct Header {
+  bool is_complete = false;
+  std::optional<int64_t> length;  // nullopt if malformed.
+};
+
+// Consumes a line such as "$5\r\n" if it is complete.
+Header ParseHeader(std::string_view& input) {
+  const size_t newline = input.substr(0, kMaxHeaderBytes).find('\n');
+  if (newline == std::string_view::npos) return {.is_complete = input.size() >= kMaxHeaderBytes};
+  if (input[newline - 1] != '\r') return {.is_complete = true};
+  const std::optional<int64_t> length = ParseInteger(input.substr(1, newline - 2));
+  input.remove_prefix(newline + 1);
+  return {.is_complete = true, .length = length};
+}
+
+bool IsSpace(char byte) { return std::isspace(static_cast<unsigned char>(byte)) != 0; }
+
+// Consumes the text after a backslash inside double quotes. `text` is not empty.
+char ParseEscape(std::string_view& text) {
+  if (text.size() >= 3 && text[0] == 'x') {
+    uint8_t byte = 0;
+    if (std::from_chars(text.data() + 1, text.data() + 3, byte, 16).ptr == text.data() + 3) {
+      text.remove_prefix(3);
+      return static_cast<char>(byte);
+    }
+  }
+  const char letter = text[0];
+  text.remove_prefix(1);
+  const size_t index = std::string_view("nrtba").find(letter);
+  return index == std::string_view::npos ? letter : "\n\r\t\b\a"[index];
+}
+
+// Consumes one word of an inline command. Returns false if its quotes are unbalanced.
+bool ParseWord(std::string_view& text, std::string& word) {
+  char quote = 0;
+  while (!text.empty() && (quote != 0 || !IsSpace(text[0]))) {
+    char byte = text[0];
+    text.remove_prefix(1);
+    if (quote == 0 && (byte == '"' || byte == '\'')) {
+      quote = byte;
+      continue;
+    }
+    if (quote != 0 && byte == quote) return text.empty() || IsSpace(text[0]);
+    if (byte == '\\' && !text.empty() && (quote == '"' || (quote == '\'' && text[0] == '\''))) {
+      byte = ParseEscape(text);
+    }
+    word.push_back(byte);
+  }
+  return quote == 0;
+}
+
+}  // namespace
+
+std::optional<int64_t> ParseInteger(std::string_view text) {
+  if ((text.size() > 1 && text[0] == '0') || text.starts_with("-0")) return std::nullopt;
+  int64_t number = 0;
+  const char* const end = text.data() + text.size();
+  const std::from_chars_result result = std::from_chars(text.data(), end, number);
+  if (result.ec != std::errc() || result.ptr != end) return std::nullopt;
+  return number;
+}
+
+CommandParser::Event CommandParser::Parse(std::string_view& input, bool is_authenticated) {
+  std::optional<Event> event;
+  while (!event) {
+    if (state_ == State::kCommandStart) {
+      if (arguments_.capacity() > kRetainedArgumentCapacity) arguments_ = Arguments();
+      arguments_.clear();
+      command_bytes_ = 0;
+      is_discarding_ = false;
+    }
+    if (input.empty()) return Event::kIncomplete;
+    switch (state_) {
+      case State::kCommandStart:
+        event = input[0] == '*' ? ParseArrayHeader(input, is_authenticated)
+                                : ParseInline(input, is_authenticated);
+        break;
+      case State::kBulkHeader:
+        event = ParseBulkHeader(input, is_authenticated);
+        break;
+      case State::kBulkBody:
+        event = ParseBulkBody(input);
+        break;
+      case State::kBulkEnd:
+        event = ParseBulkEnd(input);
+        break;
+    }
+  }
+  return *event;
+}
+
+size_t CommandParser::GetBufferedBytes() const {
+  if (state_ == State::kCommandStart || is_discarding_) return 0;
+  return command_bytes_ - remaining_bulk_bytes_ + arguments_.size() * sizeof(std::string);
+}
+
+std::optional<CommandParser::Event> CommandParser::ParseArrayHeader(std::string_view& input,
+                                                                    bool is_authenticated) {
+  const Header header = ParseHeader(input);
+  if (!header.is_complete) return Event::kIncomplete;
+  if (!header.length || *header.length > kMaxDiscardedArgumentCount) {
+    return Fail("invalid multibulk length");
+  }
+  if (!is_authenticated && *header.length > kMaxUnauthenticatedArgumentCount) {
+    return Fail("unauthenticated multibulk length");
+  }
+  if (*header.length <= 0) return std::nullopt;
+  remaining_argument_count_ = static_cast<size_t>(*header.length);
+  state_ = State::kBulkHeader;
+  if (remaining_argument_count_ > kMaxArgumentCount) return Discard(kTransactionTooLargeError);
+  return std::nullopt;
+}
+
+std::optional<CommandParser::Event> CommandParser::ParseBulkHeader(std::string_view& input,
+                                                                   bool is_authenticated) {
+  if (input[0] != '$') return Fail("expected '$' before an argument");
+  const Header header = ParseHeader(input);
+  if (!header.is_complete) return Event::kIncomplete;
+  if (!header.length || *header.length < 0 || *header.length > kMaxDiscardedBulkBytes) {
+    return Fail("invalid bulk length");
+  }
+  remaining_bulk_bytes_ = static_cast<size_t>(*header.length);
+  command_bytes_ += remaining_bulk_bytes_;
+  if (!is_authenticated && command_bytes_ > kMaxUnauthenticatedBytes) {
+    return Fail("unauthenticated bulk length");
+  }
+  state_ = State::kBulkBody;
+  if (is_discarding_) return std::nullopt;
+  if (remaining_bulk_bytes_ > kMaxValueBytes) return Discard(kValueTooLargeError);
+  if (command_bytes_ > kMaxCommandBytes) return Discard(kTransactionTooLargeError);
+  arguments_.emplace_back();
+  return std::nullopt;
+}
+
+std::optional<CommandParser::Event> CommandParser::ParseBulkBody(std::string_view& input) {
+  const std::string_view bytes = input.substr(0, remaining_bulk_bytes_);
+  if (!is_discarding_) arguments_.back().append(bytes);
+  input.remove_prefix(bytes.size());
+  remaining_bulk_bytes_ -= bytes.size();
+  if (remaining_bulk_bytes_ == 0) state_ = State::kBulkEnd;
+  return std::nullopt;
+}
+
+std::optional<CommandParser::Event> CommandParser::ParseBulkEnd(std::string_view& input) {
+  if (input == "\r") return Event::kIncomplete;
+  if (!input.starts_with("\r\n")) return Fail("expected CRLF after an argument");
+  input.remove_prefix(2);
+  const bool is_last = --remaining_argument_count_ == 0;
+  state_ = is_last ? State::kCommandStart : State::kBulkHeader;
+  if (is_last && !is_discarding_) return Event::kCommand;
+  return std::nullopt;
+}
+
+std::optional<CommandParser::Event> CommandParser::ParseInline(std::string_view& input,
+                                                               bool is_authenticated) {
+  const size_t max_bytes = is_authenticated ? kMaxInlineBytes : kMaxUnauthenticatedBytes;
+  const size_t newline = input.substr(0, max_bytes).find('\n');
+  if (newline == std::string_view::npos) {
+    return input.size() < max_bytes ? Event::kIncomplete : Fail("too big inline request");
+  }
+  std::string_view line = input.substr(0, newline);
+  input.remove_prefix(newline + 1);
+  while (!line.empty()) {
+    if (IsSpace(line[0])) {
+      line.remove_prefix(1);
+    } else if (!ParseWord(line, arguments_.emplace_back())) {
+      return Fail("unbalanced quotes in request");
+    }
+  }
+  if (arguments_.empty()) return std::nullopt;
+  return Event::kCommand;
+}
+
+CommandParser::Event CommandParser::Discard(std::string_view error) {
+  is_discarding_ = true;
+  arguments_.clear();
+  error_ = error;
+  return Event::kOversized;
+}
+
+CommandParser::Event CommandParser::Fail(std::string_view reason) {
+  Discard(std::string("ERR Protocol error: ").append(reason));
+  return Event::kMalformed;
+}
+
+}  // namespace pairkv::resp

@@ -1,0 +1,60 @@
+// Splits a client's byte stream into commands. It knows nothing about their meaning.
+#ifndef PAIRKV_RESP_COMMAND_PARSER_H_
+#define PAIRKV_RESP_COMMAND_PARSER_H_
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace pairkv::resp {
+
+using Arguments = std::vector<std::string>;  // The command's name comes first.
+
+// Accepts only the canonical decimal form, as Redis does: no '+', spaces or leading zeros.
+std::optional<int64_t> ParseInteger(std::string_view text);
+
+// Keeps its state between calls, so that a large command is scanned once.
+class CommandParser {
+ public:
+  enum class Event : uint8_t {
+    kIncomplete,  // More input is needed.
+    kCommand,     // See arguments().
+    kOversized,   // See error(). Reported at the header; the rest of the command is discarded.
+    kMalformed,   // See error(). The stream cannot be parsed any further.
+  };
+
+  // Removes from `input` what it has consumed. Unless `is_authenticated`, only short commands are
+  // accepted, and a longer one is kMalformed.
+  Event Parse(std::string_view& input, bool is_authenticated);
+
+  // Valid until the next Parse. The caller may move from the strings.
+  Arguments& arguments() { return arguments_; }
+  const std::string& error() const { return error_; }
+  size_t GetBufferedBytes() const;
+
+ private:
+  enum class State : uint8_t { kCommandStart, kBulkHeader, kBulkBody, kBulkEnd };
+
+  // Each of these returns nullopt to continue in the next state.
+  std::optional<Event> ParseArrayHeader(std::string_view& input, bool is_authenticated);
+  std::optional<Event> ParseBulkHeader(std::string_view& input, bool is_authenticated);
+  std::optional<Event> ParseBulkBody(std::string_view& input);
+  std::optional<Event> ParseBulkEnd(std::string_view& input);
+  std::optional<Event> ParseInline(std::string_view& input, bool is_authenticated);
+  Event Discard(std::string_view error);
+  Event Fail(std::string_view reason);
+
+  State state_ = State::kCommandStart;
+  bool is_discarding_ = false;
+  size_t remaining_argument_count_ = 0;
+  size_t remaining_bulk_bytes_ = 0;
+  size_t command_bytes_ = 0;
+  Arguments arguments_;
+  std::string error_;
+};
+
+}  // namespace pairkv::resp
+
+#endif  // PAIRKV_RESP_COMMAND_PARSER_H_

@@ -1,0 +1,91 @@
+// Commands on hashes.
+#include <algorithm>
+#include <array>
+
+#include "resp/command.h"
+
+namespace pairkv::resp {
+namespace {
+
+Operation& AddFieldOperation(CommandContext& context, OpCode code, size_t field_index) {
+  Operation& operation = context.AddOperation(code);
+  operation.field = context.TakeArgument(field_index);
+  return operation;
+}
+
+void FormatAddedCount(Results results, ReplyWriter& writer) {
+  writer.WriteInteger(std::count_if(results.begin(), results.end(),
+                                    [](const OperationResult& result) { return !result.found; }));
+}
+
+void FormatValueLength(Results results, ReplyWriter& writer) {
+  writer.WriteInteger(static_cast<int64_t>(results[0].value.size()));
+}
+
+void FormatItemMap(Results results, ReplyWriter& writer) {
+  writer.WriteMapHeader(results[0].items.size() / 2);
+  for (const std::string& item : results[0].items) writer.WriteString(item);
+}
+
+// Writes the fields for a `kOffset` of 0, and the values for 1.
+template <size_t kOffset>
+void FormatAlternateItems(Results results, ReplyWriter& writer) {
+  const std::vector<std::string>& items = results[0].items;
+  writer.WriteArrayHeader(items.size() / 2);
+  for (size_t index = kOffset; index < items.size(); index += 2) writer.WriteString(items[index]);
+}
+
+template <OpCode kCode, ReplyFormatter kFormatter>
+void HandleWholeHash(CommandContext& context) {
+  context.AddOperation(kCode);
+  context.formatter = kFormatter;
+}
+
+template <OpCode kCode, ReplyFormatter kFormatter>
+void HandleEachField(CommandContext& context) {
+  for (size_t index = 2; index < context.arguments.size(); ++index) {
+    AddFieldOperation(context, kCode, index);
+  }
+  context.formatter = kFormatter;
+}
+
+template <uint8_t kFlags, ReplyFormatter kFormatter>
+void HandleHset(CommandContext& context) {
+  if (context.arguments.size() % 2 != 0) return context.FailArity();
+  for (size_t index = 2; index < context.arguments.size(); index += 2) {
+    Operation& operation = AddFieldOperation(context, OpCode::kHashSet, index);
+    operation.flags = kFlags;
+    operation.value = context.TakeArgument(index + 1);
+  }
+  context.formatter = kFormatter;
+}
+
+void HandleHincrby(CommandContext& context) {
+  AddFieldOperation(context, OpCode::kHashIncrement, 2).number = context.ReadInteger(3);
+  context.formatter = FormatNumber;
+}
+
+constexpr OpCode kGetAll = OpCode::kHashGetAll;
+
+constexpr auto kCommands = std::to_array<CommandSpec>({
+    {"hset", HandleHset<0, FormatAddedCount>, -4, kWriteCommand, 1, 1, 1},
+    {"hmset", HandleHset<0, FormatOk>, -4, kWriteCommand, 1, 1, 1},
+    {"hsetnx", HandleHset<kIfAbsent, FormatNumber>, 4, kWriteCommand, 1, 1, 1},
+    {"hincrby", HandleHincrby, 4, kWriteCommand, 1, 1, 1},
+    {"hdel", HandleEachField<OpCode::kHashDelete, FormatFoundCount>, -3, kWriteCommand, 1, 1, 1},
+    {"hget", HandleEachField<OpCode::kHashGet, FormatValue>, 3, kReadOnlyCommand, 1, 1, 1},
+    {"hmget", HandleEachField<OpCode::kHashGet, FormatValueArray>, -3, kReadOnlyCommand, 1, 1, 1},
+    {"hstrlen", HandleEachField<OpCode::kHashGet, FormatValueLength>, 3, kReadOnlyCommand, 1, 1, 1},
+    {"hexists", HandleEachField<OpCode::kHashExists, FormatFoundCount>, 3, kReadOnlyCommand, 1, 1,
+     1},
+    {"hlen", HandleWholeHash<OpCode::kHashLength, FormatNumber>, 2, kReadOnlyCommand, 1, 1, 1},
+    {"hgetall", HandleWholeHash<kGetAll, FormatItemMap>, 2, kReadOnlyCommand, 1, 1, 1},
+    {"hkeys", HandleWholeHash<kGetAll, FormatAlternateItems<0>>, 2, kReadOnlyCommand, 1, 1, 1},
+    {"hvals", HandleWholeHash<kGetAll, FormatAlternateItems<1>>, 2, kReadOnlyCommand, 1, 1, 1},
+});
+
+}  // namespace
+
+absl::Span<const CommandSpec> GetHashCommands() { return kCommands; }
+
+}  // namespace pairkv::resp

@@ -1,0 +1,90 @@
+#include "resp/interpreter.h"
+
+#include <fmt/core.h>
+
+#include "resp/errors.h"
+
+namespace pairkv::resp {
+namespace {
+
+void CheckPreconditions(CommandContext& context) {
+  const CommandSpec& spec = context.spec;
+  const auto argument_count = static_cast<int>(context.arguments.size());
+  const bool is_in_multi = context.session.transaction.has_value();
+  if (spec.arity >= 0 ? argument_count != spec.arity : argument_count < -spec.arity) {
+    context.FailArity();
+  } else if (context.session.role == Role::kNone && (spec.flags & kAllowedBeforeAuth) == 0) {
+    context.Fail("NOAUTH Authentication required.");
+  } else if ((spec.flags & (is_in_multi ? kNotInMulti : kOnlyInMulti)) != 0) {
+    context.Fail(fmt::format("ERR '{}' is not allowed {} MULTI", spec.name,
+                             is_in_multi ? "inside" : "outside"));
+  }
+}
+
+// Adds a step for the operations from `first_operation` on, and checks the plan's limits.
+void AddStep(CommandContext& context, size_t first_operation) {
+  Plan& plan = context.plan;
+  plan.steps.push_back({.command_name = context.spec.name,
+                        .operation_count = plan.operations.size() - first_operation,
+                        .formatter = context.formatter,
+                        .encoded_reply = context.server.TakeScratch()});
+  plan.byte_count += plan.steps.back().encoded_reply.size();
+  for (const Operation& operation : absl::MakeSpan(plan.operations).subspan(first_operation)) {
+    if (operation.field.size() > kMaxKeyBytes) context.Fail(kKeyTooLargeError);
+    plan.byte_count += operation.key.size() + operation.field.size() + operation.value.size();
+    plan.has_writes |= IsWrite(operation.code);
+  }
+  if (plan.steps.size() > kMaxTransactionCommandCount || plan.byte_count > kMaxTransactionBytes ||
+      plan.operations.size() > kMaxOperationCount) {
+    context.Fail(kTransactionTooLargeError);
+  }
+}
+
+}  // namespace
+
+SessionState CreateSessionState(const ServerState& server, uint64_t id) {
+  return {.id = id,
+          .role = server.options.credentials.Authenticate(""),
+          .ordering = server.options.order_by_key ? Ordering::kKey : Ordering::kConnection};
+}
+
+Task RejectCommand(ServerState& server, SessionState& session, std::string_view error) {
+  if (session.transaction) {
+    session.is_transaction_aborted = true;
+    session.transaction.emplace();
+  }
+  server.scratch.Clear();
+  ReplyWriter(server.scratch, session.protocol).WriteError(error);
+  return {.encoded_reply = server.TakeScratch()};
+}
+
+Task InterpretCommand(ServerState& server, SessionState& session, Arguments& arguments) {
+  ++server.command_count;
+  const CommandSpec* spec = server.table.FindCommand(arguments[0]);
+  if (spec == nullptr) {
+    // A web page can make a browser post a body of inline commands to this port.
+    session.is_quitting =
+        EqualsIgnoreCase(arguments[0], "post") || EqualsIgnoreCase(arguments[0], "host:");
+    return RejectCommand(server, session, "ERR unknown command " + QuoteArgument(arguments[0]));
+  }
+
+  Task task{.protocol = session.protocol, .ordering = session.ordering};
+  const bool is_queued = session.transaction && (spec->flags & kNeverQueued) == 0;
+  CommandContext context{.server = server,
+                         .session = session,
+                         .spec = *spec,
+                         .arguments = arguments,
+                         .task = task,
+                         .plan = is_queued ? *session.transaction : task.plan,
+                         .reply = ReplyWriter(server.scratch, session.protocol)};
+  const size_t first_operation = context.plan.operations.size();
+  CheckPreconditions(context);
+  if (context.error.empty()) spec->handler(context);
+  if (is_queued || context.formatter != nullptr) AddStep(context, first_operation);
+  if (!context.error.empty()) return RejectCommand(server, session, context.error);
+  if (is_queued) context.reply.WriteStatus("QUEUED");
+  task.encoded_reply = server.TakeScratch();
+  return task;
+}
+
+}  // namespace pairkv::resp

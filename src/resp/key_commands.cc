@@ -1,0 +1,110 @@
+// Commands on keys of any type, and on the whole key space.
+#include <algorithm>
+#include <array>
+
+#include "resp/command.h"
+#include "resp/errors.h"
+
+namespace pairkv::resp {
+namespace {
+
+constexpr std::array<std::string_view, 3> kTypeNames = {"none", "string", "hash"};  // By ValueType.
+constexpr size_t kMaxScanCount = 10'000;
+
+void HandleDel(CommandContext& context) {
+  context.AddOperationPerKey(OpCode::kDelete);
+  context.formatter = FormatFoundCount;
+}
+
+void HandleExists(CommandContext& context) {
+  context.AddOperationPerKey(OpCode::kGetType);
+  context.formatter = FormatFoundCount;
+}
+
+void HandleType(CommandContext& context) {
+  context.AddOperation(OpCode::kGetType);
+  context.formatter = [](Results results, ReplyWriter& writer) {
+    const auto type = static_cast<size_t>(results[0].number);
+    writer.WriteStatus(kTypeNames[type < kTypeNames.size() ? type : 0]);
+  };
+}
+
+template <int64_t kUnitMs, bool kIsAbsolute>
+void HandleExpire(CommandContext& context) {
+  if (context.arguments.size() > 3) {
+    return context.Fail("ERR Unsupported option " + QuoteArgument(context.arguments[3]));
+  }
+  Operation& operation = context.AddOperation(OpCode::kExpire);
+  operation.number = context.ReadExpiryMs(2, kUnitMs, kIsAbsolute, /*must_be_positive=*/false);
+  if (kIsAbsolute) operation.flags |= kAbsoluteTime;
+  context.formatter = FormatNumber;
+}
+
+template <int64_t kUnitMs>
+void HandleTtl(CommandContext& context) {
+  context.AddOperation(OpCode::kGetTtl);
+  context.formatter = [](Results results, ReplyWriter& writer) {
+    const int64_t remaining_ms = results[0].found ? results[0].number : -2;
+    writer.WriteInteger(remaining_ms < 0 ? remaining_ms : (remaining_ms + kUnitMs / 2) / kUnitMs);
+  };
+}
+
+void HandlePersist(CommandContext& context) {
+  context.AddOperation(OpCode::kPersist);
+  context.formatter = FormatNumber;
+}
+
+// Returns kNone, which matches no key, for a type that pairkv does not have.
+ValueType ReadType(const CommandContext& context, size_t index) {
+  for (size_t type = 0; type < kTypeNames.size(); ++type) {
+    if (context.IsArgument(index, kTypeNames[type])) return static_cast<ValueType>(type);
+  }
+  return ValueType::kNone;
+}
+
+void HandleScan(CommandContext& context) {
+  const std::optional<int64_t> cursor = ParseInteger(context.arguments[1]);
+  if (!cursor || *cursor < 0) return context.Fail("ERR invalid cursor");
+  if (context.arguments.size() % 2 != 0) return context.Fail(kSyntaxError);
+  KeyspaceQuery query{.cursor = static_cast<uint64_t>(*cursor)};
+  for (size_t index = 2; index < context.arguments.size(); index += 2) {
+    if (context.IsArgument(index, "match")) {
+      query.pattern = context.TakeArgument(index + 1);
+      if (query.pattern->size() > kMaxKeyBytes) return context.Fail(kKeyTooLargeError);
+    } else if (context.IsArgument(index, "type")) {
+      query.type = ReadType(context, index + 1);
+    } else if (context.IsArgument(index, "count") && context.ReadInteger(index + 1) > 0) {
+      query.count_hint =
+          std::min(static_cast<size_t>(context.ReadInteger(index + 1)), kMaxScanCount);
+    } else {
+      return context.Fail(kSyntaxError);
+    }
+  }
+  context.task.query = std::make_unique<KeyspaceQuery>(std::move(query));
+}
+
+void HandleDbsize(CommandContext& context) {
+  context.task.query = std::make_unique<KeyspaceQuery>(KeyspaceQuery{.is_count = true});
+}
+
+constexpr auto kCommands = std::to_array<CommandSpec>({
+    {"del", HandleDel, -2, kWriteCommand, 1, -1, 1},
+    {"unlink", HandleDel, -2, kWriteCommand, 1, -1, 1},
+    {"exists", HandleExists, -2, kReadOnlyCommand, 1, -1, 1},
+    {"type", HandleType, 2, kReadOnlyCommand, 1, 1, 1},
+    {"expire", HandleExpire<1000, false>, -3, kWriteCommand, 1, 1, 1},
+    {"pexpire", HandleExpire<1, false>, -3, kWriteCommand, 1, 1, 1},
+    {"expireat", HandleExpire<1000, true>, -3, kWriteCommand, 1, 1, 1},
+    {"pexpireat", HandleExpire<1, true>, -3, kWriteCommand, 1, 1, 1},
+    {"ttl", HandleTtl<1000>, 2, kReadOnlyCommand, 1, 1, 1},
+    {"pttl", HandleTtl<1>, 2, kReadOnlyCommand, 1, 1, 1},
+    {"persist", HandlePersist, 2, kWriteCommand, 1, 1, 1},
+    {"scan", HandleScan, -2, kReadOnlyCommand | kNotInMulti},
+    {"dbsize", HandleDbsize, 1, kReadOnlyCommand | kNotInMulti},
+});
+
+}  // namespace
+
+absl::Span<const CommandSpec> GetKeyCommands() { return kCommands; }
+
+}  // namespace pairkv::resp

@@ -1,0 +1,109 @@
+#include "resp/keyspace_reader.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "resp/errors.h"
+#include "resp/glob.h"
+
+namespace pairkv::resp {
+namespace {
+
+constexpr unsigned kCursorBucketShift = 32;
+constexpr size_t kMaxRoundBucketCount = 256;
+// After this time SCAN returns what it has, even if that is fewer keys than COUNT.
+constexpr Duration kMaxScanTime = std::chrono::milliseconds(100);
+
+}  // namespace
+
+std::shared_ptr<KeyspaceReader> KeyspaceReader::Start(ServerState& server, KeyspaceQuery query,
+                                                      Duration timeout, ReplyCallback done) {
+  auto reader = std::make_shared<KeyspaceReader>(server, std::move(query), std::move(done));
+  const std::weak_ptr<KeyspaceReader> weak_reader = reader;
+  reader->timeout_timer_ = server.runtime.Schedule(timeout, [weak_reader] {
+    if (const auto self = weak_reader.lock()) self->Finish(/*is_available=*/false);
+  });
+  server.client.WaitForMap([weak_reader](const absl::Status& status) {
+    const auto self = weak_reader.lock();
+    if (self) status.ok() ? self->StartRound() : self->Finish(/*is_available=*/false);
+  });
+  return reader;
+}
+
+KeyspaceReader::KeyspaceReader(ServerState& server, KeyspaceQuery query, ReplyCallback done)
+    : server_(server),
+      query_(std::move(query)),
+      done_(std::move(done)),
+      start_time_(server.runtime.GetTime()),
+      bucket_(query_.cursor >> kCursorBucketShift),
+      min_hash_(static_cast<uint32_t>(query_.cursor)),
+      round_bucket_count_(query_.is_count ? kMaxRoundBucketCount : 1) {}
+
+void KeyspaceReader::StartRound() {
+  const size_t bucket_count = server_.client.GetMap().bucket_count();
+  const bool is_page_full =
+      !query_.is_count && (examined_key_count_ >= query_.count_hint ||
+                           server_.runtime.GetTime() - start_time_ > kMaxScanTime);
+  if (bucket_ >= bucket_count || (is_page_full && !bodies_.empty())) {
+    return Finish(/*is_available=*/true);
+  }
+  pending_count_ = std::min(round_bucket_count_, bucket_count - bucket_);
+  bodies_.assign(pending_count_, std::string());
+  for (size_t index = 0; index < bodies_.size(); ++index) {
+    server_.client.QueryBucket(
+        query_.is_count ? RequestKind::kCountKeys : RequestKind::kListKeys,
+        static_cast<BucketId>(bucket_ + index),
+        query_.is_count ? "" : EncodeToString(ListKeysBody{.min_hash = index == 0 ? min_hash_ : 0}),
+        [weak_reader = weak_from_this(), index](absl::StatusOr<std::string> body) {
+          const auto self = weak_reader.lock();
+          if (!self) return;
+          self->bodies_[index] = std::move(body);
+          if (--self->pending_count_ == 0) self->FinishRound();
+        });
+  }
+}
+
+void KeyspaceReader::FinishRound() {
+  for (const absl::StatusOr<std::string>& body : bodies_) {
+    if (!body.ok() || !ConsumeBody(*body)) return Finish(/*is_available=*/false);
+    if (min_hash_ != 0) break;  // This bucket has more pages, so the later bodies are premature.
+  }
+  round_bucket_count_ =
+      min_hash_ != 0 ? 1 : std::min(2 * round_bucket_count_, kMaxRoundBucketCount);
+  StartRound();
+}
+
+bool KeyspaceReader::ConsumeBody(std::string_view body) {
+  KeyPage page;
+  uint64_t key_count = 0;
+  if (!(query_.is_count ? Decode(body, key_count) : Decode(body, page))) return false;
+  examined_key_count_ += key_count + page.items.size();
+  for (KeyPage::Item& item : page.items) {
+    if (query_.type.value_or(item.type) == item.type &&
+        (!query_.pattern || MatchGlob(*query_.pattern, item.key))) {
+      keys_.push_back(std::move(item.key));
+    }
+  }
+  min_hash_ = page.next_hash;
+  if (min_hash_ == 0) ++bucket_;
+  return true;
+}
+
+void KeyspaceReader::Finish(bool is_available) {
+  if (!done_) return;
+  ReplyWriter writer(server_.scratch, Protocol::kResp2);  // These replies are the same in RESP3.
+  if (!is_available) {
+    writer.WriteError(kUnavailableError);
+  } else if (query_.is_count) {
+    writer.WriteInteger(static_cast<int64_t>(examined_key_count_));
+  } else {
+    const bool is_last = bucket_ >= server_.client.GetMap().bucket_count();
+    writer.WriteArrayHeader(2);
+    writer.WriteString(std::to_string(is_last ? 0 : (bucket_ << kCursorBucketShift) | min_hash_));
+    writer.WriteArrayHeader(keys_.size());
+    for (const std::string& key : keys_) writer.WriteString(key);
+  }
+  std::exchange(done_, nullptr)(server_.TakeScratch(), !is_available);
+}
+
+}  // namespace pairkv::resp

@@ -1,0 +1,72 @@
+#include "resp/merge.h"
+
+#include <algorithm>
+
+#include "protocol/keys.h"
+
+namespace pairkv::resp {
+namespace {
+
+constexpr size_t kMaxMergedOperationCount = 1024;
+constexpr size_t kMaxMergedBytes = size_t{1} << 20U;
+
+}  // namespace
+
+bool MergeGroup::TryAdd(const Plan& plan) {
+  if (plan.is_multi || map_.bucket_count() == 0 ||
+      operation_count_ + plan.operations.size() > kMaxMergedOperationCount ||
+      byte_count_ + plan.byte_count > kMaxMergedBytes) {
+    return false;
+  }
+  std::optional<BucketId> last_bucket = last_bucket_;
+  bool spans_buckets = spans_buckets_;
+  for (const Operation& operation : plan.operations) {
+    const BucketId bucket = ComputeBucket(operation.key, map_.bucket_count());
+    if (!map_.GetRoute(bucket).is_active) return false;
+    spans_buckets |= last_bucket.value_or(bucket) != bucket;
+    last_bucket = bucket;
+  }
+
+  const bool has_writes = has_writes_ || plan.has_writes;
+  const bool reads_versions = reads_versions_ || plan.reads_versions;
+  const bool reads_unwritten_keys =
+      reads_unwritten_keys_ || (!plan.has_writes && !AreKeysWritten(plan));
+  // All writes of a transaction to a key get one version, which would not identify the value read.
+  if (has_writes && reads_versions) return false;
+  // A write across buckets also locks the keys that it reads.
+  if (has_writes && spans_buckets && reads_unwritten_keys && !merge_reads_with_writes_) {
+    return false;
+  }
+
+  plans_.push_back(&plan);
+  operation_count_ += plan.operations.size();
+  byte_count_ += plan.byte_count;
+  last_bucket_ = last_bucket;
+  spans_buckets_ = spans_buckets;
+  has_writes_ = has_writes;
+  reads_versions_ = reads_versions;
+  reads_unwritten_keys_ = reads_unwritten_keys;
+  return true;
+}
+
+std::vector<Operation> MergeGroup::CopyOperations() const {
+  std::vector<Operation> operations;
+  operations.reserve(operation_count_);
+  for (const Plan* plan : plans_) {
+    operations.insert(operations.end(), plan->operations.begin(), plan->operations.end());
+  }
+  return operations;
+}
+
+bool MergeGroup::AreKeysWritten(const Plan& plan) const {
+  const auto is_written = [this](const Operation& read) {
+    return std::any_of(plans_.rbegin(), plans_.rend(), [&](const Plan* earlier) {
+      return earlier->has_writes &&
+             std::any_of(earlier->operations.begin(), earlier->operations.end(),
+                         [&](const Operation& write) { return write.key == read.key; });
+    });
+  };
+  return has_writes_ && std::all_of(plan.operations.begin(), plan.operations.end(), is_written);
+}
+
+}  // namespace pairkv::resp

@@ -1,0 +1,283 @@
+#include "resp/pipeline.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "protocol/keys.h"
+#include "resp/merge.h"
+
+namespace pairkv::resp {
+namespace {
+
+constexpr size_t kMaxEntryCount = 1024;
+constexpr size_t kMaxBufferedBytes = size_t{16} << 20U;
+constexpr size_t kMaxRunningCount = 256;
+constexpr Duration kLateTaskTimeout = std::chrono::milliseconds(300);
+constexpr Duration kMinTimeout = std::chrono::milliseconds(20);
+// The time to read the input that has waited in the socket behind a full pipeline.
+constexpr Duration kBacklogDrainTime = std::chrono::milliseconds(150);
+
+}  // namespace
+
+Pipeline::Pipeline(ServerState& server, Callback on_progress)
+    : server_(server),
+      on_progress_(std::move(on_progress)),
+      merge_limit_(server.options.max_merged_command_count),
+      self_(std::make_shared<Pipeline*>(this)) {}
+
+bool Pipeline::IsFull() const {
+  return entries_.size() >= kMaxEntryCount || buffered_bytes_ >= kMaxBufferedBytes;
+}
+
+void Pipeline::AddTask(Task task) {
+  const Time now = server_.runtime.GetTime();
+  Entry& entry = entries_.emplace_back();
+  entry.deadline = now + server_.options.reply_timeout;
+  entry.state = task.plan.operations.empty() && !task.query ? State::kDone : State::kWaiting;
+  entry.byte_count = task.plan.byte_count + task.plan.operations.size() * sizeof(Operation) +
+                     task.encoded_reply.size();
+  entry.is_refused = now < refuse_input_until_;
+  entry.task = std::move(task);
+  buffered_bytes_ += entry.byte_count;
+}
+
+void Pipeline::FlushReplies(Connection& connection) {
+  for (; !entries_.empty() && entries_.front().state == State::kDone; entries_.pop_front()) {
+    connection.GetOutput().Append(entries_.front().task.encoded_reply);
+    buffered_bytes_ -= entries_.front().byte_count;
+    if (admitted_count_ > 0) --admitted_count_;
+  }
+}
+
+void Pipeline::Dispatch() {
+  while (!is_exclusive_call_running_) {
+    Entry* const next = admitted_count_ < entries_.size() ? &entries_[admitted_count_] : nullptr;
+    if (next != nullptr && next->state == State::kDone) {
+      ++admitted_count_;
+    } else if (next != nullptr && next->task.ordering == Ordering::kKey && !next->task.query) {
+      AdmitByKey(*next);
+      ++admitted_count_;
+    } else if (!ready_entries_.empty() && running_count_ < kMaxRunningCount) {
+      Entry& ready = *ready_entries_.front();
+      ready_entries_.pop_front();
+      StartEntry(ready);
+    } else if (next != nullptr && running_count_ == 0) {
+      StartEntry(*next);
+      is_exclusive_call_running_ = running_count_ > 0;
+    } else {
+      return;
+    }
+  }
+}
+
+void Pipeline::AdmitByKey(Entry& entry) {
+  for (const Operation& operation : entry.task.plan.operations) {
+    const uint64_t key_hash = HashBytes(operation.key);
+    KeyQueue& queue = key_queues_[key_hash];
+    if (!queue.empty() && queue.back() == &entry) continue;
+    if (!queue.empty()) ++entry.blocked_key_count;
+    queue.push_back(&entry);
+    entry.key_hashes.push_back(key_hash);
+  }
+  if (entry.blocked_key_count == 0) ready_entries_.push_back(&entry);
+}
+
+Duration Pipeline::ComputeTimeout(const Entry& entry) const {
+  if (entry.is_refused) return {};
+  const Duration remaining = entry.deadline - server_.runtime.GetTime();
+  const Duration late_timeout = entry.follows_timeout
+                                    ? std::min(kLateTaskTimeout, remaining + kLateTaskTimeout)
+                                    : kLateTaskTimeout;
+  const Duration timeout = std::max(remaining, late_timeout);
+  return timeout < kMinTimeout ? Duration() : timeout;
+}
+
+void Pipeline::StartEntry(Entry& first) {
+  Plan& plan = first.task.plan;
+  if (plan.GetWatchCheckCount() > 0 && plan.watch_list->has_failed && plan.token.empty()) {
+    return FailEntry(first, {.outcome = Outcome::kCheckFailed});
+  }
+  const Duration timeout = ComputeTimeout(first);
+  if (timeout == Duration()) {
+    server_.runtime.counters().Increment("resp_refused_commands");
+    // An earlier send of the same token may have applied.
+    return FailEntry(first,
+                     {.outcome = plan.token.empty() ? Outcome::kUnavailable : Outcome::kUnknown});
+  }
+  if (first.task.query) return StartQuery(first, timeout);
+  if (StartMerged(first, timeout)) return;
+  for (size_t index = 0; index < plan.GetWatchCheckCount(); ++index) {
+    // No key has this version. With a token the cluster must decide, in case of a replay.
+    constexpr int64_t kImpossibleVersion = std::numeric_limits<int64_t>::max();
+    plan.operations[index].number = plan.watch_list->has_failed
+                                        ? kImpossibleVersion
+                                        : static_cast<int64_t>(plan.watch_list->versions[index]);
+  }
+  Execute({&first}, std::move(plan.operations),
+          {.retry_conflicts = plan.retry_conflicts, .token = plan.token, .timeout = timeout});
+}
+
+Pipeline::Entry* Pipeline::FindMergeCandidate(const Entry& first, size_t& position) {
+  if (first.key_hashes.empty()) {
+    while (admitted_count_ + ++position < entries_.size()) {
+      Entry& entry = entries_[admitted_count_ + position];
+      if (entry.state != State::kDone) return entry.task.query ? nullptr : &entry;
+    }
+    return nullptr;
+  }
+  const KeyQueue& queue = key_queues_[first.key_hashes[0]];
+  if (++position >= queue.size() || queue[position]->key_hashes.size() > 1) return nullptr;
+  return queue[position];
+}
+
+bool Pipeline::StartMerged(Entry& first, Duration timeout) {
+  size_t position = 0;
+  Entry* candidate = FindMergeCandidate(first, position);
+  if (candidate == nullptr || first.must_run_alone || merge_limit_ < 2) return false;
+  MergeGroup group(server_.client.GetMap(), server_.options.merge_reads_with_writes);
+  if (!group.TryAdd(first.task.plan)) return false;
+  Batch batch = {&first};
+  while (candidate != nullptr && batch.size() < merge_limit_ && !candidate->must_run_alone &&
+         !candidate->is_refused && group.TryAdd(candidate->task.plan)) {
+    batch.push_back(candidate);
+    candidate = FindMergeCandidate(first, position);
+  }
+  if (!group.IsWorthwhile()) return false;
+  Execute(std::move(batch), group.CopyOperations(),
+          {.retry_conflicts = false, .timeout = timeout, .single_attempt = true});
+  return true;
+}
+
+void Pipeline::StartQuery(Entry& entry, Duration timeout) {
+  entry.state = State::kRunning;
+  ++running_count_;
+  keyspace_reader_ =
+      KeyspaceReader::Start(server_, std::move(*entry.task.query), timeout,
+                            [this, &entry](std::string encoded_reply, bool has_timed_out) {
+                              --running_count_;
+                              is_exclusive_call_running_ = false;
+                              if (has_timed_out) HandleTimeout();
+                              FinishEntry(entry, std::move(encoded_reply));
+                              keyspace_reader_.reset();
+                              on_progress_();
+                            });
+}
+
+void Pipeline::Execute(Batch batch, std::vector<Operation> operations, CallOptions options) {
+  for (Entry* entry : batch) entry->state = State::kRunning;
+  ++running_count_;
+  server_.client.Execute(
+      std::move(operations), std::move(options),
+      [weak_self = std::weak_ptr(self_), batch = std::move(batch)](const Result& result) {
+        if (const auto self = weak_self.lock()) (*self)->HandleResult(batch, result);
+      });
+}
+
+void Pipeline::HandleResult(const Batch& batch, const Result& result) {
+  --running_count_;
+  is_exclusive_call_running_ = false;
+  on_progress_();
+  const bool is_inconclusive = result.outcome == Outcome::kUnavailable ||
+                               result.outcome == Outcome::kUnknown ||
+                               result.outcome == Outcome::kConflict;
+  if (is_inconclusive && server_.runtime.GetTime() + kLateTaskTimeout >= batch[0]->deadline &&
+      (batch.size() == 1 || result.outcome != Outcome::kConflict)) {
+    HandleTimeout();
+  }
+
+  if (result.outcome == Outcome::kCommitted) {
+    Results results = result.results;
+    for (Entry* entry : batch) {
+      const size_t count = batch.size() == 1 ? results.size() : entry->task.plan.operations.size();
+      CommitEntry(*entry, results.first(count));
+      results.remove_prefix(count);
+    }
+    merge_limit_ =
+        std::min(merge_limit_ + 1 + batch.size() / 4, server_.options.max_merged_command_count);
+  } else if (result.outcome == Outcome::kUnknown) {
+    RefuseSuccessors(*batch[0]);
+    for (Entry* entry : batch) {
+      const Plan& plan = entry->task.plan;
+      const bool may_apply = plan.has_writes || !plan.token.empty();
+      FailEntry(*entry, {.outcome = may_apply ? Outcome::kUnknown : Outcome::kUnavailable});
+    }
+  } else if (batch.size() == 1) {
+    FailEntry(*batch[0], result);
+  } else {
+    SplitBatch(batch, result);
+  }
+}
+
+void Pipeline::SplitBatch(const Batch& batch, const Result& result) {
+  server_.runtime.counters().Increment("resp_merge_splits");
+  merge_limit_ = batch.size() / 2;
+  const bool has_failed_index =
+      result.outcome == Outcome::kInvalid || result.outcome == Outcome::kCheckFailed;
+  size_t operation_begin = 0;
+  for (Entry* entry : batch) {
+    const size_t operation_end = operation_begin + entry->task.plan.operations.size();
+    entry->state = State::kWaiting;
+    entry->must_run_alone = has_failed_index && operation_begin <= result.failed_index &&
+                            result.failed_index < operation_end;
+    operation_begin = operation_end;
+  }
+  if (!batch[0]->key_hashes.empty()) ready_entries_.push_back(batch[0]);
+}
+
+void Pipeline::HandleTimeout() {
+  if (IsFull()) refuse_input_until_ = server_.runtime.GetTime() + kBacklogDrainTime;
+  for (Entry& entry : entries_) entry.follows_timeout = true;
+}
+
+// The write may still apply, and would then overtake the commands that the client sent before it
+// could know. Refusing them keeps the order.
+void Pipeline::RefuseSuccessors(const Entry& unknown_write) {
+  for (const uint64_t key_hash : unknown_write.key_hashes) {
+    for (Entry* entry : key_queues_[key_hash]) entry->is_refused = true;
+  }
+  for (size_t index = admitted_count_; index < entries_.size(); ++index) {
+    entries_[index].is_refused = true;
+  }
+}
+
+void Pipeline::CommitEntry(Entry& entry, Results results) {
+  const Plan& plan = entry.task.plan;
+  if (plan.watch_list && !plan.is_multi) {
+    for (size_t index = 0; index < results.size(); ++index) {
+      plan.watch_list->versions[plan.watch_offset + index] = results[index].version;
+    }
+  }
+  ReplyWriter writer(server_.scratch, entry.task.protocol);
+  WriteCommittedReply(plan, results, writer);
+  FinishEntry(entry, server_.TakeScratch());
+}
+
+void Pipeline::FailEntry(Entry& entry, const Result& result) {
+  const Plan& plan = entry.task.plan;
+  if (plan.watch_list) plan.watch_list->has_failed = true;
+  ReplyWriter writer(server_.scratch, entry.task.protocol);
+  WriteFailedReply(plan, result, writer);
+  FinishEntry(entry, server_.TakeScratch());
+  on_progress_();
+}
+
+void Pipeline::FinishEntry(Entry& entry, std::string encoded_reply) {
+  entry.state = State::kDone;
+  entry.task.plan.operations.clear();
+  buffered_bytes_ += encoded_reply.size() - entry.byte_count;
+  entry.byte_count = encoded_reply.size();
+  entry.task.encoded_reply = std::move(encoded_reply);
+  for (const uint64_t key_hash : entry.key_hashes) {
+    const auto iterator = key_queues_.find(key_hash);
+    KeyQueue& queue = iterator->second;
+    queue.erase(queue.begin());
+    if (queue.empty()) {
+      key_queues_.erase(iterator);
+    } else if (--queue[0]->blocked_key_count == 0 && queue[0]->state == State::kWaiting) {
+      ready_entries_.push_back(queue[0]);
+    }
+  }
+}
+
+}  // namespace pairkv::resp

@@ -1,0 +1,94 @@
+// Runs the tasks of one connection and yields their replies in order.
+#ifndef PAIRKV_RESP_PIPELINE_H_
+#define PAIRKV_RESP_PIPELINE_H_
+
+#include <deque>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "resp/command.h"
+#include "resp/keyspace_reader.h"
+
+namespace pairkv::resp {
+
+// With Ordering::kConnection one call is in flight at a time. With Ordering::kKey a task starts
+// once it is first in the queue of each of its keys. Either way a call carries as many of the
+// following tasks as MergeGroup allows; if it does not apply, they run again in smaller groups.
+//
+// A task's deadline is its arrival plus RespOptions::reply_timeout. Since a long pipeline can use
+// up that time in a healthy cluster, a late task still gets 300 ms, until one call times out.
+// From then on the queued tasks are refused 300 ms after their deadlines.
+class Pipeline {
+ public:
+  // `on_progress` reports that FlushReplies or Dispatch may have work; it must not call them.
+  Pipeline(ServerState& server, Callback on_progress);
+
+  void AddTask(Task task);
+  // Starts every task whose predecessors have ended.
+  void Dispatch();
+  void FlushReplies(Connection& connection);
+
+  bool empty() const { return entries_.empty(); }
+  // The caller stops reading while this holds.
+  bool IsFull() const;
+  size_t buffered_bytes() const { return buffered_bytes_; }
+
+ private:
+  enum class State : uint8_t { kWaiting, kRunning, kDone };
+
+  struct Entry {
+    Task task;
+    Time deadline{};
+    State state = State::kWaiting;
+    size_t byte_count = 0;
+    bool must_run_alone = false;
+    bool follows_timeout = false;
+    bool is_refused = false;
+    // With Ordering::kKey, once admitted: its distinct keys, and in how many of their queues it is
+    // not yet first. A hash collision only adds a dependency.
+    absl::InlinedVector<uint64_t, 2> key_hashes;
+    size_t blocked_key_count = 0;
+  };
+  using Batch = absl::InlinedVector<Entry*, 1>;
+  using KeyQueue = absl::InlinedVector<Entry*, 1>;
+
+  void AdmitByKey(Entry& entry);
+  // Starts `first`, together with as many of the tasks after it as possible.
+  void StartEntry(Entry& first);
+  // Iterates over the tasks that may take effect directly after `first`; `position` starts at 0.
+  Entry* FindMergeCandidate(const Entry& first, size_t& position);
+  bool StartMerged(Entry& first, Duration timeout);
+  void StartQuery(Entry& entry, Duration timeout);
+  void Execute(Batch batch, std::vector<Operation> operations, CallOptions options);
+  // Returns 0 if `entry` is to be refused.
+  Duration ComputeTimeout(const Entry& entry) const;
+
+  void HandleResult(const Batch& batch, const Result& result);
+  void SplitBatch(const Batch& batch, const Result& result);
+  void HandleTimeout();
+  void RefuseSuccessors(const Entry& unknown_write);
+  void CommitEntry(Entry& entry, Results results);
+  void FailEntry(Entry& entry, const Result& result);
+  void FinishEntry(Entry& entry, std::string encoded_reply);
+
+  ServerState& server_;
+  Callback on_progress_;
+  std::deque<Entry> entries_;
+  // Each of the first `admitted_count_` entries is done, or is in the queues of its keys.
+  size_t admitted_count_ = 0;
+  size_t running_count_ = 0;
+  bool is_exclusive_call_running_ = false;
+  absl::flat_hash_map<uint64_t, KeyQueue> key_queues_;
+  std::deque<Entry*> ready_entries_;  // Waiting, and first in all their key queues.
+  size_t merge_limit_;
+  size_t buffered_bytes_ = 0;
+  Time refuse_input_until_ = Time::min();
+  std::shared_ptr<KeyspaceReader> keyspace_reader_;
+  std::shared_ptr<Pipeline*> self_;  // Callbacks hold a weak pointer to it.
+};
+
+}  // namespace pairkv::resp
+
+#endif  // PAIRKV_RESP_PIPELINE_H_

@@ -1,0 +1,93 @@
+#include "resp/resp_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "resp/session.h"
+
+namespace pairkv {
+namespace {
+
+class RespServerImpl final : public RespServer, private resp::Session::Owner {
+ public:
+  RespServerImpl(Runtime& runtime, ClientCore& client, RespOptions options)
+      : state_{.runtime = runtime,
+               .client = client,
+               .options = std::move(options),
+               .start_time = runtime.GetTime()},
+        cleanup_timer_(runtime, [this] { CloseSessions(); }) {}
+  ~RespServerImpl() override { sessions_.clear(); }
+
+  absl::Status Listen() {
+    absl::StatusOr<std::unique_ptr<Listener>> listener = state_.runtime.Listen(
+        state_.options.listen_address,
+        [this](std::unique_ptr<Connection> connection) { Accept(std::move(connection)); });
+    if (!listener.ok()) return listener.status();
+    listener_ = *std::move(listener);
+    return absl::OkStatus();
+  }
+
+  size_t GetConnectionCount() const override { return sessions_.size(); }
+
+ private:
+  void Accept(std::unique_ptr<Connection> connection) {
+    if (sessions_.size() >= state_.options.max_connection_count) {
+      state_.runtime.counters().Increment("resp_rejected_connections");
+      connection->GetOutput().Append("-ERR max number of clients reached\r\n");
+      return;
+    }
+    const uint64_t id = ++last_session_id_;
+    resp::Session::Owner& owner = *this;
+    sessions_[id] = std::make_unique<resp::Session>(state_, owner, id, std::move(connection));
+  }
+
+  void OnBufferedBytesChanged(size_t old_byte_count, size_t new_byte_count) override {
+    buffered_bytes_ += new_byte_count - old_byte_count;
+    if (new_byte_count > old_byte_count && buffered_bytes_ > state_.options.max_buffer_bytes) {
+      cleanup_timer_.Defer();
+    }
+  }
+
+  void OnSessionEnded(uint64_t id) override {
+    ended_session_ids_.push_back(id);
+    cleanup_timer_.Defer();
+  }
+
+  void CloseSessions() {
+    for (const uint64_t id : std::exchange(ended_session_ids_, {})) sessions_.erase(id);
+    while (buffered_bytes_ > state_.options.max_buffer_bytes) {
+      // Sessions do not report output that has been sent since, so the total may be too high.
+      std::pair<size_t, uint64_t> largest;
+      for (const auto& [id, session] : sessions_) {
+        largest = std::max(largest, {session->UpdateBufferedBytes(), id});
+      }
+      if (buffered_bytes_ <= state_.options.max_buffer_bytes) return;
+      spdlog::warn("closing RESP connection {} with {} buffered bytes: all exceed the limit of {}",
+                   largest.second, largest.first, state_.options.max_buffer_bytes);
+      state_.runtime.counters().Increment("resp_buffer_limit_closes");
+      sessions_.erase(largest.second);
+    }
+  }
+
+  resp::ServerState state_;
+  Timer cleanup_timer_;
+  uint64_t last_session_id_ = 0;
+  size_t buffered_bytes_ = 0;
+  std::vector<uint64_t> ended_session_ids_;
+  std::map<uint64_t, std::unique_ptr<resp::Session>> sessions_;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<RespServer>> RespServer::Start(Runtime& runtime, ClientCore& client,
+                                                              RespOptions options) {
+  auto server = std::make_unique<RespServerImpl>(runtime, client, std::move(options));
+  if (absl::Status status = server->Listen(); !status.ok()) return status;
+  return server;
+}
+
+}  // namespace pairkv

@@ -1,0 +1,139 @@
+// Commands that describe the server, in the form that Redis clients expect.
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "resp/command.h"
+#include "resp/glob.h"
+
+namespace pairkv::resp {
+namespace {
+
+using NamedText = std::pair<std::string_view, std::string>;
+
+std::vector<NamedText> BuildInfoSections(const ServerState& server) {
+  const std::string& address = server.options.listen_address;
+  const ClusterMap& map = server.client.GetMap();
+  return {
+      {"Server", fmt::format("redis_version:{}\r\nserver_name:pairkv\r\nredis_mode:standalone\r\n"
+                             "tcp_port:{}\r\nuptime_in_seconds:{}\r\n",
+                             kCompatibleRedisVersion, address.substr(address.rfind(':') + 1),
+                             ToMilliseconds(server.runtime.GetTime() - server.start_time) / 1000)},
+      {"Clients", fmt::format("connected_clients:{}\r\nmaxclients:{}\r\n", server.sessions.size(),
+                              server.options.max_connection_count)},
+      {"Persistence", "loading:0\r\n"},
+      {"Stats", fmt::format("total_commands_processed:{}\r\n", server.command_count)},
+      {"Replication", "role:master\r\n"},
+      {"Cluster", "cluster_enabled:0\r\n"},
+      {"Pairkv",
+       fmt::format("bucket_count:{}\r\nmap_version:{}\r\n", map.bucket_count(), map.version())},
+  };
+}
+
+void HandleInfo(CommandContext& context) {
+  const auto is_requested = [&](std::string_view section) {
+    return std::any_of(context.arguments.begin() + 1, context.arguments.end(),
+                       [&](const std::string& name) { return EqualsIgnoreCase(name, section); });
+  };
+  const bool is_complete = context.arguments.size() == 1 || is_requested("all") ||
+                           is_requested("default") || is_requested("everything");
+  std::string text;
+  for (const auto& [name, fields] : BuildInfoSections(context.server)) {
+    if (!is_complete && !is_requested(name)) continue;
+    text += fmt::format("{}# {}\r\n{}", text.empty() ? "" : "\r\n", name, fields);
+  }
+  context.reply.WriteVerbatimText(text);
+}
+
+void HandleConfig(CommandContext& context) {
+  if (!context.IsArgument(1, "get") || context.arguments.size() < 3) {
+    return context.FailSubcommand();
+  }
+  std::vector<NamedText> parameters = {
+      {"appendfsync", "always"},
+      {"appendonly", "yes"},
+      {"cluster-enabled", "no"},
+      {"databases", "1"},
+      {"maxclients", std::to_string(context.server.options.max_connection_count)},
+      {"maxmemory", "0"},
+      {"maxmemory-policy", "noeviction"},
+      {"proto-max-bulk-len", std::to_string(kMaxValueBytes)},
+      {"save", ""},
+      {"timeout", "0"},
+  };
+  std::erase_if(parameters, [&](const NamedText& parameter) {
+    return std::none_of(
+        context.arguments.begin() + 2, context.arguments.end(),
+        [&](const std::string& pattern) { return MatchGlob(pattern, parameter.first); });
+  });
+  context.reply.WriteMapHeader(parameters.size());
+  for (const auto& [name, value] : parameters) {
+    context.reply.WriteString(name);
+    context.reply.WriteString(value);
+  }
+}
+
+void WriteCommandInfo(const CommandSpec* spec, ReplyWriter& reply) {
+  if (spec == nullptr) return reply.WriteNull();
+  // The ACL categories, tips, key specifications and subcommands of Redis 7.
+  constexpr size_t kEmptyListCount = 4;
+  reply.WriteArrayHeader(6 + kEmptyListCount);
+  reply.WriteString(spec->name);
+  reply.WriteInteger(spec->arity);
+  reply.WriteArrayHeader(1);
+  if ((spec->flags & kWriteCommand) != 0) {
+    reply.WriteStatus("write");
+  } else {
+    reply.WriteStatus((spec->flags & kReadOnlyCommand) != 0 ? "readonly" : "fast");
+  }
+  for (const int position : {spec->first_key, spec->last_key, spec->key_step}) {
+    reply.WriteInteger(position);
+  }
+  for (size_t index = 0; index < kEmptyListCount; ++index) reply.WriteArrayHeader(0);
+}
+
+void HandleCommand(CommandContext& context) {
+  const CommandTable& table = context.server.table;
+  const size_t argument_count = context.arguments.size();
+  ReplyWriter& reply = context.reply;
+  if (argument_count == 1 || (argument_count == 2 && context.IsArgument(1, "info"))) {
+    reply.WriteArrayHeader(table.commands().size());
+    for (const CommandSpec* spec : table.commands()) WriteCommandInfo(spec, reply);
+  } else if (context.IsArgument(1, "info")) {
+    reply.WriteArrayHeader(argument_count - 2);
+    for (size_t index = 2; index < argument_count; ++index) {
+      WriteCommandInfo(table.FindCommand(context.arguments[index]), reply);
+    }
+  } else if (context.IsArgument(1, "count")) {
+    reply.WriteInteger(static_cast<int64_t>(table.commands().size()));
+  } else if (argument_count == 2 && context.IsArgument(1, "list")) {
+    reply.WriteArrayHeader(table.commands().size());
+    for (const CommandSpec* spec : table.commands()) reply.WriteString(spec->name);
+  } else if (context.IsArgument(1, "docs")) {
+    reply.WriteMapHeader(0);
+  } else {
+    context.FailSubcommand();
+  }
+}
+
+void HandleTime(CommandContext& context) {
+  const int64_t unix_time_ms = context.server.runtime.GetUnixTimeMs();
+  context.reply.WriteArrayHeader(2);
+  context.reply.WriteString(std::to_string(unix_time_ms / 1000));
+  context.reply.WriteString(std::to_string(unix_time_ms % 1000 * 1000));
+}
+
+constexpr auto kCommands = std::to_array<CommandSpec>({
+    {"info", HandleInfo, -1},
+    {"config", HandleConfig, -2},
+    {"command", HandleCommand, -1},
+    {"time", HandleTime, 1},
+});
+
+}  // namespace
+
+absl::Span<const CommandSpec> GetServerCommands() { return kCommands; }
+
+}  // namespace pairkv::resp

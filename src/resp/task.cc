@@ -1,0 +1,105 @@
+#include "resp/task.h"
+
+#include "common/check.h"
+#include "resp/errors.h"
+
+namespace pairkv::resp {
+namespace {
+
+std::string_view DescribeError(ErrorCode error, std::string_view command_name) {
+  switch (error) {
+    case ErrorCode::kWrongType:
+      return "WRONGTYPE Operation against a key holding the wrong kind of value";
+    case ErrorCode::kNotInteger:
+      return command_name.starts_with('h') ? "ERR hash value is not an integer" : kNotIntegerError;
+    case ErrorCode::kOverflow:
+      return "ERR increment or decrement would overflow";
+    case ErrorCode::kKeyTooLarge:
+      return kKeyTooLargeError;
+    case ErrorCode::kValueTooLarge:
+      return kValueTooLargeError;
+    case ErrorCode::kTransactionTooLarge:
+      return kTransactionTooLargeError;
+    case ErrorCode::kResultTooLarge:
+      return "ERR reply is too large: the limit is 32 MiB";
+    case ErrorCode::kBucketFull:
+      return "OOM the key's bucket is full";
+    case ErrorCode::kTokenReused:
+      return "ERR the TXN.ID token was already used by a different transaction";
+    case ErrorCode::kPermissionDenied:
+      return "NOPERM the cluster refused this server's password";
+    default:
+      return "ERR invalid operation";
+  }
+}
+
+// Returns the index of the step that owns operation `operation_index`, or else of the last step.
+size_t FindStep(const Plan& plan, size_t operation_index) {
+  size_t operation_end = plan.GetWatchCheckCount();
+  size_t step_index = 0;
+  for (; step_index + 1 < plan.steps.size(); ++step_index) {
+    operation_end += plan.steps[step_index].operation_count;
+    if (operation_index < operation_end) break;
+  }
+  return step_index;
+}
+
+void WriteCheckFailure(const Plan& plan, const Result& result, ReplyWriter& writer) {
+  // Outside MULTI only MSETNX has checks.
+  if (!plan.is_multi) return writer.WriteInteger(0);
+  if (result.failed_index < plan.GetWatchCheckCount() || plan.steps.empty()) {
+    return writer.WriteNullArray();
+  }
+  const size_t step_index = FindStep(plan, result.failed_index);
+  writer.WriteError(
+      fmt::format("CHECKFAILED command {} ({}) did not hold at version {}; nothing was applied",
+                  step_index + 1, plan.steps[step_index].command_name, result.current.version));
+}
+
+void WriteInvalidReply(const Plan& plan, const Result& result, ReplyWriter& writer) {
+  const bool is_about_step =
+      result.error == ErrorCode::kWrongType || result.error == ErrorCode::kNotInteger ||
+      result.error == ErrorCode::kOverflow || result.error == ErrorCode::kValueTooLarge;
+  if (!is_about_step || plan.steps.empty()) {
+    return writer.WriteError(DescribeError(result.error, ""));
+  }
+  const size_t step_index = FindStep(plan, result.failed_index);
+  const std::string_view command_name = plan.steps[step_index].command_name;
+  const std::string_view description = DescribeError(result.error, command_name);
+  if (!plan.is_multi) return writer.WriteError(description);
+  writer.WriteError(fmt::format("EXECABORT Transaction discarded because of command {} ({}): {}",
+                                step_index + 1, command_name, description));
+}
+
+}  // namespace
+
+void WriteCommittedReply(const Plan& plan, Results results, ReplyWriter& writer) {
+  if (plan.is_multi) writer.WriteArrayHeader(plan.steps.size());
+  results.remove_prefix(plan.GetWatchCheckCount());
+  for (const Step& step : plan.steps) {
+    if (step.formatter != nullptr) {
+      step.formatter(results.first(step.operation_count), writer);
+    } else {
+      writer.WriteEncoded(step.encoded_reply);
+    }
+    results.remove_prefix(step.operation_count);
+  }
+}
+
+void WriteFailedReply(const Plan& plan, const Result& result, ReplyWriter& writer) {
+  switch (result.outcome) {
+    case Outcome::kCheckFailed:
+      return WriteCheckFailure(plan, result, writer);
+    case Outcome::kInvalid:
+      return WriteInvalidReply(plan, result, writer);
+    case Outcome::kConflict:
+      if (!plan.retry_conflicts) return writer.WriteNullArray();
+      return writer.WriteError("TRYAGAIN not applied: a key stayed locked by other transactions");
+    case Outcome::kUnavailable:
+      return writer.WriteError(kUnavailableError);
+    default:
+      return writer.WriteError("UNKNOWN the write may have been applied, or may still be");
+  }
+}
+
+}  // namespace pairkv::resp

@@ -1,0 +1,83 @@
+// What a command asks of the cluster, and how the result becomes its reply.
+#ifndef PAIRKV_RESP_TASK_H_
+#define PAIRKV_RESP_TASK_H_
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/container/inlined_vector.h"
+#include "absl/types/span.h"
+#include "pairkv/operation.h"
+#include "resp/reply_writer.h"
+
+namespace pairkv::resp {
+
+using Results = absl::Span<const OperationResult>;
+using ReplyFormatter = void (*)(Results results, ReplyWriter& writer);
+
+// Which earlier commands of its connection a command takes effect after.
+enum class Ordering : uint8_t { kConnection, kKey };
+
+// One command of a plan. It owns the next `operation_count` operations.
+struct Step {
+  std::string_view command_name;
+  size_t operation_count = 0;
+  ReplyFormatter formatter = nullptr;
+  std::string encoded_reply;  // Used without a formatter.
+};
+
+// The keys of a connection's WATCH commands, in order. Each version is set when its WATCH ends.
+struct WatchList {
+  std::vector<std::string> keys;
+  std::vector<uint64_t> versions;
+  size_t key_bytes = 0;
+  bool has_failed = false;
+};
+
+// One atomic transaction: a single command, or the commands between MULTI and EXEC.
+struct Plan {
+  std::vector<Operation> operations;
+  absl::InlinedVector<Step, 1> steps;
+  size_t byte_count = 0;  // Of keys, fields, values and encoded replies.
+  bool has_writes = false;
+  bool reads_versions = false;  // The client will rely on the versions in the results.
+  bool is_multi = false;
+  bool retry_conflicts = true;
+  std::string token;
+  // WATCH stores its results in watch_list->versions, from `watch_offset`. The operations of an
+  // EXEC start with one kCheckVersion for each key of `watch_list`, which belongs to no step.
+  std::shared_ptr<WatchList> watch_list;
+  size_t watch_offset = 0;
+
+  size_t GetWatchCheckCount() const { return is_multi && watch_list ? watch_list->keys.size() : 0; }
+};
+
+// SCAN or DBSIZE.
+struct KeyspaceQuery {
+  bool is_count = false;
+  uint64_t cursor = 0;
+  size_t count_hint = 10;
+  std::optional<std::string> pattern;
+  std::optional<ValueType> type;
+};
+
+// Without operations and without a query, `encoded_reply` is the reply.
+struct Task {
+  Plan plan;
+  std::unique_ptr<KeyspaceQuery> query;
+  std::string encoded_reply;
+  Protocol protocol = Protocol::kResp2;
+  Ordering ordering = Ordering::kConnection;
+};
+
+// Writes the reply of a plan that committed with `results`.
+void WriteCommittedReply(const Plan& plan, Results results, ReplyWriter& writer);
+// Writes the reply of a plan whose outcome is not kCommitted.
+void WriteFailedReply(const Plan& plan, const Result& result, ReplyWriter& writer);
+
+}  // namespace pairkv::resp
+
+#endif  // PAIRKV_RESP_TASK_H_

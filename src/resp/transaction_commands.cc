@@ -1,0 +1,156 @@
+// MULTI, EXEC, WATCH, and the commands that guard or identify a transaction.
+#include <algorithm>
+#include <array>
+#include <iterator>
+
+#include "resp/command.h"
+#include "resp/errors.h"
+
+namespace pairkv::resp {
+namespace {
+
+constexpr size_t kMaxWatchedKeyCount = 10'000;
+
+void EndTransaction(SessionState& session) {
+  session.transaction.reset();
+  session.is_transaction_aborted = false;
+  session.watch_list.reset();
+}
+
+// The versions are filled in when the plan starts, after its WATCH commands have ended.
+void PrependWatchChecks(Plan& plan) {
+  std::vector<Operation> operations;
+  for (const std::string& key : plan.watch_list->keys) {
+    operations.push_back({.code = OpCode::kCheckVersion, .key = key});
+  }
+  std::move(plan.operations.begin(), plan.operations.end(), std::back_inserter(operations));
+  plan.operations = std::move(operations);
+  plan.byte_count += plan.watch_list->key_bytes;
+}
+
+void HandleMulti(CommandContext& context) {
+  if (context.session.transaction) return context.Fail("ERR MULTI calls can not be nested");
+  context.session.transaction.emplace().is_multi = true;
+  context.reply.WriteOk();
+}
+
+void HandleDiscard(CommandContext& context) {
+  if (!context.session.transaction) return context.Fail("ERR DISCARD without MULTI");
+  EndTransaction(context.session);
+  context.reply.WriteOk();
+}
+
+void HandleExec(CommandContext& context) {
+  SessionState& session = context.session;
+  if (!session.transaction) return context.Fail("ERR EXEC without MULTI");
+  if (session.is_transaction_aborted) {
+    context.Fail("EXECABORT Transaction discarded because of previous errors.");
+  } else {
+    Plan& plan = context.task.plan;
+    plan = std::move(*session.transaction);
+    plan.watch_list = session.watch_list;
+    if (plan.watch_list) PrependWatchChecks(plan);
+    if (plan.operations.empty()) WriteCommittedReply(plan, {}, context.reply);
+  }
+  EndTransaction(session);
+}
+
+void HandleWatch(CommandContext& context) {
+  SessionState& session = context.session;
+  if (session.transaction) return context.Fail("ERR WATCH inside MULTI is not allowed");
+  if (!session.watch_list) session.watch_list = std::make_shared<WatchList>();
+  WatchList& watch_list = *session.watch_list;
+  context.AddOperationPerKey(OpCode::kGetType);
+  if (watch_list.keys.size() + context.plan.operations.size() > kMaxWatchedKeyCount) {
+    context.Fail("ERR too many watched keys: the limit is 10000");
+  }
+  if (!context.error.empty()) {
+    watch_list.has_failed = true;
+    return;
+  }
+  context.plan.reads_versions = true;
+  context.plan.watch_list = session.watch_list;
+  context.plan.watch_offset = watch_list.keys.size();
+  for (const Operation& operation : context.plan.operations) {
+    watch_list.keys.push_back(operation.key);
+    watch_list.key_bytes += operation.key.size();
+  }
+  watch_list.versions.resize(watch_list.keys.size());
+  context.formatter = FormatOk;
+}
+
+void HandleUnwatch(CommandContext& context) {
+  // A queued UNWATCH would run after the checks of EXEC, so it has no effect.
+  if (!context.session.transaction) context.session.watch_list.reset();
+  context.reply.WriteOk();
+}
+
+template <bool kIsOnField>
+void HandleCheck(CommandContext& context) {
+  struct Condition {
+    std::string_view keyword;
+    OpCode code;
+    size_t operand_count;
+  };
+  static constexpr std::array<Condition, 6> kConditions = {{{"version", OpCode::kCheckVersion, 1},
+                                                            {"eq", OpCode::kCheckEqual, 1},
+                                                            {"exists", OpCode::kCheckExists, 0},
+                                                            {"absent", OpCode::kCheckAbsent, 0},
+                                                            {"min", OpCode::kCheckMin, 1},
+                                                            {"max", OpCode::kCheckMax, 1}}};
+  constexpr size_t kKeywordIndex = kIsOnField ? 3 : 2;
+  const auto* condition =
+      std::find_if(kConditions.begin(), kConditions.end(), [&](const Condition& candidate) {
+        return context.IsArgument(kKeywordIndex, candidate.keyword) &&
+               context.arguments.size() == kKeywordIndex + 1 + candidate.operand_count;
+      });
+  if (condition == kConditions.end()) {
+    return context.Fail(
+        "ERR syntax error: expected VERSION n, EQ v, EXISTS, ABSENT, MIN n or MAX n");
+  }
+  Operation& operation = context.AddOperation(condition->code);
+  if (kIsOnField) {
+    operation.flags = kOnField;
+    operation.field = context.TakeArgument(2);
+  }
+  if (condition->code == OpCode::kCheckEqual) {
+    operation.value = context.TakeArgument(kKeywordIndex + 1);
+  } else if (condition->operand_count == 1) {
+    operation.number = context.ReadInteger(kKeywordIndex + 1);
+  }
+  if (condition->code == OpCode::kCheckVersion && operation.number < 0) {
+    context.Fail(kNotIntegerError);
+  }
+  context.formatter = FormatOk;
+}
+
+void HandleTxnId(CommandContext& context) {
+  if (!context.plan.token.empty()) return context.Fail("ERR the transaction already has a TXN.ID");
+  if (context.arguments[1].empty()) return context.Fail("ERR the TXN.ID token is empty");
+  if (context.arguments[1].size() > kMaxKeyBytes) return context.Fail(kKeyTooLargeError);
+  context.plan.token = context.TakeArgument(1);
+  context.reply.WriteOk();
+}
+
+void HandleTxnNoretry(CommandContext& context) {
+  context.plan.retry_conflicts = false;
+  context.reply.WriteOk();
+}
+
+constexpr auto kCommands = std::to_array<CommandSpec>({
+    {"multi", HandleMulti, 1, kNeverQueued},
+    {"exec", HandleExec, 1, kNeverQueued},
+    {"discard", HandleDiscard, 1, kNeverQueued},
+    {"watch", HandleWatch, -2, kNeverQueued, 1, -1, 1},
+    {"unwatch", HandleUnwatch, 1},
+    {"check", HandleCheck<false>, -3, kReadOnlyCommand | kOnlyInMulti, 1, 1, 1},
+    {"hcheck", HandleCheck<true>, -4, kReadOnlyCommand | kOnlyInMulti, 1, 1, 1},
+    {"txn.id", HandleTxnId, 2, kOnlyInMulti},
+    {"txn.noretry", HandleTxnNoretry, 1, kOnlyInMulti},
+});
+
+}  // namespace
+
+absl::Span<const CommandSpec> GetTransactionCommands() { return kCommands; }
+
+}  // namespace pairkv::resp

@@ -1,0 +1,1 @@
+pairkv_add_test(resp pairkv_resp pairkv_simulation)

@@ -1,0 +1,155 @@
+#include "protocol/client_messages.h"
+#include "tests/unit/resp/server_fixture.h"
+
+namespace pairkv::resp {
+namespace {
+
+using CommandsTest = ServerTest;
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+TEST_F(CommandsTest, SetOptionsBecomeFlags) {
+  Send("set k v nx get exat 7\r\n");
+  const Operation& operation = core_.calls.at(0).operations.at(0);
+  EXPECT_EQ(operation.flags, kIfAbsent | kReturnPrevious | kAbsoluteTime);
+  EXPECT_EQ(operation.number, 7000);
+  EXPECT_EQ(CommitCall({{.found = true, .value = "old"}}), "$3\r\nold\r\n");
+}
+
+TEST_F(CommandsTest, InvalidArgumentsNeverReachTheCluster) {
+  for (const std::string command :
+       {"SET k", "SET k v NX XX", "SET k v EX 0", "SET k v EX 1 KEEPTTL", "SET k v EX",
+        "EXPIRE k 9223372036854775807", "INCRBY k 1.5", "DECRBY k -9223372036854775808",
+        "MSET a 1 b", "HSET h a 1 b", "SELECT 1", "SCAN x", "SCAN 0 COUNT 0", "CHECK k EXISTS",
+        "TXN.ID t", "EXEC", "DISCARD", "CLIENT SETNAME \"a b\""}) {
+    EXPECT_THAT(Send(command + "\r\n"), StartsWith("-ERR ")) << command;
+  }
+  EXPECT_THAT(Send("GET " + std::string(kMaxKeyBytes + 1, 'k') + "\r\n"), HasSubstr("too large"));
+  EXPECT_TRUE(core_.calls.empty());
+}
+
+TEST_F(CommandsTest, AnUnknownNameCannotForgeAReply) {
+  EXPECT_EQ(Send("\"x\\r\\n+OK\"\r\n"), "-ERR unknown command 'x\\r\\n+OK'\r\n");
+}
+
+TEST_F(CommandsTest, AnHttpRequestClosesTheConnection) {
+  Send("POST / HTTP/1.1\r\nHost: localhost\r\n\r\nSET k v\r\n");
+  EXPECT_TRUE(client_->is_closed);
+  EXPECT_TRUE(core_.calls.empty());
+}
+
+TEST_F(CommandsTest, EachReplyUsesTheProtocolOfItsCommand) {
+  Send("GET a\r\nHELLO 3\r\nGET b\r\n");
+  EXPECT_THAT(CommitCall(), StartsWith("$-1\r\n%7\r\n"));
+  EXPECT_EQ(CommitCall(), "_\r\n");
+}
+
+TEST_F(CommandsTest, ExecIsOneCallWithItsOptions) {
+  Send("MULTI\r\nTXN.ID t\r\nTXN.NORETRY\r\nHCHECK h f MIN 2\r\nINCR a\r\nPING\r\nEXEC\r\n");
+  ASSERT_EQ(DescribeCalls(), "h a");
+  EXPECT_EQ(core_.calls[0].options.token, "t");
+  EXPECT_FALSE(core_.calls[0].options.retry_conflicts);
+  EXPECT_EQ(core_.calls[0].operations[0].flags, kOnField);
+  EXPECT_EQ(CommitCall(), "*5\r\n+OK\r\n+OK\r\n+OK\r\n:1\r\n+PONG\r\n");
+}
+
+TEST_F(CommandsTest, OutcomesHaveTheirPrefixes) {
+  const auto execute = [&](const std::string& first_command, Result result) {
+    Send("MULTI\r\n" + first_command + "\r\nCHECK a EXISTS\r\nINCR b\r\nEXEC\r\n");
+    return CompleteCall(std::move(result));
+  };
+  EXPECT_THAT(execute("PING", {.outcome = Outcome::kCheckFailed}),
+              StartsWith("-CHECKFAILED command 2 (check)"));
+  EXPECT_THAT(execute("PING", {.outcome = Outcome::kUnknown}), StartsWith("-UNKNOWN "));
+  EXPECT_THAT(execute("PING", {.outcome = Outcome::kUnavailable}), StartsWith("-TRYAGAIN "));
+  EXPECT_THAT(execute("PING", {.outcome = Outcome::kConflict}), StartsWith("-TRYAGAIN "));
+  EXPECT_EQ(execute("TXN.NORETRY", {.outcome = Outcome::kConflict}), "*-1\r\n");
+  EXPECT_THAT(
+      execute("PING",
+              {.outcome = Outcome::kInvalid, .failed_index = 1, .error = ErrorCode::kWrongType}),
+      StartsWith("-EXECABORT Transaction discarded because of command 3 (incr): WRONGTYPE"));
+}
+
+TEST_F(CommandsTest, PipelinedWatchGuardsExec) {
+  Send("WATCH a\r\nMULTI\r\nSET b 1\r\nEXEC\r\n");
+  CommitCall({{.found = true, .version = 42}});
+  ASSERT_EQ(DescribeCalls(), "a b");
+  EXPECT_EQ(core_.calls[0].operations[0].code, OpCode::kCheckVersion);
+  EXPECT_EQ(core_.calls[0].operations[0].number, 42);
+  EXPECT_EQ(CompleteCall({.outcome = Outcome::kCheckFailed}), "*-1\r\n");
+}
+
+TEST_F(CommandsTest, ExecFailsAfterAFailedWatch) {
+  Send("WATCH a\r\nMULTI\r\nSET b 1\r\nEXEC\r\n");
+  EXPECT_THAT(CompleteCall({.outcome = Outcome::kUnavailable}), EndsWith("+QUEUED\r\n*-1\r\n"));
+  EXPECT_TRUE(core_.calls.empty());
+}
+
+TEST_F(CommandsTest, AnyQueueingErrorDiscardsTheTransaction) {
+  std::string too_many_commands;
+  for (int index = 0; index < 1000; ++index) too_many_commands += "INCR a\r\n";
+  for (const std::string& commands :
+       {std::string("NOPE\r\n"), std::string("SET a\r\n"), std::string("DBSIZE\r\n"),
+        std::string("CHECK a MIN\r\n"), too_many_commands}) {
+    EXPECT_THAT(Send("MULTI\r\nSET a 1\r\n" + commands + "SET b 1\r\nEXEC\r\n"),
+                HasSubstr("-EXECABORT"));
+  }
+  EXPECT_TRUE(core_.calls.empty());
+}
+
+TEST_F(CommandsTest, MalformedInputInsideMultiAppliesNothing) {
+  EXPECT_THAT(Send("MULTI\r\nSET a 1\r\n*1\r\n!\r\nEXEC\r\n"), HasSubstr("-ERR Protocol error"));
+  simulation_.RunFor(std::chrono::seconds(1));
+  EXPECT_TRUE(client_->is_closed);
+  EXPECT_TRUE(core_.calls.empty());
+}
+
+TEST_F(CommandsTest, ScanResumesInsideABucket) {
+  Send("SCAN 4294967301 MATCH a* COUNT 2\r\n");
+  ASSERT_EQ(core_.queries.size(), 1);
+  EXPECT_EQ(core_.queries[0].bucket, 1);
+  EXPECT_EQ(core_.queries[0].body, EncodeToString(ListKeysBody{.min_hash = 5}));
+  core_.queries[0].done(EncodeToString(KeyPage{.items = {{"ab"}, {"b"}}, .next_hash = 9}));
+  EXPECT_EQ(Receive(), "*2\r\n$10\r\n4294967305\r\n*1\r\n$2\r\nab\r\n");
+}
+
+TEST_F(CommandsTest, DbsizeTimesOutRatherThanUndercounting) {
+  Send("DBSIZE\r\n");
+  core_.queries.at(0).done(EncodeToString(uint64_t{3}));
+  simulation_.RunFor(std::chrono::milliseconds(2800));
+  EXPECT_THAT(Receive(), StartsWith("-TRYAGAIN "));
+}
+
+TEST_F(CommandsTest, PasswordsGrantRoles) {
+  StartServer({.credentials = {.application_password = "game", .admin_password = "operator"}});
+  EXPECT_THAT(Send("GET a\r\n"), StartsWith("-NOAUTH "));
+  EXPECT_THAT(Send("HELLO 3\r\n"), StartsWith("-NOAUTH "));
+  EXPECT_THAT(Send("AUTH \"\"\r\n"), StartsWith("-WRONGPASS "));
+  EXPECT_THAT(Send("AUTH game\r\nCLIENT LIST\r\n"), StartsWith("+OK\r\n-NOPERM "));
+  EXPECT_THAT(Send("HELLO 3 AUTH default operator\r\nCLIENT LIST\r\n"), HasSubstr("resp=3"));
+  EXPECT_THAT(Send("RESET\r\nGET a\r\n"), StartsWith("+RESET\r\n-NOAUTH "));
+  EXPECT_TRUE(core_.calls.empty());
+  simulation_.RunFor(std::chrono::seconds(11));
+  EXPECT_TRUE(client_->is_closed);
+}
+
+TEST_F(CommandsTest, ConnectionLimitRefusesWithAnError) {
+  StartServer({.max_connection_count = 1});
+  const std::unique_ptr<TestConnection> second = Connect();
+  EXPECT_EQ(second->received, "-ERR max number of clients reached\r\n");
+  EXPECT_EQ(Send("QUIT\r\n"), "+OK\r\n");
+  EXPECT_EQ(server_->GetConnectionCount(), 0);
+}
+
+TEST_F(CommandsTest, BufferLimitClosesOnlyTheLargestConnection) {
+  StartServer({.max_buffer_bytes = 10'000});
+  const std::unique_ptr<TestConnection> large = Connect();
+  Send("MULTI\r\nSET a 1\r\n");
+  large->connection->GetOutput().Append("*1\r\n$50000\r\n" + std::string(20'000, 'x'));
+  EXPECT_EQ(Send("DISCARD\r\n"), "+OK\r\n");
+  EXPECT_TRUE(large->is_closed);
+}
+
+}  // namespace
+}  // namespace pairkv::resp

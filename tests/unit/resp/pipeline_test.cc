@@ -1,0 +1,120 @@
+#include <algorithm>
+
+#include "tests/unit/resp/server_fixture.h"
+
+namespace pairkv::resp {
+namespace {
+
+using PipelineTest = ServerTest;
+using testing::HasSubstr;
+using testing::MatchesRegex;
+using testing::StartsWith;
+
+TEST_F(PipelineTest, MergesRunsOfWritesAndOfReadsSeparately) {
+  EXPECT_EQ(Send("INCR a\r\nPING\r\nINCR b\r\nINCR c\r\nGET a\r\nGET d\r\nGET e\r\nGET f\r\n"), "");
+  EXPECT_EQ(DescribeCalls(), "a b c a");
+  EXPECT_TRUE(core_.calls[0].options.single_attempt);
+  EXPECT_EQ(CommitCall({{.number = 1}, {.number = 2}, {.number = 3}, {}}),
+            ":1\r\n+PONG\r\n:2\r\n:3\r\n$-1\r\n");
+  EXPECT_EQ(DescribeCalls(), "d e f");
+}
+
+TEST_F(PipelineTest, MergesReadsWithWritesInsideOneBucket) {
+  Send("GET {p}a\r\nINCR {p}b\r\nINCR c\r\n");
+  EXPECT_EQ(DescribeCalls(), "{p}a {p}b");
+}
+
+TEST_F(PipelineTest, NeverMergesAVersionReadWithWrites) {
+  Send("SET a 1\r\nGETV a\r\nSET a 2\r\n");
+  EXPECT_EQ(DescribeCalls(), "a");
+}
+
+TEST_F(PipelineTest, AnErrorDoesNotAffectItsNeighbours) {
+  Send("INCR a\r\nINCR b\r\nINCR c\r\n");
+  const Result failure{.outcome = Outcome::kInvalid, .error = ErrorCode::kNotInteger};
+  Result merged_failure = failure;
+  merged_failure.failed_index = 1;
+  EXPECT_EQ(CompleteCall(merged_failure), "");
+  EXPECT_EQ(DescribeCalls(), "a");
+  EXPECT_EQ(CommitCall(), ":1\r\n");
+  EXPECT_EQ(DescribeCalls(), "b");
+  EXPECT_THAT(CompleteCall(failure), StartsWith("-ERR value is not an integer"));
+  EXPECT_EQ(CommitCall(), ":1\r\n");
+}
+
+TEST_F(PipelineTest, AMergedConflictIsInvisible) {
+  Send("INCR a\r\nINCR b\r\nINCR c\r\n");
+  EXPECT_EQ(CompleteCall({.outcome = Outcome::kConflict}), "");
+  EXPECT_EQ(DescribeCalls(), "a");
+  EXPECT_TRUE(core_.calls[0].options.retry_conflicts);
+}
+
+TEST_F(PipelineTest, CommandsQueuedBehindAnUnknownWriteAreRefused) {
+  Send("INCR a\r\nGET b\r\nMULTI\r\nTXN.ID t\r\nINCR c\r\nEXEC\r\n");
+  EXPECT_THAT(CompleteCall({.outcome = Outcome::kUnknown}),
+              MatchesRegex("-UNKNOWN .*-TRYAGAIN .*QUEUED\r\n-UNKNOWN .*"));
+  EXPECT_TRUE(core_.calls.empty());
+  Send("GET b\r\n");
+  EXPECT_EQ(DescribeCalls(), "b");
+}
+
+TEST_F(PipelineTest, EveryReplyOfADeepPipelineArrivesWithinThreeSecondsOfAnOutage) {
+  constexpr int kCommandCount = 20'000;
+  std::string commands;
+  for (int index = 0; index < kCommandCount; ++index) commands += "INCR a\r\n";
+  const Time deadline = simulation_.now() + std::chrono::seconds(3);
+  client_->connection->GetOutput().Append(commands);
+  while (simulation_.RunUntil([&] { return !core_.calls.empty(); }, deadline - simulation_.now())) {
+    MockClientCore::Call& call = core_.calls[0];
+    server_process_.Schedule(call.options.timeout, [done = std::move(call.done)]() mutable {
+      done({.outcome = Outcome::kUnavailable});
+    });
+    core_.calls.clear();
+  }
+  EXPECT_EQ(std::count(client_->received.begin(), client_->received.end(), '\n'), kCommandCount);
+}
+
+TEST_F(PipelineTest, ALongHealthyPipelineIsNotRefused) {
+  std::string commands;
+  for (int index = 0; index < 200; ++index) commands += "INCR a\r\nGETV b\r\n";
+  std::string replies = Send(commands);
+  for (int index = 0; index < 400; ++index) replies += CommitCall();  // 8 s in all.
+  EXPECT_THAT(replies, testing::Not(HasSubstr("TRYAGAIN")));
+}
+
+TEST_F(PipelineTest, KeyOrderingRunsUnrelatedCommandsConcurrently) {
+  Send("CLIENT ORDERING KEY\r\nINCR a\r\nINCR b\r\nMGET a b\r\nINCR b\r\nINCR b\r\nGET c\r\n");
+  EXPECT_EQ(DescribeCalls(), "a|b|c");
+  EXPECT_EQ(CommitCall({}, 2), "");
+  EXPECT_EQ(CommitCall({{.number = 7}}, 1), "");
+  EXPECT_EQ(DescribeCalls(), "a");
+  EXPECT_EQ(CommitCall(), ":1\r\n:7\r\n");
+  EXPECT_EQ(DescribeCalls(), "a b");
+  CommitCall();
+  EXPECT_EQ(DescribeCalls(), "b b");
+  EXPECT_EQ(CommitCall(), ":1\r\n:1\r\n$-1\r\n");
+}
+
+TEST_F(PipelineTest, KeyOrderingRefusesOnlyTheSameKeyAfterAnUnknownWrite) {
+  Send("CLIENT ORDERING KEY\r\nINCR a\r\nINCR b\r\n");
+  Send("INCR a\r\nINCR b\r\n");
+  CompleteCall({.outcome = Outcome::kUnknown});
+  EXPECT_THAT(CommitCall(), MatchesRegex(":1\r\n-TRYAGAIN .*"));
+  EXPECT_EQ(DescribeCalls(), "b");
+}
+
+TEST_F(PipelineTest, LeavingKeyOrderingWaitsForEarlierCommands) {
+  Send("CLIENT ORDERING KEY\r\nINCR a\r\nCLIENT ORDERING CONNECTION\r\nINCR b\r\n");
+  EXPECT_EQ(DescribeCalls(), "a");
+  CommitCall();
+  EXPECT_EQ(DescribeCalls(), "b");
+}
+
+TEST_F(PipelineTest, AResultAfterTheServerIsDestroyedIsDropped) {
+  Send("INCR a\r\n");
+  server_.reset();
+  EXPECT_EQ(CommitCall(), "");
+}
+
+}  // namespace
+}  // namespace pairkv::resp
