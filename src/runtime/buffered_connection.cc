@@ -157,7 +157,8 @@ void BufferedConnection::DeliverPendingInput() {
 void BufferedConnection::ReportDrained() {
   // A handler that was told of the end of input learns of a later failure only by this call.
   if (has_failed_ && !is_end_of_input_reported_) return;
-  if (GetUnsentBytes() == 0 && std::exchange(is_drain_requested_, false)) handler_->OnDrained();
+  if (GetUnsentBytes() > 0) return AwaitTransportDrain();
+  if (std::exchange(is_drain_requested_, false)) handler_->OnDrained();
 }
 
 }  // namespace pairkv

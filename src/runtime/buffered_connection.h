@@ -43,9 +43,10 @@ class BufferedConnection : public Connection {
   // Asks the transport to stop or to resume passing input. A pause takes effect only when input
   // arrives during it, which saves two system calls for each pause that ends earlier.
   virtual void SetInputBlocked(bool blocked) = 0;
+  // For a layer over another connection: calls ConsumeOutput(0) once that one has drained.
+  virtual void AwaitTransportDrain() {}
 
   ByteBuffer& output() { return output_; }
-  bool is_reading_paused() const { return is_paused_; }
   bool is_input_blocked() const { return is_input_blocked_; }
   bool has_failed() const { return has_failed_; }
 

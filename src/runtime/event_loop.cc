@@ -7,11 +7,15 @@
 #include <csignal>
 #include <mutex>
 #include <random>
+#include <thread>
 
 #include "runtime/file_descriptor.h"
 #include "runtime/file_disk.h"
+#include "runtime/in_process_connection.h"
+#include "runtime/poll_moderator.h"
 #include "runtime/tcp.h"
 #include "runtime/timer_queue.h"
+#include "runtime/tls.h"
 
 namespace pairkv {
 namespace {
@@ -20,6 +24,8 @@ constexpr Duration kMaxWaitTimeout = std::chrono::hours(1);
 constexpr Duration kMaxTimerDelay = std::chrono::hours(24 * 365 * 100);
 // A wait that returns this much too late indicates that the process was paused.
 constexpr Duration kPauseThreshold = std::chrono::milliseconds(10);
+// Bounds how long two in-process connections can answer each other without a poll.
+constexpr int kMaxInProcessRoundCount = 4;
 
 std::atomic<EventLoop*> signal_target = nullptr;
 
@@ -42,8 +48,10 @@ std::mt19937_64 CreateRandomGenerator() {
 
 class LinuxEventLoop final : public EventLoop {
  public:
-  LinuxEventLoop(EventLoopOptions options, std::unique_ptr<Poller> poller, FileDescriptor wakeup)
+  LinuxEventLoop(EventLoopOptions options, TlsLayer tls, std::unique_ptr<Poller> poller,
+                 FileDescriptor wakeup)
       : options_(std::move(options)),
+        tls_(std::move(tls)),
         poller_(std::move(poller)),
         wakeup_(std::move(wakeup)),
         wakeup_watcher_(*poller_, wakeup_.get(), [this] { RunPosted(); }) {
@@ -79,11 +87,22 @@ class LinuxEventLoop final : public EventLoop {
 
   absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
                                                    AcceptCallback on_accept) override {
-    return ListenTcp(socket_context_, address, std::move(on_accept));
+    const auto callback = std::make_shared<AcceptCallback>(std::move(on_accept));
+    auto listener = ListenTcp(
+        socket_context_, address, [this, callback](std::unique_ptr<Connection> connection) {
+          (*callback)(tls_.WrapAccepted(*this, tls_queue_, std::move(connection)));
+        });
+    if (listener.ok() && options_.use_in_process_connections) local_listeners_[address] = callback;
+    return listener;
   }
 
   std::unique_ptr<Connection> Connect(const std::string& address) override {
-    return ConnectTcp(socket_context_, address);
+    const auto listener = local_listeners_.find(address);
+    if (listener != local_listeners_.end() && !listener->second.expired()) {
+      return ConnectInProcess(*this, in_process_queue_, listener->second);
+    }
+    return tls_.WrapOutgoing(*this, tls_queue_, ConnectTcp(socket_context_, address),
+                             GetHost(address));
   }
 
   absl::StatusOr<std::unique_ptr<Disk>> OpenDisk(const std::string& directory) override {
@@ -132,9 +151,13 @@ class LinuxEventLoop final : public EventLoop {
     const Time start_time = UpdateTime();
     const Duration timeout = GetWaitTimeout();
     const uint64_t sequence_limit = timers_.next_sequence();
-    poller_->Wait(timeout);
+    const Duration sleep_duration = std::min(timeout, moderator_.GetSleepDuration(start_time));
+    const bool should_sleep = sleep_duration > Duration::zero();
+    if (should_sleep) std::this_thread::sleep_for(sleep_duration);
+    const size_t event_count = poller_->Wait(should_sleep ? Duration::zero() : timeout);
     ++iteration_count_;
     const Time wake_time = UpdateTime();
+    moderator_.RecordPoll(wake_time, event_count, should_sleep);
     poller_->DispatchEvents();
     UpdateTime();
     // Input that arrived during a pause may have missed this poll. The timers that expired
@@ -145,7 +168,10 @@ class LinuxEventLoop final : public EventLoop {
   }
 
   Duration GetWaitTimeout() const {
-    if (timers_.has_deferred() || !socket_queue_.empty()) return Duration::zero();
+    if (timers_.has_deferred() || !in_process_queue_.empty() || !tls_queue_.empty() ||
+        !socket_queue_.empty()) {
+      return Duration::zero();
+    }
     const std::optional<Time> deadline = timers_.GetNextDeadline();
     if (!deadline) return kMaxWaitTimeout;
     return std::clamp(*deadline - cached_time_, Duration::zero(), kMaxWaitTimeout);
@@ -153,6 +179,11 @@ class LinuxEventLoop final : public EventLoop {
 
   void FinishIteration() {
     timers_.RunDeferred();
+    for (int round = 0; round < kMaxInProcessRoundCount && !in_process_queue_.empty(); ++round) {
+      in_process_queue_.FlushConnections();
+      timers_.RunDeferred();
+    }
+    tls_queue_.FlushConnections();
     socket_queue_.FlushConnections();
     poller_->CompleteSends();
   }
@@ -169,11 +200,16 @@ class LinuxEventLoop final : public EventLoop {
   }
 
   const EventLoopOptions options_;
+  const TlsLayer tls_;
   const std::unique_ptr<Poller> poller_;
   const FileDescriptor wakeup_;
   ReadWatcher wakeup_watcher_;
   TimerQueue timers_;
+  FlushQueue in_process_queue_;
+  FlushQueue tls_queue_;
   FlushQueue socket_queue_;
+  std::map<std::string, std::weak_ptr<AcceptCallback>> local_listeners_;
+  PollModerator moderator_{options_.poll_interval};
   std::mt19937_64 random_ = CreateRandomGenerator();
   bool is_running_ = false;
   Time cached_time_{};
@@ -192,14 +228,15 @@ class LinuxEventLoop final : public EventLoop {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<EventLoop>> EventLoop::Create(const EventLoopOptions& options) {
-  if (!(options.tls.ca_file + options.tls.certificate_file + options.tls.key_file).empty()) {
-    return absl::UnimplementedError("TLS is not supported yet");
-  }
-  absl::StatusOr<std::unique_ptr<Poller>> poller = CreateEpollPoller();
+  absl::StatusOr<TlsLayer> tls = TlsLayer::Create(options.tls);
+  if (!tls.ok()) return tls.status();
+  absl::StatusOr<std::unique_ptr<Poller>> poller =
+      options.use_io_uring_for_network ? CreateIoUringPoller() : CreateEpollPoller();
   if (!poller.ok()) return poller.status();
   FileDescriptor wakeup(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
   if (!wakeup.is_open()) return MakeSystemError(errno, "eventfd");
-  return std::make_unique<LinuxEventLoop>(options, *std::move(poller), std::move(wakeup));
+  return std::make_unique<LinuxEventLoop>(options, *std::move(tls), *std::move(poller),
+                                          std::move(wakeup));
 }
 
 }  // namespace pairkv

@@ -11,7 +11,8 @@
 namespace pairkv {
 
 // PEM files. With `ca_file`, every outgoing connection uses TLS and verifies the server's
-// certificate and name. With `certificate_file` and `key_file`, every listener requires TLS.
+// certificate and name. With `certificate_file` and `key_file`, every listener requires TLS,
+// and outgoing TLS connections present that certificate if the server asks for one.
 struct TlsOptions {
   std::string ca_file;
   std::string certificate_file;
@@ -22,6 +23,12 @@ struct EventLoopOptions {
   TlsOptions tls;
   // If false, or if the system refuses io_uring, a thread performs Disk::Write.
   bool use_io_uring_for_disk = true;
+  // Uses io_uring instead of epoll for sockets. See journal/event-loop.md.
+  bool use_io_uring_for_network = false;
+  // A busy loop polls at most once per interval; 0 disables it. See journal/event-loop.md.
+  Duration poll_interval{0};
+  // Connect to the exact address of one of this loop's listeners bypasses sockets and TLS.
+  bool use_in_process_connections = true;
 };
 
 // Must outlive its connections, listeners, disks and timers.

@@ -53,6 +53,7 @@ class Poller {
 };
 
 absl::StatusOr<std::unique_ptr<Poller>> CreateEpollPoller();
+absl::StatusOr<std::unique_ptr<Poller>> CreateIoUringPoller();
 
 // Calls a function whenever a descriptor is readable. The function may destroy this object.
 class ReadWatcher : public Poller::Watcher {

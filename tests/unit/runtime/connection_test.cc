@@ -1,8 +1,7 @@
-#include <sys/resource.h>
-
 #include <random>
 
 #include "tests/unit/runtime/loop_fixture.h"
+#include "tests/unit/runtime/test_certificate.h"
 
 namespace pairkv {
 namespace {
@@ -12,6 +11,14 @@ using std::chrono::milliseconds;
 class ConnectionTest : public LoopFixture, public testing::WithParamInterface<std::string> {
  protected:
   void SetUp() override {
+    EventLoopOptions options{.use_io_uring_for_network = GetParam() == "io_uring",
+                             .poll_interval = Duration(GetParam() == "moderated" ? 200 : 0),
+                             .use_in_process_connections = GetParam() == "in_process"};
+    if (GetParam() == "tls")
+      options.tls = WriteCertificate(directory_ + "/a", "IP:127.0.0.1,DNS:localhost");
+    auto loop = EventLoop::Create(options);
+    if (!loop.ok() && options.use_io_uring_for_network) GTEST_SKIP() << loop.status();
+    loop_ = std::move(loop).value();
     listener_ = loop_
                     ->Listen("127.0.0.1:" + port_,
                              [this](auto connection) { server_.Attach(std::move(connection)); })
@@ -125,7 +132,8 @@ TEST_P(ConnectionTest, ListenRefusesAnAddressInUse) {
   EXPECT_FALSE(loop_->Listen("127.0.0.1:" + port_, [](auto) {}).ok());
 }
 
-INSTANTIATE_TEST_SUITE_P(Transports, ConnectionTest, testing::Values("epoll"),
+INSTANTIATE_TEST_SUITE_P(Transports, ConnectionTest,
+                         testing::Values("epoll", "io_uring", "moderated", "in_process", "tls"),
                          [](const auto& info) { return info.param; });
 
 }  // namespace

@@ -1,0 +1,216 @@
+#include "runtime/tls.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+
+#include "common/check.h"
+
+namespace pairkv {
+namespace {
+
+std::string TakeOpenSslError() {
+  const auto code = ERR_get_error();
+  ERR_clear_error();
+  if (ERR_SYSTEM_ERROR(code)) return std::generic_category().message(ERR_GET_REASON(code));
+  const char* reason = ERR_reason_error_string(code);
+  return reason != nullptr ? reason : "unknown error";
+}
+
+absl::Status MakeFileError(std::string_view description, const std::string& path) {
+  return absl::InvalidArgumentError(
+      fmt::format("cannot use TLS {} \"{}\": {}", description, path, TakeOpenSslError()));
+}
+
+class TlsConnection final : public BufferedConnection, private Connection::Handler {
+ public:
+  // Acts as the server if `host` is null.
+  TlsConnection(Runtime& runtime, FlushQueue& flush_queue, SSL_CTX* context,
+                std::unique_ptr<Connection> transport, const std::string* host)
+      : BufferedConnection(runtime, flush_queue),
+        runtime_(runtime),
+        transport_(std::move(transport)),
+        session_(SSL_new(context), &SSL_free) {
+    BIO* bio = BIO_new(GetBioMethod());
+    PAIRKV_CHECK(session_ != nullptr && bio != nullptr, "{}", TakeOpenSslError());
+    BIO_set_data(bio, this);
+    BIO_set_init(bio, 1);
+    SSL_set_bio(session_.get(), bio, bio);
+    transport_->SetHandler(this);
+    if (host == nullptr) {
+      SSL_set_accept_state(session_.get());
+    } else {
+      StartClientHandshake(*host);
+    }
+  }
+
+  ~TlsConnection() override {
+    if (!IsEstablished()) return;
+    Flush();
+    SSL_shutdown(session_.get());
+    ERR_clear_error();
+  }
+
+  size_t GetUnsentBytes() const override {
+    return BufferedConnection::GetUnsentBytes() + transport_->GetUnsentBytes();
+  }
+  void SetDeadPeerTimeout(Duration timeout) override { transport_->SetDeadPeerTimeout(timeout); }
+
+ private:
+  // Lets OpenSSL use the transport's buffers, so that it keeps none of its own.
+  static const BIO_METHOD* GetBioMethod() {
+    static const BIO_METHOD* const method = [] {
+      BIO_METHOD* result = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "pairkv");
+      BIO_meth_set_write(result, [](BIO* bio, const char* bytes, int byte_count) {
+        auto* self = static_cast<TlsConnection*>(BIO_get_data(bio));
+        self->transport_->GetOutput().Append({bytes, static_cast<size_t>(byte_count)});
+        return byte_count;
+      });
+      BIO_meth_set_read(result, [](BIO* bio, char* bytes, int capacity) {
+        std::string_view& input = static_cast<TlsConnection*>(BIO_get_data(bio))->ciphertext_;
+        BIO_clear_retry_flags(bio);
+        if (input.empty()) {
+          BIO_set_retry_read(bio);
+          return -1;
+        }
+        const size_t byte_count = input.copy(bytes, static_cast<size_t>(capacity));
+        input.remove_prefix(byte_count);
+        return static_cast<int>(byte_count);
+      });
+      BIO_meth_set_ctrl(result, [](BIO*, int command, auto, void*) {
+        return command == BIO_CTRL_FLUSH ? 1L : 0L;
+      });
+      return result;
+    }();
+    return method;
+  }
+
+  bool IsEstablished() const { return !has_failed() && SSL_is_init_finished(session_.get()) == 1; }
+
+  void StartClientHandshake(const std::string& host) {
+    SSL* session = session_.get();
+    SSL_set_connect_state(session);
+    SSL_set_verify(session, SSL_VERIFY_PEER, nullptr);
+    const bool is_ip_address =
+        X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session), host.c_str()) == 1;
+    if (!is_ip_address && (host.empty() || SSL_set1_host(session, host.c_str()) != 1 ||
+                           SSL_set_tlsext_host_name(session, host.c_str()) != 1)) {
+      return FailWithTlsError();
+    }
+    ERR_clear_error();
+    if (SSL_get_error(session, SSL_do_handshake(session)) != SSL_ERROR_WANT_READ) {
+      FailWithTlsError();
+    }
+  }
+
+  void FailWithTlsError() {
+    std::string message = "TLS: " + TakeOpenSslError();
+    if (const auto result = SSL_get_verify_result(session_.get()); result != X509_V_OK) {
+      message += fmt::format(": {}", X509_verify_cert_error_string(result));
+    }
+    runtime_.counters().Increment("tls_failures");
+    Fail(absl::UnavailableError(message));
+  }
+
+  void Flush() override {
+    if (!IsEstablished() || output().empty()) return;
+    ERR_clear_error();
+    size_t byte_count = 0;
+    if (SSL_write_ex(session_.get(), output().data(), output().size(), &byte_count) != 1) {
+      return FailWithTlsError();
+    }
+    ConsumeOutput(byte_count);
+  }
+
+  void SetInputBlocked(bool blocked) override { transport_->SetReadingPaused(blocked); }
+
+  void AwaitTransportDrain() override {
+    if (transport_->GetUnsentBytes() > 0) transport_->NotifyWhenDrained();
+  }
+
+  size_t OnData(std::string_view input) override {
+    if (has_failed()) return input.size();
+    ciphertext_ = input;
+    ByteBuffer plaintext;
+    plaintext.Reserve(input.size() + SSL3_RT_MAX_PLAIN_LENGTH);
+    ERR_clear_error();
+    int result = 0;
+    while ((result = SSL_read(session_.get(), plaintext.Reserve(SSL3_RT_MAX_PLAIN_LENGTH),
+                              SSL3_RT_MAX_PLAIN_LENGTH)) > 0) {
+      plaintext.Commit(static_cast<size_t>(result));
+    }
+    ciphertext_ = {};
+    const int error = SSL_get_error(session_.get(), result);
+    if (error == SSL_ERROR_ZERO_RETURN && IsEstablished()) {
+      EndInput();
+    } else if (error != SSL_ERROR_WANT_READ) {
+      FailWithTlsError();
+    }
+    if (!output().empty()) RequestFlush();  // It may have waited for the handshake.
+    if (!plaintext.empty()) DeliverInput(plaintext.view());
+    return input.size();
+  }
+
+  void OnClosed(const absl::Status& reason) override {
+    if (!absl::IsOutOfRange(reason)) return Fail(reason);
+    if (IsEstablished()) return EndInput();
+    Fail(absl::UnavailableError("TLS: the peer closed the connection during the handshake"));
+  }
+
+  void OnDrained() override { ConsumeOutput(0); }
+
+  Runtime& runtime_;
+  std::unique_ptr<Connection> transport_;
+  std::unique_ptr<SSL, decltype(&SSL_free)> session_;
+  std::string_view ciphertext_;  // The input that OpenSSL has not read yet.
+};
+
+}  // namespace
+
+absl::StatusOr<TlsLayer> TlsLayer::Create(const TlsOptions& options) {
+  if (options.certificate_file.empty() != options.key_file.empty()) {
+    return absl::InvalidArgumentError("the TLS certificate file and key file must be set together");
+  }
+  TlsLayer layer;
+  layer.encrypts_outgoing_ = !options.ca_file.empty();
+  layer.encrypts_accepted_ = !options.certificate_file.empty();
+  if (!layer.encrypts_outgoing_ && !layer.encrypts_accepted_) return layer;
+
+  SSL_CTX* context = SSL_CTX_new(TLS_method());
+  if (context == nullptr) return absl::InternalError("TLS: " + TakeOpenSslError());
+  layer.context_.reset(context, &SSL_CTX_free);
+  SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
+  SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context, 0);
+  if (layer.encrypts_outgoing_ && SSL_CTX_load_verify_file(context, options.ca_file.c_str()) != 1) {
+    return MakeFileError("CA file", options.ca_file);
+  }
+  if (!layer.encrypts_accepted_) return layer;
+  if (SSL_CTX_use_certificate_chain_file(context, options.certificate_file.c_str()) != 1) {
+    return MakeFileError("certificate file", options.certificate_file);
+  }
+  if (SSL_CTX_use_PrivateKey_file(context, options.key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context) != 1) {
+    return MakeFileError("key file", options.key_file);
+  }
+  return layer;
+}
+
+std::unique_ptr<Connection> TlsLayer::WrapOutgoing(Runtime& runtime, FlushQueue& flush_queue,
+                                                   std::unique_ptr<Connection> transport,
+                                                   const std::string& host) const {
+  if (!encrypts_outgoing_) return transport;
+  return std::make_unique<TlsConnection>(runtime, flush_queue, context_.get(), std::move(transport),
+                                         &host);
+}
+
+std::unique_ptr<Connection> TlsLayer::WrapAccepted(Runtime& runtime, FlushQueue& flush_queue,
+                                                   std::unique_ptr<Connection> transport) const {
+  if (!encrypts_accepted_) return transport;
+  return std::make_unique<TlsConnection>(runtime, flush_queue, context_.get(), std::move(transport),
+                                         nullptr);
+}
+
+}  // namespace pairkv

@@ -1,0 +1,34 @@
+// TLS as a layer over another Connection.
+#ifndef PAIRKV_RUNTIME_TLS_H_
+#define PAIRKV_RUNTIME_TLS_H_
+
+#include <openssl/types.h>
+
+#include <memory>
+#include <string>
+
+#include "runtime/buffered_connection.h"
+#include "runtime/event_loop.h"
+
+namespace pairkv {
+
+class TlsLayer {
+ public:
+  static absl::StatusOr<TlsLayer> Create(const TlsOptions& options);
+
+  // Both return `transport` itself if TlsOptions leaves that direction in plaintext.
+  std::unique_ptr<Connection> WrapOutgoing(Runtime& runtime, FlushQueue& flush_queue,
+                                           std::unique_ptr<Connection> transport,
+                                           const std::string& host) const;
+  std::unique_ptr<Connection> WrapAccepted(Runtime& runtime, FlushQueue& flush_queue,
+                                           std::unique_ptr<Connection> transport) const;
+
+ private:
+  std::shared_ptr<SSL_CTX> context_;
+  bool encrypts_outgoing_ = false;
+  bool encrypts_accepted_ = false;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_RUNTIME_TLS_H_

@@ -1,0 +1,96 @@
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <random>
+#include <thread>
+
+#include "runtime/poll_moderator.h"
+#include "runtime/timer_queue.h"
+#include "tests/unit/runtime/loop_fixture.h"
+
+namespace pairkv {
+namespace {
+
+using EventLoopTest = LoopFixture;
+using std::chrono::milliseconds;
+
+TEST(TimerQueueTest, RunsUncancelledTimersByDeadlineAndSequence) {
+  std::mt19937 random(1);
+  TimerQueue queue;
+  std::multimap<Time, size_t> pending;
+  std::vector<TimerQueue::Id> ids;
+  std::vector<size_t> expected;
+  std::vector<size_t> actual;
+  for (size_t index = 0; index < 5000; ++index) {
+    const Time deadline(index + random() % 500);
+    pending.emplace(deadline, index);
+    ids.push_back(queue.Schedule(deadline, [&, index] { actual.push_back(index); }));
+    const size_t cancelled_index = index - random() % std::min<size_t>(ids.size(), 600);
+    queue.Cancel(ids[cancelled_index]);
+    std::erase_if(pending, [&](const auto& timer) { return timer.second == cancelled_index; });
+    queue.RunExpired(Time(index), queue.next_sequence());
+    while (!pending.empty() && pending.begin()->first <= Time(index)) {
+      expected.push_back(pending.extract(pending.begin()).mapped());
+    }
+  }
+  EXPECT_GT(expected.size(), 1000);
+  EXPECT_EQ(actual, expected);
+}
+
+TEST(PollModeratorTest, SleepsOnlyWhileBusyAndSleepingCollectsEvents) {
+  PollModerator moderator(Duration(200));
+  moderator.RecordPoll(Time(1000), 1, false);
+  EXPECT_EQ(moderator.GetSleepDuration(Time(1010)), Duration(0));
+  moderator.RecordPoll(Time(1050), 1, false);
+  EXPECT_EQ(moderator.GetSleepDuration(Time(1060)), Duration(190));
+  moderator.RecordPoll(Time(1250), 1, true);
+  EXPECT_EQ(moderator.GetSleepDuration(Time(1260)), Duration(0));
+}
+
+TEST_F(EventLoopTest, DeferredCallbacksPrecedeTheNextIteration) {
+  std::string order;
+  loop_->Schedule(Duration(0), [&] {
+    loop_->Schedule(Duration(0), [&] { order += "next"; });
+    loop_->Defer([&] { loop_->Defer([&] { order += "deferred,"; }); });
+    loop_->Cancel(loop_->Defer([&] { order += "cancelled,"; }));
+  });
+  ASSERT_TRUE(RunUntil([&] { return order.ends_with("next"); }));
+  EXPECT_EQ(order, "deferred,next");
+}
+
+TEST_F(EventLoopTest, PostsFromAnotherThreadRunInOrderAndASignalStops) {
+  loop_->StopOnSignals();
+  int count = 0;
+  std::jthread poster([&] {
+    for (int index = 0; index < 10'000; ++index)
+      loop_->Post([&, index] { EXPECT_EQ(count++, index); });
+    loop_->Post([] { std::raise(SIGTERM); });
+  });
+  loop_->Run();
+  std::signal(SIGINT, SIG_DFL);
+  std::signal(SIGTERM, SIG_DFL);
+  EXPECT_EQ(count, 10'000);
+}
+
+TEST_F(EventLoopTest, InputThatArrivedDuringAPausePrecedesTheTimeout) {
+  const std::string port = FindFreePort();
+  RecordingPeer client;
+  RecordingPeer server;
+  const auto listener = loop_->Listen(
+      "127.0.0.1:" + port, [&](auto connection) { server.Attach(std::move(connection)); });
+  client.Attach(loop_->Connect("localhost:" + port));
+  client.Send("a");
+  ASSERT_TRUE(RunUntil([&] { return server.received == "a"; }));
+  std::string received_at_timeout;
+  loop_->Schedule(Duration(0), [&] {
+    loop_->Schedule(milliseconds(1), [&] { received_at_timeout = server.received; });
+    client.Send("b");
+    client.connection.reset();
+    std::this_thread::sleep_for(milliseconds(50));
+  });
+  ASSERT_TRUE(RunUntil([&] { return !received_at_timeout.empty(); }));
+  EXPECT_EQ(received_at_timeout, "ab");
+}
+
+}  // namespace
+}  // namespace pairkv
