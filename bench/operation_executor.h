@@ -1,0 +1,65 @@
+// Executes reads, writes and trades as a game server would, and checks every answer.
+#ifndef PAIRKV_BENCH_OPERATION_EXECUTOR_H_
+#define PAIRKV_BENCH_OPERATION_EXECUTOR_H_
+
+#include <memory>
+
+#include "bench/answer_checker.h"
+#include "bench/backend.h"
+#include "bench/history_recorder.h"
+#include "bench/results.h"
+#include "bench/value_format.h"
+#include "bench/workload.h"
+#include "runtime/runtime.h"
+
+namespace pairkv::bench {
+
+// Must outlive its unfinished operations.
+class OperationExecutor {
+ public:
+  // Receives the final outcome, and how often a trade was resent after a failed version check.
+  using DoneCallback = absl::AnyInvocable<void(Outcome outcome, uint32_t retry_count)>;
+
+  // A versioned trade is not retried once it has run for `timeout`.
+  OperationExecutor(Runtime& runtime, ValueFormat& format, HistoryRecorder& recorder,
+                    bool has_ordered_versions, Duration timeout, Violations& violations);
+
+  void Execute(Backend& backend, PlannedOperation planned, DoneCallback done);
+
+  const TradeLedger& ledger() const { return ledger_; }
+
+ private:
+  struct Task;
+  using TaskPointer = std::shared_ptr<Task>;
+  using ResultHandler = void (OperationExecutor::*)(const TaskPointer&, const Result&);
+
+  // Reads the key of transfer `index`. The last outstanding read finishes or commits the task.
+  void SendRead(const TaskPointer& task, size_t index);
+  void SendWrite(const TaskPointer& task);
+  void SendVersionedTrade(const TaskPointer& task);
+  void SendGuardedTrade(const TaskPointer& task);
+  void SendTransaction(const TaskPointer& task, std::vector<Operation> operations,
+                       ResultHandler handler);
+
+  void HandleWriteResult(const TaskPointer& task, const Result& result);
+  void HandleVersionedResult(const TaskPointer& task, const Result& result);
+  void HandleGuardedResult(const TaskPointer& task, const Result& result);
+  void RetryVersionedTrade(const TaskPointer& task, const Result& result);
+  // Checks `result` and stores it in `task`. Returns false if it is invalid.
+  bool AcceptRead(Task& task, size_t index, const OperationResult& result);
+  // Returns the outcome of `result`, or kInvalid if it is not a legal reply to `operation_count`
+  // operations of `task`.
+  Outcome ValidateResult(const Task& task, const Result& result, size_t operation_count);
+
+  Runtime& runtime_;
+  ValueFormat& format_;
+  HistoryRecorder& recorder_;
+  AnswerChecker checker_;
+  Duration timeout_;
+  uint64_t next_write_id_;
+  TradeLedger ledger_;
+};
+
+}  // namespace pairkv::bench
+
+#endif  // PAIRKV_BENCH_OPERATION_EXECUTOR_H_

@@ -1,0 +1,115 @@
+#include "bench/valkey_pipeline.h"
+
+#include <fmt/core.h>
+
+namespace pairkv::bench {
+namespace {
+
+constexpr Duration kStallTimeout = std::chrono::seconds(10);
+
+}  // namespace
+
+ValkeyPipeline::ValkeyPipeline(Runtime& runtime, const std::string& address, bool is_synced)
+    : address_(address),
+      is_synced_(is_synced),
+      connection_(runtime.Connect(address)),
+      batch_timer_(runtime, [this] { connection_ ? SendBatch() : FailCommands(); }),
+      progress_timer_(runtime, [this] { CheckProgress(); }) {
+  connection_->SetHandler(this);
+  progress_timer_.Start(kStallTimeout);
+}
+
+void ValkeyPipeline::Send(absl::Span<const std::string_view> command, bool is_write,
+                          ReplyCallback done) {
+  commands_.push_back({std::move(done), is_write});
+  if (!connection_) {
+    batch_timer_.Start(Duration(0));
+  } else if (is_synced_) {
+    resp::EncodeCommand(command, batch_);
+    has_batch_write_ = has_batch_write_ || is_write;
+    batch_timer_.Defer();
+  } else {
+    resp::EncodeCommand(command, connection_->GetOutput());
+    ++sent_count_;
+  }
+}
+
+void ValkeyPipeline::SendBatch() {
+  if (sent_count_ > 0 || is_waiting_for_sync_ || batch_.empty()) return;
+  is_waiting_for_sync_ = std::exchange(has_batch_write_, false);
+  if (is_waiting_for_sync_) resp::EncodeCommand({"WAITAOF", "1", "1", "0"}, batch_);
+  connection_->GetOutput().Append(batch_.view());
+  batch_.Clear();
+  sent_count_ = commands_.size();
+}
+
+size_t ValkeyPipeline::OnData(std::string_view input) {
+  has_progressed_ = true;
+  size_t offset = 0;
+  while (offset < input.size()) {
+    resp::Value reply;
+    const absl::StatusOr<size_t> byte_count = resp::ParseReply(input.substr(offset), reply);
+    if (!byte_count.ok() || (sent_count_ == 0 && !is_waiting_for_sync_)) {
+      OnClosed(absl::DataLossError("malformed or unexpected reply"));
+      return input.size();
+    }
+    if (*byte_count == 0) break;
+    offset += *byte_count;
+    HandleReply(reply);
+  }
+  if (!batch_.empty()) batch_timer_.Defer();
+  return offset;
+}
+
+void ValkeyPipeline::HandleReply(resp::Value& reply) {
+  if (sent_count_ == 0) {
+    ConfirmWrites(reply);
+    return;
+  }
+  --sent_count_;
+  Command command = std::move(commands_.front());
+  commands_.pop_front();
+  if (is_synced_ && command.is_write) {
+    command.reply = std::move(reply);
+    unconfirmed_writes_.push_back(std::move(command));
+  } else {
+    command.done(reply);
+  }
+}
+
+void ValkeyPipeline::ConfirmWrites(const resp::Value& reply) {
+  is_waiting_for_sync_ = false;
+  const bool is_confirmed =
+      reply.elements.size() == 2 && reply.elements[0].integer > 0 && reply.elements[1].integer > 0;
+  for (Command& command : unconfirmed_writes_) {
+    if (!is_confirmed) {
+      command.reply = {.type = resp::Value::Type::kError, .text = "WAITAOF failed: " + reply.text};
+    }
+    command.done(command.reply);
+  }
+  unconfirmed_writes_.clear();
+}
+
+void ValkeyPipeline::CheckProgress() {
+  const bool is_idle = sent_count_ == 0 && !is_waiting_for_sync_;
+  if (!std::exchange(has_progressed_, is_idle) && !is_idle) {
+    OnClosed(absl::DeadlineExceededError("no reply for 10 s"));
+  } else {
+    progress_timer_.Start(kStallTimeout);
+  }
+}
+
+void ValkeyPipeline::OnClosed(const absl::Status& reason) {
+  error_ = fmt::format("Valkey at {}: {}", address_, std::string(reason.message()));
+  connection_.reset();
+  progress_timer_.Stop();
+  FailCommands();
+}
+
+void ValkeyPipeline::FailCommands() {
+  resp::Value reply{.type = resp::Value::Type::kError, .text = error_};
+  ConfirmWrites(reply);
+  for (Command& command : std::exchange(commands_, {})) command.done(reply);
+}
+
+}  // namespace pairkv::bench
