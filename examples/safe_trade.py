@@ -1,0 +1,47 @@
+"""A guarded trade that applies at most once. Usage: safe_trade.py PORT TOKEN"""
+
+import sys
+import time
+
+import redis
+
+PRICE = 30
+MAX_SEND_COUNT = 5
+BALANCE_INDEX = 3
+
+
+def send_trade(client: redis.Redis, token: str) -> int:
+    """Send the transaction and return the buyer's new balance."""
+    trade = client.pipeline(transaction=True)
+    trade.execute_command("TXN.ID", token)
+    trade.execute_command("CHECK", "wallet:1", "MIN", PRICE)
+    trade.execute_command("HCHECK", "inventory:2", "sword", "MIN", 1)
+    trade.decrby("wallet:1", PRICE)
+    trade.incrby("wallet:2", PRICE)
+    trade.hincrby("inventory:2", "sword", -1)
+    trade.hincrby("inventory:1", "sword", 1)
+    return int(trade.execute()[BALANCE_INDEX])
+
+
+def main() -> int:
+    client = redis.Redis(host="127.0.0.1", port=int(sys.argv[1]), socket_timeout=5)
+    for send_index in range(MAX_SEND_COUNT):
+        time.sleep(0.1 * send_index)
+        try:
+            print(f"committed, balance {send_trade(client, sys.argv[2])}")
+        except (redis.ConnectionError, redis.TimeoutError):
+            continue
+        except redis.ResponseError as error:
+            if str(error).startswith("CHECKFAILED"):
+                print("check_failed")
+                return 1
+            if not str(error).startswith("UNKNOWN"):
+                raise
+        else:
+            return 0
+    print("unknown")
+    return 2
+
+
+if __name__ == "__main__":
+    sys.exit(main())
