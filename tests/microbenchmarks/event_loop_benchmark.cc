@@ -1,5 +1,7 @@
 // Measures the CPU time that an echo server spends per 64-byte request on each event loop.
-// Usage: event_loop_benchmark PORT CONNECTION_COUNT epoll|io_uring|asio [POLL_INTERVAL_US]
+// Arguments: PORT CONNECTION_COUNT SEND_INTERVAL_US epoll|io_uring|asio [POLL_INTERVAL_US]
+// With a SEND_INTERVAL_US of 0, each connection has one request in flight. Otherwise it sends at
+// random times with that mean interval, whether or not it has replies.
 #include <fmt/core.h>
 
 #include <asio.hpp>
@@ -18,16 +20,20 @@ constexpr size_t kClientThreadCount = 2;
 constexpr Duration kWarmUp = std::chrono::milliseconds(300);
 constexpr Duration kMeasurement = std::chrono::seconds(1);
 
-// Both ends echo, so each connection always has one request in flight.
-class Echo : public Connection::Handler {
+struct Workload {
+  uint16_t port;
+  size_t connection_count;
+  Duration send_interval;
+
+  std::string GetAddress() const { return fmt::format("127.0.0.1:{}", port); }
+};
+
+class EchoServer : public Connection::Handler {
  public:
-  Echo(std::unique_ptr<Connection> connection, std::atomic<size_t>* byte_count)
-      : connection_(std::move(connection)), byte_count_(byte_count) {
+  explicit EchoServer(std::unique_ptr<Connection> connection) : connection_(std::move(connection)) {
     connection_->SetHandler(this);
-    if (byte_count_ != nullptr) connection_->GetOutput().Append(std::string(kRequestBytes, 'x'));
   }
   size_t OnData(std::string_view input) override {
-    if (byte_count_ != nullptr) *byte_count_ += input.size();
     connection_->GetOutput().Append(input);
     return input.size();
   }
@@ -35,18 +41,61 @@ class Echo : public Connection::Handler {
 
  private:
   std::unique_ptr<Connection> connection_;
-  std::atomic<size_t>* byte_count_;
 };
 
-// Runs clients against `address` while this thread calls `serve` for the given duration.
-void MeasureServer(const std::string& address, size_t connection_count,
-                   const std::function<void(Duration)>& serve) {
-  std::atomic<size_t> byte_count = 0;
+struct Totals {
+  std::atomic<int64_t> reply_count = 0;
+  std::atomic<int64_t> latency_us = 0;
+};
+
+// A request begins with the time at which it was sent.
+class EchoClient : public Connection::Handler {
+ public:
+  EchoClient(Runtime& runtime, const Workload& workload, Totals& totals)
+      : runtime_(runtime),
+        send_interval_(workload.send_interval),
+        totals_(totals),
+        connection_(runtime.Connect(workload.GetAddress())) {
+    connection_->SetHandler(this);
+    SendRequest();
+  }
+  size_t OnData(std::string_view input) override {
+    size_t offset = 0;
+    for (; offset + kRequestBytes <= input.size(); offset += kRequestBytes) {
+      int64_t send_time_us = 0;
+      std::memcpy(&send_time_us, &input[offset], sizeof(send_time_us));
+      ++totals_.reply_count;
+      totals_.latency_us += runtime_.GetTime().count() - send_time_us;
+      if (send_interval_ == Duration::zero()) SendRequest();
+    }
+    return offset;
+  }
+  void OnClosed(const absl::Status& /*reason*/) override {}
+
+ private:
+  void SendRequest() {
+    const std::array<int64_t, kRequestBytes / sizeof(int64_t)> request{runtime_.GetTime().count()};
+    connection_->GetOutput().Append({reinterpret_cast<const char*>(request.data()), kRequestBytes});
+    if (send_interval_ == Duration::zero()) return;
+    next_send_time_ += Duration(runtime_.GenerateRandom() % (2 * send_interval_.count()));
+    runtime_.Schedule(next_send_time_ - runtime_.GetTime(), [this] { SendRequest(); });
+  }
+
+  Runtime& runtime_;
+  Duration send_interval_;
+  Totals& totals_;
+  std::unique_ptr<Connection> connection_;
+  Time next_send_time_ = runtime_.GetTime();
+};
+
+// Runs the clients while this thread calls `serve` for the given duration.
+void MeasureServer(const Workload& workload, const std::function<void(Duration)>& serve) {
+  Totals totals;
   std::vector<std::unique_ptr<EventLoop>> loops;
-  std::list<Echo> clients;
-  for (size_t index = 0; index < connection_count; ++index) {
+  std::list<EchoClient> clients;
+  for (size_t index = 0; index < workload.connection_count; ++index) {
     if (index < kClientThreadCount) loops.push_back(EventLoop::Create().value());
-    clients.emplace_back(loops[index % kClientThreadCount]->Connect(address), &byte_count);
+    clients.emplace_back(*loops[index % kClientThreadCount], workload, totals);
   }
   std::vector<std::jthread> threads;
   threads.reserve(loops.size());
@@ -57,12 +106,13 @@ void MeasureServer(const std::string& address, size_t connection_count,
     return 1e6 * static_cast<double>(time.tv_sec) + 1e-3 * static_cast<double>(time.tv_nsec);
   };
   serve(kWarmUp);
-  byte_count = 0;
+  totals.reply_count = totals.latency_us = 0;
   const double start_cpu_us = read_cpu_us();
   serve(kMeasurement);
-  const double request_count = static_cast<double>(byte_count) / kRequestBytes;
-  fmt::print("{:.0f} requests/s, {:.2f} server CPU us/request\n", request_count,
-             (read_cpu_us() - start_cpu_us) / request_count);
+  const double request_count = static_cast<double>(totals.reply_count);
+  fmt::print("{:.0f} requests/s, {:.2f} server CPU us/request, {:.0f} us mean latency\n",
+             request_count, (read_cpu_us() - start_cpu_us) / request_count,
+             static_cast<double>(totals.latency_us) / request_count);
   for (const auto& loop : loops) loop->Stop();
 }
 
@@ -77,12 +127,12 @@ struct AsioEcho {
   std::array<char, 4096> buffer;
 };
 
-void MeasureAsio(const std::string& address, uint16_t port, size_t connection_count) {
+void MeasureAsio(const Workload& workload) {
   asio::io_context context(1);
-  asio::ip::tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), port});
+  asio::ip::tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), workload.port});
   std::list<AsioEcho> servers;
-  MeasureServer(address, connection_count, [&](Duration duration) {
-    while (servers.size() < connection_count) {
+  MeasureServer(workload, [&](Duration duration) {
+    while (servers.size() < workload.connection_count) {
       servers.push_back({acceptor.accept()});
       servers.back().socket.set_option(asio::ip::tcp::no_delay(true));
       servers.back().Read();
@@ -91,15 +141,12 @@ void MeasureAsio(const std::string& address, uint16_t port, size_t connection_co
   });
 }
 
-void MeasureEventLoop(const std::string& address, const EventLoopOptions& options,
-                      size_t connection_count) {
+void MeasureEventLoop(const Workload& workload, const EventLoopOptions& options) {
   const std::unique_ptr<EventLoop> loop = EventLoop::Create(options).value();
-  std::list<Echo> servers;
-  const auto accept = [&](auto connection) {
-    servers.emplace_back(std::move(connection), nullptr);
-  };
-  const std::unique_ptr<Listener> listener = loop->Listen(address, accept).value();
-  MeasureServer(address, connection_count, [&](Duration duration) {
+  std::list<EchoServer> servers;
+  const auto accept = [&](auto connection) { servers.emplace_back(std::move(connection)); };
+  const std::unique_ptr<Listener> listener = loop->Listen(workload.GetAddress(), accept).value();
+  MeasureServer(workload, [&](Duration duration) {
     loop->Schedule(duration, [&] { loop->Stop(); });
     loop->Run();
   });
@@ -110,19 +157,20 @@ void MeasureEventLoop(const std::string& address, const EventLoopOptions& option
 
 int main(int argc, char** argv) {
   const std::vector<std::string> arguments(argv + 1, argv + argc);
-  if (arguments.size() < 3) {
-    fmt::print(stderr, "usage: PORT CONNECTION_COUNT epoll|io_uring|asio [POLL_INTERVAL_US]\n");
+  if (arguments.size() < 4) {
+    fmt::print(
+        stderr,
+        "usage: PORT CONNECTION_COUNT SEND_INTERVAL_US epoll|io_uring|asio [POLL_INTERVAL_US]\n");
     return 2;
   }
-  const std::string address = "127.0.0.1:" + arguments[0];
-  const size_t connection_count = std::stoul(arguments[1]);
-  if (arguments[2] == "asio") {
-    pairkv::MeasureAsio(address, static_cast<uint16_t>(std::stoul(arguments[0])), connection_count);
+  const pairkv::Workload workload{static_cast<uint16_t>(std::stoul(arguments[0])),
+                                  std::stoul(arguments[1]),
+                                  pairkv::Duration(std::stol(arguments[2]))};
+  if (arguments[3] == "asio") {
+    pairkv::MeasureAsio(workload);
     return 0;
   }
-  const pairkv::Duration poll_interval(arguments.size() > 3 ? std::stol(arguments[3]) : 0);
-  pairkv::MeasureEventLoop(
-      address,
-      {.use_io_uring_for_network = arguments[2] == "io_uring", .poll_interval = poll_interval},
-      connection_count);
+  const pairkv::Duration poll_interval(arguments.size() > 4 ? std::stol(arguments[4]) : 0);
+  pairkv::MeasureEventLoop(workload, {.use_io_uring_for_network = arguments[3] == "io_uring",
+                                      .poll_interval = poll_interval});
 }

@@ -1,10 +1,12 @@
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include <csignal>
 #include <random>
 #include <thread>
 
 #include "runtime/poll_moderator.h"
+#include "runtime/resolver.h"
 #include "runtime/timer_queue.h"
 #include "tests/unit/runtime/loop_fixture.h"
 
@@ -90,6 +92,44 @@ TEST_F(EventLoopTest, InputThatArrivedDuringAPausePrecedesTheTimeout) {
   });
   ASSERT_TRUE(RunUntil([&] { return !received_at_timeout.empty(); }));
   EXPECT_EQ(received_at_timeout, "ab");
+}
+
+TEST_F(EventLoopTest, AcceptResumesAfterDescriptorsWereExhausted) {
+  loop_ = EventLoop::Create({.use_in_process_connections = false}).value();
+  const std::string address = "127.0.0.1:" + FindFreePort();
+  RecordingPeer client;
+  RecordingPeer server;
+  const auto listener =
+      loop_->Listen(address, [&](auto connection) { server.Attach(std::move(connection)); });
+  client.Attach(loop_->Connect(address));
+  client.Send("a");
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "the vptr check of UBSan needs free descriptors";
+#endif
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const rlimit exhausted{0, limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &exhausted), 0);
+  EXPECT_TRUE(RunUntil([&] { return loop_->counters().Get("accept_failures") > 0; }));
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  EXPECT_TRUE(RunUntil([&] { return server.received == "a"; }));
+}
+
+TEST_F(EventLoopTest, AnUnansweredConnectTimesOut) {
+  const std::string address = "127.0.0.1:" + FindFreePort();
+  const Endpoint endpoint = ResolveAddress(address, /*allow_lookup=*/false)->front();
+  const FileDescriptor listener(socket(AF_INET, SOCK_STREAM, 0));
+  ASSERT_EQ(bind(listener.get(), endpoint.address(), endpoint.length), 0);
+  ASSERT_EQ(listen(listener.get(), 0), 0);
+  // Once the backlog is full, the kernel drops further connection requests.
+  std::array<RecordingPeer, 4> peers;
+  for (RecordingPeer& peer : peers) {
+    peer.Attach(loop_->Connect(address));
+    peer.connection->SetDeadPeerTimeout(milliseconds(20));
+    RunFor(milliseconds(2));
+  }
+  ASSERT_TRUE(RunUntil([&] { return peers.back().close_reason.has_value(); }));
+  EXPECT_THAT(peers.back().close_reason->ToString(), testing::HasSubstr("timed out"));
 }
 
 }  // namespace
