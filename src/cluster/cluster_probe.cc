@@ -69,6 +69,11 @@ absl::StatusOr<ClusterProbe> ClusterProbe::Create(ConnectionSettings settings) {
   return ClusterProbe(std::move(loop), std::move(settings));
 }
 
+absl::StatusOr<ClusterProbe> ClusterProbe::Connect(const ConnectionOptions& options) {
+  PAIRKV_TRY_VALUE(settings, ResolveConnection(options));
+  return Create(std::move(settings));
+}
+
 template <typename Response, typename Query>
 std::vector<absl::StatusOr<Response>> ClusterProbe::QueryAll(
     const std::vector<std::string>& addresses, const Query& query) {
@@ -113,6 +118,16 @@ absl::StatusOr<ClusterMap> ClusterProbe::FetchMap() {
 std::vector<absl::StatusOr<NodeStatus>> ClusterProbe::FetchStatuses(
     const std::vector<std::string>& addresses) {
   return QueryAll<NodeStatus>(addresses, StatusRequest{});
+}
+
+absl::StatusOr<std::vector<std::string>> ClusterProbe::FindControllers() {
+  if (!settings_.controller_addresses.empty()) return settings_.controller_addresses;
+  absl::Status error = absl::UnavailableError("there is no seed address");
+  for (const absl::StatusOr<NodeStatus>& status : FetchStatuses(settings_.seed_addresses)) {
+    if (status.ok()) return status->controller_addresses;
+    if (!absl::IsPermissionDenied(error)) error = status.status();
+  }
+  return error;
 }
 
 bool IsBucketServing(const ClusterMap& map, const Route& route) {

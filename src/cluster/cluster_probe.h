@@ -3,6 +3,7 @@
 #define PAIRKV_CLUSTER_CLUSTER_PROBE_H_
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -16,6 +17,7 @@ namespace pairkv {
 class ClusterProbe {
  public:
   static absl::StatusOr<ClusterProbe> Create(ConnectionSettings settings);
+  static absl::StatusOr<ClusterProbe> Connect(const ConnectionOptions& options);
 
   EventLoop& loop() { return *loop_; }
   const ConnectionSettings& settings() const { return settings_; }
@@ -24,6 +26,23 @@ class ClusterProbe {
   absl::StatusOr<ClusterMap> FetchMap();
   // Returns one result for each of `addresses`, in order. Needs Role::kAdmin.
   std::vector<absl::StatusOr<NodeStatus>> FetchStatuses(const std::vector<std::string>& addresses);
+  // Returns those of the settings, or else asks the seeds. Needs Role::kAdmin.
+  absl::StatusOr<std::vector<std::string>> FindControllers();
+
+  // Calls `start` with a callback on the loop, runs the loop until the callback is called, and
+  // returns its argument.
+  template <typename Value, typename Start>
+  Value Await(Start start) {
+    std::optional<Value> result;
+    loop_->Post([&] {
+      start([&](Value value) {
+        result = std::move(value);
+        loop_->Stop();
+      });
+    });
+    while (!result) loop_->Run();
+    return *std::move(result);
+  }
 
  private:
   ClusterProbe(std::unique_ptr<EventLoop> loop, ConnectionSettings settings)

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "absl/strings/str_split.h"
 #include "cluster/files.h"
 #include "cluster/manifest.h"
 #include "cluster/status_macros.h"
@@ -33,6 +34,8 @@ absl::StatusOr<ConnectionSettings> ResolveConnection(const ConnectionOptions& op
     }
     settings.seed_addresses.insert(settings.seed_addresses.end(), manifest.remote_seeds.begin(),
                                    manifest.remote_seeds.end());
+    settings.controller_addresses =
+        absl::StrSplit(manifest.GetNodeSetting("controllers"), ',', absl::SkipEmpty());
     if (password_file.empty()) password_file = manifest.GetNodeSetting("admin-password-file");
     if (settings.tls.ca_file.empty()) settings.tls.ca_file = manifest.GetNodeSetting("tls-ca-file");
   }

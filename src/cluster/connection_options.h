@@ -28,6 +28,7 @@ struct ConnectionSettings {
   std::vector<std::string> seed_addresses;
   std::string password;
   TlsOptions tls;
+  std::vector<std::string> controller_addresses;  // Only known with a directory.
 };
 
 // `options` must outlive `command`.

@@ -248,6 +248,7 @@ absl::Status WriteLayout(const std::vector<HostSpec>& hosts, const LayoutOptions
     ClusterManifest& manifest = manifests[index];
     manifest.node_settings = node_settings;
     manifest.remote_seeds = seeds;
+    manifest.etcd_addresses = plane.etcd_addresses;
     std::error_code error;
     std::filesystem::create_directories(host.directory, error);
     PAIRKV_TRY(ConvertFileError(error, "create", host.directory));

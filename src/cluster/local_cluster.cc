@@ -40,11 +40,6 @@ absl::Status ReplaceDirectory(const fs::path& source, const fs::path& target) {
   return ConvertFileError(error, "replace", target);
 }
 
-absl::StatusOr<ClusterProbe> CreateProbe(const fs::path& directory) {
-  PAIRKV_TRY_VALUE(settings, ResolveConnection({.directory = directory}));
-  return ClusterProbe::Create(std::move(settings));
-}
-
 }  // namespace
 
 absl::StatusOr<LocalCluster> LocalCluster::Create(const fs::path& directory, uint32_t node_count,
@@ -85,19 +80,12 @@ absl::Status LocalCluster::Update(absl::FunctionRef<absl::Status()> change) {
   return status;
 }
 
-absl::StatusOr<ProcessRecord*> LocalCluster::FindRecord(ProcessKind kind, uint32_t id) {
-  for (ProcessRecord& record : manifest_.GetRecords(kind)) {
-    if (record.id == id) return &record;
-  }
-  return absl::NotFoundError(fmt::format("{} has no {}", directory_.string(),
-                                         ProcessRecord{.kind = kind, .id = id}.GetName()));
-}
-
 absl::Status LocalCluster::UpdateRecord(ProcessKind kind, uint32_t id,
                                         absl::FunctionRef<absl::Status(ProcessRecord&)> change) {
   return Update([&]() -> absl::Status {
-    PAIRKV_TRY_VALUE(record, FindRecord(kind, id));
-    return change(*record);
+    PAIRKV_TRY_VALUE(record, manifest_.FindRecord(kind, id));
+    std::vector<ProcessRecord>& records = manifest_.GetRecords(kind);
+    return change(records[record - records.data()]);
   });
 }
 
@@ -174,7 +162,7 @@ absl::Status LocalCluster::Down() {
 }
 
 absl::Status LocalCluster::WaitUntilServing(Duration timeout) const {
-  PAIRKV_TRY_VALUE(probe, CreateProbe(directory_));
+  PAIRKV_TRY_VALUE(probe, ClusterProbe::Connect({.directory = directory_}));
   std::vector<ProcessRecord> running;
   std::vector<std::string> addresses;
   for (const auto* records : {&manifest_.etcd_members, &manifest_.controllers, &manifest_.nodes}) {
@@ -193,10 +181,8 @@ absl::Status LocalCluster::WaitUntilServing(Duration timeout) const {
 }
 
 absl::Status LocalCluster::WaitForNode(NodeId node, Duration timeout) const {
-  const auto record = std::find_if(nodes().begin(), nodes().end(),
-                                   [&](const ProcessRecord& other) { return other.id == node; });
-  if (record == nodes().end()) return absl::NotFoundError(fmt::format("there is no node {}", node));
-  PAIRKV_TRY_VALUE(probe, CreateProbe(directory_));
+  PAIRKV_TRY_VALUE(record, manifest_.FindRecord(ProcessKind::kNode, node));
+  PAIRKV_TRY_VALUE(probe, ClusterProbe::Connect({.directory = directory_}));
   return RetryUntilReady(timeout, [&]() -> absl::Status {
     PAIRKV_TRY(CheckStillRunning(directory_, {*record}));
     return CheckNodesReady(probe, {manifest_.FormatAddress(record->port)}).status();
@@ -221,7 +207,7 @@ absl::Status LocalCluster::Stop(ProcessKind kind, uint32_t id, int signal_number
 
 absl::Status LocalCluster::Signal(ProcessKind kind, uint32_t id, int signal_number) {
   PAIRKV_TRY(Reload());
-  PAIRKV_TRY_VALUE(record, FindRecord(kind, id));
+  PAIRKV_TRY_VALUE(record, manifest_.FindRecord(kind, id));
   return SignalProcess(record->identity, signal_number);
 }
 
@@ -259,7 +245,7 @@ absl::Status LocalCluster::ForgetNode(NodeId node) {
 
 absl::StatusOr<fs::path> LocalCluster::GetNodeDirectory(NodeId node, bool must_be_stopped) {
   PAIRKV_TRY(Reload());
-  PAIRKV_TRY_VALUE(record, FindRecord(ProcessKind::kNode, node));
+  PAIRKV_TRY_VALUE(record, manifest_.FindRecord(ProcessKind::kNode, node));
   if (must_be_stopped && IsProcessRunning(record->identity)) {
     return absl::FailedPreconditionError(fmt::format("node {} is running", node));
   }

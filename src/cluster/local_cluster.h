@@ -73,7 +73,6 @@ class LocalCluster {
   absl::Status Update(absl::FunctionRef<absl::Status()> change);
   absl::Status UpdateRecord(ProcessKind kind, uint32_t id,
                             absl::FunctionRef<absl::Status(ProcessRecord&)> change);
-  absl::StatusOr<ProcessRecord*> FindRecord(ProcessKind kind, uint32_t id);
   absl::Status Spawn(ProcessRecord& record);
   absl::Status StartMissing(std::vector<ProcessRecord>& started);
   absl::Status StopRecords(const std::vector<ProcessRecord>& records);

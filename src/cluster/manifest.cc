@@ -61,6 +61,17 @@ std::vector<ProcessRecord>& ClusterManifest::GetRecords(ProcessKind kind) {
   return kind == ProcessKind::kController ? controllers : nodes;
 }
 
+absl::StatusOr<const ProcessRecord*> ClusterManifest::FindRecord(ProcessKind kind,
+                                                                 uint32_t id) const {
+  for (const auto* records : {&etcd_members, &controllers, &nodes}) {
+    for (const ProcessRecord& record : *records) {
+      if (record.kind == kind && record.id == id) return &record;
+    }
+  }
+  return absl::NotFoundError(fmt::format("{} lists no {}", kManifestFileName,
+                                         ProcessRecord{.kind = kind, .id = id}.GetName()));
+}
+
 std::string ClusterManifest::FormatAddress(uint16_t port) const {
   return fmt::format("{}:{}", host, port);
 }
@@ -88,6 +99,7 @@ absl::StatusOr<ClusterManifest> LoadManifest(const std::filesystem::path& direct
         .listen_host = json.at("listen_host"),
         .base_port = json.at("base_port"),
         .remote_seeds = json.at("remote_seeds"),
+        .etcd_addresses = json.at("etcd_addresses"),
         .node_settings = json.at("node_settings"),
         .next_node_id = json.at("next_node_id"),
         .next_port = json.at("next_port"),
@@ -106,6 +118,7 @@ absl::Status SaveManifest(const std::filesystem::path& directory, const ClusterM
                      {"listen_host", manifest.listen_host},
                      {"base_port", manifest.base_port},
                      {"remote_seeds", manifest.remote_seeds},
+                     {"etcd_addresses", manifest.etcd_addresses},
                      {"node_settings", manifest.node_settings},
                      {"next_node_id", manifest.next_node_id},
                      {"next_port", manifest.next_port},

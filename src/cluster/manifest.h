@@ -40,7 +40,8 @@ struct ClusterManifest {
   uint16_t base_port = 0;
   // Native addresses of nodes on other hosts; empty if the whole cluster is on this one.
   std::vector<std::string> remote_seeds;
-  Settings node_settings;  // What every node's configuration file starts from.
+  std::vector<std::string> etcd_addresses;  // The client ports of all members, on any host.
+  Settings node_settings;                   // What every node's configuration file starts from.
   uint32_t next_node_id = 0;
   uint32_t next_port = 0;
   std::vector<ProcessRecord> etcd_members;
@@ -48,6 +49,7 @@ struct ClusterManifest {
   std::vector<ProcessRecord> nodes;
 
   std::vector<ProcessRecord>& GetRecords(ProcessKind kind);
+  absl::StatusOr<const ProcessRecord*> FindRecord(ProcessKind kind, uint32_t id) const;
   std::string FormatAddress(uint16_t port) const;
   std::string FormatListenAddress(uint16_t port) const;
   // Returns "" if `name` is not in node_settings.

@@ -103,6 +103,8 @@ std::optional<ProcessUsage> ReadProcessUsage(const ProcessIdentity& process) {
   return std::nullopt;
 }
 
+ProcessUsage ReadOwnUsage() { return ReadProcessStat(getpid()).value_or(ProcessStat{}).usage; }
+
 absl::Status SignalProcess(const ProcessIdentity& process, int signal_number) {
   if (!IsProcessRunning(process)) {
     return absl::NotFoundError(fmt::format("process {} is not running", process.pid));

@@ -32,6 +32,7 @@ std::optional<ProcessUsage> ReadProcessUsage(const ProcessIdentity& process);
 inline bool IsProcessRunning(const ProcessIdentity& process) {
   return ReadProcessUsage(process).has_value();
 }
+ProcessUsage ReadOwnUsage();
 
 // Returns absl::StatusCode::kNotFound if the process is not running.
 absl::Status SignalProcess(const ProcessIdentity& process, int signal_number);

@@ -41,12 +41,21 @@ absl::StatusOr<Credentials> LoadCredentials(const SecurityOptions& options,
     return absl::InvalidArgumentError(
         "--tls-ca-file, --tls-certificate-file and --tls-key-file must be given together");
   }
+  return LoadGatewayCredentials(options, listen_addresses);
+}
+
+absl::StatusOr<Credentials> LoadGatewayCredentials(
+    const SecurityOptions& options, const std::vector<std::string>& listen_addresses) {
   PAIRKV_TRY_VALUE(application, ReadPasswordFile(options.application_password_file));
   PAIRKV_TRY_VALUE(admin, ReadPasswordFile(options.admin_password_file));
   PAIRKV_TRY_VALUE(cluster, ReadPasswordFile(options.cluster_password_file));
   const Credentials credentials{application, admin, cluster};
   if (!credentials.empty()) {
-    if (application != admin && admin != cluster && application != cluster) return credentials;
+    if (application.empty())
+      return absl::InvalidArgumentError(
+          "--application-password-file is required with any other password");
+    if (application != admin && application != cluster && (admin.empty() || admin != cluster))
+      return credentials;
     return absl::InvalidArgumentError(
         "the application, admin and cluster passwords must differ, because a password grants the "
         "highest role that it matches");

@@ -26,6 +26,9 @@ struct SecurityOptions {
 // incomplete, or if there are no passwords and one of `listen_addresses` is not on loopback.
 absl::StatusOr<Credentials> LoadCredentials(const SecurityOptions& options,
                                             const std::vector<std::string>& listen_addresses);
+// The same for a gateway, which needs only the application's password, and no certificate.
+absl::StatusOr<Credentials> LoadGatewayCredentials(
+    const SecurityOptions& options, const std::vector<std::string>& listen_addresses);
 
 // Returns the host of "host:port", without the brackets of an IPv6 address.
 std::string GetAddressHost(const std::string& address);

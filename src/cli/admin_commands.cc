@@ -1,0 +1,126 @@
+// `pairkv admin ...`: commands for the active controller.
+#include <fmt/core.h>
+
+#include "cli/admin_session.h"
+#include "cli/commands.h"
+#include "cluster/local_cluster.h"
+#include "cluster/status_macros.h"
+#include "monitoring/status_format.h"
+
+namespace pairkv {
+namespace {
+
+struct AdminFlags {
+  ConnectionOptions connection;
+  NodeId node = kNoNode;
+  std::vector<BucketId> buckets;
+  bool recover_all = false;
+  uint32_t timeout_seconds = 3600;
+
+  Duration GetTimeout() const { return std::chrono::seconds(timeout_seconds); }
+};
+
+absl::Status PrintSuccess(const AdminFlags& flags, const std::string& message) {
+  fmt::print("{}", flags.connection.print_json ? FormatJson({{"ok", true}, {"message", message}})
+                                               : message + "\n");
+  return absl::OkStatus();
+}
+
+absl::Status RunDrain(const AdminFlags& flags) {
+  PAIRKV_TRY_VALUE(session, AdminSession::Connect(flags.connection));
+  PAIRKV_TRY(session.DrainNode(flags.node, flags.GetTimeout()));
+  return PrintSuccess(flags, fmt::format("node {} is drained", flags.node));
+}
+
+absl::Status RunUndrain(const AdminFlags& flags) {
+  PAIRKV_TRY_VALUE(session, AdminSession::Connect(flags.connection));
+  PAIRKV_TRY(session.Run(&AdminClient::UndrainNode, flags.node));
+  return PrintSuccess(flags, fmt::format("node {} takes buckets again", flags.node));
+}
+
+absl::Status RunRemove(const AdminFlags& flags) {
+  PAIRKV_TRY_VALUE(session, AdminSession::Connect(flags.connection));
+  PAIRKV_TRY(session.Run(&AdminClient::RemoveNode, flags.node));
+  if (!flags.connection.directory.empty()) {
+    PAIRKV_TRY_VALUE(cluster, LocalCluster::Open(flags.connection.directory));
+    // The node may belong to another host's directory.
+    const absl::Status status = cluster.ForgetNode(flags.node);
+    if (!absl::IsNotFound(status)) PAIRKV_TRY(status);
+  }
+  return PrintSuccess(flags, fmt::format("node {} is removed", flags.node));
+}
+
+absl::Status RunSafeToStop(const AdminFlags& flags) {
+  PAIRKV_TRY_VALUE(session, AdminSession::Connect(flags.connection));
+  PAIRKV_TRY(session.Run(&AdminClient::CheckSafeToStop, flags.node));
+  return PrintSuccess(flags, fmt::format("node {} is safe to stop", flags.node));
+}
+
+absl::Status RunWaitBalanced(const AdminFlags& flags) {
+  PAIRKV_TRY_VALUE(session, AdminSession::Connect(flags.connection));
+  PAIRKV_TRY(session.WaitUntilBalanced(flags.GetTimeout()));
+  return PrintSuccess(flags, "all buckets serve, and no move is left");
+}
+
+absl::StatusOr<std::vector<BucketId>> ListLostBuckets(AdminSession& session) {
+  PAIRKV_TRY_VALUE(status, session.GetStatus());
+  std::vector<BucketId> buckets;
+  for (const BucketRefusal& refusal : status.refusals) {
+    if (refusal.is_lost) buckets.push_back(refusal.bucket);
+  }
+  return buckets;
+}
+
+absl::Status RunRecoverBucket(const AdminFlags& flags) {
+  if (flags.recover_all == !flags.buckets.empty()) {
+    return absl::InvalidArgumentError("expected either BUCKET or --all-lost");
+  }
+  PAIRKV_TRY_VALUE(session, AdminSession::Connect(flags.connection));
+  std::set<BucketId> recovered;
+  // The status lists a limited number of buckets, so --all-lost repeats until it has no new one.
+  for (size_t previous_count = SIZE_MAX; recovered.size() != previous_count;) {
+    previous_count = recovered.size();
+    PAIRKV_TRY_VALUE(buckets, flags.recover_all ? ListLostBuckets(session) : flags.buckets);
+    for (const BucketId bucket : buckets) {
+      if (!recovered.insert(bucket).second) continue;
+      PAIRKV_TRY(session.Run(&AdminClient::ForceRecoverBucket, bucket));
+    }
+  }
+  return PrintSuccess(
+      flags, fmt::format("{} buckets restart from their best copy, or empty", recovered.size()));
+}
+
+}  // namespace
+
+void AddAdminCommands(CLI::App& app, int& exit_code) {
+  CLI::App& admin = *app.add_subcommand("admin", "Change the membership of a running cluster");
+  admin.require_subcommand(1);
+  const auto add_command = [&](const char* name, const char* help, auto run) {
+    CLI::App& command = *admin.add_subcommand(name, help);
+    AdminFlags& flags = BindCommand<AdminFlags>(command, exit_code, run);
+    AddConnectionOptions(command, flags.connection);
+    if (run == RunDrain || run == RunWaitBalanced) {
+      command.add_option("--timeout", flags.timeout_seconds, "Seconds to wait");
+    }
+    return std::pair{&command, &flags};
+  };
+  for (const auto& [command, flags] :
+       {add_command("drain", "Move every bucket off a node, and wait for that", RunDrain),
+        add_command("undrain", "Let a drained node take buckets again", RunUndrain),
+        add_command("remove", "Retire a drained or failed node and its ID", RunRemove),
+        add_command("safe-to-stop", "Exit with 0 if the node's buckets can fail over",
+                    RunSafeToStop)}) {
+    command->add_option("ID", flags->node, "The node")->required()->default_str("");
+  }
+  add_command("wait-balanced", "Wait until all buckets serve and no move is left", RunWaitBalanced);
+
+  const auto [recover, flags] = add_command(
+      "recover-bucket", "Restart buckets that lost both copies from the best remaining data",
+      RunRecoverBucket);
+  recover->add_option("BUCKET", flags->buckets, "A bucket that `pairkv status` reports as lost");
+  recover->add_flag("--all-lost", flags->recover_all, "Recover every lost bucket");
+  recover->add_flag("--accept-data-loss", "Acknowledged writes and parts of trades may be lost")
+      ->required();
+}
+
+}  // namespace pairkv

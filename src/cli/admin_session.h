@@ -1,0 +1,40 @@
+// Blocking administrative operations on a running cluster.
+#ifndef PAIRKV_CLI_ADMIN_SESSION_H_
+#define PAIRKV_CLI_ADMIN_SESSION_H_
+
+#include <memory>
+
+#include "cluster/cluster_probe.h"
+#include "controller/admin.h"
+
+namespace pairkv {
+
+class AdminSession {
+ public:
+  using Command = void (AdminClient::*)(uint32_t, AdminClient::CommandCallback);
+
+  static absl::StatusOr<AdminSession> Connect(const ConnectionOptions& options);
+
+  absl::StatusOr<ClusterStatus> GetStatus();
+  // Runs `command` on the node or bucket `id`.
+  absl::Status Run(Command command, uint32_t id);
+
+  // Starts a drain, and waits until `node` holds no bucket. After a timeout the drain continues.
+  absl::Status DrainNode(NodeId node, Duration timeout);
+  // Waits until all buckets serve and no move is left.
+  absl::Status WaitUntilBalanced(Duration timeout);
+
+ private:
+  AdminSession(ClusterProbe probe, AdminOptions options)
+      : probe_(std::move(probe)), admin_(AdminClient::Create(probe_.loop(), std::move(options))) {}
+
+  ClusterProbe probe_;
+  std::unique_ptr<AdminClient> admin_;
+};
+
+// Returns null if `status` has no such node.
+const NodeSummary* FindNodeSummary(const ClusterStatus& status, NodeId node);
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CLI_ADMIN_SESSION_H_

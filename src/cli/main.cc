@@ -1,0 +1,43 @@
+#include <sys/resource.h>
+
+#include <csignal>
+#include <iostream>
+
+#include "cli/commands.h"
+
+namespace {
+
+constexpr int kUsageExitCode = 2;
+
+// A node holds a socket for each client and peer, far more than the usual soft limit of 1,024.
+void RaiseOpenFileLimit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  RaiseOpenFileLimit();
+  std::signal(SIGPIPE, SIG_IGN);
+
+  CLI::App app("A replicated key-value store with atomic multi-key writes", "pairkv");
+  app.set_version_flag("--version", "pairkv " PAIRKV_VERSION);
+  app.require_subcommand(1);
+  app.option_defaults()->always_capture_default();
+  int exit_code = EXIT_SUCCESS;
+  pairkv::AddClusterCommands(app, exit_code);
+  pairkv::AddQueryCommands(app, exit_code);
+  pairkv::AddAdminCommands(app, exit_code);
+  pairkv::AddServerCommands(app, exit_code);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitCode;
+  } catch (const std::system_error& error) {
+    return pairkv::ReportStatus(absl::UnknownError(error.what()));
+  }
+  return exit_code;
+}

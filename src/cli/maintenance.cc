@@ -1,0 +1,154 @@
+#include "cli/maintenance.h"
+
+#include <fmt/core.h>
+#include <httplib.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/admin_session.h"
+#include "cluster/files.h"
+#include "cluster/readiness.h"
+#include "cluster/status_macros.h"
+
+namespace pairkv {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+void PrintProgress(const std::string& message) {
+  fmt::print("{}\n", message);
+  std::fflush(stdout);
+}
+
+absl::Status RestartController(LocalCluster& cluster, AdminSession& session, uint32_t id,
+                               Duration timeout) {
+  PAIRKV_TRY(cluster.Stop(ProcessKind::kController, id));
+  PAIRKV_TRY(cluster.Start(ProcessKind::kController, id));
+  // Every node is reported as up only once the active controller is in contact with it.
+  PAIRKV_TRY(session.WaitUntilBalanced(timeout));
+  PAIRKV_TRY(cluster.WaitUntilServing(timeout));
+  PrintProgress(fmt::format("controller {} restarted", id));
+  return absl::OkStatus();
+}
+
+absl::Status RestartNode(LocalCluster& cluster, AdminSession& session, NodeId node,
+                         Duration timeout) {
+  PAIRKV_TRY_VALUE(status, session.GetStatus());
+  const NodeSummary* summary = FindNodeSummary(status, node);
+  const bool was_in_service = summary != nullptr && summary->state == NodeState::kUp;
+  if (was_in_service) PAIRKV_TRY(session.DrainNode(node, timeout));
+  PAIRKV_TRY(session.Run(&AdminClient::CheckSafeToStop, node));
+  PAIRKV_TRY(cluster.Stop(ProcessKind::kNode, node));
+  PAIRKV_TRY(cluster.Start(ProcessKind::kNode, node));
+  PAIRKV_TRY(cluster.WaitForNode(node, timeout));
+  if (was_in_service) PAIRKV_TRY(session.Run(&AdminClient::UndrainNode, node));
+  PAIRKV_TRY(session.WaitUntilBalanced(timeout));
+  PrintProgress(fmt::format("node {} restarted", node));
+  return absl::OkStatus();
+}
+
+// etcd's JSON gateway, with retries across members.
+class EtcdGateway {
+ public:
+  EtcdGateway(const ClusterManifest& manifest, std::vector<std::string> addresses, Duration timeout)
+      : manifest_(manifest), addresses_(std::move(addresses)), timeout_(timeout) {}
+
+  absl::StatusOr<Json> CallOnce(const std::string& path, const Json& request) {
+    const std::string& address = addresses_[call_count_++ % addresses_.size()];
+    const std::string ca_file = manifest_.GetNodeSetting("tls-ca-file");
+    httplib::Client client((ca_file.empty() ? "http://" : "https://") + address,
+                           manifest_.GetNodeSetting("tls-certificate-file"),
+                           manifest_.GetNodeSetting("tls-key-file"));
+    if (!ca_file.empty()) client.set_ca_cert_path(ca_file);
+    client.set_connection_timeout(1);
+    const httplib::Result result = client.Post(path, request.dump(), "application/json");
+    if (result && result->status == 200) return Json::parse(result->body);
+    return absl::UnavailableError(
+        fmt::format("etcd at {}: {}", address, result ? result->body : to_string(result.error())));
+  }
+
+  // A linearizable read succeeds only while the member is part of a quorum.
+  absl::Status WaitForQuorum() {
+    return RetryUntilReady(timeout_, [&] {
+      return CallOnce("/v3/kv/range", {{"key", "AA=="}}).status();
+    });
+  }
+
+  // Removes the member at `peer_url`, or adds one. A call that timed out may have applied, so
+  // each attempt reads the membership first.
+  absl::Status SetMembership(const std::string& peer_url, bool is_member) {
+    return RetryUntilReady(timeout_, [&]() -> absl::Status {
+      PAIRKV_TRY_VALUE(list, CallOnce("/v3/cluster/member/list", Json::object()));
+      for (const Json& member : list.at("members")) {
+        if (member.at("peerURLs").at(0) != peer_url) continue;
+        // A member that has been added but never started has no name.
+        if (!member.contains("name")) return absl::OkStatus();
+        if (is_member) return absl::UnavailableError("the old etcd member is still listed");
+        return CallOnce("/v3/cluster/member/remove", {{"ID", member.at("ID")}}).status();
+      }
+      if (!is_member) return absl::OkStatus();
+      return CallOnce("/v3/cluster/member/add", {{"peerURLs", Json::array({peer_url})}}).status();
+    });
+  }
+
+ private:
+  const ClusterManifest& manifest_;
+  std::vector<std::string> addresses_;
+  Duration timeout_;
+  size_t call_count_ = 0;
+};
+
+absl::Status SetAsideDirectory(const std::filesystem::path& directory) {
+  if (!std::filesystem::exists(directory)) return absl::OkStatus();
+  const std::filesystem::path target = directory.string() + ".replaced";
+  std::error_code error;
+  std::filesystem::remove_all(target, error);
+  if (!error) std::filesystem::rename(directory, target, error);
+  return ConvertFileError(error, "rename", directory);
+}
+
+}  // namespace
+
+absl::Status RestartRolling(LocalCluster& cluster, Duration timeout) {
+  PAIRKV_TRY_VALUE(session, AdminSession::Connect({.directory = cluster.directory()}));
+  const ClusterManifest manifest = cluster.manifest();
+  for (const ProcessRecord& controller : manifest.controllers) {
+    PAIRKV_TRY(RestartController(cluster, session, controller.id, timeout));
+  }
+  for (const ProcessRecord& node : manifest.nodes) {
+    if (!IsProcessRunning(node.identity)) continue;
+    PAIRKV_TRY(RestartNode(cluster, session, node.id, timeout));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ReplaceEtcdMember(LocalCluster& cluster, uint32_t id, Duration timeout) {
+  const ClusterManifest manifest = cluster.manifest();
+  PAIRKV_TRY_VALUE(record, manifest.FindRecord(ProcessKind::kEtcd, id));
+  const std::string own_address = manifest.FormatAddress(record->port);
+  const std::filesystem::path config_file = cluster.directory() / (record->GetName() + ".conf");
+  PAIRKV_TRY_VALUE(config_text, ReadTextFile(config_file));
+  try {
+    Json config = Json::parse(config_text);
+    const std::string peer_url = config.at("initial-advertise-peer-urls");
+    std::vector<std::string> other_addresses = manifest.etcd_addresses;
+    std::erase(other_addresses, own_address);
+    for (const std::string& address : other_addresses) {
+      PAIRKV_TRY(EtcdGateway(manifest, {address}, timeout).WaitForQuorum());
+    }
+    EtcdGateway others(manifest, other_addresses, timeout);
+    PAIRKV_TRY(cluster.Stop(ProcessKind::kEtcd, id));
+    PAIRKV_TRY(others.SetMembership(peer_url, /*is_member=*/false));
+    PAIRKV_TRY(SetAsideDirectory(cluster.directory() / record->GetName()));
+    PAIRKV_TRY(others.SetMembership(peer_url, /*is_member=*/true));
+    config["initial-cluster-state"] = "existing";
+    PAIRKV_TRY(WriteTextFile(config_file, config.dump(2) + "\n"));
+    PAIRKV_TRY(cluster.Start(ProcessKind::kEtcd, id));
+    return EtcdGateway(manifest, {own_address}, timeout).WaitForQuorum();
+  } catch (const Json::exception& error) {
+    return absl::InvalidArgumentError(
+        fmt::format("unexpected JSON in {} or from etcd: {}", config_file.string(), error.what()));
+  }
+}
+
+}  // namespace pairkv

@@ -1,0 +1,162 @@
+// The flags of `pairkv node`, `pairkv controller` and `pairkv gateway`.
+#include <fmt/core.h>
+
+#include "absl/strings/numbers.h"
+#include "cli/commands.h"
+#include "cli/config_file.h"
+#include "cli/servers.h"
+
+namespace pairkv {
+namespace {
+
+std::string ValidateAddress(const std::string& address) {
+  const size_t colon = address.rfind(':');
+  uint32_t port = 0;
+  const bool is_valid = colon != std::string::npos && colon > 0 &&
+                        absl::SimpleAtoi(address.substr(colon + 1), &port) && port > 0 &&
+                        port <= UINT16_MAX;
+  return is_valid ? "" : fmt::format("expected HOST:PORT, found \"{}\"", address);
+}
+
+CLI::Option* AddAddress(CLI::App& command, const std::string& name, std::string& address,
+                        const std::string& help) {
+  return command.add_option(name, address, help)->check(ValidateAddress)->type_name("HOST:PORT");
+}
+
+CLI::Option* AddAddressList(CLI::App& command, const std::string& name,
+                            std::vector<std::string>& addresses, const std::string& help) {
+  return command.add_option(name, addresses, help + ", comma-separated")
+      ->delimiter(',')
+      ->transform([](const std::string& address) { return CLI::detail::trim_copy(address); })
+      ->check(ValidateAddress)
+      ->type_name("HOST:PORT");
+}
+
+void AddByteCount(CLI::App& command, const std::string& name, size_t& byte_count,
+                  const std::string& help) {
+  command.add_option(name, byte_count, help + "; KB, MB and GB are powers of 1024")
+      ->check(CLI::Range(size_t{1} << 16U, size_t{1} << 40U).description(""))
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
+      ->type_name("SIZE");
+}
+
+void AddServerFlags(CLI::App& command, ServerFlags& flags) {
+  AddAddress(command, "--http-address", flags.http_address,
+             "Serve /metrics, /livez and /readyz here");
+  command.add_option("--log-level", flags.log_level, "The least severe level to log")
+      ->check(CLI::IsMember({"debug", "info", "warn", "error"}));
+  AddSecurityOptions(command, flags.security);
+}
+
+void AddFrontEndFlags(CLI::App& command, FrontEndFlags& flags) {
+  AddAddress(command, "--resp-address", flags.resp.listen_address, "Serve Redis clients here");
+  command
+      .add_option("--max-resp-connections", flags.resp.max_connection_count,
+                  "Further RESP connections are refused")
+      ->check(CLI::PositiveNumber);
+  AddByteCount(command, "--max-resp-buffer-bytes", flags.resp.max_buffer_bytes,
+               "The limit on the buffers of all RESP connections");
+  command
+      .add_option("--token-retention-seconds", flags.token_retention_seconds,
+                  "How long a TXN.ID token is remembered")
+      ->check(CLI::PositiveNumber);
+}
+
+void AddNativeAddresses(CLI::App& command, std::string& listen_address,
+                        std::string& advertise_address) {
+  AddAddress(command, "--listen-address", listen_address, "Serve the native protocol here");
+  AddAddress(command, "--advertise-address", advertise_address,
+             "The address that others connect to; by default the listen address");
+}
+
+void AddNodeCommand(CLI::App& app, int& exit_code) {
+  CLI::App& command = *app.add_subcommand("node", "Run a storage node");
+  NodeFlags& flags = BindCommand(command, exit_code, RunNode);
+  NodeOptions& node = flags.node;
+  node.listen_address = "127.0.0.1:7412";
+  flags.front_end.resp.listen_address = "127.0.0.1:7413";
+  AddConfigFileOption(command);
+  command.add_option("--id", node.node, "Unique in the cluster, and kept across restarts")
+      ->required()
+      ->default_str("")
+      ->check(CLI::Range(NodeId{0}, kMaxNodeId));
+  command.add_option("--data-dir", flags.data_directory, "Directory of the log")->required();
+  AddAddressList(command, "--controllers", node.controller_addresses, "Every controller")
+      ->required();
+  command.add_option("--host-label", node.host,
+                     "The copies of a bucket never share a label; by default the host name");
+  AddNativeAddresses(command, node.listen_address, node.advertise_address);
+  command
+      .add_option("--max-connections", node.max_connection_count,
+                  "Further native connections are refused")
+      ->check(CLI::PositiveNumber);
+  AddByteCount(command, "--min-log-bytes", node.log.min_log_bytes,
+               "The log is not compacted below this size");
+  AddByteCount(command, "--max-segment-bytes", node.log.max_segment_bytes,
+               "The size of the largest log file");
+  AddFrontEndFlags(command, flags.front_end);
+  AddServerFlags(command, flags.server);
+}
+
+void AddControllerCommand(CLI::App& app, int& exit_code) {
+  CLI::App& command = *app.add_subcommand("controller", "Run a controller");
+  ControllerFlags& flags = BindCommand(command, exit_code, RunController);
+  ControllerOptions& controller = flags.controller;
+  controller.listen_address = "127.0.0.1:7402";
+  AddConfigFileOption(command);
+  AddAddressList(command, "--etcd", flags.etcd.endpoints, "The client port of every etcd member")
+      ->required();
+  command.add_option("--etcd-prefix", flags.etcd.key_prefix, "The prefix of this cluster's keys");
+  AddNativeAddresses(command, controller.listen_address, controller.advertise_address);
+  command
+      .add_option("--initial-nodes", controller.initial_node_count,
+                  "A new cluster places its buckets once this many nodes are up")
+      ->check(CLI::Range(NodeId{2}, kNoNode));
+  command.add_option("--buckets", controller.bucket_count, "The bucket count of a new cluster")
+      ->check(CLI::Range(size_t{1}, kMaxBucketCount));
+  command.add_option("--partners", controller.partner_count, "The nodes that one node pairs with")
+      ->check(CLI::PositiveNumber);
+  AddServerFlags(command, flags.server);
+}
+
+void AddGatewayCommand(CLI::App& app, int& exit_code) {
+  CLI::App& command = *app.add_subcommand("gateway", "Run the RESP front end without a node");
+  GatewayFlags& flags = BindCommand(command, exit_code, RunGateway);
+  flags.front_end.resp.listen_address = "127.0.0.1:6379";
+  AddConfigFileOption(command);
+  CLI::Option* directory =
+      command.add_option("--dir", flags.cluster_directory, "Take the seeds from this cluster");
+  AddAddressList(command, "--seeds", flags.seeds, "The native port of some nodes")
+      ->excludes(directory);
+  AddFrontEndFlags(command, flags.front_end);
+  AddServerFlags(command, flags.server);
+}
+
+}  // namespace
+
+void AddSecurityOptions(CLI::App& command, SecurityOptions& options) {
+  const auto add_file = [&](const std::string& name, std::string& path, const std::string& help) {
+    command.add_option(name, path, help)->type_name("FILE")->group("Security");
+  };
+  add_file("--application-password-file", options.application_password_file,
+           "Grants reads and writes");
+  add_file("--admin-password-file", options.admin_password_file,
+           "Also grants status, metrics and admin commands");
+  add_file("--cluster-password-file", options.cluster_password_file,
+           "Used between nodes and controllers");
+  add_file("--tls-ca-file", options.tls.ca_file, "Connect with TLS, and trust this authority");
+  add_file("--tls-certificate-file", options.tls.certificate_file, "Require TLS on every port");
+  add_file("--tls-key-file", options.tls.key_file, "The certificate's private key");
+  command
+      .add_flag("--allow-insecure", options.allow_insecure,
+                "Listen beyond loopback without credentials; only for an isolated network")
+      ->group("Security");
+}
+
+void AddServerCommands(CLI::App& app, int& exit_code) {
+  AddNodeCommand(app, exit_code);
+  AddControllerCommand(app, exit_code);
+  AddGatewayCommand(app, exit_code);
+}
+
+}  // namespace pairkv

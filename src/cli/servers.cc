@@ -1,0 +1,168 @@
+#include "cli/servers.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <asio/ip/host_name.hpp>
+
+#include "cluster/status_macros.h"
+#include "common/check.h"
+#include "monitoring/metrics.h"
+#include "monitoring/status_page.h"
+
+namespace pairkv {
+namespace {
+
+absl::StatusOr<std::unique_ptr<EventLoop>> StartProcess(const std::string& name,
+                                                        const ServerFlags& flags) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(name));
+  spdlog::set_level(spdlog::level::from_str(flags.log_level));
+  SetCheckContext(name);
+  PAIRKV_TRY_VALUE(loop, EventLoop::Create({.tls = flags.security.tls}));
+  loop->StopOnSignals();
+  return std::move(loop);
+}
+
+absl::Status ServeUntilStopped(EventLoop& loop, HttpServer& http, const ServerFlags& flags) {
+  if (!flags.http_address.empty()) PAIRKV_TRY(http.Listen(flags.http_address));
+  spdlog::info("pairkv {} started", PAIRKV_VERSION);
+  loop.Run();
+  spdlog::info("stopping");
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::string> ChooseAdvertiseAddress(const std::string& advertise_address,
+                                                   const std::string& listen_address) {
+  const std::string& address = advertise_address.empty() ? listen_address : advertise_address;
+  const std::string host = GetAddressHost(address);
+  if (host != "0.0.0.0" && host != "::") return address;
+  return absl::InvalidArgumentError(
+      fmt::format("other processes cannot connect to {}; set --advertise-address", address));
+}
+
+struct FrontEnd {
+  std::unique_ptr<ClientCore> client;
+  std::unique_ptr<RespServer> server;  // Destroyed first.
+
+  void AddMetrics(MetricSet& metrics) const {
+    if (server == nullptr) return;
+    metrics.Add("resp_connections", "Open RESP connections",
+                static_cast<double>(server->GetConnectionCount()));
+  }
+};
+
+absl::StatusOr<FrontEnd> StartFrontEnd(EventLoop& loop, const FrontEndFlags& flags,
+                                       const Credentials& credentials,
+                                       std::vector<std::string> seeds) {
+  if (flags.resp.listen_address.empty()) return FrontEnd{};
+  auto client = ClientCore::Create(
+      loop, {.seed_addresses = std::move(seeds),
+             .password = credentials.application_password,
+             .token_retention = std::chrono::seconds(flags.token_retention_seconds)});
+  RespOptions options = flags.resp;
+  options.credentials = credentials;
+  PAIRKV_TRY_VALUE(server, RespServer::Start(loop, *client, std::move(options)));
+  return FrontEnd{std::move(client), std::move(server)};
+}
+
+}  // namespace
+
+absl::Status RunNode(const NodeFlags& flags) {
+  NodeOptions options = flags.node;
+  PAIRKV_TRY_VALUE(credentials,
+                   LoadCredentials(flags.server.security,
+                                   {options.listen_address, flags.front_end.resp.listen_address,
+                                    flags.server.http_address}));
+  PAIRKV_TRY_VALUE(address,
+                   ChooseAdvertiseAddress(options.advertise_address, options.listen_address));
+  options.credentials = credentials;
+  options.advertise_address = address;
+  if (options.host.empty()) options.host = asio::ip::host_name();
+  options.log.min_segment_bytes =
+      std::min(options.log.min_segment_bytes, options.log.max_segment_bytes);
+
+  PAIRKV_TRY_VALUE(loop, StartProcess(fmt::format("node-{}", options.node), flags.server));
+  PAIRKV_TRY_VALUE(disk, loop->OpenDisk(flags.data_directory));
+  absl::Status fatal_error;
+  PAIRKV_TRY_VALUE(node, Node::Start(*loop, std::move(disk), std::move(options),
+                                     [&](const absl::Status& reason) {
+                                       fatal_error = reason;
+                                       loop->Stop();
+                                     }));
+  PAIRKV_TRY_VALUE(front_end, StartFrontEnd(*loop, flags.front_end, credentials, {address}));
+  HttpServer http(*loop, credentials);
+  AddMonitoringRoutes(
+      http, *loop, [&] { return node->GetStatus().is_ready; },
+      [&](MetricSet& metrics) {
+        AddNodeMetrics(node->GetStatus(), metrics);
+        front_end.AddMetrics(metrics);
+      });
+  PAIRKV_TRY(ServeUntilStopped(*loop, http, flags.server));
+  return fatal_error;
+}
+
+absl::Status RunController(const ControllerFlags& flags) {
+  ControllerOptions options = flags.controller;
+  PAIRKV_TRY_VALUE(
+      credentials,
+      LoadCredentials(flags.server.security, {options.listen_address, flags.server.http_address}));
+  PAIRKV_TRY_VALUE(address,
+                   ChooseAdvertiseAddress(options.advertise_address, options.listen_address));
+  options.credentials = credentials;
+  options.advertise_address = address;
+  EtcdOptions etcd = flags.etcd;
+  etcd.tls = flags.server.security.tls;
+
+  PAIRKV_TRY_VALUE(loop, StartProcess("controller", flags.server));
+  PAIRKV_TRY_VALUE(store, CreateEtcdStore(*loop, std::move(etcd)));
+  PAIRKV_TRY_VALUE(controller, Controller::Start(*loop, std::move(store), std::move(options)));
+  HttpServer http(*loop, credentials);
+  AddMonitoringRoutes(
+      http, *loop, [&] { return controller->GetMap().cluster_id() != 0; },
+      [&](MetricSet& metrics) {
+        AddControllerMetrics(controller->IsActive(), controller->GetStatus(), metrics);
+      });
+  StatusPage page(*loop);
+  http.AddRoute("/", Role::kAdmin, [&](HttpServer::Responder respond) {
+    ConnectionSettings settings{.password = credentials.admin_password,
+                                .tls = {.ca_file = flags.server.security.tls.ca_file},
+                                .controller_addresses = {address}};
+    const ClusterStatus status = controller->GetStatus();
+    if (!status.active_controller.empty())
+      settings.controller_addresses = {status.active_controller};
+    for (const NodeSummary& node : status.nodes) {
+      if (node.state == NodeState::kUp) settings.seed_addresses.push_back(node.address);
+    }
+    page.Serve(std::move(settings), std::move(respond));
+  });
+  return ServeUntilStopped(*loop, http, flags.server);
+}
+
+absl::Status RunGateway(const GatewayFlags& flags) {
+  const SecurityOptions& security = flags.server.security;
+  PAIRKV_TRY_VALUE(credentials,
+                   LoadGatewayCredentials(
+                       security, {flags.front_end.resp.listen_address, flags.server.http_address}));
+  PAIRKV_TRY_VALUE(connection,
+                   ResolveConnection({.directory = flags.cluster_directory, .seeds = flags.seeds}));
+  PAIRKV_TRY_VALUE(loop, StartProcess("gateway", flags.server));
+  PAIRKV_TRY_VALUE(front_end,
+                   StartFrontEnd(*loop, flags.front_end, credentials, connection.seed_addresses));
+  // Without this a wrong password would only show as failing commands.
+  absl::Status fatal_error;
+  front_end.client->WaitForMap([&](const absl::Status& status) {
+    if (status.ok()) return;
+    spdlog::warn("no map yet: {}", std::string(status.message()));
+    if (!absl::IsPermissionDenied(status)) return;
+    fatal_error = status;
+    loop->Stop();
+  });
+  HttpServer http(*loop, credentials);
+  AddMonitoringRoutes(
+      http, *loop, [&] { return front_end.client->GetMap().bucket_count() > 0; },
+      [&](MetricSet& metrics) { front_end.AddMetrics(metrics); });
+  PAIRKV_TRY(ServeUntilStopped(*loop, http, flags.server));
+  return fatal_error;
+}
+
+}  // namespace pairkv

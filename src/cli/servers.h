@@ -1,0 +1,55 @@
+// The three long-running processes. Each function returns after SIGINT or SIGTERM, or an error.
+#ifndef PAIRKV_CLI_SERVERS_H_
+#define PAIRKV_CLI_SERVERS_H_
+
+#include <string>
+#include <vector>
+
+#include "client/client_core.h"
+#include "cluster/security_options.h"
+#include "controller/controller.h"
+#include "node/node.h"
+#include "resp/resp_server.h"
+#include "runtime/etcd_store.h"
+
+namespace pairkv {
+
+struct ServerFlags {
+  SecurityOptions security;
+  std::string http_address;  // Empty for no HTTP port.
+  std::string log_level = "info";
+};
+
+struct FrontEndFlags {
+  RespOptions resp;  // An empty listen_address turns the front end off.
+  uint32_t token_retention_seconds = 600;
+};
+
+struct NodeFlags {
+  ServerFlags server;
+  NodeOptions node;
+  FrontEndFlags front_end;
+  std::string data_directory;
+};
+
+struct ControllerFlags {
+  ServerFlags server;
+  ControllerOptions controller;
+  EtcdOptions etcd;
+};
+
+// A gateway runs beside a game server, so it needs no password but the application's.
+struct GatewayFlags {
+  ServerFlags server;
+  FrontEndFlags front_end;
+  std::string cluster_directory;
+  std::vector<std::string> seeds;
+};
+
+absl::Status RunNode(const NodeFlags& flags);
+absl::Status RunController(const ControllerFlags& flags);
+absl::Status RunGateway(const GatewayFlags& flags);
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CLI_SERVERS_H_

@@ -1,0 +1,2 @@
+find_package(prometheus-cpp REQUIRED)
+pairkv_add_module(monitoring pairkv_cluster pairkv_controller prometheus-cpp::core http_parser)

@@ -1,0 +1,174 @@
+#include "monitoring/status_report.h"
+
+#include <fmt/chrono.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "absl/strings/escaping.h"
+#include "cluster/status_macros.h"
+
+namespace pairkv {
+namespace {
+
+using Json = StatusReport;
+
+constexpr size_t kHotKeyCount = 10;
+constexpr Duration kControllerTimeout = std::chrono::seconds(2);
+
+ClusterStatus SummarizeMap(const ClusterMap& map) {
+  ClusterStatus status{.cluster_id = map.cluster_id(),
+                       .map_version = map.version(),
+                       .bucket_count = static_cast<uint32_t>(map.bucket_count())};
+  std::map<NodeId, NodeSummary> nodes;
+  for (const Route& route : map.routes()) {
+    if (route.epoch == 0) {
+      ++status.unplaced_bucket_count;
+      continue;
+    }
+    ++(IsBucketServing(map, route) ? status.serving_bucket_count : status.copying_bucket_count);
+    ++nodes[route.primary.node].primary_count;
+    ++nodes[route.backup.node].backup_count;
+  }
+  for (const NodeInfo& info : map.nodes()) {
+    if (info.incarnation == 0) continue;
+    NodeSummary node = nodes[info.node];
+    node.node = info.node;
+    node.incarnation = info.incarnation;
+    node.state = info.is_up ? NodeState::kUp : NodeState::kDown;
+    node.address = info.address;
+    node.host = info.host;
+    status.nodes.push_back(std::move(node));
+  }
+  return status;
+}
+
+absl::StatusOr<ClusterStatus> FetchClusterStatus(ClusterProbe& probe) {
+  PAIRKV_TRY_VALUE(controllers, probe.FindControllers());
+  const auto admin = AdminClient::Create(probe.loop(), {.controller_addresses = controllers,
+                                                        .password = probe.settings().password,
+                                                        .timeout = kControllerTimeout});
+  auto status = probe.Await<absl::StatusOr<ClusterStatus>>(
+      [&](auto done) { admin->GetStatus(std::move(done)); });
+  if (status.ok() || absl::IsPermissionDenied(status.status())) return status;
+  const absl::StatusOr<ClusterMap> map = probe.FetchMap();
+  if (map.ok()) return SummarizeMap(*map);
+  return absl::UnavailableError("no controller is active, and " +
+                                std::string(map.status().message()));
+}
+
+Json DescribeNode(const NodeSummary& node, const absl::StatusOr<NodeStatus>& status) {
+  Json item = {{"id", node.node},
+               {"state", GetNodeStateName(node.state)},
+               {"address", node.address},
+               {"host", node.host},
+               {"incarnation", node.incarnation},
+               {"primary_buckets", node.primary_count},
+               {"backup_buckets", node.backup_count},
+               {"partners", node.partner_count},
+               {"problem", node.down_reason}};
+  if (!status.ok()) {
+    if (node.down_reason.empty()) item["problem"] = std::string(status.status().message());
+    return item;
+  }
+  for (const NodeStatus::Metric& gauge : status->gauges) {
+    if (!item.contains(gauge.name)) item[gauge.name] = gauge.value;
+  }
+  for (const NodeStatus::Metric& counter : status->counters) {
+    item["counters"][counter.name] = counter.value;
+  }
+  return item;
+}
+
+Json ListHotKeys(const std::vector<absl::StatusOr<NodeStatus>>& node_statuses) {
+  Json hot_keys = Json::array();
+  for (const absl::StatusOr<NodeStatus>& status : node_statuses) {
+    if (!status.ok()) continue;
+    for (const NodeStatus::Metric& key : status->hot_keys) {
+      hot_keys.push_back({{"key", absl::CHexEscape(key.name)},
+                          {"writes_per_second", key.value},
+                          {"node", status->member.node}});
+    }
+  }
+  std::stable_sort(hot_keys.begin(), hot_keys.end(), [](const Json& left, const Json& right) {
+    return left["writes_per_second"] > right["writes_per_second"];
+  });
+  while (hot_keys.size() > kHotKeyCount) hot_keys.erase(hot_keys.size() - 1);
+  return hot_keys;
+}
+
+Json SummarizeUndecided(const std::vector<absl::StatusOr<NodeStatus>>& node_statuses) {
+  uint64_t total_count = 0;
+  uint64_t oldest_ms = 0;
+  Json oldest_node;
+  for (const absl::StatusOr<NodeStatus>& status : node_statuses) {
+    const uint64_t count = status.ok() ? GetMetric(status->gauges, "prepared_transactions") : 0;
+    if (count == 0) continue;
+    total_count += count;
+    const uint64_t age_ms = GetMetric(status->gauges, "oldest_prepared_ms");
+    if (age_ms < oldest_ms) continue;
+    oldest_ms = age_ms;
+    oldest_node = status->member.node;
+  }
+  return {{"count", total_count}, {"oldest_ms", oldest_ms}, {"oldest_node", oldest_node}};
+}
+
+}  // namespace
+
+StatusReport BuildStatusReport(const ClusterStatus& cluster,
+                               const std::vector<absl::StatusOr<NodeStatus>>& node_statuses) {
+  const bool has_controller = !cluster.active_controller.empty();
+  const bool do_all_serve =
+      cluster.bucket_count > 0 && cluster.serving_bucket_count == cluster.bucket_count;
+  const bool do_all_answer = std::all_of(node_statuses.begin(), node_statuses.end(),
+                                         [](const auto& status) { return status.ok(); });
+  const char* health = has_controller && do_all_answer ? "ok" : "degraded";
+  Json report = {{"health", do_all_serve ? health : "unavailable"},
+                 {"cluster_id", fmt::format("{:016x}", cluster.cluster_id)},
+                 {"active_controller", has_controller ? Json(cluster.active_controller) : Json()},
+                 {"map_version", cluster.map_version},
+                 {"buckets",
+                  {{"total", cluster.bucket_count},
+                   {"serving", cluster.serving_bucket_count},
+                   {"copying", cluster.copying_bucket_count},
+                   {"one_copy", cluster.one_copy_bucket_count},
+                   {"lost", cluster.lost_bucket_count},
+                   {"unplaced", cluster.unplaced_bucket_count}}},
+                 {"moves", cluster.move_count},
+                 {"balanced", cluster.is_balanced},
+                 {"eviction_suspended", cluster.is_eviction_suspended},
+                 {"failover_count", cluster.failover_count},
+                 {"undecided_transactions", SummarizeUndecided(node_statuses)},
+                 {"hot_keys", ListHotKeys(node_statuses)},
+                 {"recent_failovers", Json::array()},
+                 {"refused_buckets", Json::array()},
+                 {"nodes", Json::array()}};
+  for (const FailoverSummary& failover : cluster.recent_failovers) {
+    const std::tm start_time = fmt::gmtime(failover.start_unix_time_ms / 1000);
+    report["recent_failovers"].push_back({{"time", fmt::format("{:%FT%TZ}", start_time)},
+                                          {"node", failover.node},
+                                          {"reason", failover.reason},
+                                          {"buckets", failover.bucket_count},
+                                          {"pending_buckets", failover.pending_bucket_count},
+                                          {"duration_ms", ToMilliseconds(failover.duration)}});
+  }
+  for (const BucketRefusal& refusal : cluster.refusals) {
+    report["refused_buckets"].push_back(
+        {{"bucket", refusal.bucket}, {"lost", refusal.is_lost}, {"reason", refusal.reason}});
+  }
+  for (size_t index = 0; index < cluster.nodes.size(); ++index) {
+    report["nodes"].push_back(DescribeNode(cluster.nodes[index], node_statuses[index]));
+  }
+  return report;
+}
+
+absl::StatusOr<StatusReport> CollectStatusReport(ClusterProbe& probe) {
+  PAIRKV_TRY_VALUE(cluster, FetchClusterStatus(probe));
+  std::erase_if(cluster.nodes, [](const auto& node) { return node.state == NodeState::kRemoved; });
+  std::vector<std::string> addresses;
+  addresses.reserve(cluster.nodes.size());
+  for (const NodeSummary& node : cluster.nodes) addresses.push_back(node.address);
+  return BuildStatusReport(cluster, probe.FetchStatuses(addresses));
+}
+
+}  // namespace pairkv
