@@ -119,7 +119,8 @@ void AddAdminCommands(CLI::App& app, int& exit_code) {
       RunRecoverBucket);
   recover->add_option("BUCKET", flags->buckets, "A bucket that `pairkv status` reports as lost");
   recover->add_flag("--all-lost", flags->recover_all, "Recover every lost bucket");
-  recover->add_flag("--accept-data-loss", "Acknowledged writes and parts of trades may be lost")
+  recover->add_flag("--accept-data-loss")
+      ->description("Acknowledged writes and parts of trades may be lost")
       ->required();
 }
 

@@ -56,6 +56,14 @@ void AddFrontEndFlags(CLI::App& command, FrontEndFlags& flags) {
       ->check(CLI::PositiveNumber);
   AddByteCount(command, "--max-resp-buffer-bytes", flags.resp.max_buffer_bytes,
                "The limit on the buffers of all RESP connections");
+  command.add_flag("--order-by-key", flags.resp.order_by_key,
+                   "By default, order a connection's commands only where they share a key");
+  command
+      .add_option("--max-merged-commands", flags.resp.max_merged_command_count,
+                  "The most pipelined commands that run as one transaction")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--merge-reads-with-writes", flags.resp.merge_reads_with_writes,
+                     "Whether pipelined reads and writes run as one transaction");
   command
       .add_option("--token-retention-seconds", flags.token_retention_seconds,
                   "How long a TXN.ID token is remembered")

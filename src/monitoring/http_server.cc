@@ -77,33 +77,33 @@ class HttpServer::Session final : public Connection::Handler {
   static Session& GetSession(http_parser* parser) { return *static_cast<Session*>(parser->data); }
 
   // The parser passes each element in one or more fragments.
+  static int OnUrl(http_parser* parser, const char* data, size_t size) {
+    GetSession(parser).url_.append(data, size);
+    return 0;
+  }
+  static int OnHeaderName(http_parser* parser, const char* data, size_t size) {
+    Session& session = GetSession(parser);
+    if (std::exchange(session.is_in_value_, false)) session.header_name_.clear();
+    session.header_name_.append(data, size);
+    return 0;
+  }
+  static int OnHeaderValue(http_parser* parser, const char* data, size_t size) {
+    Session& session = GetSession(parser);
+    session.is_in_value_ = true;
+    if (absl::EqualsIgnoreCase(session.header_name_, "Authorization")) {
+      session.authorization_.append(data, size);
+    }
+    return 0;
+  }
+  static int OnHeadersComplete(http_parser* parser) {
+    GetSession(parser).has_request_ = true;
+    return -1;  // Stops the parser: no route takes a body.
+  }
   static constexpr http_parser_settings kParserSettings = {
-      .on_url =
-          [](http_parser* parser, const char* data, size_t size) {
-            GetSession(parser).url_.append(data, size);
-            return 0;
-          },
-      .on_header_field =
-          [](http_parser* parser, const char* data, size_t size) {
-            Session& session = GetSession(parser);
-            if (std::exchange(session.is_in_value_, false)) session.header_name_.clear();
-            session.header_name_.append(data, size);
-            return 0;
-          },
-      .on_header_value =
-          [](http_parser* parser, const char* data, size_t size) {
-            Session& session = GetSession(parser);
-            session.is_in_value_ = true;
-            if (absl::EqualsIgnoreCase(session.header_name_, "Authorization")) {
-              session.authorization_.append(data, size);
-            }
-            return 0;
-          },
-      .on_headers_complete =
-          [](http_parser* parser) {
-            GetSession(parser).has_request_ = true;
-            return -1;  // Stops the parser: no route takes a body.
-          }};
+      .on_url = OnUrl,
+      .on_header_field = OnHeaderName,
+      .on_header_value = OnHeaderValue,
+      .on_headers_complete = OnHeadersComplete};
 
   void Respond(const HttpResponse& response) {
     has_request_ = true;

@@ -1,0 +1,84 @@
+"""Fixtures for tests on real processes. PAIRKV_BINARY names the binary under test."""
+
+import contextlib
+import itertools
+import shutil
+
+import pytest
+from harness import (
+    LOOPBACK,
+    PAIRKV,
+    Secrets,
+    is_port_open,
+    reserve_port_block,
+    run_cluster,
+    run_in_background,
+    wait_until,
+)
+
+
+@contextlib.contextmanager
+def run_temporary_cluster(directory, *flags, **options):
+    """Deletes the data afterwards, and keeps the logs."""
+    try:
+        with run_cluster(directory, *flags, **options) as cluster:
+            yield cluster
+    finally:
+        for data_directory in filter(lambda path: path.is_dir(), directory.glob("*")):
+            shutil.rmtree(data_directory)
+
+
+@pytest.fixture
+def exit_stack():
+    with contextlib.ExitStack() as stack:
+        yield stack
+
+
+@pytest.fixture
+def base_port(exit_stack):
+    """The first of 100 free ports."""
+    return exit_stack.enter_context(reserve_port_block())
+
+
+@pytest.fixture
+def start_cluster(exit_stack, tmp_path):
+    """A function with the arguments of harness.run_cluster, apart from the directory."""
+    directories = (tmp_path / f"cluster-{index}" for index in itertools.count())
+    return lambda *flags, **options: exit_stack.enter_context(
+        run_temporary_cluster(next(directories), *flags, **options)
+    )
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """Four nodes for one test."""
+    return start_cluster()
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory):
+    """Four nodes for all tests of a module, which must not inject faults."""
+    with run_temporary_cluster(tmp_path_factory.mktemp("cluster")) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="session")
+def secrets(tmp_path_factory):
+    """Pass its password_flags and tls_flags to start_cluster or start_gateway."""
+    return Secrets(tmp_path_factory.mktemp("secrets"))
+
+
+@pytest.fixture
+def start_gateway(exit_stack):
+    """A function that starts a gateway. It returns the RESP port; the HTTP port is the next."""
+
+    def start(cluster, *flags):
+        port = exit_stack.enter_context(reserve_port_block())
+        addresses = [f"--resp-address={LOOPBACK}:{port}", f"--http-address={LOOPBACK}:{port + 1}"]
+        exit_stack.enter_context(
+            run_in_background(PAIRKV, "gateway", "--seeds", cluster.get_seeds(), *addresses, *flags)
+        )
+        wait_until(lambda: is_port_open(port + 1))
+        return port
+
+    return start
