@@ -54,3 +54,8 @@ many requests in flight.
 
 A healthy call starts no timer. One timer tracks the earliest deadline and scans the calls when it
 fires, once per timeout. Another looks at the oldest request every 10 ms while any is outstanding.
+
+Against fake nodes that answer at once (8 nodes, 2,048 calls in flight, one client thread, mimalloc,
+a busy shared machine), three runs took 0.8 to 1.4 us of client CPU for a read and 2.2 to 4.1 us for
+a three-key write, including the caller's own work. The largest item, 16% of the profile, is the
+first access to a route in the 1 MB map. A compact route table would shrink that; it was not built.

@@ -1,0 +1,144 @@
+// The public Client on the real cluster in the directory $PAIRKV_CLUSTER_DIR.
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+#include <future>
+#include <thread>
+
+#include "cluster/local_cluster.h"
+#include "pairkv/client.h"
+
+namespace pairkv {
+namespace {
+
+constexpr int kThreadCount = 4;
+
+void RunThreads(const std::function<void(int)>& body) {
+  std::vector<std::jthread> threads;
+  for (int index = 0; index < kThreadCount; ++index) threads.emplace_back(body, index);
+}
+
+int64_t ParseBalance(const OperationResult& result) {
+  return result.found ? std::stoll(result.value) : 0;
+}
+
+class ClientClusterTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    const char* directory = std::getenv("PAIRKV_CLUSTER_DIR");
+    ASSERT_NE(directory, nullptr) << "PAIRKV_CLUSTER_DIR is not set";
+    cluster_ = LocalCluster::Open(directory);
+    ASSERT_TRUE(cluster_.ok()) << cluster_.status();
+    ClientOptions options{.timeout = std::chrono::seconds(30)};
+    for (const ProcessRecord& node : cluster_->nodes()) {
+      options.seed_addresses.push_back(cluster_->manifest().FormatAddress(node.port));
+    }
+    std::string error;
+    client_ = Client::Connect(options, error);
+    ASSERT_NE(client_, nullptr) << error;
+  }
+
+  int64_t ReadBalance(const std::string& key) {
+    return ParseBalance(client_->Get(key).results.at(0));
+  }
+
+  absl::StatusOr<LocalCluster> cluster_;
+  std::unique_ptr<Client> client_;
+};
+
+TEST(ClientConnectTest, RejectsInvalidOptions) {
+  std::string error;
+  EXPECT_EQ(Client::Connect({}, error), nullptr);
+  EXPECT_EQ(error, "seed_addresses is empty");
+}
+
+TEST_F(ClientClusterTest, StoresStringsAndHashes) {
+  const std::string key = "\xFFtbinary";
+  ASSERT_TRUE(client_->Set(key, "value").is_committed());
+  EXPECT_EQ(client_->Get(key).results.at(0).value, "value");
+  const Result result = client_->TryCommit(
+      Transaction().HashIncrement("bag", "gem", 3).HashCheckMin("bag", "gem", 3).HashGetAll("bag"));
+  EXPECT_EQ(result.results.at(2).items, (std::vector<std::string>{"gem", "3"}));
+  EXPECT_EQ(client_->Commit(Transaction().Increment(key, 1)).error, ErrorCode::kNotInteger);
+}
+
+TEST_F(ClientClusterTest, TokenAppliesOnceAcrossThreads) {
+  Transaction grant;
+  grant.Increment("grant:a", 5).Increment("grant:b", 7).SetToken("grant");
+  RunThreads([&](int) { EXPECT_EQ(client_->Commit(grant).results.at(1).number, 7); });
+  EXPECT_EQ(ReadBalance("grant:a"), 5);
+  EXPECT_EQ(client_->Commit(grant.Delete("grant:a")).error, ErrorCode::kTokenReused);
+}
+
+TEST_F(ClientClusterTest, TokenKeepsFirstFailure) {
+  Transaction purchase;
+  purchase.CheckMin("buyer", 1).Increment("buyer", -1).SetToken("purchase");
+  EXPECT_EQ(client_->Commit(purchase).outcome, Outcome::kCheckFailed);
+  ASSERT_TRUE(client_->Set("buyer", "1").is_committed());
+  EXPECT_EQ(client_->Commit(purchase).outcome, Outcome::kCheckFailed);
+  EXPECT_EQ(ReadBalance("buyer"), 1);
+}
+
+TEST_F(ClientClusterTest, UpdateLosesNoChange) {
+  constexpr int kUpdateCount = 25;
+  const auto move_coin = [](const std::vector<OperationResult>& values, Transaction& writes) {
+    writes.Set("from", std::to_string(ParseBalance(values[0]) - 1));
+    writes.Set("to", std::to_string(ParseBalance(values[1]) + 1));
+  };
+  RunThreads([&](int) {
+    for (int index = 0; index < kUpdateCount; ++index) {
+      EXPECT_TRUE(client_->Update({"from", "to"}, move_coin).is_committed());
+    }
+  });
+  EXPECT_EQ(ReadBalance("from"), -kThreadCount * kUpdateCount);
+  EXPECT_EQ(ReadBalance("to"), kThreadCount * kUpdateCount);
+}
+
+TEST_F(ClientClusterTest, DestructorWaitsForCallbacks) {
+  constexpr int kCallCount = 2000;
+  int committed_count = 0;
+  RunThreads([&](int thread_index) {
+    for (int index = 0; index < kCallCount; ++index) {
+      client_->CommitAsync(Transaction().Set(fmt::format("async:{}:{}", thread_index, index), "x"),
+                           [&](const Result& result) { committed_count += result.is_committed(); });
+    }
+  });
+  client_.reset();
+  EXPECT_EQ(committed_count, kThreadCount * kCallCount);
+}
+
+TEST_F(ClientClusterTest, BlockingCallInCallbackFailsInsteadOfDeadlocking) {
+  std::promise<ErrorCode> error;
+  client_->CommitAsync({}, [&](const Result&) { error.set_value(client_->Get("key").error); });
+  EXPECT_EQ(error.get_future().get(), ErrorCode::kInvalidOperation);
+  client_.reset();
+}
+
+TEST_F(ClientClusterTest, TradesApplyOnceAndAtomicallyThroughFailover) {
+  constexpr int kTradeCount = 200;
+  constexpr int kWalletCount = 16;
+  const auto get_wallet = [](int index) { return fmt::format("wallet:{}", index % kWalletCount); };
+  Transaction read_all;
+  for (int index = 0; index < kWalletCount; ++index) read_all.Get(get_wallet(index));
+  RunThreads([&](int thread_index) {
+    for (int index = 0; index < kTradeCount; ++index) {
+      if (thread_index == 0 && index == kTradeCount / 4) {
+        EXPECT_TRUE(cluster_->Stop(ProcessKind::kNode, 0, SIGKILL).ok());
+      }
+      Transaction trade;
+      trade.Increment(get_wallet(index), -1).Increment(get_wallet(index + thread_index + 1), 1);
+      EXPECT_EQ(GetOutcomeName(client_->Commit(trade.Increment("trades", 1)).outcome), "committed");
+      if (index % 20 != 0) continue;
+      const Result snapshot = client_->Commit(read_all);
+      EXPECT_TRUE(snapshot.is_committed());
+      int64_t sum = 0;
+      for (const OperationResult& wallet : snapshot.results) sum += ParseBalance(wallet);
+      EXPECT_EQ(sum, 0);
+    }
+  });
+  EXPECT_EQ(ReadBalance("trades"), kThreadCount * kTradeCount);
+}
+
+}  // namespace
+}  // namespace pairkv
