@@ -48,13 +48,14 @@ std::mt19937_64 CreateRandomGenerator() {
 
 class LinuxEventLoop final : public EventLoop {
  public:
-  LinuxEventLoop(EventLoopOptions options, TlsLayer tls, std::unique_ptr<Poller> poller,
-                 FileDescriptor wakeup)
+  LinuxEventLoop(EventLoopOptions options, std::optional<Endpoint> source, TlsLayer tls,
+                 std::unique_ptr<Poller> poller, FileDescriptor wakeup)
       : options_(std::move(options)),
         tls_(std::move(tls)),
         poller_(std::move(poller)),
         wakeup_(std::move(wakeup)),
-        wakeup_watcher_(*poller_, wakeup_.get(), [this] { RunPosted(); }) {
+        wakeup_watcher_(*poller_, wakeup_.get(), [this] { RunPosted(); }),
+        socket_context_{*this, *poller_, resolver_, socket_queue_, source} {
     const int error = wakeup_watcher_.SetEnabled(true);
     PAIRKV_CHECK(error == 0, "watching the eventfd failed: errno={}", error);
   }
@@ -222,12 +223,21 @@ class LinuxEventLoop final : public EventLoop {
 
   // Its threads call Post, so it is destroyed before the members above.
   Resolver resolver_{*this};
-  const SocketContext socket_context_{*this, *poller_, resolver_, socket_queue_};
+  const SocketContext socket_context_;
 };
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<EventLoop>> EventLoop::Create(const EventLoopOptions& options) {
+  std::optional<Endpoint> source;
+  if (!options.source_host.empty()) {
+    const Endpoints endpoints = ResolveAddress(options.source_host + ":0", /*allow_lookup=*/false);
+    if (!endpoints.ok()) {
+      return absl::InvalidArgumentError("source_host must be a numeric IP address: " +
+                                        std::string(endpoints.status().message()));
+    }
+    source = endpoints->front();
+  }
   absl::StatusOr<TlsLayer> tls = TlsLayer::Create(options.tls);
   if (!tls.ok()) return tls.status();
   absl::StatusOr<std::unique_ptr<Poller>> poller =
@@ -235,7 +245,7 @@ absl::StatusOr<std::unique_ptr<EventLoop>> EventLoop::Create(const EventLoopOpti
   if (!poller.ok()) return poller.status();
   FileDescriptor wakeup(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
   if (!wakeup.is_open()) return MakeSystemError(errno, "eventfd");
-  return std::make_unique<LinuxEventLoop>(options, *std::move(tls), *std::move(poller),
+  return std::make_unique<LinuxEventLoop>(options, source, *std::move(tls), *std::move(poller),
                                           std::move(wakeup));
 }
 

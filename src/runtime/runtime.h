@@ -45,7 +45,8 @@ class Connection {
   // While paused, OnData is not called. Resuming passes any unconsumed input again.
   virtual void SetReadingPaused(bool paused) = 0;
   // Fails the connection when connecting, or the peer's host acknowledging sent data or a
-  // keepalive, takes longer than `timeout`. A paused process on a reachable host acknowledges.
+  // keepalive, takes longer than `timeout`. A paused process on a reachable host acknowledges
+  // until its receive buffer is full.
   virtual void SetDeadPeerTimeout(Duration timeout) = 0;
 };
 

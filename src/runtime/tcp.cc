@@ -90,13 +90,20 @@ class TcpConnection final : public BufferedConnection, private Poller::Watcher {
       const Endpoint& endpoint = attempt_->endpoints[attempt_->next_endpoint_index++];
       CloseSocket();
       socket_ = OpenSocket(endpoint);
-      if (socket_.is_open() && (connect(socket_.get(), endpoint.address(), endpoint.length) == 0 ||
-                                errno == EINPROGRESS)) {
+      if (socket_.is_open() && BindToSource() &&
+          (connect(socket_.get(), endpoint.address(), endpoint.length) == 0 ||
+           errno == EINPROGRESS)) {
         return UpdateInterest();
       }
       last_error = errno;
     }
     Abort(MakeSystemError(last_error, "connect to " + attempt_->address));
+  }
+
+  bool BindToSource() {
+    if (!context_.source) return true;
+    SetSocketOption(socket_, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+    return bind(socket_.get(), context_.source->address(), context_.source->length) == 0;
   }
 
   // A connect to an unused local port can be given that port as its source, and then succeeds.

@@ -3,6 +3,7 @@
 #define PAIRKV_RUNTIME_TCP_H_
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "runtime/buffered_connection.h"
@@ -17,6 +18,7 @@ struct SocketContext {
   Poller& poller;
   Resolver& resolver;
   FlushQueue& flush_queue;
+  std::optional<Endpoint> source;  // Of outgoing connections.
 };
 
 std::unique_ptr<Connection> ConnectTcp(const SocketContext& context, const std::string& address);

@@ -132,5 +132,25 @@ TEST_F(EventLoopTest, AnUnansweredConnectTimesOut) {
   EXPECT_THAT(peers.back().close_reason->ToString(), testing::HasSubstr("timed out"));
 }
 
+TEST_F(EventLoopTest, OutgoingConnectionsUseTheSourceHost) {
+  EXPECT_TRUE(absl::IsInvalidArgument(EventLoop::Create({.source_host = "name"}).status()));
+  loop_ = EventLoop::Create({.source_host = "127.0.0.9"}).value();
+  const std::string address = "127.0.0.1:" + FindFreePort();
+  const Endpoint endpoint = ResolveAddress(address, /*allow_lookup=*/false)->front();
+  const FileDescriptor listener(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0));
+  ASSERT_EQ(bind(listener.get(), endpoint.address(), endpoint.length), 0);
+  ASSERT_EQ(listen(listener.get(), 1), 0);
+  RecordingPeer client;
+  client.Attach(loop_->Connect(address));
+  sockaddr_in source{};
+  ASSERT_TRUE(RunUntil([&] {
+    socklen_t length = sizeof(source);
+    const FileDescriptor accepted(
+        accept(listener.get(), reinterpret_cast<sockaddr*>(&source), &length));
+    return source.sin_family == AF_INET;
+  }));
+  EXPECT_EQ(ntohl(source.sin_addr.s_addr), INADDR_LOOPBACK + 8);
+}
+
 }  // namespace
 }  // namespace pairkv

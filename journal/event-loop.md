@@ -1,0 +1,65 @@
+# The event loop
+
+## Problem
+Operations per server CPU-second depend on system calls and wakeups. A node also has thousands of
+mostly idle connections, and starts and cancels timers for most requests.
+
+## Options measured
+`event_loop_benchmark` runs a 64-byte echo server on one thread, over loopback, on a 32-core virtual
+machine with a load average of 7-11 from other work. Each cell is the median of three 1 s runs.
+Runs of one cell often differ by 20% and at worst by 80%, so small differences mean nothing.
+
+System calls for about 1,300 requests on 16 connections (`strace -c`):
+
+| Loop | Waits | Receives | Sends |
+| --- | --- | --- | --- |
+| Asio 1.22, `async_read_some` | 867 | 2,591, of which 1,284 gave `EAGAIN` | 1,307 |
+| epoll | 962 | 1,300 | 1,300 |
+| io_uring, multishot receive | 2,080 `io_uring_enter` in all | | |
+
+Server CPU in us per request, with one request in flight on each connection:
+
+| Connections | Asio | epoll | io_uring | epoll, 100 us moderation | epoll, 300 us moderation |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 43.5 | 44.2 | 47.8 | 43.9 | 42.2 |
+| 16 | 12.8 | 12.4 | 11.6 | 10.8 | 15.0, at half the throughput |
+| 128 | 10.6 | 11.2 | 10.5 | 9.4 | 10.2 |
+| 2,048 | 17.6 | 21.7 | 18.1 | 20.2 | 23.5 |
+
+With an open-loop load; the mean latency in us is in parentheses:
+
+| Connections, requests/s | Asio | epoll | io_uring | 100 us moderation | 300 us moderation |
+| --- | --- | --- | --- | --- | --- |
+| 16, 5,000 | 37.2 (131) | 37.9 (133) | 36.5 (126) | 34.4 (112) | 35.6 (135) |
+| 16, 40,000 | 14.8 (86) | 15.4 (113) | 16.0 (118) | 16.4 (229) | 12.3 (350) |
+| 1,000, 10,000 | 31.7 (115) | 32.9 (123) | 35.5 (148) | 35.7 (209) | 34.3 (395) |
+
+## What the numbers say
+- **A wrong guess: that Asio's extra `recv` would show in CPU time.** It doubles the receive calls,
+  but Asio was no slower, and faster with 2,048 connections. A request costs about 10 us in a
+  saturated loop and 35-45 us when it needs its own wakeup; a failed `recv` is negligible beside
+  that. The loop was written on epoll before this measurement. It stays because the same small
+  interface also admits io_uring and moderation, and because it controls the order of input, timers
+  and output, not because it is faster.
+- **io_uring** used 17% less CPU than epoll with 2,048 saturated connections, and was within 9%
+  either way elsewhere. It needs Linux 6.0, 4 MiB of buffers per process, and is often refused in
+  containers. So epoll is the default, and `use_io_uring_for_network` selects the other.
+  `IORING_SETUP_DEFER_TASKRUN` was not tried: it ties a ring to one thread, and a loop may be created
+  and run on different threads.
+- **Moderation** (`poll_interval`) at 300 us saved 20% at 40,000 requests/s on 16 connections, where
+  several requests then share a `recv` and a `send`, and tripled the latency. With one request per
+  connection it saved nothing. A timed sleep is itself a wakeup. It is off by default. The echo
+  server has no disk sync to amortize, so a node may gain more; that has not been measured here.
+  A sleep that collects fewer than two events suspends moderation for 50 intervals, which is why
+  one sequential caller is not slowed.
+
+## Other decisions
+- Timers are a slab and an indexed heap behind the timeout of `epoll_pwait2`: no allocation and no
+  system call per timer.
+- After a pause of the process, a timeout must not overtake the reply that is already in the socket.
+  An interrupted wait polls again, the event array has room for every descriptor, and a wait that
+  returns over 10 ms late postpones the newly expired timers by one poll.
+- Connections share one receive buffer and borrow output buffers, so an idle one holds neither.
+- Pausing a connection makes no system call unless input arrives during the pause.
+- `TCP_USER_TIMEOUT` also expires while the peer's receive window stays closed. A connection to a
+  paused process therefore survives only until the socket buffers are full.
