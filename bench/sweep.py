@@ -84,7 +84,10 @@ def measure_sweep(target: Target, options: argparse.Namespace, arguments: list[s
 
 def main() -> None:
     options, arguments = parse_arguments()
-    arguments += [f"--accounts-per-node={options.accounts_per_node}", f"--threads={options.threads}"]
+    arguments += [
+        f"--accounts-per-node={options.accounts_per_node}",
+        f"--threads={options.threads}",
+    ]
     options.output_directory.mkdir(parents=True, exist_ok=True)
     with start_pairkv(options) as target:
         data = measure_sweep(target, options, arguments)

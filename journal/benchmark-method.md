@@ -1,0 +1,82 @@
+# How the benchmark measures
+
+The benchmark has to be harder to fool than the system is to speed up. Each section is one way in
+which a simpler design would have given a flattering or a meaningless figure. Figures are from a
+32-core machine that was also compiling and testing, so they show orders of magnitude only.
+
+## Plain writes against the audit
+20% of operations are blind overwrites, and the audit needs coins and items to be conserved. A blind
+write to a traded key destroys whatever the trades put there. Options, compared on paper:
+
+| Option | Why not |
+| --- | --- |
+| A third key per account for plain writes | Changes the data size and the key count of the main job |
+| Writes return the previous value, and the client books the difference | The reply and the replicated result grow by a whole value, and one unknown outcome leaves the books open |
+| Writes become read-modify-write | They would be one-key trades, at twice the cost |
+| **Every fourth account gets the plain writes and never trades** | Chosen |
+
+A trade writes three keys on average, so a 3:1 split gives both kinds of account the same write
+rate per key, with the same sizes. What it leaves out: a plain write never meets a trade's lock.
+`pairkv chaos` covers that case for correctness.
+
+Guild banks have the same problem. Dropping their plain writes would cut their write rate from 60 to
+30 a second at full size, so trades take over that share: 10% of trades are hot, not 5%. That is
+stricter than the job's description, because a hot trade can be late and a hot write is not counted.
+
+## Skew
+"Players are chosen unevenly" leaves the exponent open, and it decides the result. At 40M accounts
+and 300,000 ops/s, a guild bank sees 150 operations a second. The busiest player, by calculation:
+
+| Exponent | Operations a second |
+| --- | --- |
+| 0.5 | about 20 |
+| 0.6 | about 100 |
+| 0.7 | about 400 |
+| 0.99 (YCSB's) | about 10,000 |
+
+At 0.99 the job would measure one account, not the banks. 0.6 is the largest tenth that keeps the
+banks hottest, and a unit test holds it there. The distribution is the inverse CDF of a continuous
+power law: one `pow`, no table of 40M entries.
+
+This does not scale down. With 500,000 accounts and 2,048 concurrent operations against asynchronous
+Valkey, ordinary trades had a p50 of 3.6 ms but a p99.9 of 1,400 ms, and 88 of 225,551 trades ran
+out of time on version checks. The likely cause is that the top players are asked for more trades a
+second than one read and one commit in sequence allow. Both systems get the same workload; `--skew 0`
+removes the effect.
+
+## What a failure costs
+An operation refused in 10 us would improve every percentile. So an operation that did not commit
+is recorded as taking at least the timeout, and one that the generator could not send is late too.
+Throughput counts by completion time: by intended time, a backlog that drains after the run would
+be credited to it. The generator reads the real clock, since the event loop's cached time would hide
+its own lag.
+
+## What the audit cannot see
+Conservation misses a trade that is lost or applied twice as a whole. Each versioned record
+therefore counts its trades, and the sum must lie between the committed writes and those plus the
+unknown ones. The unit tests run the whole benchmark against an in-memory store with six planted
+defects; for "acknowledge and drop every trade", the totals are conserved and this count fails.
+Guarded trades have no such counter, so they rely on the version checks and the sampled history.
+
+Guarded balances must be plain integers, with no room for a checksum. Their low 16 bits are a tag
+from the key, and increments are multiples of 65,536. Making inventories plain integers as well
+would have removed most of the data and shortened every failover copy, so they are hashes.
+
+## A fair Valkey
+`WAITAOF` blocks its connection. Appending it to every event-loop iteration's commands would queue
+many small batches, each with its own sync, so the client keeps one batch in flight and lets the
+next one grow. Whether reads should share that connection was not obvious, so both are measured.
+Valkey 9.1, 200,000 accounts, 100 B values, 4 threads, one 3 s run each:
+
+| Mode | 128: ops/s | per server CPU-second | 2,048: ops/s | per server CPU-second |
+| --- | --- | --- | --- | --- |
+| `synced` | 23,317 | 12,178 | 126,253 | 42,578 |
+| `synced-writes` | 32,068 | 14,945 | 82,431 | 42,242 |
+| `async` | 254,046 | 59,219 | 227,883 | 58,846 |
+
+Neither synced mode wins at both loads, so the script runs both; compare with the better one.
+
+## The generator's cost
+The budget is 12 us an operation (1,000,000 ops/s on 12 cores). Against Valkey it took 7.8 us at
+282,000 ops/s, including a trade's extra reads and the kernel's share. The profile was flat, with
+allocation first at 9%, so it was left alone.
