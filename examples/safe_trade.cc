@@ -25,6 +25,7 @@ pairkv::Result BuySword(pairkv::Client& client, const std::string& token) {
   pairkv::Result result = client.Commit(trade);
   for (int count = 1; count < kMaxSendCount && result.outcome == pairkv::Outcome::kUnknown;
        ++count) {
+    std::cerr << "no definite answer, sending again\n";
     result = client.Commit(trade);
   }
   return result;

@@ -25,7 +25,10 @@ async function sendTrade(client, token) {
 // Returns the exit status.
 async function buySword(client, token) {
   for (let sendIndex = 0; sendIndex < MAX_SEND_COUNT; sendIndex++) {
-    await sleep(100 * sendIndex);
+    if (sendIndex > 0) {
+      console.error("no definite answer, sending again");
+      await sleep(100 * sendIndex);
+    }
     try {
       console.log(`committed, balance ${await sendTrade(client, token)}`);
       return 0;

@@ -26,7 +26,9 @@ def send_trade(client: redis.Redis, token: str) -> int:
 def main() -> int:
     client = redis.Redis(host="127.0.0.1", port=int(sys.argv[1]), socket_timeout=5)
     for send_index in range(MAX_SEND_COUNT):
-        time.sleep(0.1 * send_index)
+        if send_index > 0:
+            print("no definite answer, sending again", file=sys.stderr)
+            time.sleep(0.1 * send_index)
         try:
             print(f"committed, balance {send_trade(client, sys.argv[2])}")
         except (redis.ConnectionError, redis.TimeoutError):

@@ -178,11 +178,11 @@ void Pipeline::HandleResult(const Batch& batch, const Result& result) {
   --running_count_;
   is_exclusive_call_running_ = false;
   on_progress_();
-  const bool is_inconclusive = result.outcome == Outcome::kUnavailable ||
-                               result.outcome == Outcome::kUnknown ||
-                               result.outcome == Outcome::kConflict;
-  if (is_inconclusive && server_.runtime.GetTime() + kLateTaskTimeout >= batch[0]->deadline &&
-      (batch.size() == 1 || result.outcome != Outcome::kConflict)) {
+  const bool is_conflict_retried = batch.size() == 1 && batch[0]->task.plan.retry_conflicts;
+  const bool is_stalled = result.outcome == Outcome::kUnavailable ||
+                          result.outcome == Outcome::kUnknown ||
+                          (result.outcome == Outcome::kConflict && is_conflict_retried);
+  if (is_stalled && server_.runtime.GetTime() + kLateTaskTimeout >= batch[0]->deadline) {
     HandleTimeout();
   }
 
