@@ -62,6 +62,12 @@ def shared_cluster(tmp_path_factory):
         yield cluster
 
 
+@pytest.fixture
+def resp_port(shared_cluster):
+    """The RESP port of one node of shared_cluster."""
+    return shared_cluster.nodes[0]["resp_port"]
+
+
 @pytest.fixture(scope="session")
 def secrets(tmp_path_factory):
     """Pass its password_flags and tls_flags to start_cluster or start_gateway."""

@@ -32,7 +32,16 @@ MULTI_TEMPLATES = ["SET k v", "SETNX k v", "DEL k k", "MGET k k", "MSET k v k v"
 
 @pytest.fixture
 def redis_port(tmp_path, base_port):
-    arguments = ["--port", str(base_port), "--bind", "127.0.0.1", "--save", "", "--dir", str(tmp_path)]
+    arguments = [
+        "--port",
+        str(base_port),
+        "--bind",
+        "127.0.0.1",
+        "--save",
+        "",
+        "--dir",
+        str(tmp_path),
+    ]
     with run_in_background("redis-server", *arguments):
         wait_until(lambda: is_port_open(base_port))
         yield base_port

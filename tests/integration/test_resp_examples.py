@@ -7,7 +7,14 @@ import threading
 
 import pytest
 from harness import PAIRKV, REPOSITORY
-from resp_support import RECENT_PYTHON, get_resp_ports, RespConnection, run_node_script, run_program, run_proxy
+from resp_support import (
+    RECENT_PYTHON,
+    RespConnection,
+    get_resp_ports,
+    run_node_script,
+    run_program,
+    run_proxy,
+)
 
 EXAMPLES = REPOSITORY / "examples"
 NATIVE_REPLY_TYPE = 11
@@ -70,7 +77,10 @@ def run_example(language, address, token):
 def test_trade_applies_once_when_its_reply_is_lost(shared_cluster, resp_port, language):
     has_dropped = threading.Event()
     start_proxy = run_native_proxies if language == "cpp" else run_resp_proxy
-    with RespConnection(resp_port) as connection, start_proxy(shared_cluster, has_dropped) as address:
+    with (
+        RespConnection(resp_port) as connection,
+        start_proxy(shared_cluster, has_dropped) as address,
+    ):
 
         def trade(order):
             result = run_example(language, address, f"{language}-{order}")
