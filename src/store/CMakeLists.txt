@@ -1,0 +1,1 @@
+pairkv_add_module(store pairkv_protocol)

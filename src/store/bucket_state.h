@@ -1,0 +1,94 @@
+// One copy of a bucket: the deterministic state machine that its log entries drive.
+#ifndef PAIRKV_STORE_BUCKET_STATE_H_
+#define PAIRKV_STORE_BUCKET_STATE_H_
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "absl/container/btree_map.h"
+#include "protocol/cluster_map.h"
+#include "store/key_table.h"
+#include "store/log_entry.h"
+#include "store/result_log.h"
+
+namespace pairkv {
+
+// Past this size a bucket accepts only reads and deletions, so that its image stays copyable.
+inline constexpr size_t kMaxBucketBytes = size_t{256} << 20U;
+
+// A participant's part of an undecided transaction. It holds the locks on its keys.
+struct PreparedWrite {
+  // Of the prepare entry. It becomes the version of the written keys, because the index of the
+  // commit entry can change in a failover after a reader has seen the values.
+  LogIndex index = 0;
+  std::string encoded_entry;
+  PrepareEntry entry;  // Refers to `encoded_entry`.
+
+  // Not replicated; only the primary uses them.
+  Time prepare_time{};
+  Time query_time{};
+};
+
+// A commit decision that some participant may not have applied durably yet.
+struct OutcomeRecord {
+  CommitDecision decision;
+  std::string results;  // Only with CommitDecision::shares_results.
+
+  // Not replicated; only the primary uses them.
+  bool is_durable = false;  // On both members, so it may be announced.
+  Time announce_time{};
+  BucketList unacknowledged;
+};
+
+class BucketState {
+ public:
+  using PreparedWrites = absl::btree_map<AttemptId, std::unique_ptr<PreparedWrite>>;
+  using Outcomes = absl::btree_map<AttemptId, std::unique_ptr<OutcomeRecord>>;
+
+  // Returns null if `image` is malformed.
+  static std::unique_ptr<BucketState> DecodeImage(std::string_view image);
+  void EncodeImage(ByteBuffer& output) const;
+  // Equal for equal copies.
+  uint64_t ComputeDigest() const;
+
+  // Applies the next entry. Returns false, and changes nothing, if `entry` is malformed.
+  [[nodiscard]] bool Apply(std::string_view entry);
+
+  const CopyPosition& position() const { return position_; }
+  const KeyTable& table() const { return table_; }
+  const ResultLog& results() const { return results_; }
+  const PreparedWrites& prepared_writes() const { return prepared_writes_; }
+  const Outcomes& outcomes() const { return outcomes_; }
+  size_t GetDataBytes() const { return table_.byte_count() + pending_bytes_; }
+  size_t GetImageBytes() const { return GetDataBytes() + results_.byte_count(); }
+
+  // Returns the prepared write that locks `key`, or null.
+  PreparedWrite* FindLock(std::string_view key) const;
+
+ private:
+  template <typename Entry>
+  bool DecodeAndApply(std::string_view fields);
+  bool ApplyEntry(const MarkerEntry& entry);
+  bool ApplyEntry(const WriteEntry& entry);
+  bool ApplyEntry(const ResolveEntry& entry);
+  bool ApplyEntry(const ForgetEntry& entry);
+  bool ApplyEntry(const TrimResultsEntry& entry);
+
+  bool AddPreparedWrite(std::string_view fields, LogIndex index);
+  void AddOutcome(const CommitDecision& decision, std::string_view results);
+  void ApplyMutations(std::string_view mutations, LogIndex version, std::string_view results);
+  void EncodeMetadata(Encoder& encoder) const;
+
+  CopyPosition position_;
+  absl::btree_map<std::string_view, PreparedWrite*> locks_;
+  size_t pending_bytes_ = 0;  // Of prepared writes and outcomes.
+  KeyTable table_;
+  ResultLog results_;
+  PreparedWrites prepared_writes_;
+  Outcomes outcomes_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_STORE_BUCKET_STATE_H_

@@ -1,0 +1,355 @@
+#include "store/evaluator.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "protocol/keys.h"
+
+namespace pairkv {
+namespace {
+
+constexpr size_t kMaxLinearSearchKeys = 8;
+constexpr size_t kMaxIdleBufferBytes = size_t{1} << 20U;
+
+// Accepts only the canonical decimal form, as Redis does. An absent value counts as 0.
+std::optional<int64_t> ParseInteger(std::optional<std::string_view> text) {
+  if (!text || *text == "0") return 0;
+  if (text->starts_with('0') || text->starts_with("-0")) return std::nullopt;
+  int64_t value = 0;
+  const char* end = text->data() + text->size();
+  const auto [next, error] = std::from_chars(text->data(), end, value);
+  if (error != std::errc() || next != end) return std::nullopt;
+  return value;
+}
+
+bool HasFlag(const OperationView& operation, OpFlag flag) { return (operation.flags & flag) != 0; }
+
+// Returns the type that an existing key must have for `operation`, or kNone for any.
+ValueType GetRequiredType(const OperationView& operation) {
+  if (IsCheck(operation.code) && HasFlag(operation, kOnField)) return ValueType::kHash;
+  switch (operation.code) {
+    case OpCode::kGet:
+      return HasFlag(operation, kIgnoreWrongType) ? ValueType::kNone : ValueType::kString;
+    case OpCode::kSet:
+    case OpCode::kDelete:
+      return HasFlag(operation, kReturnPrevious) ? ValueType::kString : ValueType::kNone;
+    case OpCode::kGetLength:
+    case OpCode::kCheckEqual:
+    case OpCode::kCheckMin:
+    case OpCode::kCheckMax:
+    case OpCode::kIncrement:
+    case OpCode::kAppend:
+      return ValueType::kString;
+    case OpCode::kHashGet:
+    case OpCode::kHashExists:
+    case OpCode::kHashGetAll:
+    case OpCode::kHashLength:
+    case OpCode::kHashSet:
+    case OpCode::kHashDelete:
+    case OpCode::kHashIncrement:
+      return ValueType::kHash;
+    default:
+      return ValueType::kNone;
+  }
+}
+
+bool CanGrowBucket(OpCode code) {
+  return IsWrite(code) && code != OpCode::kDelete && code != OpCode::kHashDelete &&
+         code != OpCode::kExpire && code != OpCode::kPersist;
+}
+
+ErrorCode ValidateOperation(const OperationView& operation) {
+  if (operation.code > OpCode::kStoreResults) return ErrorCode::kInvalidOperation;
+  const bool is_token = IsTokenKey(operation.key);
+  if (operation.code == OpCode::kStoreResults && !is_token) return ErrorCode::kInvalidOperation;
+  const size_t key_bytes =
+      is_token ? operation.key.size() - kTokenPrefix.size() : UnescapeKey(operation.key).size();
+  if (key_bytes > kMaxKeyBytes || operation.field.size() > kMaxKeyBytes) {
+    return ErrorCode::kKeyTooLarge;
+  }
+  // A token may store a failed check, whose current value has the full size.
+  const size_t max_value_bytes = kMaxValueBytes + (is_token ? kMaxKeyBytes : 0);
+  return operation.value.size() > max_value_bytes ? ErrorCode::kValueTooLarge : ErrorCode::kNone;
+}
+
+}  // namespace
+
+Verdict ValidateOperations(OperationSpan operations) {
+  size_t byte_count = 0;
+  size_t token_operation_count = 0;
+  for (uint32_t index = 0; index < operations.size(); ++index) {
+    const OperationView& operation = operations[index];
+    ErrorCode error = ValidateOperation(operation);
+    // The two operations that the client adds for a token do not count against the limits.
+    if (IsTokenKey(operation.key) && token_operation_count < 2) {
+      ++token_operation_count;
+    } else {
+      byte_count +=
+          UnescapeKey(operation.key).size() + operation.field.size() + operation.value.size();
+    }
+    if (error == ErrorCode::kNone && (byte_count > kMaxTransactionBytes ||
+                                      index >= kMaxOperationCount + token_operation_count)) {
+      error = ErrorCode::kTransactionTooLarge;
+    }
+    if (error != ErrorCode::kNone) return {ReplyCode::kInvalid, error, index};
+  }
+  return {};
+}
+
+Evaluation Evaluator::Evaluate(const BucketState& state, OperationSpan operations,
+                               uint64_t now_ms) {
+  state_ = &state;
+  now_ms_ = now_ms;
+  read_stamp_ = 0;
+  keys_.clear();
+  if (!key_indexes_.empty()) key_indexes_.clear();
+  sums_.clear();
+  results_.Reset(kMaxIdleBufferBytes);
+  mutations_.Reset(kMaxIdleBufferBytes);
+
+  const bool is_bucket_full = state.GetDataBytes() > kMaxBucketBytes;
+  for (uint32_t index = 0; index < operations.size(); ++index) {
+    const OperationView& operation = operations[index];
+    StagedKey& key = GetStagedKey(operation.key);
+    ResultView result{.found = key.exists(), .version = key.version()};
+    result.heat = heat_tracker_.Observe(operation.key, IsWrite(operation.code), now_ms);
+    const ValueType required_type = GetRequiredType(operation);
+    bool has_passed = true;
+    ErrorCode error = ErrorCode::kNone;
+    if (key.exists() && required_type != ValueType::kNone && required_type != key.type()) {
+      error = ErrorCode::kWrongType;
+    } else if (is_bucket_full && CanGrowBucket(operation.code)) {
+      error = ErrorCode::kBucketFull;
+    } else if (IsWrite(operation.code)) {
+      error = EvaluateWrite(operation, key, result);
+      result.version = key.version();
+    } else if (IsCheck(operation.code)) {
+      error = EvaluateCheck(operation, key, result, has_passed);
+    } else {
+      error = EvaluateRead(operation, key, result);
+    }
+    if (results_.size() + result.value.size() > kMaxResultBytes) error = ErrorCode::kResultTooLarge;
+    if (error != ErrorCode::kNone)
+      return {{ReplyCode::kInvalid, error, index}, {}, {}, read_stamp_};
+    if (!has_passed) results_.Clear();
+    Encoder(results_).Write(result);
+    if (!has_passed) {
+      return {{ReplyCode::kCheckFailed, ErrorCode::kNone, index}, results_.view(), {}, read_stamp_};
+    }
+  }
+  return {{}, results_.view(), mutations_.view(), read_stamp_};
+}
+
+StagedKey& Evaluator::GetStagedKey(std::string_view key) {
+  if (keys_.size() < kMaxLinearSearchKeys) {
+    for (StagedKey& staged : keys_) {
+      if (staged.key() == key) return staged;
+    }
+  } else {
+    for (size_t index = key_indexes_.size(); index < keys_.size(); ++index) {
+      key_indexes_.emplace(keys_[index].key(), index);
+    }
+    if (const auto iterator = key_indexes_.find(key); iterator != key_indexes_.end()) {
+      return keys_[iterator->second];
+    }
+  }
+  const KeyTable& table = state_->table();
+  StagedKey& staged = keys_.emplace_back(key, table.Find(key));
+  read_stamp_ =
+      std::max(read_stamp_, staged.exists() ? staged.version() : table.last_delete_version());
+  return staged;
+}
+
+ErrorCode Evaluator::EvaluateRead(const OperationView& operation, StagedKey& key,
+                                  ResultView& result) {
+  switch (operation.code) {
+    case OpCode::kGet:
+      result.found = key.type() == ValueType::kString;
+      result.value = key.GetString();
+      break;
+    case OpCode::kGetType:
+      result.number = static_cast<int64_t>(key.type());
+      break;
+    case OpCode::kGetLength:
+      result.number = static_cast<int64_t>(key.value_bytes());
+      break;
+    case OpCode::kGetTtl:
+      result.number = key.expiry_ms() == 0 ? -1 : static_cast<int64_t>(key.expiry_ms() - now_ms_);
+      break;
+    case OpCode::kHashGet:
+    case OpCode::kHashExists: {
+      const std::optional<std::string_view> value = key.FindField(operation.field);
+      result.found = value.has_value();
+      if (value && operation.code == OpCode::kHashGet) result.value = *value;
+      break;
+    }
+    case OpCode::kHashGetAll: {
+      result_value_.Reset(kMaxIdleBufferBytes);
+      Encoder encoder(result_value_);
+      key.EncodeFields(encoder);
+      result.value = result_value_.view();
+      break;
+    }
+    case OpCode::kHashLength:
+      result.number = static_cast<int64_t>(key.field_count());
+      break;
+    default:
+      return ErrorCode::kInvalidOperation;
+  }
+  return ErrorCode::kNone;
+}
+
+ErrorCode Evaluator::EvaluateCheck(const OperationView& operation, StagedKey& key,
+                                   ResultView& result, bool& has_passed) {
+  std::optional<std::string_view> value;
+  if (HasFlag(operation, kOnField)) {
+    value = key.FindField(operation.field);
+    result.found = value.has_value();
+    if (!value) result.version = 0;
+  } else if (key.exists()) {
+    value = key.GetString();
+  }
+  switch (operation.code) {
+    case OpCode::kCheckVersion:
+      has_passed = result.version == static_cast<uint64_t>(operation.number);
+      break;
+    case OpCode::kCheckEqual:
+      has_passed = value == operation.value;
+      break;
+    case OpCode::kCheckExists:
+    case OpCode::kCheckAbsent:
+      has_passed = result.found == (operation.code == OpCode::kCheckExists);
+      break;
+    default: {
+      const std::optional<int64_t> integer = ParseInteger(value);
+      if (!integer) return ErrorCode::kNotInteger;
+      has_passed = operation.code == OpCode::kCheckMin ? *integer >= operation.number
+                                                       : *integer <= operation.number;
+    }
+  }
+  if (!has_passed && value) result.value = *value;
+  return ErrorCode::kNone;
+}
+
+ErrorCode Evaluator::EvaluateWrite(const OperationView& operation, StagedKey& key,
+                                   ResultView& result) {
+  switch (operation.code) {
+    case OpCode::kSet:
+    case OpCode::kStoreResults:
+      return EvaluateSet(operation, key, result);
+    case OpCode::kDelete:
+      if (HasFlag(operation, kReturnPrevious)) ReturnPrevious(key, result);
+      if (key.exists()) Emit(key, {MutationType::kDelete, operation.key});
+      return ErrorCode::kNone;
+    case OpCode::kIncrement: {
+      std::string_view sum;
+      const ErrorCode error =
+          AddInteger(key.exists() ? std::optional(key.GetString()) : std::nullopt, operation.number,
+                     result.number, sum);
+      if (error == ErrorCode::kNone) {
+        Emit(key, {MutationType::kPut, operation.key, {}, sum, key.expiry_ms()});
+      }
+      return error;
+    }
+    case OpCode::kAppend:
+      if (key.value_bytes() + operation.value.size() > kMaxValueBytes) {
+        return ErrorCode::kValueTooLarge;
+      }
+      Emit(key, {MutationType::kAppend, operation.key, {}, operation.value});
+      result.number = static_cast<int64_t>(key.value_bytes());
+      return ErrorCode::kNone;
+    case OpCode::kExpire:
+      return EvaluateExpire(operation, key, result);
+    case OpCode::kPersist:
+      result.number = key.expiry_ms() != 0 ? 1 : 0;
+      if (key.expiry_ms() != 0) Emit(key, {MutationType::kSetExpiry, operation.key});
+      return ErrorCode::kNone;
+    default:
+      return EvaluateHashWrite(operation, key, result);
+  }
+}
+
+ErrorCode Evaluator::EvaluateSet(const OperationView& operation, StagedKey& key,
+                                 ResultView& result) {
+  std::optional<int64_t> expiry_ms = HasFlag(operation, kKeepTtl) ? key.expiry_ms() : 0;
+  if (operation.number != 0) expiry_ms = ComputeExpiry(operation);
+  if (operation.number < 0 || !expiry_ms) return ErrorCode::kInvalidOperation;
+  if (HasFlag(operation, kReturnPrevious)) ReturnPrevious(key, result);
+  if (HasFlag(operation, key.exists() ? kIfAbsent : kIfPresent)) return ErrorCode::kNone;
+  result.number = 1;
+  if (*expiry_ms != 0 && static_cast<uint64_t>(*expiry_ms) <= now_ms_) {
+    Emit(key, {MutationType::kDelete, operation.key});
+  } else {
+    Emit(key, {operation.code == OpCode::kSet ? MutationType::kPut : MutationType::kPutWithResults,
+               operation.key,
+               {},
+               operation.value,
+               static_cast<uint64_t>(*expiry_ms)});
+  }
+  return ErrorCode::kNone;
+}
+
+ErrorCode Evaluator::EvaluateExpire(const OperationView& operation, StagedKey& key,
+                                    ResultView& result) {
+  const std::optional<int64_t> expiry_ms = ComputeExpiry(operation);
+  if (!expiry_ms) return ErrorCode::kInvalidOperation;
+  if (!key.exists()) return ErrorCode::kNone;
+  result.number = 1;
+  if (*expiry_ms <= static_cast<int64_t>(now_ms_)) {
+    Emit(key, {MutationType::kDelete, operation.key});
+  } else {
+    Emit(key, {MutationType::kSetExpiry, operation.key, {}, {}, static_cast<uint64_t>(*expiry_ms)});
+  }
+  return ErrorCode::kNone;
+}
+
+ErrorCode Evaluator::EvaluateHashWrite(const OperationView& operation, StagedKey& key,
+                                       ResultView& result) {
+  const std::optional<std::string_view> previous = key.FindField(operation.field);
+  result.found = previous.has_value();
+  if (operation.code == OpCode::kHashDelete) {
+    if (previous) Emit(key, {MutationType::kHashDelete, operation.key, operation.field});
+    return ErrorCode::kNone;
+  }
+  std::string_view value = operation.value;
+  if (operation.code == OpCode::kHashIncrement) {
+    const ErrorCode error = AddInteger(previous, operation.number, result.number, value);
+    if (error != ErrorCode::kNone) return error;
+  } else if (previous && HasFlag(operation, kIfAbsent)) {
+    return ErrorCode::kNone;
+  } else {
+    result.number = 1;
+  }
+  Emit(key, {MutationType::kHashPut, operation.key, operation.field, value});
+  return key.value_bytes() > kMaxValueBytes ? ErrorCode::kValueTooLarge : ErrorCode::kNone;
+}
+
+ErrorCode Evaluator::AddInteger(std::optional<std::string_view> text, int64_t addend, int64_t& sum,
+                                std::string_view& sum_text) {
+  const std::optional<int64_t> integer = ParseInteger(text);
+  if (!integer) return ErrorCode::kNotInteger;
+  if (__builtin_add_overflow(*integer, addend, &sum)) return ErrorCode::kOverflow;
+  sum_text = sums_.emplace_front(std::to_string(sum));
+  return ErrorCode::kNone;
+}
+
+std::optional<int64_t> Evaluator::ComputeExpiry(const OperationView& operation) const {
+  const auto base_ms = static_cast<int64_t>(HasFlag(operation, kAbsoluteTime) ? 0 : now_ms_);
+  int64_t expiry_ms = 0;
+  if (__builtin_add_overflow(base_ms, operation.number, &expiry_ms)) return std::nullopt;
+  return expiry_ms;
+}
+
+// Copies the value, because staging the write may free it.
+void Evaluator::ReturnPrevious(StagedKey& key, ResultView& result) {
+  result_value_.Reset(kMaxIdleBufferBytes);
+  result_value_.Append(key.GetString());
+  result.value = result_value_.view();
+}
+
+void Evaluator::Emit(StagedKey& key, const Mutation& mutation) {
+  Encoder(mutations_).Write(mutation);
+  key.Stage(mutation, state_->position().index + 1);
+}
+
+}  // namespace pairkv

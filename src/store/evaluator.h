@@ -1,0 +1,82 @@
+// Turns operations on one bucket into results and mutations, without changing the bucket.
+#ifndef PAIRKV_STORE_EVALUATOR_H_
+#define PAIRKV_STORE_EVALUATOR_H_
+
+#include <forward_list>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "protocol/client_messages.h"
+#include "store/bucket_state.h"
+#include "store/heat_tracker.h"
+#include "store/staged_key.h"
+
+namespace pairkv {
+
+using OperationSpan = std::span<const OperationView>;
+
+// How a request, or its part in one bucket, ended.
+struct Verdict {
+  ReplyCode code = ReplyCode::kOk;
+  ErrorCode error = ErrorCode::kNone;
+  uint32_t failed_index = 0;
+  PAIRKV_FIELDS(code, error, failed_index)
+
+  bool ok() const { return code == ReplyCode::kOk; }
+};
+
+// Its views are valid until the next evaluation.
+struct Evaluation {
+  Verdict verdict;
+  std::string_view body;  // As Reply::body for `verdict`.
+  std::string_view mutations;
+  uint64_t read_stamp = 0;
+};
+
+// Checks what does not depend on stored data: codes, sizes and counts.
+Verdict ValidateOperations(OperationSpan operations);
+
+class Evaluator {
+ public:
+  // `operations` are valid, and none of their keys is locked or expired. Written keys get the
+  // index of the bucket's next entry as their version.
+  Evaluation Evaluate(const BucketState& state, OperationSpan operations, uint64_t now_ms);
+
+  HeatTracker& heat_tracker() { return heat_tracker_; }
+
+ private:
+  StagedKey& GetStagedKey(std::string_view key);
+  ErrorCode EvaluateRead(const OperationView& operation, StagedKey& key, ResultView& result);
+  ErrorCode EvaluateCheck(const OperationView& operation, StagedKey& key, ResultView& result,
+                          bool& has_passed);
+  ErrorCode EvaluateWrite(const OperationView& operation, StagedKey& key, ResultView& result);
+  ErrorCode EvaluateSet(const OperationView& operation, StagedKey& key, ResultView& result);
+  ErrorCode EvaluateExpire(const OperationView& operation, StagedKey& key, ResultView& result);
+  ErrorCode EvaluateHashWrite(const OperationView& operation, StagedKey& key, ResultView& result);
+  // Sets `sum` and `sum_text` to `addend` plus the integer in `text`, where absent counts as 0.
+  ErrorCode AddInteger(std::optional<std::string_view> text, int64_t addend, int64_t& sum,
+                       std::string_view& sum_text);
+  // Returns the Unix time that `operation` names, or nullopt if that overflows.
+  std::optional<int64_t> ComputeExpiry(const OperationView& operation) const;
+  void ReturnPrevious(StagedKey& key, ResultView& result);
+  void Emit(StagedKey& key, const Mutation& mutation);
+
+  HeatTracker heat_tracker_;
+
+  // The state of one evaluation; members so that their memory is reused.
+  const BucketState* state_ = nullptr;
+  uint64_t now_ms_ = 0;
+  uint64_t read_stamp_ = 0;
+  std::vector<StagedKey> keys_;
+  absl::flat_hash_map<std::string_view, size_t> key_indexes_;  // Only filled for many keys.
+  std::forward_list<std::string> sums_;
+  ByteBuffer results_;
+  ByteBuffer mutations_;
+  ByteBuffer result_value_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_STORE_EVALUATOR_H_

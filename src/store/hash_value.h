@@ -1,0 +1,53 @@
+// The value of a hash key.
+#ifndef PAIRKV_STORE_HASH_VALUE_H_
+#define PAIRKV_STORE_HASH_VALUE_H_
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "absl/container/btree_map.h"
+
+namespace pairkv {
+
+class HashValue {
+ public:
+  // absl::string_view is not std::string_view in Debian's build, so the comparator is explicit.
+  using Fields = absl::btree_map<std::string, std::string, std::less<>>;
+
+  // What one field counts against kMaxValueBytes.
+  static size_t ComputeFieldBytes(std::string_view field, std::string_view value) {
+    return field.size() + value.size() + 2;
+  }
+
+  const Fields& fields() const { return fields_; }
+  size_t byte_count() const { return byte_count_; }
+
+  std::optional<std::string_view> Find(std::string_view field) const {
+    const auto iterator = fields_.find(field);
+    if (iterator == fields_.end()) return std::nullopt;
+    return iterator->second;
+  }
+
+  void Put(std::string_view field, std::string_view value) {
+    const auto [iterator, is_new] = fields_.try_emplace(std::string(field));
+    if (!is_new) byte_count_ -= ComputeFieldBytes(field, iterator->second);
+    iterator->second = std::string(value);
+    byte_count_ += ComputeFieldBytes(field, value);
+  }
+
+  void Erase(std::string_view field) {
+    const auto iterator = fields_.find(field);
+    if (iterator == fields_.end()) return;
+    byte_count_ -= ComputeFieldBytes(field, iterator->second);
+    fields_.erase(iterator);
+  }
+
+ private:
+  Fields fields_;
+  size_t byte_count_ = 0;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_STORE_HASH_VALUE_H_

@@ -1,0 +1,122 @@
+// The entries of a bucket's log. An entry is its type followed by its fields; the encoding is part
+// of the wire and disk formats.
+#ifndef PAIRKV_STORE_LOG_ENTRY_H_
+#define PAIRKV_STORE_LOG_ENTRY_H_
+
+#include <compare>
+#include <optional>
+#include <string_view>
+
+#include "absl/container/inlined_vector.h"
+#include "common/codec.h"
+#include "common/types.h"
+
+namespace pairkv {
+
+enum class MutationType : uint8_t {
+  kPut,             // value, expiry_ms.
+  kPutWithResults,  // As kPut, with the transaction's results appended to the value.
+  kDelete,
+  kAppend,      // value.
+  kSetExpiry,   // expiry_ms.
+  kHashPut,     // field, value.
+  kHashDelete,  // field. Deleting the last field deletes the key.
+};
+
+// A change to one key whose effect depends on neither a clock nor a condition.
+struct Mutation {
+  MutationType type = MutationType::kPut;
+  std::string_view key;
+  std::string_view field;
+  std::string_view value;
+  uint64_t expiry_ms = 0;
+  PAIRKV_FIELDS(type, key, field, value, expiry_ms)
+};
+
+// One try at a two-phase commit.
+struct AttemptId {
+  BucketId home = 0;
+  Epoch epoch = 0;  // Of the home.
+  uint64_t sequence = 0;
+  PAIRKV_FIELDS(home, epoch, sequence)
+  auto operator<=>(const AttemptId&) const = default;
+};
+
+// Orders the results of one bucket without trusting a clock: an epoch has only one primary, and
+// its node time is monotonic.
+struct ResultStamp {
+  Epoch epoch = 0;
+  uint64_t node_time_ms = 0;
+  PAIRKV_FIELDS(epoch, node_time_ms)
+  auto operator<=>(const ResultStamp&) const = default;
+};
+
+struct StoredResult {
+  ResultStamp stamp;
+  uint64_t client_id = 0;
+  uint64_t request_id = 0;
+  std::string_view results;  // The body of the reply.
+  PAIRKV_FIELDS(stamp, client_id, request_id, results)
+};
+
+using BucketList = absl::InlinedVector<BucketId, 4>;
+
+// The home's decision to commit.
+struct CommitDecision {
+  AttemptId attempt;
+  BucketList participants;
+  bool shares_results = false;  // A participant has a MutationType::kPutWithResults.
+  PAIRKV_FIELDS(attempt, participants, shares_results)
+};
+
+enum class EntryType : uint8_t { kMarker, kWrite, kPrepare, kResolve, kForget, kTrimResults };
+
+struct MarkerEntry {
+  static constexpr EntryType kType = EntryType::kMarker;
+  Epoch epoch = 0;
+  bool is_forced = false;  // Entries may have been lost, so indexes and results start anew.
+  PAIRKV_FIELDS(epoch, is_forced)
+};
+
+struct WriteEntry {
+  static constexpr EntryType kType = EntryType::kWrite;
+  std::string_view mutations;  // Concatenated, without a count.
+  std::optional<StoredResult> result;
+  std::optional<CommitDecision> decision;
+  PAIRKV_FIELDS(mutations, result, decision)
+};
+
+struct PrepareEntry {
+  static constexpr EntryType kType = EntryType::kPrepare;
+  AttemptId attempt;
+  absl::InlinedVector<std::string_view, 4> keys;  // To lock; may repeat.
+  std::string_view mutations;
+  PAIRKV_FIELDS(attempt, keys, mutations)
+};
+
+// Applies or discards a prepared write, and unlocks its keys.
+struct ResolveEntry {
+  static constexpr EntryType kType = EntryType::kResolve;
+  AttemptId attempt;
+  bool is_commit = false;
+  std::string_view results;
+  PAIRKV_FIELDS(attempt, is_commit, results)
+};
+
+// Drops a decision that every participant has applied durably.
+struct ForgetEntry {
+  static constexpr EntryType kType = EntryType::kForget;
+  AttemptId attempt;
+  PAIRKV_FIELDS(attempt)
+};
+
+// Drops the oldest stored results.
+struct TrimResultsEntry {
+  static constexpr EntryType kType = EntryType::kTrimResults;
+  uint64_t result_count = 0;
+  PAIRKV_FIELDS(result_count)
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_STORE_LOG_ENTRY_H_

@@ -1,0 +1,111 @@
+#include "store/record.h"
+
+#include <algorithm>
+#include <array>
+#include <cstdlib>
+#include <cstring>
+
+#include "common/check.h"
+
+namespace pairkv {
+namespace {
+
+constexpr unsigned kIsHash = 1;
+constexpr unsigned kHasExpiry = 2;
+
+// The bytes between the key and the payload.
+class Header {
+ public:
+  Header(const RecordView& view, size_t payload_bytes) {
+    char* next = WriteVarint(bytes_.data(), (view.hash != nullptr ? kIsHash : 0) |
+                                                (view.expiry_ms != 0 ? kHasExpiry : 0));
+    next = WriteVarint(next, view.version);
+    if (view.expiry_ms != 0) next = WriteVarint(next, view.expiry_ms);
+    size_ = static_cast<size_t>(WriteVarint(next, payload_bytes) - bytes_.data());
+  }
+  std::string_view view() const { return {bytes_.data(), size_}; }
+
+ private:
+  std::array<char, 4 * kMaxVarintBytes> bytes_;
+  size_t size_;
+};
+
+char* CopyBytes(std::string_view bytes, char* output) {
+  return std::copy(bytes.begin(), bytes.end(), output);
+}
+
+char* CheckAllocation(void* memory, size_t byte_count) {
+  PAIRKV_CHECK(memory != nullptr, "out of memory for byte_count={}", byte_count);
+  return static_cast<char*>(memory);
+}
+
+}  // namespace
+
+Record::~Record() {
+  if (bytes_ == nullptr) return;
+  delete GetView().hash;
+  std::free(bytes_);
+}
+
+char* Record::Build(std::string_view key, const RecordView& view, std::string_view suffix) {
+  const std::string_view payload =
+      view.hash != nullptr
+          ? std::string_view(reinterpret_cast<const char*>(&view.hash), sizeof(void*))
+          : view.value;
+  const Header header(view, payload.size() + suffix.size());
+  std::array<char, kMaxVarintBytes> key_size;
+  const std::string_view prefix(key_size.data(), WriteVarint(key_size.data(), key.size()));
+  const size_t byte_count =
+      prefix.size() + key.size() + header.view().size() + payload.size() + suffix.size();
+  char* bytes = CheckAllocation(std::malloc(byte_count), byte_count);
+  char* next = bytes;
+  for (const std::string_view part : {prefix, key, header.view(), payload, suffix}) {
+    next = CopyBytes(part, next);
+  }
+  return bytes;
+}
+
+RecordView Record::GetView() const {
+  const std::string_view key = GetKey();
+  const char* next = key.data() + key.size();
+  const uint64_t flags = ReadVarint(next);
+  RecordView view{ValueType::kString, ReadVarint(next)};
+  if ((flags & kHasExpiry) != 0) view.expiry_ms = ReadVarint(next);
+  const size_t payload_bytes = ReadVarint(next);
+  if ((flags & kIsHash) != 0) {
+    view.type = ValueType::kHash;
+    std::memcpy(&view.hash, next, sizeof(void*));
+  } else {
+    view.value = {next, payload_bytes};
+  }
+  return view;
+}
+
+void Record::Assign(const RecordView& view, std::string_view suffix) const {
+  const std::string_view key = GetKey();
+  const RecordView previous = GetView();
+  if (view.hash == nullptr && previous.hash == nullptr) {
+    const Header header(view, view.value.size() + suffix.size());
+    const auto header_offset = static_cast<size_t>(key.data() + key.size() - bytes_);
+    const bool keeps_value = view.value.data() == previous.value.data();
+    // With an unchanged layout the record is updated in place, which makes a series of appends
+    // linear and saves the allocation of an overwrite of equal size.
+    if (bytes_ + header_offset + header.view().size() == previous.value.data() &&
+        view.value.size() == previous.value.size() && (keeps_value || suffix.empty())) {
+      const size_t value_offset = header_offset + header.view().size();
+      if (!keeps_value) CopyBytes(view.value, bytes_ + value_offset);
+      if (!suffix.empty()) {
+        const size_t byte_count = value_offset + view.value.size() + suffix.size();
+        bytes_ = CheckAllocation(std::realloc(bytes_, byte_count), byte_count);
+        CopyBytes(suffix, bytes_ + value_offset + view.value.size());
+      }
+      CopyBytes(header.view(), bytes_ + header_offset);
+      return;
+    }
+  }
+  char* bytes = Build(key, view, suffix);
+  if (previous.hash != view.hash) delete previous.hash;
+  std::free(std::exchange(bytes_, bytes));
+}
+
+}  // namespace pairkv

@@ -1,0 +1,82 @@
+#include "store/result_log.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace pairkv {
+namespace {
+
+using SizeField = uint32_t;
+
+// Removes the first record of `records`. Returns nullopt if there is no valid one.
+std::optional<StoredResult> PopFront(std::string_view& records) {
+  Decoder decoder(records);
+  StoredResult result;
+  if (!decoder.Read(result) || decoder.remaining().size() < sizeof(SizeField)) return std::nullopt;
+  records = decoder.remaining().substr(sizeof(SizeField));
+  return result;
+}
+
+}  // namespace
+
+void ResultLog::Append(const StoredResult& result) {
+  const size_t offset = records_.size();
+  Encoder(records_).Write(result);
+  const auto record_bytes = static_cast<SizeField>(records_.size() - offset);
+  records_.Append({reinterpret_cast<const char*>(&record_bytes), sizeof(record_bytes)});
+  ++result_count_;
+}
+
+std::optional<std::string_view> ResultLog::Find(uint64_t client_id, uint64_t request_id,
+                                                ResultStamp earliest) const {
+  for (std::string_view records = records_.view(); !records.empty();) {
+    SizeField record_bytes = 0;
+    records.remove_suffix(sizeof(record_bytes));
+    std::memcpy(&record_bytes, records.data() + records.size(), sizeof(record_bytes));
+    StoredResult result;
+    Decoder(records.substr(records.size() - record_bytes)).Read(result);
+    if (result.client_id == client_id && result.request_id == request_id) return result.results;
+    if (result.stamp < earliest) break;
+    records.remove_suffix(record_bytes);
+  }
+  return std::nullopt;
+}
+
+size_t ResultLog::CountDroppable(uint64_t node_time_ms, uint64_t retention_ms,
+                                 size_t max_bytes) const {
+  std::string_view records = records_.view();
+  for (size_t result_count = 0;; ++result_count) {
+    const bool is_too_large = records.size() > max_bytes;
+    const std::optional<StoredResult> result = PopFront(records);
+    if (!result) return result_count;
+    // A stamp from an earlier primary's clock may lie in the future.
+    const auto [earlier, later] = std::minmax(result->stamp.node_time_ms, node_time_ms);
+    if (!is_too_large && later - earlier <= retention_ms) return result_count;
+  }
+}
+
+void ResultLog::DropOldest(size_t result_count) {
+  std::string_view records = records_.view();
+  for (; result_count > 0; --result_count, --result_count_) {
+    const std::optional<StoredResult> result = PopFront(records);
+    if (!result) break;
+    horizon_ = std::max(horizon_, result->stamp);
+  }
+  if (records.size() < records_.capacity() / 4) {
+    ByteBuffer compacted;
+    compacted.Append(records);
+    records_ = std::move(compacted);
+  } else {
+    records_.Consume(records_.size() - records.size());
+  }
+}
+
+bool ResultLog::DecodeImage(Decoder& decoder) {
+  std::string_view records;
+  if (!decoder.Read(horizon_, records)) return false;
+  records_.Reserve(records.size());
+  while (const std::optional<StoredResult> result = PopFront(records)) Append(*result);
+  return records.empty();
+}
+
+}  // namespace pairkv

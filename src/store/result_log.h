@@ -1,0 +1,46 @@
+// The results of a bucket's recent writes, kept so that a client can learn the fate of an attempt
+// whose reply it lost.
+#ifndef PAIRKV_STORE_RESULT_LOG_H_
+#define PAIRKV_STORE_RESULT_LOG_H_
+
+#include <optional>
+#include <string_view>
+
+#include "store/log_entry.h"
+
+namespace pairkv {
+
+// A packed queue without an index: every write appends, and only a lost reply searches.
+class ResultLog {
+ public:
+  size_t size() const { return result_count_; }
+  size_t byte_count() const { return records_.size(); }
+
+  void Append(const StoredResult& result);
+  // Searches the results stamped at or after `earliest`.
+  std::optional<std::string_view> Find(uint64_t client_id, uint64_t request_id,
+                                       ResultStamp earliest) const;
+  // Returns true if no result stamped at or after `earliest` has been dropped.
+  bool IsCompleteSince(ResultStamp earliest) const { return horizon_ < earliest; }
+
+  // Counts the oldest results that are more than `retention_ms` away from `node_time_ms`, or that
+  // must go to leave at most `max_bytes`.
+  size_t CountDroppable(uint64_t node_time_ms, uint64_t retention_ms, size_t max_bytes) const;
+  void DropOldest(size_t result_count);
+  // Records that any result before `epoch` may have been lost.
+  void MarkIncompleteBefore(Epoch epoch) { horizon_ = {epoch, 0}; }
+
+  void EncodeImage(Encoder& encoder) const { encoder.Write(horizon_, records_.view()); }
+  // Fills an empty log. Returns false if the input is malformed.
+  bool DecodeImage(Decoder& decoder);
+
+ private:
+  // Each record is a StoredResult followed by its size as 4 bytes, for the search from the end.
+  ByteBuffer records_;
+  size_t result_count_ = 0;
+  ResultStamp horizon_;  // Of the last dropped result.
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_STORE_RESULT_LOG_H_
