@@ -46,6 +46,12 @@ void EndFrame(ByteBuffer& output, size_t frame_offset) {
   std::memcpy(output.data() + frame_offset, &size_field, sizeof(size_field));
 }
 
+FrameHeader ReadFrameHeader(std::string_view input) {
+  FrameHeader header{0, static_cast<MessageType>(input[kFrameHeaderBytes - 1])};
+  std::memcpy(&header.payload_bytes, input.data(), sizeof(header.payload_bytes));
+  return header;
+}
+
 Channel::Channel(Runtime& runtime, const std::string& address, Hello local, Handler& handler)
     : Channel(runtime, runtime.Connect(address), std::move(local), nullptr, handler) {
   Send(local_);
@@ -66,13 +72,13 @@ Channel::Channel(Runtime& runtime, std::unique_ptr<Connection> connection, Hello
       local_(std::move(local)) {
   connection_->SetHandler(this);
   connection_->SetDeadPeerTimeout(kDeadPeerTimeout);
-  handshake_timer_ = runtime_.Schedule(kHandshakeTimeout, [this] {
+  close_timer_ = runtime_.Schedule(kHandshakeTimeout, [this] {
     OnClosed(absl::DeadlineExceededError("no Hello frame within the handshake timeout"));
   });
 }
 
 Channel::~Channel() {
-  runtime_.Cancel(handshake_timer_);
+  runtime_.Cancel(close_timer_);
   if (destroyed_flag_ != nullptr) *destroyed_flag_ = true;
 }
 
@@ -87,17 +93,24 @@ void Channel::SendRefusal(const absl::Status& reason) {
   Send(Refusal{static_cast<uint8_t>(reason.code()), std::string(reason.message())});
 }
 
+void Channel::CloseLater(absl::Status reason) {
+  if (std::exchange(is_closing_, true)) return;
+  runtime_.Cancel(close_timer_);
+  close_timer_ =
+      runtime_.Schedule(Duration::zero(), [this, reason = std::move(reason)] { OnClosed(reason); });
+}
+
 size_t Channel::OnData(std::string_view input) {
-  if (is_closed_) return input.size();
+  if (is_closed_ || is_closing_) return input.size();
   bool destroyed = false;
   destroyed_flag_ = &destroyed;
   size_t offset = 0;
   absl::Status status;
   MessageType type{};
-  while (status.ok() && input.size() - offset >= kFrameHeaderBytes) {
-    uint32_t payload_bytes = 0;
-    std::memcpy(&payload_bytes, input.data() + offset, sizeof(payload_bytes));
-    type = static_cast<MessageType>(input[offset + kFrameHeaderBytes - 1]);
+  while (status.ok() && !is_closing_ && input.size() - offset >= kFrameHeaderBytes) {
+    const FrameHeader header = ReadFrameHeader(input.substr(offset));
+    const size_t payload_bytes = header.payload_bytes;
+    type = header.type;
     const size_t limit = is_open_ ? kMaxFrameBytes : kMaxHandshakeFrameBytes;
     if (payload_bytes > limit) {
       status = absl::InvalidArgumentError(
@@ -135,7 +148,7 @@ absl::Status Channel::HandleFrame(MessageType type, std::string_view payload) {
     return absl::InvalidArgumentError("the first frame must be a Hello");
   }
   if (absl::Status status = AcceptHello(payload); !status.ok()) return status;
-  runtime_.Cancel(handshake_timer_);
+  runtime_.Cancel(close_timer_);
   is_open_ = true;
   if (credentials_ != nullptr) Send(local_);
   handler_->OnOpen(*this);
@@ -148,7 +161,7 @@ absl::Status Channel::AcceptHello(std::string_view payload) {
     return absl::FailedPreconditionError(
         fmt::format("wire version {} is not supported; expected {}", wire_version, kWireVersion));
   }
-  if (!Decode(payload, remote_) || remote_.kind > ChannelKind::kControl) {
+  if (!Decode(payload, remote_) || remote_.kind > ChannelKind::kControl || remote_.node > kNoNode) {
     return absl::InvalidArgumentError("malformed Hello frame");
   }
   if (credentials_ != nullptr) {

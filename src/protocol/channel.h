@@ -42,6 +42,20 @@ struct Hello {
 size_t BeginFrame(ByteBuffer& output, MessageType type);
 void EndFrame(ByteBuffer& output, size_t frame_offset);
 
+template <typename Message>
+void AppendFrame(ByteBuffer& output, const Message& message) {
+  const size_t frame_offset = BeginFrame(output, Message::kType);
+  Encoder(output).Write(message);
+  EndFrame(output, frame_offset);
+}
+
+struct FrameHeader {
+  uint32_t payload_bytes = 0;
+  MessageType type{};
+};
+// `input` has at least kFrameHeaderBytes.
+FrameHeader ReadFrameHeader(std::string_view input);
+
 // May be destroyed inside any of its callbacks.
 class Channel final : private Connection::Handler {
  public:
@@ -66,20 +80,21 @@ class Channel final : private Connection::Handler {
 
   bool is_open() const { return is_open_; }
   const Hello& remote() const { return remote_; }
+  // The node at the other end; on the dialing side also before OnOpen.
+  NodeId peer_node() const { return credentials_ == nullptr ? local_.target_node : remote_.node; }
   Role role() const { return role_; }  // Of the dialer; valid on the accepting side.
   Connection& connection() { return *connection_; }
   void set_handler(Handler& handler) { handler_ = &handler; }
 
   template <typename Message>
   void Send(const Message& message) {
-    ByteBuffer& output = connection_->GetOutput();
-    const size_t frame_offset = BeginFrame(output, Message::kType);
-    Encoder(output).Write(message);
-    EndFrame(output, frame_offset);
+    AppendFrame(connection_->GetOutput(), message);
   }
   void SendPayload(MessageType type, std::string_view payload);
   // Tells the remote side why the caller is about to destroy the channel.
   void SendRefusal(const absl::Status& reason);
+  // Delivers no more messages, and calls OnClose in the next loop iteration.
+  void CloseLater(absl::Status reason);
 
  private:
   Channel(Runtime& runtime, std::unique_ptr<Connection> connection, Hello local,
@@ -100,9 +115,10 @@ class Channel final : private Connection::Handler {
   Hello remote_;
   Role role_ = Role::kNone;
   bool is_open_ = false;
+  bool is_closing_ = false;
   bool is_closed_ = false;
   bool* destroyed_flag_ = nullptr;
-  Runtime::TimerId handshake_timer_ = 0;
+  Runtime::TimerId close_timer_ = 0;
 };
 
 }  // namespace pairkv

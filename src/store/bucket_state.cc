@@ -128,7 +128,7 @@ void BucketState::AddOutcome(const CommitDecision& decision, std::string_view re
   if (!is_new) return;
   iterator->second = std::make_unique<OutcomeRecord>();
   iterator->second->decision = decision;
-  if (decision.shares_results) iterator->second->results = results;
+  if (decision.results_bucket) iterator->second->results = results;
   pending_bytes_ += iterator->second->results.size();
 }
 

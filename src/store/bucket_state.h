@@ -27,13 +27,12 @@ struct PreparedWrite {
 
   // Not replicated; only the primary uses them.
   Time prepare_time{};
-  Time query_time{};
 };
 
 // A commit decision that some participant may not have applied durably yet.
 struct OutcomeRecord {
   CommitDecision decision;
-  std::string results;  // Only with CommitDecision::shares_results.
+  std::string results;  // Only with CommitDecision::results_bucket.
 
   // Not replicated; only the primary uses them.
   bool is_durable = false;  // On both members, so it may be announced.

@@ -65,8 +65,9 @@ using BucketList = absl::InlinedVector<BucketId, 4>;
 struct CommitDecision {
   AttemptId attempt;
   BucketList participants;
-  bool shares_results = false;  // A participant has a MutationType::kPutWithResults.
-  PAIRKV_FIELDS(attempt, participants, shares_results)
+  // The participant with a MutationType::kPutWithResults, if any.
+  std::optional<BucketId> results_bucket;
+  PAIRKV_FIELDS(attempt, participants, results_bucket)
 };
 
 enum class EntryType : uint8_t { kMarker, kWrite, kPrepare, kResolve, kForget, kTrimResults };

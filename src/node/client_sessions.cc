@@ -1,0 +1,131 @@
+#include "node/client_sessions.h"
+
+#include <utility>
+
+namespace pairkv {
+namespace {
+constexpr size_t kMaxUnsentBytes = size_t{64} << 20U;
+constexpr Duration kMaxMapWait = std::chrono::milliseconds(900);
+constexpr Duration kMapWaitInterval = std::chrono::milliseconds(100);
+}  // namespace
+
+ClientSessions::Session::Session(ClientSessions& owner, uint64_t id,
+                                 std::unique_ptr<Channel> channel)
+    : owner_(owner), id_(id), channel_(std::move(channel)) {
+  channel_->set_handler(*this);
+}
+
+bool ClientSessions::Session::IsBacklogged() {
+  Connection& connection = channel_->connection();
+  if (connection.GetUnsentBytes() <= kMaxUnsentBytes) return false;
+  connection.SetReadingPaused(true);
+  connection.NotifyWhenDrained();
+  return true;
+}
+
+bool ClientSessions::Session::OnMessage(Channel& channel, MessageType type,
+                                        std::string_view payload) {
+  switch (type) {
+    case MessageType::kRequest:
+      return DecodeAndHandle<Request>(payload, [&](const Request& request) { OnRequest(request); });
+    case MessageType::kMapRequest:
+      return !IsBacklogged() &&
+             DecodeAndHandle<MapRequest>(
+                 payload, [&](const MapRequest& request) { owner_.OnMapRequest(id_, request); });
+    case MessageType::kStatusRequest:
+      if (channel.role() < Role::kAdmin || IsBacklogged()) return false;
+      channel.Send(owner_.handler_.GetStatus());
+      return true;
+    default:
+      return false;
+  }
+}
+
+void ClientSessions::Session::OnClose(Channel& /*channel*/, const absl::Status& /*reason*/) {
+  owner_.Close(id_);
+}
+
+void ClientSessions::Session::OnRequest(const Request& request) {
+  const Caller caller{id_, channel_->remote().client_id, request.id};
+  if (request.kind == RequestKind::kVerify && channel_->role() < Role::kAdmin) {
+    owner_.Respond(caller, {ReplyCode::kInvalid, ErrorCode::kPermissionDenied}, {}, 0);
+  } else if (IsBacklogged()) {
+    owner_.Respond(caller, {ReplyCode::kOverloaded}, {}, 0);
+  } else {
+    owner_.handler_.OnRequest(caller, request);
+  }
+}
+
+ClientSessions::ClientSessions(NodeContext& context, Handler& handler)
+    : context_(context),
+      handler_(handler),
+      map_timer_(context.runtime, [this] { AnswerMapWaiters(); }) {}
+
+void ClientSessions::Adopt(std::unique_ptr<Channel> channel) {
+  const Hello& hello = channel->remote();
+  const uint64_t session_id = next_session_id_++;
+  if (hello.client_id != 0) {
+    if (const auto previous = session_by_client_.find(hello.client_id);
+        previous != session_by_client_.end()) {
+      if (sessions_.at(previous->second)->channel().remote().generation >= hello.generation) {
+        channel->SendRefusal(absl::AbortedError("the client has a channel of a newer generation"));
+        return;
+      }
+      context_.CountEvent("client_channels_fenced");
+      Close(previous->second);
+    }
+    session_by_client_[hello.client_id] = session_id;
+  }
+  sessions_[session_id] = std::make_unique<Session>(*this, session_id, std::move(channel));
+}
+
+void ClientSessions::OnMapChanged() {
+  if (!map_waiters_.empty()) AnswerMapWaiters();
+}
+
+void ClientSessions::Respond(const Caller& caller, const Verdict& verdict, std::string_view body,
+                             uint64_t read_stamp) {
+  const auto iterator = sessions_.find(caller.session_id);
+  if (iterator == sessions_.end()) return;
+  iterator->second->channel().Send(Reply{caller.request_id, verdict.code, verdict.error,
+                                         verdict.failed_index, read_stamp, context_.map.version(),
+                                         context_.GetNodeTimeMs(), body});
+}
+
+void ClientSessions::Close(uint64_t session_id) {
+  const auto session = sessions_.extract(session_id);
+  session_by_client_.erase(session.mapped()->channel().remote().client_id);
+  map_waiters_.erase(session_id);
+}
+
+void ClientSessions::OnMapRequest(uint64_t session_id, const MapRequest& request) {
+  if (request.wait_for_change && context_.map.version() <= request.base_version) {
+    map_waiters_[session_id] = {request.base_version, context_.runtime.GetTime() + kMaxMapWait};
+    map_timer_.Start(kMapWaitInterval);
+  } else {
+    map_waiters_.erase(session_id);
+    SendMap(session_id, request.base_version);
+  }
+}
+
+void ClientSessions::SendMap(uint64_t session_id, MapVersion base_version) {
+  sessions_.at(session_id)
+      ->channel()
+      .Send(MapReply{context_.GetNodeTimeMs(), context_.map.BuildDelta(base_version)});
+}
+
+void ClientSessions::AnswerMapWaiters() {
+  for (auto iterator = map_waiters_.begin(); iterator != map_waiters_.end();) {
+    const MapWaiter& waiter = iterator->second;
+    if (context_.map.version() <= waiter.base_version &&
+        context_.runtime.GetTime() < waiter.deadline) {
+      ++iterator;
+      continue;
+    }
+    SendMap(iterator->first, waiter.base_version);
+    iterator = map_waiters_.erase(iterator);
+  }
+  if (!map_waiters_.empty()) map_timer_.Start(kMapWaitInterval);
+}
+
+}  // namespace pairkv

@@ -1,0 +1,100 @@
+#include "node/data_plane.h"
+
+#include <utility>
+
+namespace pairkv {
+
+DataPlane::DataPlane(NodeContext& context, absl::AnyInvocable<NodeStatus()> get_status)
+    : context_(context),
+      get_status_(std::move(get_status)),
+      peers_(context, *this),
+      replicator_(context, peers_, [this](Bucket& bucket) { view_changer_.AbandonEpoch(bucket); }),
+      backup_(context, peers_),
+      copy_sender_(context),
+      copy_receiver_(context),
+      view_changer_(context, replicator_, copy_sender_, *this),
+      sessions_(context, *this),
+      transactions_(context, peers_, replicator_, copy_sender_, sessions_),
+      lock_waiters_(transactions_),
+      participant_(transactions_, lock_waiters_),
+      announcer_(transactions_),
+      coordinator_(transactions_, lock_waiters_, announcer_),
+      executor_(transactions_, lock_waiters_, coordinator_),
+      sweeper_(transactions_, announcer_) {}
+
+void DataPlane::Adopt(std::unique_ptr<Channel> channel) {
+  const Hello& hello = channel->remote();
+  const bool is_other_node = hello.node != kNoNode && hello.node != context_.self.node &&
+                             hello.cluster_id == context_.map.cluster_id();
+  if (hello.kind == ChannelKind::kClient) {
+    sessions_.Adopt(std::move(channel));
+  } else if (hello.kind == ChannelKind::kPeer && is_other_node) {
+    peers_.Adopt(std::move(channel));
+  } else if (hello.kind == ChannelKind::kBulk && is_other_node) {
+    copy_receiver_.Adopt(std::move(channel));
+  } else {
+    channel->SendRefusal(absl::InvalidArgumentError(
+        "a node accepts only clients and the other nodes of its cluster"));
+  }
+}
+
+void DataPlane::OnRoutesChanged(std::span<const BucketId> buckets) {
+  for (const BucketId bucket : buckets) view_changer_.ApplyRoute(bucket);
+  for (const BucketId bucket : buckets) executor_.OnRouteChanged(bucket);
+  coordinator_.OnRoutesChanged();
+  sessions_.OnMapChanged();
+}
+
+void DataPlane::OnDurable() {
+  backup_.OnDurable();
+  replicator_.OnDurable();
+  copy_receiver_.OnDurable();
+  copy_sender_.OnDurable();
+}
+
+bool DataPlane::OnPeerMessage(NodeId peer, MessageType type, std::string_view payload) {
+  switch (type) {
+    case MessageType::kBatch:
+      return DecodeAndHandle<Batch>(
+          payload, [&](const Batch& batch) { return backup_.OnBatch(peer, batch); });
+    case MessageType::kBatchAck:
+      return DecodeAndHandle<BatchAck>(
+          payload, [&](const BatchAck& ack) { return replicator_.OnBatchAck(peer, ack); });
+    case MessageType::kPrepare:
+      return DecodeAndHandle<Prepare>(
+          payload, [&](const Prepare& prepare) { return participant_.OnPrepare(peer, prepare); });
+    case MessageType::kVote:
+      return DecodeAndHandle<Vote>(
+          payload, [&](const Vote& vote) { return coordinator_.OnVote(peer, vote); });
+    case MessageType::kDecision:
+      return DecodeAndHandle<Decision>(
+          payload, [&](const Decision& decision) { participant_.OnDecision(peer, decision); });
+    case MessageType::kDecisionAck:
+      return DecodeAndHandle<DecisionAck>(
+          payload, [&](const DecisionAck& ack) { announcer_.OnDecisionAck(ack); });
+    case MessageType::kDecisionQuery:
+      return DecodeAndHandle<DecisionQuery>(payload, [&](const DecisionQuery& query) {
+        announcer_.AnswerQuery(peer, query, coordinator_.IsRunning(query.attempt));
+      });
+    default:
+      return false;
+  }
+}
+
+void DataPlane::OnPeerReset(NodeId peer) {
+  backup_.OnPeerReset(peer);
+  replicator_.OnPeerReset(peer);
+  coordinator_.OnPeerReset(peer);
+}
+
+void DataPlane::OnPrimaryStarted(Bucket& bucket) {
+  participant_.OnPrimaryStarted(bucket);
+  announcer_.OnPrimaryStarted(bucket);
+}
+
+void DataPlane::OnPrimaryEnded(BucketId bucket) {
+  lock_waiters_.OnPrimaryEnded(bucket);
+  coordinator_.OnRoutesChanged();
+}
+
+}  // namespace pairkv

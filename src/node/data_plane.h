@@ -1,0 +1,64 @@
+// The components that serve buckets, and the events that pass between them.
+#ifndef PAIRKV_NODE_DATA_PLANE_H_
+#define PAIRKV_NODE_DATA_PLANE_H_
+
+#include <memory>
+#include <span>
+
+#include "node/client_sessions.h"
+#include "replication/backup.h"
+#include "replication/copy_receiver.h"
+#include "replication/view_changer.h"
+#include "transaction/bucket_sweeper.h"
+#include "transaction/participant.h"
+#include "transaction/request_executor.h"
+
+namespace pairkv {
+
+// Exists from the moment that the node has an incarnation and a map.
+class DataPlane final : private PeerNetwork::Handler,
+                        private ViewChanger::Observer,
+                        private ClientSessions::Handler {
+ public:
+  DataPlane(NodeContext& context, absl::AnyInvocable<NodeStatus()> get_status);
+
+  // Takes over an accepted, open channel.
+  void Adopt(std::unique_ptr<Channel> channel);
+  void OnRoutesChanged(std::span<const BucketId> buckets);
+  void OnDurable();
+
+  size_t client_count() const { return sessions_.size(); }
+  size_t copy_count() const { return copy_sender_.copy_count(); }
+  HeatTracker& heat_tracker() { return transactions_.heat_tracker(); }
+
+ private:
+  bool OnPeerMessage(NodeId peer, MessageType type, std::string_view payload) override;
+  void OnPeerReset(NodeId peer) override;
+  void OnPrimaryStarted(Bucket& bucket) override;
+  void OnPrimaryEnded(BucketId bucket) override;
+  void OnRequest(const Caller& caller, const Request& request) override {
+    executor_.Execute(caller, request);
+  }
+  NodeStatus GetStatus() override { return get_status_(); }
+
+  NodeContext& context_;
+  absl::AnyInvocable<NodeStatus()> get_status_;
+  PeerNetwork peers_;
+  Replicator replicator_;
+  Backup backup_;
+  CopySender copy_sender_;
+  CopyReceiver copy_receiver_;
+  ViewChanger view_changer_;
+  ClientSessions sessions_;
+  TransactionContext transactions_;
+  LockWaiters lock_waiters_;
+  Participant participant_;
+  OutcomeAnnouncer announcer_;
+  Coordinator coordinator_;
+  RequestExecutor executor_;
+  BucketSweeper sweeper_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_NODE_DATA_PLANE_H_

@@ -1,0 +1,253 @@
+#include "node/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <utility>
+
+#include "node/data_plane.h"
+
+namespace pairkv {
+namespace {
+
+constexpr size_t kMaxListedHotKeys = 20;
+
+class NodeImpl final : public Node,
+                       private WriteAheadLog::Delegate,
+                       private ControlAgent::Delegate,
+                       private Channel::Handler {
+ public:
+  NodeImpl(Runtime& runtime, NodeOptions options, FatalCallback on_fatal)
+      : runtime_(runtime), options_(std::move(options)), on_fatal_(std::move(on_fatal)) {}
+
+  absl::Status Open(std::unique_ptr<Disk> disk) {
+    auto log = WriteAheadLog::Open(runtime_, std::move(disk), options_.log, *this);
+    if (!log.ok()) return log.status();
+    log_ = *std::move(log);
+    buckets_.set_log(*log_);
+    const LogIdentity identity = log_->GetIdentity();
+    if (identity.cluster_id != 0 && identity.node != options_.node) {
+      return absl::FailedPreconditionError(fmt::format(
+          "the data directory belongs to node {}, not to node {}", identity.node, options_.node));
+    }
+    auto listener = runtime_.Listen(options_.listen_address, [this](auto connection) {
+      AcceptConnection(std::move(connection));
+    });
+    if (!listener.ok()) return listener.status();
+    listener_ = *std::move(listener);
+    durable_incarnation_ = identity.incarnation;
+    agent_ = ControlAgent::Create(
+        runtime_,
+        {options_.node,
+         options_.advertise_address.empty() ? options_.listen_address : options_.advertise_address,
+         options_.host, options_.controller_addresses, options_.credentials.cluster_password,
+         identity.cluster_id, identity.incarnation, log_->GetDurablePosition()},
+        map_, *this);
+    return absl::OkStatus();
+  }
+
+  NodeStatus GetStatus() override {
+    NodeStatus status{
+        {options_.node, incarnation_},
+        data_plane_.has_value() && !has_disk_failed_ && durable_incarnation_ == incarnation_,
+        options_.controller_addresses,
+        MeasureGauges()};
+    for (const auto& [name, value] : runtime_.counters().values()) {
+      status.counters.push_back({name, value});
+    }
+    if (data_plane_) {
+      status.hot_keys =
+          data_plane_->heat_tracker().ListHotKeys(kMaxListedHotKeys, context_->GetUnixTimeMs());
+    }
+    return status;
+  }
+
+  const ClusterMap& GetMap() const override { return map_; }
+
+  std::vector<CopySummary> SummarizeCopies() const override {
+    std::vector<CopySummary> summaries;
+    for (const Bucket* bucket : buckets_.ListBuckets()) {
+      const BucketState& state = bucket->state;
+      summaries.push_back({bucket->id, state.position(), state.ComputeDigest(),
+                           state.prepared_writes().size(), state.outcomes().size(),
+                           state.results().size()});
+    }
+    return summaries;
+  }
+
+ private:
+  // WriteAheadLog::Delegate.
+  bool RestoreImage(BucketId bucket, std::string_view image) override {
+    return buckets_.Restore(bucket, image) != nullptr;
+  }
+  bool ReplayEntry(BucketId bucket, std::string_view entry) override {
+    return buckets_.Find(bucket) != nullptr && buckets_.Replay(*buckets_.Find(bucket), entry);
+  }
+  void EncodeImage(BucketId bucket, ByteBuffer& output) override {
+    buckets_.Find(bucket)->state.EncodeImage(output);
+  }
+  size_t GetLiveBytes() const override { return buckets_.live_bytes(); }
+  void OnDurable() override {
+    if (durable_incarnation_ != incarnation_ && incarnation_ != 0 &&
+        log_->GetDurablePosition() >= identity_position_) {
+      durable_incarnation_ = incarnation_;
+      agent_->ReportDiskHealth();
+    }
+    if (data_plane_) data_plane_->OnDurable();
+  }
+  void OnLogFailure(const absl::Status& reason) override {
+    spdlog::error("node {} cannot write its log, and needs a restart with a working disk: {}",
+                  options_.node, reason.ToString());
+    has_disk_failed_ = true;
+    agent_->ReportDiskHealth();
+  }
+
+  // ControlAgent::Delegate.
+  void OnRegistered(ClusterId cluster_id, Incarnation incarnation) override {
+    spdlog::info("node {} registered as incarnation {}", options_.node, incarnation);
+    incarnation_ = incarnation;
+    identity_position_ = log_->AppendIdentity({cluster_id, options_.node, incarnation});
+    log_->RequestSync();
+  }
+  void OnMapDelta(const MapDelta& delta) override {
+    const std::optional<std::vector<BucketId>> changed_buckets = map_.Apply(delta);
+    if (!changed_buckets) return;
+    if (!data_plane_) StartDataPlane();
+    data_plane_->OnRoutesChanged(*changed_buckets);
+  }
+  void OnRejected(const absl::Status& reason) override {
+    if (on_fatal_) std::exchange(on_fatal_, nullptr)(reason);
+  }
+  DiskHealth GetDiskHealth() const override {
+    return {durable_incarnation_, log_->GetDurablePosition(), log_->GetStallDuration(),
+            has_disk_failed_};
+  }
+  std::vector<std::pair<BucketId, CopyPosition>> ListCopies() const override {
+    std::vector<std::pair<BucketId, CopyPosition>> copies;
+    for (const Bucket* bucket : buckets_.ListBuckets()) {
+      copies.emplace_back(bucket->id, bucket->state.position());
+    }
+    return copies;
+  }
+
+  // Channel::Handler, for channels that have not finished their handshake.
+  void OnOpen(Channel& channel) override {
+    auto entry = new_channels_.extract(&channel);
+    // Other nodes are admitted past the limit, so that clients cannot block a repair.
+    if (channel.remote().kind == ChannelKind::kClient &&
+        data_plane_->client_count() >= options_.max_connection_count) {
+      RefuseExcessConnection(channel);
+    } else {
+      data_plane_->Adopt(std::move(entry.mapped()));
+    }
+  }
+  bool OnMessage(Channel& /*channel*/, MessageType /*type*/,
+                 std::string_view /*payload*/) override {
+    return false;
+  }
+  void OnClose(Channel& channel, const absl::Status& /*reason*/) override {
+    new_channels_.erase(&channel);
+  }
+
+  void AcceptConnection(std::unique_ptr<Connection> connection) {
+    auto channel =
+        std::make_unique<Channel>(runtime_, std::move(connection),
+                                  Hello{.cluster_id = map_.cluster_id(),
+                                        .node = options_.node,
+                                        .node_time_ms = context_ ? context_->GetNodeTimeMs() : 0},
+                                  options_.credentials, static_cast<Channel::Handler&>(*this));
+    if (!data_plane_) {
+      channel->SendRefusal(absl::UnavailableError("the node has not reached a controller yet"));
+    } else if (new_channels_.size() >= options_.max_connection_count + map_.nodes().size()) {
+      RefuseExcessConnection(*channel);
+    } else {
+      Channel* key = channel.get();
+      new_channels_.emplace(key, std::move(channel));
+    }
+  }
+
+  void RefuseExcessConnection(Channel& channel) {
+    runtime_.counters().Increment("connections_refused");
+    channel.SendRefusal(absl::ResourceExhaustedError(fmt::format(
+        "the node has reached its limit of {} connections", options_.max_connection_count)));
+  }
+
+  void StartDataPlane() {
+    context_.emplace(
+        NodeContext{runtime_, *log_, buckets_, map_, *agent_,
+                    [this](const Route& route) {
+                      if (map_.LearnRoute(route)) data_plane_->OnRoutesChanged({&route.bucket, 1});
+                    },
+                    Member{options_.node, incarnation_}, options_.credentials.cluster_password,
+                    options_.read_lease,
+                    std::chrono::milliseconds(runtime_.GetUnixTimeMs()) - runtime_.GetTime()});
+    data_plane_.emplace(*context_, [this] { return GetStatus(); });
+  }
+
+  std::vector<NodeStatus::Metric> MeasureGauges() const {
+    std::map<std::string, uint64_t> gauges{
+        {"copying_buckets", data_plane_ ? data_plane_->copy_count() : 0},
+        {"client_connections", data_plane_ ? data_plane_->client_count() : 0},
+        {"data_bytes", buckets_.live_bytes()},
+        {"log_bytes", log_->GetTotalBytes()},
+        {"map_version", map_.version()}};
+    uint64_t& primary_count = gauges["primary_buckets"];
+    uint64_t& backup_count = gauges["backup_buckets"];
+    uint64_t& key_count = gauges["keys"];
+    uint64_t& result_count = gauges["result_records"];
+    uint64_t& outcome_count = gauges["outcome_records"];
+    uint64_t& prepared_count = gauges["prepared_transactions"];
+    uint64_t& oldest_prepared_ms = gauges["oldest_prepared_ms"];
+    for (const Bucket* bucket : buckets_.ListBuckets()) {
+      const BucketState& state = bucket->state;
+      backup_count += bucket->backup_epoch != 0 ? 1 : 0;
+      key_count += state.table().user_key_count();
+      result_count += state.results().size();
+      if (bucket->primary_epoch == 0) continue;
+      ++primary_count;
+      outcome_count += state.outcomes().size();
+      prepared_count += state.prepared_writes().size();
+      for (const auto& [attempt, prepared] : state.prepared_writes()) {
+        oldest_prepared_ms = std::max<uint64_t>(
+            oldest_prepared_ms, ToMilliseconds(runtime_.GetTime() - prepared->prepare_time));
+      }
+    }
+    std::vector<NodeStatus::Metric> metrics;
+    metrics.reserve(gauges.size());
+    for (const auto& [name, value] : gauges) metrics.push_back({name, value});
+    return metrics;
+  }
+
+  Runtime& runtime_;
+  NodeOptions options_;
+  FatalCallback on_fatal_;
+  ClusterMap map_;
+  BucketTable buckets_;
+  std::unique_ptr<WriteAheadLog> log_;
+  std::unique_ptr<ControlAgent> agent_;
+  Incarnation incarnation_ = 0;
+  Incarnation durable_incarnation_ = 0;
+  LogPosition identity_position_ = 0;
+  bool has_disk_failed_ = false;
+  std::optional<NodeContext> context_;
+  std::optional<DataPlane> data_plane_;
+  std::map<Channel*, std::unique_ptr<Channel>> new_channels_;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Node>> Node::Start(Runtime& runtime, std::unique_ptr<Disk> disk,
+                                                  NodeOptions options, FatalCallback on_fatal) {
+  if (options.node > kMaxNodeId) {
+    return absl::InvalidArgumentError(
+        fmt::format("node ID {} is above the limit of {}", options.node, kMaxNodeId));
+  }
+  auto node = std::make_unique<NodeImpl>(runtime, std::move(options), std::move(on_fatal));
+  if (absl::Status status = node->Open(std::move(disk)); !status.ok()) return status;
+  return node;
+}
+
+}  // namespace pairkv

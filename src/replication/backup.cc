@@ -1,0 +1,72 @@
+#include "replication/backup.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "common/planted_bug.h"
+
+namespace pairkv {
+
+bool Backup::OnBatch(NodeId peer, const Batch& batch) {
+  PendingAck pending{0, {batch.sequence, {}, {}, context_.newest_route_version}};
+  Decoder decoder(batch.items);
+  for (BatchItem item; !decoder.empty();) {
+    if (!decoder.Read(item) || !HandleItem(item, pending.ack)) return false;
+  }
+  if (batch.needs_sync) {
+    context_.log.RequestSync();
+    if (!IsPlanted(PlantedBug::kAcknowledgeBeforeSync)) {
+      pending.log_position = context_.log.GetAppendedPosition();
+    }
+  }
+  std::deque<PendingAck>& acks = pending_acks_[peer];
+  acks.push_back(std::move(pending));
+  SendDurableAcks(peer, acks);
+  return true;
+}
+
+void Backup::OnDurable() {
+  for (auto& [peer, acks] : pending_acks_) SendDurableAcks(peer, acks);
+}
+
+bool Backup::HandleItem(const BatchItem& item, BatchAck& ack) {
+  Bucket* bucket = context_.buckets.Find(item.bucket);
+  const BucketEpoch bucket_epoch{item.bucket, item.epoch};
+  const bool is_backup = bucket != nullptr && item.epoch != 0 && bucket->backup_epoch == item.epoch;
+  if (!is_backup || item.number > bucket->state.position().index + 1) {
+    if (IsPlanted(PlantedBug::kNoSealing)) return true;
+    if (ack.rejected.empty() || ack.rejected.back() != bucket_epoch) {
+      ack.rejected.push_back(bucket_epoch);
+    }
+    return true;
+  }
+  const LogIndex index = bucket->state.position().index;
+  switch (item.type) {
+    case BatchItemType::kEntry:
+      // An entry that is already applied was sent again after a reset.
+      return item.number <= index || context_.buckets.Append(*bucket, item.bytes);
+    case BatchItemType::kConfirm:
+      return true;
+    case BatchItemType::kDigest:
+      if (item.number != index) {
+        // After a reset the copy may be past the digest's index, and cannot be compared.
+        ack.rejected.push_back(bucket_epoch);
+      } else if (item.bytes != EncodeToString(bucket->state.ComputeDigest())) {
+        spdlog::error("the copies of bucket {} differ at epoch {} index {}", item.bucket,
+                      item.epoch, index);
+        ack.mismatched.push_back(bucket_epoch);
+      }
+      return true;
+  }
+  return false;
+}
+
+void Backup::SendDurableAcks(NodeId peer, std::deque<PendingAck>& acks) {
+  while (!acks.empty() && acks.front().log_position <= context_.log.GetDurablePosition()) {
+    peers_.Send(peer, acks.front().ack);
+    acks.pop_front();
+  }
+}
+
+}  // namespace pairkv

@@ -1,0 +1,85 @@
+// Messages between the members of a pair, and between the source and the target of a copy.
+#ifndef PAIRKV_REPLICATION_MESSAGES_H_
+#define PAIRKV_REPLICATION_MESSAGES_H_
+
+#include <string_view>
+#include <vector>
+
+#include "protocol/cluster_map.h"
+#include "protocol/message_type.h"
+
+namespace pairkv {
+
+enum class BatchItemType : uint8_t {
+  kEntry,    // `number` is the entry's index.
+  kConfirm,  // Only asks whether the backup is still in the epoch.
+  kDigest,   // `number` is the index after which the copy's digest should equal `bytes`.
+};
+
+struct BatchItem {
+  BatchItemType type = BatchItemType::kEntry;
+  BucketId bucket = 0;
+  Epoch epoch = 0;
+  LogIndex number = 0;
+  std::string_view bytes;
+  PAIRKV_FIELDS(type, bucket, epoch, number, bytes)
+};
+
+// From a primary to a backup, for all the buckets that they share in these roles.
+struct Batch {
+  static constexpr MessageType kType = MessageType::kBatch;
+  uint64_t sequence = 0;
+  bool needs_sync = false;
+  std::string_view items;  // Concatenated, without a count.
+  PAIRKV_FIELDS(sequence, needs_sync, items)
+};
+
+struct BucketEpoch {
+  BucketId bucket = 0;
+  Epoch epoch = 0;
+  PAIRKV_FIELDS(bucket, epoch)
+  bool operator==(const BucketEpoch&) const = default;
+};
+
+// One for each Batch, in order. With Batch::needs_sync, every entry so far is durable.
+struct BatchAck {
+  static constexpr MessageType kType = MessageType::kBatchAck;
+  uint64_t sequence = 0;
+  std::vector<BucketEpoch> rejected;    // The sender is not their backup.
+  std::vector<BucketEpoch> mismatched;  // Their BatchItemType::kDigest differed.
+  MapVersion newest_route_version = 0;  // That the sender has acted on; for read leases.
+  PAIRKV_FIELDS(sequence, rejected, mismatched, newest_route_version)
+};
+
+// A piece of the image that the next CopyEnd installs.
+struct ImageChunk {
+  static constexpr MessageType kType = MessageType::kImageChunk;
+  uint64_t image_bytes = 0;  // Of the whole image.
+  std::string_view bytes;
+  PAIRKV_FIELDS(image_bytes, bytes)
+};
+
+// Ends a copy for `route`: a planned move's early copy if the route is active, else the copy that
+// starts its epoch. Without an image, `tail` continues the target's own copy from `base`.
+struct CopyEnd {
+  static constexpr MessageType kType = MessageType::kCopyEnd;
+  uint64_t copy_id = 0;
+  Route route;
+  CopyPosition base;
+  std::string_view tail;  // Entries, each encoded as a string, without a count.
+  PAIRKV_FIELDS(copy_id, route, base, tail)
+};
+
+enum class CopyCode : uint8_t { kInstalled, kNeedsImage, kRefused };
+
+struct CopyResult {
+  static constexpr MessageType kType = MessageType::kCopyResult;
+  uint64_t copy_id = 0;
+  BucketId bucket = 0;
+  CopyCode code = CopyCode::kRefused;
+  PAIRKV_FIELDS(copy_id, bucket, code)
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_REPLICATION_MESSAGES_H_

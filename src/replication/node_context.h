@@ -1,0 +1,64 @@
+// What the components of one registered node share.
+#ifndef PAIRKV_REPLICATION_NODE_CONTEXT_H_
+#define PAIRKV_REPLICATION_NODE_CONTEXT_H_
+
+#include <string>
+
+#include "controller/control_agent.h"
+#include "protocol/channel.h"
+#include "replication/bucket_table.h"
+
+namespace pairkv {
+
+struct NodeContext {
+  Runtime& runtime;
+  WriteAheadLog& log;
+  BucketTable& buckets;
+  const ClusterMap& map;
+  ControlAgent& agent;
+  // Adopts a route that arrived from a peer, if it is newer, and acts on it before returning.
+  absl::AnyInvocable<void(const Route&)> learn_route;
+  Member self;
+  std::string cluster_password;
+  Duration read_lease{};  // See NodeOptions::read_lease.
+  Duration node_time_offset{};
+  MapVersion newest_route_version = 0;
+
+  // Monotonic, yet close to Unix time, so that stamps from different nodes are comparable.
+  uint64_t GetNodeTimeMs() const {
+    return static_cast<uint64_t>(ToMilliseconds(runtime.GetTime() + node_time_offset));
+  }
+  uint64_t GetUnixTimeMs() const { return static_cast<uint64_t>(runtime.GetUnixTimeMs()); }
+  void CountEvent(std::string_view name) const { runtime.counters().Increment(name); }
+
+  // Returns null if the address of `node` is not known.
+  std::unique_ptr<Channel> Dial(NodeId node, ChannelKind kind, Channel::Handler& handler) const {
+    const NodeInfo* info = map.FindNode(node);
+    if (info == nullptr) return nullptr;
+    return std::make_unique<Channel>(runtime, info->address,
+                                     Hello{.kind = kind,
+                                           .cluster_id = map.cluster_id(),
+                                           .password = cluster_password,
+                                           .target_node = node,
+                                           .node = self.node},
+                                     handler);
+  }
+};
+
+// Decodes `payload` as a Message and passes it to `handler`. Returns false if it is malformed, or
+// if `handler` returns false.
+template <typename Message, typename Handler>
+bool DecodeAndHandle(std::string_view payload, const Handler& handler) {
+  Message message;
+  if (!Decode(payload, message)) return false;
+  if constexpr (std::is_void_v<std::invoke_result_t<Handler, Message&>>) {
+    handler(message);
+    return true;
+  } else {
+    return handler(message);
+  }
+}
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_REPLICATION_NODE_CONTEXT_H_

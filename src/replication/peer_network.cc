@@ -1,0 +1,95 @@
+#include "replication/peer_network.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "common/check.h"
+
+namespace pairkv {
+namespace {
+constexpr Duration kRedialDelay = std::chrono::milliseconds(20);
+constexpr size_t kMaxUnsentBytes = size_t{512} << 20U;
+constexpr size_t kMaxIdleBufferBytes = size_t{1} << 20U;
+}  // namespace
+
+PeerNetwork::PeerNetwork(NodeContext& context, Handler& handler)
+    : context_(context),
+      handler_(handler),
+      local_timer_(context.runtime, [this] { DeliverLocalMessages(); }),
+      lazy_timer_(context.runtime, [this] { FlushLazyOutput(); }) {}
+
+void PeerNetwork::Adopt(std::unique_ptr<Channel> channel) {
+  const NodeId node = channel->remote().node;
+  // A peer dials again only after it has lost the earlier channel.
+  if (GetPeer(node).accepted != nullptr) Reset(node);
+  Peer& peer = GetPeer(node);
+  channel->set_handler(*this);
+  peer.accepted = std::move(channel);
+  if (peer.sender == nullptr) peer.sender = peer.accepted.get();
+}
+
+bool PeerNetwork::OnMessage(Channel& channel, MessageType type, std::string_view payload) {
+  return handler_.OnPeerMessage(channel.peer_node(), type, payload);
+}
+
+void PeerNetwork::OnClose(Channel& channel, const absl::Status& reason) {
+  spdlog::debug("channel to node {} closed: {}", channel.peer_node(), reason.ToString());
+  Reset(channel.peer_node());
+}
+
+PeerNetwork::Peer& PeerNetwork::GetPeer(NodeId node) {
+  if (node >= peers_.size()) peers_.resize(node + 1);
+  return peers_[node];
+}
+
+ByteBuffer* PeerNetwork::GetOutput(NodeId node) {
+  Peer& peer = GetPeer(node);
+  ByteBuffer* output = &local_output_;
+  if (node == context_.self.node) {
+    local_timer_.Defer();
+  } else {
+    if (peer.sender == nullptr && context_.runtime.GetTime() >= peer.next_dial_time) {
+      peer.dialed = context_.Dial(node, ChannelKind::kPeer, *this);
+      peer.sender = peer.dialed.get();
+    }
+    if (peer.sender == nullptr) return nullptr;
+    if (peer.sender->connection().GetUnsentBytes() > kMaxUnsentBytes) {
+      peer.sender->CloseLater(absl::ResourceExhaustedError("the peer does not read its input"));
+      return nullptr;
+    }
+    output = &peer.sender->connection().GetOutput();
+  }
+  output->Append(peer.lazy_output.view());
+  peer.lazy_output.Clear();
+  return output;
+}
+
+void PeerNetwork::Reset(NodeId node) {
+  Peer& peer = GetPeer(node);
+  peer = Peer{.next_dial_time = context_.runtime.GetTime() + kRedialDelay};
+  context_.CountEvent("peer_resets");
+  handler_.OnPeerReset(node);
+}
+
+void PeerNetwork::DeliverLocalMessages() {
+  std::swap(local_input_, local_output_);
+  for (std::string_view input = local_input_.view(); !input.empty();) {
+    const FrameHeader header = ReadFrameHeader(input);
+    const std::string_view payload = input.substr(kFrameHeaderBytes, header.payload_bytes);
+    PAIRKV_CHECK(handler_.OnPeerMessage(context_.self.node, header.type, payload),
+                 "local message of type={} was rejected", static_cast<int>(header.type));
+    input.remove_prefix(kFrameHeaderBytes + header.payload_bytes);
+  }
+  local_input_.Reset(kMaxIdleBufferBytes);
+}
+
+void PeerNetwork::FlushLazyOutput() {
+  for (NodeId node = 0; node < peers_.size(); ++node) {
+    if (!peers_[node].lazy_output.empty() && GetOutput(node) == nullptr) {
+      peers_[node].lazy_output.Clear();
+    }
+  }
+}
+
+}  // namespace pairkv

@@ -1,0 +1,75 @@
+// The channels between this node and the other nodes, for everything except bulk copies.
+#ifndef PAIRKV_REPLICATION_PEER_NETWORK_H_
+#define PAIRKV_REPLICATION_PEER_NETWORK_H_
+
+#include <memory>
+#include <vector>
+
+#include "replication/node_context.h"
+
+namespace pairkv {
+
+// Two nodes normally share one channel, so that all traffic between them shares packets. If both
+// dial at once, each sends on the channel that it had first. Messages to one peer arrive in order,
+// and are only lost together with an OnPeerReset. A node may send to itself.
+class PeerNetwork final : private Channel::Handler {
+ public:
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    virtual bool OnPeerMessage(NodeId peer, MessageType type, std::string_view payload) = 0;
+    virtual void OnPeerReset(NodeId peer) = 0;
+  };
+
+  PeerNetwork(NodeContext& context, Handler& handler);
+
+  // Takes over an accepted, open channel of ChannelKind::kPeer.
+  void Adopt(std::unique_ptr<Channel> channel);
+
+  // Returns false, having sent nothing, if `peer` cannot be dialed now or its queue is full.
+  template <typename Message>
+  bool Send(NodeId peer, const Message& message) {
+    ByteBuffer* output = GetOutput(peer);
+    if (output != nullptr) AppendFrame(*output, message);
+    return output != nullptr;
+  }
+
+  // Sends `message` with the next other message to `peer`, or within kMaxLazyDelay.
+  template <typename Message>
+  void SendLazily(NodeId peer, const Message& message) {
+    AppendFrame(GetPeer(peer).lazy_output, message);
+    lazy_timer_.Start(kMaxLazyDelay);
+  }
+
+  static constexpr Duration kMaxLazyDelay = std::chrono::milliseconds(500);
+
+ private:
+  struct Peer {
+    Channel* sender = nullptr;  // One of the next two.
+    std::unique_ptr<Channel> dialed;
+    std::unique_ptr<Channel> accepted;
+    ByteBuffer lazy_output;
+    Time next_dial_time = Time::min();
+  };
+
+  bool OnMessage(Channel& channel, MessageType type, std::string_view payload) override;
+  void OnClose(Channel& channel, const absl::Status& reason) override;
+
+  Peer& GetPeer(NodeId node);
+  ByteBuffer* GetOutput(NodeId node);
+  void Reset(NodeId node);
+  void DeliverLocalMessages();
+  void FlushLazyOutput();
+
+  NodeContext& context_;
+  Handler& handler_;
+  std::vector<Peer> peers_;
+  ByteBuffer local_output_;
+  ByteBuffer local_input_;
+  Timer local_timer_;
+  Timer lazy_timer_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_REPLICATION_PEER_NETWORK_H_

@@ -1,0 +1,295 @@
+#include "replication/replicator.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/planted_bug.h"
+
+namespace pairkv {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Duration kSupervisionInterval = milliseconds(40);
+constexpr Duration kSuspectSilence = milliseconds(70);
+constexpr Duration kMaxLazySyncDelay = milliseconds(80);
+constexpr size_t kMaxBatchBytes = size_t{1} << 20U;
+constexpr size_t kMaxLinkBytes = size_t{64} << 20U;
+constexpr size_t kMaxUnsyncedBytes = size_t{256} << 20U;
+constexpr size_t kWaiterOverheadBytes = 256;
+constexpr size_t kMaxFreeBatches = 64;
+constexpr size_t kMaxIdleBatchBytes = size_t{128} << 10U;
+
+}  // namespace
+
+Replicator::Replicator(NodeContext& context, PeerNetwork& peers,
+                       absl::AnyInvocable<void(Bucket&)> on_rejected)
+    : context_(context),
+      peers_(peers),
+      on_rejected_(std::move(on_rejected)),
+      batch_counter_(context.runtime.counters().Get("replication_batches")),
+      flush_timer_(context.runtime, [this] { FlushDueLinks(); }),
+      supervision_timer_(context.runtime, [this] { SuperviseLinks(); }) {}
+
+void Replicator::WhenCommitted(Bucket& bucket, size_t retained_bytes, CommitCallback done) {
+  Link& link = GetLink(bucket);
+  const BucketEpoch bucket_epoch{bucket.id, bucket.primary_epoch};
+  if (link.last_item != bucket_epoch) AddItem(bucket, BatchItemType::kConfirm, {});
+  link.open->waiters.push_back({bucket_epoch, std::move(done)});
+  link.open->retained_bytes += retained_bytes + kWaiterOverheadBytes;
+  link.retained_bytes += retained_bytes + kWaiterOverheadBytes;
+  MarkDue(link);
+}
+
+void Replicator::WhenCommittedLazily(Bucket& bucket, CommitCallback done) {
+  Link& link = GetLink(bucket);
+  const BucketEpoch bucket_epoch{bucket.id, bucket.primary_epoch};
+  if (link.last_item != bucket_epoch) AddItem(bucket, BatchItemType::kConfirm, {});
+  link.lazy_waiters.push_back({bucket_epoch, std::move(done)});
+  MarkLazy(link);
+}
+
+void Replicator::CompareCopies(Bucket& bucket, CommitCallback done) {
+  AddItem(bucket, BatchItemType::kDigest, EncodeToString(bucket.state.ComputeDigest()));
+  WhenCommitted(bucket, 0, std::move(done));
+}
+
+bool Replicator::HasReadLease(const Bucket& bucket) const {
+  if (context_.read_lease == Duration::zero() && !IsPlanted(PlantedBug::kNoReadConfirmation)) {
+    return false;
+  }
+  const Link& link = GetLink(bucket);
+  const PendingBatch& oldest = link.sealed.empty() ? *link.open : *link.sealed.front();
+  return bucket.last_batch_sequence < oldest.sequence &&
+         (context_.runtime.GetTime() < link.lease_expiry ||
+          IsPlanted(PlantedBug::kNoReadConfirmation));
+}
+
+bool Replicator::IsOverloaded(const Bucket& bucket) const {
+  return GetLink(bucket).retained_bytes > kMaxLinkBytes ||
+         context_.log.GetUnsyncedBytes() > kMaxUnsyncedBytes;
+}
+
+void Replicator::StartEpoch(Bucket& bucket, const Route& route) {
+  const NodeId peer = route.backup.node;
+  if (peer >= links_.size()) links_.resize(peer + 1);
+  if (links_[peer] == nullptr) {
+    links_[peer] = std::make_unique<Link>();
+    links_[peer]->peer = peer;
+    links_[peer]->open = OpenBatch(*links_[peer]);
+    all_links_.push_back(links_[peer].get());
+  }
+  ++links_[peer]->bucket_count;
+  bucket.primary_epoch = route.epoch;
+  bucket.backup_node = peer;
+  bucket.last_batch_sequence = 0;
+}
+
+void Replicator::EndEpoch(Bucket& bucket) {
+  Link& link = GetLink(bucket);
+  --link.bucket_count;
+  link.has_ended_epochs = true;
+  bucket.primary_epoch = 0;
+  MarkDue(link);
+}
+
+bool Replicator::OnBatchAck(NodeId peer, const BatchAck& ack) {
+  Link* link = FindLink(peer);
+  if (link == nullptr || link->acked_count == link->sealed.size()) return true;
+  PendingBatch& batch = *link->sealed[link->acked_count];
+  if (ack.sequence != batch.sequence) return ack.sequence < batch.sequence;
+  for (const BucketEpoch& rejected : ack.rejected) {
+    if (Bucket* bucket = context_.buckets.FindPrimary(rejected.bucket, rejected.epoch)) {
+      context_.CountEvent("epochs_rejected_by_backup");
+      on_rejected_(*bucket);
+    }
+  }
+  batch.mismatched = ack.mismatched;
+  ++link->acked_count;
+  link->last_ack_time = context_.runtime.GetTime();
+  // The backup has fenced no bucket that this node has not heard about.
+  if (ack.newest_route_version <= context_.map.version()) {
+    link->lease_expiry = batch.seal_time + context_.read_lease;
+  }
+  CompleteBatches(*link);
+  return true;
+}
+
+void Replicator::OnPeerReset(NodeId peer) {
+  Link* link = FindLink(peer);
+  if (link == nullptr || link->bucket_count == 0) return;
+  link->needs_resend = true;
+  context_.agent.ReportSuspect(peer, Duration::zero());
+  supervision_timer_.Start(kSupervisionInterval);
+}
+
+void Replicator::OnDurable() {
+  // A callback may start an epoch and so add a link, which invalidates iterators.
+  for (size_t index = 0; index < all_links_.size(); ++index) CompleteBatches(*all_links_[index]);
+}
+
+std::unique_ptr<Replicator::PendingBatch> Replicator::OpenBatch(Link& link) {
+  std::unique_ptr<PendingBatch> batch;
+  if (free_batches_.empty()) {
+    batch = std::make_unique<PendingBatch>();
+  } else {
+    batch = std::move(free_batches_.back());
+    free_batches_.pop_back();
+  }
+  batch->sequence = link.next_sequence++;
+  batch->needs_sync = false;
+  batch->retained_bytes = 0;
+  link.last_item = {};
+  return batch;
+}
+
+void Replicator::AddItem(Bucket& bucket, BatchItemType type, std::string_view bytes) {
+  Link& link = GetLink(bucket);
+  if (link.open->items.size() > kMaxBatchBytes) SealBatch(link);
+  const LogIndex index = type == BatchItemType::kConfirm ? 0 : bucket.state.position().index;
+  Encoder(link.open->items).Write(BatchItem{type, bucket.id, bucket.primary_epoch, index, bytes});
+  link.open->retained_bytes += bytes.size();
+  link.retained_bytes += bytes.size();
+  link.last_item = {bucket.id, bucket.primary_epoch};
+}
+
+void Replicator::SendEntry(Bucket& bucket, std::string_view entry, Urgency urgency) {
+  AddItem(bucket, BatchItemType::kEntry, entry);
+  Link& link = GetLink(bucket);
+  if (urgency == Urgency::kLazy) {
+    MarkLazy(link);
+    return;
+  }
+  link.open->needs_sync = true;
+  bucket.last_batch_sequence = link.open->sequence;
+  MarkDue(link);
+}
+
+void Replicator::MarkDue(Link& link) {
+  if (std::exchange(link.is_due, true)) return;
+  due_links_.push_back(&link);
+  flush_timer_.Defer();
+}
+
+void Replicator::MarkLazy(Link& link) {
+  if (link.lazy_deadline != Time::max()) return;
+  link.lazy_deadline = context_.runtime.GetTime() + kMaxLazySyncDelay;
+  supervision_timer_.Start(kSupervisionInterval);
+}
+
+void Replicator::FlushDueLinks() {
+  while (!due_links_.empty()) {
+    Link& link = *due_links_.back();
+    due_links_.pop_back();
+    link.is_due = false;
+    if (link.has_ended_epochs) FailEndedWaiters(link);
+    if (link.open->needs_sync || !link.open->waiters.empty()) SealBatch(link);
+    if (IsPlanted(PlantedBug::kAcknowledgeOneCopy)) CompleteBatches(link);
+  }
+}
+
+void Replicator::SealBatch(Link& link) {
+  PendingBatch& batch = *link.sealed.emplace_back(std::exchange(link.open, OpenBatch(link)));
+  batch.seal_time = context_.runtime.GetTime();
+  batch.log_position = 0;
+  if (batch.needs_sync) {
+    std::move(link.lazy_waiters.begin(), link.lazy_waiters.end(),
+              std::back_inserter(batch.waiters));
+    link.lazy_waiters.clear();
+    link.lazy_deadline = Time::max();
+    context_.log.RequestSync();
+    if (!IsPlanted(PlantedBug::kAcknowledgeBeforeSync)) {
+      batch.log_position = context_.log.GetAppendedPosition();
+    }
+  }
+  ++batch_counter_;
+  SendBatch(link, batch);
+  supervision_timer_.Start(kSupervisionInterval);
+}
+
+void Replicator::SendBatch(Link& link, const PendingBatch& batch) {
+  if (link.needs_resend) return;
+  link.needs_resend =
+      !peers_.Send(link.peer, Batch{batch.sequence, batch.needs_sync, batch.items.view()});
+}
+
+void Replicator::CompleteBatches(Link& link) {
+  if (IsPlanted(PlantedBug::kAcknowledgeOneCopy)) {
+    for (size_t index = 0; index < link.sealed.size(); ++index) {
+      if (link.sealed[index]->log_position > context_.log.GetDurablePosition()) break;
+      if (!link.sealed[index]->needs_sync) continue;
+      for (Waiter& waiter : std::exchange(link.sealed[index]->waiters, {})) {
+        waiter.done(CommitStatus::kCommitted);
+      }
+    }
+  }
+  while (link.acked_count > 0 &&
+         link.sealed.front()->log_position <= context_.log.GetDurablePosition()) {
+    std::unique_ptr<PendingBatch> batch = std::move(link.sealed.front());
+    link.sealed.pop_front();
+    --link.acked_count;
+    link.retained_bytes -= batch->retained_bytes;
+    for (Waiter& waiter : batch->waiters) {
+      if (context_.buckets.FindPrimary(waiter.bucket.bucket, waiter.bucket.epoch) == nullptr) {
+        waiter.done(CommitStatus::kEpochEnded);
+      } else if (std::count(batch->mismatched.begin(), batch->mismatched.end(), waiter.bucket) >
+                 0) {
+        waiter.done(CommitStatus::kMismatched);
+      } else {
+        waiter.done(CommitStatus::kCommitted);
+      }
+    }
+    batch->waiters.clear();
+    batch->items.Reset(kMaxIdleBatchBytes);
+    if (free_batches_.size() < kMaxFreeBatches) free_batches_.push_back(std::move(batch));
+  }
+}
+
+void Replicator::FailEndedWaiters(Link& link) {
+  link.has_ended_epochs = false;
+  std::vector<Waiter> ended;
+  const auto extract_ended = [&](std::vector<Waiter>& waiters) {
+    const auto first_ended =
+        std::stable_partition(waiters.begin(), waiters.end(), [this](const Waiter& waiter) {
+          return context_.buckets.FindPrimary(waiter.bucket.bucket, waiter.bucket.epoch) != nullptr;
+        });
+    std::move(first_ended, waiters.end(), std::back_inserter(ended));
+    waiters.erase(first_ended, waiters.end());
+  };
+  for (const auto& batch : link.sealed) extract_ended(batch->waiters);
+  extract_ended(link.open->waiters);
+  extract_ended(link.lazy_waiters);
+  if (link.bucket_count == 0) {
+    link = Link{.peer = link.peer, .next_sequence = link.next_sequence};
+    link.open = OpenBatch(link);
+  }
+  for (Waiter& waiter : ended) waiter.done(CommitStatus::kEpochEnded);
+}
+
+void Replicator::SuperviseLinks() {
+  const Time now = context_.runtime.GetTime();
+  for (Link* link : all_links_) {
+    if (link->bucket_count == 0) continue;
+    if (std::exchange(link->needs_resend, false)) {
+      for (size_t index = link->acked_count; index < link->sealed.size(); ++index) {
+        context_.CountEvent("batches_resent");
+        SendBatch(*link, *link->sealed[index]);
+      }
+    }
+    if (now >= link->lazy_deadline) {
+      link->open->needs_sync = true;
+      MarkDue(*link);
+    }
+    const bool awaits_ack = link->acked_count < link->sealed.size();
+    if (awaits_ack) {
+      const Duration silence =
+          now - std::max(link->last_ack_time, link->sealed[link->acked_count]->seal_time);
+      if (silence >= kSuspectSilence) context_.agent.ReportSuspect(link->peer, silence);
+    }
+    if (awaits_ack || link->lazy_deadline != Time::max()) {
+      supervision_timer_.Start(kSupervisionInterval);
+    }
+  }
+}
+
+}  // namespace pairkv

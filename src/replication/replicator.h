@@ -1,0 +1,128 @@
+// The primary's side of replication: it appends entries, and tells when they are committed.
+#ifndef PAIRKV_REPLICATION_REPLICATOR_H_
+#define PAIRKV_REPLICATION_REPLICATOR_H_
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "replication/messages.h"
+#include "replication/peer_network.h"
+
+namespace pairkv {
+
+enum class CommitStatus {
+  kCommitted,
+  kMismatched,  // Committed, but the backup's copy differs; only after CompareCopies.
+  kEpochEnded,  // The entries may or may not survive into the next epoch.
+};
+
+enum class Urgency {
+  kImmediate,
+  // Shares the next sync, or starts one after a delay. Only for entries whose loss a later primary
+  // repairs by itself, because readers do not wait for them.
+  kLazy,
+};
+
+// All buckets with the same backup share one link. Its batches are acknowledged in order, so a
+// callback only waits for one batch, and no bucket tracks a commit index.
+class Replicator {
+ public:
+  using CommitCallback = absl::AnyInvocable<void(CommitStatus)>;
+
+  // `on_rejected` is told of a bucket whose backup has left the primary's epoch.
+  Replicator(NodeContext& context, PeerNetwork& peers,
+             absl::AnyInvocable<void(Bucket&)> on_rejected);
+
+  // Applies `entry` at once, and sends it to the backup. This node is the bucket's primary.
+  template <typename Entry>
+  void Append(Bucket& bucket, const Entry& entry, Urgency urgency = Urgency::kImmediate) {
+    SendEntry(bucket, context_.buckets.AppendLocal(bucket, entry), urgency);
+  }
+
+  // Calls `done` once the bucket's immediate entries are durable on both members, and the backup
+  // has confirmed the epoch in an exchange that starts after this call. `done` keeps
+  // `retained_bytes` of memory, which count towards IsOverloaded.
+  void WhenCommitted(Bucket& bucket, size_t retained_bytes, CommitCallback done);
+  // As WhenCommitted, for lazy entries too.
+  void WhenCommittedLazily(Bucket& bucket, CommitCallback done);
+  // As WhenCommitted, and has the backup compare its copy at the bucket's current index.
+  void CompareCopies(Bucket& bucket, CommitCallback done);
+  // Returns true if a read of `bucket` may be answered without WhenCommitted.
+  bool HasReadLease(const Bucket& bucket) const;
+  // Returns true if new requests for `bucket` should be refused.
+  bool IsOverloaded(const Bucket& bucket) const;
+
+  // Makes this node the primary of `bucket` in the active `route`, or ends that. Callbacks of an
+  // ended epoch run later in the loop iteration.
+  void StartEpoch(Bucket& bucket, const Route& route);
+  void EndEpoch(Bucket& bucket);
+
+  // Returns false if `ack` skips a batch.
+  bool OnBatchAck(NodeId peer, const BatchAck& ack);
+  void OnPeerReset(NodeId peer);
+  void OnDurable();
+
+ private:
+  struct Waiter {
+    BucketEpoch bucket;
+    CommitCallback done;
+  };
+  struct PendingBatch {
+    uint64_t sequence = 0;
+    bool needs_sync = false;
+    LogPosition log_position = 0;
+    Time seal_time{};
+    size_t retained_bytes = 0;
+    ByteBuffer items;
+    std::vector<Waiter> waiters;
+    std::vector<BucketEpoch> mismatched;
+  };
+  struct Link {
+    NodeId peer = kNoNode;
+    size_t bucket_count = 0;
+    std::unique_ptr<PendingBatch> open;
+    BucketEpoch last_item;  // Of `open`; a confirmation right after it would be redundant.
+    // Sealed, in order. The first `acked_count` only wait for the local disk.
+    std::deque<std::unique_ptr<PendingBatch>> sealed;
+    size_t acked_count = 0;
+    size_t retained_bytes = 0;
+    uint64_t next_sequence = 1;
+    std::vector<Waiter> lazy_waiters;
+    Time lazy_deadline = Time::max();
+    Time last_ack_time{};
+    Time lease_expiry = Time::min();
+    bool is_due = false;  // In due_links_.
+    bool needs_resend = false;
+    bool has_ended_epochs = false;
+  };
+
+  Link& GetLink(const Bucket& bucket) const { return *links_[bucket.backup_node]; }
+  Link* FindLink(NodeId peer) const { return peer < links_.size() ? links_[peer].get() : nullptr; }
+  std::unique_ptr<PendingBatch> OpenBatch(Link& link);
+  void AddItem(Bucket& bucket, BatchItemType type, std::string_view bytes);
+  void SendEntry(Bucket& bucket, std::string_view entry, Urgency urgency);
+  void MarkDue(Link& link);
+  void MarkLazy(Link& link);
+  void FlushDueLinks();
+  void SealBatch(Link& link);
+  void SendBatch(Link& link, const PendingBatch& batch);
+  void CompleteBatches(Link& link);
+  void FailEndedWaiters(Link& link);
+  void SuperviseLinks();
+
+  NodeContext& context_;
+  PeerNetwork& peers_;
+  absl::AnyInvocable<void(Bucket&)> on_rejected_;
+  std::vector<std::unique_ptr<Link>> links_;  // By node ID.
+  std::vector<Link*> all_links_;
+  std::vector<Link*> due_links_;
+  std::vector<std::unique_ptr<PendingBatch>> free_batches_;
+  uint64_t& batch_counter_;
+  Timer flush_timer_;
+  Timer supervision_timer_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_REPLICATION_REPLICATOR_H_

@@ -1,0 +1,38 @@
+#include "transaction/bucket_sweeper.h"
+
+namespace pairkv {
+namespace {
+constexpr Duration kSweepPeriod = std::chrono::seconds(1);
+constexpr size_t kMaxPrimariesPerSlice = 64;
+constexpr size_t kMaxExpiredKeysPerSlice = 2000;
+}  // namespace
+
+BucketSweeper::BucketSweeper(TransactionContext& context, OutcomeAnnouncer& announcer)
+    : context_(context),
+      announcer_(announcer),
+      timer_(context.node.runtime, [this] { SweepSlice(); }) {
+  timer_.Start(kSweepPeriod);
+}
+
+void BucketSweeper::SweepSlice() {
+  const size_t bucket_count = context_.node.map.bucket_count();
+  size_t visited_count = 0;
+  size_t primary_count = 0;
+  size_t expiry_budget = kMaxExpiredKeysPerSlice;
+  for (; visited_count < bucket_count && primary_count < kMaxPrimariesPerSlice; ++visited_count) {
+    if (Bucket* bucket = context_.node.buckets.FindPrimary(next_bucket_)) {
+      ++primary_count;
+      if (!context_.replicator.IsOverloaded(*bucket)) {
+        context_.TrimResults(*bucket);
+        announcer_.RepeatOverdue(*bucket);
+        expiry_budget -= context_.DeleteExpiredKeys(*bucket, expiry_budget);
+        if (expiry_budget == 0) break;  // The next slice continues in this bucket.
+      }
+    }
+    next_bucket_ = static_cast<BucketId>((next_bucket_ + 1) % bucket_count);
+  }
+  timer_.Start(Duration(kSweepPeriod.count() * visited_count / bucket_count) +
+               std::chrono::milliseconds(1));
+}
+
+}  // namespace pairkv

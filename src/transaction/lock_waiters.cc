@@ -1,0 +1,91 @@
+#include "transaction/lock_waiters.h"
+
+#include <algorithm>
+
+namespace pairkv {
+namespace {
+constexpr Duration kAnswerTimeout = std::chrono::milliseconds(40);
+constexpr Duration kExpiryInterval = std::chrono::milliseconds(10);
+constexpr size_t kWaiterOverheadBytes = 512;
+constexpr size_t kMaxRetainedBytes = size_t{128} << 20U;
+}  // namespace
+
+LockWaiters::LockWaiters(TransactionContext& context)
+    : context_(context), expiry_timer_(context.node.runtime, [this] { ExpireWaiters(); }) {}
+
+bool LockWaiters::ShouldAsk(const PreparedWrite& owner, LogIndex arrival_index) const {
+  return owner.index <= arrival_index && !IsFull() &&
+         context_.node.map.GetRoute(owner.entry.attempt.home).is_active;
+}
+
+void LockWaiters::WaitForAnswer(const Bucket& bucket, const PreparedWrite& owner,
+                                size_t retained_bytes, ResumeCallback resume) {
+  const AttemptId& attempt = owner.entry.attempt;
+  const uint64_t query_id = next_query_id_++;
+  context_.SendToPrimary(attempt.home, DecisionQuery{attempt, bucket.id, query_id});
+  AddWaiter({bucket.id, attempt}, {query_id, context_.node.runtime.GetTime() + kAnswerTimeout,
+                                   retained_bytes, std::move(resume)});
+}
+
+void LockWaiters::WaitForOutcome(const Bucket& bucket, const PreparedWrite& owner, Time deadline,
+                                 size_t retained_bytes, ResumeCallback resume) {
+  AddWaiter({bucket.id, owner.entry.attempt}, {0, deadline, retained_bytes, std::move(resume)});
+}
+
+bool LockWaiters::IsFull() const { return retained_bytes_ > kMaxRetainedBytes; }
+
+void LockWaiters::OnUnlocked(BucketId bucket, const AttemptId& attempt) {
+  // Reads go first, because a resumed write may lock the key again.
+  ResumeWaiters({bucket, attempt}, true, [](const Waiter& waiter) { return waiter.query_id == 0; });
+  ResumeWaiters({bucket, attempt}, true, [](const Waiter&) { return true; });
+}
+
+void LockWaiters::OnStillPending(const Decision& decision) {
+  ResumeWaiters({decision.bucket, decision.attempt}, false, [&](const Waiter& waiter) {
+    return waiter.query_id != 0 && waiter.query_id <= decision.query_id;
+  });
+}
+
+void LockWaiters::OnPrimaryEnded(BucketId bucket) {
+  for (auto iterator = waiters_.lower_bound({bucket, {}});
+       iterator != waiters_.end() && iterator->first.first == bucket;
+       iterator = waiters_.lower_bound({bucket, {}})) {
+    OnUnlocked(bucket, AttemptId(iterator->first.second));
+  }
+}
+
+void LockWaiters::AddWaiter(const LockId& lock, Waiter waiter) {
+  waiter.retained_bytes += kWaiterOverheadBytes;
+  retained_bytes_ += waiter.retained_bytes;
+  waiters_[lock].push_back(std::move(waiter));
+  expiry_timer_.Start(kExpiryInterval);
+}
+
+template <typename Predicate>
+void LockWaiters::ResumeWaiters(const LockId& lock, bool should_retry, const Predicate& predicate) {
+  const auto iterator = waiters_.find(lock);
+  if (iterator == waiters_.end()) return;
+  std::vector<Waiter> resumed;
+  for (Waiter& waiter : iterator->second) {
+    if (predicate(waiter)) resumed.push_back(std::exchange(waiter, {}));
+  }
+  std::erase_if(iterator->second, [](const Waiter& waiter) { return waiter.resume == nullptr; });
+  if (iterator->second.empty()) waiters_.erase(iterator);
+  for (Waiter& waiter : resumed) {
+    retained_bytes_ -= waiter.retained_bytes;
+    waiter.resume(should_retry);
+  }
+}
+
+void LockWaiters::ExpireWaiters() {
+  const Time now = context_.node.runtime.GetTime();
+  std::vector<LockId> locks;
+  locks.reserve(waiters_.size());
+  for (const auto& [lock, waiters] : waiters_) locks.push_back(lock);
+  for (const LockId& lock : locks) {
+    ResumeWaiters(lock, false, [now](const Waiter& waiter) { return waiter.deadline <= now; });
+  }
+  if (!waiters_.empty()) expiry_timer_.Start(kExpiryInterval);
+}
+
+}  // namespace pairkv

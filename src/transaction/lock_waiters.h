@@ -1,0 +1,61 @@
+// Requests that have met a prepared write's lock.
+#ifndef PAIRKV_TRANSACTION_LOCK_WAITERS_H_
+#define PAIRKV_TRANSACTION_LOCK_WAITERS_H_
+
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "transaction/messages.h"
+#include "transaction/transaction_context.h"
+
+namespace pairkv {
+
+// A read waits for the lock's outcome. A write never does: it only asks the lock's home whether
+// the outcome is already decided, because the owner's caller may have been told before this
+// participant was. Without that question, a write could conflict with one that has returned.
+class LockWaiters {
+ public:
+  // Receives true if the request should run again, and false if it should fail.
+  using ResumeCallback = absl::AnyInvocable<void(bool)>;
+
+  explicit LockWaiters(TransactionContext& context);
+
+  // Returns true if a write that arrived at `arrival_index` should call WaitForAnswer rather than
+  // fail at once. A lock taken after the write arrived belongs to a concurrent transaction.
+  bool ShouldAsk(const PreparedWrite& owner, LogIndex arrival_index) const;
+  void WaitForAnswer(const Bucket& bucket, const PreparedWrite& owner, size_t retained_bytes,
+                     ResumeCallback resume);
+  void WaitForOutcome(const Bucket& bucket, const PreparedWrite& owner, Time deadline,
+                      size_t retained_bytes, ResumeCallback resume);
+  bool IsFull() const;
+
+  void OnUnlocked(BucketId bucket, const AttemptId& attempt);
+  void OnStillPending(const Decision& decision);
+  void OnPrimaryEnded(BucketId bucket);
+
+ private:
+  struct Waiter {
+    uint64_t query_id = 0;  // 0 for a read.
+    Time deadline{};
+    size_t retained_bytes = 0;
+    ResumeCallback resume;
+  };
+  using LockId = std::pair<BucketId, AttemptId>;
+
+  void AddWaiter(const LockId& lock, Waiter waiter);
+  // Resumes the waiters of `lock` that satisfy `predicate`, in order of arrival.
+  template <typename Predicate>
+  void ResumeWaiters(const LockId& lock, bool should_retry, const Predicate& predicate);
+  void ExpireWaiters();
+
+  TransactionContext& context_;
+  std::map<LockId, std::vector<Waiter>> waiters_;
+  size_t retained_bytes_ = 0;
+  uint64_t next_query_id_ = 1;
+  Timer expiry_timer_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_TRANSACTION_LOCK_WAITERS_H_

@@ -1,0 +1,61 @@
+// The messages of two-phase commit. They name buckets and go to their current primaries.
+#ifndef PAIRKV_TRANSACTION_MESSAGES_H_
+#define PAIRKV_TRANSACTION_MESSAGES_H_
+
+#include <string_view>
+
+#include "protocol/message_type.h"
+#include "store/evaluator.h"
+
+namespace pairkv {
+
+// From the home, once for each participant of an attempt.
+struct Prepare {
+  static constexpr MessageType kType = MessageType::kPrepare;
+  AttemptId attempt;
+  BucketId bucket = 0;
+  std::string_view operations;  // A sequence of OperationView.
+  PAIRKV_FIELDS(attempt, bucket, operations)
+};
+
+// ReplyCode::kOk means that the prepare entry is committed.
+struct Vote {
+  static constexpr MessageType kType = MessageType::kVote;
+  AttemptId attempt;
+  BucketId bucket = 0;
+  Verdict verdict;
+  std::string_view body;  // As Reply::body.
+  PAIRKV_FIELDS(attempt, bucket, verdict, body)
+};
+
+enum class DecisionCode : uint8_t { kCommit, kAbort, kPending };
+
+struct Decision {
+  static constexpr MessageType kType = MessageType::kDecision;
+  AttemptId attempt;
+  BucketId bucket = 0;
+  DecisionCode code = DecisionCode::kPending;
+  uint64_t query_id = 0;  // Of the DecisionQuery that this answers, if any.
+  std::string_view results;
+  PAIRKV_FIELDS(attempt, bucket, code, query_id, results)
+};
+
+// The participant's commit entry is durable on both of its members.
+struct DecisionAck {
+  static constexpr MessageType kType = MessageType::kDecisionAck;
+  AttemptId attempt;
+  BucketId bucket = 0;
+  PAIRKV_FIELDS(attempt, bucket)
+};
+
+struct DecisionQuery {
+  static constexpr MessageType kType = MessageType::kDecisionQuery;
+  AttemptId attempt;
+  BucketId bucket = 0;
+  uint64_t query_id = 0;
+  PAIRKV_FIELDS(attempt, bucket, query_id)
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_TRANSACTION_MESSAGES_H_

@@ -1,0 +1,153 @@
+#include "transaction/participant.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/planted_bug.h"
+
+namespace pairkv {
+namespace {
+constexpr Duration kQueryInterval = std::chrono::milliseconds(40);
+constexpr Duration kPlantedUnlockDelay = std::chrono::milliseconds(200);
+}  // namespace
+
+Participant::Participant(TransactionContext& context, LockWaiters& lock_waiters)
+    : context_(context),
+      lock_waiters_(lock_waiters),
+      query_timer_(context.node.runtime, [this] { QueryOverdueOutcomes(); }) {}
+
+bool Participant::OnPrepare(NodeId coordinator, const Prepare& prepare) {
+  return prepare.attempt.home < context_.node.map.bucket_count() &&
+         RunPrepare(coordinator, prepare, std::nullopt);
+}
+
+bool Participant::RunPrepare(NodeId coordinator, const Prepare& prepare,
+                             std::optional<LogIndex> arrival_index) {
+  Bucket* bucket = context_.node.buckets.FindPrimary(prepare.bucket);
+  if (bucket == nullptr) {
+    context_.copy_sender.Prioritize(prepare.bucket);
+    SendVote(coordinator, prepare, {ReplyCode::kWrongRoute}, context_.EncodeRoute(prepare.bucket));
+    return true;
+  }
+  OperationList operations;
+  if (!Decode(prepare.operations, operations) || !ValidateOperations(operations).ok() ||
+      bucket->state.prepared_writes().contains(prepare.attempt)) {
+    return false;
+  }
+  if (context_.replicator.IsOverloaded(*bucket)) {
+    SendVote(coordinator, prepare, {ReplyCode::kOverloaded}, {});
+    return true;
+  }
+
+  if (const LockConflict conflict = FindLockConflict(*bucket, operations); conflict.owner) {
+    const LogIndex index = arrival_index.value_or(bucket->state.position().index);
+    if (!lock_waiters_.ShouldAsk(*conflict.owner, index)) {
+      SendVote(coordinator, prepare,
+               {ReplyCode::kConflict, ErrorCode::kNone, conflict.operation_index},
+               context_.EncodeConflict(operations[conflict.operation_index]));
+      return true;
+    }
+    lock_waiters_.WaitForAnswer(
+        *bucket, *conflict.owner, prepare.operations.size(),
+        [this, coordinator, index, attempt = prepare.attempt, bucket_id = prepare.bucket,
+         operations = std::string(prepare.operations)](bool should_retry) {
+          RunPrepare(coordinator, {attempt, bucket_id, operations}, should_retry ? index : 0);
+        });
+    return true;
+  }
+
+  const Evaluation evaluation = context_.Evaluate(*bucket, operations);
+  if (evaluation.verdict.ok()) {
+    PrepareEntry entry{prepare.attempt, {}, evaluation.mutations};
+    for (const OperationView& operation : operations) {
+      if (entry.keys.empty() || entry.keys.back() != operation.key) {
+        entry.keys.push_back(operation.key);
+      }
+    }
+    context_.replicator.Append(*bucket, entry);
+    bucket->state.FindLock(entry.keys.front())->prepare_time = context_.node.runtime.GetTime();
+    Watch(*bucket);
+  }
+  context_.replicator.WhenCommitted(
+      *bucket, evaluation.body.size(),
+      [this, coordinator, voter = Prepare{prepare.attempt, prepare.bucket, {}},
+       verdict = evaluation.verdict, body = std::string(evaluation.body)](CommitStatus status) {
+        if (status == CommitStatus::kEpochEnded) {
+          SendVote(coordinator, voter, {ReplyCode::kWrongRoute},
+                   context_.EncodeRoute(voter.bucket));
+        } else {
+          SendVote(coordinator, voter, verdict, body);
+        }
+      });
+  return true;
+}
+
+void Participant::OnDecision(NodeId coordinator, const Decision& decision) {
+  Bucket* bucket = context_.node.buckets.FindPrimary(decision.bucket);
+  if (bucket == nullptr) return;
+  if (decision.code != DecisionCode::kCommit && decision.code != DecisionCode::kAbort) {
+    lock_waiters_.OnStillPending(decision);
+    return;
+  }
+  const bool is_commit = decision.code == DecisionCode::kCommit;
+  const bool is_prepared = bucket->state.prepared_writes().contains(decision.attempt);
+  if (is_prepared) {
+    // If this entry is lost, the next primary asks the home, which still has the outcome.
+    context_.replicator.Append(*bucket, ResolveEntry{decision.attempt, is_commit, decision.results},
+                               Urgency::kLazy);
+  }
+  if (is_commit) {
+    context_.replicator.WhenCommittedLazily(
+        *bucket,
+        [this, coordinator, ack = DecisionAck{decision.attempt, bucket->id}](CommitStatus status) {
+          if (status != CommitStatus::kEpochEnded) context_.peers.SendLazily(coordinator, ack);
+        });
+  }
+  if (is_prepared) lock_waiters_.OnUnlocked(decision.bucket, decision.attempt);
+}
+
+void Participant::OnPrimaryStarted(Bucket& bucket) {
+  for (const auto& [attempt, prepared] : bucket.state.prepared_writes()) {
+    context_.node.CountEvent("prepared_writes_inherited");
+    prepared->prepare_time = context_.node.runtime.GetTime();
+    context_.SendToPrimary(attempt.home, DecisionQuery{attempt, bucket.id});
+    Watch(bucket);
+  }
+}
+
+void Participant::SendVote(NodeId coordinator, const Prepare& prepare, const Verdict& verdict,
+                           std::string_view body) {
+  context_.peers.Send(coordinator, Vote{prepare.attempt, prepare.bucket, verdict, body});
+}
+
+void Participant::Watch(Bucket& bucket) {
+  if (!std::exchange(bucket.is_watched, true)) watched_buckets_.push_back(bucket.id);
+  query_timer_.Start(kQueryInterval);
+}
+
+void Participant::QueryOverdueOutcomes() {
+  const Time now = context_.node.runtime.GetTime();
+  std::vector<BucketId> bucket_ids = std::exchange(watched_buckets_, {});
+  // A bucket that was dropped and installed again may be listed twice.
+  std::erase_if(bucket_ids, [this](BucketId bucket_id) {
+    Bucket* bucket = context_.node.buckets.Find(bucket_id);
+    return bucket == nullptr || !std::exchange(bucket->is_watched, false);
+  });
+  for (const BucketId bucket_id : bucket_ids) {
+    Bucket* bucket = context_.node.buckets.FindPrimary(bucket_id);
+    if (bucket == nullptr) continue;
+    for (const auto& [attempt, prepared] : bucket->state.prepared_writes()) {
+      Watch(*bucket);
+      const Duration age = now - prepared->prepare_time;
+      if (age < kQueryInterval) continue;
+      context_.node.CountEvent("overdue_outcome_queries");
+      context_.SendToPrimary(attempt.home, DecisionQuery{attempt, bucket_id});
+      if (IsPlanted(PlantedBug::kUnlockOnTimer) && age > kPlantedUnlockDelay) {
+        context_.peers.Send(context_.node.self.node,
+                            Decision{attempt, bucket_id, DecisionCode::kAbort});
+      }
+    }
+  }
+}
+
+}  // namespace pairkv

@@ -1,0 +1,229 @@
+#include "transaction/request_executor.h"
+
+#include <algorithm>
+
+#include "common/planted_bug.h"
+#include "protocol/keys.h"
+#include "store/key_page.h"
+
+namespace pairkv {
+namespace {
+constexpr Duration kMaxWait = std::chrono::seconds(1);
+constexpr Duration kExpiryInterval = std::chrono::milliseconds(100);
+constexpr size_t kParkedOverheadBytes = 256;
+constexpr size_t kMaxParkedBytes = size_t{64} << 20U;
+constexpr size_t kExpiredKeysPerEntry = 1000;
+}  // namespace
+
+RequestExecutor::RequestExecutor(TransactionContext& context, LockWaiters& lock_waiters,
+                                 Coordinator& coordinator)
+    : context_(context),
+      lock_waiters_(lock_waiters),
+      coordinator_(coordinator),
+      request_counter_(context.node.runtime.counters().Get("requests")),
+      expiry_timer_(context.node.runtime, [this] { ExpireParkedRequests(); }) {}
+
+void RequestExecutor::Execute(const Caller& caller, const Request& request) {
+  ++request_counter_;
+  Admit(caller, request, context_.node.runtime.GetTime() + kMaxWait);
+}
+
+void RequestExecutor::OnRouteChanged(BucketId bucket) {
+  const auto requests = parked_requests_.extract(bucket);
+  if (requests.empty()) return;
+  for (const ParkedRequest& parked : requests.mapped()) {
+    parked_bytes_ -= parked.saved.body.size() + kParkedOverheadBytes;
+    // A client that has reconnected relies on its earlier requests never running.
+    if (context_.responder.IsConnected(parked.saved.caller)) {
+      Admit(parked.saved.caller, parked.saved.GetRequest(), parked.deadline);
+    }
+  }
+}
+
+void RequestExecutor::Admit(const Caller& caller, const Request& request, Time deadline) {
+  NodeContext& node = context_.node;
+  if (Bucket* bucket = node.buckets.FindPrimary(request.bucket, request.epoch)) {
+    if (context_.replicator.IsOverloaded(*bucket)) {
+      node.CountEvent("requests_refused_overloaded");
+      context_.Respond(caller, ReplyCode::kOverloaded);
+    } else {
+      Run(caller, request, *bucket, {node.runtime.GetTime(), bucket->state.position().index});
+    }
+    return;
+  }
+  if (request.bucket >= node.map.bucket_count()) {
+    RefuseMalformed(caller);
+    return;
+  }
+  const Route& route = node.map.GetRoute(request.bucket);
+  const bool may_become_primary =
+      request.epoch > route.epoch ||
+      (request.epoch == route.epoch && !route.is_active && route.primary == node.self);
+  if (!may_become_primary || node.runtime.GetTime() >= deadline ||
+      parked_bytes_ > kMaxParkedBytes) {
+    RefuseRoute(caller, request.bucket);
+    return;
+  }
+  context_.copy_sender.Prioritize(request.bucket);
+  parked_requests_[request.bucket].push_back({{caller, request}, deadline});
+  parked_bytes_ += request.body.size() + kParkedOverheadBytes;
+  expiry_timer_.Start(kExpiryInterval);
+}
+
+void RequestExecutor::Run(const Caller& caller, const Request& request, Bucket& bucket,
+                          const Arrival& arrival) {
+  switch (request.kind) {
+    case RequestKind::kExecute:
+      return RunOperations(caller, request, bucket, arrival);
+    case RequestKind::kResolve:
+      return Resolve(caller, request, bucket);
+    case RequestKind::kListKeys:
+    case RequestKind::kCountKeys:
+      return Inspect(caller, request, bucket, arrival);
+    case RequestKind::kVerify:
+      return Verify(caller, bucket);
+  }
+  RefuseMalformed(caller);
+}
+
+void RequestExecutor::RunOperations(const Caller& caller, const Request& request, Bucket& bucket,
+                                    const Arrival& arrival) {
+  OperationList operations;
+  if (!Decode(request.body, operations)) return RefuseMalformed(caller);
+  if (const Verdict verdict = ValidateOperations(operations); !verdict.ok()) {
+    return context_.responder.Respond(caller, verdict, {}, 0);
+  }
+  absl::InlinedVector<BucketId, 8> buckets;
+  for (const OperationView& operation : operations) {
+    buckets.push_back(ComputeBucket(operation.key, context_.node.map.bucket_count()));
+  }
+  const auto home_count =
+      static_cast<size_t>(std::count(buckets.begin(), buckets.end(), bucket.id));
+  if (home_count == 0) return RefuseMalformed(caller);
+  if (home_count < buckets.size()) return coordinator_.Start(caller, bucket, request.body, buckets);
+
+  const bool has_writes = HasWrites(operations);
+  const LockConflict conflict = FindLockConflict(bucket, operations);
+  if (conflict.owner == nullptr || (IsPlanted(PlantedBug::kReadIgnoresLocks) && !has_writes)) {
+    const Evaluation evaluation = context_.Evaluate(bucket, operations);
+    const bool has_written = !evaluation.mutations.empty();
+    if (has_written) context_.AppendWrite(bucket, caller, evaluation.mutations, evaluation.body);
+    context_.RespondWhenCommitted(bucket, caller, evaluation, has_written);
+  } else if (!has_writes) {
+    WaitForOutcome(caller, request, bucket, *conflict.owner, arrival);
+  } else if (lock_waiters_.ShouldAsk(*conflict.owner, arrival.index)) {
+    waiting_writes_.emplace(caller.client_id, caller.request_id);
+    lock_waiters_.WaitForAnswer(
+        bucket, *conflict.owner, request.body.size(),
+        [this, arrival, saved = SavedRequest(caller, request)](bool should_retry) {
+          waiting_writes_.erase({saved.caller.client_id, saved.caller.request_id});
+          Resume(saved, {arrival.time, should_retry ? arrival.index : 0});
+        });
+  } else {
+    context_.responder.Respond(caller,
+                               {ReplyCode::kConflict, ErrorCode::kNone, conflict.operation_index},
+                               context_.EncodeConflict(operations[conflict.operation_index]), 0);
+  }
+}
+
+void RequestExecutor::Resolve(const Caller& caller, const Request& request, Bucket& bucket) {
+  ResolveBody attempt;
+  if (!Decode(request.body, attempt)) return RefuseMalformed(caller);
+  if (attempt.epoch > request.epoch) return RefuseRoute(caller, bucket.id);
+  if (waiting_writes_.contains({caller.client_id, attempt.request_id}) ||
+      coordinator_.IsRunning(bucket.id, caller.client_id, attempt.request_id)) {
+    context_.node.CountEvent("resolves_pending");
+    return context_.Respond(caller, ReplyCode::kPending);
+  }
+  const ResultLog& results = bucket.state.results();
+  const ResultStamp earliest{attempt.epoch, attempt.node_time_ms};
+  Evaluation answer;
+  if (const auto body = results.Find(caller.client_id, attempt.request_id, earliest)) {
+    context_.node.CountEvent("resolves_applied");
+    answer.body = *body;
+  } else if (results.IsCompleteSince(earliest)) {
+    context_.node.CountEvent("resolves_not_applied");
+    answer.verdict.code = ReplyCode::kNotApplied;
+  } else {
+    context_.node.CountEvent("resolves_expired");
+    answer.verdict.code = ReplyCode::kUnknown;
+  }
+  context_.RespondWhenCommitted(bucket, caller, answer, false);
+}
+
+void RequestExecutor::Inspect(const Caller& caller, const Request& request, Bucket& bucket,
+                              const Arrival& arrival) {
+  // A write that has returned may still be only prepared here.
+  for (const auto& [attempt, prepared] : bucket.state.prepared_writes()) {
+    if (prepared->index <= arrival.index) {
+      return WaitForOutcome(caller, request, bucket, *prepared, arrival);
+    }
+  }
+  while (context_.DeleteExpiredKeys(bucket, kExpiredKeysPerEntry) > 0) {
+  }
+  const KeyTable& table = bucket.state.table();
+  std::string body;
+  if (request.kind == RequestKind::kCountKeys) {
+    body = EncodeToString(table.user_key_count());
+  } else if (ListKeysBody page; Decode(request.body, page)) {
+    body = EncodeToString(BuildKeyPage(table, page.min_hash));
+  } else {
+    return RefuseMalformed(caller);
+  }
+  context_.RespondWhenCommitted(bucket, caller, {{}, body}, false);
+}
+
+void RequestExecutor::Verify(const Caller& caller, Bucket& bucket) {
+  const BucketState& state = bucket.state;
+  VerifyReport report{false, state.table().user_key_count(), state.prepared_writes().size(),
+                      state.outcomes().size()};
+  context_.replicator.CompareCopies(
+      bucket, [this, caller, report, bucket_id = bucket.id](CommitStatus status) mutable {
+        if (status == CommitStatus::kEpochEnded) return RefuseRoute(caller, bucket_id);
+        report.is_equal = status == CommitStatus::kCommitted;
+        context_.responder.Respond(caller, {}, EncodeToString(report), 0);
+      });
+}
+
+void RequestExecutor::WaitForOutcome(const Caller& caller, const Request& request, Bucket& bucket,
+                                     const PreparedWrite& owner, const Arrival& arrival) {
+  if (lock_waiters_.IsFull()) return context_.Respond(caller, ReplyCode::kOverloaded);
+  context_.node.CountEvent("reads_waited_for_lock");
+  lock_waiters_.WaitForOutcome(
+      bucket, owner, arrival.time + kMaxWait, request.body.size(),
+      [this, arrival, saved = SavedRequest(caller, request)](bool should_retry) {
+        if (should_retry && context_.node.runtime.GetTime() < arrival.time + kMaxWait) {
+          return Resume(saved, arrival);
+        }
+        context_.Respond(saved.caller, ReplyCode::kUnavailable);
+      });
+}
+
+void RequestExecutor::Resume(const SavedRequest& saved, const Arrival& arrival) {
+  const Request request = saved.GetRequest();
+  if (Bucket* bucket = context_.node.buckets.FindPrimary(request.bucket, request.epoch)) {
+    Run(saved.caller, request, *bucket, arrival);
+  } else {
+    RefuseRoute(saved.caller, request.bucket);
+  }
+}
+
+void RequestExecutor::RefuseRoute(const Caller& caller, BucketId bucket) {
+  context_.node.CountEvent("requests_refused_wrong_route");
+  context_.responder.Respond(caller, {ReplyCode::kWrongRoute}, context_.EncodeRoute(bucket), 0);
+}
+
+void RequestExecutor::RefuseMalformed(const Caller& caller) {
+  context_.responder.Respond(caller, {ReplyCode::kInvalid, ErrorCode::kInvalidOperation}, {}, 0);
+}
+
+void RequestExecutor::ExpireParkedRequests() {
+  std::vector<BucketId> buckets;
+  for (const auto& [bucket, requests] : parked_requests_) {
+    if (requests.front().deadline <= context_.node.runtime.GetTime()) buckets.push_back(bucket);
+  }
+  for (const BucketId bucket : buckets) OnRouteChanged(bucket);
+  if (!parked_requests_.empty()) expiry_timer_.Start(kExpiryInterval);
+}
+
+}  // namespace pairkv

@@ -1,0 +1,108 @@
+#include "transaction/transaction_context.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace pairkv {
+namespace {
+constexpr size_t kMaxStoredResultBytes = size_t{64} << 20U;
+}  // namespace
+
+LockConflict FindLockConflict(const Bucket& bucket, OperationSpan operations) {
+  for (uint32_t index = 0; index < operations.size(); ++index) {
+    if (PreparedWrite* owner = bucket.state.FindLock(operations[index].key)) return {owner, index};
+  }
+  return {};
+}
+
+bool HasWrites(OperationSpan operations) {
+  return std::any_of(operations.begin(), operations.end(),
+                     [](const OperationView& operation) { return IsWrite(operation.code); });
+}
+
+Evaluation TransactionContext::Evaluate(Bucket& bucket, OperationSpan operations) {
+  const uint64_t now_ms = node.GetUnixTimeMs();
+  const KeyTable& table = bucket.state.table();
+  if (table.HasExpiredKeys(now_ms)) {
+    // An expired key is only ever seen as absent through a replicated deletion, so that it cannot
+    // return under a primary with a slower clock.
+    ByteBuffer deletions;
+    for (const OperationView& operation : operations) {
+      const uint64_t expiry_ms = table.Find(operation.key).expiry_ms;
+      if (expiry_ms != 0 && expiry_ms <= now_ms) {
+        Encoder(deletions).Write(Mutation{MutationType::kDelete, operation.key});
+      }
+    }
+    AppendDeletions(bucket, deletions);
+  }
+  return evaluator_.Evaluate(bucket.state, operations, now_ms);
+}
+
+size_t TransactionContext::DeleteExpiredKeys(Bucket& bucket, size_t max_count) {
+  const uint64_t now_ms = node.GetUnixTimeMs();
+  ByteBuffer deletions;
+  size_t key_count = 0;
+  for (const auto& [expiry_ms, key] : bucket.state.table().expiries()) {
+    if (expiry_ms > now_ms || key_count == max_count) break;
+    if (bucket.state.FindLock(key) != nullptr) continue;
+    Encoder(deletions).Write(Mutation{MutationType::kDelete, key});
+    ++key_count;
+  }
+  AppendDeletions(bucket, deletions);
+  return key_count;
+}
+
+void TransactionContext::AppendDeletions(Bucket& bucket, const ByteBuffer& deletions) {
+  if (deletions.empty()) return;
+  node.CountEvent("expiry_entries");
+  replicator.Append(bucket, WriteEntry{deletions.view()});
+}
+
+void TransactionContext::AppendWrite(Bucket& bucket, const Caller& caller,
+                                     std::string_view mutations, std::string_view results,
+                                     std::optional<CommitDecision> decision) {
+  if (bucket.state.results().byte_count() > kMaxStoredResultBytes) TrimResults(bucket);
+  const StoredResult result{
+      {bucket.primary_epoch, node.GetNodeTimeMs()}, caller.client_id, caller.request_id, results};
+  replicator.Append(bucket, WriteEntry{mutations, result, std::move(decision)});
+}
+
+void TransactionContext::TrimResults(Bucket& bucket) {
+  const size_t result_count = bucket.state.results().CountDroppable(
+      node.GetNodeTimeMs(), ToMilliseconds(kResultRetention), kMaxStoredResultBytes / 2);
+  if (result_count > 0) replicator.Append(bucket, TrimResultsEntry{result_count}, Urgency::kLazy);
+}
+
+void TransactionContext::RespondWhenCommitted(Bucket& bucket, const Caller& caller,
+                                              const Evaluation& evaluation, bool has_written) {
+  if (replicator.HasReadLease(bucket)) {
+    responder.Respond(caller, evaluation.verdict, evaluation.body, evaluation.read_stamp);
+    return;
+  }
+  replicator.WhenCommitted(bucket, evaluation.body.size(),
+                           [this, caller, has_written, bucket_id = bucket.id,
+                            verdict = evaluation.verdict, read_stamp = evaluation.read_stamp,
+                            body = std::string(evaluation.body)](CommitStatus status) {
+                             if (status != CommitStatus::kEpochEnded) {
+                               responder.Respond(caller, verdict, body, read_stamp);
+                             } else if (has_written) {
+                               node.CountEvent("writes_left_unknown");
+                               Respond(caller, ReplyCode::kUnknown);
+                             } else {
+                               responder.Respond(caller, {ReplyCode::kWrongRoute},
+                                                 EncodeRoute(bucket_id), 0);
+                             }
+                           });
+}
+
+std::string TransactionContext::EncodeRoute(BucketId bucket) const {
+  return bucket < node.map.bucket_count() ? EncodeToString(node.map.GetRoute(bucket)) : "";
+}
+
+std::string TransactionContext::EncodeConflict(const OperationView& operation) {
+  node.CountEvent("lock_conflicts");
+  return EncodeToString(
+      ResultView{.heat = heat_tracker().Observe(operation.key, true, node.GetUnixTimeMs())});
+}
+
+}  // namespace pairkv

@@ -1,0 +1,93 @@
+// What the coordinator, the participant and the request executor share.
+#ifndef PAIRKV_TRANSACTION_TRANSACTION_CONTEXT_H_
+#define PAIRKV_TRANSACTION_TRANSACTION_CONTEXT_H_
+
+#include <string>
+#include <vector>
+
+#include "replication/copy_sender.h"
+#include "replication/replicator.h"
+#include "store/evaluator.h"
+
+namespace pairkv {
+
+using OperationList = absl::InlinedVector<OperationView, 8>;
+
+// Identifies a client's request and the channel that awaits its reply.
+struct Caller {
+  uint64_t session_id = 0;
+  uint64_t client_id = 0;
+  uint64_t request_id = 0;
+};
+
+class Responder {
+ public:
+  virtual ~Responder() = default;
+  // Does nothing if the caller's channel has closed.
+  virtual void Respond(const Caller& caller, const Verdict& verdict, std::string_view body,
+                       uint64_t read_stamp) = 0;
+  virtual bool IsConnected(const Caller& caller) const = 0;
+};
+
+// The first operation that names a locked key.
+struct LockConflict {
+  PreparedWrite* owner = nullptr;  // Null without a conflict.
+  uint32_t operation_index = 0;
+};
+
+LockConflict FindLockConflict(const Bucket& bucket, OperationSpan operations);
+bool HasWrites(OperationSpan operations);
+
+class TransactionContext {
+ public:
+  TransactionContext(NodeContext& node, PeerNetwork& peers, Replicator& replicator,
+                     CopySender& copy_sender, Responder& responder)
+      : node(node),
+        peers(peers),
+        replicator(replicator),
+        copy_sender(copy_sender),
+        responder(responder) {}
+
+  // Deletes those keys of `operations` that have expired, then evaluates. No key may be locked.
+  Evaluation Evaluate(Bucket& bucket, OperationSpan operations);
+  // Deletes up to `max_count` expired keys that are not locked, and returns their number.
+  size_t DeleteExpiredKeys(Bucket& bucket, size_t max_count);
+  // Appends a write and the result that its caller can later resolve.
+  void AppendWrite(Bucket& bucket, const Caller& caller, std::string_view mutations,
+                   std::string_view results, std::optional<CommitDecision> decision = {});
+  // Drops stored results that are past their retention or their size limit.
+  void TrimResults(Bucket& bucket);
+
+  // Replies once what the reply has seen of `bucket` is committed and its epoch is confirmed.
+  // `has_written` says whether the request appended a write.
+  void RespondWhenCommitted(Bucket& bucket, const Caller& caller, const Evaluation& evaluation,
+                            bool has_written);
+  void Respond(const Caller& caller, ReplyCode code) { responder.Respond(caller, {code}, {}, 0); }
+  // These two return the body of a ReplyCode::kWrongRoute and of a ReplyCode::kConflict.
+  std::string EncodeRoute(BucketId bucket) const;
+  std::string EncodeConflict(const OperationView& operation);
+
+  template <typename Message>
+  bool SendToPrimary(BucketId bucket, const Message& message) {
+    if (bucket >= node.map.bucket_count()) return false;
+    const NodeId primary = node.map.GetRoute(bucket).primary.node;
+    return primary != kNoNode && peers.Send(primary, message);
+  }
+
+  HeatTracker& heat_tracker() { return evaluator_.heat_tracker(); }
+
+  NodeContext& node;
+  PeerNetwork& peers;
+  Replicator& replicator;
+  CopySender& copy_sender;
+  Responder& responder;
+
+ private:
+  void AppendDeletions(Bucket& bucket, const ByteBuffer& deletions);
+
+  Evaluator evaluator_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_TRANSACTION_TRANSACTION_CONTEXT_H_
