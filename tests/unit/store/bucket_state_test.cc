@@ -1,0 +1,230 @@
+#include "store/bucket_state.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+#include <set>
+
+#include "protocol/keys.h"
+#include "store/evaluator.h"
+#include "store/key_page.h"
+
+namespace pairkv {
+namespace {
+
+constexpr uint64_t kNowMs = 1'000'000;
+
+class BucketStateTest : public testing::Test {
+ protected:
+  template <typename Entry>
+  void Apply(const Entry& entry) {
+    ASSERT_TRUE(state_.Apply(EncodeToString(Entry::kType, entry)));
+  }
+
+  // Evaluates `operations`, applies their mutations, and returns the evaluation.
+  Evaluation Execute(const std::vector<OperationView>& operations) {
+    const Evaluation evaluation = evaluator_.Evaluate(state_, operations, kNowMs);
+    if (!evaluation.mutations.empty()) Apply(WriteEntry{evaluation.mutations});
+    return evaluation;
+  }
+
+  ResultView ExecuteOne(const OperationView& operation) {
+    ResultView result;
+    EXPECT_TRUE(Decode(Execute({operation}).body, result));
+    return result;
+  }
+
+  void Put(std::string_view key, std::string_view value) {
+    Execute({{.code = OpCode::kSet, .key = key, .value = value}});
+  }
+
+  std::string EncodeImage() const {
+    ByteBuffer image;
+    state_.EncodeImage(image);
+    return std::string(image.view());
+  }
+
+  BucketState state_;
+  Evaluator evaluator_;
+};
+
+// Returns the results without their versions and heat, which depend on how operations are grouped.
+std::string NormalizeResults(std::string_view body) {
+  std::string text;
+  Decoder decoder(body);
+  for (ResultView result; !decoder.empty() && decoder.Read(result);) {
+    text += EncodeToString(result.found, result.number, result.value);
+  }
+  return text;
+}
+
+OperationView DrawOperation(std::mt19937& random) {
+  static const std::vector<std::string> kTexts = {"", "1", "-7", "a", "b", std::string(127, 'x')};
+  static const std::vector<std::string> kKeys = {"0", "1", "2", "3", "4", "5", "6", "7", "8", "9"};
+  OperationView operation;
+  do {
+    operation.code = static_cast<OpCode>(random() % static_cast<unsigned>(OpCode::kStoreResults));
+  } while (IsCheck(operation.code));
+  operation.flags = random() % 3 == 0 ? 1U << (random() % 4) : 0;
+  operation.key = kKeys[random() % kKeys.size()];
+  operation.field = kTexts[random() % 4];
+  operation.value = kTexts[random() % kTexts.size()];
+  operation.number = static_cast<int64_t>(random() % 3);
+  return operation;
+}
+
+// The staged view of a transaction and the stored table implement the same semantics separately.
+TEST_F(BucketStateTest, OneTransactionEqualsItsOperationsInSequence) {
+  std::mt19937 random(1);
+  BucketState grouped_state;
+  for (int round = 0; round < 3000; ++round) {
+    std::vector<OperationView> operations;
+    std::string expected;
+    for (size_t remaining = 1 + random() % 30; remaining > 0; --remaining) {
+      const OperationView operation = DrawOperation(random);
+      const Evaluation evaluation = Execute({operation});
+      if (!evaluation.verdict.ok()) continue;
+      operations.push_back(operation);
+      expected += NormalizeResults(evaluation.body);
+    }
+    const Evaluation evaluation = evaluator_.Evaluate(grouped_state, operations, kNowMs);
+    ASSERT_TRUE(evaluation.verdict.ok()) << "round " << round;
+    ASSERT_EQ(NormalizeResults(evaluation.body), expected) << "round " << round;
+    ASSERT_TRUE(
+        grouped_state.Apply(EncodeToString(EntryType::kWrite, WriteEntry{evaluation.mutations})));
+    ASSERT_EQ(grouped_state.GetDataBytes(), state_.GetDataBytes());
+
+    const std::unique_ptr<BucketState> copy = BucketState::DecodeImage(EncodeImage());
+    ASSERT_NE(copy, nullptr);
+    ASSERT_EQ(copy->ComputeDigest(), state_.ComputeDigest());
+    ASSERT_EQ(copy->GetImageBytes(), state_.GetImageBytes());
+    ASSERT_EQ(copy->table().expiries(), state_.table().expiries());
+  }
+}
+
+TEST_F(BucketStateTest, StringsMatchReferenceModel) {
+  std::mt19937 random(2);
+  std::map<std::string, std::string> model;
+  for (int step = 0; step < 20'000; ++step) {
+    const std::string key = std::to_string(random() % 50);
+    const std::string value(random() % 200, static_cast<char>('a' + step % 26));
+    switch (random() % 4) {
+      case 0:
+        Put(key, model[key] = value);
+        break;
+      case 1:
+        ASSERT_EQ(ExecuteOne({.code = OpCode::kAppend, .key = key, .value = value}).number,
+                  (model[key] += value).size());
+        break;
+      case 2:
+        ASSERT_EQ(ExecuteOne({.code = OpCode::kDelete, .key = key}).found, model.erase(key) == 1);
+        break;
+      default:
+        ASSERT_EQ(ExecuteOne({.key = key}).value, model.contains(key) ? model[key] : "");
+    }
+    ASSERT_EQ(state_.table().user_key_count(), model.size());
+  }
+}
+
+TEST_F(BucketStateTest, FailedCheckReturnsCurrentValueAndNoMutations) {
+  Put("gold", "5");
+  const Evaluation evaluation = Execute({{.code = OpCode::kIncrement, .key = "gold", .number = -6},
+                                         {.code = OpCode::kCheckMin, .key = "gold", .number = 0}});
+  EXPECT_EQ(evaluation.verdict.code, ReplyCode::kCheckFailed);
+  EXPECT_EQ(evaluation.verdict.failed_index, 1);
+  ResultView current;
+  ASSERT_TRUE(Decode(evaluation.body, current));
+  EXPECT_EQ(current.value, "-1");
+  EXPECT_EQ(ExecuteOne({.key = "gold"}).value, "5");
+}
+
+TEST_F(BucketStateTest, IncrementRejectsNonCanonicalIntegersAndOverflow) {
+  const OperationView increment{.code = OpCode::kIncrement, .key = "n", .number = 1};
+  for (const char* text : {"", "01", "-0", "+1", " 1", "1.0", "9223372036854775808"}) {
+    Put("n", text);
+    EXPECT_EQ(Execute({increment}).verdict.error, ErrorCode::kNotInteger) << text;
+  }
+  Put("n", "9223372036854775807");
+  EXPECT_EQ(Execute({increment}).verdict.error, ErrorCode::kOverflow);
+}
+
+TEST_F(BucketStateTest, ReadStampChangesWhenAbsentKeyComesAndGoes) {
+  const uint64_t first_stamp = Execute({{.key = "k"}}).read_stamp;
+  Put("k", "v");
+  Execute({{.code = OpCode::kDelete, .key = "k"}});
+  EXPECT_GT(Execute({{.key = "k"}}).read_stamp, first_stamp);
+}
+
+TEST_F(BucketStateTest, PreparedWriteSurvivesImageAndCommitsAtItsOwnIndex) {
+  const AttemptId attempt{7, 1, 1};
+  Apply(PrepareEntry{attempt, {"k"}, EncodeToString(Mutation{MutationType::kPut, "k", {}, "v"})});
+  Put("other", "x");
+  state_ = std::move(*BucketState::DecodeImage(EncodeImage()));
+  EXPECT_NE(state_.FindLock("k"), nullptr);
+  EXPECT_EQ(state_.FindLock("other"), nullptr);
+  Apply(ResolveEntry{attempt, true});
+  EXPECT_EQ(state_.FindLock("k"), nullptr);
+  EXPECT_EQ(state_.table().Find("k").value, "v");
+  EXPECT_EQ(state_.table().Find("k").version, 1);
+}
+
+TEST_F(BucketStateTest, DroppedResultsAreNeverReportedAsComplete) {
+  for (uint64_t id = 1; id <= 3; ++id) {
+    Apply(WriteEntry{{}, StoredResult{{1, id * 100}, 9, id, std::to_string(id)}});
+  }
+  EXPECT_EQ(state_.results().CountDroppable(350, 100, 1000), 2);
+  Apply(TrimResultsEntry{2});
+  EXPECT_EQ(state_.results().Find(9, 3, {1, 250}), "3");
+  EXPECT_EQ(state_.results().Find(9, 2, {1, 150}), std::nullopt);
+  EXPECT_FALSE(state_.results().IsCompleteSince({1, 200}));
+  EXPECT_TRUE(state_.results().IsCompleteSince({1, 201}));
+  EXPECT_TRUE(state_.results().IsCompleteSince({2, 0}));
+}
+
+TEST_F(BucketStateTest, ForcedEpochSkipsVersionsAndDistrustsResults) {
+  Apply(MarkerEntry{5, true});
+  EXPECT_GT(state_.position().index, uint64_t{1} << 36U);
+  EXPECT_FALSE(state_.results().IsCompleteSince({4, 1}));
+}
+
+TEST_F(BucketStateTest, MalformedEntryOrImageIsRejectedWithoutChange) {
+  const std::string mutation = EncodeToString(Mutation{MutationType::kPut, "k", {}, "v"});
+  const uint64_t digest = state_.ComputeDigest();
+  EXPECT_FALSE(state_.Apply(EncodeToString(EntryType::kWrite, WriteEntry{mutation + "\x01"})));
+  EXPECT_EQ(state_.ComputeDigest(), digest);
+  Put("k", "v");
+  const std::string image = EncodeImage();
+  for (size_t size = 0; size < image.size(); ++size) {
+    EXPECT_EQ(BucketState::DecodeImage(image.substr(0, size)), nullptr) << size;
+  }
+}
+
+TEST_F(BucketStateTest, PagesListEachUserKeyOnce) {
+  const std::string value(100'000, 'v');
+  std::multiset<std::string> expected;
+  for (int index = 0; index < 200; ++index) Put(*expected.insert(std::to_string(index)), value);
+  Put(MakeTokenKey("hidden"), "");
+  std::multiset<std::string> listed;
+  int page_count = 0;
+  for (KeyPage page; page_count == 0 || page.next_hash != 0; ++page_count) {
+    page = BuildKeyPage(state_.table(), page.next_hash);
+    for (const KeyPage::Item& item : page.items) listed.insert(item.key);
+  }
+  EXPECT_EQ(listed, expected);
+  EXPECT_GT(page_count, 1);
+}
+
+TEST(HeatTrackerTest, FlagsFrequentKeyAmongColdOnesAndForgetsIt) {
+  HeatTracker tracker;
+  for (int index = 0; index < 6400; ++index) {
+    EXPECT_EQ(tracker.Observe(std::to_string(index), true, kNowMs), 0);
+    if (index % 64 == 0) tracker.Observe("bank", true, kNowMs);
+  }
+  EXPECT_EQ(tracker.Observe("bank", false, kNowMs), 6);
+  ASSERT_EQ(tracker.ListHotKeys(5, kNowMs).size(), 1);
+  EXPECT_EQ(tracker.Observe("bank", false, kNowMs + 2000), 0);
+}
+
+}  // namespace
+}  // namespace pairkv
