@@ -29,6 +29,8 @@ struct WorkloadOptions {
   uint32_t clock_id = 0;
   // Returns microseconds. The default is Runtime::GetTime().
   std::function<int64_t()> read_clock;
+  // The executors from this index on reach one fixed node; see Transaction::can_fail_over.
+  size_t first_fixed_node_executor = SIZE_MAX;
   size_t session_count = 8;  // Each session has one call in flight, apart from token resends.
   size_t keys_per_kind = 4;  // Of lists, registers, accounts, hashes and expiring keys.
   Duration max_think_time = std::chrono::milliseconds(20);  // Between two calls of a session.

@@ -24,7 +24,11 @@ bool HaveSameResult(const Access& left, const Access& right) {
 }
 
 bool HaveSameResults(const Transaction& left, const Transaction& right) {
-  return left.outcome == right.outcome &&
+  // RESP reports a conflict that outlasts its retries as unavailable.
+  const auto normalize = [](Outcome outcome) {
+    return outcome == Outcome::kConflict ? Outcome::kUnavailable : outcome;
+  };
+  return normalize(left.outcome) == normalize(right.outcome) &&
          std::equal(left.accesses.begin(), left.accesses.end(), right.accesses.begin(),
                     right.accesses.end(), HaveSameResult);
 }
@@ -140,6 +144,7 @@ void CheckOutages(const History& history, const CheckOptions& options, CheckRepo
   const int64_t skew_us = options.max_clock_skew.count();
   for (const Transaction& call : history.transactions) {
     if (call.outcome != Outcome::kUnavailable && call.outcome != Outcome::kUnknown) continue;
+    if (!call.can_fail_over) continue;
     const FaultPeriod* last_fault = nullptr;
     for (const FaultPeriod& fault : history.faults) {
       if (fault.start_us <= call.end_us + skew_us &&

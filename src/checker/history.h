@@ -69,11 +69,14 @@ struct Transaction {
   int64_t end_us = 0;
   Outcome outcome = Outcome::kUnknown;
   bool is_partial = false;  // The key filter dropped some operations.
-  std::string token;        // CallOptions::token. Calls with one token are one transaction.
+  // False for a call through one fixed node. It may fail for as long as that node is faulty.
+  bool can_fail_over = true;
+  std::string token;  // CallOptions::token. Calls with one token are one transaction.
   // If set and the transaction commits, the integers that its kGet operations read add up to this.
   std::optional<int64_t> expected_sum;
   std::vector<Access> accesses;
-  PAIRKV_FIELDS(clock_id, start_us, end_us, outcome, is_partial, token, expected_sum, accesses)
+  PAIRKV_FIELDS(clock_id, start_us, end_us, outcome, is_partial, can_fail_over, token, expected_sum,
+                accesses)
 };
 
 // A period in which calls may fail. The outage bound counts from `end_us`: the time of injection

@@ -1,0 +1,68 @@
+// Chooses the transactions of the workload. See docs/chaos.md for what each kind shows.
+#ifndef PAIRKV_CHAOS_TRANSACTION_GENERATOR_H_
+#define PAIRKV_CHAOS_TRANSACTION_GENERATOR_H_
+
+#include <map>
+#include <optional>
+#include <random>
+#include <set>
+
+#include "chaos/workload.h"
+
+namespace pairkv {
+
+struct PlannedCall {
+  std::vector<Operation> operations;
+  CallOptions options;
+  std::optional<int64_t> expected_sum;
+};
+
+// True for the writes that the checker orders by their version.
+inline bool NeedsVersion(const Operation& operation) {
+  return operation.code == OpCode::kSet || operation.code == OpCode::kIncrement;
+}
+
+class TransactionGenerator {
+ public:
+  explicit TransactionGenerator(const WorkloadOptions& options);
+
+  // Returns a number below `limit`, the same on every platform.
+  uint64_t Draw(uint64_t limit) { return random_() % limit; }
+
+  PlannedCall GenerateCall(int64_t generation);
+  // Remembers the versions in `result`, so that later version checks often pass.
+  void LearnVersions(const checker::Transaction& call);
+  // Covers every key that a generated call writes.
+  std::vector<PlannedCall> GenerateFinalReads() const;
+
+ private:
+  enum class KeyKind { kList, kRegister, kAccount, kHash, kExpiring };
+
+  std::string MakeKey(KeyKind kind, int64_t generation, uint64_t index) const;
+  std::string DrawKey(KeyKind kind) { return MakeKey(kind, generation_, Draw(keys_per_kind_)); }
+  std::string MakeUniqueValue();
+  void AddRead(KeyKind kind, const std::string& key, PlannedCall& call) const;
+  PlannedCall MakeAudit(int64_t generation) const;
+
+  void AddRandomRead(PlannedCall& call);
+  void AddRandomWrite(PlannedCall& call);
+  void AddRegisterWrite(PlannedCall& call);
+  void AddHashWrite(PlannedCall& call);
+  void AddTransfer(PlannedCall& call);
+  void AddPrivateWrites(PlannedCall& call);
+  void AddToken(PlannedCall& call);
+
+  const std::string key_prefix_;
+  const uint32_t clock_id_;
+  const size_t keys_per_kind_;
+  std::mt19937_64 random_;
+  uint64_t value_count_ = 0;
+  int64_t generation_ = 0;  // Of the call that is being generated.
+  std::set<int64_t> generations_;
+  std::vector<std::string> private_keys_;
+  std::map<std::string, uint64_t> register_versions_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CHAOS_TRANSACTION_GENERATOR_H_
