@@ -60,6 +60,8 @@ struct ClusterStatus {
   bool is_balanced = false;            // No move is in progress or left to start.
   bool is_eviction_suspended = false;  // Most nodes appear dead, or this controller was paused.
   uint64_t failover_count = 0;         // Since the cluster was created.
+  // Set while the controller changes nothing because its store has lost confirmed changes.
+  std::string halt_reason;
   std::vector<NodeSummary> nodes;
   std::vector<BucketRefusal> refusals;            // At most 1,000.
   std::vector<FailoverSummary> recent_failovers;  // Seen by this controller; oldest first.

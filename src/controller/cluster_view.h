@@ -1,0 +1,67 @@
+// What the planner knows about the nodes during one planning pass.
+#ifndef PAIRKV_CONTROLLER_CLUSTER_VIEW_H_
+#define PAIRKV_CONTROLLER_CLUSTER_VIEW_H_
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "absl/container/btree_map.h"
+#include "absl/container/btree_set.h"
+#include "protocol/cluster_map.h"
+
+namespace pairkv {
+
+using CopyInventory = absl::btree_map<BucketId, CopyPosition>;
+using Link = std::pair<NodeId, NodeId>;  // The lower ID first.
+
+inline Link MakeLink(NodeId first, NodeId second) { return std::minmax(first, second); }
+
+struct NodeView {
+  Incarnation incarnation = 0;
+  Incarnation first_trusted_incarnation = 0;
+  uint64_t host_hash = 0;
+  bool is_usable = false;      // Up, with its incarnation durable: it may be a member.
+  bool is_responsive = false;  // Connected, and not under suspicion.
+  bool is_stable = false;      // Healthy for long enough to take part in planned moves.
+  bool is_draining = false;
+  bool is_removed = false;
+  uint32_t cut_link_count = 0;
+  // The copies of the current incarnation; null until it has reported to this controller.
+  const CopyInventory* inventory = nullptr;
+
+  CopyPosition GetCopyPosition(BucketId bucket) const {
+    if (inventory == nullptr) return {};
+    const auto iterator = inventory->find(bucket);
+    return iterator == inventory->end() ? CopyPosition{} : iterator->second;
+  }
+};
+
+struct ClusterView {
+  std::vector<NodeView> nodes;  // Indexed by node ID.
+  absl::btree_set<Link> cut_links;
+
+  NodeId GetNodeLimit() const { return static_cast<NodeId>(nodes.size()); }
+  Member GetMember(NodeId node) const { return {node, nodes[node].incarnation}; }
+  bool IsCurrent(const Member& member) const {
+    return member.node < nodes.size() && nodes[member.node].incarnation == member.incarnation;
+  }
+  bool IsLive(const Member& member) const {
+    return IsCurrent(member) && nodes[member.node].is_usable;
+  }
+  bool HasLiveMembers(const Route& route) const {
+    return IsLive(route.primary) && IsLive(route.backup);
+  }
+  bool IsServing(const Route& route) const { return route.is_active && HasLiveMembers(route); }
+  bool IsLinkCut(NodeId first, NodeId second) const {
+    return !cut_links.empty() && cut_links.contains(MakeLink(first, second));
+  }
+  // A node shares its host with itself, so it cannot pair with itself either.
+  bool CanPair(NodeId source, NodeId target) const {
+    return nodes[target].is_usable && nodes[source].host_hash != nodes[target].host_hash;
+  }
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CONTROLLER_CLUSTER_VIEW_H_

@@ -1,0 +1,275 @@
+#include "controller/control_agent.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "absl/container/btree_map.h"
+#include "controller/messages.h"
+
+namespace pairkv {
+namespace {
+
+using namespace std::chrono_literals;
+using control::BucketReport;
+
+constexpr Duration kMinReconnectDelay = 20ms;
+constexpr Duration kMaxReconnectDelay = 500ms;
+constexpr Duration kReportRepeatInterval = 1s;
+constexpr Duration kWarningInterval = 10s;
+constexpr size_t kMaxUnsentBytes = size_t{16} << 20U;
+
+uint32_t ToSaturatedMilliseconds(Duration duration) {
+  return static_cast<uint32_t>(
+      std::clamp<int64_t>(ToMilliseconds(duration), 0, std::numeric_limits<uint32_t>::max()));
+}
+
+// The agent stays connected to every controller, and serves each one that announces itself. That
+// is safe because a controller only sends what is stored, and it makes a takeover immediate.
+class Agent final : public ControlAgent {
+ public:
+  Agent(Runtime& runtime, AgentOptions options, const ClusterMap& map, Delegate& delegate)
+      : runtime_(runtime),
+        options_(std::move(options)),
+        map_(map),
+        delegate_(delegate),
+        process_id_(runtime.GenerateRandom() | 1U),
+        cluster_id_(options_.disk_cluster_id),
+        flush_timer_(runtime, [this] { Flush(); }) {
+    for (const std::string& address : options_.controller_addresses) {
+      links_.push_back(std::make_unique<Link>(*this, address));
+    }
+  }
+
+  void ReportCopyReady(BucketId bucket, Epoch epoch) override {
+    AddReport(BucketReport::COPY_READY, bucket, epoch, {});
+  }
+  void ReportMoveReady(BucketId bucket, Epoch epoch, Member target) override {
+    AddReport(BucketReport::MOVE_READY, bucket, epoch, target);
+  }
+  void ReportBrokenEpoch(BucketId bucket, Epoch epoch) override {
+    AddReport(BucketReport::BROKEN_EPOCH, bucket, epoch, {});
+  }
+
+  void ReportSuspect(NodeId peer, Duration silence) override {
+    const NodeInfo* info = map_.FindNode(peer);
+    if (info == nullptr || !info->is_up) return;
+    control::SuspectReport& report = *outbox_.add_suspects();
+    report.set_node(peer);
+    report.set_incarnation(info->incarnation);
+    report.set_silence_ms(ToSaturatedMilliseconds(silence));
+    flush_timer_.Defer();
+  }
+
+  void ReportDiskHealth() override { flush_timer_.Defer(); }
+
+ private:
+  // The connection to one controller.
+  struct Link final : Channel::Handler {
+    Link(Agent& owner, std::string controller_address)
+        : agent(owner),
+          address(std::move(controller_address)),
+          reconnect_timer(owner.runtime_, [this] { Connect(); }) {
+      reconnect_timer.Start({});
+    }
+
+    void Connect() {
+      if (agent.is_rejected_) return;
+      channel = std::make_unique<Channel>(agent.runtime_, address,
+                                          Hello{.kind = ChannelKind::kControl,
+                                                .password = agent.options_.cluster_password,
+                                                .node = agent.options_.node},
+                                          *this);
+    }
+
+    void Disconnect() {
+      channel.reset();
+      is_welcomed = false;
+      const Duration jitter(agent.runtime_.GenerateRandom() % reconnect_delay.count());
+      reconnect_timer.Start((reconnect_delay + jitter) / 2);
+      reconnect_delay = std::min(2 * reconnect_delay, kMaxReconnectDelay);
+    }
+
+    bool OnMessage(Channel& /*channel*/, MessageType type, std::string_view payload) override {
+      control::FromController message;
+      return type == MessageType::kControl && DecodeControl(payload, message) &&
+             agent.HandleMessage(*this, message);
+    }
+
+    void OnClose(Channel& /*channel*/, const absl::Status& reason) override {
+      if (absl::IsPermissionDenied(reason) || absl::IsInvalidArgument(reason) ||
+          absl::IsFailedPrecondition(reason)) {
+        agent.LogRefusal(address, reason);
+      }
+      Disconnect();
+    }
+
+    Agent& agent;
+    std::string address;
+    std::unique_ptr<Channel> channel;
+    bool is_welcomed = false;
+    Time next_repeat_time{};
+    Duration reconnect_delay = kMinReconnectDelay;
+    Timer reconnect_timer;
+  };
+
+  bool HandleMessage(Link& link, const control::FromController& message) {
+    if (message.has_announcement()) SendRegistration(link, message.announcement());
+    if (message.has_rejection()) {
+      HandleRejection(link, DecodeResult(message.rejection()));
+      return true;
+    }
+    if (message.has_welcome() && !HandleWelcome(link, message.welcome())) return false;
+    if (!message.map_delta().empty()) {
+      MapDelta delta;
+      if (!link.is_welcomed || !Decode(message.map_delta(), delta)) return false;
+      if (message.history().sequence() > history_.sequence()) history_ = message.history();
+      delegate_.OnMapDelta(delta);
+    }
+    if (link.channel && (message.is_ping() || message.requests_inventory())) {
+      control::ToController reply;
+      reply.set_is_pong(message.is_ping());
+      if (message.requests_inventory()) *reply.mutable_inventory() = BuildInventory();
+      if (runtime_.GetTime() >= link.next_repeat_time) RepeatReports(link, reply);
+      Send(link, std::move(reply));
+    }
+    return true;
+  }
+
+  void SendRegistration(Link& link, const control::Announcement& announcement) {
+    control::ToController message;
+    control::Registration& registration = *message.mutable_registration();
+    registration.set_node(options_.node);
+    registration.set_process_id(process_id_);
+    registration.set_incarnation(incarnation_);
+    registration.set_address(options_.address);
+    registration.set_host(options_.host);
+    registration.set_cluster_id(cluster_id_);
+    registration.set_disk_incarnation(options_.disk_incarnation);
+    registration.set_disk_position(options_.disk_position);
+    registration.set_announced_version(announcement.map_version());
+    registration.set_map_version(map_.version());
+    *registration.mutable_history() = history_;
+    *registration.mutable_inventory() = BuildInventory();
+    Send(link, std::move(message));
+  }
+
+  bool HandleWelcome(Link& link, const control::Welcome& welcome) {
+    if (incarnation_ == 0) {
+      incarnation_ = welcome.incarnation();
+      cluster_id_ = welcome.cluster_id();
+      delegate_.OnRegistered(cluster_id_, incarnation_);
+    } else if (welcome.incarnation() != incarnation_ || welcome.cluster_id() != cluster_id_) {
+      return false;
+    }
+    link.is_welcomed = true;
+    link.reconnect_delay = kMinReconnectDelay;
+    control::ToController message;
+    RepeatReports(link, message);
+    Send(link, std::move(message));
+    return true;
+  }
+
+  void HandleRejection(Link& link, const absl::Status& reason) {
+    if (absl::IsUnavailable(reason)) {
+      LogRefusal(link.address, reason);
+      link.Disconnect();
+      return;
+    }
+    is_rejected_ = true;
+    for (const auto& any_link : links_) any_link->Disconnect();
+    delegate_.OnRejected(reason);
+  }
+
+  void LogRefusal(const std::string& address, const absl::Status& reason) {
+    if (runtime_.GetTime() < next_warning_time_) return;
+    next_warning_time_ = runtime_.GetTime() + kWarningInterval;
+    spdlog::warn("controller {} refused node {}: {}", address, options_.node, reason.ToString());
+  }
+
+  control::Inventory BuildInventory() const {
+    control::Inventory inventory;
+    for (const auto& [bucket, position] : delegate_.ListCopies()) {
+      control::Inventory::Copy& copy = *inventory.add_copies();
+      copy.set_bucket(bucket);
+      copy.set_marker_epoch(position.marker_epoch);
+      copy.set_index(position.index);
+    }
+    return inventory;
+  }
+
+  void AddReport(BucketReport::Kind kind, BucketId bucket, Epoch epoch, Member target) {
+    BucketReport& report = reports_[{bucket, kind}];
+    report.set_kind(kind);
+    report.set_bucket(bucket);
+    report.set_epoch(epoch);
+    report.set_target_node(target.node);
+    report.set_target_incarnation(target.incarnation);
+    *outbox_.add_bucket_reports() = report;
+    flush_timer_.Defer();
+  }
+
+  bool IsObsolete(const BucketReport& report) const {
+    if (report.bucket() >= map_.bucket_count()) return false;
+    const Route& route = map_.GetRoute(report.bucket());
+    if (route.epoch != report.epoch()) return route.epoch > report.epoch();
+    if (report.kind() == BucketReport::MOVE_READY) {
+      return route.move_target != Member{report.target_node(), report.target_incarnation()};
+    }
+    return report.kind() == BucketReport::COPY_READY && route.is_active;
+  }
+
+  void RepeatReports(Link& link, control::ToController& message) {
+    link.next_repeat_time = runtime_.GetTime() + kReportRepeatInterval;
+    absl::erase_if(reports_, [this](const auto& entry) { return IsObsolete(entry.second); });
+    for (const auto& entry : reports_) *message.add_bucket_reports() = entry.second;
+  }
+
+  void Flush() {
+    const control::ToController message = std::exchange(outbox_, {});
+    for (const auto& link : links_) {
+      if (!link->is_welcomed) continue;
+      if (link->channel->connection().GetUnsentBytes() > kMaxUnsentBytes) {
+        link->Disconnect();
+      } else {
+        Send(*link, message);
+      }
+    }
+  }
+
+  // Every message carries the disk's health and position.
+  void Send(Link& link, control::ToController message) {
+    const DiskHealth health = delegate_.GetDiskHealth();
+    control::DiskReport& disk = *message.mutable_disk();
+    disk.set_durable_incarnation(health.durable_incarnation);
+    disk.set_durable_position(health.durable_position);
+    disk.set_stall_ms(ToSaturatedMilliseconds(health.stall_duration));
+    disk.set_has_failed(health.has_failed);
+    SendControl(*link.channel, std::move(message));
+  }
+
+  Runtime& runtime_;
+  const AgentOptions options_;
+  const ClusterMap& map_;
+  Delegate& delegate_;
+  const uint64_t process_id_;
+  ClusterId cluster_id_;
+  Incarnation incarnation_ = 0;
+  bool is_rejected_ = false;
+  control::HistoryPoint history_;
+  absl::btree_map<std::pair<BucketId, BucketReport::Kind>, BucketReport> reports_;
+  control::ToController outbox_;
+  Time next_warning_time_{};
+  std::vector<std::unique_ptr<Link>> links_;
+  Timer flush_timer_;
+};
+
+}  // namespace
+
+std::unique_ptr<ControlAgent> ControlAgent::Create(Runtime& runtime, AgentOptions options,
+                                                   const ClusterMap& map, Delegate& delegate) {
+  return std::make_unique<Agent>(runtime, std::move(options), map, delegate);
+}
+
+}  // namespace pairkv

@@ -1,0 +1,354 @@
+#include "controller/failure_detector.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace pairkv {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTickInterval = 50ms;
+constexpr Duration kEvaluationInterval = 10ms;  // While any node is under suspicion.
+constexpr Duration kOwnPauseThreshold = 250ms;
+constexpr Duration kMinHeartbeatInterval = 250ms;
+constexpr Duration kHeartbeatIntervalPerNode = 1ms;  // At most 1,000 heartbeats per second.
+constexpr Duration kHeartbeatTimeout = 2500ms;       // In addition to the probe timeout.
+constexpr Duration kReportLifetime = 150ms;          // Partners repeat a report every 50 ms.
+constexpr Duration kMinProbeInterval = 40ms;
+constexpr Duration kPortProbeInterval = 1s;
+constexpr Duration kNoticeableStall = 100ms;
+constexpr Duration kDiskStallTimeout = 1s;
+// A node that was paused reports one long stall or silence; a real one is reported for longer.
+constexpr Duration kMinObservation = 150ms;
+constexpr int kLinkTimeoutFactor = 4;  // Times the probe timeout.
+constexpr Duration kCutLinkLifetime = 4s;
+constexpr Duration kMinDownDuration = 200ms;
+constexpr Duration kStableDelay = 500ms;  // Doubles with each eviction that soon follows a return.
+constexpr Duration kFlapWindow = 10s;
+constexpr uint32_t kMaxFlapExponent = 3;
+constexpr size_t kPollSampleSize = 24;
+
+}  // namespace
+
+FailureDetector::FailureDetector(Runtime& runtime, Delegate& delegate)
+    : runtime_(runtime),
+      delegate_(delegate),
+      grace_time_(runtime.GetTime()),
+      last_tick_time_(runtime.GetTime()),
+      tick_timer_(runtime, [this] { Tick(); }),
+      evaluation_timer_(runtime, [this] { Evaluate(); }),
+      immediate_evaluation_timer_(runtime, [this] { Evaluate(); }) {
+  tick_timer_.Start(kTickInterval);
+}
+
+void FailureDetector::AddNode(const NodeInfo& info) {
+  const Time now = runtime_.GetTime();
+  RemoveNode(info.node);
+  NodeHealth& health = nodes_[info.node];
+  health.address = info.address;
+  if (!info.is_up) health.down_reason = "it was down when this controller took over";
+  health.state_time = health.last_heard_time = now;
+  health.stable_time = now + kStableDelay;
+}
+
+void FailureDetector::RemoveNode(NodeId node) {
+  nodes_.erase(node);
+  const auto involves_node = [node](const auto& entry) {
+    return entry.first.first == node || entry.first.second == node;
+  };
+  absl::erase_if(complaints_, involves_node);
+  absl::erase_if(cut_links_, involves_node);
+}
+
+void FailureDetector::OnConnected(NodeId node) {
+  NodeHealth& health = nodes_.at(node);
+  health.is_connected = true;
+  health.was_disconnected = false;
+  health.last_heard_time = runtime_.GetTime();
+  health.ping_time.reset();
+  health.port_probe.reset();
+  // A random phase spreads the heartbeats over the interval.
+  health.next_ping_time = runtime_.GetTime();
+  if (health.down_reason.empty()) {
+    health.next_ping_time += Duration(runtime_.GenerateRandom() % GetHeartbeatInterval().count());
+  }
+}
+
+void FailureDetector::OnDisconnected(NodeId node) {
+  NodeHealth& health = nodes_.at(node);
+  health.is_connected = false;
+  health.was_disconnected = true;
+  health.ping_time.reset();
+  if (health.down_reason.empty()) ProbePort(health);
+  immediate_evaluation_timer_.Defer();
+}
+
+void FailureDetector::OnPong(NodeId node) {
+  NodeHealth& health = nodes_.at(node);
+  if (!health.ping_time) return;
+  const Time now = runtime_.GetTime();
+  const Time ping_time = *std::exchange(health.ping_time, std::nullopt);
+  health.last_heard_time = now;
+  if (health.down_reason.empty()) {
+    if (ping_time >= grace_time_) probe_timeout_.AddSample(now - ping_time);
+  } else if (!health.stall_time && !health.has_disk_failed &&
+             now - health.state_time >= kMinDownDuration) {
+    SetDownReason(health, "");
+  }
+  if (poll_ && !poll_->eviction_time) immediate_evaluation_timer_.Defer();
+}
+
+void FailureDetector::OnDiskReport(NodeId node, Duration stall_duration, bool has_failed) {
+  NodeHealth& health = nodes_.at(node);
+  health.stall_duration = stall_duration;
+  health.has_disk_failed = has_failed;
+  if (stall_duration < kNoticeableStall) {
+    health.stall_time.reset();
+  } else if (!health.stall_time) {
+    health.stall_time = runtime_.GetTime();
+  }
+  if (has_failed && health.down_reason.empty()) SetDownReason(health, "its disk failed");
+}
+
+void FailureDetector::OnSuspectReport(NodeId reporter, NodeId suspect, Duration silence) {
+  const auto iterator = nodes_.find(suspect);
+  if (iterator == nodes_.end() || reporter == suspect || !iterator->second.down_reason.empty()) {
+    return;
+  }
+  const Time now = runtime_.GetTime();
+  Complaint& complaint =
+      complaints_.try_emplace({suspect, reporter}, Complaint{now, now}).first->second;
+  complaint.last_time = now;
+  complaint.silence = silence;
+
+  NodeHealth& health = iterator->second;
+  if (!IsSuspected(health)) {
+    health.first_suspect_time = now;
+    immediate_evaluation_timer_.Defer();
+  }
+  health.last_suspect_time = now;
+  if (now - health.last_heard_time >= kMinProbeInterval) Ping(suspect, health);
+  if (!health.is_connected) ProbePort(health);
+}
+
+Duration FailureDetector::GetHeartbeatInterval() const {
+  return std::max(kMinHeartbeatInterval, kHeartbeatIntervalPerNode * std::ssize(nodes_));
+}
+
+void FailureDetector::Ping(NodeId node, NodeHealth& health) {
+  if (!health.is_connected || health.ping_time) return;
+  health.ping_time = runtime_.GetTime();
+  delegate_.SendPing(node);
+}
+
+void FailureDetector::ProbePort(NodeHealth& health) {
+  if (health.port_probe &&
+      runtime_.GetTime() - health.port_probe->start_time() < kPortProbeInterval) {
+    return;
+  }
+  health.port_probe = std::make_unique<PortProbe>(runtime_, health.address,
+                                                  [this] { immediate_evaluation_timer_.Defer(); });
+}
+
+void FailureDetector::Tick() {
+  const Time now = runtime_.GetTime();
+  for (auto& [node, health] : nodes_) {
+    if (now < health.next_ping_time) continue;
+    health.next_ping_time = now + GetHeartbeatInterval();
+    Ping(node, health);
+  }
+  Evaluate();
+  UpdateCutLinks();
+  tick_timer_.Start(kTickInterval);
+}
+
+bool FailureDetector::IsSuspected(const NodeHealth& health) const {
+  return health.last_suspect_time &&
+         runtime_.GetTime() - *health.last_suspect_time <= kReportLifetime + probe_timeout_.Get();
+}
+
+Duration FailureDetector::GetSilence(const NodeHealth& health) const {
+  const Time now = runtime_.GetTime();
+  return now - (health.is_connected ? health.ping_time.value_or(now) : health.last_heard_time);
+}
+
+bool FailureDetector::IsResponsive(const NodeHealth& health) const {
+  return health.is_connected && health.stall_duration < kDiskStallTimeout / 2 &&
+         GetSilence(health) < probe_timeout_.Get() / 2;
+}
+
+std::string_view FailureDetector::GetDownReason(NodeId node) const {
+  const auto entry = nodes_.find(node);
+  return entry == nodes_.end() ? "it was removed" : entry->second.down_reason;
+}
+
+bool FailureDetector::IsUnreachable(NodeId node) const {
+  const auto entry = nodes_.find(node);
+  return is_suspended_ && entry != nodes_.end() && !Diagnose(entry->second).empty();
+}
+
+std::string_view FailureDetector::Diagnose(const NodeHealth& health) const {
+  const Time now = runtime_.GetTime();
+  const Duration timeout = probe_timeout_.Get();
+  const Duration silence = std::min(GetSilence(health), now - grace_time_);
+  if (health.port_probe && health.port_probe->is_refused()) return "its port refuses connections";
+  if (IsSuspected(health)) {
+    if (health.was_disconnected) return "its connection closed and a partner reported it";
+    // A node that has never connected to this controller may only be looking for it.
+    const bool has_waited = health.is_connected || now - health.first_suspect_time >= 2 * timeout;
+    if (has_waited && silence >= timeout) return "a partner reported it and a probe timed out";
+  }
+  if (silence >= kHeartbeatTimeout + timeout) return "its heartbeat timed out";
+  if (health.stall_time && health.stall_duration >= kDiskStallTimeout &&
+      health.last_heard_time - std::max(*health.stall_time, grace_time_) >= kMinObservation) {
+    return "its disk stalled";
+  }
+  return "";
+}
+
+void FailureDetector::Evaluate() {
+  const Time now = runtime_.GetTime();
+  if (now - std::exchange(last_tick_time_, now) > kOwnPauseThreshold) {
+    runtime_.counters().Increment("controller_own_pauses");
+    grace_time_ = now;
+    poll_.reset();
+  }
+  std::vector<NodeId> candidates;
+  bool has_suspect = false;
+  for (const auto& [node, health] : nodes_) {
+    if (!health.down_reason.empty()) continue;
+    has_suspect |= IsSuspected(health);
+    if (!Diagnose(health).empty()) candidates.push_back(node);
+  }
+  if (candidates.empty() && !is_suspended_) {
+    poll_.reset();
+  } else if (ConfirmClusterHealth()) {
+    for (const NodeId node : candidates) SetDownReason(nodes_.at(node), Diagnose(nodes_.at(node)));
+  }
+  if (!is_suspended_ && (has_suspect || poll_)) evaluation_timer_.Start(kEvaluationInterval);
+}
+
+void FailureDetector::StartPoll() {
+  poll_ = Poll{runtime_.GetTime()};
+  std::vector<NodeId>& sample = poll_->sample;
+  for (const auto& [node, health] : nodes_) {
+    if (health.down_reason.empty()) sample.push_back(node);
+  }
+  const size_t sample_size = std::min(sample.size(), kPollSampleSize);
+  for (size_t index = 0; index < sample_size; ++index) {
+    std::swap(sample[index], sample[index + runtime_.GenerateRandom() % (sample.size() - index)]);
+    Ping(sample[index], nodes_.at(sample[index]));
+  }
+  sample.resize(sample_size);
+}
+
+// Returns true once a poll that began after the diagnosis has shown that the rest of the cluster,
+// and this controller's own network, work.
+bool FailureDetector::ConfirmClusterHealth() {
+  const Time now = runtime_.GetTime();
+  if (!poll_) StartPoll();
+  const Duration elapsed = now - poll_->start_time;
+  if (!poll_->eviction_time) {
+    const auto answer_count =
+        std::count_if(poll_->sample.begin(), poll_->sample.end(), [this](NodeId node) {
+          const auto entry = nodes_.find(node);
+          return entry != nodes_.end() && IsResponsive(entry->second) &&
+                 entry->second.last_heard_time >= poll_->start_time;
+        });
+    // The sample can err; the nodes that are already known to be silent are counted exactly.
+    int64_t health_margin = 0;
+    for (const auto& [node, health] : nodes_) {
+      if (health.down_reason.empty()) health_margin += IsResponsive(health) ? 1 : -1;
+    }
+    if (2 * answer_count < std::ssize(poll_->sample) || health_margin < 0) {
+      if (elapsed < probe_timeout_.Get()) return false;
+      if (!std::exchange(is_suspended_, true)) {
+        runtime_.counters().Increment("controller_eviction_suspensions");
+      }
+      poll_.reset();
+      return false;
+    }
+    if (std::exchange(is_suspended_, false)) {
+      grace_time_ = now;
+      poll_.reset();
+      return false;
+    }
+    // If the median node was slow to answer, the slowest ones get proportionally more time.
+    poll_->eviction_time = elapsed < kEvaluationInterval ? now : now + 2 * elapsed;
+  }
+  if (now < *poll_->eviction_time) return false;
+  poll_.reset();
+  return true;
+}
+
+void FailureDetector::SetDownReason(NodeHealth& health, std::string_view reason) {
+  const Time now = runtime_.GetTime();
+  if (reason.empty()) {
+    health.stable_time =
+        now +
+        kStableDelay * (1U << std::min(health.recent_eviction_count, kMaxFlapExponent + 1)) / 2;
+    health.last_suspect_time.reset();
+  } else {
+    if (now - health.state_time > kFlapWindow) health.recent_eviction_count = 0;
+    ++health.recent_eviction_count;
+  }
+  health.down_reason = reason;
+  health.state_time = now;
+  delegate_.OnHealthChange();
+}
+
+// A link is cut if one end keeps reporting the other although both answer this controller.
+void FailureDetector::UpdateCutLinks() {
+  const Time now = runtime_.GetTime();
+  const Duration timeout = probe_timeout_.Get();
+  absl::erase_if(complaints_, [&](const auto& entry) {
+    return now - entry.second.last_time > kReportLifetime + timeout;
+  });
+  bool has_changed =
+      absl::erase_if(cut_links_, [now](const auto& entry) { return entry.second <= now; }) > 0;
+
+  // One isolated node has many reporters. If most nodes have, the cluster is overloaded.
+  absl::btree_map<NodeId, int> reporter_counts;
+  size_t widely_suspected_count = 0;
+  for (const auto& entry : complaints_) {
+    if (++reporter_counts[entry.first.first] == 2) ++widely_suspected_count;
+  }
+  const bool is_overloaded = is_suspended_ || 2 * widely_suspected_count > nodes_.size();
+  for (const auto& [nodes, complaint] : complaints_) {
+    const Duration link_timeout = kLinkTimeoutFactor * timeout;
+    if (is_overloaded || complaint.silence < link_timeout ||
+        complaint.last_time - std::max(complaint.first_time, grace_time_) < kMinObservation) {
+      continue;
+    }
+    bool are_ends_healthy = true;
+    for (const NodeId node : {nodes.first, nodes.second}) {
+      NodeHealth& health = nodes_.at(node);
+      are_ends_healthy &= health.down_reason.empty() && IsResponsive(health) &&
+                          !health.stall_time && now - health.state_time >= link_timeout;
+    }
+    if (!are_ends_healthy) continue;
+    if (cut_links_.insert_or_assign(MakeLink(nodes.first, nodes.second), now + kCutLinkLifetime)
+            .second) {
+      runtime_.counters().Increment("controller_cut_links");
+      has_changed = true;
+    }
+  }
+  if (has_changed) delegate_.OnHealthChange();
+}
+
+void FailureDetector::DescribeHealth(ClusterView& view) const {
+  for (const auto& entry : cut_links_) {
+    view.cut_links.insert(entry.first);
+    ++view.nodes[entry.first.first].cut_link_count;
+    ++view.nodes[entry.first.second].cut_link_count;
+  }
+  for (const auto& [node, health] : nodes_) {
+    NodeView& info = view.nodes[node];
+    info.is_responsive = IsResponsive(health);
+    info.is_stable = info.is_usable && info.is_responsive && info.cut_link_count == 0 &&
+                     !is_suspended_ && runtime_.GetTime() >= health.stable_time;
+  }
+}
+
+}  // namespace pairkv

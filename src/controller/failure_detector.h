@@ -1,0 +1,112 @@
+// Decides which nodes are down and which pairs are cut. See journal/failure-detection.md.
+#ifndef PAIRKV_CONTROLLER_FAILURE_DETECTOR_H_
+#define PAIRKV_CONTROLLER_FAILURE_DETECTOR_H_
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "controller/cluster_view.h"
+#include "controller/probes.h"
+
+namespace pairkv {
+
+class FailureDetector {
+ public:
+  class Delegate {
+   public:
+    virtual ~Delegate() = default;
+    // Only called for a connected node, and not again until its pong or its next connection.
+    virtual void SendPing(NodeId node) = 0;
+    // GetDownReason or cut_links has changed.
+    virtual void OnHealthChange() = 0;
+  };
+
+  FailureDetector(Runtime& runtime, Delegate& delegate);
+
+  // Starts to watch a node, or a new incarnation of it.
+  void AddNode(const NodeInfo& info);
+  void RemoveNode(NodeId node);
+
+  // Each of these takes nodes that were added.
+  void OnConnected(NodeId node);
+  void OnDisconnected(NodeId node);
+  void OnPong(NodeId node);
+  void OnDiskReport(NodeId node, Duration stall_duration, bool has_failed);
+  void OnSuspectReport(NodeId reporter, NodeId suspect, Duration silence);
+
+  // Returns an empty string for a node that is up.
+  std::string_view GetDownReason(NodeId node) const;
+  // True if `node` would be evicted but for the suspension of evictions.
+  bool IsUnreachable(NodeId node) const;
+  // Fills in cut_links, and is_responsive, is_stable and cut_link_count of each node.
+  void DescribeHealth(ClusterView& view) const;
+  bool is_eviction_suspended() const { return is_suspended_; }
+
+ private:
+  struct NodeHealth {
+    std::string address;
+    std::string_view down_reason;
+    Time state_time{};   // When it last went up or down.
+    Time stable_time{};  // When it may take part in planned moves.
+    uint32_t recent_eviction_count = 0;
+    bool is_connected = false;
+    bool was_disconnected = false;
+    Time last_heard_time{};
+    Time next_ping_time{};
+    std::optional<Time> ping_time;  // Of the unanswered ping.
+    // The first and the last report in the current run of reports by its partners.
+    Time first_suspect_time{};
+    std::optional<Time> last_suspect_time;
+    std::optional<Time> stall_time;  // When it first reported the current disk stall.
+    Duration stall_duration{};
+    bool has_disk_failed = false;
+    std::unique_ptr<PortProbe> port_probe;
+  };
+  // A run of reports by one node about another.
+  struct Complaint {
+    Time first_time{};
+    Time last_time{};
+    Duration silence{};
+  };
+  // A ping to a sample of the nodes, which tests that most of the cluster is healthy.
+  struct Poll {
+    Time start_time{};
+    std::vector<NodeId> sample;
+    std::optional<Time> eviction_time;  // Set once half of the sample has answered.
+  };
+
+  void Tick();
+  void Evaluate();
+  void Ping(NodeId node, NodeHealth& health);
+  void ProbePort(NodeHealth& health);
+  bool IsSuspected(const NodeHealth& health) const;
+  bool IsResponsive(const NodeHealth& health) const;
+  Duration GetSilence(const NodeHealth& health) const;
+  std::string_view Diagnose(const NodeHealth& health) const;
+  bool ConfirmClusterHealth();
+  void StartPoll();
+  void SetDownReason(NodeHealth& health, std::string_view reason);
+  void UpdateCutLinks();
+  Duration GetHeartbeatInterval() const;
+
+  Runtime& runtime_;
+  Delegate& delegate_;
+  std::map<NodeId, NodeHealth> nodes_;
+  absl::btree_map<std::pair<NodeId, NodeId>, Complaint> complaints_;  // By (suspect, reporter).
+  absl::btree_map<Link, Time> cut_links_;                             // With their expiry times.
+  ProbeTimeout probe_timeout_;
+  std::optional<Poll> poll_;
+  bool is_suspended_ = false;
+  Time grace_time_;  // Silence before this time does not count.
+  Time last_tick_time_;
+  Timer tick_timer_;
+  Timer evaluation_timer_;
+  Timer immediate_evaluation_timer_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CONTROLLER_FAILURE_DETECTOR_H_

@@ -1,0 +1,60 @@
+// One term of the active controller. It collects events while a swap is in progress, and then
+// turns all of them into the next swap.
+#ifndef PAIRKV_CONTROLLER_LEADER_H_
+#define PAIRKV_CONTROLLER_LEADER_H_
+
+#include <optional>
+#include <vector>
+
+#include "controller/failover_history.h"
+#include "controller/membership.h"
+#include "controller/planner.h"
+
+namespace pairkv {
+
+class Leader final : private Membership::Delegate {
+ public:
+  Leader(Runtime& runtime, StateLog& log, SessionServer& sessions, uint32_t partner_count);
+
+  Membership& membership() { return membership_; }
+  void OnStored();
+  // Takes every request except GET_STATUS.
+  void AddCommand(SessionId session, const control::AdminRequest& request);
+  ClusterStatus GetStatus() const;
+
+ private:
+  struct Command {
+    SessionId session = 0;
+    control::AdminRequest request;
+    Time start_time{};
+  };
+
+  void OnMembershipChange() override;
+  void OnNodeFailure(NodeId node, std::string_view reason) override;
+  void OnBucketReport(const Member& sender, const control::BucketReport& report) override;
+  void RunWhenStored(Callback callback) override;
+
+  void RunBatch();
+  void RunCommands();
+  absl::Status RunCommand(const control::AdminRequest& request);
+  absl::Status RemoveNode(NodeId node, const ClusterView& view);
+  void SendResult(SessionId session, const absl::Status& result);
+
+  Runtime& runtime_;
+  StateLog& log_;
+  SessionServer& sessions_;
+  ClusterState state_;  // The stored state plus the swap in progress.
+  Planner planner_;
+  MapPublisher publisher_;
+  FailoverHistory history_;
+  std::vector<Command> commands_;
+  std::vector<Callback> stored_callbacks_;
+  std::optional<Time> inventory_request_time_;
+  Timer batch_timer_;
+  Timer periodic_timer_;
+  Membership membership_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CONTROLLER_LEADER_H_

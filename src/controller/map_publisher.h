@@ -1,0 +1,43 @@
+// Sends the stored map to the nodes: at once to those that must act, and soon to the others.
+#ifndef PAIRKV_CONTROLLER_MAP_PUBLISHER_H_
+#define PAIRKV_CONTROLLER_MAP_PUBLISHER_H_
+
+#include <string>
+
+#include "controller/session_server.h"
+#include "controller/state_log.h"
+
+namespace pairkv {
+
+class MapPublisher {
+ public:
+  MapPublisher(Runtime& runtime, const StateLog& log, SessionServer& sessions);
+
+  // Starts sending the changes after `version`, which `node` already has.
+  void Subscribe(NodeId node, SessionId session, MapVersion version);
+  // Called after every swap.
+  void Publish();
+
+ private:
+  struct Subscriber {
+    SessionId session = 0;
+    MapVersion version = 0;
+  };
+
+  // Returns true if it sent a message.
+  bool SendDelta(Subscriber& subscriber);
+  void ContinueSweep();
+
+  const StateLog& log_;
+  SessionServer& sessions_;
+  absl::btree_map<NodeId, Subscriber> subscribers_;
+  MapVersion published_version_;
+  absl::btree_map<MapVersion, std::string> payloads_;  // Up to published_version_, by base version.
+  NodeId next_sweep_node_ = 0;
+  bool needs_another_sweep_ = false;
+  Timer sweep_timer_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CONTROLLER_MAP_PUBLISHER_H_

@@ -1,0 +1,280 @@
+#include "controller/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "controller/registration.h"
+
+namespace pairkv {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Duration kPositionInterval = std::chrono::seconds(1);
+
+CopyInventory DecodeInventory(const control::Inventory& inventory) {
+  CopyInventory copies;
+  for (const control::Inventory::Copy& copy : inventory.copies()) {
+    copies[copy.bucket()] = {copy.marker_epoch(), copy.index()};
+  }
+  return copies;
+}
+
+}  // namespace
+
+ClusterView BuildStoredView(const ClusterState& state) {
+  ClusterView view;
+  view.nodes.resize(state.map().nodes().size());
+  for (const auto& [node, record] : state.records()) {
+    const NodeInfo& info = state.map().nodes()[node];
+    view.nodes[node] = {.incarnation = info.incarnation,
+                        .first_trusted_incarnation = record.first_trusted_incarnation(),
+                        .host_hash = std::hash<std::string>()(info.host),
+                        .is_usable = info.is_up && record.durable_incarnation() == info.incarnation,
+                        .is_draining = record.is_draining(),
+                        .is_removed = record.is_removed()};
+  }
+  return view;
+}
+
+Membership::Membership(Runtime& runtime, const StateLog& log, ClusterState& working_state,
+                       SessionServer& sessions, MapPublisher& publisher, Delegate& delegate)
+    : runtime_(runtime),
+      log_(log),
+      state_(working_state),
+      sessions_(sessions),
+      publisher_(publisher),
+      delegate_(delegate),
+      detector_(runtime, *this) {
+  for (const auto& [node, record] : state_.records()) {
+    if (!record.is_removed()) detector_.AddNode(state_.map().nodes()[node]);
+  }
+  for (const SessionId session : sessions_.ListNodeSessions()) Announce(session);
+}
+
+void Membership::Announce(SessionId session) {
+  control::FromController message;
+  message.mutable_announcement()->set_map_version(log_.state().map().version());
+  sessions_.Send(session, std::move(message));
+}
+
+void Membership::OnMessage(SessionId session, control::ToController message) {
+  const auto entry = session_nodes_.find(session);
+  if (entry == session_nodes_.end()) {
+    if (!message.has_registration()) return;
+    pending_registrations_[session] = std::move(message);
+    delegate_.OnMembershipChange();
+    return;
+  }
+  RecordReports(entry->second, registrants_.at(entry->second), message);
+}
+
+void Membership::RecordReports(NodeId node, Registrant& registrant,
+                               const control::ToController& message) {
+  if (message.has_disk()) {
+    const control::DiskReport& disk = message.disk();
+    if (disk.durable_incarnation() != registrant.disk.durable_incarnation()) {
+      delegate_.OnMembershipChange();
+    }
+    registrant.disk = disk;
+    detector_.OnDiskReport(node, milliseconds(disk.stall_ms()), disk.has_failed());
+  }
+  if (message.is_pong()) detector_.OnPong(node);
+  if (message.has_inventory()) registrant.inventory = DecodeInventory(message.inventory());
+  for (const control::SuspectReport& suspect : message.suspects()) {
+    const NodeInfo* info = state_.map().FindNode(suspect.node());
+    if (info != nullptr && info->incarnation == suspect.incarnation()) {
+      detector_.OnSuspectReport(node, suspect.node(), milliseconds(suspect.silence_ms()));
+    }
+  }
+  for (const control::BucketReport& report : message.bucket_reports()) {
+    delegate_.OnBucketReport({node, registrant.incarnation}, report);
+  }
+}
+
+void Membership::OnSessionClose(SessionId session) {
+  pending_registrations_.erase(session);
+  if (const auto entry = session_nodes_.extract(session)) detector_.OnDisconnected(entry.mapped());
+}
+
+void Membership::SendPing(NodeId node) {
+  control::FromController message;
+  message.set_is_ping(true);
+  sessions_.Send(registrants_.at(node).session, std::move(message));
+}
+
+void Membership::RequestInventories() {
+  control::FromController message;
+  message.set_requests_inventory(true);
+  for (const auto& entry : session_nodes_) sessions_.Send(entry.first, message);
+}
+
+void Membership::UpdateState() {
+  // A node that contradicts the store is looked for before anything is issued to the others.
+  for (const auto& [session, message] : pending_registrations_) {
+    if (!halt_reason_.empty()) break;
+    const control::Registration& registration = message.registration();
+    const absl::Status status = CheckRegistration(state_, registration);
+    if (absl::IsDataLoss(status)) {
+      halt_reason_ = std::string(status.message());
+    } else if (status.ok() && !log_.ContainsHistoryPoint(registration.history())) {
+      halt_reason_ = fmt::format("node {} has seen swap {}, which the store lacks",
+                                 registration.node(), registration.history().sequence());
+    }
+    if (halt_reason_.empty()) continue;
+    // If this controller has merely been replaced, the swap fails and the callback never runs.
+    delegate_.RunWhenStored([this] {
+      runtime_.counters().Increment("controller_halts");
+      spdlog::error("the configuration store went backwards, so nothing will be changed: {}",
+                    halt_reason_);
+    });
+  }
+  if (!halt_reason_.empty()) return;
+
+  while (!pending_registrations_.empty() && state_.HasRoomForNode()) {
+    const auto entry = pending_registrations_.extract(pending_registrations_.begin());
+    Register(entry.key(), entry.mapped());
+  }
+  for (const NodeInfo& info : state_.map().nodes()) {
+    if (!state_.HasRoomForNode()) break;
+    if (info.incarnation != 0 && !state_.FindRecord(info.node)->is_removed()) UpdateNode(info.node);
+  }
+}
+
+void Membership::UpdateNode(NodeId node) {
+  const NodeInfo& info = state_.map().nodes()[node];
+  const std::string_view down_reason = detector_.GetDownReason(node);
+  if (info.is_up != down_reason.empty()) {
+    if (info.is_up) {
+      runtime_.counters().Increment("controller_evictions");
+      delegate_.OnNodeFailure(node, down_reason);
+    } else {
+      spdlog::info("node {} is up again", node);
+    }
+    NodeInfo changed_info = info;
+    changed_info.is_up = down_reason.empty();
+    state_.SetNodeInfo(std::move(changed_info));
+    PersistPosition(node);
+    delegate_.OnMembershipChange();
+  }
+  const auto entry = registrants_.find(node);
+  if (entry == registrants_.end() || entry->second.disk.durable_incarnation() != info.incarnation) {
+    return;
+  }
+  // All nodes share the interval boundaries, so that their positions go into one swap.
+  const int64_t interval = runtime_.GetTime() / kPositionInterval;
+  if (std::exchange(entry->second.persisted_interval, interval) != interval) PersistPosition(node);
+}
+
+void Membership::PersistPosition(NodeId node) {
+  const auto entry = registrants_.find(node);
+  if (entry == registrants_.end()) return;
+  const control::DiskReport& disk = entry->second.disk;
+  control::NodeRecord record = *state_.FindRecord(node);
+  if (disk.durable_incarnation() != entry->second.incarnation) return;
+  if (record.durable_incarnation() != disk.durable_incarnation()) {
+    delegate_.OnMembershipChange();
+  } else if (record.durable_position() >= disk.durable_position()) {
+    return;
+  }
+  record.set_durable_incarnation(disk.durable_incarnation());
+  record.set_durable_position(disk.durable_position());
+  state_.SetRecord(record);
+}
+
+void Membership::Register(SessionId session, const control::ToController& message) {
+  const control::Registration& registration = message.registration();
+  if (absl::Status status = CheckRegistration(state_, registration); !status.ok()) {
+    Reject(session, std::move(status));
+    return;
+  }
+  const NodeId node = registration.node();
+  const control::NodeRecord* record = state_.FindRecord(node);
+  if (record == nullptr || record->process_id() != registration.process_id()) {
+    if (record != nullptr && record->registered_version() > registration.announced_version()) {
+      // This may be a delayed message of a dead process, which must not replace its successor.
+      delegate_.RunWhenStored([this, session] { Announce(session); });
+      return;
+    }
+    if (record != nullptr) {
+      if (state_.map().nodes()[node].is_up) delegate_.OnNodeFailure(node, "it restarted");
+      PersistPosition(node);
+    }
+    if (const auto old = registrants_.extract(node)) {
+      Reject(old.mapped().session, absl::FailedPreconditionError(fmt::format(
+                                       "node {} was replaced by another process", node)));
+    }
+    if (!IssueIncarnation(state_, registration)) {
+      runtime_.counters().Increment("controller_untrusted_disks");
+      spdlog::warn("node {} started with an old or empty disk", node);
+    }
+    detector_.AddNode(state_.map().nodes()[node]);
+  }
+  Attach(session, message);
+}
+
+void Membership::Attach(SessionId session, const control::ToController& message) {
+  const NodeId node = message.registration().node();
+  Registrant& registrant = registrants_[node];
+  session_nodes_.erase(registrant.session);
+  sessions_.Close(registrant.session);
+  registrant.incarnation = state_.map().nodes()[node].incarnation;
+  registrant.session = session;
+  registrant.inventory = DecodeInventory(message.registration().inventory());
+  session_nodes_[session] = node;
+  detector_.OnConnected(node);
+  RecordReports(node, registrant, message);
+  delegate_.OnMembershipChange();
+
+  delegate_.RunWhenStored([this, node, session, incarnation = registrant.incarnation,
+                           version = message.registration().map_version()] {
+    control::FromController reply;
+    reply.mutable_welcome()->set_cluster_id(state_.map().cluster_id());
+    reply.mutable_welcome()->set_incarnation(incarnation);
+    sessions_.Send(session, std::move(reply));
+    publisher_.Subscribe(node, session, version);
+  });
+}
+
+void Membership::Reject(SessionId session, absl::Status reason) {
+  session_nodes_.erase(session);
+  delegate_.RunWhenStored([this, session, reason = std::move(reason)] {
+    if (!sessions_.IsOpen(session)) return;
+    runtime_.counters().Increment("controller_rejections");
+    control::FromController reply;
+    *reply.mutable_rejection() = EncodeResult(reason);
+    sessions_.Send(session, std::move(reply));
+    pending_registrations_.erase(session);
+    sessions_.Close(session);
+  });
+}
+
+void Membership::RemoveNode(NodeId node) {
+  control::NodeRecord record = *state_.FindRecord(node);
+  record.set_is_removed(true);
+  state_.SetRecord(record);
+  NodeInfo info = state_.map().nodes()[node];
+  info.is_up = false;
+  state_.SetNodeInfo(std::move(info));
+  detector_.RemoveNode(node);
+  if (const auto old = registrants_.extract(node)) {
+    Reject(old.mapped().session,
+           absl::FailedPreconditionError(fmt::format("node {} was removed", node)));
+  }
+  delegate_.OnMembershipChange();
+}
+
+ClusterView Membership::BuildView(const ClusterState& state) const {
+  ClusterView view = BuildStoredView(state);
+  view.nodes.resize(state_.map().nodes().size());
+  for (const auto& [node, registrant] : registrants_) {
+    if (view.IsCurrent({node, registrant.incarnation})) {
+      view.nodes[node].inventory = &registrant.inventory;
+    }
+  }
+  detector_.DescribeHealth(view);
+  return view;
+}
+
+}  // namespace pairkv

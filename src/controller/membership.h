@@ -1,0 +1,83 @@
+// The active controller's sessions with the nodes, and the node records that follow from them.
+#ifndef PAIRKV_CONTROLLER_MEMBERSHIP_H_
+#define PAIRKV_CONTROLLER_MEMBERSHIP_H_
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "controller/failure_detector.h"
+#include "controller/map_publisher.h"
+
+namespace pairkv {
+
+// Returns what `state` alone says about the nodes.
+ClusterView BuildStoredView(const ClusterState& state);
+
+class Membership final : private FailureDetector::Delegate {
+ public:
+  class Delegate {
+   public:
+    virtual ~Delegate() = default;
+    // UpdateState has work to do, or the view has changed in a way that may affect any bucket.
+    virtual void OnMembershipChange() = 0;
+    // A node that was up has failed or restarted.
+    virtual void OnNodeFailure(NodeId node, std::string_view reason) = 0;
+    virtual void OnBucketReport(const Member& sender, const control::BucketReport& report) = 0;
+    // Runs `callback` once the current working state is stored.
+    virtual void RunWhenStored(Callback callback) = 0;
+  };
+
+  Membership(Runtime& runtime, const StateLog& log, ClusterState& working_state,
+             SessionServer& sessions, MapPublisher& publisher, Delegate& delegate);
+
+  void Announce(SessionId session);
+  void OnMessage(SessionId session, control::ToController message);
+  void OnSessionClose(SessionId session);
+
+  // These two change the working state, so no swap may be in progress.
+  void UpdateState();
+  void RemoveNode(NodeId node);
+
+  void RequestInventories();
+  ClusterView BuildView(const ClusterState& state) const;
+  const FailureDetector& detector() const { return detector_; }
+  // Not empty once a node has shown that the store has lost confirmed changes.
+  const std::string& halt_reason() const { return halt_reason_; }
+
+ private:
+  // The current incarnation of a node that has registered with this controller.
+  struct Registrant {
+    Incarnation incarnation = 0;
+    SessionId session = 0;
+    CopyInventory inventory;
+    control::DiskReport disk;
+    int64_t persisted_interval = -1;  // When its log position was last stored.
+  };
+
+  void SendPing(NodeId node) override;
+  void OnHealthChange() override { delegate_.OnMembershipChange(); }
+
+  void Register(SessionId session, const control::ToController& message);
+  void Attach(SessionId session, const control::ToController& message);
+  void Reject(SessionId session, absl::Status reason);
+  void RecordReports(NodeId node, Registrant& registrant, const control::ToController& message);
+  void PersistPosition(NodeId node);
+  void UpdateNode(NodeId node);
+
+  Runtime& runtime_;
+  const StateLog& log_;
+  ClusterState& state_;
+  SessionServer& sessions_;
+  MapPublisher& publisher_;
+  Delegate& delegate_;
+  FailureDetector detector_;
+  std::map<SessionId, control::ToController> pending_registrations_;
+  std::map<NodeId, Registrant> registrants_;
+  absl::btree_map<SessionId, NodeId> session_nodes_;
+  std::string halt_reason_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CONTROLLER_MEMBERSHIP_H_

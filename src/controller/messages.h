@@ -1,0 +1,46 @@
+// Framing of the Protobuf messages in control.proto.
+#ifndef PAIRKV_CONTROLLER_MESSAGES_H_
+#define PAIRKV_CONTROLLER_MESSAGES_H_
+
+#include <string>
+#include <string_view>
+
+#include "controller/control.pb.h"
+#include "protocol/channel.h"
+
+namespace pairkv {
+
+// Of the control messages and of the stored state. Adding a field does not change it.
+inline constexpr uint32_t kControlFormatVersion = 1;
+
+template <typename Message>
+std::string EncodeControl(Message message) {
+  message.set_format_version(kControlFormatVersion);
+  return message.SerializeAsString();
+}
+
+template <typename Message>
+[[nodiscard]] bool DecodeControl(std::string_view payload, Message& message) {
+  return message.ParseFromArray(payload.data(), static_cast<int>(payload.size())) &&
+         message.format_version() == kControlFormatVersion;
+}
+
+template <typename Message>
+void SendControl(Channel& channel, Message message) {
+  channel.SendPayload(MessageType::kControl, EncodeControl(std::move(message)));
+}
+
+inline control::Result EncodeResult(const absl::Status& status) {
+  control::Result result;
+  result.set_code(static_cast<uint32_t>(status.code()));
+  result.set_message(std::string(status.message()));
+  return result;
+}
+
+inline absl::Status DecodeResult(const control::Result& result) {
+  return {static_cast<absl::StatusCode>(result.code()), result.message()};
+}
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CONTROLLER_MESSAGES_H_

@@ -1,0 +1,70 @@
+#include "controller/placement.h"
+
+#include <tuple>
+
+namespace pairkv {
+namespace {
+
+std::optional<NodeId> ChooseNewPartner(const PairGraph& graph, const ClusterView& view,
+                                       NodeId source, NodeFilter filter) {
+  BestNode<std::tuple<size_t, uint32_t, uint64_t>> best;
+  for (NodeId node = 0; node < view.GetNodeLimit(); ++node) {
+    if (!view.CanPair(source, node) || !filter(node) || graph.GetSharedCount(source, node) > 0) {
+      continue;
+    }
+    best.Offer(node,
+               {graph.GetDegree(node), graph.GetVertex(node).copy_count, HashNodes(source, node)});
+  }
+  return best.node();
+}
+
+}  // namespace
+
+uint64_t HashNodes(NodeId first, NodeId second) {
+  constexpr uint64_t kMultiplier = 0x9E3779B97F4A7C15;
+  const uint64_t product = (uint64_t{first} << 32U | second) * kMultiplier;
+  return (product ^ (product >> 29U)) * kMultiplier;
+}
+
+std::optional<NodeId> ChoosePartner(const PairGraph& graph, const ClusterView& view, NodeId source,
+                                    NodeFilter filter) {
+  BestNode<std::tuple<uint32_t, size_t, uint64_t>> best;
+  for (const auto& [partner, buckets] : graph.GetVertex(source).partners) {
+    if (!view.CanPair(source, partner) || !filter(partner)) continue;
+    best.Offer(partner,
+               {graph.GetVertex(partner).copy_count, buckets.size(), HashNodes(source, partner)});
+  }
+  return best.node();
+}
+
+std::optional<NodeId> ChooseTarget(const PairGraph& graph, const ClusterView& view, NodeId source,
+                                   NodeFilter filter) {
+  const std::optional<NodeId> partner = ChoosePartner(graph, view, source, filter);
+  return partner ? partner : ChooseNewPartner(graph, view, source, filter);
+}
+
+std::optional<std::pair<NodeId, NodeId>> ChooseInitialPair(const PairGraph& graph,
+                                                           const ClusterView& view,
+                                                           uint32_t partner_count) {
+  const auto is_eligible = [&](NodeId node) {
+    return view.nodes[node].is_usable && !view.nodes[node].is_draining;
+  };
+  BestNode<std::pair<uint32_t, uint32_t>> best;
+  for (NodeId node = 0; node < view.GetNodeLimit(); ++node) {
+    const PairGraph::Vertex& vertex = graph.GetVertex(node);
+    if (is_eligible(node)) best.Offer(node, {vertex.primary_count, vertex.copy_count});
+  }
+  if (!best.node()) return std::nullopt;
+  const NodeId primary = *best.node();
+  std::optional<NodeId> backup;
+  if (graph.GetDegree(primary) < partner_count) {
+    backup = ChooseNewPartner(graph, view, primary, [&](NodeId node) {
+      return is_eligible(node) && graph.GetDegree(node) < partner_count;
+    });
+  }
+  if (!backup) backup = ChooseTarget(graph, view, primary, is_eligible);
+  if (!backup) return std::nullopt;
+  return std::pair(primary, *backup);
+}
+
+}  // namespace pairkv

@@ -1,0 +1,50 @@
+// Pure functions that choose the nodes of a new pair. See journal/placement.md.
+#ifndef PAIRKV_CONTROLLER_PLACEMENT_H_
+#define PAIRKV_CONTROLLER_PLACEMENT_H_
+
+#include <optional>
+#include <utility>
+
+#include "absl/functional/function_ref.h"
+#include "controller/cluster_view.h"
+#include "controller/pair_graph.h"
+
+namespace pairkv {
+
+// Keeps the node with the lowest rank among those offered; the first one among equals.
+template <typename Rank>
+class BestNode {
+ public:
+  void Offer(NodeId node, const Rank& rank) {
+    if (node_ && !(rank < rank_)) return;
+    node_ = node;
+    rank_ = rank;
+  }
+  std::optional<NodeId> node() const { return node_; }
+
+ private:
+  std::optional<NodeId> node_;
+  Rank rank_{};
+};
+
+using NodeFilter = absl::FunctionRef<bool(NodeId)>;
+
+// Returns a pseudo-random number that breaks ties without favoring low node IDs.
+uint64_t HashNodes(NodeId first, NodeId second);
+
+// Returns the partner of `source` with the fewest copies among those that pass `filter`.
+std::optional<NodeId> ChoosePartner(const PairGraph& graph, const ClusterView& view, NodeId source,
+                                    NodeFilter filter);
+
+// Returns a node that passes `filter` to pair with `source`; an existing partner if there is one.
+std::optional<NodeId> ChooseTarget(const PairGraph& graph, const ClusterView& view, NodeId source,
+                                   NodeFilter filter);
+
+// Returns the primary and the backup for a bucket that has no data yet.
+std::optional<std::pair<NodeId, NodeId>> ChooseInitialPair(const PairGraph& graph,
+                                                           const ClusterView& view,
+                                                           uint32_t partner_count);
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CONTROLLER_PLACEMENT_H_

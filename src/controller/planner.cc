@@ -1,0 +1,302 @@
+#include "controller/planner.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <tuple>
+
+namespace pairkv {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Both double with each consecutive attempt.
+constexpr Duration kCopyTimeout = 4s;
+constexpr Duration kBrokenEpochDelay = 20ms;
+constexpr uint32_t kMaxBackoffExponent = 4;
+// A failover blocks new planned moves for at most this long.
+constexpr Duration kFailoverPriorityDuration = 2s;
+
+Duration ApplyBackoff(Duration duration, uint32_t attempt_count) {
+  return duration * (1U << std::min(std::max(attempt_count, 1U) - 1, kMaxBackoffExponent));
+}
+
+Route RemoveMove(Route route) {
+  route.move_source = kNoNode;
+  route.move_target = {};
+  return route;
+}
+
+}  // namespace
+
+Planner::Planner(ClusterState& state, PlannerOptions options, Counters& counters)
+    : state_(state), options_(options), counters_(counters), graph_(state.map()) {}
+
+void Planner::AddReport(const Member& sender, const control::BucketReport& report) {
+  if (report.bucket() >= state_.map().bucket_count()) return;
+  const Route& route = state_.map().GetRoute(report.bucket());
+  if (report.epoch() != route.epoch || (sender != route.primary && sender != route.backup)) {
+    counters_.Increment("controller_obsolete_reports");
+    return;
+  }
+  const Member move_target{report.target_node(), report.target_incarnation()};
+  if (report.kind() == control::BucketReport::BROKEN_EPOCH) {
+    unsettled_[route.bucket].is_broken = true;
+  } else if ((report.kind() == control::BucketReport::COPY_READY && !route.is_active &&
+              sender == route.source()) ||
+             (report.kind() == control::BucketReport::MOVE_READY &&
+              sender.node == route.move_source && move_target == route.move_target)) {
+    unsettled_[route.bucket].is_ready = true;
+  }
+}
+
+void Planner::Plan(const ClusterView& view, Time now) {
+  graph_.AddNodes(view.nodes.size());
+  last_copy_times_.resize(view.nodes.size());
+  if (std::exchange(needs_full_scan_, false)) {
+    is_balanced_ = false;
+    for (const Route& route : state_.map().routes()) {
+      if (!view.IsServing(route) || HasMove(route) ||
+          view.IsLinkCut(route.primary.node, route.backup.node)) {
+        unsettled_.try_emplace(route.bucket);
+      }
+    }
+  }
+  const auto usable_count = std::count_if(view.nodes.begin(), view.nodes.end(),
+                                          [](const NodeView& node) { return node.is_usable; });
+  const Pass pass{
+      view, now, usable_count >= options_.initial_node_count || state_.map().GetRoute(0).epoch > 0};
+  if (!unsettled_.empty()) is_balanced_ = false;
+  for (auto entry = unsettled_.begin(); entry != unsettled_.end();) {
+    if (!state_.HasRoomForRoute()) return;
+    const bool is_settled = ReconcileBucket(pass, entry->first, entry->second);
+    entry = is_settled ? unsettled_.erase(entry) : std::next(entry);
+  }
+  if (!is_balanced_ && pass.can_place) Rebalance(pass);
+}
+
+bool Planner::ReconcileBucket(const Pass& pass, BucketId bucket, Progress& progress) {
+  const ClusterView& view = pass.view;
+  const Route& route = state_.map().GetRoute(bucket);  // Reflects each change below.
+  if (!progress.start_time) progress.start_time = pass.now;
+  if (!route.is_active && progress.is_ready && view.IsCurrent(route.primary) &&
+      view.IsCurrent(route.backup)) {
+    Activate(pass, route, progress);
+  }
+  const bool has_timed_out =
+      !route.is_active && route.epoch > 0 && HasTimedOut(pass, route.source().node, progress);
+  const bool is_broken =
+      progress.is_broken &&
+      (route.is_active ||
+       pass.now - *progress.start_time >= ApplyBackoff(kBrokenEpochDelay, progress.attempt_count));
+  if (has_timed_out || is_broken || !view.HasLiveMembers(route) ||
+      view.IsLinkCut(route.primary.node, route.backup.node)) {
+    if (RepairBucket(pass, route, has_timed_out, progress)) return false;
+    if (view.HasLiveMembers(route) && (has_timed_out || is_broken)) {
+      // No other pair is possible, so the same one tries again.
+      const Source source =
+          route.is_active ? Source{route.primary.node} : Source{route.source().node, route.origin};
+      const NodeId target = route.is_active ? route.backup.node : route.target().node;
+      StartEpoch(pass, route, source, target, route.primary.node, progress);
+    } else if (HasMove(route)) {
+      CancelMove(route, progress);
+    }
+    return false;
+  }
+  if (HasMove(route)) AdvanceMove(pass, route, progress);
+  return route.is_active && !HasMove(route);
+}
+
+// A source with many buckets to copy makes progress as long as it finishes any of them.
+bool Planner::HasTimedOut(const Pass& pass, NodeId source, const Progress& progress) const {
+  const Duration timeout = ApplyBackoff(kCopyTimeout, progress.attempt_count);
+  const Duration age = pass.now - *progress.start_time;
+  return age >= timeout && (pass.now - last_copy_times_[source] >= timeout || age >= 8 * timeout);
+}
+
+bool Planner::RepairBucket(const Pass& pass, const Route& route, bool has_timed_out,
+                           Progress& progress) {
+  const ClusterView& view = pass.view;
+  const Epoch activated_epoch = state_.GetActivatedEpoch(route.bucket);
+  SourceList sources = ListSources(route, activated_epoch, view);
+  if (sources.empty() && activated_epoch == 0 && pass.can_place) {
+    const auto pair = ChooseInitialPair(graph_, view, options_.partner_count);
+    if (!pair) return false;
+    StartEpoch(pass, route, {pair->first, Origin::kNew}, pair->second, pair->first, progress);
+    return true;
+  }
+  const NodeId old_source = route.is_active ? route.primary.node : route.source().node;
+  const bool has_failed_copy = has_timed_out || (!route.is_active && progress.is_broken);
+  const auto rank = [&](const Source& source) {
+    const NodeView& node = view.nodes[source.node];
+    return std::tuple(!node.is_responsive, node.cut_link_count,
+                      (source.node == old_source) == has_failed_copy);
+  };
+  if (sources.size() == 2 && rank(sources[1]) < rank(sources[0])) std::swap(sources[0], sources[1]);
+
+  // A pair with a dead member takes any target. Another one only changes for a reachable target.
+  for (const bool is_last_resort : {false, true}) {
+    if (is_last_resort && view.HasLiveMembers(route)) break;
+    for (const Source& source : sources) {
+      const auto target = ChooseRepairTarget(view, route, source.node, [&](NodeId node) {
+        return is_last_resort || (!view.IsLinkCut(source.node, node) &&
+                                  !(has_timed_out && node == route.target().node));
+      });
+      if (!target) continue;
+      // The source is the primary because it can order its copies by the waiting requests. After
+      // a restart of both holders, keeping their roles keeps the primaries balanced.
+      const bool keeps_roles =
+          *target == route.first_holder.node && view.GetMember(source.node) != route.second_holder;
+      if (has_timed_out) counters_.Increment("controller_copy_timeouts");
+      if (progress.is_broken) counters_.Increment("controller_broken_epochs");
+      if (source.origin == Origin::kHolder && view.GetMember(source.node) != route.first_holder &&
+          view.GetMember(source.node) != route.second_holder) {
+        counters_.Increment("controller_restarted_sources");
+      }
+      StartEpoch(pass, route, source, *target, keeps_roles ? *target : source.node, progress);
+      return true;
+    }
+  }
+  return false;
+}
+
+std::optional<NodeId> Planner::ChooseRepairTarget(const ClusterView& view, const Route& route,
+                                                  NodeId source, NodeFilter filter) const {
+  const auto is_healthy = [&](NodeId node) {
+    const NodeView& info = view.nodes[node];
+    return info.is_responsive && !info.is_draining && info.cut_link_count < 2 && filter(node);
+  };
+  // A holder that still has its copy may need no transfer at all.
+  const Epoch activated_epoch = state_.GetActivatedEpoch(route.bucket);
+  for (const Member& holder : {route.first_holder, route.second_holder}) {
+    if (activated_epoch == 0 || !view.CanPair(source, holder.node) || !is_healthy(holder.node)) {
+      continue;
+    }
+    if (view.IsCurrent(holder) ||
+        view.nodes[holder.node].GetCopyPosition(route.bucket).marker_epoch >= activated_epoch) {
+      return holder.node;
+    }
+  }
+  const std::optional<NodeId> target = ChooseTarget(graph_, view, source, is_healthy);
+  return target ? target : ChooseTarget(graph_, view, source, filter);
+}
+
+void Planner::AdvanceMove(const Pass& pass, const Route& route, Progress& progress) {
+  const ClusterView& view = pass.view;
+  const NodeId source = route.move_source;
+  const NodeId target = route.move_target.node;
+  if (!view.IsLive(route.move_target) || view.IsLinkCut(source, target) ||
+      view.nodes[target].is_draining || HasTimedOut(pass, source, progress)) {
+    CancelMove(route, progress);
+  } else if (progress.is_ready && view.nodes[target].is_responsive &&
+             view.nodes[source].is_responsive) {
+    const uint32_t other_primary_count =
+        graph_.GetVertex(source).primary_count - (route.primary.node == source ? 1 : 0);
+    const bool is_target_primary = view.nodes[source].is_draining ||
+                                   graph_.GetVertex(target).primary_count < other_primary_count;
+    StartEpoch(pass, route, {source}, target, is_target_primary ? target : source, progress);
+    progress.is_planned = true;
+  }
+}
+
+void Planner::Rebalance(const Pass& pass) {
+  Rebalancer rebalancer(state_.map(), graph_, pass.view, options_.partner_count);
+  for (const auto& [bucket, progress] : unsettled_) {
+    const Route& route = state_.map().GetRoute(bucket);
+    if (HasMove(route)) {
+      rebalancer.ReserveSlots(route.move_source, route.move_target.node);
+    } else if (!route.is_active && pass.view.HasLiveMembers(route)) {
+      if (!progress.is_planned && pass.now - *progress.start_time < kFailoverPriorityDuration) {
+        return;
+      }
+      rebalancer.ReserveSlots(route.primary.node, route.backup.node);
+    }
+  }
+  rebalancer.PlanMoves([&](const Move& move) {
+    if (!state_.HasRoomForRoute()) return false;
+    StartMove(pass, move);
+    return true;
+  });
+  is_balanced_ =
+      unsettled_.empty() && state_.HasRoomForRoute() &&
+      std::all_of(pass.view.nodes.begin(), pass.view.nodes.end(),
+                  [](const NodeView& node) { return node.is_stable || !node.is_usable; });
+}
+
+void Planner::StartMove(const Pass& pass, const Move& move) {
+  Route route = state_.map().GetRoute(move.bucket);
+  Progress& progress = unsettled_[move.bucket];
+  if (route.IsHolder(move.target)) {
+    counters_.Increment("controller_role_swaps");
+    StartEpoch(pass, route, {move.source}, move.target, move.target, progress);
+    progress.is_planned = true;
+    return;
+  }
+  counters_.Increment("controller_moves");
+  route.move_source = move.source;
+  route.move_target = pass.view.GetMember(move.target);
+  SetRoute(route);
+  progress = {.start_time = pass.now, .attempt_count = 2};  // A move has a lower priority.
+}
+
+void Planner::CancelMove(Route route, Progress& progress) {
+  counters_.Increment("controller_cancelled_moves");
+  SetRoute(RemoveMove(route));
+  progress = {.is_broken = progress.is_broken};
+}
+
+void Planner::StartEpoch(const Pass& pass, Route route, Source source, NodeId target,
+                         NodeId primary, Progress& progress) {
+  progress = {.start_time = pass.now,
+              .attempt_count = route.is_active ? 1 : progress.attempt_count + 1};
+  ++route.epoch;
+  route.is_active = false;
+  route.is_backup_source = primary == target;
+  route.primary = pass.view.GetMember(primary);
+  route.backup = pass.view.GetMember(route.is_backup_source ? source.node : target);
+  route.origin = source.origin;
+  SetRoute(RemoveMove(route));
+}
+
+void Planner::Activate(const Pass& pass, Route route, Progress& progress) {
+  last_copy_times_[route.source().node] = pass.now;
+  route.is_active = true;
+  route.first_holder = route.primary;
+  route.second_holder = route.backup;
+  SetRoute(route);
+  progress = {.start_time = pass.now, .is_broken = progress.is_broken};
+}
+
+void Planner::SetRoute(const Route& route) {
+  graph_.RemoveRoute(state_.map().GetRoute(route.bucket));
+  graph_.AddRoute(route);
+  state_.SetRoute(route);
+}
+
+absl::Status Planner::ForceRecoverBucket(BucketId bucket, const ClusterView& view, Time now) {
+  if (bucket >= state_.map().bucket_count()) {
+    return absl::NotFoundError(
+        fmt::format("bucket {} is not below bucket_count {}", bucket, state_.map().bucket_count()));
+  }
+  const Route& route = state_.map().GetRoute(bucket);
+  const Epoch activated_epoch = state_.GetActivatedEpoch(bucket);
+  if (activated_epoch == 0 || !ListSources(route, activated_epoch, view).empty()) {
+    return absl::FailedPreconditionError(fmt::format("bucket {} is not lost", bucket));
+  }
+  graph_.AddNodes(view.nodes.size());
+  BestNode<std::tuple<Epoch, LogIndex, uint32_t>> best;
+  for (NodeId node = 0; node < view.GetNodeLimit(); ++node) {
+    if (!view.nodes[node].is_usable || !view.nodes[node].is_responsive) continue;
+    const CopyPosition position = view.nodes[node].GetCopyPosition(bucket);
+    best.Offer(node, {~position.marker_epoch, ~position.index, graph_.GetVertex(node).copy_count});
+  }
+  const std::optional<NodeId> source = best.node();
+  const std::optional<NodeId> target =
+      source ? ChooseRepairTarget(view, route, *source, [](NodeId) { return true; }) : std::nullopt;
+  if (!target) return absl::FailedPreconditionError("no two nodes on different hosts are up");
+  counters_.Increment("controller_forced_recoveries");
+  StartEpoch({view, now}, route, {*source, Origin::kForced}, *target, *source, unsettled_[bucket]);
+  return absl::OkStatus();
+}
+
+}  // namespace pairkv

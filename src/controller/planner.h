@@ -1,0 +1,79 @@
+// The view change: turns node health and node reports into new routes. It does no I/O.
+#ifndef PAIRKV_CONTROLLER_PLANNER_H_
+#define PAIRKV_CONTROLLER_PLANNER_H_
+
+#include <optional>
+#include <vector>
+
+#include "absl/status/status.h"
+#include "common/counters.h"
+#include "controller/cluster_state.h"
+#include "controller/rebalancer.h"
+#include "controller/source_selection.h"
+
+namespace pairkv {
+
+struct PlannerOptions {
+  uint32_t initial_node_count = 2;
+  uint32_t partner_count = 16;
+};
+
+class Planner {
+ public:
+  // The planner is the only writer of the routes in `state`.
+  Planner(ClusterState& state, PlannerOptions options, Counters& counters);
+
+  // Notes `report` for the next Plan, unless it is obsolete or `sender` is not entitled to it.
+  void AddReport(const Member& sender, const control::BucketReport& report);
+  // Makes the next Plan examine every bucket, after a node or a link has changed.
+  void RequestFullScan() { needs_full_scan_ = true; }
+  // Changes as many routes as fit into one delta.
+  void Plan(const ClusterView& view, Time now);
+  absl::Status ForceRecoverBucket(BucketId bucket, const ClusterView& view, Time now);
+
+  const PairGraph& graph() const { return graph_; }
+  bool is_balanced() const { return is_balanced_; }
+
+ private:
+  // The volatile state of a bucket that is inactive, moving or damaged.
+  struct Progress {
+    std::optional<Time> start_time;  // Of the current inactive epoch or move.
+    uint32_t attempt_count = 0;      // Consecutive inactive epochs.
+    bool is_planned = false;         // The inactive epoch ends a move; it is not a failover.
+    bool is_ready = false;           // The source has finished the copy.
+    bool is_broken = false;
+  };
+  struct Pass {
+    const ClusterView& view;
+    Time now;
+    bool can_place = false;
+  };
+
+  // Returns true if the bucket needs no more attention.
+  bool ReconcileBucket(const Pass& pass, BucketId bucket, Progress& progress);
+  bool HasTimedOut(const Pass& pass, NodeId source, const Progress& progress) const;
+  bool RepairBucket(const Pass& pass, const Route& route, bool has_timed_out, Progress& progress);
+  std::optional<NodeId> ChooseRepairTarget(const ClusterView& view, const Route& route,
+                                           NodeId source, NodeFilter filter) const;
+  void AdvanceMove(const Pass& pass, const Route& route, Progress& progress);
+  void Rebalance(const Pass& pass);
+  void StartMove(const Pass& pass, const Move& move);
+  void CancelMove(Route route, Progress& progress);
+  void StartEpoch(const Pass& pass, Route route, Source source, NodeId target, NodeId primary,
+                  Progress& progress);
+  void Activate(const Pass& pass, Route route, Progress& progress);
+  void SetRoute(const Route& route);
+
+  ClusterState& state_;
+  PlannerOptions options_;
+  Counters& counters_;
+  PairGraph graph_;
+  absl::btree_map<BucketId, Progress> unsettled_;
+  std::vector<Time> last_copy_times_;  // When each node last finished a copy as the source.
+  bool needs_full_scan_ = true;
+  bool is_balanced_ = false;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CONTROLLER_PLANNER_H_

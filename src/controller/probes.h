@@ -1,0 +1,49 @@
+// Two instruments of the failure detector.
+#ifndef PAIRKV_CONTROLLER_PROBES_H_
+#define PAIRKV_CONTROLLER_PROBES_H_
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "runtime/runtime.h"
+
+namespace pairkv {
+
+// The time to wait for a pong, adapted to the recent round trips of the whole cluster.
+class ProbeTimeout {
+ public:
+  ProbeTimeout();
+
+  void AddSample(Duration round_trip);
+  Duration Get() const { return timeout_; }
+
+ private:
+  std::vector<Duration> samples_;
+  size_t sample_count_ = 0;
+  Duration timeout_;
+};
+
+// Tests whether the host of `address` promptly refuses a connection, which means that the host is
+// reachable and the process has ended.
+class PortProbe final : private Connection::Handler {
+ public:
+  PortProbe(Runtime& runtime, const std::string& address, Callback on_refused);
+
+  bool is_refused() const { return is_refused_; }
+  Time start_time() const { return start_time_; }
+
+ private:
+  size_t OnData(std::string_view input) override;
+  void OnClosed(const absl::Status& reason) override;
+
+  Time start_time_;
+  Callback on_refused_;
+  std::unique_ptr<Connection> connection_;
+  Timer timer_;
+  bool is_refused_ = false;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CONTROLLER_PROBES_H_

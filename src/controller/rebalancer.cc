@@ -1,0 +1,217 @@
+#include "controller/rebalancer.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace pairkv {
+namespace {
+
+// A node has 1/32 of its buckets in flight, so the bytes in flight do not depend on bucket size.
+constexpr uint32_t kCopiesPerSlot = 32;
+constexpr uint32_t kMinSlotCount = 2;
+constexpr uint32_t kMaxSlotCount = 256;
+// Differences below 1/64 of the mean are tolerated.
+constexpr uint32_t kToleranceDivisor = 64;
+// By how much a node may exceed partner_count so that an added node finds partners.
+constexpr uint32_t kPartnerSlack = 2;
+
+}  // namespace
+
+Rebalancer::Rebalancer(const ClusterMap& map, const PairGraph& graph, const ClusterView& view,
+                       uint32_t partner_count)
+    : map_(map),
+      graph_(graph),
+      view_(view),
+      partner_count_(partner_count),
+      used_slots_(view.nodes.size()) {
+  size_t usable_count = 0;
+  for (NodeId node = 0; node < view.GetNodeLimit(); ++node) {
+    const NodeView& info = view.nodes[node];
+    if (!info.is_usable || info.is_draining) continue;
+    ++usable_count;
+    if (info.is_stable) receivers_.push_back(node);
+    max_copy_count_ = std::max(max_copy_count_, GetCopyCount(node));
+    max_primary_count_ = std::max(max_primary_count_, graph.GetVertex(node).primary_count);
+  }
+  std::stable_sort(receivers_.begin(), receivers_.end(), [this](NodeId first, NodeId second) {
+    return GetCopyCount(first) < GetCopyCount(second);
+  });
+  mean_copy_count_ =
+      static_cast<uint32_t>(2 * map.bucket_count() / std::max<size_t>(usable_count, 1));
+  slot_count_ = std::clamp(mean_copy_count_ / kCopiesPerSlot, kMinSlotCount, kMaxSlotCount);
+  copy_threshold_ = 2 + mean_copy_count_ / kToleranceDivisor;
+  primary_threshold_ = 2 + mean_copy_count_ / 2 / kToleranceDivisor;
+}
+
+void Rebalancer::ReserveSlots(NodeId source, NodeId target) {
+  ++used_slots_[source];
+  ++used_slots_[target];
+}
+
+void Rebalancer::PlanMoves(StartMove start_move) {
+  std::vector<NodeId> draining_nodes;
+  for (NodeId node = 0; node < view_.GetNodeLimit(); ++node) {
+    if (view_.nodes[node].is_draining) draining_nodes.push_back(node);
+  }
+  if (!StartMoves(&Rebalancer::FindDrainMove, draining_nodes, start_move) ||
+      !StartMoves(&Rebalancer::FindCopyMove, receivers_, start_move) ||
+      !StartMoves(&Rebalancer::FindPruneMove, receivers_, start_move)) {
+    return;
+  }
+  // A move assigns the roles when it ends, so earlier swaps would partly be undone.
+  if (std::all_of(used_slots_.begin(), used_slots_.end(), [](auto count) { return count == 0; })) {
+    StartMoves(&Rebalancer::FindRoleSwap, receivers_, start_move);
+  }
+}
+
+// Takes one move from each node in turn, until no node has any.
+bool Rebalancer::StartMoves(MoveFinder finder, const std::vector<NodeId>& nodes,
+                            StartMove start_move) {
+  std::vector<NodeId> queue = nodes;
+  for (size_t index = 0; index < queue.size(); ++index) {
+    const NodeId node = queue[index];
+    const std::optional<Move> move = (this->*finder)(node);
+    if (!move) continue;
+    if (!start_move(*move)) return false;
+    ReserveSlots(move->source, move->target);
+    queue.push_back(node);
+  }
+  return true;
+}
+
+bool Rebalancer::HasSlot(NodeId node) const {
+  return view_.nodes[node].is_stable && used_slots_[node] < slot_count_;
+}
+
+bool Rebalancer::CanReceive(NodeId node) const {
+  return HasSlot(node) && !view_.nodes[node].is_draining;
+}
+
+bool Rebalancer::IsSurplusPair(NodeId first, NodeId second) const {
+  const size_t first_degree = graph_.GetDegree(first);
+  const size_t second_degree = graph_.GetDegree(second);
+  return std::min(first_degree, second_degree) > partner_count_ ||
+         std::max(first_degree, second_degree) > partner_count_ + kPartnerSlack;
+}
+
+std::optional<BucketId> Rebalancer::FindIdleBucket(NodeId first, NodeId second,
+                                                   NodeId primary) const {
+  for (const BucketId bucket : graph_.GetVertex(first).partners.at(second)) {
+    const Route& route = map_.GetRoute(bucket);
+    if (view_.IsServing(route) && !HasMove(route) &&
+        (primary == kNoNode || route.primary.node == primary)) {
+      return bucket;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Move> Rebalancer::FindDrainMove(NodeId node) const {
+  for (const auto& entry : graph_.GetVertex(node).partners) {
+    const NodeId source = entry.first;
+    if (!HasSlot(source)) continue;
+    const std::optional<BucketId> bucket = FindIdleBucket(source, node);
+    if (!bucket) continue;
+    // The choice ignores slots: a busy partner is no reason to create a new pair.
+    const std::optional<NodeId> target = ChooseTarget(graph_, view_, source, [&](NodeId candidate) {
+      return view_.nodes[candidate].is_stable && !view_.nodes[candidate].is_draining;
+    });
+    if (target && HasSlot(*target)) return Move{*bucket, source, *target};
+  }
+  return std::nullopt;
+}
+
+// Empties the smallest surplus pair of `node`.
+std::optional<Move> Rebalancer::FindPruneMove(NodeId node) const {
+  if (graph_.GetDegree(node) <= partner_count_) return std::nullopt;
+  BestNode<size_t> smallest;
+  for (const auto& [partner, buckets] : graph_.GetVertex(node).partners) {
+    if (IsSurplusPair(node, partner)) smallest.Offer(partner, buckets.size());
+  }
+  if (!smallest.node()) return std::nullopt;
+  NodeId source = node;
+  NodeId donor = *smallest.node();
+  if (GetCopyCount(source) > GetCopyCount(donor)) std::swap(source, donor);
+  const std::optional<BucketId> bucket = FindIdleBucket(source, donor);
+  if (!bucket || !HasSlot(source)) return std::nullopt;
+  const size_t shared_count = graph_.GetSharedCount(source, donor);
+  // Between surplus pairs buckets only move towards the larger one, which rules out a cycle.
+  const std::optional<NodeId> target = ChoosePartner(graph_, view_, source, [&](NodeId candidate) {
+    return candidate != donor && CanReceive(candidate) &&
+           (!IsSurplusPair(source, candidate) ||
+            graph_.GetSharedCount(source, candidate) >= shared_count);
+  });
+  if (!target) return std::nullopt;
+  return Move{*bucket, source, *target};
+}
+
+// Returns the nodes with the fewest partners first. For a node that returns, those are the ones
+// that lost it as a partner, so the pair graph regains its earlier shape.
+std::vector<NodeId> Rebalancer::ListNewPartners(NodeId receiver) const {
+  std::vector<std::tuple<size_t, uint64_t, NodeId>> ranked;
+  for (const NodeId node : receivers_) {
+    const size_t degree = graph_.GetDegree(node);
+    if (degree > 0 && degree < partner_count_ + kPartnerSlack && view_.CanPair(node, receiver) &&
+        graph_.GetSharedCount(receiver, node) == 0) {
+      ranked.emplace_back(degree, HashNodes(receiver, node), node);
+    }
+  }
+  std::sort(ranked.begin(), ranked.end());
+  std::vector<NodeId> nodes;
+  nodes.reserve(ranked.size());
+  for (const auto& entry : ranked) nodes.push_back(std::get<NodeId>(entry));
+  return nodes;
+}
+
+std::optional<Move> Rebalancer::FindCopyMove(NodeId receiver) const {
+  if (!HasSlot(receiver) || GetCopyCount(receiver) + copy_threshold_ > max_copy_count_) {
+    return std::nullopt;
+  }
+  if (graph_.GetDegree(receiver) < partner_count_ && GetCopyCount(receiver) <= mean_copy_count_) {
+    for (const NodeId source : ListNewPartners(receiver)) {
+      if (const std::optional<Move> move = FindCopyMoveFrom(source, receiver)) return move;
+    }
+  }
+  // The smallest pair grows first, because the largest pair sets the duration of a failover.
+  std::vector<std::pair<size_t, NodeId>> sources;
+  for (const auto& [partner, buckets] : graph_.GetVertex(receiver).partners) {
+    if (!IsSurplusPair(receiver, partner)) sources.emplace_back(buckets.size(), partner);
+  }
+  std::sort(sources.begin(), sources.end());
+  for (const auto& entry : sources) {
+    if (const std::optional<Move> move = FindCopyMoveFrom(entry.second, receiver)) return move;
+  }
+  return std::nullopt;
+}
+
+// Takes a bucket that `source` shares with its most loaded partner.
+std::optional<Move> Rebalancer::FindCopyMoveFrom(NodeId source, NodeId receiver) const {
+  if (!CanReceive(source) || !view_.CanPair(source, receiver)) return std::nullopt;
+  BestNode<std::pair<int64_t, int64_t>> donor;
+  for (const auto& [partner, buckets] : graph_.GetVertex(source).partners) {
+    if (GetCopyCount(partner) >= GetCopyCount(receiver) + copy_threshold_ &&
+        FindIdleBucket(source, partner)) {
+      donor.Offer(partner, {-int64_t{GetCopyCount(partner)}, -std::ssize(buckets)});
+    }
+  }
+  if (!donor.node()) return std::nullopt;
+  return Move{*FindIdleBucket(source, *donor.node()), source, receiver};
+}
+
+std::optional<Move> Rebalancer::FindRoleSwap(NodeId receiver) const {
+  const uint32_t min_donor_count = graph_.GetVertex(receiver).primary_count + primary_threshold_;
+  if (!HasSlot(receiver) || min_donor_count > max_primary_count_) return std::nullopt;
+  BestNode<int64_t> donor;
+  for (const auto& entry : graph_.GetVertex(receiver).partners) {
+    const NodeId partner = entry.first;
+    const uint32_t primary_count = graph_.GetVertex(partner).primary_count;
+    if (primary_count >= min_donor_count && HasSlot(partner) &&
+        FindIdleBucket(partner, receiver, partner)) {
+      donor.Offer(partner, -int64_t{primary_count});
+    }
+  }
+  if (!donor.node()) return std::nullopt;
+  return Move{*FindIdleBucket(*donor.node(), receiver, *donor.node()), *donor.node(), receiver};
+}
+
+}  // namespace pairkv

@@ -1,0 +1,69 @@
+// Finds planned moves that drain nodes, bound partner sets, and even out copies and primaries.
+// See journal/placement.md.
+#ifndef PAIRKV_CONTROLLER_REBALANCER_H_
+#define PAIRKV_CONTROLLER_REBALANCER_H_
+
+#include <optional>
+#include <vector>
+
+#include "controller/placement.h"
+
+namespace pairkv {
+
+// `source` keeps its copy and `target` replaces the other member. If `target` is the other member,
+// the move is a role swap that makes it the primary.
+struct Move {
+  BucketId bucket = 0;
+  NodeId source = kNoNode;
+  NodeId target = kNoNode;
+};
+
+// Lives for one planning pass.
+class Rebalancer {
+ public:
+  // Starts `move` and updates the map and the graph. Returns false to end the pass.
+  using StartMove = absl::FunctionRef<bool(const Move& move)>;
+
+  Rebalancer(const ClusterMap& map, const PairGraph& graph, const ClusterView& view,
+             uint32_t partner_count);
+
+  // Counts a copy that is in progress against the limits of both nodes.
+  void ReserveSlots(NodeId source, NodeId target);
+  void PlanMoves(StartMove start_move);
+
+ private:
+  using MoveFinder = std::optional<Move> (Rebalancer::*)(NodeId node) const;
+
+  bool StartMoves(MoveFinder finder, const std::vector<NodeId>& nodes, StartMove start_move);
+  std::optional<Move> FindDrainMove(NodeId node) const;
+  std::optional<Move> FindPruneMove(NodeId node) const;
+  std::optional<Move> FindCopyMove(NodeId receiver) const;
+  std::optional<Move> FindCopyMoveFrom(NodeId source, NodeId receiver) const;
+  std::optional<Move> FindRoleSwap(NodeId receiver) const;
+  std::vector<NodeId> ListNewPartners(NodeId receiver) const;
+  // With `primary`, only considers buckets that have that primary.
+  std::optional<BucketId> FindIdleBucket(NodeId first, NodeId second,
+                                         NodeId primary = kNoNode) const;
+  bool IsSurplusPair(NodeId first, NodeId second) const;
+  bool HasSlot(NodeId node) const;
+  bool CanReceive(NodeId node) const;
+  uint32_t GetCopyCount(NodeId node) const { return graph_.GetVertex(node).copy_count; }
+
+  const ClusterMap& map_;
+  const PairGraph& graph_;
+  const ClusterView& view_;
+  uint32_t partner_count_;
+  std::vector<NodeId> receivers_;  // Stable and not draining.
+  std::vector<uint32_t> used_slots_;
+  uint32_t slot_count_ = 0;
+  uint32_t mean_copy_count_ = 0;
+  uint32_t max_copy_count_ = 0;
+  uint32_t max_primary_count_ = 0;
+  // The smallest differences between two nodes that justify a move.
+  uint32_t copy_threshold_ = 0;
+  uint32_t primary_threshold_ = 0;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CONTROLLER_REBALANCER_H_

@@ -1,0 +1,91 @@
+#include "controller/registration.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace pairkv {
+namespace {
+
+Incarnation GetStoredIncarnation(const ClusterState& state, NodeId node) {
+  const NodeInfo* info = state.map().FindNode(node);
+  return info == nullptr ? 0 : info->incarnation;
+}
+
+absl::Status CheckNotAhead(const ClusterState& state, const control::Registration& registration) {
+  const NodeId node = registration.node();
+  const Incarnation incarnation =
+      std::max(registration.incarnation(), registration.disk_incarnation());
+  if (incarnation > GetStoredIncarnation(state, node)) {
+    return absl::DataLossError(fmt::format("node {} has had incarnation {}; the store has {}", node,
+                                           incarnation, GetStoredIncarnation(state, node)));
+  }
+  if (registration.map_version() > state.map().version()) {
+    return absl::DataLossError(fmt::format("node {} has map version {}; the store has {}", node,
+                                           registration.map_version(), state.map().version()));
+  }
+  for (const control::Inventory::Copy& copy : registration.inventory().copies()) {
+    if (copy.bucket() >= state.map().bucket_count()) {
+      return absl::InvalidArgumentError(fmt::format("bucket {} does not exist", copy.bucket()));
+    }
+    const Epoch epoch = state.map().GetRoute(copy.bucket()).epoch;
+    if (copy.marker_epoch() > epoch) {
+      return absl::DataLossError(fmt::format("node {} has epoch {} of bucket {}; the store has {}",
+                                             node, copy.marker_epoch(), copy.bucket(), epoch));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status CheckRegistration(const ClusterState& state,
+                               const control::Registration& registration) {
+  const NodeId node = registration.node();
+  if (node > kMaxNodeId || registration.process_id() == 0 || registration.address().empty() ||
+      std::max(registration.address().size(), registration.host().size()) > kMaxLabelBytes) {
+    return absl::InvalidArgumentError(
+        fmt::format("a node needs an ID of at most {}, an address, and an address and a host label "
+                    "of at most {} bytes",
+                    kMaxNodeId, kMaxLabelBytes));
+  }
+  const bool is_running = registration.incarnation() != 0;
+  if (registration.cluster_id() != 0 && registration.cluster_id() != state.map().cluster_id()) {
+    // A running node keeps serving: it is the store that has been wiped or exchanged.
+    return {is_running ? absl::StatusCode::kUnavailable : absl::StatusCode::kFailedPrecondition,
+            fmt::format("the data of node {} belongs to cluster {:016x}, not to cluster {:016x}",
+                        node, registration.cluster_id(), state.map().cluster_id())};
+  }
+  if (absl::Status status = CheckNotAhead(state, registration); !status.ok()) return status;
+  const control::NodeRecord* record = state.FindRecord(node);
+  if (record != nullptr && record->is_removed()) {
+    return absl::FailedPreconditionError(
+        fmt::format("node {} was removed; start it with a new ID and an empty directory", node));
+  }
+  if (is_running && record->process_id() != registration.process_id()) {
+    return absl::FailedPreconditionError(
+        fmt::format("incarnation {} of node {} was replaced by another process",
+                    registration.incarnation(), node));
+  }
+  return absl::OkStatus();
+}
+
+bool IssueIncarnation(ClusterState& state, const control::Registration& registration) {
+  const NodeId node = registration.node();
+  const Incarnation incarnation = GetStoredIncarnation(state, node) + 1;
+  const control::NodeRecord* old_record = state.FindRecord(node);
+  control::NodeRecord record = old_record == nullptr ? control::NodeRecord() : *old_record;
+  // An incarnation may have become durable without being reported; it was never a member then.
+  const bool checks_out = registration.disk_incarnation() >= record.durable_incarnation() &&
+                          registration.disk_position() >= record.durable_position();
+  if (!checks_out) record.set_first_trusted_incarnation(incarnation);
+  state.SetNodeInfo({node, 0, incarnation, true, registration.address(), registration.host()});
+  record.set_node(node);
+  record.set_process_id(registration.process_id());
+  record.set_registered_version(state.map().version());
+  state.SetRecord(record);
+  return checks_out;
+}
+
+}  // namespace pairkv

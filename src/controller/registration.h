@@ -1,0 +1,23 @@
+// The rules for issuing incarnations and for trusting a restarted node's disk.
+#ifndef PAIRKV_CONTROLLER_REGISTRATION_H_
+#define PAIRKV_CONTROLLER_REGISTRATION_H_
+
+#include "absl/status/status.h"
+#include "controller/cluster_state.h"
+
+namespace pairkv {
+
+inline constexpr size_t kMaxLabelBytes = 255;  // Of an address or a host label.
+
+// Returns the reason to refuse `registration`. kDataLoss means that the node has seen changes
+// which `state` lacks, and kUnavailable that the node should keep running and try again.
+absl::Status CheckRegistration(const ClusterState& state,
+                               const control::Registration& registration);
+
+// Gives the process of `registration`, which has passed CheckRegistration, the next incarnation.
+// Returns false if its disk does not check out.
+bool IssueIncarnation(ClusterState& state, const control::Registration& registration);
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CONTROLLER_REGISTRATION_H_

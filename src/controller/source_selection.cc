@@ -1,0 +1,112 @@
+#include "controller/source_selection.h"
+
+#include <fmt/core.h>
+
+#include <optional>
+#include <tuple>
+
+#include "common/planted_bug.h"
+
+namespace pairkv {
+namespace {
+
+enum class HolderState {
+  kUnchanged,    // The process that was activated is up.
+  kUnreachable,  // It may return with a good copy.
+  kDiscarded,    // Unreachable, and known to have lost its disk since the activation.
+  kRemoved,
+  kNoCopy,     // Restarted without a copy of the last activated epoch.
+  kUntrusted,  // Restarted with such a copy, on a disk that is older than the last reported one.
+  kTrusted,    // Restarted with such a copy, on a disk that checks out.
+};
+
+HolderState ClassifyHolder(const Member& holder, BucketId bucket, Epoch activated_epoch,
+                           const ClusterView& view) {
+  const NodeView& node = view.nodes[holder.node];
+  if (view.IsLive(holder)) return HolderState::kUnchanged;
+  if (IsPlanted(PlantedBug::kTrustRestartedNode) && node.is_usable) return HolderState::kUnchanged;
+  if (node.is_removed) return HolderState::kRemoved;
+  const bool is_trusted = node.first_trusted_incarnation <= holder.incarnation;
+  if (!node.is_usable || node.inventory == nullptr) {
+    // An untrusted copy that is about to be reported may still be the greater one.
+    const bool is_starting = node.inventory != nullptr && node.is_responsive;
+    return is_trusted || is_starting ? HolderState::kUnreachable : HolderState::kDiscarded;
+  }
+  if (node.GetCopyPosition(bucket).marker_epoch < activated_epoch) return HolderState::kNoCopy;
+  return is_trusted ? HolderState::kTrusted : HolderState::kUntrusted;
+}
+
+std::optional<NodeId> CompareRestartedHolders(const Route& route, Epoch activated_epoch,
+                                              const ClusterView& view) {
+  std::optional<NodeId> best_node;
+  std::tuple<CopyPosition, bool> best_rank;
+  bool has_trusted_copy = false;
+  for (const Member& holder : {route.first_holder, route.second_holder}) {
+    const HolderState state = ClassifyHolder(holder, route.bucket, activated_epoch, view);
+    if (state == HolderState::kUnreachable) return std::nullopt;
+    if (state != HolderState::kTrusted && state != HolderState::kUntrusted) continue;
+    has_trusted_copy |= state == HolderState::kTrusted;
+    const std::tuple rank(view.nodes[holder.node].GetCopyPosition(route.bucket),
+                          state == HolderState::kTrusted);
+    if (!best_node || rank > best_rank) {
+      best_node = holder.node;
+      best_rank = rank;
+    }
+  }
+  return has_trusted_copy ? best_node : std::nullopt;
+}
+
+std::string_view DescribeHolderState(HolderState state) {
+  switch (state) {
+    case HolderState::kUnchanged:
+      return "is up";
+    case HolderState::kUnreachable:
+      return "is down (restart it, or remove it if its disk is gone)";
+    case HolderState::kDiscarded:
+      return "is down, and last started with an old or empty disk";
+    case HolderState::kRemoved:
+      return "was removed";
+    case HolderState::kNoCopy:
+      return "restarted without a copy of that epoch";
+    case HolderState::kUntrusted:
+      return "restarted with a disk older than the one it last reported";
+    case HolderState::kTrusted:
+      return "restarted with a copy that must be compared with the other";
+  }
+  return "";
+}
+
+}  // namespace
+
+SourceList ListSources(const Route& route, Epoch activated_epoch, const ClusterView& view) {
+  SourceList sources;
+  if (activated_epoch != 0) {
+    for (const Member& holder : {route.first_holder, route.second_holder}) {
+      if (ClassifyHolder(holder, route.bucket, activated_epoch, view) == HolderState::kUnchanged) {
+        sources.push_back({holder.node});
+      }
+    }
+  }
+  // The source of an unfinished epoch has been validated, and stays valid while its process runs.
+  if (sources.empty() && !route.is_active && view.IsLive(route.source())) {
+    sources.push_back({route.source().node, route.origin});
+  }
+  if (sources.empty() && activated_epoch != 0) {
+    if (const auto node = CompareRestartedHolders(route, activated_epoch, view)) {
+      sources.push_back({*node});
+    }
+  }
+  return sources;
+}
+
+std::string DescribeMissingSource(const Route& route, Epoch activated_epoch,
+                                  const ClusterView& view) {
+  const auto describe = [&](const Member& holder) {
+    return DescribeHolderState(ClassifyHolder(holder, route.bucket, activated_epoch, view));
+  };
+  return fmt::format("of the holders of epoch {}, node {} {}, and node {} {}", activated_epoch,
+                     route.first_holder.node, describe(route.first_holder),
+                     route.second_holder.node, describe(route.second_holder));
+}
+
+}  // namespace pairkv

@@ -1,0 +1,28 @@
+// Decides which copies of a bucket hold every acknowledged write.
+#ifndef PAIRKV_CONTROLLER_SOURCE_SELECTION_H_
+#define PAIRKV_CONTROLLER_SOURCE_SELECTION_H_
+
+#include <string>
+
+#include "absl/container/inlined_vector.h"
+#include "controller/cluster_view.h"
+
+namespace pairkv {
+
+struct Source {
+  NodeId node = kNoNode;
+  Origin origin = Origin::kHolder;
+  bool operator==(const Source&) const = default;
+};
+using SourceList = absl::InlinedVector<Source, 3>;
+
+// Returns the nodes from which the epoch after `route` may start; none if the bucket is lost.
+SourceList ListSources(const Route& route, Epoch activated_epoch, const ClusterView& view);
+
+// Explains why ListSources is empty.
+std::string DescribeMissingSource(const Route& route, Epoch activated_epoch,
+                                  const ClusterView& view);
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CONTROLLER_SOURCE_SELECTION_H_

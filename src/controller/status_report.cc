@@ -1,0 +1,199 @@
+#include "controller/status_report.h"
+
+#include <fmt/core.h>
+
+#include <array>
+
+#include "controller/source_selection.h"
+
+namespace pairkv {
+namespace {
+
+constexpr size_t kMaxRefusalCount = 1000;
+
+std::array<NodeId, 5> ListInvolvedNodes(const Route& route) {
+  return {route.primary.node, route.backup.node, route.first_holder.node, route.second_holder.node,
+          route.move_target.node};
+}
+
+void CountBucket(const Route& route, Epoch activated_epoch, const ClusterView& view,
+                 ClusterStatus& status) {
+  if (HasMove(route)) ++status.move_count;
+  if (view.HasLiveMembers(route)) {
+    ++(route.is_active ? status.serving_bucket_count : status.copying_bucket_count);
+    return;
+  }
+  if (activated_epoch == 0) {
+    ++status.unplaced_bucket_count;
+    return;
+  }
+  const SourceList sources = ListSources(route, activated_epoch, view);
+  ++(sources.empty() ? status.lost_bucket_count : status.one_copy_bucket_count);
+  if (status.refusals.size() == kMaxRefusalCount) return;
+  status.refusals.push_back(
+      {route.bucket, sources.empty(),
+       sources.empty() ? DescribeMissingSource(route, activated_epoch, view)
+                       : fmt::format("node {} has the only copy, and no node on another host is "
+                                     "available for the second",
+                                     sources[0].node)});
+}
+
+NodeState GetNodeState(const NodeView& node, bool is_involved) {
+  if (node.is_removed) return NodeState::kRemoved;
+  if (node.is_draining && !is_involved) return NodeState::kDrained;
+  if (!node.is_usable) return NodeState::kDown;
+  return node.is_draining ? NodeState::kDraining : NodeState::kUp;
+}
+
+}  // namespace
+
+std::string_view GetNodeStateName(NodeState state) {
+  constexpr std::array<std::string_view, 5> kNames = {"up", "down", "draining", "drained",
+                                                      "removed"};
+  const auto index = static_cast<size_t>(state);
+  return index < kNames.size() ? kNames[index] : "unknown";
+}
+
+bool IsInvolved(const Route& route, NodeId node) {
+  const auto nodes = ListInvolvedNodes(route);
+  return std::find(nodes.begin(), nodes.end(), node) != nodes.end();
+}
+
+ClusterStatus SummarizeCluster(const ClusterState& state, const ClusterView& view,
+                               const PairGraph& graph) {
+  const ClusterMap& map = state.map();
+  ClusterStatus status{.cluster_id = map.cluster_id(),
+                       .map_version = map.version(),
+                       .bucket_count = static_cast<uint32_t>(map.bucket_count()),
+                       .failover_count = state.failover_count()};
+  std::vector<NodeSummary> nodes(map.nodes().size());
+  std::vector<bool> is_involved(nodes.size());
+  for (const Route& route : map.routes()) {
+    CountBucket(route, state.GetActivatedEpoch(route.bucket), view, status);
+    if (route.epoch == 0) continue;
+    ++nodes[route.primary.node].primary_count;
+    ++nodes[route.backup.node].backup_count;
+    for (const NodeId node : ListInvolvedNodes(route)) {
+      if (node != kNoNode) is_involved[node] = true;
+    }
+  }
+  for (const NodeInfo& info : map.nodes()) {
+    if (info.incarnation == 0) continue;
+    NodeSummary& node = status.nodes.emplace_back(nodes[info.node]);
+    node.node = info.node;
+    node.incarnation = info.incarnation;
+    node.state = GetNodeState(view.nodes[info.node], is_involved[info.node]);
+    node.address = info.address;
+    node.host = info.host;
+    node.partner_count = static_cast<uint32_t>(graph.GetDegree(info.node));
+  }
+  return status;
+}
+
+absl::Status CheckSafeToStop(const ClusterMap& map, const ClusterView& view, NodeId node) {
+  absl::btree_set<NodeId> partners;
+  for (const Route& route : map.routes()) {
+    if (!IsInvolved(route, node)) continue;
+    if (!view.IsServing(route)) {
+      return absl::FailedPreconditionError(
+          fmt::format("bucket {} of node {} does not have two copies now", route.bucket, node));
+    }
+    if (route.primary.node == node) partners.insert(route.backup.node);
+    if (route.backup.node == node) partners.insert(route.primary.node);
+  }
+  for (const NodeId partner : partners) {
+    if (!view.nodes[partner].is_responsive) {
+      return absl::FailedPreconditionError(
+          fmt::format("node {}, a partner of node {}, does not respond", partner, node));
+    }
+    bool has_target = false;
+    for (NodeId target = 0; target < view.GetNodeLimit() && !has_target; ++target) {
+      has_target =
+          target != node && view.nodes[target].is_responsive && view.CanPair(partner, target);
+    }
+    if (!has_target) {
+      return absl::FailedPreconditionError(fmt::format(
+          "no other node can take the buckets that node {} shares with node {}", node, partner));
+    }
+  }
+  return absl::OkStatus();
+}
+
+control::StatusReport EncodeStatus(const ClusterStatus& status) {
+  control::StatusReport report;
+  report.set_active_controller(status.active_controller);
+  report.set_cluster_id(status.cluster_id);
+  report.set_map_version(status.map_version);
+  report.set_bucket_count(status.bucket_count);
+  report.set_serving_bucket_count(status.serving_bucket_count);
+  report.set_copying_bucket_count(status.copying_bucket_count);
+  report.set_one_copy_bucket_count(status.one_copy_bucket_count);
+  report.set_lost_bucket_count(status.lost_bucket_count);
+  report.set_unplaced_bucket_count(status.unplaced_bucket_count);
+  report.set_move_count(status.move_count);
+  report.set_is_balanced(status.is_balanced);
+  report.set_is_eviction_suspended(status.is_eviction_suspended);
+  report.set_failover_count(status.failover_count);
+  report.set_halt_reason(status.halt_reason);
+  for (const NodeSummary& node : status.nodes) {
+    control::StatusReport::Node& entry = *report.add_nodes();
+    entry.set_node(node.node);
+    entry.set_incarnation(node.incarnation);
+    entry.set_state(static_cast<uint32_t>(node.state));
+    entry.set_address(node.address);
+    entry.set_host(node.host);
+    entry.set_primary_count(node.primary_count);
+    entry.set_backup_count(node.backup_count);
+    entry.set_partner_count(node.partner_count);
+    entry.set_down_reason(node.down_reason);
+  }
+  for (const BucketRefusal& refusal : status.refusals) {
+    control::StatusReport::Refusal& entry = *report.add_refusals();
+    entry.set_bucket(refusal.bucket);
+    entry.set_is_lost(refusal.is_lost);
+    entry.set_reason(refusal.reason);
+  }
+  for (const FailoverSummary& failover : status.recent_failovers) {
+    control::StatusReport::Failover& entry = *report.add_recent_failovers();
+    entry.set_node(failover.node);
+    entry.set_reason(failover.reason);
+    entry.set_start_unix_time_ms(failover.start_unix_time_ms);
+    entry.set_bucket_count(failover.bucket_count);
+    entry.set_pending_bucket_count(failover.pending_bucket_count);
+    entry.set_duration_us(failover.duration.count());
+  }
+  return report;
+}
+
+ClusterStatus DecodeStatus(const control::StatusReport& report) {
+  ClusterStatus status{.active_controller = report.active_controller(),
+                       .cluster_id = report.cluster_id(),
+                       .map_version = report.map_version(),
+                       .bucket_count = report.bucket_count(),
+                       .serving_bucket_count = report.serving_bucket_count(),
+                       .copying_bucket_count = report.copying_bucket_count(),
+                       .one_copy_bucket_count = report.one_copy_bucket_count(),
+                       .lost_bucket_count = report.lost_bucket_count(),
+                       .unplaced_bucket_count = report.unplaced_bucket_count(),
+                       .move_count = report.move_count(),
+                       .is_balanced = report.is_balanced(),
+                       .is_eviction_suspended = report.is_eviction_suspended(),
+                       .failover_count = report.failover_count(),
+                       .halt_reason = report.halt_reason()};
+  for (const auto& node : report.nodes()) {
+    status.nodes.push_back({node.node(), node.incarnation(), static_cast<NodeState>(node.state()),
+                            node.address(), node.host(), node.primary_count(), node.backup_count(),
+                            node.partner_count(), node.down_reason()});
+  }
+  for (const auto& refusal : report.refusals()) {
+    status.refusals.push_back({refusal.bucket(), refusal.is_lost(), refusal.reason()});
+  }
+  for (const auto& failover : report.recent_failovers()) {
+    status.recent_failovers.push_back(
+        {failover.node(), failover.reason(), failover.start_unix_time_ms(), failover.bucket_count(),
+         failover.pending_bucket_count(), Duration(failover.duration_us())});
+  }
+  return status;
+}
+
+}  // namespace pairkv
