@@ -31,7 +31,7 @@ These options were compared by reasoning.
 A transaction whose participant is failing over would lock its other keys until the vote timeout, on
 every retry, and so spread the outage to healthy keys. It first reads one key of that bucket, which
 both waits and asks for an early copy. A participant is suspect if its route is inactive, its
-connection failed, or its pair has been silent for 50 ms; after a missing vote all are.
+connection failed, its pair has been silent for 50 ms, or it did not vote in the last attempt.
 
 Connections open on first use. `connect_eagerly` saves two round trips on the first request to each
 node, and costs each node a socket for each client. Clients on one event loop may share one map.

@@ -38,7 +38,7 @@ void WriteCall::Start() {
     body_ = TakeEncodedBytes();
   }
   ChooseHome();
-  if (!RefuseIfOverloaded(home_)) BeginAttempt(/*probe_all=*/false);
+  if (!RefuseIfOverloaded(home_)) BeginAttempt();
 }
 
 void WriteCall::Abort(ErrorCode error) {
@@ -77,7 +77,7 @@ void WriteCall::OnReply(const Reply& reply) {
 void WriteCall::Retry() {
   if (phase_ != Phase::kExecute) return SendAuxiliaryRequest();
   ChooseHome();
-  BeginAttempt(/*probe_all=*/was_unavailable_);
+  BeginAttempt();
 }
 
 void WriteCall::ChooseHome() {
@@ -92,11 +92,11 @@ void WriteCall::ChooseHome() {
   home_ = ComputeKeyBucket(operations()[ChooseHomeOperation(default_index)].key);
 }
 
-void WriteCall::BeginAttempt(bool probe_all) {
+void WriteCall::BeginAttempt() {
   const auto consider_key = [&](std::string_view key) {
     if (probe_keys_.size() == kMaxProbeCount) return;
     const BucketId bucket = ComputeKeyBucket(key);
-    if (bucket == home_ || !(probe_all || dispatcher().IsSuspect(bucket))) return;
+    if (bucket == home_ || !dispatcher().IsSuspect(bucket)) return;
     const auto is_same_bucket = [&](std::string_view other) {
       return ComputeKeyBucket(other) == bucket;
     };
@@ -137,7 +137,6 @@ void WriteCall::SendAuxiliaryRequest() {
 }
 
 void WriteCall::HandleExecuteReply(const Reply& reply) {
-  was_unavailable_ = reply.code == ReplyCode::kUnavailable;
   has_conflicted_ = reply.code == ReplyCode::kConflict;
   switch (reply.code) {
     case ReplyCode::kOk:
@@ -156,6 +155,9 @@ void WriteCall::HandleExecuteReply(const Reply& reply) {
       return FinishFailed(*std::move(failure));
     }
     case ReplyCode::kUnavailable:
+      // `failed_index` names the participant that did not vote.
+      if (!operations().empty()) probe_keys_.push_back(GetKeyAt(reply.failed_index));
+      return RetryWithBackoff(reply.code);
     case ReplyCode::kOverloaded:
       return RetryWithBackoff(reply.code);
     default:
@@ -180,7 +182,7 @@ void WriteCall::HandleConflict(const Reply& reply) {
   }
   const BackoffPolicy policy = context().options.backoff_policy;
   if (policy == BackoffPolicy::kWaitForUnlock && !operations().empty()) {
-    probe_keys_.push_back(operations()[conflict_index_].key);
+    probe_keys_.push_back(GetKeyAt(reply.failed_index));
   }
   ScheduleRetry(
       DrawConflictBackoff(context().runtime, policy, dispatcher().round_trip(), conflict_count_++));
@@ -239,6 +241,11 @@ void WriteCall::FinishFailed(Result failure) {
   phase_ = Phase::kSeal;
   auxiliary_body_ = token_->EncodeSeal(failure);
   SendAuxiliaryRequest();
+}
+
+std::string_view WriteCall::GetKeyAt(uint32_t wire_index) const {
+  if (token_ != nullptr && wire_index < Token::kGuardOperationCount) return token_->key();
+  return operations()[ToUserIndex(wire_index)].key;
 }
 
 size_t WriteCall::ToUserIndex(uint32_t wire_index) const {

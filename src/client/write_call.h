@@ -36,8 +36,8 @@ class WriteCall final : public TransactionCall, private BucketRequest::Handler {
   void Retry() override;
 
   void ChooseHome();
-  // Probes the participants that are suspect, or `probe_all` of them, and then executes.
-  void BeginAttempt(bool probe_all);
+  // Probes the participants that are suspect, and then executes.
+  void BeginAttempt();
   void SendProbeOrAttempt();
   void SendAuxiliaryRequest();
   void HandleExecuteReply(const Reply& reply);
@@ -47,6 +47,7 @@ class WriteCall final : public TransactionCall, private BucketRequest::Handler {
   void FinishCommitted(std::string_view body);
   void FinishFromRecord(std::string_view value);
   void FinishFailed(Result failure);
+  std::string_view GetKeyAt(uint32_t wire_index) const;
   size_t ToUserIndex(uint32_t wire_index) const;
 
   CallOptions options_;
@@ -57,7 +58,6 @@ class WriteCall final : public TransactionCall, private BucketRequest::Handler {
   std::string body_;
   std::string auxiliary_body_;                // Of the probe, resolve or seal request.
   std::vector<std::string_view> probe_keys_;  // Still to be read before the next attempt.
-  bool was_unavailable_ = false;              // The last attempt's reply was kUnavailable.
   bool has_conflicted_ = false;               // The last attempt's reply was kConflict.
   uint32_t conflict_count_ = 0;
   size_t conflict_index_ = 0;

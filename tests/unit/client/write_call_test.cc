@@ -154,9 +154,9 @@ TEST_F(WriteCallTest, WaitsForInactiveParticipantWithoutLocking) {
   EXPECT_EQ(AwaitRequest().DecodeOperations().size(), 2);
 }
 
-TEST_F(WriteCallTest, ProbesParticipantsAfterMissingVote) {
-  Execute({MakeIncrement(1), MakeIncrement(2)});
-  SendReply(AwaitRequest(), {.code = ReplyCode::kUnavailable});
+TEST_F(WriteCallTest, ProbesParticipantThatDidNotVote) {
+  Execute({MakeIncrement(1), MakeIncrement(2), MakeIncrement(3)});
+  SendReply(AwaitRequest(), {.code = ReplyCode::kUnavailable, .failed_index = 1});
   const ReceivedRequest probe = AwaitRequest();
   EXPECT_EQ(probe.bucket, 2);
   SendResults(probe, 1);
