@@ -1,0 +1,58 @@
+# View change
+
+## Problem
+
+With two copies there is no majority. When one member is silent, the other cannot tell a crash from
+a partition, and both must never serve different histories. The time from a fault to the next write
+is also the main input of the late-trade ratio: one failed node of 200 is a member of 1% of the
+buckets, a trade touches about three, and a fault comes every 15 s. An outage of T seconds makes
+about 0.03 x (T - 0.1) / 15 of the trades late, so 0.1% needs T below 0.6 s.
+
+## What earlier systems teach
+
+- Vertical Paxos and Ceph: an outside authority numbers the configurations, one old member is
+  enough to fence, the new one is activated only after the state has moved, and old copies go last.
+- Kafka (KIP-903, KIP-966): "caught up" is a fact about one run of a process, because a restart may
+  have lost the tail. Hence incarnations in every route.
+- FaRM: heartbeats that share a queue with data expire falsely. Hence separate channels for control
+  traffic and for copies.
+
+## Options
+
+**Activate after the whole copy (chosen).** The outage grows with the data of a node, divided by
+its number of partners.
+
+**Activate first, copy behind.** The target would take new entries at once and the old state in the
+background, so the outage would not depend on the data size. Not built: until the copy ends, the
+target cannot be a source. One more crash, of the old member, leaves acknowledged writes on a node
+that cannot serve them and a stale base on another. With the chosen order the first failed node is
+still a complete holder during that window, and a pause or a restart of it is harmless. Promise 1
+speaks of any single crash per pair, so this was a question of correctness and not of speed.
+
+**Serve reads during the copy.** Not built, because it cannot be made linearizable with the members
+alone. The source of the inactive epoch e+1 may be cut off while the controller activates e+2 from
+the other old holder and a third node. Neither the source nor its target takes part in that, so
+neither can confirm a read. Only the controller could, with a write to etcd for each batch of reads.
+The source's unacknowledged tail may also still be lost. Trades need writes, so the late-trade ratio
+would gain nothing.
+
+## Decisions inside the chosen design
+
+- **One copy mechanism.** A copy is an optional image plus a tail of entries. A failover is an image
+  without a tail. A planned move is an image in the old epoch and a tail in the new one. A restart of
+  the same pair, or a swap of roles, is a tail that holds only the marker. Equal (marker, index)
+  positions imply equal copies, because an epoch has one writer; that one comparison makes the three
+  cases safe, and a target that fails it asks for the image.
+- **An image is encoded in one step.** An incremental iterator would need copy-on-write or a second
+  tail. A bucket of the main job is 2 MB. The cost is a limit of 256 MiB for each bucket, which only
+  a `{tag}` can reach in practice.
+- **The route travels with the copy.** Otherwise a target that has not heard from the controller
+  would have to refuse or buffer megabytes.
+- **A repeated copy must not install.** After a reset of the copy channel, the first copy can still
+  be in a socket buffer while the second is installed, activated and written to. The target ignores
+  a copy for an epoch whose marker it already has.
+- **A small window.** Sending all of a source's buckets at once finishes them all at the end. Sending
+  a few at a time halves the mean wait, and lets a bucket with a waiting request overtake.
+- **Resend instead of a new epoch.** A reset between two live members first looked like a case for
+  the controller. Keeping unacknowledged batches is a few lines, since the backup already checks
+  indexes, and it keeps healthy pairs independent of the controller.
