@@ -25,6 +25,7 @@ struct SegmentName {
   uint64_t sequence = 0;    // Consecutive from 1 within a generation.
   uint64_t salt = 0;        // Random, so that no earlier content of the file passes a checksum.
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the generated comparison.
   auto operator<=>(const SegmentName&) const = default;
   std::string ToString() const;
 };

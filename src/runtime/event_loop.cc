@@ -234,7 +234,7 @@ absl::StatusOr<std::unique_ptr<EventLoop>> EventLoop::Create(const EventLoopOpti
     const Endpoints endpoints = ResolveAddress(options.source_host + ":0", /*allow_lookup=*/false);
     if (!endpoints.ok()) {
       return absl::InvalidArgumentError("source_host must be a numeric IP address: " +
-                                        std::string(endpoints.status().message()));
+                                        endpoints.status().ToString());
     }
     source = endpoints->front();
   }
