@@ -53,9 +53,9 @@ def run_pipe(port: str, read_share: float, command_count: int) -> float:
     """Return the rate of one connection that sends all its commands without waiting."""
     generator = random.Random(1)
     commands = "".join(
-        f"GET key:{index}\r\n"
+        f"GET key:{index:012}\r\n"
         if generator.random() < read_share
-        else f"SET key:{index} {VALUE}\r\n"
+        else f"SET key:{index:012} {VALUE}\r\n"
         for index in range(command_count)
     )
     start_time = time.monotonic()
