@@ -1,4 +1,4 @@
 find_package(nlohmann_json REQUIRED)
-pairkv_add_module(bench pairkv_checker pairkv_client pairkv_cluster pairkv_resp pairkv_runtime
+pairkv_add_module(bench pairkv_chaos pairkv_checker pairkv_client pairkv_cluster pairkv_resp
                   absl::inlined_vector absl::strings absl::synchronization absl::time
                   nlohmann_json::nlohmann_json)

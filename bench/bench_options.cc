@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/status_macros.h"
 #include "protocol/keys.h"
 
 namespace pairkv::bench {
@@ -35,12 +36,7 @@ absl::Status ValidateOptions(const BenchOptions& options) {
   if (options.process_count > 1 && options.HasPhase("run") && !options.start_unix_seconds) {
     return absl::InvalidArgumentError("with --process-count above 1, --phase run needs --start-at");
   }
-  if (!options.faults.kinds.empty() && options.connection.directory.empty()) {
-    return absl::InvalidArgumentError("--faults needs a local cluster, given by --dir");
-  }
-  if (options.faults.GetDuration() >= FromSeconds(options.faults.interval_seconds)) {
-    return absl::InvalidArgumentError("--fault-duration must be shorter than --fault-interval");
-  }
+  PAIRKV_TRY(CheckFaultSupport(options.faults, options.connection.directory));
   return options.GetRateSteps().status();
 }
 

@@ -54,7 +54,8 @@ def measure_system(
 
 def format_spread(values: Sequence[float], digit_count: int) -> str:
     median, low, high = (
-        f"{function(values):,.{digit_count}f}" for function in (statistics.median, min, max)
+        f"{value:,.{digit_count}f}"
+        for value in (statistics.median(values), min(values), max(values))
     )
     return f"{median} ({low}-{high})"
 

@@ -29,6 +29,9 @@ struct FaultOptions {
   Duration GetDuration() const;
 };
 
+// Returns an error if the faults of `options` cannot be injected into the cluster in `directory`.
+absl::Status CheckFaultSupport(const FaultOptions& options, const std::string& directory);
+
 // Faults never overlap, and each one hits the next node.
 class FaultInjector {
  public:
@@ -42,8 +45,8 @@ class FaultInjector {
 
  private:
   absl::Status InjectFaults();
-  absl::Status BeginFault(FaultKind kind, NodeId node);
-  absl::Status EndFault(FaultKind kind, NodeId node);
+  // Returns once the fault has ended, at `end_time` at the latest.
+  absl::Status InjectFault(FaultKind kind, const ProcessRecord& node, Duration end_time);
   // Returns false if Stop was called before `time`.
   bool SleepUntil(Duration time);
 

@@ -174,10 +174,7 @@ absl::Status ExecuteRunPhase(const BenchOptions& options, WorkerPool& pool, Benc
   std::optional<LocalCluster> cluster;
   if (!options.connection.directory.empty()) {
     PAIRKV_TRY_VALUE(opened_cluster, LocalCluster::Open(options.connection.directory));
-    if (!opened_cluster.nodes().empty()) cluster = std::move(opened_cluster);
-  }
-  if (!options.faults.kinds.empty() && !cluster) {
-    return absl::InvalidArgumentError("--faults needs a directory that has nodes");
+    cluster = std::move(opened_cluster);
   }
   const int64_t now_ms = ToMilliseconds(GetUnixTime());
   const int64_t start_unix_ms = options.start_unix_seconds

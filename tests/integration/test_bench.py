@@ -83,6 +83,12 @@ def test_every_check_holds_under_faults(cluster):
     assert sum(report["run"]["timeline"]["committed_count"][-10:]) > 0
 
 
+def test_partition_is_refused_without_source_addresses(shared_cluster):
+    result = shared_cluster.run("bench", "--faults", "partition", check=False)
+    assert result.returncode == 1
+    assert "loading" not in result.stderr
+
+
 @pytest.mark.parametrize(
     ("arguments", "message"),
     [
