@@ -37,10 +37,20 @@ void ValkeyPipeline::Send(absl::Span<const std::string_view> command, bool is_wr
 void ValkeyPipeline::SendBatch() {
   if (sent_count_ > 0 || is_waiting_for_sync_ || batch_.empty()) return;
   is_waiting_for_sync_ = std::exchange(has_batch_write_, false);
-  if (is_waiting_for_sync_) resp::EncodeCommand({"WAITAOF", "1", "1", "0"}, batch_);
   connection_->GetOutput().Append(batch_.view());
   batch_.Clear();
   sent_count_ = commands_.size();
+  if (is_waiting_for_sync_) SendWait();
+}
+
+// Redis before 7.2 lacks WAITAOF. With `appendfsync always`, a server syncs before it sends any
+// output, a replica's acknowledgement included, so WAIT is the closest equivalent.
+void ValkeyPipeline::SendWait() {
+  if (has_waitaof_) {
+    resp::EncodeCommand({"WAITAOF", "1", "1", "0"}, connection_->GetOutput());
+  } else {
+    resp::EncodeCommand({"WAIT", "1", "0"}, connection_->GetOutput());
+  }
 }
 
 size_t ValkeyPipeline::OnData(std::string_view input) {
@@ -63,7 +73,12 @@ size_t ValkeyPipeline::OnData(std::string_view input) {
 
 void ValkeyPipeline::HandleReply(resp::Value& reply) {
   if (sent_count_ == 0) {
-    ConfirmWrites(reply);
+    if (has_waitaof_ && reply.text.starts_with("ERR unknown command")) {
+      has_waitaof_ = false;
+      SendWait();
+    } else {
+      ConfirmWrites(reply);
+    }
     return;
   }
   --sent_count_;
@@ -79,11 +94,14 @@ void ValkeyPipeline::HandleReply(resp::Value& reply) {
 
 void ValkeyPipeline::ConfirmWrites(const resp::Value& reply) {
   is_waiting_for_sync_ = false;
-  const bool is_confirmed =
-      reply.elements.size() == 2 && reply.elements[0].integer > 0 && reply.elements[1].integer > 0;
+  const bool is_confirmed = !has_waitaof_
+                                ? reply.integer > 0
+                                : reply.elements.size() == 2 && reply.elements[0].integer > 0 &&
+                                      reply.elements[1].integer > 0;
   for (Command& command : unconfirmed_writes_) {
     if (!is_confirmed) {
-      command.reply = {.type = resp::Value::Type::kError, .text = "WAITAOF failed: " + reply.text};
+      command.reply = {.type = resp::Value::Type::kError,
+                       .text = "the write is not confirmed: " + reply.text};
     }
     command.done(command.reply);
   }

@@ -34,6 +34,7 @@ class ValkeyPipeline final : private Connection::Handler {
   void OnClosed(const absl::Status& reason) override;
 
   void SendBatch();
+  void SendWait();
   void HandleReply(resp::Value& reply);
   void ConfirmWrites(const resp::Value& reply);
   void CheckProgress();
@@ -49,6 +50,7 @@ class ValkeyPipeline final : private Connection::Handler {
   bool has_batch_write_ = false;
   size_t sent_count_ = 0;  // Commands that await a reply, without WAITAOF.
   bool is_waiting_for_sync_ = false;
+  bool has_waitaof_ = true;
   bool has_progressed_ = true;
   Timer batch_timer_;
   Timer progress_timer_;

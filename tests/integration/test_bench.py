@@ -12,6 +12,7 @@ from harness import LOOPBACK, PAIRKV, REPOSITORY, run_pairkv
 SMALL_DATA_SET = ["--accounts", 2000]
 SHORT_RUN = ["--rate", 1000, "--duration", 1, "--warm-up", 0.2, "--threads", 2]
 KEY_COUNT = 4100
+VALKEY_SYSTEMS = ["valkey-synced", "valkey-synced-writes", "valkey-async"]
 
 
 def run_script(name, *arguments):
@@ -115,15 +116,14 @@ def test_unreachable_valkey_is_an_error(base_port):
     assert f"Valkey at {LOOPBACK}:{base_port}" in result.stderr
 
 
-# Debian's redis-server lacks WAITAOF, so only the asynchronous mode runs everywhere.
 @pytest.mark.parametrize("style", ["versioned", "guarded"])
 def test_comparison_script_measures_valkey(base_port, tmp_path, style):
     output = run_script(
         *("compare_valkey.py", "--base-port", base_port, "--data-directory", tmp_path),
-        *("--systems", "valkey-async", "--repeats", 1, "--concurrency", 16, *SMALL_DATA_SET),
+        *("--systems", *VALKEY_SYSTEMS, "--repeats", 1, "--concurrency", 16, *SMALL_DATA_SET),
         *("--duration", 0.5, "--warm-up", 0, "--threads", 1, "--trade-style", style),
     )
-    assert "| 16 | valkey-async |" in output
+    assert all(f"| 16 | {system} |" in output for system in VALKEY_SYSTEMS)
 
 
 def test_sweep_script_draws_a_plot(base_port, tmp_path):
