@@ -43,6 +43,8 @@ void AddByteCount(CLI::App& command, const std::string& name, size_t& byte_count
 void AddServerFlags(CLI::App& command, ServerFlags& flags) {
   AddAddress(command, "--http-address", flags.http_address,
              "Serve /metrics, /livez and /readyz here");
+  command.add_option("--source-host", flags.source_host,
+                     "The local IP address of outgoing connections");
   command.add_option("--log-level", flags.log_level, "The least severe level to log")
       ->check(CLI::IsMember({"debug", "info", "warn", "error"}));
   AddSecurityOptions(command, flags.security);

@@ -17,6 +17,7 @@ namespace pairkv {
 struct ServerFlags {
   SecurityOptions security;
   std::string http_address;  // Empty for no HTTP port.
+  std::string source_host;   // Empty to let the system choose.
   std::string log_level = "info";
 };
 
