@@ -1,1 +1,8 @@
 add_subdirectory(environment)
+add_subdirectory(environment_test)
+add_subdirectory(cluster)
+add_subdirectory(scenarios)
+add_subdirectory(seeds)
+
+add_executable(pairkv_simulate simulate_main.cc)
+target_link_libraries(pairkv_simulate PRIVATE pairkv_simulated_cluster)

@@ -1,0 +1,76 @@
+#include "tests/simulation/cluster/checked_workload.h"
+
+#include "tests/simulation/cluster/convergence.h"
+
+namespace pairkv {
+namespace {
+
+constexpr Duration kLoadAfterRecovery = std::chrono::milliseconds(200);
+constexpr Duration kLoadAfterLoss = std::chrono::seconds(3);
+constexpr Duration kStopTimeout = std::chrono::seconds(20);
+constexpr Duration kFinalReadTimeout = std::chrono::seconds(15);
+constexpr Duration kConvergenceTimeout = kResultRetention + std::chrono::seconds(20);
+
+absl::Status AddPrefix(std::string_view prefix, const absl::Status& status) {
+  return status.ok()
+             ? status
+             : absl::InternalError(fmt::format("{}: {}", prefix, std::string(status.message())));
+}
+
+}  // namespace
+
+CheckedWorkload::CheckedWorkload(SimCluster& cluster, WorkloadOptions options) : cluster_(cluster) {
+  std::vector<TransactionExecutor> executors;
+  while (executors.size() < cluster.clients().size()) {
+    executors.push_back(cluster.MakeExecutor(executors.size()));
+  }
+  options.seed = cluster.simulation().random().DrawBits();
+  options.read_clock = [&cluster] { return cluster.simulation().now().count(); };
+  workload_ = Workload::Create(cluster.driver(), std::move(executors), std::move(options));
+}
+
+absl::Status CheckedWorkload::FinishAndCheck(const checker::CheckOptions& options,
+                                             bool allows_lost_buckets) {
+  absl::Status liveness = CheckLiveness(allows_lost_buckets);
+  const checker::CheckReport report = checker::CheckHistory(history(), options);
+  Counters& counters = cluster_.simulation().counters();
+  counters.Get("sim_calls") += report.call_count;
+  counters.Get("sim_calls_committed") += report.committed_count;
+  counters.Get("sim_calls_unknown") += report.unknown_count;
+  if (report.ok()) return liveness;
+  return absl::InternalError(fmt::format(
+      "history: {}\n{}", checker::GetAnomalyName(report.violations[0].anomaly), report.ToString()));
+}
+
+absl::Status CheckedWorkload::CheckLiveness(bool allows_lost_buckets) {
+  if (absl::Status status = WaitForCheck(cluster_, CheckServing, kRecoveryTimeout); !status.ok()) {
+    const absl::StatusOr<ClusterStatus> reported = cluster_.FetchStatus();
+    if (!reported.ok()) return AddPrefix("no controller", reported.status());
+    if (allows_lost_buckets && reported->lost_bucket_count > 0) {
+      cluster_.simulation().counters().Increment("sim_runs_with_lost_buckets");
+      cluster_.RunFor(kLoadAfterLoss);
+      return absl::OkStatus();
+    }
+    std::string details = fmt::format("no recovery: {}", std::string(status.message()));
+    for (const BucketRefusal& refusal : reported->refusals) {
+      details += fmt::format("\nbucket {}: {}", refusal.bucket, refusal.reason);
+    }
+    return absl::InternalError(details);
+  }
+  cluster_.RunFor(kLoadAfterRecovery);
+  workload_->Stop([this] { has_stopped_ = true; });
+  if (!cluster_.RunUntil([this] { return has_stopped_; }, kStopTimeout)) {
+    return absl::InternalError("a call did not end");
+  }
+  cluster_.simulation().Trace("== final reads");
+  workload_->RunFinalReads([this] { has_final_reads_ = true; });
+  if (!cluster_.RunUntil([this] { return has_final_reads_; }, kFinalReadTimeout)) {
+    return AddPrefix("the final reads did not commit",
+                     absl::InternalError(CheckConverged(cluster_).ToString()));
+  }
+  cluster_.RunFor(kResultRetention);
+  return AddPrefix("no convergence",
+                   WaitForCheck(cluster_, CheckConverged, kConvergenceTimeout - kResultRetention));
+}
+
+}  // namespace pairkv

@@ -1,0 +1,23 @@
+// What a cluster must look like some time after its last fault.
+#ifndef PAIRKV_TESTS_SIMULATION_CLUSTER_CONVERGENCE_H_
+#define PAIRKV_TESTS_SIMULATION_CLUSTER_CONVERGENCE_H_
+
+#include "tests/simulation/cluster/sim_cluster.h"
+
+namespace pairkv {
+
+// Both members are running, are up, and have different hosts, and the epoch is active.
+absl::Status CheckRouteServes(SimCluster& cluster, const Route& route);
+// Every bucket serves.
+absl::Status CheckServing(SimCluster& cluster);
+// Every bucket serves and has exactly two equal copies without locks, outcomes or results. Every
+// node that is not retired is up and has the current map. Only holds while no client writes.
+absl::Status CheckConverged(SimCluster& cluster);
+
+// Runs the simulation until `check` passes. Returns its last error after `timeout`.
+absl::Status WaitForCheck(SimCluster& cluster, absl::FunctionRef<absl::Status(SimCluster&)> check,
+                          Duration timeout);
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_TESTS_SIMULATION_CLUSTER_CONVERGENCE_H_

@@ -1,0 +1,108 @@
+#include "tests/simulation/cluster/seed_run.h"
+
+#include "common/check.h"
+#include "tests/simulation/cluster/checked_workload.h"
+#include "tests/simulation/cluster/convergence.h"
+#include "tests/simulation/cluster/fault_injector.h"
+#include "tests/simulation/cluster/trace.h"
+
+namespace pairkv {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+// With one fault at a time, no call may fail later than this after it.
+constexpr Duration kMaxOutage = seconds(2);
+
+FaultProfile DrawFaultProfile(SimRandom& random) {
+  const size_t percentile = random.DrawIndex(100);
+  if (percentile < 4) return FaultProfile::kNone;
+  if (percentile < 14) return FaultProfile::kSingle;
+  return percentile < 92 ? FaultProfile::kOverlapping : FaultProfile::kDataLoss;
+}
+
+SimClusterOptions DrawClusterOptions(SimRandom& random, FaultProfile profile) {
+  SimClusterOptions options;
+  options.node_count = random.DrawInteger(3, 7);
+  const bool shares_hosts = profile != FaultProfile::kSingle && random.DrawBool(0.25);
+  options.host_count =
+      shares_hosts ? random.DrawInteger(3, options.node_count) : options.node_count;
+  options.controller_count = random.DrawInteger(1, 3);
+  options.client_count = random.DrawInteger(2, 4);
+  options.bucket_count = random.DrawElement<uint32_t>({2, 4, 8, 8, 16});
+  options.partner_count = random.DrawElement<uint32_t>({2, 3, 16});
+  options.client_timeout =
+      random.DrawElement<Duration>({milliseconds(300), milliseconds(1000), milliseconds(2500)});
+  options.log.min_segment_bytes = random.DrawElement<size_t>({16 << 10, 32 << 10});
+  options.log.min_log_bytes = random.DrawElement<size_t>({64 << 10, 256 << 10});
+  options.network.max_latency = random.DrawDuration(Duration(50), milliseconds(3));
+  options.network.split_probability = random.DrawElement<double>({0, 0.02, 0.3});
+  options.network.window_bytes = random.DrawElement<size_t>({512, 8 << 10, 256 << 10});
+  options.network.max_scheduling_delay = random.DrawDuration(Duration(10), milliseconds(1));
+  options.storage.max_latency = random.DrawDuration(Duration(100), milliseconds(8));
+  return options;
+}
+
+WorkloadOptions DrawWorkloadOptions(SimRandom& random) {
+  WorkloadOptions options;
+  options.session_count = random.DrawInteger(4, 16);
+  options.keys_per_kind = random.DrawInteger(2, 5);
+  // Between 200 and 800 calls per second in total, if each call took no time.
+  options.max_think_time = static_cast<int64_t>(options.session_count) *
+                           random.DrawDuration(Duration(2500), milliseconds(10));
+  options.generation_period = random.DrawDuration(seconds(1), seconds(5));
+  return options;
+}
+
+absl::Status RunCluster(Simulation& simulation) {
+  SimRandom& random = simulation.random();
+  const FaultProfile profile = DrawFaultProfile(random);
+  const SimClusterOptions options = DrawClusterOptions(random, profile);
+  simulation.Trace(
+      "== profile={} nodes={} hosts={} controllers={} buckets={} latency={}us disk={}us window={}",
+      static_cast<int>(profile), options.node_count, options.host_count, options.controller_count,
+      options.bucket_count, options.network.max_latency.count(),
+      options.storage.max_latency.count(), options.network.window_bytes);
+  SimCluster cluster(simulation, options);
+  CheckedWorkload workload(cluster, DrawWorkloadOptions(random));
+  FaultInjector injector(cluster, profile);
+
+  const bool has_outage_bound = profile <= FaultProfile::kSingle;
+  // The other runs also inject faults while the cluster forms.
+  if (has_outage_bound || random.DrawBool(0.9)) {
+    if (absl::Status status = WaitForCheck(cluster, CheckServing, kRecoveryTimeout); !status.ok()) {
+      return absl::InternalError(fmt::format("no start-up: {}", status.ToString()));
+    }
+  }
+  workload.Start();
+  injector.Start();
+  cluster.RunFor(profile == FaultProfile::kNone ? seconds(2)
+                                                : random.DrawDuration(seconds(3), seconds(14)));
+  injector.HealCluster();
+
+  checker::CheckOptions check_options;
+  if (has_outage_bound) check_options.max_outage = kMaxOutage;
+  if (profile == FaultProfile::kNone) check_options.max_lock_retention = Duration(0);
+  workload.history().faults = injector.periods();
+  return workload.FinishAndCheck(check_options, profile == FaultProfile::kDataLoss);
+}
+
+}  // namespace
+
+SeedReport RunSeed(uint64_t seed, bool is_tracing) {
+  SetCheckContext(fmt::format("seed {}", seed));
+  Simulation simulation(seed);
+  simulation.set_tracing(is_tracing);
+  const ScopedLogCapture log_capture(simulation);
+  const absl::Status status = RunCluster(simulation);
+  simulation.counters().Get("sim_events") += simulation.event_count();
+  simulation.counters().Get("sim_time_ms") += ToMilliseconds(simulation.now());
+  SeedReport report{seed, std::string(status.message()), simulation.trace_hash()};
+  for (const auto& [name, value] : simulation.counters().values()) {
+    report.counters.push_back({name, value});
+  }
+  return report;
+}
+
+}  // namespace pairkv

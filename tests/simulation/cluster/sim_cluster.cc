@@ -1,0 +1,235 @@
+#include "tests/simulation/cluster/sim_cluster.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "tests/simulation/cluster/trace.h"
+
+namespace pairkv {
+namespace {
+
+constexpr Duration kRestartDelay = std::chrono::milliseconds(500);
+constexpr Duration kPollInterval = std::chrono::milliseconds(100);
+
+std::string GetAddress(const SimProgram& program) {
+  return fmt::format("{}:{}", program.host_name, 7000 + program.index);
+}
+
+std::vector<std::string> ListAddresses(const std::vector<SimProgram*>& programs) {
+  std::vector<std::string> addresses;
+  addresses.reserve(programs.size());
+  for (const SimProgram* program : programs) addresses.push_back(GetAddress(*program));
+  return addresses;
+}
+
+}  // namespace
+
+SimCluster::SimCluster(Simulation& simulation, SimClusterOptions options)
+    : simulation_(simulation),
+      options_(options),
+      network_(simulation, options.network),
+      config_(network_, options.config),
+      driver_(network_, "driver") {
+  set_frame_hook(nullptr);
+  while (controllers_.size() < options.controller_count) AddProgram(SimProgram::Kind::kController);
+  while (nodes_.size() < options.node_count) {
+    AddProgram(SimProgram::Kind::kNode, nodes_.size() % options.host_count);
+  }
+  while (clients_.size() < options.client_count) AddProgram(SimProgram::Kind::kClient);
+  for (SimProgram& program : programs_) StartProgram(program);
+  admin_ = AdminClient::Create(driver_, {.controller_addresses = ListAddresses(controllers_)});
+}
+
+SimCluster::~SimCluster() {
+  network_.set_frame_hook(nullptr);
+  for (SimProgram& program : programs_) KillProgram(program);
+}
+
+SimProgram& SimCluster::AddProgram(SimProgram::Kind kind, std::optional<size_t> node_host) {
+  const bool is_node = kind == SimProgram::Kind::kNode;
+  const bool is_client = kind == SimProgram::Kind::kClient;
+  std::vector<SimProgram*>& group = is_node ? nodes_ : is_client ? clients_ : controllers_;
+  SimProgram& program = programs_.emplace_back();
+  program.kind = kind;
+  program.index = static_cast<uint32_t>(group.size());
+  program.name = fmt::format("{}{}",
+                             is_node     ? "node"
+                             : is_client ? "client"
+                                         : "controller",
+                             program.index);
+  program.host_name =
+      is_node ? fmt::format("host{}", node_host.value_or(program.index)) : program.name;
+  program.host = network_.ResolveHost(program.host_name);
+  if (is_node) program.storage = std::make_unique<SimStorage>(simulation_, options_.storage);
+  group.push_back(&program);
+  return program;
+}
+
+SimProgram& SimCluster::AddNode() {
+  SimProgram& program = AddProgram(SimProgram::Kind::kNode);
+  StartProgram(program);
+  return program;
+}
+
+SimProgram* SimCluster::FindProgram(std::string_view name) {
+  for (SimProgram& program : programs_) {
+    if (program.name == name) return &program;
+  }
+  return nullptr;
+}
+
+SimProgram* SimCluster::FindActiveController() {
+  for (SimProgram* program : controllers_) {
+    if (program->is_running() && !program->process->is_paused() &&
+        program->controller->IsActive()) {
+      return program;
+    }
+  }
+  return nullptr;
+}
+
+void SimCluster::StartProgram(SimProgram& program) {
+  if (program.is_running() || program.is_retired || !network_.is_powered(program.host)) return;
+  simulation_.Trace("== start {}", program.name);
+  program.process = std::make_unique<SimProcess>(network_, program.host_name, program.name);
+  if (const absl::Status status = CreateInstance(program); !status.ok()) {
+    HandleExit(program, status);
+  }
+}
+
+absl::Status SimCluster::CreateInstance(SimProgram& program) {
+  SimProcess& process = *program.process;
+  const std::string address = GetAddress(program);
+  if (program.kind == SimProgram::Kind::kClient) {
+    program.client = ClientCore::Create(
+        process, {.seed_addresses = ListAddresses(nodes_), .timeout = options_.client_timeout});
+    return absl::OkStatus();
+  }
+  if (program.kind == SimProgram::Kind::kController) {
+    auto controller =
+        Controller::Start(process, config_.OpenStore(process),
+                          {.listen_address = address,
+                           .advertise_address = address,
+                           .bucket_count = options_.bucket_count,
+                           .initial_node_count = static_cast<uint32_t>(options_.node_count),
+                           .partner_count = options_.partner_count});
+    if (controller.ok()) program.controller = std::move(*controller);
+    return controller.status();
+  }
+  auto on_fatal = [this, &program, handle = process.handle()](const absl::Status& reason) {
+    simulation_.Schedule(Duration(0), [this, &program, handle, reason] {
+      if (*handle != nullptr) HandleExit(program, reason);
+    });
+  };
+  auto node = Node::Start(process, program.storage->OpenDisk(process),
+                          {.node = program.index,
+                           .listen_address = address,
+                           .advertise_address = address,
+                           .host = program.host_name,
+                           .controller_addresses = ListAddresses(controllers_),
+                           .log = options_.log},
+                          std::move(on_fatal));
+  if (node.ok()) program.node = std::move(*node);
+  return node.status();
+}
+
+void SimCluster::HandleExit(SimProgram& program, const absl::Status& reason) {
+  simulation_.Trace("== {} exited: {}", program.name, reason.ToString());
+  simulation_.counters().Increment("sim_program_exits");
+  program.last_error = reason;
+  KillProgram(program);
+  simulation_.Schedule(kRestartDelay, [this, &program] { StartProgram(program); });
+}
+
+void SimCluster::KillProgram(SimProgram& program) {
+  if (!program.is_running()) return;
+  simulation_.Trace("== kill {}", program.name);
+  GetMap();  // Keeps the map of a controller.
+  if (program.node != nullptr) {
+    program.last_incarnation =
+        std::max(program.last_incarnation, program.node->GetStatus().member.incarnation);
+  }
+  program.process->Crash();
+  program.node.reset();
+  program.controller.reset();
+  program.client.reset();
+  program.process.reset();
+}
+
+void SimCluster::CutPower(HostIndex host) {
+  network_.SetPower(host, false);
+  for (SimProgram& program : programs_) {
+    if (program.host == host) KillProgram(program);
+  }
+}
+
+void SimCluster::RestorePower(HostIndex host) {
+  network_.SetPower(host, true);
+  for (SimProgram& program : programs_) {
+    if (program.host == host) StartProgram(program);
+  }
+}
+
+const ClusterMap& SimCluster::GetMap() {
+  for (const SimProgram* program : controllers_) {
+    if (program->controller == nullptr) continue;
+    const ClusterMap& map = program->controller->GetMap();
+    if (map.version() <= map_.version()) continue;
+    if (simulation_.is_tracing()) TraceMapDelta(simulation_, map.BuildDelta(map_.version()));
+    map_ = map;
+  }
+  return map_;
+}
+
+TransactionExecutor SimCluster::MakeExecutor(size_t client_index) {
+  return [&program = *clients_[client_index]](std::vector<Operation> operations,
+                                              CallOptions options,
+                                              ClientCore::ResultCallback done) {
+    // Posting the call keeps it from running while the client is paused.
+    program.process->PostEvent([&program, operations = std::move(operations),
+                                options = std::move(options), done = std::move(done)]() mutable {
+      program.client->Execute(std::move(operations), std::move(options), std::move(done));
+    });
+  };
+}
+
+void SimCluster::set_frame_hook(SimNetwork::FrameHook hook) {
+  if (!simulation_.is_tracing()) return network_.set_frame_hook(std::move(hook));
+  network_.set_frame_hook([this, hook = std::move(hook)](const SimFrame& frame) mutable {
+    const FrameAction action = hook ? hook(frame) : FrameAction::kDeliver;
+    TraceFrame(simulation_, frame, action);
+    return action;
+  });
+}
+
+bool SimCluster::RunUntil(absl::FunctionRef<bool()> condition, Duration timeout) {
+  return simulation_.RunUntil(
+      [&] {
+        if (simulation_.is_tracing()) GetMap();
+        return condition();
+      },
+      timeout);
+}
+
+void SimCluster::RunFor(Duration duration) {
+  RunUntil([] { return false; }, duration);
+}
+
+bool SimCluster::PollUntil(absl::FunctionRef<bool()> condition, Duration timeout) {
+  const Time deadline = simulation_.now() + timeout;
+  while (!condition()) {
+    if (simulation_.now() >= deadline) return false;
+    RunFor(kPollInterval);
+  }
+  return true;
+}
+
+absl::StatusOr<ClusterStatus> SimCluster::FetchStatus() {
+  std::optional<absl::StatusOr<ClusterStatus>> result;
+  admin_->GetStatus([&](absl::StatusOr<ClusterStatus> status) { result = std::move(status); });
+  const bool has_ended = RunUntil([&] { return result.has_value(); }, 2 * AdminOptions().timeout);
+  PAIRKV_CHECK(has_ended, "AdminClient::GetStatus outlasted its timeout");
+  return std::move(*result);
+}
+
+}  // namespace pairkv

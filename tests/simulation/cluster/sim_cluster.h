@@ -1,0 +1,116 @@
+// Real nodes, controllers and clients on simulated hosts.
+#ifndef PAIRKV_TESTS_SIMULATION_CLUSTER_SIM_CLUSTER_H_
+#define PAIRKV_TESTS_SIMULATION_CLUSTER_SIM_CLUSTER_H_
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "chaos/workload.h"
+#include "controller/admin.h"
+#include "controller/controller.h"
+#include "node/node.h"
+#include "tests/simulation/environment/sim_config_service.h"
+#include "tests/simulation/environment/sim_storage.h"
+
+namespace pairkv {
+
+struct SimClusterOptions {
+  size_t node_count = 5;
+  size_t host_count = 5;  // For the initial nodes. Every other process has a host of its own.
+  size_t controller_count = 3;
+  size_t client_count = 3;
+  uint32_t bucket_count = 16;
+  uint32_t partner_count = 16;
+  Duration client_timeout = ClientCoreOptions().timeout;
+  LogOptions log{
+      .min_segment_bytes = 16 << 10, .max_segment_bytes = 64 << 10, .min_log_bytes = 128 << 10};
+  SimNetworkOptions network;
+  SimStorageOptions storage;
+  SimConfigOptions config;
+};
+
+// One program on one host, across its restarts.
+struct SimProgram {
+  enum class Kind : uint8_t { kNode, kController, kClient };
+
+  bool is_running() const { return process != nullptr; }
+
+  Kind kind = Kind::kNode;
+  uint32_t index = 0;  // The node ID of a node.
+  std::string name;
+  std::string host_name;
+  HostIndex host = 0;
+  bool is_retired = false;           // Never starts again.
+  Incarnation last_incarnation = 0;  // The highest that a node had when it stopped.
+  absl::Status last_error;           // Why it last failed to start, or exited.
+  std::unique_ptr<SimStorage> storage;
+  std::unique_ptr<SimProcess> process;
+  std::unique_ptr<Node> node;
+  std::unique_ptr<Controller> controller;
+  std::unique_ptr<ClientCore> client;
+};
+
+class SimCluster {
+ public:
+  // Starts every program.
+  SimCluster(Simulation& simulation, SimClusterOptions options);
+  ~SimCluster();
+
+  Simulation& simulation() { return simulation_; }
+  SimNetwork& network() { return network_; }
+  SimConfigService& config() { return config_; }
+  const SimClusterOptions& options() const { return options_; }
+  // A process that no fault affects, for the workload and the admin client.
+  SimProcess& driver() { return driver_; }
+  AdminClient& admin() { return *admin_; }
+  const std::vector<SimProgram*>& nodes() const { return nodes_; }
+  const std::vector<SimProgram*>& controllers() const { return controllers_; }
+  const std::vector<SimProgram*>& clients() const { return clients_; }
+  SimProgram* FindProgram(std::string_view name);
+  SimProgram* FindActiveController();
+
+  // Does nothing if `program` is running, retired or without power. Like a service manager, the
+  // cluster restarts a program that exits by itself.
+  void StartProgram(SimProgram& program);
+  void KillProgram(SimProgram& program);
+  SimProgram& AddNode();
+  // These two also stop and start the programs of `host`.
+  void CutPower(HostIndex host);
+  void RestorePower(HostIndex host);
+
+  // Returns the newest map that any controller has had.
+  const ClusterMap& GetMap();
+  TransactionExecutor MakeExecutor(size_t client_index);
+  void set_frame_hook(SimNetwork::FrameHook hook);
+
+  // Like the methods of Simulation; these also trace the changes of the map.
+  bool RunUntil(absl::FunctionRef<bool()> condition, Duration timeout);
+  void RunFor(Duration duration);
+  // Like RunUntil, for a condition that is too expensive to test after every event.
+  bool PollUntil(absl::FunctionRef<bool()> condition, Duration timeout);
+  absl::StatusOr<ClusterStatus> FetchStatus();
+
+ private:
+  SimProgram& AddProgram(SimProgram::Kind kind, std::optional<size_t> node_host = std::nullopt);
+  absl::Status CreateInstance(SimProgram& program);
+  void HandleExit(SimProgram& program, const absl::Status& reason);
+
+  Simulation& simulation_;
+  const SimClusterOptions options_;
+  SimNetwork network_;
+  SimConfigService config_;
+  SimProcess driver_;
+  std::deque<SimProgram> programs_;
+  std::vector<SimProgram*> nodes_;
+  std::vector<SimProgram*> controllers_;
+  std::vector<SimProgram*> clients_;
+  std::unique_ptr<AdminClient> admin_;
+  ClusterMap map_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_TESTS_SIMULATION_CLUSTER_SIM_CLUSTER_H_

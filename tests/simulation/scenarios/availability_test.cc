@@ -1,0 +1,119 @@
+// Scenarios 13 to 15 of docs/simulator.md: hot keys, failing disks and the control plane.
+#include <algorithm>
+
+#include "tests/simulation/cluster/convergence.h"
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace pairkv {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+// Times are simulated, so the result does not depend on the speed of the machine.
+TEST(AvailabilityScenario, Row13UnrelatedFailoverStallsNeitherHotNorColdKeys) {
+  constexpr Duration kInterval{500};
+  constexpr Duration kDeadline = milliseconds(100);
+  constexpr size_t kTradeCount = 5000;
+  for (const double hot_share : {0.05, 0.5}) {
+    SCOPED_TRACE(hot_share);
+    Scenario scenario;
+    SimCluster& cluster = scenario.cluster();
+    SimRandom& random = cluster.simulation().random();
+    const SimProgram& victim = *cluster.nodes()[0];
+    const auto avoids_victim = [&](const Route& route) { return !route.IsHolder(victim.index); };
+    std::vector<std::string> hot_keys(100);
+    for (std::string& key : hot_keys) key = scenario.FindKey(avoids_victim);
+
+    size_t late_hot_count = 0;
+    size_t late_cold_count = 0;
+    for (size_t index = 0; index < kTradeCount; ++index) {
+      if (index == kTradeCount / 2) cluster.CutPower(victim.host);
+      const bool is_hot = random.DrawBool(hot_share);
+      const auto accept_any = [](const Route&) { return true; };
+      const std::string first =
+          is_hot ? random.DrawElement(hot_keys) : scenario.FindKey(accept_any);
+      const std::string second = scenario.FindKey(accept_any);
+      const auto& trade = scenario.StartCall(index % cluster.clients().size(),
+                                             {MakeIncrement(second, -1), MakeIncrement(first)});
+      if (avoids_victim(scenario.GetRoute(first)) && avoids_victim(scenario.GetRoute(second))) {
+        cluster.simulation().Schedule(kDeadline, [&, is_hot] {
+          if (trade && trade->outcome == Outcome::kCommitted) return;
+          ++(is_hot ? late_hot_count : late_cold_count);
+        });
+      }
+      cluster.RunFor(kInterval);
+    }
+    scenario.WaitForFailover(victim);
+    cluster.RunFor(kDeadline);
+    EXPECT_EQ(late_cold_count, 0);
+    EXPECT_LE(late_hot_count, hot_share * kTradeCount / 100);
+    scenario.FinishAndCheck();
+  }
+}
+
+TEST(AvailabilityScenario, Row14NodeWithAFullOrStalledDiskIsReplaced) {
+  for (const auto health :
+       {SimStorage::Health::kFull, SimStorage::Health::kStalled, SimStorage::Health::kFailing}) {
+    for (const bool is_primary : {true, false}) {
+      SCOPED_TRACE(fmt::format("health={} is_primary={}", static_cast<int>(health), is_primary));
+      Scenario scenario;
+      SimProgram& victim = is_primary ? scenario.GetPrimary("key") : scenario.GetBackup("key");
+      victim.storage->SetHealth(health);
+      // Together these are larger than the space that the log has allocated ahead.
+      for (char byte = 'a'; byte <= 'z'; ++byte) {
+        const Result result = scenario.Execute(0, {MakeSet("key", std::string(32 << 10, byte))},
+                                               {.timeout = seconds(5)});
+        EXPECT_EQ(result.outcome, Outcome::kCommitted);
+      }
+      scenario.WaitForFailover(victim);
+      scenario.cluster().KillProgram(victim);
+      victim.storage->SetHealth(SimStorage::Health::kHealthy);
+      scenario.FinishAndCheck();
+    }
+  }
+}
+
+TEST(AvailabilityScenario, Row15HealthyPairsServeWithoutTheControlPlane) {
+  enum class Outage { kKill, kPause, kPartition, kNoQuorum };
+  for (const Outage outage :
+       {Outage::kKill, Outage::kPause, Outage::kPartition, Outage::kNoQuorum}) {
+    SCOPED_TRACE(static_cast<int>(outage));
+    Scenario scenario;
+    SimCluster& cluster = scenario.cluster();
+    const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
+    scenario.Write(keys[0], "before");
+    const ClusterMap map_before = cluster.GetMap();
+    for (SimProgram* controller : cluster.controllers()) {
+      if (outage == Outage::kKill) cluster.KillProgram(*controller);
+      if (outage == Outage::kPause) controller->process->Pause();
+      if (outage == Outage::kPartition) scenario.CutLinks(*controller, cluster.nodes());
+    }
+    if (outage == Outage::kNoQuorum) cluster.config().SetAvailable(false);
+    cluster.RunFor(seconds(2));
+    SimProgram& victim = scenario.GetPrimary(keys[0]);
+    cluster.KillProgram(victim);
+    for (int second = 0; second < 10; ++second) {
+      scenario.Write(keys[1], std::to_string(second));
+      cluster.RunFor(seconds(1));
+    }
+
+    victim.is_retired = true;
+    scenario.HealCluster();
+    // One member of the configuration store has come back with an empty disk.
+    cluster.config().options().empty_read_probability = 0.33;
+    EXPECT_EQ(WaitForCheck(cluster, CheckServing, kRecoveryTimeout), absl::OkStatus());
+    EXPECT_EQ(scenario.Read(keys[0]), "before");
+    EXPECT_EQ(cluster.GetMap().cluster_id(), map_before.cluster_id());
+    for (const NodeInfo& info : map_before.nodes()) {
+      if (info.node == victim.index) continue;
+      EXPECT_EQ(cluster.GetMap().FindNode(info.node)->version, info.version)
+          << "node " << info.node << " was evicted";
+    }
+    victim.is_retired = false;
+    scenario.FinishAndCheck();
+  }
+}
+
+}  // namespace
+}  // namespace pairkv

@@ -1,0 +1,186 @@
+// Scenarios 1 and 9 to 12 of docs/simulator.md: two-phase commit and resends.
+#include <gmock/gmock.h>
+
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace pairkv {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+using testing::AnyOf;
+
+std::vector<Operation> MakeTrade(const std::vector<std::string>& keys) {
+  std::vector<Operation> operations;
+  operations.reserve(keys.size());
+  for (const std::string& key : keys) operations.push_back(MakeIncrement(key));
+  return operations;
+}
+
+// Expects that the trade of MakeTrade was applied to all `keys` once, or to none.
+void ExpectAllOrNothing(Scenario& scenario, const std::vector<std::string>& keys, Outcome outcome) {
+  const std::string first_value = scenario.Read(keys[0]);
+  if (outcome == Outcome::kUnknown) {
+    EXPECT_THAT(first_value, AnyOf("", "1"));
+  } else {
+    EXPECT_EQ(first_value, outcome == Outcome::kCommitted ? "1" : "");
+  }
+  for (const std::string& key : keys) EXPECT_EQ(scenario.Read(key), first_value) << key;
+}
+
+// Returns the index in `keys` of the home, once the client has sent its request.
+size_t RunUntilRequest(Scenario& scenario, const std::vector<std::string>& keys) {
+  Request request;
+  scenario.RunUntilFrame(
+      [&](const SimFrame& frame) {
+        return frame.type == Request::kType && Decode(frame.payload, request);
+      },
+      FrameAction::kDeliver);
+  size_t index = 0;
+  while (scenario.GetRoute(keys.at(index)).bucket != request.bucket) ++index;
+  return index;
+}
+
+TEST(CommitScenario, Row01TradeIsAtomicWhenEachRoleFailsAtEachStep) {
+  using enum MessageType;
+  // The fault follows the last frame of a step.
+  const std::vector<std::vector<MessageType>> steps = {
+      {kPrepare},     {kPrepare, kBatch},     {kPrepare, kBatchAck},     {kVote},
+      {kVote, kVote}, {kVote, kVote, kBatch}, {kVote, kVote, kBatchAck}, {kDecision},
+      {kDecisionAck},
+  };
+  for (size_t step = 0; step < steps.size(); ++step) {
+    for (size_t role = 0; role < 5; ++role) {
+      for (const bool is_kill : {true, false}) {
+        const bool is_client = role == 4;
+        if (is_client && is_kill) continue;
+        SCOPED_TRACE(fmt::format("step={} role={} is_kill={}", step, role, is_kill));
+        Scenario scenario;
+        const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(3);
+        const auto& trade = scenario.StartCall(0, MakeTrade(keys));
+        const std::string& key = keys[(RunUntilRequest(scenario, keys) + role / 2) % keys.size()];
+        SimProgram& victim = is_client       ? scenario.GetClient(0)
+                             : role % 2 == 0 ? scenario.GetPrimary(key)
+                                             : scenario.GetBackup(key);
+        for (const MessageType type : steps[step]) {
+          scenario.RunUntilFrame(type, FrameAction::kDeliver);
+        }
+        if (is_kill) {
+          scenario.cluster().KillProgram(victim);
+        } else {
+          victim.process->Pause();
+        }
+        scenario.cluster().RunFor(kFailoverTimeout);
+        EXPECT_EQ(scenario.CountLocks(), 0);
+        scenario.cluster().RunFor(seconds(10) - kFailoverTimeout);
+        scenario.HealCluster();
+        ExpectAllOrNothing(scenario, keys, scenario.WaitForResult(trade).outcome);
+        scenario.FinishAndCheck();
+      }
+    }
+  }
+}
+
+TEST(ResendScenario, Row09IncrementAppliesOnceAfterALostReplyAndTwoFailovers) {
+  for (const std::string token : {"", "token"}) {
+    SCOPED_TRACE(token);
+    Scenario scenario;
+    const std::string key = "counter";
+    const auto& first = scenario.StartCall(0, {MakeIncrement(key)}, {.token = token});
+    scenario.RunUntilFrame(MessageType::kReply, FrameAction::kDrop);
+    scenario.GetClient(0).process->Pause(/*freeze_clock=*/true);
+    for (SimProgram* member : {&scenario.GetPrimary(key), &scenario.GetBackup(key)}) {
+      scenario.cluster().KillProgram(*member);
+      scenario.WaitForFailover(*member);
+    }
+    std::vector<Result> results;
+    if (!token.empty())
+      results.push_back(scenario.Execute(1, {MakeIncrement(key)}, {.token = token}));
+    scenario.GetClient(0).process->Resume();
+    results.push_back(scenario.WaitForResult(first));
+    for (const Result& result : results) {
+      ASSERT_EQ(result.outcome, Outcome::kCommitted);
+      EXPECT_EQ(result.results[0].number, 1);
+    }
+    EXPECT_EQ(scenario.Read(key), "1");
+    scenario.FinishAndCheck();
+  }
+}
+
+TEST(ResendScenario, Row09IncrementAppliesOnceWhenResentWhileTheFirstIsInFlight) {
+  for (const MessageType held_type : {MessageType::kRequest, MessageType::kBatchAck}) {
+    Scenario scenario;
+    const auto& first = scenario.StartCall(0, {MakeIncrement("counter")}, {.token = "token"});
+    scenario.RunUntilFrame(held_type, FrameAction::kHold);
+    const auto& second = scenario.StartCall(1, {MakeIncrement("counter")}, {.token = "token"});
+    scenario.cluster().RunFor(milliseconds(30));
+    scenario.network().ReleaseHeldFrames();
+    for (const Result& result : {scenario.WaitForResult(first), scenario.WaitForResult(second)}) {
+      ASSERT_EQ(result.outcome, Outcome::kCommitted);
+      EXPECT_EQ(result.results[0].number, 1);
+    }
+    EXPECT_EQ(scenario.Read("counter"), "1");
+    scenario.FinishAndCheck();
+  }
+}
+
+TEST(ResendScenario, Row10ResendOfACommittedWriteNeverConflicts) {
+  for (const std::string token : {"", "token"}) {
+    SCOPED_TRACE(token);
+    Scenario scenario;
+    const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
+    const CallOptions options{.retry_conflicts = false, .token = token};
+    const auto& first = scenario.StartCall(0, MakeTrade(keys), options);
+    scenario.RunUntilFrame(MessageType::kReply, FrameAction::kDrop);
+    scenario.GetClient(0).process->Pause(/*freeze_clock=*/true);
+    scenario.cluster().RunFor(milliseconds(100));
+    scenario.StartCall(1, MakeTrade(keys));
+    scenario.RunUntilFrame(MessageType::kVote, FrameAction::kHold);
+    ASSERT_GT(scenario.CountLocks(), 0);
+    scenario.GetClient(0).process->Resume();
+    const auto& resend = token.empty() ? first : scenario.StartCall(2, MakeTrade(keys), options);
+    for (const Result& result : {scenario.WaitForResult(first), scenario.WaitForResult(resend)}) {
+      EXPECT_THAT(result.outcome, AnyOf(Outcome::kCommitted, Outcome::kUnknown));
+      for (const OperationResult& sum : result.results) EXPECT_EQ(sum.number, 1);
+    }
+    scenario.FinishAndCheck();
+  }
+}
+
+TEST(CommitScenario, Row11LatePrepareLeavesNoLock) {
+  // The second delay is longer than any record of the attempt is kept.
+  for (const Duration delay : {Duration(seconds(3)), 2 * kResultRetention}) {
+    for (const bool loses_coordinator : {false, true}) {
+      SCOPED_TRACE(fmt::format("delay={} loses_coordinator={}", delay.count(), loses_coordinator));
+      Scenario scenario;
+      const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
+      const auto& trade = scenario.StartCall(0, MakeTrade(keys));
+      const auto prepare = scenario.RunUntilFrame(MessageType::kPrepare, FrameAction::kHold);
+      if (loses_coordinator) {
+        scenario.cluster().KillProgram(*prepare.sender);
+        scenario.cluster().StartProgram(*prepare.sender);
+      }
+      scenario.cluster().RunFor(delay);
+      const Outcome outcome = scenario.WaitForResult(trade).outcome;
+      scenario.network().ReleaseHeldFrames();
+      scenario.cluster().RunFor(kFailoverTimeout);
+      EXPECT_EQ(scenario.CountLocks(), 0);
+      ExpectAllOrNothing(scenario, keys, outcome);
+      scenario.FinishAndCheck();
+    }
+  }
+}
+
+TEST(CommitScenario, Row12LostCommitMessageNeverShowsOldValues) {
+  Scenario scenario;
+  const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(3);
+  const auto& trade = scenario.StartCall(0, MakeTrade(keys));
+  const auto decision = scenario.RunUntilFrame(MessageType::kDecision, FrameAction::kDrop);
+  scenario.cluster().KillProgram(*decision.receiver);
+  EXPECT_EQ(scenario.WaitForResult(trade).outcome, Outcome::kCommitted);
+  ExpectAllOrNothing(scenario, keys, Outcome::kCommitted);
+  scenario.FinishAndCheck();
+}
+
+}  // namespace
+}  // namespace pairkv

@@ -1,0 +1,4 @@
+pairkv_add_test(simulation_seeds pairkv_simulated_cluster)
+add_dependencies(simulation_seeds_test pairkv_simulate)
+target_compile_definitions(simulation_seeds_test PRIVATE
+  PAIRKV_SIMULATE_PATH="$<TARGET_FILE:pairkv_simulate>")

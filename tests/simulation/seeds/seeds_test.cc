@@ -1,0 +1,80 @@
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdio>
+#include <thread>
+
+#include "tests/simulation/cluster/seed_pool.h"
+
+namespace pairkv {
+namespace {
+
+constexpr uint64_t kQuickSeedCount = 300;
+constexpr uint64_t kMaxSeedCountPerBug = 3000;
+
+// Each of these recovery paths and faults must occur in the quick seeds.
+constexpr std::array kRarePathCounters = {
+    "sim_config_failed_swaps_applied",
+    "sim_config_stale_reads",
+    "sim_corrupt_disks",
+    "sim_disk_operations_lost",
+    "sim_disk_operations_torn",
+    "sim_empty_disks",
+    "sim_old_disks",
+    "sim_runs_with_lost_buckets",
+    "sim_calls_unknown",
+    "sim_admin_commands",
+};
+
+size_t GetWorkerCount() { return std::clamp(std::thread::hardware_concurrency(), 1U, 8U); }
+
+void ExpectNoFailures(const SeedPoolReport& report) {
+  for (const SeedReport& failure : report.failures) {
+    ADD_FAILURE() << "pairkv_simulate --trace --seed " << failure.seed << "\n" << failure.failure;
+  }
+}
+
+TEST(SeedsTest, QuickSeedsPassAndReachTheRarePaths) {
+  SeedPoolReport report =
+      RunSeedPool({.seed_count = kQuickSeedCount, .worker_count = GetWorkerCount()});
+  ExpectNoFailures(report);
+  for (const char* name : kRarePathCounters) EXPECT_GT(report.counters.Get(name), 0) << name;
+}
+
+TEST(SeedsTest, SeedsReplayExactlyInOneProcessAndInAnother) {
+  const SeedPoolReport report =
+      RunSeedPool({.seed_count = 12, .worker_count = GetWorkerCount(), .checks_determinism = true});
+  ExpectNoFailures(report);
+
+  // A new program has other addresses, and so other hash table seeds.
+  std::FILE* pipe = popen("'" PAIRKV_SIMULATE_PATH "' --count 12 --workers 2", "r");
+  ASSERT_NE(pipe, nullptr);
+  std::string output(4096, '\0');
+  output.resize(std::fread(output.data(), 1, output.size(), pipe));
+  EXPECT_EQ(pclose(pipe), 0);
+  EXPECT_THAT(output, testing::HasSubstr(fmt::format("hash {:016x}", report.combined_hash)));
+}
+
+class PlantedBugTest : public testing::TestWithParam<NamedBug> {};
+
+TEST_P(PlantedBugTest, IsCaughtByRandomSeeds) {
+  PlantBug(GetParam().bug);
+  const SeedPoolReport report = RunSeedPool({.seed_count = kMaxSeedCountPerBug,
+                                             .worker_count = GetWorkerCount(),
+                                             .max_failure_count = 1});
+  PlantBug(PlantedBug::kNone);
+  ASSERT_FALSE(report.failures.empty());
+  const SeedReport& failure = report.failures.front();
+  fmt::print("seed {}: {}\n", failure.seed, failure.failure.substr(0, failure.failure.find('\n')));
+  // The same seed passes without the bug, so the bug is the cause.
+  ExpectNoFailures(RunSeedPool({.first_seed = failure.seed}));
+}
+
+GTEST_ALLOW_UNINSTANTIATED_PARAMETERIZED_TEST(PlantedBugTest);
+INSTANTIATE_TEST_SUITE_P(, PlantedBugTest, testing::ValuesIn(ListPlantedBugs()),
+                         [](const auto& info) { return std::string(info.param.name); });
+
+}  // namespace
+}  // namespace pairkv
