@@ -11,6 +11,7 @@ add_executable(pairkv ${sources})
 target_compile_options(pairkv PRIVATE -Werror)
 target_compile_definitions(pairkv PRIVATE PAIRKV_VERSION="${PROJECT_VERSION}")
 target_link_libraries(pairkv PRIVATE
+  pairkv_bench
   pairkv_chaos
   pairkv_client
   pairkv_cluster

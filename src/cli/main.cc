@@ -3,6 +3,7 @@
 #include <csignal>
 #include <iostream>
 
+#include "bench/bench_command.h"
 #include "chaos/chaos_command.h"
 #include "cli/commands.h"
 
@@ -33,6 +34,7 @@ int main(int argc, char** argv) {
   pairkv::AddQueryCommands(app, exit_code);
   pairkv::AddAdminCommands(app, exit_code);
   pairkv::AddServerCommands(app, exit_code);
+  pairkv::AddBenchCommand(app, exit_code);
   pairkv::AddChaosCommands(app, exit_code);
   try {
     app.parse(argc, argv);
