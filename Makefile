@@ -1,9 +1,11 @@
 # Every target installs what it lacks and builds first. See docs/install.md.
 JOBS ?= $(shell nproc)
 PRESET ?= release
+PREFIX ?= /usr/local
+DIST ?= dist
 export JOBS
 
-.PHONY: build demo test lint format package bundle clean
+.PHONY: build demo test lint format sdk install package bundle clean
 
 build:
 	scripts/install-dependencies build
@@ -26,12 +28,17 @@ format:
 	git ls-files -z '*.cc' '*.h' | xargs -0 clang-format -i
 	build/tools/bin/ruff format
 
-package: build
+sdk: build
 	cmake --build build/$(PRESET) --parallel $(JOBS) --target pairkv_sdk
-	cpack --config build/$(PRESET)/CPackConfig.cmake -B dist
+
+install: sdk
+	cmake --install build/$(PRESET) --prefix "$(PREFIX)"
+
+package: sdk
+	cpack --config build/$(PRESET)/CPackConfig.cmake -B "$(DIST)"
 
 bundle: build
-	scripts/build-bundle build/$(PRESET)/bin/pairkv dist/bundle
+	scripts/build-bundle build/$(PRESET)/bin/pairkv "$(DIST)/bundle"
 
 clean:
 	rm -rf build dist

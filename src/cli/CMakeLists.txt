@@ -13,6 +13,7 @@ target_compile_definitions(pairkv PRIVATE PAIRKV_VERSION="${PROJECT_VERSION}")
 target_link_libraries(pairkv PRIVATE
   pairkv_bench
   pairkv_chaos
+  pairkv_bench
   pairkv_client
   pairkv_cluster
   pairkv_controller
@@ -26,3 +27,5 @@ if(NOT PAIRKV_SANITIZER)
   find_package(mimalloc REQUIRED)
   target_link_libraries(pairkv PRIVATE mimalloc)
 endif()
+
+include(${PROJECT_SOURCE_DIR}/packaging/install.cmake)

@@ -33,6 +33,7 @@ int main(int argc, char** argv) {
   pairkv::AddClusterCommands(app, exit_code);
   pairkv::AddQueryCommands(app, exit_code);
   pairkv::AddAdminCommands(app, exit_code);
+  pairkv::AddBenchCommand(app, exit_code);
   pairkv::AddServerCommands(app, exit_code);
   pairkv::AddBenchCommand(app, exit_code);
   pairkv::AddChaosCommands(app, exit_code);

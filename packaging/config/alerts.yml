@@ -1,0 +1,51 @@
+# Prometheus alert rules, for a scrape job named "pairkv". See monitoring.md.
+groups:
+  - name: pairkv
+    rules:
+      - alert: PairkvBucketsLost
+        expr: max(pairkv_cluster_buckets{state="lost"}) > 0
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} buckets have no reachable copy. Bring their nodes back."
+      - alert: PairkvBucketsOnOneCopy
+        expr: sum(pairkv_cluster_buckets{state=~"one_copy|copying"}) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} buckets have one copy and do not serve. Start or add a node."
+      - alert: PairkvNoActiveController
+        expr: absent(pairkv_controller_active == 1)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No controller is active, so no failure will be repaired. Check etcd."
+      - alert: PairkvEvictionSuspended
+        expr: max(pairkv_cluster_eviction_suspended) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The active controller cannot reach most nodes. Check the network."
+      - alert: PairkvTradeUndecided
+        expr: pairkv_node_oldest_prepared_seconds > 5
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "A trade has held its locks on {{ $labels.instance }} for {{ $value }} s."
+      - alert: PairkvNodeDown
+        expr: max(pairkv_cluster_nodes{state="down"}) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} nodes are down. Restart or remove them."
+      - alert: PairkvProcessNotReady
+        expr: up{job="pairkv"} == 0 or pairkv_ready == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is unreachable or not ready."
+      - alert: PairkvFrequentFailovers
+        expr: increase(max(pairkv_cluster_failovers_total)[15m:30s]) > 5
+        labels: {severity: ticket}
+        annotations:
+          summary: "More than 5 failovers in 15 minutes. `pairkv status` lists their reasons."

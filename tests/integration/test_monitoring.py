@@ -1,0 +1,135 @@
+"""The HTTP endpoints, the alert rules in a real Prometheus, and the status page in a browser."""
+
+import http.client
+import json
+import os
+import re
+import socket
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import LOOPBACK, PAIRKV, REPOSITORY, is_port_open, run_in_background, wait_until
+
+ALERT_RULES = REPOSITORY / "packaging/config/alerts.yml"
+
+
+def fetch_path(port, path):
+    connection = http.client.HTTPConnection(LOOPBACK, port, timeout=20)
+    connection.request("GET", path)
+    response = connection.getresponse()
+    return response.status, response.read().decode()
+
+
+def list_http_ports(cluster):
+    manifest = cluster.read_manifest()
+    return [process["http_port"] for process in manifest["controllers"] + manifest["nodes"]]
+
+
+def test_metrics_are_valid_and_cover_the_alert_rules(shared_cluster, start_gateway):
+    names = set()
+    for port in [*list_http_ports(shared_cluster), start_gateway(shared_cluster) + 1]:
+        wait_until(lambda port=port: fetch_path(port, "/readyz")[0] == 200)
+        text = fetch_path(port, "/metrics")[1]
+        subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
+        names |= set(re.findall(r"pairkv_\w+", text))
+    assert set(re.findall(r"pairkv_\w+", ALERT_RULES.read_text())) <= names
+
+
+def test_node_without_a_controller_is_live_but_not_ready(tmp_path, base_port):
+    flags = ["--controllers", "--listen-address", "--resp-address", "--http-address"]
+    addresses = [f"{flag}={LOOPBACK}:{base_port + index}" for index, flag in enumerate(flags)]
+    with run_in_background(PAIRKV, "node", "--id=0", "--data-dir", tmp_path, *addresses):
+        wait_until(lambda: is_port_open(base_port + 3))
+        assert fetch_path(base_port + 3, "/livez")[0] == 200
+        assert fetch_path(base_port + 3, "/readyz")[0] == 503
+
+
+@pytest.mark.parametrize(
+    ("request_bytes", "expected_code"),
+    [
+        (b"\x00\xff\r\n\r\n", 400),
+        (b"GET /livez HTTP/1.1\r\nX: " + b"x" * 20_000, 431),
+        (b"POST /livez HTTP/1.1\r\nContent-Length: 999999999\r\n\r\n", 405),
+        (b"GET /missing HTTP/1.1\r\n\r\n", 404),
+        (b"HEAD /livez?verbose HTTP/1.0\r\n\r\n", 200),
+    ],
+    ids=["binary", "oversized", "post", "missing", "head"],
+)
+def test_http_request_gets_its_status_code(shared_cluster, request_bytes, expected_code):
+    with socket.create_connection((LOOPBACK, shared_cluster.get_node(0)["http_port"])) as peer:
+        peer.sendall(request_bytes)
+        assert peer.recv(100).startswith(b"HTTP/1.1 %d " % expected_code)
+
+
+def test_idle_connections_do_not_block_probes(shared_cluster, exit_stack):
+    port = shared_cluster.get_node(0)["http_port"]
+    for _ in range(200):
+        exit_stack.enter_context(socket.create_connection((LOOPBACK, port)))
+    assert fetch_path(port, "/livez")[0] == 200
+
+
+def test_alerts_follow_an_outage(start_cluster, tmp_path, base_port, exit_stack):
+    cluster = start_cluster(node_count=2)
+    targets = [f"{LOOPBACK}:{port}" for port in list_http_ports(cluster)]
+    config = {
+        "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
+        "rule_files": [str(ALERT_RULES)],
+        "scrape_configs": [{"job_name": "pairkv", "static_configs": [{"targets": targets}]}],
+    }
+    (tmp_path / "prometheus.yml").write_text(json.dumps(config))
+    flags = ["--storage.tsdb.path=samples", f"--web.listen-address={LOOPBACK}:{base_port}"]
+    exit_stack.enter_context(
+        run_in_background("prometheus", "--config.file=prometheus.yml", *flags, cwd=tmp_path)
+    )
+    wait_until(lambda: is_port_open(base_port) and fetch_path(base_port, "/-/ready")[0] == 200)
+
+    def list_alerts():
+        alerts = json.loads(fetch_path(base_port, "/api/v1/alerts")[1])["data"]["alerts"]
+        return {alert["labels"]["alertname"]: alert["state"] for alert in alerts}
+
+    cluster.kill_node(1)
+    wait_until(lambda: list_alerts().get("PairkvBucketsOnOneCopy") == "firing", timeout=120)
+    assert {"PairkvNodeDown", "PairkvProcessNotReady"} <= set(list_alerts())
+    cluster.start_node(1)
+    wait_until(lambda: not list_alerts())
+
+
+def test_every_alert_rule_fires():
+    test_file = REPOSITORY / "tests/integration/alerts_test.yml"
+    subprocess.run(["promtool", "test", "rules", test_file], check=True)
+
+
+def test_status_page_shows_failovers_and_escapes_keys(cluster, tmp_path):
+    key = "<script>document.title='changed'</script>"
+    cluster.kill_node(3)
+    wait_until(lambda: cluster.get_status()["failover_count"] == 1)
+    cluster.wait_until_balanced()
+    stop_event = threading.Event()
+
+    def write_hot_key():
+        client = cluster.connect()
+        while not stop_event.is_set():
+            client.incr(key)
+
+    port = cluster.read_manifest()["controllers"][1]["http_port"]
+    command = [
+        *("chromium", "--headless", "--disable-gpu", "--disable-quic", "--no-first-run"),
+        *("--disable-background-networking", "--disable-component-update", "--disable-sync"),
+        *(["--no-sandbox"] if os.geteuid() == 0 else []),
+        *(f"--user-data-dir={tmp_path / 'browser'}", "--dump-dom", f"http://{LOOPBACK}:{port}/"),
+    ]
+    with ThreadPoolExecutor(8) as executor:
+        try:
+            for _ in range(8):
+                executor.submit(write_hot_key)
+            wait_until(lambda: cluster.get_status()["hot_keys"])
+            page = subprocess.run(command, capture_output=True, text=True, timeout=120).stdout
+        finally:
+            stop_event.set()
+    assert "<title>pairkv status</title>" in page
+    assert "&lt;script&gt;" in page
+    assert "<script" not in page
+    for text in ("One-copy buckets", "Recent failovers", "Oldest undecided trade", "<td>down</td>"):
+        assert text in page
