@@ -43,7 +43,7 @@ void AddByteCount(CLI::App& command, const std::string& name, size_t& byte_count
 void AddServerFlags(CLI::App& command, ServerFlags& flags) {
   AddAddress(command, "--http-address", flags.http_address,
              "Serve /metrics, /livez and /readyz here");
-  command.add_option("--source-host", flags.source_host,
+  command.add_option("--source-host", flags.loop.source_host,
                      "The local IP address of outgoing connections");
   command.add_option("--log-level", flags.log_level, "The least severe level to log")
       ->check(CLI::IsMember({"debug", "info", "warn", "error"}));
@@ -104,6 +104,15 @@ void AddNodeCommand(CLI::App& app, int& exit_code) {
                "The log is not compacted below this size");
   AddByteCount(command, "--max-segment-bytes", node.log.max_segment_bytes,
                "The size of the largest log file");
+  EventLoopOptions& loop = flags.server.loop;
+  command
+      .add_option_function<uint32_t>(
+          "--poll-interval-us", [&loop](uint32_t count) { loop.poll_interval = Duration(count); },
+          "Poll at most this often, which trades latency for larger batches")
+      ->default_str(std::to_string(loop.poll_interval.count()));
+  command.add_flag("--io-uring-network", loop.use_io_uring_for_network, "Use io_uring for sockets");
+  command.add_option("--io-uring-disk", loop.use_io_uring_for_disk,
+                     "If false, a thread writes the log");
   AddFrontEndFlags(command, flags.front_end);
   AddServerFlags(command, flags.server);
 }

@@ -18,8 +18,9 @@ absl::StatusOr<std::unique_ptr<EventLoop>> StartProcess(const std::string& name,
   spdlog::set_default_logger(spdlog::stderr_logger_mt(name));
   spdlog::set_level(spdlog::level::from_str(flags.log_level));
   SetCheckContext(name);
-  PAIRKV_TRY_VALUE(
-      loop, EventLoop::Create({.tls = flags.security.tls, .source_host = flags.source_host}));
+  EventLoopOptions options = flags.loop;
+  options.tls = flags.security.tls;
+  PAIRKV_TRY_VALUE(loop, EventLoop::Create(options));
   loop->StopOnSignals();
   return std::move(loop);
 }

@@ -16,8 +16,8 @@ namespace pairkv {
 
 struct ServerFlags {
   SecurityOptions security;
+  EventLoopOptions loop;     // Its TLS files come from `security`.
   std::string http_address;  // Empty for no HTTP port.
-  std::string source_host;   // Empty to let the system choose.
   std::string log_level = "info";
 };
 
