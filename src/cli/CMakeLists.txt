@@ -1,7 +1,3 @@
-if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/node/CMakeLists.txt OR
-   NOT EXISTS ${PROJECT_SOURCE_DIR}/src/controller/CMakeLists.txt)
-  return()
-endif()
 find_package(CLI11 REQUIRED)
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
