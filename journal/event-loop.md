@@ -48,10 +48,28 @@ With an open-loop load; the mean latency in us is in parentheses:
   and run on different threads.
 - **Moderation** (`poll_interval`) at 300 us saved 20% at 40,000 requests/s on 16 connections, where
   several requests then share a `recv` and a `send`, and tripled the latency. With one request per
-  connection it saved nothing. A timed sleep is itself a wakeup. It is off by default. The echo
-  server has no disk sync to amortize, so a node may gain more; that has not been measured here.
+  connection it saved nothing. A timed sleep is itself a wakeup. It is off by default.
   A sleep that collects fewer than two events suspends moderation for 50 intervals, which is why
   one sequential caller is not slowed.
+
+## On a cluster
+The echo server has no disk sync to amortize, so the guess was that nodes would gain more from
+moderation. Six nodes with 512 buckets each received 100-byte `SET`s from their own
+`redis-benchmark` (`-r 1000000`, `-c 21` or `-c 341`), for 1-5 s per run. The cells are operations
+per CPU-second of the node processes: the median of three runs, and their range.
+
+| Loop | 126 connections | 2,046 connections |
+| --- | --- | --- |
+| epoll | 10,400 (9,600-10,700) | 24,500 (23,200-25,600) |
+| io_uring | 11,000 (10,900-12,000) | 23,500 (19,800-26,800) |
+| epoll, 100 us moderation | 12,300 (10,700-12,500) | 23,500 (23,000-26,500) |
+| epoll, 300 us moderation | 10,100 (8,700-11,300) | 24,000 (23,500-24,700) |
+| epoll, 1,000 us moderation | 9,200 (8,400-10,400) | 25,500 (22,400-27,400) |
+
+The load average reached 29, and throughput varied twofold between runs of one cell. With 126
+connections, 100 us moderation (18%) and io_uring (5%) may gain; longer sleeps do not, and 1,000 us
+raised the median latency from 2.1 ms to 5.8 ms. That is too weak to change a default. It should be
+repeated on an idle machine with `pairkv bench`, whose native clients batch differently.
 
 ## Other decisions
 - Timers are a slab and an indexed heap behind the timeout of `epoll_pwait2`: no allocation and no
