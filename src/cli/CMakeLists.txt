@@ -9,7 +9,6 @@ target_compile_definitions(pairkv PRIVATE PAIRKV_VERSION="${PROJECT_VERSION}")
 target_link_libraries(pairkv PRIVATE
   pairkv_bench
   pairkv_chaos
-  pairkv_bench
   pairkv_client
   pairkv_cluster
   pairkv_controller

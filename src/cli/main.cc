@@ -35,7 +35,6 @@ int main(int argc, char** argv) {
   pairkv::AddAdminCommands(app, exit_code);
   pairkv::AddBenchCommand(app, exit_code);
   pairkv::AddServerCommands(app, exit_code);
-  pairkv::AddBenchCommand(app, exit_code);
   pairkv::AddChaosCommands(app, exit_code);
   try {
     app.parse(argc, argv);
