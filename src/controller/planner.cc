@@ -16,6 +16,8 @@ constexpr Duration kBrokenEpochDelay = 20ms;
 constexpr uint32_t kMaxBackoffExponent = 4;
 // A failover blocks new planned moves for at most this long.
 constexpr Duration kFailoverPriorityDuration = 2s;
+// So does a bucket that waits for a node, because the whole cluster may be starting.
+constexpr Duration kRestartGracePeriod = 10s;
 
 Duration ApplyBackoff(Duration duration, uint32_t attempt_count) {
   return duration * (1U << std::min(std::max(attempt_count, 1U) - 1, kMaxBackoffExponent));
@@ -138,6 +140,8 @@ bool Planner::RepairBucket(const Pass& pass, const Route& route, bool has_timed_
   for (const bool is_last_resort : {false, true}) {
     if (is_last_resort && view.HasLiveMembers(route)) break;
     for (const Source& source : sources) {
+      // A node that has not registered with this controller may only appear to be unchanged.
+      if (view.nodes[source.node].inventory == nullptr) continue;
       const auto target = ChooseRepairTarget(view, route, source.node, [&](NodeId node) {
         return is_last_resort || (!view.IsLinkCut(source.node, node) &&
                                   !(has_timed_out && node == route.target().node));
@@ -210,6 +214,9 @@ void Planner::Rebalance(const Pass& pass) {
         return;
       }
       rebalancer.ReserveSlots(route.primary.node, route.backup.node);
+    } else if (pass.now - *progress.start_time < kRestartGracePeriod &&
+               !pass.view.HasLiveMembers(route)) {
+      return;
     }
   }
   rebalancer.PlanMoves([&](const Move& move) {

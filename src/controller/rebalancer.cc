@@ -1,6 +1,7 @@
 #include "controller/rebalancer.h"
 
 #include <algorithm>
+#include <queue>
 #include <tuple>
 
 namespace pairkv {
@@ -14,6 +15,8 @@ constexpr uint32_t kMaxSlotCount = 256;
 constexpr uint32_t kToleranceDivisor = 64;
 // By how much a node may exceed partner_count so that an added node finds partners.
 constexpr uint32_t kPartnerSlack = 2;
+// Finding a new partner examines every node, and a long pass would delay failure detection.
+constexpr uint32_t kMaxNewPairsPerPass = 256;
 
 }  // namespace
 
@@ -44,6 +47,7 @@ Rebalancer::Rebalancer(const ClusterMap& map, const PairGraph& graph, const Clus
 }
 
 void Rebalancer::ReserveSlots(NodeId source, NodeId target) {
+  is_idle_ = false;
   ++used_slots_[source];
   ++used_slots_[target];
 }
@@ -59,9 +63,7 @@ void Rebalancer::PlanMoves(StartMove start_move) {
     return;
   }
   // A move assigns the roles when it ends, so earlier swaps would partly be undone.
-  if (std::all_of(used_slots_.begin(), used_slots_.end(), [](auto count) { return count == 0; })) {
-    StartMoves(&Rebalancer::FindRoleSwap, receivers_, start_move);
-  }
+  if (is_idle_) StartMoves(&Rebalancer::FindRoleSwap, receivers_, start_move);
 }
 
 // Takes one move from each node in turn, until no node has any.
@@ -72,7 +74,8 @@ bool Rebalancer::StartMoves(MoveFinder finder, const std::vector<NodeId>& nodes,
     const NodeId node = queue[index];
     const std::optional<Move> move = (this->*finder)(node);
     if (!move) continue;
-    if (!start_move(*move)) return false;
+    if (graph_.GetSharedCount(move->source, move->target) == 0) ++new_pair_count_;
+    if (new_pair_count_ > kMaxNewPairsPerPass || !start_move(*move)) return false;
     ReserveSlots(move->source, move->target);
     queue.push_back(node);
   }
@@ -145,32 +148,14 @@ std::optional<Move> Rebalancer::FindPruneMove(NodeId node) const {
   return Move{*bucket, source, *target};
 }
 
-// Returns the nodes with the fewest partners first. For a node that returns, those are the ones
-// that lost it as a partner, so the pair graph regains its earlier shape.
-std::vector<NodeId> Rebalancer::ListNewPartners(NodeId receiver) const {
-  std::vector<std::tuple<size_t, uint64_t, NodeId>> ranked;
-  for (const NodeId node : receivers_) {
-    const size_t degree = graph_.GetDegree(node);
-    if (degree > 0 && degree < partner_count_ + kPartnerSlack && view_.CanPair(node, receiver) &&
-        graph_.GetSharedCount(receiver, node) == 0) {
-      ranked.emplace_back(degree, HashNodes(receiver, node), node);
-    }
-  }
-  std::sort(ranked.begin(), ranked.end());
-  std::vector<NodeId> nodes;
-  nodes.reserve(ranked.size());
-  for (const auto& entry : ranked) nodes.push_back(std::get<NodeId>(entry));
-  return nodes;
-}
-
 std::optional<Move> Rebalancer::FindCopyMove(NodeId receiver) const {
   if (!HasSlot(receiver) || GetCopyCount(receiver) + copy_threshold_ > max_copy_count_) {
     return std::nullopt;
   }
-  if (graph_.GetDegree(receiver) < partner_count_ && GetCopyCount(receiver) <= mean_copy_count_) {
-    for (const NodeId source : ListNewPartners(receiver)) {
-      if (const std::optional<Move> move = FindCopyMoveFrom(source, receiver)) return move;
-    }
+  // A nearly balanced node avoids new pairs: its missing partner may be about to return.
+  const bool is_underloaded = 4 * GetCopyCount(receiver) <= 3 * mean_copy_count_;
+  if (is_underloaded) {
+    if (const std::optional<Move> move = FindNewPairMove(receiver)) return move;
   }
   // The smallest pair grows first, because the largest pair sets the duration of a failover.
   std::vector<std::pair<size_t, NodeId>> sources;
@@ -180,6 +165,28 @@ std::optional<Move> Rebalancer::FindCopyMove(NodeId receiver) const {
   std::sort(sources.begin(), sources.end());
   for (const auto& entry : sources) {
     if (const std::optional<Move> move = FindCopyMoveFrom(entry.second, receiver)) return move;
+  }
+  return !is_underloaded && is_idle_ ? FindNewPairMove(receiver) : std::nullopt;
+}
+
+// Tries the nodes with the fewest partners first. For a node that returns, those are the ones
+// that lost it as a partner, so the pair graph regains its earlier shape.
+std::optional<Move> Rebalancer::FindNewPairMove(NodeId receiver) const {
+  if (graph_.GetDegree(receiver) >= partner_count_ || GetCopyCount(receiver) > mean_copy_count_) {
+    return std::nullopt;
+  }
+  std::vector<std::tuple<size_t, uint64_t, NodeId>> candidates;
+  for (const NodeId node : receivers_) {
+    const size_t degree = graph_.GetDegree(node);
+    if (degree > 0 && degree < partner_count_ + kPartnerSlack && HasSlot(node)) {
+      candidates.emplace_back(degree, HashNodes(receiver, node), node);
+    }
+  }
+  std::priority_queue queue(std::greater(), std::move(candidates));
+  for (; !queue.empty(); queue.pop()) {
+    const NodeId source = std::get<NodeId>(queue.top());
+    if (graph_.GetSharedCount(receiver, source) > 0) continue;
+    if (const std::optional<Move> move = FindCopyMoveFrom(source, receiver)) return move;
   }
   return std::nullopt;
 }

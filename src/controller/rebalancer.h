@@ -38,9 +38,9 @@ class Rebalancer {
   std::optional<Move> FindDrainMove(NodeId node) const;
   std::optional<Move> FindPruneMove(NodeId node) const;
   std::optional<Move> FindCopyMove(NodeId receiver) const;
+  std::optional<Move> FindNewPairMove(NodeId receiver) const;
   std::optional<Move> FindCopyMoveFrom(NodeId source, NodeId receiver) const;
   std::optional<Move> FindRoleSwap(NodeId receiver) const;
-  std::vector<NodeId> ListNewPartners(NodeId receiver) const;
   // With `primary`, only considers buckets that have that primary.
   std::optional<BucketId> FindIdleBucket(NodeId first, NodeId second,
                                          NodeId primary = kNoNode) const;
@@ -55,6 +55,8 @@ class Rebalancer {
   uint32_t partner_count_;
   std::vector<NodeId> receivers_;  // Stable and not draining.
   std::vector<uint32_t> used_slots_;
+  bool is_idle_ = true;  // No slot is in use.
+  uint32_t new_pair_count_ = 0;
   uint32_t slot_count_ = 0;
   uint32_t mean_copy_count_ = 0;
   uint32_t max_copy_count_ = 0;

@@ -1,0 +1,1 @@
+pairkv_add_test(controller pairkv_controller pairkv_runtime pairkv_simulation)

@@ -1,0 +1,140 @@
+// Runs against a real etcd on loopback.
+#include "runtime/etcd_store.h"
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <spawn.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "tests/unit/runtime/loop_fixture.h"
+#include "tests/unit/runtime/test_certificate.h"
+
+namespace pairkv {
+namespace {
+
+using Items = std::vector<ConfigStore::Item>;
+
+class EtcdStoreTest : public LoopFixture {
+ protected:
+  ~EtcdStoreTest() override {
+    if (pid_ == 0) return;
+    kill(pid_, SIGKILL);
+    waitpid(pid_, nullptr, 0);
+  }
+
+  // Starts etcd, and waits until a store with `options_` can read from it.
+  void StartEtcd(const std::string& scheme = "http://", std::vector<std::string> arguments = {}) {
+    const std::string client_url = scheme + "127.0.0.1:" + FindFreePort();
+    const std::string peer_url = "http://127.0.0.1:" + FindFreePort();
+    arguments.insert(
+        arguments.begin(),
+        {"etcd", "--data-dir=" + directory_ + "/etcd", "--listen-client-urls=" + client_url,
+         "--advertise-client-urls=" + client_url, "--listen-peer-urls=" + peer_url,
+         "--initial-advertise-peer-urls=" + peer_url, "--initial-cluster=default=" + peer_url,
+         "--heartbeat-interval=20", "--election-timeout=100"});
+    std::vector<char*> argv;
+    for (std::string& argument : arguments) argv.push_back(argument.data());
+    argv.push_back(nullptr);
+    posix_spawn_file_actions_t actions;
+    posix_spawn_file_actions_init(&actions);
+    posix_spawn_file_actions_addopen(&actions, STDERR_FILENO, "/dev/null", O_WRONLY, 0);
+    const int error = posix_spawnp(&pid_, "etcd", &actions, nullptr, argv.data(), environ);
+    posix_spawn_file_actions_destroy(&actions);
+    ASSERT_EQ(error, 0) << "install etcd-server";
+    options_.endpoints = {client_url};
+    OpenStore();
+    ASSERT_TRUE(RunUntil([this] { return Read("a", "z").ok(); })) << Read("a", "z").status();
+  }
+
+  void OpenStore() { store_ = CreateEtcdStore(*loop_, options_).value(); }
+
+  absl::StatusOr<Items> Read(const std::string& begin, const std::string& end) {
+    std::optional<absl::StatusOr<Items>> result;
+    store_->ReadRange({begin, end}, [&](auto items) { result = std::move(items); });
+    EXPECT_TRUE(RunUntil([&] { return result.has_value(); }));
+    return result.value();
+  }
+
+  absl::StatusOr<bool> Swap(ConfigStore::Swap swap) {
+    std::optional<absl::StatusOr<bool>> result;
+    store_->CompareAndSwap(std::move(swap), [&](auto is_applied) { result = is_applied; });
+    EXPECT_TRUE(RunUntil([&] { return result.has_value(); }));
+    return result.value();
+  }
+
+  pid_t pid_ = 0;
+  EtcdOptions options_{.request_timeout = std::chrono::seconds(20)};
+  std::unique_ptr<ConfigStore> store_;
+};
+
+TEST_F(EtcdStoreTest, SwapAppliesOnlyIfGuardHolds) {
+  ASSERT_NO_FATAL_FAILURE(StartEtcd());
+  const std::string binary("\0\xff\"", 3);
+  EXPECT_FALSE(Swap({"head", "1", {{"head", "2"}}}).value());
+  EXPECT_TRUE(Swap({"head", "", {{"head", binary}, {"a", "1"}, {"b", ""}}}).value());
+  EXPECT_FALSE(Swap({"head", "", {{"c", "3"}}}).value());
+  EXPECT_TRUE(Swap({"head", binary, {{"d", "4"}}, {{"a", "b"}}}).value());
+  using testing::FieldsAre;
+  EXPECT_THAT(Read("a", "z").value(), testing::ElementsAre(FieldsAre("b", ""), FieldsAre("d", "4"),
+                                                           FieldsAre("head", binary)));
+  options_.key_prefix = "/other/";
+  OpenStore();
+  EXPECT_TRUE(Read("a", "z").value().empty());
+}
+
+TEST_F(EtcdStoreTest, ReadsManyLargestSwapsAcrossCompactions) {
+  options_.swaps_per_compaction = 2;
+  ASSERT_NO_FATAL_FAILURE(StartEtcd());
+  const std::string value(size_t{1} << 20U, 'x');
+  for (char key = 'a'; key < 'i'; ++key) EXPECT_TRUE(Swap({"head", "", {{{key}, value}}}).value());
+  const Items items = Read("a", "z").value();
+  ASSERT_EQ(items.size(), 8);
+  EXPECT_TRUE(items[7].value == value);
+}
+
+TEST_F(EtcdStoreTest, SkipsDeadEndpointAndTimesOutOnPausedOne) {
+  ASSERT_NO_FATAL_FAILURE(StartEtcd());
+  options_.endpoints.insert(options_.endpoints.begin(), "127.0.0.1:" + FindFreePort());
+  OpenStore();
+  EXPECT_TRUE(Swap({"head", "", {{"head", "1"}}}).value());
+  options_.request_timeout = std::chrono::milliseconds(200);
+  OpenStore();
+  kill(pid_, SIGSTOP);
+  waitpid(pid_, nullptr, WUNTRACED);
+  EXPECT_TRUE(absl::IsUnavailable(Read("a", "z").status()));
+  kill(pid_, SIGCONT);
+  EXPECT_TRUE(RunUntil([this] { return Read("a", "z").ok(); }));
+}
+
+TEST_F(EtcdStoreTest, VerifiesCertificatesInBothDirections) {
+  const std::string path = directory_ + "/etcd.pem";
+  options_.tls = WriteCertificate(path, "IP:127.0.0.1");
+  // etcd refuses a CA file that also holds a key.
+  const std::string ca_path = directory_ + "/ca.pem";
+  std::string pem;
+  std::getline(std::ifstream(path), pem, '\0');
+  std::ofstream(ca_path) << pem.substr(0, pem.find("-----BEGIN PRIVATE"));
+  ASSERT_NO_FATAL_FAILURE(
+      StartEtcd("https://", {"--cert-file=" + path, "--key-file=" + path,
+                             "--trusted-ca-file=" + ca_path, "--client-cert-auth"}));
+  EXPECT_TRUE(Swap({"head", "", {{"head", "1"}}}).value());
+  options_.tls.ca_file = WriteCertificate(directory_ + "/other.pem", "IP:127.0.0.1").ca_file;
+  OpenStore();
+  EXPECT_FALSE(Read("a", "z").ok());
+  options_.tls = {.ca_file = path};
+  OpenStore();
+  EXPECT_FALSE(Read("a", "z").ok());
+}
+
+TEST_F(EtcdStoreTest, RejectsMalformedEndpoints) {
+  EXPECT_FALSE(CreateEtcdStore(*loop_, {}).ok());
+  for (const char* endpoint : {"127.0.0.1", ":1", "127.0.0.1:70000", "http://127.0.0.1:x"}) {
+    EXPECT_TRUE(absl::IsInvalidArgument(CreateEtcdStore(*loop_, {{endpoint}}).status()));
+  }
+}
+
+}  // namespace
+}  // namespace pairkv

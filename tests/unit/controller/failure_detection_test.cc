@@ -1,0 +1,163 @@
+// Every duration in these tests is simulated time.
+#include <gtest/gtest.h>
+
+#include "tests/unit/controller/model_cluster.h"
+
+namespace pairkv {
+namespace {
+
+using namespace std::chrono_literals;
+
+size_t CountSharedBuckets(const ClusterMap& map, NodeId first, NodeId second) {
+  return std::count_if(map.routes().begin(), map.routes().end(), [&](const Route& route) {
+    return route.IsHolder(first) && route.IsHolder(second);
+  });
+}
+
+TEST(FailureDetectionTest, EvictsKilledNodeWithoutWaitingForTimeout) {
+  ModelCluster cluster({.is_idle = true});
+  cluster.KillNode(2);
+  EXPECT_LT(cluster.RunUntilEvacuated(2), 80ms);
+  const ClusterStatus status = cluster.GetStatus();
+  EXPECT_EQ(status.failover_count, 1);
+  ASSERT_EQ(status.recent_failovers.size(), 1);
+  EXPECT_EQ(status.recent_failovers[0].node, 2);
+  EXPECT_EQ(status.recent_failovers[0].pending_bucket_count, 0);
+  EXPECT_EQ(status.nodes[2].down_reason, "its port refuses connections");
+}
+
+TEST(FailureDetectionTest, PausedNodeIsEvictedAndReturnsWithSameIncarnation) {
+  ModelCluster cluster;
+  cluster.nodes[2]->process.Pause();
+  EXPECT_LT(cluster.RunUntilEvacuated(2), 320ms);
+  cluster.simulation.RunFor(10s);
+  cluster.nodes[2]->process.Resume();
+  cluster.RunUntilBalanced();
+  const NodeSummary node = cluster.GetStatus().nodes[2];
+  EXPECT_EQ(node.incarnation, 1);
+  EXPECT_GE(node.primary_count + node.backup_count, 20);
+  EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 1);
+}
+
+TEST(FailureDetectionTest, IdleClusterEvictsPausedNodeOnHeartbeatTimeout) {
+  ModelCluster cluster({.is_idle = true});
+  cluster.nodes[2]->process.Pause();
+  const Duration duration = cluster.RunUntilEvacuated(2);
+  EXPECT_GT(duration, 2s);
+  EXPECT_LT(duration, 4s);
+}
+
+TEST(FailureDetectionTest, ReportAloneDoesNotEvictResponsiveNode) {
+  ModelCluster cluster;
+  for (int round = 0; round < 100; ++round) {
+    cluster.nodes[0]->agent->ReportSuspect(1, 90ms);
+    cluster.simulation.RunFor(50ms);
+  }
+  EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 0);
+  EXPECT_EQ(cluster.GetControllerCounter("controller_cut_links"), 0);
+}
+
+TEST(FailureDetectionTest, ProbeTimeoutAdaptsToSlowCluster) {
+  ModelCluster cluster({.node_count = 20});
+  cluster.network.options().max_latency = 150ms;
+  cluster.simulation.RunFor(5s);
+  for (int round = 0; round < 200; ++round) {
+    for (NodeId node = 1; node < 4; ++node) cluster.nodes[0]->agent->ReportSuspect(node, 90ms);
+    cluster.simulation.RunFor(50ms);
+  }
+  EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 0);
+}
+
+TEST(FailureDetectionTest, CutPairMovesToOtherPairs) {
+  ModelCluster cluster;
+  ASSERT_GT(CountSharedBuckets(cluster.GetMap(), 0, 1), 0);
+  cluster.network.BlockPath(cluster.nodes[0]->process.host(), cluster.nodes[1]->process.host());
+  EXPECT_LT(cluster.RunUntil([&] { return CountSharedBuckets(cluster.GetMap(), 0, 1) == 0; }), 1s);
+  cluster.simulation.RunFor(20s);
+  EXPECT_EQ(CountSharedBuckets(cluster.GetMap(), 0, 1), 0);
+  EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 0);
+}
+
+TEST(FailureDetectionTest, NodeCutFromAllPeersLosesItsBuckets) {
+  for (const uint32_t node_count : {3, 6, 40}) {
+    ModelCluster cluster({.node_count = node_count, .bucket_count = 512});
+    for (NodeId node = 1; node < node_count; ++node) {
+      cluster.network.BlockPath(cluster.nodes[0]->process.host(),
+                                cluster.nodes[node]->process.host());
+    }
+    EXPECT_LT(cluster.RunUntilEvacuated(0), 700ms) << node_count;
+  }
+}
+
+TEST(FailureDetectionTest, NodeCutFromControllersOnlyIsNotEvictedQuickly) {
+  ModelCluster cluster;
+  for (const auto& entry : cluster.controllers) {
+    cluster.network.BlockPath(entry.process->host(), cluster.nodes[0]->process.host());
+  }
+  EXPECT_GT(cluster.RunUntilEvacuated(0), 2s);
+}
+
+TEST(FailureDetectionTest, EvictsNodeWithFailedOrStalledDisk) {
+  ModelCluster cluster;
+  cluster.nodes[0]->has_disk_failed = true;
+  cluster.nodes[0]->agent->ReportDiskHealth();
+  cluster.nodes[1]->stall_start_time = cluster.simulation.now();
+  cluster.RunUntilEvacuated(0);
+  EXPECT_LT(cluster.RunUntilEvacuated(1), 2s);
+  EXPECT_EQ(cluster.GetStatus().nodes[0].down_reason, "its disk failed");
+  EXPECT_EQ(cluster.GetStatus().nodes[1].down_reason, "its disk stalled");
+  cluster.nodes[1]->stall_start_time.reset();
+  cluster.RunUntil([&] { return cluster.GetStatus().nodes[1].primary_count > 0; });
+}
+
+TEST(FailureDetectionTest, EvictsNobodyWhenAllDisksStall) {
+  ModelCluster cluster;
+  for (auto& entry : cluster.nodes) entry.second->stall_start_time = cluster.simulation.now();
+  cluster.simulation.RunFor(5s);
+  EXPECT_TRUE(cluster.GetStatus().is_eviction_suspended);
+  for (auto& entry : cluster.nodes) entry.second->stall_start_time.reset();
+  cluster.simulation.RunFor(5s);
+  EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 0);
+}
+
+TEST(FailureDetectionTest, EvictsNobodyWhenMostNodesAreSilent) {
+  ModelCluster cluster({.node_count = 10});
+  for (NodeId node = 0; node < 7; ++node) cluster.nodes[node]->process.Pause();
+  cluster.simulation.RunFor(10s);
+  EXPECT_TRUE(cluster.GetStatus().is_eviction_suspended);
+  for (NodeId node = 0; node < 7; ++node) {
+    cluster.nodes[node]->process.Resume();
+    cluster.simulation.RunFor(5ms);
+  }
+  cluster.RunUntilBalanced();
+  EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 0);
+}
+
+TEST(FailureDetectionTest, PausedControllerEvictsNobody) {
+  ModelCluster cluster;
+  const size_t active_index = *cluster.FindActiveController();
+  for (size_t offset = 1; offset < ModelCluster::kControllerCount; ++offset) {
+    cluster.KillController((active_index + offset) % ModelCluster::kControllerCount);
+  }
+  cluster.controllers[active_index].process->Pause();
+  cluster.simulation.RunFor(10s);
+  cluster.controllers[active_index].process->Resume();
+  cluster.simulation.RunFor(5s);
+  EXPECT_EQ(cluster.GetControllerCounter("controller_own_pauses"), 1);
+  EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 0);
+}
+
+TEST(FailureDetectionTest, RecoversFromLossOfHostWithTenOfTwoHundredNodes) {
+  ModelCluster cluster({.node_count = 200, .bucket_count = 2048, .nodes_per_host = 10});
+  for (NodeId node = 20; node < 30; ++node) {
+    cluster.network.SetPower(cluster.nodes[node]->process.host(), false);
+    cluster.KillNode(node);
+  }
+  Duration duration{};
+  for (NodeId node = 20; node < 30; ++node) duration += cluster.RunUntilEvacuated(node);
+  EXPECT_LT(duration, 500ms);
+  EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 10);
+}
+
+}  // namespace
+}  // namespace pairkv

@@ -1,0 +1,137 @@
+#include <gmock/gmock.h>
+
+#include "tests/unit/controller/model_cluster.h"
+
+namespace pairkv {
+namespace {
+
+using namespace std::chrono_literals;
+
+void RestartControllers(ModelCluster& cluster, SimConfigService& service) {
+  for (size_t index = 0; index < ModelCluster::kControllerCount; ++index) {
+    cluster.KillController(index);
+    cluster.StartController(index, service);
+  }
+}
+
+void CopyStore(ModelCluster& cluster, SimConfigService& destination) {
+  ConfigStore::Swap swap{"absent", ""};
+  for (const auto& [key, value] : cluster.store.state()) swap.puts.push_back({key, value});
+  bool is_done = false;
+  const auto store = destination.OpenStore(cluster.admin_process);
+  store->CompareAndSwap(swap, [&](auto result) { is_done = result.value(); });
+  cluster.RunUntil([&] { return is_done; });
+}
+
+TEST(LeadershipTest, StandbyFinishesFailoverOfKilledLeader) {
+  ModelCluster cluster;
+  cluster.KillNode(0);
+  cluster.simulation.RunFor(12ms);
+  cluster.KillController(*cluster.FindActiveController());
+  EXPECT_LT(cluster.RunUntilEvacuated(0), 1300ms);
+  EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 1);
+}
+
+TEST(LeadershipTest, ResumedLeaderIsFenced) {
+  ModelCluster cluster;
+  const auto& old_leader = cluster.controllers[*cluster.FindActiveController()];
+  old_leader.process->Pause(/*freeze_clock=*/true);
+  cluster.KillNode(0);
+  cluster.RunUntilBalanced();
+  const std::vector<Route> routes = cluster.GetMap().routes();
+  old_leader.process->Resume();
+  cluster.simulation.RunFor(2s);
+  EXPECT_FALSE(old_leader.controller->IsActive());
+  EXPECT_EQ(old_leader.controller->GetMap().routes(), routes);
+  EXPECT_EQ(cluster.GetMap().routes(), routes);
+}
+
+TEST(LeadershipTest, NothingIsPushedWhileStoreIsUnavailable) {
+  ModelCluster cluster;
+  const MapVersion version = cluster.nodes[1]->map.version();
+  cluster.store.SetAvailable(false);
+  cluster.KillNode(0);
+  cluster.simulation.RunFor(10s);
+  EXPECT_EQ(cluster.nodes[1]->map.version(), version);
+  cluster.store.SetAvailable(true);
+  cluster.RunUntilEvacuated(0);
+  EXPECT_EQ(cluster.GetStatus().failover_count, 1);
+}
+
+TEST(LeadershipTest, AmbiguousSwapsDoNotDeposeLeader) {
+  ModelCluster cluster;
+  const size_t active_index = *cluster.FindActiveController();
+  for (size_t offset = 1; offset < ModelCluster::kControllerCount; ++offset) {
+    cluster.KillController((active_index + offset) % ModelCluster::kControllerCount);
+  }
+  cluster.store.options().error_probability = 0.3;
+  cluster.KillNode(0);
+  cluster.simulation.RunFor(30s);
+  EXPECT_GT(cluster.GetControllerCounter("controller_ambiguous_swaps"), 5);
+  EXPECT_EQ(cluster.GetControllerCounter("controller_depositions"), 0);
+  cluster.RunUntilBalanced();
+}
+
+TEST(LeadershipTest, CheckpointsBoundLogAndPreserveState) {
+  ModelCluster cluster({.node_count = 3, .bucket_count = 5000, .is_idle = true});
+  const auto& standby = cluster.controllers[(*cluster.FindActiveController() + 1) % 3];
+  standby.process->Pause();
+  for (int round = 0; round < 1500; ++round) {
+    ++cluster.nodes[0]->disk.position;
+    cluster.simulation.RunFor(1s);
+  }
+  EXPECT_GE(cluster.GetControllerCounter("controller_checkpoints"), 2);
+  EXPECT_LT(cluster.store.state().size(), 520);
+  const ClusterMap map = cluster.GetMap();
+  standby.process->Resume();
+  cluster.simulation.RunFor(2s);
+  EXPECT_EQ(standby.controller->GetMap().routes(), map.routes());
+  RestartControllers(cluster, cluster.store);
+  cluster.RunUntilBalanced();
+  EXPECT_EQ(cluster.GetMap().routes(), map.routes());
+  EXPECT_EQ(cluster.GetMap().nodes(), map.nodes());
+}
+
+TEST(LeadershipTest, StoreThatWentBackwardsHaltsController) {
+  ModelCluster cluster;
+  SimConfigService backup(cluster.network);
+  CopyStore(cluster, backup);
+  const MapVersion backup_version = cluster.GetMap().version();
+  cluster.KillNode(0);
+  cluster.RunUntilBalanced();
+  RestartControllers(cluster, backup);
+  cluster.simulation.RunFor(10s);
+  EXPECT_THAT(cluster.GetStatus().halt_reason, testing::HasSubstr("the store has"));
+  EXPECT_EQ(cluster.GetMap().version(), backup_version);
+  RestartControllers(cluster, cluster.store);
+  cluster.RunUntilBalanced();
+}
+
+TEST(LeadershipTest, WipedStoreLeavesRunningNodesAlone) {
+  ModelCluster cluster;
+  const ClusterMap map = cluster.GetMap();
+  SimConfigService empty_store(cluster.network);
+  RestartControllers(cluster, empty_store);
+  cluster.simulation.RunFor(10s);
+  EXPECT_NE(cluster.GetMap().cluster_id(), map.cluster_id());
+  EXPECT_TRUE(cluster.GetStatus().nodes.empty());
+  for (const auto& entry : cluster.nodes) {
+    EXPECT_FALSE(entry.second->rejection.has_value());
+    EXPECT_EQ(entry.second->map.routes(), map.routes());
+  }
+  RestartControllers(cluster, cluster.store);
+  cluster.RunUntilBalanced();
+}
+
+TEST(LeadershipTest, SameSeedGivesSameRun) {
+  const auto run = [] {
+    ModelCluster cluster;
+    cluster.StartNode(0, cluster.KillNode(0));
+    cluster.RunUntilBalanced();
+    return cluster.simulation.trace_hash();
+  };
+  EXPECT_EQ(run(), run());
+}
+
+}  // namespace
+}  // namespace pairkv

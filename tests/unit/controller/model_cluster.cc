@@ -1,0 +1,288 @@
+#include "tests/unit/controller/model_cluster.h"
+
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "controller/status_report.h"
+
+namespace pairkv {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kCopyDuration = 20ms;
+constexpr Duration kWatchInterval = 40ms;
+constexpr Duration kSuspectSilence = 80ms;
+
+}  // namespace
+
+ModelNode::ModelNode(ModelCluster& cluster, NodeId node, ModelDisk initial_disk)
+    : process(cluster.network, fmt::format("node{}", node)),
+      disk(std::move(initial_disk)),
+      cluster_(cluster),
+      node_(node),
+      copy_timer_(process, [this] { FinishCopies(); }),
+      watch_timer_(process, [this] { WatchPartners(); }) {
+  const std::string address = fmt::format("node{}:1", node);
+  listener_ = process.Listen(address, [](auto) {}).value_or(nullptr);
+  agent = ControlAgent::Create(
+      process,
+      {node, address, fmt::format("host{}", node / cluster.options.nodes_per_host),
+       cluster.controller_addresses, cluster.options.credentials.cluster_password, disk.cluster_id,
+       disk.incarnation, disk.position},
+      map, *this);
+  if (!cluster.options.is_idle) watch_timer_.Start(kWatchInterval);
+}
+
+void ModelNode::OnRegistered(ClusterId cluster_id, Incarnation incarnation) {
+  EXPECT_EQ(incarnation_, 0);
+  EXPECT_GT(incarnation, disk.incarnation);
+  disk.cluster_id = cluster_id;
+  disk.incarnation = incarnation_ = incarnation;
+  ++disk.position;
+  agent->ReportDiskHealth();
+}
+
+void ModelNode::OnMapDelta(const MapDelta& delta) {
+  const auto changed_buckets = map.Apply(delta);
+  ASSERT_TRUE(changed_buckets.has_value());
+  for (const BucketId bucket : *changed_buckets) {
+    const Route& route = map.GetRoute(bucket);
+    if (!IsInvolved(route, node_)) {
+      involved_buckets_.erase(bucket);
+      if (route.is_active) disk.copies.erase(bucket);
+      continue;
+    }
+    involved_buckets_.insert(bucket);
+    const NodeInfo& primary = map.nodes()[route.primary.node];
+    EXPECT_NE(primary.host, map.nodes()[route.backup.node].host) << "bucket " << bucket;
+    copying_buckets_.insert(bucket);
+    copy_timer_.Start(kCopyDuration);
+  }
+}
+
+DiskHealth ModelNode::GetDiskHealth() const {
+  return {disk.incarnation, disk.position,
+          stall_start_time ? cluster_.simulation.now() - *stall_start_time : Duration(),
+          has_disk_failed};
+}
+
+std::vector<std::pair<BucketId, CopyPosition>> ModelNode::ListCopies() const {
+  return {disk.copies.begin(), disk.copies.end()};
+}
+
+ModelNode* ModelNode::FindReachablePeer(const Member& peer) {
+  const auto entry = cluster_.nodes.find(peer.node);
+  if (entry == cluster_.nodes.end()) return nullptr;
+  ModelNode& node = *entry->second;
+  return node.GetMember() == peer && !node.process.is_paused() &&
+                 cluster_.network.IsReachable(process.host(), node.process.host())
+             ? &node
+             : nullptr;
+}
+
+void ModelNode::FinishCopies() {
+  std::erase_if(copying_buckets_, [this](BucketId bucket) {
+    const Route& route = map.GetRoute(bucket);
+    if (route.is_active ? route.move_source != node_ : route.source() != GetMember()) return true;
+    ModelNode* target = FindReachablePeer(route.is_active ? route.move_target : route.target());
+    if (target == nullptr || !target->accepts_copies || target->map.bucket_count() == 0 ||
+        target->map.GetRoute(bucket).version != route.version) {
+      return false;
+    }
+    CopyPosition& position = disk.copies[bucket];
+    if (target->disk.copies[bucket] != position) ++cluster_.transfer_count;
+    if (route.is_active) {
+      target->disk.copies[bucket] = position;
+      agent->ReportMoveReady(bucket, route.epoch, route.move_target);
+      return true;
+    }
+    if (route.origin == Origin::kForced) cluster_.acknowledged_counts[bucket] = position.index;
+    EXPECT_GE(position.index, cluster_.acknowledged_counts[bucket]) << "bucket " << bucket;
+    position.marker_epoch = route.epoch;
+    target->disk.copies[bucket] = position;
+    ++disk.position;
+    ++target->disk.position;
+    agent->ReportCopyReady(bucket, route.epoch);
+    return true;
+  });
+  if (!copying_buckets_.empty()) copy_timer_.Start(kCopyDuration);
+}
+
+void ModelNode::WatchPartners() {
+  std::map<NodeId, Time> start_times;
+  for (const BucketId bucket : involved_buckets_) {
+    const Route& route = map.GetRoute(bucket);
+    if (route.primary != GetMember() && route.backup != GetMember()) continue;
+    for (const Member& peer : {route.primary, route.backup, route.move_target}) {
+      if (peer.node == kNoNode || peer.node == node_ || FindReachablePeer(peer) != nullptr ||
+          (peer == route.move_target && route.move_source != node_)) {
+        continue;
+      }
+      start_times[peer.node] =
+          silence_start_times_.try_emplace(peer.node, process.GetTime()).first->second;
+    }
+  }
+  silence_start_times_ = start_times;
+  for (const auto& [peer, start_time] : start_times) {
+    const Duration silence = process.GetTime() - start_time;
+    if (silence >= kSuspectSilence) agent->ReportSuspect(peer, silence);
+  }
+  watch_timer_.Start(kWatchInterval);
+}
+
+ModelCluster::ModelCluster(ModelOptions model_options)
+    : options(std::move(model_options)),
+      simulation(options.seed),
+      network(simulation),
+      store(network, options.store),
+      controllers(kControllerCount),
+      acknowledged_counts(options.bucket_count),
+      admin_process(network, "admin") {
+  spdlog::set_level(spdlog::level::off);
+  for (size_t index = 0; index < kControllerCount; ++index) {
+    controller_addresses.push_back(fmt::format("controller{}:1", index));
+    StartController(index, store);
+  }
+  for (NodeId node = 0; node < options.node_count; ++node) StartNode(node);
+  admin = AdminClient::Create(admin_process,
+                              {controller_addresses, options.credentials.admin_password});
+  RunUntilBalanced();
+  WriteAllBuckets();
+}
+
+void ModelCluster::StartController(size_t index, SimConfigService& service) {
+  ControllerProcess& entry = controllers[index];
+  entry.process = std::make_unique<SimProcess>(network, fmt::format("controller{}", index));
+  entry.controller = Controller::Start(*entry.process, service.OpenStore(*entry.process),
+                                       {.listen_address = controller_addresses[index],
+                                        .credentials = options.credentials,
+                                        .bucket_count = options.bucket_count,
+                                        .initial_node_count = options.node_count,
+                                        .partner_count = options.partner_count})
+                         .value();
+}
+
+void ModelCluster::KillController(size_t index) {
+  controllers[index].process->Crash();
+  controllers[index].controller.reset();
+  controllers[index].process.reset();
+}
+
+std::optional<size_t> ModelCluster::FindActiveController() const {
+  for (size_t index = 0; index < kControllerCount; ++index) {
+    const ControllerProcess& entry = controllers[index];
+    if (entry.controller && !entry.process->is_paused() && entry.controller->IsActive()) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
+void ModelCluster::StartNode(NodeId node, ModelDisk disk) {
+  nodes[node] = std::make_unique<ModelNode>(*this, node, std::move(disk));
+}
+
+ModelDisk ModelCluster::KillNode(NodeId node) {
+  const auto entry = nodes.extract(node);
+  entry.mapped()->process.Crash();
+  return entry.mapped()->disk;
+}
+
+void ModelCluster::SetPathBlocked(HostIndex sender, HostIndex receiver, bool is_blocked) {
+  if (is_blocked) {
+    network.BlockPath(sender, receiver);
+  } else {
+    network.UnblockPath(sender, receiver);
+  }
+}
+
+void ModelCluster::WriteAllBuckets() {
+  for (const Route& route : GetMap().routes()) {
+    const auto is_serving = [&](const Member& member) {
+      const auto entry = nodes.find(member.node);
+      return entry != nodes.end() && entry->second->GetMember() == member &&
+             entry->second->map.bucket_count() > 0 &&
+             entry->second->map.GetRoute(route.bucket) == route;
+    };
+    if (!route.is_active || !is_serving(route.primary) || !is_serving(route.backup)) continue;
+    ++acknowledged_counts[route.bucket];
+    for (const NodeId node : {route.primary.node, route.backup.node}) {
+      ModelDisk& disk = nodes[node]->disk;
+      EXPECT_EQ(++disk.copies[route.bucket].index, acknowledged_counts[route.bucket]);
+      ++disk.position;
+    }
+  }
+}
+
+ClusterStatus ModelCluster::GetStatus() const {
+  const std::optional<size_t> index = FindActiveController();
+  return index ? controllers[*index].controller->GetStatus() : ClusterStatus();
+}
+
+const ClusterMap& ModelCluster::GetMap() const {
+  static const ClusterMap kEmptyMap;
+  const std::optional<size_t> index = FindActiveController();
+  return index ? controllers[*index].controller->GetMap() : kEmptyMap;
+}
+
+absl::Status ModelCluster::RunCommand(Command command) {
+  std::optional<absl::Status> result;
+  command(*admin, [&](absl::Status status) { result = std::move(status); });
+  RunUntil([&] { return result.has_value(); });
+  return result.value();
+}
+
+Duration ModelCluster::RunUntil(absl::FunctionRef<bool()> condition, Duration step) {
+  const Time start_time = simulation.now();
+  while (!condition()) {
+    if (simulation.now() - start_time > 1min) {
+      ADD_FAILURE() << "the condition did not hold within a minute; seed " << options.seed;
+      break;
+    }
+    simulation.RunFor(step);
+  }
+  return simulation.now() - start_time;
+}
+
+Duration ModelCluster::RunUntilBalanced() {
+  const Duration duration = RunUntil(
+      [this] {
+        const ClusterStatus status = GetStatus();
+        size_t live_count = 0;
+        for (const NodeSummary& summary : status.nodes) {
+          const auto entry = nodes.find(summary.node);
+          const bool is_up =
+              summary.state != NodeState::kDown && summary.state != NodeState::kRemoved;
+          const bool is_running = entry != nodes.end();
+          if (is_up &&
+              (!is_running || entry->second->GetMember().incarnation != summary.incarnation)) {
+            return false;
+          }
+          live_count += is_up ? 1 : 0;
+        }
+        return status.is_balanced && live_count == nodes.size();
+      },
+      100ms);
+  simulation.RunFor(200ms);  // Until every node has the map.
+  return duration;
+}
+
+Duration ModelCluster::RunUntilEvacuated(NodeId node) {
+  return RunUntil([&] {
+    const std::vector<Route>& routes = GetMap().routes();
+    return !routes.empty() && std::all_of(routes.begin(), routes.end(), [&](const Route& route) {
+      return !IsInvolved(route, node);
+    });
+  });
+}
+
+uint64_t ModelCluster::GetControllerCounter(std::string_view name) {
+  uint64_t total = simulation.counters().Get(name);
+  for (const ControllerProcess& entry : controllers) {
+    if (entry.process) total += entry.process->counters().Get(name);
+  }
+  return total;
+}
+
+}  // namespace pairkv

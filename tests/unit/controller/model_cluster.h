@@ -1,0 +1,123 @@
+// Real controllers and control agents under the simulator, with a model in place of each node.
+#ifndef PAIRKV_TESTS_UNIT_CONTROLLER_MODEL_CLUSTER_H_
+#define PAIRKV_TESTS_UNIT_CONTROLLER_MODEL_CLUSTER_H_
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "controller/control_agent.h"
+#include "controller/controller.h"
+#include "tests/simulation/environment/sim_config_service.h"
+
+namespace pairkv {
+
+class ModelCluster;
+
+// A copy is only its position, whose index counts the writes that it holds.
+struct ModelDisk {
+  ClusterId cluster_id = 0;
+  Incarnation incarnation = 0;
+  LogPosition position = 0;
+  std::map<BucketId, CopyPosition> copies;
+};
+
+// Copies buckets after a delay, and reports partners that it cannot reach.
+class ModelNode final : private ControlAgent::Delegate {
+ public:
+  ModelNode(ModelCluster& cluster, NodeId node, ModelDisk initial_disk);
+
+  Member GetMember() const { return {node_, incarnation_}; }
+
+  SimProcess process;
+  ModelDisk disk;
+  ClusterMap map;
+  std::optional<absl::Status> rejection;
+  std::optional<Time> stall_start_time;
+  bool has_disk_failed = false;
+  bool accepts_copies = true;
+  std::unique_ptr<ControlAgent> agent;
+
+ private:
+  void OnRegistered(ClusterId cluster_id, Incarnation incarnation) override;
+  void OnMapDelta(const MapDelta& delta) override;
+  void OnRejected(const absl::Status& reason) override { rejection = reason; }
+  DiskHealth GetDiskHealth() const override;
+  std::vector<std::pair<BucketId, CopyPosition>> ListCopies() const override;
+
+  ModelNode* FindReachablePeer(const Member& peer);
+  void FinishCopies();
+  void WatchPartners();
+
+  ModelCluster& cluster_;
+  NodeId node_;
+  Incarnation incarnation_ = 0;
+  std::set<BucketId> copying_buckets_;
+  std::set<BucketId> involved_buckets_;
+  std::map<NodeId, Time> silence_start_times_;
+  std::unique_ptr<Listener> listener_;
+  Timer copy_timer_;
+  Timer watch_timer_;
+};
+
+struct ModelOptions {
+  uint32_t node_count = 6;
+  uint32_t bucket_count = 64;
+  uint32_t partner_count = 16;
+  uint32_t nodes_per_host = 1;
+  bool is_idle = false;  // Idle nodes do not notice that a partner is silent.
+  uint64_t seed = 1;
+  SimConfigOptions store;
+  Credentials credentials;
+};
+
+class ModelCluster {
+ public:
+  static constexpr size_t kControllerCount = 3;
+  using Command = absl::FunctionRef<void(AdminClient&, AdminClient::CommandCallback)>;
+
+  struct ControllerProcess {
+    std::unique_ptr<SimProcess> process;
+    std::unique_ptr<Controller> controller;
+  };
+
+  explicit ModelCluster(ModelOptions model_options = {});
+
+  void StartController(size_t index, SimConfigService& service);
+  void KillController(size_t index);
+  std::optional<size_t> FindActiveController() const;
+  void StartNode(NodeId node, ModelDisk disk = {});
+  ModelDisk KillNode(NodeId node);
+  void SetPathBlocked(HostIndex sender, HostIndex receiver, bool is_blocked);
+
+  // Adds one acknowledged write to each bucket that both members serve.
+  void WriteAllBuckets();
+  // These return an empty status and map while no controller is active.
+  ClusterStatus GetStatus() const;
+  const ClusterMap& GetMap() const;
+  absl::Status RunCommand(Command command);
+
+  // Each returns the time that it took, and fails the test after a minute.
+  Duration RunUntil(absl::FunctionRef<bool()> condition, Duration step = Duration(5000));
+  Duration RunUntilBalanced();
+  Duration RunUntilEvacuated(NodeId node);
+  uint64_t GetControllerCounter(std::string_view name);
+
+  const ModelOptions options;
+  Simulation simulation;
+  SimNetwork network;
+  SimConfigService store;
+  std::vector<std::string> controller_addresses;
+  std::vector<ControllerProcess> controllers;
+  std::map<NodeId, std::unique_ptr<ModelNode>> nodes;
+  std::vector<LogIndex> acknowledged_counts;
+  size_t transfer_count = 0;  // Of copies that were not skipped.
+  SimProcess admin_process;
+  std::unique_ptr<AdminClient> admin;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_TESTS_UNIT_CONTROLLER_MODEL_CLUSTER_H_

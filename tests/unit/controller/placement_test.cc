@@ -1,0 +1,170 @@
+// Drives the planner directly; every copy finishes between two passes.
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <random>
+#include <set>
+
+#include "controller/planner.h"
+
+namespace pairkv {
+namespace {
+
+struct Spread {
+  size_t min = SIZE_MAX;
+  size_t max = 0;
+  void Add(size_t value) {
+    min = std::min(min, value);
+    max = std::max(max, value);
+  }
+};
+
+struct Shape {
+  uint32_t node_count;
+  uint32_t bucket_count;
+  uint32_t nodes_per_host = 1;
+  uint32_t partner_count = 16;
+};
+
+class PlacementTest : public testing::TestWithParam<Shape> {
+ protected:
+  PlacementTest() {
+    for (NodeId node = 0; node < shape_.node_count; ++node) SetUsable(node, true);
+    Settle();
+  }
+
+  void SetUsable(NodeId node, bool is_usable) {
+    view_.nodes.resize(std::max<size_t>(view_.nodes.size(), node + 1));
+    view_.nodes[node] = {.incarnation = 1,
+                         .host_hash = node / shape_.nodes_per_host,
+                         .is_usable = is_usable,
+                         .is_responsive = is_usable,
+                         .is_stable = is_usable,
+                         .inventory = &empty_inventory_};
+    planner_.RequestFullScan();
+  }
+
+  void RunPass() {
+    planner_.Plan(view_, {});
+    MapDelta delta;
+    ASSERT_TRUE(Decode(state_.TakeDelta().map_delta(), delta));
+    for (const Route& route : delta.routes) {
+      ASSERT_NE(view_.nodes[route.primary.node].host_hash,
+                view_.nodes[route.backup.node].host_hash);
+      if (route.is_active && !HasMove(route)) continue;
+      control::BucketReport report;
+      report.set_kind(route.is_active ? control::BucketReport::MOVE_READY
+                                      : control::BucketReport::COPY_READY);
+      report.set_bucket(route.bucket);
+      report.set_epoch(route.epoch);
+      report.set_target_node(route.move_target.node);
+      report.set_target_incarnation(route.move_target.incarnation);
+      planner_.AddReport(route.is_active ? view_.GetMember(route.move_source) : route.source(),
+                         report);
+    }
+  }
+
+  // Returns the number of planned moves.
+  uint64_t Settle() {
+    const uint64_t old_move_count = counters_.Get("controller_moves");
+    const uint64_t old_swap_count = counters_.Get("controller_role_swaps");
+    int pass_count = 0;
+    do {
+      RunPass();
+    } while (!planner_.is_balanced() && ++pass_count < 500);
+    EXPECT_TRUE(planner_.is_balanced());
+    const uint64_t move_count = counters_.Get("controller_moves") - old_move_count;
+    summary_ = fmt::format("passes {} moves {} swaps {}", pass_count, move_count,
+                           counters_.Get("controller_role_swaps") - old_swap_count);
+    return move_count;
+  }
+
+  // The summary is in the test's XML output; journal/placement.md quotes it.
+  void ExpectBalanced() {
+    Spread copies, primaries, partners, shared;
+    size_t usable_count = 0;
+    for (NodeId node = 0; node < view_.GetNodeLimit(); ++node) {
+      if (!view_.nodes[node].is_usable || view_.nodes[node].is_draining) continue;
+      const PairGraph::Vertex& vertex = planner_.graph().GetVertex(node);
+      ++usable_count;
+      copies.Add(vertex.copy_count);
+      primaries.Add(vertex.primary_count);
+      partners.Add(vertex.partners.size());
+      for (const auto& entry : vertex.partners) shared.Add(entry.second.size());
+    }
+    RecordProperty("summary",
+                   fmt::format("{}; copies {}-{} primaries {}-{} partners {}-{} shared {}-{}",
+                               summary_, copies.min, copies.max, primaries.min, primaries.max,
+                               partners.min, partners.max, shared.min, shared.max));
+    const size_t tolerance = 4 + shape_.bucket_count / usable_count / 10;
+    EXPECT_LE(copies.max - copies.min, tolerance);
+    EXPECT_LE(primaries.max - primaries.min, tolerance);
+    EXPECT_LE(partners.max, shape_.partner_count + 2);
+  }
+
+  const Shape shape_ = GetParam();
+  ClusterState state_{1, shape_.bucket_count};
+  Counters counters_;
+  Planner planner_{state_, {shape_.node_count, shape_.partner_count}, counters_};
+  const CopyInventory empty_inventory_;
+  ClusterView view_;
+  std::string summary_;
+};
+
+TEST_P(PlacementTest, InitialPlacementIsBalanced) { ExpectBalanced(); }
+
+TEST_P(PlacementTest, RepeatedFaultsKeepPartnerSetsBounded) {
+  std::mt19937 random(1);
+  const uint32_t mean_copy_count = 2 * shape_.bucket_count / shape_.node_count;
+  const int fault_count = mean_copy_count > 1000 ? 4 : 60;
+  for (int fault = 0; fault < fault_count; ++fault) {
+    const auto node = static_cast<NodeId>(random() % shape_.node_count);
+    SetUsable(node, false);
+    Settle();
+    EXPECT_EQ(planner_.graph().GetVertex(node).copy_count, 0);
+    SetUsable(node, true);
+    EXPECT_LE(Settle(), 2 * mean_copy_count + 4);
+  }
+  ExpectBalanced();
+}
+
+TEST_P(PlacementTest, DoublingClusterRestoresBalance) {
+  for (NodeId node = 0; node < shape_.node_count; ++node) SetUsable(shape_.node_count + node, true);
+  Settle();
+  ExpectBalanced();
+}
+
+TEST_P(PlacementTest, DrainEmptiesNode) {
+  view_.nodes[1].is_draining = true;
+  planner_.RequestFullScan();
+  Settle();
+  EXPECT_EQ(planner_.graph().GetVertex(1).copy_count, 0);
+  ExpectBalanced();
+}
+
+TEST_P(PlacementTest, FailoverSpreadsOverExistingPairs) {
+  const PairGraph old_graph = planner_.graph();
+  SetUsable(0, false);
+  RunPass();
+  std::set<NodeId> targets;
+  for (const Route& route : state_.map().routes()) {
+    if (route.is_active) continue;
+    targets.insert(route.target().node);
+    if (old_graph.GetDegree(route.source().node) == 1) continue;
+    EXPECT_GT(old_graph.GetSharedCount(route.source().node, route.target().node), 0);
+  }
+  RecordProperty("summary", fmt::format("targets {}", targets.size()));
+  EXPECT_GE(targets.size(), old_graph.GetDegree(0));
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, PlacementTest,
+                         testing::Values(Shape{3, 4}, Shape{7, 16, 1, 2}, Shape{8, 16'384},
+                                         Shape{12, 1024, 3, 4}, Shape{32, 16'384},
+                                         Shape{200, 16'384, 10}, Shape{1000, 16'384}),
+                         [](const auto& info) {
+                           return fmt::format("Nodes{}Buckets{}", info.param.node_count,
+                                              info.param.bucket_count);
+                         });
+
+}  // namespace
+}  // namespace pairkv
