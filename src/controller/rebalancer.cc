@@ -182,7 +182,7 @@ std::optional<Move> Rebalancer::FindNewPairMove(NodeId receiver) const {
       candidates.emplace_back(degree, HashNodes(receiver, node), node);
     }
   }
-  std::priority_queue queue(std::greater(), std::move(candidates));
+  std::priority_queue queue(std::greater<>{}, std::move(candidates));
   for (; !queue.empty(); queue.pop()) {
     const NodeId source = std::get<NodeId>(queue.top());
     if (graph_.GetSharedCount(receiver, source) > 0) continue;
