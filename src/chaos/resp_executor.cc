@@ -138,7 +138,8 @@ class RespExecutor::Link final : private Connection::Handler {
     if (!is_multi_) return {Outcome::kCommitted, {ConvertReply(operations_.front().code, reply)}};
     if (reply.type == Type::kNull) return MakeFailure(Outcome::kConflict);
     Result result{.outcome = Outcome::kCommitted};
-    size_t index = 0;
+    // TXN.ID and TXN.NORETRY have replies too.
+    size_t index = (options_.token.empty() ? 0 : 1) + (options_.retry_conflicts ? 0 : 1);
     for (const Operation& operation : operations_) {
       result.results.push_back(ConvertReply(operation.code, reply.elements.at(index++)));
       if (AddsVersionRead(operation)) {
