@@ -1,0 +1,1 @@
+pairkv_add_test(chaos pairkv_chaos pairkv_simulation)
