@@ -77,11 +77,13 @@ void LoadGenerator::RecordOperation(OperationKind kind, Duration intended_time, 
   const Duration latency =
       is_committed ? now - intended_time : std::max(now - intended_time, options_.timeout);
   const bool is_late = !is_committed || latency > kLateThreshold;
+  const auto latency_us = static_cast<uint64_t>(latency.count());
   const TimelineBin sample{.operation_count = 1,
                            .late_operation_count = is_late ? 1U : 0U,
                            .trade_count = IsTrade(kind) ? 1U : 0U,
                            .late_trade_count = IsTrade(kind) && is_late ? 1U : 0U,
-                           .max_latency_us = static_cast<uint64_t>(latency.count())};
+                           .max_latency_us = latency_us,
+                           .max_single_key_latency_us = IsTrade(kind) ? 0 : latency_us};
   progress_.Merge(sample);
   if (is_committed) {
     ++progress_.committed_count;

@@ -50,6 +50,12 @@ TimelineBin SumBins(const std::vector<TimelineBin>& timeline, size_t begin, size
   return total;
 }
 
+// A contended trade can take seconds without any fault, so trades only count if nothing else ran.
+double ComputeOutageMs(const TimelineBin& total) {
+  const bool has_only_trades = total.trade_count == total.operation_count;
+  return Divide(has_only_trades ? total.max_latency_us : total.max_single_key_latency_us, 1000);
+}
+
 // A fault is charged with every operation intended from its bin until the next fault's bin.
 Json DescribeFaults(const RunResult& run) {
   const auto get_bin_index = [&run](size_t fault_index) {
@@ -64,7 +70,8 @@ Json DescribeFaults(const RunResult& run) {
     faults.push_back({{"kind", fault.kind},
                       {"node", fault.node},
                       {"start_s", Divide(fault.start_ms, 1000)},
-                      {"outage_ms", Divide(total.max_latency_us, 1000)},
+                      {"outage_ms", ComputeOutageMs(total)},
+                      {"max_latency_ms", Divide(total.max_latency_us, 1000)},
                       {"late_trade_count", total.late_trade_count}});
   }
   return faults;
@@ -74,14 +81,14 @@ Json DescribeFaults(const RunResult& run) {
 // that something other than the benchmark injected.
 Json DescribeStalls(const std::vector<TimelineBin>& timeline) {
   Json stalls = Json::array();
-  const double bin_seconds = ToSeconds(kTimelineBinWidth);
   for (size_t begin = 0; begin < timeline.size(); ++begin) {
     size_t end = begin;
     while (end < timeline.size() && timeline[end].late_operation_count > 0) ++end;
     if (end == begin) continue;
     const TimelineBin total = SumBins(timeline, begin, end);
-    stalls.push_back({{"start_s", static_cast<double>(begin) * bin_seconds},
-                      {"duration_s", static_cast<double>(end - begin) * bin_seconds},
+    stalls.push_back({{"start_s", ToSeconds(kTimelineBinWidth * begin)},
+                      {"duration_s", ToSeconds(kTimelineBinWidth * (end - begin))},
+                      {"outage_ms", ComputeOutageMs(total)},
                       {"max_latency_ms", Divide(total.max_latency_us, 1000)},
                       {"late_trade_count", total.late_trade_count}});
     begin = end;
@@ -97,6 +104,7 @@ Json DescribeTimeline(const std::vector<TimelineBin>& timeline) {
     columns["trade_count"].push_back(bin.trade_count);
     columns["late_trade_count"].push_back(bin.late_trade_count);
     columns["max_latency_ms"].push_back(Divide(bin.max_latency_us, 1000));
+    columns["max_single_key_latency_ms"].push_back(Divide(bin.max_single_key_latency_us, 1000));
     columns["committed_count"].push_back(bin.committed_count);
   }
   return columns;

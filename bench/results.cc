@@ -48,6 +48,7 @@ void TimelineBin::Merge(const TimelineBin& other) {
   trade_count += other.trade_count;
   late_trade_count += other.late_trade_count;
   max_latency_us = std::max(max_latency_us, other.max_latency_us);
+  max_single_key_latency_us = std::max(max_single_key_latency_us, other.max_single_key_latency_us);
   committed_count += other.committed_count;
 }
 

@@ -46,10 +46,11 @@ struct TimelineBin {
   uint64_t trade_count = 0;
   uint64_t late_trade_count = 0;
   uint64_t max_latency_us = 0;
+  uint64_t max_single_key_latency_us = 0;  // Unlike trades, these never wait for contention.
   // By completion time.
   uint64_t committed_count = 0;
   PAIRKV_FIELDS(operation_count, late_operation_count, trade_count, late_trade_count,
-                max_latency_us, committed_count)
+                max_latency_us, max_single_key_latency_us, committed_count)
 
   void Merge(const TimelineBin& other);
 };

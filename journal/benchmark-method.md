@@ -51,6 +51,13 @@ Throughput counts by completion time: by intended time, a backlog that drains af
 be credited to it. The generator reads the real clock, since the event loop's cached time would hide
 its own lag.
 
+## A fault's outage
+The first definition was the worst latency of any operation between one fault and the next. The
+first full run showed it to be wrong: it gave 2,565 ms for a kill after which the controller had
+every bucket serving in 834 ms, and no read or write of the whole run took more than 946 ms. The
+rest was one versioned trade losing its version checks until its timeout. The outage now counts reads
+and plain writes only.
+
 ## What the audit cannot see
 Conservation misses a trade that is lost or applied twice as a whole. Each versioned record
 therefore counts its trades, and the sum must lie between the committed writes and those plus the

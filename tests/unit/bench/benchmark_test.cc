@@ -145,9 +145,17 @@ TEST(ReportTest, ChargesEachFaultWithTheBinsUntilTheNextOne) {
   result.run.process_indexes = {0};
   RunResult& run = result.run.value;
   run.timeline.resize(30);
-  run.timeline[10] = {.late_operation_count = 9, .late_trade_count = 5, .max_latency_us = 400'000};
-  run.timeline[11] = {.late_operation_count = 4, .late_trade_count = 2, .max_latency_us = 300'000};
-  run.timeline[21] = {.late_operation_count = 1, .late_trade_count = 1, .max_latency_us = 900'000};
+  const auto make_bin = [](uint64_t late_count, uint64_t outage_us) {
+    return TimelineBin{.operation_count = 20,
+                       .late_operation_count = late_count,
+                       .trade_count = 10,
+                       .late_trade_count = late_count,
+                       .max_latency_us = 2'000'000,
+                       .max_single_key_latency_us = outage_us};
+  };
+  run.timeline[10] = make_bin(5, 400'000);
+  run.timeline[11] = make_bin(2, 300'000);
+  run.timeline[21] = make_bin(1, 900'000);
   run.faults = {{"kill", 1, 1050}, {"pause", 2, 2000}};
   const Json report = BuildReport(result)["run"];
   EXPECT_EQ(report["faults"][0]["outage_ms"], 400);
