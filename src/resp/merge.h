@@ -21,6 +21,7 @@ class MergeGroup {
   bool TryAdd(const Plan& plan);
   // False if running the plans one after another takes no more round trips.
   bool IsWorthwhile() const { return plans_.size() > (spans_buckets_ ? 2 : 1); }
+  bool has_writes() const { return has_writes_; }
   std::vector<Operation> CopyOperations() const;
 
  private:

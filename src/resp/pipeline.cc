@@ -14,6 +14,8 @@ constexpr size_t kMaxEntryCount = 1024;
 constexpr size_t kMaxBufferedBytes = size_t{16} << 20U;
 constexpr size_t kMaxRunningCount = 256;
 constexpr Duration kLateTaskTimeout = std::chrono::milliseconds(300);
+// Leaves time to read the healthy keys separately when one bucket of a merged read is stalled.
+constexpr Duration kMergedReadTimeout = std::chrono::milliseconds(200);
 constexpr Duration kMinTimeout = std::chrono::milliseconds(20);
 // The time to read the input that has waited in the socket behind a full pipeline.
 constexpr Duration kBacklogDrainTime = std::chrono::milliseconds(150);
@@ -144,6 +146,8 @@ bool Pipeline::StartMerged(Entry& first, Duration timeout) {
     candidate = FindMergeCandidate(first, position);
   }
   if (!group.IsWorthwhile()) return false;
+  // Writes keep the full timeout, because giving up on them leaves their outcome unknown.
+  if (!group.has_writes()) timeout = std::min(timeout, kMergedReadTimeout);
   Execute(std::move(batch), group.CopyOperations(),
           {.retry_conflicts = false, .timeout = timeout, .single_attempt = true});
   return true;
@@ -211,7 +215,8 @@ void Pipeline::HandleResult(const Batch& batch, const Result& result) {
 
 void Pipeline::SplitBatch(const Batch& batch, const Result& result) {
   server_.runtime.counters().Increment("resp_merge_splits");
-  merge_limit_ = batch.size() / 2;
+  // Finding an unavailable bucket by halving would cost a timeout for each step.
+  merge_limit_ = result.outcome == Outcome::kUnavailable ? 1 : batch.size() / 2;
   const bool has_failed_index =
       result.outcome == Outcome::kInvalid || result.outcome == Outcome::kCheckFailed;
   size_t operation_begin = 0;

@@ -29,7 +29,7 @@ struct RespOptions {
   // turn it on if every client multiplexes unrelated requests. See journal/resp-front-end.md.
   bool order_by_key = false;
   // The most pipelined commands that run as one transaction; 1 disables merging.
-  size_t max_merged_command_count = 256;
+  size_t max_merged_command_count = 1024;
   // Also merges reads with writes in other buckets, which speeds up mixed pipelines. Off because
   // the keys read are then locked, so a TXN.NORETRY writer can conflict with a mere reader; turn
   // it on if all writers retry. See journal/resp-front-end.md.

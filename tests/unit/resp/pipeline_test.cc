@@ -5,10 +5,28 @@
 namespace pairkv::resp {
 namespace {
 
-using PipelineTest = ServerTest;
 using testing::HasSubstr;
 using testing::MatchesRegex;
 using testing::StartsWith;
+
+class PipelineTest : public ServerTest {
+ protected:
+  // Calls on `stalled_key` fail at their timeout, and all others commit at once.
+  void ServeCallsExceptOnKey(std::string_view stalled_key, Duration duration) {
+    const Time end = simulation_.now() + duration;
+    while (simulation_.RunUntil([&] { return !core_.calls.empty(); }, end - simulation_.now())) {
+      MockClientCore::Call& call = core_.calls.front();
+      const bool is_stalled =
+          std::any_of(call.operations.begin(), call.operations.end(),
+                      [&](const Operation& operation) { return operation.key == stalled_key; });
+      Result result{.outcome = is_stalled ? Outcome::kUnavailable : Outcome::kCommitted};
+      result.results.resize(call.operations.size());
+      server_process_.Schedule(is_stalled ? call.options.timeout : Duration(),
+                               [done = std::move(call.done), result]() mutable { done(result); });
+      core_.calls.pop_front();
+    }
+  }
+};
 
 TEST_F(PipelineTest, MergesRunsOfWritesAndOfReadsSeparately) {
   EXPECT_EQ(Send("INCR a\r\nPING\r\nINCR b\r\nINCR c\r\nGET a\r\nGET d\r\nGET e\r\nGET f\r\n"), "");
@@ -62,16 +80,22 @@ TEST_F(PipelineTest, EveryReplyOfADeepPipelineArrivesWithinThreeSecondsOfAnOutag
   constexpr int kCommandCount = 20'000;
   std::string commands;
   for (int index = 0; index < kCommandCount; ++index) commands += "INCR a\r\n";
-  const Time deadline = simulation_.now() + std::chrono::seconds(3);
   client_->connection->GetOutput().Append(commands);
-  while (simulation_.RunUntil([&] { return !core_.calls.empty(); }, deadline - simulation_.now())) {
-    MockClientCore::Call& call = core_.calls[0];
-    server_process_.Schedule(call.options.timeout, [done = std::move(call.done)]() mutable {
-      done({.outcome = Outcome::kUnavailable});
-    });
-    core_.calls.clear();
-  }
+  ServeCallsExceptOnKey("a", std::chrono::seconds(3));
   EXPECT_EQ(std::count(client_->received.begin(), client_->received.end(), '\n'), kCommandCount);
+}
+
+TEST_F(PipelineTest, AStalledBucketDoesNotFailTheReadsBeforeIt) {
+  std::string commands;
+  std::string expected_replies;
+  for (int index = 0; index < 40; ++index) {
+    commands += fmt::format("GET key{}\r\n", index);
+    expected_replies += "$-1\r\n";
+  }
+  for (int index = 0; index < 200; ++index) commands += "GET stalled\r\n";
+  client_->connection->GetOutput().Append(commands);
+  ServeCallsExceptOnKey("stalled", std::chrono::seconds(3));
+  EXPECT_THAT(client_->received, StartsWith(expected_replies + "-TRYAGAIN "));
 }
 
 TEST_F(PipelineTest, ALongHealthyPipelineIsNotRefused) {
