@@ -53,6 +53,10 @@ void Rebalancer::ReserveSlots(NodeId source, NodeId target) {
 }
 
 void Rebalancer::PlanMoves(StartMove start_move) {
+  allows_any_new_pair_ =
+      is_idle_ && std::none_of(view_.nodes.begin(), view_.nodes.end(), [](const NodeView& node) {
+        return node.incarnation != 0 && !node.is_usable && !node.is_removed;
+      });
   std::vector<NodeId> draining_nodes;
   for (NodeId node = 0; node < view_.GetNodeLimit(); ++node) {
     if (view_.nodes[node].is_draining) draining_nodes.push_back(node);
@@ -166,7 +170,7 @@ std::optional<Move> Rebalancer::FindCopyMove(NodeId receiver) const {
   for (const auto& entry : sources) {
     if (const std::optional<Move> move = FindCopyMoveFrom(entry.second, receiver)) return move;
   }
-  return !is_underloaded && is_idle_ ? FindNewPairMove(receiver) : std::nullopt;
+  return !is_underloaded && allows_any_new_pair_ ? FindNewPairMove(receiver) : std::nullopt;
 }
 
 // Tries the nodes with the fewest partners first. For a node that returns, those are the ones

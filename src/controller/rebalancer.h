@@ -55,7 +55,8 @@ class Rebalancer {
   uint32_t partner_count_;
   std::vector<NodeId> receivers_;  // Stable and not draining.
   std::vector<uint32_t> used_slots_;
-  bool is_idle_ = true;  // No slot is in use.
+  bool is_idle_ = true;               // No slot is in use.
+  bool allows_any_new_pair_ = false;  // The pass began with no slot in use and no node down.
   uint32_t new_pair_count_ = 0;
   uint32_t slot_count_ = 0;
   uint32_t mean_copy_count_ = 0;
