@@ -43,7 +43,9 @@ struct ClientCoreOptions {
   size_t max_pending_calls = 16'384;
   // The most requests in flight to one (primary, backup) pair; further ones queue in the client.
   size_t max_requests_per_pair = 256;
-  // While a responsive pair's queue is older than this, new calls to it fail at once.
+  // While a responsive pair's queue is older than this, new calls to it fail at once; and its
+  // window shrinks while round trips take twice this. About 10 ms keeps admitted calls fast under
+  // overload, but refuses bulk loads and bursts. See journal/route-discovery.md.
   Duration max_queue_delay = std::chrono::milliseconds(250);
   // Connects to every node as soon as the map names it, instead of on first use. It saves each
   // first request a handshake, and is off because an idle client would hold a socket on every

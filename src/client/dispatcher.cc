@@ -55,7 +55,7 @@ bool Dispatcher::IsOverloaded(BucketId bucket) {
   const Time now = runtime_.GetTime();
   // Calls to a silent pair keep queueing: a failover will serve them.
   return now - queue->waiting.front()->event_time_ > options_.max_queue_delay &&
-         queue->window.GetSilence(now) < options_.max_queue_delay / 2;
+         queue->window.GetSilence(now) < std::max(kSuspectSilence, options_.max_queue_delay / 2);
 }
 
 bool Dispatcher::IsSuspect(BucketId bucket) {
@@ -106,7 +106,9 @@ void Dispatcher::OnReply(NodeLink& link, const Reply& reply) {
   const Duration sample =
       std::clamp(now - request.event_time_, kMinRoundTripSample, kMaxRoundTripSample);
   round_trip_ += (sample - round_trip_) / 16;
-  queue.window.RecordReply(request.event_time_, now, reply.code == ReplyCode::kOverloaded);
+  const bool is_congested = reply.code == ReplyCode::kOverloaded ||
+                            now - request.event_time_ > 2 * options_.max_queue_delay;
+  queue.window.RecordReply(request.event_time_, now, is_congested);
   if (reply.code == ReplyCode::kWrongRoute) [[unlikely]] {
     HandleWrongRoute(request, reply);
   } else {

@@ -28,9 +28,9 @@ class PairWindow {
   void Release() { --in_flight_count_; }
 
   // Halves the window, at most once per round trip, if the pair is congested; else adds one.
-  void RecordReply(Time send_time, Time now, bool is_overloaded) {
+  void RecordReply(Time send_time, Time now, bool is_congested) {
     last_progress_time_ = now;
-    if (!is_overloaded && now - send_time < kCongestedRoundTrip) {
+    if (!is_congested) {
       size_ = std::min(size_ + 1, max_size_);
     } else if (send_time >= last_decrease_time_) {
       size_ = std::max(size_ / 2, std::min(kMinSize, max_size_));
@@ -39,7 +39,6 @@ class PairWindow {
   }
 
  private:
-  static constexpr Duration kCongestedRoundTrip = std::chrono::milliseconds(500);
   static constexpr size_t kMinSize = 4;
 
   const size_t max_size_;

@@ -169,6 +169,9 @@ absl::Status ValidateOptions(const ClientOptions& options) {
   if (options.token_retention.count() <= 0 || options.token_retention > std::chrono::years(1)) {
     return absl::InvalidArgumentError("token_retention must be between 1 ms and 1 year");
   }
+  if (options.max_queue_delay.count() <= 0 || options.max_queue_delay > std::chrono::hours(24)) {
+    return absl::InvalidArgumentError("max_queue_delay must be between 1 ms and 24 hours");
+  }
   if (options.max_pending_calls == 0) return absl::InvalidArgumentError("max_pending_calls is 0");
   return absl::OkStatus();
 }
@@ -183,6 +186,7 @@ absl::StatusOr<std::unique_ptr<Client>> CreateClient(const ClientOptions& option
                                                  .timeout = options.timeout,
                                                  .token_retention = options.token_retention,
                                                  .max_pending_calls = options.max_pending_calls,
+                                                 .max_queue_delay = options.max_queue_delay,
                                                  .connect_eagerly = options.connect_eagerly});
   if (!status.ok()) return status;
   return client;
