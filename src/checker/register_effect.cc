@@ -126,7 +126,8 @@ class EffectBuilder {
       if (is_conditional || (access.flags & kReturnPrevious) != 0) ObservePrevious(access);
       if (is_conditional && access.result->number == 0) return;
     }
-    effect_.is_conditional |= is_conditional && !access.result;
+    // A set that certainly happened replaces whatever an earlier delete left uncertain.
+    effect_.is_conditional = is_conditional && !access.result;
     effect_.sets_expiry |= access.number != 0;
     Replace({true, GetVersion(access), access.value});
   }
