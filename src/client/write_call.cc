@@ -64,6 +64,7 @@ bool WriteCall::IsEvictable() const {
 void WriteCall::OnReply(const Reply& reply) {
   switch (phase_) {
     case Phase::kProbe:
+      if (reply.code != ReplyCode::kOk) waited_indexes_.clear();
       return SendProbeOrAttempt();
     case Phase::kExecute:
       return HandleExecuteReply(reply);
@@ -138,6 +139,10 @@ void WriteCall::SendAuxiliaryRequest() {
 
 void WriteCall::HandleExecuteReply(const Reply& reply) {
   has_conflicted_ = reply.code == ReplyCode::kConflict;
+  if (reply.code > ReplyCode::kInvalid) {
+    has_aborted_attempt_ = true;
+    waited_indexes_.clear();
+  }
   switch (reply.code) {
     case ReplyCode::kOk:
       return FinishCommitted(reply.body);
@@ -178,6 +183,13 @@ void WriteCall::HandleConflict(const Reply& reply) {
   conflict_index_ = ToUserIndex(reply.failed_index);
   RecordFailureHeat(reply, conflict_index_);
   if (!options_.retry_conflicts) {
+    // The lock may belong to an aborted attempt of this call. A read outlasts such a lock.
+    if (has_aborted_attempt_ && waited_indexes_.insert(reply.failed_index).second) {
+      context().runtime.counters().Increment("client_own_lock_waits");
+      has_conflicted_ = false;
+      probe_keys_.push_back(GetKeyAt(reply.failed_index));
+      return ScheduleRetry(Duration::zero());
+    }
     return FinishFailed({.outcome = Outcome::kConflict, .failed_index = conflict_index_});
   }
   const BackoffPolicy policy = context().options.backoff_policy;

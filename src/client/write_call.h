@@ -3,6 +3,7 @@
 #define PAIRKV_CLIENT_WRITE_CALL_H_
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -59,6 +60,8 @@ class WriteCall final : public TransactionCall, private BucketRequest::Handler {
   std::string auxiliary_body_;                // Of the probe, resolve or seal request.
   std::vector<std::string_view> probe_keys_;  // Still to be read before the next attempt.
   bool has_conflicted_ = false;               // The last attempt's reply was kConflict.
+  bool has_aborted_attempt_ = false;          // One whose participants may still hold locks.
+  std::set<uint32_t> waited_indexes_;         // Operations whose keys were read since then.
   uint32_t conflict_count_ = 0;
   size_t conflict_index_ = 0;
 };
