@@ -48,6 +48,8 @@ class NodeLink final : private Channel::Handler {
   void Send(const Request& request) { channel_->Send(request); }
   // Asks for the changes after the map's version, connecting first if needed.
   void RequestMap(bool wait_for_change);
+  // Only connects if the link is not open; the caller repeats the report.
+  void ReportStall(BucketId bucket) { is_open() ? channel_->Send(StallReport{bucket}) : Connect(); }
 
  private:
   void OnOpen(Channel& channel) override;

@@ -91,6 +91,9 @@ void RouteTracker::WatchForChange(BucketId bucket) {
   if (!has_open_poll || other == nullptr) {
     if (NodeLink* backup = links_.GetLink(route.backup.node)) PollNode(*backup);
   }
+  if (has_open_poll && route.is_active) {
+    if (NodeLink* backup = links_.GetLink(route.backup.node)) backup->ReportStall(bucket);
+  }
   if (other == nullptr) {
     if (NodeLink* primary = links_.GetLink(route.primary.node)) PollNode(*primary);
   }

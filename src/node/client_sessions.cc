@@ -32,6 +32,10 @@ bool ClientSessions::Session::OnMessage(Channel& channel, MessageType type,
       return !IsBacklogged() &&
              DecodeAndHandle<MapRequest>(
                  payload, [&](const MapRequest& request) { owner_.OnMapRequest(id_, request); });
+    case MessageType::kStallReport:
+      return DecodeAndHandle<StallReport>(payload, [&](const StallReport& report) {
+        owner_.handler_.OnStallReport(report.bucket);
+      });
     case MessageType::kStatusRequest:
       if (channel.role() < Role::kAdmin || IsBacklogged()) return false;
       channel.Send(owner_.handler_.GetStatus());

@@ -16,6 +16,7 @@ class ClientSessions final : public Responder {
    public:
     virtual ~Handler() = default;
     virtual void OnRequest(const Caller& caller, const Request& request) = 0;
+    virtual void OnStallReport(BucketId bucket) = 0;
     virtual NodeStatus GetStatus() = 0;
   };
 

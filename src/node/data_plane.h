@@ -39,6 +39,7 @@ class DataPlane final : private PeerNetwork::Handler,
   void OnRequest(const Caller& caller, const Request& request) override {
     executor_.Execute(caller, request);
   }
+  void OnStallReport(BucketId bucket) override { backup_.OnStallReport(bucket); }
   NodeStatus GetStatus() override { return get_status_(); }
 
   NodeContext& context_;

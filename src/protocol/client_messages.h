@@ -142,6 +142,13 @@ struct MapReply {
   PAIRKV_FIELDS(node_time_ms, delta)
 };
 
+// To the backup of a bucket whose primary leaves a request unanswered. It has no reply.
+struct StallReport {
+  static constexpr MessageType kType = MessageType::kStallReport;
+  BucketId bucket = 0;
+  PAIRKV_FIELDS(bucket)
+};
+
 // Needs Role::kAdmin.
 struct StatusRequest {
   static constexpr MessageType kType = MessageType::kStatusRequest;

@@ -17,6 +17,7 @@ enum class MessageType : uint8_t {
   kMapReply = 13,
   kStatusRequest = 14,
   kStatusReply = 15,
+  kStallReport = 16,
   // replication/messages.h
   kBatch = 20,
   kBatchAck = 21,

@@ -19,6 +19,8 @@ class Backup {
   // The primary sends its unacknowledged batches again.
   void OnPeerReset(NodeId peer) { pending_acks_.erase(peer); }
   void OnDurable();
+  // A backup awaits nothing from its primary, so only a client can tell that it should be sending.
+  void OnStallReport(BucketId bucket);
 
  private:
   struct PendingAck {
@@ -32,6 +34,7 @@ class Backup {
   NodeContext& context_;
   PeerNetwork& peers_;
   std::map<NodeId, std::deque<PendingAck>> pending_acks_;
+  std::map<NodeId, Time> quiet_start_times_;  // Of the last batch from, or report on, a primary.
 };
 
 }  // namespace pairkv

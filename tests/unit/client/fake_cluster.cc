@@ -61,6 +61,7 @@ bool FakeNode::OnMessage(Channel& channel, MessageType type, std::string_view pa
                          request.bucket, request.epoch, std::string(request.body)});
     return true;
   }
+  if (type == StallReport::kType) return true;
   MapRequest request;
   PAIRKV_CHECK(type == MapRequest::kType && Decode(payload, request), "unexpected message");
   ++map_request_count_;
