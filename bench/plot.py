@@ -43,10 +43,10 @@ def draw_timeline(figure: Figure, run: Report) -> None:
     for column, label in [("operation_count", "offered"), ("committed_count", "committed")]:
         rate_axes.plot(times, [count / bin_ms for count in timeline[column]], label=label)
     rate_axes.set(ylabel="1,000 ops/s", ylim=(0, None))
-    rate_axes.legend(loc="lower right", ncols=2)
+    rate_axes.legend(ncols=2)
     latency_axes.plot(times, timeline["max_latency_ms"], label="all operations")
     latency_axes.plot(times, timeline["max_single_key_latency_ms"], label="reads and writes")
-    latency_axes.legend(loc="lower right", ncols=2)
+    latency_axes.legend(ncols=2)
     latency_axes.axhline(LATE_THRESHOLD_MS, color="gray", linestyle="--")
     latency_axes.set(ylabel="Worst latency (ms)", yscale="log")
     late_axes.plot(times, timeline["late_trade_count"])
