@@ -1,0 +1,97 @@
+# RESP front end: ordered pipelines that are still fast
+
+## Problem
+
+Pipelined commands must take effect in order, also as other clients see them, but their keys are in
+different buckets. Running one at a time costs a synced round trip per write: about 900 `SET`/s
+for one connection, however deep its pipeline.
+
+## Options
+
+| Option | Keeps order? | Verdict |
+| --- | --- | --- |
+| Serial: one command at a time | Yes | The fallback (`--max-merged-commands 1`) |
+| Send everything concurrently | No: `SET data; SET flag` can become visible flag first | Not built |
+| Per-key ordering | Only on each key | Opt-in (`CLIENT ORDERING KEY`, `--order-by-key`) |
+| Merge runs of reads, and runs of writes, into one transaction each | Yes: one instant, operations in order | **Default** |
+| Also merge reads with writes | Yes | Off (`--merge-reads-with-writes`): it locks the keys read |
+
+Commands per second from `bench/resp_benchmark.py`, through one gateway to 4 nodes, with 100 B
+values and 100,000 keys. "1 x 16" is connections x pipeline depth. The merge limit was 256. Each
+cell is one run of about 2 s on a 32-core machine that other jobs kept at a load average of 19-31,
+so differences under 2x mean nothing.
+
+| Workload | Serial | Merged runs | Per-key ordering | Reads merged with writes |
+| --- | --- | --- | --- | --- |
+| `SET`, 1 x 16 | 727 | 4,173 | 5,188 | |
+| `SET`, 1 x 256 | 937 | 44,997 | 42,570 | |
+| `SET`, 50 x 16 | 28,482 | 149,337 | 79,172 | |
+| `GET`, 1 x 16 | 3,003 | 14,962 | 18,257 | |
+| `GET`, 1 x 256 | 2,909 | 120,797 | 90,139 | |
+| `GET`, 50 x 16 | 68,608 | 94,690 | 102,333 | |
+| `INCR` of one key, 1 x 256 | 1,219 | 56,209 | 100,421 | |
+| Random `GET`/`SET` mix, one endless pipeline | 1,257 | 1,332 | 60,685 | 62,230 |
+
+A wrong guess: I expected merging to lose at 50 x 16, because a two-phase commit writes more
+records than single writes do, and a multi-bucket read takes two passes. It lost on neither.
+
+A bulk load (`redis-cli --pipe`) has one group in flight, so the group size sets its rate. Two runs
+each: 13,864 and 15,763/s with a limit of 64; 49,912 and 49,923 with 256; 83,164 and 79,370 with
+1,024. The default is now 1,024, which is also the size of a connection's queue.
+
+## Rules for merging, and why
+
+- **A failure splits the group.** A merged call is a single attempt that applies wholly or not at
+  all. After an error the failing command runs alone; after a conflict the group size is halved,
+  and it grows by a quarter per success. 1,798 splits occurred in the whole "merged runs" column.
+- **Reads join writes only within one bucket, or on keys that the group already writes.** Otherwise
+  `GET a; SET b` would lock `a`, and another client's write of `a` could return false although no
+  two writes overlap. For the same reason a merged read never uses the client's locking fallback.
+- **`GETV` and `WATCH` never join writes.** In `SET k 1; GETV k; SET k 2` both writes would get one
+  version, and a later `CHECK k VERSION` would accept a stale value.
+- **Two commands in different buckets run serially.** Merged, they take two round trips too.
+- **`MULTI` blocks are not merged.** That would widen the lock sets of trades on hot keys.
+
+The costs: if a merged write ends `-UNKNOWN`, every write in it does, and a merged write holds its
+locks for a round trip, as `MSET` does.
+
+## The remaining gap: mixed pipelines
+
+With reads and writes alternating at random, runs average two commands and merging gains nothing.
+I considered reading before and after one merged write instead of locking. If the two reads differ,
+the writes have applied and the value at their commit point is unknown, so no correct reply exists.
+The 45x gain therefore needs either weaker ordering or read locks, and both are opt-in.
+
+## Replying within 3 s
+
+A fixed deadline from arrival refuses the tail of a long pipeline in a healthy cluster. A fresh
+timeout per command makes an outage last 2.5 s per queued command. So a command has 2.5 s from its
+arrival, and a late one still gets 300 ms until some call on the connection times out. From then on
+the queue is refused, and so is the input that waited in the socket behind it (for 150 ms). On real
+processes with both copies paused, 5,000 pipelined commands were answered within the bound. In a
+healthy cluster a pipeline may take longer than 3 s in total while its replies keep coming.
+
+A refused transaction with a `TXN.ID` gets `-UNKNOWN`, not `-TRYAGAIN`, since an earlier send of
+the token may have applied.
+
+## Against Valkey
+
+The default settings through a node's own RESP port, against one Valkey 9.1 with
+`appendfsync always` and no replica. The load average was 51-96, so this shows only orders of
+magnitude.
+
+| Workload | pairkv | Valkey |
+| --- | --- | --- |
+| Bulk load | 36,414 | 49,433 |
+| Mixed pipeline | 2,012 | 65,574 |
+| `SET`, 1 x 1 / 50 x 1 / 50 x 16 | 642 / 11,133 / 43,537 | 515 / 7,790 / 44,887 |
+| `GET`, 1 x 1 / 50 x 1 / 50 x 16 | 5,527 / 23,882 / 58,321 | 28,999 / 41,193 / 239,157 |
+| `GET`, 1 x 256 | 69,554 | 1,020,143 |
+| `MGET` / `MSET` of 10 keys, 50 x 1 | 5,639 / 3,884 | 27,376 / 4,978 |
+| `SET` / `GET` of 1 MB, 4 x 1 | 167 / 792 | 89 / 1,201 |
+
+Writes are comparable. Reads trail, because each goes to a primary, is confirmed by its backup, and
+is repeated if it spans buckets. A gateway saturated one core at 213,000 `GET`/s (50 x 16) with a
+flat profile: the largest entries were a kernel spin lock (11%), allocation (7%) and
+`Dispatcher::OnReply` (6%). With 16,384 buckets and 100,000 keys, `DBSIZE` took 87 ms and
+`redis-cli --scan` 3.3 s.
