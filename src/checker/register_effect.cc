@@ -95,6 +95,7 @@ class EffectBuilder {
       if (!effect_.after) Observe(GetObservedValue(check), Anomaly::kInternalRead);
       return;
     }
+    if (transaction_.is_unknown() && effect_.after) return;
     Observe(GetRequiredValue(check), Anomaly::kWrongCheckResult);
     if (GetVersion(check) != 0) Observe({true, GetVersion(check)}, Anomaly::kWrongCheckResult);
     if (check.code == OpCode::kCheckMin || check.code == OpCode::kCheckMax) {
@@ -115,8 +116,7 @@ class EffectBuilder {
         return AddIncrement(access);
       default:  // Anything else leaves a value that is not tracked.
         effect_.sets_expiry |= access.code == OpCode::kExpire;
-        effect_.is_conditional = true;
-        return Replace({.version = GetVersion(access)});
+        return Replace({.version = GetVersion(access)}, /*is_conditional=*/true);
     }
   }
 
@@ -126,10 +126,10 @@ class EffectBuilder {
       if (is_conditional || (access.flags & kReturnPrevious) != 0) ObservePrevious(access);
       if (is_conditional && access.result->number == 0) return;
     }
-    // A set that certainly happened replaces whatever an earlier delete left uncertain.
-    effect_.is_conditional = is_conditional && !access.result;
     effect_.sets_expiry |= access.number != 0;
-    Replace({true, GetVersion(access), access.value});
+    const bool may_be_skipped = is_conditional && !access.result;
+    Replace({true, GetVersion(access), may_be_skipped ? std::nullopt : access.value},
+            may_be_skipped);
   }
 
   void AddDelete(const Access& access) {
@@ -137,8 +137,7 @@ class EffectBuilder {
       ObservePrevious(access);
       if (!access.result->found) return;
     }
-    effect_.is_conditional |= effect_.before.found != true;
-    Replace({false});
+    Replace({false}, /*is_conditional=*/effect_.before.found != true);
   }
 
   void AddIncrement(const Access& access) {
@@ -152,7 +151,7 @@ class EffectBuilder {
       }
     }
     const std::optional<int64_t> earlier = effect_.after ? effect_.increment : 0;
-    Replace(sum);
+    Replace(sum, /*is_conditional=*/false);
     if (earlier) effect_.increment = *earlier + access.number;
   }
 
@@ -160,7 +159,8 @@ class EffectBuilder {
     Observe({write.result->found, 0, write.result->value}, Anomaly::kInternalRead);
   }
 
-  void Replace(const RegisterValue& value) {
+  void Replace(const RegisterValue& value, bool is_conditional) {
+    effect_.is_conditional = is_conditional;
     effect_.after = value;
     effect_.increment.reset();
   }

@@ -115,6 +115,13 @@ TEST_F(AnomalyTest, AbsentReadsAroundDeletes) {
   ExpectLastCallCauses(kDependencyCycle);
 }
 
+TEST_F(AnomalyTest, OnlyTheLastWriteOfATransactionIsVisible) {
+  Add(0, 1, {Set("x", "a", 1), Delete("x"), Set("x", "b", 1)});
+  Add(2, 3, {Get("x", "b", 1)});
+  Add(2, 3, {Get("x", "a", 1)});
+  ExpectLastCallCauses(kDivergentValues);
+}
+
 TEST_F(AnomalyTest, DeletedValueReturns) {
   Add(0, 1, {Set("x", "a", 1)});
   Add(2, 3, {Delete("x")});

@@ -88,10 +88,12 @@ bool HasSerialOrder(const std::vector<Call>& calls, const Store& store,
 // Without `is_ambiguous`, every outcome is known and nothing is deleted.
 std::vector<Step> GenerateSteps(std::mt19937_64& random, bool is_ambiguous, uint64_t version) {
   std::vector<Step> steps;
-  for (const std::string key : {"x", "y", "counter", "list:l"}) {
+  std::vector<std::string> keys = {"x", "y", "counter", "list:l"};
+  if (random() % 4 == 0) keys.insert(keys.end(), 3, keys[random() % keys.size()]);
+  for (const std::string& key : keys) {
     if (random() % 2 == 0) steps.push_back(GetAbsent(key));
     if (random() % 3 != 0) continue;
-    const std::string value = "v" + std::to_string(version) + " ";
+    const std::string value = std::to_string(version) + "." + std::to_string(steps.size()) + " ";
     if (key == "counter") {
       steps.push_back(Increment(key, static_cast<int64_t>(random() % 7) - 3));
     } else if (key == "list:l") {
