@@ -47,8 +47,25 @@ because a failover serves them well within the timeout. If they fill the call ta
 unsent ones are failed to make room.
 
 A fixed window does not bound the load of 1,000 clients, so it halves on `kOverloaded` or on a round
-trip above 500 ms. A lower threshold would also shrink it on a slow disk, where group commit needs
-many requests in flight.
+trip above twice `max_queue_delay`.
+
+Measured with 3 nodes and 8 clients, in alternating runs of 2 s, on a shared machine whose load
+average rose from 30 to 95 meanwhile. Each cell is thousands of operations a second: committed /
+committed within 100 ms. The offered load was 3 to 9 times the closed-loop rate.
+
+| Closed loop, 2,048 | Offered | `max_queue_delay` 250 ms | `max_queue_delay` 10 ms |
+| --- | --- | --- | --- |
+| 151 / 150 | 500 | 210 / 0 | not run |
+| 70 / 69 | 600 | 119 / 0 | 141 / 78 |
+| 82 / 81 | 600 | 152 / 0 | 92 / 4 |
+| 34 / 29 | 300 | 79 / 0 | 31 / 18 |
+| 42 / 38 | 300 | 87 / 0 | 38 / 14 |
+
+With the default, throughput does not collapse, but every call waits in a queue. With 10 ms some
+calls are fast, yet 98% of trades or more are still late or refused: a versioned trade needs several
+calls, and each can be refused. The default stays 250 ms, because a low value also refuses bulk
+loads and shrinks the window on a slow disk. The goal of 80% of peak goodput within 100 ms is not
+shown. The next step is to admit a trade's later calls ahead of new operations.
 
 ## Timers
 

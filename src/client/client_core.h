@@ -23,10 +23,15 @@ enum class HomePolicy : uint8_t {
 
 // The delay before a conflicting write is retried. See journal/conflict-backoff.md.
 enum class BackoffPolicy : uint8_t {
-  kRoundTrip,      // Uniform up to the observed round trip, doubling to a small multiple of it.
-  kNone,           // Retries in the next loop iteration.
-  kExponential,    // Uniform up to 1 ms, doubling to 128 ms.
-  kWaitForUnlock,  // Reads the conflicting key, which waits for its lock, then retries.
+  kRoundTrip,  // Uniform up to the observed round trip, doubling to 8 times that.
+  // Retries at once. Off: it causes up to 7 times the conflicts. For idle clusters only.
+  kNone,
+  // Uniform up to 1 ms, doubling to 128 ms. Off: slightly fewer conflicts, but old trades wait
+  // longest. For clients whose server load matters more than their worst latency.
+  kExponential,
+  // Reads the conflicting key, which waits for its lock. Off: no measured gain for the extra
+  // request. For locks that are held for many round trips.
+  kWaitForUnlock,
 };
 
 // One copy of the cluster map for several ClientCores of one Runtime and one cluster.
