@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "absl/strings/str_cat.h"
 #include "bench/data_set.h"
 #include "bench/pairkv_backend.h"
 #include "bench/run_phase.h"
@@ -83,8 +84,7 @@ void ExecuteAuditPhase(const BenchOptions& options, WorkerPool& pool, BenchResul
   if (status.ok()) {
     result.audit.process_indexes = {options.process_index};
   } else {
-    result.violations.Add(
-        fmt::format("the audit did not finish: {}", std::string(status.message())));
+    result.violations.Add(absl::StrCat("the audit did not finish: ", status.message()));
   }
   for (const auto& part : parts) {
     result.audit.value.Merge(part->audit());

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "absl/strings/str_cat.h"
 #include "bench/answer_checker.h"
 #include "bench/task_queue.h"
 #include "pairkv/client.h"
@@ -64,12 +65,12 @@ void DataSetPart::CompareCopies(Backend::StatusCallback done) {
           if (status.ok()) {
             ++audit_.equal_partition_count;
           } else if (absl::IsDataLoss(status)) {
-            violations_.Add(std::string(status.message()));
+            violations_.Add(absl::StrCat(status.message()));
           } else if (!absl::IsUnimplemented(status)) {
             task_done(absl::Status(
                 absl::IsPermissionDenied(status) ? status.code() : absl::StatusCode::kUnavailable,
-                fmt::format("cannot compare the copies of bucket {}: {}", partition,
-                            std::string(status.message()))));
+                absl::StrCat("cannot compare the copies of bucket ", partition, ": ",
+                             status.message())));
             return;
           }
           task_done(absl::OkStatus());

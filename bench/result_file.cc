@@ -5,6 +5,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "absl/strings/str_cat.h"
 #include "cluster/status_macros.h"
 #include "protocol/keys.h"
 
@@ -58,7 +59,7 @@ absl::StatusOr<BenchResult> MergeResultFiles(const std::vector<std::string>& pat
   for (size_t index = 1; index < paths.size(); ++index) {
     PAIRKV_TRY_VALUE(result, ReadResultFile(paths[index]));
     if (const absl::Status status = merged.Merge(result); !status.ok()) {
-      return absl::InvalidArgumentError(paths[index] + ": " + std::string(status.message()));
+      return absl::InvalidArgumentError(absl::StrCat(paths[index], ": ", status.message()));
     }
   }
   PAIRKV_TRY(CheckComplete("load", merged.load, merged));

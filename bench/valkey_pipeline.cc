@@ -1,6 +1,6 @@
 #include "bench/valkey_pipeline.h"
 
-#include <fmt/core.h>
+#include "absl/strings/str_cat.h"
 
 namespace pairkv::bench {
 namespace {
@@ -118,7 +118,7 @@ void ValkeyPipeline::CheckProgress() {
 }
 
 void ValkeyPipeline::OnClosed(const absl::Status& reason) {
-  error_ = fmt::format("Valkey at {}: {}", address_, std::string(reason.message()));
+  error_ = absl::StrCat("Valkey at ", address_, ": ", reason.message());
   connection_.reset();
   progress_timer_.Stop();
   FailCommands();
