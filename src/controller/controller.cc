@@ -51,6 +51,10 @@ class ControllerImpl final : public Controller,
 
   void OnStored() override { leader_->OnStored(); }
 
+  uint32_t CountNodeSessions() const override {
+    return static_cast<uint32_t>(sessions_.ListNodeSessions().size());
+  }
+
   // A standby keeps the sessions of the nodes idle, so that it can announce itself at once.
   void OnNodeSessionOpen(SessionId session) override {
     if (leader_) leader_->membership().Announce(session);

@@ -43,6 +43,7 @@ StateLog::StateLog(Runtime& runtime, std::unique_ptr<ConfigStore> store,
     : runtime_(runtime),
       options_(options),
       delegate_(delegate),
+      isolation_start_(runtime.GetTime()),
       takeover_timeout_(kMinTakeoverTimeout +
                         Duration(runtime.GenerateRandom() % kTakeoverJitter.count())),
       poll_timer_(runtime, [this] { Poll(); }),
@@ -75,6 +76,9 @@ void StateLog::Poll() {
 
 void StateLog::OnRead(const absl::StatusOr<std::vector<ConfigStore::Item>>& items) {
   const absl::Status status = items.ok() ? Follow(*items) : items.status();
+  if (!status.ok() || delegate_.CountNodeSessions() <= 2 * head_.leader_session_count()) {
+    isolation_start_ = runtime_.GetTime();
+  }
   if (!status.ok()) {
     LogProblem(status);
     // An outage of the store is no evidence against the leader.
@@ -128,7 +132,8 @@ absl::Status StateLog::Follow(const std::vector<ConfigStore::Item>& items) {
 bool StateLog::ShouldTakeOver() const {
   // A leader at this controller's own address is an earlier process, or an ambiguous takeover.
   return head_value_.empty() || head_.leader_address() == options_.advertise_address ||
-         runtime_.GetTime() - silence_start_ >= takeover_timeout_;
+         runtime_.GetTime() - silence_start_ >= takeover_timeout_ ||
+         runtime_.GetTime() - isolation_start_ >= 2 * takeover_timeout_;
 }
 
 void StateLog::TakeOver() {
@@ -140,6 +145,7 @@ void StateLog::TakeOver() {
   }
   head.set_sequence(head.sequence() + 1);
   head.set_leader_address(options_.advertise_address);
+  head.set_leader_session_count(delegate_.CountNodeSessions());
   if (head.terms_size() >= kMaxTermCount) head.mutable_terms()->DeleteSubrange(0, 1);
   control::Head::Term& term = *head.add_terms();
   term.set_id(runtime_.GenerateRandom());
@@ -187,6 +193,7 @@ void StateLog::Append(ClusterState& working_state) {
   PAIRKV_CHECK(CanAppend(), "sequence={}", head_.sequence());
   PendingSwap pending{head_, std::nullopt, {std::string(kHeadKey), head_value_}};
   pending.head.set_sequence(head_.sequence() + 1);
+  pending.head.set_leader_session_count(delegate_.CountNodeSessions());
   AdvanceCheckpoint(working_state, pending.head);
   if (working_state.HasChanges()) {
     pending.delta = working_state.TakeDelta();
@@ -230,7 +237,7 @@ void StateLog::OnSwapResult(const absl::StatusOr<bool>& result) {
     is_leader_ = false;
     pending_.reset();
     checkpoint_.reset();
-    silence_start_ = runtime_.GetTime();
+    silence_start_ = isolation_start_ = runtime_.GetTime();
     runtime_.counters().Increment("controller_depositions");
     poll_timer_.Start({});
     delegate_.OnDeposed();

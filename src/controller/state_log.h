@@ -23,6 +23,7 @@ class StateLog {
     virtual void OnDeposed() = 0;
     // The last Append is stored, and is part of state().
     virtual void OnStored() = 0;
+    virtual uint32_t CountNodeSessions() const = 0;
   };
 
   // `options` outlives the log.
@@ -75,6 +76,7 @@ class StateLog {
   std::string head_value_;  // Empty until a head has been read or written.
   Time head_time_{};        // When head_ last changed.
   Time silence_start_{};    // Since when reads have succeeded and returned no newer head.
+  Time isolation_start_{};  // Since when the leader has had under half of this standby's sessions.
   Duration takeover_timeout_;
   bool is_leader_ = false;
   std::optional<PendingSwap> pending_;

@@ -46,6 +46,20 @@ TEST(LeadershipTest, ResumedLeaderIsFenced) {
   EXPECT_EQ(cluster.GetMap().routes(), routes);
 }
 
+TEST(LeadershipTest, StandbyReplacesLeaderThatIsCutFromNodes) {
+  ModelCluster cluster;
+  const HostIndex leader_host =
+      cluster.controllers[*cluster.FindActiveController()].process->host();
+  for (const auto& entry : cluster.nodes) {
+    cluster.network.BlockPath(leader_host, entry.second->process.host());
+  }
+  cluster.KillNode(0);
+  EXPECT_LT(cluster.RunUntilEvacuated(0), 10s);
+  cluster.simulation.RunFor(20s);
+  EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 1);
+  EXPECT_EQ(cluster.GetControllerCounter("controller_takeovers"), 2);
+}
+
 TEST(LeadershipTest, NothingIsPushedWhileStoreIsUnavailable) {
   ModelCluster cluster;
   const MapVersion version = cluster.nodes[1]->map.version();

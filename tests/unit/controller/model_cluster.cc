@@ -189,14 +189,6 @@ ModelDisk ModelCluster::KillNode(NodeId node) {
   return entry.mapped()->disk;
 }
 
-void ModelCluster::SetPathBlocked(HostIndex sender, HostIndex receiver, bool is_blocked) {
-  if (is_blocked) {
-    network.BlockPath(sender, receiver);
-  } else {
-    network.UnblockPath(sender, receiver);
-  }
-}
-
 void ModelCluster::WriteAllBuckets() {
   for (const Route& route : GetMap().routes()) {
     const auto is_serving = [&](const Member& member) {

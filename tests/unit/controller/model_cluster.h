@@ -90,7 +90,6 @@ class ModelCluster {
   std::optional<size_t> FindActiveController() const;
   void StartNode(NodeId node, ModelDisk disk = {});
   ModelDisk KillNode(NodeId node);
-  void SetPathBlocked(HostIndex sender, HostIndex receiver, bool is_blocked);
 
   // Adds one acknowledged write to each bucket that both members serve.
   void WriteAllBuckets();
