@@ -87,3 +87,5 @@ Neither synced mode wins at both loads, so the script runs both; compare with th
 The budget is 12 us an operation (1,000,000 ops/s on 12 cores). Against Valkey it took 7.8 us at
 282,000 ops/s, including a trade's extra reads and the kernel's share. The profile was flat, with
 allocation first at 9%, so it was left alone.
+Against pairkv it took 12.6 us at 197,000 ops/s, including the client library, which is just over
+the budget. 1,000,000 ops/s has not been run.
