@@ -21,6 +21,7 @@ if(NOT PAIRKV_SANITIZER)
   # The sanitizers bring their own allocator.
   find_package(mimalloc REQUIRED)
   target_link_libraries(pairkv PRIVATE mimalloc)
+  target_compile_definitions(pairkv PRIVATE PAIRKV_MIMALLOC)
 endif()
 
 include(${PROJECT_SOURCE_DIR}/packaging/install.cmake)

@@ -104,6 +104,7 @@ void AddNodeCommand(CLI::App& app, int& exit_code) {
                "The log is not compacted below this size");
   AddByteCount(command, "--max-segment-bytes", node.log.max_segment_bytes,
                "The size of the largest log file");
+  command.add_option("--huge-pages", flags.use_huge_pages, "Ask for transparent huge pages");
   EventLoopOptions& loop = flags.server.loop;
   command
       .add_option_function<uint32_t>(

@@ -10,6 +10,10 @@
 #include "monitoring/metrics.h"
 #include "monitoring/status_page.h"
 
+#ifdef PAIRKV_MIMALLOC
+#include <mimalloc.h>
+#endif
+
 namespace pairkv {
 namespace {
 
@@ -23,6 +27,14 @@ absl::StatusOr<std::unique_ptr<EventLoop>> StartProcess(const std::string& name,
   PAIRKV_TRY_VALUE(loop, EventLoop::Create(options));
   loop->StopOnSignals();
   return std::move(loop);
+}
+
+// Affects the memory that the allocator maps from now on. Its first 32 MiB segment exists already
+// and keeps small pages, so a small node does not grow.
+void EnableHugePages() {
+#ifdef PAIRKV_MIMALLOC
+  mi_option_enable(mi_option_large_os_pages);
+#endif
 }
 
 absl::Status ServeUntilStopped(EventLoop& loop, HttpServer& http, const ServerFlags& flags) {
@@ -70,6 +82,7 @@ absl::StatusOr<FrontEnd> StartFrontEnd(EventLoop& loop, const FrontEndFlags& fla
 }  // namespace
 
 absl::Status RunNode(const NodeFlags& flags) {
+  if (flags.use_huge_pages) EnableHugePages();
   NodeOptions options = flags.node;
   PAIRKV_TRY_VALUE(credentials,
                    LoadCredentials(flags.server.security,

@@ -31,6 +31,7 @@ struct NodeFlags {
   NodeOptions node;
   FrontEndFlags front_end;
   std::string data_directory;
+  bool use_huge_pages = true;  // See journal/operations.md.
 };
 
 struct ControllerFlags {

@@ -55,7 +55,7 @@ absl::Status WriteTextFile(const std::filesystem::path& path, std::string_view t
 
 absl::StatusOr<std::vector<ContentLine>> ReadContentLines(const std::filesystem::path& path) {
   PAIRKV_TRY_VALUE(text, ReadTextFile(path));
-  absl::StrReplaceAll({{"\r\n", "\n"}, {"\r", "\n"}, {"\t", " "}}, &text);
+  absl::StrReplaceAll({{"\r\n", "\n"}, {"\r", "\n"}, {"\t", " "}, {"\u00A0", " "}}, &text);
   const std::vector<std::string> raw_lines = absl::StrSplit(text, '\n');
   std::vector<ContentLine> lines;
   for (size_t index = 0; index < raw_lines.size(); ++index) {
