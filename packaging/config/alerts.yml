@@ -20,6 +20,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "No controller is active, so no failure will be repaired. Check etcd."
+      - alert: PairkvControllerHalted
+        expr: max(pairkv_controller_halted) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "etcd has lost confirmed changes, so the controller repairs nothing."
       - alert: PairkvEvictionSuspended
         expr: max(pairkv_cluster_eviction_suspended) > 0
         for: 1m

@@ -31,7 +31,10 @@ struct NodeFlags {
   NodeOptions node;
   FrontEndFlags front_end;
   std::string data_directory;
-  bool use_huge_pages = true;  // See journal/operations.md.
+  // Saves TLB misses on a large data set. Off because the gain was within the noise of the
+  // measurement, and loading was slower. Turn it on where a benchmark on the target hardware shows
+  // a gain. See journal/operations.md.
+  bool use_huge_pages = false;
 };
 
 struct ControllerFlags {

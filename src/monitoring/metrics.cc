@@ -44,6 +44,8 @@ void AddNodeMetrics(const NodeStatus& status, MetricSet& metrics) {
 
 void AddControllerMetrics(bool is_active, const ClusterStatus& status, MetricSet& metrics) {
   metrics.Add("controller_active", "1 on the active controller", is_active ? 1 : 0);
+  metrics.Add("controller_halted", "1 if etcd has lost confirmed changes",
+              status.halt_reason.empty() ? 0 : 1);
   if (!is_active) return;
   for (const auto& [state, count] : {std::pair{"serving", status.serving_bucket_count},
                                      {"copying", status.copying_bucket_count},

@@ -49,6 +49,7 @@ Table BuildSummary(const StatusReport& report) {
   std::string controller = get("/active_controller");
   if (report["active_controller"].is_null()) controller = "none: no failure will be repaired";
   if (report["eviction_suspended"] == true) controller += " (evictions are suspended)";
+  if (report["health"] == "halted") controller += " has halted: " + get("/halt_reason");
   std::string oldest = "none";
   if (report["undecided_transactions"]["count"] != 0) {
     oldest = fmt::format("{} ms, on node {} ({} in all)", get("/undecided_transactions/oldest_ms"),
@@ -108,7 +109,8 @@ constexpr std::string_view kPageStart = R"(<!DOCTYPE html>
 :root { color-scheme: light dark; font: 15px/1.4 system-ui, sans-serif }
 body { margin: 1.5rem }
 h1 { margin: 0; padding: .5rem 1rem; border-radius: 6px; font-size: 1.3rem; color: #fff }
-.ok { background: #1a7f37 } .degraded { background: #9a6700 } .unavailable { background: #cf222e }
+.ok { background: #1a7f37 } .degraded { background: #9a6700 }
+.unavailable, .halted { background: #cf222e }
 h2 { margin: 1.5rem 0 .3rem; font-size: 1.05rem }
 table { border-collapse: collapse; font-variant-numeric: tabular-nums }
 th, td { padding: .2rem 1.5rem .2rem 0; border-bottom: 1px solid #8884; text-align: left }

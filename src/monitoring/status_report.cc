@@ -123,7 +123,10 @@ StatusReport BuildStatusReport(const ClusterStatus& cluster,
   const bool do_all_answer = std::all_of(node_statuses.begin(), node_statuses.end(),
                                          [](const auto& status) { return status.ok(); });
   const char* health = has_controller && do_all_answer ? "ok" : "degraded";
-  Json report = {{"health", do_all_serve ? health : "unavailable"},
+  if (!do_all_serve) health = "unavailable";
+  if (!cluster.halt_reason.empty()) health = "halted";
+  Json report = {{"health", health},
+                 {"halt_reason", cluster.halt_reason},
                  {"cluster_id", fmt::format("{:016x}", cluster.cluster_id)},
                  {"active_controller", has_controller ? Json(cluster.active_controller) : Json()},
                  {"map_version", cluster.map_version},

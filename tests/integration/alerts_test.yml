@@ -10,10 +10,11 @@ tests:
       - {series: pairkv_cluster_eviction_suspended, values: 0x10 1x10}
       - {series: pairkv_cluster_failovers_total, values: 7x10 8+1x10}
       - {series: pairkv_controller_active, values: 1x10 0x10}
+      - {series: pairkv_controller_halted, values: 0x10 1x10}
       - {series: pairkv_node_oldest_prepared_seconds, values: 0.01x10 60x10}
       - {series: pairkv_ready, values: 1x10 0x10}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 10m, exp_samples: []}
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{labels: "{}", value: 8}]
+        exp_samples: [{labels: "{}", value: 9}]

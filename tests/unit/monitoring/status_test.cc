@@ -40,6 +40,9 @@ TEST(StatusTest, HealthReflectsNodesControllersAndBuckets) {
   EXPECT_EQ(BuildStatusReport(cluster, {NodeStatus{}, NodeStatus{}})["health"], "degraded");
   cluster.serving_bucket_count = 7;
   EXPECT_EQ(BuildStatusReport(cluster, {NodeStatus{}, NodeStatus{}})["health"], "unavailable");
+  cluster.halt_reason = "the store is older than the nodes";
+  EXPECT_THAT(FormatStatusText(BuildStatusReport(cluster, {NodeStatus{}, NodeStatus{}})),
+              HasSubstr("has halted: the store is older"));
 }
 
 TEST(StatusTest, KeysAndLabelsStayText) {
