@@ -27,6 +27,8 @@ struct NodeView {
   bool is_draining = false;
   bool is_removed = false;
   uint32_t cut_link_count = 0;
+  // Any two primaries may share a transaction, so one end of each cut link should not be one.
+  bool is_demoted = false;
   // The copies of the current incarnation; null until it has reported to this controller.
   const CopyInventory* inventory = nullptr;
 
@@ -55,6 +57,9 @@ struct ClusterView {
   bool IsServing(const Route& route) const { return route.is_active && HasLiveMembers(route); }
   bool IsLinkCut(NodeId first, NodeId second) const {
     return !cut_links.empty() && cut_links.contains(MakeLink(first, second));
+  }
+  bool PrefersAsPrimary(NodeId preferred, NodeId other) const {
+    return nodes[other].is_demoted && !nodes[preferred].is_demoted;
   }
   // A node shares its host with itself, so it cannot pair with itself either.
   bool CanPair(NodeId source, NodeId target) const {

@@ -1,5 +1,7 @@
 #include "controller/failure_detector.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -22,7 +24,8 @@ constexpr Duration kDiskStallTimeout = 1s;
 // A node that was paused reports one long stall or silence; a real one is reported for longer.
 constexpr Duration kMinObservation = 150ms;
 constexpr int kLinkTimeoutFactor = 4;  // Times the probe timeout.
-constexpr Duration kCutLinkLifetime = 4s;
+constexpr Duration kMinCutLinkLifetime = 4s;
+constexpr Duration kMaxCutLinkLifetime = 16s;
 constexpr Duration kMinDownDuration = 200ms;
 constexpr Duration kStableDelay = 500ms;  // Doubles with each eviction that soon follows a return.
 constexpr Duration kFlapWindow = 10s;
@@ -58,7 +61,7 @@ void FailureDetector::RemoveNode(NodeId node) {
     return entry.first.first == node || entry.first.second == node;
   };
   absl::erase_if(complaints_, involves_node);
-  absl::erase_if(cut_links_, involves_node);
+  absl::erase_if(link_cuts_, involves_node);
 }
 
 void FailureDetector::OnConnected(NodeId node) {
@@ -305,8 +308,12 @@ void FailureDetector::UpdateCutLinks() {
   absl::erase_if(complaints_, [&](const auto& entry) {
     return now - entry.second.last_time > kReportLifetime + timeout;
   });
-  bool has_changed =
-      absl::erase_if(cut_links_, [now](const auto& entry) { return entry.second <= now; }) > 0;
+  bool has_changed = false;
+  for (auto& [link, cut] : link_cuts_) {
+    if (cut.expiry_time <= now) has_changed |= std::exchange(cut.is_current, false);
+  }
+  absl::erase_if(link_cuts_,
+                 [now](const auto& entry) { return now - entry.second.expiry_time > kFlapWindow; });
 
   // One isolated node has many reporters. If most nodes have, the cluster is overloaded.
   absl::btree_map<NodeId, int> reporter_counts;
@@ -327,21 +334,35 @@ void FailureDetector::UpdateCutLinks() {
       are_ends_healthy &= health.down_reason.empty() && IsResponsive(health) &&
                           !health.stall_time && now - health.state_time >= link_timeout;
     }
-    if (!are_ends_healthy) continue;
-    if (cut_links_.insert_or_assign(MakeLink(nodes.first, nodes.second), now + kCutLinkLifetime)
-            .second) {
-      runtime_.counters().Increment("controller_cut_links");
-      has_changed = true;
-    }
+    if (are_ends_healthy) has_changed |= MarkLinkCut(MakeLink(nodes.first, nodes.second));
   }
   if (has_changed) delegate_.OnHealthChange();
 }
 
+// An unused link cannot be seen to heal, so the mark expires; later each time that it is renewed.
+bool FailureDetector::MarkLinkCut(Link link) {
+  LinkCut& cut = link_cuts_[link];
+  const bool is_new = !std::exchange(cut.is_current, true);
+  if (is_new) {
+    cut.lifetime = std::clamp(2 * cut.lifetime, kMinCutLinkLifetime, kMaxCutLinkLifetime);
+    runtime_.counters().Increment("controller_cut_links");
+    spdlog::info("the link between nodes {} and {} is cut", link.first, link.second);
+  }
+  cut.expiry_time = runtime_.GetTime() + cut.lifetime;
+  return is_new;
+}
+
 void FailureDetector::DescribeHealth(ClusterView& view) const {
-  for (const auto& entry : cut_links_) {
+  for (const auto& entry : link_cuts_) {
+    if (!entry.second.is_current) continue;
     view.cut_links.insert(entry.first);
     ++view.nodes[entry.first.first].cut_link_count;
     ++view.nodes[entry.first.second].cut_link_count;
+  }
+  const auto rank = [&](NodeId node) { return std::pair(view.nodes[node].cut_link_count, node); };
+  for (const auto& [first, second] : view.cut_links) {
+    if (!view.nodes[first].is_usable || !view.nodes[second].is_usable) continue;
+    view.nodes[std::max(rank(first), rank(second)).second].is_demoted = true;
   }
   for (const auto& [node, health] : nodes_) {
     NodeView& info = view.nodes[node];

@@ -41,7 +41,7 @@ class FailureDetector {
   std::string_view GetDownReason(NodeId node) const;
   // True if `node` would be evicted but for the suspension of evictions.
   bool IsUnreachable(NodeId node) const;
-  // Fills in cut_links, and is_responsive, is_stable and cut_link_count of each node.
+  // Fills in cut_links, and is_responsive, is_stable, cut_link_count and is_demoted of each node.
   void DescribeHealth(ClusterView& view) const;
   bool is_eviction_suspended() const { return is_suspended_; }
 
@@ -71,6 +71,11 @@ class FailureDetector {
     Time last_time{};
     Duration silence{};
   };
+  struct LinkCut {
+    bool is_current = false;
+    Duration lifetime{};
+    Time expiry_time{};
+  };
   // A ping to a sample of the nodes, which tests that most of the cluster is healthy.
   struct Poll {
     Time start_time{};
@@ -90,13 +95,14 @@ class FailureDetector {
   void StartPoll();
   void SetDownReason(NodeHealth& health, std::string_view reason);
   void UpdateCutLinks();
+  bool MarkLinkCut(Link link);  // Returns false if it was marked already.
   Duration GetHeartbeatInterval() const;
 
   Runtime& runtime_;
   Delegate& delegate_;
   std::map<NodeId, NodeHealth> nodes_;
   absl::btree_map<std::pair<NodeId, NodeId>, Complaint> complaints_;  // By (suspect, reporter).
-  absl::btree_map<Link, Time> cut_links_;                             // With their expiry times.
+  absl::btree_map<Link, LinkCut> link_cuts_;
   ProbeTimeout probe_timeout_;
   std::optional<Poll> poll_;
   bool is_suspended_ = false;

@@ -58,7 +58,7 @@ void Planner::Plan(const ClusterView& view, Time now) {
   if (std::exchange(needs_full_scan_, false)) {
     is_balanced_ = false;
     for (const Route& route : state_.map().routes()) {
-      if (!view.IsServing(route) || HasMove(route) ||
+      if (!view.IsServing(route) || HasMove(route) || view.nodes[route.primary.node].is_demoted ||
           view.IsLinkCut(route.primary.node, route.backup.node)) {
         unsettled_.try_emplace(route.bucket);
       }
@@ -104,6 +104,10 @@ bool Planner::ReconcileBucket(const Pass& pass, BucketId bucket, Progress& progr
       CancelMove(route, progress);
     }
     return false;
+  }
+  if (route.is_active && view.PrefersAsPrimary(route.backup.node, route.primary.node)) {
+    counters_.Increment("controller_demotions");
+    StartEpoch(pass, route, {route.primary.node}, route.backup.node, route.backup.node, progress);
   }
   if (HasMove(route)) AdvanceMove(pass, route, progress);
   return route.is_active && !HasMove(route);
@@ -256,6 +260,8 @@ void Planner::StartEpoch(const Pass& pass, Route route, Source source, NodeId ta
                          NodeId primary, Progress& progress) {
   progress = {.start_time = pass.now,
               .attempt_count = route.is_active ? 1 : progress.attempt_count + 1};
+  if (pass.view.PrefersAsPrimary(source.node, target)) primary = source.node;
+  if (pass.view.PrefersAsPrimary(target, source.node)) primary = target;
   ++route.epoch;
   route.is_active = false;
   route.is_backup_source = primary == target;

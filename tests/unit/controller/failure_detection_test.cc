@@ -73,6 +73,9 @@ TEST(FailureDetectionTest, CutPairMovesToOtherPairs) {
   ASSERT_GT(CountSharedBuckets(cluster.GetMap(), 0, 1), 0);
   cluster.network.BlockPath(cluster.nodes[0]->process.host(), cluster.nodes[1]->process.host());
   EXPECT_LT(cluster.RunUntil([&] { return CountSharedBuckets(cluster.GetMap(), 0, 1) == 0; }), 1s);
+  cluster.simulation.RunFor(100ms);
+  EXPECT_EQ(cluster.GetStatus().nodes[1].primary_count, 0);
+  EXPECT_EQ(cluster.GetStatus().serving_bucket_count, 64);
   cluster.simulation.RunFor(20s);
   EXPECT_EQ(CountSharedBuckets(cluster.GetMap(), 0, 1), 0);
   EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 0);

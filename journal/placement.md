@@ -1,0 +1,66 @@
+# Placement
+
+## Problem
+
+Which nodes share buckets decides three things. More partners spread a failover's copying over more
+sources. Fewer partners give larger replication batches, and fewer pairs whose double failure stops
+a bucket. And with a fault every few seconds, whatever shape is chosen has to survive thousands of
+failovers and returns.
+
+## Options
+
+Only the last was built; the figures for the others are arithmetic.
+
+| Option | Verdict |
+| --- | --- |
+| Rendezvous hashing of each bucket | Every node pairs with about 110 of 200 others, and loads differ by about 8% (one standard deviation) |
+| Successors on a ring | Bounded partners, but a failover stays within about 32 neighbors, and an added node moves both copies of many buckets |
+| A stored ideal layout that buckets return to | No drift by construction, but it doubles the state, and updating it is the same graph problem |
+| **Greedy moves on the live pair graph** | No extra state; needs the rules below to stay bounded and to terminate |
+
+## Rules
+
+- A failover only uses existing pairs: the survivor copies to its least loaded partner. So it never
+  adds a pair, and the failed node's 16 partners are left with 15.
+- A node that returns pairs with the nodes that have the fewest partners, which are those 16. The
+  graph regains its shape without anything being remembered.
+- A balancing move lowers the sum of squared loads, so balancing terminates.
+- An added node must be able to pair with full nodes, so a node may exceed the limit by 2. A pair
+  whose ends both exceed the limit is emptied, smallest first.
+- A node has 1/32 of its buckets in flight. That is about 10 MB for both 164 buckets of 2 MB and
+  4,096 of 80 KB, although the controller knows no sizes.
+
+## What failed
+
+| Version | Effect | Fix |
+| --- | --- | --- |
+| Any node below the mean load and the partner limit forms a new pair | A failed node's partners paired with each other, and those pairs were emptied when it returned: 434 moves instead of about 170 (12 nodes, 4 partners) | Only a node below 3/4 of the mean does so while another is down: 192 moves |
+| No limit on new pairs per pass | The test that doubles 1,000 nodes took 3.6 s for 44 passes, which would delay failure detection | A heap instead of a sort, and 256 new pairs per pass: 2.4 s in 108 passes |
+| Nearly balanced nodes form a new pair only while nothing moves | The first move of a pass ended that condition, so the doubling did not finish in 500 passes | The condition is evaluated once per pass |
+| A holder counts as unchanged until it registers again | After a restart of the whole cluster, epochs started from dead processes, and 135 of 256 buckets were copied needlessly | A source must have registered with this controller, and moves wait 10 s for missing nodes: none copied |
+
+## Partner count
+
+The planner alone (`tests/unit/controller/placement_test.cc`), with 200 nodes and 16,384 buckets.
+The last three columns are after 60 random faults and returns.
+
+| Limit | Buckets per pair at first | Targets of one failover | Partners | Copies per node | Moves for the last return |
+| --- | --- | --- | --- | --- | --- |
+| 4 | 40-42 | 12 | 4-5 | 159-167 | 358 |
+| 8 | 20-22 | 51 | 8 | 161-165 | 161 |
+| 16 | 9-13 | 137 | 16 | 162-164 | 162 |
+| 32 | 4-7 | 139 | 32 | 161-164 | 161 |
+| 199 | 1 | 137 | 119-142 | 161-164 | 161 |
+
+At 16 the targets stop growing, and each source copies about 10 buckets. With 4 partners a return
+still moves about twice the minimum. The effect of the limit on throughput is not measured here.
+
+## Rebalancing time
+
+8 node processes with 358 MB each, idle, on a 32-core machine that other jobs kept at a load average
+of 60. One node was killed, wiped and restarted; one run each.
+
+| Buckets per node | Failover, from the verdict | Until balanced after the restart |
+| --- | --- | --- |
+| 164 | 519 ms | 2.6 s |
+| 4,096 | 402 ms | 2.5 s |
