@@ -20,17 +20,20 @@ class CheckedWorkload {
   void Start() { workload_->Start(); }
   checker::History& history() { return workload_->GetHistory(); }
 
-  // For a healed cluster: waits until it serves, stops the load, reads every key, waits for
-  // convergence, and checks the history. With `allows_lost_buckets`, a cluster that reports a lost
-  // bucket only needs a correct history.
+  // For a healed cluster: waits until it serves, stops the load, reads every key, checks the
+  // history, and waits for convergence. With `allows_lost_buckets` it skips the reads if a bucket
+  // is reported as lost, and forces the recovery of such buckets after the check of the history.
   absl::Status FinishAndCheck(const checker::CheckOptions& options = {},
                               bool allows_lost_buckets = false);
 
  private:
-  absl::Status CheckLiveness(bool allows_lost_buckets);
+  absl::Status FinishLoad(bool allows_lost_buckets);
+  absl::Status CheckHistory(const checker::CheckOptions& options);
+  absl::Status RecoverLostBuckets();
 
   SimCluster& cluster_;
   std::unique_ptr<Workload> workload_;
+  bool has_lost_buckets_ = false;
   bool has_stopped_ = false;
   bool has_final_reads_ = false;
 };

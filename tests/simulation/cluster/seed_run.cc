@@ -33,7 +33,8 @@ SimClusterOptions DrawClusterOptions(SimRandom& random, FaultProfile profile) {
   options.bucket_count = random.DrawElement<uint32_t>({2, 4, 8, 8, 16});
   options.partner_count = random.DrawElement<uint32_t>({2, 3, 16});
   options.client_timeout =
-      random.DrawElement<Duration>({milliseconds(300), milliseconds(1000), milliseconds(2500)});
+      random.DrawElement<Duration>({milliseconds(300), milliseconds(1000), milliseconds(2500),
+                                    milliseconds(2500), 2 * kResultRetention});
   options.log.min_segment_bytes = random.DrawElement<size_t>({16 << 10, 32 << 10});
   options.log.min_log_bytes = random.DrawElement<size_t>({64 << 10, 256 << 10});
   options.network.max_latency = random.DrawDuration(Duration(50), milliseconds(3));
@@ -44,14 +45,15 @@ SimClusterOptions DrawClusterOptions(SimRandom& random, FaultProfile profile) {
   return options;
 }
 
-WorkloadOptions DrawWorkloadOptions(SimRandom& random) {
+WorkloadOptions DrawWorkloadOptions(SimRandom& random, int64_t time_scale) {
   WorkloadOptions options;
   options.session_count = random.DrawInteger(4, 16);
   options.keys_per_kind = random.DrawInteger(2, 5);
   // Between 200 and 800 calls per second in total, if each call took no time.
   options.max_think_time = static_cast<int64_t>(options.session_count) *
                            random.DrawDuration(Duration(2500), milliseconds(10));
-  options.generation_period = random.DrawDuration(seconds(1), seconds(5));
+  options.max_think_time *= time_scale;
+  options.generation_period = time_scale * random.DrawDuration(seconds(1), seconds(5));
   return options;
 }
 
@@ -65,7 +67,9 @@ absl::Status RunCluster(Simulation& simulation) {
       options.bucket_count, options.network.max_latency.count(),
       options.storage.max_latency.count(), options.network.window_bytes);
   SimCluster cluster(simulation, options);
-  CheckedWorkload workload(cluster, DrawWorkloadOptions(random));
+  // A longer run with less load reaches the expiry of results and the controller's checkpoints.
+  const int64_t time_scale = random.DrawBool(0.1) ? 10 : 1;
+  CheckedWorkload workload(cluster, DrawWorkloadOptions(random, time_scale));
   FaultInjector injector(cluster, profile);
 
   const bool has_outage_bound = profile <= FaultProfile::kSingle;
@@ -77,8 +81,9 @@ absl::Status RunCluster(Simulation& simulation) {
   }
   workload.Start();
   injector.Start();
-  cluster.RunFor(profile == FaultProfile::kNone ? seconds(2)
-                                                : random.DrawDuration(seconds(3), seconds(14)));
+  const Duration duration =
+      profile == FaultProfile::kNone ? seconds(2) : random.DrawDuration(seconds(3), seconds(14));
+  cluster.RunFor(time_scale * duration);
   injector.HealCluster();
 
   // However long a call took, a conflict with its own earlier attempt is a false one.
