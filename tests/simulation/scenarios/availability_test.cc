@@ -115,5 +115,14 @@ TEST(AvailabilityScenario, Row15HealthyPairsServeWithoutTheControlPlane) {
   }
 }
 
+TEST(AvailabilityScenario, SilentPrimaryThatIsNobodysBackupIsReplacedWithinASecond) {
+  Scenario scenario(/*bucket_count=*/1);
+  scenario.Write("key", "before");
+  scenario.cluster().CutPower(scenario.GetPrimary("key").host);
+  EXPECT_EQ(scenario.Execute(1, {MakeSet("key", "after")}, {.timeout = seconds(1)}).outcome,
+            Outcome::kCommitted);
+  scenario.FinishAndCheck();
+}
+
 }  // namespace
 }  // namespace pairkv

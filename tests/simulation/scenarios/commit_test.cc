@@ -182,5 +182,32 @@ TEST(CommitScenario, Row12LostCommitMessageNeverShowsOldValues) {
   scenario.FinishAndCheck();
 }
 
+TEST(ResendScenario, ResendAfterTheResultExpiredIsUnknown) {
+  Scenario scenario;
+  const auto& first = scenario.StartCall(0, {MakeIncrement("counter")});
+  scenario.RunUntilFrame(MessageType::kReply, FrameAction::kDrop);
+  scenario.GetClient(0).process->Pause(/*freeze_clock=*/true);
+  scenario.cluster().RunFor(2 * kResultRetention);
+  scenario.GetClient(0).process->Resume();
+  EXPECT_EQ(scenario.WaitForResult(first).outcome, Outcome::kUnknown);
+  EXPECT_EQ(scenario.Read("counter"), "1");
+  scenario.FinishAndCheck();
+}
+
+TEST(ResendScenario, RetryDoesNotConflictWithItsOwnAbortedAttempt) {
+  Scenario scenario;
+  const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
+  const auto& trade = scenario.StartCall(0, MakeTrade(keys), {.retry_conflicts = false});
+  const auto vote = scenario.RunUntilFrame(MessageType::kVote, FrameAction::kDeliver);
+  // The participant does not learn of the new home, so it keeps the lock of the first attempt.
+  scenario.CutLinks(*vote.sender, scenario.cluster().controllers());
+  scenario.cluster().KillProgram(*vote.receiver);
+  scenario.cluster().RunFor(milliseconds(200));
+  scenario.HealCluster();
+  EXPECT_EQ(scenario.WaitForResult(trade).outcome, Outcome::kCommitted);
+  EXPECT_GT(scenario.GetClient(0).process->counters().Get("client_own_lock_waits"), 0);
+  scenario.FinishAndCheck();
+}
+
 }  // namespace
 }  // namespace pairkv
