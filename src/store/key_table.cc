@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <vector>
 
 #include "protocol/keys.h"
 
@@ -112,6 +113,14 @@ void KeyTable::EncodeImage(Encoder& encoder) const {
   // Records are scattered over the heap, so a second iterator loads them ahead of the first.
   constexpr int kPrefetchDistance = 8;
   encoder.Write(last_delete_version_, records_.size());
+  if (sorts_images) {
+    std::vector<std::pair<std::string_view, const Record*>> sorted;
+    sorted.reserve(records_.size());
+    for (const Record& record : records_) sorted.emplace_back(record.GetKey(), &record);
+    std::sort(sorted.begin(), sorted.end());
+    for (const auto& [key, record] : sorted) EncodeRecord(*record, encoder);
+    return;
+  }
   auto ahead = records_.begin();
   for (int step = 0; step < kPrefetchDistance && ahead != records_.end(); ++step) ++ahead;
   for (const Record& record : records_) {

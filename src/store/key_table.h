@@ -32,6 +32,11 @@ class KeyTable {
   using Records = absl::flat_hash_set<Record, KeyHash, KeyEqual>;
   using Expiries = absl::btree_set<std::pair<uint64_t, std::string>>;
 
+  // Makes images list their keys in order on this thread, so that equal tables give equal bytes.
+  // Off by default, because the order has no meaning and sorting slows every snapshot and copy.
+  // The simulator turns it on to replay exactly; see journal/simulator.md.
+  static inline thread_local bool sorts_images = false;
+
   // The order of iteration differs between processes.
   const Records& records() const { return records_; }
   const Expiries& expiries() const { return expiries_; }
