@@ -112,12 +112,22 @@ void AddClientOptions(CLI::App& group, BenchOptions& options) {
   AddChoice(group, "--home", options.client.home_policy,
             {{"hottest", HomePolicy::kHottestKey}, {"first", HomePolicy::kFirstKey}},
             "The key whose bucket coordinates a trade");
+  group.add_option("--reservations", options.uses_reservations,
+                   "Whether versioned trades take turns on a contended key");
   AddChoice(group, "--backoff", options.client.backoff_policy,
             {{"round-trip", BackoffPolicy::kRoundTrip},
              {"none", BackoffPolicy::kNone},
              {"exponential", BackoffPolicy::kExponential},
              {"wait-for-unlock", BackoffPolicy::kWaitForUnlock}},
             "The delay after a lock conflict");
+  group
+      .add_option_function<int>(
+          "--max-queue-delay-ms",
+          [&options](int delay_ms) {
+            options.client.max_queue_delay = std::chrono::milliseconds(delay_ms);
+          },
+          "Queueing time in a client beyond which it refuses new calls; by default 250")
+      ->check(CLI::Range(1, 3'600'000));
   AddNumber(group, "--max-requests-per-pair", options.client.max_requests_per_pair, 1, 1e6,
             "Requests that a client has in flight to one pair of nodes");
 }

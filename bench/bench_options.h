@@ -21,6 +21,7 @@ struct BenchOptions {
   ConnectionOptions connection;
   // The connection options and `timeout_seconds` override the corresponding fields.
   ClientCoreOptions client{.connect_eagerly = true};
+  bool uses_reservations = true;
   ValkeyOptions valkey;
   std::vector<int> server_pids;
 

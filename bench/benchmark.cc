@@ -41,10 +41,11 @@ absl::StatusOr<std::unique_ptr<WorkerPool>> ConnectWorkers(const BenchOptions& o
   // The clients of a thread share a map, or 1,000 of them would take gigabytes.
   std::vector<ClientCoreOptions> thread_options(options.thread_count, client_options);
   for (ClientCoreOptions& item : thread_options) item.shared_map = CreateSharedMap();
-  return WorkerPool::Create(
-      options.thread_count, client_count, {.tls = settings.tls}, [&thread_options](Worker& worker) {
-        return CreatePairkvBackend(*worker.loop, thread_options[worker.index]);
-      });
+  return WorkerPool::Create(options.thread_count, client_count, {.tls = settings.tls},
+                            [&](Worker& worker) {
+                              return CreatePairkvBackend(*worker.loop, thread_options[worker.index],
+                                                         options.uses_reservations);
+                            });
 }
 
 DataSetParts DivideDataSet(const BenchOptions& options, WorkerPool& pool) {

@@ -102,8 +102,11 @@ void OperationExecutor::SendVersionedTrade(const TaskPointer& task) {
   std::vector<Operation> operations(2 * key_count);
   for (size_t index = 0; index < key_count; ++index) {
     Task::KeyState& state = task->keys[index];
-    state.written_holding = {state.read_holding.balance + task->planned.transfers[index].amount,
-                             state.read_holding.trade_count + 1, next_write_id_++};
+    // As in an application, a retry writes the same value to a key that it has not read again.
+    if (state.written_holding.trade_count != state.read_holding.trade_count + 1) {
+      state.written_holding = {state.read_holding.balance + task->planned.transfers[index].amount,
+                               state.read_holding.trade_count + 1, next_write_id_++};
+    }
     state.write_index = key_count + index;
     operations[state.write_index] = format_.BuildWrite(task->GetKey(index), state.written_holding);
     operations[index] = {.code = OpCode::kCheckVersion,

@@ -23,13 +23,17 @@ absl::Status InterpretVerifyReply(size_t bucket, const absl::StatusOr<std::strin
 
 class PairkvBackend final : public Backend {
  public:
-  PairkvBackend(Runtime& runtime, ClientCoreOptions options)
-      : client_(ClientCore::Create(runtime, std::move(options))) {}
+  PairkvBackend(Runtime& runtime, ClientCoreOptions options, bool uses_reservations)
+      : client_(ClientCore::Create(runtime, std::move(options))),
+        uses_reservations_(uses_reservations) {}
 
   void WaitUntilReady(StatusCallback done) override { client_->WaitForMap(std::move(done)); }
 
   void Execute(std::vector<Operation> operations, ResultCallback done) override {
-    client_->Execute(std::move(operations), {}, std::move(done));
+    const bool is_versioned_trade = operations.front().code == OpCode::kCheckVersion;
+    client_->Execute(std::move(operations),
+                     {.retries_failed_check = uses_reservations_ && is_versioned_trade},
+                     std::move(done));
   }
 
   size_t GetPartitionCount() const override { return client_->GetMap().bucket_count(); }
@@ -56,12 +60,14 @@ class PairkvBackend final : public Backend {
 
  private:
   std::unique_ptr<ClientCore> client_;
+  bool uses_reservations_;
 };
 
 }  // namespace
 
-std::unique_ptr<Backend> CreatePairkvBackend(Runtime& runtime, ClientCoreOptions options) {
-  return std::make_unique<PairkvBackend>(runtime, std::move(options));
+std::unique_ptr<Backend> CreatePairkvBackend(Runtime& runtime, ClientCoreOptions options,
+                                             bool uses_reservations) {
+  return std::make_unique<PairkvBackend>(runtime, std::move(options), uses_reservations);
 }
 
 }  // namespace pairkv::bench

@@ -9,7 +9,8 @@
 
 namespace pairkv::bench {
 
-std::unique_ptr<Backend> CreatePairkvBackend(Runtime& runtime, ClientCoreOptions options);
+std::unique_ptr<Backend> CreatePairkvBackend(Runtime& runtime, ClientCoreOptions options,
+                                             bool uses_reservations);
 
 }  // namespace pairkv::bench
 

@@ -110,6 +110,28 @@ void TransactionGenerator::AddTransfer(PlannedCall& call) {
       {.code = OpCode::kIncrement, .key = DrawKey(KeyKind::kAccount), .number = amount});
 }
 
+// The transfer is the same in each retry, so the home can reuse its participants' votes.
+void TransactionGenerator::AddOptimisticUpdate(PlannedCall& call) {
+  const std::string key = MakeKey(KeyKind::kRegister, generation_, Draw(2) % keys_per_kind_);
+  call.operations.push_back({.code = OpCode::kCheckVersion,
+                             .key = key,
+                             .number = static_cast<int64_t>(register_versions_[key])});
+  call.operations.push_back({.code = OpCode::kSet, .key = key, .value = MakeUniqueValue()});
+  if (Draw(4) != 0) AddTransfer(call);
+  call.options.retries_failed_check = true;
+}
+
+bool TransactionGenerator::PrepareRetry(const Result& result, PlannedCall& call) {
+  if (!call.options.retries_failed_check || result.outcome != Outcome::kCheckFailed ||
+      result.failed_index != 0 || Draw(8) == 0) {
+    return false;
+  }
+  call.operations[0].number = static_cast<int64_t>(result.current.version);
+  call.operations[1].value = MakeUniqueValue();
+  if (Draw(8) == 0) AddTransfer(call);
+  return true;
+}
+
 // No other call uses these keys, but one of them shares a bucket with contended keys.
 void TransactionGenerator::AddPrivateWrites(PlannedCall& call) {
   for (uint64_t index = 0; index < 2; ++index) {
@@ -141,6 +163,8 @@ PlannedCall TransactionGenerator::GenerateCall(int64_t generation) {
     for (uint64_t count = choice < 25 ? 1 : 2 + Draw(3); count > 0; --count) AddRandomRead(call);
   } else if (choice < 50) {
     AddPrivateWrites(call);
+  } else if (choice < 58) {
+    AddOptimisticUpdate(call);
   } else {
     for (uint64_t count = 1 + Draw(3); count > 0; --count) {
       if (Draw(4) == 0) AddRandomRead(call);

@@ -30,6 +30,8 @@ class TransactionGenerator {
   uint64_t Draw(uint64_t limit) { return random_() % limit; }
 
   PlannedCall GenerateCall(int64_t generation);
+  // Usually turns an optimistic update that failed its version check into its retry.
+  bool PrepareRetry(const Result& result, PlannedCall& call);
   // Remembers the versions in `result`, so that later version checks often pass.
   void LearnVersions(const checker::Transaction& call);
   // Covers every key that a generated call writes.
@@ -49,6 +51,7 @@ class TransactionGenerator {
   void AddRegisterWrite(PlannedCall& call);
   void AddHashWrite(PlannedCall& call);
   void AddTransfer(PlannedCall& call);
+  void AddOptimisticUpdate(PlannedCall& call);
   void AddPrivateWrites(PlannedCall& call);
   void AddToken(PlannedCall& call);
 

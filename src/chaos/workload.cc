@@ -75,23 +75,29 @@ class RecordingWorkload final : public Workload {
     }
   }
 
-  void Send(Session& session) {
+  void Send(Session& session) { Send(session, generator_.Draw(executors_.size())); }
+
+  void Send(Session& session, size_t executor_index) {
     const PlannedCall& call = session.call;
     const size_t index = history_.transactions.size();
     checker::Transaction& record = history_.transactions.emplace_back(
         checker::DescribeCall(call.operations, options_.clock_id, ReadClock()));
     record.token = call.options.token;
     record.expected_sum = call.expected_sum;
-    const size_t executor_index = generator_.Draw(executors_.size());
     record.can_fail_over = executor_index < options_.first_fixed_node_executor;
     ++session.pending_count;
     ++pending_count_;
     executors_[executor_index](
-        call.operations, call.options, [this, &session, index](const Result& result) {
+        call.operations, call.options,
+        [this, &session, index, executor_index](const Result& result) {
           checker::RecordResult(result, ReadClock(), history_.transactions[index]);
           generator_.LearnVersions(history_.transactions[index]);
           --pending_count_;
-          if (--session.pending_count == 0) FinishCall(session, result.outcome);
+          if (--session.pending_count > 0) return;
+          if (phase_ == Phase::kMixed && generator_.PrepareRetry(result, session.call)) {
+            return Send(session, executor_index);
+          }
+          FinishCall(session, result.outcome);
         });
   }
 

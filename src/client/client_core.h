@@ -72,6 +72,9 @@ struct CallOptions {
   // call ends with kConflict or kUnavailable instead of waiting for a failover or sending again.
   // An attempt without a reply is still resolved. A read that fails validation is kConflict.
   bool single_attempt = false;
+  // The caller will answer a failed kCheckVersion at once with a new call that checks for the
+  // returned version. The home then reserves the key for that call; see journal/reservations.md.
+  bool retries_failed_check = false;
 };
 
 // Callbacks never run inside the call that takes them. The destructor drops pending callbacks,

@@ -75,7 +75,9 @@ class ThreadedClient final : public Client {
           std::chrono::duration_cast<Duration>(deadline - std::chrono::steady_clock::now());
       // A commit that starts just before the deadline would end in kUnknown.
       if (remaining <= timeout_ / 16) return std::nullopt;
-      return SubmitForFuture(std::move(transaction), {.timeout = remaining}).get();
+      return SubmitForFuture(std::move(transaction),
+                             {.timeout = remaining, .retries_failed_check = true})
+          .get();
     };
     return RunOptimisticUpdate(keys, std::move(values), update, commit);
   }

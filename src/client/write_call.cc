@@ -115,8 +115,10 @@ void WriteCall::BeginAttempt() {
 void WriteCall::SendProbeOrAttempt() {
   if (probe_keys_.empty()) {
     phase_ = Phase::kExecute;
-    dispatcher().Submit(request_, {RequestKind::kExecute, home_, body_, /*is_idempotent=*/false,
-                                   is_single_attempt()});
+    const RequestKind kind =
+        options_.retries_failed_check ? RequestKind::kExecuteOptimistic : RequestKind::kExecute;
+    dispatcher().Submit(request_,
+                        {kind, home_, body_, /*is_idempotent=*/false, is_single_attempt()});
     return;
   }
   if (is_single_attempt()) return Abort(ErrorCode::kNone);

@@ -73,9 +73,8 @@ bool DataPlane::OnPeerMessage(NodeId peer, MessageType type, std::string_view pa
       return DecodeAndHandle<DecisionAck>(
           payload, [&](const DecisionAck& ack) { announcer_.OnDecisionAck(ack); });
     case MessageType::kDecisionQuery:
-      return DecodeAndHandle<DecisionQuery>(payload, [&](const DecisionQuery& query) {
-        announcer_.AnswerQuery(peer, query, coordinator_.IsRunning(query.attempt));
-      });
+      return DecodeAndHandle<DecisionQuery>(
+          payload, [&](const DecisionQuery& query) { coordinator_.OnDecisionQuery(peer, query); });
     default:
       return false;
   }

@@ -51,6 +51,9 @@ enum class RequestKind : uint8_t {
   kCountKeys,
   // No body; needs Role::kAdmin. Compares the two copies at one log index. Reply: VerifyReport.
   kVerify,
+  // As kExecute, from a caller that retries a failed kCheckVersion at once, with the value from the
+  // reply. Such callers take turns on a contended key of the home, so the reply may be delayed.
+  kExecuteOptimistic,
 };
 
 struct Request {

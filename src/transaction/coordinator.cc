@@ -1,7 +1,5 @@
 #include "transaction/coordinator.h"
 
-#include <algorithm>
-#include <numeric>
 #include <utility>
 
 #include "common/planted_bug.h"
@@ -9,8 +7,14 @@
 namespace pairkv {
 namespace {
 
-constexpr Duration kVoteTimeout = std::chrono::milliseconds(300);
-constexpr Duration kTimeoutInterval = std::chrono::milliseconds(50);
+using std::chrono::milliseconds;
+using Part = Attempt::Part;
+using Phase = Attempt::Phase;
+
+constexpr Duration kVoteTimeout = milliseconds(300);
+constexpr Duration kRetryTimeout = milliseconds(50);
+constexpr Duration kQueueTimeout = milliseconds(1000);
+constexpr Duration kSupervisionInterval = milliseconds(25);
 // Large transactions get more time for their votes.
 constexpr size_t kMinBytesPerMicrosecond = 20;
 constexpr Duration kVoteTimePerPart = std::chrono::microseconds(100);
@@ -22,6 +26,10 @@ bool IsFinalAnswer(ReplyCode code) {
   return code == ReplyCode::kCheckFailed || code == ReplyCode::kInvalid;
 }
 
+bool IsKeyVersionCheck(const OperationView& operation) {
+  return operation.code == OpCode::kCheckVersion && (operation.flags & kOnField) == 0;
+}
+
 }  // namespace
 
 Coordinator::Coordinator(TransactionContext& context, LockWaiters& lock_waiters,
@@ -30,56 +38,27 @@ Coordinator::Coordinator(TransactionContext& context, LockWaiters& lock_waiters,
       lock_waiters_(lock_waiters),
       announcer_(announcer),
       commit_counter_(context.node.runtime.counters().Get("two_phase_commits")),
-      route_timer_(context.node.runtime, [this] { RefuseStrandedAttempts(); }),
-      timeout_timer_(context.node.runtime, [this] { RefuseStrandedAttempts(); }) {}
+      route_timer_(context.node.runtime, [this] { SuperviseAttempts(); }),
+      supervision_timer_(context.node.runtime, [this] { SuperviseAttempts(); }),
+      holder_timer_(context.node.runtime, [this] { DecideNewHolders(); }) {}
 
 void Coordinator::Start(const Caller& caller, Bucket& home, std::string_view body,
-                        std::span<const BucketId> buckets) {
-  if (retained_bytes_ > kMaxRetainedBytes) {
-    context_.Respond(caller, ReplyCode::kOverloaded);
-    return;
-  }
-  const AttemptId id{home.id, home.primary_epoch, next_sequence_++};
-  Attempt& attempt = *attempts_.emplace(id, std::make_unique<Attempt>()).first->second;
-  attempt.id = id;
-  attempt.caller = caller;
-  attempt.arrival_index = home.state.position().index;
-  attempt.body = body;
-  retained_bytes_ += body.size() + kAttemptOverheadBytes;
-  Decoder(attempt.body).Read(attempt.operations);
-
-  attempt.order.resize(buckets.size());
-  std::iota(attempt.order.begin(), attempt.order.end(), 0);
-  std::sort(attempt.order.begin(), attempt.order.end(), [&](uint32_t left, uint32_t right) {
-    return std::pair(buckets[left], left) < std::pair(buckets[right], right);
-  });
-  for (uint32_t position = 0; position < buckets.size(); ++position) {
-    const BucketId bucket = buckets[attempt.order[position]];
-    if (attempt.parts.empty() || attempt.parts.back().bucket != bucket) {
-      attempt.parts.push_back(
-          {.bucket = bucket, .begin = position, .has_voted = bucket == home.id});
-    }
-    attempt.parts.back().end = position + 1;
-  }
-  attempt.missing_vote_count = attempt.parts.size() - 1;
-  attempt.deadline = context_.node.runtime.GetTime() + kVoteTimeout +
-                     Duration(body.size() / kMinBytesPerMicrosecond) +
-                     kVoteTimePerPart * attempt.parts.size();
-  timeout_timer_.Start(kTimeoutInterval);
-
-  for (Part& part : attempt.parts) {
-    if (!part.has_voted && !SendPrepare(attempt, part)) {
-      Refuse(attempt, {ReplyCode::kUnavailable, ErrorCode::kNone, attempt.order[part.begin]});
-      return;
-    }
-  }
+                        std::span<const BucketId> buckets, bool will_retry) {
+  if (retained_bytes_ > kMaxRetainedBytes) return context_.Respond(caller, ReplyCode::kOverloaded);
+  auto attempt = std::make_unique<Attempt>(AttemptId{home.id, home.primary_epoch, next_sequence_++},
+                                           caller, body, buckets);
+  attempt->will_retry = will_retry;
+  Attempt* earlier = will_retry ? FindIdleAttempt(*attempt) : nullptr;
+  Begin(std::move(attempt), home, earlier);
 }
 
 bool Coordinator::IsRunning(BucketId home, uint64_t client_id, uint64_t request_id) const {
   for (auto iterator = attempts_.lower_bound({home, 0, 0});
        iterator != attempts_.end() && iterator->first.home == home; ++iterator) {
-    const Caller& caller = iterator->second->caller;
-    if (caller.client_id == client_id && caller.request_id == request_id) return true;
+    const Attempt& attempt = *iterator->second;
+    if (attempt.caller.client_id == client_id && attempt.caller.request_id == request_id) {
+      return attempt.phase != Phase::kIdle;
+    }
   }
   return false;
 }
@@ -88,8 +67,8 @@ bool Coordinator::OnVote(NodeId participant, const Vote& vote) {
   if (Route route; vote.verdict.code == ReplyCode::kWrongRoute && Decode(vote.body, route)) {
     context_.node.learn_route(route);
   }
-  const auto iterator = attempts_.find(vote.attempt);
-  if (iterator == attempts_.end()) {
+  Attempt* attempt = FindAttempt(vote.attempt);
+  if (attempt == nullptr) {
     // The abort may have overtaken a prepare that was waiting.
     if (vote.verdict.ok()) {
       context_.node.CountEvent("late_votes");
@@ -97,64 +76,91 @@ bool Coordinator::OnVote(NodeId participant, const Vote& vote) {
     }
     return true;
   }
-  Attempt& attempt = *iterator->second;
-  Part* part = FindPart(attempt, vote.bucket);
+  Part* part = attempt->FindPart(vote.bucket);
   if (part == nullptr || part->has_voted || vote.verdict.failed_index >= part->end - part->begin) {
     return false;
   }
   part->has_voted = true;
-  --attempt.missing_vote_count;
+  // After kWrongRoute the prepare entry may have survived into the next epoch.
+  part->may_hold_locks = vote.verdict.ok() || vote.verdict.code == ReplyCode::kWrongRoute;
   if (vote.verdict.ok()) {
     part->results = vote.body;
   } else if (IsFinalAnswer(vote.verdict.code)) {
     // The other votes are still awaited, so that the first failure in request order is reported.
-    part->may_hold_locks = false;
-    RecordFailure(attempt, *part, vote.verdict, vote.body);
+    attempt->RecordFailure(*part, vote.verdict, vote.body);
   } else {
-    const uint32_t index = attempt.order[part->begin + vote.verdict.failed_index];
-    if (vote.verdict.code == ReplyCode::kConflict) {
-      part->may_hold_locks = false;
-      Refuse(attempt, {ReplyCode::kConflict, ErrorCode::kNone, index}, vote.body);
-    } else {
-      const bool is_overloaded = vote.verdict.code == ReplyCode::kOverloaded;
-      Refuse(attempt, {is_overloaded ? ReplyCode::kOverloaded : ReplyCode::kUnavailable,
-                       ErrorCode::kNone, index});
-    }
+    const bool is_wrong_route = vote.verdict.code == ReplyCode::kWrongRoute;
+    Refuse(*attempt,
+           {is_wrong_route ? ReplyCode::kUnavailable : vote.verdict.code, ErrorCode::kNone,
+            attempt->GetRequestIndex(*part, vote.verdict.failed_index)},
+           is_wrong_route ? std::string_view() : vote.body);
     return true;
   }
-  if (attempt.missing_vote_count == 0) Decide(vote.attempt, true);
+  if (--attempt->missing_vote_count == 0) Decide(vote.attempt, true);
   return true;
 }
 
+void Coordinator::OnDecisionQuery(NodeId participant, const DecisionQuery& query) {
+  Attempt* attempt = FindAttempt(query.attempt);
+  if (attempt != nullptr && attempt->phase != Phase::kVoting) ReleaseParticipants(*attempt);
+  announcer_.AnswerQuery(participant, query, attempt != nullptr && !attempt->is_released);
+}
+
 void Coordinator::OnPeerReset(NodeId peer) {
-  RefuseAttempts([peer](const Attempt&, const Part& part) { return part.node == peer; });
+  VisitAttempts([&](Attempt& attempt) {
+    RefuseIfStranded(attempt, [peer](const Part& part) { return part.node == peer; });
+  });
 }
 
-Coordinator::Part* Coordinator::FindPart(Attempt& attempt, BucketId bucket) {
-  Part* part = std::lower_bound(attempt.parts.begin(), attempt.parts.end(), bucket,
-                                [](const Part& left, BucketId id) { return left.bucket < id; });
-  return part != attempt.parts.end() && part->bucket == bucket ? part : nullptr;
+Attempt* Coordinator::FindAttempt(const AttemptId& id) const {
+  const auto iterator = attempts_.find(id);
+  return iterator == attempts_.end() ? nullptr : iterator->second.get();
 }
 
-OperationList Coordinator::GetOperations(const Attempt& attempt, const Part& part) {
-  OperationList operations;
-  for (uint32_t position = part.begin; position < part.end; ++position) {
-    operations.push_back(attempt.operations[attempt.order[position]]);
+// A retry comes from the same client, and checks for the version that the client was told.
+Attempt* Coordinator::FindIdleAttempt(Attempt& retry) const {
+  for (const OperationView& operation : retry.operations) {
+    Attempt* holder =
+        IsKeyVersionCheck(operation) ? reservations_.FindHolder(operation.key) : nullptr;
+    if (holder != nullptr && holder->phase == Phase::kIdle && holder->id.home == retry.id.home &&
+        holder->caller.client_id == retry.caller.client_id &&
+        holder->reported_version == static_cast<LogIndex>(operation.number)) {
+      return holder;
+    }
   }
-  return operations;
+  return nullptr;
 }
 
-void Coordinator::RecordFailure(Attempt& attempt, const Part& part, Verdict verdict,
-                                std::string_view body) {
-  verdict.failed_index = attempt.order[part.begin + verdict.failed_index];
-  if (!attempt.failure || verdict.failed_index < attempt.failure->verdict.failed_index) {
-    attempt.failure = Failure{verdict, std::string(body)};
+void Coordinator::Begin(std::unique_ptr<Attempt> owned_attempt, const Bucket& home,
+                        Attempt* earlier) {
+  Attempt& attempt = *owned_attempt;
+  if (earlier != nullptr) {
+    context_.node.CountEvent(attempt.TakeVotes(*earlier) ? "votes_reused" : "votes_not_reused");
+    if (earlier->contended_key) reservations_.Transfer(*earlier, attempt);
+    ReleaseParticipants(*earlier);
+    Erase(*earlier);
+  }
+  attempts_.emplace(attempt.id, std::move(owned_attempt));
+  retained_bytes_ += attempt.body.size() + kAttemptOverheadBytes;
+  attempt.arrival_index = home.state.position().index;
+  // A missing vote must not hold up the queue of a reserved key for long.
+  attempt.deadline = context_.node.runtime.GetTime() +
+                     (attempt.contended_key ? 2 * kRetryTimeout : kVoteTimeout) +
+                     Duration(attempt.body.size() / kMinBytesPerMicrosecond) +
+                     kVoteTimePerPart * attempt.parts.size();
+  supervision_timer_.Start(kSupervisionInterval);
+  if (attempt.missing_vote_count == 0) return Decide(AttemptId(attempt.id), true);
+  for (Part& part : attempt.parts) {
+    if (!part.has_voted && !SendPrepare(attempt, part)) {
+      return Refuse(attempt,
+                    {ReplyCode::kUnavailable, ErrorCode::kNone, attempt.GetRequestIndex(part)});
+    }
   }
 }
 
 bool Coordinator::SendPrepare(Attempt& attempt, Part& part) {
   prepare_operations_.Reset(kMaxIdleBufferBytes);
-  Encoder(prepare_operations_).Write(GetOperations(attempt, part));
+  Encoder(prepare_operations_).Write(attempt.GetOperations(part));
   part.node = context_.node.map.GetRoute(part.bucket).primary.node;
   part.may_hold_locks = context_.SendToPrimary(
       part.bucket, Prepare{attempt.id, part.bucket, prepare_operations_.view()});
@@ -162,65 +168,114 @@ bool Coordinator::SendPrepare(Attempt& attempt, Part& part) {
 }
 
 void Coordinator::Decide(const AttemptId& id, bool may_wait) {
-  const auto iterator = attempts_.find(id);
-  if (iterator == attempts_.end()) return;
-  Attempt& attempt = *iterator->second;
+  Attempt* found = FindAttempt(id);
+  if (found == nullptr) return;
+  Attempt& attempt = *found;
+  attempt.phase = Phase::kVoting;
   Bucket* home = context_.node.buckets.FindPrimary(id.home, id.epoch);
   if (home == nullptr) {
-    Refuse(attempt, {ReplyCode::kWrongRoute}, context_.EncodeRoute(id.home));
-    return;
+    return Refuse(attempt, {ReplyCode::kWrongRoute}, context_.EncodeRoute(id.home));
   }
-  const Part& part = *FindPart(attempt, id.home);
-  if (attempt.failure && attempt.failure->verdict.failed_index < attempt.order[part.begin]) {
-    Refuse(attempt, attempt.failure->verdict, attempt.failure->body);
-    return;
+  const Part& part = attempt.GetHomePart();
+  if (attempt.failure && attempt.failure->verdict.failed_index < attempt.GetRequestIndex(part)) {
+    return Refuse(attempt, attempt.failure->verdict, attempt.failure->body);
   }
+  const OperationList operations = attempt.GetOperations(part);
+  if (JoinQueue(attempt, operations)) return;
 
-  const OperationList operations = GetOperations(attempt, part);
   if (const LockConflict conflict = FindLockConflict(*home, operations); conflict.owner) {
     if (may_wait && lock_waiters_.ShouldAsk(*conflict.owner, attempt.arrival_index)) {
-      lock_waiters_.WaitForAnswer(*home, *conflict.owner, 0,
-                                  [this, id](bool should_retry) { Decide(id, should_retry); });
-    } else {
-      Refuse(attempt,
-             {ReplyCode::kConflict, ErrorCode::kNone,
-              attempt.order[part.begin + conflict.operation_index]},
-             context_.EncodeConflict(operations[conflict.operation_index]));
+      return lock_waiters_.WaitForAnswer(
+          *home, *conflict.owner, 0, [this, id](bool should_retry) { Decide(id, should_retry); });
     }
-    return;
+    return Refuse(attempt,
+                  {ReplyCode::kConflict, ErrorCode::kNone,
+                   attempt.GetRequestIndex(part, conflict.operation_index)},
+                  context_.EncodeConflict(operations[conflict.operation_index]));
   }
 
   const Evaluation evaluation = context_.Evaluate(*home, operations);
-  if (!evaluation.verdict.ok()) RecordFailure(attempt, part, evaluation.verdict, evaluation.body);
-  if (!attempt.failure) {
-    Commit(attempt, *home, evaluation);
-    return;
+  if (evaluation.verdict.ok() && !attempt.failure) {
+    return attempt.is_released ? Restart(attempt, *home) : Commit(attempt, *home, evaluation);
   }
+  const OperationView& failed_operation = operations[evaluation.verdict.failed_index];
+  const bool awaits_retry = attempt.will_retry && !attempt.failure &&
+                            evaluation.verdict.code == ReplyCode::kCheckFailed &&
+                            IsKeyVersionCheck(failed_operation);
+  if (!evaluation.verdict.ok()) attempt.RecordFailure(part, evaluation.verdict, evaluation.body);
   context_.RespondWhenCommitted(*home, attempt.caller,
                                 {attempt.failure->verdict, attempt.failure->body}, false);
-  Abort(attempt);
+  if (!awaits_retry) return Abort(attempt);
+  AwaitRetry(attempt, failed_operation.key, home->state.table().Find(failed_operation.key).version);
+}
+
+// An attempt that holds a reservation never waits for another, so no cycle can form.
+bool Coordinator::JoinQueue(Attempt& attempt, OperationSpan home_operations) {
+  if (!attempt.will_retry || attempt.failure || attempt.contended_key) return false;
+  for (const OperationView& operation : home_operations) {
+    if (!IsKeyVersionCheck(operation) || reservations_.FindHolder(operation.key) == nullptr)
+      continue;
+    context_.node.CountEvent("reservation_waits");
+    reservations_.Join(operation.key, attempt);
+    attempt.phase = Phase::kQueued;
+    attempt.deadline = context_.node.runtime.GetTime() + kQueueTimeout;
+    return true;
+  }
+  return false;
+}
+
+void Coordinator::AwaitRetry(Attempt& attempt, std::string_view key, LogIndex version) {
+  if (attempt.contended_key != key) {
+    if (reservations_.FindHolder(key) != nullptr) return Abort(attempt);
+    LeaveQueue(attempt);
+    reservations_.Join(key, attempt);
+  }
+  attempt.phase = Phase::kIdle;
+  attempt.reported_version = version;
+  attempt.deadline = context_.node.runtime.GetTime() + kRetryTimeout;
+}
+
+void Coordinator::LeaveQueue(Attempt& attempt) {
+  if (const Attempt* holder = reservations_.Leave(attempt)) {
+    new_holders_.push_back(holder->id);
+    holder_timer_.Defer();
+  }
+}
+
+void Coordinator::ReleaseParticipants(Attempt& attempt) {
+  attempt.is_released = true;
+  for (Part& part : attempt.parts) {
+    if (std::exchange(part.may_hold_locks, false)) {
+      context_.SendToPrimary(part.bucket, Decision{attempt.id, part.bucket, DecisionCode::kAbort});
+    }
+  }
+}
+
+void Coordinator::Restart(Attempt& attempt, const Bucket& home) {
+  absl::InlinedVector<BucketId, 8> buckets(attempt.operations.size());
+  for (const Part& part : attempt.parts) {
+    for (uint32_t position = part.begin; position < part.end; ++position) {
+      buckets[attempt.order[position]] = part.bucket;
+    }
+  }
+  auto successor =
+      std::make_unique<Attempt>(AttemptId{home.id, home.primary_epoch, next_sequence_++},
+                                attempt.caller, attempt.body, buckets);
+  successor->will_retry = attempt.will_retry;
+  Begin(std::move(successor), home, &attempt);
 }
 
 void Coordinator::Commit(Attempt& attempt, Bucket& home, const Evaluation& evaluation) {
-  if (!MergeResults(attempt, evaluation.body)) {
-    Refuse(attempt, {ReplyCode::kInvalid, ErrorCode::kResultTooLarge});
-    return;
-  }
-  CommitDecision decision{attempt.id};
-  for (const Part& part : attempt.parts) {
-    if (part.bucket == home.id) continue;
-    decision.participants.push_back(part.bucket);
-    for (uint32_t position = part.begin; position < part.end; ++position) {
-      if (attempt.operations[attempt.order[position]].code == OpCode::kStoreResults) {
-        decision.results_bucket = part.bucket;
-      }
-    }
+  results_.Reset(kMaxIdleBufferBytes);
+  if (!attempt.MergeResults(evaluation.body, results_)) {
+    return Refuse(attempt, {ReplyCode::kInvalid, ErrorCode::kResultTooLarge});
   }
   const AttemptId id = attempt.id;
   const Caller caller = attempt.caller;
-  context_.AppendWrite(home, caller, evaluation.mutations, results_.view(), std::move(decision));
-  retained_bytes_ -= attempt.body.size() + kAttemptOverheadBytes;
-  attempts_.erase(id);
+  context_.AppendWrite(
+      home, caller, evaluation.mutations, results_.view(),
+      attempt.parts.size() > 1 ? std::optional(attempt.BuildDecision()) : std::nullopt);
+  Erase(attempt);
   ++commit_counter_;
   if (IsPlanted(PlantedBug::kCommitBeforeDecisionSync)) announcer_.Announce(home, id);
   context_.replicator.WhenCommitted(
@@ -236,32 +291,10 @@ void Coordinator::Commit(Attempt& attempt, Bucket& home, const Evaluation& evalu
       });
 }
 
-bool Coordinator::MergeResults(const Attempt& attempt, std::string_view home_results) {
-  absl::InlinedVector<ResultView, 8> results(attempt.operations.size());
-  size_t byte_count = 0;
-  for (const Part& part : attempt.parts) {
-    Decoder decoder(part.bucket == attempt.id.home ? home_results : part.results);
-    byte_count += decoder.remaining().size();
-    for (uint32_t position = part.begin; position < part.end; ++position) {
-      if (!decoder.Read(results[attempt.order[position]])) return false;
-    }
-  }
-  if (byte_count > kMaxResultBytes) return false;
-  results_.Reset(kMaxIdleBufferBytes);
-  for (const ResultView& result : results) Encoder(results_).Write(result);
-  return true;
-}
-
 void Coordinator::Abort(Attempt& attempt) {
-  const AttemptId id = attempt.id;
-  for (const Part& part : attempt.parts) {
-    if (part.may_hold_locks) {
-      context_.SendToPrimary(part.bucket, Decision{id, part.bucket, DecisionCode::kAbort});
-    }
-  }
   context_.node.CountEvent("two_phase_aborts");
-  retained_bytes_ -= attempt.body.size() + kAttemptOverheadBytes;
-  attempts_.erase(id);
+  ReleaseParticipants(attempt);
+  Erase(attempt);
 }
 
 void Coordinator::Refuse(Attempt& attempt, const Verdict& verdict, std::string_view body) {
@@ -269,31 +302,56 @@ void Coordinator::Refuse(Attempt& attempt, const Verdict& verdict, std::string_v
   Abort(attempt);
 }
 
-// `is_stranded` is asked about each part that has not voted.
-template <typename Predicate>
-void Coordinator::RefuseAttempts(const Predicate& is_stranded) {
-  std::vector<std::pair<Attempt*, uint32_t>> stranded;
-  for (const auto& [id, attempt] : attempts_) {
-    for (const Part& part : attempt->parts) {
-      if (part.has_voted || !is_stranded(*attempt, part)) continue;
-      stranded.emplace_back(attempt.get(), attempt->order[part.begin]);
-      break;
-    }
-  }
-  for (const auto& [attempt, operation_index] : stranded) {
-    context_.node.CountEvent("attempts_without_vote");
-    Refuse(*attempt, {ReplyCode::kUnavailable, ErrorCode::kNone, operation_index});
+void Coordinator::Erase(Attempt& attempt) {
+  LeaveQueue(attempt);
+  retained_bytes_ -= attempt.body.size() + kAttemptOverheadBytes;
+  attempts_.erase(AttemptId(attempt.id));
+}
+
+void Coordinator::VisitAttempts(absl::FunctionRef<void(Attempt&)> visit) {
+  std::vector<AttemptId> ids;
+  ids.reserve(attempts_.size());
+  for (const auto& [id, attempt] : attempts_) ids.push_back(id);
+  for (const AttemptId& id : ids) {
+    if (Attempt* attempt = FindAttempt(id)) visit(*attempt);
   }
 }
 
-void Coordinator::RefuseStrandedAttempts() {
+// `is_stranded` is asked about each part that has not voted.
+void Coordinator::RefuseIfStranded(Attempt& attempt,
+                                   absl::FunctionRef<bool(const Part&)> is_stranded) {
+  for (const Part& part : attempt.parts) {
+    if (part.has_voted || !is_stranded(part)) continue;
+    context_.node.CountEvent("attempts_without_vote");
+    return Refuse(attempt,
+                  {ReplyCode::kUnavailable, ErrorCode::kNone, attempt.GetRequestIndex(part)});
+  }
+}
+
+void Coordinator::SuperviseAttempts() {
   const NodeContext& node = context_.node;
-  const Time now = node.runtime.GetTime();
-  RefuseAttempts([&](const Attempt& attempt, const Part& part) {
-    return now >= attempt.deadline || node.map.GetRoute(part.bucket).primary.node != part.node ||
-           node.buckets.FindPrimary(attempt.id.home, attempt.id.epoch) == nullptr;
+  VisitAttempts([&](Attempt& attempt) {
+    const bool is_over = node.runtime.GetTime() >= attempt.deadline ||
+                         node.buckets.FindPrimary(attempt.id.home, attempt.id.epoch) == nullptr;
+    if (attempt.phase == Phase::kVoting) {
+      RefuseIfStranded(attempt, [&](const Part& part) {
+        return is_over || node.map.GetRoute(part.bucket).primary.node != part.node;
+      });
+    } else if (is_over && attempt.phase == Phase::kIdle) {
+      node.CountEvent("reservations_unused");
+      Abort(attempt);
+    } else if (is_over && reservations_.FindHolder(*attempt.contended_key) != &attempt) {
+      node.CountEvent("reservation_timeouts");
+      attempt.will_retry = false;
+      LeaveQueue(attempt);
+      Decide(AttemptId(attempt.id), true);
+    }
   });
-  if (!attempts_.empty()) timeout_timer_.Start(kTimeoutInterval);
+  if (!attempts_.empty()) supervision_timer_.Start(kSupervisionInterval);
+}
+
+void Coordinator::DecideNewHolders() {
+  for (const AttemptId& id : std::exchange(new_holders_, {})) Decide(id, true);
 }
 
 }  // namespace pairkv

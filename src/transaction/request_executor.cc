@@ -74,6 +74,7 @@ void RequestExecutor::Run(const Caller& caller, const Request& request, Bucket& 
                           const Arrival& arrival) {
   switch (request.kind) {
     case RequestKind::kExecute:
+    case RequestKind::kExecuteOptimistic:
       return RunOperations(caller, request, bucket, arrival);
     case RequestKind::kResolve:
       return Resolve(caller, request, bucket);
@@ -100,7 +101,10 @@ void RequestExecutor::RunOperations(const Caller& caller, const Request& request
   const auto home_count =
       static_cast<size_t>(std::count(buckets.begin(), buckets.end(), bucket.id));
   if (home_count == 0) return RefuseMalformed(caller);
-  if (home_count < buckets.size()) return coordinator_.Start(caller, bucket, request.body, buckets);
+  const bool will_retry = request.kind == RequestKind::kExecuteOptimistic;
+  if (home_count < buckets.size() || will_retry) {
+    return coordinator_.Start(caller, bucket, request.body, buckets, will_retry);
+  }
 
   const bool has_writes = HasWrites(operations);
   const LockConflict conflict = FindLockConflict(bucket, operations);

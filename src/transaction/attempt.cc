@@ -1,0 +1,115 @@
+#include "transaction/attempt.h"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+namespace pairkv {
+namespace {
+
+// A TTL counts from the evaluation, which must not be earlier than the request.
+bool DependsOnTime(const OperationView& operation) {
+  return operation.code == OpCode::kExpire || operation.code == OpCode::kGetTtl ||
+         operation.code == OpCode::kStoreResults ||
+         (operation.code == OpCode::kSet && operation.number != 0);
+}
+
+bool IsRepeatable(const OperationView& left, const OperationView& right) {
+  return left.TieFields() == right.TieFields() && !DependsOnTime(left);
+}
+
+}  // namespace
+
+Attempt::Attempt(const AttemptId& id, const Caller& caller, std::string_view body,
+                 std::span<const BucketId> buckets)
+    : id(id), caller(caller), body(body), order(buckets.size()) {
+  Decoder(this->body).Read(operations);
+  std::iota(order.begin(), order.end(), 0);
+  std::sort(order.begin(), order.end(), [&](uint32_t left, uint32_t right) {
+    return std::pair(buckets[left], left) < std::pair(buckets[right], right);
+  });
+  for (uint32_t position = 0; position < buckets.size(); ++position) {
+    const BucketId bucket = buckets[order[position]];
+    if (parts.empty() || parts.back().bucket != bucket) {
+      parts.push_back({.bucket = bucket, .begin = position, .has_voted = bucket == id.home});
+    }
+    parts.back().end = position + 1;
+  }
+  missing_vote_count = parts.size() - 1;
+}
+
+Attempt::Part* Attempt::FindPart(BucketId bucket) {
+  Part* part =
+      std::lower_bound(parts.begin(), parts.end(), bucket,
+                       [](const Part& left, BucketId right) { return left.bucket < right; });
+  return part != parts.end() && part->bucket == bucket ? part : nullptr;
+}
+
+OperationList Attempt::GetOperations(const Part& part) const {
+  OperationList part_operations;
+  for (uint32_t position = part.begin; position < part.end; ++position) {
+    part_operations.push_back(operations[order[position]]);
+  }
+  return part_operations;
+}
+
+void Attempt::RecordFailure(const Part& part, Verdict verdict, std::string_view failure_body) {
+  verdict.failed_index = GetRequestIndex(part, verdict.failed_index);
+  if (!failure || verdict.failed_index < failure->verdict.failed_index) {
+    failure = Failure{verdict, std::string(failure_body)};
+  }
+}
+
+bool Attempt::TakeVotes(Attempt& earlier) {
+  const auto is_same_part = [&](const Part& part, const Part& earlier_part) {
+    if (part.bucket != earlier_part.bucket) return false;
+    if (part.bucket == id.home) return true;
+    const OperationList left = GetOperations(part);
+    const OperationList right = earlier.GetOperations(earlier_part);
+    return std::equal(left.begin(), left.end(), right.begin(), right.end(), IsRepeatable);
+  };
+  if (earlier.is_released || earlier.id.home != id.home || earlier.id.epoch != id.epoch ||
+      !std::equal(parts.begin(), parts.end(), earlier.parts.begin(), earlier.parts.end(),
+                  is_same_part)) {
+    return false;
+  }
+  id = earlier.id;
+  missing_vote_count = 0;
+  for (size_t index = 0; index < parts.size(); ++index) {
+    parts[index].has_voted = true;
+    parts[index].may_hold_locks = std::exchange(earlier.parts[index].may_hold_locks, false);
+    parts[index].results = std::move(earlier.parts[index].results);
+  }
+  return true;
+}
+
+bool Attempt::MergeResults(std::string_view home_results, ByteBuffer& output) const {
+  absl::InlinedVector<ResultView, 8> results(operations.size());
+  size_t byte_count = 0;
+  for (const Part& part : parts) {
+    Decoder decoder(part.bucket == id.home ? home_results : part.results);
+    byte_count += decoder.remaining().size();
+    for (uint32_t position = part.begin; position < part.end; ++position) {
+      if (!decoder.Read(results[order[position]])) return false;
+    }
+  }
+  if (byte_count > kMaxResultBytes) return false;
+  for (const ResultView& result : results) Encoder(output).Write(result);
+  return true;
+}
+
+CommitDecision Attempt::BuildDecision() const {
+  CommitDecision decision{id};
+  for (const Part& part : parts) {
+    if (part.bucket == id.home) continue;
+    decision.participants.push_back(part.bucket);
+    for (uint32_t position = part.begin; position < part.end; ++position) {
+      if (operations[order[position]].code == OpCode::kStoreResults) {
+        decision.results_bucket = part.bucket;
+      }
+    }
+  }
+  return decision;
+}
+
+}  // namespace pairkv

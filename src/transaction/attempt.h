@@ -1,0 +1,79 @@
+// The home's record of one two-phase commit, up to the decision.
+#ifndef PAIRKV_TRANSACTION_ATTEMPT_H_
+#define PAIRKV_TRANSACTION_ATTEMPT_H_
+
+#include <optional>
+#include <span>
+#include <string>
+
+#include "transaction/transaction_context.h"
+
+namespace pairkv {
+
+// Not movable, because its operations refer to its body.
+struct Attempt {
+  // The operations that are in one bucket.
+  struct Part {
+    BucketId bucket = 0;
+    uint32_t begin = 0;  // In `order`.
+    uint32_t end = 0;
+    NodeId node = kNoNode;  // That the prepare went to.
+    bool has_voted = false;
+    bool may_hold_locks = false;
+    std::string results;
+  };
+  struct Failure {
+    Verdict verdict;  // With the index in the whole request.
+    std::string body;
+  };
+  enum class Phase {
+    kVoting,
+    kQueued,  // Has every vote, and waits for the reservation of `contended_key`.
+    kIdle,    // Has failed a version check, and holds the reservation for the caller's retry.
+  };
+
+  // `body` is a valid sequence of operations, and `buckets` has the bucket of each.
+  Attempt(const AttemptId& id, const Caller& caller, std::string_view body,
+          std::span<const BucketId> buckets);
+  Attempt(const Attempt&) = delete;
+  Attempt& operator=(const Attempt&) = delete;
+
+  Part* FindPart(BucketId bucket);
+  Part& GetHomePart() { return *FindPart(id.home); }
+  // Converts an index among the operations of `part` to an index in the request.
+  uint32_t GetRequestIndex(const Part& part, uint32_t index = 0) const {
+    return order[part.begin + index];
+  }
+  OperationList GetOperations(const Part& part) const;
+  // Keeps the failure with the lowest index.
+  void RecordFailure(const Part& part, Verdict verdict, std::string_view failure_body);
+  // Takes the ID and the votes of `earlier`, if its participants prepared the same operations.
+  bool TakeVotes(Attempt& earlier);
+  // Joins the results of all parts. Returns false if they are malformed or too large.
+  bool MergeResults(std::string_view home_results, ByteBuffer& output) const;
+  CommitDecision BuildDecision() const;
+
+  AttemptId id;
+  Caller caller;
+  Phase phase = Phase::kVoting;
+  LogIndex arrival_index = 0;
+  Time deadline{};  // Of the phase.
+  size_t missing_vote_count = 0;
+  std::optional<Failure> failure;
+
+  bool will_retry = false;  // RequestKind::kExecuteOptimistic.
+  // The participants were told to abort, so `id` can no longer commit.
+  bool is_released = false;
+  // The key whose reservation this attempt holds or, in Phase::kQueued, waits for.
+  std::optional<std::string> contended_key;
+  LogIndex reported_version = 0;  // Of that key, in Phase::kIdle.
+
+  std::string body;
+  OperationList operations;
+  absl::InlinedVector<uint32_t, 8> order;  // Operation indexes, grouped by bucket.
+  absl::InlinedVector<Part, 4> parts;      // Sorted by bucket.
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_TRANSACTION_ATTEMPT_H_
