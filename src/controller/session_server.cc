@@ -75,8 +75,9 @@ absl::Status SessionServer::Listen(const std::string& address) {
     const SessionId id = ++last_session_id_;
     sessions_.emplace(id, std::make_unique<Session>(*this, id, std::move(connection)));
   });
-  if (listener.ok()) listener_ = *std::move(listener);
-  return listener.status();
+  if (!listener.ok()) return listener.status();
+  listener_ = *std::move(listener);
+  return absl::OkStatus();
 }
 
 void SessionServer::Send(SessionId session, control::FromController message) {
