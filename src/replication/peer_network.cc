@@ -29,7 +29,19 @@ void PeerNetwork::Adopt(std::unique_ptr<Channel> channel) {
   if (peer.sender == nullptr) peer.sender = peer.accepted.get();
 }
 
+void PeerNetwork::ExpectAnswer(NodeId node) {
+  Peer& peer = GetPeer(node);
+  if (!peer.silence_start && node != context_.self.node)
+    peer.silence_start = context_.runtime.GetTime();
+}
+
+Duration PeerNetwork::GetSilence(NodeId node) {
+  const Time now = context_.runtime.GetTime();
+  return now - GetPeer(node).silence_start.value_or(now);
+}
+
 bool PeerNetwork::OnMessage(Channel& channel, MessageType type, std::string_view payload) {
+  peers_[channel.peer_node()].silence_start.reset();
   return handler_.OnPeerMessage(channel.peer_node(), type, payload);
 }
 
@@ -67,7 +79,8 @@ ByteBuffer* PeerNetwork::GetOutput(NodeId node) {
 
 void PeerNetwork::Reset(NodeId node) {
   Peer& peer = GetPeer(node);
-  peer = Peer{.next_dial_time = context_.runtime.GetTime() + kRedialDelay};
+  peer = Peer{.next_dial_time = context_.runtime.GetTime() + kRedialDelay,
+              .silence_start = peer.silence_start};
   context_.CountEvent("peer_resets");
   handler_.OnPeerReset(node);
 }

@@ -41,6 +41,11 @@ class PeerNetwork final : private Channel::Handler {
     lazy_timer_.Start(kMaxLazyDelay);
   }
 
+  // The last message to `peer` needs an answer. GetSilence is the time since the first such call
+  // after the last message from `peer`.
+  void ExpectAnswer(NodeId peer);
+  Duration GetSilence(NodeId peer);
+
   static constexpr Duration kMaxLazyDelay = std::chrono::milliseconds(500);
 
  private:
@@ -50,6 +55,7 @@ class PeerNetwork final : private Channel::Handler {
     std::unique_ptr<Channel> accepted;
     ByteBuffer lazy_output;
     Time next_dial_time = Time::min();
+    std::optional<Time> silence_start;
   };
 
   bool OnMessage(Channel& channel, MessageType type, std::string_view payload) override;

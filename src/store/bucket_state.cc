@@ -52,10 +52,12 @@ bool BucketState::Apply(std::string_view entry) {
   return is_valid;
 }
 
-PreparedWrite* BucketState::FindLock(std::string_view key) const {
+PreparedWrite* BucketState::FindLock(std::string_view key, LockMode mode) const {
   if (locks_.empty()) return nullptr;
   const auto iterator = IsPlanted(PlantedBug::kBucketWideLocks) ? locks_.begin() : locks_.find(key);
-  return iterator == locks_.end() ? nullptr : iterator->second;
+  if (iterator == locks_.end()) return nullptr;
+  const bool is_shared = mode == LockMode::kShared && iterator->second->GetLockMode() == mode;
+  return is_shared ? nullptr : iterator->second;
 }
 
 template <typename Entry>
@@ -87,7 +89,10 @@ bool BucketState::ApplyEntry(const ResolveEntry& entry) {
   if (iterator == prepared_writes_.end()) return true;
   const PreparedWrite& prepared = *iterator->second;
   if (entry.is_commit) ApplyMutations(prepared.entry.mutations, prepared.index, entry.results);
-  for (const std::string_view key : prepared.entry.keys) locks_.erase(key);
+  for (const std::string_view key : prepared.entry.keys) {
+    locks_.erase(std::find_if(locks_.lower_bound(key), locks_.end(),
+                              [&](const auto& lock) { return lock.second == &prepared; }));
+  }
   pending_bytes_ -= prepared.encoded_entry.size();
   prepared_writes_.erase(iterator);
   return true;
@@ -113,8 +118,9 @@ bool BucketState::AddPreparedWrite(std::string_view fields, LogIndex index) {
   const PrepareEntry& entry = prepared->entry;
   if (!Decode(prepared->encoded_entry, prepared->entry) || !AreValidMutations(entry.mutations) ||
       prepared_writes_.contains(entry.attempt) ||
-      std::any_of(entry.keys.begin(), entry.keys.end(),
-                  [this](std::string_view key) { return locks_.contains(key); })) {
+      std::any_of(entry.keys.begin(), entry.keys.end(), [&](std::string_view key) {
+        return FindLock(key, prepared->GetLockMode()) != nullptr;
+      })) {
     return false;
   }
   for (const std::string_view key : entry.keys) locks_.emplace(key, prepared.get());

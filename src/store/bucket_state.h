@@ -17,6 +17,8 @@ namespace pairkv {
 // Past this size a bucket accepts only reads and deletions, so that its image stays copyable.
 inline constexpr size_t kMaxBucketBytes = size_t{256} << 20U;
 
+enum class LockMode { kShared, kExclusive };
+
 // A participant's part of an undecided transaction. It holds the locks on its keys.
 struct PreparedWrite {
   // Of the prepare entry. It becomes the version of the written keys, because the index of the
@@ -25,8 +27,11 @@ struct PreparedWrite {
   std::string encoded_entry;
   PrepareEntry entry;  // Refers to `encoded_entry`.
 
-  // Not replicated; only the primary uses them.
-  Time prepare_time{};
+  Time prepare_time{};  // Not replicated; only the primary uses it.
+
+  LockMode GetLockMode() const {
+    return entry.mutations.empty() ? LockMode::kShared : LockMode::kExclusive;
+  }
 };
 
 // A commit decision that some participant may not have applied durably yet.
@@ -62,8 +67,8 @@ class BucketState {
   size_t GetDataBytes() const { return table_.byte_count() + pending_bytes_; }
   size_t GetImageBytes() const { return GetDataBytes() + results_.byte_count(); }
 
-  // Returns the prepared write that locks `key`, or null.
-  PreparedWrite* FindLock(std::string_view key) const;
+  // Returns a prepared write whose lock on `key` excludes a lock of `mode`, or null.
+  PreparedWrite* FindLock(std::string_view key, LockMode mode = LockMode::kExclusive) const;
 
  private:
   template <typename Entry>
@@ -80,7 +85,7 @@ class BucketState {
   void EncodeMetadata(Encoder& encoder) const;
 
   CopyPosition position_;
-  absl::btree_map<std::string_view, PreparedWrite*> locks_;
+  absl::btree_multimap<std::string_view, PreparedWrite*> locks_;
   size_t pending_bytes_ = 0;  // Of prepared writes and outcomes.
   KeyTable table_;
   ResultLog results_;

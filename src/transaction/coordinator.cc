@@ -12,6 +12,7 @@ using Part = Attempt::Part;
 using Phase = Attempt::Phase;
 
 constexpr Duration kVoteTimeout = milliseconds(300);
+constexpr Duration kSuspectSilence = milliseconds(100);
 constexpr Duration kRetryTimeout = milliseconds(50);
 constexpr Duration kQueueTimeout = milliseconds(1000);
 constexpr Duration kSupervisionInterval = milliseconds(25);
@@ -164,6 +165,7 @@ bool Coordinator::SendPrepare(Attempt& attempt, Part& part) {
   part.node = context_.node.map.GetRoute(part.bucket).primary.node;
   part.may_hold_locks = context_.SendToPrimary(
       part.bucket, Prepare{attempt.id, part.bucket, prepare_operations_.view()});
+  context_.peers.ExpectAnswer(part.node);
   return part.may_hold_locks;
 }
 
@@ -183,7 +185,7 @@ void Coordinator::Decide(const AttemptId& id, bool may_wait) {
   const OperationList operations = attempt.GetOperations(part);
   if (JoinQueue(attempt, operations)) return;
 
-  if (const LockConflict conflict = FindLockConflict(*home, operations); conflict.owner) {
+  if (const LockConflict conflict = context_.FindLockConflict(*home, operations); conflict.owner) {
     if (may_wait && lock_waiters_.ShouldAsk(*conflict.owner, attempt.arrival_index)) {
       return lock_waiters_.WaitForAnswer(
           *home, *conflict.owner, 0, [this, id](bool should_retry) { Decide(id, should_retry); });
@@ -335,6 +337,11 @@ void Coordinator::SuperviseAttempts() {
                          node.buckets.FindPrimary(attempt.id.home, attempt.id.epoch) == nullptr;
     if (attempt.phase == Phase::kVoting) {
       RefuseIfStranded(attempt, [&](const Part& part) {
+        // Two nodes that share no pair have no other way to notice that they are cut off.
+        if (const Duration silence = context_.peers.GetSilence(part.node);
+            silence >= kSuspectSilence) {
+          node.agent.ReportSuspect(part.node, silence);
+        }
         return is_over || node.map.GetRoute(part.bucket).primary.node != part.node;
       });
     } else if (is_over && attempt.phase == Phase::kIdle) {

@@ -39,7 +39,8 @@ bool Participant::RunPrepare(NodeId coordinator, const Prepare& prepare,
     return true;
   }
 
-  if (const LockConflict conflict = FindLockConflict(*bucket, operations); conflict.owner) {
+  if (const LockConflict conflict = context_.FindLockConflict(*bucket, operations);
+      conflict.owner) {
     const LogIndex index = arrival_index.value_or(bucket->state.position().index);
     if (!lock_waiters_.ShouldAsk(*conflict.owner, index)) {
       SendVote(coordinator, prepare,
@@ -65,7 +66,8 @@ bool Participant::RunPrepare(NodeId coordinator, const Prepare& prepare,
       }
     }
     context_.replicator.Append(*bucket, entry);
-    bucket->state.FindLock(entry.keys.front())->prepare_time = context_.node.runtime.GetTime();
+    bucket->state.prepared_writes().at(prepare.attempt)->prepare_time =
+        context_.node.runtime.GetTime();
     Watch(*bucket);
   }
   context_.replicator.WhenCommitted(

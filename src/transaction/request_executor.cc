@@ -107,7 +107,7 @@ void RequestExecutor::RunOperations(const Caller& caller, const Request& request
   }
 
   const bool has_writes = HasWrites(operations);
-  const LockConflict conflict = FindLockConflict(bucket, operations);
+  const LockConflict conflict = context_.FindLockConflict(bucket, operations);
   if (conflict.owner == nullptr || (IsPlanted(PlantedBug::kReadIgnoresLocks) && !has_writes)) {
     const Evaluation evaluation = context_.Evaluate(bucket, operations);
     const bool has_written = !evaluation.mutations.empty();

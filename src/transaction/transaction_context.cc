@@ -8,9 +8,17 @@ namespace {
 constexpr size_t kMaxStoredResultBytes = size_t{64} << 20U;
 }  // namespace
 
-LockConflict FindLockConflict(const Bucket& bucket, OperationSpan operations) {
+LockConflict TransactionContext::FindLockConflict(const Bucket& bucket,
+                                                  OperationSpan operations) const {
+  if (bucket.state.prepared_writes().empty()) return {};
+  // Reading an expired key deletes it.
+  const LockMode mode =
+      HasWrites(operations) || bucket.state.table().HasExpiredKeys(node.GetUnixTimeMs())
+          ? LockMode::kExclusive
+          : LockMode::kShared;
   for (uint32_t index = 0; index < operations.size(); ++index) {
-    if (PreparedWrite* owner = bucket.state.FindLock(operations[index].key)) return {owner, index};
+    if (PreparedWrite* owner = bucket.state.FindLock(operations[index].key, mode))
+      return {owner, index};
   }
   return {};
 }

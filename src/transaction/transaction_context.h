@@ -35,7 +35,6 @@ struct LockConflict {
   uint32_t operation_index = 0;
 };
 
-LockConflict FindLockConflict(const Bucket& bucket, OperationSpan operations);
 bool HasWrites(OperationSpan operations);
 
 class TransactionContext {
@@ -48,7 +47,8 @@ class TransactionContext {
         copy_sender(copy_sender),
         responder(responder) {}
 
-  // Deletes those keys of `operations` that have expired, then evaluates. No key may be locked.
+  LockConflict FindLockConflict(const Bucket& bucket, OperationSpan operations) const;
+  // Deletes those keys of `operations` that have expired, then evaluates. No lock conflicts.
   Evaluation Evaluate(Bucket& bucket, OperationSpan operations);
   // Deletes up to `max_count` expired keys that are not locked, and returns their number.
   size_t DeleteExpiredKeys(Bucket& bucket, size_t max_count);
