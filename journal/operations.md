@@ -22,7 +22,8 @@ and accepts only a map that has those incarnations in every route.
 | `up` again | | 1.3 s |
 | `status` | | 0.07 s |
 
-At 4 nodes, 2.1 s of the 2.4 s pass before a controller is active. An idle node of the 200 takes
+1,000 nodes, as four directories of 250 on four loopback addresses, served after 8.6 s; `status` took
+0.5 s and `down` 6.8 s. At 4 nodes, 2.1 s of the 2.4 s pass before a controller is active. An idle node of the 200 takes
 18 MB of memory, and the directory 773 MB of disk.
 
 A PID in `cluster.json` outlives its process, and a stale one must never be signalled. A process is

@@ -41,6 +41,7 @@ int main(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitCode;
   } catch (const std::system_error& error) {
+    if (error.code() == std::errc::broken_pipe) return EXIT_FAILURE;  // As in `pairkv ... | head`.
     return pairkv::ReportStatus(absl::UnknownError(error.what()));
   }
   return exit_code;
