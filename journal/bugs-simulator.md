@@ -1,0 +1,53 @@
+# Bugs found by the simulator
+
+Seeds replay only on the commit on which they failed, so each product bug has a scripted test.
+The first run of 3,000 seeds had 23 failures, from the first three causes below. All 15 scripted
+scenarios passed on that same code: the random seeds found what the scripts did not.
+
+## A write conflicted with its own aborted attempt (7 seeds)
+
+- Symptom: `false_conflict`. A two-bucket write on keys that no other call used returned
+  `kConflict` after 13 to 44 ms.
+- Cause, from the trace of seed 608: the home bucket changed its epoch (a planned move, not a
+  fault) after the participant had prepared. The client resolved the attempt as not applied and
+  sent a new one. The participant still held the old attempt's lock. Its map showed the home as
+  inactive, so it did not ask for the outcome and voted "conflict".
+- Options: let the participant ask even an inactive home, which makes every write on a stranded hot
+  key wait 40 ms and still fails when the participant's map is older than that; or put the client's
+  ID into prepare entries, which enlarges each of them for a rare case.
+- Fix, in the client: after an attempt that ended without a verdict, the first conflict on each key
+  is followed by a read of that key, which outlasts the lock, and by one more attempt. A call that
+  has had no such attempt still fails at once.
+- The checker excuses conflicts of calls slower than 50 ms for this very reason. The simulator now
+  turns that allowance off. Test: `RetryDoesNotConflictWithItsOwnAbortedAttempt`.
+
+## Nobody watched a silent primary (1 seed)
+
+- Symptom: `outage`. After the power loss of one node, a bucket refused for 2.8 s.
+- Cause, from seed 839: only a primary awaits answers, so only a primary reports its partner. The
+  failed node was the backup of no bucket, and was found by the heartbeat timeout alone. With
+  16,384 buckets every partner has both roles, but the same gap opens when the traffic is on a few
+  buckets.
+- Options: a backup that reports every pause in its primary's batches, which loads the controller
+  most when the cluster is nearly idle; or heartbeats between all partners, which cost packets all
+  the time.
+- Fix: a client whose request has stalled sends `StallReport` to the bucket's backup. If that has
+  had no batch from the primary for 70 ms, it asks the controller to probe it. Nothing is sent while
+  requests are answered. Test: `SilentPrimaryThatIsNobodysBackupIsReplacedWithinASecond`.
+
+## The checker misjudged set, delete, set (15 seeds)
+
+- Symptom: `duplicate_write`, naming one transaction twice.
+- Cause: a delete of a key that had not been seen to exist marked the transaction's effect as
+  uncertain, and a later set in the same transaction did not clear the mark. The product was right.
+- Fix: a set that certainly happened clears it.
+
+## Bucket images were not reproducible
+
+- Symptom: the run-twice check failed; two traces of seed 7 differed in three image chunks only.
+- Cause: an image listed its keys in the order of a hash table that is seeded per process. The
+  protocol does not depend on that order, but the effect of a corrupt byte or a torn write does.
+- Options: hash only the sizes of images, which would hide the difference and not remove it; or
+  always sort, which slows every snapshot and every copy for no gain in production.
+- Fix: `KeyTable::sorts_images`, which only the simulator sets. Test:
+  `SeedsReplayExactlyInOneProcessAndInAnother`.
