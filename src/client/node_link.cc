@@ -100,6 +100,7 @@ bool NodeLink::OnMessage(Channel& /*channel*/, MessageType type, std::string_vie
 }
 
 void NodeLink::OnClose(Channel& /*channel*/, const absl::Status& reason) {
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization)
   const absl::Status reason_copy = reason;  // `reason` may belong to the channel.
   Disconnect();
   has_failed_ = true;
