@@ -24,6 +24,7 @@ Attempt::Attempt(const AttemptId& id, const Caller& caller, std::string_view bod
                  std::span<const BucketId> buckets)
     : id(id), caller(caller), body(body), order(buckets.size()) {
   Decoder(this->body).Read(operations);
+  is_read_only = !HasWrites(operations);
   std::iota(order.begin(), order.end(), 0);
   std::sort(order.begin(), order.end(), [&](uint32_t left, uint32_t right) {
     return std::pair(buckets[left], left) < std::pair(buckets[right], right);

@@ -61,6 +61,7 @@ struct Attempt {
   size_t missing_vote_count = 0;
   std::optional<Failure> failure;
 
+  bool is_read_only = false;
   bool will_retry = false;  // RequestKind::kExecuteOptimistic.
   // The participants were told to abort, so `id` can no longer commit.
   bool is_released = false;

@@ -164,7 +164,8 @@ bool Coordinator::SendPrepare(Attempt& attempt, Part& part) {
   Encoder(prepare_operations_).Write(attempt.GetOperations(part));
   part.node = context_.node.map.GetRoute(part.bucket).primary.node;
   part.may_hold_locks = context_.SendToPrimary(
-      part.bucket, Prepare{attempt.id, part.bucket, prepare_operations_.view()});
+      part.bucket,
+      Prepare{attempt.id, part.bucket, prepare_operations_.view(), attempt.is_read_only});
   context_.peers.ExpectAnswer(part.node);
   return part.may_hold_locks;
 }
@@ -186,9 +187,10 @@ void Coordinator::Decide(const AttemptId& id, bool may_wait) {
   if (JoinQueue(attempt, operations)) return;
 
   if (const LockConflict conflict = context_.FindLockConflict(*home, operations); conflict.owner) {
-    if (may_wait && lock_waiters_.ShouldAsk(*conflict.owner, attempt.arrival_index)) {
-      return lock_waiters_.WaitForAnswer(
-          *home, *conflict.owner, 0, [this, id](bool should_retry) { Decide(id, should_retry); });
+    if (may_wait &&
+        lock_waiters_.CanWait(*conflict.owner, attempt.is_read_only, attempt.arrival_index)) {
+      return lock_waiters_.Wait(*home, *conflict.owner, attempt.is_read_only, 0,
+                                [this, id](bool should_retry) { Decide(id, should_retry); });
     }
     return Refuse(attempt,
                   {ReplyCode::kConflict, ErrorCode::kNone,

@@ -4,22 +4,35 @@
 
 namespace pairkv {
 namespace {
+
+constexpr Duration kLockingReadTimeout = std::chrono::milliseconds(100);
 constexpr Duration kAnswerTimeout = std::chrono::milliseconds(40);
 constexpr Duration kExpiryInterval = std::chrono::milliseconds(10);
 constexpr size_t kWaiterOverheadBytes = 512;
 constexpr size_t kMaxRetainedBytes = size_t{128} << 20U;
+
+bool AwaitsOutcome(const PreparedWrite& owner, bool is_read_only) {
+  return is_read_only && owner.GetLockMode() == LockMode::kExclusive;
+}
+
 }  // namespace
 
 LockWaiters::LockWaiters(TransactionContext& context)
     : context_(context), expiry_timer_(context.node.runtime, [this] { ExpireWaiters(); }) {}
 
-bool LockWaiters::ShouldAsk(const PreparedWrite& owner, LogIndex arrival_index) const {
-  return owner.index <= arrival_index && !IsFull() &&
+bool LockWaiters::CanWait(const PreparedWrite& owner, bool is_read_only,
+                          LogIndex arrival_index) const {
+  if (arrival_index == 0 || IsFull()) return false;
+  return (AwaitsOutcome(owner, is_read_only) || owner.index <= arrival_index) &&
          context_.node.map.GetRoute(owner.entry.attempt.home).is_active;
 }
 
-void LockWaiters::WaitForAnswer(const Bucket& bucket, const PreparedWrite& owner,
-                                size_t retained_bytes, ResumeCallback resume) {
+void LockWaiters::Wait(const Bucket& bucket, const PreparedWrite& owner, bool is_read_only,
+                       size_t retained_bytes, ResumeCallback resume) {
+  if (AwaitsOutcome(owner, is_read_only)) {
+    return WaitForOutcome(bucket, owner, context_.node.runtime.GetTime() + kLockingReadTimeout,
+                          retained_bytes, std::move(resume));
+  }
   const AttemptId& attempt = owner.entry.attempt;
   const uint64_t query_id = next_query_id_++;
   context_.SendToPrimary(attempt.home, DecisionQuery{attempt, bucket.id, query_id});

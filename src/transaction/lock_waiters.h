@@ -21,11 +21,13 @@ class LockWaiters {
 
   explicit LockWaiters(TransactionContext& context);
 
-  // Returns true if a write that arrived at `arrival_index` should call WaitForAnswer rather than
-  // fail at once. A lock taken after the write arrived belongs to a concurrent transaction.
-  bool ShouldAsk(const PreparedWrite& owner, LogIndex arrival_index) const;
-  void WaitForAnswer(const Bucket& bucket, const PreparedWrite& owner, size_t retained_bytes,
-                     ResumeCallback resume);
+  // Returns false if an attempt that arrived at `arrival_index` should fail at once instead; it
+  // always should with index 0. A read-only attempt waits briefly for an exclusive lock, whose
+  // owner waits for nobody, so no cycle can form. Any other attempt only asks, and only about a
+  // lock taken before it arrived: a later one belongs to a concurrent transaction.
+  bool CanWait(const PreparedWrite& owner, bool is_read_only, LogIndex arrival_index) const;
+  void Wait(const Bucket& bucket, const PreparedWrite& owner, bool is_read_only,
+            size_t retained_bytes, ResumeCallback resume);
   void WaitForOutcome(const Bucket& bucket, const PreparedWrite& owner, Time deadline,
                       size_t retained_bytes, ResumeCallback resume);
   bool IsFull() const;

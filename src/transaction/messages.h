@@ -15,7 +15,8 @@ struct Prepare {
   AttemptId attempt;
   BucketId bucket = 0;
   std::string_view operations;  // A sequence of OperationView.
-  PAIRKV_FIELDS(attempt, bucket, operations)
+  bool is_read_only = false;    // The whole transaction, not only this part.
+  PAIRKV_FIELDS(attempt, bucket, operations, is_read_only)
 };
 
 // ReplyCode::kOk means that the prepare entry is committed.

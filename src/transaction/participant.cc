@@ -42,18 +42,19 @@ bool Participant::RunPrepare(NodeId coordinator, const Prepare& prepare,
   if (const LockConflict conflict = context_.FindLockConflict(*bucket, operations);
       conflict.owner) {
     const LogIndex index = arrival_index.value_or(bucket->state.position().index);
-    if (!lock_waiters_.ShouldAsk(*conflict.owner, index)) {
+    if (!lock_waiters_.CanWait(*conflict.owner, prepare.is_read_only, index)) {
       SendVote(coordinator, prepare,
                {ReplyCode::kConflict, ErrorCode::kNone, conflict.operation_index},
                context_.EncodeConflict(operations[conflict.operation_index]));
       return true;
     }
-    lock_waiters_.WaitForAnswer(
-        *bucket, *conflict.owner, prepare.operations.size(),
-        [this, coordinator, index, attempt = prepare.attempt, bucket_id = prepare.bucket,
-         operations = std::string(prepare.operations)](bool should_retry) {
-          RunPrepare(coordinator, {attempt, bucket_id, operations}, should_retry ? index : 0);
-        });
+    lock_waiters_.Wait(*bucket, *conflict.owner, prepare.is_read_only, prepare.operations.size(),
+                       [this, coordinator, index, saved = prepare,
+                        operations = std::string(prepare.operations)](bool should_retry) {
+                         RunPrepare(coordinator,
+                                    {saved.attempt, saved.bucket, operations, saved.is_read_only},
+                                    should_retry ? index : 0);
+                       });
     return true;
   }
 

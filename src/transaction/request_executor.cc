@@ -115,14 +115,13 @@ void RequestExecutor::RunOperations(const Caller& caller, const Request& request
     context_.RespondWhenCommitted(bucket, caller, evaluation, has_written);
   } else if (!has_writes) {
     WaitForOutcome(caller, request, bucket, *conflict.owner, arrival);
-  } else if (lock_waiters_.ShouldAsk(*conflict.owner, arrival.index)) {
+  } else if (lock_waiters_.CanWait(*conflict.owner, /*is_read_only=*/false, arrival.index)) {
     waiting_writes_.emplace(caller.client_id, caller.request_id);
-    lock_waiters_.WaitForAnswer(
-        bucket, *conflict.owner, request.body.size(),
-        [this, arrival, saved = SavedRequest(caller, request)](bool should_retry) {
-          waiting_writes_.erase({saved.caller.client_id, saved.caller.request_id});
-          Resume(saved, {arrival.time, should_retry ? arrival.index : 0});
-        });
+    lock_waiters_.Wait(bucket, *conflict.owner, /*is_read_only=*/false, request.body.size(),
+                       [this, arrival, saved = SavedRequest(caller, request)](bool should_retry) {
+                         waiting_writes_.erase({saved.caller.client_id, saved.caller.request_id});
+                         Resume(saved, {arrival.time, should_retry ? arrival.index : 0});
+                       });
   } else {
     context_.responder.Respond(caller,
                                {ReplyCode::kConflict, ErrorCode::kNone, conflict.operation_index},
