@@ -7,7 +7,8 @@ namespace pairkv {
 DataPlane::DataPlane(NodeContext& context, absl::AnyInvocable<NodeStatus()> get_status)
     : context_(context),
       get_status_(std::move(get_status)),
-      peers_(context, *this),
+      prefetcher_(context.buckets, context.map),
+      peers_(context, *this, prefetcher_),
       replicator_(context, peers_, [this](Bucket& bucket) { view_changer_.AbandonEpoch(bucket); }),
       backup_(context, peers_),
       copy_sender_(context),
@@ -23,6 +24,7 @@ DataPlane::DataPlane(NodeContext& context, absl::AnyInvocable<NodeStatus()> get_
       sweeper_(transactions_, announcer_) {}
 
 void DataPlane::Adopt(std::unique_ptr<Channel> channel) {
+  channel->set_previewer(prefetcher_);
   const Hello& hello = channel->remote();
   const bool is_other_node = hello.node != kNoNode && hello.node != context_.self.node &&
                              hello.cluster_id == context_.map.cluster_id();

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "node/client_sessions.h"
+#include "node/prefetcher.h"
 #include "replication/backup.h"
 #include "replication/copy_receiver.h"
 #include "replication/view_changer.h"
@@ -44,6 +45,7 @@ class DataPlane final : private PeerNetwork::Handler,
 
   NodeContext& context_;
   absl::AnyInvocable<NodeStatus()> get_status_;
+  Prefetcher prefetcher_;
   PeerNetwork peers_;
   Replicator replicator_;
   Backup backup_;

@@ -2,6 +2,8 @@
 #ifndef PAIRKV_PERSISTENCE_BUCKET_PINS_H_
 #define PAIRKV_PERSISTENCE_BUCKET_PINS_H_
 
+#include <vector>
+
 #include "absl/container/btree_map.h"
 #include "absl/container/flat_hash_map.h"
 #include "persistence/log_format.h"
@@ -13,8 +15,10 @@ class BucketPins {
   // Accounts for a record that starts at `position`.
   void AddRecord(const LogRecord& record, LogPosition position) {
     if (record.type == RecordType::kIdentity) return;
+    if (record.bucket >= is_pinned_.size()) is_pinned_.resize(record.bucket + size_t{1});
+    if (record.type == RecordType::kEntry && is_pinned_[record.bucket]) return;
+    is_pinned_[record.bucket] = record.type != RecordType::kDrop;
     if (const auto found = positions_.find(record.bucket); found != positions_.end()) {
-      if (record.type == RecordType::kEntry) return;
       buckets_.erase(found->second);
       positions_.erase(found);
     }
@@ -30,6 +34,7 @@ class BucketPins {
   BucketId GetOldestBucket() const { return buckets_.begin()->second; }
 
  private:
+  std::vector<bool> is_pinned_;  // Small enough to stay in the cache, unlike `positions_`.
   absl::flat_hash_map<BucketId, LogPosition> positions_;
   absl::btree_map<LogPosition, BucketId> buckets_;
 };

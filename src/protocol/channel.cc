@@ -12,6 +12,7 @@ namespace {
 static_assert(std::endian::native == std::endian::little);
 
 constexpr size_t kMaxHandshakeFrameBytes = 4096;
+constexpr size_t kMaxPreviewFrameCount = 64;
 constexpr Duration kHandshakeTimeout = std::chrono::seconds(5);
 constexpr Duration kDeadPeerTimeout = std::chrono::seconds(3);
 
@@ -105,6 +106,7 @@ size_t Channel::OnData(std::string_view input) {
   bool destroyed = false;
   destroyed_flag_ = &destroyed;
   size_t offset = 0;
+  size_t previewed_bytes = 0;
   absl::Status status;
   MessageType type{};
   while (status.ok() && !is_closing_ && input.size() - offset >= kFrameHeaderBytes) {
@@ -120,6 +122,9 @@ size_t Channel::OnData(std::string_view input) {
       break;
     }
     if (input.size() - offset - kFrameHeaderBytes < payload_bytes) break;
+    if (previewer_ != nullptr && offset >= previewed_bytes) {
+      previewed_bytes = offset + PreviewFrames(input.substr(offset));
+    }
     status = HandleFrame(type, input.substr(offset + kFrameHeaderBytes, payload_bytes));
     if (destroyed) return 0;
     offset += kFrameHeaderBytes + payload_bytes;
@@ -135,6 +140,20 @@ void Channel::OnClosed(const absl::Status& reason) {
   if (std::exchange(is_closed_, true)) return;
   is_open_ = false;
   handler_->OnClose(*this, reason);
+}
+
+size_t Channel::PreviewFrames(std::string_view input) {
+  size_t offset = 0;
+  for (size_t count = 0;
+       count < kMaxPreviewFrameCount && input.size() - offset >= kFrameHeaderBytes; ++count) {
+    const FrameHeader header = ReadFrameHeader(input.substr(offset));
+    if (input.size() - offset - kFrameHeaderBytes < header.payload_bytes) break;
+    previewer_->AddFrame(header.type,
+                         input.substr(offset + kFrameHeaderBytes, header.payload_bytes));
+    offset += kFrameHeaderBytes + header.payload_bytes;
+  }
+  previewer_->Finish();
+  return offset;
 }
 
 absl::Status Channel::HandleFrame(MessageType type, std::string_view payload) {

@@ -56,6 +56,15 @@ struct FrameHeader {
 // `input` has at least kFrameHeaderBytes.
 FrameHeader ReadFrameHeader(std::string_view input);
 
+// Sees each run of complete frames before the first of them is handled.
+class FramePreviewer {
+ public:
+  virtual ~FramePreviewer() = default;
+  // `payload` is not validated, and stays valid until Finish returns.
+  virtual void AddFrame(MessageType type, std::string_view payload) = 0;
+  virtual void Finish() = 0;
+};
+
 // May be destroyed inside any of its callbacks.
 class Channel final : private Connection::Handler {
  public:
@@ -84,6 +93,7 @@ class Channel final : private Connection::Handler {
   NodeId peer_node() const { return credentials_ == nullptr ? local_.target_node : remote_.node; }
   Role role() const { return role_; }  // Of the dialer; valid on the accepting side.
   Connection& connection() { return *connection_; }
+  void set_previewer(FramePreviewer& previewer) { previewer_ = &previewer; }
   void set_handler(Handler& handler) { handler_ = &handler; }
 
   template <typename Message>
@@ -104,12 +114,15 @@ class Channel final : private Connection::Handler {
   void OnClosed(const absl::Status& reason) override;
   void OnDrained() override { handler_->OnDrained(*this); }
 
+  // Returns the number of bytes previewed.
+  size_t PreviewFrames(std::string_view input);
   absl::Status HandleFrame(MessageType type, std::string_view payload);
   absl::Status AcceptHello(std::string_view payload);
 
   Runtime& runtime_;
   std::unique_ptr<Connection> connection_;
   Handler* handler_;
+  FramePreviewer* previewer_ = nullptr;
   const Credentials* credentials_;  // Null on the dialing side.
   Hello local_;
   Hello remote_;

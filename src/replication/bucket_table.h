@@ -17,7 +17,7 @@ struct CopyTail {
   ByteBuffer entries;
 };
 
-struct Bucket {
+struct alignas(kCacheLineBytes) Bucket {
   BucketId id = 0;
   // The epoch in which this node acts as the primary or the backup; 0 while it does not.
   Epoch primary_epoch = 0;

@@ -13,9 +13,10 @@ constexpr size_t kMaxUnsentBytes = size_t{512} << 20U;
 constexpr size_t kMaxIdleBufferBytes = size_t{1} << 20U;
 }  // namespace
 
-PeerNetwork::PeerNetwork(NodeContext& context, Handler& handler)
+PeerNetwork::PeerNetwork(NodeContext& context, Handler& handler, FramePreviewer& previewer)
     : context_(context),
       handler_(handler),
+      previewer_(previewer),
       local_timer_(context.runtime, [this] { DeliverLocalMessages(); }),
       lazy_timer_(context.runtime, [this] { FlushLazyOutput(); }) {}
 

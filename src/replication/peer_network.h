@@ -21,7 +21,7 @@ class PeerNetwork final : private Channel::Handler {
     virtual void OnPeerReset(NodeId peer) = 0;
   };
 
-  PeerNetwork(NodeContext& context, Handler& handler);
+  PeerNetwork(NodeContext& context, Handler& handler, FramePreviewer& previewer);
 
   // Takes over an accepted, open channel of ChannelKind::kPeer.
   void Adopt(std::unique_ptr<Channel> channel);
@@ -58,6 +58,7 @@ class PeerNetwork final : private Channel::Handler {
     std::optional<Time> silence_start;
   };
 
+  void OnOpen(Channel& channel) override { channel.set_previewer(previewer_); }
   bool OnMessage(Channel& channel, MessageType type, std::string_view payload) override;
   void OnClose(Channel& channel, const absl::Status& reason) override;
 
@@ -69,6 +70,7 @@ class PeerNetwork final : private Channel::Handler {
 
   NodeContext& context_;
   Handler& handler_;
+  FramePreviewer& previewer_;
   std::vector<Peer> peers_;
   ByteBuffer local_output_;
   ByteBuffer local_input_;

@@ -230,7 +230,8 @@ void Replicator::CompleteBatches(Link& link) {
     --link.acked_count;
     link.retained_bytes -= batch->retained_bytes;
     for (Waiter& waiter : batch->waiters) {
-      if (context_.buckets.FindPrimary(waiter.bucket.bucket, waiter.bucket.epoch) == nullptr) {
+      if (link.has_ended_epochs &&
+          context_.buckets.FindPrimary(waiter.bucket.bucket, waiter.bucket.epoch) == nullptr) {
         waiter.done(CommitStatus::kEpochEnded);
       } else if (std::count(batch->mismatched.begin(), batch->mismatched.end(), waiter.bucket) >
                  0) {

@@ -86,6 +86,11 @@ void KeyTable::Apply(const Mutation& mutation, LogIndex version, std::string_vie
   iterator->Assign(view, suffix);
 }
 
+void KeyTable::PrefetchRecord(std::string_view key) const {
+  // The compiler may drop a search whose result is not used.
+  [[maybe_unused]] const volatile bool is_found = records_.contains(PrefetchKey{key});
+}
+
 void KeyTable::Insert(std::string_view key, const RecordView& view) {
   records_.insert(Record(key, view));
   byte_count_ += kRecordOverheadBytes + key.size() + view.GetValueBytes();

@@ -17,12 +17,21 @@ class KeyTable {
  private:
   static std::string_view ToKey(std::string_view key) { return key; }
   static std::string_view ToKey(const Record& record) { return record.GetKey(); }
+  // A key that matches the first candidate of a search without reading it.
+  struct PrefetchKey {
+    std::string_view key;
+  };
+  static std::string_view ToKey(const PrefetchKey& prefetch) { return prefetch.key; }
   struct KeyHash {
     using is_transparent = void;
     size_t operator()(const auto& key) const { return absl::Hash<std::string_view>()(ToKey(key)); }
   };
   struct KeyEqual {
     using is_transparent = void;
+    bool operator()(const Record& candidate, const PrefetchKey& /*key*/) const {
+      candidate.Prefetch();
+      return true;
+    }
     bool operator()(const auto& left, const auto& right) const {
       return ToKey(left) == ToKey(right);
     }
@@ -51,8 +60,9 @@ class KeyTable {
     const auto iterator = records_.find(key);
     return iterator == records_.end() ? RecordView{} : iterator->GetView();
   }
-  // Starts to load the slots of `key` into the cache.
-  void Prefetch(std::string_view key) const { records_.prefetch(key); }
+  // These two start to load the memory of a Find into the cache. The second reads the slot.
+  void PrefetchSlot(std::string_view key) const { records_.prefetch(key); }
+  void PrefetchRecord(std::string_view key) const;
   bool HasExpiredKeys(uint64_t now_ms) const {
     return !expiries_.empty() && expiries_.begin()->first <= now_ms;
   }

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/codec.h"
+#include "common/prefetch.h"
 #include "common/types.h"
 #include "pairkv/operation.h"
 #include "store/hash_value.h"
@@ -41,7 +42,8 @@ class Record {
     return {next, key_bytes};
   }
   RecordView GetView() const;
-  void Prefetch() const { __builtin_prefetch(bytes_); }
+  // Loads the start of the record; the hardware follows on in a long value.
+  void Prefetch() const { PrefetchBytes(bytes_, 2 * kCacheLineBytes); }
 
   // Replaces everything but the key with `view`, and appends `suffix` to a string. `view` may
   // refer to the current value or hash. The key's address changes, its content does not, so this
