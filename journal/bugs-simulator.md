@@ -7,7 +7,7 @@ scenarios passed on that same code: the random seeds found what the scripts did 
 ## A write conflicted with its own aborted attempt (7 seeds)
 
 - Symptom: `false_conflict`. A two-bucket write on keys that no other call used returned
-  `kConflict` after 13 to 44 ms.
+  `kConflict`.
 - Cause, from the trace of seed 608: the home bucket changed its epoch (a planned move, not a
   fault) after the participant had prepared. The client resolved the attempt as not applied and
   sent a new one. The participant still held the old attempt's lock. Its map showed the home as
