@@ -59,3 +59,17 @@ Reproduce with `pairkv chaos --faults partition-link --nodes 4 --max-fault-durat
   it failed 18 times before the fix.
 - The workload's RESP client assumed that `TXN.ID` and `TXN.NORETRY` have no element in the reply to
   `EXEC`. They have one each.
+
+## Runs
+
+No run has shown a wrong answer. These passed, on commit 15254de, which has both fixes:
+
+| Arguments | Faults | Calls |
+| --- | --- | --- |
+| `--seed 11 --duration 120 --round-duration 30` | 40 | 217,934 |
+| `--seed 12 --duration 120 --round-duration 30 --max-fault-duration 2` | 78 | 191,692 |
+| Cut links only, 4 nodes, 90 s, seed 9 (which failed before) | 21 | 127,806 |
+| The same with seed 13 | 23 | 124,370 |
+
+Four longer runs passed on earlier builds, with 940 faults and 2.4 million calls in 26 minutes
+together, one of them under AddressSanitizer. Three of them left out `partition-link`.
