@@ -76,8 +76,9 @@ class WriteAheadLogTest : public testing::Test, public WriteAheadLog::Delegate {
     auto disk = std::make_unique<MemoryDisk>(files_, random_);
     disk_ = disk.get();
     auto log = WriteAheadLog::Open(runtime_, std::move(disk), kSmallLog, *this);
-    if (log.ok()) log_ = *std::move(log);
-    return log.status();
+    if (!log.ok()) return log.status();
+    log_ = *std::move(log);
+    return absl::OkStatus();
   }
 
   void Sync() {
