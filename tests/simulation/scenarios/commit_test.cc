@@ -28,16 +28,36 @@ void ExpectAllOrNothing(Scenario& scenario, const std::vector<std::string>& keys
   for (const std::string& key : keys) EXPECT_EQ(scenario.Read(key), first_value) << key;
 }
 
-// Returns the index in `keys` of the home, once the client has sent its request.
-size_t RunUntilRequest(Scenario& scenario, const std::vector<std::string>& keys) {
+// Skips the reads with which a client probes buckets. The result has no body.
+Request RunUntilWriteRequest(Scenario& scenario, FrameAction action = FrameAction::kDeliver) {
   Request request;
   scenario.RunUntilFrame(
       [&](const SimFrame& frame) {
-        return frame.type == Request::kType && Decode(frame.payload, request);
+        std::vector<OperationView> operations;
+        return frame.type == Request::kType && Decode(frame.payload, request) &&
+               Decode(request.body, operations) && IsWrite(operations.back().code);
       },
-      FrameAction::kDeliver);
+      action);
+  request.body = {};
+  return request;
+}
+
+void DropReplyToWrite(Scenario& scenario) {
+  const uint64_t request_id = RunUntilWriteRequest(scenario).id;
+  scenario.RunUntilFrame(
+      [&](const SimFrame& frame) {
+        Reply reply;
+        return frame.type == Reply::kType && Decode(frame.payload, reply) &&
+               reply.id == request_id && reply.code == ReplyCode::kOk;
+      },
+      FrameAction::kDrop);
+}
+
+// Returns the index in `keys` of the home, once the client has sent its write.
+size_t RunUntilHomeIsChosen(Scenario& scenario, const std::vector<std::string>& keys) {
+  const BucketId home = RunUntilWriteRequest(scenario).bucket;
   size_t index = 0;
-  while (scenario.GetRoute(keys.at(index)).bucket != request.bucket) ++index;
+  while (scenario.GetRoute(keys.at(index)).bucket != home) ++index;
   return index;
 }
 
@@ -58,7 +78,8 @@ TEST(CommitScenario, Row01TradeIsAtomicWhenEachRoleFailsAtEachStep) {
         Scenario scenario;
         const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(3);
         const auto& trade = scenario.StartCall(0, MakeTrade(keys));
-        const std::string& key = keys[(RunUntilRequest(scenario, keys) + role / 2) % keys.size()];
+        const std::string& key =
+            keys[(RunUntilHomeIsChosen(scenario, keys) + role / 2) % keys.size()];
         SimProgram& victim = is_client       ? scenario.GetClient(0)
                              : role % 2 == 0 ? scenario.GetPrimary(key)
                                              : scenario.GetBackup(key);
@@ -87,7 +108,7 @@ TEST(ResendScenario, Row09IncrementAppliesOnceAfterALostReplyAndTwoFailovers) {
     Scenario scenario;
     const std::string key = "counter";
     const auto& first = scenario.StartCall(0, {MakeIncrement(key)}, {.token = token});
-    scenario.RunUntilFrame(MessageType::kReply, FrameAction::kDrop);
+    DropReplyToWrite(scenario);
     scenario.GetClient(0).process->Pause(/*freeze_clock=*/true);
     for (SimProgram* member : {&scenario.GetPrimary(key), &scenario.GetBackup(key)}) {
       scenario.cluster().KillProgram(*member);
@@ -108,10 +129,11 @@ TEST(ResendScenario, Row09IncrementAppliesOnceAfterALostReplyAndTwoFailovers) {
 }
 
 TEST(ResendScenario, Row09IncrementAppliesOnceWhenResentWhileTheFirstIsInFlight) {
-  for (const MessageType held_type : {MessageType::kRequest, MessageType::kBatchAck}) {
+  for (const bool holds_request : {true, false}) {
     Scenario scenario;
     const auto& first = scenario.StartCall(0, {MakeIncrement("counter")}, {.token = "token"});
-    scenario.RunUntilFrame(held_type, FrameAction::kHold);
+    RunUntilWriteRequest(scenario, holds_request ? FrameAction::kHold : FrameAction::kDeliver);
+    if (!holds_request) scenario.RunUntilFrame(MessageType::kBatchAck, FrameAction::kHold);
     const auto& second = scenario.StartCall(1, {MakeIncrement("counter")}, {.token = "token"});
     scenario.cluster().RunFor(milliseconds(30));
     scenario.network().ReleaseHeldFrames();
@@ -131,7 +153,7 @@ TEST(ResendScenario, Row10ResendOfACommittedWriteNeverConflicts) {
     const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
     const CallOptions options{.retry_conflicts = false, .token = token};
     const auto& first = scenario.StartCall(0, MakeTrade(keys), options);
-    scenario.RunUntilFrame(MessageType::kReply, FrameAction::kDrop);
+    DropReplyToWrite(scenario);
     scenario.GetClient(0).process->Pause(/*freeze_clock=*/true);
     scenario.cluster().RunFor(milliseconds(100));
     scenario.StartCall(1, MakeTrade(keys));
@@ -185,7 +207,7 @@ TEST(CommitScenario, Row12LostCommitMessageNeverShowsOldValues) {
 TEST(ResendScenario, ResendAfterTheResultExpiredIsUnknown) {
   Scenario scenario;
   const auto& first = scenario.StartCall(0, {MakeIncrement("counter")});
-  scenario.RunUntilFrame(MessageType::kReply, FrameAction::kDrop);
+  DropReplyToWrite(scenario);
   scenario.GetClient(0).process->Pause(/*freeze_clock=*/true);
   scenario.cluster().RunFor(2 * kResultRetention);
   scenario.GetClient(0).process->Resume();
