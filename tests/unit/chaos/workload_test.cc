@@ -38,7 +38,7 @@ class SerialStore {
   Duration DrawDelay() { return Duration(1 + random_() % 5000); }
   bool ShouldInject(Defect defect) { return defect == defect_ && random_() % 10 == 0; }
 
-  Result ApplyOnce(std::vector<Operation> operations, const CallOptions& options) {
+  Result ApplyOnce(const std::vector<Operation>& operations, const CallOptions& options) {
     if (token_results_.contains(options.token) && !ShouldInject(Defect::kIgnoredToken)) {
       return token_results_[options.token];
     }
