@@ -120,6 +120,11 @@ void AddClientOptions(CLI::App& group, BenchOptions& options) {
              {"exponential", BackoffPolicy::kExponential},
              {"wait-for-unlock", BackoffPolicy::kWaitForUnlock}},
             "The delay after a lock conflict");
+  AddChoice(group, "--overload", options.client.overload_policy,
+            {{"newest-first", OverloadPolicy::kNewestFirst},
+             {"oldest-first", OverloadPolicy::kOldestFirst},
+             {"unlimited", OverloadPolicy::kUnlimited}},
+            "Which calls start while the cluster is overloaded");
   group
       .add_option_function<int>(
           "--max-queue-delay-ms",

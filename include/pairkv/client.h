@@ -25,8 +25,8 @@ struct ClientOptions {
   std::chrono::milliseconds token_retention = std::chrono::minutes(10);
   // Calls beyond this many unfinished ones fail at once with Outcome::kUnavailable.
   size_t max_pending_calls = 16'384;
-  // Under overload, new calls fail with Outcome::kUnavailable instead of queueing for longer than
-  // this. Use about a tenth of the application's latency objective, or the default for bulk work.
+  // Under sustained overload the newest calls start first, and a call that has not started after
+  // this time fails with Outcome::kUnavailable.
   std::chrono::milliseconds max_queue_delay{250};
   // Connects to every node at the start, instead of on first use.
   bool connect_eagerly = false;

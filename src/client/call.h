@@ -28,11 +28,14 @@ class Call {
   virtual ~Call() { CancelRetry(); }
 
   ListHook<Call>& hook() { return hook_; }
+  CallTable::Admission& admission() { return admission_; }
   Time start_time() const { return start_time_; }
   Time deadline() const { return deadline_; }
 
   // Returns false after finishing the call if its result needs no node.
   virtual bool Validate() { return true; }
+  // Returns true if refusing the call would waste earlier calls of the same operation.
+  virtual bool IsContinuation() const { return false; }
   // Needs a map.
   virtual void Start() = 0;
   // Finishes the call with what is known now. `error` is kNone for a timeout or overload.
@@ -63,6 +66,7 @@ class Call {
 
   CallContext& context_;
   ListHook<Call> hook_{this};
+  CallTable::Admission admission_{ListHook<Call>(this)};
   const Time start_time_;
   const Time deadline_;
   const bool is_single_attempt_;

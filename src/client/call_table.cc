@@ -12,13 +12,18 @@ namespace {
 constexpr Duration kMaxDeadlineSlack = std::chrono::milliseconds(10);
 constexpr Duration kMinEvictionAge = std::chrono::milliseconds(100);
 constexpr Duration kEvictionInterval = std::chrono::milliseconds(5);
+constexpr Duration kAdmissionPollInterval = std::chrono::milliseconds(10);
+constexpr size_t kMinGroupLimit = 8;
 
 }  // namespace
 
-CallTable::CallTable(Runtime& runtime, size_t max_call_count)
+CallTable::CallTable(Runtime& runtime, const ClientCoreOptions& options)
     : runtime_(runtime),
-      max_call_count_(max_call_count),
-      deadline_timer_(runtime, [this] { ExpireCalls(); }) {}
+      options_(options),
+      refusal_counter_(runtime.counters().Get("client_refused_calls")),
+      deadline_timer_(runtime, [this] { ExpireCalls(); }),
+      admission_timer_(runtime, [this] { AdmitDeferredCalls(); }),
+      admission_poll_timer_(runtime, [this] { AdmitDeferredCalls(); }) {}
 
 CallTable::~CallTable() {
   *is_destroyed_ = true;
@@ -31,26 +36,70 @@ CallTable::~CallTable() {
 }
 
 void CallTable::AddCall(std::unique_ptr<Call> owned_call) {
-  const bool has_room = running_count_ < max_call_count_ || MakeRoom();
+  is_admitting_ = true;
+  const bool has_room = running_count_ < options_.max_pending_calls || MakeRoom();
   Call& call = *owned_call.release();
   running_.PushBack(call.hook());
   ++running_count_;
   WatchDeadline(call.deadline());
-  is_adding_ = true;
   if (call.Validate()) {
+    window_.AdvanceTime(call.start_time(), !deferred_.empty());
+    window_.RecordArrival();
     if (!has_room) {
-      runtime_.counters().Increment("client_refused_calls");
-      call.Abort(ErrorCode::kNone);
+      ++refusal_counter_;
+      DropCall(call);
+    } else if (window_.is_limiting() && options_.overload_policy != OverloadPolicy::kUnlimited &&
+               !call.IsContinuation()) {
+      deferred_.PushBack(call.admission().deferred_hook);
+      admission_timer_.Defer();
     } else if (is_started_) {
-      call.Start();
+      AdmitCall(call);
     }
   }
-  is_adding_ = false;
+  is_admitting_ = false;
+}
+
+void CallTable::AdmitCall(Call& call) {
+  call.admission().deferred_hook.Unlink();
+  call.admission().slot = window_.AcquireSlot();
+  call.admission().time = runtime_.GetTime();
+  call.Start();
+}
+
+void CallTable::AdmitDeferredCalls() {
+  const Time now = runtime_.GetTime();
+  window_.AdvanceTime(now, !deferred_.empty());
+  is_admitting_ = true;
+  while (!deferred_.empty() && window_.IsSustained(now) &&
+         now - deferred_.front()->start_time() > options_.max_queue_delay) {
+    ++refusal_counter_;
+    DropCall(*deferred_.front());
+  }
+  const bool is_newest_first =
+      window_.is_limiting() && options_.overload_policy == OverloadPolicy::kNewestFirst;
+  // Calls made at one time, such as the reads of one trade, are admitted together.
+  Time group_time = Time::min();
+  size_t excess_count = 0;
+  while (Call* call = is_newest_first ? deferred_.back() : deferred_.front()) {
+    if (window_.is_full() && (call->start_time() != group_time ||
+                              ++excess_count > std::max(kMinGroupLimit, window_.size()))) {
+      admission_poll_timer_.Start(kAdmissionPollInterval);
+      break;
+    }
+    group_time = call->start_time();
+    AdmitCall(*call);
+  }
+  is_admitting_ = false;
+}
+
+void CallTable::DropCall(Call& call) {
+  window_.ReleaseSlot(std::exchange(call.admission().slot, 0));
+  call.Abort(ErrorCode::kNone);
 }
 
 void CallTable::StartCalls() {
   if (std::exchange(is_started_, true)) return;
-  running_.ForEach([](Call& call) { call.Start(); });
+  running_.ForEach([this](Call& call) { AdmitCall(call); });
 }
 
 void CallTable::AbortCalls(ErrorCode error) {
@@ -59,7 +108,10 @@ void CallTable::AbortCalls(ErrorCode error) {
 
 void CallTable::MarkFinished(Call& call) {
   --running_count_;
-  if (is_adding_) [[unlikely]] {
+  Admission& admission = call.admission();
+  admission.deferred_hook.Unlink();
+  window_.ReleaseSlot(admission.slot);
+  if (is_admitting_) [[unlikely]] {
     refused_.PushBack(call.hook());
     if (refused_timer_ != 0) return;
     refused_timer_ = runtime_.Schedule(Duration::zero(), [this] {
@@ -68,6 +120,8 @@ void CallTable::MarkFinished(Call& call) {
     });
     return;
   }
+  if (admission.slot != 0) window_.RecordAnswer(runtime_.GetTime() - admission.time);
+  if (!deferred_.empty()) admission_timer_.Defer();
   finished_.PushBack(call.hook());
   if (finished_timer_ != 0) return;
   finished_timer_ = runtime_.Defer([this] {
@@ -78,18 +132,23 @@ void CallTable::MarkFinished(Call& call) {
 
 // Calls that wait for a stalled pair would otherwise fill the table and block every other pair.
 bool CallTable::MakeRoom() {
+  if (!deferred_.empty()) {
+    ++refusal_counter_;
+    DropCall(*deferred_.front());
+    return true;
+  }
   const Time now = runtime_.GetTime();
   if (now < next_eviction_time_) return false;
   next_eviction_time_ = now + kEvictionInterval;
-  const size_t target_count = max_call_count_ - (max_call_count_ + 7) / 8;
+  const size_t target_count = options_.max_pending_calls - (options_.max_pending_calls + 7) / 8;
   running_.ForEach([&](Call& call) {
     if (running_count_ > target_count && now - call.start_time() >= kMinEvictionAge &&
         call.IsEvictable()) {
       runtime_.counters().Increment("client_evicted_calls");
-      call.Abort(ErrorCode::kNone);
+      DropCall(call);
     }
   });
-  return running_count_ < max_call_count_;
+  return running_count_ < options_.max_pending_calls;
 }
 
 void CallTable::WatchDeadline(Time deadline) {
@@ -106,7 +165,7 @@ void CallTable::ExpireCalls() {
     const Duration slack = std::min(kMaxDeadlineSlack, (call.deadline() - call.start_time()) / 64);
     if (call.deadline() - slack <= now) {
       runtime_.counters().Increment("client_timeouts");
-      call.Abort(ErrorCode::kNone);
+      DropCall(call);
     } else {
       earliest_deadline = std::min(earliest_deadline, call.deadline());
     }

@@ -1,12 +1,13 @@
-// Owns the unfinished calls of a client, enforces their deadlines and delivers their results.
+// Owns the unfinished calls of a client, admits them, enforces their deadlines and delivers their
+// results.
 #ifndef PAIRKV_CLIENT_CALL_TABLE_H_
 #define PAIRKV_CLIENT_CALL_TABLE_H_
 
 #include <memory>
 
+#include "client/admission_window.h"
+#include "client/client_core.h"
 #include "client/intrusive_list.h"
-#include "pairkv/operation.h"
-#include "runtime/runtime.h"
 
 namespace pairkv {
 
@@ -16,10 +17,19 @@ class Call;
 // never sees the client in the middle of a state change.
 class CallTable {
  public:
-  CallTable(Runtime& runtime, size_t max_call_count);
+  // The table's state in each call.
+  struct Admission {
+    ListHook<Call> deferred_hook;
+    AdmissionWindow::Slot slot = 0;
+    Time time{};
+  };
+
+  // `options` outlives the table.
+  CallTable(Runtime& runtime, const ClientCoreOptions& options);
   ~CallTable();
 
-  // Takes `call`, and starts it unless StartCalls is still to come or the table is full.
+  // Takes `call`, and starts it unless StartCalls is still to come, the table is full, or the
+  // cluster is overloaded.
   void AddCall(std::unique_ptr<Call> call);
   // Starts every call, and from now on each new one. Does nothing the second time.
   void StartCalls();
@@ -28,26 +38,35 @@ class CallTable {
   void MarkFinished(Call& call);
 
  private:
+  void AdmitCall(Call& call);
+  void AdmitDeferredCalls();
+  // Aborts `call` without counting it as answered.
+  void DropCall(Call& call);
   bool MakeRoom();
   void WatchDeadline(Time deadline);
   void ExpireCalls();
   void DeliverResults(IntrusiveList<Call>& calls);
 
   Runtime& runtime_;
-  const size_t max_call_count_;
+  const ClientCoreOptions& options_;
   IntrusiveList<Call> running_;  // Oldest first.
   size_t running_count_ = 0;
+  AdmissionWindow window_;
+  IntrusiveList<Call> deferred_;  // The running calls that wait for `window_`, oldest first.
   IntrusiveList<Call> finished_;
-  // Calls that finished inside AddCall. They are delivered one loop iteration later, so that a
-  // callback that repeats a refused call cannot keep the loop from reading replies.
+  // Calls that finished during their admission. They are delivered one loop iteration later, so
+  // that a callback that repeats a refused call cannot keep the loop from reading replies.
   IntrusiveList<Call> refused_;
   bool is_started_ = false;
-  bool is_adding_ = false;
+  bool is_admitting_ = false;
   // Outlives a table that a callback destroys.
   const std::shared_ptr<bool> is_destroyed_ = std::make_shared<bool>(false);
   Time next_eviction_time_{};
   Time next_deadline_ = Time::max();
+  uint64_t& refusal_counter_;
   Timer deadline_timer_;
+  Timer admission_timer_;
+  Timer admission_poll_timer_;
   Runtime::TimerId finished_timer_ = 0;
   Runtime::TimerId refused_timer_ = 0;
 };

@@ -17,7 +17,7 @@ class ClientCoreImpl final : public ClientCore, private Dispatcher::Observer {
       : options_(std::move(options)),
         dispatcher_(runtime, options_, *this),
         context_{runtime, options_, dispatcher_, calls_},
-        calls_(runtime, options_.max_pending_calls) {}
+        calls_(runtime, options_) {}
 
   void Execute(std::vector<Operation> operations, CallOptions options,
                ResultCallback done) override {

@@ -34,6 +34,17 @@ enum class BackoffPolicy : uint8_t {
   kWaitForUnlock,
 };
 
+// Which calls start while the cluster is overloaded. See journal/overload.md.
+enum class OverloadPolicy : uint8_t {
+  kNewestFirst,
+  // Starts calls in their order of arrival. Off: every call then waits for max_queue_delay, so
+  // goodput is near 0. For clients without a latency objective.
+  kOldestFirst,
+  // Starts every call at once. Off: larger batches raise throughput, but goodput is near 0. For
+  // clients that only need throughput.
+  kUnlimited,
+};
+
 // One copy of the cluster map for several ClientCores of one Runtime and one cluster.
 struct SharedMap;
 std::shared_ptr<SharedMap> CreateSharedMap();
@@ -48,9 +59,8 @@ struct ClientCoreOptions {
   size_t max_pending_calls = 16'384;
   // The most requests in flight to one (primary, backup) pair; further ones queue in the client.
   size_t max_requests_per_pair = 256;
-  // While a responsive pair's queue is older than this, new calls to it fail at once; and its
-  // window shrinks while round trips take twice this. About 10 ms keeps admitted calls fast under
-  // overload, but refuses bulk loads and bursts. See journal/route-discovery.md.
+  // Under sustained overload, a call that has not started after this time is refused. So is a new
+  // call to one responsive pair whose queue is older than four times this.
   Duration max_queue_delay = std::chrono::milliseconds(250);
   // Connects to every node as soon as the map names it, instead of on first use. It saves each
   // first request a handshake, and is off because an idle client would hold a socket on every
@@ -58,6 +68,7 @@ struct ClientCoreOptions {
   bool connect_eagerly = false;
   HomePolicy home_policy = HomePolicy::kHottestKey;
   BackoffPolicy backoff_policy = BackoffPolicy::kRoundTrip;
+  OverloadPolicy overload_policy = OverloadPolicy::kNewestFirst;
   std::shared_ptr<SharedMap> shared_map;  // Null for a private map.
 };
 

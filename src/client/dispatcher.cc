@@ -53,9 +53,9 @@ bool Dispatcher::IsOverloaded(BucketId bucket) {
   const PairQueue* queue = FindQueue(map_.GetRoute(bucket));
   if (queue == nullptr || queue->waiting.empty() || !queue->window.is_full()) return false;
   const Time now = runtime_.GetTime();
-  // Calls to a silent pair keep queueing: a failover will serve them.
-  return now - queue->waiting.front()->event_time_ > options_.max_queue_delay &&
-         queue->window.GetSilence(now) < std::max(kSuspectSilence, options_.max_queue_delay / 2);
+  // Calls to a pair that is or just was silent keep queueing: a failover will serve them.
+  return now - queue->waiting.front()->event_time_ > 4 * options_.max_queue_delay &&
+         queue->window.GetResponsiveDuration(now) > options_.max_queue_delay;
 }
 
 bool Dispatcher::IsSuspect(BucketId bucket) {

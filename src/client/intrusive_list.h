@@ -33,6 +33,7 @@ class IntrusiveList {
  public:
   bool empty() const { return front() == nullptr; }
   T* front() const { return sentinel_.next_->owner_; }  // Null if the list is empty.
+  T* back() const { return sentinel_.previous_->owner_; }
 
   // Removes `hook` from its current list first.
   void PushBack(ListHook<T>& hook) {

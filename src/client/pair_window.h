@@ -21,6 +21,10 @@ class PairWindow {
   Duration GetSilence(Time now) const {
     return in_flight_count_ == 0 ? Duration::zero() : now - last_progress_time_;
   }
+  // Returns how long replies have been arriving without a long silence.
+  Duration GetResponsiveDuration(Time now) const {
+    return GetSilence(now) > kMaxResponsiveSilence ? Duration::zero() : now - silence_end_time_;
+  }
 
   void Acquire(Time now) {
     if (in_flight_count_++ == 0) last_progress_time_ = now;
@@ -29,6 +33,7 @@ class PairWindow {
 
   // Halves the window, at most once per round trip, if the pair is congested; else adds one.
   void RecordReply(Time send_time, Time now, bool is_congested) {
+    if (GetSilence(now) > kMaxResponsiveSilence) silence_end_time_ = now;
     last_progress_time_ = now;
     if (!is_congested) {
       size_ = std::min(size_ + 1, max_size_);
@@ -40,11 +45,13 @@ class PairWindow {
 
  private:
   static constexpr size_t kMinSize = 4;
+  static constexpr Duration kMaxResponsiveSilence = std::chrono::milliseconds(125);
 
   const size_t max_size_;
   size_t size_;
   size_t in_flight_count_ = 0;
   Time last_progress_time_{};
+  Time silence_end_time_{};
   Time last_decrease_time_{};
 };
 

@@ -2,6 +2,7 @@
 #include <condition_variable>
 #include <future>
 #include <mutex>
+#include <span>
 #include <thread>
 #include <utility>
 
@@ -57,13 +58,19 @@ class ThreadedClient final : public Client {
   }
 
   Result Update(const std::vector<std::string>& keys, const UpdateFunction& update) override {
+    if (IsLoopThread()) return MakeInvalidResult(ErrorCode::kInvalidOperation);
     const auto deadline = std::chrono::steady_clock::now() + timeout_;
     // Separate reads take one round trip instead of two, and the commit validates them anyway.
     std::vector<std::future<Result>> reads;
     reads.reserve(keys.size());
+    std::vector<Submission> submissions;
     for (const std::string& key : keys) {
-      reads.push_back(SubmitForFuture(std::move(Transaction().Get(key)), {}));
+      std::promise<Result> promise;
+      reads.push_back(promise.get_future());
+      submissions.push_back({{{.key = key}}, {}, FulfillPromise(std::move(promise))});
     }
+    // Calls that start in one loop iteration are admitted together under overload.
+    EnqueueSubmissions(submissions);
     std::vector<OperationResult> values;
     for (std::future<Result>& read : reads) {
       Result result = read.get();
@@ -116,11 +123,15 @@ class ThreadedClient final : public Client {
     options.token = transaction.token();
     Submission submission{transaction.TakeOperations(), std::move(options), std::move(done)};
     if (IsLoopThread()) return StartCall(std::move(submission));
+    EnqueueSubmissions({&submission, 1});
+  }
+
+  void EnqueueSubmissions(std::span<Submission> submissions) {
     std::unique_lock lock(mutex_);
     has_room_.wait(lock, [this] { return submissions_.size() < kMaxSubmissionCount; });
-    submissions_.push_back(std::move(submission));
     // Posting under the lock orders it before the destructor's Post.
-    if (submissions_.size() == 1) loop_->Post([this] { StartSubmissions(); });
+    if (submissions_.empty()) loop_->Post([this] { StartSubmissions(); });
+    for (Submission& submission : submissions) submissions_.push_back(std::move(submission));
   }
 
   void StartSubmissions() {

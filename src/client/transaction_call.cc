@@ -93,7 +93,7 @@ void TransactionCall::FinishWith(Result result) {
 }
 
 bool TransactionCall::RefuseIfOverloaded(BucketId bucket) {
-  if (!dispatcher().IsOverloaded(bucket)) return false;
+  if (!dispatcher().IsOverloaded(bucket) || IsContinuation()) return false;
   context().runtime.counters().Increment("client_refused_calls");
   Abort(ErrorCode::kNone);
   return true;

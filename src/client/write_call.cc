@@ -27,6 +27,11 @@ bool WriteCall::Validate() {
   return ValidateOperations();
 }
 
+bool WriteCall::IsContinuation() const {
+  return std::any_of(operations().begin(), operations().end(),
+                     [](const Operation& each) { return each.code == OpCode::kCheckVersion; });
+}
+
 void WriteCall::Start() {
   body_ = EncodeOperations();
   if (!options_.token.empty()) {

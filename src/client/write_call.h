@@ -20,6 +20,7 @@ class WriteCall final : public TransactionCall, private BucketRequest::Handler {
             ClientCore::ResultCallback done);
 
   bool Validate() override;
+  bool IsContinuation() const override;
   void Start() override;
   void Abort(ErrorCode error) override;
   bool IsEvictable() const override;

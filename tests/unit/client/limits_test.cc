@@ -39,12 +39,13 @@ TEST_F(LimitsTest, FullWindowHoldsOnlyItsOwnPair) {
 
 TEST_F(LimitsTest, RefusesCallsToSlowPairButQueuesForSilentPair) {
   options_.max_requests_per_pair = 1;
-  for (int index = 0; index < 5; ++index) Execute({MakeGet(1)});
+  for (int index = 0; index < 10; ++index) Execute({MakeGet(1)});
   const ReceivedRequest request = AwaitRequest();
-  simulation_.RunFor(options_.max_queue_delay + 10ms);
-  const ResultSlot queued = Execute({MakeIncrement(1)});
+  simulation_.RunFor(4 * options_.max_queue_delay + 10ms);
   SendResults(request, 1);
-  AwaitRequest();
+  simulation_.RunFor(1ms);
+  const ResultSlot queued = Execute({MakeIncrement(1)});
+  for (int index = 0; index < 6; ++index) SendResults(CollectRequests(50ms).at(0), 1);
   const ResultSlot refused = Execute({MakeIncrement(1)});
   simulation_.RunFor(1ms);
   EXPECT_FALSE(queued->has_value());

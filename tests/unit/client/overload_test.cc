@@ -1,0 +1,163 @@
+// Admission control against a modelled cluster: one queue with a fixed rate and a fixed delay.
+
+#include <functional>
+
+#include "tests/unit/client/fake_cluster.h"
+
+namespace pairkv {
+namespace {
+
+constexpr Duration kStep = 1ms;
+constexpr size_t kRequestsPerStep = 10;
+
+class OverloadTest : public ClientTest {
+ protected:
+  struct Totals {
+    size_t prompt_count = 0;  // Committed within 100 ms.
+    size_t late_count = 0;
+    size_t failed_count = 0;
+    Duration max_latency{};
+  };
+
+  OverloadTest() { EXPECT_TRUE(AwaitMap(GetClient()).ok()); }
+
+  // Reads in separate calls, and then optionally commits like a versioned trade.
+  void StartOperation(size_t read_count, bool has_commit) {
+    struct State {
+      size_t pending_count = 0;
+      bool has_failed = false;
+    };
+    const auto state = std::make_shared<State>(State{read_count});
+    const Time start_time = process_.GetTime();
+    for (size_t index = 0; index < read_count; ++index) {
+      client_->Execute({{.key = DrawKey()}}, {}, [=, this](const Result& read) {
+        state->has_failed |= !read.is_committed();
+        if (--state->pending_count > 0) return;
+        if (state->has_failed || !has_commit)
+          return RecordOperation(start_time, !state->has_failed);
+        const std::string key = DrawKey();
+        client_->Execute({{OpCode::kCheckVersion, 0, key}, {OpCode::kSet, 0, key}}, {},
+                         [=, this](const Result& commit) {
+                           EXPECT_TRUE(commit.is_committed());
+                           RecordOperation(start_time, true);
+                         });
+      });
+    }
+  }
+
+  // Returns the operations that finish within `duration`. `on_step` runs every millisecond.
+  Totals RunSteps(Duration duration, const std::function<void()>& on_step) {
+    totals_ = {};
+    for (Duration elapsed{}; elapsed < duration; elapsed += kStep) {
+      on_step();
+      simulation_.RunFor(kStep);
+      ServeRequests();
+    }
+    return totals_;
+  }
+
+  Totals RunOpenLoop(Duration duration, size_t reads_per_step) {
+    return RunSteps(duration, [&] {
+      for (size_t index = 0; index < reads_per_step; ++index) StartOperation(1, false);
+    });
+  }
+
+  Duration reply_delay_{};
+  size_t capacity_ = kRequestsPerStep;
+  NodeId stalled_node_ = kNoNode;
+  bool is_closed_loop_ = false;
+
+ private:
+  std::string DrawKey() { return std::to_string(process_.GenerateRandom()); }
+
+  void RecordOperation(Time start_time, bool is_committed) {
+    const Duration latency = process_.GetTime() - start_time;
+    totals_.max_latency = std::max(totals_.max_latency, latency);
+    ++(!is_committed ? totals_.failed_count
+                     : (latency > 100ms ? totals_.late_count : totals_.prompt_count));
+    if (is_closed_loop_) StartOperation(1, false);
+  }
+
+  void ServeRequests() {
+    if (stalled_node_ == kNoNode) {
+      requests_.insert(requests_.begin(), stalled_.begin(), stalled_.end());
+      stalled_.clear();
+    }
+    for (size_t count = 0; count < capacity_ && !requests_.empty(); requests_.pop_front()) {
+      if (requests_.front().node == stalled_node_) {
+        stalled_.push_back(requests_.front());
+        continue;
+      }
+      ++count;
+      process_.Schedule(reply_delay_, [this, request = requests_.front()] {
+        SendResults(request, request.DecodeOperations().size());
+      });
+    }
+  }
+
+  Totals totals_;
+  std::vector<ReceivedRequest> stalled_;
+};
+
+TEST_F(OverloadTest, KeepsGoodputAtThreeTimesCapacityAndRecovers) {
+  RunOpenLoop(2s, 3 * kRequestsPerStep);
+  const Totals overloaded = RunOpenLoop(3s, 3 * kRequestsPerStep);
+  EXPECT_GT(overloaded.prompt_count, 3000 * kRequestsPerStep * 9 / 10);
+  EXPECT_LT(RunOpenLoop(1s, 3 * kRequestsPerStep).max_latency, 2 * options_.max_queue_delay);
+  RunOpenLoop(1s, kRequestsPerStep / 2);
+  const Totals recovered = RunOpenLoop(1s, kRequestsPerStep / 2);
+  EXPECT_EQ(recovered.late_count + recovered.failed_count, 0);
+}
+
+TEST_F(OverloadTest, OtherPoliciesLoseGoodput) {
+  for (const OverloadPolicy policy : {OverloadPolicy::kOldestFirst, OverloadPolicy::kUnlimited}) {
+    options_.overload_policy = policy;
+    client_ = ClientCore::Create(process_, options_);
+    RunOpenLoop(2s, 3 * kRequestsPerStep);
+    EXPECT_LT(RunOpenLoop(1s, 3 * kRequestsPerStep).prompt_count, 1000 * kRequestsPerStep / 10);
+  }
+}
+
+TEST_F(OverloadTest, AdmitsTheCallsOfOneTradeTogether) {
+  const auto start_trades = [this] {
+    for (int index = 0; index < 8; ++index) StartOperation(3, true);
+  };
+  RunSteps(2s, start_trades);
+  EXPECT_GT(RunSteps(3s, start_trades).prompt_count, 3000 * kRequestsPerStep / 4 * 9 / 10);
+}
+
+TEST_F(OverloadTest, KeepsThroughputWhenTargetLatencyIsOutOfReach) {
+  reply_delay_ = 60ms;
+  RunOpenLoop(3s, 3 * kRequestsPerStep);
+  const Totals totals = RunOpenLoop(15s, 3 * kRequestsPerStep);
+  EXPECT_GT(totals.prompt_count + totals.late_count, 15'000 * kRequestsPerStep * 7 / 10);
+}
+
+TEST_F(OverloadTest, NeverRefusesClosedLoop) {
+  is_closed_loop_ = true;
+  // The ramp looks like overload for a second.
+  EXPECT_EQ(RunOpenLoop(1s, 5).failed_count, 0);
+  const Totals totals = RunOpenLoop(8s, 0);
+  EXPECT_EQ(totals.failed_count, 0);
+  EXPECT_GT(totals.late_count, 8000 * kRequestsPerStep * 9 / 10);
+}
+
+TEST_F(OverloadTest, NeverRefusesDuringFailoverThatHalvesCapacity) {
+  constexpr size_t kLoad = kRequestsPerStep * 7 / 10;
+  RunOpenLoop(1s, kLoad);
+  stalled_node_ = 1;
+  capacity_ = kRequestsPerStep / 2;
+  EXPECT_EQ(RunOpenLoop(1200ms, kLoad).failed_count, 0);
+  stalled_node_ = kNoNode;
+  capacity_ = kRequestsPerStep;
+  EXPECT_EQ(RunOpenLoop(3s, kLoad).failed_count, 0);
+}
+
+TEST_F(OverloadTest, NeverRefusesWhenDiskBecomesSlow) {
+  RunOpenLoop(1s, kRequestsPerStep / 2);
+  reply_delay_ = 120ms;
+  EXPECT_EQ(RunOpenLoop(5s, kRequestsPerStep / 2).failed_count, 0);
+}
+
+}  // namespace
+}  // namespace pairkv
