@@ -69,10 +69,11 @@ void TransactionContext::AppendDeletions(Bucket& bucket, const ByteBuffer& delet
 void TransactionContext::AppendWrite(Bucket& bucket, const Caller& caller,
                                      std::string_view mutations, std::string_view results,
                                      std::optional<CommitDecision> decision) {
-  if (bucket.state.results().byte_count() > kMaxStoredResultBytes) TrimResults(bucket);
   const StoredResult result{
       {bucket.primary_epoch, node.GetNodeTimeMs()}, caller.client_id, caller.request_id, results};
   replicator.Append(bucket, WriteEntry{mutations, result, std::move(decision)});
+  // Not before the write, whose results already name the next index as their version.
+  if (bucket.state.results().byte_count() > kMaxStoredResultBytes) TrimResults(bucket);
 }
 
 void TransactionContext::TrimResults(Bucket& bucket) {
