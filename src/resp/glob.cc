@@ -1,11 +1,17 @@
 #include "resp/glob.h"
 
 #include <algorithm>
-#include <cstdint>
-#include <optional>
+#include <bitset>
+#include <utility>
+
+#include "absl/container/inlined_vector.h"
 
 namespace pairkv::resp {
 namespace {
+
+constexpr size_t kWordBits = 64;
+constexpr size_t kByteValueCount = 256;
+using ByteSet = std::bitset<kByteValueCount>;
 
 // Consumes one possibly escaped byte of `pattern`, which is not empty.
 uint8_t TakeLiteral(std::string_view& pattern) {
@@ -21,43 +27,61 @@ bool TakeIfNext(std::string_view& pattern, char expected) {
   return true;
 }
 
-// Consumes the first element of `pattern`, which is not '*', and returns whether `byte` matches.
-bool MatchElement(std::string_view& pattern, uint8_t byte) {
-  if (pattern.empty()) return false;
-  if (TakeIfNext(pattern, '?')) return true;
-  if (!TakeIfNext(pattern, '[')) return TakeLiteral(pattern) == byte;
+// Consumes the first element of `pattern`, which is not '*', and returns the bytes that match it.
+ByteSet TakeElement(std::string_view& pattern) {
+  ByteSet members;
+  if (TakeIfNext(pattern, '?')) return members.set();
+  if (!TakeIfNext(pattern, '[')) return members.set(TakeLiteral(pattern));
   const bool is_negated = TakeIfNext(pattern, '^');
-  bool is_member = false;
   while (!pattern.empty() && !TakeIfNext(pattern, ']')) {
     const uint8_t first = TakeLiteral(pattern);
     const bool is_range = pattern.size() > 1 && TakeIfNext(pattern, '-');
     const uint8_t last = is_range ? TakeLiteral(pattern) : first;
-    is_member |= std::min(first, last) <= byte && byte <= std::max(first, last);
+    for (size_t byte = std::min(first, last); byte <= std::max(first, last); ++byte) {
+      members.set(byte);
+    }
   }
-  return is_member != is_negated;
+  return is_negated ? ~members : members;
 }
+
+uint64_t GetStateBit(size_t state) { return uint64_t{1} << (state % kWordBits); }
 
 }  // namespace
 
-bool MatchGlob(std::string_view pattern, std::string_view text) {
-  // Only the latest '*' is ever extended: a match by an earlier one can be moved to it.
-  std::optional<std::string_view> pattern_after_star;
-  std::string_view text_after_star;
-  while (!text.empty()) {
+GlobPattern::GlobPattern(std::string_view pattern)
+    : word_count_(pattern.size() / kWordBits + 1),
+      star_states_(word_count_),
+      entered_states_(kByteValueCount * word_count_) {
+  while (!pattern.empty()) {
     if (TakeIfNext(pattern, '*')) {
-      pattern_after_star = pattern;
-      text_after_star = text;
-    } else if (MatchElement(pattern, static_cast<uint8_t>(text[0]))) {
-      text.remove_prefix(1);
-    } else if (pattern_after_star) {
-      pattern = *pattern_after_star;
-      text_after_star.remove_prefix(1);
-      text = text_after_star;
-    } else {
-      return false;
+      star_states_[final_state_ / kWordBits] |= GetStateBit(final_state_);
+      continue;
+    }
+    const ByteSet members = TakeElement(pattern);
+    ++final_state_;
+    for (size_t byte = 0; byte < kByteValueCount; ++byte) {
+      if (!members[byte]) continue;
+      entered_states_[byte * word_count_ + final_state_ / kWordBits] |= GetStateBit(final_state_);
     }
   }
-  return pattern.find_first_not_of('*') == std::string_view::npos;
+}
+
+bool GlobPattern::Matches(std::string_view text) const {
+  absl::InlinedVector<uint64_t, 2> states(final_state_ / kWordBits + 1);
+  states[0] = GetStateBit(0);
+  for (const char byte : text) {
+    const uint64_t* entered = &entered_states_[static_cast<uint8_t>(byte) * word_count_];
+    uint64_t carry = 0;
+    uint64_t any_state = 0;
+    for (size_t index = 0; uint64_t & word : states) {
+      const uint64_t advanced = (word << 1U) | std::exchange(carry, word >> (kWordBits - 1));
+      word = (advanced & entered[index]) | (word & star_states_[index]);
+      any_state |= word;
+      ++index;
+    }
+    if (any_state == 0) return false;
+  }
+  return (states.back() & GetStateBit(final_state_)) != 0;
 }
 
 }  // namespace pairkv::resp

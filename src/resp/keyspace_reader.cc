@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "resp/errors.h"
-#include "resp/glob.h"
 
 namespace pairkv::resp {
 namespace {
@@ -33,6 +32,7 @@ std::shared_ptr<KeyspaceReader> KeyspaceReader::Start(ServerState& server, Keysp
 KeyspaceReader::KeyspaceReader(ServerState& server, KeyspaceQuery query, ReplyCallback done)
     : server_(server),
       query_(std::move(query)),
+      pattern_(query_.pattern),
       done_(std::move(done)),
       start_time_(server.runtime.GetTime()),
       bucket_(query_.cursor >> kCursorBucketShift),
@@ -80,7 +80,7 @@ bool KeyspaceReader::ConsumeBody(std::string_view body) {
   examined_key_count_ += key_count + page.items.size();
   for (KeyPage::Item& item : page.items) {
     if (query_.type.value_or(item.type) == item.type &&
-        (!query_.pattern || MatchGlob(*query_.pattern, item.key))) {
+        (!pattern_ || pattern_->Matches(item.key))) {
       keys_.push_back(std::move(item.key));
     }
   }

@@ -3,11 +3,13 @@
 #define PAIRKV_RESP_KEYSPACE_READER_H_
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "resp/command.h"
+#include "resp/glob.h"
 
 namespace pairkv::resp {
 
@@ -35,6 +37,7 @@ class KeyspaceReader : public std::enable_shared_from_this<KeyspaceReader> {
 
   ServerState& server_;
   KeyspaceQuery query_;
+  std::optional<GlobPattern> pattern_;
   ReplyCallback done_;
   Time start_time_;
   Runtime::TimerId timeout_timer_ = 0;

@@ -63,10 +63,17 @@ void HandleConfig(CommandContext& context) {
       {"save", ""},
       {"timeout", "0"},
   };
+  std::vector<GlobPattern> patterns;
+  size_t pattern_bytes = 0;
+  for (const std::string& pattern : absl::MakeSpan(context.arguments).subspan(2)) {
+    pattern_bytes += std::max<size_t>(pattern.size(), 1);
+    if (pattern_bytes > kMaxKeyBytes) return context.Fail("ERR the patterns exceed 1 KiB in total");
+    patterns.emplace_back(pattern);
+  }
   std::erase_if(parameters, [&](const NamedText& parameter) {
-    return std::none_of(
-        context.arguments.begin() + 2, context.arguments.end(),
-        [&](const std::string& pattern) { return MatchGlob(pattern, parameter.first); });
+    return std::none_of(patterns.begin(), patterns.end(), [&](const GlobPattern& pattern) {
+      return pattern.Matches(parameter.first);
+    });
   });
   context.reply.WriteMapHeader(parameters.size());
   for (const auto& [name, value] : parameters) {
