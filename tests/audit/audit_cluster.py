@@ -1,0 +1,244 @@
+"""A cluster directory, controlled only through `pairkv`, cluster.json, signals and nftables."""
+
+import contextlib
+import json
+import os
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+from audit_record import Fault
+
+REPAIR_TIMEOUT = 60
+PROCESS_KINDS = ("nodes", "controllers", "etcd")
+Process = dict[str, Any]
+
+
+class AuditError(Exception):
+    """The cluster did not start or recover, or a process exited by itself."""
+
+
+def wait_until(predicate: Callable[[], bool], description: str) -> None:
+    deadline = time.monotonic() + REPAIR_TIMEOUT
+    while not predicate():
+        if time.monotonic() > deadline:
+            raise AuditError(f"timeout of {REPAIR_TIMEOUT} s while waiting until {description}")
+        time.sleep(0.05)
+
+
+def is_running(process: Process) -> bool:
+    try:
+        # A process keeps its ports until its last thread has exited.
+        threads = Path(f"/proc/{process['pid']}/task").iterdir()
+        return any((each / "stat").read_text().rpartition(") ")[2][0] != "Z" for each in threads)
+    except OSError:
+        return False
+
+
+def is_private_network_namespace() -> bool:
+    return [name for _, name in socket.if_nameindex()] == ["lo"] and "AUDIT_NAMESPACE" in os.environ
+
+
+class Cluster:
+    def __init__(self, binary: Path, directory: Path) -> None:
+        self.binary = binary
+        self.directory = directory
+
+    def run_command(self, *arguments: object, check: bool = True) -> subprocess.CompletedProcess:
+        command = list(map(str, [self.binary, *arguments, "--dir", self.directory]))
+        result = subprocess.run(command, capture_output=True, text=True, timeout=300)
+        if check and result.returncode != 0:
+            raise AuditError(f"{command} failed: {result.stdout}{result.stderr}")
+        return result
+
+    def list_processes(self, *kinds: str) -> list[Process]:
+        manifest = json.loads((self.directory / "cluster.json").read_text())
+        return [process for kind in kinds for process in manifest[kind]]
+
+    def kill_processes(self, processes: list[Process]) -> None:
+        for process in processes:
+            os.kill(process["pid"], signal.SIGKILL)
+        wait_until(lambda: not any(map(is_running, processes)), "the killed processes exit")
+
+    @contextlib.contextmanager
+    def pause_processes(self, processes: list[Process]) -> Iterator[None]:
+        for process in processes:
+            os.kill(process["pid"], signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for process in processes:
+                os.kill(process["pid"], signal.SIGCONT)
+
+    def check_processes(self) -> None:
+        for process in self.list_processes(*PROCESS_KINDS):
+            if not is_running(process):
+                raise AuditError(f"a process exited by itself: {process}")
+
+    def verify_copies(self) -> int:
+        """Returns the exit code of `pairkv verify`."""
+        return self.run_command("verify", check=False).returncode
+
+
+class FaultInjector:
+    """Each inject_* method returns the nodes that could not answer their RESP connections."""
+
+    def __init__(self, cluster: Cluster, seed: int) -> None:
+        self.cluster = cluster
+        self.random = random.Random(seed)
+
+    @classmethod
+    def list_fault_names(cls) -> list[str]:
+        prefix = "inject_"
+        return [name.removeprefix(prefix) for name in vars(cls) if name.startswith(prefix)]
+
+    def run_fault(self, name: str) -> Fault:
+        """Returns once every process runs and every bucket has two copies again."""
+        self.cluster.check_processes()
+        start_time = time.monotonic()
+        nodes = getattr(self, f"inject_{name}")()
+        fault = Fault(name, [node["id"] for node in nodes], start_time, time.monotonic())
+        wait_until(lambda: self.cluster.verify_copies() == 0, f"`verify` passes after {fault}")
+        return fault
+
+    def choose_nodes(self, node_count: int) -> list[Process]:
+        return self.random.sample(self.cluster.list_processes("nodes"), node_count)
+
+    def choose_pair(self) -> list[Process]:
+        route = json.loads(
+            self.cluster.run_command("locate", self.random.random(), "--json").stdout
+        )
+        member_ids = self.random.sample([route["primary"], route["backup"]], 2)
+        nodes = {node["id"]: node for node in self.cluster.list_processes("nodes")}
+        return [nodes[member_id] for member_id in member_ids]
+
+    def hold_fault(self) -> None:
+        time.sleep(self.random.choice([0, 0.1, 0.3, 1, 2, 4]))
+
+    @contextlib.contextmanager
+    def restart_nodes(self, nodes: list[Process]) -> Iterator[None]:
+        """The body runs while `nodes` are down."""
+        self.cluster.kill_processes(nodes)
+        yield
+        for node in nodes:
+            self.hold_fault()
+            self.cluster.run_command("cluster", "start-node", node["id"])
+
+    def get_data_directory(self, node: Process) -> Path:
+        return self.cluster.directory / node["data_dir"]
+
+    def inject_kill(self) -> list[Process]:
+        with self.restart_nodes(nodes := self.choose_nodes(1)):
+            return nodes
+
+    def inject_pause(self) -> list[Process]:
+        with self.cluster.pause_processes(nodes := self.choose_nodes(1)):
+            self.hold_fault()
+        return nodes
+
+    def inject_empty_disk(self, nodes: list[Process] | None = None) -> list[Process]:
+        with self.restart_nodes(nodes := nodes or self.choose_nodes(1)):
+            shutil.rmtree(self.get_data_directory(nodes[0]))
+        return nodes
+
+    def inject_old_disk(self, nodes: list[Process] | None = None) -> list[Process]:
+        nodes = nodes or self.choose_nodes(1)
+        data_directory = self.get_data_directory(nodes[0])
+        snapshot_directory = self.cluster.directory / "snapshot"
+        with self.cluster.pause_processes(nodes[:1]):
+            time.sleep(0.02)  # Lets a rename that is in progress complete.
+            shutil.copytree(data_directory, snapshot_directory)
+        self.hold_fault()
+        wait_until(lambda: self.cluster.verify_copies() == 0, "`verify` passes after the snapshot")
+        with self.restart_nodes(nodes):
+            shutil.rmtree(data_directory)
+            snapshot_directory.rename(data_directory)
+        return nodes
+
+    def inject_corrupt_disk(self, nodes: list[Process] | None = None) -> list[Process]:
+        with self.restart_nodes(nodes := nodes or self.choose_nodes(1)):
+            for path in self.get_data_directory(nodes[0]).glob("*.wal"):
+                with path.open("r+b") as segment:
+                    segment.seek(self.random.randrange(16) * 4096)
+                    segment.write(self.random.randbytes(4096))
+        return nodes
+
+    def inject_kill_pair(self) -> list[Process]:
+        with self.restart_nodes(nodes := self.choose_pair()):
+            return nodes
+
+    def inject_pause_pair(self) -> list[Process]:
+        with self.cluster.pause_processes(nodes := self.choose_pair()):
+            time.sleep(4)
+        return nodes
+
+    def inject_pair_with_empty_disk(self) -> list[Process]:
+        return self.inject_empty_disk(self.choose_pair())
+
+    def inject_pair_with_old_disk(self) -> list[Process]:
+        return self.inject_old_disk(self.choose_pair())
+
+    def inject_pair_with_corrupt_disk(self) -> list[Process]:
+        return self.inject_corrupt_disk(self.choose_pair())
+
+    def inject_kill_during_failover(self) -> list[Process]:
+        nodes = self.choose_nodes(2)
+        with self.restart_nodes(nodes[:1]):
+            time.sleep(self.random.uniform(0, 0.1))
+            with self.restart_nodes(nodes[1:]):
+                return nodes
+
+    def inject_kill_cluster(self) -> list[Process]:
+        self.cluster.kill_processes(self.cluster.list_processes(*PROCESS_KINDS))
+        self.cluster.run_command("cluster", "up")
+        return self.cluster.list_processes("nodes")
+
+    def inject_kill_control_plane(self) -> list[Process]:
+        processes = self.cluster.list_processes("controllers", "etcd")
+        nodes = self.choose_nodes(self.random.randint(0, 1))
+        self.cluster.kill_processes(
+            self.random.sample(processes, self.random.randint(2, 6)) + nodes
+        )
+        self.hold_fault()
+        self.cluster.run_command("cluster", "up")
+        return nodes
+
+    def inject_pause_control_plane(self) -> list[Process]:
+        processes = self.cluster.list_processes("controllers", "etcd")
+        nodes = self.choose_nodes(1)
+        with self.cluster.pause_processes(self.random.sample(processes, self.random.randint(2, 6))):
+            with self.cluster.pause_processes(nodes):
+                self.hold_fault()
+            self.hold_fault()
+        return nodes
+
+    def inject_partition(self) -> list[Process]:
+        """Drops native traffic of one node, or between two. RESP clients still reach them."""
+        if not is_private_network_namespace():
+            raise AuditError("a partition needs the network namespace that --partitions creates")
+        first, second = self.choose_nodes(2)
+        is_link = self.random.random() < 0.5
+        directions = [("s", "d"), ("d", "s")]
+
+        def format_matches(node: Process, end: str) -> list[str]:
+            return [f"ip {end}addr 127.1.0.{node['id']}", f"tcp {end}port {node['port']}"]
+
+        rules = [
+            f"{match} {other_match} drop;"
+            for end, other_end in self.random.sample(directions, self.random.randint(1, 2))
+            for match in format_matches(first, end)
+            for other_match in (format_matches(second, other_end) if is_link else [""])
+        ]
+        chain = f"chain input {{ type filter hook input priority 0; {' '.join(rules)} }};"
+        subprocess.run(["nft", f"table ip audit {{ {chain} }}"], check=True)
+        try:
+            time.sleep(self.random.uniform(0.2, 5))
+        finally:
+            subprocess.run(["nft", "delete table ip audit"], check=True)
+        return []

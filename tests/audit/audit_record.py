@@ -1,0 +1,93 @@
+"""What clients sent and received in one round. Times are seconds of CLOCK_MONOTONIC."""
+
+import enum
+import json
+from collections.abc import Iterator
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+
+from resp_connection import Command, Reply
+
+NO_REPLY = {"error": "NOREPLY"}
+ELEMENT_BYTES = 10
+ACCOUNT_COUNT = 8
+INITIAL_BALANCE = 100
+
+
+class Outcome(enum.Enum):
+    COMMITTED = "committed"
+    FAILED = "failed"
+    UNKNOWN = "unknown"
+
+
+@dataclass(eq=False)
+class Call:
+    """One send of a command, or of a MULTI block with the reply of its EXEC."""
+
+    workload: str
+    commands: list[Command]
+    node_id: int
+    start_time: float
+    end_time: float
+    reply: Reply
+    # Calls with the same non-empty value were sent in one write, in the order of the record.
+    pipeline_id: str = ""
+
+    @property
+    def is_multi(self) -> bool:
+        return self.commands[0] == ["MULTI"]
+
+    @property
+    def error_code(self) -> str:
+        return self.reply["error"].split()[0] if isinstance(self.reply, dict) else ""
+
+    @property
+    def outcome(self) -> Outcome:
+        if self.error_code in ("UNKNOWN", NO_REPLY["error"]):
+            return Outcome.UNKNOWN
+        if self.error_code or (self.is_multi and self.reply is None):
+            return Outcome.FAILED
+        return Outcome.COMMITTED
+
+    def find_commands(self, name: str) -> list[Command]:
+        return [command for command in self.commands if command[0] == name]
+
+    def get_results(self) -> Iterator[tuple[Command, Reply]]:
+        """Yields each command with its result, or nothing unless the call committed."""
+        if self.outcome is not Outcome.COMMITTED:
+            return
+        if self.is_multi:
+            yield from zip(self.commands[1:-1], self.reply, strict=True)
+        else:
+            yield self.commands[0], self.reply
+
+
+@dataclass
+class Fault:
+    name: str
+    # The nodes that could not answer their own RESP connections.
+    node_ids: list[int]
+    start_time: float
+    end_time: float
+
+
+@dataclass
+class Record:
+    calls: list[Call] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)
+    # The value of every appended key once the load and the faults have ended; "" if absent.
+    final_lists: dict[str, str] = field(default_factory=dict)
+    verify_exit_code: int = 0
+
+    def select_calls(self, *workloads: str) -> list[Call]:
+        return [call for call in self.calls if call.workload in workloads]
+
+    def save(self, path: Path) -> None:
+        path.write_text(json.dumps(asdict(self)))
+
+    @staticmethod
+    def load(path: Path) -> "Record":
+        fields = json.loads(path.read_text())
+        fields["calls"] = [Call(**call) for call in fields["calls"]]
+        fields["faults"] = [Fault(**fault) for fault in fields["faults"]]
+        return Record(**fields)

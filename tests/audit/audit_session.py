@@ -1,0 +1,205 @@
+"""The load: each session sends random calls to one node and records them."""
+
+import itertools
+import random
+import time
+from collections import deque
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+from audit_record import ACCOUNT_COUNT, ELEMENT_BYTES, NO_REPLY, Call
+from resp_connection import Command, RespConnection
+
+# Above the promised 3 s, so that a late reply is recorded as late.
+SOCKET_TIMEOUT = 3.5
+RECONNECT_DELAY = 0.05
+LIST_COUNT = 12
+# Seconds after which the sessions switch to new lists, which bounds the size of a reply.
+LIST_LIFETIME = 2
+REGISTER_COUNT = 4
+MAX_TOKEN_SEND_COUNT = 4
+
+
+@dataclass
+class LoadOptions:
+    key_prefix: str
+    resp_ports: dict[int, int]
+    seed: int
+    end_time: float
+
+
+def list_account_keys(key_prefix: str) -> list[str]:
+    return [f"{key_prefix}:account:{index}" for index in range(ACCOUNT_COUNT)]
+
+
+def build_multi(commands: list[Command]) -> list[Command]:
+    return [["MULTI"], *commands, ["EXEC"]]
+
+
+class Session:
+    def __init__(self, session_id: int, options: LoadOptions) -> None:
+        self.options = options
+        self.session_id = session_id
+        self.random = random.Random(f"{options.seed}:{options.key_prefix}:{session_id}")
+        self.node_ids = sorted(options.resp_ports)
+        self.node_id = self.node_ids[session_id % len(self.node_ids)]
+        self.connections: dict[int, RespConnection] = {}
+        self.sequence = itertools.count()
+        self.calls: list[Call] = []
+        self.token_transactions: deque[list[Command]] = deque(maxlen=50)
+        self.expiring_keys: deque[str] = deque(maxlen=6)
+
+    def run_load(self) -> list[Call]:
+        weights = {
+            self.append_to_lists: 4,
+            self.read_lists: 5,
+            self.send_pipeline: 1,
+            self.send_token_transaction: 2,
+            self.replay_token: 1,
+            self.write_disjoint_keys: 2,
+            self.transfer_balance: 2,
+            self.read_accounts: 1,
+            self.update_register: 2,
+            self.read_expiring_key: 3,
+        }
+        while time.monotonic() < self.options.end_time:
+            self.random.choices(list(weights), list(weights.values()))[0]()
+        for connection in self.connections.values():
+            connection.close()
+        return self.calls
+
+    def create_element(self) -> str:
+        return f"{self.session_id:03x}{next(self.sequence):0{ELEMENT_BYTES - 4}x};"
+
+    def choose_lists(self, key_count: int) -> list[str]:
+        generation = int(time.monotonic() / LIST_LIFETIME)
+        # Two lists share each tag, so a transaction may have several keys in one bucket.
+        return [
+            f"{self.options.key_prefix}:list:{{{generation}.{index // 2}}}{index}"
+            for index in self.random.sample(range(LIST_COUNT), key_count)
+        ]
+
+    def start_calls(self, workload: str, requests: list[list[Command]], node_id: int) -> list[Call]:
+        """Sends `requests` in one write. Returns no calls if the node accepts no connection."""
+        if node_id not in self.connections:
+            try:
+                port = self.options.resp_ports[node_id]
+                self.connections[node_id] = RespConnection(port, SOCKET_TIMEOUT)
+            except OSError:
+                time.sleep(RECONNECT_DELAY)
+                return []
+        pipeline_id = self.create_element() if len(requests) > 1 else ""
+        now = time.monotonic()
+        calls = [
+            Call(workload, each, node_id, now, now, NO_REPLY, pipeline_id) for each in requests
+        ]
+        self.calls += calls
+        try:
+            self.connections[node_id].send_commands(list(itertools.chain(*requests)))
+        except OSError:
+            self.connections.pop(node_id).close()
+            return []
+        return calls
+
+    def finish_calls(self, calls: list[Call]) -> list[Call]:
+        for call in calls:
+            if connection := self.connections.get(call.node_id):
+                try:
+                    call.reply = [connection.read_reply() for _ in call.commands][-1]
+                except OSError:
+                    self.connections.pop(call.node_id).close()
+            call.end_time = time.monotonic()
+        return calls
+
+    def execute_calls(self, workload: str, *requests: list[Command]) -> list[Call]:
+        return self.finish_calls(self.start_calls(workload, list(requests), self.node_id))
+
+    def build_list_commands(self) -> list[Command]:
+        append_count = self.random.randint(1, 3)
+        keys = self.choose_lists(append_count + self.random.randint(0, 2))
+        element = self.create_element()
+        commands = [["APPEND", key, element] for key in keys[:append_count]]
+        commands += [["GET", key] for key in keys[append_count:]]
+        if self.random.random() < 0.2:
+            commands.append(["TXN.NORETRY"])
+        if self.random.random() < 0.05:
+            commands.append(["CHECK", f"{self.options.key_prefix}:absent:{element}", "EXISTS"])
+        self.random.shuffle(commands)
+        return commands
+
+    def append_to_lists(self) -> None:
+        self.execute_calls("list", build_multi(self.build_list_commands()))
+
+    def read_lists(self) -> None:
+        self.execute_calls("list", [["MGET", *self.choose_lists(self.random.randint(1, 4))]])
+
+    def send_pipeline(self) -> None:
+        keys = self.random.choices(self.choose_lists(3), k=self.random.randint(2, 8))
+        requests = [
+            [["APPEND", key, self.create_element()] if self.random.random() < 0.6 else ["GET", key]]
+            for key in keys
+        ]
+        self.execute_calls("list", *requests)
+
+    def send_token_transaction(self) -> None:
+        token = f"{self.options.key_prefix}:{self.create_element()}"
+        request = build_multi([["TXN.ID", token], *self.build_list_commands()])
+        self.token_transactions.append(request)
+        node_ids = [self.node_id]
+        if self.random.random() < 0.2:
+            node_ids = self.random.sample(self.node_ids, 2)
+        for _ in range(MAX_TOKEN_SEND_COUNT):
+            sends = [self.start_calls("list", [request], node_id) for node_id in node_ids]
+            # Each reply is read by its own thread, so that a paused node delays no other end time.
+            with ThreadPoolExecutor(len(sends)) as pool:
+                calls = list(itertools.chain(*pool.map(self.finish_calls, sends)))
+            if any(call.error_code not in ("UNKNOWN", NO_REPLY["error"]) for call in calls):
+                return
+            node_ids = [self.random.choice(self.node_ids)]
+
+    def replay_token(self) -> None:
+        if self.token_transactions:
+            self.execute_calls("list", self.random.choice(self.token_transactions))
+
+    def write_disjoint_keys(self) -> None:
+        """The keys are new, and share their buckets with the contended lists."""
+        element = self.create_element()
+        appends = [["APPEND", f"{key}:{element}", element] for key in self.choose_lists(3)]
+        self.execute_calls("disjoint", build_multi([["TXN.NORETRY"], *appends]))
+
+    def transfer_balance(self) -> None:
+        payer, payee = self.random.sample(list_account_keys(self.options.key_prefix), 2)
+        amount = str(self.random.randint(1, 120))
+        debit = [["CHECK", payer, "MIN", amount], ["DECRBY", payer, amount]]
+        self.execute_calls("account", build_multi([*debit, ["INCRBY", payee, amount]]))
+
+    def read_accounts(self) -> None:
+        self.execute_calls("account", [["MGET", *list_account_keys(self.options.key_prefix)]])
+
+    def update_register(self) -> None:
+        key = f"{self.options.key_prefix}:register:{self.random.randrange(REGISTER_COUNT)}"
+        for read in self.execute_calls("register", [["GETV", key]]):
+            if read.error_code:
+                return
+            commands = [["CHECK", key, "VERSION", str(read.reply[1])]]
+            is_delete = self.random.random() < 0.1
+            commands.append(["DEL", key] if is_delete else ["SET", key, self.create_element()])
+            commands.append(["GETV", key])
+            if self.random.random() < 0.5:
+                # A first write in another bucket makes the register a participant.
+                commands.insert(0, ["INCR", f"{self.options.key_prefix}:count:{self.session_id}"])
+            self.execute_calls("register", build_multi(commands))
+
+    def read_expiring_key(self) -> None:
+        if self.expiring_keys and self.random.random() < 0.8:
+            self.execute_calls("expiry", [["GET", self.random.choice(self.expiring_keys)]])
+            return
+        self.expiring_keys.append(f"{self.options.key_prefix}:expiring:{self.create_element()}")
+        ttl_ms = str(2 ** self.random.randint(2, 11))
+        self.execute_calls("expiry", [["SET", self.expiring_keys[-1], "value", "PX", ttl_ms]])
+
+
+def run_sessions(session_ids: range, options: LoadOptions) -> list[Call]:
+    with ThreadPoolExecutor(len(session_ids)) as pool:
+        results = pool.map(lambda session_id: Session(session_id, options).run_load(), session_ids)
+        return list(itertools.chain(*results))

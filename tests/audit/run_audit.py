@@ -1,0 +1,192 @@
+#!/usr/bin/python3
+"""Audits the promises of docs/guarantees.md through RESP, while faults occur under load.
+
+Exits with 0 only if every check held. After a failure the directory keeps the logs, and the
+record of the failed round as failed-record.json.
+"""
+
+import argparse
+import itertools
+import os
+import random
+import shutil
+import signal
+import sys
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import closing
+from pathlib import Path
+
+from audit_cluster import AuditError, Cluster, FaultInjector, wait_until
+from audit_record import INITIAL_BALANCE, Record
+from audit_session import LoadOptions, list_account_keys, run_sessions
+from list_checks import Violation
+from promise_checks import find_violations
+from resp_connection import Command, Reply, RespConnection
+
+DEFAULT_BINARY = Path(__file__).resolve().parents[2] / "build/release/bin/pairkv"
+ROUND_DURATION = 30
+LOAD_PROCESS_COUNT = 2
+KEYS_PER_READ = 200
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--duration", type=float, default=300, help="seconds of load")
+    parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
+    parser.add_argument("--dir", type=Path, help="a new directory; default: a temporary one")
+    parser.add_argument("--base-port", type=int, default=7600)
+    parser.add_argument("--nodes", type=int, default=5)
+    parser.add_argument("--buckets", type=int, default=256)
+    parser.add_argument("--sessions", type=int, default=30)
+    parser.add_argument("--seed", type=int, default=random.randrange(2**32))
+    parser.add_argument("--node-flag", action="append", default=[])
+    parser.add_argument("--faults", nargs="+", choices=FaultInjector.list_fault_names())
+    parser.add_argument(
+        "--partitions", action="store_true", help="run in a network namespace, with partitions"
+    )
+    parser.add_argument("--check-record", type=Path, help="only check this saved record")
+    return parser.parse_args()
+
+
+def enter_network_namespace() -> None:
+    """Replaces this process by a copy of itself in a namespace with only a loopback interface."""
+    environment = os.environ | {"AUDIT_NAMESPACE": "1", "PATH": os.environ["PATH"] + ":/usr/sbin"}
+    shell = ["sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+    os.execvpe("unshare", ["unshare", "-rn", *shell, sys.executable, *sys.argv], environment)
+
+
+def generate_fault_names(arguments: argparse.Namespace) -> Iterator[str]:
+    """Yields every kind once before it repeats one."""
+    names = [name for name in FaultInjector.list_fault_names() if name != "partition"]
+    names = arguments.faults or names + ["partition"] * (3 if arguments.partitions else 0)
+    generator = random.Random(arguments.seed)
+    while True:
+        yield from generator.sample(names, len(names))
+
+
+class Audit:
+    def __init__(self, cluster: Cluster, arguments: argparse.Namespace) -> None:
+        self.cluster = cluster
+        self.arguments = arguments
+        self.injector = FaultInjector(cluster, arguments.seed)
+        self.fault_names = generate_fault_names(arguments)
+        self.resp_ports = {
+            node["id"]: node["resp_port"] for node in cluster.list_processes("nodes")
+        }
+        self.earlier_lists: dict[str, str] = {}
+        self.totals: Counter[str] = Counter()
+
+    def execute_until_success(self, command: Command) -> Reply:
+        """Repeats `command` after -TRYAGAIN."""
+        replies = []
+
+        def try_command() -> bool:
+            with closing(RespConnection(self.resp_ports[0], timeout=30)) as connection:
+                connection.send_commands([command])
+                replies.append(connection.read_reply())
+            if isinstance(replies[-1], dict) and not replies[-1]["error"].startswith("TRYAGAIN"):
+                raise AuditError(f"{command[0]} failed without a fault: {replies[-1]}")
+            return not isinstance(replies[-1], dict)
+
+        wait_until(try_command, f"{command[0]} succeeds")
+        return replies[-1]
+
+    def read_lists(self, keys: list[str]) -> dict[str, str]:
+        values: list[str | None] = []
+        for offset in range(0, len(keys), KEYS_PER_READ):
+            values += self.execute_until_success(["MGET", *keys[offset : offset + KEYS_PER_READ]])
+        return {key: value or "" for key, value in zip(keys, values, strict=True)}
+
+    def record_round(self, key_prefix: str, duration: float) -> Record:
+        balances = [(key, str(INITIAL_BALANCE)) for key in list_account_keys(key_prefix)]
+        self.execute_until_success(["MSET", *itertools.chain(*balances)])
+        end_time = time.monotonic() + duration
+        options = LoadOptions(key_prefix, self.resp_ports, self.arguments.seed, end_time)
+        record = Record()
+        with ProcessPoolExecutor(LOAD_PROCESS_COUNT) as pool:
+            loads = [
+                pool.submit(
+                    run_sessions, range(index, self.arguments.sessions, LOAD_PROCESS_COUNT), options
+                )
+                for index in range(LOAD_PROCESS_COUNT)
+            ]
+            time.sleep(1)
+            while time.monotonic() < end_time - 1:
+                record.faults.append(self.injector.run_fault(next(self.fault_names)))
+                time.sleep(self.injector.random.uniform(0, 1.5))
+            record.calls = [call for load in loads for call in load.result()]
+        self.cluster.check_processes()
+        keys = sorted({each[1] for call in record.calls for each in call.find_commands("APPEND")})
+        # A write without a reply may apply between two reads; two equal passes are one state.
+        while (final_lists := self.read_lists(keys)) != record.final_lists:
+            record.final_lists = final_lists
+        record.verify_exit_code = self.cluster.verify_copies()
+        return record
+
+    def check_earlier_rounds(self) -> list[Violation]:
+        current_lists = self.read_lists(list(self.earlier_lists))
+        return [
+            ("durability", f"{key} was {value!r}, and is {current_lists[key]!r} after later faults")
+            for key, value in self.earlier_lists.items()
+            if not current_lists[key].startswith(value)
+        ]
+
+    def run_rounds(self) -> list[Violation]:
+        round_count = max(1, round(self.arguments.duration / ROUND_DURATION))
+        for index in range(round_count):
+            record = self.record_round(f"round{index}", self.arguments.duration / round_count)
+            outcomes = Counter(call.error_code or call.outcome.value for call in record.calls)
+            fault_names = [fault.name for fault in record.faults]
+            print(f"round {index}: {dict(outcomes)} during {fault_names}", flush=True)
+            self.totals.update(outcomes, calls=len(record.calls), faults=len(fault_names))
+            if violations := find_violations(record):
+                record.save(self.cluster.directory / "failed-record.json")
+                return violations
+            self.earlier_lists |= record.final_lists
+        print(f"total: {dict(self.totals)}")
+        return self.check_earlier_rounds()
+
+
+def run_audit(arguments: argparse.Namespace) -> list[Violation]:
+    if arguments.dir:
+        arguments.dir.mkdir(parents=True)
+    directory = (arguments.dir or Path(tempfile.mkdtemp(prefix="pairkv-audit-"))).resolve()
+    print(f"seed {arguments.seed}, directory {directory}", flush=True)
+    cluster = Cluster(arguments.binary, directory)
+    node_flags = arguments.node_flag + ["--source-host=127.1.0.{id}"] * arguments.partitions
+    try:
+        cluster.run_command(
+            *("cluster", "up", "--nodes", arguments.nodes, "--buckets", arguments.buckets),
+            *("--base-port", arguments.base_port, *(f"--node-flag={flag}" for flag in node_flags)),
+        )
+        violations = Audit(cluster, arguments).run_rounds()
+    except AuditError as error:
+        violations = [("recovery", str(error))]
+    finally:
+        cluster.run_command("cluster", "down", check=False)
+    if not violations:
+        shutil.rmtree(directory)
+    return violations
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    if arguments.partitions and "AUDIT_NAMESPACE" not in os.environ:
+        enter_network_namespace()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    if arguments.check_record:
+        violations = find_violations(Record.load(arguments.check_record))
+    else:
+        violations = run_audit(arguments)
+    for promise, evidence in violations[:10]:
+        print(f"{promise}: {evidence[:3000]}")
+    print(f"FAILED: {dict(Counter(each[0] for each in violations))}" if violations else "PASSED")
+    return 1 if violations else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,131 @@
+"""Each check must pass a valid record, and fail once the record has been altered."""
+
+import pytest
+from audit_record import NO_REPLY, Call, Fault, Record
+from audit_session import build_multi
+from promise_checks import find_violations
+
+FIRST, SECOND, FAILED, UNKNOWN, NEW, LAST = (f"{index:09};" for index in range(6))
+
+
+def build_valid_calls():
+    """Returns sequential calls by name."""
+
+    def build_appends(element, *commands):
+        return build_multi([*commands, ["APPEND", "x", element], ["APPEND", "y", element]])
+
+    def build_update(version, value):
+        return build_multi([["CHECK", "r", "VERSION", version], ["SET", "r", value], ["GETV", "r"]])
+
+    token = ["TXN.ID", "token"]
+    requests = {
+        "first": ("list", build_appends(FIRST), [10, 10]),
+        "early_read": ("list", [["MGET", "x", "y"]], [FIRST, FIRST]),
+        "lost_reply": ("list", build_appends(SECOND, token), NO_REPLY),
+        "resend": ("list", build_appends(SECOND, token), ["OK", 20, 20]),
+        "replay": ("list", build_appends(SECOND, token), ["OK", 20, 20]),
+        "failed": ("list", build_appends(FAILED), {"error": "TRYAGAIN"}),
+        "unknown": ("list", build_appends(UNKNOWN), {"error": "UNKNOWN"}),
+        "late_read": ("list", [["MGET", "x", "y"]], [FIRST + SECOND] * 2),
+        "disjoint": ("disjoint", build_multi([["TXN.NORETRY"], ["APPEND", "z", NEW]]), ["OK", 10]),
+        "pipelined_write": ("list", [["APPEND", "z", LAST]], 20),
+        "pipelined_read": ("list", [["GET", "z"]], NEW + LAST),
+        "debit": ("account", build_multi([["DECRBY", "a", "1"], ["INCRBY", "b", "1"]]), [99, 101]),
+        "balances": ("account", [["MGET", *"abcdefgh"]], ["99", "101", *["100"] * 6]),
+        "create": ("register", build_update("0", "one"), ["OK", "OK", ["one", 3]]),
+        "update": ("register", build_update("3", "two"), ["OK", "OK", ["two", 5]]),
+        "last_update": ("register", build_update("5", "six"), ["OK", "OK", ["six", 6]]),
+        "version_read": ("register", [["GETV", "r"]], ["six", 6]),
+        "expiring_write": ("expiry", [["SET", "e", "value", "PX", "1750"]], "OK"),
+        "present": ("expiry", [["GET", "e"]], "value"),
+        "expired": ("expiry", [["GET", "e"]], None),
+        "still_expired": ("expiry", [["GET", "e"]], None),
+    }
+    calls = {
+        name: Call(workload, commands, 0, index, index + 0.5, reply)
+        for index, (name, (workload, commands, reply)) in enumerate(requests.items())
+    }
+    calls["pipelined_read"].start_time = calls["pipelined_write"].start_time
+    calls["pipelined_read"].pipeline_id = calls["pipelined_write"].pipeline_id = "pipeline"
+    return calls
+
+
+def find_promises(calls, final_lists=None, **fields):
+    final_lists = {"x": FIRST + SECOND, "y": FIRST + SECOND, "z": NEW + LAST} | (final_lists or {})
+    record = Record(list(calls.values()), final_lists=final_lists, **fields)
+    return {promise for promise, _ in find_violations(record)}
+
+
+def test_valid_record_passes_whether_or_not_the_unknown_write_applied():
+    assert find_promises(build_valid_calls()) == set()
+    with_unknown = dict.fromkeys("xy", FIRST + SECOND + UNKNOWN)
+    assert find_promises(build_valid_calls(), with_unknown) == set()
+
+
+@pytest.mark.parametrize(
+    ("name", "reply", "promise"),
+    [
+        ("late_read", [FIRST, FIRST + SECOND], "atomic_visibility"),
+        ("late_read", [FIRST, FIRST], "real_time_order"),
+        ("early_read", [FIRST + SECOND] * 2, "real_time_order"),
+        ("late_read", [FIRST + SECOND + UNKNOWN] * 2, "read_values_persist"),
+        ("late_read", {"error": "ERR invalid operation"}, "documented_replies"),
+        ("first", [20, 10], "exact_results"),
+        ("first", {"error": "CHECKFAILED"}, "failures_never_apply"),
+        ("first", None, "failures_never_apply"),
+        ("failed", [30, 30], "durability"),
+        ("replay", {"error": "TRYAGAIN"}, "token_replay"),
+        ("disjoint", None, "no_disjoint_conflicts"),
+        ("disjoint", NO_REPLY, "progress"),
+        ("pipelined_read", NEW, "pipeline_order"),
+        ("debit", [-1, 101], "guards_hold"),
+        ("balances", ["99", *["100"] * 7], "atomic_visibility"),
+        ("version_read", ["two", 6], "versions_never_repeat"),
+        ("version_read", ["six", 7], "versions_never_repeat"),
+        ("version_read", ["two", 5], "real_time_order"),
+        ("still_expired", "value", "expiry_never_returns"),
+        ("present", None, "expiry_on_time"),
+    ],
+)
+def test_altered_reply_is_reported(name, reply, promise):
+    calls = build_valid_calls()
+    calls[name].reply = reply
+    assert promise in find_promises(calls)
+
+
+@pytest.mark.parametrize(
+    ("final_lists", "promise"),
+    [
+        ({"z": NEW}, "durability"),
+        ({"x": FIRST + SECOND + SECOND}, "at_most_once"),
+        ({"x": FIRST + SECOND + UNKNOWN}, "atomic_visibility"),
+        ({"x": FIRST + SECOND + NEW}, "only_written_values"),
+        (dict.fromkeys("xy", FIRST + SECOND + FAILED), "failures_never_apply"),
+    ],
+)
+def test_altered_final_value_is_reported(final_lists, promise):
+    assert promise in find_promises(build_valid_calls(), final_lists)
+
+
+def test_version_that_was_replaced_twice_is_reported():
+    calls = build_valid_calls()
+    calls["last_update"].commands[1][3] = "3"
+    assert find_promises(calls) == {"guards_hold"}
+
+
+def test_value_that_outlives_its_ttl_is_reported():
+    calls = build_valid_calls()
+    calls["expiring_write"].commands[0][4] = "100"
+    assert find_promises(calls) == {"expiry_on_time"}
+
+
+def test_late_reply_is_excused_only_by_a_fault_of_its_own_node():
+    calls = build_valid_calls()
+    calls["first"].end_time += 3
+    assert find_promises(calls, faults=[Fault("pause", [0], 1, 2)]) == set()
+    assert find_promises(calls, faults=[Fault("pause", [1], 1, 2)]) == {"reply_timeout"}
+    assert find_promises(calls, faults=[Fault("pause", [0], 4, 5)]) == {"reply_timeout"}
+
+
+def test_unequal_copies_are_reported():
+    assert find_promises(build_valid_calls(), verify_exit_code=1) == {"equal_copies"}
