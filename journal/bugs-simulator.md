@@ -35,6 +35,13 @@ scenarios passed on that same code: the random seeds found what the scripts did 
   had no batch from the primary for 70 ms, it asks the controller to probe it. Nothing is sent while
   requests are answered. Test: `SilentPrimaryThatIsNobodysBackupIsReplacedWithinASecond`.
 
+## The first placement waited for a removed node (2 seeds of 18,000)
+
+- Symptom: `no recovery`, with every bucket at epoch 0.
+- Cause: a node registered and failed for good before the first placement, and the operator removed
+  it. The controller still waited for `initial_node_count` nodes to be up.
+- Fix: removed nodes count toward that number. Test: `FirstPlacementDoesNotWaitForARemovedNode`.
+
 ## The checker misjudged set, delete, set (15 seeds)
 
 - Symptom: `duplicate_write`, naming one transaction twice.

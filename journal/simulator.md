@@ -63,3 +63,18 @@ No bug needed a scripted scenario.
 The hardest two are caught by about one seed in 70. A stale read needs a client that reaches a
 replaced primary and no other node, because any other reply tells it of the newer map. A missing
 sync needs both members to lose power within one disk write of an acknowledgement.
+
+## Runs
+
+On a 32-core machine that was running other builds and tests:
+
+| Commit | Seeds | Calls | Failures | CPU time per seed |
+| --- | --- | --- | --- | --- |
+| 10f0485 | 1-20,000 | 26.0M | 0 | 0.088 s |
+| e12d4a7 | 20,001-38,000 | 23.1M | 2, both the first placement that waited for a removed node | 0.084 s |
+
+The profile is flat (the largest item is `memmove`, at 5%), so the simulator was not tuned.
+
+A scripted scenario can stop testing its subject without a change to itself. When clients began to
+probe a node before their first write, "drop the next reply" dropped the probe's reply. Scenarios
+now select the write by its content.

@@ -64,10 +64,13 @@ void Planner::Plan(const ClusterView& view, Time now) {
       }
     }
   }
-  const auto usable_count = std::count_if(view.nodes.begin(), view.nodes.end(),
-                                          [](const NodeView& node) { return node.is_usable; });
+  // A removed node never comes up, so the first placement does not wait for it.
+  const auto arrived_count =
+      std::count_if(view.nodes.begin(), view.nodes.end(),
+                    [](const NodeView& node) { return node.is_usable || node.is_removed; });
   const Pass pass{
-      view, now, usable_count >= options_.initial_node_count || state_.map().GetRoute(0).epoch > 0};
+      view, now,
+      arrived_count >= options_.initial_node_count || state_.map().GetRoute(0).epoch > 0};
   if (!unsettled_.empty()) is_balanced_ = false;
   for (auto entry = unsettled_.begin(); entry != unsettled_.end();) {
     if (!state_.HasRoomForRoute()) return;

@@ -124,5 +124,23 @@ TEST(AvailabilityScenario, SilentPrimaryThatIsNobodysBackupIsReplacedWithinASeco
   scenario.FinishAndCheck();
 }
 
+TEST(AvailabilityScenario, FirstPlacementDoesNotWaitForARemovedNode) {
+  Simulation simulation(/*seed=*/1);
+  const ScopedLogCapture log_capture(simulation);
+  SimCluster cluster(simulation, {});
+  SimProgram& failed = *cluster.nodes()[0];
+  SimProgram& late = *cluster.nodes()[1];
+  cluster.KillProgram(late);
+  cluster.RunFor(seconds(2));
+  cluster.KillProgram(failed);
+  cluster.RunFor(seconds(1));
+  cluster.StartProgram(late);
+  cluster.RunFor(seconds(1));
+  ASSERT_EQ(cluster.GetMap().GetRoute(0).epoch, 0);
+  cluster.admin().RemoveNode(failed.index,
+                             [](const absl::Status& status) { EXPECT_TRUE(status.ok()); });
+  EXPECT_EQ(WaitForCheck(cluster, CheckServing, kRecoveryTimeout), absl::OkStatus());
+}
+
 }  // namespace
 }  // namespace pairkv
