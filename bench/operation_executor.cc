@@ -24,6 +24,7 @@ struct OperationExecutor::Task {
     uint64_t read_version = 0;
     Holding read_holding;
     Holding written_holding;
+    Operation write;         // Of a versioned trade.
     size_t write_index = 0;  // Of the operation that writes the key.
   };
 
@@ -106,9 +107,10 @@ void OperationExecutor::SendVersionedTrade(const TaskPointer& task) {
     if (state.written_holding.trade_count != state.read_holding.trade_count + 1) {
       state.written_holding = {state.read_holding.balance + task->planned.transfers[index].amount,
                                state.read_holding.trade_count + 1, next_write_id_++};
+      state.write = format_.BuildWrite(task->GetKey(index), state.written_holding);
     }
     state.write_index = key_count + index;
-    operations[state.write_index] = format_.BuildWrite(task->GetKey(index), state.written_holding);
+    operations[state.write_index] = state.write;
     operations[index] = {.code = OpCode::kCheckVersion,
                          .key = operations[state.write_index].key,
                          .number = static_cast<int64_t>(state.read_version)};

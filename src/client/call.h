@@ -2,6 +2,7 @@
 #ifndef PAIRKV_CLIENT_CALL_H_
 #define PAIRKV_CLIENT_CALL_H_
 
+#include "absl/container/flat_hash_set.h"
 #include "client/backoff.h"
 #include "client/call_table.h"
 #include "client/dispatcher.h"
@@ -18,6 +19,8 @@ struct CallContext {
   HeatCache heat;
   RetryBudget retry_budget;
   ByteBuffer encode_buffer;
+  // The key hash and the version of each failed check for which a home awaits the retry.
+  absl::flat_hash_set<std::pair<uint64_t, uint64_t>> reservations;
 };
 
 // A finished call no longer refers to its context, and may outlive it.

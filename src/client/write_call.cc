@@ -5,12 +5,14 @@
 
 #include "client/operation_codec.h"
 #include "common/planted_bug.h"
+#include "protocol/keys.h"
 
 namespace pairkv {
 namespace {
 
 // Probes run one after another, so a large transaction checks only some of its participants.
 constexpr size_t kMaxProbeCount = 6;
+constexpr size_t kMaxReservationCount = 4096;
 
 }  // namespace
 
@@ -91,11 +93,36 @@ void WriteCall::ChooseHome() {
     home_ = ComputeKeyBucket(token_->key());
     return;
   }
+  if (options_.retries_failed_check && ClaimReservation()) return;
   const auto first_write = std::find_if(operations().begin(), operations().end(),
                                         [](const Operation& each) { return IsWrite(each.code); });
   const size_t default_index =
       static_cast<size_t>(first_write - operations().begin()) % operations().size();
   home_ = ComputeKeyBucket(operations()[ChooseHomeOperation(default_index)].key);
+}
+
+// A retry that went to another home would leave the reserved key idle until a timeout.
+bool WriteCall::ClaimReservation() {
+  if (context().reservations.empty()) return false;
+  for (const Operation& operation : operations()) {
+    if (operation.code == OpCode::kCheckVersion &&
+        context().reservations.erase({HashBytes(operation.key), operation.number}) > 0) {
+      home_ = ComputeKeyBucket(operation.key);
+      return true;
+    }
+  }
+  return false;
+}
+
+void WriteCall::RecordReservation(const Result& failure) {
+  if (!options_.retries_failed_check || failure.outcome != Outcome::kCheckFailed ||
+      operations().empty())
+    return;
+  const std::string& key = operations()[failure.failed_index].key;
+  if (ComputeKeyBucket(key) != home_) return;
+  // Entries remain only where a caller gave up.
+  if (context().reservations.size() >= kMaxReservationCount) context().reservations.clear();
+  context().reservations.emplace(HashBytes(key), failure.current.version);
 }
 
 void WriteCall::BeginAttempt() {
@@ -164,6 +191,7 @@ void WriteCall::HandleExecuteReply(const Reply& reply) {
         return FinishFromRecord(failure->current.value);
       }
       RecordFailureHeat(reply, index);
+      RecordReservation(*failure);
       return FinishFailed(*std::move(failure));
     }
     case ReplyCode::kUnavailable:

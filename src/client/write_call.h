@@ -39,6 +39,8 @@ class WriteCall final : public TransactionCall, private BucketRequest::Handler {
 
   void ChooseHome();
   // Probes the participants that are suspect, and then executes.
+  bool ClaimReservation();
+  void RecordReservation(const Result& failure);
   void BeginAttempt();
   void SendProbeOrAttempt();
   void SendAuxiliaryRequest();
