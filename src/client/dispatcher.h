@@ -97,7 +97,7 @@ class Dispatcher final : private NodeLink::Handler {
   void OnLinkReady(NodeLink& link) override;
   void OnLinkClosed(NodeLink& link, const absl::Status& reason) override;
   void OnReply(NodeLink& link, const Reply& reply) override;
-  void OnMapReply(const MapDelta& delta) override { routes_.ApplyDelta(delta); }
+  void OnMapReply(const MapReply& reply) override { routes_.ApplyReply(reply); }
 
   PairQueue* FindQueue(const Route& route) const;
   PairQueue* GetQueue(const Route& route);

@@ -95,7 +95,7 @@ bool NodeLink::OnMessage(Channel& /*channel*/, MessageType type, std::string_vie
   if (type != MapReply::kType || !Decode(payload, reply)) return false;
   is_awaiting_map_ = false;
   RecordNodeTime(reply.node_time_ms);
-  handler_.OnMapReply(reply.delta);
+  handler_.OnMapReply(reply);
   return true;
 }
 

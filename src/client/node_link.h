@@ -20,7 +20,7 @@ class NodeLink final : private Channel::Handler {
     virtual void OnLinkReady(NodeLink& link) = 0;
     virtual void OnLinkClosed(NodeLink& link, const absl::Status& reason) = 0;
     virtual void OnReply(NodeLink& link, const Reply& reply) = 0;
-    virtual void OnMapReply(const MapDelta& delta) = 0;
+    virtual void OnMapReply(const MapReply& reply) = 0;
   };
 
   // `node` is kNoNode for a seed. `map` and `handler` outlive the link.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "client/backoff.h"
+#include "protocol/packed_delta.h"
 
 namespace pairkv {
 namespace {
@@ -46,10 +47,11 @@ RouteTracker::RouteTracker(Runtime& runtime, SharedMap& shared, LinkPool& links,
 
 RouteTracker::~RouteTracker() { std::erase(shared_.change_timers, &change_timer_); }
 
-void RouteTracker::ApplyDelta(const MapDelta& delta) {
+void RouteTracker::ApplyReply(const MapReply& reply) {
   unanswered_round_count_ = 0;
-  const bool is_newer = !has_map() || delta.version > shared_.map.version();
-  if (is_newer && shared_.map.Apply(delta)) NotifyTrackers();
+  if (has_map() && reply.version <= shared_.map.version()) return;
+  const std::optional<MapDelta> delta = UnpackDelta(reply.packed_delta);
+  if (delta && shared_.map.Apply(*delta)) NotifyTrackers();
 }
 
 void RouteTracker::LearnRoute(const Route& route) {
@@ -78,11 +80,10 @@ void RouteTracker::PullMap() {
 
 void RouteTracker::WatchForChange(BucketId bucket) {
   const Duration elapsed = runtime_.GetTime() - last_poll_time_;
-  const bool has_open_poll =
-      polled_version_ == shared_.map.version() && elapsed < kLongPollDuration;
+  const bool has_open_poll = HasOpenPolls();
   if (elapsed < (has_open_poll ? kExtraPollInterval : kMinPollInterval)) return;
   last_poll_time_ = runtime_.GetTime();
-  polled_version_ = shared_.map.version();
+  if (!has_open_poll) polled_links_.clear();
 
   // The backup is the first to learn of its primary's failure, but may be the failed node itself.
   const Route& route = shared_.map.GetRoute(bucket);
@@ -101,7 +102,6 @@ void RouteTracker::WatchForChange(BucketId bucket) {
 }
 
 void RouteTracker::HandleClosedLink(const NodeLink& link) {
-  polled_version_ = 0;
   if (link.node() == kNoNode && !has_map()) PollNextSeed();
 }
 
@@ -118,7 +118,17 @@ void RouteTracker::PollNextSeed() {
   if (!seed.is_awaiting_map()) seed.RequestMap(/*wait_for_change=*/true);
 }
 
+bool RouteTracker::HasOpenPolls() const {
+  return !polled_links_.empty() && runtime_.GetTime() - last_poll_time_ < kLongPollDuration &&
+         std::all_of(polled_links_.begin(), polled_links_.end(),
+                     [](const NodeLink* link) { return link->is_awaiting_map(); });
+}
+
 void RouteTracker::PollNode(NodeLink& link) {
+  // A node that refuses connections would otherwise start a round with each attempt.
+  if (!link.has_failed() && std::count(polled_links_.begin(), polled_links_.end(), &link) == 0) {
+    polled_links_.push_back(&link);
+  }
   // The reply to an outstanding request triggers the next round if it has news.
   if (link.is_awaiting_map()) return;
   runtime_.counters().Increment("client_map_polls");

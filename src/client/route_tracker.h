@@ -19,7 +19,7 @@ class RouteTracker {
   RouteTracker(Runtime& runtime, SharedMap& shared, LinkPool& links, Callback on_change);
   ~RouteTracker();
 
-  void ApplyDelta(const MapDelta& delta);
+  void ApplyReply(const MapReply& reply);
   void LearnRoute(const Route& route);
   // Schedules a rate-limited pull from `node` if its map is newer.
   void RecordNodeVersion(NodeId node, MapVersion version) {
@@ -38,6 +38,8 @@ class RouteTracker {
   void PullMap();
   void Bootstrap();
   void PollNextSeed();
+  // Returns true if no poll on `polled_links_` has been answered, lost or timed out.
+  bool HasOpenPolls() const;
   void PollNode(NodeLink& link);
   NodeLink* ChooseNodeOutside(const Route& route, bool prefer_open);
 
@@ -53,7 +55,7 @@ class RouteTracker {
   MapVersion pull_version_ = 0;
   Time next_pull_time_{};
 
-  MapVersion polled_version_ = 0;  // 0 if no poll is believed to be open.
+  std::vector<const NodeLink*> polled_links_;  // Polled since the last reply or failure.
   Time last_poll_time_ = Time::min() / 2;
   uint32_t unanswered_round_count_ = 0;
 };

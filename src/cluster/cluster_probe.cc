@@ -7,6 +7,7 @@
 
 #include "cluster/status_macros.h"
 #include "protocol/channel.h"
+#include "protocol/packed_delta.h"
 
 namespace pairkv {
 namespace {
@@ -108,7 +109,8 @@ absl::StatusOr<ClusterMap> ClusterProbe::FetchMap() {
       if (absl::IsPermissionDenied(reply.status())) return reply.status();
       error = reply.ok() ? absl::UnavailableError("no controller has sent the nodes a map yet")
                          : reply.status();
-      if (reply.ok()) map.Apply(reply->delta);
+      if (!reply.ok()) continue;
+      if (const auto delta = UnpackDelta(reply->packed_delta)) map.Apply(*delta);
     }
     if (map.bucket_count() > 0) return map;
   }

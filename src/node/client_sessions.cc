@@ -5,8 +5,6 @@
 namespace pairkv {
 namespace {
 constexpr size_t kMaxUnsentBytes = size_t{64} << 20U;
-constexpr Duration kMaxMapWait = std::chrono::milliseconds(900);
-constexpr Duration kMapWaitInterval = std::chrono::milliseconds(100);
 }  // namespace
 
 ClientSessions::Session::Session(ClientSessions& owner, uint64_t id,
@@ -30,8 +28,9 @@ bool ClientSessions::Session::OnMessage(Channel& channel, MessageType type,
       return DecodeAndHandle<Request>(payload, [&](const Request& request) { OnRequest(request); });
     case MessageType::kMapRequest:
       return !IsBacklogged() &&
-             DecodeAndHandle<MapRequest>(
-                 payload, [&](const MapRequest& request) { owner_.OnMapRequest(id_, request); });
+             DecodeAndHandle<MapRequest>(payload, [&](const MapRequest& request) {
+               owner_.map_publisher_.AddRequest(id_, request);
+             });
     case MessageType::kStallReport:
       return DecodeAndHandle<StallReport>(payload, [&](const StallReport& report) {
         owner_.handler_.OnStallReport(report.bucket);
@@ -63,7 +62,9 @@ void ClientSessions::Session::OnRequest(const Request& request) {
 ClientSessions::ClientSessions(NodeContext& context, Handler& handler)
     : context_(context),
       handler_(handler),
-      map_timer_(context.runtime, [this] { AnswerMapWaiters(); }) {}
+      map_publisher_(context, [this](uint64_t session_id, const MapReply& reply) {
+        sessions_.at(session_id)->channel().Send(reply);
+      }) {}
 
 void ClientSessions::Adopt(std::unique_ptr<Channel> channel) {
   const Hello& hello = channel->remote();
@@ -83,10 +84,6 @@ void ClientSessions::Adopt(std::unique_ptr<Channel> channel) {
   sessions_[session_id] = std::make_unique<Session>(*this, session_id, std::move(channel));
 }
 
-void ClientSessions::OnMapChanged() {
-  if (!map_waiters_.empty()) AnswerMapWaiters();
-}
-
 void ClientSessions::Respond(const Caller& caller, const Verdict& verdict, std::string_view body,
                              uint64_t read_stamp) {
   const auto iterator = sessions_.find(caller.session_id);
@@ -99,37 +96,7 @@ void ClientSessions::Respond(const Caller& caller, const Verdict& verdict, std::
 void ClientSessions::Close(uint64_t session_id) {
   const auto session = sessions_.extract(session_id);
   session_by_client_.erase(session.mapped()->channel().remote().client_id);
-  map_waiters_.erase(session_id);
-}
-
-void ClientSessions::OnMapRequest(uint64_t session_id, const MapRequest& request) {
-  if (request.wait_for_change && context_.map.version() <= request.base_version) {
-    map_waiters_[session_id] = {request.base_version, context_.runtime.GetTime() + kMaxMapWait};
-    map_timer_.Start(kMapWaitInterval);
-  } else {
-    map_waiters_.erase(session_id);
-    SendMap(session_id, request.base_version);
-  }
-}
-
-void ClientSessions::SendMap(uint64_t session_id, MapVersion base_version) {
-  sessions_.at(session_id)
-      ->channel()
-      .Send(MapReply{context_.GetNodeTimeMs(), context_.map.BuildDelta(base_version)});
-}
-
-void ClientSessions::AnswerMapWaiters() {
-  for (auto iterator = map_waiters_.begin(); iterator != map_waiters_.end();) {
-    const MapWaiter& waiter = iterator->second;
-    if (context_.map.version() <= waiter.base_version &&
-        context_.runtime.GetTime() < waiter.deadline) {
-      ++iterator;
-      continue;
-    }
-    SendMap(iterator->first, waiter.base_version);
-    iterator = map_waiters_.erase(iterator);
-  }
-  if (!map_waiters_.empty()) map_timer_.Start(kMapWaitInterval);
+  map_publisher_.CancelRequest(session_id);
 }
 
 }  // namespace pairkv

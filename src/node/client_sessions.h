@@ -2,10 +2,11 @@
 #ifndef PAIRKV_NODE_CLIENT_SESSIONS_H_
 #define PAIRKV_NODE_CLIENT_SESSIONS_H_
 
-#include <map>
 #include <memory>
+#include <span>
 
 #include "absl/container/flat_hash_map.h"
+#include "node/map_publisher.h"
 #include "transaction/transaction_context.h"
 
 namespace pairkv {
@@ -24,7 +25,7 @@ class ClientSessions final : public Responder {
 
   // Takes over an accepted, open channel of ChannelKind::kClient.
   void Adopt(std::unique_ptr<Channel> channel);
-  void OnMapChanged();
+  void OnMapChanged(std::span<const BucketId> buckets) { map_publisher_.OnMapChanged(buckets); }
   size_t size() const { return sessions_.size(); }
 
   void Respond(const Caller& caller, const Verdict& verdict, std::string_view body,
@@ -53,23 +54,15 @@ class ClientSessions final : public Responder {
     uint64_t id_;
     std::unique_ptr<Channel> channel_;
   };
-  struct MapWaiter {
-    MapVersion base_version = 0;
-    Time deadline{};
-  };
 
   void Close(uint64_t session_id);
-  void OnMapRequest(uint64_t session_id, const MapRequest& request);
-  void SendMap(uint64_t session_id, MapVersion base_version);
-  void AnswerMapWaiters();
 
   NodeContext& context_;
   Handler& handler_;
   absl::flat_hash_map<uint64_t, std::unique_ptr<Session>> sessions_;
   absl::flat_hash_map<uint64_t, uint64_t> session_by_client_;
-  std::map<uint64_t, MapWaiter> map_waiters_;  // By session ID.
   uint64_t next_session_id_ = 1;
-  Timer map_timer_;
+  MapPublisher map_publisher_;
 };
 
 }  // namespace pairkv

@@ -44,7 +44,7 @@ void DataPlane::OnRoutesChanged(std::span<const BucketId> buckets) {
   for (const BucketId bucket : buckets) view_changer_.ApplyRoute(bucket);
   for (const BucketId bucket : buckets) executor_.OnRouteChanged(bucket);
   coordinator_.OnRoutesChanged();
-  sessions_.OnMapChanged();
+  sessions_.OnMapChanged(buckets);
 }
 
 void DataPlane::OnDurable() {

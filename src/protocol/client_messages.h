@@ -132,8 +132,8 @@ struct Reply {
 struct MapRequest {
   static constexpr MessageType kType = MessageType::kMapRequest;
   MapVersion base_version = 0;
-  // If true, the reply waits up to 1 s for a version after `base_version`. A later MapRequest on
-  // the channel replaces a waiting one.
+  // If true, the reply waits up to 1 s until an epoch or a node has changed after
+  // `base_version`. A later MapRequest on the channel replaces a waiting one.
   bool wait_for_change = false;
   PAIRKV_FIELDS(base_version, wait_for_change)
 };
@@ -141,8 +141,9 @@ struct MapRequest {
 struct MapReply {
   static constexpr MessageType kType = MessageType::kMapReply;
   uint64_t node_time_ms = 0;
-  MapDelta delta;
-  PAIRKV_FIELDS(node_time_ms, delta)
+  MapVersion version = 0;    // Of the delta, so that a client need not unpack one that it has.
+  std::string packed_delta;  // See packed_delta.h.
+  PAIRKV_FIELDS(node_time_ms, version, packed_delta)
 };
 
 // To the backup of a bucket whose primary leaves a request unanswered. It has no reply.

@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "protocol/keys.h"
+#include "protocol/packed_delta.h"
 
 namespace pairkv {
 namespace {
@@ -88,7 +89,8 @@ uint64_t FakeNode::FindChannelId(const Channel& channel) const {
 
 void FakeNode::AnswerLongPoll(uint64_t channel_id) {
   if (const auto poll = long_polls_.extract(channel_id)) {
-    channels_[channel_id]->Send(MapReply{GetNodeTimeMs(), map_.BuildDelta(poll.mapped())});
+    channels_[channel_id]->Send(
+        MapReply{GetNodeTimeMs(), map_.version(), PackDelta(map_.BuildDelta(poll.mapped()))});
   }
 }
 

@@ -5,6 +5,7 @@
 #include "protocol/cluster_map.h"
 #include "protocol/credentials.h"
 #include "protocol/keys.h"
+#include "protocol/packed_delta.h"
 
 namespace pairkv {
 namespace {
@@ -56,6 +57,32 @@ TEST(CredentialsTest, UnsetPasswordGrantsNothingOnceAnyIsSet) {
   EXPECT_EQ(credentials.Authenticate(""), Role::kNone);
   EXPECT_EQ(credentials.Authenticate("app"), Role::kApplication);
   EXPECT_EQ(credentials.Authenticate("peer"), Role::kCluster);
+}
+
+TEST(PackedDeltaTest, RoundTripsAndSharesPlacements) {
+  MapDelta delta{7, 4096, 3, 900, {{1, 4, 2, true, "node1:1", "host1"}}};
+  for (BucketId bucket = 1; bucket < delta.bucket_count; bucket += 3) {
+    const Member primary{bucket % 5, 2};
+    const Member backup{bucket % 7, 3};
+    delta.routes.push_back({bucket,
+                            4 + bucket % 800,
+                            1 + bucket % 9,
+                            bucket % 2 == 0,
+                            primary,
+                            backup,
+                            true,
+                            Origin::kNew,
+                            backup,
+                            primary,
+                            primary.node,
+                            {9, 1}});
+  }
+  const std::string packed = PackDelta(delta);
+  EXPECT_EQ(EncodeToString(UnpackDelta(packed).value()), EncodeToString(delta));
+  EXPECT_LT(packed.size(), EncodeToString(delta).size() / 3);
+  EXPECT_FALSE(UnpackDelta(packed.substr(0, packed.size() - 1)));
+  // One route whose placement index is 0, without any placement.
+  EXPECT_FALSE(UnpackDelta(EncodeToString(MapDelta{}, 1U, 0U, 0U, 1U, 1U)));
 }
 
 TEST(ClusterMapTest, RoutesOnlyMoveForward) {

@@ -1,0 +1,95 @@
+#include "node/map_publisher.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/packed_delta.h"
+
+namespace pairkv {
+namespace {
+
+constexpr Duration kMaxWait = std::chrono::milliseconds(900);
+constexpr Duration kDeadlineInterval = std::chrono::milliseconds(100);
+constexpr size_t kMaxCachedReplyCount = 64;
+constexpr size_t kMaxBytesPerIteration = size_t{256} << 10U;
+// A system call costs about as much as sending this many bytes.
+constexpr size_t kReplyOverheadBytes = size_t{4} << 10U;
+
+}  // namespace
+
+MapPublisher::MapPublisher(NodeContext& context, SendCallback send)
+    : context_(context),
+      send_(std::move(send)),
+      epochs_(context.map.bucket_count()),
+      deadline_timer_(context.runtime, [this] { MarkDueRequests(); }),
+      send_timer_(context.runtime, [this] { SendDueReplies(); }) {
+  for (const Route& route : context.map.routes()) UpdateRoutingVersion(route);
+}
+
+void MapPublisher::AddRequest(uint64_t session_id, const MapRequest& request) {
+  PendingRequest& pending = requests_[session_id];
+  pending.base_version = request.base_version;
+  pending.deadline = context_.runtime.GetTime() + kMaxWait;
+  if (!request.wait_for_change ||
+      std::min(routing_version_, context_.map.version()) > request.base_version) {
+    MarkDue(session_id, pending);
+  } else {
+    deadline_timer_.Start(kDeadlineInterval);
+  }
+}
+
+void MapPublisher::OnMapChanged(std::span<const BucketId> changed_buckets) {
+  cached_replies_.clear();
+  for (const BucketId bucket : changed_buckets) UpdateRoutingVersion(context_.map.GetRoute(bucket));
+  for (const NodeInfo& info : context_.map.nodes()) {
+    routing_version_ = std::max(routing_version_, info.version);
+  }
+  MarkDueRequests();
+}
+
+void MapPublisher::UpdateRoutingVersion(const Route& route) {
+  if (std::exchange(epochs_[route.bucket], route.epoch) != route.epoch) {
+    routing_version_ = std::max(routing_version_, route.version);
+  }
+}
+
+void MapPublisher::MarkDueRequests() {
+  // A single route may be newer than the map, whose version is all that a client remembers.
+  const MapVersion version = std::min(routing_version_, context_.map.version());
+  const Time now = context_.runtime.GetTime();
+  for (auto& [session_id, request] : requests_) {
+    if (version > request.base_version || now >= request.deadline) MarkDue(session_id, request);
+  }
+  if (!requests_.empty()) deadline_timer_.Start(kDeadlineInterval);
+}
+
+void MapPublisher::MarkDue(uint64_t session_id, PendingRequest& request) {
+  if (std::exchange(request.is_due, true)) return;
+  due_session_ids_.push_back(session_id);
+  send_timer_.Defer();
+}
+
+void MapPublisher::SendDueReplies() {
+  for (size_t byte_count = 0; !due_session_ids_.empty() && byte_count < kMaxBytesPerIteration;
+       due_session_ids_.pop_front()) {
+    const auto request = requests_.extract(due_session_ids_.front());
+    if (request.empty()) continue;
+    MapReply& reply = GetReply(request.mapped().base_version);
+    reply.node_time_ms = context_.GetNodeTimeMs();
+    send_(request.key(), reply);
+    byte_count += reply.packed_delta.size() + kReplyOverheadBytes;
+  }
+  if (!due_session_ids_.empty()) send_timer_.Start(Duration::zero());
+}
+
+MapReply& MapPublisher::GetReply(MapVersion base_version) {
+  if (const auto cached = cached_replies_.find(base_version); cached != cached_replies_.end()) {
+    return cached->second;
+  }
+  if (cached_replies_.size() == kMaxCachedReplyCount) cached_replies_.clear();
+  context_.CountEvent("map_deltas_encoded");
+  return cached_replies_[base_version] = {0, context_.map.version(),
+                                          PackDelta(context_.map.BuildDelta(base_version))};
+}
+
+}  // namespace pairkv

@@ -1,0 +1,58 @@
+// Answers clients' requests for the cluster map. See journal/route-discovery.md.
+#ifndef PAIRKV_NODE_MAP_PUBLISHER_H_
+#define PAIRKV_NODE_MAP_PUBLISHER_H_
+
+#include <deque>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "protocol/client_messages.h"
+#include "replication/node_context.h"
+
+namespace pairkv {
+
+// Encodes each delta once for all clients, and sends a bounded number of bytes in each loop
+// iteration, so that thousands of requests do not delay replication or heartbeats.
+class MapPublisher {
+ public:
+  // Must not call the publisher.
+  using SendCallback = absl::AnyInvocable<void(uint64_t session_id, const MapReply& reply)>;
+
+  MapPublisher(NodeContext& context, SendCallback send);
+
+  // Replaces the unanswered request of `session_id`, if there is one.
+  void AddRequest(uint64_t session_id, const MapRequest& request);
+  void CancelRequest(uint64_t session_id) { requests_.erase(session_id); }
+  void OnMapChanged(std::span<const BucketId> changed_buckets);
+
+ private:
+  struct PendingRequest {
+    MapVersion base_version = 0;
+    Time deadline{};
+    bool is_due = false;
+  };
+
+  void UpdateRoutingVersion(const Route& route);
+  void MarkDueRequests();
+  void MarkDue(uint64_t session_id, PendingRequest& request);
+  void SendDueReplies();
+  MapReply& GetReply(MapVersion base_version);
+
+  NodeContext& context_;
+  SendCallback send_;
+  std::map<uint64_t, PendingRequest> requests_;  // By session ID.
+  std::deque<uint64_t> due_session_ids_;
+  std::map<MapVersion, MapReply> cached_replies_;  // For the current map, by base version.
+  // The latest version that changed an epoch or a node. Other changes, such as the activation of an
+  // epoch, do not change where a client sends a request, and do not end a long poll.
+  MapVersion routing_version_ = 0;
+  std::vector<Epoch> epochs_;  // By bucket.
+  Timer deadline_timer_;
+  Timer send_timer_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_NODE_MAP_PUBLISHER_H_

@@ -1,0 +1,21 @@
+// The compact encoding of a MapDelta for clients. See docs/formats.md.
+#ifndef PAIRKV_PROTOCOL_PACKED_DELTA_H_
+#define PAIRKV_PROTOCOL_PACKED_DELTA_H_
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "protocol/cluster_map.h"
+
+namespace pairkv {
+
+// Stores the members and flags that many routes share only once. `delta.routes` is ordered by
+// bucket, as ClusterMap::BuildDelta returns it.
+std::string PackDelta(const MapDelta& delta);
+// Returns nullopt if `input` is malformed. ClusterMap::Apply validates the content.
+std::optional<MapDelta> UnpackDelta(std::string_view input);
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_PROTOCOL_PACKED_DELTA_H_
