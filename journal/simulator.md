@@ -72,6 +72,9 @@ On a 32-core machine that was running other builds and tests:
 | --- | --- | --- | --- | --- |
 | 10f0485 | 1-20,000 | 26.0M | 0 | 0.088 s |
 | e12d4a7 | 20,001-38,000 | 23.1M | 2, both the first placement that waited for a removed node | 0.084 s |
+| 5940aeb | 38,001-46,000 | Not counted | 0 | Not measured |
+
+Under ASan and UBSan, 600 seeds passed on two earlier commits.
 
 The profile is flat (the largest item is `memmove`, at 5%), so the simulator was not tuned.
 
