@@ -1,0 +1,22 @@
+# The model does not depend on the compiler's options, so the instrumented presets skip it.
+if(PAIRKV_SANITIZER OR PAIRKV_PLANTED_BUGS)
+  return()
+endif()
+
+set(model_directory ${PROJECT_SOURCE_DIR}/model)
+add_test(NAME model COMMAND ${model_directory}/check)
+
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${model_directory}/commit.pml)
+file(READ ${model_directory}/commit.pml model_text)
+string(REGEX MATCHALL "MUTATION_[A-Z_]+" mutations "${model_text}")
+list(REMOVE_DUPLICATES mutations)
+foreach(mutation IN LISTS mutations)
+  string(TOLOWER model_${mutation} test_name)
+  # Only one counterexample needs restarts, and the others are found sooner without them.
+  set(restart_count 0)
+  if(mutation STREQUAL "MUTATION_ACKNOWLEDGE_BEFORE_SYNC")
+    set(restart_count 2)
+  endif()
+  add_test(NAME ${test_name}
+           COMMAND ${model_directory}/check ${mutation} -DMAX_RESTARTS=${restart_count})
+endforeach()
