@@ -92,10 +92,11 @@ class StateMatcher {
     } else {
       ++untracked_write_count_;
     }
-    if (value.version == 0) {
+    const size_t state_index = FindVersion(value.version);
+    if (state_index == kNoIndex) {
       ++unmatched_write_count_;
     } else if (!effect.is_conditional || value.version != effect.before.version) {
-      AssignVersion(index, FindVersion(value.version));
+      AssignVersion(index, state_index);
     }
   }
 

@@ -16,6 +16,13 @@ constexpr size_t kMaxChangedNodeInfoCount = 256;
 constexpr size_t kRoutesPerChunk = 2048;
 constexpr size_t kNodesPerChunk = 256;
 
+bool HasRecordForEachNode(const control::StateDelta& delta, const MapDelta& map_delta) {
+  absl::btree_set<NodeId> nodes;
+  for (const control::NodeRecord& record : delta.nodes()) nodes.insert(record.node());
+  return std::all_of(map_delta.nodes.begin(), map_delta.nodes.end(),
+                     [&](const NodeInfo& info) { return nodes.contains(info.node); });
+}
+
 }  // namespace
 
 ClusterState::ClusterState(ClusterId cluster_id, uint32_t bucket_count)
@@ -108,7 +115,7 @@ bool ClusterState::Apply(const control::StateDelta& delta) {
   MapDelta map_delta;
   if (!Decode(delta.map_delta(), map_delta) ||
       std::cmp_not_equal(map_delta.routes.size(), delta.activated_epochs_size()) ||
-      !map_.Apply(map_delta)) {
+      !HasRecordForEachNode(delta, map_delta) || !map_.Apply(map_delta)) {
     return false;
   }
   int index = 0;

@@ -92,8 +92,9 @@ void KeyTable::PrefetchRecord(std::string_view key) const {
 }
 
 void KeyTable::Insert(std::string_view key, const RecordView& view) {
-  records_.insert(Record(key, view));
+  // A malformed image may repeat a key, and inserting that record frees its hash.
   byte_count_ += kRecordOverheadBytes + key.size() + view.GetValueBytes();
+  records_.insert(Record(key, view));
   if (IsTokenKey(key)) ++token_count_;
   UpdateExpiry(key, 0, view.expiry_ms);
 }

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "checker/checker.h"
 #include "tests/unit/checker/history_builder.h"
 
 namespace pairkv::checker {
@@ -42,6 +43,12 @@ TEST(HistoryTest, FilterKeepsOperationIndexes) {
 TEST(HistoryTest, FormatEscapesKeys) {
   EXPECT_THAT(FormatTransaction(DescribeCall({GetAbsent("a\nb").operation}, 0, 0)),
               testing::HasSubstr("get(a\\nb)"));
+}
+
+TEST(HistoryTest, ChecksAnUnknownCallWhoseRecordHasAVersion) {
+  History history;
+  AddCall(history, 1, 2, {Set("x", "1", 7)}).outcome = Outcome::kUnknown;
+  EXPECT_TRUE(CheckHistory(history).ok());
 }
 
 }  // namespace
