@@ -15,7 +15,7 @@ build:
 demo: build
 	scripts/run-demo build/$(PRESET)/bin/pairkv
 
-# STAGES selects some of: lint release planted integration asan tsan.
+# STAGES selects some of: lint release planted integration asan tsan fuzz.
 test:
 	scripts/install-dependencies test
 	scripts/run-tests $(STAGES)

@@ -1,0 +1,220 @@
+// Native frames into real nodes, controllers and clients. Each part of an input is one frame: its
+// MessageType in one byte, then its payload. The seeds are recorded from the same cluster.
+#include <algorithm>
+#include <functional>
+#include <set>
+#include <utility>
+
+#include "common/check.h"
+#include "protocol/channel.h"
+#include "tests/fuzz/targets/fuzz_target.h"
+#include "tests/fuzz/targets/target_cluster.h"
+
+namespace pairkv::fuzz {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Long enough for the timers of replication, transactions and copies.
+constexpr Duration kRunDuration = milliseconds(350);
+constexpr size_t kFramesPerSeed = 4;
+
+std::string MakePart(MessageType type, std::string_view payload) {
+  return static_cast<char>(type) + std::string(payload);
+}
+
+template <typename Message>
+std::string MakePart(const Message& message) {
+  return MakePart(Message::kType, EncodeToString(message));
+}
+
+std::string EncodeFrames(const Hello& hello, std::string_view input) {
+  ByteBuffer output;
+  AppendFrame(output, hello);
+  for (const std::string_view part : SplitParts(input)) {
+    if (part.empty()) continue;
+    const size_t frame_offset = BeginFrame(output, static_cast<MessageType>(part.front()));
+    output.Append(part.substr(1));
+    EndFrame(output, frame_offset);
+  }
+  return std::string(output.view());
+}
+
+// Leaves every bucket with prepared writes and a running attempt, until ReleaseHeldFrames.
+void StartStalledTransactions(TargetCluster& target,
+                              const std::function<void(const SimFrame&)>& record_frame = nullptr) {
+  target.cluster().set_frame_hook([record_frame](const SimFrame& frame) {
+    if (record_frame) record_frame(frame);
+    return frame.type == MessageType::kVote ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  for (size_t key_group = 0; key_group < TargetCluster::kBucketCount; ++key_group) {
+    target.StartWriteToAllBuckets(key_group, [](const Result&) {});
+  }
+  target.cluster().RunFor(milliseconds(10));
+}
+
+void SendAndRun(TargetCluster& target, const std::string& address, std::string_view bytes) {
+  StartStalledTransactions(target);
+  const auto connection = target.Connect(address);
+  connection->Send(bytes);
+  target.cluster().RunFor(milliseconds(5));
+  target.cluster().set_frame_hook(nullptr);
+  target.cluster().network().ReleaseHeldFrames();
+  target.cluster().RunFor(kRunDuration);
+}
+
+void RunHandshake(std::string_view input) {
+  TargetCluster target;
+  const auto node_connection = target.Connect(TargetCluster::kNodeAddress);
+  const auto controller_connection = target.Connect(TargetCluster::kControllerAddress);
+  node_connection->Send(input);
+  controller_connection->Send(input);
+  target.cluster().RunFor(milliseconds(20));
+}
+
+void RunClientChannel(std::string_view input) {
+  TargetCluster target;
+  SendAndRun(target, TargetCluster::kNodeAddress, EncodeFrames({.client_id = 1}, input));
+  target.CheckAvailability();
+}
+
+// A sender with the cluster password can change any data, so only crashes and hangs are failures.
+template <ChannelKind kKind>
+void RunNodeChannel(std::string_view input) {
+  TargetCluster target;
+  const Hello hello{.kind = kKind, .cluster_id = target.cluster().GetMap().cluster_id(), .node = 1};
+  SendAndRun(target, TargetCluster::kNodeAddress, EncodeFrames(hello, input));
+}
+
+template <ChannelKind kKind>
+void RunControllerChannel(std::string_view input) {
+  TargetCluster target;
+  SendAndRun(target, TargetCluster::kControllerAddress, EncodeFrames({.kind = kKind}, input));
+}
+
+// Answers every connection to `address` with `bytes`, while `run_cluster` runs.
+void ServeBytes(TargetCluster& target, const std::string& address, const std::string& bytes,
+                absl::FunctionRef<void()> run_cluster) {
+  SimProcess server(target.cluster().network(), address.substr(0, address.find(':')));
+  std::vector<std::unique_ptr<RawConnection>> connections;
+  const auto listener = server.Listen(address, [&](std::unique_ptr<Connection> connection) {
+    connections.emplace_back(std::make_unique<RawConnection>(std::move(connection)))->Send(bytes);
+  });
+  PAIRKV_CHECK(listener.ok(), "{}", listener.status().ToString());
+  run_cluster();
+}
+
+// The input replaces the controller's messages to its nodes.
+void RunControlAgent(std::string_view input) {
+  TargetCluster target;
+  target.cluster().KillProgram(*target.cluster().controllers()[0]);
+  ServeBytes(target, TargetCluster::kControllerAddress, EncodeFrames({}, input),
+             [&] { target.cluster().RunFor(kRunDuration); });
+}
+
+// The input replaces the replies of node 0 to a client. Every call must still end.
+void RunClientLibrary(std::string_view input) {
+  TargetCluster target;
+  target.cluster().KillProgram(*target.cluster().nodes()[0]);
+  ServeBytes(target, TargetCluster::kNodeAddress, EncodeFrames({.node = 0}, input), [&] {
+    size_t running_call_count = 0;
+    for (std::vector<Operation>& operations : ListSampleTransactions()) {
+      ++running_call_count;
+      target.cluster().MakeExecutor(0)(std::move(operations), {.timeout = milliseconds(100)},
+                                       [&](const Result&) { --running_call_count; });
+    }
+    PAIRKV_CHECK(
+        target.cluster().RunUntil([&] { return running_call_count == 0; }, std::chrono::seconds(2)),
+        "running_call_count={} after the timeout", running_call_count);
+  });
+}
+
+// Returns the frames in [first_type, last_type] to the processes whose name starts with
+// `receiver`, during transactions, a restart of node 2 and an admin request.
+Inputs RecordSeeds(std::string_view receiver, MessageType first_type, MessageType last_type) {
+  Inputs parts;
+  std::set<std::string> unique_parts;
+  const auto record_frame = [&](const SimFrame& frame) {
+    if (!frame.receiver.starts_with(receiver) || frame.type < first_type ||
+        frame.type > last_type) {
+      return;
+    }
+    std::string part = MakePart(frame.type, frame.payload);
+    if (unique_parts.insert(part).second) parts.push_back(std::move(part));
+  };
+  TargetCluster target;
+  SimCluster& cluster = target.cluster();
+  StartStalledTransactions(target, record_frame);
+  cluster.set_frame_hook([&](const SimFrame& frame) {
+    record_frame(frame);
+    return FrameAction::kDeliver;
+  });
+  cluster.network().ReleaseHeldFrames();
+  for (std::vector<Operation>& operations : ListSampleTransactions()) {
+    cluster.MakeExecutor(0)(std::move(operations), {}, [](const Result&) {});
+    cluster.RunFor(milliseconds(20));
+  }
+  cluster.KillProgram(*cluster.nodes()[2]);
+  cluster.RunFor(kRunDuration);
+  cluster.StartProgram(*cluster.nodes()[2]);
+  cluster.RunFor(kRunDuration);
+  target.CheckAvailability();
+  PAIRKV_CHECK(cluster.FetchStatus().ok(), "the controller gave no status");
+
+  Inputs seeds;
+  for (auto begin = parts.begin(); begin != parts.end();) {
+    const auto end = begin + std::min<ptrdiff_t>(kFramesPerSeed, parts.end() - begin);
+    seeds.push_back(JoinParts({std::exchange(begin, end), end}));
+  }
+  return seeds;
+}
+
+Inputs GenerateHandshakeSeeds() {
+  Inputs seeds;
+  for (const ChannelKind kind :
+       {ChannelKind::kClient, ChannelKind::kPeer, ChannelKind::kBulk, ChannelKind::kControl}) {
+    seeds.push_back(EncodeFrames({.kind = kind, .password = "password", .node = 1, .client_id = 1},
+                                 MakePart(MapRequest{})));
+  }
+  return seeds;
+}
+
+Inputs GenerateClientSeeds() {
+  Inputs seeds = RecordSeeds("node0", MessageType::kRequest, MessageType::kStallReport);
+  seeds.push_back(JoinParts({MakePart(StatusRequest{}), MakePart(MapRequest{1000, true})}));
+  for (BucketId bucket = 0; bucket < TargetCluster::kBucketCount; ++bucket) {
+    const auto make_request = [bucket](RequestKind kind, const std::string& body) {
+      return MakePart(Request{1, kind, bucket, 1, body});
+    };
+    Inputs parts = {make_request(RequestKind::kResolve, EncodeToString(ResolveBody{1, 1, 1})),
+                    make_request(RequestKind::kListKeys, EncodeToString(ListKeysBody{})),
+                    make_request(RequestKind::kCountKeys, ""),
+                    make_request(RequestKind::kVerify, ""), MakePart(StallReport{bucket})};
+    for (const std::vector<Operation>& operations : ListSampleTransactions()) {
+      parts.push_back(make_request(RequestKind::kExecute, EncodeRequestBody(operations)));
+    }
+    seeds.push_back(JoinParts(parts));
+  }
+  return seeds;
+}
+
+}  // namespace
+
+std::vector<FuzzTarget> ListFrameTargets() {
+  using enum MessageType;
+  constexpr auto kRecordControlSeeds = [] { return RecordSeeds("controller", kControl, kControl); };
+  return {
+      {"handshake", RunHandshake, GenerateHandshakeSeeds},
+      {"client_channel", RunClientChannel, GenerateClientSeeds},
+      {"peer_channel", RunNodeChannel<ChannelKind::kPeer>,
+       [] { return RecordSeeds("node0", kBatch, kDecisionQuery); }},
+      {"bulk_channel", RunNodeChannel<ChannelKind::kBulk>,
+       [] { return RecordSeeds("node", kImageChunk, kCopyEnd); }},
+      {"control_channel", RunControllerChannel<ChannelKind::kControl>, kRecordControlSeeds},
+      {"admin_channel", RunControllerChannel<ChannelKind::kClient>, kRecordControlSeeds},
+      {"control_agent", RunControlAgent, [] { return RecordSeeds("node", kControl, kControl); }},
+      {"client_library", RunClientLibrary, [] { return RecordSeeds("client", kReply, kMapReply); }},
+  };
+}
+
+}  // namespace pairkv::fuzz
