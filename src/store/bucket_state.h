@@ -16,6 +16,9 @@ namespace pairkv {
 
 // Past this size a bucket accepts only reads and deletions, so that its image stays copyable.
 inline constexpr size_t kMaxBucketBytes = size_t{256} << 20U;
+// Likewise. An image is encoded and decoded in one step of the event loop, whose duration follows
+// the number of keys and fields; a node that stalls for seconds is evicted. See journal/audit.md.
+inline constexpr size_t kMaxBucketElementCount = 1'000'000;
 
 enum class LockMode { kShared, kExclusive };
 

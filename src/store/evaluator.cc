@@ -107,7 +107,8 @@ Evaluation Evaluator::Evaluate(const BucketState& state, OperationSpan operation
   results_.Reset(kMaxIdleBufferBytes);
   mutations_.Reset(kMaxIdleBufferBytes);
 
-  const bool is_bucket_full = state.GetDataBytes() > kMaxBucketBytes;
+  const bool is_bucket_full = state.GetDataBytes() > kMaxBucketBytes ||
+                              state.table().element_count() > kMaxBucketElementCount;
   for (uint32_t index = 0; index < operations.size(); ++index) {
     const OperationView& operation = operations[index];
     StagedKey& key = GetStagedKey(operation.key);

@@ -54,6 +54,7 @@ void KeyTable::Apply(const Mutation& mutation, LogIndex version, std::string_vie
   view.version = version;
   std::string_view suffix;
   byte_count_ -= previous.GetValueBytes();
+  field_count_ -= previous.GetFieldCount();
   switch (mutation.type) {
     case MutationType::kPutWithResults:
       suffix = results;
@@ -82,6 +83,7 @@ void KeyTable::Apply(const Mutation& mutation, LogIndex version, std::string_vie
       return;
   }
   byte_count_ += view.GetValueBytes() + suffix.size();
+  field_count_ += view.GetFieldCount();
   UpdateExpiry(mutation.key, previous.expiry_ms, view.expiry_ms);
   iterator->Assign(view, suffix);
 }
@@ -94,6 +96,7 @@ void KeyTable::PrefetchRecord(std::string_view key) const {
 void KeyTable::Insert(std::string_view key, const RecordView& view) {
   // A malformed image may repeat a key, and inserting that record frees its hash.
   byte_count_ += kRecordOverheadBytes + key.size() + view.GetValueBytes();
+  field_count_ += view.GetFieldCount();
   records_.insert(Record(key, view));
   if (IsTokenKey(key)) ++token_count_;
   UpdateExpiry(key, 0, view.expiry_ms);

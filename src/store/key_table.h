@@ -50,6 +50,8 @@ class KeyTable {
   const Records& records() const { return records_; }
   const Expiries& expiries() const { return expiries_; }
   size_t user_key_count() const { return records_.size() - token_count_; }
+  // Keys, tokens and hash fields.
+  size_t element_count() const { return records_.size() + field_count_; }
   // Estimates the size of the table's part of an image.
   size_t byte_count() const { return byte_count_; }
   // The highest version at which a key was deleted.
@@ -82,6 +84,7 @@ class KeyTable {
 
   Records records_;
   size_t byte_count_ = 0;
+  size_t field_count_ = 0;
   LogIndex last_delete_version_ = 0;
   Expiries expiries_;
   size_t token_count_ = 0;

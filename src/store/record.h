@@ -21,6 +21,7 @@ struct RecordView {
   HashValue* hash = nullptr;  // Of a hash.
 
   size_t GetValueBytes() const { return hash != nullptr ? hash->byte_count() : value.size(); }
+  size_t GetFieldCount() const { return hash != nullptr ? hash->fields().size() : 0; }
 };
 
 // Layout: key size, key, flags, version, expiry time if any, payload size, payload. Numbers are

@@ -77,7 +77,7 @@ StagedKey::Changes& StagedKey::GetChanges() {
 void StagedKey::Replace(const RecordView& view) {
   view_ = view;
   value_bytes_ = view.GetValueBytes();
-  field_count_ = view.hash != nullptr ? view.hash->fields().size() : 0;
+  field_count_ = view.GetFieldCount();
   changes_.reset();
 }
 

@@ -40,3 +40,16 @@ def test_token_replays_results_larger_than_a_value(shared_cluster):
     commands = [("TXN.ID", "replay"), ("INCR", "replay:count"), *[("GET", "replay:large")] * 2]
     for _ in range(2):
         assert execute_multi(client, *commands)[1:] == [1, MAX_VALUE, MAX_VALUE]
+
+
+def test_bucket_refuses_writes_above_its_element_limit_until_a_deletion(cluster):
+    client = cluster.connect()
+    fields = dict.fromkeys(range(50_000), "")
+    # The fields reach the limit of 1,000,000, and the keys exceed it.
+    for index in range(20):
+        client.hset(f"{{full}}{index}", mapping=fields)
+    with pytest.raises(redis.ResponseError, match="bucket is full"):
+        client.set("{full}string", "value")
+    assert client.hlen("{full}0") == len(fields)
+    assert client.delete("{full}0") == 1
+    assert client.set("{full}string", "value")

@@ -226,5 +226,18 @@ TEST(HeatTrackerTest, FlagsFrequentKeyAmongColdOnesAndForgetsIt) {
   EXPECT_EQ(tracker.Observe("bank", false, kNowMs + 2000), 0);
 }
 
+TEST_F(BucketStateTest, ElementCountFollowsRandomOperationsAndSurvivesAnImage) {
+  std::mt19937 random(1);
+  for (int step = 0; step < 5000; ++step) {
+    Execute({DrawOperation(random)});
+    size_t expected_count = 0;
+    for (const Record& record : state_.table().records()) {
+      expected_count += 1 + record.GetView().GetFieldCount();
+    }
+    ASSERT_EQ(state_.table().element_count(), expected_count);
+    ASSERT_EQ(BucketState::DecodeImage(EncodeImage())->table().element_count(), expected_count);
+  }
+}
+
 }  // namespace
 }  // namespace pairkv
