@@ -1,5 +1,6 @@
 """The load: each session sends random calls to one node and records them."""
 
+import gc
 import itertools
 import random
 import time
@@ -200,6 +201,8 @@ class Session:
 
 
 def run_sessions(session_ids: range, options: LoadOptions) -> list[Call]:
+    # A full collection stops every thread of this process, which would count as reply time.
+    gc.disable()
     with ThreadPoolExecutor(len(session_ids)) as pool:
         results = pool.map(lambda session_id: Session(session_id, options).run_load(), session_ids)
         return list(itertools.chain(*results))
