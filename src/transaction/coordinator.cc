@@ -103,7 +103,9 @@ bool Coordinator::OnVote(NodeId participant, const Vote& vote) {
 
 void Coordinator::OnDecisionQuery(NodeId participant, const DecisionQuery& query) {
   Attempt* attempt = FindAttempt(query.attempt);
-  if (attempt != nullptr && attempt->phase != Phase::kVoting) ReleaseParticipants(*attempt);
+  if (attempt != nullptr && attempt->phase != Phase::kVoting && query.has_waiters) {
+    ReleaseParticipants(*attempt);
+  }
   announcer_.AnswerQuery(participant, query, attempt != nullptr && !attempt->is_released);
 }
 

@@ -18,8 +18,8 @@ namespace pairkv {
 //
 // If a version check fails at the home and the caller will retry, the attempt stays, with its votes
 // and a reservation of the key. A retry that changes only the home's operations commits at once.
-// Any question from a participant releases the locks of such an attempt.
-// See journal/reservations.md.
+// The locks of such an attempt are released as soon as a participant reports a request that waits
+// for one. See journal/reservations.md.
 class Coordinator {
  public:
   Coordinator(TransactionContext& context, LockWaiters& lock_waiters, OutcomeAnnouncer& announcer);

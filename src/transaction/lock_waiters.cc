@@ -35,7 +35,8 @@ void LockWaiters::Wait(const Bucket& bucket, const PreparedWrite& owner, bool is
   }
   const AttemptId& attempt = owner.entry.attempt;
   const uint64_t query_id = next_query_id_++;
-  context_.SendToPrimary(attempt.home, DecisionQuery{attempt, bucket.id, query_id});
+  context_.SendToPrimary(attempt.home,
+                         DecisionQuery{attempt, bucket.id, query_id, /*has_waiters=*/true});
   AddWaiter({bucket.id, attempt}, {query_id, context_.node.runtime.GetTime() + kAnswerTimeout,
                                    retained_bytes, std::move(resume)});
 }

@@ -31,6 +31,9 @@ class LockWaiters {
   void WaitForOutcome(const Bucket& bucket, const PreparedWrite& owner, Time deadline,
                       size_t retained_bytes, ResumeCallback resume);
   bool IsFull() const;
+  bool HasWaiters(BucketId bucket, const AttemptId& attempt) const {
+    return waiters_.contains({bucket, attempt});
+  }
 
   void OnUnlocked(BucketId bucket, const AttemptId& attempt);
   void OnStillPending(const Decision& decision);

@@ -54,7 +54,8 @@ struct DecisionQuery {
   AttemptId attempt;
   BucketId bucket = 0;
   uint64_t query_id = 0;
-  PAIRKV_FIELDS(attempt, bucket, query_id)
+  bool has_waiters = false;  // A request waits for one of the attempt's locks.
+  PAIRKV_FIELDS(attempt, bucket, query_id, has_waiters)
 };
 
 }  // namespace pairkv

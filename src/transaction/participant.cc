@@ -144,7 +144,9 @@ void Participant::QueryOverdueOutcomes() {
       const Duration age = now - prepared->prepare_time;
       if (age < kQueryInterval) continue;
       context_.node.CountEvent("overdue_outcome_queries");
-      context_.SendToPrimary(attempt.home, DecisionQuery{attempt, bucket_id});
+      context_.SendToPrimary(
+          attempt.home,
+          DecisionQuery{attempt, bucket_id, 0, lock_waiters_.HasWaiters(bucket_id, attempt)});
       if (IsPlanted(PlantedBug::kUnlockOnTimer) && age > kPlantedUnlockDelay) {
         context_.peers.Send(context_.node.self.node,
                             Decision{attempt, bucket_id, DecisionCode::kAbort});
