@@ -32,6 +32,8 @@ class Backend {
   virtual size_t GetServerCount() const = 0;
   // If false, versions only compare for equality, and writes do not return one.
   virtual bool HasOrderedVersions() const = 0;
+  // If true, the servers give contending trades turns, so a retry must not back off.
+  virtual bool HasReservations() const { return false; }
   // Reports absl::StatusCode::kDataLoss if the two copies of `partition` differ, and
   // kUnimplemented if the back end cannot compare them. Other errors are temporary.
   virtual void CompareCopies(size_t partition, StatusCallback done) = 0;

@@ -190,7 +190,7 @@ void OperationExecutor::RetryVersionedTrade(const TaskPointer& task, const Resul
     task->Finish(Outcome::kInvalid);
   } else if (runtime_.GetTime() >= task->deadline) {
     task->Finish(Outcome::kCheckFailed);
-  } else if (++task->retry_count <= kImmediateRetryCount) {
+  } else if (++task->retry_count <= kImmediateRetryCount || task->backend->HasReservations()) {
     SendVersionedTrade(task);
   } else {
     const uint32_t doubling_count =

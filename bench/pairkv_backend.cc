@@ -49,6 +49,7 @@ class PairkvBackend final : public Backend {
   }
 
   bool HasOrderedVersions() const override { return true; }
+  bool HasReservations() const override { return uses_reservations_; }
 
   void CompareCopies(size_t partition, StatusCallback done) override {
     client_->QueryBucket(

@@ -28,7 +28,7 @@ struct Attempt {
   };
   enum class Phase {
     kVoting,
-    kQueued,  // Has every vote, and waits for the reservation of `contended_key`.
+    kQueued,  // Has every vote or is released, and waits for the reservation of `contended_key`.
     kIdle,    // Has failed a version check, and holds the reservation for the caller's retry.
   };
 
@@ -63,7 +63,7 @@ struct Attempt {
 
   bool is_read_only = false;
   bool will_retry = false;  // RequestKind::kExecuteOptimistic.
-  // The participants were told to abort, so `id` can no longer commit.
+  // The participants were told to abort or were never asked, so `id` cannot commit.
   bool is_released = false;
   // The key whose reservation this attempt holds or, in Phase::kQueued, waits for.
   std::optional<std::string> contended_key;

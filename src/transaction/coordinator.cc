@@ -19,6 +19,8 @@ constexpr Duration kSupervisionInterval = milliseconds(25);
 // Large transactions get more time for their votes.
 constexpr size_t kMinBytesPerMicrosecond = 20;
 constexpr Duration kVoteTimePerPart = std::chrono::microseconds(100);
+// Only this many attempts at the front of a queue lock their other keys.
+constexpr size_t kPrepareLookahead = 4;
 constexpr size_t kAttemptOverheadBytes = 2048;
 constexpr size_t kMaxRetainedBytes = size_t{128} << 20U;
 constexpr size_t kMaxIdleBufferBytes = size_t{1} << 20U;
@@ -41,7 +43,7 @@ Coordinator::Coordinator(TransactionContext& context, LockWaiters& lock_waiters,
       commit_counter_(context.node.runtime.counters().Get("two_phase_commits")),
       route_timer_(context.node.runtime, [this] { SuperviseAttempts(); }),
       supervision_timer_(context.node.runtime, [this] { SuperviseAttempts(); }),
-      holder_timer_(context.node.runtime, [this] { DecideNewHolders(); }) {}
+      queue_timer_(context.node.runtime, [this] { AdvanceQueues(); }) {}
 
 void Coordinator::Start(const Caller& caller, Bucket& home, std::string_view body,
                         std::span<const BucketId> buckets, bool will_retry) {
@@ -137,7 +139,8 @@ Attempt* Coordinator::FindIdleAttempt(Attempt& retry) const {
 void Coordinator::Begin(std::unique_ptr<Attempt> owned_attempt, const Bucket& home,
                         Attempt* earlier) {
   Attempt& attempt = *owned_attempt;
-  if (earlier != nullptr) {
+  const bool is_successor = earlier != nullptr;
+  if (is_successor) {
     context_.node.CountEvent(attempt.TakeVotes(*earlier) ? "votes_reused" : "votes_not_reused");
     if (earlier->contended_key) reservations_.Transfer(*earlier, attempt);
     ReleaseParticipants(*earlier);
@@ -153,6 +156,10 @@ void Coordinator::Begin(std::unique_ptr<Attempt> owned_attempt, const Bucket& ho
                      kVoteTimePerPart * attempt.parts.size();
   supervision_timer_.Start(kSupervisionInterval);
   if (attempt.missing_vote_count == 0) return Decide(AttemptId(attempt.id), true);
+  if (!is_successor && JoinQueue(attempt, kPrepareLookahead)) {
+    attempt.is_released = true;  // Its locks would be released before its turn.
+    return;
+  }
   for (Part& part : attempt.parts) {
     if (!part.has_voted && !SendPrepare(attempt, part)) {
       return Refuse(attempt,
@@ -185,9 +192,9 @@ void Coordinator::Decide(const AttemptId& id, bool may_wait) {
   if (attempt.failure && attempt.failure->verdict.failed_index < attempt.GetRequestIndex(part)) {
     return Refuse(attempt, attempt.failure->verdict, attempt.failure->body);
   }
-  const OperationList operations = attempt.GetOperations(part);
-  if (JoinQueue(attempt, operations)) return;
+  if (JoinQueue(attempt, 0)) return;
 
+  const OperationList operations = attempt.GetOperations(part);
   if (const LockConflict conflict = context_.FindLockConflict(*home, operations); conflict.owner) {
     if (may_wait &&
         lock_waiters_.CanWait(*conflict.owner, attempt.is_read_only, attempt.arrival_index)) {
@@ -215,19 +222,25 @@ void Coordinator::Decide(const AttemptId& id, bool may_wait) {
   AwaitRetry(attempt, failed_operation.key, home->state.table().Find(failed_operation.key).version);
 }
 
-// An attempt that holds a reservation never waits for another, so no cycle can form.
-bool Coordinator::JoinQueue(Attempt& attempt, OperationSpan home_operations) {
-  if (!attempt.will_retry || attempt.failure || attempt.contended_key) return false;
-  for (const OperationView& operation : home_operations) {
-    if (!IsKeyVersionCheck(operation) || reservations_.FindHolder(operation.key) == nullptr)
-      continue;
-    context_.node.CountEvent("reservation_waits");
-    reservations_.Join(operation.key, attempt);
-    attempt.phase = Phase::kQueued;
-    attempt.deadline = context_.node.runtime.GetTime() + kQueueTimeout;
-    return true;
+// An attempt is in at most one queue, so no cycle can form.
+bool Coordinator::JoinQueue(Attempt& attempt, size_t occupied_position) {
+  if (!attempt.will_retry || attempt.failure || reservations_.empty()) return false;
+  if (!attempt.contended_key) {
+    for (const OperationView& operation : attempt.GetOperations(attempt.GetHomePart())) {
+      if (IsKeyVersionCheck(operation) &&
+          reservations_.Find(operation.key, occupied_position) != nullptr) {
+        context_.node.CountEvent("reservation_waits");
+        reservations_.Join(operation.key, attempt);
+        break;
+      }
+    }
   }
-  return false;
+  if (!attempt.contended_key || reservations_.FindHolder(*attempt.contended_key) == &attempt) {
+    return false;
+  }
+  attempt.phase = Phase::kQueued;
+  attempt.deadline = context_.node.runtime.GetTime() + kQueueTimeout;
+  return true;
 }
 
 void Coordinator::AwaitRetry(Attempt& attempt, std::string_view key, LogIndex version) {
@@ -243,8 +256,8 @@ void Coordinator::AwaitRetry(Attempt& attempt, std::string_view key, LogIndex ve
 
 void Coordinator::LeaveQueue(Attempt& attempt) {
   if (const Attempt* holder = reservations_.Leave(attempt)) {
-    new_holders_.push_back(holder->id);
-    holder_timer_.Defer();
+    advanced_keys_.push_back(*holder->contended_key);
+    queue_timer_.Defer();
   }
 }
 
@@ -361,8 +374,20 @@ void Coordinator::SuperviseAttempts() {
   if (!attempts_.empty()) supervision_timer_.Start(kSupervisionInterval);
 }
 
-void Coordinator::DecideNewHolders() {
-  for (const AttemptId& id : std::exchange(new_holders_, {})) Decide(id, true);
+void Coordinator::AdvanceQueues() {
+  for (const std::string& key : std::exchange(advanced_keys_, {})) {
+    // The next attempts collect their votes during the holder's turn.
+    for (size_t position = 1; position < kPrepareLookahead; ++position) {
+      Attempt* attempt = reservations_.Find(key, position);
+      if (attempt == nullptr || !attempt->is_released || attempt->phase != Phase::kQueued) continue;
+      if (const Bucket* home =
+              context_.node.buckets.FindPrimary(attempt->id.home, attempt->id.epoch)) {
+        Restart(*attempt, *home);
+      }
+    }
+    const Attempt* holder = reservations_.FindHolder(key);
+    if (holder != nullptr && holder->phase == Phase::kQueued) Decide(AttemptId(holder->id), true);
+  }
 }
 
 }  // namespace pairkv

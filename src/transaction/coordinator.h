@@ -46,7 +46,9 @@ class Coordinator {
   void Begin(std::unique_ptr<Attempt> owned_attempt, const Bucket& home, Attempt* earlier);
   bool SendPrepare(Attempt& attempt, Attempt::Part& part);
   void Decide(const AttemptId& id, bool may_wait);
-  bool JoinQueue(Attempt& attempt, OperationSpan home_operations);
+  // Returns true if `attempt` now waits for its turn. It only joins a queue that is occupied at
+  // `occupied_position`.
+  bool JoinQueue(Attempt& attempt, size_t occupied_position);
   void AwaitRetry(Attempt& attempt, std::string_view key, LogIndex version);
   void LeaveQueue(Attempt& attempt);
   void ReleaseParticipants(Attempt& attempt);
@@ -61,14 +63,14 @@ class Coordinator {
   void RefuseIfStranded(Attempt& attempt,
                         absl::FunctionRef<bool(const Attempt::Part&)> is_stranded);
   void SuperviseAttempts();
-  void DecideNewHolders();
+  void AdvanceQueues();
 
   TransactionContext& context_;
   LockWaiters& lock_waiters_;
   OutcomeAnnouncer& announcer_;
   absl::btree_map<AttemptId, std::unique_ptr<Attempt>> attempts_;
   Reservations reservations_;
-  std::vector<AttemptId> new_holders_;
+  std::vector<std::string> advanced_keys_;  // With a new holder.
   uint64_t next_sequence_ = 1;
   size_t retained_bytes_ = 0;
   ByteBuffer prepare_operations_;
@@ -76,7 +78,7 @@ class Coordinator {
   uint64_t& commit_counter_;
   Timer route_timer_;
   Timer supervision_timer_;
-  Timer holder_timer_;
+  Timer queue_timer_;
 };
 
 }  // namespace pairkv

@@ -16,20 +16,26 @@ namespace pairkv {
 // time, in order of arrival. A reservation is no lock: it delays only other retrying callers.
 class Reservations {
  public:
-  Attempt* FindHolder(std::string_view key) const {
+  // Returns the attempt at `position` in the queue of `key`, or null. The holder is at 0.
+  Attempt* Find(std::string_view key, size_t position) const {
     const auto iterator = queues_.find(key);
-    return iterator == queues_.end() ? nullptr : iterator->second.front();
+    const bool exists = iterator != queues_.end() && position < iterator->second.size();
+    return exists ? iterator->second[position] : nullptr;
   }
+  Attempt* FindHolder(std::string_view key) const { return Find(key, 0); }
+
+  bool empty() const { return queues_.empty(); }
 
   // `attempt` has no contended key. It is the holder if `key` had none.
   void Join(std::string_view key, Attempt& attempt) {
     queues_[attempt.contended_key.emplace(key)].push_back(&attempt);
   }
 
-  // Moves the reservation that `holder` has to `successor`.
-  void Transfer(Attempt& holder, Attempt& successor) {
-    queues_.at(*holder.contended_key).front() = &successor;
-    successor.contended_key = std::exchange(holder.contended_key, std::nullopt);
+  // Gives the position of `attempt` to `successor`.
+  void Transfer(Attempt& attempt, Attempt& successor) {
+    std::deque<Attempt*>& queue = queues_.at(*attempt.contended_key);
+    *std::find(queue.begin(), queue.end(), &attempt) = &successor;
+    successor.contended_key = std::exchange(attempt.contended_key, std::nullopt);
   }
 
   // Returns the attempt that becomes the holder, if any.
