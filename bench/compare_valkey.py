@@ -11,9 +11,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 
-from systems import Report, add_common_arguments, find_valkey_server, start_pairkv, start_valkey
-
-SYSTEMS = ["pairkv", "valkey-synced", "valkey-synced-writes", "valkey-async"]
+from systems import SYSTEMS, Report, add_common_arguments, find_valkey_server, start_system
 
 
 def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
@@ -34,12 +32,7 @@ def measure_system(
     options: argparse.Namespace, system: str, concurrency: int, extra_arguments: Sequence[str]
 ) -> Report:
     """Returns the figures of one run on newly started servers."""
-    if system == "pairkv":
-        context = start_pairkv(options)
-    else:
-        program = find_valkey_server(options.valkey_server)
-        context = start_valkey(options, program, system.removeprefix("valkey-"))
-    with context as target:
+    with start_system(options, system) as target:
         run: Report = target.run_benchmark(
             f"--accounts={options.accounts}",
             f"--value-bytes={options.value_bytes}",

@@ -16,6 +16,7 @@ import redis
 
 Report = dict[str, Any]
 
+SYSTEMS = ["pairkv", "valkey-synced", "valkey-synced-writes", "valkey-async"]
 VALKEY_SHARD_COUNT = 3
 VALKEY_START_TIMEOUT_SECONDS = 30
 DEFAULT_BINARY = Path(__file__).resolve().parent.parent / "build/release/bin/pairkv"
@@ -41,12 +42,24 @@ class Target:
             )
         return report
 
+    def fetch_status(self) -> Report:
+        """Returns the output of `pairkv status --json`, or an empty report for Valkey."""
+        if "--valkey" in self.arguments:
+            return {}
+        command = [str(self.binary), "status", "--json", *self.arguments]
+        output = subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout
+        status: Report = json.loads(output)
+        return status
+
 
 def add_common_arguments(parser: argparse.ArgumentParser, node_count: int) -> None:
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
     parser.add_argument("--nodes", type=int, default=node_count, help="pairkv nodes")
     parser.add_argument("--base-port", type=int, default=18400)
     parser.add_argument("--data-directory", type=Path, help="parent of the temporary data")
+    parser.add_argument(
+        "--cluster-flag", action="append", default=[], help="an argument of `pairkv cluster up`"
+    )
     parser.add_argument("--threads", type=int, default=8, help="load threads")
     parser.add_argument("--duration", type=float, default=10, help="seconds for each run")
     parser.epilog = "Other arguments are passed to `pairkv bench`."
@@ -58,9 +71,10 @@ def start_pairkv(options: argparse.Namespace) -> Iterator[Target]:
     """Runs an empty cluster as configured by the arguments of add_common_arguments."""
     with tempfile.TemporaryDirectory(dir=options.data_directory) as parent:
         location = ["--dir", str(Path(parent) / "cluster")]
-        size = ["--nodes", str(options.nodes), "--base-port", str(options.base_port)]
+        layout = [f"--nodes={options.nodes}", f"--base-port={options.base_port}"]
+        layout += options.cluster_flag
         cluster = [str(options.binary), "cluster"]
-        subprocess.run([*cluster, "up", *location, *size], check=True, stdout=subprocess.DEVNULL)
+        subprocess.run([*cluster, "up", *location, *layout], check=True, stdout=subprocess.DEVNULL)
         try:
             yield Target(options.binary, location)
         finally:
@@ -141,3 +155,13 @@ def start_valkey(options: argparse.Namespace, program: str, mode: str) -> Iterat
             options.binary,
             ["--valkey", addresses, "--valkey-mode", mode, "--server-pids", ",".join(pids)],
         )
+
+
+def start_system(
+    options: argparse.Namespace, system: str
+) -> contextlib.AbstractContextManager[Target]:
+    """Runs one of SYSTEMS. Valkey needs `options.valkey_server`."""
+    if system == "pairkv":
+        return start_pairkv(options)
+    program = find_valkey_server(options.valkey_server)
+    return start_valkey(options, program, system.removeprefix("valkey-"))
