@@ -166,8 +166,9 @@ PlannedCall TransactionGenerator::GenerateCall(int64_t generation) {
   } else if (choice < 58) {
     AddOptimisticUpdate(call);
   } else {
+    call.options.validates_reads = choice >= 90;
     for (uint64_t count = 1 + Draw(3); count > 0; --count) {
-      if (Draw(4) == 0) AddRandomRead(call);
+      if (call.options.validates_reads || Draw(4) == 0) AddRandomRead(call);
       AddRandomWrite(call);
     }
     call.options.retry_conflicts = Draw(4) != 0;

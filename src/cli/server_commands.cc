@@ -65,7 +65,7 @@ void AddFrontEndFlags(CLI::App& command, FrontEndFlags& flags) {
                   "The most pipelined commands that run as one transaction")
       ->check(CLI::PositiveNumber);
   command.add_option("--merge-reads-with-writes", flags.resp.merge_reads_with_writes,
-                     "Whether pipelined reads and writes run as one transaction");
+                     "Whether a merged mix of reads and writes locks the keys that it reads");
   command
       .add_option("--token-retention-seconds", flags.token_retention_seconds,
                   "How long a TXN.ID token is remembered")

@@ -86,6 +86,10 @@ struct CallOptions {
   // The caller will answer a failed kCheckVersion at once with a new call that checks for the
   // returned version. The home then reserves the key for that call; see journal/reservations.md.
   bool retries_failed_check = false;
+  // Keys in buckets that the transaction does not write are validated instead of locked, so their
+  // writers never conflict with it. That costs a round trip, and if one of them changes, the next
+  // attempt locks them. Ignored with a token. See journal/unlocked-reads.md.
+  bool validates_reads = false;
 };
 
 // Callbacks never run inside the call that takes them. The destructor drops pending callbacks,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "absl/container/flat_hash_set.h"
 #include "client/operation_codec.h"
 #include "common/planted_bug.h"
 #include "protocol/keys.h"
@@ -93,12 +94,24 @@ void WriteCall::ChooseHome() {
     home_ = ComputeKeyBucket(token_->key());
     return;
   }
+  options_.validates_reads = options_.validates_reads && token_ == nullptr && ChooseUnusedHome();
+  if (options_.validates_reads) return;
   if (options_.retries_failed_check && ClaimReservation()) return;
   const auto first_write = std::find_if(operations().begin(), operations().end(),
                                         [](const Operation& each) { return IsWrite(each.code); });
   const size_t default_index =
       static_cast<size_t>(first_write - operations().begin()) % operations().size();
   home_ = ComputeKeyBucket(operations()[ChooseHomeOperation(default_index)].key);
+}
+
+bool WriteCall::ChooseUnusedHome() {
+  absl::flat_hash_set<BucketId> buckets;
+  for (const Operation& operation : operations()) buckets.insert(ComputeKeyBucket(operation.key));
+  const size_t bucket_count = dispatcher().map().bucket_count();
+  if (buckets.size() == bucket_count) return false;
+  home_ = static_cast<BucketId>(context().runtime.GenerateRandom() % bucket_count);
+  while (buckets.contains(home_)) home_ = static_cast<BucketId>((home_ + 1) % bucket_count);
+  return true;
 }
 
 // A retry that went to another home would leave the reserved key idle until a timeout.
@@ -147,8 +160,9 @@ void WriteCall::BeginAttempt() {
 void WriteCall::SendProbeOrAttempt() {
   if (probe_keys_.empty()) {
     phase_ = Phase::kExecute;
-    const RequestKind kind =
-        options_.retries_failed_check ? RequestKind::kExecuteOptimistic : RequestKind::kExecute;
+    RequestKind kind = RequestKind::kExecute;
+    if (options_.retries_failed_check) kind = RequestKind::kExecuteOptimistic;
+    if (options_.validates_reads) kind = RequestKind::kExecuteValidated;
     dispatcher().Submit(request_,
                         {kind, home_, body_, /*is_idempotent=*/false, is_single_attempt()});
     return;
@@ -216,6 +230,13 @@ void WriteCall::HandleConflict(const Reply& reply) {
     return RetryWithBackoff(reply.code);
   }
   conflict_index_ = ToUserIndex(reply.failed_index);
+  // A failed validation does not prove that a lock conflicted.
+  if (std::exchange(options_.validates_reads, false)) {
+    has_conflicted_ = is_single_attempt();
+    has_aborted_attempt_ = true;
+    waited_indexes_.clear();
+    return ScheduleRetry(Duration::zero());
+  }
   RecordFailureHeat(reply, conflict_index_);
   if (!options_.retry_conflicts) {
     // The lock may belong to an aborted attempt of this call. A read outlasts such a lock.

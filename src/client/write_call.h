@@ -38,6 +38,8 @@ class WriteCall final : public TransactionCall, private BucketRequest::Handler {
   void Retry() override;
 
   void ChooseHome();
+  // Chooses a bucket without any of the keys. Returns false if there is none.
+  bool ChooseUnusedHome();
   // Probes the participants that are suspect, and then executes.
   bool ClaimReservation();
   void RecordReservation(const Result& failure);

@@ -7,20 +7,21 @@ namespace pairkv {
 
 enum class PlantedBug {
   kNone,
-  kNoReadConfirmation,        // The primary answers reads by itself.
-  kNoSealing,                 // A backup keeps accepting an epoch that it has left.
-  kAcknowledgeOneCopy,        // The primary does not wait for the backup.
-  kAcknowledgeBeforeSync,     // Neither member waits for its disk.
-  kUnlockOnTimer,             // A participant aborts a prepared write on a timeout.
-  kTrustRestartedNode,        // The controller picks a restarted holder without comparing.
-  kDropOutcomeEarly,          // The home forgets a decision before the participants have it.
-  kCommitBeforeDecisionSync,  // The home announces a decision that is not replicated yet.
-  kReadIgnoresLocks,          // A read does not wait for a prepared key.
-  kImageOmitsLocks,           // A bucket image leaves out prepared writes.
-  kImageOmitsResults,         // A bucket image leaves out request results.
-  kSkipReadValidation,        // A multi-bucket read has no second pass.
-  kResendWithoutResolve,      // The client retries an unknown attempt as a new one.
-  kBucketWideLocks,           // One lock conflicts with every key of its bucket.
+  kNoReadConfirmation,          // The primary answers reads by itself.
+  kNoSealing,                   // A backup keeps accepting an epoch that it has left.
+  kAcknowledgeOneCopy,          // The primary does not wait for the backup.
+  kAcknowledgeBeforeSync,       // Neither member waits for its disk.
+  kUnlockOnTimer,               // A participant aborts a prepared write on a timeout.
+  kTrustRestartedNode,          // The controller picks a restarted holder without comparing.
+  kDropOutcomeEarly,            // The home forgets a decision before the participants have it.
+  kCommitBeforeDecisionSync,    // The home announces a decision that is not replicated yet.
+  kReadIgnoresLocks,            // A read does not wait for a prepared key.
+  kImageOmitsLocks,             // A bucket image leaves out prepared writes.
+  kImageOmitsResults,           // A bucket image leaves out request results.
+  kSkipReadValidation,          // A multi-bucket read has no second pass.
+  kResendWithoutResolve,        // The client retries an unknown attempt as a new one.
+  kBucketWideLocks,             // One lock conflicts with every key of its bucket.
+  kSkipUnlockedReadValidation,  // A write does not read its unlocked keys a second time.
 };
 
 #ifdef PAIRKV_PLANTED_BUGS

@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kMaxMergedOperationCount = 1024;
 constexpr size_t kMaxMergedBytes = size_t{1} << 20U;
+constexpr size_t kMinValidatedWriteRunCount = 3;
 
 }  // namespace
 
@@ -34,10 +35,15 @@ bool MergeGroup::TryAdd(const Plan& plan) {
   // All writes of a transaction to a key get one version, which would not identify the value read.
   if (has_writes && reads_versions) return false;
   // A write across buckets also locks the keys that it reads.
-  if (has_writes && spans_buckets && reads_unwritten_keys && !merge_reads_with_writes_) {
+  if (has_writes && spans_buckets && reads_unwritten_keys && read_mode_ == ReadMode::kExclude) {
     return false;
   }
+  if (read_mode_ == ReadMode::kValidate && !TryAddBuckets(plan)) return false;
 
+  if (plan.has_writes) {
+    if (plans_.empty() || !plans_.back()->has_writes) ++write_run_count_;
+    for (const Operation& operation : plan.operations) written_keys_.insert(operation.key);
+  }
   plans_.push_back(&plan);
   operation_count_ += plan.operations.size();
   byte_count_ += plan.byte_count;
@@ -47,6 +53,13 @@ bool MergeGroup::TryAdd(const Plan& plan) {
   reads_versions_ = reads_versions;
   reads_unwritten_keys_ = reads_unwritten_keys;
   return true;
+}
+
+bool MergeGroup::IsWorthwhile() const {
+  // Validation takes two synced round trips and a read; each run of writes takes at least one.
+  if (read_mode_ == ReadMode::kValidate)
+    return HasUnrelatedReads() && write_run_count_ >= kMinValidatedWriteRunCount;
+  return plans_.size() > (spans_buckets_ ? 2 : 1);
 }
 
 std::vector<Operation> MergeGroup::CopyOperations() const {
@@ -60,13 +73,21 @@ std::vector<Operation> MergeGroup::CopyOperations() const {
 
 bool MergeGroup::AreKeysWritten(const Plan& plan) const {
   const auto is_written = [this](const Operation& read) {
-    return std::any_of(plans_.rbegin(), plans_.rend(), [&](const Plan* earlier) {
-      return earlier->has_writes &&
-             std::any_of(earlier->operations.begin(), earlier->operations.end(),
-                         [&](const Operation& write) { return write.key == read.key; });
-    });
+    return written_keys_.contains(read.key);
   };
   return has_writes_ && std::all_of(plan.operations.begin(), plan.operations.end(), is_written);
+}
+
+bool MergeGroup::TryAddBuckets(const Plan& plan) {
+  return std::all_of(plan.operations.begin(), plan.operations.end(), [&](const Operation& each) {
+    if (written_keys_.contains(each.key)) return true;
+    const BucketId bucket = ComputeBucket(each.key, map_.bucket_count());
+    BucketUse& use = buckets_.try_emplace(bucket, BucketUse{false, each.key}).first->second;
+    if (use.is_written) return plan.has_writes;
+    if (use.only_key != each.key) use.only_key.reset();
+    use.is_written = plan.has_writes;
+    return (!use.is_written || use.only_key) && buckets_.size() < map_.bucket_count();
+  });
 }
 
 }  // namespace pairkv::resp

@@ -5,6 +5,8 @@
 #include <optional>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "protocol/cluster_map.h"
 #include "resp/task.h"
 
@@ -14,22 +16,40 @@ namespace pairkv::resp {
 // rules here keep it from changing anything else that clients can observe, or from being slower.
 class MergeGroup {
  public:
-  MergeGroup(const ClusterMap& map, bool merge_reads_with_writes)
-      : map_(map), merge_reads_with_writes_(merge_reads_with_writes) {}
+  // How a group with writes in several buckets treats a read of a key that it does not write.
+  enum class ReadMode : uint8_t { kExclude, kValidate, kLock };
 
-  // Adds `plan`, which outlives the group, unless it has to run separately.
+  MergeGroup(const ClusterMap& map, ReadMode read_mode) : map_(map), read_mode_(read_mode) {}
+
+  // Adds `plan`, which outlives the group, unless it has to run separately. After that no other
+  // plan may be added.
   bool TryAdd(const Plan& plan);
-  // False if running the plans one after another takes no more round trips.
-  bool IsWorthwhile() const { return plans_.size() > (spans_buckets_ ? 2 : 1); }
+  // False if running the plans one after another, or in smaller groups, is as fast.
+  bool IsWorthwhile() const;
+  // True if the group's call needs CallOptions::validates_reads.
+  bool validates_reads() const { return read_mode_ == ReadMode::kValidate && HasUnrelatedReads(); }
   bool has_writes() const { return has_writes_; }
   std::vector<Operation> CopyOperations() const;
 
  private:
+  struct BucketUse {
+    bool is_written = false;
+    // While the bucket is only read: its key, unless there are several.
+    std::optional<std::string_view> only_key;
+  };
+
+  bool HasUnrelatedReads() const { return has_writes_ && spans_buckets_ && reads_unwritten_keys_; }
   bool AreKeysWritten(const Plan& plan) const;
+  // Records the buckets of `plan`. Returns false if a key that is only read would be locked, or no
+  // bucket would be left as the home.
+  bool TryAddBuckets(const Plan& plan);
 
   const ClusterMap& map_;
-  bool merge_reads_with_writes_;
+  ReadMode read_mode_;
   std::vector<const Plan*> plans_;
+  absl::flat_hash_set<absl::string_view> written_keys_;
+  absl::flat_hash_map<BucketId, BucketUse> buckets_;  // Only with ReadMode::kValidate.
+  size_t write_run_count_ = 0;
   std::optional<BucketId> last_bucket_;
   size_t operation_count_ = 0;
   size_t byte_count_ = 0;

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "protocol/keys.h"
-#include "resp/merge.h"
 
 namespace pairkv::resp {
 namespace {
@@ -108,7 +107,12 @@ void Pipeline::StartEntry(Entry& first) {
                      {.outcome = plan.token.empty() ? Outcome::kUnavailable : Outcome::kUnknown});
   }
   if (first.task.query) return StartQuery(first, timeout);
-  if (StartMerged(first, timeout)) return;
+  if (server_.options.merge_reads_with_writes
+          ? StartMerged(first, timeout, MergeGroup::ReadMode::kLock)
+          : StartMerged(first, timeout, MergeGroup::ReadMode::kValidate) ||
+                StartMerged(first, timeout, MergeGroup::ReadMode::kExclude)) {
+    return;
+  }
   for (size_t index = 0; index < plan.GetWatchCheckCount(); ++index) {
     // No key has this version. With a token the cluster must decide, in case of a replay.
     constexpr int64_t kImpossibleVersion = std::numeric_limits<int64_t>::max();
@@ -133,11 +137,11 @@ Pipeline::Entry* Pipeline::FindMergeCandidate(const Entry& first, size_t& positi
   return queue[position];
 }
 
-bool Pipeline::StartMerged(Entry& first, Duration timeout) {
+bool Pipeline::StartMerged(Entry& first, Duration timeout, MergeGroup::ReadMode read_mode) {
   size_t position = 0;
   Entry* candidate = FindMergeCandidate(first, position);
   if (candidate == nullptr || first.must_run_alone || merge_limit_ < 2) return false;
-  MergeGroup group(server_.client.GetMap(), server_.options.merge_reads_with_writes);
+  MergeGroup group(server_.client.GetMap(), read_mode);
   if (!group.TryAdd(first.task.plan)) return false;
   Batch batch = {&first};
   while (candidate != nullptr && batch.size() < merge_limit_ && !candidate->must_run_alone &&
@@ -149,7 +153,10 @@ bool Pipeline::StartMerged(Entry& first, Duration timeout) {
   // Writes keep the full timeout, because giving up on them leaves their outcome unknown.
   if (!group.has_writes()) timeout = std::min(timeout, kMergedReadTimeout);
   Execute(std::move(batch), group.CopyOperations(),
-          {.retry_conflicts = false, .timeout = timeout, .single_attempt = true});
+          {.retry_conflicts = false,
+           .timeout = timeout,
+           .single_attempt = true,
+           .validates_reads = group.validates_reads()});
   return true;
 }
 

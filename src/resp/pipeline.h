@@ -10,6 +10,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "resp/command.h"
 #include "resp/keyspace_reader.h"
+#include "resp/merge.h"
 
 namespace pairkv::resp {
 
@@ -59,7 +60,7 @@ class Pipeline {
   void StartEntry(Entry& first);
   // Iterates over the tasks that may take effect directly after `first`; `position` starts at 0.
   Entry* FindMergeCandidate(const Entry& first, size_t& position);
-  bool StartMerged(Entry& first, Duration timeout);
+  bool StartMerged(Entry& first, Duration timeout, MergeGroup::ReadMode read_mode);
   void StartQuery(Entry& entry, Duration timeout);
   void Execute(Batch batch, std::vector<Operation> operations, CallOptions options);
   // Returns 0 if `entry` is to be refused.

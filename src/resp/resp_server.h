@@ -30,9 +30,9 @@ struct RespOptions {
   bool order_by_key = false;
   // The most pipelined commands that run as one transaction; 1 disables merging.
   size_t max_merged_command_count = 1024;
-  // Also merges reads with writes in other buckets, which speeds up mixed pipelines. Off because
-  // the keys read are then locked, so a TXN.NORETRY writer can conflict with a mere reader; turn
-  // it on if all writers retry. See journal/resp-front-end.md.
+  // Locks the keys that a merged mix of reads and writes reads, instead of validating them, which
+  // saves a round trip. Off because a TXN.NORETRY writer can then conflict with a mere reader; turn
+  // it on if all writers retry. See journal/unlocked-reads.md.
   bool merge_reads_with_writes = false;
 };
 

@@ -36,6 +36,15 @@ Attempt::Attempt(const AttemptId& id, const Caller& caller, std::string_view bod
     }
     parts.back().end = position + 1;
   }
+  if (FindPart(id.home) == nullptr) {
+    for (Part& part : parts) {
+      part.is_unlocked = !HasWrites(GetOperations(part));
+      needs_validation |= part.is_unlocked;
+    }
+    const auto is_after_home = [&](const Part& part) { return part.bucket > id.home; };
+    parts.insert(std::find_if(parts.begin(), parts.end(), is_after_home),
+                 Part{.bucket = id.home, .has_voted = true});
+  }
   missing_vote_count = parts.size() - 1;
 }
 
@@ -102,7 +111,7 @@ bool Attempt::MergeResults(std::string_view home_results, ByteBuffer& output) co
 CommitDecision Attempt::BuildDecision() const {
   CommitDecision decision{id};
   for (const Part& part : parts) {
-    if (part.bucket == id.home) continue;
+    if (part.bucket == id.home || part.is_unlocked) continue;
     decision.participants.push_back(part.bucket);
     for (uint32_t position = part.begin; position < part.end; ++position) {
       if (operations[order[position]].code == OpCode::kStoreResults) {

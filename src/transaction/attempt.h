@@ -20,6 +20,11 @@ struct Attempt {
     NodeId node = kNoNode;  // That the prepare went to.
     bool has_voted = false;
     bool may_hold_locks = false;
+    // In a RequestKind::kExecuteValidated, a part without writes. It votes twice, and the second
+    // vote must have the epoch and the stamp of the first. See journal/unlocked-reads.md.
+    bool is_unlocked = false;
+    Epoch read_epoch = 0;  // 0 before the first vote.
+    uint64_t read_stamp = 0;
     std::string results;
   };
   struct Failure {
@@ -32,7 +37,8 @@ struct Attempt {
     kIdle,    // Has failed a version check, and holds the reservation for the caller's retry.
   };
 
-  // `body` is a valid sequence of operations, and `buckets` has the bucket of each.
+  // `body` is a valid sequence of operations, and `buckets` has the bucket of each. If none is
+  // the home, the parts without writes are unlocked.
   Attempt(const AttemptId& id, const Caller& caller, std::string_view body,
           std::span<const BucketId> buckets);
   Attempt(const Attempt&) = delete;
@@ -62,7 +68,8 @@ struct Attempt {
   std::optional<Failure> failure;
 
   bool is_read_only = false;
-  bool will_retry = false;  // RequestKind::kExecuteOptimistic.
+  bool needs_validation = false;  // Has unlocked parts that were not asked for their second vote.
+  bool will_retry = false;        // RequestKind::kExecuteOptimistic.
   // The participants were told to abort or were never asked, so `id` cannot commit.
   bool is_released = false;
   // The key whose reservation this attempt holds or, in Phase::kQueued, waits for.

@@ -85,8 +85,16 @@ bool Coordinator::OnVote(NodeId participant, const Vote& vote) {
   }
   part->has_voted = true;
   // After kWrongRoute the prepare entry may have survived into the next epoch.
-  part->may_hold_locks = vote.verdict.ok() || vote.verdict.code == ReplyCode::kWrongRoute;
-  if (vote.verdict.ok()) {
+  part->may_hold_locks &= vote.verdict.ok() || vote.verdict.code == ReplyCode::kWrongRoute;
+  if (vote.verdict.ok() && part->read_epoch != 0) {
+    if (vote.read_epoch != part->read_epoch || vote.read_stamp != part->read_stamp) {
+      context_.node.CountEvent("unlocked_reads_changed");
+      Refuse(*attempt, {ReplyCode::kConflict, ErrorCode::kNone, attempt->GetRequestIndex(*part)});
+      return true;
+    }
+  } else if (vote.verdict.ok()) {
+    part->read_epoch = vote.read_epoch;
+    part->read_stamp = vote.read_stamp;
     part->results = vote.body;
   } else if (IsFinalAnswer(vote.verdict.code)) {
     // The other votes are still awaited, so that the first failure in request order is reported.
@@ -99,7 +107,13 @@ bool Coordinator::OnVote(NodeId participant, const Vote& vote) {
            is_wrong_route ? std::string_view() : vote.body);
     return true;
   }
-  if (--attempt->missing_vote_count == 0) Decide(vote.attempt, true);
+  if (--attempt->missing_vote_count > 0) return true;
+  if (std::exchange(attempt->needs_validation, false) && !attempt->failure &&
+      !IsPlanted(PlantedBug::kSkipUnlockedReadValidation)) {
+    ValidateUnlockedParts(*attempt);
+  } else {
+    Decide(vote.attempt, true);
+  }
   return true;
 }
 
@@ -160,6 +174,22 @@ void Coordinator::Begin(std::unique_ptr<Attempt> owned_attempt, const Bucket& ho
     attempt.is_released = true;  // Its locks would be released before its turn.
     return;
   }
+  RequestVotes(attempt);
+}
+
+// Every written key is locked now, so the transaction can take effect at this instant if no
+// unlocked key changes between its first read, which has ended, and its second.
+void Coordinator::ValidateUnlockedParts(Attempt& attempt) {
+  context_.node.CountEvent("unlocked_read_validations");
+  for (Part& part : attempt.parts) {
+    if (!part.is_unlocked) continue;
+    part.has_voted = false;
+    ++attempt.missing_vote_count;
+  }
+  RequestVotes(attempt);
+}
+
+void Coordinator::RequestVotes(Attempt& attempt) {
   for (Part& part : attempt.parts) {
     if (!part.has_voted && !SendPrepare(attempt, part)) {
       return Refuse(attempt,
@@ -172,11 +202,12 @@ bool Coordinator::SendPrepare(Attempt& attempt, Part& part) {
   prepare_operations_.Reset(kMaxIdleBufferBytes);
   Encoder(prepare_operations_).Write(attempt.GetOperations(part));
   part.node = context_.node.map.GetRoute(part.bucket).primary.node;
-  part.may_hold_locks = context_.SendToPrimary(
-      part.bucket,
-      Prepare{attempt.id, part.bucket, prepare_operations_.view(), attempt.is_read_only});
+  const bool is_sent = context_.SendToPrimary(
+      part.bucket, Prepare{attempt.id, part.bucket, prepare_operations_.view(),
+                           attempt.is_read_only, part.is_unlocked});
+  part.may_hold_locks = is_sent && !part.is_unlocked;
   context_.peers.ExpectAnswer(part.node);
-  return part.may_hold_locks;
+  return is_sent;
 }
 
 void Coordinator::Decide(const AttemptId& id, bool may_wait) {
@@ -189,7 +220,8 @@ void Coordinator::Decide(const AttemptId& id, bool may_wait) {
     return Refuse(attempt, {ReplyCode::kWrongRoute}, context_.EncodeRoute(id.home));
   }
   const Part& part = attempt.GetHomePart();
-  if (attempt.failure && attempt.failure->verdict.failed_index < attempt.GetRequestIndex(part)) {
+  if (attempt.failure && (part.begin == part.end ||
+                          attempt.failure->verdict.failed_index < attempt.GetRequestIndex(part))) {
     return Refuse(attempt, attempt.failure->verdict, attempt.failure->body);
   }
   if (JoinQueue(attempt, 0)) return;

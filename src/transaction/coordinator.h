@@ -25,7 +25,7 @@ class Coordinator {
   Coordinator(TransactionContext& context, LockWaiters& lock_waiters, OutcomeAnnouncer& announcer);
 
   // `body` is a valid sequence of operations, and `buckets` has the bucket of each. At least one is
-  // in `home`.
+  // in `home`, except in a RequestKind::kExecuteValidated.
   void Start(const Caller& caller, Bucket& home, std::string_view body,
              std::span<const BucketId> buckets, bool will_retry);
 
@@ -44,6 +44,9 @@ class Coordinator {
   Attempt* FindIdleAttempt(Attempt& retry) const;
   // `earlier` is null, or an attempt of the same caller that this one replaces.
   void Begin(std::unique_ptr<Attempt> owned_attempt, const Bucket& home, Attempt* earlier);
+  // These two may destroy `attempt`.
+  void ValidateUnlockedParts(Attempt& attempt);
+  void RequestVotes(Attempt& attempt);
   bool SendPrepare(Attempt& attempt, Attempt::Part& part);
   void Decide(const AttemptId& id, bool may_wait);
   // Returns true if `attempt` now waits for its turn. It only joins a queue that is occupied at

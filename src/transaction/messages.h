@@ -16,7 +16,8 @@ struct Prepare {
   BucketId bucket = 0;
   std::string_view operations;  // A sequence of OperationView.
   bool is_read_only = false;    // The whole transaction, not only this part.
-  PAIRKV_FIELDS(attempt, bucket, operations, is_read_only)
+  bool is_unlocked = false;     // Only reads, and is sent a second time. See Attempt::Part.
+  PAIRKV_FIELDS(attempt, bucket, operations, is_read_only, is_unlocked)
 };
 
 // ReplyCode::kOk means that the prepare entry is committed.
@@ -26,7 +27,10 @@ struct Vote {
   BucketId bucket = 0;
   Verdict verdict;
   std::string_view body;  // As Reply::body.
-  PAIRKV_FIELDS(attempt, bucket, verdict, body)
+  // For an unlocked read, as Reply::read_stamp with its epoch. Otherwise 0.
+  Epoch read_epoch = 0;
+  uint64_t read_stamp = 0;
+  PAIRKV_FIELDS(attempt, bucket, verdict, body, read_epoch, read_stamp)
 };
 
 enum class DecisionCode : uint8_t { kCommit, kAbort, kPending };

@@ -52,14 +52,15 @@ bool Participant::RunPrepare(NodeId coordinator, const Prepare& prepare,
                        [this, coordinator, index, saved = prepare,
                         operations = std::string(prepare.operations)](bool should_retry) {
                          RunPrepare(coordinator,
-                                    {saved.attempt, saved.bucket, operations, saved.is_read_only},
+                                    {saved.attempt, saved.bucket, operations, saved.is_read_only,
+                                     saved.is_unlocked},
                                     should_retry ? index : 0);
                        });
     return true;
   }
 
   const Evaluation evaluation = context_.Evaluate(*bucket, operations);
-  if (evaluation.verdict.ok()) {
+  if (evaluation.verdict.ok() && !prepare.is_unlocked) {
     PrepareEntry entry{prepare.attempt, {}, evaluation.mutations};
     for (const OperationView& operation : operations) {
       if (entry.keys.empty() || entry.keys.back() != operation.key) {
@@ -74,12 +75,15 @@ bool Participant::RunPrepare(NodeId coordinator, const Prepare& prepare,
   context_.replicator.WhenCommitted(
       *bucket, evaluation.body.size(),
       [this, coordinator, voter = Prepare{prepare.attempt, prepare.bucket, {}},
-       verdict = evaluation.verdict, body = std::string(evaluation.body)](CommitStatus status) {
+       verdict = evaluation.verdict, body = std::string(evaluation.body),
+       read_epoch = prepare.is_unlocked ? bucket->primary_epoch : 0,
+       read_stamp = prepare.is_unlocked ? evaluation.read_stamp : 0](CommitStatus status) {
         if (status == CommitStatus::kEpochEnded) {
           SendVote(coordinator, voter, {ReplyCode::kWrongRoute},
                    context_.EncodeRoute(voter.bucket));
         } else {
-          SendVote(coordinator, voter, verdict, body);
+          context_.peers.Send(coordinator, Vote{voter.attempt, voter.bucket, verdict, body,
+                                                read_epoch, read_stamp});
         }
       });
   return true;

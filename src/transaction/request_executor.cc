@@ -75,6 +75,7 @@ void RequestExecutor::Run(const Caller& caller, const Request& request, Bucket& 
   switch (request.kind) {
     case RequestKind::kExecute:
     case RequestKind::kExecuteOptimistic:
+    case RequestKind::kExecuteValidated:
       return RunOperations(caller, request, bucket, arrival);
     case RequestKind::kResolve:
       return Resolve(caller, request, bucket);
@@ -100,7 +101,10 @@ void RequestExecutor::RunOperations(const Caller& caller, const Request& request
   }
   const auto home_count =
       static_cast<size_t>(std::count(buckets.begin(), buckets.end(), bucket.id));
-  if (home_count == 0) return RefuseMalformed(caller);
+  if (request.kind == RequestKind::kExecuteValidated ? home_count > 0 || !HasWrites(operations)
+                                                     : home_count == 0) {
+    return RefuseMalformed(caller);
+  }
   const bool will_retry = request.kind == RequestKind::kExecuteOptimistic;
   if (home_count < buckets.size() || will_retry) {
     return coordinator_.Start(caller, bucket, request.body, buckets, will_retry);

@@ -107,6 +107,7 @@ std::vector<NamedBug> ListPlantedBugs() {
       {"skip_read_validation", PlantedBug::kSkipReadValidation},
       {"resend_without_resolve", PlantedBug::kResendWithoutResolve},
       {"bucket_wide_locks", PlantedBug::kBucketWideLocks},
+      {"skip_unlocked_read_validation", PlantedBug::kSkipUnlockedReadValidation},
   };
 }
 void PlantBug(PlantedBug bug) { planted_bug = bug; }
