@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "protocol/provisional_version.h"
+
 namespace pairkv::bench {
 
 std::optional<Holding> ParseOrReport(const ValueFormat& format, KeyId key,
@@ -30,7 +32,9 @@ uint64_t AnswerChecker::GetMinVersion(KeyId key) const {
 std::optional<Holding> AnswerChecker::CheckRead(KeyId key, uint64_t min_version,
                                                 const OperationResult& result) {
   const std::optional<Holding> holding = ParseOrReport(format_, key, result, violations_);
-  if (holding) CheckVersion(key, min_version, result.version, *holding);
+  if (holding && !ProvisionalVersion::Decode(result.version)) {
+    CheckVersion(key, min_version, result.version, *holding);
+  }
   return holding;
 }
 

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "pairkv/client.h"
+#include "protocol/provisional_version.h"
 
 namespace pairkv::bench {
 namespace {
@@ -104,7 +105,7 @@ void OperationExecutor::SendVersionedTrade(const TaskPointer& task) {
   for (size_t index = 0; index < key_count; ++index) {
     Task::KeyState& state = task->keys[index];
     // As in an application, a retry writes the same value to a key that it has not read again.
-    if (state.written_holding.trade_count != state.read_holding.trade_count + 1) {
+    if (state.write.key.empty()) {
       state.written_holding = {state.read_holding.balance + task->planned.transfers[index].amount,
                                state.read_holding.trade_count + 1, next_write_id_++};
       state.write = format_.BuildWrite(task->GetKey(index), state.written_holding);
@@ -132,7 +133,9 @@ void OperationExecutor::SendTransaction(const TaskPointer& task, std::vector<Ope
                                         ResultHandler handler) {
   for (size_t index = 0; index < task->key_count(); ++index) {
     Task::KeyState& state = task->keys[index];
-    state.min_version = std::max(state.read_version, checker_.GetMinVersion(task->GetKey(index)));
+    const uint64_t committed_version =
+        ProvisionalVersion::Decode(state.read_version) ? 0 : state.read_version;
+    state.min_version = std::max(committed_version, checker_.GetMinVersion(task->GetKey(index)));
   }
   const size_t operation_count = operations.size();
   recorder_.Execute(*task->backend, std::move(operations),
@@ -209,6 +212,7 @@ bool OperationExecutor::AcceptRead(Task& task, size_t index, const OperationResu
   if (!holding) return false;
   state.read_holding = *holding;
   state.read_version = result.version;
+  state.write = {};
   return true;
 }
 

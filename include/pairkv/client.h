@@ -60,9 +60,10 @@ class Client {
 
   // Reads the string `keys`, and commits what `update` adds if none of them has changed since.
   // Otherwise calls `update` again with the value that the failed check returned, and ends with
-  // kConflict at the timeout. Only the last call's `values` are known to be a consistent snapshot,
-  // so `update` must have no lasting side effects. It runs on the calling thread, and may not set a
-  // token. The result's indexes refer to the operations that `update` added.
+  // kConflict at the timeout. Only the last call's `values` are known to be committed and
+  // consistent, so `update` must have no lasting side effects and must not keep their versions. It
+  // runs on the calling thread, and may not set a token. The result's indexes refer to the
+  // operations that `update` added.
   [[nodiscard]] virtual Result Update(const std::vector<std::string>& keys,
                                       const UpdateFunction& update) = 0;
 

@@ -7,8 +7,10 @@
 #include <array>
 #include <charconv>
 #include <iterator>
+#include <utility>
 
 #include "absl/strings/escaping.h"
+#include "protocol/provisional_version.h"
 
 namespace pairkv::checker {
 namespace {
@@ -113,6 +115,12 @@ Transaction DescribeCall(const std::vector<Operation>& operations, uint32_t cloc
                                                               .field = operation.field,
                                                               .number = operation.number});
     if (HasValueArgument(operation.code)) access.value = ComputeDigest(operation.value);
+    const auto version = ProvisionalVersion::Decode(static_cast<uint64_t>(operation.number));
+    if (operation.code == OpCode::kCheckVersion && version) {
+      // If the call applies, the key must have had this version.
+      access.provisional_number =
+          std::exchange(access.number, static_cast<int64_t>(version->index));
+    }
   }
   return transaction;
 }
@@ -127,6 +135,10 @@ void RecordResult(const Result& result, int64_t end_us, Transaction& transaction
       access.result = DescribeResult(access, result.results.at(access.operation_index), has_value);
     } else if (result.outcome == Outcome::kCheckFailed &&
                result.failed_index == access.operation_index) {
+      // A provisional version may fail although its index matches, and a provisional value is no
+      // read.
+      access.number = access.provisional_number.value_or(access.number);
+      if (ProvisionalVersion::Decode(result.current.version)) continue;
       access.result = DescribeResult(access, result.current, /*has_value=*/true);
     }
   }

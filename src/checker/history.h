@@ -57,6 +57,7 @@ struct Access {
   int64_t number = 0;
   std::optional<ValueDigest> value;
   // Set for every access of a committed transaction, and for a failed check.
+  std::optional<int64_t> provisional_number;  // As sent; only kept until RecordResult.
   std::optional<Observation> result;
   PAIRKV_FIELDS(operation_index, code, flags, key, field, number, value, result)
 };

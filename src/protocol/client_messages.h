@@ -53,6 +53,7 @@ enum class RequestKind : uint8_t {
   kVerify,
   // As kExecute, from a caller that retries a failed kCheckVersion at once, with the value from the
   // reply. Such callers take turns on a contended key of the home, so the reply may be delayed.
+  // The version in such a reply may be a ProvisionalVersion.
   kExecuteOptimistic,
   // As kExecute, with at least one write and no operation in the home. A bucket without writes
   // takes no locks: it is read twice while the others are locked, and a change is kConflict.

@@ -4,6 +4,8 @@
 #include <numeric>
 #include <utility>
 
+#include "protocol/provisional_version.h"
+
 namespace pairkv {
 namespace {
 
@@ -61,6 +63,17 @@ OperationList Attempt::GetOperations(const Part& part) const {
     part_operations.push_back(operations[order[position]]);
   }
   return part_operations;
+}
+
+void Attempt::ResolveProvisionalVersions() {
+  const Part& home = GetHomePart();
+  for (uint32_t position = home.begin; position < home.end; ++position) {
+    OperationView& operation = operations[order[position]];
+    if (operation.code != OpCode::kCheckVersion) continue;
+    const auto version = ProvisionalVersion::Decode(static_cast<uint64_t>(operation.number));
+    if (version && version->epoch == id.epoch)
+      operation.number = static_cast<int64_t>(version->index);
+  }
 }
 
 void Attempt::RecordFailure(const Part& part, Verdict verdict, std::string_view failure_body) {

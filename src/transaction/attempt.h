@@ -51,6 +51,8 @@ struct Attempt {
     return order[part.begin + index];
   }
   OperationList GetOperations(const Part& part) const;
+  // Replaces the provisional versions of this epoch in the home's checks. Any other never passes.
+  void ResolveProvisionalVersions();
   // Keeps the failure with the lowest index.
   void RecordFailure(const Part& part, Verdict verdict, std::string_view failure_body);
   // Takes the ID and the votes of `earlier`, if its participants prepared the same operations.

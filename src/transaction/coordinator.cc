@@ -2,7 +2,9 @@
 
 #include <utility>
 
+#include "common/check.h"
 #include "common/planted_bug.h"
+#include "protocol/provisional_version.h"
 
 namespace pairkv {
 namespace {
@@ -20,7 +22,7 @@ constexpr Duration kSupervisionInterval = milliseconds(25);
 constexpr size_t kMinBytesPerMicrosecond = 20;
 constexpr Duration kVoteTimePerPart = std::chrono::microseconds(100);
 // Only this many attempts at the front of a queue lock their other keys.
-constexpr size_t kPrepareLookahead = 4;
+constexpr size_t kPrepareLookahead = 6;
 constexpr size_t kAttemptOverheadBytes = 2048;
 constexpr size_t kMaxRetainedBytes = size_t{128} << 20U;
 constexpr size_t kMaxIdleBufferBytes = size_t{1} << 20U;
@@ -160,6 +162,7 @@ void Coordinator::Begin(std::unique_ptr<Attempt> owned_attempt, const Bucket& ho
     ReleaseParticipants(*earlier);
     Erase(*earlier);
   }
+  if (attempt.will_retry) attempt.ResolveProvisionalVersions();
   attempts_.emplace(attempt.id, std::move(owned_attempt));
   retained_bytes_ += attempt.body.size() + kAttemptOverheadBytes;
   attempt.arrival_index = home.state.position().index;
@@ -248,10 +251,26 @@ void Coordinator::Decide(const AttemptId& id, bool may_wait) {
                             evaluation.verdict.code == ReplyCode::kCheckFailed &&
                             IsKeyVersionCheck(failed_operation);
   if (!evaluation.verdict.ok()) attempt.RecordFailure(part, evaluation.verdict, evaluation.body);
+  if (awaits_retry) return AwaitRetry(attempt, failed_operation.key, RequestRetry(attempt, *home));
   context_.RespondWhenCommitted(*home, attempt.caller,
                                 {attempt.failure->verdict, attempt.failure->body}, false);
-  if (!awaits_retry) return Abort(attempt);
-  AwaitRetry(attempt, failed_operation.key, home->state.table().Find(failed_operation.key).version);
+  Abort(attempt);
+}
+
+// The reply does not wait for the key's last write to commit, which would double the turn.
+uint64_t Coordinator::RequestRetry(const Attempt& attempt, Bucket& home) {
+  const Attempt::Failure& failure = *attempt.failure;
+  ResultView current;
+  PAIRKV_CHECK(Decode(failure.body, current), "invalid check result in bucket={}", home.id);
+  const std::optional<uint64_t> version =
+      ProvisionalVersion{home.primary_epoch, current.version}.Encode();
+  if (version) {
+    current.version = *version;
+    context_.responder.Respond(attempt.caller, failure.verdict, EncodeToString(current), 0);
+  } else {
+    context_.RespondWhenCommitted(home, attempt.caller, {failure.verdict, failure.body}, false);
+  }
+  return current.version;
 }
 
 // An attempt is in at most one queue, so no cycle can form.

@@ -52,6 +52,8 @@ class Coordinator {
   // Returns true if `attempt` now waits for its turn. It only joins a queue that is occupied at
   // `occupied_position`.
   bool JoinQueue(Attempt& attempt, size_t occupied_position);
+  // Reports the failed version check of `attempt`, and returns the version that it reported.
+  uint64_t RequestRetry(const Attempt& attempt, Bucket& home);
   void AwaitRetry(Attempt& attempt, std::string_view key, LogIndex version);
   void LeaveQueue(Attempt& attempt);
   void ReleaseParticipants(Attempt& attempt);
