@@ -13,6 +13,7 @@ from resp_connection import Command, RespConnection
 
 # Above the promised 3 s, so that a late reply is recorded as late.
 SOCKET_TIMEOUT = 3.5
+SHORT_SOCKET_TIMEOUT = 0.03
 RECONNECT_DELAY = 0.05
 LIST_COUNT = 12
 # Seconds after which the sessions switch to new lists, which bounds the size of a reply.
@@ -44,6 +45,9 @@ class Session:
         self.random = random.Random(f"{options.seed}:{options.key_prefix}:{session_id}")
         self.node_ids = sorted(options.resp_ports)
         self.node_id = self.node_ids[session_id % len(self.node_ids)]
+        # One session per node abandons a stalled call at once. It so keeps reaching the buckets of
+        # an isolated or paused primary, while the other sessions of that node wait for a reply.
+        self.has_short_timeout = session_id < len(self.node_ids)
         self.connections: dict[int, RespConnection] = {}
         self.sequence = itertools.count()
         self.calls: list[Call] = []
@@ -61,8 +65,11 @@ class Session:
             self.transfer_balance: 2,
             self.read_accounts: 1,
             self.update_register: 2,
+            self.update_watched_register: 1,
             self.read_expiring_key: 3,
         }
+        if self.has_short_timeout:
+            weights = {self.access_one_list: 1}
         while time.monotonic() < self.options.end_time:
             self.random.choices(list(weights), list(weights.values()))[0]()
         for connection in self.connections.values():
@@ -85,7 +92,8 @@ class Session:
         if node_id not in self.connections:
             try:
                 port = self.options.resp_ports[node_id]
-                self.connections[node_id] = RespConnection(port, SOCKET_TIMEOUT)
+                timeout = SHORT_SOCKET_TIMEOUT if self.has_short_timeout else SOCKET_TIMEOUT
+                self.connections[node_id] = RespConnection(port, timeout)
             except OSError:
                 time.sleep(RECONNECT_DELAY)
                 return []
@@ -134,6 +142,12 @@ class Session:
     def read_lists(self) -> None:
         self.execute_calls("list", [["MGET", *self.choose_lists(self.random.randint(1, 4))]])
 
+    def access_one_list(self) -> None:
+        (key,) = self.choose_lists(1)
+        is_write = self.random.random() < 0.1
+        command = ["APPEND", key, self.create_element()] if is_write else ["GET", key]
+        self.execute_calls("list", [command])
+
     def send_pipeline(self) -> None:
         keys = self.random.choices(self.choose_lists(3), k=self.random.randint(2, 8))
         requests = [
@@ -177,8 +191,22 @@ class Session:
     def read_accounts(self) -> None:
         self.execute_calls("account", [["MGET", *list_account_keys(self.options.key_prefix)]])
 
+    def choose_register(self) -> str:
+        return f"{self.options.key_prefix}:register:{self.random.randrange(REGISTER_COUNT)}"
+
+    def update_watched_register(self) -> None:
+        key = self.choose_register()
+        # Two equal versions around the WATCH show which version it saw.
+        reads = self.execute_calls("register", [["GETV", key]], [["WATCH", key]], [["GETV", key]])
+        if not reads or reads[2].error_code or reads[0].reply != reads[2].reply:
+            self.execute_calls("unwatch", [["UNWATCH"]])
+            return
+        # The ECHO only records that version.
+        echo = ["ECHO", f"{key} {reads[2].reply[1]}"]
+        self.execute_calls("register", build_multi([echo, ["SET", key, self.create_element()]]))
+
     def update_register(self) -> None:
-        key = f"{self.options.key_prefix}:register:{self.random.randrange(REGISTER_COUNT)}"
+        key = self.choose_register()
         for read in self.execute_calls("register", [["GETV", key]]):
             if read.error_code:
                 return

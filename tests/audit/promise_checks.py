@@ -51,9 +51,10 @@ def check_versions(record: Record) -> Iterator[Violation]:
     observations: dict[str, list[tuple[Call, int]]] = defaultdict(list)
     for call in record.select_calls("register"):
         for command, result in call.get_results():
-            if command[0] == "CHECK" and command[3] != "0":
-                other_call = replacements.setdefault((command[1], command[3]), call)
-                if other_call is not call:
+            if command[0] in ("CHECK", "ECHO"):
+                key, replaced = command[1::2] if command[0] == "CHECK" else command[1].split()
+                other_call = replacements.setdefault((key, replaced), call)
+                if other_call is not call and replaced != "0":
                     yield "guards_hold", f"one version was replaced twice: {other_call}, {call}"
             elif command[0] == "GETV" and result[1] != 0:
                 value, version = result

@@ -107,9 +107,10 @@ def test_altered_final_value_is_reported(final_lists, promise):
     assert promise in find_promises(build_valid_calls(), final_lists)
 
 
-def test_version_that_was_replaced_twice_is_reported():
+@pytest.mark.parametrize("guard", [["CHECK", "r", "VERSION", "3"], ["ECHO", "r 3"]])
+def test_version_that_was_replaced_twice_is_reported(guard):
     calls = build_valid_calls()
-    calls["last_update"].commands[1][3] = "3"
+    calls["last_update"].commands[1] = guard
     assert find_promises(calls) == {"guards_hold"}
 
 
