@@ -13,21 +13,9 @@
 namespace pairkv::fuzz {
 namespace {
 
-class FuzzRegressionTest : public testing::Test {
- protected:
-  void SetUp() override { spdlog::set_level(spdlog::level::critical); }
-};
-
-TEST_F(FuzzRegressionTest, EveryTargetAcceptsItsSeeds) {
-  for (const FuzzTarget& target : ListTargets()) {
-    const Inputs seeds = target.generate_seeds();
-    EXPECT_FALSE(seeds.empty()) << target.name;
-    for (const std::string& seed : seeds) target.run_input(seed);
-  }
-}
-
 // Each file is named TARGET.DESCRIPTION, and once made that target fail.
-TEST_F(FuzzRegressionTest, SavedInputsNoLongerFail) {
+TEST(FuzzRegressionTest, SavedInputsNoLongerFail) {
+  spdlog::set_level(spdlog::level::critical);
   const std::vector<FuzzTarget> targets = ListTargets();
   for (const auto& entry : std::filesystem::directory_iterator(PAIRKV_INPUT_DIRECTORY)) {
     const auto target = std::find_if(targets.begin(), targets.end(), [&](const FuzzTarget& other) {

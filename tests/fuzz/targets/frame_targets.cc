@@ -7,6 +7,7 @@
 
 #include "common/check.h"
 #include "protocol/channel.h"
+#include "protocol/packed_delta.h"
 #include "tests/fuzz/targets/fuzz_target.h"
 #include "tests/fuzz/targets/target_cluster.h"
 
@@ -129,6 +130,17 @@ void RunClientLibrary(std::string_view input) {
   });
 }
 
+void RunMapDeltas(std::string_view input) {
+  ClusterMap map;
+  for (const std::string_view part : SplitParts(input)) {
+    if (const std::optional<MapDelta> delta = UnpackDelta(part)) map.Apply(*delta);
+  }
+  const MapDelta expected = map.BuildDelta(0);
+  const std::optional<MapDelta> copy = UnpackDelta(PackDelta(expected));
+  PAIRKV_CHECK(copy && copy->routes == expected.routes && copy->nodes == expected.nodes,
+               "a delta changed when it was packed");
+}
+
 // Returns the frames in [first_type, last_type] to the processes whose name starts with
 // `receiver`, during transactions, a restart of node 2 and an admin request.
 Inputs RecordSeeds(std::string_view receiver, MessageType first_type, MessageType last_type) {
@@ -204,6 +216,8 @@ std::vector<FuzzTarget> ListFrameTargets() {
   using enum MessageType;
   constexpr auto kRecordControlSeeds = [] { return RecordSeeds("controller", kControl, kControl); };
   return {
+      {"map_deltas", RunMapDeltas,
+       [] { return Inputs{PackDelta(TargetCluster().cluster().GetMap().BuildDelta(0))}; }},
       {"handshake", RunHandshake, GenerateHandshakeSeeds},
       {"client_channel", RunClientChannel, GenerateClientSeeds},
       {"peer_channel", RunNodeChannel<ChannelKind::kPeer>,

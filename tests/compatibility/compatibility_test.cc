@@ -1,0 +1,77 @@
+// A failure here means that data or peers of format version 1 no longer work. Do not rewrite the
+// fixtures to make it pass; see docs/verification.md.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "absl/strings/str_split.h"
+#include "tests/compatibility/fixtures/fixtures.h"
+
+namespace pairkv {
+namespace {
+
+using enum OpCode;
+using testing::ElementsAre;
+
+TEST(Version1Test, EncodingsAreUnchanged) {
+  const std::vector<std::string> expected_lines = absl::StrSplit(
+      ReadWholeFile(std::filesystem::path(PAIRKV_VERSION_1_DIRECTORY) / kTranscriptFileName), '\n',
+      absl::SkipEmpty());
+  ASSERT_FALSE(expected_lines.empty());
+  const std::vector<std::string> lines = BuildTranscript();
+  for (const std::string& expected : expected_lines)
+    EXPECT_THAT(lines, testing::Contains(expected));
+}
+
+class Version1ClusterTest : public testing::Test {
+ protected:
+  void SetUp() override { fixture_.Load(PAIRKV_VERSION_1_DIRECTORY); }
+
+  OperationResult Execute(Operation operation, const std::string& token = "") {
+    const Result result = fixture_.Execute({std::move(operation)}, {.token = token});
+    EXPECT_EQ(result.outcome, Outcome::kCommitted);
+    return result.results.empty() ? OperationResult() : result.results.front();
+  }
+
+  size_t SumOverCopies(size_t CopySummary::*count) {
+    size_t sum = 0;
+    for (const SimProgram* node : fixture_.cluster().nodes()) {
+      EXPECT_TRUE(node->is_running()) << node->last_error;
+      if (!node->is_running()) continue;
+      for (const CopySummary& copy : node->node->SummarizeCopies()) sum += copy.*count;
+    }
+    return sum;
+  }
+
+  FixtureCluster fixture_;
+};
+
+TEST_F(Version1ClusterTest, ValuesAndExpiryTimesAreRecovered) {
+  EXPECT_EQ(Execute({kGet, 0, "string"}).value, "text+suffix");
+  EXPECT_EQ(Execute({kGet, 0, "\xFFkey"}).value, "escaped");
+  EXPECT_FALSE(Execute({kGet, 0, "deleted"}).found);
+  EXPECT_THAT(Execute({kHashGetAll, 0, "hash"}).items, ElementsAre("first", "1", "second", "2"));
+  EXPECT_EQ(Execute({kGetTtl, 0, "string"}).number, -1);
+  const int64_t ttl_ms = Execute({kGetTtl, 0, "expiring"}).number;
+  EXPECT_NEAR(ttl_ms + fixture_.cluster().driver().GetUnixTimeMs(), kFixtureExpiryMs, 1000);
+}
+
+TEST_F(Version1ClusterTest, StoredTokenReplaysItsResult) {
+  EXPECT_EQ(Execute({kIncrement, 0, "counter", "", "", 7}, "token").number, 7);
+  EXPECT_EQ(Execute({kGet, 0, "counter"}).value, "7");
+}
+
+TEST_F(Version1ClusterTest, PreparedWritesFollowTheStoredDecision) {
+  EXPECT_GT(SumOverCopies(&CopySummary::prepared_count), 0);
+  EXPECT_GT(SumOverCopies(&CopySummary::outcome_count), 0);
+  EXPECT_GT(SumOverCopies(&CopySummary::result_count), 0);
+  for (const char* key : {"a", "b", "c", "d", "e", "f"}) {
+    EXPECT_EQ(Execute({kGet, 0, key}).value, "committed") << key;
+  }
+  // A decision is repeated by the sweep, and its acknowledgement is sent lazily.
+  fixture_.cluster().RunFor(std::chrono::seconds(10));
+  EXPECT_EQ(SumOverCopies(&CopySummary::prepared_count), 0);
+  EXPECT_EQ(SumOverCopies(&CopySummary::outcome_count), 0);
+}
+
+}  // namespace
+}  // namespace pairkv

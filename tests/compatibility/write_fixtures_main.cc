@@ -1,0 +1,52 @@
+// Writes the fixtures of the current format. Those of a released version are never written again.
+#include "absl/strings/str_join.h"
+#include "common/check.h"
+#include "tests/compatibility/fixtures/fixtures.h"
+
+namespace pairkv {
+namespace {
+
+void WriteFixtures(const std::filesystem::path& directory) {
+  using enum OpCode;
+  FixtureCluster fixture;
+  const auto commit = [&](std::vector<Operation> operations, const std::string& token = "") {
+    const Result result = fixture.Execute(std::move(operations), {.token = token});
+    PAIRKV_CHECK(result.is_committed(), "outcome={}", static_cast<int>(result.outcome));
+  };
+  commit({{kSet, 0, "string", "", "text"},
+          {kSet, kAbsoluteTime, "expiring", "", "later", kFixtureExpiryMs},
+          {kSet, 0, "deleted", "", "text"},
+          {kSet, 0, "\xFFkey", "", "escaped"},
+          {kHashSet, 0, "hash", "first", "1"},
+          {kHashSet, 0, "hash", "deleted", "2"}});
+  // The failover writes images of the data so far.
+  SimCluster& cluster = fixture.cluster();
+  cluster.KillProgram(*cluster.nodes().back());
+  commit({{kAppend, 0, "string", "", "+suffix"},
+          {kDelete, 0, "deleted"},
+          {kHashDelete, 0, "hash", "deleted"},
+          {kHashSet, 0, "hash", "second", "2"}});
+  cluster.StartProgram(*cluster.nodes().back());
+  cluster.RunFor(std::chrono::seconds(2));
+  commit({{kIncrement, 0, "counter", "", "", 7}}, "token");
+  // The cluster stops once this call has returned, and before the participants sync its outcome.
+  std::vector<Operation> operations;
+  for (const char* key : {"a", "b", "c", "d", "e", "f"}) {
+    operations.push_back({kSet, 0, key, "", "committed"});
+  }
+  commit(std::move(operations));
+  fixture.Save(directory);
+  WriteWholeFile(directory / kTranscriptFileName, absl::StrJoin(BuildTranscript(), "\n") + "\n");
+}
+
+}  // namespace
+}  // namespace pairkv
+
+int main(int argc, char** argv) {
+  if (argc != 2 || std::filesystem::exists(argv[1])) {
+    fmt::print(stderr, "usage: pairkv_write_fixtures NEW_DIRECTORY\n");
+    return 2;
+  }
+  pairkv::WriteFixtures(argv[1]);
+  return 0;
+}
