@@ -68,6 +68,9 @@ std::optional<CopyCode> CopyReceiver::InstallCopy(const CopyEnd& end, std::strin
     return CopyCode::kInstalled;
   }
 
+  if (bucket != nullptr && (bucket->primary_epoch != 0 || bucket->backup_epoch != 0)) {
+    return std::nullopt;
+  }
   if (!image.empty()) {
     bucket = context_.buckets.Install(route.bucket, image);
     if (bucket == nullptr) return std::nullopt;

@@ -82,7 +82,8 @@ bool Coordinator::OnVote(NodeId participant, const Vote& vote) {
     return true;
   }
   Part* part = attempt->FindPart(vote.bucket);
-  if (part == nullptr || part->has_voted || vote.verdict.failed_index >= part->end - part->begin) {
+  if (part == nullptr || part->node != participant || part->has_voted ||
+      vote.verdict.failed_index >= part->end - part->begin) {
     return false;
   }
   part->has_voted = true;
