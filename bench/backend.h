@@ -24,6 +24,10 @@ class Backend {
   // The other methods may be called once this has succeeded.
   virtual void WaitUntilReady(StatusCallback done) = 0;
   virtual void Execute(std::vector<Operation> operations, ResultCallback done) = 0;
+  // For the reads of a trade, which its commit validates. The result may be stale.
+  virtual void ExecuteTradeRead(std::vector<Operation> operations, ResultCallback done) {
+    Execute(std::move(operations), std::move(done));
+  }
 
   // A partition is a bucket or a shard: a batch of keys within one is cheapest.
   virtual size_t GetPartitionCount() const = 0;

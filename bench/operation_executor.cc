@@ -70,25 +70,30 @@ void OperationExecutor::Execute(Backend& backend, PlannedOperation planned, Done
 
 void OperationExecutor::SendRead(const TaskPointer& task, size_t index) {
   ++task->pending_read_count;
-  task->keys[index].min_version = checker_.GetMinVersion(task->GetKey(index));
   std::vector<Operation> operations;
   operations.push_back(format_.BuildRead(task->GetKey(index)));
-  recorder_.Execute(
-      *task->backend, std::move(operations), [this, task, index](const Result& result) {
-        if (const Outcome outcome = ValidateResult(*task, result, 1);
-            outcome != Outcome::kCommitted) {
-          // A read has no effect, so its outcome is never in doubt.
-          task->outcome = outcome == Outcome::kUnknown ? Outcome::kUnavailable : outcome;
-        } else if (!AcceptRead(*task, index, result.results.front())) {
-          task->outcome = Outcome::kInvalid;
-        }
-        if (--task->pending_read_count > 0) return;
-        if (task->outcome == Outcome::kCommitted && IsTrade(task->planned.kind)) {
-          SendVersionedTrade(task);
-        } else {
-          task->Finish(task->outcome);
-        }
-      });
+  auto done = [this, task, index](const Result& result) {
+    if (const Outcome outcome = ValidateResult(*task, result, 1); outcome != Outcome::kCommitted) {
+      // A read has no effect, so its outcome is never in doubt.
+      task->outcome = outcome == Outcome::kUnknown ? Outcome::kUnavailable : outcome;
+    } else if (!AcceptRead(*task, index, result.results.front())) {
+      task->outcome = Outcome::kInvalid;
+    }
+    if (--task->pending_read_count > 0) return;
+    if (task->outcome == Outcome::kCommitted && IsTrade(task->planned.kind)) {
+      SendVersionedTrade(task);
+    } else {
+      task->Finish(task->outcome);
+    }
+  };
+  if (IsTrade(task->planned.kind)) {
+    // The read is no promise by itself. The history has the commit's check of its version.
+    task->keys[index].min_version = 0;
+    task->backend->ExecuteTradeRead(std::move(operations), std::move(done));
+  } else {
+    task->keys[index].min_version = checker_.GetMinVersion(task->GetKey(index));
+    recorder_.Execute(*task->backend, std::move(operations), std::move(done));
+  }
 }
 
 void OperationExecutor::SendWrite(const TaskPointer& task) {

@@ -36,6 +36,10 @@ class PairkvBackend final : public Backend {
                      std::move(done));
   }
 
+  void ExecuteTradeRead(std::vector<Operation> operations, ResultCallback done) override {
+    client_->Execute(std::move(operations), {.is_checked_later = true}, std::move(done));
+  }
+
   size_t GetPartitionCount() const override { return client_->GetMap().bucket_count(); }
 
   size_t GetPartition(std::string_view key) const override {

@@ -92,6 +92,9 @@ struct CallOptions {
   // writers never conflict with it. That costs a round trip, and if one of them changes, the next
   // attempt locks them. Ignored with a token. See journal/unlocked-reads.md.
   bool validates_reads = false;
+  // For a read of one bucket: the caller relies on the result only through a later kCheckVersion.
+  // It saves the backup's confirmation, and may be stale; see journal/cpu-per-operation.md.
+  bool is_checked_later = false;
 };
 
 // Callbacks never run inside the call that takes them. The destructor drops pending callbacks,

@@ -67,8 +67,10 @@ void ReadCall::Retry() {
 }
 
 void ReadCall::SubmitRead(BucketRequest& request, BucketId bucket, std::string_view body) {
-  dispatcher().Submit(
-      request, {RequestKind::kExecute, bucket, body, /*is_idempotent=*/true, is_single_attempt()});
+  const RequestKind kind = is_checked_later_ && passes_ == nullptr
+                               ? RequestKind::kExecuteUnconfirmed
+                               : RequestKind::kExecute;
+  dispatcher().Submit(request, {kind, bucket, body, /*is_idempotent=*/true, is_single_attempt()});
 }
 
 void ReadCall::SplitByBucket() {

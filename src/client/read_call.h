@@ -16,7 +16,10 @@ namespace pairkv {
 // two consecutive passes agree; after two disagreements they are read under locks.
 class ReadCall final : public TransactionCall, private BucketRequest::Handler {
  public:
-  using TransactionCall::TransactionCall;
+  ReadCall(CallContext& context, std::vector<Operation> operations, const CallOptions& options,
+           ClientCore::ResultCallback done)
+      : TransactionCall(context, std::move(operations), options, std::move(done)),
+        is_checked_later_(options.is_checked_later) {}
 
   bool Validate() override;
   void Start() override;
@@ -62,6 +65,7 @@ class ReadCall final : public TransactionCall, private BucketRequest::Handler {
   void CompletePass();
 
   BucketRequest request_{*this};
+  bool is_checked_later_;
   BucketId home_ = 0;
   std::string body_;                // Empty until the transaction is sent whole.
   std::unique_ptr<Passes> passes_;  // Null for one bucket.

@@ -67,7 +67,8 @@ class ThreadedClient final : public Client {
     for (const std::string& key : keys) {
       std::promise<Result> promise;
       reads.push_back(promise.get_future());
-      submissions.push_back({{{.key = key}}, {}, FulfillPromise(std::move(promise))});
+      submissions.push_back(
+          {{{.key = key}}, {.is_checked_later = true}, FulfillPromise(std::move(promise))});
     }
     // Calls that start in one loop iteration are admitted together under overload.
     EnqueueSubmissions(submissions);

@@ -58,6 +58,9 @@ enum class RequestKind : uint8_t {
   // As kExecute, with at least one write and no operation in the home. A bucket without writes
   // takes no locks: it is read twice while the others are locked, and a change is kConflict.
   kExecuteValidated,
+  // As kExecute for reads in one bucket, whose versions a later commit will check. The values are
+  // committed, but the epoch is not confirmed, so a replaced primary may return stale ones.
+  kExecuteUnconfirmed,
 };
 
 struct Request {

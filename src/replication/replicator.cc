@@ -54,15 +54,16 @@ void Replicator::CompareCopies(Bucket& bucket, CommitCallback done) {
   WhenCommitted(bucket, 0, std::move(done));
 }
 
-bool Replicator::HasReadLease(const Bucket& bucket) const {
-  if (context_.read_lease == Duration::zero() && !IsPlanted(PlantedBug::kNoReadConfirmation)) {
-    return false;
-  }
+bool Replicator::IsCommitted(const Bucket& bucket) const {
   const Link& link = GetLink(bucket);
   const PendingBatch& oldest = link.sealed.empty() ? *link.open : *link.sealed.front();
-  return bucket.last_batch_sequence < oldest.sequence &&
-         (context_.runtime.GetTime() < link.lease_expiry ||
-          IsPlanted(PlantedBug::kNoReadConfirmation));
+  return bucket.last_batch_sequence < oldest.sequence;
+}
+
+bool Replicator::HasReadLease(const Bucket& bucket) const {
+  const bool has_lease = context_.read_lease != Duration::zero() &&
+                         context_.runtime.GetTime() < GetLink(bucket).lease_expiry;
+  return (has_lease || IsPlanted(PlantedBug::kNoReadConfirmation)) && IsCommitted(bucket);
 }
 
 bool Replicator::IsOverloaded(const Bucket& bucket) const {

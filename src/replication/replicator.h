@@ -48,6 +48,8 @@ class Replicator {
   void WhenCommittedLazily(Bucket& bucket, CommitCallback done);
   // As WhenCommitted, and has the backup compare its copy at the bucket's current index.
   void CompareCopies(Bucket& bucket, CommitCallback done);
+  // Returns true if every immediate entry of `bucket` is durable on both members.
+  bool IsCommitted(const Bucket& bucket) const;
   // Returns true if a read of `bucket` may be answered without WhenCommitted.
   bool HasReadLease(const Bucket& bucket) const;
   // Returns true if new requests for `bucket` should be refused.

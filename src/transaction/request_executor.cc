@@ -76,6 +76,7 @@ void RequestExecutor::Run(const Caller& caller, const Request& request, Bucket& 
     case RequestKind::kExecute:
     case RequestKind::kExecuteOptimistic:
     case RequestKind::kExecuteValidated:
+    case RequestKind::kExecuteUnconfirmed:
       return RunOperations(caller, request, bucket, arrival);
     case RequestKind::kResolve:
       return Resolve(caller, request, bucket);
@@ -114,6 +115,10 @@ void RequestExecutor::RunOperations(const Caller& caller, const Request& request
   const LockConflict conflict = context_.FindLockConflict(bucket, operations);
   if (conflict.owner == nullptr || (IsPlanted(PlantedBug::kReadIgnoresLocks) && !has_writes)) {
     const Evaluation evaluation = context_.Evaluate(bucket, operations);
+    if (request.kind == RequestKind::kExecuteUnconfirmed && !has_writes &&
+        context_.replicator.IsCommitted(bucket)) {
+      return context_.responder.Respond(caller, evaluation.verdict, evaluation.body, 0);
+    }
     const bool has_written = !evaluation.mutations.empty();
     if (has_written) context_.AppendWrite(bucket, caller, evaluation.mutations, evaluation.body);
     context_.RespondWhenCommitted(bucket, caller, evaluation, has_written);

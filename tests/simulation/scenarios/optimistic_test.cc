@@ -1,0 +1,103 @@
+// Read-then-commit transactions: unconfirmed reads, reservations and the reuse of votes.
+#include <gtest/gtest.h>
+
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace pairkv {
+namespace {
+
+using std::chrono::milliseconds;
+
+const CallOptions kRetrying{.retries_failed_check = true};
+
+std::vector<Operation> MakeUpdate(const std::string& bank, uint64_t version,
+                                  const std::string& value, const std::string& wallet,
+                                  int64_t amount) {
+  return {{.code = OpCode::kCheckVersion, .key = bank, .number = static_cast<int64_t>(version)},
+          MakeSet(bank, value),
+          MakeIncrement(wallet, amount)};
+}
+
+TEST(OptimisticScenario, UnconfirmedReadNeedsNoBackupButNeverSeesAnUncommittedValue) {
+  Scenario scenario;
+  const std::string key = "register:a";
+  scenario.Write(key, "old");
+  scenario.CutLinks(scenario.GetPrimary(key), {&scenario.GetBackup(key)});
+  const auto& first_read = scenario.StartCall(1, {MakeGet(key)}, {.is_checked_later = true});
+  scenario.cluster().RunFor(milliseconds(10));
+  ASSERT_TRUE(first_read.has_value());
+  EXPECT_EQ(first_read.value_or(Result{}).results.at(0).value, "old");
+
+  scenario.StartCall(1, {MakeSet(key, "new")});
+  scenario.cluster().RunFor(milliseconds(10));
+  const auto& second_read = scenario.StartCall(1, {MakeGet(key)}, {.is_checked_later = true});
+  scenario.cluster().RunFor(milliseconds(10));
+  EXPECT_FALSE(second_read.has_value());
+  scenario.FinishAndCheck();
+}
+
+TEST(OptimisticScenario, RetryWithOtherOperationsDoesNotReuseTheVotes) {
+  Scenario scenario;
+  const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
+  scenario.Write(keys[0], "first");
+  const Result failure = scenario.Execute(0, MakeUpdate(keys[0], 0, "a", keys[1], 5), kRetrying);
+  ASSERT_EQ(failure.outcome, Outcome::kCheckFailed);
+  EXPECT_GT(scenario.CountLocks(), 0);
+  EXPECT_EQ(
+      scenario.Execute(0, MakeUpdate(keys[0], failure.current.version, "b", keys[1], 7), kRetrying)
+          .outcome,
+      Outcome::kCommitted);
+  EXPECT_EQ(scenario.Read(keys[1]), "7");
+  scenario.FinishAndCheck();
+}
+
+TEST(OptimisticScenario, AbandonedRetryConflictsWithNoWriteAndNeverApplies) {
+  Scenario scenario;
+  const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
+  scenario.Write(keys[0], "first");
+  ASSERT_EQ(scenario.Execute(0, MakeUpdate(keys[0], 0, "a", keys[1], 5), kRetrying).outcome,
+            Outcome::kCheckFailed);
+  const CallOptions try_once{.retry_conflicts = false};
+  EXPECT_EQ(scenario.Execute(1, {MakeIncrement(keys[1])}, try_once).outcome, Outcome::kCommitted);
+  EXPECT_EQ(scenario.Execute(1, {MakeSet(keys[0], "b")}, try_once).outcome, Outcome::kCommitted);
+  scenario.FinishAndCheck();
+  EXPECT_EQ(scenario.Read(keys[1]), "1");
+}
+
+TEST(OptimisticScenario, EachOfManyContendersFailsItsCheckOnlyOnce) {
+  constexpr size_t kContenderCount = 12;
+  Scenario scenario;
+  const std::string bank = scenario.FindKeysOnSeparateNodes(1)[0];
+  scenario.Write(bank, "first");
+  std::vector<std::string> wallets;
+  std::vector<Scenario::PendingResult*> calls;
+  for (size_t index = 0; index < kContenderCount; ++index) {
+    wallets.push_back(scenario.FindKey([](const Route&) { return true; }));
+    calls.push_back(&scenario.StartCall(
+        index % 2, MakeUpdate(bank, 0, "x" + wallets[index], wallets[index], 1), kRetrying));
+  }
+  std::vector<bool> has_retried(kContenderCount);
+  for (size_t turn = 0; turn < kContenderCount; ++turn) {
+    size_t index = 0;
+    ASSERT_TRUE(scenario.cluster().RunUntil(
+        [&] {
+          for (index = 0; index < kContenderCount; ++index) {
+            if (!has_retried[index] && calls[index]->has_value()) return true;
+          }
+          return false;
+        },
+        milliseconds(100)));
+    has_retried[index] = true;
+    const uint64_t version = calls[index]->value_or(Result{}).current.version;
+    calls[index] = &scenario.StartCall(
+        index % 2, MakeUpdate(bank, version, wallets[index], wallets[index], 1), kRetrying);
+  }
+  for (size_t index = 0; index < kContenderCount; ++index) {
+    EXPECT_EQ(scenario.WaitForResult(*calls[index]).outcome, Outcome::kCommitted) << index;
+    EXPECT_EQ(scenario.Read(wallets[index]), "1");
+  }
+  scenario.FinishAndCheck();
+}
+
+}  // namespace
+}  // namespace pairkv
