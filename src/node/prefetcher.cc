@@ -29,13 +29,49 @@ void Prefetcher::AddFrame(MessageType type, std::string_view payload) {
   } else if (Prepare prepare; type == MessageType::kPrepare && decoder.Read(prepare)) {
     AddOperations(prepare.bucket, prepare.operations);
   } else if (Decision decision; type == MessageType::kDecision && decoder.Read(decision)) {
-    PrefetchBucket(buckets_.Find(decision.bucket));
+    AddAttempt(buckets_.Find(decision.bucket), decision.attempt, /*is_outcome=*/false);
   } else if (DecisionAck ack; type == MessageType::kDecisionAck && decoder.Read(ack)) {
-    PrefetchBucket(buckets_.Find(ack.attempt.home));
+    AddAttempt(buckets_.Find(ack.attempt.home), ack.attempt, /*is_outcome=*/true);
   }
 }
 
+void Prefetcher::AddAttempt(const Bucket* bucket, const AttemptId& attempt, bool is_outcome) {
+  PrefetchBucket(bucket);
+  if (bucket != nullptr) attempt_lookups_.push_back({bucket, attempt, is_outcome});
+}
+
+void Prefetcher::PrefetchAttempts() {
+  const auto prefetch_first = [](const auto& map) {
+    if (!map.empty()) __builtin_prefetch(&*map.begin());
+  };
+  for (const AttemptLookup& lookup : attempt_lookups_) {
+    const BucketState& state = lookup.bucket->state;
+    lookup.is_outcome ? prefetch_first(state.outcomes()) : prefetch_first(state.prepared_writes());
+  }
+  const auto prefetch_value = [](const auto& map, const AttemptId& attempt) {
+    const auto iterator = map.find(attempt);
+    const auto* value = iterator == map.end() ? nullptr : iterator->second.get();
+    PrefetchBytes(value, sizeof(*value));
+    return value;
+  };
+  for (AttemptLookup& lookup : attempt_lookups_) {
+    const BucketState& state = lookup.bucket->state;
+    if (lookup.is_outcome) {
+      prefetch_value(state.outcomes(), lookup.attempt);
+    } else {
+      lookup.prepared = prefetch_value(state.prepared_writes(), lookup.attempt);
+    }
+  }
+  for (const AttemptLookup& lookup : attempt_lookups_) {
+    if (lookup.prepared == nullptr || lookup.prepared->entry.keys.empty()) continue;
+    PrefetchBytes(lookup.prepared->encoded_entry.data(), 3 * kCacheLineBytes);
+    lookups_.push_back({&lookup.bucket->state, lookup.prepared->entry.keys.front()});
+  }
+  attempt_lookups_.clear();
+}
+
 void Prefetcher::Finish() {
+  PrefetchAttempts();
   for (const Lookup& lookup : lookups_) {
     lookup.state->table().PrefetchSlot(lookup.key);
     if (lookup.is_write) lookup.state->results().PrefetchEnd();
@@ -80,13 +116,14 @@ void Prefetcher::AddEntry(const Bucket* bucket, std::string_view entry) {
   decoder.Read(type);
   if (type == EntryType::kWrite) {
     decoder.Read(mutations);
-  } else if (PrepareEntry prepare; type == EntryType::kPrepare && decoder.Read(prepare)) {
-    mutations = prepare.mutations;  // Applied a few milliseconds later.
+  } else if (AttemptId attempt;
+             (type == EntryType::kResolve || type == EntryType::kForget) && decoder.Read(attempt)) {
+    AddAttempt(bucket, attempt, type == EntryType::kForget);
   }
   Decoder mutation_decoder(mutations);
   for (Mutation mutation; lookups_.size() < kMaxLookupCount && !mutation_decoder.empty() &&
                           mutation_decoder.Read(mutation);) {
-    AddLookup(bucket, mutation.key, type == EntryType::kWrite);
+    AddLookup(bucket, mutation.key, /*is_write=*/true);
   }
 }
 

@@ -27,6 +27,16 @@ class Prefetcher final : public FramePreviewer {
     bool is_write = false;
   };
 
+  // A prepared write or an outcome, whichever the bucket has.
+  struct AttemptLookup {
+    const Bucket* bucket = nullptr;
+    AttemptId attempt;
+    bool is_outcome = false;
+    const PreparedWrite* prepared = nullptr;
+  };
+
+  void AddAttempt(const Bucket* bucket, const AttemptId& attempt, bool is_outcome);
+  void PrefetchAttempts();
   void AddOperations(BucketId bucket, std::string_view operations);
   void AddBatchItems(std::string_view items);
   void AddEntry(const Bucket* bucket, std::string_view entry);
@@ -35,6 +45,7 @@ class Prefetcher final : public FramePreviewer {
   const BucketTable& buckets_;
   const ClusterMap& map_;
   std::vector<Lookup> lookups_;
+  std::vector<AttemptLookup> attempt_lookups_;
 };
 
 }  // namespace pairkv
