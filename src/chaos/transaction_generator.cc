@@ -121,6 +121,17 @@ void TransactionGenerator::AddOptimisticUpdate(PlannedCall& call) {
   call.options.retries_failed_check = true;
 }
 
+// Two such calls in opposite directions form a write skew unless their reads are validated.
+void TransactionGenerator::AddCrossedUpdate(PlannedCall& call) {
+  const uint64_t index = Draw(2);
+  AddRead(KeyKind::kList, MakeKey(KeyKind::kList, generation_, index % keys_per_kind_), call);
+  call.operations.push_back(
+      {.code = OpCode::kAppend,
+       .key = MakeKey(KeyKind::kList, generation_, (1 - index) % keys_per_kind_),
+       .value = MakeUniqueValue() + checker::kListSeparator});
+  call.options.validates_reads = true;
+}
+
 bool TransactionGenerator::PrepareRetry(const Result& result, PlannedCall& call) {
   if (!call.options.retries_failed_check || result.outcome != Outcome::kCheckFailed ||
       result.failed_index != 0 || Draw(8) == 0) {
@@ -165,8 +176,10 @@ PlannedCall TransactionGenerator::GenerateCall(int64_t generation) {
     AddPrivateWrites(call);
   } else if (choice < 58) {
     AddOptimisticUpdate(call);
+  } else if (choice < 63) {
+    AddCrossedUpdate(call);
   } else {
-    call.options.validates_reads = choice >= 90;
+    call.options.validates_reads = choice >= 95;
     for (uint64_t count = 1 + Draw(3); count > 0; --count) {
       if (call.options.validates_reads || Draw(4) == 0) AddRandomRead(call);
       AddRandomWrite(call);

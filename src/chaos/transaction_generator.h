@@ -52,6 +52,7 @@ class TransactionGenerator {
   void AddHashWrite(PlannedCall& call);
   void AddTransfer(PlannedCall& call);
   void AddOptimisticUpdate(PlannedCall& call);
+  void AddCrossedUpdate(PlannedCall& call);
   void AddPrivateWrites(PlannedCall& call);
   void AddToken(PlannedCall& call);
 

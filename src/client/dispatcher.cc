@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/backoff.h"
+#include "common/prefetch.h"
 
 namespace pairkv {
 namespace {
@@ -16,6 +17,8 @@ constexpr Duration kMinRoundTripSample = std::chrono::microseconds(100);
 constexpr Duration kMaxRoundTripSample = std::chrono::milliseconds(50);
 constexpr Duration kRejectionBackoffBase = std::chrono::milliseconds(2);
 constexpr Duration kMaxRejectionBackoff = std::chrono::milliseconds(200);
+// A request is a member of its call, after the state that all transactions have.
+constexpr size_t kCallBytesBeforeRequest = 384;
 
 }  // namespace
 
@@ -65,6 +68,15 @@ bool Dispatcher::IsSuspect(BucketId bucket) {
   if (link != nullptr && link->has_failed()) return true;
   const PairQueue* queue = FindQueue(route);
   return queue != nullptr && queue->window.GetSilence(runtime_.GetTime()) > kSuspectSilence;
+}
+
+void Dispatcher::AddFrame(MessageType type, std::string_view payload) {
+  uint64_t request_id = 0;
+  if (type != Reply::kType || !Decoder(payload).Read(request_id)) return;
+  if (const auto iterator = in_flight_.find(request_id); iterator != in_flight_.end()) {
+    PrefetchBytes(reinterpret_cast<const char*>(iterator->second) - kCallBytesBeforeRequest,
+                  kCallBytesBeforeRequest + sizeof(BucketRequest));
+  }
 }
 
 void Dispatcher::OnLinkReady(NodeLink& link) {

@@ -94,6 +94,9 @@ class Dispatcher final : private NodeLink::Handler {
   bool IsSuspect(BucketId bucket);
 
  private:
+  // Prefetches the call that a reply is for.
+  void AddFrame(MessageType type, std::string_view payload) override;
+  void Finish() override {}
   void OnLinkReady(NodeLink& link) override;
   void OnLinkClosed(NodeLink& link, const absl::Status& reason) override;
   void OnReply(NodeLink& link, const Reply& reply) override;

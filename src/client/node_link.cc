@@ -49,6 +49,7 @@ void NodeLink::Connect() {
   hello_.cluster_id = map_.cluster_id();
   channel_ =
       std::make_unique<Channel>(runtime_, address_, hello_, static_cast<Channel::Handler&>(*this));
+  channel_->set_previewer(handler_);
 }
 
 bool NodeLink::PrepareToSend() {

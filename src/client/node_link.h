@@ -13,9 +13,8 @@ namespace pairkv {
 class NodeLink final : private Channel::Handler {
  public:
   // No callback may destroy the link.
-  class Handler {
+  class Handler : public FramePreviewer {
    public:
-    virtual ~Handler() = default;
     // PrepareToSend would now return true.
     virtual void OnLinkReady(NodeLink& link) = 0;
     virtual void OnLinkClosed(NodeLink& link, const absl::Status& reason) = 0;

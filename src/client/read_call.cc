@@ -5,6 +5,7 @@
 
 #include "client/operation_codec.h"
 #include "common/planted_bug.h"
+#include "common/prefetch.h"
 
 namespace pairkv {
 namespace {
@@ -25,15 +26,17 @@ bool ReadCall::Validate() {
 
 void ReadCall::Start() {
   const BucketId first_bucket = ComputeKeyBucket(operations().front().key);
-  if (RefuseIfOverloaded(first_bucket)) return;
+  // Encoding hides the cache miss on the route.
+  PrefetchBytes(&dispatcher().map().GetRoute(first_bucket), sizeof(Route));
   const auto is_in_first_bucket = [&](const Operation& operation) {
     return ComputeKeyBucket(operation.key) == first_bucket;
   };
   if (std::all_of(operations().begin() + 1, operations().end(), is_in_first_bucket)) {
-    return SendWhole(first_bucket);
+    PrepareWhole(first_bucket);
+  } else {
+    SplitByBucket();
   }
-  SplitByBucket();
-  Retry();
+  if (!RefuseIfOverloaded(first_bucket)) Retry();
 }
 
 void ReadCall::Abort(ErrorCode error) {
@@ -95,10 +98,9 @@ void ReadCall::SplitByBucket() {
   }
 }
 
-void ReadCall::SendWhole(BucketId home) {
+void ReadCall::PrepareWhole(BucketId home) {
   home_ = home;
   body_ = EncodeOperations();
-  Retry();
 }
 
 void ReadCall::HandlePartReply(Part& part, const Reply& reply) {
@@ -150,8 +152,8 @@ void ReadCall::CompletePass() {
   if (!is_first_pass && is_single_attempt()) return FinishWith({.outcome = Outcome::kConflict});
   if (passes.completed_count == kMaxPassCount) {
     context().runtime.counters().Increment("client_locking_reads");
-    return SendWhole(
-        ComputeKeyBucket(operations()[ChooseHomeOperation(*passes.changed_index)].key));
+    PrepareWhole(ComputeKeyBucket(operations()[ChooseHomeOperation(*passes.changed_index)].key));
+    return Retry();
   }
   passes.changed_index.reset();
   passes.result_bytes = 0;

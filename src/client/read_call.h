@@ -59,7 +59,7 @@ class ReadCall final : public TransactionCall, private BucketRequest::Handler {
 
   void SubmitRead(BucketRequest& request, BucketId bucket, std::string_view body);
   void SplitByBucket();
-  void SendWhole(BucketId home);
+  void PrepareWhole(BucketId home);
   void HandlePartReply(Part& part, const Reply& reply);
   bool StorePartResults(Part& part, const Reply& reply);
   void CompletePass();

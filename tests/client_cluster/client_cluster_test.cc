@@ -1,4 +1,5 @@
-// The public Client on the real cluster in the directory $PAIRKV_CLUSTER_DIR.
+// The public Client on the real cluster in the directory $PAIRKV_CLUSTER_DIR. A secure cluster
+// also needs $PAIRKV_TEST_PASSWORD and $PAIRKV_TEST_CA_FILE.
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
@@ -30,12 +31,14 @@ class ClientClusterTest : public testing::Test {
     ASSERT_NE(directory, nullptr) << "PAIRKV_CLUSTER_DIR is not set";
     cluster_ = LocalCluster::Open(directory);
     ASSERT_TRUE(cluster_.ok()) << cluster_.status();
-    ClientOptions options{.timeout = std::chrono::seconds(30)};
+    options_.timeout = std::chrono::seconds(30);
+    if (const char* password = std::getenv("PAIRKV_TEST_PASSWORD")) options_.password = password;
+    if (const char* ca_file = std::getenv("PAIRKV_TEST_CA_FILE")) options_.tls_ca_file = ca_file;
     for (const ProcessRecord& node : cluster_->nodes()) {
-      options.seed_addresses.push_back(cluster_->manifest().FormatAddress(node.port));
+      options_.seed_addresses.push_back(cluster_->manifest().FormatAddress(node.port));
     }
     std::string error;
-    client_ = Client::Connect(options, error);
+    client_ = Client::Connect(options_, error);
     ASSERT_NE(client_, nullptr) << error;
   }
 
@@ -44,6 +47,7 @@ class ClientClusterTest : public testing::Test {
   }
 
   absl::StatusOr<LocalCluster> cluster_;
+  ClientOptions options_;
   std::unique_ptr<Client> client_;
 };
 
@@ -51,6 +55,27 @@ TEST(ClientConnectTest, RejectsInvalidOptions) {
   std::string error;
   EXPECT_EQ(Client::Connect({}, error), nullptr);
   EXPECT_EQ(error, "seed_addresses is empty");
+}
+
+TEST_F(ClientClusterTest, ConnectNeedsPasswordAndTrustedCertificate) {
+  const char* other_ca_file = std::getenv("PAIRKV_TEST_OTHER_CA_FILE");
+  if (other_ca_file == nullptr) GTEST_SKIP() << "PAIRKV_TEST_OTHER_CA_FILE is not set";
+  const auto get_connect_error = [&](std::string password, std::string ca_file) {
+    ClientOptions options = options_;
+    options.password = std::move(password);
+    options.tls_ca_file = std::move(ca_file);
+    options.timeout = std::chrono::seconds(2);
+    std::string error;
+    EXPECT_EQ(Client::Connect(options, error), nullptr);
+    return error;
+  };
+  EXPECT_NE(get_connect_error("wrong", options_.tls_ca_file).find("password"), std::string::npos);
+  EXPECT_NE(get_connect_error("", options_.tls_ca_file).find("password"), std::string::npos);
+  EXPECT_NE(get_connect_error(options_.password, other_ca_file).find("certificate"),
+            std::string::npos);
+  EXPECT_NE(get_connect_error(options_.password, "/nonexistent.pem").find("nonexistent.pem"),
+            std::string::npos);
+  EXPECT_NE(get_connect_error(options_.password, ""), "");
 }
 
 TEST_F(ClientClusterTest, StoresStringsAndHashes) {
