@@ -22,6 +22,12 @@ Its cost is that the two rounds are sequential. `home-selection.md` measures the
 No-wait locks need no deadlock detection, and Yu et al. (2014) found them ahead of wait-die at
 medium contention. Their weakness is starvation; `conflict-backoff.md` has those measurements.
 
+Locks were exclusive at first. Chaos runs then showed reads of 16 contended keys, which fall back to
+locking, aborting one another until their timeout. A prepare that writes nothing now takes shared
+locks, which needs no new field in the log, and a read-only attempt may wait for a writer's lock.
+Writers wait for nobody, so there is still no deadlock. Reading an expired key deletes it, so that
+read needs the exclusive lock.
+
 ## A write that follows a returned write must not conflict with it
 
 The home replies and sends the commit message at the same time, so the client's next write can reach

@@ -10,6 +10,10 @@
 
 namespace pairkv {
 
+inline bool IsKeyVersionCheck(const OperationView& operation) {
+  return operation.code == OpCode::kCheckVersion && (operation.flags & kOnField) == 0;
+}
+
 // Not movable, because its operations refer to its body.
 struct Attempt {
   // The operations that are in one bucket.

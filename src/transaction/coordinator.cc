@@ -2,9 +2,7 @@
 
 #include <utility>
 
-#include "common/check.h"
 #include "common/planted_bug.h"
-#include "protocol/provisional_version.h"
 
 namespace pairkv {
 namespace {
@@ -14,25 +12,15 @@ using Part = Attempt::Part;
 using Phase = Attempt::Phase;
 
 constexpr Duration kVoteTimeout = milliseconds(300);
-constexpr Duration kSuspectSilence = milliseconds(100);
-constexpr Duration kRetryTimeout = milliseconds(50);
-constexpr Duration kQueueTimeout = milliseconds(1000);
-constexpr Duration kSupervisionInterval = milliseconds(25);
 // Large transactions get more time for their votes.
 constexpr size_t kMinBytesPerMicrosecond = 20;
 constexpr Duration kVoteTimePerPart = std::chrono::microseconds(100);
-// Only this many attempts at the front of a queue lock their other keys.
-constexpr size_t kPrepareLookahead = 6;
 constexpr size_t kAttemptOverheadBytes = 2048;
 constexpr size_t kMaxRetainedBytes = size_t{128} << 20U;
 constexpr size_t kMaxIdleBufferBytes = size_t{1} << 20U;
 
 bool IsFinalAnswer(ReplyCode code) {
   return code == ReplyCode::kCheckFailed || code == ReplyCode::kInvalid;
-}
-
-bool IsKeyVersionCheck(const OperationView& operation) {
-  return operation.code == OpCode::kCheckVersion && (operation.flags & kOnField) == 0;
 }
 
 }  // namespace
@@ -128,29 +116,9 @@ void Coordinator::OnDecisionQuery(NodeId participant, const DecisionQuery& query
   announcer_.AnswerQuery(participant, query, attempt != nullptr && !attempt->is_released);
 }
 
-void Coordinator::OnPeerReset(NodeId peer) {
-  VisitAttempts([&](Attempt& attempt) {
-    RefuseIfStranded(attempt, [peer](const Part& part) { return part.node == peer; });
-  });
-}
-
 Attempt* Coordinator::FindAttempt(const AttemptId& id) const {
   const auto iterator = attempts_.find(id);
   return iterator == attempts_.end() ? nullptr : iterator->second.get();
-}
-
-// A retry comes from the same client, and checks for the version that the client was told.
-Attempt* Coordinator::FindIdleAttempt(Attempt& retry) const {
-  for (const OperationView& operation : retry.operations) {
-    Attempt* holder =
-        IsKeyVersionCheck(operation) ? reservations_.FindHolder(operation.key) : nullptr;
-    if (holder != nullptr && holder->phase == Phase::kIdle && holder->id.home == retry.id.home &&
-        holder->caller.client_id == retry.caller.client_id &&
-        holder->reported_version == static_cast<LogIndex>(operation.number)) {
-      return holder;
-    }
-  }
-  return nullptr;
 }
 
 void Coordinator::Begin(std::unique_ptr<Attempt> owned_attempt, const Bucket& home,
@@ -258,61 +226,6 @@ void Coordinator::Decide(const AttemptId& id, bool may_wait) {
   Abort(attempt);
 }
 
-// The reply does not wait for the key's last write to commit, which would double the turn.
-uint64_t Coordinator::RequestRetry(const Attempt& attempt, Bucket& home) {
-  const Attempt::Failure& failure = *attempt.failure;
-  ResultView current;
-  PAIRKV_CHECK(Decode(failure.body, current), "invalid check result in bucket={}", home.id);
-  const std::optional<uint64_t> version =
-      ProvisionalVersion{home.primary_epoch, current.version}.Encode();
-  if (version) {
-    current.version = *version;
-    context_.responder.Respond(attempt.caller, failure.verdict, EncodeToString(current), 0);
-  } else {
-    context_.RespondWhenCommitted(home, attempt.caller, {failure.verdict, failure.body}, false);
-  }
-  return current.version;
-}
-
-// An attempt is in at most one queue, so no cycle can form.
-bool Coordinator::JoinQueue(Attempt& attempt, size_t occupied_position) {
-  if (!attempt.will_retry || attempt.failure || reservations_.empty()) return false;
-  if (!attempt.contended_key) {
-    for (const OperationView& operation : attempt.GetOperations(attempt.GetHomePart())) {
-      if (IsKeyVersionCheck(operation) &&
-          reservations_.Find(operation.key, occupied_position) != nullptr) {
-        context_.node.CountEvent("reservation_waits");
-        reservations_.Join(operation.key, attempt);
-        break;
-      }
-    }
-  }
-  if (!attempt.contended_key || reservations_.FindHolder(*attempt.contended_key) == &attempt) {
-    return false;
-  }
-  attempt.phase = Phase::kQueued;
-  attempt.deadline = context_.node.runtime.GetTime() + kQueueTimeout;
-  return true;
-}
-
-void Coordinator::AwaitRetry(Attempt& attempt, std::string_view key, LogIndex version) {
-  if (attempt.contended_key != key) {
-    if (reservations_.FindHolder(key) != nullptr) return Abort(attempt);
-    LeaveQueue(attempt);
-    reservations_.Join(key, attempt);
-  }
-  attempt.phase = Phase::kIdle;
-  attempt.reported_version = version;
-  attempt.deadline = context_.node.runtime.GetTime() + kRetryTimeout;
-}
-
-void Coordinator::LeaveQueue(Attempt& attempt) {
-  if (const Attempt* holder = reservations_.Leave(attempt)) {
-    advanced_keys_.push_back(*holder->contended_key);
-    queue_timer_.Defer();
-  }
-}
-
 void Coordinator::ReleaseParticipants(Attempt& attempt) {
   attempt.is_released = true;
   for (Part& part : attempt.parts) {
@@ -320,20 +233,6 @@ void Coordinator::ReleaseParticipants(Attempt& attempt) {
       context_.SendToPrimary(part.bucket, Decision{attempt.id, part.bucket, DecisionCode::kAbort});
     }
   }
-}
-
-void Coordinator::Restart(Attempt& attempt, const Bucket& home) {
-  absl::InlinedVector<BucketId, 8> buckets(attempt.operations.size());
-  for (const Part& part : attempt.parts) {
-    for (uint32_t position = part.begin; position < part.end; ++position) {
-      buckets[attempt.order[position]] = part.bucket;
-    }
-  }
-  auto successor =
-      std::make_unique<Attempt>(AttemptId{home.id, home.primary_epoch, next_sequence_++},
-                                attempt.caller, attempt.body, buckets);
-  successor->will_retry = attempt.will_retry;
-  Begin(std::move(successor), home, &attempt);
 }
 
 void Coordinator::Commit(Attempt& attempt, Bucket& home, const Evaluation& evaluation) {
@@ -377,69 +276,6 @@ void Coordinator::Erase(Attempt& attempt) {
   LeaveQueue(attempt);
   retained_bytes_ -= attempt.body.size() + kAttemptOverheadBytes;
   attempts_.erase(AttemptId(attempt.id));
-}
-
-void Coordinator::VisitAttempts(absl::FunctionRef<void(Attempt&)> visit) {
-  std::vector<AttemptId> ids;
-  ids.reserve(attempts_.size());
-  for (const auto& [id, attempt] : attempts_) ids.push_back(id);
-  for (const AttemptId& id : ids) {
-    if (Attempt* attempt = FindAttempt(id)) visit(*attempt);
-  }
-}
-
-// `is_stranded` is asked about each part that has not voted.
-void Coordinator::RefuseIfStranded(Attempt& attempt,
-                                   absl::FunctionRef<bool(const Part&)> is_stranded) {
-  for (const Part& part : attempt.parts) {
-    if (part.has_voted || !is_stranded(part)) continue;
-    context_.node.CountEvent("attempts_without_vote");
-    return Refuse(attempt,
-                  {ReplyCode::kUnavailable, ErrorCode::kNone, attempt.GetRequestIndex(part)});
-  }
-}
-
-void Coordinator::SuperviseAttempts() {
-  const NodeContext& node = context_.node;
-  VisitAttempts([&](Attempt& attempt) {
-    const bool is_over = node.runtime.GetTime() >= attempt.deadline ||
-                         node.buckets.FindPrimary(attempt.id.home, attempt.id.epoch) == nullptr;
-    if (attempt.phase == Phase::kVoting) {
-      RefuseIfStranded(attempt, [&](const Part& part) {
-        // Two nodes that share no pair have no other way to notice that they are cut off.
-        if (const Duration silence = context_.peers.GetSilence(part.node);
-            silence >= kSuspectSilence) {
-          node.agent.ReportSuspect(part.node, silence);
-        }
-        return is_over || node.map.GetRoute(part.bucket).primary.node != part.node;
-      });
-    } else if (is_over && attempt.phase == Phase::kIdle) {
-      node.CountEvent("reservations_unused");
-      Abort(attempt);
-    } else if (is_over && reservations_.FindHolder(*attempt.contended_key) != &attempt) {
-      node.CountEvent("reservation_timeouts");
-      attempt.will_retry = false;
-      LeaveQueue(attempt);
-      Decide(AttemptId(attempt.id), true);
-    }
-  });
-  if (!attempts_.empty()) supervision_timer_.Start(kSupervisionInterval);
-}
-
-void Coordinator::AdvanceQueues() {
-  for (const std::string& key : std::exchange(advanced_keys_, {})) {
-    // The next attempts collect their votes during the holder's turn.
-    for (size_t position = 1; position < kPrepareLookahead; ++position) {
-      Attempt* attempt = reservations_.Find(key, position);
-      if (attempt == nullptr || !attempt->is_released || attempt->phase != Phase::kQueued) continue;
-      if (const Bucket* home =
-              context_.node.buckets.FindPrimary(attempt->id.home, attempt->id.epoch)) {
-        Restart(*attempt, *home);
-      }
-    }
-    const Attempt* holder = reservations_.FindHolder(key);
-    if (holder != nullptr && holder->phase == Phase::kQueued) Decide(AttemptId(holder->id), true);
-  }
 }
 
 }  // namespace pairkv

@@ -40,8 +40,12 @@ class Coordinator {
   void OnRoutesChanged() { route_timer_.Defer(); }
 
  private:
+  static constexpr Duration kRetryTimeout = std::chrono::milliseconds(50);
+  static constexpr Duration kSupervisionInterval = std::chrono::milliseconds(25);
+  // Only this many attempts at the front of a queue lock their other keys.
+  static constexpr size_t kPrepareLookahead = 6;
+
   Attempt* FindAttempt(const AttemptId& id) const;
-  Attempt* FindIdleAttempt(Attempt& retry) const;
   // `earlier` is null, or an attempt of the same caller that this one replaces.
   void Begin(std::unique_ptr<Attempt> owned_attempt, const Bucket& home, Attempt* earlier);
   // These two may destroy `attempt`.
@@ -49,6 +53,15 @@ class Coordinator {
   void RequestVotes(Attempt& attempt);
   bool SendPrepare(Attempt& attempt, Attempt::Part& part);
   void Decide(const AttemptId& id, bool may_wait);
+  void ReleaseParticipants(Attempt& attempt);
+  // These four destroy `attempt`.
+  void Commit(Attempt& attempt, Bucket& home, const Evaluation& evaluation);
+  void Abort(Attempt& attempt);
+  void Refuse(Attempt& attempt, const Verdict& verdict, std::string_view body = {});
+  void Erase(Attempt& attempt);
+
+  // coordinator_turns.cc
+  Attempt* FindIdleAttempt(Attempt& retry) const;
   // Returns true if `attempt` now waits for its turn. It only joins a queue that is occupied at
   // `occupied_position`.
   bool JoinQueue(Attempt& attempt, size_t occupied_position);
@@ -56,19 +69,16 @@ class Coordinator {
   uint64_t RequestRetry(const Attempt& attempt, Bucket& home);
   void AwaitRetry(Attempt& attempt, std::string_view key, LogIndex version);
   void LeaveQueue(Attempt& attempt);
-  void ReleaseParticipants(Attempt& attempt);
-  // These four destroy `attempt`.
+  void AdvanceQueues();
+  // Replaces the released `attempt` with one that asks for votes again.
   void Restart(Attempt& attempt, const Bucket& home);
-  void Commit(Attempt& attempt, Bucket& home, const Evaluation& evaluation);
-  void Abort(Attempt& attempt);
-  void Refuse(Attempt& attempt, const Verdict& verdict, std::string_view body = {});
-  void Erase(Attempt& attempt);
+
+  // coordinator_supervision.cc
   // Calls `visit` for each attempt; it may destroy and create attempts.
   void VisitAttempts(absl::FunctionRef<void(Attempt&)> visit);
   void RefuseIfStranded(Attempt& attempt,
                         absl::FunctionRef<bool(const Attempt::Part&)> is_stranded);
   void SuperviseAttempts();
-  void AdvanceQueues();
 
   TransactionContext& context_;
   LockWaiters& lock_waiters_;

@@ -1,0 +1,117 @@
+// The part of Coordinator that gives retrying callers turns on a contended key.
+#include <utility>
+
+#include "common/check.h"
+#include "protocol/provisional_version.h"
+#include "transaction/coordinator.h"
+
+namespace pairkv {
+namespace {
+
+using Part = Attempt::Part;
+using Phase = Attempt::Phase;
+
+constexpr Duration kQueueTimeout = std::chrono::milliseconds(1000);
+
+}  // namespace
+
+// A retry comes from the same client, and checks for the version that the client was told.
+Attempt* Coordinator::FindIdleAttempt(Attempt& retry) const {
+  for (const OperationView& operation : retry.operations) {
+    Attempt* holder =
+        IsKeyVersionCheck(operation) ? reservations_.FindHolder(operation.key) : nullptr;
+    if (holder != nullptr && holder->phase == Phase::kIdle && holder->id.home == retry.id.home &&
+        holder->caller.client_id == retry.caller.client_id &&
+        holder->reported_version == static_cast<LogIndex>(operation.number)) {
+      return holder;
+    }
+  }
+  return nullptr;
+}
+
+// An attempt is in at most one queue, so no cycle can form.
+bool Coordinator::JoinQueue(Attempt& attempt, size_t occupied_position) {
+  if (!attempt.will_retry || attempt.failure || reservations_.empty()) return false;
+  if (!attempt.contended_key) {
+    for (const OperationView& operation : attempt.GetOperations(attempt.GetHomePart())) {
+      if (IsKeyVersionCheck(operation) &&
+          reservations_.Find(operation.key, occupied_position) != nullptr) {
+        context_.node.CountEvent("reservation_waits");
+        reservations_.Join(operation.key, attempt);
+        break;
+      }
+    }
+  }
+  if (!attempt.contended_key || reservations_.FindHolder(*attempt.contended_key) == &attempt) {
+    return false;
+  }
+  attempt.phase = Phase::kQueued;
+  attempt.deadline = context_.node.runtime.GetTime() + kQueueTimeout;
+  return true;
+}
+
+// The reply does not wait for the key's last write to commit, which would double the turn.
+uint64_t Coordinator::RequestRetry(const Attempt& attempt, Bucket& home) {
+  const Attempt::Failure& failure = *attempt.failure;
+  ResultView current;
+  PAIRKV_CHECK(Decode(failure.body, current), "invalid check result in bucket={}", home.id);
+  const std::optional<uint64_t> version =
+      ProvisionalVersion{home.primary_epoch, current.version}.Encode();
+  if (version) {
+    current.version = *version;
+    context_.responder.Respond(attempt.caller, failure.verdict, EncodeToString(current), 0);
+  } else {
+    context_.RespondWhenCommitted(home, attempt.caller, {failure.verdict, failure.body}, false);
+  }
+  return current.version;
+}
+
+void Coordinator::AwaitRetry(Attempt& attempt, std::string_view key, LogIndex version) {
+  if (attempt.contended_key != key) {
+    if (reservations_.FindHolder(key) != nullptr) return Abort(attempt);
+    LeaveQueue(attempt);
+    reservations_.Join(key, attempt);
+  }
+  attempt.phase = Phase::kIdle;
+  attempt.reported_version = version;
+  attempt.deadline = context_.node.runtime.GetTime() + kRetryTimeout;
+}
+
+void Coordinator::LeaveQueue(Attempt& attempt) {
+  if (const Attempt* holder = reservations_.Leave(attempt)) {
+    advanced_keys_.push_back(*holder->contended_key);
+    queue_timer_.Defer();
+  }
+}
+
+void Coordinator::AdvanceQueues() {
+  for (const std::string& key : std::exchange(advanced_keys_, {})) {
+    // The next attempts collect their votes during the holder's turn.
+    for (size_t position = 1; position < kPrepareLookahead; ++position) {
+      Attempt* attempt = reservations_.Find(key, position);
+      if (attempt == nullptr || !attempt->is_released || attempt->phase != Phase::kQueued) continue;
+      if (const Bucket* home =
+              context_.node.buckets.FindPrimary(attempt->id.home, attempt->id.epoch)) {
+        Restart(*attempt, *home);
+      }
+    }
+    const Attempt* holder = reservations_.FindHolder(key);
+    if (holder != nullptr && holder->phase == Phase::kQueued) Decide(AttemptId(holder->id), true);
+  }
+}
+
+void Coordinator::Restart(Attempt& attempt, const Bucket& home) {
+  absl::InlinedVector<BucketId, 8> buckets(attempt.operations.size());
+  for (const Part& part : attempt.parts) {
+    for (uint32_t position = part.begin; position < part.end; ++position) {
+      buckets[attempt.order[position]] = part.bucket;
+    }
+  }
+  auto successor =
+      std::make_unique<Attempt>(AttemptId{home.id, home.primary_epoch, next_sequence_++},
+                                attempt.caller, attempt.body, buckets);
+  successor->will_retry = attempt.will_retry;
+  Begin(std::move(successor), home, &attempt);
+}
+
+}  // namespace pairkv
