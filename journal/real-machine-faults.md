@@ -1,0 +1,33 @@
+# Faults on real machines
+
+## Problem
+
+SIGKILL keeps the page cache, so no test on one machine shows that an acknowledged write was synced.
+The simulator shows it only for its own model of a disk.
+
+## Power loss and partitions
+
+13 virtual machines: 8 nodes, 3 for etcd and the controllers, and 2 that ran `pairkv chaos load`
+(12 sessions each, native and RESP) for 66 s. A power loss kills every process without closing its
+connections and drops the unsynced writes. Commit `c1161ac`, one run.
+
+| Time (s) | Fault |
+| --- | --- |
+| 4-8 | Power loss of one node |
+| 12-17 | Two partners are cut off and then lose power |
+| 24-27 | Power loss of all nodes, and 0.4 s later of all controllers and etcd members |
+| 37-41 | One node is cut off |
+| 45-49 | 3 nodes, a controller, an etcd member and a load process are cut off from the rest |
+| 53-57 | One node's packets to the other nodes are dropped |
+
+33,124 calls, of which 29,433 committed and 159 ended unknown. The checker found no violation with
+a clock skew bound of 50 ms. All 16,384 buckets had two equal copies, with no lock or outcome record
+left.
+
+## The skew bound
+
+With a bound of 5 ms, the same history has one dependency cycle: a read on one load machine that
+misses a write which, by the other machine's clock, had returned 7.7 ms earlier. The offset between
+those two clocks was not measured. In later clusters of the same kind, the logs show messages
+arriving up to 38 ms before they were sent, so 5 ms was not a valid bound. Calls on one machine are
+still compared exactly, and no history had a violation among those.

@@ -1,0 +1,41 @@
+# Bottleneck: the cost of a packet
+
+## Problem
+
+The first run on 50 two-core virtual machines, at the main job's 1,500 ops/s per node, had 77% late
+trades and a median read of 41 ms. My guess was the node's event loop. It used 0.24 cores.
+
+| On one server machine | 2 cores | 4 cores | 8 cores |
+| --- | --- | --- | --- |
+| Nodes in the cluster | 50 | 40 | 24 |
+| Node process (cores) | 0.24 | 0.31 | 0.37 |
+| Whole guest (cores) | 1.24 | 1.85 | 2.15 |
+| Stolen by the host, median and worst machine (cores) | 0.30, 0.37 | 0.14, 0.81 | 0.31, 2.14 |
+| Read p50 (ms) | 41 | 7.6-8.7 | 6.8 |
+| Ordinary trade p50 (ms) | 128 | 31-34 | 27 |
+
+These machines send every packet through a single-threaded tunnel in user space and then through
+the hypervisor. Measured from outside, a four-core machine used three cores. The idle round trip is
+about 1.1 ms, but under this load one hop takes about 2 ms.
+
+## Why batching does not help
+
+At 1,500 ops/s a node sends 2,900 replication batches per second, over 16 links. Its 2,500 requests
+and 600 prepares per second therefore get almost one batch each. A client instance sends 2.4
+requests per second to a node, so each reply also costs a bare TCP acknowledgement.
+
+| Packets per operation, counted from the protocol | |
+| --- | --- |
+| 1.6 requests: request, batch, batch acknowledgement, reply, TCP acknowledgement | 8 |
+| 0.4 participants: prepare, batch, batch acknowledgement, vote, decision, its acknowledgement, two TCP acknowledgements | 3.2 |
+
+A versioned trade has 12 hops and two syncs in sequence, so the hop time sets its latency. At 2 ms
+its median is a third of the 100 ms limit, and the network's tail alone makes some trades late.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| More cores per machine | 2 to 4 cores removes the saturation. 8 gain little, because the tunnel has one thread |
+| Fewer partners, or one batch in flight per link | Not built. With 4 partners it would save about 22% of the packets by arithmetic, but add a hop of waiting |
+| Read leases | Save two packets and two hops per read, but trust a clock, so they stay off |
