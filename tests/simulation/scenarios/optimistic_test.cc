@@ -1,6 +1,7 @@
 // Read-then-commit transactions: unconfirmed reads, reservations and the reuse of votes.
 #include <gtest/gtest.h>
 
+#include "protocol/provisional_version.h"
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace pairkv {
@@ -48,6 +49,33 @@ TEST(OptimisticScenario, RetryWithOtherOperationsDoesNotReuseTheVotes) {
           .outcome,
       Outcome::kCommitted);
   EXPECT_EQ(scenario.Read(keys[1]), "7");
+  scenario.FinishAndCheck();
+}
+
+TEST(OptimisticScenario, ProvisionalVersionFailsAfterAFailoverReusesItsIndex) {
+  Scenario scenario;
+  const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
+  const std::string& bank = keys[0];
+  scenario.Write(bank, "first");
+  SimProgram& primary = scenario.GetPrimary(bank);
+  scenario.CutLinks(primary, {&scenario.GetBackup(bank)});
+  // The next epoch's marker takes the index of the first write.
+  for (const char* value : {"lost 1", "lost 2"}) {
+    scenario.StartCall(1, {MakeSet(bank, value)}, {.single_attempt = true});
+    scenario.cluster().RunFor(milliseconds(5));
+  }
+  const Result failure = scenario.Execute(0, MakeUpdate(bank, 0, "a", keys[1], 5), kRetrying);
+  ASSERT_EQ(failure.current.value, "lost 2");
+  const ProvisionalVersion version =
+      ProvisionalVersion::Decode(failure.current.version).value_or(ProvisionalVersion{});
+
+  scenario.cluster().KillProgram(primary);
+  scenario.WaitForFailover(primary);
+  ASSERT_EQ(scenario.Execute(1, {MakeSet(bank, "kept")}).results.at(0).version, version.index);
+  const Result retry =
+      scenario.Execute(0, MakeUpdate(bank, failure.current.version, "b", keys[1], 5), kRetrying);
+  EXPECT_EQ(retry.outcome, Outcome::kCheckFailed);
+  EXPECT_EQ(retry.current.value, "kept");
   scenario.FinishAndCheck();
 }
 
