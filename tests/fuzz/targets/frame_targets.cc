@@ -206,6 +206,17 @@ Inputs GenerateClientSeeds() {
       parts.push_back(make_request(RequestKind::kExecute, EncodeRequestBody(operations)));
     }
     seeds.push_back(JoinParts(parts));
+    // Version checks that fail, queue for the key and are retried.
+    parts.clear();
+    for (const int64_t version : {1, 2, 2, 3}) {
+      parts.push_back(
+          make_request(RequestKind::kExecuteOptimistic,
+                       EncodeRequestBody({{OpCode::kCheckVersion, 0, "a", "", "", version},
+                                          {OpCode::kIncrement, 0, "a", "", "", 1},
+                                          {OpCode::kDelete, 0, "b"},
+                                          {OpCode::kGet, 0, "c"}})));
+    }
+    seeds.push_back(JoinParts(parts));
   }
   return seeds;
 }
