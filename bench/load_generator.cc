@@ -34,7 +34,7 @@ void LoadGenerator::SendDueOperations() {
     const bool is_measured = FindBin(*next_time_) != nullptr;
     if (is_measured) result_.generator_lag.Record(now - *next_time_);
     if (pending_count_ < options_.concurrency) {
-      SendOperation(*next_time_);
+      SendOperation(*next_time_, ChooseBackend());
     } else {
       if (is_measured) ++result_.refused_count;
       RecordOperation(workload_.PlanOperation().kind, *next_time_, now, Outcome::kUnavailable);
@@ -46,28 +46,34 @@ void LoadGenerator::SendDueOperations() {
 }
 
 void LoadGenerator::StartClosedLoop() {
-  while (pending_count_ < options_.concurrency) SendOperation(GetTimeSince(options_.origin));
+  while (pending_count_ < options_.concurrency)
+    SendOperation(GetTimeSince(options_.origin), ChooseBackend());
   FinishIfIdle();
 }
 
-void LoadGenerator::SendOperation(Duration intended_time) {
-  ++pending_count_;
+Backend& LoadGenerator::ChooseBackend() {
   if (++next_backend_index_ >= backends_.size()) next_backend_index_ = 0;
+  return *backends_[next_backend_index_];
+}
+
+void LoadGenerator::SendOperation(Duration intended_time, Backend& backend) {
+  ++pending_count_;
   PlannedOperation planned = workload_.PlanOperation();
   const OperationKind kind = planned.kind;
-  executor_.Execute(*backends_[next_backend_index_], std::move(planned),
-                    [this, kind, intended_time](Outcome outcome, uint32_t retry_count) {
-                      HandleCompletion(kind, intended_time, outcome, retry_count);
+  executor_.Execute(backend, std::move(planned),
+                    [this, &backend, kind, intended_time](Outcome outcome, uint32_t retry_count) {
+                      HandleCompletion(backend, kind, intended_time, outcome, retry_count);
                     });
 }
 
-void LoadGenerator::HandleCompletion(OperationKind kind, Duration intended_time, Outcome outcome,
-                                     uint32_t retry_count) {
+void LoadGenerator::HandleCompletion(Backend& backend, OperationKind kind, Duration intended_time,
+                                     Outcome outcome, uint32_t retry_count) {
   --pending_count_;
   const Duration now = GetTimeSince(options_.origin);
   RecordOperation(kind, intended_time, now, outcome);
   if (FindBin(intended_time) != nullptr) result_.trade_retry_count += retry_count;
-  if (!options_.arrivals && now < options_.duration) SendOperation(now);
+  // A caller stays with its client. Otherwise each client would see an open loop.
+  if (!options_.arrivals && now < options_.duration) SendOperation(now, backend);
   FinishIfIdle();
 }
 

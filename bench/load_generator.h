@@ -37,9 +37,10 @@ class LoadGenerator {
  private:
   void SendDueOperations();
   void StartClosedLoop();
-  void SendOperation(Duration intended_time);
-  void HandleCompletion(OperationKind kind, Duration intended_time, Outcome outcome,
-                        uint32_t retry_count);
+  Backend& ChooseBackend();
+  void SendOperation(Duration intended_time, Backend& backend);
+  void HandleCompletion(Backend& backend, OperationKind kind, Duration intended_time,
+                        Outcome outcome, uint32_t retry_count);
   void RecordOperation(OperationKind kind, Duration intended_time, Duration now, Outcome outcome);
   void FinishIfIdle();
   // Returns null outside the measured period.

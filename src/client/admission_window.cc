@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kMinInterval = std::chrono::milliseconds(50);
 constexpr Duration kMaxInterval = std::chrono::milliseconds(250);
 constexpr size_t kMinArrivalsPerInterval = 16;
+// A client with few calls looks further back for growth, up to kSustainedDuration.
+constexpr size_t kMinGrowthIntervalCount = 6;
+constexpr size_t kMinGrowthArrivalCount = 1000;
 constexpr size_t kSlotIntervalCount = 4;
 // Keeps a few calls that waited for a failover or a hot key from dominating the mean.
 constexpr Duration kMaxLatencySample = std::chrono::milliseconds(250);
@@ -19,7 +22,10 @@ constexpr Duration kTargetLatency = std::chrono::milliseconds(25);
 constexpr Duration kSustainedDuration = std::chrono::milliseconds(1500);
 constexpr Duration kBaseLatencyLifetime = std::chrono::seconds(10);
 constexpr Duration kMaxBaseLatencyIncrease = std::chrono::milliseconds(1);  // For each interval.
-constexpr size_t kMinSize = 2;
+// Long enough for the other clients to reach their smallest size too. If one mistook their queue
+// for its base latency, each would raise the limit of the next.
+constexpr size_t kProbeIntervalCount = 8;
+constexpr size_t kMinSize = 1;
 
 }  // namespace
 
@@ -27,14 +33,22 @@ Duration AdmissionWindow::Interval::GetMeanLatency() const {
   return answer_count == 0 ? Duration::zero() : latency_sum / static_cast<int64_t>(answer_count);
 }
 
+bool AdmissionWindow::Interval::HasGrown(size_t pending_count) const {
+  // In a steady state the backlog fluctuates by about its square root.
+  const auto noise = static_cast<size_t>(2.5 * std::sqrt(static_cast<double>(pending_count)));
+  return arrival_count > answer_count + arrival_count / 32 + noise;
+}
+
 bool AdmissionWindow::IsSustained(Time now) const {
-  return is_limiting_ && has_backlog_grown_ && now - limit_start_time_ >= kSustainedDuration &&
-         interval_index_ - limit_start_index_ > kIntervalCount;
+  return is_limiting_ && has_backlog_grown_ && probe_count_ == 0 &&
+         now - limit_start_time_ >= kSustainedDuration &&
+         interval_index_ - limit_start_index_ > kMinGrowthIntervalCount;
 }
 
 void AdmissionWindow::RecordAnswer(Duration latency) {
   Interval& current = GetInterval(0);
   ++current.answer_count;
+  current.unclipped_latency_sum += latency;
   current.latency_sum += std::min(latency, kMaxLatencySample);
 }
 
@@ -50,57 +64,81 @@ void AdmissionWindow::ReleaseSlot(Slot slot) {
   --used_slot_count_;
 }
 
-void AdmissionWindow::EndIntervalIfDue(Time now, bool has_deferred_calls) {
+void AdmissionWindow::EndIntervalIfDue(Time now, size_t pending_count, bool has_deferred_calls) {
   const Interval ended = GetInterval(0);
-  if (ended.arrival_count < kMinArrivalsPerInterval && now - interval_start_ < kMaxInterval) return;
+  if (ended.arrival_count < kMinArrivalsPerInterval && now - ended.start_time < kMaxInterval)
+    return;
   has_backlog_grown_ = ended.arrival_count > ended.answer_count;
-  if (!IsBacklogGrowing()) {
+  if (!IsBacklogGrowing(now, pending_count)) {
     is_limiting_ = false;
     if (ended.answer_count > 0) {
       base_latency_ = std::min(ended.GetMeanLatency(), base_latency_ + kMaxBaseLatencyIncrease);
     }
   } else if (is_limiting_) {
     Resize(now, has_deferred_calls);
-  } else {
-    size_t age = 0;
-    while (age < kOverloadIntervalCount && IsSlowAndGrowing(age)) ++age;
-    if (age == kOverloadIntervalCount) StartLimiting(now);
+  } else if (HasOverloadStarted(pending_count)) {
+    StartLimiting(now);
   }
   ++interval_index_;
   used_slot_count_ -= GetInterval(kSlotIntervalCount).used_slot_count;
-  GetInterval(0) = {};
-  interval_start_ = now;
+  GetInterval(0) = {.start_time = now};
   // The effect of a new size shows only after the calls of the old one have finished.
   min_interval_end_ =
       now + (is_limiting_ ? std::clamp(ended.GetMeanLatency(), kMinInterval, kMaxInterval)
                           : kMinInterval);
 }
 
-bool AdmissionWindow::IsBacklogGrowing() const {
-  double arrival_count = 0;
-  double answer_count = 0;
-  for (const Interval& interval : intervals_) {
-    arrival_count += static_cast<double>(interval.arrival_count);
-    answer_count += static_cast<double>(interval.answer_count);
+AdmissionWindow::Interval AdmissionWindow::SumIntervals(size_t first_age, size_t count) {
+  Interval sum;
+  for (size_t age = first_age; age < first_age + count; ++age) {
+    const Interval& interval = GetInterval(age);
+    sum.arrival_count += interval.arrival_count;
+    sum.answer_count += interval.answer_count;
+    sum.latency_sum += interval.latency_sum;
+    sum.unclipped_latency_sum += interval.unclipped_latency_sum;
   }
-  // The second term is two standard deviations of Poisson arrivals.
-  return arrival_count - answer_count > arrival_count / 20 + 2 * std::sqrt(arrival_count);
+  return sum;
 }
 
-bool AdmissionWindow::IsSlowAndGrowing(size_t age) {
-  const Interval& interval = GetInterval(age);
-  return interval.arrival_count > interval.answer_count &&
-         interval.GetMeanLatency() > kOverloadLatency;
+bool AdmissionWindow::IsBacklogGrowing(Time now, size_t pending_count) {
+  size_t count = kMinGrowthIntervalCount;
+  while (count < kIntervalCount && SumIntervals(0, count).arrival_count < kMinGrowthArrivalCount &&
+         now - GetInterval(count).start_time <= kSustainedDuration) {
+    ++count;
+  }
+  return SumIntervals(0, count).HasGrown(pending_count);
+}
+
+// Requiring growth in two consecutive periods excludes a burst. Requiring rising latency excludes
+// a backlog that has only moved here from the other clients of a closed loop.
+bool AdmissionWindow::HasOverloadStarted(size_t pending_count) {
+  for (size_t age = 0; age < kOverloadIntervalCount; ++age) {
+    const Interval& interval = GetInterval(age);
+    if (interval.GetMeanLatency() <= kOverloadLatency ||
+        interval.arrival_count <= interval.answer_count)
+      return false;
+  }
+  for (size_t count = kOverloadIntervalCount; 2 * count <= kIntervalCount; count *= 2) {
+    const Interval newer = SumIntervals(0, count);
+    const Interval older = SumIntervals(count, count);
+    if (older.answer_count > 0 && newer.HasGrown(pending_count) && older.HasGrown(pending_count) &&
+        newer.unclipped_latency_sum / newer.answer_count >
+            older.unclipped_latency_sum / older.answer_count * 9 / 8) {
+      return true;
+    }
+  }
+  return false;
 }
 
 void AdmissionWindow::StartLimiting(Time now) {
   is_limiting_ = true;
+  probe_count_ = 0;
   limit_start_time_ = now;
   limit_start_index_ = decrease_index_ = interval_index_;
   base_expiry_time_ = now + kBaseLatencyLifetime;
   // Little's law, for the current rate of answers.
   size_ = kMinSize + static_cast<size_t>(static_cast<int64_t>(GetInterval(0).answer_count) *
-                                         kTargetLatency / (now - interval_start_));
+                                         kTargetLatency / (now - GetInterval(0).start_time));
   min_size_ = std::max(kMinSize, size_ / 6);
 }
 
@@ -112,13 +150,17 @@ void AdmissionWindow::Resize(Time now, bool has_deferred_calls) {
   const Duration latency = ended.GetMeanLatency();
   base_latency_ = now < base_expiry_time_ ? std::min(base_latency_, latency) : Duration::zero();
   const Duration limit = std::max(kTargetLatency, base_latency_ + base_latency_ / 2);
+  if (latency <= limit || size_ > min_size_) probe_count_ = 0;
   if (latency <= limit) {
     if (has_deferred_calls) size_ += 1 + (latency < limit * 3 / 4 ? size_ / 3 : size_ / 10);
   } else if (size_ > min_size_) {
     size_ = std::max(min_size_, size_ * 3 / 4);
     decrease_index_ = interval_index_;
   } else {
-    base_latency_ = latency;
+    probe_latency_ = probe_count_ == 0 ? latency : std::min(probe_latency_, latency);
+    if (++probe_count_ < kProbeIntervalCount) return;
+    probe_count_ = 0;
+    base_latency_ = probe_latency_;
     base_expiry_time_ = now + kBaseLatencyLifetime;
   }
 }

@@ -23,9 +23,9 @@ class AdmissionWindow {
   bool IsSustained(Time now) const;
 
   // Call it before the other methods whenever `now` may have changed.
-  void AdvanceTime(Time now, bool has_deferred_calls) {
+  void AdvanceTime(Time now, size_t pending_count, bool has_deferred_calls) {
     if (now >= min_interval_end_) [[unlikely]] {
-      EndIntervalIfDue(now, has_deferred_calls);
+      EndIntervalIfDue(now, pending_count, has_deferred_calls);
     }
   }
   void RecordArrival() { ++GetInterval(0).arrival_count; }
@@ -37,26 +37,30 @@ class AdmissionWindow {
 
  private:
   struct Interval {
+    Time start_time{};
     size_t arrival_count = 0;
     size_t answer_count = 0;
     size_t used_slot_count = 0;
     Duration latency_sum{};
+    Duration unclipped_latency_sum{};
 
     Duration GetMeanLatency() const;
+    // Returns true if significantly more calls arrived than were answered.
+    bool HasGrown(size_t pending_count) const;
   };
-  static constexpr size_t kIntervalCount = 6;
+  static constexpr size_t kIntervalCount = 32;
 
   // `age` 0 is the current interval.
   Interval& GetInterval(size_t age) { return intervals_[(interval_index_ - age) % kIntervalCount]; }
-  void EndIntervalIfDue(Time now, bool has_deferred_calls);
-  bool IsBacklogGrowing() const;
-  bool IsSlowAndGrowing(size_t age);
+  void EndIntervalIfDue(Time now, size_t pending_count, bool has_deferred_calls);
+  Interval SumIntervals(size_t first_age, size_t count);
+  bool IsBacklogGrowing(Time now, size_t pending_count);
+  bool HasOverloadStarted(size_t pending_count);
   void StartLimiting(Time now);
   void Resize(Time now, bool has_deferred_calls);
 
   std::array<Interval, kIntervalCount> intervals_;
   uint64_t interval_index_ = kIntervalCount;
-  Time interval_start_{};
   Time min_interval_end_{};
   size_t used_slot_count_ = 0;
   Duration base_latency_{};  // The estimated mean latency without queueing.
@@ -70,6 +74,8 @@ class AdmissionWindow {
   uint64_t decrease_index_ = 0;
   bool has_backlog_grown_ = false;  // In the last complete interval.
   Time base_expiry_time_{};
+  size_t probe_count_ = 0;    // Consecutive intervals at `min_size_` with too high a latency.
+  Duration probe_latency_{};  // The lowest of them.
 };
 
 }  // namespace pairkv

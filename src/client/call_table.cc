@@ -43,7 +43,7 @@ void CallTable::AddCall(std::unique_ptr<Call> owned_call) {
   ++running_count_;
   WatchDeadline(call.deadline());
   if (call.Validate()) {
-    window_.AdvanceTime(call.start_time(), !deferred_.empty());
+    window_.AdvanceTime(call.start_time(), running_count_, !deferred_.empty());
     window_.RecordArrival();
     if (!has_room) {
       ++refusal_counter_;
@@ -68,7 +68,7 @@ void CallTable::AdmitCall(Call& call) {
 
 void CallTable::AdmitDeferredCalls() {
   const Time now = runtime_.GetTime();
-  window_.AdvanceTime(now, !deferred_.empty());
+  window_.AdvanceTime(now, running_count_, !deferred_.empty());
   is_admitting_ = true;
   while (!deferred_.empty() && window_.IsSustained(now) &&
          now - deferred_.front()->start_time() > options_.max_queue_delay) {

@@ -21,26 +21,33 @@ class OverloadTest : public ClientTest {
 
   OverloadTest() { EXPECT_TRUE(AwaitMap(GetClient()).ok()); }
 
+  void UseSmallClients() {
+    while (clients_.size() < 60) clients_.push_back(ClientCore::Create(process_, options_));
+  }
+
   // Reads in separate calls, and then optionally commits like a versioned trade.
-  void StartOperation(size_t read_count, bool has_commit) {
+  void StartOperation(size_t read_count, bool has_commit, ClientCore* client = nullptr) {
     struct State {
       size_t pending_count = 0;
       bool has_failed = false;
     };
     const auto state = std::make_shared<State>(State{read_count});
     const Time start_time = process_.GetTime();
+    if (client == nullptr)
+      client = clients_.empty() ? client_.get()
+                                : clients_[process_.GenerateRandom() % clients_.size()].get();
     for (size_t index = 0; index < read_count; ++index) {
-      client_->Execute({{.key = DrawKey()}}, {}, [=, this](const Result& read) {
+      client->Execute({{.key = DrawKey()}}, {}, [=, this](const Result& read) {
         state->has_failed |= !read.is_committed();
         if (--state->pending_count > 0) return;
         if (state->has_failed || !has_commit)
-          return RecordOperation(start_time, !state->has_failed);
+          return RecordOperation(client, start_time, !state->has_failed);
         const std::string key = DrawKey();
-        client_->Execute({{OpCode::kCheckVersion, 0, key}, {OpCode::kSet, 0, key}}, {},
-                         [=, this](const Result& commit) {
-                           EXPECT_TRUE(commit.is_committed());
-                           RecordOperation(start_time, true);
-                         });
+        client->Execute({{OpCode::kCheckVersion, 0, key}, {OpCode::kSet, 0, key}}, {},
+                        [=, this](const Result& commit) {
+                          EXPECT_TRUE(commit.is_committed());
+                          RecordOperation(client, start_time, true);
+                        });
       });
     }
   }
@@ -62,6 +69,7 @@ class OverloadTest : public ClientTest {
     });
   }
 
+  std::vector<std::unique_ptr<ClientCore>> clients_;  // If not empty, used instead of `client_`.
   Duration reply_delay_{};
   size_t capacity_ = kRequestsPerStep;
   NodeId stalled_node_ = kNoNode;
@@ -70,12 +78,12 @@ class OverloadTest : public ClientTest {
  private:
   std::string DrawKey() { return std::to_string(process_.GenerateRandom()); }
 
-  void RecordOperation(Time start_time, bool is_committed) {
+  void RecordOperation(ClientCore* client, Time start_time, bool is_committed) {
     const Duration latency = process_.GetTime() - start_time;
     totals_.max_latency = std::max(totals_.max_latency, latency);
     ++(!is_committed ? totals_.failed_count
                      : (latency > 100ms ? totals_.late_count : totals_.prompt_count));
-    if (is_closed_loop_) StartOperation(1, false);
+    if (is_closed_loop_) StartOperation(1, false, client);
   }
 
   void ServeRequests() {
@@ -124,6 +132,29 @@ TEST_F(OverloadTest, AdmitsTheCallsOfOneTradeTogether) {
   };
   RunSteps(2s, start_trades);
   EXPECT_GT(RunSteps(3s, start_trades).prompt_count, 3000 * kRequestsPerStep / 4 * 9 / 10);
+}
+
+TEST_F(OverloadTest, SmallClientsDoNotRaiseEachOthersLatencyLimit) {
+  UseSmallClients();
+  const auto start_trades = [this] {
+    for (int index = 0; index < 8; ++index) StartOperation(3, true);
+  };
+  RunSteps(6s, start_trades);
+  EXPECT_GT(RunSteps(3s, start_trades).prompt_count, 3000 * kRequestsPerStep / 4 * 8 / 10);
+}
+
+TEST_F(OverloadTest, SmallClientsDetectMildOverload) {
+  UseSmallClients();
+  RunOpenLoop(5s, kRequestsPerStep * 12 / 10);
+  EXPECT_GT(RunOpenLoop(4s, kRequestsPerStep * 12 / 10).prompt_count,
+            4000 * kRequestsPerStep * 8 / 10);
+}
+
+TEST_F(OverloadTest, NeverRefusesClosedLoopOfSmallClients) {
+  UseSmallClients();
+  is_closed_loop_ = true;
+  RunOpenLoop(10ms, 200);
+  EXPECT_EQ(RunOpenLoop(10s, 0).failed_count, 0);
 }
 
 TEST_F(OverloadTest, KeepsThroughputWhenTargetLatencyIsOutOfReach) {
