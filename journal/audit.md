@@ -18,11 +18,12 @@ Smaller workloads check balances, versions, `WATCH`, expiry and disjoint keys.
 | --- | --- | --- | --- |
 | 300 s, 256 buckets, seed 1, without `WATCH` and the short timeouts below | 546,479 | 82 | 0 |
 | 300 s, 16,384 buckets, seed 3, commit 5fbaa32 | 899,560 | 82 | 0 |
+| 120 s, 256 buckets, seed 4, commit fa68358 | 280,284 | 39 | 0 |
 
 ### Can it fail?
 
 `test_promise_checks.py` alters one reply or final value of a valid record for each check. The
-harness also ran for 15 or 30 s against real processes with each planted bug, selected by a
+harness also ran for 15 or 30 s against real processes with the planted bugs below, selected by a
 temporary change to `main`:
 
 | Planted bug | Faults | Reported as |
@@ -122,8 +123,8 @@ These are arguments from reading, not tests.
 
 - SIGKILL keeps unsynced writes, and all processes share one clock. Power loss and clock faults are
   tested only in the simulator.
-- RESP does not reach the reservations and vote reuse of `Client::Update`. They were only read here;
-  the simulator and `pairkv chaos` run them.
+- RESP does not reach the reservations, vote reuse, provisional versions and unconfirmed reads of
+  `Client::Update`. They were only read here.
 - The harness does not use hashes, key ordering, RESP3, TLS, read leases, drains or overload.
 - It requires recovery within 60 s, and does not bound the duration of a failover.
 - At 2,000 to 3,000 calls per second, it rarely hits windows of microseconds, such as the missed
