@@ -49,7 +49,6 @@ class ByteBuffer {
     begin_ += byte_count;
     if (begin_ == end_) Clear();
   }
-  void Truncate(size_t byte_count) { end_ = begin_ + byte_count; }
   void Clear() { begin_ = end_ = storage_.get(); }
 
   // Clears the buffer, and frees its storage if that is larger than `max_capacity`.

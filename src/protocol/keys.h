@@ -15,7 +15,6 @@ namespace pairkv {
 
 inline constexpr char kKeyEscape = '\xFF';
 inline constexpr std::string_view kTokenPrefix = "\xFFt";
-inline constexpr size_t kMaxStoredKeyBytes = kMaxKeyBytes + kTokenPrefix.size();
 
 // Converts a user key to its stored form.
 inline void EscapeKey(std::string& key) {

@@ -46,7 +46,6 @@ class BucketTable {
     Bucket* bucket = FindPrimary(id);
     return bucket != nullptr && bucket->primary_epoch == epoch ? bucket : nullptr;
   }
-  BucketId id_limit() const { return static_cast<BucketId>(buckets_.size()); }
   std::vector<const Bucket*> ListBuckets() const;
 
   // These change nothing and return null or false if the bytes are malformed.

@@ -7,6 +7,7 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/escaping.h"
+#include "common/integer_text.h"
 #include "resp/errors.h"
 
 namespace pairkv::resp {

@@ -4,6 +4,7 @@
 #include <cctype>
 #include <charconv>
 
+#include "common/integer_text.h"
 #include "pairkv/operation.h"
 #include "resp/errors.h"
 
@@ -74,15 +75,6 @@ bool ParseWord(std::string_view& text, std::string& word) {
 }
 
 }  // namespace
-
-std::optional<int64_t> ParseInteger(std::string_view text) {
-  if ((text.size() > 1 && text[0] == '0') || text.starts_with("-0")) return std::nullopt;
-  int64_t number = 0;
-  const char* const end = text.data() + text.size();
-  const std::from_chars_result result = std::from_chars(text.data(), end, number);
-  if (result.ec != std::errc() || result.ptr != end) return std::nullopt;
-  return number;
-}
 
 CommandParser::Event CommandParser::Parse(std::string_view& input, bool is_authenticated) {
   std::optional<Event> event;

@@ -12,9 +12,6 @@ namespace pairkv::resp {
 
 using Arguments = std::vector<std::string>;  // The command's name comes first.
 
-// Accepts only the canonical decimal form, as Redis does: no '+', spaces or leading zeros.
-std::optional<int64_t> ParseInteger(std::string_view text);
-
 // Keeps its state between calls, so that a large command is scanned once.
 class CommandParser {
  public:

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <array>
 
+#include "common/integer_text.h"
 #include "resp/command.h"
 #include "resp/errors.h"
 

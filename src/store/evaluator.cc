@@ -1,8 +1,8 @@
 #include "store/evaluator.h"
 
 #include <algorithm>
-#include <charconv>
 
+#include "common/integer_text.h"
 #include "protocol/keys.h"
 
 namespace pairkv {
@@ -10,17 +10,6 @@ namespace {
 
 constexpr size_t kMaxLinearSearchKeys = 8;
 constexpr size_t kMaxIdleBufferBytes = size_t{1} << 20U;
-
-// Accepts only the canonical decimal form, as Redis does. An absent value counts as 0.
-std::optional<int64_t> ParseInteger(std::optional<std::string_view> text) {
-  if (!text || *text == "0") return 0;
-  if (text->starts_with('0') || text->starts_with("-0")) return std::nullopt;
-  int64_t value = 0;
-  const char* end = text->data() + text->size();
-  const auto [next, error] = std::from_chars(text->data(), end, value);
-  if (error != std::errc() || next != end) return std::nullopt;
-  return value;
-}
 
 bool HasFlag(const OperationView& operation, OpFlag flag) { return (operation.flags & flag) != 0; }
 
@@ -222,7 +211,7 @@ ErrorCode Evaluator::EvaluateCheck(const OperationView& operation, StagedKey& ke
       has_passed = result.found == (operation.code == OpCode::kCheckExists);
       break;
     default: {
-      const std::optional<int64_t> integer = ParseInteger(value);
+      const std::optional<int64_t> integer = ParseInteger(value.value_or("0"));
       if (!integer) return ErrorCode::kNotInteger;
       has_passed = operation.code == OpCode::kCheckMin ? *integer >= operation.number
                                                        : *integer <= operation.number;
@@ -327,7 +316,7 @@ ErrorCode Evaluator::EvaluateHashWrite(const OperationView& operation, StagedKey
 
 ErrorCode Evaluator::AddInteger(std::optional<std::string_view> text, int64_t addend, int64_t& sum,
                                 std::string_view& sum_text) {
-  const std::optional<int64_t> integer = ParseInteger(text);
+  const std::optional<int64_t> integer = ParseInteger(text.value_or("0"));
   if (!integer) return ErrorCode::kNotInteger;
   if (__builtin_add_overflow(*integer, addend, &sum)) return ErrorCode::kOverflow;
   sum_text = sums_.emplace_front(std::to_string(sum));

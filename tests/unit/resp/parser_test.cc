@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "common/integer_text.h"
 #include "pairkv/operation.h"
 #include "resp/command_parser.h"
 #include "resp/glob.h"
