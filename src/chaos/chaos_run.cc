@@ -32,7 +32,7 @@ absl::Status WaitForConvergence(const LocalCluster& cluster, const ConnectionSet
     }
     return absl::OkStatus();
   }));
-  return RunProgram({FindProgram("pairkv"), "verify", "--dir", cluster.directory()});
+  return RunProgram({GetExecutablePath(), "verify", "--dir", cluster.directory()});
 }
 
 absl::Status RunLoadWithFaults(LoadRunner& runner, FaultInjector& injector, Duration duration) {

@@ -96,7 +96,7 @@ absl::Status LocalCluster::Spawn(ProcessRecord& record) {
   std::vector<std::string> arguments = {FindProgram("etcd"), "--config-file", config_file};
   if (record.kind != ProcessKind::kEtcd) {
     const char* command = record.kind == ProcessKind::kNode ? "node" : "controller";
-    arguments = {FindProgram("pairkv"), command, "--config", config_file};
+    arguments = {GetExecutablePath(), command, "--config", config_file};
   }
   arguments.insert(arguments.end(), record.extra_arguments.begin(), record.extra_arguments.end());
   PAIRKV_TRY_VALUE(identity, SpawnProcess(std::move(arguments), directory_,
@@ -211,14 +211,6 @@ absl::Status LocalCluster::Signal(ProcessKind kind, uint32_t id, int signal_numb
   return SignalProcess(record->identity, signal_number);
 }
 
-absl::Status LocalCluster::SetExtraArguments(ProcessKind kind, uint32_t id,
-                                             std::vector<std::string> arguments) {
-  return UpdateRecord(kind, id, [&](ProcessRecord& record) {
-    record.extra_arguments = std::move(arguments);
-    return absl::OkStatus();
-  });
-}
-
 absl::StatusOr<NodeId> LocalCluster::AddNode(std::optional<NodeId> node, const std::string& label) {
   PAIRKV_TRY(Update([&]() -> absl::Status {
     if (!manifest_.remote_seeds.empty() && (!node || label.empty())) {
@@ -267,16 +259,6 @@ absl::Status LocalCluster::SaveNodeData(NodeId node) {
 absl::Status LocalCluster::RestoreNodeData(NodeId node) {
   PAIRKV_TRY_VALUE(data_directory, GetNodeDirectory(node, /*must_be_stopped=*/true));
   return ReplaceDirectory(GetSavedDirectory(data_directory), data_directory);
-}
-
-ProcessUsage LocalCluster::ReadUsage(ProcessKind kind) {
-  ProcessUsage total;
-  for (const ProcessRecord& record : manifest_.GetRecords(kind)) {
-    const ProcessUsage usage = ReadProcessUsage(record.identity).value_or(ProcessUsage{});
-    total.cpu_seconds += usage.cpu_seconds;
-    total.rss_bytes += usage.rss_bytes;
-  }
-  return total;
 }
 
 }  // namespace pairkv

@@ -48,8 +48,6 @@ class LocalCluster {
   absl::Status Stop(ProcessKind kind, uint32_t id, int signal_number = SIGTERM);
   // For SIGSTOP and SIGCONT. Does not wait.
   absl::Status Signal(ProcessKind kind, uint32_t id, int signal_number);
-  // Replaces the flags that are appended from the next start on.
-  absl::Status SetExtraArguments(ProcessKind kind, uint32_t id, std::vector<std::string> arguments);
 
   // Adds a node without starting it. An empty `label` gives it a label of its own.
   absl::StatusOr<NodeId> AddNode(std::optional<NodeId> node, const std::string& label);
@@ -61,10 +59,6 @@ class LocalCluster {
   absl::Status WipeNodeData(NodeId node);
   absl::Status SaveNodeData(NodeId node);
   absl::Status RestoreNodeData(NodeId node);
-
-  // The sum over the running processes of `kind`; ReadProcessUsage gives one of them. A restart
-  // resets the CPU time of a process.
-  ProcessUsage ReadUsage(ProcessKind kind);
 
  private:
   explicit LocalCluster(std::filesystem::path directory) : directory_(std::move(directory)) {}

@@ -12,6 +12,8 @@
 #include <sstream>
 #include <thread>
 
+#include "absl/strings/strip.h"
+
 namespace pairkv {
 namespace {
 
@@ -127,10 +129,16 @@ absl::Status StopProcesses(const std::vector<ProcessIdentity>& processes, int si
       fmt::format("process {} is still running after SIGKILL", remaining.front().pid));
 }
 
+std::filesystem::path GetExecutablePath() {
+  std::error_code error;
+  const std::string path = std::filesystem::read_symlink("/proc/self/exe", error);
+  // The kernel appends this suffix if the file was replaced after this process started.
+  return std::string(absl::StripSuffix(path, " (deleted)"));
+}
+
 std::string FindProgram(const std::string& name) {
   std::error_code error;
-  const std::filesystem::path sibling =
-      std::filesystem::read_symlink("/proc/self/exe", error).parent_path() / name;
+  const std::filesystem::path sibling = GetExecutablePath().parent_path() / name;
   return std::filesystem::is_regular_file(sibling, error) ? sibling.string() : name;
 }
 

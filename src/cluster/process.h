@@ -40,6 +40,8 @@ absl::Status SignalProcess(const ProcessIdentity& process, int signal_number);
 // Sends `signal_number` and SIGCONT, then SIGKILL after 10 s, and waits until all have exited.
 absl::Status StopProcesses(const std::vector<ProcessIdentity>& processes, int signal_number);
 
+std::filesystem::path GetExecutablePath();
+
 // Returns the path of `name` in the directory of this executable if it exists there, else `name`,
 // which SpawnProcess looks up in PATH.
 std::string FindProgram(const std::string& name);

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import LOOPBACK, Cluster, is_port_open, run_pairkv, wait_until
+from harness import LOOPBACK, PAIRKV, Cluster, is_port_open, run_pairkv, wait_until
 
 VALUES = {f"key:{index}": b"%d" % index for index in range(500)}
 
@@ -38,6 +38,12 @@ def test_up_starts_only_what_is_missing(cluster):
     assert is_same == [True, True, False, True]
     assert "already running" in cluster.run("cluster", "start-node", 2, check=False).stderr
     assert "no node-9" in cluster.run("cluster", "start-node", 9, check=False).stderr
+
+
+def test_renamed_binary_starts_itself(start_cluster, tmp_path):
+    binary = Path(shutil.copy(PAIRKV, tmp_path / "pairkv-0.1"))
+    cluster = start_cluster(binary=binary)
+    assert Path(f"/proc/{cluster.get_node(0)['pid']}/exe").samefile(binary)
 
 
 def test_locate_follows_a_failover(cluster):
