@@ -15,7 +15,7 @@ def run_chaos(directory, base_port, faults):
     # Each round has at least one fault, and the faults come in permutations, so each kind runs.
     result = run_pairkv(
         *("chaos", "--json", "--dir", directory, "--base-port", base_port, "--nodes", 4),
-        *("--faults", ",".join(faults), "--max-fault-duration", 3, "--max-outage", 5),
+        *("--faults", ",".join(faults), "--max-fault-duration", 3),
         *("--duration", len(faults) / 8, "--round-duration", 1 / 8, "--sessions", 16),
     )
     report = json.loads(result.stdout)
@@ -28,10 +28,13 @@ def test_process_and_disk_faults_keep_the_promises(tmp_path, base_port):
     run_chaos(tmp_path / "chaos", base_port, PROCESS_FAULTS)
 
 
-def test_partitions_keep_the_promises(tmp_path, base_port):
+@pytest.mark.parametrize(
+    "faults", [PARTITIONS, ["partition-controller"] * 2], ids=["nodes", "controllers"]
+)
+def test_partitions_keep_the_promises(tmp_path, base_port, faults):
     if subprocess.run(["unshare", "-rn", "true"], check=False).returncode != 0:
         pytest.skip("this machine does not allow network namespaces")
-    run_chaos(tmp_path / "chaos", base_port, PARTITIONS)
+    run_chaos(tmp_path / "chaos", base_port, faults)
 
 
 def test_chaos_refuses_an_existing_directory(tmp_path):
