@@ -57,6 +57,36 @@ TEST(ClientConnectTest, RejectsInvalidOptions) {
   EXPECT_EQ(error, "seed_addresses is empty");
 }
 
+TEST_F(ClientClusterTest, EachCheckPassesOrFailsByTheStoredValue) {
+  const auto commit = [&](const Transaction& transaction) {
+    return client_->Commit(transaction).outcome;
+  };
+  ASSERT_EQ(commit(Transaction().Set("checked", "5")), Outcome::kCommitted);
+  EXPECT_EQ(commit(Transaction()
+                       .CheckExists("checked")
+                       .CheckAbsent("absent")
+                       .CheckEqual("checked", "5")
+                       .CheckMax("checked", 5)),
+            Outcome::kCommitted);
+  EXPECT_EQ(commit(Transaction().CheckExists("absent")), Outcome::kCheckFailed);
+  EXPECT_EQ(commit(Transaction().CheckAbsent("checked")), Outcome::kCheckFailed);
+  EXPECT_EQ(commit(Transaction().CheckEqual("checked", "6")), Outcome::kCheckFailed);
+  EXPECT_EQ(commit(Transaction().CheckMax("checked", 4)), Outcome::kCheckFailed);
+}
+
+TEST_F(ClientClusterTest, HashOperationsSeeEarlierOnesOfTheirTransaction) {
+  const Result result = client_->Commit(Transaction()
+                                            .HashSet("hash", "field", "value")
+                                            .Expire("hash", std::chrono::hours(1))
+                                            .HashGet("hash", "field")
+                                            .HashDelete("hash", "field")
+                                            .HashGet("hash", "field"));
+  ASSERT_EQ(result.outcome, Outcome::kCommitted);
+  EXPECT_TRUE(result.results.at(1).found);
+  EXPECT_EQ(result.results.at(2).value, "value");
+  EXPECT_FALSE(result.results.at(4).found);
+}
+
 TEST_F(ClientClusterTest, ConnectNeedsPasswordAndTrustedCertificate) {
   const char* other_ca_file = std::getenv("PAIRKV_TEST_OTHER_CA_FILE");
   if (other_ca_file == nullptr) GTEST_SKIP() << "PAIRKV_TEST_OTHER_CA_FILE is not set";
