@@ -145,11 +145,12 @@ absl::Status FaultInjector::FailEtcdMembers() {
 }
 
 absl::Status FaultInjector::FailControlPlane(const Processes& members) {
-  const Processes victims = DrawProcesses(members, 1 + random_() % members.size());
+  const Processes faulty_processes = DrawProcesses(members, 1 + random_() % members.size());
   const auto fail = random_() % 2 == 0 ? &FaultInjector::Kill : &FaultInjector::Pause;
   const auto during = random_() % 2 == 0 ? &FaultInjector::KillNode : &FaultInjector::Sleep;
-  return RunOutage("the control plane fails",
-                   [&] { return (this->*fail)(victims, [&] { return (this->*during)(); }); });
+  return RunOutage("the control plane fails", [&] {
+    return (this->*fail)(faulty_processes, [&] { return (this->*during)(); });
+  });
 }
 
 absl::Status FaultInjector::RestartWithDisk(const ProcessRecord& node,

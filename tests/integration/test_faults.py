@@ -121,7 +121,7 @@ def test_trade_prepared_on_three_buckets_survives_a_primary_fault(start_cluster,
         encode_operation(OpCode.INCREMENT, key, number=amount)
         for key, amount in zip(keys, amounts, strict=True)
     ]
-    victim = (home if role == "home" else participants[0])["primary"]
+    faulty_node = (home if role == "home" else participants[0])["primary"]
     client = cluster.connect(participants[1]["primary"])
     client.mset(dict.fromkeys(keys, 0))
     wait_until_converged(cluster)
@@ -133,11 +133,11 @@ def test_trade_prepared_on_three_buckets_survives_a_primary_fault(start_cluster,
             connection.socket.sendall(encode_request(home["bucket"], home["epoch"], trade))
             wait_until(lambda: all(count_prepared(cluster, p["primary"]) for p in participants))
             fault_time = time.monotonic()
-            (cluster.kill_node if fault == "kill" else cluster.pause_node)(victim)
+            (cluster.kill_node if fault == "kill" else cluster.pause_node)(faulty_node)
         reply_code = connection.read_reply_code() if role == "participant" else ReplyCode.UNKNOWN
 
-    # The locks are released without the victim, and without any traffic on the keys.
-    survivors = [node["id"] for node in cluster.nodes if node["id"] != victim]
+    # The locks are released without the faulty node, and without any traffic on the keys.
+    survivors = [node["id"] for node in cluster.nodes if node["id"] != faulty_node]
     wait_until(lambda: not any(count_prepared(cluster, node_id) for node_id in survivors))
     balances = wait_until(lambda: read_integers(client, keys))
     allowed_balances = {ReplyCode.OK: [amounts], ReplyCode.UNKNOWN: [amounts, [0] * 4]}
@@ -146,11 +146,11 @@ def test_trade_prepared_on_three_buckets_survives_a_primary_fault(start_cluster,
     assert execute_transaction(client, *(["INCRBY", key, 10] for key in keys)) == expected
 
     if fault == "kill":
-        cluster.start_node(victim)
+        cluster.start_node(faulty_node)
     else:
         time.sleep(max(0, fault_time + PAUSE_SECONDS - time.monotonic()))
-        cluster.resume_node(victim)
-    assert wait_until(lambda: read_integers(cluster.connect(victim), keys)) == expected
+        cluster.resume_node(faulty_node)
+    assert wait_until(lambda: read_integers(cluster.connect(faulty_node), keys)) == expected
     wait_until_converged(cluster)
 
 

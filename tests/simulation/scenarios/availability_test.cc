@@ -20,15 +20,17 @@ TEST(AvailabilityScenario, Row13UnrelatedFailoverStallsNeitherHotNorColdKeys) {
     Scenario scenario;
     SimCluster& cluster = scenario.cluster();
     SimRandom& random = cluster.simulation().random();
-    const SimProgram& victim = *cluster.nodes()[0];
-    const auto avoids_victim = [&](const Route& route) { return !route.IsHolder(victim.index); };
+    const SimProgram& faulty_node = *cluster.nodes()[0];
+    const auto avoids_faulty_node = [&](const Route& route) {
+      return !route.IsHolder(faulty_node.index);
+    };
     std::vector<std::string> hot_keys(100);
-    for (std::string& key : hot_keys) key = scenario.FindKey(avoids_victim);
+    for (std::string& key : hot_keys) key = scenario.FindKey(avoids_faulty_node);
 
     size_t late_hot_count = 0;
     size_t late_cold_count = 0;
     for (size_t index = 0; index < kTradeCount; ++index) {
-      if (index == kTradeCount / 2) cluster.CutPower(victim.host);
+      if (index == kTradeCount / 2) cluster.CutPower(faulty_node.host);
       const bool is_hot = random.DrawBool(hot_share);
       const auto accept_any = [](const Route&) { return true; };
       const std::string first =
@@ -36,7 +38,8 @@ TEST(AvailabilityScenario, Row13UnrelatedFailoverStallsNeitherHotNorColdKeys) {
       const std::string second = scenario.FindKey(accept_any);
       const auto& trade = scenario.StartCall(index % cluster.clients().size(),
                                              {MakeIncrement(second, -1), MakeIncrement(first)});
-      if (avoids_victim(scenario.GetRoute(first)) && avoids_victim(scenario.GetRoute(second))) {
+      if (avoids_faulty_node(scenario.GetRoute(first)) &&
+          avoids_faulty_node(scenario.GetRoute(second))) {
         cluster.simulation().Schedule(kDeadline, [&, is_hot] {
           if (trade && trade->outcome == Outcome::kCommitted) return;
           ++(is_hot ? late_hot_count : late_cold_count);
@@ -44,7 +47,7 @@ TEST(AvailabilityScenario, Row13UnrelatedFailoverStallsNeitherHotNorColdKeys) {
       }
       cluster.RunFor(kInterval);
     }
-    scenario.WaitForFailover(victim);
+    scenario.WaitForFailover(faulty_node);
     cluster.RunFor(kDeadline);
     EXPECT_EQ(late_cold_count, 0);
     EXPECT_LE(late_hot_count, hot_share * kTradeCount / 100);
@@ -58,17 +61,17 @@ TEST(AvailabilityScenario, Row14NodeWithAFullOrStalledDiskIsReplaced) {
     for (const bool is_primary : {true, false}) {
       SCOPED_TRACE(fmt::format("health={} is_primary={}", static_cast<int>(health), is_primary));
       Scenario scenario;
-      SimProgram& victim = is_primary ? scenario.GetPrimary("key") : scenario.GetBackup("key");
-      victim.storage->SetHealth(health);
+      SimProgram& faulty_node = is_primary ? scenario.GetPrimary("key") : scenario.GetBackup("key");
+      faulty_node.storage->SetHealth(health);
       // Together these are larger than the space that the log has allocated ahead.
       for (char byte = 'a'; byte <= 'z'; ++byte) {
         const Result result = scenario.Execute(0, {MakeSet("key", std::string(32 << 10, byte))},
                                                {.timeout = seconds(5)});
         EXPECT_EQ(result.outcome, Outcome::kCommitted);
       }
-      scenario.WaitForFailover(victim);
-      scenario.cluster().KillProgram(victim);
-      victim.storage->SetHealth(SimStorage::Health::kHealthy);
+      scenario.WaitForFailover(faulty_node);
+      scenario.cluster().KillProgram(faulty_node);
+      faulty_node.storage->SetHealth(SimStorage::Health::kHealthy);
       scenario.FinishAndCheck();
     }
   }
@@ -91,14 +94,14 @@ TEST(AvailabilityScenario, Row15HealthyPairsServeWithoutTheControlPlane) {
     }
     if (outage == Outage::kNoQuorum) cluster.config().SetAvailable(false);
     cluster.RunFor(seconds(2));
-    SimProgram& victim = scenario.GetPrimary(keys[0]);
-    cluster.KillProgram(victim);
+    SimProgram& faulty_node = scenario.GetPrimary(keys[0]);
+    cluster.KillProgram(faulty_node);
     for (int second = 0; second < 10; ++second) {
       scenario.Write(keys[1], std::to_string(second));
       cluster.RunFor(seconds(1));
     }
 
-    victim.is_retired = true;
+    faulty_node.is_retired = true;
     scenario.HealCluster();
     // One member of the configuration store has come back with an empty disk.
     cluster.config().options().empty_read_probability = 0.33;
@@ -106,11 +109,11 @@ TEST(AvailabilityScenario, Row15HealthyPairsServeWithoutTheControlPlane) {
     EXPECT_EQ(scenario.Read(keys[0]), "before");
     EXPECT_EQ(cluster.GetMap().cluster_id(), map_before.cluster_id());
     for (const NodeInfo& info : map_before.nodes()) {
-      if (info.node == victim.index) continue;
+      if (info.node == faulty_node.index) continue;
       EXPECT_EQ(cluster.GetMap().FindNode(info.node)->version, info.version)
           << "node " << info.node << " was evicted";
     }
-    victim.is_retired = false;
+    faulty_node.is_retired = false;
     scenario.FinishAndCheck();
   }
 }

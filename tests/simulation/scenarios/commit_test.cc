@@ -80,16 +80,16 @@ TEST(CommitScenario, Row01TradeIsAtomicWhenEachRoleFailsAtEachStep) {
         const auto& trade = scenario.StartCall(0, MakeTrade(keys));
         const std::string& key =
             keys[(RunUntilHomeIsChosen(scenario, keys) + role / 2) % keys.size()];
-        SimProgram& victim = is_client       ? scenario.GetClient(0)
-                             : role % 2 == 0 ? scenario.GetPrimary(key)
-                                             : scenario.GetBackup(key);
+        SimProgram& faulty_process = is_client       ? scenario.GetClient(0)
+                                     : role % 2 == 0 ? scenario.GetPrimary(key)
+                                                     : scenario.GetBackup(key);
         for (const MessageType type : steps[step]) {
           scenario.RunUntilFrame(type, FrameAction::kDeliver);
         }
         if (is_kill) {
-          scenario.cluster().KillProgram(victim);
+          scenario.cluster().KillProgram(faulty_process);
         } else {
-          victim.process->Pause();
+          faulty_process.process->Pause();
         }
         scenario.cluster().RunFor(kFailoverTimeout);
         EXPECT_EQ(scenario.CountLocks(), 0);

@@ -153,10 +153,12 @@ TEST(DiskScenario, Row07PowerLossKeepsEveryWriteInEachRestartOrder) {
         scenario.Write(kKey, "new");
         SimProgram& first =
             starts_primary_first ? scenario.GetPrimary(kKey) : scenario.GetBackup(kKey);
-        std::vector<SimProgram*> victims = {&scenario.GetPrimary(kKey), &scenario.GetBackup(kKey)};
+        std::vector<SimProgram*> faulty_processes = {&scenario.GetPrimary(kKey),
+                                                     &scenario.GetBackup(kKey)};
         if (cuts_whole_cluster) {
-          victims = cluster.nodes();
-          victims.insert(victims.end(), cluster.controllers().begin(), cluster.controllers().end());
+          faulty_processes = cluster.nodes();
+          faulty_processes.insert(faulty_processes.end(), cluster.controllers().begin(),
+                                  cluster.controllers().end());
         }
         // Both members are writing this batch to their logs, so the power loss can tear it.
         scenario.StartCall(0, {MakeSet("{key}large", std::string(8192, 'x'))});
@@ -165,7 +167,8 @@ TEST(DiskScenario, Row07PowerLossKeepsEveryWriteInEachRestartOrder) {
               return frame.type == MessageType::kBatch && frame.payload.size() > 8192;
             },
             FrameAction::kDeliver);
-        for (const SimProgram* victim : victims) cluster.CutPower(victim->host);
+        for (const SimProgram* faulty_process : faulty_processes)
+          cluster.CutPower(faulty_process->host);
         ASSERT_TRUE(!corrupts_first || first.storage->CorruptByte());
         for (const SimProgram* program : cluster.controllers()) cluster.RestorePower(program->host);
         cluster.RestorePower(first.host);
