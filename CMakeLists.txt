@@ -15,11 +15,14 @@ include(cmake/modules.cmake)
 
 if(PAIRKV_BUILD_TESTS)
   enable_testing()
+  find_package(GTest REQUIRED)
+  include(GoogleTest)
 endif()
 
 file(GLOB module_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt bench/CMakeLists.txt)
 if(PAIRKV_BUILD_TESTS)
-  file(GLOB test_lists CONFIGURE_DEPENDS tests/*/CMakeLists.txt tests/unit/*/CMakeLists.txt)
+  file(GLOB test_lists CONFIGURE_DEPENDS
+    examples/CMakeLists.txt tests/*/CMakeLists.txt tests/unit/*/CMakeLists.txt)
   list(APPEND module_lists ${test_lists})
 endif()
 foreach(module_list IN LISTS module_lists)

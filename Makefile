@@ -4,6 +4,9 @@ PRESET ?= release
 PREFIX ?= /usr/local
 DIST ?= dist
 export JOBS
+# Checkouts in different directories share their ccache entries.
+export CCACHE_BASEDIR = $(CURDIR)
+export CCACHE_NOHASHDIR = true
 
 .PHONY: build demo test lint format sdk install package bundle clean
 
@@ -15,7 +18,7 @@ build:
 demo: build
 	scripts/run-demo build/$(PRESET)/bin/pairkv
 
-# STAGES selects some of: lint release planted integration asan tsan fuzz.
+# STAGES selects some of: release planted lint asan fuzz tsan integration.
 test:
 	scripts/install-dependencies test
 	scripts/run-tests $(STAGES)

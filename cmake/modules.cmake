@@ -1,4 +1,4 @@
-# Dependencies, compiler options and the two functions that declare targets.
+# Dependencies, compiler options and the functions that declare targets.
 find_package(absl REQUIRED)
 find_package(fmt REQUIRED)
 find_package(spdlog REQUIRED)
@@ -33,12 +33,16 @@ function(pairkv_add_module name)
   target_link_libraries(pairkv_${name} PUBLIC pairkv_options ${ARGN})
 endfunction()
 
+# Registers each case of the executable <name>_test with CTest, as <name>.<suite>.<case>.
+function(pairkv_register_test name)
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_TIMEOUT 120)
+endfunction()
+
 # Declares the GoogleTest executable <name>_test from every .cc file in the current directory.
 # The remaining arguments are its dependencies.
 function(pairkv_add_test name)
-  find_package(GTest REQUIRED)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name}_test ${sources})
   target_link_libraries(${name}_test PRIVATE pairkv_options GTest::gmock GTest::gtest_main ${ARGN})
-  add_test(NAME ${name} COMMAND ${name}_test)
+  pairkv_register_test(${name})
 endfunction()

@@ -1,4 +1,3 @@
 # Needs a running cluster, so tests/integration/test_client.py runs it instead of CTest.
-find_package(GTest REQUIRED)
 add_executable(client_cluster_test client_cluster_test.cc)
 target_link_libraries(client_cluster_test PRIVATE pairkv_client pairkv_cluster GTest::gtest_main)

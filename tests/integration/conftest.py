@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import os
 import shutil
 
 import pytest
@@ -15,6 +16,15 @@ from harness import (
     run_in_background,
     wait_until,
 )
+
+
+@pytest.hookimpl(hookwrapper=True, tryfirst=True)
+def pytest_runtest_makereport():
+    """Fails a skipped test if CI is set, so that a missing tool cannot disable a check."""
+    report = (yield).get_result()
+    if report.skipped and os.environ.get("CI") and not hasattr(report, "wasxfail"):
+        report.outcome = "failed"
+        report.longrepr = f"no test may be skipped when CI is set: {report.longrepr}"
 
 
 @contextlib.contextmanager

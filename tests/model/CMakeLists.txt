@@ -5,6 +5,8 @@ endif()
 
 set(model_directory ${PROJECT_SOURCE_DIR}/model)
 add_test(NAME model COMMAND ${model_directory}/check)
+# The longest test starts first.
+set_tests_properties(model PROPERTIES COST 100)
 
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${model_directory}/commit.pml)
 file(READ ${model_directory}/commit.pml model_text)
