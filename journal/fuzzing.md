@@ -44,7 +44,9 @@ plain parsers within 10 s each, and has the sanitizers.
 
 None is reachable with the application password. After the fixes, 40,000 random inputs each for
 `peer_channel`, `bulk_channel`, `control_channel` and `control_agent` passed, as did 15,000 each for
-`client_channel`, `admin_channel`, `client_library` and `resp_server`.
+`client_channel`, `admin_channel`, `client_library` and `resp_server`. A final 90 s of libFuzzer on
+each of the 19 targets found nothing: 4,600 to 8,700 inputs for one with a cluster, and 72,000 to 1.5
+million for the others. The short run of `make test` takes 82 s on four cores.
 
 ## Limits
 
