@@ -36,4 +36,8 @@ validations the client sends the whole read to the bucket of the hottest key (wi
 changed). The home reads its own keys last and never locks them across a round trip, so only the
 cold keys are locked, briefly. That request is retried on conflicts and needs no resolve.
 
+With shared locks, and with reads that wait for a writer's lock, 16 connections sent `MGET` of 16
+out of 32 keys while 8 or 64 others sent two-key `MSET`s to them. None of 6,288 reads failed, and the
+slowest took 67 ms (4 nodes, load average 50).
+
 `Client::Update` reads its keys separately in one round, since its commit validates them.

@@ -44,7 +44,7 @@ each: 13,864 and 15,763/s with a limit of 64; 49,912 and 49,923 with 256; 83,164
 - **A failure splits the group.** A merged call is a single attempt that applies wholly or not at
   all. After an error the failing command runs alone; after a conflict the group size is halved,
   and it grows by a quarter per success. 1,798 splits occurred in the whole "merged runs" column.
-- **Reads join writes only within one bucket, or on keys that the group already writes.** Otherwise
+- **A key that the group only reads is never locked.** Otherwise
   `GET a; SET b` would lock `a`, and another client's write of `a` could return false although no
   two writes overlap. For the same reason a merged read never uses the client's locking fallback.
 - **`GETV` and `WATCH` never join writes.** In `SET k 1; GETV k; SET k 2` both writes would get one
@@ -55,12 +55,14 @@ each: 13,864 and 15,763/s with a limit of 64; 49,912 and 49,923 with 256; 83,164
 The costs: if a merged write ends `-UNKNOWN`, every write in it does, and a merged write holds its
 locks for a round trip, as `MSET` does.
 
-## The remaining gap: mixed pipelines
+## Mixed pipelines
 
 With reads and writes alternating at random, runs average two commands and merging gains nothing.
 I considered reading before and after one merged write instead of locking. If the two reads differ,
 the writes have applied and the value at their commit point is unknown, so no correct reply exists.
-The 45x gain therefore needs either weaker ordering or read locks, and both are opt-in.
+I concluded that the 45x gain needs weaker ordering or read locks. That was wrong: the server can
+validate the reads before it commits. See [unlocked-reads.md](unlocked-reads.md); the figures on
+this page are from before that change.
 
 ## Replying within 3 s
 

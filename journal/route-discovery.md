@@ -36,6 +36,35 @@ connection failed, its pair has been silent for 50 ms, or it did not vote in the
 Connections open on first use. `connect_eagerly` saves two round trips on the first request to each
 node, and costs each node a socket for each client. Clients on one event loop may share one map.
 
+A client whose polls bring no news for 200 ms sends `StallReport` to the bucket's backup. See
+[bugs-simulator.md](bugs-simulator.md).
+
+## The cost of an update
+
+With 1,000 clients, commits on healthy pairs stopped during a failover. The first guess was the size
+of the delta. The counters showed more: one pause caused 23,000 to 32,000 long polls. Each batch of
+activations is a new map version and ended every poll, and a client that saw a new version assumed
+that it had no poll open and started another. Each reply was built and encoded separately.
+
+- A poll ends only for a new epoch or node record. An activation changes no destination, since
+  requests wait at the inactive primary.
+- A client tracks which of its polls are open, instead of inferring that from the version.
+- A node encodes each delta once. Routes share their placement, which makes the full map 98 KB
+  instead of 392 KB. A client does not unpack a delta that it has.
+- A node sends at most 256 KiB of map replies in one loop iteration.
+
+The changes were measured only together: 6 nodes, 50,000 accounts, 5,000 ops/s for 3 s, 1,000
+clients on 4 threads and one paused node, in alternating runs at a load average of 21 to 25. The
+clients of a thread share a map, so they send fewer pulls than 1,000 processes would.
+
+| | Before | After |
+| --- | --- | --- |
+| Outage, ms | 763; 701 | 289; 245 |
+| Late trades | 625; 563 | 131; 94 |
+| Long polls | 23,471; 31,920 | 2,237; 1,952 |
+| 4,000 open connections fetch the full map from one node: its CPU time, ms | 5,380 | 270 |
+| The slowest `PING` of that node meanwhile, ms | 4,241 | 6 |
+
 ## Flow control
 
 The first design had one window for each node. A paused *backup* defeats it: requests for its
@@ -63,12 +92,9 @@ committed within 100 ms. The offered load was 3 to 9 times the closed-loop rate.
 
 With the default, throughput does not collapse, but every call waits in a queue. With 10 ms some
 calls are fast, yet 98% of trades or more are still late or refused: a versioned trade needs several
-calls, and each can be refused. The default stays 250 ms, because a low value also refuses bulk
-loads and shrinks the window on a slow disk. The goal of 80% of peak goodput within 100 ms is not
-shown. The next step is to admit a trade's later calls ahead of new operations.
-
-In one run with the default, 2 s at 400,000 ops/s followed by 10,000 ops/s, every operation was
-back under 100 ms 0.8 s after the overload ended.
+calls, and each can be refused. A low value also refuses bulk
+loads and shrinks the window on a slow disk. Admission is now decided for the whole client, as
+[overload.md](overload.md) describes, and this queue limit remains at 1 s for a single slow pair.
 
 ## Timers
 
@@ -78,4 +104,4 @@ fires, once per timeout. Another looks at the oldest request every 10 ms while a
 Against fake nodes that answer at once (8 nodes, 2,048 calls in flight, one client thread, mimalloc,
 a busy shared machine), three runs took 0.8 to 1.4 us of client CPU for a read and 2.2 to 4.1 us for
 a three-key write, including the caller's own work. The largest item, 16% of the profile, is the
-first access to a route in the 1 MB map. A compact route table would shrink that; it was not built.
+first access to a route in the 1 MB map. See [client-cpu.md](client-cpu.md).

@@ -12,6 +12,11 @@ constexpr size_t kMinArrivalsPerInterval = 16;
 // A client with few calls looks further back for growth, up to kSustainedDuration.
 constexpr size_t kMinGrowthIntervalCount = 6;
 constexpr size_t kMinGrowthArrivalCount = 1000;
+constexpr size_t kRateIntervalCount = 12;
+constexpr double kMaxNormalRateFactor = 1.5;
+constexpr Duration kNormalRateLifetime = std::chrono::seconds(10);
+// Timeouts and full queues keep latency from rising much further.
+constexpr Duration kSaturatedLatency = std::chrono::milliseconds(500);
 constexpr size_t kSlotIntervalCount = 4;
 // Keeps a few calls that waited for a failover or a hot key from dominating the mean.
 constexpr Duration kMaxLatencySample = std::chrono::milliseconds(250);
@@ -73,10 +78,14 @@ void AdmissionWindow::EndIntervalIfDue(Time now, size_t pending_count, bool has_
     is_limiting_ = false;
     if (ended.answer_count > 0) {
       base_latency_ = std::min(ended.GetMeanLatency(), base_latency_ + kMaxBaseLatencyIncrease);
+      if (ended.GetMeanLatency() <= kOverloadLatency) {
+        normal_rate_ = GetArrivalRate(now);
+        normal_rate_expiry_time_ = now + kNormalRateLifetime;
+      }
     }
   } else if (is_limiting_) {
     Resize(now, has_deferred_calls);
-  } else if (HasOverloadStarted(pending_count)) {
+  } else if (!IsNormalLoad(now) && HasOverloadStarted(pending_count)) {
     StartLimiting(now);
   }
   ++interval_index_;
@@ -109,6 +118,19 @@ bool AdmissionWindow::IsBacklogGrowing(Time now, size_t pending_count) {
   return SumIntervals(0, count).HasGrown(pending_count);
 }
 
+double AdmissionWindow::GetArrivalRate(Time now) {
+  return static_cast<double>(SumIntervals(0, kRateIntervalCount).arrival_count) /
+         std::chrono::duration<double>(now - GetInterval(kRateIntervalCount - 1).start_time)
+             .count();
+}
+
+// A load that was just served well has only met a failover or a slow phase. Without a limit the
+// batches grow and the cluster catches up; with one, the backlog could sustain itself.
+bool AdmissionWindow::IsNormalLoad(Time now) {
+  return now < normal_rate_expiry_time_ &&
+         GetArrivalRate(now) <= kMaxNormalRateFactor * normal_rate_;
+}
+
 // Requiring growth in two consecutive periods excludes a burst. Requiring rising latency excludes
 // a backlog that has only moved here from the other clients of a closed loop.
 bool AdmissionWindow::HasOverloadStarted(size_t pending_count) {
@@ -123,7 +145,8 @@ bool AdmissionWindow::HasOverloadStarted(size_t pending_count) {
     const Interval older = SumIntervals(count, count);
     if (older.answer_count > 0 && newer.HasGrown(pending_count) && older.HasGrown(pending_count) &&
         newer.unclipped_latency_sum / newer.answer_count >
-            older.unclipped_latency_sum / older.answer_count * 9 / 8) {
+            std::min<Duration>(older.unclipped_latency_sum / older.answer_count * 9 / 8,
+                               kSaturatedLatency)) {
       return true;
     }
   }

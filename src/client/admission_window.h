@@ -55,6 +55,9 @@ class AdmissionWindow {
   void EndIntervalIfDue(Time now, size_t pending_count, bool has_deferred_calls);
   Interval SumIntervals(size_t first_age, size_t count);
   bool IsBacklogGrowing(Time now, size_t pending_count);
+  // In calls per second.
+  double GetArrivalRate(Time now);
+  bool IsNormalLoad(Time now);
   bool HasOverloadStarted(size_t pending_count);
   void StartLimiting(Time now);
   void Resize(Time now, bool has_deferred_calls);
@@ -64,6 +67,8 @@ class AdmissionWindow {
   Time min_interval_end_{};
   size_t used_slot_count_ = 0;
   Duration base_latency_{};  // The estimated mean latency without queueing.
+  double normal_rate_ = 0;   // The last arrival rate that was served promptly.
+  Time normal_rate_expiry_time_{};
 
   // The rest is valid while `is_limiting_`.
   bool is_limiting_ = false;

@@ -184,6 +184,15 @@ TEST_F(OverloadTest, NeverRefusesDuringFailoverThatHalvesCapacity) {
   EXPECT_EQ(RunOpenLoop(3s, kLoad).failed_count, 0);
 }
 
+TEST_F(OverloadTest, LimitsNormalLoadOnlyAfterLastingLossOfCapacity) {
+  constexpr size_t kLoad = kRequestsPerStep * 7 / 10;
+  RunOpenLoop(1s, kLoad);
+  capacity_ = kRequestsPerStep / 2;
+  EXPECT_EQ(RunOpenLoop(3s, kLoad).failed_count, 0);
+  RunOpenLoop(13s, kLoad);
+  EXPECT_GT(RunOpenLoop(3s, kLoad).prompt_count, 3000 * capacity_ * 8 / 10);
+}
+
 TEST_F(OverloadTest, NeverRefusesWhenDiskBecomesSlow) {
   RunOpenLoop(1s, kRequestsPerStep / 2);
   reply_delay_ = 120ms;

@@ -1,0 +1,66 @@
+# Admission control
+
+## Problem
+
+At three times the capacity, goodput (operations finished within 100 ms) was zero: a queue limit of
+250 ms made every call wait 250 ms. A limit of 10 ms refused nearly every trade, since a trade is
+three to five calls, and refused bulk loads too. Any remedy must leave alone closed loops, slow
+disks and failovers, because a refused trade is a late one.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Nodes refuse | Not built. With many clients a refusal costs a node the same system calls as a read |
+| A smaller window for each pair | Not built. At 200 nodes a client sends each pair about one request a second |
+| CoDel: refuse once a queue has stood for a while | Not built. A closed loop also has a standing queue, and repeats each refused call at once |
+| A window for the whole client, oldest first | `--overload oldest-first`: the wait only moves into the client |
+| No limit | `--overload unlimited`: the highest throughput, through larger batches, and no goodput |
+| **A window for the whole client, newest first, only while the backlog grows** | Chosen |
+
+A closed loop's backlog is constant, however slow it is, so growth is the signal. Calls are only
+deferred for the first 1.5 s. A trade is admitted once: its reads start together because they are
+made in one loop iteration, and a transaction with a version check is never deferred.
+
+## Measurements
+
+Three nodes whose event loops share one core, 300,000 accounts, the main job's mix, and 10,000 ops/s
+before and after the overload. The machine's load average was 40 to 60, and the capacity of that
+core varied by 40% between runs, so a ratio to the peak is rough. Figures are thousands a second,
+from 1.5 s after the onset.
+
+| Clients | Offered | Policy | Goodput | Trades on time | Recovery | Peak goodput, a few seconds earlier |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8 | 120 | Newest first | 47 | 8.8 | Under 0.5 s | 38 |
+| 8 | 120 | Oldest first | 0 | 0 | 1 s | 38 |
+| 8 | 120 | Unlimited (67 committed) | 0 | 0 | Over 2 s | 38 |
+| 8 | 160 | Newest first | 32 | 5.7 | 1 s | 42 |
+| 200 | 75 | Newest first | 27 | 4.9 | Under 0.5 s | About 20 |
+
+Trades keep 18 to 19% of the goodput, against 20% of the offered load. Goodput is low for the first
+1 to 2 s, while the backlog from before the detection drains. `tests/unit/client/overload_test.cc`
+checks the same cases without noise, against a queue with a fixed rate: goodput is above 90% of the
+capacity for one client, and above 80% for 60.
+
+## What failed
+
+- **Treating latency that one decrease did not remove as the base latency.** Trades on popular keys
+  queue for longer than one decrease takes, so the limit rose with them, from 40 to 190 ms in 3 s.
+  Only latency that remains at the smallest window counts now.
+- **Accepting that latency after one interval.** Of 200 clients, the first to reach its smallest
+  window measured the others' queue, and raised the next one's. No trade was on time after 3 s. It
+  now takes 8 consecutive intervals.
+- **A growth test over 6 intervals.** A client with 200 calls a second missed an overload of 15%.
+  Small clients now look back up to 1.5 s.
+- **Limiting after a failover near saturation.** With 6 nodes at 75,000 ops/s, a kill and a pause,
+  one run in two refused 11% of the operations, while the runs without a limit refused none. Short
+  queues mean small batches, so the limited cluster stayed below the offered load and the backlog
+  sustained itself. A load below 1.5 times one that was served promptly in the last 10 s is now
+  exempt. The price is that a real loss of capacity, or a slow ramp, is handled 10 s late.
+
+## Limits
+
+A closed loop whose callers change client after each operation is an open loop to each client. In
+the model (60 clients, 200 ms of queueing) 4.5% of its calls were refused. That is not fixed; the
+benchmark's closed loop did this, and now keeps each caller on one client. A caller that sends only
+version-checked transactions, without reads, is never limited.
