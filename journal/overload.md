@@ -35,9 +35,11 @@ from 1.5 s after the onset.
 | 8 | 120 | Oldest first | 0 | 0 | 1 s | 38 |
 | 8 | 120 | Unlimited (67 committed) | 0 | 0 | Over 2 s | 38 |
 | 8 | 160 | Newest first | 32 | 5.7 | 1 s | 42 |
+| 8 | 140 | Newest first, final code | 38 | 6.6 | 1 s | 50 |
 | 200 | 75 | Newest first | 27 | 4.9 | Under 0.5 s | About 20 |
 
-Trades keep 18 to 19% of the goodput, against 20% of the offered load. Goodput is low for the first
+With 8 clients that is 76%, 76% and 124% of the peak, so the goal of 80% is not reliably met on real
+processes. Trades keep 17 to 19% of the goodput, against 20% of the offered load. Goodput is low for the first
 1 to 2 s, while the backlog from before the detection drains. `tests/unit/client/overload_test.cc`
 checks the same cases without noise, against a queue with a fixed rate: goodput is above 90% of the
 capacity for one client, and above 80% for 60.
@@ -53,10 +55,10 @@ capacity for one client, and above 80% for 60.
 - **A growth test over 6 intervals.** A client with 200 calls a second missed an overload of 15%.
   Small clients now look back up to 1.5 s.
 - **Limiting after a failover near saturation.** With 6 nodes at 75,000 ops/s, a kill and a pause,
-  one run in two refused 11% of the operations, while the runs without a limit refused none. Short
+  two runs of three refused 2% and 11% of the operations, while the runs without a limit refused none. Short
   queues mean small batches, so the limited cluster stayed below the offered load and the backlog
   sustained itself. A load below 1.5 times one that was served promptly in the last 10 s is now
-  exempt. The price is that a real loss of capacity, or a slow ramp, is handled 10 s late.
+  exempt, and three more runs (75,000 to 100,000 ops/s) refused nothing. The price is that a real loss of capacity, or a slow ramp, is handled 10 s late.
 
 ## Limits
 
