@@ -3,7 +3,7 @@
 
 A line has thousands of operations per second (all, and within 100 ms), thousands per server
 CPU-second, server+client cores, the p50/p99/maximum latency of reads and of trades in ms, the
-share of late trades, and each fault's outage in ms.
+share of late trades, and each fault's outage/worst trade in ms.
 """
 
 import argparse
@@ -59,7 +59,8 @@ def format_run(run: Report) -> str:
         f"t {format_latency(run['latency']['trades'])}",
         f"late {run['late_trade_ratio']:.2%}",
     ]
-    fields += [f"{fault['kind']} {fault['outage_ms']:.0f}" for fault in run["faults"]]
+    for fault in run["faults"]:
+        fields.append(f"{fault['kind']} {fault['outage_ms']:.0f}/{fault['max_latency_ms']:.0f}")
     return " ".join(fields)
 
 
@@ -96,10 +97,10 @@ def format_failovers(status: Report) -> str:
 
 
 def format_timeline(run: Report) -> str:
-    """Lists the thousands committed, and the worst latency in ms, for each bin."""
-    timeline = run["timeline"]
-    bins = zip(timeline["committed_count"], timeline["max_latency_ms"], strict=True)
-    return " ".join(f"{count / 1000:.0f}/{latency_ms:.0f}" for count, latency_ms in bins)
+    """Lists, for each bin, hundreds committed/worst latency in ms/late trades."""
+    columns = ["committed_count", "max_latency_ms", "late_trade_count"]
+    bins = zip(*(run["timeline"][column] for column in columns), strict=True)
+    return " ".join(f"{count / 100:.0f}/{latency:.0f}/{late}" for count, latency, late in bins)
 
 
 def measure_run(target: Target, arguments: list[str], details: list[str]) -> str:
