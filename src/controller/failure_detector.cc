@@ -30,6 +30,12 @@ constexpr Duration kMinDownDuration = 200ms;
 constexpr Duration kStableDelay = 500ms;  // Doubles with each eviction that soon follows a return.
 constexpr Duration kFlapWindow = 10s;
 constexpr uint32_t kMaxFlapExponent = 3;
+// A node that answers this soon after its eviction is slow rather than down. If that repeats within
+// the window, it gets no buckets during a quarantine. See journal/scaling-slow-machines.md.
+constexpr Duration kMaxBriefEviction = 1s;
+constexpr Duration kBriefEvictionWindow = 5min;
+constexpr Duration kQuarantineDuration = 2min;
+constexpr int64_t kNodesPerQuarantine = 16;  // Bounds the extra load on the other nodes.
 constexpr size_t kPollSampleSize = 24;
 
 }  // namespace
@@ -285,6 +291,19 @@ bool FailureDetector::ConfirmClusterHealth() {
   return true;
 }
 
+void FailureDetector::RecordBriefEviction(NodeHealth& health) {
+  const Time now = runtime_.GetTime();
+  const std::optional<Time> previous_time = std::exchange(health.brief_eviction_time, now);
+  if (!previous_time || now - *previous_time > kBriefEvictionWindow) return;
+  const auto is_quarantined = [now](const auto& entry) {
+    return now < entry.second.quarantine_end_time;
+  };
+  const auto quarantined_count = std::count_if(nodes_.begin(), nodes_.end(), is_quarantined);
+  if (quarantined_count >= std::ssize(nodes_) / kNodesPerQuarantine) return;
+  runtime_.counters().Increment("controller_quarantines");
+  health.quarantine_end_time = now + kQuarantineDuration;
+}
+
 void FailureDetector::SetDownReason(NodeHealth& health, std::string_view reason) {
   const Time now = runtime_.GetTime();
   if (reason.empty()) {
@@ -292,6 +311,7 @@ void FailureDetector::SetDownReason(NodeHealth& health, std::string_view reason)
         now +
         kStableDelay * (1U << std::min(health.recent_eviction_count, kMaxFlapExponent + 1)) / 2;
     health.last_suspect_time.reset();
+    if (now - health.state_time <= kMaxBriefEviction) RecordBriefEviction(health);
   } else {
     if (now - health.state_time > kFlapWindow) health.recent_eviction_count = 0;
     ++health.recent_eviction_count;
@@ -368,7 +388,8 @@ void FailureDetector::DescribeHealth(ClusterView& view) const {
     NodeView& info = view.nodes[node];
     info.is_responsive = IsResponsive(health);
     info.is_stable = info.is_usable && info.is_responsive && info.cut_link_count == 0 &&
-                     !is_suspended_ && runtime_.GetTime() >= health.stable_time;
+                     !is_suspended_ &&
+                     runtime_.GetTime() >= std::max(health.stable_time, health.quarantine_end_time);
   }
 }
 

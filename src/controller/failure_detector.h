@@ -52,6 +52,8 @@ class FailureDetector {
     Time state_time{};   // When it last went up or down.
     Time stable_time{};  // When it may take part in planned moves.
     uint32_t recent_eviction_count = 0;
+    std::optional<Time> brief_eviction_time;  // The end of the last one.
+    Time quarantine_end_time{};
     bool is_connected = false;
     bool was_disconnected = false;
     Time last_heard_time{};
@@ -93,6 +95,7 @@ class FailureDetector {
   std::string_view Diagnose(const NodeHealth& health) const;
   bool ConfirmClusterHealth();
   void StartPoll();
+  void RecordBriefEviction(NodeHealth& health);
   void SetDownReason(NodeHealth& health, std::string_view reason);
   void UpdateCutLinks();
   bool MarkLinkCut(Link link);  // Returns false if it was marked already.

@@ -39,6 +39,30 @@ TEST(FailureDetectionTest, PausedNodeIsEvictedAndReturnsWithSameIncarnation) {
   EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 1);
 }
 
+TEST(FailureDetectionTest, RepeatedlyStallingNodeIsQuarantinedUnlessTooManyAre) {
+  ModelCluster cluster({.node_count = 20, .bucket_count = 256});
+  const auto stall_node = [&](NodeId node) {
+    cluster.nodes[node]->process.Pause();
+    cluster.RunUntilEvacuated(node);
+    cluster.nodes[node]->process.Resume();
+    cluster.simulation.RunFor(15s);
+  };
+  const auto count_copies = [&](NodeId node) {
+    const NodeSummary summary = cluster.GetStatus().nodes[node];
+    return summary.primary_count + summary.backup_count;
+  };
+  stall_node(2);
+  EXPECT_GT(count_copies(2), 0);
+  stall_node(2);
+  EXPECT_EQ(count_copies(2), 0);
+
+  stall_node(3);
+  stall_node(3);
+  EXPECT_GT(count_copies(3), 0);
+  cluster.simulation.RunFor(90s);
+  EXPECT_GT(count_copies(2), 0);
+}
+
 TEST(FailureDetectionTest, IdleClusterEvictsPausedNodeOnHeartbeatTimeout) {
   ModelCluster cluster({.is_idle = true});
   cluster.nodes[2]->process.Pause();

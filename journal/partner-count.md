@@ -1,0 +1,31 @@
+# Partner count
+
+## Problem
+
+A failed node's partners copy its 355 MB, so more partners should shorten a failover. Fewer partners
+should batch better, and fewer pairs of nodes can fail together.
+
+## Measurements
+
+Four-core virtual machines, 200,000 accounts and 1,500 ops/s per node. One run each, with one to
+three faults. Times are from the fault, or for "all serve" from the controller's verdict.
+
+| Nodes | Partners | Median bucket serves (kill) | All serve | Batches per request | TCP segments sent per node and second |
+| --- | --- | --- | --- | --- | --- |
+| 40 | 16 | not traced | 500-603 ms | 1.17 | 46,800-48,200 |
+| 40 | 39 | not traced | 533-726 ms | 1.20 | 48,600 |
+| 100 | 16 | 411 ms | 723-726 ms | 0.85 | 40,900 |
+| 100 | 99 | 258 ms | 508-719 ms | 0.93 | 44,000 |
+
+The 100-node runs had unconfirmed trade reads, which need no batch. Four partners were not run:
+each would copy 89 MB, which takes about 2 s at the measured 45 MB/s per source.
+
+I expected the copy time to fall in proportion, to about 100 ms with 99 partners. The median bucket
+did serve 150 ms sooner, but the last one did not. With every node involved, every failover includes
+the slowest machine of the cluster, on which one 2 MB image took 420-570 ms. The batching argument
+for few partners is also weak at this rate: a link carries a batch every 5 ms either way.
+
+## Choice
+
+16 stays the default. All partners would cut the median outage by a third, for 8% more packets. But
+then any two nodes that fail together stop a bucket, instead of 8% of the pairs among 200 nodes.
