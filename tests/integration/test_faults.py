@@ -137,8 +137,8 @@ def test_trade_prepared_on_three_buckets_survives_a_primary_fault(start_cluster,
         reply_code = connection.read_reply_code() if role == "participant" else ReplyCode.UNKNOWN
 
     # The locks are released without the faulty node, and without any traffic on the keys.
-    survivors = [node["id"] for node in cluster.nodes if node["id"] != faulty_node]
-    wait_until(lambda: not any(count_prepared(cluster, node_id) for node_id in survivors))
+    healthy_nodes = [node["id"] for node in cluster.nodes if node["id"] != faulty_node]
+    wait_until(lambda: not any(count_prepared(cluster, node_id) for node_id in healthy_nodes))
     balances = wait_until(lambda: read_integers(client, keys))
     allowed_balances = {ReplyCode.OK: [amounts], ReplyCode.UNKNOWN: [amounts, [0] * 4]}
     assert balances in allowed_balances.get(reply_code, [[0] * 4])

@@ -66,7 +66,7 @@ TEST(ReadScenario, Row03DelayedConfirmationConfirmsNoLaterRead) {
                frame.receiver == primary.name;
       },
       FrameAction::kHold);
-  // Frozen, the primary cannot give up on the confirmation.
+  // While paused, the primary cannot time out the confirmation.
   primary.process->Pause(/*freeze_clock=*/true);
   scenario.WaitForFailover(primary);
   scenario.Write(kKey, "new");

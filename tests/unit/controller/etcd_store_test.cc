@@ -27,8 +27,8 @@ class EtcdStoreTest : public LoopFixture {
 
   // Starts etcd, and waits until a store with `options_` can read from it.
   void StartEtcd(const std::string& scheme = "http://", std::vector<std::string> arguments = {}) {
-    const std::string client_url = scheme + "127.0.0.1:" + FindFreePort();
-    const std::string peer_url = "http://127.0.0.1:" + FindFreePort();
+    const std::string client_url = scheme + "127.0.0.1:" + ReservePort();
+    const std::string peer_url = "http://127.0.0.1:" + ReservePort();
     arguments.insert(
         arguments.begin(),
         {"etcd", "--data-dir=" + directory_ + "/etcd", "--listen-client-urls=" + client_url,
@@ -97,7 +97,7 @@ TEST_F(EtcdStoreTest, ReadsManyLargestSwapsAcrossCompactions) {
 
 TEST_F(EtcdStoreTest, SkipsDeadEndpointAndTimesOutOnPausedOne) {
   ASSERT_NO_FATAL_FAILURE(StartEtcd());
-  options_.endpoints.insert(options_.endpoints.begin(), "127.0.0.1:" + FindFreePort());
+  options_.endpoints.insert(options_.endpoints.begin(), "127.0.0.1:" + ReservePort());
   OpenStore();
   EXPECT_TRUE(Swap({"head", "", {{"head", "1"}}}).value());
   options_.request_timeout = std::chrono::milliseconds(200);

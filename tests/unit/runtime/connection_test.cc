@@ -30,7 +30,7 @@ class ConnectionTest : public LoopFixture, public testing::WithParamInterface<st
     server_.received.clear();
   }
 
-  const std::string port_ = FindFreePort();
+  const std::string port_ = ReservePort();
   std::unique_ptr<Listener> listener_;
   RecordingPeer client_;
   RecordingPeer server_;

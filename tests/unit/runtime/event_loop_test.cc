@@ -6,7 +6,6 @@
 #include <thread>
 
 #include "runtime/poll_moderator.h"
-#include "runtime/resolver.h"
 #include "runtime/timer_queue.h"
 #include "tests/unit/runtime/loop_fixture.h"
 
@@ -75,7 +74,7 @@ TEST_F(EventLoopTest, PostsFromAnotherThreadRunInOrderAndASignalStops) {
 }
 
 TEST_F(EventLoopTest, InputThatArrivedDuringAPausePrecedesTheTimeout) {
-  const std::string port = FindFreePort();
+  const std::string port = ReservePort();
   RecordingPeer client;
   RecordingPeer server;
   const auto listener = loop_->Listen(
@@ -96,7 +95,7 @@ TEST_F(EventLoopTest, InputThatArrivedDuringAPausePrecedesTheTimeout) {
 
 TEST_F(EventLoopTest, AcceptResumesAfterDescriptorsWereExhausted) {
   loop_ = EventLoop::Create({.use_in_process_connections = false}).value();
-  const std::string address = "127.0.0.1:" + FindFreePort();
+  const std::string address = "127.0.0.1:" + ReservePort();
   RecordingPeer client;
   RecordingPeer server;
   const auto listener =
@@ -116,10 +115,8 @@ TEST_F(EventLoopTest, AcceptResumesAfterDescriptorsWereExhausted) {
 }
 
 TEST_F(EventLoopTest, AnUnansweredConnectTimesOut) {
-  const std::string address = "127.0.0.1:" + FindFreePort();
-  const Endpoint endpoint = ResolveAddress(address, /*allow_lookup=*/false)->front();
-  const FileDescriptor listener(socket(AF_INET, SOCK_STREAM, 0));
-  ASSERT_EQ(bind(listener.get(), endpoint.address(), endpoint.length), 0);
+  const std::string address = "127.0.0.1:" + ReservePort();
+  const FileDescriptor& listener = reserved_ports_.back();
   ASSERT_EQ(listen(listener.get(), 0), 0);
   // Once the backlog is full, the kernel drops further connection requests.
   std::array<RecordingPeer, 4> peers;
@@ -135,10 +132,8 @@ TEST_F(EventLoopTest, AnUnansweredConnectTimesOut) {
 TEST_F(EventLoopTest, OutgoingConnectionsUseTheSourceHost) {
   EXPECT_TRUE(absl::IsInvalidArgument(EventLoop::Create({.source_host = "name"}).status()));
   loop_ = EventLoop::Create({.source_host = "127.0.0.9"}).value();
-  const std::string address = "127.0.0.1:" + FindFreePort();
-  const Endpoint endpoint = ResolveAddress(address, /*allow_lookup=*/false)->front();
-  const FileDescriptor listener(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0));
-  ASSERT_EQ(bind(listener.get(), endpoint.address(), endpoint.length), 0);
+  const std::string address = "127.0.0.1:" + ReservePort();
+  const FileDescriptor& listener = reserved_ports_.back();
   ASSERT_EQ(listen(listener.get(), 1), 0);
   RecordingPeer client;
   client.Attach(loop_->Connect(address));

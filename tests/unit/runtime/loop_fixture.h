@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <functional>
 #include <optional>
+#include <vector>
 
 #include "runtime/event_loop.h"
 #include "runtime/file_descriptor.h"
@@ -44,11 +45,16 @@ class LoopFixture : public testing::Test {
   LoopFixture() { PAIRKV_CHECK(mkdtemp(directory_.data()) != nullptr, "errno={}", errno); }
   ~LoopFixture() override { std::filesystem::remove_all(directory_); }
 
-  static std::string FindFreePort() {
-    const FileDescriptor probe(socket(AF_INET, SOCK_STREAM, 0));
+  // The port stays bound without listening, so the kernel gives it to no concurrent test. It
+  // refuses connections until a listener with SO_REUSEADDR binds it too.
+  std::string ReservePort() {
+    const FileDescriptor& probe = reserved_ports_.emplace_back(
+        socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
     sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
     socklen_t length = sizeof(address);
     EXPECT_EQ(bind(probe.get(), reinterpret_cast<sockaddr*>(&address), length), 0);
+    const int is_enabled = 1;
+    setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
     getsockname(probe.get(), reinterpret_cast<sockaddr*>(&address), &length);
     return std::to_string(ntohs(address.sin_port));
   }
@@ -64,6 +70,7 @@ class LoopFixture : public testing::Test {
     return condition();
   }
 
+  std::vector<FileDescriptor> reserved_ports_;
   std::string directory_ = testing::TempDir() + "pairkv-runtime-XXXXXX";
   std::unique_ptr<EventLoop> loop_ = EventLoop::Create().value();
 };

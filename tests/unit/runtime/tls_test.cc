@@ -13,7 +13,7 @@ class TlsTest : public LoopFixture {
   // Returns the errors of the client and of the server, which must not receive the request.
   std::string GetFailure(const TlsOptions& options, const std::string& host) {
     loop_ = EventLoop::Create({.tls = options, .use_in_process_connections = false}).value();
-    const std::string port = FindFreePort();
+    const std::string port = ReservePort();
     RecordingPeer client;
     RecordingPeer server;
     const auto listener = loop_->Listen(
