@@ -73,3 +73,14 @@ No run has shown a wrong answer. These passed, on commit 15254de, which has both
 
 Four longer runs passed on earlier builds, with 940 faults and 2.4 million calls in 26 minutes
 together, one of them under AddressSanitizer. Three of them left out `partition-link`.
+
+The integration tests first ran with `--max-outage 5` and without `partition-controller`. To see
+whether that hid a defect, these ran with the default bound of 2 s, on 4 nodes with 16 sessions and
+`--max-fault-duration 3`. None had a violation, so the tests now use the default and that fault too.
+
+| Faults | Count |
+| --- | --- |
+| The tests' own schedules with `partition-controller` added, seeds 1 to 3 | 36 |
+| `partition-controller` only, seed 4 | 64 |
+| Every kind, with all processes pinned to 2 cores, seed 1 | 36 |
+| Every kind, seed 6 | 49 |

@@ -48,6 +48,9 @@ None is reachable with the application password. After the fixes, 40,000 random 
 each of the 19 targets found nothing: 4,600 to 8,700 inputs for one with a cluster, and 72,000 to 1.5
 million for the others. The short run of `make test` takes 82 s on four cores.
 
+The short run later found undefined behavior in eight targets' seeds: `PrefetchBytes` added an offset
+to a null pointer. GCC's UBSan, which the `asan` preset uses, had not reported it; clang's did.
+
 ## Limits
 
 - The runs were minutes long. The cluster targets have seen thousands of inputs under libFuzzer, not
