@@ -58,3 +58,18 @@ scenarios passed on that same code: the random seeds found what the scripts did 
   always sort, which slows every snapshot and every copy for no gain in production.
 - Fix: `KeyTable::sorts_images`, which only the simulator sets. Test:
   `SeedsReplayExactlyInOneProcessAndInAnother`.
+
+## A write still conflicted with its own aborted attempt (2 seeds of 40,000)
+
+- Symptom: `false_conflict` again, in seeds 125211 and 135005 of d6a69ee.
+- Cause: the first fix assumed that a read of the key outlasts the lock. In one seed the read went
+  to the participant's new primary, while the home still sent prepares to the replaced one. In the
+  other the lock was shared, which reads no longer wait for.
+- Fix: the assumption is gone. A conflict names the home and epoch of the lock's owner, and the
+  client retries when that can be one of its own attempts.
+
+## The first placement waited for a node that never registered (1 seed of 40,000)
+
+- Symptom: seed 131196 of d6a69ee never served. A node was lost before its first registration, so
+  the operator could not remove it either.
+- Fix: a majority of the initial nodes is enough once no node has arrived for 10 s.

@@ -72,7 +72,6 @@ bool WriteCall::IsEvictable() const {
 void WriteCall::OnReply(const Reply& reply) {
   switch (phase_) {
     case Phase::kProbe:
-      if (reply.code != ReplyCode::kOk) waited_indexes_.clear();
       return SendProbeOrAttempt();
     case Phase::kExecute:
       return HandleExecuteReply(reply);
@@ -187,10 +186,7 @@ void WriteCall::SendAuxiliaryRequest() {
 
 void WriteCall::HandleExecuteReply(const Reply& reply) {
   has_conflicted_ = reply.code == ReplyCode::kConflict;
-  if (reply.code > ReplyCode::kInvalid) {
-    has_aborted_attempt_ = true;
-    waited_indexes_.clear();
-  }
+  if (reply.code > ReplyCode::kInvalid) aborted_homes_.insert(home_);
   switch (reply.code) {
     case ReplyCode::kOk:
       return FinishCommitted(reply.body);
@@ -223,6 +219,16 @@ void WriteCall::HandleExecuteReply(const Reply& reply) {
   }
 }
 
+// After a fault, a participant can keep the locks of an aborted attempt of this call for a while.
+bool WriteCall::MayOwnLock(const Reply& conflict) const {
+  ResultView owner;
+  if (!Decode(conflict.body, owner) || !owner.found) return false;
+  const auto owner_home = static_cast<BucketId>(owner.number);
+  // The dispatcher resends an attempt whose home has left its epoch without telling this call.
+  return aborted_homes_.contains(owner_home) ||
+         (owner_home == home_ && owner.version < request_.attempt().epoch);
+}
+
 void WriteCall::HandleConflict(const Reply& reply) {
   context().runtime.counters().Increment("client_conflicts");
   // A lock on the token belongs to another send of this call, whose outcome is the one to report.
@@ -233,19 +239,16 @@ void WriteCall::HandleConflict(const Reply& reply) {
   // A failed validation does not prove that a lock conflicted.
   if (std::exchange(options_.validates_reads, false)) {
     has_conflicted_ = is_single_attempt();
-    has_aborted_attempt_ = true;
-    waited_indexes_.clear();
+    aborted_homes_.insert(home_);
     return ScheduleRetry(Duration::zero());
   }
   RecordFailureHeat(reply, conflict_index_);
+  if (MayOwnLock(reply)) {
+    context().runtime.counters().Increment("client_own_lock_waits");
+    has_conflicted_ = false;
+    return RetryWithBackoff(reply.code);
+  }
   if (!options_.retry_conflicts) {
-    // The lock may belong to an aborted attempt of this call. A read outlasts such a lock.
-    if (has_aborted_attempt_ && waited_indexes_.insert(reply.failed_index).second) {
-      context().runtime.counters().Increment("client_own_lock_waits");
-      has_conflicted_ = false;
-      probe_keys_.push_back(GetKeyAt(reply.failed_index));
-      return ScheduleRetry(Duration::zero());
-    }
     return FinishFailed({.outcome = Outcome::kConflict, .failed_index = conflict_index_});
   }
   const BackoffPolicy policy = context().options.backoff_policy;

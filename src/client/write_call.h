@@ -47,6 +47,7 @@ class WriteCall final : public TransactionCall, private BucketRequest::Handler {
   void SendProbeOrAttempt();
   void SendAuxiliaryRequest();
   void HandleExecuteReply(const Reply& reply);
+  bool MayOwnLock(const Reply& conflict) const;
   void HandleConflict(const Reply& reply);
   void HandleResolveReply(const Reply& reply);
   void HandleSealReply(const Reply& reply);
@@ -65,8 +66,7 @@ class WriteCall final : public TransactionCall, private BucketRequest::Handler {
   std::string auxiliary_body_;                // Of the probe, resolve or seal request.
   std::vector<std::string_view> probe_keys_;  // Still to be read before the next attempt.
   bool has_conflicted_ = false;               // The last attempt's reply was kConflict.
-  bool has_aborted_attempt_ = false;          // One whose participants may still hold locks.
-  std::set<uint32_t> waited_indexes_;         // Operations whose keys were read since then.
+  std::set<BucketId> aborted_homes_;  // Of attempts whose participants may still hold locks.
   uint32_t conflict_count_ = 0;
   size_t conflict_index_ = 0;
 };

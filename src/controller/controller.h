@@ -19,7 +19,8 @@ struct ControllerOptions {
   Credentials credentials;
   // These two only apply when the cluster is created.
   uint32_t bucket_count = 16'384;
-  uint32_t initial_node_count = 2;  // Buckets are first placed once this many nodes are up.
+  // Buckets are first placed once this many nodes are up, or 10 s after the last of a majority.
+  uint32_t initial_node_count = 2;
   uint32_t partner_count = 16;
 };
 

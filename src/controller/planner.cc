@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 constexpr Duration kCopyTimeout = 4s;
 constexpr Duration kBrokenEpochDelay = 20ms;
 constexpr uint32_t kMaxBackoffExponent = 4;
+// The first placement does without a minority of the initial nodes after this long.
+constexpr Duration kArrivalTimeout = 10s;
 // A failover blocks new planned moves for at most this long.
 constexpr Duration kFailoverPriorityDuration = 2s;
 // So does a bucket that waits for a node, because the whole cluster may be starting.
@@ -68,9 +70,11 @@ void Planner::Plan(const ClusterView& view, Time now) {
   const auto arrived_count =
       std::count_if(view.nodes.begin(), view.nodes.end(),
                     [](const NodeView& node) { return node.is_usable || node.is_removed; });
-  const Pass pass{
-      view, now,
-      arrived_count >= options_.initial_node_count || state_.map().GetRoute(0).epoch > 0};
+  if (std::exchange(arrived_count_, arrived_count) != arrived_count) last_arrival_time_ = now;
+  const bool has_enough_nodes = arrived_count >= options_.initial_node_count ||
+                                (2 * arrived_count > options_.initial_node_count &&
+                                 now - last_arrival_time_ >= kArrivalTimeout);
+  const Pass pass{view, now, has_enough_nodes || state_.map().GetRoute(0).epoch > 0};
   if (!unsettled_.empty()) is_balanced_ = false;
   for (auto entry = unsettled_.begin(); entry != unsettled_.end();) {
     if (!state_.HasRoomForRoute()) return;

@@ -71,6 +71,8 @@ class Planner {
   absl::btree_map<BucketId, Progress> unsettled_;
   std::vector<Time> last_copy_times_;  // When each node last finished a copy as the source.
   bool needs_full_scan_ = true;
+  int64_t arrived_count_ = 0;
+  Time last_arrival_time_{};
   bool is_balanced_ = false;
 };
 

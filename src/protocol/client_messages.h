@@ -110,7 +110,9 @@ struct VerifyReport {
 // apply. For kResolve, only kNotApplied says so of the original attempt.
 enum class ReplyCode : uint8_t {
   kOk,
-  kConflict,     // At failed_index. Body: a ResultView with only `heat`, or empty.
+  // At failed_index. Body: empty, or a ResultView with `found`, the key's `heat`, and the home
+  // bucket and epoch of the lock's owner as `number` and `version`.
+  kConflict,
   kCheckFailed,  // At failed_index. Body: the ResultView of the checked key or field.
   kInvalid,      // `error`, at failed_index.
   kWrongRoute,   // The node is not the active primary of this epoch. Body: its Route, or empty.

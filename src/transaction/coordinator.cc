@@ -208,7 +208,7 @@ void Coordinator::Decide(const AttemptId& id, bool may_wait) {
     return Refuse(attempt,
                   {ReplyCode::kConflict, ErrorCode::kNone,
                    attempt.GetRequestIndex(part, conflict.operation_index)},
-                  context_.EncodeConflict(operations[conflict.operation_index]));
+                  context_.EncodeConflict(conflict, operations));
   }
 
   const Evaluation evaluation = context_.Evaluate(*home, operations);

@@ -45,7 +45,7 @@ bool Participant::RunPrepare(NodeId coordinator, const Prepare& prepare,
     if (!lock_waiters_.CanWait(*conflict.owner, prepare.is_read_only, index)) {
       SendVote(coordinator, prepare,
                {ReplyCode::kConflict, ErrorCode::kNone, conflict.operation_index},
-               context_.EncodeConflict(operations[conflict.operation_index]));
+               context_.EncodeConflict(conflict, operations));
       return true;
     }
     lock_waiters_.Wait(*bucket, *conflict.owner, prepare.is_read_only, prepare.operations.size(),

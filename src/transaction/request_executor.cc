@@ -134,7 +134,7 @@ void RequestExecutor::RunOperations(const Caller& caller, const Request& request
   } else {
     context_.responder.Respond(caller,
                                {ReplyCode::kConflict, ErrorCode::kNone, conflict.operation_index},
-                               context_.EncodeConflict(operations[conflict.operation_index]), 0);
+                               context_.EncodeConflict(conflict, operations), 0);
   }
 }
 

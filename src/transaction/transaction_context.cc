@@ -108,10 +108,15 @@ std::string TransactionContext::EncodeRoute(BucketId bucket) const {
   return bucket < node.map.bucket_count() ? EncodeToString(node.map.GetRoute(bucket)) : "";
 }
 
-std::string TransactionContext::EncodeConflict(const OperationView& operation) {
+std::string TransactionContext::EncodeConflict(const LockConflict& conflict,
+                                               OperationSpan operations) {
   node.CountEvent("lock_conflicts");
-  return EncodeToString(
-      ResultView{.heat = heat_tracker().Observe(operation.key, true, node.GetUnixTimeMs())});
+  const AttemptId& owner = conflict.owner->entry.attempt;
+  const std::string_view key = operations[conflict.operation_index].key;
+  return EncodeToString(ResultView{.found = true,
+                                   .heat = heat_tracker().Observe(key, true, node.GetUnixTimeMs()),
+                                   .version = owner.epoch,
+                                   .number = owner.home});
 }
 
 }  // namespace pairkv

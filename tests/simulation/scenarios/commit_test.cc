@@ -231,5 +231,24 @@ TEST(ResendScenario, RetryDoesNotConflictWithItsOwnAbortedAttempt) {
   scenario.FinishAndCheck();
 }
 
+TEST(ResendScenario, RetryDoesNotConflictWithItsOwnLockAtAReplacedPrimary) {
+  Scenario scenario;
+  const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
+  SimProgram& home = scenario.GetPrimary(keys[0]);
+  SimProgram& participant = scenario.GetPrimary(keys[1]);
+  const auto& trade = scenario.StartCall(0, MakeTrade(keys), {.retry_conflicts = false});
+  scenario.RunUntilFrame(MessageType::kVote, FrameAction::kDrop);
+  // Neither hears of the failover, so the home keeps sending to the old primary.
+  scenario.CutLinks(home, scenario.cluster().controllers());
+  scenario.CutLinks(participant, scenario.cluster().controllers());
+  scenario.CutLinks(participant, {&scenario.GetBackup(keys[1])});
+  scenario.cluster().RunFor(seconds(1));
+  scenario.HealCluster();
+  const Outcome outcome = scenario.WaitForResult(trade).outcome;
+  EXPECT_NE(outcome, Outcome::kConflict);
+  ExpectAllOrNothing(scenario, keys, outcome);
+  scenario.FinishAndCheck();
+}
+
 }  // namespace
 }  // namespace pairkv
