@@ -60,7 +60,7 @@ class Client {
 
   // Reads the string `keys`, and commits what `update` adds if none of them has changed since.
   // Otherwise calls `update` again with the value that the failed check returned, and ends with
-  // kConflict at the timeout. Only the last call's `values` are known to be committed and
+  // kConflict at the timeout. Only the `values` of a call that commits are known to be current and
   // consistent, so `update` must have no lasting side effects and must not keep their versions. It
   // runs on the calling thread, and may not set a token. The result's indexes refer to the
   // operations that `update` added.

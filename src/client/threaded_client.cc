@@ -1,4 +1,5 @@
 // pairkv::Client: a ClientCore on its own event loop thread.
+#include <algorithm>
 #include <condition_variable>
 #include <future>
 #include <mutex>
@@ -83,8 +84,12 @@ class ThreadedClient final : public Client {
           std::chrono::duration_cast<Duration>(deadline - std::chrono::steady_clock::now());
       // A commit that starts just before the deadline would end in kUnknown.
       if (remaining <= timeout_ / 16) return std::nullopt;
+      // The failure of a version check that `update` added is final, so it must not be provisional.
+      const bool retries_failed_check = std::none_of(
+          transaction.operations().begin() + std::ssize(keys), transaction.operations().end(),
+          [](const Operation& each) { return each.code == OpCode::kCheckVersion; });
       return SubmitForFuture(std::move(transaction),
-                             {.timeout = remaining, .retries_failed_check = true})
+                             {.timeout = remaining, .retries_failed_check = retries_failed_check})
           .get();
     };
     return RunOptimisticUpdate(keys, std::move(values), update, commit);

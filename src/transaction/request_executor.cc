@@ -115,8 +115,9 @@ void RequestExecutor::RunOperations(const Caller& caller, const Request& request
   const LockConflict conflict = context_.FindLockConflict(bucket, operations);
   if (conflict.owner == nullptr || (IsPlanted(PlantedBug::kReadIgnoresLocks) && !has_writes)) {
     const Evaluation evaluation = context_.Evaluate(bucket, operations);
+    // An error ends the caller's transaction, so no later check would detect that it is stale.
     if (request.kind == RequestKind::kExecuteUnconfirmed && !has_writes &&
-        context_.replicator.IsCommitted(bucket)) {
+        evaluation.verdict.ok() && context_.replicator.IsCommitted(bucket)) {
       return context_.responder.Respond(caller, evaluation.verdict, evaluation.body, 0);
     }
     const bool has_written = !evaluation.mutations.empty();

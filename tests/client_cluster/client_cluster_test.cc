@@ -150,6 +150,15 @@ TEST_F(ClientClusterTest, UpdateLosesNoChange) {
   EXPECT_EQ(ReadBalance("to"), kThreadCount * kUpdateCount);
 }
 
+TEST_F(ClientClusterTest, UpdateReportsTheCommittedVersionForACheckOfItsFunction) {
+  const uint64_t version = client_->Set("guarded", "1").results.at(0).version;
+  const Result result = client_->Update({}, [&](const auto&, Transaction& changes) {
+    changes.CheckVersion("guarded", version + 1).Set("guarded", "2");
+  });
+  EXPECT_EQ(result.outcome, Outcome::kCheckFailed);
+  EXPECT_EQ(result.current.version, version);
+}
+
 TEST_F(ClientClusterTest, DestructorWaitsForCallbacks) {
   constexpr int kCallCount = 2000;
   int committed_count = 0;

@@ -37,6 +37,26 @@ TEST(OptimisticScenario, UnconfirmedReadNeedsNoBackupButNeverSeesAnUncommittedVa
   scenario.FinishAndCheck();
 }
 
+// Client::Update returns the error of its read, so no commit validates it.
+TEST(OptimisticScenario, UnconfirmedReadReportsNoErrorFromAReplacedPrimary) {
+  Scenario scenario;
+  const std::string key = "register:a";
+  ASSERT_TRUE(
+      scenario.Execute(0, {{.code = OpCode::kHashSet, .key = key, .field = "f"}}).is_committed());
+  SimProgram& primary = scenario.GetPrimary(key);
+  std::vector<SimProgram*> others = scenario.cluster().nodes();
+  std::erase(others, &primary);
+  scenario.CutLinks(scenario.GetClient(0), others);
+  others.push_back(&scenario.GetClient(1));
+  for (SimProgram* controller : scenario.cluster().controllers()) others.push_back(controller);
+  scenario.CutLinks(primary, others);
+  scenario.WaitForFailover(primary);
+  scenario.Write(key, "a string");
+
+  const Result read = scenario.Execute(0, {MakeGet(key)}, {.is_checked_later = true});
+  EXPECT_EQ(read.outcome, Outcome::kUnavailable);
+}
+
 TEST(OptimisticScenario, RetryWithOtherOperationsDoesNotReuseTheVotes) {
   Scenario scenario;
   const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
