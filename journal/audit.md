@@ -119,6 +119,59 @@ These are arguments from reading, not tests.
 | A copy at an equal position has other content | One process appends all entries of an epoch, and the position includes the epoch |
 | An old disk regains trust by restarting twice | The first trusted incarnation is stored in etcd |
 
+## Second audit
+
+A reader who had written none of the code repeated the audit after the last fixes.
+
+Its fault runs use commit 2b37b43, which has the two fixes below.
+
+### Protocol additions
+
+Reservations, reused votes, provisional versions, unconfirmed reads, validated reads, shared locks
+and the client's recognition of its own locks were read for a lost write or a wrong answer. No lost
+write was found. Two answers of `Client::Update` were wrong; each test failed before its fix.
+
+| Bug | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A wrong-type error for a key that had become a string before the call | A replaced primary answered the unconfirmed read. A stale value fails the commit's check, but an error ends the call before any commit | Only a successful read skips the confirmation | `UnconfirmedReadReportsNoErrorFromAReplacedPrimary` |
+| A version check that the caller's function added failed with version 4611690416473899010 instead of 2, and with a value that need not be committed | The home took every version check for one that would be retried | Such a commit is an ordinary request, without a reservation | `UpdateReportsTheCommittedVersionForACheckOfItsFunction` |
+
+Both optimizations assumed that a later commit validates the answer, and both had a path without
+one. The random workloads could not find them: they neither call `Client::Update` nor send
+unconfirmed reads. That gap remains.
+
+One case was documented instead of changed, and was not reproduced. An attempt deep in a key's queue
+has not asked its participants. If a guard that the function added then fails at the home, the
+failure is reported although the other keys' versions were not checked.
+
+| Rejected suspicion (by reading) | Why it is safe |
+| --- | --- |
+| Deletions that resolve out of order lower a read stamp, and hide a change from the second pass | `last_delete_version` keeps the maximum |
+| An idle attempt commits after a resolve answered "not applied" | Only a new request takes its votes; by itself it can only abort |
+| A provisional version passes in another epoch or bucket | Only the home's own checks are resolved, and only for the attempt's epoch |
+| A reader deletes an expired key under a shared lock | While a bucket has expired keys, reads conflict like writes |
+| A lock is wrongly taken for the call's own | The attempt has definitely failed, so the only effect is a retry |
+
+### Tests that were changed after they failed
+
+| Change | Was the test wrong? | As strict? |
+| --- | --- | --- |
+| The checker on set, delete, set (61d14bc, c016d2e) | Yes. With the old code restored, the checker rejects serial executions in two brute-force tests | Yes. Reading the overwritten value is still a violation, and the brute-force test now repeats keys |
+| The resend scenarios aim at the write (b65d8dd) | Yes. The old `Row10` dropped the reply to a `kGetType` probe. The write then ran second and rightly returned 2; both keys ended at 2 | Stricter. With the bug "resend without resolve", the old `Row10` passes and the new one fails. No assertion changed |
+| The audit reads concurrent replies on separate threads | By its description, yes. The fix precedes the first commit, so there is no diff | Yes. The bound is 3 s, and the end time is still taken after the reply |
+| The audit disables garbage collection (d87aaa6) | Probably. The cause was inferred, not measured | Yes. It removes only pauses of the client, so it cannot hide a slow node |
+| The benchmark's closed loop keeps each caller on one client (777dae0) | **No.** Callers that move between clients are a valid load, and admission control refused some of their calls | **No.** The workload now avoids a defect that is [still open](overload.md#limits). It affects availability, not answers |
+| The benchmark's trade reads may be stale (a84c490) | No; the product's contract changed in the same commit | **Not for those reads,** which also left the history. Commits, plain reads and the ledger are checked as before |
+| The checker skips provisional values (877003d) | No; the contract changed in the same commit | For commits, yes: the key must have had that index. **Nothing checks** that a provisional failure was justified, or that only a retrying call gets one |
+| Later commits, up to 2b37b43 | Only the choice of free ports, which raced between parallel tests | Yes. They add tests, rename variables, and lower the chaos tests' outage bound from 5 s to 2 s |
+
+### Documents
+
+Every test and audit check that `docs/guarantees.md` names exists. Its limits and defaults, and those
+of the README, match the constants, and the README's trade runs and replays. Three statements were
+too strong and were corrected: two on what the function of `Client::Update` sees, and one on the
+benchmark's version checks.
+
 ## Limits of the audit
 
 - SIGKILL keeps unsynced writes, and all processes share one clock. Power loss and clock faults are
