@@ -40,6 +40,9 @@ commits only if the write does. Anywhere else the check fails, and the caller ge
 | A ticket that the home remembers | Needs state that outlives the reservation |
 | **The epoch inside the version** | 2 hops, no state, and it fails safely wherever it is not understood |
 
+With it, and with unconfirmed trade reads, 13% of hot trades were late on 100 nodes although a read
+took 11 ms there, against 31% on 40 nodes with 8.7 ms reads. It was not measured by itself.
+
 The price is that the function passed to `Client::Update` may see a value that never commits. It
 could already see values that are inconsistent with each other. Plain commits and RESP never get a
 provisional version. The history checker does not count such a value as a read, and checks a

@@ -38,4 +38,7 @@ its median is a third of the 100 ms limit, and the network's tail alone makes so
 | --- | --- |
 | More cores per machine | 2 to 4 cores removes the saturation. 8 gain little, because the tunnel has one thread |
 | Fewer partners, or one batch in flight per link | Not built. With 4 partners it would save about 22% of the packets by arithmetic, but add a hop of waiting |
+| `--poll-interval-us 1000` | 100 nodes: 6% less CPU per machine and 2% fewer segments, but 7.6% late trades. No gain |
+| Unconfirmed reads for trades | Adopted: 0.85 batches per request instead of 1.17, and two hops fewer per trade |
+| Suppressing bare TCP acknowledgements | They are 27% of a node's 23,600 packets per second. Most follow a reply to a client, which has nothing to send |
 | Read leases | Save two packets and two hops per read, but trust a clock, so they stay off |
