@@ -16,10 +16,10 @@ LATE_THRESHOLD_MS = 100
 def draw_latency(figure: Figure, points: list[Report]) -> None:
     axes = figure.subplots()
     throughputs = [point["run"]["throughput"] / 1000 for point in points]
-    for index, kind in enumerate(["reads", "ordinary_trades", "hot_trades"]):
+    for index, kind in enumerate(["reads", "trades"]):
         for quantile, line_style in [("p50", "--"), ("p99", "-")]:
             latencies = [point["run"]["latency"][kind][f"{quantile}_ms"] for point in points]
-            label = f"{kind.replace('_', ' ')}, {quantile}"
+            label = f"{kind}, {quantile}"
             axes.plot(throughputs, latencies, f"C{index}o{line_style}", label=label)
     axes.set(xlabel="Throughput (1,000 ops/s)", ylabel="Latency (ms)", yscale="log")
     axes.legend()
@@ -39,13 +39,15 @@ def draw_timeline(figure: Figure, run: Report) -> None:
     rate_axes, latency_axes, late_axes = figure.subplots(3, sharex=True)
     timeline = run["timeline"]
     bin_ms = timeline["bin_ms"]
-    times = [index * bin_ms / 1000 for index in range(len(timeline["operation_count"]))]
+    times = [index * bin_ms / 1000 for index in range(len(timeline["committed_count"]))]
     for column, label in [("operation_count", "offered"), ("committed_count", "committed")]:
-        rate_axes.plot(times, [count / bin_ms for count in timeline[column]], label=label)
+        if column in timeline:
+            rate_axes.plot(times, [count / bin_ms for count in timeline[column]], label=label)
     rate_axes.set(ylabel="1,000 ops/s", ylim=(0, None))
     rate_axes.legend(ncols=2)
     latency_axes.plot(times, timeline["max_latency_ms"], label="all operations")
-    latency_axes.plot(times, timeline["max_single_key_latency_ms"], label="reads and writes")
+    if "max_single_key_latency_ms" in timeline:
+        latency_axes.plot(times, timeline["max_single_key_latency_ms"], label="reads and writes")
     latency_axes.legend(ncols=2)
     latency_axes.axhline(LATE_THRESHOLD_MS, color="gray", linestyle="--")
     latency_axes.set(ylabel="Worst latency (ms)", yscale="log")

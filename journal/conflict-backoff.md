@@ -54,4 +54,21 @@ With uniform players and the default policy it takes 50 to 143 ms, so the cause 
 every trade, which is at home, but the most popular players, which are participants and get more
 trades than one lock can serve. With versioned trades the worst case is also 2 s under every policy;
 there the retries after failed version checks, which this backoff does not govern, are the suspect.
-A reservation for old retries would make the wait fair without adding capacity. It was not built.
+A reservation for old retries would make the wait fair without adding capacity. It was built
+later; see `reservations.md`.
+
+## Repeated on an idle machine
+
+`bench/run-experiments contention`: 1.2M accounts, 50% on 100 keys, 1,024 concurrent. One run each.
+
+| Trades | Policy | Goodput, k/s | Trade p99, ms | Worst, ms | Conflicts, k |
+| --- | --- | --- | --- | --- | --- |
+| Guarded | round trip | 361 | 108 | 827 | 62 |
+| | none | 263 | 145 | 1,059 | 300 |
+| | exponential | 308 | 95 | 1,036 | 28 |
+| | wait for unlock | 336 | 50 | 1,019 | 97 |
+| Versioned | round trip, with reservations | 237 | 73 | 1,009 | 43 |
+| | round trip, without | 97 | 504 | 1,903 | 5 |
+
+Reservations gain 2.4x here. With 5% on those keys they change the goodput by less than the noise
+(349k against 360k), and the worst trade from 127 to 56 ms.

@@ -56,3 +56,19 @@ three sends with their wakeups. Valkey's three primaries have 30, its reads take
 confirms nothing, and its trades never leave a shard. Closing that gap means fewer hops (leases, which
 trust a clock) or holding replies until a whole round ends, which trades latency for CPU. The
 late-trade ratio comes first, so the second was not built.
+
+## Each change's own gain
+
+Each commit against its parent: 6 nodes, 500,000 accounts, 100 B values. Thousands of operations per
+server CPU-second; median (range) of five alternating 2 s runs, at a load average of 8 to 16. Every
+pair of ranges overlaps, so the medians only indicate the gains.
+
+| Change | 128 concurrent | 2,048 concurrent |
+| --- | --- | --- |
+| Prefetch buckets and records (`14c6b22`) | 13.6 (12.9-14.5) to 14.2 (13.7-14.3) | 43.4 (40.6-52.0) to 49.7 (48.6-53.6) |
+| Unconfirmed reads in a trade (`a84c490`) | 14.7 (13.3-15.3) to 15.1 (13.6-18.0) | 48.8 (46.9-54.3) to 54.3 (49.9-56.9) |
+| Prefetch prepared writes and outcomes (`cb3b050`) | 15.1 (13.6-18.0) to 15.3 (14.2-15.6) | 54.3 (49.9-56.9) to 59.9 (53.4-64.2) |
+
+At 128, unconfirmed reads lowered the segments of an operation from 3.95 to 3.80, and its syncs from
+0.160 to 0.141. On an idle machine, all changes since the baseline `17529c8` together gain 13% at 128
+and 16% at 2,048.

@@ -38,6 +38,10 @@ The main job at 50,000 ops/s, with 5% on 100 keys:
 | hottest | 839; 381 | 5.1; 4.4 | 23; 13 |
 | first | 1,478; 1,093 | 5.7; 5.5 | 22; 17 |
 
+One run each on an idle machine with 1.2M accounts (`bench/run-experiments contention`) agrees:
+73,400 trades/s against 800 on one key, and 281 conflicts against 3,708 at equal throughput with 5% on
+100 keys.
+
 ## Conclusion
 
 The hottest key gives 50 to 90 times the throughput on one very hot key, and about half the
