@@ -24,6 +24,9 @@ connections and drops the unsynced writes. Commit `c1161ac`, one run.
 a clock skew bound of 50 ms. All 16,384 buckets had two equal copies, with no lock or outcome record
 left.
 
+Power loss was not repeated on later commits. The larger clusters of [scaling.md](../docs/scaling.md)
+had kills, pauses, partitions and empty disks only.
+
 ## The skew bound
 
 With a bound of 5 ms, the same history has one dependency cycle: a read on one load machine that

@@ -40,3 +40,9 @@ The outage is proportional to the data per node, because a bucket serves only af
 has arrived. Activating once the target has the log's tail, and copying the image afterwards, would
 remove that. It needs a target that holds entries without their base, and new rules for choosing a
 source when the old holder fails as well.
+
+## Overlapping faults
+
+In an idle cluster of 195 nodes with a fault every 2 s, two of 20 failovers took 8.5 and 10.5 s,
+close to the 10 s for which a node stayed down. An idle cluster needs 2.7 s to notice a pause, so
+both members of some buckets were probably down together; this was not confirmed from the logs.
