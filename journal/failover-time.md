@@ -19,6 +19,9 @@ probably still getting its buckets back; that would also explain the stall at 11
 the partition heals. The run with wider spacing meets all three targets, but it is one run.
 
 ## Open problems
+- In the plot, nearly every trade is late for about 200 ms after each fault, although only about a
+  fifth of them touch the failed node. The shared disk may explain it, since every commit then waits
+  behind the copy.
 - In four runs that began 1 s after loading, calls timed out or were refused before any fault. In the
   last row that lasted for 2.7 s and covered the kill. The run with 4 s of warm-up had none. The disk's
   backlog from the load is the suspect; it was not confirmed.
