@@ -73,3 +73,17 @@ scenarios passed on that same code: the random seeds found what the scripts did 
 - Symptom: seed 131196 of d6a69ee never served. A node was lost before its first registration, so
   the operator could not remove it either.
 - Fix: a majority of the initial nodes is enough once no node has arrived for 10 s.
+
+## A contended call ended unavailable without a fault (1 seed of 100,000)
+
+- Symptom: `outage` in seed 83604 of 2b37b43. A call lost 14 conflicts until its timeout, and
+  reported `kUnavailable`.
+- Cause: the fix above. The last lock might have been the call's own, so it did not count.
+- Fix: for a call that retries conflicts, running out of time on any lock is a conflict.
+
+## Results from a fast clock outlived their retention (1 seed of 100,000)
+
+- Symptom: in seed 88376 of 2b37b43, three request results remained 30 s after the last write.
+- Cause: earlier primaries had stamped them in the future. Results are dropped oldest first, so
+  stamps from several such clocks added their delays.
+- Fix: once an epoch is older than the retention, every result of an earlier epoch is dropped.

@@ -245,7 +245,8 @@ void WriteCall::HandleConflict(const Reply& reply) {
   RecordFailureHeat(reply, conflict_index_);
   if (MayOwnLock(reply)) {
     context().runtime.counters().Increment("client_own_lock_waits");
-    has_conflicted_ = false;
+    // For a call that retries conflicts, running out of time on any lock is a conflict.
+    has_conflicted_ = options_.retry_conflicts;
     return RetryWithBackoff(reply.code);
   }
   if (!options_.retry_conflicts) {

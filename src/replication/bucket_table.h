@@ -23,6 +23,7 @@ struct alignas(kCacheLineBytes) Bucket {
   Epoch primary_epoch = 0;
   Epoch backup_epoch = 0;
   NodeId backup_node = kNoNode;      // With primary_epoch.
+  Time primary_start_time{};         // With primary_epoch.
   uint64_t last_batch_sequence = 0;  // Of the last entry that a reader must wait for.
   bool is_watched = false;           // By the transaction layer's timers.
   std::unique_ptr<CopyTail> tail;    // Dropped when it grows too large.

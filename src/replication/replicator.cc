@@ -83,6 +83,7 @@ void Replicator::StartEpoch(Bucket& bucket, const Route& route) {
   ++links_[peer]->bucket_count;
   bucket.primary_epoch = route.epoch;
   bucket.backup_node = peer;
+  bucket.primary_start_time = context_.runtime.GetTime();
   bucket.last_batch_sequence = 0;
 }
 

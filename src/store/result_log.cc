@@ -42,8 +42,8 @@ std::optional<std::string_view> ResultLog::Find(uint64_t client_id, uint64_t req
   return std::nullopt;
 }
 
-size_t ResultLog::CountDroppable(uint64_t node_time_ms, uint64_t retention_ms,
-                                 size_t max_bytes) const {
+size_t ResultLog::CountDroppable(uint64_t node_time_ms, uint64_t retention_ms, size_t max_bytes,
+                                 Epoch min_epoch) const {
   std::string_view records = records_.view();
   for (size_t result_count = 0;; ++result_count) {
     const bool is_too_large = records.size() > max_bytes;
@@ -51,7 +51,9 @@ size_t ResultLog::CountDroppable(uint64_t node_time_ms, uint64_t retention_ms,
     if (!result) return result_count;
     // A stamp from an earlier primary's clock may lie in the future.
     const auto [earlier, later] = std::minmax(result->stamp.node_time_ms, node_time_ms);
-    if (!is_too_large && later - earlier <= retention_ms) return result_count;
+    if (!is_too_large && later - earlier <= retention_ms && result->stamp.epoch >= min_epoch) {
+      return result_count;
+    }
   }
 }
 

@@ -24,9 +24,10 @@ class ResultLog {
   // Returns true if no result stamped at or after `earliest` has been dropped.
   bool IsCompleteSince(ResultStamp earliest) const { return horizon_ < earliest; }
 
-  // Counts the oldest results that are more than `retention_ms` away from `node_time_ms`, or that
-  // must go to leave at most `max_bytes`.
-  size_t CountDroppable(uint64_t node_time_ms, uint64_t retention_ms, size_t max_bytes) const;
+  // Counts the oldest results that are more than `retention_ms` away from `node_time_ms`, that
+  // must go to leave at most `max_bytes`, or that are from before `min_epoch`.
+  size_t CountDroppable(uint64_t node_time_ms, uint64_t retention_ms, size_t max_bytes,
+                        Epoch min_epoch = 0) const;
   void DropOldest(size_t result_count);
   // Records that any result before `epoch` may have been lost.
   void MarkIncompleteBefore(Epoch epoch) { horizon_ = {epoch, 0}; }

@@ -77,8 +77,11 @@ void TransactionContext::AppendWrite(Bucket& bucket, const Caller& caller,
 }
 
 void TransactionContext::TrimResults(Bucket& bucket) {
+  // Results of earlier epochs are at least as old as this one, whatever clock stamped them.
+  const bool is_old_epoch = node.runtime.GetTime() - bucket.primary_start_time > kResultRetention;
   const size_t result_count = bucket.state.results().CountDroppable(
-      node.GetNodeTimeMs(), ToMilliseconds(kResultRetention), kMaxStoredResultBytes / 2);
+      node.GetNodeTimeMs(), ToMilliseconds(kResultRetention), kMaxStoredResultBytes / 2,
+      is_old_epoch ? bucket.primary_epoch : 0);
   if (result_count > 0) replicator.Append(bucket, TrimResultsEntry{result_count}, Urgency::kLazy);
 }
 

@@ -174,6 +174,7 @@ TEST_F(BucketStateTest, DroppedResultsAreNeverReportedAsComplete) {
     Apply(WriteEntry{{}, StoredResult{{1, id * 100}, 9, id, std::to_string(id)}});
   }
   EXPECT_EQ(state_.results().CountDroppable(350, 100, 1000), 2);
+  EXPECT_EQ(state_.results().CountDroppable(200, 100, 1000, /*min_epoch=*/2), 3);
   Apply(TrimResultsEntry{2});
   EXPECT_EQ(state_.results().Find(9, 3, {1, 250}), "3");
   EXPECT_EQ(state_.results().Find(9, 2, {1, 150}), std::nullopt);
