@@ -24,8 +24,8 @@ connections and drops the unsynced writes. Commit `c1161ac`, one run.
 a clock skew bound of 50 ms. All 16,384 buckets had two equal copies, with no lock or outcome record
 left.
 
-Power loss was not repeated on later commits. The larger clusters of [scaling.md](../docs/scaling.md)
-had kills, pauses, partitions and empty disks only.
+The larger clusters of [scaling.md](../docs/scaling.md) had kills, pauses, partitions and empty
+disks only.
 
 ## The skew bound
 
@@ -34,3 +34,21 @@ misses a write which, by the other machine's clock, had returned 7.7 ms earlier.
 those two clocks was not measured. In later clusters of the same kind, the logs show messages
 arriving up to 38 ms before they were sent, so 5 ms was not a valid bound. Calls on one machine are
 still compared exactly, and no history had a violation among those.
+
+## Again, with one clock
+
+That cycle left a doubt, so the test was repeated on `d03aba0` with a single load machine, whose
+history needs no skew bound: 7 nodes, 3 machines for etcd and the controllers, 48 sessions, 115 s.
+
+| Time (s) | Fault |
+| --- | --- |
+| 10-14 | Power loss of one node |
+| 22-28 | Two partners are cut off and then lose power |
+| 40-45 | Power loss of all nodes, controllers and etcd members |
+| 60-65 | One node is cut off from the cluster, but not from the clients |
+| 72-77 | Likewise two nodes, a controller and an etcd member |
+| 84-89 | One node's packets to the other nodes are dropped |
+| 98-101 | Power loss of all nodes |
+
+108,821 calls, of which 91,835 committed and 219 ended unknown. There was no violation, all 16,384
+buckets had equal copies, and no lock or outcome record was left.
