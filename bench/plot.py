@@ -16,10 +16,12 @@ LATE_THRESHOLD_MS = 100
 def draw_latency(figure: Figure, points: list[Report]) -> None:
     axes = figure.subplots()
     throughputs = [point["run"]["throughput"] / 1000 for point in points]
-    for index, kind in enumerate(["reads", "trades"]):
+    is_split = "hot_trades" in points[0]["run"]["latency"]
+    trade_kinds = ["ordinary_trades", "hot_trades"] if is_split else ["trades"]
+    for index, kind in enumerate(["reads", *trade_kinds]):
         for quantile, line_style in [("p50", "--"), ("p99", "-")]:
             latencies = [point["run"]["latency"][kind][f"{quantile}_ms"] for point in points]
-            label = f"{kind}, {quantile}"
+            label = f"{kind.replace('_', ' ')}, {quantile}"
             axes.plot(throughputs, latencies, f"C{index}o{line_style}", label=label)
     axes.set(xlabel="Throughput (1,000 ops/s)", ylabel="Latency (ms)", yscale="log")
     axes.legend()

@@ -73,6 +73,13 @@ On a 32-core machine that was running other builds and tests:
 | 10f0485 | 1-20,000 | 26.0M | 0 | 0.088 s |
 | e12d4a7 | 20,001-38,000 | 23.1M | 2, both the first placement that waited for a removed node | 0.084 s |
 | 5940aeb | 38,001-46,000 | Not counted | 0 | Not measured |
+| d6a69ee | 100,001-140,000 | Not counted | 3 | Not measured |
+| 1234995 | 200,001-230,000 | Not counted | 0 | Not measured |
+| 2b37b43 | 1-100,000 | Not counted | 2 | Not measured |
+| 782fe4b | 1-100,000 | Not counted | 0 | Not measured |
+
+`bugs-simulator.md` has each failure. None lost data or broke serializability. Each larger run found
+rarer ones, so more seeds would probably find more.
 
 Under ASan and UBSan, 600 seeds passed on two earlier commits.
 
