@@ -66,3 +66,9 @@ A round trip passes when the encoder and the decoder change together, so the fix
 bytes. Comparing a whole recorded conversation was rejected, since it would also pin timing, batching
 and placement. The transcript has one sample of each message instead, and the stored cluster is only
 read. The transcript caught its first change within minutes: a field added to `DecisionQuery`.
+
+## A later finding
+
+A short run of `log_records` allocated 334 MB: the bit set that speeds up `BucketPins` grew to the
+bucket ID of a record with a valid checksum. It now has a fixed size. The first chunk of a copy could
+likewise reserve the whole announced image, and now reserves at most 4 MiB ahead.

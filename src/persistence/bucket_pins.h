@@ -15,10 +15,12 @@ class BucketPins {
   // Accounts for a record that starts at `position`.
   void AddRecord(const LogRecord& record, LogPosition position) {
     if (record.type == RecordType::kIdentity) return;
-    if (record.bucket >= is_pinned_.size()) is_pinned_.resize(record.bucket + size_t{1});
-    if (record.type == RecordType::kEntry && is_pinned_[record.bucket]) return;
-    is_pinned_[record.bucket] = record.type != RecordType::kDrop;
+    if (record.bucket < is_pinned_.size()) {
+      if (record.type == RecordType::kEntry && is_pinned_[record.bucket]) return;
+      is_pinned_[record.bucket] = record.type != RecordType::kDrop;
+    }
     if (const auto found = positions_.find(record.bucket); found != positions_.end()) {
+      if (record.type == RecordType::kEntry) return;
       buckets_.erase(found->second);
       positions_.erase(found);
     }
@@ -34,7 +36,9 @@ class BucketPins {
   BucketId GetOldestBucket() const { return buckets_.begin()->second; }
 
  private:
-  std::vector<bool> is_pinned_;  // Small enough to stay in the cache, unlike `positions_`.
+  // Small enough to stay in the cache, unlike `positions_`. Its size is fixed, because a bucket ID
+  // from a log is not validated yet.
+  std::vector<bool> is_pinned_ = std::vector<bool>(size_t{1} << 18U);
   absl::flat_hash_map<BucketId, LogPosition> positions_;
   absl::btree_map<LogPosition, BucketId> buckets_;
 };

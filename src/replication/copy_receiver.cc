@@ -1,10 +1,13 @@
 #include "replication/copy_receiver.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace pairkv {
 namespace {
 constexpr size_t kMaxImageBytes = size_t{512} << 20U;
+// Bounds the memory that a chunk can claim for bytes that have not arrived.
+constexpr size_t kMaxReserveBytes = size_t{4} << 20U;
 }  // namespace
 
 void CopyReceiver::Adopt(std::unique_ptr<Channel> channel) {
@@ -25,7 +28,8 @@ bool CopyReceiver::OnMessage(Channel& channel, MessageType type, std::string_vie
           source.image.size() + chunk.bytes.size() > chunk.image_bytes) {
         return false;
       }
-      source.image.Reserve(chunk.image_bytes - source.image.size());
+      source.image.Reserve(
+          std::min<size_t>(chunk.image_bytes - source.image.size(), kMaxReserveBytes));
       source.image.Append(chunk.bytes);
       return true;
     });
