@@ -123,7 +123,18 @@ These are arguments from reading, not tests.
 
 A reader who had written none of the code repeated the audit after the last fixes.
 
-Its fault runs use commit 2b37b43, which has the two fixes below.
+Each run used 5 nodes and every kind of fault, partitions included, and none was repeated. Commit
+2b37b43 has the two fixes below; d246a4a adds two from the simulator. `pairkv chaos` was checked
+every 120 s.
+
+| Run | Commit | Seed | Duration | Calls | Faults | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `pairkv chaos` | 2b37b43 | 720 | 1,800 s | 4,389,429 | 491 | 0 |
+| The harness | 2b37b43 | 2072426384 | 600 s | 1,998,458 | 183 | 0 |
+| `pairkv chaos` | d246a4a | 737 | 600 s | 1,186,397 | 156 | 0 |
+| The harness | d246a4a | 3706051331 | 420 s | 970,107 | 126 | 0 |
+
+Commit 1dcb936, which bounds two allocations, came later and is not covered.
 
 ### Protocol additions
 
