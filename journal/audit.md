@@ -163,17 +163,6 @@ failure is reported although the other keys' versions were not checked.
 | A reader deletes an expired key under a shared lock | While a bucket has expired keys, reads conflict like writes |
 | A lock is wrongly taken for the call's own | The attempt has definitely failed, so the only effect is a retry |
 
-### Runs
-
-| Commit | Tool | Seconds | Faults | Calls | Violations |
-| --- | --- | --- | --- | --- | --- |
-| 2b37b43 | `run_audit.py --partitions` | 600 | 183 | 1,998,458 | 0 |
-| 2b37b43 | `pairkv chaos` | 1,800 | 491 | 4,389,429 | 0 |
-| 782fe4b | `run_audit.py --partitions` | 420 | 126 | 970,107 | 0 |
-| 782fe4b | `pairkv chaos` | 600 | 156 | 1,186,397 | 0 |
-
-One source change followed, 1dcb936, which bounds two allocations.
-
 ### Tests that were changed after they failed
 
 | Change | Was the test wrong? | As strict? |
