@@ -10,6 +10,9 @@
 
 namespace pairkv {
 
+// The capacity that a reused buffer normally keeps between two uses; see ByteBuffer::Reset.
+inline constexpr size_t kMaxIdleBufferBytes = size_t{1} << 20U;
+
 class ByteBuffer {
  public:
   ByteBuffer() = default;

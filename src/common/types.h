@@ -3,6 +3,7 @@
 #define PAIRKV_COMMON_TYPES_H_
 
 #include <chrono>
+#include <cstddef>
 #include <cstdint>
 
 #include "absl/functional/any_invocable.h"
@@ -20,10 +21,14 @@ using LogPosition = uint64_t;  // Grows with every record of one node's write-ah
 
 inline constexpr NodeId kMaxNodeId = 65'534;
 inline constexpr NodeId kNoNode = kMaxNodeId + 1;
+inline constexpr size_t kMaxBucketCount = size_t{1} << 18U;
 
 using Duration = std::chrono::microseconds;
 using Time = std::chrono::microseconds;  // Since an arbitrary origin; monotonic.
 using Callback = absl::AnyInvocable<void()>;
+
+// The lowest transfer rate of a healthy peer. The timeout of a large message grows accordingly.
+inline constexpr size_t kMinBytesPerMicrosecond = 20;
 
 constexpr int64_t ToMilliseconds(Duration duration) {
   return std::chrono::duration_cast<std::chrono::milliseconds>(duration).count();

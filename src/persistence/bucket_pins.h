@@ -38,7 +38,7 @@ class BucketPins {
  private:
   // Small enough to stay in the cache, unlike `positions_`. Its size is fixed, because a bucket ID
   // from a log is not validated yet.
-  std::vector<bool> is_pinned_ = std::vector<bool>(size_t{1} << 18U);
+  std::vector<bool> is_pinned_ = std::vector<bool>(kMaxBucketCount);
   absl::flat_hash_map<BucketId, LogPosition> positions_;
   absl::btree_map<LogPosition, BucketId> buckets_;
 };

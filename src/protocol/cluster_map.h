@@ -12,8 +12,6 @@
 
 namespace pairkv {
 
-inline constexpr size_t kMaxBucketCount = size_t{1} << 18U;
-
 // One run of a node's process.
 struct Member {
   NodeId node = kNoNode;

@@ -68,8 +68,6 @@ class BucketTable {
   void Drop(BucketId id);
 
  private:
-  static constexpr size_t kMaxIdleBufferBytes = size_t{1} << 20U;
-
   void AppendEntryBuffer(Bucket& bucket);
 
   WriteAheadLog* log_ = nullptr;

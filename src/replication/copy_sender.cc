@@ -19,8 +19,6 @@ constexpr Duration kSupervisionInterval = milliseconds(40);
 constexpr Duration kSilentTargetDelay = milliseconds(100);
 constexpr Duration kSuspectSilence = milliseconds(200);
 constexpr Duration kRedialDelay = milliseconds(30);
-// Sets how long a large image may take before its target is suspected.
-constexpr size_t kMinBytesPerMicrosecond = 20;
 
 }  // namespace
 

@@ -10,7 +10,6 @@ namespace pairkv {
 namespace {
 constexpr Duration kRedialDelay = std::chrono::milliseconds(20);
 constexpr size_t kMaxUnsentBytes = size_t{512} << 20U;
-constexpr size_t kMaxIdleBufferBytes = size_t{1} << 20U;
 }  // namespace
 
 PeerNetwork::PeerNetwork(NodeContext& context, Handler& handler, FramePreviewer& previewer)

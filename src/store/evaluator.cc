@@ -9,7 +9,6 @@ namespace pairkv {
 namespace {
 
 constexpr size_t kMaxLinearSearchKeys = 8;
-constexpr size_t kMaxIdleBufferBytes = size_t{1} << 20U;
 
 bool HasFlag(const OperationView& operation, OpFlag flag) { return (operation.flags & flag) != 0; }
 

@@ -13,11 +13,9 @@ using Phase = Attempt::Phase;
 
 constexpr Duration kVoteTimeout = milliseconds(300);
 // Large transactions get more time for their votes.
-constexpr size_t kMinBytesPerMicrosecond = 20;
 constexpr Duration kVoteTimePerPart = std::chrono::microseconds(100);
 constexpr size_t kAttemptOverheadBytes = 2048;
 constexpr size_t kMaxRetainedBytes = size_t{128} << 20U;
-constexpr size_t kMaxIdleBufferBytes = size_t{1} << 20U;
 
 bool IsFinalAnswer(ReplyCode code) {
   return code == ReplyCode::kCheckFailed || code == ReplyCode::kInvalid;
