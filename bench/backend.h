@@ -9,9 +9,19 @@
 
 #include "absl/functional/any_invocable.h"
 #include "absl/status/statusor.h"
+#include "common/types.h"
 #include "pairkv/operation.h"
 
 namespace pairkv::bench {
+
+// Where a partition is, as far as one client knows.
+struct Placement {
+  uint32_t partition = 0;
+  Epoch epoch = 0;
+  NodeId primary = kNoNode;
+  NodeId backup = kNoNode;
+  bool is_serving = true;
+};
 
 // Belongs to one event loop. Every call completes within a timeout, and never before it returns.
 class Backend {
@@ -32,6 +42,7 @@ class Backend {
   // A partition is a bucket or a shard: a batch of keys within one is cheapest.
   virtual size_t GetPartitionCount() const = 0;
   virtual size_t GetPartition(std::string_view key) const = 0;
+  virtual Placement GetPlacement(size_t /*partition*/) const { return {}; }
   // Returns the number of servers that one client instance connects to.
   virtual size_t GetServerCount() const = 0;
   // If false, versions only compare for equality, and writes do not return one.

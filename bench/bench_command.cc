@@ -101,6 +101,10 @@ void AddLoopOptions(CLI::App& group, BenchOptions& options) {
   AddNumber(group, "--warm-up", options.warm_up_seconds, 0, 3600, "Seconds before measuring");
   AddNumber(group, "--max-pending", options.max_pending_count, 1, 1e8,
             "An open loop refuses operations beyond this many unfinished ones");
+  group.add_option("--slow-log-file", options.slow_log_file, "Write the slow operations as CSV")
+      ->excludes(group.get_option("--concurrency"));
+  AddNumber(group, "--slow-log-ms", options.slow_log_threshold_ms, 0, 1e6,
+            "The latency above which an operation is slow");
 }
 
 void AddClientOptions(CLI::App& group, BenchOptions& options) {

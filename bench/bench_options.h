@@ -10,6 +10,7 @@
 #include "bench/arrival_process.h"
 #include "bench/fault_injector.h"
 #include "bench/history_recorder.h"
+#include "bench/results.h"
 #include "bench/valkey_backend.h"
 #include "bench/workload.h"
 #include "client/client_core.h"
@@ -48,6 +49,8 @@ struct BenchOptions {
   uint32_t process_count = 1;
   std::optional<double> start_unix_seconds;  // Of the warm-up.
   std::string result_file;
+  std::string slow_log_file;
+  double slow_log_threshold_ms = 1000 * ToSeconds(kLateThreshold);
   bool is_quiet = false;
 
   bool HasPhase(std::string_view name) const;

@@ -9,6 +9,7 @@
 #include "bench/data_set.h"
 #include "bench/pairkv_backend.h"
 #include "bench/run_phase.h"
+#include "bench/run_registry.h"
 #include "cluster/status_macros.h"
 
 namespace pairkv::bench {
@@ -77,10 +78,14 @@ absl::Status ExecuteLoadPhase(const BenchOptions& options, WorkerPool& pool, Ben
   return absl::OkStatus();
 }
 
-void ExecuteAuditPhase(const BenchOptions& options, WorkerPool& pool, BenchResult& result) {
+absl::Status ExecuteAuditPhase(const BenchOptions& options, WorkerPool& pool, BenchResult& result) {
+  absl::Status status = CheckNoRunIsActive(options, pool);
+  if (absl::IsFailedPrecondition(status)) return status;
   if (!options.is_quiet) fmt::print(stderr, "auditing\n");
   const DataSetParts parts = DivideDataSet(options, pool);
-  absl::Status status = RunOnParts(pool, parts, &DataSetPart::AuditKeys);
+  if (status.ok()) status = RunOnParts(pool, parts, &DataSetPart::AuditKeys);
+  if (status.ok()) status = CheckNoRunIsActive(options, pool);
+  if (absl::IsFailedPrecondition(status)) return status;
   if (status.ok()) status = RunOnParts(pool, parts, &DataSetPart::CompareCopies);
   if (status.ok()) {
     result.audit.process_indexes = {options.process_index};
@@ -91,6 +96,7 @@ void ExecuteAuditPhase(const BenchOptions& options, WorkerPool& pool, BenchResul
     result.audit.value.Merge(part->audit());
     result.violations.Merge(part->violations());
   }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -126,7 +132,7 @@ absl::StatusOr<BenchResult> ExecutePhases(const BenchOptions& options, WorkerPoo
   BenchResult result{.data_set = DescribeDataSet(options), .process_count = options.process_count};
   if (options.HasPhase("load")) PAIRKV_TRY(ExecuteLoadPhase(options, pool, result));
   if (options.HasPhase("run")) PAIRKV_TRY(ExecuteRunPhase(options, pool, result));
-  if (options.HasPhase("audit")) ExecuteAuditPhase(options, pool, result);
+  if (options.HasPhase("audit")) PAIRKV_TRY(ExecuteAuditPhase(options, pool, result));
   return result;
 }
 

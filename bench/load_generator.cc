@@ -7,6 +7,12 @@ namespace {
 
 // A generator that is behind still polls for replies after this many operations.
 constexpr int kMaxBurstCount = 512;
+constexpr Duration kRoundTripInterval = std::chrono::milliseconds(100);
+constexpr size_t kMaxSlowLogBytes = size_t{64} << 20U;
+
+bool IsLate(Duration latency, Outcome outcome) {
+  return outcome != Outcome::kCommitted || latency > kLateThreshold;
+}
 
 }  // namespace
 
@@ -20,12 +26,16 @@ LoadGenerator::LoadGenerator(Runtime& runtime, const Backends& backends, History
       format_(options_.workload, ~options_.seed),
       executor_(runtime, format_, recorder, backends.front()->HasOrderedVersions(),
                 options_.timeout, violations_),
-      timer_(runtime, [this] { options_.arrivals ? SendDueOperations() : StartClosedLoop(); }) {
+      timer_(runtime, [this] { options_.arrivals ? SendDueOperations() : StartClosedLoop(); }),
+      round_trip_timer_(runtime, [this] { MeasureRoundTrip(); }) {
   result_.duration_us = static_cast<uint64_t>(options_.duration.count());
   result_.timeline.resize(
       static_cast<size_t>((options_.duration - Duration(1)) / kTimelineBinWidth + 1));
   if (options_.arrivals) next_time_ = options_.arrivals->DrawNextTime();
   timer_.Start(std::max(Duration(0), -options_.warm_up - GetTimeSince(options_.origin)));
+  if (options_.arrivals) {
+    round_trip_timer_.Start(std::max(Duration(0), -GetTimeSince(options_.origin)));
+  }
 }
 
 void LoadGenerator::SendDueOperations() {
@@ -34,7 +44,7 @@ void LoadGenerator::SendDueOperations() {
     const bool is_measured = FindBin(*next_time_) != nullptr;
     if (is_measured) result_.generator_lag.Record(now - *next_time_);
     if (pending_count_ < options_.concurrency) {
-      SendOperation(*next_time_, ChooseBackend());
+      SendAttributedOperation(*next_time_, now, ChooseBackend());
     } else {
       if (is_measured) ++result_.refused_count;
       RecordOperation(workload_.PlanOperation().kind, *next_time_, now, Outcome::kUnavailable);
@@ -66,6 +76,56 @@ void LoadGenerator::SendOperation(Duration intended_time, Backend& backend) {
                     });
 }
 
+void LoadGenerator::SendAttributedOperation(Duration intended_time, Duration now,
+                                            Backend& backend) {
+  ++pending_count_;
+  PlannedOperation planned = workload_.PlanOperation();
+  FinishedOperation operation{.kind = planned.kind,
+                              .intended_time = intended_time,
+                              .generator_lag = now - intended_time,
+                              .placements = LocateKeys(backend, format_.keys(), planned)};
+  auto done = [this, &backend, operation = std::move(operation)](Outcome outcome,
+                                                                 uint32_t retry_count) mutable {
+    if (FindBin(operation.intended_time) != nullptr) {
+      operation.latency =
+          ComputeLatency(operation.intended_time, GetTimeSince(options_.origin), outcome);
+      operation.is_late = IsLate(operation.latency, outcome);
+      operation.retry_count = retry_count;
+      operation.has_route_changed = HasRouteChanged(backend, operation.placements);
+      AttributeOperation(operation, result_.attribution);
+      if (operation.latency > options_.slow_log_threshold.value_or(Duration::max()) &&
+          slow_log_.size() < kMaxSlowLogBytes) {
+        AppendSlowLogLine(operation, slow_log_);
+      }
+    }
+    HandleCompletion(backend, operation.kind, operation.intended_time, outcome, retry_count);
+  };
+  executor_.Execute(backend, std::move(planned), std::move(done));
+}
+
+void LoadGenerator::MeasureRoundTrip() {
+  const Duration start_time = GetTimeSince(options_.origin);
+  if (start_time >= options_.duration) return;
+  ++pending_count_;
+  const KeyId wallet = KeySpace::GetAccountKey(
+      runtime_.GenerateRandom() % format_.keys().account_count(), Asset::kCoins);
+  Backend& backend = *backends_[runtime_.GenerateRandom() % backends_.size()];
+  backend.ExecuteTradeRead({format_.BuildRead(wallet)}, [this, start_time](const Result& result) {
+    if (result.is_committed()) {
+      result_.round_trip.Record(GetTimeSince(options_.origin) - start_time);
+    }
+    --pending_count_;
+    FinishIfIdle();
+  });
+  round_trip_timer_.Start(kRoundTripInterval);
+}
+
+Duration LoadGenerator::ComputeLatency(Duration intended_time, Duration now,
+                                       Outcome outcome) const {
+  const Duration elapsed = now - intended_time;
+  return outcome == Outcome::kCommitted ? elapsed : std::max(elapsed, options_.timeout);
+}
+
 void LoadGenerator::HandleCompletion(Backend& backend, OperationKind kind, Duration intended_time,
                                      Outcome outcome, uint32_t retry_count) {
   --pending_count_;
@@ -80,9 +140,8 @@ void LoadGenerator::HandleCompletion(Backend& backend, OperationKind kind, Durat
 void LoadGenerator::RecordOperation(OperationKind kind, Duration intended_time, Duration now,
                                     Outcome outcome) {
   const bool is_committed = outcome == Outcome::kCommitted;
-  const Duration latency =
-      is_committed ? now - intended_time : std::max(now - intended_time, options_.timeout);
-  const bool is_late = !is_committed || latency > kLateThreshold;
+  const Duration latency = ComputeLatency(intended_time, now, outcome);
+  const bool is_late = IsLate(latency, outcome);
   const auto latency_us = static_cast<uint64_t>(latency.count());
   const TimelineBin sample{.operation_count = 1,
                            .late_operation_count = is_late ? 1U : 0U,
@@ -106,6 +165,7 @@ void LoadGenerator::RecordOperation(OperationKind kind, Duration intended_time, 
 
 void LoadGenerator::FinishIfIdle() {
   if (pending_count_ > 0 || next_time_) return;
+  round_trip_timer_.Stop();
   result_.ledger = executor_.ledger();
   for (const auto& [name, value] : runtime_.counters().values()) {
     if (name.starts_with("client_")) result_.AddClientCounter({name, value});

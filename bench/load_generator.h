@@ -6,6 +6,7 @@
 
 #include "bench/arrival_process.h"
 #include "bench/clock.h"
+#include "bench/late_attribution.h"
 #include "bench/operation_executor.h"
 
 namespace pairkv::bench {
@@ -21,6 +22,7 @@ struct GeneratorOptions {
   // is closed, and keeps `concurrency` operations in flight.
   std::optional<ArrivalProcess> arrivals;
   uint64_t concurrency = 0;
+  std::optional<Duration> slow_log_threshold;
 };
 
 class LoadGenerator {
@@ -33,12 +35,18 @@ class LoadGenerator {
   TimelineBin TakeProgress() { return std::exchange(progress_, {}); }
   const RunResult& result() const { return result_; }
   const Violations& violations() const { return violations_; }
+  const std::string& slow_log() const { return slow_log_; }
 
  private:
   void SendDueOperations();
   void StartClosedLoop();
   Backend& ChooseBackend();
   void SendOperation(Duration intended_time, Backend& backend);
+  // Like SendOperation, and also records where the operation ran.
+  void SendAttributedOperation(Duration intended_time, Duration now, Backend& backend);
+  void MeasureRoundTrip();
+  // Returns the latency that an operation is recorded with.
+  Duration ComputeLatency(Duration intended_time, Duration now, Outcome outcome) const;
   void HandleCompletion(Backend& backend, OperationKind kind, Duration intended_time,
                         Outcome outcome, uint32_t retry_count);
   void RecordOperation(OperationKind kind, Duration intended_time, Duration now, Outcome outcome);
@@ -57,6 +65,8 @@ class LoadGenerator {
   ValueFormat format_;
   OperationExecutor executor_;
   Timer timer_;
+  Timer round_trip_timer_;
+  std::string slow_log_;
   std::optional<Duration> next_time_;
   uint64_t pending_count_ = 0;
   size_t next_backend_index_ = 0;

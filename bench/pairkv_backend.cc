@@ -46,6 +46,11 @@ class PairkvBackend final : public Backend {
     return ComputeBucket(key, GetPartitionCount());
   }
 
+  Placement GetPlacement(size_t partition) const override {
+    const Route& route = client_->GetMap().GetRoute(static_cast<BucketId>(partition));
+    return {route.bucket, route.epoch, route.primary.node, route.backup.node, route.is_active};
+  }
+
   size_t GetServerCount() const override {
     const std::vector<NodeInfo>& nodes = client_->GetMap().nodes();
     return static_cast<size_t>(std::count_if(

@@ -9,8 +9,8 @@
 namespace pairkv::bench {
 namespace {
 
-constexpr std::array<const char*, kOperationKindCount> kKindNames = {
-    "reads", "writes", "ordinary_trades", "hot_trades"};
+constexpr std::array<const char*, kLateCauseCount> kCauseNames = {"route_change", "generator_lag",
+                                                                  "retries", "slow_hops"};
 
 double Divide(uint64_t dividend, uint64_t divisor) {
   return divisor == 0 ? 0 : static_cast<double>(dividend) / static_cast<double>(divisor);
@@ -29,17 +29,53 @@ Json DescribeHistogram(const Histogram& histogram) {
 
 Json DescribeLatencies(const RunResult& run) {
   Json latencies;
-  const auto add_row = [&latencies](const char* name, const KindStatistics& statistics) {
+  const auto add_row = [&latencies](const std::string& name, const KindStatistics& statistics) {
     latencies[name] = DescribeHistogram(statistics.latency);
     latencies[name]["late_count"] = statistics.late_count;
   };
   KindStatistics trades;
   for (size_t index = 0; index < kOperationKindCount; ++index) {
-    add_row(kKindNames[index], run.kinds[index]);
-    if (IsTrade(static_cast<OperationKind>(index))) trades.Merge(run.kinds[index]);
+    const auto kind = static_cast<OperationKind>(index);
+    add_row(std::string(GetKindName(kind)), run.kinds[index]);
+    if (IsTrade(kind)) trades.Merge(run.kinds[index]);
   }
   add_row("trades", trades);
   return latencies;
+}
+
+// The sources with the most late trades come first.
+Json DescribeSources(const std::vector<SourceStatistics>& sources) {
+  std::vector<size_t> ids;
+  for (size_t id = 0; id < sources.size(); ++id) {
+    if (sources[id].single_key_count > 0 || sources[id].trade_count > 0) ids.push_back(id);
+  }
+  std::stable_sort(ids.begin(), ids.end(), [&sources](size_t left, size_t right) {
+    return sources[left].late_trade_count > sources[right].late_trade_count;
+  });
+  Json rows = Json::array();
+  for (const size_t id : ids) {
+    const SourceStatistics& source = sources[id];
+    rows.push_back({{"id", id},
+                    {"trade_count", source.trade_count},
+                    {"late_trade_count", source.late_trade_count},
+                    {"mean_single_key_latency_ms",
+                     Divide(source.single_key_latency_sum_us, source.single_key_count) / 1000}});
+  }
+  return rows;
+}
+
+Json DescribeAttribution(const Attribution& attribution) {
+  Json causes;
+  for (size_t kind_index = 0; kind_index < kOperationKindCount; ++kind_index) {
+    const auto kind = static_cast<OperationKind>(kind_index);
+    for (size_t cause = 0; cause < kLateCauseCount; ++cause) {
+      causes[std::string(GetKindName(kind))][kCauseNames[cause]] =
+          attribution.GetLateCount(kind, static_cast<LateCause>(cause));
+    }
+  }
+  return {{"causes", causes},
+          {"nodes", DescribeSources(attribution.nodes)},
+          {"processes", DescribeSources(attribution.processes)}};
 }
 
 TimelineBin SumBins(const std::vector<TimelineBin>& timeline, size_t begin, size_t end) {
@@ -127,6 +163,8 @@ Json DescribeRun(const RunResult& run) {
                  {"refused_count", run.refused_count},
                  {"trade_retry_count", run.trade_retry_count},
                  {"generator_lag", DescribeHistogram(run.generator_lag)},
+                 {"round_trip", DescribeHistogram(run.round_trip)},
+                 {"late", DescribeAttribution(run.attribution)},
                  {"client_cores", Divide(run.client_cpu_us, run.duration_us)}};
   if (run.server_cpu_us > 0) {
     report["server_cores"] = Divide(run.server_cpu_us, run.duration_us);

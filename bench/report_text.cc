@@ -14,12 +14,16 @@ double GetNumber(const Json& object, const char* name) { return object.at(name).
 // A string may come from a result file, so control characters are escaped.
 std::string GetText(const Json& value) { return absl::Utf8SafeCEscape(value.get<std::string>()); }
 
+std::string FormatName(std::string name) {
+  std::replace(name.begin(), name.end(), '_', ' ');
+  return name;
+}
+
 std::string FormatLatencies(const Json& latencies) {
   std::string text = fmt::format("\n{:<16}{:>11}{:>10}{:>10}{:>10}{:>10}{:>9}\n", "latency (ms)",
                                  "count", "p50", "p99", "p99.9", "max", "late");
   for (const auto& item : latencies.items()) {
-    std::string name = item.key();
-    std::replace(name.begin(), name.end(), '_', ' ');
+    const std::string name = FormatName(item.key());
     const Json& row = item.value();
     text += fmt::format("{:<16}{:11.0f}{:10.2f}{:10.2f}{:10.2f}{:10.2f}{:9.0f}\n", name,
                         GetNumber(row, "count"), GetNumber(row, "p50_ms"), GetNumber(row, "p99_ms"),
@@ -27,6 +31,34 @@ std::string FormatLatencies(const Json& latencies) {
                         GetNumber(row, "late_count"));
   }
   return text + "\n";
+}
+
+// Lists the first few of `sources`, if there are several and they have late trades.
+std::string FormatWorstSources(const char* label, const Json& sources) {
+  constexpr size_t kMaxSourceCount = 5;
+  if (sources.size() < 2 || GetNumber(sources.front(), "late_trade_count") == 0) return "";
+  std::string text = fmt::format("late by {}:", label);
+  for (size_t index = 0; index < std::min(kMaxSourceCount, sources.size()); ++index) {
+    text += fmt::format(" {:.0f} on {:.0f},", GetNumber(sources[index], "late_trade_count"),
+                        GetNumber(sources[index], "id"));
+  }
+  return text + fmt::format(" median {:.0f}\n",
+                            GetNumber(sources[sources.size() / 2], "late_trade_count"));
+}
+
+std::string FormatAttribution(const Json& late) {
+  std::string text;
+  for (const auto& kind : late.at("causes").items()) {
+    std::string counts;
+    for (const auto& cause : kind.value().items()) {
+      if (cause.value() == 0) continue;
+      counts += fmt::format("{} {} {}", counts.empty() ? "" : ",", FormatName(cause.key()),
+                            cause.value().get<uint64_t>());
+    }
+    if (!counts.empty()) text += fmt::format("late {}:{}\n", FormatName(kind.key()), counts);
+  }
+  return text + FormatWorstSources("node", late.at("nodes")) +
+         FormatWorstSources("load process", late.at("processes"));
 }
 
 std::string FormatUsage(const Json& run) {
@@ -52,6 +84,12 @@ std::string FormatRun(const Json& run) {
                                  GetText(run.at("description")));
   text += FormatLatencies(run.at("latency"));
   text += fmt::format("late-trade ratio: {:.4f}%\n", 100 * GetNumber(run, "late_trade_ratio"));
+  text += FormatAttribution(run.at("late"));
+  if (const Json& round_trip = run.at("round_trip"); GetNumber(round_trip, "count") > 0) {
+    text += fmt::format("round trip: p50 {:.2f} ms, p99 {:.2f} ms, p99.9 {:.2f} ms\n",
+                        GetNumber(round_trip, "p50_ms"), GetNumber(round_trip, "p99_ms"),
+                        GetNumber(round_trip, "p999_ms"));
+  }
   text += fmt::format("throughput: {:.0f} ops/s; offered {:.0f}, on time {:.0f}\n",
                       GetNumber(run, "throughput"), GetNumber(run, "offered_rate"),
                       GetNumber(run, "goodput"));

@@ -13,7 +13,7 @@ namespace pairkv::bench {
 namespace {
 
 // It is followed by a checksum and the encoded BenchResult, as a string.
-constexpr std::string_view kFileHeader = "pairkv-bench-result-1\n";
+constexpr std::string_view kFileHeader = "pairkv-bench-result-2\n";
 
 absl::StatusOr<BenchResult> ReadResultFile(const std::string& path) {
   std::ifstream file(path, std::ios::binary);
@@ -28,6 +28,7 @@ absl::StatusOr<BenchResult> ReadResultFile(const std::string& path) {
       !Decode(bytes.substr(kFileHeader.size()), checksum, payload) ||
       checksum != HashBytes(payload) || !Decode(payload, result) ||
       result.run.value.kinds.size() != kOperationKindCount ||
+      result.run.value.attribution.late_counts.size() != Attribution().late_counts.size() ||
       result.run.value.outcome_counts.size() != kOutcomeCount) {
     return absl::InvalidArgumentError(
         fmt::format("{} is not a benchmark result file of this version, or is corrupt", path));

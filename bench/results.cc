@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 
 namespace pairkv::bench {
 namespace {
@@ -24,7 +25,23 @@ absl::Status MergePhase(std::string_view name, const PhaseResult<T>& source,
   return absl::OkStatus();
 }
 
+template <typename T>
+void MergeElements(const std::vector<T>& source, std::vector<T>& target) {
+  target.resize(std::max(target.size(), source.size()));
+  for (size_t index = 0; index < source.size(); ++index) target[index].Merge(source[index]);
+}
+
+size_t GetLateCountIndex(OperationKind kind, LateCause cause) {
+  return static_cast<size_t>(kind) * kLateCauseCount + static_cast<size_t>(cause);
+}
+
 }  // namespace
+
+std::string_view GetKindName(OperationKind kind) {
+  constexpr std::array<std::string_view, kOperationKindCount> kNames = {
+      "reads", "writes", "ordinary_trades", "hot_trades"};
+  return kNames[static_cast<size_t>(kind)];
+}
 
 void Violations::Add(std::string description) {
   ++count;
@@ -50,6 +67,35 @@ void TimelineBin::Merge(const TimelineBin& other) {
   max_latency_us = std::max(max_latency_us, other.max_latency_us);
   max_single_key_latency_us = std::max(max_single_key_latency_us, other.max_single_key_latency_us);
   committed_count += other.committed_count;
+}
+
+void SourceStatistics::Merge(const SourceStatistics& other) {
+  single_key_count += other.single_key_count;
+  single_key_latency_sum_us += other.single_key_latency_sum_us;
+  trade_count += other.trade_count;
+  late_trade_count += other.late_trade_count;
+}
+
+void Attribution::AddLateOperation(OperationKind kind, LateCause cause) {
+  ++late_counts[GetLateCountIndex(kind, cause)];
+}
+
+uint64_t Attribution::GetLateCount(OperationKind kind, LateCause cause) const {
+  return late_counts[GetLateCountIndex(kind, cause)];
+}
+
+void Attribution::AddNodeSample(NodeId node, const SourceStatistics& sample) {
+  if (node >= nodes.size()) nodes.resize(node + size_t{1});
+  nodes[node].Merge(sample);
+}
+
+void Attribution::Merge(const Attribution& other) {
+  for (size_t index = 0; index < late_counts.size(); ++index) {
+    late_counts[index] += other.late_counts[index];
+  }
+  total.Merge(other.total);
+  MergeElements(other.nodes, nodes);
+  MergeElements(other.processes, processes);
 }
 
 void LoadResult::Merge(const LoadResult& other) {
@@ -82,10 +128,9 @@ void RunResult::Merge(const RunResult& other) {
   ledger.committed_write_count += other.ledger.committed_write_count;
   ledger.unknown_write_count += other.ledger.unknown_write_count;
   generator_lag.Merge(other.generator_lag);
-  timeline.resize(std::max(timeline.size(), other.timeline.size()));
-  for (size_t index = 0; index < other.timeline.size(); ++index) {
-    timeline[index].Merge(other.timeline[index]);
-  }
+  round_trip.Merge(other.round_trip);
+  attribution.Merge(other.attribution);
+  MergeElements(other.timeline, timeline);
   faults.insert(faults.end(), other.faults.begin(), other.faults.end());
   for (const NamedCount& counter : other.client_counters) AddClientCounter(counter);
   client_cpu_us += other.client_cpu_us;

@@ -20,6 +20,8 @@ inline constexpr Duration kLateThreshold = std::chrono::milliseconds(100);
 inline constexpr Duration kTimelineBinWidth = std::chrono::milliseconds(100);
 inline constexpr size_t kOutcomeCount = static_cast<size_t>(Outcome::kInvalid) + 1;
 
+std::string_view GetKindName(OperationKind kind);
+
 // Failed checks: all are counted, and the first few are described.
 struct Violations {
   uint64_t count = 0;
@@ -53,6 +55,40 @@ struct TimelineBin {
                 max_latency_us, max_single_key_latency_us, committed_count)
 
   void Merge(const TimelineBin& other);
+};
+
+// A late operation has the first cause that applies.
+enum class LateCause : uint8_t {
+  kRouteChange,   // A failover or a planned move of one of its buckets.
+  kGeneratorLag,  // It spent most of its latency before it was sent.
+  kRetries,       // A version check failed.
+  kSlowHops,      // The network, a node, or a lock.
+};
+inline constexpr size_t kLateCauseCount = static_cast<size_t>(LateCause::kSlowHops) + 1;
+
+// The operations of one node or load process that had neither a route change nor a retry.
+struct SourceStatistics {
+  uint64_t single_key_count = 0;
+  uint64_t single_key_latency_sum_us = 0;  // Each counts as at most kLateThreshold.
+  uint64_t trade_count = 0;
+  uint64_t late_trade_count = 0;
+  PAIRKV_FIELDS(single_key_count, single_key_latency_sum_us, trade_count, late_trade_count)
+
+  void Merge(const SourceStatistics& other);
+};
+
+// Only an open loop fills this in.
+struct Attribution {
+  std::vector<uint64_t> late_counts = std::vector<uint64_t>(kOperationKindCount * kLateCauseCount);
+  SourceStatistics total;
+  std::vector<SourceStatistics> nodes;      // By ID.
+  std::vector<SourceStatistics> processes;  // By index.
+  PAIRKV_FIELDS(late_counts, total, nodes, processes)
+
+  void AddLateOperation(OperationKind kind, LateCause cause);
+  uint64_t GetLateCount(OperationKind kind, LateCause cause) const;
+  void AddNodeSample(NodeId node, const SourceStatistics& sample);
+  void Merge(const Attribution& other);
 };
 
 struct FaultRecord {
@@ -92,6 +128,8 @@ struct RunResult {
   uint64_t trade_retry_count = 0;
   TradeLedger ledger;
   Histogram generator_lag;  // From the intended to the actual send time.
+  Histogram round_trip;     // Of a read that only its primary answers.
+  Attribution attribution;
   std::vector<TimelineBin> timeline;
   std::vector<FaultRecord> faults;
   // The client library's counters since it started, including the load phase and the warm-up.
@@ -100,8 +138,8 @@ struct RunResult {
   uint64_t server_cpu_us = 0;
   uint64_t server_rss_bytes = 0;
   PAIRKV_FIELDS(start_unix_ms, duration_us, kinds, outcome_counts, refused_count, trade_retry_count,
-                ledger, generator_lag, timeline, faults, client_counters, client_cpu_us,
-                server_cpu_us, server_rss_bytes)
+                ledger, generator_lag, round_trip, attribution, timeline, faults, client_counters,
+                client_cpu_us, server_cpu_us, server_rss_bytes)
 
   void AddClientCounter(const NamedCount& counter);
   void Merge(const RunResult& other);

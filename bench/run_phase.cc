@@ -5,9 +5,11 @@
 #include <atomic>
 #include <cmath>
 #include <csignal>
+#include <fstream>
 #include <latch>
 
 #include "bench/load_generator.h"
+#include "bench/run_registry.h"
 #include "bench/usage_monitor.h"
 #include "cluster/status_macros.h"
 
@@ -55,14 +57,22 @@ class RunPhase {
     for (const RateStep& step : steps_) duration_ += step.duration;
   }
 
+  // Until the last operation has timed out. A trade may send its last call just before its timeout.
+  Duration GetRemainingDuration() const {
+    return duration_ + 2 * FromSeconds(options_.timeout_seconds) - GetTimeSince(origin_);
+  }
+
   absl::Status Execute(RunResult& run, Violations& violations) {
     pool_.CallOnEach([this](Worker& worker) { StartGenerator(worker); });
-    const absl::Status status = Supervise(run);
+    absl::Status status = Supervise(run);
     running_generators_.wait();
     for (const auto& generator : generators_) {
       run.Merge(generator->result());
       violations.Merge(generator->violations());
     }
+    run.attribution.processes.resize(options_.process_index);
+    run.attribution.processes.push_back(run.attribution.total);
+    if (!options_.slow_log_file.empty()) status.Update(WriteSlowLog());
     pool_.CallOnEach([this](Worker& worker) { generators_[worker.index].reset(); });
     PAIRKV_TRY(status);
     return options_.history.file.empty() ? absl::OkStatus() : WriteHistory();
@@ -81,6 +91,9 @@ class RunPhase {
         .concurrency =
             DivideRange(options_.concurrency, options_.GetGlobalIndex(worker.index), thread_count)
                 .size()};
+    if (!options_.slow_log_file.empty()) {
+      options.slow_log_threshold = FromSeconds(options_.slow_log_threshold_ms / 1000);
+    }
     if (options_.concurrency == 0) {
       options.concurrency = (options_.max_pending_count + thread_count - 1) / thread_count;
       options.arrivals.emplace(steps_, warm_up_, 1 / static_cast<double>(thread_count),
@@ -146,6 +159,15 @@ class RunPhase {
                total.operation_count - total.committed_count, violation_count);
   }
 
+  absl::Status WriteSlowLog() const {
+    std::ofstream file(options_.slow_log_file);
+    file << kSlowLogHeader;
+    for (const auto& generator : generators_) file << generator->slow_log();
+    file.close();
+    return file ? absl::OkStatus()
+                : absl::ErrnoToStatus(errno, "cannot write " + options_.slow_log_file);
+  }
+
   absl::Status WriteHistory() {
     checker::History history;
     for (HistoryRecorder& recorder : recorders_) {
@@ -187,8 +209,14 @@ absl::Status ExecuteRunPhase(const BenchOptions& options, WorkerPool& pool, Benc
   result.load_description = DescribeLoad(options);
   result.run.process_indexes = {options.process_index};
   result.run.value.start_unix_ms = start_unix_ms;
-  return RunPhase(options, pool, std::move(steps), std::move(cluster), start_unix_ms)
-      .Execute(result.run.value, result.violations);
+  RunPhase phase(options, pool, std::move(steps), std::move(cluster), start_unix_ms);
+  PAIRKV_TRY(RegisterRun(options, pool, phase.GetRemainingDuration()));
+  absl::Status status = phase.Execute(result.run.value, result.violations);
+  // The result is still valid, and the record expires.
+  if (const absl::Status removal = UnregisterRun(options, pool); !removal.ok()) {
+    fmt::print(stderr, "warning: {}\n", removal.ToString());
+  }
+  return status;
 }
 
 }  // namespace pairkv::bench

@@ -5,9 +5,11 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <fstream>
 
 #include "bench/report.h"
 #include "bench/result_file.h"
+#include "bench/run_registry.h"
 #include "tests/unit/bench/model_backend.h"
 
 namespace pairkv::bench {
@@ -138,6 +140,43 @@ TEST(BenchmarkTest, MergeNeedsEachProcessExactlyOnce) {
   std::filesystem::resize_file(paths[0], 40);
   EXPECT_THAT(MergeResultFiles(paths).status().ToString(), HasSubstr("corrupt"));
   for (const std::string& path : paths) std::filesystem::remove(path);
+}
+
+TEST(BenchmarkTest, AuditIsRefusedUntilEveryProcessHasFinishedItsRun) {
+  ModelStore store(Defect::kNone);
+  BenchOptions options = MakeOptions();
+  Execute(options, store);
+  const auto pool = WorkerPool::Create(options.thread_count, 2, {}, [&store](Worker& worker) {
+    return CreateModelBackend(*worker.loop, store);
+  });
+  options.process_count = 2;
+  BenchOptions other = options;
+  other.process_index = 1;
+  ASSERT_TRUE(RegisterRun(other, *pool.value(), std::chrono::seconds(1)).ok());
+  options.phases = {"run"};
+  Execute(options, store);
+  options.phases = {"audit"};
+  EXPECT_THAT(ExecutePhases(options, *pool.value()).status().ToString(),
+              HasSubstr("lists 1 load processes"));
+  ASSERT_TRUE(UnregisterRun(other, *pool.value()).ok());
+  EXPECT_TRUE(Execute(options, store).audit.has_run());
+}
+
+TEST(BenchmarkTest, AttributesAndLogsEveryLateTrade) {
+  BenchOptions options = MakeOptions(TradeStyle::kGuarded);
+  options.slow_log_file = MakeTemporaryPath("slow");
+  options.slow_log_threshold_ms = 2499;
+  const Json run = RunWithDefect(Defect::kUnavailableTrades, options)["run"];
+  for (const char* kind : {"ordinary_trades", "hot_trades"}) {
+    EXPECT_EQ(run["late"]["causes"][kind]["route_change"], run["latency"][kind]["count"]);
+  }
+  std::ifstream file(options.slow_log_file);
+  size_t trade_line_count = 0;
+  for (std::string line; std::getline(file, line);) {
+    if (line.find("_trades,") != std::string::npos) ++trade_line_count;
+  }
+  std::filesystem::remove(options.slow_log_file);
+  EXPECT_EQ(trade_line_count, run["latency"]["trades"]["count"]);
 }
 
 TEST(ReportTest, ChargesEachFaultWithTheBinsUntilTheNextOne) {

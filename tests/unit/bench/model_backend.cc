@@ -19,6 +19,12 @@ class ModelBackend final : public Backend {
   size_t GetPartition(std::string_view key) const override {
     return ComputeBucket(key, GetPartitionCount());
   }
+  Placement GetPlacement(size_t partition) const override {
+    return {.partition = static_cast<uint32_t>(partition),
+            .primary = static_cast<NodeId>(partition),
+            .backup = static_cast<NodeId>(partition + 1),
+            .is_serving = store_.defect() != Defect::kUnavailableTrades};
+  }
   size_t GetServerCount() const override { return 1; }
   bool HasOrderedVersions() const override { return true; }
   void CompareCopies(size_t partition, StatusCallback done) override {
@@ -94,9 +100,11 @@ OperationResult ModelStore::Write(const Operation& operation) {
   OperationResult result{.version = last_version_};
   if (operation.code == OpCode::kDelete) {
     entry.fields.clear();
+  } else if (operation.code == OpCode::kHashDelete) {
+    entry.fields.erase(operation.field);
   } else if (operation.code == OpCode::kSet || operation.code == OpCode::kHashSet) {
     entry.fields[operation.field] = operation.value;
-  } else {
+  } else if (operation.code != OpCode::kExpire) {
     result.number = std::stoll(entry.fields.at(operation.field)) + operation.number;
     entry.fields[operation.field] = std::to_string(result.number);
   }
