@@ -1,4 +1,4 @@
-// A cache prefetch of a range of bytes.
+// Cache prefetches.
 #ifndef PAIRKV_COMMON_PREFETCH_H_
 #define PAIRKV_COMMON_PREFETCH_H_
 
@@ -9,13 +9,22 @@ namespace pairkv {
 
 inline constexpr size_t kCacheLineBytes = 64;
 
-// `address` need not be valid. The offsets are added as integers, because pointer arithmetic on
-// null or beyond an object is undefined.
+// Starts to load each cache line that overlaps the `byte_count` bytes at `address`, which need not
+// be valid. Use this instead of __builtin_prefetch: GCC considers a function that only prefetches
+// to have no effect, and removes the calls to it.
 inline void PrefetchBytes(const void* address, size_t byte_count) {
-  for (size_t offset = 0; offset < byte_count; offset += kCacheLineBytes) {
-    // NOLINTNEXTLINE(performance-no-int-to-ptr)
-    __builtin_prefetch(reinterpret_cast<void*>(reinterpret_cast<uintptr_t>(address) + offset));
+  // Integers, because pointer arithmetic on null or beyond an object is undefined.
+  const auto begin = reinterpret_cast<uintptr_t>(address);
+  for (uintptr_t line = begin & ~(kCacheLineBytes - 1); line < begin + byte_count;
+       line += kCacheLineBytes) {
+    __builtin_prefetch(reinterpret_cast<void*>(line));  // NOLINT(performance-no-int-to-ptr)
+    asm volatile("");                                   // The effect that keeps the call.
   }
+}
+
+template <typename T>
+void PrefetchObject(const T* object) {
+  PrefetchBytes(object, sizeof(T));
 }
 
 }  // namespace pairkv
