@@ -1,77 +1,177 @@
-"""Times one RESP port, and prints commands per second for each workload.
+"""Times one RESP port, and prints commands or transactions per second for each workload.
 
 Usage: resp_benchmark.py PORT [WORKLOAD_NAME_PREFIX ...]
-Point it at a scratch cluster: it overwrites keys named key:*. See journal/resp-front-end.md.
+Point it at a scratch cluster: it overwrites keys named key:*. The read workloads expect the keys
+of "bulk load". See journal/resp-front-end.md.
 """
 
+import contextlib
+import multiprocessing
 import random
 import re
 import signal
 import subprocess
 import sys
 import time
+from collections.abc import Callable, Iterator
+from functools import partial
+
+import redis
 
 RUN_SECONDS = 2
 RANDOM_KEY = "key:__rand_int__"
 KEY_COUNT = 100_000
 VALUE = "v" * 100
+HASH_KEY = "key:hash"
+HASH_ITEMS = [item for index in range(1000) for item in (f"field:{index}", VALUE)]
+TRADER_COUNT = 16
 
 
 def build_options(client_count: int, depth: int, *command: str) -> list[str]:
     return ["-c", str(client_count), "-P", str(depth), *command]
 
 
-BENCHMARK_WORKLOADS = {
-    **{
-        f"{command[0].lower()}, {clients} x {depth}": build_options(clients, depth, *command)
-        for command in (("SET", RANDOM_KEY, VALUE), ("GET", RANDOM_KEY))
-        for clients, depth in ((1, 1), (1, 16), (1, 256), (50, 1), (50, 16))
-    },
-    "hot key incr, 1 x 256": build_options(1, 256, "INCR", "key:hot"),
-    "mget of 10, 50 x 1": build_options(50, 1, "MGET", *[RANDOM_KEY] * 10),
-    "mset of 10, 50 x 1": build_options(50, 1, "MSET", *[RANDOM_KEY, VALUE] * 10),
-    "large set of 1 MB, 4 x 1": build_options(4, 1, "-r", "64", "-d", "1000000", "-t", "set"),
-    "large get of 1 MB, 4 x 1": build_options(4, 1, "-r", "64", "-d", "1000000", "-t", "get"),
-}
-# The share of reads, and the number of commands.
-PIPE_WORKLOADS = {"bulk load": (0.0, 100_000), "mixed pipe": (0.5, 10_000)}
+def build_mget(key_count: int) -> list[str]:
+    return ["MGET", *[RANDOM_KEY] * key_count]
 
 
-def run_benchmark(port: str, options: list[str]) -> float:
-    """Return the average rate that redis-benchmark last reported within RUN_SECONDS."""
-    command = ["redis-benchmark", "-p", port, "-q", "-n", "10000000", "-r", str(KEY_COUNT)]
+def build_mset(key_count: int) -> list[str]:
+    return ["MSET", *[RANDOM_KEY, VALUE] * key_count]
+
+
+@contextlib.contextmanager
+def start_benchmark(port: str, options: list[str]) -> Iterator["subprocess.Popen[str]"]:
+    """Run redis-benchmark until the context ends, and raise if it has received an error."""
+    command = ["redis-benchmark", "-p", port, "-q", "-n", "100000000", "-r", str(KEY_COUNT)]
     with subprocess.Popen([*command, *options], stdout=subprocess.PIPE, text=True) as process:
-        time.sleep(RUN_SECONDS)
-        if process.poll():
-            raise RuntimeError("redis-benchmark received an error reply")
-        process.send_signal(signal.SIGTERM)
+        try:
+            yield process
+            if process.poll() not in (None, -signal.SIGTERM):
+                raise RuntimeError("redis-benchmark received an error reply")
+        finally:
+            process.terminate()
+
+
+def run_benchmark(options: list[str], port: str) -> float:
+    """Return the average rate that redis-benchmark last reported within RUN_SECONDS."""
+    with start_benchmark(port, options) as process:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.communicate(timeout=RUN_SECONDS)
+        process.terminate()
         output = process.communicate()[0]
     return float(re.findall(r"rps=\S+ \(overall: ([0-9.]+)\)", output)[-1])
 
 
-def run_pipe(port: str, read_share: float, command_count: int) -> float:
-    """Return the rate of one connection that sends all its commands without waiting."""
+def run_with_writer(writer_options: list[str], options: list[str], port: str) -> float:
+    """As run_benchmark, while a second redis-benchmark runs `writer_options`."""
+    with start_benchmark(port, writer_options):
+        return run_benchmark(options, port)
+
+
+def run_pipe(build_request: Callable[[random.Random, int], str], count: int, port: str) -> float:
+    """Return the rate of one connection that sends `count` requests without waiting."""
     generator = random.Random(1)
-    commands = "".join(
-        f"GET key:{index:012}\r\n"
-        if generator.random() < read_share
-        else f"SET key:{index:012} {VALUE}\r\n"
-        for index in range(command_count)
-    )
+    requests = "".join(build_request(generator, index) for index in range(count)).encode()
     start_time = time.monotonic()
     command = ["redis-cli", "-p", port, "--pipe"]
-    subprocess.run(command, input=commands.encode(), stdout=subprocess.DEVNULL, check=True)
-    return command_count / (time.monotonic() - start_time)
+    subprocess.run(command, input=requests, stdout=subprocess.DEVNULL, check=True)
+    return count / (time.monotonic() - start_time)
+
+
+def build_get_or_set(read_share: float, generator: random.Random, index: int) -> str:
+    if generator.random() < read_share:
+        return f"GET key:{index:012}\r\n"
+    return f"SET key:{index:012} {VALUE}\r\n"
+
+
+def draw_wallets(generator: random.Random) -> list[str]:
+    return [f"key:wallet:{index}" for index in generator.sample(range(KEY_COUNT), 2)]
+
+
+def build_transfer(generator: random.Random, _index: int) -> str:
+    source, target = draw_wallets(generator)
+    return f"MULTI\r\nDECR {source}\r\nINCR {target}\r\nEXEC\r\n"
+
+
+def count_trades(mode: str, port: str, seed: int) -> int:
+    """Return the two-key trades that one connection commits within RUN_SECONDS."""
+    generator = random.Random(seed)
+    connection = redis.Connection(port=int(port))
+
+    def exchange(*commands: tuple[object, ...]) -> list[list[bytes | None]]:
+        connection.send_packed_command(connection.pack_commands(commands))
+        return [connection.read_response() for _ in commands]
+
+    trade_count = 0
+    deadline = time.monotonic() + RUN_SECONDS
+    while time.monotonic() < deadline:
+        source, target = draw_wallets(generator)
+        commands: list[tuple[object, ...]]
+        if mode == "watch":
+            balances = exchange(("WATCH", source, target), ("MGET", source, target))[-1]
+            commands = [
+                ("SET", source, int(balances[0] or 0) - 1),
+                ("SET", target, int(balances[1] or 0) + 1),
+            ]
+        else:
+            commands = [("CHECK", source, "MIN", -KEY_COUNT)] if mode == "check" else []
+            commands += [("DECR", source), ("INCR", target)]
+        trade_count += exchange(("MULTI",), *commands, ("EXEC",))[-1] is not None
+    return trade_count
+
+
+def run_trades(mode: str, port: str) -> float:
+    with multiprocessing.Pool(TRADER_COUNT) as pool:
+        return sum(pool.map(partial(count_trades, mode, port), range(TRADER_COUNT))) / RUN_SECONDS
+
+
+LARGE_VALUE_OPTIONS = ["-r", "64", "-d", "1000000", "-t"]
+BENCHMARK_OPTIONS = {
+    **{
+        f"{command[0].lower()}, {clients} x {depth}": build_options(clients, depth, *command)
+        for command in (("SET", RANDOM_KEY, VALUE), ("GET", RANDOM_KEY))
+        for clients, depth in ((1, 1), (1, 16), (1, 256), (1, 4096), (50, 1), (50, 16))
+    },
+    "hot key incr, 1 x 256": build_options(1, 256, "INCR", "key:hot"),
+    **{
+        f"{command[0].lower()} of {count}, {clients} x 1": build_options(clients, 1, *command)
+        for count, clients in ((2, 50), (10, 1), (10, 50), (100, 4), (1000, 1))
+        for command in (build_mget(count), build_mset(count))
+    },
+    "hset of 1000, 4 x 1": build_options(4, 1, "HSET", HASH_KEY, *HASH_ITEMS),
+    "hgetall of 1000, 4 x 1": build_options(4, 1, "HGETALL", HASH_KEY),
+    "large set of 1 MB, 4 x 1": build_options(4, 1, *LARGE_VALUE_OPTIONS, "set"),
+    "large get of 1 MB, 4 x 1": build_options(4, 1, *LARGE_VALUE_OPTIONS, "get"),
+    "large get of 1 MB, 4 x 4": build_options(4, 4, *LARGE_VALUE_OPTIONS, "get"),
+}
+RANDOM_WRITER = BENCHMARK_OPTIONS["set, 50 x 1"]
+WORKLOADS: dict[str, Callable[[str], float]] = {
+    "bulk load": partial(run_pipe, partial(build_get_or_set, 0.0), KEY_COUNT),
+    "mixed pipe": partial(run_pipe, partial(build_get_or_set, 0.5), 10_000),
+    "multi pipe": partial(run_pipe, build_transfer, 2_000),
+    **{name: partial(run_benchmark, options) for name, options in BENCHMARK_OPTIONS.items()},
+    **{
+        f"with writers: {name}": partial(run_with_writer, RANDOM_WRITER, BENCHMARK_OPTIONS[name])
+        for name in ("get, 50 x 16", "mget of 10, 50 x 1", "mget of 1000, 1 x 1")
+    },
+    "with hot key: mget of 10, 50 x 1": partial(
+        run_with_writer,
+        build_options(8, 1, "INCR", "key:hot"),
+        build_options(50, 1, *build_mget(9), "key:hot"),
+    ),
+    # Redis has no CHECK, so that one comes last.
+    **{
+        f"trade, {mode}, {TRADER_COUNT} x 1": partial(run_trades, mode)
+        for mode in ("multi", "watch", "check")
+    },
+}
 
 
 def main() -> None:
     port, prefixes = sys.argv[1], tuple(sys.argv[2:]) or ("",)
-    for name, (read_share, command_count) in PIPE_WORKLOADS.items():
+    for name, run_workload in WORKLOADS.items():
         if name.startswith(prefixes):
-            print(f"{name:28}{run_pipe(port, read_share, command_count):10,.0f}", flush=True)
-    for name, options in BENCHMARK_WORKLOADS.items():
-        if name.startswith(prefixes):
-            print(f"{name:28}{run_benchmark(port, options):10,.0f}", flush=True)
+            print(f"{name:36}{run_workload(port):10,.0f}", flush=True)
 
 
 if __name__ == "__main__":
