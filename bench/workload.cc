@@ -13,13 +13,13 @@ namespace {
 
 constexpr int64_t kMaxAmount = 1000;
 
+}  // namespace
+
 double ComputeHotTradeFraction(const WorkloadOptions& options) {
   if (options.trade_weight == 0) return 0;
   return options.hot_trade_fraction.value_or(
       options.hot_fraction * (options.write_weight + options.trade_weight) / options.trade_weight);
 }
-
-}  // namespace
 
 absl::Status ValidateWorkload(const WorkloadOptions& options) {
   const uint64_t min_account_count = 4 * kAccountsPerGroup * options.shard_count;

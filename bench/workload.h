@@ -36,6 +36,8 @@ struct WorkloadOptions {
   size_t shard_count = 1;  // The keys of a trade are always in one shard.
 };
 
+// Returns the share of trades that touch a guild bank.
+double ComputeHotTradeFraction(const WorkloadOptions& options);
 absl::Status ValidateWorkload(const WorkloadOptions& options);
 
 enum class OperationKind : uint8_t { kRead, kWrite, kOrdinaryTrade, kHotTrade };

@@ -1,40 +1,60 @@
 #include "client/optimistic_update.h"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "client/operation_codec.h"
 
 namespace pairkv {
 
-Result RunOptimisticUpdate(const std::vector<std::string>& keys,
-                           std::vector<OperationResult> values,
-                           const Client::UpdateFunction& update,
-                           absl::FunctionRef<std::optional<Result>(Transaction)> commit) {
+OptimisticUpdate::OptimisticUpdate(std::vector<std::string> keys)
+    : keys_(std::move(keys)), values_(keys_.size()) {}
+
+CallRequest OptimisticUpdate::BuildRead(size_t index) const {
+  CallRequest read{.options = {.is_checked_later = true}};
+  read.operations.push_back({.key = keys_[index]});
+  return read;
+}
+
+CallRequest OptimisticUpdate::BuildCommit(std::vector<Operation> changes) const {
+  CallRequest commit;
+  // The failure of a version check among `changes` is final, so it must not be provisional.
+  commit.options.retries_failed_check =
+      std::none_of(changes.begin(), changes.end(),
+                   [](const Operation& change) { return change.code == OpCode::kCheckVersion; });
+  commit.operations.reserve(keys_.size() + changes.size());
+  for (size_t index = 0; index < keys_.size(); ++index) {
+    commit.operations.push_back({.code = OpCode::kCheckVersion,
+                                 .key = keys_[index],
+                                 .number = static_cast<int64_t>(values_[index].version)});
+  }
+  std::move(changes.begin(), changes.end(), std::back_inserter(commit.operations));
+  return commit;
+}
+
+std::optional<size_t> OptimisticUpdate::RecordCommit(Result& result) {
+  if (result.outcome == Outcome::kCheckFailed && result.failed_index < keys_.size()) {
+    values_[result.failed_index] = std::move(result.current);
+    return result.failed_index;
+  }
+  if (result.is_committed()) {
+    result.results.erase(result.results.begin(), result.results.begin() + std::ssize(keys_));
+  }
+  result.failed_index -= std::min(result.failed_index, keys_.size());
+  return std::nullopt;
+}
+
+Result RunOptimisticUpdate(OptimisticUpdate& state, const Client::UpdateFunction& update,
+                           absl::FunctionRef<std::optional<Result>(CallRequest)> commit) {
   while (true) {
     Transaction changes;
-    update(values, changes);
+    update(state.values(), changes);
     // A token would make the first failed version check final.
     if (!changes.token().empty()) return MakeInvalidResult(ErrorCode::kInvalidOperation);
-    Transaction transaction;
-    for (size_t index = 0; index < keys.size(); ++index) {
-      transaction.CheckVersion(keys[index], values[index].version);
-    }
-    for (Operation& operation : changes.TakeOperations()) {
-      transaction.AddOperation(std::move(operation));
-    }
-
-    std::optional<Result> result = commit(std::move(transaction));
+    std::optional<Result> result = commit(state.BuildCommit(changes.TakeOperations()));
     if (!result) return {.outcome = Outcome::kConflict};
-    if (result->outcome == Outcome::kCheckFailed && result->failed_index < keys.size()) {
-      values[result->failed_index] = std::move(result->current);
-      continue;
-    }
-    if (result->is_committed()) {
-      result->results.erase(result->results.begin(), result->results.begin() + std::ssize(keys));
-    }
-    result->failed_index -= std::min(result->failed_index, keys.size());
-    return *std::move(result);
+    if (!state.RecordCommit(*result)) return *std::move(result);
   }
 }
 

@@ -1,4 +1,4 @@
-// The read-then-commit loop behind Client::Update.
+// The read-then-commit loop behind Client::Update and the benchmark's versioned trades.
 #ifndef PAIRKV_CLIENT_OPTIMISTIC_UPDATE_H_
 #define PAIRKV_CLIENT_OPTIMISTIC_UPDATE_H_
 
@@ -7,15 +7,43 @@
 #include <vector>
 
 #include "absl/functional/function_ref.h"
+#include "client/client_core.h"
 #include "pairkv/client.h"
 
 namespace pairkv {
 
-// `values` holds the first read of `keys`. `commit` returns nullopt once the time is up.
-Result RunOptimisticUpdate(const std::vector<std::string>& keys,
-                           std::vector<OperationResult> values,
-                           const Client::UpdateFunction& update,
-                           absl::FunctionRef<std::optional<Result>(Transaction)> commit);
+struct CallRequest {
+  std::vector<Operation> operations;
+  CallOptions options;
+};
+
+// The state of one update. It makes no calls, so that blocking and asynchronous callers share it:
+// execute BuildRead for every key, then BuildCommit until RecordCommit returns nullopt.
+class OptimisticUpdate {
+ public:
+  explicit OptimisticUpdate(std::vector<std::string> keys);
+
+  // The latest known value of each key.
+  const std::vector<OperationResult>& values() const { return values_; }
+
+  // Separate reads take one round trip instead of two, and the commit validates them anyway.
+  CallRequest BuildRead(size_t index) const;
+  void RecordRead(size_t index, OperationResult value) { values_[index] = std::move(value); }
+
+  // `changes` were computed from values().
+  CallRequest BuildCommit(std::vector<Operation> changes) const;
+  // Returns the index of the key that had changed, whose new value is now in values(). Otherwise
+  // `result` is final, and its indexes are converted to those of the changes.
+  std::optional<size_t> RecordCommit(Result& result);
+
+ private:
+  std::vector<std::string> keys_;
+  std::vector<OperationResult> values_;
+};
+
+// `state` has every read. `commit` returns nullopt once the time is up.
+Result RunOptimisticUpdate(OptimisticUpdate& state, const Client::UpdateFunction& update,
+                           absl::FunctionRef<std::optional<Result>(CallRequest)> commit);
 
 }  // namespace pairkv
 

@@ -1,5 +1,4 @@
 // pairkv::Client: a ClientCore on its own event loop thread.
-#include <algorithm>
 #include <condition_variable>
 #include <future>
 #include <mutex>
@@ -46,61 +45,56 @@ class ThreadedClient final : public Client {
   }
 
   Result Commit(Transaction transaction) override {
-    return SubmitForFuture(std::move(transaction), {}).get();
+    return SubmitForFuture(MakeRequest(std::move(transaction), /*retry_conflicts=*/true)).get();
   }
   void CommitAsync(Transaction transaction, ResultCallback done) override {
-    SubmitForCallback(std::move(transaction), {}, std::move(done));
+    SubmitForCallback(MakeRequest(std::move(transaction), /*retry_conflicts=*/true), std::move(done));
   }
   Result TryCommit(Transaction transaction) override {
-    return SubmitForFuture(std::move(transaction), {.retry_conflicts = false}).get();
+    return SubmitForFuture(MakeRequest(std::move(transaction), /*retry_conflicts=*/false)).get();
   }
   void TryCommitAsync(Transaction transaction, ResultCallback done) override {
-    SubmitForCallback(std::move(transaction), {.retry_conflicts = false}, std::move(done));
+    SubmitForCallback(MakeRequest(std::move(transaction), /*retry_conflicts=*/false), std::move(done));
   }
 
   Result Update(const std::vector<std::string>& keys, const UpdateFunction& update) override {
     if (IsLoopThread()) return MakeInvalidResult(ErrorCode::kInvalidOperation);
     const auto deadline = std::chrono::steady_clock::now() + timeout_;
-    // Separate reads take one round trip instead of two, and the commit validates them anyway.
+    OptimisticUpdate state(keys);
     std::vector<std::future<Result>> reads;
     reads.reserve(keys.size());
     std::vector<Submission> submissions;
-    for (const std::string& key : keys) {
+    for (size_t index = 0; index < keys.size(); ++index) {
       std::promise<Result> promise;
       reads.push_back(promise.get_future());
-      submissions.push_back(
-          {{{.key = key}}, {.is_checked_later = true}, FulfillPromise(std::move(promise))});
+      submissions.push_back({state.BuildRead(index), FulfillPromise(std::move(promise))});
     }
     // Calls that start in one loop iteration are admitted together under overload.
     EnqueueSubmissions(submissions);
-    std::vector<OperationResult> values;
-    for (std::future<Result>& read : reads) {
-      Result result = read.get();
+    for (size_t index = 0; index < keys.size(); ++index) {
+      Result result = reads[index].get();
       if (!result.is_committed()) return result;
-      values.push_back(std::move(result.results.front()));
+      state.RecordRead(index, std::move(result.results.front()));
     }
-    const auto commit = [&](Transaction transaction) -> std::optional<Result> {
-      const auto remaining =
+    return RunOptimisticUpdate(state, update, [&](CallRequest commit) -> std::optional<Result> {
+      commit.options.timeout =
           std::chrono::duration_cast<Duration>(deadline - std::chrono::steady_clock::now());
       // A commit that starts just before the deadline would end in kUnknown.
-      if (remaining <= timeout_ / 16) return std::nullopt;
-      // The failure of a version check that `update` added is final, so it must not be provisional.
-      const bool retries_failed_check = std::none_of(
-          transaction.operations().begin() + std::ssize(keys), transaction.operations().end(),
-          [](const Operation& each) { return each.code == OpCode::kCheckVersion; });
-      return SubmitForFuture(std::move(transaction),
-                             {.timeout = remaining, .retries_failed_check = retries_failed_check})
-          .get();
-    };
-    return RunOptimisticUpdate(keys, std::move(values), update, commit);
+      if (commit.options.timeout <= timeout_ / 16) return std::nullopt;
+      return SubmitForFuture(std::move(commit)).get();
+    });
   }
 
  private:
   struct Submission {
-    std::vector<Operation> operations;
-    CallOptions options;
+    CallRequest request;
     ClientCore::ResultCallback done;
   };
+
+  static CallRequest MakeRequest(Transaction transaction, bool retry_conflicts) {
+    return {transaction.TakeOperations(),
+            {.retry_conflicts = retry_conflicts, .token = transaction.token()}};
+  }
 
   template <typename T>
   static absl::AnyInvocable<void(T)> FulfillPromise(std::promise<T> promise) {
@@ -109,25 +103,24 @@ class ThreadedClient final : public Client {
 
   bool IsLoopThread() const { return std::this_thread::get_id() == thread_.get_id(); }
 
-  std::future<Result> SubmitForFuture(Transaction transaction, CallOptions options) {
+  std::future<Result> SubmitForFuture(CallRequest request) {
     std::promise<Result> promise;
     std::future<Result> future = promise.get_future();
     if (IsLoopThread()) {
       promise.set_value(MakeInvalidResult(ErrorCode::kInvalidOperation));
     } else {
-      Submit(std::move(transaction), std::move(options), FulfillPromise(std::move(promise)));
+      Submit(std::move(request), FulfillPromise(std::move(promise)));
     }
     return future;
   }
 
-  void SubmitForCallback(Transaction transaction, CallOptions options, ResultCallback done) {
+  void SubmitForCallback(CallRequest request, ResultCallback done) {
     if (done == nullptr) done = [](const Result&) {};
-    Submit(std::move(transaction), std::move(options), std::move(done));
+    Submit(std::move(request), std::move(done));
   }
 
-  void Submit(Transaction transaction, CallOptions options, ClientCore::ResultCallback done) {
-    options.token = transaction.token();
-    Submission submission{transaction.TakeOperations(), std::move(options), std::move(done)};
+  void Submit(CallRequest request, ClientCore::ResultCallback done) {
+    Submission submission{std::move(request), std::move(done)};
     if (IsLoopThread()) return StartCall(std::move(submission));
     EnqueueSubmissions({&submission, 1});
   }
@@ -152,7 +145,7 @@ class ThreadedClient final : public Client {
 
   void StartCall(Submission submission) {
     ++pending_count_;
-    core_->Execute(std::move(submission.operations), std::move(submission.options),
+    core_->Execute(std::move(submission.request.operations), std::move(submission.request.options),
                    [this, done = std::move(submission.done)](Result result) mutable {
                      done(std::move(result));
                      --pending_count_;

@@ -234,8 +234,11 @@ void SimLink::InspectFrames(Socket& sender) {
 
 void SimLink::SendSegment(Socket& sender, bool is_end) {
   Stream& stream = sender.outgoing;
-  stream.last_arrival_time =
-      std::max(stream.last_arrival_time, simulation_.now() + network_.DrawLatency());
+  Duration latency = network_.DrawLatency();
+  for (const HostIndex host : {dialer_.host, acceptor_.host}) {
+    latency += network_.DrawExtraLatency(host);
+  }
+  stream.last_arrival_time = std::max(stream.last_arrival_time, simulation_.now() + latency);
   simulation_.Schedule(stream.last_arrival_time - simulation_.now(),
                        [self = shared_from_this(), &sender, offset = stream.accepted, is_end] {
                          sender.outgoing.arrived = offset;

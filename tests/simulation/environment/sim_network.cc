@@ -71,6 +71,11 @@ Duration SimNetwork::DrawLatency() {
   return random.DrawDuration(options_.min_latency, options_.max_latency);
 }
 
+Duration SimNetwork::DrawExtraLatency(HostIndex host) {
+  const auto max_us = static_cast<uint64_t>(hosts_[host].max_extra_latency.count());
+  return Duration(max_us == 0 ? 0 : simulation_.random().DrawInteger(0, max_us));
+}
+
 absl::StatusOr<std::unique_ptr<Listener>> SimNetwork::Listen(SimProcess& process,
                                                              const std::string& address,
                                                              Runtime::AcceptCallback on_accept) {

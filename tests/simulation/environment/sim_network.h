@@ -69,6 +69,10 @@ class SimNetwork {
   // processes of the host right after turning it off.
   void SetPower(HostIndex host, bool is_powered);
   bool is_powered(HostIndex host) const { return hosts_[host].is_powered; }
+  // Delays each segment from or to `host` by a further uniform time of up to `max_latency`.
+  void SetExtraLatency(HostIndex host, Duration max_latency) {
+    hosts_[host].max_extra_latency = max_latency;
+  }
   // Resets each connection of `host` with `probability`; data in flight is lost.
   void ResetConnections(HostIndex host, double probability = 1);
 
@@ -81,6 +85,7 @@ class SimNetwork {
     return IsPathOpen(first, second) && IsPathOpen(second, first);
   }
   Duration DrawLatency();
+  Duration DrawExtraLatency(HostIndex host);
 
  private:
   friend class SimLink;
@@ -89,6 +94,7 @@ class SimNetwork {
   struct Host {
     std::string name;
     bool is_powered = true;
+    Duration max_extra_latency{};
     std::map<HostIndex, int> block_counts;  // By receiver.
   };
   struct Acceptor {

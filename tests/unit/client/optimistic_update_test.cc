@@ -10,31 +10,38 @@ void ConcatenateValues(const std::vector<OperationResult>& values, Transaction& 
 }
 
 TEST(OptimisticUpdateTest, ReusesValueOfFailedCheck) {
-  std::vector<Transaction> commits;
-  const auto commit = [&](Transaction transaction) -> std::optional<Result> {
-    commits.push_back(std::move(transaction));
+  std::vector<CallRequest> commits;
+  const auto commit = [&](CallRequest request) -> std::optional<Result> {
+    commits.push_back(std::move(request));
     if (commits.size() == 1)
       return Result{Outcome::kCheckFailed, {}, 1, {.version = 7, .value = "z"}};
     return Result{Outcome::kCommitted, {{}, {}, {.version = 8}}};
   };
-  const Result result =
-      RunOptimisticUpdate({"a", "b"}, {{.version = 1, .value = "x"}, {.version = 2, .value = "y"}},
-                          ConcatenateValues, commit);
+  OptimisticUpdate state({"a", "b"});
+  state.RecordRead(0, {.version = 1, .value = "x"});
+  state.RecordRead(1, {.version = 2, .value = "y"});
+  const Result result = RunOptimisticUpdate(state, ConcatenateValues, commit);
   ASSERT_EQ(commits.size(), 2);
-  EXPECT_EQ(commits[1].operations().at(1).number, 7);
-  EXPECT_EQ(commits[1].operations().at(2).value, "xz");
+  EXPECT_EQ(commits[1].operations.at(1).number, 7);
+  EXPECT_EQ(commits[1].operations.at(2).value, "xz");
   ASSERT_EQ(result.results.size(), 1);
   EXPECT_EQ(result.results[0].version, 8);
 }
 
 TEST(OptimisticUpdateTest, StopsAtOtherOutcomes) {
   const auto run_with = [](std::optional<Result> result) {
-    return RunOptimisticUpdate({"a", "b"}, {{}, {}}, ConcatenateValues,
-                               [&](const Transaction&) { return result; });
+    OptimisticUpdate state({"a", "b"});
+    return RunOptimisticUpdate(state, ConcatenateValues, [&](const CallRequest&) { return result; });
   };
   EXPECT_EQ(run_with(Result{Outcome::kUnknown}).outcome, Outcome::kUnknown);
   EXPECT_EQ(run_with(std::nullopt).outcome, Outcome::kConflict);
   EXPECT_EQ(run_with(Result{Outcome::kCheckFailed, {}, 2}).failed_index, 0);
+}
+
+TEST(OptimisticUpdateTest, AcceptsProvisionalValuesOnlyWithoutTheCallersVersionChecks) {
+  const OptimisticUpdate state({"a"});
+  EXPECT_TRUE(state.BuildCommit({{.code = OpCode::kSet}}).options.retries_failed_check);
+  EXPECT_FALSE(state.BuildCommit({{.code = OpCode::kCheckVersion}}).options.retries_failed_check);
 }
 
 }  // namespace

@@ -1,0 +1,2 @@
+add_executable(pairkv_latency_model host_stalls.cc latency_model_main.cc model_load.cc)
+target_link_libraries(pairkv_latency_model PRIVATE pairkv_simulated_cluster pairkv_bench)

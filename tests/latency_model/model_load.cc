@@ -1,0 +1,145 @@
+#include "tests/latency_model/model_load.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/keys.h"
+
+namespace pairkv {
+namespace {
+constexpr Duration kOutagePollInterval = std::chrono::milliseconds(5);
+}  // namespace
+
+struct ModelLoad::Task {
+  bench::OperationKind kind;
+  Time start_time;
+  size_t client_index;
+  std::vector<std::string> keys;
+  OptimisticUpdate update;
+  size_t pending_read_count = 0;
+  Outcome read_outcome = Outcome::kCommitted;
+};
+
+ModelLoad::ModelLoad(SimCluster& cluster, const bench::WorkloadOptions& workload,
+                     bench::RateStep load, Duration warm_up, uint64_t seed)
+    : cluster_(cluster),
+      simulation_(cluster.simulation()),
+      trade_style_(workload.trade_style),
+      keys_(workload.account_count, workload.bank_count),
+      workload_(workload, seed),
+      arrivals_({load}, warm_up, /*share=*/1, bench::ArrivalKind::kPoisson, seed),
+      origin_(simulation_.now() + warm_up),
+      last_outage_times_(cluster.options().bucket_count) {
+  ScheduleArrival();
+}
+
+void ModelLoad::RecordFault(NodeId node) {
+  std::vector<BucketId> buckets;
+  for (const Route& route : cluster_.GetMap().routes()) {
+    if (route.IsHolder(node)) buckets.push_back(route.bucket);
+  }
+  WatchOutage(node, simulation_.now(), std::move(buckets));
+}
+
+void ModelLoad::WatchOutage(NodeId node, Time start_time, std::vector<BucketId> buckets) {
+  max_outage_ = std::max(max_outage_, simulation_.now() - start_time);
+  const ClusterMap& map = cluster_.GetMap();
+  std::erase_if(buckets, [&](BucketId bucket) {
+    last_outage_times_[bucket] = simulation_.now();
+    return !map.GetRoute(bucket).IsHolder(node);
+  });
+  if (buckets.empty()) return;
+  simulation_.Schedule(kOutagePollInterval,
+                       [this, node, start_time, buckets = std::move(buckets)]() mutable {
+                         WatchOutage(node, start_time, std::move(buckets));
+                       });
+}
+
+void ModelLoad::ScheduleArrival() {
+  const std::optional<Duration> time = arrivals_.DrawNextTime();
+  has_arrivals_ = time.has_value();
+  if (!time) return;
+  simulation_.Schedule(origin_ + *time - simulation_.now(), [this] {
+    StartOperation();
+    ScheduleArrival();
+  });
+}
+
+void ModelLoad::StartOperation() {
+  const bench::PlannedOperation planned = workload_.PlanOperation();
+  std::vector<std::string> keys;
+  for (const bench::Transfer& transfer : planned.transfers) {
+    keys.push_back(keys_.FormatKey(transfer.key));
+  }
+  const auto task = std::make_shared<Task>(
+      Task{planned.kind, simulation_.now(),
+           simulation_.random().DrawIndex(cluster_.clients().size()), keys, OptimisticUpdate(keys)});
+  ++pending_count_;
+  if (!IsTrade(planned.kind) || trade_style_ == bench::TradeStyle::kGuarded) {
+    CallRequest request;
+    const bool is_read = planned.kind == bench::OperationKind::kRead;
+    for (const std::string& key : keys) {
+      request.operations.push_back(
+          {.code = is_read ? OpCode::kGet : OpCode::kIncrement, .key = key});
+    }
+    return Execute(task, std::move(request),
+                   [this, task](const Result& result) { FinishOperation(*task, result.outcome); });
+  }
+  task->pending_read_count = keys.size();
+  for (size_t index = 0; index < keys.size(); ++index) {
+    Execute(task, task->update.BuildRead(index), [this, task, index](Result result) {
+      if (result.is_committed()) {
+        task->update.RecordRead(index, std::move(result.results.front()));
+      } else {
+        task->read_outcome = result.outcome;
+      }
+      if (--task->pending_read_count > 0) return;
+      if (task->read_outcome == Outcome::kCommitted) return CommitVersionedTrade(task);
+      FinishOperation(*task, task->read_outcome);
+    });
+  }
+}
+
+void ModelLoad::Execute(const TaskPointer& task, CallRequest request,
+                        ClientCore::ResultCallback done) {
+  cluster_.MakeExecutor(task->client_index)(std::move(request.operations),
+                                            std::move(request.options), std::move(done));
+}
+
+void ModelLoad::CommitVersionedTrade(const TaskPointer& task) {
+  std::vector<Operation> changes;
+  for (size_t index = 0; index < task->keys.size(); ++index) {
+    changes.push_back({.code = OpCode::kSet,
+                       .key = task->keys[index],
+                       .value = std::to_string(task->update.values()[index].version)});
+  }
+  Execute(task, task->update.BuildCommit(std::move(changes)), [this, task](Result result) {
+    if (!task->update.RecordCommit(result) ||
+        simulation_.now() - task->start_time >= cluster_.options().client_timeout) {
+      return FinishOperation(*task, result.outcome);
+    }
+    if (task->start_time >= origin_) ++statistics_.retry_count;
+    CommitVersionedTrade(task);
+  });
+}
+
+void ModelLoad::FinishOperation(const Task& task, Outcome outcome) {
+  --pending_count_;
+  if (task.start_time < origin_) return;
+  Duration latency = simulation_.now() - task.start_time;
+  if (outcome != Outcome::kCommitted) latency = std::max(latency, cluster_.options().client_timeout);
+  const bool is_late = latency > bench::kLateThreshold;
+  const bool met_outage = std::any_of(task.keys.begin(), task.keys.end(), [&](const auto& key) {
+    return last_outage_times_[ComputeBucket(key, last_outage_times_.size())] >= task.start_time;
+  });
+  if (!met_outage) {
+    bench::KindStatistics& statistics = statistics_.kinds[static_cast<size_t>(task.kind)];
+    statistics.latency.Record(latency);
+    statistics.late_count += is_late ? 1 : 0;
+  } else if (IsTrade(task.kind)) {
+    ++statistics_.outage_trade_count;
+    statistics_.late_outage_trade_count += is_late ? 1 : 0;
+  }
+}
+
+}  // namespace pairkv

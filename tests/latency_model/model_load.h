@@ -1,0 +1,62 @@
+// The main job as an open loop on a simulated cluster, whose keys start absent.
+#ifndef PAIRKV_TESTS_LATENCY_MODEL_MODEL_LOAD_H_
+#define PAIRKV_TESTS_LATENCY_MODEL_MODEL_LOAD_H_
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "bench/arrival_process.h"
+#include "bench/results.h"
+#include "client/optimistic_update.h"
+#include "tests/simulation/cluster/sim_cluster.h"
+
+namespace pairkv {
+
+struct LoadStatistics {
+  // Without the operations that had a key on a node during its outage.
+  std::array<bench::KindStatistics, bench::kOperationKindCount> kinds;
+  uint64_t outage_trade_count = 0;  // The trades among those.
+  uint64_t late_outage_trade_count = 0;
+  uint64_t retry_count = 0;
+};
+
+class ModelLoad {
+ public:
+  ModelLoad(SimCluster& cluster, const bench::WorkloadOptions& workload, bench::RateStep load,
+            Duration warm_up, uint64_t seed);
+
+  // From now until each serves without `node`, the buckets of `node` are in an outage.
+  void RecordFault(NodeId node);
+  bool is_finished() const { return !has_arrivals_ && pending_count_ == 0; }
+  const LoadStatistics& statistics() const { return statistics_; }
+  Duration max_outage() const { return max_outage_; }
+
+ private:
+  struct Task;
+  using TaskPointer = std::shared_ptr<Task>;
+
+  void ScheduleArrival();
+  void StartOperation();
+  void Execute(const TaskPointer& task, CallRequest request, ClientCore::ResultCallback done);
+  void CommitVersionedTrade(const TaskPointer& task);
+  void FinishOperation(const Task& task, Outcome outcome);
+  void WatchOutage(NodeId node, Time start_time, std::vector<BucketId> buckets);
+
+  SimCluster& cluster_;
+  Simulation& simulation_;
+  const bench::TradeStyle trade_style_;
+  const bench::KeySpace keys_;
+  bench::Workload workload_;
+  bench::ArrivalProcess arrivals_;
+  const Time origin_;  // The end of the warm-up.
+  bool has_arrivals_ = true;
+  size_t pending_count_ = 0;
+  std::vector<Time> last_outage_times_;  // By bucket.
+  Duration max_outage_{};
+  LoadStatistics statistics_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_TESTS_LATENCY_MODEL_MODEL_LOAD_H_
