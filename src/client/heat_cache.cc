@@ -1,5 +1,7 @@
 #include "client/heat_cache.h"
 
+#include <algorithm>
+
 #include "protocol/keys.h"
 
 namespace pairkv {
@@ -12,19 +14,23 @@ uint32_t ComputeFingerprint(uint64_t hash) { return static_cast<uint32_t>(hash >
 
 void HeatCache::RecordHeat(std::string_view key, uint8_t heat, Time now) {
   const uint64_t hash = HashBytes(key);
-  Entry& entry = entries_[hash % entries_.size()];
+  Set& set = sets_[hash % sets_.size()];
   const Entry update{ComputeFingerprint(hash), ComputePeriod(now) + heat};
-  if (entry.fingerprint == update.fingerprint || entry.cold_period < update.cold_period) {
-    entry = update;
+  auto* entry = std::ranges::find(set, update.fingerprint, &Entry::fingerprint);
+  if (entry == set.end()) {
+    entry = std::ranges::min_element(set, {}, &Entry::cold_period);
+    if (entry->cold_period > update.cold_period) return;
   }
+  *entry = update;
 }
 
 uint8_t HeatCache::GetHeat(std::string_view key, Time now) const {
   const uint64_t hash = HashBytes(key);
-  const Entry& entry = entries_[hash % entries_.size()];
+  const Set& set = sets_[hash % sets_.size()];
+  const auto* entry = std::ranges::find(set, ComputeFingerprint(hash), &Entry::fingerprint);
   const uint32_t period = ComputePeriod(now);
-  if (entry.fingerprint != ComputeFingerprint(hash) || entry.cold_period <= period) return 0;
-  return static_cast<uint8_t>(entry.cold_period - period);
+  if (entry == set.end() || entry->cold_period <= period) return 0;
+  return static_cast<uint8_t>(entry->cold_period - period);
 }
 
 }  // namespace pairkv
