@@ -7,6 +7,7 @@
 #include "client/call_table.h"
 #include "client/dispatcher.h"
 #include "client/heat_cache.h"
+#include "client/settled_index_cache.h"
 
 namespace pairkv {
 
@@ -21,6 +22,7 @@ struct CallContext {
   ByteBuffer encode_buffer;
   // The key hash and the version of each failed check for which a home awaits the retry.
   absl::flat_hash_set<std::pair<uint64_t, uint64_t>> reservations;
+  SettledIndexCache settled_indexes;
 };
 
 // A finished call no longer refers to its context, and may outlive it.

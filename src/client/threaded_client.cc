@@ -48,13 +48,15 @@ class ThreadedClient final : public Client {
     return SubmitForFuture(MakeRequest(std::move(transaction), /*retry_conflicts=*/true)).get();
   }
   void CommitAsync(Transaction transaction, ResultCallback done) override {
-    SubmitForCallback(MakeRequest(std::move(transaction), /*retry_conflicts=*/true), std::move(done));
+    SubmitForCallback(MakeRequest(std::move(transaction), /*retry_conflicts=*/true),
+                      std::move(done));
   }
   Result TryCommit(Transaction transaction) override {
     return SubmitForFuture(MakeRequest(std::move(transaction), /*retry_conflicts=*/false)).get();
   }
   void TryCommitAsync(Transaction transaction, ResultCallback done) override {
-    SubmitForCallback(MakeRequest(std::move(transaction), /*retry_conflicts=*/false), std::move(done));
+    SubmitForCallback(MakeRequest(std::move(transaction), /*retry_conflicts=*/false),
+                      std::move(done));
   }
 
   Result Update(const std::vector<std::string>& keys, const UpdateFunction& update) override {

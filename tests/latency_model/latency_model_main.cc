@@ -108,11 +108,11 @@ bool RunLoad(Simulation& simulation, const ModelOptions& options) {
   cluster.config().options().max_latency = milliseconds(options.config_latency_ms);
   SlowDownHosts(cluster, options);
 
-  bench::WorkloadOptions workload{
-      .account_count = options.account_count,
-      .bank_count = options.node_count / kNodesPerBank,
-      .trade_style =
-          options.is_guarded ? bench::TradeStyle::kGuarded : bench::TradeStyle::kVersioned};
+  bench::WorkloadOptions workload{.account_count = options.account_count,
+                                  .bank_count = options.node_count / kNodesPerBank,
+                                  .trade_style = options.is_guarded
+                                                     ? bench::TradeStyle::kGuarded
+                                                     : bench::TradeStyle::kVersioned};
   double rate = kRatePerNode * static_cast<double>(options.node_count);
   workload.hot_trade_fraction = bench::ComputeHotTradeFraction(workload);
   if (options.bank_count != 0) {

@@ -71,9 +71,9 @@ void ModelLoad::StartOperation() {
   for (const bench::Transfer& transfer : planned.transfers) {
     keys.push_back(keys_.FormatKey(transfer.key));
   }
-  const auto task = std::make_shared<Task>(
-      Task{planned.kind, simulation_.now(),
-           simulation_.random().DrawIndex(cluster_.clients().size()), keys, OptimisticUpdate(keys)});
+  const auto task = std::make_shared<Task>(Task{
+      planned.kind, simulation_.now(), simulation_.random().DrawIndex(cluster_.clients().size()),
+      keys, OptimisticUpdate(keys)});
   ++pending_count_;
   if (!IsTrade(planned.kind) || trade_style_ == bench::TradeStyle::kGuarded) {
     CallRequest request;
@@ -127,7 +127,8 @@ void ModelLoad::FinishOperation(const Task& task, Outcome outcome) {
   --pending_count_;
   if (task.start_time < origin_) return;
   Duration latency = simulation_.now() - task.start_time;
-  if (outcome != Outcome::kCommitted) latency = std::max(latency, cluster_.options().client_timeout);
+  if (outcome != Outcome::kCommitted)
+    latency = std::max(latency, cluster_.options().client_timeout);
   const bool is_late = latency > bench::kLateThreshold;
   const bool met_outage = std::any_of(task.keys.begin(), task.keys.end(), [&](const auto& key) {
     return last_outage_times_[ComputeBucket(key, last_outage_times_.size())] >= task.start_time;

@@ -31,7 +31,8 @@ TEST(OptimisticUpdateTest, ReusesValueOfFailedCheck) {
 TEST(OptimisticUpdateTest, StopsAtOtherOutcomes) {
   const auto run_with = [](std::optional<Result> result) {
     OptimisticUpdate state({"a", "b"});
-    return RunOptimisticUpdate(state, ConcatenateValues, [&](const CallRequest&) { return result; });
+    return RunOptimisticUpdate(state, ConcatenateValues,
+                               [&](const CallRequest&) { return result; });
   };
   EXPECT_EQ(run_with(Result{Outcome::kUnknown}).outcome, Outcome::kUnknown);
   EXPECT_EQ(run_with(std::nullopt).outcome, Outcome::kConflict);
