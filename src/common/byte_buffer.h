@@ -6,6 +6,7 @@
 #include <cstring>
 #include <memory>
 #include <string_view>
+#include <type_traits>
 #include <utility>
 
 namespace pairkv {
@@ -45,6 +46,13 @@ class ByteBuffer {
     if (bytes.empty()) return;
     std::memcpy(Reserve(bytes.size()), bytes.data(), bytes.size());
     Commit(bytes.size());
+  }
+
+  // Appends the object representation of `object`.
+  template <typename T>
+  void AppendObject(const T& object) {
+    static_assert(std::is_trivially_copyable_v<T>);
+    Append({reinterpret_cast<const char*>(&object), sizeof(T)});
   }
 
   // Removes `byte_count` bytes from the front.

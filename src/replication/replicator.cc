@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "absl/algorithm/container.h"
 #include "common/planted_bug.h"
 
 namespace pairkv {
 namespace {
 
 using std::chrono::milliseconds;
+using Waiter = CommitWaiters::Waiter;
 
 constexpr Duration kSupervisionInterval = milliseconds(40);
 constexpr Duration kSuspectSilence = milliseconds(70);
@@ -30,29 +32,6 @@ Replicator::Replicator(NodeContext& context, PeerNetwork& peers,
       batch_counter_(context.runtime.counters().Get("replication_batches")),
       flush_timer_(context.runtime, [this] { FlushDueLinks(); }),
       supervision_timer_(context.runtime, [this] { SuperviseLinks(); }) {}
-
-void Replicator::WhenCommitted(Bucket& bucket, size_t retained_bytes, CommitCallback done) {
-  Link& link = GetLink(bucket);
-  const BucketEpoch bucket_epoch{bucket.id, bucket.primary_epoch};
-  if (link.last_item != bucket_epoch) AddItem(bucket, BatchItemType::kConfirm, {});
-  link.open->waiters.push_back({bucket_epoch, std::move(done)});
-  link.open->retained_bytes += retained_bytes + kWaiterOverheadBytes;
-  link.retained_bytes += retained_bytes + kWaiterOverheadBytes;
-  MarkDue(link);
-}
-
-void Replicator::WhenCommittedLazily(Bucket& bucket, CommitCallback done) {
-  Link& link = GetLink(bucket);
-  const BucketEpoch bucket_epoch{bucket.id, bucket.primary_epoch};
-  if (link.last_item != bucket_epoch) AddItem(bucket, BatchItemType::kConfirm, {});
-  link.lazy_waiters.push_back({bucket_epoch, std::move(done)});
-  MarkLazy(link);
-}
-
-void Replicator::CompareCopies(Bucket& bucket, CommitCallback done) {
-  AddItem(bucket, BatchItemType::kDigest, EncodeToString(bucket.state.ComputeDigest()));
-  WhenCommitted(bucket, 0, std::move(done));
-}
 
 bool Replicator::IsCommitted(const Bucket& bucket) const {
   const Link& link = GetLink(bucket);
@@ -145,6 +124,28 @@ std::unique_ptr<Replicator::PendingBatch> Replicator::OpenBatch(Link& link) {
   return batch;
 }
 
+CommitWaiters& Replicator::RequestCommit(Bucket& bucket, size_t payload_bytes) {
+  RequestConfirmation(bucket);
+  Link& link = GetLink(bucket);
+  link.open->retained_bytes += payload_bytes + kWaiterOverheadBytes;
+  link.retained_bytes += payload_bytes + kWaiterOverheadBytes;
+  MarkDue(link);
+  return link.open->waiters;
+}
+
+CommitWaiters& Replicator::RequestLazyCommit(Bucket& bucket) {
+  RequestConfirmation(bucket);
+  Link& link = GetLink(bucket);
+  MarkLazy(link);
+  return link.lazy_waiters;
+}
+
+void Replicator::RequestConfirmation(Bucket& bucket) {
+  if (GetLink(bucket).last_item != BucketEpoch{bucket.id, bucket.primary_epoch}) {
+    AddItem(bucket, BatchItemType::kConfirm, {});
+  }
+}
+
 void Replicator::AddItem(Bucket& bucket, BatchItemType type, std::string_view bytes) {
   Link& link = GetLink(bucket);
   if (link.open->items.size() > kMaxBatchBytes) SealBatch(link);
@@ -195,9 +196,7 @@ void Replicator::SealBatch(Link& link) {
   batch.seal_time = context_.runtime.GetTime();
   batch.log_position = 0;
   if (batch.needs_sync) {
-    std::move(link.lazy_waiters.begin(), link.lazy_waiters.end(),
-              std::back_inserter(batch.waiters));
-    link.lazy_waiters.clear();
+    batch.waiters.TakeAll(link.lazy_waiters);
     link.lazy_deadline = Time::max();
     context_.log.RequestSync();
     if (!IsPlanted(PlantedBug::kAcknowledgeBeforeSync)) {
@@ -220,9 +219,9 @@ void Replicator::CompleteBatches(Link& link) {
     for (size_t index = 0; index < link.sealed.size(); ++index) {
       if (link.sealed[index]->log_position > context_.log.GetDurablePosition()) break;
       if (!link.sealed[index]->needs_sync) continue;
-      for (Waiter& waiter : std::exchange(link.sealed[index]->waiters, {})) {
-        waiter.done(CommitStatus::kCommitted);
-      }
+      std::exchange(link.sealed[index]->waiters, {}).Visit([](const Waiter& waiter) {
+        waiter.Call(CommitStatus::kCommitted);
+      });
     }
   }
   while (link.acked_count > 0 &&
@@ -231,33 +230,32 @@ void Replicator::CompleteBatches(Link& link) {
     link.sealed.pop_front();
     --link.acked_count;
     link.retained_bytes -= batch->retained_bytes;
-    for (Waiter& waiter : batch->waiters) {
-      if (link.has_ended_epochs &&
-          context_.buckets.FindPrimary(waiter.bucket.bucket, waiter.bucket.epoch) == nullptr) {
-        waiter.done(CommitStatus::kEpochEnded);
-      } else if (std::count(batch->mismatched.begin(), batch->mismatched.end(), waiter.bucket) >
-                 0) {
-        waiter.done(CommitStatus::kMismatched);
+    batch->waiters.Visit([&](const Waiter& waiter) {
+      if (link.has_ended_epochs && HasEnded(waiter.bucket())) {
+        waiter.Call(CommitStatus::kEpochEnded);
+      } else if (absl::c_linear_search(batch->mismatched, waiter.bucket())) {
+        waiter.Call(CommitStatus::kMismatched);
       } else {
-        waiter.done(CommitStatus::kCommitted);
+        waiter.Call(CommitStatus::kCommitted);
       }
-    }
-    batch->waiters.clear();
+    });
+    batch->waiters.Reset(kMaxIdleBatchBytes);
     batch->items.Reset(kMaxIdleBatchBytes);
     if (free_batches_.size() < kMaxFreeBatches) free_batches_.push_back(std::move(batch));
   }
 }
 
+bool Replicator::HasEnded(const BucketEpoch& epoch) const {
+  return context_.buckets.FindPrimary(epoch.bucket, epoch.epoch) == nullptr;
+}
+
 void Replicator::FailEndedWaiters(Link& link) {
   link.has_ended_epochs = false;
-  std::vector<Waiter> ended;
-  const auto extract_ended = [&](std::vector<Waiter>& waiters) {
-    const auto first_ended =
-        std::stable_partition(waiters.begin(), waiters.end(), [this](const Waiter& waiter) {
-          return context_.buckets.FindPrimary(waiter.bucket.bucket, waiter.bucket.epoch) != nullptr;
-        });
-    std::move(first_ended, waiters.end(), std::back_inserter(ended));
-    waiters.erase(first_ended, waiters.end());
+  CommitWaiters ended;
+  const auto extract_ended = [&](CommitWaiters& waiters) {
+    std::exchange(waiters, {}).Visit([&](const Waiter& waiter) {
+      (HasEnded(waiter.bucket()) ? ended : waiters).Add(waiter);
+    });
   };
   for (const auto& batch : link.sealed) extract_ended(batch->waiters);
   extract_ended(link.open->waiters);
@@ -266,7 +264,7 @@ void Replicator::FailEndedWaiters(Link& link) {
     link = Link{.peer = link.peer, .next_sequence = link.next_sequence};
     link.open = OpenBatch(link);
   }
-  for (Waiter& waiter : ended) waiter.done(CommitStatus::kEpochEnded);
+  ended.Visit([](const Waiter& waiter) { waiter.Call(CommitStatus::kEpochEnded); });
 }
 
 void Replicator::SuperviseLinks() {

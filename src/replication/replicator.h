@@ -6,16 +6,11 @@
 #include <memory>
 #include <vector>
 
+#include "replication/commit_waiters.h"
 #include "replication/messages.h"
 #include "replication/peer_network.h"
 
 namespace pairkv {
-
-enum class CommitStatus {
-  kCommitted,
-  kMismatched,  // Committed, but the backup's copy differs; only after CompareCopies.
-  kEpochEnded,  // The entries may or may not survive into the next epoch.
-};
 
 enum class Urgency {
   kImmediate,
@@ -28,8 +23,6 @@ enum class Urgency {
 // callback only waits for one batch, and no bucket tracks a commit index.
 class Replicator {
  public:
-  using CommitCallback = absl::AnyInvocable<void(CommitStatus)>;
-
   // `on_rejected` is told of a bucket whose backup has left the primary's epoch.
   Replicator(NodeContext& context, PeerNetwork& peers,
              absl::AnyInvocable<void(Bucket&)> on_rejected);
@@ -40,14 +33,20 @@ class Replicator {
     SendEntry(bucket, context_.buckets.AppendLocal(bucket, entry), urgency);
   }
 
-  // Calls `done` once the bucket's immediate entries are durable on both members, and the backup
-  // has confirmed the epoch in an exchange that starts after this call. `done` keeps
-  // `retained_bytes` of memory, which count towards IsOverloaded.
-  void WhenCommitted(Bucket& bucket, size_t retained_bytes, CommitCallback done);
+  // Calls `done` with a copy of `payload` once the bucket's immediate entries are durable on both
+  // members, and the backup has confirmed the epoch in an exchange that starts after this call.
+  void WhenCommitted(Bucket& bucket, std::string_view payload, const CommitCallback auto& done) {
+    RequestCommit(bucket, payload.size()).Add({bucket.id, bucket.primary_epoch}, payload, done);
+  }
   // As WhenCommitted, for lazy entries too.
-  void WhenCommittedLazily(Bucket& bucket, CommitCallback done);
+  void WhenCommittedLazily(Bucket& bucket, const CommitCallback auto& done) {
+    RequestLazyCommit(bucket).Add({bucket.id, bucket.primary_epoch}, {}, done);
+  }
   // As WhenCommitted, and has the backup compare its copy at the bucket's current index.
-  void CompareCopies(Bucket& bucket, CommitCallback done);
+  void CompareCopies(Bucket& bucket, const CommitCallback auto& done) {
+    AddItem(bucket, BatchItemType::kDigest, EncodeToString(bucket.state.ComputeDigest()));
+    WhenCommitted(bucket, {}, done);
+  }
   // Returns true if every immediate entry of `bucket` is durable on both members.
   bool IsCommitted(const Bucket& bucket) const;
   // Returns true if a read of `bucket` may be answered without WhenCommitted.
@@ -66,10 +65,6 @@ class Replicator {
   void OnDurable();
 
  private:
-  struct Waiter {
-    BucketEpoch bucket;
-    CommitCallback done;
-  };
   struct PendingBatch {
     uint64_t sequence = 0;
     bool needs_sync = false;
@@ -77,7 +72,7 @@ class Replicator {
     Time seal_time{};
     size_t retained_bytes = 0;
     ByteBuffer items;
-    std::vector<Waiter> waiters;
+    CommitWaiters waiters;
     std::vector<BucketEpoch> mismatched;
   };
   struct Link {
@@ -90,7 +85,7 @@ class Replicator {
     size_t acked_count = 0;
     size_t retained_bytes = 0;
     uint64_t next_sequence = 1;
-    std::vector<Waiter> lazy_waiters;
+    CommitWaiters lazy_waiters;
     Time lazy_deadline = Time::max();
     Time last_ack_time{};
     Time lease_expiry = Time::min();
@@ -102,6 +97,10 @@ class Replicator {
   Link& GetLink(const Bucket& bucket) const { return *links_[bucket.backup_node]; }
   Link* FindLink(NodeId peer) const { return peer < links_.size() ? links_[peer].get() : nullptr; }
   std::unique_ptr<PendingBatch> OpenBatch(Link& link);
+  // These two return the queue for a new waiter.
+  CommitWaiters& RequestCommit(Bucket& bucket, size_t payload_bytes);
+  CommitWaiters& RequestLazyCommit(Bucket& bucket);
+  void RequestConfirmation(Bucket& bucket);
   void AddItem(Bucket& bucket, BatchItemType type, std::string_view bytes);
   void SendEntry(Bucket& bucket, std::string_view entry, Urgency urgency);
   void MarkDue(Link& link);
@@ -110,6 +109,7 @@ class Replicator {
   void SealBatch(Link& link);
   void SendBatch(Link& link, const PendingBatch& batch);
   void CompleteBatches(Link& link);
+  bool HasEnded(const BucketEpoch& epoch) const;
   void FailEndedWaiters(Link& link);
   void SuperviseLinks();
 

@@ -247,8 +247,8 @@ void Coordinator::Commit(Attempt& attempt, Bucket& home, const Evaluation& evalu
   ++commit_counter_;
   if (IsPlanted(PlantedBug::kCommitBeforeDecisionSync)) announcer_.Announce(home, id);
   context_.replicator.WhenCommitted(
-      home, results_.size(),
-      [this, id, caller, &home, results = std::string(results_.view())](CommitStatus status) {
+      home, results_.view(),
+      [this, id, caller, &home](CommitStatus status, std::string_view results) {
         if (status == CommitStatus::kEpochEnded) {
           context_.node.CountEvent("decisions_left_unknown");
           context_.Respond(caller, ReplyCode::kUnknown);

@@ -72,18 +72,21 @@ bool Participant::RunPrepare(NodeId coordinator, const Prepare& prepare,
         context_.node.runtime.GetTime();
     Watch(*bucket);
   }
+  const Vote vote{prepare.attempt,
+                  prepare.bucket,
+                  evaluation.verdict,
+                  {},
+                  prepare.is_unlocked ? bucket->primary_epoch : 0,
+                  prepare.is_unlocked ? evaluation.read_stamp : 0};
   context_.replicator.WhenCommitted(
-      *bucket, evaluation.body.size(),
-      [this, coordinator, voter = Prepare{prepare.attempt, prepare.bucket, {}},
-       verdict = evaluation.verdict, body = std::string(evaluation.body),
-       read_epoch = prepare.is_unlocked ? bucket->primary_epoch : 0,
-       read_stamp = prepare.is_unlocked ? evaluation.read_stamp : 0](CommitStatus status) {
+      *bucket, evaluation.body,
+      [this, coordinator, vote](CommitStatus status, std::string_view body) {
         if (status == CommitStatus::kEpochEnded) {
-          SendVote(coordinator, voter, {ReplyCode::kWrongRoute},
-                   context_.EncodeRoute(voter.bucket));
+          SendVote(coordinator, {vote.attempt, vote.bucket}, {ReplyCode::kWrongRoute},
+                   context_.EncodeRoute(vote.bucket));
         } else {
-          context_.peers.Send(coordinator, Vote{voter.attempt, voter.bucket, verdict, body,
-                                                read_epoch, read_stamp});
+          context_.peers.Send(coordinator, Vote{vote.attempt, vote.bucket, vote.verdict, body,
+                                                vote.read_epoch, vote.read_stamp});
         }
       });
   return true;
@@ -105,8 +108,8 @@ void Participant::OnDecision(NodeId coordinator, const Decision& decision) {
   }
   if (is_commit) {
     context_.replicator.WhenCommittedLazily(
-        *bucket,
-        [this, coordinator, ack = DecisionAck{decision.attempt, bucket->id}](CommitStatus status) {
+        *bucket, [this, coordinator, ack = DecisionAck{decision.attempt, bucket->id}](
+                     CommitStatus status, std::string_view /*payload*/) {
           if (status != CommitStatus::kEpochEnded) context_.peers.SendLazily(coordinator, ack);
         });
   }

@@ -188,14 +188,15 @@ void RequestExecutor::Inspect(const Caller& caller, const Request& request, Buck
 
 void RequestExecutor::Verify(const Caller& caller, Bucket& bucket) {
   const BucketState& state = bucket.state;
-  VerifyReport report{false, state.table().user_key_count(), state.prepared_writes().size(),
-                      state.outcomes().size()};
-  context_.replicator.CompareCopies(
-      bucket, [this, caller, report, bucket_id = bucket.id](CommitStatus status) mutable {
-        if (status == CommitStatus::kEpochEnded) return RefuseRoute(caller, bucket_id);
-        report.is_equal = status == CommitStatus::kCommitted;
-        context_.responder.Respond(caller, {}, EncodeToString(report), 0);
-      });
+  const VerifyReport report{false, state.table().user_key_count(), state.prepared_writes().size(),
+                            state.outcomes().size()};
+  context_.replicator.CompareCopies(bucket, [this, caller, report, bucket_id = bucket.id](
+                                                CommitStatus status, std::string_view /*payload*/) {
+    if (status == CommitStatus::kEpochEnded) return RefuseRoute(caller, bucket_id);
+    VerifyReport completed_report = report;
+    completed_report.is_equal = status == CommitStatus::kCommitted;
+    context_.responder.Respond(caller, {}, EncodeToString(completed_report), 0);
+  });
 }
 
 void RequestExecutor::WaitForOutcome(const Caller& caller, const Request& request, Bucket& bucket,

@@ -91,20 +91,19 @@ void TransactionContext::RespondWhenCommitted(Bucket& bucket, const Caller& call
     responder.Respond(caller, evaluation.verdict, evaluation.body, evaluation.read_stamp);
     return;
   }
-  replicator.WhenCommitted(bucket, evaluation.body.size(),
-                           [this, caller, has_written, bucket_id = bucket.id,
-                            verdict = evaluation.verdict, read_stamp = evaluation.read_stamp,
-                            body = std::string(evaluation.body)](CommitStatus status) {
-                             if (status != CommitStatus::kEpochEnded) {
-                               responder.Respond(caller, verdict, body, read_stamp);
-                             } else if (has_written) {
-                               node.CountEvent("writes_left_unknown");
-                               Respond(caller, ReplyCode::kUnknown);
-                             } else {
-                               responder.Respond(caller, {ReplyCode::kWrongRoute},
-                                                 EncodeRoute(bucket_id), 0);
-                             }
-                           });
+  replicator.WhenCommitted(
+      bucket, evaluation.body,
+      [this, caller, read_stamp = evaluation.read_stamp, verdict = evaluation.verdict,
+       bucket_id = bucket.id, has_written](CommitStatus status, std::string_view body) {
+        if (status != CommitStatus::kEpochEnded) {
+          responder.Respond(caller, verdict, body, read_stamp);
+        } else if (has_written) {
+          node.CountEvent("writes_left_unknown");
+          Respond(caller, ReplyCode::kUnknown);
+        } else {
+          responder.Respond(caller, {ReplyCode::kWrongRoute}, EncodeRoute(bucket_id), 0);
+        }
+      });
 }
 
 std::string TransactionContext::EncodeRoute(BucketId bucket) const {

@@ -1,0 +1,102 @@
+// The callbacks that wait for one replication batch.
+#ifndef PAIRKV_REPLICATION_COMMIT_WAITERS_H_
+#define PAIRKV_REPLICATION_COMMIT_WAITERS_H_
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstring>
+#include <string_view>
+#include <type_traits>
+
+#include "common/byte_buffer.h"
+#include "common/prefetch.h"
+#include "replication/messages.h"
+
+namespace pairkv {
+
+enum class CommitStatus {
+  kCommitted,
+  kMismatched,  // Committed, but the backup's copy differs; only after CompareCopies.
+  kEpochEnded,  // The entries may or may not survive into the next epoch.
+};
+
+// It is stored as bytes, so it owns nothing. The data that it needs is its payload.
+template <typename T>
+concept CommitCallback = std::is_trivially_copyable_v<T> &&
+    std::is_invocable_v<const T&, CommitStatus, std::string_view>;
+
+// A queue that packs callbacks and their payloads into one buffer. A waiter runs milliseconds after
+// it was added, when it has left the cache, and one buffer is read much faster than two allocations
+// for each waiter. See journal/cache-misses.md.
+class CommitWaiters {
+ private:
+  struct Header {
+    BucketEpoch bucket;
+    size_t body_bytes = 0;  // The body is the callback followed by the payload.
+    void (*call)(std::string_view body, CommitStatus status) = nullptr;
+  };
+
+ public:
+  class Waiter {
+   public:
+    const BucketEpoch& bucket() const { return header_.bucket; }
+    void Call(CommitStatus status) const { header_.call(body_, status); }
+
+   private:
+    friend class CommitWaiters;
+    Header header_;
+    std::string_view body_;
+  };
+
+  bool empty() const { return records_.empty(); }
+  // As ByteBuffer::Reset.
+  void Reset(size_t max_capacity) { records_.Reset(max_capacity); }
+
+  template <CommitCallback Done>
+  void Add(const BucketEpoch& bucket, std::string_view payload, const Done& done) {
+    records_.AppendObject(Header{bucket, sizeof(done) + payload.size(), &CallBody<Done>});
+    records_.AppendObject(done);
+    records_.Append(payload);
+  }
+  void Add(const Waiter& waiter) {
+    records_.AppendObject(waiter.header_);
+    records_.Append(waiter.body_);
+  }
+  void TakeAll(CommitWaiters& other) {
+    records_.Append(other.records_.view());
+    other.records_.Clear();
+  }
+
+  // Calls `visit` with each Waiter in order. It must not change this queue.
+  template <typename Visitor>
+  void Visit(const Visitor& visit) const {
+    constexpr size_t kMaxPrefetchBytes = 8192;
+    std::string_view records = records_.view();
+    PrefetchBytes(records.data(), std::min(records.size(), kMaxPrefetchBytes));
+    for (Waiter waiter; !records.empty();) {
+      waiter.header_ = LoadObject<Header>(records);
+      waiter.body_ = records.substr(sizeof(Header), waiter.header_.body_bytes);
+      records.remove_prefix(sizeof(Header) + waiter.body_.size());
+      visit(waiter);
+    }
+  }
+
+ private:
+  template <typename T>
+  static T LoadObject(std::string_view bytes) {
+    std::array<char, sizeof(T)> aligned_bytes;
+    std::memcpy(aligned_bytes.data(), bytes.data(), sizeof(T));
+    return std::bit_cast<T>(aligned_bytes);
+  }
+  template <typename Done>
+  static void CallBody(std::string_view body, CommitStatus status) {
+    LoadObject<Done>(body)(status, body.substr(sizeof(Done)));
+  }
+
+  ByteBuffer records_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_REPLICATION_COMMIT_WAITERS_H_
