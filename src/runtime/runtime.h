@@ -41,6 +41,8 @@ class Connection {
   // iteration is sent together at its end, or once the connection is established.
   virtual ByteBuffer& GetOutput() = 0;
   virtual size_t GetUnsentBytes() const = 0;
+  // GetUnsentBytes() plus the bytes that the peer's host has not acknowledged. Costs a system call.
+  virtual size_t GetUnacknowledgedBytes() const { return GetUnsentBytes(); }
   virtual void NotifyWhenDrained() = 0;
   // While paused, OnData is not called. Resuming passes any unconsumed input again.
   virtual void SetReadingPaused(bool paused) = 0;

@@ -1,8 +1,10 @@
 #include "runtime/tcp.h"
 
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 
@@ -60,6 +62,12 @@ class TcpConnection final : public BufferedConnection, private Poller::Watcher {
     }
     EndAttempt();
     CloseSocket();
+  }
+
+  size_t GetUnacknowledgedBytes() const override {
+    int queued_bytes = 0;
+    if (socket_.is_open()) ioctl(socket_.get(), SIOCOUTQ, &queued_bytes);
+    return GetUnsentBytes() + static_cast<size_t>(queued_bytes);
   }
 
   void SetDeadPeerTimeout(Duration timeout) override {

@@ -54,6 +54,9 @@ class TlsConnection final : public BufferedConnection, private Connection::Handl
   size_t GetUnsentBytes() const override {
     return BufferedConnection::GetUnsentBytes() + transport_->GetUnsentBytes();
   }
+  size_t GetUnacknowledgedBytes() const override {
+    return BufferedConnection::GetUnsentBytes() + transport_->GetUnacknowledgedBytes();
+  }
   void SetDeadPeerTimeout(Duration timeout) override { transport_->SetDeadPeerTimeout(timeout); }
 
  private:

@@ -29,6 +29,9 @@ class SimLink::SimConnection final : public Connection {
     return socket_.output;
   }
   size_t GetUnsentBytes() const override { return CountUnsentBytes(socket_); }
+  size_t GetUnacknowledgedBytes() const override {
+    return socket_.output.size() + socket_.outgoing.written - socket_.outgoing.delivered;
+  }
   void NotifyWhenDrained() override {
     socket_.awaits_drain = true;
     link_->RequestFlush(socket_);
