@@ -137,7 +137,7 @@ struct Subcommand {
         ->default_str("16384")
         ->check(CLI::Range(size_t{1}, kMaxBucketCount));
     app.add_option("--partners", layout.partner_count, "The nodes that one node pairs with")
-        ->default_str("16")
+        ->default_str("automatic")
         ->check(CLI::PositiveNumber);
     app.add_option("--node-flag", layout.node_arguments,
                    "An extra argument for every node, as in --node-flag=--log-level=debug; "

@@ -141,6 +141,7 @@ void AddControllerCommand(CLI::App& app, int& exit_code) {
   command.add_option("--buckets", controller.bucket_count, "The bucket count of a new cluster")
       ->check(CLI::Range(size_t{1}, kMaxBucketCount));
   command.add_option("--partners", controller.partner_count, "The nodes that one node pairs with")
+      ->default_str("automatic")
       ->check(CLI::PositiveNumber);
   AddServerFlags(command, flags.server);
 }

@@ -99,10 +99,9 @@ absl::StatusOr<std::unique_ptr<Controller>> Controller::Start(Runtime& runtime,
     return absl::InvalidArgumentError(
         fmt::format("bucket_count is {}; expected 1 to {}", options.bucket_count, kMaxBucketCount));
   }
-  if (options.initial_node_count < 2 || options.partner_count == 0) {
+  if (options.initial_node_count < 2) {
     return absl::InvalidArgumentError(
-        fmt::format("initial_node_count is {} and partner_count is {}; expected at least 2 and 1",
-                    options.initial_node_count, options.partner_count));
+        fmt::format("initial_node_count is {}; expected at least 2", options.initial_node_count));
   }
   if (options.advertise_address.empty()) options.advertise_address = options.listen_address;
   auto controller = std::make_unique<ControllerImpl>(runtime, std::move(store), std::move(options));

@@ -21,7 +21,7 @@ struct ControllerOptions {
   uint32_t bucket_count = 16'384;
   // Buckets are first placed once this many nodes are up, or 10 s after the last of a majority.
   uint32_t initial_node_count = 2;
-  uint32_t partner_count = 16;
+  uint32_t partner_count = 0;  // 0 for GetDefaultPartnerCount, which follows the cluster's size.
 };
 
 class Controller {

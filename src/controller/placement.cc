@@ -1,9 +1,14 @@
 #include "controller/placement.h"
 
+#include <algorithm>
 #include <tuple>
 
 namespace pairkv {
 namespace {
+
+constexpr uint32_t kNodesPerDefaultPartner = 3;
+constexpr uint32_t kMinDefaultPartnerCount = 16;
+constexpr uint32_t kMaxDefaultPartnerCount = 64;
 
 std::optional<NodeId> ChooseNewPartner(const PairGraph& graph, const ClusterView& view,
                                        NodeId source, NodeFilter filter) {
@@ -20,6 +25,14 @@ std::optional<NodeId> ChooseNewPartner(const PairGraph& graph, const ClusterView
 
 }  // namespace
 
+uint32_t GetDefaultPartnerCount(const ClusterView& view) {
+  const auto node_count = static_cast<uint32_t>(std::count_if(
+      view.nodes.begin(), view.nodes.end(),
+      [](const NodeView& node) { return node.incarnation != 0 && !node.is_removed; }));
+  return std::clamp(node_count / kNodesPerDefaultPartner, kMinDefaultPartnerCount,
+                    kMaxDefaultPartnerCount);
+}
+
 uint64_t HashNodes(NodeId first, NodeId second) {
   constexpr uint64_t kMultiplier = 0x9E3779B97F4A7C15;
   const uint64_t product = (uint64_t{first} << 32U | second) * kMultiplier;
@@ -35,6 +48,23 @@ std::optional<NodeId> ChoosePartner(const PairGraph& graph, const ClusterView& v
                {graph.GetVertex(partner).copy_count, buckets.size(), HashNodes(source, partner)});
   }
   return best.node();
+}
+
+std::optional<NodeId> ChooseLeastBusyPartner(const PairGraph& graph, const ClusterView& view,
+                                             std::span<const TransferLoad> loads, NodeId source,
+                                             NodeFilter filter) {
+  const auto get_cost = [&](NodeId node) {
+    // Being a source weighs more than one incoming copy and less than two.
+    return 2 * loads[node].incoming_count + (loads[node].is_source ? 3 : 0);
+  };
+  uint32_t min_cost = UINT32_MAX;
+  for (const auto& [partner, buckets] : graph.GetVertex(source).partners) {
+    if (view.CanPair(source, partner) && filter(partner)) {
+      min_cost = std::min(min_cost, get_cost(partner));
+    }
+  }
+  return ChoosePartner(graph, view, source,
+                       [&](NodeId node) { return get_cost(node) == min_cost && filter(node); });
 }
 
 std::optional<NodeId> ChooseTarget(const PairGraph& graph, const ClusterView& view, NodeId source,

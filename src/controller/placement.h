@@ -3,6 +3,7 @@
 #define PAIRKV_CONTROLLER_PLACEMENT_H_
 
 #include <optional>
+#include <span>
 #include <utility>
 
 #include "absl/functional/function_ref.h"
@@ -29,12 +30,27 @@ class BestNode {
 
 using NodeFilter = absl::FunctionRef<bool(NodeId)>;
 
+// The bucket copies that a node takes part in at the moment.
+struct TransferLoad {
+  uint32_t incoming_count = 0;
+  bool is_source = false;
+};
+
+// Returns a third of the nodes, within 16 to 64. See journal/partner-count.md.
+uint32_t GetDefaultPartnerCount(const ClusterView& view);
+
 // Returns a pseudo-random number that breaks ties without favoring low node IDs.
 uint64_t HashNodes(NodeId first, NodeId second);
 
 // Returns the partner of `source` with the fewest copies among those that pass `filter`.
 std::optional<NodeId> ChoosePartner(const PairGraph& graph, const ClusterView& view, NodeId source,
                                     NodeFilter filter);
+
+// As ChoosePartner, for a failover: a bucket waits for the other copies to and from its target, so
+// `loads`, which is indexed by node ID, comes before the balance of the cluster.
+std::optional<NodeId> ChooseLeastBusyPartner(const PairGraph& graph, const ClusterView& view,
+                                             std::span<const TransferLoad> loads, NodeId source,
+                                             NodeFilter filter);
 
 // Returns a node that passes `filter` to pair with `source`; an existing partner if there is one.
 std::optional<NodeId> ChooseTarget(const PairGraph& graph, const ClusterView& view, NodeId source,

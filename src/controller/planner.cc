@@ -74,14 +74,37 @@ void Planner::Plan(const ClusterView& view, Time now) {
   const bool has_enough_nodes = arrived_count >= options_.initial_node_count ||
                                 (2 * arrived_count > options_.initial_node_count &&
                                  now - last_arrival_time_ >= kArrivalTimeout);
-  const Pass pass{view, now, has_enough_nodes || state_.map().GetRoute(0).epoch > 0};
+  const Pass pass{
+      view, now, has_enough_nodes || state_.map().GetRoute(0).epoch > 0,
+      options_.partner_count != 0 ? options_.partner_count : GetDefaultPartnerCount(view)};
+  MeasureTransferLoads(view);
   if (!unsettled_.empty()) is_balanced_ = false;
   for (auto entry = unsettled_.begin(); entry != unsettled_.end();) {
     if (!state_.HasRoomForRoute()) return;
     const bool is_settled = ReconcileBucket(pass, entry->first, entry->second);
     entry = is_settled ? unsettled_.erase(entry) : std::next(entry);
   }
+  // A role swap in this pass could fence a repaired bucket again before it has served.
+  if (std::exchange(has_repaired_bucket_, false)) return;
   if (!is_balanced_ && pass.can_place) Rebalance(pass);
+}
+
+void Planner::MeasureTransferLoads(const ClusterView& view) {
+  transfer_loads_.assign(view.nodes.size(), {});
+  for (const auto& [bucket, progress] : unsettled_) {
+    const Route& route = state_.map().GetRoute(bucket);
+    if (route.epoch == 0 || progress.is_ready) continue;
+    if (!view.HasLiveMembers(route)) {
+      // The member that is left is about to become a source.
+      transfer_loads_[route.primary.node].is_source = true;
+      transfer_loads_[route.backup.node].is_source = true;
+    } else if (!route.is_active) {
+      transfer_loads_[route.source().node].is_source = true;
+      ++transfer_loads_[route.target().node].incoming_count;
+    } else if (HasMove(route)) {
+      ++transfer_loads_[route.move_target.node].incoming_count;
+    }
+  }
 }
 
 bool Planner::ReconcileBucket(const Pass& pass, BucketId bucket, Progress& progress) {
@@ -133,7 +156,7 @@ bool Planner::RepairBucket(const Pass& pass, const Route& route, bool has_timed_
   const Epoch activated_epoch = state_.GetActivatedEpoch(route.bucket);
   SourceList sources = ListSources(route, activated_epoch, view);
   if (sources.empty() && activated_epoch == 0 && pass.can_place) {
-    const auto pair = ChooseInitialPair(graph_, view, options_.partner_count);
+    const auto pair = ChooseInitialPair(graph_, view, pass.partner_count);
     if (!pair) return false;
     StartEpoch(pass, route, {pair->first, Origin::kNew}, pair->second, pair->first, progress);
     return true;
@@ -168,6 +191,7 @@ bool Planner::RepairBucket(const Pass& pass, const Route& route, bool has_timed_
           view.GetMember(source.node) != route.second_holder) {
         counters_.Increment("controller_restarted_sources");
       }
+      ++transfer_loads_[*target].incoming_count;
       StartEpoch(pass, route, source, *target, keeps_roles ? *target : source.node, progress);
       return true;
     }
@@ -192,7 +216,9 @@ std::optional<NodeId> Planner::ChooseRepairTarget(const ClusterView& view, const
       return holder.node;
     }
   }
-  const std::optional<NodeId> target = ChooseTarget(graph_, view, source, is_healthy);
+  std::optional<NodeId> target =
+      ChooseLeastBusyPartner(graph_, view, transfer_loads_, source, is_healthy);
+  if (!target) target = ChooseTarget(graph_, view, source, is_healthy);
   return target ? target : ChooseTarget(graph_, view, source, filter);
 }
 
@@ -215,7 +241,7 @@ void Planner::AdvanceMove(const Pass& pass, const Route& route, Progress& progre
 }
 
 void Planner::Rebalance(const Pass& pass) {
-  Rebalancer rebalancer(state_.map(), graph_, pass.view, options_.partner_count);
+  Rebalancer rebalancer(state_.map(), graph_, pass.view, pass.partner_count);
   for (const auto& [bucket, progress] : unsettled_) {
     const Route& route = state_.map().GetRoute(bucket);
     if (HasMove(route)) {
@@ -280,6 +306,7 @@ void Planner::StartEpoch(const Pass& pass, Route route, Source source, NodeId ta
 
 void Planner::Activate(const Pass& pass, Route route, Progress& progress) {
   last_copy_times_[route.source().node] = pass.now;
+  has_repaired_bucket_ |= !progress.is_planned;
   route.is_active = true;
   route.first_holder = route.primary;
   route.second_holder = route.backup;
@@ -304,6 +331,7 @@ absl::Status Planner::ForceRecoverBucket(BucketId bucket, const ClusterView& vie
     return absl::FailedPreconditionError(fmt::format("bucket {} is not lost", bucket));
   }
   graph_.AddNodes(view.nodes.size());
+  MeasureTransferLoads(view);
   BestNode<std::tuple<Epoch, LogIndex, uint32_t>> best;
   for (NodeId node = 0; node < view.GetNodeLimit(); ++node) {
     if (!view.nodes[node].is_usable || !view.nodes[node].is_responsive) continue;

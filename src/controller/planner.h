@@ -15,7 +15,7 @@ namespace pairkv {
 
 struct PlannerOptions {
   uint32_t initial_node_count = 2;
-  uint32_t partner_count = 16;
+  uint32_t partner_count = 0;  // 0 for GetDefaultPartnerCount.
 };
 
 class Planner {
@@ -47,8 +47,10 @@ class Planner {
     const ClusterView& view;
     Time now;
     bool can_place = false;
+    uint32_t partner_count = 0;
   };
 
+  void MeasureTransferLoads(const ClusterView& view);
   // Returns true if the bucket needs no more attention.
   bool ReconcileBucket(const Pass& pass, BucketId bucket, Progress& progress);
   bool HasTimedOut(const Pass& pass, NodeId source, const Progress& progress) const;
@@ -69,8 +71,10 @@ class Planner {
   Counters& counters_;
   PairGraph graph_;
   absl::btree_map<BucketId, Progress> unsettled_;
-  std::vector<Time> last_copy_times_;  // When each node last finished a copy as the source.
+  std::vector<Time> last_copy_times_;         // When each node last finished a copy as the source.
+  std::vector<TransferLoad> transfer_loads_;  // By node ID.
   bool needs_full_scan_ = true;
+  bool has_repaired_bucket_ = false;  // In the current pass.
   int64_t arrived_count_ = 0;
   Time last_arrival_time_{};
   bool is_balanced_ = false;

@@ -2,6 +2,8 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
+#include <deque>
+#include <map>
 #include <random>
 #include <set>
 
@@ -157,14 +159,77 @@ TEST_P(PlacementTest, FailoverSpreadsOverExistingPairs) {
   EXPECT_GE(targets.size(), old_graph.GetDegree(0));
 }
 
+class OverlappingFaultTest : public PlacementTest {};
+
+// One fault every 2 s, each 10 s long, so that nodes are down or half refilled all the time.
+TEST_P(OverlappingFaultTest, CopiesSpreadOverSourcesAndTargets) {
+  constexpr size_t kDownCount = 5;
+  constexpr int kFaultCount = 100;
+  constexpr int kPassesPerFault = 10;
+  std::mt19937 random(1);
+  std::deque<NodeId> down_nodes;
+  Spread sent, received;
+  size_t copy_count = 0;
+  size_t rank_sum = 0;
+  for (int fault = 0; fault < kFaultCount; ++fault) {
+    const auto node = static_cast<NodeId>(random() % shape_.node_count);
+    if (!view_.nodes[node].is_usable) continue;
+    const PairGraph::Vertex vertex = planner_.graph().GetVertex(node);
+    down_nodes.push_back(node);
+    SetUsable(node, false);
+    RunPass();
+    std::map<NodeId, size_t> sent_counts, received_counts;
+    for (const auto& [partner, buckets] : vertex.partners) {
+      for (const BucketId bucket : buckets) {
+        const Route& route = state_.map().GetRoute(bucket);
+        if (route.is_active) continue;
+        ++copy_count;
+        rank_sum += ++sent_counts[route.source().node];
+        sent.Add(sent_counts[route.source().node]);
+        received.Add(++received_counts[route.target().node]);
+      }
+    }
+    if (down_nodes.size() > kDownCount) {
+      SetUsable(down_nodes.front(), true);
+      down_nodes.pop_front();
+    }
+    for (int pass = 0; pass < kPassesPerFault; ++pass) RunPass();
+  }
+  RecordProperty("summary",
+                 fmt::format("most per source {} per target {}; mean position in a source's queue "
+                             "{:.2f}",
+                             sent.max, received.max, 1.0 * rank_sum / copy_count));
+  const size_t copies_per_pair = 2 * shape_.bucket_count / shape_.node_count / shape_.partner_count;
+  EXPECT_LE(received.max, 5);
+  EXPECT_LE(sent.max, 3 * (copies_per_pair + 1));
+}
+
+TEST(DefaultPartnerCountTest, IsAThirdOfTheNodesWithinBounds) {
+  const auto get_count = [](size_t node_count, size_t removed_count) {
+    ClusterView view;
+    view.nodes.resize(node_count, {.incarnation = 1});
+    view.nodes.resize(node_count + removed_count, {.incarnation = 1, .is_removed = true});
+    return GetDefaultPartnerCount(view);
+  };
+  EXPECT_EQ(get_count(3, 0), 16);
+  EXPECT_EQ(get_count(99, 50), 33);
+  EXPECT_EQ(get_count(1000, 0), 64);
+}
+
+std::string FormatShape(const testing::TestParamInfo<Shape>& info) {
+  return fmt::format("Nodes{}Buckets{}Partners{}", info.param.node_count, info.param.bucket_count,
+                     info.param.partner_count);
+}
+
 INSTANTIATE_TEST_SUITE_P(Shapes, PlacementTest,
                          testing::Values(Shape{3, 4}, Shape{7, 16, 1, 2}, Shape{8, 16'384},
                                          Shape{12, 1024, 3, 4}, Shape{32, 16'384},
-                                         Shape{200, 16'384, 10}, Shape{1000, 16'384}),
-                         [](const auto& info) {
-                           return fmt::format("Nodes{}Buckets{}", info.param.node_count,
-                                              info.param.bucket_count);
-                         });
+                                         Shape{200, 16'384, 10}, Shape{200, 16'384, 1, 64},
+                                         Shape{1000, 16'384}, Shape{1000, 16'384, 1, 64}),
+                         FormatShape);
+INSTANTIATE_TEST_SUITE_P(Shapes, OverlappingFaultTest,
+                         testing::Values(Shape{200, 16'384}, Shape{200, 16'384, 1, 64}),
+                         FormatShape);
 
 }  // namespace
 }  // namespace pairkv
