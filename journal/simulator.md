@@ -64,6 +64,48 @@ The hardest two are caught by about one seed in 70. A stale read needs a client 
 replaced primary and no other node, because any other reply tells it of the newer map. A missing
 sync needs both members to lose power within one disk write of an acknowledgement.
 
+## Updates, unconfirmed reads and provisional versions
+
+The second audit found two wrong answers of `Client::Update` by reading, after 100,000 clean seeds.
+The workload had only a hand-written retry of one version check. It now runs `OptimisticUpdate`, the
+class behind `Client::Update`, and the checker has three more rules:
+
+- A successful unconfirmed read is a read whose interval starts at the beginning of time. So it may
+  be stale, but its value must be a committed one. Its failure keeps the real interval.
+- A version check carries the value that its caller received with that version. If the call commits,
+  that is a read of the value. Without it, a commit that was computed from a lost write looks valid.
+- A provisional failure is not a read. Its value must be one that some call tried to write, the same
+  for each report of that version, and it must be the input of a retry.
+
+| In 300 seeds | Before | With updates in up to 60% of the calls |
+| --- | --- | --- |
+| Waits for a reservation | 172 | 1,604 |
+| Retries that reused their votes | 1,411 | 7,514 |
+| Retries that could not | 322 | 2,906 |
+
+Five more planted bugs test the rules; the last two restore the audit's findings.
+
+| Bug | Failing seeds | Finding |
+| --- | --- | --- |
+| `reuse_changed_votes` | 6 of 19 | Failed write visible |
+| `unconfirmed_uncommitted_read` | 4 of 71 | Failed write visible, duplicate write or cycle |
+| `provisional_ignores_epoch` | 6 of 2,772 | Divergent values |
+| `provisional_final_result` | 6 of 14 | Provisional result |
+| `unconfirmed_failure` | 6 of 1,818 | Dependency cycle |
+
+`provisional_ignores_epoch` first passed 3,000 seeds. It needs a lost write, another write of that key
+at the same index in the next epoch, and a retry that arrives just then. Two changes exposed it:
+
+| Workload | Failing seeds |
+| --- | --- |
+| Updates that read first and retry at once | 0 of 3,000 |
+| Also a delayed retry, sent when a commit reports the index of a provisional value | 1 of 3,000 |
+| Also updates from cached versions, and seeds with 95% updates | 6 of 2,772 |
+
+A primary that is cut from its backup holds back reads, so an update that reads first never reaches
+it in the only period in which provisional values get lost. `unconfirmed_failure` rose from 3 of
+2,387 to 4 of 1,447 with seeds in which most calls are unconfirmed reads.
+
 ## Runs
 
 On a 32-core machine that was running other builds and tests:

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <array>
 
 namespace pairkv {
@@ -47,6 +48,17 @@ PlannedCall TransactionGenerator::MakeAudit(int64_t generation) const {
   return call;
 }
 
+void TransactionGenerator::SelectGeneration(int64_t generation) {
+  generations_.insert(generation);
+  generation_ = generation;
+}
+
+Operation TransactionGenerator::MakeVersionCheck(const std::string& key) {
+  return {.code = OpCode::kCheckVersion,
+          .key = key,
+          .number = static_cast<int64_t>(register_versions_[key])};
+}
+
 void TransactionGenerator::AddRandomRead(PlannedCall& call) {
   const auto kind = static_cast<KeyKind>(Draw(kKindPrefixes.size()));
   AddRead(kind, DrawKey(kind), call);
@@ -77,9 +89,7 @@ void TransactionGenerator::AddRegisterWrite(PlannedCall& call) {
   const bool is_delete = Draw(4) == 0;
   // A delete has no version, so only its read tells the checker which value it removed.
   if (Draw(2) == 0) {
-    call.operations.push_back({.code = OpCode::kCheckVersion,
-                               .key = key,
-                               .number = static_cast<int64_t>(register_versions_[key])});
+    call.operations.push_back(MakeVersionCheck(key));
   } else if (is_delete) {
     call.operations.push_back({.key = key});
   }
@@ -113,9 +123,7 @@ void TransactionGenerator::AddTransfer(PlannedCall& call) {
 // The transfer is the same in each retry, so the home can reuse its participants' votes.
 void TransactionGenerator::AddOptimisticUpdate(PlannedCall& call) {
   const std::string key = MakeKey(KeyKind::kRegister, generation_, Draw(2) % keys_per_kind_);
-  call.operations.push_back({.code = OpCode::kCheckVersion,
-                             .key = key,
-                             .number = static_cast<int64_t>(register_versions_[key])});
+  call.operations.push_back(MakeVersionCheck(key));
   call.operations.push_back({.code = OpCode::kSet, .key = key, .value = MakeUniqueValue()});
   if (Draw(4) != 0) AddTransfer(call);
   call.options.retries_failed_check = true;
@@ -138,6 +146,7 @@ bool TransactionGenerator::PrepareRetry(const Result& result, PlannedCall& call)
     return false;
   }
   call.operations[0].number = static_cast<int64_t>(result.current.version);
+  call.assumed_values = {ComputeResultDigest(result.current)};
   call.operations[1].value = MakeUniqueValue();
   if (Draw(8) == 0) AddTransfer(call);
   return true;
@@ -164,8 +173,7 @@ void TransactionGenerator::AddToken(PlannedCall& call) {
 }
 
 PlannedCall TransactionGenerator::GenerateCall(int64_t generation) {
-  generations_.insert(generation);
-  generation_ = generation;
+  SelectGeneration(generation);
   PlannedCall call;
   const uint64_t choice = Draw(100);
   if (choice < 45) {
@@ -190,13 +198,70 @@ PlannedCall TransactionGenerator::GenerateCall(int64_t generation) {
   return call;
 }
 
-void TransactionGenerator::LearnVersions(const checker::Transaction& call) {
-  for (const checker::Access& access : call.accesses) {
-    const auto iterator = register_versions_.find(access.key);
-    if (iterator != register_versions_.end() && access.result) {
-      iterator->second = access.result->version;
+// Most updates include one of two hot registers, so that they wait for each other's reservations.
+PlannedUpdate TransactionGenerator::GenerateUpdate(int64_t generation) {
+  SelectGeneration(generation);
+  PlannedUpdate update{.id = MakeUniqueValue()};
+  update.keys.push_back(MakeKey(KeyKind::kRegister, generation, Draw(4) / 3 % keys_per_kind_));
+  for (uint64_t count = Draw(3); count > 0; --count) {
+    std::string key = DrawKey(KeyKind::kRegister);
+    if (std::find(update.keys.begin(), update.keys.end(), key) != update.keys.end()) continue;
+    update.keys.insert(Draw(2) == 0 ? update.keys.begin() : update.keys.end(), std::move(key));
+  }
+  if (Draw(2) == 0) {
+    for (const std::string& key : update.keys) {
+      update.cached_versions.push_back(register_versions_[key]);
     }
   }
+  update.written_key_count = Draw(4) == 0 ? Draw(update.keys.size()) : update.keys.size();
+  update.deletes_first_key = Draw(12) == 0;
+  PlannedCall constant_part;
+  if (Draw(2) == 0) AddTransfer(constant_part);
+  if (Draw(12) == 0) {
+    constant_part.operations.push_back(MakeVersionCheck(DrawKey(KeyKind::kRegister)));
+  }
+  update.constant_operations = std::move(constant_part.operations);
+  if (Draw(5) == 0) update.list_key = DrawKey(KeyKind::kList);
+  return update;
+}
+
+// Its value may be stale but must be committed, and the failure of its check must be current.
+PlannedCall TransactionGenerator::GenerateUnconfirmedRead(int64_t generation) {
+  SelectGeneration(generation);
+  PlannedCall call{.options = {.is_checked_later = true}};
+  if (Draw(3) == 0) {
+    AddRandomRead(call);
+  } else {
+    call.operations.push_back(MakeVersionCheck(DrawKey(KeyKind::kRegister)));
+  }
+  return call;
+}
+
+void TransactionGenerator::LearnVersions(const checker::Transaction& call) {
+  for (const checker::Access& access : call.accesses) {
+    if (!access.result) continue;
+    if (const auto version = ProvisionalVersion::Decode(access.result->version)) {
+      provisional_results_[{access.key, version->index}] = *access.result;
+      continue;
+    }
+    const auto iterator = register_versions_.find(access.key);
+    if (iterator != register_versions_.end()) iterator->second = access.result->version;
+    if (access.code == OpCode::kSet) PlanDelayedRetry(access);
+  }
+}
+
+// A failover can give the index of a lost write to another write of its key. The epoch in a
+// provisional version matters only to a retry that arrives just then, which is rare by chance.
+void TransactionGenerator::PlanDelayedRetry(const checker::Access& committed) {
+  const auto entry = provisional_results_.extract({committed.key, committed.result->version});
+  if (entry.empty() || entry.mapped().value == committed.value) return;
+  delayed_retry_ = {
+      .operations = {{.code = OpCode::kCheckVersion,
+                      .key = committed.key,
+                      .number = static_cast<int64_t>(entry.mapped().version)},
+                     {.code = OpCode::kSet, .key = committed.key, .value = MakeUniqueValue()}},
+      .options = {.retries_failed_check = true},
+      .assumed_values = {entry.mapped().value}};
 }
 
 std::vector<PlannedCall> TransactionGenerator::GenerateFinalReads() const {

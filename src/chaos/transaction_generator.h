@@ -15,7 +15,25 @@ struct PlannedCall {
   std::vector<Operation> operations;
   CallOptions options;
   std::optional<int64_t> expected_sum;
+  // What the caller received with the versions that its first operations check.
+  std::vector<std::optional<checker::ValueDigest>> assumed_values;
 };
+
+// The keys and the function of one Client::Update.
+struct PlannedUpdate {
+  std::string id;                 // Unique; a part of every value that it writes.
+  std::vector<std::string> keys;  // Distinct registers.
+  // If not empty, these replace the first reads, which would wait during a failover.
+  std::vector<uint64_t> cached_versions;
+  size_t written_key_count = 0;  // The remaining keys are only checked.
+  bool deletes_first_key = false;
+  std::vector<Operation> constant_operations;  // The same in every attempt.
+  std::string list_key;  // If not empty, each attempt appends another element.
+};
+
+inline std::optional<checker::ValueDigest> ComputeResultDigest(const OperationResult& result) {
+  return result.found ? std::optional(checker::ComputeDigest(result.value)) : std::nullopt;
+}
 
 // True for the writes that the checker orders by their version.
 inline bool NeedsVersion(const Operation& operation) {
@@ -30,6 +48,10 @@ class TransactionGenerator {
   uint64_t Draw(uint64_t limit) { return random_() % limit; }
 
   PlannedCall GenerateCall(int64_t generation);
+  PlannedCall GenerateUnconfirmedRead(int64_t generation);
+  PlannedUpdate GenerateUpdate(int64_t generation);
+  // Returns the delayed retry of a check whose provisional write has turned out to be lost.
+  std::optional<PlannedCall> TakeDelayedRetry() { return std::exchange(delayed_retry_, {}); }
   // Usually turns an optimistic update that failed its version check into its retry.
   bool PrepareRetry(const Result& result, PlannedCall& call);
   // Remembers the versions in `result`, so that later version checks often pass.
@@ -45,6 +67,10 @@ class TransactionGenerator {
   std::string MakeUniqueValue();
   void AddRead(KeyKind kind, const std::string& key, PlannedCall& call) const;
   PlannedCall MakeAudit(int64_t generation) const;
+
+  void SelectGeneration(int64_t generation);
+  Operation MakeVersionCheck(const std::string& key);
+  void PlanDelayedRetry(const checker::Access& committed);
 
   void AddRandomRead(PlannedCall& call);
   void AddRandomWrite(PlannedCall& call);
@@ -65,6 +91,9 @@ class TransactionGenerator {
   std::set<int64_t> generations_;
   std::vector<std::string> private_keys_;
   std::map<std::string, uint64_t> register_versions_;
+  // By key and log index.
+  std::map<std::pair<std::string, LogIndex>, checker::Observation> provisional_results_;
+  std::optional<PlannedCall> delayed_retry_;
 };
 
 }  // namespace pairkv

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "chaos/transaction_generator.h"
+#include "chaos/update_call.h"
 
 namespace pairkv {
 namespace {
@@ -45,7 +46,8 @@ class RecordingWorkload final : public Workload {
 
     Timer timer;
     PlannedCall call;
-    int pending_count = 0;  // Sends of `call` without a result.
+    std::optional<UpdateCall> update;  // Set if `call` is one of its steps.
+    int pending_count = 0;             // Sends of `call` without a result.
     int resend_count = 0;
   };
 
@@ -61,8 +63,9 @@ class RecordingWorkload final : public Workload {
   }
 
   void RunSession(Session& session) {
+    session.update.reset();
     if (phase_ == Phase::kMixed) {
-      session.call = generator_.GenerateCall(ReadClock() / options_.generation_period.count());
+      session.call = GenerateFirstStep(session);
       session.resend_count = 0;
       Send(session);
       if (!session.call.options.token.empty() && generator_.Draw(4) == 0) Send(session);
@@ -75,15 +78,52 @@ class RecordingWorkload final : public Workload {
     }
   }
 
+  PlannedCall GenerateFirstStep(Session& session) {
+    const int64_t generation = ReadClock() / options_.generation_period.count();
+    if (generator_.Draw(100) < options_.update_percent) {
+      return session.update.emplace(generator_.GenerateUpdate(generation)).BuildNextCall();
+    }
+    return generator_.Draw(100) < options_.unconfirmed_read_percent
+               ? generator_.GenerateUnconfirmedRead(generation)
+               : generator_.GenerateCall(generation);
+  }
+
+  checker::Transaction DescribeCall(const PlannedCall& call) const {
+    checker::Transaction record =
+        checker::DescribeCall(call.operations, options_.clock_id, ReadClock());
+    record.token = call.options.token;
+    record.expected_sum = call.expected_sum;
+    record.may_be_stale = call.options.is_checked_later;
+    record.accepts_provisional_version = call.options.retries_failed_check;
+    for (size_t index = 0; index < call.assumed_values.size(); ++index) {
+      record.accesses[index].value = call.assumed_values[index];
+    }
+    return record;
+  }
+
+  // Replaces the call of `session` and returns true, if another call follows from `result`.
+  bool PrepareNextStep(Session& session, const Result& result, checker::Transaction& record) {
+    const bool continues_update = session.update && session.update->HandleResult(result);
+    if (session.update && !continues_update) record.accepts_provisional_version = false;
+    if (phase_ != Phase::kMixed) return false;
+    if (continues_update) {
+      session.call = session.update->BuildNextCall();
+      return true;
+    }
+    if (std::optional<PlannedCall> retry = generator_.TakeDelayedRetry()) {
+      session.update.reset();
+      session.call = *std::move(retry);
+      return true;
+    }
+    return !session.update && generator_.PrepareRetry(result, session.call);
+  }
+
   void Send(Session& session) { Send(session, generator_.Draw(executors_.size())); }
 
   void Send(Session& session, size_t executor_index) {
     const PlannedCall& call = session.call;
     const size_t index = history_.transactions.size();
-    checker::Transaction& record = history_.transactions.emplace_back(
-        checker::DescribeCall(call.operations, options_.clock_id, ReadClock()));
-    record.token = call.options.token;
-    record.expected_sum = call.expected_sum;
+    checker::Transaction& record = history_.transactions.emplace_back(DescribeCall(call));
     record.can_fail_over = executor_index < options_.first_fixed_node_executor;
     ++session.pending_count;
     ++pending_count_;
@@ -94,7 +134,7 @@ class RecordingWorkload final : public Workload {
           generator_.LearnVersions(history_.transactions[index]);
           --pending_count_;
           if (--session.pending_count > 0) return;
-          if (phase_ == Phase::kMixed && generator_.PrepareRetry(result, session.call)) {
+          if (PrepareNextStep(session, result, history_.transactions[index])) {
             return Send(session, executor_index);
           }
           FinishCall(session, result.outcome);

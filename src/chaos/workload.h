@@ -31,8 +31,10 @@ struct WorkloadOptions {
   std::function<int64_t()> read_clock;
   // The executors from this index on reach one fixed node; see Transaction::can_fail_over.
   size_t first_fixed_node_executor = SIZE_MAX;
-  size_t session_count = 8;  // Each session has one call in flight, apart from token resends.
-  size_t keys_per_kind = 4;  // Of lists, registers, accounts, hashes and expiring keys.
+  size_t session_count = 8;    // Each session has one call in flight, apart from token resends.
+  size_t keys_per_kind = 4;    // Of lists, registers, accounts, hashes and expiring keys.
+  size_t update_percent = 15;  // The share of calls that start a Client::Update.
+  size_t unconfirmed_read_percent = 5;                      // The share of the other calls.
   Duration max_think_time = std::chrono::milliseconds(20);  // Between two calls of a session.
   // Fresh keys replace the current ones this often, which bounds the length of lists. The keys of
   // earlier generations are still read. The generation is the clock's value divided by this.

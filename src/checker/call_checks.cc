@@ -70,7 +70,8 @@ std::vector<LogicalTransaction> MergeTokenCalls(const History& history, CheckRep
     }
     if (index == transactions.size()) transactions.push_back({&call, call.start_us, kEndOfTimeUs});
     LogicalTransaction& merged = transactions[index];
-    merged.start_us = std::min(merged.start_us, call.start_us);
+    const bool is_stale_read = call.may_be_stale && call.outcome == Outcome::kCommitted;
+    merged.start_us = std::min(merged.start_us, is_stale_read ? -kEndOfTimeUs : call.start_us);
     merged.has_single_clock &= merged.call->clock_id == call.clock_id;
     if (is_unknown) continue;
     merged.end_us = std::min(merged.end_us, std::max(call.start_us, call.end_us));

@@ -11,6 +11,8 @@ std::vector<LogicalTransaction> MergeTokenCalls(const History& history, CheckRep
 
 void CheckSums(const History& history, CheckReport& report);
 void CheckConflicts(const History& history, const CheckOptions& options, CheckReport& report);
+void CheckProvisionalFailures(const History& history, const CheckOptions& options,
+                              CheckReport& report);
 void CheckOutages(const History& history, const CheckOptions& options, CheckReport& report);
 
 }  // namespace pairkv::checker

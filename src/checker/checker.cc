@@ -127,7 +127,8 @@ std::string_view GetAnomalyName(Anomaly anomaly) {
   constexpr std::array kNames = {"dependency_cycle",   "failed_write_visible", "unexplained_value",
                                  "duplicate_write",    "divergent_values",     "internal_read",
                                  "wrong_check_result", "wrong_increment",      "replay_mismatch",
-                                 "not_conserved",      "false_conflict",       "outage"};
+                                 "not_conserved",      "false_conflict",       "outage",
+                                 "provisional_result"};
   return kNames.at(static_cast<size_t>(anomaly));
 }
 
@@ -160,6 +161,7 @@ CheckReport CheckHistory(const History& history, const CheckOptions& options) {
   CheckSerializability(analysis);
   CheckSums(history, report);
   CheckConflicts(history, options, report);
+  CheckProvisionalFailures(history, options, report);
   CheckOutages(history, options, report);
   return report;
 }

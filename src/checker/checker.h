@@ -42,6 +42,7 @@ enum class Anomaly {
   kNotConserved,        // Transaction::expected_sum did not hold.
   kFalseConflict,       // A conflict without a transaction on any of the same keys.
   kOutage,              // See CheckOptions::max_outage.
+  kProvisionalResult,   // A provisional version in a result that is not the input of a retry.
 };
 
 std::string_view GetAnomalyName(Anomaly anomaly);

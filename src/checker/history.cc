@@ -10,7 +10,6 @@
 #include <utility>
 
 #include "absl/strings/escaping.h"
-#include "protocol/provisional_version.h"
 
 namespace pairkv::checker {
 namespace {
@@ -135,10 +134,8 @@ void RecordResult(const Result& result, int64_t end_us, Transaction& transaction
       access.result = DescribeResult(access, result.results.at(access.operation_index), has_value);
     } else if (result.outcome == Outcome::kCheckFailed &&
                result.failed_index == access.operation_index) {
-      // A provisional version may fail although its index matches, and a provisional value is no
-      // read.
+      // A provisional version may fail although its index matches.
       access.number = access.provisional_number.value_or(access.number);
-      if (ProvisionalVersion::Decode(result.current.version)) continue;
       access.result = DescribeResult(access, result.current, /*has_value=*/true);
     }
   }
@@ -148,6 +145,7 @@ std::string FormatTransaction(const Transaction& transaction) {
   std::string text =
       fmt::format("[{}..{} us, clock {}] {}", transaction.start_us, transaction.end_us,
                   transaction.clock_id, kOutcomeNames.at(static_cast<size_t>(transaction.outcome)));
+  if (transaction.may_be_stale) text += " unconfirmed";
   if (!transaction.token.empty()) text += " token=" + absl::CHexEscape(transaction.token);
   for (const Access& access : transaction.accesses) text += " " + FormatAccess(access);
   return text;

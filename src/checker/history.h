@@ -19,6 +19,7 @@
 #include "absl/status/statusor.h"
 #include "common/codec.h"
 #include "pairkv/operation.h"
+#include "protocol/provisional_version.h"
 
 namespace pairkv::checker {
 
@@ -55,12 +56,18 @@ struct Access {
   std::string key;
   std::string field;
   int64_t number = 0;
+  // For kCheckVersion: the value that the caller believes this version to have, if it is known.
   std::optional<ValueDigest> value;
-  // Set for every access of a committed transaction, and for a failed check.
   std::optional<int64_t> provisional_number;  // As sent; only kept until RecordResult.
+  // Set for every access of a committed transaction, and for a failed check.
   std::optional<Observation> result;
   PAIRKV_FIELDS(operation_index, code, flags, key, field, number, value, result)
 };
+
+// Such a result has a value that may never commit, so it is not a read.
+inline bool HasProvisionalResult(const Access& access) {
+  return access.result && ProvisionalVersion::Decode(access.result->version);
+}
 
 // One call. Read the clock for `end_us` after the reply arrived: Runtime::GetTime() may be cached,
 // so it is only exact among the calls of one event loop.
@@ -78,6 +85,12 @@ struct Transaction {
   std::vector<Access> accesses;
   PAIRKV_FIELDS(clock_id, start_us, end_us, outcome, is_partial, can_fail_over, token, expected_sum,
                 accesses)
+
+  // These two follow the other fields in a file, from format version 2 on.
+  // CallOptions::is_checked_later: if the call commits, it may take effect before its start.
+  bool may_be_stale = false;
+  // False if a failure is the final result, whose version must then be a committed one.
+  bool accepts_provisional_version = true;
 };
 
 // A period in which calls may fail. The outage bound counts from `end_us`: the time of injection

@@ -12,7 +12,7 @@ namespace pairkv::checker {
 namespace {
 
 constexpr std::string_view kMagic = "pairkv-history\n";
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 constexpr size_t kChecksumBytes = 16;
 
 std::string FormatChecksum(std::string_view bytes) {
@@ -32,7 +32,9 @@ std::string EncodeHistory(const History& history) {
   buffer.Append(kMagic);
   Encoder encoder(buffer);
   encoder.Write(kFormatVersion, history.faults);
-  for (const Transaction& transaction : history.transactions) encoder.Write(transaction);
+  for (const Transaction& transaction : history.transactions) {
+    encoder.Write(transaction, transaction.may_be_stale, transaction.accepts_provisional_version);
+  }
   buffer.Append(FormatChecksum(buffer.view()));
   return std::string(buffer.view());
 }
@@ -44,9 +46,9 @@ absl::StatusOr<History> DecodeHistory(std::string_view bytes) {
   const std::string_view content = bytes.substr(0, bytes.size() - kChecksumBytes);
   Decoder decoder(content.substr(kMagic.size()));
   uint32_t version = 0;
-  if (!decoder.Read(version) || version != kFormatVersion) {
+  if (!decoder.Read(version) || version == 0 || version > kFormatVersion) {
     return absl::InvalidArgumentError(
-        fmt::format("history format version is {}, expected {}", version, kFormatVersion));
+        fmt::format("history format version is {}, expected 1 to {}", version, kFormatVersion));
   }
   if (!bytes.ends_with(FormatChecksum(content))) {
     return absl::DataLossError("history checksum mismatch: the file is truncated or corrupt");
@@ -55,7 +57,9 @@ absl::StatusOr<History> DecodeHistory(std::string_view bytes) {
   bool is_valid = decoder.Read(history.faults);
   while (is_valid && !decoder.empty()) {
     Transaction& transaction = history.transactions.emplace_back();
-    is_valid = decoder.Read(transaction) && HasValidCodes(transaction);
+    is_valid = decoder.Read(transaction) && HasValidCodes(transaction) &&
+               (version == 1 ||
+                decoder.Read(transaction.may_be_stale, transaction.accepts_provisional_version));
   }
   if (!is_valid) {
     return absl::DataLossError(

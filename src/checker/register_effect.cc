@@ -18,7 +18,8 @@ RegisterValue GetObservedValue(const Access& access) {
 RegisterValue GetRequiredValue(const Access& check) {
   switch (check.code) {
     case OpCode::kCheckVersion:
-      return {check.number != 0, IsFieldAccess(check) ? 0 : static_cast<uint64_t>(check.number)};
+      return {check.number != 0, IsFieldAccess(check) ? 0 : static_cast<uint64_t>(check.number),
+              check.value};
     case OpCode::kCheckEqual:
       return {true, 0, check.value};
     case OpCode::kCheckExists:
@@ -90,7 +91,7 @@ class EffectBuilder {
 
   void AddCheck(const Access& check) {
     if (transaction_.is_failed()) {
-      if (!check.result) return;
+      if (!check.result || HasProvisionalResult(check)) return;
       if (IsSatisfied(check)) Report(Anomaly::kWrongCheckResult, "a check that holds failed");
       if (!effect_.after) Observe(GetObservedValue(check), Anomaly::kInternalRead);
       return;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "client/operation_codec.h"
+#include "common/planted_bug.h"
 
 namespace pairkv {
 
@@ -21,6 +22,7 @@ CallRequest OptimisticUpdate::BuildCommit(std::vector<Operation> changes) const 
   CallRequest commit;
   // The failure of a version check among `changes` is final, so it must not be provisional.
   commit.options.retries_failed_check =
+      IsPlanted(PlantedBug::kProvisionalFinalResult) ||
       std::none_of(changes.begin(), changes.end(),
                    [](const Operation& change) { return change.code == OpCode::kCheckVersion; });
   commit.operations.reserve(keys_.size() + changes.size());

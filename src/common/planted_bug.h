@@ -22,6 +22,11 @@ enum class PlantedBug {
   kResendWithoutResolve,        // The client retries an unknown attempt as a new one.
   kBucketWideLocks,             // One lock conflicts with every key of its bucket.
   kSkipUnlockedReadValidation,  // A write does not read its unlocked keys a second time.
+  kProvisionalIgnoresEpoch,     // A provisional version passes its check in any epoch.
+  kProvisionalFinalResult,      // Update treats its function's version checks as retried ones.
+  kReuseChangedVotes,           // A retry takes the votes for other operations.
+  kUnconfirmedUncommittedRead,  // An unconfirmed read returns a value that is not committed.
+  kUnconfirmedFailure,          // An unconfirmed read also reports a failure without confirmation.
 };
 
 #ifdef PAIRKV_PLANTED_BUGS

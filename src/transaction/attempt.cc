@@ -4,6 +4,7 @@
 #include <numeric>
 #include <utility>
 
+#include "common/planted_bug.h"
 #include "protocol/provisional_version.h"
 
 namespace pairkv {
@@ -71,8 +72,10 @@ void Attempt::ResolveProvisionalVersions() {
     OperationView& operation = operations[order[position]];
     if (operation.code != OpCode::kCheckVersion) continue;
     const auto version = ProvisionalVersion::Decode(static_cast<uint64_t>(operation.number));
-    if (version && version->epoch == id.epoch)
+    if (version &&
+        (version->epoch == id.epoch || IsPlanted(PlantedBug::kProvisionalIgnoresEpoch))) {
       operation.number = static_cast<int64_t>(version->index);
+    }
   }
 }
 
@@ -86,7 +89,7 @@ void Attempt::RecordFailure(const Part& part, Verdict verdict, std::string_view 
 bool Attempt::TakeVotes(Attempt& earlier) {
   const auto is_same_part = [&](const Part& part, const Part& earlier_part) {
     if (part.bucket != earlier_part.bucket) return false;
-    if (part.bucket == id.home) return true;
+    if (part.bucket == id.home || IsPlanted(PlantedBug::kReuseChangedVotes)) return true;
     const OperationList left = GetOperations(part);
     const OperationList right = earlier.GetOperations(earlier_part);
     return std::equal(left.begin(), left.end(), right.begin(), right.end(), IsRepeatable);

@@ -117,7 +117,9 @@ void RequestExecutor::RunOperations(const Caller& caller, const Request& request
     const Evaluation evaluation = context_.Evaluate(bucket, operations);
     // An error ends the caller's transaction, so no later check would detect that it is stale.
     if (request.kind == RequestKind::kExecuteUnconfirmed && !has_writes &&
-        evaluation.verdict.ok() && context_.replicator.IsCommitted(bucket)) {
+        (evaluation.verdict.ok() || IsPlanted(PlantedBug::kUnconfirmedFailure)) &&
+        (context_.replicator.IsCommitted(bucket) ||
+         IsPlanted(PlantedBug::kUnconfirmedUncommittedRead))) {
       return context_.responder.Respond(caller, evaluation.verdict, evaluation.body, 0);
     }
     const bool has_written = !evaluation.mutations.empty();

@@ -108,6 +108,11 @@ std::vector<NamedBug> ListPlantedBugs() {
       {"resend_without_resolve", PlantedBug::kResendWithoutResolve},
       {"bucket_wide_locks", PlantedBug::kBucketWideLocks},
       {"skip_unlocked_read_validation", PlantedBug::kSkipUnlockedReadValidation},
+      {"provisional_ignores_epoch", PlantedBug::kProvisionalIgnoresEpoch},
+      {"provisional_final_result", PlantedBug::kProvisionalFinalResult},
+      {"reuse_changed_votes", PlantedBug::kReuseChangedVotes},
+      {"unconfirmed_uncommitted_read", PlantedBug::kUnconfirmedUncommittedRead},
+      {"unconfirmed_failure", PlantedBug::kUnconfirmedFailure},
   };
 }
 void PlantBug(PlantedBug bug) { planted_bug = bug; }

@@ -55,6 +55,8 @@ constexpr std::array kRarePathCounters = {
     "prepared_writes_inherited",
     "queries_answered_abort",
     "queries_answered_commit",
+    "reservation_timeouts",
+    "reservation_waits",
     "resolves_pending",
     "sim_admin_commands",
     "sim_config_failed_swaps_applied",
@@ -63,6 +65,8 @@ constexpr std::array kRarePathCounters = {
     "sim_empty_disks",
     "sim_old_disks",
     "stalled_primaries_reported",
+    "votes_not_reused",
+    "votes_reused",
     "writes_left_unknown",
 };
 

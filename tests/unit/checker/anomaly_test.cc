@@ -47,6 +47,51 @@ TEST_F(AnomalyTest, StaleRead) {
   ExpectLastCallCauses(kDependencyCycle);
 }
 
+TEST_F(AnomalyTest, UnconfirmedReadMayBeStaleButItsFailureMayNot) {
+  Add(0, 1, {Set("x", "a", 1)});
+  Add(2, 3, {Set("x", "b", 2)});
+  Add(4, 5, {Get("x", "a", 1)}).may_be_stale = true;
+  Add(6, 7, {Check(OpCode::kCheckVersion, "x", 2, Get("x", "a", 1).result)}, kCheckFailed)
+      .may_be_stale = true;
+  ExpectLastCallCauses(kDependencyCycle);
+}
+
+TEST_F(AnomalyTest, UnconfirmedReadOfAnUncommittedValue) {
+  Add(0, 9, {Set("x", "a")}, kUnavailable);
+  Add(1, 2, {Get("x", "a", 1)}).may_be_stale = true;
+  ExpectLastCallCauses(kFailedWriteVisible);
+}
+
+TEST_F(AnomalyTest, CommitBasedOnAnotherValueOfTheCheckedVersion) {
+  Add(0, 1, {Set("x", "kept", 1)});
+  for (const char* assumed_value : {"kept", "lost"}) {
+    Add(2, 3, {Check(OpCode::kCheckVersion, "x", 1)}).accesses[0].value =
+        ComputeDigest(assumed_value);
+  }
+  ExpectLastCallCauses(kDivergentValues);
+}
+
+TEST_F(AnomalyTest, ProvisionalFailures) {
+  const auto add_failure = [&](int64_t checked_version, const std::string& value,
+                               ProvisionalVersion version) -> Transaction& {
+    const OperationResult current = Get("x", value, version.Encode().value_or(0)).result;
+    return Add(2, 3, {Check(OpCode::kCheckVersion, "x", checked_version, current)}, kCheckFailed);
+  };
+  Add(0, 9, {Set("x", "lost")}, kUnavailable);
+  Add(0, 9, {Set("x", "kept", 5)});
+  add_failure(0, "lost", {.epoch = 1, .index = 5});
+  add_failure(0, "kept", {.epoch = 2, .index = 5});
+
+  add_failure(0, "kept", {.epoch = 1, .index = 5});
+  ExpectLastCallCauses(kDivergentValues);
+  add_failure(0, "never written", {.epoch = 2, .index = 6});
+  ExpectLastCallCauses(kUnexplainedValue);
+  add_failure(5, "kept", {.epoch = 2, .index = 5});
+  ExpectLastCallCauses(kWrongCheckResult);
+  add_failure(0, "kept", {.epoch = 2, .index = 5}).accepts_provisional_version = false;
+  ExpectLastCallCauses(kProvisionalResult);
+}
+
 TEST_F(AnomalyTest, ReadOfFutureWrite) {
   Add(5, 6, {Set("x", "a", 1)});
   Add(0, 4, {Get("x", "a", 1)});

@@ -1,3 +1,4 @@
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "checker/checker.h"
@@ -10,6 +11,7 @@ History MakeHistory() {
   History history{.faults = {{1, 2, "kill node 3"}}};
   AddCall(history, 3, 4, {Get("list:l", "a b "), Set("x", "-12", 7)}).token = "t";
   AddCall(history, 5, 6, {Increment("y", -1)}, Outcome::kUnknown).expected_sum = 0;
+  AddCall(history, 7, 8, {GetAbsent("z")}).may_be_stale = true;
   return history;
 }
 
@@ -20,6 +22,18 @@ TEST(HistoryTest, SurvivesEncoding) {
   EXPECT_EQ(EncodeHistory(*decoded), EncodeHistory(history));
   EXPECT_EQ(FormatTransaction(decoded->transactions[0]),
             FormatTransaction(history.transactions[0]));
+}
+
+TEST(HistoryTest, ReadsFormatVersion1) {
+  const History history = MakeHistory();
+  std::string bytes =
+      "pairkv-history\n" +
+      EncodeToString(uint32_t{1}, history.faults, history.transactions[0], history.transactions[1]);
+  bytes += fmt::format("{:016x}", ComputeDigest(bytes).hash);
+  const absl::StatusOr<History> decoded = DecodeHistory(bytes);
+  ASSERT_TRUE(decoded.ok()) << decoded.status();
+  EXPECT_EQ(FormatTransaction(decoded->transactions.at(1)),
+            FormatTransaction(history.transactions[1]));
 }
 
 TEST(HistoryTest, RejectsEveryTruncationAndBitFlip) {
