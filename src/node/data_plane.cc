@@ -7,7 +7,7 @@ namespace pairkv {
 DataPlane::DataPlane(NodeContext& context, absl::AnyInvocable<NodeStatus()> get_status)
     : context_(context),
       get_status_(std::move(get_status)),
-      prefetcher_(context.buckets, context.map),
+      prefetcher_(context.buckets, context.map, coordinator_, transactions_),
       peers_(context, *this, prefetcher_),
       replicator_(context, peers_, [this](Bucket& bucket) { view_changer_.AbandonEpoch(bucket); }),
       backup_(context, peers_),

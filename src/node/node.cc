@@ -211,7 +211,7 @@ class NodeImpl final : public Node,
       prepared_count += state.prepared_writes().size();
       for (const auto& [attempt, prepared] : state.prepared_writes()) {
         oldest_prepared_ms = std::max<uint64_t>(
-            oldest_prepared_ms, ToMilliseconds(runtime_.GetTime() - prepared->prepare_time));
+            oldest_prepared_ms, ToMilliseconds(runtime_.GetTime() - prepared.prepare_time));
       }
     }
     std::vector<NodeStatus::Metric> metrics;

@@ -11,11 +11,20 @@ namespace pairkv {
 namespace {
 
 // Beyond these, the first lines would leave the cache before they are used.
-constexpr size_t kMaxLookupCount = 512;
+constexpr size_t kMaxKeyCount = 512;
 constexpr size_t kMaxItemCount = 512;
+constexpr size_t kMaxValuePrefetchBytes = 1024;
 
-void PrefetchBucket(const Bucket* bucket) {
-  if (bucket != nullptr) PrefetchBytes(bucket, sizeof(Bucket));
+void PrefetchString(std::string_view bytes) {
+  PrefetchBytes(bytes.data(), std::min(bytes.size(), kMaxValuePrefetchBytes));
+}
+
+// Most buckets have at most one node in each tree, and only the first is known without a miss.
+void PrefetchFirstNode(const auto& tree) {
+  constexpr size_t kLinkBytes = 4 * sizeof(void*);
+  if (tree.empty()) return;
+  const auto& value = *tree.begin();
+  PrefetchBytes(reinterpret_cast<const char*>(&value) - kLinkBytes, kLinkBytes + sizeof(value));
 }
 
 }  // namespace
@@ -28,70 +37,60 @@ void Prefetcher::AddFrame(MessageType type, std::string_view payload) {
     AddBatchItems(batch.items);
   } else if (Prepare prepare; type == MessageType::kPrepare && decoder.Read(prepare)) {
     AddOperations(prepare.bucket, prepare.operations);
+  } else if (Vote vote; type == MessageType::kVote && decoder.Read(vote)) {
+    AddVote(vote.attempt);
   } else if (Decision decision; type == MessageType::kDecision && decoder.Read(decision)) {
-    AddAttempt(buckets_.Find(decision.bucket), decision.attempt, /*is_outcome=*/false);
+    AddBucket(decision.bucket);
+    prepared_lookups_.push_back({decision.bucket, decision.attempt});
   } else if (DecisionAck ack; type == MessageType::kDecisionAck && decoder.Read(ack)) {
-    AddAttempt(buckets_.Find(ack.attempt.home), ack.attempt, /*is_outcome=*/true);
+    AddBucket(ack.attempt.home);
+    outcome_buckets_.push_back(ack.attempt.home);
   }
-}
-
-void Prefetcher::AddAttempt(const Bucket* bucket, const AttemptId& attempt, bool is_outcome) {
-  PrefetchBucket(bucket);
-  if (bucket != nullptr) attempt_lookups_.push_back({bucket, attempt, is_outcome});
-}
-
-void Prefetcher::PrefetchAttempts() {
-  const auto prefetch_first = [](const auto& map) {
-    if (!map.empty()) __builtin_prefetch(&*map.begin());
-  };
-  for (const AttemptLookup& lookup : attempt_lookups_) {
-    const BucketState& state = lookup.bucket->state;
-    lookup.is_outcome ? prefetch_first(state.outcomes()) : prefetch_first(state.prepared_writes());
-  }
-  const auto prefetch_value = [](const auto& map, const AttemptId& attempt) {
-    const auto iterator = map.find(attempt);
-    const auto* value = iterator == map.end() ? nullptr : iterator->second.get();
-    PrefetchBytes(value, sizeof(*value));
-    return value;
-  };
-  for (AttemptLookup& lookup : attempt_lookups_) {
-    const BucketState& state = lookup.bucket->state;
-    if (lookup.is_outcome) {
-      prefetch_value(state.outcomes(), lookup.attempt);
-    } else {
-      lookup.prepared = prefetch_value(state.prepared_writes(), lookup.attempt);
-    }
-  }
-  for (const AttemptLookup& lookup : attempt_lookups_) {
-    if (lookup.prepared == nullptr || lookup.prepared->entry.keys.empty()) continue;
-    PrefetchBytes(lookup.prepared->encoded_entry.data(), 3 * kCacheLineBytes);
-    lookups_.push_back({&lookup.bucket->state, lookup.prepared->entry.keys.front()});
-  }
-  attempt_lookups_.clear();
 }
 
 void Prefetcher::Finish() {
-  PrefetchAttempts();
-  for (const Lookup& lookup : lookups_) {
-    lookup.state->table().PrefetchSlot(lookup.key);
-    if (lookup.is_write) lookup.state->results().PrefetchEnd();
-  }
-  for (const Lookup& lookup : lookups_) lookup.state->table().PrefetchRecord(lookup.key);
-  lookups_.clear();
+  PrefetchBuckets();
+  PrefetchHomeOperations();
+
+  PrefetchPendingTransactions();
+  PrefetchSlots();
+
+  PrefetchRecords();
+  // A prepared write names its keys two steps later than a frame does.
+  PrefetchPreparedEntries();
+  PrefetchSlots();
+  PrefetchRecords();
 }
 
-void Prefetcher::AddOperations(BucketId bucket_id, std::string_view operations) {
-  const Bucket* bucket = buckets_.Find(bucket_id);
-  PrefetchBucket(bucket);
+void Prefetcher::AddOperations(BucketId bucket, std::string_view operations) {
+  AddBucket(bucket);
   Decoder decoder(operations);
   size_t count = 0;
   decoder.Read(count);
+  const size_t previous_key_count = key_lookups_.size();
+  bool has_participants = false;
   OperationView operation;
   for (size_t index = 0; index < std::min(count, kMaxItemCount) && decoder.Read(operation);
        ++index) {
-    if (count == 1 || ComputeBucket(operation.key, map_.bucket_count()) == bucket_id) {
-      AddLookup(bucket, operation.key, IsWrite(operation.code));
+    const BucketId key_bucket =
+        count == 1 ? bucket : ComputeBucket(operation.key, map_.bucket_count());
+    if (key_bucket == bucket) {
+      transactions_.heat_tracker().Prefetch(operation.key);
+      AddKey(bucket, operation.key, IsWrite(operation.code));
+    } else {
+      has_participants = true;
+      PrefetchObject(&map_.GetRoute(key_bucket).primary);
     }
+  }
+  // The home reads its keys only after the votes.
+  if (has_participants) key_lookups_.resize(previous_key_count);
+}
+
+void Prefetcher::AddVote(const AttemptId& id) {
+  if (const Attempt* attempt = coordinator_.FindAttempt(id)) {
+    PrefetchObject(attempt);
+    AddBucket(id.home);
+    voting_attempts_.push_back(attempt);
   }
 }
 
@@ -99,41 +98,104 @@ void Prefetcher::AddBatchItems(std::string_view items) {
   Decoder decoder(items);
   BatchItem item;
   for (size_t index = 0; index < kMaxItemCount && !decoder.empty() && decoder.Read(item); ++index) {
-    const Bucket* bucket = buckets_.Find(item.bucket);
     if (item.type == BatchItemType::kEntry) {
-      PrefetchBucket(bucket);
-      AddEntry(bucket, item.bytes);
+      AddEntry(item.bucket, item.bytes);
     } else {
-      __builtin_prefetch(bucket);
+      AddBucket(item.bucket, kCacheLineBytes);
     }
   }
 }
 
-void Prefetcher::AddEntry(const Bucket* bucket, std::string_view entry) {
+void Prefetcher::AddEntry(BucketId bucket, std::string_view entry) {
+  AddBucket(bucket);
   Decoder decoder(entry);
   EntryType type{};
-  std::string_view mutations;
   decoder.Read(type);
-  if (type == EntryType::kWrite) {
-    decoder.Read(mutations);
-  } else if (AttemptId attempt;
-             (type == EntryType::kResolve || type == EntryType::kForget) && decoder.Read(attempt)) {
-    AddAttempt(bucket, attempt, type == EntryType::kForget);
-  }
-  Decoder mutation_decoder(mutations);
-  for (Mutation mutation; lookups_.size() < kMaxLookupCount && !mutation_decoder.empty() &&
-                          mutation_decoder.Read(mutation);) {
-    AddLookup(bucket, mutation.key, /*is_write=*/true);
+  if (std::string_view mutations; type == EntryType::kWrite && decoder.Read(mutations)) {
+    Decoder mutation_decoder(mutations);
+    for (Mutation mutation; key_lookups_.size() < kMaxKeyCount && !mutation_decoder.empty() &&
+                            mutation_decoder.Read(mutation);) {
+      AddKey(bucket, mutation.key, /*is_write=*/true);
+    }
+  } else if (AttemptId attempt; type == EntryType::kResolve && decoder.Read(attempt)) {
+    prepared_lookups_.push_back({bucket, attempt});
+  } else if (type == EntryType::kForget) {
+    outcome_buckets_.push_back(bucket);
   }
 }
 
-void Prefetcher::AddLookup(const Bucket* bucket, std::string_view key, bool is_write) {
-  if (bucket == nullptr || lookups_.size() == kMaxLookupCount) return;
-  if (!lookups_.empty() && lookups_.back().key == key) {
-    lookups_.back().is_write |= is_write;
-  } else {
-    lookups_.push_back({&bucket->state, key, is_write});
+void Prefetcher::AddBucket(BucketId bucket, size_t byte_count) {
+  buckets_.PrefetchPointer(bucket);
+  bucket_lookups_.push_back({bucket, static_cast<uint32_t>(byte_count)});
+}
+
+void Prefetcher::AddKey(BucketId bucket, std::string_view key, bool is_write) {
+  if (key_lookups_.size() < kMaxKeyCount) key_lookups_.push_back({bucket, is_write, key});
+}
+
+void Prefetcher::PrefetchBuckets() {
+  for (const BucketLookup& lookup : bucket_lookups_) {
+    if (const Bucket* bucket = buckets_.Find(lookup.bucket)) {
+      PrefetchBytes(bucket, lookup.byte_count);
+    }
   }
+  bucket_lookups_.clear();
+}
+
+void Prefetcher::PrefetchHomeOperations() {
+  for (const Attempt* attempt : voting_attempts_) {
+    const Attempt::Part& home = attempt->GetHomePart();
+    for (uint32_t index = 0; index < std::min<size_t>(home.end - home.begin, kMaxItemCount);
+         ++index) {
+      const OperationView& operation = attempt->operations[attempt->GetRequestIndex(home, index)];
+      PrefetchString(operation.key);
+      PrefetchString(operation.value);
+      AddKey(home.bucket, operation.key, IsWrite(operation.code));
+    }
+  }
+  voting_attempts_.clear();
+}
+
+void Prefetcher::PrefetchPendingTransactions() {
+  for (const AttemptLookup& lookup : prepared_lookups_) {
+    if (const Bucket* bucket = buckets_.Find(lookup.bucket)) {
+      PrefetchFirstNode(bucket->state.prepared_writes());
+      PrefetchFirstNode(bucket->state.locks());
+    }
+  }
+  for (const BucketId id : outcome_buckets_) {
+    if (const Bucket* bucket = buckets_.Find(id)) PrefetchFirstNode(bucket->state.outcomes());
+  }
+  outcome_buckets_.clear();
+}
+
+void Prefetcher::PrefetchPreparedEntries() {
+  for (const AttemptLookup& lookup : prepared_lookups_) {
+    const Bucket* bucket = buckets_.Find(lookup.bucket);
+    const PreparedWrite* prepared =
+        bucket != nullptr ? bucket->state.FindPreparedWrite(lookup.attempt) : nullptr;
+    if (prepared == nullptr || prepared->entry.keys.empty()) continue;
+    PrefetchString(prepared->encoded_entry);
+    AddKey(lookup.bucket, prepared->entry.keys.front(), /*is_write=*/false);
+  }
+  prepared_lookups_.clear();
+}
+
+void Prefetcher::PrefetchSlots() {
+  for (KeyLookup& lookup : key_lookups_) {
+    const Bucket* bucket = buckets_.Find(lookup.bucket);
+    if (bucket == nullptr) continue;
+    lookup.table = &bucket->state.table();
+    lookup.table->PrefetchSlot(lookup.key);
+    if (lookup.is_write) bucket->state.results().PrefetchEnd();
+  }
+}
+
+void Prefetcher::PrefetchRecords() {
+  for (const KeyLookup& lookup : key_lookups_) {
+    if (lookup.table != nullptr) lookup.table->PrefetchRecord(lookup.key);
+  }
+  key_lookups_.clear();
 }
 
 }  // namespace pairkv

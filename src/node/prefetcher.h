@@ -7,45 +7,65 @@
 
 #include "protocol/channel.h"
 #include "replication/bucket_table.h"
+#include "transaction/coordinator.h"
 
 namespace pairkv {
 
-// A lookup is a chain of cache misses: the bucket, the table's slot, the record. Walking all chains
-// one step at a time overlaps the misses. It only reads, and ignores malformed frames.
-// See journal/cpu-per-operation.md.
+// Each frame starts a chain of dependent cache misses, such as the pointer to the bucket, the
+// bucket, the table's slot and the record. Walking all chains one step at a time overlaps the
+// misses: a step reads only what the previous step has requested. It changes nothing, and ignores
+// malformed frames. See journal/cache-misses.md.
 class Prefetcher final : public FramePreviewer {
  public:
-  Prefetcher(const BucketTable& buckets, const ClusterMap& map) : buckets_(buckets), map_(map) {}
+  // `coordinator` and `transactions` may be constructed later.
+  Prefetcher(const BucketTable& buckets, const ClusterMap& map, const Coordinator& coordinator,
+             const TransactionContext& transactions)
+      : buckets_(buckets), map_(map), coordinator_(coordinator), transactions_(transactions) {}
 
   void AddFrame(MessageType type, std::string_view payload) override;
   void Finish() override;
 
  private:
-  struct Lookup {
-    const BucketState* state = nullptr;
-    std::string_view key;
+  struct BucketLookup {
+    BucketId bucket = 0;
+    uint32_t byte_count = 0;  // From the start of the Bucket.
+  };
+  struct KeyLookup {
+    BucketId bucket = 0;
     bool is_write = false;
+    std::string_view key;
+    const KeyTable* table = nullptr;
   };
-
-  // A prepared write or an outcome, whichever the bucket has.
   struct AttemptLookup {
-    const Bucket* bucket = nullptr;
+    BucketId bucket = 0;
     AttemptId attempt;
-    bool is_outcome = false;
-    const PreparedWrite* prepared = nullptr;
   };
 
-  void AddAttempt(const Bucket* bucket, const AttemptId& attempt, bool is_outcome);
-  void PrefetchAttempts();
+  // The first step.
   void AddOperations(BucketId bucket, std::string_view operations);
+  void AddVote(const AttemptId& id);
   void AddBatchItems(std::string_view items);
-  void AddEntry(const Bucket* bucket, std::string_view entry);
-  void AddLookup(const Bucket* bucket, std::string_view key, bool is_write);
+  void AddEntry(BucketId bucket, std::string_view entry);
+  void AddBucket(BucketId bucket, size_t byte_count = sizeof(Bucket));
+  void AddKey(BucketId bucket, std::string_view key, bool is_write);
+
+  // The later steps, in order.
+  void PrefetchBuckets();
+  void PrefetchHomeOperations();
+  void PrefetchPendingTransactions();
+  void PrefetchPreparedEntries();
+  void PrefetchSlots();
+  void PrefetchRecords();
 
   const BucketTable& buckets_;
   const ClusterMap& map_;
-  std::vector<Lookup> lookups_;
-  std::vector<AttemptLookup> attempt_lookups_;
+  const Coordinator& coordinator_;
+  const TransactionContext& transactions_;
+  std::vector<BucketLookup> bucket_lookups_;
+  std::vector<KeyLookup> key_lookups_;
+  std::vector<const Attempt*> voting_attempts_;
+  std::vector<AttemptLookup> prepared_lookups_;
+  std::vector<BucketId> outcome_buckets_;
 };
 
 }  // namespace pairkv

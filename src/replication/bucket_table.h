@@ -38,6 +38,10 @@ class BucketTable {
 
   // A Bucket stays at its address until it is dropped.
   Bucket* Find(BucketId id) const { return id < buckets_.size() ? buckets_[id].get() : nullptr; }
+  // Starts to load the memory that Find reads.
+  void PrefetchPointer(BucketId id) const {
+    if (id < buckets_.size()) PrefetchObject(&buckets_[id]);
+  }
   // Returns the bucket if this node is its active primary.
   Bucket* FindPrimary(BucketId id) const {
     Bucket* bucket = Find(id);

@@ -52,7 +52,17 @@ bool BucketState::Apply(std::string_view entry) {
   return is_valid;
 }
 
-PreparedWrite* BucketState::FindLock(std::string_view key, LockMode mode) const {
+const PreparedWrite* BucketState::FindPreparedWrite(const AttemptId& attempt) const {
+  const auto iterator = prepared_writes_.find(attempt);
+  return iterator == prepared_writes_.end() ? nullptr : &iterator->second;
+}
+
+const OutcomeRecord* BucketState::FindOutcome(const AttemptId& attempt) const {
+  const auto iterator = outcomes_.find(attempt);
+  return iterator == outcomes_.end() ? nullptr : &iterator->second;
+}
+
+const PreparedWrite* BucketState::FindLock(std::string_view key, LockMode mode) const {
   if (locks_.empty()) return nullptr;
   const auto iterator = IsPlanted(PlantedBug::kBucketWideLocks) ? locks_.begin() : locks_.find(key);
   if (iterator == locks_.end()) return nullptr;
@@ -87,7 +97,7 @@ bool BucketState::ApplyEntry(const WriteEntry& entry) {
 bool BucketState::ApplyEntry(const ResolveEntry& entry) {
   const auto iterator = prepared_writes_.find(entry.attempt);
   if (iterator == prepared_writes_.end()) return true;
-  const PreparedWrite& prepared = *iterator->second;
+  const PreparedWrite& prepared = iterator->second;
   if (entry.is_commit) ApplyMutations(prepared.entry.mutations, prepared.index, entry.results);
   for (const std::string_view key : prepared.entry.keys) {
     locks_.erase(std::find_if(locks_.lower_bound(key), locks_.end(),
@@ -100,7 +110,7 @@ bool BucketState::ApplyEntry(const ResolveEntry& entry) {
 
 bool BucketState::ApplyEntry(const ForgetEntry& entry) {
   if (const auto iterator = outcomes_.find(entry.attempt); iterator != outcomes_.end()) {
-    pending_bytes_ -= iterator->second->results.size();
+    pending_bytes_ -= iterator->second.results.size();
     outcomes_.erase(iterator);
   }
   return true;
@@ -112,30 +122,33 @@ bool BucketState::ApplyEntry(const TrimResultsEntry& entry) {
 }
 
 bool BucketState::AddPreparedWrite(std::string_view fields, LogIndex index) {
-  auto prepared = std::make_unique<PreparedWrite>();
-  prepared->index = index;
-  prepared->encoded_entry = fields;
-  const PrepareEntry& entry = prepared->entry;
-  if (!Decode(prepared->encoded_entry, prepared->entry) || !AreValidMutations(entry.mutations) ||
-      prepared_writes_.contains(entry.attempt) ||
+  AttemptId attempt;
+  if (!Decoder(fields).Read(attempt)) return false;
+  const auto [iterator, is_new] = prepared_writes_.try_emplace(attempt);
+  if (!is_new) return false;
+  PreparedWrite& prepared = iterator->second;
+  prepared.index = index;
+  prepared.encoded_entry = std::string(fields);
+  const PrepareEntry& entry = prepared.entry;
+  if (!Decode(prepared.encoded_entry, prepared.entry) || !AreValidMutations(entry.mutations) ||
       std::any_of(entry.keys.begin(), entry.keys.end(), [&](std::string_view key) {
-        return FindLock(key, prepared->GetLockMode()) != nullptr;
+        return FindLock(key, prepared.GetLockMode()) != nullptr;
       })) {
+    prepared_writes_.erase(iterator);
     return false;
   }
-  for (const std::string_view key : entry.keys) locks_.emplace(key, prepared.get());
+  for (const std::string_view key : entry.keys) locks_.emplace(key, &prepared);
   pending_bytes_ += fields.size();
-  prepared_writes_.emplace(entry.attempt, std::move(prepared));
   return true;
 }
 
 void BucketState::AddOutcome(const CommitDecision& decision, std::string_view results) {
-  auto [iterator, is_new] = outcomes_.try_emplace(decision.attempt);
+  const auto [iterator, is_new] = outcomes_.try_emplace(decision.attempt);
   if (!is_new) return;
-  iterator->second = std::make_unique<OutcomeRecord>();
-  iterator->second->decision = decision;
-  if (decision.results_bucket) iterator->second->results = results;
-  pending_bytes_ += iterator->second->results.size();
+  OutcomeRecord& outcome = iterator->second;
+  outcome.decision = decision;
+  if (decision.results_bucket) outcome.results = results;
+  pending_bytes_ += outcome.results.size();
 }
 
 void BucketState::ApplyMutations(std::string_view mutations, LogIndex version,
@@ -153,12 +166,12 @@ void BucketState::EncodeMetadata(Encoder& encoder) const {
   } else {
     encoder.Write(prepared_writes_.size());
     for (const auto& [attempt, prepared] : prepared_writes_) {
-      encoder.Write(prepared->index, prepared->encoded_entry);
+      encoder.Write(prepared.index, prepared.encoded_entry);
     }
   }
   encoder.Write(outcomes_.size());
   for (const auto& [attempt, outcome] : outcomes_) {
-    encoder.Write(outcome->decision, outcome->results);
+    encoder.Write(outcome.decision, outcome.results);
   }
   if (IsPlanted(PlantedBug::kImageOmitsResults)) {
     ResultLog().EncodeImage(encoder);

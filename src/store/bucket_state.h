@@ -2,11 +2,11 @@
 #ifndef PAIRKV_STORE_BUCKET_STATE_H_
 #define PAIRKV_STORE_BUCKET_STATE_H_
 
+#include <map>
 #include <memory>
 #include <string>
 #include <string_view>
 
-#include "absl/container/btree_map.h"
 #include "protocol/cluster_map.h"
 #include "store/key_table.h"
 #include "store/log_entry.h"
@@ -30,7 +30,7 @@ struct PreparedWrite {
   std::string encoded_entry;
   PrepareEntry entry;  // Refers to `encoded_entry`.
 
-  Time prepare_time{};  // Not replicated; only the primary uses it.
+  mutable Time prepare_time{};  // Not replicated; only the primary uses it.
 
   LockMode GetLockMode() const {
     return entry.mutations.empty() ? LockMode::kShared : LockMode::kExclusive;
@@ -43,15 +43,17 @@ struct OutcomeRecord {
   std::string results;  // Only with CommitDecision::results_bucket.
 
   // Not replicated; only the primary uses them.
-  bool is_durable = false;  // On both members, so it may be announced.
-  Time announce_time{};
-  BucketList unacknowledged;
+  mutable bool is_durable = false;  // On both members, so it may be announced.
+  mutable Time announce_time{};
+  mutable BucketList unacknowledged;
 };
 
 class BucketState {
  public:
-  using PreparedWrites = absl::btree_map<AttemptId, std::unique_ptr<PreparedWrite>>;
-  using Outcomes = absl::btree_map<AttemptId, std::unique_ptr<OutcomeRecord>>;
+  // Not B-trees: most have one element, which is then one cache miss away instead of two.
+  using PreparedWrites = std::map<AttemptId, PreparedWrite>;
+  using Outcomes = std::map<AttemptId, OutcomeRecord>;
+  using Locks = std::multimap<std::string_view, const PreparedWrite*>;
 
   // Returns null if `image` is malformed.
   static std::unique_ptr<BucketState> DecodeImage(std::string_view image);
@@ -67,11 +69,15 @@ class BucketState {
   const ResultLog& results() const { return results_; }
   const PreparedWrites& prepared_writes() const { return prepared_writes_; }
   const Outcomes& outcomes() const { return outcomes_; }
+  const Locks& locks() const { return locks_; }
   size_t GetDataBytes() const { return table_.byte_count() + pending_bytes_; }
   size_t GetImageBytes() const { return GetDataBytes() + results_.byte_count(); }
 
+  // These two return null if the bucket has none for `attempt`.
+  const PreparedWrite* FindPreparedWrite(const AttemptId& attempt) const;
+  const OutcomeRecord* FindOutcome(const AttemptId& attempt) const;
   // Returns a prepared write whose lock on `key` excludes a lock of `mode`, or null.
-  PreparedWrite* FindLock(std::string_view key, LockMode mode = LockMode::kExclusive) const;
+  const PreparedWrite* FindLock(std::string_view key, LockMode mode = LockMode::kExclusive) const;
 
  private:
   template <typename Entry>
@@ -88,7 +94,7 @@ class BucketState {
   void EncodeMetadata(Encoder& encoder) const;
 
   CopyPosition position_;
-  absl::btree_multimap<std::string_view, PreparedWrite*> locks_;
+  Locks locks_;
   size_t pending_bytes_ = 0;  // Of prepared writes and outcomes.
   KeyTable table_;
   ResultLog results_;

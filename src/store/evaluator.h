@@ -45,6 +45,7 @@ class Evaluator {
   Evaluation Evaluate(const BucketState& state, OperationSpan operations, uint64_t now_ms);
 
   HeatTracker& heat_tracker() { return heat_tracker_; }
+  const HeatTracker& heat_tracker() const { return heat_tracker_; }
 
  private:
   StagedKey& GetStagedKey(std::string_view key);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "common/prefetch.h"
 #include "protocol/keys.h"
 
 namespace pairkv {
@@ -36,6 +37,10 @@ uint8_t HeatTracker::Observe(std::string_view key, bool is_write, uint64_t now_m
   if (is_write && ++slot.write_count == kMinHotRate) hot_key_by_slot_[slot_index] = key;
   return slot.GetRate() < kMinHotRate ? 0
                                       : static_cast<uint8_t>(std::bit_width(slot.GetRate()) - 1);
+}
+
+void HeatTracker::Prefetch(std::string_view key) const {
+  PrefetchObject(&slots_[HashBytes(key) % kSlotCount]);
 }
 
 std::vector<NodeStatus::Metric> HeatTracker::ListHotKeys(size_t max_count, uint64_t now_ms) {

@@ -18,6 +18,8 @@ class HeatTracker {
  public:
   // Counts a write if `is_write`, and returns ResultView::heat for `key`.
   uint8_t Observe(std::string_view key, bool is_write, uint64_t now_ms);
+  // Starts to load the memory that Observe reads.
+  void Prefetch(std::string_view key) const;
   // Returns user keys and their writes per second, hottest first.
   std::vector<NodeStatus::Metric> ListHotKeys(size_t max_count, uint64_t now_ms);
 

@@ -49,6 +49,7 @@ Attempt::Attempt(const AttemptId& id, const Caller& caller, std::string_view bod
                  Part{.bucket = id.home, .has_voted = true});
   }
   missing_vote_count = parts.size() - 1;
+  home_part_index = static_cast<size_t>(FindPart(id.home) - parts.data());
 }
 
 Attempt::Part* Attempt::FindPart(BucketId bucket) {

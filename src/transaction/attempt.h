@@ -49,7 +49,7 @@ struct Attempt {
   Attempt& operator=(const Attempt&) = delete;
 
   Part* FindPart(BucketId bucket);
-  Part& GetHomePart() { return *FindPart(id.home); }
+  const Part& GetHomePart() const { return parts[home_part_index]; }
   // Converts an index among the operations of `part` to an index in the request.
   uint32_t GetRequestIndex(const Part& part, uint32_t index = 0) const {
     return order[part.begin + index];
@@ -71,6 +71,7 @@ struct Attempt {
   LogIndex arrival_index = 0;
   Time deadline{};  // Of the phase.
   size_t missing_vote_count = 0;
+  size_t home_part_index = 0;
   std::optional<Failure> failure;
 
   bool is_read_only = false;

@@ -29,6 +29,8 @@ class Coordinator {
   void Start(const Caller& caller, Bucket& home, std::string_view body,
              std::span<const BucketId> buckets, bool will_retry);
 
+  // Returns null if the attempt has ended.
+  Attempt* FindAttempt(const AttemptId& id) const;
   // Returns true if the request may still append a decision.
   bool IsRunning(BucketId home, uint64_t client_id, uint64_t request_id) const;
 
@@ -45,7 +47,6 @@ class Coordinator {
   // Only this many attempts at the front of a queue lock their other keys.
   static constexpr size_t kPrepareLookahead = 6;
 
-  Attempt* FindAttempt(const AttemptId& id) const;
   // `earlier` is null, or an attempt of the same caller that this one replaces.
   void Begin(std::unique_ptr<Attempt> owned_attempt, const Bucket& home, Attempt* earlier);
   // These two may destroy `attempt`.

@@ -9,15 +9,10 @@ namespace {
 
 constexpr Duration kRepeatDelay = 2 * PeerNetwork::kMaxLazyDelay;
 
-OutcomeRecord* FindOutcome(const Bucket& home, const AttemptId& attempt) {
-  const auto iterator = home.state.outcomes().find(attempt);
-  return iterator == home.state.outcomes().end() ? nullptr : iterator->second.get();
-}
-
 }  // namespace
 
 void OutcomeAnnouncer::Announce(Bucket& home, const AttemptId& attempt) {
-  OutcomeRecord* outcome = FindOutcome(home, attempt);
+  const OutcomeRecord* outcome = home.state.FindOutcome(attempt);
   if (outcome == nullptr) return;
   outcome->is_durable = true;
   outcome->unacknowledged = outcome->decision.participants;
@@ -37,15 +32,15 @@ void OutcomeAnnouncer::OnPrimaryStarted(Bucket& home) {
 void OutcomeAnnouncer::RepeatOverdue(Bucket& home) {
   const Time now = context_.node.runtime.GetTime();
   for (const auto& [attempt, outcome] : home.state.outcomes()) {
-    if (!outcome->is_durable || now - outcome->announce_time < kRepeatDelay) continue;
+    if (!outcome.is_durable || now - outcome.announce_time < kRepeatDelay) continue;
     context_.node.CountEvent("decisions_repeated");
-    SendDecisions(*outcome);
+    SendDecisions(outcome);
   }
 }
 
 void OutcomeAnnouncer::OnDecisionAck(const DecisionAck& ack) {
   Bucket* home = context_.node.buckets.FindPrimary(ack.attempt.home);
-  OutcomeRecord* outcome = home != nullptr ? FindOutcome(*home, ack.attempt) : nullptr;
+  const OutcomeRecord* outcome = home != nullptr ? home->state.FindOutcome(ack.attempt) : nullptr;
   if (outcome == nullptr || !outcome->is_durable) return;
   BucketList& buckets = outcome->unacknowledged;
   buckets.erase(std::remove(buckets.begin(), buckets.end(), ack.bucket), buckets.end());
@@ -62,7 +57,7 @@ void OutcomeAnnouncer::AnswerQuery(NodeId participant, const DecisionQuery& quer
     return;
   }
   Decision decision{query.attempt, query.bucket, DecisionCode::kPending, query.query_id};
-  const OutcomeRecord* outcome = FindOutcome(*home, query.attempt);
+  const OutcomeRecord* outcome = home->state.FindOutcome(query.attempt);
   if (outcome != nullptr && outcome->is_durable) {
     context_.node.CountEvent("queries_answered_commit");
     decision.code = DecisionCode::kCommit;
@@ -74,7 +69,7 @@ void OutcomeAnnouncer::AnswerQuery(NodeId participant, const DecisionQuery& quer
   context_.peers.Send(participant, decision);
 }
 
-void OutcomeAnnouncer::SendDecisions(OutcomeRecord& outcome) {
+void OutcomeAnnouncer::SendDecisions(const OutcomeRecord& outcome) {
   outcome.announce_time = context_.node.runtime.GetTime();
   for (const BucketId bucket : outcome.unacknowledged) {
     const bool needs_results = outcome.decision.results_bucket == bucket;

@@ -21,7 +21,7 @@ class OutcomeAnnouncer {
   void AnswerQuery(NodeId participant, const DecisionQuery& query, bool is_running);
 
  private:
-  void SendDecisions(OutcomeRecord& outcome);
+  void SendDecisions(const OutcomeRecord& outcome);
 
   TransactionContext& context_;
 };

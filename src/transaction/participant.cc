@@ -68,7 +68,7 @@ bool Participant::RunPrepare(NodeId coordinator, const Prepare& prepare,
       }
     }
     context_.replicator.Append(*bucket, entry);
-    bucket->state.prepared_writes().at(prepare.attempt)->prepare_time =
+    bucket->state.FindPreparedWrite(prepare.attempt)->prepare_time =
         context_.node.runtime.GetTime();
     Watch(*bucket);
   }
@@ -119,7 +119,7 @@ void Participant::OnDecision(NodeId coordinator, const Decision& decision) {
 void Participant::OnPrimaryStarted(Bucket& bucket) {
   for (const auto& [attempt, prepared] : bucket.state.prepared_writes()) {
     context_.node.CountEvent("prepared_writes_inherited");
-    prepared->prepare_time = context_.node.runtime.GetTime();
+    prepared.prepare_time = context_.node.runtime.GetTime();
     context_.SendToPrimary(attempt.home, DecisionQuery{attempt, bucket.id});
     Watch(bucket);
   }
@@ -148,7 +148,7 @@ void Participant::QueryOverdueOutcomes() {
     if (bucket == nullptr) continue;
     for (const auto& [attempt, prepared] : bucket->state.prepared_writes()) {
       Watch(*bucket);
-      const Duration age = now - prepared->prepare_time;
+      const Duration age = now - prepared.prepare_time;
       if (age < kQueryInterval) continue;
       context_.node.CountEvent("overdue_outcome_queries");
       context_.SendToPrimary(

@@ -170,8 +170,8 @@ void RequestExecutor::Inspect(const Caller& caller, const Request& request, Buck
                               const Arrival& arrival) {
   // A write that has returned may still be only prepared here.
   for (const auto& [attempt, prepared] : bucket.state.prepared_writes()) {
-    if (prepared->index <= arrival.index) {
-      return WaitForOutcome(caller, request, bucket, *prepared, arrival);
+    if (prepared.index <= arrival.index) {
+      return WaitForOutcome(caller, request, bucket, prepared, arrival);
     }
   }
   while (context_.DeleteExpiredKeys(bucket, kExpiredKeysPerEntry) > 0) {

@@ -17,7 +17,7 @@ LockConflict TransactionContext::FindLockConflict(const Bucket& bucket,
           ? LockMode::kExclusive
           : LockMode::kShared;
   for (uint32_t index = 0; index < operations.size(); ++index) {
-    if (PreparedWrite* owner = bucket.state.FindLock(operations[index].key, mode))
+    if (const PreparedWrite* owner = bucket.state.FindLock(operations[index].key, mode))
       return {owner, index};
   }
   return {};

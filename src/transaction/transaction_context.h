@@ -31,7 +31,7 @@ class Responder {
 
 // The first operation that names a locked key.
 struct LockConflict {
-  PreparedWrite* owner = nullptr;  // Null without a conflict.
+  const PreparedWrite* owner = nullptr;  // Null without a conflict.
   uint32_t operation_index = 0;
 };
 
@@ -75,6 +75,7 @@ class TransactionContext {
   }
 
   HeatTracker& heat_tracker() { return evaluator_.heat_tracker(); }
+  const HeatTracker& heat_tracker() const { return evaluator_.heat_tracker(); }
 
   NodeContext& node;
   PeerNetwork& peers;
