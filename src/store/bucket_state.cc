@@ -5,12 +5,18 @@
 
 #include "common/planted_bug.h"
 #include "protocol/keys.h"
+#include "store/image_decoder.h"
+#include "store/image_encoder.h"
 
 namespace pairkv {
 namespace {
 
 // A forced epoch continues at index epoch << kForcedIndexShift, above any lost version.
 constexpr unsigned kForcedIndexShift = 36;
+constexpr size_t kDigestSliceBytes = size_t{512} << 10U;
+// A digest that falls this many changed keys behind was abandoned.
+constexpr size_t kMaxDigestChangedKeyCount = 100'000;
+constexpr size_t kFreeSliceElementCount = 4096;
 
 bool AreValidMutations(std::string_view mutations) {
   Decoder decoder(mutations);
@@ -117,6 +123,7 @@ bool BucketState::ApplyEntry(const ForgetEntry& entry) {
 }
 
 bool BucketState::ApplyEntry(const TrimResultsEntry& entry) {
+  for (ImageEncoder* encoder : encoders_) encoder->PreserveResults();
   results_.DropOldest(entry.result_count);
   return true;
 }
@@ -155,8 +162,22 @@ void BucketState::ApplyMutations(std::string_view mutations, LogIndex version,
                                  std::string_view results) {
   Decoder decoder(mutations);
   for (Mutation mutation; !decoder.empty() && decoder.Read(mutation);) {
+    if (!encoders_.empty() || table_digest_ != nullptr) [[unlikely]] {
+      NotifyScans(mutation.key);
+    }
     table_.Apply(mutation, version, results);
   }
+}
+
+void BucketState::NotifyScans(std::string_view key) {
+  for (ImageEncoder* encoder : encoders_) encoder->PreserveRecord(key);
+  if (table_digest_ == nullptr) return;
+  table_digest_->RemoveRecord(table_, key);
+  if (table_digest_->changed_key_count() > kMaxDigestChangedKeyCount) table_digest_.reset();
+}
+
+void BucketState::EncoderList::CancelAll() {
+  while (!empty()) front()->Detach();
 }
 
 void BucketState::EncodeMetadata(Encoder& encoder) const {
@@ -173,48 +194,46 @@ void BucketState::EncodeMetadata(Encoder& encoder) const {
   for (const auto& [attempt, outcome] : outcomes_) {
     encoder.Write(outcome.decision, outcome.results);
   }
-  if (IsPlanted(PlantedBug::kImageOmitsResults)) {
-    ResultLog().EncodeImage(encoder);
-  } else {
-    results_.EncodeImage(encoder);
-  }
+  encoder.Write(GetImageResults().horizon(), GetImageResults().byte_count());
+}
+
+const ResultLog& BucketState::GetImageResults() const {
+  static const ResultLog kNoResults;
+  return IsPlanted(PlantedBug::kImageOmitsResults) ? kNoResults : results_;
 }
 
 void BucketState::EncodeImage(ByteBuffer& output) const {
-  output.Reserve(GetImageBytes() + GetImageBytes() / 16);
-  Encoder encoder(output);
-  EncodeMetadata(encoder);
-  table_.EncodeImage(encoder);
+  constexpr size_t kSliceBytes = size_t{64} << 10U;
+  ImageEncoder encoder(*this);
+  output.Reserve(encoder.image_bytes());
+  while (!encoder.is_done()) output.Append(encoder.EncodeSlice(kSliceBytes));
 }
 
 std::unique_ptr<BucketState> BucketState::DecodeImage(std::string_view image) {
-  auto state = std::make_unique<BucketState>();
-  Decoder decoder(image);
-  size_t count = 0;
-  for (decoder.Read(state->position_, count); count > 0; --count) {
-    LogIndex index = 0;
-    std::string_view fields;
-    if (!decoder.Read(index, fields) || !state->AddPreparedWrite(fields, index)) return nullptr;
-  }
-  for (decoder.Read(count); count > 0; --count) {
-    CommitDecision decision;
-    std::string_view results;
-    if (!decoder.Read(decision, results)) return nullptr;
-    state->AddOutcome(decision, results);
-  }
-  if (!state->results_.DecodeImage(decoder) || !state->table_.DecodeImage(decoder) ||
-      !decoder.empty()) {
-    return nullptr;
-  }
-  return state;
+  ImageDecoder decoder;
+  decoder.DecodeSlice(image);
+  return decoder.is_complete() ? decoder.TakeState() : nullptr;
 }
 
 uint64_t BucketState::ComputeDigest() const {
+  const std::unique_ptr<TableDigest> started = std::move(table_digest_);
   ByteBuffer buffer;
   Encoder encoder(buffer);
   EncodeMetadata(encoder);
-  encoder.Write(table_.ComputeDigest());
+  buffer.Append(GetImageResults().bytes());
+  encoder.Write(started != nullptr ? started->Finish(table_) : TableDigest().Finish(table_));
   return HashBytes(buffer.view());
+}
+
+bool BucketState::AdvanceDigest() const {
+  if (table_.encoded_byte_count() <= kDigestSliceBytes) return true;
+  if (table_digest_ == nullptr) table_digest_ = std::make_unique<TableDigest>();
+  return table_digest_->Advance(table_, kDigestSliceBytes);
+}
+
+bool BucketState::FreeSlice() {
+  encoders_.CancelAll();
+  return table_.FreeSlice(kFreeSliceElementCount);
 }
 
 }  // namespace pairkv

@@ -2,6 +2,7 @@
 #ifndef PAIRKV_STORE_BUCKET_STATE_H_
 #define PAIRKV_STORE_BUCKET_STATE_H_
 
+#include <forward_list>
 #include <map>
 #include <memory>
 #include <string>
@@ -11,14 +12,16 @@
 #include "store/key_table.h"
 #include "store/log_entry.h"
 #include "store/result_log.h"
+#include "store/table_digest.h"
 
 namespace pairkv {
 
 // Past this size a bucket accepts only reads and deletions, so that its image stays copyable.
 inline constexpr size_t kMaxBucketBytes = size_t{256} << 20U;
-// Likewise. An image is encoded and decoded in one step of the event loop, whose duration follows
-// the number of keys and fields; a node that stalls for seconds is evicted. See journal/audit.md.
+// Likewise, because the duration of a copy follows the number of keys and fields.
 inline constexpr size_t kMaxBucketElementCount = 1'000'000;
+
+class ImageEncoder;
 
 enum class LockMode { kShared, kExclusive };
 
@@ -55,11 +58,17 @@ class BucketState {
   using Outcomes = std::map<AttemptId, OutcomeRecord>;
   using Locks = std::multimap<std::string_view, const PreparedWrite*>;
 
-  // Returns null if `image` is malformed.
+  // These two take one step, unlike ImageDecoder and ImageEncoder. Returns null if `image` is
+  // malformed.
   static std::unique_ptr<BucketState> DecodeImage(std::string_view image);
   void EncodeImage(ByteBuffer& output) const;
   // Equal for equal copies.
   uint64_t ComputeDigest() const;
+  // Does one slice of the work of the next ComputeDigest. Returns true if no more is needed.
+  bool AdvanceDigest() const;
+  // Frees a part of the state, which must not be used otherwise afterwards. Returns true once the
+  // destructor has little left to do.
+  bool FreeSlice();
 
   // Applies the next entry. Returns false, and changes nothing, if `entry` is malformed.
   [[nodiscard]] bool Apply(std::string_view entry);
@@ -80,6 +89,22 @@ class BucketState {
   const PreparedWrite* FindLock(std::string_view key, LockMode mode = LockMode::kExclusive) const;
 
  private:
+  friend class ImageDecoder;
+  friend class ImageEncoder;
+
+  // Cancels its encoders when the state is moved, replaced or destroyed.
+  struct EncoderList : std::forward_list<ImageEncoder*> {
+    EncoderList() = default;
+    EncoderList(EncoderList&& other) noexcept : forward_list() { other.CancelAll(); }
+    EncoderList& operator=(EncoderList&& other) noexcept {
+      CancelAll();
+      other.CancelAll();
+      return *this;
+    }
+    ~EncoderList() { CancelAll(); }
+    void CancelAll();
+  };
+
   template <typename Entry>
   bool DecodeAndApply(std::string_view fields);
   bool ApplyEntry(const MarkerEntry& entry);
@@ -91,11 +116,17 @@ class BucketState {
   bool AddPreparedWrite(std::string_view fields, LogIndex index);
   void AddOutcome(const CommitDecision& decision, std::string_view results);
   void ApplyMutations(std::string_view mutations, LogIndex version, std::string_view results);
+  // Must be called before `key` changes.
+  void NotifyScans(std::string_view key);
+  // Writes the part of an image before the bytes of GetImageResults().
   void EncodeMetadata(Encoder& encoder) const;
+  const ResultLog& GetImageResults() const;
 
   CopyPosition position_;
   Locks locks_;
   size_t pending_bytes_ = 0;  // Of prepared writes and outcomes.
+  mutable EncoderList encoders_;
+  mutable std::unique_ptr<TableDigest> table_digest_;  // From AdvanceDigest to ComputeDigest.
   KeyTable table_;
   ResultLog results_;
   PreparedWrites prepared_writes_;

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "absl/container/btree_map.h"
+#include "store/encoded_size.h"
 
 namespace pairkv {
 
@@ -22,6 +23,8 @@ class HashValue {
 
   const Fields& fields() const { return fields_; }
   size_t byte_count() const { return byte_count_; }
+  // The size of the fields in an image.
+  size_t encoded_byte_count() const { return encoded_byte_count_; }
 
   std::optional<std::string_view> Find(std::string_view field) const {
     const auto iterator = fields_.find(field);
@@ -31,21 +34,28 @@ class HashValue {
 
   void Put(std::string_view field, std::string_view value) {
     const auto [iterator, is_new] = fields_.try_emplace(std::string(field));
-    if (!is_new) byte_count_ -= ComputeFieldBytes(field, iterator->second);
+    if (!is_new) SubtractField(field, iterator->second);
     iterator->second = std::string(value);
     byte_count_ += ComputeFieldBytes(field, value);
+    encoded_byte_count_ += GetStringBytes(field.size()) + GetStringBytes(value.size());
   }
 
   void Erase(std::string_view field) {
     const auto iterator = fields_.find(field);
     if (iterator == fields_.end()) return;
-    byte_count_ -= ComputeFieldBytes(field, iterator->second);
+    SubtractField(field, iterator->second);
     fields_.erase(iterator);
   }
 
  private:
+  void SubtractField(std::string_view field, std::string_view value) {
+    byte_count_ -= ComputeFieldBytes(field, value);
+    encoded_byte_count_ -= GetStringBytes(field.size()) + GetStringBytes(value.size());
+  }
+
   Fields fields_;
   size_t byte_count_ = 0;
+  size_t encoded_byte_count_ = 0;
 };
 
 }  // namespace pairkv

@@ -19,13 +19,13 @@ KeyPage BuildKeyPage(const KeyTable& table, uint32_t min_hash) {
   const uint64_t end_hash = std::min(kHashCount, min_hash + kHashCount / page_count + 1);
 
   KeyPage page{{}, static_cast<uint32_t>(end_hash % kHashCount)};
-  for (const Record& record : table.records()) {
+  table.records().VisitAll([&](const Record& record) {
     const std::string_view key = record.GetKey();
     const auto hash = static_cast<uint32_t>(HashBytes(key));
     if (hash >= min_hash && hash < end_hash && !IsTokenKey(key)) {
       page.items.push_back({std::string(UnescapeKey(key)), record.GetView().type});
     }
-  }
+  });
   std::sort(page.items.begin(), page.items.end(),
             [](const auto& left, const auto& right) { return left.key < right.key; });
   return page;

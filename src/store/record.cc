@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdlib>
 #include <cstring>
 
@@ -41,10 +42,15 @@ char* CheckAllocation(void* memory, size_t byte_count) {
 
 }  // namespace
 
-Record::~Record() {
-  if (bytes_ == nullptr) return;
+void Record::SetBytes(char* bytes) const {
+  const uint64_t field = std::rotr(reinterpret_cast<uintptr_t>(bytes), kAlignmentBitCount);
+  PAIRKV_CHECK(field <= kAddressMask, "address={} does not fit a slot", static_cast<void*>(bytes));
+  word_ = (word_ & ~kAddressMask) | field;
+}
+
+void Record::Free() {
   delete GetView().hash;
-  std::free(bytes_);
+  std::free(GetBytes());
 }
 
 char* Record::Build(std::string_view key, const RecordView& view, std::string_view suffix) {
@@ -84,28 +90,50 @@ RecordView Record::GetView() const {
 void Record::Assign(const RecordView& view, std::string_view suffix) const {
   const std::string_view key = GetKey();
   const RecordView previous = GetView();
+  char* bytes = GetBytes();
   if (view.hash == nullptr && previous.hash == nullptr) {
     const Header header(view, view.value.size() + suffix.size());
-    const auto header_offset = static_cast<size_t>(key.data() + key.size() - bytes_);
+    const auto header_offset = static_cast<size_t>(key.data() + key.size() - bytes);
     const bool keeps_value = view.value.data() == previous.value.data();
     // With an unchanged layout the record is updated in place, which makes a series of appends
     // linear and saves the allocation of an overwrite of equal size.
-    if (bytes_ + header_offset + header.view().size() == previous.value.data() &&
+    if (bytes + header_offset + header.view().size() == previous.value.data() &&
         view.value.size() == previous.value.size() && (keeps_value || suffix.empty())) {
       const size_t value_offset = header_offset + header.view().size();
-      if (!keeps_value) CopyBytes(view.value, bytes_ + value_offset);
+      if (!keeps_value) CopyBytes(view.value, bytes + value_offset);
       if (!suffix.empty()) {
         const size_t byte_count = value_offset + view.value.size() + suffix.size();
-        bytes_ = CheckAllocation(std::realloc(bytes_, byte_count), byte_count);
-        CopyBytes(suffix, bytes_ + value_offset + view.value.size());
+        bytes = CheckAllocation(std::realloc(bytes, byte_count), byte_count);
+        SetBytes(bytes);
+        CopyBytes(suffix, bytes + value_offset + view.value.size());
       }
-      CopyBytes(header.view(), bytes_ + header_offset);
+      CopyBytes(header.view(), bytes + header_offset);
       return;
     }
   }
-  char* bytes = Build(key, view, suffix);
+  SetBytes(Build(key, view, suffix));
   if (previous.hash != view.hash) delete previous.hash;
-  std::free(std::exchange(bytes_, bytes));
+  std::free(bytes);
+}
+
+void EncodeRecord(const Record& record, ByteBuffer& output) {
+  const RecordView view = record.GetView();
+  Encoder encoder(output);
+  encoder.Write(record.GetKey(), view.type, view.version, view.expiry_ms);
+  if (view.hash == nullptr) {
+    encoder.Write(view.value);
+    return;
+  }
+  encoder.Write(view.hash->fields().size());
+  for (const auto& [field, value] : view.hash->fields()) encoder.Write(field, value);
+}
+
+size_t ComputeEncodedBytes(std::string_view key, const RecordView& view, size_t suffix_bytes) {
+  const size_t value_bytes = view.hash == nullptr ? GetStringBytes(view.value.size() + suffix_bytes)
+                                                  : GetVarintBytes(view.hash->fields().size()) +
+                                                        view.hash->encoded_byte_count();
+  return GetStringBytes(key.size()) + sizeof(view.type) + GetVarintBytes(view.version) +
+         GetVarintBytes(view.expiry_ms) + value_bytes;
 }
 
 }  // namespace pairkv

@@ -27,24 +27,38 @@ struct RecordView {
 // Layout: key size, key, flags, version, expiry time if any, payload size, payload. Numbers are
 // varints, so a 20-byte key with a 100-byte value fits the allocator's 128-byte class. The payload
 // of a hash is a pointer to its HashValue, which the record owns.
+//
+// The object is one word, a slot of RecordSet: the address, and a tag in the bits that it leaves.
 class Record {
  public:
-  Record(std::string_view key, const RecordView& view) : bytes_(Build(key, view, {})) {}
-  Record(Record&& other) noexcept : bytes_(std::exchange(other.bytes_, nullptr)) {}
+  static constexpr unsigned kTagBitCount = 19;
+
+  Record() = default;
+  Record(std::string_view key, const RecordView& view) { SetBytes(Build(key, view, {})); }
+  Record(Record&& other) noexcept : word_(std::exchange(other.word_, 0)) {}
   Record& operator=(Record&& other) noexcept {
-    std::swap(bytes_, other.bytes_);
+    std::swap(word_, other.word_);
     return *this;
   }
-  ~Record();
+  ~Record() {
+    if (!empty()) Free();
+  }
+
+  bool empty() const { return word_ == 0; }
+  uint32_t GetTag() const { return static_cast<uint32_t>(word_ >> kTagShift); }
+  void SetTag(uint32_t tag) { word_ = (word_ & kAddressMask) | uint64_t{tag} << kTagShift; }
+  // Both are false for an empty record.
+  bool HasTag(uint32_t tag) const { return GetTag() == tag && !empty(); }
+  bool HasTagBelow(uint32_t tag) const { return word_ - 1 < uint64_t{tag} << kTagShift; }
 
   std::string_view GetKey() const {
-    const char* next = bytes_;
+    const char* next = GetBytes();
     const size_t key_bytes = ReadVarint(next);
     return {next, key_bytes};
   }
   RecordView GetView() const;
   // Loads the start of the record; the hardware follows on in a long value.
-  void Prefetch() const { PrefetchBytes(bytes_, 2 * kCacheLineBytes); }
+  void Prefetch() const { PrefetchBytes(GetBytes(), 2 * kCacheLineBytes); }
 
   // Replaces everything but the key with `view`, and appends `suffix` to a string. `view` may
   // refer to the current value or hash. The key's address changes, its content does not, so this
@@ -52,6 +66,17 @@ class Record {
   void Assign(const RecordView& view, std::string_view suffix = {}) const;
 
  private:
+  // An address has 48 bits, of which the low 3 are zero.
+  static constexpr unsigned kAlignmentBitCount = 3;
+  static constexpr unsigned kTagShift = 64 - kTagBitCount;
+  static constexpr uint64_t kAddressMask = (uint64_t{1} << kTagShift) - 1;
+
+  char* GetBytes() const {
+    // NOLINTNEXTLINE(performance-no-int-to-ptr)
+    return reinterpret_cast<char*>((word_ & kAddressMask) << kAlignmentBitCount);
+  }
+  void SetBytes(char* bytes) const;
+  void Free();
   static uint64_t ReadVarint(const char*& next) {
     uint64_t value = 0;
     for (unsigned shift = 0;; shift += 7) {
@@ -62,8 +87,13 @@ class Record {
   }
   static char* Build(std::string_view key, const RecordView& view, std::string_view suffix);
 
-  mutable char* bytes_;
+  mutable uint64_t word_ = 0;
 };
+
+// Appends `record` in the form that it has in an image.
+void EncodeRecord(const Record& record, ByteBuffer& output);
+// Returns the size of that form, for a string whose value is longer by `suffix_bytes`.
+size_t ComputeEncodedBytes(std::string_view key, const RecordView& view, size_t suffix_bytes = 0);
 
 }  // namespace pairkv
 

@@ -73,12 +73,10 @@ void ResultLog::DropOldest(size_t result_count) {
   }
 }
 
-bool ResultLog::DecodeImage(Decoder& decoder) {
-  std::string_view records;
-  if (!decoder.Read(horizon_, records)) return false;
-  records_.Reserve(records.size());
-  while (const std::optional<StoredResult> result = PopFront(records)) Append(*result);
-  return records.empty();
+size_t ResultLog::AppendEncoded(std::string_view records) {
+  const size_t input_bytes = records.size();
+  if (const std::optional<StoredResult> result = PopFront(records)) Append(*result);
+  return input_bytes - records.size();
 }
 
 }  // namespace pairkv

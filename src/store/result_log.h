@@ -32,9 +32,12 @@ class ResultLog {
   // Records that any result before `epoch` may have been lost.
   void MarkIncompleteBefore(Epoch epoch) { horizon_ = {epoch, 0}; }
 
-  void EncodeImage(Encoder& encoder) const { encoder.Write(horizon_, records_.view()); }
-  // Fills an empty log. Returns false if the input is malformed.
-  bool DecodeImage(Decoder& decoder);
+  // An image holds the horizon, and the bytes as a string.
+  ResultStamp horizon() const { return horizon_; }
+  void set_horizon(ResultStamp horizon) { horizon_ = horizon; }
+  std::string_view bytes() const { return records_.view(); }
+  // Appends the first record of `records`. Returns its size, or 0 if there is no valid one.
+  size_t AppendEncoded(std::string_view records);
 
  private:
   // Each record is a StoredResult followed by its size as 4 bytes, for the search from the end.

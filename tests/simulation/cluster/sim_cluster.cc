@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
-#include "store/key_table.h"
+#include "store/record_set.h"
 #include "tests/simulation/cluster/trace.h"
 
 namespace pairkv {
@@ -31,7 +31,7 @@ SimCluster::SimCluster(Simulation& simulation, SimClusterOptions options)
       network_(simulation, options.network),
       config_(network_, options.config),
       driver_(network_, "driver") {
-  KeyTable::sorts_images = true;
+  RecordSet::uses_fixed_seed = true;
   set_frame_hook(nullptr);
   while (controllers_.size() < options.controller_count) AddProgram(SimProgram::Kind::kController);
   while (nodes_.size() < options.node_count) {

@@ -232,9 +232,8 @@ TEST_F(BucketStateTest, ElementCountFollowsRandomOperationsAndSurvivesAnImage) {
   for (int step = 0; step < 5000; ++step) {
     Execute({DrawOperation(random)});
     size_t expected_count = 0;
-    for (const Record& record : state_.table().records()) {
-      expected_count += 1 + record.GetView().GetFieldCount();
-    }
+    state_.table().records().VisitAll(
+        [&](const Record& record) { expected_count += 1 + record.GetView().GetFieldCount(); });
     ASSERT_EQ(state_.table().element_count(), expected_count);
     ASSERT_EQ(BucketState::DecodeImage(EncodeImage())->table().element_count(), expected_count);
   }

@@ -1,0 +1,22 @@
+// The bytes of a bucket's image, produced in slices so that no loop iteration handles them all.
+#ifndef PAIRKV_COMMON_IMAGE_SOURCE_H_
+#define PAIRKV_COMMON_IMAGE_SOURCE_H_
+
+#include <cstddef>
+#include <string_view>
+
+namespace pairkv {
+
+class ImageSource {
+ public:
+  virtual ~ImageSource() = default;
+
+  virtual size_t image_bytes() const = 0;
+  // Returns the next 1 to `max_bytes` bytes, which the caller copies at once. Requires that some
+  // of image_bytes() remain.
+  virtual std::string_view EncodeSlice(size_t max_bytes) = 0;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_COMMON_IMAGE_SOURCE_H_

@@ -1,0 +1,72 @@
+#include "store/image_encoder.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace pairkv {
+
+ImageEncoder::ImageEncoder(const BucketState& state)
+    : state_(&state), result_end_(state.GetImageResults().byte_count()) {
+  Encoder encoder(head_);
+  state.EncodeMetadata(encoder);
+  const KeyTable& table = state.table();
+  Encoder(table_).Write(table.last_delete_version(), table.records().size());
+  image_bytes_ = head_.size() + result_end_ + table_.size() + table.encoded_byte_count();
+  remaining_bytes_ = image_bytes_;
+  state.encoders_.push_front(this);
+}
+
+std::string_view ImageEncoder::EncodeSlice(size_t max_bytes) {
+  PAIRKV_CHECK(state_ != nullptr, "the encoder has ended with remaining_bytes={}",
+               remaining_bytes_);
+  if (head_.size() < max_bytes) CopyResults(max_bytes - head_.size());
+  if (head_.size() < max_bytes) EncodeRecords(max_bytes - head_.size());
+  if (!head_.empty() && head_.size() < max_bytes) {
+    const std::string_view records = table_.view().substr(0, max_bytes - head_.size());
+    head_.Append(records);
+    table_.Consume(records.size());
+  }
+  ByteBuffer& source = head_.empty() ? table_ : head_;
+  const std::string_view slice = source.view().substr(0, max_bytes);
+  source.Consume(slice.size());
+  PAIRKV_CHECK(!slice.empty() && slice.size() <= remaining_bytes_,
+               "slice_bytes={} remaining_bytes={}", slice.size(), remaining_bytes_);
+  remaining_bytes_ -= slice.size();
+  if (is_done()) Detach();
+  return slice;
+}
+
+void ImageEncoder::PreserveRecord(std::string_view key) {
+  const RecordSet& records = state_->table().records();
+  const uint64_t hash = records.HashKey(key);
+  if (cursor_.HasPassed(hash) || !changed_keys_.emplace(key).second) return;
+  if (const Record* record = records.Find(key, hash)) EncodeRecord(*record, table_);
+}
+
+void ImageEncoder::PreserveResults() { CopyResults(result_end_); }
+
+void ImageEncoder::Detach() {
+  if (state_ != nullptr) std::exchange(state_, nullptr)->encoders_.remove(this);
+}
+
+void ImageEncoder::CopyResults(size_t byte_count) {
+  byte_count = std::min(byte_count, result_end_ - result_offset_);
+  if (byte_count == 0) return;
+  head_.Append(state_->results().bytes().substr(result_offset_, byte_count));
+  result_offset_ += byte_count;
+}
+
+void ImageEncoder::EncodeRecords(size_t max_bytes) {
+  if (table_.size() < max_bytes) table_.Reserve(std::min(max_bytes, remaining_bytes_));
+  while (table_.size() < max_bytes && !cursor_.is_at_end) {
+    state_->table().records().Scan(cursor_, [&](const Record& record) {
+      if (changed_keys_.empty() || changed_keys_.erase(record.GetKey()) == 0) {
+        EncodeRecord(record, table_);
+      }
+      return table_.size() < max_bytes;
+    });
+  }
+}
+
+}  // namespace pairkv

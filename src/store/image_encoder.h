@@ -1,0 +1,57 @@
+// Encodes the image of a bucket in slices, while the bucket keeps changing.
+#ifndef PAIRKV_STORE_IMAGE_ENCODER_H_
+#define PAIRKV_STORE_IMAGE_ENCODER_H_
+
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "absl/container/btree_set.h"
+#include "common/image_source.h"
+#include "store/bucket_state.h"
+
+namespace pairkv {
+
+// The image is that of the state at construction. The order of its records has no meaning, so a
+// record that is about to change before the scan reaches it is encoded early, and then skipped.
+class ImageEncoder final : public ImageSource {
+ public:
+  explicit ImageEncoder(const BucketState& state);
+  ImageEncoder(const ImageEncoder&) = delete;
+  ImageEncoder& operator=(const ImageEncoder&) = delete;
+  ~ImageEncoder() override { Detach(); }
+
+  size_t image_bytes() const override { return image_bytes_; }
+  bool is_done() const { return remaining_bytes_ == 0; }
+  // The state was destroyed or replaced before the encoder was done.
+  bool is_cancelled() const { return state_ == nullptr && !is_done(); }
+
+  // Requires that the encoder is not cancelled. A change of the state invalidates the result.
+  std::string_view EncodeSlice(size_t max_bytes) override;
+
+ private:
+  friend class BucketState;
+
+  // The state calls these before it changes.
+  void PreserveRecord(std::string_view key);
+  void PreserveResults();
+  void Detach();
+
+  void CopyResults(size_t byte_count);
+  void EncodeRecords(size_t max_bytes);
+
+  const BucketState* state_;
+  size_t image_bytes_ = 0;
+  size_t remaining_bytes_ = 0;
+  // The image is `head_`, the stored results from `result_offset_` to `result_end_`, and `table_`.
+  ByteBuffer head_;
+  size_t result_offset_ = 0;
+  size_t result_end_;
+  ByteBuffer table_;
+  ScanCursor cursor_;
+  absl::btree_set<std::string, std::less<>> changed_keys_;  // That `cursor_` has not passed.
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_STORE_IMAGE_ENCODER_H_

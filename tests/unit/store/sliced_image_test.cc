@@ -1,0 +1,116 @@
+// Encoding, decoding, digesting and freeing a bucket in slices.
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "store/image_decoder.h"
+#include "store/image_encoder.h"
+
+namespace pairkv {
+namespace {
+
+class SlicedImageTest : public testing::Test {
+ protected:
+  // Returns an entry that changes one of `key_count` keys, or the stored results.
+  std::string DrawEntry(size_t key_count) {
+    if (random_() % 200 == 0) return EncodeToString(EntryType::kTrimResults, TrimResultsEntry{30});
+    const std::string key = std::to_string(random_() % key_count);
+    const std::string field(random_() % 3 * 100, 'f');
+    const std::string value(random_() % 200, static_cast<char>(random_()));
+    const std::string mutation = EncodeToString(
+        Mutation{static_cast<MutationType>(random_() % 7), key, field, value, random_() % 2 * 999});
+    WriteEntry entry{mutation};
+    if (random_() % 4 == 0) entry.result = StoredResult{{1, 2}, 3, random_(), "results"};
+    return EncodeToString(EntryType::kWrite, entry);
+  }
+
+  // Applies the same entries to `state_` and `twin_`.
+  void ApplyEntries(size_t entry_count, size_t key_count) {
+    for (; entry_count > 0; --entry_count) {
+      const std::string entry = DrawEntry(key_count);
+      ASSERT_TRUE(state_.Apply(entry) && twin_.Apply(entry));
+    }
+  }
+
+  std::mt19937 random_{1};
+  BucketState state_;
+  BucketState twin_;
+};
+
+TEST_F(SlicedImageTest, OverlappingEncodersEachYieldTheStateAtTheirStart) {
+  struct Copy {
+    std::unique_ptr<ImageEncoder> encoder;
+    uint64_t expected_digest = 0;
+    size_t byte_count = 0;
+    ImageDecoder decoder;
+  };
+  for (const size_t key_count : {1, 30, 1000, 40'000}) {
+    std::vector<Copy> copies(3);
+    for (int finished_count = 0; finished_count < 12;) {
+      ApplyEntries(random_() % (2 + key_count / 200), key_count);
+      Copy& copy = copies[random_() % copies.size()];
+      if (copy.encoder == nullptr) {
+        copy = {std::make_unique<ImageEncoder>(state_), twin_.ComputeDigest()};
+      }
+      const size_t max_bytes = 1 + random_() % (20 + key_count);
+      const std::string_view slice = copy.encoder->EncodeSlice(max_bytes);
+      ASSERT_LE(slice.size(), max_bytes);
+      copy.byte_count += slice.size();
+      copy.decoder.DecodeSlice(slice);
+      ASSERT_EQ(copy.decoder.is_complete(), copy.encoder->is_done());
+      if (!copy.encoder->is_done()) continue;
+      ASSERT_EQ(copy.byte_count, copy.encoder->image_bytes());
+      ASSERT_EQ(copy.decoder.TakeState()->ComputeDigest(), copy.expected_digest) << key_count;
+      copy.encoder.reset();
+      ++finished_count;
+    }
+  }
+  EXPECT_GT(state_.table().records().size(), 10'000);  // Several shards.
+}
+
+TEST_F(SlicedImageTest, EncoderIsCancelledWhenItsStateEnds) {
+  ApplyEntries(100, 100);
+  ImageEncoder of_replaced(state_);
+  ImageEncoder of_moved(twin_);
+  state_ = std::move(twin_);
+  EXPECT_TRUE(of_replaced.is_cancelled());
+  EXPECT_TRUE(of_moved.is_cancelled());
+  auto state = std::make_unique<BucketState>();
+  ImageEncoder of_destroyed(*state);
+  ImageEncoder finished(*state);
+  finished.EncodeSlice(finished.image_bytes());
+  state.reset();
+  EXPECT_TRUE(of_destroyed.is_cancelled());
+  EXPECT_FALSE(finished.is_cancelled());
+}
+
+TEST_F(SlicedImageTest, DecoderRejectsBytesAfterTheImage) {
+  ApplyEntries(100, 100);
+  ByteBuffer image;
+  state_.EncodeImage(image);
+  ImageDecoder decoder;
+  for (const char& byte : image.view()) decoder.DecodeSlice({&byte, 1});
+  EXPECT_TRUE(decoder.is_complete());
+  decoder.DecodeSlice("x");
+  EXPECT_FALSE(decoder.is_complete());
+}
+
+TEST_F(SlicedImageTest, SlicedDigestEqualsTheDigestOfOneStep) {
+  ApplyEntries(60'000, 40'000);
+  int slice_count = 0;
+  for (; !state_.AdvanceDigest(); ++slice_count) ApplyEntries(5000, 80'000);
+  ApplyEntries(5000, 80'000);
+  EXPECT_GT(slice_count, 3);
+  EXPECT_EQ(state_.ComputeDigest(), twin_.ComputeDigest());
+}
+
+TEST_F(SlicedImageTest, LargeStateIsFreedInSeveralSlices) {
+  ApplyEntries(60'000, 40'000);
+  int slice_count = 1;
+  while (!state_.FreeSlice()) ++slice_count;
+  EXPECT_GT(slice_count, 3);
+  EXPECT_EQ(state_.table().records().GetSlotCount(), 0);
+}
+
+}  // namespace
+}  // namespace pairkv
