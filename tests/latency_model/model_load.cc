@@ -31,28 +31,32 @@ ModelLoad::ModelLoad(SimCluster& cluster, const bench::WorkloadOptions& workload
       origin_(simulation_.now() + warm_up),
       last_outage_times_(cluster.options().bucket_count) {
   ScheduleArrival();
+  WatchOutages();
+  simulation_.Schedule(warm_up / 2, [this] { ReadAllBanks(); });
 }
 
 void ModelLoad::RecordFault(NodeId node) {
-  std::vector<BucketId> buckets;
-  for (const Route& route : cluster_.GetMap().routes()) {
-    if (route.IsHolder(node)) buckets.push_back(route.bucket);
-  }
-  WatchOutage(node, simulation_.now(), std::move(buckets));
+  failed_member_ = {node, cluster_.GetMap().FindNode(node)->incarnation};
+  fault_time_ = simulation_.now();
 }
 
-void ModelLoad::WatchOutage(NodeId node, Time start_time, std::vector<BucketId> buckets) {
-  max_outage_ = std::max(max_outage_, simulation_.now() - start_time);
-  const ClusterMap& map = cluster_.GetMap();
-  std::erase_if(buckets, [&](BucketId bucket) {
-    last_outage_times_[bucket] = simulation_.now();
-    return !map.GetRoute(bucket).IsHolder(node);
-  });
-  if (buckets.empty()) return;
-  simulation_.Schedule(kOutagePollInterval,
-                       [this, node, start_time, buckets = std::move(buckets)]() mutable {
-                         WatchOutage(node, start_time, std::move(buckets));
-                       });
+void ModelLoad::WatchOutages() {
+  for (const Route& route : cluster_.GetMap().routes()) {
+    const bool has_failed =
+        route.first_holder == failed_member_ || route.second_holder == failed_member_;
+    if (has_failed) max_outage_ = std::max(max_outage_, simulation_.now() - fault_time_);
+    if (has_failed || !route.is_active) last_outage_times_[route.bucket] = simulation_.now();
+  }
+  simulation_.Schedule(kOutagePollInterval, [this] { WatchOutages(); });
+}
+
+void ModelLoad::ReadAllBanks() {
+  for (size_t client_index = 0; client_index < cluster_.clients().size(); ++client_index) {
+    for (uint64_t bank = 0; bank < keys_.bank_count(); ++bank) {
+      cluster_.MakeExecutor(client_index)({{.key = keys_.FormatKey(keys_.GetBankKey(bank))}}, {},
+                                          [](const Result&) {});
+    }
+  }
 }
 
 void ModelLoad::ScheduleArrival() {

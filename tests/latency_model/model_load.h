@@ -14,7 +14,7 @@
 namespace pairkv {
 
 struct LoadStatistics {
-  // Without the operations that had a key on a node during its outage.
+  // Without the operations that had a key in a bucket during its outage.
   std::array<bench::KindStatistics, bench::kOperationKindCount> kinds;
   uint64_t outage_trade_count = 0;  // The trades among those.
   uint64_t late_outage_trade_count = 0;
@@ -26,7 +26,7 @@ class ModelLoad {
   ModelLoad(SimCluster& cluster, const bench::WorkloadOptions& workload, bench::RateStep load,
             Duration warm_up, uint64_t seed);
 
-  // From now until each serves without `node`, the buckets of `node` are in an outage.
+  // A bucket is in an outage while it has a copy on `node` or its route is inactive.
   void RecordFault(NodeId node);
   bool is_finished() const { return !has_arrivals_ && pending_count_ == 0; }
   const LoadStatistics& statistics() const { return statistics_; }
@@ -41,7 +41,9 @@ class ModelLoad {
   void Execute(const TaskPointer& task, CallRequest request, ClientCore::ResultCallback done);
   void CommitVersionedTrade(const TaskPointer& task);
   void FinishOperation(const Task& task, Outcome outcome);
-  void WatchOutage(NodeId node, Time start_time, std::vector<BucketId> buckets);
+  void WatchOutages();
+  // A client that has run for a minute has seen the heat of every bank.
+  void ReadAllBanks();
 
   SimCluster& cluster_;
   Simulation& simulation_;
@@ -53,6 +55,8 @@ class ModelLoad {
   bool has_arrivals_ = true;
   size_t pending_count_ = 0;
   std::vector<Time> last_outage_times_;  // By bucket.
+  Member failed_member_;
+  Time fault_time_{};
   Duration max_outage_{};
   LoadStatistics statistics_;
 };
