@@ -95,7 +95,8 @@ void WriteCall::ChooseHome() {
   }
   options_.validates_reads = options_.validates_reads && token_ == nullptr && ChooseUnusedHome();
   if (options_.validates_reads) return;
-  if (options_.retries_failed_check && ClaimReservation()) return;
+  has_reservation_ = options_.retries_failed_check && ClaimReservation();
+  if (has_reservation_) return;
   const auto first_write = std::find_if(operations().begin(), operations().end(),
                                         [](const Operation& each) { return IsWrite(each.code); });
   const size_t default_index =
@@ -138,6 +139,8 @@ void WriteCall::RecordReservation(const Result& failure) {
 }
 
 void WriteCall::BeginAttempt() {
+  // Other callers wait for this turn, and a probe would wait for the locks of its own votes.
+  if (has_reservation_) return SendProbeOrAttempt();
   const auto consider_key = [&](std::string_view key) {
     if (probe_keys_.size() == kMaxProbeCount) return;
     const BucketId bucket = ComputeKeyBucket(key);

@@ -40,9 +40,9 @@ class WriteCall final : public TransactionCall, private BucketRequest::Handler {
   void ChooseHome();
   // Chooses a bucket without any of the keys. Returns false if there is none.
   bool ChooseUnusedHome();
-  // Probes the participants that are suspect, and then executes.
   bool ClaimReservation();
   void RecordReservation(const Result& failure);
+  // Probes the participants that are suspect, and then executes.
   void BeginAttempt();
   void SendProbeOrAttempt();
   void SendAuxiliaryRequest();
@@ -66,6 +66,7 @@ class WriteCall final : public TransactionCall, private BucketRequest::Handler {
   std::string auxiliary_body_;                // Of the probe, resolve or seal request.
   std::vector<std::string_view> probe_keys_;  // Still to be read before the next attempt.
   bool has_conflicted_ = false;               // The last attempt's reply was kConflict.
+  bool has_reservation_ = false;              // The home awaits the next attempt.
   std::set<BucketId> aborted_homes_;  // Of attempts whose participants may still hold locks.
   uint32_t conflict_count_ = 0;
   size_t conflict_index_ = 0;
