@@ -2,23 +2,22 @@
 
 namespace pairkv {
 
-void StartStalls(Simulation& simulation, SimProgram& program, const StallOptions& options) {
+void StartStalls(Simulation& simulation, SimProgram& program, const StallOptions& options,
+                 uint64_t seed) {
   if (options.stalled_share <= 0) return;
-  SimRandom& random = simulation.random();
-  const auto draw_duration = [&] {
-    return random.DrawDuration(options.min_duration, options.max_duration);
-  };
+  SimRandom random(seed);
   const auto gap = std::chrono::duration_cast<Duration>(
-      draw_duration() * (1 - options.stalled_share) / options.stalled_share);
-  simulation.Schedule(gap, [&simulation, &program, options, duration = draw_duration()] {
-    const bool can_stall = program.is_running() && !program.process->is_paused();
-    const SimProcess::Handle handle = can_stall ? program.process->handle() : nullptr;
-    if (can_stall) program.process->Pause();
-    simulation.Schedule(duration, [&simulation, &program, options, handle] {
-      if (handle != nullptr && *handle != nullptr) (*handle)->Resume();
-      StartStalls(simulation, program, options);
-    });
+      random.DrawDuration(options.min_duration, options.max_duration) *
+      (1 - options.stalled_share) / options.stalled_share);
+  const Duration duration = random.DrawDuration(options.min_duration, options.max_duration);
+  simulation.Schedule(gap, [&program] {
+    if (program.is_running()) program.process->Pause();
   });
+  simulation.Schedule(gap + duration,
+                      [&simulation, &program, options, next_seed = random.DrawBits()] {
+                        if (program.is_running()) program.process->Resume();
+                        StartStalls(simulation, program, options, next_seed);
+                      });
 }
 
 }  // namespace pairkv

@@ -12,8 +12,10 @@ struct StallOptions {
   Duration max_duration{};
 };
 
-// Pauses `program` at random until the simulation ends. Stalls that overlap are merged.
-void StartStalls(Simulation& simulation, SimProgram& program, const StallOptions& options);
+// Pauses `program` at random until the simulation ends. The times depend only on `seed`, so that
+// two versions of the protocol meet the same stalls.
+void StartStalls(Simulation& simulation, SimProgram& program, const StallOptions& options,
+                 uint64_t seed);
 
 }  // namespace pairkv
 

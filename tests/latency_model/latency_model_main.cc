@@ -56,11 +56,11 @@ SimClusterOptions BuildClusterOptions(const ModelOptions& options) {
           .storage = {.min_latency = Duration(500), .max_latency = Duration(3000)}};
 }
 
-void SlowDownHosts(SimCluster& cluster, const ModelOptions& options) {
+void SlowDownHosts(SimCluster& cluster, const ModelOptions& options, SimRandom& random) {
   for (const auto* group : {&cluster.nodes(), &cluster.clients()}) {
     for (SimProgram* program : *group) {
       StartStalls(cluster.simulation(), *program,
-                  {options.stalled_share, milliseconds(1), milliseconds(60)});
+                  {options.stalled_share, milliseconds(1), milliseconds(60)}, random.DrawBits());
       if (options.slow_host_interval != 0 && program->index % options.slow_host_interval == 0) {
         cluster.network().SetExtraLatency(program->host, 2 * milliseconds(options.slow_latency_ms));
       }
@@ -69,8 +69,8 @@ void SlowDownHosts(SimCluster& cluster, const ModelOptions& options) {
 }
 
 // The node returns after half of the interval. A silent fault is a loss of power.
-void InjectFault(SimCluster& cluster, ModelLoad& load, const ModelOptions& options) {
-  SimProgram& node = *cluster.simulation().random().DrawElement(cluster.nodes());
+void InjectFault(SimCluster& cluster, ModelLoad& load, const ModelOptions& options, SimRandom& random) {
+  SimProgram& node = *random.DrawElement(cluster.nodes());
   load.RecordFault(node.index);
   if (options.fault == "silent") {
     cluster.CutPower(node.host);
@@ -106,7 +106,8 @@ bool RunLoad(Simulation& simulation, const ModelOptions& options) {
   cluster.RunFor(kWarmUp);
   cluster.config().options().min_latency = milliseconds(options.config_latency_ms);
   cluster.config().options().max_latency = milliseconds(options.config_latency_ms);
-  SlowDownHosts(cluster, options);
+  SimRandom random(~options.seed);  // For the events that must not depend on the protocol.
+  SlowDownHosts(cluster, options, random);
 
   bench::WorkloadOptions workload{.account_count = options.account_count,
                                   .bank_count = options.node_count / kNodesPerBank,
@@ -129,7 +130,7 @@ bool RunLoad(Simulation& simulation, const ModelOptions& options) {
   ModelLoad load(cluster, workload, {duration, rate}, kWarmUp, options.seed);
   for (Duration time{}; options.fault != "none" && time < duration;
        time += seconds(options.fault_interval_s)) {
-    simulation.Schedule(kWarmUp + time, [&] { InjectFault(cluster, load, options); });
+    simulation.Schedule(kWarmUp + time, [&] { InjectFault(cluster, load, options, random); });
   }
   if (!cluster.RunUntil([&] { return load.is_finished(); }, duration + kStepTimeout)) return false;
   PrintReport(load);

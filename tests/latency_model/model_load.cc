@@ -28,6 +28,7 @@ ModelLoad::ModelLoad(SimCluster& cluster, const bench::WorkloadOptions& workload
       keys_(workload.account_count, workload.bank_count),
       workload_(workload, seed),
       arrivals_({load}, warm_up, /*share=*/1, bench::ArrivalKind::kPoisson, seed),
+      random_(seed + 1),
       origin_(simulation_.now() + warm_up),
       last_outage_times_(cluster.options().bucket_count) {
   ScheduleArrival();
@@ -76,7 +77,7 @@ void ModelLoad::StartOperation() {
     keys.push_back(keys_.FormatKey(transfer.key));
   }
   const auto task = std::make_shared<Task>(Task{
-      planned.kind, simulation_.now(), simulation_.random().DrawIndex(cluster_.clients().size()),
+      planned.kind, simulation_.now(), random_.DrawIndex(cluster_.clients().size()),
       keys, OptimisticUpdate(keys)});
   ++pending_count_;
   if (!IsTrade(planned.kind) || trade_style_ == bench::TradeStyle::kGuarded) {

@@ -51,6 +51,7 @@ class ModelLoad {
   const bench::KeySpace keys_;
   bench::Workload workload_;
   bench::ArrivalProcess arrivals_;
+  SimRandom random_;
   const Time origin_;  // The end of the warm-up.
   bool has_arrivals_ = true;
   size_t pending_count_ = 0;
