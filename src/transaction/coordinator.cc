@@ -140,11 +140,7 @@ void Coordinator::Begin(std::unique_ptr<Attempt> owned_attempt, const Bucket& ho
                      kVoteTimePerPart * attempt.parts.size();
   supervision_timer_.Start(kSupervisionInterval);
   if (attempt.missing_vote_count == 0) return Decide(AttemptId(attempt.id), true);
-  if (!is_successor && JoinQueue(attempt, kPrepareLookahead)) {
-    attempt.is_released = true;  // Its locks would be released before its turn.
-    return;
-  }
-  RequestVotes(attempt);
+  if (is_successor || !WaitWithoutVotes(attempt)) RequestVotes(attempt);
 }
 
 // Every written key is locked now, so the transaction can take effect at this instant if no
@@ -186,15 +182,13 @@ void Coordinator::Decide(const AttemptId& id, bool may_wait) {
   Attempt& attempt = *found;
   attempt.phase = Phase::kVoting;
   Bucket* home = context_.node.buckets.FindPrimary(id.home, id.epoch);
-  if (home == nullptr) {
-    return Refuse(attempt, {ReplyCode::kWrongRoute}, context_.EncodeRoute(id.home));
-  }
+  if (home == nullptr) return RefuseRoute(attempt);
   const Part& part = attempt.GetHomePart();
   if (attempt.failure && (part.begin == part.end ||
                           attempt.failure->verdict.failed_index < attempt.GetRequestIndex(part))) {
     return Refuse(attempt, attempt.failure->verdict, attempt.failure->body);
   }
-  if (JoinQueue(attempt, 0)) return;
+  if (WaitForTurn(attempt)) return;
 
   const OperationList operations = attempt.GetOperations(part);
   if (const LockConflict conflict = context_.FindLockConflict(*home, operations); conflict.owner) {
@@ -268,6 +262,10 @@ void Coordinator::Abort(Attempt& attempt) {
 void Coordinator::Refuse(Attempt& attempt, const Verdict& verdict, std::string_view body) {
   context_.responder.Respond(attempt.caller, verdict, body, 0);
   Abort(attempt);
+}
+
+void Coordinator::RefuseRoute(Attempt& attempt) {
+  Refuse(attempt, {ReplyCode::kWrongRoute}, context_.EncodeRoute(attempt.id.home));
 }
 
 void Coordinator::Erase(Attempt& attempt) {

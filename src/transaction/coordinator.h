@@ -44,8 +44,6 @@ class Coordinator {
  private:
   static constexpr Duration kRetryTimeout = std::chrono::milliseconds(50);
   static constexpr Duration kSupervisionInterval = std::chrono::milliseconds(25);
-  // Only this many attempts at the front of a queue lock their other keys.
-  static constexpr size_t kPrepareLookahead = 6;
 
   // `earlier` is null, or an attempt of the same caller that this one replaces.
   void Begin(std::unique_ptr<Attempt> owned_attempt, const Bucket& home, Attempt* earlier);
@@ -55,17 +53,21 @@ class Coordinator {
   bool SendPrepare(Attempt& attempt, Attempt::Part& part);
   void Decide(const AttemptId& id, bool may_wait);
   void ReleaseParticipants(Attempt& attempt);
-  // These four destroy `attempt`.
+  // These five destroy `attempt`.
   void Commit(Attempt& attempt, Bucket& home, const Evaluation& evaluation);
   void Abort(Attempt& attempt);
   void Refuse(Attempt& attempt, const Verdict& verdict, std::string_view body = {});
+  void RefuseRoute(Attempt& attempt);
   void Erase(Attempt& attempt);
 
   // coordinator_turns.cc
   Attempt* FindIdleAttempt(Attempt& retry) const;
-  // Returns true if `attempt` now waits for its turn. It only joins a queue that is occupied at
-  // `occupied_position`.
-  bool JoinQueue(Attempt& attempt, size_t occupied_position);
+  // Returns true if `attempt`, which is in no queue, has joined that of a key that it checks.
+  bool JoinQueue(Attempt& attempt, bool only_if_crowded);
+  // These two return true if `attempt` now waits for its turn. The first is for a new attempt.
+  bool WaitWithoutVotes(Attempt& attempt);
+  bool WaitForTurn(Attempt& attempt);
+  void StartWaiting(Attempt& attempt) const;
   // Reports the failed version check of `attempt`, and returns the version that it reported.
   uint64_t RequestRetry(const Attempt& attempt, Bucket& home);
   void AwaitRetry(Attempt& attempt, std::string_view key, LogIndex version);
@@ -86,7 +88,7 @@ class Coordinator {
   OutcomeAnnouncer& announcer_;
   absl::btree_map<AttemptId, std::unique_ptr<Attempt>> attempts_;
   Reservations reservations_;
-  std::vector<std::string> advanced_keys_;  // With a new holder.
+  std::vector<std::string> advanced_keys_;  // That an attempt has left.
   uint64_t next_sequence_ = 1;
   size_t retained_bytes_ = 0;
   ByteBuffer prepare_operations_;

@@ -29,25 +29,40 @@ Attempt* Coordinator::FindIdleAttempt(Attempt& retry) const {
   return nullptr;
 }
 
-// An attempt is in at most one queue, so no cycle can form.
-bool Coordinator::JoinQueue(Attempt& attempt, size_t occupied_position) {
-  if (!attempt.will_retry || attempt.failure || reservations_.empty()) return false;
-  if (!attempt.contended_key) {
-    for (const OperationView& operation : attempt.GetOperations(attempt.GetHomePart())) {
-      if (IsKeyVersionCheck(operation) &&
-          reservations_.Find(operation.key, occupied_position) != nullptr) {
-        context_.node.CountEvent("reservation_waits");
-        reservations_.Join(operation.key, attempt);
-        break;
-      }
+bool Coordinator::JoinQueue(Attempt& attempt, bool only_if_crowded) {
+  if (!attempt.will_retry || reservations_.empty()) return false;
+  const Time now = context_.node.runtime.GetTime();
+  for (const OperationView& operation : attempt.GetOperations(attempt.GetHomePart())) {
+    if (IsKeyVersionCheck(operation) &&
+        (only_if_crowded ? reservations_.IsCrowded(operation.key, now)
+                         : reservations_.IsContended(operation.key))) {
+      context_.node.CountEvent("reservation_waits");
+      reservations_.Join(operation.key, attempt, now);
+      return true;
     }
   }
-  if (!attempt.contended_key || reservations_.FindHolder(*attempt.contended_key) == &attempt) {
-    return false;
-  }
+  return false;
+}
+
+bool Coordinator::WaitWithoutVotes(Attempt& attempt) {
+  if (!JoinQueue(attempt, /*only_if_crowded=*/true)) return false;
+  attempt.is_released = true;
+  StartWaiting(attempt);
+  return true;
+}
+
+// An attempt is in at most one queue, so no cycle can form.
+bool Coordinator::WaitForTurn(Attempt& attempt) {
+  if (attempt.failure) return false;
+  if (!attempt.contended_key && !JoinQueue(attempt, /*only_if_crowded=*/false)) return false;
+  if (reservations_.TryTakeTurn(attempt)) return false;
+  StartWaiting(attempt);
+  return true;
+}
+
+void Coordinator::StartWaiting(Attempt& attempt) const {
   attempt.phase = Phase::kQueued;
   attempt.deadline = context_.node.runtime.GetTime() + kQueueTimeout;
-  return true;
 }
 
 // The reply does not wait for the key's last write to commit, which would double the turn.
@@ -70,7 +85,8 @@ void Coordinator::AwaitRetry(Attempt& attempt, std::string_view key, LogIndex ve
   if (attempt.contended_key != key) {
     if (reservations_.FindHolder(key) != nullptr) return Abort(attempt);
     LeaveQueue(attempt);
-    reservations_.Join(key, attempt);
+    reservations_.Join(key, attempt, context_.node.runtime.GetTime());
+    reservations_.TryTakeTurn(attempt);
   }
   attempt.phase = Phase::kIdle;
   attempt.reported_version = version;
@@ -78,8 +94,10 @@ void Coordinator::AwaitRetry(Attempt& attempt, std::string_view key, LogIndex ve
 }
 
 void Coordinator::LeaveQueue(Attempt& attempt) {
-  if (const Attempt* holder = reservations_.Leave(attempt)) {
-    advanced_keys_.push_back(*holder->contended_key);
+  if (!attempt.contended_key) return;
+  std::string key = *attempt.contended_key;
+  if (reservations_.Leave(attempt, context_.node.runtime.GetTime())) {
+    advanced_keys_.push_back(std::move(key));
     queue_timer_.Defer();
   }
 }
@@ -87,12 +105,12 @@ void Coordinator::LeaveQueue(Attempt& attempt) {
 void Coordinator::AdvanceQueues() {
   for (const std::string& key : std::exchange(advanced_keys_, {})) {
     // The next attempts collect their votes during the holder's turn.
-    for (size_t position = 1; position < kPrepareLookahead; ++position) {
-      Attempt* attempt = reservations_.Find(key, position);
-      if (attempt == nullptr || !attempt->is_released || attempt->phase != Phase::kQueued) continue;
+    while (Attempt* attempt = reservations_.FindAttemptToPrepare(key)) {
       if (const Bucket* home =
               context_.node.buckets.FindPrimary(attempt->id.home, attempt->id.epoch)) {
         Restart(*attempt, *home);
+      } else {
+        RefuseRoute(*attempt);
       }
     }
     const Attempt* holder = reservations_.FindHolder(key);

@@ -2,7 +2,6 @@
 #ifndef PAIRKV_TRANSACTION_RESERVATIONS_H_
 #define PAIRKV_TRANSACTION_RESERVATIONS_H_
 
-#include <algorithm>
 #include <deque>
 #include <map>
 #include <string>
@@ -13,45 +12,49 @@
 namespace pairkv {
 
 // Of all callers that are told one version of a key, only one can commit. So they are told one at a
-// time, in order of arrival. A reservation is no lock: it delays only other retrying callers.
+// time: the holder of the key's reservation has the turn. A reservation is no lock, and delays only
+// other retrying callers. See journal/reservations.md.
+//
+// Only an attempt with all of its votes gets a turn, so no turn waits for another pair. The order
+// is that of arrival until a backlog forms. Then most turns go to new attempts, which can still be
+// on time.
 class Reservations {
  public:
-  // Returns the attempt at `position` in the queue of `key`, or null. The holder is at 0.
-  Attempt* Find(std::string_view key, size_t position) const {
-    const auto iterator = queues_.find(key);
-    const bool exists = iterator != queues_.end() && position < iterator->second.size();
-    return exists ? iterator->second[position] : nullptr;
-  }
-  Attempt* FindHolder(std::string_view key) const { return Find(key, 0); }
-
   bool empty() const { return queues_.empty(); }
+  bool IsContended(std::string_view key) const { return queues_.contains(key); }
+  // Returns true if an attempt that joined now would wait too long to lock its other keys.
+  bool IsCrowded(std::string_view key, Time now) const;
+  Attempt* FindHolder(std::string_view key) const;
+  // Returns a released attempt whose turn is near, or null.
+  Attempt* FindAttemptToPrepare(std::string_view key) const;
 
-  // `attempt` has no contended key. It is the holder if `key` had none.
-  void Join(std::string_view key, Attempt& attempt) {
-    queues_[attempt.contended_key.emplace(key)].push_back(&attempt);
-  }
-
+  // `attempt` has no contended key.
+  void Join(std::string_view key, Attempt& attempt, Time now);
+  // Makes `attempt` the holder if its contended key has none. Returns true if it is the holder.
+  bool TryTakeTurn(Attempt& attempt);
   // Gives the position of `attempt` to `successor`.
-  void Transfer(Attempt& attempt, Attempt& successor) {
-    std::deque<Attempt*>& queue = queues_.at(*attempt.contended_key);
-    *std::find(queue.begin(), queue.end(), &attempt) = &successor;
-    successor.contended_key = std::exchange(attempt.contended_key, std::nullopt);
-  }
-
-  // Returns the attempt that becomes the holder, if any.
-  Attempt* Leave(Attempt& attempt) {
-    if (!attempt.contended_key) return nullptr;
-    const auto iterator = queues_.find(*std::exchange(attempt.contended_key, std::nullopt));
-    std::deque<Attempt*>& queue = iterator->second;
-    const bool was_holder = queue.front() == &attempt;
-    queue.erase(std::find(queue.begin(), queue.end(), &attempt));
-    if (!queue.empty()) return was_holder ? queue.front() : nullptr;
-    queues_.erase(iterator);
-    return nullptr;
-  }
+  void Transfer(Attempt& attempt, Attempt& successor);
+  // Passes the turn on if `attempt` has it. Returns true if other attempts remain for its key.
+  bool Leave(Attempt& attempt, Time now);
 
  private:
-  std::map<std::string, std::deque<Attempt*>, std::less<>> queues_;  // The holder is first.
+  struct Waiter {
+    Attempt* attempt = nullptr;
+    Time join_time{};
+  };
+  struct Queue {
+    Attempt* holder = nullptr;   // Null while no attempt near its turn has all of its votes.
+    std::deque<Waiter> waiters;  // Oldest first.
+    uint32_t bypass_count = 0;   // Consecutive turns that went to the newest waiters.
+
+    bool HasBacklog(Time now) const;
+    std::deque<Waiter>::iterator FindWaiter(const Attempt& attempt);
+    // Returns null if no waiter is ready.
+    Attempt* ChooseHolder(Time now);
+    void GiveTurn(Attempt& attempt);
+  };
+
+  std::map<std::string, Queue, std::less<>> queues_;
 };
 
 }  // namespace pairkv

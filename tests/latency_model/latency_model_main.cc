@@ -69,7 +69,8 @@ void SlowDownHosts(SimCluster& cluster, const ModelOptions& options, SimRandom& 
 }
 
 // The node returns after half of the interval. A silent fault is a loss of power.
-void InjectFault(SimCluster& cluster, ModelLoad& load, const ModelOptions& options, SimRandom& random) {
+void InjectFault(SimCluster& cluster, ModelLoad& load, const ModelOptions& options,
+                 SimRandom& random) {
   SimProgram& node = *random.DrawElement(cluster.nodes());
   load.RecordFault(node.index);
   if (options.fault == "silent") {

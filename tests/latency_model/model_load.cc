@@ -76,9 +76,9 @@ void ModelLoad::StartOperation() {
   for (const bench::Transfer& transfer : planned.transfers) {
     keys.push_back(keys_.FormatKey(transfer.key));
   }
-  const auto task = std::make_shared<Task>(Task{
-      planned.kind, simulation_.now(), random_.DrawIndex(cluster_.clients().size()),
-      keys, OptimisticUpdate(keys)});
+  const auto task = std::make_shared<Task>(Task{planned.kind, simulation_.now(),
+                                                random_.DrawIndex(cluster_.clients().size()), keys,
+                                                OptimisticUpdate(keys)});
   ++pending_count_;
   if (!IsTrade(planned.kind) || trade_style_ == bench::TradeStyle::kGuarded) {
     CallRequest request;

@@ -172,6 +172,26 @@ TEST_F(WriteCallTest, SingleAttemptIsResolvedButNotRepeated) {
   EXPECT_TRUE(CollectRequests(1s).empty());
 }
 
+TEST_F(WriteCallTest, ReservedRetryDoesNotProbeASilentParticipant) {
+  const auto execute_trade = [&](int64_t version) {
+    return Execute({{.code = OpCode::kCheckVersion, .key = MakeKey(1), .number = version},
+                    MakeIncrement(1),
+                    MakeIncrement(2)},
+                   {.retries_failed_check = true});
+  };
+  const ResultSlot first = execute_trade(1);
+  const ReceivedRequest request = AwaitRequest();
+  Execute({MakeGet(2)});
+  CollectRequests(100ms);
+  SendReply(request,
+            {.code = ReplyCode::kCheckFailed, .body = EncodeToString(ResultView{.version = 2})});
+  ASSERT_EQ(AwaitResult(first).outcome, Outcome::kCheckFailed);
+  execute_trade(2);
+  EXPECT_EQ(AwaitRequest().kind, RequestKind::kExecuteOptimistic);
+  execute_trade(3);
+  EXPECT_EQ(AwaitRequest().bucket, 2);
+}
+
 TEST_F(WriteCallTest, RefreshesSilentChannelBeforeSending) {
   Execute({MakeIncrement(1)});
   SendResults(AwaitRequest(), 1);
