@@ -59,6 +59,9 @@ struct ClientCoreOptions {
   size_t max_pending_calls = 16'384;
   // The most requests in flight to one (primary, backup) pair; further ones queue in the client.
   size_t max_requests_per_pair = 256;
+  // With this many requests in flight for each node, a read of one key asks the backup for its
+  // confirmation, instead of leaving that to the primary. See journal/read-confirmation.md.
+  size_t min_load_for_parallel_confirmation = 2;
   // Under sustained overload, a call that has not started after this time is refused. So is a new
   // call to one responsive pair whose queue is older than four times this.
   Duration max_queue_delay = std::chrono::milliseconds(250);

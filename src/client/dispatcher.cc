@@ -111,8 +111,19 @@ void Dispatcher::OnLinkClosed(NodeLink& link, const absl::Status& reason) {
 void Dispatcher::OnReply(NodeLink& link, const Reply& reply) {
   routes_.RecordNodeVersion(link.node(), reply.map_version);
   const auto iterator = in_flight_.find(reply.id);
-  if (iterator == in_flight_.end() || &iterator->second->queue_->link != &link) return;
+  if (iterator == in_flight_.end()) return;
   BucketRequest& request = *iterator->second;
+  if (request.confirming_link_ == &link) return HandleConfirmation(request, reply);
+  if (&request.queue_->link != &link) return;
+  // The primary confirms a failure itself.
+  if (request.confirming_link_ != nullptr && reply.code == ReplyCode::kOk) {
+    request.unconfirmed_reply_ = EncodeToString(reply);
+  } else {
+    AcceptReply(request, reply);
+  }
+}
+
+void Dispatcher::AcceptReply(BucketRequest& request, const Reply& reply) {
   PairQueue& queue = *request.queue_;
   const Time now = runtime_.GetTime();
   const Duration sample =
@@ -143,8 +154,8 @@ PairQueue* Dispatcher::GetQueue(const Route& route) {
   if (link == nullptr) return nullptr;
   if (link->node() >= queues_.size()) queues_.resize(link->node() + 1);
   return queues_[link->node()]
-      .emplace_back(route.backup.node,
-                    std::make_unique<PairQueue>(*link, options_.max_requests_per_pair))
+      .emplace_back(route.backup.node, std::make_unique<PairQueue>(*link, route.backup.node,
+                                                                   options_.max_requests_per_pair))
       .second.get();
 }
 
@@ -190,8 +201,10 @@ void Dispatcher::SendRequest(BucketRequest& request) {
   request.is_in_flight_ = true;
   queue.window.Acquire(request.event_time_);
   in_flight_.emplace(last_request_id_, &request);
-  queue.link.Send({last_request_id_, request.content_.kind, request.content_.bucket,
-                   request.attempt_.epoch, request.content_.body});
+  const RequestKind kind =
+      RequestConfirmation(request) ? RequestKind::kExecuteUnconfirmed : request.content_.kind;
+  queue.link.Send({last_request_id_, kind, request.content_.bucket, request.attempt_.epoch,
+                   request.content_.body});
 }
 
 void Dispatcher::SendWaiting(PairQueue& queue) {
@@ -204,6 +217,8 @@ void Dispatcher::Detach(BucketRequest& request) {
   if (std::exchange(request.is_in_flight_, false)) {
     in_flight_.erase(request.attempt_.request_id);
     request.queue_->window.Release();
+    request.confirming_link_ = nullptr;
+    request.unconfirmed_reply_.clear();
   }
   request.queue_ = nullptr;
   request.waiting_hook_.Unlink();
@@ -253,8 +268,10 @@ void Dispatcher::CheckProgress() {
   const BucketRequest* oldest = submitted_.front();
   if (oldest == nullptr) return;
   const Time now = runtime_.GetTime();
-  if (now - oldest->submit_time_ >= std::clamp(4 * round_trip_, kMinStallAge, kMaxStallAge)) {
+  const Time max_send_time = now - std::clamp(4 * round_trip_, kMinStallAge, kMaxStallAge);
+  if (oldest->submit_time_ <= max_send_time) {
     routes_.WatchForChange(oldest->content_.bucket);
+    AbandonOverdueConfirmations(max_send_time);
   }
   IntrusiveList<BucketRequest> due;
   delayed_.ForEach([&](BucketRequest& request) {

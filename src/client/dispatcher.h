@@ -18,10 +18,11 @@ class BucketRequest;
 
 // The requests to one (primary, backup) pair.
 struct PairQueue {
-  PairQueue(NodeLink& primary_link, size_t max_window_size)
-      : link(primary_link), window(max_window_size) {}
+  PairQueue(NodeLink& primary_link, NodeId backup, size_t max_window_size)
+      : link(primary_link), backup_node(backup), window(max_window_size) {}
 
   NodeLink& link;
+  NodeId backup_node;
   PairWindow window;
   IntrusiveList<BucketRequest> waiting;
 };
@@ -42,7 +43,8 @@ class BucketRequest {
     BucketId bucket = 0;
     std::string_view body;  // Must stay valid until the reply or Cancel.
     bool is_idempotent = true;
-    bool is_single_attempt = false;  // Receives kUnavailable instead of being routed again.
+    bool is_single_attempt = false;   // Receives kUnavailable instead of being routed again.
+    bool is_single_key_read = false;  // A kExecute that may be confirmed in parallel.
   };
 
   explicit BucketRequest(Handler& handler) : handler_(handler) {}
@@ -57,7 +59,9 @@ class BucketRequest {
   Handler& handler_;
   Content content_;
   ResolveBody attempt_;
-  PairQueue* queue_ = nullptr;  // Null while waiting for a usable route.
+  PairQueue* queue_ = nullptr;           // Null while waiting for a usable route.
+  NodeLink* confirming_link_ = nullptr;  // The backup, until it has confirmed the epoch.
+  std::string unconfirmed_reply_;        // The encoded Reply of the primary, if it came first.
   bool is_in_flight_ = false;
   uint32_t rejection_count_ = 0;
   uint64_t generation_ = 0;
@@ -109,11 +113,18 @@ class Dispatcher final : private NodeLink::Handler {
   void DelayRequest(BucketRequest& request);
   void SendRequest(BucketRequest& request);
   void SendWaiting(PairQueue& queue);
+  void AcceptReply(BucketRequest& request, const Reply& reply);
   void Detach(BucketRequest& request);
   void Complete(BucketRequest& request, const Reply& reply);
   void HandleWrongRoute(BucketRequest& request, const Reply& reply);
   void RedriveRequests();
   void CheckProgress();
+
+  // In dispatcher_confirmation.cc.
+  bool RequestConfirmation(BucketRequest& request);
+  void HandleConfirmation(BucketRequest& request, const Reply& reply);
+  void AbandonConfirmation(BucketRequest& request);
+  void AbandonOverdueConfirmations(Time max_send_time);
 
   Runtime& runtime_;
   const ClientCoreOptions& options_;

@@ -36,6 +36,10 @@ class NodeLink final : private Channel::Handler {
   uint64_t generation() const { return hello_.generation; }
   uint64_t node_time_ms() const { return node_time_ms_; }
 
+  // Until then the node is not asked to confirm reads.
+  Time confirmation_resume_time() const { return confirmation_resume_time_; }
+  void set_confirmation_resume_time(Time time) { confirmation_resume_time_ = time; }
+
   // Disconnects if either value differs from the previous call's.
   void SetEndpoint(const std::string& address, Incarnation incarnation);
   // Drops the channel without a callback.
@@ -65,6 +69,7 @@ class NodeLink final : private Channel::Handler {
   std::unique_ptr<Channel> channel_;
   uint64_t node_time_ms_ = 0;
   Time last_receive_time_{};
+  Time confirmation_resume_time_ = Time::min();
   bool is_refreshing_ = false;
   bool is_awaiting_map_ = false;
   bool wait_for_change_ = false;

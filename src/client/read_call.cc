@@ -73,7 +73,9 @@ void ReadCall::SubmitRead(BucketRequest& request, BucketId bucket, std::string_v
   const RequestKind kind = is_checked_later_ && passes_ == nullptr
                                ? RequestKind::kExecuteUnconfirmed
                                : RequestKind::kExecute;
-  dispatcher().Submit(request, {kind, bucket, body, /*is_idempotent=*/true, is_single_attempt()});
+  const bool is_single_key_read = kind == RequestKind::kExecute && operations().size() == 1;
+  dispatcher().Submit(request, {kind, bucket, body, /*is_idempotent=*/true, is_single_attempt(),
+                                is_single_key_read});
 }
 
 void ReadCall::SplitByBucket() {

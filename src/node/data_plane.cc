@@ -82,6 +82,12 @@ bool DataPlane::OnPeerMessage(NodeId peer, MessageType type, std::string_view pa
   }
 }
 
+void DataPlane::OnRequest(const Caller& caller, const Request& request) {
+  if (request.kind != RequestKind::kConfirmEpoch) return executor_.Execute(caller, request);
+  const bool is_backup = backup_.FindBucket(request.bucket, request.epoch) != nullptr;
+  sessions_.Respond(caller, {is_backup ? ReplyCode::kOk : ReplyCode::kWrongRoute}, {}, 0);
+}
+
 void DataPlane::OnPeerReset(NodeId peer) {
   backup_.OnPeerReset(peer);
   replicator_.OnPeerReset(peer);

@@ -37,9 +37,7 @@ class DataPlane final : private PeerNetwork::Handler,
   void OnPeerReset(NodeId peer) override;
   void OnPrimaryStarted(Bucket& bucket) override;
   void OnPrimaryEnded(BucketId bucket) override;
-  void OnRequest(const Caller& caller, const Request& request) override {
-    executor_.Execute(caller, request);
-  }
+  void OnRequest(const Caller& caller, const Request& request) override;
   void OnStallReport(BucketId bucket) override { backup_.OnStallReport(bucket); }
   NodeStatus GetStatus() override { return get_status_(); }
 

@@ -11,6 +11,11 @@ namespace {
 constexpr Duration kMinSuspectSilence = std::chrono::milliseconds(70);
 }  // namespace
 
+Bucket* Backup::FindBucket(BucketId bucket, Epoch epoch) const {
+  Bucket* found = context_.buckets.Find(bucket);
+  return found != nullptr && epoch != 0 && found->backup_epoch == epoch ? found : nullptr;
+}
+
 bool Backup::OnBatch(NodeId peer, const Batch& batch) {
   quiet_start_times_[peer] = context_.runtime.GetTime();
   PendingAck pending{0, {batch.sequence, {}, {}, context_.newest_route_version}};
@@ -48,10 +53,9 @@ void Backup::OnStallReport(BucketId bucket) {
 }
 
 bool Backup::HandleItem(const BatchItem& item, BatchAck& ack) {
-  Bucket* bucket = context_.buckets.Find(item.bucket);
+  Bucket* bucket = FindBucket(item.bucket, item.epoch);
   const BucketEpoch bucket_epoch{item.bucket, item.epoch};
-  const bool is_backup = bucket != nullptr && item.epoch != 0 && bucket->backup_epoch == item.epoch;
-  if (!is_backup || item.number > bucket->state.position().index + 1) {
+  if (bucket == nullptr || item.number > bucket->state.position().index + 1) {
     if (IsPlanted(PlantedBug::kNoSealing)) return true;
     if (ack.rejected.empty() || ack.rejected.back() != bucket_epoch) {
       ack.rejected.push_back(bucket_epoch);

@@ -14,6 +14,8 @@ class Backup {
  public:
   Backup(NodeContext& context, PeerNetwork& peers) : context_(context), peers_(peers) {}
 
+  // Returns null unless this node is the backup of `bucket` in `epoch`, and has not fenced it.
+  Bucket* FindBucket(BucketId bucket, Epoch epoch) const;
   // Returns false if `batch` is malformed.
   bool OnBatch(NodeId peer, const Batch& batch);
   // The primary sends its unacknowledged batches again.

@@ -85,6 +85,8 @@ void RequestExecutor::Run(const Caller& caller, const Request& request, Bucket& 
       return Inspect(caller, request, bucket, arrival);
     case RequestKind::kVerify:
       return Verify(caller, bucket);
+    case RequestKind::kConfirmEpoch:  // DataPlane answers it.
+      break;
   }
   RefuseMalformed(caller);
 }

@@ -104,7 +104,12 @@ absl::Status SimCluster::CreateInstance(SimProgram& program) {
   const std::string address = GetAddress(program);
   if (program.kind == SimProgram::Kind::kClient) {
     program.client = ClientCore::Create(
-        process, {.seed_addresses = ListAddresses(nodes_), .timeout = options_.client_timeout});
+        process, {.seed_addresses = ListAddresses(nodes_),
+                  .timeout = options_.client_timeout,
+                  .min_load_for_parallel_confirmation =
+                      program.index == kParallelConfirmationClient
+                          ? 0
+                          : ClientCoreOptions().min_load_for_parallel_confirmation});
     return absl::OkStatus();
   }
   if (program.kind == SimProgram::Kind::kController) {

@@ -17,6 +17,9 @@
 
 namespace pairkv {
 
+// This client asks the backups to confirm its single-key reads, however few calls it makes.
+inline constexpr size_t kParallelConfirmationClient = 2;
+
 struct SimClusterOptions {
   size_t node_count = 5;
   size_t host_count = 5;  // For the initial nodes. Every other process has a host of its own.

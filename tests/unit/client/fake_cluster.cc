@@ -17,7 +17,7 @@ std::string FormatAddress(NodeId node) { return fmt::format("node{}:1", node); }
 
 std::vector<OperationView> ReceivedRequest::DecodeOperations() const {
   std::vector<OperationView> operations;
-  EXPECT_EQ(kind, RequestKind::kExecute);
+  EXPECT_TRUE(kind == RequestKind::kExecute || kind == RequestKind::kExecuteUnconfirmed);
   EXPECT_TRUE(Decode(body, operations));
   return operations;
 }
@@ -58,6 +58,10 @@ void FakeNode::CloseChannels() {
 bool FakeNode::OnMessage(Channel& channel, MessageType type, std::string_view payload) {
   const uint64_t channel_id = FindChannelId(channel);
   if (Request request; type == Request::kType && Decode(payload, request)) {
+    if (request.kind == RequestKind::kConfirmEpoch) {
+      channel.Send(Reply{.id = request.id, .node_time_ms = GetNodeTimeMs()});
+      return true;
+    }
     requests_.push_back({id_, channel_id, channel.remote().generation, request.id, request.kind,
                          request.bucket, request.epoch, std::string(request.body)});
     return true;

@@ -1,0 +1,60 @@
+// Parallel confirmation: a read of one key goes to the primary and to the backup at once.
+//
+// A later epoch starts only after one of the two has fenced this one. So if both answer, no later
+// epoch had started when the read was sent. That is not enough for several keys, because the
+// primary may evaluate them after it has been replaced. See journal/read-confirmation.md.
+#include "client/dispatcher.h"
+#include "common/check.h"
+
+namespace pairkv {
+namespace {
+constexpr Duration kSuspensionDuration = std::chrono::seconds(1);
+}  // namespace
+
+bool Dispatcher::RequestConfirmation(BucketRequest& request) {
+  // With fewer requests, the confirmation and its reply would need packets of their own, whereas a
+  // primary combines the confirmations of all its clients.
+  if (!request.content_.is_single_key_read ||
+      in_flight_.size() < options_.min_load_for_parallel_confirmation * map_.nodes().size()) {
+    return false;
+  }
+  NodeLink* backup = links_.GetLink(request.queue_->backup_node);
+  if (backup == nullptr || runtime_.GetTime() < backup->confirmation_resume_time() ||
+      !backup->PrepareToSend()) {
+    return false;
+  }
+  backup->Send({request.attempt_.request_id, RequestKind::kConfirmEpoch, request.content_.bucket,
+                request.attempt_.epoch});
+  request.confirming_link_ = backup;
+  return true;
+}
+
+void Dispatcher::HandleConfirmation(BucketRequest& request, const Reply& reply) {
+  if (reply.code != ReplyCode::kOk) return AbandonConfirmation(request);
+  request.confirming_link_ = nullptr;
+  if (request.unconfirmed_reply_.empty()) return;
+  const std::string payload = std::move(request.unconfirmed_reply_);
+  Reply primary_reply;
+  PAIRKV_CHECK(Decode(payload, primary_reply), "payload_bytes={}", payload.size());
+  AcceptReply(request, primary_reply);
+}
+
+// The primary may still reach a backup that this client cannot.
+void Dispatcher::AbandonConfirmation(BucketRequest& request) {
+  runtime_.counters().Increment("client_confirmations_abandoned");
+  request.confirming_link_->set_confirmation_resume_time(runtime_.GetTime() + kSuspensionDuration);
+  PairQueue& queue = *request.queue_;
+  Detach(request);
+  RouteRequest(request);
+  SendWaiting(queue);
+}
+
+void Dispatcher::AbandonOverdueConfirmations(Time max_send_time) {
+  submitted_.ForEach([&](BucketRequest& request) {
+    if (request.confirming_link_ != nullptr && request.event_time_ <= max_send_time) {
+      AbandonConfirmation(request);
+    }
+  });
+}
+
+}  // namespace pairkv
