@@ -1,0 +1,243 @@
+#include "replication/copy_transport.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+namespace pairkv {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr size_t kChunkBytes = size_t{64} << 10U;
+// Encoding stops for one loop iteration after this much, so that requests are served in between.
+constexpr size_t kMaxBytesPerIteration = size_t{256} << 10U;
+// Several of the largest TCP segments, so that a delayed acknowledgement does not stop a copy.
+constexpr size_t kMinNetworkWindowBytes = size_t{512} << 10U;
+constexpr Duration kNetworkQueueDelay = milliseconds(5);
+// One target cannot take this part of the network window, so a slow one does not stop the others.
+constexpr size_t kReservedWindowBytes = size_t{128} << 10U;
+constexpr size_t kMinCopyWindowBytes = size_t{1} << 20U;
+constexpr Duration kCopyQueueDelay = milliseconds(10);
+// However large they are, one copy is sent while the previous one is installed.
+constexpr size_t kMinCopyCount = 2;
+constexpr size_t kCopyOverheadBytes = 512;
+// A target that makes no progress for this long no longer counts against the others.
+constexpr Duration kSilentTargetDelay = milliseconds(100);
+constexpr Duration kRedialDelay = milliseconds(30);
+// An acknowledgement by the target's host is no event, so it is polled.
+constexpr Duration kMinPollInterval = milliseconds(1);
+constexpr int kSilencePerPollInterval = 8;
+
+// Moves are sent in bursts. The pause after each is a multiple of the time that it took.
+constexpr int64_t kMoveBurstBytes = int64_t{128} << 10U;
+constexpr int kMovePauseFactor = 3;
+constexpr Duration kMaxMovePause = milliseconds(40);
+// The rest of a large image is not paced, so that it ends before the controller's timeout.
+constexpr Duration kMaxPacedDuration = std::chrono::seconds(2);
+
+}  // namespace
+
+void CopyTransport::Load::Add(const Target& target) {
+  unacknowledged_bytes += target.unacknowledged.byte_count();
+  copy_count += target.unanswered.size() + (target.stream ? 1 : 0);
+  copy_bytes += target.unanswered.byte_count() +
+                (target.stream ? target.stream->content.image->image_bytes() : 0);
+  is_awaiting_target |= !target.unacknowledged.empty() || !target.unanswered.empty();
+}
+
+CopyTransport::CopyTransport(NodeContext& context, Delegate& delegate)
+    : context_(context),
+      delegate_(delegate),
+      network_window_(kMinNetworkWindowBytes, kNetworkQueueDelay),
+      copy_window_(kMinCopyWindowBytes, kCopyQueueDelay),
+      send_timer_(context.runtime, [this] { SendWithinWindows(); }) {}
+
+void CopyTransport::Enqueue(NodeId target, const CopyTicket& ticket) {
+  targets_[target].queue.insert(ticket);
+  RequestSend();
+}
+
+bool CopyTransport::Dequeue(NodeId target, const CopyTicket& ticket) {
+  return targets_[target].queue.erase(ticket) > 0;
+}
+
+void CopyTransport::Cancel(NodeId target, const CopyTicket& ticket) {
+  const std::optional<Stream>& stream = targets_[target].stream;
+  if (Dequeue(target, ticket) || !stream || stream->ticket.id != ticket.id) return;
+  context_.CountEvent("partial_images_cancelled");
+  CloseChannel(target, /*is_failure=*/false);
+}
+
+Duration CopyTransport::MeasureSilence(NodeId node) {
+  Target& target = targets_[node];
+  CollectAcknowledgements(target);
+  const Duration install_duration(target.unanswered.byte_count() / kMinBytesPerMicrosecond);
+  return target.GetSilence(context_.runtime.GetTime()) - install_duration;
+}
+
+bool CopyTransport::OnMessage(Channel& channel, MessageType type, std::string_view payload) {
+  Target& target = targets_[channel.peer_node()];
+  return type == MessageType::kCopyResult && !target.unanswered.empty() &&
+         DecodeAndHandle<CopyResult>(payload, [&](const CopyResult& result) {
+           target.unanswered.CompleteOldest(copy_window_, context_.runtime.GetTime());
+           RequestSend();
+           delegate_.OnCopyResult(result);
+         });
+}
+
+void CopyTransport::OnClose(Channel& channel, const absl::Status& /*reason*/) {
+  CloseChannel(channel.peer_node(), /*is_failure=*/true);
+}
+
+void CopyTransport::CloseChannel(NodeId node, bool is_failure) {
+  Target& target = targets_[node];
+  target = {.queue = std::move(target.queue),
+            .next_dial_time = is_failure ? context_.runtime.GetTime() + kRedialDelay : Time::min()};
+  RequestSend();
+  delegate_.OnChannelLost(node, is_failure);
+}
+
+void CopyTransport::RequestSend() {
+  send_timer_.Stop();
+  send_timer_.Defer();
+}
+
+void CopyTransport::SendWithinWindows() {
+  for (auto& [node, target] : targets_) {
+    CollectAcknowledgements(target);
+    if (target.has_work() && target.channel == nullptr &&
+        context_.runtime.GetTime() >= target.next_dial_time) {
+      target.channel = context_.Dial(node, ChannelKind::kBulk, *this);
+    }
+  }
+  RenewMoveBudget();
+  size_t sent_bytes = 0;
+  while (sent_bytes < kMaxBytesPerIteration) {
+    Target* target = ChooseTarget();
+    if (target == nullptr) break;
+    const bool is_paced = IsPaced(*target);
+    const size_t byte_count = SendNextPart(*target);
+    sent_bytes += byte_count;
+    if (is_paced) {
+      move_budget_bytes_ -= static_cast<int64_t>(byte_count);
+      last_move_send_time_ = context_.runtime.GetTime();
+    }
+  }
+  ScheduleNextAttempt(sent_bytes > 0);
+}
+
+void CopyTransport::CollectAcknowledgements(Target& target) {
+  if (target.unacknowledged.empty()) return;
+  target.unacknowledged.CompleteAllBut(target.channel->connection().GetUnacknowledgedBytes(),
+                                       network_window_, context_.runtime.GetTime());
+}
+
+void CopyTransport::RenewMoveBudget() {
+  if (move_budget_bytes_ > 0) return;
+  const Time now = context_.runtime.GetTime();
+  if (!next_burst_time_) {
+    if (MeasureLoad().is_awaiting_target) return;
+    next_burst_time_ =
+        now + std::min(kMovePauseFactor * (now - last_move_send_time_), kMaxMovePause);
+  }
+  if (now < *next_burst_time_) return;
+  next_burst_time_.reset();
+  move_budget_bytes_ = kMoveBurstBytes;
+}
+
+CopyTransport::Target* CopyTransport::ChooseTarget() {
+  const Load total_load = MeasureLoad();
+  Target* best_target = nullptr;
+  std::tuple<bool, bool, CopyTicket> best_rank;
+  for (auto& [node, target] : targets_) {
+    if (!target.has_work() || target.channel == nullptr) continue;
+    const bool is_paced = IsPaced(target);
+    if ((is_paced && move_budget_bytes_ <= 0) || !FitsWindows(total_load, target)) continue;
+    // Finishing an image comes before starting another, which minimizes the mean wait.
+    const std::tuple rank(
+        is_paced, !target.stream,
+        target.stream ? CopyTicket{.id = target.stream->ticket.id} : *target.queue.begin());
+    if (best_target == nullptr || rank < best_rank) {
+      best_target = &target;
+      best_rank = rank;
+    }
+  }
+  return best_target;
+}
+
+CopyTransport::Load CopyTransport::MeasureLoad() const {
+  Load load;
+  for (const auto& [node, target] : targets_) {
+    if (!IsSilent(target)) load.Add(target);
+  }
+  return load;
+}
+
+bool CopyTransport::IsSilent(const Target& target) const {
+  return target.GetSilence(context_.runtime.GetTime()) >= kSilentTargetDelay;
+}
+
+// A move is not paced while a fenced bucket waits behind it for the same channel.
+bool CopyTransport::IsPaced(const Target& target) const {
+  if (!target.queue.empty() && target.queue.begin()->priority != CopyPriority::kMove) return false;
+  return !target.stream ||
+         (target.stream->ticket.priority == CopyPriority::kMove &&
+          context_.runtime.GetTime() - target.stream->start_time < kMaxPacedDuration);
+}
+
+bool CopyTransport::FitsWindows(const Load& total_load, const Target& target) {
+  const Time now = context_.runtime.GetTime();
+  Load load = total_load;
+  if (IsSilent(target)) load.Add(target);
+  const size_t network_limit = network_window_.GetLimit(now);
+  if (load.unacknowledged_bytes >= network_limit ||
+      target.unacknowledged.byte_count() >= network_limit - kReservedWindowBytes) {
+    return false;
+  }
+  return target.stream || load.copy_count < kMinCopyCount ||
+         load.copy_bytes < copy_window_.GetLimit(now);
+}
+
+size_t CopyTransport::SendNextPart(Target& target) {
+  const Time now = context_.runtime.GetTime();
+  if (!target.stream) {
+    const CopyTicket ticket = target.queue.extract(target.queue.begin()).value();
+    target.stream = Stream{ticket, delegate_.StartCopy(ticket), now};
+  }
+  const Content& content = target.stream->content;
+  const Connection& connection = target.channel->connection();
+  const size_t previous_bytes = connection.GetUnsentBytes();
+  if (content.image != nullptr) {
+    target.channel->Send(
+        ImageChunk{content.image->image_bytes(), content.image->EncodeSlice(kChunkBytes)});
+  }
+  if (content.image == nullptr || content.image->is_done()) {
+    target.channel->Send(content.end);
+    target.unanswered.Add(kCopyOverheadBytes + (content.image ? content.image->image_bytes()
+                                                              : content.end.tail.size()),
+                          now);
+    target.stream.reset();
+  }
+  const size_t byte_count = connection.GetUnsentBytes() - previous_bytes;
+  target.unacknowledged.Add(byte_count, now);
+  return std::max(byte_count, kCopyOverheadBytes);
+}
+
+void CopyTransport::ScheduleNextAttempt(bool has_sent) {
+  const Time now = context_.runtime.GetTime();
+  std::optional<Duration> delay;
+  for (const auto& [node, target] : targets_) {
+    if (!target.has_work()) continue;
+    const Duration interval = std::clamp(target.GetSilence(now) / kSilencePerPollInterval,
+                                         kMinPollInterval, kRedialDelay);
+    delay = std::min(delay.value_or(interval), interval);
+  }
+  if (!delay) return;
+  if (next_burst_time_ && *next_burst_time_ > now)
+    delay = std::min(*delay, *next_burst_time_ - now);
+  send_timer_.Stop();
+  send_timer_.Start(has_sent ? Duration::zero() : *delay);
+}
+
+}  // namespace pairkv
