@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "node/data_plane.h"
+#include "store/image_encoder.h"
 
 namespace pairkv {
 namespace {
@@ -85,8 +86,8 @@ class NodeImpl final : public Node,
   bool ReplayEntry(BucketId bucket, std::string_view entry) override {
     return buckets_.Find(bucket) != nullptr && buckets_.Replay(*buckets_.Find(bucket), entry);
   }
-  void EncodeImage(BucketId bucket, ByteBuffer& output) override {
-    buckets_.Find(bucket)->state.EncodeImage(output);
+  std::unique_ptr<ImageSource> StartImage(BucketId bucket) override {
+    return std::make_unique<ImageEncoder>(buckets_.Find(bucket)->state);
   }
   size_t GetLiveBytes() const override { return buckets_.live_bytes(); }
   void OnDurable() override {
@@ -224,7 +225,7 @@ class NodeImpl final : public Node,
   NodeOptions options_;
   FatalCallback on_fatal_;
   ClusterMap map_;
-  BucketTable buckets_;
+  BucketTable buckets_{runtime_};
   std::unique_ptr<WriteAheadLog> log_;
   std::unique_ptr<ControlAgent> agent_;
   Incarnation incarnation_ = 0;

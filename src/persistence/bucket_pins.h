@@ -2,6 +2,7 @@
 #ifndef PAIRKV_PERSISTENCE_BUCKET_PINS_H_
 #define PAIRKV_PERSISTENCE_BUCKET_PINS_H_
 
+#include <optional>
 #include <vector>
 
 #include "absl/container/btree_map.h"
@@ -12,6 +13,11 @@ namespace pairkv {
 
 class BucketPins {
  public:
+  struct Pin {
+    LogPosition position = 0;
+    BucketId bucket = 0;
+  };
+
   // Accounts for a record that starts at `position`.
   void AddRecord(const LogRecord& record, LogPosition position) {
     if (record.type == RecordType::kIdentity) return;
@@ -32,8 +38,18 @@ class BucketPins {
   LogPosition GetOldestPosition(LogPosition default_position) const {
     return buckets_.empty() ? default_position : buckets_.begin()->first;
   }
-  // Requires at least one pin.
-  BucketId GetOldestBucket() const { return buckets_.begin()->second; }
+  // Returns the oldest pin at or after `position`.
+  std::optional<Pin> FindFirst(LogPosition position) const {
+    const auto found = buckets_.lower_bound(position);
+    if (found == buckets_.end()) return std::nullopt;
+    return Pin{found->first, found->second};
+  }
+  // Accounts for a batch at `position`, whose own pins are `batch_pins`.
+  void AddBatch(const BucketPins& batch_pins, LogPosition position) {
+    for (const auto& [offset, bucket] : batch_pins.buckets_) {
+      AddRecord({RecordType::kImage, bucket}, position + offset);
+    }
+  }
 
  private:
   // Small enough to stay in the cache, unlike `positions_`. Its size is fixed, because a bucket ID

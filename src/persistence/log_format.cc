@@ -53,21 +53,35 @@ absl::StatusOr<std::optional<SegmentName>> ParseSegmentName(std::string_view fil
   return name;
 }
 
+char* WriteRecordHeader(const LogRecord& record, size_t byte_count, char* output) {
+  PAIRKV_CHECK(byte_count <= kMaxRecordBytes, "bucket={} record_bytes={}", record.bucket,
+               byte_count);
+  output = WriteVarint(output, static_cast<uint64_t>(record.type));
+  return WriteVarint(WriteVarint(output, record.bucket), byte_count);
+}
+
+void WriteBatchHeader(BatchHeader header, const SegmentName& segment, size_t offset, char* output) {
+  header.header_checksum = ComputeHeaderChecksum(header, segment, offset);
+  std::memcpy(output, &header, sizeof(header));
+}
+
+AlignedBytes AllocateAlignedBytes(size_t byte_count) {
+  AlignedBytes bytes(static_cast<char*>(std::aligned_alloc(kDiskBlockBytes, byte_count)));
+  PAIRKV_CHECK(bytes != nullptr, "allocating {} bytes failed", byte_count);
+  return bytes;
+}
+
 size_t BatchBuilder::AppendRecord(const LogRecord& record) {
-  PAIRKV_CHECK(record.bytes.size() <= kMaxRecordBytes, "bucket={} record_bytes={}", record.bucket,
-               record.bytes.size());
   const size_t used_bytes = sizeof(BatchHeader) + header_.payload_bytes;
-  const size_t required_bytes = used_bytes + 3 * kMaxVarintBytes + record.bytes.size();
+  const size_t required_bytes = used_bytes + kMaxRecordHeaderBytes + record.bytes.size();
   if (required_bytes > capacity_) {
     capacity_ = RoundUpToBlock(std::max(required_bytes, 2 * capacity_));
-    decltype(storage_) storage(static_cast<char*>(std::aligned_alloc(kDiskBlockBytes, capacity_)));
-    PAIRKV_CHECK(storage != nullptr, "allocating {} bytes failed", capacity_);
+    AlignedBytes storage = AllocateAlignedBytes(capacity_);
     if (storage_ != nullptr) std::memcpy(storage.get(), storage_.get(), used_bytes);
     storage_ = std::move(storage);
   }
   char* const start = storage_.get() + used_bytes;
-  char* end = WriteVarint(start, static_cast<uint64_t>(record.type));
-  end = WriteVarint(WriteVarint(end, record.bucket), record.bytes.size());
+  char* end = WriteRecordHeader(record, record.bytes.size(), start);
   end = std::copy(record.bytes.begin(), record.bytes.end(), end);
   const auto record_bytes = static_cast<size_t>(end - start);
   header_.payload_bytes += record_bytes;
@@ -77,8 +91,7 @@ size_t BatchBuilder::AppendRecord(const LogRecord& record) {
 std::string_view BatchBuilder::Finish(const SegmentName& segment, size_t offset) {
   char* const payload = storage_.get() + sizeof(BatchHeader);
   header_.payload_checksum = XXH3_64bits(payload, header_.payload_bytes);
-  header_.header_checksum = ComputeHeaderChecksum(header_, segment, offset);
-  std::memcpy(storage_.get(), &header_, sizeof(header_));
+  WriteBatchHeader(header_, segment, offset, storage_.get());
   std::fill(payload + header_.payload_bytes, storage_.get() + header_.GetPaddedBytes(), 0);
   return {storage_.get(), header_.GetPaddedBytes()};
 }

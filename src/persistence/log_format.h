@@ -57,6 +57,20 @@ struct LogRecord {
   PAIRKV_FIELDS(type, bucket, bytes)
 };
 
+inline constexpr size_t kMaxRecordHeaderBytes = 3 * kMaxVarintBytes;
+
+// Writes what precedes the `byte_count` bytes of `record`, and returns the end.
+char* WriteRecordHeader(const LogRecord& record, size_t byte_count, char* output);
+// Writes `header`, with its own checksum, for the batch at `offset` of `segment`.
+void WriteBatchHeader(BatchHeader header, const SegmentName& segment, size_t offset, char* output);
+
+struct FreeDeleter {
+  void operator()(char* bytes) const { std::free(bytes); }
+};
+using AlignedBytes = std::unique_ptr<char[], FreeDeleter>;
+// `byte_count` is a multiple of kDiskBlockBytes, and so is the address.
+AlignedBytes AllocateAlignedBytes(size_t byte_count);
+
 // Builds one batch in block-aligned memory.
 class BatchBuilder {
  public:
@@ -70,12 +84,8 @@ class BatchBuilder {
   std::string_view Finish(const SegmentName& segment, size_t offset);
 
  private:
-  struct FreeDeleter {
-    void operator()(char* storage) const { std::free(storage); }
-  };
-
   BatchHeader header_;
-  std::unique_ptr<char, FreeDeleter> storage_;
+  AlignedBytes storage_;
   size_t capacity_ = 0;
 };
 

@@ -17,28 +17,67 @@ SegmentSet::SegmentSet(Runtime& runtime, Disk& disk, const LogOptions& options,
       disk_(disk),
       options_(options),
       files_(std::move(inventory)),
-      on_change_(std::move(on_change)) {
+      on_change_(std::move(on_change)),
+      max_new_segment_bytes_(options.max_segment_bytes) {
   PrepareSpare();
 }
 
 void SegmentSet::WriteBatch(BatchBuilder& batch, Disk::StatusCallback done) {
   const size_t batch_bytes = batch.header().GetPaddedBytes();
-  bool has_switched = false;
   if (!has_active_segment_ || write_offset_ + batch_bytes > files_.retained.back().file_bytes) {
-    if (spare_) {
-      files_.retained.push_back(*std::exchange(spare_, std::nullopt));
-      has_active_segment_ = has_switched = true;
-      write_offset_ = 0;
+    if (!spares_.empty() && !is_spare_reserved_) {
+      ActivateSpare();
     } else {
       runtime_.counters().Increment("log_segment_extensions");
     }
   }
+  const size_t offset = AllocateBatch(batch.header());
+  disk_.Write(active_file_name_, offset, batch.Finish(files_.retained.back().name, offset),
+              std::move(done));
+  PrepareSpare();
+}
+
+std::optional<SegmentName> SegmentSet::ReserveSpare() {
+  if (!has_active_segment_ || spares_.empty() || is_spare_reserved_) return std::nullopt;
+  is_spare_reserved_ = true;
+  PrepareSpare();
+  return spares_.front().name;
+}
+
+void SegmentSet::FinishStream(BatchStream& stream, const BatchHeader& header) {
+  is_spare_reserved_ = false;
+  ActivateSpare();
+  AllocateBatch(header);
+  stream.Finish(header);
+  PrepareSpare();
+}
+
+bool SegmentSet::ShouldSwitch(size_t staged_bytes) const {
+  // The last part of each leaves room for the commits until the switch, and after it.
+  return write_offset_ >= files_.retained.back().file_bytes / 32 * 31 ||
+         staged_bytes >= spares_.front().file_bytes / 4 * 3;
+}
+
+void SegmentSet::ExpectLargeBatch() {
+  max_new_segment_bytes_ = options_.min_segment_bytes;
+  if (is_preparing_spare_) disk_.ExpediteCreation();
+}
+
+void SegmentSet::ActivateSpare() {
+  files_.retained.push_back(spares_.front());
+  spares_.pop_front();
+  active_file_name_ = files_.retained.back().name.ToString();
+  has_active_segment_ = true;
+  write_offset_ = 0;
+}
+
+// Returns the offset of the batch in the active segment.
+size_t SegmentSet::AllocateBatch(const BatchHeader& header) {
   Segment& segment = files_.retained.back();
-  const size_t offset = std::exchange(write_offset_, write_offset_ + batch_bytes);
+  const size_t offset = std::exchange(write_offset_, write_offset_ + header.GetPaddedBytes());
   segment.file_bytes = std::max(segment.file_bytes, write_offset_);
-  segment.end_position = batch.header().GetEndPosition();
-  disk_.Write(segment.name.ToString(), offset, batch.Finish(segment.name, offset), std::move(done));
-  if (has_switched) PrepareSpare();
+  segment.end_position = header.GetEndPosition();
+  return offset;
 }
 
 void SegmentSet::ReleaseSegments(LogPosition position) {
@@ -60,7 +99,8 @@ size_t SegmentSet::GetBytesAfter(LogPosition position) const {
 }
 
 size_t SegmentSet::GetTotalBytes() const {
-  size_t byte_count = spare_ ? spare_->file_bytes : 0;
+  size_t byte_count = 0;
+  for (const Segment& segment : spares_) byte_count += segment.file_bytes;
   for (const Segment& segment : files_.retained) byte_count += segment.file_bytes;
   for (const Segment& segment : files_.unused) byte_count += segment.file_bytes;
   for (const Segment& segment : files_.released) byte_count += segment.file_bytes;
@@ -74,6 +114,8 @@ size_t SegmentSet::GetPreferredSegmentBytes() const {
 }
 
 void SegmentSet::PrepareSpare() {
+  if (is_preparing_spare_ || spares_.size() > (is_spare_reserved_ ? 1 : 0)) return;
+  is_preparing_spare_ = true;
   std::optional<Segment> reused;
   if (!files_.unused.empty()) {
     reused = files_.unused.front();
@@ -86,7 +128,8 @@ void SegmentSet::PrepareSpare() {
   auto done = [this](const Segment& segment) {
     return [this, segment](const absl::Status& status) {
       if (status.ok()) {
-        spare_ = segment;
+        spares_.push_back(segment);
+        is_preparing_spare_ = false;
         QuarantineDamagedFiles();
       }
       on_change_(status);
@@ -98,8 +141,10 @@ void SegmentSet::PrepareSpare() {
     disk_.RenameFile(reused->name.ToString(), spare.name.ToString(), done(spare));
   } else {
     // The first write after a start waits for this file, so that one is small.
-    spare.file_bytes = has_active_segment_ ? GetPreferredSegmentBytes()
-                                           : RoundUpToBlock(options_.min_segment_bytes);
+    spare.file_bytes = RoundUpToBlock(
+        has_active_segment_ ? std::min(GetPreferredSegmentBytes(), max_new_segment_bytes_)
+                            : options_.min_segment_bytes);
+    max_new_segment_bytes_ = std::min(2 * max_new_segment_bytes_, options_.max_segment_bytes);
     disk_.CreateFile(spare.name.ToString(), spare.file_bytes, done(spare));
   }
 }

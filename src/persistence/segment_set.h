@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "persistence/log_format.h"
+#include "persistence/batch_stream.h"
 
 namespace pairkv {
 
@@ -32,9 +32,23 @@ class SegmentSet {
   SegmentSet(Runtime& runtime, Disk& disk, const LogOptions& options, SegmentInventory inventory,
              Disk::StatusCallback on_change);
 
-  bool is_writable() const { return has_active_segment_ || spare_.has_value(); }
+  bool has_active_segment() const { return has_active_segment_; }
+  bool is_writable() const { return has_active_segment_ || !spares_.empty(); }
   // Writes `batch` after the previous one, which must be durable. Requires is_writable().
   void WriteBatch(BatchBuilder& batch, Disk::StatusCallback done);
+
+  // Lends the next segment to a BatchStream, if it is ready. Until FinishStream or
+  // CancelReservation, WriteBatch stays in the active segment.
+  std::optional<SegmentName> ReserveSpare();
+  void CancelReservation() { is_spare_reserved_ = false; }
+  // Makes the reserved segment the active one. The previous batch must be durable.
+  void FinishStream(BatchStream& stream, const BatchHeader& header);
+  // Returns true if either the active segment or the reserved one, which holds `staged_bytes`, is
+  // almost full.
+  bool ShouldSwitch(size_t staged_bytes) const;
+  // A stream will soon end the active segment early, so zero-filling large ones would be wasted.
+  void ExpectLargeBatch();
+
   // Reuses or removes the segments that end at or before `position`.
   void ReleaseSegments(LogPosition position);
 
@@ -44,6 +58,8 @@ class SegmentSet {
 
  private:
   size_t GetPreferredSegmentBytes() const;
+  void ActivateSpare();
+  size_t AllocateBatch(const BatchHeader& header);
   void PrepareSpare();
   void QuarantineDamagedFiles();
   void RemoveSurplusFiles();
@@ -58,7 +74,13 @@ class SegmentSet {
   // could complete the remains of a torn one.
   bool has_active_segment_ = false;
   size_t write_offset_ = 0;
-  std::optional<Segment> spare_;  // The next segment, once it is durable under its name.
+  std::string active_file_name_;
+  // The next segments, once they are durable under their names: one, and one more while the first
+  // is reserved.
+  std::deque<Segment> spares_;
+  bool is_spare_reserved_ = false;
+  bool is_preparing_spare_ = false;
+  size_t max_new_segment_bytes_;  // Doubles with each new file.
 };
 
 }  // namespace pairkv

@@ -8,6 +8,7 @@
 #include <memory>
 #include <string_view>
 
+#include "common/image_source.h"
 #include "runtime/disk.h"
 #include "runtime/runtime.h"
 
@@ -36,9 +37,9 @@ class WriteAheadLog {
     // entries, in order. False means that the bytes are malformed, and fails Open.
     virtual bool RestoreImage(BucketId bucket, std::string_view image) = 0;
     virtual bool ReplayEntry(BucketId bucket, std::string_view entry) = 0;
-    // Called for compaction, never from inside an Append method. The image reflects every entry
-    // appended so far.
-    virtual void EncodeImage(BucketId bucket, ByteBuffer& output) = 0;
+    // Called for compaction, never from inside an Append method. The image reflects exactly the
+    // entries appended so far. It is not read after an image or a drop of `bucket` is appended.
+    virtual std::unique_ptr<ImageSource> StartImage(BucketId bucket) = 0;
     // Estimates the total size of the images of all buckets, in constant time.
     virtual size_t GetLiveBytes() const = 0;
     // GetDurablePosition() has advanced.
@@ -62,6 +63,16 @@ class WriteAheadLog {
   virtual LogPosition AppendImage(BucketId bucket, std::string_view image) = 0;
   virtual LogPosition AppendDrop(BucketId bucket) = 0;
   virtual LogPosition AppendIdentity(const LogIdentity& identity) = 0;
+
+  // Commits wait behind an appended image, so one larger than this should be staged instead.
+  virtual size_t GetMaxUnstagedImageBytes() const = 0;
+  // Writes the image of `source` without delaying other records, and then calls `on_staged`, which
+  // may call AppendStagedImage. Otherwise, or after CancelStagedImage, the log is unchanged.
+  // `source` must stay valid until the callback or the cancellation.
+  virtual void StageImage(BucketId bucket, ImageSource& source, Callback on_staged) = 0;
+  virtual void CancelStagedImage(const ImageSource& source) = 0;
+  // As AppendImage and RequestSync, in constant time.
+  virtual LogPosition AppendStagedImage() = 0;
 
   // Makes everything appended so far durable, in one write with whatever else is appended until
   // the end of this loop iteration or of the write in progress. Without it, records may stay

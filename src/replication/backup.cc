@@ -68,6 +68,7 @@ bool Backup::HandleItem(const BatchItem& item, BatchAck& ack) {
       // An entry that is already applied was sent again after a reset.
       return item.number <= index || context_.buckets.Append(*bucket, item.bytes);
     case BatchItemType::kConfirm:
+      if (!item.bytes.empty()) bucket->state.AdvanceDigest();
       return true;
     case BatchItemType::kDigest:
       if (item.number != index) {

@@ -19,18 +19,37 @@ std::vector<const Bucket*> BucketTable::ListBuckets() const {
 
 Bucket* BucketTable::Restore(BucketId id, std::string_view image) {
   const std::unique_ptr<BucketState> state = BucketState::DecodeImage(image);
-  if (state == nullptr || id >= kMaxBucketCount) return nullptr;
+  return state == nullptr || id >= kMaxBucketCount ? nullptr : &Replace(id, std::move(*state));
+}
+
+Bucket& BucketTable::Replace(BucketId id, BucketState state) {
   if (id >= buckets_.size()) buckets_.resize(id + 1);
   if (buckets_[id] == nullptr) buckets_[id] = std::make_unique<Bucket>();
   Bucket& bucket = *buckets_[id];
   PAIRKV_CHECK(bucket.primary_epoch == 0 && bucket.backup_epoch == 0,
                "replacing bucket={} in primary_epoch={} backup_epoch={}", id, bucket.primary_epoch,
                bucket.backup_epoch);
-  live_bytes_ += state->GetImageBytes() - bucket.state.GetImageBytes();
+  live_bytes_ += state.GetImageBytes() - bucket.state.GetImageBytes();
   bucket.id = id;
   bucket.tail.reset();
-  bucket.state = std::move(*state);
-  return &bucket;
+  FreeLater(std::exchange(bucket.state, std::move(state)));
+  return bucket;
+}
+
+void BucketTable::FreeLater(BucketState state) {
+  if (state.table().element_count() == 0) return;
+  unfreed_states_.push_back(std::move(state));
+  free_timer_.Start(Duration::zero());
+}
+
+void BucketTable::FreeSlice() {
+  constexpr size_t kSliceElementCount = 4096;
+  for (size_t element_count = 0; element_count < kSliceElementCount && !unfreed_states_.empty();) {
+    BucketState& state = unfreed_states_.front();
+    element_count += state.table().element_count();
+    if (state.FreeSlice(kSliceElementCount)) unfreed_states_.pop_front();
+  }
+  if (!unfreed_states_.empty()) free_timer_.Start(Duration::zero());
 }
 
 Bucket* BucketTable::Install(BucketId id, std::string_view image) {
@@ -69,6 +88,7 @@ Bucket& BucketTable::CreateEmpty(BucketId id) {
 
 void BucketTable::Drop(BucketId id) {
   live_bytes_ -= buckets_[id]->state.GetImageBytes();
+  FreeLater(std::move(buckets_[id]->state));
   buckets_[id].reset();
   log_->AppendDrop(id);
 }

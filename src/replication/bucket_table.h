@@ -2,6 +2,7 @@
 #ifndef PAIRKV_REPLICATION_BUCKET_TABLE_H_
 #define PAIRKV_REPLICATION_BUCKET_TABLE_H_
 
+#include <deque>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -32,6 +33,8 @@ struct alignas(kCacheLineBytes) Bucket {
 
 class BucketTable {
  public:
+  explicit BucketTable(Runtime& runtime) : free_timer_(runtime, [this] { FreeSlice(); }) {}
+
   // `log` may be set after the replay, which only uses Restore and Replay.
   void set_log(WriteAheadLog& log) { log_ = &log; }
   size_t live_bytes() const { return live_bytes_; }
@@ -70,14 +73,21 @@ class BucketTable {
 
   Bucket& CreateEmpty(BucketId id);
   void Drop(BucketId id);
+  // The caller appends the image of `state` to the log.
+  Bucket& Replace(BucketId id, BucketState state);
+  // Frees `state` over several loop iterations.
+  void FreeLater(BucketState state);
 
  private:
   void AppendEntryBuffer(Bucket& bucket);
+  void FreeSlice();
 
   WriteAheadLog* log_ = nullptr;
   std::vector<std::unique_ptr<Bucket>> buckets_;
   size_t live_bytes_ = 0;
   ByteBuffer entry_buffer_;
+  std::deque<BucketState> unfreed_states_;
+  Timer free_timer_;
 };
 
 }  // namespace pairkv

@@ -11,9 +11,11 @@
 namespace pairkv {
 
 enum class BatchItemType : uint8_t {
-  kEntry,    // `number` is the entry's index.
-  kConfirm,  // Only asks whether the backup is still in the epoch.
-  kDigest,   // `number` is the index after which the copy's digest should equal `bytes`.
+  kEntry,  // `number` is the entry's index.
+  // Asks whether the backup is still in the epoch. With `bytes`, which older versions ignore, it
+  // also has the backup compute one slice of a coming digest.
+  kConfirm,
+  kDigest,  // `number` is the index after which the copy's digest should equal `bytes`.
 };
 
 struct BatchItem {

@@ -13,6 +13,8 @@ namespace pairkv {
 
 // The offset, the size and the memory address of every Disk::Write are multiples of this.
 inline constexpr size_t kDiskBlockBytes = 4096;
+// Small enough that a commit queued behind one such write on the device is not delayed much.
+inline constexpr size_t kBackgroundWriteBytes = size_t{256} << 10U;
 
 // An asynchronous operation is durable when its callback runs on the event loop with an OK
 // status. After a crash, an unfinished one may have taken effect wholly, not at all or, for
@@ -30,6 +32,8 @@ class Disk {
 
   // Creates or replaces `name` with `byte_count` zero bytes.
   virtual void CreateFile(const std::string& name, size_t byte_count, StatusCallback done) = 0;
+  // CreateFile may take its time, so as not to delay writes. This ends that for those in progress.
+  virtual void ExpediteCreation() {}
   // Writes into an existing file, extending it if needed. `bytes` stays valid until `done`.
   virtual void Write(const std::string& name, size_t offset, std::string_view bytes,
                      StatusCallback done) = 0;

@@ -12,14 +12,13 @@
 
 #include "runtime/file_descriptor.h"
 #include "runtime/thread_pool.h"
+#include "runtime/zero_fill_pacer.h"
 
 namespace pairkv {
 namespace {
 
 constexpr unsigned kRingEntryCount = 8;
 constexpr size_t kMaxOpenFileCount = 4;
-// Small enough that a log write queued behind one of these on the device is not delayed much.
-constexpr size_t kZeroFillChunkBytes = size_t{256} << 10U;
 
 struct WritableFile {
   FileDescriptor descriptor;
@@ -58,12 +57,14 @@ absl::Status WriteFully(const WritableFile& file, size_t offset, std::string_vie
 }
 
 // Writes real zeros, because the first write into a block from fallocate also syncs metadata.
-absl::Status CreateZeroFilledFile(const std::string& path, size_t byte_count) {
-  alignas(kDiskBlockBytes) static char zeros[kZeroFillChunkBytes];
+absl::Status CreateZeroFilledFile(const std::string& path, size_t byte_count,
+                                  ZeroFillPacer& pacer) {
+  alignas(kDiskBlockBytes) static char zeros[kBackgroundWriteBytes];
   const WritableFile file = OpenForWriting(path, O_CREAT | O_TRUNC);
   absl::Status status = CheckResult(file.descriptor.get(), "create", path);
   const size_t aligned_bytes = byte_count / kDiskBlockBytes * kDiskBlockBytes;
   for (size_t offset = 0; status.ok() && offset < aligned_bytes; offset += sizeof(zeros)) {
+    pacer.WaitForCredit(offset);
     status = WriteFully(file, offset, {zeros, std::min(sizeof(zeros), aligned_bytes - offset)});
   }
   if (!status.ok()) return status;
@@ -102,6 +103,7 @@ class FileDisk final : public Disk {
 
   ~FileDisk() override {
     *is_alive_ = false;
+    pacer_.SetPaced(false);
     if (!ring_watcher_) return;
     ring_watcher_.reset();
     while (!ring_writes_.empty()) {
@@ -150,15 +152,18 @@ class FileDisk final : public Disk {
 
   void CreateFile(const std::string& name, size_t byte_count, StatusCallback done) override {
     open_files_.erase(name);
-    RunMetadataOperation(
-        [path = GetPath(name), byte_count] { return CreateZeroFilledFile(path, byte_count); },
-        std::move(done));
+    pacer_.SetPaced(true);
+    RunMetadataOperation([this, path = GetPath(name),
+                          byte_count] { return CreateZeroFilledFile(path, byte_count, pacer_); },
+                         std::move(done));
   }
+  void ExpediteCreation() override { pacer_.SetPaced(false); }
 
   void Write(const std::string& name, size_t offset, std::string_view bytes,
              StatusCallback done) override {
     absl::StatusOr<std::shared_ptr<WritableFile>> file = GetOpenFile(name);
     if (!file.ok()) return PostResult(file.status(), std::move(done));
+    pacer_.RecordWrite(bytes.size());
     PendingWrite write{*std::move(file), offset, bytes, std::move(done)};
     if (!SubmitToRing(write)) WriteOnThread(std::move(write));
   }
@@ -267,6 +272,7 @@ class FileDisk final : public Disk {
   bool is_ring_usable_ = false;
   std::map<uint64_t, PendingWrite> ring_writes_;
   uint64_t last_write_id_ = 0;
+  ZeroFillPacer pacer_;
   // Separate, so that a write never waits for zero-filling.
   ThreadPool metadata_thread_{1};
   ThreadPool write_thread_{1};

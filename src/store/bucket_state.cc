@@ -16,7 +16,6 @@ constexpr unsigned kForcedIndexShift = 36;
 constexpr size_t kDigestSliceBytes = size_t{512} << 10U;
 // A digest that falls this many changed keys behind was abandoned.
 constexpr size_t kMaxDigestChangedKeyCount = 100'000;
-constexpr size_t kFreeSliceElementCount = 4096;
 
 bool AreValidMutations(std::string_view mutations) {
   Decoder decoder(mutations);
@@ -229,11 +228,6 @@ bool BucketState::AdvanceDigest() const {
   if (table_.encoded_byte_count() <= kDigestSliceBytes) return true;
   if (table_digest_ == nullptr) table_digest_ = std::make_unique<TableDigest>();
   return table_digest_->Advance(table_, kDigestSliceBytes);
-}
-
-bool BucketState::FreeSlice() {
-  encoders_.CancelAll();
-  return table_.FreeSlice(kFreeSliceElementCount);
 }
 
 }  // namespace pairkv

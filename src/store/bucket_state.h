@@ -66,9 +66,8 @@ class BucketState {
   uint64_t ComputeDigest() const;
   // Does one slice of the work of the next ComputeDigest. Returns true if no more is needed.
   bool AdvanceDigest() const;
-  // Frees a part of the state, which must not be used otherwise afterwards. Returns true once the
-  // destructor has little left to do.
-  bool FreeSlice();
+  // As RecordSet::FreeSlice, but table().element_count() stays valid and unchanged.
+  bool FreeSlice(size_t element_count) { return table_.FreeSlice(element_count); }
 
   // Applies the next entry. Returns false, and changes nothing, if `entry` is malformed.
   [[nodiscard]] bool Apply(std::string_view entry);

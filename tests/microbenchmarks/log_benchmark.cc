@@ -8,6 +8,7 @@
 
 #include "persistence/write_ahead_log.h"
 #include "runtime/event_loop.h"
+#include "tests/unit/persistence/string_image.h"
 
 namespace pairkv {
 namespace {
@@ -62,7 +63,9 @@ class LogBenchmark : public WriteAheadLog::Delegate {
 
   bool RestoreImage(BucketId /*bucket*/, std::string_view /*image*/) override { return true; }
   bool ReplayEntry(BucketId /*bucket*/, std::string_view /*entry*/) override { return true; }
-  void EncodeImage(BucketId /*bucket*/, ByteBuffer& output) override { output.Append(image_); }
+  std::unique_ptr<ImageSource> StartImage(BucketId /*bucket*/) override {
+    return std::make_unique<StringImage>(image_);
+  }
   size_t GetLiveBytes() const override { return kBucketCount * image_.size(); }
   void OnDurable() override { loop_->Stop(); }
   void OnLogFailure(const absl::Status& reason) override {

@@ -5,6 +5,7 @@
 
 #include "runtime/timer_queue.h"
 #include "tests/unit/persistence/memory_disk.h"
+#include "tests/unit/persistence/string_image.h"
 
 namespace pairkv {
 namespace {
@@ -58,8 +59,8 @@ class WriteAheadLogTest : public testing::Test, public WriteAheadLog::Delegate {
     buckets_[bucket] += entry;
     return true;
   }
-  void EncodeImage(BucketId bucket, ByteBuffer& output) override {
-    output.Append(buckets_.at(bucket));
+  std::unique_ptr<ImageSource> StartImage(BucketId bucket) override {
+    return std::make_unique<StringImage>(buckets_.at(bucket), max_slice_bytes_);
   }
   size_t GetLiveBytes() const override {
     size_t byte_count = 0;
@@ -86,7 +87,7 @@ class WriteAheadLogTest : public testing::Test, public WriteAheadLog::Delegate {
     do {
       runtime_.RunIteration(Duration(1));
     } while (disk_->CompleteOperation());
-    ASSERT_EQ(log_->GetUnsyncedBytes(), 0);
+    ASSERT_EQ(log_->GetDurablePosition(), log_->GetAppendedPosition());
   }
 
   std::string GenerateBytes(size_t max_bytes) {
@@ -128,6 +129,7 @@ class WriteAheadLogTest : public testing::Test, public WriteAheadLog::Delegate {
   Buckets buckets_;
   MemoryDisk* disk_ = nullptr;
   std::unique_ptr<WriteAheadLog> log_;
+  size_t max_slice_bytes_ = 300;
   int durable_count_ = 0;
   int failure_count_ = 0;
 };
@@ -164,6 +166,99 @@ TEST_F(WriteAheadLogTest, EveryCrashRecoversAPrefixThatContainsAllDurableRecords
                            "log_segments_reused", "log_segment_extensions"}) {
     EXPECT_GT(GetCounter(name), 0) << name;
   }
+}
+
+// Images of several pieces, from compaction and from StageImage.
+TEST_F(WriteAheadLogTest, StagedImagesSurviveCrashesCancellationsAndRefusals) {
+  max_slice_bytes_ = 100'000;
+  ASSERT_TRUE(Reopen().ok());
+  for (int crash_index = 0; crash_index < 150; ++crash_index) {
+    SCOPED_TRACE(crash_index);
+    std::map<LogPosition, Buckets> states{{log_->GetAppendedPosition(), buckets_}};
+    std::unique_ptr<StringImage> source;
+    for (uint64_t step = random_() % 200; step > 0; --step) {
+      const auto bucket = static_cast<BucketId>(random_() % 3);
+      const uint64_t choice = random_() % 100;
+      if (choice < 3 && source == nullptr) {
+        const std::string image = GenerateBytes(700'000);
+        source = std::make_unique<StringImage>(image, max_slice_bytes_);
+        log_->StageImage(bucket, *source, [&, bucket, image] {
+          source.reset();
+          if (random_() % 4 == 0) return;
+          buckets_[bucket] = image;
+          states[log_->AppendStagedImage()] = buckets_;
+        });
+      } else if (choice < 4 && source != nullptr) {
+        log_->CancelStagedImage(*std::exchange(source, nullptr));
+      } else if (choice == 4) {
+        buckets_.erase(bucket);
+        states[log_->AppendDrop(bucket)] = buckets_;
+      } else if (choice < 25) {
+        const std::string entry = GenerateBytes(3000);
+        buckets_[bucket] += entry;
+        states[log_->AppendEntry(bucket, entry)] = buckets_;
+        log_->RequestSync();
+      }
+      if (random_() % 2 == 0) disk_->CompleteOperation();
+      runtime_.RunIteration(milliseconds(random_() % 10));
+    }
+    const LogPosition durable_position = log_->GetDurablePosition();
+    ASSERT_TRUE(Reopen().ok());
+    ASSERT_GE(log_->GetDurablePosition(), durable_position);
+    ASSERT_TRUE(buckets_ == std::prev(states.upper_bound(log_->GetDurablePosition()))->second);
+  }
+  EXPECT_EQ(GetCounter("log_quarantines"), 0);
+  for (const char* name : {"log_staged_images", "log_staged_batches_abandoned",
+                           "log_compaction_images", "log_torn_writes"}) {
+    EXPECT_GT(GetCounter(name), 0) << name;
+  }
+}
+
+TEST_F(WriteAheadLogTest, CommitsDoNotWaitForAStagedImage) {
+  ASSERT_TRUE(Reopen().ok());
+  const std::string image(5'000'000, 'i');
+  StringImage source(image, 20'000);
+  bool is_appended = false;
+  log_->StageImage(1, source, [&] {
+    log_->AppendStagedImage();
+    EXPECT_EQ(log_->GetUnsyncedBytes(), 0);
+    is_appended = true;
+  });
+  std::string entries;
+  while (!is_appended) {
+    log_->AppendEntry(2, "e");
+    entries += "e";
+    Sync();
+    runtime_.RunIteration(Duration(1));
+  }
+  Sync();
+  EXPECT_GT(entries.size(), 20);
+  ASSERT_TRUE(Reopen().ok());
+  EXPECT_TRUE(buckets_ == (Buckets{{1, image}, {2, entries}}));
+}
+
+// A load interleaves the buckets, so no segment is free until each has a new image.
+TEST_F(WriteAheadLogTest, FirstCompactionWritesLittleMoreThanTheCommits) {
+  ASSERT_TRUE(Reopen().ok());
+  for (int round = 0; round < 10; ++round) {
+    for (BucketId bucket = 0; bucket < 200; ++bucket) {
+      buckets_[bucket] += std::string(1000, 'x');
+      log_->AppendEntry(bucket, std::string(1000, 'x'));
+      if (bucket % 20 == 0) Sync();
+    }
+  }
+  constexpr int kCommitCount = 100;
+  for (int period = 0; period < 30; ++period) {
+    const uint64_t image_count = GetCounter("log_compaction_images");
+    for (int index = 0; index < kCommitCount; ++index) {
+      log_->AppendEntry(0, "");
+      Sync();
+      ASSERT_LT(log_->GetTotalBytes(), 5 * GetLiveBytes());
+    }
+    EXPECT_LE((GetCounter("log_compaction_images") - image_count) * buckets_[0].size(),
+              1.5 * kCommitCount * kDiskBlockBytes);
+  }
+  EXPECT_GT(GetCounter("log_compaction_images"), buckets_.size());
 }
 
 TEST_F(WriteAheadLogTest, CompactionBoundsTheSizeAndStopsWhenIdle) {

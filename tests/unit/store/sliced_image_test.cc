@@ -107,7 +107,7 @@ TEST_F(SlicedImageTest, SlicedDigestEqualsTheDigestOfOneStep) {
 TEST_F(SlicedImageTest, LargeStateIsFreedInSeveralSlices) {
   ApplyEntries(60'000, 40'000);
   int slice_count = 1;
-  while (!state_.FreeSlice()) ++slice_count;
+  while (!state_.FreeSlice(1000)) ++slice_count;
   EXPECT_GT(slice_count, 3);
   EXPECT_EQ(state_.table().records().GetSlotCount(), 0);
 }

@@ -1,0 +1,187 @@
+#include "persistence/image_stager.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/check.h"
+
+namespace pairkv {
+namespace {
+
+// A log above its target size earns the credit of this many written bytes per interval, so that it
+// also shrinks without writes.
+constexpr Duration kIdleInterval = std::chrono::milliseconds(10);
+constexpr size_t kIdleBytesPerInterval = size_t{128} << 10U;
+// Keeps a log in steady state at three times the live data.
+constexpr double kSteadyRatio = 0.5;
+constexpr double kRatioPerExcess = 1.5;
+constexpr double kMaxRatio = 8;
+constexpr int64_t kMaxCreditBytes = int64_t{8} << 20U;
+// What one loop iteration copies: more than the minimum only if compaction has fallen behind.
+constexpr int64_t kMinStepBytes = int64_t{128} << 10U;
+constexpr int64_t kMaxStepBytes = int64_t{1} << 20U;
+// A step waits while this many pieces are unwritten.
+constexpr size_t kMaxCompactionPieceCount = 1;
+constexpr size_t kMaxRequestPieceCount = 3;
+
+}  // namespace
+
+void ImageStager::OnWrite(size_t byte_count) {
+  GrantCredit(byte_count);
+  if (!requests_.empty() || (batch_ != nullptr && (batch_->is_abandoned() || ShouldEndBatch()))) {
+    Resume();
+  }
+}
+
+void ImageStager::StageImage(BucketId bucket, ImageSource& source, Callback on_staged) {
+  requests_.push_back({bucket, &source, std::move(on_staged)});
+  Resume();
+}
+
+void ImageStager::CancelStagedImage(const ImageSource& source) {
+  if (is_serving_request_ && requests_.front().source == &source) {
+    is_serving_request_ = false;
+    batch_->Abandon();
+    Resume();
+  }
+  std::erase_if(requests_, [&](const Request& request) { return request.source == &source; });
+}
+
+void ImageStager::AppendStagedImage() {
+  PAIRKV_CHECK(std::exchange(is_in_callback_, false), "AppendStagedImage is outside on_staged");
+  log_.runtime.counters().Increment("log_staged_images");
+  log_.append_batch(std::move(batch_));
+}
+
+void ImageStager::RunStep() {
+  if (is_stopped_) return;
+  if (batch_ != nullptr && batch_->is_abandoned()) {
+    // A late write would overwrite the next use of the segment.
+    if (batch_->stream().GetPendingPieceCount() > 0) return;
+    log_.runtime.counters().Increment("log_staged_batches_abandoned");
+    batch_.reset();
+    compaction_source_.reset();
+    log_.segments.CancelReservation();
+  }
+  if (!requests_.empty() && (batch_ == nullptr || is_serving_request_)) {
+    ServeRequest();
+  } else {
+    CompactBuckets();
+  }
+}
+
+void ImageStager::ServeRequest() {
+  if (!is_serving_request_) {
+    log_.segments.ExpectLargeBatch();
+    if (!OpenBatch()) return;
+    is_serving_request_ = true;
+    batch_->StartImage(requests_.front().bucket, *requests_.front().source);
+  }
+  const BatchStream& stream = batch_->stream();
+  if (batch_->is_copying()) {
+    if (stream.GetPendingPieceCount() >= kMaxRequestPieceCount) return;
+    batch_->CopySlice(2 * kBackgroundWriteBytes);
+  } else {
+    if (stream.GetPendingPieceCount() > 0) return;
+    Callback on_staged = std::move(requests_.front().on_staged);
+    requests_.pop_front();
+    is_serving_request_ = false;
+    is_in_callback_ = true;
+    on_staged();
+    if (std::exchange(is_in_callback_, false)) batch_->Abandon();
+  }
+  Resume();
+}
+
+void ImageStager::CompactBuckets() {
+  if (batch_ != nullptr && batch_->stream().GetPendingPieceCount() >= kMaxCompactionPieceCount &&
+      (batch_->is_copying() || !ShouldEndBatch())) {
+    return;
+  }
+  for (int64_t step_bytes = std::clamp(credit_bytes_, kMinStepBytes, kMaxStepBytes);
+       step_bytes > 0;) {
+    // A started image needs no credit, because it holds the next segment.
+    if (batch_ == nullptr || !batch_->is_copying()) {
+      compaction_source_.reset();
+      const bool is_needed = GetCompactionRatio() > 0;
+      if (batch_ != nullptr && (!is_needed || ShouldEndBatch())) {
+        if (!requests_.empty()) log_.segments.ExpectLargeBatch();
+        log_.append_batch(std::move(batch_));
+        return;
+      }
+      if (!is_needed) credit_bytes_ = 0;
+      if (credit_bytes_ <= 0 || (batch_ == nullptr && !OpenBatch())) return;
+      const BucketPins::Pin pin = *FindNextPin();
+      next_pin_position_ = pin.position + 1;
+      compaction_source_ = log_.delegate.StartImage(pin.bucket);
+      batch_->StartImage(pin.bucket, *compaction_source_);
+      batch_->StartMirroring(pin.bucket);
+      log_.runtime.counters().Increment("log_compaction_images");
+    }
+    // A tiny image costs more time than its bytes suggest.
+    constexpr int64_t kMinSliceCostBytes = 2048;
+    const auto slice_bytes = static_cast<int64_t>(batch_->CopySlice(step_bytes));
+    step_bytes -= std::max(slice_bytes, kMinSliceCostBytes);
+    credit_bytes_ -= slice_bytes;
+  }
+  Resume();
+}
+
+bool ImageStager::OpenBatch() {
+  const std::optional<SegmentName> segment = log_.segments.ReserveSpare();
+  if (!segment) return false;
+  batch_ = std::make_unique<StagedBatch>(log_.disk, *segment, log_.on_written);
+  next_pin_position_ = 0;
+  return true;
+}
+
+std::optional<BucketPins::Pin> ImageStager::FindNextPin() const {
+  std::optional<BucketPins::Pin> pin = log_.pins.FindFirst(batch_ ? next_pin_position_ : 0);
+  while (pin && batch_ != nullptr && batch_->IsMirrored(pin->bucket)) {
+    pin = log_.pins.FindFirst(pin->position + 1);
+  }
+  // Rewriting an image that only other compaction images follow would free nothing.
+  return pin && pin->position < foreground_position_ ? pin : std::nullopt;
+}
+
+size_t ImageStager::GetTargetBytes() const {
+  return std::max({log_.options.min_log_bytes, 3 * log_.delegate.GetLiveBytes(), kDiskBlockBytes});
+}
+
+// After a load, no segment is free until every bucket has a new image. So compaction starts well
+// below the target, and finishes that first cycle at not much more than its steady ratio.
+double ImageStager::GetCompactionRatio() const {
+  const size_t target_bytes = GetTargetBytes();
+  size_t start_bytes = std::max(log_.options.min_log_bytes, target_bytes / 3 * 2);
+  // Ending a batch early wastes the rest of a segment, so it must free more than that.
+  if (batch_ != nullptr) start_bytes /= 2;
+  if (log_.segments.GetBytesAfter(0) <= start_bytes) return 0;
+  const std::optional<BucketPins::Pin> pin = FindNextPin();
+  const size_t log_bytes = pin ? log_.segments.GetBytesAfter(pin->position) : 0;
+  if (log_bytes <= start_bytes) return 0;
+  const double excess = static_cast<double>(log_bytes) / static_cast<double>(target_bytes) - 1;
+  return std::clamp(kSteadyRatio + kRatioPerExcess * excess, kSteadyRatio, kMaxRatio);
+}
+
+bool ImageStager::ShouldEndBatch() const {
+  return !requests_.empty() || log_.segments.ShouldSwitch(batch_->stream().payload_bytes());
+}
+
+void ImageStager::GrantCredit(size_t byte_count) {
+  const double ratio = GetCompactionRatio();
+  if (is_stopped_ || (ratio == 0 && batch_ == nullptr)) return;
+  credit_bytes_ += static_cast<int64_t>(ratio * static_cast<double>(byte_count));
+  credit_bytes_ = std::min(credit_bytes_, kMaxCreditBytes);
+  // The next iteration runs after this one's output is sent, while the disk is busy.
+  if (credit_bytes_ > 0 || ratio == 0) Resume();
+  idle_timer_.Start(kIdleInterval);
+}
+
+void ImageStager::GrantIdleCredit() {
+  const std::optional<BucketPins::Pin> pin = log_.pins.FindFirst(0);
+  if (pin && log_.segments.GetBytesAfter(pin->position) > GetTargetBytes()) {
+    GrantCredit(kIdleBytesPerInterval);
+  }
+}
+
+}  // namespace pairkv

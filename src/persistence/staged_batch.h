@@ -1,0 +1,57 @@
+// Images that are written to the next segment while commits continue in the current one.
+#ifndef PAIRKV_PERSISTENCE_STAGED_BATCH_H_
+#define PAIRKV_PERSISTENCE_STAGED_BATCH_H_
+
+#include <memory>
+#include <vector>
+
+#include "persistence/batch_stream.h"
+#include "persistence/bucket_pins.h"
+
+namespace pairkv {
+
+// The batch gets its position in the log only at the end. Its images then supersede the records
+// that their buckets have gained meanwhile, so it repeats those records after the images.
+class StagedBatch {
+ public:
+  StagedBatch(Disk& disk, const SegmentName& segment, Disk::StatusCallback& on_written)
+      : stream_(disk, segment, on_written) {}
+
+  BatchStream& stream() { return stream_; }
+  // By offset in the payload.
+  const BucketPins& pins() const { return pins_; }
+  bool is_copying() const { return source_ != nullptr; }
+  bool is_abandoned() const { return is_abandoned_; }
+  bool IsMirrored(BucketId bucket) const {
+    return bucket < is_mirrored_.size() && is_mirrored_[bucket];
+  }
+
+  // Requires !is_copying(). `source` must stay valid while is_copying().
+  void StartImage(BucketId bucket, ImageSource& source);
+  // Copies up to `max_bytes` of the image, and returns how many.
+  size_t CopySlice(size_t max_bytes);
+  // From now on, the log passes the records of `bucket` to MirrorRecord.
+  void StartMirroring(BucketId bucket);
+  void MirrorRecord(const LogRecord& record);
+  // The batch will never be part of the log.
+  void Abandon();
+
+ private:
+  void AppendRecordHeader(const LogRecord& record, size_t byte_count);
+  void AppendRecord(const LogRecord& record);
+
+  BatchStream stream_;
+  BucketPins pins_;
+  std::vector<bool> is_mirrored_;
+  bool is_abandoned_ = false;
+
+  // The image being copied, and the records that wait for its end.
+  ImageSource* source_ = nullptr;
+  BucketId source_bucket_ = 0;
+  size_t remaining_bytes_ = 0;
+  ByteBuffer deferred_records_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_PERSISTENCE_STAGED_BATCH_H_
