@@ -129,9 +129,9 @@ void Dispatcher::AcceptReply(BucketRequest& request, const Reply& reply) {
   const Duration sample =
       std::clamp(now - request.event_time_, kMinRoundTripSample, kMaxRoundTripSample);
   round_trip_ += (sample - round_trip_) / 16;
-  const bool is_congested = reply.code == ReplyCode::kOverloaded ||
-                            now - request.event_time_ > 2 * options_.max_queue_delay;
-  queue.window.RecordReply(request.event_time_, now, is_congested);
+  queue.window.RecordReply(request.slot_, request.event_time_, now,
+                           /*is_slow=*/now - request.event_time_ > 2 * options_.max_queue_delay,
+                           /*is_refused=*/reply.code == ReplyCode::kOverloaded);
   if (reply.code == ReplyCode::kWrongRoute) [[unlikely]] {
     HandleWrongRoute(request, reply);
   } else {
@@ -168,7 +168,8 @@ void Dispatcher::RouteRequest(BucketRequest& request) {
     return;
   }
   request.queue_ = queue;
-  if (queue->waiting.empty() && !queue->window.is_full() && queue->link.PrepareToSend()) {
+  if (queue->waiting.empty() && !queue->window.is_full() &&
+      queue->link.PrepareToSend(request.content_.is_idempotent)) {
     SendRequest(request);
     return;
   }
@@ -199,7 +200,7 @@ void Dispatcher::SendRequest(BucketRequest& request) {
   request.generation_ = queue.link.generation();
   request.event_time_ = runtime_.GetTime();
   request.is_in_flight_ = true;
-  queue.window.Acquire(request.event_time_);
+  request.slot_ = queue.window.Acquire(request.event_time_);
   in_flight_.emplace(last_request_id_, &request);
   const RequestKind kind =
       RequestConfirmation(request) ? RequestKind::kExecuteUnconfirmed : request.content_.kind;
@@ -208,7 +209,8 @@ void Dispatcher::SendRequest(BucketRequest& request) {
 }
 
 void Dispatcher::SendWaiting(PairQueue& queue) {
-  while (!queue.waiting.empty() && !queue.window.is_full() && queue.link.PrepareToSend()) {
+  while (!queue.waiting.empty() && !queue.window.is_full() &&
+         queue.link.PrepareToSend(queue.waiting.front()->content_.is_idempotent)) {
     SendRequest(*queue.waiting.PopFront());
   }
 }
@@ -216,7 +218,7 @@ void Dispatcher::SendWaiting(PairQueue& queue) {
 void Dispatcher::Detach(BucketRequest& request) {
   if (std::exchange(request.is_in_flight_, false)) {
     in_flight_.erase(request.attempt_.request_id);
-    request.queue_->window.Release();
+    request.queue_->window.Release(request.slot_);
     request.confirming_link_ = nullptr;
     request.unconfirmed_reply_.clear();
   }

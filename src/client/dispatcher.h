@@ -64,6 +64,7 @@ class BucketRequest {
   std::string unconfirmed_reply_;        // The encoded Reply of the primary, if it came first.
   bool is_in_flight_ = false;
   uint32_t rejection_count_ = 0;
+  PairWindow::Slot slot_ = 0;
   uint64_t generation_ = 0;
   Time submit_time_{};
   // When the request was queued or sent or, without `queue_`, when it will be routed again.

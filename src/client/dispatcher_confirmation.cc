@@ -20,7 +20,7 @@ bool Dispatcher::RequestConfirmation(BucketRequest& request) {
   }
   NodeLink* backup = links_.GetLink(request.queue_->backup_node);
   if (backup == nullptr || runtime_.GetTime() < backup->confirmation_resume_time() ||
-      !backup->PrepareToSend()) {
+      !backup->PrepareToSend(/*is_idempotent=*/true)) {
     return false;
   }
   backup->Send({request.attempt_.request_id, RequestKind::kConfirmEpoch, request.content_.bucket,

@@ -52,7 +52,7 @@ void NodeLink::Connect() {
   channel_->set_previewer(handler_);
 }
 
-bool NodeLink::PrepareToSend() {
+bool NodeLink::PrepareToSend(bool is_idempotent) {
   if (!is_open()) [[unlikely]] {
     Connect();
     return false;
@@ -60,11 +60,10 @@ bool NodeLink::PrepareToSend() {
   if (runtime_.GetTime() - last_receive_time_ <= kMaxSilence) [[likely]] {
     return true;
   }
-  if (!std::exchange(is_refreshing_, true)) {
-    runtime_.counters().Increment("client_channel_refreshes");
-    RequestMap(/*wait_for_change=*/false);
-  }
-  return false;
+  if (std::exchange(is_refreshing_, true)) return false;
+  runtime_.counters().Increment("client_channel_refreshes");
+  RequestMap(/*wait_for_change=*/false);
+  return is_idempotent;  // Such a request is never resolved, so it can accompany the refresh.
 }
 
 void NodeLink::RequestMap(bool wait_for_change) {

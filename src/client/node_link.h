@@ -47,7 +47,7 @@ class NodeLink final : private Channel::Handler {
   // Does nothing if a channel exists. After a failure the attempt is delayed.
   void Connect();
   // Returns true if Send is allowed. Otherwise OnLinkReady or OnLinkClosed follows.
-  bool PrepareToSend();
+  bool PrepareToSend(bool is_idempotent);
   void Send(const Request& request) { channel_->Send(request); }
   // Asks for the changes after the map's version, connecting first if needed.
   void RequestMap(bool wait_for_change);

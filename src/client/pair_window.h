@@ -1,11 +1,14 @@
 // Flow control for the requests of one client to one (primary, backup) pair.
 //
 // A window for each pair, rather than for each node, keeps the requests that wait for a paused
-// backup from using up the window of its primary's other buckets.
+// backup from using up the window of its primary's other buckets. Likewise, a request
+// that later ones have overtaken leaves the window: it waits for a lock, a turn or another pair's
+// vote, and not for this pair. See journal/route-discovery.md.
 #ifndef PAIRKV_CLIENT_PAIR_WINDOW_H_
 #define PAIRKV_CLIENT_PAIR_WINDOW_H_
 
 #include <algorithm>
+#include <utility>
 
 #include "common/types.h"
 
@@ -13,29 +16,44 @@ namespace pairkv {
 
 class PairWindow {
  public:
+  // Identifies the period in which a request was sent.
+  using Slot = uint32_t;
+
   explicit PairWindow(size_t max_size)
       : max_size_(std::max<size_t>(max_size, 1)), size_(max_size_) {}
 
-  bool is_full() const { return in_flight_count_ >= size_; }
+  bool is_full() const { return CountSlots() >= size_; }
   // Returns how long requests have been in flight without any reply.
   Duration GetSilence(Time now) const {
-    return in_flight_count_ == 0 ? Duration::zero() : now - last_progress_time_;
+    return CountSlots() == 0 ? Duration::zero() : now - last_progress_time_;
   }
   // Returns how long replies have been arriving without a long silence.
   Duration GetResponsiveDuration(Time now) const {
     return GetSilence(now) > kMaxResponsiveSilence ? Duration::zero() : now - silence_end_time_;
   }
 
-  void Acquire(Time now) {
-    if (in_flight_count_++ == 0) last_progress_time_ = now;
+  Slot Acquire(Time now) {
+    if (CountSlots() == 0) last_progress_time_ = now;
+    ++current_slot_count_;
+    return period_;
   }
-  void Release() { --in_flight_count_; }
+  void Release(Slot slot) {
+    if (slot == period_) --current_slot_count_;
+    if (slot == period_ - 1) --previous_slot_count_;
+  }
 
   // Halves the window, at most once per round trip, if the pair is congested; else adds one.
-  void RecordReply(Time send_time, Time now, bool is_congested) {
+  // `is_slow` is ignored for an overtaken request.
+  void RecordReply(Slot slot, Time send_time, Time now, bool is_slow, bool is_refused) {
     if (GetSilence(now) > kMaxResponsiveSilence) silence_end_time_ = now;
     last_progress_time_ = now;
-    if (!is_congested) {
+    const bool is_overtaken = period_ - slot > 1;
+    if (slot == period_ && now - period_start_time_ >= kMinPeriod) {
+      previous_slot_count_ = std::exchange(current_slot_count_, 0);
+      ++period_;
+      period_start_time_ = now;
+    }
+    if (!is_refused && (!is_slow || is_overtaken)) {
       size_ = std::min(size_ + 1, max_size_);
     } else if (send_time >= last_decrease_time_) {
       size_ = std::max(size_ / 2, std::min(kMinSize, max_size_));
@@ -46,10 +64,17 @@ class PairWindow {
  private:
   static constexpr size_t kMinSize = 4;
   static constexpr Duration kMaxResponsiveSilence = std::chrono::milliseconds(125);
+  static constexpr Duration kMinPeriod = std::chrono::milliseconds(10);
+
+  size_t CountSlots() const { return current_slot_count_ + previous_slot_count_; }
 
   const size_t max_size_;
   size_t size_;
-  size_t in_flight_count_ = 0;
+  // A period ends with a reply to one of its requests, which has overtaken all earlier periods.
+  Slot period_ = 0;
+  Time period_start_time_{};
+  size_t current_slot_count_ = 0;
+  size_t previous_slot_count_ = 0;
   Time last_progress_time_{};
   Time silence_end_time_{};
   Time last_decrease_time_{};

@@ -37,6 +37,22 @@ TEST_F(LimitsTest, FullWindowHoldsOnlyItsOwnPair) {
   EXPECT_EQ(CollectRequests().size(), 1);
 }
 
+// As when every fourth trade on a hot key waits for the vote of a paused participant.
+TEST_F(LimitsTest, OvertakenRequestsDoNotFillTheWindow) {
+  options_.max_requests_per_pair = 16;
+  size_t request_count = 0;
+  for (size_t call_count = 1; call_count <= 300; ++call_count) {
+    Execute({MakeIncrement(1)});
+    for (const ReceivedRequest& request : CollectRequests(1ms)) {
+      if (++request_count % 4 != 0) SendResults(request, 1);
+    }
+  }
+  EXPECT_EQ(request_count + CollectRequests().size(), 300);
+
+  for (int count = 0; count < 100; ++count) Execute({MakeIncrement(1)});
+  EXPECT_LE(CollectRequests(100ms).size(), options_.max_requests_per_pair);
+}
+
 TEST_F(LimitsTest, RefusesCallsToSlowPairButQueuesForSilentPair) {
   options_.max_requests_per_pair = 1;
   for (int index = 0; index < 10; ++index) Execute({MakeGet(1)});

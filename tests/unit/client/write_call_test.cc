@@ -192,6 +192,20 @@ TEST_F(WriteCallTest, ReservedRetryDoesNotProbeASilentParticipant) {
   EXPECT_EQ(AwaitRequest().bucket, 2);
 }
 
+TEST_F(WriteCallTest, OnlyOneReadAccompaniesTheRefreshOfASilentChannel) {
+  Execute({MakeGet(1)});
+  SendResults(AwaitRequest(), 1);
+  simulation_.RunFor(60s);
+  network_.set_frame_hook([](const SimFrame& frame) {
+    return frame.type == MapReply::kType ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  Execute({MakeGet(1)});
+  Execute({MakeGet(1)});
+  EXPECT_EQ(CollectRequests().size(), 1);
+  network_.ReleaseHeldFrames();
+  EXPECT_EQ(CollectRequests().size(), 1);
+}
+
 TEST_F(WriteCallTest, RefreshesSilentChannelBeforeSending) {
   Execute({MakeIncrement(1)});
   SendResults(AwaitRequest(), 1);
