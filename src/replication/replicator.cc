@@ -168,6 +168,13 @@ void Replicator::SendEntry(Bucket& bucket, std::string_view entry, Urgency urgen
   MarkDue(link);
 }
 
+void Replicator::SendDigestSlice(Bucket& bucket) {
+  AddItem(bucket, BatchItemType::kConfirm, "digest");
+  WhenCommitted(bucket, {}, [this](CommitStatus /*status*/, std::string_view /*payload*/) {
+    digests_.OnSliceAcknowledged();
+  });
+}
+
 void Replicator::MarkDue(Link& link) {
   if (std::exchange(link.is_due, true)) return;
   due_links_.push_back(&link);

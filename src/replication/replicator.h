@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "replication/commit_waiters.h"
+#include "replication/digest_queue.h"
 #include "replication/messages.h"
 #include "replication/peer_network.h"
 
@@ -42,10 +43,13 @@ class Replicator {
   void WhenCommittedLazily(Bucket& bucket, const CommitCallback auto& done) {
     RequestLazyCommit(bucket).Add({bucket.id, bucket.primary_epoch}, {}, done);
   }
-  // As WhenCommitted, and has the backup compare its copy at the bucket's current index.
+  // As WhenCommitted, and has the backup compare its copy once both have computed their digests.
   void CompareCopies(Bucket& bucket, const CommitCallback auto& done) {
-    AddItem(bucket, BatchItemType::kDigest, EncodeToString(bucket.state.ComputeDigest()));
-    WhenCommitted(bucket, {}, done);
+    digests_.Add(bucket, [this, done](Bucket* ready) {
+      if (ready == nullptr) return done(CommitStatus::kEpochEnded, {});
+      AddItem(*ready, BatchItemType::kDigest, EncodeToString(ready->state.ComputeDigest()));
+      WhenCommitted(*ready, {}, done);
+    });
   }
   // Returns true if every immediate entry of `bucket` is durable on both members.
   bool IsCommitted(const Bucket& bucket) const;
@@ -103,6 +107,8 @@ class Replicator {
   void RequestConfirmation(Bucket& bucket);
   void AddItem(Bucket& bucket, BatchItemType type, std::string_view bytes);
   void SendEntry(Bucket& bucket, std::string_view entry, Urgency urgency);
+  // Has the backup compute one slice of its digest.
+  void SendDigestSlice(Bucket& bucket);
   void MarkDue(Link& link);
   void MarkLazy(Link& link);
   void FlushDueLinks();
@@ -123,6 +129,7 @@ class Replicator {
   uint64_t& batch_counter_;
   Timer flush_timer_;
   Timer supervision_timer_;
+  DigestQueue digests_{context_, [this](Bucket& bucket) { SendDigestSlice(bucket); }};
 };
 
 }  // namespace pairkv

@@ -13,7 +13,6 @@ namespace {
 
 // A forced epoch continues at index epoch << kForcedIndexShift, above any lost version.
 constexpr unsigned kForcedIndexShift = 36;
-constexpr size_t kDigestSliceBytes = size_t{512} << 10U;
 // A digest that falls this many changed keys behind was abandoned.
 constexpr size_t kMaxDigestChangedKeyCount = 100'000;
 

@@ -20,6 +20,8 @@ namespace pairkv {
 inline constexpr size_t kMaxBucketBytes = size_t{256} << 20U;
 // Likewise, because the duration of a copy follows the number of keys and fields.
 inline constexpr size_t kMaxBucketElementCount = 1'000'000;
+// The records that one BucketState::AdvanceDigest reads.
+inline constexpr size_t kDigestSliceBytes = size_t{512} << 10U;
 
 class ImageEncoder;
 
