@@ -1,19 +1,17 @@
 #include "replication/copy_receiver.h"
 
-#include <algorithm>
 #include <utility>
 
 namespace pairkv {
 namespace {
 constexpr size_t kMaxImageBytes = size_t{512} << 20U;
-// Bounds the memory that a chunk can claim for bytes that have not arrived.
-constexpr size_t kMaxReserveBytes = size_t{4} << 20U;
 }  // namespace
 
 void CopyReceiver::Adopt(std::unique_ptr<Channel> channel) {
   channel->set_handler(*this);
   const NodeId node = channel->peer_node();
-  sources_[node] = Source{std::move(channel), {}, {}};
+  sources_.erase(node);
+  sources_[node].channel = std::move(channel);
 }
 
 void CopyReceiver::OnDurable() {
@@ -23,16 +21,8 @@ void CopyReceiver::OnDurable() {
 bool CopyReceiver::OnMessage(Channel& channel, MessageType type, std::string_view payload) {
   Source& source = sources_.at(channel.peer_node());
   if (type == MessageType::kImageChunk) {
-    return DecodeAndHandle<ImageChunk>(payload, [&](const ImageChunk& chunk) {
-      if (chunk.image_bytes > kMaxImageBytes ||
-          source.image.size() + chunk.bytes.size() > chunk.image_bytes) {
-        return false;
-      }
-      source.image.Reserve(
-          std::min<size_t>(chunk.image_bytes - source.image.size(), kMaxReserveBytes));
-      source.image.Append(chunk.bytes);
-      return true;
-    });
+    return DecodeAndHandle<ImageChunk>(
+        payload, [&](const ImageChunk& chunk) { return OnImageChunk(source, chunk); });
   }
   return type == MessageType::kCopyEnd &&
          DecodeAndHandle<CopyEnd>(payload,
@@ -43,51 +33,92 @@ void CopyReceiver::OnClose(Channel& channel, const absl::Status& /*reason*/) {
   sources_.erase(channel.peer_node());
 }
 
+bool CopyReceiver::OnImageChunk(Source& source, const ImageChunk& chunk) {
+  std::unique_ptr<ImageInstaller>& image = source.partial_image;
+  if (image == nullptr) image = std::make_unique<ImageInstaller>(context_);
+  if (chunk.image_bytes > kMaxImageBytes ||
+      image->byte_count() + chunk.bytes.size() > chunk.image_bytes) {
+    return false;
+  }
+  image->AddChunk(chunk.bytes);
+  return true;
+}
+
 bool CopyReceiver::OnCopyEnd(Source& source, const CopyEnd& end) {
-  if (end.route.bucket >= context_.map.bucket_count()) return false;
+  if (end.route.bucket >= context_.map.bucket_count() ||
+      (source.partial_image != nullptr && !source.partial_image->IsComplete())) {
+    return false;
+  }
   context_.learn_route(end.route);
-  const std::optional<CopyCode> code = InstallCopy(end, source.image.view());
-  source.image.Reset(0);
-  if (!code) return false;
-  context_.log.RequestSync();
-  source.results.push_back(
-      {context_.log.GetAppendedPosition(), {end.copy_id, end.route.bucket, *code}});
+  source.copies.push_back(
+      {std::move(source.partial_image), end.copy_id, end.route, end.base, std::string(end.tail)});
+  if (source.copies.size() == 1) return InstallCopies(source);
+  source.channel->connection().SetReadingPaused(true);
+  return true;
+}
+
+void CopyReceiver::OnImagePrepared(Source& source) {
+  if (!InstallCopies(source)) {
+    sources_.erase(source.channel->peer_node());
+  } else if (source.copies.size() <= 1) {
+    source.channel->connection().SetReadingPaused(false);
+  }
+}
+
+bool CopyReceiver::InstallCopies(Source& source) {
+  for (; !source.copies.empty(); source.copies.pop_front()) {
+    ReceivedCopy& copy = source.copies.front();
+    // The route can change while the log writes an image, so it is checked before and after.
+    const std::optional<CopyCode> skip_code = FindReasonToSkip(copy);
+    if (!skip_code) {
+      if (copy.image != nullptr && !std::exchange(copy.is_prepared, true) &&
+          !copy.image->Prepare(copy.route.bucket, [this, &source] { OnImagePrepared(source); })) {
+        break;
+      }
+      if (!InstallCopy(copy)) return false;
+    }
+    context_.log.RequestSync();
+    source.results.push_back(
+        {context_.log.GetAppendedPosition(),
+         {copy.id, copy.route.bucket, skip_code.value_or(CopyCode::kInstalled)}});
+  }
   SendDurableResults(source);
   return true;
 }
 
-std::optional<CopyCode> CopyReceiver::InstallCopy(const CopyEnd& end, std::string_view image) {
-  const Route& route = context_.map.GetRoute(end.route.bucket);
-  if (route.epoch != end.route.epoch) return CopyCode::kRefused;
-  Bucket* bucket = context_.buckets.Find(route.bucket);
-  if (end.route.is_active) {
+std::optional<CopyCode> CopyReceiver::FindReasonToSkip(const ReceivedCopy& copy) const {
+  const Route& route = context_.map.GetRoute(copy.route.bucket);
+  if (route.epoch != copy.route.epoch) return CopyCode::kRefused;
+  const Bucket* bucket = context_.buckets.Find(route.bucket);
+  if (copy.route.is_active) {
     if (route.move_target != context_.self || route.IsHolder(context_.self.node)) {
       return CopyCode::kRefused;
     }
-  } else if (end.route.target() != context_.self) {
+  } else if (copy.route.target() != context_.self) {
     return CopyCode::kRefused;
   } else if (bucket != nullptr && bucket->state.position().marker_epoch == route.epoch) {
     // A repeated copy must not replace one that may already have newer entries.
     context_.CountEvent("copies_repeated");
     return CopyCode::kInstalled;
   }
-
-  if (bucket != nullptr && (bucket->primary_epoch != 0 || bucket->backup_epoch != 0)) {
-    return std::nullopt;
-  }
-  if (!image.empty()) {
-    bucket = context_.buckets.Install(route.bucket, image);
-    if (bucket == nullptr) return std::nullopt;
-  } else if (bucket == nullptr || bucket->state.position() != end.base) {
+  if (copy.image == nullptr && (bucket == nullptr || bucket->state.position() != copy.base)) {
     return CopyCode::kNeedsImage;
   }
-  Decoder decoder(end.tail);
+  return std::nullopt;
+}
+
+bool CopyReceiver::InstallCopy(ReceivedCopy& copy) {
+  const Route& route = context_.map.GetRoute(copy.route.bucket);
+  Bucket* bucket = context_.buckets.Find(route.bucket);
+  if (bucket != nullptr && (bucket->primary_epoch != 0 || bucket->backup_epoch != 0)) return false;
+  if (copy.image != nullptr) bucket = &copy.image->Install();
+  Decoder decoder(copy.tail);
   for (std::string_view entry; !decoder.empty();) {
-    if (!decoder.Read(entry) || !context_.buckets.Append(*bucket, entry)) return std::nullopt;
+    if (!decoder.Read(entry) || !context_.buckets.Append(*bucket, entry)) return false;
   }
   // The primary may hear of the activation first, so the backup is ready before it.
-  if (!end.route.is_active && route.backup == context_.self) bucket->backup_epoch = route.epoch;
-  return CopyCode::kInstalled;
+  if (!copy.route.is_active && route.backup == context_.self) bucket->backup_epoch = route.epoch;
+  return true;
 }
 
 void CopyReceiver::SendDurableResults(Source& source) {

@@ -5,12 +5,17 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
+#include <string>
 
+#include "replication/image_installer.h"
 #include "replication/messages.h"
 #include "replication/node_context.h"
 
 namespace pairkv {
 
+// Images are decoded as their chunks arrive. The copies of one source are installed and answered
+// in order.
 class CopyReceiver final : private Channel::Handler {
  public:
   explicit CopyReceiver(NodeContext& context) : context_(context) {}
@@ -20,22 +25,37 @@ class CopyReceiver final : private Channel::Handler {
   void OnDurable();
 
  private:
+  struct ReceivedCopy {
+    std::unique_ptr<ImageInstaller> image;  // Null for a copy that is only a tail.
+    uint64_t id = 0;
+    Route route;
+    CopyPosition base;
+    std::string tail;
+    bool is_prepared = false;  // ImageInstaller::Prepare has been called.
+  };
   struct PendingResult {
     LogPosition log_position = 0;
     CopyResult result;
   };
   struct Source {
     std::unique_ptr<Channel> channel;
-    ByteBuffer image;
+    std::unique_ptr<ImageInstaller> partial_image;
+    std::deque<ReceivedCopy> copies;  // The first one waits for the log to write its image.
     std::deque<PendingResult> results;
   };
 
   bool OnMessage(Channel& channel, MessageType type, std::string_view payload) override;
   void OnClose(Channel& channel, const absl::Status& reason) override;
 
+  bool OnImageChunk(Source& source, const ImageChunk& chunk);
   bool OnCopyEnd(Source& source, const CopyEnd& end);
-  // Returns nullopt if the image or the tail is malformed.
-  std::optional<CopyCode> InstallCopy(const CopyEnd& end, std::string_view image);
+  void OnImagePrepared(Source& source);
+  // Stops at an image that the log has to write first. Returns false if a copy is malformed.
+  bool InstallCopies(Source& source);
+  // Returns the result of a copy that must not be installed, or nullopt if it may be.
+  std::optional<CopyCode> FindReasonToSkip(const ReceivedCopy& copy) const;
+  // Returns false if `copy` is malformed.
+  bool InstallCopy(ReceivedCopy& copy);
   void SendDurableResults(Source& source);
 
   NodeContext& context_;
