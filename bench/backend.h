@@ -9,6 +9,7 @@
 
 #include "absl/functional/any_invocable.h"
 #include "absl/status/statusor.h"
+#include "client/optimistic_update.h"
 #include "common/types.h"
 #include "pairkv/operation.h"
 
@@ -34,9 +35,9 @@ class Backend {
   // The other methods may be called once this has succeeded.
   virtual void WaitUntilReady(StatusCallback done) = 0;
   virtual void Execute(std::vector<Operation> operations, ResultCallback done) = 0;
-  // For the reads of a trade, which its commit validates. The result may be stale.
-  virtual void ExecuteTradeRead(std::vector<Operation> operations, ResultCallback done) {
-    Execute(std::move(operations), std::move(done));
+  // Only pairkv has options.
+  virtual void ExecuteWithOptions(CallRequest request, ResultCallback done) {
+    Execute(std::move(request.operations), std::move(done));
   }
 
   // A partition is a bucket or a shard: a batch of keys within one is cheapest.

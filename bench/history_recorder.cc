@@ -17,28 +17,27 @@ constexpr size_t kMaxCallCount = 2'000'000;  // About 1 GB of memory.
 HistoryRecorder::HistoryRecorder(HistoryOptions options, uint32_t clock_id)
     : options_(std::move(options)), clock_id_(clock_id), unix_epoch_(ConvertUnixTime(0)) {}
 
-void HistoryRecorder::Execute(Backend& backend, std::vector<Operation> operations,
-                              Backend::ResultCallback done) {
+void HistoryRecorder::Execute(Backend& backend, CallRequest request, Backend::ResultCallback done) {
   const bool is_sampled =
       !options_.file.empty() && !has_overflowed_ &&
-      std::any_of(operations.begin(), operations.end(),
+      std::any_of(request.operations.begin(), request.operations.end(),
                   [this](const Operation& item) { return IsSampled(item.key); });
   if (!is_sampled) {
-    backend.Execute(std::move(operations), std::move(done));
+    backend.ExecuteWithOptions(std::move(request), std::move(done));
     return;
   }
   const size_t index = history_.transactions.size();
   has_overflowed_ = index >= kMaxCallCount;
   history_.transactions.push_back(
-      checker::DescribeCall(operations, clock_id_, GetTimeSince(unix_epoch_).count(),
+      checker::DescribeCall(request.operations, clock_id_, GetTimeSince(unix_epoch_).count(),
                             [this](std::string_view key) { return IsSampled(key); }));
-  backend.Execute(std::move(operations),
-                  [this, index, done = std::move(done)](Result result) mutable {
-                    // Rounding up keeps the recorded interval around the real one.
-                    checker::RecordResult(result, GetTimeSince(unix_epoch_).count() + 1,
-                                          history_.transactions[index]);
-                    done(std::move(result));
-                  });
+  backend.ExecuteWithOptions(std::move(request),
+                             [this, index, done = std::move(done)](Result result) mutable {
+                               // Rounding up keeps the recorded interval around the real one.
+                               checker::RecordResult(result, GetTimeSince(unix_epoch_).count() + 1,
+                                                     history_.transactions[index]);
+                               done(std::move(result));
+                             });
 }
 
 absl::StatusOr<checker::History> HistoryRecorder::TakeHistory() {

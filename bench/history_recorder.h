@@ -23,8 +23,8 @@ class HistoryRecorder {
  public:
   HistoryRecorder(HistoryOptions options, uint32_t clock_id);
 
-  // Executes `operations` on `backend`, and records those on sampled keys.
-  void Execute(Backend& backend, std::vector<Operation> operations, Backend::ResultCallback done);
+  // Executes `request` on `backend`, and records its operations on sampled keys.
+  void Execute(Backend& backend, CallRequest request, Backend::ResultCallback done);
 
   // Fails if the history outgrew its limit, since an incomplete one cannot be checked.
   absl::StatusOr<checker::History> TakeHistory();

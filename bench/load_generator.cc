@@ -110,7 +110,8 @@ void LoadGenerator::MeasureRoundTrip() {
   const KeyId wallet = KeySpace::GetAccountKey(
       runtime_.GenerateRandom() % format_.keys().account_count(), Asset::kCoins);
   Backend& backend = *backends_[runtime_.GenerateRandom() % backends_.size()];
-  backend.ExecuteTradeRead({format_.BuildRead(wallet)}, [this, start_time](const Result& result) {
+  CallRequest read = OptimisticUpdate({format_.keys().FormatKey(wallet)}).BuildRead(0);
+  backend.ExecuteWithOptions(std::move(read), [this, start_time](const Result& result) {
     if (result.is_committed()) {
       result_.round_trip.Record(GetTimeSince(options_.origin) - start_time);
     }

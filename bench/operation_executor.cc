@@ -25,8 +25,13 @@ struct OperationExecutor::Task {
     uint64_t read_version = 0;
     Holding read_holding;
     Holding written_holding;
-    Operation write;         // Of a versioned trade.
     size_t write_index = 0;  // Of the operation that writes the key.
+  };
+
+  struct VersionedTrade {
+    OptimisticUpdate update;
+    std::array<Operation, kMaxTradeKeyCount> writes;  // Without a key until they are computed.
+    size_t pending_read_count = 0;
   };
 
   KeyId GetKey(size_t index) const { return planned.transfers[index].key; }
@@ -38,7 +43,7 @@ struct OperationExecutor::Task {
   DoneCallback done;
   Time deadline{};
   std::array<KeyState, kMaxTradeKeyCount> keys;
-  size_t pending_read_count = 0;
+  std::unique_ptr<VersionedTrade> trade;
   Outcome outcome = Outcome::kCommitted;  // Of the reads, and then of the latest transaction.
   uint32_t retry_count = 0;
 };
@@ -59,69 +64,79 @@ void OperationExecutor::Execute(Backend& backend, PlannedOperation planned, Done
   task->planned = std::move(planned);
   task->done = std::move(done);
   task->deadline = runtime_.GetTime() + timeout_;
-  if (task->planned.kind == OperationKind::kWrite) {
+  if (task->planned.kind == OperationKind::kRead) {
+    SendRead(task);
+  } else if (task->planned.kind == OperationKind::kWrite) {
     SendWrite(task);
-  } else if (IsTrade(task->planned.kind) && format_.trade_style() == TradeStyle::kGuarded) {
+  } else if (format_.trade_style() == TradeStyle::kGuarded) {
     SendGuardedTrade(task);
   } else {
-    for (size_t index = 0; index < task->key_count(); ++index) SendRead(task, index);
+    StartVersionedTrade(task);
   }
 }
 
-void OperationExecutor::SendRead(const TaskPointer& task, size_t index) {
-  ++task->pending_read_count;
-  std::vector<Operation> operations;
-  operations.push_back(format_.BuildRead(task->GetKey(index)));
-  auto done = [this, task, index](const Result& result) {
-    if (const Outcome outcome = ValidateResult(*task, result, 1); outcome != Outcome::kCommitted) {
-      // A read has no effect, so its outcome is never in doubt.
-      task->outcome = outcome == Outcome::kUnknown ? Outcome::kUnavailable : outcome;
-    } else if (!AcceptRead(*task, index, result.results.front())) {
-      task->outcome = Outcome::kInvalid;
-    }
-    if (--task->pending_read_count > 0) return;
-    if (task->outcome == Outcome::kCommitted && IsTrade(task->planned.kind)) {
-      SendVersionedTrade(task);
-    } else {
-      task->Finish(task->outcome);
-    }
-  };
-  if (IsTrade(task->planned.kind)) {
-    // The read is no promise by itself. The history has the commit's check of its version.
-    task->keys[index].min_version = 0;
-    task->backend->ExecuteTradeRead(std::move(operations), std::move(done));
-  } else {
-    task->keys[index].min_version = checker_.GetMinVersion(task->GetKey(index));
-    recorder_.Execute(*task->backend, std::move(operations), std::move(done));
-  }
+void OperationExecutor::SendRead(const TaskPointer& task) {
+  CallRequest request;
+  request.operations.push_back(format_.BuildRead(task->GetKey(0)));
+  task->keys[0].min_version = checker_.GetMinVersion(task->GetKey(0));
+  recorder_.Execute(*task->backend, std::move(request), [this, task](const Result& result) {
+    task->Finish(AcceptRead(*task, 0, result));
+  });
 }
 
 void OperationExecutor::SendWrite(const TaskPointer& task) {
   task->keys[0].written_holding.write_id = next_write_id_++;
-  std::vector<Operation> operations;
-  operations.push_back(format_.BuildWrite(task->GetKey(0), task->keys[0].written_holding));
-  SendTransaction(task, std::move(operations), &OperationExecutor::HandleWriteResult);
+  CallRequest request;
+  request.operations.push_back(format_.BuildWrite(task->GetKey(0), task->keys[0].written_holding));
+  SendTransaction(task, std::move(request), &OperationExecutor::HandleWriteResult);
 }
 
-// The checks come first, so the index of a failed check is the index of its transfer.
+void OperationExecutor::StartVersionedTrade(const TaskPointer& task) {
+  std::vector<std::string> keys(task->key_count());
+  for (size_t index = 0; index < keys.size(); ++index) {
+    keys[index] = format_.keys().FormatKey(task->GetKey(index));
+  }
+  task->trade = std::make_unique<Task::VersionedTrade>(
+      Task::VersionedTrade{OptimisticUpdate(std::move(keys))});
+  for (size_t index = 0; index < task->key_count(); ++index) SendTradeRead(task, index);
+}
+
+// The read is no promise by itself. The history has the commit's check of its version.
+void OperationExecutor::SendTradeRead(const TaskPointer& task, size_t index) {
+  ++task->trade->pending_read_count;
+  task->keys[index].min_version = 0;
+  task->backend->ExecuteWithOptions(task->trade->update.BuildRead(index), [this, task,
+                                                                           index](Result result) {
+    Task::VersionedTrade& trade = *task->trade;
+    if (const Outcome outcome = AcceptRead(*task, index, result); outcome != Outcome::kCommitted) {
+      task->outcome = outcome;
+    } else {
+      trade.update.RecordRead(index, std::move(result.results.front()));
+      trade.writes[index].key.clear();
+    }
+    if (--trade.pending_read_count > 0) return;
+    if (task->outcome == Outcome::kCommitted) return SendVersionedTrade(task);
+    task->Finish(task->outcome);
+  });
+}
+
 void OperationExecutor::SendVersionedTrade(const TaskPointer& task) {
-  const size_t key_count = task->key_count();
-  std::vector<Operation> operations(2 * key_count);
-  for (size_t index = 0; index < key_count; ++index) {
+  std::vector<Operation> changes;
+  changes.reserve(task->key_count());
+  for (size_t index = 0; index < task->key_count(); ++index) {
     Task::KeyState& state = task->keys[index];
+    Operation& write = task->trade->writes[index];
     // As in an application, a retry writes the same value to a key that it has not read again.
-    if (state.write.key.empty()) {
+    if (write.key.empty()) {
       state.written_holding = {state.read_holding.balance + task->planned.transfers[index].amount,
                                state.read_holding.trade_count + 1, next_write_id_++};
-      state.write = format_.BuildWrite(task->GetKey(index), state.written_holding);
+      write = format_.BuildWrite(task->GetKey(index), state.written_holding);
     }
-    state.write_index = key_count + index;
-    operations[state.write_index] = state.write;
-    operations[index] = {.code = OpCode::kCheckVersion,
-                         .key = operations[state.write_index].key,
-                         .number = static_cast<int64_t>(state.read_version)};
+    state.write_index = index;
+    changes.push_back(write);
   }
-  SendTransaction(task, std::move(operations), &OperationExecutor::HandleVersionedResult);
+  SendTransaction(task, task->trade->update.BuildCommit(std::move(changes)),
+                  &OperationExecutor::HandleVersionedResult);
 }
 
 void OperationExecutor::SendGuardedTrade(const TaskPointer& task) {
@@ -131,10 +146,10 @@ void OperationExecutor::SendGuardedTrade(const TaskPointer& task) {
     format_.AppendGuardedTransfer(task->planned.transfers[index], operations);
     task->keys[index].write_index = operations.size() - 1;
   }
-  SendTransaction(task, std::move(operations), &OperationExecutor::HandleGuardedResult);
+  SendTransaction(task, {std::move(operations)}, &OperationExecutor::HandleGuardedResult);
 }
 
-void OperationExecutor::SendTransaction(const TaskPointer& task, std::vector<Operation> operations,
+void OperationExecutor::SendTransaction(const TaskPointer& task, CallRequest request,
                                         ResultHandler handler) {
   for (size_t index = 0; index < task->key_count(); ++index) {
     Task::KeyState& state = task->keys[index];
@@ -142,15 +157,15 @@ void OperationExecutor::SendTransaction(const TaskPointer& task, std::vector<Ope
         ProvisionalVersion::Decode(state.read_version) ? 0 : state.read_version;
     state.min_version = std::max(committed_version, checker_.GetMinVersion(task->GetKey(index)));
   }
-  const size_t operation_count = operations.size();
-  recorder_.Execute(*task->backend, std::move(operations),
-                    [this, task, handler, operation_count](const Result& result) {
+  const size_t operation_count = request.operations.size();
+  recorder_.Execute(*task->backend, std::move(request),
+                    [this, task, handler, operation_count](Result result) {
                       task->outcome = ValidateResult(*task, result, operation_count);
                       (this->*handler)(task, result);
                     });
 }
 
-void OperationExecutor::HandleWriteResult(const TaskPointer& task, const Result& result) {
+void OperationExecutor::HandleWriteResult(const TaskPointer& task, Result& result) {
   for (size_t index = 0; task->outcome == Outcome::kCommitted && index < task->key_count();
        ++index) {
     const Task::KeyState& state = task->keys[index];
@@ -160,17 +175,21 @@ void OperationExecutor::HandleWriteResult(const TaskPointer& task, const Result&
   task->Finish(task->outcome);
 }
 
-void OperationExecutor::HandleVersionedResult(const TaskPointer& task, const Result& result) {
+void OperationExecutor::HandleVersionedResult(const TaskPointer& task, Result& result) {
+  if (task->outcome == Outcome::kInvalid) return task->Finish(task->outcome);
+  if (const auto index = task->trade->update.RecordCommit(result)) {
+    return RetryVersionedTrade(task, *index);
+  }
   if (task->outcome == Outcome::kCheckFailed) {
-    RetryVersionedTrade(task, result);
-    return;
+    checker_.ReportViolation(task->GetKey(0), "a write of a trade failed a check");
+    return task->Finish(Outcome::kInvalid);
   }
   if (task->outcome == Outcome::kCommitted) ledger_.committed_write_count += task->key_count();
   if (task->outcome == Outcome::kUnknown) ledger_.unknown_write_count += task->key_count();
   HandleWriteResult(task, result);
 }
 
-void OperationExecutor::HandleGuardedResult(const TaskPointer& task, const Result& result) {
+void OperationExecutor::HandleGuardedResult(const TaskPointer& task, Result& result) {
   if (task->outcome == Outcome::kCheckFailed) {
     checker_.ReportViolation(task->GetKey(0), "a guard refused a trade that the balances cover");
   }
@@ -188,13 +207,14 @@ void OperationExecutor::HandleGuardedResult(const TaskPointer& task, const Resul
   HandleWriteResult(task, result);
 }
 
-void OperationExecutor::RetryVersionedTrade(const TaskPointer& task, const Result& result) {
-  const size_t index = result.failed_index;
-  if (index >= task->key_count() || result.current.version == task->keys[index].read_version) {
+void OperationExecutor::RetryVersionedTrade(const TaskPointer& task, size_t index) {
+  const OperationResult& current = task->trade->update.values()[index];
+  task->trade->writes[index].key.clear();
+  if (current.version == task->keys[index].read_version) {
     checker_.ReportViolation(task->GetKey(0),
                              fmt::format("operation {} of a trade failed without cause", index));
     task->Finish(Outcome::kInvalid);
-  } else if (!AcceptRead(*task, index, result.current)) {
+  } else if (!AcceptValue(*task, index, current)) {
     task->Finish(Outcome::kInvalid);
   } else if (runtime_.GetTime() >= task->deadline) {
     task->Finish(Outcome::kCheckFailed);
@@ -207,17 +227,24 @@ void OperationExecutor::RetryVersionedTrade(const TaskPointer& task, const Resul
     task->outcome = Outcome::kCommitted;
     // The value from the failed check is stale after the delay.
     runtime_.Schedule(Duration(runtime_.GenerateRandom() % max_delay_us),
-                      [this, task, index] { SendRead(task, index); });
+                      [this, task, index] { SendTradeRead(task, index); });
   }
 }
 
-bool OperationExecutor::AcceptRead(Task& task, size_t index, const OperationResult& result) {
+Outcome OperationExecutor::AcceptRead(Task& task, size_t index, const Result& result) {
+  const Outcome outcome = ValidateResult(task, result, 1);
+  // A read has no effect, so its outcome is never in doubt.
+  if (outcome == Outcome::kUnknown) return Outcome::kUnavailable;
+  if (outcome != Outcome::kCommitted) return outcome;
+  return AcceptValue(task, index, result.results.front()) ? outcome : Outcome::kInvalid;
+}
+
+bool OperationExecutor::AcceptValue(Task& task, size_t index, const OperationResult& value) {
   Task::KeyState& state = task.keys[index];
-  const auto holding = checker_.CheckRead(task.GetKey(index), state.min_version, result);
+  const auto holding = checker_.CheckRead(task.GetKey(index), state.min_version, value);
   if (!holding) return false;
   state.read_holding = *holding;
-  state.read_version = result.version;
-  state.write = {};
+  state.read_version = value.version;
   return true;
 }
 

@@ -31,22 +31,26 @@ class OperationExecutor {
  private:
   struct Task;
   using TaskPointer = std::shared_ptr<Task>;
-  using ResultHandler = void (OperationExecutor::*)(const TaskPointer&, const Result&);
+  using ResultHandler = void (OperationExecutor::*)(const TaskPointer&, Result&);
 
-  // Reads the key of transfer `index`. The last outstanding read finishes or commits the task.
-  void SendRead(const TaskPointer& task, size_t index);
+  void SendRead(const TaskPointer& task);
   void SendWrite(const TaskPointer& task);
-  void SendVersionedTrade(const TaskPointer& task);
   void SendGuardedTrade(const TaskPointer& task);
-  void SendTransaction(const TaskPointer& task, std::vector<Operation> operations,
-                       ResultHandler handler);
+  void StartVersionedTrade(const TaskPointer& task);
+  // Reads the key of transfer `index`. The last outstanding read finishes or commits the task.
+  void SendTradeRead(const TaskPointer& task, size_t index);
+  void SendVersionedTrade(const TaskPointer& task);
+  void SendTransaction(const TaskPointer& task, CallRequest request, ResultHandler handler);
 
-  void HandleWriteResult(const TaskPointer& task, const Result& result);
-  void HandleVersionedResult(const TaskPointer& task, const Result& result);
-  void HandleGuardedResult(const TaskPointer& task, const Result& result);
-  void RetryVersionedTrade(const TaskPointer& task, const Result& result);
-  // Checks `result` and stores it in `task`. Returns false if it is invalid.
-  bool AcceptRead(Task& task, size_t index, const OperationResult& result);
+  void HandleWriteResult(const TaskPointer& task, Result& result);
+  void HandleVersionedResult(const TaskPointer& task, Result& result);
+  void HandleGuardedResult(const TaskPointer& task, Result& result);
+  // The key of transfer `index` has changed, and the task's update has its new value.
+  void RetryVersionedTrade(const TaskPointer& task, size_t index);
+  // Checks the `result` of a read and stores its holding in `task`. Returns the read's outcome.
+  Outcome AcceptRead(Task& task, size_t index, const Result& result);
+  // The same for one value. Returns false if it is invalid.
+  bool AcceptValue(Task& task, size_t index, const OperationResult& value);
   // Returns the outcome of `result`, or kInvalid if it is not a legal reply to `operation_count`
   // operations of `task`.
   Outcome ValidateResult(const Task& task, const Result& result, size_t operation_count);

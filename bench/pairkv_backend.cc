@@ -30,14 +30,12 @@ class PairkvBackend final : public Backend {
   void WaitUntilReady(StatusCallback done) override { client_->WaitForMap(std::move(done)); }
 
   void Execute(std::vector<Operation> operations, ResultCallback done) override {
-    const bool is_versioned_trade = operations.front().code == OpCode::kCheckVersion;
-    client_->Execute(std::move(operations),
-                     {.retries_failed_check = uses_reservations_ && is_versioned_trade},
-                     std::move(done));
+    client_->Execute(std::move(operations), {}, std::move(done));
   }
 
-  void ExecuteTradeRead(std::vector<Operation> operations, ResultCallback done) override {
-    client_->Execute(std::move(operations), {.is_checked_later = true}, std::move(done));
+  void ExecuteWithOptions(CallRequest request, ResultCallback done) override {
+    request.options.retries_failed_check &= uses_reservations_;
+    client_->Execute(std::move(request.operations), std::move(request.options), std::move(done));
   }
 
   size_t GetPartitionCount() const override { return client_->GetMap().bucket_count(); }
