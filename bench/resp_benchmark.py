@@ -14,6 +14,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import redis
@@ -25,10 +26,15 @@ VALUE = "v" * 100
 HASH_KEY = "key:hash"
 HASH_ITEMS = [item for index in range(1000) for item in (f"field:{index}", VALUE)]
 TRADER_COUNT = 16
+HOT_KEY_COUNT = 10
 
 
 def build_options(client_count: int, depth: int, *command: str) -> list[str]:
     return ["-c", str(client_count), "-P", str(depth), *command]
+
+
+def build_large_options(client_count: int, depth: int, test_name: str) -> list[str]:
+    return build_options(client_count, depth, "-r", "64", "-d", "1000000", "-t", test_name)
 
 
 def build_mget(key_count: int) -> list[str]:
@@ -68,14 +74,24 @@ def run_with_writer(writer_options: list[str], options: list[str], port: str) ->
         return run_benchmark(options, port)
 
 
-def run_pipe(build_request: Callable[[random.Random, int], str], count: int, port: str) -> float:
-    """Return the rate of one connection that sends `count` requests without waiting."""
+def run_pipes(
+    build_request: Callable[[random.Random, int], str], pipe_count: int, count: int, port: str
+) -> float:
+    """Return the total rate of connections that each send `count` requests without waiting."""
     generator = random.Random(1)
-    requests = "".join(build_request(generator, index) for index in range(count)).encode()
+    inputs = [
+        "".join(build_request(generator, index) for index in range(count)).encode()
+        for _ in range(pipe_count)
+    ]
+
+    def send_requests(requests: bytes) -> None:
+        command = ["redis-cli", "-p", port, "--pipe"]
+        subprocess.run(command, input=requests, stdout=subprocess.DEVNULL, check=True)
+
     start_time = time.monotonic()
-    command = ["redis-cli", "-p", port, "--pipe"]
-    subprocess.run(command, input=requests, stdout=subprocess.DEVNULL, check=True)
-    return count / (time.monotonic() - start_time)
+    with ThreadPoolExecutor(pipe_count) as executor:
+        list(executor.map(send_requests, inputs))
+    return pipe_count * count / (time.monotonic() - start_time)
 
 
 def build_get_or_set(read_share: float, generator: random.Random, index: int) -> str:
@@ -88,8 +104,10 @@ def draw_wallets(generator: random.Random) -> list[str]:
     return [f"key:wallet:{index}" for index in generator.sample(range(KEY_COUNT), 2)]
 
 
-def build_transfer(generator: random.Random, _index: int) -> str:
+def build_transfer(hot_share: float, generator: random.Random, _index: int) -> str:
     source, target = draw_wallets(generator)
+    if generator.random() < hot_share:
+        target = f"key:bank:{generator.randrange(HOT_KEY_COUNT)}"
     return f"MULTI\r\nDECR {source}\r\nINCR {target}\r\nEXEC\r\n"
 
 
@@ -125,7 +143,7 @@ def run_trades(mode: str, port: str) -> float:
         return sum(pool.map(partial(count_trades, mode, port), range(TRADER_COUNT))) / RUN_SECONDS
 
 
-LARGE_VALUE_OPTIONS = ["-r", "64", "-d", "1000000", "-t"]
+LARGE_SET_OPTIONS = build_large_options(4, 1, "set")
 BENCHMARK_OPTIONS = {
     **{
         f"{command[0].lower()}, {clients} x {depth}": build_options(clients, depth, *command)
@@ -140,15 +158,14 @@ BENCHMARK_OPTIONS = {
     },
     "hset of 1000, 4 x 1": build_options(4, 1, "HSET", HASH_KEY, *HASH_ITEMS),
     "hgetall of 1000, 4 x 1": build_options(4, 1, "HGETALL", HASH_KEY),
-    "large set of 1 MB, 4 x 1": build_options(4, 1, *LARGE_VALUE_OPTIONS, "set"),
-    "large get of 1 MB, 4 x 1": build_options(4, 1, *LARGE_VALUE_OPTIONS, "get"),
-    "large get of 1 MB, 4 x 4": build_options(4, 4, *LARGE_VALUE_OPTIONS, "get"),
 }
 RANDOM_WRITER = BENCHMARK_OPTIONS["set, 50 x 1"]
 WORKLOADS: dict[str, Callable[[str], float]] = {
-    "bulk load": partial(run_pipe, partial(build_get_or_set, 0.0), KEY_COUNT),
-    "mixed pipe": partial(run_pipe, partial(build_get_or_set, 0.5), 10_000),
-    "multi pipe": partial(run_pipe, build_transfer, 2_000),
+    "bulk load": partial(run_pipes, partial(build_get_or_set, 0.0), 1, KEY_COUNT),
+    "mixed pipe": partial(run_pipes, partial(build_get_or_set, 0.5), 1, 10_000),
+    "multi pipe, 1": partial(run_pipes, partial(build_transfer, 0.0), 1, 2_000),
+    "multi pipe, 8, 5% hot": partial(run_pipes, partial(build_transfer, 0.05), 8, 1_000),
+    "multi pipe, 8, all hot": partial(run_pipes, partial(build_transfer, 1.0), 8, 1_000),
     **{name: partial(run_benchmark, options) for name, options in BENCHMARK_OPTIONS.items()},
     **{
         f"with writers: {name}": partial(run_with_writer, RANDOM_WRITER, BENCHMARK_OPTIONS[name])
@@ -158,6 +175,13 @@ WORKLOADS: dict[str, Callable[[str], float]] = {
         run_with_writer,
         build_options(8, 1, "INCR", "key:hot"),
         build_options(50, 1, *build_mget(9), "key:hot"),
+    ),
+    # These replace 64 of the small values, so they follow the workloads that read those.
+    "large set of 1 MB, 4 x 1": partial(run_benchmark, LARGE_SET_OPTIONS),
+    "large get of 1 MB, 4 x 1": partial(run_benchmark, build_large_options(4, 1, "get")),
+    "large get of 1 MB, 4 x 4": partial(run_benchmark, build_large_options(4, 4, "get")),
+    "large mget of 2, 4 x 1, with writers": partial(
+        run_with_writer, LARGE_SET_OPTIONS, build_options(4, 1, "-r", "64", *build_mget(2))
     ),
     # Redis has no CHECK, so that one comes last.
     **{
@@ -171,7 +195,7 @@ def main() -> None:
     port, prefixes = sys.argv[1], tuple(sys.argv[2:]) or ("",)
     for name, run_workload in WORKLOADS.items():
         if name.startswith(prefixes):
-            print(f"{name:36}{run_workload(port):10,.0f}", flush=True)
+            print(f"{name:40}{run_workload(port):10,.0f}", flush=True)
 
 
 if __name__ == "__main__":
