@@ -1,8 +1,10 @@
 #include "client/read_call.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
+#include "absl/container/inlined_vector.h"
 #include "client/operation_codec.h"
 #include "common/planted_bug.h"
 #include "common/prefetch.h"
@@ -11,6 +13,8 @@ namespace pairkv {
 namespace {
 
 constexpr uint32_t kMaxPassCount = 3;
+// Results of this size are validated without their values, at the price of a pass if they changed.
+constexpr size_t kMinProbedBytes = 2048;
 
 bool IsDefiniteFailure(const Reply& reply) {
   return reply.code == ReplyCode::kCheckFailed || reply.code == ReplyCode::kInvalid;
@@ -45,6 +49,9 @@ void ReadCall::Abort(ErrorCode error) {
 }
 
 void ReadCall::OnReply(const Reply& reply) {
+  if (reply.code == ReplyCode::kOk && passes_ == nullptr) {
+    context().settled_indexes.RecordReply(home_, request_.attempt().epoch, reply);
+  }
   if (reply.code == ReplyCode::kOk && TryFinishCommitted(Decoder(reply.body))) return;
   if (IsDefiniteFailure(reply)) {
     const size_t index = std::min<size_t>(reply.failed_index, operations().size() - 1);
@@ -63,9 +70,9 @@ void ReadCall::Retry() {
   if (!body_.empty()) return SubmitRead(request_, home_, body_);
   passes_->retry_code = ReplyCode::kOk;
   for (Part& part : passes_->parts) {
-    if (part.has_answer) continue;
+    if (!part.is_due) continue;
     ++passes_->pending_count;
-    SubmitRead(part.request, part.bucket, part.body);
+    SubmitRead(part.request, part.bucket(), part.is_probing ? part.probe_body : part.body);
   }
 }
 
@@ -79,24 +86,56 @@ void ReadCall::SubmitRead(BucketRequest& request, BucketId bucket, std::string_v
 }
 
 void ReadCall::SplitByBucket() {
-  std::vector<std::pair<BucketId, size_t>> order;
-  order.reserve(operations().size());
-  for (size_t index = 0; index < operations().size(); ++index) {
-    order.emplace_back(ComputeKeyBucket(operations()[index].key), index);
+  SettledIndexCache& settled_indexes = context().settled_indexes;
+  settled_indexes.Enable(dispatcher().map().bucket_count());
+  std::vector<Member> members(operations().size());
+  for (uint32_t index = 0; index < members.size(); ++index) {
+    const BucketId bucket = ComputeKeyBucket(operations()[index].key);
+    members[index] = {bucket, index};
+    PrefetchBytes(&dispatcher().map().GetRoute(bucket), sizeof(Route));
+    PrefetchBytes(&settled_indexes.GetEntry(bucket), sizeof(SettledIndex));
   }
-  std::sort(order.begin(), order.end());
-  passes_ = std::make_unique<Passes>();
-  passes_->results.resize(operations().size());
-  std::list<Part>& parts = passes_->parts;
-  for (const auto& [bucket, index] : order) {
-    if (parts.empty() || parts.back().bucket != bucket) parts.emplace_back(*this, bucket);
-    parts.back().indexes.push_back(index);
+  std::sort(members.begin(), members.end(), [](const Member& left, const Member& right) {
+    return std::tie(left.bucket, left.index) < std::tie(right.bucket, right.index);
+  });
+  size_t part_count = 1;
+  for (size_t index = 1; index < members.size(); ++index) {
+    if (members[index].bucket != members[index - 1].bucket) ++part_count;
   }
-  Encoder encoder(context().encode_buffer);
-  for (Part& part : parts) {
-    encoder.Write(part.indexes.size());
-    for (const size_t index : part.indexes) encoder.Write(ToView(operations()[index]));
-    part.body = TakeEncodedBytes();
+
+  passes_ = std::make_unique<Passes>(part_count);
+  passes_->results.resize(members.size());
+  passes_->members = std::move(members);
+  std::span<const Member> remaining = passes_->members;
+  for (Part& part : passes_->parts) {
+    size_t count = 1;
+    while (count < remaining.size() && remaining[count].bucket == remaining[0].bucket) ++count;
+    part.call = this;
+    part.members = remaining.first(count);
+    part.known = settled_indexes.GetEntry(part.bucket());
+    remaining = remaining.subspan(count);
+  }
+  EncodeParts(/*is_probe=*/false, passes_->bodies, &Part::body);
+}
+
+void ReadCall::EncodeParts(bool is_probe, std::string& bodies, std::string_view Part::*body) {
+  ByteBuffer& buffer = context().encode_buffer;
+  absl::InlinedVector<size_t, 32> end_offsets;
+  for (const Part& part : passes_->parts) {
+    Encoder encoder(buffer);
+    encoder.Write(part.members.size());
+    for (const Member& member : part.members) {
+      const Operation& operation = operations()[member.index];
+      encoder.Write(is_probe ? OperationView{.code = OpCode::kGetType, .key = operation.key}
+                             : ToView(operation));
+    }
+    end_offsets.push_back(buffer.size());
+  }
+  bodies = TakeEncodedBytes();
+  size_t offset = 0;
+  for (size_t index = 0; index < end_offsets.size(); ++index) {
+    passes_->parts[index].*body = {bodies.data() + offset, end_offsets[index] - offset};
+    offset = end_offsets[index];
   }
 }
 
@@ -108,16 +147,16 @@ void ReadCall::PrepareWhole(BucketId home) {
 void ReadCall::HandlePartReply(Part& part, const Reply& reply) {
   Passes& passes = *passes_;
   if (reply.code == ReplyCode::kOk) {
-    part.has_answer = StorePartResults(part, reply);
+    part.is_due = !StorePartResults(part, reply);
     if (passes.result_bytes > kMaxResultBytes) return Abort(ErrorCode::kResultTooLarge);
   } else if (IsDefiniteFailure(reply)) {
     const size_t index =
-        part.indexes[std::min<size_t>(reply.failed_index, part.indexes.size() - 1)];
+        part.members[std::min<size_t>(reply.failed_index, part.members.size() - 1)].index;
     if (!passes.failure || index < passes.failure->failed_index) {
       passes.failure = ConvertFailure(reply, index);
     }
   }
-  if (!part.has_answer) {
+  if (part.is_due) {
     passes.retry_code = reply.code == ReplyCode::kOverloaded ? reply.code : ReplyCode::kUnavailable;
   }
   if (passes.retry_code != ReplyCode::kOk && is_single_attempt() && !passes.failure)
@@ -129,37 +168,72 @@ void ReadCall::HandlePartReply(Part& part, const Reply& reply) {
 }
 
 bool ReadCall::StorePartResults(Part& part, const Reply& reply) {
-  Decoder decoder(reply.body);
-  for (const size_t index : part.indexes) {
-    if (!DecodeResult(decoder, index, passes_->results[index])) return false;
-  }
-  passes_->result_bytes += reply.body.size();
+  Passes& passes = *passes_;
   // Stamps are compared only within one epoch, so that they need not survive a view change.
   const Epoch epoch = part.request.attempt().epoch;
-  if (epoch != part.epoch || reply.read_stamp != part.read_stamp) {
-    passes_->changed_index = part.indexes.front();
+  const bool has_changed = epoch != part.known.epoch || reply.read_stamp > part.known.index;
+  if (!part.is_probing) {
+    Decoder decoder(reply.body);
+    for (const Member& member : part.members) {
+      if (!DecodeResult(decoder, member.index, passes.results[member.index])) return false;
+    }
+    passes.result_bytes += reply.body.size() - std::exchange(part.result_bytes, reply.body.size());
   }
-  part.epoch = epoch;
-  part.read_stamp = reply.read_stamp;
+  context().settled_indexes.RecordReply(part.bucket(), epoch, reply);
+  part.known = {epoch, reply.read_stamp};
+  if (has_changed) part.effective_pass = passes.number;
+  part.confirmed_pass = part.is_probing && has_changed ? 0 : passes.number;
   return true;
+}
+
+const ReadCall::Part& ReadCall::FindNewestPart() const {
+  return *std::max_element(passes_->parts.begin(), passes_->parts.end(),
+                           [](const Part& left, const Part& right) {
+                             return left.effective_pass < right.effective_pass;
+                           });
+}
+
+// A part's results were current from `effective_pass` to `confirmed_pass`. Intervals that overlap
+// pairwise have an instant in common. Within one pass the order of two parts is unknown.
+bool ReadCall::MarkDueParts() {
+  const Part& newest = FindNewestPart();
+  PassNumber second_newest_pass = 0;
+  for (const Part& part : passes_->parts) {
+    if (&part != &newest) second_newest_pass = std::max(second_newest_pass, part.effective_pass);
+  }
+  bool has_due_parts = false;
+  for (Part& part : passes_->parts) {
+    part.is_due =
+        part.confirmed_pass <= (&part == &newest ? second_newest_pass : newest.effective_pass);
+    has_due_parts |= part.is_due;
+  }
+  return has_due_parts;
 }
 
 void ReadCall::CompletePass() {
   Passes& passes = *passes_;
-  const bool is_first_pass = ++passes.completed_count == 1;
-  if ((!is_first_pass && !passes.changed_index) || IsPlanted(PlantedBug::kSkipReadValidation)) {
+  if (!MarkDueParts() || IsPlanted(PlantedBug::kSkipReadValidation)) {
     return FinishWith({.outcome = Outcome::kCommitted, .results = std::move(passes.results)});
   }
-  if (!is_first_pass) context().runtime.counters().Increment("client_read_validation_failures");
-  if (!is_first_pass && is_single_attempt()) return FinishWith({.outcome = Outcome::kConflict});
-  if (passes.completed_count == kMaxPassCount) {
-    context().runtime.counters().Increment("client_locking_reads");
-    PrepareWhole(ComputeKeyBucket(operations()[ChooseHomeOperation(*passes.changed_index)].key));
+
+  Counters& counters = context().runtime.counters();
+  counters.Increment(passes.number == 1 ? "client_second_pass_reads"
+                                        : "client_read_validation_failures");
+  if (passes.number > 1 && is_single_attempt()) return FinishWith({.outcome = Outcome::kConflict});
+  if (passes.number == kMaxPassCount) {
+    counters.Increment("client_locking_reads");
+    const size_t home_index = ChooseHomeOperation(FindNewestPart().members.front().index);
+    PrepareWhole(ComputeKeyBucket(operations()[home_index].key));
     return Retry();
   }
-  passes.changed_index.reset();
-  passes.result_bytes = 0;
-  for (Part& part : passes.parts) part.has_answer = false;
+  for (Part& part : passes.parts) {
+    // After a probe that found a change, the stored results are outdated.
+    part.is_probing = part.result_bytes >= kMinProbedBytes && part.effective_pass <= 1;
+    if (part.is_probing && part.probe_body.empty()) {
+      EncodeParts(/*is_probe=*/true, passes.probe_bodies, &Part::probe_body);
+    }
+  }
+  ++passes.number;
   Retry();
 }
 

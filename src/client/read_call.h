@@ -2,18 +2,20 @@
 #ifndef PAIRKV_CLIENT_READ_CALL_H_
 #define PAIRKV_CLIENT_READ_CALL_H_
 
-#include <list>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "absl/container/fixed_array.h"
 #include "client/transaction_call.h"
 
 namespace pairkv {
 
-// Keys of one bucket take one request. Keys of several buckets are read in parallel passes until
-// two consecutive passes agree; after two disagreements they are read under locks.
+// Keys of one bucket take one request. Keys of several buckets are read in parallel passes, until
+// each bucket has been confirmed unchanged after the values of all others had taken effect. One
+// pass is enough for values that had done so before the call. After three passes it uses locks.
 class ReadCall final : public TransactionCall, private BucketRequest::Handler {
  public:
   ReadCall(CallContext& context, std::vector<Operation> operations, const CallOptions& options,
@@ -27,30 +29,46 @@ class ReadCall final : public TransactionCall, private BucketRequest::Handler {
   bool IsEvictable() const override { return !request_.is_in_flight(); }
 
  private:
+  using PassNumber = uint8_t;  // From 1; 0 is the time before the first pass.
+
+  struct Member {
+    BucketId bucket = 0;
+    uint32_t index = 0;  // Of the operation.
+  };
+
   // The operations of one bucket.
   struct Part final : BucketRequest::Handler {
-    Part(ReadCall& owner, BucketId part_bucket) : call(owner), bucket(part_bucket) {}
-    void OnReply(const Reply& reply) override { call.HandlePartReply(*this, reply); }
+    void OnReply(const Reply& reply) override { call->HandlePartReply(*this, reply); }
+    BucketId bucket() const { return members.front().bucket; }
 
-    ReadCall& call;
-    BucketId bucket;
-    std::vector<size_t> indexes;
-    std::string body;
+    ReadCall* call = nullptr;
+    std::span<const Member> members;
+    std::string_view body;
+    std::string_view probe_body;  // Asks for the stamp without values. Empty until it is needed.
+    // The latest epoch, with an index up to which every write had taken effect by the end of
+    // `effective_pass`: the settled index at the start, and later the reply's stamp.
+    SettledIndex known;
+    size_t result_bytes = 0;
+    PassNumber effective_pass = 0;
+    PassNumber confirmed_pass = 0;  // The last that found the stored results current.
+    bool is_due = true;             // The current pass lacks its answer.
+    bool is_probing = false;
     BucketRequest request{*this};
-    bool has_answer = false;  // In the current pass.
-    Epoch epoch = 0;
-    uint64_t read_stamp = 0;
   };
 
   struct Passes {
-    std::list<Part> parts;
+    explicit Passes(size_t part_count) : parts(part_count) {}
+
+    std::vector<Member> members;  // By bucket, then by index.
+    std::string bodies;
+    std::string probe_bodies;
+    absl::FixedArray<Part, 0> parts;
     std::vector<OperationResult> results;
-    std::optional<Result> failure;        // The one with the lowest index.
-    std::optional<size_t> changed_index;  // An operation whose bucket differs from the last pass.
+    std::optional<Result> failure;  // The one with the lowest index.
     ReplyCode retry_code = ReplyCode::kOk;
     size_t pending_count = 0;
     size_t result_bytes = 0;
-    uint32_t completed_count = 0;
+    PassNumber number = 1;
   };
 
   void OnReply(const Reply& reply) override;
@@ -59,9 +77,16 @@ class ReadCall final : public TransactionCall, private BucketRequest::Handler {
 
   void SubmitRead(BucketRequest& request, BucketId bucket, std::string_view body);
   void SplitByBucket();
+  // Points `body` of each part at its request within `bodies`.
+  void EncodeParts(bool is_probe, std::string& bodies, std::string_view Part::*body);
   void PrepareWhole(BucketId home);
   void HandlePartReply(Part& part, const Reply& reply);
+  // Returns false if `reply` is malformed.
   bool StorePartResults(Part& part, const Reply& reply);
+  // Returns a part with the greatest `effective_pass`.
+  const Part& FindNewestPart() const;
+  // Sets `is_due` of each part that needs another pass, and returns false if there is none.
+  bool MarkDueParts();
   void CompletePass();
 
   BucketRequest request_{*this};

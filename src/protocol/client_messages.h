@@ -131,9 +131,9 @@ struct Reply {
   uint64_t id = 0;
   ReplyCode code = ReplyCode::kOk;
   ErrorCode error = ErrorCode::kNone;
-  uint32_t failed_index = 0;
-  // For a one-bucket request without writes: a number that changes whenever one of its keys is
-  // written, created or deleted. Multi-bucket reads compare it between two passes.
+  uint32_t failed_index = 0;  // With kOk, see settled_index.h.
+  // For a one-bucket request without writes: a number that grows whenever one of its keys is
+  // written, created or deleted. Multi-bucket reads compare it within an epoch.
   uint64_t read_stamp = 0;
   MapVersion map_version = 0;  // The node's; a client that is behind sends a MapRequest.
   uint64_t node_time_ms = 0;   // Monotonic within one run of the node.

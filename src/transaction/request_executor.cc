@@ -4,6 +4,7 @@
 
 #include "common/planted_bug.h"
 #include "protocol/keys.h"
+#include "protocol/settled_index.h"
 #include "store/key_page.h"
 
 namespace pairkv {
@@ -116,13 +117,19 @@ void RequestExecutor::RunOperations(const Caller& caller, const Request& request
   const bool has_writes = HasWrites(operations);
   const LockConflict conflict = context_.FindLockConflict(bucket, operations);
   if (conflict.owner == nullptr || (IsPlanted(PlantedBug::kReadIgnoresLocks) && !has_writes)) {
-    const Evaluation evaluation = context_.Evaluate(bucket, operations);
+    Evaluation evaluation = context_.Evaluate(bucket, operations);
+    // A prepared write has its version already, but has not taken effect.
+    if (!has_writes && evaluation.verdict.ok() && bucket.state.prepared_writes().empty()) {
+      evaluation.verdict.failed_index =
+          EncodeSettledIndex(bucket.state.position().index, evaluation.read_stamp);
+    }
     // An error ends the caller's transaction, so no later check would detect that it is stale.
     if (request.kind == RequestKind::kExecuteUnconfirmed && !has_writes &&
         (evaluation.verdict.ok() || IsPlanted(PlantedBug::kUnconfirmedFailure)) &&
         (context_.replicator.IsCommitted(bucket) ||
          IsPlanted(PlantedBug::kUnconfirmedUncommittedRead))) {
-      return context_.responder.Respond(caller, evaluation.verdict, evaluation.body, 0);
+      return context_.responder.Respond(caller, evaluation.verdict, evaluation.body,
+                                        evaluation.read_stamp);
     }
     const bool has_written = !evaluation.mutations.empty();
     if (has_written) context_.AppendWrite(bucket, caller, evaluation.mutations, evaluation.body);

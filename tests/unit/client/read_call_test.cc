@@ -1,5 +1,6 @@
 // Read-only transactions.
 
+#include "protocol/settled_index.h"
 #include "tests/unit/client/fake_cluster.h"
 
 namespace pairkv {
@@ -14,6 +15,40 @@ class ReadCallTest : public ClientTest {
     SendResults(requests[0], 1, {.version = first_stamp}, first_stamp);
     SendResults(requests[1], 1, {.version = second_stamp}, second_stamp);
   }
+
+  // Expects requests for exactly the buckets of `stamps`, and answers each with its stamp, which is
+  // also the result's version.
+  void AnswerBuckets(const std::map<BucketId, uint64_t>& stamps,
+                     std::optional<LogIndex> settled_index = {}) {
+    const std::vector<ReceivedRequest> requests = CollectRequests();
+    ASSERT_EQ(requests.size(), stamps.size());
+    for (const ReceivedRequest& request : requests) {
+      const uint64_t stamp = stamps.at(request.bucket);
+      const std::string body = EncodeToString(ResultView{.version = stamp});
+      SendReply(request,
+                {.failed_index = settled_index ? EncodeSettledIndex(*settled_index, stamp) : 0,
+                 .read_stamp = stamp,
+                 .body = body});
+    }
+  }
+
+  // Tells the client that buckets 1 and 2 are settled up to `settled_index`.
+  void SettleBuckets(LogIndex settled_index) {
+    const ResultSlot slot = Execute({MakeGet(1), MakeGet(2)});
+    AnswerBuckets({{1, 1}, {2, 1}}, settled_index);
+    AnswerBuckets({{1, 1}, {2, 1}}, settled_index);
+    ASSERT_TRUE(AwaitResult(slot).is_committed());
+  }
+
+  // Answers the first pass over buckets 1 and 2 with large values, and returns the second.
+  std::vector<ReceivedRequest> AnswerWithLargeValues() {
+    for (const ReceivedRequest& request : CollectRequests()) {
+      SendResults(request, 1, {.found = true, .value = large_value_}, 10);
+    }
+    return CollectRequests();
+  }
+
+  const std::string large_value_ = std::string(10'000, 'v');
 };
 
 TEST_F(ReadCallTest, ReadsOneBucketInOneRequest) {
@@ -26,19 +61,112 @@ TEST_F(ReadCallTest, ReadsOneBucketInOneRequest) {
   EXPECT_EQ(result.results.at(1).value, items);
 }
 
-TEST_F(ReadCallTest, ReturnsOnlyAfterTwoEqualPasses) {
+TEST_F(ReadCallTest, ConfirmsTheOtherBucketsAfterAChange) {
   const ResultSlot slot = Execute({MakeGet(2), MakeGet(1)});
   AnswerPass(10, 20);
   AnswerPass(11, 20);
-  AnswerPass(11, 20);
+  AnswerBuckets({{2, 20}});
   const Result result = AwaitResult(slot);
   EXPECT_EQ(result.results.at(0).version, 20);
   EXPECT_EQ(result.results.at(1).version, 11);
 }
 
+TEST_F(ReadCallTest, ConfirmsEveryBucketAfterTwoChanges) {
+  const ResultSlot slot = Execute({MakeGet(1), MakeGet(2)});
+  AnswerPass(10, 20);
+  AnswerPass(11, 21);
+  AnswerPass(11, 21);
+  EXPECT_EQ(AwaitResult(slot).results.at(1).version, 21);
+}
+
+TEST_F(ReadCallTest, ReadsSettledValuesInOnePass) {
+  SettleBuckets(20);
+  const ResultSlot slot = Execute({MakeGet(1), MakeGet(2)});
+  AnswerPass(10, 20);
+  EXPECT_EQ(AwaitResult(slot).results.at(1).version, 20);
+}
+
+TEST_F(ReadCallTest, ReadsTheOnlyUnsettledBucketOnce) {
+  SettleBuckets(20);
+  const ResultSlot slot = Execute({MakeGet(1), MakeGet(2)});
+  AnswerPass(10, 21);
+  AnswerBuckets({{1, 10}});
+  EXPECT_EQ(AwaitResult(slot).results.at(1).version, 21);
+}
+
+TEST_F(ReadCallTest, LearnsSettledIndexFromOneBucketRead) {
+  SettleBuckets(20);
+  const ResultSlot single = Execute({MakeGet(2)});
+  AnswerBuckets({{2, 5}}, 30);
+  ASSERT_TRUE(AwaitResult(single).is_committed());
+  const ResultSlot slot = Execute({MakeGet(1), MakeGet(2)});
+  AnswerPass(10, 30);
+  EXPECT_TRUE(AwaitResult(slot).is_committed());
+}
+
+TEST_F(ReadCallTest, IgnoresSettledIndexReceivedAfterTheStart) {
+  SettleBuckets(20);
+  const ResultSlot slot = Execute({MakeGet(1), MakeGet(2)});
+  const std::vector<ReceivedRequest> requests = CollectRequests();
+  const ResultSlot single = Execute({MakeGet(2)});
+  AnswerBuckets({{2, 30}}, 30);
+  ASSERT_TRUE(AwaitResult(single).is_committed());
+  SendResults(requests.at(0), 1, {}, 10);
+  SendResults(requests.at(1), 1, {}, 30);
+  AnswerBuckets({{1, 10}});
+  EXPECT_TRUE(AwaitResult(slot).is_committed());
+}
+
+TEST_F(ReadCallTest, IgnoresSettledIndexOfAnEarlierEpoch) {
+  SettleBuckets(20);
+  const ResultSlot slot = Execute({MakeGet(1), MakeGet(2)});
+  SendResults(CollectRequests().at(0), 1, {}, 10);
+  MoveBucket(2, 3, 0);
+  SendResults(AwaitRequest(), 1, {}, 10);
+  AnswerBuckets({{1, 10}});
+  EXPECT_TRUE(AwaitResult(slot).is_committed());
+}
+
+TEST_F(ReadCallTest, ReadsTwiceFromNodesThatSendNoSettledIndex) {
+  for (int repetition = 0; repetition < 2; ++repetition) {
+    const ResultSlot slot = Execute({MakeGet(1), MakeGet(2)});
+    AnswerPass(10, 20);
+    AnswerPass(10, 20);
+    EXPECT_TRUE(AwaitResult(slot).is_committed());
+  }
+}
+
+TEST_F(ReadCallTest, ValidatesLargeValuesWithoutFetchingThem) {
+  const ResultSlot slot = Execute({MakeGet(1), MakeGet(2)});
+  const std::vector<ReceivedRequest> probes = AnswerWithLargeValues();
+  ASSERT_EQ(probes.size(), 2);
+  for (const ReceivedRequest& probe : probes) {
+    EXPECT_EQ(probe.DecodeOperations().at(0).code, OpCode::kGetType);
+    EXPECT_EQ(probe.DecodeOperations().at(0).key, MakeKey(probe.bucket));
+    SendResults(probe, 1, {}, 10);
+  }
+  EXPECT_EQ(AwaitResult(slot).results.at(1).value, large_value_);
+}
+
+TEST_F(ReadCallTest, FetchesALargeValueAgainAfterItChanged) {
+  const ResultSlot slot = Execute({MakeGet(1), MakeGet(2)});
+  const std::vector<ReceivedRequest> probes = AnswerWithLargeValues();
+  SendResults(probes.at(0), 1, {}, 10);
+  SendResults(probes.at(1), 1, {}, 11);
+  const std::vector<ReceivedRequest> requests = CollectRequests();
+  SendResults(requests.at(0), 1, {}, 10);
+  EXPECT_EQ(requests.at(1).DecodeOperations().at(0).code, OpCode::kGet);
+  SendResults(requests.at(1), 1, {.found = true, .value = "new"}, 11);
+  const Result result = AwaitResult(slot);
+  EXPECT_EQ(result.results.at(0).value, large_value_);
+  EXPECT_EQ(result.results.at(1).value, "new");
+}
+
 TEST_F(ReadCallTest, LocksAfterTwoFailedValidations) {
   const ResultSlot slot = Execute({MakeGet(1), MakeGet(2)}, {.retry_conflicts = false});
-  for (uint64_t stamp = 20; stamp < 23; ++stamp) AnswerPass(10, stamp);
+  AnswerPass(10, 20);
+  AnswerPass(11, 21);
+  AnswerPass(11, 22);
   const ReceivedRequest whole = AwaitRequest();
   EXPECT_EQ(whole.bucket, 2);
   EXPECT_EQ(whole.DecodeOperations().size(), 2);

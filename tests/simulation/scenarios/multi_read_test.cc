@@ -1,0 +1,62 @@
+// Reads of several buckets. See journal/multi-key-reads.md.
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace pairkv {
+namespace {
+
+constexpr size_t kWriter = 0;
+constexpr size_t kReader = 1;
+
+// Returns the passes that a read of the two `keys` takes on an idle cluster.
+size_t CountPasses(Scenario& scenario, const std::vector<std::string>& keys) {
+  size_t request_count = 0;
+  scenario.cluster().set_frame_hook([&](const SimFrame& frame) {
+    Request request;
+    if (frame.type == Request::kType && Decode(frame.payload, request) &&
+        request.bucket == scenario.GetRoute(keys[0]).bucket) {
+      ++request_count;
+    }
+    return FrameAction::kDeliver;
+  });
+  EXPECT_TRUE(scenario.Execute(kReader, {MakeGet(keys[0]), MakeGet(keys[1])}).is_committed());
+  scenario.cluster().set_frame_hook(nullptr);
+  return request_count;
+}
+
+TEST(MultiReadScenario, OnlyARecentWriteCostsASecondPass) {
+  Scenario scenario;
+  const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
+  EXPECT_EQ(CountPasses(scenario, keys), 2);
+  EXPECT_EQ(CountPasses(scenario, keys), 1);
+  scenario.Write(keys[1], "1", kWriter);
+  EXPECT_EQ(CountPasses(scenario, keys), 2);
+  EXPECT_EQ(CountPasses(scenario, keys), 1);
+  scenario.FinishAndCheck();
+}
+
+// The trade's version in the participant is older than a write that the reader has seen there.
+TEST(MultiReadScenario, APreparedWriteIsNotSettledByALaterEntry) {
+  Scenario scenario;
+  const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
+  const BucketId participant = scenario.GetRoute(keys[1]).bucket;
+  const std::string other_key =
+      scenario.FindKey([&](const Route& route) { return route.bucket == participant; });
+  CountPasses(scenario, keys);
+
+  const auto& trade = scenario.StartCall(kWriter, {MakeIncrement(keys[0]), MakeIncrement(keys[1])});
+  scenario.RunUntilFrame(MessageType::kVote, FrameAction::kHold);
+  scenario.Write(other_key, "1", kReader);
+  ASSERT_EQ(scenario.Read(other_key, kReader), "1");
+  const auto& read = scenario.StartCall(kReader, {MakeGet(keys[0]), MakeGet(keys[1])});
+  scenario.RunUntilFrame(MessageType::kReply, FrameAction::kDeliver);
+  scenario.network().ReleaseHeldFrames();
+
+  ASSERT_TRUE(scenario.WaitForResult(trade).is_committed());
+  const Result result = scenario.WaitForResult(read);
+  EXPECT_EQ(result.results.at(0).value, "1");
+  EXPECT_EQ(result.results.at(1).value, "1");
+  scenario.FinishAndCheck();
+}
+
+}  // namespace
+}  // namespace pairkv
