@@ -67,21 +67,19 @@ void ReadCall::CancelRequests() {
 }
 
 void ReadCall::Retry() {
-  if (!body_.empty()) {
-    return SubmitRead(request_, home_, body_, !is_checked_later_ || passes_ != nullptr);
-  }
+  if (!body_.empty()) return SubmitRead(request_, home_, body_);
   passes_->retry_code = ReplyCode::kOk;
   for (Part& part : passes_->parts) {
     if (!part.is_due) continue;
     ++passes_->pending_count;
-    SubmitRead(part.request, part.bucket(), part.is_probing ? part.probe_body : part.body,
-               passes_->is_confirmed);
+    SubmitRead(part.request, part.bucket(), part.is_probing ? part.probe_body : part.body);
   }
 }
 
-void ReadCall::SubmitRead(BucketRequest& request, BucketId bucket, std::string_view body,
-                          bool is_confirmed) {
-  const RequestKind kind = is_confirmed ? RequestKind::kExecute : RequestKind::kExecuteUnconfirmed;
+void ReadCall::SubmitRead(BucketRequest& request, BucketId bucket, std::string_view body) {
+  const RequestKind kind = is_checked_later_ && passes_ == nullptr
+                               ? RequestKind::kExecuteUnconfirmed
+                               : RequestKind::kExecute;
   const bool is_single_key_read = kind == RequestKind::kExecute && operations().size() == 1;
   dispatcher().Submit(request, {kind, bucket, body, /*is_idempotent=*/true, is_single_attempt(),
                                 is_single_key_read});
@@ -109,17 +107,14 @@ void ReadCall::SplitByBucket() {
   passes_->results.resize(members.size());
   passes_->members = std::move(members);
   std::span<const Member> remaining = passes_->members;
-  size_t unknown_count = 0;
   for (Part& part : passes_->parts) {
     size_t count = 1;
     while (count < remaining.size() && remaining[count].bucket == remaining[0].bucket) ++count;
     part.call = this;
     part.members = remaining.first(count);
     part.known = settled_indexes.GetEntry(part.bucket());
-    if (part.known.epoch == 0) ++unknown_count;
     remaining = remaining.subspan(count);
   }
-  passes_->is_confirmed = unknown_count < 2;
   EncodeParts(/*is_probe=*/false, passes_->bodies, &Part::body);
 }
 
@@ -187,8 +182,7 @@ bool ReadCall::StorePartResults(Part& part, const Reply& reply) {
   context().settled_indexes.RecordReply(part.bucket(), epoch, reply);
   part.known = {epoch, reply.read_stamp};
   if (has_changed) part.effective_pass = passes.number;
-  const bool has_current_results = passes.is_confirmed && !(part.is_probing && has_changed);
-  part.confirmed_pass = has_current_results ? passes.number : 0;
+  part.confirmed_pass = part.is_probing && has_changed ? 0 : passes.number;
   return true;
 }
 
@@ -240,7 +234,6 @@ void ReadCall::CompletePass() {
     }
   }
   ++passes.number;
-  passes.is_confirmed = true;
   Retry();
 }
 

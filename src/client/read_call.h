@@ -69,15 +69,13 @@ class ReadCall final : public TransactionCall, private BucketRequest::Handler {
     size_t pending_count = 0;
     size_t result_bytes = 0;
     PassNumber number = 1;
-    bool is_confirmed = true;
   };
 
   void OnReply(const Reply& reply) override;
   void CancelRequests() override;
   void Retry() override;
 
-  void SubmitRead(BucketRequest& request, BucketId bucket, std::string_view body,
-                  bool is_confirmed);
+  void SubmitRead(BucketRequest& request, BucketId bucket, std::string_view body);
   void SplitByBucket();
   // Points `body` of each part at its request within `bodies`.
   void EncodeParts(bool is_probe, std::string& bodies, std::string_view Part::*body);
