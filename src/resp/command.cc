@@ -72,7 +72,16 @@ Operation& CommandContext::AddOperation(OpCode code, size_t key_index) {
 }
 
 void CommandContext::AddOperationPerKey(OpCode code, uint8_t flags) {
-  for (size_t index = 1; index < arguments.size(); ++index) AddOperation(code, index).flags = flags;
+  ReserveOperations(arguments.size() - 1);
+  for (size_t index = 1; index < arguments.size(); ++index) {
+    if (arguments[index].size() > kMaxKeyBytes) Fail(kKeyTooLargeError);
+    plan.operations.push_back({.code = code, .flags = flags, .key = TakeArgument(index)});
+  }
+}
+
+void CommandContext::ReserveOperations(size_t count) {
+  // An exact capacity for each command of a MULTI block would make its growth quadratic.
+  if (plan.operations.empty()) plan.operations.reserve(count);
 }
 
 bool CommandContext::IsArgument(size_t index, std::string_view keyword) const {

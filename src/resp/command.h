@@ -110,8 +110,9 @@ struct CommandContext {
   void FailArity();
   void FailSubcommand();
   Operation& AddOperation(OpCode code, size_t key_index = 1);
-  // Adds one operation for each argument after the name.
+  // Adds one operation for each argument after the name, and moves from those arguments.
   void AddOperationPerKey(OpCode code, uint8_t flags = 0);
+  void ReserveOperations(size_t count);
   std::string TakeArgument(size_t index) { return std::move(arguments[index]); }
   // Ignores case. False if there is no such argument.
   bool IsArgument(size_t index, std::string_view keyword) const;

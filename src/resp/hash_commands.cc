@@ -43,6 +43,7 @@ void HandleWholeHash(CommandContext& context) {
 
 template <OpCode kCode, ReplyFormatter kFormatter>
 void HandleEachField(CommandContext& context) {
+  context.ReserveOperations(context.arguments.size() - 2);
   for (size_t index = 2; index < context.arguments.size(); ++index) {
     AddFieldOperation(context, kCode, index);
   }
@@ -52,6 +53,7 @@ void HandleEachField(CommandContext& context) {
 template <uint8_t kFlags, ReplyFormatter kFormatter>
 void HandleHset(CommandContext& context) {
   if (context.arguments.size() % 2 != 0) return context.FailArity();
+  context.ReserveOperations(context.arguments.size() / 2 - 1);
   for (size_t index = 2; index < context.arguments.size(); index += 2) {
     Operation& operation = AddFieldOperation(context, OpCode::kHashSet, index);
     operation.flags = kFlags;

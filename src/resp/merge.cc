@@ -9,12 +9,15 @@ namespace {
 
 constexpr size_t kMaxMergedOperationCount = 1024;
 constexpr size_t kMaxMergedBytes = size_t{1} << 20U;
-constexpr size_t kMinValidatedWriteRunCount = 3;
 
 }  // namespace
 
 bool MergeGroup::TryAdd(const Plan& plan) {
-  if (plan.is_multi || map_.bucket_count() == 0 ||
+  // These depend on the outcome of their own call: a replay, a conflict, or versions set at the
+  // start.
+  const bool needs_own_call =
+      !plan.token.empty() || !plan.retry_conflicts || plan.GetWatchCheckCount() > 0;
+  if (needs_own_call || map_.bucket_count() == 0 ||
       operation_count_ + plan.operations.size() > kMaxMergedOperationCount ||
       byte_count_ + plan.byte_count > kMaxMergedBytes) {
     return false;
@@ -56,10 +59,10 @@ bool MergeGroup::TryAdd(const Plan& plan) {
 }
 
 bool MergeGroup::IsWorthwhile() const {
-  // Validation takes two synced round trips and a read; each run of writes takes at least one.
   if (read_mode_ == ReadMode::kValidate)
     return HasUnrelatedReads() && write_run_count_ >= kMinValidatedWriteRunCount;
-  return plans_.size() > (spans_buckets_ ? 2 : 1);
+  // A two-phase commit takes as long as two writes; a read takes at most as long as two reads.
+  return plans_.size() > (spans_buckets_ && has_writes_ ? 2 : 1);
 }
 
 std::vector<Operation> MergeGroup::CopyOperations() const {

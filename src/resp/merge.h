@@ -18,6 +18,8 @@ class MergeGroup {
  public:
   // How a group with writes in several buckets treats a read of a key that it does not write.
   enum class ReadMode : uint8_t { kExclude, kValidate, kLock };
+  // Validation takes two synced round trips and a read; each run of writes takes at least one.
+  static constexpr size_t kMinValidatedWriteRunCount = 3;
 
   MergeGroup(const ClusterMap& map, ReadMode read_mode) : map_(map), read_mode_(read_mode) {}
 

@@ -9,7 +9,8 @@
 namespace pairkv::resp {
 namespace {
 
-constexpr size_t kMaxEntryCount = 1024;
+// Two merged groups, so that the next one is parsed while one is in flight.
+constexpr size_t kMaxEntryCount = 2048;
 constexpr size_t kMaxBufferedBytes = size_t{16} << 20U;
 constexpr size_t kMaxRunningCount = 256;
 constexpr Duration kLateTaskTimeout = std::chrono::milliseconds(300);
@@ -21,8 +22,9 @@ constexpr Duration kBacklogDrainTime = std::chrono::milliseconds(150);
 
 }  // namespace
 
-Pipeline::Pipeline(ServerState& server, Callback on_progress)
+Pipeline::Pipeline(ServerState& server, Connection& connection, Callback on_progress)
     : server_(server),
+      connection_(connection),
       on_progress_(std::move(on_progress)),
       merge_limit_(server.options.max_merged_command_count),
       self_(std::make_shared<Pipeline*>(this)) {}
@@ -43,9 +45,9 @@ void Pipeline::AddTask(Task task) {
   buffered_bytes_ += entry.byte_count;
 }
 
-void Pipeline::FlushReplies(Connection& connection) {
+void Pipeline::FlushReplies() {
   for (; !entries_.empty() && entries_.front().state == State::kDone; entries_.pop_front()) {
-    connection.GetOutput().Append(entries_.front().task.encoded_reply);
+    connection_.GetOutput().Append(entries_.front().task.encoded_reply);
     buffered_bytes_ -= entries_.front().byte_count;
     if (admitted_count_ > 0) --admitted_count_;
   }
@@ -109,7 +111,8 @@ void Pipeline::StartEntry(Entry& first) {
   if (first.task.query) return StartQuery(first, timeout);
   if (server_.options.merge_reads_with_writes
           ? StartMerged(first, timeout, MergeGroup::ReadMode::kLock)
-          : StartMerged(first, timeout, MergeGroup::ReadMode::kValidate) ||
+          : (HasAlternatingWrites(first) &&
+             StartMerged(first, timeout, MergeGroup::ReadMode::kValidate)) ||
                 StartMerged(first, timeout, MergeGroup::ReadMode::kExclude)) {
     return;
   }
@@ -135,6 +138,22 @@ Pipeline::Entry* Pipeline::FindMergeCandidate(const Entry& first, size_t& positi
   const KeyQueue& queue = key_queues_[first.key_hashes[0]];
   if (++position >= queue.size() || queue[position]->key_hashes.size() > 1) return nullptr;
   return queue[position];
+}
+
+bool Pipeline::HasAlternatingWrites(const Entry& first) {
+  size_t write_run_count = 0;
+  size_t entry_count = 0;
+  size_t position = 0;
+  bool was_write = false;
+  for (const Entry* entry = &first; entry != nullptr && ++entry_count <= merge_limit_;
+       entry = FindMergeCandidate(first, position)) {
+    const bool is_write = entry->task.plan.has_writes;
+    if (!std::exchange(was_write, is_write) && is_write &&
+        ++write_run_count == MergeGroup::kMinValidatedWriteRunCount) {
+      return true;
+    }
+  }
+  return false;
 }
 
 bool Pipeline::StartMerged(Entry& first, Duration timeout, MergeGroup::ReadMode read_mode) {
@@ -260,7 +279,10 @@ void Pipeline::CommitEntry(Entry& entry, Results results) {
       plan.watch_list->versions[plan.watch_offset + index] = results[index].version;
     }
   }
-  ReplyWriter writer(server_.scratch, entry.task.protocol);
+  // The next reply in order skips the scratch buffer, which saves two copies and an allocation.
+  FlushReplies();
+  ReplyWriter writer(&entry == &entries_.front() ? connection_.GetOutput() : server_.scratch,
+                     entry.task.protocol);
   WriteCommittedReply(plan, results, writer);
   FinishEntry(entry, server_.TakeScratch());
 }

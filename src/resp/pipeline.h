@@ -24,17 +24,17 @@ namespace pairkv::resp {
 class Pipeline {
  public:
   // `on_progress` reports that FlushReplies or Dispatch may have work; it must not call them.
-  Pipeline(ServerState& server, Callback on_progress);
+  Pipeline(ServerState& server, Connection& connection, Callback on_progress);
 
   void AddTask(Task task);
   // Starts every task whose predecessors have ended.
   void Dispatch();
-  void FlushReplies(Connection& connection);
+  void FlushReplies();
 
   bool empty() const { return entries_.empty(); }
   // The caller stops reading while this holds.
   bool IsFull() const;
-  size_t buffered_bytes() const { return buffered_bytes_; }
+  size_t buffered_bytes() const { return buffered_bytes_ + entries_.size() * sizeof(Entry); }
 
  private:
   enum class State : uint8_t { kWaiting, kRunning, kDone };
@@ -60,6 +60,8 @@ class Pipeline {
   void StartEntry(Entry& first);
   // Iterates over the tasks that may take effect directly after `first`; `position` starts at 0.
   Entry* FindMergeCandidate(const Entry& first, size_t& position);
+  // A cheap necessary condition for a group with MergeGroup::ReadMode::kValidate.
+  bool HasAlternatingWrites(const Entry& first);
   bool StartMerged(Entry& first, Duration timeout, MergeGroup::ReadMode read_mode);
   void StartQuery(Entry& entry, Duration timeout);
   void Execute(Batch batch, std::vector<Operation> operations, CallOptions options);
@@ -75,6 +77,7 @@ class Pipeline {
   void FinishEntry(Entry& entry, std::string encoded_reply);
 
   ServerState& server_;
+  Connection& connection_;
   Callback on_progress_;
   std::deque<Entry> entries_;
   // Each of the first `admitted_count_` entries is done, or is in the queues of its keys.

@@ -22,7 +22,7 @@ Session::Session(ServerState& server, Owner& owner, uint64_t id,
       owner_(owner),
       connection_(std::move(connection)),
       state_(CreateSessionState(server, id)),
-      pipeline_(server, [this] { progress_timer_.Defer(); }),
+      pipeline_(server, *connection_, [this] { progress_timer_.Defer(); }),
       progress_timer_(server.runtime, [this] { Advance(); }),
       authentication_timer_(server.runtime,
                             [this] {
@@ -86,7 +86,7 @@ void Session::OnClosed(const absl::Status& reason) {
 }
 
 void Session::Advance() {
-  pipeline_.FlushReplies(*connection_);
+  pipeline_.FlushReplies();
   if (IsOutputFull()) {
     connection_->NotifyWhenDrained();
   } else {

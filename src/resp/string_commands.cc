@@ -51,7 +51,7 @@ void FormatValueAndVersion(Results results, ReplyWriter& writer) {
 }
 
 void HandleGet(CommandContext& context) {
-  context.AddOperation(OpCode::kGet);
+  context.AddOperationPerKey(OpCode::kGet);
   context.formatter = FormatValue;
 }
 
@@ -113,7 +113,8 @@ void HandleGetdel(CommandContext& context) {
 }
 
 void HandleGetex(CommandContext& context) {
-  HandleGet(context);
+  context.AddOperation(OpCode::kGet);
+  context.formatter = FormatValue;
   const size_t argument_count = context.arguments.size();
   const ExpiryOption* expiry = FindExpiryOption(context, 2);
   if (argument_count == 4 && expiry != nullptr) {
@@ -152,6 +153,7 @@ void HandleMget(CommandContext& context) {
 
 void HandleMset(CommandContext& context) {
   if (context.arguments.size() % 2 == 0) return context.FailArity();
+  context.ReserveOperations(context.arguments.size() / 2);
   for (size_t index = 1; index < context.arguments.size(); index += 2) {
     AddSet(context, index, index + 1);
   }

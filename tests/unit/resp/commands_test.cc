@@ -41,8 +41,9 @@ TEST_F(CommandsTest, AnHttpRequestClosesTheConnection) {
 
 TEST_F(CommandsTest, EachReplyUsesTheProtocolOfItsCommand) {
   Send("GET a\r\nHELLO 3\r\nGET b\r\n");
-  EXPECT_THAT(CommitCall(), StartsWith("$-1\r\n%7\r\n"));
-  EXPECT_EQ(CommitCall(), "_\r\n");
+  const std::string replies = CommitCall();
+  EXPECT_THAT(replies, StartsWith("$-1\r\n%7\r\n"));
+  EXPECT_THAT(replies, testing::EndsWith("\r\n_\r\n"));
 }
 
 TEST_F(CommandsTest, ExecIsOneCallWithItsOptions) {

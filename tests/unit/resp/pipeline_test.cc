@@ -50,6 +50,46 @@ TEST_F(PipelineTest, MergesAlternatingCommandsWithValidatedReads) {
   EXPECT_TRUE(core_.calls[0].options.single_attempt);
 }
 
+TEST_F(PipelineTest, MergesTwoReads) {
+  Send("WATCH a b\r\nMGET a b\r\n");
+  EXPECT_EQ(DescribeCalls(), "a b a b");
+  EXPECT_EQ(CommitCall({{.version = 7}, {.version = 8}, {}, {}}), "+OK\r\n*2\r\n$-1\r\n$-1\r\n");
+  Send("MULTI\r\nINCR a\r\nEXEC\r\n");
+  EXPECT_EQ(core_.calls.at(0).operations.at(1).number, 8);
+}
+
+TEST_F(PipelineTest, MergesMultiBlocks) {
+  Send("MULTI\r\nINCR a\r\nPING\r\nINCR b\r\nEXEC\r\nINCR c\r\nMULTI\r\nINCR a\r\nEXEC\r\n");
+  EXPECT_EQ(DescribeCalls(), "a b c a");
+  EXPECT_EQ(CommitCall({{.number = 1}, {.number = 2}, {.number = 3}, {.number = 4}}),
+            "*3\r\n:1\r\n+PONG\r\n:2\r\n:3\r\n+OK\r\n+QUEUED\r\n*1\r\n:4\r\n");
+}
+
+TEST_F(PipelineTest, AFailedCheckAbortsOnlyItsOwnBlock) {
+  Send("INCR a\r\nMULTI\r\nCHECK b MIN 1\r\nDECR b\r\nEXEC\r\nINCR c\r\n");
+  EXPECT_EQ(DescribeCalls(), "a b b c");
+  EXPECT_EQ(CompleteCall({.outcome = Outcome::kCheckFailed, .failed_index = 1}), "");
+  EXPECT_EQ(CommitCall(), ":1\r\n+OK\r\n+QUEUED\r\n+QUEUED\r\n");
+  EXPECT_EQ(DescribeCalls(), "b b");
+  EXPECT_THAT(CompleteCall({.outcome = Outcome::kCheckFailed}),
+              StartsWith("-CHECKFAILED command 1"));
+  EXPECT_EQ(CommitCall(), ":1\r\n");
+}
+
+TEST_F(PipelineTest, NeverMergesABlockWithWatchTokenNoRetryOrVersionRead) {
+  for (const std::string command : {"TXN.ID t", "TXN.NORETRY", "GETV a", "PING"}) {
+    if (command == "PING") {
+      Send("WATCH a\r\n");
+      CommitCall();
+    }
+    Send("MULTI\r\n" + command + "\r\nINCR a\r\nEXEC\r\nINCR b\r\nINCR c\r\nINCR d\r\n");
+    EXPECT_THAT(DescribeCalls(), MatchesRegex("(a )?a")) << command;
+    CommitCall();
+    EXPECT_EQ(DescribeCalls(), "b c d") << command;
+    CommitCall();
+  }
+}
+
 TEST_F(PipelineTest, NeverMergesAVersionReadWithWrites) {
   Send("SET a 1\r\nGETV a\r\nSET a 2\r\n");
   EXPECT_EQ(DescribeCalls(), "a");
