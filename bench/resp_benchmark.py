@@ -16,6 +16,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from typing import Any
 
 import redis
 
@@ -117,7 +118,8 @@ def count_trades(mode: str, port: str, seed: int) -> int:
     connection = redis.Connection(port=int(port))
 
     def exchange(*commands: tuple[object, ...]) -> list[list[bytes | None]]:
-        connection.send_packed_command(connection.pack_commands(commands))
+        packed: Any = connection.pack_commands(commands)  # The stubs expect str here.
+        connection.send_packed_command(packed)
         return [connection.read_response() for _ in commands]
 
     trade_count = 0
