@@ -9,6 +9,7 @@
 #include "common/check.h"
 #include "monitoring/metrics.h"
 #include "monitoring/status_page.h"
+#include "runtime/data_directory.h"
 
 #ifdef PAIRKV_MIMALLOC
 #include <mimalloc.h>
@@ -98,6 +99,8 @@ absl::Status RunNode(const NodeFlags& flags) {
 
   PAIRKV_TRY_VALUE(loop, StartProcess(fmt::format("node-{}", options.node), flags.server));
   PAIRKV_TRY_VALUE(disk, loop->OpenDisk(flags.data_directory));
+  PAIRKV_TRY_VALUE(disk_origin, LoadDiskOrigin(flags.data_directory));
+  options.disk_origin = disk_origin;
   absl::Status fatal_error;
   PAIRKV_TRY_VALUE(node, Node::Start(*loop, std::move(disk), std::move(options),
                                      [&](const absl::Status& reason) {
@@ -113,6 +116,10 @@ absl::Status RunNode(const NodeFlags& flags) {
         front_end.AddMetrics(metrics);
       });
   PAIRKV_TRY(ServeUntilStopped(*loop, http, flags.server));
+  if (const std::optional<LogEnd> log_end = node->GetLogEnd()) {
+    const absl::Status status = RecordCleanStop(flags.data_directory, *log_end);
+    if (!status.ok()) spdlog::warn("this stop will count as a crash: {}", status.ToString());
+  }
   return fatal_error;
 }
 

@@ -27,6 +27,7 @@ enum class PlantedBug {
   kReuseChangedVotes,           // A retry takes the votes for other operations.
   kUnconfirmedUncommittedRead,  // An unconfirmed read returns a value that is not committed.
   kUnconfirmedFailure,          // An unconfirmed read also reports a failure without confirmation.
+  kTrustCopiedFiles,            // The controller judges a restarted node by its log position alone.
 };
 
 #ifdef PAIRKV_PLANTED_BUGS

@@ -148,6 +148,9 @@ class Agent final : public ControlAgent {
     registration.set_cluster_id(cluster_id_);
     registration.set_disk_incarnation(options_.disk_incarnation);
     registration.set_disk_position(options_.disk_position);
+    registration.set_files_id(options_.disk_origin.files_id);
+    registration.set_clean_stop_incarnation(options_.disk_origin.clean_stop.incarnation);
+    registration.set_clean_stop_position(options_.disk_origin.clean_stop.position);
     registration.set_announced_version(announcement.map_version());
     registration.set_map_version(map_.version());
     *registration.mutable_history() = history_;

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/disk_origin.h"
 #include "protocol/cluster_map.h"
 #include "runtime/runtime.h"
 
@@ -22,6 +23,7 @@ struct AgentOptions {
   ClusterId disk_cluster_id = 0;
   Incarnation disk_incarnation = 0;
   LogPosition disk_position = 0;
+  DiskOrigin disk_origin;
 };
 
 struct DiskHealth {

@@ -205,12 +205,13 @@ void Membership::Register(SessionId session, const control::ToController& messag
       Reject(old.mapped().session, absl::FailedPreconditionError(fmt::format(
                                        "node {} was replaced by another process", node)));
     }
-    if (!IssueIncarnation(state_, registration)) {
+    if (const std::string_view defect = IssueIncarnation(state_, registration); !defect.empty()) {
       runtime_.counters().Increment("controller_untrusted_disks");
-      spdlog::warn("node {} started with an old or empty disk", node);
+      spdlog::warn("node {} started with {}", node, defect);
     }
     detector_.AddNode(state_.map().nodes()[node]);
   }
+  StoreFilesId(state_, registration);
   Attach(session, message);
 }
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/planted_bug.h"
+
 namespace pairkv {
 namespace {
 
@@ -36,6 +38,27 @@ absl::Status CheckNotAhead(const ClusterState& state, const control::Registratio
     }
   }
   return absl::OkStatus();
+}
+
+// Returns why the disk may lack writes that the node has acknowledged, or an empty string.
+std::string_view FindDiskDefect(const control::NodeRecord& record,
+                                const control::Registration& registration) {
+  // An incarnation may have become durable without being reported; it was never a member then.
+  if (registration.disk_incarnation() < record.durable_incarnation() ||
+      registration.disk_position() < record.durable_position()) {
+    return "an old or empty disk";
+  }
+  if (registration.clean_stop_incarnation() >= registration.disk_incarnation()) {
+    return registration.disk_position() < registration.clean_stop_position()
+               ? "a log that ends before its last clean stop"
+               : "";
+  }
+  // The stored position lags, so it cannot prove that a copy was made after the last write.
+  if (record.files_id() != 0 && registration.files_id() != 0 &&
+      record.files_id() != registration.files_id() && !IsPlanted(PlantedBug::kTrustCopiedFiles)) {
+    return "a copy of its files that was not made after a clean stop";
+  }
+  return "";
 }
 
 }  // namespace
@@ -71,21 +94,26 @@ absl::Status CheckRegistration(const ClusterState& state,
   return absl::OkStatus();
 }
 
-bool IssueIncarnation(ClusterState& state, const control::Registration& registration) {
+std::string_view IssueIncarnation(ClusterState& state, const control::Registration& registration) {
   const NodeId node = registration.node();
   const Incarnation incarnation = GetStoredIncarnation(state, node) + 1;
   const control::NodeRecord* old_record = state.FindRecord(node);
   control::NodeRecord record = old_record == nullptr ? control::NodeRecord() : *old_record;
-  // An incarnation may have become durable without being reported; it was never a member then.
-  const bool checks_out = registration.disk_incarnation() >= record.durable_incarnation() &&
-                          registration.disk_position() >= record.durable_position();
-  if (!checks_out) record.set_first_trusted_incarnation(incarnation);
+  const std::string_view defect = FindDiskDefect(record, registration);
+  if (!defect.empty()) record.set_first_trusted_incarnation(incarnation);
   state.SetNodeInfo({node, 0, incarnation, true, registration.address(), registration.host()});
   record.set_node(node);
   record.set_process_id(registration.process_id());
   record.set_registered_version(state.map().version());
   state.SetRecord(record);
-  return checks_out;
+  return defect;
+}
+
+void StoreFilesId(ClusterState& state, const control::Registration& registration) {
+  control::NodeRecord record = *state.FindRecord(registration.node());
+  if (record.files_id() == registration.files_id()) return;
+  record.set_files_id(registration.files_id());
+  state.SetRecord(record);
 }
 
 }  // namespace pairkv

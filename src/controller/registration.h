@@ -2,6 +2,8 @@
 #ifndef PAIRKV_CONTROLLER_REGISTRATION_H_
 #define PAIRKV_CONTROLLER_REGISTRATION_H_
 
+#include <string_view>
+
 #include "absl/status/status.h"
 #include "controller/cluster_state.h"
 
@@ -15,8 +17,12 @@ absl::Status CheckRegistration(const ClusterState& state,
                                const control::Registration& registration);
 
 // Gives the process of `registration`, which has passed CheckRegistration, the next incarnation.
-// Returns false if its disk does not check out.
-bool IssueIncarnation(ClusterState& state, const control::Registration& registration);
+// Returns an empty string if its disk checks out, and otherwise what the disk is.
+std::string_view IssueIncarnation(ClusterState& state, const control::Registration& registration);
+
+// For every accepted registration, since a controller of version 0.1.0 may have issued its
+// incarnation without storing the ID.
+void StoreFilesId(ClusterState& state, const control::Registration& registration);
 
 }  // namespace pairkv
 

@@ -16,7 +16,7 @@ enum class HolderState {
   kDiscarded,    // Unreachable, and known to have lost its disk since the activation.
   kRemoved,
   kNoCopy,     // Restarted without a copy of the last activated epoch.
-  kUntrusted,  // Restarted with such a copy, on a disk that is older than the last reported one.
+  kUntrusted,  // Restarted with such a copy, on a disk that may lack acknowledged writes.
   kTrusted,    // Restarted with such a copy, on a disk that checks out.
 };
 
@@ -63,13 +63,14 @@ std::string_view DescribeHolderState(HolderState state) {
     case HolderState::kUnreachable:
       return "is down (restart it, or remove it if its disk is gone)";
     case HolderState::kDiscarded:
-      return "is down, and last started with an old or empty disk";
+      return "is down, and last started with an old, copied or empty disk";
     case HolderState::kRemoved:
       return "was removed";
     case HolderState::kNoCopy:
       return "restarted without a copy of that epoch";
     case HolderState::kUntrusted:
-      return "restarted with a disk older than the one it last reported";
+      return "restarted with a disk older than the one it last reported, or with copied files "
+             "that may lack its last writes";
     case HolderState::kTrusted:
       return "restarted with a copy that must be compared with the other";
   }

@@ -44,7 +44,8 @@ class NodeImpl final : public Node,
         {options_.node,
          options_.advertise_address.empty() ? options_.listen_address : options_.advertise_address,
          options_.host, options_.controller_addresses, options_.credentials.cluster_password,
-         identity.cluster_id, identity.incarnation, log_->GetDurablePosition()},
+         identity.cluster_id, identity.incarnation, log_->GetDurablePosition(),
+         options_.disk_origin},
         map_, *this);
     return absl::OkStatus();
   }
@@ -66,6 +67,11 @@ class NodeImpl final : public Node,
   }
 
   const ClusterMap& GetMap() const override { return map_; }
+
+  std::optional<LogEnd> GetLogEnd() const override {
+    if (incarnation_ == 0 || durable_incarnation_ != incarnation_) return std::nullopt;
+    return LogEnd{incarnation_, log_->GetDurablePosition()};
+  }
 
   std::vector<CopySummary> SummarizeCopies() const override {
     std::vector<CopySummary> summaries;

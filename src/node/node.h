@@ -3,9 +3,11 @@
 #define PAIRKV_NODE_NODE_H_
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "common/disk_origin.h"
 #include "persistence/write_ahead_log.h"
 #include "protocol/client_messages.h"
 #include "protocol/credentials.h"
@@ -20,6 +22,7 @@ struct NodeOptions {
   std::vector<std::string> controller_addresses;
   Credentials credentials;
   LogOptions log;
+  DiskOrigin disk_origin;
   size_t max_connection_count = 16'000;
   // If not zero, a primary answers reads by itself for this long after an exchange with its backup,
   // which saves each read one round trip, and every new epoch waits that long. It is off because a
@@ -50,6 +53,8 @@ class Node {
 
   virtual NodeStatus GetStatus() = 0;
   virtual const ClusterMap& GetMap() const = 0;
+  // Returns nullopt until this process has registered and synced its incarnation.
+  virtual std::optional<LogEnd> GetLogEnd() const = 0;
   virtual std::vector<CopySummary> SummarizeCopies() const = 0;
 };
 

@@ -18,7 +18,8 @@ enum class FaultProfile : uint8_t {
   kSingle,
   // Any faults at once, but a disk only loses data once the previous loss has been repaired.
   kOverlapping,
-  // Like kOverlapping, but any number of disks are wiped, so buckets may be lost.
+  // Like kOverlapping, but any number of disks are wiped or restored from file copies, so buckets
+  // may be lost.
   kDataLoss,
 };
 
@@ -85,6 +86,7 @@ class FaultInjector {
   Callback DegradeDisk(SimProgram& target);
   Callback SlowDisk(SimProgram& target);
   Callback DestroyData(SimProgram& target);
+  Callback RestorePair(SimProgram& target);
   Callback StopConfigService(SimProgram& target);
   Callback DegradeConfigService(SimProgram& target);
   Callback DrainNode(SimProgram& target);

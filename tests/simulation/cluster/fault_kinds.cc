@@ -46,6 +46,7 @@ std::vector<FaultInjector::FaultKind> FaultInjector::ListFaultKinds() {
       {"degrade_disk", &FaultInjector::DegradeDisk, 3, true},
       {"slow_disk", &FaultInjector::SlowDisk, 2},
       {"destroy_data", &FaultInjector::DestroyData, 6, true},
+      {"restore_pair", &FaultInjector::RestorePair, 6},
       {"config_outage", &FaultInjector::StopConfigService, 1},
       {"degrade_config", &FaultInjector::DegradeConfigService, 2},
       {"drain_node", &FaultInjector::DrainNode, 2, true},
@@ -176,6 +177,26 @@ Callback FaultInjector::DestroyData(SimProgram& target) {
     target.storage->files().clear();
   }
   return [this, &target] { cluster_.StartProgram(target); };
+}
+
+// The copies are so recent that the controller may not have stored a later log position.
+Callback FaultInjector::RestorePair(SimProgram& target) {
+  if (profile_ != FaultProfile::kDataLoss || !IsNode(target)) return nullptr;
+  SimProgram& partner = DrawPartner(target);
+  SimStorage::Files partner_files;
+  if (random_.DrawBool(0.5)) partner_files = partner.storage->files();
+  std::vector<std::pair<SimProgram*, SimStorage::Files>> copies = {
+      {&target, target.storage->files()}, {&partner, std::move(partner_files)}};
+  simulation_.Schedule(random_.DrawDuration(milliseconds(1), seconds(2)),
+                       [this, copies = std::move(copies)] {
+                         if (!is_running_) return;
+                         for (const auto& [node, files] : copies) {
+                           cluster_.KillProgram(*node);
+                           node->storage->RestoreFiles(files);
+                           cluster_.StartProgram(*node);
+                         }
+                       });
+  return DoNothing;
 }
 
 Callback FaultInjector::StopConfigService(SimProgram& /*target*/) {

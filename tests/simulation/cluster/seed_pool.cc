@@ -113,6 +113,7 @@ std::vector<NamedBug> ListPlantedBugs() {
       {"reuse_changed_votes", PlantedBug::kReuseChangedVotes},
       {"unconfirmed_uncommitted_read", PlantedBug::kUnconfirmedUncommittedRead},
       {"unconfirmed_failure", PlantedBug::kUnconfirmedFailure},
+      {"trust_copied_files", PlantedBug::kTrustCopiedFiles},
   };
 }
 void PlantBug(PlantedBug bug) { planted_bug = bug; }

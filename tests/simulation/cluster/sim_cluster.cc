@@ -134,7 +134,8 @@ absl::Status SimCluster::CreateInstance(SimProgram& program) {
                            .advertise_address = address,
                            .host = program.host_name,
                            .controller_addresses = ListAddresses(controllers_),
-                           .log = options_.log},
+                           .log = options_.log,
+                           .disk_origin = {program.storage->files_id()}},
                           std::move(on_fatal));
   if (node.ok()) program.node = std::move(*node);
   return node.status();

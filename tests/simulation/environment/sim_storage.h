@@ -40,8 +40,15 @@ class SimStorage {
   SimStorageOptions& options() { return options_; }
   Health health() const { return health_; }
   void SetHealth(Health health);
-  // The durable content. Assign an earlier copy for an old disk, or clear it for an empty one.
+  // The durable content. Assign an earlier copy to roll back a snapshot of the device, or clear it
+  // for an empty disk.
   Files& files() { return files_; }
+  // Replaces the content like a restore from a file copy, which changes DiskOrigin::files_id.
+  void RestoreFiles(Files files) {
+    files_ = std::move(files);
+    ++files_id_;
+  }
+  uint64_t files_id() const { return files_id_; }
   // Changes one non-zero byte. Returns false if there is none.
   bool CorruptByte();
 
@@ -52,6 +59,7 @@ class SimStorage {
   SimStorageOptions options_;
   Health health_ = Health::kHealthy;
   Files files_;
+  uint64_t files_id_ = 1;
   SimDisk* disk_ = nullptr;
 };
 

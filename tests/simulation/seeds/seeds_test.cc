@@ -63,6 +63,7 @@ constexpr std::array kRarePathCounters = {
     "sim_corrupt_disks",
     "sim_disk_operations_lost",
     "sim_empty_disks",
+    "sim_fault_restore_pair",
     "sim_old_disks",
     "stalled_primaries_reported",
     "votes_not_reused",

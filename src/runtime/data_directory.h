@@ -1,0 +1,20 @@
+// The two files of a data directory that tell an original log from a restored copy.
+// See docs/guarantees.md. The caller holds the directory's lock, by having opened it as a Disk.
+#ifndef PAIRKV_RUNTIME_DATA_DIRECTORY_H_
+#define PAIRKV_RUNTIME_DATA_DIRECTORY_H_
+
+#include <string>
+
+#include "absl/status/statusor.h"
+#include "common/disk_origin.h"
+
+namespace pairkv {
+
+// Both block, so they are only for the start and the end of a process.
+absl::StatusOr<DiskOrigin> LoadDiskOrigin(const std::string& directory);
+// The node must acknowledge no record beyond `end` afterwards.
+absl::Status RecordCleanStop(const std::string& directory, const LogEnd& end);
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_RUNTIME_DATA_DIRECTORY_H_
