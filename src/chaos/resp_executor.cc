@@ -96,7 +96,8 @@ class RespExecutor::Link final : private Connection::Handler {
   }
 
   void SendCall() {
-    is_multi_ = operations_.size() > 1 || IsWrite(operations_.front().code);
+    const OpCode first_code = operations_.front().code;
+    is_multi_ = operations_.size() > 1 || IsWrite(first_code) || IsCheck(first_code);
     if (is_multi_) Send({"MULTI"});
     if (!options_.token.empty()) Send({"TXN.ID", options_.token});
     if (!options_.retry_conflicts) Send({"TXN.NORETRY"});
