@@ -26,7 +26,9 @@ class SegmentedLog final : public WriteAheadLog {
         pins_(std::move(recovered.pins)),
         identity_(recovered.identity),
         appended_position_(recovered.end_position),
-        durable_position_(recovered.end_position) {}
+        durable_position_(recovered.end_position) {
+    runtime.start_sync = [this] { StartWrite(); };
+  }
 
   // The disk waits for its write in progress, which reads from sealed_batches_.
   ~SegmentedLog() override { disk_.reset(); }
@@ -124,7 +126,7 @@ class SegmentedLog final : public WriteAheadLog {
   }
 
   void StartWrite() {
-    if (is_writing_ || has_failed_ || !segments_.is_writable()) return;
+    if (!runtime_.is_sync_allowed || is_writing_ || has_failed_ || !segments_.is_writable()) return;
     if (sealed_batches_.empty()) {
       if (requested_position_ <= durable_position_) return;
       SealOpenBatch();

@@ -169,6 +169,8 @@ absl::Status Channel::HandleFrame(MessageType type, std::string_view payload) {
   if (absl::Status status = AcceptHello(payload); !status.ok()) return status;
   runtime_.Cancel(close_timer_);
   is_open_ = true;
+  const ChannelKind kind = credentials_ != nullptr ? remote_.kind : local_.kind;
+  connection_->flush_class = kind == ChannelKind::kPeer ? 1 : kind == ChannelKind::kClient ? 2 : 4;
   if (credentials_ != nullptr) Send(local_);
   handler_->OnOpen(*this);
   return absl::OkStatus();

@@ -12,11 +12,15 @@ constexpr size_t kMaxSpareBufferBytes = size_t{512} << 10U;
 
 }  // namespace
 
-void FlushQueue::FlushConnections() {
+void FlushQueue::FlushConnections(unsigned mask) {
   const size_t count = connections_.size();
   for (size_t index = 0; index < count; ++index) {
     BufferedConnection* connection = std::exchange(connections_[index], nullptr);
     if (connection == nullptr) continue;
+    if ((connection->flush_class & mask) == 0) {
+      connections_.push_back(connection);
+      continue;
+    }
     connection->is_flush_queued_ = false;
     if (connection->has_failed_ || connection->output_.empty()) {
       connection->ConsumeOutput(connection->output_.size());

@@ -16,7 +16,7 @@ class FlushQueue {
  public:
   bool empty() const { return connections_.empty(); }
   // Flushes the queued connections. Those that are queued meanwhile stay queued.
-  void FlushConnections();
+  void FlushConnections(unsigned mask = 7);
 
  private:
   friend class BufferedConnection;

@@ -2,6 +2,8 @@
 
 #include <sys/eventfd.h>
 
+#include <sys/prctl.h>
+#include <fstream>
 #include <algorithm>
 #include <atomic>
 #include <csignal>
@@ -148,7 +150,51 @@ class LinuxEventLoop final : public EventLoop {
     return cached_time_ = ReadClock<std::chrono::steady_clock>();
   }
 
+  // The schedule is "PERIOD OFFSET ACTIONS OFFSET ACTIONS ...", in microseconds. Actions: 1 sends
+  // to peers, 2 sends between clients and nodes, 8 starts a sync.
+  bool RunSlot() {
+    if (UpdateTime() > schedule_read_time_) {
+      schedule_read_time_ = cached_time_ + std::chrono::milliseconds(200);
+      prctl(PR_SET_TIMERSLACK, 1000);
+      const char* prefix = getenv("PAIRKV_SCHEDULE");
+      std::ifstream file(std::string(prefix ? prefix : "") + (start_sync ? ".node" : ".client"));
+      slots_.clear();
+      file >> period_us_;
+      for (int64_t offset, actions; file >> offset >> actions;) slots_.emplace_back(offset, actions);
+      slot_index_ = 0;
+      if (!slots_.empty()) round_start_us_ = (cached_time_.count() / period_us_ + 1) * period_us_;
+    }
+    is_sync_allowed = slots_.empty();
+    if (slots_.empty()) return false;
+    const auto [offset, actions] = slots_[slot_index_];
+    std::this_thread::sleep_for(Duration(round_start_us_ + offset) - cached_time_);
+    const uint64_t sequence_limit = timers_.next_sequence();
+    poller_->Wait(Duration::zero());
+    ++iteration_count_;
+    const Time wake_time = UpdateTime();
+    poller_->DispatchEvents();
+    timers_.RunExpired(wake_time, sequence_limit);
+    timers_.RunDeferred();
+    if (actions & 8) {
+      is_sync_allowed = true;
+      start_sync();
+      is_sync_allowed = false;
+    }
+    socket_queue_.FlushConnections((actions & 3) | 4);
+    if (++slot_index_ == slots_.size()) {
+      slot_index_ = 0;
+      round_start_us_ = std::max(round_start_us_ + period_us_, (UpdateTime().count() - slots_[0].first) / period_us_ * period_us_);
+    }
+    return true;
+  }
+  Time schedule_read_time_{};
+  int64_t period_us_ = 0;
+  int64_t round_start_us_ = 0;
+  size_t slot_index_ = 0;
+  std::vector<std::pair<int64_t, int64_t>> slots_;
+
   void RunIteration() {
+    if (RunSlot()) return;
     const Time start_time = UpdateTime();
     const Duration timeout = GetWaitTimeout();
     const uint64_t sequence_limit = timers_.next_sequence();

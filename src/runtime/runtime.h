@@ -34,6 +34,7 @@ class Connection {
   };
 
   virtual ~Connection() = default;
+  unsigned flush_class = 4;  // 1: to a peer, 2: between a client and a node, 4: others.
 
   // Must be called before control returns to the event loop.
   virtual void SetHandler(Handler* handler) = 0;
@@ -83,6 +84,8 @@ class Runtime {
                                                            AcceptCallback on_accept) = 0;
   virtual std::unique_ptr<Connection> Connect(const std::string& address) = 0;
 
+  bool is_sync_allowed = true;
+  Callback start_sync;
   Counters& counters() { return counters_; }
 
  private:
