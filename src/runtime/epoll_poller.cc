@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include <vector>
+#include <tuple>
 
 #include "absl/time/time.h"
 #include "runtime/file_descriptor.h"
@@ -31,6 +32,7 @@ class EpollPoller final : public Poller {
   }
 
   size_t Wait(Duration timeout) override {
+    CompleteSends();
     // Room for every descriptor lets one iteration pass all ready input before any timer runs.
     events_.resize(entries_.size() + 1);
     int result = WaitOnce(timeout);
@@ -64,7 +66,13 @@ class EpollPoller final : public Poller {
     entries_[descriptor].watcher->OnSent(result < 0 ? -errno : result);
   }
 
-  void CompleteSends() override {}
+  void CompleteSends() override {
+    for (auto [descriptor, count, token] : peeked_) {
+      if (GetToken(descriptor) == token) recv(descriptor, nullptr, count, MSG_TRUNC);
+    }
+    peeked_.clear();
+  }
+  std::vector<std::tuple<int, size_t, uint64_t>> peeked_;
 
  private:
   struct Entry {
@@ -105,7 +113,9 @@ class EpollPoller final : public Poller {
   }
 
   void Receive(int descriptor) {
-    const ssize_t result = recv(descriptor, buffer_.get(), kReceiveBufferBytes, 0);
+    if (knob[4] == 2) { int zero = 0; setsockopt(descriptor, 6, 12, &zero, 4); }
+    const ssize_t result = recv(descriptor, buffer_.get(), kReceiveBufferBytes, knob[4] == 1 ? MSG_PEEK : 0);
+    if (knob[4] == 1 && result > 0) peeked_.emplace_back(descriptor, result, GetToken(descriptor));
     if (result < 0 && (errno == EAGAIN || errno == EINTR)) return;
     entries_[descriptor].watcher->OnReceived(result < 0 ? -errno : result, buffer_.get());
   }

@@ -161,6 +161,13 @@ class LinuxEventLoop final : public EventLoop {
       slots_.clear();
       file >> period_us_;
       for (int64_t offset, actions; file >> offset >> actions;) slots_.emplace_back(offset, actions);
+      if (!slots_.empty() && period_us_ == 0) {
+        for (auto& k : knob) k = 0;
+        for (auto [k, v] : slots_) knob[k] = v;
+        slots_.clear();
+      } else {
+        for (auto& k : knob) k = 0;
+      }
       slot_index_ = 0;
       if (!slots_.empty()) round_start_us_ = (cached_time_.count() / period_us_ + 1) * period_us_;
     }
@@ -188,6 +195,9 @@ class LinuxEventLoop final : public EventLoop {
     return true;
   }
   Time schedule_read_time_{};
+  Time client_flush_time_{};
+  Time peer_flush_time_{};
+  Time sync_time_{};
   int64_t period_us_ = 0;
   int64_t round_start_us_ = 0;
   size_t slot_index_ = 0;
@@ -198,7 +208,7 @@ class LinuxEventLoop final : public EventLoop {
     const Time start_time = UpdateTime();
     const Duration timeout = GetWaitTimeout();
     const uint64_t sequence_limit = timers_.next_sequence();
-    const Duration sleep_duration = std::min(timeout, moderator_.GetSleepDuration(start_time));
+    const Duration sleep_duration = knob[5] > 0 ? Duration(knob[5]) : std::min(timeout, moderator_.GetSleepDuration(start_time));
     const bool should_sleep = sleep_duration > Duration::zero();
     if (should_sleep) std::this_thread::sleep_for(sleep_duration);
     const size_t event_count = poller_->Wait(should_sleep ? Duration::zero() : timeout);
@@ -207,6 +217,12 @@ class LinuxEventLoop final : public EventLoop {
     moderator_.RecordPoll(wake_time, event_count, should_sleep);
     poller_->DispatchEvents();
     UpdateTime();
+    if (knob[1] > 0 && event_count >= size_t(knob[2])) {
+      while (cached_time_ - wake_time < Duration(knob[1]) && poller_->Wait(Duration::zero()) > 0) {
+        poller_->DispatchEvents();
+        UpdateTime();
+      }
+    }
     // Input that arrived during a pause may have missed this poll. The timers that expired
     // during the pause wait for the next one, so that a timeout never overtakes its reply.
     const bool was_paused = wake_time > start_time + timeout + kPauseThreshold;
@@ -215,6 +231,7 @@ class LinuxEventLoop final : public EventLoop {
   }
 
   Duration GetWaitTimeout() const {
+    if ((knob[3] > 0 || knob[6] > 0) && !timers_.has_deferred() && !socket_queue_.empty()) return std::max(Duration::zero(), std::max(client_flush_time_, peer_flush_time_) - cached_time_);
     if (timers_.has_deferred() || !in_process_queue_.empty() || !tls_queue_.empty() ||
         !socket_queue_.empty()) {
       return Duration::zero();
@@ -231,7 +248,13 @@ class LinuxEventLoop final : public EventLoop {
       timers_.RunDeferred();
     }
     tls_queue_.FlushConnections();
-    socket_queue_.FlushConnections();
+    unsigned mask = 5;
+    if (cached_time_ >= client_flush_time_) {
+      mask = 7;
+      client_flush_time_ = cached_time_ + Duration(knob[3]);
+    }
+    if (cached_time_ < peer_flush_time_) mask &= 6; else peer_flush_time_ = cached_time_ + Duration(knob[6]);
+    socket_queue_.FlushConnections(mask);
     poller_->CompleteSends();
   }
 

@@ -12,6 +12,7 @@
 
 namespace pairkv {
 
+inline thread_local int64_t knob[16];
 class Poller {
  public:
   // A result is a byte count or a negated error number.
