@@ -132,6 +132,7 @@ class SegmentedLog final : public WriteAheadLog {
       SealOpenBatch();
     }
     is_writing_ = true;
+    runtime_.write_start_time = runtime_.GetTime();
     auto& [builder, staged] = sealed_batches_.front();
     const size_t batch_bytes = builder.header().GetPaddedBytes();
     ++write_count_;
@@ -144,6 +145,7 @@ class SegmentedLog final : public WriteAheadLog {
   void CompleteWrite(const absl::Status& status) {
     if (!status.ok() || has_failed_) return Fail(status);
     is_writing_ = false;
+    runtime_.write_start_time = Time::max();
     auto [builder, staged] = std::move(sealed_batches_.front());
     sealed_batches_.pop_front();
     durable_position_ = builder.header().GetEndPosition();

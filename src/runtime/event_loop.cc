@@ -172,6 +172,10 @@ class LinuxEventLoop final : public EventLoop {
       if (!slots_.empty()) round_start_us_ = (cached_time_.count() / period_us_ + 1) * period_us_;
     }
     is_sync_allowed = slots_.empty();
+    if (knob[8] > 0) {
+      if (write_start_time != Time::max()) sync_time_ = write_start_time + Duration(knob[8]);
+      is_sync_allowed = cached_time_ >= sync_time_;
+    }
     if (slots_.empty()) return false;
     const auto [offset, actions] = slots_[slot_index_];
     std::this_thread::sleep_for(Duration(round_start_us_ + offset) - cached_time_);
@@ -206,7 +210,7 @@ class LinuxEventLoop final : public EventLoop {
   void RunIteration() {
     if (RunSlot()) return;
     const Time start_time = UpdateTime();
-    const Duration timeout = GetWaitTimeout();
+    const Duration timeout = std::min(GetWaitTimeout(), is_sync_allowed ? Duration::max() : sync_time_ - start_time);
     const uint64_t sequence_limit = timers_.next_sequence();
     const Duration sleep_duration = knob[5] > 0 ? Duration(knob[5]) : std::min(timeout, moderator_.GetSleepDuration(start_time));
     const bool should_sleep = sleep_duration > Duration::zero();
@@ -231,7 +235,7 @@ class LinuxEventLoop final : public EventLoop {
   }
 
   Duration GetWaitTimeout() const {
-    if ((knob[3] > 0 || knob[6] > 0) && !timers_.has_deferred() && !socket_queue_.empty()) return std::max(Duration::zero(), std::max(client_flush_time_, peer_flush_time_) - cached_time_);
+    if ((knob[3] > 0 || knob[6] > 0 || knob[7] > 0) && !timers_.has_deferred() && !socket_queue_.empty()) return std::max(Duration::zero(), std::max(client_flush_time_, peer_flush_time_) - cached_time_);
     if (timers_.has_deferred() || !in_process_queue_.empty() || !tls_queue_.empty() ||
         !socket_queue_.empty()) {
       return Duration::zero();
@@ -248,12 +252,19 @@ class LinuxEventLoop final : public EventLoop {
       timers_.RunDeferred();
     }
     tls_queue_.FlushConnections();
+    if (knob[8] > 0 && start_sync) start_sync();
     unsigned mask = 5;
     if (cached_time_ >= client_flush_time_) {
       mask = 7;
       client_flush_time_ = cached_time_ + Duration(knob[3]);
     }
     if (cached_time_ < peer_flush_time_) mask &= 6; else peer_flush_time_ = cached_time_ + Duration(knob[6]);
+    if (knob[7] > 0 && write_start_time < cached_time_ && cached_time_ - write_start_time < Duration(knob[7])) {
+      mask &= 6;
+      peer_flush_time_ = write_start_time + Duration(knob[7]);
+    } else if (knob[7] > 0) {
+      mask |= 1;
+    }
     socket_queue_.FlushConnections(mask);
     poller_->CompleteSends();
   }

@@ -84,6 +84,7 @@ class Runtime {
                                                            AcceptCallback on_accept) = 0;
   virtual std::unique_ptr<Connection> Connect(const std::string& address) = 0;
 
+  Time write_start_time = Time::max();
   bool is_sync_allowed = true;
   Callback start_sync;
   Counters& counters() { return counters_; }
