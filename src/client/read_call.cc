@@ -92,8 +92,8 @@ void ReadCall::SplitByBucket() {
   for (uint32_t index = 0; index < members.size(); ++index) {
     const BucketId bucket = ComputeKeyBucket(operations()[index].key);
     members[index] = {bucket, index};
-    PrefetchBytes(&dispatcher().map().GetRoute(bucket), sizeof(Route));
-    PrefetchBytes(&settled_indexes.GetEntry(bucket), sizeof(SettledIndex));
+    PrefetchObject(&dispatcher().map().GetRoute(bucket));
+    PrefetchObject(&settled_indexes.GetEntry(bucket));
   }
   std::sort(members.begin(), members.end(), [](const Member& left, const Member& right) {
     return std::tie(left.bucket, left.index) < std::tie(right.bucket, right.index);

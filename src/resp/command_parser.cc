@@ -1,7 +1,6 @@
 #include "resp/command_parser.h"
 
 #include <algorithm>
-#include <cctype>
 #include <charconv>
 
 #include "common/integer_text.h"
@@ -21,6 +20,8 @@ constexpr int64_t kMaxDiscardedBulkBytes = int64_t{512} << 20U;
 constexpr int64_t kMaxDiscardedArgumentCount = int64_t{1} << 24U;
 constexpr int64_t kMaxUnauthenticatedArgumentCount = 10;
 constexpr size_t kMaxUnauthenticatedBytes = size_t{16} << 10U;
+// Once this much of an argument has arrived, its whole length is allocated and counts as buffered.
+constexpr size_t kMinReservedBytes = size_t{32} << 10U;
 constexpr size_t kRetainedArgumentCapacity = 256;
 
 struct Header {
@@ -38,7 +39,8 @@ Header ParseHeader(std::string_view& input) {
   return {.is_complete = true, .length = length};
 }
 
-bool IsSpace(char byte) { return std::isspace(static_cast<unsigned char>(byte)) != 0; }
+bool IsSpace(char byte) { return byte == ' ' || (byte >= '\t' && byte <= '\r'); }
+bool IsQuote(char byte) { return byte == '"' || byte == '\''; }
 
 // Consumes the text after a backslash inside double quotes. `text` is not empty.
 char ParseEscape(std::string_view& text) {
@@ -57,11 +59,15 @@ char ParseEscape(std::string_view& text) {
 
 // Consumes one word of an inline command. Returns false if its quotes are unbalanced.
 bool ParseWord(std::string_view& text, std::string& word) {
+  const auto* const plain_end = std::find_if(
+      text.begin(), text.end(), [](char byte) { return IsSpace(byte) || IsQuote(byte); });
+  word.assign(text.begin(), plain_end);
+  text.remove_prefix(word.size());
   char quote = 0;
   while (!text.empty() && (quote != 0 || !IsSpace(text[0]))) {
     char byte = text[0];
     text.remove_prefix(1);
-    if (quote == 0 && (byte == '"' || byte == '\'')) {
+    if (quote == 0 && IsQuote(byte)) {
       quote = byte;
       continue;
     }
@@ -107,7 +113,10 @@ CommandParser::Event CommandParser::Parse(std::string_view& input, bool is_authe
 
 size_t CommandParser::GetBufferedBytes() const {
   if (state_ == State::kCommandStart || is_discarding_) return 0;
-  return command_bytes_ - remaining_bulk_bytes_ + arguments_.size() * sizeof(std::string);
+  const bool is_reserved =
+      state_ == State::kBulkBody && arguments_.back().size() >= kMinReservedBytes;
+  return command_bytes_ - (is_reserved ? 0 : remaining_bulk_bytes_) +
+         arguments_.size() * sizeof(std::string);
 }
 
 std::optional<CommandParser::Event> CommandParser::ParseArrayHeader(std::string_view& input,
@@ -150,7 +159,15 @@ std::optional<CommandParser::Event> CommandParser::ParseBulkHeader(std::string_v
 
 std::optional<CommandParser::Event> CommandParser::ParseBulkBody(std::string_view& input) {
   const std::string_view bytes = input.substr(0, remaining_bulk_bytes_);
-  if (!is_discarding_) arguments_.back().append(bytes);
+  if (!is_discarding_) {
+    std::string& argument = arguments_.back();
+    // Growth would copy a large value about once more. A header alone allocates nothing.
+    if (bytes.size() < remaining_bulk_bytes_ &&
+        argument.size() + bytes.size() >= kMinReservedBytes) {
+      argument.reserve(argument.size() + remaining_bulk_bytes_);
+    }
+    argument.append(bytes);
+  }
   input.remove_prefix(bytes.size());
   remaining_bulk_bytes_ -= bytes.size();
   if (remaining_bulk_bytes_ == 0) state_ = State::kBulkEnd;

@@ -4,6 +4,7 @@
 #include <limits>
 #include <utility>
 
+#include "common/prefetch.h"
 #include "protocol/keys.h"
 
 namespace pairkv::resp {
@@ -41,6 +42,11 @@ void Pipeline::AddTask(Task task) {
   entry.byte_count = task.plan.byte_count + task.plan.operations.size() * sizeof(Operation) +
                      task.encoded_reply.size();
   entry.is_refused = now < refuse_input_until_;
+  // MergeGroup reads the route, which was a cache miss for each command.
+  const ClusterMap& map = server_.client.GetMap();
+  if (entries_.size() > 1 && !task.plan.operations.empty() && map.bucket_count() > 0) {
+    PrefetchObject(&map.GetRoute(ComputeBucket(task.plan.operations[0].key, map.bucket_count())));
+  }
   entry.task = std::move(task);
   buffered_bytes_ += entry.byte_count;
 }

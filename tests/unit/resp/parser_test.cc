@@ -78,9 +78,9 @@ TEST(CommandParserTest, ParsesInlineCommands) {
 
 TEST(CommandParserTest, ReportsMalformedInput) {
   for (const std::string& stream :
-       {"*x\r\n"s, "*\n"s, "*1\n"s, "*1\r\n:1\r\n"s, "*1\r\n$-1\r\n"s, "*1\r\n$1\r\nab\r\n"s,
-        "*1\r\n$99999999999\r\n"s, "*99999999999\r\n"s, "GET \"a\r\n"s, "GET \"a\"b\r\n"s,
-        "*" + std::string(40, '1'), std::string(70'000, 'a')}) {
+       {"*x\r\n"s, "*01\r\n"s, "*1\r\n$01\r\n"s, "*\n"s, "*1\n"s, "*1\r\n:1\r\n"s, "*1\r\n$-1\r\n"s,
+        "*1\r\n$1\r\nab\r\n"s, "*1\r\n$99999999999\r\n"s, "*99999999999\r\n"s, "GET \"a\r\n"s,
+        "GET \"a\"b\r\n"s, "*" + std::string(40, '1'), std::string(70'000, 'a')}) {
     EXPECT_THAT(ParseStream(stream), ElementsAre(Arguments{"malformed"})) << stream;
   }
 }
@@ -90,6 +90,22 @@ TEST(CommandParserTest, RefusesAnOversizedArgumentAtItsHeaderAndResynchronizes) 
   EXPECT_THAT(ParseStream(stream.substr(0, 40)), ElementsAre(Arguments{"oversized"}));
   EXPECT_THAT(ParseStream(stream + "PING\r\n"),
               ElementsAre(Arguments{"oversized"}, Arguments{"PING"}));
+}
+
+TEST(CommandParserTest, CountsALargeArgumentWhollyOnceItIsAllocated) {
+  const std::string value(1'000'000, 'x');
+  const std::string stream = Encode({value});
+  CommandParser parser;
+  const auto parse_bytes = [&](size_t offset, size_t byte_count) {
+    std::string_view input = std::string_view(stream).substr(offset, byte_count);
+    return parser.Parse(input, /*is_authenticated=*/true);
+  };
+  parse_bytes(0, 100);
+  EXPECT_LT(parser.GetBufferedBytes(), 1000);
+  parse_bytes(100, 100'000);
+  EXPECT_GE(parser.GetBufferedBytes(), value.size());
+  ASSERT_EQ(parse_bytes(100'100, stream.size()), CommandParser::Event::kCommand);
+  EXPECT_EQ(parser.arguments(), Arguments{value});
 }
 
 TEST(CommandParserTest, AcceptsOnlyShortCommandsBeforeAuthentication) {
