@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "runtime/file_descriptor.h"
+#include "runtime/space_reclaimer.h"
 #include "runtime/thread_pool.h"
 #include "runtime/zero_fill_pacer.h"
 
@@ -181,7 +182,16 @@ class FileDisk final : public Disk {
   void RemoveFile(const std::string& name, StatusCallback done) override {
     open_files_.erase(name);
     RunMetadataOperation(
-        [path = GetPath(name)] { return CheckResult(unlink(path.c_str()), "remove", path); },
+        [this, path = GetPath(name)] {
+          // A symbolic or hard link leaves the content to its other names.
+          FileDescriptor file(open(path.c_str(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC));
+          absl::Status status = CheckResult(unlink(path.c_str()), "remove", path);
+          if (struct stat attributes{};
+              fstat(file.get(), &attributes) == 0 && attributes.st_nlink == 0) {
+            reclaimer_.AddFile(std::move(file));
+          }
+          return status;
+        },
         std::move(done));
   }
 
@@ -273,6 +283,7 @@ class FileDisk final : public Disk {
   std::map<uint64_t, PendingWrite> ring_writes_;
   uint64_t last_write_id_ = 0;
   ZeroFillPacer pacer_;
+  SpaceReclaimer reclaimer_;
   // Separate, so that a write never waits for zero-filling.
   ThreadPool metadata_thread_{1};
   ThreadPool write_thread_{1};

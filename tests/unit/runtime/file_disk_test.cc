@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <filesystem>
+
 #include "tests/unit/runtime/loop_fixture.h"
 
 namespace pairkv {
@@ -45,6 +47,24 @@ TEST_P(FileDiskTest, CreatesOverwritesExtendsRenamesAndRemoves) {
   disk_->RemoveFile("b", RecordResult());
   ASSERT_TRUE(WaitForResult().ok());
   EXPECT_THAT(disk_->ListFiles().value(), testing::IsEmpty());
+}
+
+TEST_P(FileDiskTest, LargeFileIsZeroFilledAndItsRemovalSparesAHardLink) {
+  constexpr size_t kFileBytes = size_t{3} << 20U;
+  for (const char* name : {"paced", "expedited"}) {
+    disk_->CreateFile(name, kFileBytes, RecordResult());
+    if (name[0] == 'e') disk_->ExpediteCreation();
+    ASSERT_TRUE(WaitForResult().ok());
+    EXPECT_TRUE(disk_->ReadFile(name).value() == std::string(kFileBytes, '\0')) << name;
+  }
+  std::filesystem::create_hard_link(path_ + "/paced", path_ + "/link");
+  for (const char* name : {"paced", "expedited"}) {
+    disk_->RemoveFile(name, RecordResult());
+    ASSERT_TRUE(WaitForResult().ok());
+  }
+  EXPECT_THAT(disk_->ListFiles().value(), testing::ElementsAre("link"));
+  disk_.reset();
+  EXPECT_EQ(std::filesystem::file_size(path_ + "/link"), kFileBytes);
 }
 
 TEST_P(FileDiskTest, LocksTheDirectoryUntilDestroyedAndDropsCallbacks) {

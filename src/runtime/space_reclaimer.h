@@ -1,0 +1,50 @@
+// Frees the blocks of removed files gradually. On a file system mounted with `discard`, freeing
+// 64 MiB at once blocked every sync on the disk for 11 to 22 ms. See journal/write-ahead-log.md.
+#ifndef PAIRKV_RUNTIME_SPACE_RECLAIMER_H_
+#define PAIRKV_RUNTIME_SPACE_RECLAIMER_H_
+
+#include <unistd.h>
+
+#include <atomic>
+#include <chrono>
+#include <thread>
+#include <utility>
+
+#include "runtime/file_descriptor.h"
+#include "runtime/thread_pool.h"
+
+namespace pairkv {
+
+class SpaceReclaimer {
+ public:
+  ~SpaceReclaimer() { is_stopping_ = true; }
+
+  // Takes a writable descriptor of an unlinked file. May be called from any thread.
+  void AddFile(FileDescriptor file) {
+    if (file_count_ >= kMaxFileCount || GetFileBytes(file) <= kStepBytes) return;
+    ++file_count_;
+    thread_.Submit([this, file = std::move(file)] {
+      for (off_t size = GetFileBytes(file) - kStepBytes;
+           size > 0 && !is_stopping_ && ftruncate(file.get(), size) == 0; size -= kStepBytes) {
+        std::this_thread::sleep_for(kStepInterval);
+      }
+      --file_count_;
+    });
+  }
+
+ private:
+  static constexpr off_t kStepBytes = off_t{1} << 20U;
+  static constexpr std::chrono::milliseconds kStepInterval{8};
+  // Further files are freed at once.
+  static constexpr int kMaxFileCount = 128;
+
+  static off_t GetFileBytes(const FileDescriptor& file) { return lseek(file.get(), 0, SEEK_END); }
+
+  std::atomic<bool> is_stopping_ = false;
+  std::atomic<int> file_count_ = 0;
+  ThreadPool thread_{1};
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_RUNTIME_SPACE_RECLAIMER_H_
