@@ -44,3 +44,15 @@ The protocol as implemented has no counterexample within these bounds, and all t
 one. In particular the unconfirmed answer to a query is safe: a replaced primary whose epoch equals
 the attempt's is the coordinator itself, and one with a later epoch was activated with every
 decision that can still commit.
+
+## Updates
+
+Provisional versions need a log in which an index is used twice, and reused votes need several
+requests. `commit.pml` names a copy by the last of at most two entries and is already at 2 GB, so
+they got a model of their own, `update.pml`. It takes the result of the first as given: a bucket is
+one log, and a failover drops any part of the uncommitted tail. A replaced primary is left out, since
+whatever it reports could have been reported just before the failover.
+
+It has 1,959,943 states and no counterexample, and each of six mutations has one. The one for
+`READ_UNCOMMITTED` shows why an unconfirmed read must wait for the commit although a version check
+follows: its version names no epoch, so it would pass against another write at the same index.

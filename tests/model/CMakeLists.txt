@@ -5,20 +5,23 @@ endif()
 
 set(model_directory ${PROJECT_SOURCE_DIR}/model)
 add_test(NAME model COMMAND ${model_directory}/check)
+add_test(NAME model_update COMMAND ${model_directory}/check update.pml)
 # The longest test starts first.
 set_tests_properties(model PROPERTIES COST 100)
 
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${model_directory}/commit.pml)
-file(READ ${model_directory}/commit.pml model_text)
-string(REGEX MATCHALL "MUTATION_[A-Z_]+" mutations "${model_text}")
-list(REMOVE_DUPLICATES mutations)
-foreach(mutation IN LISTS mutations)
-  string(TOLOWER model_${mutation} test_name)
-  # Only one counterexample needs restarts, and the others are found sooner without them.
-  set(restart_count 0)
-  if(mutation STREQUAL "MUTATION_ACKNOWLEDGE_BEFORE_SYNC")
-    set(restart_count 2)
-  endif()
-  add_test(NAME ${test_name}
-           COMMAND ${model_directory}/check ${mutation} -DMAX_RESTARTS=${restart_count})
+foreach(model commit.pml update.pml)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${model_directory}/${model})
+  file(READ ${model_directory}/${model} model_text)
+  string(REGEX MATCHALL "MUTATION_[A-Z_]+" mutations "${model_text}")
+  list(REMOVE_DUPLICATES mutations)
+  foreach(mutation IN LISTS mutations)
+    string(TOLOWER model_${mutation} test_name)
+    # Only one counterexample needs restarts, and the others are found sooner without them.
+    set(restart_count 0)
+    if(mutation STREQUAL "MUTATION_ACKNOWLEDGE_BEFORE_SYNC")
+      set(restart_count 2)
+    endif()
+    add_test(NAME ${test_name}
+             COMMAND ${model_directory}/check ${model} ${mutation} -DMAX_RESTARTS=${restart_count})
+  endforeach()
 endforeach()
