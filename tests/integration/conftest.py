@@ -88,11 +88,11 @@ def secrets(tmp_path_factory):
 def start_gateway(exit_stack):
     """A function that starts a gateway. It returns the RESP port; the HTTP port is the next."""
 
-    def start(cluster, *flags):
+    def start(cluster, *flags, binary=PAIRKV):
         port = exit_stack.enter_context(reserve_port_block())
         addresses = [f"--resp-address={LOOPBACK}:{port}", f"--http-address={LOOPBACK}:{port + 1}"]
         exit_stack.enter_context(
-            run_in_background(PAIRKV, "gateway", "--seeds", cluster.get_seeds(), *addresses, *flags)
+            run_in_background(binary, "gateway", "--seeds", cluster.get_seeds(), *addresses, *flags)
         )
         wait_until(lambda: is_port_open(port + 1))
         return port

@@ -1,0 +1,138 @@
+"""A rolling upgrade from the binary in PAIRKV_OLD_BINARY, with old and new clients under load.
+
+Without that variable both versions are the binary under test. See docs/verification.md.
+"""
+
+import contextlib
+import itertools
+import json
+import os
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from harness import LOOPBACK, PAIRKV, Cluster, run_pairkv, wait_until
+from transfer_load import run_transfers
+
+OLD_PAIRKV = Path(os.environ.get("PAIRKV_OLD_BINARY", PAIRKV)).resolve()
+ROUND_SECONDS = 3
+
+
+@contextlib.contextmanager
+def run_checked_load(cluster, directory):
+    """Runs the chaos workload of both versions on the same keys, and checks each round."""
+    stop_event = threading.Event()
+    seeds = cluster.get_seeds()
+    resp_addresses = ",".join(f"{LOOPBACK}:{node['resp_port']}" for node in cluster.nodes)
+
+    def record_history(round_number, process_id):
+        history_file = directory / f"{process_id}.history"
+        run_pairkv(
+            *("chaos", "load", "--seeds", seeds, "--resp-addresses", resp_addresses),
+            *("--key-prefix", f"round{round_number}", "--seed", round_number),
+            *("--process-id", process_id, "--duration", ROUND_SECONDS),
+            *("--sessions", 12, "--keys", 4, "--history-file", history_file),
+            binary=(OLD_PAIRKV, PAIRKV)[process_id],
+        )
+        return history_file
+
+    def run_rounds():
+        committed_count = 0
+        for round_number in itertools.count():
+            files = list(pool.map(record_history, [round_number] * 2, range(2)))
+            result = run_pairkv("check-history", "--json", "--max-clock-skew-ms", 1, *files)
+            committed_count += json.loads(result.stdout)["committed"]
+            if stop_event.is_set():
+                return committed_count
+
+    with ThreadPoolExecutor(3) as pool:
+        rounds = pool.submit(run_rounds)
+        try:
+            yield
+        finally:
+            stop_event.set()
+        committed_count = rounds.result()
+    print(f"checked {committed_count} committed calls")
+    assert committed_count > 100
+
+
+def read_executable(process):
+    """Returns None for a process that has exited."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return Path(f"/proc/{process['pid']}/exe").readlink()
+    return None
+
+
+def restart_controller(cluster, controller):
+    """`cluster` starts processes from its own binary."""
+    os.kill(controller["pid"], signal.SIGTERM)
+    wait_until(lambda: read_executable(controller) is None)
+    cluster.run("cluster", "up")
+    cluster.wait_until_balanced()
+
+
+def restart_node(cluster, node_id):
+    """The procedure of docs/operations.md."""
+    cluster.run("admin", "drain", node_id)
+    cluster.run("admin", "safe-to-stop", node_id)
+    cluster.run("cluster", "stop-node", node_id)
+    cluster.start_node(node_id)
+    cluster.run("admin", "undrain", node_id)
+    cluster.wait_until_balanced()
+
+
+def expect_upgraded(cluster):
+    manifest = cluster.read_manifest()
+    assert set(map(read_executable, manifest["controllers"] + manifest["nodes"])) == {PAIRKV}
+    assert cluster.get_status()["health"] == "ok"
+    cluster.run("verify")
+
+
+@pytest.mark.parametrize("gateway_binary", [OLD_PAIRKV, PAIRKV], ids=["old-client", "new-client"])
+def test_rolling_upgrade_without_a_failed_request(
+    start_cluster, start_gateway, tmp_path, gateway_binary
+):
+    old_cluster = start_cluster(bucket_count=64, binary=OLD_PAIRKV)
+    cluster = Cluster(old_cluster.directory)
+    gateway_port = start_gateway(cluster, binary=gateway_binary)
+    with run_transfers(gateway_port), run_checked_load(cluster, tmp_path):
+        cluster.run("cluster", "restart", "--timeout", 60)
+    expect_upgraded(cluster)
+
+
+@pytest.mark.parametrize("upgrades_controllers_first", [True, False])
+def test_failovers_between_old_and_new_nodes(start_cluster, tmp_path, upgrades_controllers_first):
+    old_cluster = start_cluster(bucket_count=64, binary=OLD_PAIRKV)
+    cluster = Cluster(old_cluster.directory)
+    values = {f"key:{index}": b"%d" % index for index in range(1000)}
+    cluster.connect().mset(values)
+
+    def upgrade_controllers():
+        for controller in cluster.read_manifest()["controllers"]:
+            restart_controller(cluster, controller)
+
+    def crash_and_start(node_ids, starter):
+        for node_id in node_ids:
+            cluster.kill_node(node_id)
+        if len(node_ids) == 1:
+            wait_until(lambda: cluster.run("verify", check=False).returncode == 0)
+        for node_id in node_ids:
+            starter.start_node(node_id)
+        cluster.wait_until_balanced()
+
+    with run_checked_load(cluster, tmp_path):
+        if upgrades_controllers_first:
+            upgrade_controllers()
+        for node_id in (0, 1):
+            restart_node(cluster, node_id)
+        crash_and_start([0], cluster)
+        crash_and_start([2], old_cluster)
+        # Each version recovers the log of the other, and serves the buckets of both from it.
+        crash_and_start([1, 2], old_cluster)
+        crash_and_start([1, 2, 3], cluster)
+        if not upgrades_controllers_first:
+            upgrade_controllers()
+    expect_upgraded(cluster)
+    assert cluster.connect().mget(values) == list(values.values())
