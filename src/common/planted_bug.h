@@ -28,6 +28,7 @@ enum class PlantedBug {
   kUnconfirmedUncommittedRead,  // An unconfirmed read returns a value that is not committed.
   kUnconfirmedFailure,          // An unconfirmed read also reports a failure without confirmation.
   kTrustCopiedFiles,            // The controller judges a restarted node by its log position alone.
+  kSettlePreparedWrites,        // A bucket reports a settled index that covers a prepared write.
 };
 
 #ifdef PAIRKV_PLANTED_BUGS

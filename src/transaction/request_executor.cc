@@ -119,7 +119,8 @@ void RequestExecutor::RunOperations(const Caller& caller, const Request& request
   if (conflict.owner == nullptr || (IsPlanted(PlantedBug::kReadIgnoresLocks) && !has_writes)) {
     Evaluation evaluation = context_.Evaluate(bucket, operations);
     // A prepared write has its version already, but has not taken effect.
-    if (!has_writes && evaluation.verdict.ok() && bucket.state.prepared_writes().empty()) {
+    if (!has_writes && evaluation.verdict.ok() &&
+        (bucket.state.prepared_writes().empty() || IsPlanted(PlantedBug::kSettlePreparedWrites))) {
       evaluation.verdict.failed_index =
           EncodeSettledIndex(bucket.state.position().index, evaluation.read_stamp);
     }

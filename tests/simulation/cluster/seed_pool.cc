@@ -114,6 +114,7 @@ std::vector<NamedBug> ListPlantedBugs() {
       {"unconfirmed_uncommitted_read", PlantedBug::kUnconfirmedUncommittedRead},
       {"unconfirmed_failure", PlantedBug::kUnconfirmedFailure},
       {"trust_copied_files", PlantedBug::kTrustCopiedFiles},
+      {"settle_prepared_writes", PlantedBug::kSettlePreparedWrites},
   };
 }
 void PlantBug(PlantedBug bug) { planted_bug = bug; }
