@@ -6,6 +6,7 @@
 #ifndef PAIRKV_COMMON_CODEC_H_
 #define PAIRKV_COMMON_CODEC_H_
 
+#include <algorithm>
 #include <concepts>
 #include <cstdint>
 #include <limits>
@@ -45,31 +46,66 @@ class Encoder {
  public:
   explicit Encoder(ByteBuffer& output) : output_(output) {}
 
+  // One reservation for all values keeps the write position in a register.
   template <typename... Values>
   void Write(const Values&... values) {
-    (WriteValue(values), ...);
+    char* const start = output_.Reserve(GetMaxBytes(values...));
+    output_.Commit(static_cast<size_t>(WriteValues(start, values...) - start));
   }
 
  private:
+  template <typename... Values>
+  static size_t GetMaxBytes(const Values&... values) {
+    return (GetMaxValueBytes(values) + ... + 0);
+  }
+
   template <typename T>
-  void WriteValue(const T& value) {
-    if constexpr (std::is_enum_v<T> || std::unsigned_integral<T>) {
-      char* start = output_.Reserve(kMaxVarintBytes);
-      output_.Commit(static_cast<size_t>(WriteVarint(start, static_cast<uint64_t>(value)) - start));
+  static size_t GetMaxValueBytes(const T& value) {
+    if constexpr (std::is_enum_v<T> || std::integral<T>) {
+      return (8 * sizeof(T) + 6) / 7;
+    } else if constexpr (std::convertible_to<T, std::string_view>) {
+      return kMaxVarintBytes + std::string_view(value).size();
+    } else if constexpr (HasFields<T>) {
+      return std::apply([](const auto&... fields) { return GetMaxBytes(fields...); },
+                        value.TieFields());
+    } else if constexpr (kIsOptional<T>) {
+      return 1 + (value ? GetMaxValueBytes(*value) : 0);
+    } else {
+      size_t byte_count = kMaxVarintBytes;
+      for (const auto& element : value) byte_count += GetMaxValueBytes(element);
+      return byte_count;
+    }
+  }
+
+  // These two return the end of what they wrote.
+  template <typename... Values>
+  static char* WriteValues(char* output, const Values&... values) {
+    ((output = WriteValue(output, values)), ...);
+    return output;
+  }
+
+  template <typename T>
+  static char* WriteValue(char* output, const T& value) {
+    if constexpr (std::is_enum_v<T>) {
+      return WriteValue(output, static_cast<std::make_unsigned_t<T>>(value));
+    } else if constexpr (std::unsigned_integral<T>) {
+      return WriteVarint(output, value);
     } else if constexpr (std::signed_integral<T>) {
-      WriteValue((static_cast<uint64_t>(value) << 1U) ^ (value < 0 ? ~uint64_t{0} : 0));
+      return WriteVarint(output,
+                         (static_cast<uint64_t>(value) << 1U) ^ (value < 0 ? ~uint64_t{0} : 0));
     } else if constexpr (std::convertible_to<T, std::string_view>) {
       const std::string_view bytes = value;
-      WriteValue(bytes.size());
-      output_.Append(bytes);
+      return std::copy(bytes.begin(), bytes.end(), WriteVarint(output, bytes.size()));
     } else if constexpr (HasFields<T>) {
-      std::apply([this](const auto&... fields) { this->Write(fields...); }, value.TieFields());
+      return std::apply([output](const auto&... fields) { return WriteValues(output, fields...); },
+                        value.TieFields());
     } else if constexpr (kIsOptional<T>) {
-      WriteValue(value.has_value());
-      if (value) WriteValue(*value);
+      output = WriteVarint(output, value.has_value() ? 1 : 0);
+      return value ? WriteValue(output, *value) : output;
     } else {
-      WriteValue(value.size());
-      for (const auto& element : value) WriteValue(element);
+      output = WriteVarint(output, value.size());
+      for (const auto& element : value) output = WriteValue(output, element);
+      return output;
     }
   }
 
@@ -104,6 +140,11 @@ class Decoder {
   }
 
   uint64_t ReadVarint(uint64_t max_value) {
+    // Most numbers have one byte, and few need their range checked.
+    if (next_ != end_ && static_cast<uint8_t>(*next_) < 0x80) [[likely]] {
+      const uint64_t value = static_cast<uint8_t>(*next_++);
+      return max_value >= 0x7F || value <= max_value ? value : Fail();
+    }
     uint64_t value = 0;
     for (unsigned shift = 0; shift < 64 && next_ != end_; shift += 7) {
       const auto byte = static_cast<uint8_t>(*next_++);
@@ -137,8 +178,10 @@ class Decoder {
       value.reset();
       if (ReadVarint(1) == 1) ReadValue(value.emplace());
     } else {
-      value.resize(ReadLength(kMaxElementCount));
-      for (auto& element : value) ReadValue(element);
+      const size_t element_count = ReadLength(kMaxElementCount);
+      value.clear();
+      value.reserve(element_count);
+      for (size_t index = 0; index < element_count; ++index) ReadValue(value.emplace_back());
     }
   }
 
