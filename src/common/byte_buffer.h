@@ -2,12 +2,15 @@
 #ifndef PAIRKV_COMMON_BYTE_BUFFER_H_
 #define PAIRKV_COMMON_BYTE_BUFFER_H_
 
+#include <algorithm>
 #include <cstddef>
 #include <cstring>
 #include <memory>
 #include <string_view>
 #include <type_traits>
 #include <utility>
+
+#include "common/prefetch.h"
 
 namespace pairkv {
 
@@ -41,6 +44,10 @@ class ByteBuffer {
     return end_;
   }
   void Commit(size_t byte_count) { end_ += byte_count; }
+  // Starts to load the memory that the next `byte_count` appended bytes will occupy.
+  void PrefetchSpace(size_t byte_count) const {
+    PrefetchString({end_, std::min(byte_count, static_cast<size_t>(limit_ - end_))});
+  }
 
   void Append(std::string_view bytes) {
     if (bytes.empty()) return;

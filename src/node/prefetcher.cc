@@ -13,11 +13,6 @@ namespace {
 // Beyond these, the first lines would leave the cache before they are used.
 constexpr size_t kMaxKeyCount = 512;
 constexpr size_t kMaxItemCount = 512;
-constexpr size_t kMaxValuePrefetchBytes = 1024;
-
-void PrefetchString(std::string_view bytes) {
-  PrefetchBytes(bytes.data(), std::min(bytes.size(), kMaxValuePrefetchBytes));
-}
 
 // Most buckets have at most one node in each tree, and only the first is known without a miss.
 void PrefetchFirstNode(const auto& tree) {
@@ -58,8 +53,13 @@ void Prefetcher::Finish() {
   PrefetchRecords();
   // A prepared write names its keys two steps later than a frame does.
   PrefetchPreparedEntries();
+
+  PrefetchValues();
   PrefetchSlots();
+
   PrefetchRecords();
+
+  PrefetchValues();
 }
 
 void Prefetcher::AddOperations(BucketId bucket, std::string_view operations) {
@@ -185,17 +185,25 @@ void Prefetcher::PrefetchSlots() {
   for (KeyLookup& lookup : key_lookups_) {
     const Bucket* bucket = buckets_.Find(lookup.bucket);
     if (bucket == nullptr) continue;
-    lookup.table = &bucket->state.table();
-    lookup.table->PrefetchSlot(lookup.key);
+    lookup.records = &bucket->state.table().records();
+    lookup.hash = lookup.records->HashKey(lookup.key);
+    lookup.records->PrefetchSlot(lookup.hash);
     if (lookup.is_write) bucket->state.results().PrefetchEnd();
   }
 }
 
 void Prefetcher::PrefetchRecords() {
   for (const KeyLookup& lookup : key_lookups_) {
-    if (lookup.table != nullptr) lookup.table->PrefetchRecord(lookup.key);
+    if (lookup.records == nullptr) continue;
+    if (const Record* record = lookup.records->PrefetchRecord(lookup.hash))
+      records_.push_back(record);
   }
   key_lookups_.clear();
+}
+
+void Prefetcher::PrefetchValues() {
+  for (const Record* record : records_) record->PrefetchRemainder();
+  records_.clear();
 }
 
 }  // namespace pairkv

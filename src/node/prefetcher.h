@@ -34,7 +34,8 @@ class Prefetcher final : public FramePreviewer {
     BucketId bucket = 0;
     bool is_write = false;
     std::string_view key;
-    const KeyTable* table = nullptr;
+    const RecordSet* records = nullptr;
+    uint64_t hash = 0;
   };
   struct AttemptLookup {
     BucketId bucket = 0;
@@ -56,6 +57,7 @@ class Prefetcher final : public FramePreviewer {
   void PrefetchPreparedEntries();
   void PrefetchSlots();
   void PrefetchRecords();
+  void PrefetchValues();
 
   const BucketTable& buckets_;
   const ClusterMap& map_;
@@ -63,6 +65,7 @@ class Prefetcher final : public FramePreviewer {
   const TransactionContext& transactions_;
   std::vector<BucketLookup> bucket_lookups_;
   std::vector<KeyLookup> key_lookups_;
+  std::vector<const Record*> records_;
   std::vector<const Attempt*> voting_attempts_;
   std::vector<AttemptLookup> prepared_lookups_;
   std::vector<BucketId> outcome_buckets_;

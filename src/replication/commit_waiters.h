@@ -2,7 +2,6 @@
 #ifndef PAIRKV_REPLICATION_COMMIT_WAITERS_H_
 #define PAIRKV_REPLICATION_COMMIT_WAITERS_H_
 
-#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstring>
@@ -50,7 +49,9 @@ class CommitWaiters {
   };
 
   bool empty() const { return records_.empty(); }
-  // As ByteBuffer::Reset.
+  size_t byte_count() const { return records_.size(); }
+  // These two are as in ByteBuffer.
+  void PrefetchSpace(size_t byte_count) const { records_.PrefetchSpace(byte_count); }
   void Reset(size_t max_capacity) { records_.Reset(max_capacity); }
 
   template <CommitCallback Done>
@@ -71,9 +72,8 @@ class CommitWaiters {
   // Calls `visit` with each Waiter in order. It must not change this queue.
   template <typename Visitor>
   void Visit(const Visitor& visit) const {
-    constexpr size_t kMaxPrefetchBytes = 8192;
     std::string_view records = records_.view();
-    PrefetchBytes(records.data(), std::min(records.size(), kMaxPrefetchBytes));
+    PrefetchString(records);
     for (Waiter waiter; !records.empty();) {
       waiter.header_ = LoadObject<Header>(records);
       waiter.body_ = records.substr(sizeof(Header), waiter.header_.body_bytes);

@@ -202,6 +202,9 @@ void Replicator::SealBatch(Link& link) {
   PendingBatch& batch = *link.sealed.emplace_back(std::exchange(link.open, OpenBatch(link)));
   batch.seal_time = context_.runtime.GetTime();
   batch.log_position = 0;
+  // The next batch is probably as large, and its buffers were last used milliseconds ago.
+  link.open->items.PrefetchSpace(batch.items.size());
+  link.open->waiters.PrefetchSpace(batch.waiters.byte_count());
   if (batch.needs_sync) {
     batch.waiters.TakeAll(link.lazy_waiters);
     link.lazy_deadline = Time::max();

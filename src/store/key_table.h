@@ -33,11 +33,6 @@ class KeyTable {
     const Record* record = records_.Find(key, records_.HashKey(key));
     return record == nullptr ? RecordView{} : record->GetView();
   }
-  // These two start to load the memory of a Find into the cache. The second reads the slot.
-  void PrefetchSlot(std::string_view key) const { records_.PrefetchSlot(records_.HashKey(key)); }
-  void PrefetchRecord(std::string_view key) const {
-    records_.PrefetchRecord(records_.HashKey(key));
-  }
   bool HasExpiredKeys(uint64_t now_ms) const {
     return !expiries_.empty() && expiries_.begin()->first <= now_ms;
   }

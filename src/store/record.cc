@@ -3,10 +3,11 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <cstdlib>
 #include <cstring>
+#include <new>
 
 #include "common/check.h"
+#include "common/size_class.h"
 
 namespace pairkv {
 namespace {
@@ -35,10 +36,7 @@ char* CopyBytes(std::string_view bytes, char* output) {
   return std::copy(bytes.begin(), bytes.end(), output);
 }
 
-char* CheckAllocation(void* memory, size_t byte_count) {
-  PAIRKV_CHECK(memory != nullptr, "out of memory for byte_count={}", byte_count);
-  return static_cast<char*>(memory);
-}
+size_t GetBlockBytes(size_t byte_count) { return GetSizeClass(byte_count).block_bytes; }
 
 }  // namespace
 
@@ -49,8 +47,9 @@ void Record::SetBytes(char* bytes) const {
 }
 
 void Record::Free() {
-  delete GetView().hash;
-  std::free(GetBytes());
+  const Contents contents = ReadContents();
+  delete contents.view.hash;
+  ::operator delete(GetBytes(), GetBlockBytes(contents.byte_count));
 }
 
 char* Record::Build(std::string_view key, const RecordView& view, std::string_view suffix) {
@@ -63,7 +62,7 @@ char* Record::Build(std::string_view key, const RecordView& view, std::string_vi
   const std::string_view prefix(key_size.data(), WriteVarint(key_size.data(), key.size()));
   const size_t byte_count =
       prefix.size() + key.size() + header.view().size() + payload.size() + suffix.size();
-  char* bytes = CheckAllocation(std::malloc(byte_count), byte_count);
+  char* bytes = static_cast<char*>(::operator new(GetBlockBytes(byte_count)));
   char* next = bytes;
   for (const std::string_view part : {prefix, key, header.view(), payload, suffix}) {
     next = CopyBytes(part, next);
@@ -71,11 +70,12 @@ char* Record::Build(std::string_view key, const RecordView& view, std::string_vi
   return bytes;
 }
 
-RecordView Record::GetView() const {
+Record::Contents Record::ReadContents() const {
   const std::string_view key = GetKey();
   const char* next = key.data() + key.size();
   const uint64_t flags = ReadVarint(next);
-  RecordView view{ValueType::kString, ReadVarint(next)};
+  Contents contents{{ValueType::kString, ReadVarint(next)}};
+  RecordView& view = contents.view;
   if ((flags & kHasExpiry) != 0) view.expiry_ms = ReadVarint(next);
   const size_t payload_bytes = ReadVarint(next);
   if ((flags & kIsHash) != 0) {
@@ -84,36 +84,41 @@ RecordView Record::GetView() const {
   } else {
     view.value = {next, payload_bytes};
   }
-  return view;
+  contents.byte_count = static_cast<size_t>(next - GetBytes()) + payload_bytes;
+  return contents;
+}
+
+RecordView Record::GetView() const { return ReadContents().view; }
+
+void Record::PrefetchRemainder() const {
+  const size_t byte_count = std::min(ReadContents().byte_count, kMaxPrefetchBytes);
+  if (byte_count > kStartBytes) PrefetchBytes(GetBytes() + kStartBytes, byte_count - kStartBytes);
 }
 
 void Record::Assign(const RecordView& view, std::string_view suffix) const {
   const std::string_view key = GetKey();
-  const RecordView previous = GetView();
+  const Contents previous = ReadContents();
   char* bytes = GetBytes();
-  if (view.hash == nullptr && previous.hash == nullptr) {
+  const size_t block_bytes = GetBlockBytes(previous.byte_count);
+  if (view.hash == nullptr && previous.view.hash == nullptr) {
     const Header header(view, view.value.size() + suffix.size());
     const auto header_offset = static_cast<size_t>(key.data() + key.size() - bytes);
-    const bool keeps_value = view.value.data() == previous.value.data();
-    // With an unchanged layout the record is updated in place, which makes a series of appends
-    // linear and saves the allocation of an overwrite of equal size.
-    if (bytes + header_offset + header.view().size() == previous.value.data() &&
-        view.value.size() == previous.value.size() && (keeps_value || suffix.empty())) {
-      const size_t value_offset = header_offset + header.view().size();
-      if (!keeps_value) CopyBytes(view.value, bytes + value_offset);
-      if (!suffix.empty()) {
-        const size_t byte_count = value_offset + view.value.size() + suffix.size();
-        bytes = CheckAllocation(std::realloc(bytes, byte_count), byte_count);
-        SetBytes(bytes);
-        CopyBytes(suffix, bytes + value_offset + view.value.size());
+    const size_t value_offset = header_offset + header.view().size();
+    // Within one size class the record is updated in place, which makes a series of appends linear
+    // and saves the allocation of most overwrites.
+    if (GetBlockBytes(value_offset + view.value.size() + suffix.size()) == block_bytes) {
+      char* value = bytes + value_offset;
+      if (value != view.value.data()) {
+        std::char_traits<char>::move(value, view.value.data(), view.value.size());
       }
+      CopyBytes(suffix, value + view.value.size());
       CopyBytes(header.view(), bytes + header_offset);
       return;
     }
   }
   SetBytes(Build(key, view, suffix));
-  if (previous.hash != view.hash) delete previous.hash;
-  std::free(bytes);
+  if (previous.view.hash != view.hash) delete previous.view.hash;
+  ::operator delete(bytes, block_bytes);
 }
 
 void EncodeRecord(const Record& record, ByteBuffer& output) {

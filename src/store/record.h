@@ -57,8 +57,9 @@ class Record {
     return {next, key_bytes};
   }
   RecordView GetView() const;
-  // Loads the start of the record; the hardware follows on in a long value.
-  void Prefetch() const { PrefetchBytes(GetBytes(), 2 * kCacheLineBytes); }
+  // These two start to load the record into the cache. The second reads what the first has loaded.
+  void Prefetch() const { PrefetchBytes(GetBytes(), kStartBytes); }
+  void PrefetchRemainder() const;
 
   // Replaces everything but the key with `view`, and appends `suffix` to a string. `view` may
   // refer to the current value or hash. The key's address changes, its content does not, so this
@@ -66,6 +67,12 @@ class Record {
   void Assign(const RecordView& view, std::string_view suffix = {}) const;
 
  private:
+  struct Contents {
+    RecordView view;
+    size_t byte_count = 0;  // Of the whole record, whose allocation is the next size class.
+  };
+
+  static constexpr size_t kStartBytes = 2 * kCacheLineBytes;
   // An address has 48 bits, of which the low 3 are zero.
   static constexpr unsigned kAlignmentBitCount = 3;
   static constexpr unsigned kTagShift = 64 - kTagBitCount;
@@ -77,6 +84,7 @@ class Record {
   }
   void SetBytes(char* bytes) const;
   void Free();
+  Contents ReadContents() const;
   static uint64_t ReadVarint(const char*& next) {
     uint64_t value = 0;
     for (unsigned shift = 0;; shift += 7) {

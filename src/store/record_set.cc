@@ -89,10 +89,13 @@ void RecordSet::PrefetchSlot(uint64_t hash) const {
   PrefetchBytes(shard.slots.data() + shard.GetHomeIndex(location.tag), kProbeBytes);
 }
 
-void RecordSet::PrefetchRecord(uint64_t hash) const {
+const Record* RecordSet::PrefetchRecord(uint64_t hash) const {
   const Location location = Locate(hash);
-  if (shards_[location.shard_index].slots.empty()) return;
-  if (const Record* slot = FindFirstSlot(location); slot->HasTag(location.tag)) slot->Prefetch();
+  if (shards_[location.shard_index].slots.empty()) return nullptr;
+  const Record* slot = FindFirstSlot(location);
+  if (!slot->HasTag(location.tag)) return nullptr;
+  slot->Prefetch();
+  return slot;
 }
 
 void RecordSet::Insert(Record record, uint64_t hash) {

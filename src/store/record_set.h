@@ -47,9 +47,10 @@ class RecordSet {
     }
     return nullptr;
   }
-  // These two start to load the memory of a Find into the cache. The second reads the slot.
+  // These two start to load the memory of a Find into the cache. The second reads the slot, and
+  // returns the record that probably has the key, or null.
   void PrefetchSlot(uint64_t hash) const;
-  void PrefetchRecord(uint64_t hash) const;
+  const Record* PrefetchRecord(uint64_t hash) const;
 
   // The key of `record` must be absent.
   void Insert(Record record, uint64_t hash);

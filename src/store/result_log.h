@@ -16,7 +16,7 @@ class ResultLog {
   size_t size() const { return result_count_; }
   size_t byte_count() const { return records_.size(); }
 
-  void PrefetchEnd() const { __builtin_prefetch(records_.view().end(), /*rw=*/1); }
+  void PrefetchEnd() const { records_.PrefetchSpace(kCacheLineBytes); }
   void Append(const StoredResult& result);
   // Searches the results stamped at or after `earliest`.
   std::optional<std::string_view> Find(uint64_t client_id, uint64_t request_id,
