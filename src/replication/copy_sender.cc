@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "protocol/client_messages.h"
+
 namespace pairkv {
 namespace {
 
@@ -9,6 +11,8 @@ using std::chrono::milliseconds;
 
 constexpr Duration kSupervisionInterval = milliseconds(40);
 constexpr Duration kSuspectSilence = milliseconds(200);
+// At about 20 writes per second, a request arrives before the first image has been sent.
+constexpr int64_t kMinBusyResultCount = 20 * (kResultRetention / std::chrono::seconds(1));
 
 }  // namespace
 
@@ -31,10 +35,15 @@ void CopySender::StartEpochCopy(Bucket& bucket, const Route& route) {
   }
   context_.buckets.AppendLocal(bucket, MarkerEntry{route.epoch, route.origin == Origin::kForced});
   context_.log.RequestSync();
+  // Both members store the result of each recent write, so a former backup knows the load too.
+  const auto result_count = static_cast<int64_t>(bucket.state.results().size());
+  const bool is_busy = result_count >= kMinBusyResultCount;
   // The lease is extended by a quarter for clocks that run at different rates.
   Enqueue(copies_[bucket.id] = {
               .route = route,
               .target = route.target(),
+              .priority = is_busy ? CopyPriority::kBusy : CopyPriority::kNewEpoch,
+              .rank = is_busy ? -result_count : 0,
               .needs_image = bucket.tail == nullptr,
               .marker_position = context_.log.GetAppendedPosition(),
               .ready_time = context_.runtime.GetTime() + context_.read_lease * 5 / 4});

@@ -10,7 +10,7 @@
 namespace pairkv {
 
 // Copies go over their own channels, a few at a time, so that the first buckets serve again long
-// before the last, and buckets with waiting requests can go first.
+// before the last. The busiest buckets go first, and then those with waiting requests.
 class CopySender final : private CopyTransport::Delegate {
  public:
   explicit CopySender(NodeContext& context);
@@ -34,13 +34,14 @@ class CopySender final : private CopyTransport::Delegate {
     Route route;
     Member target;
     CopyPriority priority = CopyPriority::kNewEpoch;
+    int64_t rank = 0;  // Orders the copies of CopyPriority::kBusy.
     Phase phase = Phase::kQueued;
     uint64_t id = 0;  // New for each send; orders the queue.
     bool needs_image = true;
     LogPosition marker_position = 0;
     Time ready_time{};  // The earliest; read leases of the old epoch may last until then.
 
-    CopyTicket GetTicket() const { return {priority, id, route.bucket}; }
+    CopyTicket GetTicket() const { return {priority, rank, id, route.bucket}; }
   };
 
   CopyTransport::Content StartCopy(const CopyTicket& ticket) override;

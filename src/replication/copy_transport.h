@@ -17,11 +17,12 @@
 
 namespace pairkv {
 
-enum class CopyPriority { kAwaited, kNewEpoch, kMove };
+enum class CopyPriority { kBusy, kAwaited, kNewEpoch, kMove };
 
 // One send of a copy. Lower tickets start first.
 struct CopyTicket {
   CopyPriority priority = CopyPriority::kNewEpoch;
+  int64_t rank = 0;
   uint64_t id = 0;
   BucketId bucket = 0;
   auto operator<=>(const CopyTicket&) const = default;
