@@ -1,0 +1,164 @@
+// Copies of buckets whose images have many chunks. Every duration is simulated time.
+#include <map>
+
+#include "replication/messages.h"
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace pairkv {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr size_t kValueCount = 48;
+constexpr size_t kValueBytes = size_t{32} << 10U;
+constexpr size_t kImageBytes = kValueCount * kValueBytes;
+
+class CopyScenario : public testing::Test {
+ protected:
+  static std::string FormatKey(size_t index) { return fmt::format("{{large}}{}", index); }
+
+  void WriteLargeBucket() {
+    for (size_t index = 0; index < kValueCount; ++index) WriteValue(index, 'a');
+  }
+  void WriteValue(size_t index, char byte) {
+    scenario_.Write(FormatKey(index), values_[index] = std::string(kValueBytes, byte));
+  }
+
+  // Starts a planned move of the large bucket away from its backup, which it returns.
+  SimProgram& DrainBackup() {
+    SimProgram& backup = scenario_.GetBackup(FormatKey(0));
+    cluster().admin().DrainNode(backup.index,
+                                [](const absl::Status& status) { EXPECT_TRUE(status.ok()); });
+    return backup;
+  }
+
+  // Runs until a third of the large image has been sent.
+  Scenario::MatchedFrame RunUntilPartialImage(FrameAction action) {
+    size_t byte_count = 0;
+    return scenario_.RunUntilFrame(
+        [&](const SimFrame& frame) {
+          if (frame.type == MessageType::kImageChunk) byte_count += frame.payload.size();
+          return byte_count >= kImageBytes / 3;
+        },
+        action);
+  }
+
+  void ExpectValuesAndConvergence() {
+    for (const auto& [index, value] : values_) {
+      EXPECT_TRUE(scenario_.Read(FormatKey(index)) == value) << index;
+    }
+    scenario_.FinishAndCheck();
+  }
+
+  SimCluster& cluster() { return scenario_.cluster(); }
+
+  Scenario scenario_{/*bucket_count=*/1};
+  std::map<size_t, std::string> values_;
+};
+
+TEST_F(CopyScenario, SourceStopsAtItsWindowWhileNothingIsAcknowledged) {
+  WriteLargeBucket();
+  SimProgram& backup = scenario_.GetBackup(FormatKey(0));
+  size_t sent_bytes = 0;
+  cluster().set_frame_hook([&](const SimFrame& frame) {
+    if (frame.type != MessageType::kImageChunk) return FrameAction::kDeliver;
+    sent_bytes += frame.payload.size();
+    return FrameAction::kHold;
+  });
+  cluster().KillProgram(backup);
+  ASSERT_TRUE(cluster().RunUntil([&] { return sent_bytes > 0; }, kFailoverTimeout));
+  cluster().RunFor(milliseconds(150));
+  EXPECT_LE(sent_bytes, size_t{512} << 10U);
+  cluster().set_frame_hook(nullptr);
+  scenario_.network().ReleaseHeldFrames();
+  scenario_.WaitForFailover(backup);
+  ExpectValuesAndConvergence();
+}
+
+TEST_F(CopyScenario, ImageStartsAgainAfterAReset) {
+  WriteLargeBucket();
+  SimProgram& backup = scenario_.GetBackup(FormatKey(0));
+  cluster().KillProgram(backup);
+  const SimProgram& source = *RunUntilPartialImage(FrameAction::kDrop).sender;
+  scenario_.WaitForFailover(backup);
+  EXPECT_EQ(source.process->counters().Get("copies_interrupted"), 1);
+  ExpectValuesAndConvergence();
+}
+
+TEST_F(CopyScenario, PartialImageIsCancelledWhenItsTargetPauses) {
+  WriteLargeBucket();
+  SimProgram& backup = scenario_.GetBackup(FormatKey(0));
+  cluster().KillProgram(backup);
+  const auto [source, target] = RunUntilPartialImage(FrameAction::kDeliver);
+  target->process->Pause();
+  scenario_.WaitForFailover(backup);
+  EXPECT_FALSE(scenario_.GetRoute(FormatKey(0)).IsHolder(target->index));
+  EXPECT_EQ(source->process->counters().Get("partial_images_cancelled"), 1);
+  ExpectValuesAndConvergence();
+}
+
+TEST_F(CopyScenario, WritesDuringTheImageOfAMoveArriveInItsTail) {
+  WriteLargeBucket();
+  const SimProgram& backup = DrainBackup();
+  const SimProgram& source = *RunUntilPartialImage(FrameAction::kHold).sender;
+  for (size_t index = 0; index < kValueCount; index += 8) WriteValue(index, 'b');
+  WriteValue(kValueCount, 'c');
+  scenario_.network().ReleaseHeldFrames();
+  scenario_.WaitForFailover(backup);
+  EXPECT_EQ(source.process->counters().Get("move_images_sent"), 1);
+  EXPECT_EQ(source.process->counters().Get("copy_tails_refused"), 0);
+  ExpectValuesAndConvergence();
+}
+
+TEST_F(CopyScenario, FailoverOvertakesThePartialImageOfAMove) {
+  WriteLargeBucket();
+  SimProgram& backup = DrainBackup();
+  RunUntilPartialImage(FrameAction::kHold);
+  WriteValue(0, 'b');
+  cluster().KillProgram(backup);
+  cluster().RunFor(milliseconds(100));
+  scenario_.network().ReleaseHeldFrames();
+  scenario_.WaitForFailover(backup);
+  ExpectValuesAndConvergence();
+}
+
+TEST_F(CopyScenario, MovePausesBetweenBursts) {
+  constexpr Duration kLatency = milliseconds(2);
+  WriteLargeBucket();
+  scenario_.network().options().min_latency = scenario_.network().options().max_latency = kLatency;
+  const SimProgram& backup = DrainBackup();
+  scenario_.RunUntilFrame(MessageType::kImageChunk, FrameAction::kDeliver);
+  const Time start_time = scenario_.now();
+  scenario_.RunUntilFrame(MessageType::kCopyEnd, FrameAction::kDeliver);
+  // Each burst of 128 KiB takes one latency, and the pause after it three.
+  EXPECT_GE(scenario_.now() - start_time, (kImageBytes >> 17U) * 4 * kLatency);
+  scenario_.WaitForFailover(backup);
+  ExpectValuesAndConvergence();
+}
+
+TEST(CopyOrderScenario, BusiestBucketIsCopiedFirst) {
+  Scenario scenario(/*bucket_count=*/256);
+  const std::string key = scenario.FindKey([](const Route& route) { return route.bucket == 255; });
+  for (int count = 0; count < 250; ++count) scenario.Write(key, std::to_string(count));
+  SimProgram& primary = scenario.GetPrimary(key);
+  const std::string source_name = scenario.GetBackup(key).name;
+  // The copies from the same source to the same target, in the order in which they were sent.
+  std::vector<BucketId> buckets;
+  scenario.cluster().set_frame_hook([&](const SimFrame& frame) {
+    CopyEnd end;
+    if (frame.sender == source_name && frame.type == MessageType::kCopyEnd &&
+        Decode(frame.payload, end) && end.route.target() == scenario.GetRoute(key).target()) {
+      buckets.push_back(end.route.bucket);
+    }
+    return FrameAction::kDeliver;
+  });
+  scenario.cluster().KillProgram(primary);
+  scenario.WaitForFailover(primary);
+  scenario.cluster().set_frame_hook(nullptr);
+  ASSERT_GT(buckets.size(), 1);
+  EXPECT_EQ(buckets.front(), 255);
+  scenario.FinishAndCheck();
+}
+
+}  // namespace
+}  // namespace pairkv

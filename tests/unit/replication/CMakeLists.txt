@@ -1,0 +1,1 @@
+pairkv_add_test(replication pairkv_replication)
