@@ -12,6 +12,10 @@ constexpr size_t kMinArrivalsPerInterval = 16;
 // A client with few calls looks further back for growth, up to kSustainedDuration.
 constexpr size_t kMinGrowthIntervalCount = 6;
 constexpr size_t kMinGrowthArrivalCount = 1000;
+// In a steady state the backlog fluctuates by about its square root. Growth must exceed these
+// multiples of that.
+constexpr double kNoiseFactor = 2.5;
+constexpr double kStrictNoiseFactor = 4;
 constexpr size_t kRateIntervalCount = 12;
 constexpr double kMaxNormalRateFactor = 1.5;
 constexpr Duration kNormalRateLifetime = std::chrono::seconds(10);
@@ -38,10 +42,16 @@ Duration AdmissionWindow::Interval::GetMeanLatency() const {
   return answer_count == 0 ? Duration::zero() : latency_sum / static_cast<int64_t>(answer_count);
 }
 
-bool AdmissionWindow::Interval::HasGrown(size_t pending_count) const {
-  // In a steady state the backlog fluctuates by about its square root.
-  const auto noise = static_cast<size_t>(2.5 * std::sqrt(static_cast<double>(pending_count)));
+bool AdmissionWindow::Interval::HasGrown(size_t pending_count, double noise_factor) const {
+  const auto noise = static_cast<size_t>(noise_factor * std::sqrt(static_cast<double>(pending_count)));
   return arrival_count > answer_count + arrival_count / 32 + noise;
+}
+
+bool AdmissionWindow::Interval::IsSlowerThan(const Interval& earlier, double factor) const {
+  if (answer_count == 0 || earlier.answer_count == 0) return false;
+  const auto latency = unclipped_latency_sum / answer_count;
+  return latency > kSaturatedLatency ||
+         latency > earlier.unclipped_latency_sum / earlier.answer_count * factor;
 }
 
 bool AdmissionWindow::IsSustained(Time now) const {
@@ -115,7 +125,7 @@ bool AdmissionWindow::IsBacklogGrowing(Time now, size_t pending_count) {
          now - GetInterval(count).start_time <= kSustainedDuration) {
     ++count;
   }
-  return SumIntervals(0, count).HasGrown(pending_count);
+  return SumIntervals(0, count).HasGrown(pending_count, kNoiseFactor);
 }
 
 double AdmissionWindow::GetArrivalRate(Time now) {
@@ -132,7 +142,9 @@ bool AdmissionWindow::IsNormalLoad(Time now) {
 }
 
 // Requiring growth in two consecutive periods excludes a burst. Requiring rising latency excludes
-// a backlog that has only moved here from the other clients of a closed loop.
+// a backlog that has only moved here from the other clients of a closed loop. The burst that starts
+// such a loop has both for a moment, so a short period needs more growth, and a long one needs
+// latency that is still rising.
 bool AdmissionWindow::HasOverloadStarted(size_t pending_count) {
   for (size_t age = 0; age < kOverloadIntervalCount; ++age) {
     const Interval& interval = GetInterval(age);
@@ -143,10 +155,11 @@ bool AdmissionWindow::HasOverloadStarted(size_t pending_count) {
   for (size_t count = kOverloadIntervalCount; 2 * count <= kIntervalCount; count *= 2) {
     const Interval newer = SumIntervals(0, count);
     const Interval older = SumIntervals(count, count);
-    if (older.answer_count > 0 && newer.HasGrown(pending_count) && older.HasGrown(pending_count) &&
-        newer.unclipped_latency_sum / newer.answer_count >
-            std::min<Duration>(older.unclipped_latency_sum / older.answer_count * 9 / 8,
-                               kSaturatedLatency)) {
+    const double noise_factor = count <= kMinGrowthIntervalCount ? kStrictNoiseFactor : kNoiseFactor;
+    const size_t half = count / 2;
+    if (newer.HasGrown(pending_count, noise_factor) && older.HasGrown(pending_count, kNoiseFactor) &&
+        newer.IsSlowerThan(older, 9.0 / 8) &&
+        SumIntervals(0, half).IsSlowerThan(SumIntervals(half, count - half), 17.0 / 16)) {
       return true;
     }
   }

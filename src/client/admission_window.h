@@ -46,7 +46,9 @@ class AdmissionWindow {
 
     Duration GetMeanLatency() const;
     // Returns true if significantly more calls arrived than were answered.
-    bool HasGrown(size_t pending_count) const;
+    bool HasGrown(size_t pending_count, double noise_factor) const;
+    // Returns true if the mean latency has risen by `factor`, or cannot rise further.
+    bool IsSlowerThan(const Interval& earlier, double factor) const;
   };
   static constexpr size_t kIntervalCount = 32;
 

@@ -21,8 +21,8 @@ class OverloadTest : public ClientTest {
 
   OverloadTest() { EXPECT_TRUE(AwaitMap(GetClient()).ok()); }
 
-  void UseSmallClients() {
-    while (clients_.size() < 60) clients_.push_back(ClientCore::Create(process_, options_));
+  void UseSmallClients(size_t count = 60) {
+    while (clients_.size() < count) clients_.push_back(ClientCore::Create(process_, options_));
   }
 
   // Reads in separate calls, and then optionally commits like a versioned trade.
@@ -74,6 +74,7 @@ class OverloadTest : public ClientTest {
   size_t capacity_ = kRequestsPerStep;
   NodeId stalled_node_ = kNoNode;
   bool is_closed_loop_ = false;
+  bool switches_clients_ = false;  // After each operation of a closed loop.
 
  private:
   std::string DrawKey() { return std::to_string(process_.GenerateRandom()); }
@@ -83,7 +84,7 @@ class OverloadTest : public ClientTest {
     totals_.max_latency = std::max(totals_.max_latency, latency);
     ++(!is_committed ? totals_.failed_count
                      : (latency > 100ms ? totals_.late_count : totals_.prompt_count));
-    if (is_closed_loop_) StartOperation(1, false, client);
+    if (is_closed_loop_) StartOperation(1, false, switches_clients_ ? nullptr : client);
   }
 
   void ServeRequests() {
@@ -156,6 +157,18 @@ TEST_F(OverloadTest, NeverRefusesClosedLoopOfSmallClients) {
   RunOpenLoop(10ms, 200);
   EXPECT_EQ(RunOpenLoop(10s, 0).failed_count, 0);
 }
+
+class SwitchingCallersTest : public OverloadTest, public testing::WithParamInterface<size_t> {};
+
+// To each client this closed loop is an open one, with 200 ms of queueing.
+TEST_P(SwitchingCallersTest, NeverRefusesClosedLoop) {
+  UseSmallClients(GetParam());
+  is_closed_loop_ = switches_clients_ = true;
+  RunOpenLoop(10ms, 200);
+  EXPECT_EQ(RunOpenLoop(10s, 0).failed_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(ClientCounts, SwitchingCallersTest, testing::Values(4, 16, 60, 200));
 
 TEST_F(OverloadTest, KeepsThroughputWhenTargetLatencyIsOutOfReach) {
   reply_delay_ = 60ms;
