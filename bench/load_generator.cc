@@ -56,8 +56,7 @@ void LoadGenerator::SendDueOperations() {
 }
 
 void LoadGenerator::StartClosedLoop() {
-  while (pending_count_ < options_.concurrency)
-    SendOperation(GetTimeSince(options_.origin), ChooseBackend());
+  while (pending_count_ < options_.concurrency) SendOperation(GetTimeSince(options_.origin));
   FinishIfIdle();
 }
 
@@ -66,13 +65,13 @@ Backend& LoadGenerator::ChooseBackend() {
   return *backends_[next_backend_index_];
 }
 
-void LoadGenerator::SendOperation(Duration intended_time, Backend& backend) {
+void LoadGenerator::SendOperation(Duration intended_time) {
   ++pending_count_;
   PlannedOperation planned = workload_.PlanOperation();
   const OperationKind kind = planned.kind;
-  executor_.Execute(backend, std::move(planned),
-                    [this, &backend, kind, intended_time](Outcome outcome, uint32_t retry_count) {
-                      HandleCompletion(backend, kind, intended_time, outcome, retry_count);
+  executor_.Execute(ChooseBackend(), std::move(planned),
+                    [this, kind, intended_time](Outcome outcome, uint32_t retry_count) {
+                      HandleCompletion(kind, intended_time, outcome, retry_count);
                     });
 }
 
@@ -98,7 +97,7 @@ void LoadGenerator::SendAttributedOperation(Duration intended_time, Duration now
         AppendSlowLogLine(operation, slow_log_);
       }
     }
-    HandleCompletion(backend, operation.kind, operation.intended_time, outcome, retry_count);
+    HandleCompletion(operation.kind, operation.intended_time, outcome, retry_count);
   };
   executor_.Execute(backend, std::move(planned), std::move(done));
 }
@@ -127,14 +126,13 @@ Duration LoadGenerator::ComputeLatency(Duration intended_time, Duration now,
   return outcome == Outcome::kCommitted ? elapsed : std::max(elapsed, options_.timeout);
 }
 
-void LoadGenerator::HandleCompletion(Backend& backend, OperationKind kind, Duration intended_time,
-                                     Outcome outcome, uint32_t retry_count) {
+void LoadGenerator::HandleCompletion(OperationKind kind, Duration intended_time, Outcome outcome,
+                                     uint32_t retry_count) {
   --pending_count_;
   const Duration now = GetTimeSince(options_.origin);
   RecordOperation(kind, intended_time, now, outcome);
   if (FindBin(intended_time) != nullptr) result_.trade_retry_count += retry_count;
-  // A caller stays with its client. Otherwise each client would see an open loop.
-  if (!options_.arrivals && now < options_.duration) SendOperation(now, backend);
+  if (!options_.arrivals && now < options_.duration) SendOperation(now);
   FinishIfIdle();
 }
 

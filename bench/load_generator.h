@@ -41,14 +41,14 @@ class LoadGenerator {
   void SendDueOperations();
   void StartClosedLoop();
   Backend& ChooseBackend();
-  void SendOperation(Duration intended_time, Backend& backend);
+  void SendOperation(Duration intended_time);
   // Like SendOperation, and also records where the operation ran.
   void SendAttributedOperation(Duration intended_time, Duration now, Backend& backend);
   void MeasureRoundTrip();
   // Returns the latency that an operation is recorded with.
   Duration ComputeLatency(Duration intended_time, Duration now, Outcome outcome) const;
-  void HandleCompletion(Backend& backend, OperationKind kind, Duration intended_time,
-                        Outcome outcome, uint32_t retry_count);
+  void HandleCompletion(OperationKind kind, Duration intended_time, Outcome outcome,
+                        uint32_t retry_count);
   void RecordOperation(OperationKind kind, Duration intended_time, Duration now, Outcome outcome);
   void FinishIfIdle();
   // Returns null outside the measured period.

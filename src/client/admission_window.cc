@@ -43,7 +43,8 @@ Duration AdmissionWindow::Interval::GetMeanLatency() const {
 }
 
 bool AdmissionWindow::Interval::HasGrown(size_t pending_count, double noise_factor) const {
-  const auto noise = static_cast<size_t>(noise_factor * std::sqrt(static_cast<double>(pending_count)));
+  const auto noise =
+      static_cast<size_t>(noise_factor * std::sqrt(static_cast<double>(pending_count)));
   return arrival_count > answer_count + arrival_count / 32 + noise;
 }
 
@@ -155,10 +156,11 @@ bool AdmissionWindow::HasOverloadStarted(size_t pending_count) {
   for (size_t count = kOverloadIntervalCount; 2 * count <= kIntervalCount; count *= 2) {
     const Interval newer = SumIntervals(0, count);
     const Interval older = SumIntervals(count, count);
-    const double noise_factor = count <= kMinGrowthIntervalCount ? kStrictNoiseFactor : kNoiseFactor;
+    const double noise_factor =
+        count <= kMinGrowthIntervalCount ? kStrictNoiseFactor : kNoiseFactor;
     const size_t half = count / 2;
-    if (newer.HasGrown(pending_count, noise_factor) && older.HasGrown(pending_count, kNoiseFactor) &&
-        newer.IsSlowerThan(older, 9.0 / 8) &&
+    if (newer.HasGrown(pending_count, noise_factor) &&
+        older.HasGrown(pending_count, kNoiseFactor) && newer.IsSlowerThan(older, 9.0 / 8) &&
         SumIntervals(0, half).IsSlowerThan(SumIntervals(half, count - half), 17.0 / 16)) {
       return true;
     }
