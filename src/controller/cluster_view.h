@@ -24,7 +24,7 @@ struct NodeView {
   bool is_usable = false;      // Up, with its incarnation durable: it may be a member.
   bool is_responsive = false;  // Connected, and not under suspicion.
   bool is_stable = false;      // Healthy for long enough to take part in planned moves.
-  bool is_draining = false;
+  bool is_draining = false;    // On an operator's request, or because it is slow.
   bool is_removed = false;
   uint32_t cut_link_count = 0;
   // Any two primaries may share a transaction, so one end of each cut link should not be one.

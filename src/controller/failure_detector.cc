@@ -30,12 +30,8 @@ constexpr Duration kMinDownDuration = 200ms;
 constexpr Duration kStableDelay = 500ms;  // Doubles with each eviction that soon follows a return.
 constexpr Duration kFlapWindow = 10s;
 constexpr uint32_t kMaxFlapExponent = 3;
-// A node that answers this soon after its eviction is slow rather than down. If that repeats within
-// the window, it gets no buckets during a quarantine. See journal/scaling-slow-machines.md.
+// A node that answers this soon after its eviction is slow rather than down.
 constexpr Duration kMaxBriefEviction = 1s;
-constexpr Duration kBriefEvictionWindow = 5min;
-constexpr Duration kQuarantineDuration = 2min;
-constexpr int64_t kNodesPerQuarantine = 16;  // Bounds the extra load on the other nodes.
 constexpr size_t kPollSampleSize = 24;
 
 }  // namespace
@@ -43,6 +39,7 @@ constexpr size_t kPollSampleSize = 24;
 FailureDetector::FailureDetector(Runtime& runtime, Delegate& delegate)
     : runtime_(runtime),
       delegate_(delegate),
+      slow_nodes_(runtime.counters()),
       grace_time_(runtime.GetTime()),
       last_tick_time_(runtime.GetTime()),
       tick_timer_(runtime, [this] { Tick(); }),
@@ -54,6 +51,7 @@ FailureDetector::FailureDetector(Runtime& runtime, Delegate& delegate)
 void FailureDetector::AddNode(const NodeInfo& info) {
   const Time now = runtime_.GetTime();
   RemoveNode(info.node);
+  slow_nodes_.AddNode(info.node);
   NodeHealth& health = nodes_[info.node];
   health.address = info.address;
   if (!info.is_up) health.down_reason = "it was down when this controller took over";
@@ -63,6 +61,7 @@ void FailureDetector::AddNode(const NodeInfo& info) {
 
 void FailureDetector::RemoveNode(NodeId node) {
   nodes_.erase(node);
+  slow_nodes_.RemoveNode(node);
   const auto involves_node = [node](const auto& entry) {
     return entry.first.first == node || entry.first.second == node;
   };
@@ -100,9 +99,13 @@ void FailureDetector::OnPong(NodeId node) {
   const Time ping_time = *std::exchange(health.ping_time, std::nullopt);
   health.last_heard_time = now;
   if (health.down_reason.empty()) {
-    if (ping_time >= grace_time_) probe_timeout_.AddSample(now - ping_time);
+    if (ping_time >= grace_time_) {
+      probe_timeout_.AddSample(now - ping_time);
+      slow_nodes_.RecordHeartbeat(node, now - ping_time, health.stall_duration);
+    }
   } else if (!health.stall_time && !health.has_disk_failed &&
              now - health.state_time >= kMinDownDuration) {
+    if (now - health.state_time <= kMaxBriefEviction) slow_nodes_.RecordBriefEviction(node, now);
     SetDownReason(health, "");
   }
   if (poll_ && !poll_->eviction_time) immediate_evaluation_timer_.Defer();
@@ -169,6 +172,9 @@ void FailureDetector::Tick() {
   }
   Evaluate();
   UpdateCutLinks();
+  if (slow_nodes_.Update(now, SlowNodeDetector::kHeartbeatsPerWindow * GetHeartbeatInterval())) {
+    delegate_.OnHealthChange();
+  }
   tick_timer_.Start(kTickInterval);
 }
 
@@ -291,19 +297,6 @@ bool FailureDetector::ConfirmClusterHealth() {
   return true;
 }
 
-void FailureDetector::RecordBriefEviction(NodeHealth& health) {
-  const Time now = runtime_.GetTime();
-  const std::optional<Time> previous_time = std::exchange(health.brief_eviction_time, now);
-  if (!previous_time || now - *previous_time > kBriefEvictionWindow) return;
-  const auto is_quarantined = [now](const auto& entry) {
-    return now < entry.second.quarantine_end_time;
-  };
-  const auto quarantined_count = std::count_if(nodes_.begin(), nodes_.end(), is_quarantined);
-  if (quarantined_count >= std::ssize(nodes_) / kNodesPerQuarantine) return;
-  runtime_.counters().Increment("controller_quarantines");
-  health.quarantine_end_time = now + kQuarantineDuration;
-}
-
 void FailureDetector::SetDownReason(NodeHealth& health, std::string_view reason) {
   const Time now = runtime_.GetTime();
   if (reason.empty()) {
@@ -311,7 +304,6 @@ void FailureDetector::SetDownReason(NodeHealth& health, std::string_view reason)
         now +
         kStableDelay * (1U << std::min(health.recent_eviction_count, kMaxFlapExponent + 1)) / 2;
     health.last_suspect_time.reset();
-    if (now - health.state_time <= kMaxBriefEviction) RecordBriefEviction(health);
   } else {
     if (now - health.state_time > kFlapWindow) health.recent_eviction_count = 0;
     ++health.recent_eviction_count;
@@ -388,8 +380,9 @@ void FailureDetector::DescribeHealth(ClusterView& view) const {
     NodeView& info = view.nodes[node];
     info.is_responsive = IsResponsive(health);
     info.is_stable = info.is_usable && info.is_responsive && info.cut_link_count == 0 &&
-                     !is_suspended_ &&
-                     runtime_.GetTime() >= std::max(health.stable_time, health.quarantine_end_time);
+                     !is_suspended_ && runtime_.GetTime() >= health.stable_time;
+    // A quarantined node that fails is reported as down, not as drained.
+    info.is_draining |= info.is_usable && slow_nodes_.IsQuarantined(node);
   }
 }
 

@@ -10,6 +10,7 @@
 
 #include "controller/cluster_view.h"
 #include "controller/probes.h"
+#include "controller/slow_node_detector.h"
 
 namespace pairkv {
 
@@ -20,7 +21,7 @@ class FailureDetector {
     virtual ~Delegate() = default;
     // Only called for a connected node, and not again until its pong or its next connection.
     virtual void SendPing(NodeId node) = 0;
-    // GetDownReason or cut_links has changed.
+    // GetDownReason, cut_links or a quarantine has changed.
     virtual void OnHealthChange() = 0;
   };
 
@@ -42,6 +43,7 @@ class FailureDetector {
   // True if `node` would be evicted but for the suspension of evictions.
   bool IsUnreachable(NodeId node) const;
   // Fills in cut_links, and is_responsive, is_stable, cut_link_count and is_demoted of each node.
+  // Sets is_draining for a quarantined node.
   void DescribeHealth(ClusterView& view) const;
   bool is_eviction_suspended() const { return is_suspended_; }
 
@@ -52,8 +54,6 @@ class FailureDetector {
     Time state_time{};   // When it last went up or down.
     Time stable_time{};  // When it may take part in planned moves.
     uint32_t recent_eviction_count = 0;
-    std::optional<Time> brief_eviction_time;  // The end of the last one.
-    Time quarantine_end_time{};
     bool is_connected = false;
     bool was_disconnected = false;
     Time last_heard_time{};
@@ -95,7 +95,6 @@ class FailureDetector {
   std::string_view Diagnose(const NodeHealth& health) const;
   bool ConfirmClusterHealth();
   void StartPoll();
-  void RecordBriefEviction(NodeHealth& health);
   void SetDownReason(NodeHealth& health, std::string_view reason);
   void UpdateCutLinks();
   bool MarkLinkCut(Link link);  // Returns false if it was marked already.
@@ -103,6 +102,7 @@ class FailureDetector {
 
   Runtime& runtime_;
   Delegate& delegate_;
+  SlowNodeDetector slow_nodes_;
   std::map<NodeId, NodeHealth> nodes_;
   absl::btree_map<std::pair<NodeId, NodeId>, Complaint> complaints_;  // By (suspect, reporter).
   absl::btree_map<Link, LinkCut> link_cuts_;
