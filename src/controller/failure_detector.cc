@@ -172,9 +172,7 @@ void FailureDetector::Tick() {
   }
   Evaluate();
   UpdateCutLinks();
-  if (slow_nodes_.Update(now, SlowNodeDetector::kHeartbeatsPerWindow * GetHeartbeatInterval())) {
-    delegate_.OnHealthChange();
-  }
+  if (slow_nodes_.Update(now)) delegate_.OnHealthChange();
   tick_timer_.Start(kTickInterval);
 }
 
@@ -382,7 +380,10 @@ void FailureDetector::DescribeHealth(ClusterView& view) const {
     info.is_stable = info.is_usable && info.is_responsive && info.cut_link_count == 0 &&
                      !is_suspended_ && runtime_.GetTime() >= health.stable_time;
     // A quarantined node that fails is reported as down, not as drained.
-    info.is_draining |= info.is_usable && slow_nodes_.IsQuarantined(node);
+    if (!info.is_usable || !slow_nodes_.IsQuarantined(node)) continue;
+    info.is_draining = true;
+    // Swapping roles needs no copy, and at once takes most of the traffic off the node.
+    info.is_demoted = true;
   }
 }
 

@@ -11,19 +11,21 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kMaxDelaySample = 30ms;  // One long pause does not make a window slow.
-constexpr int kMinSampleCount = SlowNodeDetector::kHeartbeatsPerWindow / 2;
-// A window is slow if its mean delay exceeds the median node's by both of these.
-constexpr int kSlowFactor = 2;
-constexpr Duration kMinExcessDelay = 2ms;
-constexpr int kMinSlowWindowCount = 2;
+constexpr Duration kMaxDelaySample = 30ms;  // One long pause does not make a node slow.
+constexpr int kAveragedSampleCount = 8;
+// The threshold is the median node's mean delay times the factor, plus the margin.
+constexpr int kThresholdFactor = 2;
+constexpr Duration kThresholdMargin = 2ms;
+// At least 4 heartbeats of a very slow node, or 50 of one that is 2 ms above the threshold.
+constexpr Duration kMaxExcessDelay = 100ms;
 // Above this median the cluster is overloaded, and fewer nodes would make that worse.
 constexpr Duration kMaxMedianDelay = 6ms;
 constexpr Duration kBriefEvictionWindow = 5min;
-constexpr Duration kMinQuarantineDuration = 2min;
-constexpr uint32_t kMaxQuarantineExponent = 4;
+constexpr Duration kStallQuarantineDuration = 2min;
+constexpr Duration kSlowQuarantineDuration = 10min;
+constexpr uint32_t kMaxQuarantineExponent = 3;
 constexpr Duration kQuarantineMemory = 1h;
-constexpr int64_t kNodesPerQuarantine = 16;  // Bounds the extra load on the other nodes.
+constexpr int64_t kNodesPerQuarantine = 12;  // Bounds the extra load on the other nodes.
 
 double ToFractionalMilliseconds(Duration duration) {
   return std::chrono::duration<double, std::milli>(duration).count();
@@ -34,30 +36,46 @@ double ToFractionalMilliseconds(Duration duration) {
 void SlowNodeDetector::RecordHeartbeat(NodeId node, Duration round_trip, Duration sync_age) {
   NodeState& state = nodes_.at(node);
   state.min_round_trip = std::min(state.min_round_trip, round_trip);
-  state.delay_sum += std::min(round_trip - state.min_round_trip + sync_age, kMaxDelaySample);
-  ++state.sample_count;
+  const Duration delay = std::min(round_trip - state.min_round_trip + sync_age, kMaxDelaySample);
+  state.mean_delay += (delay - state.mean_delay) / kAveragedSampleCount;
+  state.excess_delay =
+      threshold_ && !state.is_quarantined
+          ? std::clamp(state.excess_delay + delay - *threshold_, Duration::zero(), kMaxExcessDelay)
+          : Duration::zero();
 }
 
 void SlowNodeDetector::RecordBriefEviction(NodeId node, Time now) {
   NodeState& state = nodes_.at(node);
   const std::optional<Time> previous_time = std::exchange(state.brief_eviction_time, now);
-  if (previous_time && now - *previous_time <= kBriefEvictionWindow && !state.is_quarantined) {
-    StartQuarantine(node, now, "it stalled twice for long enough to be evicted");
+  if (previous_time && now - *previous_time <= kBriefEvictionWindow && !state.is_quarantined &&
+      ReserveQuarantine(state.mean_delay, now)) {
+    StartQuarantine(node, now, kStallQuarantineDuration, "it was evicted twice for a short stall");
   }
 }
 
-bool SlowNodeDetector::Update(Time now, Duration window_duration) {
+bool SlowNodeDetector::Update(Time now) {
   bool has_changed = false;
-  for (auto& [node, state] : nodes_) {
-    if (!state.is_quarantined || now < state.quarantine_end_time) continue;
-    spdlog::info("the quarantine of node {} has ended", node);
-    state.is_quarantined = false;
-    has_changed = true;
+  std::optional<NodeId> slowest;
+  for (const auto& [node, state] : nodes_) {
+    if (state.is_quarantined && now >= state.quarantine_end_time) {
+      EndQuarantine(node, now);
+      has_changed = true;
+    } else if (state.excess_delay == kMaxExcessDelay &&
+               (!slowest || state.mean_delay > nodes_.at(*slowest).mean_delay)) {
+      slowest = node;
+    }
   }
-  if (!window_start_time_) window_start_time_ = now;
-  if (now - *window_start_time_ < window_duration) return has_changed;
-  window_start_time_ = now;
-  return EndWindow(now) || has_changed;
+  const Duration median = ComputeMedianDelay();
+  threshold_.reset();
+  if (median > kMaxMedianDelay) return has_changed;
+  threshold_ = kThresholdFactor * median + kThresholdMargin;
+  if (!slowest) return has_changed;
+  const Duration delay = nodes_.at(*slowest).mean_delay;
+  if (!ReserveQuarantine(delay, now)) return has_changed;
+  StartQuarantine(*slowest, now, kSlowQuarantineDuration,
+                  fmt::format("its heartbeats wait {:.1f} ms, and the median node's {:.1f} ms",
+                              ToFractionalMilliseconds(delay), ToFractionalMilliseconds(median)));
+  return true;
 }
 
 bool SlowNodeDetector::IsQuarantined(NodeId node) const {
@@ -65,47 +83,51 @@ bool SlowNodeDetector::IsQuarantined(NodeId node) const {
   return entry != nodes_.end() && entry->second.is_quarantined;
 }
 
-bool SlowNodeDetector::EndWindow(Time now) {
-  std::vector<std::pair<Duration, NodeId>> delays;
-  for (auto& [node, state] : nodes_) {
-    if (state.sample_count >= kMinSampleCount && !state.is_quarantined) {
-      delays.emplace_back(state.delay_sum / state.sample_count, node);
-    } else {
-      state.slow_window_count = 0;
-    }
-    state.delay_sum = {};
-    state.sample_count = 0;
+Duration SlowNodeDetector::ComputeMedianDelay() const {
+  std::vector<Duration> delays;
+  for (const auto& [node, state] : nodes_) {
+    if (!state.is_quarantined) delays.push_back(state.mean_delay);
   }
-  if (delays.empty()) return false;
-  std::sort(delays.begin(), delays.end(), std::greater());
-  const Duration median = delays[delays.size() / 2].first;
-  const Duration threshold = std::max(kSlowFactor * median, median + kMinExcessDelay);
-  bool has_changed = false;
-  for (const auto& [delay, node] : delays) {
-    int& slow_window_count = nodes_.at(node).slow_window_count;
-    slow_window_count = median <= kMaxMedianDelay && delay > threshold ? slow_window_count + 1 : 0;
-    if (slow_window_count < kMinSlowWindowCount) continue;
-    has_changed |= StartQuarantine(
-        node, now,
-        fmt::format("its heartbeats wait {:.1f} ms, and the median node's {:.1f} ms",
-                    ToFractionalMilliseconds(delay), ToFractionalMilliseconds(median)));
-  }
-  return has_changed;
+  if (delays.empty()) return {};
+  const auto median = delays.begin() + std::ssize(delays) / 2;
+  std::nth_element(delays.begin(), median, delays.end());
+  return *median;
 }
 
-bool SlowNodeDetector::StartQuarantine(NodeId node, Time now, std::string_view reason) {
-  const auto quarantined_count = std::count_if(
-      nodes_.begin(), nodes_.end(), [](const auto& entry) { return entry.second.is_quarantined; });
-  if (quarantined_count >= std::ssize(nodes_) / kNodesPerQuarantine) return false;
+bool SlowNodeDetector::ReserveQuarantine(Duration delay, Time now) {
+  std::vector<std::pair<Duration, NodeId>> quarantined;
+  for (const auto& [node, state] : nodes_) {
+    if (state.is_quarantined) quarantined.emplace_back(state.quarantine_delay, node);
+  }
+  if (std::ssize(quarantined) < std::ssize(nodes_) / kNodesPerQuarantine) return true;
+  const auto fastest = std::min_element(quarantined.begin(), quarantined.end());
+  // The factor bounds the number of replacements, since a delay is at most kMaxDelaySample.
+  if (fastest == quarantined.end() || delay <= kMaxMedianDelay || 2 * delay <= 3 * fastest->first) {
+    return false;
+  }
+  EndQuarantine(fastest->second, now);
+  return true;
+}
+
+void SlowNodeDetector::StartQuarantine(NodeId node, Time now, Duration min_duration,
+                                       std::string_view reason) {
   NodeState& state = nodes_.at(node);
   if (now - state.quarantine_end_time > kQuarantineMemory) state.quarantine_count = 0;
   const Duration duration =
-      kMinQuarantineDuration * (1U << std::min(state.quarantine_count++, kMaxQuarantineExponent));
-  state.quarantine_end_time = now + duration;
+      min_duration * (1U << std::min(state.quarantine_count++, kMaxQuarantineExponent));
   state.is_quarantined = true;
+  state.quarantine_end_time = now + duration;
+  state.quarantine_delay = state.mean_delay;
+  state.excess_delay = {};
   counters_.Increment("controller_quarantines");
   spdlog::warn("node {} is drained for {} s because {}", node, duration / 1s, reason);
-  return true;
+}
+
+void SlowNodeDetector::EndQuarantine(NodeId node, Time now) {
+  NodeState& state = nodes_.at(node);
+  state.is_quarantined = false;
+  state.quarantine_end_time = now;
+  spdlog::info("the quarantine of node {} has ended", node);
 }
 
 }  // namespace pairkv

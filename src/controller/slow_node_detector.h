@@ -12,12 +12,10 @@
 
 namespace pairkv {
 
-// A quarantined node is drained. It cannot show whether it would still be slow under load, so its
+// A quarantined node is drained. Without load it cannot show whether it is still slow, so its
 // quarantine simply ends, and a repeated one lasts longer.
 class SlowNodeDetector {
  public:
-  static constexpr int kHeartbeatsPerWindow = 32;
-
   explicit SlowNodeDetector(Counters& counters) : counters_(counters) {}
 
   // Starts to watch a node, and forgets its earlier incarnation.
@@ -28,32 +26,34 @@ class SlowNodeDetector {
   void RecordHeartbeat(NodeId node, Duration round_trip, Duration sync_age);
   void RecordBriefEviction(NodeId node, Time now);
 
-  // Compares the nodes if a window of `window_duration` has ended, and ends expired quarantines.
-  // Returns true if IsQuarantined has changed for a node.
-  bool Update(Time now, Duration window_duration);
+  // Compares the nodes, and starts and ends quarantines. Returns true if it did either.
+  bool Update(Time now);
   bool IsQuarantined(NodeId node) const;
 
  private:
   struct NodeState {
+    // A heartbeat's delay excludes this, so a distant node is not slow.
     Duration min_round_trip = Duration::max();
-    // Of the current window. A delay excludes min_round_trip, so a distant node is not slow.
-    Duration delay_sum{};
-    int sample_count = 0;
-    int slow_window_count = 0;  // Consecutive ones.
+    Duration mean_delay{};  // A moving average.
+    // The cumulative sum of its delays minus threshold_, but never negative.
+    Duration excess_delay{};
     std::optional<Time> brief_eviction_time;
-    uint32_t quarantine_count = 0;
-    Time quarantine_end_time{};
     bool is_quarantined = false;
+    // Of its latest quarantine.
+    Time quarantine_end_time{};
+    Duration quarantine_delay{};
+    uint32_t quarantine_count = 0;
   };
 
-  // Returns true if it quarantined a node.
-  bool EndWindow(Time now);
-  // Returns false if too many nodes are quarantined already.
-  bool StartQuarantine(NodeId node, Time now, std::string_view reason);
+  Duration ComputeMedianDelay() const;
+  // Returns false if too many nodes are quarantined, and none of them was much faster.
+  bool ReserveQuarantine(Duration delay, Time now);
+  void StartQuarantine(NodeId node, Time now, Duration min_duration, std::string_view reason);
+  void EndQuarantine(NodeId node, Time now);
 
   Counters& counters_;
   absl::btree_map<NodeId, NodeState> nodes_;
-  std::optional<Time> window_start_time_;
+  std::optional<Duration> threshold_;  // Empty while the cluster is overloaded.
 };
 
 }  // namespace pairkv

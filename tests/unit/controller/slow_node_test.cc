@@ -14,24 +14,24 @@ using ::testing::IsEmpty;
 
 class SlowNodeDetectorTest : public testing::Test {
  protected:
-  static constexpr NodeId kNodeCount = 32;
-  static constexpr Duration kWindow = 8s;
+  static constexpr NodeId kNodeCount = 24;
 
   SlowNodeDetectorTest() {
-    for (NodeId node = 0; node < kNodeCount; ++node) detector_.AddNode(node);
-    detector_.Update(now_, kWindow);
+    distances_[2] = 40ms;
+    for (NodeId node = 0; node < kNodeCount; ++node) {
+      detector_.AddNode(node);
+      detector_.RecordHeartbeat(node, distances_[node], {});
+    }
+    RunFor(10s);
   }
 
-  // All heartbeats but the first of each window wait for `delays_`. Returns the quarantined nodes.
-  std::vector<NodeId> RunWindows(int window_count) {
-    for (int window = 0; window < window_count; ++window) {
+  // Returns the nodes that are quarantined afterwards.
+  std::vector<NodeId> RunFor(Duration duration) {
+    for (const Time end_time = now_ + duration; now_ < end_time;) {
       for (NodeId node = 0; node < kNodeCount; ++node) {
-        for (int index = 0; index < SlowNodeDetector::kHeartbeatsPerWindow; ++index) {
-          detector_.RecordHeartbeat(node, distances_[node] + (index == 0 ? 0ms : delays_[node]),
-                                    sync_ages_[node]);
-        }
+        detector_.RecordHeartbeat(node, distances_[node] + delays_[node], sync_ages_[node]);
       }
-      detector_.Update(now_ += kWindow, kWindow);
+      detector_.Update(now_ += 250ms);
     }
     std::vector<NodeId> nodes;
     for (NodeId node = 0; node < kNodeCount; ++node) {
@@ -48,52 +48,66 @@ class SlowNodeDetectorTest : public testing::Test {
   std::vector<Duration> sync_ages_ = std::vector<Duration>(kNodeCount, 0ms);
 };
 
-TEST_F(SlowNodeDetectorTest, NeedsConsecutiveSlowWindows) {
-  delays_[5] = 10ms;
-  EXPECT_THAT(RunWindows(1), IsEmpty());
-  delays_[5] = 1ms;
-  RunWindows(1);
-  delays_[5] = 10ms;
-  EXPECT_THAT(RunWindows(1), IsEmpty());
-  EXPECT_THAT(RunWindows(1), ElementsAre(5));
+TEST_F(SlowNodeDetectorTest, FindsSlowerNodeSooner) {
+  delays_[5] = 20ms;
+  delays_[6] = 6ms;
+  EXPECT_THAT(RunFor(2s), ElementsAre(5));
+  EXPECT_THAT(RunFor(15s), ElementsAre(5, 6));
+}
+
+TEST_F(SlowNodeDetectorTest, IgnoresOccasionalPauses) {
+  for (int pause = 0; pause < 100; ++pause) {
+    delays_[5] = 1s;
+    RunFor(500ms);
+    delays_[5] = 1ms;
+    ASSERT_THAT(RunFor(5s), IsEmpty());
+  }
 }
 
 TEST_F(SlowNodeDetectorTest, CountsSlowSyncsButNotDistanceOrSmallDifferences) {
   sync_ages_[1] = 10ms;
-  distances_[2] = 40ms;
-  delays_[3] = 2500us;
-  EXPECT_THAT(RunWindows(4), ElementsAre(1));
+  delays_[3] = 3ms;
+  EXPECT_THAT(RunFor(1min), ElementsAre(1));
 }
 
-TEST_F(SlowNodeDetectorTest, QuarantinesOnlyTheSlowestFew) {
-  for (NodeId node = 0; node < 6; ++node) delays_[node] = 10ms + node * 1ms;
-  EXPECT_THAT(RunWindows(4), ElementsAre(4, 5));
+TEST_F(SlowNodeDetectorTest, AtTheLimitOnlyAMuchSlowerNodeReplacesTheFastest) {
+  delays_[4] = 7ms;
+  delays_[5] = 8ms;
+  EXPECT_THAT(RunFor(1min), ElementsAre(4, 5));
+  delays_[6] = 9ms;
+  EXPECT_THAT(RunFor(1min), ElementsAre(4, 5));
+  delays_[6] = 20ms;
+  EXPECT_THAT(RunFor(1min), ElementsAre(5, 6));
+  EXPECT_EQ(counters_.Get("controller_quarantines"), 3);
 }
 
-TEST_F(SlowNodeDetectorTest, QuarantinesNobodyInAnOverloadedCluster) {
-  delays_.assign(kNodeCount, 10ms);
+TEST_F(SlowNodeDetectorTest, QuarantinesNobodyDuringOrAfterAnOverload) {
+  delays_.assign(kNodeCount, 15ms);
   delays_[0] = 1s;
-  EXPECT_THAT(RunWindows(4), IsEmpty());
+  EXPECT_THAT(RunFor(1min), IsEmpty());
+  delays_.assign(kNodeCount, 1ms);
+  EXPECT_THAT(RunFor(1min), IsEmpty());
 }
 
 TEST_F(SlowNodeDetectorTest, RepeatedQuarantineLastsLongerAndRestartEndsIt) {
-  delays_[5] = 10ms;
-  RunWindows(2);
-  EXPECT_THAT(RunWindows(2min / kWindow - 1), ElementsAre(5));
-  delays_[5] = 1ms;
-  EXPECT_THAT(RunWindows(1), IsEmpty());
-  delays_[5] = 10ms;
-  RunWindows(2);
-  delays_[5] = 1ms;
-  EXPECT_THAT(RunWindows(4min / kWindow - 1), ElementsAre(5));
+  const auto slow_down_node = [this] {
+    delays_[5] = 20ms;
+    RunFor(2s);
+    delays_[5] = 1ms;
+  };
+  slow_down_node();
+  EXPECT_THAT(RunFor(9min), ElementsAre(5));
+  EXPECT_THAT(RunFor(1min), IsEmpty());
+  slow_down_node();
+  EXPECT_THAT(RunFor(19min), ElementsAre(5));
   detector_.AddNode(5);
-  EXPECT_THAT(RunWindows(1), IsEmpty());
+  EXPECT_THAT(RunFor(1s), IsEmpty());
 }
 
 TEST(SlowNodeTest, SlowNodeIsDrainedWithoutAnEvictionAndLaterRefilled) {
   ModelCluster cluster({.node_count = 20, .bucket_count = 256});
   const auto get_summary = [&] { return cluster.GetStatus().nodes[7]; };
-  for (int step = 0; step < 1200; ++step) {
+  for (int step = 0; step < 400; ++step) {
     cluster.nodes[7]->process.Pause();
     cluster.simulation.RunFor(23ms);
     cluster.nodes[7]->process.Resume();
@@ -103,7 +117,7 @@ TEST(SlowNodeTest, SlowNodeIsDrainedWithoutAnEvictionAndLaterRefilled) {
   EXPECT_EQ(get_summary().state, NodeState::kDrained);
   EXPECT_EQ(cluster.GetControllerCounter("controller_quarantines"), 1);
   EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 0);
-  cluster.simulation.RunFor(2min);
+  cluster.simulation.RunFor(10min);
   cluster.RunUntilBalanced();
   EXPECT_EQ(get_summary().state, NodeState::kUp);
   EXPECT_GT(get_summary().primary_count, 0);
