@@ -12,15 +12,16 @@ using std::chrono::milliseconds;
 constexpr size_t kChunkBytes = size_t{64} << 10U;
 // Encoding stops for one loop iteration after this much, so that requests are served in between.
 constexpr size_t kMaxBytesPerIteration = size_t{256} << 10U;
-// Several of the largest TCP segments, so that a delayed acknowledgement does not stop a copy.
-constexpr size_t kMinNetworkWindowBytes = size_t{512} << 10U;
+// Keeps the link busy while round trips vary between 3 and 20 ms.
+constexpr size_t kMinNetworkWindowBytes = size_t{3} << 20U;
 constexpr Duration kNetworkQueueDelay = milliseconds(5);
-// One target cannot take this part of the network window, so a slow one does not stop the others.
-constexpr size_t kReservedWindowBytes = size_t{128} << 10U;
+// One target cannot take this part of the network window, so that neither a slow target nor the
+// slow start of a new connection stops the other copies.
+constexpr size_t kReservedWindowBytes = size_t{2} << 20U;
 constexpr size_t kMinCopyWindowBytes = size_t{1} << 20U;
 constexpr Duration kCopyQueueDelay = milliseconds(10);
-// However large they are, one copy is sent while the previous one is installed.
-constexpr size_t kMinCopyCount = 2;
+// This many copies overlap, however large they are.
+constexpr size_t kMinCopyCount = 3;
 constexpr size_t kCopyOverheadBytes = 512;
 // A target that makes no progress for this long no longer counts against the others.
 constexpr Duration kSilentTargetDelay = milliseconds(100);

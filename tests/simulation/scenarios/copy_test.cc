@@ -68,7 +68,7 @@ TEST_F(CopyScenario, SourceStopsAtItsWindowWhileNothingIsAcknowledged) {
   cluster().KillProgram(backup);
   ASSERT_TRUE(cluster().RunUntil([&] { return sent_bytes > 0; }, kFailoverTimeout));
   cluster().RunFor(milliseconds(150));
-  EXPECT_LE(sent_bytes, size_t{512} << 10U);
+  EXPECT_LE(sent_bytes, size_t{1} << 20U);
   cluster().set_frame_hook(nullptr);
   scenario_.network().ReleaseHeldFrames();
   scenario_.WaitForFailover(backup);
