@@ -1,5 +1,5 @@
 // Decides which images the log writes beside its commits, and how fast: those of compaction, and
-// received ones that are too large to wait for. See journal/write-ahead-log.md.
+// received ones that are too large to wait for. See journal/tail-latency.md.
 #ifndef PAIRKV_PERSISTENCE_IMAGE_STAGER_H_
 #define PAIRKV_PERSISTENCE_IMAGE_STAGER_H_
 

@@ -29,6 +29,7 @@ void SegmentSet::WriteBatch(BatchBuilder& batch, Disk::StatusCallback done) {
       ActivateSpare();
     } else {
       runtime_.counters().Increment("log_segment_extensions");
+      if (batch_bytes <= kSmallWriteBytes && spares_.empty()) ShortenNextSpare();
     }
   }
   const size_t offset = AllocateBatch(batch.header());
@@ -59,8 +60,14 @@ bool SegmentSet::ShouldSwitch(size_t staged_bytes) const {
 }
 
 void SegmentSet::ExpectLargeBatch() {
+  if (spares_.empty()) ShortenNextSpare();
   max_new_segment_bytes_ = options_.min_segment_bytes;
-  if (is_preparing_spare_) disk_.ExpediteCreation();
+}
+
+void SegmentSet::ShortenNextSpare() {
+  if (!next_spare_ || !std::exchange(is_next_spare_new_, false)) return;
+  next_spare_->file_bytes = disk_.ShortenNewFile().value_or(next_spare_->file_bytes);
+  max_new_segment_bytes_ = 2 * next_spare_->file_bytes;
 }
 
 void SegmentSet::ActivateSpare() {
@@ -114,8 +121,7 @@ size_t SegmentSet::GetPreferredSegmentBytes() const {
 }
 
 void SegmentSet::PrepareSpare() {
-  if (is_preparing_spare_ || spares_.size() > (is_spare_reserved_ ? 1 : 0)) return;
-  is_preparing_spare_ = true;
+  if (next_spare_ || spares_.size() > (is_spare_reserved_ ? 1 : 0)) return;
   std::optional<Segment> reused;
   if (!files_.unused.empty()) {
     reused = files_.unused.front();
@@ -124,28 +130,27 @@ void SegmentSet::PrepareSpare() {
     reused = files_.released.back();
     files_.released.pop_back();
   }
-  Segment spare{.name = {files_.generation, files_.next_sequence++, runtime_.GenerateRandom()}};
-  auto done = [this](const Segment& segment) {
-    return [this, segment](const absl::Status& status) {
-      if (status.ok()) {
-        spares_.push_back(segment);
-        is_preparing_spare_ = false;
-        QuarantineDamagedFiles();
-      }
-      on_change_(status);
-    };
+  Segment& spare = next_spare_.emplace(
+      Segment{.name = {files_.generation, files_.next_sequence++, runtime_.GenerateRandom()}});
+  is_next_spare_new_ = !reused;
+  auto done = [this](const absl::Status& status) {
+    if (status.ok()) {
+      spares_.push_back(*std::exchange(next_spare_, std::nullopt));
+      QuarantineDamagedFiles();
+    }
+    on_change_(status);
   };
   if (reused) {
     runtime_.counters().Increment("log_segments_reused");
     spare.file_bytes = reused->file_bytes;
-    disk_.RenameFile(reused->name.ToString(), spare.name.ToString(), done(spare));
+    disk_.RenameFile(reused->name.ToString(), spare.name.ToString(), done);
   } else {
     // The first write after a start waits for this file, so that one is small.
     spare.file_bytes = RoundUpToBlock(
         has_active_segment_ ? std::min(GetPreferredSegmentBytes(), max_new_segment_bytes_)
                             : options_.min_segment_bytes);
     max_new_segment_bytes_ = std::min(2 * max_new_segment_bytes_, options_.max_segment_bytes);
-    disk_.CreateFile(spare.name.ToString(), spare.file_bytes, done(spare));
+    disk_.CreateFile(spare.name.ToString(), spare.file_bytes, done);
   }
 }
 

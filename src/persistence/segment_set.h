@@ -61,6 +61,7 @@ class SegmentSet {
   void ActivateSpare();
   size_t AllocateBatch(const BatchHeader& header);
   void PrepareSpare();
+  void ShortenNextSpare();
   void QuarantineDamagedFiles();
   void RemoveSurplusFiles();
   Disk::StatusCallback MakeErrorReporter();
@@ -79,7 +80,8 @@ class SegmentSet {
   // is reserved.
   std::deque<Segment> spares_;
   bool is_spare_reserved_ = false;
-  bool is_preparing_spare_ = false;
+  std::optional<Segment> next_spare_;  // Being created or renamed.
+  bool is_next_spare_new_ = false;
   size_t max_new_segment_bytes_;  // Doubles with each new file.
 };
 

@@ -12,15 +12,11 @@ void StagedBatch::StartImage(BucketId bucket, ImageSource& source) {
 }
 
 size_t StagedBatch::CopySlice(size_t max_bytes) {
+  if (source_ == nullptr) return AppendDeferredRecords(max_bytes);
   const std::string_view slice = remaining_bytes_ > 0 ? source_->EncodeSlice(max_bytes) : "";
   stream_.Append(slice);
   remaining_bytes_ -= slice.size();
-  if (remaining_bytes_ == 0) {
-    source_ = nullptr;
-    Decoder decoder(deferred_records_.view());
-    for (LogRecord record; !decoder.empty() && decoder.Read(record);) AppendRecord(record);
-    deferred_records_.Reset(kMaxIdleBufferBytes);
-  }
+  if (remaining_bytes_ == 0) source_ = nullptr;
   return slice.size();
 }
 
@@ -31,15 +27,29 @@ void StagedBatch::StartMirroring(BucketId bucket) {
 
 void StagedBatch::MirrorRecord(const LogRecord& record) {
   if (!is_copying()) return AppendRecord(record);
-  // The state that `source_` reads is gone.
-  if (record.bucket == source_bucket_ && record.type != RecordType::kEntry) return Abandon();
-  Encoder(deferred_records_).Write(record);
+  if (source_ != nullptr && record.bucket == source_bucket_ && record.type != RecordType::kEntry) {
+    return Abandon();  // The state that `source_` reads is gone.
+  }
+  deferred_records_.push_back(EncodeToString(record));
+  // After the image the queue must shrink, however fast records arrive.
+  if (source_ == nullptr) AppendDeferredRecords(deferred_records_.back().size());
 }
 
 void StagedBatch::Abandon() {
   is_abandoned_ = true;
   source_ = nullptr;
   is_mirrored_.clear();
+}
+
+size_t StagedBatch::AppendDeferredRecords(size_t min_bytes) {
+  size_t byte_count = 0;
+  for (; byte_count < min_bytes && !deferred_records_.empty(); deferred_records_.pop_front()) {
+    LogRecord record;
+    Decoder(deferred_records_.front()).Read(record);
+    AppendRecord(record);
+    byte_count += deferred_records_.front().size();
+  }
+  return byte_count;
 }
 
 void StagedBatch::AppendRecordHeader(const LogRecord& record, size_t byte_count) {

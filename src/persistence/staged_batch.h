@@ -2,7 +2,8 @@
 #ifndef PAIRKV_PERSISTENCE_STAGED_BATCH_H_
 #define PAIRKV_PERSISTENCE_STAGED_BATCH_H_
 
-#include <memory>
+#include <deque>
+#include <string>
 #include <vector>
 
 #include "persistence/batch_stream.h"
@@ -20,7 +21,7 @@ class StagedBatch {
   BatchStream& stream() { return stream_; }
   // By offset in the payload.
   const BucketPins& pins() const { return pins_; }
-  bool is_copying() const { return source_ != nullptr; }
+  bool is_copying() const { return source_ != nullptr || !deferred_records_.empty(); }
   bool is_abandoned() const { return is_abandoned_; }
   bool IsMirrored(BucketId bucket) const {
     return bucket < is_mirrored_.size() && is_mirrored_[bucket];
@@ -28,7 +29,7 @@ class StagedBatch {
 
   // Requires !is_copying(). `source` must stay valid while is_copying().
   void StartImage(BucketId bucket, ImageSource& source);
-  // Copies up to `max_bytes` of the image, and returns how many.
+  // Copies about `max_bytes` of the image or of the records after it, and returns how many.
   size_t CopySlice(size_t max_bytes);
   // From now on, the log passes the records of `bucket` to MirrorRecord.
   void StartMirroring(BucketId bucket);
@@ -39,6 +40,7 @@ class StagedBatch {
  private:
   void AppendRecordHeader(const LogRecord& record, size_t byte_count);
   void AppendRecord(const LogRecord& record);
+  size_t AppendDeferredRecords(size_t min_bytes);
 
   BatchStream stream_;
   BucketPins pins_;
@@ -49,7 +51,7 @@ class StagedBatch {
   ImageSource* source_ = nullptr;
   BucketId source_bucket_ = 0;
   size_t remaining_bytes_ = 0;
-  ByteBuffer deferred_records_;
+  std::deque<std::string> deferred_records_;  // Encoded.
 };
 
 }  // namespace pairkv

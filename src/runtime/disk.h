@@ -2,6 +2,7 @@
 #ifndef PAIRKV_RUNTIME_DISK_H_
 #define PAIRKV_RUNTIME_DISK_H_
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -15,6 +16,8 @@ namespace pairkv {
 inline constexpr size_t kDiskBlockBytes = 4096;
 // Small enough that a commit queued behind one such write on the device is not delayed much.
 inline constexpr size_t kBackgroundWriteBytes = size_t{256} << 10U;
+// Up to this size, a write that extends a file is much slower than one that overwrites.
+inline constexpr size_t kSmallWriteBytes = size_t{32} << 10U;
 
 // An asynchronous operation is durable when its callback runs on the event loop with an OK
 // status. After a crash, an unfinished one may have taken effect wholly, not at all or, for
@@ -32,8 +35,9 @@ class Disk {
 
   // Creates or replaces `name` with `byte_count` zero bytes.
   virtual void CreateFile(const std::string& name, size_t byte_count, StatusCallback done) = 0;
-  // CreateFile may take its time, so as not to delay writes. This ends that for those in progress.
-  virtual void ExpediteCreation() {}
+  // CreateFile may take its time, so as not to delay writes. This lets the latest one end early,
+  // and returns the size that its file will then have.
+  virtual std::optional<size_t> ShortenNewFile() { return std::nullopt; }
   // Writes into an existing file, extending it if needed. `bytes` stays valid until `done`.
   virtual void Write(const std::string& name, size_t offset, std::string_view bytes,
                      StatusCallback done) = 0;

@@ -58,15 +58,14 @@ absl::Status WriteFully(const WritableFile& file, size_t offset, std::string_vie
 }
 
 // Writes real zeros, because the first write into a block from fallocate also syncs metadata.
-absl::Status CreateZeroFilledFile(const std::string& path, size_t byte_count,
-                                  ZeroFillPacer& pacer) {
+absl::Status CreateZeroFilledFile(const std::string& path, ZeroFillPacer& pacer) {
   alignas(kDiskBlockBytes) static char zeros[kBackgroundWriteBytes];
   const WritableFile file = OpenForWriting(path, O_CREAT | O_TRUNC);
   absl::Status status = CheckResult(file.descriptor.get(), "create", path);
-  const size_t aligned_bytes = byte_count / kDiskBlockBytes * kDiskBlockBytes;
-  for (size_t offset = 0; status.ok() && offset < aligned_bytes; offset += sizeof(zeros)) {
-    pacer.WaitForCredit(offset);
-    status = WriteFully(file, offset, {zeros, std::min(sizeof(zeros), aligned_bytes - offset)});
+  size_t byte_count = 0;
+  for (size_t chunk_bytes = 0; status.ok() && (chunk_bytes = pacer.ClaimChunk()) > 0;) {
+    status = WriteFully(file, byte_count, {zeros, chunk_bytes / kDiskBlockBytes * kDiskBlockBytes});
+    byte_count += chunk_bytes;
   }
   if (!status.ok()) return status;
   status = CheckResult(ftruncate(file.descriptor.get(), static_cast<off_t>(byte_count)), "truncate",
@@ -104,7 +103,7 @@ class FileDisk final : public Disk {
 
   ~FileDisk() override {
     *is_alive_ = false;
-    pacer_.SetPaced(false);
+    pacer_->ShortenFile();
     if (!ring_watcher_) return;
     ring_watcher_.reset();
     while (!ring_writes_.empty()) {
@@ -153,18 +152,18 @@ class FileDisk final : public Disk {
 
   void CreateFile(const std::string& name, size_t byte_count, StatusCallback done) override {
     open_files_.erase(name);
-    pacer_.SetPaced(true);
-    RunMetadataOperation([this, path = GetPath(name),
-                          byte_count] { return CreateZeroFilledFile(path, byte_count, pacer_); },
-                         std::move(done));
+    pacer_ = std::make_shared<ZeroFillPacer>(byte_count);
+    RunMetadataOperation(
+        [path = GetPath(name), pacer = pacer_] { return CreateZeroFilledFile(path, *pacer); },
+        std::move(done));
   }
-  void ExpediteCreation() override { pacer_.SetPaced(false); }
+  std::optional<size_t> ShortenNewFile() override { return pacer_->ShortenFile(); }
 
   void Write(const std::string& name, size_t offset, std::string_view bytes,
              StatusCallback done) override {
     absl::StatusOr<std::shared_ptr<WritableFile>> file = GetOpenFile(name);
     if (!file.ok()) return PostResult(file.status(), std::move(done));
-    pacer_.RecordWrite(bytes.size());
+    pacer_->RecordWrite(bytes.size());
     PendingWrite write{*std::move(file), offset, bytes, std::move(done)};
     if (!SubmitToRing(write)) WriteOnThread(std::move(write));
   }
@@ -282,7 +281,8 @@ class FileDisk final : public Disk {
   bool is_ring_usable_ = false;
   std::map<uint64_t, PendingWrite> ring_writes_;
   uint64_t last_write_id_ = 0;
-  ZeroFillPacer pacer_;
+  // Of the latest CreateFile.
+  std::shared_ptr<ZeroFillPacer> pacer_ = std::make_shared<ZeroFillPacer>(0);
   SpaceReclaimer reclaimer_;
   // Separate, so that a write never waits for zero-filling.
   ThreadPool metadata_thread_{1};

@@ -1,5 +1,5 @@
 // Frees the blocks of removed files gradually. On a file system mounted with `discard`, freeing
-// 64 MiB at once blocked every sync on the disk for 11 to 22 ms. See journal/write-ahead-log.md.
+// 64 MiB at once blocked every sync on the disk for 11 to 22 ms. See journal/tail-latency.md.
 #ifndef PAIRKV_RUNTIME_SPACE_RECLAIMER_H_
 #define PAIRKV_RUNTIME_SPACE_RECLAIMER_H_
 

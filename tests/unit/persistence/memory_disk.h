@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <random>
@@ -22,6 +23,17 @@ class MemoryDisk : public Disk {
     for (Operation& operation : operations_) {
       if (random_() % 4 != 0) operation.apply(random_() % 4 == 0 ? 100 : random_() % 100);
     }
+  }
+
+  // Completes the latest operation that is a write.
+  void CompleteWrite() {
+    const auto found = std::find_if(operations_.rbegin(), operations_.rend(),
+                                    [](const Operation& operation) { return operation.is_write; });
+    ASSERT_NE(found, operations_.rend());
+    Operation operation = std::move(*found);
+    operations_.erase(std::prev(found.base()));
+    operation.apply(100);
+    operation.done(absl::OkStatus());
   }
 
   // Completes a random operation with `status`. Returns false if there is none.
@@ -43,10 +55,16 @@ class MemoryDisk : public Disk {
   absl::StatusOr<std::string> ReadFile(const std::string& name) override { return files_.at(name); }
 
   void CreateFile(const std::string& name, size_t byte_count, StatusCallback done) override {
+    new_file_bytes_ = byte_count;
     operations_.push_back(
-        {[=, this](size_t percent) { files_[name].assign(byte_count * percent / 100, '\0'); },
+        {[=, this](size_t percent) { files_[name].assign(new_file_bytes_ * percent / 100, '\0'); },
          std::move(done)});
   }
+  std::optional<size_t> ShortenNewFile() override {
+    ++shortened_count_;
+    return new_file_bytes_ = std::min(new_file_bytes_, 4 * kDiskBlockBytes);
+  }
+  size_t shortened_count() const { return shortened_count_; }
   void Write(const std::string& name, size_t offset, std::string_view bytes,
              StatusCallback done) override {
     EXPECT_EQ((offset | bytes.size() | reinterpret_cast<uintptr_t>(bytes.data())) % kDiskBlockBytes,
@@ -60,7 +78,7 @@ class MemoryDisk : public Disk {
         file.replace(offset + start, kSectorBytes, bytes.substr(start, kSectorBytes));
       }
     };
-    operations_.push_back({apply, std::move(done)});
+    operations_.push_back({apply, std::move(done), true});
   }
   void RenameFile(const std::string& from, const std::string& to, StatusCallback done) override {
     const auto apply = [=, this](size_t) {
@@ -78,11 +96,14 @@ class MemoryDisk : public Disk {
   struct Operation {
     std::function<void(size_t sector_percent)> apply;
     StatusCallback done;
+    bool is_write = false;
   };
 
   FileMap& files_;
   std::mt19937_64& random_;
   std::vector<Operation> operations_;
+  size_t new_file_bytes_ = 0;  // The log creates one file at a time.
+  size_t shortened_count_ = 0;
 };
 
 }  // namespace pairkv

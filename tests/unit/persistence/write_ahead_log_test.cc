@@ -261,6 +261,20 @@ TEST_F(WriteAheadLogTest, FirstCompactionWritesLittleMoreThanTheCommits) {
   EXPECT_GT(GetCounter("log_compaction_images"), buckets_.size());
 }
 
+TEST_F(WriteAheadLogTest, OnlyASmallWritePastTheSegmentEndShortensTheNextSegment) {
+  ASSERT_TRUE(Reopen().ok());
+  ASSERT_TRUE(disk_->CompleteOperation());
+  // The second segment is not ready during these writes.
+  for (const size_t entry_bytes : {50'000, 50'000, 100}) {
+    EXPECT_EQ(disk_->shortened_count(), 0);
+    log_->AppendEntry(1, std::string(entry_bytes, 'e'));
+    log_->RequestSync();
+    runtime_.RunIteration(Duration(1));
+    disk_->CompleteWrite();
+  }
+  EXPECT_EQ(disk_->shortened_count(), 1);
+}
+
 TEST_F(WriteAheadLogTest, CompactionBoundsTheSizeAndStopsWhenIdle) {
   ASSERT_TRUE(Reopen().ok());
   log_->AppendIdentity({7, 3, 5});

@@ -51,14 +51,14 @@ TEST_P(FileDiskTest, CreatesOverwritesExtendsRenamesAndRemoves) {
 
 TEST_P(FileDiskTest, LargeFileIsZeroFilledAndItsRemovalSparesAHardLink) {
   constexpr size_t kFileBytes = size_t{3} << 20U;
-  for (const char* name : {"paced", "expedited"}) {
+  for (const char* name : {"paced", "shortened"}) {
     disk_->CreateFile(name, kFileBytes, RecordResult());
-    if (name[0] == 'e') disk_->ExpediteCreation();
+    const size_t expected_bytes = name[0] == 's' ? disk_->ShortenNewFile().value() : kFileBytes;
     ASSERT_TRUE(WaitForResult().ok());
-    EXPECT_TRUE(disk_->ReadFile(name).value() == std::string(kFileBytes, '\0')) << name;
+    EXPECT_TRUE(disk_->ReadFile(name).value() == std::string(expected_bytes, '\0')) << name;
   }
   std::filesystem::create_hard_link(path_ + "/paced", path_ + "/link");
-  for (const char* name : {"paced", "expedited"}) {
+  for (const char* name : {"paced", "shortened"}) {
     disk_->RemoveFile(name, RecordResult());
     ASSERT_TRUE(WaitForResult().ok());
   }
