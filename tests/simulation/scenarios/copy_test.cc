@@ -62,7 +62,9 @@ TEST_F(CopyScenario, SourceStopsAtItsWindowWhileNothingIsAcknowledged) {
   size_t sent_bytes = 0;
   cluster().set_frame_hook([&](const SimFrame& frame) {
     if (frame.type != MessageType::kImageChunk) return FrameAction::kDeliver;
-    sent_bytes += frame.payload.size();
+    ImageChunk chunk;
+    EXPECT_TRUE(Decode(frame.payload, chunk));
+    sent_bytes += chunk.bytes.size();
     return FrameAction::kHold;
   });
   cluster().KillProgram(backup);
