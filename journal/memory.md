@@ -21,7 +21,7 @@ lies just above a doubling of all tables. The target of 150 B is missed only the
 
 `--huge-pages` added 2% of memory and gave no speed: 17.0k (16.1-18.1k) operations per CPU-second
 against 18.4k (17.2-19.8k) at a concurrency of 128, and 84k (81-96k) against 93k (83-109k) at 2,048.
-It stays off.
+It is on for another reason, which is [failover time](failover-time.md).
 
 ## A long run
 Three nodes, 100,000 accounts, 30,000 ops/s, in ten runs of 30 s (`bench/measure.py --details size`).

@@ -55,7 +55,9 @@ would compete with failure detection, so it is collected on a thread.
 - `cluster up` with a password flag on a directory that was created without one fails. Ignoring the
   flag, as it does a repeated `--nodes`, would start an open cluster that its user believes closed.
 
-## Transparent huge pages: off
+## Transparent huge pages
+
+They were off after this measurement, and are now on for [faster failovers](failover-time.md).
 
 3 nodes, 600,000 accounts, 50,000 ops/s open loop for 4 s. Operations per server CPU-second, and
 the loading time, in pairs of adjacent runs:

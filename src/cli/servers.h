@@ -31,10 +31,9 @@ struct NodeFlags {
   NodeOptions node;
   FrontEndFlags front_end;
   std::string data_directory;
-  // Saves TLB misses on a large data set. Off because the gain was within the noise of the
-  // measurement, and loading was slower. Turn it on where a benchmark on the target hardware shows
-  // a gain. See journal/operations.md.
-  bool use_huge_pages = false;
+  // A killed node's connections only close after the kernel has freed its pages, and the targets
+  // of its buckets fault in as many. See journal/failover-time.md.
+  bool use_huge_pages = true;
 };
 
 struct ControllerFlags {
