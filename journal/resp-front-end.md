@@ -49,11 +49,56 @@ each: 13,864 and 15,763/s with a limit of 64; 49,912 and 49,923 with 256; 83,164
   two writes overlap. For the same reason a merged read never uses the client's locking fallback.
 - **`GETV` and `WATCH` never join writes.** In `SET k 1; GETV k; SET k 2` both writes would get one
   version, and a later `CHECK k VERSION` would accept a stale value.
-- **Two commands in different buckets run serially.** Merged, they take two round trips too.
-- **`MULTI` blocks are not merged.** That would widen the lock sets of trades on hot keys.
+- **Two commands in different buckets run serially if one writes.** Merged, they take two round
+  trips too.
+- **A `MULTI` block with `WATCH`, `TXN.ID` or `TXN.NORETRY` runs alone.** Each depends on the outcome
+  of its own call. Other blocks merge like any command.
 
 The costs: if a merged write ends `-UNKNOWN`, every write in it does, and a merged write holds its
 locks for a round trip, as `MSET` does.
+
+## Pipelined MULTI blocks
+
+Version 0.1.0 ran each block alone, so as not to widen the lock sets of trades on hot keys. Nobody
+had timed it, and it was the worst gap by far: 268 blocks per second on a loaded machine, against
+Valkey's 59,000. A client that multiplexes its callers over one connection sends exactly this.
+
+Two-key transfers per second through one of 6 nodes on an idle 32-core machine, median (range) of
+three alternating runs. There are 10 hot keys.
+
+| Pipelines | Alone | Merged |
+| --- | --- | --- |
+| 1 | 893 (891-972) | 48,600 (46,600-55,100) |
+| 8, with a hot key in 5% of the blocks | 4,350 (4,310-4,370) | 35,000 (33,200-39,000) |
+| 8, with a hot key in every block | 4,050 (4,040-4,210) | 8,600 (7,600-10,000) |
+
+The fear was justified, though. A group has one home, so it locks its other hot keys. Beside one
+endless pipeline, another client's `INCR` of a hot key took this long (one run, load average 14):
+
+| Blocks with a hot key | Alone: p50, p99 | Merged: p50, p99 |
+| --- | --- | --- |
+| 5% | 0.8 ms, 2.1 ms | 2.9 ms, 7.1 ms |
+| All | 0.9 ms, 2.6 ms | 5.4 ms, 43 ms |
+
+None failed. I merge, because the same commands without `MULTI` always did, and a client can opt out
+with `CLIENT ORDERING KEY`, or a server with `--max-merged-commands 1`.
+
+## Copies and allocations
+
+Measured in the same runs, or by a loop around the parser:
+
+| Change | Gain |
+| --- | --- |
+| The next reply in order is encoded into the socket's buffer, which saves two copies | `GET` of 1 MB: 1,331 (1,239-1,352) to 1,672 (1,611-1,864) per second |
+| The queue holds two groups, so one is parsed while the other is in flight | Bulk load: 110k (88-112k) to 121k (116-129k) |
+| Keys are moved, vectors reserved, and no validated group is tried without three runs of writes | None measurable |
+| An inline word is copied in one step | An inline `SET` parses in 150 ns, not 716 |
+| A large argument is allocated once | 1 MB parses in 22 us, not 39 |
+| A fast path for length headers | About 20% of the parser, but 0.3% of an `MGET`. Not kept |
+
+A value of 1 MB is still copied five times in the front end's process (twice by the kernel, then
+into the input buffer, the result and the output), and once more as that input buffer grows. Valkey
+only sends it.
 
 ## Mixed pipelines
 
@@ -77,6 +122,8 @@ A refused transaction with a `TXN.ID` gets `-UNKNOWN`, not `-TRYAGAIN`, since an
 the token may have applied.
 
 ## Against Valkey
+
+This is the first comparison; docs/performance.md has the current one.
 
 The default settings through a node's own RESP port, against one Valkey 9.1 with
 `appendfsync always` and no replica. The load average was 51-96, so this shows only orders of
