@@ -21,6 +21,12 @@ bool IsFinalAnswer(ReplyCode code) {
   return code == ReplyCode::kCheckFailed || code == ReplyCode::kInvalid;
 }
 
+// Returns true if the caller answers `verdict`, whose index is in the whole request, with a retry.
+bool IsRetried(const Attempt& attempt, const Verdict& verdict) {
+  return attempt.will_retry && verdict.code == ReplyCode::kCheckFailed &&
+         IsKeyVersionCheck(attempt.operations[verdict.failed_index]);
+}
+
 }  // namespace
 
 Coordinator::Coordinator(TransactionContext& context, LockWaiters& lock_waiters,
@@ -184,7 +190,8 @@ void Coordinator::Decide(const AttemptId& id, bool may_wait) {
   Bucket* home = context_.node.buckets.FindPrimary(id.home, id.epoch);
   if (home == nullptr) return RefuseRoute(attempt);
   const Part& part = attempt.GetHomePart();
-  if (attempt.failure && (part.begin == part.end ||
+  // A hot key of the home changes before every retry, so its failure must not hide a participant's.
+  if (attempt.failure && (part.begin == part.end || IsRetried(attempt, attempt.failure->verdict) ||
                           attempt.failure->verdict.failed_index < attempt.GetRequestIndex(part))) {
     return Refuse(attempt, attempt.failure->verdict, attempt.failure->body);
   }
@@ -207,12 +214,12 @@ void Coordinator::Decide(const AttemptId& id, bool may_wait) {
   if (evaluation.verdict.ok() && !attempt.failure) {
     return attempt.is_released ? Restart(attempt, *home) : Commit(attempt, *home, evaluation);
   }
-  const OperationView& failed_operation = operations[evaluation.verdict.failed_index];
-  const bool awaits_retry = attempt.will_retry && !attempt.failure &&
-                            evaluation.verdict.code == ReplyCode::kCheckFailed &&
-                            IsKeyVersionCheck(failed_operation);
+  const bool has_participant_failed = attempt.failure.has_value();
   if (!evaluation.verdict.ok()) attempt.RecordFailure(part, evaluation.verdict, evaluation.body);
-  if (awaits_retry) return AwaitRetry(attempt, failed_operation.key, RequestRetry(attempt, *home));
+  if (!has_participant_failed && IsRetried(attempt, attempt.failure->verdict)) {
+    return AwaitRetry(attempt, operations[evaluation.verdict.failed_index].key,
+                      RequestRetry(attempt, *home));
+  }
   context_.RespondWhenCommitted(*home, attempt.caller,
                                 {attempt.failure->verdict, attempt.failure->body}, false);
   Abort(attempt);

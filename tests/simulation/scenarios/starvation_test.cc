@@ -1,0 +1,29 @@
+// Retrying callers make progress on a key that other callers keep changing.
+#include <gtest/gtest.h>
+
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace pairkv {
+namespace {
+
+TEST(StarvationScenario, ChangedHomeKeyDoesNotHideAChangedParticipantKey) {
+  Scenario scenario;
+  const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
+  for (const std::string& key : keys) scenario.Write(key, "changed");
+  const Operation stale_home_check{.code = OpCode::kCheckVersion, .key = keys[0]};
+  const auto get_failed_index = [&](OpCode participant_check, bool retries_failed_check) {
+    const Result result = scenario.Execute(
+        0, {stale_home_check, {.code = participant_check, .key = keys[1]}, MakeSet(keys[0], "new")},
+        {.retries_failed_check = retries_failed_check});
+    EXPECT_EQ(result.outcome, Outcome::kCheckFailed);
+    return result.failed_index;
+  };
+  EXPECT_EQ(get_failed_index(OpCode::kCheckVersion, true), 1);
+  // A failure that is final for the caller is still the first one in request order.
+  EXPECT_EQ(get_failed_index(OpCode::kCheckVersion, false), 0);
+  EXPECT_EQ(get_failed_index(OpCode::kCheckAbsent, true), 0);
+  scenario.FinishAndCheck();
+}
+
+}  // namespace
+}  // namespace pairkv
