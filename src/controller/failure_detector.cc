@@ -101,7 +101,8 @@ void FailureDetector::OnPong(NodeId node) {
   if (health.down_reason.empty()) {
     if (ping_time >= grace_time_) {
       probe_timeout_.AddSample(now - ping_time);
-      slow_nodes_.RecordHeartbeat(node, now - ping_time, health.stall_duration);
+      slow_nodes_.RecordHeartbeat(
+          node, {now, now - ping_time, health.stall_duration, health.log_position});
     }
   } else if (!health.stall_time && !health.has_disk_failed &&
              now - health.state_time >= kMinDownDuration) {

@@ -36,6 +36,7 @@ class FailureDetector {
   void OnDisconnected(NodeId node);
   void OnPong(NodeId node);
   void OnDiskReport(NodeId node, Duration stall_duration, bool has_failed);
+  void OnLogPosition(NodeId node, LogPosition position) { nodes_.at(node).log_position = position; }
   void OnSuspectReport(NodeId reporter, NodeId suspect, Duration silence);
 
   // Returns an empty string for a node that is up.
@@ -65,6 +66,7 @@ class FailureDetector {
     std::optional<Time> stall_time;  // When it first reported the current disk stall.
     Duration stall_duration{};
     bool has_disk_failed = false;
+    LogPosition log_position = 0;
     std::unique_ptr<PortProbe> port_probe;
   };
   // A run of reports by one node about another.

@@ -20,6 +20,8 @@ constexpr Duration kThresholdMargin = 2ms;
 constexpr Duration kMaxExcessDelay = 100ms;
 // Above this median the cluster is overloaded, and fewer nodes would make that worse.
 constexpr Duration kMaxMedianDelay = 6ms;
+// A node whose log grows faster has a bulk load, a copy or a hot key, which would delay any node.
+constexpr uint64_t kBusyLogBytesPerMicrosecond = 8;
 constexpr Duration kBriefEvictionWindow = 5min;
 constexpr Duration kStallQuarantineDuration = 2min;
 constexpr Duration kSlowQuarantineDuration = 10min;
@@ -33,15 +35,23 @@ double ToFractionalMilliseconds(Duration duration) {
 
 }  // namespace
 
-void SlowNodeDetector::RecordHeartbeat(NodeId node, Duration round_trip, Duration sync_age) {
+void SlowNodeDetector::RecordHeartbeat(NodeId node, const Heartbeat& heartbeat) {
   NodeState& state = nodes_.at(node);
-  state.min_round_trip = std::min(state.min_round_trip, round_trip);
-  const Duration delay = std::min(round_trip - state.min_round_trip + sync_age, kMaxDelaySample);
+  const Heartbeat previous = std::exchange(state.last_heartbeat, heartbeat);
+  state.min_round_trip = std::min(state.min_round_trip, heartbeat.round_trip);
+  const Duration delay =
+      std::min(heartbeat.round_trip - state.min_round_trip + heartbeat.sync_age, kMaxDelaySample);
   state.mean_delay += (delay - state.mean_delay) / kAveragedSampleCount;
+  if (!threshold_ || state.is_quarantined) {
+    state.excess_delay = {};
+    return;
+  }
+  const auto elapsed_us = static_cast<uint64_t>((heartbeat.time - previous.time).count());
+  const bool is_busy =
+      heartbeat.log_position > previous.log_position + kBusyLogBytesPerMicrosecond * elapsed_us;
+  if (is_busy && delay > *threshold_) return;
   state.excess_delay =
-      threshold_ && !state.is_quarantined
-          ? std::clamp(state.excess_delay + delay - *threshold_, Duration::zero(), kMaxExcessDelay)
-          : Duration::zero();
+      std::clamp(state.excess_delay + delay - *threshold_, Duration::zero(), kMaxExcessDelay);
 }
 
 void SlowNodeDetector::RecordBriefEviction(NodeId node, Time now) {

@@ -22,8 +22,15 @@ class SlowNodeDetector {
   void AddNode(NodeId node) { nodes_[node] = {}; }
   void RemoveNode(NodeId node) { nodes_.erase(node); }
 
-  // These two take nodes that were added. `sync_age` is that of the node's pending log write.
-  void RecordHeartbeat(NodeId node, Duration round_trip, Duration sync_age);
+  struct Heartbeat {
+    Time time{};
+    Duration round_trip{};
+    Duration sync_age{};  // Of the node's pending log write.
+    LogPosition log_position = 0;
+  };
+
+  // These two take nodes that were added.
+  void RecordHeartbeat(NodeId node, const Heartbeat& heartbeat);
   void RecordBriefEviction(NodeId node, Time now);
 
   // Compares the nodes, and starts and ends quarantines. Returns true if it did either.
@@ -32,6 +39,7 @@ class SlowNodeDetector {
 
  private:
   struct NodeState {
+    Heartbeat last_heartbeat;
     // A heartbeat's delay excludes this, so a distant node is not slow.
     Duration min_round_trip = Duration::max();
     Duration mean_delay{};  // A moving average.

@@ -20,7 +20,7 @@ class SlowNodeDetectorTest : public testing::Test {
     distances_[2] = 40ms;
     for (NodeId node = 0; node < kNodeCount; ++node) {
       detector_.AddNode(node);
-      detector_.RecordHeartbeat(node, distances_[node], {});
+      detector_.RecordHeartbeat(node, {.round_trip = distances_[node]});
     }
     RunFor(10s);
   }
@@ -29,8 +29,10 @@ class SlowNodeDetectorTest : public testing::Test {
   std::vector<NodeId> RunFor(Duration duration) {
     for (const Time end_time = now_ + duration; now_ < end_time;) {
       for (NodeId node = 0; node < kNodeCount; ++node) {
-        detector_.RecordHeartbeat(node, distances_[node] + delays_[node], sync_ages_[node]);
+        detector_.RecordHeartbeat(
+            node, {now_, distances_[node] + delays_[node], sync_ages_[node], log_position_});
       }
+      log_position_ += log_bytes_per_second_ / 4;
       detector_.Update(now_ += 250ms);
     }
     std::vector<NodeId> nodes;
@@ -43,6 +45,8 @@ class SlowNodeDetectorTest : public testing::Test {
   Counters counters_;
   SlowNodeDetector detector_{counters_};
   Time now_{};
+  LogPosition log_position_ = 0;
+  uint64_t log_bytes_per_second_ = 1'000'000;
   std::vector<Duration> distances_ = std::vector<Duration>(kNodeCount, 1ms);
   std::vector<Duration> delays_ = std::vector<Duration>(kNodeCount, 1ms);
   std::vector<Duration> sync_ages_ = std::vector<Duration>(kNodeCount, 0ms);
@@ -68,6 +72,14 @@ TEST_F(SlowNodeDetectorTest, CountsSlowSyncsButNotDistanceOrSmallDifferences) {
   sync_ages_[1] = 10ms;
   delays_[3] = 3ms;
   EXPECT_THAT(RunFor(1min), ElementsAre(1));
+}
+
+TEST_F(SlowNodeDetectorTest, IgnoresDelaysDuringBulkWrites) {
+  delays_[5] = 20ms;
+  log_bytes_per_second_ = 20'000'000;
+  EXPECT_THAT(RunFor(1min), IsEmpty());
+  log_bytes_per_second_ = 1'000'000;
+  EXPECT_THAT(RunFor(3s), ElementsAre(5));
 }
 
 TEST_F(SlowNodeDetectorTest, AtTheLimitOnlyAMuchSlowerNodeReplacesTheFastest) {
