@@ -35,6 +35,8 @@ double ToFractionalMilliseconds(Duration duration) {
 
 }  // namespace
 
+void SlowNodeDetector::AddNode(NodeId node) { nodes_[node] = NodeState(); }
+
 void SlowNodeDetector::RecordHeartbeat(NodeId node, const Heartbeat& heartbeat) {
   NodeState& state = nodes_.at(node);
   const Heartbeat previous = std::exchange(state.last_heartbeat, heartbeat);

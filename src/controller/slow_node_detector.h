@@ -12,6 +12,13 @@
 
 namespace pairkv {
 
+struct Heartbeat {
+  Time time{};
+  Duration round_trip{};
+  Duration sync_age{};  // Of the node's pending log write.
+  LogPosition log_position = 0;
+};
+
 // A quarantined node is drained. Without load it cannot show whether it is still slow, so its
 // quarantine simply ends, and a repeated one lasts longer.
 class SlowNodeDetector {
@@ -19,15 +26,8 @@ class SlowNodeDetector {
   explicit SlowNodeDetector(Counters& counters) : counters_(counters) {}
 
   // Starts to watch a node, and forgets its earlier incarnation.
-  void AddNode(NodeId node) { nodes_[node] = {}; }
+  void AddNode(NodeId node);
   void RemoveNode(NodeId node) { nodes_.erase(node); }
-
-  struct Heartbeat {
-    Time time{};
-    Duration round_trip{};
-    Duration sync_age{};  // Of the node's pending log write.
-    LogPosition log_position = 0;
-  };
 
   // These two take nodes that were added.
   void RecordHeartbeat(NodeId node, const Heartbeat& heartbeat);
