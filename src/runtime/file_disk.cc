@@ -147,6 +147,10 @@ class FileDisk final : public Disk {
       if (result == 0) content.resize(offset);
       if (result > 0) offset += static_cast<size_t>(result);
     }
+    // Nothing reads the file after recovery. Cached, it would be freed in bulk when it is reused,
+    // which froze virtual machines that return free memory to their host. See
+    // journal/tail-latency.md.
+    posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
     return content;
   }
 
