@@ -1,5 +1,8 @@
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <iostream>
 
@@ -17,6 +20,11 @@ void RaiseOpenFileLimit() {
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+  // Growing the kernel's descriptor table blocks a process with threads for tens of milliseconds,
+  // so it grows now. See journal/tail-latency.md.
+  constexpr rlim_t kReservedDescriptorCount = 16'384;
+  const int last = static_cast<int>(std::min(limit.rlim_cur, kReservedDescriptorCount)) - 1;
+  if (const int copy = fcntl(STDERR_FILENO, F_DUPFD, last); copy >= 0) close(copy);
 }
 
 }  // namespace
