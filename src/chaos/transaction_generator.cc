@@ -13,6 +13,9 @@ constexpr std::array<std::string_view, 5> kKindPrefixes = {
 constexpr std::array<const char*, 2> kHashFields = {"a", "b"};
 constexpr int64_t kCreditLimit = 100;  // Accounts start at 0, so they need no loading.
 constexpr size_t kKeysPerFinalRead = 16;
+constexpr uint64_t kBulkKeyCount = 20'000;
+constexpr uint64_t kMaxKeysPerBulkCall = 256;
+constexpr uint64_t kMaxBulkPaddingBytes = 400;
 
 }  // namespace
 
@@ -237,6 +240,27 @@ PlannedCall TransactionGenerator::GenerateUnconfirmedRead(int64_t generation) {
   return call;
 }
 
+// Only a large bucket is copied, compacted and hashed in slices, with writes between them.
+PlannedCall TransactionGenerator::GenerateBulkCall(int64_t generation) {
+  SelectGeneration(generation);
+  PlannedCall call;
+  const uint64_t choice = Draw(8);
+  const uint64_t first_index = Draw(kBulkKeyCount);
+  const uint64_t end_index = std::min(first_index + 1 + Draw(kMaxKeysPerBulkCall), kBulkKeyCount);
+  for (uint64_t index = first_index; index < end_index; ++index) {
+    const std::string& key =
+        *bulk_keys_.insert(fmt::format("register:{{{}:bulk}}{}", key_prefix_, index)).first;
+    if (choice < 2) call.operations.push_back({.key = key});
+    if (choice == 1) call.operations.push_back({.code = OpCode::kDelete, .key = key});
+    if (choice < 2) continue;
+    std::string value = MakeUniqueValue();
+    value.append(Draw(kMaxBulkPaddingBytes), '_');
+    call.operations.push_back({.code = OpCode::kSet, .key = key, .value = std::move(value)});
+  }
+  if (Draw(4) == 0) AddRandomWrite(call);
+  return call;
+}
+
 void TransactionGenerator::LearnVersions(const checker::Transaction& call) {
   for (const checker::Access& access : call.accesses) {
     if (!access.result) continue;
@@ -279,6 +303,10 @@ std::vector<PlannedCall> TransactionGenerator::GenerateFinalReads() const {
   for (size_t index = 0; index < private_keys_.size(); ++index) {
     if (index % kKeysPerFinalRead == 0) calls.emplace_back();
     AddRead(KeyKind::kRegister, private_keys_[index], calls.back());
+  }
+  for (size_t index = 0; const std::string& key : bulk_keys_) {
+    if (index++ % kMaxKeysPerBulkCall == 0) calls.emplace_back();
+    AddRead(KeyKind::kRegister, key, calls.back());
   }
   return calls;
 }

@@ -49,6 +49,7 @@ class TransactionGenerator {
 
   PlannedCall GenerateCall(int64_t generation);
   PlannedCall GenerateUnconfirmedRead(int64_t generation);
+  PlannedCall GenerateBulkCall(int64_t generation);
   PlannedUpdate GenerateUpdate(int64_t generation);
   // Returns the delayed retry of a check whose provisional write has turned out to be lost.
   std::optional<PlannedCall> TakeDelayedRetry() { return std::exchange(delayed_retry_, {}); }
@@ -90,6 +91,7 @@ class TransactionGenerator {
   int64_t generation_ = 0;  // Of the call that is being generated.
   std::set<int64_t> generations_;
   std::vector<std::string> private_keys_;
+  std::set<std::string> bulk_keys_;
   std::map<std::string, uint64_t> register_versions_;
   // By key and log index.
   std::map<std::pair<std::string, LogIndex>, checker::Observation> provisional_results_;

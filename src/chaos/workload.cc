@@ -83,9 +83,11 @@ class RecordingWorkload final : public Workload {
     if (generator_.Draw(100) < options_.update_percent) {
       return session.update.emplace(generator_.GenerateUpdate(generation)).BuildNextCall();
     }
-    return generator_.Draw(100) < options_.unconfirmed_read_percent
-               ? generator_.GenerateUnconfirmedRead(generation)
-               : generator_.GenerateCall(generation);
+    if (generator_.Draw(100) < options_.unconfirmed_read_percent) {
+      return generator_.GenerateUnconfirmedRead(generation);
+    }
+    return generator_.Draw(100) < options_.bulk_percent ? generator_.GenerateBulkCall(generation)
+                                                        : generator_.GenerateCall(generation);
   }
 
   checker::Transaction DescribeCall(const PlannedCall& call) const {

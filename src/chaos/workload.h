@@ -34,7 +34,9 @@ struct WorkloadOptions {
   size_t session_count = 8;    // Each session has one call in flight, apart from token resends.
   size_t keys_per_kind = 4;    // Of lists, registers, accounts, hashes and expiring keys.
   size_t update_percent = 15;  // The share of calls that start a Client::Update.
-  size_t unconfirmed_read_percent = 5;                      // The share of the other calls.
+  size_t unconfirmed_read_percent = 5;  // The share of the other calls.
+  // The share of the remaining calls, which grow one bucket to megabytes and thousands of keys.
+  size_t bulk_percent = 0;
   Duration max_think_time = std::chrono::milliseconds(20);  // Between two calls of a session.
   // Fresh keys replace the current ones this often, which bounds the length of lists. The keys of
   // earlier generations are still read. The generation is the clock's value divided by this.

@@ -3,6 +3,7 @@
 #include "common/check.h"
 #include "tests/simulation/cluster/checked_workload.h"
 #include "tests/simulation/cluster/convergence.h"
+#include "tests/simulation/cluster/copy_verifier.h"
 #include "tests/simulation/cluster/fault_injector.h"
 #include "tests/simulation/cluster/trace.h"
 
@@ -14,6 +15,7 @@ using std::chrono::seconds;
 
 // With one fault at a time, no call may fail later than this after it.
 constexpr Duration kMaxOutage = seconds(2);
+constexpr double kLargeBucketProbability = 0.06;
 
 FaultProfile DrawFaultProfile(SimRandom& random) {
   const size_t percentile = random.DrawIndex(100);
@@ -62,7 +64,10 @@ WorkloadOptions DrawWorkloadOptions(SimRandom& random, int64_t time_scale) {
 absl::Status RunCluster(Simulation& simulation) {
   SimRandom& random = simulation.random();
   const FaultProfile profile = DrawFaultProfile(random);
-  const SimClusterOptions options = DrawClusterOptions(random, profile);
+  SimClusterOptions options = DrawClusterOptions(random, profile);
+  const bool has_large_bucket = random.DrawBool(kLargeBucketProbability);
+  // With a smaller TCP window, a copy of megabytes would outlast the recovery timeout.
+  if (has_large_bucket) options.network.window_bytes = 256 << 10;
   simulation.Trace(
       "== profile={} nodes={} hosts={} controllers={} buckets={} latency={}us disk={}us window={}",
       static_cast<int>(profile), options.node_count, options.host_count, options.controller_count,
@@ -71,7 +76,10 @@ absl::Status RunCluster(Simulation& simulation) {
   SimCluster cluster(simulation, options);
   // A longer run with less load reaches the expiry of results and the controller's checkpoints.
   const int64_t time_scale = random.DrawBool(0.1) ? 10 : 1;
-  CheckedWorkload workload(cluster, DrawWorkloadOptions(random, time_scale));
+  WorkloadOptions workload_options = DrawWorkloadOptions(random, time_scale);
+  if (has_large_bucket) workload_options.bulk_percent = 15;
+  CheckedWorkload workload(cluster, std::move(workload_options));
+  CopyVerifier verifier(cluster);
   FaultInjector injector(cluster, profile);
 
   const bool has_outage_bound = profile <= FaultProfile::kSingle;
@@ -83,17 +91,21 @@ absl::Status RunCluster(Simulation& simulation) {
   }
   workload.Start();
   injector.Start();
+  if (has_large_bucket || random.DrawBool(0.25)) verifier.Start();
   const Duration duration =
       profile == FaultProfile::kNone ? seconds(2) : random.DrawDuration(seconds(3), seconds(14));
   cluster.RunFor(time_scale * duration);
   injector.HealCluster();
+  verifier.Stop();
 
   // However long a call took, a conflict with its own earlier attempt is a false one.
   checker::CheckOptions check_options{.min_self_conflict_latency = Duration::max()};
   if (has_outage_bound) check_options.max_outage = kMaxOutage;
   if (profile == FaultProfile::kNone) check_options.max_lock_retention = Duration(0);
   workload.history().faults = injector.periods();
-  return workload.FinishAndCheck(check_options, profile == FaultProfile::kDataLoss);
+  absl::Status status = workload.FinishAndCheck(check_options, profile == FaultProfile::kDataLoss);
+  status.Update(verifier.status());
+  return status;
 }
 
 }  // namespace
