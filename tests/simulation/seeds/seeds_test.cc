@@ -56,7 +56,6 @@ constexpr std::array kRarePathCounters = {
     "prepared_writes_inherited",
     "queries_answered_abort",
     "queries_answered_commit",
-    "reservation_timeouts",
     "reservation_waits",
     "resolves_pending",
     "sim_admin_commands",
