@@ -13,6 +13,8 @@ namespace {
 // Beyond these, the first lines would leave the cache before they are used.
 constexpr size_t kMaxKeyCount = 512;
 constexpr size_t kMaxItemCount = 512;
+// The part of a Bucket that the confirmation of its epoch reads.
+constexpr size_t kEpochBytes = kCacheLineBytes;
 
 // Most buckets have at most one node in each tree, and only the first is known without a miss.
 void PrefetchFirstNode(const auto& tree) {
@@ -27,6 +29,7 @@ void PrefetchFirstNode(const auto& tree) {
 void Prefetcher::AddFrame(MessageType type, std::string_view payload) {
   Decoder decoder(payload);
   if (Request request; type == MessageType::kRequest && decoder.Read(request)) {
+    if (request.kind == RequestKind::kConfirmEpoch) return AddBucket(request.bucket, kEpochBytes);
     AddOperations(request.bucket, request.body);
   } else if (Batch batch; type == MessageType::kBatch && decoder.Read(batch)) {
     AddBatchItems(batch.items);
@@ -101,7 +104,7 @@ void Prefetcher::AddBatchItems(std::string_view items) {
     if (item.type == BatchItemType::kEntry) {
       AddEntry(item.bucket, item.bytes);
     } else {
-      AddBucket(item.bucket, kCacheLineBytes);
+      AddBucket(item.bucket, kEpochBytes);
     }
   }
 }

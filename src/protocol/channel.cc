@@ -53,6 +53,18 @@ FrameHeader ReadFrameHeader(std::string_view input) {
   return header;
 }
 
+size_t FramePreviewer::AddFrames(std::string_view input) {
+  size_t offset = 0;
+  for (size_t count = 0;
+       count < kMaxPreviewFrameCount && input.size() - offset >= kFrameHeaderBytes; ++count) {
+    const FrameHeader header = ReadFrameHeader(input.substr(offset));
+    if (input.size() - offset - kFrameHeaderBytes < header.payload_bytes) break;
+    AddFrame(header.type, input.substr(offset + kFrameHeaderBytes, header.payload_bytes));
+    offset += kFrameHeaderBytes + header.payload_bytes;
+  }
+  return offset;
+}
+
 Channel::Channel(Runtime& runtime, const std::string& address, Hello local, Handler& handler)
     : Channel(runtime, runtime.Connect(address), std::move(local), nullptr, handler) {
   Send(local_);
@@ -123,7 +135,8 @@ size_t Channel::OnData(std::string_view input) {
     }
     if (input.size() - offset - kFrameHeaderBytes < payload_bytes) break;
     if (previewer_ != nullptr && offset >= previewed_bytes) {
-      previewed_bytes = offset + PreviewFrames(input.substr(offset));
+      previewed_bytes = offset + previewer_->AddFrames(input.substr(offset));
+      previewer_->Finish();
     }
     status = HandleFrame(type, input.substr(offset + kFrameHeaderBytes, payload_bytes));
     if (destroyed) return 0;
@@ -140,20 +153,6 @@ void Channel::OnClosed(const absl::Status& reason) {
   if (std::exchange(is_closed_, true)) return;
   is_open_ = false;
   handler_->OnClose(*this, reason);
-}
-
-size_t Channel::PreviewFrames(std::string_view input) {
-  size_t offset = 0;
-  for (size_t count = 0;
-       count < kMaxPreviewFrameCount && input.size() - offset >= kFrameHeaderBytes; ++count) {
-    const FrameHeader header = ReadFrameHeader(input.substr(offset));
-    if (input.size() - offset - kFrameHeaderBytes < header.payload_bytes) break;
-    previewer_->AddFrame(header.type,
-                         input.substr(offset + kFrameHeaderBytes, header.payload_bytes));
-    offset += kFrameHeaderBytes + header.payload_bytes;
-  }
-  previewer_->Finish();
-  return offset;
 }
 
 absl::Status Channel::HandleFrame(MessageType type, std::string_view payload) {

@@ -63,6 +63,9 @@ class FramePreviewer {
   // `payload` is not validated, and stays valid until Finish returns.
   virtual void AddFrame(MessageType type, std::string_view payload) = 0;
   virtual void Finish() = 0;
+
+  // Adds a run of the complete frames at the start of `input`, and returns its size in bytes.
+  size_t AddFrames(std::string_view input);
 };
 
 // May be destroyed inside any of its callbacks.
@@ -114,8 +117,6 @@ class Channel final : private Connection::Handler {
   void OnClosed(const absl::Status& reason) override;
   void OnDrained() override { handler_->OnDrained(*this); }
 
-  // Returns the number of bytes previewed.
-  size_t PreviewFrames(std::string_view input);
   absl::Status HandleFrame(MessageType type, std::string_view payload);
   absl::Status AcceptHello(std::string_view payload);
 

@@ -88,11 +88,16 @@ void PeerNetwork::Reset(NodeId node) {
 void PeerNetwork::DeliverLocalMessages() {
   std::swap(local_input_, local_output_);
   for (std::string_view input = local_input_.view(); !input.empty();) {
-    const FrameHeader header = ReadFrameHeader(input);
-    const std::string_view payload = input.substr(kFrameHeaderBytes, header.payload_bytes);
-    PAIRKV_CHECK(handler_.OnPeerMessage(context_.self.node, header.type, payload),
-                 "local message of type={} was rejected", static_cast<int>(header.type));
-    input.remove_prefix(kFrameHeaderBytes + header.payload_bytes);
+    std::string_view run = input.substr(0, previewer_.AddFrames(input));
+    previewer_.Finish();
+    input.remove_prefix(run.size());
+    while (!run.empty()) {
+      const FrameHeader header = ReadFrameHeader(run);
+      const std::string_view payload = run.substr(kFrameHeaderBytes, header.payload_bytes);
+      PAIRKV_CHECK(handler_.OnPeerMessage(context_.self.node, header.type, payload),
+                   "local message of type={} was rejected", static_cast<int>(header.type));
+      run.remove_prefix(kFrameHeaderBytes + header.payload_bytes);
+    }
   }
   local_input_.Reset(kMaxIdleBufferBytes);
 }
