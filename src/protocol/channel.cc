@@ -113,20 +113,12 @@ void Channel::CloseLater(absl::Status reason) {
       runtime_.Schedule(Duration::zero(), [this, reason = std::move(reason)] { OnClosed(reason); });
 }
 
-void Channel::StartPreview(std::string_view input) {
-  if (previewer_ != nullptr) previewed_bytes_ = previewer_->AddFrames(input);
-}
-
-void Channel::FinishPreview() {
-  if (previewer_ != nullptr) previewer_->Finish();
-}
-
 size_t Channel::OnData(std::string_view input) {
   if (is_closed_ || is_closing_) return input.size();
   bool destroyed = false;
   destroyed_flag_ = &destroyed;
   size_t offset = 0;
-  size_t previewed_bytes = std::exchange(previewed_bytes_, 0);
+  size_t previewed_bytes = 0;
   absl::Status status;
   MessageType type{};
   while (status.ok() && !is_closing_ && input.size() - offset >= kFrameHeaderBytes) {

@@ -113,8 +113,6 @@ class Channel final : private Connection::Handler {
   Channel(Runtime& runtime, std::unique_ptr<Connection> connection, Hello local,
           const Credentials* credentials, Handler& handler);
 
-  void StartPreview(std::string_view input) override;
-  void FinishPreview() override;
   size_t OnData(std::string_view input) override;
   void OnClosed(const absl::Status& reason) override;
   void OnDrained() override { handler_->OnDrained(*this); }
@@ -126,7 +124,6 @@ class Channel final : private Connection::Handler {
   std::unique_ptr<Connection> connection_;
   Handler* handler_;
   FramePreviewer* previewer_ = nullptr;
-  size_t previewed_bytes_ = 0;      // Of the input of the next OnData.
   const Credentials* credentials_;  // Null on the dialing side.
   Hello local_;
   Hello remote_;

@@ -53,10 +53,6 @@ class BufferedConnection : public Connection {
   void RequestFlush();
   // Removes `byte_count` sent bytes from output().
   void ConsumeOutput(size_t byte_count);
-  // Returns the handler if the next DeliverInput would pass it just its argument, else null.
-  Handler* FindDirectHandler() const {
-    return is_paused_ || is_close_reported_ || !input_.empty() ? nullptr : handler_;
-  }
   // Passes `bytes` to the handler, which may destroy this connection.
   void DeliverInput(std::string_view bytes);
   // The next three call the handler later.

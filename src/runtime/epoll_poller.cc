@@ -2,7 +2,6 @@
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
-#include <optional>
 #include <vector>
 
 #include "absl/time/time.h"
@@ -12,11 +11,8 @@
 namespace pairkv {
 namespace {
 
-// The most input that one connection passes to its handler in one iteration.
-constexpr size_t kMaxReceiveBytes = size_t{256} << 10U;
-// Sockets are read in groups before any of their input is handled, so that the cache misses of all
-// their requests overlap. A group ends at this size, whose data still fits the cache.
-constexpr size_t kGroupBytes = size_t{32} << 10U;
+// Also the most input that one connection passes to its handler in one iteration.
+constexpr size_t kReceiveBufferBytes = size_t{256} << 10U;
 
 class EpollPoller final : public Poller {
  public:
@@ -46,14 +42,19 @@ class EpollPoller final : public Poller {
   }
 
   void DispatchEvents() override {
-    for (size_t next_index = 0; next_index < ready_count_;) {
-      group_.clear();
-      for (size_t byte_count = 0; next_index < ready_count_ && byte_count < kGroupBytes;) {
-        const ReadyEvent& event = group_.emplace_back(Receive(events_[next_index++], byte_count));
-        byte_count += event.GetBytes().size();
+    for (size_t index = 0; index < ready_count_; ++index) {
+      const uint64_t token = events_[index].data.u64;
+      const uint32_t flags = events_[index].events;
+      const auto descriptor = static_cast<int>(token & UINT32_MAX);
+      if (GetToken(descriptor) != token) continue;
+      if (entries_[descriptor].interest.receive && (flags & ~uint32_t{EPOLLOUT}) != 0) {
+        Receive(descriptor);
+        if (GetToken(descriptor) != token) continue;
       }
-      PreviewGroup();
-      for (const ReadyEvent& event : group_) Dispatch(event);
+      const Entry& entry = entries_[descriptor];
+      if (entry.interest.readable || (entry.interest.writable && flags != EPOLLIN)) {
+        entry.watcher->OnReady();
+      }
     }
     ready_count_ = 0;
   }
@@ -72,21 +73,6 @@ class EpollPoller final : public Poller {
     Interest interest;
   };
 
-  struct ReadyEvent {
-    uint64_t token = 0;
-    uint32_t flags = 0;
-    std::optional<ssize_t> result;  // Of recv, as for Watcher::OnReceived.
-    const char* bytes = nullptr;
-
-    int GetDescriptor() const { return static_cast<int>(token & UINT32_MAX); }
-    std::string_view GetBytes() const {
-      return {bytes, result > 0 ? static_cast<size_t>(*result) : 0};
-    }
-  };
-
-  bool IsWatched(const ReadyEvent& event) const {
-    return GetToken(event.GetDescriptor()) == event.token;
-  }
   uint64_t GetToken(int descriptor) const {
     return (uint64_t{entries_[descriptor].generation} << 32U) | static_cast<uint32_t>(descriptor);
   }
@@ -118,48 +104,18 @@ class EpollPoller final : public Poller {
     return epoll_wait(epoll_.get(), events_.data(), capacity, static_cast<int>(timeout_ms));
   }
 
-  ReadyEvent Receive(const epoll_event& source, size_t buffer_offset) {
-    char* const bytes = buffer_.get() + buffer_offset;
-    ReadyEvent event{.token = source.data.u64, .flags = source.events, .bytes = bytes};
-    if (IsWatched(event) && entries_[event.GetDescriptor()].interest.receive &&
-        (event.flags & ~uint32_t{EPOLLOUT}) != 0) {
-      const ssize_t result = recv(event.GetDescriptor(), bytes, kMaxReceiveBytes, 0);
-      if (result >= 0 || (errno != EAGAIN && errno != EINTR)) {
-        event.result = result < 0 ? -errno : result;
-      }
-    }
-    return event;
-  }
-
-  void PreviewGroup() {
-    for (const ReadyEvent& event : group_) {
-      if (event.result > 0) entries_[event.GetDescriptor()].watcher->StartPreview(event.GetBytes());
-    }
-    for (const ReadyEvent& event : group_) {
-      if (event.result > 0) entries_[event.GetDescriptor()].watcher->FinishPreview();
-    }
-  }
-
-  // Each callback may unwatch any descriptor.
-  void Dispatch(const ReadyEvent& event) {
-    if (event.result && IsWatched(event)) {
-      entries_[event.GetDescriptor()].watcher->OnReceived(*event.result, event.bytes);
-    }
-    if (!IsWatched(event)) return;
-    const Entry& entry = entries_[event.GetDescriptor()];
-    if (entry.interest.readable || (entry.interest.writable && event.flags != EPOLLIN)) {
-      entry.watcher->OnReady();
-    }
+  void Receive(int descriptor) {
+    const ssize_t result = recv(descriptor, buffer_.get(), kReceiveBufferBytes, 0);
+    if (result < 0 && (errno == EAGAIN || errno == EINTR)) return;
+    entries_[descriptor].watcher->OnReceived(result < 0 ? -errno : result, buffer_.get());
   }
 
   FileDescriptor epoll_;
   std::vector<Entry> entries_;  // Indexed by descriptor.
   std::vector<epoll_event> events_;
-  std::vector<ReadyEvent> group_;
   size_t ready_count_ = 0;
   bool has_epoll_pwait2_ = true;
-  std::unique_ptr<char[]> buffer_ =
-      std::make_unique_for_overwrite<char[]>(kGroupBytes + kMaxReceiveBytes);
+  std::unique_ptr<char[]> buffer_ = std::make_unique_for_overwrite<char[]>(kReceiveBufferBytes);
 };
 
 }  // namespace

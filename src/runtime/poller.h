@@ -20,9 +20,6 @@ class Poller {
     virtual ~Watcher() = default;
     // The descriptor is readable or writable, as requested, or has an error.
     virtual void OnReady() {}
-    // As in Connection::Handler, for the bytes of the next OnReceived.
-    virtual void StartPreview(std::string_view /*bytes*/) {}
-    virtual void FinishPreview() {}
     // `bytes` is valid only during the call.
     virtual void OnReceived(ssize_t /*result*/, const char* /*bytes*/) {}
     // Must not destroy any watcher.

@@ -23,10 +23,6 @@ class Connection {
   class Handler {
    public:
     virtual ~Handler() = default;
-    // May show the input of the next OnData early, to prefetch for it. Several connections start
-    // their previews, then finish them, and only then does any other callback run.
-    virtual void StartPreview(std::string_view /*input*/) {}
-    virtual void FinishPreview() {}
     // Receives all unconsumed input and returns the number of bytes consumed. The remainder is
     // passed again when more arrives. The handler is responsible for bounding it.
     virtual size_t OnData(std::string_view input) = 0;

@@ -187,13 +187,6 @@ class TcpConnection final : public BufferedConnection, private Poller::Watcher {
     RequestFlush();
   }
 
-  void StartPreview(std::string_view bytes) override {
-    if (Handler* handler = FindDirectHandler()) handler->StartPreview(bytes);
-  }
-  void FinishPreview() override {
-    if (Handler* handler = FindDirectHandler()) handler->FinishPreview();
-  }
-
   void OnReceived(ssize_t result, const char* bytes) override {
     if (result > 0) return DeliverInput({bytes, static_cast<size_t>(result)});
     if (send_error_ != 0) return Abort(MakeSystemError(send_error_, "send"));
