@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "absl/hash/hash.h"
@@ -27,7 +28,7 @@ size_t GetNextSlotCount(size_t slot_count) {
   return std::max(kMinSlotCount, slot_count + std::bit_floor(slot_count) / 4);
 }
 
-void PrefetchAhead(const std::vector<Record>& slots, size_t index) {
+void PrefetchAhead(std::span<const Record> slots, size_t index) {
   index += kPrefetchDistance;
   if (index < slots.size() && !slots[index].empty()) slots[index].Prefetch();
 }
@@ -60,7 +61,7 @@ void RecordSet::Shard::Resize(size_t min_record_count) {
   }
   home_count = static_cast<uint32_t>(GetHomeCount(slot_count));
   size_t index = 0;
-  for (Record& record : std::exchange(slots, std::vector<Record>(slot_count))) {
+  for (Record& record : std::exchange(slots, Slots(slot_count))) {
     if (record.empty()) continue;
     index = std::max(index, GetHomeIndex(record.GetTag()));
     slots[index++] = std::move(record);
@@ -109,7 +110,7 @@ void RecordSet::Insert(Record record, uint64_t hash) {
 
 void RecordSet::Erase(const Record& record, uint64_t hash) {
   Shard& shard = shards_[Locate(hash).shard_index];
-  std::vector<Record>& slots = shard.slots;
+  Slots& slots = shard.slots;
   auto index = static_cast<size_t>(&record - slots.data());
   slots[index] = Record();
   for (; !slots[index + 1].empty() && shard.GetHomeIndex(slots[index + 1].GetTag()) <= index;
@@ -146,7 +147,7 @@ void RecordSet::SplitNextShard() {
 void RecordSet::Scan(ScanCursor& cursor, absl::FunctionRef<bool(const Record&)> visit) const {
   if (cursor.is_at_end) return;
   const Location location = Locate(cursor.next_hash);
-  const std::vector<Record>& slots = shards_[location.shard_index].slots;
+  const Slots& slots = shards_[location.shard_index].slots;
   uint64_t next_tag = uint64_t{1} << Record::kTagBitCount;
   bool should_stop = false;
   for (size_t index = slots.empty() ? 0 : FindFirstSlot(location) - slots.data();
@@ -177,7 +178,7 @@ void RecordSet::VisitAll(absl::FunctionRef<void(const Record&)> visit) const {
 
 bool RecordSet::FreeSlice(size_t element_count) {
   for (size_t freed_count = 0; freed_count < element_count && !shards_.empty();) {
-    std::vector<Record>& slots = shards_.back().slots;
+    Slots& slots = shards_.back().slots;
     if (slots.empty()) {
       shards_.pop_back();
       continue;
