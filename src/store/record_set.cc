@@ -21,8 +21,8 @@ constexpr size_t kMinSlotCount = 8;
 constexpr size_t kPrefetchDistance = 12;
 
 // The slots after the last home take the overflow of the probes before them.
-size_t GetHomeCount(size_t slot_count) { return slot_count - 2 - slot_count / 32; }
-size_t GetMaxRecordCount(size_t home_count) { return home_count * 13 / 16; }
+size_t GetHomeCount(size_t slot_count) { return slot_count - 2 - slot_count / 64; }
+size_t GetMaxRecordCount(size_t home_count) { return home_count * 7 / 8; }
 // Four sizes for each power of two, all of which are size classes of the allocator.
 size_t GetNextSlotCount(size_t slot_count) {
   return std::max(kMinSlotCount, slot_count + std::bit_floor(slot_count) / 4);

@@ -77,7 +77,7 @@ TEST_F(RecordSetTest, ScanVisitsEachLastingKeyOnceWhileTheSetGrows) {
   }
 }
 
-TEST_F(RecordSetTest, SlotsTakeAtMost14BytesForEachRecordAtEverySize) {
+TEST_F(RecordSetTest, SlotsTakeAtMost13BytesForEachRecordAtEverySize) {
   constexpr size_t kSetCount = 64;
   for (const size_t set_count : {kSetCount, size_t{1}}) {
     std::vector<RecordSet> sets(set_count);
@@ -88,7 +88,7 @@ TEST_F(RecordSetTest, SlotsTakeAtMost14BytesForEachRecordAtEverySize) {
       if (count < 100 * kSetCount || count % 50 != 0) continue;
       size_t slot_count = 0;
       for (const RecordSet& each : sets) slot_count += each.GetSlotCount();
-      ASSERT_LE(slot_count * sizeof(Record), 14 * count) << count;
+      ASSERT_LE(slot_count * sizeof(Record), 13 * count) << count;
     }
   }
 }
