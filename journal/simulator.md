@@ -106,6 +106,22 @@ A primary that is cut from its backup holds back reads, so an update that reads 
 it in the only period in which provisional values get lost. `unconfirmed_failure` rose from 3 of
 2,387 to 4 of 1,447 with seeds in which most calls are unconfirmed reads.
 
+## Large buckets
+
+When images, compaction and digests began to work in slices, thousands of seeds still passed. Line
+coverage of 600 seeds (`--coverage`, with `__gcov_dump` before the worker's `_exit`) showed why: every
+bucket held a few kilobytes, so no seed deferred a record behind a staged image, abandoned a staged
+batch, split a shard or ran `verify` at all.
+
+Some seeds now grow one bucket with calls of up to 256 keys, which the history checker treats like
+any others, and compare copies throughout. 300 such seeds reached all of those lines. One costs about
+five times an ordinary seed, so they are 6%. Dropping the deferred records, as a trial, failed 4 of
+1,555 seeds of that mix.
+
+One mutation passed 3,000 seeds: a backup that confirms every epoch to a client. It needs a client
+that reaches both replaced members with an old map, and a node's first reply corrects the map.
+`ParallelConfirmationScenario.ReplacedPrimaryServesNoStaleRead` catches it.
+
 ## Runs
 
 On a 32-core machine that was running other builds and tests:
