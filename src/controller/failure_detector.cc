@@ -100,7 +100,8 @@ void FailureDetector::OnPong(NodeId node) {
   health.last_heard_time = now;
   if (health.down_reason.empty()) {
     if (ping_time >= grace_time_) {
-      probe_timeout_.AddSample(now - ping_time);
+      // The additional pings would give a slow node too much weight.
+      if (!slow_nodes_.NeedsMoreSamples(node)) probe_timeout_.AddSample(now - ping_time);
       slow_nodes_.RecordHeartbeat(
           node, {now, now - ping_time, health.stall_duration, health.log_position});
     }
@@ -167,7 +168,7 @@ void FailureDetector::ProbePort(NodeHealth& health) {
 void FailureDetector::Tick() {
   const Time now = runtime_.GetTime();
   for (auto& [node, health] : nodes_) {
-    if (now < health.next_ping_time) continue;
+    if (now < health.next_ping_time && !slow_nodes_.NeedsMoreSamples(node)) continue;
     health.next_ping_time = now + GetHeartbeatInterval();
     Ping(node, health);
   }
@@ -381,10 +382,7 @@ void FailureDetector::DescribeHealth(ClusterView& view) const {
     info.is_stable = info.is_usable && info.is_responsive && info.cut_link_count == 0 &&
                      !is_suspended_ && runtime_.GetTime() >= health.stable_time;
     // A quarantined node that fails is reported as down, not as drained.
-    if (!info.is_usable || !slow_nodes_.IsQuarantined(node)) continue;
-    info.is_draining = true;
-    // Swapping roles needs no copy, and at once takes most of the traffic off the node.
-    info.is_demoted = true;
+    info.is_draining |= info.is_usable && slow_nodes_.IsQuarantined(node);
   }
 }
 

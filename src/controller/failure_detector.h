@@ -44,7 +44,7 @@ class FailureDetector {
   // True if `node` would be evicted but for the suspension of evictions.
   bool IsUnreachable(NodeId node) const;
   // Fills in cut_links, and is_responsive, is_stable, cut_link_count and is_demoted of each node.
-  // A quarantined node is both draining and demoted.
+  // Sets is_draining for a quarantined node.
   void DescribeHealth(ClusterView& view) const;
   bool is_eviction_suspended() const { return is_suspended_; }
 

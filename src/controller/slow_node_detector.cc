@@ -16,8 +16,9 @@ constexpr int kAveragedSampleCount = 8;
 // The threshold is the median node's mean delay times the factor, plus the margin.
 constexpr int kThresholdFactor = 2;
 constexpr Duration kThresholdMargin = 2ms;
-// At least 4 heartbeats of a very slow node, or 50 of one that is 2 ms above the threshold.
-constexpr Duration kMaxExcessDelay = 100ms;
+// About 10 heartbeats of a very slow node, or 100 of one that is 2 ms above the threshold.
+constexpr Duration kMaxExcessDelay = 200ms;
+constexpr Duration kSuspectExcessDelay = 15ms;
 // Above this median the cluster is overloaded, and fewer nodes would make that worse.
 constexpr Duration kMaxMedianDelay = 6ms;
 // A node whose log grows faster has a bulk load, a copy or a hot key, which would delay any node.
@@ -93,6 +94,11 @@ bool SlowNodeDetector::Update(Time now) {
 bool SlowNodeDetector::IsQuarantined(NodeId node) const {
   const auto entry = nodes_.find(node);
   return entry != nodes_.end() && entry->second.is_quarantined;
+}
+
+bool SlowNodeDetector::NeedsMoreSamples(NodeId node) const {
+  const Duration excess_delay = nodes_.at(node).excess_delay;
+  return excess_delay >= kSuspectExcessDelay && excess_delay < kMaxExcessDelay;
 }
 
 Duration SlowNodeDetector::ComputeMedianDelay() const {

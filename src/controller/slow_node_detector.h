@@ -36,6 +36,8 @@ class SlowNodeDetector {
   // Compares the nodes, and starts and ends quarantines. Returns true if it did either.
   bool Update(Time now);
   bool IsQuarantined(NodeId node) const;
+  // True while more frequent heartbeats would sooner confirm or dispel a suspicion.
+  bool NeedsMoreSamples(NodeId node) const;
 
  private:
   struct NodeState {

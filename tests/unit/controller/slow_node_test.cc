@@ -29,11 +29,12 @@ class SlowNodeDetectorTest : public testing::Test {
   std::vector<NodeId> RunFor(Duration duration) {
     for (const Time end_time = now_ + duration; now_ < end_time;) {
       for (NodeId node = 0; node < kNodeCount; ++node) {
+        if (now_ % 250ms != 0ms && !detector_.NeedsMoreSamples(node)) continue;
         detector_.RecordHeartbeat(
             node, {now_, distances_[node] + delays_[node], sync_ages_[node], log_position_});
       }
-      log_position_ += log_bytes_per_second_ / 4;
-      detector_.Update(now_ += 250ms);
+      log_position_ += log_bytes_per_second_ / 20;
+      detector_.Update(now_ += 50ms);
     }
     std::vector<NodeId> nodes;
     for (NodeId node = 0; node < kNodeCount; ++node) {
@@ -56,13 +57,13 @@ TEST_F(SlowNodeDetectorTest, FindsSlowerNodeSooner) {
   delays_[5] = 20ms;
   delays_[6] = 6ms;
   EXPECT_THAT(RunFor(2s), ElementsAre(5));
-  EXPECT_THAT(RunFor(15s), ElementsAre(5, 6));
+  EXPECT_THAT(RunFor(6s), ElementsAre(5, 6));
 }
 
 TEST_F(SlowNodeDetectorTest, IgnoresOccasionalPauses) {
   for (int pause = 0; pause < 100; ++pause) {
     delays_[5] = 1s;
-    RunFor(500ms);
+    RunFor(300ms);
     delays_[5] = 1ms;
     ASSERT_THAT(RunFor(5s), IsEmpty());
   }
