@@ -79,6 +79,7 @@ void Membership::RecordReports(NodeId node, Registrant& registrant,
     }
     registrant.disk = disk;
     detector_.OnDiskReport(node, milliseconds(disk.stall_ms()), disk.has_failed());
+    detector_.OnLogPosition(node, disk.durable_position());
   }
   if (message.is_pong()) detector_.OnPong(node);
   if (message.has_inventory()) registrant.inventory = DecodeInventory(message.inventory());
