@@ -121,9 +121,7 @@ healthy cluster a pipeline may take longer than 3 s in total while its replies k
 A refused transaction with a `TXN.ID` gets `-UNKNOWN`, not `-TRYAGAIN`, since an earlier send of
 the token may have applied.
 
-## Against Valkey
-
-This is the first comparison; docs/performance.md has the current one.
+## The first comparison with Valkey
 
 The default settings through a node's own RESP port, against one Valkey 9.1 with
 `appendfsync always` and no replica. The load average was 51-96, so this shows only orders of
@@ -144,3 +142,44 @@ is repeated if it spans buckets. A gateway saturated one core at 213,000 `GET`/s
 flat profile: the largest entries were a kernel spin lock (11%), allocation (7%) and
 `Dispatcher::OnReply` (6%). With 16,384 buckets and 100,000 keys, `DBSIZE` took 87 ms and
 `redis-cli --scan` 3.3 s.
+
+## Against Valkey, after one-pass reads and merged blocks
+
+`bench/resp_benchmark.py` at d65bbb0 on an idle 32-core machine: median (range) of three alternating
+runs of about 1 s, per second. pairkv is one of six nodes, with two copies; Valkey is one process with
+`appendfsync always` and no replica. Workloads without writers read keys that nobody changes, which
+is the best case for [one-pass reads](multi-key-reads.md).
+
+| Workload | pairkv | Valkey | Ratio |
+| --- | --- | --- | --- |
+| `SET`, 50 x 1 | 34.2k (27.4-34.7k) | 39.4k (35.3-45.0k) | 0.87 |
+| `SET`, 50 x 16 | 174k (152-194k) | 307k (210-333k) | 0.57 |
+| `GET`, 1 x 1 | 4,222 (3,697-4,455) | 8,313 (7,852-8,653) | 0.51 |
+| `GET`, 50 x 1 | 55.7k (49.1-63.7k) | 51.8k (51.6-78.3k) | 1.07 |
+| `GET`, 50 x 16 | 335k (322-384k) | 715k (681-742k) | 0.47 |
+| `GET`, 50 x 16, through a gateway | 378k (337-471k) | 715k (681-742k) | 0.53 |
+| `GET`, 1 x 4,096 | 542k (469-626k) | 914k (808-1,134k) | 0.59 |
+| `MGET` of 2, 50 x 1 | 43.3k (41.4-43.8k) | 63.9k (63.1-74.1k) | 0.68 |
+| `MGET` of 10, 50 x 1 | 31.7k (27.1-33.8k) | 56.8k (56.1-58.2k) | 0.56 |
+| `MGET` of 10, 50 x 1, through a gateway | 41.2k (38.1-43.8k) | 56.8k (56.1-58.2k) | 0.73 |
+| `MGET` of 10, 50 x 1, with writers | 12.6k (12.6-13.8k) | 24.9k (22.7-31.0k) | 0.51 |
+| `MGET` of 100, 4 x 1 | 5,000 (4,424-5,222) | 14.1k (12.6-14.5k) | 0.35 |
+| `MGET` of 1,000, 1 x 1 | 653 (610-689) | 1,005 (956-1,191) | 0.65 |
+| `MSET` of 2, 50 x 1 | 22.8k (21.1-24.1k) | 37.1k (35.0-40.3k) | 0.62 |
+| `MSET` of 10, 50 x 1 | 16.9k (14.8-17.4k) | 27.8k (23.7-29.4k) | 0.61 |
+| `MSET` of 100, 4 x 1 | 1,214 (1,122-1,251) | 2,850 (2,382-2,878) | 0.43 |
+| `MSET` of 1,000, 1 x 1 | 221 (194-233) | 408 (385-431) | 0.54 |
+| `HSET` of 1,000 fields, 4 x 1 | 552 (515-656) | 904 (704-1,040) | 0.61 |
+| `HGETALL` of 1,000 fields, 4 x 1 | 3,077 (2,905-3,482) | 3,497 (2,690-4,064) | 0.88 |
+| `SET` of 1 MB, 4 x 1 | 649 (632-694) | 713 (667-750) | 0.91 |
+| `GET` of 1 MB, 4 x 1 | 1,567 (1,468-1,683) | 2,979 (2,309-3,238) | 0.53 |
+| Bulk load, one pipeline | 156k (152-158k) | 169k (127-177k) | 0.92 |
+| `GET` and `SET` mixed, one pipeline | 68.8k (67.0-72.9k) | 250k (234-269k) | 0.28 |
+| `MULTI` transfers, one pipeline | 51.6k (48.4-63.2k) | 102k (99-105k) | 0.51 |
+| `MULTI` transfers, 16 x 1 | 7,281 (7,154-7,717) | 17.4k (15.3-17.8k) | 0.42 |
+| The same with `CHECK` | 7,057 (6,740-7,544) | | |
+| Trades with `WATCH`, 16 x 1 | 4,439 (4,110-4,711) | 9,148 (7,338-9,756) | 0.49 |
+
+The worst gaps left are the mixed pipeline, whose groups end at the first bucket that is both read
+and written ([unlocked-reads.md](unlocked-reads.md)), and `MGET` of 100 keys, where each key is a
+request of its own. One request for all buckets of a node would need a new wire message.
