@@ -47,7 +47,11 @@ class Call {
   virtual void Abort(ErrorCode error) = 0;
   // Returns true if Abort would neither waste a request nor end in kUnknown.
   virtual bool IsEvictable() const = 0;
+  // Returns true if the call has started, but its first request still waits in the client.
+  virtual bool IsUnsent() const { return false; }
   virtual void InvokeCallback() = 0;
+  // After this, an unsent call may be started again.
+  virtual void CancelRequests() = 0;
 
  protected:
   CallContext& context() const { return context_; }
@@ -55,7 +59,6 @@ class Call {
 
   bool is_single_attempt() const { return is_single_attempt_; }
 
-  virtual void CancelRequests() = 0;
   virtual void Retry() = 0;
 
   void Finish();

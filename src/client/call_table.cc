@@ -43,13 +43,12 @@ void CallTable::AddCall(std::unique_ptr<Call> owned_call) {
   ++running_count_;
   WatchDeadline(call.deadline());
   if (call.Validate()) {
-    window_.AdvanceTime(call.start_time(), running_count_, !deferred_.empty());
+    AdvanceWindow(call.start_time());
     window_.RecordArrival();
     if (!has_room) {
       ++refusal_counter_;
       DropCall(call);
-    } else if (window_.is_limiting() && options_.overload_policy != OverloadPolicy::kUnlimited &&
-               !call.IsContinuation()) {
+    } else if (ShouldDefer(call)) {
       deferred_.PushBack(call.admission().deferred_hook);
       admission_timer_.Defer();
     } else if (is_started_) {
@@ -57,6 +56,25 @@ void CallTable::AddCall(std::unique_ptr<Call> owned_call) {
     }
   }
   is_admitting_ = false;
+}
+
+bool CallTable::ShouldDefer(const Call& call) const {
+  return window_.is_limiting() && options_.overload_policy != OverloadPolicy::kUnlimited &&
+         !call.IsContinuation();
+}
+
+void CallTable::AdvanceWindow(Time now) {
+  const bool was_limiting = window_.is_limiting();
+  window_.AdvanceTime(now, running_count_, !deferred_.empty());
+  if (was_limiting || !window_.is_limiting()) return;
+  // The backlog from before the detection would delay every call that is admitted after it.
+  running_.ForEach([this](Call& call) {
+    if (!call.IsUnsent() || !ShouldDefer(call)) return;
+    call.CancelRequests();
+    window_.ReleaseSlot(std::exchange(call.admission().slot, 0));
+    deferred_.PushBack(call.admission().deferred_hook);
+    admission_timer_.Defer();
+  });
 }
 
 void CallTable::AdmitCall(Call& call) {
@@ -68,7 +86,7 @@ void CallTable::AdmitCall(Call& call) {
 
 void CallTable::AdmitDeferredCalls() {
   const Time now = runtime_.GetTime();
-  window_.AdvanceTime(now, running_count_, !deferred_.empty());
+  AdvanceWindow(now);
   is_admitting_ = true;
   while (!deferred_.empty() && window_.IsSustained(now) &&
          now - deferred_.front()->start_time() > options_.max_queue_delay) {

@@ -38,6 +38,8 @@ class CallTable {
   void MarkFinished(Call& call);
 
  private:
+  bool ShouldDefer(const Call& call) const;
+  void AdvanceWindow(Time now);
   void AdmitCall(Call& call);
   void AdmitDeferredCalls();
   // Aborts `call` without counting it as answered.

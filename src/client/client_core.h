@@ -58,7 +58,7 @@ struct ClientCoreOptions {
   // Calls beyond this many unfinished ones fail at once with Outcome::kUnavailable.
   size_t max_pending_calls = 16'384;
   // The most requests in flight to one (primary, backup) pair; further ones queue in the client.
-  // Requests that later ones have overtaken by 10 ms or more do not count.
+  // Two-phase commits that later ones have overtaken do not count.
   size_t max_requests_per_pair = 256;
   // With this many requests in flight for each node, a read of one key asks the backup for its
   // confirmation, instead of leaving that to the primary. See journal/read-confirmation.md.

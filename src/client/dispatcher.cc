@@ -129,9 +129,8 @@ void Dispatcher::AcceptReply(BucketRequest& request, const Reply& reply) {
   const Duration sample =
       std::clamp(now - request.event_time_, kMinRoundTripSample, kMaxRoundTripSample);
   round_trip_ += (sample - round_trip_) / 16;
-  queue.window.RecordReply(request.slot_, request.event_time_, now,
-                           /*is_slow=*/now - request.event_time_ > 2 * options_.max_queue_delay,
-                           /*is_refused=*/reply.code == ReplyCode::kOverloaded);
+  queue.window.RecordReply(request.slot_, reply.code, request.event_time_, now,
+                           /*is_slow=*/now - request.event_time_ > 2 * options_.max_queue_delay);
   if (reply.code == ReplyCode::kWrongRoute) [[unlikely]] {
     HandleWrongRoute(request, reply);
   } else {
@@ -200,7 +199,7 @@ void Dispatcher::SendRequest(BucketRequest& request) {
   request.generation_ = queue.link.generation();
   request.event_time_ = runtime_.GetTime();
   request.is_in_flight_ = true;
-  request.slot_ = queue.window.Acquire(request.event_time_);
+  request.slot_ = queue.window.Acquire(request.event_time_, request.content_.is_two_phase);
   in_flight_.emplace(last_request_id_, &request);
   const RequestKind kind =
       RequestConfirmation(request) ? RequestKind::kExecuteUnconfirmed : request.content_.kind;

@@ -45,11 +45,14 @@ class BucketRequest {
     bool is_idempotent = true;
     bool is_single_attempt = false;   // Receives kUnavailable instead of being routed again.
     bool is_single_key_read = false;  // A kExecute that may be confirmed in parallel.
+    bool is_two_phase = false;        // Also waits for other pairs.
   };
 
   explicit BucketRequest(Handler& handler) : handler_(handler) {}
 
   bool is_in_flight() const { return is_in_flight_; }
+  // Returns true if the request waits for its pair, and has never been sent.
+  bool is_unsent() const { return queue_ != nullptr && attempt_.request_id == 0; }
   // Identifies the latest transmission.
   const ResolveBody& attempt() const { return attempt_; }
 
@@ -64,7 +67,7 @@ class BucketRequest {
   std::string unconfirmed_reply_;        // The encoded Reply of the primary, if it came first.
   bool is_in_flight_ = false;
   uint32_t rejection_count_ = 0;
-  PairWindow::Slot slot_ = 0;
+  PairWindow::Slot slot_ = PairWindow::kOnePhaseSlot;
   uint64_t generation_ = 0;
   Time submit_time_{};
   // When the request was queued or sent or, without `queue_`, when it will be routed again.

@@ -1,23 +1,24 @@
 // Flow control for the requests of one client to one (primary, backup) pair.
 //
 // A window for each pair, rather than for each node, keeps the requests that wait for a paused
-// backup from using up the window of its primary's other buckets. Likewise, a request
-// that later ones have overtaken leaves the window: it waits for a lock, a turn or another pair's
-// vote, and not for this pair. See journal/route-discovery.md.
+// backup from using up the window of its primary's other buckets. Likewise, a two-phase commit
+// leaves the window once a later one has overtaken it: it waits for a turn or for another pair's
+// vote. Other requests overtake such commits all the time. See journal/route-discovery.md.
 #ifndef PAIRKV_CLIENT_PAIR_WINDOW_H_
 #define PAIRKV_CLIENT_PAIR_WINDOW_H_
 
 #include <algorithm>
 #include <utility>
 
-#include "common/types.h"
+#include "protocol/client_messages.h"
 
 namespace pairkv {
 
 class PairWindow {
  public:
-  // Identifies the period in which a request was sent.
-  using Slot = uint32_t;
+  // The period in which a two-phase commit was sent, or kOnePhaseSlot.
+  using Slot = uint64_t;
+  static constexpr Slot kOnePhaseSlot = 0;
 
   explicit PairWindow(size_t max_size)
       : max_size_(std::max<size_t>(max_size, 1)), size_(max_size_) {}
@@ -32,28 +33,29 @@ class PairWindow {
     return GetSilence(now) > kMaxResponsiveSilence ? Duration::zero() : now - silence_end_time_;
   }
 
-  Slot Acquire(Time now) {
+  Slot Acquire(Time now, bool is_two_phase) {
     if (CountSlots() == 0) last_progress_time_ = now;
-    ++current_slot_count_;
-    return period_;
+    ++(is_two_phase ? current_slot_count_ : one_phase_slot_count_);
+    return is_two_phase ? period_ : kOnePhaseSlot;
   }
   void Release(Slot slot) {
+    if (slot == kOnePhaseSlot) --one_phase_slot_count_;
     if (slot == period_) --current_slot_count_;
     if (slot == period_ - 1) --previous_slot_count_;
   }
 
   // Halves the window, at most once per round trip, if the pair is congested; else adds one.
   // `is_slow` is ignored for an overtaken request.
-  void RecordReply(Slot slot, Time send_time, Time now, bool is_slow, bool is_refused) {
+  void RecordReply(Slot slot, ReplyCode code, Time send_time, Time now, bool is_slow) {
     if (GetSilence(now) > kMaxResponsiveSilence) silence_end_time_ = now;
     last_progress_time_ = now;
-    const bool is_overtaken = period_ - slot > 1;
-    if (slot == period_ && now - period_start_time_ >= kMinPeriod) {
+    const bool is_overtaken = slot != kOnePhaseSlot && period_ - slot > 1;
+    if (slot == period_ && code == ReplyCode::kOk && now - period_start_time_ >= kMinPeriod) {
       previous_slot_count_ = std::exchange(current_slot_count_, 0);
       ++period_;
       period_start_time_ = now;
     }
-    if (!is_refused && (!is_slow || is_overtaken)) {
+    if (code != ReplyCode::kOverloaded && (!is_slow || is_overtaken)) {
       size_ = std::min(size_ + 1, max_size_);
     } else if (send_time >= last_decrease_time_) {
       size_ = std::max(size_ / 2, std::min(kMinSize, max_size_));
@@ -66,12 +68,15 @@ class PairWindow {
   static constexpr Duration kMaxResponsiveSilence = std::chrono::milliseconds(125);
   static constexpr Duration kMinPeriod = std::chrono::milliseconds(10);
 
-  size_t CountSlots() const { return current_slot_count_ + previous_slot_count_; }
+  size_t CountSlots() const {
+    return one_phase_slot_count_ + current_slot_count_ + previous_slot_count_;
+  }
 
   const size_t max_size_;
   size_t size_;
-  // A period ends with a reply to one of its requests, which has overtaken all earlier periods.
-  Slot period_ = 0;
+  size_t one_phase_slot_count_ = 0;
+  // A period ends when one of its requests commits, which has overtaken all earlier periods.
+  Slot period_ = kOnePhaseSlot + 2;
   Time period_start_time_{};
   size_t current_slot_count_ = 0;
   size_t previous_slot_count_ = 0;

@@ -139,12 +139,14 @@ void WriteCall::RecordReservation(const Result& failure) {
 }
 
 void WriteCall::BeginAttempt() {
-  // Other callers wait for this turn, and a probe would wait for the locks of its own votes.
-  if (has_reservation_) return SendProbeOrAttempt();
+  is_two_phase_ = false;
   const auto consider_key = [&](std::string_view key) {
-    if (probe_keys_.size() == kMaxProbeCount) return;
     const BucketId bucket = ComputeKeyBucket(key);
-    if (bucket == home_ || !dispatcher().IsSuspect(bucket)) return;
+    if (bucket == home_) return;
+    is_two_phase_ = true;
+    // Other callers wait for a reserved turn, and a probe would wait for the call's own locks.
+    if (has_reservation_ || probe_keys_.size() == kMaxProbeCount || !dispatcher().IsSuspect(bucket))
+      return;
     const auto is_same_bucket = [&](std::string_view other) {
       return ComputeKeyBucket(other) == bucket;
     };
@@ -165,8 +167,12 @@ void WriteCall::SendProbeOrAttempt() {
     RequestKind kind = RequestKind::kExecute;
     if (options_.retries_failed_check) kind = RequestKind::kExecuteOptimistic;
     if (options_.validates_reads) kind = RequestKind::kExecuteValidated;
-    dispatcher().Submit(request_,
-                        {kind, home_, body_, /*is_idempotent=*/false, is_single_attempt()});
+    dispatcher().Submit(request_, {.kind = kind,
+                                   .bucket = home_,
+                                   .body = body_,
+                                   .is_idempotent = false,
+                                   .is_single_attempt = is_single_attempt(),
+                                   .is_two_phase = is_two_phase_});
     return;
   }
   if (is_single_attempt()) return Abort(ErrorCode::kNone);

@@ -24,6 +24,7 @@ class WriteCall final : public TransactionCall, private BucketRequest::Handler {
   void Start() override;
   void Abort(ErrorCode error) override;
   bool IsEvictable() const override;
+  bool IsUnsent() const override { return phase_ == Phase::kExecute && request_.is_unsent(); }
 
  private:
   enum class Phase : uint8_t {
@@ -67,6 +68,7 @@ class WriteCall final : public TransactionCall, private BucketRequest::Handler {
   std::vector<std::string_view> probe_keys_;  // Still to be read before the next attempt.
   bool has_conflicted_ = false;               // The last attempt's reply was kConflict.
   bool has_reservation_ = false;              // The home awaits the next attempt.
+  bool is_two_phase_ = false;
   std::set<BucketId> aborted_homes_;  // Of attempts whose participants may still hold locks.
   uint32_t conflict_count_ = 0;
   size_t conflict_index_ = 0;

@@ -38,19 +38,33 @@ TEST_F(LimitsTest, FullWindowHoldsOnlyItsOwnPair) {
 }
 
 // As when every fourth trade on a hot key waits for the vote of a paused participant.
-TEST_F(LimitsTest, OvertakenRequestsDoNotFillTheWindow) {
+TEST_F(LimitsTest, OvertakenCommitsDoNotFillTheWindow) {
   options_.max_requests_per_pair = 16;
   size_t request_count = 0;
   for (size_t call_count = 1; call_count <= 300; ++call_count) {
-    Execute({MakeIncrement(1)});
+    Execute({MakeIncrement(1), MakeIncrement(2)});
     for (const ReceivedRequest& request : CollectRequests(1ms)) {
-      if (++request_count % 4 != 0) SendResults(request, 1);
+      if (++request_count % 4 != 0) SendResults(request, 2);
     }
   }
   EXPECT_EQ(request_count + CollectRequests().size(), 300);
+}
 
-  for (int count = 0; count < 100; ++count) Execute({MakeIncrement(1)});
-  EXPECT_LE(CollectRequests(100ms).size(), options_.max_requests_per_pair);
+TEST_F(LimitsTest, ReadsDoNotOvertakeCommits) {
+  options_.max_requests_per_pair = 16;
+  size_t commit_count = 0;
+  for (int step = 0; step < 100; ++step) {
+    Execute({MakeGet(1)});
+    Execute({MakeIncrement(1), MakeIncrement(2)});
+    for (const ReceivedRequest& request : CollectRequests(5ms)) {
+      if (request.DecodeOperations().size() == 1) {
+        SendResults(request, 1);
+      } else {
+        ++commit_count;
+      }
+    }
+  }
+  EXPECT_EQ(commit_count, options_.max_requests_per_pair);
 }
 
 TEST_F(LimitsTest, RefusesCallsToSlowPairButQueuesForSilentPair) {
