@@ -63,6 +63,9 @@ void Leader::RunBatch() {
   RunCommands();
   if (membership_.halt_reason().empty()) {
     planner_.Plan(membership_.BuildView(state_), runtime_.GetTime());
+    for (const NodeId node : planner_.ListStalledSources(runtime_.GetTime())) {
+      membership_.ProbeNode(node);
+    }
   }
   // A reply waits for a swap even without changes, which proves that the state was current.
   if (state_.HasChanges() || !stored_callbacks_.empty() || log_.IsRenewalDue()) log_.Append(state_);

@@ -40,6 +40,8 @@ class Membership final : private FailureDetector::Delegate {
   void RemoveNode(NodeId node);
 
   void RequestInventories();
+  // Has `node` probed as if a partner had reported it.
+  void ProbeNode(NodeId node) { detector_.OnSuspectReport(kNoNode, node, Duration::zero()); }
   ClusterView BuildView(const ClusterState& state) const;
   const FailureDetector& detector() const { return detector_; }
   // Not empty once a node has shown that the store has lost confirmed changes.
