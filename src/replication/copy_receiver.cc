@@ -4,7 +4,24 @@
 
 namespace pairkv {
 namespace {
+
 constexpr size_t kMaxImageBytes = size_t{512} << 20U;
+
+// Returns the entries of `tail`, which starts at `base`, that follow `position`. Returns nullopt
+// unless the tail passes through `position`; only then is the copy there a prefix of the source's.
+std::optional<std::string_view> FindEntriesAfter(CopyPosition position, CopyPosition base,
+                                                 std::string_view tail) {
+  Decoder decoder(tail);
+  for (; base != position; ++base.index) {
+    std::string_view entry;
+    EntryType type{};
+    if (!decoder.Read(entry) || !Decoder(entry).Read(type) || type == EntryType::kMarker) {
+      return std::nullopt;
+    }
+  }
+  return decoder.remaining();
+}
+
 }  // namespace
 
 void CopyReceiver::Adopt(std::unique_ptr<Channel> channel) {
@@ -101,7 +118,8 @@ std::optional<CopyCode> CopyReceiver::FindReasonToSkip(const ReceivedCopy& copy)
     context_.CountEvent("copies_repeated");
     return CopyCode::kInstalled;
   }
-  if (copy.image == nullptr && (bucket == nullptr || bucket->state.position() != copy.base)) {
+  if (copy.image == nullptr &&
+      (bucket == nullptr || !FindEntriesAfter(bucket->state.position(), copy.base, copy.tail))) {
     return CopyCode::kNeedsImage;
   }
   return std::nullopt;
@@ -112,7 +130,9 @@ bool CopyReceiver::InstallCopy(ReceivedCopy& copy) {
   Bucket* bucket = context_.buckets.Find(route.bucket);
   if (bucket != nullptr && (bucket->primary_epoch != 0 || bucket->backup_epoch != 0)) return false;
   if (copy.image != nullptr) bucket = &copy.image->Install();
-  Decoder decoder(copy.tail);
+  Decoder decoder(copy.image != nullptr
+                      ? copy.tail
+                      : *FindEntriesAfter(bucket->state.position(), copy.base, copy.tail));
   for (std::string_view entry; !decoder.empty();) {
     if (!decoder.Read(entry) || !context_.buckets.Append(*bucket, entry)) return false;
   }

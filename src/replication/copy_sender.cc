@@ -23,13 +23,13 @@ CopySender::CopySender(NodeContext& context)
 
 void CopySender::StartEpochCopy(Bucket& bucket, const Route& route) {
   const auto move = move_targets_.find(bucket.id);
-  const bool continues_move =
-      move != move_targets_.end() && move->second == route.target() && bucket.tail != nullptr;
+  const bool continues_move = move != move_targets_.end() && move->second == route.target();
   std::unique_ptr<CopyTail> tail = std::move(bucket.tail);
   Cancel(bucket.id);
-  if (continues_move) {
+  const bool is_target_holder = route.IsHolder(route.target().node);
+  if (tail != nullptr && (continues_move || is_target_holder)) {
     bucket.tail = std::move(tail);
-  } else if (route.IsHolder(route.target().node)) {
+  } else if (is_target_holder) {
     // The other holder is usually at the same position, and then only needs the marker.
     bucket.tail = std::make_unique<CopyTail>(CopyTail{bucket.state.position(), {}});
   }

@@ -62,7 +62,8 @@ struct ImageChunk {
 };
 
 // Ends a copy for `route`: a planned move's early copy if the route is active, else the copy that
-// starts its epoch. Without an image, `tail` continues the target's own copy from `base`.
+// starts its epoch. Without an image, `tail` starts at `base` and continues the target's own copy,
+// which may have some of its entries already.
 struct CopyEnd {
   static constexpr MessageType kType = MessageType::kCopyEnd;
   uint64_t copy_id = 0;

@@ -17,6 +17,7 @@ constexpr Duration kSuspectSilence = milliseconds(70);
 constexpr Duration kMaxLazySyncDelay = milliseconds(80);
 constexpr size_t kMaxBatchBytes = size_t{1} << 20U;
 constexpr size_t kMaxLinkBytes = size_t{64} << 20U;
+constexpr size_t kMaxSearchedLinkBytes = size_t{1} << 20U;
 constexpr size_t kMaxUnsyncedBytes = size_t{256} << 20U;
 constexpr size_t kWaiterOverheadBytes = 256;
 constexpr size_t kMaxFreeBatches = 64;
@@ -72,6 +73,25 @@ void Replicator::EndEpoch(Bucket& bucket) {
   link.has_ended_epochs = true;
   bucket.primary_epoch = 0;
   MarkDue(link);
+}
+
+std::unique_ptr<CopyTail> Replicator::CollectUnacknowledgedEntries(const Bucket& bucket) const {
+  const Link& link = GetLink(bucket);
+  if (link.retained_bytes > kMaxSearchedLinkBytes) return nullptr;
+  std::unique_ptr<CopyTail> tail;
+  for (size_t index = link.acked_count; index <= link.sealed.size(); ++index) {
+    Decoder decoder((index < link.sealed.size() ? link.sealed[index] : link.open)->items.view());
+    for (BatchItem item; !decoder.empty() && decoder.Read(item);) {
+      if (item.type != BatchItemType::kEntry || item.bucket != bucket.id ||
+          item.epoch != bucket.primary_epoch) {
+        continue;
+      }
+      if (tail == nullptr)
+        tail = std::make_unique<CopyTail>(CopyTail{{item.epoch, item.number - 1}});
+      Encoder(tail->entries).Write(item.bytes);
+    }
+  }
+  return tail;
 }
 
 bool Replicator::OnBatchAck(NodeId peer, const BatchAck& ack) {

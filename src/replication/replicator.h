@@ -62,6 +62,9 @@ class Replicator {
   // ended epoch run later in the loop iteration.
   void StartEpoch(Bucket& bucket, const Route& route);
   void EndEpoch(Bucket& bucket);
+  // Returns the entries of the primary `bucket` that its backup may lack. Returns null if there are
+  // none, or if the link's backlog is too long to search.
+  std::unique_ptr<CopyTail> CollectUnacknowledgedEntries(const Bucket& bucket) const;
 
   // Returns false if `ack` skips a batch.
   bool OnBatchAck(NodeId peer, const BatchAck& ack);

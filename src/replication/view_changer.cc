@@ -10,7 +10,10 @@ void ViewChanger::ApplyRoute(BucketId bucket_id) {
   Bucket* bucket = context_.buckets.Find(bucket_id);
   if (bucket != nullptr) {
     // Fencing: every operation of an older epoch needs this member, which now refuses it.
-    if (bucket->primary_epoch != 0 && bucket->primary_epoch != route.epoch) EndPrimary(*bucket);
+    if (bucket->primary_epoch != 0 && bucket->primary_epoch != route.epoch) {
+      EndPrimary(*bucket,
+                 route.source() == context_.self && route.target().node == bucket->backup_node);
+    }
     if (bucket->backup_epoch != route.epoch) bucket->backup_epoch = 0;
   }
   if (const auto abandoned = abandoned_epochs_.find(bucket_id);
@@ -28,10 +31,14 @@ void ViewChanger::ApplyRoute(BucketId bucket_id) {
 void ViewChanger::AbandonEpoch(Bucket& bucket) {
   abandoned_epochs_[bucket.id] = bucket.primary_epoch;
   context_.agent.ReportBrokenEpoch(bucket.id, bucket.primary_epoch);
-  EndPrimary(bucket);
+  // The backup may only have been the first to learn of a role swap.
+  EndPrimary(bucket, /*may_keep_pair=*/true);
 }
 
-void ViewChanger::EndPrimary(Bucket& bucket) {
+void ViewChanger::EndPrimary(Bucket& bucket, bool may_keep_pair) {
+  if (may_keep_pair && bucket.tail == nullptr) {
+    bucket.tail = replicator_.CollectUnacknowledgedEntries(bucket);
+  }
   replicator_.EndEpoch(bucket);
   observer_.OnPrimaryEnded(bucket.id);
 }

@@ -32,7 +32,8 @@ class ViewChanger {
   void AbandonEpoch(Bucket& bucket);
 
  private:
-  void EndPrimary(Bucket& bucket);
+  // With `may_keep_pair`, keeps what the backup needs to enter the next epoch without an image.
+  void EndPrimary(Bucket& bucket, bool may_keep_pair);
   void ApplyInactiveRoute(Bucket* bucket, const Route& route);
   void ApplyActiveRoute(Bucket* bucket, const Route& route);
 

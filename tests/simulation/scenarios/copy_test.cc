@@ -138,6 +138,56 @@ TEST_F(CopyScenario, MovePausesBetweenBursts) {
   ExpectValuesAndConvergence();
 }
 
+// The bucket is idle, and its source is nobody's backup, so no node awaits an answer from it.
+TEST_F(CopyScenario, SourceThatFailsSilentlyIsReplacedWithinASecond) {
+  WriteValue(0, 'a');
+  cluster().RunFor(std::chrono::seconds(1));
+  const SimProgram& source = scenario_.GetPrimary(FormatKey(0));
+  DrainBackup();
+  ASSERT_TRUE(cluster().RunUntil([&] { return !scenario_.GetRoute(FormatKey(0)).is_active; },
+                                 kFailoverTimeout));
+  cluster().CutPower(source.host);
+  EXPECT_EQ(
+      scenario_.Execute(1, {MakeSet(FormatKey(1), "after")}, {.timeout = std::chrono::seconds(1)})
+          .outcome,
+      Outcome::kCommitted);
+  ExpectValuesAndConvergence();
+}
+
+// The backup has received one of two writes when the pair enters a new epoch.
+TEST_F(CopyScenario, BackupThatIsBehindNeedsNoImage) {
+  WriteLargeBucket();
+  const Route route = scenario_.GetRoute(FormatKey(0));
+  const SimProgram& primary = scenario_.GetPrimary(FormatKey(0));
+  // Without other nodes, the next epoch has the same pair.
+  for (SimProgram* node : cluster().nodes()) {
+    if (!route.IsHolder(node->index)) cluster().KillProgram(*node);
+    cluster().RunFor(milliseconds(100));
+  }
+  scenario_.StartCall(0, {MakeSet(FormatKey(0), values_[0] = "received")});
+  scenario_.RunUntilFrame(MessageType::kBatchAck, FrameAction::kHold);
+  scenario_.StartCall(0, {MakeSet(FormatKey(1), values_[1] = "not received")});
+  scenario_.RunUntilFrame(MessageType::kBatch, FrameAction::kHold);
+  // Keeps the primary from sending its batches again to the restarted backup.
+  cluster().set_frame_hook([](const SimFrame& frame) {
+    return frame.type == MessageType::kBatch ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  SimProgram& backup = scenario_.GetBackup(FormatKey(0));
+  cluster().KillProgram(backup);
+  cluster().StartProgram(backup);
+  const uint64_t image_count = primary.process->counters().Get("epoch_images_sent");
+  ASSERT_TRUE(cluster().RunUntil(
+      [&] {
+        const Route current = scenario_.GetRoute(FormatKey(0));
+        return current.is_active && current.epoch > route.epoch;
+      },
+      kFailoverTimeout));
+  EXPECT_EQ(primary.process->counters().Get("epoch_images_sent"), image_count);
+  cluster().set_frame_hook(nullptr);
+  scenario_.network().ReleaseHeldFrames();
+  ExpectValuesAndConvergence();
+}
+
 TEST(CopyOrderScenario, BusiestBucketIsCopiedFirst) {
   Scenario scenario(/*bucket_count=*/256);
   const std::string key = scenario.FindKey([](const Route& route) { return route.bucket == 255; });
