@@ -87,3 +87,12 @@ scenarios passed on that same code: the random seeds found what the scripts did 
 - Cause: earlier primaries had stamped them in the future. Results are dropped oldest first, so
   stamps from several such clocks added their delays.
 - Fix: once an epoch is older than the retention, every result of an earlier epoch is dropped.
+
+## A call that timed out on its own lock reported a conflict (1 seed of 15,000)
+
+- Symptom: `false_conflict` in seed 3010483 of d34a358. A failover used up most of a call's timeout.
+  Its last attempt met the lock of its first, on keys that no other call used.
+- Cause: the fix for seed 83604 counted any lock as a conflict at the timeout. The client kept one
+  set for attempts that a fault had aborted and for those that had failed their validation.
+- Fix: the two are separate. A timeout on a lock that a fault may have stranded is `kUnavailable`.
+  Test: `ReportsUnavailableWhenOnlyItsAbortedAttemptHoldsTheLock`.

@@ -229,9 +229,7 @@ void WriteCall::HandleExecuteReply(const Reply& reply) {
 }
 
 // After a fault, a participant can keep the locks of an aborted attempt of this call for a while.
-bool WriteCall::MayOwnLock(const Reply& conflict) const {
-  ResultView owner;
-  if (!Decode(conflict.body, owner) || !owner.found) return false;
+bool WriteCall::MayOwnStrandedLock(const ResultView& owner) const {
   const auto owner_home = static_cast<BucketId>(owner.number);
   // The dispatcher resends an attempt whose home has left its epoch without telling this call.
   return aborted_homes_.contains(owner_home) ||
@@ -248,14 +246,17 @@ void WriteCall::HandleConflict(const Reply& reply) {
   // A failed validation does not prove that a lock conflicted.
   if (std::exchange(options_.validates_reads, false)) {
     has_conflicted_ = is_single_attempt();
-    aborted_homes_.insert(home_);
+    validating_home_ = home_;
     return ScheduleRetry(Duration::zero());
   }
   RecordFailureHeat(reply, conflict_index_);
-  if (MayOwnLock(reply)) {
+  ResultView owner;
+  const bool has_owner = Decode(reply.body, owner) && owner.found;
+  const bool is_stranded = has_owner && MayOwnStrandedLock(owner);
+  if (is_stranded || (has_owner && validating_home_ == owner.number)) {
     context().runtime.counters().Increment("client_own_lock_waits");
-    // For a call that retries conflicts, running out of time on any lock is a conflict.
-    has_conflicted_ = options_.retry_conflicts;
+    // If the call ends now, the cause is a fault or else the writer that failed its validation.
+    has_conflicted_ = options_.retry_conflicts && !is_stranded;
     return RetryWithBackoff(reply.code);
   }
   if (!options_.retry_conflicts) {

@@ -3,6 +3,7 @@
 #define PAIRKV_CLIENT_WRITE_CALL_H_
 
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -48,7 +49,7 @@ class WriteCall final : public TransactionCall, private BucketRequest::Handler {
   void SendProbeOrAttempt();
   void SendAuxiliaryRequest();
   void HandleExecuteReply(const Reply& reply);
-  bool MayOwnLock(const Reply& conflict) const;
+  bool MayOwnStrandedLock(const ResultView& owner) const;
   void HandleConflict(const Reply& reply);
   void HandleResolveReply(const Reply& reply);
   void HandleSealReply(const Reply& reply);
@@ -69,7 +70,8 @@ class WriteCall final : public TransactionCall, private BucketRequest::Handler {
   bool has_conflicted_ = false;               // The last attempt's reply was kConflict.
   bool has_reservation_ = false;              // The home awaits the next attempt.
   bool is_two_phase_ = false;
-  std::set<BucketId> aborted_homes_;  // Of attempts whose participants may still hold locks.
+  std::set<BucketId> aborted_homes_;         // Of attempts whose participants may still hold locks.
+  std::optional<BucketId> validating_home_;  // The same for an attempt that failed its validation.
   uint32_t conflict_count_ = 0;
   size_t conflict_index_ = 0;
 };

@@ -71,6 +71,27 @@ TEST_F(WriteCallTest, ReturnsFirstConflictWithoutRetries) {
   EXPECT_EQ(result.failed_index, 1);
 }
 
+TEST_F(WriteCallTest, ReportsUnavailableWhenOnlyItsAbortedAttemptHoldsTheLock) {
+  const ResultSlot slot = Execute({MakeIncrement(1), MakeIncrement(2)});
+  const ReceivedRequest first = AwaitRequest();
+  SendReply(first, {.code = ReplyCode::kUnavailable, .failed_index = 1});
+  const std::string owner =
+      EncodeToString(ResultView{.found = true, .version = first.epoch, .number = first.bucket});
+  size_t conflict_count = 0;
+  while (!slot->has_value()) {
+    for (const ReceivedRequest& request : CollectRequests()) {
+      if (request.bucket == first.bucket) {
+        SendReply(request, {.code = ReplyCode::kConflict, .failed_index = 1, .body = owner});
+        ++conflict_count;
+      } else {
+        SendResults(request, 1);
+      }
+    }
+  }
+  EXPECT_GT(conflict_count, 1);
+  EXPECT_EQ((*slot)->outcome, Outcome::kUnavailable);
+}
+
 TEST_F(WriteCallTest, EndsPersistentConflictAsConflictUnderEveryPolicy) {
   for (const BackoffPolicy policy : {BackoffPolicy::kRoundTrip, BackoffPolicy::kNone,
                                      BackoffPolicy::kExponential, BackoffPolicy::kWaitForUnlock}) {
