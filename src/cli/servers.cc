@@ -13,6 +13,7 @@
 
 #ifdef PAIRKV_MIMALLOC
 #include <mimalloc.h>
+#include <sys/mman.h>
 #endif
 
 namespace pairkv {
@@ -30,11 +31,14 @@ absl::StatusOr<std::unique_ptr<EventLoop>> StartProcess(const std::string& name,
   return std::move(loop);
 }
 
-// Affects the memory that the allocator maps from now on. Its first 32 MiB segment exists already
-// and keeps small pages, so a small node does not grow.
 void EnableHugePages() {
 #ifdef PAIRKV_MIMALLOC
   mi_option_enable(mi_option_large_os_pages);
+  // The option only affects new segments. The first one will hold the buckets and the buffers.
+  constexpr uintptr_t kSegmentBytes = uintptr_t{32} << 20U;
+  const auto block = std::make_unique<char>();
+  const uintptr_t offset = reinterpret_cast<uintptr_t>(block.get()) % kSegmentBytes;
+  madvise(block.get() - offset, kSegmentBytes, MADV_HUGEPAGE);
 #endif
 }
 

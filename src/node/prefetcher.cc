@@ -82,7 +82,7 @@ void Prefetcher::AddOperations(BucketId bucket, std::string_view operations) {
       AddKey(bucket, operation.key, IsWrite(operation.code));
     } else {
       has_participants = true;
-      PrefetchObject(&map_.GetRoute(key_bucket).primary);
+      map_.PrefetchPrimaryNode(key_bucket);
     }
   }
   // The home reads its keys only after the votes.
@@ -191,6 +191,7 @@ void Prefetcher::PrefetchSlots() {
     lookup.records = &bucket->state.table().records();
     lookup.hash = lookup.records->HashKey(lookup.key);
     lookup.records->PrefetchSlot(lookup.hash);
+    PrefetchFirstNode(bucket->state.locks());
     if (lookup.is_write) bucket->state.results().PrefetchEnd();
   }
 }

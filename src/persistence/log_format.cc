@@ -9,6 +9,7 @@
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
 #include "common/check.h"
+#include "common/prefetch.h"
 
 namespace pairkv {
 namespace {
@@ -16,6 +17,7 @@ namespace {
 static_assert(std::endian::native == std::endian::little);
 static_assert(sizeof(BatchHeader) == 56 && std::has_unique_object_representations_v<BatchHeader>);
 
+constexpr size_t kPrefetchBytes = 512;
 constexpr std::string_view kSegmentSuffix = ".wal";
 
 uint64_t ComputeHeaderChecksum(const BatchHeader& header, const SegmentName& segment,
@@ -85,6 +87,8 @@ size_t BatchBuilder::AppendRecord(const LogRecord& record) {
   end = std::copy(record.bytes.begin(), record.bytes.end(), end);
   const auto record_bytes = static_cast<size_t>(end - start);
   header_.payload_bytes += record_bytes;
+  // The buffer left the cache while the disk read it.
+  PrefetchBytes(end, kPrefetchBytes);
   return record_bytes;
 }
 

@@ -27,6 +27,7 @@ std::optional<std::vector<BucketId>> ClusterMap::Apply(const MapDelta& delta) {
   if (routes_.empty()) {
     cluster_id_ = delta.cluster_id;
     routes_.resize(delta.bucket_count);
+    primary_nodes_.resize(delta.bucket_count, kNoNode);
     for (BucketId bucket = 0; bucket < delta.bucket_count; ++bucket)
       routes_[bucket].bucket = bucket;
     group_versions_.resize((routes_.size() + kRoutesPerGroup - 1) / kRoutesPerGroup);
@@ -50,6 +51,7 @@ bool ClusterMap::LearnRoute(const Route& route) {
     return false;
   }
   routes_[route.bucket] = route;
+  primary_nodes_[route.bucket] = static_cast<uint16_t>(route.primary.node);
   MapVersion& group_version = group_versions_[route.bucket / kRoutesPerGroup];
   group_version = std::max(group_version, route.version);
   return true;

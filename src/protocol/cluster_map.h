@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/codec.h"
+#include "common/prefetch.h"
 #include "common/types.h"
 
 namespace pairkv {
@@ -95,6 +96,9 @@ class ClusterMap {
   size_t bucket_count() const { return routes_.size(); }  // 0 before the first delta.
   const std::vector<Route>& routes() const { return routes_; }
   const Route& GetRoute(BucketId bucket) const { return routes_[bucket]; }
+  // As GetRoute(bucket).primary.node, from an array that is small enough to stay in the cache.
+  NodeId GetPrimaryNode(BucketId bucket) const { return primary_nodes_[bucket]; }
+  void PrefetchPrimaryNode(BucketId bucket) const { PrefetchObject(&primary_nodes_[bucket]); }
   // Indexed by node ID; unused IDs have incarnation 0.
   const std::vector<NodeInfo>& nodes() const { return nodes_; }
   const NodeInfo* FindNode(NodeId node) const {
@@ -113,6 +117,8 @@ class ClusterMap {
   MapVersion version_ = 0;
   std::vector<NodeInfo> nodes_;
   std::vector<Route> routes_;
+  std::vector<uint16_t> primary_nodes_;
+  static_assert(kNoNode <= UINT16_MAX);
   // The highest Route::version in each run of kRoutesPerGroup routes, to keep BuildDelta cheap.
   static constexpr size_t kRoutesPerGroup = 16;
   std::vector<MapVersion> group_versions_;

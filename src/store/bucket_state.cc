@@ -16,6 +16,8 @@ constexpr unsigned kForcedIndexShift = 36;
 // A digest that falls this many changed keys behind was abandoned.
 constexpr size_t kMaxDigestChangedKeyCount = 100'000;
 
+BucketState::LockKey MakeLockKey(std::string_view key) { return {HashBytes(key), key}; }
+
 bool AreValidMutations(std::string_view mutations) {
   Decoder decoder(mutations);
   for (Mutation mutation; !decoder.empty();) {
@@ -68,7 +70,8 @@ const OutcomeRecord* BucketState::FindOutcome(const AttemptId& attempt) const {
 
 const PreparedWrite* BucketState::FindLock(std::string_view key, LockMode mode) const {
   if (locks_.empty()) return nullptr;
-  const auto iterator = IsPlanted(PlantedBug::kBucketWideLocks) ? locks_.begin() : locks_.find(key);
+  const auto iterator =
+      IsPlanted(PlantedBug::kBucketWideLocks) ? locks_.begin() : locks_.find(MakeLockKey(key));
   if (iterator == locks_.end()) return nullptr;
   const bool is_shared = mode == LockMode::kShared && iterator->second->GetLockMode() == mode;
   return is_shared ? nullptr : iterator->second;
@@ -104,7 +107,7 @@ bool BucketState::ApplyEntry(const ResolveEntry& entry) {
   const PreparedWrite& prepared = iterator->second;
   if (entry.is_commit) ApplyMutations(prepared.entry.mutations, prepared.index, entry.results);
   for (const std::string_view key : prepared.entry.keys) {
-    locks_.erase(std::find_if(locks_.lower_bound(key), locks_.end(),
+    locks_.erase(std::find_if(locks_.lower_bound(MakeLockKey(key)), locks_.end(),
                               [&](const auto& lock) { return lock.second == &prepared; }));
   }
   pending_bytes_ -= prepared.encoded_entry.size();
@@ -142,7 +145,7 @@ bool BucketState::AddPreparedWrite(std::string_view fields, LogIndex index) {
     prepared_writes_.erase(iterator);
     return false;
   }
-  for (const std::string_view key : entry.keys) locks_.emplace(key, &prepared);
+  for (const std::string_view key : entry.keys) locks_.emplace(MakeLockKey(key), &prepared);
   pending_bytes_ += fields.size();
   return true;
 }

@@ -58,7 +58,9 @@ class BucketState {
   // Not B-trees: most have one element, which is then one cache miss away instead of two.
   using PreparedWrites = std::map<AttemptId, PreparedWrite>;
   using Outcomes = std::map<AttemptId, OutcomeRecord>;
-  using Locks = std::multimap<std::string_view, const PreparedWrite*>;
+  // A key after its hash, so that a search reads no other key's bytes.
+  using LockKey = std::pair<uint64_t, std::string_view>;
+  using Locks = std::multimap<LockKey, const PreparedWrite*>;
 
   // These two take one step, unlike ImageDecoder and ImageEncoder. Returns null if `image` is
   // malformed.

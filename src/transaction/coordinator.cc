@@ -173,7 +173,7 @@ void Coordinator::RequestVotes(Attempt& attempt) {
 bool Coordinator::SendPrepare(Attempt& attempt, Part& part) {
   prepare_operations_.Reset(kMaxIdleBufferBytes);
   Encoder(prepare_operations_).Write(attempt.GetOperations(part));
-  part.node = context_.node.map.GetRoute(part.bucket).primary.node;
+  part.node = context_.node.map.GetPrimaryNode(part.bucket);
   const bool is_sent = context_.SendToPrimary(
       part.bucket, Prepare{attempt.id, part.bucket, prepare_operations_.view(),
                            attempt.is_read_only, part.is_unlocked});

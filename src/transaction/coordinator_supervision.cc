@@ -52,7 +52,7 @@ void Coordinator::SuperviseAttempts() {
             silence >= kSuspectSilence) {
           node.agent.ReportSuspect(part.node, silence);
         }
-        return is_over || node.map.GetRoute(part.bucket).primary.node != part.node;
+        return is_over || node.map.GetPrimaryNode(part.bucket) != part.node;
       });
     } else if (is_over && attempt.phase == Phase::kIdle) {
       node.CountEvent("reservations_unused");

@@ -70,7 +70,7 @@ class TransactionContext {
   template <typename Message>
   bool SendToPrimary(BucketId bucket, const Message& message) {
     if (bucket >= node.map.bucket_count()) return false;
-    const NodeId primary = node.map.GetRoute(bucket).primary.node;
+    const NodeId primary = node.map.GetPrimaryNode(bucket);
     return primary != kNoNode && peers.Send(primary, message);
   }
 
