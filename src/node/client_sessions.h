@@ -62,7 +62,7 @@ class ClientSessions final : public Responder {
   absl::flat_hash_map<uint64_t, std::unique_ptr<Session>> sessions_;
   absl::flat_hash_map<uint64_t, uint64_t> session_by_client_;
   uint64_t next_session_id_ = 1;
-  MapPublisher map_publisher_;
+  ClientMapPublisher map_publisher_;
 };
 
 }  // namespace pairkv

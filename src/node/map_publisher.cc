@@ -17,7 +17,7 @@ constexpr size_t kReplyOverheadBytes = size_t{4} << 10U;
 
 }  // namespace
 
-MapPublisher::MapPublisher(NodeContext& context, SendCallback send)
+ClientMapPublisher::ClientMapPublisher(NodeContext& context, SendCallback send)
     : context_(context),
       send_(std::move(send)),
       epochs_(context.map.bucket_count()),
@@ -26,7 +26,7 @@ MapPublisher::MapPublisher(NodeContext& context, SendCallback send)
   for (const Route& route : context.map.routes()) UpdateRoutingVersion(route);
 }
 
-void MapPublisher::AddRequest(uint64_t session_id, const MapRequest& request) {
+void ClientMapPublisher::AddRequest(uint64_t session_id, const MapRequest& request) {
   PendingRequest& pending = requests_[session_id];
   pending.base_version = request.base_version;
   pending.deadline = context_.runtime.GetTime() + kMaxWait;
@@ -38,7 +38,7 @@ void MapPublisher::AddRequest(uint64_t session_id, const MapRequest& request) {
   }
 }
 
-void MapPublisher::OnMapChanged(std::span<const BucketId> changed_buckets) {
+void ClientMapPublisher::OnMapChanged(std::span<const BucketId> changed_buckets) {
   cached_replies_.clear();
   for (const BucketId bucket : changed_buckets) UpdateRoutingVersion(context_.map.GetRoute(bucket));
   for (const NodeInfo& info : context_.map.nodes()) {
@@ -47,13 +47,13 @@ void MapPublisher::OnMapChanged(std::span<const BucketId> changed_buckets) {
   MarkDueRequests();
 }
 
-void MapPublisher::UpdateRoutingVersion(const Route& route) {
+void ClientMapPublisher::UpdateRoutingVersion(const Route& route) {
   if (std::exchange(epochs_[route.bucket], route.epoch) != route.epoch) {
     routing_version_ = std::max(routing_version_, route.version);
   }
 }
 
-void MapPublisher::MarkDueRequests() {
+void ClientMapPublisher::MarkDueRequests() {
   // A single route may be newer than the map, whose version is all that a client remembers.
   const MapVersion version = std::min(routing_version_, context_.map.version());
   const Time now = context_.runtime.GetTime();
@@ -63,13 +63,13 @@ void MapPublisher::MarkDueRequests() {
   if (!requests_.empty()) deadline_timer_.Start(kDeadlineInterval);
 }
 
-void MapPublisher::MarkDue(uint64_t session_id, PendingRequest& request) {
+void ClientMapPublisher::MarkDue(uint64_t session_id, PendingRequest& request) {
   if (std::exchange(request.is_due, true)) return;
   due_session_ids_.push_back(session_id);
   send_timer_.Defer();
 }
 
-void MapPublisher::SendDueReplies() {
+void ClientMapPublisher::SendDueReplies() {
   for (size_t byte_count = 0; !due_session_ids_.empty() && byte_count < kMaxBytesPerIteration;
        due_session_ids_.pop_front()) {
     const auto request = requests_.extract(due_session_ids_.front());
@@ -82,7 +82,7 @@ void MapPublisher::SendDueReplies() {
   if (!due_session_ids_.empty()) send_timer_.Start(Duration::zero());
 }
 
-MapReply& MapPublisher::GetReply(MapVersion base_version) {
+MapReply& ClientMapPublisher::GetReply(MapVersion base_version) {
   if (const auto cached = cached_replies_.find(base_version); cached != cached_replies_.end()) {
     return cached->second;
   }

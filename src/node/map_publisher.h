@@ -15,12 +15,12 @@ namespace pairkv {
 
 // Encodes each delta once for all clients, and sends a bounded number of bytes in each loop
 // iteration, so that thousands of requests do not delay replication or heartbeats.
-class MapPublisher {
+class ClientMapPublisher {
  public:
   // Must not call the publisher.
   using SendCallback = absl::AnyInvocable<void(uint64_t session_id, const MapReply& reply)>;
 
-  MapPublisher(NodeContext& context, SendCallback send);
+  ClientMapPublisher(NodeContext& context, SendCallback send);
 
   // Replaces the unanswered request of `session_id`, if there is one.
   void AddRequest(uint64_t session_id, const MapRequest& request);
