@@ -50,6 +50,19 @@ Once reads no longer waited for peers, holding peer output until the running syn
 (`195a2a7`). In two runs on a loaded machine it saved 0.4 segments and gave 21.3 and 20.5, against 21.9
 and 19.1 without it. Starting a sync at most every 600 us gave 20.3.
 
+## Side by side
+
+Two clusters that run at the same time share the machine's noise, so they can show a gain of a few
+percent. One 3 s pair for each cell, on a loaded machine; the change in operations per CPU-second.
+
+| Attempt | 128 concurrent | 2,048 concurrent |
+| --- | --- | --- |
+| Reno instead of BBR | -1% | +1% |
+| Poll again for up to 150 us; 600 us | +2%; +1% | -3%; +2% |
+| `TCP_QUICKACK` off before each receive | -2% | +3% |
+| `--io-uring-network` | 0% | +1% |
+| `--poll-interval-us` 300; 600; 1,000 | | +6%; +8%; +9%, for 8%, 23% and 32% of the throughput |
+
 ## What it teaches
 
 In a closed loop, an operation that is held leaves the batches that it would have joined, so a delay
