@@ -28,7 +28,8 @@ constexpr Duration kStallQuarantineDuration = 2min;
 constexpr Duration kSlowQuarantineDuration = 10min;
 constexpr uint32_t kMaxQuarantineExponent = 3;
 constexpr Duration kQuarantineMemory = 1h;
-constexpr int64_t kNodesPerQuarantine = 12;  // Bounds the extra load on the other nodes.
+// Bounds the extra load on the other nodes. The first group of this size allows no quarantine.
+constexpr int64_t kNodesPerQuarantine = 8;
 
 double ToFractionalMilliseconds(Duration duration) {
   return std::chrono::duration<double, std::milli>(duration).count();
@@ -117,7 +118,7 @@ bool SlowNodeDetector::ReserveQuarantine(Duration delay, Time now) {
   for (const auto& [node, state] : nodes_) {
     if (state.is_quarantined) quarantined.emplace_back(state.quarantine_delay, node);
   }
-  if (std::ssize(quarantined) < std::ssize(nodes_) / kNodesPerQuarantine) return true;
+  if (std::ssize(quarantined) < std::ssize(nodes_) / kNodesPerQuarantine - 1) return true;
   const auto fastest = std::min_element(quarantined.begin(), quarantined.end());
   // The factor bounds the number of replacements, since a delay is at most kMaxDelaySample.
   if (fastest == quarantined.end() || delay <= kMaxMedianDelay || 2 * delay <= 3 * fastest->first) {
