@@ -9,6 +9,7 @@
 
 #include "bench/results.h"
 #include "bench/value_format.h"
+#include "common/prefetch.h"
 
 namespace pairkv::bench {
 
@@ -22,6 +23,9 @@ class AnswerChecker {
  public:
   AnswerChecker(const ValueFormat& format, bool has_ordered_versions, Violations& violations);
 
+  void PrefetchEntry(KeyId key) const {
+    PrefetchBytes(&entries_[key % kEntryCount], sizeof(Entry));
+  }
   // Returns the lowest version that an operation which starts now may observe; 0 if not known.
   uint64_t GetMinVersion(KeyId key) const;
 

@@ -36,16 +36,25 @@ struct OperationExecutor::Task {
 
   KeyId GetKey(size_t index) const { return planned.transfers[index].key; }
   size_t key_count() const { return planned.transfers.size(); }
-  void Finish(Outcome final_outcome) { done(final_outcome, retry_count); }
+  // The task is reused afterwards.
+  void Finish(Outcome final_outcome) {
+    DoneCallback callback = std::move(done);
+    trade.reset();
+    executor->free_tasks_.push_back(this);
+    callback(final_outcome, retry_count);
+  }
 
+  OperationExecutor* executor = nullptr;
   Backend* backend = nullptr;
   PlannedOperation planned;
   DoneCallback done;
   Time deadline{};
-  std::array<KeyState, kMaxTradeKeyCount> keys;
-  std::unique_ptr<VersionedTrade> trade;
   Outcome outcome = Outcome::kCommitted;  // Of the reads, and then of the latest transaction.
   uint32_t retry_count = 0;
+  ResultHandler handler = nullptr;  // Of the latest transaction.
+  size_t operation_count = 0;
+  std::array<KeyState, kMaxTradeKeyCount> keys;
+  std::unique_ptr<VersionedTrade> trade;
 };
 
 OperationExecutor::OperationExecutor(Runtime& runtime, ValueFormat& format,
@@ -58,8 +67,18 @@ OperationExecutor::OperationExecutor(Runtime& runtime, ValueFormat& format,
       timeout_(timeout),
       next_write_id_(runtime.GenerateRandom()) {}
 
+OperationExecutor::~OperationExecutor() = default;
+
 void OperationExecutor::Execute(Backend& backend, PlannedOperation planned, DoneCallback done) {
-  const auto task = std::make_shared<Task>();
+  for (const Transfer& transfer : planned.transfers) checker_.PrefetchEntry(transfer.key);
+  if (free_tasks_.empty())
+    free_tasks_.push_back(tasks_.emplace_back(std::make_unique<Task>()).get());
+  Task* task = free_tasks_.back();
+  free_tasks_.pop_back();
+  task->executor = this;
+  task->outcome = Outcome::kCommitted;
+  task->retry_count = 0;
+  std::fill_n(task->keys.begin(), planned.transfers.size(), Task::KeyState{});
   task->backend = &backend;
   task->planned = std::move(planned);
   task->done = std::move(done);
@@ -75,7 +94,7 @@ void OperationExecutor::Execute(Backend& backend, PlannedOperation planned, Done
   }
 }
 
-void OperationExecutor::SendRead(const TaskPointer& task) {
+void OperationExecutor::SendRead(Task* task) {
   CallRequest request;
   request.operations.push_back(format_.BuildRead(task->GetKey(0)));
   task->keys[0].min_version = checker_.GetMinVersion(task->GetKey(0));
@@ -84,14 +103,14 @@ void OperationExecutor::SendRead(const TaskPointer& task) {
   });
 }
 
-void OperationExecutor::SendWrite(const TaskPointer& task) {
+void OperationExecutor::SendWrite(Task* task) {
   task->keys[0].written_holding.write_id = next_write_id_++;
   CallRequest request;
   request.operations.push_back(format_.BuildWrite(task->GetKey(0), task->keys[0].written_holding));
   SendTransaction(task, std::move(request), &OperationExecutor::HandleWriteResult);
 }
 
-void OperationExecutor::StartVersionedTrade(const TaskPointer& task) {
+void OperationExecutor::StartVersionedTrade(Task* task) {
   std::vector<std::string> keys(task->key_count());
   for (size_t index = 0; index < keys.size(); ++index) {
     keys[index] = format_.keys().FormatKey(task->GetKey(index));
@@ -102,25 +121,28 @@ void OperationExecutor::StartVersionedTrade(const TaskPointer& task) {
 }
 
 // The read is no promise by itself. The history has the commit's check of its version.
-void OperationExecutor::SendTradeRead(const TaskPointer& task, size_t index) {
+void OperationExecutor::SendTradeRead(Task* task, size_t index) {
   ++task->trade->pending_read_count;
   task->keys[index].min_version = 0;
-  task->backend->ExecuteWithOptions(task->trade->update.BuildRead(index), [this, task,
-                                                                           index](Result result) {
-    Task::VersionedTrade& trade = *task->trade;
-    if (const Outcome outcome = AcceptRead(*task, index, result); outcome != Outcome::kCommitted) {
-      task->outcome = outcome;
-    } else {
-      trade.update.RecordRead(index, std::move(result.results.front()));
-      trade.writes[index].key.clear();
-    }
-    if (--trade.pending_read_count > 0) return;
-    if (task->outcome == Outcome::kCommitted) return SendVersionedTrade(task);
-    task->Finish(task->outcome);
-  });
+  task->backend->ExecuteWithOptions(
+      task->trade->update.BuildRead(index),
+      [task, index](Result result) { task->executor->HandleTradeRead(task, index, result); });
 }
 
-void OperationExecutor::SendVersionedTrade(const TaskPointer& task) {
+void OperationExecutor::HandleTradeRead(Task* task, size_t index, Result& result) {
+  Task::VersionedTrade& trade = *task->trade;
+  if (const Outcome outcome = AcceptRead(*task, index, result); outcome != Outcome::kCommitted) {
+    task->outcome = outcome;
+  } else {
+    trade.update.RecordRead(index, std::move(result.results.front()));
+    trade.writes[index].key.clear();
+  }
+  if (--trade.pending_read_count > 0) return;
+  if (task->outcome == Outcome::kCommitted) return SendVersionedTrade(task);
+  task->Finish(task->outcome);
+}
+
+void OperationExecutor::SendVersionedTrade(Task* task) {
   std::vector<Operation> changes;
   changes.reserve(task->key_count());
   for (size_t index = 0; index < task->key_count(); ++index) {
@@ -139,7 +161,7 @@ void OperationExecutor::SendVersionedTrade(const TaskPointer& task) {
                   &OperationExecutor::HandleVersionedResult);
 }
 
-void OperationExecutor::SendGuardedTrade(const TaskPointer& task) {
+void OperationExecutor::SendGuardedTrade(Task* task) {
   std::vector<Operation> operations;
   operations.reserve(2 * task->key_count());
   for (size_t index = 0; index < task->key_count(); ++index) {
@@ -149,23 +171,23 @@ void OperationExecutor::SendGuardedTrade(const TaskPointer& task) {
   SendTransaction(task, {std::move(operations)}, &OperationExecutor::HandleGuardedResult);
 }
 
-void OperationExecutor::SendTransaction(const TaskPointer& task, CallRequest request,
-                                        ResultHandler handler) {
+void OperationExecutor::SendTransaction(Task* task, CallRequest request, ResultHandler handler) {
   for (size_t index = 0; index < task->key_count(); ++index) {
     Task::KeyState& state = task->keys[index];
     const uint64_t committed_version =
         ProvisionalVersion::Decode(state.read_version) ? 0 : state.read_version;
     state.min_version = std::max(committed_version, checker_.GetMinVersion(task->GetKey(index)));
   }
-  const size_t operation_count = request.operations.size();
-  recorder_.Execute(*task->backend, std::move(request),
-                    [this, task, handler, operation_count](Result result) {
-                      task->outcome = ValidateResult(*task, result, operation_count);
-                      (this->*handler)(task, result);
-                    });
+  task->handler = handler;
+  task->operation_count = request.operations.size();
+  recorder_.Execute(*task->backend, std::move(request), [this, task](Result result) {
+    for (const Transfer& transfer : task->planned.transfers) checker_.PrefetchEntry(transfer.key);
+    task->outcome = ValidateResult(*task, result, task->operation_count);
+    (this->*task->handler)(task, result);
+  });
 }
 
-void OperationExecutor::HandleWriteResult(const TaskPointer& task, Result& result) {
+void OperationExecutor::HandleWriteResult(Task* task, Result& result) {
   for (size_t index = 0; task->outcome == Outcome::kCommitted && index < task->key_count();
        ++index) {
     const Task::KeyState& state = task->keys[index];
@@ -175,7 +197,7 @@ void OperationExecutor::HandleWriteResult(const TaskPointer& task, Result& resul
   task->Finish(task->outcome);
 }
 
-void OperationExecutor::HandleVersionedResult(const TaskPointer& task, Result& result) {
+void OperationExecutor::HandleVersionedResult(Task* task, Result& result) {
   if (task->outcome == Outcome::kInvalid) return task->Finish(task->outcome);
   if (const auto index = task->trade->update.RecordCommit(result)) {
     return RetryVersionedTrade(task, *index);
@@ -189,7 +211,7 @@ void OperationExecutor::HandleVersionedResult(const TaskPointer& task, Result& r
   HandleWriteResult(task, result);
 }
 
-void OperationExecutor::HandleGuardedResult(const TaskPointer& task, Result& result) {
+void OperationExecutor::HandleGuardedResult(Task* task, Result& result) {
   if (task->outcome == Outcome::kCheckFailed) {
     checker_.ReportViolation(task->GetKey(0), "a guard refused a trade that the balances cover");
   }
@@ -207,7 +229,7 @@ void OperationExecutor::HandleGuardedResult(const TaskPointer& task, Result& res
   HandleWriteResult(task, result);
 }
 
-void OperationExecutor::RetryVersionedTrade(const TaskPointer& task, size_t index) {
+void OperationExecutor::RetryVersionedTrade(Task* task, size_t index) {
   const OperationResult& current = task->trade->update.values()[index];
   task->trade->writes[index].key.clear();
   if (current.version == task->keys[index].read_version) {
@@ -232,6 +254,7 @@ void OperationExecutor::RetryVersionedTrade(const TaskPointer& task, size_t inde
 }
 
 Outcome OperationExecutor::AcceptRead(Task& task, size_t index, const Result& result) {
+  checker_.PrefetchEntry(task.GetKey(index));
   const Outcome outcome = ValidateResult(task, result, 1);
   // A read has no effect, so its outcome is never in doubt.
   if (outcome == Outcome::kUnknown) return Outcome::kUnavailable;

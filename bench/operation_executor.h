@@ -3,6 +3,7 @@
 #define PAIRKV_BENCH_OPERATION_EXECUTOR_H_
 
 #include <memory>
+#include <vector>
 
 #include "bench/answer_checker.h"
 #include "bench/backend.h"
@@ -23,6 +24,7 @@ class OperationExecutor {
   // A versioned trade is not retried once it has run for `timeout`.
   OperationExecutor(Runtime& runtime, ValueFormat& format, HistoryRecorder& recorder,
                     bool has_ordered_versions, Duration timeout, Violations& violations);
+  ~OperationExecutor();
 
   void Execute(Backend& backend, PlannedOperation planned, DoneCallback done);
 
@@ -30,23 +32,23 @@ class OperationExecutor {
 
  private:
   struct Task;
-  using TaskPointer = std::shared_ptr<Task>;
-  using ResultHandler = void (OperationExecutor::*)(const TaskPointer&, Result&);
+  using ResultHandler = void (OperationExecutor::*)(Task*, Result&);
 
-  void SendRead(const TaskPointer& task);
-  void SendWrite(const TaskPointer& task);
-  void SendGuardedTrade(const TaskPointer& task);
-  void StartVersionedTrade(const TaskPointer& task);
+  void SendRead(Task* task);
+  void SendWrite(Task* task);
+  void SendGuardedTrade(Task* task);
+  void StartVersionedTrade(Task* task);
   // Reads the key of transfer `index`. The last outstanding read finishes or commits the task.
-  void SendTradeRead(const TaskPointer& task, size_t index);
-  void SendVersionedTrade(const TaskPointer& task);
-  void SendTransaction(const TaskPointer& task, CallRequest request, ResultHandler handler);
+  void SendTradeRead(Task* task, size_t index);
+  void SendVersionedTrade(Task* task);
+  void SendTransaction(Task* task, CallRequest request, ResultHandler handler);
 
-  void HandleWriteResult(const TaskPointer& task, Result& result);
-  void HandleVersionedResult(const TaskPointer& task, Result& result);
-  void HandleGuardedResult(const TaskPointer& task, Result& result);
+  void HandleTradeRead(Task* task, size_t index, Result& result);
+  void HandleWriteResult(Task* task, Result& result);
+  void HandleVersionedResult(Task* task, Result& result);
+  void HandleGuardedResult(Task* task, Result& result);
   // The key of transfer `index` has changed, and the task's update has its new value.
-  void RetryVersionedTrade(const TaskPointer& task, size_t index);
+  void RetryVersionedTrade(Task* task, size_t index);
   // Checks the `result` of a read and stores its holding in `task`. Returns the read's outcome.
   Outcome AcceptRead(Task& task, size_t index, const Result& result);
   // The same for one value. Returns false if it is invalid.
@@ -62,6 +64,9 @@ class OperationExecutor {
   Duration timeout_;
   uint64_t next_write_id_;
   TradeLedger ledger_;
+  // A callback captures at most two words, so that it needs no allocation.
+  std::vector<std::unique_ptr<Task>> tasks_;
+  std::vector<Task*> free_tasks_;
 };
 
 }  // namespace pairkv::bench
