@@ -1,1 +1,1 @@
-pairkv_add_test(bench pairkv_bench)
+pairkv_add_test(bench pairkv_bench pairkv_relay pairkv_simulation)

@@ -1,0 +1,7 @@
+add_library(pairkv_relay STATIC relay.cc)
+target_link_libraries(pairkv_relay PUBLIC pairkv_bench)
+add_executable(pairkv_network_floor main.cc)
+target_link_libraries(pairkv_network_floor PRIVATE pairkv_relay)
+foreach(target pairkv_relay pairkv_network_floor)
+  target_compile_options(${target} PRIVATE -Werror)
+endforeach()
