@@ -112,6 +112,28 @@ TEST(OptimisticScenario, AbandonedRetryConflictsWithNoWriteAndNeverApplies) {
   EXPECT_EQ(scenario.Read(keys[1]), "1");
 }
 
+// No contender retries, so each turn lasts until its timeout, and the queue outlasts its own.
+TEST(OptimisticScenario, QueueTimeoutAnswersEveryWaiterAndAppliesNone) {
+  constexpr size_t kContenderCount = 40;
+  Scenario scenario;
+  const std::string bank = scenario.FindKeysOnSeparateNodes(1)[0];
+  scenario.Write(bank, "first");
+  std::vector<std::pair<std::string, Scenario::PendingResult*>> calls;
+  for (size_t index = 0; index < kContenderCount; ++index) {
+    const std::string wallet = scenario.FindKey([](const Route&) { return true; });
+    calls.emplace_back(
+        wallet, &scenario.StartCall(index % 2, MakeUpdate(bank, 0, wallet, wallet, 1), kRetrying));
+  }
+  for (const auto& [wallet, call] : calls) {
+    const Result result = scenario.WaitForResult(*call);
+    EXPECT_EQ(result.outcome, Outcome::kCheckFailed) << wallet;
+    EXPECT_EQ(result.current.value, "first");
+  }
+  EXPECT_GT(scenario.GetPrimary(bank).process->counters().Get("reservation_timeouts"), 0);
+  scenario.FinishAndCheck();
+  for (const auto& [wallet, call] : calls) EXPECT_EQ(scenario.Read(wallet), "");
+}
+
 TEST(OptimisticScenario, EachOfManyContendersFailsItsCheckOnlyOnce) {
   constexpr size_t kContenderCount = 12;
   Scenario scenario;
