@@ -66,6 +66,7 @@ def build_phases(target: Target, nodes: list[Any], key_count: int) -> dict[str, 
         "load": load_keys,
         "compact": overwrite_value,
         "verify": lambda: run_command(target, "verify").check_returncode(),
+        "scan": lambda: sum(1 for _ in client.scan_iter(match="none*", count=1000)),
         "drain": lambda: run_command(target, "admin", "drain", find_holder()).check_returncode(),
         "kill": kill_holder,
     }
