@@ -2,13 +2,12 @@
 
 #include <algorithm>
 #include <limits>
-#include <vector>
 
 #include "protocol/keys.h"
 
 namespace pairkv {
 
-KeyPage BuildKeyPage(const KeyTable& table, uint32_t min_hash) {
+KeyPageBuilder::KeyPageBuilder(const KeyTable& table, uint32_t min_hash) : min_hash_(min_hash) {
   // A page is a fixed share of the bucket, so that a whole scan reads the table a bounded number
   // of times.
   constexpr size_t kMaxPageCount = 16;
@@ -16,19 +15,30 @@ KeyPage BuildKeyPage(const KeyTable& table, uint32_t min_hash) {
   const uint64_t page_count =
       std::clamp<size_t>(table.byte_count() / kMinPageBytes, 1, kMaxPageCount);
   constexpr uint64_t kHashCount = uint64_t{std::numeric_limits<uint32_t>::max()} + 1;
-  const uint64_t end_hash = std::min(kHashCount, min_hash + kHashCount / page_count + 1);
+  end_hash_ = std::min(kHashCount, min_hash + kHashCount / page_count + 1);
+  page_.next_hash = static_cast<uint32_t>(end_hash_ % kHashCount);
+}
 
-  KeyPage page{{}, static_cast<uint32_t>(end_hash % kHashCount)};
-  table.records().VisitAll([&](const Record& record) {
-    const std::string_view key = record.GetKey();
-    const auto hash = static_cast<uint32_t>(HashBytes(key));
-    if (hash >= min_hash && hash < end_hash && !IsTokenKey(key)) {
-      page.items.push_back({std::string(UnescapeKey(key)), record.GetView().type});
-    }
-  });
-  std::sort(page.items.begin(), page.items.end(),
-            [](const auto& left, const auto& right) { return left.key < right.key; });
-  return page;
+bool KeyPageBuilder::Advance(const KeyTable& table) {
+  constexpr size_t kSliceRecordCount = 8192;
+  for (size_t record_count = 0; record_count < kSliceRecordCount && !cursor_.is_at_end;) {
+    table.records().Scan(cursor_, [&](const Record& record) {
+      const std::string_view key = record.GetKey();
+      const auto hash = static_cast<uint32_t>(HashBytes(key));
+      if (hash >= min_hash_ && hash < end_hash_ && !IsTokenKey(key)) {
+        page_.items.push_back({std::string(UnescapeKey(key)), record.GetView().type});
+      }
+      return ++record_count < kSliceRecordCount;
+    });
+  }
+  return cursor_.is_at_end;
+}
+
+KeyPage BuildKeyPage(const KeyTable& table, uint32_t min_hash) {
+  KeyPageBuilder builder(table, min_hash);
+  while (!builder.Advance(table)) {
+  }
+  return builder.page();
 }
 
 }  // namespace pairkv

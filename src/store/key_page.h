@@ -7,8 +7,25 @@
 
 namespace pairkv {
 
-// Returns the user keys in a range of hashes from `min_hash`. The hash of a key is the same
-// on every node and after every change, so a key that exists throughout a scan is listed once.
+// Collects the user keys in a range of hashes from `min_hash`, in no particular order. The hash of
+// a key is the same on every node and after every change, so a key that exists throughout a scan is
+// listed once.
+class KeyPageBuilder {
+ public:
+  KeyPageBuilder(const KeyTable& table, uint32_t min_hash);
+
+  // Reads some more of `table`, which may have changed. Returns true once the page is complete.
+  bool Advance(const KeyTable& table);
+  const KeyPage& page() const { return page_; }
+
+ private:
+  uint64_t min_hash_;
+  uint64_t end_hash_;
+  ScanCursor cursor_;
+  KeyPage page_;
+};
+
+// Builds a page in one step.
 KeyPage BuildKeyPage(const KeyTable& table, uint32_t min_hash);
 
 }  // namespace pairkv

@@ -5,7 +5,6 @@
 #include "common/planted_bug.h"
 #include "protocol/keys.h"
 #include "protocol/settled_index.h"
-#include "store/key_page.h"
 
 namespace pairkv {
 namespace {
@@ -191,7 +190,7 @@ void RequestExecutor::Inspect(const Caller& caller, const Request& request, Buck
   if (request.kind == RequestKind::kCountKeys) {
     body = EncodeToString(table.user_key_count());
   } else if (ListKeysBody page; Decode(request.body, page)) {
-    body = EncodeToString(BuildKeyPage(table, page.min_hash));
+    return key_lister_.ListKeys(caller, bucket, page.min_hash);
   } else {
     return RefuseMalformed(caller);
   }

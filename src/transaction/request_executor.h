@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "transaction/coordinator.h"
+#include "transaction/key_lister.h"
 
 namespace pairkv {
 
@@ -68,6 +69,7 @@ class RequestExecutor {
   std::set<std::pair<uint64_t, uint64_t>> waiting_writes_;  // Client and request IDs.
   uint64_t& request_counter_;
   Timer expiry_timer_;
+  KeyLister key_lister_{context_};
 };
 
 }  // namespace pairkv

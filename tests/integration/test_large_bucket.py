@@ -33,6 +33,7 @@ def test_large_bucket_is_compacted_verified_and_copied_without_an_eviction(clust
                 break
         assert sum_counter(cluster, "log_compaction_images") > 0
         cluster.run("verify")
+        assert len(set(client.scan_iter(match="{large}*000"))) == (KEY_COUNT - 1) // 1000
         cluster.run("admin", "drain", get_holders(cluster)[0])
     assert sum_counter(cluster, "log_staged_images") > 0
     assert cluster.get_status()["failover_count"] == 0
