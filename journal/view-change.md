@@ -43,6 +43,14 @@ would gain nothing.
   the same pair, or a swap of roles, is a tail that holds only the marker. Equal (marker, index)
   positions imply equal copies, because an epoch has one writer; that one comparison makes the three
   cases safe, and a target that fails it asks for the image.
+- **A tail may start before the target's position.** A role swap was meant to send only the marker.
+  Under load the backup is usually a few entries behind, since lazy entries wait for up to 80 ms, so
+  it asked for the image, and demoting a node stopped its buckets for 1-2.5 s on virtual machines.
+  The primary now keeps its unacknowledged entries as the tail, and the target skips those that it
+  has. It never skips a marker, so this rests on the same comparison.
+- **The controller probes a stalled source.** Nobody awaits an answer from a source. In simulator seed
+  951 (`f2076a9`) one lost power just before a role swap, and only the 2.5 s heartbeat timeout found
+  it. A report by the target was rejected: it cannot tell a dead source from one with a long queue.
 - **An image is encoded in one step.** An incremental iterator would need copy-on-write or a second
   tail. A bucket of the main job is 2 MB. The cost is a limit of 256 MiB for each bucket, which only
   a `{tag}` can reach in practice.
