@@ -119,10 +119,15 @@ std::optional<Move> Rebalancer::FindDrainMove(NodeId node) const {
     if (!HasSlot(source)) continue;
     const std::optional<BucketId> bucket = FindIdleBucket(source, node);
     if (!bucket) continue;
-    // The choice ignores slots: a busy partner is no reason to create a new pair.
-    const std::optional<NodeId> target = ChooseTarget(graph_, view_, source, [&](NodeId candidate) {
-      return view_.nodes[candidate].is_stable && !view_.nodes[candidate].is_draining;
-    });
+    // Waiting for the least loaded partner would send every copy to a node that is being refilled.
+    std::optional<NodeId> target = ChoosePartner(
+        graph_, view_, source, [this](NodeId candidate) { return CanReceive(candidate); });
+    // This choice ignores slots: a busy partner is no reason to create a new pair.
+    if (!target) {
+      target = ChooseTarget(graph_, view_, source, [this](NodeId candidate) {
+        return view_.nodes[candidate].is_stable && !view_.nodes[candidate].is_draining;
+      });
+    }
     if (target && HasSlot(*target)) return Move{*bucket, source, *target};
   }
   return std::nullopt;
