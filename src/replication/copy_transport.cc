@@ -13,11 +13,11 @@ constexpr size_t kChunkBytes = size_t{64} << 10U;
 // Encoding stops for one loop iteration after this much, so that requests are served in between.
 constexpr size_t kMaxBytesPerIteration = size_t{256} << 10U;
 // Keeps the link busy while round trips vary between 3 and 20 ms.
-constexpr size_t kMinNetworkWindowBytes = size_t{3} << 20U;
+constexpr size_t kMinNetworkWindowBytes = size_t{1} << 20U;
 constexpr Duration kNetworkQueueDelay = milliseconds(5);
 // One target cannot take this part of the network window, so that neither a slow target nor the
 // slow start of a new connection stops the other copies.
-constexpr size_t kReservedWindowBytes = size_t{2} << 20U;
+constexpr size_t kReservedWindowBytes = size_t{640} << 10U;
 constexpr size_t kMinCopyWindowBytes = size_t{1} << 20U;
 constexpr Duration kCopyQueueDelay = milliseconds(10);
 // This many copies overlap, however large they are.

@@ -70,7 +70,7 @@ TEST_F(CopyScenario, SourceStopsAtItsWindowWhileNothingIsAcknowledged) {
   cluster().KillProgram(backup);
   ASSERT_TRUE(cluster().RunUntil([&] { return sent_bytes > 0; }, kFailoverTimeout));
   cluster().RunFor(milliseconds(150));
-  EXPECT_LE(sent_bytes, size_t{1} << 20U);
+  EXPECT_LE(sent_bytes, size_t{384} << 10U);
   cluster().set_frame_hook(nullptr);
   scenario_.network().ReleaseHeldFrames();
   scenario_.WaitForFailover(backup);
