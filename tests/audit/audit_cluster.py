@@ -4,19 +4,24 @@ import contextlib
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import socket
 import subprocess
 import time
+import urllib.request
+from collections import Counter
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 from audit_record import Fault
+from resp_connection import LOOPBACK
 
 REPAIR_TIMEOUT = 60
 PROCESS_KINDS = ("nodes", "controllers", "etcd")
+EVENT_PATTERN = re.compile(r'^pairkv_events_total\{event="(\w+)"\} (\S+)$', re.MULTILINE)
 Process = dict[str, Any]
 
 
@@ -49,6 +54,7 @@ class Cluster:
     def __init__(self, binary: Path, directory: Path) -> None:
         self.binary = binary
         self.directory = directory
+        self.counters_by_pid: dict[int, Counter[str]] = {}
 
     def run_command(self, *arguments: object, check: bool = True) -> subprocess.CompletedProcess:
         command = list(map(str, [self.binary, *arguments, "--dir", self.directory]))
@@ -61,9 +67,19 @@ class Cluster:
         manifest = json.loads((self.directory / "cluster.json").read_text())
         return [process for kind in kinds for process in manifest[kind]]
 
-    def kill_processes(self, processes: list[Process]) -> None:
+    def sample_counters(self) -> Counter[str]:
+        """Returns the sums over all runs of all nodes. Each run counts up to its last sample."""
+        for node in self.list_processes("nodes"):
+            url = f"http://{LOOPBACK}:{node['http_port']}/metrics"
+            with urllib.request.urlopen(url, timeout=REPAIR_TIMEOUT) as response:
+                samples = EVENT_PATTERN.findall(response.read().decode())
+            counters = Counter({name: int(float(value)) for name, value in samples})
+            self.counters_by_pid[node["pid"]] = counters
+        return sum(self.counters_by_pid.values(), Counter())
+
+    def kill_processes(self, processes: list[Process], signal_number: int = signal.SIGKILL) -> None:
         for process in processes:
-            os.kill(process["pid"], signal.SIGKILL)
+            os.kill(process["pid"], signal_number)
         wait_until(lambda: not any(map(is_running, processes)), "the killed processes exit")
 
     @contextlib.contextmanager
@@ -101,6 +117,7 @@ class FaultInjector:
     def run_fault(self, name: str) -> Fault:
         """Returns once every process runs and every bucket has two copies again."""
         self.cluster.check_processes()
+        self.cluster.sample_counters()
         start_time = time.monotonic()
         nodes = getattr(self, f"inject_{name}")()
         fault = Fault(name, [node["id"] for node in nodes], start_time, time.monotonic())
@@ -122,9 +139,11 @@ class FaultInjector:
         time.sleep(self.random.choice([0, 0.1, 0.3, 1, 2, 4]))
 
     @contextlib.contextmanager
-    def restart_nodes(self, nodes: list[Process]) -> Iterator[None]:
+    def restart_nodes(
+        self, nodes: list[Process], signal_number: int = signal.SIGKILL
+    ) -> Iterator[None]:
         """The body runs while `nodes` are down."""
-        self.cluster.kill_processes(nodes)
+        self.cluster.kill_processes(nodes, signal_number)
         yield
         for node in nodes:
             self.hold_fault()
@@ -186,6 +205,16 @@ class FaultInjector:
 
     def inject_pair_with_corrupt_disk(self) -> list[Process]:
         return self.inject_corrupt_disk(self.choose_pair())
+
+    def inject_pair_with_copied_disk(self) -> list[Process]:
+        """A copy made after a clean stop is intact, so the other disk is not needed."""
+        with self.restart_nodes(nodes := self.choose_pair(), signal.SIGTERM):
+            data_directory = self.get_data_directory(nodes[0])
+            copy_directory = shutil.copytree(data_directory, self.cluster.directory / "copy")
+            for node in nodes:
+                shutil.rmtree(self.get_data_directory(node))
+            copy_directory.rename(data_directory)
+        return nodes
 
     def inject_kill_during_failover(self) -> list[Process]:
         nodes = self.choose_nodes(2)

@@ -12,6 +12,8 @@ NO_REPLY = {"error": "NOREPLY"}
 ELEMENT_BYTES = 10
 ACCOUNT_COUNT = 8
 INITIAL_BALANCE = 100
+# The name of the promise, and the evidence.
+Violation = tuple[str, str]
 
 
 class Outcome(enum.Enum):
@@ -32,6 +34,8 @@ class Call:
     reply: Reply
     # Calls with the same non-empty value were sent in one write, in the order of the record.
     pipeline_id: str = ""
+    # A command with one key, after CLIENT ORDERING KEY.
+    is_key_ordered: bool = False
 
     @property
     def is_multi(self) -> bool:
@@ -77,6 +81,8 @@ class Record:
     faults: list[Fault] = field(default_factory=list)
     # The value of every appended key once the load and the faults have ended; "" if absent.
     final_lists: dict[str, str] = field(default_factory=dict)
+    # Likewise for the keys of the workload "large"; None if absent.
+    final_values: dict[str, Reply] = field(default_factory=dict)
     verify_exit_code: int = 0
 
     def select_calls(self, *workloads: str) -> list[Call]:

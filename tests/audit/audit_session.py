@@ -8,7 +8,8 @@ from collections import deque
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
-from audit_record import ACCOUNT_COUNT, ELEMENT_BYTES, NO_REPLY, Call
+import large_buckets
+from audit_record import ACCOUNT_COUNT, ELEMENT_BYTES, NO_REPLY, Call, Outcome
 from resp_connection import Command, RespConnection
 
 # Above the promised 3 s, so that a late reply is recorded as late.
@@ -20,6 +21,7 @@ LIST_COUNT = 12
 LIST_LIFETIME = 2
 REGISTER_COUNT = 4
 MAX_TOKEN_SEND_COUNT = 4
+LARGE_WRITE_KEY_COUNT = 12
 
 
 @dataclass
@@ -53,6 +55,7 @@ class Session:
         self.calls: list[Call] = []
         self.token_transactions: deque[list[Command]] = deque(maxlen=50)
         self.expiring_keys: deque[str] = deque(maxlen=6)
+        self.large_bucket_keys = large_buckets.list_session_keys(options.key_prefix, session_id)
 
     def run_load(self) -> list[Call]:
         weights = {
@@ -67,6 +70,12 @@ class Session:
             self.update_register: 2,
             self.update_watched_register: 1,
             self.read_expiring_key: 3,
+            self.repeat_list_read: 1,
+            self.send_key_ordered_pipeline: 1,
+            self.send_list_blocks: 1,
+            self.send_transfer_blocks: 1,
+            self.send_register_blocks: 1,
+            self.write_large_buckets: 3,
         }
         if self.has_short_timeout:
             weights = {self.access_one_list: 1}
@@ -79,8 +88,8 @@ class Session:
     def create_element(self) -> str:
         return f"{self.session_id:03x}{next(self.sequence):0{ELEMENT_BYTES - 4}x};"
 
-    def choose_lists(self, key_count: int) -> list[str]:
-        generation = int(time.monotonic() / LIST_LIFETIME)
+    def choose_lists(self, key_count: int, generation_offset: int = 0) -> list[str]:
+        generation = int(time.monotonic() / LIST_LIFETIME) + generation_offset
         # Two lists share each tag, so a transaction may have several keys in one bucket.
         return [
             f"{self.options.key_prefix}:list:{{{generation}.{index // 2}}}{index}"
@@ -107,7 +116,6 @@ class Session:
             self.connections[node_id].send_commands(list(itertools.chain(*requests)))
         except OSError:
             self.connections.pop(node_id).close()
-            return []
         return calls
 
     def finish_calls(self, calls: list[Call]) -> list[Call]:
@@ -142,19 +150,47 @@ class Session:
     def read_lists(self) -> None:
         self.execute_calls("list", [["MGET", *self.choose_lists(self.random.randint(1, 4))]])
 
+    def repeat_list_read(self) -> None:
+        """Each read leaves settled indexes for the next. Some lists are rarely or never written."""
+        keys = self.choose_lists(self.random.randint(0, 2))
+        keys += self.choose_lists(self.random.randint(2, 3), generation_offset=2)
+        for _ in range(4):
+            self.execute_calls("list", [["MGET", *keys]])
+        if self.random.random() < 0.5:
+            element = self.create_element()
+            self.execute_calls("list", build_multi([["APPEND", key, element] for key in keys]))
+
+    def build_list_access(self, key: str, write_probability: float) -> list[Command]:
+        is_write = self.random.random() < write_probability
+        return [["APPEND", key, self.create_element()] if is_write else ["GET", key]]
+
     def access_one_list(self) -> None:
-        (key,) = self.choose_lists(1)
-        is_write = self.random.random() < 0.1
-        command = ["APPEND", key, self.create_element()] if is_write else ["GET", key]
-        self.execute_calls("list", [command])
+        self.execute_calls("list", self.build_list_access(self.choose_lists(1)[0], 0.1))
 
     def send_pipeline(self) -> None:
         keys = self.random.choices(self.choose_lists(3), k=self.random.randint(2, 8))
-        requests = [
-            [["APPEND", key, self.create_element()] if self.random.random() < 0.6 else ["GET", key]]
-            for key in keys
-        ]
-        self.execute_calls("list", *requests)
+        self.execute_calls("list", *(self.build_list_access(key, 0.6) for key in keys))
+
+    def send_key_ordered_pipeline(self) -> None:
+        """The first reads occupy the node's client, so the backups confirm the later ones."""
+        keys = self.choose_lists(LIST_COUNT, generation_offset=1) + self.choose_lists(LIST_COUNT)
+        requests = [self.build_list_access(key, 0.05) for key in keys + keys[-4:]]
+        if self.set_ordering("KEY"):
+            for call in self.execute_calls("list", *requests):
+                call.is_key_ordered = True
+            self.set_ordering("CONNECTION")
+
+    def set_ordering(self, mode: str) -> bool:
+        calls = self.execute_calls("ordering", [["CLIENT", "ORDERING", mode]])
+        if calls and calls[0].reply == "OK":
+            return True
+        if connection := self.connections.pop(self.node_id, None):
+            connection.close()
+        return False
+
+    def send_list_blocks(self) -> None:
+        blocks = [build_multi(self.build_list_commands()) for _ in range(self.random.randint(3, 8))]
+        self.execute_calls("list", *blocks)
 
     def send_token_transaction(self) -> None:
         token = f"{self.options.key_prefix}:{self.create_element()}"
@@ -182,11 +218,27 @@ class Session:
         appends = [["APPEND", f"{key}:{element}", element] for key in self.choose_lists(3)]
         self.execute_calls("disjoint", build_multi([["TXN.NORETRY"], *appends]))
 
-    def transfer_balance(self) -> None:
+    def write_large_buckets(self) -> None:
+        if len(self.large_bucket_keys) < LARGE_WRITE_KEY_COUNT:
+            return
+        keys = self.random.sample(self.large_bucket_keys, LARGE_WRITE_KEY_COUNT)
+        element = self.create_element()
+        commands = [large_buckets.build_command(key, element, self.random) for key in keys]
+        for call in self.execute_calls("large", build_multi(commands)):
+            if call.outcome is Outcome.UNKNOWN:
+                self.large_bucket_keys = [key for key in self.large_bucket_keys if key not in keys]
+
+    def build_transfer(self) -> list[Command]:
         payer, payee = self.random.sample(list_account_keys(self.options.key_prefix), 2)
         amount = str(self.random.randint(1, 120))
         debit = [["CHECK", payer, "MIN", amount], ["DECRBY", payer, amount]]
-        self.execute_calls("account", build_multi([*debit, ["INCRBY", payee, amount]]))
+        return build_multi([*debit, ["INCRBY", payee, amount]])
+
+    def transfer_balance(self) -> None:
+        self.execute_calls("account", self.build_transfer())
+
+    def send_transfer_blocks(self) -> None:
+        self.execute_calls("account", *(self.build_transfer() for _ in range(4)))
 
     def read_accounts(self) -> None:
         self.execute_calls("account", [["MGET", *list_account_keys(self.options.key_prefix)]])
@@ -218,6 +270,17 @@ class Session:
                 # A first write in another bucket makes the register a participant.
                 commands.insert(0, ["INCR", f"{self.options.key_prefix}:count:{self.session_id}"])
             self.execute_calls("register", build_multi(commands))
+
+    def send_register_blocks(self) -> None:
+        """At most one of the guarded blocks may commit, and each GETV needs its own version."""
+        key = self.choose_register()
+        for read in self.execute_calls("register", [["GETV", key]]):
+            if read.error_code:
+                return
+            guard = ["CHECK", key, "VERSION", str(read.reply[1])]
+            blocks = [[guard, ["SET", key, self.create_element()]] for _ in range(2)]
+            blocks += [[["SET", key, self.create_element()], ["GETV", key]] for _ in range(2)]
+            self.execute_calls("register", *map(build_multi, blocks))
 
     def read_expiring_key(self) -> None:
         if self.expiring_keys and self.random.random() < 0.8:

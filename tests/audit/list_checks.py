@@ -8,10 +8,7 @@ from collections import defaultdict
 from collections.abc import Hashable, Iterator
 from dataclasses import dataclass
 
-from audit_record import ELEMENT_BYTES, Call, Outcome, Record
-
-# The name of the promise, and the evidence.
-Violation = tuple[str, str]
+from audit_record import ELEMENT_BYTES, Call, Outcome, Record, Violation
 
 
 @dataclass(eq=False)
@@ -136,10 +133,11 @@ class ListChecker:
             self.predecessors[transaction].add(ended_count - 1)
 
     def add_pipeline_edges(self) -> None:
-        previous: dict[str, Transaction] = {}
+        previous: dict[tuple[str, str], Transaction] = {}
         for transaction in self.transactions:
             call = transaction.result
             if call.pipeline_id and call.outcome is Outcome.COMMITTED:
-                if call.pipeline_id in previous:
-                    self.predecessors[transaction].add(previous[call.pipeline_id])
-                previous[call.pipeline_id] = transaction
+                sequence = call.pipeline_id, call.commands[0][1] if call.is_key_ordered else ""
+                if sequence in previous:
+                    self.predecessors[transaction].add(previous[sequence])
+                previous[sequence] = transaction

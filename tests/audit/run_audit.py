@@ -20,27 +20,45 @@ from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
+import large_buckets
 from audit_cluster import AuditError, Cluster, FaultInjector, wait_until
-from audit_record import INITIAL_BALANCE, Record
+from audit_record import INITIAL_BALANCE, Record, Violation
 from audit_session import LoadOptions, list_account_keys, run_sessions
-from list_checks import Violation
 from promise_checks import find_violations
 from resp_connection import Command, Reply, RespConnection
 
 DEFAULT_BINARY = Path(__file__).resolve().parents[2] / "build/release/bin/pairkv"
 ROUND_DURATION = 30
 LOAD_PROCESS_COUNT = 2
-KEYS_PER_READ = 200
+KEYS_PER_CALL = 200
+# The nodes' counters that show which paths a run has reached.
+PATH_COUNTERS = (
+    "client_confirmations_abandoned",
+    "client_second_pass_reads",
+    "client_read_validation_failures",
+    "client_locking_reads",
+    "resp_merge_splits",
+    "unlocked_read_validations",
+    "log_compaction_images",
+    "log_staged_images",
+    "log_staged_batches_abandoned",
+    "copies_interrupted",
+    "copy_tails_sent",
+)
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--duration", type=float, default=300, help="seconds of load")
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
+    parser.add_argument(
+        "--initial-binary", type=Path, help="starts the cluster; each restart upgrades to --binary"
+    )
     parser.add_argument("--dir", type=Path, help="a new directory; default: a temporary one")
     parser.add_argument("--base-port", type=int, default=7600)
     parser.add_argument("--nodes", type=int, default=5)
     parser.add_argument("--buckets", type=int, default=256)
+    parser.add_argument("--large-bucket-keys", type=int, default=30_000, help="in each of two")
     parser.add_argument("--sessions", type=int, default=30)
     parser.add_argument("--seed", type=int, default=random.randrange(2**32))
     parser.add_argument("--node-flag", action="append", default=[])
@@ -78,6 +96,7 @@ class Audit:
             node["id"]: node["resp_port"] for node in cluster.list_processes("nodes")
         }
         self.earlier_lists: dict[str, str] = {}
+        self.constant_values = large_buckets.build_constant_values(arguments.large_bucket_keys)
         self.totals: Counter[str] = Counter()
 
     def execute_until_success(self, command: Command) -> Reply:
@@ -97,9 +116,29 @@ class Audit:
 
     def read_lists(self, keys: list[str]) -> dict[str, str]:
         values: list[str | None] = []
-        for offset in range(0, len(keys), KEYS_PER_READ):
-            values += self.execute_until_success(["MGET", *keys[offset : offset + KEYS_PER_READ]])
+        for offset in range(0, len(keys), KEYS_PER_CALL):
+            values += self.execute_until_success(["MGET", *keys[offset : offset + KEYS_PER_CALL]])
         return {key: value or "" for key, value in zip(keys, values, strict=True)}
+
+    def read_values(self, keys: list[str]) -> dict[str, large_buckets.Value]:
+        strings = self.read_lists([key for key in keys if not large_buckets.is_hash_key(key)])
+        return {key: value or None for key, value in strings.items()} | {
+            key: large_buckets.convert_value(self.execute_until_success(["HGETALL", key]))
+            for key in keys
+            if large_buckets.is_hash_key(key)
+        }
+
+    def write_constant_values(self) -> None:
+        arguments = list(itertools.chain(*self.constant_values.items()))
+        for offset in range(0, len(arguments), 2 * KEYS_PER_CALL):
+            self.execute_until_success(["MSET", *arguments[offset : offset + 2 * KEYS_PER_CALL]])
+
+    def check_constant_values(self) -> list[Violation]:
+        return [
+            ("durability", f"{key} was written once, and is now {value!r}")
+            for key, value in self.read_lists(list(self.constant_values)).items()
+            if value != self.constant_values[key]
+        ]
 
     def record_round(self, key_prefix: str, duration: float) -> Record:
         balances = [(key, str(INITIAL_BALANCE)) for key in list_account_keys(key_prefix)]
@@ -120,10 +159,14 @@ class Audit:
                 time.sleep(self.injector.random.uniform(0, 1.5))
             record.calls = [call for load in loads for call in load.result()]
         self.cluster.check_processes()
-        keys = sorted({each[1] for call in record.calls for each in call.find_commands("APPEND")})
+        list_calls = record.select_calls("list", "disjoint")
+        keys = sorted({each[1] for call in list_calls for each in call.find_commands("APPEND")})
         # A write without a reply may apply between two reads; two equal passes are one state.
         while (final_lists := self.read_lists(keys)) != record.final_lists:
             record.final_lists = final_lists
+        keys = large_buckets.list_written_keys(record.select_calls("large"))
+        while (final_values := self.read_values(keys)) != record.final_values:
+            record.final_values = final_values
         record.verify_exit_code = self.cluster.verify_copies()
         return record
 
@@ -137,17 +180,20 @@ class Audit:
 
     def run_rounds(self) -> list[Violation]:
         round_count = max(1, round(self.arguments.duration / ROUND_DURATION))
+        self.write_constant_values()
         for index in range(round_count):
             record = self.record_round(f"round{index}", self.arguments.duration / round_count)
             outcomes = Counter(call.error_code or call.outcome.value for call in record.calls)
             fault_names = [fault.name for fault in record.faults]
             print(f"round {index}: {dict(outcomes)} during {fault_names}", flush=True)
             self.totals.update(outcomes, calls=len(record.calls), faults=len(fault_names))
-            if violations := find_violations(record):
+            if violations := find_violations(record) + self.check_constant_values():
                 record.save(self.cluster.directory / "failed-record.json")
                 return violations
             self.earlier_lists |= record.final_lists
         print(f"total: {dict(self.totals)}")
+        counters = self.cluster.sample_counters()
+        print(f"paths: { {name: counters[name] for name in PATH_COUNTERS} }")
         return self.check_earlier_rounds()
 
 
@@ -159,7 +205,7 @@ def run_audit(arguments: argparse.Namespace) -> list[Violation]:
     cluster = Cluster(arguments.binary, directory)
     node_flags = arguments.node_flag + ["--source-host=127.1.0.{id}"] * arguments.partitions
     try:
-        cluster.run_command(
+        Cluster(arguments.initial_binary or arguments.binary, directory).run_command(
             *("cluster", "up", "--nodes", arguments.nodes, "--buckets", arguments.buckets),
             *("--base-port", arguments.base_port, *(f"--node-flag={flag}" for flag in node_flags)),
         )

@@ -36,6 +36,17 @@ def build_valid_calls():
         "update": ("register", build_update("3", "two"), ["OK", "OK", ["two", 5]]),
         "last_update": ("register", build_update("5", "six"), ["OK", "OK", ["six", 6]]),
         "version_read": ("register", [["GETV", "r"]], ["six", 6]),
+        "large_write": (
+            "large",
+            build_multi([["SET", "s", "a"], ["HSET", "h", "f", "a"]]),
+            ["OK", 1],
+        ),
+        "large_read": (
+            "large",
+            build_multi([["APPEND", "s", "b"], ["HGETALL", "h"]]),
+            [2, ["f", "a"]],
+        ),
+        "large_unknown": ("large", build_multi([["DEL", "s"], ["HDEL", "h", "f"]]), NO_REPLY),
         "expiring_write": ("expiry", [["SET", "e", "value", "PX", "1750"]], "OK"),
         "present": ("expiry", [["GET", "e"]], "value"),
         "expired": ("expiry", [["GET", "e"]], None),
@@ -52,6 +63,7 @@ def build_valid_calls():
 
 def find_promises(calls, final_lists=None, **fields):
     final_lists = {"x": FIRST + SECOND, "y": FIRST + SECOND, "z": NEW + LAST} | (final_lists or {})
+    fields.setdefault("final_values", {"s": "ab", "h": {"f": "a"}})
     record = Record(list(calls.values()), final_lists=final_lists, **fields)
     return {promise for promise, _ in find_violations(record)}
 
@@ -60,6 +72,7 @@ def test_valid_record_passes_whether_or_not_the_unknown_write_applied():
     assert find_promises(build_valid_calls()) == set()
     with_unknown = dict.fromkeys("xy", FIRST + SECOND + UNKNOWN)
     assert find_promises(build_valid_calls(), with_unknown) == set()
+    assert find_promises(build_valid_calls(), final_values={"s": None, "h": None}) == set()
 
 
 @pytest.mark.parametrize(
@@ -84,6 +97,8 @@ def test_valid_record_passes_whether_or_not_the_unknown_write_applied():
         ("version_read", ["six", 7], "versions_never_repeat"),
         ("version_read", ["two", 5], "real_time_order"),
         ("still_expired", "value", "expiry_never_returns"),
+        ("large_read", [3, ["f", "a"]], "exact_results"),
+        ("large_read", [2, []], "exact_results"),
         ("present", None, "expiry_on_time"),
     ],
 )
@@ -105,6 +120,19 @@ def test_altered_reply_is_reported(name, reply, promise):
 )
 def test_altered_final_value_is_reported(final_lists, promise):
     assert promise in find_promises(build_valid_calls(), final_lists)
+
+
+@pytest.mark.parametrize("string_value", ["a", "abb", None])
+def test_altered_value_in_a_large_bucket_is_reported(string_value):
+    final_values = {"s": string_value, "h": {"f": "a"}}
+    assert find_promises(build_valid_calls(), final_values=final_values) == {"durability"}
+
+
+def test_key_order_still_orders_the_commands_of_one_key():
+    calls = build_valid_calls()
+    calls["pipelined_read"].is_key_ordered = calls["pipelined_write"].is_key_ordered = True
+    calls["pipelined_read"].reply = NEW
+    assert find_promises(calls) == {"pipeline_order"}
 
 
 @pytest.mark.parametrize("guard", [["CHECK", "r", "VERSION", "3"], ["ECHO", "r 3"]])

@@ -1,0 +1,105 @@
+"""Keys in buckets whose images have many slices, and their checks.
+
+Each key has one writer, which retires it after an unknown write. Its value is therefore known
+exactly, apart from that last write.
+"""
+
+import copy
+import random
+from collections.abc import Iterator
+
+from audit_record import Call, Outcome, Record, Violation
+from resp_connection import Command, Reply
+
+LARGE_BUCKET_COUNT = 2
+CONSTANT_VALUE_BYTES = 200
+KEYS_PER_SESSION = 300
+# None if absent, a string, or the fields of a hash.
+Value = None | str | dict[str, str]
+
+
+def format_key(name: str, index: int) -> str:
+    return f"{{large{index % LARGE_BUCKET_COUNT}}}{name}:{index}"
+
+
+def build_constant_values(keys_per_bucket: int) -> dict[str, str]:
+    """Returns the keys that are written once, before the first round."""
+    return {
+        format_key("constant", index): str(index).rjust(CONSTANT_VALUE_BYTES, "c")
+        for index in range(keys_per_bucket * LARGE_BUCKET_COUNT)
+    }
+
+
+def list_session_keys(key_prefix: str, session_id: int) -> list[str]:
+    return [
+        format_key(f"{key_prefix}:{session_id}:{'string' if index % 5 else 'hash'}", index)
+        for index in range(KEYS_PER_SESSION)
+    ]
+
+
+def is_hash_key(key: str) -> bool:
+    return ":hash:" in key
+
+
+def build_read(key: str) -> Command:
+    return ["HGETALL" if is_hash_key(key) else "GET", key]
+
+
+def convert_value(reply: Reply) -> Value:
+    """`reply` answers the command of build_read."""
+    if isinstance(reply, list):
+        return dict(zip(reply[::2], reply[1::2], strict=True)) or None
+    return reply
+
+
+def build_command(key: str, element: str, generator: random.Random) -> Command:
+    text = element * generator.choice([1, 1, 5, 20, 100])
+    field = str(generator.randrange(6))
+    if is_hash_key(key):
+        writes = [["HSET", key, field, text]] * 4 + [["HDEL", key, field]] * 2
+    else:
+        writes = [["APPEND", key, text]] * 4 + [["SET", key, text]] * 2
+    return generator.choice([*writes, ["DEL", key], build_read(key)])
+
+
+def apply_command(command: Command, value: Value) -> tuple[Value, Reply | Value]:
+    """Returns the new value and the expected result."""
+    name, _, *arguments = command
+    if name == "SET":
+        return arguments[0], "OK"
+    if name == "APPEND":
+        text = f"{value or ''}{arguments[0]}"
+        return text, len(text)
+    if name == "DEL":
+        return None, int(value is not None)
+    if name in ("GET", "HGETALL"):
+        return value, value
+    fields = copy.copy(value) if isinstance(value, dict) else {}
+    had_field = fields.pop(arguments[0], None) is not None
+    if name == "HSET":
+        return fields | {arguments[0]: arguments[1]}, int(not had_field)
+    return fields or None, int(had_field)
+
+
+def list_written_keys(calls: list[Call]) -> list[str]:
+    return sorted({command[1] for call in calls for command in call.commands[1:-1]})
+
+
+def check_large_buckets(record: Record) -> Iterator[Violation]:
+    values: dict[str, Value] = {}
+    for call in record.select_calls("large"):
+        for command, result in call.get_results():
+            values[command[1]], expected = apply_command(command, values.get(command[1]))
+            if convert_value(result) != expected:
+                yield "exact_results", f"expected {expected!r} for {command}: {call}"
+        if call.outcome is Outcome.UNKNOWN:
+            applied = {
+                command[1]: apply_command(command, values.get(command[1]))[0]
+                for command in call.commands[1:-1]
+            }
+            # Otherwise none of its writes may have applied.
+            if all(record.final_values[key] == value for key, value in applied.items()):
+                values |= applied
+    for key, final_value in record.final_values.items():
+        if final_value != values.get(key):
+            yield "durability", f"{key} is {final_value!r} instead of {values.get(key)!r}"
