@@ -153,6 +153,15 @@ CommitWaiters& Replicator::RequestCommit(Bucket& bucket, size_t payload_bytes) {
   return link.open->waiters;
 }
 
+CommitWaiters& Replicator::JoinLastBatch(const Bucket& bucket, size_t payload_bytes) {
+  Link& link = GetLink(bucket);
+  const size_t age = link.open->sequence - bucket.last_batch_sequence;
+  PendingBatch& batch = age == 0 ? *link.open : *link.sealed.at(link.sealed.size() - age);
+  batch.retained_bytes += payload_bytes + kWaiterOverheadBytes;
+  link.retained_bytes += payload_bytes + kWaiterOverheadBytes;
+  return batch.waiters;
+}
+
 CommitWaiters& Replicator::RequestLazyCommit(Bucket& bucket) {
   RequestConfirmation(bucket);
   Link& link = GetLink(bucket);

@@ -39,6 +39,11 @@ class Replicator {
   void WhenCommitted(Bucket& bucket, std::string_view payload, const CommitCallback auto& done) {
     RequestCommit(bucket, payload.size()).Add({bucket.id, bucket.primary_epoch}, payload, done);
   }
+  // As WhenCommitted without the confirmation, so it needs no further batch. IsCommitted is false.
+  void WhenEntriesCommitted(Bucket& bucket, std::string_view payload,
+                            const CommitCallback auto& done) {
+    JoinLastBatch(bucket, payload.size()).Add({bucket.id, bucket.primary_epoch}, payload, done);
+  }
   // As WhenCommitted, for lazy entries too.
   void WhenCommittedLazily(Bucket& bucket, const CommitCallback auto& done) {
     RequestLazyCommit(bucket).Add({bucket.id, bucket.primary_epoch}, {}, done);
@@ -104,8 +109,9 @@ class Replicator {
   Link& GetLink(const Bucket& bucket) const { return *links_[bucket.backup_node]; }
   Link* FindLink(NodeId peer) const { return peer < links_.size() ? links_[peer].get() : nullptr; }
   std::unique_ptr<PendingBatch> OpenBatch(Link& link);
-  // These two return the queue for a new waiter.
+  // These three return the queue for a new waiter.
   CommitWaiters& RequestCommit(Bucket& bucket, size_t payload_bytes);
+  CommitWaiters& JoinLastBatch(const Bucket& bucket, size_t payload_bytes);
   CommitWaiters& RequestLazyCommit(Bucket& bucket);
   void RequestConfirmation(Bucket& bucket);
   void AddItem(Bucket& bucket, BatchItemType type, std::string_view bytes);

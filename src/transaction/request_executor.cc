@@ -125,11 +125,8 @@ void RequestExecutor::RunOperations(const Caller& caller, const Request& request
     }
     // An error ends the caller's transaction, so no later check would detect that it is stale.
     if (request.kind == RequestKind::kExecuteUnconfirmed && !has_writes &&
-        (evaluation.verdict.ok() || IsPlanted(PlantedBug::kUnconfirmedFailure)) &&
-        (context_.replicator.IsCommitted(bucket) ||
-         IsPlanted(PlantedBug::kUnconfirmedUncommittedRead))) {
-      return context_.responder.Respond(caller, evaluation.verdict, evaluation.body,
-                                        evaluation.read_stamp);
+        (evaluation.verdict.ok() || IsPlanted(PlantedBug::kUnconfirmedFailure))) {
+      return context_.RespondUnconfirmed(bucket, caller, evaluation);
     }
     const bool has_written = !evaluation.mutations.empty();
     if (has_written) context_.AppendWrite(bucket, caller, evaluation.mutations, evaluation.body);

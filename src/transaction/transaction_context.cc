@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/planted_bug.h"
+
 namespace pairkv {
 namespace {
 constexpr size_t kMaxStoredResultBytes = size_t{64} << 20U;
@@ -85,25 +87,39 @@ void TransactionContext::TrimResults(Bucket& bucket) {
   if (result_count > 0) replicator.Append(bucket, TrimResultsEntry{result_count}, Urgency::kLazy);
 }
 
+auto TransactionContext::MakeResponder(const Bucket& bucket, const Caller& caller,
+                                       const Evaluation& evaluation, bool has_written) {
+  return [this, caller, read_stamp = evaluation.read_stamp, verdict = evaluation.verdict,
+          bucket_id = bucket.id, has_written](CommitStatus status, std::string_view body) {
+    if (status != CommitStatus::kEpochEnded) {
+      responder.Respond(caller, verdict, body, read_stamp);
+    } else if (has_written) {
+      node.CountEvent("writes_left_unknown");
+      Respond(caller, ReplyCode::kUnknown);
+    } else {
+      responder.Respond(caller, {ReplyCode::kWrongRoute}, EncodeRoute(bucket_id), 0);
+    }
+  };
+}
+
 void TransactionContext::RespondWhenCommitted(Bucket& bucket, const Caller& caller,
                                               const Evaluation& evaluation, bool has_written) {
   if (replicator.HasReadLease(bucket)) {
     responder.Respond(caller, evaluation.verdict, evaluation.body, evaluation.read_stamp);
     return;
   }
-  replicator.WhenCommitted(
-      bucket, evaluation.body,
-      [this, caller, read_stamp = evaluation.read_stamp, verdict = evaluation.verdict,
-       bucket_id = bucket.id, has_written](CommitStatus status, std::string_view body) {
-        if (status != CommitStatus::kEpochEnded) {
-          responder.Respond(caller, verdict, body, read_stamp);
-        } else if (has_written) {
-          node.CountEvent("writes_left_unknown");
-          Respond(caller, ReplyCode::kUnknown);
-        } else {
-          responder.Respond(caller, {ReplyCode::kWrongRoute}, EncodeRoute(bucket_id), 0);
-        }
-      });
+  replicator.WhenCommitted(bucket, evaluation.body,
+                           MakeResponder(bucket, caller, evaluation, has_written));
+}
+
+void TransactionContext::RespondUnconfirmed(Bucket& bucket, const Caller& caller,
+                                            const Evaluation& evaluation) {
+  if (replicator.IsCommitted(bucket) || IsPlanted(PlantedBug::kUnconfirmedUncommittedRead)) {
+    responder.Respond(caller, evaluation.verdict, evaluation.body, evaluation.read_stamp);
+    return;
+  }
+  replicator.WhenEntriesCommitted(bucket, evaluation.body,
+                                  MakeResponder(bucket, caller, evaluation, /*has_written=*/false));
 }
 
 std::string TransactionContext::EncodeRoute(BucketId bucket) const {

@@ -62,6 +62,8 @@ class TransactionContext {
   // `has_written` says whether the request appended a write.
   void RespondWhenCommitted(Bucket& bucket, const Caller& caller, const Evaluation& evaluation,
                             bool has_written);
+  // The same for a read whose epoch needs no confirmation.
+  void RespondUnconfirmed(Bucket& bucket, const Caller& caller, const Evaluation& evaluation);
   void Respond(const Caller& caller, ReplyCode code) { responder.Respond(caller, {code}, {}, 0); }
   // These two return the body of a ReplyCode::kWrongRoute and of a ReplyCode::kConflict.
   std::string EncodeRoute(BucketId bucket) const;
@@ -84,6 +86,9 @@ class TransactionContext {
   Responder& responder;
 
  private:
+  // Returns the CommitCallback that sends the reply.
+  auto MakeResponder(const Bucket& bucket, const Caller& caller, const Evaluation& evaluation,
+                     bool has_written);
   void AppendDeletions(Bucket& bucket, const ByteBuffer& deletions);
 
   Evaluator evaluator_;
