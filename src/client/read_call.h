@@ -27,6 +27,7 @@ class ReadCall final : public TransactionCall, private BucketRequest::Handler {
   void Start() override;
   void Abort(ErrorCode error) override;
   bool IsEvictable() const override { return !request_.is_in_flight(); }
+  bool IsUnsent() const override { return request_.is_unsent(); }
 
  private:
   using PassNumber = uint8_t;  // From 1; 0 is the time before the first pass.

@@ -118,6 +118,11 @@ TEST_F(OverloadTest, KeepsGoodputAtThreeTimesCapacityAndRecovers) {
   EXPECT_EQ(recovered.late_count + recovered.failed_count, 0);
 }
 
+TEST_F(OverloadTest, BacklogFromBeforeTheDetectionDelaysNoLaterCall) {
+  RunOpenLoop(700ms, 5 * kRequestsPerStep);
+  EXPECT_GT(RunOpenLoop(300ms, 5 * kRequestsPerStep).prompt_count, 300 * kRequestsPerStep * 8 / 10);
+}
+
 TEST_F(OverloadTest, OtherPoliciesLoseGoodput) {
   for (const OverloadPolicy policy : {OverloadPolicy::kOldestFirst, OverloadPolicy::kUnlimited}) {
     options_.overload_policy = policy;
