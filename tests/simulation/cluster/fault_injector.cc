@@ -31,6 +31,9 @@ FaultInjector::FaultInjector(SimCluster& cluster, FaultProfile profile)
   while (kinds_.empty()) {
     for (const FaultKind& kind : ListFaultKinds()) {
       if (profile == FaultProfile::kSingle && !kind.is_single_node_fault) continue;
+      if (profile != FaultProfile::kDataLoss && kind.inject == &FaultInjector::RestorePair) {
+        continue;
+      }
       const bool is_required =
           profile == FaultProfile::kDataLoss && kind.inject == &FaultInjector::DestroyData;
       if (is_required || random_.DrawBool(keep_probability)) {

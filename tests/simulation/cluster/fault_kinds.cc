@@ -181,7 +181,7 @@ Callback FaultInjector::DestroyData(SimProgram& target) {
 
 // The copies are so recent that the controller may not have stored a later log position.
 Callback FaultInjector::RestorePair(SimProgram& target) {
-  if (profile_ != FaultProfile::kDataLoss || !IsNode(target)) return nullptr;
+  if (!IsNode(target)) return nullptr;
   SimProgram& partner = DrawPartner(target);
   SimStorage::Files partner_files;
   if (random_.DrawBool(0.5)) partner_files = partner.storage->files();
