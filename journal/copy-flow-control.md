@@ -74,18 +74,22 @@ causes were not separated.
 | --- | --- | --- |
 | 32 nodes, 16 partners, the 6 MB of 0.1.0 | 279-555 ms | 481, 495 |
 | 48 nodes, 16 partners, 512 KB (`6aff27a`) | 737-1,156 ms | 690-970, none on other pairs |
-| 64 nodes, 63 partners, **3 MB, 1 MB, 3** (`f9ab040`) | 327-383 ms | Kill 776, 569, 394; pause 538, 556, 681 |
-| The same, 3 MB, 2.5 MB, 2 | | Kill 538, 306; pause 819, 753 |
-| The same, 8 MB, 4 MB, 4 | | Kill 161, 670; pause 419, 1,832 |
+| 64 nodes, 63 partners, 3 MB (`f9ab040`) | 327-383 ms | 394-776 |
 
-The last three rows do not differ by more than their spread, and the first is no worse than they
-are. So on these machines the windows of a failover have shown no gain; the gains are those of the
-paced moves and of the shared disk. About a third of the late trades were on other pairs, behind
-targets to which several sources sent at once; at 64 nodes each target gets 2.6 images.
+Four settings then ran in turn on those 64 machines, whose hosts were busy. Each cell is one fault:
+late trades on the failed node's buckets / on other buckets.
 
-3 MB stays, because a window that is too small lengthens the outage itself. On a slow link with a
-steady round trip it makes three times as many trades late as 512 KB would. A rule that tells jitter
-from a queue would get both, and is the next thing to try.
+| Window, per target, images at a time | Kills | Pauses | Mean on other buckets |
+| --- | --- | --- | --- |
+| **1 MB, 384 KB, 3** | 248/320 | 486/508, 496/37, 579/485 | 340 |
+| 2 MB, 512 KB, 4 | 339/676, 242/395 | 529/196, 529/333 | 400 |
+| 3 MB, 1 MB, 3 | 376/724, 225/108 | 602/1,042, 472/265, 339/248 | 480 |
+| 6 MB, 2 MB, 4 | 285/319, 261/832, 198/340 | 518/719, 505/512, 514/495 | 540 |
+
+The outage does not depend on the window in this range. The harm to other buckets grows with it. That
+evidence is weak by itself, but it agrees with the emulated link, so the window is 1 MB. Some of the
+remaining harm is at targets to which several sources send at once; at 64 nodes each gets 2.6 images,
+and no source can see the others. 1 MB with only 16 partners was not run on these machines.
 
 ## Rejected by reasoning
 

@@ -25,6 +25,9 @@ controller connects to the node's port: a prompt refusal means that the host is 
 is gone. This works in an idle cluster too. With real processes, the refusal and a partner's report
 each came first in about half of the kills.
 
+A kill still took 89 ms to detect with 435 MB of data. The kernel frees a process's memory before it
+closes its sockets; see [failover-time.md](failover-time.md).
+
 ## Guards against false evictions
 
 - **An adaptive probe timeout**: four times the 99th percentile of the whole cluster's last 256

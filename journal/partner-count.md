@@ -27,5 +27,22 @@ for few partners is also weak at this rate: a link carries a batch every 5 ms ei
 
 ## Choice
 
-16 stays the default. All partners would cut the median outage by a third, for 8% more packets. But
-then any two nodes that fail together stop a bucket, instead of 8% of the pairs among 200 nodes.
+Version 0.1.0 kept 16, because with all partners any two nodes that fail together stop a bucket. But
+late trades follow the *mean* outage of a bucket, which is its position in its source's queue. The
+planner alone, with 200 nodes and 100 overlapping faults (`placement_test.cc`):
+
+| Partners | Mean position in the queue | At 45 ms per image | Longest queue | Two simultaneous faults share a bucket |
+| --- | --- | --- | --- | --- |
+| 16 | 5.9 | 270 ms | 14 | 8% |
+| **64** | 1.9 | 86 ms | 4 | 32% |
+| 199 | 1.2 | 53 ms | 3 | About 65% |
+
+The default is now a third of the nodes, within 16 to 64. That takes 85% of the possible gain for
+half of the risk, and changes nothing below 51 nodes.
+
+I expected the rate of independent double failures, partners x repair time, to stay equal. It does
+not, because detection does not get faster: with 0.2 s for that, 16 x 0.47 s becomes 64 x 0.29 s, or
+2.5 times as much. The expected number of buckets that such failures stop falls, since a pair shares
+a quarter as many. An operator who fears double failures more than late trades sets `--partners 16`.
+
+An upgraded cluster keeps its pairs. Each node takes more partners when it next returns empty.

@@ -20,7 +20,7 @@ Only the last was built; the figures for the others are arithmetic.
 
 ## Rules
 
-- A failover only uses existing pairs: the survivor copies to its least loaded partner. So it never
+- A failover only uses existing pairs: the survivor copies to one of its partners. So it never
   adds a pair, and the failed node's 16 partners are left with 15.
 - A node that returns pairs with the nodes that have the fewest partners, which are those 16. The
   graph regains its shape without anything being remembered.
@@ -37,6 +37,9 @@ Only the last was built; the figures for the others are arithmetic.
 | Any node below the mean load and the partner limit forms a new pair | A failed node's partners paired with each other, and those pairs were emptied when it returned: 434 moves instead of about 170 (12 nodes, 4 partners) | Only a node below 3/4 of the mean does so while another is down: 192 moves |
 | No limit on new pairs per pass | The test that doubles 1,000 nodes took 3.6 s for 44 passes, which would delay failure detection | A heap instead of a sort, and 256 new pairs per pass: 2.4 s in 108 passes |
 | Nearly balanced nodes form a new pair only while nothing moves | The first move of a pass ended that condition, so the doubling did not finish in 500 passes | The condition is evaluated once per pass |
+| A failover's target is the partner with the fewest buckets | That is the node which is being refilled after the previous fault. With overlapping faults at 200 nodes, one target received up to 49 of 164 images (62 with 64 partners), which is 2.2 s on a 50 MB/s link | Rank targets by their current transfers first: at most 2 |
+| A drain waits for the least loaded partner | The same node again. Draining a slow node took 9 s; this cause was inferred, not traced | Any partner with a free slot |
+| Roles are balanced in the pass that activates a repaired bucket | The bucket could be fenced again before it had served | That pass starts no moves |
 | A holder counts as unchanged until it registers again | After a restart of the whole cluster, epochs started from dead processes, and 135 of 256 buckets were copied needlessly | A source must have registered with this controller, and moves wait 10 s for missing nodes: none copied |
 
 ## Partner count
@@ -56,6 +59,8 @@ At 16 the targets stop growing, and each source copies about 10 buckets. With 4 
 still moves about twice the minimum. The effect of the limit on throughput is not measured here.
 
 ## Rebalancing time
+
+This was measured before moves were [paced](copy-flow-control.md).
 
 8 node processes with 358 MB each, idle, on a 32-core machine that other jobs kept at a load average
 of 60. One node was killed, wiped and restarted; one run each.

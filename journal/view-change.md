@@ -51,16 +51,17 @@ would gain nothing.
 - **The controller probes a stalled source.** Nobody awaits an answer from a source. In simulator seed
   951 (`f2076a9`) one lost power just before a role swap, and only the 2.5 s heartbeat timeout found
   it. A report by the target was rejected: it cannot tell a dead source from one with a long queue.
-- **An image is encoded in one step.** An incremental iterator would need copy-on-write or a second
-  tail. A bucket of the main job is 2 MB. The cost is a limit of 256 MiB for each bucket, which only
-  a `{tag}` can reach in practice.
+- **An image is encoded and decoded chunk by chunk.** Version 0.1.0 did each in one step, which
+  stopped both loops for as long as the bucket was large. A target checks the route again after its
+  log has written a large image, because the epoch can end meanwhile.
 - **The route travels with the copy.** Otherwise a target that has not heard from the controller
   would have to refuse or buffer megabytes.
 - **A repeated copy must not install.** After a reset of the copy channel, the first copy can still
   be in a socket buffer while the second is installed, activated and written to. The target ignores
   a copy for an epoch whose marker it already has.
 - **A small window.** Sending all of a source's buckets at once finishes them all at the end. Sending
-  a few at a time halves the mean wait, and lets a bucket with a waiting request overtake.
+  a few at a time halves the mean wait, and lets a bucket with a waiting request overtake. See
+  [copy-flow-control.md](copy-flow-control.md).
 - **Resend instead of a new epoch.** A reset between two live members first looked like a case for
   the controller. Keeping unacknowledged batches is a few lines, since the backup already checks
   indexes, and it keeps healthy pairs independent of the controller.
