@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/size_class.h"
+
 namespace pairkv {
 
 void ByteBuffer::Grow(size_t byte_count) {
@@ -11,16 +13,23 @@ void ByteBuffer::Grow(size_t byte_count) {
   // Compacting only when the content fills at most half keeps appends amortized O(1).
   if (content_bytes + byte_count <= capacity() && content_bytes <= capacity() / 2) {
     std::memmove(storage_.get(), begin_, content_bytes);
+    begin_ = storage_.get();
+    end_ = begin_ + content_bytes;
   } else {
-    const size_t new_capacity =
-        std::max(content_bytes + byte_count + kSpareBytes, 2 * content_bytes);
-    auto storage = std::make_unique_for_overwrite<char[]>(new_capacity);
-    if (content_bytes > 0) std::memcpy(storage.get(), begin_, content_bytes);
-    storage_ = std::move(storage);
-    limit_ = storage_.get() + new_capacity;
+    Reallocate(std::max(content_bytes + byte_count + kSpareBytes, 2 * content_bytes));
   }
-  begin_ = storage_.get();
-  end_ = begin_ + content_bytes;
+}
+
+void ByteBuffer::Reallocate(size_t min_capacity) {
+  ByteBuffer moved;
+  if (min_capacity > 0) {
+    const size_t new_capacity = GetSizeClass(min_capacity).block_bytes;
+    moved.storage_ = std::make_unique_for_overwrite<char[]>(new_capacity);
+    moved.begin_ = moved.storage_.get();
+    moved.end_ = std::copy(begin_, end_, moved.begin_);
+    moved.limit_ = moved.begin_ + new_capacity;
+  }
+  *this = std::move(moved);
 }
 
 }  // namespace pairkv

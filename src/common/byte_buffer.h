@@ -33,12 +33,13 @@ class ByteBuffer {
   size_t size() const { return static_cast<size_t>(end_ - begin_); }
   bool empty() const { return begin_ == end_; }
   size_t capacity() const { return static_cast<size_t>(limit_ - storage_.get()); }
+  size_t GetSpaceBytes() const { return static_cast<size_t>(limit_ - end_); }  // After the content.
   std::string_view view() const { return {begin_, size()}; }
 
   // Returns room for `byte_count` bytes after the content; Commit adds them to it.
   // Invalidates earlier pointers and views.
   char* Reserve(size_t byte_count) {
-    if (static_cast<size_t>(limit_ - end_) < byte_count) [[unlikely]] {
+    if (GetSpaceBytes() < byte_count) [[unlikely]] {
       Grow(byte_count);
     }
     return end_;
@@ -46,7 +47,7 @@ class ByteBuffer {
   void Commit(size_t byte_count) { end_ += byte_count; }
   // Starts to load the memory that the next `byte_count` appended bytes will occupy.
   void PrefetchSpace(size_t byte_count) const {
-    PrefetchString({end_, std::min(byte_count, static_cast<size_t>(limit_ - end_))});
+    PrefetchString({end_, std::min(byte_count, GetSpaceBytes())});
   }
 
   void Append(std::string_view bytes) {
@@ -68,6 +69,9 @@ class ByteBuffer {
     if (begin_ == end_) Clear();
   }
   void Clear() { begin_ = end_ = storage_.get(); }
+
+  // Moves the content to new storage of at least `min_capacity` bytes, which must hold it.
+  void Reallocate(size_t min_capacity);
 
   // Clears the buffer, and frees its storage if that is larger than `max_capacity`.
   void Reset(size_t max_capacity) {

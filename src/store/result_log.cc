@@ -7,6 +7,8 @@ namespace pairkv {
 namespace {
 
 using SizeField = uint32_t;
+// Of the numbers in a StoredResult, and the size field.
+constexpr size_t kMaxOverheadBytes = 5 * kMaxVarintBytes + sizeof(SizeField);
 
 // Removes the first record of `records`. Returns nullopt if there is no valid one.
 std::optional<StoredResult> PopFront(std::string_view& records) {
@@ -21,6 +23,9 @@ std::optional<StoredResult> PopFront(std::string_view& records) {
 
 void ResultLog::Append(const StoredResult& result) {
   const size_t offset = records_.size();
+  // The logs of all buckets grow together, so doubling would leave much of a node's memory unused.
+  const size_t max_bytes = kMaxOverheadBytes + result.results.size();
+  if (records_.GetSpaceBytes() < max_bytes) records_.Reallocate(offset + offset / 4 + max_bytes);
   Encoder(records_).Write(result);
   const auto record_bytes = static_cast<SizeField>(records_.size() - offset);
   records_.Append({reinterpret_cast<const char*>(&record_bytes), sizeof(record_bytes)});
@@ -64,13 +69,8 @@ void ResultLog::DropOldest(size_t result_count) {
     if (!result) break;
     horizon_ = std::max(horizon_, result->stamp);
   }
-  if (records.size() < records_.capacity() / 4) {
-    ByteBuffer compacted;
-    compacted.Append(records);
-    records_ = std::move(compacted);
-  } else {
-    records_.Consume(records_.size() - records.size());
-  }
+  records_.Consume(records_.size() - records.size());
+  if (records_.size() < records_.capacity() / 4) records_.Reallocate(records_.size());
 }
 
 size_t ResultLog::AppendEncoded(std::string_view records) {
