@@ -223,6 +223,15 @@ class FaultInjector:
             with self.restart_nodes(nodes[1:]):
                 return nodes
 
+    def inject_kill_during_drain(self) -> list[Process]:
+        """The killed node may be the drained one, or a source or a target of the moves."""
+        (drained,) = self.choose_nodes(1)
+        # The drain continues after the command's timeout.
+        self.cluster.run_command("admin", "drain", drained["id"], "--timeout", 1, check=False)
+        nodes = self.inject_kill()
+        self.cluster.run_command("admin", "undrain", drained["id"])
+        return nodes
+
     def inject_kill_cluster(self) -> list[Process]:
         self.cluster.kill_processes(self.cluster.list_processes(*PROCESS_KINDS))
         self.cluster.run_command("cluster", "up")

@@ -83,6 +83,8 @@ class Record:
     final_lists: dict[str, str] = field(default_factory=dict)
     # Likewise for the keys of the workload "large"; None if absent.
     final_values: dict[str, Reply] = field(default_factory=dict)
+    # What every complete scan must list.
+    scanned_keys: list[str] = field(default_factory=list)
     verify_exit_code: int = 0
 
     def select_calls(self, *workloads: str) -> list[Call]:

@@ -55,6 +55,7 @@ class Session:
         self.calls: list[Call] = []
         self.token_transactions: deque[list[Command]] = deque(maxlen=50)
         self.expiring_keys: deque[str] = deque(maxlen=6)
+        self.scan_cursor = "0"
         self.large_bucket_keys = large_buckets.list_session_keys(options.key_prefix, session_id)
 
     def run_load(self) -> list[Call]:
@@ -77,6 +78,8 @@ class Session:
             self.send_register_blocks: 1,
             self.write_large_buckets: 3,
         }
+        if self.session_id == len(self.node_ids):
+            weights[self.continue_scan] = 3
         if self.has_short_timeout:
             weights = {self.access_one_list: 1}
         while time.monotonic() < self.options.end_time:
@@ -227,6 +230,11 @@ class Session:
         for call in self.execute_calls("large", build_multi(commands)):
             if call.outcome is Outcome.UNKNOWN:
                 self.large_bucket_keys = [key for key in self.large_bucket_keys if key not in keys]
+
+    def continue_scan(self) -> None:
+        for call in self.execute_calls("scan", [large_buckets.build_scan(self.scan_cursor)]):
+            if not call.error_code:
+                self.scan_cursor = call.reply[0]
 
     def build_transfer(self) -> list[Command]:
         payer, payee = self.random.sample(list_account_keys(self.options.key_prefix), 2)

@@ -14,6 +14,7 @@ from resp_connection import Command, Reply
 LARGE_BUCKET_COUNT = 2
 CONSTANT_VALUE_BYTES = 200
 KEYS_PER_SESSION = 300
+SCANNED_KEY_SUFFIX = "00"
 # None if absent, a string, or the fields of a hash.
 Value = None | str | dict[str, str]
 
@@ -83,6 +84,23 @@ def apply_command(command: Command, value: Value) -> tuple[Value, Reply | Value]
 
 def list_written_keys(calls: list[Call]) -> list[str]:
     return sorted({command[1] for call in calls for command in call.commands[1:-1]})
+
+
+def build_scan(cursor: str) -> Command:
+    return ["SCAN", cursor, "MATCH", f"*constant:*{SCANNED_KEY_SUFFIX}", "COUNT", "20000"]
+
+
+def check_scans(record: Record) -> Iterator[Violation]:
+    """One session scans, and repeats a step that failed."""
+    keys: list[str] = []
+    for call in record.select_calls("scan"):
+        for _, (cursor, page) in call.get_results():
+            keys += page
+            if cursor != "0":
+                continue
+            if sorted(keys) != sorted(record.scanned_keys):
+                yield "exact_results", f"a scan of keys that never change listed {sorted(keys)}"
+            keys = []
 
 
 def check_large_buckets(record: Record) -> Iterator[Violation]:

@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from audit_record import ACCOUNT_COUNT, INITIAL_BALANCE, NO_REPLY, Call, Outcome, Record, Violation
-from large_buckets import check_large_buckets
+from large_buckets import check_large_buckets, check_scans
 from list_checks import ListChecker
 
 REPLY_TIMEOUT = 3
@@ -110,6 +110,6 @@ def check_coverage(record: Record) -> Iterator[Violation]:
 
 def find_violations(record: Record) -> list[Violation]:
     checks = [check_replies, check_accounts, check_versions, check_expiry, check_coverage]
-    checks.append(check_large_buckets)
+    checks += [check_large_buckets, check_scans]
     violations = [violation for check in checks for violation in check(record)]
     return [*violations, *ListChecker(record).find_violations()]

@@ -42,6 +42,8 @@ PATH_COUNTERS = (
     "log_compaction_images",
     "log_staged_images",
     "log_staged_batches_abandoned",
+    "move_images_sent",
+    "partial_images_cancelled",
     "copies_interrupted",
     "copy_tails_sent",
 )
@@ -145,7 +147,8 @@ class Audit:
         self.execute_until_success(["MSET", *itertools.chain(*balances)])
         end_time = time.monotonic() + duration
         options = LoadOptions(key_prefix, self.resp_ports, self.arguments.seed, end_time)
-        record = Record()
+        suffix = large_buckets.SCANNED_KEY_SUFFIX
+        record = Record(scanned_keys=[key for key in self.constant_values if key.endswith(suffix)])
         with ProcessPoolExecutor(LOAD_PROCESS_COUNT) as pool:
             loads = [
                 pool.submit(

@@ -47,6 +47,8 @@ def build_valid_calls():
             [2, ["f", "a"]],
         ),
         "large_unknown": ("large", build_multi([["DEL", "s"], ["HDEL", "h", "f"]]), NO_REPLY),
+        "first_page": ("scan", [["SCAN", "0"]], ["7", ["k"]]),
+        "last_page": ("scan", [["SCAN", "7"]], ["0", ["j"]]),
         "expiring_write": ("expiry", [["SET", "e", "value", "PX", "1750"]], "OK"),
         "present": ("expiry", [["GET", "e"]], "value"),
         "expired": ("expiry", [["GET", "e"]], None),
@@ -64,7 +66,9 @@ def build_valid_calls():
 def find_promises(calls, final_lists=None, **fields):
     final_lists = {"x": FIRST + SECOND, "y": FIRST + SECOND, "z": NEW + LAST} | (final_lists or {})
     fields.setdefault("final_values", {"s": "ab", "h": {"f": "a"}})
-    record = Record(list(calls.values()), final_lists=final_lists, **fields)
+    record = Record(
+        list(calls.values()), final_lists=final_lists, scanned_keys=["j", "k"], **fields
+    )
     return {promise for promise, _ in find_violations(record)}
 
 
@@ -99,6 +103,8 @@ def test_valid_record_passes_whether_or_not_the_unknown_write_applied():
         ("still_expired", "value", "expiry_never_returns"),
         ("large_read", [3, ["f", "a"]], "exact_results"),
         ("large_read", [2, []], "exact_results"),
+        ("last_page", ["0", []], "exact_results"),
+        ("last_page", ["0", ["j", "k"]], "exact_results"),
         ("present", None, "expiry_on_time"),
     ],
 )
