@@ -15,9 +15,11 @@ std::string FormatAddress(NodeId node) { return fmt::format("node{}:1", node); }
 
 }  // namespace
 
-std::vector<OperationView> ReceivedRequest::DecodeOperations() const {
+std::vector<OperationView> ReceivedRequest::DecodeOperations(bool may_be_unconfirmed) const {
   std::vector<OperationView> operations;
-  EXPECT_TRUE(kind == RequestKind::kExecute || kind == RequestKind::kExecuteUnconfirmed);
+  if (!may_be_unconfirmed || kind != RequestKind::kExecuteUnconfirmed) {
+    EXPECT_EQ(kind, RequestKind::kExecute);
+  }
   EXPECT_TRUE(Decode(body, operations));
   return operations;
 }

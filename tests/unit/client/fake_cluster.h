@@ -30,7 +30,8 @@ struct ReceivedRequest {
   Epoch epoch = 0;
   std::string body;
 
-  std::vector<OperationView> DecodeOperations() const;
+  // `may_be_unconfirmed` is for a client with enough load for parallel confirmation.
+  std::vector<OperationView> DecodeOperations(bool may_be_unconfirmed = false) const;
   ResolveBody DecodeResolve() const;
 };
 

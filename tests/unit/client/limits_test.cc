@@ -57,7 +57,7 @@ TEST_F(LimitsTest, ReadsDoNotOvertakeCommits) {
     Execute({MakeGet(1)});
     Execute({MakeIncrement(1), MakeIncrement(2)});
     for (const ReceivedRequest& request : CollectRequests(5ms)) {
-      if (request.DecodeOperations().size() == 1) {
+      if (request.DecodeOperations(/*may_be_unconfirmed=*/true).size() == 1) {
         SendResults(request, 1);
       } else {
         ++commit_count;

@@ -99,7 +99,7 @@ class OverloadTest : public ClientTest {
       }
       ++count;
       process_.Schedule(reply_delay_, [this, request = requests_.front()] {
-        SendResults(request, request.DecodeOperations().size());
+        SendResults(request, request.DecodeOperations(/*may_be_unconfirmed=*/true).size());
       });
     }
   }
