@@ -34,7 +34,7 @@ class SpaceReclaimer {
 
  private:
   static constexpr off_t kStepBytes = off_t{1} << 20U;
-  static constexpr std::chrono::milliseconds kStepInterval{8};
+  static constexpr std::chrono::milliseconds kStepInterval{32};
   // Further files are freed at once.
   static constexpr int kMaxFileCount = 128;
 
