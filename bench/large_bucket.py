@@ -79,7 +79,7 @@ def main() -> None:
     options = parser.parse_args()
     with start_pairkv(options) as target:
         nodes = json.loads((Path(target.arguments[1]) / "cluster.json").read_text())["nodes"]
-        latencies = [multiprocessing.Value("d", 0.0) for _ in nodes]
+        latencies: list[Any] = [multiprocessing.Value("d", 0.0) for _ in nodes]
         for node, latency in zip(nodes, latencies, strict=True):
             arguments = (node["resp_port"], latency)
             multiprocessing.Process(target=run_probe, args=arguments, daemon=True).start()
