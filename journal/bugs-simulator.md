@@ -56,7 +56,7 @@ scenarios passed on that same code: the random seeds found what the scripts did 
   protocol does not depend on that order, but the effect of a corrupt byte or a torn write does.
 - Options: hash only the sizes of images, which would hide the difference and not remove it; or
   always sort, which slows every snapshot and every copy for no gain in production.
-- Fix: `KeyTable::sorts_images`, which only the simulator sets. Test:
+- Fix: sorted images in the simulator only; now a fixed hash seed, `RecordSet::uses_fixed_seed`. Test:
   `SeedsReplayExactlyInOneProcessAndInAnother`.
 
 ## A write still conflicted with its own aborted attempt (2 seeds of 40,000)

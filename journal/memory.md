@@ -1,27 +1,54 @@
 # Memory for each key
 
-## Expectation
-A 20 B key with a 100 B value is one 128 B allocation. Its bucket's table adds 9 B for each slot, at a
-load factor between 7/16 and 7/8: 138 to 149 B in all.
+## Problem
+A 20 B key with a 100 B value is one 128 B allocation, and the target is 150 B. In 0.1.0 each bucket
+had an `absl::flat_hash_set`: 9 B for each slot, at a load factor between 7/16 and 7/8. All buckets
+have about the same size, so all tables doubled together, and the node then missed the target.
+
+## The table
+Staggering the doublings can only mean doubling earlier, which raises the average. So `RecordSet` is a
+table of its own: 8 B slots with the address and 19 bits of the hash, sorted by hash. The capacity need
+not be a power of two, and growth reads no record, so it grows by at most a quarter. That is 9.3 to
+11.6 B per key. Above 4,096 keys it splits into shards, which bounds one insertion's work. The order
+also gives the cursor that [large buckets](large-buckets.md) need.
 
 ## Measurements
 Two nodes, `pairkv bench --phase load --accounts N --value-bytes 100`, and the growth of one node's
-resident memory from its empty 30 MB. One run each.
+resident memory from its empty 30 MB, 14 s after the load. One run each, in bytes per key.
 
-| Keys | Load factor | At the end of the load | 14 s later |
+| Keys | 0.1.0 (small pages) | Small pages | Huge pages (the default) |
 | --- | --- | --- | --- |
-| 6.4M | 0.76 | 151 B | 143 B |
-| 8.0M | 0.48 | 161 B | 153 B |
-| 10.0M | 0.60 | 152 B | 146 B |
+| 1.0M | | | 150.8 |
+| 2.0M | 153.2 | 141.1 | 148.5 |
+| 3.0M | | | 149.0 |
+| 4.0M | | | 149.3 |
+| 4.6M | | 142.8 | 151.7, 152.5 |
+| 5.0M, 5.2M | 147.0 | | 150.6 |
+| 6.4M | 143 | 140.8 | 150.9 |
+| 8.0M | 153 | 141.7 | |
 
-The first measurement gave 168 B and looked like a leak. It was taken at once, while the load's
-request results were still stored (they expire after 10 s), and at a round number of accounts that
-lies just above a doubling of all tables. The target of 150 B is missed only there.
-`MIMALLOC_DECOMMIT_DELAY=0` changed the result by at most 1 B, so it is not delayed freeing.
+The allocator never returns huge pages, so that column is the high-water mark. It includes the stored
+replies of the load, which expire after 10 s: at 4.6M keys the heap had 128 B of records, 11 B of
+slots and 10 B of those buffers per key. Later data reuses that memory. Huge pages are the default
+nevertheless, because a killed process closes its sockets only after its memory is freed.
 
-`--huge-pages` added 2% of memory and gave no speed: 17.0k (16.1-18.1k) operations per CPU-second
-against 18.4k (17.2-19.8k) at a concurrency of 128, and 84k (81-96k) against 93k (83-109k) at 2,048.
-It is on for another reason, which is [failover time](failover-time.md).
+Steps on the way, at 5.0M keys with huge pages unless marked:
+
+| Change | Bytes per key |
+| --- | --- |
+| The new table, filled to 13/16 | 154.2 (149.1 with small pages) |
+| Slot arrays bypass the block cache of `operator new` | 151.4 |
+| Filled to 7/8 | 1.7 and 0.8 less at 2.0M and 3.0M keys; no gain at 1.0M |
+
+The first of these was 10 B above the expectation. A dump of the allocator's pages by size class
+showed 20 MB in classes that every table had outgrown, with 0.25 MB in use in each: the few arrays
+in the cache each kept a whole page. While tables move from one class to the next, the half-empty
+pages of the old one still cost up to 3 B per key.
+
+An early measurement of 0.1.0 gave 168 B and looked like a leak. It was taken while the replies were
+still stored, and just above a doubling. `MIMALLOC_DECOMMIT_DELAY=0` never helped. Huge pages gave
+0.1.0 no speed: 17.0k (16.1-18.1k) operations per CPU-second against 18.4k (17.2-19.8k) at a
+concurrency of 128, and 84k (81-96k) against 93k (83-109k) at 2,048.
 
 ## A long run
 Three nodes, 100,000 accounts, 30,000 ops/s, in ten runs of 30 s (`bench/measure.py --details size`).

@@ -37,4 +37,4 @@ p99 was 32 ms (31-35). The extra writes are part of that figure. In the first co
 (54-113). That cycle is the worst one: the load interleaves all buckets, so no segment is freed until
 every bucket has a new image, while the log grows, the compaction ratio rises and each new segment is
 first filled with zeros. By estimate the eight nodes then write 1.5 GB/s to one disk of 2.2 GB/s.
-Later cycles and separate disks were not measured, and nothing was changed.
+Those are the figures of 0.1.0; [tail-latency.md](tail-latency.md) has the causes and the changes.

@@ -28,7 +28,8 @@ second cannot be told from good ones.
 **Fork for each seed.** A failed `PAIRKV_CHECK` aborts, and a livelock never returns. With one
 process per seed both become an ordinary failure with a seed and the text of stderr.
 
-**Sort images in the simulator only.** See the last entry of the bug list.
+**Fix the order of images in the simulator only.** See "Bucket images were not reproducible" in the
+bug list.
 
 **Let the counters choose the next fault.** In 12,000 passing seeds, a resolve had met an expired
 result once, controllers had written 5 checkpoints, and no recovery had been forced. Those runs

@@ -34,8 +34,8 @@ damaged, and so that superseded images are never decoded.
 The alternatives here were rejected by reasoning, not built.
 
 - **Images in the log, not snapshot files.** One mechanism gives snapshots, truncation and the
-  atomic, durable installation of a copy, with no ordering between files to get wrong. The cost is
-  that a commit can queue behind an image.
+  atomic, durable installation of a copy, with no ordering between files to get wrong. A commit
+  could queue behind an image until images were [staged](large-buckets.md).
 - **Pad each batch to a block.** Rewriting a partly filled block would save space, but a torn
   rewrite could destroy acknowledged records. Padding counts towards the compaction target.
 - **A random salt in the file name.** Seeding checksums with the sequence alone handles reuse, but
@@ -53,6 +53,7 @@ The alternatives here were rejected by reasoning, not built.
   commit. Each write instead earns image bytes in proportion to its size, and the images are encoded
   while that write is on the disk. A bucket is rewritten at most once after the last ordinary
   append, so that an underestimate of the live size cannot keep an idle node writing.
+  [tail-latency.md](tail-latency.md) has the measurements that set the proportion.
 - **A lock on each written file.** An io_uring write can outlive a killed process. It holds the
   file's `flock`, which the next process takes before reading.
 
