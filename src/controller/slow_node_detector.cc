@@ -11,16 +11,16 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kMaxDelaySample = 30ms;  // One long pause does not make a node slow.
+constexpr Duration kMaxDelaySample = 35ms;  // One long pause does not make a node slow.
 constexpr int kAveragedSampleCount = 8;
-// The threshold is the median node's mean delay times the factor, plus the margin.
-constexpr int kThresholdFactor = 2;
-constexpr Duration kThresholdMargin = 2ms;
+// The threshold is this much above the median delay. That median includes the controller's own
+// queue, which is several milliseconds while it sends map changes to hundreds of nodes.
+constexpr Duration kThresholdMargin = 4500us;
 // About 10 heartbeats of a very slow node, or 100 of one that is 2 ms above the threshold.
 constexpr Duration kMaxExcessDelay = 200ms;
 constexpr Duration kSuspectExcessDelay = 15ms;
 // Above this median the cluster is overloaded, and fewer nodes would make that worse.
-constexpr Duration kMaxMedianDelay = 6ms;
+constexpr Duration kMaxMedianDelay = 12ms;
 // A node whose log grows faster has a bulk load, a copy or a hot key, which would delay any node.
 constexpr uint64_t kBusyLogBytesPerMicrosecond = 8;
 constexpr Duration kBriefEvictionWindow = 5min;
@@ -46,10 +46,8 @@ void SlowNodeDetector::RecordHeartbeat(NodeId node, const Heartbeat& heartbeat) 
   const Duration delay =
       std::min(heartbeat.round_trip - state.min_round_trip + heartbeat.sync_age, kMaxDelaySample);
   state.mean_delay += (delay - state.mean_delay) / kAveragedSampleCount;
-  if (!threshold_ || state.is_quarantined) {
-    state.excess_delay = {};
-    return;
-  }
+  state.last_delay = delay;
+  if (!threshold_ || state.is_quarantined) return;
   const auto elapsed_us = static_cast<uint64_t>((heartbeat.time - previous.time).count());
   const bool is_busy =
       heartbeat.log_position > previous.log_position + kBusyLogBytesPerMicrosecond * elapsed_us;
@@ -79,10 +77,12 @@ bool SlowNodeDetector::Update(Time now) {
       slowest = node;
     }
   }
-  const Duration median = ComputeMedianDelay();
+  // The latest samples follow an overload or the controller's queue sooner than the averages do.
+  const Duration median =
+      std::max(ComputeMedian(&NodeState::mean_delay), ComputeMedian(&NodeState::last_delay));
   threshold_.reset();
   if (median > kMaxMedianDelay) return has_changed;
-  threshold_ = kThresholdFactor * median + kThresholdMargin;
+  threshold_ = median + kThresholdMargin;
   if (!slowest) return has_changed;
   const Duration delay = nodes_.at(*slowest).mean_delay;
   if (!ReserveQuarantine(delay, now)) return has_changed;
@@ -99,13 +99,13 @@ bool SlowNodeDetector::IsQuarantined(NodeId node) const {
 
 bool SlowNodeDetector::NeedsMoreSamples(NodeId node) const {
   const Duration excess_delay = nodes_.at(node).excess_delay;
-  return excess_delay >= kSuspectExcessDelay && excess_delay < kMaxExcessDelay;
+  return threshold_ && excess_delay >= kSuspectExcessDelay && excess_delay < kMaxExcessDelay;
 }
 
-Duration SlowNodeDetector::ComputeMedianDelay() const {
+Duration SlowNodeDetector::ComputeMedian(Duration NodeState::*delay) const {
   std::vector<Duration> delays;
   for (const auto& [node, state] : nodes_) {
-    if (!state.is_quarantined) delays.push_back(state.mean_delay);
+    if (!state.is_quarantined) delays.push_back(state.*delay);
   }
   if (delays.empty()) return {};
   const auto median = delays.begin() + std::ssize(delays) / 2;
@@ -121,7 +121,8 @@ bool SlowNodeDetector::ReserveQuarantine(Duration delay, Time now) {
   if (std::ssize(quarantined) < std::ssize(nodes_) / kNodesPerQuarantine - 1) return true;
   const auto fastest = std::min_element(quarantined.begin(), quarantined.end());
   // The factor bounds the number of replacements, since a delay is at most kMaxDelaySample.
-  if (fastest == quarantined.end() || delay <= kMaxMedianDelay || 2 * delay <= 3 * fastest->first) {
+  if (fastest == quarantined.end() || delay <= kThresholdMargin ||
+      2 * delay <= 3 * fastest->first) {
     return false;
   }
   EndQuarantine(fastest->second, now);

@@ -44,6 +44,7 @@ class SlowNodeDetector {
     Heartbeat last_heartbeat;
     // A heartbeat's delay excludes this, so a distant node is not slow.
     Duration min_round_trip = Duration::max();
+    Duration last_delay{};
     Duration mean_delay{};  // A moving average.
     // The cumulative sum of its delays minus threshold_, but never negative.
     Duration excess_delay{};
@@ -55,7 +56,7 @@ class SlowNodeDetector {
     uint32_t quarantine_count = 0;
   };
 
-  Duration ComputeMedianDelay() const;
+  Duration ComputeMedian(Duration NodeState::*delay) const;
   // Returns false if too many nodes are quarantined, and none of them was much faster.
   bool ReserveQuarantine(Duration delay, Time now);
   void StartQuarantine(NodeId node, Time now, Duration min_duration, std::string_view reason);

@@ -55,9 +55,20 @@ class SlowNodeDetectorTest : public testing::Test {
 
 TEST_F(SlowNodeDetectorTest, FindsSlowerNodeSooner) {
   delays_[5] = 20ms;
-  delays_[6] = 6ms;
+  delays_[6] = 7500us;
   EXPECT_THAT(RunFor(2s), ElementsAre(5));
   EXPECT_THAT(RunFor(6s), ElementsAre(5, 6));
+}
+
+TEST_F(SlowNodeDetectorTest, FindsSlowNodeWhileTheControllersOwnQueueVaries) {
+  for (int burst = 0; burst < 10; ++burst) {
+    for (const Duration queue_delay : {14ms, 2ms}) {
+      delays_.assign(kNodeCount, queue_delay);
+      delays_[5] += 12ms;
+      RunFor(1s);
+    }
+  }
+  EXPECT_THAT(RunFor(0s), ElementsAre(5));
 }
 
 TEST_F(SlowNodeDetectorTest, IgnoresOccasionalPauses) {
