@@ -4,7 +4,7 @@
 #include <array>
 #include <bit>
 #include <cstring>
-#include <new>
+#include <memory>
 
 #include "common/check.h"
 #include "common/size_class.h"
@@ -49,7 +49,7 @@ void Record::SetBytes(char* bytes) const {
 void Record::Free() {
   const Contents contents = ReadContents();
   delete contents.view.hash;
-  ::operator delete(GetBytes(), GetBlockBytes(contents.byte_count));
+  std::allocator<char>().deallocate(GetBytes(), GetBlockBytes(contents.byte_count));
 }
 
 char* Record::Build(std::string_view key, const RecordView& view, std::string_view suffix) {
@@ -62,7 +62,7 @@ char* Record::Build(std::string_view key, const RecordView& view, std::string_vi
   const std::string_view prefix(key_size.data(), WriteVarint(key_size.data(), key.size()));
   const size_t byte_count =
       prefix.size() + key.size() + header.view().size() + payload.size() + suffix.size();
-  char* bytes = static_cast<char*>(::operator new(GetBlockBytes(byte_count)));
+  char* bytes = std::allocator<char>().allocate(GetBlockBytes(byte_count));
   char* next = bytes;
   for (const std::string_view part : {prefix, key, header.view(), payload, suffix}) {
     next = CopyBytes(part, next);
@@ -118,7 +118,7 @@ void Record::Assign(const RecordView& view, std::string_view suffix) const {
   }
   SetBytes(Build(key, view, suffix));
   if (previous.view.hash != view.hash) delete previous.view.hash;
-  ::operator delete(bytes, block_bytes);
+  std::allocator<char>().deallocate(bytes, block_bytes);
 }
 
 void EncodeRecord(const Record& record, ByteBuffer& output) {
