@@ -5,6 +5,8 @@
 The first version did 29,000 operations per server CPU-second at 2,048 concurrent operations, and
 9,500 at 128, against 48,000 and 14,200 for Valkey synced on both copies. The goal is twice Valkey.
 It was not reached; `docs/performance.md` has the current figures and `roofline.md` the limits.
+This entry covers 0.1.0. [Cache misses](cache-misses.md) continues it, and shows that the compiler had
+removed the bucket prefetches described here.
 
 Unless a table says otherwise, the figures here are single runs of 2-3 s with six nodes, 100 B values
 and four load threads, on a shared machine where identical runs differed by 10 to 30%. They can
