@@ -46,6 +46,7 @@ void Prefetcher::AddFrame(MessageType type, std::string_view payload) {
   }
 }
 
+// Each paragraph is one step. It reads what the paragraph before it has requested.
 void Prefetcher::Finish() {
   PrefetchBuckets();
   PrefetchHomeOperations();
