@@ -26,5 +26,14 @@ figures higher, but they repeat within a few percent. Medians of 6 runs, in us o
 The compact table was expected to win, and gained nothing: the first access kept its share of the
 profile, so even 200 KB does not stay in the cache between batches.
 
+A later session used the same method with the main job's sizes, after the benchmark's trades had
+moved to `OptimisticUpdate` (7 runs, median and range).
+
+| Variant | us per operation | Kept? |
+| --- | --- | --- |
+| Before | 6.93 (6.49-8.37) | |
+| The benchmark reuses its tasks, keeps callbacks inline and prefetches its checker's entries | 6.69 (6.50-7.49) | Yes, though the ranges overlap |
+| That, and a write hashes each key once, prefetches its routes and frees its values after encoding | 6.81 (6.69-7.66) | No |
+
 What remains is flat, and about a quarter of it is the benchmark's own code. With many small clients
 on one thread the cost is a system call for each request, which none of this changes.

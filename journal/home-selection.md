@@ -10,7 +10,7 @@ therefore take a few hundred transactions a second, and a key at home tens of th
 
 - **First written key** (`HomePolicy::kFirstKey`). No state; the application must know its hot keys.
 - **Hottest key** (the default). Nodes report each key's write rate as a logarithm in results and
-  conflicts. The client keeps 2,048 of them in a direct-mapped table and chooses again for each
+  conflicts. The client keeps 2,048 of them in a table and chooses again for each
   attempt, so a client that knows nothing pays one conflict. Heat decays one level in 30 s, because
   each of 1,000 clients touches a given guild bank only every 7 s. The token's bucket is never
   preferred: a token is written once.
@@ -41,6 +41,17 @@ The main job at 50,000 ops/s, with 5% on 100 keys:
 One run each on an idle machine with 1.2M accounts (`bench/run-experiments contention`) agrees:
 73,400 trades/s against 800 on one key, and 281 conflicts against 3,708 at equal throughput with 5% on
 100 keys.
+
+## The cache must be associative
+
+The table was direct-mapped, and a key replaced only a colder one. Of two equally hot keys with one
+slot, the second was therefore not recorded. I had thought of a collision as one client's rare bad
+luck, but all clients hash alike, and 100 banks in 2,048 slots have 2.4 collisions on average. Those
+banks were often locked as participants, at 60 trades per second.
+
+The [model](latency-model.md) showed it as 4,805 lock conflicts where 725 remain. With eight entries in
+each set, late hot trades fell from 1.46% to 0.49%, and their p99.9 from 729 to 130 ms. Always
+replacing the entry was not built: a guarded trade has no read that would restore it.
 
 ## Conclusion
 

@@ -60,9 +60,46 @@ capacity for one client, and above 80% for 60.
   sustained itself. A load below 1.5 times one that was served promptly in the last 10 s is now
   exempt, and three more runs (75,000 to 100,000 ops/s) refused nothing. The price is that a real loss of capacity, or a slow ramp, is handled 10 s late.
 
-## Limits
+## The onset
+
+Calls that started before the detection waited in the queues of their pairs, up to 16,384 in each
+client, and every call admitted later waited behind them. When the limit starts, calls that have not
+been sent now return to the deferred ones. In the unit test's model at 5x, goodput from 0.7 to 1 s
+after the onset went from 0 to over 80%.
+
+Three nodes on an idle 32-core machine, offered 1,200,000 ops/s by 12 clients. Median (range) of three
+alternating runs. The peak is a closed loop of 4,096. The second row has every change since 0.1.0.
+
+| Commit | Peak, k/s | Load | Goodput from 1.5 s on | Goodput of 2 s of overload and 1.3 s at 60k/s | Recovery |
+| --- | --- | --- | --- | --- | --- |
+| 0.1.0 | 269 (268-292) | 4.5x | 200k, 74% (71-74) | 82k (80-92) | 0.9 s (0.8-0.9) |
+| 2b28f81 | 379 (370-393) | 3.2x | 313k, 82% (80-85) | 198k (194-225) | 0.5 s (0.3-0.5) |
+
+About 6 points of the loss are operations that commit late. The rest is fewer commits per server
+CPU-second (101k against 114k). Trades are 12-13% of the goodput, against 20% of the load.
+
+## Callers that switch clients
 
 A closed loop whose callers change client after each operation is an open loop to each client. In
-the model (60 clients, 200 ms of queueing) 4.5% of its calls were refused. That is not fixed; the
-benchmark's closed loop did this, and now keeps each caller on one client. A caller that sends only
-version-checked transactions, without reads, is never limited.
+the model (60 clients, 200 ms of queueing) about 6% of its calls were refused. The loop's first burst
+raises the backlog and the latency, and random growth in the next period completes the signs of
+overload for a few clients. Such a client starts fewer calls than the others pass to it, so its
+backlog then does grow, without any overload.
+
+| Option | Result, with 4 to 200 clients and 120 to 600 ms of queueing |
+| --- | --- |
+| Refuse only once the latency has followed the window | The deferred calls time out instead |
+| End the limit unless calls arrive faster than they were answered before it | Fixes most cases. But a small client measures both rates from about 100 calls; the false exits released their backlogs, and a real 3x overload lost all goodput in 4 of 6 seeds |
+| End it only if arrivals have fallen significantly | The same loss in 6 of 6 seeds |
+| Share one window between the clients of a thread | Not built. It would fix the benchmark and no application |
+| **A stricter start:** growth of 4 instead of 2.5 times the noise in a short period, and latency that is still rising | No refusal in 96 runs at 120 and 200 ms; refusals in 3 of 48 at 400 ms. Without the latency condition, 5 of the 96 have refusals. The overload tests pass with all 12 seeds |
+
+The benchmark's closed loop, which had been changed to avoid the defect, switches clients again.
+
+## Limits
+
+A closed loop whose callers switch clients can still be refused in two cases. If it grows gradually
+to 200 ms of queueing within 400 ms, every client sees a real overload at first. In the next 10 s, 31%
+of the calls were refused with 16 clients, 0.8% with 60, and none with 4 or 200. If its latency exceeds
+twice `max_queue_delay`, the windows of the pairs shrink unevenly, with a similar effect. A caller that
+sends only version-checked transactions, without reads, is never limited.

@@ -57,6 +57,65 @@ Six nodes on a shared 32-core machine (load average about 25), single 3 s runs, 
   it.
 - **Backoff and queues do not mix.** A holder that backs off wastes its turn for everybody.
 
+## A retry that waited for itself
+
+The figures from here on are from the [latency model](latency-model.md), unless they name a machine.
+
+A client probes a participant whose pair has been silent for 50 ms, and a trade that waits for its
+turn makes its pair look silent. So retries probed, during their turn, a key that their own votes had
+locked. The turn expired, the queue grew, and more pairs looked silent: two saturated hosts made 66%
+of all hot trades late. A reserved retry no longer probes (17%). The model overstates this, because
+each of its clients uses a pair ten times as often as at full size.
+
+## The order of turns
+
+| Option | Late hot trades outside the outages | Verdict |
+| --- | --- | --- |
+| Order of arrival | 1.52% | A holder that waits for a failed participant stops its key for 100 ms |
+| Only attempts with all votes | 1.25% | Kept |
+| And newest first once the oldest has waited 40 ms | 0.76% | Kept. Every fourth turn goes to the oldest, so its wait grows at most fourfold |
+
+Newest first helps a backlog that is temporary. For a key near its capacity it does little: with
+`--slow-latency-ms 4`, 9.7% were late in order of arrival, and 8.8-9.3% with thresholds of 25-60 ms
+and one to seven bypasses, while p99.9 rose from 322 to 395-545 ms.
+
+Telling a second caller the same version when the holder is slow was not built. It only cuts the
+tail of a turn, and in the steady model hot trades are within 0.25 points of ordinary ones.
+
+## A hidden failure starved trades
+
+With 50% of the traffic on 100 keys, p99 was 20 ms on one machine, but about ten trades a second took
+0.1-1.3 s. I suspected the queue, and found that they had never been in it: they had retried up to
+120 times, each time because the bank had changed. One of their other keys had changed too. But the
+reply names the first failure in request order, and the bank came first and changed before every
+retry. The caller never learned of the other key, and an attempt with a failed vote gets no turn.
+
+For a retrying caller, a participant's failed version check now takes precedence. Any other failure
+keeps its order, because it is final. The worst trade of that run was then 33-42 ms on an idle machine.
+
+## Reads of a hot key
+
+A hot key's bucket nearly always has an uncommitted write. An unconfirmed read then fell back to a
+confirmation of its own, in a new batch behind all earlier ones. It now waits for the batch that has
+the bucket's last write. That takes 0.9 ms from the median hot trade, and saves about 13% of the
+batches with 50% of the traffic on hot keys. The change in throughput was within the noise.
+
+## Half of the traffic on hot keys
+
+Eight nodes on an idle 32-core machine, 1,024 concurrent operations, versioned trades. Median (range)
+of three alternating runs of 2 s. The second row has every change since 0.1.0, not only these.
+
+| Commit | No hot keys, k/s | 50% on 100 keys, k/s | Ratio | Worst trade, ms |
+| --- | --- | --- | --- | --- |
+| 0.1.0 | 358 (351-393) | 258 (240-310) | 72% (68-79) | 1,005 (946-1,280) |
+| 2b28f81 | 509 (451-510) | 402 (400-418) | 82% (78-89) | 35 (29-52) |
+
+The remaining loss has two causes, and neither is waste. Nearly every trade needs one retry, which
+makes 1.8 requests per operation instead of 1.6. And the 100 keys are placed unevenly: the busiest
+node gets 0.26 requests per operation instead of 0.20. Guarded trades have no retry, and keep 97%
+(89-99, at 8b725c9). The four load threads are saturated with and without hot keys, so they do not
+explain the difference. Placing primaries by heat would remove the second cause; it was not built.
+
 ## What remains
 
 A closed loop that offers a key more than its capacity piles up behind that key, and its latency is

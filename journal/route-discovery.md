@@ -71,6 +71,21 @@ The first design had one window for each node. A paused *backup* defeats it: req
 buckets fill the windows of all its partners, and their other buckets stall. The window is
 therefore for each (primary, backup) pair.
 
+The window of a *hot key's* pair had the same weakness. Trades that waited for a paused participant
+filled it, and the key's rate fell to 5% for 100 ms. The client cannot suspect that participant,
+because all of its requests go to the home. So a two-phase commit leaves the window once a later one
+to the same pair has committed, 10 to 20 ms after it was sent. Two counters for two periods implement
+that without a list.
+
+The first version (9128725) let any reply overtake any request. Under overload reads overtake
+commits all the time, so nothing bounded the commits. Their votes timed out, and 3 nodes committed
+about 20,000 ops/s for 2 s, against a capacity near 290,000.
+
+With 20,000 guarded trades per second on one key, 16 nodes and one pause, 23% of the trades have a key
+on the paused node. In three runs on an idle machine, the worst 100 ms had 5%, 5% and 15% of the rate
+before, and 60%, 60% and 70% after. The rest of the dip coincides with the copies. It stayed with the
+data on a memory file system, and was absent with 5,000 accounts per node (one run).
+
 A queue is a reason to refuse only if the pair is answering. Calls to a silent pair keep queueing,
 because a failover serves them well within the timeout. If they fill the call table, the oldest
 unsent ones are failed to make room.
@@ -95,6 +110,10 @@ calls are fast, yet 98% of trades or more are still late or refused: a versioned
 calls, and each can be refused. A low value also refuses bulk
 loads and shrinks the window on a slow disk. Admission is now decided for the whole client, as
 [overload.md](overload.md) describes, and this queue limit remains at 1 s for a single slow pair.
+
+A channel that has been silent for 4 s needs a round trip before a write, for a recent node time.
+The first read now accompanies that refresh instead of waiting for it. At full size a client's
+channels are rarely that silent, and the gain was not measured.
 
 ## Timers
 

@@ -90,7 +90,7 @@ struct CallOptions {
   // The caller will answer a failed kCheckVersion at once with a new call that checks for the
   // returned version. The home then reserves the key for that call; see journal/reservations.md.
   // The returned value may be uncommitted, and is only valid as input to that call: its version is
-  // then a ProvisionalVersion.
+  // then a ProvisionalVersion. Of several failed version checks, any may be the one reported.
   bool retries_failed_check = false;
   // Keys in buckets that the transaction does not write are validated instead of locked, so their
   // writers never conflict with it. That costs a round trip, and if one of them changes, the next
