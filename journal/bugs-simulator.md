@@ -88,6 +88,12 @@ scenarios passed on that same code: the random seeds found what the scripts did 
   stamps from several such clocks added their delays.
 - Fix: once an epoch is older than the retention, every result of an earlier epoch is dropped.
 
+## Nobody suspected the silent source of a copy (1 seed of 3,000)
+
+- Symptom: `outage` in seed 951. A node lost power 12 ms before a role swap named it as the source.
+- Cause: only a node that awaits an answer reports its partner, and the target of a copy awaits none.
+- Fix: the controller probes such a source; see [view-change.md](view-change.md).
+
 ## A call that timed out on its own lock reported a conflict (1 seed of 15,000)
 
 - Symptom: `false_conflict` in seed 3010483 of d34a358. A failover used up most of a call's timeout.

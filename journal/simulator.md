@@ -136,11 +136,13 @@ On a 32-core machine that was running other builds and tests:
 | 1234995 | 200,001-230,000 | Not counted | 0 | Not measured |
 | 2b37b43 | 1-100,000 | Not counted | 2 | Not measured |
 | 782fe4b | 1-100,000 | Not counted | 0 | Not measured |
+| d34a358 | 3,000,000-3,014,999 | Not counted | 1 | Not measured |
+| Five commits up to 1d486e3 | 79,000 from 4,000,000 on | Not counted | 0 | Not measured |
 
 `bugs-simulator.md` has each failure. None lost data or broke serializability. Each larger run found
 rarer ones, so more seeds would probably find more.
 
-Under ASan and UBSan, 600 seeds passed on two earlier commits.
+Under ASan and UBSan, 1,000 seeds passed on c4e726d, with a large bucket in 40% of them.
 
 The profile is flat (the largest item is `memmove`, at 5%), so the simulator was not tuned.
 
