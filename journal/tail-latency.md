@@ -65,7 +65,8 @@ loaded machine). The variants above ran with 8 ms.
 On `9bfab4c`, trade p99 was 7.4 ms (6.3-14.4, six runs) in steady state. In the 18 s with the RESP
 load, which now include most of the first compaction, it was 14.7 ms (11.7-18.4) with new keys, and
 12.1 ms (11.0-12.7) when the same commands overwrote 1,000 keys and no table grew. The 3 s after that
-had 29 ms (9.9-162); they hold the end of the cycle and its removals, still at 8 ms.
+had 29 ms (9.9-162); they hold the end of the cycle and its removals, still at 8 ms. That the
+removals caused it is a guess: the experiment was not repeated at 32 ms.
 
 ## What remains
 - With huge pages, the first touch of 2 MiB that the host has not backed takes 8-11 ms. One run had
