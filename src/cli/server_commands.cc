@@ -143,6 +143,8 @@ void AddControllerCommand(CLI::App& app, int& exit_code) {
   command.add_option("--partners", controller.partner_count, "The nodes that one node pairs with")
       ->default_str("automatic")
       ->check(CLI::PositiveNumber);
+  command.add_option("--drain-slow-nodes", controller.drains_slow_nodes,
+                     "Whether a node that is much slower than the others is drained");
   AddServerFlags(command, flags.server);
 }
 

@@ -40,7 +40,7 @@ class ControllerImpl final : public Controller,
  private:
   void OnElected() override {
     spdlog::info("controller {} is active", options_.advertise_address);
-    leader_ = std::make_unique<Leader>(runtime_, log_, sessions_, options_.partner_count);
+    leader_ = std::make_unique<Leader>(runtime_, log_, sessions_, options_);
   }
 
   void OnDeposed() override {

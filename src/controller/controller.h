@@ -22,6 +22,8 @@ struct ControllerOptions {
   // Buckets are first placed once this many nodes are up, or 10 s after the last of a majority.
   uint32_t initial_node_count = 2;
   uint32_t partner_count = 0;  // 0 for GetDefaultPartnerCount, which follows the cluster's size.
+  // If false, only repeated evictions quarantine a node, as in version 0.1.0.
+  bool drains_slow_nodes = true;
 };
 
 class Controller {

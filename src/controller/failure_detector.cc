@@ -36,9 +36,10 @@ constexpr size_t kPollSampleSize = 24;
 
 }  // namespace
 
-FailureDetector::FailureDetector(Runtime& runtime, Delegate& delegate)
+FailureDetector::FailureDetector(Runtime& runtime, Delegate& delegate, bool drains_slow_nodes)
     : runtime_(runtime),
       delegate_(delegate),
+      drains_slow_nodes_(drains_slow_nodes),
       slow_nodes_(runtime.counters()),
       grace_time_(runtime.GetTime()),
       last_tick_time_(runtime.GetTime()),
@@ -102,8 +103,10 @@ void FailureDetector::OnPong(NodeId node) {
     if (ping_time >= grace_time_) {
       // The additional pings would give a slow node too much weight.
       if (!slow_nodes_.NeedsMoreSamples(node)) probe_timeout_.AddSample(now - ping_time);
-      slow_nodes_.RecordHeartbeat(
-          node, {now, now - ping_time, health.stall_duration, health.log_position});
+      if (drains_slow_nodes_) {
+        slow_nodes_.RecordHeartbeat(
+            node, {now, now - ping_time, health.stall_duration, health.log_position});
+      }
     }
   } else if (!health.stall_time && !health.has_disk_failed &&
              now - health.state_time >= kMinDownDuration) {

@@ -25,7 +25,7 @@ class FailureDetector {
     virtual void OnHealthChange() = 0;
   };
 
-  FailureDetector(Runtime& runtime, Delegate& delegate);
+  FailureDetector(Runtime& runtime, Delegate& delegate, bool drains_slow_nodes);
 
   // Starts to watch a node, or a new incarnation of it.
   void AddNode(const NodeInfo& info);
@@ -104,6 +104,7 @@ class FailureDetector {
 
   Runtime& runtime_;
   Delegate& delegate_;
+  const bool drains_slow_nodes_;
   SlowNodeDetector slow_nodes_;
   std::map<NodeId, NodeHealth> nodes_;
   absl::btree_map<std::pair<NodeId, NodeId>, Complaint> complaints_;  // By (suspect, reporter).

@@ -21,17 +21,19 @@ constexpr Duration kInventoryLifetime = 3s;
 
 }  // namespace
 
-Leader::Leader(Runtime& runtime, StateLog& log, SessionServer& sessions, uint32_t partner_count)
+Leader::Leader(Runtime& runtime, StateLog& log, SessionServer& sessions,
+               const ControllerOptions& options)
     : runtime_(runtime),
       log_(log),
       sessions_(sessions),
       state_(log.state()),
-      planner_(state_, {log.head().initial_node_count(), partner_count}, runtime.counters()),
+      planner_(state_, {log.head().initial_node_count(), options.partner_count},
+               runtime.counters()),
       publisher_(runtime, log, sessions),
       history_(runtime),
       batch_timer_(runtime, [this] { RunBatch(); }),
       periodic_timer_(runtime, [this] { RunBatch(); }),
-      membership_(runtime, log, state_, sessions, publisher_, *this) {
+      membership_(runtime, log, state_, sessions, publisher_, *this, options.drains_slow_nodes) {
   periodic_timer_.Start(kBatchInterval);
 }
 

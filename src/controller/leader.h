@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "controller/controller.h"
 #include "controller/failover_history.h"
 #include "controller/membership.h"
 #include "controller/planner.h"
@@ -14,7 +15,8 @@ namespace pairkv {
 
 class Leader final : private Membership::Delegate {
  public:
-  Leader(Runtime& runtime, StateLog& log, SessionServer& sessions, uint32_t partner_count);
+  Leader(Runtime& runtime, StateLog& log, SessionServer& sessions,
+         const ControllerOptions& options);
 
   Membership& membership() { return membership_; }
   void OnStored();

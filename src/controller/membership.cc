@@ -39,14 +39,15 @@ ClusterView BuildStoredView(const ClusterState& state) {
 }
 
 Membership::Membership(Runtime& runtime, const StateLog& log, ClusterState& working_state,
-                       SessionServer& sessions, MapPublisher& publisher, Delegate& delegate)
+                       SessionServer& sessions, MapPublisher& publisher, Delegate& delegate,
+                       bool drains_slow_nodes)
     : runtime_(runtime),
       log_(log),
       state_(working_state),
       sessions_(sessions),
       publisher_(publisher),
       delegate_(delegate),
-      detector_(runtime, *this) {
+      detector_(runtime, *this, drains_slow_nodes) {
   for (const auto& [node, record] : state_.records()) {
     if (!record.is_removed()) detector_.AddNode(state_.map().nodes()[node]);
   }

@@ -29,7 +29,8 @@ class Membership final : private FailureDetector::Delegate {
   };
 
   Membership(Runtime& runtime, const StateLog& log, ClusterState& working_state,
-             SessionServer& sessions, MapPublisher& publisher, Delegate& delegate);
+             SessionServer& sessions, MapPublisher& publisher, Delegate& delegate,
+             bool drains_slow_nodes);
 
   void Announce(SessionId session);
   void OnMessage(SessionId session, control::ToController message);

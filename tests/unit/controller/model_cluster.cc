@@ -159,7 +159,8 @@ void ModelCluster::StartController(size_t index, SimConfigService& service) {
                                         .credentials = options.credentials,
                                         .bucket_count = options.bucket_count,
                                         .initial_node_count = options.node_count,
-                                        .partner_count = options.partner_count})
+                                        .partner_count = options.partner_count,
+                                        .drains_slow_nodes = options.drains_slow_nodes})
                          .value();
 }
 

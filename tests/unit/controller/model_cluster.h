@@ -68,6 +68,7 @@ struct ModelOptions {
   uint32_t partner_count = 16;
   uint32_t nodes_per_host = 1;
   bool is_idle = false;  // Idle nodes do not notice that a partner is silent.
+  bool drains_slow_nodes = true;
   uint64_t seed = 1;
   SimConfigOptions store;
   Credentials credentials;

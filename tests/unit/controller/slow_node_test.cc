@@ -128,15 +128,25 @@ TEST_F(SlowNodeDetectorTest, RepeatedQuarantineLastsLongerAndRestartEndsIt) {
   EXPECT_THAT(RunFor(1s), IsEmpty());
 }
 
+void SlowDownNode(ModelCluster& cluster, NodeId node) {
+  for (int step = 0; step < 400; ++step) {
+    cluster.nodes[node]->process.Pause();
+    cluster.simulation.RunFor(23ms);
+    cluster.nodes[node]->process.Resume();
+    cluster.simulation.RunFor(4ms);
+  }
+}
+
+TEST(SlowNodeTest, SlowNodeStaysIfDrainingIsOff) {
+  ModelCluster cluster({.node_count = 20, .bucket_count = 256, .drains_slow_nodes = false});
+  SlowDownNode(cluster, 7);
+  EXPECT_EQ(cluster.GetStatus().nodes[7].state, NodeState::kUp);
+}
+
 TEST(SlowNodeTest, SlowNodeIsDrainedWithoutAnEvictionAndLaterRefilled) {
   ModelCluster cluster({.node_count = 20, .bucket_count = 256});
   const auto get_summary = [&] { return cluster.GetStatus().nodes[7]; };
-  for (int step = 0; step < 400; ++step) {
-    cluster.nodes[7]->process.Pause();
-    cluster.simulation.RunFor(23ms);
-    cluster.nodes[7]->process.Resume();
-    cluster.simulation.RunFor(4ms);
-  }
+  SlowDownNode(cluster, 7);
   cluster.RunUntilBalanced();
   EXPECT_EQ(get_summary().state, NodeState::kDrained);
   EXPECT_EQ(cluster.GetControllerCounter("controller_quarantines"), 1);
