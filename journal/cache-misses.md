@@ -2,7 +2,7 @@
 
 ## Problem
 
-At 2,048 concurrent operations, 0.1.0 spent about 7 of its 10 to 11 us per operation in user code.
+At 2,048 concurrent operations, 0.1.0 spent 5 to 7 of its 10 to 12 us per operation in user code.
 [The first round](cpu-per-operation.md) had added a prefetcher, yet `perf annotate` still showed 76
 to 90% of some functions on one load: the first field of a bucket that had just been prefetched.
 
@@ -72,6 +72,27 @@ Most rows are near the noise, and `a6f5ff3` and `8f6c7ba` show no gain in these 
 meant for large values, which this workload lacks. The second halved the share of the table lookup in
 the profile, from 1.75 to 0.77%. `67430d6` also saves 2 B for each key after a bulk load. The huge
 pages of the first segment add about 4 MB to an idle node.
+
+## All changes together
+
+0.1.0 against `67430d6`, each with its own load generator, alone and in turn on an idle machine; median
+(range) of three 3 s runs. The newer commit also has the [new table](memory.md),
+[parallel confirmation](read-confirmation.md) and huge pages, so not all of the gain is from this entry.
+
+| Values | Version | 1,000 ops per server CPU-second | User time, us | Kernel time, us |
+| --- | --- | --- | --- | --- |
+| 100 B | 0.1.0 | 98.5 (80.1-101.4) | 5.2 (5.1-7.0) | 5.0 (4.8-5.5) |
+| 100 B | `67430d6` | 127.4 (119.2-130.1) | 4.2 (3.8-4.3) | 3.9 (3.7-4.1) |
+| Main job | 0.1.0 | 67.9 (57.9-72.7) | 8.3 (7.9-9.8) | 6.4 (5.9-7.4) |
+| Main job | `67430d6` | 103.3 (95.6-104.0) | 5.2 (5.1-6.3) | 4.4 (4.1-4.6) |
+
+The goal was to halve the user time, and on an idle machine it fell by 19% and 37%. The gain grows
+with the competition for caches and memory: 38 and 39% beside two other clusters, and 47 and 49% on a
+machine with a load average of 25.
+
+At saturation (16 nodes, 12 load threads, 24,000 concurrent operations, the main job's values) the
+rate is 1,030,000 ops/s (1,021,000-1,089,000), with 10 to 16% of the trades late. One run of 0.1.0 on
+another idle machine gave 749,000. These runs write 1.3 GB/s and end before the first compaction.
 
 ## What did not help
 
