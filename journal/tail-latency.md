@@ -76,3 +76,21 @@ removals caused it is a guess: the experiment was not repeated at 32 ms.
   the device (`perf`, two nodes at 10,000 ops/s, a loaded machine). The rest of its 54 us is outside
   the loop. Timestamp updates are 6% of the loop's part, and nothing in user space was worth changing.
   Spacing syncs by 2 or 4 ms on separate machines made the tail worse.
+
+## A regression: compaction starved under large writes
+
+The audit sent 1 MB values to nodes with 100 MB of live data. After 12 s a data directory had
+3,019 MB and was still growing, where 0.1.0 stayed below 500 MB. Every pacing above had been tuned on
+small writes, and together they removed the back pressure that images inside the group commit had
+given for free.
+
+| Cause | Fix, a third above the target size |
+| --- | --- |
+| A batch needs a spare segment, and large writes earned little zero-filling, so one took 3-8 s | The spare is shortened |
+| By then the active segment was overrun, which ended the batch after one image | A batch ends at half a full segment |
+| Images had one 256 KiB write in flight, against commits of 4 MiB | All credit is queued, and commits wait while 8 MiB is unwritten |
+
+The same load now stays at 479-503 MB, and 10 KB values in one bucket of 150 MB peak at 954 MB (one
+run each). `LargeWritesDoNotStarveCompaction` fails without either the urgency or the back pressure.
+Removed files that were still being freed had been limited by count, to as much as 8 GiB; the limit
+is now 640 MiB.

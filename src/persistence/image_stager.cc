@@ -23,6 +23,8 @@ constexpr int64_t kMaxStepBytes = int64_t{1} << 20U;
 // A step waits while this many pieces are unwritten.
 constexpr size_t kMaxCompactionPieceCount = 1;
 constexpr size_t kMaxRequestPieceCount = 3;
+// Ordinary writes wait while this many pieces are unwritten.
+constexpr size_t kMaxBacklogPieceCount = 32;
 
 }  // namespace
 
@@ -31,6 +33,10 @@ void ImageStager::OnWrite(size_t byte_count) {
   if (!requests_.empty() || (batch_ != nullptr && (batch_->is_abandoned() || ShouldEndBatch()))) {
     Resume();
   }
+}
+
+bool ImageStager::IsBacklogged() const {
+  return batch_ != nullptr && batch_->stream().GetPendingPieceCount() >= kMaxBacklogPieceCount;
 }
 
 void ImageStager::StageImage(BucketId bucket, ImageSource& source, Callback on_staged) {
@@ -94,11 +100,16 @@ void ImageStager::ServeRequest() {
 }
 
 void ImageStager::CompactBuckets() {
-  if (batch_ != nullptr && batch_->stream().GetPendingPieceCount() >= kMaxCompactionPieceCount &&
+  // An urgent step turns all credit into pieces, whose backlog then slows the ordinary writes.
+  const bool is_urgent = IsFarAboveTarget();
+  const size_t max_piece_count =
+      is_urgent && credit_bytes_ > 0 ? kMaxBacklogPieceCount : kMaxCompactionPieceCount;
+  if (batch_ != nullptr && batch_->stream().GetPendingPieceCount() >= max_piece_count &&
       (batch_->is_copying() || !ShouldEndBatch())) {
     return;
   }
-  for (int64_t step_bytes = std::clamp(credit_bytes_, kMinStepBytes, kMaxStepBytes);
+  for (int64_t step_bytes =
+           std::clamp(credit_bytes_, kMinStepBytes, is_urgent ? kMaxCreditBytes : kMaxStepBytes);
        step_bytes > 0;) {
     // A started image needs no credit, because it holds the next segment.
     if (batch_ == nullptr || !batch_->is_copying()) {
@@ -110,6 +121,7 @@ void ImageStager::CompactBuckets() {
         return;
       }
       if (!is_needed) credit_bytes_ = 0;
+      if (is_urgent && is_needed && batch_ == nullptr) log_.segments.ExpectLargeBatch();
       if (credit_bytes_ <= 0 || (batch_ == nullptr && !OpenBatch())) return;
       const BucketPins::Pin pin = *FindNextPin();
       next_pin_position_ = pin.position + 1;
@@ -163,8 +175,17 @@ double ImageStager::GetCompactionRatio() const {
   return std::clamp(kSteadyRatio + kRatioPerExcess * excess, kSteadyRatio, kMaxRatio);
 }
 
+bool ImageStager::IsFarAboveTarget() const {
+  const std::optional<BucketPins::Pin> pin = log_.pins.FindFirst(0);
+  return pin && log_.segments.GetBytesAfter(pin->position) > GetTargetBytes() / 3 * 4;
+}
+
 bool ImageStager::ShouldEndBatch() const {
-  return !requests_.empty() || log_.segments.ShouldSwitch(batch_->stream().payload_bytes());
+  if (!requests_.empty()) return true;
+  const size_t staged_bytes = batch_->stream().payload_bytes();
+  // Large writes overrun the active segment at once, which would end each batch after one image.
+  if (IsFarAboveTarget()) return staged_bytes >= log_.options.max_segment_bytes / 2;
+  return log_.segments.ShouldSwitch(staged_bytes);
 }
 
 void ImageStager::GrantCredit(size_t byte_count) {

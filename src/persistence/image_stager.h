@@ -42,6 +42,8 @@ class ImageStager {
   void OnWrite(size_t byte_count);
   // A staged write has completed, or a segment is ready.
   void Resume() { step_timer_.Start(Duration::zero()); }
+  // Returns true if ordinary writes must wait, because the staged ones do not keep up with them.
+  bool IsBacklogged() const;
   // The log has failed.
   void Stop() { is_stopped_ = true; }
 
@@ -66,6 +68,8 @@ class ImageStager {
   size_t GetTargetBytes() const;
   // Returns how many image bytes compaction may write for each byte of other writes.
   double GetCompactionRatio() const;
+  // Returns true if the size of the log matters more than the latency of its commits.
+  bool IsFarAboveTarget() const;
   bool ShouldEndBatch() const;
   void GrantCredit(size_t byte_count);
   void GrantIdleCredit();

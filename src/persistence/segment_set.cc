@@ -29,7 +29,11 @@ void SegmentSet::WriteBatch(BatchBuilder& batch, Disk::StatusCallback done) {
       ActivateSpare();
     } else {
       runtime_.counters().Increment("log_segment_extensions");
-      if (batch_bytes <= kSmallWriteBytes && spares_.empty()) ShortenNextSpare();
+      // A large write extends a file cheaply, but only a finished segment can be released.
+      if (spares_.empty() &&
+          (batch_bytes <= kSmallWriteBytes || write_offset_ >= options_.max_segment_bytes)) {
+        ShortenNextSpare();
+      }
     }
   }
   const size_t offset = AllocateBatch(batch.header());

@@ -124,7 +124,7 @@ class SegmentedLog final : public WriteAheadLog {
   }
 
   void StartWrite() {
-    if (is_writing_ || has_failed_ || !segments_.is_writable()) return;
+    if (is_writing_ || has_failed_ || !segments_.is_writable() || stager_.IsBacklogged()) return;
     if (sealed_batches_.empty()) {
       if (requested_position_ <= durable_position_) return;
       SealOpenBatch();

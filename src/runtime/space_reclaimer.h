@@ -21,14 +21,15 @@ class SpaceReclaimer {
 
   // Takes a writable descriptor of an unlinked file. May be called from any thread.
   void AddFile(FileDescriptor file) {
-    if (file_count_ >= kMaxFileCount || GetFileBytes(file) <= kStepBytes) return;
-    ++file_count_;
-    thread_.Submit([this, file = std::move(file)] {
-      for (off_t size = GetFileBytes(file) - kStepBytes;
+    const off_t file_bytes = GetFileBytes(file);
+    if (file_bytes <= kStepBytes || pending_bytes_ + file_bytes > kMaxPendingBytes) return;
+    pending_bytes_ += file_bytes;
+    thread_.Submit([this, file_bytes, file = std::move(file)] {
+      for (off_t size = file_bytes - kStepBytes;
            size > 0 && !is_stopping_ && ftruncate(file.get(), size) == 0; size -= kStepBytes) {
         std::this_thread::sleep_for(kStepInterval);
       }
-      --file_count_;
+      pending_bytes_ -= file_bytes;
     });
   }
 
@@ -36,12 +37,12 @@ class SpaceReclaimer {
   static constexpr off_t kStepBytes = off_t{1} << 20U;
   static constexpr std::chrono::milliseconds kStepInterval{32};
   // Further files are freed at once.
-  static constexpr int kMaxFileCount = 128;
+  static constexpr off_t kMaxPendingBytes = off_t{640} << 20U;
 
   static off_t GetFileBytes(const FileDescriptor& file) { return lseek(file.get(), 0, SEEK_END); }
 
   std::atomic<bool> is_stopping_ = false;
-  std::atomic<int> file_count_ = 0;
+  std::atomic<off_t> pending_bytes_ = 0;
   ThreadPool thread_{1};
 };
 

@@ -8,6 +8,7 @@
 #include <functional>
 #include <map>
 #include <random>
+#include <utility>
 
 #include "runtime/disk.h"
 
@@ -36,6 +37,27 @@ class MemoryDisk : public Disk {
     operation.done(absl::OkStatus());
   }
 
+  // As a disk that is busy with writes: completes the largest write, every rename and removal, and
+  // a file's creation only if it was shortened.
+  void CompleteFavoredOperations() {
+    std::vector<Operation> completed;
+    const auto largest = std::max_element(operations_.begin(), operations_.end(),
+                                          [](const Operation& left, const Operation& right) {
+                                            return left.write_bytes < right.write_bytes;
+                                          });
+    for (auto operation = operations_.begin(); operation != operations_.end(); ++operation) {
+      if (operation->is_write ? operation == largest
+                              : !operation->is_creation || is_new_file_shortened_) {
+        completed.push_back(std::exchange(*operation, {}));
+      }
+    }
+    std::erase_if(operations_, [](const Operation& operation) { return !operation.apply; });
+    for (Operation& operation : completed) {
+      operation.apply(100);
+      operation.done(absl::OkStatus());
+    }
+  }
+
   // Completes a random operation with `status`. Returns false if there is none.
   bool CompleteOperation(const absl::Status& status = absl::OkStatus()) {
     if (operations_.empty()) return false;
@@ -56,12 +78,15 @@ class MemoryDisk : public Disk {
 
   void CreateFile(const std::string& name, size_t byte_count, StatusCallback done) override {
     new_file_bytes_ = byte_count;
+    is_new_file_shortened_ = false;
     operations_.push_back(
         {[=, this](size_t percent) { files_[name].assign(new_file_bytes_ * percent / 100, '\0'); },
          std::move(done)});
+    operations_.back().is_creation = true;
   }
   std::optional<size_t> ShortenNewFile() override {
     ++shortened_count_;
+    is_new_file_shortened_ = true;
     return new_file_bytes_ = std::min(new_file_bytes_, 4 * kDiskBlockBytes);
   }
   size_t shortened_count() const { return shortened_count_; }
@@ -78,7 +103,7 @@ class MemoryDisk : public Disk {
         file.replace(offset + start, kSectorBytes, bytes.substr(start, kSectorBytes));
       }
     };
-    operations_.push_back({apply, std::move(done), true});
+    operations_.push_back({apply, std::move(done), true, bytes.size()});
   }
   void RenameFile(const std::string& from, const std::string& to, StatusCallback done) override {
     const auto apply = [=, this](size_t) {
@@ -97,6 +122,8 @@ class MemoryDisk : public Disk {
     std::function<void(size_t sector_percent)> apply;
     StatusCallback done;
     bool is_write = false;
+    size_t write_bytes = 0;
+    bool is_creation = false;
   };
 
   FileMap& files_;
@@ -104,6 +131,7 @@ class MemoryDisk : public Disk {
   std::vector<Operation> operations_;
   size_t new_file_bytes_ = 0;  // The log creates one file at a time.
   size_t shortened_count_ = 0;
+  bool is_new_file_shortened_ = false;
 };
 
 }  // namespace pairkv

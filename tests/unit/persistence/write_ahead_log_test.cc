@@ -302,6 +302,29 @@ TEST_F(WriteAheadLogTest, CompactionBoundsTheSizeAndStopsWhenIdle) {
   EXPECT_THAT(log_->GetIdentity(), testing::FieldsAre(7, 3, 5));
 }
 
+TEST_F(WriteAheadLogTest, LargeWritesDoNotStarveCompaction) {
+  constexpr size_t kEntryBytes = size_t{512} << 10U;
+  constexpr size_t kMaxLogBytes = size_t{96} << 20U;
+  max_slice_bytes_ = kEntryBytes;
+  ASSERT_TRUE(Reopen().ok());
+  for (BucketId bucket = 0; bucket < kBucketCount; ++bucket) {
+    log_->AppendImage(bucket, buckets_[bucket] = std::string(2 * kEntryBytes, 'x'));
+  }
+  Sync();
+  // The entries overwrite values, so the live data stays at 8 MiB.
+  const std::string entry(kEntryBytes, 'e');
+  for (size_t written_bytes = 0; written_bytes < 2 * kMaxLogBytes; written_bytes += kEntryBytes) {
+    const LogPosition position = log_->AppendEntry(0, entry);
+    log_->RequestSync();
+    for (int iteration = 0; log_->GetDurablePosition() < position; ++iteration) {
+      ASSERT_LT(iteration, 1000);
+      runtime_.RunIteration(Duration(1));
+      disk_->CompleteFavoredOperations();
+    }
+    ASSERT_LT(log_->GetTotalBytes(), kMaxLogBytes);
+  }
+}
+
 TEST_F(WriteAheadLogTest, DamageIsQuarantinedEvenAcrossCrashes) {
   WriteSeveralSegments();
   const FileMap intact_files = files_;
