@@ -92,12 +92,14 @@ double ComputeOutageMs(const TimelineBin& total) {
   return Divide(has_only_trades ? total.max_latency_us : total.max_single_key_latency_us, 1000);
 }
 
-// A fault is charged with every operation intended from its bin until the next fault's bin.
+// A fault is charged with every operation intended from the bin before its own, since those may
+// still have been running, until the next fault's operations.
 Json DescribeFaults(const RunResult& run) {
   const auto get_bin_index = [&run](size_t fault_index) {
     if (fault_index == run.faults.size()) return run.timeline.size();
-    return run.faults[fault_index].start_ms /
-           static_cast<size_t>(ToMilliseconds(kTimelineBinWidth));
+    const size_t bin_index =
+        run.faults[fault_index].start_ms / static_cast<size_t>(ToMilliseconds(kTimelineBinWidth));
+    return std::max<size_t>(bin_index, 1) - 1;
   };
   Json faults = Json::array();
   for (size_t index = 0; index < run.faults.size(); ++index) {

@@ -201,6 +201,12 @@ TEST(ReportTest, ChargesEachFaultWithTheBinsUntilTheNextOne) {
   EXPECT_EQ(report["faults"][0]["late_trade_count"], 7);
   EXPECT_EQ(report["faults"][1]["outage_ms"], 900);
   EXPECT_EQ(report["stalls"].size(), 2);
+
+  // These operations were running when the pause began.
+  run.timeline[19] = make_bin(1, 950'000);
+  const Json faults = BuildReport(result)["run"]["faults"];
+  EXPECT_EQ(faults[0]["outage_ms"], 400);
+  EXPECT_EQ(faults[1]["outage_ms"], 950);
 }
 
 }  // namespace
