@@ -258,7 +258,9 @@ class Session:
         key = self.choose_register()
         # Two equal versions around the WATCH show which version it saw.
         reads = self.execute_calls("register", [["GETV", key]], [["WATCH", key]], [["GETV", key]])
-        if not reads or reads[2].error_code or reads[0].reply != reads[2].reply:
+        # Some watches are abandoned by choice, so that UNWATCH is not only sent to failed nodes.
+        is_abandoned = self.random.random() < 0.1
+        if is_abandoned or not reads or reads[2].error_code or reads[0].reply != reads[2].reply:
             self.execute_calls("unwatch", [["UNWATCH"]])
             return
         # The ECHO only records that version.
