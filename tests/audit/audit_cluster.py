@@ -37,11 +37,17 @@ def wait_until(predicate: Callable[[], bool], description: str) -> None:
         time.sleep(0.05)
 
 
+def is_thread_running(directory: Path) -> bool:
+    try:
+        return (directory / "stat").read_text().rpartition(") ")[2][0] != "Z"
+    except OSError:
+        return False
+
+
 def is_running(process: Process) -> bool:
     try:
         # A process keeps its ports until its last thread has exited.
-        threads = Path(f"/proc/{process['pid']}/task").iterdir()
-        return any((each / "stat").read_text().rpartition(") ")[2][0] != "Z" for each in threads)
+        return any(map(is_thread_running, Path(f"/proc/{process['pid']}/task").iterdir()))
     except OSError:
         return False
 
