@@ -2,46 +2,64 @@
 
 ## Problem
 
-The first full-size run (200 nodes, 300 s) had 6.56% late trades. I expected the faults to cause
-them, but the ratio was 6.8% in the 4 s around each fault and 6.5% in between.
+At full size 1.7% of trades were late, mostly between the faults. The suspects were TCP timers,
+stalls of the event loop, syncs, the load machines and the virtual CPUs.
 
-A trade touches about six nodes, so each node of 200 is in 3% of all trades, and one slow machine
-can make most of those late. One machine lost 0.8 cores to its host, and its node was
-evicted 29 times. It soon answered each time, and got buckets back.
+`pairkv bench` now logs each slow operation with its nodes. Beside it, one real-time thread per
+virtual CPU recorded its own late wakeups, and a temporary patch logged slow syncs and iterations.
+All runs had four-core machines at 1,500 ops/s per node.
+
+| Suspect | Evidence, 32 or 48 nodes | Verdict |
+| --- | --- | --- |
+| Retransmission timeouts | 0.1-0.3 retransmissions per machine and second | No |
+| BBR's pacing | Trade p99 of `pairkv_network_floor`: 54 ms with BBR, 49 with CUBIC | No |
+| Paused virtual CPUs | At most 0.05 pauses above 50 ms per machine and minute | No |
+| The event loop | No iteration above 25 ms on a healthy machine, except after a restart | No |
+| Syncs | 0.5-0.7 ms each. Trade p50 is 16.5 ms in memory, 18.4 on the disk and 24 on a loop device | Not the tail |
+| Freed memory | See [scaling-freed-memory.md](scaling-freed-memory.md) | After a restart |
+| **Machines that their host starves** | 5,682 of 5,728 slow reads and writes were on one of 48 machines | Yes |
+
+Such a machine loses 0.4-0.8 cores to its host, and its tunnel falls behind: a read takes 20-40 ms
+instead of 7. It rarely stalls for long enough to be evicted. A trade touches six nodes, so one such
+node in 200 slows 3% of all trades. In five clusters, 3-14% of the machines were like that within a
+few minutes. Most stayed so, and some only became slow later.
 
 ## Options
 
 | Option | Verdict |
 | --- | --- |
-| A longer probe timeout | Stops the evictions, but keeps the slow node in service and delays real failovers |
-| Evict on a node's latency relative to the others | Would also catch slow nodes that never stall. Not built: it needs latency reports and a threshold that is safe under overload |
-| A longer delay after every repeated eviction | Also delays the return of a node that an operator pauses twice |
-| **Quarantine after two brief evictions** | The eviction has already emptied the node, so it only has to stay empty |
+| A longer probe timeout | Stops false evictions, but keeps the node in service and delays real failovers |
+| Quarantine after two brief evictions | In 0.1.0, and kept. It misses every node that is slow without stalling |
+| Hedged reads | A commit needs both members, so they would only shorten 2 of a trade's 10 hops |
+| Latency reports from partners or clients | More samples and no controller queue, but new messages. Not built |
+| A smaller share for a slow node | Would fit more nodes into the limit. Not built: a node at a third of its load was still slow |
+| **Drain a node whose heartbeats wait longer than the others'** | The heartbeats and the drain existed, and it works with old nodes |
 
-At most one node in 16 is in quarantine, so that an overloaded cluster does not shrink itself.
+## Steps
 
-## Result
+| Version | What the machines showed |
+| --- | --- |
+| `bc3bc25`: two slow windows of 8 s; 2 minutes; 1 node in 16 | 48 nodes: 5,251 late trades in the 22 s until the drain had ended, then 0.009% over 45 s. But the node came back while mild cases filled the limit, and made 13,591 late |
+| `4f0ffff`: a cumulative sum; 10 minutes; a worse node replaces the mildest; demotion | Loading the data quarantined 2 healthy nodes of 28 |
+| `848802f`: a fast-growing log excuses delays | No quarantine during later loads. The demotion stopped buckets for up to 2.5 s |
+| `69373b2`: no demotion; a suspect is pinged every 50 ms | 64 nodes: 9 were slow and the limit was 5. One drain took 9 s |
+| `dfa050d`, `5693877`: 1 node in 8; a drain uses any free partner | 200 nodes: **no quarantine by delay in 300 s**, and 1.53% late; one node was in 38% of the late trades |
+| `f2993f5`: an additive threshold | RESULT |
 
-| Full size, 300 s | Before (`ee012ce`) | After (`d6a69ee`) |
-| --- | --- | --- |
-| Evictions of that node, with the warm-up | 29 | 2 |
-| All evictions, of which 20 were injected | 54 | 28, with 3 quarantines |
-| Load machines | 53 | 106 |
-| Read p50, p99 | 11.9, 65 ms | 8.4, 39 ms |
-| Late trades: ordinary, hot | 4.5%, 25% | 1.3%, 5.6% |
-| Late trades | 6.56% | 1.70% |
+The demotion was meant to take the clients' packets off the node without a copy. Under load the
+backup is usually a few entries behind, so each role swap sent a whole image, from the slow machine.
+Swaps now send only those entries, but demotion was not measured again.
 
-The load machines were doubled in the same step, because their tunnels were near saturation: at 100
-nodes, their median reads ranged from 7 to 21 ms. So the quarantine's own share of the gain in late
-trades is not known. Machines that are slow without ever stalling for 100 ms stay in service.
+The failure at 200 nodes did not show at 64. The controller sends every map change to every node, so
+during a refill it sent 7,000 packets per second, and its own queue raised the mean round trip to
+8 ms. The detector took that for an overloaded cluster, or doubled it into its threshold. It now
+adds a margin to the median, and takes that median from the latest samples as well.
 
-## Also seen
+## What is left
 
-- The second run's audit reported 221 extra coins. Each load process had started its audit 1.5 s
-  after the run, and the timeline shows trades that ended 2.8 s after it. An audit of the same data
-  when idle was exact. Nothing in `pairkv bench` detects that phases of different processes overlap.
-- With 4,000 clients, a client talks to each node less than once a second. The refresh of a channel
-  that has been silent for 4 s then added 2.9M round trips to a run of 15.6M operations.
-- Later, the tunnels between five nodes and most load machines failed, while those nodes still
-  reached the controller. Clients cannot report a node, so those buckets stayed out of their reach
-  until the nodes were stopped.
+- Heartbeats share the controller's queue, and a drain lengthens that queue. Some of the nodes that
+  are quarantined in a burst are probably healthy.
+- A quarantine ends blindly, and is lost when the node restarts or another controller takes over.
+- A starved load machine makes its own trades late, and no server can help that. One had 9%.
+- Clients cannot report a node. When the tunnels between five nodes and most load machines once
+  failed, those buckets stayed out of reach until the nodes were stopped.
