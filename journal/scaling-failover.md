@@ -46,3 +46,18 @@ source when the old holder fails as well.
 In an idle cluster of 195 nodes with a fault every 2 s, two of 20 failovers took 8.5 and 10.5 s,
 close to the 10 s for which a node stayed down. An idle cluster needs 2.7 s to notice a pause, so
 both members of some buckets were probably down together; this was not confirmed from the logs.
+
+## With 64 partners
+
+A fault makes the 1,800 trades per second that touch its node late, whatever the cluster's size. So
+the whole allowance of 0.1% is 900 trades per fault, and the mean outage matters more than the last.
+
+| Cluster | Partners, window | Late trades per fault | The last bucket, from the verdict |
+| --- | --- | --- | --- |
+| 32 nodes | 16, 6 MB | 481, 495 | 279-555 ms |
+| 48 nodes | 16, 512 KB | 690-970 | 737-1,156 ms |
+| 64 nodes, 164 copies each | 63, 3 MB | 394-776 | 327-383 ms |
+| 200 nodes, guarded trades | 64, 1 MB | Kill 213-838, pause or partition 347-753 | Not compared; 0.33-0.68 s from the fault |
+
+The first two rows had 16,384 buckets, so their images were a fifth of the full size's. The windows
+are compared in [copy-flow-control.md](copy-flow-control.md).

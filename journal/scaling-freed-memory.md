@@ -13,7 +13,7 @@ the thread that also moves packets.
 
 | Who freed the memory | Effect |
 | --- | --- |
-| The experiment, by moving a log out of `tmpfs` | The 40 freezes per minute |
+| The experiment, by moving every log out of `tmpfs` and restarting every node | The 40 freezes per minute |
 | A restarted node. Replay left 1.3 GB of log in the page cache, which was freed when those segments were reused 13-23 s later | Freezes of up to 300 ms. After one kill they slowed 3,020 reads and writes, and after two others they got the node evicted |
 
 ## Fix

@@ -42,3 +42,11 @@ its median is a third of the 100 ms limit, and the network's tail alone makes so
 | Unconfirmed reads for trades | Adopted: 0.85 batches per request instead of 1.17, and two hops fewer per trade |
 | Suppressing bare TCP acknowledgements | They are 27% of a node's 23,600 packets per second. Most follow a reply to a client, which has nothing to send |
 | Read leases | Save two packets and two hops per read, but trust a clock, so they stay off |
+| CUBIC instead of BBR | 32 nodes, with and without pairkv: no difference beyond the noise |
+| At least 2 or 4 ms between syncs | One run with 3 ms had 10% less CPU and the best tail. Alternating every 3 s on 48 nodes refuted it: 1,979, 2,526 and 2,931 trades above 50 ms for 0, 2 and 4 ms |
+
+## Saturation
+
+200 nodes saturate near 480,000 ops/s, when a tunnel sends about 22,000 packets per second. The node
+processes then use less than half a core. Past that point a node sends twice as many packets per
+committed operation, and throughput falls by a tenth. Which messages those are was not counted.

@@ -39,12 +39,12 @@ few minutes. Most stayed so, and some only became slow later.
 
 | Version | What the machines showed |
 | --- | --- |
-| `bc3bc25`: two slow windows of 8 s; 2 minutes; 1 node in 16 | 48 nodes: 5,251 late trades in the 22 s until the drain had ended, then 0.009% over 45 s. But the node came back while mild cases filled the limit, and made 13,591 late |
+| `bc3bc25`: two slow windows of 8 s; 2 minutes; 1 node in 16 | 48 nodes: 5,250 late trades in the 22 s until the drain had ended, then 0.009% over 45 s. But the node came back while mild cases filled the limit, and made 13,591 late |
 | `4f0ffff`: a cumulative sum; 10 minutes; a worse node replaces the mildest; demotion | Loading the data quarantined 2 healthy nodes of 28 |
 | `848802f`: a fast-growing log excuses delays | No quarantine during later loads. The demotion stopped buckets for up to 2.5 s |
 | `69373b2`: no demotion; a suspect is pinged every 50 ms | 64 nodes: 9 were slow and the limit was 5. One drain took 9 s |
 | `dfa050d`, `5693877`: 1 node in 8; a drain uses any free partner | 200 nodes: **no quarantine by delay in 300 s**, and 1.53% late; one node was in 38% of the late trades |
-| `f2993f5`: an additive threshold | RESULT |
+| `f2993f5`: an additive threshold | 200 nodes: 0.90% late, also without the three worst load machines; 0.091% with guarded trades |
 
 The demotion was meant to take the clients' packets off the node without a copy. Under load the
 backup is usually a few entries behind, so each role swap sent a whole image, from the slow machine.
@@ -57,6 +57,11 @@ adds a margin to the median, and takes that median from the latest samples as we
 
 ## What is left
 
+- The limit of 24 nodes was reached after 55 s of load and stayed full, with 13 replacements in the
+  versioned run. Each drain loads the others, and these machines have little headroom: 300,000 ops/s
+  gave 0.3% late trades and 400,000 gave 5.4%. The limit is what stops that feedback.
+- The bare hops were 0.46% late on the same machines, so versioned trades cannot reach 0.1% there
+  with all of them in service. Guarded trades have two hops fewer, and no queue of retries.
 - Heartbeats share the controller's queue, and a drain lengthens that queue. Some of the nodes that
   are quarantined in a burst are probably healthy.
 - A quarantine ends blindly, and is lost when the node restarts or another controller takes over.
