@@ -59,5 +59,5 @@ the whole allowance of 0.1% is 900 trades per fault, and the mean outage matters
 | 64 nodes, 164 copies each | 63, 3 MB | 394-776 | 327-383 ms |
 | 200 nodes, guarded trades | 64, 1 MB | Kill 213-838, pause or partition 347-753 | Not compared; 0.33-0.68 s from the fault |
 
-The first two rows had 16,384 buckets, so their images were a fifth of the full size's. The windows
+The first two rows had 16,384 buckets, so their images were a sixth and a quarter of the full size's. The windows
 are compared in [copy-flow-control.md](copy-flow-control.md).

@@ -34,7 +34,7 @@ These are observations from one overloaded run. Their shares of the collapse wer
 
 ## Also open at 200 nodes
 
-Two recoveries were slower than in 0.1.0, in one run each. After 10 nodes were killed, the last
+Two recoveries were slower than before 0.1.0, in one run each. After 10 nodes were killed, the last
 buckets waited 4-5 s, which matches the copy timeout; the three links that were treated as cut all
 ended at one node. After 854,000 connections were reset, trades were still late 8 s later, while six
 drains were running. Neither was diagnosed.

@@ -57,7 +57,7 @@ adds a margin to the median, and takes that median from the latest samples as we
 
 ## What is left
 
-- The limit of 24 nodes was reached after 55 s of load and stayed full, with 13 replacements in the
+- The limit of 24 nodes was reached after 55 s of load and stayed full, with 12 replacements in the
   versioned run. Each drain loads the others, and these machines have little headroom: 300,000 ops/s
   gave 0.3% late trades and 400,000 gave 5.4%. The limit is what stops that feedback.
 - The bare hops were 0.46% late on the same machines, so versioned trades cannot reach 0.1% there
