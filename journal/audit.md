@@ -183,13 +183,113 @@ of the README, match the constants, and the README's trade runs and replays. Thr
 too strong and were corrected: two on what the function of `Client::Update` sees, and one on the
 benchmark's version checks.
 
+## Third audit
+
+After 0.1.0 the read paths, the log, the table and the copies were rewritten. A reader who had
+written none of it read the difference in `src` and extended the harness.
+
+| New promise or mechanism | Load that reaches it | Evidence in the nodes' counters |
+| --- | --- | --- |
+| A read that the backup confirms for the client is current | Pipelines of 28 reads and appends with key ordering | `client_confirmations_abandoned` |
+| A read of several buckets in one pass is a snapshot | Repeated `MGET`s of hot and rarely written lists | `client_second_pass_reads`, `client_locking_reads` |
+| Merged `MULTI` blocks fail alone, and share no visible version | Pipelined appends, guarded transfers, and version checks | `resp_merge_splits` |
+| Sliced images, digests and scans are exact while the bucket changes | Two buckets of 30,000 keys (6 MB), with strings and hashes that are written and deleted | `log_staged_images`, `log_compaction_images` |
+| Paced moves lose nothing | A kill during a drain | `move_images_sent`, `partial_images_cancelled` |
+| A copy made after a clean stop is intact | A pair stops; one disk is copied and the other emptied | |
+| Data of 0.1.0 opens, and versions mix | `--initial-binary` | |
+
+These runs used commit 022455c, the last change of the source, on 5 nodes. All but the one with 1 MB
+values drew from every kind of fault, partitions included. Small segments are 2 MB, in a log that is
+compacted from 4 MB.
+
+| Run | Seed | Duration | Calls | Faults | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 256 buckets, ended by the first error below | 2598961694 | 270 s | 833,625 | 74 | 1 of `progress` |
+| The same, after its fix | 2598961694 | 300 s | 1,177,836 | 86 | 0 |
+| 256 buckets | 1458538651 | 270 s | 953,674 | 81 | 0 |
+| 16,384 buckets | 2405947610 | 300 s | 786,678 | 85 | 0 |
+| Started with 0.1.0; small segments | 3461738368 | 180 s | 466,353 | 52 | 0 |
+| Address and undefined-behavior sanitizers; small segments | 2953890783 | 90 s | 168,183 | 24 | 0 |
+| Beside three writers of 1 MB values, after the second error below | 3101135455 | 60 s | 72,538 | 16 | 0 |
+
+The second of them counted 3,781 abandoned confirmations, 61,835 second passes, 37,759 splits of a
+merged group, 8,620 compaction images and 126 staged images. No counter shows the reads that took
+one pass, or the confirmations that succeeded.
+
+Earlier, 0.1.0 ran the load for 23 s with 1,194 compaction images and was killed. Commit d132b1f
+opened its directories with every acknowledged write. The queue for hot keys is not reachable through
+RESP; `pairkv bench` ran it for 60 s under the sanitizers with 3 hot keys and 10 faults, without a
+report.
+
+Two runs ended on errors of the harness. No check or limit was changed.
+
+- `UNWATCH` was only sent after a failed read. A round's only one went to a node that was being
+  killed, so that workload made no progress. A tenth of the watches now end with it.
+- One thread that vanished from `/proc` counted as the exit of its process, so a restart found the
+  old one. That happened in 2 of 60 kills of a test process, and in none after the fix.
+
+The harness ran for 30 s against each of five temporary bugs:
+
+| Bug | Reported as |
+| --- | --- |
+| The client does not wait for the backup's confirmation | `real_time_order` |
+| A read keeps a large value after its probe found a change | `atomic_visibility` |
+| Blocks with `GETV` are merged | `versions_never_repeat` |
+| Compaction omits the records that arrive during an image | `recovery` |
+| A settled index covers a prepared write | **Missed.** The window is a fraction of a round trip; the simulator finds it |
+
+### The log grew without bound
+
+I suspected that removed segments, which are now freed slowly, could pile up under heavy writes, and
+measured the data directory. That guess was wrong: no segment was removed at all. Compaction needs
+the next segment, whose paced zero-filling took seconds. By then the active one was full, which
+ended the batch after one image. No answer was wrong, but the disk would have filled.
+
+| Largest sample of one data directory, 3 nodes, 4 clients | 0.1.0 | Before the fix | After it |
+| --- | --- | --- | --- |
+| 12 s of 1 MB values, 100 MB live | 492 MB | 3,065 MB, and 7,587 MB after 35 s | 565 MB |
+| 15 s of 10 KB values in one bucket, 150 MB live | The load ended with `-UNKNOWN` | 3,320 MB | 1,309 MB |
+| 12 s of 100 KB values in 16,384 buckets, 100 MB live | | | 508 MB |
+| 12 s of 4 MB values, 10 keys | | | 929 MB |
+
+Each is one run, sampled every 3 s. The samples omit removed segments that are not freed yet, of
+which there are now at most 640 MiB.
+
+The harness's own load is too light, and the simulated disk does not pace a new file, so neither could
+find it.
+
+### Changed tests
+
+| Change | As strict? |
+| --- | --- |
+| `ReturnsOnlyAfterTwoEqualPasses` became `ConfirmsTheOtherBucketsAfterAChange` | Yes. The results are the same, it requires the exact set of requests, and a new test covers two changed buckets |
+| `LocksAfterTwoFailedValidations` changes both buckets | Yes. The assertions are the same. The old input now has a valid snapshot |
+| `EachReplyUsesTheProtocolOfItsCommand` matches the end of one merged reply | Yes. Both replies must still have their protocols |
+| The log's tests compare the durable and the appended position | Yes. That was the definition of the old `GetUnsyncedBytes() == 0` |
+| The seeds no longer require `reservation_timeouts` | Yes. 0.1.0 did not require it, and a scenario now asserts it with every reply. That scenario has no faults |
+| The fake cluster accepted unconfirmed reads in every test | **No.** A client that never confirmed a read passed all 80 tests. Since 2b28f81 only two call sites under load accept them, and that client fails |
+| `restore_pair` was drawn and skipped in the overlapping profile | **No.** It took 6 of 64 draws from real faults. Fixed in 9bfab4c |
+| The checker accepts a stale value from an unconfirmed read | Yes. Such reads were not in the history before, and provisional failures are now checked |
+| The benchmark | Yes. The mix, the keys, the late threshold and the checks are unchanged. Its closed loop moves callers between clients again, which is harder |
+
+### Suspicions that the review rejected
+
+| Suspicion (by reading) | Why it is safe |
+| --- | --- |
+| A key expires without a new stamp, so a one-pass read mixes two instants | A read first appends the deletion, whose version exceeds the settled index |
+| A replaced primary answers a read that its backup confirmed earlier | The value is committed, and was current at some time after the send |
+| A scan skips records when a shard splits under its cursor | Shards only split, so a cursor stays on a tag boundary |
+| A dropped or replaced bucket leaves compaction a dangling encoder | The same step appends a drop or an image, which abandons the batch |
+| A target skips tail entries that differ from its own | Only within one epoch, which has one writer |
+| A stale `clean-stop` file vouches for a later incarnation | It names its incarnation, and the log's is greater |
+
 ## Limits of the audit
 
 - SIGKILL keeps unsynced writes, and all processes share one clock. Power loss and clock faults are
   tested only in the simulator.
 - RESP does not reach the reservations, vote reuse, provisional versions and unconfirmed reads of
   `Client::Update`. They were only read here.
-- The harness does not use hashes, key ordering, RESP3, TLS, read leases, drains or overload.
+- The harness does not use RESP3, TLS, read leases or overload, and does not bound disk usage.
 - It requires recovery within 60 s, and does not bound the duration of a failover.
-- At 2,000 to 3,000 calls per second, it rarely hits windows of microseconds, such as the missed
+- At 2,000 to 7,000 calls per second, it rarely hits windows of microseconds, such as the missed
   planted bug.
