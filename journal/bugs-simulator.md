@@ -102,3 +102,16 @@ scenarios passed on that same code: the random seeds found what the scripts did 
   set for attempts that a fault had aborted and for those that had failed their validation.
 - Fix: the two are separate. A timeout on a lock that a fault may have stranded is `kUnavailable`.
   Test: `ReportsUnavailableWhenOnlyItsAbortedAttemptHoldsTheLock`.
+
+## Open: two calls ran out of time without a fault (2 seeds of 100,000)
+
+Both are `outage` findings on 022455c, with a client timeout of 300 ms. The outcome `kUnknown` was
+correct, and no data was wrong. Neither is fixed.
+
+- Seed 20033919. When the workload stops, the callers in a hot key's queue no longer retry. Each still
+  gets its turn and holds the reservation for 50 ms, so the sixth waits for 300 ms. A crashed client
+  with many queued updates would stall a key in the same way, for at most 1 s. A likely fix is to stop
+  reserving a key after two unused reservations in a row.
+- Seed 20058137. A call with a token lost its conflicts until its time ran out. Without a token it
+  would report `kConflict`; with one, a failure must first be stored, and no time is left for that.
+  A likely fix is to store the failure a few round trips before the deadline.

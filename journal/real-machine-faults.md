@@ -52,3 +52,14 @@ history needs no skew bound: 7 nodes, 3 machines for etcd and the controllers, 4
 
 108,821 calls, of which 91,835 committed and 219 ended unknown. There was no violation, all 16,384
 buckets had equal copies, and no lock or outcome record was left.
+
+## Again, with staged compaction
+
+Compaction now writes beside the commits, and a node compares a file's change time after a crash, so
+the power losses were repeated on `022455c`. Four nodes had 4 MB segments and wrote 586 to 760
+compaction images each after their last start. One machine ran `pairkv chaos load` and `pairkv bench`
+for about 90 s. One node lost power at 20 s, and all nodes, controllers and etcd members at 35, 55
+and 75 s.
+
+The cluster returned by itself each time. The history of 59,478 calls had no violation, coins and
+items were conserved, and all 256 buckets had equal copies with no lock left.
