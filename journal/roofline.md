@@ -32,6 +32,12 @@ fewer segments can reach it. At 2,048 it needs 2.1 us less of the 10.0 us, which
 optimization. Segments and syncs cost 44 of the 79 us that servers and clients use together at 128,
 and 6.8 of 15.7 us at 2,048.
 
+## After parallel confirmation
+The figures above are those of 0.1.0. One run of `022455c` counted 3.72 segments and 0.094 syncs at
+128, and 0.51 and 0.010 at 2,048. The bounds are then 43,000 and 330,000, of which the nodes reach 56%
+and 35%. The bound prices a segment as in a warm loop; [rounds](rounds.md) cut the segments to 1.4 and
+still gained only 16%, so it is a weak guide on these machines.
+
 ## Build options
 Link-time optimization gave 17.5k (15.9-17.9k) against 17.8k (16.7-19.3k) at 128, and 88k (87-105k)
 against 94k (82-98k) at 2,048, in three alternating runs. It was not adopted. `-O3` was not tried.

@@ -94,3 +94,11 @@ The same load now stays at 479-503 MB, and 10 KB values in one bucket of 150 MB 
 run each). `LargeWritesDoNotStarveCompaction` fails without either the urgency or the back pressure.
 Removed files that were still being freed had been limited by count, to as much as 8 GiB; the limit
 is now 640 MiB.
+
+## The final runs
+
+`latency` on `022455c` did not repeat the 7.4 ms. Three runs on a host where even 25,000 ops/s had a
+trade p99 of 11 ms gave 21-27 ms. In three more the host withheld the vCPUs for 478-1,107 s in all,
+and two of those collapsed to seconds. To rule out a regression, 0.1.0 and `022455c` alternated on
+the first host: 63 ms (61-1,090) against 49 ms (23-100). So the target holds only on a quiet host.
+The slower removal of segments has no quiet measurement.
