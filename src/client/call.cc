@@ -33,7 +33,7 @@ void Call::ScheduleRetry(Duration delay, bool is_new_attempt) {
   const Duration margin = std::min(kReplyMargin, (deadline_ - start_time_) / 8);
   if (is_new_attempt &&
       (is_single_attempt_ || context_.runtime.GetTime() + delay + margin >= deadline_)) {
-    Abort(ErrorCode::kNone);
+    StopRetrying();
     return;
   }
   retry_timer_ = context_.runtime.Schedule(delay, [this] {

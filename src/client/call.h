@@ -60,9 +60,11 @@ class Call {
   bool is_single_attempt() const { return is_single_attempt_; }
 
   virtual void Retry() = 0;
+  // Called instead of Retry if no further attempt is allowed. Some time remains until the deadline.
+  virtual void StopRetrying() { Abort(ErrorCode::kNone); }
 
   void Finish();
-  // Calls Retry after `delay`, or Abort at once if its reply could not arrive by the deadline.
+  // Calls Retry after `delay`, or StopRetrying at once if its reply could miss the deadline.
   // `is_new_attempt` is false for a request that only learns or records an outcome.
   void ScheduleRetry(Duration delay, bool is_new_attempt = true);
   // ScheduleRetry after a transient failure; kOverloaded is charged to the retry budget, and

@@ -88,6 +88,12 @@ void WriteCall::Retry() {
   BeginAttempt();
 }
 
+// A call with a token can report its conflict only after storing it, so it cannot use Abort.
+void WriteCall::StopRetrying() {
+  if (!has_conflicted_) return Abort(ErrorCode::kNone);
+  FinishFailed({.outcome = Outcome::kConflict, .failed_index = conflict_index_});
+}
+
 void WriteCall::ChooseHome() {
   if (operations().empty()) {
     home_ = ComputeKeyBucket(token_->key());
@@ -194,7 +200,7 @@ void WriteCall::SendAuxiliaryRequest() {
 }
 
 void WriteCall::HandleExecuteReply(const Reply& reply) {
-  has_conflicted_ = reply.code == ReplyCode::kConflict;
+  has_conflicted_ &= reply.code == ReplyCode::kConflict;
   if (reply.code > ReplyCode::kInvalid) aborted_homes_.insert(home_);
   switch (reply.code) {
     case ReplyCode::kOk:
@@ -242,6 +248,7 @@ void WriteCall::HandleConflict(const Reply& reply) {
   if (token_ != nullptr && reply.failed_index < Token::kGuardOperationCount) {
     return RetryWithBackoff(reply.code);
   }
+  has_conflicted_ = true;
   conflict_index_ = ToUserIndex(reply.failed_index);
   // A failed validation does not prove that a lock conflicted.
   if (std::exchange(options_.validates_reads, false)) {

@@ -38,6 +38,7 @@ class WriteCall final : public TransactionCall, private BucketRequest::Handler {
   void OnReply(const Reply& reply) override;
   void CancelRequests() override { dispatcher().Cancel(request_); }
   void Retry() override;
+  void StopRetrying() override;
 
   void ChooseHome();
   // Chooses a bucket without any of the keys. Returns false if there is none.

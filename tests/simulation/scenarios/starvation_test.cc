@@ -25,5 +25,28 @@ TEST(StarvationScenario, ChangedHomeKeyDoesNotHideAChangedParticipantKey) {
   scenario.FinishAndCheck();
 }
 
+// The lock's owner has one vote, and waits for the other until its 300 ms timeout.
+TEST(StarvationScenario, CallWithATokenStoresItsConflictBeforeItsDeadline) {
+  Scenario scenario;
+  const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(3);
+  const CallOptions options{.token = "trade", .timeout = std::chrono::milliseconds(80)};
+  scenario.StartCall(0, {MakeIncrement(keys[0]), MakeIncrement(keys[1]), MakeIncrement(keys[2])});
+  scenario.RunUntilFrame(
+      [&](const SimFrame& frame) {
+        return frame.type == MessageType::kVote &&
+               frame.sender == scenario.GetPrimary(keys[2]).name;
+      },
+      FrameAction::kHold);
+  scenario.cluster().RunFor(std::chrono::milliseconds(5));
+  EXPECT_EQ(scenario.Execute(1, {MakeIncrement(keys[1])}, options).outcome, Outcome::kConflict);
+
+  scenario.network().ReleaseHeldFrames();
+  scenario.cluster().RunFor(std::chrono::milliseconds(50));
+  ASSERT_EQ(scenario.Read(keys[1]), "1");
+  EXPECT_EQ(scenario.Execute(1, {MakeIncrement(keys[1])}, options).outcome, Outcome::kConflict);
+  scenario.FinishAndCheck();
+  EXPECT_EQ(scenario.Read(keys[1]), "1");
+}
+
 }  // namespace
 }  // namespace pairkv
