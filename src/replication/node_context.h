@@ -23,6 +23,8 @@ struct NodeContext {
   Duration read_lease{};  // See NodeOptions::read_lease.
   Duration node_time_offset{};
   MapVersion newest_route_version = 0;
+  // Every node of the cluster reads this version of the log entries. It never decreases.
+  uint32_t cluster_format_version = 1;
 
   // Monotonic, yet close to Unix time, so that stamps from different nodes are comparable.
   uint64_t GetNodeTimeMs() const {
