@@ -86,7 +86,7 @@ bool CopyReceiver::InstallCopies(Source& source) {
   for (; !source.copies.empty(); source.copies.pop_front()) {
     ReceivedCopy& copy = source.copies.front();
     // The route can change while the log writes an image, so it is checked before and after.
-    const std::optional<CopyCode> skip_code = FindReasonToSkip(copy);
+    const std::optional<CopyCode> skip_code = CheckCopy(copy);
     if (!skip_code) {
       if (copy.image != nullptr && !std::exchange(copy.is_prepared, true) &&
           !copy.image->Prepare(copy.route.bucket, [this, &source] { OnImagePrepared(source); })) {
@@ -103,7 +103,7 @@ bool CopyReceiver::InstallCopies(Source& source) {
   return true;
 }
 
-std::optional<CopyCode> CopyReceiver::FindReasonToSkip(const ReceivedCopy& copy) const {
+std::optional<CopyCode> CopyReceiver::CheckCopy(ReceivedCopy& copy) const {
   const Route& route = context_.map.GetRoute(copy.route.bucket);
   if (route.epoch != copy.route.epoch) return CopyCode::kRefused;
   const Bucket* bucket = context_.buckets.Find(route.bucket);
@@ -118,10 +118,12 @@ std::optional<CopyCode> CopyReceiver::FindReasonToSkip(const ReceivedCopy& copy)
     context_.CountEvent("copies_repeated");
     return CopyCode::kInstalled;
   }
-  if (copy.image == nullptr &&
-      (bucket == nullptr || !FindEntriesAfter(bucket->state.position(), copy.base, copy.tail))) {
-    return CopyCode::kNeedsImage;
-  }
+  if (copy.image != nullptr) return std::nullopt;
+  const std::optional<std::string_view> entries =
+      bucket != nullptr ? FindEntriesAfter(bucket->state.position(), copy.base, copy.tail)
+                        : std::nullopt;
+  if (!entries) return CopyCode::kNeedsImage;
+  copy.known_tail_bytes = copy.tail.size() - entries->size();
   return std::nullopt;
 }
 
@@ -130,9 +132,7 @@ bool CopyReceiver::InstallCopy(ReceivedCopy& copy) {
   Bucket* bucket = context_.buckets.Find(route.bucket);
   if (bucket != nullptr && (bucket->primary_epoch != 0 || bucket->backup_epoch != 0)) return false;
   if (copy.image != nullptr) bucket = &copy.image->Install();
-  Decoder decoder(copy.image != nullptr
-                      ? copy.tail
-                      : *FindEntriesAfter(bucket->state.position(), copy.base, copy.tail));
+  Decoder decoder(std::string_view(copy.tail).substr(copy.known_tail_bytes));
   for (std::string_view entry; !decoder.empty();) {
     if (!decoder.Read(entry) || !context_.buckets.Append(*bucket, entry)) return false;
   }

@@ -31,7 +31,8 @@ class CopyReceiver final : private Channel::Handler {
     Route route;
     CopyPosition base;
     std::string tail;
-    bool is_prepared = false;  // ImageInstaller::Prepare has been called.
+    size_t known_tail_bytes = 0;  // Of the entries that the bucket already has.
+    bool is_prepared = false;     // ImageInstaller::Prepare has been called.
   };
   struct PendingResult {
     LogPosition log_position = 0;
@@ -52,8 +53,9 @@ class CopyReceiver final : private Channel::Handler {
   void OnImagePrepared(Source& source);
   // Stops at an image that the log has to write first. Returns false if a copy is malformed.
   bool InstallCopies(Source& source);
-  // Returns the result of a copy that must not be installed, or nullopt if it may be.
-  std::optional<CopyCode> FindReasonToSkip(const ReceivedCopy& copy) const;
+  // Returns the result of a copy that must not be installed. Otherwise sets its
+  // `known_tail_bytes` and returns nullopt.
+  std::optional<CopyCode> CheckCopy(ReceivedCopy& copy) const;
   // Returns false if `copy` is malformed.
   bool InstallCopy(ReceivedCopy& copy);
   void SendDurableResults(Source& source);

@@ -7,7 +7,7 @@
 #include <filesystem>
 #include <fstream>
 
-#include "runtime/file_descriptor.h"
+#include "runtime/file_operations.h"
 
 namespace pairkv {
 namespace {
@@ -19,16 +19,8 @@ int64_t ToNanoseconds(const statx_timestamp& time) {
   return time.tv_sec * 1'000'000'000 + time.tv_nsec;
 }
 
-absl::Status MakeFileError(std::string_view operation, const std::filesystem::path& path) {
-  const int error = errno;
-  return MakeSystemError(error, fmt::format("{} {}", operation, path.string()));
-}
-
 absl::Status SyncFileAndDirectory(const FileDescriptor& file, const std::filesystem::path& path) {
-  const FileDescriptor directory(open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-  const bool is_synced =
-      directory.is_open() && fsync(file.get()) == 0 && fsync(directory.get()) == 0;
-  return is_synced ? absl::OkStatus() : MakeFileError("sync", path);
+  return fsync(file.get()) == 0 ? SyncDirectory(path.parent_path()) : MakeFileError("sync", path);
 }
 
 // Returns the latest birth time of a file that was last modified before its birth, or 0. Such a

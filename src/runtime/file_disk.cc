@@ -10,7 +10,7 @@
 #include <map>
 #include <optional>
 
-#include "runtime/file_descriptor.h"
+#include "runtime/file_operations.h"
 #include "runtime/space_reclaimer.h"
 #include "runtime/thread_pool.h"
 #include "runtime/zero_fill_pacer.h"
@@ -39,18 +39,12 @@ WritableFile OpenForWriting(const std::string& path, int flags) {
   return file;
 }
 
-absl::Status CheckResult(ssize_t result, const char* operation, const std::string& path) {
-  if (result >= 0) return absl::OkStatus();
-  const int error = errno;
-  return MakeSystemError(error, fmt::format("{} {}", operation, path));
-}
-
 absl::Status WriteFully(const WritableFile& file, size_t offset, std::string_view bytes) {
   while (!bytes.empty()) {
     const ssize_t result =
         pwrite(file.descriptor.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
     if (result < 0 && errno == EINTR) continue;
-    if (result < 0) return CheckResult(result, "write", file.path);
+    if (result < 0) return MakeFileError("write", file.path);
     bytes.remove_prefix(static_cast<size_t>(result));
     offset += static_cast<size_t>(result);
   }
@@ -74,18 +68,13 @@ absl::Status CreateZeroFilledFile(const std::string& path, ZeroFillPacer& pacer)
   return status;
 }
 
-absl::Status SyncDirectory(const std::string& path) {
-  const FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  return CheckResult(directory.is_open() ? fsync(directory.get()) : -1, "sync", path);
-}
-
 absl::Status CreateDirectoryDurably(const std::filesystem::path& path) {
   std::error_code error;
   if (std::filesystem::is_directory(path, error)) return absl::OkStatus();
   const std::filesystem::path parent = path.has_parent_path() ? path.parent_path() : ".";
   if (absl::Status status = CreateDirectoryDurably(parent); !status.ok()) return status;
   if (mkdir(path.c_str(), 0755) != 0 && errno != EEXIST) {
-    return CheckResult(-1, "create directory", path);
+    return MakeFileError("create directory", path);
   }
   return SyncDirectory(parent);
 }
@@ -132,18 +121,18 @@ class FileDisk final : public Disk {
   absl::StatusOr<std::string> ReadFile(const std::string& name) override {
     const std::string path = GetPath(name);
     const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    if (!file.is_open()) return CheckResult(-1, "open", path);
+    if (!file.is_open()) return MakeFileError("open", path);
     open_files_.erase(name);
     while (ring_writes_.empty() && flock(file.get(), LOCK_EX) != 0 && errno == EINTR) {
     }
     struct stat attributes {};
     if (fdatasync(file.get()) != 0 || fstat(file.get(), &attributes) != 0) {
-      return CheckResult(-1, "sync", path);
+      return MakeFileError("sync", path);
     }
     std::string content(static_cast<size_t>(attributes.st_size), '\0');
     for (size_t offset = 0; offset < content.size();) {
       const ssize_t result = read(file.get(), &content[offset], content.size() - offset);
-      if (result < 0 && errno != EINTR) return CheckResult(result, "read", path);
+      if (result < 0 && errno != EINTR) return MakeFileError("read", path);
       if (result == 0) content.resize(offset);
       if (result > 0) offset += static_cast<size_t>(result);
     }
@@ -213,7 +202,7 @@ class FileDisk final : public Disk {
     if (const auto found = open_files_.find(name); found != open_files_.end()) return found->second;
     if (open_files_.size() >= kMaxOpenFileCount) open_files_.clear();
     WritableFile file = OpenForWriting(GetPath(name), O_DSYNC);
-    if (!file.descriptor.is_open()) return CheckResult(-1, "open", file.path);
+    if (!file.descriptor.is_open()) return MakeFileError("open", file.path);
     return open_files_[name] = std::make_shared<WritableFile>(std::move(file));
   }
 
@@ -300,9 +289,9 @@ absl::StatusOr<std::unique_ptr<Disk>> OpenFileDisk(EventLoop& loop, Poller& poll
                                                    bool use_io_uring) {
   if (absl::Status status = CreateDirectoryDurably(directory); !status.ok()) return status;
   FileDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock.is_open()) return CheckResult(-1, "open directory", directory);
+  if (!lock.is_open()) return MakeFileError("open directory", directory);
   if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (errno != EWOULDBLOCK) return CheckResult(-1, "lock", directory);
+    if (errno != EWOULDBLOCK) return MakeFileError("lock", directory);
     return absl::FailedPreconditionError(
         fmt::format("data directory {} is locked by another process", directory));
   }
