@@ -29,6 +29,7 @@ struct NodeView {
   uint32_t cut_link_count = 0;
   // Any two primaries may share a transaction, so one end of each cut link should not be one.
   bool is_demoted = false;
+  Duration relative_delay{};  // See SlowNodeDetector::GetRelativeDelay.
   // The copies of the current incarnation; null until it has reported to this controller.
   const CopyInventory* inventory = nullptr;
 

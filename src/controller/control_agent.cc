@@ -52,6 +52,10 @@ class Agent final : public ControlAgent {
     AddReport(BucketReport::BROKEN_EPOCH, bucket, epoch, {});
   }
 
+  void ReportContention(BucketId bucket, Epoch epoch) override {
+    AddReport(BucketReport::CONTENDED, bucket, epoch, {});
+  }
+
   void ReportSuspect(NodeId peer, Duration silence) override {
     const NodeInfo* info = map_.FindNode(peer);
     if (info == nullptr || !info->is_up) return;
@@ -214,6 +218,7 @@ class Agent final : public ControlAgent {
   }
 
   bool IsObsolete(const BucketReport& report) const {
+    if (report.kind() == BucketReport::CONTENDED) return true;  // The primary repeats it.
     if (report.bucket() >= map_.bucket_count()) return false;
     const Route& route = map_.GetRoute(report.bucket());
     if (route.epoch != report.epoch()) return route.epoch > report.epoch();

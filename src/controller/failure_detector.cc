@@ -386,6 +386,7 @@ void FailureDetector::DescribeHealth(ClusterView& view) const {
                      !is_suspended_ && runtime_.GetTime() >= health.stable_time;
     // A quarantined node that fails is reported as down, not as drained.
     info.is_draining |= info.is_usable && slow_nodes_.IsQuarantined(node);
+    info.relative_delay = slow_nodes_.GetRelativeDelay(node);
   }
 }
 

@@ -47,6 +47,8 @@ void Planner::AddReport(const Member& sender, const control::BucketReport& repor
   const Member move_target{report.target_node(), report.target_incarnation()};
   if (report.kind() == control::BucketReport::BROKEN_EPOCH) {
     unsettled_[route.bucket].is_broken = true;
+  } else if (report.kind() == control::BucketReport::CONTENDED) {
+    hot_buckets_.RecordReport(route.bucket);
   } else if ((report.kind() == control::BucketReport::COPY_READY && !route.is_active &&
               sender == route.source()) ||
              (report.kind() == control::BucketReport::MOVE_READY &&
@@ -87,6 +89,11 @@ void Planner::Plan(const ClusterView& view, Time now) {
   }
   // A role swap in this pass could fence a repaired bucket again before it has served.
   if (std::exchange(has_repaired_bucket_, false)) return;
+  if (const std::optional<Move> move = hot_buckets_.PlanMove(state_.map(), graph_, view, now);
+      move && state_.HasRoomForRoute()) {
+    counters_.Increment("controller_hot_bucket_moves");
+    StartMove(pass, *move);
+  }
   if (!is_balanced_ && pass.can_place) Rebalance(pass);
 }
 

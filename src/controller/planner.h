@@ -8,6 +8,7 @@
 #include "absl/status/status.h"
 #include "common/counters.h"
 #include "controller/cluster_state.h"
+#include "controller/hot_bucket_placer.h"
 #include "controller/rebalancer.h"
 #include "controller/source_selection.h"
 
@@ -74,6 +75,7 @@ class Planner {
   PlannerOptions options_;
   Counters& counters_;
   PairGraph graph_;
+  HotBucketPlacer hot_buckets_;
   absl::btree_map<BucketId, Progress> unsettled_;
   std::vector<Time> last_copy_times_;         // When each node last finished a copy as the source.
   std::vector<TransferLoad> transfer_loads_;  // By node ID.

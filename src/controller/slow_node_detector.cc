@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kMaxDelaySample = 35ms;  // One long pause does not make a node slow.
 constexpr int kAveragedSampleCount = 8;
+constexpr int kRelativeDelaySampleCount = 32;
 // The threshold is this much above the median delay. That median includes the controller's own
 // queue, which is several milliseconds while it sends map changes to hundreds of nodes.
 constexpr Duration kThresholdMargin = 4500us;
@@ -52,6 +53,10 @@ void SlowNodeDetector::RecordHeartbeat(NodeId node, const Heartbeat& heartbeat) 
   const bool is_busy =
       heartbeat.log_position > previous.log_position + kBusyLogBytesPerMicrosecond * elapsed_us;
   if (is_busy && delay > *threshold_) return;
+  const Duration median = *threshold_ - kThresholdMargin;
+  if (!is_busy) {
+    state.relative_delay += (delay - median - state.relative_delay) / kRelativeDelaySampleCount;
+  }
   state.excess_delay =
       std::clamp(state.excess_delay + delay - *threshold_, Duration::zero(), kMaxExcessDelay);
 }
@@ -95,6 +100,11 @@ bool SlowNodeDetector::Update(Time now) {
 bool SlowNodeDetector::IsQuarantined(NodeId node) const {
   const auto entry = nodes_.find(node);
   return entry != nodes_.end() && entry->second.is_quarantined;
+}
+
+Duration SlowNodeDetector::GetRelativeDelay(NodeId node) const {
+  const auto entry = nodes_.find(node);
+  return entry != nodes_.end() ? entry->second.relative_delay : Duration::zero();
 }
 
 bool SlowNodeDetector::NeedsMoreSamples(NodeId node) const {

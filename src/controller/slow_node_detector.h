@@ -36,6 +36,8 @@ class SlowNodeDetector {
   // Compares the nodes, and starts and ends quarantines. Returns true if it did either.
   bool Update(Time now);
   bool IsQuarantined(NodeId node) const;
+  // Returns by how much the delay of `node` has exceeded the median in about the last 8 s.
+  Duration GetRelativeDelay(NodeId node) const;
   // True while more frequent heartbeats would sooner confirm or dispel a suspicion.
   bool NeedsMoreSamples(NodeId node) const;
 
@@ -46,6 +48,7 @@ class SlowNodeDetector {
     Duration min_round_trip = Duration::max();
     Duration last_delay{};
     Duration mean_delay{};  // A moving average.
+    Duration relative_delay{};
     // The cumulative sum of its delays minus threshold_, but never negative.
     Duration excess_delay{};
     std::optional<Time> brief_eviction_time;

@@ -7,6 +7,7 @@
 
 #include "absl/container/btree_map.h"
 #include "absl/functional/function_ref.h"
+#include "transaction/contention_reporter.h"
 #include "transaction/lock_waiters.h"
 #include "transaction/outcome_announcer.h"
 #include "transaction/reservations.h"
@@ -88,6 +89,7 @@ class Coordinator {
   OutcomeAnnouncer& announcer_;
   absl::btree_map<AttemptId, std::unique_ptr<Attempt>> attempts_;
   Reservations reservations_;
+  ContentionReporter contention_{context_.node};
   std::vector<std::string> advanced_keys_;  // That an attempt has left.
   uint64_t next_sequence_ = 1;
   size_t retained_bytes_ = 0;

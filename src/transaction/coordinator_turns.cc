@@ -88,6 +88,7 @@ void Coordinator::AwaitRetry(Attempt& attempt, std::string_view key, LogIndex ve
     reservations_.Join(key, attempt, context_.node.runtime.GetTime());
     reservations_.TryTakeTurn(attempt);
   }
+  contention_.RecordTurn(attempt.id.home);
   attempt.phase = Phase::kIdle;
   attempt.reported_version = version;
   attempt.deadline = context_.node.runtime.GetTime() + kRetryTimeout;

@@ -21,7 +21,7 @@ constexpr size_t kClientsPerNode = 5;
 constexpr size_t kNodesPerBank = 2;
 constexpr uint32_t kBucketsPerNode = 82;
 constexpr double kRatePerNode = 1500;
-constexpr Duration kWarmUp = seconds(2);
+constexpr Duration kStartUpDuration = seconds(2);
 constexpr Duration kStepTimeout = seconds(60);
 
 struct ModelOptions {
@@ -30,6 +30,7 @@ struct ModelOptions {
   // On 20 nodes, two trades then share a player as often as with 40M accounts on 200 nodes.
   uint64_t account_count = 2'300'000;
   size_t bank_count = 0;
+  uint32_t warm_up_s = 2;
   uint32_t duration_s = 10;
   bool is_guarded = false;
   bool has_only_trades = false;
@@ -104,7 +105,7 @@ void PrintReport(const ModelLoad& load) {
 bool RunLoad(Simulation& simulation, const ModelOptions& options) {
   SimCluster cluster(simulation, BuildClusterOptions(options));
   if (!WaitForCheck(cluster, CheckServing, kStepTimeout).ok()) return false;
-  cluster.RunFor(kWarmUp);
+  cluster.RunFor(kStartUpDuration);
   cluster.config().options().min_latency = milliseconds(options.config_latency_ms);
   cluster.config().options().max_latency = milliseconds(options.config_latency_ms);
   SimRandom random(~options.seed);  // For the events that must not depend on the protocol.
@@ -128,12 +129,14 @@ bool RunLoad(Simulation& simulation, const ModelOptions& options) {
     workload.read_weight = workload.write_weight = 0;
   }
   const Duration duration = seconds(options.duration_s);
-  ModelLoad load(cluster, workload, {duration, rate}, kWarmUp, options.seed);
+  const Duration warm_up = seconds(options.warm_up_s);
+  ModelLoad load(cluster, workload, {duration, rate}, warm_up, options.seed);
   for (Duration time{}; options.fault != "none" && time < duration;
        time += seconds(options.fault_interval_s)) {
-    simulation.Schedule(kWarmUp + time, [&] { InjectFault(cluster, load, options, random); });
+    simulation.Schedule(warm_up + time, [&] { InjectFault(cluster, load, options, random); });
   }
-  if (!cluster.RunUntil([&] { return load.is_finished(); }, duration + kStepTimeout)) return false;
+  if (!cluster.RunUntil([&] { return load.is_finished(); }, warm_up + duration + kStepTimeout))
+    return false;
   PrintReport(load);
   return true;
 }
@@ -166,6 +169,8 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(1000, 1'000'000'000));
   app.add_option("--banks", options.bank_count,
                  "0 for one on every second node. More make more trades hot, up to all");
+  app.add_option("--warm-up", options.warm_up_s, "Simulated seconds that are not measured")
+      ->check(CLI::Range(1, 3600));
   app.add_option("--duration", options.duration_s, "Simulated seconds")->check(CLI::Range(1, 3600));
   app.add_flag("--guarded", options.is_guarded, "Trades without a read phase");
   app.add_flag("--only-trades", options.has_only_trades, "Omit reads and writes, to run faster");

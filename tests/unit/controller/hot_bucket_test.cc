@@ -1,0 +1,74 @@
+// Every duration in these tests is simulated time.
+#include <gtest/gtest.h>
+
+#include "tests/unit/controller/model_cluster.h"
+
+namespace pairkv {
+namespace {
+
+using namespace std::chrono_literals;
+
+class HotBucketTest : public testing::Test {
+ protected:
+  static constexpr BucketId kBucket = 5;
+
+  HotBucketTest() { cluster_.RunUntilBalanced(); }
+
+  Route GetRoute() const { return cluster_.GetMap().GetRoute(kBucket); }
+  uint64_t CountMoves() { return cluster_.GetControllerCounter("controller_hot_bucket_moves"); }
+
+  // A mean of 3 ms for each heartbeat is too little for a quarantine.
+  void SetExtraLatency(NodeId node, Duration max_latency = 3ms) {
+    cluster_.network.SetExtraLatency(cluster_.nodes[node]->process.host(), max_latency);
+  }
+
+  void RunWithContention(Duration duration) {
+    for (Duration time{}; time < duration; time += 2s) {
+      cluster_.nodes[GetRoute().primary.node]->agent->ReportContention(kBucket, GetRoute().epoch);
+      cluster_.simulation.RunFor(2s);
+    }
+  }
+
+  ModelCluster cluster_{{.node_count = 12, .bucket_count = 128}};
+};
+
+TEST_F(HotBucketTest, LeavesBothSlowMembersAndMovesNoOtherBucket) {
+  const Route old_route = GetRoute();
+  SetExtraLatency(old_route.primary.node);
+  SetExtraLatency(old_route.backup.node);
+  const uint64_t old_move_count = cluster_.GetControllerCounter("controller_moves");
+  RunWithContention(1min);
+  EXPECT_FALSE(GetRoute().IsHolder(old_route.primary.node));
+  EXPECT_FALSE(GetRoute().IsHolder(old_route.backup.node));
+  EXPECT_EQ(CountMoves(), 2);
+  EXPECT_EQ(cluster_.GetControllerCounter("controller_quarantines"), 0);
+  // Each move may unbalance two nodes enough for one move of the rebalancer.
+  EXPECT_LE(cluster_.GetControllerCounter("controller_moves") - old_move_count, 4);
+}
+
+TEST_F(HotBucketTest, StaysOnNodesThatAreAsFastAsTheOthers) {
+  for (const auto& [node, model] : cluster_.nodes) SetExtraLatency(node);
+  RunWithContention(2min);
+  EXPECT_EQ(CountMoves(), 0);
+}
+
+TEST_F(HotBucketTest, StaysOnceTheContentionHasEnded) {
+  RunWithContention(4s);
+  SetExtraLatency(GetRoute().primary.node);
+  cluster_.simulation.RunFor(1min);
+  EXPECT_EQ(CountMoves(), 0);
+}
+
+TEST_F(HotBucketTest, BucketThatSlowsDownItsOwnPrimaryMovesEverMoreRarely) {
+  for (Duration time{}; time < 10min; time += 2s) {
+    for (const auto& [node, model] : cluster_.nodes) {
+      SetExtraLatency(node, node == GetRoute().primary.node ? 3ms : 0ms);
+    }
+    RunWithContention(2s);
+  }
+  EXPECT_GE(CountMoves(), 5);
+  EXPECT_LE(CountMoves(), 10);
+}
+
+}  // namespace
+}  // namespace pairkv
