@@ -1,4 +1,5 @@
-// Sends the stored map to the nodes: at once to those that must act, and soon to the others.
+// Sends the stored map to the nodes: at once to those that must act, and in a sweep to the others.
+// See journal/scaling-control-traffic.md.
 #ifndef PAIRKV_CONTROLLER_MAP_PUBLISHER_H_
 #define PAIRKV_CONTROLLER_MAP_PUBLISHER_H_
 
@@ -26,6 +27,7 @@ class MapPublisher {
 
   // Returns true if it sent a message.
   bool SendDelta(Subscriber& subscriber);
+  void RequestSweep(bool is_urgent);
   void ContinueSweep();
 
   const StateLog& log_;
@@ -34,7 +36,10 @@ class MapPublisher {
   MapVersion published_version_;
   absl::btree_map<MapVersion, std::string> payloads_;  // Up to published_version_, by base version.
   NodeId next_sweep_node_ = 0;
-  bool needs_another_sweep_ = false;
+  // The subscribers that the sweep has yet to visit, and how many of them at the urgent rate.
+  size_t remaining_count_ = 0;
+  size_t urgent_count_ = 0;
+  uint64_t& delta_counter_;
   Timer sweep_timer_;
 };
 

@@ -22,6 +22,14 @@ bool IsValidDelta(const MapDelta& delta) {
 
 }  // namespace
 
+bool ClusterMap::IsFailingOver(const Route& route) const {
+  const auto is_up = [this](const Member& member) {
+    const NodeInfo* info = FindNode(member.node);
+    return info != nullptr && info->is_up && info->incarnation == member.incarnation;
+  };
+  return !route.is_active && !(is_up(route.first_holder) && is_up(route.second_holder));
+}
+
 std::optional<std::vector<BucketId>> ClusterMap::Apply(const MapDelta& delta) {
   if (!IsValidDelta(delta) || delta.base_version > version_) return std::nullopt;
   if (routes_.empty()) {

@@ -104,6 +104,8 @@ class ClusterMap {
   const NodeInfo* FindNode(NodeId node) const {
     return node < nodes_.size() && nodes_[node].incarnation != 0 ? &nodes_[node] : nullptr;
   }
+  // Returns true if `route` is inactive and lacks a holder, which cannot redirect its callers.
+  bool IsFailingOver(const Route& route) const;
 
   // Returns the buckets whose route changed. Returns nullopt and changes nothing if `delta` is
   // malformed, belongs to another cluster, or starts after version().
