@@ -271,7 +271,7 @@ void Dispatcher::CheckProgress() {
   const Time now = runtime_.GetTime();
   const Time max_send_time = now - std::clamp(4 * round_trip_, kMinStallAge, kMaxStallAge);
   if (oldest->submit_time_ <= max_send_time) {
-    routes_.WatchForChange(oldest->content_.bucket);
+    routes_.WatchForChange(oldest->content_.bucket, now - oldest->submit_time_);
     AbandonOverdueConfirmations(max_send_time);
   }
   IntrusiveList<BucketRequest> due;

@@ -11,10 +11,11 @@ namespace {
 
 constexpr Duration kSeedInterval = std::chrono::milliseconds(100);
 constexpr Duration kPullJitter = std::chrono::milliseconds(20);
-constexpr Duration kMinPullInterval = std::chrono::milliseconds(50);
+constexpr Duration kMinPullInterval = std::chrono::milliseconds(100);
 constexpr Duration kMinPollInterval = std::chrono::milliseconds(5);
-// A long poll on a paused node looks like one without news, so another node is added this often.
-constexpr Duration kExtraPollInterval = std::chrono::milliseconds(200);
+// A long poll on a paused node looks like one without news. So once a request has stalled for this
+// long, another node is polled, and the stall is reported, at this interval.
+constexpr Duration kLongStallDuration = std::chrono::milliseconds(200);
 constexpr Duration kLongPollDuration = std::chrono::seconds(1);
 constexpr uint32_t kUnansweredRoundsBeforeSeeds = 8;
 
@@ -66,36 +67,43 @@ void RouteTracker::SchedulePull(NodeId node, MapVersion version) {
   pull_node_ = node;
   pull_version_ = version;
   if (pull_timer_.is_running()) return;
-  pull_timer_.Start(std::max(next_pull_time_ - runtime_.GetTime(), Duration::zero()) +
+  pull_timer_.Start(std::max(shared_.next_pull_time - runtime_.GetTime(), Duration::zero()) +
                     DrawBackoff(runtime_, kPullJitter, 0, kPullJitter));
 }
 
 void RouteTracker::PullMap() {
   NodeLink* link = links_.FindLink(pull_node_);
   if (pull_version_ <= shared_.map.version() || link == nullptr) return;
-  next_pull_time_ = runtime_.GetTime() + kMinPullInterval;
+  // Another client of the map has just pulled.
+  if (runtime_.GetTime() < shared_.next_pull_time) return SchedulePull(pull_node_, pull_version_);
+  shared_.next_pull_time = runtime_.GetTime() + kMinPullInterval;
   runtime_.counters().Increment("client_map_pulls");
   link->RequestMap(/*wait_for_change=*/false);
 }
 
-void RouteTracker::WatchForChange(BucketId bucket) {
-  const Duration elapsed = runtime_.GetTime() - last_poll_time_;
+void RouteTracker::WatchForChange(BucketId bucket, Duration stall_duration) {
+  const Time now = runtime_.GetTime();
+  const Route& route = shared_.map.GetRoute(bucket);
+  const bool is_long_stall =
+      std::min(stall_duration, now - last_long_stall_time_) >= kLongStallDuration;
   const bool has_open_poll = HasOpenPolls();
-  if (elapsed < (has_open_poll ? kExtraPollInterval : kMinPollInterval)) return;
-  last_poll_time_ = runtime_.GetTime();
+  if (!is_long_stall && (has_open_poll || now - last_poll_time_ < kMinPollInterval)) return;
+  last_poll_time_ = now;
+  NodeLink* backup = links_.GetLink(route.backup.node);
+  if (backup != nullptr) backup->Connect();  // For the report, should the stall last.
+  if (is_long_stall) {
+    last_long_stall_time_ = now;
+    if (backup != nullptr && route.is_active) backup->ReportStall(bucket);
+  }
   if (!has_open_poll) polled_links_.clear();
 
-  // The backup is the first to learn of its primary's failure, but may be the failed node itself.
-  const Route& route = shared_.map.GetRoute(bucket);
-  NodeLink* other = ChooseNodeOutside(route, /*prefer_open=*/!has_open_poll);
-  if (other != nullptr) PollNode(*other);
-  if (!has_open_poll || other == nullptr) {
-    if (NodeLink* backup = links_.GetLink(route.backup.node)) PollNode(*backup);
+  // A new round polls two nodes, since one may be paused too. The members come last: if one of
+  // them is congested, the polls of all its clients would keep it so.
+  const bool has_other = PollNodeOutside(route, /*prefer_open=*/!has_open_poll);
+  if (!has_other || (!has_open_poll && !PollNodeOutside(route, /*prefer_open=*/true))) {
+    if (backup != nullptr) PollNode(*backup);
   }
-  if (has_open_poll && route.is_active) {
-    if (NodeLink* backup = links_.GetLink(route.backup.node)) backup->ReportStall(bucket);
-  }
-  if (other == nullptr) {
+  if (!has_other) {
     if (NodeLink* primary = links_.GetLink(route.primary.node)) PollNode(*primary);
   }
   if (++unanswered_round_count_ > kUnansweredRoundsBeforeSeeds || route.epoch == 0) PollNextSeed();
@@ -133,6 +141,12 @@ void RouteTracker::PollNode(NodeLink& link) {
   if (link.is_awaiting_map()) return;
   runtime_.counters().Increment("client_map_polls");
   link.RequestMap(/*wait_for_change=*/true);
+}
+
+bool RouteTracker::PollNodeOutside(const Route& route, bool prefer_open) {
+  NodeLink* link = ChooseNodeOutside(route, prefer_open);
+  if (link != nullptr) PollNode(*link);
+  return link != nullptr;
 }
 
 NodeLink* RouteTracker::ChooseNodeOutside(const Route& route, bool prefer_open) {

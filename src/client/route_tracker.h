@@ -11,6 +11,7 @@ namespace pairkv {
 struct SharedMap {
   ClusterMap map;
   std::vector<Timer*> change_timers;  // One for each RouteTracker.
+  Time next_pull_time{};
 };
 
 class RouteTracker {
@@ -28,7 +29,7 @@ class RouteTracker {
     }
   }
   // Keeps long polls open on other nodes. Call it repeatedly while a request to `bucket` stalls.
-  void WatchForChange(BucketId bucket);
+  void WatchForChange(BucketId bucket, Duration stall_duration = {});
   void HandleClosedLink(const NodeLink& link);
 
  private:
@@ -41,6 +42,8 @@ class RouteTracker {
   // Returns true if no poll on `polled_links_` has been answered, lost or timed out.
   bool HasOpenPolls() const;
   void PollNode(NodeLink& link);
+  // Returns false if no node outside the pair is left to poll.
+  bool PollNodeOutside(const Route& route, bool prefer_open);
   NodeLink* ChooseNodeOutside(const Route& route, bool prefer_open);
 
   Runtime& runtime_;
@@ -53,10 +56,10 @@ class RouteTracker {
   Timer pull_timer_;
   NodeId pull_node_ = kNoNode;
   MapVersion pull_version_ = 0;
-  Time next_pull_time_{};
 
   std::vector<const NodeLink*> polled_links_;  // Polled since the last reply or failure.
   Time last_poll_time_ = Time::min() / 2;
+  Time last_long_stall_time_ = Time::min() / 2;
   uint32_t unanswered_round_count_ = 0;
 };
 

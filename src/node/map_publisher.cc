@@ -9,6 +9,8 @@ namespace pairkv {
 namespace {
 
 constexpr Duration kMaxWait = std::chrono::milliseconds(900);
+// Buckets may move all the time, and a stalled client polls again after each reply.
+constexpr Duration kPlannedChangeWait = std::chrono::milliseconds(200);
 constexpr Duration kDeadlineInterval = std::chrono::milliseconds(100);
 constexpr size_t kMaxCachedReplyCount = 64;
 constexpr size_t kMaxBytesPerIteration = size_t{256} << 10U;
@@ -20,18 +22,15 @@ constexpr size_t kReplyOverheadBytes = size_t{4} << 10U;
 ClientMapPublisher::ClientMapPublisher(NodeContext& context, SendCallback send)
     : context_(context),
       send_(std::move(send)),
-      epochs_(context.map.bucket_count()),
+      failure_version_(context.map.version()),
       deadline_timer_(context.runtime, [this] { MarkDueRequests(); }),
-      send_timer_(context.runtime, [this] { SendDueReplies(); }) {
-  for (const Route& route : context.map.routes()) UpdateRoutingVersion(route);
-}
+      send_timer_(context.runtime, [this] { SendDueReplies(); }) {}
 
 void ClientMapPublisher::AddRequest(uint64_t session_id, const MapRequest& request) {
   PendingRequest& pending = requests_[session_id];
   pending.base_version = request.base_version;
-  pending.deadline = context_.runtime.GetTime() + kMaxWait;
-  if (!request.wait_for_change ||
-      std::min(routing_version_, context_.map.version()) > request.base_version) {
+  pending.arrival_time = context_.runtime.GetTime();
+  if (!request.wait_for_change || IsDue(pending)) {
     MarkDue(session_id, pending);
   } else {
     deadline_timer_.Start(kDeadlineInterval);
@@ -40,25 +39,27 @@ void ClientMapPublisher::AddRequest(uint64_t session_id, const MapRequest& reque
 
 void ClientMapPublisher::OnMapChanged(std::span<const BucketId> changed_buckets) {
   cached_replies_.clear();
-  for (const BucketId bucket : changed_buckets) UpdateRoutingVersion(context_.map.GetRoute(bucket));
+  for (const BucketId bucket : changed_buckets) {
+    const Route& route = context_.map.GetRoute(bucket);
+    if (!context_.map.IsFailingOver(route)) continue;
+    failure_version_ = std::max(failure_version_, route.version);
+  }
   for (const NodeInfo& info : context_.map.nodes()) {
-    routing_version_ = std::max(routing_version_, info.version);
+    failure_version_ = std::max(failure_version_, info.version);
   }
   MarkDueRequests();
 }
 
-void ClientMapPublisher::UpdateRoutingVersion(const Route& route) {
-  if (std::exchange(epochs_[route.bucket], route.epoch) != route.epoch) {
-    routing_version_ = std::max(routing_version_, route.version);
-  }
+bool ClientMapPublisher::IsDue(const PendingRequest& request) const {
+  const Duration age = context_.runtime.GetTime() - request.arrival_time;
+  // A single route may be newer than the map, whose version is all that a client remembers.
+  if (context_.map.version() <= request.base_version) return age >= kMaxWait;
+  return failure_version_ > request.base_version || age >= kPlannedChangeWait;
 }
 
 void ClientMapPublisher::MarkDueRequests() {
-  // A single route may be newer than the map, whose version is all that a client remembers.
-  const MapVersion version = std::min(routing_version_, context_.map.version());
-  const Time now = context_.runtime.GetTime();
   for (auto& [session_id, request] : requests_) {
-    if (version > request.base_version || now >= request.deadline) MarkDue(session_id, request);
+    if (IsDue(request)) MarkDue(session_id, request);
   }
   if (!requests_.empty()) deadline_timer_.Start(kDeadlineInterval);
 }

@@ -30,11 +30,11 @@ class ClientMapPublisher {
  private:
   struct PendingRequest {
     MapVersion base_version = 0;
-    Time deadline{};
+    Time arrival_time{};
     bool is_due = false;
   };
 
-  void UpdateRoutingVersion(const Route& route);
+  bool IsDue(const PendingRequest& request) const;
   void MarkDueRequests();
   void MarkDue(uint64_t session_id, PendingRequest& request);
   void SendDueReplies();
@@ -45,10 +45,9 @@ class ClientMapPublisher {
   std::map<uint64_t, PendingRequest> requests_;  // By session ID.
   std::deque<uint64_t> due_session_ids_;
   std::map<MapVersion, MapReply> cached_replies_;  // For the current map, by base version.
-  // The latest version that changed an epoch or a node. Other changes, such as the activation of an
-  // epoch, do not change where a client sends a request, and do not end a long poll.
-  MapVersion routing_version_ = 0;
-  std::vector<Epoch> epochs_;  // By bucket.
+  // The latest version that changed a node or started a failover. Only such a change ends a long
+  // poll at once, because after any other the old primary redirects the client.
+  MapVersion failure_version_ = 0;
   Timer deadline_timer_;
   Timer send_timer_;
 };

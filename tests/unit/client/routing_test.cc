@@ -81,6 +81,18 @@ TEST_F(RoutingTest, LearnsRouteAfterClosedConnection) {
   EXPECT_EQ(AwaitRequest(/*timeout=*/8ms).node, 2);
 }
 
+TEST_F(RoutingTest, SlowRequestsAddNoPollsToTheirPairAndFewToOtherNodes) {
+  ASSERT_TRUE(AwaitMap(GetClient()).ok());
+  for (int step = 0; step < 10; ++step) {
+    Execute({MakeGet(1)});
+    const ReceivedRequest request = AwaitRequest();
+    simulation_.RunFor(80ms);
+    SendResults(request, 1);
+  }
+  EXPECT_EQ(nodes_[1]->map_request_count() + nodes_[2]->map_request_count(), 0);
+  EXPECT_EQ(nodes_[3]->map_request_count(), 1);
+}
+
 TEST_F(RoutingTest, LimitsRateOfMapPulls) {
   for (int step = 0; step < 100; ++step) {
     Execute({MakeGet(1)});
