@@ -23,7 +23,8 @@ constexpr Duration kNoticeableStall = 100ms;
 constexpr Duration kDiskStallTimeout = 1s;
 // A node that was paused reports one long stall or silence; a real one is reported for longer.
 constexpr Duration kMinObservation = 150ms;
-constexpr int kLinkTimeoutFactor = 4;  // Times the probe timeout.
+constexpr int kLinkTimeoutFactor = 4;        // Times the probe timeout.
+constexpr int kCongestionTimeoutFactor = 4;  // The same, for a node that still sends reports.
 constexpr Duration kMinCutLinkLifetime = 4s;
 constexpr Duration kMaxCutLinkLifetime = 16s;
 constexpr Duration kMinDownDuration = 200ms;
@@ -101,6 +102,7 @@ void FailureDetector::OnPong(NodeId node) {
   health.last_heard_time = now;
   if (health.down_reason.empty()) {
     if (ping_time >= grace_time_) {
+      health.probe_timeout.AddSample(now - ping_time, now);
       // The additional pings would give a slow node too much weight.
       if (!slow_nodes_.NeedsMoreSamples(node)) probe_timeout_.AddSample(now - ping_time);
       if (drains_slow_nodes_) {
@@ -110,7 +112,11 @@ void FailureDetector::OnPong(NodeId node) {
     }
   } else if (!health.stall_time && !health.has_disk_failed &&
              now - health.state_time >= kMinDownDuration) {
-    if (now - health.state_time <= kMaxBriefEviction) slow_nodes_.RecordBriefEviction(node, now);
+    if (now - health.state_time <= kMaxBriefEviction) {
+      health.probe_timeout.AddSample(now - ping_time, now);
+      probe_timeout_.RecordBriefEviction(now);
+      slow_nodes_.RecordBriefEviction(node, now);
+    }
     SetDownReason(health, "");
   }
   if (poll_ && !poll_->eviction_time) immediate_evaluation_timer_.Defer();
@@ -118,6 +124,7 @@ void FailureDetector::OnPong(NodeId node) {
 
 void FailureDetector::OnDiskReport(NodeId node, Duration stall_duration, bool has_failed) {
   NodeHealth& health = nodes_.at(node);
+  health.last_message_time = runtime_.GetTime();
   health.stall_duration = stall_duration;
   health.has_disk_failed = has_failed;
   if (stall_duration < kNoticeableStall) {
@@ -181,9 +188,13 @@ void FailureDetector::Tick() {
   tick_timer_.Start(kTickInterval);
 }
 
+Duration FailureDetector::GetProbeTimeout(const NodeHealth& health) const {
+  return std::max(GetProbeTimeout(), health.probe_timeout.Get(runtime_.GetTime()));
+}
+
 bool FailureDetector::IsSuspected(const NodeHealth& health) const {
   return health.last_suspect_time &&
-         runtime_.GetTime() - *health.last_suspect_time <= kReportLifetime + probe_timeout_.Get();
+         runtime_.GetTime() - *health.last_suspect_time <= kReportLifetime + GetProbeTimeout();
 }
 
 Duration FailureDetector::GetSilence(const NodeHealth& health) const {
@@ -193,7 +204,7 @@ Duration FailureDetector::GetSilence(const NodeHealth& health) const {
 
 bool FailureDetector::IsResponsive(const NodeHealth& health) const {
   return health.is_connected && health.stall_duration < kDiskStallTimeout / 2 &&
-         GetSilence(health) < probe_timeout_.Get() / 2;
+         GetSilence(health) < GetProbeTimeout() / 2;
 }
 
 std::string_view FailureDetector::GetDownReason(NodeId node) const {
@@ -208,14 +219,19 @@ bool FailureDetector::IsUnreachable(NodeId node) const {
 
 std::string_view FailureDetector::Diagnose(const NodeHealth& health) const {
   const Time now = runtime_.GetTime();
-  const Duration timeout = probe_timeout_.Get();
+  const Duration timeout = GetProbeTimeout(health);
   const Duration silence = std::min(GetSilence(health), now - grace_time_);
   if (health.port_probe && health.port_probe->is_refused()) return "its port refuses connections";
   if (IsSuspected(health)) {
     if (health.was_disconnected) return "its connection closed and a partner reported it";
     // A node that has never connected to this controller may only be looking for it.
     const bool has_waited = health.is_connected || now - health.first_suspect_time >= 2 * timeout;
-    if (has_waited && silence >= timeout) return "a partner reported it and a probe timed out";
+    // A congested node gets its pings late, but its own reports show that it runs.
+    const bool is_silent = now - health.last_message_time >= timeout ||
+                           silence >= kCongestionTimeoutFactor * GetProbeTimeout();
+    if (has_waited && is_silent && silence >= timeout) {
+      return "a partner reported it and a probe timed out";
+    }
   }
   if (silence >= kHeartbeatTimeout + timeout) return "its heartbeat timed out";
   if (health.stall_time && health.stall_duration >= kDiskStallTimeout &&
@@ -242,7 +258,13 @@ void FailureDetector::Evaluate() {
   if (candidates.empty() && !is_suspended_) {
     poll_.reset();
   } else if (ConfirmClusterHealth()) {
-    for (const NodeId node : candidates) SetDownReason(nodes_.at(node), Diagnose(nodes_.at(node)));
+    const bool is_due = now >= *poll_->eviction_time;
+    if (is_due) poll_.reset();
+    for (const NodeId node : candidates) {
+      NodeHealth& health = nodes_.at(node);
+      // More time does not help a node whose connection has closed.
+      if (is_due || health.was_disconnected) SetDownReason(health, Diagnose(health));
+    }
   }
   if (!is_suspended_ && (has_suspect || poll_)) evaluation_timer_.Start(kEvaluationInterval);
 }
@@ -280,7 +302,7 @@ bool FailureDetector::ConfirmClusterHealth() {
       if (health.down_reason.empty()) health_margin += IsResponsive(health) ? 1 : -1;
     }
     if (2 * answer_count < std::ssize(poll_->sample) || health_margin < 0) {
-      if (elapsed < probe_timeout_.Get()) return false;
+      if (elapsed < GetProbeTimeout()) return false;
       if (!std::exchange(is_suspended_, true)) {
         runtime_.counters().Increment("controller_eviction_suspensions");
       }
@@ -295,8 +317,6 @@ bool FailureDetector::ConfirmClusterHealth() {
     // If the median node was slow to answer, the slowest ones get proportionally more time.
     poll_->eviction_time = elapsed < kEvaluationInterval ? now : now + 2 * elapsed;
   }
-  if (now < *poll_->eviction_time) return false;
-  poll_.reset();
   return true;
 }
 
@@ -319,7 +339,7 @@ void FailureDetector::SetDownReason(NodeHealth& health, std::string_view reason)
 // A link is cut if one end keeps reporting the other although both answer this controller.
 void FailureDetector::UpdateCutLinks() {
   const Time now = runtime_.GetTime();
-  const Duration timeout = probe_timeout_.Get();
+  const Duration timeout = GetProbeTimeout();
   absl::erase_if(complaints_, [&](const auto& entry) {
     return now - entry.second.last_time > kReportLifetime + timeout;
   });
@@ -338,11 +358,15 @@ void FailureDetector::UpdateCutLinks() {
   }
   const bool is_overloaded = is_suspended_ || 2 * widely_suspected_count > nodes_.size();
   for (const auto& [nodes, complaint] : complaints_) {
-    const Duration link_timeout = kLinkTimeoutFactor * timeout;
-    if (is_overloaded || complaint.silence < link_timeout ||
+    // A report without a silence may have no reporter.
+    if (is_overloaded || complaint.silence == Duration::zero() ||
         complaint.last_time - std::max(complaint.first_time, grace_time_) < kMinObservation) {
       continue;
     }
+    const Duration link_timeout =
+        kLinkTimeoutFactor *
+        std::max(GetProbeTimeout(nodes_.at(nodes.first)), GetProbeTimeout(nodes_.at(nodes.second)));
+    if (complaint.silence < link_timeout) continue;
     bool are_ends_healthy = true;
     for (const NodeId node : {nodes.first, nodes.second}) {
       NodeHealth& health = nodes_.at(node);
@@ -382,6 +406,7 @@ void FailureDetector::DescribeHealth(ClusterView& view) const {
   for (const auto& [node, health] : nodes_) {
     NodeView& info = view.nodes[node];
     info.is_responsive = IsResponsive(health);
+    info.is_slow = slow_nodes_.IsSlow(node);
     info.is_stable = info.is_usable && info.is_responsive && info.cut_link_count == 0 &&
                      !is_suspended_ && runtime_.GetTime() >= health.stable_time;
     // A quarantined node that fails is reported as down, not as drained.

@@ -35,6 +35,7 @@ class FailureDetector {
   void OnConnected(NodeId node);
   void OnDisconnected(NodeId node);
   void OnPong(NodeId node);
+  // Every message of a node has a disk report.
   void OnDiskReport(NodeId node, Duration stall_duration, bool has_failed);
   void OnLogPosition(NodeId node, LogPosition position) { nodes_.at(node).log_position = position; }
   void OnSuspectReport(NodeId reporter, NodeId suspect, Duration silence);
@@ -58,6 +59,8 @@ class FailureDetector {
     bool is_connected = false;
     bool was_disconnected = false;
     Time last_heard_time{};
+    Time last_message_time{};
+    NodeProbeTimeout probe_timeout;
     Time next_ping_time{};
     std::optional<Time> ping_time;  // Of the unanswered ping.
     // The first and the last report in the current run of reports by its partners.
@@ -91,6 +94,8 @@ class FailureDetector {
   void Evaluate();
   void Ping(NodeId node, NodeHealth& health);
   void ProbePort(NodeHealth& health);
+  Duration GetProbeTimeout() const { return probe_timeout_.Get(runtime_.GetTime()); }
+  Duration GetProbeTimeout(const NodeHealth& health) const;
   bool IsSuspected(const NodeHealth& health) const;
   bool IsResponsive(const NodeHealth& health) const;
   Duration GetSilence(const NodeHealth& health) const;

@@ -54,8 +54,10 @@ std::optional<NodeId> ChooseLeastBusyPartner(const PairGraph& graph, const Clust
                                              std::span<const TransferLoad> loads, NodeId source,
                                              NodeFilter filter) {
   const auto get_cost = [&](NodeId node) {
-    // Being a source weighs more than one incoming copy and less than two.
-    return 2 * loads[node].incoming_count + (loads[node].is_source ? 3 : 0);
+    // Being a source weighs more than one incoming copy and less than two. A slow node
+    // needs about four times as long for each.
+    const uint32_t cost = 2 * (loads[node].incoming_count + 1) + (loads[node].is_source ? 3 : 0);
+    return view.nodes[node].is_slow ? 4 * cost : cost;
   };
   uint32_t min_cost = UINT32_MAX;
   for (const auto& [partner, buckets] : graph.GetVertex(source).partners) {

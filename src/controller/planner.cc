@@ -1,6 +1,7 @@
 #include "controller/planner.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <tuple>
@@ -329,6 +330,11 @@ void Planner::StartEpoch(const Pass& pass, Route route, Source source, NodeId ta
 void Planner::Activate(const Pass& pass, Route route, Progress& progress) {
   last_copy_times_[route.source().node] = pass.now;
   has_repaired_bucket_ |= !progress.is_planned;
+  if (!progress.is_planned && route.epoch > 1) {
+    spdlog::debug("bucket {} was copied from node {} to node {} in {} ms", route.bucket,
+                  route.source().node, route.target().node,
+                  ToMilliseconds(pass.now - *progress.start_time));
+  }
   route.is_active = true;
   route.first_holder = route.primary;
   route.second_holder = route.backup;

@@ -13,6 +13,10 @@ constexpr Duration kMaxProbeTimeout = 2s;
 constexpr size_t kWindowSize = 256;
 constexpr size_t kOutlierCount = 2;  // The estimate is the 99th percentile of the window.
 constexpr int kSafetyFactor = 4;
+// The first brief eviction leaves the backoff below kMinProbeTimeout.
+constexpr Duration kBackoffIncrement = 60ms;
+constexpr Duration kMaxBackoff = 800ms;
+constexpr Duration kMaxNodeProbeTimeout = 400ms;  // Still allows a failover within 1 s.
 constexpr Duration kPortProbeTimeout = 250ms;
 
 }  // namespace
@@ -27,6 +31,18 @@ void ProbeTimeout::AddSample(Duration round_trip) {
   std::vector<Duration> sorted = samples_;
   std::nth_element(sorted.begin(), sorted.begin() + kOutlierCount, sorted.end(), std::greater());
   timeout_ = std::clamp(sorted[kOutlierCount] * kSafetyFactor, kMinProbeTimeout, kMaxProbeTimeout);
+}
+
+void ProbeTimeout::RecordBriefEviction(Time now) {
+  backoff_.Set(std::min(2 * backoff_.Get(now) + kBackoffIncrement, kMaxBackoff), now);
+}
+
+void NodeProbeTimeout::AddSample(Duration round_trip, Time now) {
+  max_round_trip_.Set(std::clamp(round_trip, max_round_trip_.Get(now), kMaxNodeProbeTimeout), now);
+}
+
+Duration NodeProbeTimeout::Get(Time now) const {
+  return std::min(kSafetyFactor * max_round_trip_.Get(now), kMaxNodeProbeTimeout);
 }
 
 PortProbe::PortProbe(Runtime& runtime, const std::string& address, Callback on_refused)

@@ -1,11 +1,13 @@
-// Two instruments of the failure detector.
+// The instruments of the failure detector.
 #ifndef PAIRKV_CONTROLLER_PROBES_H_
 #define PAIRKV_CONTROLLER_PROBES_H_
 
+#include <algorithm>
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "controller/decaying_duration.h"
 #include "runtime/runtime.h"
 
 namespace pairkv {
@@ -16,12 +18,26 @@ class ProbeTimeout {
   ProbeTimeout();
 
   void AddSample(Duration round_trip);
-  Duration Get() const { return timeout_; }
+  // A node has answered soon after its eviction. If that repeats, the cluster is overloaded, and
+  // the copies of further evictions would add to its load.
+  void RecordBriefEviction(Time now);
+  Duration Get(Time now) const { return std::max(timeout_, backoff_.Get(now)); }
 
  private:
   std::vector<Duration> samples_;
   size_t sample_count_ = 0;
   Duration timeout_;
+  DecayingDuration<10> backoff_;
+};
+
+// The time to wait for one node's pong. A node that stalls has usually been slow just before.
+class NodeProbeTimeout {
+ public:
+  void AddSample(Duration round_trip, Time now);
+  Duration Get(Time now) const;
+
+ private:
+  DecayingDuration<10> max_round_trip_;
 };
 
 // Tests whether the host of `address` promptly refuses a connection, which means that the host is

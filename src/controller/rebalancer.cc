@@ -11,6 +11,8 @@ namespace {
 constexpr uint32_t kCopiesPerSlot = 32;
 constexpr uint32_t kMinSlotCount = 2;
 constexpr uint32_t kMaxSlotCount = 256;
+// Moves must not keep a node congested, so a slow one has this fraction of the slots.
+constexpr uint32_t kSlowSlotDivisor = 4;
 // Differences below 1/64 of the mean are tolerated.
 constexpr uint32_t kToleranceDivisor = 64;
 // By how much a node may exceed partner_count so that an added node finds partners.
@@ -87,7 +89,8 @@ bool Rebalancer::StartMoves(MoveFinder finder, const std::vector<NodeId>& nodes,
 }
 
 bool Rebalancer::HasSlot(NodeId node) const {
-  return view_.nodes[node].is_stable && used_slots_[node] < slot_count_;
+  const NodeView& info = view_.nodes[node];
+  return info.is_stable && used_slots_[node] * (info.is_slow ? kSlowSlotDivisor : 1) < slot_count_;
 }
 
 bool Rebalancer::CanReceive(NodeId node) const {

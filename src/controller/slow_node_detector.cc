@@ -20,6 +20,10 @@ constexpr Duration kThresholdMargin = 4500us;
 // About 10 heartbeats of a very slow node, or 100 of one that is 2 ms above the threshold.
 constexpr Duration kMaxExcessDelay = 200ms;
 constexpr Duration kSuspectExcessDelay = 15ms;
+// The penalty counts a delay once for each such interval since the previous heartbeat.
+constexpr Duration kPenaltyInterval = 50ms;
+constexpr int64_t kMaxPenaltyWeight = 5;
+constexpr int kReplacementPenaltyFactor = 2;
 // Above this median the cluster is overloaded, and fewer nodes would make that worse.
 constexpr Duration kMaxMedianDelay = 12ms;
 // A node whose log grows faster has a bulk load, a copy or a hot key, which would delay any node.
@@ -48,8 +52,9 @@ void SlowNodeDetector::RecordHeartbeat(NodeId node, const Heartbeat& heartbeat) 
       std::min(heartbeat.round_trip - state.min_round_trip + heartbeat.sync_age, kMaxDelaySample);
   state.mean_delay += (delay - state.mean_delay) / kAveragedSampleCount;
   state.last_delay = delay;
-  if (!threshold_ || state.is_quarantined) return;
-  const auto elapsed_us = static_cast<uint64_t>((heartbeat.time - previous.time).count());
+  if (!threshold_) return;
+  const Duration elapsed = heartbeat.time - previous.time;
+  const auto elapsed_us = static_cast<uint64_t>(elapsed.count());
   const bool is_busy =
       heartbeat.log_position > previous.log_position + kBusyLogBytesPerMicrosecond * elapsed_us;
   if (is_busy && delay > *threshold_) return;
@@ -57,15 +62,21 @@ void SlowNodeDetector::RecordHeartbeat(NodeId node, const Heartbeat& heartbeat) 
   if (!is_busy) {
     state.relative_delay += (delay - median - state.relative_delay) / kRelativeDelaySampleCount;
   }
+  if (delay > *threshold_ && (state.is_quarantined || state.excess_delay >= kSuspectExcessDelay)) {
+    const int64_t weight = std::clamp<int64_t>(elapsed / kPenaltyInterval, 1, kMaxPenaltyWeight);
+    state.penalty.Add((delay - *threshold_) * weight, heartbeat.time);
+  }
+  if (state.is_quarantined) return;
   state.excess_delay =
       std::clamp(state.excess_delay + delay - *threshold_, Duration::zero(), kMaxExcessDelay);
 }
 
 void SlowNodeDetector::RecordBriefEviction(NodeId node, Time now) {
   NodeState& state = nodes_.at(node);
+  state.penalty.Add(kMaxExcessDelay, now);
   const std::optional<Time> previous_time = std::exchange(state.brief_eviction_time, now);
   if (previous_time && now - *previous_time <= kBriefEvictionWindow && !state.is_quarantined &&
-      ReserveQuarantine(state.mean_delay, now)) {
+      ReserveQuarantine(node, now)) {
     StartQuarantine(node, now, kStallQuarantineDuration, "it was evicted twice for a short stall");
   }
 }
@@ -78,7 +89,7 @@ bool SlowNodeDetector::Update(Time now) {
       EndQuarantine(node, now);
       has_changed = true;
     } else if (state.excess_delay == kMaxExcessDelay &&
-               (!slowest || state.mean_delay > nodes_.at(*slowest).mean_delay)) {
+               (!slowest || state.penalty.Get(now) > nodes_.at(*slowest).penalty.Get(now))) {
       slowest = node;
     }
   }
@@ -88,9 +99,8 @@ bool SlowNodeDetector::Update(Time now) {
   threshold_.reset();
   if (median > kMaxMedianDelay) return has_changed;
   threshold_ = median + kThresholdMargin;
-  if (!slowest) return has_changed;
+  if (!slowest || !ReserveQuarantine(*slowest, now)) return has_changed;
   const Duration delay = nodes_.at(*slowest).mean_delay;
-  if (!ReserveQuarantine(delay, now)) return has_changed;
   StartQuarantine(*slowest, now, kSlowQuarantineDuration,
                   fmt::format("its heartbeats wait {:.1f} ms, and the median node's {:.1f} ms",
                               ToFractionalMilliseconds(delay), ToFractionalMilliseconds(median)));
@@ -105,6 +115,12 @@ bool SlowNodeDetector::IsQuarantined(NodeId node) const {
 Duration SlowNodeDetector::GetRelativeDelay(NodeId node) const {
   const auto entry = nodes_.find(node);
   return entry != nodes_.end() ? entry->second.relative_delay : Duration::zero();
+}
+
+bool SlowNodeDetector::IsSlow(NodeId node) const {
+  const NodeState& state = nodes_.at(node);
+  return threshold_ &&
+         (state.excess_delay >= kSuspectExcessDelay || state.mean_delay > *threshold_);
 }
 
 bool SlowNodeDetector::NeedsMoreSamples(NodeId node) const {
@@ -123,19 +139,18 @@ Duration SlowNodeDetector::ComputeMedian(Duration NodeState::*delay) const {
   return *median;
 }
 
-bool SlowNodeDetector::ReserveQuarantine(Duration delay, Time now) {
-  std::vector<std::pair<Duration, NodeId>> quarantined;
-  for (const auto& [node, state] : nodes_) {
-    if (state.is_quarantined) quarantined.emplace_back(state.quarantine_delay, node);
+bool SlowNodeDetector::ReserveQuarantine(NodeId node, Time now) {
+  std::vector<std::pair<Duration, NodeId>> penalties;
+  for (const auto& [other, state] : nodes_) {
+    if (state.is_quarantined) penalties.emplace_back(state.penalty.Get(now), other);
   }
-  if (std::ssize(quarantined) < std::ssize(nodes_) / kNodesPerQuarantine - 1) return true;
-  const auto fastest = std::min_element(quarantined.begin(), quarantined.end());
-  // The factor bounds the number of replacements, since a delay is at most kMaxDelaySample.
-  if (fastest == quarantined.end() || delay <= kThresholdMargin ||
-      2 * delay <= 3 * fastest->first) {
+  if (std::ssize(penalties) < std::ssize(nodes_) / kNodesPerQuarantine - 1) return true;
+  const auto lowest = std::min_element(penalties.begin(), penalties.end());
+  if (lowest == penalties.end() ||
+      nodes_.at(node).penalty.Get(now) <= kReplacementPenaltyFactor * lowest->first) {
     return false;
   }
-  EndQuarantine(fastest->second, now);
+  EndQuarantine(lowest->second, now);
   return true;
 }
 
@@ -147,7 +162,6 @@ void SlowNodeDetector::StartQuarantine(NodeId node, Time now, Duration min_durat
       min_duration * (1U << std::min(state.quarantine_count++, kMaxQuarantineExponent));
   state.is_quarantined = true;
   state.quarantine_end_time = now + duration;
-  state.quarantine_delay = state.mean_delay;
   state.excess_delay = {};
   counters_.Increment("controller_quarantines");
   spdlog::warn("node {} is drained for {} s because {}", node, duration / 1s, reason);

@@ -9,6 +9,7 @@
 #include "absl/container/btree_map.h"
 #include "common/counters.h"
 #include "common/types.h"
+#include "controller/decaying_duration.h"
 
 namespace pairkv {
 
@@ -36,6 +37,8 @@ class SlowNodeDetector {
   // Compares the nodes, and starts and ends quarantines. Returns true if it did either.
   bool Update(Time now);
   bool IsQuarantined(NodeId node) const;
+  // True while `node` is slower than the others, whatever the cause.
+  bool IsSlow(NodeId node) const;
   // Returns by how much the delay of `node` has exceeded the median in about the last 8 s.
   Duration GetRelativeDelay(NodeId node) const;
   // True while more frequent heartbeats would sooner confirm or dispel a suspicion.
@@ -51,17 +54,18 @@ class SlowNodeDetector {
     Duration relative_delay{};
     // The cumulative sum of its delays minus threshold_, but never negative.
     Duration excess_delay{};
+    // Like excess_delay, but without a limit, and only time reduces it. It ranks the slow nodes.
+    DecayingDuration<60> penalty;
     std::optional<Time> brief_eviction_time;
     bool is_quarantined = false;
     // Of its latest quarantine.
     Time quarantine_end_time{};
-    Duration quarantine_delay{};
     uint32_t quarantine_count = 0;
   };
 
   Duration ComputeMedian(Duration NodeState::*delay) const;
-  // Returns false if too many nodes are quarantined, and none of them was much faster.
-  bool ReserveQuarantine(Duration delay, Time now);
+  // Returns false if too many nodes are quarantined, and none of them has a much lower penalty.
+  bool ReserveQuarantine(NodeId node, Time now);
   void StartQuarantine(NodeId node, Time now, Duration min_duration, std::string_view reason);
   void EndQuarantine(NodeId node, Time now);
 

@@ -92,6 +92,54 @@ TEST(FailureDetectionTest, ProbeTimeoutAdaptsToSlowCluster) {
   EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 0);
 }
 
+void StallNode(ModelCluster& cluster, NodeId node, Duration duration) {
+  cluster.nodes[node]->process.Pause();
+  cluster.simulation.RunFor(duration);
+  cluster.nodes[node]->process.Resume();
+}
+
+TEST(FailureDetectionTest, RecentlySlowNodeGetsLongerProbeTimeout) {
+  ModelCluster cluster({.node_count = 40, .bucket_count = 256, .drains_slow_nodes = false});
+  cluster.network.SetExtraLatency(cluster.nodes[2]->process.host(), 70ms);
+  cluster.simulation.RunFor(5s);
+  cluster.network.SetExtraLatency(cluster.nodes[2]->process.host(), 0ms);
+  StallNode(cluster, 2, 300ms);
+  cluster.simulation.RunFor(1min);
+  EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 0);
+  StallNode(cluster, 2, 300ms);
+  EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 1);
+}
+
+TEST(FailureDetectionTest, NodeThatGetsItsPingsLateButStillReportsIsNotEvicted) {
+  ModelCluster cluster({.node_count = 40, .bucket_count = 256});
+  cluster.network.set_frame_hook([](const SimFrame& frame) {
+    return frame.receiver == "node2" ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  const auto exchange_reports = [&](Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 40ms) {
+      cluster.nodes[1]->agent->ReportSuspect(2, 80ms);
+      cluster.nodes[2]->agent->ReportSuspect(1, 80ms);
+      cluster.simulation.RunFor(40ms);
+    }
+  };
+  exchange_reports(320ms);
+  EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 0);
+  exchange_reports(200ms);
+  EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 1);
+}
+
+TEST(FailureDetectionTest, RepeatedBriefEvictionsRaiseEveryProbeTimeoutTemporarily) {
+  ModelCluster cluster({.node_count = 40, .bucket_count = 256, .drains_slow_nodes = false});
+  for (NodeId node = 0; node < 20; ++node) {
+    StallNode(cluster, node, 400ms);
+    cluster.simulation.RunFor(100ms);
+  }
+  EXPECT_LE(cluster.GetControllerCounter("controller_evictions"), 4);
+  cluster.simulation.RunFor(1min);
+  cluster.nodes[30]->process.Pause();
+  EXPECT_LT(cluster.RunUntilEvacuated(30), 320ms);
+}
+
 TEST(FailureDetectionTest, CutPairMovesToOtherPairs) {
   ModelCluster cluster;
   ASSERT_GT(CountSharedBuckets(cluster.GetMap(), 0, 1), 0);

@@ -105,6 +105,23 @@ TEST_F(SlowNodeDetectorTest, AtTheLimitOnlyAMuchSlowerNodeReplacesTheFastest) {
   EXPECT_EQ(counters_.Get("controller_quarantines"), 3);
 }
 
+TEST_F(SlowNodeDetectorTest, AtTheLimitAPersistentlySlowNodeReplacesOneThatWasBrieflySlower) {
+  delays_[4] = delays_[5] = 35ms;
+  EXPECT_THAT(RunFor(1s), ElementsAre(4, 5));
+  delays_[4] = 1ms;
+  RunFor(10s);
+  delays_[6] = 15ms;
+  EXPECT_THAT(RunFor(10s), ElementsAre(5, 6));
+}
+
+TEST_F(SlowNodeDetectorTest, BusyNodeIsSlowButNotQuarantined) {
+  delays_[5] = 20ms;
+  log_bytes_per_second_ = 20'000'000;
+  EXPECT_THAT(RunFor(3s), IsEmpty());
+  EXPECT_TRUE(detector_.IsSlow(5));
+  EXPECT_FALSE(detector_.IsSlow(6));
+}
+
 TEST_F(SlowNodeDetectorTest, QuarantinesNobodyDuringOrAfterAnOverload) {
   delays_.assign(kNodeCount, 15ms);
   delays_[0] = 1s;
