@@ -10,8 +10,15 @@ constexpr Duration kMaxTimeout = std::chrono::hours(24);
 constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(50);
 // A write whose reply misses the deadline turns a definite failure into kUnknown.
 constexpr Duration kReplyMargin = std::chrono::milliseconds(100);
+constexpr size_t kMaxIdleEncodeBufferBytes = size_t{256} << 10U;
 
 }  // namespace
+
+std::string CallContext::TakeEncodedBytes() {
+  std::string bytes(encode_buffer.view());
+  encode_buffer.Reset(kMaxIdleEncodeBufferBytes);
+  return bytes;
+}
 
 Call::Call(CallContext& context, Duration timeout, bool is_single_attempt)
     : context_(context),

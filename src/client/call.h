@@ -23,6 +23,11 @@ struct CallContext {
   // The key hash and the version of each failed check for which a home awaits the retry.
   absl::flat_hash_set<std::pair<uint64_t, uint64_t>> reservations;
   SettledIndexCache settled_indexes;
+  uint64_t last_one_round_sequence = 0;
+  Time one_round_resume_time = Time::min();
+
+  // Returns the content of `encode_buffer`, and clears that.
+  std::string TakeEncodedBytes();
 };
 
 // A finished call no longer refers to its context, and may outlive it.

@@ -45,6 +45,15 @@ enum class OverloadPolicy : uint8_t {
   kUnlimited,
 };
 
+// Which transactions commit in one round. See journal/one-round-commit.md.
+struct OneRoundOptions {
+  // The limit on the client's requests in flight for each node; 0 for none of them. Above it the
+  // messages share packets anyway, and a coordinator on a node takes less CPU time.
+  size_t max_load = 16;
+  // The limit on the heat of their keys, which stay locked while any of their pairs fails over.
+  uint8_t max_heat = 0;
+};
+
 // One copy of the cluster map for several ClientCores of one Runtime and one cluster.
 struct SharedMap;
 std::shared_ptr<SharedMap> CreateSharedMap();
@@ -63,6 +72,7 @@ struct ClientCoreOptions {
   // With this many requests in flight for each node, a read of one key asks the backup for its
   // confirmation, instead of leaving that to the primary. See journal/read-confirmation.md.
   size_t min_load_for_parallel_confirmation = 2;
+  OneRoundOptions one_round;
   // Under sustained overload, a call that has not started after this time is refused. So is a new
   // call to one responsive pair whose queue is older than four times this.
   Duration max_queue_delay = std::chrono::milliseconds(250);

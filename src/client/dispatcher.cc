@@ -37,12 +37,36 @@ Dispatcher::Dispatcher(Runtime& runtime, const ClientCoreOptions& options, Obser
       progress_timer_(runtime, [this] { CheckProgress(); }) {}
 
 void Dispatcher::Submit(BucketRequest& request, const BucketRequest::Content& content) {
+  Register(request, content);
+  RouteRequest(request);
+}
+
+bool Dispatcher::CanSendNow(BucketId bucket) {
+  PairQueue* queue = IsSuspect(bucket) ? nullptr : GetQueue(map_.GetRoute(bucket));
+  return queue != nullptr && queue->PrepareToSend(/*is_idempotent=*/false);
+}
+
+void Dispatcher::SendNow(BucketRequest& request, RequestKind kind, BucketId bucket,
+                         std::string_view body) {
+  Register(request, {kind, bucket, body, /*is_idempotent=*/false, /*is_single_attempt=*/true});
+  const Route& route = map_.GetRoute(bucket);
+  request.attempt_.epoch = route.epoch;
+  request.queue_ = FindQueue(route);
+  SendRequest(request);
+}
+
+void Dispatcher::SendWithoutReply(RequestKind kind, BucketId bucket, std::string_view body) {
+  const Route& route = map_.GetRoute(bucket);
+  NodeLink* link = links_.FindLink(route.primary.node);
+  if (link != nullptr && link->is_open()) link->Send({0, kind, bucket, route.epoch, body});
+}
+
+void Dispatcher::Register(BucketRequest& request, const BucketRequest::Content& content) {
   request.content_ = content;
   request.rejection_count_ = 0;
   request.submit_time_ = runtime_.GetTime();
   submitted_.PushBack(request.submitted_hook_);
   progress_timer_.Start(kProgressInterval);
-  RouteRequest(request);
 }
 
 void Dispatcher::Cancel(BucketRequest& request) {
@@ -153,8 +177,8 @@ PairQueue* Dispatcher::GetQueue(const Route& route) {
   if (link == nullptr) return nullptr;
   if (link->node() >= queues_.size()) queues_.resize(link->node() + 1);
   return queues_[link->node()]
-      .emplace_back(route.backup.node, std::make_unique<PairQueue>(*link, route.backup.node,
-                                                                   options_.max_requests_per_pair))
+      .emplace_back(route.backup.node,
+                    std::make_unique<PairQueue>(*link, options_.max_requests_per_pair))
       .second.get();
 }
 
@@ -167,8 +191,7 @@ void Dispatcher::RouteRequest(BucketRequest& request) {
     return;
   }
   request.queue_ = queue;
-  if (queue->waiting.empty() && !queue->window.is_full() &&
-      queue->link.PrepareToSend(request.content_.is_idempotent)) {
+  if (queue->PrepareToSend(request.content_.is_idempotent)) {
     SendRequest(request);
     return;
   }

@@ -18,11 +18,15 @@ class BucketRequest;
 
 // The requests to one (primary, backup) pair.
 struct PairQueue {
-  PairQueue(NodeLink& primary_link, NodeId backup, size_t max_window_size)
-      : link(primary_link), backup_node(backup), window(max_window_size) {}
+  PairQueue(NodeLink& primary_link, size_t max_window_size)
+      : link(primary_link), window(max_window_size) {}
+
+  // Returns true if a new request need not wait.
+  bool PrepareToSend(bool is_idempotent) {
+    return waiting.empty() && !window.is_full() && link.PrepareToSend(is_idempotent);
+  }
 
   NodeLink& link;
-  NodeId backup_node;
   PairWindow window;
   IntrusiveList<BucketRequest> waiting;
 };
@@ -93,9 +97,18 @@ class Dispatcher final : private NodeLink::Handler {
 
   // Needs a map. Never invokes the handler before it returns.
   void Submit(BucketRequest& request, const BucketRequest::Content& content);
+  // Returns true if the channel to the active primary of `bucket` can take a request at once.
+  bool CanSendNow(BucketId bucket);
+  // Submits a request that is sent now and never again. CanSendNow was true in this callback.
+  void SendNow(BucketRequest& request, RequestKind kind, BucketId bucket, std::string_view body);
+  // Does nothing unless a channel to the primary of `bucket` is open.
+  void SendWithoutReply(RequestKind kind, BucketId bucket, std::string_view body);
   // Does nothing unless `request` is submitted.
   void Cancel(BucketRequest& request);
 
+  bool HasLoad(size_t requests_per_node) const {
+    return in_flight_.size() >= requests_per_node * map_.nodes().size();
+  }
   // Returns true if the pair of `bucket` answers, but too slowly to take another call.
   bool IsOverloaded(BucketId bucket);
   // Returns true if `bucket` is failing over, or its pair has stopped answering.
@@ -112,6 +125,7 @@ class Dispatcher final : private NodeLink::Handler {
 
   PairQueue* FindQueue(const Route& route) const;
   PairQueue* GetQueue(const Route& route);
+  void Register(BucketRequest& request, const BucketRequest::Content& content);
   void RouteRequest(BucketRequest& request);
   void RerouteRequest(BucketRequest& request);
   void DelayRequest(BucketRequest& request);

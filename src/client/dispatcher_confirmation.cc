@@ -15,10 +15,11 @@ bool Dispatcher::RequestConfirmation(BucketRequest& request) {
   // With fewer requests, the confirmation and its reply would need packets of their own, whereas a
   // primary combines the confirmations of all its clients.
   if (!request.content_.is_single_key_read ||
-      in_flight_.size() < options_.min_load_for_parallel_confirmation * map_.nodes().size()) {
+      !HasLoad(options_.min_load_for_parallel_confirmation)) {
     return false;
   }
-  NodeLink* backup = links_.GetLink(request.queue_->backup_node);
+  const Route& route = map_.GetRoute(request.content_.bucket);
+  NodeLink* backup = links_.GetLink(route.backup.node);
   if (backup == nullptr || runtime_.GetTime() < backup->confirmation_resume_time() ||
       !backup->PrepareToSend(/*is_idempotent=*/true)) {
     return false;

@@ -16,10 +16,6 @@ constexpr uint32_t kMaxPassCount = 3;
 // Results of this size are validated without their values, at the price of a pass if they changed.
 constexpr size_t kMinProbedBytes = 2048;
 
-bool IsDefiniteFailure(const Reply& reply) {
-  return reply.code == ReplyCode::kCheckFailed || reply.code == ReplyCode::kInvalid;
-}
-
 }  // namespace
 
 bool ReadCall::Validate() {
@@ -53,7 +49,7 @@ void ReadCall::OnReply(const Reply& reply) {
     context().settled_indexes.RecordReply(home_, request_.attempt().epoch, reply);
   }
   if (reply.code == ReplyCode::kOk && TryFinishCommitted(Decoder(reply.body))) return;
-  if (IsDefiniteFailure(reply)) {
+  if (IsDefiniteFailure(reply.code)) {
     const size_t index = std::min<size_t>(reply.failed_index, operations().size() - 1);
     if (auto failure = ConvertFailure(reply, index)) return FinishWith(*std::move(failure));
   }
@@ -131,7 +127,7 @@ void ReadCall::EncodeParts(bool is_probe, std::string& bodies, std::string_view 
     }
     end_offsets.push_back(buffer.size());
   }
-  bodies = TakeEncodedBytes();
+  bodies = context().TakeEncodedBytes();
   size_t offset = 0;
   for (size_t index = 0; index < end_offsets.size(); ++index) {
     passes_->parts[index].*body = {bodies.data() + offset, end_offsets[index] - offset};
@@ -149,7 +145,7 @@ void ReadCall::HandlePartReply(Part& part, const Reply& reply) {
   if (reply.code == ReplyCode::kOk) {
     part.is_due = !StorePartResults(part, reply);
     if (passes.result_bytes > kMaxResultBytes) return Abort(ErrorCode::kResultTooLarge);
-  } else if (IsDefiniteFailure(reply)) {
+  } else if (IsDefiniteFailure(reply.code)) {
     const size_t index =
         part.members[std::min<size_t>(reply.failed_index, part.members.size() - 1)].index;
     if (!passes.failure || index < passes.failure->failed_index) {

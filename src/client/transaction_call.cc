@@ -6,11 +6,6 @@
 #include "protocol/keys.h"
 
 namespace pairkv {
-namespace {
-
-constexpr size_t kMaxIdleEncodeBufferBytes = size_t{256} << 10U;
-
-}  // namespace
 
 TransactionCall::TransactionCall(CallContext& context, std::vector<Operation> operations,
                                  const CallOptions& options, ClientCore::ResultCallback done)
@@ -52,13 +47,7 @@ std::string TransactionCall::EncodeOperations() const {
   Encoder encoder(context().encode_buffer);
   encoder.Write(operations_.size());
   for (const Operation& operation : operations_) encoder.Write(ToView(operation));
-  return TakeEncodedBytes();
-}
-
-std::string TransactionCall::TakeEncodedBytes() const {
-  std::string bytes(context().encode_buffer.view());
-  context().encode_buffer.Reset(kMaxIdleEncodeBufferBytes);
-  return bytes;
+  return context().TakeEncodedBytes();
 }
 
 bool TransactionCall::DecodeResult(Decoder& decoder, size_t index, OperationResult& result) const {

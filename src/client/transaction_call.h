@@ -26,8 +26,6 @@ class TransactionCall : public Call {
   // Returns the index of the hottest key's operation, or `default_index` if none is hotter.
   size_t ChooseHomeOperation(size_t default_index) const;
   std::string EncodeOperations() const;
-  // Returns the content of the context's encode_buffer, and clears that.
-  std::string TakeEncodedBytes() const;
   // Reads the result of operation `index` and records its heat. Returns false if it is malformed.
   bool DecodeResult(Decoder& decoder, size_t index, OperationResult& result) const;
   // Records the heat in a kConflict or kCheckFailed reply for operation `index`.

@@ -36,14 +36,14 @@ bool WriteCall::IsContinuation() const {
 }
 
 void WriteCall::Start() {
-  body_ = EncodeOperations();
   if (!options_.token.empty()) {
-    token_ = std::make_unique<Token>(options_.token, body_, context().options.token_retention);
+    token_ = std::make_unique<Token>(options_.token, EncodeOperations(),
+                                     context().options.token_retention);
     Encoder encoder(context().encode_buffer);
     encoder.Write(Token::kGuardOperationCount + operations().size());
     token_->EncodeGuard(encoder);
     for (const Operation& operation : operations()) encoder.Write(ToView(operation));
-    body_ = TakeEncodedBytes();
+    body_ = context().TakeEncodedBytes();
   }
   ChooseHome();
   if (!RefuseIfOverloaded(home_)) BeginAttempt();
@@ -52,6 +52,7 @@ void WriteCall::Start() {
 void WriteCall::Abort(ErrorCode error) {
   // Without a sealed record, an earlier or concurrent call with the same token may have applied.
   if (!options_.token.empty() || phase_ == Phase::kResolve ||
+      (phase_ == Phase::kOneRound && one_round_->may_commit()) ||
       (phase_ == Phase::kExecute && request_.is_in_flight())) {
     context().runtime.counters().Increment("client_unknown_outcomes");
     FinishWith({.outcome = Outcome::kUnknown, .error = error});
@@ -75,11 +76,18 @@ void WriteCall::OnReply(const Reply& reply) {
       return SendProbeOrAttempt();
     case Phase::kExecute:
       return HandleExecuteReply(reply);
+    case Phase::kOneRound:
+      return HandleOneRoundReply(reply);
     case Phase::kResolve:
       return HandleResolveReply(reply);
     case Phase::kSeal:
       return HandleSealReply(reply);
   }
+}
+
+void WriteCall::CancelRequests() {
+  dispatcher().Cancel(request_);
+  if (one_round_ != nullptr) one_round_->CancelRequests();
 }
 
 void WriteCall::Retry() {
@@ -169,7 +177,9 @@ void WriteCall::BeginAttempt() {
 
 void WriteCall::SendProbeOrAttempt() {
   if (probe_keys_.empty()) {
+    if (TryOneRoundAttempt()) return;
     phase_ = Phase::kExecute;
+    if (body_.empty()) body_ = EncodeOperations();
     RequestKind kind = RequestKind::kExecute;
     if (options_.retries_failed_check) kind = RequestKind::kExecuteOptimistic;
     if (options_.validates_reads) kind = RequestKind::kExecuteValidated;
@@ -188,6 +198,25 @@ void WriteCall::SendProbeOrAttempt() {
   probe_keys_.pop_back();
   auxiliary_body_ = EncodeToString(size_t{1}, OperationView{.code = OpCode::kGetType, .key = key});
   dispatcher().Submit(request_, {RequestKind::kExecute, ComputeKeyBucket(key), auxiliary_body_});
+}
+
+bool WriteCall::TryOneRoundAttempt() {
+  // `body_` is set by a token, whose record needs the joined results, and by any other attempt.
+  if (!is_two_phase_ || !body_.empty() || one_round_ != nullptr || has_reservation_ ||
+      options_.validates_reads || is_single_attempt()) {
+    return false;
+  }
+  one_round_ = OneRoundAttempt::TryStart(context(), operations(), home_, *this);
+  if (one_round_ != nullptr) phase_ = Phase::kOneRound;
+  return one_round_ != nullptr;
+}
+
+void WriteCall::HandleOneRoundReply(const Reply& reply) {
+  if (reply.code == ReplyCode::kUnknown) return Abort(ErrorCode::kNone);
+  phase_ = Phase::kExecute;
+  if (reply.code != ReplyCode::kNotApplied) return HandleExecuteReply(reply);
+  aborted_homes_.insert(home_);
+  ScheduleRetry(Duration::zero());
 }
 
 void WriteCall::SendAuxiliaryRequest() {
@@ -216,7 +245,7 @@ void WriteCall::HandleExecuteReply(const Reply& reply) {
         return FinishFromRecord(failure->current.value);
       }
       RecordFailureHeat(reply, index);
-      RecordReservation(*failure);
+      if (!body_.empty()) RecordReservation(*failure);  // A one-round attempt reserves nothing.
       return FinishFailed(*std::move(failure));
     }
     case ReplyCode::kUnavailable:
@@ -239,7 +268,7 @@ bool WriteCall::MayOwnStrandedLock(const ResultView& owner) const {
   const auto owner_home = static_cast<BucketId>(owner.number);
   // The dispatcher resends an attempt whose home has left its epoch without telling this call.
   return aborted_homes_.contains(owner_home) ||
-         (owner_home == home_ && owner.version < request_.attempt().epoch);
+         (owner_home == home_ && owner.version != 0 && owner.version < request_.attempt().epoch);
 }
 
 void WriteCall::HandleConflict(const Reply& reply) {

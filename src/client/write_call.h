@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "client/one_round_attempt.h"
 #include "client/token.h"
 #include "client/transaction_call.h"
 
@@ -29,14 +30,15 @@ class WriteCall final : public TransactionCall, private BucketRequest::Handler {
 
  private:
   enum class Phase : uint8_t {
-    kProbe,    // Reading a key, to wait for its bucket or its lock without holding other locks.
-    kExecute,  // Before, during or between attempts.
-    kResolve,  // Asking for the outcome of an attempt that has none.
-    kSeal,     // Storing a failure under the token.
+    kProbe,     // Reading a key, to wait for its bucket or its lock without holding other locks.
+    kExecute,   // Before, during or between attempts.
+    kOneRound,  // During a OneRoundAttempt.
+    kResolve,   // Asking for the outcome of an attempt that has none.
+    kSeal,      // Storing a failure under the token.
   };
 
   void OnReply(const Reply& reply) override;
-  void CancelRequests() override { dispatcher().Cancel(request_); }
+  void CancelRequests() override;
   void Retry() override;
   void StopRetrying() override;
 
@@ -48,7 +50,9 @@ class WriteCall final : public TransactionCall, private BucketRequest::Handler {
   // Probes the participants that are suspect, and then executes.
   void BeginAttempt();
   void SendProbeOrAttempt();
+  bool TryOneRoundAttempt();
   void SendAuxiliaryRequest();
+  void HandleOneRoundReply(const Reply& reply);
   void HandleExecuteReply(const Reply& reply);
   bool MayOwnStrandedLock(const ResultView& owner) const;
   void HandleConflict(const Reply& reply);
@@ -63,6 +67,7 @@ class WriteCall final : public TransactionCall, private BucketRequest::Handler {
   CallOptions options_;
   std::unique_ptr<Token> token_;
   BucketRequest request_{*this};
+  std::unique_ptr<OneRoundAttempt> one_round_;  // Only the first attempt can be one.
   Phase phase_ = Phase::kExecute;
   BucketId home_ = 0;
   std::string body_;

@@ -22,6 +22,12 @@
   auto TieFields() { return std::tie(__VA_ARGS__); } \
   auto TieFields() const { return std::tie(__VA_ARGS__); }
 
+// Fields that follow the others only if `condition`, which depends only on those, holds.
+#define PAIRKV_FIELDS_IF(condition, ...)                        \
+  bool HasConditionalFields() const { return condition; }       \
+  auto TieConditionalFields() { return std::tie(__VA_ARGS__); } \
+  auto TieConditionalFields() const { return std::tie(__VA_ARGS__); }
+
 namespace pairkv {
 
 inline constexpr size_t kMaxVarintBytes = 10;
@@ -36,6 +42,15 @@ template <typename T>
 concept HasFields = requires(T value) {
   value.TieFields();
 };
+
+// Calls `visit` with the fields of `value`, and again with its conditional ones if it has them.
+template <HasFields T>
+void VisitFields(T& value, const auto& visit) {
+  std::apply(visit, value.TieFields());
+  if constexpr (requires { value.HasConditionalFields(); }) {
+    if (value.HasConditionalFields()) std::apply(visit, value.TieConditionalFields());
+  }
+}
 
 template <typename T>
 inline constexpr bool kIsOptional = false;
@@ -66,8 +81,9 @@ class Encoder {
     } else if constexpr (std::convertible_to<T, std::string_view>) {
       return kMaxVarintBytes + std::string_view(value).size();
     } else if constexpr (HasFields<T>) {
-      return std::apply([](const auto&... fields) { return GetMaxBytes(fields...); },
-                        value.TieFields());
+      size_t byte_count = 0;
+      VisitFields(value, [&](const auto&... fields) { byte_count += GetMaxBytes(fields...); });
+      return byte_count;
     } else if constexpr (kIsOptional<T>) {
       return 1 + (value ? GetMaxValueBytes(*value) : 0);
     } else {
@@ -97,8 +113,8 @@ class Encoder {
       const std::string_view bytes = value;
       return std::copy(bytes.begin(), bytes.end(), WriteVarint(output, bytes.size()));
     } else if constexpr (HasFields<T>) {
-      return std::apply([output](const auto&... fields) { return WriteValues(output, fields...); },
-                        value.TieFields());
+      VisitFields(value, [&](const auto&... fields) { output = WriteValues(output, fields...); });
+      return output;
     } else if constexpr (kIsOptional<T>) {
       output = WriteVarint(output, value.has_value() ? 1 : 0);
       return value ? WriteValue(output, *value) : output;
@@ -173,7 +189,7 @@ class Decoder {
       value = std::string_view(next_, length);
       next_ += length;
     } else if constexpr (HasFields<T>) {
-      std::apply([this](auto&... fields) { this->Read(fields...); }, value.TieFields());
+      VisitFields(value, [this](auto&... fields) { this->Read(fields...); });
     } else if constexpr (kIsOptional<T>) {
       value.reset();
       if (ReadVarint(1) == 1) ReadValue(value.emplace());

@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "absl/container/inlined_vector.h"
 #include "absl/functional/any_invocable.h"
 
 namespace pairkv {
@@ -22,6 +23,8 @@ using LogPosition = uint64_t;  // Grows with every record of one node's write-ah
 inline constexpr NodeId kMaxNodeId = 65'534;
 inline constexpr NodeId kNoNode = kMaxNodeId + 1;
 inline constexpr size_t kMaxBucketCount = size_t{1} << 18U;
+
+using BucketList = absl::InlinedVector<BucketId, 4>;
 
 using Duration = std::chrono::microseconds;
 using Time = std::chrono::microseconds;  // Since an arbitrary origin; monotonic.

@@ -93,6 +93,17 @@ void ClientSessions::Respond(const Caller& caller, const Verdict& verdict, std::
                                          context_.GetNodeTimeMs(), body});
 }
 
+// A client sends all prepares of an attempt at once on open channels, so no later session has one.
+void ClientSessions::Fence(const AttemptId& attempt) {
+  const auto iterator = session_by_client_.find(attempt.client_id);
+  if (iterator != session_by_client_.end()) sessions_.at(iterator->second)->Fence(attempt.sequence);
+}
+
+bool ClientSessions::MayPrepare(const Caller& caller, const AttemptId& attempt) const {
+  const auto iterator = sessions_.find(caller.session_id);
+  return iterator != sessions_.end() && attempt.sequence > iterator->second->fenced_sequence();
+}
+
 void ClientSessions::Close(uint64_t session_id) {
   const auto session = sessions_.extract(session_id);
   session_by_client_.erase(session.mapped()->channel().remote().client_id);

@@ -2,6 +2,7 @@
 #ifndef PAIRKV_NODE_CLIENT_SESSIONS_H_
 #define PAIRKV_NODE_CLIENT_SESSIONS_H_
 
+#include <algorithm>
 #include <memory>
 #include <span>
 
@@ -33,6 +34,8 @@ class ClientSessions final : public Responder {
   bool IsConnected(const Caller& caller) const override {
     return sessions_.contains(caller.session_id);
   }
+  void Fence(const AttemptId& attempt) override;
+  bool MayPrepare(const Caller& caller, const AttemptId& attempt) const override;
 
  private:
   class Session final : public Channel::Handler {
@@ -42,6 +45,8 @@ class ClientSessions final : public Responder {
     Channel& channel() { return *channel_; }
     // Stops reading while the client does not read its replies.
     bool IsBacklogged();
+    uint64_t fenced_sequence() const { return fenced_sequence_; }
+    void Fence(uint64_t sequence) { fenced_sequence_ = std::max(fenced_sequence_, sequence); }
 
     bool OnMessage(Channel& channel, MessageType type, std::string_view payload) override;
     void OnClose(Channel& channel, const absl::Status& reason) override;
@@ -52,6 +57,7 @@ class ClientSessions final : public Responder {
 
     ClientSessions& owner_;
     uint64_t id_;
+    uint64_t fenced_sequence_ = 0;
     std::unique_ptr<Channel> channel_;
   };
 

@@ -17,10 +17,11 @@ DataPlane::DataPlane(NodeContext& context, absl::AnyInvocable<NodeStatus()> get_
       sessions_(context, *this),
       transactions_(context, peers_, replicator_, copy_sender_, sessions_),
       lock_waiters_(transactions_),
-      participant_(transactions_, lock_waiters_),
       announcer_(transactions_),
+      participant_(transactions_, lock_waiters_, announcer_),
+      recovery_(transactions_),
       coordinator_(transactions_, lock_waiters_, announcer_),
-      executor_(transactions_, lock_waiters_, coordinator_),
+      executor_(transactions_, lock_waiters_, participant_, coordinator_),
       sweeper_(transactions_, announcer_) {}
 
 void DataPlane::Adopt(std::unique_ptr<Channel> channel) {
@@ -66,8 +67,14 @@ bool DataPlane::OnPeerMessage(NodeId peer, MessageType type, std::string_view pa
       return DecodeAndHandle<Prepare>(
           payload, [&](const Prepare& prepare) { return participant_.OnPrepare(peer, prepare); });
     case MessageType::kVote:
-      return DecodeAndHandle<Vote>(
-          payload, [&](const Vote& vote) { return coordinator_.OnVote(peer, vote); });
+      return DecodeAndHandle<Vote>(payload, [&](const Vote& vote) {
+        if (!vote.attempt.is_one_round()) return coordinator_.OnVote(peer, vote);
+        recovery_.OnVote(vote);
+        return true;
+      });
+    case MessageType::kVoteQuery:
+      return DecodeAndHandle<VoteQuery>(
+          payload, [&](const VoteQuery& query) { recovery_.OnVoteQuery(peer, query); });
     case MessageType::kDecision:
       return DecodeAndHandle<Decision>(
           payload, [&](const Decision& decision) { participant_.OnDecision(peer, decision); });
@@ -75,14 +82,17 @@ bool DataPlane::OnPeerMessage(NodeId peer, MessageType type, std::string_view pa
       return DecodeAndHandle<DecisionAck>(
           payload, [&](const DecisionAck& ack) { announcer_.OnDecisionAck(ack); });
     case MessageType::kDecisionQuery:
-      return DecodeAndHandle<DecisionQuery>(
-          payload, [&](const DecisionQuery& query) { coordinator_.OnDecisionQuery(peer, query); });
+      return DecodeAndHandle<DecisionQuery>(payload, [&](const DecisionQuery& query) {
+        if (query.attempt.is_one_round()) return recovery_.OnDecisionQuery(peer, query);
+        coordinator_.OnDecisionQuery(peer, query);
+      });
     default:
       return false;
   }
 }
 
 void DataPlane::OnRequest(const Caller& caller, const Request& request) {
+  if (request.kind == RequestKind::kFinish) return participant_.OnFinish(caller, request);
   if (request.kind != RequestKind::kConfirmEpoch) return executor_.Execute(caller, request);
   const bool is_backup = backup_.FindBucket(request.bucket, request.epoch) != nullptr;
   sessions_.Respond(caller, {is_backup ? ReplyCode::kOk : ReplyCode::kWrongRoute}, {}, 0);

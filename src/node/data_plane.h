@@ -11,6 +11,7 @@
 #include "replication/copy_receiver.h"
 #include "replication/view_changer.h"
 #include "transaction/bucket_sweeper.h"
+#include "transaction/one_round_recovery.h"
 #include "transaction/participant.h"
 #include "transaction/request_executor.h"
 
@@ -53,8 +54,9 @@ class DataPlane final : private PeerNetwork::Handler,
   ClientSessions sessions_;
   TransactionContext transactions_;
   LockWaiters lock_waiters_;
-  Participant participant_;
   OutcomeAnnouncer announcer_;
+  Participant participant_;
+  OneRoundRecovery recovery_;
   Coordinator coordinator_;
   RequestExecutor executor_;
   BucketSweeper sweeper_;

@@ -29,8 +29,7 @@ void PrefetchFirstNode(const auto& tree) {
 void Prefetcher::AddFrame(MessageType type, std::string_view payload) {
   Decoder decoder(payload);
   if (Request request; type == MessageType::kRequest && decoder.Read(request)) {
-    if (request.kind == RequestKind::kConfirmEpoch) return AddBucket(request.bucket, kEpochBytes);
-    AddOperations(request.bucket, request.body);
+    AddRequest(request);
   } else if (Batch batch; type == MessageType::kBatch && decoder.Read(batch)) {
     AddBatchItems(batch.items);
   } else if (Prepare prepare; type == MessageType::kPrepare && decoder.Read(prepare)) {
@@ -38,8 +37,8 @@ void Prefetcher::AddFrame(MessageType type, std::string_view payload) {
   } else if (Vote vote; type == MessageType::kVote && decoder.Read(vote)) {
     AddVote(vote.attempt);
   } else if (Decision decision; type == MessageType::kDecision && decoder.Read(decision)) {
-    AddBucket(decision.bucket);
-    prepared_lookups_.push_back({decision.bucket, decision.attempt});
+    AddPreparedWrite(decision.bucket, decision.attempt);
+    outcome_buckets_.push_back(decision.bucket);
   } else if (DecisionAck ack; type == MessageType::kDecisionAck && decoder.Read(ack)) {
     AddBucket(ack.attempt.home);
     outcome_buckets_.push_back(ack.attempt.home);
@@ -64,6 +63,21 @@ void Prefetcher::Finish() {
   PrefetchRecords();
 
   PrefetchValues();
+}
+
+void Prefetcher::AddRequest(const Request& request) {
+  Decoder decoder(request.body);
+  if (request.kind == RequestKind::kConfirmEpoch) return AddBucket(request.bucket, kEpochBytes);
+  if (FinishBody finish; request.kind == RequestKind::kFinish && decoder.Read(finish)) {
+    return AddPreparedWrite(request.bucket, {finish.home, 0, finish.sequence});
+  }
+  if (PrepareHeader header; request.kind == RequestKind::kPrepare) decoder.Read(header);
+  AddOperations(request.bucket, decoder.remaining());
+}
+
+void Prefetcher::AddPreparedWrite(BucketId bucket, const AttemptId& attempt) {
+  AddBucket(bucket);
+  prepared_lookups_.push_back({bucket, attempt});
 }
 
 void Prefetcher::AddOperations(BucketId bucket, std::string_view operations) {
@@ -176,9 +190,12 @@ void Prefetcher::PrefetchPendingTransactions() {
 void Prefetcher::PrefetchPreparedEntries() {
   for (const AttemptLookup& lookup : prepared_lookups_) {
     const Bucket* bucket = buckets_.Find(lookup.bucket);
-    const PreparedWrite* prepared =
-        bucket != nullptr ? bucket->state.FindPreparedWrite(lookup.attempt) : nullptr;
-    if (prepared == nullptr || prepared->entry.keys.empty()) continue;
+    if (bucket == nullptr) continue;
+    // A kFinish request does not name its client, so this takes the first ID that is not less.
+    const auto iterator = bucket->state.prepared_writes().lower_bound(lookup.attempt);
+    if (iterator == bucket->state.prepared_writes().end()) continue;
+    const PreparedWrite* prepared = &iterator->second;
+    if (prepared->entry.keys.empty()) continue;
     PrefetchString(prepared->encoded_entry);
     AddKey(lookup.bucket, prepared->entry.keys.front(), /*is_write=*/false);
   }

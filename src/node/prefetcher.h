@@ -43,6 +43,8 @@ class Prefetcher final : public FramePreviewer {
   };
 
   // The first step.
+  void AddRequest(const Request& request);
+  void AddPreparedWrite(BucketId bucket, const AttemptId& attempt);
   void AddOperations(BucketId bucket, std::string_view operations);
   void AddVote(const AttemptId& id);
   void AddBatchItems(std::string_view items);

@@ -64,6 +64,12 @@ enum class RequestKind : uint8_t {
   // No body; sent to the backup, with the ID of a kExecuteUnconfirmed read of one key. kOk makes
   // that read linearizable. The reply of a 0.1.0 node is always kWrongRoute.
   kConfirmEpoch,
+  // One bucket's part of a one-round commit; see docs/architecture.md. Body: PrepareHeader and a
+  // sequence of OperationView. Replies as kExecute does, where kOk is the vote to commit, or with
+  // kNotApplied. A node that cannot take it replies kInvalid with ErrorCode::kInvalidOperation.
+  kPrepare,
+  // The outcome of a one-round commit. Body: FinishBody. It has no reply.
+  kFinish,
 };
 
 struct Request {
@@ -83,6 +89,22 @@ struct ResolveBody {
   // it. If results stored since then have been dropped, the answer is kUnknown.
   uint64_t node_time_ms = 0;
   PAIRKV_FIELDS(request_id, epoch, node_time_ms)
+};
+
+inline constexpr size_t kMaxOneRoundBucketCount = 8;
+
+struct PrepareHeader {
+  BucketId home = 0;
+  uint64_t sequence = 0;  // Grows with each attempt of the client.
+  BucketList buckets;     // For the home, all buckets of the attempt. Otherwise empty.
+  PAIRKV_FIELDS(home, sequence, buckets)
+};
+
+struct FinishBody {
+  BucketId home = 0;
+  uint64_t sequence = 0;
+  bool is_commit = false;
+  PAIRKV_FIELDS(home, sequence, is_commit)
 };
 
 struct ListKeysBody {
@@ -125,6 +147,11 @@ enum class ReplyCode : uint8_t {
   kPending,  // kResolve: the attempt is still running.
   kNotApplied,
 };
+
+// Returns true if another attempt would not help.
+constexpr bool IsDefiniteFailure(ReplyCode code) {
+  return code == ReplyCode::kCheckFailed || code == ReplyCode::kInvalid;
+}
 
 struct Reply {
   static constexpr MessageType kType = MessageType::kReply;

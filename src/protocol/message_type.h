@@ -30,6 +30,7 @@ enum class MessageType : uint8_t {
   kDecision = 32,
   kDecisionAck = 33,
   kDecisionQuery = 34,
+  kVoteQuery = 35,
   // controller/: the payload is a Protobuf message.
   kControl = 40,
 };

@@ -159,6 +159,7 @@ CommitWaiters& Replicator::JoinLastBatch(const Bucket& bucket, size_t payload_by
   PendingBatch& batch = age == 0 ? *link.open : *link.sealed.at(link.sealed.size() - age);
   batch.retained_bytes += payload_bytes + kWaiterOverheadBytes;
   link.retained_bytes += payload_bytes + kWaiterOverheadBytes;
+  if (age == 0) MarkDue(link);
   return batch.waiters;
 }
 
@@ -188,12 +189,9 @@ void Replicator::AddItem(Bucket& bucket, BatchItemType type, std::string_view by
 void Replicator::SendEntry(Bucket& bucket, std::string_view entry, Urgency urgency) {
   AddItem(bucket, BatchItemType::kEntry, entry);
   Link& link = GetLink(bucket);
-  if (urgency == Urgency::kLazy) {
-    MarkLazy(link);
-    return;
-  }
+  if (urgency != Urgency::kLazy) bucket.last_batch_sequence = link.open->sequence;
+  if (urgency != Urgency::kImmediate) return MarkLazy(link);
   link.open->needs_sync = true;
-  bucket.last_batch_sequence = link.open->sequence;
   MarkDue(link);
 }
 

@@ -18,6 +18,9 @@ enum class Urgency {
   // Shares the next sync, or starts one after a delay. Only for entries whose loss a later primary
   // repairs by itself, because readers do not wait for them.
   kLazy,
+  // As kLazy, but even unconfirmed reads wait until the backup has received it. For an entry that
+  // is wrong if this primary has been replaced.
+  kLazyUntilRead,
 };
 
 // All buckets with the same backup share one link. Its batches are acknowledged in order, so a

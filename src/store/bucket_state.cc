@@ -42,7 +42,7 @@ bool BucketState::Apply(std::string_view entry) {
       is_valid = DecodeAndApply<WriteEntry>(fields);
       break;
     case EntryType::kPrepare:
-      is_valid = AddPreparedWrite(fields, position_.index + 1);
+      is_valid = ApplyPrepare(fields);
       break;
     case EntryType::kResolve:
       is_valid = DecodeAndApply<ResolveEntry>(fields);
@@ -106,6 +106,9 @@ bool BucketState::ApplyEntry(const ResolveEntry& entry) {
   if (iterator == prepared_writes_.end()) return true;
   const PreparedWrite& prepared = iterator->second;
   if (entry.is_commit) ApplyMutations(prepared.entry.mutations, prepared.index, entry.results);
+  if (entry.is_commit && entry.attempt.is_one_round()) {
+    AddOutcome({entry.attempt, prepared.entry.buckets}, {});
+  }
   for (const std::string_view key : prepared.entry.keys) {
     locks_.erase(std::find_if(locks_.lower_bound(MakeLockKey(key)), locks_.end(),
                               [&](const auto& lock) { return lock.second == &prepared; }));
@@ -129,11 +132,18 @@ bool BucketState::ApplyEntry(const TrimResultsEntry& entry) {
   return true;
 }
 
-bool BucketState::AddPreparedWrite(std::string_view fields, LogIndex index) {
+bool BucketState::ApplyPrepare(std::string_view fields) {
+  const PreparedWrite* prepared = AddPreparedWrite(fields, position_.index + 1);
+  if (prepared == nullptr) return false;
+  if (prepared->entry.attempt.is_one_round()) results_.Append(prepared->entry.result);
+  return true;
+}
+
+const PreparedWrite* BucketState::AddPreparedWrite(std::string_view fields, LogIndex index) {
   AttemptId attempt;
-  if (!Decoder(fields).Read(attempt)) return false;
+  if (!Decoder(fields).Read(attempt)) return nullptr;
   const auto [iterator, is_new] = prepared_writes_.try_emplace(attempt);
-  if (!is_new) return false;
+  if (!is_new) return nullptr;
   PreparedWrite& prepared = iterator->second;
   prepared.index = index;
   prepared.encoded_entry = std::string(fields);
@@ -143,11 +153,11 @@ bool BucketState::AddPreparedWrite(std::string_view fields, LogIndex index) {
         return FindLock(key, prepared.GetLockMode()) != nullptr;
       })) {
     prepared_writes_.erase(iterator);
-    return false;
+    return nullptr;
   }
   for (const std::string_view key : entry.keys) locks_.emplace(MakeLockKey(key), &prepared);
   pending_bytes_ += fields.size();
-  return true;
+  return &prepared;
 }
 
 void BucketState::AddOutcome(const CommitDecision& decision, std::string_view results) {

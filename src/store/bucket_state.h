@@ -35,14 +35,17 @@ struct PreparedWrite {
   std::string encoded_entry;
   PrepareEntry entry;  // Refers to `encoded_entry`.
 
-  mutable Time prepare_time{};  // Not replicated; only the primary uses it.
+  // Not replicated; only the primary uses them.
+  mutable Time prepare_time{};
+  mutable BucketList prepared_buckets;  // Those of PrepareEntry::buckets that have voted to commit.
 
   LockMode GetLockMode() const {
     return entry.mutations.empty() ? LockMode::kShared : LockMode::kExclusive;
   }
 };
 
-// A commit decision that some participant may not have applied durably yet.
+// A commit decision that some participant may not have applied durably yet. Every bucket of a
+// one-round commit has one, because the home may still ask for its vote.
 struct OutcomeRecord {
   CommitDecision decision;
   std::string results;  // Only with CommitDecision::results_bucket.
@@ -88,6 +91,10 @@ class BucketState {
   // These two return null if the bucket has none for `attempt`.
   const PreparedWrite* FindPreparedWrite(const AttemptId& attempt) const;
   const OutcomeRecord* FindOutcome(const AttemptId& attempt) const;
+  // Returns true if the bucket has either.
+  bool HasPrepared(const AttemptId& attempt) const {
+    return prepared_writes_.contains(attempt) || outcomes_.contains(attempt);
+  }
   // Returns a prepared write whose lock on `key` excludes a lock of `mode`, or null.
   const PreparedWrite* FindLock(std::string_view key, LockMode mode = LockMode::kExclusive) const;
 
@@ -115,8 +122,10 @@ class BucketState {
   bool ApplyEntry(const ResolveEntry& entry);
   bool ApplyEntry(const ForgetEntry& entry);
   bool ApplyEntry(const TrimResultsEntry& entry);
+  bool ApplyPrepare(std::string_view fields);
 
-  bool AddPreparedWrite(std::string_view fields, LogIndex index);
+  // Returns null if `fields` are malformed.
+  const PreparedWrite* AddPreparedWrite(std::string_view fields, LogIndex index);
   void AddOutcome(const CommitDecision& decision, std::string_view results);
   void ApplyMutations(std::string_view mutations, LogIndex version, std::string_view results);
   // Must be called before `key` changes.

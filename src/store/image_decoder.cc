@@ -57,7 +57,7 @@ bool ImageDecoder::DecodePreparedWrite(Decoder& decoder) {
   LogIndex index = 0;
   std::string_view fields;
   if (!decoder.Read(index, fields)) return false;
-  return state_->AddPreparedWrite(fields, index) ? Advance(1) : Fail();
+  return state_->AddPreparedWrite(fields, index) != nullptr ? Advance(1) : Fail();
 }
 
 bool ImageDecoder::DecodeOutcome(Decoder& decoder) {

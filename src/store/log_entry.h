@@ -36,9 +36,13 @@ struct Mutation {
 // One try at a two-phase commit.
 struct AttemptId {
   BucketId home = 0;
-  Epoch epoch = 0;  // Of the home.
+  Epoch epoch = 0;  // Of the home, or 0 in a one-round commit.
   uint64_t sequence = 0;
+  uint64_t client_id = 0;  // Whose `sequence` it is.
   PAIRKV_FIELDS(home, epoch, sequence)
+  PAIRKV_FIELDS_IF(is_one_round(), client_id)
+
+  bool is_one_round() const { return epoch == 0; }
   auto operator<=>(const AttemptId&) const = default;
 };
 
@@ -58,8 +62,6 @@ struct StoredResult {
   std::string_view results;  // The body of the reply.
   PAIRKV_FIELDS(stamp, client_id, request_id, results)
 };
-
-using BucketList = absl::InlinedVector<BucketId, 4>;
 
 // The home's decision to commit.
 struct CommitDecision {
@@ -92,10 +94,13 @@ struct PrepareEntry {
   AttemptId attempt;
   absl::InlinedVector<std::string_view, 4> keys;  // To lock; may repeat.
   std::string_view mutations;
+  StoredResult result;
+  BucketList buckets;  // At the home, all buckets of the attempt. Elsewhere empty.
   PAIRKV_FIELDS(attempt, keys, mutations)
+  PAIRKV_FIELDS_IF(attempt.is_one_round(), result, buckets)
 };
 
-// Applies or discards a prepared write, and unlocks its keys.
+// Applies or discards a prepared write, and unlocks its keys. A one-round commit leaves a decision.
 struct ResolveEntry {
   static constexpr EntryType kType = EntryType::kResolve;
   AttemptId attempt;

@@ -1,7 +1,6 @@
 #include "transaction/attempt.h"
 
 #include <algorithm>
-#include <numeric>
 #include <utility>
 
 #include "common/planted_bug.h"
@@ -25,31 +24,21 @@ bool IsRepeatable(const OperationView& left, const OperationView& right) {
 
 Attempt::Attempt(const AttemptId& id, const Caller& caller, std::string_view body,
                  std::span<const BucketId> buckets)
-    : id(id), caller(caller), body(body), order(buckets.size()) {
+    : id(id), caller(caller), body(body) {
   Decoder(this->body).Read(operations);
   is_read_only = !HasWrites(operations);
-  std::iota(order.begin(), order.end(), 0);
-  std::sort(order.begin(), order.end(), [&](uint32_t left, uint32_t right) {
-    return std::pair(buckets[left], left) < std::pair(buckets[right], right);
-  });
-  for (uint32_t position = 0; position < buckets.size(); ++position) {
-    const BucketId bucket = buckets[order[position]];
-    if (parts.empty() || parts.back().bucket != bucket) {
-      parts.push_back({.bucket = bucket, .begin = position, .has_voted = bucket == id.home});
-    }
-    parts.back().end = position + 1;
-  }
+  GroupByBucket(buckets, order, parts);
   if (FindPart(id.home) == nullptr) {
     for (Part& part : parts) {
       part.is_unlocked = !HasWrites(GetOperations(part));
       needs_validation |= part.is_unlocked;
     }
     const auto is_after_home = [&](const Part& part) { return part.bucket > id.home; };
-    parts.insert(std::find_if(parts.begin(), parts.end(), is_after_home),
-                 Part{.bucket = id.home, .has_voted = true});
+    parts.insert(std::find_if(parts.begin(), parts.end(), is_after_home), Part{.bucket = id.home});
   }
   missing_vote_count = parts.size() - 1;
   home_part_index = static_cast<size_t>(FindPart(id.home) - parts.data());
+  parts[home_part_index].has_voted = true;
 }
 
 Attempt::Part* Attempt::FindPart(BucketId bucket) {
@@ -111,18 +100,10 @@ bool Attempt::TakeVotes(Attempt& earlier) {
 }
 
 bool Attempt::MergeResults(std::string_view home_results, ByteBuffer& output) const {
-  absl::InlinedVector<ResultView, 8> results(operations.size());
-  size_t byte_count = 0;
-  for (const Part& part : parts) {
-    Decoder decoder(part.bucket == id.home ? home_results : part.results);
-    byte_count += decoder.remaining().size();
-    for (uint32_t position = part.begin; position < part.end; ++position) {
-      if (!decoder.Read(results[order[position]])) return false;
-    }
-  }
-  if (byte_count > kMaxResultBytes) return false;
-  for (const ResultView& result : results) Encoder(output).Write(result);
-  return true;
+  const auto get_results = [&](const Part& part) {
+    return part.bucket == id.home ? home_results : std::string_view(part.results);
+  };
+  return MergeGroupResults(order, parts, get_results, output);
 }
 
 CommitDecision Attempt::BuildDecision() const {

@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 
+#include "protocol/bucket_groups.h"
 #include "transaction/transaction_context.h"
 
 namespace pairkv {
@@ -85,8 +86,8 @@ struct Attempt {
 
   std::string body;
   OperationList operations;
-  absl::InlinedVector<uint32_t, 8> order;  // Operation indexes, grouped by bucket.
-  absl::InlinedVector<Part, 4> parts;      // Sorted by bucket.
+  OperationOrder order;
+  absl::InlinedVector<Part, 4> parts;  // Sorted by bucket.
 };
 
 }  // namespace pairkv

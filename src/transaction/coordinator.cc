@@ -17,10 +17,6 @@ constexpr Duration kVoteTimePerPart = std::chrono::microseconds(100);
 constexpr size_t kAttemptOverheadBytes = 2048;
 constexpr size_t kMaxRetainedBytes = size_t{128} << 20U;
 
-bool IsFinalAnswer(ReplyCode code) {
-  return code == ReplyCode::kCheckFailed || code == ReplyCode::kInvalid;
-}
-
 // Returns true if the caller answers `verdict`, whose index is in the whole request, with a retry.
 bool IsRetried(const Attempt& attempt, const Verdict& verdict) {
   return attempt.will_retry && verdict.code == ReplyCode::kCheckFailed &&
@@ -91,7 +87,7 @@ bool Coordinator::OnVote(NodeId participant, const Vote& vote) {
     part->read_epoch = vote.read_epoch;
     part->read_stamp = vote.read_stamp;
     part->results = vote.body;
-  } else if (IsFinalAnswer(vote.verdict.code)) {
+  } else if (IsDefiniteFailure(vote.verdict.code)) {
     // The other votes are still awaited, so that the first failure in request order is reported.
     attempt->RecordFailure(*part, vote.verdict, vote.body);
   } else {

@@ -33,7 +33,22 @@ struct Vote {
   PAIRKV_FIELDS(attempt, bucket, verdict, body, read_epoch, read_stamp)
 };
 
-enum class DecisionCode : uint8_t { kCommit, kAbort, kPending };
+// From the home of a one-round commit whose client is late. The answer is a Vote, and a bucket that
+// has not prepared never will.
+struct VoteQuery {
+  static constexpr MessageType kType = MessageType::kVoteQuery;
+  AttemptId attempt;
+  BucketId bucket = 0;
+  PAIRKV_FIELDS(attempt, bucket)
+};
+
+enum class DecisionCode : uint8_t {
+  kCommit,
+  kAbort,
+  kPending,
+  // A one-round attempt has committed, but a later primary of its home may ask for the votes again.
+  kAllPrepared,
+};
 
 struct Decision {
   static constexpr MessageType kType = MessageType::kDecision;

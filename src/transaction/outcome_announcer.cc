@@ -1,13 +1,14 @@
 #include "transaction/outcome_announcer.h"
 
 #include <algorithm>
+#include <iterator>
 
 #include "common/planted_bug.h"
 
 namespace pairkv {
 namespace {
 
-constexpr Duration kRepeatDelay = 2 * PeerNetwork::kMaxLazyDelay;
+constexpr Duration kRepeatDelay = 3 * PeerNetwork::kMaxLazyDelay;
 
 }  // namespace
 
@@ -15,26 +16,45 @@ void OutcomeAnnouncer::Announce(Bucket& home, const AttemptId& attempt) {
   const OutcomeRecord* outcome = home.state.FindOutcome(attempt);
   if (outcome == nullptr) return;
   outcome->is_durable = true;
-  outcome->unacknowledged = outcome->decision.participants;
+  outcome->unacknowledged.clear();
+  std::ranges::remove_copy(outcome->decision.participants,
+                           std::back_inserter(outcome->unacknowledged), home.id);
   SendDecisions(*outcome);
   if (IsPlanted(PlantedBug::kDropOutcomeEarly) && attempt.epoch == home.primary_epoch) {
     context_.replicator.Append(home, ForgetEntry{attempt}, Urgency::kLazy);
   }
 }
 
-void OutcomeAnnouncer::OnPrimaryStarted(Bucket& home) {
-  for (const auto& [attempt, outcome] : home.state.outcomes()) {
+void OutcomeAnnouncer::OnResolved(Bucket& bucket, const AttemptId& attempt) {
+  if (attempt.home != bucket.id) {
+    bucket.state.FindOutcome(attempt)->announce_time = context_.node.runtime.GetTime();
+    return;
+  }
+  context_.replicator.WhenCommittedLazily(
+      bucket, [this, &bucket, attempt](CommitStatus status, std::string_view /*payload*/) {
+        if (status != CommitStatus::kEpochEnded) Announce(bucket, attempt);
+      });
+}
+
+void OutcomeAnnouncer::OnPrimaryStarted(Bucket& bucket) {
+  for (const auto& [attempt, outcome] : bucket.state.outcomes()) {
+    if (attempt.home != bucket.id) continue;
     context_.node.CountEvent("outcomes_inherited");
-    Announce(home, attempt);
+    Announce(bucket, attempt);
   }
 }
 
-void OutcomeAnnouncer::RepeatOverdue(Bucket& home) {
+void OutcomeAnnouncer::RepeatOverdue(Bucket& bucket) {
   const Time now = context_.node.runtime.GetTime();
-  for (const auto& [attempt, outcome] : home.state.outcomes()) {
-    if (!outcome.is_durable || now - outcome.announce_time < kRepeatDelay) continue;
-    context_.node.CountEvent("decisions_repeated");
-    SendDecisions(outcome);
+  for (const auto& [attempt, outcome] : bucket.state.outcomes()) {
+    if (now - outcome.announce_time < kRepeatDelay) continue;
+    if (attempt.home != bucket.id) {
+      // A home that was lost and recovered by force announces nothing.
+      context_.SendToPrimary(attempt.home, DecisionQuery{attempt, bucket.id});
+    } else if (outcome.is_durable) {
+      context_.node.CountEvent("decisions_repeated");
+      SendDecisions(outcome);
+    }
   }
 }
 
@@ -72,10 +92,11 @@ void OutcomeAnnouncer::AnswerQuery(NodeId participant, const DecisionQuery& quer
 void OutcomeAnnouncer::SendDecisions(const OutcomeRecord& outcome) {
   outcome.announce_time = context_.node.runtime.GetTime();
   for (const BucketId bucket : outcome.unacknowledged) {
-    const bool needs_results = outcome.decision.results_bucket == bucket;
-    context_.SendToPrimary(bucket,
-                           Decision{outcome.decision.attempt, bucket, DecisionCode::kCommit, 0,
-                                    needs_results ? outcome.results : std::string_view()});
+    Decision decision{outcome.decision.attempt, bucket, DecisionCode::kCommit};
+    if (outcome.decision.results_bucket == bucket) decision.results = outcome.results;
+    // The client has already unlocked the keys of a one-round commit.
+    context_.SendToPrimary(bucket, decision,
+                           decision.attempt.is_one_round() ? Urgency::kLazy : Urgency::kImmediate);
   }
 }
 

@@ -11,14 +11,16 @@ constexpr Duration kQueryInterval = std::chrono::milliseconds(40);
 constexpr Duration kPlantedUnlockDelay = std::chrono::milliseconds(200);
 }  // namespace
 
-Participant::Participant(TransactionContext& context, LockWaiters& lock_waiters)
+Participant::Participant(TransactionContext& context, LockWaiters& lock_waiters,
+                         OutcomeAnnouncer& announcer)
     : context_(context),
       lock_waiters_(lock_waiters),
+      announcer_(announcer),
       query_timer_(context.node.runtime, [this] { QueryOverdueOutcomes(); }) {}
 
 bool Participant::OnPrepare(NodeId coordinator, const Prepare& prepare) {
   return prepare.attempt.home < context_.node.map.bucket_count() &&
-         RunPrepare(coordinator, prepare, std::nullopt);
+         !prepare.attempt.is_one_round() && RunPrepare(coordinator, prepare, std::nullopt);
 }
 
 bool Participant::RunPrepare(NodeId coordinator, const Prepare& prepare,
@@ -61,16 +63,7 @@ bool Participant::RunPrepare(NodeId coordinator, const Prepare& prepare,
 
   const Evaluation evaluation = context_.Evaluate(*bucket, operations);
   if (evaluation.verdict.ok() && !prepare.is_unlocked) {
-    PrepareEntry entry{prepare.attempt, {}, evaluation.mutations};
-    for (const OperationView& operation : operations) {
-      if (entry.keys.empty() || entry.keys.back() != operation.key) {
-        entry.keys.push_back(operation.key);
-      }
-    }
-    context_.replicator.Append(*bucket, entry);
-    bucket->state.FindPreparedWrite(prepare.attempt)->prepare_time =
-        context_.node.runtime.GetTime();
-    Watch(*bucket);
+    AppendPrepare(*bucket, {prepare.attempt, {}, evaluation.mutations}, operations);
   }
   const Vote vote{prepare.attempt,
                   prepare.bucket,
@@ -92,28 +85,62 @@ bool Participant::RunPrepare(NodeId coordinator, const Prepare& prepare,
   return true;
 }
 
+void Participant::AppendPrepare(Bucket& bucket, PrepareEntry entry, OperationSpan operations) {
+  for (const OperationView& operation : operations) {
+    if (entry.keys.empty() || entry.keys.back() != operation.key) {
+      entry.keys.push_back(operation.key);
+    }
+  }
+  context_.replicator.Append(bucket, entry);
+  bucket.state.FindPreparedWrite(entry.attempt)->prepare_time = context_.node.runtime.GetTime();
+  Watch(bucket);
+}
+
 void Participant::OnDecision(NodeId coordinator, const Decision& decision) {
   Bucket* bucket = context_.node.buckets.FindPrimary(decision.bucket);
   if (bucket == nullptr) return;
-  if (decision.code != DecisionCode::kCommit && decision.code != DecisionCode::kAbort) {
+  if (decision.code == DecisionCode::kPending || decision.code > DecisionCode::kAllPrepared) {
     lock_waiters_.OnStillPending(decision);
     return;
   }
-  const bool is_commit = decision.code == DecisionCode::kCommit;
-  const bool is_prepared = bucket->state.prepared_writes().contains(decision.attempt);
-  if (is_prepared) {
-    // If this entry is lost, the next primary asks the home, which still has the outcome.
-    context_.replicator.Append(*bucket, ResolveEntry{decision.attempt, is_commit, decision.results},
-                               Urgency::kLazy);
+  const AttemptId& attempt = decision.attempt;
+  const bool was_prepared =
+      AppendResolve(*bucket, {attempt, decision.code != DecisionCode::kAbort, decision.results});
+  // The home will not ask for the vote again.
+  if (decision.code != DecisionCode::kAllPrepared && attempt.home != bucket->id &&
+      bucket->state.FindOutcome(attempt) != nullptr) {
+    context_.replicator.Append(*bucket, ForgetEntry{attempt}, Urgency::kLazy);
   }
-  if (is_commit) {
+  if (decision.code == DecisionCode::kCommit) {
     context_.replicator.WhenCommittedLazily(
-        *bucket, [this, coordinator, ack = DecisionAck{decision.attempt, bucket->id}](
+        *bucket, [this, coordinator, ack = DecisionAck{attempt, bucket->id}](
                      CommitStatus status, std::string_view /*payload*/) {
           if (status != CommitStatus::kEpochEnded) context_.peers.SendLazily(coordinator, ack);
         });
   }
-  if (is_prepared) lock_waiters_.OnUnlocked(decision.bucket, decision.attempt);
+  if (was_prepared) lock_waiters_.OnUnlocked(bucket->id, attempt);
+}
+
+void Participant::OnFinish(const Caller& caller, const Request& request) {
+  Bucket* bucket = context_.node.buckets.FindPrimary(request.bucket);
+  FinishBody finish;
+  if (bucket == nullptr || !Decode(request.body, finish)) return;
+  const AttemptId attempt = MakeOneRoundId(caller, finish.home, finish.sequence);
+  if (AppendResolve(*bucket, {attempt, finish.is_commit})) {
+    lock_waiters_.OnUnlocked(bucket->id, attempt);
+  } else if (!finish.is_commit) {
+    context_.responder.Fence(attempt);  // The prepare may be waiting for another lock.
+  }
+}
+
+bool Participant::AppendResolve(Bucket& bucket, const ResolveEntry& entry) {
+  if (!bucket.state.prepared_writes().contains(entry.attempt)) return false;
+  // If this entry is lost, the next primary asks the home, which still has the outcome. A home that
+  // has forgotten a commit tells a replaced primary to abort.
+  context_.replicator.Append(bucket, entry,
+                             entry.is_commit ? Urgency::kLazy : Urgency::kLazyUntilRead);
+  if (entry.is_commit && entry.attempt.is_one_round()) announcer_.OnResolved(bucket, entry.attempt);
+  return true;
 }
 
 void Participant::OnPrimaryStarted(Bucket& bucket) {

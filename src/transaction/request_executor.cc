@@ -13,12 +13,22 @@ constexpr Duration kExpiryInterval = std::chrono::milliseconds(100);
 constexpr size_t kParkedOverheadBytes = 256;
 constexpr size_t kMaxParkedBytes = size_t{64} << 20U;
 constexpr size_t kExpiredKeysPerEntry = 1000;
+constexpr uint32_t kOneRoundFormatVersion = 2;
+
+bool IsValidHeader(const PrepareHeader& header, BucketId bucket, size_t bucket_count) {
+  const BucketList& buckets = header.buckets;
+  if (header.home != bucket) return header.home < bucket_count && buckets.empty();
+  return buckets.size() >= 2 && buckets.size() <= kMaxOneRoundBucketCount &&
+         std::ranges::count(buckets, bucket) == 1 && std::ranges::max(buckets) < bucket_count;
+}
+
 }  // namespace
 
 RequestExecutor::RequestExecutor(TransactionContext& context, LockWaiters& lock_waiters,
-                                 Coordinator& coordinator)
+                                 Participant& participant, Coordinator& coordinator)
     : context_(context),
       lock_waiters_(lock_waiters),
+      participant_(participant),
       coordinator_(coordinator),
       request_counter_(context.node.runtime.counters().Get("requests")),
       expiry_timer_(context.node.runtime, [this] { ExpireParkedRequests(); }) {}
@@ -78,6 +88,8 @@ void RequestExecutor::Run(const Caller& caller, const Request& request, Bucket& 
     case RequestKind::kExecuteValidated:
     case RequestKind::kExecuteUnconfirmed:
       return RunOperations(caller, request, bucket, arrival);
+    case RequestKind::kPrepare:
+      return RunPrepare(caller, request, bucket, arrival);
     case RequestKind::kResolve:
       return Resolve(caller, request, bucket);
     case RequestKind::kListKeys:
@@ -85,7 +97,8 @@ void RequestExecutor::Run(const Caller& caller, const Request& request, Bucket& 
       return Inspect(caller, request, bucket, arrival);
     case RequestKind::kVerify:
       return Verify(caller, bucket);
-    case RequestKind::kConfirmEpoch:  // DataPlane answers it.
+    case RequestKind::kConfirmEpoch:  // DataPlane handles these two.
+    case RequestKind::kFinish:
       break;
   }
   RefuseMalformed(caller);
@@ -133,7 +146,59 @@ void RequestExecutor::RunOperations(const Caller& caller, const Request& request
     context_.RespondWhenCommitted(bucket, caller, evaluation, has_written);
   } else if (!has_writes) {
     WaitForOutcome(caller, request, bucket, *conflict.owner, arrival);
-  } else if (lock_waiters_.CanWait(*conflict.owner, /*is_read_only=*/false, arrival.index)) {
+  } else {
+    HandleWriteConflict(caller, request, bucket, arrival, conflict, operations);
+  }
+}
+
+void RequestExecutor::RunPrepare(const Caller& caller, const Request& request, Bucket& bucket,
+                                 const Arrival& arrival) {
+  const size_t bucket_count = context_.node.map.bucket_count();
+  const auto is_in_bucket = [&](const OperationView& operation) {
+    return operation.code != OpCode::kStoreResults &&
+           ComputeBucket(operation.key, bucket_count) == bucket.id;
+  };
+  PrepareHeader header;
+  OperationList operations;
+  if (context_.node.cluster_format_version < kOneRoundFormatVersion || caller.client_id == 0 ||
+      !Decode(request.body, header, operations) ||
+      !IsValidHeader(header, bucket.id, bucket_count) ||
+      !std::ranges::all_of(operations, is_in_bucket)) {
+    return RefuseMalformed(caller);
+  }
+  if (const Verdict verdict = ValidateOperations(operations); !verdict.ok()) {
+    return context_.responder.Respond(caller, verdict, {}, 0);
+  }
+  const AttemptId attempt = MakeOneRoundId(caller, header.home, header.sequence);
+  if (bucket.state.HasPrepared(attempt)) return RefuseMalformed(caller);
+  if (!context_.responder.MayPrepare(caller, attempt)) {
+    context_.node.CountEvent("prepares_fenced");
+    return context_.Respond(caller, ReplyCode::kNotApplied);
+  }
+  if (const LockConflict conflict = context_.FindLockConflict(bucket, operations); conflict.owner) {
+    return HandleWriteConflict(caller, request, bucket, arrival, conflict, operations);
+  }
+  const Evaluation evaluation = context_.Evaluate(bucket, operations);
+  if (evaluation.verdict.ok()) {
+    // Nobody can refuse the joined results once every bucket has prepared.
+    if (evaluation.body.size() > kMaxResultBytes / kMaxOneRoundBucketCount) {
+      return context_.Respond(caller, ReplyCode::kNotApplied);
+    }
+    participant_.AppendPrepare(bucket,
+                               {.attempt = attempt,
+                                .mutations = evaluation.mutations,
+                                .result = context_.MakeResult(bucket, caller, evaluation.body),
+                                .buckets = std::move(header.buckets)},
+                               operations);
+    context_.LimitResultBytes(bucket);
+  }
+  context_.RespondWhenCommitted(bucket, caller, evaluation, evaluation.verdict.ok());
+}
+
+void RequestExecutor::HandleWriteConflict(const Caller& caller, const Request& request,
+                                          Bucket& bucket, const Arrival& arrival,
+                                          const LockConflict& conflict, OperationSpan operations) {
+  if (lock_waiters_.CanWait(*conflict.owner, /*is_read_only=*/false, arrival.index)) {
     waiting_writes_.emplace(caller.client_id, caller.request_id);
     lock_waiters_.Wait(bucket, *conflict.owner, /*is_read_only=*/false, request.body.size(),
                        [this, arrival, saved = SavedRequest(caller, request)](bool should_retry) {

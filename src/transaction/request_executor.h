@@ -10,12 +10,14 @@
 
 #include "transaction/coordinator.h"
 #include "transaction/key_lister.h"
+#include "transaction/participant.h"
 
 namespace pairkv {
 
 class RequestExecutor {
  public:
-  RequestExecutor(TransactionContext& context, LockWaiters& lock_waiters, Coordinator& coordinator);
+  RequestExecutor(TransactionContext& context, LockWaiters& lock_waiters, Participant& participant,
+                  Coordinator& coordinator);
 
   // Replies exactly once, unless the caller's channel closes first.
   void Execute(const Caller& caller, const Request& request);
@@ -49,6 +51,11 @@ class RequestExecutor {
   void Run(const Caller& caller, const Request& request, Bucket& bucket, const Arrival& arrival);
   void RunOperations(const Caller& caller, const Request& request, Bucket& bucket,
                      const Arrival& arrival);
+  void RunPrepare(const Caller& caller, const Request& request, Bucket& bucket,
+                  const Arrival& arrival);
+  void HandleWriteConflict(const Caller& caller, const Request& request, Bucket& bucket,
+                           const Arrival& arrival, const LockConflict& conflict,
+                           OperationSpan operations);
   void Resolve(const Caller& caller, const Request& request, Bucket& bucket);
   void Inspect(const Caller& caller, const Request& request, Bucket& bucket,
                const Arrival& arrival);
@@ -62,6 +69,7 @@ class RequestExecutor {
 
   TransactionContext& context_;
   LockWaiters& lock_waiters_;
+  Participant& participant_;
   Coordinator& coordinator_;
   // In order of arrival, so that a kResolve never overtakes the attempt that it asks about.
   std::map<BucketId, std::deque<ParkedRequest>> parked_requests_;

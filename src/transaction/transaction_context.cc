@@ -71,10 +71,18 @@ void TransactionContext::AppendDeletions(Bucket& bucket, const ByteBuffer& delet
 void TransactionContext::AppendWrite(Bucket& bucket, const Caller& caller,
                                      std::string_view mutations, std::string_view results,
                                      std::optional<CommitDecision> decision) {
-  const StoredResult result{
+  replicator.Append(
+      bucket, WriteEntry{mutations, MakeResult(bucket, caller, results), std::move(decision)});
+  LimitResultBytes(bucket);
+}
+
+StoredResult TransactionContext::MakeResult(const Bucket& bucket, const Caller& caller,
+                                            std::string_view results) const {
+  return {
       {bucket.primary_epoch, node.GetNodeTimeMs()}, caller.client_id, caller.request_id, results};
-  replicator.Append(bucket, WriteEntry{mutations, result, std::move(decision)});
-  // Not before the write, whose results already name the next index as their version.
+}
+
+void TransactionContext::LimitResultBytes(Bucket& bucket) {
   if (bucket.state.results().byte_count() > kMaxStoredResultBytes) TrimResults(bucket);
 }
 

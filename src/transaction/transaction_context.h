@@ -27,6 +27,9 @@ class Responder {
   virtual void Respond(const Caller& caller, const Verdict& verdict, std::string_view body,
                        uint64_t read_stamp) = 0;
   virtual bool IsConnected(const Caller& caller) const = 0;
+  // From now on, MayPrepare is false for the one-round `attempt` and its client's earlier ones.
+  virtual void Fence(const AttemptId& attempt) = 0;
+  virtual bool MayPrepare(const Caller& caller, const AttemptId& attempt) const = 0;
 };
 
 // The first operation that names a locked key.
@@ -34,6 +37,10 @@ struct LockConflict {
   const PreparedWrite* owner = nullptr;  // Null without a conflict.
   uint32_t operation_index = 0;
 };
+
+inline AttemptId MakeOneRoundId(const Caller& caller, BucketId home, uint64_t sequence) {
+  return {.home = home, .sequence = sequence, .client_id = caller.client_id};
+}
 
 bool HasWrites(OperationSpan operations);
 
@@ -55,6 +62,11 @@ class TransactionContext {
   // Appends a write and the result that its caller can later resolve.
   void AppendWrite(Bucket& bucket, const Caller& caller, std::string_view mutations,
                    std::string_view results, std::optional<CommitDecision> decision = {});
+  StoredResult MakeResult(const Bucket& bucket, const Caller& caller,
+                          std::string_view results) const;
+  // Follows an entry with a result. It cannot precede it, because the results already name the
+  // next index as their version.
+  void LimitResultBytes(Bucket& bucket);
   // Drops stored results that are past their retention or their size limit.
   void TrimResults(Bucket& bucket);
 
@@ -70,10 +82,14 @@ class TransactionContext {
   std::string EncodeConflict(const LockConflict& conflict, OperationSpan operations);
 
   template <typename Message>
-  bool SendToPrimary(BucketId bucket, const Message& message) {
-    if (bucket >= node.map.bucket_count()) return false;
-    const NodeId primary = node.map.GetPrimaryNode(bucket);
-    return primary != kNoNode && peers.Send(primary, message);
+  bool SendToPrimary(BucketId bucket, const Message& message,
+                     Urgency urgency = Urgency::kImmediate) {
+    const NodeId primary =
+        bucket < node.map.bucket_count() ? node.map.GetPrimaryNode(bucket) : kNoNode;
+    if (primary == kNoNode) return false;
+    if (urgency == Urgency::kImmediate) return peers.Send(primary, message);
+    peers.SendLazily(primary, message);
+    return true;
   }
 
   HeatTracker& heat_tracker() { return evaluator_.heat_tracker(); }

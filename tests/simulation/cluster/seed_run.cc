@@ -44,6 +44,8 @@ SimClusterOptions DrawClusterOptions(SimRandom& random, FaultProfile profile) {
   options.network.window_bytes = random.DrawElement<size_t>({512, 8 << 10, 256 << 10});
   options.network.max_scheduling_delay = random.DrawDuration(Duration(10), milliseconds(1));
   options.storage.max_latency = random.DrawDuration(Duration(100), milliseconds(8));
+  // Nearly every key of the workload is hot.
+  options.one_round.max_heat = random.DrawElement<uint8_t>({0, 0, 255});
   return options;
 }
 

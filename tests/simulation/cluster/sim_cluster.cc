@@ -109,7 +109,8 @@ absl::Status SimCluster::CreateInstance(SimProgram& program) {
                   .min_load_for_parallel_confirmation =
                       program.index == kParallelConfirmationClient
                           ? 0
-                          : ClientCoreOptions().min_load_for_parallel_confirmation});
+                          : ClientCoreOptions().min_load_for_parallel_confirmation,
+                  .one_round = options_.one_round});
     return absl::OkStatus();
   }
   if (program.kind == SimProgram::Kind::kController) {

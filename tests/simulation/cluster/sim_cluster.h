@@ -28,6 +28,7 @@ struct SimClusterOptions {
   uint32_t bucket_count = 16;
   uint32_t partner_count = 16;
   Duration client_timeout = ClientCoreOptions().timeout;
+  OneRoundOptions one_round;
   LogOptions log{
       .min_segment_bytes = 16 << 10, .max_segment_bytes = 64 << 10, .min_log_bytes = 128 << 10};
   SimNetworkOptions network;

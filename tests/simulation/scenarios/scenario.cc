@@ -33,11 +33,13 @@ Operation MakeIncrement(const std::string& key, int64_t amount) {
   return {.code = OpCode::kIncrement, .key = key, .number = amount};
 }
 
-Scenario::Scenario(uint32_t bucket_count)
+Scenario::Scenario(uint32_t bucket_count, OneRoundOptions one_round)
     : simulation_(MakeSimulation()),
       log_capture_(simulation_),
-      cluster_(simulation_,
-               {.node_count = kNodeCount, .host_count = kNodeCount, .bucket_count = bucket_count}),
+      cluster_(simulation_, {.node_count = kNodeCount,
+                             .host_count = kNodeCount,
+                             .bucket_count = bucket_count,
+                             .one_round = one_round}),
       workload_(cluster_, {}) {
   const absl::Status status = WaitForCheck(cluster_, CheckConverged, kRecoveryTimeout);
   PAIRKV_CHECK(status.ok(), "{}", status.ToString());

@@ -33,7 +33,8 @@ class Scenario {
   };
 
   // Returns once every bucket of a cluster of seven nodes serves.
-  explicit Scenario(uint32_t bucket_count = 28);
+  // By default the home coordinates every commit.
+  explicit Scenario(uint32_t bucket_count = 28, OneRoundOptions one_round = {.max_load = 0});
 
   SimCluster& cluster() { return cluster_; }
   SimNetwork& network() { return cluster_.network(); }

@@ -1,0 +1,74 @@
+// An attempt that the client coordinates itself. See journal/one-round-commit.md.
+#ifndef PAIRKV_CLIENT_ONE_ROUND_ATTEMPT_H_
+#define PAIRKV_CLIENT_ONE_ROUND_ATTEMPT_H_
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "absl/container/fixed_array.h"
+#include "client/call.h"
+#include "protocol/bucket_groups.h"
+
+namespace pairkv {
+
+// Every bucket prepares at the same time, and the attempt has committed once all have. The nodes
+// can find that out by themselves, so the client may abort only after a bucket has refused.
+class OneRoundAttempt {
+ public:
+  // Sends the prepares. Returns null, having sent nothing, if the transaction does not qualify or
+  // one of its nodes is not ready. `handler` gets one reply, as to a RequestKind::kExecute; after
+  // kUnknown it is too late to resolve the attempt. One of `operations` is in `home`.
+  static std::unique_ptr<OneRoundAttempt> TryStart(CallContext& context,
+                                                   std::span<const Operation> operations,
+                                                   BucketId home, BucketRequest::Handler& handler);
+
+  // Returns false once a bucket has refused.
+  bool may_commit() const { return !is_aborted_; }
+  void CancelRequests();
+
+ private:
+  struct Group {
+    BucketId bucket = 0;
+    uint32_t begin = 0;
+    uint32_t end = 0;
+  };
+  using Groups = absl::InlinedVector<Group, 4>;
+
+  enum class State : uint8_t { kPreparing, kResolving, kResolveDue, kPrepared, kRefused, kUnknown };
+
+  struct Part final : Group, BucketRequest::Handler {
+    void OnReply(const Reply& reply) override { attempt->HandleReply(*this, reply); }
+
+    OneRoundAttempt* attempt = nullptr;
+    State state = State::kPreparing;
+    BucketRequest request{*this};
+    std::string body;  // Of the resolve request, and then the results.
+  };
+
+  OneRoundAttempt(CallContext& context, BucketId home, OperationOrder order, const Groups& groups,
+                  BucketRequest::Handler& handler);
+
+  void SendPrepares(std::span<const Operation> operations);
+  void HandleReply(Part& part, const Reply& reply);
+  void SendResolve(Part& part);
+  void RecordRefusal(Part& part, const Reply& reply);
+  void SendOutcome(bool is_commit);
+  void ReplyIfDecided();
+
+  CallContext& context_;
+  BucketRequest::Handler& handler_;
+  const BucketId home_;
+  const uint64_t sequence_;
+  const OperationOrder order_;
+  absl::FixedArray<Part, 3> parts_;
+  bool is_aborted_ = false;
+  Reply reply_;  // The refusal to report, with the index in the whole transaction.
+  std::string reply_body_;
+  Timer resolve_timer_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CLIENT_ONE_ROUND_ATTEMPT_H_
