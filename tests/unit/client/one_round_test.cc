@@ -1,0 +1,166 @@
+// Commits that the client coordinates: votes, refusals, lost replies and when it does not try.
+
+#include "tests/unit/client/fake_cluster.h"
+
+namespace pairkv {
+namespace {
+
+class OneRoundTest : public ClientTest {
+ protected:
+  // Only open channels carry prepares.
+  OneRoundTest() {
+    options_.one_round = {};
+    options_.connect_eagerly = true;
+    EXPECT_TRUE(AwaitMap(GetClient()).ok());
+    simulation_.RunFor(5ms);
+  }
+
+  // Starts a transaction on buckets 3, 1 and 2, in that order. Returns the prepares by bucket.
+  std::vector<ReceivedRequest> StartTrade(CallOptions options = {}) {
+    slot_ = Execute({MakeIncrement(3), MakeIncrement(1), MakeIncrement(2)}, std::move(options));
+    return CollectRequests();
+  }
+
+  // Expects one kFinish for each of `buckets`, and returns the other requests.
+  std::vector<ReceivedRequest> ExpectOutcome(bool is_commit, const std::vector<BucketId>& buckets) {
+    std::vector<BucketId> told_buckets;
+    std::vector<ReceivedRequest> requests = CollectRequests();
+    std::erase_if(requests, [&](const ReceivedRequest& request) {
+      if (request.kind != RequestKind::kFinish) return false;
+      FinishBody finish;
+      EXPECT_TRUE(Decode(request.body, finish));
+      EXPECT_EQ(finish.is_commit, is_commit);
+      told_buckets.push_back(request.bucket);
+      return true;
+    });
+    EXPECT_EQ(told_buckets, buckets);
+    return requests;
+  }
+
+  ResultSlot slot_;
+};
+
+TEST_F(OneRoundTest, CommitsAfterTheLastVoteAndJoinsTheResults) {
+  const std::vector<ReceivedRequest> prepares = StartTrade();
+  ASSERT_EQ(prepares.size(), 3);
+  for (const ReceivedRequest& prepare : prepares) {
+    PrepareHeader header;
+    std::vector<OperationView> operations;
+    EXPECT_EQ(prepare.kind, RequestKind::kPrepare);
+    ASSERT_TRUE(Decode(prepare.body, header, operations));
+    EXPECT_EQ(header.home, 3);
+    EXPECT_EQ(header.buckets, prepare.bucket == 3 ? BucketList({1, 2, 3}) : BucketList());
+    EXPECT_EQ(operations.at(0).key, MakeKey(prepare.bucket));
+    EXPECT_TRUE(CollectRequests().empty());
+    EXPECT_FALSE(slot_->has_value());
+    SendResults(prepare, 1, {.number = prepare.bucket});
+  }
+  const Result result = AwaitResult(slot_);
+  ASSERT_TRUE(result.is_committed());
+  EXPECT_EQ(result.results.at(0).number, 3);
+  EXPECT_EQ(result.results.at(1).number, 1);
+  EXPECT_EQ(result.results.at(2).number, 2);
+  EXPECT_TRUE(ExpectOutcome(/*is_commit=*/true, {1, 2, 3}).empty());
+}
+
+TEST_F(OneRoundTest, ConflictAbortsWithoutWaitingForTheOtherVotes) {
+  SendReply(StartTrade({.retry_conflicts = false}).at(1), {.code = ReplyCode::kConflict});
+  const Result result = AwaitResult(slot_);
+  EXPECT_EQ(result.outcome, Outcome::kConflict);
+  EXPECT_EQ(result.failed_index, 2);
+  EXPECT_TRUE(ExpectOutcome(/*is_commit=*/false, {1, 3}).empty());
+}
+
+TEST_F(OneRoundTest, ReportsTheFirstFailureInTheOrderOfOperations) {
+  const std::vector<ReceivedRequest> prepares = StartTrade();
+  const std::string body = EncodeToString(ResultView{});
+  SendReply(prepares.at(1), {.code = ReplyCode::kCheckFailed, .body = body});
+  ExpectOutcome(/*is_commit=*/false, {1, 3});
+  SendReply(prepares.at(0), {.code = ReplyCode::kInvalid, .error = ErrorCode::kWrongType});
+  EXPECT_TRUE(CollectRequests().empty());
+  EXPECT_FALSE(slot_->has_value());
+  SendResults(prepares.at(2), 1);
+  const Result result = AwaitResult(slot_);
+  EXPECT_EQ(result.error, ErrorCode::kWrongType);
+  EXPECT_EQ(result.failed_index, 1);
+}
+
+TEST_F(OneRoundTest, MissingVoteIsUnknownAndNeverAborts) {
+  const std::vector<ReceivedRequest> prepares = StartTrade();
+  SendResults(prepares.at(0), 1);
+  SendResults(prepares.at(1), 1);
+  EXPECT_TRUE(AwaitResult(slot_).is_unknown());
+  EXPECT_TRUE(CollectRequests(1s).empty());
+}
+
+TEST_F(OneRoundTest, ResolvesALostVoteAtTheNewPrimary) {
+  const std::vector<ReceivedRequest> prepares = StartTrade();
+  SendResults(prepares.at(1), 1);
+  SendResults(prepares.at(2), 1);
+  nodes_[1]->process().Pause();
+  MoveBucket(1, 2, 3);
+  const ReceivedRequest resolve = AwaitRequest();
+  EXPECT_EQ(resolve.node, 2);
+  EXPECT_EQ(resolve.DecodeResolve().request_id, prepares.at(0).id);
+  SendReply(resolve, {.code = ReplyCode::kPending});
+  SendResults(AwaitRequest(), 1, {.number = 41});
+  EXPECT_EQ(AwaitResult(slot_).results.at(1).number, 41);
+  ExpectOutcome(/*is_commit=*/true, {1, 2, 3});
+}
+
+TEST_F(OneRoundTest, ExpiredVoteIsUnknownUnlessAnotherBucketRefuses) {
+  for (const bool is_refused : {false, true}) {
+    const std::vector<ReceivedRequest> prepares = StartTrade({.retry_conflicts = false});
+    SendReply(prepares.at(0), {.code = ReplyCode::kUnknown});
+    SendReply(AwaitRequest(), {.code = ReplyCode::kUnknown});
+    SendResults(prepares.at(1), 1);
+    EXPECT_TRUE(CollectRequests().empty());
+    is_refused ? SendReply(prepares.at(2), {.code = ReplyCode::kConflict})
+               : SendResults(prepares.at(2), 1);
+    EXPECT_EQ(AwaitResult(slot_).outcome, is_refused ? Outcome::kConflict : Outcome::kUnknown);
+  }
+}
+
+TEST_F(OneRoundTest, PrepareIsNotSentAgainAfterAWrongRoute) {
+  const std::vector<ReceivedRequest> prepares = StartTrade();
+  MoveBucket(1, 2, 3);
+  const std::string route = EncodeToString(map_.GetRoute(1));
+  SendReply(prepares.at(0), {.code = ReplyCode::kWrongRoute, .body = route});
+  for (const ReceivedRequest& request : ExpectOutcome(/*is_commit=*/false, {2, 3})) {
+    EXPECT_EQ(request.kind, RequestKind::kExecute);
+  }
+}
+
+TEST_F(OneRoundTest, NodeThatRefusesTheRequestKindSuspendsIt) {
+  SendReply(StartTrade().at(0),
+            {.code = ReplyCode::kInvalid, .error = ErrorCode::kInvalidOperation});
+  const std::vector<ReceivedRequest> retries = ExpectOutcome(/*is_commit=*/false, {2, 3});
+  ASSERT_EQ(retries.size(), 1);
+  SendResults(retries[0], 3);
+  EXPECT_TRUE(AwaitResult(slot_).is_committed());
+
+  const std::vector<ReceivedRequest> suspended = StartTrade();
+  ASSERT_EQ(suspended.size(), 1);
+  SendResults(suspended[0], 3);
+  simulation_.RunFor(3s);
+  EXPECT_EQ(StartTrade().size(), 3);
+}
+
+TEST_F(OneRoundTest, HotKeyTokenOrInactiveRouteLeavesTheCommitToTheHome) {
+  EXPECT_EQ(StartTrade({.token = "token"}).at(0).kind, RequestKind::kExecute);
+
+  const ResultSlot read = Execute({MakeGet(1)});
+  SendResults(AwaitRequest(), 1, {.heat = 3});
+  AwaitResult(read);
+  const std::vector<ReceivedRequest> requests = StartTrade();
+  ASSERT_EQ(requests.size(), 1);
+  EXPECT_EQ(requests[0].bucket, 1);
+
+  MoveBucket(6, 2, 0, /*is_active=*/false);
+  simulation_.RunFor(20ms);
+  Execute({MakeIncrement(6), MakeIncrement(4)});
+  EXPECT_EQ(CollectRequests().at(0).kind, RequestKind::kExecute);
+}
+
+}  // namespace
+}  // namespace pairkv
