@@ -93,7 +93,8 @@ void RouteTracker::WatchForChange(BucketId bucket, Duration stall_duration) {
   if (backup != nullptr) backup->Connect();  // For the report, should the stall last.
   if (is_long_stall) {
     last_long_stall_time_ = now;
-    if (backup != nullptr && route.is_active) backup->ReportStall(bucket);
+    // Also for an inactive route, which may have been activated since. The backup checks that.
+    if (backup != nullptr) backup->ReportStall(bucket);
   }
   if (!has_open_poll) polled_links_.clear();
 
