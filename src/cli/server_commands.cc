@@ -145,6 +145,10 @@ void AddControllerCommand(CLI::App& app, int& exit_code) {
       ->check(CLI::PositiveNumber);
   command.add_option("--drain-slow-nodes", controller.drains_slow_nodes,
                      "Whether a node that is much slower than the others is drained");
+  command
+      .add_option("--max-format-version", controller.max_format_version,
+                  "The cluster's format is not raised above this version")
+      ->check(CLI::Range(uint32_t{1}, kMaxFormatVersion));
   AddServerFlags(command, flags.server);
 }
 

@@ -62,6 +62,7 @@ struct ClusterStatus {
   uint64_t failover_count = 0;         // Since the cluster was created.
   // Set while the controller changes nothing because its store has lost confirmed changes.
   std::string halt_reason;
+  uint32_t format_version = 1;  // ClusterFormat::active_version.
   std::vector<NodeSummary> nodes;
   std::vector<BucketRefusal> refusals;            // At most 1,000.
   std::vector<FailoverSummary> recent_failovers;  // Seen by this controller; oldest first.

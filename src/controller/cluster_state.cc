@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "controller/messages.h"
 
 namespace pairkv {
 namespace {
@@ -66,6 +67,10 @@ void ClusterState::SetRecord(const control::NodeRecord& record) {
   changed_nodes_.insert(record.node());
 }
 
+void ClusterState::SetFormat(const ClusterFormat& format) {
+  if (std::exchange(format_, format) != format) has_format_changed_ = true;
+}
+
 bool ClusterState::HasRoomForRoute() const {
   return changed_buckets_.size() < kMaxChangedRouteCount;
 }
@@ -90,6 +95,8 @@ control::StateDelta ClusterState::TakeDelta() {
   }
   delta.set_map_delta(EncodeToString(map_delta));
   delta.set_failover_count(failover_count_);
+  *delta.mutable_cluster_format() = EncodeFormat(format_);
+  has_format_changed_ = false;
   return delta;
 }
 
@@ -124,6 +131,7 @@ bool ClusterState::Apply(const control::StateDelta& delta) {
   }
   for (const control::NodeRecord& record : delta.nodes()) records_[record.node()] = record;
   failover_count_ = delta.failover_count();
+  format_ = DecodeFormat(delta.cluster_format());
   return true;
 }
 

@@ -6,6 +6,7 @@
 
 #include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
+#include "common/format_version.h"
 #include "controller/control.pb.h"
 #include "protocol/cluster_map.h"
 
@@ -22,14 +23,18 @@ class ClusterState {
   // Returns 0 if `bucket` has never been active.
   Epoch GetActivatedEpoch(BucketId bucket) const { return activated_epochs_[bucket]; }
   uint64_t failover_count() const { return failover_count_; }
+  const ClusterFormat& format() const { return format_; }
 
   // These record a change for the next TakeDelta. The first two assign a new map version.
   void SetRoute(Route route);
   void SetNodeInfo(NodeInfo info);
   void SetRecord(const control::NodeRecord& record);
   void IncrementFailoverCount() { ++failover_count_; }
+  void SetFormat(const ClusterFormat& format);
 
-  bool HasChanges() const { return !changed_buckets_.empty() || !changed_nodes_.empty(); }
+  bool HasChanges() const {
+    return !changed_buckets_.empty() || !changed_nodes_.empty() || has_format_changed_;
+  }
   // These tell when to stop making changes, so that the delta fits into one swap.
   bool HasRoomForRoute() const;
   bool HasRoomForNode() const;
@@ -49,6 +54,8 @@ class ClusterState {
   absl::btree_map<NodeId, control::NodeRecord> records_;
   std::vector<Epoch> activated_epochs_;
   uint64_t failover_count_ = 0;
+  ClusterFormat format_;
+  bool has_format_changed_ = false;
   absl::btree_set<BucketId> changed_buckets_;
   absl::btree_set<NodeId> changed_nodes_;
   absl::btree_set<NodeId> changed_node_infos_;  // A subset of changed_nodes_.

@@ -124,11 +124,14 @@ class Agent final : public ControlAgent {
       HandleRejection(link, DecodeResult(message.rejection()));
       return true;
     }
+    if (message.has_cluster_format()) AdoptFormat(DecodeFormat(message.cluster_format()));
     if (message.has_welcome() && !HandleWelcome(link, message.welcome())) return false;
+    if (link.is_welcomed && message.history().sequence() > history_.sequence()) {
+      history_ = message.history();
+    }
     if (!message.map_delta().empty()) {
       MapDelta delta;
       if (!link.is_welcomed || !Decode(message.map_delta(), delta)) return false;
-      if (message.history().sequence() > history_.sequence()) history_ = message.history();
       delegate_.OnMapDelta(delta);
     }
     if (link.channel && (message.is_ping() || message.requests_inventory())) {
@@ -155,11 +158,21 @@ class Agent final : public ControlAgent {
     registration.set_files_id(options_.disk_origin.files_id);
     registration.set_clean_stop_incarnation(options_.disk_origin.clean_stop.incarnation);
     registration.set_clean_stop_position(options_.disk_origin.clean_stop.position);
+    registration.set_max_format_version(options_.max_format_version);
     registration.set_announced_version(announcement.map_version());
     registration.set_map_version(map_.version());
     *registration.mutable_history() = history_;
     *registration.mutable_inventory() = BuildInventory();
     Send(link, std::move(message));
+  }
+
+  // A deposed controller's message may arrive after a later one.
+  void AdoptFormat(const ClusterFormat& format) {
+    if (format.required_version > format_.required_version ||
+        format.active_version > format_.active_version) {
+      format_ = format;
+      delegate_.OnFormatRaised(format);
+    }
   }
 
   bool HandleWelcome(Link& link, const control::Welcome& welcome) {
@@ -254,6 +267,7 @@ class Agent final : public ControlAgent {
     disk.set_durable_position(health.durable_position);
     disk.set_stall_ms(ToSaturatedMilliseconds(health.stall_duration));
     disk.set_has_failed(health.has_failed);
+    disk.set_marked_format_version(health.marked_format_version);
     SendControl(*link.channel, std::move(message));
   }
 
@@ -265,6 +279,7 @@ class Agent final : public ControlAgent {
   ClusterId cluster_id_;
   Incarnation incarnation_ = 0;
   bool is_rejected_ = false;
+  ClusterFormat format_;
   control::HistoryPoint history_;
   absl::btree_map<std::pair<BucketId, BucketReport::Kind>, BucketReport> reports_;
   control::ToController outbox_;

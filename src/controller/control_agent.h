@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/disk_origin.h"
+#include "common/format_version.h"
 #include "protocol/cluster_map.h"
 #include "runtime/runtime.h"
 
@@ -24,6 +25,7 @@ struct AgentOptions {
   Incarnation disk_incarnation = 0;
   LogPosition disk_position = 0;
   DiskOrigin disk_origin;
+  uint32_t max_format_version = kMaxFormatVersion;
 };
 
 struct DiskHealth {
@@ -33,6 +35,7 @@ struct DiskHealth {
   LogPosition durable_position = 0;
   Duration stall_duration{};
   bool has_failed = false;
+  uint32_t marked_format_version = 1;  // See WriteAheadLog::MarkFormatVersion.
 };
 
 class ControlAgent {
@@ -40,11 +43,14 @@ class ControlAgent {
   class Delegate {
    public:
     virtual ~Delegate() = default;
+    // Called when a version rises; for the format at registration, before OnRegistered.
+    virtual void OnFormatRaised(const ClusterFormat& format) = 0;
     // Called once, before the first OnMapDelta, whose version is at least the registration's.
     virtual void OnRegistered(ClusterId cluster_id, Incarnation incarnation) = 0;
     // Applies `delta` to the map that the agent was created with.
     virtual void OnMapDelta(const MapDelta& delta) = 0;
-    // The controller refused this process for good: another cluster, a removed or replaced node.
+    // The controller refused this process for good: another cluster, a removed or replaced node,
+    // or a program that is too old.
     virtual void OnRejected(const absl::Status& reason) = 0;
     virtual DiskHealth GetDiskHealth() const = 0;
     virtual std::vector<std::pair<BucketId, CopyPosition>> ListCopies() const = 0;
@@ -69,7 +75,8 @@ class ControlAgent {
   // `peer` has left replication or a copy unanswered for `silence`, or its connection was reset.
   // The node repeats this about every 50 ms while it lasts.
   virtual void ReportSuspect(NodeId peer, Duration silence) = 0;
-  // Sends a heartbeat now, because durable_incarnation or has_failed has changed.
+  // Sends a heartbeat now, because durable_incarnation, has_failed or marked_format_version has
+  // changed.
   virtual void ReportDiskHealth() = 0;
 };
 

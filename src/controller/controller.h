@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "common/format_version.h"
 #include "controller/admin.h"
 #include "protocol/cluster_map.h"
 #include "protocol/credentials.h"
@@ -24,6 +25,8 @@ struct ControllerOptions {
   uint32_t partner_count = 0;  // 0 for GetDefaultPartnerCount, which follows the cluster's size.
   // If false, only repeated evictions quarantine a node, as in version 0.1.0.
   bool drains_slow_nodes = true;
+  // The cluster's format is not raised above this, so that an upgrade can still be rolled back.
+  uint32_t max_format_version = kMaxFormatVersion;
 };
 
 class Controller {

@@ -26,6 +26,7 @@ Leader::Leader(Runtime& runtime, StateLog& log, SessionServer& sessions,
     : runtime_(runtime),
       log_(log),
       sessions_(sessions),
+      max_format_version_(options.max_format_version),
       state_(log.state()),
       planner_(state_, {log.head().initial_node_count(), options.partner_count},
                runtime.counters()),
@@ -61,6 +62,8 @@ void Leader::RunWhenStored(Callback callback) { stored_callbacks_.push_back(std:
 void Leader::RunBatch() {
   periodic_timer_.Start(kBatchInterval);
   if (!log_.CanAppend()) return;
+  // First, so that a new cluster has its format before any node registers.
+  membership_.RaiseFormat(max_format_version_);
   membership_.UpdateState();
   RunCommands();
   if (membership_.halt_reason().empty()) {

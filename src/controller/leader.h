@@ -45,6 +45,7 @@ class Leader final : private Membership::Delegate {
   Runtime& runtime_;
   StateLog& log_;
   SessionServer& sessions_;
+  const uint32_t max_format_version_;
   ClusterState state_;  // The stored state plus the swap in progress.
   Planner planner_;
   MapPublisher publisher_;

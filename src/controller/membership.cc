@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "controller/registration.h"
@@ -144,6 +145,39 @@ void Membership::UpdateState() {
   }
 }
 
+void Membership::RaiseFormat(uint32_t max_version) {
+  const ClusterFormat old_format = state_.format();
+  if (old_format.active_version >= std::max(max_version, old_format.required_version) ||
+      !halt_reason_.empty()) {
+    return;
+  }
+  uint32_t readable_version = max_version;
+  uint32_t marked_version = kMaxFormatVersion;
+  for (const auto& [node, record] : state_.records()) {
+    if (record.is_removed()) continue;
+    // The version is not stored in the record: an older controller would carry it over to the
+    // node's next process.
+    const auto entry = registrants_.find(node);
+    if (entry == registrants_.end()) return;
+    readable_version = std::min(readable_version, entry->second.max_format_version);
+    marked_version =
+        std::min(marked_version, DecodeFormatVersion(entry->second.disk.marked_format_version()));
+  }
+  ClusterFormat format{.required_version = std::max(old_format.required_version, readable_version)};
+  format.active_version =
+      std::clamp(marked_version, old_format.active_version, format.required_version);
+  if (format == old_format) return;
+  state_.SetFormat(format);
+  delegate_.RunWhenStored([this, format] {
+    spdlog::info("the cluster requires format version {}, and writes version {}",
+                 format.required_version, format.active_version);
+    control::FromController message;
+    *message.mutable_cluster_format() = EncodeFormat(format);
+    *message.mutable_history() = log_.GetHistoryPoint();
+    for (const auto& entry : session_nodes_) sessions_.Send(entry.first, message);
+  });
+}
+
 void Membership::UpdateNode(NodeId node) {
   const NodeInfo& info = state_.map().nodes()[node];
   const std::string_view down_reason = detector_.GetDownReason(node);
@@ -224,6 +258,7 @@ void Membership::Attach(SessionId session, const control::ToController& message)
   sessions_.Close(registrant.session);
   registrant.incarnation = state_.map().nodes()[node].incarnation;
   registrant.session = session;
+  registrant.max_format_version = DecodeFormatVersion(message.registration().max_format_version());
   registrant.inventory = DecodeInventory(message.registration().inventory());
   session_nodes_[session] = node;
   detector_.OnConnected(node);
@@ -235,6 +270,7 @@ void Membership::Attach(SessionId session, const control::ToController& message)
     control::FromController reply;
     reply.mutable_welcome()->set_cluster_id(state_.map().cluster_id());
     reply.mutable_welcome()->set_incarnation(incarnation);
+    *reply.mutable_cluster_format() = EncodeFormat(log_.state().format());
     sessions_.Send(session, std::move(reply));
     publisher_.Subscribe(node, session, version);
   });

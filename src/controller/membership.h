@@ -36,9 +36,11 @@ class Membership final : private FailureDetector::Delegate {
   void OnMessage(SessionId session, control::ToController message);
   void OnSessionClose(SessionId session);
 
-  // These two change the working state, so no swap may be in progress.
+  // These three change the working state, so no swap may be in progress.
   void UpdateState();
   void RemoveNode(NodeId node);
+  // Raises the cluster's format as far as every node allows, and at most to `max_version`.
+  void RaiseFormat(uint32_t max_version);
 
   void RequestInventories();
   // Has `node` probed as if a partner had reported it.
@@ -53,6 +55,7 @@ class Membership final : private FailureDetector::Delegate {
   struct Registrant {
     Incarnation incarnation = 0;
     SessionId session = 0;
+    uint32_t max_format_version = 1;
     CopyInventory inventory;
     control::DiskReport disk;
     int64_t persisted_interval = -1;  // When its log position was last stored.

@@ -2,15 +2,17 @@
 #ifndef PAIRKV_CONTROLLER_MESSAGES_H_
 #define PAIRKV_CONTROLLER_MESSAGES_H_
 
+#include <algorithm>
 #include <string>
 #include <string_view>
 
+#include "common/format_version.h"
 #include "controller/control.pb.h"
 #include "protocol/channel.h"
 
 namespace pairkv {
 
-// Of the control messages and of the stored state. Adding a field does not change it.
+// Of the control messages. Adding a field does not change it.
 inline constexpr uint32_t kControlFormatVersion = 1;
 
 template <typename Message>
@@ -39,6 +41,21 @@ inline control::Result EncodeResult(const absl::Status& status) {
 
 inline absl::Status DecodeResult(const control::Result& result) {
   return {static_cast<absl::StatusCode>(result.code()), result.message()};
+}
+
+inline control::FormatVersions EncodeFormat(const ClusterFormat& format) {
+  control::FormatVersions versions;
+  versions.set_required_version(format.required_version);
+  versions.set_active_version(format.active_version);
+  return versions;
+}
+
+// A program that knows only format version 1 leaves the fields of a format version at 0.
+inline uint32_t DecodeFormatVersion(uint32_t field) { return std::max(field, 1U); }
+
+inline ClusterFormat DecodeFormat(const control::FormatVersions& versions) {
+  return {DecodeFormatVersion(versions.required_version()),
+          DecodeFormatVersion(versions.active_version())};
 }
 
 }  // namespace pairkv

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/planted_bug.h"
+#include "controller/messages.h"
 
 namespace pairkv {
 namespace {
@@ -85,6 +86,13 @@ absl::Status CheckRegistration(const ClusterState& state,
   if (record != nullptr && record->is_removed()) {
     return absl::FailedPreconditionError(
         fmt::format("node {} was removed; start it with a new ID and an empty directory", node));
+  }
+  if (const uint32_t version = DecodeFormatVersion(registration.max_format_version());
+      version < state.format().required_version) {
+    return absl::FailedPreconditionError(
+        fmt::format("the cluster has format version {}, but the program of node {} reads only up "
+                    "to version {}; upgrade that program",
+                    state.format().required_version, node, version));
   }
   if (is_running && record->process_id() != registration.process_id()) {
     return absl::FailedPreconditionError(

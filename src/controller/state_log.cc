@@ -93,10 +93,11 @@ void StateLog::OnRead(const absl::StatusOr<std::vector<ConfigStore::Item>>& item
 absl::Status StateLog::Follow(const std::vector<ConfigStore::Item>& items) {
   control::Head head;
   const bool has_head = !items.empty() && items.back().key == kHeadKey;
-  if (has_head && (!DecodeControl(items.back().value, head) || head.bucket_count() == 0 ||
+  if (has_head && (!head.ParseFromString(items.back().value) || head.format_version() == 0 ||
+                   head.format_version() > kMaxFormatVersion || head.bucket_count() == 0 ||
                    head.bucket_count() > kMaxBucketCount)) {
     return absl::DataLossError(
-        fmt::format("{} is not in format version {}", kHeadKey, kControlFormatVersion));
+        fmt::format("{} is not in a format version from 1 to {}", kHeadKey, kMaxFormatVersion));
   }
   if (head.sequence() < head_.sequence()) {
     // A stale read or a store that went backwards. A takeover would fail its guard in the latter.
@@ -139,6 +140,7 @@ bool StateLog::ShouldTakeOver() const {
 void StateLog::TakeOver() {
   control::Head head = head_;
   if (head_value_.empty()) {
+    head.set_format_version(ClusterFormat().required_version);
     head.set_cluster_id(runtime_.GenerateRandom() | 1U);
     head.set_bucket_count(options_.bucket_count);
     head.set_initial_node_count(options_.initial_node_count);
@@ -151,7 +153,7 @@ void StateLog::TakeOver() {
   term.set_id(runtime_.GenerateRandom());
   term.set_first_sequence(head.sequence());
 
-  std::string value = EncodeControl(head);
+  std::string value = head.SerializeAsString();
   ConfigStore::Swap swap{std::string(kHeadKey), head_value_, {{std::string(kHeadKey), value}}};
   store_->CompareAndSwap(std::move(swap), [this, head, value](const absl::StatusOr<bool>& result) {
     if (!result.value_or(false)) {
@@ -194,6 +196,7 @@ void StateLog::Append(ClusterState& working_state) {
   PendingSwap pending{head_, std::nullopt, {std::string(kHeadKey), head_value_}};
   pending.head.set_sequence(head_.sequence() + 1);
   pending.head.set_leader_session_count(delegate_.CountNodeSessions());
+  pending.head.set_format_version(working_state.format().required_version);
   AdvanceCheckpoint(working_state, pending.head);
   if (working_state.HasChanges()) {
     pending.delta = working_state.TakeDelta();
@@ -205,7 +208,7 @@ void StateLog::Append(ClusterState& working_state) {
   if (pending.head.first_entry() != head_.first_entry()) {
     pending.swap.deletions.push_back({GetEntryKey(0), GetEntryKey(pending.head.first_entry())});
   }
-  pending.swap.puts.push_back({std::string(kHeadKey), EncodeControl(pending.head)});
+  pending.swap.puts.push_back({std::string(kHeadKey), pending.head.SerializeAsString()});
   pending_ = std::move(pending);
   SendSwap();
 }

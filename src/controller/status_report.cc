@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "controller/messages.h"
 #include "controller/source_selection.h"
 
 namespace pairkv {
@@ -65,7 +66,8 @@ ClusterStatus SummarizeCluster(const ClusterState& state, const ClusterView& vie
   ClusterStatus status{.cluster_id = map.cluster_id(),
                        .map_version = map.version(),
                        .bucket_count = static_cast<uint32_t>(map.bucket_count()),
-                       .failover_count = state.failover_count()};
+                       .failover_count = state.failover_count(),
+                       .format_version = state.format().active_version};
   std::vector<NodeSummary> nodes(map.nodes().size());
   std::vector<bool> is_involved(nodes.size());
   for (const Route& route : map.routes()) {
@@ -135,6 +137,7 @@ control::StatusReport EncodeStatus(const ClusterStatus& status) {
   report.set_is_eviction_suspended(status.is_eviction_suspended);
   report.set_failover_count(status.failover_count);
   report.set_halt_reason(status.halt_reason);
+  report.set_cluster_format_version(status.format_version);
   for (const NodeSummary& node : status.nodes) {
     control::StatusReport::Node& entry = *report.add_nodes();
     entry.set_node(node.node);
@@ -179,7 +182,8 @@ ClusterStatus DecodeStatus(const control::StatusReport& report) {
                        .is_balanced = report.is_balanced(),
                        .is_eviction_suspended = report.is_eviction_suspended(),
                        .failover_count = report.failover_count(),
-                       .halt_reason = report.halt_reason()};
+                       .halt_reason = report.halt_reason(),
+                       .format_version = DecodeFormatVersion(report.cluster_format_version())};
   for (const auto& node : report.nodes()) {
     status.nodes.push_back({node.node(), node.incarnation(), static_cast<NodeState>(node.state()),
                             node.address(), node.host(), node.primary_count(), node.backup_count(),

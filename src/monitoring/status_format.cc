@@ -60,6 +60,7 @@ Table BuildSummary(const StatusReport& report) {
       .title = "Cluster " + get("/cluster_id"),
       .rows = {{"Health", get("/health")},
                {"Active controller", controller},
+               {"Format version", get("/format_version")},
                {"Serving buckets", get("/buckets/serving") + " of " + get("/buckets/total")},
                {"One-copy buckets", fmt::format("{} being copied, {} without a target node",
                                                 get("/buckets/copying"), get("/buckets/one_copy"))},

@@ -97,11 +97,7 @@ class NodeImpl final : public Node,
   }
   size_t GetLiveBytes() const override { return buckets_.live_bytes(); }
   void OnDurable() override {
-    if (durable_incarnation_ != incarnation_ && incarnation_ != 0 &&
-        log_->GetDurablePosition() >= identity_position_) {
-      durable_incarnation_ = incarnation_;
-      agent_->ReportDiskHealth();
-    }
+    UpdateDurableIncarnation();
     if (data_plane_) data_plane_->OnDurable();
   }
   void OnLogFailure(const absl::Status& reason) override {
@@ -112,6 +108,14 @@ class NodeImpl final : public Node,
   }
 
   // ControlAgent::Delegate.
+  void OnFormatRaised(const ClusterFormat& format) override {
+    format_ = format;
+    if (context_) context_->cluster_format_version = format.active_version;
+    log_->MarkFormatVersion(format.required_version, [this] {
+      UpdateDurableIncarnation();
+      agent_->ReportDiskHealth();
+    });
+  }
   void OnRegistered(ClusterId cluster_id, Incarnation incarnation) override {
     spdlog::info("node {} registered as incarnation {}", options_.node, incarnation);
     incarnation_ = incarnation;
@@ -129,7 +133,7 @@ class NodeImpl final : public Node,
   }
   DiskHealth GetDiskHealth() const override {
     return {durable_incarnation_, log_->GetDurablePosition(), log_->GetStallDuration(),
-            has_disk_failed_};
+            has_disk_failed_, log_->GetMarkedFormatVersion()};
   }
   std::vector<std::pair<BucketId, CopyPosition>> ListCopies() const override {
     std::vector<std::pair<BucketId, CopyPosition>> copies;
@@ -156,6 +160,16 @@ class NodeImpl final : public Node,
   }
   void OnClose(Channel& channel, const absl::Status& /*reason*/) override {
     new_channels_.erase(&channel);
+  }
+
+  // The controller gives the node no bucket before this, so the version marker precedes all data.
+  void UpdateDurableIncarnation() {
+    if (durable_incarnation_ != incarnation_ && incarnation_ != 0 &&
+        log_->GetDurablePosition() >= identity_position_ &&
+        log_->GetMarkedFormatVersion() >= format_.active_version) {
+      durable_incarnation_ = incarnation_;
+      agent_->ReportDiskHealth();
+    }
   }
 
   void AcceptConnection(std::unique_ptr<Connection> connection) {
@@ -190,6 +204,7 @@ class NodeImpl final : public Node,
                     Member{options_.node, incarnation_}, options_.credentials.cluster_password,
                     options_.read_lease,
                     std::chrono::milliseconds(runtime_.GetUnixTimeMs()) - runtime_.GetTime()});
+    context_->cluster_format_version = format_.active_version;
     data_plane_.emplace(*context_, [this] { return GetStatus(); });
   }
 
@@ -199,6 +214,7 @@ class NodeImpl final : public Node,
         {"client_connections", data_plane_ ? data_plane_->client_count() : 0},
         {"data_bytes", buckets_.live_bytes()},
         {"log_bytes", log_->GetTotalBytes()},
+        {"format_version", format_.active_version},
         {"map_version", map_.version()}};
     uint64_t& primary_count = gauges["primary_buckets"];
     uint64_t& backup_count = gauges["backup_buckets"];
@@ -238,6 +254,7 @@ class NodeImpl final : public Node,
   Incarnation durable_incarnation_ = 0;
   LogPosition identity_position_ = 0;
   bool has_disk_failed_ = false;
+  ClusterFormat format_;
   std::optional<NodeContext> context_;
   std::optional<DataPlane> data_plane_;
   std::map<Channel*, std::unique_ptr<Channel>> new_channels_;

@@ -9,6 +9,7 @@
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
 #include "common/check.h"
+#include "common/format_version.h"
 #include "common/prefetch.h"
 
 namespace pairkv {
@@ -31,8 +32,12 @@ uint64_t ComputeHeaderChecksum(const BatchHeader& header, const SegmentName& seg
 }  // namespace
 
 std::string SegmentName::ToString() const {
-  return fmt::format("v{}-{}-{:010}-{:016x}{}", kLogFormatVersion, generation, sequence, salt,
+  return fmt::format("v{}-{}-{:010}-{:016x}{}", kSegmentFormatVersion, generation, sequence, salt,
                      kSegmentSuffix);
+}
+
+std::string GetVersionMarkerName(uint32_t version) {
+  return fmt::format("v{}{}", version, kSegmentSuffix);
 }
 
 absl::StatusOr<std::optional<SegmentName>> ParseSegmentName(std::string_view file_name) {
@@ -41,10 +46,10 @@ absl::StatusOr<std::optional<SegmentName>> ParseSegmentName(std::string_view fil
       std::string(file_name.substr(1, file_name.size() - 1 - kSegmentSuffix.size())), '-');
   uint32_t version = 0;
   if (!absl::SimpleAtoi(fields[0], &version)) return std::nullopt;
-  if (version != kLogFormatVersion) {
+  if (version > kMaxFormatVersion) {
     return absl::FailedPreconditionError(
-        fmt::format("the log has format version {}, but this program reads only version {}",
-                    version, kLogFormatVersion));
+        fmt::format("the log has format version {}, but this program reads only up to version {}",
+                    version, kMaxFormatVersion));
   }
   SegmentName name;
   if (fields.size() != 4 || !absl::SimpleAtoi(fields[1], &name.generation) ||

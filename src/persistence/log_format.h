@@ -13,7 +13,7 @@
 
 namespace pairkv {
 
-inline constexpr uint32_t kLogFormatVersion = 1;
+inline constexpr uint32_t kSegmentFormatVersion = 1;
 inline constexpr size_t kMaxRecordBytes = size_t{512} << 20U;
 
 constexpr size_t RoundUpToBlock(size_t byte_count) {
@@ -29,6 +29,10 @@ struct SegmentName {
   auto operator<=>(const SegmentName&) const = default;
   std::string ToString() const;
 };
+
+// Returns the name of the empty file that marks a log whose records may have format `version`.
+// Programs that do not read `version` take it for a segment of that version, and refuse to start.
+std::string GetVersionMarkerName(uint32_t version);
 
 // Returns nullopt for a file that is not a segment, and an error for an unknown format version.
 absl::StatusOr<std::optional<SegmentName>> ParseSegmentName(std::string_view file_name);

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "absl/algorithm/container.h"
 #include "absl/functional/function_ref.h"
+#include "common/format_version.h"
 
 namespace pairkv {
 namespace {
@@ -79,6 +81,11 @@ class LogRecovery {
       const absl::StatusOr<std::optional<SegmentName>> name = ParseSegmentName(file_name);
       if (!name.ok()) return name.status();
       if (*name) names_.push_back(**name);
+    }
+    for (uint32_t version = 2; version <= kMaxFormatVersion; ++version) {
+      if (absl::c_linear_search(*file_names, GetVersionMarkerName(version))) {
+        log_.files.marked_format_version = version;
+      }
     }
     if (names_.empty()) return absl::OkStatus();
     std::sort(names_.begin(), names_.end());
@@ -167,6 +174,7 @@ class LogRecovery {
     counters_.Increment("log_quarantines");
     RecoveredLog empty_log;
     empty_log.files.generation = log_.files.generation + 1;
+    empty_log.files.marked_format_version = log_.files.marked_format_version;
     empty_log.files.damaged = std::move(log_.files.damaged);
     empty_log.files.damaged.insert(empty_log.files.damaged.end(), names_.begin(), names_.end());
     return empty_log;

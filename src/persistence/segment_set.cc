@@ -125,7 +125,9 @@ size_t SegmentSet::GetPreferredSegmentBytes() const {
 }
 
 void SegmentSet::PrepareSpare() {
-  if (next_spare_ || spares_.size() > (is_spare_reserved_ ? 1 : 0)) return;
+  if (next_spare_ || is_creating_marker_) return;
+  if (requested_format_version_ > files_.marked_format_version) return CreateVersionMarker();
+  if (spares_.size() > (is_spare_reserved_ ? 1 : 0)) return;
   std::optional<Segment> reused;
   if (!files_.unused.empty()) {
     reused = files_.unused.front();
@@ -141,6 +143,7 @@ void SegmentSet::PrepareSpare() {
     if (status.ok()) {
       spares_.push_back(*std::exchange(next_spare_, std::nullopt));
       QuarantineDamagedFiles();
+      if (requested_format_version_ > files_.marked_format_version) PrepareSpare();
     }
     on_change_(status);
   };
@@ -156,6 +159,26 @@ void SegmentSet::PrepareSpare() {
     max_new_segment_bytes_ = std::min(2 * max_new_segment_bytes_, options_.max_segment_bytes);
     disk_.CreateFile(spare.name.ToString(), spare.file_bytes, done);
   }
+}
+
+void SegmentSet::MarkFormatVersion(uint32_t version, Callback on_marked) {
+  if (version <= files_.marked_format_version) return;
+  requested_format_version_ = version;
+  on_marked_ = std::move(on_marked);
+  ShortenNextSpare();
+  PrepareSpare();
+}
+
+void SegmentSet::CreateVersionMarker() {
+  is_creating_marker_ = true;
+  const uint32_t version = requested_format_version_;
+  disk_.CreateFile(GetVersionMarkerName(version), 0, [this, version](const absl::Status& status) {
+    if (!status.ok()) return on_change_(status);
+    is_creating_marker_ = false;
+    files_.marked_format_version = version;
+    PrepareSpare();
+    on_marked_();
+  });
 }
 
 // Runs only once a file of the new generation exists. Before that, a crash between two renames

@@ -20,6 +20,7 @@ struct Segment {
 struct SegmentInventory {
   uint64_t generation = 1;
   uint64_t next_sequence = 1;
+  uint32_t marked_format_version = 1;
   std::deque<Segment> retained;      // Hold the log, oldest first.
   std::deque<Segment> unused;        // Follow `retained`, and hold at most a torn write.
   std::vector<Segment> released;     // Precede `retained`.
@@ -49,6 +50,10 @@ class SegmentSet {
   // A stream will soon end the active segment early, so zero-filling large ones would be wasted.
   void ExpectLargeBatch();
 
+  // See WriteAheadLog::MarkFormatVersion.
+  void MarkFormatVersion(uint32_t version, Callback on_marked);
+  uint32_t marked_format_version() const { return files_.marked_format_version; }
+
   // Reuses or removes the segments that end at or before `position`.
   void ReleaseSegments(LogPosition position);
 
@@ -62,6 +67,7 @@ class SegmentSet {
   size_t AllocateBatch(const BatchHeader& header);
   void PrepareSpare();
   void ShortenNextSpare();
+  void CreateVersionMarker();
   void QuarantineDamagedFiles();
   void RemoveSurplusFiles();
   Disk::StatusCallback MakeErrorReporter();
@@ -83,6 +89,10 @@ class SegmentSet {
   std::optional<Segment> next_spare_;  // Being created or renamed.
   bool is_next_spare_new_ = false;
   size_t max_new_segment_bytes_;  // Doubles with each new file.
+  // Disk::ShortenNewFile refers to the latest new file, so the marker takes turns with the spares.
+  uint32_t requested_format_version_ = 1;
+  bool is_creating_marker_ = false;
+  Callback on_marked_;
 };
 
 }  // namespace pairkv

@@ -67,6 +67,11 @@ class SegmentedLog final : public WriteAheadLog {
     if (!is_writing_) defer_timer_.Defer();
   }
 
+  void MarkFormatVersion(uint32_t version, Callback on_marked) override {
+    segments_.MarkFormatVersion(version, std::move(on_marked));
+  }
+  uint32_t GetMarkedFormatVersion() const override { return segments_.marked_format_version(); }
+
   const LogIdentity& GetIdentity() const override { return identity_; }
   LogPosition GetAppendedPosition() const override { return appended_position_; }
   LogPosition GetDurablePosition() const override { return durable_position_; }

@@ -79,6 +79,11 @@ class WriteAheadLog {
   // buffered indefinitely.
   virtual void RequestSync() = 0;
 
+  // Creates the file that makes a program refuse this log unless it reads format `version`, and
+  // then calls `on_marked`, which replaces an earlier one. Does nothing if the file exists.
+  virtual void MarkFormatVersion(uint32_t version, Callback on_marked) = 0;
+  virtual uint32_t GetMarkedFormatVersion() const = 0;
+
   virtual const LogIdentity& GetIdentity() const = 0;
   virtual LogPosition GetAppendedPosition() const = 0;
   virtual LogPosition GetDurablePosition() const = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/format_version.h"
 #include "common/planted_bug.h"
 #include "protocol/keys.h"
 #include "protocol/settled_index.h"
@@ -13,7 +14,6 @@ constexpr Duration kExpiryInterval = std::chrono::milliseconds(100);
 constexpr size_t kParkedOverheadBytes = 256;
 constexpr size_t kMaxParkedBytes = size_t{64} << 20U;
 constexpr size_t kExpiredKeysPerEntry = 1000;
-constexpr uint32_t kOneRoundFormatVersion = 2;
 
 bool IsValidHeader(const PrepareHeader& header, BucketId bucket, size_t bucket_count) {
   const BucketList& buckets = header.buckets;

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "persistence/log_format.h"
 #include "tests/simulation/cluster/trace.h"
 
 namespace pairkv {
@@ -23,6 +24,14 @@ absl::Status CheckNodeIsCurrent(SimProgram& program, const ClusterMap& map) {
                      program.node->GetMap().version(), map.version());
   }
   return absl::OkStatus();
+}
+
+absl::Status CheckFormatVersion(SimProgram& program, uint32_t expected_version) {
+  const uint32_t version = GetFormatVersion(program);
+  const bool has_marker = program.storage->files().contains(GetVersionMarkerName(version));
+  if (version == expected_version && has_marker == (version > 1)) return absl::OkStatus();
+  return MakeError("{} has format version {} and has_marker={}; expected version {}", program.name,
+                   version, has_marker, expected_version);
 }
 
 absl::Status CheckCopies(const Route& route, const std::map<NodeId, CopySummary>& copies) {
@@ -49,6 +58,13 @@ absl::Status CheckCopies(const Route& route, const std::map<NodeId, CopySummary>
 }
 
 }  // namespace
+
+uint32_t GetFormatVersion(SimProgram& program) {
+  for (const NodeStatus::Metric& gauge : program.node->GetStatus().gauges) {
+    if (gauge.name == "format_version") return static_cast<uint32_t>(gauge.value);
+  }
+  return 0;
+}
 
 absl::Status CheckRouteServes(SimCluster& cluster, const Route& route) {
   if (!route.is_active) return MakeError("inactive bucket: {}", FormatRoute(route));
@@ -80,6 +96,10 @@ absl::Status CheckConverged(SimCluster& cluster) {
   for (SimProgram* program : cluster.nodes()) {
     if (program->is_retired) continue;
     if (absl::Status status = CheckNodeIsCurrent(*program, map); !status.ok()) return status;
+    if (absl::Status status = CheckFormatVersion(*program, cluster.options().max_format_version);
+        !status.ok()) {
+      return status;
+    }
     for (const CopySummary& copy : program->node->SummarizeCopies()) {
       copies.at(copy.bucket)[program->index] = copy;
     }

@@ -16,6 +16,7 @@ using std::chrono::seconds;
 // With one fault at a time, no call may fail later than this after it.
 constexpr Duration kMaxOutage = seconds(2);
 constexpr double kLargeBucketProbability = 0.06;
+constexpr double kOldFormatProbability = 0.2;
 
 FaultProfile DrawFaultProfile(SimRandom& random) {
   const size_t percentile = random.DrawIndex(100);
@@ -46,6 +47,7 @@ SimClusterOptions DrawClusterOptions(SimRandom& random, FaultProfile profile) {
   options.storage.max_latency = random.DrawDuration(Duration(100), milliseconds(8));
   // Nearly every key of the workload is hot.
   options.one_round.max_heat = random.DrawElement<uint8_t>({0, 0, 255});
+  if (random.DrawBool(kOldFormatProbability)) options.max_format_version = 1;
   return options;
 }
 
@@ -96,6 +98,11 @@ absl::Status RunCluster(Simulation& simulation) {
   if (has_large_bucket || random.DrawBool(0.25)) verifier.Start();
   const Duration duration =
       profile == FaultProfile::kNone ? seconds(2) : random.DrawDuration(seconds(3), seconds(14));
+  // The restart of the controllers is a fault of its own.
+  if (options.max_format_version < kMaxFormatVersion && !has_outage_bound && random.DrawBool(0.5)) {
+    simulation.Schedule(random.DrawDuration(Duration(0), time_scale * duration / 2),
+                        [&cluster] { cluster.AllowLatestFormat(); });
+  }
   cluster.RunFor(time_scale * duration);
   injector.HealCluster();
   verifier.Stop();

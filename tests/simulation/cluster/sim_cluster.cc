@@ -73,6 +73,15 @@ SimProgram& SimCluster::AddNode() {
   return program;
 }
 
+void SimCluster::AllowLatestFormat() {
+  options_.max_format_version = kMaxFormatVersion;
+  for (SimProgram* program : controllers_) {
+    if (!program->is_running()) continue;
+    KillProgram(*program);
+    StartProgram(*program);
+  }
+}
+
 SimProgram* SimCluster::FindProgram(std::string_view name) {
   for (SimProgram& program : programs_) {
     if (program.name == name) return &program;
@@ -120,7 +129,8 @@ absl::Status SimCluster::CreateInstance(SimProgram& program) {
                            .advertise_address = address,
                            .bucket_count = options_.bucket_count,
                            .initial_node_count = static_cast<uint32_t>(options_.node_count),
-                           .partner_count = options_.partner_count});
+                           .partner_count = options_.partner_count,
+                           .max_format_version = options_.max_format_version});
     if (controller.ok()) program.controller = std::move(*controller);
     return controller.status();
   }

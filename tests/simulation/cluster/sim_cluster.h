@@ -34,6 +34,7 @@ struct SimClusterOptions {
   SimNetworkOptions network;
   SimStorageOptions storage;
   SimConfigOptions config;
+  uint32_t max_format_version = kMaxFormatVersion;  // 1 holds the cluster at format version 1.
 };
 
 // One program on one host, across its restarts.
@@ -81,6 +82,8 @@ class SimCluster {
   void StartProgram(SimProgram& program);
   void KillProgram(SimProgram& program);
   SimProgram& AddNode();
+  // Restarts the running controllers without options().max_format_version.
+  void AllowLatestFormat();
   // These two also stop and start the programs of `host`.
   void CutPower(HostIndex host);
   void RestorePower(HostIndex host);
@@ -103,7 +106,7 @@ class SimCluster {
   void HandleExit(SimProgram& program, const absl::Status& reason);
 
   Simulation& simulation_;
-  const SimClusterOptions options_;
+  SimClusterOptions options_;
   SimNetwork network_;
   SimConfigService config_;
   SimProcess driver_;

@@ -33,13 +33,14 @@ Operation MakeIncrement(const std::string& key, int64_t amount) {
   return {.code = OpCode::kIncrement, .key = key, .number = amount};
 }
 
-Scenario::Scenario(uint32_t bucket_count, OneRoundOptions one_round)
+Scenario::Scenario(uint32_t bucket_count, OneRoundOptions one_round, uint32_t max_format_version)
     : simulation_(MakeSimulation()),
       log_capture_(simulation_),
       cluster_(simulation_, {.node_count = kNodeCount,
                              .host_count = kNodeCount,
                              .bucket_count = bucket_count,
-                             .one_round = one_round}),
+                             .one_round = one_round,
+                             .max_format_version = max_format_version}),
       workload_(cluster_, {}) {
   const absl::Status status = WaitForCheck(cluster_, CheckConverged, kRecoveryTimeout);
   PAIRKV_CHECK(status.ok(), "{}", status.ToString());

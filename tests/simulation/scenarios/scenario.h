@@ -34,7 +34,8 @@ class Scenario {
 
   // Returns once every bucket of a cluster of seven nodes serves.
   // By default the home coordinates every commit.
-  explicit Scenario(uint32_t bucket_count = 28, OneRoundOptions one_round = {.max_load = 0});
+  explicit Scenario(uint32_t bucket_count = 28, OneRoundOptions one_round = {.max_load = 0},
+                    uint32_t max_format_version = kMaxFormatVersion);
 
   SimCluster& cluster() { return cluster_; }
   SimNetwork& network() { return cluster_.network(); }

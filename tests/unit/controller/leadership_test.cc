@@ -7,13 +7,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-void RestartControllers(ModelCluster& cluster, SimConfigService& service) {
-  for (size_t index = 0; index < ModelCluster::kControllerCount; ++index) {
-    cluster.KillController(index);
-    cluster.StartController(index, service);
-  }
-}
-
 void CopyStore(ModelCluster& cluster, SimConfigService& destination) {
   ConfigStore::Swap swap{"absent", ""};
   for (const auto& [key, value] : cluster.store.state()) swap.puts.push_back({key, value});
@@ -100,7 +93,7 @@ TEST(LeadershipTest, CheckpointsBoundLogAndPreserveState) {
   standby.process->Resume();
   cluster.simulation.RunFor(2s);
   EXPECT_EQ(standby.controller->GetMap().routes(), map.routes());
-  RestartControllers(cluster, cluster.store);
+  cluster.RestartControllers(cluster.store);
   cluster.RunUntilBalanced();
   EXPECT_EQ(cluster.GetMap().routes(), map.routes());
   EXPECT_EQ(cluster.GetMap().nodes(), map.nodes());
@@ -113,11 +106,11 @@ TEST(LeadershipTest, StoreThatWentBackwardsHaltsController) {
   const MapVersion backup_version = cluster.GetMap().version();
   cluster.KillNode(0);
   cluster.RunUntilBalanced();
-  RestartControllers(cluster, backup);
+  cluster.RestartControllers(backup);
   cluster.simulation.RunFor(10s);
   EXPECT_THAT(cluster.GetStatus().halt_reason, testing::HasSubstr("the store has"));
   EXPECT_EQ(cluster.GetMap().version(), backup_version);
-  RestartControllers(cluster, cluster.store);
+  cluster.RestartControllers(cluster.store);
   cluster.RunUntilBalanced();
 }
 
@@ -125,7 +118,7 @@ TEST(LeadershipTest, WipedStoreLeavesRunningNodesAlone) {
   ModelCluster cluster;
   const ClusterMap map = cluster.GetMap();
   SimConfigService empty_store(cluster.network);
-  RestartControllers(cluster, empty_store);
+  cluster.RestartControllers(empty_store);
   cluster.simulation.RunFor(10s);
   EXPECT_NE(cluster.GetMap().cluster_id(), map.cluster_id());
   EXPECT_TRUE(cluster.GetStatus().nodes.empty());
@@ -133,7 +126,7 @@ TEST(LeadershipTest, WipedStoreLeavesRunningNodesAlone) {
     EXPECT_FALSE(entry.second->rejection.has_value());
     EXPECT_EQ(entry.second->map.routes(), map.routes());
   }
-  RestartControllers(cluster, cluster.store);
+  cluster.RestartControllers(cluster.store);
   cluster.RunUntilBalanced();
 }
 

@@ -25,13 +25,24 @@ ModelNode::ModelNode(ModelCluster& cluster, NodeId node, ModelDisk initial_disk)
       watch_timer_(process, [this] { WatchPartners(); }) {
   const std::string address = fmt::format("node{}:1", node);
   listener_ = process.Listen(address, [](auto) {}).value_or(nullptr);
-  agent = ControlAgent::Create(
-      process,
-      {node, address, fmt::format("host{}", node / cluster.options.nodes_per_host),
-       cluster.controller_addresses, cluster.options.credentials.cluster_password, disk.cluster_id,
-       disk.incarnation, disk.position},
-      map, *this);
+  agent = ControlAgent::Create(process,
+                               {node,
+                                address,
+                                fmt::format("host{}", node / cluster.options.nodes_per_host),
+                                cluster.controller_addresses,
+                                cluster.options.credentials.cluster_password,
+                                disk.cluster_id,
+                                disk.incarnation,
+                                disk.position,
+                                {},
+                                cluster.node_format_version},
+                               map, *this);
   if (!cluster.options.is_idle) watch_timer_.Start(kWatchInterval);
+}
+
+void ModelNode::OnFormatRaised(const ClusterFormat& new_format) {
+  format = new_format;
+  if (writes_version_marker) disk.marked_format_version = format.required_version;
 }
 
 void ModelNode::OnRegistered(ClusterId cluster_id, Incarnation incarnation) {
@@ -64,7 +75,7 @@ void ModelNode::OnMapDelta(const MapDelta& delta) {
 DiskHealth ModelNode::GetDiskHealth() const {
   return {disk.incarnation, disk.position,
           stall_start_time ? cluster_.simulation.now() - *stall_start_time : Duration(),
-          has_disk_failed};
+          has_disk_failed, disk.marked_format_version};
 }
 
 std::vector<std::pair<BucketId, CopyPosition>> ModelNode::ListCopies() const {
@@ -160,7 +171,8 @@ void ModelCluster::StartController(size_t index, SimConfigService& service) {
                                         .bucket_count = options.bucket_count,
                                         .initial_node_count = options.node_count,
                                         .partner_count = options.partner_count,
-                                        .drains_slow_nodes = options.drains_slow_nodes})
+                                        .drains_slow_nodes = options.drains_slow_nodes,
+                                        .max_format_version = controller_format_version})
                          .value();
 }
 
@@ -168,6 +180,13 @@ void ModelCluster::KillController(size_t index) {
   controllers[index].process->Crash();
   controllers[index].controller.reset();
   controllers[index].process.reset();
+}
+
+void ModelCluster::RestartControllers(SimConfigService& service) {
+  for (size_t index = 0; index < kControllerCount; ++index) {
+    KillController(index);
+    StartController(index, service);
+  }
 }
 
 std::optional<size_t> ModelCluster::FindActiveController() const {

@@ -22,6 +22,7 @@ struct ModelDisk {
   Incarnation incarnation = 0;
   LogPosition position = 0;
   std::map<BucketId, CopyPosition> copies;
+  uint32_t marked_format_version = 1;
 };
 
 // Copies buckets after a delay, and reports partners that it cannot reach.
@@ -38,9 +39,12 @@ class ModelNode final : private ControlAgent::Delegate {
   std::optional<Time> stall_start_time;
   bool has_disk_failed = false;
   bool accepts_copies = true;
+  bool writes_version_marker = true;
+  ClusterFormat format;
   std::unique_ptr<ControlAgent> agent;
 
  private:
+  void OnFormatRaised(const ClusterFormat& new_format) override;
   void OnRegistered(ClusterId cluster_id, Incarnation incarnation) override;
   void OnMapDelta(const MapDelta& delta) override;
   void OnRejected(const absl::Status& reason) override { rejection = reason; }
@@ -72,6 +76,7 @@ struct ModelOptions {
   uint64_t seed = 1;
   SimConfigOptions store;
   Credentials credentials;
+  uint32_t max_format_version = kMaxFormatVersion;
 };
 
 class ModelCluster {
@@ -88,6 +93,7 @@ class ModelCluster {
 
   void StartController(size_t index, SimConfigService& service);
   void KillController(size_t index);
+  void RestartControllers(SimConfigService& service);
   std::optional<size_t> FindActiveController() const;
   void StartNode(NodeId node, ModelDisk disk = {});
   ModelDisk KillNode(NodeId node);
@@ -106,6 +112,9 @@ class ModelCluster {
   uint64_t GetControllerCounter(std::string_view name);
 
   const ModelOptions options;
+  // For the processes that start from now on.
+  uint32_t controller_format_version = options.max_format_version;
+  uint32_t node_format_version = options.max_format_version;
   Simulation simulation;
   SimNetwork network;
   SimConfigService store;

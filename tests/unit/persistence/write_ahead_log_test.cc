@@ -363,10 +363,32 @@ TEST_F(WriteAheadLogTest, UnknownVersionAndMalformedImageFailWithoutChangingFile
   log_->AppendImage(1, "malformed");
   Sync();
   EXPECT_TRUE(absl::IsDataLoss(Reopen()));
-  files_["v2-future.wal"] = "data";
+  files_["v3-future.wal"] = "data";
   const FileMap expected = files_;
-  EXPECT_THAT(Reopen().ToString(), testing::HasSubstr("format version 2"));
+  EXPECT_THAT(Reopen().ToString(), testing::HasSubstr("format version 3"));
   EXPECT_TRUE(files_ == expected);
+}
+
+TEST_F(WriteAheadLogTest, VersionMarkerIsCreatedOnceAndOnlyOnRequest) {
+  WriteSeveralSegments();
+  const Buckets expected = buckets_;
+  ASSERT_TRUE(Reopen().ok());
+  EXPECT_FALSE(files_.contains("v2.wal"));
+  int marked_count = 0;
+  // The next segment is still being prepared.
+  log_->MarkFormatVersion(2, [&] { marked_count += files_.contains("v2.wal") ? 1 : 0; });
+  EXPECT_EQ(log_->GetMarkedFormatVersion(), 1);
+  log_->AppendIdentity({7, 3, 1});
+  Sync();
+  EXPECT_EQ(marked_count, 1);
+  EXPECT_EQ(log_->GetMarkedFormatVersion(), 2);
+
+  ASSERT_TRUE(Reopen().ok());
+  EXPECT_EQ(buckets_, expected);
+  EXPECT_EQ(log_->GetMarkedFormatVersion(), 2);
+  log_->MarkFormatVersion(2, [&] { ++marked_count; });
+  Sync();
+  EXPECT_EQ(marked_count, 1);
 }
 
 TEST_F(WriteAheadLogTest, GroupsAppendsAndReportsAStallAndAFailure) {

@@ -1,0 +1,25 @@
+// The versions of the log entries and bucket images. See docs/formats.md.
+#ifndef PAIRKV_COMMON_FORMAT_VERSION_H_
+#define PAIRKV_COMMON_FORMAT_VERSION_H_
+
+#include <cstdint>
+
+namespace pairkv {
+
+// The first version with the prepare entries and the decisions of one-round commits.
+inline constexpr uint32_t kOneRoundFormatVersion = 2;
+// This program reads every version from 1 to this one.
+inline constexpr uint32_t kMaxFormatVersion = 2;
+
+// A cluster's format rises in two steps, so that every data directory has its version marker before
+// any node sends an entry of that version. Neither field ever decreases.
+struct ClusterFormat {
+  uint32_t required_version = 1;  // Every node and controller must read it.
+  uint32_t active_version = 1;    // Nodes may write it. At most `required_version`.
+
+  bool operator==(const ClusterFormat&) const = default;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_COMMON_FORMAT_VERSION_H_
