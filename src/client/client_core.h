@@ -102,7 +102,7 @@ struct CallOptions {
   // The returned value may be uncommitted, and is only valid as input to that call: its version is
   // then a ProvisionalVersion. Of several failed version checks, any may be the one reported.
   bool retries_failed_check = false;
-  // Keys in buckets that the transaction does not write are validated instead of locked, so their
+  // Keys that the transaction does not write are validated instead of locked, so their
   // writers never conflict with it. That costs a round trip, and if one of them changes, the next
   // attempt locks them. Ignored with a token. See journal/unlocked-reads.md.
   bool validates_reads = false;

@@ -123,6 +123,7 @@ bool WriteCall::ChooseUnusedHome() {
   for (const Operation& operation : operations()) buckets.insert(ComputeKeyBucket(operation.key));
   const size_t bucket_count = dispatcher().map().bucket_count();
   if (buckets.size() == bucket_count) return false;
+  shares_buckets_ = buckets.size() < operations().size();
   home_ = static_cast<BucketId>(context().runtime.GenerateRandom() % bucket_count);
   while (buckets.contains(home_)) home_ = static_cast<BucketId>((home_ + 1) % bucket_count);
   return true;
@@ -182,7 +183,9 @@ void WriteCall::SendProbeOrAttempt() {
     if (body_.empty()) body_ = EncodeOperations();
     RequestKind kind = RequestKind::kExecute;
     if (options_.retries_failed_check) kind = RequestKind::kExecuteOptimistic;
-    if (options_.validates_reads) kind = RequestKind::kExecuteValidated;
+    if (options_.validates_reads) {
+      kind = shares_buckets_ ? RequestKind::kExecuteValidatedByKey : RequestKind::kExecuteValidated;
+    }
     dispatcher().Submit(request_, {.kind = kind,
                                    .bucket = home_,
                                    .body = body_,
@@ -231,6 +234,10 @@ void WriteCall::SendAuxiliaryRequest() {
 void WriteCall::HandleExecuteReply(const Reply& reply) {
   has_conflicted_ &= reply.code == ReplyCode::kConflict;
   if (reply.code > ReplyCode::kInvalid) aborted_homes_.insert(home_);
+  // The home may not know kExecuteValidatedByKey.
+  if (options_.validates_reads && shares_buckets_ && reply.error == ErrorCode::kInvalidOperation) {
+    return HandleConflict(reply);
+  }
   switch (reply.code) {
     case ReplyCode::kOk:
       return FinishCommitted(reply.body);

@@ -76,7 +76,8 @@ class WriteCall final : public TransactionCall, private BucketRequest::Handler {
   bool has_conflicted_ = false;               // The last attempt's reply was kConflict.
   bool has_reservation_ = false;              // The home awaits the next attempt.
   bool is_two_phase_ = false;
-  std::set<BucketId> aborted_homes_;         // Of attempts whose participants may still hold locks.
+  bool shares_buckets_ = false;       // With validates_reads: a bucket has several operations.
+  std::set<BucketId> aborted_homes_;  // Of attempts whose participants may still hold locks.
   std::optional<BucketId> validating_home_;  // The same for an attempt that failed its validation.
   uint32_t conflict_count_ = 0;
   size_t conflict_index_ = 0;

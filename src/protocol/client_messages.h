@@ -55,8 +55,9 @@ enum class RequestKind : uint8_t {
   // reply. Such callers take turns on a contended key of the home, so the reply may be delayed.
   // The version in such a reply may be a ProvisionalVersion.
   kExecuteOptimistic,
-  // As kExecute, with at least one write and no operation in the home. A bucket without writes
-  // takes no locks: it is read twice while the others are locked, and a change is kConflict.
+  // As kExecute, with at least one write and no operation in the home. A key that is not written
+  // takes no lock: it is read twice while the others are locked, and a change is kConflict. The
+  // releases without kExecuteValidatedByKey lock every key of a bucket that is written.
   kExecuteValidated,
   // As kExecute for reads in one bucket, whose versions a later commit will check. The values are
   // committed, but the epoch is not confirmed, so a replaced primary may return stale ones.
@@ -70,6 +71,8 @@ enum class RequestKind : uint8_t {
   kPrepare,
   // The outcome of a one-round commit. Body: FinishBody. It has no reply.
   kFinish,
+  // The same as kExecuteValidated, but those releases reply ErrorCode::kInvalidOperation.
+  kExecuteValidatedByKey,
 };
 
 struct Request {

@@ -41,7 +41,11 @@ bool MergeGroup::TryAdd(const Plan& plan) {
   if (has_writes && spans_buckets && reads_unwritten_keys && read_mode_ == ReadMode::kExclude) {
     return false;
   }
-  if (read_mode_ == ReadMode::kValidate && !TryAddBuckets(plan)) return false;
+  // The home of a validated call is a bucket without any of its keys.
+  if (read_mode_ == ReadMode::kValidate &&
+      operation_count_ + plan.operations.size() >= map_.bucket_count()) {
+    return false;
+  }
 
   if (plan.has_writes) {
     if (plans_.empty() || !plans_.back()->has_writes) ++write_run_count_;
@@ -79,18 +83,6 @@ bool MergeGroup::AreKeysWritten(const Plan& plan) const {
     return written_keys_.contains(read.key);
   };
   return has_writes_ && std::all_of(plan.operations.begin(), plan.operations.end(), is_written);
-}
-
-bool MergeGroup::TryAddBuckets(const Plan& plan) {
-  return std::all_of(plan.operations.begin(), plan.operations.end(), [&](const Operation& each) {
-    if (written_keys_.contains(each.key)) return true;
-    const BucketId bucket = ComputeBucket(each.key, map_.bucket_count());
-    BucketUse& use = buckets_.try_emplace(bucket, BucketUse{false, each.key}).first->second;
-    if (use.is_written) return plan.has_writes;
-    if (use.only_key != each.key) use.only_key.reset();
-    use.is_written = plan.has_writes;
-    return (!use.is_written || use.only_key) && buckets_.size() < map_.bucket_count();
-  });
 }
 
 }  // namespace pairkv::resp

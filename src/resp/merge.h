@@ -5,7 +5,6 @@
 #include <optional>
 #include <vector>
 
-#include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "protocol/cluster_map.h"
 #include "resp/task.h"
@@ -34,23 +33,13 @@ class MergeGroup {
   std::vector<Operation> CopyOperations() const;
 
  private:
-  struct BucketUse {
-    bool is_written = false;
-    // While the bucket is only read: its key, unless there are several.
-    std::optional<std::string_view> only_key;
-  };
-
   bool HasUnrelatedReads() const { return has_writes_ && spans_buckets_ && reads_unwritten_keys_; }
   bool AreKeysWritten(const Plan& plan) const;
-  // Records the buckets of `plan`. Returns false if a key that is only read would be locked, or no
-  // bucket would be left as the home.
-  bool TryAddBuckets(const Plan& plan);
 
   const ClusterMap& map_;
   ReadMode read_mode_;
   std::vector<const Plan*> plans_;
   absl::flat_hash_set<absl::string_view> written_keys_;
-  absl::flat_hash_map<BucketId, BucketUse> buckets_;  // Only with ReadMode::kValidate.
   size_t write_run_count_ = 0;
   std::optional<BucketId> last_bucket_;
   size_t operation_count_ = 0;

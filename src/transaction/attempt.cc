@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "absl/container/flat_hash_set.h"
 #include "common/planted_bug.h"
 #include "protocol/provisional_version.h"
 
@@ -29,10 +30,7 @@ Attempt::Attempt(const AttemptId& id, const Caller& caller, std::string_view bod
   is_read_only = !HasWrites(operations);
   GroupByBucket(buckets, order, parts);
   if (FindPart(id.home) == nullptr) {
-    for (Part& part : parts) {
-      part.is_unlocked = !HasWrites(GetOperations(part));
-      needs_validation |= part.is_unlocked;
-    }
+    SeparateUnlockedParts();
     const auto is_after_home = [&](const Part& part) { return part.bucket > id.home; };
     parts.insert(std::find_if(parts.begin(), parts.end(), is_after_home), Part{.bucket = id.home});
   }
@@ -41,11 +39,33 @@ Attempt::Attempt(const AttemptId& id, const Caller& caller, std::string_view bod
   parts[home_part_index].has_voted = true;
 }
 
-Attempt::Part* Attempt::FindPart(BucketId bucket) {
-  Part* part =
-      std::lower_bound(parts.begin(), parts.end(), bucket,
-                       [](const Part& left, BucketId right) { return left.bucket < right; });
-  return part != parts.end() && part->bucket == bucket ? part : nullptr;
+Attempt::Part* Attempt::FindPart(BucketId bucket, bool is_unlocked) {
+  const auto get_key = [](const Part& part) { return std::pair(part.bucket, part.is_unlocked); };
+  const std::pair key(bucket, is_unlocked);
+  Part* part = std::partition_point(parts.begin(), parts.end(),
+                                    [&](const Part& each) { return get_key(each) < key; });
+  return part != parts.end() && get_key(*part) == key ? part : nullptr;
+}
+
+void Attempt::SeparateUnlockedParts() {
+  absl::flat_hash_set<std::string_view, std::hash<std::string_view>> written_keys;
+  written_keys.reserve(operations.size());
+  for (const OperationView& operation : operations) {
+    if (IsWrite(operation.code)) written_keys.insert(operation.key);
+  }
+  const auto is_written = [&](uint32_t index) {
+    return written_keys.contains(operations[index].key);
+  };
+  for (const Part& whole : std::exchange(parts, {})) {
+    const auto middle = static_cast<uint32_t>(
+        std::stable_partition(order.begin() + whole.begin, order.begin() + whole.end, is_written) -
+        order.begin());
+    if (whole.begin < middle) parts.push_back({whole.bucket, whole.begin, middle});
+    if (middle == whole.end) continue;
+    parts.push_back(
+        {.bucket = whole.bucket, .begin = middle, .end = whole.end, .is_unlocked = true});
+    needs_validation = true;
+  }
 }
 
 OperationList Attempt::GetOperations(const Part& part) const {

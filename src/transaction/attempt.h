@@ -17,7 +17,7 @@ inline bool IsKeyVersionCheck(const OperationView& operation) {
 
 // Not movable, because its operations refer to its body.
 struct Attempt {
-  // The operations that are in one bucket.
+  // The operations that are in one bucket, and are all locked or all unlocked.
   struct Part {
     BucketId bucket = 0;
     uint32_t begin = 0;  // In `order`.
@@ -25,8 +25,8 @@ struct Attempt {
     NodeId node = kNoNode;  // That the prepare went to.
     bool has_voted = false;
     bool may_hold_locks = false;
-    // In a RequestKind::kExecuteValidated, a part without writes. It votes twice, and the second
-    // vote must have the epoch and the stamp of the first. See journal/unlocked-reads.md.
+    // In a RequestKind::kExecuteValidated, keys that are not written. It votes twice, and the
+    // second vote must have the epoch and the stamp of the first. See journal/unlocked-reads.md.
     bool is_unlocked = false;
     Epoch read_epoch = 0;  // 0 before the first vote.
     uint64_t read_stamp = 0;
@@ -43,13 +43,15 @@ struct Attempt {
   };
 
   // `body` is a valid sequence of operations, and `buckets` has the bucket of each. If none is
-  // the home, the parts without writes are unlocked.
+  // the home, the keys that it does not write are unlocked.
   Attempt(const AttemptId& id, const Caller& caller, std::string_view body,
           std::span<const BucketId> buckets);
   Attempt(const Attempt&) = delete;
   Attempt& operator=(const Attempt&) = delete;
 
-  Part* FindPart(BucketId bucket);
+  Part* FindPart(BucketId bucket, bool is_unlocked = false);
+  // Gives the keys of each part that are not written an unlocked part of their own.
+  void SeparateUnlockedParts();
   const Part& GetHomePart() const { return parts[home_part_index]; }
   // Converts an index among the operations of `part` to an index in the request.
   uint32_t GetRequestIndex(const Part& part, uint32_t index = 0) const {

@@ -11,6 +11,9 @@ using std::chrono::milliseconds;
 using Part = Attempt::Part;
 using Phase = Attempt::Phase;
 
+// Marks the attempt ID of an unlocked part. Its bucket may hold a locked part too, and refuses an
+// ID that it has prepared.
+constexpr uint64_t kUnlockedSequenceBit = uint64_t{1} << 62U;
 constexpr Duration kVoteTimeout = milliseconds(300);
 // Large transactions get more time for their votes.
 constexpr Duration kVoteTimePerPart = std::chrono::microseconds(100);
@@ -60,7 +63,9 @@ bool Coordinator::OnVote(NodeId participant, const Vote& vote) {
   if (Route route; vote.verdict.code == ReplyCode::kWrongRoute && Decode(vote.body, route)) {
     context_.node.learn_route(route);
   }
-  Attempt* attempt = FindAttempt(vote.attempt);
+  AttemptId id = vote.attempt;
+  id.sequence &= ~kUnlockedSequenceBit;
+  Attempt* attempt = FindAttempt(id);
   if (attempt == nullptr) {
     // The abort may have overtaken a prepare that was waiting.
     if (vote.verdict.ok()) {
@@ -69,7 +74,7 @@ bool Coordinator::OnVote(NodeId participant, const Vote& vote) {
     }
     return true;
   }
-  Part* part = attempt->FindPart(vote.bucket);
+  Part* part = attempt->FindPart(vote.bucket, /*is_unlocked=*/id != vote.attempt);
   if (part == nullptr || part->node != participant || part->has_voted ||
       vote.verdict.failed_index >= part->end - part->begin) {
     return false;
@@ -103,7 +108,7 @@ bool Coordinator::OnVote(NodeId participant, const Vote& vote) {
       !IsPlanted(PlantedBug::kSkipUnlockedReadValidation)) {
     ValidateUnlockedParts(*attempt);
   } else {
-    Decide(vote.attempt, true);
+    Decide(id, true);
   }
   return true;
 }
@@ -170,9 +175,11 @@ bool Coordinator::SendPrepare(Attempt& attempt, Part& part) {
   prepare_operations_.Reset(kMaxIdleBufferBytes);
   Encoder(prepare_operations_).Write(attempt.GetOperations(part));
   part.node = context_.node.map.GetPrimaryNode(part.bucket);
+  AttemptId id = attempt.id;
+  if (part.is_unlocked) id.sequence |= kUnlockedSequenceBit;
   const bool is_sent = context_.SendToPrimary(
-      part.bucket, Prepare{attempt.id, part.bucket, prepare_operations_.view(),
-                           attempt.is_read_only, part.is_unlocked});
+      part.bucket,
+      Prepare{id, part.bucket, prepare_operations_.view(), attempt.is_read_only, part.is_unlocked});
   part.may_hold_locks = is_sent && !part.is_unlocked;
   context_.peers.ExpectAnswer(part.node);
   return is_sent;

@@ -86,6 +86,7 @@ void RequestExecutor::Run(const Caller& caller, const Request& request, Bucket& 
     case RequestKind::kExecute:
     case RequestKind::kExecuteOptimistic:
     case RequestKind::kExecuteValidated:
+    case RequestKind::kExecuteValidatedByKey:
     case RequestKind::kExecuteUnconfirmed:
       return RunOperations(caller, request, bucket, arrival);
     case RequestKind::kPrepare:
@@ -117,8 +118,9 @@ void RequestExecutor::RunOperations(const Caller& caller, const Request& request
   }
   const auto home_count =
       static_cast<size_t>(std::count(buckets.begin(), buckets.end(), bucket.id));
-  if (request.kind == RequestKind::kExecuteValidated ? home_count > 0 || !HasWrites(operations)
-                                                     : home_count == 0) {
+  const bool is_validated = request.kind == RequestKind::kExecuteValidated ||
+                            request.kind == RequestKind::kExecuteValidatedByKey;
+  if (is_validated ? home_count > 0 || !HasWrites(operations) : home_count == 0) {
     return RefuseMalformed(caller);
   }
   const bool will_retry = request.kind == RequestKind::kExecuteOptimistic;

@@ -25,6 +25,18 @@ TEST_F(WriteCallTest, ResolvesLostReplyOnNewerChannel) {
   EXPECT_EQ(AwaitResult(slot).results.at(0).number, 41);
 }
 
+TEST_F(WriteCallTest, OlderHomeCannotLockAValidatedReadInAWrittenBucket) {
+  const CallOptions options{.single_attempt = true, .validates_reads = true};
+  Execute({MakeIncrement(1), MakeGet(2)}, options);
+  EXPECT_EQ(AwaitRequest().kind, RequestKind::kExecuteValidated);
+
+  const ResultSlot slot = Execute({MakeIncrement(1), {.key = MakeKey(1, 1)}}, options);
+  const ReceivedRequest attempt = AwaitRequest();
+  EXPECT_EQ(attempt.kind, RequestKind::kExecuteValidatedByKey);
+  SendReply(attempt, {.code = ReplyCode::kInvalid, .error = ErrorCode::kInvalidOperation});
+  EXPECT_EQ(AwaitResult(slot).outcome, Outcome::kConflict);
+}
+
 TEST_F(WriteCallTest, StartsNewAttemptOnlyAfterNotApplied) {
   const ResultSlot slot = Execute({MakeIncrement(1)});
   const ReceivedRequest attempt = AwaitRequest();

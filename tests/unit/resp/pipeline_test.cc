@@ -43,9 +43,8 @@ TEST_F(PipelineTest, MergesReadsWithWritesInsideOneBucket) {
 }
 
 TEST_F(PipelineTest, MergesAlternatingCommandsWithValidatedReads) {
-  // The last read would be locked together with its bucket's write.
   Send("INCR a\r\nGET b\r\nINCR c\r\nGET a\r\nGET d\r\nINCR d\r\nGET {d}f\r\n");
-  EXPECT_EQ(DescribeCalls(), "a b c a d d");
+  EXPECT_EQ(DescribeCalls(), "a b c a d d {d}f");
   EXPECT_TRUE(core_.calls[0].options.validates_reads);
   EXPECT_TRUE(core_.calls[0].options.single_attempt);
 }
