@@ -42,7 +42,9 @@ void Dispatcher::Submit(BucketRequest& request, const BucketRequest::Content& co
 }
 
 bool Dispatcher::CanSendNow(BucketId bucket) {
-  PairQueue* queue = IsSuspect(bucket) ? nullptr : GetQueue(map_.GetRoute(bucket));
+  const Route& route = map_.GetRoute(bucket);
+  if (IsSuspect(bucket) || !map_.IsUp(route.primary) || !map_.IsUp(route.backup)) return false;
+  PairQueue* queue = GetQueue(route);
   return queue != nullptr && queue->PrepareToSend(/*is_idempotent=*/false);
 }
 

@@ -97,7 +97,7 @@ class Dispatcher final : private NodeLink::Handler {
 
   // Needs a map. Never invokes the handler before it returns.
   void Submit(BucketRequest& request, const BucketRequest::Content& content);
-  // Returns true if the channel to the active primary of `bucket` can take a request at once.
+  // Returns true if the pair of `bucket` seems healthy, and can be sent a request at once.
   bool CanSendNow(BucketId bucket);
   // Submits a request that is sent now and never again. CanSendNow was true in this callback.
   void SendNow(BucketRequest& request, RequestKind kind, BucketId bucket, std::string_view body);

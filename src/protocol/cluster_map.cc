@@ -22,12 +22,13 @@ bool IsValidDelta(const MapDelta& delta) {
 
 }  // namespace
 
+bool ClusterMap::IsUp(const Member& member) const {
+  const NodeInfo* info = FindNode(member.node);
+  return info != nullptr && info->is_up && info->incarnation == member.incarnation;
+}
+
 bool ClusterMap::IsFailingOver(const Route& route) const {
-  const auto is_up = [this](const Member& member) {
-    const NodeInfo* info = FindNode(member.node);
-    return info != nullptr && info->is_up && info->incarnation == member.incarnation;
-  };
-  return !route.is_active && !(is_up(route.first_holder) && is_up(route.second_holder));
+  return !route.is_active && !(IsUp(route.first_holder) && IsUp(route.second_holder));
 }
 
 std::optional<std::vector<BucketId>> ClusterMap::Apply(const MapDelta& delta) {

@@ -104,6 +104,7 @@ class ClusterMap {
   const NodeInfo* FindNode(NodeId node) const {
     return node < nodes_.size() && nodes_[node].incarnation != 0 ? &nodes_[node] : nullptr;
   }
+  bool IsUp(const Member& member) const;
   // Returns true if `route` is inactive and lacks a holder, which cannot redirect its callers.
   bool IsFailingOver(const Route& route) const;
 

@@ -51,6 +51,10 @@ bool Replicator::IsOverloaded(const Bucket& bucket) const {
          context_.log.GetUnsyncedBytes() > kMaxUnsyncedBytes;
 }
 
+bool Replicator::IsBackupSuspect(const Bucket& bucket) const {
+  return GetSilence(GetLink(bucket)) >= kSuspectSilence;
+}
+
 void Replicator::StartEpoch(Bucket& bucket, const Route& route) {
   const NodeId peer = route.backup.node;
   if (peer >= links_.size()) links_.resize(peer + 1);
@@ -304,6 +308,12 @@ void Replicator::FailEndedWaiters(Link& link) {
   ended.Visit([](const Waiter& waiter) { waiter.Call(CommitStatus::kEpochEnded); });
 }
 
+Duration Replicator::GetSilence(const Link& link) const {
+  if (link.acked_count == link.sealed.size()) return Duration::zero();
+  return context_.runtime.GetTime() -
+         std::max(link.last_ack_time, link.sealed[link.acked_count]->seal_time);
+}
+
 void Replicator::SuperviseLinks() {
   const Time now = context_.runtime.GetTime();
   for (Link* link : all_links_) {
@@ -319,10 +329,8 @@ void Replicator::SuperviseLinks() {
       MarkDue(*link);
     }
     const bool awaits_ack = link->acked_count < link->sealed.size();
-    if (awaits_ack) {
-      const Duration silence =
-          now - std::max(link->last_ack_time, link->sealed[link->acked_count]->seal_time);
-      if (silence >= kSuspectSilence) context_.agent.ReportSuspect(link->peer, silence);
+    if (const Duration silence = GetSilence(*link); silence >= kSuspectSilence) {
+      context_.agent.ReportSuspect(link->peer, silence);
     }
     if (awaits_ack || link->lazy_deadline != Time::max()) {
       supervision_timer_.Start(kSupervisionInterval);

@@ -65,6 +65,7 @@ class Replicator {
   bool HasReadLease(const Bucket& bucket) const;
   // Returns true if new requests for `bucket` should be refused.
   bool IsOverloaded(const Bucket& bucket) const;
+  bool IsBackupSuspect(const Bucket& bucket) const;
 
   // Makes this node the primary of `bucket` in the active `route`, or ends that. Callbacks of an
   // ended epoch run later in the loop iteration.
@@ -129,6 +130,8 @@ class Replicator {
   void CompleteBatches(Link& link);
   bool HasEnded(const BucketEpoch& epoch) const;
   void FailEndedWaiters(Link& link);
+  // Returns how long the backup has owed an acknowledgement.
+  Duration GetSilence(const Link& link) const;
   void SuperviseLinks();
 
   NodeContext& context_;

@@ -177,6 +177,10 @@ void RequestExecutor::RunPrepare(const Caller& caller, const Request& request, B
     context_.node.CountEvent("prepares_fenced");
     return context_.Respond(caller, ReplyCode::kNotApplied);
   }
+  // A missing vote would keep the keys of the other buckets locked.
+  if (context_.replicator.IsBackupSuspect(bucket)) {
+    return context_.Respond(caller, ReplyCode::kUnavailable);
+  }
   if (const LockConflict conflict = context_.FindLockConflict(bucket, operations); conflict.owner) {
     return HandleWriteConflict(caller, request, bucket, arrival, conflict, operations);
   }

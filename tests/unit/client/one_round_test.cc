@@ -146,6 +146,19 @@ TEST_F(OneRoundTest, NodeThatRefusesTheRequestKindSuspendsIt) {
   EXPECT_EQ(StartTrade().size(), 3);
 }
 
+// The route of a bucket stays active while the controller has no replacement.
+TEST_F(OneRoundTest, MemberThatIsDownGetsNoPrepare) {
+  NodeInfo backup = *map_.FindNode(0);
+  backup.version = map_.version() + 1;
+  backup.is_up = false;
+  map_.Apply({map_.cluster_id(), kBucketCount, map_.version(), backup.version, {backup}});
+  const ResultSlot read = Execute({MakeGet(1)});
+  SendResults(AwaitRequest(), 1);
+  simulation_.RunFor(100ms);
+  ASSERT_FALSE(GetClient().GetMap().FindNode(0)->is_up);
+  EXPECT_EQ(StartTrade().at(0).kind, RequestKind::kExecute);
+}
+
 TEST_F(OneRoundTest, HotKeyTokenOrInactiveRouteLeavesTheCommitToTheHome) {
   EXPECT_EQ(StartTrade({.token = "token"}).at(0).kind, RequestKind::kExecute);
 

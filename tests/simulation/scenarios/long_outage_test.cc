@@ -1,0 +1,53 @@
+// An outage that no failover ends must not spread to other buckets through one-round locks.
+#include <gtest/gtest.h>
+
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace pairkv {
+namespace {
+
+class LongOutageScenario : public testing::Test {
+ protected:
+  LongOutageScenario() {
+    for (const std::string& key : keys_) scenario_.Write(key, "0", /*client_index=*/0);
+    scenario_.cluster().RunFor(std::chrono::milliseconds(100));  // The client updates its map.
+    EXPECT_TRUE(Trade().is_committed());
+    EXPECT_EQ(scenario_.GetClient(0).process->counters().Get("client_one_round_commits"), 1);
+  }
+
+  Result Trade() {
+    return scenario_.Execute(0, {MakeIncrement(keys_[0]), MakeIncrement(keys_[1])});
+  }
+
+  // The first key is the home, and its pair is healthy.
+  void ExpectRefusalWithoutLocks() {
+    EXPECT_EQ(Trade().outcome, Outcome::kUnavailable);
+    EXPECT_EQ(scenario_.Read(keys_[0]), "1");
+    scenario_.FinishAndCheck();
+    EXPECT_EQ(scenario_.Read(keys_[1]), "1");
+  }
+
+  Scenario scenario_{28, OneRoundOptions{}};
+  const std::vector<std::string> keys_ = scenario_.FindKeysOnSeparateNodes(2);
+};
+
+TEST_F(LongOutageScenario, BothMembersArePaused) {
+  scenario_.GetPrimary(keys_[1]).process->Pause();
+  scenario_.GetBackup(keys_[1]).process->Pause();
+  scenario_.cluster().RunFor(
+      std::chrono::milliseconds(3300));  // No partner is left to report them.
+  scenario_.Read(keys_[0], /*client_index=*/0);
+  scenario_.cluster().RunFor(std::chrono::milliseconds(100));
+  ExpectRefusalWithoutLocks();
+}
+
+TEST_F(LongOutageScenario, BackupAndEveryControllerArePaused) {
+  for (SimProgram* controller : scenario_.cluster().controllers()) controller->process->Pause();
+  scenario_.GetBackup(keys_[1]).process->Pause();
+  scenario_.StartCall(1, {MakeGet(keys_[1])});
+  scenario_.cluster().RunFor(std::chrono::milliseconds(200));
+  ExpectRefusalWithoutLocks();
+}
+
+}  // namespace
+}  // namespace pairkv
