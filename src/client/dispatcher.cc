@@ -60,7 +60,10 @@ void Dispatcher::SendNow(BucketRequest& request, RequestKind kind, BucketId buck
 void Dispatcher::SendWithoutReply(RequestKind kind, BucketId bucket, std::string_view body) {
   const Route& route = map_.GetRoute(bucket);
   NodeLink* link = links_.FindLink(route.primary.node);
-  if (link != nullptr && link->is_open()) link->Send({0, kind, bucket, route.epoch, body});
+  if (link == nullptr || !link->is_open()) return;
+  const Request request{0, kind, bucket, route.epoch, body};
+  // Under load, the next request to that node follows soon enough to share its packet.
+  HasLoad(1) ? link->SendLazily(request) : link->Send(request);
 }
 
 void Dispatcher::Register(BucketRequest& request, const BucketRequest::Content& content) {

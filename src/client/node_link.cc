@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kMaxSilence = std::chrono::seconds(4);
 constexpr Duration kReconnectBase = std::chrono::milliseconds(10);
 constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(500);
+constexpr Duration kMaxLazyDelay = std::chrono::milliseconds(1);
 
 }  // namespace
 
@@ -64,6 +65,17 @@ bool NodeLink::PrepareToSend(bool is_idempotent) {
   runtime_.counters().Increment("client_channel_refreshes");
   RequestMap(/*wait_for_change=*/false);
   return is_idempotent;  // Such a request is never resolved, so it can accompany the refresh.
+}
+
+void NodeLink::SendLazily(const Request& request) {
+  AppendFrame(lazy_output_, request);
+  lazy_timer_.Start(kMaxLazyDelay);
+}
+
+void NodeLink::FlushLazyOutput() {
+  if (is_open() && !lazy_output_.empty())
+    channel_->connection().GetOutput().Append(lazy_output_.view());
+  lazy_output_.Clear();
 }
 
 void NodeLink::RequestMap(bool wait_for_change) {

@@ -48,7 +48,12 @@ class NodeLink final : private Channel::Handler {
   void Connect();
   // Returns true if Send is allowed. Otherwise OnLinkReady or OnLinkClosed follows.
   bool PrepareToSend(bool is_idempotent);
-  void Send(const Request& request) { channel_->Send(request); }
+  void Send(const Request& request) {
+    if (!lazy_output_.empty()) FlushLazyOutput();
+    channel_->Send(request);
+  }
+  // Sends `request` before the next other one, or after a short delay.
+  void SendLazily(const Request& request);
   // Asks for the changes after the map's version, connecting first if needed.
   void RequestMap(bool wait_for_change);
   // Only connects if the link is not open; the caller repeats the report.
@@ -58,6 +63,7 @@ class NodeLink final : private Channel::Handler {
   void OnOpen(Channel& channel) override;
   bool OnMessage(Channel& channel, MessageType type, std::string_view payload) override;
   void OnClose(Channel& channel, const absl::Status& reason) override;
+  void FlushLazyOutput();
   void RecordNodeTime(uint64_t node_time_ms);
 
   Runtime& runtime_;
@@ -76,7 +82,9 @@ class NodeLink final : private Channel::Handler {
   bool has_failed_ = false;
   uint32_t failure_count_ = 0;
   Time next_connect_time_{};
+  ByteBuffer lazy_output_;
   Timer connect_timer_;
+  Timer lazy_timer_{runtime_, [this] { FlushLazyOutput(); }};
 };
 
 }  // namespace pairkv

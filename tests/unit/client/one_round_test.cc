@@ -63,6 +63,19 @@ TEST_F(OneRoundTest, CommitsAfterTheLastVoteAndJoinsTheResults) {
   EXPECT_TRUE(ExpectOutcome(/*is_commit=*/true, {1, 2, 3}).empty());
 }
 
+TEST_F(OneRoundTest, OutcomeOfABusyClientPrecedesItsNextRequestOrFollowsAlone) {
+  for (NodeId index = 0; index < kNodeCount; ++index) Execute({MakeIncrement(0)});
+  CollectRequests();
+  for (const ReceivedRequest& prepare : StartTrade()) SendResults(prepare, 1);
+  AwaitResult(slot_);
+  Execute({MakeIncrement(1)});
+  const std::vector<ReceivedRequest> requests = CollectRequests();
+  ASSERT_EQ(requests.size(), 4);
+  for (size_t index = 0; index < requests.size(); ++index) {
+    EXPECT_EQ(requests[index].kind, index == 1 ? RequestKind::kExecute : RequestKind::kFinish);
+  }
+}
+
 TEST_F(OneRoundTest, ConflictAbortsWithoutWaitingForTheOtherVotes) {
   SendReply(StartTrade({.retry_conflicts = false}).at(1), {.code = ReplyCode::kConflict});
   const Result result = AwaitResult(slot_);
