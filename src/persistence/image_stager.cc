@@ -140,7 +140,10 @@ void ImageStager::CompactBuckets() {
 }
 
 bool ImageStager::OpenBatch() {
-  const std::optional<SegmentName> segment = log_.segments.ReserveSpare();
+  const double ratio = GetCompactionRatio();
+  // A little less than the images will fill, so that no commit goes to a block without zeros.
+  const std::optional<SegmentName> segment =
+      log_.segments.ReserveSpare(std::min(0.9 * ratio / (1 + ratio), 0.7));
   if (!segment) return false;
   batch_ = std::make_unique<StagedBatch>(log_.disk, *segment, log_.on_written);
   next_pin_position_ = 0;

@@ -8,6 +8,7 @@ namespace {
 
 constexpr size_t kMaxReleasedSegmentCount = 2;
 constexpr size_t kSegmentsPerLog = 6;
+constexpr size_t kMaxZerosPerWrittenByte = 2;
 
 }  // namespace
 
@@ -40,11 +41,14 @@ void SegmentSet::WriteBatch(BatchBuilder& batch, Disk::StatusCallback done) {
   disk_.Write(active_file_name_, offset, batch.Finish(files_.retained.back().name, offset),
               std::move(done));
   PrepareSpare();
+  PaceNextSpare(batch_bytes);
 }
 
-std::optional<SegmentName> SegmentSet::ReserveSpare() {
+std::optional<SegmentName> SegmentSet::ReserveSpare(double stream_share) {
+  is_spare_awaited_ = spares_.empty();
   if (!has_active_segment_ || spares_.empty() || is_spare_reserved_) return std::nullopt;
   is_spare_reserved_ = true;
+  stream_share_ = stream_share;
   PrepareSpare();
   return spares_.front().name;
 }
@@ -66,6 +70,19 @@ bool SegmentSet::ShouldSwitch(size_t staged_bytes) const {
 void SegmentSet::ExpectLargeBatch() {
   if (spares_.empty()) ShortenNextSpare();
   max_new_segment_bytes_ = options_.min_segment_bytes;
+}
+
+// Grants zeros evenly, so that the file is complete shortly before the active segment is full.
+void SegmentSet::PaceNextSpare(size_t batch_bytes) {
+  if (!next_spare_ || !is_next_spare_new_) return;
+  const size_t deadline_offset = is_spare_awaited_ ? 0 : files_.retained.back().file_bytes / 8 * 7;
+  const size_t remaining_bytes = std::max(deadline_offset, write_offset_) - write_offset_;
+  // A large write extends a file about as fast as it overwrites zeros, so it earns no more.
+  const size_t byte_count =
+      std::min(unpaced_bytes_ * batch_bytes / (remaining_bytes + batch_bytes),
+               kMaxZerosPerWrittenByte * std::min(batch_bytes, 2 * kSmallWriteBytes));
+  unpaced_bytes_ -= byte_count;
+  disk_.AdvanceNewFile(byte_count);
 }
 
 void SegmentSet::ShortenNextSpare() {
@@ -142,6 +159,7 @@ void SegmentSet::PrepareSpare() {
   auto done = [this](const absl::Status& status) {
     if (status.ok()) {
       spares_.push_back(*std::exchange(next_spare_, std::nullopt));
+      is_spare_awaited_ = false;
       QuarantineDamagedFiles();
       if (requested_format_version_ > files_.marked_format_version) PrepareSpare();
     }
@@ -158,6 +176,12 @@ void SegmentSet::PrepareSpare() {
                             : options_.min_segment_bytes);
     max_new_segment_bytes_ = std::min(2 * max_new_segment_bytes_, options_.max_segment_bytes);
     disk_.CreateFile(spare.name.ToString(), spare.file_bytes, done);
+    const size_t stream_bytes = RoundUpToBlock(
+        is_spare_reserved_
+            ? static_cast<size_t>(stream_share_ * static_cast<double>(spare.file_bytes))
+            : 0);
+    disk_.SkipNewFilePrefix(stream_bytes);
+    unpaced_bytes_ = spare.file_bytes - stream_bytes;
   }
 }
 

@@ -39,8 +39,9 @@ class SegmentSet {
   void WriteBatch(BatchBuilder& batch, Disk::StatusCallback done);
 
   // Lends the next segment to a BatchStream, if it is ready. Until FinishStream or
-  // CancelReservation, WriteBatch stays in the active segment.
-  std::optional<SegmentName> ReserveSpare();
+  // CancelReservation, WriteBatch stays in the active segment. A later stream is expected to fill
+  // `stream_share` of the segment after it.
+  std::optional<SegmentName> ReserveSpare(double stream_share);
   void CancelReservation() { is_spare_reserved_ = false; }
   // Makes the reserved segment the active one. The previous batch must be durable.
   void FinishStream(BatchStream& stream, const BatchHeader& header);
@@ -66,6 +67,7 @@ class SegmentSet {
   void ActivateSpare();
   size_t AllocateBatch(const BatchHeader& header);
   void PrepareSpare();
+  void PaceNextSpare(size_t batch_bytes);
   void ShortenNextSpare();
   void CreateVersionMarker();
   void QuarantineDamagedFiles();
@@ -86,8 +88,11 @@ class SegmentSet {
   // is reserved.
   std::deque<Segment> spares_;
   bool is_spare_reserved_ = false;
+  bool is_spare_awaited_ = false;  // ReserveSpare has failed since the last one became ready.
+  double stream_share_ = 0;
   std::optional<Segment> next_spare_;  // Being created or renamed.
   bool is_next_spare_new_ = false;
+  size_t unpaced_bytes_ = 0;      // The zeros of `next_spare_` that AdvanceNewFile has not granted.
   size_t max_new_segment_bytes_;  // Doubles with each new file.
   // Disk::ShortenNewFile refers to the latest new file, so the marker takes turns with the spares.
   uint32_t requested_format_version_ = 1;

@@ -35,8 +35,12 @@ class Disk {
 
   // Creates or replaces `name` with `byte_count` zero bytes.
   virtual void CreateFile(const std::string& name, size_t byte_count, StatusCallback done) = 0;
-  // CreateFile may take its time, so as not to delay writes. This lets the latest one end early,
-  // and returns the size that its file will then have.
+  // CreateFile may write its zeros slowly, so as not to delay other writes. The next three methods
+  // apply to the latest one. This lets it write `byte_count` more bytes without a pause.
+  virtual void AdvanceNewFile(size_t /*byte_count*/) {}
+  // Only large writes will go to the first `byte_count` bytes, so those need no written zeros.
+  virtual void SkipNewFilePrefix(size_t /*byte_count*/) {}
+  // Lets it end early, and returns the size that its file will then have.
   virtual std::optional<size_t> ShortenNewFile() { return std::nullopt; }
   // Writes into an existing file, extending it if needed. `bytes` stays valid until `done`.
   virtual void Write(const std::string& name, size_t offset, std::string_view bytes,

@@ -56,13 +56,20 @@ absl::Status CreateZeroFilledFile(const std::string& path, ZeroFillPacer& pacer)
   alignas(kDiskBlockBytes) static char zeros[kBackgroundWriteBytes];
   const WritableFile file = OpenForWriting(path, O_CREAT | O_TRUNC);
   absl::Status status = CheckResult(file.descriptor.get(), "create", path);
-  size_t byte_count = 0;
-  for (size_t chunk_bytes = 0; status.ok() && (chunk_bytes = pacer.ClaimChunk()) > 0;) {
-    status = WriteFully(file, byte_count, {zeros, chunk_bytes / kDiskBlockBytes * kDiskBlockBytes});
-    byte_count += chunk_bytes;
+  size_t end_offset = 0;
+  while (status.ok()) {
+    const auto [offset, byte_count] = pacer.ClaimChunk();
+    // Best effort: a write into a hole must allocate blocks, but has the same result.
+    if (offset > end_offset) {
+      fallocate(file.descriptor.get(), 0, static_cast<off_t>(end_offset),
+                static_cast<off_t>(offset - end_offset));
+    }
+    end_offset = offset + byte_count;
+    if (byte_count == 0) break;
+    status = WriteFully(file, offset, {zeros, byte_count / kDiskBlockBytes * kDiskBlockBytes});
   }
   if (!status.ok()) return status;
-  status = CheckResult(ftruncate(file.descriptor.get(), static_cast<off_t>(byte_count)), "truncate",
+  status = CheckResult(ftruncate(file.descriptor.get(), static_cast<off_t>(end_offset)), "truncate",
                        path);
   status.Update(CheckResult(fsync(file.descriptor.get()), "sync", path));
   return status;
@@ -150,13 +157,14 @@ class FileDisk final : public Disk {
         [path = GetPath(name), pacer = pacer_] { return CreateZeroFilledFile(path, *pacer); },
         std::move(done));
   }
+  void AdvanceNewFile(size_t byte_count) override { pacer_->GrantCredit(byte_count); }
+  void SkipNewFilePrefix(size_t byte_count) override { pacer_->SkipPrefix(byte_count); }
   std::optional<size_t> ShortenNewFile() override { return pacer_->ShortenFile(); }
 
   void Write(const std::string& name, size_t offset, std::string_view bytes,
              StatusCallback done) override {
     absl::StatusOr<std::shared_ptr<WritableFile>> file = GetOpenFile(name);
     if (!file.ok()) return PostResult(file.status(), std::move(done));
-    pacer_->RecordWrite(bytes.size());
     PendingWrite write{*std::move(file), offset, bytes, std::move(done)};
     if (!SubmitToRing(write)) WriteOnThread(std::move(write));
   }

@@ -4,59 +4,70 @@
 #define PAIRKV_RUNTIME_ZERO_FILL_PACER_H_
 
 #include <algorithm>
-#include <atomic>
 #include <chrono>
+#include <condition_variable>
 #include <mutex>
-#include <thread>
 
 #include "runtime/disk.h"
 
 namespace pairkv {
 
-// For one file.
+// For one file. Its methods may be called from any thread.
 class ZeroFillPacer {
  public:
+  struct Chunk {
+    size_t offset = 0;
+    size_t byte_count = 0;
+  };
+
   explicit ZeroFillPacer(size_t file_bytes) : file_bytes_(file_bytes) {}
 
-  // Tells of a write to another file, which earns the right to fill.
-  void RecordWrite(size_t byte_count) {
-    // A large write extends a file about as fast as it overwrites zeros.
-    earned_bytes_.fetch_add(kZerosPerWrittenByte * std::min(byte_count, kSmallWriteBytes),
-                            std::memory_order_relaxed);
+  // These three implement the hints of Disk about a new file.
+  void GrantCredit(size_t byte_count) {
+    std::unique_lock lock(mutex_);
+    credit_bytes_ += byte_count;
+    if (!CanClaimChunk()) return;
+    lock.unlock();
+    condition_.notify_one();
   }
-  // Ends the file at about the size that it has reached, and returns that size.
+  void SkipPrefix(size_t byte_count) {
+    const std::lock_guard lock(mutex_);
+    next_offset_ = std::clamp(byte_count, next_offset_, file_bytes_);
+  }
   size_t ShortenFile() {
     const std::lock_guard lock(mutex_);
-    return file_bytes_ = std::min(file_bytes_.load(), std::max(claimed_bytes_, kUnpacedBytes));
+    file_bytes_ = std::min(file_bytes_, std::max(next_offset_, kUnpacedBytes));
+    condition_.notify_one();
+    return file_bytes_;
   }
 
-  // Blocks the filling thread until it may write, and returns how many bytes; 0 at the end.
-  size_t ClaimChunk() {
-    for (int poll = 0; poll < kMaxPollCount && claimed_bytes_ < file_bytes_; ++poll) {
-      if (earned_bytes_ >= kBackgroundWriteBytes) {
-        earned_bytes_ -= kBackgroundWriteBytes;
-        break;
-      }
-      std::this_thread::sleep_for(kPollInterval);
-    }
-    const std::lock_guard lock(mutex_);
-    const size_t chunk_bytes = std::min(kBackgroundWriteBytes, file_bytes_ - claimed_bytes_);
-    claimed_bytes_ += chunk_bytes;
-    return chunk_bytes;
+  // Blocks the filling thread until it may write a chunk. The last one is empty, and its offset is
+  // the size of the file.
+  Chunk ClaimChunk() {
+    std::unique_lock lock(mutex_);
+    condition_.wait_for(lock, kMaxChunkInterval, [this] { return CanClaimChunk(); });
+    const size_t byte_count = GetChunkBytes();
+    credit_bytes_ -= std::min(credit_bytes_, byte_count);
+    next_offset_ += byte_count;
+    return {next_offset_ - byte_count, byte_count};
   }
 
  private:
-  static constexpr size_t kZerosPerWrittenByte = 3;
   // The first write after a start waits for a file of this size.
   static constexpr size_t kUnpacedBytes = size_t{1} << 20U;
-  // Without other writes, these give 8 MB/s.
-  static constexpr std::chrono::milliseconds kPollInterval{2};
-  static constexpr int kMaxPollCount = 16;
+  // Without credit, this gives 8 MB/s.
+  static constexpr std::chrono::milliseconds kMaxChunkInterval{32};
 
-  std::atomic<size_t> earned_bytes_ = kUnpacedBytes;
-  std::mutex mutex_;  // Guards changes of the members below.
-  std::atomic<size_t> file_bytes_;
-  size_t claimed_bytes_ = 0;
+  size_t GetChunkBytes() const {
+    return std::min(kBackgroundWriteBytes, file_bytes_ - next_offset_);
+  }
+  bool CanClaimChunk() const { return credit_bytes_ >= GetChunkBytes(); }
+
+  std::mutex mutex_;  // Guards the members below.
+  std::condition_variable condition_;
+  size_t credit_bytes_ = kUnpacedBytes;
+  size_t file_bytes_;
+  size_t next_offset_ = 0;
 };
 
 }  // namespace pairkv
