@@ -44,6 +44,8 @@ class ImageStager {
   void Resume() { step_timer_.Start(Duration::zero()); }
   // Returns true if ordinary writes must wait, because the staged ones do not keep up with them.
   bool IsBacklogged() const;
+  // Returns the size at which compaction keeps the retained segments.
+  size_t GetTargetBytes() const;
   // The log has failed.
   void Stop() { is_stopped_ = true; }
 
@@ -65,7 +67,6 @@ class ImageStager {
   bool OpenBatch();
   // Returns the oldest pin that `batch_` does not replace, if rewriting its bucket is useful.
   std::optional<BucketPins::Pin> FindNextPin() const;
-  size_t GetTargetBytes() const;
   // Returns how many image bytes compaction may write for each byte of other writes.
   double GetCompactionRatio() const;
   // Returns true if the size of the log matters more than the latency of its commits.

@@ -6,7 +6,9 @@
 namespace pairkv {
 namespace {
 
-constexpr size_t kMaxReleasedSegmentCount = 2;
+// Kept for reuse. More than the minimum are kept only within the size that the log may have.
+constexpr size_t kMinReleasedSegmentCount = 2;
+constexpr size_t kMaxReleasedSegmentCount = 10;
 constexpr size_t kSegmentsPerLog = 6;
 constexpr size_t kMaxZerosPerWrittenByte = 2;
 
@@ -108,13 +110,14 @@ size_t SegmentSet::AllocateBatch(const BatchHeader& header) {
   return offset;
 }
 
-void SegmentSet::ReleaseSegments(LogPosition position) {
+void SegmentSet::ReleaseSegments(LogPosition position, size_t max_total_bytes) {
   while (files_.retained.size() > 1 && files_.retained.front().end_position <= position) {
     files_.released.push_back(files_.retained.front());
     files_.retained.pop_front();
     runtime_.counters().Increment("log_segments_released");
+    has_unchecked_files_ = true;
   }
-  RemoveSurplusFiles();
+  if (std::exchange(has_unchecked_files_, false)) RemoveSurplusFiles(max_total_bytes);
 }
 
 size_t SegmentSet::GetBytesAfter(LogPosition position) const {
@@ -213,19 +216,19 @@ void SegmentSet::QuarantineDamagedFiles() {
   }
 }
 
-void SegmentSet::RemoveSurplusFiles() {
-  if (files_.released.empty()) return;
+void SegmentSet::RemoveSurplusFiles(size_t max_total_bytes) {
   const size_t preferred_bytes = GetPreferredSegmentBytes();
-  std::vector<Segment> reusable;
-  for (const Segment& segment : files_.released) {
-    if (reusable.size() < kMaxReleasedSegmentCount && 2 * segment.file_bytes >= preferred_bytes &&
+  for (const Segment& segment : std::exchange(files_.released, {})) {
+    const size_t max_count = GetTotalBytes() + segment.file_bytes <= max_total_bytes
+                                 ? kMaxReleasedSegmentCount
+                                 : kMinReleasedSegmentCount;
+    if (files_.released.size() < max_count && 2 * segment.file_bytes >= preferred_bytes &&
         segment.file_bytes <= 4 * preferred_bytes) {
-      reusable.push_back(segment);
+      files_.released.push_back(segment);
     } else {
       disk_.RemoveFile(segment.name.ToString(), MakeErrorReporter());
     }
   }
-  files_.released = std::move(reusable);
 }
 
 Disk::StatusCallback SegmentSet::MakeErrorReporter() {

@@ -55,8 +55,9 @@ class SegmentSet {
   void MarkFormatVersion(uint32_t version, Callback on_marked);
   uint32_t marked_format_version() const { return files_.marked_format_version; }
 
-  // Reuses or removes the segments that end at or before `position`.
-  void ReleaseSegments(LogPosition position);
+  // Reuses or removes the segments that end at or before `position`. Removing a file and
+  // zero-filling another one later both delay commits, so files are kept up to `max_total_bytes`.
+  void ReleaseSegments(LogPosition position, size_t max_total_bytes);
 
   // Returns the size of the segments that end after `position`, or 0 if that is only the last.
   size_t GetBytesAfter(LogPosition position) const;
@@ -71,7 +72,7 @@ class SegmentSet {
   void ShortenNextSpare();
   void CreateVersionMarker();
   void QuarantineDamagedFiles();
-  void RemoveSurplusFiles();
+  void RemoveSurplusFiles(size_t max_total_bytes);
   Disk::StatusCallback MakeErrorReporter();
 
   Runtime& runtime_;
@@ -82,6 +83,7 @@ class SegmentSet {
   // Whether the last retained segment takes writes. A recovered one never does: the next write
   // could complete the remains of a torn one.
   bool has_active_segment_ = false;
+  bool has_unchecked_files_ = true;  // Released ones that RemoveSurplusFiles has not seen.
   size_t write_offset_ = 0;
   std::string active_file_name_;
   // The next segments, once they are durable under their names: one, and one more while the first

@@ -151,7 +151,9 @@ class SegmentedLog final : public WriteAheadLog {
     sealed_batches_.pop_front();
     durable_position_ = builder.header().GetEndPosition();
     progress_time_ = runtime_.GetTime();
-    segments_.ReleaseSegments(builder.header().retained_position);
+    // The first compaction after a load reaches this size in any case.
+    const size_t max_total_bytes = stager_.GetTargetBytes() / 2 * 3;
+    segments_.ReleaseSegments(builder.header().retained_position, max_total_bytes);
     if (staged != nullptr) {
       staged_bytes_ -= builder.header().payload_bytes;
     } else if (builder.capacity() <= kMaxSpareBatchBytes) {

@@ -5,6 +5,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <chrono>
 #include <thread>
@@ -27,7 +28,7 @@ class SpaceReclaimer {
     thread_.Submit([this, file_bytes, file = std::move(file)] {
       for (off_t size = file_bytes - kStepBytes;
            size > 0 && !is_stopping_ && ftruncate(file.get(), size) == 0; size -= kStepBytes) {
-        std::this_thread::sleep_for(kStepInterval);
+        std::this_thread::sleep_for(GetStepInterval());
       }
       pending_bytes_ -= file_bytes;
     });
@@ -35,11 +36,17 @@ class SpaceReclaimer {
 
  private:
   static constexpr off_t kStepBytes = off_t{1} << 20U;
-  static constexpr std::chrono::milliseconds kStepInterval{32};
+  static constexpr std::chrono::milliseconds kMinStepInterval{32};
+  static constexpr std::chrono::milliseconds kMaxStepInterval{128};
   // Further files are freed at once.
   static constexpr off_t kMaxPendingBytes = off_t{640} << 20U;
 
   static off_t GetFileBytes(const FileDescriptor& file) { return lseek(file.get(), 0, SEEK_END); }
+
+  // Each step delays the syncs beside it, so only a large backlog is freed at the full rate.
+  std::chrono::milliseconds GetStepInterval() const {
+    return std::min(kMinStepInterval * kMaxPendingBytes / pending_bytes_.load(), kMaxStepInterval);
+  }
 
   std::atomic<bool> is_stopping_ = false;
   std::atomic<off_t> pending_bytes_ = 0;

@@ -79,11 +79,19 @@ class MemoryDisk : public Disk {
   void CreateFile(const std::string& name, size_t byte_count, StatusCallback done) override {
     new_file_bytes_ = byte_count;
     is_new_file_shortened_ = false;
+    granted_bytes_ = skipped_bytes_ = 0;
+    ++created_count_;
     operations_.push_back(
         {[=, this](size_t percent) { files_[name].assign(new_file_bytes_ * percent / 100, '\0'); },
          std::move(done)});
     operations_.back().is_creation = true;
   }
+  void AdvanceNewFile(size_t byte_count) override { granted_bytes_ += byte_count; }
+  void SkipNewFilePrefix(size_t byte_count) override { skipped_bytes_ = byte_count; }
+  // These two are of the latest new file.
+  size_t granted_bytes() const { return granted_bytes_; }
+  size_t skipped_bytes() const { return skipped_bytes_; }
+  size_t created_count() const { return created_count_; }
   std::optional<size_t> ShortenNewFile() override {
     ++shortened_count_;
     is_new_file_shortened_ = true;
@@ -130,6 +138,9 @@ class MemoryDisk : public Disk {
   std::mt19937_64& random_;
   std::vector<Operation> operations_;
   size_t new_file_bytes_ = 0;  // The log creates one file at a time.
+  size_t granted_bytes_ = 0;
+  size_t skipped_bytes_ = 0;
+  size_t created_count_ = 0;
   size_t shortened_count_ = 0;
   bool is_new_file_shortened_ = false;
 };

@@ -71,12 +71,12 @@ class WriteAheadLogTest : public testing::Test, public WriteAheadLog::Delegate {
   void OnLogFailure(const absl::Status&) override { ++failure_count_; }
 
   // Crashes the log if it is open.
-  absl::Status Reopen() {
+  absl::Status Reopen(const LogOptions& options = kSmallLog) {
     log_.reset();
     buckets_.clear();
     auto disk = std::make_unique<MemoryDisk>(files_, random_);
     disk_ = disk.get();
-    auto log = WriteAheadLog::Open(runtime_, std::move(disk), kSmallLog, *this);
+    auto log = WriteAheadLog::Open(runtime_, std::move(disk), options, *this);
     if (!log.ok()) return log.status();
     log_ = *std::move(log);
     return absl::OkStatus();
@@ -119,6 +119,18 @@ class WriteAheadLogTest : public testing::Test, public WriteAheadLog::Delegate {
     }
     log_.reset();
     ASSERT_EQ(files_.size(), 6);
+  }
+
+  // No segment of such a load is free until each bucket has a new image.
+  void LoadInterleavedBuckets(const LogOptions& options = kSmallLog) {
+    ASSERT_TRUE(Reopen(options).ok());
+    for (int round = 0; round < 10; ++round) {
+      for (BucketId bucket = 0; bucket < 200; ++bucket) {
+        buckets_[bucket] += std::string(1000, 'x');
+        log_->AppendEntry(bucket, std::string(1000, 'x'));
+        if (bucket % 20 == 0) Sync();
+      }
+    }
   }
 
   uint64_t GetCounter(std::string_view name) { return runtime_.counters().Get(name); }
@@ -237,16 +249,8 @@ TEST_F(WriteAheadLogTest, CommitsDoNotWaitForAStagedImage) {
   EXPECT_TRUE(buckets_ == (Buckets{{1, image}, {2, entries}}));
 }
 
-// A load interleaves the buckets, so no segment is free until each has a new image.
 TEST_F(WriteAheadLogTest, FirstCompactionWritesLittleMoreThanTheCommits) {
-  ASSERT_TRUE(Reopen().ok());
-  for (int round = 0; round < 10; ++round) {
-    for (BucketId bucket = 0; bucket < 200; ++bucket) {
-      buckets_[bucket] += std::string(1000, 'x');
-      log_->AppendEntry(bucket, std::string(1000, 'x'));
-      if (bucket % 20 == 0) Sync();
-    }
-  }
+  LoadInterleavedBuckets();
   constexpr int kCommitCount = 100;
   for (int period = 0; period < 30; ++period) {
     const uint64_t image_count = GetCounter("log_compaction_images");
@@ -259,6 +263,41 @@ TEST_F(WriteAheadLogTest, FirstCompactionWritesLittleMoreThanTheCommits) {
               1.5 * kCommitCount * kDiskBlockBytes);
   }
   EXPECT_GT(GetCounter("log_compaction_images"), buckets_.size());
+}
+
+TEST_F(WriteAheadLogTest, CompactionSkipsZerosUnderItsImagesAndThenReusesTheFiles) {
+  constexpr size_t kSegmentBytes = size_t{512} << 10U;
+  LoadInterleavedBuckets({kSegmentBytes, kSegmentBytes, kSegmentBytes});
+  EXPECT_EQ(disk_->skipped_bytes(), 0);
+  const auto commit_until = [&](std::string_view counter_name, uint64_t count) {
+    while (GetCounter(counter_name) < count) {
+      log_->AppendEntry(0, "");
+      Sync();
+    }
+  };
+  commit_until("log_compaction_images", buckets_.size() / 2);
+  EXPECT_GT(disk_->skipped_bytes(), kSegmentBytes / 4);
+  EXPECT_LT(disk_->skipped_bytes(), kSegmentBytes / 2);
+  commit_until("log_segments_reused", 1);
+  const size_t created_count = disk_->created_count();
+  commit_until("log_compaction_images", 4 * buckets_.size());
+  EXPECT_EQ(disk_->created_count(), created_count);
+}
+
+TEST_F(WriteAheadLogTest, ZerosAreGrantedEvenlyUntilShortlyBeforeTheSegmentEnds) {
+  constexpr size_t kBlockCount = 64;
+  constexpr size_t kSegmentBytes = kBlockCount * kDiskBlockBytes;
+  ASSERT_TRUE(Reopen({kSegmentBytes, kSegmentBytes}).ok());
+  ASSERT_TRUE(disk_->CompleteOperation());
+  for (size_t index = 0; index + 2 < kBlockCount; ++index) {
+    const size_t previous_bytes = disk_->granted_bytes();
+    log_->AppendEntry(1, "e");
+    log_->RequestSync();
+    runtime_.RunIteration(Duration(1));
+    disk_->CompleteWrite();
+    EXPECT_LE(disk_->granted_bytes() - previous_bytes, kDiskBlockBytes / 4 * 5);
+  }
+  EXPECT_EQ(disk_->granted_bytes(), kSegmentBytes);
 }
 
 TEST_F(WriteAheadLogTest, OnlyASmallWritePastTheSegmentEndShortensTheNextSegment) {

@@ -67,6 +67,21 @@ TEST_P(FileDiskTest, LargeFileIsZeroFilledAndItsRemovalSparesAHardLink) {
   EXPECT_EQ(std::filesystem::file_size(path_ + "/link"), kFileBytes);
 }
 
+TEST_P(FileDiskTest, SkippedPrefixReadsAsZerosAndTakesWrites) {
+  constexpr size_t kFileBytes = size_t{4} << 20U;
+  constexpr size_t kWriteOffset = kFileBytes / 2;
+  for (const size_t prefix_bytes : {kFileBytes / 4 * 3, 2 * kFileBytes}) {
+    disk_->CreateFile("a", kFileBytes, RecordResult());
+    disk_->SkipNewFilePrefix(prefix_bytes);
+    disk_->AdvanceNewFile(kFileBytes);
+    ASSERT_TRUE(WaitForResult().ok());
+    disk_->Write("a", kWriteOffset, GetBlock(), RecordResult());
+    ASSERT_TRUE(WaitForResult().ok());
+    EXPECT_TRUE(disk_->ReadFile("a").value() ==
+                std::string(kFileBytes, '\0').replace(kWriteOffset, kDiskBlockBytes, GetBlock()));
+  }
+}
+
 TEST_P(FileDiskTest, LocksTheDirectoryUntilDestroyedAndDropsCallbacks) {
   EXPECT_TRUE(absl::IsFailedPrecondition(loop_->OpenDisk(path_).status()));
   disk_->CreateFile("a", 0, RecordResult());
