@@ -5,16 +5,12 @@
 
 #include <asio/ip/host_name.hpp>
 
+#include "cli/heap.h"
 #include "cluster/status_macros.h"
 #include "common/check.h"
 #include "monitoring/metrics.h"
 #include "monitoring/status_page.h"
 #include "runtime/data_directory.h"
-
-#ifdef PAIRKV_MIMALLOC
-#include <mimalloc.h>
-#include <sys/mman.h>
-#endif
 
 namespace pairkv {
 namespace {
@@ -29,17 +25,6 @@ absl::StatusOr<std::unique_ptr<EventLoop>> StartProcess(const std::string& name,
   PAIRKV_TRY_VALUE(loop, EventLoop::Create(options));
   loop->StopOnSignals();
   return std::move(loop);
-}
-
-void EnableHugePages() {
-#ifdef PAIRKV_MIMALLOC
-  mi_option_enable(mi_option_large_os_pages);
-  // The option only affects new segments. The first one will hold the buckets and the buffers.
-  constexpr uintptr_t kSegmentBytes = uintptr_t{32} << 20U;
-  const auto block = std::make_unique<char>();
-  const uintptr_t offset = reinterpret_cast<uintptr_t>(block.get()) % kSegmentBytes;
-  madvise(block.get() - offset, kSegmentBytes, MADV_HUGEPAGE);
-#endif
 }
 
 absl::Status ServeUntilStopped(EventLoop& loop, HttpServer& http, const ServerFlags& flags) {

@@ -20,11 +20,11 @@ void ByteBuffer::Grow(size_t byte_count) {
   }
 }
 
-void ByteBuffer::Reallocate(size_t min_capacity) {
+void ByteBuffer::Reallocate(size_t min_capacity, ByteAllocator allocate) {
   ByteBuffer moved;
   if (min_capacity > 0) {
     const size_t new_capacity = GetSizeClass(min_capacity).block_bytes;
-    moved.storage_ = std::make_unique_for_overwrite<char[]>(new_capacity);
+    moved.storage_.reset(allocate(new_capacity));
     moved.begin_ = moved.storage_.get();
     moved.end_ = std::copy(begin_, end_, moved.begin_);
     moved.limit_ = moved.begin_ + new_capacity;

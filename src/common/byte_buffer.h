@@ -17,6 +17,13 @@ namespace pairkv {
 // The capacity that a reused buffer normally keeps between two uses; see ByteBuffer::Reset.
 inline constexpr size_t kMaxIdleBufferBytes = size_t{1} << 20U;
 
+// Returns storage that delete[] frees.
+using ByteAllocator = char* (*)(size_t byte_count);
+inline char* AllocateBytes(size_t byte_count) { return new char[byte_count]; }
+// For bytes that a burst of writes leaves for some seconds. A program may replace it, so that their
+// memory returns to the system afterwards.
+constinit inline thread_local ByteAllocator allocate_short_lived_bytes = AllocateBytes;
+
 class ByteBuffer {
  public:
   ByteBuffer() = default;
@@ -71,7 +78,7 @@ class ByteBuffer {
   void Clear() { begin_ = end_ = storage_.get(); }
 
   // Moves the content to new storage of at least `min_capacity` bytes, which must hold it.
-  void Reallocate(size_t min_capacity);
+  void Reallocate(size_t min_capacity, ByteAllocator allocate = AllocateBytes);
 
   // Clears the buffer, and frees its storage if that is larger than `max_capacity`.
   void Reset(size_t max_capacity) {

@@ -25,7 +25,8 @@ void ResultLog::Append(const StoredResult& result) {
   const size_t offset = records_.size();
   // The logs of all buckets grow together, so doubling would leave much of a node's memory unused.
   const size_t max_bytes = kMaxOverheadBytes + result.results.size();
-  if (records_.GetSpaceBytes() < max_bytes) records_.Reallocate(offset + offset / 4 + max_bytes);
+  if (records_.GetSpaceBytes() < max_bytes)
+    records_.Reallocate(offset + offset / 4 + max_bytes, allocate_short_lived_bytes);
   Encoder(records_).Write(result);
   const auto record_bytes = static_cast<SizeField>(records_.size() - offset);
   records_.Append({reinterpret_cast<const char*>(&record_bytes), sizeof(record_bytes)});
@@ -70,7 +71,8 @@ void ResultLog::DropOldest(size_t result_count) {
     horizon_ = std::max(horizon_, result->stamp);
   }
   records_.Consume(records_.size() - records.size());
-  if (records_.size() < records_.capacity() / 4) records_.Reallocate(records_.size());
+  if (records_.size() < records_.capacity() / 4)
+    records_.Reallocate(records_.size(), allocate_short_lived_bytes);
 }
 
 size_t ResultLog::AppendEncoded(std::string_view records) {

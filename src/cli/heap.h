@@ -1,0 +1,14 @@
+// How a node's event loop thread gets its memory. See journal/memory.md.
+#ifndef PAIRKV_CLI_HEAP_H_
+#define PAIRKV_CLI_HEAP_H_
+
+namespace pairkv {
+
+// Puts the later allocations of the calling thread in transparent huge pages, which another thread
+// touches first. Those are never returned to the system, so short-lived bytes get small pages.
+// Call it once. It does nothing in a build with a sanitizer.
+void EnableHugePages();
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CLI_HEAP_H_
