@@ -190,7 +190,8 @@ PairQueue* Dispatcher::GetQueue(const Route& route) {
 void Dispatcher::RouteRequest(BucketRequest& request) {
   const Route& route = map_.GetRoute(request.content_.bucket);
   request.attempt_.epoch = route.epoch;
-  PairQueue* queue = GetQueue(route);
+  const NodeId node = request.content_.node;
+  PairQueue* queue = node == kNoNode ? GetQueue(route) : GetQueue({.primary = {node}});
   if (queue == nullptr) [[unlikely]] {
     DelayRequest(request);
     return;

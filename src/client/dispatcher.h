@@ -50,6 +50,8 @@ class BucketRequest {
     bool is_single_attempt = false;   // Receives kUnavailable instead of being routed again.
     bool is_single_key_read = false;  // A kExecute that may be confirmed in parallel.
     bool is_two_phase = false;        // Also waits for other pairs.
+    // Of a kReadBuckets, in place of the primary. It receives kUnavailable when it is overdue.
+    NodeId node = kNoNode;
   };
 
   explicit BucketRequest(Handler& handler) : handler_(handler) {}
@@ -113,6 +115,10 @@ class Dispatcher final : private NodeLink::Handler {
   bool IsOverloaded(BucketId bucket);
   // Returns true if `bucket` is failing over, or its pair has stopped answering.
   bool IsSuspect(BucketId bucket);
+
+  // After a failure, `node` gets no kConfirmEpoch and no kReadBuckets for a while.
+  void SuspendConfirmations(NodeId node);
+  bool MayConfirm(NodeId node) const;
 
  private:
   // Prefetches the call that a reply is for.

@@ -11,6 +11,19 @@ namespace {
 constexpr Duration kSuspensionDuration = std::chrono::seconds(1);
 }  // namespace
 
+void Dispatcher::SuspendConfirmations(NodeId node) {
+  runtime_.counters().Increment("client_confirmations_abandoned");
+  if (NodeLink* link = links_.FindLink(node)) {
+    link->set_confirmation_resume_time(runtime_.GetTime() + kSuspensionDuration);
+  }
+}
+
+bool Dispatcher::MayConfirm(NodeId node) const {
+  const NodeLink* link = links_.FindLink(node);
+  return link == nullptr ||
+         (!link->has_failed() && runtime_.GetTime() >= link->confirmation_resume_time());
+}
+
 bool Dispatcher::RequestConfirmation(BucketRequest& request) {
   // With fewer requests, the confirmation and its reply would need packets of their own, whereas a
   // primary combines the confirmations of all its clients.
@@ -42,8 +55,7 @@ void Dispatcher::HandleConfirmation(BucketRequest& request, const Reply& reply) 
 
 // The primary may still reach a backup that this client cannot.
 void Dispatcher::AbandonConfirmation(BucketRequest& request) {
-  runtime_.counters().Increment("client_confirmations_abandoned");
-  request.confirming_link_->set_confirmation_resume_time(runtime_.GetTime() + kSuspensionDuration);
+  SuspendConfirmations(request.confirming_link_->node());
   PairQueue& queue = *request.queue_;
   Detach(request);
   RouteRequest(request);
@@ -51,11 +63,15 @@ void Dispatcher::AbandonConfirmation(BucketRequest& request) {
 }
 
 void Dispatcher::AbandonOverdueConfirmations(Time max_send_time) {
+  IntrusiveList<BucketRequest> overdue_batches;
   submitted_.ForEach([&](BucketRequest& request) {
-    if (request.confirming_link_ != nullptr && request.event_time_ <= max_send_time) {
-      AbandonConfirmation(request);
-    }
+    if (request.event_time_ > max_send_time) return;
+    if (request.confirming_link_ != nullptr) AbandonConfirmation(request);
+    if (request.content_.node != kNoNode) overdue_batches.PushBack(request.waiting_hook_);
   });
+  while (BucketRequest* request = overdue_batches.PopFront()) {
+    Complete(*request, {.code = ReplyCode::kUnavailable});
+  }
 }
 
 }  // namespace pairkv

@@ -60,16 +60,31 @@ void ReadCall::CancelRequests() {
   dispatcher().Cancel(request_);
   if (passes_ == nullptr) return;
   for (Part& part : passes_->parts) dispatcher().Cancel(part.request);
+  if (passes_->batch) passes_->batch->Cancel();
 }
 
 void ReadCall::Retry() {
   if (!body_.empty()) return SubmitRead(request_, home_, body_);
-  passes_->retry_code = ReplyCode::kOk;
-  for (Part& part : passes_->parts) {
+  Passes& passes = *passes_;
+  // After a transient failure the parts need requests that wait for their route.
+  const bool is_batched =
+      std::exchange(passes.retry_code, ReplyCode::kOk) == ReplyCode::kOk && passes.batch;
+  for (uint32_t index = 0; index < passes.parts.size(); ++index) {
+    Part& part = passes.parts[index];
     if (!part.is_due) continue;
-    ++passes_->pending_count;
-    SubmitRead(part.request, part.bucket(), part.is_probing ? part.probe_body : part.body);
+    // Parallel confirmation covers one key. A probe that is repeated would miss a change.
+    if (!is_batched || part.members.size() > 1 || part.is_probing ||
+        !passes.batch->TryAdd(index, part.bucket(), part.body)) {
+      SubmitPart(part);
+    }
   }
+  if (is_batched && passes.batch->Submit()) ++passes.pending_count;
+}
+
+void ReadCall::SubmitPart(Part& part) {
+  part.is_due = true;
+  ++passes_->pending_count;
+  SubmitRead(part.request, part.bucket(), part.is_probing ? part.probe_body : part.body);
 }
 
 void ReadCall::SubmitRead(BucketRequest& request, BucketId bucket, std::string_view body) {
@@ -112,6 +127,11 @@ void ReadCall::SplitByBucket() {
     remaining = remaining.subspan(count);
   }
   EncodeParts(/*is_probe=*/false, passes_->bodies, &Part::body);
+  // Each part is a read and a confirmation.
+  if (2 * part_count >=
+      context().options.min_load_for_parallel_confirmation * dispatcher().map().nodes().size()) {
+    passes_->batch.emplace(dispatcher(), static_cast<ReadBatch::Handler&>(*this));
+  }
 }
 
 void ReadCall::EncodeParts(bool is_probe, std::string& bodies, std::string_view Part::*body) {
@@ -143,8 +163,7 @@ void ReadCall::PrepareWhole(BucketId home) {
 void ReadCall::HandlePartReply(Part& part, const Reply& reply) {
   Passes& passes = *passes_;
   if (reply.code == ReplyCode::kOk) {
-    part.is_due = !StorePartResults(part, reply);
-    if (passes.result_bytes > kMaxResultBytes) return Abort(ErrorCode::kResultTooLarge);
+    StorePartResults(part, part.request.attempt().epoch, reply);
   } else if (IsDefiniteFailure(reply.code)) {
     const size_t index =
         part.members[std::min<size_t>(reply.failed_index, part.members.size() - 1)].index;
@@ -157,16 +176,30 @@ void ReadCall::HandlePartReply(Part& part, const Reply& reply) {
   }
   if (passes.retry_code != ReplyCode::kOk && is_single_attempt() && !passes.failure)
     return Abort(ErrorCode::kNone);
+  EndPendingRequest();
+}
+
+bool ReadCall::OnBatchedReply(uint32_t part_index, Epoch epoch, const Reply& reply) {
+  return StorePartResults(passes_->parts[part_index], epoch, reply);
+}
+
+void ReadCall::OnBatchEnded(std::span<const uint32_t> failed_indexes) {
+  for (const uint32_t index : failed_indexes) SubmitPart(passes_->parts[index]);
+  EndPendingRequest();
+}
+
+void ReadCall::EndPendingRequest() {
+  Passes& passes = *passes_;
+  if (passes.result_bytes > kMaxResultBytes) return Abort(ErrorCode::kResultTooLarge);
   if (--passes.pending_count > 0) return;
   if (passes.failure) return FinishWith(*std::move(passes.failure));
   if (passes.retry_code != ReplyCode::kOk) return RetryWithBackoff(passes.retry_code);
   CompletePass();
 }
 
-bool ReadCall::StorePartResults(Part& part, const Reply& reply) {
+bool ReadCall::StorePartResults(Part& part, Epoch epoch, const Reply& reply) {
   Passes& passes = *passes_;
   // Stamps are compared only within one epoch, so that they need not survive a view change.
-  const Epoch epoch = part.request.attempt().epoch;
   const bool has_changed = epoch != part.known.epoch || reply.read_stamp > part.known.index;
   if (!part.is_probing) {
     Decoder decoder(reply.body);
@@ -179,6 +212,7 @@ bool ReadCall::StorePartResults(Part& part, const Reply& reply) {
   part.known = {epoch, reply.read_stamp};
   if (has_changed) part.effective_pass = passes.number;
   part.confirmed_pass = part.is_probing && has_changed ? 0 : passes.number;
+  part.is_due = false;
   return true;
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "absl/container/fixed_array.h"
+#include "client/read_batch.h"
 #include "client/transaction_call.h"
 
 namespace pairkv {
@@ -16,7 +17,9 @@ namespace pairkv {
 // Keys of one bucket take one request. Keys of several buckets are read in parallel passes, until
 // each bucket has been confirmed unchanged after the values of all others had taken effect. One
 // pass is enough for values that had done so before the call. After three passes it uses locks.
-class ReadCall final : public TransactionCall, private BucketRequest::Handler {
+class ReadCall final : public TransactionCall,
+                       private BucketRequest::Handler,
+                       private ReadBatch::Handler {
  public:
   ReadCall(CallContext& context, std::vector<Operation> operations, const CallOptions& options,
            ClientCore::ResultCallback done)
@@ -64,26 +67,31 @@ class ReadCall final : public TransactionCall, private BucketRequest::Handler {
     std::string bodies;
     std::string probe_bodies;
     absl::FixedArray<Part, 0> parts;
+    std::optional<ReadBatch> batch;  // Only with enough parts.
     std::vector<OperationResult> results;
     std::optional<Result> failure;  // The one with the lowest index.
     ReplyCode retry_code = ReplyCode::kOk;
-    size_t pending_count = 0;
+    size_t pending_count = 0;  // Of the parts with their own request, plus 1 for the batch.
     size_t result_bytes = 0;
     PassNumber number = 1;
   };
 
   void OnReply(const Reply& reply) override;
+  bool OnBatchedReply(uint32_t part_index, Epoch epoch, const Reply& reply) override;
+  void OnBatchEnded(std::span<const uint32_t> failed_indexes) override;
   void CancelRequests() override;
   void Retry() override;
 
   void SubmitRead(BucketRequest& request, BucketId bucket, std::string_view body);
+  void SubmitPart(Part& part);
   void SplitByBucket();
   // Points `body` of each part at its request within `bodies`.
   void EncodeParts(bool is_probe, std::string& bodies, std::string_view Part::*body);
   void PrepareWhole(BucketId home);
   void HandlePartReply(Part& part, const Reply& reply);
+  void EndPendingRequest();
   // Returns false if `reply` is malformed.
-  bool StorePartResults(Part& part, const Reply& reply);
+  bool StorePartResults(Part& part, Epoch epoch, const Reply& reply);
   // Returns a part with the greatest `effective_pass`.
   const Part& FindNewestPart() const;
   // Sets `is_due` of each part that needs another pass, and returns false if there is none.

@@ -93,6 +93,9 @@ bool DataPlane::OnPeerMessage(NodeId peer, MessageType type, std::string_view pa
 
 void DataPlane::OnRequest(const Caller& caller, const Request& request) {
   if (request.kind == RequestKind::kFinish) return participant_.OnFinish(caller, request);
+  if (request.kind == RequestKind::kReadBuckets) {
+    return bucket_reader_.ReadBuckets(caller, request.body);
+  }
   if (request.kind != RequestKind::kConfirmEpoch) return executor_.Execute(caller, request);
   const bool is_backup = backup_.FindBucket(request.bucket, request.epoch) != nullptr;
   sessions_.Respond(caller, {is_backup ? ReplyCode::kOk : ReplyCode::kWrongRoute}, {}, 0);

@@ -10,6 +10,7 @@
 #include "replication/backup.h"
 #include "replication/copy_receiver.h"
 #include "replication/view_changer.h"
+#include "transaction/bucket_reader.h"
 #include "transaction/bucket_sweeper.h"
 #include "transaction/one_round_recovery.h"
 #include "transaction/participant.h"
@@ -60,6 +61,7 @@ class DataPlane final : private PeerNetwork::Handler,
   Coordinator coordinator_;
   RequestExecutor executor_;
   BucketSweeper sweeper_;
+  BucketReader bucket_reader_{transactions_, backup_};
 };
 
 }  // namespace pairkv

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/prefetch.h"
+#include "protocol/batched_read.h"
 #include "protocol/keys.h"
 #include "replication/messages.h"
 #include "transaction/messages.h"
@@ -66,6 +67,7 @@ void Prefetcher::Finish() {
 }
 
 void Prefetcher::AddRequest(const Request& request) {
+  if (request.kind == RequestKind::kReadBuckets) return AddBatchedReads(request.body);
   Decoder decoder(request.body);
   if (request.kind == RequestKind::kConfirmEpoch) return AddBucket(request.bucket, kEpochBytes);
   if (FinishBody finish; request.kind == RequestKind::kFinish && decoder.Read(finish)) {
@@ -102,6 +104,15 @@ void Prefetcher::AddOperations(BucketId bucket, std::string_view operations) {
   }
   // The home reads its keys only after the votes.
   if (has_participants) key_lookups_.resize(previous_key_count);
+}
+
+void Prefetcher::AddBatchedReads(std::string_view items) {
+  Decoder decoder(items);
+  BatchedReadItem item;
+  for (size_t index = 0; index < kMaxItemCount && !decoder.empty() && decoder.Read(item); ++index) {
+    item.operations.empty() ? AddBucket(item.bucket, kEpochBytes)
+                            : AddOperations(item.bucket, item.operations);
+  }
 }
 
 void Prefetcher::AddVote(const AttemptId& id) {

@@ -46,6 +46,7 @@ class Prefetcher final : public FramePreviewer {
   void AddRequest(const Request& request);
   void AddPreparedWrite(BucketId bucket, const AttemptId& attempt);
   void AddOperations(BucketId bucket, std::string_view operations);
+  void AddBatchedReads(std::string_view items);
   void AddVote(const AttemptId& id);
   void AddBatchItems(std::string_view items);
   void AddEntry(BucketId bucket, std::string_view entry);

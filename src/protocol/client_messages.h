@@ -73,6 +73,9 @@ enum class RequestKind : uint8_t {
   kFinish,
   // The same as kExecuteValidated, but those releases reply ErrorCode::kInvalidOperation.
   kExecuteValidatedByKey,
+  // Reads and confirmations for many buckets of one node; see batched_read.h. The header's bucket
+  // and epoch are ignored. The releases without it reply kWrongRoute or kInvalid.
+  kReadBuckets,
 };
 
 struct Request {

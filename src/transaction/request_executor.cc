@@ -5,7 +5,7 @@
 #include "common/format_version.h"
 #include "common/planted_bug.h"
 #include "protocol/keys.h"
-#include "protocol/settled_index.h"
+#include "transaction/bucket_reader.h"
 
 namespace pairkv {
 namespace {
@@ -98,6 +98,7 @@ void RequestExecutor::Run(const Caller& caller, const Request& request, Bucket& 
       return Inspect(caller, request, bucket, arrival);
     case RequestKind::kVerify:
       return Verify(caller, bucket);
+    case RequestKind::kReadBuckets:
     case RequestKind::kConfirmEpoch:  // DataPlane handles these two.
     case RequestKind::kFinish:
       break;
@@ -132,11 +133,8 @@ void RequestExecutor::RunOperations(const Caller& caller, const Request& request
   const LockConflict conflict = context_.FindLockConflict(bucket, operations);
   if (conflict.owner == nullptr || (IsPlanted(PlantedBug::kReadIgnoresLocks) && !has_writes)) {
     Evaluation evaluation = context_.Evaluate(bucket, operations);
-    // A prepared write has its version already, but has not taken effect.
-    if (!has_writes && evaluation.verdict.ok() &&
-        (bucket.state.prepared_writes().empty() || IsPlanted(PlantedBug::kSettlePreparedWrites))) {
-      evaluation.verdict.failed_index =
-          EncodeSettledIndex(bucket.state.position().index, evaluation.read_stamp);
+    if (!has_writes && evaluation.verdict.ok()) {
+      evaluation.verdict.failed_index = ComputeSettledIndex(bucket, evaluation.read_stamp);
     }
     // An error ends the caller's transaction, so no later check would detect that it is stale.
     if (request.kind == RequestKind::kExecuteUnconfirmed && !has_writes &&

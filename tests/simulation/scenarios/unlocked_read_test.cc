@@ -1,6 +1,5 @@
 // Transactions that validate their reads instead of locking them. See journal/unlocked-reads.md.
 #include "tests/simulation/scenarios/scenario.h"
-#include "transaction/messages.h"
 
 namespace pairkv {
 namespace {
@@ -12,19 +11,21 @@ class UnlockedReadScenario : public testing::Test {
  protected:
   // A single attempt is refused while its client has the routes from before the activation.
   UnlockedReadScenario() {
-    scenario_.Write("{tag}read", "old", kValidatingClient);
+    scenario_.Write(read_key_, "old", kValidatingClient);
     scenario_.cluster().RunFor(std::chrono::milliseconds(200));
   }
 
   // Reads one key of a bucket and writes another.
   const Scenario::PendingResult& StartValidatedCall() {
-    return scenario_.StartCall(kValidatingClient,
-                               {MakeIncrement("{tag}written"), MakeGet("{tag}read"),
-                                MakeGet("{tag}written"), MakeIncrement("other")},
-                               {.single_attempt = true, .validates_reads = true});
+    return scenario_.StartCall(
+        kValidatingClient,
+        {MakeIncrement(keys_[0]), MakeGet(read_key_), MakeGet(keys_[0]), MakeIncrement(keys_[1])},
+        {.single_attempt = true, .validates_reads = true});
   }
 
   Scenario scenario_;
+  const std::vector<std::string> keys_ = scenario_.FindKeysOnSeparateNodes(2);
+  const std::string read_key_ = "{" + keys_[0] + "}read";
 };
 
 TEST_F(UnlockedReadScenario, OneBucketHoldsALockedAndAnUnlockedPart) {
@@ -37,20 +38,20 @@ TEST_F(UnlockedReadScenario, OneBucketHoldsALockedAndAnUnlockedPart) {
 
 TEST_F(UnlockedReadScenario, AWriteOfTheUnlockedKeyCommitsAndAbortsTheReader) {
   const Scenario::PendingResult& validated = StartValidatedCall();
-  const BucketId shared_bucket = scenario_.GetRoute("{tag}").bucket;
+  // The last vote waits for this acknowledgement.
   scenario_.RunUntilFrame(
       [&](const SimFrame& frame) {
-        Vote vote;
-        return frame.type == Vote::kType && Decode(frame.payload, vote) &&
-               vote.bucket == shared_bucket;
+        return frame.type == MessageType::kBatchAck &&
+               scenario_.cluster().FindProgram(frame.sender) == &scenario_.GetBackup(keys_[1]);
       },
       FrameAction::kHold);
+  scenario_.cluster().RunFor(std::chrono::milliseconds(5));
   EXPECT_TRUE(
-      scenario_.Execute(kOtherClient, {MakeSet("{tag}read", "new")}, {.retry_conflicts = false})
+      scenario_.Execute(kOtherClient, {MakeSet(read_key_, "new")}, {.retry_conflicts = false})
           .is_committed());
   scenario_.network().ReleaseHeldFrames();
   EXPECT_EQ(scenario_.WaitForResult(validated).outcome, Outcome::kConflict);
-  EXPECT_EQ(scenario_.Read("{tag}written"), "");
+  EXPECT_EQ(scenario_.Read(keys_[0]), "");
   scenario_.FinishAndCheck();
 }
 

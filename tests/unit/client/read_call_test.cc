@@ -205,6 +205,22 @@ TEST_F(ReadCallTest, SingleAttemptConflictsAfterFailedValidation) {
   EXPECT_EQ(AwaitResult(slot).outcome, Outcome::kConflict);
 }
 
+TEST_F(ReadCallTest, ReadsEachBucketAloneAfterOlderNodesRefuseABatch) {
+  const std::vector<Operation> operations = {MakeGet(0), MakeGet(1), MakeGet(2), MakeGet(3)};
+  const ResultSlot slot = Execute(operations, {.single_attempt = true});
+  const std::vector<ReceivedRequest> batches = CollectRequests();
+  ASSERT_EQ(batches.size(), kNodeCount);
+  for (const ReceivedRequest& batch : batches) {
+    EXPECT_EQ(batch.kind, RequestKind::kReadBuckets);
+    SendReply(batch, {.code = batch.node == 0 ? ReplyCode::kInvalid : ReplyCode::kWrongRoute});
+  }
+  for (int pass = 0; pass < 2; ++pass) AnswerBuckets({{0, 1}, {1, 1}, {2, 1}, {3, 1}});
+  EXPECT_TRUE(AwaitResult(slot).is_committed());
+
+  Execute(operations);
+  EXPECT_EQ(AwaitRequest().kind, RequestKind::kExecute);
+}
+
 TEST_F(ReadCallTest, TimesOutAsUnavailable) {
   EXPECT_EQ(AwaitResult(Execute({MakeGet(1), MakeGet(2)})).outcome, Outcome::kUnavailable);
 }

@@ -1,0 +1,62 @@
+#include "transaction/bucket_reader.h"
+
+#include "common/planted_bug.h"
+#include "protocol/keys.h"
+#include "protocol/settled_index.h"
+
+namespace pairkv {
+namespace {
+
+// Later items need their own requests, which flow control counts.
+constexpr size_t kMaxBatchedResultBytes = size_t{256} << 10U;
+constexpr Verdict kMalformed{ReplyCode::kInvalid, ErrorCode::kInvalidOperation};
+
+}  // namespace
+
+uint32_t ComputeSettledIndex(const Bucket& bucket, uint64_t read_stamp) {
+  // A prepared write has its version already, but has not taken effect.
+  return bucket.state.prepared_writes().empty() || IsPlanted(PlantedBug::kSettlePreparedWrites)
+             ? EncodeSettledIndex(bucket.state.position().index, read_stamp)
+             : 0;
+}
+
+void BucketReader::ReadBuckets(const Caller& caller, std::string_view body) {
+  Verdict verdict;
+  Decoder decoder(body);
+  for (BatchedReadItem item; verdict.ok() && !decoder.empty();) {
+    verdict = decoder.Read(item) ? HandleItem(item) : kMalformed;
+  }
+  context_.responder.Respond(caller, verdict, verdict.ok() ? results_.view() : "", 0);
+  results_.Reset(kMaxIdleBufferBytes);
+}
+
+Verdict BucketReader::HandleItem(const BatchedReadItem& item) {
+  Bucket* bucket = item.operations.empty()
+                       ? backup_.FindBucket(item.bucket, item.epoch)
+                       : context_.node.buckets.FindPrimary(item.bucket, item.epoch);
+  if (bucket == nullptr) return {ReplyCode::kUnavailable};
+  if (item.operations.empty()) return {};
+  OperationList operations;
+  if (!Decode(item.operations, operations) || operations.size() != 1 || HasWrites(operations) ||
+      !ValidateOperations(operations).ok() ||
+      ComputeBucket(operations[0].key, context_.node.map.bucket_count()) != item.bucket) {
+    return kMalformed;
+  }
+  Encoder(results_).Write(ReadBucket(*bucket, operations));
+  return {};
+}
+
+BatchedReadResult BucketReader::ReadBucket(Bucket& bucket, OperationSpan operations) {
+  if (results_.size() > kMaxBatchedResultBytes ||
+      context_.FindLockConflict(bucket, operations).owner != nullptr) {
+    return {};
+  }
+  // The evaluation may append the deletion of an expired key.
+  const Evaluation evaluation = context_.Evaluate(bucket, operations);
+  if (!evaluation.verdict.ok() || !context_.replicator.IsCommitted(bucket)) return {};
+  ++read_counter_;
+  return {ComputeSettledIndex(bucket, evaluation.read_stamp), evaluation.read_stamp,
+          evaluation.body};
+}
+
+}  // namespace pairkv
