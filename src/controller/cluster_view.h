@@ -24,7 +24,7 @@ struct NodeView {
   bool is_usable = false;      // Up, with its incarnation durable: it may be a member.
   bool is_responsive = false;  // Connected, and not under suspicion.
   bool is_stable = false;      // Healthy for long enough to take part in planned moves.
-  bool is_slow = false;        // Its recent heartbeats waited much longer than the others'.
+  bool is_slow = false;        // Congested, by its recent heartbeats.
   bool is_draining = false;    // On an operator's request, or because it is slow.
   bool is_removed = false;
   uint32_t cut_link_count = 0;

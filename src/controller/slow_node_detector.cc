@@ -119,8 +119,7 @@ Duration SlowNodeDetector::GetRelativeDelay(NodeId node) const {
 
 bool SlowNodeDetector::IsSlow(NodeId node) const {
   const NodeState& state = nodes_.at(node);
-  return threshold_ &&
-         (state.excess_delay >= kSuspectExcessDelay || state.mean_delay > *threshold_);
+  return !threshold_ || state.excess_delay >= kSuspectExcessDelay || state.mean_delay > *threshold_;
 }
 
 bool SlowNodeDetector::NeedsMoreSamples(NodeId node) const {

@@ -37,7 +37,7 @@ class SlowNodeDetector {
   // Compares the nodes, and starts and ends quarantines. Returns true if it did either.
   bool Update(Time now);
   bool IsQuarantined(NodeId node) const;
-  // True while `node` is slower than the others, whatever the cause.
+  // True while `node` is slower than the others, whatever the cause, or the cluster is overloaded.
   bool IsSlow(NodeId node) const;
   // Returns by how much the delay of `node` has exceeded the median in about the last 8 s.
   Duration GetRelativeDelay(NodeId node) const;

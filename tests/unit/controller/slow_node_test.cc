@@ -126,6 +126,7 @@ TEST_F(SlowNodeDetectorTest, QuarantinesNobodyDuringOrAfterAnOverload) {
   delays_.assign(kNodeCount, 15ms);
   delays_[0] = 1s;
   EXPECT_THAT(RunFor(1min), IsEmpty());
+  EXPECT_TRUE(detector_.IsSlow(1));
   delays_.assign(kNodeCount, 1ms);
   EXPECT_THAT(RunFor(1min), IsEmpty());
 }
