@@ -1,5 +1,5 @@
-// Puts a BlockCache in front of the allocator for the objects of the `pairkv` program. The forms of
-// new and delete that are not replaced here use the allocator directly. Sanitizers keep their own.
+// Also puts a BlockCache in front of the allocator for the objects of the `pairkv` program. The
+// forms of new and delete that are not replaced here use it directly. Sanitizers keep their own.
 #include "cli/heap.h"
 
 #ifdef PAIRKV_MIMALLOC
@@ -17,9 +17,11 @@
 
 namespace {
 
+constexpr size_t kSegmentBytes = size_t{32} << 20U;  // Of mimalloc.
+
 constinit thread_local pairkv::BlockCache block_cache;
 constinit thread_local pairkv::HugePagePrefaulter* prefaulter = nullptr;
-constinit thread_local mi_heap_t* small_page_heap = nullptr;
+constinit thread_local mi_heap_t* short_lived_heap = nullptr;
 
 struct BlockCacheCloser {
   ~BlockCacheCloser() { block_cache.Close(); }
@@ -31,33 +33,50 @@ void* FinishAllocation(void* block, size_t byte_count) {
   return block;
 }
 
-char* AllocateInSmallPages(size_t byte_count) {
-  void* block = mi_heap_malloc(small_page_heap, byte_count);
-  return block != nullptr ? static_cast<char*>(block) : new char[byte_count];
+char* AllocateShortLivedBytes(size_t byte_count) {
+  void* block = mi_heap_malloc(short_lived_heap, byte_count);
+  return block != nullptr ? static_cast<char*>(FinishAllocation(block, byte_count))
+                          : new char[byte_count];
 }
 
-void CreateSmallPageHeap() {
-  // Only address space. Beyond it, short-lived bytes share the huge pages.
+// mimalloc returns free memory only from an arena that is declared as uncommitted small pages.
+void CreateShortLivedHeap() {
+  // Only address space. Beyond it, short-lived bytes go to the default heap.
   constexpr size_t kArenaBytes = size_t{4} << 30U;
+  size_t mapping_bytes = kArenaBytes + kSegmentBytes;
+  void* start = mmap(nullptr, mapping_bytes, PROT_READ | PROT_WRITE,
+                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (start == MAP_FAILED) return;
+  madvise(start, mapping_bytes, MADV_HUGEPAGE);
+  std::align(kSegmentBytes, kArenaBytes, start, mapping_bytes);
   mi_arena_id_t arena = 0;
-  if (mi_reserve_os_memory_ex(kArenaBytes, /*commit=*/false, /*allow_large=*/false,
-                              /*exclusive=*/true, &arena) != 0) {
-    return;
+  if (mi_manage_os_memory_ex(start, kArenaBytes, /*is_committed=*/false, /*is_large=*/false,
+                             /*is_zero=*/true, /*numa_node=*/-1, /*exclusive=*/true, &arena)) {
+    short_lived_heap = mi_heap_new_in_arena(arena);
   }
-  small_page_heap = mi_heap_new_in_arena(arena);
-  if (small_page_heap != nullptr) pairkv::allocate_short_lived_bytes = AllocateInSmallPages;
+  if (short_lived_heap != nullptr) pairkv::allocate_short_lived_bytes = AllocateShortLivedBytes;
+}
+
+// The first segment was mapped before any option could be set, so mimalloc commits and returns it
+// in small pages. Blocks that are never touched or freed keep the buckets out of it.
+void ExhaustFirstSegment() {
+  constexpr size_t kBlockBytes = size_t{1} << 20U;
+  const auto get_segment_index = [](void* block) {
+    return reinterpret_cast<uintptr_t>(block) / kSegmentBytes;
+  };
+  void* block = mi_malloc(kBlockBytes);
+  const uintptr_t first_index = get_segment_index(block);
+  while (block != nullptr && get_segment_index(block) == first_index)
+    block = mi_malloc(kBlockBytes);
+  mi_free(block);
 }
 
 }  // namespace
 
 void pairkv::EnableHugePages() {
-  CreateSmallPageHeap();
   mi_option_enable(mi_option_large_os_pages);
-  // The option only affects new segments. The first one will hold the buckets and the buffers.
-  constexpr uintptr_t kSegmentBytes = uintptr_t{32} << 20U;
-  const auto block = std::make_unique<char>();
-  const uintptr_t offset = reinterpret_cast<uintptr_t>(block.get()) % kSegmentBytes;
-  madvise(block.get() - offset, kSegmentBytes, MADV_HUGEPAGE);
+  ExhaustFirstSegment();
+  CreateShortLivedHeap();
   // Never destroyed, because the thread allocates until the process exits.
   prefaulter = new HugePagePrefaulter();
 }

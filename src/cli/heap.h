@@ -5,7 +5,7 @@
 namespace pairkv {
 
 // Puts the later allocations of the calling thread in transparent huge pages, which another thread
-// touches first. Those are never returned to the system, so short-lived bytes get small pages.
+// touches first. Those never return to the system, so short-lived bytes get a heap of their own.
 // Call it once. It does nothing in a build with a sanitizer.
 void EnableHugePages();
 
