@@ -65,7 +65,8 @@ std::vector<std::string> FormatMatches(const Partition::Side& side, char end) {
       hosts.push_back(argument.substr(argument.find('=') + 1));
   }
   std::erase(ports, 0);
-  matches.push_back(fmt::format("tcp {}port {{ {} }}", end, fmt::join(ports, ", ")));
+  matches.push_back(
+      fmt::format("meta l4proto {{ tcp, udp }} th {}port {{ {} }}", end, fmt::join(ports, ", ")));
   if (!hosts.empty())
     matches.push_back(fmt::format("ip {}addr {{ {} }}", end, fmt::join(hosts, ", ")));
   return matches;

@@ -118,6 +118,8 @@ void AddNodeCommand(CLI::App& app, int& exit_code) {
           "Poll at most this often, which trades latency for larger batches")
       ->default_str(std::to_string(loop.poll_interval.count()));
   command.add_flag("--io-uring-network", loop.use_io_uring_for_network, "Use io_uring for sockets");
+  command.add_option("--datagrams", loop.use_datagrams,
+                     "If false, the node opens no UDP port and sends everything over TCP");
   command.add_option("--io-uring-disk", loop.use_io_uring_for_disk,
                      "If false, a thread writes the log");
   AddFrontEndFlags(command, flags.front_end);

@@ -15,6 +15,16 @@ constexpr size_t kMaxHandshakeFrameBytes = 4096;
 constexpr size_t kMaxPreviewFrameCount = 64;
 constexpr Duration kHandshakeTimeout = std::chrono::seconds(5);
 constexpr Duration kDeadPeerTimeout = std::chrono::seconds(3);
+// A dialer upgrades after receiving this many frames, so that neither a short connection nor a mass
+// reconnect pays for the upgrade's packets.
+constexpr uint8_t kUpgradeFrameCount = 8;
+
+// The sender's last frame before Connection::UpgradeOutput. The acceptor answers with its own.
+struct DatagramUpgrade {
+  static constexpr MessageType kType = MessageType::kDatagramUpgrade;
+  uint64_t token = 0;
+  PAIRKV_FIELDS(token)
+};
 
 struct Refusal {
   static constexpr MessageType kType = MessageType::kRefusal;
@@ -61,6 +71,7 @@ size_t FramePreviewer::AddFrames(std::string_view input) {
     if (input.size() - offset - kFrameHeaderBytes < header.payload_bytes) break;
     AddFrame(header.type, input.substr(offset + kFrameHeaderBytes, header.payload_bytes));
     offset += kFrameHeaderBytes + header.payload_bytes;
+    if (header.type == DatagramUpgrade::kType) break;
   }
   return offset;
 }
@@ -138,9 +149,14 @@ size_t Channel::OnData(std::string_view input) {
       previewed_bytes = offset + previewer_->AddFrames(input.substr(offset));
       previewer_->Finish();
     }
-    status = HandleFrame(type, input.substr(offset + kFrameHeaderBytes, payload_bytes));
-    if (destroyed) return 0;
+    const std::string_view payload = input.substr(offset + kFrameHeaderBytes, payload_bytes);
     offset += kFrameHeaderBytes + payload_bytes;
+    if (type == DatagramUpgrade::kType && is_upgrade_expected_) [[unlikely]] {
+      status = AcceptUpgrade(payload, input.substr(std::exchange(offset, input.size())));
+    } else {
+      status = HandleFrame(type, payload);
+      if (destroyed) return 0;
+    }
   }
   destroyed_flag_ = nullptr;
   if (status.ok()) return offset;
@@ -158,6 +174,7 @@ void Channel::OnClosed(const absl::Status& reason) {
 absl::Status Channel::HandleFrame(MessageType type, std::string_view payload) {
   if (type == MessageType::kRefusal) return DecodeRefusal(payload);
   if (is_open_) {
+    if (frames_until_upgrade_ > 0 && --frames_until_upgrade_ == 0) SendUpgrade();
     if (handler_->OnMessage(*this, type, payload)) return absl::OkStatus();
     return absl::InvalidArgumentError(
         fmt::format("malformed or unexpected message of type {}", static_cast<int>(type)));
@@ -168,8 +185,37 @@ absl::Status Channel::HandleFrame(MessageType type, std::string_view payload) {
   if (absl::Status status = AcceptHello(payload); !status.ok()) return status;
   runtime_.Cancel(close_timer_);
   is_open_ = true;
-  if (credentials_ != nullptr) Send(local_);
+  if (credentials_ != nullptr) {
+    // Copies fill whole segments, and failure detection relies on the control channel.
+    is_upgrade_expected_ =
+        (remote_.kind == ChannelKind::kClient || remote_.kind == ChannelKind::kPeer) &&
+        connection_->ReserveDatagramToken() != 0;
+    local_.generation = kPeerMergeFeature;
+    if (is_upgrade_expected_) local_.generation |= kDatagramFeature;
+    Send(local_);
+  } else if (HasRemoteFeature(kDatagramFeature)) {
+    frames_until_upgrade_ = kUpgradeFrameCount;
+  }
   handler_->OnOpen(*this);
+  return absl::OkStatus();
+}
+
+void Channel::SendUpgrade() {
+  const uint64_t token = connection_->ReserveDatagramToken();
+  if (token == 0) return;
+  Send(DatagramUpgrade{token});
+  connection_->UpgradeOutput();
+  is_upgrade_expected_ = true;
+}
+
+absl::Status Channel::AcceptUpgrade(std::string_view payload, std::string_view remainder) {
+  DatagramUpgrade upgrade;
+  if (!Decode(payload, upgrade) || upgrade.token == 0) {
+    return absl::InvalidArgumentError("malformed DatagramUpgrade frame");
+  }
+  if (credentials_ != nullptr) SendUpgrade();
+  is_upgrade_expected_ = false;
+  connection_->UpgradeInput(upgrade.token, remainder);
   return absl::OkStatus();
 }
 

@@ -10,6 +10,7 @@ enum class MessageType : uint8_t {
   // channel.h
   kHello = 1,
   kRefusal = 2,
+  kDatagramUpgrade = 3,
   // client_messages.h
   kRequest = 10,
   kReply = 11,
@@ -24,6 +25,9 @@ enum class MessageType : uint8_t {
   kImageChunk = 22,
   kCopyEnd = 23,
   kCopyResult = 24,
+  // replication/peer_network.cc
+  kMergeRequest = 28,
+  kMergeReply = 29,
   // transaction/messages.h
   kPrepare = 30,
   kVote = 31,

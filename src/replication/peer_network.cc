@@ -27,6 +27,7 @@ void PeerNetwork::Adopt(std::unique_ptr<Channel> channel) {
   channel->set_handler(*this);
   peer.accepted = std::move(channel);
   if (peer.sender == nullptr) peer.sender = peer.accepted.get();
+  StartMergeIfNeeded(node);
 }
 
 void PeerNetwork::ExpectAnswer(NodeId node) {
@@ -40,8 +41,19 @@ Duration PeerNetwork::GetSilence(NodeId node) {
   return now - GetPeer(node).silence_start.value_or(now);
 }
 
+void PeerNetwork::OnOpen(Channel& channel) {
+  channel.set_previewer(previewer_);
+  StartMergeIfNeeded(channel.peer_node());
+}
+
 bool PeerNetwork::OnMessage(Channel& channel, MessageType type, std::string_view payload) {
-  peers_[channel.peer_node()].silence_start.reset();
+  Peer& peer = peers_[channel.peer_node()];
+  peer.silence_start.reset();
+  if (type == MessageType::kMergeReply) return payload.empty() && FinishMerge(peer);
+  if (type == MessageType::kMergeRequest) {
+    channel.SendPayload(MessageType::kMergeReply, {});
+    return payload.empty();
+  }
   return handler_.OnPeerMessage(channel.peer_node(), type, payload);
 }
 
@@ -66,15 +78,37 @@ ByteBuffer* PeerNetwork::GetOutput(NodeId node) {
       peer.sender = peer.dialed.get();
     }
     if (peer.sender == nullptr) return nullptr;
-    if (peer.sender->connection().GetUnsentBytes() > kMaxUnsentBytes) {
+    Connection& connection = peer.sender->connection();
+    if ((peer.held_output ? peer.held_output->size() : connection.GetUnsentBytes()) >
+        kMaxUnsentBytes) {
       peer.sender->CloseLater(absl::ResourceExhaustedError("the peer does not read its input"));
       return nullptr;
     }
-    output = &peer.sender->connection().GetOutput();
+    output = peer.held_output ? &*peer.held_output : &connection.GetOutput();
   }
   output->Append(peer.lazy_output.view());
   peer.lazy_output.Clear();
   return output;
+}
+
+void PeerNetwork::StartMergeIfNeeded(NodeId node) {
+  Peer& peer = GetPeer(node);
+  if (node > context_.self.node || peer.accepted == nullptr || peer.dialed == nullptr ||
+      !peer.dialed->HasRemoteFeature(kPeerMergeFeature)) {
+    return;
+  }
+  peer.dialed->SendPayload(MessageType::kMergeRequest, {});
+  peer.held_output.emplace();
+}
+
+// The dialed channel stays open, because closing it would be a reset.
+bool PeerNetwork::FinishMerge(Peer& peer) {
+  if (!peer.held_output) return false;
+  peer.sender = peer.accepted.get();
+  peer.sender->connection().GetOutput().Append(peer.held_output->view());
+  peer.held_output.reset();
+  context_.CountEvent("peer_channel_merges");
+  return true;
 }
 
 void PeerNetwork::Reset(NodeId node) {

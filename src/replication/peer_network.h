@@ -10,8 +10,8 @@
 namespace pairkv {
 
 // Two nodes normally share one channel, so that all traffic between them shares packets. If both
-// dial at once, each sends on the channel that it had first. Messages to one peer arrive in order,
-// and are only lost together with an OnPeerReset. A node may send to itself.
+// dial at once, the one with the higher ID moves its output to the other's channel. Messages to one
+// peer arrive in order, and are only lost together with an OnPeerReset. A node may send to itself.
 class PeerNetwork final : private Channel::Handler {
  public:
   class Handler {
@@ -54,16 +54,21 @@ class PeerNetwork final : private Channel::Handler {
     std::unique_ptr<Channel> dialed;
     std::unique_ptr<Channel> accepted;
     ByteBuffer lazy_output;
+    std::optional<ByteBuffer> held_output;  // Set while a merge awaits its reply.
     Time next_dial_time = Time::min();
     std::optional<Time> silence_start;
   };
 
-  void OnOpen(Channel& channel) override { channel.set_previewer(previewer_); }
+  void OnOpen(Channel& channel) override;
   bool OnMessage(Channel& channel, MessageType type, std::string_view payload) override;
   void OnClose(Channel& channel, const absl::Status& reason) override;
 
   Peer& GetPeer(NodeId node);
   ByteBuffer* GetOutput(NodeId node);
+  // Asks `node` to confirm that it has handled all input from the dialed channel, if this node must
+  // leave that channel. Output is held until FinishMerge.
+  void StartMergeIfNeeded(NodeId node);
+  bool FinishMerge(Peer& peer);
   void Reset(NodeId node);
   void DeliverLocalMessages();
   void FlushLazyOutput();

@@ -18,7 +18,8 @@ void FlushQueue::FlushConnections() {
     BufferedConnection* connection = std::exchange(connections_[index], nullptr);
     if (connection == nullptr) continue;
     connection->is_flush_queued_ = false;
-    if (connection->has_failed_ || connection->output_.empty()) {
+    if (connection->has_failed_ ||
+        (connection->output_.empty() && !connection->HasTransportOutput())) {
       connection->ConsumeOutput(connection->output_.size());
     } else {
       connection->Flush();

@@ -45,6 +45,8 @@ class BufferedConnection : public Connection {
   virtual void SetInputBlocked(bool blocked) = 0;
   // For a layer over another connection: calls ConsumeOutput(0) once that one has drained.
   virtual void AwaitTransportDrain() {}
+  // Whether Flush must be called although output() is empty.
+  virtual bool HasTransportOutput() const { return false; }
 
   ByteBuffer& output() { return output_; }
   bool is_input_blocked() const { return is_input_blocked_; }

@@ -55,7 +55,12 @@ class LinuxEventLoop final : public EventLoop {
         poller_(std::move(poller)),
         wakeup_(std::move(wakeup)),
         wakeup_watcher_(*poller_, wakeup_.get(), [this] { RunPosted(); }),
-        socket_context_{*this, *poller_, resolver_, socket_queue_, source} {
+        socket_context_{*this,
+                        *poller_,
+                        resolver_,
+                        socket_queue_,
+                        options_.use_datagrams ? &datagram_sockets_ : nullptr,
+                        source} {
     const int error = wakeup_watcher_.SetEnabled(true);
     PAIRKV_CHECK(error == 0, "watching the eventfd failed: errno={}", error);
   }
@@ -186,6 +191,7 @@ class LinuxEventLoop final : public EventLoop {
     }
     tls_queue_.FlushConnections();
     socket_queue_.FlushConnections();
+    datagram_sockets_.SendQueuedDatagrams();
     poller_->CompleteSends();
   }
 
@@ -205,6 +211,7 @@ class LinuxEventLoop final : public EventLoop {
   const std::unique_ptr<Poller> poller_;
   const FileDescriptor wakeup_;
   ReadWatcher wakeup_watcher_;
+  DatagramSocketSet datagram_sockets_{*poller_, counters()};
   TimerQueue timers_;
   FlushQueue in_process_queue_;
   FlushQueue tls_queue_;

@@ -31,6 +31,8 @@ struct EventLoopOptions {
   // few busy connections. Off (0) because it adds up to one interval to each hop; turn it on when
   // CPU time matters more than latency. See journal/event-loop.md.
   Duration poll_interval{0};
+  // Lets connections without TLS send small writes over UDP. See docs/datagrams.md.
+  bool use_datagrams = true;
   // Connect to the exact address of one of this loop's listeners bypasses sockets and TLS.
   bool use_in_process_connections = true;
   // If not empty, the numeric IP address that every outgoing socket binds to.

@@ -2,6 +2,7 @@
 #ifndef PAIRKV_RUNTIME_FILE_DESCRIPTOR_H_
 #define PAIRKV_RUNTIME_FILE_DESCRIPTOR_H_
 
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -33,6 +34,10 @@ class FileDescriptor {
  private:
   int value_ = -1;
 };
+
+inline void SetSocketOption(const FileDescriptor& socket, int level, int name, int value) {
+  setsockopt(socket.get(), level, name, &value, sizeof(value));
+}
 
 inline absl::Status MakeSystemError(int error_number, std::string_view operation) {
   return absl::UnavailableError(

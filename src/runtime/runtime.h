@@ -50,6 +50,17 @@ class Connection {
   // keepalive, takes longer than `timeout`. A paused process on a reachable host acknowledges
   // until its receive buffer is full.
   virtual void SetDeadPeerTimeout(Duration timeout) = 0;
+
+  // An established connection may be able to carry small writes as datagrams, which changes none of
+  // the above; see docs/datagrams.md. Returns the token that the remote end needs, or 0 if it
+  // cannot.
+  virtual uint64_t ReserveDatagramToken() { return 0; }
+  // The next two need a reserved token, and both ends call each once, at the same stream offset.
+  // UpgradeOutput applies to the bytes that are appended afterwards.
+  virtual void UpgradeOutput() {}
+  // Called in OnData after UpgradeOutput. `remainder` is the input after the offset, which the
+  // handler must report as consumed.
+  virtual void UpgradeInput(uint64_t /*remote_token*/, std::string_view /*remainder*/) {}
 };
 
 // Stops listening when destroyed.

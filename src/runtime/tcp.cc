@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "runtime/datagram_path.h"
 #include "runtime/file_descriptor.h"
 
 namespace pairkv {
@@ -18,10 +19,6 @@ constexpr int kListenBacklog = 65'535;
 constexpr int kKeepaliveIdleSeconds = 15;
 constexpr int kMaxAcceptsPerIteration = 128;
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
-
-void SetSocketOption(const FileDescriptor& socket, int level, int name, int value) {
-  setsockopt(socket.get(), level, name, &value, sizeof(value));
-}
 
 FileDescriptor OpenSocket(const Endpoint& endpoint) {
   FileDescriptor result(socket(endpoint.storage.ss_family, SOCK_STREAM | kSocketFlags, 0));
@@ -34,12 +31,15 @@ FileDescriptor OpenSocket(const Endpoint& endpoint) {
   return result;
 }
 
-class TcpConnection final : public BufferedConnection, private Poller::Watcher {
+class TcpConnection final : public BufferedConnection,
+                            private Poller::Watcher,
+                            private DatagramPath::Owner {
  public:
   TcpConnection(const SocketContext& context, FileDescriptor socket)
       : BufferedConnection(context.runtime, context.flush_queue),
         context_(context),
-        socket_(std::move(socket)) {
+        socket_(std::move(socket)),
+        is_acceptor_(true) {
     UpdateInterest();
   }
 
@@ -57,17 +57,20 @@ class TcpConnection final : public BufferedConnection, private Poller::Watcher {
   }
 
   ~TcpConnection() override {
-    if (socket_.is_open() && !output().empty()) {
-      send(socket_.get(), output().data(), output().size(), MSG_NOSIGNAL);
-    }
+    if (socket_.is_open()) SendFinalOutput();
     EndAttempt();
     CloseSocket();
+  }
+
+  size_t GetUnsentBytes() const override {
+    return BufferedConnection::GetUnsentBytes() + records_.size();
   }
 
   size_t GetUnacknowledgedBytes() const override {
     int queued_bytes = 0;
     if (socket_.is_open()) ioctl(socket_.get(), SIOCOUTQ, &queued_bytes);
-    return GetUnsentBytes() + static_cast<size_t>(queued_bytes);
+    return GetUnsentBytes() + static_cast<size_t>(queued_bytes) +
+           (path_ != nullptr ? path_->GetUnacknowledgedBytes() : 0);
   }
 
   void SetDeadPeerTimeout(Duration timeout) override {
@@ -76,6 +79,30 @@ class TcpConnection final : public BufferedConnection, private Poller::Watcher {
     context_.runtime.Cancel(attempt_->timeout_id);
     attempt_->timeout_id = context_.runtime.Schedule(
         timeout, [this] { Abort(MakeSystemError(ETIMEDOUT, "connect to " + attempt_->address)); });
+  }
+
+  uint64_t ReserveDatagramToken() override {
+    if (path_ == nullptr && context_.datagram_sockets != nullptr) {
+      path_ = DatagramPath::Create(context_.runtime, *context_.datagram_sockets, socket_,
+                                   is_acceptor_, *this);
+    }
+    return path_ != nullptr ? path_->local_token() : 0;
+  }
+
+  void UpgradeOutput() override {
+    if (path_ == nullptr) return;  // The connection has failed.
+    records_ = std::move(output());
+    is_output_upgraded_ = true;
+  }
+
+  void UpgradeInput(uint64_t remote_token, std::string_view remainder) override {
+    if (path_ == nullptr) return;
+    path_->set_remote_token(remote_token);
+    is_input_upgraded_ = true;
+    UpdateInterest();
+    ByteBuffer storage;
+    const std::string_view bytes = DecodeRecords(remainder, storage);
+    if (!bytes.empty()) QueueInput(bytes);
   }
 
  private:
@@ -146,8 +173,9 @@ class TcpConnection final : public BufferedConnection, private Poller::Watcher {
         .writable = attempt_ != nullptr || is_send_blocked_,
         .receive = attempt_ == nullptr && !has_input_ended_ && !is_input_blocked()};
     if (const int error = context_.poller.Watch(socket_.get(), *this, interest)) {
-      Abort(MakeSystemError(error, "watch socket"));
+      return Abort(MakeSystemError(error, "watch socket"));
     }
+    if (path_ != nullptr) path_->SetReceiveEnabled(interest.receive);
   }
 
   void CloseSocket() {
@@ -158,6 +186,8 @@ class TcpConnection final : public BufferedConnection, private Poller::Watcher {
   void Abort(const absl::Status& reason) {
     EndAttempt();
     CloseSocket();
+    path_.reset();
+    records_.Reset(0);
     Fail(reason);
   }
 
@@ -166,11 +196,51 @@ class TcpConnection final : public BufferedConnection, private Poller::Watcher {
     UpdateInterest();
   }
 
+  ByteBuffer& GetTcpOutput() { return is_output_upgraded_ ? records_ : output(); }
+
+  void ConsumeTcpOutput(size_t byte_count) {
+    if (!is_output_upgraded_) return ConsumeOutput(byte_count);
+    records_.Consume(byte_count);
+    if (!records_.empty()) return;
+    records_.Reset(0);
+    ConsumeOutput(0);
+    if (!output().empty() || HasTransportOutput()) RequestFlush();
+  }
+
+  bool HasTransportOutput() const override {
+    return !records_.empty() || (path_ != nullptr && path_->is_flush_due());
+  }
+
   void Flush() override {
-    if (attempt_ == nullptr && !is_send_blocked_) {
-      context_.poller.Send(socket_.get(), output().view());
+    if (attempt_ != nullptr || is_send_blocked_) return;
+    if (is_output_upgraded_ && records_.empty()) {
+      ConsumeOutput(path_->Flush(output().view(), records_));
+    }
+    if (!GetTcpOutput().empty()) context_.poller.Send(socket_.get(), GetTcpOutput().view());
+  }
+
+  // Includes the unacknowledged datagram bytes, which the end of the TCP stream must not overtake.
+  void SendFinalOutput() {
+    if (is_output_upgraded_) path_->SetReceiveEnabled(false);
+    while (true) {
+      if (is_output_upgraded_) output().Consume(path_->Flush(output().view(), records_));
+      ByteBuffer& bytes = GetTcpOutput();
+      if (bytes.empty() || send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL) !=
+                               static_cast<ssize_t>(bytes.size())) {
+        return;
+      }
+      bytes.Clear();
     }
   }
+
+  std::string_view DecodeRecords(std::string_view input, ByteBuffer& storage) {
+    const std::optional<std::string_view> bytes = path_->ReceiveRecords(input, storage);
+    if (!bytes) Abort(absl::InvalidArgumentError("a TCP record has invalid offsets or flags"));
+    return bytes.value_or("");
+  }
+
+  void OnDatagramInput(std::string_view bytes) override { DeliverInput(bytes); }
+  void OnFlushDue() override { RequestFlush(); }
 
   void OnReady() override {
     if (attempt_ != nullptr) {
@@ -188,7 +258,13 @@ class TcpConnection final : public BufferedConnection, private Poller::Watcher {
   }
 
   void OnReceived(ssize_t result, const char* bytes) override {
-    if (result > 0) return DeliverInput({bytes, static_cast<size_t>(result)});
+    if (result > 0) {
+      std::string_view input(bytes, static_cast<size_t>(result));
+      ByteBuffer storage;
+      if (is_input_upgraded_) input = DecodeRecords(input, storage);
+      if (!input.empty()) DeliverInput(input);
+      return;
+    }
     if (send_error_ != 0) return Abort(MakeSystemError(send_error_, "send"));
     if (result < 0) return Abort(MakeSystemError(static_cast<int>(-result), "receive"));
     has_input_ended_ = true;
@@ -200,14 +276,15 @@ class TcpConnection final : public BufferedConnection, private Poller::Watcher {
     if (result < 0 && result != -EAGAIN && result != -EINTR) {
       // The receive path reports the error, after any input that preceded it.
       send_error_ = static_cast<int>(-result);
-      ConsumeOutput(output().size());
+      output().Clear();
+      ConsumeTcpOutput(GetTcpOutput().size());
       if (has_input_ended_ || is_input_blocked())
         return Abort(MakeSystemError(send_error_, "send"));
       shutdown(socket_.get(), SHUT_RDWR);
       return;
     }
-    ConsumeOutput(static_cast<size_t>(std::max<ssize_t>(result, 0)));
-    if (output().empty()) return;
+    ConsumeTcpOutput(static_cast<size_t>(std::max<ssize_t>(result, 0)));
+    if (GetTcpOutput().empty()) return;
     is_send_blocked_ = true;
     UpdateInterest();
   }
@@ -215,8 +292,13 @@ class TcpConnection final : public BufferedConnection, private Poller::Watcher {
   const SocketContext& context_;
   FileDescriptor socket_;
   std::unique_ptr<ConnectAttempt> attempt_;  // Null unless connecting.
+  std::unique_ptr<DatagramPath> path_;       // Null unless a token is reserved and socket_ is open.
+  ByteBuffer records_;                       // The unsent TCP bytes after UpgradeOutput.
   Duration dead_peer_timeout_{};
   int send_error_ = 0;
+  bool is_acceptor_ = false;
+  bool is_output_upgraded_ = false;
+  bool is_input_upgraded_ = false;
   bool is_send_blocked_ = false;
   bool has_input_ended_ = false;
 };

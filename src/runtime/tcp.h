@@ -7,6 +7,7 @@
 #include <string>
 
 #include "runtime/buffered_connection.h"
+#include "runtime/datagram_socket.h"
 #include "runtime/poller.h"
 #include "runtime/resolver.h"
 
@@ -18,7 +19,8 @@ struct SocketContext {
   Poller& poller;
   Resolver& resolver;
   FlushQueue& flush_queue;
-  std::optional<Endpoint> source;  // Of outgoing connections.
+  DatagramSocketSet* datagram_sockets;  // Null if datagrams are disabled.
+  std::optional<Endpoint> source;       // Of outgoing connections.
 };
 
 std::unique_ptr<Connection> ConnectTcp(const SocketContext& context, const std::string& address);

@@ -271,7 +271,8 @@ class FaultInjector:
         directions = [("s", "d"), ("d", "s")]
 
         def format_matches(node: Process, end: str) -> list[str]:
-            return [f"ip {end}addr 127.1.0.{node['id']}", f"tcp {end}port {node['port']}"]
+            port_match = f"meta l4proto {{ tcp, udp }} th {end}port {node['port']}"
+            return [f"ip {end}addr 127.1.0.{node['id']}", port_match]
 
         rules = [
             f"{match} {other_match} drop;"

@@ -53,6 +53,7 @@ constexpr std::array kRarePathCounters = {
     "log_torn_writes",
     "move_images_sent",
     "outcomes_inherited",
+    "peer_channel_merges",
     "prepared_writes_inherited",
     "queries_answered_abort",
     "queries_answered_commit",

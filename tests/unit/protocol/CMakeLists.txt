@@ -1,1 +1,1 @@
-pairkv_add_test(protocol pairkv_protocol)
+pairkv_add_test(protocol pairkv_protocol pairkv_runtime)

@@ -11,7 +11,7 @@ using std::chrono::milliseconds;
 class ConnectionTest : public LoopFixture, public testing::WithParamInterface<std::string> {
  protected:
   void SetUp() override {
-    EventLoopOptions options{.use_io_uring_for_network = GetParam() == "io_uring",
+    EventLoopOptions options{.use_io_uring_for_network = GetParam().starts_with("io_uring"),
                              .poll_interval = Duration(GetParam() == "moderated" ? 200 : 0),
                              .use_in_process_connections = GetParam() == "in_process"};
     if (GetParam() == "tls")
@@ -28,6 +28,24 @@ class ConnectionTest : public LoopFixture, public testing::WithParamInterface<st
     client_.Send("hello");
     ASSERT_TRUE(RunUntil([&] { return server_.received == "hello"; }));
     server_.received.clear();
+    if (GetParam().ends_with("datagrams")) StartDatagrams();
+  }
+
+  void StartDatagrams() {
+    const uint64_t client_token = client_.connection->ReserveDatagramToken();
+    const uint64_t server_token = server_.connection->ReserveDatagramToken();
+    ASSERT_NE(server_token, 0);
+    client_.connection->UpgradeOutput();
+    server_.connection->UpgradeOutput();
+    client_.connection->UpgradeInput(server_token, {});
+    server_.connection->UpgradeInput(client_token, {});
+    while (loop_->counters().Get("datagrams_received") < 20) {
+      for (auto [sender, receiver] : {std::pair(&client_, &server_), {&server_, &client_}}) {
+        sender->Send("x");
+        ASSERT_TRUE(RunUntil([peer = receiver] { return peer->received == "x"; }));
+        receiver->received.clear();
+      }
+    }
   }
 
   const std::string port_ = ReservePort();
@@ -97,6 +115,17 @@ TEST_P(ConnectionTest, HandlerMayReplyAndDestroyTheConnection) {
   EXPECT_FALSE(server_.close_reason.has_value());
 }
 
+TEST_P(ConnectionTest, SmallWritesDuringAPauseArriveAfterIt) {
+  server_.connection->SetReadingPaused(true);
+  for (const char* bytes : {"a", "b", "c"}) {
+    client_.Send(bytes);
+    RunFor(milliseconds(1));
+  }
+  EXPECT_EQ(server_.received, "");
+  server_.connection->SetReadingPaused(false);
+  EXPECT_TRUE(RunUntil([&] { return server_.received == "abc"; }));
+}
+
 TEST_P(ConnectionTest, DrainIsReportedWhenThePeerIsGoneAfterTheEndOfInput) {
   client_.connection.reset();
   ASSERT_TRUE(RunUntil([&] { return server_.close_reason.has_value(); }));
@@ -133,7 +162,8 @@ TEST_P(ConnectionTest, ListenRefusesAnAddressInUse) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Transports, ConnectionTest,
-                         testing::Values("epoll", "io_uring", "moderated", "in_process", "tls"),
+                         testing::Values("epoll", "io_uring", "moderated", "in_process", "tls",
+                                         "datagrams", "io_uring_datagrams"),
                          [](const auto& info) { return info.param; });
 
 }  // namespace

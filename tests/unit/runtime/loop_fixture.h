@@ -56,7 +56,10 @@ class LoopFixture : public testing::Test {
     const int is_enabled = 1;
     setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
     getsockname(probe.get(), reinterpret_cast<sockaddr*>(&address), &length);
-    return std::to_string(ntohs(address.sin_port));
+    const FileDescriptor udp_probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+    const bool is_free_for_udp =
+        bind(udp_probe.get(), reinterpret_cast<sockaddr*>(&address), length) == 0;
+    return is_free_for_udp ? std::to_string(ntohs(address.sin_port)) : ReservePort();
   }
 
   void RunFor(Duration duration) {

@@ -1,0 +1,98 @@
+#include "runtime/datagram_path.h"
+
+#include <netinet/tcp.h>
+
+namespace pairkv {
+
+std::unique_ptr<DatagramPath> DatagramPath::Create(Runtime& runtime, DatagramSocketSet& sockets,
+                                                   const FileDescriptor& tcp_socket,
+                                                   bool is_acceptor, Owner& owner) {
+  SocketAddress local;
+  SocketAddress remote;
+  socklen_t length = sizeof(SocketAddress);
+  if (getsockname(tcp_socket.get(), &local.generic, &length) != 0 ||
+      getpeername(tcp_socket.get(), &remote.generic, &length) != 0) {
+    return nullptr;
+  }
+  (is_acceptor ? remote : local).SetPort(0);
+  DatagramSocket* socket = sockets.GetSocket(local);
+  if (socket == nullptr) return nullptr;
+  return std::make_unique<DatagramPath>(runtime, *socket, tcp_socket, remote, owner);
+}
+
+DatagramPath::DatagramPath(Runtime& runtime, DatagramSocket& socket,
+                           const FileDescriptor& tcp_socket, const SocketAddress& remote,
+                           Owner& owner)
+    : runtime_(runtime),
+      socket_(socket),
+      tcp_socket_(tcp_socket),
+      owner_(owner),
+      remote_(remote),
+      local_token_(socket.RegisterReceiver(*this)),
+      timer_(runtime,
+             [this] {
+               timer_deadline_ = Time::max();
+               stream_.HandleDeadline(runtime_.GetTime());
+               ScheduleWork();
+             }),
+      stream_(*this) {}
+
+void DatagramPath::SetReceiveEnabled(bool enabled) {
+  if (std::exchange(is_receive_enabled_, enabled) == enabled || enabled) return;
+  stream_.FallBackToTcp(runtime_.GetTime());
+  ScheduleWork();
+}
+
+size_t DatagramPath::Flush(std::string_view bytes, ByteBuffer& tcp_output) {
+  const size_t sent_bytes = stream_.Flush(bytes, runtime_.GetTime(), tcp_output);
+  ScheduleWork();
+  return sent_bytes;
+}
+
+std::optional<std::string_view> DatagramPath::ReceiveRecords(std::string_view input,
+                                                             ByteBuffer& storage) {
+  std::string_view last_part;
+  while (!input.empty()) {
+    storage.Append(last_part);
+    const std::optional<std::string_view> part = stream_.ReceiveRecord(input, runtime_.GetTime());
+    if (!part) return std::nullopt;
+    last_part = *part;
+  }
+  ScheduleWork();
+  if (storage.empty()) return last_part;
+  storage.Append(last_part);
+  return storage.view();
+}
+
+void DatagramPath::OnDatagram(const SocketAddress& source, std::string_view segment) {
+  if (!is_receive_enabled_ || remote_token_ == 0 || !source.HasSameHost(remote_)) return;
+  remote_.SetPort(source.GetPort());  // A NAT may change it at any time.
+  const std::string_view bytes = stream_.ReceiveDatagram(segment, runtime_.GetTime());
+  ScheduleWork();
+  if (!bytes.empty()) owner_.OnDatagramInput(bytes);
+}
+
+void DatagramPath::SendDatagram(const SegmentHeader& header, std::string_view payload) {
+  socket_.QueueDatagram(remote_, remote_token_,
+                        {reinterpret_cast<const char*>(&header), sizeof(header)}, payload);
+}
+
+// A datagram of the size of a TCP segment fits the path's MTU.
+size_t DatagramPath::GetMaxPayloadBytes() const {
+  constexpr size_t kHeaderBytes = sizeof(remote_token_) + sizeof(SegmentHeader);
+  int segment_bytes = 0;
+  socklen_t length = sizeof(segment_bytes);
+  getsockopt(tcp_socket_.get(), IPPROTO_TCP, TCP_MAXSEG, &segment_bytes, &length);
+  return std::clamp<size_t>(segment_bytes, kHeaderBytes, DatagramSocket::kMaxDatagramBytes) -
+         kHeaderBytes;
+}
+
+void DatagramPath::ScheduleWork() {
+  if (stream_.is_flush_due()) owner_.OnFlushDue();
+  const Time deadline = stream_.GetDeadline();
+  if (std::exchange(timer_deadline_, deadline) == deadline) return;
+  timer_.Stop();
+  if (deadline != Time::max()) timer_.Start(deadline - runtime_.GetTime());
+}
+
+}  // namespace pairkv

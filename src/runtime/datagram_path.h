@@ -1,0 +1,72 @@
+// Connects the HybridStream of one TCP connection to a DatagramSocket and to a timer.
+#ifndef PAIRKV_RUNTIME_DATAGRAM_PATH_H_
+#define PAIRKV_RUNTIME_DATAGRAM_PATH_H_
+
+#include <memory>
+#include <optional>
+
+#include "runtime/datagram_socket.h"
+#include "runtime/hybrid_stream.h"
+#include "runtime/runtime.h"
+
+namespace pairkv {
+
+class DatagramPath final : private DatagramSocket::Receiver, private HybridStream::Delegate {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // May destroy the path.
+    virtual void OnDatagramInput(std::string_view bytes) = 0;
+    // is_flush_due() became true.
+    virtual void OnFlushDue() = 0;
+  };
+
+  // `tcp_socket` is connected, and outlives the path. An acceptor receives datagrams on the port of
+  // its listener. Returns null if that UDP port is unavailable.
+  static std::unique_ptr<DatagramPath> Create(Runtime& runtime, DatagramSocketSet& sockets,
+                                              const FileDescriptor& tcp_socket, bool is_acceptor,
+                                              Owner& owner);
+  DatagramPath(Runtime& runtime, DatagramSocket& socket, const FileDescriptor& tcp_socket,
+               const SocketAddress& remote, Owner& owner);
+  ~DatagramPath() override { socket_.UnregisterReceiver(local_token_); }
+
+  uint64_t local_token() const { return local_token_; }
+  void set_remote_token(uint64_t token) { remote_token_ = token; }
+  // While disabled, incoming datagrams are dropped, and so outgoing bytes use TCP.
+  void SetReceiveEnabled(bool enabled);
+
+  // See HybridStream.
+  size_t Flush(std::string_view bytes, ByteBuffer& tcp_output);
+  bool is_flush_due() const { return stream_.is_flush_due(); }
+  size_t GetUnacknowledgedBytes() const { return stream_.GetUnacknowledgedBytes(); }
+  // Returns the new bytes in the records of `input`, as a view of `input` or of `storage`, or
+  // nullopt if a record is malformed.
+  std::optional<std::string_view> ReceiveRecords(std::string_view input, ByteBuffer& storage);
+
+ private:
+  void OnDatagram(const SocketAddress& source, std::string_view segment) override;
+  void SendDatagram(const SegmentHeader& header, std::string_view payload) override;
+  bool CanReachRemote() const override { return remote_token_ != 0 && remote_.GetPort() != 0; }
+  size_t GetMaxPayloadBytes() const override;
+  void OnLoss() override { runtime_.counters().Increment("datagram_fallbacks"); }
+
+  // Follows every call that changes stream_.
+  void ScheduleWork();
+
+  Runtime& runtime_;
+  DatagramSocket& socket_;
+  const FileDescriptor& tcp_socket_;
+  Owner& owner_;
+  SocketAddress remote_;  // An acceptor learns the port from datagrams; it is 0 before.
+  const uint64_t local_token_;
+  uint64_t remote_token_ = 0;
+  bool is_receive_enabled_ = true;
+  Time timer_deadline_ = Time::max();
+  Timer timer_;
+  HybridStream stream_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_RUNTIME_DATAGRAM_PATH_H_

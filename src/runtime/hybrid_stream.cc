@@ -1,0 +1,194 @@
+#include "runtime/hybrid_stream.h"
+
+#include <bit>
+#include <cstring>
+#include <utility>
+
+namespace pairkv {
+namespace {
+
+static_assert(std::endian::native == std::endian::little && sizeof(SegmentHeader) == 24);
+
+// Bounds the copy that one flush makes of a backlog.
+constexpr size_t kMaxRecordBytes = size_t{512} << 10U;
+constexpr size_t kMaxIdleCapacityBytes = 2048;
+
+}  // namespace
+
+size_t HybridStream::Flush(std::string_view bytes, Time now, ByteBuffer& tcp_output) {
+  if (bytes.empty() && !is_flush_due()) return 0;
+  if (CanSendDatagrams(bytes.size())) {
+    SendDatagrams(bytes, now);
+    return bytes.size();
+  }
+  SendProbeIfDue(now);
+  bytes = bytes.substr(0, kMaxRecordBytes);
+  AppendRecord(bytes, tcp_output);
+  return bytes.size();
+}
+
+std::string_view HybridStream::ReceiveDatagram(std::string_view segment, Time now) {
+  SegmentHeader header;
+  if (segment.size() < sizeof(header)) return {};
+  std::memcpy(&header, segment.data(), sizeof(header));
+  std::string_view payload = segment.substr(sizeof(header));
+  if (header.payload_bytes != payload.size() || header.ack_offset > sent_offset_) return {};
+  if (header.flags == SegmentHeader::kProbe) {
+    delegate_.SendDatagram({.flags = SegmentHeader::kProbeReply}, {});
+  } else if (header.flags == SegmentHeader::kProbeReply) {
+    if (now <= last_probe_time_ + kMaxProbeRoundTrip) is_path_validated_ = true;
+  } else if (header.offset > received_offset_) {
+    RequestRepair(now);
+  } else if (header.flags <= SegmentHeader::kAckRequest) {
+    payload = AcceptPayload(header.offset, payload);
+    CompleteSegment(header, now);
+    return payload;
+  }
+  return {};
+}
+
+std::optional<std::string_view> HybridStream::ReceiveRecord(std::string_view& input, Time now) {
+  if (record_received_bytes_ < sizeof(record_)) {
+    const size_t copied_bytes =
+        input.copy(reinterpret_cast<char*>(&record_) + record_received_bytes_,
+                   sizeof(record_) - record_received_bytes_);
+    input.remove_prefix(copied_bytes);
+    record_received_bytes_ += copied_bytes;
+    if (record_received_bytes_ < sizeof(record_)) return std::string_view();
+    if (record_.offset > received_offset_ || record_.ack_offset > sent_offset_ ||
+        record_.flags >= SegmentHeader::kProbe) {
+      return std::nullopt;
+    }
+  }
+  const size_t payload_index = record_received_bytes_ - sizeof(record_);
+  std::string_view payload = input.substr(0, record_.payload_bytes - payload_index);
+  input.remove_prefix(payload.size());
+  record_received_bytes_ += payload.size();
+  payload = AcceptPayload(record_.offset + payload_index, payload);
+  if (record_received_bytes_ == sizeof(record_) + record_.payload_bytes) {
+    record_received_bytes_ = 0;
+    CompleteSegment(record_, now);
+  }
+  return payload;
+}
+
+void HybridStream::HandleDeadline(Time now) {
+  if (now >= ack_send_deadline_) {
+    ack_send_deadline_ = Time::max();
+    is_ack_due_ = true;
+  }
+  if (now >= ack_receive_deadline_) RequestRepair(now);
+}
+
+void HybridStream::FallBackToTcp(Time now) {
+  if (!unacknowledged_.empty()) is_record_due_ = true;
+  if (!std::exchange(is_path_validated_, false)) return;
+  if (now > last_probe_time_ + kMaxProbeInterval) probe_interval_ = kMinProbeInterval;
+  next_probe_time_ = now + probe_interval_;
+  last_probe_time_ = Time::min();
+}
+
+// No datagram follows an unacknowledged record, so a gap at the receiver always means a fault.
+bool HybridStream::CanSendDatagrams(size_t byte_count) const {
+  return is_path_validated_ && !is_record_due_ && acked_offset_ >= record_end_offset_ &&
+         byte_count <= kMaxDatagramsPerFlush * max_payload_bytes_ &&
+         unacknowledged_.size() + byte_count <= kMaxUnacknowledgedBytes;
+}
+
+void HybridStream::SendDatagrams(std::string_view bytes, Time now) {
+  unacknowledged_.append(bytes);
+  const auto send = [&](std::string_view payload, uint64_t ack_offset, uint32_t flags) {
+    delegate_.SendDatagram({sent_offset_, ack_offset, static_cast<uint32_t>(payload.size()), flags},
+                           payload);
+    sent_offset_ += payload.size();
+  };
+  // Only the last datagram carries the new acknowledgement.
+  for (; bytes.size() > max_payload_bytes_; bytes.remove_prefix(max_payload_bytes_)) {
+    send(bytes.substr(0, max_payload_bytes_), sent_ack_offset_, 0);
+  }
+  // A datagram that first carries a requested acknowledgement needs none itself: if it is lost, the
+  // remote timer expires, or a later datagram shows the gap.
+  const bool requests_ack = !is_ack_requested_ && !bytes.empty();
+  send(bytes, TakeAckOffset(), requests_ack ? SegmentHeader::kAckRequest : 0U);
+  if (!requests_ack) return;
+  awaited_ack_offset_ = sent_offset_;
+  ack_receive_deadline_ = std::min(ack_receive_deadline_, now + kAckTimeout);
+}
+
+void HybridStream::SendProbeIfDue(Time now) {
+  if (is_path_validated_ || now < next_probe_time_ || !delegate_.CanReachRemote()) return;
+  delegate_.SendDatagram({.flags = SegmentHeader::kProbe}, {});
+  max_payload_bytes_ = delegate_.GetMaxPayloadBytes();
+  last_probe_time_ = now;
+  next_probe_time_ = now + probe_interval_;
+  probe_interval_ = std::min(2 * probe_interval_, kMaxProbeInterval);
+}
+
+void HybridStream::AppendRecord(std::string_view bytes, ByteBuffer& tcp_output) {
+  SegmentHeader header{sent_offset_ - unacknowledged_.size(), TakeAckOffset(),
+                       static_cast<uint32_t>(unacknowledged_.size() + bytes.size())};
+  sent_offset_ += bytes.size();
+  if (header.payload_bytes > 0) record_end_offset_ = sent_offset_;
+  if (std::exchange(is_repair_request_due_, false)) {
+    header.flags = SegmentHeader::kRepairRequest;
+  } else if (ack_receive_deadline_ != Time::max()) {
+    // The record may overtake the datagram that carried the request.
+    header.flags = SegmentHeader::kAckRequest;
+    awaited_ack_offset_ = sent_offset_;
+  }
+  is_record_due_ = false;
+  tcp_output.Reserve(sizeof(header) + header.payload_bytes);
+  tcp_output.AppendObject(header);
+  tcp_output.Append(unacknowledged_);
+  tcp_output.Append(bytes);
+  DiscardUnacknowledged(unacknowledged_.size());
+}
+
+uint64_t HybridStream::TakeAckOffset() {
+  is_ack_requested_ = is_ack_due_ = false;
+  ack_send_deadline_ = Time::max();
+  return sent_ack_offset_ = received_offset_;
+}
+
+void HybridStream::RequestRepair(Time now) {
+  if (is_path_validated_) delegate_.OnLoss();
+  FallBackToTcp(now);
+  is_record_due_ = is_repair_request_due_ = true;
+  ack_receive_deadline_ = Time::max();
+}
+
+std::string_view HybridStream::AcceptPayload(uint64_t offset, std::string_view payload) {
+  payload.remove_prefix(std::min<uint64_t>(received_offset_ - offset, payload.size()));
+  received_offset_ += payload.size();
+  return payload;
+}
+
+void HybridStream::CompleteSegment(const SegmentHeader& header, Time now) {
+  if (header.ack_offset > acked_offset_) {
+    acked_offset_ = header.ack_offset;
+    const uint64_t remaining_bytes = sent_offset_ - acked_offset_;
+    if (remaining_bytes < unacknowledged_.size()) {
+      DiscardUnacknowledged(unacknowledged_.size() - remaining_bytes);
+    }
+    if (ack_receive_deadline_ != Time::max()) {
+      ack_receive_deadline_ = acked_offset_ < awaited_ack_offset_ ? now + kAckTimeout : Time::max();
+    }
+  }
+  if ((header.flags & SegmentHeader::kRepairRequest) != 0) {
+    FallBackToTcp(now);
+    is_record_due_ = true;
+  } else if ((header.flags & SegmentHeader::kAckRequest) != 0 &&
+             header.offset + header.payload_bytes > sent_ack_offset_ &&
+             !std::exchange(is_ack_requested_, true)) {
+    ack_send_deadline_ = now + kAckDelay;
+  }
+}
+
+void HybridStream::DiscardUnacknowledged(size_t byte_count) {
+  unacknowledged_.erase(0, byte_count);
+  if (unacknowledged_.empty() && unacknowledged_.capacity() > kMaxIdleCapacityBytes) {
+    unacknowledged_.shrink_to_fit();
+  }
+}
+
+}  // namespace pairkv

@@ -1,0 +1,123 @@
+// One end of an ordered byte stream that sends small writes as datagrams, and everything else,
+// including every retransmission, as records of a TCP connection. It performs no I/O.
+// docs/datagrams.md describes the protocol.
+#ifndef PAIRKV_RUNTIME_HYBRID_STREAM_H_
+#define PAIRKV_RUNTIME_HYBRID_STREAM_H_
+
+#include <algorithm>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/byte_buffer.h"
+#include "common/types.h"
+
+namespace pairkv {
+
+// Precedes the payload of a datagram or of a TCP record. Little-endian.
+struct SegmentHeader {
+  enum Flag : uint32_t {
+    // The sender runs its acknowledgement timer until this segment is acknowledged.
+    kAckRequest = 1,
+    // Records only. The receiver must resend its unacknowledged datagram bytes in a record.
+    kRepairRequest = 2,
+    // Datagrams only, without a payload or offsets.
+    kProbe = 4,
+    kProbeReply = 8,
+  };
+
+  uint64_t offset = 0;      // Of the payload in the sender's stream.
+  uint64_t ack_offset = 0;  // The number of bytes that the sender has received.
+  uint32_t payload_bytes = 0;
+  uint32_t flags = 0;
+};
+
+class HybridStream {
+ public:
+  static constexpr Duration kAckDelay = std::chrono::milliseconds(40);
+  static constexpr Duration kMaxProbeRoundTrip = std::chrono::milliseconds(50);
+  static constexpr Duration kAckTimeout = 2 * kAckDelay + kMaxProbeRoundTrip;
+  static constexpr Duration kMinProbeInterval = std::chrono::milliseconds(500);
+  static constexpr Duration kMaxProbeInterval = std::chrono::seconds(16);
+  // About the initial congestion window of TCP.
+  static constexpr size_t kMaxUnacknowledgedBytes = size_t{16} << 10U;
+  static constexpr size_t kMaxDatagramsPerFlush = 2;
+
+  class Delegate {
+   public:
+    virtual ~Delegate() = default;
+    virtual void SendDatagram(const SegmentHeader& header, std::string_view payload) = 0;
+    // Whether SendDatagram has a destination.
+    virtual bool CanReachRemote() const = 0;
+    // Called for each probe, because the path's MTU may change.
+    virtual size_t GetMaxPayloadBytes() const = 0;
+    // A timeout or a gap at this end suspended the datagrams.
+    virtual void OnLoss() = 0;
+  };
+
+  explicit HybridStream(Delegate& delegate) : delegate_(delegate) {}
+
+  // Sends a prefix of `bytes` and any due control segment, as datagrams or by appending one record
+  // to `tcp_output`. Returns the size of the prefix.
+  size_t Flush(std::string_view bytes, Time now, ByteBuffer& tcp_output);
+  // Whether Flush has something to send even without new bytes.
+  bool is_flush_due() const { return is_record_due_ || is_ack_due_; }
+
+  // Returns the part of the payload that continues the stream. Ignores a malformed `segment`.
+  std::string_view ReceiveDatagram(std::string_view segment, Time now);
+  // Removes at most one record from `input`, and returns the part of it that continues the stream,
+  // or nullopt if the record is malformed.
+  std::optional<std::string_view> ReceiveRecord(std::string_view& input, Time now);
+
+  // Time::max() if no timer is running.
+  Time GetDeadline() const { return std::min(ack_send_deadline_, ack_receive_deadline_); }
+  void HandleDeadline(Time now);
+  // Sends only records until a later probe succeeds, starting with the unacknowledged bytes.
+  void FallBackToTcp(Time now);
+
+  size_t GetUnacknowledgedBytes() const { return unacknowledged_.size(); }
+
+ private:
+  bool CanSendDatagrams(size_t byte_count) const;
+  void SendDatagrams(std::string_view bytes, Time now);
+  void SendProbeIfDue(Time now);
+  void AppendRecord(std::string_view bytes, ByteBuffer& tcp_output);
+  // Returns the ack_offset of a segment that is about to be sent.
+  uint64_t TakeAckOffset();
+  void RequestRepair(Time now);
+  // Returns the new part of `payload`, whose `offset` is at most received_offset_.
+  std::string_view AcceptPayload(uint64_t offset, std::string_view payload);
+  // Applies the acknowledgement and the flags of a segment whose payload has been received.
+  void CompleteSegment(const SegmentHeader& header, Time now);
+  void DiscardUnacknowledged(size_t byte_count);
+
+  Delegate& delegate_;
+
+  uint64_t sent_offset_ = 0;
+  uint64_t acked_offset_ = 0;
+  uint64_t record_end_offset_ = 0;   // Of the last record.
+  uint64_t awaited_ack_offset_ = 0;  // Valid while ack_receive_deadline_ is set.
+  std::string unacknowledged_;       // The last bytes before sent_offset_ that no record carried.
+  Time ack_receive_deadline_ = Time::max();
+
+  uint64_t received_offset_ = 0;
+  uint64_t sent_ack_offset_ = 0;
+  Time ack_send_deadline_ = Time::max();
+  bool is_ack_requested_ = false;  // The remote acknowledgement timer covers the next segment.
+  bool is_ack_due_ = false;
+  bool is_record_due_ = false;
+  bool is_repair_request_due_ = false;
+
+  bool is_path_validated_ = false;
+  size_t max_payload_bytes_ = 0;
+  Time last_probe_time_ = Time::min();
+  Time next_probe_time_ = Time::min();
+  Duration probe_interval_ = kMinProbeInterval;
+
+  SegmentHeader record_;              // Of the record that is being received.
+  size_t record_received_bytes_ = 0;  // Including its header.
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_RUNTIME_HYBRID_STREAM_H_

@@ -1,0 +1,266 @@
+// Two HybridStreams over a simulated TCP connection and an unreliable datagram network.
+#include "runtime/hybrid_stream.h"
+
+#include <gtest/gtest.h>
+
+#include <array>
+#include <functional>
+#include <map>
+#include <random>
+
+namespace pairkv {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr size_t kMaxPayloadBytes = 100;
+
+std::string EncodeSegment(const SegmentHeader& header, std::string_view payload = {}) {
+  return std::string(reinterpret_cast<const char*>(&header), sizeof(header)).append(payload);
+}
+
+class StreamPair {
+ public:
+  struct End final : HybridStream::Delegate {
+    End(StreamPair& owner, size_t end_index) : pair(owner), index(end_index) {}
+
+    void SendDatagram(const SegmentHeader& header, std::string_view payload) override {
+      EXPECT_LE(payload.size(), kMaxPayloadBytes);
+      ++datagram_count;
+      datagram_bytes += payload.size();
+      pair.TransmitDatagram(pair.ends[1 - index], EncodeSegment(header, payload));
+    }
+    bool CanReachRemote() const override { return true; }
+    size_t GetMaxPayloadBytes() const override { return kMaxPayloadBytes; }
+    void OnLoss() override { ++loss_count; }
+
+    StreamPair& pair;
+    size_t index;
+    HybridStream stream{*this};
+    std::string written;
+    size_t flushed_bytes = 0;
+    std::string received;
+    Time last_tcp_arrival_time{};
+    size_t datagram_count = 0;
+    size_t datagram_bytes = 0;
+    size_t record_count = 0;
+    size_t loss_count = 0;
+  };
+
+  explicit StreamPair(uint64_t seed = 1) : random_(seed) {}
+
+  size_t DrawBelow(size_t limit) { return random_() % limit; }
+
+  // The bytes are sent by the next RunFor.
+  void Write(size_t end_index, size_t byte_count) {
+    for (size_t count = 0; count < byte_count; ++count) {
+      ends[end_index].written.push_back(static_cast<char>(random_()));
+    }
+  }
+
+  void RunFor(Duration duration) {
+    const Time end_time = now + duration;
+    while (true) {
+      for (End& end : ends) Flush(end);
+      const Time event_time = events_.empty() ? Time::max() : events_.begin()->first;
+      now = std::min(
+          {end_time, event_time, ends[0].stream.GetDeadline(), ends[1].stream.GetDeadline()});
+      if (now == end_time) return;
+      // Several events may precede one flush, as in one loop iteration.
+      while (!events_.empty() && events_.begin()->first == now) {
+        events_.extract(events_.begin()).mapped()();
+      }
+      for (End& end : ends) end.stream.HandleDeadline(now);
+    }
+  }
+
+  void ExchangeRequestAndReply() {
+    for (const size_t end_index : {0, 1}) {
+      Write(end_index, 10);
+      RunFor(milliseconds(5));
+    }
+  }
+
+  // Completes the probes of both ends, and resets the counts.
+  void ValidatePath() {
+    ExchangeRequestAndReply();
+    ExchangeRequestAndReply();
+    RunFor(seconds(1));
+    for (End& end : ends) end.datagram_count = end.datagram_bytes = end.record_count = 0;
+  }
+
+  bool IsEverythingDelivered() const {
+    return ends[0].received == ends[1].written && ends[1].received == ends[0].written;
+  }
+
+  std::array<End, 2> ends{End(*this, 0), End(*this, 1)};
+  Time now{};
+  std::array<size_t, 2> loss_percent{};  // By the index of the receiver.
+  size_t duplicate_percent = 0;
+  size_t max_datagram_delay_ms = 1;
+  size_t max_tcp_delay_ms = 1;
+
+ private:
+  void TransmitDatagram(End& receiver, const std::string& segment) {
+    do {
+      if (DrawBelow(100) < loss_percent[receiver.index]) continue;
+      events_.emplace(now + milliseconds(1 + DrawBelow(max_datagram_delay_ms)),
+                      [this, &receiver, segment] {
+                        receiver.received += receiver.stream.ReceiveDatagram(segment, now);
+                      });
+    } while (DrawBelow(100) < duplicate_percent);
+  }
+
+  void Flush(End& end) {
+    ByteBuffer records;
+    end.flushed_bytes +=
+        end.stream.Flush(std::string_view(end.written).substr(end.flushed_bytes), now, records);
+    EXPECT_LE(end.stream.GetUnacknowledgedBytes(), HybridStream::kMaxUnacknowledgedBytes);
+    if (!records.empty()) ++end.record_count;
+    End& receiver = ends[1 - end.index];
+    while (!records.empty()) {
+      const std::string part(records.view().substr(0, 1 + DrawBelow(2 * records.size())));
+      records.Consume(part.size());
+      receiver.last_tcp_arrival_time = std::max(
+          receiver.last_tcp_arrival_time, now + milliseconds(1 + DrawBelow(max_tcp_delay_ms)));
+      events_.emplace(receiver.last_tcp_arrival_time, [this, &receiver, part] {
+        for (std::string_view input = part; !input.empty();) {
+          receiver.received += receiver.stream.ReceiveRecord(input, now).value();
+        }
+      });
+    }
+  }
+
+  std::mt19937_64 random_;
+  std::multimap<Time, std::function<void()>> events_;
+};
+
+TEST(HybridStreamTest, DeliversInOrderWithinABoundUnderLossDuplicationAndReordering) {
+  size_t datagram_bytes = 0;
+  size_t loss_count = 0;
+  for (uint64_t seed = 0; seed < 2000; ++seed) {
+    StreamPair pair(seed);
+    const auto choose = [&](std::array<size_t, 4> values) { return values[pair.DrawBelow(4)]; };
+    for (int burst = 0; burst < 30; ++burst) {
+      pair.loss_percent = {choose({0, 0, 20, 100}), choose({0, 0, 20, 100})};
+      pair.duplicate_percent = choose({0, 0, 10, 50});
+      pair.max_datagram_delay_ms = choose({1, 3, 30, 5000});
+      pair.max_tcp_delay_ms = choose({1, 3, 30, 100});
+      for (size_t count = 1 + pair.DrawBelow(8); count > 0; --count) {
+        pair.Write(pair.DrawBelow(2), 1 + pair.DrawBelow(choose({10, 10, 200, 300})));
+        if (pair.DrawBelow(50) == 0) pair.ends[pair.DrawBelow(2)].stream.FallBackToTcp(pair.now);
+        pair.RunFor(milliseconds(pair.DrawBelow(choose({1, 4, 10, 150}))));
+      }
+      // No further write helps to detect a loss. Each delayed acknowledgement may restart a timer.
+      pair.RunFor(seconds(1));
+      ASSERT_TRUE(pair.IsEverythingDelivered()) << "seed=" << seed << " burst=" << burst;
+      pair.loss_percent = {};
+      pair.max_datagram_delay_ms = pair.max_tcp_delay_ms = 1;
+      pair.RunFor(HybridStream::kMaxProbeInterval);
+      for (const StreamPair::End& end : pair.ends) {
+        ASSERT_EQ(end.stream.GetDeadline(), Time::max()) << "seed=" << seed << " burst=" << burst;
+      }
+      if (pair.DrawBelow(4) != 0) pair.ExchangeRequestAndReply();
+    }
+    datagram_bytes += pair.ends[0].datagram_bytes;
+    loss_count += pair.ends[0].loss_count;
+  }
+  EXPECT_GT(datagram_bytes, 1'000'000);
+  EXPECT_GT(loss_count, 5000);
+}
+
+TEST(HybridStreamTest, RequestAndReplyTakeOneDatagramEachOnAnIdleConnection) {
+  StreamPair pair;
+  pair.ValidatePath();
+  for (int count = 0; count < 10; ++count) {
+    pair.ExchangeRequestAndReply();
+    pair.RunFor(seconds(30));
+  }
+  EXPECT_TRUE(pair.IsEverythingDelivered());
+  for (const StreamPair::End& end : pair.ends) {
+    EXPECT_EQ(end.datagram_count, 10);
+    EXPECT_EQ(end.record_count, 0);
+  }
+}
+
+TEST(HybridStreamTest, OneWayMessageGetsADelayedAcknowledgement) {
+  StreamPair pair;
+  pair.ValidatePath();
+  pair.Write(0, 10);
+  pair.RunFor(seconds(30));
+  EXPECT_EQ(pair.ends[1].datagram_count, 1);
+  EXPECT_EQ(pair.ends[0].record_count + pair.ends[1].record_count, 0);
+  EXPECT_EQ(pair.ends[0].stream.GetUnacknowledgedBytes(), 0);
+}
+
+TEST(HybridStreamTest, LostReplyIsRepairedByTheTimerOfItsRequest) {
+  StreamPair pair;
+  pair.ValidatePath();
+  pair.loss_percent[0] = 100;
+  pair.ExchangeRequestAndReply();
+  EXPECT_FALSE(pair.IsEverythingDelivered());
+  pair.RunFor(HybridStream::kAckTimeout);
+  EXPECT_TRUE(pair.IsEverythingDelivered());
+}
+
+TEST(HybridStreamTest, GapIsRepairedWithoutATimeoutAndDatagramsResumeLater) {
+  StreamPair pair;
+  pair.ValidatePath();
+  for (const size_t loss_percent : {100, 0}) {
+    pair.loss_percent[1] = loss_percent;
+    pair.Write(0, 10);
+    pair.RunFor(milliseconds(5));
+  }
+  EXPECT_TRUE(pair.IsEverythingDelivered());
+  const size_t datagram_bytes = pair.ends[0].datagram_bytes;
+  pair.ExchangeRequestAndReply();
+  EXPECT_EQ(pair.ends[0].datagram_bytes, datagram_bytes);
+  pair.RunFor(HybridStream::kMaxProbeInterval);
+  pair.ValidatePath();
+  pair.ExchangeRequestAndReply();
+  EXPECT_EQ(pair.ends[0].datagram_bytes, 10);
+}
+
+TEST(HybridStreamTest, SendsOnlyRareProbesWhileOneDirectionIsBlocked) {
+  StreamPair pair;
+  pair.loss_percent[0] = 100;
+  while (pair.now < seconds(60)) {
+    pair.ExchangeRequestAndReply();
+    ASSERT_TRUE(pair.IsEverythingDelivered());
+  }
+  for (const StreamPair::End& end : pair.ends) {
+    EXPECT_EQ(end.datagram_bytes, 0);
+    EXPECT_LE(end.datagram_count, 16);  // 8 probes, and at most as many replies.
+  }
+}
+
+TEST(HybridStreamTest, UsesTcpBeyondTheLimitOfUnacknowledgedBytes) {
+  StreamPair pair;
+  pair.ValidatePath();
+  for (int count = 0; count < 1000; ++count) {
+    pair.Write(0, kMaxPayloadBytes);
+    pair.RunFor(Duration(1));
+  }
+  EXPECT_EQ(pair.ends[0].datagram_count, HybridStream::kMaxUnacknowledgedBytes / kMaxPayloadBytes);
+  pair.RunFor(milliseconds(5));
+  EXPECT_TRUE(pair.IsEverythingDelivered());
+}
+
+TEST(HybridStreamTest, IgnoresMalformedDatagramsAndRejectsMalformedRecords) {
+  for (const SegmentHeader& header : {SegmentHeader{.offset = UINT64_MAX, .payload_bytes = 1},
+                                      SegmentHeader{.ack_offset = 1, .payload_bytes = 1},
+                                      SegmentHeader{.payload_bytes = 1, .flags = 16}}) {
+    StreamPair pair;
+    HybridStream& stream = pair.ends[0].stream;
+    const std::string segment = EncodeSegment(header, "x");
+    EXPECT_EQ(stream.ReceiveDatagram(segment, pair.now), "");
+    EXPECT_EQ(stream.ReceiveDatagram("short", pair.now), "");
+    EXPECT_EQ(stream.ReceiveDatagram(EncodeSegment({.payload_bytes = 2}, "x"), pair.now), "");
+    std::string_view input = segment;
+    EXPECT_EQ(stream.ReceiveRecord(input, pair.now), std::nullopt);
+  }
+}
+
+}  // namespace
+}  // namespace pairkv
