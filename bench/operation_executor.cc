@@ -230,7 +230,8 @@ void OperationExecutor::HandleGuardedResult(Task* task, Result& result) {
 }
 
 void OperationExecutor::RetryVersionedTrade(Task* task, size_t index) {
-  const OperationResult& current = task->trade->update.values()[index];
+  OperationResult current = task->trade->update.values()[index];
+  current.version = task->trade->update.GetCheckedVersion(index);
   task->trade->writes[index].key.clear();
   if (current.version == task->keys[index].read_version) {
     checker_.ReportViolation(task->GetKey(0),

@@ -1,5 +1,5 @@
 /*
- * One Client::Update with its retries: unconfirmed reads, provisional versions and reused votes.
+ * One Client::Update with its retries: provisional versions, early turns and reused votes.
  * Its key is in the home bucket, where other clients also write it and failovers drop the tail of
  * the log. commit.pml checks replication, so here a bucket is one log with a committed prefix.
  *
@@ -72,6 +72,12 @@ byte lock_attempt;
 #define MAY_REUSE_VOTES (!is_released && attempt_operations == requested_operations)
 #endif
 
+#ifdef MUTATION_INHERIT_MISSING_VOTE
+#define INHERITED_VOTE true
+#else
+#define INHERITED_VOTE has_vote
+#endif
+
 #ifdef MUTATION_READ_UNCOMMITTED
 #define READ_LIMIT last_index
 #else
@@ -124,6 +130,13 @@ inline begin_attempt() {
   prepared_operations = prepared_operations | (requested_operations << attempt)
 }
 
+inline report_provisional_value() {
+  checked_version = LAST.version;
+  checked_epoch = epoch;
+  assumed_value = LAST.value;
+  client_state = COMPUTING
+}
+
 active proctype Log() {
 end:
   do
@@ -165,6 +178,9 @@ end:
        index = 0;
        client_state = COMPUTING
      }
+  :: d_step { /* A provisional read does not wait for the commit. */
+       client_state == READING -> report_provisional_value(); index = 0
+     }
   :: d_step { client_state == COMPUTING -> requested_operations = !requested_operations }
   :: d_step {
        client_state == COMPUTING && request_count < MAX_REQUESTS ->
@@ -186,7 +202,9 @@ end:
   :: d_step { /* Coordinator::Begin. */
        client_state == SENDING && attempt_count < MAX_ATTEMPTS ->
        if
-       :: phase == IDLE && MAY_REUSE_VOTES -> is_released = false
+       :: phase == IDLE && MAY_REUSE_VOTES ->
+          is_released = false;
+          has_vote = INHERITED_VOTE
        :: else ->
           if
           :: phase == IDLE -> release_participant()
@@ -198,17 +216,14 @@ end:
        phase = VOTING;
        client_state = WAITING
      }
-  :: d_step { phase == VOTING && (votes_sent & BIT(attempt)) -> has_vote = true }
+  :: d_step { phase != NONE && (votes_sent & BIT(attempt)) -> has_vote = true }
   :: d_step { /* Another request needs the keys of an attempt that is idle or in a queue. */
-       phase != NONE && has_vote -> release_participant()
+       (phase == IDLE || (phase == VOTING && has_vote)) -> release_participant()
      }
   :: d_step { phase != NONE -> release_participant(); phase = NONE } /* A timeout. */
-  :: d_step { /* The failure is reported at once, whether or not the value has committed. */
-       phase == VOTING && has_vote && !PASSES_CHECK ->
-       checked_version = LAST.version;
-       checked_epoch = epoch;
-       assumed_value = LAST.value;
-       client_state = COMPUTING;
+  :: d_step { /* The failure is reported at once, even before the vote: an early turn. */
+       phase == VOTING && !PASSES_CHECK ->
+       report_provisional_value();
        phase = IDLE
      }
   :: d_step {

@@ -59,6 +59,8 @@ enum OpFlag : uint8_t {
   kAbsoluteTime = 1U << 4U,     // kSet, kExpire: number is Unix time in ms.
   kOnField = 1U << 5U,          // Checks.
   kIgnoreWrongType = 1U << 6U,  // kGet.
+  // Only for the reads of Client::Update: the value may be uncommitted, with a special version.
+  kAcceptProvisional = 1U << 7U,
 };
 
 enum class ValueType : uint8_t { kNone, kString, kHash };

@@ -63,6 +63,7 @@ std::vector<LogicalTransaction> MergeTokenCalls(const History& history, CheckRep
   std::vector<LogicalTransaction> transactions;
   absl::flat_hash_map<std::string_view, size_t> token_indexes;
   for (const Transaction& call : history.transactions) {
+    if (IsProvisionalRead(call)) continue;
     const bool is_unknown = call.outcome == Outcome::kUnknown;
     size_t index = transactions.size();
     if (!call.token.empty() && call.outcome != Outcome::kInvalid) {

@@ -93,6 +93,13 @@ struct Transaction {
   bool accepts_provisional_version = true;
 };
 
+// Returns true for a read that asked for a provisional result, and got one.
+inline bool IsProvisionalRead(const Transaction& call) {
+  return call.may_be_stale && call.accesses.size() == 1 && call.accesses[0].code == OpCode::kGet &&
+         (call.accesses[0].flags & kAcceptProvisional) != 0 &&
+         HasProvisionalResult(call.accesses[0]);
+}
+
 // A period in which calls may fail. The outage bound counts from `end_us`: the time of injection
 // for a fault that the cluster must fail over from, else the time of repair.
 struct FaultPeriod {

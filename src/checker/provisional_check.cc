@@ -1,5 +1,5 @@
-// A check that fails with a provisional version reports a value that may never commit. It has no
-// position in the serial order, so it is checked here and not as a read.
+// A read or a failed check with a provisional version reports a value that may never commit. It has
+// no position in the serial order, so it is checked here and not as a read.
 #include <map>
 
 #include "absl/container/flat_hash_set.h"
@@ -45,7 +45,8 @@ void CheckProvisionalFailures(const History& history, const CheckOptions& option
     for (const Access& check : call.accesses) {
       if (!HasProvisionalResult(check)) continue;
       const Observation& current = *check.result;
-      if (!call.accepts_provisional_version || call.outcome != Outcome::kCheckFailed) {
+      if (!IsProvisionalRead(call) &&
+          (!call.accepts_provisional_version || call.outcome != Outcome::kCheckFailed)) {
         add_violation(Anomaly::kProvisionalResult, "a final result has a provisional version");
       }
       // A committed version is unique, whereas a provisional one is unique only in its epoch.
@@ -61,7 +62,8 @@ void CheckProvisionalFailures(const History& history, const CheckOptions& option
       if (!options.keys_start_absent || !current.value) continue;
       if (!written_values) written_values.emplace(history);
       if (!written_values->MayContain(check.key, *current.value)) {
-        add_violation(Anomaly::kUnexplainedValue, "a check returned a value that no call wrote");
+        add_violation(Anomaly::kUnexplainedValue,
+                      "a check or read returned a value that no call wrote");
       }
     }
   }

@@ -6,16 +6,25 @@
 
 #include "client/operation_codec.h"
 #include "common/planted_bug.h"
+#include "protocol/provisional_version.h"
 
 namespace pairkv {
 
 OptimisticUpdate::OptimisticUpdate(std::vector<std::string> keys)
-    : keys_(std::move(keys)), values_(keys_.size()) {}
+    : keys_(std::move(keys)), values_(keys_.size()), checked_versions_(keys_.size()) {}
 
 CallRequest OptimisticUpdate::BuildRead(size_t index) const {
   CallRequest read{.options = {.is_checked_later = true}};
-  read.operations.push_back({.key = keys_[index]});
+  read.operations.push_back({.flags = kAcceptProvisional, .key = keys_[index]});
   return read;
+}
+
+// If the attempt commits, the index of a provisional version was the key's version.
+void OptimisticUpdate::RecordRead(size_t index, OperationResult value) {
+  checked_versions_[index] = value.version;
+  if (const auto version = ProvisionalVersion::Decode(value.version))
+    value.version = version->index;
+  values_[index] = std::move(value);
 }
 
 CallRequest OptimisticUpdate::BuildCommit(std::vector<Operation> changes) const {
@@ -29,7 +38,7 @@ CallRequest OptimisticUpdate::BuildCommit(std::vector<Operation> changes) const 
   for (size_t index = 0; index < keys_.size(); ++index) {
     commit.operations.push_back({.code = OpCode::kCheckVersion,
                                  .key = keys_[index],
-                                 .number = static_cast<int64_t>(values_[index].version)});
+                                 .number = static_cast<int64_t>(checked_versions_[index])});
   }
   std::move(changes.begin(), changes.end(), std::back_inserter(commit.operations));
   return commit;
@@ -37,7 +46,7 @@ CallRequest OptimisticUpdate::BuildCommit(std::vector<Operation> changes) const 
 
 std::optional<size_t> OptimisticUpdate::RecordCommit(Result& result) {
   if (result.outcome == Outcome::kCheckFailed && result.failed_index < keys_.size()) {
-    values_[result.failed_index] = std::move(result.current);
+    RecordRead(result.failed_index, std::move(result.current));
     return result.failed_index;
   }
   if (result.is_committed()) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "absl/container/inlined_vector.h"
 #include "absl/functional/function_ref.h"
 #include "client/client_core.h"
 #include "pairkv/client.h"
@@ -25,10 +26,12 @@ class OptimisticUpdate {
 
   // The latest known value of each key.
   const std::vector<OperationResult>& values() const { return values_; }
+  // Returns the version that the commit checks for, which may be a ProvisionalVersion.
+  uint64_t GetCheckedVersion(size_t index) const { return checked_versions_[index]; }
 
   // Separate reads take one round trip instead of two, and the commit validates them anyway.
   CallRequest BuildRead(size_t index) const;
-  void RecordRead(size_t index, OperationResult value) { values_[index] = std::move(value); }
+  void RecordRead(size_t index, OperationResult value);
 
   // `changes` were computed from values().
   CallRequest BuildCommit(std::vector<Operation> changes) const;
@@ -39,6 +42,7 @@ class OptimisticUpdate {
  private:
   std::vector<std::string> keys_;
   std::vector<OperationResult> values_;
+  absl::InlinedVector<uint64_t, 4> checked_versions_;
 };
 
 // `state` has every read. `commit` returns nullopt once the time is up.

@@ -8,7 +8,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// About three times the noise of NodeView::relative_delay.
+// Two to three times the noise of NodeView::relative_delay.
 constexpr Duration kMinSlowDelay = 1500us;
 constexpr Duration kMaxTargetDelay = kMinSlowDelay / 4;
 // Every move sends three map changes to every node, so this bounds their rate.

@@ -61,6 +61,7 @@ enum class RequestKind : uint8_t {
   kExecuteValidated,
   // As kExecute for reads in one bucket, whose versions a later commit will check. The values are
   // committed, but the epoch is not confirmed, so a replaced primary may return stale ones.
+  // A single kGet with kAcceptProvisional, which older nodes ignore, may get a ProvisionalVersion.
   kExecuteUnconfirmed,
   // No body; sent to the backup, with the ID of a kExecuteUnconfirmed read of one key. kOk makes
   // that read linearizable. The reply of a 0.1.0 node is always kWrongRoute.

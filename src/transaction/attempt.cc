@@ -5,7 +5,6 @@
 
 #include "absl/container/flat_hash_set.h"
 #include "common/planted_bug.h"
-#include "protocol/provisional_version.h"
 
 namespace pairkv {
 namespace {
@@ -76,19 +75,6 @@ OperationList Attempt::GetOperations(const Part& part) const {
   return part_operations;
 }
 
-void Attempt::ResolveProvisionalVersions() {
-  const Part& home = GetHomePart();
-  for (uint32_t position = home.begin; position < home.end; ++position) {
-    OperationView& operation = operations[order[position]];
-    if (operation.code != OpCode::kCheckVersion) continue;
-    const auto version = ProvisionalVersion::Decode(static_cast<uint64_t>(operation.number));
-    if (version &&
-        (version->epoch == id.epoch || IsPlanted(PlantedBug::kProvisionalIgnoresEpoch))) {
-      operation.number = static_cast<int64_t>(version->index);
-    }
-  }
-}
-
 void Attempt::RecordFailure(const Part& part, Verdict verdict, std::string_view failure_body) {
   verdict.failed_index = GetRequestIndex(part, verdict.failed_index);
   if (!failure || verdict.failed_index < failure->verdict.failed_index) {
@@ -110,9 +96,11 @@ bool Attempt::TakeVotes(Attempt& earlier) {
     return false;
   }
   id = earlier.id;
-  missing_vote_count = 0;
+  missing_vote_count = earlier.missing_vote_count;
+  has_inherited_prepares = true;
   for (size_t index = 0; index < parts.size(); ++index) {
-    parts[index].has_voted = true;
+    parts[index].node = earlier.parts[index].node;
+    parts[index].has_voted = earlier.parts[index].has_voted;
     parts[index].may_hold_locks = std::exchange(earlier.parts[index].may_hold_locks, false);
     parts[index].results = std::move(earlier.parts[index].results);
   }

@@ -36,10 +36,17 @@ struct Attempt {
     Verdict verdict;  // With the index in the whole request.
     std::string body;
   };
+  // The state on `contended_key` that an attempt passes on to its successor.
+  struct Turn {
+    Time join_time{};
+    Time start_time{};      // When the caller was last told the key's version.
+    uint32_t count = 0;     // How often it was told.
+    bool is_early = false;  // It has joined before its votes, and has never had all of them.
+  };
   enum class Phase {
     kVoting,
     kQueued,  // Has every vote or is released, and waits for the reservation of `contended_key`.
-    kIdle,    // Has failed a version check, and holds the reservation for the caller's retry.
+    kIdle,    // Has failed a version check, and awaits the caller's retry. Votes may be missing.
   };
 
   // `body` is a valid sequence of operations, and `buckets` has the bucket of each. If none is
@@ -58,11 +65,10 @@ struct Attempt {
     return order[part.begin + index];
   }
   OperationList GetOperations(const Part& part) const;
-  // Replaces the provisional versions of this epoch in the home's checks. Any other never passes.
-  void ResolveProvisionalVersions();
   // Keeps the failure with the lowest index.
   void RecordFailure(const Part& part, Verdict verdict, std::string_view failure_body);
-  // Takes the ID and the votes of `earlier`, if its participants prepared the same operations.
+  // Takes the ID and the votes of `earlier`, also those still to come, if its participants were
+  // asked to prepare the same operations.
   bool TakeVotes(Attempt& earlier);
   // Joins the results of all parts. Returns false if they are malformed or too large.
   bool MergeResults(std::string_view home_results, ByteBuffer& output) const;
@@ -82,9 +88,12 @@ struct Attempt {
   bool will_retry = false;        // RequestKind::kExecuteOptimistic.
   // The participants were told to abort or were never asked, so `id` cannot commit.
   bool is_released = false;
-  // The key whose reservation this attempt holds or, in Phase::kQueued, waits for.
+  // The missing votes answer the prepares of a request that has already had its reply.
+  bool has_inherited_prepares = false;
+  // The key in whose queue this attempt is.
   std::optional<std::string> contended_key;
   LogIndex reported_version = 0;  // Of that key, in Phase::kIdle.
+  Turn turn;
 
   std::string body;
   OperationList operations;

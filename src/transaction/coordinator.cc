@@ -36,7 +36,8 @@ Coordinator::Coordinator(TransactionContext& context, LockWaiters& lock_waiters,
       commit_counter_(context.node.runtime.counters().Get("two_phase_commits")),
       route_timer_(context.node.runtime, [this] { SuperviseAttempts(); }),
       supervision_timer_(context.node.runtime, [this] { SuperviseAttempts(); }),
-      queue_timer_(context.node.runtime, [this] { AdvanceQueues(); }) {}
+      queue_timer_(context.node.runtime, [this] { AdvanceQueues(); }),
+      turn_timer_(context.node.runtime, [this] { ExpireTurns(); }) {}
 
 void Coordinator::Start(const Caller& caller, Bucket& home, std::string_view body,
                         std::span<const BucketId> buckets, bool will_retry) {
@@ -45,6 +46,7 @@ void Coordinator::Start(const Caller& caller, Bucket& home, std::string_view bod
                                            caller, body, buckets);
   attempt->will_retry = will_retry;
   Attempt* earlier = will_retry ? FindIdleAttempt(*attempt) : nullptr;
+  if (earlier != nullptr) reservations_.RecordRetry(*earlier, context_.node.runtime.GetTime());
   Begin(std::move(attempt), home, earlier);
 }
 
@@ -82,6 +84,10 @@ bool Coordinator::OnVote(NodeId participant, const Vote& vote) {
   part->has_voted = true;
   // After kWrongRoute the prepare entry may have survived into the next epoch.
   part->may_hold_locks &= vote.verdict.ok() || vote.verdict.code == ReplyCode::kWrongRoute;
+  if (attempt->has_inherited_prepares) {
+    OnInheritedVote(*attempt, *part, vote);
+    return true;
+  }
   if (vote.verdict.ok() && part->read_epoch != 0) {
     if (vote.read_epoch != part->read_epoch || vote.read_stamp != part->read_stamp) {
       context_.node.CountEvent("unlocked_reads_changed");
@@ -126,8 +132,7 @@ Attempt* Coordinator::FindAttempt(const AttemptId& id) const {
   return iterator == attempts_.end() ? nullptr : iterator->second.get();
 }
 
-void Coordinator::Begin(std::unique_ptr<Attempt> owned_attempt, const Bucket& home,
-                        Attempt* earlier) {
+void Coordinator::Begin(std::unique_ptr<Attempt> owned_attempt, Bucket& home, Attempt* earlier) {
   Attempt& attempt = *owned_attempt;
   const bool is_successor = earlier != nullptr;
   if (is_successor) {
@@ -136,18 +141,20 @@ void Coordinator::Begin(std::unique_ptr<Attempt> owned_attempt, const Bucket& ho
     ReleaseParticipants(*earlier);
     Erase(*earlier);
   }
-  if (attempt.will_retry) attempt.ResolveProvisionalVersions();
   attempts_.emplace(attempt.id, std::move(owned_attempt));
   retained_bytes_ += attempt.body.size() + kAttemptOverheadBytes;
   attempt.arrival_index = home.state.position().index;
   // A missing vote must not hold up the queue of a reserved key for long.
+  const bool may_block_queue = attempt.contended_key && !attempt.turn.is_early;
   attempt.deadline = context_.node.runtime.GetTime() +
-                     (attempt.contended_key ? 2 * kRetryTimeout : kVoteTimeout) +
+                     (may_block_queue ? 2 * Reservations::kMaxTurnTimeout : kVoteTimeout) +
                      Duration(attempt.body.size() / kMinBytesPerMicrosecond) +
                      kVoteTimePerPart * attempt.parts.size();
   supervision_timer_.Start(kSupervisionInterval);
   if (attempt.missing_vote_count == 0) return Decide(AttemptId(attempt.id), true);
-  if (is_successor || !WaitWithoutVotes(attempt)) RequestVotes(attempt);
+  if (attempt.has_inherited_prepares || (!is_successor && WaitWithoutVotes(attempt))) return;
+  if (!is_successor) RequestEarlyTurn(attempt, home);
+  RequestVotes(attempt);
 }
 
 // Every written key is locked now, so the transaction can take effect at this instant if no
@@ -198,7 +205,7 @@ void Coordinator::Decide(const AttemptId& id, bool may_wait) {
                           attempt.failure->verdict.failed_index < attempt.GetRequestIndex(part))) {
     return Refuse(attempt, attempt.failure->verdict, attempt.failure->body);
   }
-  if (WaitForTurn(attempt)) return;
+  if (WaitForTurn(attempt, *home)) return;
 
   const OperationList operations = attempt.GetOperations(part);
   if (const LockConflict conflict = context_.FindLockConflict(*home, operations); conflict.owner) {
@@ -215,13 +222,12 @@ void Coordinator::Decide(const AttemptId& id, bool may_wait) {
 
   const Evaluation evaluation = context_.Evaluate(*home, operations);
   if (evaluation.verdict.ok() && !attempt.failure) {
-    return attempt.is_released ? Restart(attempt, *home) : Commit(attempt, *home, evaluation);
+    return attempt.is_released ? Restart(attempt) : Commit(attempt, *home, evaluation);
   }
   const bool has_participant_failed = attempt.failure.has_value();
   if (!evaluation.verdict.ok()) attempt.RecordFailure(part, evaluation.verdict, evaluation.body);
   if (!has_participant_failed && IsRetried(attempt, attempt.failure->verdict)) {
-    return AwaitRetry(attempt, operations[evaluation.verdict.failed_index].key,
-                      RequestRetry(attempt, *home));
+    return RequestRetry(attempt, *home);
   }
   context_.RespondWhenCommitted(*home, attempt.caller,
                                 {attempt.failure->verdict, attempt.failure->body}, false);
@@ -270,7 +276,7 @@ void Coordinator::Abort(Attempt& attempt) {
 }
 
 void Coordinator::Refuse(Attempt& attempt, const Verdict& verdict, std::string_view body) {
-  context_.responder.Respond(attempt.caller, verdict, body, 0);
+  if (attempt.phase != Phase::kIdle) context_.responder.Respond(attempt.caller, verdict, body, 0);
   Abort(attempt);
 }
 

@@ -19,6 +19,7 @@ namespace pairkv {
 //
 // If a version check fails at the home and the caller will retry, the attempt stays, with its votes
 // and a reservation of the key. A retry that changes only the home's operations commits at once.
+// On a hot key that failure may be reported before the votes are complete.
 // The locks of such an attempt are released as soon as a participant reports a request that waits
 // for one. See journal/reservations.md.
 class Coordinator {
@@ -43,11 +44,10 @@ class Coordinator {
   void OnRoutesChanged() { route_timer_.Defer(); }
 
  private:
-  static constexpr Duration kRetryTimeout = std::chrono::milliseconds(50);
   static constexpr Duration kSupervisionInterval = std::chrono::milliseconds(25);
 
   // `earlier` is null, or an attempt of the same caller that this one replaces.
-  void Begin(std::unique_ptr<Attempt> owned_attempt, const Bucket& home, Attempt* earlier);
+  void Begin(std::unique_ptr<Attempt> owned_attempt, Bucket& home, Attempt* earlier);
   // These two may destroy `attempt`.
   void ValidateUnlockedParts(Attempt& attempt);
   void RequestVotes(Attempt& attempt);
@@ -67,15 +67,22 @@ class Coordinator {
   bool JoinQueue(Attempt& attempt, bool only_if_crowded);
   // These two return true if `attempt` now waits for its turn. The first is for a new attempt.
   bool WaitWithoutVotes(Attempt& attempt);
-  bool WaitForTurn(Attempt& attempt);
+  bool WaitForTurn(Attempt& attempt, const Bucket& home);
   void StartWaiting(Attempt& attempt) const;
-  // Reports the failed version check of `attempt`, and returns the version that it reported.
-  uint64_t RequestRetry(const Attempt& attempt, Bucket& home);
-  void AwaitRetry(Attempt& attempt, std::string_view key, LogIndex version);
+  // Lets a new attempt on a hot key have its turn while its participants prepare.
+  void RequestEarlyTurn(Attempt& attempt, Bucket& home);
+  void StartEarlyTurn(Attempt& holder, Bucket& home);
+  // These two may destroy `attempt`. The first reports its failed version check.
+  void RequestRetry(Attempt& attempt, Bucket& home);
+  void OnInheritedVote(Attempt& attempt, Attempt::Part& part, const Vote& vote);
+  // Returns the version that it reported.
+  uint64_t ReportFailedCheck(const Attempt& attempt, Bucket& home);
   void LeaveQueue(Attempt& attempt);
   void AdvanceQueues();
+  void ScheduleTurnExpiry(Time deadline);
+  void ExpireTurns();
   // Replaces the released `attempt` with one that asks for votes again.
-  void Restart(Attempt& attempt, const Bucket& home);
+  void Restart(Attempt& attempt);
 
   // coordinator_supervision.cc
   // Calls `visit` for each attempt; it may destroy and create attempts.
@@ -90,7 +97,7 @@ class Coordinator {
   absl::btree_map<AttemptId, std::unique_ptr<Attempt>> attempts_;
   Reservations reservations_;
   ContentionReporter contention_{context_.node};
-  std::vector<std::string> advanced_keys_;  // That an attempt has left.
+  std::vector<std::string> advanced_keys_;  // Whose turn may have passed on.
   uint64_t next_sequence_ = 1;
   size_t retained_bytes_ = 0;
   ByteBuffer prepare_operations_;
@@ -99,6 +106,8 @@ class Coordinator {
   Timer route_timer_;
   Timer supervision_timer_;
   Timer queue_timer_;
+  Timer turn_timer_;
+  Time turn_expiry_time_{};  // Of turn_timer_.
 };
 
 }  // namespace pairkv

@@ -1,8 +1,7 @@
 // The part of Coordinator that gives retrying callers turns on a contended key.
+#include <algorithm>
 #include <utility>
 
-#include "common/check.h"
-#include "protocol/provisional_version.h"
 #include "transaction/coordinator.h"
 
 namespace pairkv {
@@ -13,20 +12,47 @@ using Phase = Attempt::Phase;
 
 constexpr Duration kQueueTimeout = std::chrono::milliseconds(1000);
 
+// Returns the index in the request of the first version check of the attempt's contended key.
+uint32_t FindContendedCheck(const Attempt& attempt) {
+  const auto* check = std::ranges::find_if(attempt.operations, [&](const OperationView& operation) {
+    return IsKeyVersionCheck(operation) && operation.key == attempt.contended_key;
+  });
+  return static_cast<uint32_t>(check - attempt.operations.begin());
+}
+
+bool ChecksCurrentVersion(const Attempt& attempt, const Bucket& home) {
+  const OperationView& check = attempt.operations[FindContendedCheck(attempt)];
+  return home.state.table().Find(check.key).version == ResolveCheckedVersion(check, home);
+}
+
+OperationSpan GetLeadingChecks(const Attempt& attempt) {
+  return {attempt.operations.begin(),
+          std::ranges::find_if_not(attempt.operations, IsKeyVersionCheck)};
+}
+
+bool HaveSameKeys(OperationSpan left, OperationSpan right) {
+  return std::ranges::equal(left, right, {}, &OperationView::key, &OperationView::key);
+}
+
 }  // namespace
 
-// A retry comes from the same client, and checks for the version that the client was told.
+// A retry comes from the same client, and checks for the version that the client was told. Other
+// calls of that client may have read the same version.
 Attempt* Coordinator::FindIdleAttempt(Attempt& retry) const {
+  Attempt* match = nullptr;
   for (const OperationView& operation : retry.operations) {
-    Attempt* holder =
-        IsKeyVersionCheck(operation) ? reservations_.FindHolder(operation.key) : nullptr;
-    if (holder != nullptr && holder->phase == Phase::kIdle && holder->id.home == retry.id.home &&
-        holder->caller.client_id == retry.caller.client_id &&
-        holder->reported_version == static_cast<LogIndex>(operation.number)) {
-      return holder;
+    if (!IsKeyVersionCheck(operation)) continue;
+    for (Attempt* attempt : reservations_.ListPastHolders(operation.key)) {
+      if (attempt->phase == Phase::kIdle && attempt->id.home == retry.id.home &&
+          attempt->caller.client_id == retry.caller.client_id &&
+          attempt->reported_version == static_cast<LogIndex>(operation.number) &&
+          HaveSameKeys(GetLeadingChecks(*attempt), GetLeadingChecks(retry)) &&
+          (match == nullptr || HaveSameKeys(attempt->operations, retry.operations))) {
+        match = attempt;
+      }
     }
   }
-  return nullptr;
+  return match;
 }
 
 bool Coordinator::JoinQueue(Attempt& attempt, bool only_if_crowded) {
@@ -36,7 +62,6 @@ bool Coordinator::JoinQueue(Attempt& attempt, bool only_if_crowded) {
     if (IsKeyVersionCheck(operation) &&
         (only_if_crowded ? reservations_.IsCrowded(operation.key, now)
                          : reservations_.IsContended(operation.key))) {
-      context_.node.CountEvent("reservation_waits");
       reservations_.Join(operation.key, attempt, now);
       return true;
     }
@@ -52,46 +77,89 @@ bool Coordinator::WaitWithoutVotes(Attempt& attempt) {
 }
 
 // An attempt is in at most one queue, so no cycle can form.
-bool Coordinator::WaitForTurn(Attempt& attempt) {
+bool Coordinator::WaitForTurn(Attempt& attempt, const Bucket& home) {
   if (attempt.failure) return false;
   if (!attempt.contended_key && !JoinQueue(attempt, /*only_if_crowded=*/false)) return false;
-  if (reservations_.TryTakeTurn(attempt)) return false;
+  if (reservations_.TryTakeTurn(attempt, ChecksCurrentVersion(attempt, home))) return false;
   StartWaiting(attempt);
   return true;
 }
 
 void Coordinator::StartWaiting(Attempt& attempt) const {
+  context_.node.CountEvent("reservation_waits");
   attempt.phase = Phase::kQueued;
   attempt.deadline = context_.node.runtime.GetTime() + kQueueTimeout;
 }
 
-// The reply does not wait for the key's last write to commit, which would double the turn.
-uint64_t Coordinator::RequestRetry(const Attempt& attempt, Bucket& home) {
-  const Attempt::Failure& failure = *attempt.failure;
-  ResultView current;
-  PAIRKV_CHECK(Decode(failure.body, current), "invalid check result in bucket={}", home.id);
-  const std::optional<uint64_t> version =
-      ProvisionalVersion{home.primary_epoch, current.version}.Encode();
-  if (version) {
-    current.version = *version;
-    context_.responder.Respond(attempt.caller, failure.verdict, EncodeToString(current), 0);
-  } else {
-    context_.RespondWhenCommitted(home, attempt.caller, {failure.verdict, failure.body}, false);
+// Only the leading version checks qualify, because any other failure is reported in request order.
+void Coordinator::RequestEarlyTurn(Attempt& attempt, Bucket& home) {
+  if (!attempt.will_retry) return;
+  const Part& part = attempt.GetHomePart();
+  const size_t check_count = GetLeadingChecks(attempt).size();
+  for (uint32_t index = 0; index < part.end - part.begin; ++index) {
+    const uint32_t request_index = attempt.GetRequestIndex(part, index);
+    if (request_index >= check_count) return;
+    const std::string_view key = attempt.operations[request_index].key;
+    if (context_.heat_tracker().Observe(key, false, context_.node.GetUnixTimeMs()) == 0) continue;
+    attempt.turn.is_early = true;
+    reservations_.Join(key, attempt, context_.node.runtime.GetTime());
+    if (reservations_.FindHolder(key) == &attempt) StartEarlyTurn(attempt, home);
+    return;
   }
-  return current.version;
 }
 
-void Coordinator::AwaitRetry(Attempt& attempt, std::string_view key, LogIndex version) {
+void Coordinator::StartEarlyTurn(Attempt& holder, Bucket& home) {
+  const uint32_t check_index = FindContendedCheck(holder);
+  const OperationSpan check(&holder.operations[check_index], 1);
+  if (holder.failure || context_.FindLockConflict(home, check).owner != nullptr) return;
+  Evaluation evaluation = context_.Evaluate(home, check);
+  if (evaluation.verdict.code != ReplyCode::kCheckFailed) return;
+  context_.node.CountEvent("early_turns");
+  evaluation.verdict.failed_index = check_index;
+  holder.failure = {evaluation.verdict, std::string(evaluation.body)};
+  holder.has_inherited_prepares = true;
+  RequestRetry(holder, home);
+}
+
+void Coordinator::RequestRetry(Attempt& attempt, Bucket& home) {
+  const Time now = context_.node.runtime.GetTime();
+  const std::string_view key = attempt.operations[attempt.failure->verdict.failed_index].key;
+  attempt.reported_version = ReportFailedCheck(attempt, home);
   if (attempt.contended_key != key) {
     if (reservations_.FindHolder(key) != nullptr) return Abort(attempt);
     LeaveQueue(attempt);
-    reservations_.Join(key, attempt, context_.node.runtime.GetTime());
+    reservations_.Join(key, attempt, now);
     reservations_.TryTakeTurn(attempt);
   }
-  contention_.RecordTurn(attempt.id.home);
+  contention_.RecordTurn(home.id);
   attempt.phase = Phase::kIdle;
-  attempt.reported_version = version;
-  attempt.deadline = context_.node.runtime.GetTime() + kRetryTimeout;
+  attempt.deadline = now + Reservations::kMaxTurnTimeout;
+  ScheduleTurnExpiry(reservations_.StartTurn(attempt, now));
+}
+
+// A refusal holds no lock, so it may be outdated by the start of the retry, which must ask again.
+void Coordinator::OnInheritedVote(Attempt& attempt, Part& part, const Vote& vote) {
+  if (!vote.verdict.ok()) {
+    context_.node.CountEvent("inherited_prepares_refused");
+    ReleaseParticipants(attempt);
+    if (attempt.phase != Phase::kIdle) Restart(attempt);
+    return;
+  }
+  part.results = vote.body;
+  if (--attempt.missing_vote_count > 0) return;
+  attempt.turn.is_early = false;
+  if (attempt.phase != Phase::kIdle) Decide(vote.attempt, true);
+}
+
+// The reply does not wait for the key's last write to commit, which would double the turn.
+uint64_t Coordinator::ReportFailedCheck(const Attempt& attempt, Bucket& home) {
+  const Attempt::Failure& failure = *attempt.failure;
+  const Evaluation evaluation{failure.verdict, failure.body};
+  if (const auto version = context_.RespondProvisionally(home, attempt.caller, evaluation)) {
+    return *version;
+  }
+  context_.RespondWhenCommitted(home, attempt.caller, evaluation, false);
+  return home.state.table().Find(attempt.operations[failure.verdict.failed_index].key).version;
 }
 
 void Coordinator::LeaveQueue(Attempt& attempt) {
@@ -106,20 +174,36 @@ void Coordinator::LeaveQueue(Attempt& attempt) {
 void Coordinator::AdvanceQueues() {
   for (const std::string& key : std::exchange(advanced_keys_, {})) {
     // The next attempts collect their votes during the holder's turn.
-    while (Attempt* attempt = reservations_.FindAttemptToPrepare(key)) {
-      if (const Bucket* home =
-              context_.node.buckets.FindPrimary(attempt->id.home, attempt->id.epoch)) {
-        Restart(*attempt, *home);
-      } else {
-        RefuseRoute(*attempt);
-      }
+    while (Attempt* attempt = reservations_.FindAttemptToPrepare(key)) Restart(*attempt);
+    Attempt* holder = reservations_.FindHolder(key);
+    if (holder == nullptr) continue;
+    if (holder->phase == Phase::kQueued) {
+      Decide(AttemptId(holder->id), true);
+    } else if (holder->turn.is_early && holder->turn.count == 0) {
+      Bucket* home = context_.node.buckets.FindPrimary(holder->id.home, holder->id.epoch);
+      if (home != nullptr) StartEarlyTurn(*holder, *home);
     }
-    const Attempt* holder = reservations_.FindHolder(key);
-    if (holder != nullptr && holder->phase == Phase::kQueued) Decide(AttemptId(holder->id), true);
   }
 }
 
-void Coordinator::Restart(Attempt& attempt, const Bucket& home) {
+void Coordinator::ScheduleTurnExpiry(Time deadline) {
+  if (turn_timer_.is_running() && turn_expiry_time_ <= deadline) return;
+  turn_expiry_time_ = deadline;
+  turn_timer_.Stop();
+  turn_timer_.Start(deadline - context_.node.runtime.GetTime());
+}
+
+void Coordinator::ExpireTurns() {
+  const size_t old_key_count = advanced_keys_.size();
+  const Time deadline = reservations_.ExpireTurns(context_.node.runtime.GetTime(), advanced_keys_);
+  context_.node.runtime.counters().Get("turns_overdue") += advanced_keys_.size() - old_key_count;
+  if (deadline != Time::max()) ScheduleTurnExpiry(deadline);
+  AdvanceQueues();
+}
+
+void Coordinator::Restart(Attempt& attempt) {
+  Bucket* home = context_.node.buckets.FindPrimary(attempt.id.home, attempt.id.epoch);
+  if (home == nullptr) return RefuseRoute(attempt);
   absl::InlinedVector<BucketId, 8> buckets(attempt.operations.size());
   for (const Part& part : attempt.parts) {
     for (uint32_t position = part.begin; position < part.end; ++position) {
@@ -127,10 +211,10 @@ void Coordinator::Restart(Attempt& attempt, const Bucket& home) {
     }
   }
   auto successor =
-      std::make_unique<Attempt>(AttemptId{home.id, home.primary_epoch, next_sequence_++},
+      std::make_unique<Attempt>(AttemptId{home->id, home->primary_epoch, next_sequence_++},
                                 attempt.caller, attempt.body, buckets);
   successor->will_retry = attempt.will_retry;
-  Begin(std::move(successor), home, &attempt);
+  Begin(std::move(successor), *home, &attempt);
 }
 
 }  // namespace pairkv

@@ -22,6 +22,11 @@ bool IsValidHeader(const PrepareHeader& header, BucketId bucket, size_t bucket_c
          std::ranges::count(buckets, bucket) == 1 && std::ranges::max(buckets) < bucket_count;
 }
 
+bool AcceptsProvisionalResult(const Request& request, OperationSpan operations) {
+  return request.kind == RequestKind::kExecuteUnconfirmed && operations.size() == 1 &&
+         operations[0].code == OpCode::kGet && (operations[0].flags & kAcceptProvisional) != 0;
+}
+
 }  // namespace
 
 RequestExecutor::RequestExecutor(TransactionContext& context, LockWaiters& lock_waiters,
@@ -133,6 +138,11 @@ void RequestExecutor::RunOperations(const Caller& caller, const Request& request
   const LockConflict conflict = context_.FindLockConflict(bucket, operations);
   if (conflict.owner == nullptr || (IsPlanted(PlantedBug::kReadIgnoresLocks) && !has_writes)) {
     Evaluation evaluation = context_.Evaluate(bucket, operations);
+    if (AcceptsProvisionalResult(request, operations) && evaluation.verdict.ok() &&
+        !context_.replicator.IsCommitted(bucket) &&
+        context_.RespondProvisionally(bucket, caller, evaluation)) {
+      return context_.node.CountEvent("provisional_reads");
+    }
     if (!has_writes && evaluation.verdict.ok()) {
       evaluation.verdict.failed_index = ComputeSettledIndex(bucket, evaluation.read_stamp);
     }

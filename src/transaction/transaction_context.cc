@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/check.h"
 #include "common/planted_bug.h"
+#include "protocol/provisional_version.h"
 
 namespace pairkv {
 namespace {
@@ -30,6 +32,15 @@ bool HasWrites(OperationSpan operations) {
                      [](const OperationView& operation) { return IsWrite(operation.code); });
 }
 
+LogIndex ResolveCheckedVersion(const OperationView& check, const Bucket& bucket) {
+  const auto version = static_cast<uint64_t>(check.number);
+  const std::optional<ProvisionalVersion> provisional = ProvisionalVersion::Decode(version);
+  return provisional && (provisional->epoch == bucket.primary_epoch ||
+                         IsPlanted(PlantedBug::kProvisionalIgnoresEpoch))
+             ? provisional->index
+             : version;
+}
+
 Evaluation TransactionContext::Evaluate(Bucket& bucket, OperationSpan operations) {
   const uint64_t now_ms = node.GetUnixTimeMs();
   const KeyTable& table = bucket.state.table();
@@ -45,7 +56,15 @@ Evaluation TransactionContext::Evaluate(Bucket& bucket, OperationSpan operations
     }
     AppendDeletions(bucket, deletions);
   }
-  return evaluator_.Evaluate(bucket.state, operations, now_ms);
+  OperationList resolved;
+  for (size_t index = 0; index < operations.size(); ++index) {
+    if (operations[index].code != OpCode::kCheckVersion) continue;
+    const auto version = static_cast<int64_t>(ResolveCheckedVersion(operations[index], bucket));
+    if (version == operations[index].number) continue;
+    if (resolved.empty()) resolved.assign(operations.begin(), operations.end());
+    resolved[index].number = version;
+  }
+  return evaluator_.Evaluate(bucket.state, resolved.empty() ? operations : resolved, now_ms);
 }
 
 size_t TransactionContext::DeleteExpiredKeys(Bucket& bucket, size_t max_count) {
@@ -128,6 +147,22 @@ void TransactionContext::RespondUnconfirmed(Bucket& bucket, const Caller& caller
   }
   replicator.WhenEntriesCommitted(bucket, evaluation.body,
                                   MakeResponder(bucket, caller, evaluation, /*has_written=*/false));
+}
+
+std::optional<uint64_t> TransactionContext::RespondProvisionally(const Bucket& bucket,
+                                                                 const Caller& caller,
+                                                                 const Evaluation& evaluation) {
+  ResultView result;
+  PAIRKV_CHECK(Decode(evaluation.body, result), "expected one result in bucket={}", bucket.id);
+  const std::optional<uint64_t> version =
+      ProvisionalVersion{bucket.primary_epoch, result.version}.Encode();
+  if (version) {
+    result.version = *version;
+    provisional_body_.Reset(kMaxIdleBufferBytes);
+    Encoder(provisional_body_).Write(result);
+    responder.Respond(caller, evaluation.verdict, provisional_body_.view(), 0);
+  }
+  return version;
 }
 
 std::string TransactionContext::EncodeRoute(BucketId bucket) const {

@@ -43,6 +43,8 @@ inline AttemptId MakeOneRoundId(const Caller& caller, BucketId home, uint64_t se
 }
 
 bool HasWrites(OperationSpan operations);
+// Returns the version that `check` expects. A provisional one of another epoch matches no key.
+LogIndex ResolveCheckedVersion(const OperationView& check, const Bucket& bucket);
 
 class TransactionContext {
  public:
@@ -76,6 +78,10 @@ class TransactionContext {
                             bool has_written);
   // The same for a read whose epoch needs no confirmation.
   void RespondUnconfirmed(Bucket& bucket, const Caller& caller, const Evaluation& evaluation);
+  // Replies at once to an evaluation with one result, and returns the ProvisionalVersion that it
+  // put there. Returns nullopt without a reply if the result has none.
+  std::optional<uint64_t> RespondProvisionally(const Bucket& bucket, const Caller& caller,
+                                               const Evaluation& evaluation);
   void Respond(const Caller& caller, ReplyCode code) { responder.Respond(caller, {code}, {}, 0); }
   // These two return the body of a ReplyCode::kWrongRoute and of a ReplyCode::kConflict.
   std::string EncodeRoute(BucketId bucket) const;
@@ -108,6 +114,7 @@ class TransactionContext {
   void AppendDeletions(Bucket& bucket, const ByteBuffer& deletions);
 
   Evaluator evaluator_;
+  ByteBuffer provisional_body_;
 };
 
 }  // namespace pairkv

@@ -112,17 +112,28 @@ TEST(OptimisticScenario, AbandonedRetryConflictsWithNoWriteAndNeverApplies) {
   EXPECT_EQ(scenario.Read(keys[1]), "1");
 }
 
-// No contender retries, so each turn lasts until its timeout, and the queue outlasts its own.
+// The holder keeps its turn with retries that fail again, so the queue outlasts its timeout.
 TEST(OptimisticScenario, QueueTimeoutAnswersEveryWaiterAndAppliesNone) {
   constexpr size_t kContenderCount = 40;
   Scenario scenario;
-  const std::string bank = scenario.FindKeysOnSeparateNodes(1)[0];
+  const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
+  const std::string& bank = keys[0];
   scenario.Write(bank, "first");
+  // The retry checks for two versions of the bank, of which the second never passes.
+  const auto send_holder_request = [&](uint64_t version) {
+    std::vector<Operation> operations = MakeUpdate(bank, version, "holder", keys[1], 1);
+    operations.insert(operations.begin() + 1, {.code = OpCode::kCheckVersion, .key = bank});
+    return scenario.Execute(0, std::move(operations), kRetrying).current.version;
+  };
+  const uint64_t version = send_holder_request(0);
   std::vector<std::pair<std::string, Scenario::PendingResult*>> calls;
   for (size_t index = 0; index < kContenderCount; ++index) {
     const std::string wallet = scenario.FindKey([](const Route&) { return true; });
     calls.emplace_back(
         wallet, &scenario.StartCall(index % 2, MakeUpdate(bank, 0, wallet, wallet, 1), kRetrying));
+  }
+  for (const Time end_time = scenario.now() + milliseconds(1200); scenario.now() < end_time;) {
+    send_holder_request(version);
   }
   for (const auto& [wallet, call] : calls) {
     const Result result = scenario.WaitForResult(*call);

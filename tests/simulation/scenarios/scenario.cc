@@ -91,6 +91,7 @@ Scenario::PendingResult& Scenario::StartCall(size_t client_index, std::vector<Op
   Call& call = calls_.emplace_back();
   call.record = checker::DescribeCall(operations, /*clock_id=*/0, now().count());
   call.record.token = options.token;
+  call.record.may_be_stale = options.is_checked_later;
   cluster_.MakeExecutor(client_index)(std::move(operations), std::move(options),
                                       [this, &call](Result result) {
                                         checker::RecordResult(result, now().count(), call.record);

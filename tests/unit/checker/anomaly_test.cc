@@ -92,6 +92,28 @@ TEST_F(AnomalyTest, ProvisionalFailures) {
   ExpectLastCallCauses(kProvisionalResult);
 }
 
+TEST_F(AnomalyTest, ProvisionalReads) {
+  const auto add_read = [&](const std::string& value, Epoch epoch) -> Transaction& {
+    const uint64_t version = ProvisionalVersion{epoch, 5}.Encode().value_or(0);
+    Transaction& read = Add(2, 3, {Get("x", value, version)});
+    read.may_be_stale = true;
+    read.accesses[0].flags = kAcceptProvisional;
+    return read;
+  };
+  Add(0, 9, {Set("x", "lost")}, kUnavailable);
+  Add(0, 9, {Set("x", "kept", 5)});
+  add_read("lost", 1);
+
+  add_read("kept", 1);
+  ExpectLastCallCauses(kDivergentValues);
+  add_read("never written", 2);
+  ExpectLastCallCauses(kUnexplainedValue);
+  add_read("kept", 2).accesses[0].flags = 0;
+  ExpectLastCallCauses(kProvisionalResult);
+  add_read("kept", 2).may_be_stale = false;
+  ExpectLastCallCauses(kProvisionalResult);
+}
+
 TEST_F(AnomalyTest, ReadOfFutureWrite) {
   Add(5, 6, {Set("x", "a", 1)});
   Add(0, 4, {Get("x", "a", 1)});

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/provisional_version.h"
+
 namespace pairkv {
 namespace {
 
@@ -37,6 +39,14 @@ TEST(OptimisticUpdateTest, StopsAtOtherOutcomes) {
   EXPECT_EQ(run_with(Result{Outcome::kUnknown}).outcome, Outcome::kUnknown);
   EXPECT_EQ(run_with(std::nullopt).outcome, Outcome::kConflict);
   EXPECT_EQ(run_with(Result{Outcome::kCheckFailed, {}, 2}).failed_index, 0);
+}
+
+TEST(OptimisticUpdateTest, ChecksAProvisionalVersionButShowsTheFunctionItsIndex) {
+  const uint64_t version = ProvisionalVersion{.epoch = 3, .index = 7}.Encode().value_or(0);
+  OptimisticUpdate state({"a"});
+  state.RecordRead(0, {.version = version});
+  EXPECT_EQ(state.values()[0].version, 7);
+  EXPECT_EQ(state.BuildCommit({}).operations.at(0).number, version);
 }
 
 TEST(OptimisticUpdateTest, AcceptsProvisionalValuesOnlyWithoutTheCallersVersionChecks) {

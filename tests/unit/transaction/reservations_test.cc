@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <utility>
 #include <vector>
 
 namespace pairkv {
@@ -71,6 +72,29 @@ TEST_F(ReservationsTest, BacklogServesNewAttemptsFirstAndStarvesNone) {
   EXPECT_FALSE(reservations_.IsCrowded(kKey, now_));
   for (int count = 0; count < 5; ++count) Join();
   EXPECT_THAT(PassTurns(9), testing::ElementsAre(14, 13, 12, 1, 11, 10, 2, 3, 4));
+}
+
+TEST_F(ReservationsTest, OverdueTurnsHalveAndTheTurnsOfOneCallerDouble) {
+  const auto run_until_overdue = [&] {
+    Attempt& holder = *reservations_.FindHolder(kKey);
+    holder.phase = Attempt::Phase::kIdle;
+    const Time deadline = reservations_.StartTurn(holder, now_);
+    std::vector<std::string> keys;
+    EXPECT_EQ(reservations_.ExpireTurns(deadline - Duration(1), keys), deadline);
+    EXPECT_EQ(reservations_.ExpireTurns(deadline, keys), Time::max());
+    EXPECT_THAT(keys, testing::ElementsAre(kKey));
+    return deadline - std::exchange(now_, deadline);
+  };
+  Attempt& first = Join();
+  Attempt& second = Join();
+  const Duration timeout = run_until_overdue();
+  EXPECT_EQ(reservations_.FindHolder(kKey), &second);
+  EXPECT_EQ(run_until_overdue(), timeout / 2);
+
+  first.turn.start_time = now_ - timeout / 5;  // Leaves the mean turn as it is.
+  reservations_.RecordRetry(first, now_);
+  ASSERT_TRUE(reservations_.TryTakeTurn(first));
+  EXPECT_EQ(run_until_overdue(), 2 * timeout);
 }
 
 }  // namespace
