@@ -16,6 +16,7 @@ using CopyInventory = absl::btree_map<BucketId, CopyPosition>;
 using Link = std::pair<NodeId, NodeId>;  // The lower ID first.
 
 inline Link MakeLink(NodeId first, NodeId second) { return std::minmax(first, second); }
+inline bool HasEnd(Link link, NodeId node) { return link.first == node || link.second == node; }
 
 struct NodeView {
   Incarnation incarnation = 0;

@@ -1,7 +1,5 @@
 #include "controller/failure_detector.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -25,8 +23,6 @@ constexpr Duration kDiskStallTimeout = 1s;
 constexpr Duration kMinObservation = 150ms;
 constexpr int kLinkTimeoutFactor = 4;        // Times the probe timeout.
 constexpr int kCongestionTimeoutFactor = 4;  // The same, for a node that still sends reports.
-constexpr Duration kMinCutLinkLifetime = 4s;
-constexpr Duration kMaxCutLinkLifetime = 16s;
 constexpr Duration kMinDownDuration = 200ms;
 constexpr Duration kStableDelay = 500ms;  // Doubles with each eviction that soon follows a return.
 constexpr Duration kFlapWindow = 10s;
@@ -42,6 +38,7 @@ FailureDetector::FailureDetector(Runtime& runtime, Delegate& delegate, bool drai
       delegate_(delegate),
       drains_slow_nodes_(drains_slow_nodes),
       slow_nodes_(runtime.counters()),
+      cut_links_(runtime.counters()),
       grace_time_(runtime.GetTime()),
       last_tick_time_(runtime.GetTime()),
       tick_timer_(runtime, [this] { Tick(); }),
@@ -64,11 +61,8 @@ void FailureDetector::AddNode(const NodeInfo& info) {
 void FailureDetector::RemoveNode(NodeId node) {
   nodes_.erase(node);
   slow_nodes_.RemoveNode(node);
-  const auto involves_node = [node](const auto& entry) {
-    return entry.first.first == node || entry.first.second == node;
-  };
-  absl::erase_if(complaints_, involves_node);
-  absl::erase_if(link_cuts_, involves_node);
+  cut_links_.RemoveNode(node);
+  absl::erase_if(complaints_, [node](const auto& entry) { return HasEnd(entry.first, node); });
 }
 
 void FailureDetector::OnConnected(NodeId node) {
@@ -343,12 +337,7 @@ void FailureDetector::UpdateCutLinks() {
   absl::erase_if(complaints_, [&](const auto& entry) {
     return now - entry.second.last_time > kReportLifetime + timeout;
   });
-  bool has_changed = false;
-  for (auto& [link, cut] : link_cuts_) {
-    if (cut.expiry_time <= now) has_changed |= std::exchange(cut.is_current, false);
-  }
-  absl::erase_if(link_cuts_,
-                 [now](const auto& entry) { return now - entry.second.expiry_time > kFlapWindow; });
+  bool has_changed = cut_links_.ExpireMarks(now);
 
   // One isolated node has many reporters. If most nodes have, the cluster is overloaded.
   absl::btree_map<NodeId, int> reporter_counts;
@@ -373,36 +362,14 @@ void FailureDetector::UpdateCutLinks() {
       are_ends_healthy &= health.down_reason.empty() && IsResponsive(health) &&
                           !health.stall_time && now - health.state_time >= link_timeout;
     }
-    if (are_ends_healthy) has_changed |= MarkLinkCut(MakeLink(nodes.first, nodes.second));
+    if (are_ends_healthy)
+      has_changed |= cut_links_.MarkLink(MakeLink(nodes.first, nodes.second), now);
   }
   if (has_changed) delegate_.OnHealthChange();
 }
 
-// An unused link cannot be seen to heal, so the mark expires; later each time that it is renewed.
-bool FailureDetector::MarkLinkCut(Link link) {
-  LinkCut& cut = link_cuts_[link];
-  const bool is_new = !std::exchange(cut.is_current, true);
-  if (is_new) {
-    cut.lifetime = std::clamp(2 * cut.lifetime, kMinCutLinkLifetime, kMaxCutLinkLifetime);
-    runtime_.counters().Increment("controller_cut_links");
-    spdlog::info("the link between nodes {} and {} is cut", link.first, link.second);
-  }
-  cut.expiry_time = runtime_.GetTime() + cut.lifetime;
-  return is_new;
-}
-
 void FailureDetector::DescribeHealth(ClusterView& view) const {
-  for (const auto& entry : link_cuts_) {
-    if (!entry.second.is_current) continue;
-    view.cut_links.insert(entry.first);
-    ++view.nodes[entry.first.first].cut_link_count;
-    ++view.nodes[entry.first.second].cut_link_count;
-  }
-  const auto rank = [&](NodeId node) { return std::pair(view.nodes[node].cut_link_count, node); };
-  for (const auto& [first, second] : view.cut_links) {
-    if (!view.nodes[first].is_usable || !view.nodes[second].is_usable) continue;
-    view.nodes[std::max(rank(first), rank(second)).second].is_demoted = true;
-  }
+  cut_links_.DescribeLinks(view);
   for (const auto& [node, health] : nodes_) {
     NodeView& info = view.nodes[node];
     info.is_responsive = IsResponsive(health);

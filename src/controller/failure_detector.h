@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "controller/cluster_view.h"
+#include "controller/cut_links.h"
 #include "controller/probes.h"
 #include "controller/slow_node_detector.h"
 
@@ -44,8 +45,7 @@ class FailureDetector {
   std::string_view GetDownReason(NodeId node) const;
   // True if `node` would be evicted but for the suspension of evictions.
   bool IsUnreachable(NodeId node) const;
-  // Fills in cut_links, and is_responsive, is_stable, cut_link_count and is_demoted of each node.
-  // Sets is_draining for a quarantined node.
+  // Fills in the cut links and the health of each node. Sets is_draining for a quarantined node.
   void DescribeHealth(ClusterView& view) const;
   bool is_eviction_suspended() const { return is_suspended_; }
 
@@ -78,11 +78,6 @@ class FailureDetector {
     Time last_time{};
     Duration silence{};
   };
-  struct LinkCut {
-    bool is_current = false;
-    Duration lifetime{};
-    Time expiry_time{};
-  };
   // A ping to a sample of the nodes, which tests that most of the cluster is healthy.
   struct Poll {
     Time start_time{};
@@ -104,7 +99,6 @@ class FailureDetector {
   void StartPoll();
   void SetDownReason(NodeHealth& health, std::string_view reason);
   void UpdateCutLinks();
-  bool MarkLinkCut(Link link);  // Returns false if it was marked already.
   Duration GetHeartbeatInterval() const;
 
   Runtime& runtime_;
@@ -113,7 +107,7 @@ class FailureDetector {
   SlowNodeDetector slow_nodes_;
   std::map<NodeId, NodeHealth> nodes_;
   absl::btree_map<std::pair<NodeId, NodeId>, Complaint> complaints_;  // By (suspect, reporter).
-  absl::btree_map<Link, LinkCut> link_cuts_;
+  CutLinks cut_links_;
   ProbeTimeout probe_timeout_;
   std::optional<Poll> poll_;
   bool is_suspended_ = false;
