@@ -25,6 +25,9 @@ constexpr size_t kMinCopyCount = 3;
 constexpr size_t kCopyOverheadBytes = 512;
 // A target that makes no progress for this long no longer counts against the others.
 constexpr Duration kSilentTargetDelay = milliseconds(100);
+// If more targets are silent, this node is probably congested itself. Further images would share
+// its link, so that none of them finishes before the controller's timeout.
+constexpr size_t kMaxIgnoredTargetCount = 2;
 constexpr Duration kRedialDelay = milliseconds(30);
 // An acknowledgement by the target's host is no event, so it is polled.
 constexpr Duration kMinPollInterval = milliseconds(1);
@@ -168,11 +171,18 @@ CopyTransport::Target* CopyTransport::ChooseTarget() {
 }
 
 CopyTransport::Load CopyTransport::MeasureLoad() const {
-  Load load;
+  Load responsive_load;
+  Load total_load{.includes_silent_targets = true};
+  size_t silent_count = 0;
   for (const auto& [node, target] : targets_) {
-    if (!IsSilent(target)) load.Add(target);
+    total_load.Add(target);
+    if (IsSilent(target)) {
+      ++silent_count;
+    } else {
+      responsive_load.Add(target);
+    }
   }
-  return load;
+  return silent_count > kMaxIgnoredTargetCount ? total_load : responsive_load;
 }
 
 bool CopyTransport::IsSilent(const Target& target) const {
@@ -190,7 +200,7 @@ bool CopyTransport::IsPaced(const Target& target) const {
 bool CopyTransport::FitsWindows(const Load& total_load, const Target& target) {
   const Time now = context_.runtime.GetTime();
   Load load = total_load;
-  if (IsSilent(target)) load.Add(target);
+  if (!load.includes_silent_targets && IsSilent(target)) load.Add(target);
   const size_t network_limit = network_window_.GetLimit(now);
   if (load.unacknowledged_bytes >= network_limit ||
       target.unacknowledged.byte_count() >= network_limit - kReservedWindowBytes) {

@@ -82,6 +82,7 @@ class CopyTransport final : private Channel::Handler {
     size_t copy_count = 0;  // Started, and not answered.
     size_t copy_bytes = 0;
     bool is_awaiting_target = false;
+    bool includes_silent_targets = false;
 
     void Add(const Target& target);
   };

@@ -188,6 +188,37 @@ TEST_F(CopyScenario, BackupThatIsBehindNeedsNoImage) {
   ExpectValuesAndConvergence();
 }
 
+TEST(CongestedSourceScenario, SilenceOfAllTargetsStartsNoFurtherImages) {
+  Scenario scenario(/*bucket_count=*/256);
+  const Route pair = scenario.GetRoute("key");
+  for (int count = 0; count < 16; ++count) {
+    const std::string key = scenario.FindKey([&](const Route& route) {
+      return route.IsHolder(pair.primary.node) && route.IsHolder(pair.backup.node);
+    });
+    scenario.Write(key, std::string(size_t{512} << 10U, 'a'));
+  }
+  const std::string source_name = scenario.GetPrimary("key").name;
+  SimProgram& backup = scenario.GetBackup("key");
+  size_t sent_bytes = 0;
+  scenario.cluster().set_frame_hook([&](const SimFrame& frame) {
+    if (frame.sender != source_name || frame.type != MessageType::kImageChunk) {
+      return FrameAction::kDeliver;
+    }
+    sent_bytes += frame.payload.size();
+    return FrameAction::kHold;
+  });
+  scenario.cluster().KillProgram(backup);
+  ASSERT_TRUE(scenario.cluster().RunUntil([&] { return sent_bytes > 0; }, kFailoverTimeout));
+  scenario.cluster().RunFor(milliseconds(50));
+  const size_t window_bytes = sent_bytes;
+  scenario.cluster().RunFor(milliseconds(250));
+  EXPECT_EQ(sent_bytes, window_bytes);
+  scenario.cluster().set_frame_hook(nullptr);
+  scenario.network().ReleaseHeldFrames();
+  scenario.WaitForFailover(backup);
+  scenario.FinishAndCheck();
+}
+
 TEST(CopyOrderScenario, BusiestBucketIsCopiedFirst) {
   Scenario scenario(/*bucket_count=*/256);
   const std::string key = scenario.FindKey([](const Route& route) { return route.bucket == 255; });
