@@ -137,6 +137,10 @@ class FileDisk final : public Disk {
       return MakeFileError("sync", path);
     }
     std::string content(static_cast<size_t>(attributes.st_size), '\0');
+    // The allocator aligns large blocks. A read through the page cache must also clear and copy it.
+    if ((reinterpret_cast<uintptr_t>(content.data()) | content.size()) % kDiskBlockBytes == 0) {
+      fcntl(file.get(), F_SETFL, O_DIRECT);
+    }
     for (size_t offset = 0; offset < content.size();) {
       const ssize_t result = read(file.get(), &content[offset], content.size() - offset);
       if (result < 0 && errno != EINTR) return MakeFileError("read", path);
