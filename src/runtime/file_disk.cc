@@ -247,15 +247,30 @@ class FileDisk final : public Disk {
     if (!is_ring_usable_ || !write.file->is_direct || ring_writes_.size() >= kRingEntryCount) {
       return false;
     }
+    const int padding_count = QueuePadding();
     io_uring_sqe* submission = io_uring_get_sqe(&ring_);
     io_uring_prep_write(submission, write.file->descriptor.get(), write.bytes.data(),
                         static_cast<unsigned>(std::min<size_t>(write.bytes.size(), 1U << 30U)),
                         write.offset);
     submission->user_data = ++last_write_id_;
     // After a failure nothing is submitted again, so the queued entry never runs.
-    is_ring_usable_ = io_uring_submit(&ring_) == 1;
+    is_ring_usable_ = io_uring_submit(&ring_) == padding_count + 1;
     if (is_ring_usable_) ring_writes_.emplace(last_write_id_, std::move(write));
     return is_ring_usable_;
+  }
+
+  // If the device completes a write while the kernel is still in its submission, this thread runs
+  // the flush and blocks. The kernel holds back a submission of more than two entries until its
+  // end, which prevents that. Returns the number of queued entries, which have no completion.
+  // See journal/tail-latency.md.
+  int QueuePadding() {
+    const int padding_count = (ring_.features & IORING_FEAT_CQE_SKIP) != 0 ? 2 : 0;
+    for (int index = 0; index < padding_count; ++index) {
+      io_uring_sqe* submission = io_uring_get_sqe(&ring_);
+      io_uring_prep_nop(submission);
+      io_uring_sqe_set_flags(submission, IOSQE_CQE_SKIP_SUCCESS);
+    }
+    return padding_count;
   }
 
   // Handles one completion, because its callback may destroy this object.
