@@ -61,10 +61,14 @@ bool NodeLink::PrepareToSend(bool is_idempotent) {
   if (runtime_.GetTime() - last_receive_time_ <= kMaxSilence) [[likely]] {
     return true;
   }
-  if (std::exchange(is_refreshing_, true)) return false;
+  if (is_refreshing_) return false;
+  // Such a request is never resolved, and its reply has the node's time. It may wait for a lock,
+  // so a second request does not wait for that reply.
+  if (is_idempotent && !std::exchange(has_sent_during_silence_, true)) return true;
+  is_refreshing_ = true;
   runtime_.counters().Increment("client_channel_refreshes");
   RequestMap(/*wait_for_change=*/false);
-  return is_idempotent;  // Such a request is never resolved, so it can accompany the refresh.
+  return false;
 }
 
 void NodeLink::SendLazily(const Request& request) {
@@ -125,6 +129,7 @@ void NodeLink::RecordNodeTime(uint64_t node_time_ms) {
   node_time_ms_ = node_time_ms;
   last_receive_time_ = runtime_.GetTime();
   failure_count_ = 0;
+  has_sent_during_silence_ = false;
   if (std::exchange(is_refreshing_, false)) handler_.OnLinkReady(*this);
 }
 

@@ -77,6 +77,7 @@ class NodeLink final : private Channel::Handler {
   Time last_receive_time_{};
   Time confirmation_resume_time_ = Time::min();
   bool is_refreshing_ = false;
+  bool has_sent_during_silence_ = false;
   bool is_awaiting_map_ = false;
   bool wait_for_change_ = false;
   bool has_failed_ = false;

@@ -239,6 +239,19 @@ TEST_F(WriteCallTest, OnlyOneReadAccompaniesTheRefreshOfASilentChannel) {
   EXPECT_EQ(CollectRequests().size(), 1);
 }
 
+TEST_F(WriteCallTest, ReadOnASilentChannelNeedsNoMapRequest) {
+  Execute({MakeGet(1)});
+  SendResults(AwaitRequest(), 1);
+  simulation_.RunFor(60s);
+  const size_t map_request_count = nodes_[1]->map_request_count();
+  for (int count = 0; count < 3; ++count) {
+    Execute({MakeGet(1)});
+    SendResults(AwaitRequest(), 1);
+    simulation_.RunFor(60s);
+  }
+  EXPECT_EQ(nodes_[1]->map_request_count(), map_request_count);
+}
+
 TEST_F(WriteCallTest, RefreshesSilentChannelBeforeSending) {
   Execute({MakeIncrement(1)});
   SendResults(AwaitRequest(), 1);
