@@ -73,6 +73,7 @@ void DatagramPath::OnDatagram(const SocketAddress& source, std::string_view segm
 }
 
 void DatagramPath::SendDatagram(const SegmentHeader& header, std::string_view payload) {
+  if (payload.empty() && header.flags == 0) runtime_.counters().Increment("datagram_acks_sent");
   socket_.QueueDatagram(remote_, remote_token_,
                         {reinterpret_cast<const char*>(&header), sizeof(header)}, payload);
 }
