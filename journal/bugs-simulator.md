@@ -115,3 +115,22 @@ correct, and no data was wrong. Neither is fixed.
 - Seed 20058137. A call with a token lost its conflicts until its time ran out. Without a token it
   would report `kConflict`; with one, a failure must first be stored, and no time is left for that.
   A likely fix is to store the failure a few round trips before the deadline.
+
+## A replaced primary served a read after a wrong abort (scripted; no seed)
+
+- Symptom: `dependency_cycle` on 9612393. A trade had returned, and a later read of one of its keys
+  found the key absent. 0.1.0 is not affected, as it has no parallel confirmation.
+- Cause: a participant misses the decision. Its backup confirms a client's read, whose request to the
+  primary is delayed. The bucket fails over, its next primary acknowledges the commit, and the home
+  forgets. The replaced primary then asks the home, is told "abort", unlocks and serves the read.
+- Found while the one-round commit was designed, by asking who can receive a presumed abort.
+- Fix: an abort entry delays unconfirmed reads until the backup has received it
+  (`Urgency::kLazyUntilRead`). Test: `WrongAbortOfTwoRoundsIsNotRead`.
+
+## A client with an inactive route reported no stall (a scenario, after its timing changed)
+
+- Symptom: `SilentPrimaryThatIsNobodysBackupIsReplacedWithinASecond` failed once start-up had one more
+  swap.
+- Cause: the client had fetched the map just before the bucket's activation. An activation ends no long
+  poll, so its route stayed inactive, and it sent `StallReport` only for active routes.
+- Fix: it reports regardless. The backup checks the route anyway.

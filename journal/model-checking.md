@@ -56,3 +56,49 @@ whatever it reports could have been reported just before the failover.
 It has 1,959,943 states and no counterexample, and each of six mutations has one. The one for
 `READ_UNCOMMITTED` shows why an unconfirmed read must wait for the commit although a version check
 follows: its version names no epoch, so it would pass against another write at the same index.
+
+## One-round commit
+
+`one_round.pml` was written from a description of the protocol, and then compared with the code. Like
+`update.pml` it takes a failover as given, but it keeps the replaced primaries, since five of its rules
+concern only them. It has one primary for each bucket and epoch.
+
+| Abstraction | Why no behaviour is lost |
+| --- | --- |
+| A confirmation is the condition "this is the current epoch", in the step that evaluates the answer | An epoch that is confirmed later was current then. The answer is a message, so it may still arrive after a failover. |
+| A fence belongs to one primary of one epoch | In the code it lasts as long as the session, which only refuses more prepares. |
+| A decision may reach any primary of any bucket | The code addresses it to one bucket. |
+| A failover keeps exactly the committed entries | Keeping more equals committing them just before. |
+
+| Buckets | Failovers | States | Time on a busy machine |
+| --- | --- | --- | --- |
+| 2 | 3 (the test) | 1,077,965 | 9 s |
+| 2 | 4 | 7,109,449 | 60 s |
+| 3 | 2 | 3,450,643 | 32 s |
+
+None has a counterexample, and each of 18 mutations has one. The description lacked two rules that the
+code had. A bucket with nothing to resolve must confirm its epoch before it acknowledges a decision,
+or a primary from before the prepare lets the home forget. And a prepare must run in exactly the epoch
+that it names, because a fence does not survive a failover.
+
+### What `commit.pml` missed
+
+It assumes that a read is confirmed when it is evaluated. Parallel confirmation, which came later,
+broke that assumption, and the model was not changed with it. The result was a stale read in the
+two-round commit; see [bugs-simulator.md](bugs-simulator.md).
+
+### Random seeds and scripted scenarios
+
+Eight planted bugs each remove a rule from the code. Each fails a scripted scenario with a wrong value.
+Random seeds find the first five at once, so those are also in `PlantedBugTest`.
+
+| Planted bug | Failing seeds, from seed 1 |
+| --- | --- |
+| A prepare ignores the fence | 6 of 14 |
+| An outcome record is no yes vote | 5 of 15 |
+| The client aborts on a lost reply | 4 of 23 |
+| An acknowledgement is not confirmed | 5 of 89 |
+| A vote or an "abort" answer is not confirmed | 4 of 259 |
+| A bucket forgets before the home's entry is durable | 1 of 400 |
+| A replaced home aborts on a no vote | 0 of 1,000 |
+| A read does not wait for an abort entry | 0 of 1,000 |

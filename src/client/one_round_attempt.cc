@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "client/operation_codec.h"
+#include "common/planted_bug.h"
 #include "protocol/keys.h"
 
 namespace pairkv {
@@ -92,6 +93,8 @@ void OneRoundAttempt::HandleReply(Part& part, const Reply& reply) {
   if (reply.code == ReplyCode::kOk) {
     part.state = State::kPrepared;
     part.body = reply.body;
+  } else if (IsPlanted(PlantedBug::kAbortOnLostReply) && reply.code == ReplyCode::kUnknown) {
+    RecordRefusal(part, {.code = ReplyCode::kNotApplied});
   } else if (!is_resolving && reply.code == ReplyCode::kUnknown) {
     context_.runtime.counters().Increment("client_one_round_resolves");
     part.body = EncodeToString(part.request.attempt());

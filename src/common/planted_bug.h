@@ -29,6 +29,14 @@ enum class PlantedBug {
   kUnconfirmedFailure,          // An unconfirmed read also reports a failure without confirmation.
   kTrustCopiedFiles,            // The controller judges a restarted node by its log position alone.
   kSettlePreparedWrites,        // A bucket reports a settled index that covers a prepared write.
+  kReadIgnoresAbortEntry,       // An unconfirmed read does not wait for an abort entry.
+  kPrepareIgnoresFence,         // A one-round prepare runs after its bucket has voted no.
+  kVoteIgnoresOutcome,          // A bucket that has committed votes no.
+  kAbortOnLostReply,            // The client takes a lost reply to a prepare for a refusal.
+  kAnnounceUnsyncedOutcome,     // The home lets a bucket forget before its own entry is durable.
+  kUnconfirmedRecoveryAnswer,   // A primary votes or answers "abort" without its backup.
+  kUnconfirmedAbortDecision,    // The home aborts on a no vote without confirming its epoch.
+  kUnconfirmedDecisionAck,      // A primary with nothing to resolve acknowledges at once.
 };
 
 #ifdef PAIRKV_PLANTED_BUGS

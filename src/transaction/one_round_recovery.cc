@@ -1,6 +1,7 @@
 #include "transaction/one_round_recovery.h"
 
 #include "absl/algorithm/container.h"
+#include "common/planted_bug.h"
 
 namespace pairkv {
 
@@ -9,9 +10,10 @@ void OneRoundRecovery::OnDecisionQuery(NodeId participant, const DecisionQuery& 
   Bucket* home = FindQueriedBucket(attempt.home);
   if (home == nullptr) return;
   if (const OutcomeRecord* outcome = home->state.FindOutcome(attempt)) {
-    context_.peers.Send(participant, Decision{attempt, query.bucket,
-                                              outcome->is_durable ? DecisionCode::kCommit
-                                                                  : DecisionCode::kAllPrepared});
+    const bool is_durable = outcome->is_durable || IsPlanted(PlantedBug::kAnnounceUnsyncedOutcome);
+    context_.peers.Send(participant,
+                        Decision{attempt, query.bucket,
+                                 is_durable ? DecisionCode::kCommit : DecisionCode::kAllPrepared});
   } else if (const PreparedWrite* prepared = home->state.FindPreparedWrite(attempt)) {
     context_.node.CountEvent("one_round_vote_queries");
     for (const BucketId bucket : prepared->entry.buckets) {
@@ -32,6 +34,9 @@ void OneRoundRecovery::OnVote(const Vote& vote) {
       home != nullptr ? home->state.FindPreparedWrite(attempt) : nullptr;
   if (prepared == nullptr) return;
   if (!vote.verdict.ok()) {
+    if (IsPlanted(PlantedBug::kUnconfirmedAbortDecision)) {
+      return SendDecisions(*home, attempt, DecisionCode::kAbort);
+    }
     // The bucket may have forgotten a commit that the home's next primary has announced.
     context_.replicator.WhenCommitted(
         *home, {}, [this, home, attempt](CommitStatus status, std::string_view /*payload*/) {
@@ -54,7 +59,9 @@ void OneRoundRecovery::OnVoteQuery(NodeId home_node, const VoteQuery& query) {
   Bucket* bucket = FindQueriedBucket(query.bucket);
   if (bucket == nullptr) return;
   Vote vote{query.attempt, query.bucket};
-  if (!bucket->state.HasPrepared(query.attempt)) {
+  if (!bucket->state.HasPrepared(query.attempt) ||
+      (IsPlanted(PlantedBug::kVoteIgnoresOutcome) &&
+       bucket->state.FindOutcome(query.attempt) != nullptr)) {
     context_.responder.Fence(query.attempt);
     vote.verdict.code = ReplyCode::kNotApplied;
   }
@@ -69,6 +76,7 @@ Bucket* OneRoundRecovery::FindQueriedBucket(BucketId id) {
 
 template <typename Message>
 void OneRoundRecovery::SendWhenCommitted(Bucket& bucket, NodeId peer, const Message& message) {
+  if (IsPlanted(PlantedBug::kUnconfirmedRecoveryAnswer)) context_.peers.Send(peer, message);
   context_.replicator.WhenCommitted(
       bucket, {}, [this, peer, message](CommitStatus status, std::string_view /*payload*/) {
         if (status != CommitStatus::kEpochEnded) context_.peers.Send(peer, message);

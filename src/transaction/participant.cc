@@ -111,6 +111,9 @@ void Participant::OnDecision(NodeId coordinator, const Decision& decision) {
       bucket->state.FindOutcome(attempt) != nullptr) {
     context_.replicator.Append(*bucket, ForgetEntry{attempt}, Urgency::kLazy);
   }
+  if (IsPlanted(PlantedBug::kUnconfirmedDecisionAck) && !was_prepared) {
+    context_.peers.Send(coordinator, DecisionAck{attempt, bucket->id});
+  }
   if (decision.code == DecisionCode::kCommit) {
     context_.replicator.WhenCommittedLazily(
         *bucket, [this, coordinator, ack = DecisionAck{attempt, bucket->id}](
@@ -137,8 +140,9 @@ bool Participant::AppendResolve(Bucket& bucket, const ResolveEntry& entry) {
   if (!bucket.state.prepared_writes().contains(entry.attempt)) return false;
   // If this entry is lost, the next primary asks the home, which still has the outcome. A home that
   // has forgotten a commit tells a replaced primary to abort.
+  const bool delays_reads = !entry.is_commit && !IsPlanted(PlantedBug::kReadIgnoresAbortEntry);
   context_.replicator.Append(bucket, entry,
-                             entry.is_commit ? Urgency::kLazy : Urgency::kLazyUntilRead);
+                             delays_reads ? Urgency::kLazyUntilRead : Urgency::kLazy);
   if (entry.is_commit && entry.attempt.is_one_round()) announcer_.OnResolved(bucket, entry.attempt);
   return true;
 }

@@ -181,7 +181,8 @@ void RequestExecutor::RunPrepare(const Caller& caller, const Request& request, B
   }
   const AttemptId attempt = MakeOneRoundId(caller, header.home, header.sequence);
   if (bucket.state.HasPrepared(attempt)) return RefuseMalformed(caller);
-  if (!context_.responder.MayPrepare(caller, attempt)) {
+  if (!context_.responder.MayPrepare(caller, attempt) &&
+      !IsPlanted(PlantedBug::kPrepareIgnoresFence)) {
     context_.node.CountEvent("prepares_fenced");
     return context_.Respond(caller, ReplyCode::kNotApplied);
   }

@@ -6,10 +6,11 @@ endif()
 set(model_directory ${PROJECT_SOURCE_DIR}/model)
 add_test(NAME model COMMAND ${model_directory}/check)
 add_test(NAME model_update COMMAND ${model_directory}/check update.pml)
+add_test(NAME model_one_round COMMAND ${model_directory}/check one_round.pml)
 # The longest test starts first.
 set_tests_properties(model PROPERTIES COST 100)
 
-foreach(model commit.pml update.pml)
+foreach(model commit.pml update.pml one_round.pml)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${model_directory}/${model})
   file(READ ${model_directory}/${model} model_text)
   string(REGEX MATCHALL "MUTATION_[A-Z_]+" mutations "${model_text}")

@@ -115,6 +115,11 @@ std::vector<NamedBug> ListPlantedBugs() {
       {"unconfirmed_failure", PlantedBug::kUnconfirmedFailure},
       {"trust_copied_files", PlantedBug::kTrustCopiedFiles},
       {"settle_prepared_writes", PlantedBug::kSettlePreparedWrites},
+      {"prepare_ignores_fence", PlantedBug::kPrepareIgnoresFence},
+      {"vote_ignores_outcome", PlantedBug::kVoteIgnoresOutcome},
+      {"abort_on_lost_reply", PlantedBug::kAbortOnLostReply},
+      {"unconfirmed_recovery_answer", PlantedBug::kUnconfirmedRecoveryAnswer},
+      {"unconfirmed_decision_ack", PlantedBug::kUnconfirmedDecisionAck},
   };
 }
 void PlantBug(PlantedBug bug) { planted_bug = bug; }

@@ -10,24 +10,6 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 using testing::AnyOf;
 
-std::vector<Operation> MakeTrade(const std::vector<std::string>& keys) {
-  std::vector<Operation> operations;
-  operations.reserve(keys.size());
-  for (const std::string& key : keys) operations.push_back(MakeIncrement(key));
-  return operations;
-}
-
-// Expects that the trade of MakeTrade was applied to all `keys` once, or to none.
-void ExpectAllOrNothing(Scenario& scenario, const std::vector<std::string>& keys, Outcome outcome) {
-  const std::string first_value = scenario.Read(keys[0]);
-  if (outcome == Outcome::kUnknown) {
-    EXPECT_THAT(first_value, AnyOf("", "1"));
-  } else {
-    EXPECT_EQ(first_value, outcome == Outcome::kCommitted ? "1" : "");
-  }
-  for (const std::string& key : keys) EXPECT_EQ(scenario.Read(key), first_value) << key;
-}
-
 // Skips the reads with which a client probes buckets. The result has no body.
 Request RunUntilWriteRequest(Scenario& scenario, FrameAction action = FrameAction::kDeliver) {
   Request request;

@@ -1,5 +1,7 @@
 #include "tests/simulation/scenarios/scenario.h"
 
+#include <gmock/gmock.h>
+
 #include <algorithm>
 #include <cstdlib>
 #include <set>
@@ -31,6 +33,13 @@ Operation MakeSet(const std::string& key, const std::string& value) {
 
 Operation MakeIncrement(const std::string& key, int64_t amount) {
   return {.code = OpCode::kIncrement, .key = key, .number = amount};
+}
+
+std::vector<Operation> MakeTrade(const std::vector<std::string>& keys) {
+  std::vector<Operation> operations;
+  operations.reserve(keys.size());
+  for (const std::string& key : keys) operations.push_back(MakeIncrement(key));
+  return operations;
 }
 
 Scenario::Scenario(uint32_t bucket_count, OneRoundOptions one_round, uint32_t max_format_version)
@@ -208,6 +217,16 @@ void Scenario::FinishAndCheck() {
   const checker::CheckReport report = checker::CheckHistory(history);
   EXPECT_TRUE(report.ok()) << report.ToString();
   EXPECT_EQ(workload_.FinishAndCheck(), absl::OkStatus());
+}
+
+void ExpectAllOrNothing(Scenario& scenario, const std::vector<std::string>& keys, Outcome outcome) {
+  const std::string first_value = scenario.Read(keys[0]);
+  if (outcome == Outcome::kUnknown) {
+    EXPECT_THAT(first_value, testing::AnyOf("", "1"));
+  } else {
+    EXPECT_EQ(first_value, outcome == Outcome::kCommitted ? "1" : "");
+  }
+  for (const std::string& key : keys) EXPECT_EQ(scenario.Read(key), first_value) << key;
 }
 
 }  // namespace pairkv

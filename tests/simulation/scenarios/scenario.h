@@ -21,6 +21,8 @@ inline constexpr Duration kFailoverTimeout = std::chrono::seconds(3);
 Operation MakeGet(const std::string& key);
 Operation MakeSet(const std::string& key, const std::string& value);
 Operation MakeIncrement(const std::string& key, int64_t amount = 1);
+// Increments each of `keys`.
+std::vector<Operation> MakeTrade(const std::vector<std::string>& keys);
 
 // Set PAIRKV_TRACE in the environment to print the trace of a scenario.
 class Scenario {
@@ -92,6 +94,9 @@ class Scenario {
   size_t next_key_number_ = 0;
   bool is_workload_running_ = false;
 };
+
+// Expects that the trade of MakeTrade was applied to all `keys` once, or to none.
+void ExpectAllOrNothing(Scenario& scenario, const std::vector<std::string>& keys, Outcome outcome);
 
 }  // namespace pairkv
 
