@@ -10,6 +10,7 @@
 #include "protocol/packed_delta.h"
 #include "tests/fuzz/targets/fuzz_target.h"
 #include "tests/fuzz/targets/target_cluster.h"
+#include "transaction/messages.h"
 
 namespace pairkv::fuzz {
 namespace {
@@ -46,10 +47,17 @@ void StartStalledTransactions(TargetCluster& target,
                               const std::function<void(const SimFrame&)>& record_frame = nullptr) {
   target.cluster().set_frame_hook([record_frame](const SimFrame& frame) {
     if (record_frame) record_frame(frame);
-    return frame.type == MessageType::kVote ? FrameAction::kHold : FrameAction::kDeliver;
+    Request request;
+    const bool is_finish = frame.type == Request::kType && Decode(frame.payload, request) &&
+                           request.kind == RequestKind::kFinish;
+    return frame.type == MessageType::kVote || is_finish ? FrameAction::kHold
+                                                         : FrameAction::kDeliver;
   });
   for (size_t key_group = 0; key_group < TargetCluster::kBucketCount; ++key_group) {
-    target.StartWriteToAllBuckets(key_group, [](const Result&) {});
+    // A token rules out a one-round commit.
+    target.StartWriteToAllBuckets(key_group, [](const Result&) {},
+                                  {.token = fmt::format("token:{}", key_group)});
+    target.StartWriteToAllBuckets(TargetCluster::kBucketCount + key_group, [](const Result&) {});
   }
   target.cluster().RunFor(milliseconds(10));
 }
@@ -191,6 +199,17 @@ Inputs GenerateHandshakeSeeds() {
   return seeds;
 }
 
+Inputs GeneratePeerSeeds() {
+  Inputs seeds = RecordSeeds("node0", MessageType::kBatch, MessageType::kVoteQuery);
+  for (BucketId bucket = 0; bucket < TargetCluster::kBucketCount; ++bucket) {
+    const AttemptId attempt{.home = bucket, .sequence = 1, .client_id = 1};
+    seeds.push_back(
+        JoinParts({MakePart(VoteQuery{attempt, bucket}), MakePart(DecisionQuery{attempt, bucket}),
+                   MakePart(Vote{attempt, bucket})}));
+  }
+  return seeds;
+}
+
 Inputs GenerateClientSeeds() {
   Inputs seeds = RecordSeeds("node0", MessageType::kRequest, MessageType::kStallReport);
   seeds.push_back(JoinParts({MakePart(StatusRequest{}), MakePart(MapRequest{1000, true})}));
@@ -206,6 +225,16 @@ Inputs GenerateClientSeeds() {
       parts.push_back(make_request(RequestKind::kExecute, EncodeRequestBody(operations)));
     }
     seeds.push_back(JoinParts(parts));
+    // A one-round prepare whose other bucket never prepares, with and without a commit.
+    const PrepareHeader header{0, 1, bucket == 0 ? BucketList{0, 1} : BucketList{}};
+    const std::string prepare = make_request(
+        RequestKind::kPrepare,
+        EncodeToString(header) +
+            EncodeRequestBody(
+                {{OpCode::kSet, 0, TargetCluster::FindKey("one-round", bucket), "", "value"}}));
+    seeds.push_back(JoinParts({prepare}));
+    seeds.push_back(JoinParts(
+        {prepare, make_request(RequestKind::kFinish, EncodeToString(FinishBody{0, 1, true}))}));
     // Version checks that fail, queue for the key and are retried.
     parts.clear();
     for (const int64_t version : {1, 2, 2, 3}) {
@@ -231,8 +260,7 @@ std::vector<FuzzTarget> ListFrameTargets() {
        [] { return Inputs{PackDelta(TargetCluster().cluster().GetMap().BuildDelta(0))}; }},
       {"handshake", RunHandshake, GenerateHandshakeSeeds},
       {"client_channel", RunClientChannel, GenerateClientSeeds},
-      {"peer_channel", RunNodeChannel<ChannelKind::kPeer>,
-       [] { return RecordSeeds("node0", kBatch, kDecisionQuery); }},
+      {"peer_channel", RunNodeChannel<ChannelKind::kPeer>, GeneratePeerSeeds},
       {"bulk_channel", RunNodeChannel<ChannelKind::kBulk>,
        [] { return RecordSeeds("node", kImageChunk, kCopyEnd); }},
       {"control_channel", RunControllerChannel<ChannelKind::kControl>, kRecordControlSeeds},

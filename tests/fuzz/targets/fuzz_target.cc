@@ -73,6 +73,7 @@ Inputs ListSampleEntries() {
       Mutation{kHashDelete, "h", "f"}, Mutation{kPutWithResults, "c", "", "digest", 50});
   const AttemptId own_attempt{0, 1, 1};
   const AttemptId other_attempt{1, 1, 2};
+  const AttemptId one_round_attempt{.sequence = 3, .client_id = 7};
   return {
       EncodeEntry(MarkerEntry{1}),
       EncodeEntry(WriteEntry{creations, StoredResult{{1, 10}, 7, 1, "first"}}),
@@ -81,6 +82,12 @@ Inputs ListSampleEntries() {
       EncodeEntry(PrepareEntry{other_attempt, {"a", "b", "c", "h"}, changes}),
       EncodeEntry(ResolveEntry{other_attempt, true, "results"}),
       EncodeEntry(ForgetEntry{own_attempt}),
+      EncodeEntry(PrepareEntry{one_round_attempt,
+                               {"a"},
+                               EncodeToString(Mutation{kDelete, "a"}),
+                               StoredResult{{1, 12}, 7, 3, "third"},
+                               {0, 1}}),
+      EncodeEntry(ResolveEntry{one_round_attempt, true}),
       EncodeEntry(TrimResultsEntry{1}),
       EncodeEntry(MarkerEntry{2, true}),
   };

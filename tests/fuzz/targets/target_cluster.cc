@@ -41,15 +41,23 @@ std::unique_ptr<RawConnection> TargetCluster::Connect(const std::string& address
   return std::make_unique<RawConnection>(cluster_.driver().Connect(address));
 }
 
-void TargetCluster::StartWriteToAllBuckets(size_t key_group, ClientCore::ResultCallback done) {
-  std::vector<Operation> operations;
-  for (size_t number = 0; operations.size() < kBucketCount; ++number) {
-    std::string key = fmt::format("group:{}:{}", key_group, number);
-    if (ComputeBucket(key, kBucketCount) == (key_group + operations.size()) % kBucketCount) {
-      operations.push_back({.code = OpCode::kSet, .key = std::move(key), .value = "value"});
-    }
+std::string TargetCluster::FindKey(std::string_view prefix, BucketId bucket) {
+  for (size_t number = 0;; ++number) {
+    std::string key = fmt::format("{}:{}", prefix, number);
+    if (ComputeBucket(key, kBucketCount) == bucket) return key;
   }
-  cluster_.MakeExecutor(0)(std::move(operations), {}, std::move(done));
+}
+
+void TargetCluster::StartWriteToAllBuckets(size_t key_group, ClientCore::ResultCallback done,
+                                           CallOptions options) {
+  std::vector<Operation> operations;
+  while (operations.size() < kBucketCount) {
+    const auto bucket = static_cast<BucketId>((key_group + operations.size()) % kBucketCount);
+    operations.push_back({.code = OpCode::kSet,
+                          .key = FindKey(fmt::format("group:{}", key_group), bucket),
+                          .value = "value"});
+  }
+  cluster_.MakeExecutor(0)(std::move(operations), std::move(options), std::move(done));
 }
 
 void TargetCluster::CheckAvailability() {

@@ -42,11 +42,14 @@ class TargetCluster {
   // Returns once the first sample transaction is committed.
   TargetCluster();
 
+  static std::string FindKey(std::string_view prefix, BucketId bucket);
+
   SimCluster& cluster() { return cluster_; }
   SimProgram& client() { return *cluster_.clients()[0]; }
   std::unique_ptr<RawConnection> Connect(const std::string& address);
   // Starts a transaction that writes one key in each bucket, and that no sample uses.
-  void StartWriteToAllBuckets(size_t key_group, ClientCore::ResultCallback done);
+  void StartWriteToAllBuckets(size_t key_group, ClientCore::ResultCallback done,
+                              CallOptions options = {});
   // Aborts unless a write to all buckets commits and no node has exited.
   void CheckAvailability();
 
