@@ -7,5 +7,5 @@ add_executable(compatibility_test compatibility_test.cc)
 target_link_libraries(compatibility_test PRIVATE pairkv_format_fixtures GTest::gmock
   GTest::gtest_main)
 target_compile_definitions(compatibility_test PRIVATE
-  PAIRKV_VERSION_1_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/version_1")
+  PAIRKV_FIXTURE_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}")
 pairkv_register_test(compatibility)

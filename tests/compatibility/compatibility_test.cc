@@ -1,4 +1,4 @@
-// A failure here means that data or peers of format version 1 no longer work. Do not rewrite the
+// A failure here means that data or peers of a released format no longer work. Do not rewrite the
 // fixtures to make it pass; see docs/verification.md.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -12,19 +12,24 @@ namespace {
 using enum OpCode;
 using testing::ElementsAre;
 
-TEST(Version1Test, EncodingsAreUnchanged) {
-  const std::vector<std::string> expected_lines = absl::StrSplit(
-      ReadWholeFile(std::filesystem::path(PAIRKV_VERSION_1_DIRECTORY) / kTranscriptFileName), '\n',
-      absl::SkipEmpty());
+class FixtureTest : public testing::TestWithParam<int> {
+ protected:
+  const std::filesystem::path directory_ =
+      fmt::format("{}/version_{}", PAIRKV_FIXTURE_DIRECTORY, GetParam());
+};
+
+TEST_P(FixtureTest, EncodingsAreUnchanged) {
+  const std::vector<std::string> expected_lines =
+      absl::StrSplit(ReadWholeFile(directory_ / kTranscriptFileName), '\n', absl::SkipEmpty());
   ASSERT_FALSE(expected_lines.empty());
   const std::vector<std::string> lines = BuildTranscript();
   for (const std::string& expected : expected_lines)
     EXPECT_THAT(lines, testing::Contains(expected));
 }
 
-class Version1ClusterTest : public testing::Test {
+class FixtureClusterTest : public FixtureTest {
  protected:
-  void SetUp() override { fixture_.Load(PAIRKV_VERSION_1_DIRECTORY); }
+  void SetUp() override { fixture_.Load(directory_); }
 
   OperationResult Execute(Operation operation, const std::string& token = "") {
     const Result result = fixture_.Execute({std::move(operation)}, {.token = token});
@@ -45,7 +50,7 @@ class Version1ClusterTest : public testing::Test {
   FixtureCluster fixture_;
 };
 
-TEST_F(Version1ClusterTest, ValuesAndExpiryTimesAreRecovered) {
+TEST_P(FixtureClusterTest, ValuesAndExpiryTimesAreRecovered) {
   EXPECT_EQ(Execute({kGet, 0, "string"}).value, "text+suffix");
   EXPECT_EQ(Execute({kGet, 0, "\xFFkey"}).value, "escaped");
   EXPECT_FALSE(Execute({kGet, 0, "deleted"}).found);
@@ -55,12 +60,12 @@ TEST_F(Version1ClusterTest, ValuesAndExpiryTimesAreRecovered) {
   EXPECT_NEAR(ttl_ms + fixture_.cluster().driver().GetUnixTimeMs(), kFixtureExpiryMs, 1000);
 }
 
-TEST_F(Version1ClusterTest, StoredTokenReplaysItsResult) {
+TEST_P(FixtureClusterTest, StoredTokenReplaysItsResult) {
   EXPECT_EQ(Execute({kIncrement, 0, "counter", "", "", 7}, "token").number, 7);
   EXPECT_EQ(Execute({kGet, 0, "counter"}).value, "7");
 }
 
-TEST_F(Version1ClusterTest, PreparedWritesFollowTheStoredDecision) {
+TEST_P(FixtureClusterTest, PreparedWritesFollowTheStoredDecision) {
   EXPECT_GT(SumOverCopies(&CopySummary::prepared_count), 0);
   EXPECT_GT(SumOverCopies(&CopySummary::outcome_count), 0);
   EXPECT_GT(SumOverCopies(&CopySummary::result_count), 0);
@@ -72,6 +77,10 @@ TEST_F(Version1ClusterTest, PreparedWritesFollowTheStoredDecision) {
   EXPECT_EQ(SumOverCopies(&CopySummary::prepared_count), 0);
   EXPECT_EQ(SumOverCopies(&CopySummary::outcome_count), 0);
 }
+
+const auto kVersions = testing::Range(1, static_cast<int>(kMaxFormatVersion) + 1);
+INSTANTIATE_TEST_SUITE_P(Version, FixtureTest, kVersions, testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Version, FixtureClusterTest, kVersions, testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace pairkv

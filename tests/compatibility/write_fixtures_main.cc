@@ -29,12 +29,19 @@ void WriteFixtures(const std::filesystem::path& directory) {
   cluster.StartProgram(*cluster.nodes().back());
   cluster.RunFor(std::chrono::seconds(2));
   commit({{kIncrement, 0, "counter", "", "", 7}}, "token");
-  // The cluster stops once this call has returned, and before the participants sync its outcome.
-  std::vector<Operation> operations;
-  for (const char* key : {"a", "b", "c", "d", "e", "f"}) {
-    operations.push_back({kSet, 0, key, "", "committed"});
+  // A one-round commit needs open channels.
+  for (const char key : std::string_view("abcdefghijkl")) commit({{kGet, 0, {key}}});
+  // The cluster stops once the second call has returned, and before the participants sync its
+  // outcome. The decision of the first one is still stored then.
+  Counters& counters = cluster.clients().front()->process->counters();
+  const uint64_t one_round_count = counters.Get("client_one_round_commits");
+  for (const std::string_view keys : {"ghijkl", "abcdef"}) {
+    std::vector<Operation> operations;
+    for (const char key : keys) operations.push_back({kSet, 0, {key}, "", "committed"});
+    commit(std::move(operations));
   }
-  commit(std::move(operations));
+  PAIRKV_CHECK(counters.Get("client_one_round_commits") == one_round_count + 2,
+               "a commit took two rounds");
   fixture.Save(directory);
   WriteWholeFile(directory / kTranscriptFileName, absl::StrJoin(BuildTranscript(), "\n") + "\n");
 }
