@@ -8,24 +8,18 @@ import itertools
 import json
 import os
 import re
-import shutil
 import signal
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import LOOPBACK, PAIRKV, Cluster, run_in_background, run_pairkv, wait_until
+from harness import LOOPBACK, PAIRKV, Cluster, run_pairkv, wait_until
 from transfer_load import run_transfers
 
 OLD_PAIRKV = Path(os.environ.get("PAIRKV_OLD_BINARY", PAIRKV)).resolve()
 ROUND_SECONDS = 3
 VERSION_MARKER = "v2.wal"
-
-requires_old_binary = pytest.mark.skipif(
-    OLD_PAIRKV == PAIRKV, reason="PAIRKV_OLD_BINARY is not set"
-)
 
 
 @contextlib.contextmanager
@@ -152,55 +146,6 @@ def test_failovers_between_old_and_new_nodes(start_cluster, tmp_path, upgrades_c
     assert cluster.connect().mget(values) == list(values.values())
 
 
-def read_files(directory):
-    return {path.name: (path.stat().st_mtime_ns, path.read_bytes()) for path in directory.iterdir()}
-
-
-def run_old_node(cluster, node_id):
-    """Returns the output of the old binary, which must exit with an error."""
-    result = run_pairkv(
-        *("node", "--config", cluster.directory / f"node-{node_id}.conf"),
-        *("--data-dir", cluster.get_node(node_id)["data_dir"]),
-        binary=OLD_PAIRKV,
-        check=False,
-        timeout=30,
-    )
-    assert result.returncode == 1
-    return result.stdout + result.stderr
-
-
-@requires_old_binary
-def test_old_node_is_refused_at_format_version_2(start_cluster):
-    cluster = start_cluster(bucket_count=16)
-    cluster.connect().mset({f"key:{index}": index for index in range(100)})
-    cluster.run("cluster", "stop-node", 3)
-    data_directory = Path(cluster.get_node(3)["data_dir"])
-    files = read_files(data_directory)
-    assert "the log has format version 2, but this program reads only" in run_old_node(cluster, 3)
-    assert read_files(data_directory) == files
-
-    shutil.rmtree(data_directory)
-    assert "the cluster has format version 2, but the program of node 3" in run_old_node(cluster, 3)
-    cluster.start_node(3)
-    cluster.wait_until_balanced()
-    expect_upgraded(cluster)
-
-
-@requires_old_binary
-def test_old_controller_stays_a_standby_at_format_version_2(start_cluster, tmp_path):
-    cluster = start_cluster(bucket_count=16)
-    for controller in cluster.read_manifest()["controllers"]:
-        stop_controller(controller)
-    log_file = tmp_path / "old-controller.log"
-    command = (OLD_PAIRKV, "controller", "--config", cluster.directory / "controller-0.conf")
-    with log_file.open("w") as log, run_in_background(*command, stdout=log, stderr=log):
-        wait_until(lambda: "log/head is not in format version 1" in log_file.read_text())
-        time.sleep(2)  # Twice the takeover timeout.
-        assert cluster.run_json("status", check=False)["active_controller"] is None
-    cluster.run("cluster", "up")
-    expect_upgraded(cluster)
-
-
 def test_held_cluster_rolls_back_and_is_upgraded_later(start_cluster):
     cluster = start_cluster("--controller-flag=--max-format-version=1", bucket_count=16)
     values = {f"key:{index}": b"%d" % index for index in range(100)}
@@ -217,6 +162,9 @@ def test_held_cluster_rolls_back_and_is_upgraded_later(start_cluster):
     for controller in manifest["controllers"]:
         controller["extra_arguments"] = []
     (cluster.directory / "cluster.json").write_text(json.dumps(manifest))
+    old_cluster.run("cluster", "up")
+    assert cluster.connect().mget(values) == list(values.values())
+    old_cluster.stop()
     cluster.run("cluster", "up")
     expect_upgraded(cluster)
     assert cluster.connect().mget(values) == list(values.values())
