@@ -20,6 +20,7 @@ from audit_record import Fault
 from resp_connection import LOOPBACK
 
 REPAIR_TIMEOUT = 60
+NETWORK_FAULT_NAMES = ("partition", "udp_fault")
 PROCESS_KINDS = ("nodes", "controllers", "etcd")
 EVENT_PATTERN = re.compile(r'^pairkv_events_total\{event="(\w+)"\} (\S+)$', re.MULTILINE)
 Process = dict[str, Any]
@@ -56,6 +57,23 @@ def is_private_network_namespace() -> bool:
     return [name for _, name in socket.if_nameindex()] == ["lo"] and "AUDIT_NAMESPACE" in os.environ
 
 
+@contextlib.contextmanager
+def filter_packets(table_name: str, rules: list[str]) -> Iterator[None]:
+    """Applies the nftables `rules` to incoming packets while the body runs."""
+    if not is_private_network_namespace():
+        raise AuditError("a network fault needs the network namespace that --partitions creates")
+    chain = f"chain input {{ type filter hook input priority 0; {' '.join(rules)} }};"
+    subprocess.run(["nft", f"table ip {table_name} {{ {chain} }}"], check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["nft", f"delete table ip {table_name}"], check=True)
+
+
+def format_udp_rule(percent: float, action: str = "drop") -> str:
+    return f"meta l4proto udp numgen random mod 10000 <= {round(percent * 100) - 1} {action};"
+
+
 class Cluster:
     def __init__(self, binary: Path, directory: Path) -> None:
         self.binary = binary
@@ -82,6 +100,14 @@ class Cluster:
             counters = Counter({name: int(float(value)) for name, value in samples})
             self.counters_by_pid[node["pid"]] = counters
         return sum(self.counters_by_pid.values(), Counter())
+
+    def describe_versions(self) -> str:
+        processes = self.list_processes("nodes", "controllers")
+        new_count = sum(self.binary.samefile(f"/proc/{each['pid']}/exe") for each in processes)
+        version = json.loads(self.run_command("status", "--json", check=False).stdout)[
+            "format_version"
+        ]
+        return f"{new_count} of {len(processes)} processes are new; format version {version}"
 
     def kill_processes(self, processes: list[Process], signal_number: int = signal.SIGKILL) -> None:
         for process in processes:
@@ -264,8 +290,6 @@ class FaultInjector:
 
     def inject_partition(self) -> list[Process]:
         """Drops native traffic of one node, or between two. RESP clients still reach them."""
-        if not is_private_network_namespace():
-            raise AuditError("a partition needs the network namespace that --partitions creates")
         first, second = self.choose_nodes(2)
         is_link = self.random.random() < 0.5
         directions = [("s", "d"), ("d", "s")]
@@ -280,10 +304,21 @@ class FaultInjector:
             for match in format_matches(first, end)
             for other_match in (format_matches(second, other_end) if is_link else [""])
         ]
-        chain = f"chain input {{ type filter hook input priority 0; {' '.join(rules)} }};"
-        subprocess.run(["nft", f"table ip audit {{ {chain} }}"], check=True)
-        try:
+        with filter_packets("partition", rules):
             time.sleep(self.random.uniform(0.2, 5))
-        finally:
-            subprocess.run(["nft", "delete table ip audit"], check=True)
         return []
+
+    def inject_udp_fault(self) -> list[Process]:
+        """Drops or repeats datagrams while TCP works. A node may fail meanwhile."""
+        (node,) = self.choose_nodes(1)
+        rule = self.random.choice(
+            [
+                format_udp_rule(self.random.choice([1, 10, 100])),
+                format_udp_rule(30, "dup to ip daddr device lo"),
+                f"udp {self.random.choice('sd')}port {node['port']} drop;",
+                "udp length > 200 drop;",
+            ]
+        )
+        with filter_packets("udp_fault", [rule]):
+            time.sleep(self.random.uniform(0, 1))
+            return self.random.choice([self.inject_kill, self.inject_pause, list])()

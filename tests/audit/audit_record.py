@@ -9,6 +9,8 @@ from pathlib import Path
 from resp_connection import Command, Reply
 
 NO_REPLY = {"error": "NOREPLY"}
+NO_NODE_ID = -1  # Of a call through the C++ library.
+LIST_WORKLOADS = ("list", "disjoint", "update")
 ELEMENT_BYTES = 10
 ACCOUNT_COUNT = 8
 INITIAL_BALANCE = 100

@@ -1,5 +1,6 @@
 """The load: each session sends random calls to one node and records them."""
 
+import contextlib
 import gc
 import itertools
 import random
@@ -9,8 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import large_buckets
-from audit_record import ACCOUNT_COUNT, ELEMENT_BYTES, NO_REPLY, Call, Outcome
+from audit_record import ACCOUNT_COUNT, ELEMENT_BYTES, NO_NODE_ID, NO_REPLY, Call, Outcome
 from resp_connection import Command, RespConnection
+from update_connection import UpdateConnection
 
 # Above the promised 3 s, so that a late reply is recorded as late.
 SOCKET_TIMEOUT = 3.5
@@ -19,6 +21,10 @@ RECONNECT_DELAY = 0.05
 LIST_COUNT = 12
 # Seconds after which the sessions switch to new lists, which bounds the size of a reply.
 LIST_LIFETIME = 2
+# A cold list gets a few writes within about this many seconds, so concurrent transactions meet on
+# it before any client counts it as hot. Only such transactions commit in one round.
+COLD_LIST_LIFETIME = 0.02
+COLD_LIST_COUNT = 6
 REGISTER_COUNT = 4
 MAX_TOKEN_SEND_COUNT = 4
 LARGE_WRITE_KEY_COUNT = 12
@@ -30,6 +36,8 @@ class LoadOptions:
     resp_ports: dict[int, int]
     seed: int
     end_time: float
+    update_command: list[str]
+    first_update_session_id: int
 
 
 def list_account_keys(key_prefix: str) -> list[str]:
@@ -38,6 +46,11 @@ def list_account_keys(key_prefix: str) -> list[str]:
 
 def build_multi(commands: list[Command]) -> list[Command]:
     return [["MULTI"], *commands, ["EXEC"]]
+
+
+def build_appends_and_reads(keys: list[str], append_count: int, element: str) -> list[Command]:
+    appends = [["APPEND", key, element] for key in keys[:append_count]]
+    return appends + [["GET", key] for key in keys[append_count:]]
 
 
 class Session:
@@ -62,7 +75,10 @@ class Session:
         weights = {
             self.append_to_lists: 4,
             self.read_lists: 5,
+            self.append_to_cold_lists: 8,
+            self.read_cold_lists: 4,
             self.send_pipeline: 1,
+            self.send_alternating_pipeline: 1,
             self.send_token_transaction: 2,
             self.replay_token: 1,
             self.write_disjoint_keys: 2,
@@ -97,6 +113,15 @@ class Session:
         return [
             f"{self.options.key_prefix}:list:{{{generation}.{index // 2}}}{index}"
             for index in self.random.sample(range(LIST_COUNT), key_count)
+        ]
+
+    def choose_cold_lists(self, key_count: int) -> list[str]:
+        """Some are seconds old, and so may have locks that a fault has left."""
+        age = self.random.choice([0, 0, 0, self.random.expovariate(1)])
+        generation = int((time.monotonic() - age) / COLD_LIST_LIFETIME)
+        return [
+            f"{self.options.key_prefix}:cold:{{c{generation}.{index // 2}}}{index}"
+            for index in self.random.sample(range(COLD_LIST_COUNT), key_count)
         ]
 
     def start_calls(self, workload: str, requests: list[list[Command]], node_id: int) -> list[Call]:
@@ -134,12 +159,12 @@ class Session:
     def execute_calls(self, workload: str, *requests: list[Command]) -> list[Call]:
         return self.finish_calls(self.start_calls(workload, list(requests), self.node_id))
 
-    def build_list_commands(self) -> list[Command]:
+    def build_list_commands(self, is_cold: bool = False) -> list[Command]:
         append_count = self.random.randint(1, 3)
-        keys = self.choose_lists(append_count + self.random.randint(0, 2))
+        choose_keys = self.choose_cold_lists if is_cold else self.choose_lists
+        keys = choose_keys(append_count + self.random.randint(0, 2))
         element = self.create_element()
-        commands = [["APPEND", key, element] for key in keys[:append_count]]
-        commands += [["GET", key] for key in keys[append_count:]]
+        commands = build_appends_and_reads(keys, append_count, element)
         if self.random.random() < 0.2:
             commands.append(["TXN.NORETRY"])
         if self.random.random() < 0.05:
@@ -152,6 +177,17 @@ class Session:
 
     def read_lists(self) -> None:
         self.execute_calls("list", [["MGET", *self.choose_lists(self.random.randint(1, 4))]])
+
+    def append_to_cold_lists(self) -> None:
+        """The next call often has one of the keys, and so may overtake the outcome."""
+        for _ in range(self.random.randint(1, 2)):
+            self.execute_calls("list", build_multi(self.build_list_commands(is_cold=True)))
+        if self.random.random() < 0.3:
+            self.read_cold_lists()
+
+    def read_cold_lists(self) -> None:
+        keys = self.choose_cold_lists(self.random.randint(1, COLD_LIST_COUNT))
+        self.execute_calls("list", [["MGET", *keys]])
 
     def repeat_list_read(self) -> None:
         """Each read leaves settled indexes for the next. Some lists are rarely or never written."""
@@ -173,6 +209,12 @@ class Session:
     def send_pipeline(self) -> None:
         keys = self.random.choices(self.choose_lists(3), k=self.random.randint(2, 8))
         self.execute_calls("list", *(self.build_list_access(key, 0.6) for key in keys))
+
+    def send_alternating_pipeline(self) -> None:
+        """It is merged into one call that validates its reads, also in buckets that it writes."""
+        keys = self.choose_cold_lists(COLD_LIST_COUNT) + self.choose_cold_lists(COLD_LIST_COUNT)
+        requests = [self.build_list_access(key, index % 2) for index, key in enumerate(keys)]
+        self.execute_calls("list", *requests)
 
     def send_key_ordered_pipeline(self) -> None:
         """The first reads occupy the node's client, so the backups confirm the later ones."""
@@ -301,9 +343,49 @@ class Session:
         self.execute_calls("expiry", [["SET", self.expiring_keys[-1], "value", "PX", ttl_ms]])
 
 
+class UpdateSession(Session):
+    """Writes the same lists by reading and replacing them, through Client::Update."""
+
+    def run_load(self) -> list[Call]:
+        # The progress check so fails if the library never connects.
+        self.calls.append(Call("update", build_multi([]), NO_NODE_ID, 0, 0, {"error": "TRYAGAIN"}))
+        while time.monotonic() < self.options.end_time:
+            with contextlib.suppress(ConnectionError, TimeoutError):
+                connection = UpdateConnection(self.options.update_command, SOCKET_TIMEOUT)
+                with contextlib.closing(connection):
+                    while time.monotonic() < self.options.end_time:
+                        self.update_lists(connection)
+            time.sleep(RECONNECT_DELAY)
+        return self.calls
+
+    def update_lists(self, connection: UpdateConnection) -> None:
+        keys = self.choose_cold_lists(self.random.randint(1, 3))
+        if self.random.random() < 0.6:
+            # All sessions contend for two lists, so they take turns and read uncommitted values.
+            keys[-1] = f"{self.options.key_prefix}:turns:{int(time.monotonic())}"
+            keys[-1] += self.random.choice("ab")
+        if self.random.random() < 0.2:
+            keys += self.choose_lists(1)
+        self.random.shuffle(keys)
+        append_count = self.random.choice([len(keys), self.random.randint(0, len(keys))])
+        element = self.create_element()
+        request = build_multi(build_appends_and_reads(keys, append_count, element))
+        call = Call("update", request, NO_NODE_ID, time.monotonic(), 0, NO_REPLY)
+        self.calls.append(call)
+        try:
+            call.reply = connection.update_lists(keys, append_count, element)
+        finally:
+            call.end_time = time.monotonic()
+
+
+def run_session(session_id: int, options: LoadOptions) -> list[Call]:
+    session_class = Session if session_id < options.first_update_session_id else UpdateSession
+    return session_class(session_id, options).run_load()
+
+
 def run_sessions(session_ids: range, options: LoadOptions) -> list[Call]:
     # A full collection stops every thread of this process, which would count as reply time.
     gc.disable()
     with ThreadPoolExecutor(len(session_ids)) as pool:
-        results = pool.map(lambda session_id: Session(session_id, options).run_load(), session_ids)
+        results = pool.map(run_session, session_ids, itertools.repeat(options))
         return list(itertools.chain(*results))

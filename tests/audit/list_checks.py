@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Hashable, Iterator
 from dataclasses import dataclass
 
-from audit_record import ELEMENT_BYTES, Call, Outcome, Record, Violation
+from audit_record import ELEMENT_BYTES, LIST_WORKLOADS, Call, Outcome, Record, Violation
 
 
 @dataclass(eq=False)
@@ -42,7 +42,7 @@ def group_sends(calls: list[Call]) -> list[Transaction]:
 class ListChecker:
     def __init__(self, record: Record) -> None:
         self.final_lists = record.final_lists
-        self.transactions = group_sends(record.select_calls("list", "disjoint"))
+        self.transactions = group_sends(record.select_calls(*LIST_WORKLOADS))
         self.elements = {
             key: [value[at : at + ELEMENT_BYTES] for at in range(0, len(value), ELEMENT_BYTES)]
             for key, value in record.final_lists.items()

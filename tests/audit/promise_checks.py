@@ -22,6 +22,8 @@ def check_replies(record: Record) -> Iterator[Violation]:
             yield "documented_replies", str(call)
         if call.workload == "disjoint" and call.reply is None:
             yield "no_disjoint_conflicts", str(call)
+        if call.workload == "update" and call.reply == NO_REPLY:
+            yield "reply_timeout", f"the library hung or crashed: {call}"
         # A pipeline that makes progress may take longer in total.
         start_time = previous_end_times.get(call.pipeline_id, call.start_time)
         if call.pipeline_id:

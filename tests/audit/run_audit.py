@@ -6,6 +6,7 @@ record of the failed round as failed-record.json.
 """
 
 import argparse
+import contextlib
 import itertools
 import os
 import random
@@ -17,15 +18,22 @@ import time
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import closing
 from pathlib import Path
 
 import large_buckets
-from audit_cluster import AuditError, Cluster, FaultInjector, wait_until
-from audit_record import INITIAL_BALANCE, Record, Violation
+from audit_cluster import (
+    NETWORK_FAULT_NAMES,
+    AuditError,
+    Cluster,
+    FaultInjector,
+    filter_packets,
+    format_udp_rule,
+    wait_until,
+)
+from audit_record import INITIAL_BALANCE, LIST_WORKLOADS, Record, Violation
 from audit_session import LoadOptions, list_account_keys, run_sessions
 from promise_checks import find_violations
-from resp_connection import Command, Reply, RespConnection
+from resp_connection import LOOPBACK, Command, Reply, RespConnection
 
 DEFAULT_BINARY = Path(__file__).resolve().parents[2] / "build/release/bin/pairkv"
 ROUND_DURATION = 30
@@ -33,12 +41,27 @@ LOAD_PROCESS_COUNT = 2
 KEYS_PER_CALL = 200
 # The nodes' counters that show which paths a run has reached.
 PATH_COUNTERS = (
+    "client_one_round_commits",
+    "client_one_round_resolves",
+    "one_round_recovered_commits",
+    "one_round_recovered_aborts",
+    "prepares_fenced",
+    "lock_conflicts",
+    "provisional_reads",
+    "early_turns",
+    "reservation_waits",
+    "batched_reads",
+    "datagrams_received",
+    "datagram_fallbacks",
+    "peer_channel_merges",
+    "log_segments_reused",
     "client_confirmations_abandoned",
     "client_second_pass_reads",
     "client_read_validation_failures",
     "client_locking_reads",
     "resp_merge_splits",
     "unlocked_read_validations",
+    "unlocked_reads_changed",
     "log_compaction_images",
     "log_staged_images",
     "log_staged_batches_abandoned",
@@ -62,11 +85,17 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--buckets", type=int, default=256)
     parser.add_argument("--large-bucket-keys", type=int, default=30_000, help="in each of two")
     parser.add_argument("--sessions", type=int, default=30)
+    parser.add_argument(
+        "--update-sessions", type=int, default=6, help="of audit_update_client, beside --binary"
+    )
     parser.add_argument("--seed", type=int, default=random.randrange(2**32))
     parser.add_argument("--node-flag", action="append", default=[])
     parser.add_argument("--faults", nargs="+", choices=FaultInjector.list_fault_names())
     parser.add_argument(
         "--partitions", action="store_true", help="run in a network namespace, with partitions"
+    )
+    parser.add_argument(
+        "--udp-loss", type=float, help="percent of datagrams always dropped; needs --partitions"
     )
     parser.add_argument("--check-record", type=Path, help="only check this saved record")
     return parser.parse_args()
@@ -81,8 +110,8 @@ def enter_network_namespace() -> None:
 
 def generate_fault_names(arguments: argparse.Namespace) -> Iterator[str]:
     """Yields every kind once before it repeats one."""
-    names = [name for name in FaultInjector.list_fault_names() if name != "partition"]
-    names = arguments.faults or names + ["partition"] * (3 if arguments.partitions else 0)
+    names = [name for name in FaultInjector.list_fault_names() if name not in NETWORK_FAULT_NAMES]
+    names = arguments.faults or names + [*NETWORK_FAULT_NAMES] * (3 if arguments.partitions else 0)
     generator = random.Random(arguments.seed)
     while True:
         yield from generator.sample(names, len(names))
@@ -97,6 +126,10 @@ class Audit:
         self.resp_ports = {
             node["id"]: node["resp_port"] for node in cluster.list_processes("nodes")
         }
+        self.update_command = [str(arguments.binary.with_name("audit_update_client"))]
+        self.update_command += [
+            f"{LOOPBACK}:{node['port']}" for node in cluster.list_processes("nodes")
+        ]
         self.earlier_lists: dict[str, str] = {}
         self.constant_values = large_buckets.build_constant_values(arguments.large_bucket_keys)
         self.totals: Counter[str] = Counter()
@@ -106,7 +139,7 @@ class Audit:
         replies = []
 
         def try_command() -> bool:
-            with closing(RespConnection(self.resp_ports[0], timeout=30)) as connection:
+            with contextlib.closing(RespConnection(self.resp_ports[0], timeout=30)) as connection:
                 connection.send_commands([command])
                 replies.append(connection.read_reply())
             if isinstance(replies[-1], dict) and not replies[-1]["error"].startswith("TRYAGAIN"):
@@ -146,14 +179,20 @@ class Audit:
         balances = [(key, str(INITIAL_BALANCE)) for key in list_account_keys(key_prefix)]
         self.execute_until_success(["MSET", *itertools.chain(*balances)])
         end_time = time.monotonic() + duration
-        options = LoadOptions(key_prefix, self.resp_ports, self.arguments.seed, end_time)
+        options = LoadOptions(
+            key_prefix,
+            self.resp_ports,
+            self.arguments.seed,
+            end_time,
+            self.update_command,
+            self.arguments.sessions,
+        )
+        session_count = self.arguments.sessions + self.arguments.update_sessions
         suffix = large_buckets.SCANNED_KEY_SUFFIX
         record = Record(scanned_keys=[key for key in self.constant_values if key.endswith(suffix)])
         with ProcessPoolExecutor(LOAD_PROCESS_COUNT) as pool:
             loads = [
-                pool.submit(
-                    run_sessions, range(index, self.arguments.sessions, LOAD_PROCESS_COUNT), options
-                )
+                pool.submit(run_sessions, range(index, session_count, LOAD_PROCESS_COUNT), options)
                 for index in range(LOAD_PROCESS_COUNT)
             ]
             time.sleep(1)
@@ -162,7 +201,7 @@ class Audit:
                 time.sleep(self.injector.random.uniform(0, 1.5))
             record.calls = [call for load in loads for call in load.result()]
         self.cluster.check_processes()
-        list_calls = record.select_calls("list", "disjoint")
+        list_calls = record.select_calls(*LIST_WORKLOADS)
         keys = sorted({each[1] for call in list_calls for each in call.find_commands("APPEND")})
         # A write without a reply may apply between two reads; two equal passes are one state.
         while (final_lists := self.read_lists(keys)) != record.final_lists:
@@ -189,6 +228,8 @@ class Audit:
             outcomes = Counter(call.error_code or call.outcome.value for call in record.calls)
             fault_names = [fault.name for fault in record.faults]
             print(f"round {index}: {dict(outcomes)} during {fault_names}", flush=True)
+            if self.arguments.initial_binary:
+                print(f"upgrade: {self.cluster.describe_versions()}", flush=True)
             self.totals.update(outcomes, calls=len(record.calls), faults=len(fault_names))
             if violations := find_violations(record) + self.check_constant_values():
                 record.save(self.cluster.directory / "failed-record.json")
@@ -212,7 +253,11 @@ def run_audit(arguments: argparse.Namespace) -> list[Violation]:
             *("cluster", "up", "--nodes", arguments.nodes, "--buckets", arguments.buckets),
             *("--base-port", arguments.base_port, *(f"--node-flag={flag}" for flag in node_flags)),
         )
-        violations = Audit(cluster, arguments).run_rounds()
+        with contextlib.ExitStack() as stack:
+            if arguments.udp_loss:
+                rules = [format_udp_rule(arguments.udp_loss)]
+                stack.enter_context(filter_packets("udp_loss", rules))
+            violations = Audit(cluster, arguments).run_rounds()
     except AuditError as error:
         violations = [("recovery", str(error))]
     finally:

@@ -162,5 +162,13 @@ def test_late_reply_is_excused_only_by_a_fault_of_its_own_node():
     assert find_promises(calls, faults=[Fault("pause", [0], 4, 5)]) == {"reply_timeout"}
 
 
+def test_update_without_a_reply_is_reported():
+    calls = build_valid_calls()
+    calls["first"].workload = calls["unknown"].workload = "update"
+    assert find_promises(calls) == set()
+    calls["unknown"].reply = NO_REPLY
+    assert find_promises(calls) == {"reply_timeout"}
+
+
 def test_unequal_copies_are_reported():
     assert find_promises(build_valid_calls(), verify_exit_code=1) == {"equal_copies"}

@@ -1,0 +1,2 @@
+add_executable(audit_update_client update_client.cc)
+target_link_libraries(audit_update_client PRIVATE pairkv_client)
