@@ -63,7 +63,7 @@ void Dispatcher::SendWithoutReply(RequestKind kind, BucketId bucket, std::string
   if (link == nullptr || !link->is_open()) return;
   const Request request{0, kind, bucket, route.epoch, body};
   // Under load, the next request to that node follows soon enough to share its packet.
-  HasLoad(1) ? link->SendLazily(request) : link->Send(request);
+  link->SendOneWay(request, /*may_wait=*/HasLoad(1));
 }
 
 void Dispatcher::Register(BucketRequest& request, const BucketRequest::Content& content) {

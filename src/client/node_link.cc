@@ -71,14 +71,16 @@ bool NodeLink::PrepareToSend(bool is_idempotent) {
   return false;
 }
 
-void NodeLink::SendLazily(const Request& request) {
+void NodeLink::SendOneWay(const Request& request, bool may_wait) {
   AppendFrame(lazy_output_, request);
-  lazy_timer_.Start(kMaxLazyDelay);
+  may_wait ? lazy_timer_.Start(kMaxLazyDelay) : FlushLazyOutput();
 }
 
 void NodeLink::FlushLazyOutput() {
-  if (is_open() && !lazy_output_.empty())
+  if (is_open() && !lazy_output_.empty()) {
     channel_->connection().GetOutput().Append(lazy_output_.view());
+    channel_->connection().AllowLateRetransmission(lazy_output_.size());
+  }
   lazy_output_.Clear();
 }
 

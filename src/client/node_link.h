@@ -52,8 +52,9 @@ class NodeLink final : private Channel::Handler {
     if (!lazy_output_.empty()) FlushLazyOutput();
     channel_->Send(request);
   }
-  // Sends `request` before the next other one, or after a short delay.
-  void SendLazily(const Request& request);
+  // For a request that gets no reply, and whose loss the node recovers from by itself. If
+  // `may_wait`, it is sent before the next other request, or after a short delay.
+  void SendOneWay(const Request& request, bool may_wait);
   // Asks for the changes after the map's version, connecting first if needed.
   void RequestMap(bool wait_for_change);
   // Only connects if the link is not open; the caller repeats the report.

@@ -44,7 +44,8 @@ void DatagramPath::SetReceiveEnabled(bool enabled) {
 }
 
 size_t DatagramPath::Flush(std::string_view bytes, ByteBuffer& tcp_output) {
-  const size_t sent_bytes = stream_.Flush(bytes, runtime_.GetTime(), tcp_output);
+  const bool is_urgent = std::exchange(non_urgent_bytes_, 0) != bytes.size();
+  const size_t sent_bytes = stream_.Flush(bytes, is_urgent, runtime_.GetTime(), tcp_output);
   ScheduleWork();
   return sent_bytes;
 }

@@ -36,6 +36,9 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
   // While disabled, incoming datagrams are dropped, and so outgoing bytes use TCP.
   void SetReceiveEnabled(bool enabled);
 
+  // See Connection.
+  void AllowLateRetransmission(size_t byte_count) { non_urgent_bytes_ += byte_count; }
+
   // See HybridStream.
   size_t Flush(std::string_view bytes, ByteBuffer& tcp_output);
   bool is_flush_due() const { return stream_.is_flush_due(); }
@@ -61,6 +64,7 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
   SocketAddress remote_;  // An acceptor learns the port from datagrams; it is 0 before.
   const uint64_t local_token_;
   uint64_t remote_token_ = 0;
+  size_t non_urgent_bytes_ = 0;  // Among those of the next flush.
   bool is_receive_enabled_ = true;
   Time timer_deadline_ = Time::max();
   Timer timer_;

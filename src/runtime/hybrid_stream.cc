@@ -15,10 +15,11 @@ constexpr size_t kMaxIdleCapacityBytes = 2048;
 
 }  // namespace
 
-size_t HybridStream::Flush(std::string_view bytes, Time now, ByteBuffer& tcp_output) {
+size_t HybridStream::Flush(std::string_view bytes, bool is_urgent, Time now,
+                           ByteBuffer& tcp_output) {
   if (bytes.empty() && !is_flush_due()) return 0;
   if (CanSendDatagrams(bytes.size())) {
-    SendDatagrams(bytes, now);
+    SendDatagrams(bytes, is_urgent || is_ack_due_, now);
     return bytes.size();
   }
   SendProbeIfDue(now);
@@ -95,7 +96,7 @@ bool HybridStream::CanSendDatagrams(size_t byte_count) const {
          unacknowledged_.size() + byte_count <= kMaxUnacknowledgedBytes;
 }
 
-void HybridStream::SendDatagrams(std::string_view bytes, Time now) {
+void HybridStream::SendDatagrams(std::string_view bytes, bool is_urgent, Time now) {
   unacknowledged_.append(bytes);
   const auto send = [&](std::string_view payload, uint64_t ack_offset, uint32_t flags) {
     delegate_.SendDatagram({sent_offset_, ack_offset, static_cast<uint32_t>(payload.size()), flags},
@@ -108,9 +109,14 @@ void HybridStream::SendDatagrams(std::string_view bytes, Time now) {
   }
   // A datagram that first carries a requested acknowledgement needs none itself: if it is lost, the
   // remote timer expires, or a later datagram shows the gap.
-  const bool requests_ack = !is_ack_requested_ && !bytes.empty();
-  send(bytes, TakeAckOffset(), requests_ack ? SegmentHeader::kAckRequest : 0U);
-  if (!requests_ack) return;
+  if (is_ack_requested_ || unacknowledged_.empty()) return send(bytes, TakeAckOffset(), 0);
+  if (!is_urgent) {
+    const Time request_deadline = std::min(ack_send_deadline_, now + kLateAckRequestDelay);
+    send(bytes, TakeAckOffset(), 0);
+    ack_send_deadline_ = request_deadline;
+    return;
+  }
+  send(bytes, TakeAckOffset(), SegmentHeader::kAckRequest);
   awaited_ack_offset_ = sent_offset_;
   ack_receive_deadline_ = std::min(ack_receive_deadline_, now + kAckTimeout);
 }
@@ -180,7 +186,7 @@ void HybridStream::CompleteSegment(const SegmentHeader& header, Time now) {
   } else if ((header.flags & SegmentHeader::kAckRequest) != 0 &&
              header.offset + header.payload_bytes > sent_ack_offset_ &&
              !std::exchange(is_ack_requested_, true)) {
-    ack_send_deadline_ = now + kAckDelay;
+    ack_send_deadline_ = std::min(ack_send_deadline_, now + kAckDelay);
   }
 }
 

@@ -37,6 +37,7 @@ class HybridStream {
   static constexpr Duration kAckDelay = std::chrono::milliseconds(40);
   static constexpr Duration kMaxProbeRoundTrip = std::chrono::milliseconds(50);
   static constexpr Duration kAckTimeout = 2 * kAckDelay + kMaxProbeRoundTrip;
+  static constexpr Duration kLateAckRequestDelay = std::chrono::seconds(4);
   static constexpr Duration kMinProbeInterval = std::chrono::milliseconds(500);
   static constexpr Duration kMaxProbeInterval = std::chrono::seconds(16);
   // About the initial congestion window of TCP.
@@ -58,8 +59,9 @@ class HybridStream {
   explicit HybridStream(Delegate& delegate) : delegate_(delegate) {}
 
   // Sends a prefix of `bytes` and any due control segment, as datagrams or by appending one record
-  // to `tcp_output`. Returns the size of the prefix.
-  size_t Flush(std::string_view bytes, Time now, ByteBuffer& tcp_output);
+  // to `tcp_output`. Returns the size of the prefix. Unless `is_urgent`, an acknowledgement is only
+  // requested after kLateAckRequestDelay.
+  size_t Flush(std::string_view bytes, bool is_urgent, Time now, ByteBuffer& tcp_output);
   // Whether Flush has something to send even without new bytes.
   bool is_flush_due() const { return is_record_due_ || is_ack_due_; }
 
@@ -79,7 +81,7 @@ class HybridStream {
 
  private:
   bool CanSendDatagrams(size_t byte_count) const;
-  void SendDatagrams(std::string_view bytes, Time now);
+  void SendDatagrams(std::string_view bytes, bool is_urgent, Time now);
   void SendProbeIfDue(Time now);
   void AppendRecord(std::string_view bytes, ByteBuffer& tcp_output);
   // Returns the ack_offset of a segment that is about to be sent.
@@ -102,7 +104,7 @@ class HybridStream {
 
   uint64_t received_offset_ = 0;
   uint64_t sent_ack_offset_ = 0;
-  Time ack_send_deadline_ = Time::max();
+  Time ack_send_deadline_ = Time::max();  // Of an acknowledgement or of a late request for one.
   bool is_ack_requested_ = false;  // The remote acknowledgement timer covers the next segment.
   bool is_ack_due_ = false;
   bool is_record_due_ = false;

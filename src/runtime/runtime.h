@@ -61,6 +61,9 @@ class Connection {
   // Called in OnData after UpgradeOutput. `remainder` is the input after the offset, which the
   // handler must report as consumed.
   virtual void UpgradeInput(uint64_t /*remote_token*/, std::string_view /*remainder*/) {}
+  // The last `byte_count` appended bytes get no reply, and may be retransmitted seconds after a
+  // loss unless other output follows. That saves their acknowledgement.
+  virtual void AllowLateRetransmission(size_t /*byte_count*/) {}
 };
 
 // Stops listening when destroyed.

@@ -105,6 +105,10 @@ class TcpConnection final : public BufferedConnection,
     if (!bytes.empty()) QueueInput(bytes);
   }
 
+  void AllowLateRetransmission(size_t byte_count) override {
+    if (path_ != nullptr && is_output_upgraded_) path_->AllowLateRetransmission(byte_count);
+  }
+
  private:
   struct ConnectAttempt {
     std::string address;

@@ -40,6 +40,7 @@ class StreamPair {
     HybridStream stream{*this};
     std::string written;
     size_t flushed_bytes = 0;
+    bool is_urgent = true;  // Of the last write.
     std::string received;
     Time last_tcp_arrival_time{};
     size_t datagram_count = 0;
@@ -53,7 +54,8 @@ class StreamPair {
   size_t DrawBelow(size_t limit) { return random_() % limit; }
 
   // The bytes are sent by the next RunFor.
-  void Write(size_t end_index, size_t byte_count) {
+  void Write(size_t end_index, size_t byte_count, bool is_urgent = true) {
+    ends[end_index].is_urgent = is_urgent;
     for (size_t count = 0; count < byte_count; ++count) {
       ends[end_index].written.push_back(static_cast<char>(random_()));
     }
@@ -114,8 +116,8 @@ class StreamPair {
 
   void Flush(End& end) {
     ByteBuffer records;
-    end.flushed_bytes +=
-        end.stream.Flush(std::string_view(end.written).substr(end.flushed_bytes), now, records);
+    end.flushed_bytes += end.stream.Flush(std::string_view(end.written).substr(end.flushed_bytes),
+                                          end.is_urgent, now, records);
     EXPECT_LE(end.stream.GetUnacknowledgedBytes(), HybridStream::kMaxUnacknowledgedBytes);
     if (!records.empty()) ++end.record_count;
     End& receiver = ends[1 - end.index];
@@ -148,11 +150,14 @@ TEST(HybridStreamTest, DeliversInOrderWithinABoundUnderLossDuplicationAndReorder
       pair.max_datagram_delay_ms = choose({1, 3, 30, 5000});
       pair.max_tcp_delay_ms = choose({1, 3, 30, 100});
       for (size_t count = 1 + pair.DrawBelow(8); count > 0; --count) {
-        pair.Write(pair.DrawBelow(2), 1 + pair.DrawBelow(choose({10, 10, 200, 300})));
+        pair.Write(pair.DrawBelow(2), 1 + pair.DrawBelow(choose({10, 10, 200, 300})),
+                   pair.DrawBelow(8) != 0);
         if (pair.DrawBelow(50) == 0) pair.ends[pair.DrawBelow(2)].stream.FallBackToTcp(pair.now);
         pair.RunFor(milliseconds(pair.DrawBelow(choose({1, 4, 10, 150}))));
       }
       // No further write helps to detect a loss. Each delayed acknowledgement may restart a timer.
+      if (!pair.ends[0].is_urgent || !pair.ends[1].is_urgent)
+        pair.RunFor(HybridStream::kLateAckRequestDelay);
       pair.RunFor(seconds(1));
       ASSERT_TRUE(pair.IsEverythingDelivered()) << "seed=" << seed << " burst=" << burst;
       pair.loss_percent = {};
@@ -192,6 +197,18 @@ TEST(HybridStreamTest, OneWayMessageGetsADelayedAcknowledgement) {
   EXPECT_EQ(pair.ends[1].datagram_count, 1);
   EXPECT_EQ(pair.ends[0].record_count + pair.ends[1].record_count, 0);
   EXPECT_EQ(pair.ends[0].stream.GetUnacknowledgedBytes(), 0);
+}
+
+TEST(HybridStreamTest, NextRequestAcknowledgesANonUrgentWrite) {
+  StreamPair pair;
+  pair.ValidatePath();
+  pair.Write(0, 10, /*is_urgent=*/false);
+  pair.RunFor(HybridStream::kLateAckRequestDelay / 2);
+  EXPECT_TRUE(pair.IsEverythingDelivered());
+  pair.ExchangeRequestAndReply();
+  pair.RunFor(seconds(30));
+  EXPECT_EQ(pair.ends[0].datagram_count, 2);
+  EXPECT_EQ(pair.ends[1].datagram_count, 1);
 }
 
 TEST(HybridStreamTest, LostReplyIsRepairedByTheTimerOfItsRequest) {
