@@ -69,7 +69,7 @@ class ControlAgent {
   // This node is a member of `epoch` but cannot continue in it; the bucket needs a new one.
   virtual void ReportBrokenEpoch(BucketId bucket, Epoch epoch) = 0;
 
-  // Callers take turns on a key of `bucket`. The primary repeats this every 2 s while it lasts.
+  // Callers take turns on a key of `bucket`. The primary repeats this every second while it lasts.
   virtual void ReportContention(BucketId bucket, Epoch epoch) = 0;
 
   // `peer` has left replication or a copy unanswered for `silence`, or its connection was reset.

@@ -90,11 +90,10 @@ void Planner::Plan(const ClusterView& view, Time now) {
   }
   // A role swap in this pass could fence a repaired bucket again before it has served.
   if (std::exchange(has_repaired_bucket_, false)) return;
-  if (const std::optional<Move> move = hot_buckets_.PlanMove(state_.map(), graph_, view, now);
-      move && state_.HasRoomForRoute()) {
+  hot_buckets_.PlanMoves(state_.map(), graph_, view, now, [&](const Move& move) {
     counters_.Increment("controller_hot_bucket_moves");
-    StartMove(pass, *move);
-  }
+    return TryStartMove(pass, move);
+  });
   if (!is_balanced_ && pass.can_place) Rebalance(pass);
 }
 
@@ -264,7 +263,8 @@ void Planner::AdvanceMove(const Pass& pass, const Route& route, Progress& progre
 }
 
 void Planner::Rebalance(const Pass& pass) {
-  Rebalancer rebalancer(state_.map(), graph_, pass.view, pass.partner_count);
+  const auto is_contended = [this](BucketId bucket) { return hot_buckets_.IsContended(bucket); };
+  Rebalancer rebalancer(state_.map(), graph_, pass.view, pass.partner_count, is_contended);
   for (const auto& [bucket, progress] : unsettled_) {
     const Route& route = state_.map().GetRoute(bucket);
     if (HasMove(route)) {
@@ -279,31 +279,29 @@ void Planner::Rebalance(const Pass& pass) {
       return;
     }
   }
-  rebalancer.PlanMoves([&](const Move& move) {
-    if (!state_.HasRoomForRoute()) return false;
-    StartMove(pass, move);
-    return true;
-  });
+  rebalancer.PlanMoves([&](const Move& move) { return TryStartMove(pass, move); });
   is_balanced_ =
       unsettled_.empty() && state_.HasRoomForRoute() &&
       std::all_of(pass.view.nodes.begin(), pass.view.nodes.end(),
                   [](const NodeView& node) { return node.is_stable || !node.is_usable; });
 }
 
-void Planner::StartMove(const Pass& pass, const Move& move) {
+bool Planner::TryStartMove(const Pass& pass, const Move& move) {
+  if (!state_.HasRoomForRoute()) return false;
   Route route = state_.map().GetRoute(move.bucket);
   Progress& progress = unsettled_[move.bucket];
   if (route.IsHolder(move.target)) {
     counters_.Increment("controller_role_swaps");
     StartEpoch(pass, route, {move.source}, move.target, move.target, progress);
     progress.is_planned = true;
-    return;
+    return true;
   }
   counters_.Increment("controller_moves");
   route.move_source = move.source;
   route.move_target = pass.view.GetMember(move.target);
   SetRoute(route);
   progress = {.start_time = pass.now, .attempt_count = 2};  // A move has a lower priority.
+  return true;
 }
 
 void Planner::CancelMove(Route route, Progress& progress) {

@@ -64,7 +64,8 @@ class Planner {
                                            NodeId source, NodeFilter filter) const;
   void AdvanceMove(const Pass& pass, const Route& route, Progress& progress);
   void Rebalance(const Pass& pass);
-  void StartMove(const Pass& pass, const Move& move);
+  // Returns false if the delta is full.
+  bool TryStartMove(const Pass& pass, const Move& move);
   void CancelMove(Route route, Progress& progress);
   void StartEpoch(const Pass& pass, Route route, Source source, NodeId target, NodeId primary,
                   Progress& progress);

@@ -23,11 +23,12 @@ constexpr uint32_t kMaxNewPairsPerPass = 256;
 }  // namespace
 
 Rebalancer::Rebalancer(const ClusterMap& map, const PairGraph& graph, const ClusterView& view,
-                       uint32_t partner_count)
+                       uint32_t partner_count, BucketFilter is_pinned)
     : map_(map),
       graph_(graph),
       view_(view),
       partner_count_(partner_count),
+      is_pinned_(is_pinned),
       used_slots_(view.nodes.size()) {
   size_t usable_count = 0;
   for (NodeId node = 0; node < view.GetNodeLimit(); ++node) {
@@ -109,7 +110,8 @@ std::optional<BucketId> Rebalancer::FindIdleBucket(NodeId first, NodeId second,
   for (const BucketId bucket : graph_.GetVertex(first).partners.at(second)) {
     const Route& route = map_.GetRoute(bucket);
     if (view_.IsServing(route) && !HasMove(route) &&
-        (primary == kNoNode || route.primary.node == primary)) {
+        (primary == kNoNode || route.primary.node == primary) &&
+        (view_.nodes[second].is_draining || !is_pinned_(bucket))) {
       return bucket;
     }
   }

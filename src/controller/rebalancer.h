@@ -24,8 +24,11 @@ class Rebalancer {
   // Starts `move` and updates the map and the graph. Returns false to end the pass.
   using StartMove = absl::FunctionRef<bool(const Move& move)>;
 
+  using BucketFilter = absl::FunctionRef<bool(BucketId)>;
+
+  // A bucket that `is_pinned` moves only off a draining node.
   Rebalancer(const ClusterMap& map, const PairGraph& graph, const ClusterView& view,
-             uint32_t partner_count);
+             uint32_t partner_count, BucketFilter is_pinned);
 
   // Counts a copy that is in progress against the limits of both nodes.
   void ReserveSlots(NodeId source, NodeId target);
@@ -53,6 +56,7 @@ class Rebalancer {
   const PairGraph& graph_;
   const ClusterView& view_;
   uint32_t partner_count_;
+  BucketFilter is_pinned_;
   std::vector<NodeId> receivers_;  // Stable and not draining.
   std::vector<uint32_t> used_slots_;
   bool is_idle_ = true;               // No slot is in use.

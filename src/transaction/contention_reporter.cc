@@ -5,9 +5,9 @@
 namespace pairkv {
 namespace {
 
-constexpr Duration kReportInterval = std::chrono::seconds(2);
+constexpr Duration kReportInterval = std::chrono::seconds(1);
 // With fewer turns in one interval, even a slow node forms no queue.
-constexpr uint32_t kMinTurnCount = 30;
+constexpr uint32_t kMinTurnCount = 15;
 
 }  // namespace
 

@@ -182,6 +182,7 @@ void Reservations::RecordRetry(const Attempt& attempt, Time now) {
 
 Time Reservations::ExpireTurns(Time now, std::vector<std::string>& advanced_keys) {
   Time next_deadline = Time::max();
+  const auto old_key_count = std::ssize(advanced_keys);
   for (auto& [key, queue] : queues_) {
     if (queue.holder == nullptr || queue.holder->phase != Attempt::Phase::kIdle) continue;
     if (now < queue.turn_deadline) {
@@ -193,6 +194,7 @@ Time Reservations::ExpireTurns(Time now, std::vector<std::string>& advanced_keys
     queue.PassTurn(now);
     advanced_keys.push_back(key);
   }
+  std::sort(advanced_keys.begin() + old_key_count, advanced_keys.end());  // For determinism.
   return next_deadline;
 }
 

@@ -3,11 +3,11 @@
 #define PAIRKV_TRANSACTION_RESERVATIONS_H_
 
 #include <deque>
-#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "absl/container/node_hash_map.h"
 #include "transaction/attempt.h"
 
 namespace pairkv {
@@ -76,7 +76,11 @@ class Reservations {
     void Remove(Attempt& attempt);
   };
 
-  std::map<std::string, Queue, std::less<>> queues_;
+  struct KeyHash : std::hash<std::string_view> {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+  };
+
+  absl::node_hash_map<std::string, Queue, KeyHash, std::equal_to<>> queues_;
   Duration mean_turn_duration_ = kMaxTurnTimeout / 10;  // A moving average over all keys.
 };
 

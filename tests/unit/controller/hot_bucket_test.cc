@@ -24,12 +24,16 @@ class HotBucketTest : public testing::Test {
 
   void RunWithContention(Duration duration) {
     for (Duration time{}; time < duration; time += 2s) {
-      cluster_.nodes[GetRoute().primary.node]->agent->ReportContention(kBucket, GetRoute().epoch);
+      for (const BucketId bucket : contended_buckets_) {
+        const Route& route = cluster_.GetMap().GetRoute(bucket);
+        cluster_.nodes[route.primary.node]->agent->ReportContention(bucket, route.epoch);
+      }
       cluster_.simulation.RunFor(2s);
     }
   }
 
   ModelCluster cluster_{{.node_count = 12, .bucket_count = 128}};
+  std::vector<BucketId> contended_buckets_ = {kBucket};
 };
 
 TEST_F(HotBucketTest, LeavesBothSlowMembersAndMovesNoOtherBucket) {
@@ -44,6 +48,25 @@ TEST_F(HotBucketTest, LeavesBothSlowMembersAndMovesNoOtherBucket) {
   EXPECT_EQ(cluster_.GetControllerCounter("controller_quarantines"), 0);
   // Each move may unbalance two nodes enough for one move of the rebalancer.
   EXPECT_LE(cluster_.GetControllerCounter("controller_moves") - old_move_count, 4);
+}
+
+TEST_F(HotBucketTest, SpreadsThePrimariesOfContendedBucketsByRoleSwaps) {
+  const NodeId busy_node = GetRoute().primary.node;
+  contended_buckets_.clear();
+  for (const Route& route : cluster_.GetMap().routes()) {
+    if (route.primary.node == busy_node) contended_buckets_.push_back(route.bucket);
+  }
+  ASSERT_GE(contended_buckets_.size(), 8);
+  RunWithContention(1min);
+  std::map<NodeId, size_t> primary_counts;
+  for (const BucketId bucket : contended_buckets_) {
+    const Route& route = cluster_.GetMap().GetRoute(bucket);
+    EXPECT_TRUE(route.IsHolder(busy_node));
+    EXPECT_LE(++primary_counts[route.primary.node], 2);
+  }
+  const uint64_t swap_count = cluster_.GetControllerCounter("controller_role_swaps");
+  RunWithContention(10min);
+  EXPECT_EQ(cluster_.GetControllerCounter("controller_role_swaps"), swap_count);
 }
 
 TEST_F(HotBucketTest, StaysOnNodesThatAreAsFastAsTheOthers) {
