@@ -144,9 +144,9 @@ void OneRoundAttempt::SendOutcome(bool is_commit) {
 void OneRoundAttempt::ReplyIfDecided() {
   // A failed check or an error is final, so it is reported only if no earlier operation fails.
   const auto is_awaited = [&](const Part& part) {
-    if (!is_aborted_) return part.state < State::kPrepared;
-    return part.state == State::kPreparing && IsDefiniteFailure(reply_.code) &&
-           order_[part.begin] < reply_.failed_index;
+    const bool may_fail_earlier =
+        IsDefiniteFailure(reply_.code) && order_[part.begin] < reply_.failed_index;
+    return part.state < State::kPrepared && (!is_aborted_ || may_fail_earlier);
   };
   if (std::ranges::any_of(parts_, is_awaited)) return;
   CancelRequests();

@@ -19,8 +19,11 @@ void OneRoundRecovery::OnDecisionQuery(NodeId participant, const DecisionQuery& 
     for (const BucketId bucket : prepared->entry.buckets) {
       if (!absl::c_linear_search(prepared->prepared_buckets, bucket)) {
         context_.SendToPrimary(bucket, VoteQuery{attempt, bucket});
+        context_.ExpectAnswer(bucket);
       }
     }
+    // Without the query's ID, so that a waiting write keeps waiting for the votes.
+    context_.peers.Send(participant, Decision{attempt, query.bucket, DecisionCode::kPending});
   } else {
     context_.responder.Fence(attempt);
     SendWhenCommitted(*home, participant, Decision{attempt, query.bucket, DecisionCode::kAbort});

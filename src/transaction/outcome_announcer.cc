@@ -54,6 +54,7 @@ void OutcomeAnnouncer::RepeatOverdue(Bucket& bucket) {
     } else if (outcome.is_durable) {
       context_.node.CountEvent("decisions_repeated");
       SendDecisions(outcome);
+      for (const BucketId participant : outcome.unacknowledged) context_.ExpectAnswer(participant);
     }
   }
 }

@@ -185,6 +185,7 @@ void Participant::QueryOverdueOutcomes() {
       context_.SendToPrimary(
           attempt.home,
           DecisionQuery{attempt, bucket_id, 0, lock_waiters_.HasWaiters(bucket_id, attempt)});
+      context_.ExpectAnswer(attempt.home);
       if (IsPlanted(PlantedBug::kUnlockOnTimer) && age > kPlantedUnlockDelay) {
         context_.peers.Send(context_.node.self.node,
                             Decision{attempt, bucket_id, DecisionCode::kAbort});

@@ -10,6 +10,8 @@
 namespace pairkv {
 namespace {
 constexpr size_t kMaxStoredResultBytes = size_t{64} << 20U;
+constexpr Duration kSuspectSilence = 3 * PeerNetwork::kMaxLazyDelay;
+constexpr Duration kMinReportInterval = std::chrono::milliseconds(10);
 }  // namespace
 
 LockConflict TransactionContext::FindLockConflict(const Bucket& bucket,
@@ -163,6 +165,16 @@ std::optional<uint64_t> TransactionContext::RespondProvisionally(const Bucket& b
     responder.Respond(caller, evaluation.verdict, provisional_body_.view(), 0);
   }
   return version;
+}
+
+void TransactionContext::ExpectAnswer(BucketId bucket) {
+  if (bucket >= node.map.bucket_count() || !node.map.GetRoute(bucket).is_active) return;
+  const NodeId primary = node.map.GetPrimaryNode(bucket);
+  peers.ExpectAnswer(primary);
+  const Duration silence = peers.GetSilence(primary);
+  if (silence < kSuspectSilence || node.runtime.GetTime() < next_report_time_) return;
+  next_report_time_ = node.runtime.GetTime() + kMinReportInterval;
+  node.agent.ReportSuspect(primary, silence);
 }
 
 std::string TransactionContext::EncodeRoute(BucketId bucket) const {

@@ -98,6 +98,10 @@ class TransactionContext {
     return true;
   }
 
+  // Follows a repeated message that the primary of `bucket` answers. Two nodes can commit in one
+  // round while they are cut off from each other, so this reports a primary that stays silent.
+  void ExpectAnswer(BucketId bucket);
+
   HeatTracker& heat_tracker() { return evaluator_.heat_tracker(); }
   const HeatTracker& heat_tracker() const { return evaluator_.heat_tracker(); }
 
@@ -114,6 +118,7 @@ class TransactionContext {
   void AppendDeletions(Bucket& bucket, const ByteBuffer& deletions);
 
   Evaluator evaluator_;
+  Time next_report_time_ = Time::min();
   ByteBuffer provisional_body_;
 };
 

@@ -49,5 +49,40 @@ TEST_F(LongOutageScenario, BackupAndEveryControllerArePaused) {
   ExpectRefusalWithoutLocks();
 }
 
+TEST_F(LongOutageScenario, CutLinkBetweenPrimariesIsReported) {
+  scenario_.CutLinks(scenario_.GetPrimary(keys_[0]), {&scenario_.GetPrimary(keys_[1])});
+  const auto count_cut_links = [&] {
+    uint64_t count = 0;
+    for (SimProgram* controller : scenario_.cluster().controllers()) {
+      count += controller->process->counters().Get("controller_cut_links");
+    }
+    return count;
+  };
+  // Each pair of keys stays cold.
+  for (int step = 0; step < 200 && count_cut_links() == 0; ++step) {
+    std::vector<Operation> trade;
+    for (const std::string& key : keys_) {
+      const NodeId primary = scenario_.GetRoute(key).primary.node;
+      const auto is_same = [&](const Route& route) { return route.primary.node == primary; };
+      trade.push_back(MakeIncrement(scenario_.FindKey(is_same)));
+    }
+    EXPECT_TRUE(scenario_.Execute(0, trade).is_committed());
+    scenario_.cluster().RunFor(std::chrono::milliseconds(50));
+  }
+  EXPECT_EQ(count_cut_links(), 1);
+  scenario_.FinishAndCheck();
+}
+
+TEST_F(LongOutageScenario, LockOfADeadClientIsReleasedAlthoughItsHomeIsCutOff) {
+  scenario_.CutLinks(scenario_.GetPrimary(keys_[0]), {&scenario_.GetPrimary(keys_[1])});
+  scenario_.StartCall(0, {MakeIncrement(keys_[0]), MakeIncrement(keys_[1])});
+  scenario_.RunUntilFrame(MessageType::kReply, FrameAction::kDrop);
+  scenario_.GetClient(0).process->Pause();
+  scenario_.cluster().RunFor(std::chrono::seconds(4));
+  EXPECT_EQ(scenario_.CountLocks(), 0);
+  EXPECT_EQ(scenario_.Read(keys_[1]), "2");
+  scenario_.FinishAndCheck();
+}
+
 }  // namespace
 }  // namespace pairkv
