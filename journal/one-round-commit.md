@@ -71,3 +71,10 @@ has heard nothing from a node for 4 s sends it no writes at all.
 
 A durable withdrawal of a vote would release those locks earlier. It was not built: it must not race
 with a vote that recovery has already counted, which needs another entry type and another resolve.
+
+## Bugs
+
+| Found by | Bug | Fix |
+| --- | --- | --- |
+| Seeds 30013340 and 30020845 of `52715a2` | A contended call ended `unavailable` without a fault. After a fenced attempt it took every lock of that home for its own stranded one. Fences need no fault, unlike the aborts for which that rule was made | A conflict names the sequence of a one-round owner |
+| Review | Two primaries that were cut off from each other could still commit, so nobody reported the link. Their records grew without bound, and a dead client's locks stayed | Recovery reports a primary that stays silent |

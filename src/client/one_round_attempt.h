@@ -26,6 +26,10 @@ class OneRoundAttempt {
 
   // Returns false once a bucket has refused.
   bool may_commit() const { return !is_aborted_; }
+  // `owner` is the body of a ReplyCode::kConflict. It does not name the client.
+  bool MayOwnLock(const ResultView& owner) const {
+    return owner.number == home_ && owner.value == EncodeToString(sequence_);
+  }
   void CancelRequests();
 
  private:

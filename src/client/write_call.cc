@@ -217,9 +217,8 @@ bool WriteCall::TryOneRoundAttempt() {
 void WriteCall::HandleOneRoundReply(const Reply& reply) {
   if (reply.code == ReplyCode::kUnknown) return Abort(ErrorCode::kNone);
   phase_ = Phase::kExecute;
-  if (reply.code != ReplyCode::kNotApplied) return HandleExecuteReply(reply);
-  aborted_homes_.insert(home_);
-  ScheduleRetry(Duration::zero());
+  if (reply.code == ReplyCode::kNotApplied) return ScheduleRetry(Duration::zero());
+  HandleExecuteReply(reply);
 }
 
 void WriteCall::SendAuxiliaryRequest() {
@@ -272,10 +271,11 @@ void WriteCall::HandleExecuteReply(const Reply& reply) {
 
 // After a fault, a participant can keep the locks of an aborted attempt of this call for a while.
 bool WriteCall::MayOwnStrandedLock(const ResultView& owner) const {
+  if (!owner.value.empty()) return one_round_ != nullptr && one_round_->MayOwnLock(owner);
   const auto owner_home = static_cast<BucketId>(owner.number);
   // The dispatcher resends an attempt whose home has left its epoch without telling this call.
   return aborted_homes_.contains(owner_home) ||
-         (owner_home == home_ && owner.version != 0 && owner.version < request_.attempt().epoch);
+         (owner_home == home_ && owner.version < request_.attempt().epoch);
 }
 
 void WriteCall::HandleConflict(const Reply& reply) {

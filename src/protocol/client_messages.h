@@ -143,7 +143,8 @@ struct VerifyReport {
 enum class ReplyCode : uint8_t {
   kOk,
   // At failed_index. Body: empty, or a ResultView with `found`, the key's `heat`, and the home
-  // bucket and epoch of the lock's owner as `number` and `version`.
+  // bucket and epoch of the lock's owner as `number` and `version`. For a one-round owner, `value`
+  // is its encoded PrepareHeader::sequence.
   kConflict,
   kCheckFailed,  // At failed_index. Body: the ResultView of the checked key or field.
   kInvalid,      // `error`, at failed_index.

@@ -186,10 +186,12 @@ std::string TransactionContext::EncodeConflict(const LockConflict& conflict,
   node.CountEvent("lock_conflicts");
   const AttemptId& owner = conflict.owner->entry.attempt;
   const std::string_view key = operations[conflict.operation_index].key;
+  const std::string sequence = owner.is_one_round() ? EncodeToString(owner.sequence) : "";
   return EncodeToString(ResultView{.found = true,
                                    .heat = heat_tracker().Observe(key, true, node.GetUnixTimeMs()),
                                    .version = owner.epoch,
-                                   .number = owner.home});
+                                   .number = owner.home,
+                                   .value = sequence});
 }
 
 }  // namespace pairkv

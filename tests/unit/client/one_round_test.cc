@@ -159,6 +159,19 @@ TEST_F(OneRoundTest, NodeThatRefusesTheRequestKindSuspendsIt) {
   EXPECT_EQ(StartTrade().size(), 3);
 }
 
+TEST_F(OneRoundTest, RetryWaitsForItsOwnLockButNotForAnotherOfTheSameHome) {
+  SendReply(StartTrade({.retry_conflicts = false}).at(0), {.code = ReplyCode::kNotApplied});
+  const auto send_conflict = [&](const ReceivedRequest& request, uint64_t owner_sequence) {
+    const std::string sequence = EncodeToString(owner_sequence);
+    const std::string body =
+        EncodeToString(ResultView{.found = true, .number = 3, .value = sequence});
+    SendReply(request, {.code = ReplyCode::kConflict, .body = body});
+  };
+  send_conflict(ExpectOutcome(/*is_commit=*/false, {2, 3}).at(0), /*owner_sequence=*/1);
+  send_conflict(AwaitRequest(), /*owner_sequence=*/2);
+  EXPECT_EQ(AwaitResult(slot_).outcome, Outcome::kConflict);
+}
+
 // The route of a bucket stays active while the controller has no replacement.
 TEST_F(OneRoundTest, MemberThatIsDownGetsNoPrepare) {
   NodeInfo backup = *map_.FindNode(0);
