@@ -293,10 +293,16 @@ class FaultInjector:
         first, second = self.choose_nodes(2)
         is_link = self.random.random() < 0.5
         directions = [("s", "d"), ("d", "s")]
+        # Without TCP alone, open connections continue over UDP until a write is large or lost.
+        protocols = self.random.choice(["tcp, udp"] * 3 + ["tcp"])
 
         def format_matches(node: Process, end: str) -> list[str]:
-            port_match = f"meta l4proto {{ tcp, udp }} th {end}port {node['port']}"
-            return [f"ip {end}addr 127.1.0.{node['id']}", port_match]
+            protocol_match = f"meta l4proto {{ {protocols} }}"
+            address_match = f"ip {end}addr 127.1.0.{node['id']}"
+            return [
+                f"{protocol_match} {address_match}",
+                f"{protocol_match} th {end}port {node['port']}",
+            ]
 
         rules = [
             f"{match} {other_match} drop;"
