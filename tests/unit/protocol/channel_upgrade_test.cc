@@ -1,5 +1,6 @@
 // The upgrade of a Channel to datagrams, on real sockets.
 #include "protocol/channel.h"
+#include "runtime/hybrid_stream.h"
 #include "tests/unit/runtime/loop_fixture.h"
 
 namespace pairkv {
@@ -49,6 +50,32 @@ class ChannelUpgradeTest : public LoopFixture {
         [&] { return dialer_.received == acceptor_.sent && acceptor_.received == dialer_.sent; }));
   }
 
+  void ExchangeMessagesUntilUpgraded() {
+    ASSERT_TRUE(RunUntil([&] {
+      ExchangeMessages(1);
+      RunFor(std::chrono::milliseconds(20));  // Keeps the stream short if a probe must be repeated.
+      return GetDatagramCount() >= 20;
+    }));
+  }
+
+  // Sends `datagram` from the loopback address `host` to the acceptor.
+  void SendDatagram(uint32_t host, std::string_view datagram) {
+    const FileDescriptor sender(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+    const sockaddr_in source{.sin_family = AF_INET, .sin_addr = {htonl(host)}};
+    ASSERT_EQ(bind(sender.get(), reinterpret_cast<const sockaddr*>(&source), sizeof(source)), 0);
+    const sockaddr_in destination = GetAcceptorAddress();
+    const uint64_t previous_count = GetDatagramCount();
+    sendto(sender.get(), datagram.data(), datagram.size(), 0,
+           reinterpret_cast<const sockaddr*>(&destination), sizeof(destination));
+    ASSERT_TRUE(RunUntil([&] { return GetDatagramCount() > previous_count; }));
+  }
+
+  sockaddr_in GetAcceptorAddress() const {
+    return {.sin_family = AF_INET,
+            .sin_port = htons(static_cast<uint16_t>(std::stoi(port_))),
+            .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  }
+
   uint64_t GetDatagramCount() { return loop_->counters().Get("datagrams_received"); }
 
   const std::string port_ = ReservePort();
@@ -62,10 +89,28 @@ class ChannelUpgradeTest : public LoopFixture {
 TEST_F(ChannelUpgradeTest, KeepsTheOrderWhileBothEndsSendDuringTheUpgrade) {
   Connect();
   ExchangeMessages(200);
-  EXPECT_TRUE(RunUntil([&] {
-    ExchangeMessages(1);
-    return GetDatagramCount() > 100;
-  }));
+  ExchangeMessagesUntilUpgraded();
+}
+
+TEST_F(ChannelUpgradeTest, DatagramNeedsTheTokenAndTheHostOfTheConnection) {
+  Connect();
+  ExchangeMessagesUntilUpgraded();
+  const uint64_t token = acceptor_.channel->connection().ReserveDatagramToken();
+  // Its payload starts at offset 0 and ends after the stream, so accepting it breaks the framing.
+  const auto encode_datagram = [](uint64_t datagram_token) {
+    constexpr uint32_t kPayloadBytes = 8000;
+    ByteBuffer buffer;
+    buffer.AppendObject(datagram_token);
+    buffer.AppendObject(SegmentHeader{.payload_bytes = kPayloadBytes});
+    return std::string(buffer.view()) + std::string(kPayloadBytes, '\xff');
+  };
+  SendDatagram(INADDR_LOOPBACK, "");
+  SendDatagram(INADDR_LOOPBACK, encode_datagram(token + 1));
+  SendDatagram(INADDR_LOOPBACK + 1, encode_datagram(token));
+  ExchangeMessages(1);
+  EXPECT_TRUE(acceptor_.close_reason.ok()) << acceptor_.close_reason;
+  SendDatagram(INADDR_LOOPBACK, encode_datagram(token));
+  EXPECT_TRUE(RunUntil([&] { return !acceptor_.close_reason.ok(); }));
 }
 
 TEST_F(ChannelUpgradeTest, BulkChannelStaysOnTcp) {
@@ -82,11 +127,8 @@ TEST_F(ChannelUpgradeTest, OptionDisablesDatagrams) {
 
 TEST_F(ChannelUpgradeTest, StaysOnTcpIfTheUdpPortIsInUse) {
   const FileDescriptor occupant(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  const sockaddr_in address{.sin_family = AF_INET,
-                            .sin_port = htons(static_cast<uint16_t>(std::stoi(port_))),
-                            .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  // If this fails, another process occupies the port.
-  std::ignore = bind(occupant.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address));
+  const sockaddr_in address = GetAcceptorAddress();
+  ASSERT_EQ(bind(occupant.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)), 0);
   Connect();
   ExchangeMessages(30);
   EXPECT_EQ(GetDatagramCount(), 0);

@@ -39,7 +39,9 @@ class ConnectionTest : public LoopFixture, public testing::WithParamInterface<st
     server_.connection->UpgradeOutput();
     client_.connection->UpgradeInput(server_token, {});
     server_.connection->UpgradeInput(client_token, {});
+    const Time deadline = loop_->GetTime() + std::chrono::seconds(30);
     while (loop_->counters().Get("datagrams_received") < 20) {
+      ASSERT_LT(loop_->GetTime(), deadline);
       for (auto [sender, receiver] : {std::pair(&client_, &server_), {&server_, &client_}}) {
         sender->Send("x");
         ASSERT_TRUE(RunUntil([peer = receiver] { return peer->received == "x"; }));
