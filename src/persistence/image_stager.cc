@@ -101,15 +101,14 @@ void ImageStager::ServeRequest() {
 
 void ImageStager::CompactBuckets() {
   // An urgent step turns all credit into pieces, whose backlog then slows the ordinary writes.
-  const bool is_urgent = IsFarAboveTarget();
   const size_t max_piece_count =
-      is_urgent && credit_bytes_ > 0 ? kMaxBacklogPieceCount : kMaxCompactionPieceCount;
+      is_urgent_ && credit_bytes_ > 0 ? kMaxBacklogPieceCount : kMaxCompactionPieceCount;
   if (batch_ != nullptr && batch_->stream().GetPendingPieceCount() >= max_piece_count &&
       (batch_->is_copying() || !ShouldEndBatch())) {
     return;
   }
   for (int64_t step_bytes =
-           std::clamp(credit_bytes_, kMinStepBytes, is_urgent ? kMaxCreditBytes : kMaxStepBytes);
+           std::clamp(credit_bytes_, kMinStepBytes, is_urgent_ ? kMaxCreditBytes : kMaxStepBytes);
        step_bytes > 0;) {
     // A started image needs no credit, because it holds the next segment.
     if (batch_ == nullptr || !batch_->is_copying()) {
@@ -121,7 +120,7 @@ void ImageStager::CompactBuckets() {
         return;
       }
       if (!is_needed) credit_bytes_ = 0;
-      if (is_urgent && is_needed && batch_ == nullptr) log_.segments.ExpectLargeBatch();
+      if (is_urgent_ && is_needed && batch_ == nullptr) log_.segments.ExpectLargeBatch();
       if (credit_bytes_ <= 0 || (batch_ == nullptr && !OpenBatch())) return;
       const BucketPins::Pin pin = *FindNextPin();
       next_pin_position_ = pin.position + 1;
@@ -171,41 +170,54 @@ double ImageStager::GetCompactionRatio() const {
   // Ending a batch early wastes the rest of a segment, so it must free more than that.
   if (batch_ != nullptr) start_bytes /= 2;
   if (log_.segments.GetBytesAfter(0) <= start_bytes) return 0;
-  const std::optional<BucketPins::Pin> pin = FindNextPin();
+  // A large image must earn credit until its end, even if no other bucket needs one.
+  const bool is_copying =
+      compaction_source_ != nullptr && batch_ != nullptr && batch_->is_copying();
+  const std::optional<BucketPins::Pin> pin =
+      is_copying ? log_.pins.FindFirst(next_pin_position_ - 1) : FindNextPin();
   const size_t log_bytes = pin ? log_.segments.GetBytesAfter(pin->position) : 0;
   if (log_bytes <= start_bytes) return 0;
   const double excess = static_cast<double>(log_bytes) / static_cast<double>(target_bytes) - 1;
   return std::clamp(kSteadyRatio + kRatioPerExcess * excess, kSteadyRatio, kMaxRatio);
 }
 
-bool ImageStager::IsFarAboveTarget() const {
+bool ImageStager::IsLogAbove(size_t byte_count) const {
   const std::optional<BucketPins::Pin> pin = log_.pins.FindFirst(0);
-  return pin && log_.segments.GetBytesAfter(pin->position) > GetTargetBytes() / 3 * 4;
+  return pin && log_.segments.GetBytesAfter(pin->position) > byte_count;
+}
+
+// The size alone is no reason, because the first cycle after a load passes it as planned.
+void ImageStager::UpdateUrgency() {
+  const bool is_urgent =
+      (is_urgent_ || credit_bytes_ >= kMaxCreditBytes) && IsLogAbove(GetTargetBytes() / 3 * 4);
+  if (is_urgent && !is_urgent_) log_.runtime.counters().Increment("log_urgent_compactions");
+  is_urgent_ = is_urgent;
 }
 
 bool ImageStager::ShouldEndBatch() const {
   if (!requests_.empty()) return true;
   const size_t staged_bytes = batch_->stream().payload_bytes();
   // Large writes overrun the active segment at once, which would end each batch after one image.
-  if (IsFarAboveTarget()) return staged_bytes >= log_.options.max_segment_bytes / 2;
+  if (is_urgent_) return staged_bytes >= log_.options.max_segment_bytes / 2;
   return log_.segments.ShouldSwitch(staged_bytes);
 }
 
 void ImageStager::GrantCredit(size_t byte_count) {
   const double ratio = GetCompactionRatio();
-  if (is_stopped_ || (ratio == 0 && batch_ == nullptr)) return;
+  if (is_stopped_ || (ratio == 0 && batch_ == nullptr)) {
+    is_urgent_ = false;
+    return;
+  }
   credit_bytes_ += static_cast<int64_t>(ratio * static_cast<double>(byte_count));
   credit_bytes_ = std::min(credit_bytes_, kMaxCreditBytes);
+  UpdateUrgency();
   // The next iteration runs after this one's output is sent, while the disk is busy.
   if (credit_bytes_ > 0 || ratio == 0) Resume();
   idle_timer_.Start(kIdleInterval);
 }
 
 void ImageStager::GrantIdleCredit() {
-  const std::optional<BucketPins::Pin> pin = log_.pins.FindFirst(0);
-  if (pin && log_.segments.GetBytesAfter(pin->position) > GetTargetBytes()) {
-    GrantCredit(kIdleBytesPerInterval);
-  }
+  if (IsLogAbove(GetTargetBytes())) GrantCredit(kIdleBytesPerInterval);
 }
 
 }  // namespace pairkv

@@ -69,8 +69,9 @@ class ImageStager {
   std::optional<BucketPins::Pin> FindNextPin() const;
   // Returns how many image bytes compaction may write for each byte of other writes.
   double GetCompactionRatio() const;
-  // Returns true if the size of the log matters more than the latency of its commits.
-  bool IsFarAboveTarget() const;
+  // Returns true if the segments that recovery needs are larger than `byte_count`.
+  bool IsLogAbove(size_t byte_count) const;
+  void UpdateUrgency();
   bool ShouldEndBatch() const;
   void GrantCredit(size_t byte_count);
   void GrantIdleCredit();
@@ -87,6 +88,9 @@ class ImageStager {
   std::unique_ptr<ImageSource> compaction_source_;
   LogPosition next_pin_position_ = 0;  // `batch_` replaces every pin before this.
   int64_t credit_bytes_ = 0;           // Negative after an image larger than the credit.
+  // The log is far above its target, and compaction has fallen behind its credit. The size then
+  // matters more than the latency of commits.
+  bool is_urgent_ = false;
 
   Timer step_timer_{log_.runtime, [this] { RunStep(); }};
   Timer idle_timer_{log_.runtime, [this] { GrantIdleCredit(); }};

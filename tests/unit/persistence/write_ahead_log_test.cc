@@ -14,6 +14,7 @@ using std::chrono::milliseconds;
 
 constexpr LogOptions kSmallLog{16 << 10, 64 << 10, 64 << 10};
 constexpr BucketId kBucketCount = 8;
+constexpr size_t kLargeEntryBytes = size_t{512} << 10U;
 
 class ManualRuntime : public Runtime {
  public:
@@ -131,6 +132,29 @@ class WriteAheadLogTest : public testing::Test, public WriteAheadLog::Delegate {
         if (bucket % 20 == 0) Sync();
       }
     }
+  }
+
+  // The entries overwrite values of bucket 0, so the live data stays constant.
+  void ExpectBoundedLogUnderLargeWrites(BucketId bucket_count, size_t image_bytes,
+                                        size_t max_log_bytes) {
+    max_slice_bytes_ = kLargeEntryBytes;
+    ASSERT_TRUE(Reopen().ok());
+    for (BucketId bucket = 0; bucket < bucket_count; ++bucket) {
+      log_->AppendImage(bucket, buckets_[bucket] = std::string(image_bytes, 'x'));
+    }
+    Sync();
+    const std::string entry(kLargeEntryBytes, 'e');
+    for (size_t byte_count = 0; byte_count < 2 * max_log_bytes; byte_count += entry.size()) {
+      const LogPosition position = log_->AppendEntry(0, entry);
+      log_->RequestSync();
+      for (int iteration = 0; log_->GetDurablePosition() < position; ++iteration) {
+        ASSERT_LT(iteration, 1000);
+        runtime_.RunIteration(Duration(1));
+        disk_->CompleteFavoredOperations();
+      }
+      ASSERT_LT(log_->GetTotalBytes(), max_log_bytes);
+    }
+    EXPECT_GT(GetCounter("log_urgent_compactions"), 0);
   }
 
   uint64_t GetCounter(std::string_view name) { return runtime_.counters().Get(name); }
@@ -263,6 +287,7 @@ TEST_F(WriteAheadLogTest, FirstCompactionWritesLittleMoreThanTheCommits) {
               1.5 * kCommitCount * kDiskBlockBytes);
   }
   EXPECT_GT(GetCounter("log_compaction_images"), buckets_.size());
+  EXPECT_EQ(GetCounter("log_urgent_compactions"), 0);
 }
 
 TEST_F(WriteAheadLogTest, CompactionSkipsZerosUnderItsImagesAndThenReusesTheFiles) {
@@ -342,26 +367,12 @@ TEST_F(WriteAheadLogTest, CompactionBoundsTheSizeAndStopsWhenIdle) {
 }
 
 TEST_F(WriteAheadLogTest, LargeWritesDoNotStarveCompaction) {
-  constexpr size_t kEntryBytes = size_t{512} << 10U;
-  constexpr size_t kMaxLogBytes = size_t{96} << 20U;
-  max_slice_bytes_ = kEntryBytes;
-  ASSERT_TRUE(Reopen().ok());
-  for (BucketId bucket = 0; bucket < kBucketCount; ++bucket) {
-    log_->AppendImage(bucket, buckets_[bucket] = std::string(2 * kEntryBytes, 'x'));
-  }
-  Sync();
-  // The entries overwrite values, so the live data stays at 8 MiB.
-  const std::string entry(kEntryBytes, 'e');
-  for (size_t written_bytes = 0; written_bytes < 2 * kMaxLogBytes; written_bytes += kEntryBytes) {
-    const LogPosition position = log_->AppendEntry(0, entry);
-    log_->RequestSync();
-    for (int iteration = 0; log_->GetDurablePosition() < position; ++iteration) {
-      ASSERT_LT(iteration, 1000);
-      runtime_.RunIteration(Duration(1));
-      disk_->CompleteFavoredOperations();
-    }
-    ASSERT_LT(log_->GetTotalBytes(), kMaxLogBytes);
-  }
+  ExpectBoundedLogUnderLargeWrites(kBucketCount, 2 * kLargeEntryBytes, size_t{96} << 20U);
+}
+
+TEST_F(WriteAheadLogTest, LargeWritesDoNotStarveTheImageOfTheirOwnBucket) {
+  constexpr size_t kImageBytes = size_t{16} << 20U;
+  ExpectBoundedLogUnderLargeWrites(1, kImageBytes, 10 * kImageBytes);
 }
 
 TEST_F(WriteAheadLogTest, DamageIsQuarantinedEvenAcrossCrashes) {
