@@ -200,7 +200,7 @@ bool Planner::RepairBucket(const Pass& pass, const Route& route, bool has_timed_
       if (view.nodes[source.node].inventory == nullptr) continue;
       const auto target = ChooseRepairTarget(view, route, source.node, [&](NodeId node) {
         return is_last_resort || (!view.IsLinkCut(source.node, node) &&
-                                  !(has_failed_copy && node == route.target().node));
+                                  !(has_timed_out && node == route.target().node));
       });
       if (!target) continue;
       // The source is the primary because it can order its copies by the waiting requests. After

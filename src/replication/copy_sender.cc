@@ -9,9 +9,7 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr Duration kSupervisionInterval = milliseconds(20);
-// Lost packets can stop a connection for the 200 ms of a retransmission timeout.
-constexpr Duration kStalledCopySilence = milliseconds(60);
+constexpr Duration kSupervisionInterval = milliseconds(40);
 constexpr Duration kSuspectSilence = milliseconds(200);
 // At about 20 writes per second, a request arrives before the first image has been sent.
 constexpr int64_t kMinBusyResultCount = 20 * (kResultRetention / std::chrono::seconds(1));
@@ -26,7 +24,6 @@ CopySender::CopySender(NodeContext& context)
 void CopySender::StartEpochCopy(Bucket& bucket, const Route& route) {
   const auto move = move_targets_.find(bucket.id);
   const bool continues_move = move != move_targets_.end() && move->second == route.target();
-  const bool is_first_copy = !copies_.contains(bucket.id);
   std::unique_ptr<CopyTail> tail = std::move(bucket.tail);
   Cancel(bucket.id);
   const bool is_target_holder = route.IsHolder(route.target().node);
@@ -48,8 +45,6 @@ void CopySender::StartEpochCopy(Bucket& bucket, const Route& route) {
               .priority = is_busy ? CopyPriority::kBusy : CopyPriority::kNewEpoch,
               .rank = is_busy ? -result_count : 0,
               .needs_image = bucket.tail == nullptr,
-              .may_change_target =
-                  is_first_copy && bucket.tail == nullptr && route.origin == Origin::kHolder,
               .marker_position = context_.log.GetAppendedPosition(),
               .ready_time = context_.runtime.GetTime() + context_.read_lease * 5 / 4});
 }
@@ -156,23 +151,8 @@ void CopySender::ReportFinishedCopies() {
   }
 }
 
-// The copy continues until the controller has chosen another target.
-void CopySender::AbandonStalledCopies() {
-  const std::optional<NodeId> target = transport_.FindStalledTarget(kStalledCopySilence);
-  if (!target) return;
-  for (auto& [bucket, copy] : copies_) {
-    if (copy.target.node != *target || copy.phase != Phase::kStarted ||
-        !std::exchange(copy.may_change_target, false)) {
-      continue;
-    }
-    context_.CountEvent("copies_stalled");
-    context_.agent.ReportBrokenEpoch(bucket, copy.route.epoch);
-  }
-}
-
 void CopySender::SuperviseCopies() {
   ReportFinishedCopies();
-  AbandonStalledCopies();
   std::set<NodeId> awaited_nodes;
   for (const auto& [bucket, copy] : copies_) awaited_nodes.insert(copy.target.node);
   for (const NodeId node : awaited_nodes) {

@@ -38,7 +38,6 @@ class CopySender final : private CopyTransport::Delegate {
     Phase phase = Phase::kQueued;
     uint64_t id = 0;  // New for each send; orders the queue.
     bool needs_image = true;
-    bool may_change_target = false;  // Only the first image of a failover.
     LogPosition marker_position = 0;
     Time ready_time{};  // The earliest; read leases of the old epoch may last until then.
 
@@ -52,7 +51,6 @@ class CopySender final : private CopyTransport::Delegate {
   void Enqueue(Copy& copy);
   void ReportFinishedCopies();
   void SuperviseCopies();
-  void AbandonStalledCopies();
 
   NodeContext& context_;
   std::map<BucketId, Copy> copies_;

@@ -80,16 +80,6 @@ Duration CopyTransport::MeasureSilence(NodeId node) {
   return target.GetSilence(context_.runtime.GetTime()) - install_duration;
 }
 
-std::optional<NodeId> CopyTransport::FindStalledTarget(Duration min_silence) {
-  std::optional<NodeId> stalled_node;
-  for (auto& [node, target] : targets_) {
-    CollectAcknowledgements(target);
-    if (target.unacknowledged.GetSilence(context_.runtime.GetTime()) < min_silence) continue;
-    if (std::exchange(stalled_node, node)) return std::nullopt;
-  }
-  return stalled_node;
-}
-
 bool CopyTransport::OnMessage(Channel& channel, MessageType type, std::string_view payload) {
   Target& target = targets_[channel.peer_node()];
   return type == MessageType::kCopyResult && !target.unanswered.empty() &&

@@ -57,8 +57,6 @@ class CopyTransport final : private Channel::Handler {
   void Cancel(NodeId target, const CopyTicket& ticket);
   // Returns for how long `target` has been overdue with an acknowledgement or a result.
   Duration MeasureSilence(NodeId target);
-  // Returns the target whose host has acknowledged nothing for `min_silence`, if only one has not.
-  std::optional<NodeId> FindStalledTarget(Duration min_silence);
 
  private:
   struct Stream {
