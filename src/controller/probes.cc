@@ -38,11 +38,7 @@ void ProbeTimeout::RecordBriefEviction(Time now) {
 }
 
 void NodeProbeTimeout::AddSample(Duration round_trip, Time now) {
-  max_round_trip_.Set(std::clamp(round_trip, max_round_trip_.Get(now), kMaxNodeProbeTimeout), now);
-}
-
-Duration NodeProbeTimeout::Get(Time now) const {
-  return std::min(kSafetyFactor * max_round_trip_.Get(now), kMaxNodeProbeTimeout);
+  timeout_.Set(std::clamp(kSafetyFactor * round_trip, Get(now), kMaxNodeProbeTimeout), now);
 }
 
 PortProbe::PortProbe(Runtime& runtime, const std::string& address, Callback on_refused)

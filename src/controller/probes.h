@@ -34,10 +34,10 @@ class ProbeTimeout {
 class NodeProbeTimeout {
  public:
   void AddSample(Duration round_trip, Time now);
-  Duration Get(Time now) const;
+  Duration Get(Time now) const { return timeout_.Get(now); }
 
  private:
-  DecayingDuration<10> max_round_trip_;
+  DecayingDuration<5> timeout_;
 };
 
 // Tests whether the host of `address` promptly refuses a connection, which means that the host is

@@ -104,7 +104,7 @@ TEST(FailureDetectionTest, RecentlySlowNodeGetsLongerProbeTimeout) {
   cluster.simulation.RunFor(5s);
   cluster.network.SetExtraLatency(cluster.nodes[2]->process.host(), 0ms);
   StallNode(cluster, 2, 300ms);
-  cluster.simulation.RunFor(1min);
+  cluster.simulation.RunFor(15s);
   EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 0);
   StallNode(cluster, 2, 300ms);
   EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 1);
