@@ -160,13 +160,7 @@ class LinuxEventLoop final : public EventLoop {
     const Duration sleep_duration = std::min(timeout, moderator_.GetSleepDuration(start_time));
     const bool should_sleep = sleep_duration > Duration::zero();
     if (should_sleep) std::this_thread::sleep_for(sleep_duration);
-    static const Duration spin(getenv("X_SPIN") ? atoi(getenv("X_SPIN")) : 0);
-    size_t event_count = 0;
-    if (spin > Duration::zero() && timeout > Duration::zero()) {
-      do event_count = poller_->Wait(Duration::zero());
-      while (event_count == 0 && UpdateTime() < start_time + std::min(spin, timeout));
-    }
-    if (event_count == 0) event_count = poller_->Wait(should_sleep ? Duration::zero() : timeout);
+    const size_t event_count = poller_->Wait(should_sleep ? Duration::zero() : timeout);
     ++iteration_count_;
     const Time wake_time = UpdateTime();
     moderator_.RecordPoll(wake_time, event_count, should_sleep);
