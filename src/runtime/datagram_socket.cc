@@ -52,7 +52,7 @@ DatagramSocket::DatagramSocket(Poller& poller, Counters& counters, FileDescripto
       address_(address),
       watcher_(poller, socket_.get(), [this] { ReceiveDatagrams(); }),
       sent_count_(counters.Get("datagrams_sent")),
-      received_count_(counters.Get("datagrams_received")),
+      received_count_(counters.Get(kReceivedCounterName)),
       receive_buffer_(std::make_unique_for_overwrite<char[]>(kBatchSize * kMaxDatagramBytes)) {
   for (size_t index = 0; index < kBatchSize; ++index) {
     receive_batch_.vectors[index] = {&receive_buffer_[index * kMaxDatagramBytes],

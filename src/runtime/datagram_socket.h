@@ -35,6 +35,7 @@ union SocketAddress {
 class DatagramSocket {
  public:
   static constexpr size_t kMaxDatagramBytes = 8192;
+  static constexpr std::string_view kReceivedCounterName = "datagrams_received";
 
   class Receiver {
    public:

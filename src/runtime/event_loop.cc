@@ -163,8 +163,12 @@ class LinuxEventLoop final : public EventLoop {
     const size_t event_count = poller_->Wait(should_sleep ? Duration::zero() : timeout);
     ++iteration_count_;
     const Time wake_time = UpdateTime();
-    moderator_.RecordPoll(wake_time, event_count, should_sleep);
+    const uint64_t previous_datagram_count = datagram_count_;
     poller_->DispatchEvents();
+    // One event of a UDP socket stands for the input of many connections.
+    moderator_.RecordPoll(wake_time,
+                          std::max<size_t>(event_count, datagram_count_ - previous_datagram_count),
+                          should_sleep);
     UpdateTime();
     // Input that arrived during a pause may have missed this poll. The timers that expired
     // during the pause wait for the next one, so that a timeout never overtakes its reply.
@@ -223,6 +227,7 @@ class LinuxEventLoop final : public EventLoop {
   Time cached_time_{};
   mutable int64_t unix_time_ms_ = 0;  // 0 until it is read after UpdateTime.
   uint64_t& iteration_count_ = counters().Get("event_loop_iterations");
+  const uint64_t& datagram_count_ = counters().Get(DatagramSocket::kReceivedCounterName);
 
   std::atomic<bool> is_stop_requested_ = false;
   std::mutex posted_mutex_;
