@@ -18,11 +18,12 @@ constexpr size_t kMaxIdleCapacityBytes = 2048;
 size_t HybridStream::Flush(std::string_view bytes, bool is_urgent, Time now,
                            ByteBuffer& tcp_output) {
   if (bytes.empty() && !is_flush_due()) return 0;
-  if (CanSendDatagrams(bytes.size())) {
+  if (CanSendDatagrams(bytes.size(), now)) {
     SendDatagrams(bytes, is_urgent || is_ack_due_, now);
     return bytes.size();
   }
   SendProbeIfDue(now);
+  last_record_time_ = now;
   bytes = bytes.substr(0, kMaxRecordBytes);
   AppendRecord(bytes, tcp_output);
   return bytes.size();
@@ -68,6 +69,7 @@ std::optional<std::string_view> HybridStream::ReceiveRecord(std::string_view& in
   payload = AcceptPayload(record_.offset + payload_index, payload);
   if (record_received_bytes_ == sizeof(record_) + record_.payload_bytes) {
     record_received_bytes_ = 0;
+    last_record_time_ = now;
     CompleteSegment(record_, now);
   }
   return payload;
@@ -90,8 +92,9 @@ void HybridStream::FallBackToTcp(Time now) {
 }
 
 // No datagram follows an unacknowledged record, so a gap at the receiver always means a fault.
-bool HybridStream::CanSendDatagrams(size_t byte_count) const {
+bool HybridStream::CanSendDatagrams(size_t byte_count, Time now) const {
   return is_path_validated_ && !is_record_due_ && acked_offset_ >= record_end_offset_ &&
+         now < last_record_time_ + kTcpRefreshInterval &&
          byte_count <= kMaxDatagramsPerFlush * max_payload_bytes_ &&
          unacknowledged_.size() + byte_count <= kMaxUnacknowledgedBytes;
 }

@@ -40,6 +40,9 @@ class HybridStream {
   static constexpr Duration kLateAckRequestDelay = std::chrono::seconds(4);
   static constexpr Duration kMinProbeInterval = std::chrono::milliseconds(500);
   static constexpr Duration kMaxProbeInterval = std::chrono::seconds(16);
+  // The next write after this time without a record is a record. That keeps the state in a NAT, and
+  // avoids TCP keepalives: with TCP_USER_TIMEOUT, losing a single one resets the connection.
+  static constexpr std::chrono::seconds kTcpRefreshInterval{30};
   // About the initial congestion window of TCP.
   static constexpr size_t kMaxUnacknowledgedBytes = size_t{16} << 10U;
   static constexpr size_t kMaxDatagramsPerFlush = 2;
@@ -80,7 +83,7 @@ class HybridStream {
   size_t GetUnacknowledgedBytes() const { return unacknowledged_.size(); }
 
  private:
-  bool CanSendDatagrams(size_t byte_count) const;
+  bool CanSendDatagrams(size_t byte_count, Time now) const;
   void SendDatagrams(std::string_view bytes, bool is_urgent, Time now);
   void SendProbeIfDue(Time now);
   void AppendRecord(std::string_view bytes, ByteBuffer& tcp_output);
@@ -112,6 +115,7 @@ class HybridStream {
 
   bool is_path_validated_ = false;
   size_t max_payload_bytes_ = 0;
+  Time last_record_time_ = Time::min();  // In either direction.
   Time last_probe_time_ = Time::min();
   Time next_probe_time_ = Time::min();
   Duration probe_interval_ = kMinProbeInterval;

@@ -16,7 +16,7 @@ namespace {
 
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr int kListenBacklog = 65'535;
-constexpr int kKeepaliveIdleSeconds = 15;
+constexpr std::chrono::seconds kKeepaliveIdleTime{15};
 constexpr int kMaxAcceptsPerIteration = 128;
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
 
@@ -93,6 +93,7 @@ class TcpConnection final : public BufferedConnection,
     if (path_ == nullptr) return;  // The connection has failed.
     records_ = std::move(output());
     is_output_upgraded_ = true;
+    ApplyDeadPeerTimeout();
   }
 
   void UpgradeInput(uint64_t remote_token, std::string_view remainder) override {
@@ -166,7 +167,9 @@ class TcpConnection final : public BufferedConnection,
     const auto timeout_ms =
         static_cast<int>(std::clamp<int64_t>(ToMilliseconds(dead_peer_timeout_), 1, INT32_MAX));
     SetSocketOption(socket_, IPPROTO_TCP, TCP_USER_TIMEOUT, timeout_ms);
-    SetSocketOption(socket_, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+    std::chrono::seconds idle_time = kKeepaliveIdleTime;
+    if (is_output_upgraded_) idle_time += HybridStream::kTcpRefreshInterval;
+    SetSocketOption(socket_, IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(idle_time.count()));
     SetSocketOption(socket_, IPPROTO_TCP, TCP_KEEPINTVL, std::max(1, timeout_ms / 1000));
     SetSocketOption(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
   }

@@ -180,13 +180,24 @@ TEST(HybridStreamTest, RequestAndReplyTakeOneDatagramEachOnAnIdleConnection) {
   pair.ValidatePath();
   for (int count = 0; count < 10; ++count) {
     pair.ExchangeRequestAndReply();
-    pair.RunFor(seconds(30));
+    pair.RunFor(seconds(2));
   }
   EXPECT_TRUE(pair.IsEverythingDelivered());
   for (const StreamPair::End& end : pair.ends) {
     EXPECT_EQ(end.datagram_count, 10);
     EXPECT_EQ(end.record_count, 0);
   }
+}
+
+TEST(HybridStreamTest, BusyConnectionSendsOneRecordInEachRefreshInterval) {
+  StreamPair pair;
+  pair.ValidatePath();
+  while (pair.now < 10 * HybridStream::kTcpRefreshInterval + seconds(20)) {
+    pair.ExchangeRequestAndReply();
+    pair.RunFor(seconds(1));
+  }
+  EXPECT_TRUE(pair.IsEverythingDelivered());
+  EXPECT_EQ(pair.ends[0].record_count + pair.ends[1].record_count, 10);
 }
 
 TEST(HybridStreamTest, OneWayMessageGetsADelayedAcknowledgement) {
