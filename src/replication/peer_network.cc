@@ -49,11 +49,8 @@ void PeerNetwork::OnOpen(Channel& channel) {
 bool PeerNetwork::OnMessage(Channel& channel, MessageType type, std::string_view payload) {
   Peer& peer = peers_[channel.peer_node()];
   peer.silence_start.reset();
+  if (type == MessageType::kMergeRequest) return payload.empty() && AcceptMerge(peer, channel);
   if (type == MessageType::kMergeReply) return payload.empty() && FinishMerge(peer);
-  if (type == MessageType::kMergeRequest) {
-    channel.SendPayload(MessageType::kMergeReply, {});
-    return payload.empty();
-  }
   return handler_.OnPeerMessage(channel.peer_node(), type, payload);
 }
 
@@ -101,12 +98,19 @@ void PeerNetwork::StartMergeIfNeeded(NodeId node) {
   peer.held_output.emplace();
 }
 
-// The dialed channel stays open, because closing it would be a reset.
+bool PeerNetwork::AcceptMerge(Peer& peer, Channel& channel) {
+  if (&channel != peer.accepted.get() || &channel == peer.sender) return false;
+  channel.SendPayload(MessageType::kMergeReply, {});
+  peer.accepted.reset();
+  return true;
+}
+
 bool PeerNetwork::FinishMerge(Peer& peer) {
   if (!peer.held_output) return false;
   peer.sender = peer.accepted.get();
   peer.sender->connection().GetOutput().Append(peer.held_output->view());
   peer.held_output.reset();
+  peer.dialed.reset();
   context_.CountEvent("peer_channel_merges");
   return true;
 }

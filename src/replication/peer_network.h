@@ -68,6 +68,8 @@ class PeerNetwork final : private Channel::Handler {
   // Asks `node` to confirm that it has handled all input from the dialed channel, if this node must
   // leave that channel. Output is held until FinishMerge.
   void StartMergeIfNeeded(NodeId node);
+  // These two close the redundant channel without a reset, or return false for an unexpected frame.
+  bool AcceptMerge(Peer& peer, Channel& channel);
   bool FinishMerge(Peer& peer);
   void Reset(NodeId node);
   void DeliverLocalMessages();
