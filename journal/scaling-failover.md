@@ -61,3 +61,36 @@ the whole allowance of 0.1% is 900 trades per fault, and the mean outage matters
 
 The first two rows had 16,384 buckets, so their images were a sixth and a quarter of the full size's. The windows
 are compared in [copy-flow-control.md](copy-flow-control.md).
+
+## The loss of ten nodes
+
+That failover took 5.8 s, and I suspected the copy timeout and the links that were treated as cut.
+Both were consequences. In the slow log, nearly all of the stuck buckets had one source, a starved
+machine, and its nine images ended at the same moment, 5.5 s after the fault.
+
+A target that is silent for 100 ms does not count against the source's window, so that a paused one
+cannot stop the other copies. To a congested source every target looks silent. It started all of its
+images, finished none within the controller's 4 s, and had to start over. At most two silent targets
+are now ignored (`8c1409c`). The congestion itself was fed by [polls](scaling-control-traffic.md).
+
+## The last bucket
+
+The controller's debug log gives the time of each copy. On 48 four-core nodes, half of the buckets
+serve 120 ms after the verdict, 90% after 210 ms, and the last after about 400 ms.
+
+Even in an idle cluster the last one or two came 130-200 ms after all others. Their sources were the
+machines that counted TCP retransmission timeouts, probably of the tunnel's own connection. So a
+source asked for another target when one alone had acknowledged nothing for 60 ms (`9c987de`).
+Three settings then took turns over 39 kills at 1,500 ops/s per node. Medians and ranges:
+
+| Setting | Median bucket (ms) | Last bucket (ms) | Late trades |
+| --- | --- | --- | --- |
+| **1 MB window, 384 KB per target** | 118 | 403 (289-628) | 298 (161-383) |
+| The same, with another target after a stall | 115 | 365 (293-546) | 287 (158-376) |
+| 640 KB, 256 KB per target | 147 | 467 (313-572) | 318 (200-610) |
+
+Only 8 copies changed their target. Under load, the last buckets mostly belong to a few mildly slow
+*sources*, and a failover has no other. The gain is within the noise, so it was reverted.
+
+The first copies serve 35 ms after the verdict, which includes both swaps in etcd, so fewer control
+round trips could gain little. The rest is the tunnels' bandwidth.

@@ -55,6 +55,21 @@ during a refill it sent 7,000 packets per second, and its own queue raised the m
 8 ms. The detector took that for an overloaded cluster, or doubled it into its threshold. It now
 adds a margin to the median, and takes that median from the latest samples as well.
 
+## A full limit
+
+The limit of 24 nodes stayed full, and I guessed that healthy nodes were being drained. The slow logs
+mostly refute that. In 18 of 21 quarantines the node was in at least 10% of the slow operations of
+that moment, where 3% is a node's share. Slowness comes in episodes, and about 40 of 200 machines had
+one within 300 s.
+
+The defect was the replacement. A node had to be 1.5 times as slow as a quarantined one had been at
+its worst, so after a minute the limit was filled with old peaks. Four nodes were then slow for 18 to
+41 s before they got in. Nodes are now ranked by a penalty: the sum of their excess delays, which
+halves every minute. A lasting episode overtakes an old one within seconds.
+
+A node that is slow at the moment is also avoided as a failover's target, and gets a quarter of the
+planned moves. These changes were not measured one by one.
+
 ## What is left
 
 - The limit of 24 nodes was reached after 55 s of load and stayed full, with 12 replacements in the
