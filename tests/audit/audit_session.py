@@ -368,14 +368,14 @@ class UpdateSession(Session):
             keys += self.choose_lists(1)
         self.random.shuffle(keys)
         append_count = self.random.choice([len(keys), self.random.randint(0, len(keys))])
-        element = self.create_element()
-        request = build_multi(build_appends_and_reads(keys, append_count, element))
-        call = Call("update", request, NO_NODE_ID, time.monotonic(), 0, NO_REPLY)
+        element = self.create_element()[:-1] + self.random.choice(";a")
+        call = Call("update", [], NO_NODE_ID, time.monotonic(), 0, NO_REPLY)
         self.calls.append(call)
         try:
-            call.reply = connection.update_lists(keys, append_count, element)
+            element, call.reply = connection.update_lists(keys, append_count, element)
         finally:
             call.end_time = time.monotonic()
+            call.commands = build_multi(build_appends_and_reads(keys, append_count, element))
 
 
 def run_session(session_id: int, options: LoadOptions) -> list[Call]:

@@ -1,8 +1,9 @@
 // Lets the audit call Client::Update, which RESP does not reach. The arguments are seed addresses.
 //
 // An input line is "ELEMENT APPEND_COUNT KEY...". The call reads all keys, and sets each of the
-// first APPEND_COUNT to its value followed by ELEMENT. The output line has the outcome, and the
-// values that the last run of the function saw, separated by commas.
+// first APPEND_COUNT to its value followed by ELEMENT. If ELEMENT ends with a letter, each run of
+// the function advances that letter, so a retry changes all writes. The output line has the
+// outcome, and the element and the values of the last run, separated by commas.
 #include <iostream>
 #include <iterator>
 #include <sstream>
@@ -23,11 +24,13 @@ void RunUpdate(pairkv::Client& client, const std::string& line) {
   const pairkv::Result result =
       client.Update(keys, [&](const auto& values, pairkv::Transaction& transaction) {
         last_values = values;
+        if (char& last = element.back(); last >= 'a')
+          last = static_cast<char>('a' + (last + 1) % 26);
         for (size_t index = 0; index < append_count; ++index) {
           transaction.Set(keys.at(index), values[index].value + element);
         }
       });
-  std::cout << pairkv::GetOutcomeName(result.outcome);
+  std::cout << pairkv::GetOutcomeName(result.outcome) << ',' << element;
   for (const pairkv::OperationResult& each : last_values) std::cout << ',' << each.value;
   std::cout << '\n' << std::flush;
 }

@@ -36,10 +36,11 @@ class UpdateConnection:
             raise ConnectionError("the update client exited")
         return line[:-1]
 
-    def update_lists(self, keys: list[str], append_count: int, element: str) -> Reply:
-        """Returns the reply of a MULTI that appends to the first keys and reads the others."""
+    def update_lists(self, keys: list[str], append_count: int, element: str) -> tuple[str, Reply]:
+        """Returns the final element, and the reply of a MULTI with such APPENDs and GETs."""
         self.socket.sendall(f"{element} {append_count} {' '.join(keys)}\n".encode())
-        outcome, *values = self.read_line().split(",")
+        outcome, element, *values = self.read_line().split(",")
         if outcome != "committed":
-            return {"error": ERROR_BY_OUTCOME.get(outcome, outcome)}
-        return [len(value + element) for value in values[:append_count]] + values[append_count:]
+            return element, {"error": ERROR_BY_OUTCOME.get(outcome, outcome)}
+        lengths = [len(value + element) for value in values[:append_count]]
+        return element, lengths + values[append_count:]
