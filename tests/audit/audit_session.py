@@ -161,8 +161,8 @@ class Session:
 
     def build_list_commands(self, is_cold: bool = False) -> list[Command]:
         append_count = self.random.randint(1, 3)
-        choose_keys = self.choose_cold_lists if is_cold else self.choose_lists
-        keys = choose_keys(append_count + self.random.randint(0, 2))
+        key_count = append_count + self.random.randint(0, 2)
+        keys = self.choose_cold_lists(key_count) if is_cold else self.choose_lists(key_count)
         element = self.create_element()
         commands = build_appends_and_reads(keys, append_count, element)
         if self.random.random() < 0.2:
