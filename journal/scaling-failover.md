@@ -66,7 +66,7 @@ are compared in [copy-flow-control.md](copy-flow-control.md).
 
 That failover took 5.8 s, and I suspected the copy timeout and the links that were treated as cut.
 Both were consequences. In the slow log, nearly all of the stuck buckets had one source, a starved
-machine, and its nine images ended at the same moment, 5.5 s after the fault.
+machine, and most of its nine images ended together, 5.5 s after the fault.
 
 A target that is silent for 100 ms does not count against the source's window, so that a paused one
 cannot stop the other copies. To a congested source every target looks silent. It started all of its

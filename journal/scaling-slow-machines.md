@@ -59,12 +59,12 @@ adds a margin to the median, and takes that median from the latest samples as we
 
 The limit of 24 nodes stayed full, and I guessed that healthy nodes were being drained. The slow logs
 mostly refute that. In 18 of 21 quarantines the node was in at least 10% of the slow operations of
-that moment, where 3% is a node's share. Slowness comes in episodes, and about 40 of 200 machines had
+that moment, where 3% is a node's share. Slowness comes in episodes, and at least 40 of 200 machines had
 one within 300 s.
 
 The defect was the replacement. A node had to be 1.5 times as slow as a quarantined one had been at
 its worst, so after a minute the limit was filled with old peaks. Four nodes were then slow for 18 to
-41 s before they got in. Nodes are now ranked by a penalty: the sum of their excess delays, which
+41 s in all before they got in. Nodes are now ranked by a penalty: the sum of their excess delays, which
 halves every minute. A lasting episode overtakes an old one within seconds.
 
 A node that is slow at the moment is also avoided as a failover's target, and gets a quarter of the
