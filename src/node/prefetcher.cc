@@ -39,7 +39,7 @@ void Prefetcher::AddFrame(MessageType type, std::string_view payload) {
     AddVote(vote.attempt);
   } else if (Decision decision; type == MessageType::kDecision && decoder.Read(decision)) {
     AddPreparedWrite(decision.bucket, decision.attempt);
-    outcome_buckets_.push_back(decision.bucket);
+    if (decision.attempt.is_one_round()) outcome_buckets_.push_back(decision.bucket);
   } else if (DecisionAck ack; type == MessageType::kDecisionAck && decoder.Read(ack)) {
     AddBucket(ack.attempt.home);
     outcome_buckets_.push_back(ack.attempt.home);

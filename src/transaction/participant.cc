@@ -107,8 +107,8 @@ void Participant::OnDecision(NodeId coordinator, const Decision& decision) {
   const bool was_prepared =
       AppendResolve(*bucket, {attempt, decision.code != DecisionCode::kAbort, decision.results});
   // The home will not ask for the vote again.
-  if (decision.code != DecisionCode::kAllPrepared && attempt.home != bucket->id &&
-      bucket->state.FindOutcome(attempt) != nullptr) {
+  if (decision.code != DecisionCode::kAllPrepared && attempt.is_one_round() &&
+      attempt.home != bucket->id && bucket->state.FindOutcome(attempt) != nullptr) {
     context_.replicator.Append(*bucket, ForgetEntry{attempt}, Urgency::kLazy);
   }
   if (IsPlanted(PlantedBug::kUnconfirmedDecisionAck) && !was_prepared) {
