@@ -80,7 +80,7 @@ class ChannelUpgradeTest : public LoopFixture {
 
   const std::string port_ = ReservePort();
   const std::string address_ = "127.0.0.1:" + port_;
-  const Credentials credentials_;
+  Credentials credentials_;
   std::unique_ptr<Listener> listener_;
   ChannelEnd dialer_;
   ChannelEnd acceptor_;
