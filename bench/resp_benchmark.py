@@ -10,6 +10,7 @@ import multiprocessing
 import random
 import re
 import signal
+import statistics
 import subprocess
 import sys
 import time
@@ -28,6 +29,9 @@ HASH_KEY = "key:hash"
 HASH_ITEMS = [item for index in range(1000) for item in (f"field:{index}", VALUE)]
 TRADER_COUNT = 16
 HOT_KEY_COUNT = 10
+
+Command = tuple[object, ...]
+Step = Callable[[redis.Connection, random.Random], int]
 
 
 def build_options(client_count: int, depth: int, *command: str) -> list[str]:
@@ -95,10 +99,14 @@ def run_pipes(
     return pipe_count * count / (time.monotonic() - start_time)
 
 
+def format_key(index: int) -> str:
+    return f"key:{index:012}"
+
+
 def build_get_or_set(read_share: float, generator: random.Random, index: int) -> str:
     if generator.random() < read_share:
-        return f"GET key:{index:012}\r\n"
-    return f"SET key:{index:012} {VALUE}\r\n"
+        return f"GET {format_key(index)}\r\n"
+    return f"SET {format_key(index)} {VALUE}\r\n"
 
 
 def draw_wallets(generator: random.Random) -> list[str]:
@@ -112,37 +120,81 @@ def build_transfer(hot_share: float, generator: random.Random, _index: int) -> s
     return f"MULTI\r\nDECR {source}\r\nINCR {target}\r\nEXEC\r\n"
 
 
-def count_trades(mode: str, port: str, seed: int) -> int:
-    """Return the two-key trades that one connection commits within RUN_SECONDS."""
+def exchange_commands(connection: redis.Connection, *commands: Command) -> list[Any]:
+    packed: Any = connection.pack_commands(commands)  # The stubs expect str here.
+    connection.send_packed_command(packed)
+    return [connection.read_response() for _ in commands]
+
+
+def run_trade(mode: str, connection: redis.Connection, generator: random.Random) -> int:
+    """Return 1 if one two-key trade commits, else 0."""
+    source, target = draw_wallets(generator)
+    if mode == "hot watch":
+        target = "key:bank:0"
+    commands: list[Command]
+    if mode.endswith("watch"):
+        reads = [("WATCH", source, target), ("MGET", source, target)]
+        balances = exchange_commands(connection, *reads)[-1]
+        commands = [
+            ("SET", source, int(balances[0] or 0) - 1),
+            ("SET", target, int(balances[1] or 0) + 1),
+        ]
+    else:
+        commands = [("CHECK", source, "MIN", -KEY_COUNT)] if mode == "check" else []
+        commands += [("DECR", source), ("INCR", target)]
+    return int(exchange_commands(connection, ("MULTI",), *commands, ("EXEC",))[-1] is not None)
+
+
+def run_mixed_pipeline(depth: int, connection: redis.Connection, generator: random.Random) -> int:
+    """Send `depth` commands on random keys, each a GET or a SET, and return their number."""
+    keys = [format_key(generator.randrange(KEY_COUNT)) for _ in range(depth)]
+    commands = [generator.choice([("GET", key), ("SET", key, VALUE)]) for key in keys]
+    return len(exchange_commands(connection, *commands))
+
+
+def repeat_step(run_step: Step, port: str, seed: int) -> int:
+    """Return the sum of what `run_step` returns on one connection within RUN_SECONDS."""
     generator = random.Random(seed)
     connection = redis.Connection(port=int(port))
-
-    def exchange(*commands: tuple[object, ...]) -> list[list[bytes | None]]:
-        packed: Any = connection.pack_commands(commands)  # The stubs expect str here.
-        connection.send_packed_command(packed)
-        return [connection.read_response() for _ in commands]
-
-    trade_count = 0
+    total = 0
     deadline = time.monotonic() + RUN_SECONDS
     while time.monotonic() < deadline:
-        source, target = draw_wallets(generator)
-        commands: list[tuple[object, ...]]
-        if mode == "watch":
-            balances = exchange(("WATCH", source, target), ("MGET", source, target))[-1]
-            commands = [
-                ("SET", source, int(balances[0] or 0) - 1),
-                ("SET", target, int(balances[1] or 0) + 1),
-            ]
-        else:
-            commands = [("CHECK", source, "MIN", -KEY_COUNT)] if mode == "check" else []
-            commands += [("DECR", source), ("INCR", target)]
-        trade_count += exchange(("MULTI",), *commands, ("EXEC",))[-1] is not None
-    return trade_count
+        total += run_step(connection, generator)
+    return total
 
 
-def run_trades(mode: str, port: str) -> float:
-    with multiprocessing.Pool(TRADER_COUNT) as pool:
-        return sum(pool.map(partial(count_trades, mode, port), range(TRADER_COUNT))) / RUN_SECONDS
+def run_clients(client_count: int, run_step: Step, port: str) -> float:
+    with multiprocessing.Pool(client_count) as pool:
+        totals = pool.map(partial(repeat_step, run_step, port), range(client_count))
+    return sum(totals) / RUN_SECONDS
+
+
+def run_scan(count_hint: int, port: str) -> float:
+    """Return the keys per second of one SCAN iteration, which ends after RUN_SECONDS at most."""
+    start_time = time.monotonic()
+    key_count = 0
+    for _ in redis.Redis(port=int(port)).scan_iter(count=count_hint):
+        key_count += 1
+        if time.monotonic() > start_time + RUN_SECONDS:
+            break
+    return key_count / (time.monotonic() - start_time)
+
+
+def measure_hot_key_latency(hot_share: float, port: str) -> float:
+    """Return the p99 in microseconds of INCR on a hot key, beside a pipeline of transfers."""
+    connection = redis.Connection(port=int(port))
+    latencies = []
+    with multiprocessing.Pool(1) as pool:
+        pipe = pool.apply_async(run_pipes, (partial(build_transfer, hot_share), 1, 50_000, port))
+        while not pipe.ready():
+            start_time = time.monotonic()
+            (balance,) = exchange_commands(connection, ("INCR", "key:bank:0"))
+            latencies.append((balance, time.monotonic() - start_time))
+        print("   pipe rate", round(pipe.get()), end="")
+    # Only while the pipeline runs does a balance exceed the previous one by more than 1.
+    indexes = [i for i in range(1, len(latencies)) if latencies[i][0] > latencies[i - 1][0] + 1]
+    samples = [seconds for _, seconds in latencies[indexes[0] : indexes[-1]]]
+    return 1e6 * statistics.quantiles(samples, n=100)[-1]
 
 
 LARGE_SET_OPTIONS = build_large_options(4, 1, "set")
@@ -150,7 +202,7 @@ BENCHMARK_OPTIONS = {
     **{
         f"{command[0].lower()}, {clients} x {depth}": build_options(clients, depth, *command)
         for command in (("SET", RANDOM_KEY, VALUE), ("GET", RANDOM_KEY))
-        for clients, depth in ((1, 1), (1, 16), (1, 256), (1, 4096), (50, 1), (50, 16))
+        for clients, depth in ((1, 1), (1, 16), (1, 256), (1, 4096), (50, 1), (50, 16), (1000, 1))
     },
     "hot key incr, 1 x 256": build_options(1, 256, "INCR", "key:hot"),
     **{
@@ -160,6 +212,10 @@ BENCHMARK_OPTIONS = {
     },
     "hset of 1000, 4 x 1": build_options(4, 1, "HSET", HASH_KEY, *HASH_ITEMS),
     "hgetall of 1000, 4 x 1": build_options(4, 1, "HGETALL", HASH_KEY),
+    "hset of 1 in 1000, 50 x 1": build_options(50, 1, "HSET", HASH_KEY, *HASH_ITEMS[:2]),
+    "hmget of 100, 4 x 1": build_options(4, 1, "HMGET", HASH_KEY, *HASH_ITEMS[:200:2]),
+    "del of 10, 50 x 1": build_options(50, 1, "DEL", *["key:absent:__rand_int__"] * 10),
+    "dbsize, 1 x 1": build_options(1, 1, "DBSIZE"),
 }
 RANDOM_WRITER = BENCHMARK_OPTIONS["set, 50 x 1"]
 WORKLOADS: dict[str, Callable[[str], float]] = {
@@ -168,6 +224,17 @@ WORKLOADS: dict[str, Callable[[str], float]] = {
     "multi pipe, 1": partial(run_pipes, partial(build_transfer, 0.0), 1, 2_000),
     "multi pipe, 8, 5% hot": partial(run_pipes, partial(build_transfer, 0.05), 8, 1_000),
     "multi pipe, 8, all hot": partial(run_pipes, partial(build_transfer, 1.0), 8, 1_000),
+    **{
+        f"mixed, {clients} x {depth}": partial(
+            run_clients, clients, partial(run_mixed_pipeline, depth)
+        )
+        for clients, depth in ((1, 4), (1, 16), (1, 100), (16, 16), (16, 100))
+    },
+    **{f"scan, count {count}": partial(run_scan, count) for count in (10, 1000)},
+    **{
+        f"hot key p99 in us, {share:.0%} hot": partial(measure_hot_key_latency, share)
+        for share in (0.05, 1.0)
+    },
     **{name: partial(run_benchmark, options) for name, options in BENCHMARK_OPTIONS.items()},
     **{
         f"with writers: {name}": partial(run_with_writer, RANDOM_WRITER, BENCHMARK_OPTIONS[name])
@@ -187,8 +254,10 @@ WORKLOADS: dict[str, Callable[[str], float]] = {
     ),
     # Redis has no CHECK, so that one comes last.
     **{
-        f"trade, {mode}, {TRADER_COUNT} x 1": partial(run_trades, mode)
-        for mode in ("multi", "watch", "check")
+        f"trade, {mode}, {TRADER_COUNT} x 1": partial(
+            run_clients, TRADER_COUNT, partial(run_trade, mode)
+        )
+        for mode in ("multi", "watch", "hot watch", "check")
     },
 }
 
