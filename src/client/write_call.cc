@@ -305,7 +305,13 @@ void WriteCall::HandleConflict(const Reply& reply) {
   if (!options_.retry_conflicts) {
     return FinishFailed({.outcome = Outcome::kConflict, .failed_index = conflict_index_});
   }
-  const BackoffPolicy policy = context().options.backoff_policy;
+  BackoffPolicy policy = context().options.backoff_policy;
+  // A timed retry rarely finds a key free that a merged pipeline locks again and again. Callers
+  // that wait for a key of their home do not lock it, so they all proceed at its release.
+  if (policy == BackoffPolicy::kRoundTrip && conflict_count_ > 0 && !operations().empty() &&
+      ComputeKeyBucket(GetKeyAt(reply.failed_index)) == home_) {
+    policy = BackoffPolicy::kWaitForUnlock;
+  }
   if (policy == BackoffPolicy::kWaitForUnlock && !operations().empty()) {
     probe_keys_.push_back(GetKeyAt(reply.failed_index));
   }
