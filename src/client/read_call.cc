@@ -91,7 +91,10 @@ void ReadCall::SubmitRead(BucketRequest& request, BucketId bucket, std::string_v
   const RequestKind kind = is_checked_later_ && passes_ == nullptr
                                ? RequestKind::kExecuteUnconfirmed
                                : RequestKind::kExecute;
-  const bool is_single_key_read = kind == RequestKind::kExecute && operations().size() == 1;
+  const bool is_single_key_read = kind == RequestKind::kExecute &&
+                                  std::ranges::all_of(operations(), [this](const Operation& each) {
+                                    return each.key == operations()[0].key;
+                                  });
   dispatcher().Submit(request, {kind, bucket, body, /*is_idempotent=*/true, is_single_attempt(),
                                 is_single_key_read});
 }
