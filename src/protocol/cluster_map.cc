@@ -37,6 +37,7 @@ std::optional<std::vector<BucketId>> ClusterMap::Apply(const MapDelta& delta) {
     cluster_id_ = delta.cluster_id;
     routes_.resize(delta.bucket_count);
     primary_nodes_.resize(delta.bucket_count, kNoNode);
+    active_flags_.resize(delta.bucket_count);
     for (BucketId bucket = 0; bucket < delta.bucket_count; ++bucket)
       routes_[bucket].bucket = bucket;
     group_versions_.resize((routes_.size() + kRoutesPerGroup - 1) / kRoutesPerGroup);
@@ -61,6 +62,7 @@ bool ClusterMap::LearnRoute(const Route& route) {
   }
   routes_[route.bucket] = route;
   primary_nodes_[route.bucket] = static_cast<uint16_t>(route.primary.node);
+  active_flags_[route.bucket] = route.is_active;
   MapVersion& group_version = group_versions_[route.bucket / kRoutesPerGroup];
   group_version = std::max(group_version, route.version);
   return true;

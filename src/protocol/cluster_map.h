@@ -98,6 +98,7 @@ class ClusterMap {
   const Route& GetRoute(BucketId bucket) const { return routes_[bucket]; }
   // As GetRoute(bucket).primary.node, from an array that is small enough to stay in the cache.
   NodeId GetPrimaryNode(BucketId bucket) const { return primary_nodes_[bucket]; }
+  bool IsActive(BucketId bucket) const { return active_flags_[bucket]; }  // Likewise.
   void PrefetchPrimaryNode(BucketId bucket) const { PrefetchObject(&primary_nodes_[bucket]); }
   // Indexed by node ID; unused IDs have incarnation 0.
   const std::vector<NodeInfo>& nodes() const { return nodes_; }
@@ -122,6 +123,7 @@ class ClusterMap {
   std::vector<Route> routes_;
   std::vector<uint16_t> primary_nodes_;
   static_assert(kNoNode <= UINT16_MAX);
+  std::vector<bool> active_flags_;
   // The highest Route::version in each run of kRoutesPerGroup routes, to keep BuildDelta cheap.
   static constexpr size_t kRoutesPerGroup = 16;
   std::vector<MapVersion> group_versions_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/prefetch.h"
 #include "protocol/keys.h"
 
 namespace pairkv::resp {
@@ -26,7 +27,8 @@ bool MergeGroup::TryAdd(const Plan& plan) {
   bool spans_buckets = spans_buckets_;
   for (const Operation& operation : plan.operations) {
     const BucketId bucket = ComputeBucket(operation.key, map_.bucket_count());
-    if (!map_.GetRoute(bucket).is_active) return false;
+    if (!map_.IsActive(bucket)) return false;
+    PrefetchObject(&map_.GetRoute(bucket));  // For the call.
     spans_buckets |= last_bucket.value_or(bucket) != bucket;
     last_bucket = bucket;
   }
@@ -47,10 +49,7 @@ bool MergeGroup::TryAdd(const Plan& plan) {
     return false;
   }
 
-  if (plan.has_writes) {
-    if (plans_.empty() || !plans_.back()->has_writes) ++write_run_count_;
-    for (const Operation& operation : plan.operations) written_keys_.insert(operation.key);
-  }
+  if (plan.has_writes && (plans_.empty() || !plans_.back()->has_writes)) ++write_run_count_;
   plans_.push_back(&plan);
   operation_count_ += plan.operations.size();
   byte_count_ += plan.byte_count;
@@ -78,7 +77,12 @@ std::vector<Operation> MergeGroup::CopyOperations() const {
   return operations;
 }
 
-bool MergeGroup::AreKeysWritten(const Plan& plan) const {
+bool MergeGroup::AreKeysWritten(const Plan& plan) {
+  for (; indexed_plan_count_ < plans_.size(); ++indexed_plan_count_) {
+    const Plan& earlier = *plans_[indexed_plan_count_];
+    if (!earlier.has_writes) continue;
+    for (const Operation& operation : earlier.operations) written_keys_.insert(operation.key);
+  }
   const auto is_written = [this](const Operation& read) {
     return written_keys_.contains(read.key);
   };

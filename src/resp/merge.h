@@ -34,12 +34,13 @@ class MergeGroup {
 
  private:
   bool HasUnrelatedReads() const { return has_writes_ && spans_buckets_ && reads_unwritten_keys_; }
-  bool AreKeysWritten(const Plan& plan) const;
+  bool AreKeysWritten(const Plan& plan);
 
   const ClusterMap& map_;
   ReadMode read_mode_;
   std::vector<const Plan*> plans_;
-  absl::flat_hash_set<absl::string_view> written_keys_;
+  absl::flat_hash_set<absl::string_view> written_keys_;  // Of the first `indexed_plan_count_`.
+  size_t indexed_plan_count_ = 0;
   size_t write_run_count_ = 0;
   std::optional<BucketId> last_bucket_;
   size_t operation_count_ = 0;

@@ -4,7 +4,6 @@
 #include <limits>
 #include <utility>
 
-#include "common/prefetch.h"
 #include "protocol/keys.h"
 
 namespace pairkv::resp {
@@ -35,20 +34,21 @@ bool Pipeline::IsFull() const {
 }
 
 void Pipeline::AddTask(Task task) {
+  if (task.plan.operations.empty() && !task.query) return AddReply(task.encoded_reply);
   const Time now = server_.runtime.GetTime();
-  Entry& entry = entries_.emplace_back();
+  Entry& entry = entries_.emplace_back(std::move(task));
+  const Plan& plan = entry.task.plan;
   entry.deadline = now + server_.options.reply_timeout;
-  entry.state = task.plan.operations.empty() && !task.query ? State::kDone : State::kWaiting;
-  entry.byte_count = task.plan.byte_count + task.plan.operations.size() * sizeof(Operation) +
-                     task.encoded_reply.size();
+  entry.byte_count = plan.byte_count + plan.operations.size() * sizeof(Operation);
   entry.is_refused = now < refuse_input_until_;
-  // MergeGroup reads the route, which was a cache miss for each command.
-  const ClusterMap& map = server_.client.GetMap();
-  if (entries_.size() > 1 && !task.plan.operations.empty() && map.bucket_count() > 0) {
-    PrefetchObject(&map.GetRoute(ComputeBucket(task.plan.operations[0].key, map.bucket_count())));
-  }
-  entry.task = std::move(task);
   buffered_bytes_ += entry.byte_count;
+}
+
+void Pipeline::AddReply(std::string_view encoded_reply) {
+  if (entries_.empty()) return connection_.GetOutput().Append(encoded_reply);
+  entries_.back().task.encoded_reply.append(encoded_reply);
+  entries_.back().byte_count += encoded_reply.size();
+  buffered_bytes_ += encoded_reply.size();
 }
 
 void Pipeline::FlushReplies() {
@@ -305,6 +305,7 @@ void Pipeline::FailEntry(Entry& entry, const Result& result) {
 void Pipeline::FinishEntry(Entry& entry, std::string encoded_reply) {
   entry.state = State::kDone;
   entry.task.plan.operations.clear();
+  encoded_reply.append(entry.task.encoded_reply);
   buffered_bytes_ += encoded_reply.size() - entry.byte_count;
   entry.byte_count = encoded_reply.size();
   entry.task.encoded_reply = std::move(encoded_reply);

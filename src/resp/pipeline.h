@@ -5,6 +5,7 @@
 #include <deque>
 #include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -40,6 +41,9 @@ class Pipeline {
   enum class State : uint8_t { kWaiting, kRunning, kDone };
 
   struct Entry {
+    explicit Entry(Task&& task) : task(std::move(task)) {}
+
+    // Its `encoded_reply` ends with the replies of the following commands that need no call.
     Task task;
     Time deadline{};
     State state = State::kWaiting;
@@ -55,6 +59,7 @@ class Pipeline {
   using Batch = absl::InlinedVector<Entry*, 1>;
   using KeyQueue = absl::InlinedVector<Entry*, 1>;
 
+  void AddReply(std::string_view encoded_reply);
   void AdmitByKey(Entry& entry);
   // Starts `first`, together with as many of the tasks after it as possible.
   void StartEntry(Entry& first);
