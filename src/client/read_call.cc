@@ -59,7 +59,9 @@ void ReadCall::OnReply(const Reply& reply) {
 void ReadCall::CancelRequests() {
   dispatcher().Cancel(request_);
   if (passes_ == nullptr) return;
-  for (Part& part : passes_->parts) dispatcher().Cancel(part.request);
+  for (Part& part : passes_->parts) {
+    if (part.own_request != nullptr) dispatcher().Cancel(part.own_request->request);
+  }
   if (passes_->batch) passes_->batch->Cancel();
 }
 
@@ -84,7 +86,9 @@ void ReadCall::Retry() {
 void ReadCall::SubmitPart(Part& part) {
   part.is_due = true;
   ++passes_->pending_count;
-  SubmitRead(part.request, part.bucket(), part.is_probing ? part.probe_body : part.body);
+  if (part.own_request == nullptr) part.own_request = std::make_unique<PartRequest>(*this, part);
+  SubmitRead(part.own_request->request, part.bucket(),
+             part.is_probing ? part.probe_body : part.body);
 }
 
 void ReadCall::SubmitRead(BucketRequest& request, BucketId bucket, std::string_view body) {
@@ -124,7 +128,6 @@ void ReadCall::SplitByBucket() {
   for (Part& part : passes_->parts) {
     size_t count = 1;
     while (count < remaining.size() && remaining[count].bucket == remaining[0].bucket) ++count;
-    part.call = this;
     part.members = remaining.first(count);
     part.known = settled_indexes.GetEntry(part.bucket());
     remaining = remaining.subspan(count);
@@ -166,7 +169,7 @@ void ReadCall::PrepareWhole(BucketId home) {
 void ReadCall::HandlePartReply(Part& part, const Reply& reply) {
   Passes& passes = *passes_;
   if (reply.code == ReplyCode::kOk) {
-    StorePartResults(part, part.request.attempt().epoch, reply);
+    StorePartResults(part, part.own_request->request.attempt().epoch, reply);
   } else if (IsDefiniteFailure(reply.code)) {
     const size_t index =
         part.members[std::min<size_t>(reply.failed_index, part.members.size() - 1)].index;

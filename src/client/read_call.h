@@ -40,12 +40,21 @@ class ReadCall final : public TransactionCall,
     uint32_t index = 0;  // Of the operation.
   };
 
+  struct Part;
+  // Allocated only for a part that is not batched, which keeps a large read's parts in the cache.
+  struct PartRequest final : BucketRequest::Handler {
+    PartRequest(ReadCall& call, Part& part) : call(call), part(part) {}
+    void OnReply(const Reply& reply) override { call.HandlePartReply(part, reply); }
+
+    ReadCall& call;
+    Part& part;
+    BucketRequest request{*this};
+  };
+
   // The operations of one bucket.
-  struct Part final : BucketRequest::Handler {
-    void OnReply(const Reply& reply) override { call->HandlePartReply(*this, reply); }
+  struct Part {
     BucketId bucket() const { return members.front().bucket; }
 
-    ReadCall* call = nullptr;
     std::span<const Member> members;
     std::string_view body;
     std::string_view probe_body;  // Asks for the stamp without values. Empty until it is needed.
@@ -57,7 +66,7 @@ class ReadCall final : public TransactionCall,
     PassNumber confirmed_pass = 0;  // The last that found the stored results current.
     bool is_due = true;             // The current pass lacks its answer.
     bool is_probing = false;
-    BucketRequest request{*this};
+    std::unique_ptr<PartRequest> own_request;
   };
 
   struct Passes {
