@@ -87,7 +87,8 @@ struct ServerState {
   CommandTable table;
   std::map<uint64_t, const SessionState*> sessions;
   uint64_t command_count = 0;
-  ByteBuffer scratch;  // For encoding one reply. Empty between uses.
+  double scan_buckets_per_key = 0;  // In the latest SCAN.
+  ByteBuffer scratch;               // For encoding one reply. Empty between uses.
 
   // Returns the content of `scratch`, and clears it.
   std::string TakeScratch();

@@ -12,6 +12,17 @@ constexpr unsigned kCursorBucketShift = 32;
 constexpr size_t kMaxRoundBucketCount = 256;
 // After this time SCAN returns what it has, even if that is fewer keys than COUNT.
 constexpr Duration kMaxScanTime = std::chrono::milliseconds(100);
+// Limits the reply after the buckets have grown.
+constexpr double kMaxFirstRoundBucketCount = 32;
+
+// Returns the size of the first round of a SCAN. It errs high, because a round takes four hops.
+size_t EstimateBucketCount(const ServerState& server, const KeyspaceQuery& query) {
+  const bool is_inside_bucket = static_cast<uint32_t>(query.cursor) != 0;
+  const double expected_count = server.scan_buckets_per_key * static_cast<double>(query.count_hint);
+  return is_inside_bucket
+             ? 1
+             : static_cast<size_t>(std::min(1 + 1.5 * expected_count, kMaxFirstRoundBucketCount));
+}
 
 }  // namespace
 
@@ -37,7 +48,8 @@ KeyspaceReader::KeyspaceReader(ServerState& server, KeyspaceQuery query, ReplyCa
       start_time_(server.runtime.GetTime()),
       bucket_(query_.cursor >> kCursorBucketShift),
       min_hash_(static_cast<uint32_t>(query_.cursor)),
-      round_bucket_count_(query_.is_count ? kMaxRoundBucketCount : 1) {}
+      round_bucket_count_(query_.is_count ? kMaxRoundBucketCount
+                                          : EstimateBucketCount(server, query_)) {}
 
 void KeyspaceReader::StartRound() {
   const size_t bucket_count = server_.client.GetMap().bucket_count();
@@ -98,6 +110,9 @@ void KeyspaceReader::Finish(bool is_available) {
     writer.WriteInteger(static_cast<int64_t>(examined_key_count_));
   } else {
     const bool is_last = bucket_ >= server_.client.GetMap().bucket_count();
+    server_.scan_buckets_per_key =
+        static_cast<double>(bucket_ - (query_.cursor >> kCursorBucketShift)) /
+        static_cast<double>(examined_key_count_ + 1);
     writer.WriteArrayHeader(2);
     writer.WriteString(std::to_string(is_last ? 0 : (bucket_ << kCursorBucketShift) | min_hash_));
     writer.WriteArrayHeader(keys_.size());

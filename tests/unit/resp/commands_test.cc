@@ -115,6 +115,15 @@ TEST_F(CommandsTest, ScanResumesInsideABucket) {
   EXPECT_EQ(Receive(), "*2\r\n$10\r\n4294967305\r\n*1\r\n$2\r\nab\r\n");
 }
 
+TEST_F(CommandsTest, ScanSizesItsFirstRoundByThePreviousScan) {
+  Send("SCAN 0 COUNT 3\r\n");
+  ASSERT_EQ(core_.queries.size(), 1);
+  core_.queries[0].done(EncodeToString(KeyPage{.items = {{"a"}, {"b"}, {"c"}}}));
+  core_.queries.clear();
+  Send("SCAN 4294967296 COUNT 12\r\n");
+  EXPECT_EQ(core_.queries.size(), 5);
+}
+
 TEST_F(CommandsTest, DbsizeTimesOutRatherThanUndercounting) {
   Send("DBSIZE\r\n");
   core_.queries.at(0).done(EncodeToString(uint64_t{3}));
