@@ -64,6 +64,16 @@ TEST_F(PipelineTest, MergesMultiBlocks) {
             "*3\r\n:1\r\n+PONG\r\n:2\r\n:3\r\n+OK\r\n+QUEUED\r\n*1\r\n:4\r\n");
 }
 
+TEST_F(PipelineTest, RepliesWithoutACallStayInOrderAcrossASplit) {
+  EXPECT_EQ(Send("ECHO 0\r\nINCR a\r\nECHO 1\r\nINCR b\r\nINCR c\r\nECHO 2\r\nECHO 3\r\n"),
+            "$1\r\n0\r\n");
+  EXPECT_EQ(CompleteCall({.outcome = Outcome::kConflict}), "");
+  EXPECT_EQ(CommitCall(), ":1\r\n$1\r\n1\r\n");
+  std::string replies;
+  while (!core_.calls.empty()) replies += CommitCall();
+  EXPECT_EQ(replies, ":1\r\n:1\r\n$1\r\n2\r\n$1\r\n3\r\n");
+}
+
 TEST_F(PipelineTest, AFailedCheckAbortsOnlyItsOwnBlock) {
   Send("INCR a\r\nMULTI\r\nCHECK b MIN 1\r\nDECR b\r\nEXEC\r\nINCR c\r\n");
   EXPECT_EQ(DescribeCalls(), "a b b c");
