@@ -36,17 +36,18 @@ void Call::Finish() {
   context_.calls.MarkFinished(*this);
 }
 
-void Call::ScheduleRetry(Duration delay, bool is_new_attempt) {
+bool Call::ScheduleRetry(Duration delay, bool is_new_attempt) {
   const Duration margin = std::min(kReplyMargin, (deadline_ - start_time_) / 8);
   if (is_new_attempt &&
       (is_single_attempt_ || context_.runtime.GetTime() + delay + margin >= deadline_)) {
     StopRetrying();
-    return;
+    return false;
   }
   retry_timer_ = context_.runtime.Schedule(delay, [this] {
     retry_timer_ = 0;
     Retry();
   });
+  return true;
 }
 
 void Call::RetryWithBackoff(ReplyCode code) {

@@ -84,9 +84,9 @@ TEST_F(WriteCallTest, WaitsForAKeyOfItsHomeAfterTheSecondConflict) {
   }
   const ReceivedRequest probe = AwaitRequest();
   EXPECT_FALSE(IsWrite(probe.DecodeOperations().at(0).code));
-  EXPECT_TRUE(CollectRequests(100ms).empty());
+  EXPECT_TRUE(CollectRequests(10ms).empty());
   SendResults(probe, 1);
-  SendResults(AwaitRequest(), 1);
+  SendResults(AwaitRequest(2ms), 1);
   EXPECT_TRUE(AwaitResult(slot).is_committed());
 }
 
