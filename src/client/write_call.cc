@@ -218,7 +218,7 @@ void WriteCall::SendProbe(std::string_view key) {
 bool WriteCall::TryOneRoundAttempt() {
   // `body_` is set by a token, whose record needs the joined results, and by any other attempt.
   if (!is_two_phase_ || !body_.empty() || one_round_ != nullptr || has_reservation_ ||
-      options_.validates_reads || is_single_attempt()) {
+      options_.validates_reads) {
     return false;
   }
   one_round_ = OneRoundAttempt::TryStart(context(), operations(), home_, *this);
