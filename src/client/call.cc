@@ -36,18 +36,17 @@ void Call::Finish() {
   context_.calls.MarkFinished(*this);
 }
 
-bool Call::ScheduleRetry(Duration delay, bool is_new_attempt) {
+void Call::ScheduleRetry(Duration delay, bool is_new_attempt) {
   const Duration margin = std::min(kReplyMargin, (deadline_ - start_time_) / 8);
   if (is_new_attempt &&
       (is_single_attempt_ || context_.runtime.GetTime() + delay + margin >= deadline_)) {
     StopRetrying();
-    return false;
+    return;
   }
   retry_timer_ = context_.runtime.Schedule(delay, [this] {
     retry_timer_ = 0;
     Retry();
   });
-  return true;
 }
 
 void Call::RetryWithBackoff(ReplyCode code) {

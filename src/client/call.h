@@ -71,14 +71,14 @@ class Call {
   void Finish();
   // Calls Retry after `delay`, or StopRetrying at once if its reply could miss the deadline.
   // `is_new_attempt` is false for a request that only learns or records an outcome.
-  // Returns true in the first case.
-  bool ScheduleRetry(Duration delay, bool is_new_attempt = true);
+  void ScheduleRetry(Duration delay, bool is_new_attempt = true);
   // ScheduleRetry after a transient failure; kOverloaded is charged to the retry budget, and
   // kPending is not a new attempt.
   void RetryWithBackoff(ReplyCode code);
-  void CancelRetry();
 
  private:
+  void CancelRetry();
+
   CallContext& context_;
   ListHook<Call> hook_{this};
   CallTable::Admission admission_{ListHook<Call>(this)};

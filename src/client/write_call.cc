@@ -13,7 +13,6 @@ namespace {
 
 // Probes run one after another, so a large transaction checks only some of its participants.
 constexpr size_t kMaxProbeCount = 6;
-constexpr Duration kMinUnlockTimeout = std::chrono::milliseconds(25);
 constexpr size_t kMaxReservationCount = 4096;
 
 }  // namespace
@@ -75,10 +74,6 @@ void WriteCall::OnReply(const Reply& reply) {
   switch (phase_) {
     case Phase::kProbe:
       return SendProbeOrAttempt();
-    case Phase::kLockWait:
-      if (reply.code != ReplyCode::kOk) return;
-      CancelRetry();
-      return Retry();
     case Phase::kExecute:
       return HandleExecuteReply(reply);
     case Phase::kOneRound:
@@ -96,10 +91,6 @@ void WriteCall::CancelRequests() {
 }
 
 void WriteCall::Retry() {
-  if (phase_ == Phase::kLockWait) {
-    dispatcher().Cancel(request_);
-    phase_ = Phase::kExecute;
-  }
   if (phase_ != Phase::kExecute) return SendAuxiliaryRequest();
   ChooseHome();
   BeginAttempt();
@@ -204,13 +195,10 @@ void WriteCall::SendProbeOrAttempt() {
     return;
   }
   if (is_single_attempt()) return Abort(ErrorCode::kNone);
-  phase_ = Phase::kProbe;
-  SendProbe(probe_keys_.back());
-  probe_keys_.pop_back();
-}
-
-void WriteCall::SendProbe(std::string_view key) {
   context().runtime.counters().Increment("client_probes");
+  phase_ = Phase::kProbe;
+  const std::string_view key = probe_keys_.back();
+  probe_keys_.pop_back();
   auxiliary_body_ = EncodeToString(size_t{1}, OperationView{.code = OpCode::kGetType, .key = key});
   dispatcher().Submit(request_, {RequestKind::kExecute, ComputeKeyBucket(key), auxiliary_body_});
 }
@@ -302,8 +290,7 @@ void WriteCall::HandleConflict(const Reply& reply) {
   if (std::exchange(options_.validates_reads, false)) {
     has_conflicted_ = is_single_attempt();
     validating_home_ = home_;
-    ScheduleRetry(Duration::zero());
-    return;
+    return ScheduleRetry(Duration::zero());
   }
   RecordFailureHeat(reply, conflict_index_);
   ResultView owner;
@@ -319,26 +306,11 @@ void WriteCall::HandleConflict(const Reply& reply) {
     return FinishFailed({.outcome = Outcome::kConflict, .failed_index = conflict_index_});
   }
   const BackoffPolicy policy = context().options.backoff_policy;
-  const Duration delay =
-      DrawConflictBackoff(context().runtime, policy, dispatcher().round_trip(), conflict_count_++);
-  if (!operations().empty()) {
-    const std::string_view key = GetKeyAt(reply.failed_index);
-    // A timed retry rarely finds a key free that a merged pipeline locks again and again. Callers
-    // that wait for a key of their home do not lock it, so they all proceed at its release.
-    if (policy == BackoffPolicy::kWaitForUnlock ||
-        (policy == BackoffPolicy::kRoundTrip && conflict_count_ > 1 &&
-         ComputeKeyBucket(key) == home_)) {
-      return WaitForUnlock(key);
-    }
+  if (policy == BackoffPolicy::kWaitForUnlock && !operations().empty()) {
+    probe_keys_.push_back(GetKeyAt(reply.failed_index));
   }
-  ScheduleRetry(delay);
-}
-
-// The timeout leaves time before the deadline to store a conflict under the token.
-void WriteCall::WaitForUnlock(std::string_view key) {
-  if (!ScheduleRetry(std::max(kMinUnlockTimeout, 8 * dispatcher().round_trip()))) return;
-  phase_ = Phase::kLockWait;
-  SendProbe(key);
+  ScheduleRetry(
+      DrawConflictBackoff(context().runtime, policy, dispatcher().round_trip(), conflict_count_++));
 }
 
 void WriteCall::HandleResolveReply(const Reply& reply) {
@@ -349,8 +321,7 @@ void WriteCall::HandleResolveReply(const Reply& reply) {
     case ReplyCode::kNotApplied:
       context().runtime.counters().Increment("client_resolved_not_applied");
       phase_ = Phase::kExecute;
-      ScheduleRetry(Duration::zero());
-      return;
+      return ScheduleRetry(Duration::zero());
     case ReplyCode::kUnknown:
     case ReplyCode::kInvalid:
       return Abort(reply.error);

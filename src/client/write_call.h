@@ -30,8 +30,7 @@ class WriteCall final : public TransactionCall, private BucketRequest::Handler {
 
  private:
   enum class Phase : uint8_t {
-    kProbe,     // Reading a key, to wait for its bucket without holding other locks.
-    kLockWait,  // Reading a key, to wait for its lock until the scheduled retry.
+    kProbe,     // Reading a key, to wait for its bucket or its lock without holding other locks.
     kExecute,   // Before, during or between attempts.
     kOneRound,  // During a OneRoundAttempt.
     kResolve,   // Asking for the outcome of an attempt that has none.
@@ -51,14 +50,12 @@ class WriteCall final : public TransactionCall, private BucketRequest::Handler {
   // Probes the participants that are suspect, and then executes.
   void BeginAttempt();
   void SendProbeOrAttempt();
-  void SendProbe(std::string_view key);
   bool TryOneRoundAttempt();
   void SendAuxiliaryRequest();
   void HandleOneRoundReply(const Reply& reply);
   void HandleExecuteReply(const Reply& reply);
   bool MayOwnStrandedLock(const ResultView& owner) const;
   void HandleConflict(const Reply& reply);
-  void WaitForUnlock(std::string_view key);
   void HandleResolveReply(const Reply& reply);
   void HandleSealReply(const Reply& reply);
   void FinishCommitted(std::string_view body);

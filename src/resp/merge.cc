@@ -64,7 +64,8 @@ bool MergeGroup::TryAdd(const Plan& plan) {
 bool MergeGroup::IsWorthwhile() const {
   if (read_mode_ == ReadMode::kValidate)
     return HasUnrelatedReads() && write_run_count_ >= kMinValidatedWriteRunCount;
-  return plans_.size() > 1;
+  // A two-phase commit takes as long as two writes; a read takes at most as long as two reads.
+  return plans_.size() > (spans_buckets_ && has_writes_ ? 2 : 1);
 }
 
 std::vector<Operation> MergeGroup::CopyOperations() const {

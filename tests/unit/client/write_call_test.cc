@@ -75,21 +75,6 @@ TEST_F(WriteCallTest, ReportsUnavailableWhenNothingWasSent) {
   EXPECT_EQ(AwaitResult(Execute({MakeIncrement(1)})).outcome, Outcome::kUnavailable);
 }
 
-TEST_F(WriteCallTest, WaitsForAKeyOfItsHomeAfterTheSecondConflict) {
-  const ResultSlot slot = Execute({MakeIncrement(1)});
-  for (int count = 0; count < 2; ++count) {
-    const ReceivedRequest attempt = AwaitRequest();
-    EXPECT_TRUE(IsWrite(attempt.DecodeOperations().at(0).code));
-    SendReply(attempt, {.code = ReplyCode::kConflict});
-  }
-  const ReceivedRequest probe = AwaitRequest();
-  EXPECT_FALSE(IsWrite(probe.DecodeOperations().at(0).code));
-  EXPECT_TRUE(CollectRequests(10ms).empty());
-  SendResults(probe, 1);
-  SendResults(AwaitRequest(2ms), 1);
-  EXPECT_TRUE(AwaitResult(slot).is_committed());
-}
-
 TEST_F(WriteCallTest, ReturnsFirstConflictWithoutRetries) {
   const ResultSlot slot = Execute({MakeIncrement(1), MakeIncrement(2)}, {.retry_conflicts = false});
   SendReply(AwaitRequest(), {.code = ReplyCode::kConflict, .failed_index = 1});
