@@ -13,6 +13,8 @@ namespace {
 
 // Probes run one after another, so a large transaction checks only some of its participants.
 constexpr size_t kMaxProbeCount = 6;
+// The deadline must not pass while a node waits for a lock, which would leave the outcome unknown.
+constexpr Duration kMinTimeForLockWait = std::chrono::milliseconds(250);
 constexpr size_t kMaxReservationCount = 4096;
 
 }  // namespace
@@ -181,7 +183,11 @@ void WriteCall::SendProbeOrAttempt() {
     if (TryOneRoundAttempt()) return;
     phase_ = Phase::kExecute;
     if (body_.empty()) body_ = EncodeOperations();
-    RequestKind kind = RequestKind::kExecute;
+    // A timed retry rarely finds a key free that a merged pipeline locks again and again.
+    // Every second retry is an ordinary one, which an older node accepts.
+    waits_for_lock_ = conflict_count_ % 2 == 1 && !is_two_phase_ &&
+                      deadline() - context().runtime.GetTime() > kMinTimeForLockWait;
+    RequestKind kind = waits_for_lock_ ? RequestKind::kExecuteAfterConflict : RequestKind::kExecute;
     if (options_.retries_failed_check) kind = RequestKind::kExecuteOptimistic;
     if (options_.validates_reads) {
       kind = shares_buckets_ ? RequestKind::kExecuteValidatedByKey : RequestKind::kExecuteValidated;
@@ -233,8 +239,9 @@ void WriteCall::SendAuxiliaryRequest() {
 void WriteCall::HandleExecuteReply(const Reply& reply) {
   has_conflicted_ &= reply.code == ReplyCode::kConflict;
   if (reply.code > ReplyCode::kInvalid) aborted_homes_.insert(home_);
-  // The home may not know kExecuteValidatedByKey.
-  if (options_.validates_reads && shares_buckets_ && reply.error == ErrorCode::kInvalidOperation) {
+  // The home may not know kExecuteValidatedByKey or kExecuteAfterConflict.
+  if (reply.error == ErrorCode::kInvalidOperation &&
+      (waits_for_lock_ || (options_.validates_reads && shares_buckets_))) {
     return HandleConflict(reply);
   }
   switch (reply.code) {

@@ -76,6 +76,7 @@ class WriteCall final : public TransactionCall, private BucketRequest::Handler {
   bool has_conflicted_ = false;               // The last attempt's reply was kConflict.
   bool has_reservation_ = false;              // The home awaits the next attempt.
   bool is_two_phase_ = false;
+  bool waits_for_lock_ = false;       // The attempt may be a kExecuteAfterConflict.
   bool shares_buckets_ = false;       // With validates_reads: a bucket has several operations.
   std::set<BucketId> aborted_homes_;  // Of attempts whose participants may still hold locks.
   std::optional<BucketId> validating_home_;  // The same for an attempt that failed its validation.

@@ -77,6 +77,9 @@ enum class RequestKind : uint8_t {
   // Reads and confirmations for many buckets of one node; see batched_read.h. The header's bucket
   // and epoch are ignored. The releases without it reply kWrongRoute or kInvalid.
   kReadBuckets,
+  // As kExecute for the retry of a write in one bucket, which waits briefly for a lock that it
+  // meets. The releases without it reply ErrorCode::kInvalidOperation.
+  kExecuteAfterConflict,
 };
 
 struct Request {

@@ -28,7 +28,7 @@ bool LockWaiters::CanWait(const PreparedWrite& owner, bool is_read_only,
 }
 
 void LockWaiters::Wait(const Bucket& bucket, const PreparedWrite& owner, bool is_read_only,
-                       size_t retained_bytes, ResumeCallback resume) {
+                       size_t retained_bytes, ResumeCallback resume, bool ignores_pending) {
   if (AwaitsOutcome(owner, is_read_only)) {
     return WaitForOutcome(bucket, owner, context_.node.runtime.GetTime() + kLockingReadTimeout,
                           retained_bytes, std::move(resume));
@@ -37,8 +37,9 @@ void LockWaiters::Wait(const Bucket& bucket, const PreparedWrite& owner, bool is
   const uint64_t query_id = next_query_id_++;
   context_.SendToPrimary(attempt.home,
                          DecisionQuery{attempt, bucket.id, query_id, /*has_waiters=*/true});
-  AddWaiter({bucket.id, attempt}, {query_id, context_.node.runtime.GetTime() + kAnswerTimeout,
-                                   retained_bytes, std::move(resume)});
+  AddWaiter({bucket.id, attempt},
+            {ignores_pending ? UINT64_MAX : query_id,
+             context_.node.runtime.GetTime() + kAnswerTimeout, retained_bytes, std::move(resume)});
 }
 
 void LockWaiters::WaitForOutcome(const Bucket& bucket, const PreparedWrite& owner, Time deadline,

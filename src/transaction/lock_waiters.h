@@ -26,8 +26,9 @@ class LockWaiters {
   // owner waits for nobody, so no cycle can form. Any other attempt only asks, and only about a
   // lock taken before it arrived: a later one belongs to a concurrent transaction.
   bool CanWait(const PreparedWrite& owner, bool is_read_only, LogIndex arrival_index) const;
+  // `ignores_pending` keeps waiting after that answer, and is only for a request without locks.
   void Wait(const Bucket& bucket, const PreparedWrite& owner, bool is_read_only,
-            size_t retained_bytes, ResumeCallback resume);
+            size_t retained_bytes, ResumeCallback resume, bool ignores_pending = false);
   void WaitForOutcome(const Bucket& bucket, const PreparedWrite& owner, Time deadline,
                       size_t retained_bytes, ResumeCallback resume);
   bool IsFull() const;
@@ -41,7 +42,7 @@ class LockWaiters {
 
  private:
   struct Waiter {
-    uint64_t query_id = 0;  // 0 for a read.
+    uint64_t query_id = 0;  // 0 for a read. UINT64_MAX if no kPending ends the wait.
     Time deadline{};
     size_t retained_bytes = 0;
     ResumeCallback resume;

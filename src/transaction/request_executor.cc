@@ -89,6 +89,7 @@ void RequestExecutor::Run(const Caller& caller, const Request& request, Bucket& 
                           const Arrival& arrival) {
   switch (request.kind) {
     case RequestKind::kExecute:
+    case RequestKind::kExecuteAfterConflict:
     case RequestKind::kExecuteOptimistic:
     case RequestKind::kExecuteValidated:
     case RequestKind::kExecuteValidatedByKey:
@@ -215,11 +216,13 @@ void RequestExecutor::HandleWriteConflict(const Caller& caller, const Request& r
                                           const LockConflict& conflict, OperationSpan operations) {
   if (lock_waiters_.CanWait(*conflict.owner, /*is_read_only=*/false, arrival.index)) {
     waiting_writes_.emplace(caller.client_id, caller.request_id);
-    lock_waiters_.Wait(bucket, *conflict.owner, /*is_read_only=*/false, request.body.size(),
-                       [this, arrival, saved = SavedRequest(caller, request)](bool should_retry) {
-                         waiting_writes_.erase({saved.caller.client_id, saved.caller.request_id});
-                         Resume(saved, {arrival.time, should_retry ? arrival.index : 0});
-                       });
+    lock_waiters_.Wait(
+        bucket, *conflict.owner, /*is_read_only=*/false, request.body.size(),
+        [this, arrival, saved = SavedRequest(caller, request)](bool should_retry) {
+          waiting_writes_.erase({saved.caller.client_id, saved.caller.request_id});
+          Resume(saved, {arrival.time, should_retry ? arrival.index : 0});
+        },
+        /*ignores_pending=*/request.kind == RequestKind::kExecuteAfterConflict);
   } else {
     context_.responder.Respond(caller,
                                {ReplyCode::kConflict, ErrorCode::kNone, conflict.operation_index},

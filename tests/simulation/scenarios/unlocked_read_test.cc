@@ -23,6 +23,17 @@ class UnlockedReadScenario : public testing::Test {
         {.single_attempt = true, .validates_reads = true});
   }
 
+  void HoldLastVote() {
+    // The last vote waits for this acknowledgement.
+    scenario_.RunUntilFrame(
+        [&](const SimFrame& frame) {
+          return frame.type == MessageType::kBatchAck &&
+                 scenario_.cluster().FindProgram(frame.sender) == &scenario_.GetBackup(keys_[1]);
+        },
+        FrameAction::kHold);
+    scenario_.cluster().RunFor(std::chrono::milliseconds(5));
+  }
+
   Scenario scenario_;
   const std::vector<std::string> keys_ = scenario_.FindKeysOnSeparateNodes(2);
   const std::string read_key_ = "{" + keys_[0] + "}read";
@@ -38,20 +49,26 @@ TEST_F(UnlockedReadScenario, OneBucketHoldsALockedAndAnUnlockedPart) {
 
 TEST_F(UnlockedReadScenario, AWriteOfTheUnlockedKeyCommitsAndAbortsTheReader) {
   const Scenario::PendingResult& validated = StartValidatedCall();
-  // The last vote waits for this acknowledgement.
-  scenario_.RunUntilFrame(
-      [&](const SimFrame& frame) {
-        return frame.type == MessageType::kBatchAck &&
-               scenario_.cluster().FindProgram(frame.sender) == &scenario_.GetBackup(keys_[1]);
-      },
-      FrameAction::kHold);
-  scenario_.cluster().RunFor(std::chrono::milliseconds(5));
+  HoldLastVote();
   EXPECT_TRUE(
       scenario_.Execute(kOtherClient, {MakeSet(read_key_, "new")}, {.retry_conflicts = false})
           .is_committed());
   scenario_.network().ReleaseHeldFrames();
   EXPECT_EQ(scenario_.WaitForResult(validated).outcome, Outcome::kConflict);
   EXPECT_EQ(scenario_.Read(keys_[0]), "");
+  scenario_.FinishAndCheck();
+}
+
+TEST_F(UnlockedReadScenario, ARetriedWriteOfTheLockedKeyWaitsForItsRelease) {
+  const Scenario::PendingResult& validated = StartValidatedCall();
+  HoldLastVote();
+  const Scenario::PendingResult& write =
+      scenario_.StartCall(kOtherClient, {MakeIncrement(keys_[0])});
+  scenario_.cluster().RunFor(std::chrono::milliseconds(30));
+  scenario_.network().ReleaseHeldFrames();
+  EXPECT_TRUE(scenario_.WaitForResult(validated).is_committed());
+  EXPECT_EQ(scenario_.WaitForResult(write).results.at(0).number, 2);
+  EXPECT_EQ(scenario_.GetClient(kOtherClient).process->counters().Get("client_conflicts"), 1);
   scenario_.FinishAndCheck();
 }
 

@@ -75,6 +75,18 @@ TEST_F(WriteCallTest, ReportsUnavailableWhenNothingWasSent) {
   EXPECT_EQ(AwaitResult(Execute({MakeIncrement(1)})).outcome, Outcome::kUnavailable);
 }
 
+TEST_F(WriteCallTest, RetriesWithoutWaitingIfAnOlderNodeRefusesTheWait) {
+  const ResultSlot slot = Execute({MakeIncrement(1)});
+  SendReply(AwaitRequest(), {.code = ReplyCode::kConflict});
+  const ReceivedRequest waiting = AwaitRequest();
+  EXPECT_EQ(waiting.kind, RequestKind::kExecuteAfterConflict);
+  SendReply(waiting, {.code = ReplyCode::kInvalid, .error = ErrorCode::kInvalidOperation});
+  const ReceivedRequest ordinary = AwaitRequest();
+  EXPECT_EQ(ordinary.kind, RequestKind::kExecute);
+  SendResults(ordinary, 1);
+  EXPECT_TRUE(AwaitResult(slot).is_committed());
+}
+
 TEST_F(WriteCallTest, ReturnsFirstConflictWithoutRetries) {
   const ResultSlot slot = Execute({MakeIncrement(1), MakeIncrement(2)}, {.retry_conflicts = false});
   SendReply(AwaitRequest(), {.code = ReplyCode::kConflict, .failed_index = 1});
