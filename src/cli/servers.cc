@@ -62,8 +62,7 @@ absl::StatusOr<FrontEnd> StartFrontEnd(EventLoop& loop, const FrontEndFlags& fla
   auto client = ClientCore::Create(
       loop, {.seed_addresses = std::move(seeds),
              .password = credentials.application_password,
-             .token_retention = std::chrono::seconds(flags.token_retention_seconds),
-             .min_load_for_parallel_confirmation = 0, .backoff_policy = BackoffPolicy::kWaitForUnlock});
+             .token_retention = std::chrono::seconds(flags.token_retention_seconds)});
   RespOptions options = flags.resp;
   options.credentials = credentials;
   PAIRKV_TRY_VALUE(server, RespServer::Start(loop, *client, std::move(options)));

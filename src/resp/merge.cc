@@ -68,6 +68,15 @@ bool MergeGroup::IsWorthwhile() const {
   return plans_.size() > (spans_buckets_ && has_writes_ ? 2 : 1);
 }
 
+std::vector<Operation> MergeGroup::CopyOperations() const {
+  std::vector<Operation> operations;
+  operations.reserve(operation_count_);
+  for (const Plan* plan : plans_) {
+    operations.insert(operations.end(), plan->operations.begin(), plan->operations.end());
+  }
+  return operations;
+}
+
 bool MergeGroup::AreKeysWritten(const Plan& plan) {
   for (; indexed_plan_count_ < plans_.size(); ++indexed_plan_count_) {
     const Plan& earlier = *plans_[indexed_plan_count_];

@@ -30,7 +30,7 @@ class MergeGroup {
   // True if the group's call needs CallOptions::validates_reads.
   bool validates_reads() const { return read_mode_ == ReadMode::kValidate && HasUnrelatedReads(); }
   bool has_writes() const { return has_writes_; }
-  size_t operation_count() const { return operation_count_; }
+  std::vector<Operation> CopyOperations() const;
 
  private:
   bool HasUnrelatedReads() const { return has_writes_ && spans_buckets_ && reads_unwritten_keys_; }

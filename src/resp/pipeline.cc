@@ -177,26 +177,12 @@ bool Pipeline::StartMerged(Entry& first, Duration timeout, MergeGroup::ReadMode 
   if (!group.IsWorthwhile()) return false;
   // Writes keep the full timeout, because giving up on them leaves their outcome unknown.
   if (!group.has_writes()) timeout = std::min(timeout, kMergedReadTimeout);
-  std::vector<Operation> operations = TakeOperations(batch, group.operation_count());
-  Execute(std::move(batch), std::move(operations),
+  Execute(std::move(batch), group.CopyOperations(),
           {.retry_conflicts = false,
            .timeout = timeout,
            .single_attempt = true,
            .validates_reads = group.validates_reads()});
   return true;
-}
-
-std::vector<Operation> Pipeline::TakeOperations(Batch& batch, size_t operation_count) {
-  std::vector<Operation> operations;
-  operations.reserve(operation_count);
-  for (Entry* entry : batch) {
-    for (Operation& operation : entry->task.plan.operations) {
-      Encoder(server_.scratch).Write(operation.key, operation.field, operation.value);
-      operations.push_back(std::move(operation));
-    }
-  }
-  batch[0]->group_arguments = server_.TakeScratch();
-  return operations;
 }
 
 void Pipeline::StartQuery(Entry& entry, Duration timeout) {
@@ -266,9 +252,7 @@ void Pipeline::SplitBatch(const Batch& batch, const Result& result) {
   const bool has_failed_index =
       result.outcome == Outcome::kInvalid || result.outcome == Outcome::kCheckFailed;
   size_t operation_begin = 0;
-  Decoder arguments(batch[0]->group_arguments);
   for (Entry* entry : batch) {
-    for (Operation& operation : entry->task.plan.operations) arguments.Read(operation.key, operation.field, operation.value);
     const size_t operation_end = operation_begin + entry->task.plan.operations.size();
     entry->state = State::kWaiting;
     entry->must_run_alone = has_failed_index && operation_begin <= result.failed_index &&

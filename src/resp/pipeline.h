@@ -48,7 +48,6 @@ class Pipeline {
     Time deadline{};
     State state = State::kWaiting;
     size_t byte_count = 0;
-    std::string group_arguments;
     bool must_run_alone = false;
     bool follows_timeout = false;
     bool is_refused = false;
@@ -69,7 +68,6 @@ class Pipeline {
   // A cheap necessary condition for a group with MergeGroup::ReadMode::kValidate.
   bool HasAlternatingWrites(const Entry& first);
   bool StartMerged(Entry& first, Duration timeout, MergeGroup::ReadMode read_mode);
-  std::vector<Operation> TakeOperations(Batch& batch, size_t operation_count);
   void StartQuery(Entry& entry, Duration timeout);
   void Execute(Batch batch, std::vector<Operation> operations, CallOptions options);
   // Returns 0 if `entry` is to be refused.
