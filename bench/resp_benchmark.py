@@ -2,7 +2,8 @@
 
 Usage: resp_benchmark.py PORT [WORKLOAD_NAME_PREFIX ...]
 Point it at a scratch cluster: it overwrites keys named key:*. The read workloads expect the keys
-of "bulk load". See journal/resp-front-end.md.
+of "bulk load". The "hot key p99" workloads print a latency instead.
+See journal/resp-front-end.md.
 """
 
 import contextlib
@@ -29,6 +30,7 @@ HASH_KEY = "key:hash"
 HASH_ITEMS = [item for index in range(1000) for item in (f"field:{index}", VALUE)]
 TRADER_COUNT = 16
 HOT_KEY_COUNT = 10
+BANK_KEY = "key:bank:0"  # One of the hot keys.
 
 Command = tuple[object, ...]
 Step = Callable[[redis.Connection, random.Random], int]
@@ -130,7 +132,7 @@ def run_trade(mode: str, connection: redis.Connection, generator: random.Random)
     """Return 1 if one two-key trade commits, else 0."""
     source, target = draw_wallets(generator)
     if mode == "hot watch":
-        target = "key:bank:0"
+        target = BANK_KEY
     commands: list[Command]
     if mode.endswith("watch"):
         reads = [("WATCH", source, target), ("MGET", source, target)]
@@ -183,18 +185,20 @@ def run_scan(count_hint: int, port: str) -> float:
 def measure_hot_key_latency(hot_share: float, port: str) -> float:
     """Return the p99 in microseconds of INCR on a hot key, beside a pipeline of transfers."""
     connection = redis.Connection(port=int(port))
-    latencies = []
+    samples = []
     with multiprocessing.Pool(1) as pool:
         pipe = pool.apply_async(run_pipes, (partial(build_transfer, hot_share), 1, 50_000, port))
         while not pipe.ready():
             start_time = time.monotonic()
-            (balance,) = exchange_commands(connection, ("INCR", "key:bank:0"))
-            latencies.append((balance, time.monotonic() - start_time))
-        print("   pipe rate", round(pipe.get()), end="")
+            (balance,) = exchange_commands(connection, ("INCR", BANK_KEY))
+            samples.append((balance, time.monotonic() - start_time))
+        pipe.get()
     # Only while the pipeline runs does a balance exceed the previous one by more than 1.
-    indexes = [i for i in range(1, len(latencies)) if latencies[i][0] > latencies[i - 1][0] + 1]
-    samples = [seconds for _, seconds in latencies[indexes[0] : indexes[-1]]]
-    return 1e6 * statistics.quantiles(samples, n=100)[-1]
+    overlap_indexes = [
+        index for index in range(1, len(samples)) if samples[index][0] > samples[index - 1][0] + 1
+    ]
+    latencies = [seconds for _, seconds in samples[overlap_indexes[0] : overlap_indexes[-1]]]
+    return 1e6 * statistics.quantiles(latencies, n=100, method="inclusive")[-1]
 
 
 LARGE_SET_OPTIONS = build_large_options(4, 1, "set")
