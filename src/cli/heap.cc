@@ -6,8 +6,10 @@
 
 #include <mimalloc.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <cstdlib>
+#include <fstream>
 #include <memory>
 #include <new>
 
@@ -39,6 +41,17 @@ char* AllocateShortLivedBytes(size_t byte_count) {
                           : new char[byte_count];
 }
 
+// Returns true if a mapping counts against a limit even while it is untouched.
+bool IsAddressSpaceLimited() {
+  for (const auto resource : {RLIMIT_AS, RLIMIT_DATA}) {
+    if (rlimit limit{}; getrlimit(resource, &limit) != 0 || limit.rlim_cur != RLIM_INFINITY) {
+      return true;
+    }
+  }
+  constexpr char kStrictOvercommitMode = '2';
+  return std::ifstream("/proc/sys/vm/overcommit_memory").get() == kStrictOvercommitMode;
+}
+
 // mimalloc returns free memory only from an arena that is declared as uncommitted small pages.
 void CreateShortLivedHeap() {
   // Only address space. Beyond it, short-lived bytes go to the default heap.
@@ -66,8 +79,9 @@ void ExhaustFirstSegment() {
   };
   void* block = mi_malloc(kBlockBytes);
   const uintptr_t first_index = get_segment_index(block);
-  while (block != nullptr && get_segment_index(block) == first_index)
+  while (block != nullptr && get_segment_index(block) == first_index) {
     block = mi_malloc(kBlockBytes);
+  }
   mi_free(block);
 }
 
@@ -76,7 +90,7 @@ void ExhaustFirstSegment() {
 void pairkv::EnableHugePages() {
   mi_option_enable(mi_option_large_os_pages);
   ExhaustFirstSegment();
-  CreateShortLivedHeap();
+  if (!IsAddressSpaceLimited()) CreateShortLivedHeap();
   // Never destroyed, because the thread allocates until the process exits.
   prefaulter = new HugePagePrefaulter();
 }
