@@ -21,8 +21,8 @@ constexpr Duration kNoticeableStall = 100ms;
 constexpr Duration kDiskStallTimeout = 1s;
 // A node that was paused reports one long stall or silence; a real one is reported for longer.
 constexpr Duration kMinObservation = 150ms;
-constexpr int kLinkTimeoutFactor = 4;        // Times the probe timeout.
-constexpr int kCongestionTimeoutFactor = 4;  // The same, for a node that still sends reports.
+constexpr int kLinkTimeoutFactor = 4;      // Times the cluster's probe timeout.
+constexpr int kSlowLinkTimeoutFactor = 2;  // Times that of the slower end.
 constexpr Duration kMinDownDuration = 200ms;
 constexpr Duration kStableDelay = 500ms;  // Doubles with each eviction that soon follows a return.
 constexpr Duration kFlapWindow = 10s;
@@ -183,12 +183,14 @@ void FailureDetector::Tick() {
 }
 
 Duration FailureDetector::GetProbeTimeout(const NodeHealth& health) const {
-  return std::max(GetProbeTimeout(), health.probe_timeout.Get(runtime_.GetTime()));
+  const Time now = runtime_.GetTime();
+  return std::max(
+      {probe_timeout_.Get(), probe_timeout_.GetBackoff(now), health.probe_timeout.Get(now)});
 }
 
 bool FailureDetector::IsSuspected(const NodeHealth& health) const {
   return health.last_suspect_time &&
-         runtime_.GetTime() - *health.last_suspect_time <= kReportLifetime + GetProbeTimeout();
+         runtime_.GetTime() - *health.last_suspect_time <= kReportLifetime + probe_timeout_.Get();
 }
 
 Duration FailureDetector::GetSilence(const NodeHealth& health) const {
@@ -198,7 +200,7 @@ Duration FailureDetector::GetSilence(const NodeHealth& health) const {
 
 bool FailureDetector::IsResponsive(const NodeHealth& health) const {
   return health.is_connected && health.stall_duration < kDiskStallTimeout / 2 &&
-         GetSilence(health) < GetProbeTimeout() / 2;
+         GetSilence(health) < probe_timeout_.Get() / 2;
 }
 
 std::string_view FailureDetector::GetDownReason(NodeId node) const {
@@ -221,8 +223,8 @@ std::string_view FailureDetector::Diagnose(const NodeHealth& health) const {
     // A node that has never connected to this controller may only be looking for it.
     const bool has_waited = health.is_connected || now - health.first_suspect_time >= 2 * timeout;
     // A congested node gets its pings late, but its own reports show that it runs.
-    const bool is_silent = now - health.last_message_time >= timeout ||
-                           silence >= kCongestionTimeoutFactor * GetProbeTimeout();
+    const bool is_silent =
+        now - health.last_message_time >= timeout || silence >= kMaxExtendedProbeTimeout;
     if (has_waited && is_silent && silence >= timeout) {
       return "a partner reported it and a probe timed out";
     }
@@ -296,7 +298,7 @@ bool FailureDetector::ConfirmClusterHealth() {
       if (health.down_reason.empty()) health_margin += IsResponsive(health) ? 1 : -1;
     }
     if (2 * answer_count < std::ssize(poll_->sample) || health_margin < 0) {
-      if (elapsed < GetProbeTimeout()) return false;
+      if (elapsed < probe_timeout_.Get()) return false;
       if (!std::exchange(is_suspended_, true)) {
         runtime_.counters().Increment("controller_eviction_suspensions");
       }
@@ -333,7 +335,7 @@ void FailureDetector::SetDownReason(NodeHealth& health, std::string_view reason)
 // A link is cut if one end keeps reporting the other although both answer this controller.
 void FailureDetector::UpdateCutLinks() {
   const Time now = runtime_.GetTime();
-  const Duration timeout = GetProbeTimeout();
+  const Duration timeout = probe_timeout_.Get();
   absl::erase_if(complaints_, [&](const auto& entry) {
     return now - entry.second.last_time > kReportLifetime + timeout;
   });
@@ -352,9 +354,10 @@ void FailureDetector::UpdateCutLinks() {
         complaint.last_time - std::max(complaint.first_time, grace_time_) < kMinObservation) {
       continue;
     }
-    const Duration link_timeout =
-        kLinkTimeoutFactor *
+    const Duration slower_timeout =
         std::max(GetProbeTimeout(nodes_.at(nodes.first)), GetProbeTimeout(nodes_.at(nodes.second)));
+    const Duration link_timeout =
+        std::max(kLinkTimeoutFactor * timeout, kSlowLinkTimeoutFactor * slower_timeout);
     if (complaint.silence < link_timeout) continue;
     bool are_ends_healthy = true;
     for (const NodeId node : {nodes.first, nodes.second}) {

@@ -89,7 +89,6 @@ class FailureDetector {
   void Evaluate();
   void Ping(NodeId node, NodeHealth& health);
   void ProbePort(NodeHealth& health);
-  Duration GetProbeTimeout() const { return probe_timeout_.Get(runtime_.GetTime()); }
   Duration GetProbeTimeout(const NodeHealth& health) const;
   bool IsSuspected(const NodeHealth& health) const;
   bool IsResponsive(const NodeHealth& health) const;

@@ -15,8 +15,6 @@ constexpr size_t kOutlierCount = 2;  // The estimate is the 99th percentile of t
 constexpr int kSafetyFactor = 4;
 // The first brief eviction leaves the backoff below kMinProbeTimeout.
 constexpr Duration kBackoffIncrement = 60ms;
-constexpr Duration kMaxBackoff = 800ms;
-constexpr Duration kMaxNodeProbeTimeout = 400ms;  // Still allows a failover within 1 s.
 constexpr Duration kPortProbeTimeout = 250ms;
 
 }  // namespace
@@ -24,7 +22,10 @@ constexpr Duration kPortProbeTimeout = 250ms;
 ProbeTimeout::ProbeTimeout() : samples_(kWindowSize), timeout_(kMinProbeTimeout) {}
 
 void ProbeTimeout::AddSample(Duration round_trip) {
-  round_trip = std::min(round_trip, timeout_);  // Limits the influence of a few long pauses.
+  // Limits the influence of pauses: only consecutive long round trips show a slow cluster.
+  const Duration limit = std::max(std::exchange(previous_round_trip_, round_trip),
+                                  kMaxExtendedProbeTimeout / kSafetyFactor);
+  round_trip = std::min({round_trip, timeout_, limit});
   Duration& slot = samples_[sample_count_++ % kWindowSize];
   const Duration replaced = std::exchange(slot, round_trip);
   if (std::max(replaced, round_trip) * kSafetyFactor <= kMinProbeTimeout) return;
@@ -34,11 +35,11 @@ void ProbeTimeout::AddSample(Duration round_trip) {
 }
 
 void ProbeTimeout::RecordBriefEviction(Time now) {
-  backoff_.Set(std::min(2 * backoff_.Get(now) + kBackoffIncrement, kMaxBackoff), now);
+  backoff_.Set(std::min(2 * backoff_.Get(now) + kBackoffIncrement, kMaxExtendedProbeTimeout), now);
 }
 
 void NodeProbeTimeout::AddSample(Duration round_trip, Time now) {
-  timeout_.Set(std::clamp(kSafetyFactor * round_trip, Get(now), kMaxNodeProbeTimeout), now);
+  timeout_.Set(std::clamp(kSafetyFactor * round_trip, Get(now), kMaxExtendedProbeTimeout), now);
 }
 
 PortProbe::PortProbe(Runtime& runtime, const std::string& address, Callback on_refused)

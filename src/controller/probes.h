@@ -2,7 +2,6 @@
 #ifndef PAIRKV_CONTROLLER_PROBES_H_
 #define PAIRKV_CONTROLLER_PROBES_H_
 
-#include <algorithm>
 #include <memory>
 #include <string>
 #include <vector>
@@ -11,6 +10,9 @@
 #include "runtime/runtime.h"
 
 namespace pairkv {
+
+// The limit of every extension of the cluster's probe timeout. It allows a failover within 1 s.
+inline constexpr Duration kMaxExtendedProbeTimeout = std::chrono::milliseconds(400);
 
 // The time to wait for a pong, adapted to the recent round trips of the whole cluster.
 class ProbeTimeout {
@@ -21,11 +23,13 @@ class ProbeTimeout {
   // A node has answered soon after its eviction. If that repeats, the cluster is overloaded, and
   // the copies of further evictions would add to its load.
   void RecordBriefEviction(Time now);
-  Duration Get(Time now) const { return std::max(timeout_, backoff_.Get(now)); }
+  Duration Get() const { return timeout_; }
+  Duration GetBackoff(Time now) const { return backoff_.Get(now); }
 
  private:
   std::vector<Duration> samples_;
   size_t sample_count_ = 0;
+  Duration previous_round_trip_{};
   Duration timeout_;
   DecayingDuration<10> backoff_;
 };

@@ -131,13 +131,24 @@ TEST(FailureDetectionTest, NodeThatGetsItsPingsLateButStillReportsIsNotEvicted) 
 TEST(FailureDetectionTest, RepeatedBriefEvictionsRaiseEveryProbeTimeoutTemporarily) {
   ModelCluster cluster({.node_count = 40, .bucket_count = 256, .drains_slow_nodes = false});
   for (NodeId node = 0; node < 20; ++node) {
-    StallNode(cluster, node, 400ms);
+    StallNode(cluster, node, 350ms);
     cluster.simulation.RunFor(100ms);
   }
   EXPECT_LE(cluster.GetControllerCounter("controller_evictions"), 4);
   cluster.simulation.RunFor(1min);
   cluster.nodes[30]->process.Pause();
   EXPECT_LT(cluster.RunUntilEvacuated(30), 320ms);
+}
+
+TEST(FailureDetectionTest, EarlierStallsDelayNoEvictionBeyondTheExtendedTimeout) {
+  ModelCluster cluster({.node_count = 4});
+  for (int stall = 0; stall < 40; ++stall) {
+    StallNode(cluster, stall % 3, 300ms + stall % 8 * 100ms);
+    cluster.simulation.RunFor(700ms);
+  }
+  cluster.RunUntilBalanced();
+  cluster.nodes[3]->process.Pause();
+  EXPECT_LT(cluster.RunUntilEvacuated(3), 700ms);
 }
 
 TEST(FailureDetectionTest, CutPairMovesToOtherPairs) {
