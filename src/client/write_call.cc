@@ -239,10 +239,14 @@ void WriteCall::SendAuxiliaryRequest() {
 void WriteCall::HandleExecuteReply(const Reply& reply) {
   has_conflicted_ &= reply.code == ReplyCode::kConflict;
   if (reply.code > ReplyCode::kInvalid) aborted_homes_.insert(home_);
-  // The home may not know kExecuteValidatedByKey or kExecuteAfterConflict.
-  if (reply.error == ErrorCode::kInvalidOperation &&
-      (waits_for_lock_ || (options_.validates_reads && shares_buckets_))) {
-    return HandleConflict(reply);
+  // The home may not know the request kind. A real error recurs in the next attempt.
+  if (reply.error == ErrorCode::kInvalidOperation) {
+    if (options_.validates_reads && shares_buckets_) return HandleConflict(reply);
+    if (waits_for_lock_) {
+      has_conflicted_ = true;
+      ++conflict_count_;
+      return ScheduleRetry(Duration::zero());
+    }
   }
   switch (reply.code) {
     case ReplyCode::kOk:

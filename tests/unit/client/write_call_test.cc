@@ -76,15 +76,17 @@ TEST_F(WriteCallTest, ReportsUnavailableWhenNothingWasSent) {
 }
 
 TEST_F(WriteCallTest, RetriesWithoutWaitingIfAnOlderNodeRefusesTheWait) {
-  const ResultSlot slot = Execute({MakeIncrement(1)});
-  SendReply(AwaitRequest(), {.code = ReplyCode::kConflict});
-  const ReceivedRequest waiting = AwaitRequest();
-  EXPECT_EQ(waiting.kind, RequestKind::kExecuteAfterConflict);
-  SendReply(waiting, {.code = ReplyCode::kInvalid, .error = ErrorCode::kInvalidOperation});
-  const ReceivedRequest ordinary = AwaitRequest();
-  EXPECT_EQ(ordinary.kind, RequestKind::kExecute);
-  SendResults(ordinary, 1);
-  EXPECT_TRUE(AwaitResult(slot).is_committed());
+  // The token is in the key's bucket, and precedes the operation in the request.
+  for (const char* token : {"", "{tag}token"}) {
+    Execute({{.code = OpCode::kIncrement, .key = "{tag}key"}}, {.token = token});
+    const ReceivedRequest first = AwaitRequest();
+    const auto last_index = static_cast<uint32_t>(first.DecodeOperations().size() - 1);
+    SendReply(first, {.code = ReplyCode::kConflict, .failed_index = last_index});
+    const ReceivedRequest waiting = AwaitRequest();
+    EXPECT_EQ(waiting.kind, RequestKind::kExecuteAfterConflict);
+    SendReply(waiting, {.code = ReplyCode::kInvalid, .error = ErrorCode::kInvalidOperation});
+    EXPECT_EQ(AwaitRequest().kind, RequestKind::kExecute);
+  }
 }
 
 TEST_F(WriteCallTest, ReturnsFirstConflictWithoutRetries) {
