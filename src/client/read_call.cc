@@ -1,7 +1,6 @@
 #include "client/read_call.h"
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
 #include "absl/container/inlined_vector.h"
@@ -75,8 +74,8 @@ void ReadCall::Retry() {
     Part& part = passes.parts[index];
     if (!part.is_due) continue;
     // Parallel confirmation covers one key. A probe that is repeated would miss a change.
-    if (!is_batched || part.members.size() > 1 || part.is_probing ||
-        !passes.batch->TryAdd(index, part.bucket(), part.body)) {
+    if (!is_batched || part.end - part.begin > 1 || part.is_probing ||
+        !passes.batch->TryAdd(index, part.bucket, part.body)) {
       SubmitPart(part);
     }
   }
@@ -87,8 +86,7 @@ void ReadCall::SubmitPart(Part& part) {
   part.is_due = true;
   ++passes_->pending_count;
   if (part.own_request == nullptr) part.own_request = std::make_unique<PartRequest>(*this, part);
-  SubmitRead(part.own_request->request, part.bucket(),
-             part.is_probing ? part.probe_body : part.body);
+  SubmitRead(part.own_request->request, part.bucket, part.is_probing ? part.probe_body : part.body);
 }
 
 void ReadCall::SubmitRead(BucketRequest& request, BucketId bucket, std::string_view body) {
@@ -106,35 +104,21 @@ void ReadCall::SubmitRead(BucketRequest& request, BucketId bucket, std::string_v
 void ReadCall::SplitByBucket() {
   SettledIndexCache& settled_indexes = context().settled_indexes;
   settled_indexes.Enable(dispatcher().map().bucket_count());
-  std::vector<Member> members(operations().size());
-  for (uint32_t index = 0; index < members.size(); ++index) {
-    const BucketId bucket = ComputeKeyBucket(operations()[index].key);
-    members[index] = {bucket, index};
-    PrefetchObject(&dispatcher().map().GetRoute(bucket));
-    PrefetchObject(&settled_indexes.GetEntry(bucket));
+  absl::InlinedVector<BucketId, 32> buckets;
+  buckets.reserve(operations().size());
+  for (const Operation& operation : operations()) {
+    buckets.push_back(ComputeKeyBucket(operation.key));
+    PrefetchObject(&dispatcher().map().GetRoute(buckets.back()));
+    PrefetchObject(&settled_indexes.GetEntry(buckets.back()));
   }
-  std::sort(members.begin(), members.end(), [](const Member& left, const Member& right) {
-    return std::tie(left.bucket, left.index) < std::tie(right.bucket, right.index);
-  });
-  size_t part_count = 1;
-  for (size_t index = 1; index < members.size(); ++index) {
-    if (members[index].bucket != members[index - 1].bucket) ++part_count;
-  }
-
-  passes_ = std::make_unique<Passes>(part_count);
-  passes_->results.resize(members.size());
-  passes_->members = std::move(members);
-  std::span<const Member> remaining = passes_->members;
-  for (Part& part : passes_->parts) {
-    size_t count = 1;
-    while (count < remaining.size() && remaining[count].bucket == remaining[0].bucket) ++count;
-    part.members = remaining.first(count);
-    part.known = settled_indexes.GetEntry(part.bucket());
-    remaining = remaining.subspan(count);
-  }
+  passes_ = std::make_unique<Passes>();
+  passes_->results.resize(buckets.size());
+  passes_->parts.reserve(std::min(buckets.size(), dispatcher().map().bucket_count()));
+  GroupByBucket(buckets, passes_->order, passes_->parts);
+  for (Part& part : passes_->parts) part.known = settled_indexes.GetEntry(part.bucket);
   EncodeParts(/*is_probe=*/false, passes_->bodies, &Part::body);
   // Each part is a read and a confirmation.
-  if (2 * part_count >=
+  if (2 * passes_->parts.size() >=
       context().options.min_load_for_parallel_confirmation * dispatcher().map().nodes().size()) {
     passes_->batch.emplace(dispatcher(), static_cast<ReadBatch::Handler&>(*this));
   }
@@ -145,9 +129,9 @@ void ReadCall::EncodeParts(bool is_probe, std::string& bodies, std::string_view 
   absl::InlinedVector<size_t, 32> end_offsets;
   for (const Part& part : passes_->parts) {
     Encoder encoder(buffer);
-    encoder.Write(part.members.size());
-    for (const Member& member : part.members) {
-      const Operation& operation = operations()[member.index];
+    encoder.Write(part.end - part.begin);
+    for (const uint32_t index : GetOperationIndexes(part)) {
+      const Operation& operation = operations()[index];
       encoder.Write(is_probe ? OperationView{.code = OpCode::kGetType, .key = operation.key}
                              : ToView(operation));
     }
@@ -171,8 +155,8 @@ void ReadCall::HandlePartReply(Part& part, const Reply& reply) {
   if (reply.code == ReplyCode::kOk) {
     StorePartResults(part, part.own_request->request.attempt().epoch, reply);
   } else if (IsDefiniteFailure(reply.code)) {
-    const size_t index =
-        part.members[std::min<size_t>(reply.failed_index, part.members.size() - 1)].index;
+    const std::span<const uint32_t> indexes = GetOperationIndexes(part);
+    const size_t index = indexes[std::min<size_t>(reply.failed_index, indexes.size() - 1)];
     if (!passes.failure || index < passes.failure->failed_index) {
       passes.failure = ConvertFailure(reply, index);
     }
@@ -209,12 +193,12 @@ bool ReadCall::StorePartResults(Part& part, Epoch epoch, const Reply& reply) {
   const bool has_changed = epoch != part.known.epoch || reply.read_stamp > part.known.index;
   if (!part.is_probing) {
     Decoder decoder(reply.body);
-    for (const Member& member : part.members) {
-      if (!DecodeResult(decoder, member.index, passes.results[member.index])) return false;
+    for (const uint32_t index : GetOperationIndexes(part)) {
+      if (!DecodeResult(decoder, index, passes.results[index])) return false;
     }
     passes.result_bytes += reply.body.size() - std::exchange(part.result_bytes, reply.body.size());
   }
-  context().settled_indexes.RecordReply(part.bucket(), epoch, reply);
+  context().settled_indexes.RecordReply(part.bucket, epoch, reply);
   part.known = {epoch, reply.read_stamp};
   if (has_changed) part.effective_pass = passes.number;
   part.confirmed_pass = part.is_probing && has_changed ? 0 : passes.number;
@@ -258,7 +242,7 @@ void ReadCall::CompletePass() {
   if (passes.number > 1 && is_single_attempt()) return FinishWith({.outcome = Outcome::kConflict});
   if (passes.number == kMaxPassCount) {
     counters.Increment("client_locking_reads");
-    const size_t home_index = ChooseHomeOperation(FindNewestPart().members.front().index);
+    const size_t home_index = ChooseHomeOperation(GetOperationIndexes(FindNewestPart()).front());
     PrepareWhole(ComputeKeyBucket(operations()[home_index].key));
     return Retry();
   }

@@ -8,9 +8,9 @@
 #include <string>
 #include <vector>
 
-#include "absl/container/fixed_array.h"
 #include "client/read_batch.h"
 #include "client/transaction_call.h"
+#include "protocol/bucket_groups.h"
 
 namespace pairkv {
 
@@ -35,11 +35,6 @@ class ReadCall final : public TransactionCall,
  private:
   using PassNumber = uint8_t;  // From 1; 0 is the time before the first pass.
 
-  struct Member {
-    BucketId bucket = 0;
-    uint32_t index = 0;  // Of the operation.
-  };
-
   struct Part;
   // Allocated only for a part that is not batched, which keeps a large read's parts in the cache.
   struct PartRequest final : BucketRequest::Handler {
@@ -53,9 +48,9 @@ class ReadCall final : public TransactionCall,
 
   // The operations of one bucket.
   struct Part {
-    BucketId bucket() const { return members.front().bucket; }
-
-    std::span<const Member> members;
+    BucketId bucket = 0;
+    uint32_t begin = 0;  // In Passes::order.
+    uint32_t end = 0;
     std::string_view body;
     std::string_view probe_body;  // Asks for the stamp without values. Empty until it is needed.
     // The latest epoch, with an index up to which every write had taken effect by the end of
@@ -70,12 +65,10 @@ class ReadCall final : public TransactionCall,
   };
 
   struct Passes {
-    explicit Passes(size_t part_count) : parts(part_count) {}
-
-    std::vector<Member> members;  // By bucket, then by index.
+    OperationOrder order;
     std::string bodies;
     std::string probe_bodies;
-    absl::FixedArray<Part, 0> parts;
+    std::vector<Part> parts;
     std::optional<ReadBatch> batch;  // Only with enough parts.
     std::vector<OperationResult> results;
     std::optional<Result> failure;  // The one with the lowest index.
@@ -94,6 +87,9 @@ class ReadCall final : public TransactionCall,
   void SubmitRead(BucketRequest& request, BucketId bucket, std::string_view body);
   void SubmitPart(Part& part);
   void SplitByBucket();
+  std::span<const uint32_t> GetOperationIndexes(const Part& part) const {
+    return {passes_->order.data() + part.begin, part.end - part.begin};
+  }
   // Points `body` of each part at its request within `bodies`.
   void EncodeParts(bool is_probe, std::string& bodies, std::string_view Part::*body);
   void PrepareWhole(BucketId home);

@@ -104,8 +104,8 @@ void RequestExecutor::Run(const Caller& caller, const Request& request, Bucket& 
       return Inspect(caller, request, bucket, arrival);
     case RequestKind::kVerify:
       return Verify(caller, bucket);
-    case RequestKind::kReadBuckets:
-    case RequestKind::kConfirmEpoch:  // DataPlane handles these two.
+    case RequestKind::kReadBuckets:  // DataPlane handles these three.
+    case RequestKind::kConfirmEpoch:
     case RequestKind::kFinish:
       break;
   }
