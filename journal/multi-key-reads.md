@@ -107,6 +107,47 @@ no stamp for an unconfirmed read, which would cost a third pass.
 the node's test for prepared writes removed, it fails, and so do 6 of the first 1,000 simulator seeds,
 with a dependency cycle. With it, 2,000 seeds passed. The spin model does not cover these reads.
 
+## One request for each node
+
+`MGET` of 100 keys on 6 nodes ran at a third of Valkey's rate. I expected the per-key state of the
+client to be the cost. The front end's profile showed 64% in the kernel instead: each primary asks
+five backups and replies after each answer, so one call takes up to 90 packets.
+
+`kReadBuckets` gives a node all its reads as a primary and all its
+[parallel confirmations](read-confirmation.md) as a backup. That is 2 packets for each node, and two
+hops instead of four.
+
+- **The node answers at once or not at all.** A key that is locked, a bucket with an uncommitted
+  entry, an error, and everything after 256 KiB of results get an empty result. The client then sends
+  that part as before, in the same pass. So the node keeps no state, and the failure paths are the old
+  ones.
+- **Only parts with one operation are batched,** because parallel confirmation covers one key. Each
+  such read is linearizable, which is all that the passes need. 26% of the reads of 100 keys have two
+  in one bucket, and still take four hops.
+- **A result is stored before its confirmation.** It is committed, so it had taken effect, and if the
+  confirmation fails the part is read again. That is wrong for a validation without values, whose
+  repetition would find the changed stamp unchanged, so those are not batched.
+- **It needs as many parts as nodes.** With fewer it would double the client's requests.
+- A node that refuses, as older ones do, or is silent for 10 to 40 ms, is not asked for 1 s.
+
+Sending the existing parallel confirmation for each part would save the same packets. I did not build
+it: it doubles the requests of a front end that is limited by its CPU, and a 0.1.0 primary returns no
+stamp for an unconfirmed read, which would look unchanged.
+
+Per second on an idle 32-core machine, median (range) of three alternating runs of 1 s. The last
+column also allocates a part's request only when it is sent alone, and has the front end's
+[smaller changes](resp-front-end.md#smaller-changes).
+
+| Workload | Before | Batched | With the smaller changes |
+| --- | --- | --- | --- |
+| `MGET` of 100, 4 x 1 | 3,904 (3,426-4,099) | 5,910 (5,155-6,941) | 6,008 (5,663-6,255) |
+| `MGET` of 10, 50 x 1 | 24.9k (24.3-28.9k) | | 38.6k (37.4-38.8k) |
+| `GET`, 50 x 16 | 301k (270-312k) | 370k (312-398k) | 401k (280-432k) |
+| `GET`, 1 x 4,096 | 457k (319-519k) | 453k (413-467k) | 458k (396-515k) |
+
+One deep pipeline gains nothing, since its requests already shared packets. Its front end spends its
+time on cache misses, spread over a dozen functions.
+
 ## Starvation
 
 Two keys that are written 50,000 times a second are never unchanged for a round trip. After two failed

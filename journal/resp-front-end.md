@@ -80,8 +80,9 @@ endless pipeline, another client's `INCR` of a hot key took this long (one run, 
 | 5% | 0.8 ms, 2.1 ms | 2.9 ms, 7.1 ms |
 | All | 0.9 ms, 2.6 ms | 5.4 ms, 43 ms |
 
-None failed. I merge, because the same commands without `MULTI` always did, and a client can opt out
-with `CLIENT ORDERING KEY`, or a server with `--max-merged-commands 1`.
+None failed; [below](#a-hot-key-beside-a-pipeline) is what reduced it. I merge, because the
+same commands without `MULTI` always did, and a client can opt out with `CLIENT ORDERING KEY`, or a
+server with `--max-merged-commands 1`.
 
 ## Copies and allocations
 
@@ -180,6 +181,93 @@ is the best case for [one-pass reads](multi-key-reads.md).
 | The same with `CHECK` | 7,057 (6,740-7,544) | | |
 | Trades with `WATCH`, 16 x 1 | 4,439 (4,110-4,711) | 9,148 (7,338-9,756) | 0.49 |
 
-The worst gaps left are the mixed pipeline, whose groups end at the first bucket that is both read
-and written ([unlocked-reads.md](unlocked-reads.md)), and `MGET` of 100 keys, where each key is a
-request of its own. One request for all buckets of a node would need a new wire message.
+The worst gaps were then the mixed pipeline and `MGET` of 100 keys. See
+[unlocked-reads.md](unlocked-reads.md#a-bucket-that-is-read-and-written) and
+[multi-key-reads.md](multi-key-reads.md#one-request-for-each-node).
+
+## A hot key beside a pipeline
+
+A group holds its locks for most of its 5 ms cycle. The other client's timed retries find the key
+locked many times in a row, and its backoff grows to eight round trips. `hot key p99` in the benchmark
+measures this with a hot key in every block.
+
+| Option | Result |
+| --- | --- |
+| One hot key in each group, as its home | Not built: it is the old rate of one block for each round trip |
+| A pause after each large group | Not built: every pipeline would pay, even without another writer |
+| The client reads the key, which waits for the lock, and then retries (f438c24) | p99 31 ms (21-32), against 23 ms (20-44) before. Reverted |
+| The same after every conflict (`kWaitForUnlock`, f9d50e8) | 29 ms (28-35) |
+| **The retry of a one-bucket write waits at the node, for at most 40 ms** | 8.1 ms (7.9-8.9), in later runs; Valkey 7.3 ms (5.4-7.3) |
+
+On a loaded machine the client's wait had halved the p99, and I believed it. But the read's
+confirmation and the retry take more hops than the next group's prepare, so the retry loses the race,
+and more often once the pipeline is faster. The first version also let the read outlast the deadline,
+which a scenario caught: a call with a token could no longer store its conflict.
+
+A waiter at the node runs at the release, so there is no race. Its first attempt still fails at once,
+and a call without retries never waits. A transaction across buckets does not wait, because it holds
+locks meanwhile and two of them could wait for each other. It keeps the old latency beside such a
+pipeline.
+
+An older node refuses the waiting request, so every second retry is an ordinary one. The audit found
+that a call with a token took that refusal for a lock on its token, and repeated it for 2.25 s.
+
+## Smaller changes
+
+Per second on an idle 32-core machine, median (range) of three alternating runs.
+
+| Change | Gain |
+| --- | --- |
+| A reply that needs no call (`OK`, `QUEUED`) is appended to the previous queue entry. A group of blocks used to fill the queue, so the next one was not parsed meanwhile. Measured together with a bitmap of active buckets, and hashing written keys only if a read follows | A pipeline of 50,000 blocks: 63k (62-70k) at the start of this work, 98k (97-103k) after. Mixed pipe: 114k (108-125k) to 127k (117-128k). None for 2,000 blocks or the bulk load |
+| `SCAN` sizes its first round by the previous call | Keys with `COUNT 10`: 25.3k (25.1-26.6k) to 33.5k (31.2-39.0k) |
+| A merged group may commit in one round | Not measured by itself |
+| Also merge two writes, which one round makes faster (60c9abc) | None on mixed pipelines of 4. With the client's wait above, 8 pipelines on 10 hot keys fell from 9,200 to 5,100; the pair locks a hot key. Reverted |
+| Move a group's operations, and keep an encoded copy for a split (f9d50e8) | None: bulk load 142k (127-161k) against 157k (129-171k), six runs. Reverted |
+| The front end confirms every read in parallel, at any load (f9d50e8) | `MGET` of 2: 41k (32-42k) to 47k (36-55k); `GET`, 1 x 1: none. Reverted: in a large cluster it doubles the front end's packets |
+
+I left the `GET` of 1 MB alone. The kernel takes 67% of the front end's time, because it receives and
+sends each value, and the two copies that could go are an estimated 12%.
+
+## Against Valkey, after batched reads
+
+The same method as above, at 2943161. The rows from `SCAN` on had not been timed before.
+
+| Workload | pairkv | Valkey | Ratio |
+| --- | --- | --- | --- |
+| `SET`, 50 x 1 | 34.9k (32.4-35.7k) | 35.9k (33.8-36.6k) | 0.97 |
+| `SET`, 50 x 16 | 172k (169-178k) | 288k (269-304k) | 0.60 |
+| `GET`, 50 x 1 | 53.6k (53.4-55.9k) | 63.5k (63.1-71.0k) | 0.85 |
+| `GET`, 50 x 16 | 474k (398-478k) | 702k (701-743k) | 0.68 |
+| `MGET` of 10, 50 x 1 | 43.3k (42.2-44.0k) | 62.3k (51.7-64.5k) | 0.70 |
+| `MGET` of 100, 4 x 1 | 6,527 (6,211-6,698) | 12.4k (11.2-14.0k) | 0.52 |
+| `MSET` of 10, 50 x 1 | 16.2k (15.1-16.7k) | 27.2k (25.0-29.4k) | 0.59 |
+| `HSET` of 1,000 fields, 4 x 1 | 554 (542-578) | 922 (868-1,118) | 0.60 |
+| `HGETALL` of 1,000 fields, 4 x 1 | 2,947 (2,567-3,016) | 3,195 (2,583-3,937) | 0.92 |
+| `SET` of 1 MB, 4 x 1 | 450 (444-490) | 674 (615-746) | 0.67 |
+| `GET` of 1 MB, 4 x 1 | 1,560 (1,348-1,567) | 3,135 (3,022-3,220) | 0.50 |
+| Bulk load, one pipeline (six runs) | 178k (171-183k) | 176k (149-190k) | 1.01 |
+| `GET` and `SET` mixed, one pipeline | 139k (139-150k) | 197k (174-243k) | 0.71 |
+| `MULTI` transfers, one pipeline | 62.9k (59.3-78.9k) | 93.8k (76.7-106k) | 0.67 |
+| `MULTI` transfers, 16 x 1 | 9,342 (7,858-10,508) | 15.4k (14.6-16.6k) | 0.61 |
+| Trades with `WATCH`, 16 x 1 | 5,322 (5,302-5,603) | 8,442 (6,868-9,090) | 0.63 |
+| `SCAN` with `COUNT 10`, keys | 45.8k (43.0-46.5k) | 61.9k (59.8-63.2k) | 0.74 |
+| `GET`, 1,000 x 1 | 66.0k (55.8-68.2k) | 67.1k (53.4-69.1k) | 0.98 |
+| `GET` and `SET` mixed, 1 x 16 | 6,949 (6,796-7,589) | 27.6k (25.4-30.2k) | 0.25 |
+| `MULTI` transfers, 8 pipelines, 5% with a hot key | 38.4k (36.9-42.2k) | 150k (147-153k) | 0.26 |
+| The same, all with one of 10 hot keys | 8,937 (7,546-11,006) | 111k (104-147k) | 0.08 |
+| Trades with `WATCH` on one hot key, 16 x 1 | 414 (414-422) | 1,876 (1,820-1,920) | 0.22 |
+| `HMGET` of 100 fields, 4 x 1 | 6,916 (6,863-7,469) | 30.7k (24.6-32.1k) | 0.23 |
+| `DEL` of 10 absent keys, 50 x 1 | 15.7k (14.5-16.4k) | 67.8k (58.5-71.4k) | 0.23 |
+| `DBSIZE`, 1 x 1 | 35 (29-41) | 8,734 (8,011-8,937) | 0.004 |
+
+A restart with a million keys in each process took 1.51 s (1.47-1.52) until every bucket served, etcd
+and the controllers included. Valkey took 1.18 s (1.14-1.52).
+
+The gaps that remain, with their likely causes:
+
+- `DBSIZE` asks each of the 16,384 buckets. A batch for each node would fix it.
+- Several pipelines of transfers conflict, and each conflict wastes a round and halves the group. One
+  pipeline alone is faster than eight. Taking turns inside a front end is untried.
+- A short mixed pipeline, and a `WATCH` loop on one key, take two syncs and a read in a row.
+- `HMGET` with few callers waits for four hops, and each field is an operation with its own result.
+- `DEL` of absent keys is a synced commit here, and no write at all in Valkey.

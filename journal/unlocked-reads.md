@@ -19,8 +19,8 @@ because of a write to other keys, which breaks promise 4.
 
 ## Protocol
 
-In a `kExecuteValidated` request, a bucket without writes is *unlocked*: it evaluates, confirms its
-epoch and votes, but appends nothing. Once every vote is in, the home asks the unlocked buckets
+In a `kExecuteValidated` request, a key that is not written is *unlocked*: its bucket evaluates,
+confirms its epoch and votes, but appends nothing. Once every vote is in, the home asks those buckets
 again, and commits only if each has the same epoch and read stamp. An exclusive lock on a key that
 is read is a conflict in either pass, so nothing waits for an outcome while it holds locks.
 
@@ -31,12 +31,35 @@ and every written key was locked, so any later reader of those keys waits for th
 only at the decision, after the second pass. In that gap another client could write a key that was
 read, and then read the home's old value: a cycle. The client picks an unused bucket as the home.
 
-A bucket with a write locks all its keys of the transaction, so the RESP front end ends a group
-before it would read one key and write another in the same bucket. That limits groups to a few
-hundred commands with 16,384 buckets, and is the likely reason why locking is still faster. A group
-needs three runs of writes to be worth its three round trips. A failed group is split, as before.
+A group needs three runs of writes to be worth its three round trips. A failed group is split, as
+before.
 
-## Measurements
+## A bucket that is read and written
+
+At first a bucket with a write locked all its keys of the transaction, so a group ended before it
+would read one key and write another in the same bucket. With 16,384 buckets the birthday bound puts
+that near 220 commands. A group costs two syncs and a read whatever its size, so this was the worst gap
+to Valkey.
+
+| Option | Verdict |
+| --- | --- |
+| Lock the few reads that collide | Breaks promise 4 for those keys |
+| Start the next group's prepares during this group's decision | It must not commit if this one fails, and a client cannot hold an attempt |
+| Commit in one round, and read while the locks are still held | A waiter can free them first, and then no correct reply exists |
+| The participant locks only the written keys | Needs every node upgraded |
+| **The home sends such a bucket two prepares, one locked and one unlocked** | Chosen |
+
+A participant refuses an attempt ID that it has prepared, so unlocked parts use the ID with one more
+bit set. Older participants therefore work unchanged. An older home would lock the read, so the client
+uses a new request kind when a bucket has several operations, and treats its refusal as a failed
+validation. The front end lost its bookkeeping of buckets.
+
+The mixed pipe rose from 59.6k (44.8-60.7k) to 114k (108-125k) commands per second: median (range) of
+three alternating runs on an idle 32-core machine with 6 nodes. Short pipelines gain nothing, because
+their groups never collided. Their floor is the protocol's: two syncs and a read, against one sync in
+Valkey.
+
+## Measurements of the first version
 
 Commands per second of `bench/resp_benchmark.py`'s mixed pipe on one connection to a node of a
 4-node cluster, in two alternating rounds on a 32-core machine at a load average of about 28. The
