@@ -71,6 +71,7 @@ struct ClientCoreOptions {
   size_t max_requests_per_pair = 256;
   // With this many requests in flight for each node, a read of one key asks the backup for its
   // confirmation, instead of leaving that to the primary. See journal/read-confirmation.md.
+  // A read of several buckets counts two requests for each, and then uses a ReadBatch.
   size_t min_load_for_parallel_confirmation = 2;
   OneRoundOptions one_round;
   // Under sustained overload, a call that has not started after this time is refused. So is a new
