@@ -77,4 +77,5 @@ with a vote that recovery has already counted, which needs another entry type an
 | Found by | Bug | Fix |
 | --- | --- | --- |
 | Seeds 30013340 and 30020845 of `52715a2` | A contended call ended `unavailable` without a fault. After a fenced attempt it took every lock of that home for its own stranded one. Fences need no fault, unlike the aborts for which that rule was made | A conflict names the sequence of a one-round owner |
+| The audit: 3 of 10,138 sequences | A write conflicted with a transaction that had returned a failed check. That one's later prepare was still waiting for a lock, and took its own afterwards | A failed check waits for every vote |
 | Review | Two primaries that were cut off from each other could still commit, so nobody reported the link. Their records grew without bound, and a dead client's locks stayed | Recovery reports a primary that stays silent |

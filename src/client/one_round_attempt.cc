@@ -142,13 +142,12 @@ void OneRoundAttempt::SendOutcome(bool is_commit) {
 }
 
 void OneRoundAttempt::ReplyIfDecided() {
-  // A failed check or an error is final, so it is reported only if no earlier operation fails.
-  const auto is_awaited = [&](const Part& part) {
-    const bool may_fail_earlier =
-        IsDefiniteFailure(reply_.code) && order_[part.begin] < reply_.failed_index;
-    return part.state < State::kPrepared && (!is_aborted_ || may_fail_earlier);
-  };
-  if (std::ranges::any_of(parts_, is_awaited)) return;
+  // A failed check or an error waits for every vote. An earlier operation may fail too, and a
+  // prepare that still waits for a lock would take its own after the call has returned.
+  const auto is_pending = [](const Part& part) { return part.state < State::kPrepared; };
+  if ((!is_aborted_ || IsDefiniteFailure(reply_.code)) && std::ranges::any_of(parts_, is_pending)) {
+    return;
+  }
   CancelRequests();
   const auto is_prepared = [](const Part& part) { return part.state == State::kPrepared; };
   if (std::ranges::all_of(parts_, is_prepared)) {

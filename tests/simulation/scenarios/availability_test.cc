@@ -15,9 +15,12 @@ TEST(AvailabilityScenario, Row13UnrelatedFailoverStallsNeitherHotNorColdKeys) {
   constexpr Duration kInterval{500};
   constexpr Duration kDeadline = milliseconds(100);
   constexpr size_t kTradeCount = 5000;
-  for (const double hot_share : {0.05, 0.5}) {
-    SCOPED_TRACE(hot_share);
-    Scenario scenario;
+  constexpr OneRoundOptions kTwoRounds{.max_load = 0};
+  for (const auto& [share, one_round] : std::vector<std::pair<double, OneRoundOptions>>{
+           {0.05, kTwoRounds}, {0.5, kTwoRounds}, {0.05, {}}, {0.5, {}}}) {
+    const double hot_share = share;
+    SCOPED_TRACE(testing::Message() << hot_share << " max_load=" << one_round.max_load);
+    Scenario scenario(/*bucket_count=*/28, one_round);
     SimCluster& cluster = scenario.cluster();
     SimRandom& random = cluster.simulation().random();
     const SimProgram& faulty_node = *cluster.nodes()[0];

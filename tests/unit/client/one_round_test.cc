@@ -98,6 +98,17 @@ TEST_F(OneRoundTest, ReportsTheFirstFailureInTheOrderOfOperations) {
   EXPECT_EQ(result.failed_index, 1);
 }
 
+TEST_F(OneRoundTest, FailedCheckWaitsForTheVotesOfLaterOperations) {
+  const std::vector<ReceivedRequest> prepares = StartTrade();
+  const std::string body = EncodeToString(ResultView{});
+  SendReply(prepares.at(2), {.code = ReplyCode::kCheckFailed, .body = body});
+  SendResults(prepares.at(0), 1);
+  ExpectOutcome(/*is_commit=*/false, {1, 2});
+  EXPECT_FALSE(slot_->has_value());
+  SendReply(prepares.at(1), {.code = ReplyCode::kNotApplied});
+  EXPECT_EQ(AwaitResult(slot_).outcome, Outcome::kCheckFailed);
+}
+
 TEST_F(OneRoundTest, MissingVoteIsUnknownAndNeverAborts) {
   const std::vector<ReceivedRequest> prepares = StartTrade();
   SendResults(prepares.at(0), 1);
