@@ -28,6 +28,25 @@ void FlushQueue::FlushConnections() {
   connections_.erase(connections_.begin(), connections_.begin() + static_cast<ptrdiff_t>(count));
 }
 
+void FlushQueue::LendStorage(ByteBuffer& buffer) {
+  if (buffer.capacity() > 0 || spare_buffers_.empty()) return;
+  buffer = std::move(spare_buffers_.back());
+  spare_buffers_.pop_back();
+  spare_bytes_ -= buffer.capacity();
+}
+
+void FlushQueue::ReclaimStorage(ByteBuffer& buffer) {
+  buffer.Clear();
+  const size_t capacity = buffer.capacity();
+  if (capacity > 0 && capacity <= kMaxSpareBufferBytes &&
+      spare_bytes_ + capacity <= kMaxSpareBytes) {
+    spare_bytes_ += capacity;
+    spare_buffers_.push_back(std::move(buffer));
+  } else {
+    buffer.Reset(0);
+  }
+}
+
 BufferedConnection::BufferedConnection(Runtime& runtime, FlushQueue& flush_queue)
     : flush_queue_(flush_queue),
       input_timer_(runtime, [this] { DeliverPendingInput(); }),
@@ -44,11 +63,7 @@ BufferedConnection::~BufferedConnection() {
 ByteBuffer& BufferedConnection::GetOutput() {
   if (!is_flush_queued_) {
     RequestFlush();
-    if (output_.capacity() == 0 && !flush_queue_.spare_buffers_.empty()) {
-      output_ = std::move(flush_queue_.spare_buffers_.back());
-      flush_queue_.spare_buffers_.pop_back();
-      flush_queue_.spare_bytes_ -= output_.capacity();
-    }
+    flush_queue_.LendStorage(output_);
   }
   return output_;
 }
@@ -73,13 +88,7 @@ void BufferedConnection::RequestFlush() {
 void BufferedConnection::ConsumeOutput(size_t byte_count) {
   output_.Consume(byte_count);
   if (!output_.empty()) return;
-  const size_t capacity = output_.capacity();
-  if (capacity > 0 && capacity <= kMaxSpareBufferBytes &&
-      flush_queue_.spare_bytes_ + capacity <= kMaxSpareBytes) {
-    flush_queue_.spare_bytes_ += capacity;
-    flush_queue_.spare_buffers_.push_back(std::move(output_));
-  }
-  output_.Reset(0);
+  flush_queue_.ReclaimStorage(output_);
   if (is_drain_requested_) drain_timer_.Start(Duration::zero());
 }
 

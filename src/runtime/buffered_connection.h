@@ -18,6 +18,11 @@ class FlushQueue {
   // Flushes the queued connections. Those that are queued meanwhile stay queued.
   void FlushConnections();
 
+  // Gives `buffer` the most recently returned storage, if it has none.
+  void LendStorage(ByteBuffer& buffer);
+  // Clears `buffer`, and keeps or frees its storage.
+  void ReclaimStorage(ByteBuffer& buffer);
+
  private:
   friend class BufferedConnection;
 

@@ -209,7 +209,7 @@ class TcpConnection final : public BufferedConnection,
     if (!is_output_upgraded_) return ConsumeOutput(byte_count);
     records_.Consume(byte_count);
     if (!records_.empty()) return;
-    records_.Reset(0);
+    context_.flush_queue.ReclaimStorage(records_);
     ConsumeOutput(0);
     if (!output().empty() || HasTransportOutput()) RequestFlush();
   }
@@ -221,7 +221,9 @@ class TcpConnection final : public BufferedConnection,
   void Flush() override {
     if (attempt_ != nullptr || is_send_blocked_) return;
     if (is_output_upgraded_ && records_.empty()) {
+      context_.flush_queue.LendStorage(records_);
       ConsumeOutput(path_->Flush(output().view(), records_));
+      if (records_.empty()) context_.flush_queue.ReclaimStorage(records_);
     }
     if (!GetTcpOutput().empty()) context_.poller.Send(socket_.get(), GetTcpOutput().view());
   }
@@ -246,6 +248,15 @@ class TcpConnection final : public BufferedConnection,
     return bytes.value_or("");
   }
 
+  void DeliverRecords(std::string_view input) {
+    FlushQueue& flush_queue = context_.flush_queue;  // The handler may destroy this connection.
+    ByteBuffer storage;
+    flush_queue.LendStorage(storage);
+    const std::string_view bytes = DecodeRecords(input, storage);
+    if (!bytes.empty()) DeliverInput(bytes);
+    flush_queue.ReclaimStorage(storage);
+  }
+
   void OnDatagramInput(std::string_view bytes) override { DeliverInput(bytes); }
   void OnFlushDue() override { RequestFlush(); }
 
@@ -266,11 +277,8 @@ class TcpConnection final : public BufferedConnection,
 
   void OnReceived(ssize_t result, const char* bytes) override {
     if (result > 0) {
-      std::string_view input(bytes, static_cast<size_t>(result));
-      ByteBuffer storage;
-      if (is_input_upgraded_) input = DecodeRecords(input, storage);
-      if (!input.empty()) DeliverInput(input);
-      return;
+      const std::string_view input(bytes, static_cast<size_t>(result));
+      return is_input_upgraded_ ? DeliverRecords(input) : DeliverInput(input);
     }
     if (send_error_ != 0) return Abort(MakeSystemError(send_error_, "send"));
     if (result < 0) return Abort(MakeSystemError(static_cast<int>(-result), "receive"));
