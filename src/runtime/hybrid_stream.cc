@@ -12,18 +12,12 @@ static_assert(std::endian::native == std::endian::little && sizeof(SegmentHeader
 // Bounds the copy that one flush makes of a backlog.
 constexpr size_t kMaxRecordBytes = size_t{512} << 10U;
 constexpr size_t kMaxIdleCapacityBytes = 2048;
-// A connection stays on TCP while over a fifth of its flushes exceed one datagram, because
-// alternating between the protocols costs more than either.
-constexpr int kLargeFlushPenalty = 4;
-constexpr int kMaxPenaltyForDatagrams = 2 * kLargeFlushPenalty;
-constexpr int kMaxPenalty = 8 * kLargeFlushPenalty;
 
 }  // namespace
 
 size_t HybridStream::Flush(std::string_view bytes, bool is_urgent, Time now,
                            ByteBuffer& tcp_output) {
   if (bytes.empty() && !is_flush_due()) return 0;
-  RecordFlushSize(bytes.size());
   if (CanSendDatagrams(bytes.size(), now)) {
     SendDatagrams(bytes, is_urgent || is_ack_due_, now);
     return bytes.size();
@@ -97,16 +91,9 @@ void HybridStream::FallBackToTcp(Time now) {
   last_probe_time_ = Time::min();
 }
 
-void HybridStream::RecordFlushSize(size_t byte_count) {
-  const bool is_large = is_path_validated_ && byte_count > max_payload_bytes_;
-  large_flush_penalty_ =
-      std::clamp(large_flush_penalty_ + (is_large ? kLargeFlushPenalty : -1), 0, kMaxPenalty);
-}
-
 // No datagram follows an unacknowledged record, so a gap at the receiver always means a fault.
 bool HybridStream::CanSendDatagrams(size_t byte_count, Time now) const {
   return is_path_validated_ && !is_record_due_ && acked_offset_ >= record_end_offset_ &&
-         large_flush_penalty_ <= kMaxPenaltyForDatagrams &&
          now < last_record_time_ + kTcpRefreshInterval &&
          byte_count <= kMaxDatagramsPerFlush * max_payload_bytes_ &&
          unacknowledged_.size() + byte_count <= kMaxUnacknowledgedBytes;

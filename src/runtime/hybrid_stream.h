@@ -83,7 +83,6 @@ class HybridStream {
   size_t GetUnacknowledgedBytes() const { return unacknowledged_.size(); }
 
  private:
-  void RecordFlushSize(size_t byte_count);
   bool CanSendDatagrams(size_t byte_count, Time now) const;
   void SendDatagrams(std::string_view bytes, bool is_urgent, Time now);
   void SendProbeIfDue(Time now);
@@ -116,7 +115,6 @@ class HybridStream {
 
   bool is_path_validated_ = false;
   size_t max_payload_bytes_ = 0;
-  int large_flush_penalty_ = 0;
   Time last_record_time_ = Time::min();  // In either direction.
   Time last_probe_time_ = Time::min();
   Time next_probe_time_ = Time::min();

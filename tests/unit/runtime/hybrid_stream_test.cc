@@ -275,22 +275,6 @@ TEST(HybridStreamTest, UsesTcpBeyondTheLimitOfUnacknowledgedBytes) {
   EXPECT_TRUE(pair.IsEverythingDelivered());
 }
 
-TEST(HybridStreamTest, StaysOnTcpWhileLargeWritesAreFrequent) {
-  StreamPair pair;
-  pair.ValidatePath();
-  const auto count_datagrams = [&](int large_write_interval) {
-    pair.ends[0].datagram_count = 0;
-    for (int index = 0; index < 200; ++index) {
-      if (index % large_write_interval == 0) pair.Write(0, kMaxPayloadBytes);
-      pair.ExchangeRequestAndReply();
-    }
-    return pair.ends[0].datagram_count;
-  };
-  EXPECT_LT(count_datagrams(2), 20);
-  EXPECT_GT(count_datagrams(20), 150);
-  EXPECT_TRUE(pair.IsEverythingDelivered());
-}
-
 TEST(HybridStreamTest, IgnoresMalformedDatagramsAndRejectsMalformedRecords) {
   for (const SegmentHeader& header : {SegmentHeader{.offset = UINT64_MAX, .payload_bytes = 1},
                                       SegmentHeader{.ack_offset = 1, .payload_bytes = 1},
