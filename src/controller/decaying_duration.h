@@ -13,7 +13,8 @@ class DecayingDuration {
  public:
   Duration Get(Time now) const {
     const double age_seconds = std::chrono::duration<double>(now - time_).count();
-    return std::chrono::duration_cast<Duration>(value_ * std::exp2(-age_seconds / kHalfLifeSeconds));
+    return std::chrono::duration_cast<Duration>(value_ *
+                                                std::exp2(-age_seconds / kHalfLifeSeconds));
   }
   void Set(Duration value, Time now) {
     value_ = value;

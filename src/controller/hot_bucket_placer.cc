@@ -103,7 +103,8 @@ std::optional<Move> HotBucketPlacer::FindEvacuation(const std::vector<Route>& ro
   Duration max_delay = kMinSlowDelay;
   for (const Route& route : routes) {
     const auto [source, slower_member] =
-        std::ranges::minmax({route.backup.node, route.primary.node}, {}, get_delay);
+        std::minmax({route.backup.node, route.primary.node},
+                    [&](NodeId left, NodeId right) { return get_delay(left) < get_delay(right); });
     if (get_delay(slower_member) <= max_delay || !view.nodes[source].is_stable) continue;
     BestNode<std::pair<uint32_t, Duration>> target;
     for (const auto& [partner, shared_buckets] : graph.GetVertex(source).partners) {
