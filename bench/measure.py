@@ -36,12 +36,14 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
 
 
 def read_event_counts(target: Target) -> Counter[str]:
-    """Returns the sum of the nodes' counters, and the TCP data segments of the whole machine."""
+    """Returns the sum of the nodes' counters, and the whole machine's data packets."""
     counts: Counter[str] = Counter()
     for node in target.fetch_status().get("nodes", []):
         counts.update(node.get("counters", {}))
-    names, values = (line.split() for line in Path("/proc/net/netstat").read_text().split("\n")[:2])
-    counts["tcp_data_segments"] = int(values[names.index("TCPOrigDataSent")])
+    for file_name, field in (("netstat", "TCPOrigDataSent"), ("snmp", "OutDatagrams")):
+        rows = [line.split() for line in Path("/proc/net", file_name).read_text().splitlines()]
+        row_index = next(index for index, row in enumerate(rows) if field in row)
+        counts["data_packets"] += int(rows[row_index + 1][rows[row_index].index(field)])
     return counts
 
 
@@ -68,7 +70,7 @@ def format_costs(run: Report, counts: Counter[str]) -> str:
     """Divides `counts` by the operations of `run`, which must have had `--warm-up 0`."""
     operation_count = run["throughput"] * run["duration_s"]
     labels = {
-        "tcp_data_segments": "sends",
+        "data_packets": "sends",
         "event_loop_iterations": "polls",
         "log_writes": "syncs",
         "log_written_bytes": "log-bytes",

@@ -42,17 +42,17 @@ Six nodes in each of two clusters that ran side by side on a loaded machine, wit
 | 128, 100 B | 65,536 | 6 | +12% (+7 to +15) | 2.8, 2.4 |
 | 128, the main job's | 1,500 | 3 | +6% (-2 to +7) | 3.5, 3.1 |
 | 2,048, 100 B | 65,536 | 3 | +3% (-11 to +3) | 0.61, 0.59 |
-| 2,048, 100 B | 1,500 | 6 | -3% (-8 to -1) | 0.91, 0.87 |
+| 2,048, 100 B | 1,500 | 6 | -3% (-8 to -1) | 0.90, 0.90 |
 
 The wrong guess was that the floor's gain would carry over. In a profile with datagrams, 13% of a
 node's time went to waking receivers, 5% to submitting log writes and 25% to user space, none of
-which changes. When the host starved the virtual CPUs, wakeups took 40%, and four pairs gave -12% to
+which changes. When the host starved the virtual CPUs, wakeups took 40%, and three pairs at 128 gave -12% to
 +2%. Sequential runs on an otherwise idle machine varied fivefold for the same reason, and are not
 reported.
 
 The last row alternates between the protocols. Records alone, with UDP blocked, cost 3%, because
 they are copied once more. Borrowing their buffers instead of allocating them moved that row from
-about -6%, which is within the noise.
+about -5%, which is within the noise.
 
 ## Real machines
 
@@ -74,7 +74,7 @@ This decided the default. The node process itself used more CPU time, which was 
 
 | Finding | Change | Its own gain |
 | --- | --- | --- |
-| A tenth of the traffic stayed on TCP. Nodes that dialed each other at once, as 22 of 28 pairs did at a start, each kept sending on their own connection, where nothing carries an acknowledgement | The higher ID moves to the other's connection after one round trip | Over TCP, 0.6 instead of 0.8 bare acknowledgements per operation, and +2% and +4% in two pairs |
+| A tenth of the traffic stayed on TCP. Nodes that dialed each other at once, as 20 or 21 of 28 pairs did at a start, each kept sending on their own connection, where nothing carries an acknowledgement | The higher ID moves to the other's connection after one round trip | Over TCP, 0.6 instead of 0.8 bare acknowledgements per operation, and +2% and +4% in two pairs |
 | A client's one-way `kFinish` drew a bare acknowledgement | It requests one only after 4 s (`f81385e`) | With 500 clients, from 0.44 per operation, 7% of the packets, to under 0.01 |
 | A read on a silent channel came with a map request | The read's reply refreshes the channel | One packet for each such read; not measured |
 | The TCP socket of a connection on UDP looks idle, and sent keepalives. Under `TCP_USER_TIMEOUT`, losing one resets the connection | One record every 30 s (`022a825`) | 164 instead of 458 keepalives in a minute, against 162 without datagrams |
