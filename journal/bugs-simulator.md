@@ -103,18 +103,23 @@ scenarios passed on that same code: the random seeds found what the scripts did 
 - Fix: the two are separate. A timeout on a lock that a fault may have stranded is `kUnavailable`.
   Test: `ReportsUnavailableWhenOnlyItsAbortedAttemptHoldsTheLock`.
 
-## Open: two calls ran out of time without a fault (2 seeds of 100,000)
+## Callers that never retried stalled a key (1 seed of 100,000)
 
-Both are `outage` findings on 022455c, with a client timeout of 300 ms. The outcome `kUnknown` was
-correct, and no data was wrong. Neither is fixed.
+- Symptom: `outage` in seed 20033919 of 022455c. A call with a 300 ms timeout ended unknown without
+  a fault.
+- Cause: when the workload stopped, the callers in a hot key's queue no longer retried. Each still
+  held its turn for 50 ms. A crashed client with many queued updates would have done the same.
+- Fix: a turn ends after five mean turns, and each overdue turn halves the next; see
+  [reservations.md](reservations.md#overdue-turns). Test: `CallersThatDoNotRetryMakeNoOtherCallTimeOut`.
 
-- Seed 20033919. When the workload stops, the callers in a hot key's queue no longer retry. Each still
-  gets its turn and holds the reservation for 50 ms, so the sixth waits for 300 ms. A crashed client
-  with many queued updates would stall a key in the same way, for at most 1 s. A likely fix is to stop
-  reserving a key after two unused reservations in a row.
-- Seed 20058137. A call with a token lost its conflicts until its time ran out. Without a token it
-  would report `kConflict`; with one, a failure must first be stored, and no time is left for that.
-  A likely fix is to store the failure a few round trips before the deadline.
+## A call with a token could not report its conflicts (1 seed of 100,000)
+
+- Symptom: `outage` in seed 20058137 of 022455c. A call lost its conflicts until its time ran out,
+  and ended unknown.
+- Cause: a failure under a token counts only once it is stored, and the call gave up without that.
+- Fix: it stores the conflict in the margin in which no new attempt starts. The price is that this
+  conflict is final for the token, like that of a `TryCommit`. A lock on the token itself belongs to
+  another send of the call, and does not count. Test: `CallWithATokenStoresItsConflictBeforeItsDeadline`.
 
 ## A replaced primary served a read after a wrong abort (scripted; no seed)
 

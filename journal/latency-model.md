@@ -23,13 +23,16 @@ The model's far tail is too light, so it explains differences and predicts no la
 
 ## Scenarios
 
-All have `--only-trades --duration 12`. Every bank is in 60 trades per second.
+All have `--only-trades --duration 12`. Every bank is in 60 trades per second. Since contended
+buckets leave slow nodes, Slow and Saturated also have `--warm-up 12`.
 
 | Name | Further options | Meaning |
 | --- | --- | --- |
 | Steady | `--banks 100 --slow-host-interval 0` | No fault and no slow host |
 | Slow | `--banks 100` | One host in ten adds 3 ms to each hop |
 | Saturated | `--banks 100 --slow-latency-ms 6` | Their banks get more trades than turns |
+| Mild | `--nodes 40 --banks 20 --slow-host-interval 6 --slow-latency-ms 2 --warm-up 12` | Hosts that are too mildly slow for a drain. It is the closest to the full-size run |
+| All slow | `--banks 100 --slow-host-interval 1 --slow-latency-ms 1` | Every hop takes 2 ms longer |
 | Outages | `--banks 50 --slow-host-interval 0 --fault silent --config-latency-ms 100` | A node loses power every 4 s; outages last up to 1 s. Trades with a key in an outage are not counted |
 | Popular players | `--banks 30 --slow-host-interval 0 --accounts 130000` | Ten times as many trades have a second busy key |
 
@@ -55,6 +58,21 @@ Late hot trades with seed 1. Each row includes the ones above it.
 | Steady: p99.9 | 737 ms (729-827) | 120 ms (120-123) | About 110 ms |
 | Outages: late | 2.09% (1.81-2.27) | 0.68% (0.61-0.84) | 0.24% (0.19-0.26) |
 | Popular players: late | 1.47% (1.25-1.52) | 0.93% (0.80-1.07) | 0.42% (0.35-0.43) |
+
+Late hot trades before and after [hot-bucket placement](hot-bucket-placement.md), [provisional
+reads and early turns](reservations.md#provisional-reads). Median (range) of seeds 1-3. The ordinary
+trades of the last column commit in one round.
+
+| Scenario | Before | `31976c7` | p99.9 before, after | Ordinary trades before, after |
+| --- | --- | --- | --- | --- |
+| Steady | 0.48% (0.36-0.50) | 0.25% (0.25-0.31) | 120, 113 ms | |
+| Mild | 2.47% (2.42-2.51) | 0.67% (0.55-0.72) | 187, 131 ms | 0.48%, 0.087% |
+| Slow | 2.10% (1.59-2.65) | 0.60% (0.42-0.78) | 192, 130 ms | |
+| Saturated | 8.2% (7.6-11.5) | 3.0% (2.9-3.1) | 3,310, 174 ms | |
+| Outages | 0.76% (0.73-0.76) | 0.54% (0.53-0.69) | 231, 173 ms | 0.22%, 0.089% |
+
+With one host in six 2 ms slower, half of the late hot trades that remain come from those hosts'
+clients. The model's keys start absent, so it lacks the gain of provisional reads for cold keys.
 
 ## Wrong guesses
 

@@ -79,8 +79,67 @@ Newest first helps a backlog that is temporary. For a key near its capacity it d
 `--slow-latency-ms 4`, 9.7% were late in order of arrival, and 8.8-9.3% with thresholds of 25-60 ms
 and one to seven bypasses, while p99.9 rose from 322 to 395-545 ms.
 
-Telling a second caller the same version when the holder is slow was not built. It only cuts the
-tail of a turn, and in the steady model hot trades are within 0.25 points of ordinary ones.
+## Provisional reads
+
+The first read of a bank waited for the bank's last write to commit, and was then even more likely
+to be stale. It now gets a provisional version at once, as a failed check does. That holds for every
+key whose bucket has an uncommitted write, so participants and one-round prepares resolve such
+versions too. The request only sets a flag that older nodes ignore.
+
+The function of `Client::Update` sees the plain index as the version. With the epoch in it, a
+comparison with a version from an earlier `Get` would have failed for an unchanged key.
+
+## Early turns
+
+A hot trade's first attempt nearly always fails, but it learned that only after its votes. The turn
+takes two hops and the votes four, so the oldest attempt that awaits votes now has its turn
+meanwhile, unless an attempt with all its votes needs it. The retry inherits the missing votes.
+
+A refusal among them holds no lock, and may be older than the retry. Reporting it would be a stale
+read, so the home prepares again.
+
+| Late hot trades; median | Steady | Outages | All slow | Saturated |
+| --- | --- | --- | --- | --- |
+| Neither | 0.42, 0.42%; 32 ms | 0.67, 0.71% | | |
+| Provisional reads, with overdue turns | 0.29, 0.27%; 30 ms | 0.60, 0.49% | 4.5, 4.8%; 60 ms | 3.3% |
+| And early turns | 0.26, 0.28%; 28 ms | 0.54, 0.48% | 3.9, 3.8%; 55 ms | 3.3% |
+
+These are seeds 1 and 2, with a turn timeout of three mean turns. I expected more of early turns.
+About a third of them are wasted, because a later attempt gets its votes first, so retries rise by
+17-24%. They pay where hops are slow and the queue matters.
+
+| Variant | Result |
+| --- | --- |
+| An attempt with all its votes gives the early holder 14 or 20 ms for its own | 10% fewer retries, but 0.47% and 0.42% late in Steady instead of 0.33% |
+| An early turn only if one attempt awaits votes; at most two | 13% and 6% fewer retries, but 4.8% and 4.2% late in All slow instead of 4.0% |
+| A preempted attempt waits although its version is still current | 4.6% instead of 4.3% in All slow, 0.31% instead of 0.25% in Steady, 3.0% instead of 3.1% in Saturated |
+| It commits at once only if it is older than the holder; a backlog begins at 70 ms or never | 0.55-0.62% instead of 0.57% with one host in six 2 ms slower: noise |
+
+## Overdue turns
+
+A turn passes on once its retry is overdue. The first caller keeps its votes, and commits if it is
+still the first. Each overdue turn halves the timeout of the next, so absent callers cannot stall a
+key, and a caller that has lost a turn gets twice the time, so a slow one does not starve.
+
+| Timeout in mean turns, without early turns | Saturated | All slow |
+| --- | --- | --- |
+| None, so 50 ms | 2.83% | 4.64% |
+| **5** | 2.87% | 4.67% |
+| 3 | 3.34% | 4.46% |
+
+I expected a gain from a short timeout. But a slow caller is also the one that is nearest to being
+late, and a second turn costs it more than the others save. The timeout stays as a bound on stalls.
+
+## Hops that remain
+
+A hot trade now has ten hops, and an ordinary one six.
+Three more could go, and were not built:
+
+| Option | Obstacle |
+| --- | --- |
+| The client sends the prepares | A home that has answered "abort" for an attempt that it has not yet seen must refuse it forever. That needs a fence, and attempt IDs that name the client |
+| A participant's backup votes to the home | Two more packets for each participant, and a vote for a local sync |
+| The home's backup replies to the client | The client would learn of the commit before the primary does, which breaks the reads below, and lets a later write conflict with the participants' locks |
 
 ## A hidden failure starved trades
 
