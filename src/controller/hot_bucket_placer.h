@@ -1,5 +1,4 @@
-// Keeps contended buckets on fast nodes, and spreads their primaries.
-// See journal/hot-bucket-placement.md.
+// Keeps contended buckets on fast nodes. See journal/hot-bucket-placement.md.
 #ifndef PAIRKV_CONTROLLER_HOT_BUCKET_PLACER_H_
 #define PAIRKV_CONTROLLER_HOT_BUCKET_PLACER_H_
 
@@ -17,28 +16,22 @@ class HotBucketPlacer {
   // The primary of `bucket` has reported it as contended.
   void RecordReport(BucketId bucket) { buckets_[bucket].is_reported = true; }
   bool IsContended(BucketId bucket) const { return buckets_.contains(bucket); }
-  void PlanMoves(const ClusterMap& map, const PairGraph& graph, const ClusterView& view, Time now,
-                 Rebalancer::StartMove start_move);
+  // Returns a move that replaces the slowest member of any contended bucket. The caller starts it.
+  std::optional<Move> PlanMove(const ClusterMap& map, const PairGraph& graph,
+                               const ClusterView& view, Time now);
 
  private:
   struct BucketState {
     bool is_reported = false;  // Since the last pass.
-    std::optional<Time> report_time;
+    Time report_time{};
     Time next_move_time{};
     uint32_t move_count = 0;
   };
-  // The contended buckets of one node.
-  struct NodeLoad {
-    uint32_t copy_count = 0;
-    uint32_t primary_count = 0;
-  };
 
-  void UpdateBuckets(Time now);
-  std::vector<NodeLoad> MeasureLoads(const ClusterMap& map, const ClusterView& view) const;
-  // Returns a move that replaces the slowest member of any of `routes`.
-  static std::optional<Move> FindEvacuation(const std::vector<Route>& routes,
-                                            const std::vector<NodeLoad>& loads,
-                                            const PairGraph& graph, const ClusterView& view);
+  std::optional<Move> FindMove(const ClusterMap& map, const PairGraph& graph,
+                               const ClusterView& view, Time now) const;
+  // Returns the number of contended buckets on each node.
+  std::vector<uint32_t> CountContendedCopies(const ClusterMap& map, const ClusterView& view) const;
 
   absl::btree_map<BucketId, BucketState> buckets_;
   Time next_plan_time_{};

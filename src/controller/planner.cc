@@ -90,10 +90,10 @@ void Planner::Plan(const ClusterView& view, Time now) {
   }
   // A role swap in this pass could fence a repaired bucket again before it has served.
   if (std::exchange(has_repaired_bucket_, false)) return;
-  hot_buckets_.PlanMoves(state_.map(), graph_, view, now, [&](const Move& move) {
+  if (const std::optional<Move> move = hot_buckets_.PlanMove(state_.map(), graph_, view, now);
+      move && TryStartMove(pass, *move)) {
     counters_.Increment("controller_hot_bucket_moves");
-    return TryStartMove(pass, move);
-  });
+  }
   if (!is_balanced_ && pass.can_place) Rebalance(pass);
 }
 

@@ -50,23 +50,29 @@ TEST_F(HotBucketTest, LeavesBothSlowMembersAndMovesNoOtherBucket) {
   EXPECT_LE(cluster_.GetControllerCounter("controller_moves") - old_move_count, 4);
 }
 
-TEST_F(HotBucketTest, SpreadsThePrimariesOfContendedBucketsByRoleSwaps) {
-  const NodeId busy_node = GetRoute().primary.node;
+TEST_F(HotBucketTest, RebalancerMovesContendedBucketsOnlyOffADrainingNode) {
   contended_buckets_.clear();
-  for (const Route& route : cluster_.GetMap().routes()) {
-    if (route.primary.node == busy_node) contended_buckets_.push_back(route.bucket);
+  for (BucketId bucket = 0; bucket < cluster_.options.bucket_count / 2; ++bucket) {
+    contended_buckets_.push_back(bucket);
   }
-  ASSERT_GE(contended_buckets_.size(), 8);
-  RunWithContention(1min);
-  std::map<NodeId, size_t> primary_counts;
+  RunWithContention(2s);
+  const std::vector<Route> old_routes = cluster_.GetMap().routes();
+  const NodeId new_node = cluster_.options.node_count;
+  cluster_.StartNode(new_node);
+  RunWithContention(20s);
+  EXPECT_GT(cluster_.GetStatus().nodes[new_node].primary_count, 0);
   for (const BucketId bucket : contended_buckets_) {
-    const Route& route = cluster_.GetMap().GetRoute(bucket);
-    EXPECT_TRUE(route.IsHolder(busy_node));
-    EXPECT_LE(++primary_counts[route.primary.node], 2);
+    EXPECT_EQ(cluster_.GetMap().GetRoute(bucket).epoch, old_routes[bucket].epoch) << bucket;
   }
-  const uint64_t swap_count = cluster_.GetControllerCounter("controller_role_swaps");
-  RunWithContention(10min);
-  EXPECT_EQ(cluster_.GetControllerCounter("controller_role_swaps"), swap_count);
+
+  const NodeId drained_node = GetRoute().primary.node;
+  ASSERT_TRUE(cluster_
+                  .RunCommand([&](AdminClient& admin, AdminClient::CommandCallback done) {
+                    admin.DrainNode(drained_node, std::move(done));
+                  })
+                  .ok());
+  RunWithContention(20s);
+  EXPECT_EQ(cluster_.GetStatus().nodes[drained_node].state, NodeState::kDrained);
 }
 
 TEST_F(HotBucketTest, StaysOnNodesThatAreAsFastAsTheOthers) {
