@@ -52,3 +52,13 @@ of the average still caused 16-23 moves of 100 banks in 14 s, and up to 6 late t
 The interval between moves of one bucket doubles, so a key whose own load slows its node down
 moves ever more rarely.
 
+## Spreading the primaries gained nothing
+
+With 50% of the traffic on 100 keys, the busiest of eight nodes gets 0.265 requests per operation,
+against 0.203 without hot keys. That matches the loss of throughput so well that I took it for the
+cause. `31976c7` swapped the roles of contended buckets until their primaries were even, which
+brought the busiest node down to 0.243. The ratio of the throughputs did not change; see
+[reservations.md](reservations.md#half-of-the-traffic-on-hot-keys). `91bcd3f` removed the swaps.
+
+One part stayed. The rebalancer undid the swaps, since it takes the first bucket of a pair, and
+could likewise move a bucket back to a slow node. It now skips contended buckets except in a drain.

@@ -103,3 +103,10 @@ to 200 ms of queueing within 400 ms, every client sees a real overload at first.
 of the calls were refused with 16 clients, 0.8% with 60, and none with 4 or 200. If its latency exceeds
 twice `max_queue_delay`, the windows of the pairs shrink unevenly, with a similar effect. A caller that
 sends only version-checked transactions, without reads, is never limited.
+
+A second look, with ramps of 0.4-1 s and up to 1 s of queueing, found no safe remedy. Once most
+clients refuse, every refused caller arrives at another client at once, so the loop is a real overload
+and sustains itself: 16 clients then answered at the full rate within 100 ms, and refused 30-65% of
+the calls. A pause in the refusals would end that only if all clients paused together. A floor on the
+window at the client's earlier rate of answers would keep it from shrinking in a real overload,
+whose goodput has no margin. Neither was built.

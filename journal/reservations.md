@@ -139,7 +139,7 @@ Three more could go, and were not built:
 | --- | --- |
 | The client sends the prepares | A home that has answered "abort" for an attempt that it has not yet seen must refuse it forever. That needs a fence, and attempt IDs that name the client |
 | A participant's backup votes to the home | Two more packets for each participant, and a vote for a local sync |
-| The home's backup replies to the client | The client would learn of the commit before the primary does, which breaks the reads below, and lets a later write conflict with the participants' locks |
+| The home's backup replies to the client | The client would learn of the commit before the primary does, so a later write could conflict with the participants' locks |
 
 ## A hidden failure starved trades
 
@@ -173,7 +173,31 @@ The remaining loss has two causes, and neither is waste. Nearly every trade need
 makes 1.8 requests per operation instead of 1.6. And the 100 keys are placed unevenly: the busiest
 node gets 0.26 requests per operation instead of 0.20. Guarded trades have no retry, and keep 97%
 (89-99, at 8b725c9). The four load threads are saturated with and without hot keys, so they do not
-explain the difference. Placing primaries by heat would remove the second cause; it was not built.
+explain the difference.
+
+Three later changes aimed at that ratio. The runs are like those above, and each is compared with
+the runs without hot keys next to it. The pairs of rows were measured on different hosts.
+
+| Commit | Change | Ratio, median (range) | Runs | Read p99 with hot keys |
+| --- | --- | --- | --- | --- |
+| `2e7dbd6` | | 71% (64-80) | 6 | 2.8-4.2 ms |
+| `52715a2` | Provisional reads and early turns | 76% (72-83) | 6 | 3.3-4.2 ms |
+| `f81385e` | The same | 78% (70-88) | 9 | 2.8-4.4 ms |
+| `31976c7` | [Even primaries](hot-bucket-placement.md#spreading-the-primaries-gained-nothing) | 76% (72-83) | 7* | 3.4-4.4 ms |
+| `9c8a1c3` without the swaps | Reads from before the uncommitted writes | 78% (77-88) | 4* | 2.3-2.9 ms |
+| `9c8a1c3` | Both | 76% (71-88) | 3* | 2.5-2.9 ms |
+
+\* Of nine. In the others the servers were partly idle, in that run or next to it. In the last two
+rows that also happened without hot keys, so the host's disk is the likely cause.
+
+The last change kept a hot key's value from before its uncommitted writes, and served reads from it,
+so they waited for no sync. The reads got faster and the trades slower by as much, and `ce8a166`
+reverted it. All eight nodes are busy with and without hot keys, so what counts is CPU time: a hot
+trade has 1.1-1.2 retries, which makes 15% more requests and about 20% more datagrams. Only a trade
+that does not first read the bank would avoid that.
+
+With 5% of the traffic on hot keys, `f81385e` kept 103% (89-106, six runs). One key in every guarded
+trade took 130,000 trades/s at `52715a2` (123,000-139,000), and 143,000 before it (127,000-148,000).
 
 ## What remains
 
