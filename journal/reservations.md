@@ -180,7 +180,7 @@ the runs without hot keys next to it. The pairs of rows were measured on differe
 
 | Commit | Change | Ratio, median (range) | Runs | Read p99 with hot keys |
 | --- | --- | --- | --- | --- |
-| `2e7dbd6` | | 71% (64-80) | 6 | 2.8-4.2 ms |
+| `2e7dbd6` | | 72% (64-80) | 6 | 2.8-4.2 ms |
 | `52715a2` | Provisional reads and early turns | 76% (72-83) | 6 | 3.3-4.2 ms |
 | `f81385e` | The same | 78% (70-88) | 9 | 2.8-4.4 ms |
 | `31976c7` | [Even primaries](hot-bucket-placement.md#spreading-the-primaries-gained-nothing) | 76% (72-83) | 7* | 3.4-4.4 ms |

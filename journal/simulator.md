@@ -94,6 +94,9 @@ Five more planted bugs test the rules; the last two restore the audit's findings
 | `provisional_final_result` | 6 of 14 | Provisional result |
 | `unconfirmed_failure` | 6 of 1,818 | Dependency cycle |
 
+`unconfirmed_uncommitted_read` fails only 5 of 1,200 seeds since the reads of an update are
+[provisional](reservations.md#provisional-reads), because fewer reads reach its code.
+
 `provisional_ignores_epoch` first passed 3,000 seeds. It needs a lost write, another write of that key
 at the same index in the next epoch, and a retry that arrives just then. Two changes exposed it:
 
