@@ -64,7 +64,7 @@ class SegmentedLog final : public WriteAheadLog {
   void RequestSync() override {
     if (requested_position_ <= durable_position_) progress_time_ = runtime_.GetTime();
     requested_position_ = appended_position_;
-    if (!is_writing_) defer_timer_.Defer();
+    defer_timer_.Defer();
   }
 
   void MarkFormatVersion(uint32_t version, Callback on_marked) override {
@@ -126,6 +126,12 @@ class SegmentedLog final : public WriteAheadLog {
     header.node = identity_.node;
     header.incarnation = identity_.incarnation;
     sealed_batches_.push_back(std::move(batch));
+  }
+
+  // A write that completed during a long iteration is acknowledged and followed in the same one.
+  void AdvanceWrite() {
+    if (is_writing_) return disk_->PollWrites();
+    StartWrite();
   }
 
   void StartWrite() {
@@ -207,7 +213,7 @@ class SegmentedLog final : public WriteAheadLog {
 
   uint64_t& write_count_ = runtime_.counters().Get("log_writes");
   uint64_t& written_bytes_ = runtime_.counters().Get("log_written_bytes");
-  Timer write_timer_{runtime_, [this] { StartWrite(); }};
+  Timer write_timer_{runtime_, [this] { AdvanceWrite(); }};
   // Deferring twice lets the other deferred callbacks of this iteration join the batch.
   Timer defer_timer_{runtime_, [this] { write_timer_.Defer(); }};
 };

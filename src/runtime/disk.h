@@ -45,6 +45,8 @@ class Disk {
   // Writes into an existing file, extending it if needed. `bytes` stays valid until `done`.
   virtual void Write(const std::string& name, size_t offset, std::string_view bytes,
                      StatusCallback done) = 0;
+  // May run the callbacks of completed writes now, instead of in the next loop iteration.
+  virtual void PollWrites() {}
   virtual void RenameFile(const std::string& from, const std::string& to, StatusCallback done) = 0;
   virtual void RemoveFile(const std::string& name, StatusCallback done) = 0;
 };

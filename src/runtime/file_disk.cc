@@ -92,7 +92,7 @@ class FileDisk final : public Disk {
            bool use_io_uring)
       : loop_(loop), directory_(std::move(directory)), lock_(std::move(lock)) {
     if (use_io_uring && io_uring_queue_init(kRingEntryCount, &ring_, 0) == 0) {
-      ring_watcher_.emplace(poller, ring_.ring_fd, [this] { ReapCompletion(); });
+      ring_watcher_.emplace(poller, ring_.ring_fd, [this] { PollWrites(); });
       is_ring_usable_ = ring_watcher_->SetEnabled(true) == 0;
     }
   }
@@ -171,6 +171,13 @@ class FileDisk final : public Disk {
     if (!file.ok()) return PostResult(file.status(), std::move(done));
     PendingWrite write{*std::move(file), offset, bytes, std::move(done)};
     if (!SubmitToRing(write)) WriteOnThread(std::move(write));
+  }
+
+  void PollWrites() override {
+    // A callback may destroy this object.
+    const std::shared_ptr<bool> is_alive = is_alive_;
+    while (*is_alive && !ring_writes_.empty() && ReapCompletion()) {
+    }
   }
 
   void RenameFile(const std::string& from, const std::string& to, StatusCallback done) override {
@@ -273,10 +280,10 @@ class FileDisk final : public Disk {
     return padding_count;
   }
 
-  // Handles one completion, because its callback may destroy this object.
-  void ReapCompletion() {
+  // Returns false if no write has completed.
+  bool ReapCompletion() {
     io_uring_cqe* completion = nullptr;
-    if (io_uring_peek_cqe(&ring_, &completion) != 0) return;
+    if (io_uring_peek_cqe(&ring_, &completion) != 0) return false;
     const int result = completion->res;
     PendingWrite write = std::move(ring_writes_.extract(completion->user_data).mapped());
     io_uring_cqe_seen(&ring_, completion);
@@ -289,6 +296,7 @@ class FileDisk final : public Disk {
       // A short, cancelled or unsupported write: repeating it completes it or gives its error.
       WriteOnThread(std::move(write));
     }
+    return true;
   }
 
   EventLoop& loop_;

@@ -113,6 +113,10 @@ class MemoryDisk : public Disk {
     };
     operations_.push_back({apply, std::move(done), true, bytes.size()});
   }
+  void PollWrites() override {
+    if (std::exchange(should_complete_at_poll_, false)) CompleteWrite();
+  }
+  void CompleteWriteAtNextPoll() { should_complete_at_poll_ = true; }
   void RenameFile(const std::string& from, const std::string& to, StatusCallback done) override {
     const auto apply = [=, this](size_t) {
       files_[to] = std::move(files_.at(from));
@@ -143,6 +147,7 @@ class MemoryDisk : public Disk {
   size_t created_count_ = 0;
   size_t shortened_count_ = 0;
   bool is_new_file_shortened_ = false;
+  bool should_complete_at_poll_ = false;
 };
 
 }  // namespace pairkv

@@ -325,6 +325,20 @@ TEST_F(WriteAheadLogTest, ZerosAreGrantedEvenlyUntilShortlyBeforeTheSegmentEnds)
   EXPECT_EQ(disk_->granted_bytes(), kSegmentBytes);
 }
 
+TEST_F(WriteAheadLogTest, WriteThatCompletesDuringAnIterationIsFollowedInTheSameOne) {
+  ASSERT_TRUE(Reopen().ok());
+  ASSERT_TRUE(disk_->CompleteOperation());
+  const LogPosition position = log_->AppendEntry(1, "a");
+  log_->RequestSync();
+  runtime_.RunIteration(Duration(1));
+  log_->AppendEntry(1, "b");
+  log_->RequestSync();
+  disk_->CompleteWriteAtNextPoll();
+  runtime_.RunIteration(Duration(1));
+  EXPECT_EQ(log_->GetDurablePosition(), position);
+  EXPECT_EQ(GetCounter("log_writes"), 2);
+}
+
 TEST_F(WriteAheadLogTest, OnlyASmallWritePastTheSegmentEndShortensTheNextSegment) {
   ASSERT_TRUE(Reopen().ok());
   ASSERT_TRUE(disk_->CompleteOperation());

@@ -82,6 +82,25 @@ TEST_P(FileDiskTest, SkippedPrefixReadsAsZerosAndTakesWrites) {
   }
 }
 
+TEST_P(FileDiskTest, PollingCompletesWritesAndItsCallbackMayDestroyTheDisk) {
+  disk_->CreateFile("a", 2 * kDiskBlockBytes, RecordResult());
+  ASSERT_TRUE(WaitForResult().ok());
+  int completion_count = 0;
+  for (const size_t offset : {size_t{0}, kDiskBlockBytes}) {
+    disk_->Write("a", offset, GetBlock(), [&](const absl::Status& status) {
+      EXPECT_TRUE(status.ok());
+      ++completion_count;
+      disk_.reset();
+    });
+  }
+  // Writes on a thread complete only through the loop.
+  while (disk_ != nullptr && loop_->counters().Get("disk_writes_on_thread") == 0) {
+    disk_->PollWrites();
+  }
+  EXPECT_TRUE(RunUntil([&] { return disk_ == nullptr; }));
+  EXPECT_EQ(completion_count, 1);
+}
+
 TEST_P(FileDiskTest, LocksTheDirectoryUntilDestroyedAndDropsCallbacks) {
   EXPECT_TRUE(absl::IsFailedPrecondition(loop_->OpenDisk(path_).status()));
   disk_->CreateFile("a", 0, RecordResult());
