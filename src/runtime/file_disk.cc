@@ -220,7 +220,7 @@ class FileDisk final : public Disk {
   absl::StatusOr<std::shared_ptr<WritableFile>> GetOpenFile(const std::string& name) {
     if (const auto found = open_files_.find(name); found != open_files_.end()) return found->second;
     if (open_files_.size() >= kMaxOpenFileCount) open_files_.clear();
-    WritableFile file = OpenForWriting(GetPath(name), 0);
+    WritableFile file = OpenForWriting(GetPath(name), O_DSYNC);
     if (!file.descriptor.is_open()) return MakeFileError("open", file.path);
     return open_files_[name] = std::make_shared<WritableFile>(std::move(file));
   }
@@ -243,8 +243,7 @@ class FileDisk final : public Disk {
   void WriteOnThread(PendingWrite write) {
     loop_.counters().Increment("disk_writes_on_thread");
     write_thread_.Submit([this, write = std::move(write)]() mutable {
-      absl::Status status = WriteFully(*write.file, write.offset, write.bytes);
-      status.Update(CheckResult(fdatasync(write.file->descriptor.get()), "sync", write.file->path));
+      const absl::Status status = WriteFully(*write.file, write.offset, write.bytes);
       write.file.reset();
       PostResult(status, std::move(write.done));
     });
@@ -255,19 +254,30 @@ class FileDisk final : public Disk {
     if (!is_ring_usable_ || !write.file->is_direct || ring_writes_.size() >= kRingEntryCount) {
       return false;
     }
+    const int padding_count = QueuePadding();
     io_uring_sqe* submission = io_uring_get_sqe(&ring_);
     io_uring_prep_write(submission, write.file->descriptor.get(), write.bytes.data(),
                         static_cast<unsigned>(std::min<size_t>(write.bytes.size(), 1U << 30U)),
                         write.offset);
     submission->user_data = ++last_write_id_;
-    submission->flags |= IOSQE_IO_LINK | IOSQE_CQE_SKIP_SUCCESS;
-    submission = io_uring_get_sqe(&ring_);
-    io_uring_prep_fsync(submission, write.file->descriptor.get(), IORING_FSYNC_DATASYNC);
-    submission->user_data = last_write_id_;
     // After a failure nothing is submitted again, so the queued entry never runs.
-    is_ring_usable_ = io_uring_submit(&ring_) == 2;
+    is_ring_usable_ = io_uring_submit(&ring_) == padding_count + 1;
     if (is_ring_usable_) ring_writes_.emplace(last_write_id_, std::move(write));
     return is_ring_usable_;
+  }
+
+  // If the device completes a write while the kernel is still in its submission, this thread runs
+  // the flush and blocks. The kernel holds back a submission of more than two entries until its
+  // end, which prevents that. Returns the number of queued entries, which have no completion.
+  // See journal/tail-latency.md.
+  int QueuePadding() {
+    const int padding_count = (ring_.features & IORING_FEAT_CQE_SKIP) != 0 ? 2 : 0;
+    for (int index = 0; index < padding_count; ++index) {
+      io_uring_sqe* submission = io_uring_get_sqe(&ring_);
+      io_uring_prep_nop(submission);
+      io_uring_sqe_set_flags(submission, IOSQE_CQE_SKIP_SUCCESS);
+    }
+    return padding_count;
   }
 
   // Returns false if no write has completed.
@@ -279,7 +289,7 @@ class FileDisk final : public Disk {
     io_uring_cqe_seen(&ring_, completion);
     if (result == -EIO) {
       write.done(MakeSystemError(EIO, "write " + write.file->path));
-    } else if (result == 0) {
+    } else if (static_cast<size_t>(result) == write.bytes.size()) {
       write.file.reset();
       write.done(absl::OkStatus());
     } else {
