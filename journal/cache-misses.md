@@ -121,3 +121,6 @@ The kernel now has about half of a node's time at this concurrency. In user code
 the table's slot and record, about 6% of the total, and no other function exceeds 1.3%. At saturation
 many buckets have several prepared writes. Only the first node of each tree is prefetched, and the
 others cost about 4%.
+
+Decoding is about 4%. Copying the decoder into registers for each struct did not make a microbenchmark
+faster (14 against 10 ns for an operation), so the codec is unchanged.

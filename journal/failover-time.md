@@ -72,6 +72,9 @@ on compaction at high load was not measured, so it was not adopted.
 3.55 GB in 3.6 s is the disk's rate, so the time is now linear in the data. The old run was not
 profiled; the suspects are its 3.55 GB of zeros and its small pages. In the new one, a
 surviving node spends 27% of its CPU time in the kernel's clearing of new pages, and 12% in `memmove`.
+With that clearing [on another thread](tail-latency.md#stalls-of-the-event-loop), and on an idle
+machine, the last bucket served after 2.0 s and the slowest operation took 0.43 s (one run). How much
+of that is the machine was not separated.
 
 ## Open problem
 With one key in 20,000 trades/s and one of 16 nodes paused, commits in 0.1.0 fell to 75% for 200 ms, as

@@ -68,10 +68,10 @@ load, which now include most of the first compaction, it was 14.7 ms (11.7-18.4)
 had 29 ms (9.9-162); they hold the end of the cycle and its removals, still at 8 ms. That the
 removals caused it is a guess: the experiment was not repeated at 32 ms.
 
-## What remains
+## What remained after those changes
 - With huge pages, the first touch of 2 MiB that the host has not backed takes 8-11 ms. One run had
   77 such iterations, and it is the 13.2 ms above. It happens only while memory reaches a new maximum.
-  A reserve touched by another thread would hide it, at the cost of that memory; it was not built.
+  It is [fixed below](#stalls-of-the-event-loop).
 - A small sync costs the event loop about 19 us, half of it the exit to the hypervisor that notifies
   the device (`perf`, two nodes at 10,000 ops/s, a loaded machine). The rest of its 54 us is outside
   the loop. Timestamp updates are 6% of the loop's part, and nothing in user space was worth changing.
@@ -95,10 +95,95 @@ run each). `LargeWritesDoNotStarveCompaction` fails without either the urgency o
 Removed files that were still being freed had been limited by count, to as much as 8 GiB; the limit
 is now 640 MiB.
 
-## The final runs
+## Runs on busy hosts
 
 `latency` on `022455c` did not repeat the 7.4 ms. Three runs on a host where even 25,000 ops/s had a
 trade p99 of 11 ms gave 21-27 ms. In three more the host withheld the vCPUs for 478-1,107 s in all,
 and two of those collapsed to seconds. To rule out a regression, 0.1.0 and `022455c` alternated on
 the first host: 63 ms (61-1,090) against 49 ms (23-100). So the target holds only on a quiet host.
 The slower removal of segments has no quiet measurement.
+
+## Reaching 10 ms
+
+A second probe logged each iteration with its faults and context switches, and each write, chunk of
+zeros and truncation. One binary selected the old or the new behavior at start. Both had the one-round
+commit, which by itself took the steady trade p99 from 7.4 ms to 4.5 ms (3.9-10.4).
+
+### Disk traffic beside the commits
+
+Zeros were the largest stream: 290-510 MB/s beside 260 MB/s of commits. My first plan was to drop
+them, since a commit of 30 KB seemed large enough to extend a file cheaply. Eight threads that each
+sync 32 MB/s said otherwise (runs of 1.2 s, a lightly loaded machine):
+
+| Target of the syncs | p50, ms | p99, ms |
+| --- | --- | --- |
+| Written blocks, nothing beside | 0.50, 0.45 | 1.8, 1.2 |
+| The same, with as many zeros beside, in 256 KiB | 0.59, 0.69 | 1.5, 2.1 |
+| The zeros in 64 KiB; in 1 MiB | 0.64; 0.76 | 1.9; 3.9 |
+| The zeros at idle I/O priority | 0.68, 0.63 | 1.9, 2.1 |
+| Blocks from `fallocate` | 0.84, 1.12 | 2.1, 3.3 |
+| Appending | 1.24, 0.98 | 3.7, 2.2 |
+
+So zeros stay, but bursts of them hurt. I also suspected the inode write for each new modification
+time. It adds only 0.13 device writes to a sync, and avoiding it gained at most 0.05 ms.
+
+| Change | Its own effect, at 300,000 ops/s on 8 nodes |
+| --- | --- |
+| Fill evenly until 7/8 of the active segment, and only allocate the part that images will take (`df43fd1`) | Zeros early in the first cycle: 411-455 to 329-340 MB/s. At its end: 418-493 to 313-345 MB/s |
+| Keep up to ten released segments, and free a small backlog at 8 MB/s (`547d2f7`) | After the cycle, zeros: 100-194 to 0-34 MB/s. Truncation: 164-232 to 59-105 MB/s |
+| Urgency only when compaction lags (`b272959`) | Commits that extend a file: 128-1,242 per second to 0 |
+
+The first two did not move the trade p99 beyond the noise. The third was the cause of the 29 ms, and
+my guess about the removals was wrong. The fix for large writes began at four times the live data, but
+the first cycle is planned to reach 4.5. So every first cycle ended in the urgent mode, with segments
+of 1 MiB and bursts of 8 MiB. In the 7 s around that end the trade p99 was 7.8, 13.0, 15.9 and 44 ms
+with the old trigger, and three more runs on a slow disk collapsed to 2.5 s. With the new one it was
+5.7 and 6.4 ms.
+
+Repeating the audit's large writes then showed an older bug. One bucket of 150 MB had a log of 2.6 GB,
+where a lucky run had peaked at 954 MB. The ratio came from the *next* bucket to compact, so the last
+image of a batch earned no credit, never became urgent, and drained its mirrored records at about
+12 MB/s. It now earns credit to its end, and that load peaks at 1.35 GB (one run). With 1 MB values
+the log stays at 432-506 MB.
+
+### Stalls of the event loop
+
+| Cause | Evidence | Change | Its own effect |
+| --- | --- | --- | --- |
+| The first touch of a huge page | 10 ms each; up to 190 ms per second over 8 nodes | The first allocation in a huge page has a thread populate the next (`a5d338f`) | Iterations above 4 ms with a fault: 76 to 2 (two nodes, 16 s, a starved host) |
+| The loop ran the flush itself | Stacks at its context switches: `blkdev_issue_flush` under `io_write` | Two empty entries before each write (`4bc1773`) | 326 such waits in 5 s, of up to 9 ms, to none (two nodes, a loaded machine) |
+| A completed write waited for the next iteration | Iterations of up to 0.8 ms under the RESP load | Poll the ring at the end of the iteration (`c1968ad`) | Trade p99 under that load: 11.8 ms (9.2-17.5) to 10.4 ms (9.0-12.0), five alternating 2 s runs each |
+
+The second was a surprise, because the write is asynchronous. But if the device finishes before the
+submitting call has dropped its reference, that call completes the write, and for `O_DSYNC` that
+includes the flush. With more than two entries, io_uring plugs the block queue until the end of the
+call. This depends on the kernel's implementation; where it fails, the old stall returns and nothing
+else changes. No test covers it, since it only shows as time.
+
+I found it by accident: a variant with a linked `fdatasync` never blocked. That variant lost. With the
+path switching every 100 ms in one run on a starved host, the mean sync took:
+
+| `O_DSYNC` | Forced to the ring's threads | Linked `fdatasync` (`eb44b0e`, reverted) | Own thread |
+| --- | --- | --- | --- |
+| 1.17 ms | 1.37 ms | 1.52 ms | 1.61 ms |
+
+Polling costs no CPU time that four alternating runs could show: 36.9k (34.9-38.0k) operations per
+CPU-second without it and 39.0k (37.4-40.4k) with it at a concurrency of 128; 129k (123-136k) and
+127k (122-130k) at 2,048. Each new segment of the allocator still faults once on the loop, per 32 MiB.
+
+### Result
+
+`run-experiments latency` on a quiet host, trade p99, three runs each:
+
+| | Steady | Growth | Compaction |
+| --- | --- | --- | --- |
+| Without the polling | 5.3 ms (5.2-12.0) | 15.2 ms (11.6-17.3) | 6.7 ms (6.5-15.9) |
+| All changes, on another machine | 5.9 ms (4.9-6.0) | 9.5 ms (9.4-10.8) | 7.0 ms (6.3-7.7) |
+
+The rows differ by more than the polling gains, so part of it is the machine. Growth is at the limit
+because of its 192 unpipelined RESP connections, which take the median trade from 2.1 to 5.3 ms. The
+same number of commands in flight on 12 connections gave a p99 of 6.5 ms (one run).
+
+Two things outside the node still break the target. With 1 to 5 s of vCPU wait in each second, old and
+new had 26-109 ms alike. And on one machine with quiet vCPUs the disk slowed after about 15 s in five
+of six runs, to a median sync of up to 4 ms, again with either behavior.

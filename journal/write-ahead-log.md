@@ -30,6 +30,11 @@ The CPU column includes compaction and zero-filling. Recovery took 1.8 s for 286
 333 MB. It reads each segment twice, so that the node sees nothing of a log that turns out to be
 damaged, and so that superseded images are never decoded.
 
+Recovery later changed to `O_DIRECT` (`7d4c805`), because clearing and copying pages of the cache was
+its largest cost. On a loaded machine, a node with a million keys and 205 MB of log listened after 2.2
+and 2.3 s instead of 3.0 s (2.6-3.3). On an idle one, right after a load (149 MB), it takes 0.38 s
+(0.37-0.41). Reading the next segment on a thread was not tried.
+
 ## Decisions
 The alternatives here were rejected by reasoning, not built.
 
