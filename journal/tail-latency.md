@@ -107,7 +107,7 @@ The slower removal of segments has no quiet measurement.
 
 A second probe logged each iteration with its faults and context switches, and each write, chunk of
 zeros and truncation. One binary selected the old or the new behavior at start. Both had the one-round
-commit, which by itself took the steady trade p99 from 7.4 ms to 4.5 ms (3.9-10.4).
+commit. With it, the old behavior had a steady trade p99 of 5.1 ms (3.9-10.4) instead of 7.4 ms.
 
 ### Disk traffic beside the commits
 
@@ -185,5 +185,5 @@ because of its 192 unpipelined RESP connections, which take the median trade fro
 same number of commands in flight on 12 connections gave a p99 of 6.5 ms (one run).
 
 Two things outside the node still break the target. With 1 to 5 s of vCPU wait in each second, old and
-new had 26-109 ms alike. And on one machine with quiet vCPUs the disk slowed after about 15 s in five
+new had 26-109 ms alike. And on one machine with quiet vCPUs the disk slowed after about 15 s in four
 of six runs, to a median sync of up to 4 ms, again with either behavior.
