@@ -49,7 +49,6 @@ PATH_COUNTERS = (
     "lock_conflicts",
     "provisional_reads",
     "early_turns",
-    "reads_of_kept_values",
     "reservation_waits",
     "batched_reads",
     "datagrams_received",
