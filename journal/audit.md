@@ -283,13 +283,101 @@ find it.
 | A target skips tail entries that differ from its own | Only within one epoch, which has one writer |
 | A stale `clean-stop` file vouches for a later incarnation | It names its incarnation, and the log's is greater |
 
+## Fourth audit
+
+After 9612393 came the one-round commit, the datagram path, the cluster format, provisional reads,
+and changes to RESP, failure detection, the log and the heap. A reader who had written none of it
+read the difference in `src` and `tests`, and extended the harness. Its lists were hot, so they
+committed in two rounds, and a run of 60 s validated the reads of only two merged pipelines.
+
+| New promise or mechanism | Load or fault that reaches it | Evidence in the nodes' counters |
+| --- | --- | --- |
+| A one-round commit is atomic, also without its client | Cold lists, which all sessions share for 20 ms and revisit later | `client_one_round_commits`, `client_one_round_resolves`, `one_round_recovered_*`, `prepares_fenced` |
+| `Client::Update` commits only on current values | Six processes that read and replace the same lists. Half of their calls write other values at each retry | `provisional_reads`, `early_turns` |
+| Reads are validated by key, and batched by node | Pipelines that alternate reads and appends in shared buckets; `MGET`s of up to six cold lists | `unlocked_reads_changed`, `batched_reads` |
+| Bytes arrive once and in order, whatever happens to UDP | Lost, duplicated and blocked datagrams, also during other faults; cuts of TCP alone | `datagram_fallbacks` |
+| Versions mix, and the format is raised after the last node | `--initial-binary`, which prints the format after each round | |
+
+These runs used commit cc8faf9 on 5 nodes, with partitions and UDP faults. The upgrades drew from
+eight kinds of fault, so that versions stayed mixed for longer; both ended at format version 2.
+
+| Run | Seed | Duration | Calls | Faults | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 256 buckets | 1640236118 | 360 s | 1,114,691 | 111 | 0 |
+| 16,384 buckets | 189904364 | 120 s | 404,405 | 38 | 0 |
+| Started with 9612393 | 3731764867 | 180 s | 575,135 | 62 | 0 |
+| Started with 0.1.0 | 3173634704 | 180 s | 633,591 | 60 | 0 |
+| 1% of datagrams lost | 2618556225 | 120 s | 455,688 | 35 | 0 |
+| Address and undefined-behavior sanitizers; 0.2% lost | 556996415 | 90 s | 192,084 | 22 | 0 |
+| `pairkv chaos` | 14960 | 360 s | 875,056 | 121 | 0 |
+| The simulator | 5,000 from 81869784 | | | | 0 |
+
+The first of them counted 60,359 one-round commits by the nodes' own clients, 298 resolved votes,
+10,969 recoveries that committed and 822 that aborted, 9,234 fenced prepares, 30,164 provisional reads
+and 825 returns to TCP.
+
+Earlier commits of the round passed 9 runs with 2,391,000 calls and 283 faults, one of them under the
+sanitizers; `pairkv chaos` with 410,856 calls and 56 faults; and 12,000
+random seeds. No run failed, and none was repeated.
+
+The harness ran for 30 s against each of eight planted bugs:
+
+| Planted bug | Reported as |
+| --- | --- |
+| `kPrepareIgnoresFence`, `kVoteIgnoresOutcome` | `durability` |
+| `kReuseChangedVotes` | `only_written_values`. It was missed while every retry wrote the same element |
+| `kAbortOnLostReply`, `kAnnounceUnsyncedOutcome`, `kReadIgnoresAbortEntry`, `kProvisionalIgnoresEpoch`, `kSkipUnlockedReadValidation` | **Missed.** Only the simulator covers them |
+
+### Bugs
+
+None lost data or returned a wrong value, and the harness found none of them. Each probe ran against
+9612393 too, and again after the fix.
+
+| Bug | Probe | Cause | Fix |
+| --- | --- | --- | --- |
+| A node aborted with `std::bad_alloc` | `ulimit -v 4480000` and 300,000 accounts | The heap for request results reserved 4 GiB, which counts against the limit | 2e782ed reserves none under a limit |
+| A write with a token took until 250 ms before its deadline | A new gateway, released nodes, and a contended key in the token's bucket: 11 calls in 8 s instead of 78 | The refusal of an unknown request kind has index 0, which was taken for a lock on the token, so the client kept sending that kind | cbf7692: 77 calls |
+| Without a fault, a write conflicted with a transaction that had returned | A commit, a failed check and a write, in sequence on private keys: 3 of 10,138, and 0 of 11,799 before | The failed check was reported while another of its prepares still waited for a lock | aab1cb4 awaits every vote: 0 of 10,470 |
+
+### Comparisons with 9612393
+
+Each is one run of `pairkv bench` or of a script, on a loaded machine.
+
+| Suspicion | 9612393 | This round |
+| --- | --- | --- |
+| The 130 ms timeout for a datagram makes a lossy network slower. Late trades of 4,190, with 0.2% of TCP and UDP packets lost | 9 | 0 |
+| A NAT that changes ports, and forgets them after 1 s, stalls connections | | 1 late read of 167 at 20 operations per second; none of 8,354 at 1,000 |
+| One round leaves more keys locked while a node and all controllers are down. Unreadable keys in healthy pairs after 15 s, with the node paused; killed | 66; 69 | **101**; 70 |
+| Huge pages cost a small node memory. RSS when idle; under writes | 31 MB; 37 MB | **39 MB; 50 MB** |
+| Reused segments let the log grow. Largest of 12 samples, with 150 MB live in one bucket | 1,407 MB | 1,605 MB |
+
+### Changed tests
+
+| Change | As strict? |
+| --- | --- |
+| The scenarios and the client's unit tests default to two rounds | Yes for what they tested, and all 78 scenarios also passed with one round enabled. But no scenario tested the availability of trades under the new default, so `Row13` now runs with both |
+| `QueueTimeoutAnswersEveryWaiterAndAppliesNone` has one holder that keeps retrying | Yes. The contenders and assertions are the same. The old setup relied on a bug, and is now its test |
+| The checker accepts a provisional version from a read with `kAcceptProvisional` | For commits, yes. The contract changed: such a value may be uncommitted. Any other provisional read is still a violation |
+| `MergesAlternatingCommandsWithValidatedReads` merges one more read | Yes. A scenario checks that the key stays unlocked |
+| The log's tests use `v3-future.wal`, and share two bodies | Yes. The sizes and limits are the same |
+| `RepeatedBriefEvictionsRaiseEveryProbeTimeoutTemporarily` stalls for 350 ms instead of 400 | **No,** because the product changed: the limit of that timeout went from 800 to 400 ms. The test is new in this round |
+| `RecentlySlowNodeGetsLongerProbeTimeout` waits 15 s instead of 60 | Stricter |
+
+### Suspicions that the review rejected
+
+| Suspicion (by reading) | Why it is safe |
+| --- | --- |
+| A fence is only in memory, so a prepare runs after a failover or a reconnect | A prepare runs only in its own epoch, on the channel that was open when all were sent |
+| A late "no" from a bucket that has forgotten a commit aborts it | A bucket forgets only after the home's commit is durable, and a replaced home cannot confirm its epoch |
+| A resolve reports a prepare that was later aborted | Then another bucket has refused, so the client never has all votes |
+| A lost reply that requested no acknowledgement is never resent | It was the first to carry the request's acknowledgement, so the requester's timer expires |
+
 ## Limits of the audit
 
 - SIGKILL keeps unsynced writes, and all processes share one clock. Power loss and clock faults are
   tested only in the simulator.
-- RESP does not reach the reservations, vote reuse, provisional versions and unconfirmed reads of
-  `Client::Update`. They were only read here.
-- The harness does not use RESP3, TLS, read leases or overload, and does not bound disk usage.
+- The harness does not use RESP3, TLS, read leases or overload, and does not bound disk usage. It
+  does not reorder datagrams.
 - It requires recovery within 60 s, and does not bound the duration of a failover.
-- At 2,000 to 7,000 calls per second, it rarely hits windows of microseconds, such as the missed
-  planted bug.
+- At 2,000 to 7,000 calls per second, it rarely hits windows of microseconds, such as those of the
+  missed planted bugs.
