@@ -72,6 +72,27 @@ has heard nothing from a node for 4 s sends it no writes at all.
 A durable withdrawal of a vote would release those locks earlier. It was not built: it must not race
 with a vote that recovery has already counted, which needs another entry type and another resolve.
 
+## Recovery that fed an overload
+
+I reused the 40 ms interval at which participants ask about a lock. That question used to be two
+messages; now it started a poll of every bucket, each answer with its own confirmation batch. On 200
+machines past saturation, throughput fell to 53% of its peak (90% before), and nodes sent three times
+the batches. Once commits take over 40 ms, every one of them is recovered again and again.
+
+The latency model shows it with `--nodes 12 --duration 3 --slow-host-interval 1` and slow hops. One
+seed; thousands of replication batches, and the median of ordinary trades.
+
+| Version | `--slow-latency-ms 10` | `--slow-latency-ms 25` |
+| --- | --- | --- |
+| A question every 40 ms | 246, 218 ms | 264, 1,737 ms |
+| A lock that nobody waits for is left for 160 ms, and then twice as long each time | 126, 209 ms | 205, 1,106 ms |
+| Also, a client whose replies take over 45 ms leaves its commits to the home (chosen) | 123, 322 ms | 165, 1,974 ms |
+
+The last row is slower in the model, which has no CPU limit. I chose it because a slow cluster then
+behaves as the previous release did, which was measured in overload. A first interval of 400 ms saved
+no more batches at 10 ms, and failed four scenarios that bound the life of a stranded lock. **The fix
+was not measured on real machines.**
+
 ## Bugs
 
 | Found by | Bug | Fix |

@@ -12,6 +12,8 @@ namespace {
 
 // A larger prepare could still be in transit when the other buckets ask for its vote.
 constexpr size_t kMaxValueBytesInAll = size_t{256} << 10U;
+// With slower replies the nodes take the locks for stranded, and their recoveries add to the load.
+constexpr Duration kMaxRoundTrip = std::chrono::milliseconds(45);
 constexpr Duration kResolveInterval = std::chrono::milliseconds(10);
 // After a node has refused the request kind, as it does until its cluster is upgraded.
 constexpr Duration kSuspensionDuration = std::chrono::seconds(2);
@@ -25,7 +27,10 @@ std::unique_ptr<OneRoundAttempt> OneRoundAttempt::TryStart(CallContext& context,
   Dispatcher& dispatcher = context.dispatcher;
   const OneRoundOptions& options = context.options.one_round;
   const Time now = context.runtime.GetTime();
-  if (now < context.one_round_resume_time || dispatcher.HasLoad(options.max_load)) return nullptr;
+  if (now < context.one_round_resume_time || dispatcher.round_trip() > kMaxRoundTrip ||
+      dispatcher.HasLoad(options.max_load)) {
+    return nullptr;
+  }
   absl::InlinedVector<BucketId, 8> buckets;
   size_t value_bytes = 0;
   for (const Operation& operation : operations) {

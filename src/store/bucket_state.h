@@ -37,6 +37,7 @@ struct PreparedWrite {
 
   // Not replicated; only the primary uses them.
   mutable Time prepare_time{};
+  mutable Time query_time = Time::min();
   mutable BucketList prepared_buckets;  // Those of PrepareEntry::buckets that have voted to commit.
 
   LockMode GetLockMode() const {

@@ -7,8 +7,20 @@
 
 namespace pairkv {
 namespace {
+
 constexpr Duration kQueryInterval = std::chrono::milliseconds(40);
+constexpr Duration kMinIdleLockQueryInterval = std::chrono::milliseconds(160);
+constexpr Duration kMaxIdleLockQueryInterval = std::chrono::seconds(1);
 constexpr Duration kPlantedUnlockDelay = std::chrono::milliseconds(200);
+
+// The interval doubles, because each query about a one-round commit starts a recovery of about 20
+// messages, which would sustain an overload.
+bool IsIdleLockOverdue(const PreparedWrite& prepared, Time now) {
+  const Time last_time = std::max(prepared.prepare_time, prepared.query_time);
+  return now - last_time >= std::clamp(last_time - prepared.prepare_time, kMinIdleLockQueryInterval,
+                                       kMaxIdleLockQueryInterval);
+}
+
 }  // namespace
 
 Participant::Participant(TransactionContext& context, LockWaiters& lock_waiters,
@@ -181,10 +193,14 @@ void Participant::QueryOverdueOutcomes() {
       Watch(*bucket);
       const Duration age = now - prepared.prepare_time;
       if (age < kQueryInterval) continue;
+      const bool has_waiters = lock_waiters_.HasWaiters(bucket_id, attempt);
+      if (attempt.is_one_round() && !has_waiters && !IsIdleLockOverdue(prepared, now)) {
+        context_.ReportIfSilent(attempt.home);
+        continue;
+      }
+      prepared.query_time = now;
       context_.node.CountEvent("overdue_outcome_queries");
-      context_.SendToPrimary(
-          attempt.home,
-          DecisionQuery{attempt, bucket_id, 0, lock_waiters_.HasWaiters(bucket_id, attempt)});
+      context_.SendToPrimary(attempt.home, DecisionQuery{attempt, bucket_id, 0, has_waiters});
       context_.ExpectAnswer(attempt.home);
       if (IsPlanted(PlantedBug::kUnlockOnTimer) && age > kPlantedUnlockDelay) {
         context_.peers.Send(context_.node.self.node,

@@ -168,9 +168,14 @@ std::optional<uint64_t> TransactionContext::RespondProvisionally(const Bucket& b
 }
 
 void TransactionContext::ExpectAnswer(BucketId bucket) {
-  if (bucket >= node.map.bucket_count() || !node.map.GetRoute(bucket).is_active) return;
+  if (bucket >= node.map.bucket_count() || !node.map.IsActive(bucket)) return;
+  peers.ExpectAnswer(node.map.GetPrimaryNode(bucket));
+  ReportIfSilent(bucket);
+}
+
+void TransactionContext::ReportIfSilent(BucketId bucket) {
+  if (bucket >= node.map.bucket_count() || !node.map.IsActive(bucket)) return;
   const NodeId primary = node.map.GetPrimaryNode(bucket);
-  peers.ExpectAnswer(primary);
   const Duration silence = peers.GetSilence(primary);
   if (silence < kSuspectSilence || node.runtime.GetTime() < next_report_time_) return;
   next_report_time_ = node.runtime.GetTime() + kMinReportInterval;

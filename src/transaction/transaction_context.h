@@ -101,6 +101,7 @@ class TransactionContext {
   // Follows a repeated message that the primary of `bucket` answers. Two nodes can commit in one
   // round while they are cut off from each other, so this reports a primary that stays silent.
   void ExpectAnswer(BucketId bucket);
+  void ReportIfSilent(BucketId bucket);
 
   HeatTracker& heat_tracker() { return evaluator_.heat_tracker(); }
   const HeatTracker& heat_tracker() const { return evaluator_.heat_tracker(); }

@@ -84,5 +84,19 @@ TEST_F(LongOutageScenario, LockOfADeadClientIsReleasedAlthoughItsHomeIsCutOff) {
   scenario_.FinishAndCheck();
 }
 
+TEST_F(LongOutageScenario, LockOfASlowClientStartsNoRecoveryUntilARequestWaitsForIt) {
+  Counters& counters = scenario_.GetPrimary(keys_[0]).process->counters();
+  scenario_.StartCall(0, {MakeIncrement(keys_[0]), MakeIncrement(keys_[1])});
+  scenario_.RunUntilFrame(MessageType::kReply, FrameAction::kHold);
+  scenario_.cluster().RunFor(std::chrono::milliseconds(100));
+  EXPECT_EQ(scenario_.CountLocks(), 4);
+  EXPECT_EQ(counters.Get("one_round_vote_queries"), 0);
+  const Time start_time = scenario_.now();
+  EXPECT_EQ(scenario_.Read(keys_[1]), "2");
+  EXPECT_LT(scenario_.now() - start_time, std::chrono::milliseconds(60));
+  scenario_.network().ReleaseHeldFrames();
+  scenario_.FinishAndCheck();
+}
+
 }  // namespace
 }  // namespace pairkv

@@ -183,6 +183,17 @@ TEST_F(OneRoundTest, RetryWaitsForItsOwnLockButNotForAnotherOfTheSameHome) {
   EXPECT_EQ(AwaitResult(slot_).outcome, Outcome::kConflict);
 }
 
+TEST_F(OneRoundTest, SlowRepliesLeaveTheCommitToTheHome) {
+  for (int index = 0; index < 50; ++index) {
+    const ResultSlot read = Execute({MakeGet(0)});
+    const ReceivedRequest request = AwaitRequest();
+    simulation_.RunFor(60ms);
+    SendResults(request, 1);
+    AwaitResult(read);
+  }
+  EXPECT_EQ(StartTrade().at(0).kind, RequestKind::kExecute);
+}
+
 // The route of a bucket stays active while the controller has no replacement.
 TEST_F(OneRoundTest, MemberThatIsDownGetsNoPrepare) {
   NodeInfo backup = *map_.FindNode(0);
