@@ -36,6 +36,10 @@ used not to be among the nodes that are told at once.
 The second commit also has the new [probe timeouts](scaling-false-evictions.md) and avoids slow
 targets, and the first ran after a restart of the cluster, so these gains are not the polls' alone.
 
+On 200 nodes the controller now sends 3,900 packets per second, and the versioned main job makes 0.27M
+pulls and 0.56M polls instead of 1.2M and 3.1M. The mass reconnect is [not
+solved](scaling-large-cluster.md#the-mass-reconnect) at that size.
+
 ## Rejected by reasoning
 
 | Option | Why not |

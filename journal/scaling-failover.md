@@ -71,7 +71,8 @@ machine, and most of its nine images ended together, 5.5 s after the fault.
 A target that is silent for 100 ms does not count against the source's window, so that a paused one
 cannot stop the other copies. To a congested source every target looks silent. It started all of its
 images, finished none within the controller's 4 s, and had to start over. At most two silent targets
-are now ignored (`8c1409c`). The congestion itself was fed by [polls](scaling-control-traffic.md).
+are now ignored (`8c1409c`). [Polls](scaling-control-traffic.md) probably fed the congestion.
+With both changes the same fault took 1.3 s, on other machines.
 
 ## The last bucket
 

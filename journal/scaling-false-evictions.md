@@ -33,3 +33,9 @@ The backoff first went up to 800 ms, which gave 3 evictions in that model. The s
 outages of 3 s (seed 31023307 at `414ca82`). Pauses that a node now survived became samples of the
 cluster's percentile, each of which may quadruple it, so it climbed to 2 s. Every extension is now
 limited to 400 ms, and so is the percentile unless consecutive round trips are long.
+
+## Result
+
+Five runs on 200 nodes, 563 s with 69 node faults and a saturation test, had no false eviction. The
+changes were measured only together, and with others that lowered the packet rate. 527 saturated
+two-core nodes still had [103](scaling-large-cluster.md#527-nodes).

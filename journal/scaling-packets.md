@@ -50,3 +50,6 @@ its median is a third of the 100 ms limit, and the network's tail alone makes so
 200 nodes saturate near 480,000 ops/s, when a tunnel sends about 22,000 packets per second. The node
 processes then use less than half a core. Past that point a node sends twice as many packets per
 committed operation, and throughput falls by a tenth. Which messages those are was not counted.
+
+With one-round commits and datagrams the limit is near 570,000 ops/s, but throughput then falls by
+almost half. [Queries](scaling-large-cluster.md#queries-amplify-an-overload) are part of those packets.

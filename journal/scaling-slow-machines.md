@@ -70,15 +70,17 @@ halves every minute. A lasting episode overtakes an old one within seconds.
 A node that is slow at the moment is also avoided as a failover's target, and gets a quarter of the
 planned moves. These changes were not measured one by one.
 
+On 200 nodes the new ranking also did harm. When the load began, the storm of new connections got 11
+nodes quarantined within a second, and 10 earlier quarantines ended to make room. Four nodes that were
+released in that way, then or later, relapsed. They were in about 6,200 of the run's 30,349 late
+trades. The controller should ignore delays while many nodes are slow at once. That is not built.
+
 ## What is left
 
-- The limit of 24 nodes was reached after 55 s of load and stayed full, with 12 replacements in the
-  versioned run. Each drain loads the others, and these machines have little headroom: 300,000 ops/s
-  gave 0.3% late trades and 400,000 gave 5.4%. The limit is what stops that feedback.
-- The bare hops were 0.46% late on the same machines, so versioned trades cannot reach 0.1% there
-  with all of them in service. Guarded trades have two hops fewer, and no queue of retries.
-- Heartbeats share the controller's queue, and a drain lengthens that queue. Some of the nodes that
-  are quarantined in a burst are probably healthy.
+- Each drain loads the others, and the limit is what stops that feedback.
+- A node is slow for 2-4 s before its drain has ended, and one such episode makes 800-2,600 trades
+  late. The allowance for 300 s is 18,000, of which the faults take 7,800.
+- The bare 10 hops of a two-round versioned trade, without pairkv, were 0.46% late on such machines.
 - A quarantine ends blindly, and is lost when the node restarts or another controller takes over.
 - A starved load machine makes its own trades late, and no server can help that. One had 9%.
 - Clients cannot report a node. When the tunnels between five nodes and most load machines once
