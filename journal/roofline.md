@@ -38,6 +38,20 @@ The figures above are those of 0.1.0. One run of `022455c` counted 3.72 segments
 and 35%. The bound prices a segment as in a warm loop; [rounds](rounds.md) cut the segments to 1.4 and
 still gained only 16%, so it is a weak guide on these machines.
 
+## After one-round commits and datagrams
+One run of `9be2ef2` counted 3.02 packets and 0.070 syncs at 128, and 0.42 and 0.012 at 2,048. A
+[datagram](datagrams.md) costs three quarters of a segment, so the bounds are 68,000 and 460,000. That
+run reached 41,700 and 152,000, or 61% and 33%.
+
+At 2,048 the profiles of the node and of the client are both flat. Three further ideas gave nothing:
+
+| Attempt | 1,000 ops per server CPU-second at 128; at 2,048 (three runs) |
+| --- | --- |
+| No change (`b272959`) | 37.8 (37.2-38.5); 128 (125-130) |
+| `--partners 2`, now that nodes exchange little but batches | 37.9 (34.6-39.6); 129 (124-155) |
+| `--poll-interval-us 200` | 36.4 (34.3-41.7); 119 (117-121) |
+| Six load threads instead of the four saturated ones (`092760f`) | At 2,048: 110 (104-116), against 108 (102-125) |
+
 ## Build options
 Link-time optimization gave 17.5k (15.9-17.9k) against 17.8k (16.7-19.3k) at 128, and 88k (87-105k)
 against 94k (82-98k) at 2,048, in three alternating runs. It was not adopted. `-O3` was not tried.
