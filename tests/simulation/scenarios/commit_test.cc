@@ -1,6 +1,7 @@
 // Scenarios 1 and 9 to 12 of docs/simulator.md: two-phase commit and resends.
 #include <gmock/gmock.h>
 
+#include "tests/simulation/scenarios/role_fault.h"
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace pairkv {
@@ -45,43 +46,24 @@ size_t RunUntilHomeIsChosen(Scenario& scenario, const std::vector<std::string>& 
 
 TEST(CommitScenario, Row01TradeIsAtomicWhenEachRoleFailsAtEachStep) {
   using enum MessageType;
-  // The fault follows the last frame of a step.
   const std::vector<std::vector<MessageType>> steps = {
       {kPrepare},     {kPrepare, kBatch},     {kPrepare, kBatchAck},     {kVote},
       {kVote, kVote}, {kVote, kVote, kBatch}, {kVote, kVote, kBatchAck}, {kDecision},
       {kDecisionAck},
   };
-  for (size_t step = 0; step < steps.size(); ++step) {
-    for (size_t role = 0; role < 5; ++role) {
-      for (const bool is_kill : {true, false}) {
-        const bool is_client = role == 4;
-        if (is_client && is_kill) continue;
-        SCOPED_TRACE(fmt::format("step={} role={} is_kill={}", step, role, is_kill));
-        Scenario scenario;
-        const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(3);
-        const auto& trade = scenario.StartCall(0, MakeTrade(keys));
-        const std::string& key =
-            keys[(RunUntilHomeIsChosen(scenario, keys) + role / 2) % keys.size()];
-        SimProgram& faulty_process = is_client       ? scenario.GetClient(0)
-                                     : role % 2 == 0 ? scenario.GetPrimary(key)
-                                                     : scenario.GetBackup(key);
-        for (const MessageType type : steps[step]) {
-          scenario.RunUntilFrame(type, FrameAction::kDeliver);
-        }
-        if (is_kill) {
-          scenario.cluster().KillProgram(faulty_process);
-        } else {
-          faulty_process.process->Pause();
-        }
-        scenario.cluster().RunFor(kFailoverTimeout);
-        EXPECT_EQ(scenario.CountLocks(), 0);
-        scenario.cluster().RunFor(seconds(10) - kFailoverTimeout);
-        scenario.HealCluster();
-        ExpectAllOrNothing(scenario, keys, scenario.WaitForResult(trade).outcome);
-        scenario.FinishAndCheck();
-      }
-    }
-  }
+  VisitRoleFaults(steps, [](const RoleFault& fault) {
+    Scenario scenario;
+    const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(3);
+    const auto& trade = scenario.StartCall(0, MakeTrade(keys));
+    const size_t home_index = RunUntilHomeIsChosen(scenario, keys);
+    fault.Inject(scenario, keys[(home_index + fault.GetKeyOffsetFromHome()) % keys.size()]);
+    scenario.cluster().RunFor(kFailoverTimeout);
+    EXPECT_EQ(scenario.CountLocks(), 0);
+    scenario.cluster().RunFor(seconds(10) - kFailoverTimeout);
+    scenario.HealCluster();
+    ExpectAllOrNothing(scenario, keys, scenario.WaitForResult(trade).outcome);
+    scenario.FinishAndCheck();
+  });
 }
 
 TEST(ResendScenario, Row09IncrementAppliesOnceAfterALostReplyAndTwoFailovers) {

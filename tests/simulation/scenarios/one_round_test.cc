@@ -6,6 +6,7 @@
 
 #include "common/check.h"
 #include "tests/simulation/cluster/seed_pool.h"
+#include "tests/simulation/scenarios/role_fault.h"
 #include "tests/simulation/scenarios/scenario.h"
 #include "transaction/messages.h"
 
@@ -272,35 +273,17 @@ INSTANTIATE_TEST_SUITE_P(, OneRoundScenario, testing::ValuesIn(kRuleScenarios),
 
 TEST(OneRoundFaultScenario, TradeCommitsOnceWhenEachRoleFailsAtEachStep) {
   using enum MessageType;
-  // The fault follows the last frame of a step.
   const std::vector<std::vector<MessageType>> steps = {
       {kRequest},         {kBatch},    {kBatchAck},   {kReply}, {kReply, kReply, kReply},
       {kReply, kRequest}, {kDecision}, {kDecisionAck}};
-  for (size_t step = 0; step < steps.size(); ++step) {
-    for (size_t role = 0; role < 5; ++role) {
-      for (const bool is_kill : {true, false}) {
-        const bool is_client = role == 4;
-        if (is_client && is_kill) continue;
-        SCOPED_TRACE(fmt::format("step={} role={} is_kill={}", step, role, is_kill));
-        Trade trade;
-        SimProgram& faulty_process = is_client       ? trade.scenario.GetClient(0)
-                                     : role % 2 == 0 ? trade.GetPrimary(role / 2)
-                                                     : trade.GetBackup(role / 2);
-        trade.Start();
-        for (const MessageType type : steps[step]) {
-          trade.scenario.RunUntilFrame(type, FrameAction::kDeliver);
-        }
-        if (is_kill) {
-          trade.cluster.KillProgram(faulty_process);
-        } else {
-          faulty_process.process->Pause();
-        }
-        trade.cluster.RunFor(kFailoverTimeout);
-        EXPECT_EQ(trade.scenario.CountLocks(), 0);
-        trade.ExpectCommittedOnce();
-      }
-    }
-  }
+  VisitRoleFaults(steps, [](const RoleFault& fault) {
+    Trade trade;
+    trade.Start();
+    fault.Inject(trade.scenario, trade.keys[kHome + fault.GetKeyOffsetFromHome()]);
+    trade.cluster.RunFor(kFailoverTimeout);
+    EXPECT_EQ(trade.scenario.CountLocks(), 0);
+    trade.ExpectCommittedOnce();
+  });
 }
 
 }  // namespace
