@@ -316,9 +316,19 @@ The first of them counted 60,359 one-round commits by the nodes' own clients, 29
 10,969 recoveries that committed and 822 that aborted, 9,234 fenced prepares, 30,164 provisional reads
 and 825 returns to TCP.
 
+Commit 31b05b8 changed when an idle lock is queried, so the audit ran again:
+
+| Run | Seed | Duration | Calls | Faults | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 256 buckets | 1773167910 | 300 s | 789,394 | 90 | 0 |
+| Started with 9612393 | 2649643895 | 150 s | 372,310 | 45 | 0 |
+| Started with 0.1.0; 1% of datagrams lost | 2021351620 | 120 s | 329,927 | 37 | 0 |
+| `pairkv chaos` | 19688 | 300 s | 533,957 | 83 | **165 of `outage`;** see [below](#a-client-waited-on-a-half-open-connection) |
+| The simulator | 5,000 from 196197915 | | | | 0 |
+
 Earlier commits of the round passed 9 runs with 2,391,000 calls and 283 faults, one of them under the
 sanitizers; `pairkv chaos` with 410,856 calls and 56 faults; and 12,000
-random seeds. No run failed, and none was repeated.
+random seeds. None of them failed, and no run was repeated.
 
 The harness ran for 30 s against each of eight planted bugs:
 
@@ -331,13 +341,49 @@ The harness ran for 30 s against each of eight planted bugs:
 ### Bugs
 
 None lost data or returned a wrong value, and the harness found none of them. Each probe ran against
-9612393 too, and again after the fix.
+9612393 too, and again after the fix. The next section has a fourth.
 
 | Bug | Probe | Cause | Fix |
 | --- | --- | --- | --- |
 | A node aborted with `std::bad_alloc` | `ulimit -v 4480000` and 300,000 accounts | The heap for request results reserved 4 GiB, which counts against the limit | 2e782ed reserves none under a limit |
 | A write with a token took until 250 ms before its deadline | A new gateway, released nodes, and a contended key in the token's bucket: 11 calls in 8 s instead of 78 | The refusal of an unknown request kind has index 0, which was taken for a lock on the token, so the client kept sending that kind | cbf7692: 77 calls |
 | Without a fault, a write conflicted with a transaction that had returned | A commit, a failed check and a write, in sequence on private keys: 3 of 10,138, and 0 of 11,799 before | The failed check was reported while another of its prepares still waited for a lock | aab1cb4 awaits every vote: 0 of 10,470 |
+
+### A client waited on a half-open connection
+
+In the failed run, 28% of the native clients' final reads timed out for 18 s, while retries through
+other clients took 2 ms. No answer was wrong. The rates fit two of five clients that had lost one node.
+
+I first suspected the upgrade to datagrams, after the restart that preceded the failures. 65 rounds
+with etcd faults and 42 restarts under load showed nothing. Then partitions of about 2.6 s, like one
+earlier in that run, made 610 operations unavailable in the control run of 9612393.
+
+A node whose replies are lost for 3 s aborts its socket, and the kernel sends no reset. If the client's
+refresh of a silent link was already acknowledged, the client sent nothing more on that link until
+the TCP keepalive. Commit 022a825 had raised that from 15 to 45 s. The logs cannot prove that this was
+the cause in the failed run.
+
+| A gateway loses a node's replies for 4.5 s | 0.1.0 | 9612393 | 31b05b8 |
+| --- | --- | --- | --- |
+| Its key fails after the network heals for | 10.7 s | 10.9 s | 41.0 s |
+
+The harness cannot find this, because it accepts `-TRYAGAIN` at any time.
+
+### Cycles in three histories from 200 machines
+
+[The skew bound was raised](scaling-large-cluster.md#clock-skew-in-the-histories) from 100 to 110 ms
+after they failed. Each cycle has two calls, and needs a real-time edge from load machine 37 to another
+one. A read that ends before the write of its value starts gives a lower bound on their skew.
+
+| Cycle | Gap of that edge | Skew of the two machines that the same history proves | Verdict |
+| --- | --- | --- | --- |
+| A read of a value that was not yet written | 100.03 ms | At least 100.03 ms | Clocks alone |
+| A stale read | 109.2 ms | At least 100.4 ms | Consistent with clocks; not proven |
+| A stale read | 102.3 ms | At least 87.6 ms | Consistent with clocks; not proven |
+
+All three pass at 100 ms if only that machine's times move by the 55 ms that its failovers suggest. Skew
+between other machines reached 91 ms. So a bound of 100 ms was too low, and with either bound a read
+that is stale by up to about 200 ms between two machines can go undetected.
 
 ### Comparisons with 9612393
 
@@ -361,6 +407,7 @@ Each is one run of `pairkv bench` or of a script, on a loaded machine.
 | `MergesAlternatingCommandsWithValidatedReads` merges one more read | Yes. A scenario checks that the key stays unlocked |
 | The log's tests use `v3-future.wal`, and share two bodies | Yes. The sizes and limits are the same |
 | `RepeatedBriefEvictionsRaiseEveryProbeTimeoutTemporarily` stalls for 350 ms instead of 400 | **No,** because the product changed: the limit of that timeout went from 800 to 400 ms. The test is new in this round |
+| `Row01` and `OneRoundFaultScenario` share their fault matrix | Yes. The cases and assertions are the same |
 | `RecentlySlowNodeGetsLongerProbeTimeout` waits 15 s instead of 60 | Stricter |
 
 ### Suspicions that the review rejected
