@@ -90,8 +90,13 @@ seed; thousands of replication batches, and the median of ordinary trades.
 
 The last row is slower in the model, which has no CPU limit. I chose it because a slow cluster then
 behaves as the previous release did, which was measured in overload. A first interval of 400 ms saved
-no more batches at 10 ms, and failed four scenarios that bound the life of a stranded lock. **The fix
-was not measured on real machines.**
+no more batches at 10 ms, and failed four scenarios that bound the life of a stranded lock.
+
+**On 48 machines the fix helps near saturation, but not far beyond it.** At 190,000 ops/s, late trades
+fell from 32-49% to 9-14%, and at 260,000 offered, throughput rose by 9%. At 380,000 it gained nothing,
+and the runs with the fix had six false evictions against one. Neither commit collapsed at that size,
+so **the fix is not shown to cure the collapse or the reconnect on 200 nodes.**
+[Every run](scaling-large-cluster.md#the-fix-on-48-nodes) is listed with its method.
 
 ## Bugs
 

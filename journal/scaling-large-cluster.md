@@ -44,10 +44,12 @@ limit on their rate is still not built. The collapse is deeper than before.
 
 ## Queries amplify an overload
 
-A participant asks the home about each prepared write that is older than 40 ms, and repeats that every
-40 ms. The home may then ask the other participants for their votes. Once the latency exceeds 40 ms,
-every trade does so several times. At 1,200 ops/s a node sent 4,550 such queries per second, and got
-1,430 requests. On 200 nodes past saturation, packets per node tripled while throughput fell.
+All figures for 200 and more nodes predate the fix in `31b05b8`. Until then, a participant asked the
+home about each prepared write that was older than 40 ms, and repeated that every 40 ms. For a one-round
+commit, each query started a [recovery](one-round-commit.md#recovery-that-fed-an-overload) that asked
+every bucket for its vote. Once the latency exceeded 40 ms, every trade did so several times. At 1,200
+ops/s one of the 527 nodes sent 4,550 such queries per second, and got 1,430 requests. On 200 nodes past
+saturation, packets per node tripled while throughput fell.
 
 A temporary patch made the interval a parameter. 48 two-core nodes, three runs in this order:
 
@@ -59,17 +61,74 @@ A temporary patch made the interval a parameter. 48 two-core nodes, three runs i
 | Late trades in the next 8 s, at 72,000 ops/s | 4.7% | 0.09% | 6.2% |
 
 So the queries deepen an overload and delay the recovery. That small cluster did not collapse, so they
-are not shown to be the only cause. A flat 400 ms would keep stranded locks for too long. Not built:
-an interval that doubles for each attempt, or an early query only when a request waits for the lock.
+are not shown to be the only cause. A flat 400 ms would keep stranded locks for too long.
+
+## The fix on 48 nodes
+
+`31b05b8` doubles the interval for a one-round lock without waiters, and a client with slow replies uses
+two-phase commits. It alternated with `cc8faf9`, in the nodes and the load processes, on one cluster:
+48 two-core nodes, 24 three-core load machines, 9.6M accounts, 100 guild banks, 1,000 clients and
+versioned trades. All nodes restarted before each run. The machines are those of
+[docs/scaling.md](../docs/scaling.md#machines), whose speed varies by up to a factor of two.
+
+After a 4 s warm-up, each run offered 72,000 ops/s for 4 s, then 130,000, 190,000, 260,000 and 380,000 for
+7 s each, and 72,000 again. The first pair had no step at 380,000. A cell lists the runs in their order,
+and rates per node are medians over the nodes.
+
+| Offered ops/s | Measure | `cc8faf9` | `31b05b8` |
+| --- | --- | --- | --- |
+| 72,000 | Late trades, % | 0.01, 0.02, 0.06 | 0.03, 0.03, 0.03 |
+| 130,000 | Late trades, % | 2.0, 2.0, 1.5 | 0.55, 1.3, 1.1 |
+| 190,000 | Committed, thousand ops/s | 189, 188, 189 | 189, 189, 189 |
+| | Late trades, % | 40, 49, 32 | 9.1, 14, 11 |
+| | Replication batches per node and second | 2,940, 2,890, 2,970 | 2,670, 2,810, 2,760 |
+| | Outcome queries per node and second | 1,790, 2,130, 1,360 | 150, 306, 165 |
+| 260,000 | Committed, thousand ops/s | 220, 229, 231 | 247, 243, 251 |
+| | Late trades, % | 98, 98, 97 | 86, 89, 85 |
+| | Replication batches per node and second | 1,800, 1,860, 1,870 | 1,830, 2,140, 2,200 |
+| | Outcome queries per node and second | 12,800, 13,600, 12,600 | 4,590, 7,210, 4,130 |
+| 380,000 | Committed, thousand ops/s | 235, 236 | 235, 225 |
+| | Late trades, % | 100, 100 | 100, 100 |
+| | Replication batches per node and second | 908, 962 | 946, 843 |
+| | Outcome queries per node and second | 16,200, 18,700 | 17,700, 16,100 |
+| | Vote queries per node and second | 3,000, 3,150 | 113, 200 |
+| 72,000 again | Late trades in the first 4 s, % | 67, 66, 60 | 30, 54, 50 |
+| | Late trades in the next 6 s, % | 0.30, 1.3, 0.11 | 0.05, 0.08, 0.05 |
+| Whole run | False evictions | 1, 0, 0 | **1, 3, 2** |
+
+- The fix lowers the latency near saturation, raises the peak and shortens the recovery.
+- At 380,000 ops/s the vote queries are nearly gone, but the outcome queries are as frequent as before.
+  Two-phase prepares and locks with waiters still query every 40 ms; the counter does not separate them.
+  Throughput there is 3% and 10% below the previous step, where it rose slightly without the fix.
+- False evictions were more frequent with the fix, all at 260,000 ops/s or more. The cause was not
+  investigated, and three runs do not exclude chance.
+- Without the fix this cluster neither collapsed nor sent more batches in overload. So it does not
+  reproduce the behavior of 200 nodes, and cannot show that the fix removes it.
+
+Four more runs reset all connections of 4,000 clients, about 204,000, at 72,000 ops/s. Each committed
+72,000 ops/s in every interval, without an eviction or a cut link.
+
+| Mass reconnect | `cc8faf9` | `31b05b8` |
+| --- | --- | --- |
+| Late trades in the 5 s before, % | 0.44, 1.3 | 0.43, 0.56 |
+| In the first 3 s, % | 51, 48 | 40, 41 |
+| In the next 8 s, % | 0.67, 0.96 | 0.42, 0.58 |
+| Replication batches per node and second in the first 3 s | 2,150, 2,140 | 1,790, 1,760 |
+
+After each of the ten runs, coins and items were conserved and all 3,932 buckets had equal copies. The
+data was loaded only once, so from the second run on `bench merge` reported that the keys record more
+trade writes than that run made. The increase since the previous audit was within the expected range
+every time, and exact in the four runs without unknown outcomes. No history was recorded.
 
 ## The mass reconnect
 
-With the polls fixed, 48 nodes recovered from it in 2 s, and I took it for solved. 200 nodes did not:
-the polls fell from 2.3M to 0.74M, but 8% of trades were still late after 12 s. The storm lasts 3 s
-there. As it ebbs unevenly, the controller takes congested links for cut (39, with 620 role swaps)
-and the last congested nodes for slow (14 drains in 6 s). Both add load. The queries above probably
-do too; they were not counted in that run. Not built: no cuts and no quarantines for some seconds after
-the cluster's median delay was high.
+With the polls fixed, 48 nodes recovered from it in 2 s, and I took it for solved. 200 nodes, before
+`31b05b8`, did not: the polls fell from 2.3M to 0.74M, but 8% of trades were still late after 12 s. The
+storm lasts 3 s there. As it ebbs unevenly, the controller takes congested links for cut (39, with 620
+role swaps) and the last congested nodes for slow (14 drains in 6 s). Both add load. The queries above
+probably do too; they were not counted in that run. [On 48 nodes](#the-fix-on-48-nodes) the fix removes
+a sixth of the late trades of a reconnect; 200 nodes were not run again. Not built: no cuts and no
+quarantines for some seconds after the cluster's median delay was high.
 
 ## Clock skew in the histories
 
