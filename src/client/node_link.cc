@@ -10,6 +10,7 @@ namespace {
 // An attempt can be resolved for kResultRetention after the node_time_ms that preceded it, so
 // that value must be recent. A paused node also stops receiving requests after this time.
 constexpr Duration kMaxSilence = std::chrono::seconds(4);
+constexpr Duration kRefreshInterval = std::chrono::milliseconds(500);
 constexpr Duration kReconnectBase = std::chrono::milliseconds(10);
 constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(500);
 constexpr Duration kMaxLazyDelay = std::chrono::milliseconds(1);
@@ -37,7 +38,7 @@ void NodeLink::Disconnect() {
   channel_.reset();
   connect_timer_.Stop();
   ++hello_.generation;
-  is_refreshing_ = false;
+  refresh_timer_.Stop();
   is_awaiting_map_ = false;
 }
 
@@ -61,14 +62,19 @@ bool NodeLink::PrepareToSend(bool is_idempotent) {
   if (runtime_.GetTime() - last_receive_time_ <= kMaxSilence) [[likely]] {
     return true;
   }
-  if (is_refreshing_) return false;
+  if (refresh_timer_.is_running()) return false;
   // Such a request is never resolved, and its reply has the node's time. It may wait for a lock,
   // so a second request does not wait for that reply.
   if (is_idempotent && !std::exchange(has_sent_during_silence_, true)) return true;
-  is_refreshing_ = true;
   runtime_.counters().Increment("client_channel_refreshes");
-  RequestMap(/*wait_for_change=*/false);
+  SendRefresh();
   return false;
+}
+
+// The node may have dropped the connection without a reset. Only another send reveals that.
+void NodeLink::SendRefresh() {
+  RequestMap(/*wait_for_change=*/false);
+  refresh_timer_.Start(kRefreshInterval);
 }
 
 void NodeLink::SendOneWay(const Request& request, bool may_wait) {
@@ -132,7 +138,9 @@ void NodeLink::RecordNodeTime(uint64_t node_time_ms) {
   last_receive_time_ = runtime_.GetTime();
   failure_count_ = 0;
   has_sent_during_silence_ = false;
-  if (std::exchange(is_refreshing_, false)) handler_.OnLinkReady(*this);
+  if (!refresh_timer_.is_running()) return;
+  refresh_timer_.Stop();
+  handler_.OnLinkReady(*this);
 }
 
 }  // namespace pairkv

@@ -64,6 +64,7 @@ class NodeLink final : private Channel::Handler {
   void OnOpen(Channel& channel) override;
   bool OnMessage(Channel& channel, MessageType type, std::string_view payload) override;
   void OnClose(Channel& channel, const absl::Status& reason) override;
+  void SendRefresh();
   void FlushLazyOutput();
   void RecordNodeTime(uint64_t node_time_ms);
 
@@ -77,7 +78,6 @@ class NodeLink final : private Channel::Handler {
   uint64_t node_time_ms_ = 0;
   Time last_receive_time_{};
   Time confirmation_resume_time_ = Time::min();
-  bool is_refreshing_ = false;
   bool has_sent_during_silence_ = false;
   bool is_awaiting_map_ = false;
   bool wait_for_change_ = false;
@@ -86,6 +86,7 @@ class NodeLink final : private Channel::Handler {
   Time next_connect_time_{};
   ByteBuffer lazy_output_;
   Timer connect_timer_;
+  Timer refresh_timer_{runtime_, [this] { SendRefresh(); }};  // Runs until a refresh is answered.
   Timer lazy_timer_{runtime_, [this] { FlushLazyOutput(); }};
 };
 

@@ -37,6 +37,21 @@ TEST_F(WriteCallTest, OlderHomeCannotLockAValidatedReadInAWrittenBucket) {
   EXPECT_EQ(AwaitResult(slot).outcome, Outcome::kConflict);
 }
 
+TEST_F(WriteCallTest, RepeatsAnUnansweredRefreshUntilTheNodeReplies) {
+  Execute({MakeIncrement(1)});
+  SendResults(AwaitRequest(), 1);
+  simulation_.RunFor(5s);
+  const size_t initial_count = nodes_[1]->map_request_count();
+  nodes_[1]->process().Pause();
+  const ResultSlot slot = Execute({MakeIncrement(1)});
+  simulation_.RunFor(1200ms);
+  nodes_[1]->process().Resume();
+  SendResults(AwaitRequest(), 1);
+  EXPECT_TRUE(AwaitResult(slot).is_committed());
+  simulation_.RunFor(2s);
+  EXPECT_EQ(nodes_[1]->map_request_count() - initial_count, 3);
+}
+
 TEST_F(WriteCallTest, StartsNewAttemptOnlyAfterNotApplied) {
   const ResultSlot slot = Execute({MakeIncrement(1)});
   const ReceivedRequest attempt = AwaitRequest();
