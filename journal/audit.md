@@ -326,9 +326,19 @@ Commit 31b05b8 changed when an idle lock is queried, so the audit ran again:
 | `pairkv chaos` | 19688 | 300 s | 533,957 | 83 | **165 of `outage`;** see [below](#a-client-waited-on-a-half-open-connection) |
 | The simulator | 5,000 from 196197915 | | | | 0 |
 
+And after the fix, commit 5a9f624, which is the last change of the source:
+
+| Run | Seed | Duration | Calls | Faults | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 256 buckets | 2105188106 | 240 s | 828,813 | 73 | 0 |
+| Started with 9612393 | 3842580905 | 120 s | 371,967 | 36 | 0 |
+| `pairkv chaos` | 19688 | 300 s | 692,080 | 83 | 0 |
+| `pairkv chaos` | 16716 | 300 s | 692,527 | 83 | 0 |
+| The simulator | 2,000 from 218535933 | | | | 0 |
+
 Earlier commits of the round passed 9 runs with 2,391,000 calls and 283 faults, one of them under the
 sanitizers; `pairkv chaos` with 410,856 calls and 56 faults; and 12,000
-random seeds. None of them failed, and no run was repeated.
+random seeds. None of them failed.
 
 The harness ran for 30 s against each of eight planted bugs:
 
@@ -363,11 +373,13 @@ refresh of a silent link was already acknowledged, the client sent nothing more 
 the TCP keepalive. Commit 022a825 had raised that from 15 to 45 s. The logs cannot prove that this was
 the cause in the failed run.
 
-| A gateway loses a node's replies for 4.5 s | 0.1.0 | 9612393 | 31b05b8 |
-| --- | --- | --- | --- |
-| Its key fails after the network heals for | 10.7 s | 10.9 s | 41.0 s |
+| A gateway loses a node's replies for 4.5 s | 0.1.0 | 9612393 | 31b05b8 | 5a9f624 |
+| --- | --- | --- | --- | --- |
+| Its key fails after the network heals for | 10.7 s | 10.9 s | 41.0 s | 0.0 s |
 
-The harness cannot find this, because it accepts `-TRYAGAIN` at any time.
+Commit 5a9f624 repeats the refresh every 500 ms. This probe is the evidence for the fix: a seed does not
+repeat the timing of a chaos run. The harness cannot find the bug, because it accepts `-TRYAGAIN`
+at any time.
 
 ### Cycles in three histories from 200 machines
 
