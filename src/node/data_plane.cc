@@ -45,6 +45,7 @@ void DataPlane::OnRoutesChanged(std::span<const BucketId> buckets) {
   for (const BucketId bucket : buckets) view_changer_.ApplyRoute(bucket);
   for (const BucketId bucket : buckets) executor_.OnRouteChanged(bucket);
   coordinator_.OnRoutesChanged();
+  participant_.OnRoutesChanged(buckets);
   sessions_.OnMapChanged(buckets);
 }
 
@@ -105,6 +106,7 @@ void DataPlane::OnPeerReset(NodeId peer) {
   backup_.OnPeerReset(peer);
   replicator_.OnPeerReset(peer);
   coordinator_.OnPeerReset(peer);
+  participant_.OnPeerReset(peer);
 }
 
 void DataPlane::OnPrimaryStarted(Bucket& bucket) {

@@ -35,9 +35,17 @@ struct PreparedWrite {
   std::string encoded_entry;
   PrepareEntry entry;  // Refers to `encoded_entry`.
 
+  // The state of a QuerySchedule.
+  struct Queries {
+    Time last_time{};
+    uint32_t count = 0;  // Since the last failure or the first waiter.
+    bool has_met_failure = false;
+    bool has_had_waiters = false;
+  };
+
   // Not replicated; only the primary uses them.
   mutable Time prepare_time{};
-  mutable Time query_time = Time::min();
+  mutable Queries queries;
   mutable BucketList prepared_buckets;  // Those of PrepareEntry::buckets that have voted to commit.
 
   LockMode GetLockMode() const {

@@ -38,13 +38,14 @@ void LockWaiters::Wait(const Bucket& bucket, const PreparedWrite& owner, bool is
   context_.SendToPrimary(attempt.home,
                          DecisionQuery{attempt, bucket.id, query_id, /*has_waiters=*/true});
   AddWaiter({bucket.id, attempt},
-            {ignores_pending ? UINT64_MAX : query_id,
-             context_.node.runtime.GetTime() + kAnswerTimeout, retained_bytes, std::move(resume)});
+            {query_id, ignores_pending, context_.node.runtime.GetTime() + kAnswerTimeout,
+             retained_bytes, std::move(resume)});
 }
 
 void LockWaiters::WaitForOutcome(const Bucket& bucket, const PreparedWrite& owner, Time deadline,
                                  size_t retained_bytes, ResumeCallback resume) {
-  AddWaiter({bucket.id, owner.entry.attempt}, {0, deadline, retained_bytes, std::move(resume)});
+  AddWaiter({bucket.id, owner.entry.attempt},
+            {.deadline = deadline, .retained_bytes = retained_bytes, .resume = std::move(resume)});
 }
 
 bool LockWaiters::IsFull() const { return retained_bytes_ > kMaxRetainedBytes; }
@@ -57,7 +58,7 @@ void LockWaiters::OnUnlocked(BucketId bucket, const AttemptId& attempt) {
 
 void LockWaiters::OnStillPending(const Decision& decision) {
   ResumeWaiters({decision.bucket, decision.attempt}, false, [&](const Waiter& waiter) {
-    return waiter.query_id != 0 && waiter.query_id <= decision.query_id;
+    return !waiter.ignores_pending && waiter.query_id != 0 && waiter.query_id <= decision.query_id;
   });
 }
 

@@ -42,7 +42,8 @@ class LockWaiters {
 
  private:
   struct Waiter {
-    uint64_t query_id = 0;  // 0 for a read. UINT64_MAX if no kPending ends the wait.
+    uint64_t query_id = 0;  // 0 for a read.
+    bool ignores_pending = false;
     Time deadline{};
     size_t retained_bytes = 0;
     ResumeCallback resume;

@@ -3,23 +3,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "absl/container/flat_hash_set.h"
 #include "common/planted_bug.h"
 
 namespace pairkv {
 namespace {
 
-constexpr Duration kQueryInterval = std::chrono::milliseconds(40);
-constexpr Duration kMinIdleLockQueryInterval = std::chrono::milliseconds(160);
-constexpr Duration kMaxIdleLockQueryInterval = std::chrono::seconds(1);
 constexpr Duration kPlantedUnlockDelay = std::chrono::milliseconds(200);
-
-// The interval doubles, because each query about a one-round commit starts a recovery of about 20
-// messages, which would sustain an overload.
-bool IsIdleLockOverdue(const PreparedWrite& prepared, Time now) {
-  const Time last_time = std::max(prepared.prepare_time, prepared.query_time);
-  return now - last_time >= std::clamp(last_time - prepared.prepare_time, kMinIdleLockQueryInterval,
-                                       kMaxIdleLockQueryInterval);
-}
 
 }  // namespace
 
@@ -149,7 +139,9 @@ void Participant::OnFinish(const Caller& caller, const Request& request) {
 }
 
 bool Participant::AppendResolve(Bucket& bucket, const ResolveEntry& entry) {
-  if (!bucket.state.prepared_writes().contains(entry.attempt)) return false;
+  const PreparedWrite* prepared = bucket.state.FindPreparedWrite(entry.attempt);
+  if (prepared == nullptr) return false;
+  query_schedule_.RecordUnlock(*prepared, context_.node.runtime.GetTime());
   // If this entry is lost, the next primary asks the home, which still has the outcome. A home that
   // has forgotten a commit tells a replaced primary to abort.
   const bool delays_reads = !entry.is_commit && !IsPlanted(PlantedBug::kReadIgnoresAbortEntry);
@@ -163,9 +155,39 @@ void Participant::OnPrimaryStarted(Bucket& bucket) {
   for (const auto& [attempt, prepared] : bucket.state.prepared_writes()) {
     context_.node.CountEvent("prepared_writes_inherited");
     prepared.prepare_time = context_.node.runtime.GetTime();
-    context_.SendToPrimary(attempt.home, DecisionQuery{attempt, bucket.id});
     Watch(bucket);
+    QueryAfterFailure(prepared);
   }
+}
+
+void Participant::OnRoutesChanged(std::span<const BucketId> buckets) {
+  if (watched_buckets_.empty()) return;
+  const absl::flat_hash_set<BucketId> changed(buckets.begin(), buckets.end());
+  QueryAffectedOutcomes([&](BucketId bucket) { return changed.contains(bucket); });
+}
+
+void Participant::OnPeerReset(NodeId peer) {
+  const ClusterMap& map = context_.node.map;
+  QueryAffectedOutcomes([&](BucketId bucket) { return map.GetPrimaryNode(bucket) == peer; });
+}
+
+// The home of a one-round commit lists the other buckets, and needs their votes.
+void Participant::QueryAffectedOutcomes(absl::FunctionRef<bool(BucketId)> is_affected) {
+  for (const BucketId bucket_id : watched_buckets_) {
+    const Bucket* bucket = context_.node.buckets.FindPrimary(bucket_id);
+    if (bucket == nullptr) continue;
+    for (const auto& [attempt, prepared] : bucket->state.prepared_writes()) {
+      if (is_affected(attempt.home) || std::ranges::any_of(prepared.entry.buckets, is_affected)) {
+        QueryAfterFailure(prepared);
+      }
+    }
+  }
+}
+
+void Participant::QueryAfterFailure(const PreparedWrite& prepared) {
+  QuerySchedule::RecordFailure(prepared);
+  query_timer_.Stop();
+  query_timer_.Defer();
 }
 
 void Participant::SendVote(NodeId coordinator, const Prepare& prepare, const Verdict& verdict,
@@ -175,7 +197,7 @@ void Participant::SendVote(NodeId coordinator, const Prepare& prepare, const Ver
 
 void Participant::Watch(Bucket& bucket) {
   if (!std::exchange(bucket.is_watched, true)) watched_buckets_.push_back(bucket.id);
-  query_timer_.Start(kQueryInterval);
+  query_timer_.Start(QuerySchedule::kMinInterval);
 }
 
 void Participant::QueryOverdueOutcomes() {
@@ -191,18 +213,16 @@ void Participant::QueryOverdueOutcomes() {
     if (bucket == nullptr) continue;
     for (const auto& [attempt, prepared] : bucket->state.prepared_writes()) {
       Watch(*bucket);
-      const Duration age = now - prepared.prepare_time;
-      if (age < kQueryInterval) continue;
       const bool has_waiters = lock_waiters_.HasWaiters(bucket_id, attempt);
-      if (attempt.is_one_round() && !has_waiters && !IsIdleLockOverdue(prepared, now)) {
-        context_.ReportIfSilent(attempt.home);
+      if (!query_schedule_.TryStartQuery(prepared, has_waiters, now)) {
+        if (prepared.queries.count > 0) context_.ReportIfSilent(attempt.home);
         continue;
       }
-      prepared.query_time = now;
       context_.node.CountEvent("overdue_outcome_queries");
       context_.SendToPrimary(attempt.home, DecisionQuery{attempt, bucket_id, 0, has_waiters});
       context_.ExpectAnswer(attempt.home);
-      if (IsPlanted(PlantedBug::kUnlockOnTimer) && age > kPlantedUnlockDelay) {
+      if (IsPlanted(PlantedBug::kUnlockOnTimer) &&
+          now - prepared.prepare_time > kPlantedUnlockDelay) {
         context_.peers.Send(context_.node.self.node,
                             Decision{attempt, bucket_id, DecisionCode::kAbort});
       }

@@ -3,10 +3,13 @@
 #ifndef PAIRKV_TRANSACTION_PARTICIPANT_H_
 #define PAIRKV_TRANSACTION_PARTICIPANT_H_
 
+#include <span>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "transaction/lock_waiters.h"
 #include "transaction/outcome_announcer.h"
+#include "transaction/query_schedule.h"
 
 namespace pairkv {
 
@@ -22,6 +25,9 @@ class Participant {
   void OnFinish(const Caller& caller, const Request& request);
   // Asks the homes about the prepared writes that the bucket's last primary left.
   void OnPrimaryStarted(Bucket& bucket);
+  // These two ask for the outcomes that the failure may have lost.
+  void OnRoutesChanged(std::span<const BucketId> buckets);
+  void OnPeerReset(NodeId peer);
 
  private:
   // `arrival_index` is nullopt on arrival, and 0 if the prepare may not wait again.
@@ -32,6 +38,9 @@ class Participant {
   // Returns false if the attempt is not prepared in `bucket`.
   bool AppendResolve(Bucket& bucket, const ResolveEntry& entry);
   void Watch(Bucket& bucket);
+  void QueryAffectedOutcomes(absl::FunctionRef<bool(BucketId)> is_affected);
+  // Sends the query later in the loop iteration.
+  void QueryAfterFailure(const PreparedWrite& prepared);
   // Asks for each outcome that is overdue. A lock is never released on a timer.
   void QueryOverdueOutcomes();
 
@@ -39,6 +48,7 @@ class Participant {
   LockWaiters& lock_waiters_;
   OutcomeAnnouncer& announcer_;
   std::vector<BucketId> watched_buckets_;  // Includes every primary with a prepared write.
+  QuerySchedule query_schedule_;
   Timer query_timer_;
 };
 
