@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "absl/strings/str_cat.h"
+#include "client/key_count_call.h"
 #include "client/query_call.h"
 #include "client/read_call.h"
 #include "client/write_call.h"
@@ -35,6 +36,10 @@ class ClientCoreImpl final : public ClientCore, private Dispatcher::Observer {
                    BodyCallback done) override {
     calls_.AddCall(
         std::make_unique<QueryCall>(context_, kind, bucket, std::move(body), std::move(done)));
+  }
+
+  void CountKeys(uint64_t max_bucket_key_count, KeyCountCallback done) override {
+    calls_.AddCall(std::make_unique<KeyCountCall>(context_, max_bucket_key_count, std::move(done)));
   }
 
   void WaitForMap(absl::AnyInvocable<void(absl::Status)> done) override {

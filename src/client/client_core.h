@@ -9,6 +9,7 @@
 
 #include "pairkv/operation.h"
 #include "protocol/client_messages.h"
+#include "protocol/node_key_count.h"
 #include "runtime/runtime.h"
 
 namespace pairkv {
@@ -118,6 +119,7 @@ class ClientCore {
  public:
   using ResultCallback = absl::AnyInvocable<void(Result)>;
   using BodyCallback = absl::AnyInvocable<void(absl::StatusOr<std::string>)>;
+  using KeyCountCallback = absl::AnyInvocable<void(KeyCount)>;
 
   // Returns at once; calls wait for the first map.
   static std::unique_ptr<ClientCore> Create(Runtime& runtime, ClientCoreOptions options);
@@ -130,6 +132,10 @@ class ClientCore {
   // Sends a kListKeys, kCountKeys or kVerify request to the primary of `bucket`, with retries.
   virtual void QueryBucket(RequestKind kind, BucketId bucket, std::string body,
                            BodyCallback done) = 0;
+
+  // Counts the buckets with at most `max_bucket_key_count` keys, each at some instant of the call.
+  // The others come in ascending order, and are all buckets after a failure. Needs a map.
+  virtual void CountKeys(uint64_t max_bucket_key_count, KeyCountCallback done) = 0;
 
   // Calls `done` once GetMap() has buckets, or with the reason after the timeout or a refusal.
   virtual void WaitForMap(absl::AnyInvocable<void(absl::Status)> done) = 0;

@@ -50,7 +50,7 @@ class BucketRequest {
     bool is_single_attempt = false;   // Receives kUnavailable instead of being routed again.
     bool is_single_key_read = false;  // A kExecute that may be confirmed in parallel.
     bool is_two_phase = false;        // Also waits for other pairs.
-    // Of a kReadBuckets, in place of the primary. It receives kUnavailable when it is overdue.
+    // For a request to a node instead of a bucket. It receives kUnavailable when it is overdue.
     NodeId node = kNoNode;
   };
 

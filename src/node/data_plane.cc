@@ -97,6 +97,9 @@ void DataPlane::OnRequest(const Caller& caller, const Request& request) {
   if (request.kind == RequestKind::kReadBuckets) {
     return bucket_reader_.ReadBuckets(caller, request.body);
   }
+  if (request.kind == RequestKind::kCountNodeKeys) {
+    return bucket_reader_.CountKeys(caller, request.body);
+  }
   if (request.kind != RequestKind::kConfirmEpoch) return executor_.Execute(caller, request);
   const bool is_backup = backup_.FindBucket(request.bucket, request.epoch) != nullptr;
   sessions_.Respond(caller, {is_backup ? ReplyCode::kOk : ReplyCode::kWrongRoute}, {}, 0);

@@ -80,6 +80,9 @@ enum class RequestKind : uint8_t {
   // As kExecute for the retry of a write in one bucket, which waits briefly for a lock that it
   // meets. The releases without it reply ErrorCode::kInvalidOperation.
   kExecuteAfterConflict,
+  // Counts the keys of all buckets of one node. Body: the most keys of a bucket that is counted, as
+  // a varint. Reply body: NodeKeyCount. The header and older releases are as for kReadBuckets.
+  kCountNodeKeys,
 };
 
 struct Request {

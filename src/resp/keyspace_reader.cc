@@ -14,6 +14,8 @@ constexpr size_t kMaxRoundBucketCount = 256;
 constexpr Duration kMaxScanTime = std::chrono::milliseconds(100);
 // Limits the reply after the buckets have grown.
 constexpr double kMaxFirstRoundBucketCount = 32;
+// A SCAN asks the nodes for their occupied buckets once it has visited this many for each key.
+constexpr size_t kMinSparseBucketsPerKey = 8;
 
 // Returns the size of the first round of a SCAN. It errs high, because a round takes four hops.
 size_t EstimateBucketCount(const ServerState& server, const KeyspaceQuery& query) {
@@ -46,10 +48,36 @@ KeyspaceReader::KeyspaceReader(ServerState& server, KeyspaceQuery query, ReplyCa
       pattern_(query_.pattern),
       done_(std::move(done)),
       start_time_(server.runtime.GetTime()),
-      bucket_(query_.cursor >> kCursorBucketShift),
+      first_bucket_(query_.cursor >> kCursorBucketShift),
       min_hash_(static_cast<uint32_t>(query_.cursor)),
       round_bucket_count_(query_.is_count ? kMaxRoundBucketCount
                                           : EstimateBucketCount(server, query_)) {}
+
+bool KeyspaceReader::ShouldCountKeys() const {
+  // The count costs one request for each node.
+  const size_t min_bucket_count =
+      kMinSparseBucketsPerKey * (examined_key_count_ + 1) + server_.client.GetMap().nodes().size();
+  return !uncounted_buckets_ &&
+         (query_.is_count || (min_hash_ == 0 && bucket_ - first_bucket_ >= min_bucket_count));
+}
+
+void KeyspaceReader::CountKeys() {
+  server_.client.CountKeys(query_.is_count ? UINT64_MAX : 0,
+                           [weak_reader = weak_from_this()](KeyCount count) {
+                             const auto self = weak_reader.lock();
+                             if (!self) return;
+                             self->examined_key_count_ += count.key_count;
+                             self->uncounted_buckets_ = std::move(count.uncounted_buckets);
+                             self->bucket_ = self->FindQueriedBucket(self->bucket_);
+                             self->StartRound();
+                           });
+}
+
+size_t KeyspaceReader::FindQueriedBucket(size_t bucket) const {
+  if (!uncounted_buckets_) return bucket;
+  const auto iterator = std::ranges::lower_bound(*uncounted_buckets_, bucket);
+  return iterator == uncounted_buckets_->end() ? server_.client.GetMap().bucket_count() : *iterator;
+}
 
 void KeyspaceReader::StartRound() {
   const size_t bucket_count = server_.client.GetMap().bucket_count();
@@ -59,12 +87,15 @@ void KeyspaceReader::StartRound() {
   if (bucket_ >= bucket_count || (is_page_full && !bodies_.empty())) {
     return Finish(/*is_available=*/true);
   }
-  pending_count_ = std::min(round_bucket_count_, bucket_count - bucket_);
-  bodies_.assign(pending_count_, std::string());
-  for (size_t index = 0; index < bodies_.size(); ++index) {
+  if (ShouldCountKeys()) return CountKeys();
+  bodies_.clear();
+  for (size_t bucket = bucket_; bucket < bucket_count && bodies_.size() < round_bucket_count_;
+       bucket = FindQueriedBucket(bucket + 1)) {
+    const size_t index = pending_count_++;
+    bodies_.emplace_back();
     server_.client.QueryBucket(
         query_.is_count ? RequestKind::kCountKeys : RequestKind::kListKeys,
-        static_cast<BucketId>(bucket_ + index),
+        static_cast<BucketId>(bucket),
         query_.is_count ? "" : EncodeToString(ListKeysBody{.min_hash = index == 0 ? min_hash_ : 0}),
         [weak_reader = weak_from_this(), index](absl::StatusOr<std::string> body) {
           const auto self = weak_reader.lock();
@@ -97,7 +128,7 @@ bool KeyspaceReader::ConsumeBody(std::string_view body) {
     }
   }
   min_hash_ = page.next_hash;
-  if (min_hash_ == 0) ++bucket_;
+  if (min_hash_ == 0) bucket_ = FindQueriedBucket(bucket_ + 1);
   return true;
 }
 
@@ -111,8 +142,7 @@ void KeyspaceReader::Finish(bool is_available) {
   } else {
     const bool is_last = bucket_ >= server_.client.GetMap().bucket_count();
     server_.scan_buckets_per_key =
-        static_cast<double>(bucket_ - (query_.cursor >> kCursorBucketShift)) /
-        static_cast<double>(examined_key_count_ + 1);
+        static_cast<double>(bucket_ - first_bucket_) / static_cast<double>(examined_key_count_ + 1);
     writer.WriteArrayHeader(2);
     writer.WriteString(std::to_string(is_last ? 0 : (bucket_ << kCursorBucketShift) | min_hash_));
     writer.WriteArrayHeader(keys_.size());

@@ -13,8 +13,9 @@
 
 namespace pairkv::resp {
 
-// Queries consecutive buckets in parallel rounds. A SCAN cursor is (bucket << 32) | key hash, so
-// it stays valid on every node and across failovers.
+// Queries buckets in ascending order, in parallel rounds. DBSIZE, and a SCAN that finds few keys,
+// skip the buckets that ClientCore::CountKeys has counted. A SCAN cursor is (bucket << 32) | key
+// hash, so it stays valid on every node and across failovers.
 class KeyspaceReader : public std::enable_shared_from_this<KeyspaceReader> {
  public:
   using ReplyCallback = absl::AnyInvocable<void(std::string encoded_reply, bool has_timed_out)>;
@@ -29,6 +30,10 @@ class KeyspaceReader : public std::enable_shared_from_this<KeyspaceReader> {
   ~KeyspaceReader() { server_.runtime.Cancel(timeout_timer_); }
 
  private:
+  bool ShouldCountKeys() const;
+  void CountKeys();
+  // Returns the first bucket from `bucket` on that needs a query, or the bucket count.
+  size_t FindQueriedBucket(size_t bucket) const;
   void StartRound();
   void FinishRound();
   // Advances the cursor past `body`. Returns false if it is malformed.
@@ -41,11 +46,13 @@ class KeyspaceReader : public std::enable_shared_from_this<KeyspaceReader> {
   ReplyCallback done_;
   Time start_time_;
   Runtime::TimerId timeout_timer_ = 0;
-  size_t bucket_;
+  const size_t first_bucket_;
+  size_t bucket_ = first_bucket_;
   uint32_t min_hash_;
   size_t round_bucket_count_;
   size_t pending_count_ = 0;
   std::vector<absl::StatusOr<std::string>> bodies_;
+  std::optional<std::vector<BucketId>> uncounted_buckets_;
   size_t examined_key_count_ = 0;
   std::vector<std::string> keys_;
 };

@@ -2,6 +2,7 @@
 
 #include "common/planted_bug.h"
 #include "protocol/keys.h"
+#include "protocol/node_key_count.h"
 #include "protocol/settled_index.h"
 
 namespace pairkv {
@@ -28,6 +29,31 @@ void BucketReader::ReadBuckets(const Caller& caller, std::string_view body) {
   }
   context_.responder.Respond(caller, verdict, verdict.ok() ? results_.view() : "", 0);
   results_.Reset(kMaxIdleBufferBytes);
+}
+
+void BucketReader::CountKeys(const Caller& caller, std::string_view body) {
+  uint64_t max_bucket_key_count = 0;
+  if (!Decode(body, max_bucket_key_count)) {
+    return context_.responder.Respond(caller, kMalformed, {}, 0);
+  }
+  const uint64_t now_ms = context_.node.GetUnixTimeMs();
+  NodeKeyCount count;
+  for (const Bucket* bucket : context_.node.buckets.ListBuckets()) {
+    if (bucket->backup_epoch != 0) {
+      count.epoch_digest -= HashBucketEpoch(bucket->id, bucket->backup_epoch);
+    }
+    if (bucket->primary_epoch == 0) continue;
+    count.epoch_digest += HashBucketEpoch(bucket->id, bucket->primary_epoch);
+    count.bucket_digest += HashBucketEpoch(bucket->id, 0);
+    const KeyTable& table = bucket->state.table();
+    if (table.user_key_count() > max_bucket_key_count || table.HasExpiredKeys(now_ms) ||
+        !bucket->state.prepared_writes().empty() || !context_.replicator.IsCommitted(*bucket)) {
+      count.primaries.uncounted_buckets.push_back(bucket->id);
+    } else {
+      count.primaries.key_count += table.user_key_count();
+    }
+  }
+  context_.responder.Respond(caller, {}, EncodeToString(count), 0);
 }
 
 Verdict BucketReader::HandleItem(const BatchedReadItem& item) {

@@ -1,4 +1,5 @@
-// Answers RequestKind::kReadBuckets at once. A read that would have to wait is left to its caller.
+// Answers RequestKind::kReadBuckets and kCountNodeKeys at once. A bucket that would have to wait is
+// left to the caller.
 #ifndef PAIRKV_TRANSACTION_BUCKET_READER_H_
 #define PAIRKV_TRANSACTION_BUCKET_READER_H_
 
@@ -17,6 +18,7 @@ class BucketReader {
       : context_(context), backup_(backup) {}
 
   void ReadBuckets(const Caller& caller, std::string_view body);
+  void CountKeys(const Caller& caller, std::string_view body);
 
  private:
   // Adds the result of `item`, if it has one, to `results_`.

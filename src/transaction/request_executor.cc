@@ -104,7 +104,8 @@ void RequestExecutor::Run(const Caller& caller, const Request& request, Bucket& 
       return Inspect(caller, request, bucket, arrival);
     case RequestKind::kVerify:
       return Verify(caller, bucket);
-    case RequestKind::kReadBuckets:  // DataPlane handles these three.
+    case RequestKind::kReadBuckets:  // DataPlane handles these.
+    case RequestKind::kCountNodeKeys:
     case RequestKind::kConfirmEpoch:
     case RequestKind::kFinish:
       break;

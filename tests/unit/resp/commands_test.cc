@@ -124,6 +124,33 @@ TEST_F(CommandsTest, ScanSizesItsFirstRoundByThePreviousScan) {
   EXPECT_EQ(core_.queries.size(), 5);
 }
 
+TEST_F(CommandsTest, DbsizeQueriesOnlyTheUncountedBuckets) {
+  core_.key_count = {.key_count = 100, .uncounted_buckets = {5, 900}};
+  Send("DBSIZE\r\n");
+  ASSERT_EQ(core_.queries.size(), 2);
+  EXPECT_EQ(core_.queries[0].bucket, 5);
+  EXPECT_EQ(core_.queries[1].bucket, 900);
+  for (MockClientCore::Query& query : core_.queries) query.done(EncodeToString(uint64_t{3}));
+  EXPECT_EQ(Receive(), ":106\r\n");
+}
+
+TEST_F(CommandsTest, SparseScanSkipsEmptyBuckets) {
+  core_.key_count = {.uncounted_buckets = {700}};
+  Send("SCAN 0\r\n");
+  size_t query_count = 0;
+  std::string reply;
+  for (; !core_.queries.empty(); ++query_count) {
+    KeyPage page;
+    if (core_.queries.front().bucket == 700) page.items.push_back({"a"});
+    core_.queries.front().done(EncodeToString(page));
+    core_.queries.pop_front();
+    if (core_.queries.empty()) reply = Receive();
+  }
+  EXPECT_EQ(reply, "*2\r\n$1\r\n0\r\n*1\r\n$1\r\na\r\n");
+  EXPECT_LT(query_count, 32);
+  EXPECT_THAT(core_.key_count_limits, testing::ElementsAre(0));
+}
+
 TEST_F(CommandsTest, DbsizeTimesOutRatherThanUndercounting) {
   Send("DBSIZE\r\n");
   core_.queries.at(0).done(EncodeToString(uint64_t{3}));

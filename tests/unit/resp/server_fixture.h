@@ -39,6 +39,7 @@ class MockClientCore final : public ClientCore {
                               .is_active = true,
                               .primary = {0, 1},
                               .backup = {1, 1}});
+      key_count.uncounted_buckets.push_back(bucket);
     }
     EXPECT_TRUE(map_.Apply(delta).has_value());
   }
@@ -51,6 +52,10 @@ class MockClientCore final : public ClientCore {
                    BodyCallback done) override {
     queries.push_back({bucket, std::move(body), std::move(done)});
   }
+  void CountKeys(uint64_t max_bucket_key_count, KeyCountCallback done) override {
+    key_count_limits.push_back(max_bucket_key_count);
+    runtime_.Defer([this, done = std::move(done)]() mutable { done(key_count); });
+  }
   void WaitForMap(absl::AnyInvocable<void(absl::Status)> done) override {
     runtime_.Defer([done = std::move(done)]() mutable { done(absl::OkStatus()); });
   }
@@ -58,6 +63,8 @@ class MockClientCore final : public ClientCore {
 
   std::deque<Call> calls;
   std::deque<Query> queries;
+  KeyCount key_count;  // The result of CountKeys; at first that of a failure.
+  std::vector<uint64_t> key_count_limits;
 
  private:
   Runtime& runtime_;

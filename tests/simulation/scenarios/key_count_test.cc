@@ -1,0 +1,96 @@
+// ClientCore::CountKeys, which DBSIZE and SCAN use.
+#include <gmock/gmock.h>
+
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace pairkv {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr size_t kCounter = 0;
+constexpr size_t kWriter = 1;
+constexpr uint32_t kBucketCount = 28;
+
+class KeyCountScenario : public testing::Test {
+ protected:
+  KeyCountScenario() {
+    scenario_.Write(keys_[0], "1", kCounter);
+    CountKeys();  // Opens the channels.
+    scenario_.cluster().RunFor(std::chrono::milliseconds(200));
+  }
+
+  KeyCount CountKeys(uint64_t max_bucket_key_count = UINT64_MAX) {
+    std::optional<KeyCount> result;
+    SimProgram& program = scenario_.GetClient(kCounter);
+    program.process->PostEvent([&] {
+      program.client->CountKeys(max_bucket_key_count, [&](KeyCount count) { result = count; });
+    });
+    EXPECT_TRUE(scenario_.cluster().RunUntil([&] { return result.has_value(); }, kFailoverTimeout));
+    return result.value_or(KeyCount());
+  }
+
+  BucketId GetBucket(size_t key_index) { return scenario_.GetRoute(keys_[key_index]).bucket; }
+
+  Scenario scenario_{kBucketCount};
+  const std::vector<std::string> keys_ = scenario_.FindKeysOnSeparateNodes(2);
+};
+
+TEST_F(KeyCountScenario, CountsEveryBucketUpToTheLimit) {
+  scenario_.Write(keys_[1], "1");
+  scenario_.Write("{" + keys_[1] + "}neighbour", "1");
+  EXPECT_EQ(CountKeys().key_count, 3);
+  EXPECT_THAT(CountKeys().uncounted_buckets, IsEmpty());
+  EXPECT_EQ(CountKeys(1).key_count, 1);
+  EXPECT_THAT(CountKeys(1).uncounted_buckets, ElementsAre(GetBucket(1)));
+}
+
+TEST_F(KeyCountScenario, LeavesOutAReturnedWriteThatIsStillPrepared) {
+  const auto& trade = scenario_.StartCall(kWriter, MakeTrade(keys_));
+  scenario_.RunUntilFrame(MessageType::kDecision, FrameAction::kHold);
+  ASSERT_TRUE(scenario_.WaitForResult(trade).is_committed());
+  EXPECT_THAT(CountKeys().uncounted_buckets, Contains(GetBucket(1)));
+}
+
+TEST_F(KeyCountScenario, LeavesOutAnUncommittedWrite) {
+  scenario_.StartCall(kWriter, {MakeSet(keys_[1], "1")});
+  scenario_.RunUntilFrame(MessageType::kBatch, FrameAction::kHold);
+  const KeyCount count = CountKeys();
+  EXPECT_EQ(count.key_count, 1);
+  EXPECT_THAT(count.uncounted_buckets, ElementsAre(GetBucket(1)));
+}
+
+TEST_F(KeyCountScenario, LeavesOutAnExpiredKey) {
+  Operation set = MakeSet(keys_[1], "1");
+  set.number = 20;
+  ASSERT_TRUE(scenario_.Execute(kWriter, {set}).is_committed());
+  scenario_.cluster().RunFor(std::chrono::milliseconds(30));
+  EXPECT_EQ(CountKeys().key_count, 1);
+}
+
+TEST_F(KeyCountScenario, CountsNothingWhileANodeIsUnreachable) {
+  scenario_.CutLinks(scenario_.GetClient(kCounter), {&scenario_.GetPrimary(keys_[1])});
+  const KeyCount count = CountKeys();
+  EXPECT_EQ(count.key_count, 0);
+  EXPECT_EQ(count.uncounted_buckets.size(), kBucketCount);
+}
+
+TEST_F(KeyCountScenario, AReplacedPrimaryIsNotCounted) {
+  SimProgram& primary = scenario_.GetPrimary(keys_[1]);
+  std::vector<SimProgram*> others = scenario_.cluster().nodes();
+  std::erase(others, &primary);
+  std::ranges::copy(scenario_.cluster().controllers(), std::back_inserter(others));
+  others.push_back(&scenario_.GetClient(kWriter));
+  scenario_.CutLinks(primary, others);
+  scenario_.WaitForFailover(primary);
+  scenario_.Write(keys_[1], "1", kWriter);
+  // The idle client keeps the old map, and so asks the old primary too.
+  EXPECT_EQ(CountKeys().uncounted_buckets.size(), kBucketCount);
+  scenario_.cluster().RunFor(std::chrono::milliseconds(200));
+  EXPECT_EQ(CountKeys().key_count, 2);
+}
+
+}  // namespace
+}  // namespace pairkv
