@@ -29,7 +29,8 @@ void LinkPool::UpdateEndpoints() {
     NodeLink* link = should_connect ? GetLink(info.node) : FindLink(info.node);
     if (link == nullptr) continue;
     link->SetEndpoint(info.address, info.incarnation);
-    if (should_connect) link->Connect();
+    // Lost channels reopen on demand, which spreads the handshakes after a mass reset.
+    if (should_connect && !link->has_failed_since_reply()) link->Connect();
   }
 }
 

@@ -31,6 +31,8 @@ class NodeLink final : private Channel::Handler {
   bool is_open() const { return channel_ != nullptr && channel_->is_open(); }
   // True from the loss of a channel until the next one opens.
   bool has_failed() const { return has_failed_; }
+  // True from the loss of a channel until the next reply or the next endpoint.
+  bool has_failed_since_reply() const { return failure_count_ > 0; }
   bool is_awaiting_map() const { return is_awaiting_map_; }
   // Identifies the current channel. Requests sent with an older value will get no reply.
   uint64_t generation() const { return hello_.generation; }

@@ -39,6 +39,20 @@ TEST_F(RoutingTest, ConnectsLazilyUnlessEager) {
   for (const auto& node : nodes_) EXPECT_EQ(node->channel_count(), 1);
 }
 
+TEST_F(RoutingTest, EagerClientReopensLostChannelsOnDemand) {
+  options_.connect_eagerly = true;
+  ASSERT_TRUE(AwaitMap(GetClient()).ok());
+  simulation_.RunFor(10ms);
+  for (const NodeId node : {0, 2}) nodes_[node]->CloseChannels();
+  simulation_.RunFor(100ms);
+  Execute({MakeIncrement(1)});
+  const std::string route = EncodeToString(Route{1, 5, 3, true, {3, 1}, {0, 1}});
+  SendReply(AwaitRequest(), {.code = ReplyCode::kWrongRoute, .body = route});
+  SendResults(AwaitRequest(), 1);
+  simulation_.RunFor(100ms);
+  EXPECT_EQ(nodes_[0]->channel_count() + nodes_[2]->channel_count(), 0);
+}
+
 TEST_F(RoutingTest, FollowsRouteInRejection) {
   Execute({MakeIncrement(1)});
   const ReceivedRequest rejected = AwaitRequest();
