@@ -27,6 +27,7 @@ struct NodeView {
   bool is_stable = false;      // Healthy for long enough to take part in planned moves.
   bool is_slow = false;        // Congested, by its recent heartbeats.
   bool is_draining = false;    // On an operator's request, or because it is slow.
+  bool is_evacuating = false;  // Draining, and so slow that its buckets fail over instead.
   bool is_removed = false;
   uint32_t cut_link_count = 0;
   // Any two primaries may share a transaction, so one end of each cut link should not be one.
@@ -60,6 +61,10 @@ struct ClusterView {
   bool IsServing(const Route& route) const { return route.is_active && HasLiveMembers(route); }
   bool IsLinkCut(NodeId first, NodeId second) const {
     return !cut_links.empty() && cut_links.contains(MakeLink(first, second));
+  }
+  bool HasEvacuatingMember(const Route& route) const {
+    return IsServing(route) &&
+           (nodes[route.primary.node].is_evacuating || nodes[route.backup.node].is_evacuating);
   }
   bool PrefersAsPrimary(NodeId preferred, NodeId other) const {
     return nodes[other].is_demoted && !nodes[preferred].is_demoted;

@@ -23,6 +23,8 @@ constexpr Duration kDiskStallTimeout = 1s;
 constexpr Duration kMinObservation = 150ms;
 constexpr int kLinkTimeoutFactor = 4;      // Times the cluster's probe timeout.
 constexpr int kSlowLinkTimeoutFactor = 2;  // Times that of the slower end.
+// A congested link loses packets, and TCP needs 3 s for four retransmissions of one.
+constexpr Duration kOverloadLinkTimeout = 4s;
 constexpr Duration kMinDownDuration = 200ms;
 constexpr Duration kStableDelay = 500ms;  // Doubles with each eviction that soon follows a return.
 constexpr Duration kFlapWindow = 10s;
@@ -39,6 +41,7 @@ FailureDetector::FailureDetector(Runtime& runtime, Delegate& delegate, bool drai
       drains_slow_nodes_(drains_slow_nodes),
       slow_nodes_(runtime.counters()),
       cut_links_(runtime.counters()),
+      overload_(runtime.counters(), runtime.GetTime()),
       grace_time_(runtime.GetTime()),
       last_tick_time_(runtime.GetTime()),
       tick_timer_(runtime, [this] { Tick(); }),
@@ -97,6 +100,7 @@ void FailureDetector::OnPong(NodeId node) {
   if (health.down_reason.empty()) {
     if (ping_time >= grace_time_) {
       health.probe_timeout.AddSample(now - ping_time, now);
+      overload_.RecordRoundTrip(now - ping_time, now);
       // The additional pings would give a slow node too much weight.
       if (!slow_nodes_.NeedsMoreSamples(node)) probe_timeout_.AddSample(now - ping_time);
       if (drains_slow_nodes_) {
@@ -109,7 +113,9 @@ void FailureDetector::OnPong(NodeId node) {
     if (now - health.state_time <= kMaxBriefEviction) {
       health.probe_timeout.AddSample(now - ping_time, now);
       probe_timeout_.RecordBriefEviction(now);
-      slow_nodes_.RecordBriefEviction(node, now);
+      overload_.RecordRoundTrip(now - ping_time, now);
+      overload_.RecordBriefEviction(node, now);
+      if (!overload_.is_overloaded()) slow_nodes_.RecordBriefEviction(node, now);
     }
     SetDownReason(health, "");
   }
@@ -146,7 +152,10 @@ void FailureDetector::OnSuspectReport(NodeId reporter, NodeId suspect, Duration 
     immediate_evaluation_timer_.Defer();
   }
   health.last_suspect_time = now;
-  if (now - health.last_heard_time >= kMinProbeInterval) Ping(suspect, health);
+  // In an overload most nodes are reported, and probing them all would congest the controller.
+  if (now - health.last_heard_time >= kMinProbeInterval && !overload_.is_overloaded()) {
+    Ping(suspect, health);
+  }
   if (!health.is_connected) ProbePort(health);
 }
 
@@ -177,15 +186,17 @@ void FailureDetector::Tick() {
     Ping(node, health);
   }
   Evaluate();
+  overload_.Update(CollectSilentLinks(), nodes_.size(), now);
   UpdateCutLinks();
+  if (overload_.is_congested()) slow_nodes_.RecordOverload(now);
   if (slow_nodes_.Update(now)) delegate_.OnHealthChange();
   tick_timer_.Start(kTickInterval);
 }
 
 Duration FailureDetector::GetProbeTimeout(const NodeHealth& health) const {
   const Time now = runtime_.GetTime();
-  return std::max(
-      {probe_timeout_.Get(), probe_timeout_.GetBackoff(now), health.probe_timeout.Get(now)});
+  return std::max({probe_timeout_.Get(), probe_timeout_.GetBackoff(now),
+                   health.probe_timeout.Get(now), overload_.GetMinProbeTimeout(now)});
 }
 
 bool FailureDetector::IsSuspected(const NodeHealth& health) const {
@@ -223,8 +234,8 @@ std::string_view FailureDetector::Diagnose(const NodeHealth& health) const {
     // A node that has never connected to this controller may only be looking for it.
     const bool has_waited = health.is_connected || now - health.first_suspect_time >= 2 * timeout;
     // A congested node gets its pings late, but its own reports show that it runs.
-    const bool is_silent =
-        now - health.last_message_time >= timeout || silence >= kMaxExtendedProbeTimeout;
+    const bool is_silent = now - health.last_message_time >= timeout ||
+                           (silence >= kMaxExtendedProbeTimeout && !overload_.is_overloaded());
     if (has_waited && is_silent && silence >= timeout) {
       return "a partner reported it and a probe timed out";
     }
@@ -332,13 +343,23 @@ void FailureDetector::SetDownReason(NodeHealth& health, std::string_view reason)
   delegate_.OnHealthChange();
 }
 
+std::vector<Link> FailureDetector::CollectSilentLinks() {
+  const Time min_time = runtime_.GetTime() - kReportLifetime - probe_timeout_.Get();
+  absl::erase_if(complaints_, [&](const auto& entry) { return entry.second.last_time < min_time; });
+  std::vector<Link> links;
+  for (const auto& [nodes, complaint] : complaints_) {
+    if (complaint.silence > Duration::zero() && GetDownReason(nodes.first).empty() &&
+        GetDownReason(nodes.second).empty()) {
+      links.push_back(MakeLink(nodes.first, nodes.second));
+    }
+  }
+  return links;
+}
+
 // A link is cut if one end keeps reporting the other although both answer this controller.
 void FailureDetector::UpdateCutLinks() {
   const Time now = runtime_.GetTime();
   const Duration timeout = probe_timeout_.Get();
-  absl::erase_if(complaints_, [&](const auto& entry) {
-    return now - entry.second.last_time > kReportLifetime + timeout;
-  });
   bool has_changed = cut_links_.ExpireMarks(now);
 
   // One isolated node has many reporters. If most nodes have, the cluster is overloaded.
@@ -347,17 +368,18 @@ void FailureDetector::UpdateCutLinks() {
   for (const auto& entry : complaints_) {
     if (++reporter_counts[entry.first.first] == 2) ++widely_suspected_count;
   }
-  const bool is_overloaded = is_suspended_ || 2 * widely_suspected_count > nodes_.size();
+  const bool ignores_reports = is_suspended_ || 2 * widely_suspected_count > nodes_.size();
   for (const auto& [nodes, complaint] : complaints_) {
     // A report without a silence may have no reporter.
-    if (is_overloaded || complaint.silence == Duration::zero() ||
+    if (ignores_reports || complaint.silence == Duration::zero() ||
         complaint.last_time - std::max(complaint.first_time, grace_time_) < kMinObservation) {
       continue;
     }
     const Duration slower_timeout =
         std::max(GetProbeTimeout(nodes_.at(nodes.first)), GetProbeTimeout(nodes_.at(nodes.second)));
     const Duration link_timeout =
-        std::max(kLinkTimeoutFactor * timeout, kSlowLinkTimeoutFactor * slower_timeout);
+        std::max({kLinkTimeoutFactor * timeout, kSlowLinkTimeoutFactor * slower_timeout,
+                  overload_.is_overloaded() ? kOverloadLinkTimeout : Duration::zero()});
     if (complaint.silence < link_timeout) continue;
     bool are_ends_healthy = true;
     for (const NodeId node : {nodes.first, nodes.second}) {
@@ -381,6 +403,7 @@ void FailureDetector::DescribeHealth(ClusterView& view) const {
                      !is_suspended_ && runtime_.GetTime() >= health.stable_time;
     // A quarantined node that fails is reported as down, not as drained.
     info.is_draining |= info.is_usable && slow_nodes_.IsQuarantined(node);
+    info.is_evacuating = info.is_usable && slow_nodes_.NeedsEvacuation(node);
     info.relative_delay = slow_nodes_.GetRelativeDelay(node);
   }
 }

@@ -10,6 +10,7 @@
 
 #include "controller/cluster_view.h"
 #include "controller/cut_links.h"
+#include "controller/overload_detector.h"
 #include "controller/probes.h"
 #include "controller/slow_node_detector.h"
 
@@ -97,6 +98,8 @@ class FailureDetector {
   bool ConfirmClusterHealth();
   void StartPoll();
   void SetDownReason(NodeHealth& health, std::string_view reason);
+  // Drops the expired complaints, and returns the links of the others whose ends are both up.
+  std::vector<Link> CollectSilentLinks();
   void UpdateCutLinks();
   Duration GetHeartbeatInterval() const;
 
@@ -107,6 +110,7 @@ class FailureDetector {
   std::map<NodeId, NodeHealth> nodes_;
   absl::btree_map<std::pair<NodeId, NodeId>, Complaint> complaints_;  // By (suspect, reporter).
   CutLinks cut_links_;
+  OverloadDetector overload_;
   ProbeTimeout probe_timeout_;
   std::optional<Poll> poll_;
   bool is_suspended_ = false;

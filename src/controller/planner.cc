@@ -65,7 +65,8 @@ void Planner::Plan(const ClusterView& view, Time now) {
     is_balanced_ = false;
     for (const Route& route : state_.map().routes()) {
       if (!view.IsServing(route) || HasMove(route) || view.nodes[route.primary.node].is_demoted ||
-          view.IsLinkCut(route.primary.node, route.backup.node)) {
+          view.IsLinkCut(route.primary.node, route.backup.node) ||
+          view.HasEvacuatingMember(route)) {
         unsettled_.try_emplace(route.bucket);
       }
     }
@@ -116,7 +117,7 @@ void Planner::MeasureTransferLoads(const ClusterView& view) {
   for (const auto& [bucket, progress] : unsettled_) {
     const Route& route = state_.map().GetRoute(bucket);
     if (route.epoch == 0 || progress.is_ready) continue;
-    if (!view.HasLiveMembers(route)) {
+    if (!view.HasLiveMembers(route) || view.HasEvacuatingMember(route)) {
       // The member that is left is about to become a source.
       transfer_loads_[route.primary.node].is_source = true;
       transfer_loads_[route.backup.node].is_source = true;
@@ -157,6 +158,7 @@ bool Planner::ReconcileBucket(const Pass& pass, BucketId bucket, Progress& progr
     }
     return false;
   }
+  if (view.HasEvacuatingMember(route) && EvacuateBucket(pass, route, progress)) return false;
   if (route.is_active && view.PrefersAsPrimary(route.backup.node, route.primary.node)) {
     counters_.Increment("controller_demotions");
     StartEpoch(pass, route, {route.primary.node}, route.backup.node, route.backup.node, progress);
@@ -219,6 +221,22 @@ bool Planner::RepairBucket(const Pass& pass, const Route& route, bool has_timed_
     }
   }
   return false;
+}
+
+// A planned move is paced, and would leave the bucket on the slow member for about a second.
+bool Planner::EvacuateBucket(const Pass& pass, const Route& route, Progress& progress) {
+  const ClusterView& view = pass.view;
+  const NodeId source =
+      view.nodes[route.primary.node].is_evacuating ? route.backup.node : route.primary.node;
+  if (!view.nodes[source].is_stable || view.nodes[source].is_evacuating) return false;
+  const std::optional<NodeId> target = ChooseRepairTarget(view, route, source, [&](NodeId node) {
+    return view.nodes[node].is_stable && !view.nodes[node].is_draining;
+  });
+  if (!target) return false;
+  counters_.Increment("controller_evacuated_buckets");
+  ++transfer_loads_[*target].incoming_count;
+  StartEpoch(pass, route, {source}, *target, source, progress);
+  return true;
 }
 
 std::optional<NodeId> Planner::ChooseRepairTarget(const ClusterView& view, const Route& route,

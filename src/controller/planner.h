@@ -60,6 +60,8 @@ class Planner {
   bool ReconcileBucket(const Pass& pass, BucketId bucket, Progress& progress);
   bool HasTimedOut(const Pass& pass, NodeId source, const Progress& progress) const;
   bool RepairBucket(const Pass& pass, const Route& route, bool has_timed_out, Progress& progress);
+  // Returns false if the bucket has no healthy source or target, and so must wait for a move.
+  bool EvacuateBucket(const Pass& pass, const Route& route, Progress& progress);
   std::optional<NodeId> ChooseRepairTarget(const ClusterView& view, const Route& route,
                                            NodeId source, NodeFilter filter) const;
   void AdvanceMove(const Pass& pass, const Route& route, Progress& progress);

@@ -9,10 +9,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kMinProbeTimeout = 100ms;
-constexpr Duration kMaxProbeTimeout = 2s;
 constexpr size_t kWindowSize = 256;
 constexpr size_t kOutlierCount = 2;  // The estimate is the 99th percentile of the window.
-constexpr int kSafetyFactor = 4;
 // The first brief eviction leaves the backoff below kMinProbeTimeout.
 constexpr Duration kBackoffIncrement = 60ms;
 constexpr Duration kPortProbeTimeout = 250ms;
@@ -24,14 +22,15 @@ ProbeTimeout::ProbeTimeout() : samples_(kWindowSize), timeout_(kMinProbeTimeout)
 void ProbeTimeout::AddSample(Duration round_trip) {
   // Limits the influence of pauses: only consecutive long round trips show a slow cluster.
   const Duration limit = std::max(std::exchange(previous_round_trip_, round_trip),
-                                  kMaxExtendedProbeTimeout / kSafetyFactor);
+                                  kMaxExtendedProbeTimeout / kProbeSafetyFactor);
   round_trip = std::min({round_trip, timeout_, limit});
   Duration& slot = samples_[sample_count_++ % kWindowSize];
   const Duration replaced = std::exchange(slot, round_trip);
-  if (std::max(replaced, round_trip) * kSafetyFactor <= kMinProbeTimeout) return;
+  if (std::max(replaced, round_trip) * kProbeSafetyFactor <= kMinProbeTimeout) return;
   std::vector<Duration> sorted = samples_;
   std::nth_element(sorted.begin(), sorted.begin() + kOutlierCount, sorted.end(), std::greater());
-  timeout_ = std::clamp(sorted[kOutlierCount] * kSafetyFactor, kMinProbeTimeout, kMaxProbeTimeout);
+  timeout_ =
+      std::clamp(sorted[kOutlierCount] * kProbeSafetyFactor, kMinProbeTimeout, kMaxProbeTimeout);
 }
 
 void ProbeTimeout::RecordBriefEviction(Time now) {
@@ -39,7 +38,8 @@ void ProbeTimeout::RecordBriefEviction(Time now) {
 }
 
 void NodeProbeTimeout::AddSample(Duration round_trip, Time now) {
-  timeout_.Set(std::clamp(kSafetyFactor * round_trip, Get(now), kMaxExtendedProbeTimeout), now);
+  timeout_.Set(std::clamp(kProbeSafetyFactor * round_trip, Get(now), kMaxExtendedProbeTimeout),
+               now);
 }
 
 PortProbe::PortProbe(Runtime& runtime, const std::string& address, Callback on_refused)

@@ -11,7 +11,10 @@
 
 namespace pairkv {
 
-// The limit of every extension of the cluster's probe timeout. It allows a failover within 1 s.
+inline constexpr int kProbeSafetyFactor = 4;  // From a round trip to a probe timeout.
+inline constexpr Duration kMaxProbeTimeout = std::chrono::seconds(2);
+// The limit of every extension of the cluster's probe timeout, except in an overload. It allows a
+// failover within 1 s.
 inline constexpr Duration kMaxExtendedProbeTimeout = std::chrono::milliseconds(400);
 
 // The time to wait for a pong, adapted to the recent round trips of the whole cluster.

@@ -6,26 +6,36 @@
 #include <utility>
 #include <vector>
 
+#include "controller/placement.h"
+
 namespace pairkv {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kMaxDelaySample = 35ms;  // One long pause does not make a node slow.
+// One long pause does not make a node slow, so a delay only exceeds this if the previous one did.
+constexpr Duration kMaxSingleDelay = 35ms;
+constexpr Duration kMaxRepeatedDelay = 100ms;
+// A versioned trade makes up to three round trips to one node, so this makes about half late.
+constexpr Duration kSevereDelay = 30ms;
 constexpr int kAveragedSampleCount = 8;
 constexpr int kRelativeDelaySampleCount = 32;
 // The threshold is this much above the median delay. That median includes the controller's own
 // queue, which is several milliseconds while it sends map changes to hundreds of nodes.
 constexpr Duration kThresholdMargin = 4500us;
-// About 10 heartbeats of a very slow node, or 100 of one that is 2 ms above the threshold.
+constexpr Duration kUrgentMargin = 2 * kThresholdMargin;  // Above the threshold.
+// About 3 heartbeats of a very slow node, or 100 of one that is 2 ms above the threshold.
 constexpr Duration kMaxExcessDelay = 200ms;
 constexpr Duration kSuspectExcessDelay = 15ms;
 // The penalty counts a delay once for each such interval since the previous heartbeat.
 constexpr Duration kPenaltyInterval = 50ms;
 constexpr int64_t kMaxPenaltyWeight = 5;
 constexpr int kReplacementPenaltyFactor = 2;
-// Above this median the cluster is overloaded, and fewer nodes would make that worse.
+// Above either delay many nodes are slow at once, and fewer nodes would make that worse.
 constexpr Duration kMaxMedianDelay = 12ms;
+constexpr int64_t kUpperPercentile = 80;
+constexpr Duration kMaxUpperDelay = 18ms;
+constexpr Duration kOverloadHoldDuration = 300ms;  // Until every node has had another heartbeat.
 // A node whose log grows faster has a bulk load, a copy or a hot key, which would delay any node.
 constexpr uint64_t kBusyLogBytesPerMicrosecond = 8;
 constexpr Duration kBriefEvictionWindow = 5min;
@@ -35,6 +45,7 @@ constexpr uint32_t kMaxQuarantineExponent = 3;
 constexpr Duration kQuarantineMemory = 1h;
 // Bounds the extra load on the other nodes. The first group of this size allows no quarantine.
 constexpr int64_t kNodesPerQuarantine = 8;
+constexpr int64_t kNodesPerUrgentQuarantine = 25;  // A reserve that mild cases cannot fill.
 
 double ToFractionalMilliseconds(Duration duration) {
   return std::chrono::duration<double, std::milli>(duration).count();
@@ -48,8 +59,11 @@ void SlowNodeDetector::RecordHeartbeat(NodeId node, const Heartbeat& heartbeat) 
   NodeState& state = nodes_.at(node);
   const Heartbeat previous = std::exchange(state.last_heartbeat, heartbeat);
   state.min_round_trip = std::min(state.min_round_trip, heartbeat.round_trip);
-  const Duration delay =
-      std::min(heartbeat.round_trip - state.min_round_trip + heartbeat.sync_age, kMaxDelaySample);
+  const Duration previous_delay = std::exchange(
+      state.unlimited_delay, heartbeat.round_trip - state.min_round_trip + heartbeat.sync_age);
+  const Duration delay = std::min(state.unlimited_delay,
+                                  std::clamp(previous_delay, kMaxSingleDelay, kMaxRepeatedDelay));
+  state.has_severe_delay = std::min(delay, previous_delay) >= kSevereDelay;
   state.mean_delay += (delay - state.mean_delay) / kAveragedSampleCount;
   state.last_delay = delay;
   if (!threshold_) return;
@@ -58,9 +72,9 @@ void SlowNodeDetector::RecordHeartbeat(NodeId node, const Heartbeat& heartbeat) 
   const bool is_busy =
       heartbeat.log_position > previous.log_position + kBusyLogBytesPerMicrosecond * elapsed_us;
   if (is_busy && delay > *threshold_) return;
-  const Duration median = *threshold_ - kThresholdMargin;
   if (!is_busy) {
-    state.relative_delay += (delay - median - state.relative_delay) / kRelativeDelaySampleCount;
+    state.relative_delay +=
+        (delay - median_delay_ - state.relative_delay) / kRelativeDelaySampleCount;
   }
   if (delay > *threshold_ && (state.is_quarantined || state.excess_delay >= kSuspectExcessDelay)) {
     const int64_t weight = std::clamp<int64_t>(elapsed / kPenaltyInterval, 1, kMaxPenaltyWeight);
@@ -76,34 +90,61 @@ void SlowNodeDetector::RecordBriefEviction(NodeId node, Time now) {
   state.penalty.Add(kMaxExcessDelay, now);
   const std::optional<Time> previous_time = std::exchange(state.brief_eviction_time, now);
   if (previous_time && now - *previous_time <= kBriefEvictionWindow && !state.is_quarantined &&
-      ReserveQuarantine(node, now)) {
+      ReserveQuarantine(node, now, /*is_urgent=*/true)) {
     StartQuarantine(node, now, kStallQuarantineDuration, "it was evicted twice for a short stall");
   }
 }
 
+void SlowNodeDetector::RecordOverload(Time now) {
+  threshold_.reset();
+  resume_time_ = now + kOverloadHoldDuration;
+}
+
 bool SlowNodeDetector::Update(Time now) {
-  bool has_changed = false;
-  std::optional<NodeId> slowest;
-  for (const auto& [node, state] : nodes_) {
-    if (state.is_quarantined && now >= state.quarantine_end_time) {
+  UpdateThreshold(now);
+  if (!threshold_) return false;
+  bool has_changed = QuarantineSlowestNode(now);
+  for (auto& [node, state] : nodes_) {
+    if (!state.is_quarantined) continue;
+    if (now >= state.quarantine_end_time && state.mean_delay <= *threshold_) {
       EndQuarantine(node, now);
       has_changed = true;
-    } else if (state.excess_delay == kMaxExcessDelay &&
-               (!slowest || state.penalty.Get(now) > nodes_.at(*slowest).penalty.Get(now))) {
-      slowest = node;
+    } else if (state.has_severe_delay && !std::exchange(state.needs_evacuation, true)) {
+      spdlog::info("node {} is so slow that its buckets fail over", node);
+      has_changed = true;
     }
   }
+  return has_changed;
+}
+
+void SlowNodeDetector::UpdateThreshold(Time now) {
   // The latest samples follow an overload or the controller's queue sooner than the averages do.
-  const Duration median =
-      std::max(ComputeMedian(&NodeState::mean_delay), ComputeMedian(&NodeState::last_delay));
-  threshold_.reset();
-  if (median > kMaxMedianDelay) return has_changed;
-  threshold_ = median + kThresholdMargin;
-  if (!slowest || !ReserveQuarantine(*slowest, now)) return has_changed;
-  const Duration delay = nodes_.at(*slowest).mean_delay;
-  StartQuarantine(*slowest, now, kSlowQuarantineDuration,
+  median_delay_ = std::max(ComputePercentile(&NodeState::mean_delay, 50),
+                           ComputePercentile(&NodeState::last_delay, 50));
+  const Duration upper_delay = ComputePercentile(&NodeState::last_delay, kUpperPercentile);
+  if (median_delay_ > kMaxMedianDelay || upper_delay > kMaxUpperDelay) RecordOverload(now);
+  if (now >= resume_time_) threshold_ = std::max(median_delay_ + kThresholdMargin, upper_delay);
+}
+
+bool SlowNodeDetector::QuarantineSlowestNode(Time now) {
+  BestNode<std::pair<bool, Duration>> slowest;
+  const auto is_mild = [this](const NodeState& state) {
+    return state.mean_delay < *threshold_ + kUrgentMargin;
+  };
+  for (const auto& [node, state] : nodes_) {
+    const bool is_on_probation =
+        state.quarantine_count > 0 && now - state.quarantine_end_time <= kQuarantineMemory;
+    if (state.excess_delay >= (is_on_probation ? kMaxExcessDelay / 2 : kMaxExcessDelay)) {
+      slowest.Offer(node, {is_mild(state), -state.penalty.Get(now)});
+    }
+  }
+  if (!slowest.node()) return false;
+  const NodeState& state = nodes_.at(*slowest.node());
+  if (!ReserveQuarantine(*slowest.node(), now, !is_mild(state))) return false;
+  StartQuarantine(*slowest.node(), now, kSlowQuarantineDuration,
                   fmt::format("its heartbeats wait {:.1f} ms, and the median node's {:.1f} ms",
-                              ToFractionalMilliseconds(delay), ToFractionalMilliseconds(median)));
+                              ToFractionalMilliseconds(state.mean_delay),
+                              ToFractionalMilliseconds(median_delay_)));
   return true;
 }
 
@@ -123,33 +164,39 @@ bool SlowNodeDetector::IsSlow(NodeId node) const {
 }
 
 bool SlowNodeDetector::NeedsMoreSamples(NodeId node) const {
-  const Duration excess_delay = nodes_.at(node).excess_delay;
-  return threshold_ && excess_delay >= kSuspectExcessDelay && excess_delay < kMaxExcessDelay;
+  const NodeState& state = nodes_.at(node);
+  // At its limit, a node that found no room is watched as long as its delays rise.
+  return threshold_ && state.excess_delay >= kSuspectExcessDelay &&
+         (state.excess_delay < kMaxExcessDelay || state.last_delay >= *threshold_ + kUrgentMargin);
 }
 
-Duration SlowNodeDetector::ComputeMedian(Duration NodeState::*delay) const {
+Duration SlowNodeDetector::ComputePercentile(Duration NodeState::*delay, int64_t percent) const {
   std::vector<Duration> delays;
   for (const auto& [node, state] : nodes_) {
     if (!state.is_quarantined) delays.push_back(state.*delay);
   }
   if (delays.empty()) return {};
-  const auto median = delays.begin() + std::ssize(delays) / 2;
-  std::nth_element(delays.begin(), median, delays.end());
-  return *median;
+  const auto percentile = delays.begin() + std::ssize(delays) * percent / 100;
+  std::nth_element(delays.begin(), percentile, delays.end());
+  return *percentile;
 }
 
-bool SlowNodeDetector::ReserveQuarantine(NodeId node, Time now) {
-  std::vector<std::pair<Duration, NodeId>> penalties;
+bool SlowNodeDetector::ReserveQuarantine(NodeId node, Time now, bool is_urgent) {
+  int64_t free_count = std::ssize(nodes_) / kNodesPerQuarantine - 1;
+  if (is_urgent) free_count += std::ssize(nodes_) / kNodesPerUrgentQuarantine;
+  BestNode<std::pair<uint32_t, Duration>> mildest;  // A node that has relapsed would do so again.
   for (const auto& [other, state] : nodes_) {
-    if (state.is_quarantined) penalties.emplace_back(state.penalty.Get(now), other);
+    if (!state.is_quarantined) continue;
+    --free_count;
+    mildest.Offer(other, {state.quarantine_count, state.penalty.Get(now)});
   }
-  if (std::ssize(penalties) < std::ssize(nodes_) / kNodesPerQuarantine - 1) return true;
-  const auto lowest = std::min_element(penalties.begin(), penalties.end());
-  if (lowest == penalties.end() ||
-      nodes_.at(node).penalty.Get(now) <= kReplacementPenaltyFactor * lowest->first) {
+  if (free_count > 0) return true;
+  if (!is_urgent || !mildest.node() ||
+      nodes_.at(node).penalty.Get(now) <=
+          kReplacementPenaltyFactor * nodes_.at(*mildest.node()).penalty.Get(now)) {
     return false;
   }
-  EndQuarantine(lowest->second, now);
+  EndQuarantine(*mildest.node(), now);
   return true;
 }
 
@@ -168,7 +215,7 @@ void SlowNodeDetector::StartQuarantine(NodeId node, Time now, Duration min_durat
 
 void SlowNodeDetector::EndQuarantine(NodeId node, Time now) {
   NodeState& state = nodes_.at(node);
-  state.is_quarantined = false;
+  state.is_quarantined = state.needs_evacuation = false;
   state.quarantine_end_time = now;
   spdlog::info("the quarantine of node {} has ended", node);
 }

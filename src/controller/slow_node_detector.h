@@ -20,8 +20,8 @@ struct Heartbeat {
   LogPosition log_position = 0;
 };
 
-// A quarantined node is drained. Without load it cannot show whether it is still slow, so its
-// quarantine simply ends, and a repeated one lasts longer.
+// A quarantined node is drained. Without load it can hardly show whether it is still slow, so it is
+// released on probation: less evidence quarantines it again, and for longer.
 class SlowNodeDetector {
  public:
   explicit SlowNodeDetector(Counters& counters) : counters_(counters) {}
@@ -33,10 +33,14 @@ class SlowNodeDetector {
   // These two take nodes that were added.
   void RecordHeartbeat(NodeId node, const Heartbeat& heartbeat);
   void RecordBriefEviction(NodeId node, Time now);
+  // For a short time, no delay counts against a node, and no quarantine starts or ends.
+  void RecordOverload(Time now);
 
-  // Compares the nodes, and starts and ends quarantines. Returns true if it did either.
+  // Compares the nodes. Returns true if IsQuarantined or NeedsEvacuation has changed for any.
   bool Update(Time now);
   bool IsQuarantined(NodeId node) const;
+  // True if `node` is quarantined, and so slow that most requests to it are late anyway.
+  bool NeedsEvacuation(NodeId node) const { return nodes_.at(node).needs_evacuation; }
   // True while `node` is slower than the others, whatever the cause, or the cluster is overloaded.
   bool IsSlow(NodeId node) const;
   // Returns by how much the delay of `node` has exceeded the median in about the last 8 s.
@@ -49,29 +53,38 @@ class SlowNodeDetector {
     Heartbeat last_heartbeat;
     // A heartbeat's delay excludes this, so a distant node is not slow.
     Duration min_round_trip = Duration::max();
-    Duration last_delay{};
-    Duration mean_delay{};  // A moving average.
+    Duration unlimited_delay{};  // Of the last heartbeat.
+    Duration last_delay{};       // The same, unless it far exceeded the one before.
+    Duration mean_delay{};       // A moving average.
     Duration relative_delay{};
     // The cumulative sum of its delays minus threshold_, but never negative.
     Duration excess_delay{};
     // Like excess_delay, but without a limit, and only time reduces it. It ranks the slow nodes.
-    DecayingDuration<60> penalty;
+    DecayingDuration<300> penalty;
     std::optional<Time> brief_eviction_time;
     bool is_quarantined = false;
+    bool has_severe_delay = false;  // In both of its last two heartbeats.
+    bool needs_evacuation = false;
     // Of its latest quarantine.
     Time quarantine_end_time{};
     uint32_t quarantine_count = 0;
   };
 
-  Duration ComputeMedian(Duration NodeState::*delay) const;
-  // Returns false if too many nodes are quarantined, and none of them has a much lower penalty.
-  bool ReserveQuarantine(NodeId node, Time now);
+  // Of the nodes that are not quarantined.
+  Duration ComputePercentile(Duration NodeState::*delay, int64_t percent) const;
+  void UpdateThreshold(Time now);
+  bool QuarantineSlowestNode(Time now);
+  // Returns false if too many nodes are quarantined. A node that `is_urgent` may use a reserve, and
+  // then replace one with a much lower penalty.
+  bool ReserveQuarantine(NodeId node, Time now, bool is_urgent);
   void StartQuarantine(NodeId node, Time now, Duration min_duration, std::string_view reason);
   void EndQuarantine(NodeId node, Time now);
 
   Counters& counters_;
   absl::btree_map<NodeId, NodeState> nodes_;
-  std::optional<Duration> threshold_;  // Empty while the cluster is overloaded.
+  Duration median_delay_{};
+  std::optional<Duration> threshold_;  // Empty while many nodes are slow, and until resume_time_.
+  Time resume_time_ = Time::min();
 };
 
 }  // namespace pairkv

@@ -14,11 +14,9 @@ using ::testing::IsEmpty;
 
 class SlowNodeDetectorTest : public testing::Test {
  protected:
-  static constexpr NodeId kNodeCount = 24;
-
-  SlowNodeDetectorTest() {
+  explicit SlowNodeDetectorTest(NodeId node_count = 24) : node_count_(node_count) {
     distances_[2] = 40ms;
-    for (NodeId node = 0; node < kNodeCount; ++node) {
+    for (NodeId node = 0; node < node_count_; ++node) {
       detector_.AddNode(node);
       detector_.RecordHeartbeat(node, {.round_trip = distances_[node]});
     }
@@ -28,8 +26,11 @@ class SlowNodeDetectorTest : public testing::Test {
   // Returns the nodes that are quarantined afterwards.
   std::vector<NodeId> RunFor(Duration duration) {
     for (const Time end_time = now_ + duration; now_ < end_time;) {
-      for (NodeId node = 0; node < kNodeCount; ++node) {
+      for (NodeId node = 0; node < node_count_; ++node) {
         if (now_ % 250ms != 0ms && !detector_.NeedsMoreSamples(node)) continue;
+        // A node has one ping outstanding at a time.
+        if (now_ < pong_times_[node]) continue;
+        pong_times_[node] = now_ + delays_[node];
         detector_.RecordHeartbeat(
             node, {now_, distances_[node] + delays_[node], sync_ages_[node], log_position_});
       }
@@ -37,20 +38,22 @@ class SlowNodeDetectorTest : public testing::Test {
       detector_.Update(now_ += 50ms);
     }
     std::vector<NodeId> nodes;
-    for (NodeId node = 0; node < kNodeCount; ++node) {
+    for (NodeId node = 0; node < node_count_; ++node) {
       if (detector_.IsQuarantined(node)) nodes.push_back(node);
     }
     return nodes;
   }
 
+  const NodeId node_count_;
   Counters counters_;
   SlowNodeDetector detector_{counters_};
   Time now_{};
   LogPosition log_position_ = 0;
   uint64_t log_bytes_per_second_ = 1'000'000;
-  std::vector<Duration> distances_ = std::vector<Duration>(kNodeCount, 1ms);
-  std::vector<Duration> delays_ = std::vector<Duration>(kNodeCount, 1ms);
-  std::vector<Duration> sync_ages_ = std::vector<Duration>(kNodeCount, 0ms);
+  std::vector<Duration> distances_ = std::vector<Duration>(node_count_, 1ms);
+  std::vector<Duration> delays_ = std::vector<Duration>(node_count_, 1ms);
+  std::vector<Time> pong_times_ = std::vector<Time>(node_count_);
+  std::vector<Duration> sync_ages_ = std::vector<Duration>(node_count_, 0ms);
 };
 
 TEST_F(SlowNodeDetectorTest, FindsSlowerNodeSooner) {
@@ -63,7 +66,7 @@ TEST_F(SlowNodeDetectorTest, FindsSlowerNodeSooner) {
 TEST_F(SlowNodeDetectorTest, FindsSlowNodeWhileTheControllersOwnQueueVaries) {
   for (int burst = 0; burst < 10; ++burst) {
     for (const Duration queue_delay : {14ms, 2ms}) {
-      delays_.assign(kNodeCount, queue_delay);
+      delays_.assign(node_count_, queue_delay);
       delays_[5] += 12ms;
       RunFor(1s);
     }
@@ -123,11 +126,11 @@ TEST_F(SlowNodeDetectorTest, BusyNodeIsSlowButNotQuarantined) {
 }
 
 TEST_F(SlowNodeDetectorTest, QuarantinesNobodyDuringOrAfterAnOverload) {
-  delays_.assign(kNodeCount, 15ms);
+  delays_.assign(node_count_, 15ms);
   delays_[0] = 1s;
   EXPECT_THAT(RunFor(1min), IsEmpty());
   EXPECT_TRUE(detector_.IsSlow(1));
-  delays_.assign(kNodeCount, 1ms);
+  delays_.assign(node_count_, 1ms);
   EXPECT_THAT(RunFor(1min), IsEmpty());
 }
 
@@ -146,6 +149,59 @@ TEST_F(SlowNodeDetectorTest, RepeatedQuarantineLastsLongerAndRestartEndsIt) {
   EXPECT_THAT(RunFor(1s), IsEmpty());
 }
 
+TEST_F(SlowNodeDetectorTest, IgnoresPauseAndItsBacklog) {
+  for (int pause = 0; pause < 100; ++pause) {
+    for (const Duration delay : {150ms, 80ms, 30ms}) {
+      detector_.RecordHeartbeat(5, {now_, distances_[5] + delay, {}, log_position_});
+    }
+    ASSERT_THAT(RunFor(5s), IsEmpty());
+  }
+}
+
+TEST_F(SlowNodeDetectorTest, EvacuatesOnlyASeverelySlowNode) {
+  delays_[5] = 90ms;
+  delays_[6] = 20ms;
+  EXPECT_THAT(RunFor(400ms), ElementsAre(5));
+  EXPECT_THAT(RunFor(2s), ElementsAre(5, 6));
+  EXPECT_TRUE(detector_.NeedsEvacuation(5));
+  EXPECT_FALSE(detector_.NeedsEvacuation(6));
+}
+
+TEST_F(SlowNodeDetectorTest, QuarantinesNobodyWhileManyNodesAreSlowAtOnce) {
+  delays_.assign(node_count_, 9ms);
+  std::fill_n(delays_.begin(), node_count_ / 4, 35ms);
+  EXPECT_THAT(RunFor(10s), IsEmpty());
+  delays_.assign(node_count_, 1ms);
+  delays_[3] = 35ms;
+  EXPECT_THAT(RunFor(3s), ElementsAre(3));
+}
+
+TEST_F(SlowNodeDetectorTest, QuarantineLastsWhileTheIdleNodeIsSlow) {
+  delays_[5] = 20ms;
+  EXPECT_THAT(RunFor(11min), ElementsAre(5));
+  EXPECT_EQ(counters_.Get("controller_quarantines"), 1);
+  delays_[5] = 1ms;
+  EXPECT_THAT(RunFor(5s), IsEmpty());
+
+  delays_[5] = delays_[6] = 15ms;  // Node 5 is on probation.
+  EXPECT_THAT(RunFor(900ms), ElementsAre(5));
+}
+
+class LargeSlowNodeDetectorTest : public SlowNodeDetectorTest {
+ protected:
+  LargeSlowNodeDetectorTest() : SlowNodeDetectorTest(32) {}
+};
+
+TEST_F(LargeSlowNodeDetectorTest, MildCasesNeitherFillTheReserveNorEndAQuarantine) {
+  delays_[4] = delays_[5] = delays_[6] = 20ms;
+  EXPECT_THAT(RunFor(2s), ElementsAre(4, 5, 6));
+  delays_.assign(node_count_, 1ms);
+  delays_[7] = 10ms;
+  EXPECT_THAT(RunFor(5min), ElementsAre(4, 5, 6));
+  delays_[8] = 30ms;
+  EXPECT_THAT(RunFor(1s), ElementsAre(4, 5, 6, 8));
+}
+
 void SlowDownNode(ModelCluster& cluster, NodeId node) {
   for (int step = 0; step < 400; ++step) {
     cluster.nodes[node]->process.Pause();
@@ -159,6 +215,18 @@ TEST(SlowNodeTest, SlowNodeStaysIfDrainingIsOff) {
   ModelCluster cluster({.node_count = 20, .bucket_count = 256, .drains_slow_nodes = false});
   SlowDownNode(cluster, 7);
   EXPECT_EQ(cluster.GetStatus().nodes[7].state, NodeState::kUp);
+}
+
+TEST(SlowNodeTest, BucketsOfSeverelySlowNodeFailOverWithoutAnEviction) {
+  ModelCluster cluster({.node_count = 20, .bucket_count = 256});
+  const NodeSummary summary = cluster.GetStatus().nodes[7];
+  cluster.network.SetExtraLatency(cluster.nodes[7]->process.host(), 45ms);
+  cluster.RunUntilEvacuated(7);
+  EXPECT_EQ(cluster.GetControllerCounter("controller_evacuated_buckets"),
+            summary.primary_count + summary.backup_count);
+  EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 0);
+  cluster.RunUntilBalanced();
+  EXPECT_EQ(cluster.GetStatus().nodes[7].state, NodeState::kDrained);
 }
 
 TEST(SlowNodeTest, SlowNodeIsDrainedWithoutAnEvictionAndLaterRefilled) {
