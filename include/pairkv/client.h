@@ -26,7 +26,7 @@ struct ClientOptions {
   // Calls beyond this many unfinished ones fail at once with Outcome::kUnavailable.
   size_t max_pending_calls = 16'384;
   // Under sustained overload the newest calls start first, and a call that has not started after
-  // this time fails with Outcome::kUnavailable.
+  // this time fails with Outcome::kUnavailable. It fails sooner behind hundreds of newer calls.
   std::chrono::milliseconds max_queue_delay{250};
   // Connects to every node at the start, instead of on first use.
   bool connect_eagerly = false;

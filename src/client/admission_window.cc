@@ -26,8 +26,10 @@ constexpr size_t kSlotIntervalCount = 4;
 constexpr Duration kMaxLatencySample = std::chrono::milliseconds(250);
 constexpr Duration kOverloadLatency = std::chrono::milliseconds(50);
 constexpr size_t kOverloadIntervalCount = 3;
-// For one call. A trade takes about three times the mean, and has to finish within 100 ms.
+// For the weighted latency of one call. A trade takes two to three times that, and has to finish
+// within 100 ms.
 constexpr Duration kTargetLatency = std::chrono::milliseconds(25);
+constexpr Duration kMaxWeight = 2 * kTargetLatency;
 constexpr Duration kSustainedDuration = std::chrono::milliseconds(1500);
 constexpr Duration kBaseLatencyLifetime = std::chrono::seconds(10);
 constexpr Duration kMaxBaseLatencyIncrease = std::chrono::milliseconds(1);  // For each interval.
@@ -40,6 +42,10 @@ constexpr size_t kMinSize = 1;
 
 Duration AdmissionWindow::Interval::GetMeanLatency() const {
   return answer_count == 0 ? Duration::zero() : latency_sum / static_cast<int64_t>(answer_count);
+}
+
+Duration AdmissionWindow::Interval::GetWeightedLatency() const {
+  return weight_sum == 0 ? Duration::zero() : weighted_latency_sum / weight_sum;
 }
 
 bool AdmissionWindow::Interval::HasGrown(size_t pending_count, double noise_factor) const {
@@ -65,7 +71,11 @@ void AdmissionWindow::RecordAnswer(Duration latency) {
   Interval& current = GetInterval(0);
   ++current.answer_count;
   current.unclipped_latency_sum += latency;
-  current.latency_sum += std::min(latency, kMaxLatencySample);
+  const Duration sample = std::min(latency, kMaxLatencySample);
+  const int64_t weight = std::min(latency, kMaxWeight).count();
+  current.latency_sum += sample;
+  current.weight_sum += weight;
+  current.weighted_latency_sum += weight * sample;
 }
 
 AdmissionWindow::Slot AdmissionWindow::AcquireSlot() {
@@ -185,7 +195,7 @@ void AdmissionWindow::StartLimiting(Time now) {
 void AdmissionWindow::Resize(Time now, bool has_deferred_calls) {
   const Interval& ended = GetInterval(0);
   if (ended.answer_count == 0 || interval_index_ == decrease_index_ + 1) return;
-  const Duration latency = ended.GetMeanLatency();
+  const Duration latency = ended.GetWeightedLatency();
   base_latency_ = now < base_expiry_time_ ? std::min(base_latency_, latency) : Duration::zero();
   const Duration limit = std::max(kTargetLatency, base_latency_ + base_latency_ / 2);
   if (latency <= limit || size_ > min_size_) probe_count_ = 0;

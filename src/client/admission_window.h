@@ -43,8 +43,12 @@ class AdmissionWindow {
     size_t used_slot_count = 0;
     Duration latency_sum{};
     Duration unclipped_latency_sum{};
+    int64_t weight_sum = 0;
+    Duration weighted_latency_sum{};
 
     Duration GetMeanLatency() const;
+    // Weights each call by its latency, because the slowest kind of call is the first to be late.
+    Duration GetWeightedLatency() const;
     // Returns true if significantly more calls arrived than were answered.
     bool HasGrown(size_t pending_count, double noise_factor) const;
     // Returns true if the mean latency has risen by `factor`, or cannot rise further.

@@ -14,6 +14,7 @@ constexpr Duration kMinEvictionAge = std::chrono::milliseconds(100);
 constexpr Duration kEvictionInterval = std::chrono::milliseconds(5);
 constexpr Duration kAdmissionPollInterval = std::chrono::milliseconds(10);
 constexpr size_t kMinGroupLimit = 8;
+constexpr size_t kMinDeferredLimit = 512;
 
 }  // namespace
 
@@ -49,8 +50,7 @@ void CallTable::AddCall(std::unique_ptr<Call> owned_call) {
       ++refusal_counter_;
       DropCall(call);
     } else if (ShouldDefer(call)) {
-      deferred_.PushBack(call.admission().deferred_hook);
-      admission_timer_.Defer();
+      DeferCall(call);
     } else if (is_started_) {
       AdmitCall(call);
     }
@@ -72,13 +72,38 @@ void CallTable::AdvanceWindow(Time now) {
     if (!call.IsUnsent() || !ShouldDefer(call)) return;
     call.CancelRequests();
     window_.ReleaseSlot(std::exchange(call.admission().slot, 0));
-    deferred_.PushBack(call.admission().deferred_hook);
-    admission_timer_.Defer();
+    DeferCall(call);
   });
 }
 
+void CallTable::DeferCall(Call& call) {
+  deferred_.PushBack(call.admission().deferred_hook);
+  ++deferred_count_;
+  admission_timer_.Defer();
+}
+
+void CallTable::EndDeferral(Call& call) {
+  ListHook<Call>& hook = call.admission().deferred_hook;
+  if (!hook.is_linked()) return;
+  hook.Unlink();
+  if (--deferred_count_ == 0) has_overflowed_ = false;
+}
+
+// Newer calls keep overtaking those beyond the limit. Refusing them only after max_queue_delay,
+// when their memory has left the CPU cache, would saturate the client.
+bool CallTable::ShouldRefuseOldest(Time now) const {
+  const bool is_sustained = window_.IsSustained(now);
+  if (is_sustained && now - deferred_.front()->start_time() > options_.max_queue_delay) return true;
+  return (is_sustained || has_overflowed_) && IsNewestFirst() &&
+         deferred_count_ > std::max(kMinDeferredLimit, window_.size());
+}
+
+bool CallTable::IsNewestFirst() const {
+  return window_.is_limiting() && options_.overload_policy == OverloadPolicy::kNewestFirst;
+}
+
 void CallTable::AdmitCall(Call& call) {
-  call.admission().deferred_hook.Unlink();
+  EndDeferral(call);
   call.admission().slot = window_.AcquireSlot();
   call.admission().time = runtime_.GetTime();
   call.Start();
@@ -88,17 +113,10 @@ void CallTable::AdmitDeferredCalls() {
   const Time now = runtime_.GetTime();
   AdvanceWindow(now);
   is_admitting_ = true;
-  while (!deferred_.empty() && window_.IsSustained(now) &&
-         now - deferred_.front()->start_time() > options_.max_queue_delay) {
-    ++refusal_counter_;
-    DropCall(*deferred_.front());
-  }
-  const bool is_newest_first =
-      window_.is_limiting() && options_.overload_policy == OverloadPolicy::kNewestFirst;
   // Calls made at one time, such as the reads of one trade, are admitted together.
   Time group_time = Time::min();
   size_t excess_count = 0;
-  while (Call* call = is_newest_first ? deferred_.back() : deferred_.front()) {
+  while (Call* call = IsNewestFirst() ? deferred_.back() : deferred_.front()) {
     if (window_.is_full() && (call->start_time() != group_time ||
                               ++excess_count > std::max(kMinGroupLimit, window_.size()))) {
       admission_poll_timer_.Start(kAdmissionPollInterval);
@@ -106,6 +124,10 @@ void CallTable::AdmitDeferredCalls() {
     }
     group_time = call->start_time();
     AdmitCall(*call);
+  }
+  while (!deferred_.empty() && ShouldRefuseOldest(now)) {
+    ++refusal_counter_;
+    DropCall(*deferred_.front());
   }
   is_admitting_ = false;
 }
@@ -127,7 +149,7 @@ void CallTable::AbortCalls(ErrorCode error) {
 void CallTable::MarkFinished(Call& call) {
   --running_count_;
   Admission& admission = call.admission();
-  admission.deferred_hook.Unlink();
+  EndDeferral(call);
   window_.ReleaseSlot(admission.slot);
   if (is_admitting_) [[unlikely]] {
     refused_.PushBack(call.hook());
@@ -151,6 +173,7 @@ void CallTable::MarkFinished(Call& call) {
 // Calls that wait for a stalled pair would otherwise fill the table and block every other pair.
 bool CallTable::MakeRoom() {
   if (!deferred_.empty()) {
+    has_overflowed_ = true;
     ++refusal_counter_;
     DropCall(*deferred_.front());
     return true;

@@ -40,6 +40,12 @@ class CallTable {
  private:
   bool ShouldDefer(const Call& call) const;
   void AdvanceWindow(Time now);
+  void DeferCall(Call& call);
+  // Does nothing unless `call` is deferred.
+  void EndDeferral(Call& call);
+  // Is asked about the oldest deferred call.
+  bool ShouldRefuseOldest(Time now) const;
+  bool IsNewestFirst() const;
   void AdmitCall(Call& call);
   void AdmitDeferredCalls();
   // Aborts `call` without counting it as answered.
@@ -55,6 +61,8 @@ class CallTable {
   size_t running_count_ = 0;
   AdmissionWindow window_;
   IntrusiveList<Call> deferred_;  // The running calls that wait for `window_`, oldest first.
+  size_t deferred_count_ = 0;
+  bool has_overflowed_ = false;  // The table was full since `deferred_` was last empty.
   IntrusiveList<Call> finished_;
   // Calls that finished during their admission. They are delivered one loop iteration later, so
   // that a callback that repeats a refused call cannot keep the loop from reading replies.

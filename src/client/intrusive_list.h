@@ -13,6 +13,7 @@ class ListHook {
   ListHook& operator=(const ListHook&) = delete;
   ~ListHook() { Unlink(); }
 
+  bool is_linked() const { return next_ != this; }
   void Unlink() {
     previous_->next_ = next_;
     next_->previous_ = previous_;

@@ -1,6 +1,7 @@
 // Admission control against a modelled cluster: one queue with a fixed rate and a fixed delay.
 
 #include <functional>
+#include <map>
 
 #include "tests/unit/client/fake_cluster.h"
 
@@ -72,6 +73,7 @@ class OverloadTest : public ClientTest {
   std::vector<std::unique_ptr<ClientCore>> clients_;  // If not empty, used instead of `client_`.
   Duration reply_delay_{};
   size_t capacity_ = kRequestsPerStep;
+  size_t commit_pass_count_ = 1;  // How often a commit passes through the queue.
   NodeId stalled_node_ = kNoNode;
   bool is_closed_loop_ = false;
   bool switches_clients_ = false;  // After each operation of a closed loop.
@@ -98,13 +100,19 @@ class OverloadTest : public ClientTest {
         continue;
       }
       ++count;
-      process_.Schedule(reply_delay_, [this, request = requests_.front()] {
-        SendResults(request, request.DecodeOperations(/*may_be_unconfirmed=*/true).size());
-      });
+      const ReceivedRequest& request = requests_.front();
+      const size_t result_count = request.DecodeOperations(/*may_be_unconfirmed=*/true).size();
+      if (result_count > 1 && ++pass_counts_[request.id] < commit_pass_count_) {
+        requests_.push_back(request);
+        continue;
+      }
+      process_.Schedule(reply_delay_,
+                        [this, request, result_count] { SendResults(request, result_count); });
     }
   }
 
   Totals totals_;
+  std::map<uint64_t, size_t> pass_counts_;  // By request ID.
   std::vector<ReceivedRequest> stalled_;
 };
 
@@ -116,6 +124,24 @@ TEST_F(OverloadTest, KeepsGoodputAtThreeTimesCapacityAndRecovers) {
   RunOpenLoop(1s, kRequestsPerStep / 2);
   const Totals recovered = RunOpenLoop(1s, kRequestsPerStep / 2);
   EXPECT_EQ(recovered.late_count + recovered.failed_count, 0);
+}
+
+TEST_F(OverloadTest, RefusesCallsEarlyThatNewerOnesKeepOvertaking) {
+  RunOpenLoop(3s, 3 * kRequestsPerStep);
+  const Totals totals = RunOpenLoop(1s, 3 * kRequestsPerStep);
+  EXPECT_GT(totals.failed_count, 1000 * kRequestsPerStep);
+  EXPECT_LT(totals.max_latency, options_.max_queue_delay / 2);
+}
+
+TEST_F(OverloadTest, KeepsTradesOnTimeWhoseCommitIsMuchSlowerThanARead) {
+  commit_pass_count_ = 8;
+  const auto start_operations = [this] {
+    for (int index = 0; index < 16; ++index) StartOperation(index < 2 ? 3 : 1, index < 2);
+  };
+  RunSteps(3s, start_operations);
+  const Totals totals = RunSteps(3s, start_operations);
+  EXPECT_GT(totals.prompt_count, 3000 * kRequestsPerStep * 16 / 36 * 9 / 10);
+  EXPECT_LT(totals.late_count, totals.prompt_count / 100);
 }
 
 TEST_F(OverloadTest, BacklogFromBeforeTheDetectionDelaysNoLaterCall) {
