@@ -38,6 +38,10 @@ inline char* WriteVarint(char* output, uint64_t value) {
   return output;
 }
 
+inline char* WriteString(char* output, std::string_view bytes) {
+  return std::copy(bytes.begin(), bytes.end(), WriteVarint(output, bytes.size()));
+}
+
 template <typename T>
 concept HasFields = requires(T value) {
   value.TieFields();
@@ -110,8 +114,7 @@ class Encoder {
       return WriteVarint(output,
                          (static_cast<uint64_t>(value) << 1U) ^ (value < 0 ? ~uint64_t{0} : 0));
     } else if constexpr (std::convertible_to<T, std::string_view>) {
-      const std::string_view bytes = value;
-      return std::copy(bytes.begin(), bytes.end(), WriteVarint(output, bytes.size()));
+      return WriteString(output, value);
     } else if constexpr (HasFields<T>) {
       VisitFields(value, [&](const auto&... fields) { output = WriteValues(output, fields...); });
       return output;

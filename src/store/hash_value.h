@@ -1,4 +1,4 @@
-// The value of a hash key.
+// The value of a hash key that is too large for a PackedHash.
 #ifndef PAIRKV_STORE_HASH_VALUE_H_
 #define PAIRKV_STORE_HASH_VALUE_H_
 

@@ -81,6 +81,12 @@ bool ImageDecoder::DecodeRecord(Decoder& decoder) {
   decoder.Read(key, view.type, view.version, view.expiry_ms);
   if (view.type != ValueType::kHash) return decoder.Read(view.value) && InsertRecord(key, view);
   if (!decoder.Read(remaining_field_count_)) return false;
+  // A small hash that ends in the next slice takes the other form, which is equivalent.
+  if (const auto packed = PackedHash::Parse(decoder.remaining(), remaining_field_count_)) {
+    view.value = *packed;
+    decoder = Decoder(decoder.remaining().substr(packed->size()));
+    return InsertRecord(key, view);
+  }
   hash_ = std::make_unique<HashValue>();
   hash_key_ = key;
   hash_view_ = view;

@@ -1,6 +1,7 @@
 #include "store/key_table.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "protocol/keys.h"
 
@@ -8,6 +9,28 @@ namespace pairkv {
 namespace {
 
 constexpr size_t kRecordOverheadBytes = 8;
+
+void ResetUnlessType(RecordView& view, ValueType type) {
+  if (view.type != type) view = {type, view.version, view.expiry_ms};
+}
+
+// Sets `field` of the hash in `view`, or erases it without a `value`. Returns the suffix for
+// Record::Assign, which takes ownership of a new `view.hash`.
+std::string_view ChangeField(RecordView& view, std::string_view field,
+                             std::optional<std::string_view> value, PackedHash::Buffer& buffer) {
+  if (view.is_packed_hash()) {
+    const PackedHash packed(view.value);
+    if (const std::optional<PackedHash::Edit> edit = packed.Change(field, value, buffer)) {
+      view.value = edit->prefix;
+      return edit->suffix;
+    }
+    view.hash = new HashValue();
+    packed.ForEach(std::bind_front(&HashValue::Put, view.hash));
+    view.value = {};
+  }
+  value ? view.hash->Put(field, *value) : view.hash->Erase(field);
+  return {};
+}
 
 }  // namespace
 
@@ -31,9 +54,8 @@ void KeyTable::Apply(const Mutation& mutation, LogIndex version, std::string_vie
   RecordView view = previous;
   view.version = version;
   std::string_view suffix;
-  byte_count_ -= previous.GetValueBytes();
-  encoded_byte_count_ -= ComputeEncodedBytes(mutation.key, previous);
-  field_count_ -= previous.GetFieldCount();
+  PackedHash::Buffer buffer;
+  SubtractValue(mutation.key, previous);
   switch (mutation.type) {
     case MutationType::kPutWithResults:
       suffix = results;
@@ -42,42 +64,51 @@ void KeyTable::Apply(const Mutation& mutation, LogIndex version, std::string_vie
       view = {ValueType::kString, version, mutation.expiry_ms, mutation.value};
       break;
     case MutationType::kAppend:
-      view.hash = nullptr;
+      ResetUnlessType(view, ValueType::kString);
       suffix = mutation.value;
       break;
     case MutationType::kSetExpiry:
       view.expiry_ms = mutation.expiry_ms;
       break;
     case MutationType::kHashPut:
-      if (view.hash == nullptr) view.hash = new HashValue();  // Assign takes ownership.
-      view.hash->Put(mutation.field, mutation.value);
+      ResetUnlessType(view, ValueType::kHash);
+      suffix = ChangeField(view, mutation.field, mutation.value, buffer);
       break;
     case MutationType::kHashDelete:
-      if (view.hash == nullptr) break;
-      view.hash->Erase(mutation.field);
-      if (!view.hash->fields().empty()) break;
+      if (view.type != ValueType::kHash) break;
+      suffix = ChangeField(view, mutation.field, std::nullopt, buffer);
+      if (view.GetFieldCount() > 0 || !suffix.empty()) break;
       [[fallthrough]];
     case MutationType::kDelete:
       Erase(*record, hash, version);
       return;
   }
-  byte_count_ += view.GetValueBytes() + suffix.size();
-  encoded_byte_count_ += ComputeEncodedBytes(mutation.key, view, suffix.size());
-  field_count_ += view.GetFieldCount();
   UpdateExpiry(mutation.key, previous.expiry_ms, view.expiry_ms);
   record->Assign(view, suffix);
+  AddValue(mutation.key, record->GetView());
+}
+
+void KeyTable::AddValue(std::string_view key, const RecordView& view) {
+  byte_count_ += view.GetValueBytes();
+  encoded_byte_count_ += ComputeEncodedBytes(key, view);
+  field_count_ += view.GetFieldCount();
+}
+
+void KeyTable::SubtractValue(std::string_view key, const RecordView& view) {
+  byte_count_ -= view.GetValueBytes();
+  encoded_byte_count_ -= ComputeEncodedBytes(key, view);
+  field_count_ -= view.GetFieldCount();
 }
 
 void KeyTable::Insert(std::string_view key, uint64_t hash, const RecordView& view) {
-  byte_count_ += kRecordOverheadBytes + key.size() + view.GetValueBytes();
-  encoded_byte_count_ += ComputeEncodedBytes(key, view);
-  field_count_ += view.GetFieldCount();
+  byte_count_ += kRecordOverheadBytes + key.size();
+  AddValue(key, view);
   records_.Insert(Record(key, view), hash);
   if (IsTokenKey(key)) ++token_count_;
   UpdateExpiry(key, 0, view.expiry_ms);
 }
 
-// The caller has subtracted the value's bytes and the encoded bytes.
+// The caller has called SubtractValue.
 void KeyTable::Erase(const Record& record, uint64_t hash, LogIndex version) {
   const std::string_view key = record.GetKey();
   byte_count_ -= kRecordOverheadBytes + key.size();

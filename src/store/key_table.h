@@ -47,6 +47,8 @@ class KeyTable {
   bool FreeSlice(size_t element_count);
 
  private:
+  void AddValue(std::string_view key, const RecordView& view);
+  void SubtractValue(std::string_view key, const RecordView& view);
   void Insert(std::string_view key, uint64_t hash, const RecordView& view);
   void Erase(const Record& record, uint64_t hash, LogIndex version);
   void UpdateExpiry(std::string_view key, uint64_t previous_ms, uint64_t expiry_ms);

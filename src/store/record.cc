@@ -14,12 +14,14 @@ namespace {
 
 constexpr unsigned kIsHash = 1;
 constexpr unsigned kHasExpiry = 2;
+constexpr unsigned kIsPointer = 4;
 
 // The bytes between the key and the payload.
 class Header {
  public:
   Header(const RecordView& view, size_t payload_bytes) {
-    char* next = WriteVarint(bytes_.data(), (view.hash != nullptr ? kIsHash : 0) |
+    char* next = WriteVarint(bytes_.data(), (view.type == ValueType::kHash ? kIsHash : 0) |
+                                                (view.hash != nullptr ? kIsPointer : 0) |
                                                 (view.expiry_ms != 0 ? kHasExpiry : 0));
     next = WriteVarint(next, view.version);
     if (view.expiry_ms != 0) next = WriteVarint(next, view.expiry_ms);
@@ -39,6 +41,25 @@ char* CopyBytes(std::string_view bytes, char* output) {
 size_t GetBlockBytes(size_t byte_count) { return GetSizeClass(byte_count).block_bytes; }
 
 }  // namespace
+
+size_t RecordView::GetValueBytes() const {
+  if (!is_packed_hash()) return hash != nullptr ? hash->byte_count() : value.size();
+  size_t byte_count = 0;
+  ForEachField([&](std::string_view field, std::string_view field_value) {
+    byte_count += HashValue::ComputeFieldBytes(field, field_value);
+  });
+  return byte_count;
+}
+
+size_t RecordView::GetFieldCount() const {
+  if (is_packed_hash()) return PackedHash(value).CountFields();
+  return hash != nullptr ? hash->fields().size() : 0;
+}
+
+std::optional<std::string_view> RecordView::FindField(std::string_view field) const {
+  if (is_packed_hash()) return PackedHash(value).Find(field);
+  return hash != nullptr ? hash->Find(field) : std::nullopt;
+}
 
 void Record::SetBytes(char* bytes) const {
   const uint64_t field = std::rotr(reinterpret_cast<uintptr_t>(bytes), kAlignmentBitCount);
@@ -74,12 +95,12 @@ Record::Contents Record::ReadContents() const {
   const std::string_view key = GetKey();
   const char* next = key.data() + key.size();
   const uint64_t flags = ReadVarint(next);
-  Contents contents{{ValueType::kString, ReadVarint(next)}};
+  Contents contents{
+      {(flags & kIsHash) != 0 ? ValueType::kHash : ValueType::kString, ReadVarint(next)}};
   RecordView& view = contents.view;
   if ((flags & kHasExpiry) != 0) view.expiry_ms = ReadVarint(next);
   const size_t payload_bytes = ReadVarint(next);
-  if ((flags & kIsHash) != 0) {
-    view.type = ValueType::kHash;
+  if ((flags & kIsPointer) != 0) {
     std::memcpy(&view.hash, next, sizeof(void*));
   } else {
     view.value = {next, payload_bytes};
@@ -125,18 +146,19 @@ void EncodeRecord(const Record& record, ByteBuffer& output) {
   const RecordView view = record.GetView();
   Encoder encoder(output);
   encoder.Write(record.GetKey(), view.type, view.version, view.expiry_ms);
-  if (view.hash == nullptr) {
-    encoder.Write(view.value);
-    return;
-  }
-  encoder.Write(view.hash->fields().size());
-  for (const auto& [field, value] : view.hash->fields()) encoder.Write(field, value);
+  if (view.type != ValueType::kHash) return encoder.Write(view.value);
+  encoder.Write(view.GetFieldCount());
+  if (view.is_packed_hash()) return output.Append(view.value);
+  view.ForEachField(
+      [&](std::string_view field, std::string_view value) { encoder.Write(field, value); });
 }
 
-size_t ComputeEncodedBytes(std::string_view key, const RecordView& view, size_t suffix_bytes) {
-  const size_t value_bytes = view.hash == nullptr ? GetStringBytes(view.value.size() + suffix_bytes)
-                                                  : GetVarintBytes(view.hash->fields().size()) +
-                                                        view.hash->encoded_byte_count();
+size_t ComputeEncodedBytes(std::string_view key, const RecordView& view) {
+  const size_t value_bytes =
+      view.type != ValueType::kHash
+          ? GetStringBytes(view.value.size())
+          : GetVarintBytes(view.GetFieldCount()) +
+                (view.is_packed_hash() ? view.value.size() : view.hash->encoded_byte_count());
   return GetStringBytes(key.size()) + sizeof(view.type) + GetVarintBytes(view.version) +
          GetVarintBytes(view.expiry_ms) + value_bytes;
 }

@@ -10,6 +10,7 @@
 #include "common/types.h"
 #include "pairkv/operation.h"
 #include "store/hash_value.h"
+#include "store/packed_hash.h"
 
 namespace pairkv {
 
@@ -17,16 +18,26 @@ struct RecordView {
   ValueType type = ValueType::kNone;
   LogIndex version = 0;
   uint64_t expiry_ms = 0;     // Unix time; 0 for none.
-  std::string_view value;     // Of a string.
-  HashValue* hash = nullptr;  // Of a hash.
+  std::string_view value;     // Of a string, or the bytes of a PackedHash.
+  HashValue* hash = nullptr;  // Of a hash that is not packed.
 
-  size_t GetValueBytes() const { return hash != nullptr ? hash->byte_count() : value.size(); }
-  size_t GetFieldCount() const { return hash != nullptr ? hash->fields().size() : 0; }
+  bool is_packed_hash() const { return type == ValueType::kHash && hash == nullptr; }
+  // What the value counts against kMaxValueBytes.
+  size_t GetValueBytes() const;
+  // A string has no fields.
+  size_t GetFieldCount() const;
+  std::optional<std::string_view> FindField(std::string_view field) const;
+  // Calls `visit` with each field and its value, in the order of the fields.
+  void ForEachField(const auto& visit) const {
+    if (is_packed_hash()) return PackedHash(value).ForEach(visit);
+    if (hash == nullptr) return;
+    for (const auto& [field, field_value] : hash->fields()) visit(field, field_value);
+  }
 };
 
 // Layout: key size, key, flags, version, expiry time if any, payload size, payload. Numbers are
 // varints, so a 20-byte key with a 100-byte value fits the allocator's 128-byte class. The payload
-// of a hash is a pointer to its HashValue, which the record owns.
+// of a large hash is a pointer to its HashValue, which the record owns.
 //
 // The object is one word, a slot of RecordSet: the address, and a tag in the bits that it leaves.
 class Record {
@@ -61,7 +72,7 @@ class Record {
   void Prefetch() const { PrefetchBytes(GetBytes(), kStartBytes); }
   void PrefetchRemainder() const;
 
-  // Replaces everything but the key with `view`, and appends `suffix` to a string. `view` may
+  // Replaces everything but the key with `view`, and appends `suffix` to its `value`. `view` may
   // refer to the current value or hash. The key's address changes, its content does not, so this
   // is allowed on an element of a set.
   void Assign(const RecordView& view, std::string_view suffix = {}) const;
@@ -100,8 +111,8 @@ class Record {
 
 // Appends `record` in the form that it has in an image.
 void EncodeRecord(const Record& record, ByteBuffer& output);
-// Returns the size of that form, for a string whose value is longer by `suffix_bytes`.
-size_t ComputeEncodedBytes(std::string_view key, const RecordView& view, size_t suffix_bytes = 0);
+// Returns the size of that form.
+size_t ComputeEncodedBytes(std::string_view key, const RecordView& view);
 
 }  // namespace pairkv
 

@@ -7,6 +7,7 @@ StagedKey::StagedKey(std::string_view key, const RecordView& stored) : key_(key)
 }
 
 std::string_view StagedKey::GetString() {
+  if (view_.type != ValueType::kString) return {};
   if (changes_ != nullptr && !changes_->suffix.empty()) {
     if (view_.value.data() != changes_->joined_value.data()) changes_->joined_value = view_.value;
     view_.value = changes_->joined_value.append(changes_->suffix);
@@ -20,7 +21,7 @@ std::optional<std::string_view> StagedKey::FindField(std::string_view field) con
     const auto iterator = changes_->fields.find(field);
     if (iterator != changes_->fields.end()) return iterator->second;
   }
-  return view_.hash != nullptr ? view_.hash->Find(field) : std::nullopt;
+  return view_.FindField(field);
 }
 
 void StagedKey::EncodeFields(Encoder& encoder) const {
@@ -31,12 +32,10 @@ void StagedKey::EncodeFields(Encoder& encoder) const {
     if (changed->second) encoder.Write(changed->first, *changed->second);
     ++changed;
   };
-  if (view_.hash != nullptr) {
-    for (const auto& [field, value] : view_.hash->fields()) {
-      while (changed != changed_fields.end() && changed->first < field) encode_changed();
-      if (changed == changed_fields.end() || changed->first != field) encoder.Write(field, value);
-    }
-  }
+  view_.ForEachField([&](std::string_view field, std::string_view value) {
+    while (changed != changed_fields.end() && changed->first < field) encode_changed();
+    if (changed == changed_fields.end() || changed->first != field) encoder.Write(field, value);
+  });
   while (changed != changed_fields.end()) encode_changed();
 }
 

@@ -8,6 +8,7 @@
 
 #include "protocol/keys.h"
 #include "store/evaluator.h"
+#include "store/image_encoder.h"
 #include "store/key_page.h"
 
 namespace pairkv {
@@ -125,6 +126,50 @@ TEST_F(BucketStateTest, StringsMatchReferenceModel) {
     }
     ASSERT_EQ(state_.table().user_key_count(), model.size());
   }
+}
+
+// The hashes cross both limits of a PackedHash, and an image packs them again.
+TEST_F(BucketStateTest, HashesMatchReferenceModel) {
+  std::mt19937 random(3);
+  std::map<std::string, std::string> model;
+  size_t field_range = 1;
+  size_t max_value_bytes = 1;
+  std::set<bool> observed_forms;
+  for (int step = 0; step < 30'000; ++step) {
+    if (step % 100 == 0) {
+      field_range = 1 + random() % (2 * PackedHash::kMaxFieldCount);
+      max_value_bytes = size_t{1} << (random() % 12);
+    }
+    const std::string field(random() % field_range, 'f');
+    const std::string value(random() % max_value_bytes, static_cast<char>('a' + step % 26));
+    if (random() % 200 == 0) {
+      Execute({{.code = OpCode::kDelete, .key = "h"}});
+      model.clear();
+    } else if (random() % 50 == 0) {
+      state_ = std::move(*BucketState::DecodeImage(EncodeImage()));
+    } else if (random() % 3 == 0) {
+      ASSERT_EQ(ExecuteOne({OpCode::kHashDelete, 0, "h", field}).found, model.erase(field) == 1);
+    } else {
+      ASSERT_EQ(ExecuteOne({OpCode::kHashSet, 0, "h", field, value}).found, model.contains(field));
+      model[field] = value;
+    }
+    std::string expected_pairs;
+    size_t expected_bytes = 0;
+    for (const auto& [each_field, each_value] : model) {
+      expected_pairs += EncodeToString(each_field, each_value);
+      expected_bytes += HashValue::ComputeFieldBytes(each_field, each_value);
+    }
+    ASSERT_EQ(ExecuteOne({OpCode::kHashGetAll, 0, "h"}).value, expected_pairs) << "step " << step;
+    ASSERT_EQ(ExecuteOne({OpCode::kHashGet, 0, "h", field}).value,
+              model.contains(field) ? model[field] : "");
+    ASSERT_EQ(ExecuteOne({OpCode::kGet, kIgnoreWrongType, "h"}).value, "");
+    const RecordView view = state_.table().Find("h");
+    ASSERT_EQ(view.GetValueBytes(), expected_bytes);
+    ASSERT_EQ(state_.table().element_count(), model.empty() ? 0 : 1 + model.size());
+    ASSERT_EQ(ImageEncoder(state_).image_bytes(), EncodeImage().size());
+    if (!model.empty()) observed_forms.insert(view.is_packed_hash());
+  }
+  EXPECT_EQ(observed_forms.size(), 2);
 }
 
 TEST_F(BucketStateTest, FailedCheckReturnsCurrentValueAndNoMutations) {
