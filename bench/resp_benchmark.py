@@ -115,11 +115,19 @@ def draw_wallets(generator: random.Random) -> list[str]:
     return [f"key:wallet:{index}" for index in generator.sample(range(KEY_COUNT), 2)]
 
 
+def draw_bank(generator: random.Random, hot_key_count: int) -> str:
+    return f"key:bank:{generator.randrange(hot_key_count)}"
+
+
+def format_transfer(source: str, target: str) -> str:
+    return f"MULTI\r\nDECR {source}\r\nINCR {target}\r\nEXEC\r\n"
+
+
 def build_transfer(hot_share: float, generator: random.Random, _index: int) -> str:
     source, target = draw_wallets(generator)
     if generator.random() < hot_share:
-        target = f"key:bank:{generator.randrange(HOT_KEY_COUNT)}"
-    return f"MULTI\r\nDECR {source}\r\nINCR {target}\r\nEXEC\r\n"
+        target = draw_bank(generator, HOT_KEY_COUNT)
+    return format_transfer(source, target)
 
 
 def exchange_commands(connection: redis.Connection, *commands: Command) -> list[Any]:
@@ -152,6 +160,20 @@ def run_mixed_pipeline(depth: int, connection: redis.Connection, generator: rand
     keys = [format_key(generator.randrange(KEY_COUNT)) for _ in range(depth)]
     commands = [generator.choice([("GET", key), ("SET", key, VALUE)]) for key in keys]
     return len(exchange_commands(connection, *commands))
+
+
+def run_transfer_pipeline(
+    depth: int, hot_key_count: int, connection: redis.Connection, generator: random.Random
+) -> int:
+    """Send `depth` MULTI blocks that each change a hot key, and return their number."""
+    blocks = "".join(
+        format_transfer(draw_wallets(generator)[0], draw_bank(generator, hot_key_count))
+        for _ in range(depth)
+    )
+    connection.send_packed_command([blocks.encode()])  # type: ignore[arg-type]
+    for _ in range(4 * depth):
+        connection.read_response()
+    return depth
 
 
 def repeat_step(run_step: Step, port: str, seed: int) -> int:
@@ -228,6 +250,13 @@ WORKLOADS: dict[str, Callable[[str], float]] = {
     "multi pipe, 1": partial(run_pipes, partial(build_transfer, 0.0), 1, 2_000),
     "multi pipe, 8, 5% hot": partial(run_pipes, partial(build_transfer, 0.05), 8, 1_000),
     "multi pipe, 8, all hot": partial(run_pipes, partial(build_transfer, 1.0), 8, 1_000),
+    **{
+        f"transfers, {clients} x {depth}, {hot_key_count} hot": partial(
+            run_clients, clients, partial(run_transfer_pipeline, depth, hot_key_count)
+        )
+        for clients, depth in ((32, 4), (8, 16), (8, 256))
+        for hot_key_count in (1, HOT_KEY_COUNT)
+    },
     **{
         f"mixed, {clients} x {depth}": partial(
             run_clients, clients, partial(run_mixed_pipeline, depth)

@@ -65,7 +65,7 @@ bool MergeGroup::IsWorthwhile() const {
   if (read_mode_ == ReadMode::kValidate)
     return HasUnrelatedReads() && write_run_count_ >= kMinValidatedWriteRunCount;
   // A two-phase commit takes as long as two writes; a read takes at most as long as two reads.
-  return plans_.size() > (spans_buckets_ && has_writes_ ? 2 : 1);
+  return plans_.size() > (takes_locks() ? 2 : 1);
 }
 
 std::vector<Operation> MergeGroup::CopyOperations() const {

@@ -30,10 +30,11 @@ class MergeGroup {
   // True if the group's call needs CallOptions::validates_reads.
   bool validates_reads() const { return read_mode_ == ReadMode::kValidate && HasUnrelatedReads(); }
   bool has_writes() const { return has_writes_; }
+  bool takes_locks() const { return has_writes_ && spans_buckets_; }
   std::vector<Operation> CopyOperations() const;
 
  private:
-  bool HasUnrelatedReads() const { return has_writes_ && spans_buckets_ && reads_unwritten_keys_; }
+  bool HasUnrelatedReads() const { return takes_locks() && reads_unwritten_keys_; }
   bool AreKeysWritten(const Plan& plan);
 
   const ClusterMap& map_;

@@ -27,6 +27,11 @@ Pipeline::Pipeline(ServerState& server, Connection& connection, Callback on_prog
       connection_(connection),
       on_progress_(std::move(on_progress)),
       merge_limit_(server.options.max_merged_command_count),
+      turn_(server.runtime, server.claim_table,
+            [this](bool has_timed_out) {
+              if (has_timed_out) merge_limit_ = 1;
+              on_progress_();
+            }),
       self_(std::make_shared<Pipeline*>(this)) {}
 
 bool Pipeline::IsFull() const {
@@ -60,7 +65,7 @@ void Pipeline::FlushReplies() {
 }
 
 void Pipeline::Dispatch() {
-  while (!is_exclusive_call_running_) {
+  while (!is_exclusive_call_running_ && !turn_.is_waiting()) {
     Entry* const next = admitted_count_ < entries_.size() ? &entries_[admitted_count_] : nullptr;
     if (next != nullptr && next->state == State::kDone) {
       ++admitted_count_;
@@ -115,11 +120,13 @@ void Pipeline::StartEntry(Entry& first) {
                      {.outcome = plan.token.empty() ? Outcome::kUnavailable : Outcome::kUnknown});
   }
   if (first.task.query) return StartQuery(first, timeout);
+  const auto start_merged = [&](MergeGroup::ReadMode read_mode) {
+    return StartMerged(first, timeout, read_mode, merge_limit_);
+  };
   if (server_.options.merge_reads_with_writes
-          ? StartMerged(first, timeout, MergeGroup::ReadMode::kLock)
-          : (HasAlternatingWrites(first) &&
-             StartMerged(first, timeout, MergeGroup::ReadMode::kValidate)) ||
-                StartMerged(first, timeout, MergeGroup::ReadMode::kExclude)) {
+          ? start_merged(MergeGroup::ReadMode::kLock)
+          : (HasAlternatingWrites(first) && start_merged(MergeGroup::ReadMode::kValidate)) ||
+                start_merged(MergeGroup::ReadMode::kExclude)) {
     return;
   }
   for (size_t index = 0; index < plan.GetWatchCheckCount(); ++index) {
@@ -162,19 +169,33 @@ bool Pipeline::HasAlternatingWrites(const Entry& first) {
   return false;
 }
 
-bool Pipeline::StartMerged(Entry& first, Duration timeout, MergeGroup::ReadMode read_mode) {
+bool Pipeline::StartMerged(Entry& first, Duration timeout, MergeGroup::ReadMode read_mode,
+                           size_t max_count) {
   size_t position = 0;
   Entry* candidate = FindMergeCandidate(first, position);
-  if (candidate == nullptr || first.must_run_alone || merge_limit_ < 2) return false;
-  MergeGroup group(server_.client.GetMap(), read_mode);
+  if (candidate == nullptr || first.must_run_alone || max_count < 2) return false;
+  const ClusterMap& map = server_.client.GetMap();
+  MergeGroup group(map, read_mode);
   if (!group.TryAdd(first.task.plan)) return false;
+  // Only a connection with one call at a time takes turns.
+  const bool takes_turn = first.key_hashes.empty();
+  if (takes_turn)
+    turn_.BeginGroup(map.bucket_count(), read_mode != MergeGroup::ReadMode::kValidate);
+  bool is_blocked = takes_turn && !turn_.AddPlan(first.task.plan);
   Batch batch = {&first};
-  while (candidate != nullptr && batch.size() < merge_limit_ && !candidate->must_run_alone &&
+  while (candidate != nullptr && batch.size() < max_count && !candidate->must_run_alone &&
          !candidate->is_refused && group.TryAdd(candidate->task.plan)) {
+    is_blocked = is_blocked || (takes_turn && !turn_.AddPlan(candidate->task.plan));
+    // Commands never wait for a key that only a later one uses.
+    if (is_blocked && turn_.unclaimed_plan_count() > 0) {
+      return StartMerged(first, timeout, read_mode, turn_.unclaimed_plan_count());
+    }
+    if (is_blocked && group.IsWorthwhile()) return TryWaitForTurn(timeout);
     batch.push_back(candidate);
     candidate = FindMergeCandidate(first, position);
   }
   if (!group.IsWorthwhile()) return false;
+  if (takes_turn && group.takes_locks()) turn_.ClaimKeys();
   // Writes keep the full timeout, because giving up on them leaves their outcome unknown.
   if (!group.has_writes()) timeout = std::min(timeout, kMergedReadTimeout);
   Execute(std::move(batch), group.CopyOperations(),
@@ -182,6 +203,16 @@ bool Pipeline::StartMerged(Entry& first, Duration timeout, MergeGroup::ReadMode 
            .timeout = timeout,
            .single_attempt = true,
            .validates_reads = group.validates_reads()});
+  return true;
+}
+
+bool Pipeline::TryWaitForTurn(Duration timeout) {
+  // A late task would get its timeout again after the wait.
+  if (timeout < kLateTaskTimeout + GroupTurn::kMaxWait ||
+      !turn_.TryWait(std::min(merge_limit_, entries_.size() - admitted_count_))) {
+    return false;
+  }
+  server_.runtime.counters().Increment("resp_turn_waits");
   return true;
 }
 
@@ -203,16 +234,20 @@ void Pipeline::StartQuery(Entry& entry, Duration timeout) {
 void Pipeline::Execute(Batch batch, std::vector<Operation> operations, CallOptions options) {
   for (Entry* entry : batch) entry->state = State::kRunning;
   ++running_count_;
-  server_.client.Execute(
-      std::move(operations), std::move(options),
-      [weak_self = std::weak_ptr(self_), batch = std::move(batch)](const Result& result) {
-        if (const auto self = weak_self.lock()) (*self)->HandleResult(batch, result);
-      });
+  auto done = [weak_self = std::weak_ptr(self_), batch = std::move(batch)](const Result& result) {
+    if (const auto self = weak_self.lock()) (*self)->HandleResult(batch, result);
+  };
+  if (DeletionProber::IsApplicable(operations, options)) {
+    deletion_prober_.Execute(std::move(operations), std::move(options), std::move(done));
+  } else {
+    server_.client.Execute(std::move(operations), std::move(options), std::move(done));
+  }
 }
 
 void Pipeline::HandleResult(const Batch& batch, const Result& result) {
   --running_count_;
   is_exclusive_call_running_ = false;
+  turn_.ReleaseKeys();  // First, so that the waiters go before this connection's next group.
   on_progress_();
   const bool is_conflict_retried = batch.size() == 1 && batch[0]->task.plan.retry_conflicts;
   const bool is_stalled = result.outcome == Outcome::kUnavailable ||

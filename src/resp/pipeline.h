@@ -10,6 +10,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "resp/command.h"
+#include "resp/deletion_prober.h"
 #include "resp/keyspace_reader.h"
 #include "resp/merge.h"
 
@@ -67,7 +68,10 @@ class Pipeline {
   Entry* FindMergeCandidate(const Entry& first, size_t& position);
   // A cheap necessary condition for a group with MergeGroup::ReadMode::kValidate.
   bool HasAlternatingWrites(const Entry& first);
-  bool StartMerged(Entry& first, Duration timeout, MergeGroup::ReadMode read_mode);
+  // Returns true if it has started a group of at most `max_count` tasks, or waits for its turn.
+  bool StartMerged(Entry& first, Duration timeout, MergeGroup::ReadMode read_mode,
+                   size_t max_count);
+  bool TryWaitForTurn(Duration timeout);
   void StartQuery(Entry& entry, Duration timeout);
   void Execute(Batch batch, std::vector<Operation> operations, CallOptions options);
   // Returns 0 if `entry` is to be refused.
@@ -94,6 +98,8 @@ class Pipeline {
   size_t merge_limit_;
   size_t buffered_bytes_ = 0;
   Time refuse_input_until_ = Time::min();
+  GroupTurn turn_;
+  DeletionProber deletion_prober_{server_.runtime, server_.client};
   std::shared_ptr<KeyspaceReader> keyspace_reader_;
   std::shared_ptr<Pipeline*> self_;  // Callbacks hold a weak pointer to it.
 };

@@ -1,6 +1,7 @@
 #include "transaction/bucket_reader.h"
 
 #include "common/planted_bug.h"
+#include "common/prefetch.h"
 #include "protocol/keys.h"
 #include "protocol/node_key_count.h"
 #include "protocol/settled_index.h"
@@ -11,6 +12,17 @@ namespace {
 // Later items need their own requests, which flow control counts.
 constexpr size_t kMaxBatchedResultBytes = size_t{256} << 10U;
 constexpr Verdict kMalformed{ReplyCode::kInvalid, ErrorCode::kInvalidOperation};
+
+// Loads the epochs of one later bucket, and the state of a nearer one if that is a primary.
+void PrefetchLaterBuckets(std::span<const Bucket* const> buckets, size_t index) {
+  constexpr size_t kDistance = 12;
+  if (index + 2 * kDistance >= buckets.size()) return;
+  PrefetchObject(&buckets[index + 2 * kDistance]->primary_epoch);
+  if (const Bucket* bucket = buckets[index + kDistance]; bucket->primary_epoch != 0) {
+    PrefetchObject(&bucket->state.table());
+    PrefetchObject(&bucket->state.prepared_writes());
+  }
+}
 
 }  // namespace
 
@@ -38,7 +50,10 @@ void BucketReader::CountKeys(const Caller& caller, std::string_view body) {
   }
   const uint64_t now_ms = context_.node.GetUnixTimeMs();
   NodeKeyCount count;
-  for (const Bucket* bucket : context_.node.buckets.ListBuckets()) {
+  const std::vector<const Bucket*> buckets = context_.node.buckets.ListBuckets();
+  for (size_t index = 0; index < buckets.size(); ++index) {
+    PrefetchLaterBuckets(buckets, index);
+    const Bucket* bucket = buckets[index];
     if (bucket->backup_epoch != 0) {
       count.epoch_digest -= HashBucketEpoch(bucket->id, bucket->backup_epoch);
     }
