@@ -10,7 +10,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "resp/command_parser.h"
-#include "resp/group_turn.h"
+#include "resp/group_scheduler.h"
 #include "resp/resp_server.h"
 #include "resp/task.h"
 
@@ -87,7 +87,7 @@ struct ServerState {
   Time start_time{};
   CommandTable table;
   std::map<uint64_t, const SessionState*> sessions;
-  ClaimTable claim_table;
+  GroupScheduler group_scheduler{runtime, client};
   uint64_t command_count = 0;
   double scan_buckets_per_key = 0;  // In the latest SCAN.
   ByteBuffer scratch;               // For encoding one reply. Empty between uses.

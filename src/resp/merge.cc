@@ -6,12 +6,6 @@
 #include "protocol/keys.h"
 
 namespace pairkv::resp {
-namespace {
-
-constexpr size_t kMaxMergedOperationCount = 1024;
-constexpr size_t kMaxMergedBytes = size_t{1} << 20U;
-
-}  // namespace
 
 bool MergeGroup::TryAdd(const Plan& plan) {
   // These depend on the outcome of their own call: a replay, a conflict, or versions set at the

@@ -11,6 +11,9 @@
 
 namespace pairkv::resp {
 
+inline constexpr size_t kMaxMergedOperationCount = 1024;
+inline constexpr size_t kMaxMergedBytes = size_t{1} << 20U;
+
 // A transaction applies its operations in order at one instant, so merging preserves order. The
 // rules here keep it from changing anything else that clients can observe, or from being slower.
 class MergeGroup {

@@ -16,6 +16,7 @@ constexpr size_t kMaxRunningCount = 256;
 constexpr Duration kLateTaskTimeout = std::chrono::milliseconds(300);
 // Leaves time to read the healthy keys separately when one bucket of a merged read is stalled.
 constexpr Duration kMergedReadTimeout = std::chrono::milliseconds(200);
+constexpr Duration kHomeSharingSuspension = std::chrono::milliseconds(250);
 constexpr Duration kMinTimeout = std::chrono::milliseconds(20);
 // The time to read the input that has waited in the socket behind a full pipeline.
 constexpr Duration kBacklogDrainTime = std::chrono::milliseconds(150);
@@ -27,11 +28,11 @@ Pipeline::Pipeline(ServerState& server, Connection& connection, Callback on_prog
       connection_(connection),
       on_progress_(std::move(on_progress)),
       merge_limit_(server.options.max_merged_command_count),
-      turn_(server.runtime, server.claim_table,
-            [this](bool has_timed_out) {
-              if (has_timed_out) merge_limit_ = 1;
-              on_progress_();
-            }),
+      waiter_(server.group_scheduler,
+              [this](bool has_timed_out) {
+                if (has_timed_out) merge_limit_ = 1;
+                on_progress_();
+              }),
       self_(std::make_shared<Pipeline*>(this)) {}
 
 bool Pipeline::IsFull() const {
@@ -65,7 +66,7 @@ void Pipeline::FlushReplies() {
 }
 
 void Pipeline::Dispatch() {
-  while (!is_exclusive_call_running_ && !turn_.is_waiting()) {
+  while (!is_exclusive_call_running_ && !waiter_.is_waiting()) {
     Entry* const next = admitted_count_ < entries_.size() ? &entries_[admitted_count_] : nullptr;
     if (next != nullptr && next->state == State::kDone) {
       ++admitted_count_;
@@ -174,45 +175,43 @@ bool Pipeline::StartMerged(Entry& first, Duration timeout, MergeGroup::ReadMode 
   size_t position = 0;
   Entry* candidate = FindMergeCandidate(first, position);
   if (candidate == nullptr || first.must_run_alone || max_count < 2) return false;
-  const ClusterMap& map = server_.client.GetMap();
-  MergeGroup group(map, read_mode);
+  MergeGroup group(server_.client.GetMap(), read_mode);
   if (!group.TryAdd(first.task.plan)) return false;
-  // Only a connection with one call at a time takes turns.
-  const bool takes_turn = first.key_hashes.empty();
-  if (takes_turn)
-    turn_.BeginGroup(map.bucket_count(), read_mode != MergeGroup::ReadMode::kValidate);
-  bool is_blocked = takes_turn && !turn_.AddPlan(first.task.plan);
+  // The scheduler is for connections with one call at a time.
+  const bool is_scheduled =
+      first.key_hashes.empty() && read_mode != MergeGroup::ReadMode::kValidate;
+  GroupScheduler::Keys keys(server_.group_scheduler,
+                            server_.runtime.GetTime() >= home_sharing_resume_time_);
+  if (is_scheduled) keys.AddPlan(first.task.plan);
   Batch batch = {&first};
   while (candidate != nullptr && batch.size() < max_count && !candidate->must_run_alone &&
          !candidate->is_refused && group.TryAdd(candidate->task.plan)) {
-    is_blocked = is_blocked || (takes_turn && !turn_.AddPlan(candidate->task.plan));
-    // Commands never wait for a key that only a later one uses.
-    if (is_blocked && turn_.unclaimed_plan_count() > 0) {
-      return StartMerged(first, timeout, read_mode, turn_.unclaimed_plan_count());
+    if (is_scheduled) keys.AddPlan(candidate->task.plan);
+    if (keys.is_blocked() && group.takes_locks() && group.IsWorthwhile()) {
+      // A task never waits for a key that only a later one uses.
+      if (keys.unclaimed_plan_count() > 0) {
+        return StartMerged(first, timeout, read_mode, keys.unclaimed_plan_count());
+      }
+      // A late task would get its timeout again after the wait.
+      return timeout >= kLateTaskTimeout + GroupScheduler::kMaxWait && waiter_.TryWait(keys);
     }
-    if (is_blocked && group.IsWorthwhile()) return TryWaitForTurn(timeout);
     batch.push_back(candidate);
     candidate = FindMergeCandidate(first, position);
   }
   if (!group.IsWorthwhile()) return false;
-  if (takes_turn && group.takes_locks()) turn_.ClaimKeys();
+  const bool claims_keys = is_scheduled && group.takes_locks();
+  if (claims_keys && !server_.group_scheduler.MakeRoom(keys, timeout)) {
+    return StartMerged(first, timeout, read_mode, max_count);
+  }
+  is_sharing_home_ = claims_keys && keys.has_claimed_key();
   // Writes keep the full timeout, because giving up on them leaves their outcome unknown.
   if (!group.has_writes()) timeout = std::min(timeout, kMergedReadTimeout);
   Execute(std::move(batch), group.CopyOperations(),
           {.retry_conflicts = false,
            .timeout = timeout,
            .single_attempt = true,
-           .validates_reads = group.validates_reads()});
-  return true;
-}
-
-bool Pipeline::TryWaitForTurn(Duration timeout) {
-  // A late task would get its timeout again after the wait.
-  if (timeout < kLateTaskTimeout + GroupTurn::kMaxWait ||
-      !turn_.TryWait(std::min(merge_limit_, entries_.size() - admitted_count_))) {
-    return false;
-  }
-  server_.runtime.counters().Increment("resp_turn_waits");
+           .validates_reads = group.validates_reads()},
+          claims_keys ? &keys : nullptr);
   return true;
 }
 
@@ -231,7 +230,8 @@ void Pipeline::StartQuery(Entry& entry, Duration timeout) {
                             });
 }
 
-void Pipeline::Execute(Batch batch, std::vector<Operation> operations, CallOptions options) {
+void Pipeline::Execute(Batch batch, std::vector<Operation> operations, CallOptions options,
+                       const GroupScheduler::Keys* keys) {
   for (Entry* entry : batch) entry->state = State::kRunning;
   ++running_count_;
   auto done = [weak_self = std::weak_ptr(self_), batch = std::move(batch)](const Result& result) {
@@ -239,6 +239,9 @@ void Pipeline::Execute(Batch batch, std::vector<Operation> operations, CallOptio
   };
   if (DeletionProber::IsApplicable(operations, options)) {
     deletion_prober_.Execute(std::move(operations), std::move(options), std::move(done));
+  } else if (keys != nullptr) {
+    server_.group_scheduler.Execute(*keys, std::move(operations), std::move(options),
+                                    std::move(done));
   } else {
     server_.client.Execute(std::move(operations), std::move(options), std::move(done));
   }
@@ -247,7 +250,6 @@ void Pipeline::Execute(Batch batch, std::vector<Operation> operations, CallOptio
 void Pipeline::HandleResult(const Batch& batch, const Result& result) {
   --running_count_;
   is_exclusive_call_running_ = false;
-  turn_.ReleaseKeys();  // First, so that the waiters go before this connection's next group.
   on_progress_();
   const bool is_conflict_retried = batch.size() == 1 && batch[0]->task.plan.retry_conflicts;
   const bool is_stalled = result.outcome == Outcome::kUnavailable ||
@@ -282,15 +284,18 @@ void Pipeline::HandleResult(const Batch& batch, const Result& result) {
 
 void Pipeline::SplitBatch(const Batch& batch, const Result& result) {
   server_.runtime.counters().Increment("resp_merge_splits");
-  // Finding an unavailable bucket by halving would cost a timeout for each step.
-  merge_limit_ = result.outcome == Outcome::kUnavailable ? 1 : batch.size() / 2;
-  const bool has_failed_index =
-      result.outcome == Outcome::kInvalid || result.outcome == Outcome::kCheckFailed;
+  if (result.outcome == Outcome::kConflict && is_sharing_home_) {
+    // The common key was probably locked, so the same group waits for it next time.
+    home_sharing_resume_time_ = server_.runtime.GetTime() + kHomeSharingSuspension;
+  } else {
+    // Finding an unavailable bucket by halving would cost a timeout for each step.
+    merge_limit_ = result.outcome == Outcome::kUnavailable ? 1 : batch.size() / 2;
+  }
   size_t operation_begin = 0;
   for (Entry* entry : batch) {
     const size_t operation_end = operation_begin + entry->task.plan.operations.size();
     entry->state = State::kWaiting;
-    entry->must_run_alone = has_failed_index && operation_begin <= result.failed_index &&
+    entry->must_run_alone = HasFailedIndex(result) && operation_begin <= result.failed_index &&
                             result.failed_index < operation_end;
     operation_begin = operation_end;
   }

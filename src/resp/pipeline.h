@@ -71,9 +71,10 @@ class Pipeline {
   // Returns true if it has started a group of at most `max_count` tasks, or waits for its turn.
   bool StartMerged(Entry& first, Duration timeout, MergeGroup::ReadMode read_mode,
                    size_t max_count);
-  bool TryWaitForTurn(Duration timeout);
   void StartQuery(Entry& entry, Duration timeout);
-  void Execute(Batch batch, std::vector<Operation> operations, CallOptions options);
+  // `keys` is null unless the call is for the GroupScheduler.
+  void Execute(Batch batch, std::vector<Operation> operations, CallOptions options,
+               const GroupScheduler::Keys* keys = nullptr);
   // Returns 0 if `entry` is to be refused.
   Duration ComputeTimeout(const Entry& entry) const;
 
@@ -98,7 +99,9 @@ class Pipeline {
   size_t merge_limit_;
   size_t buffered_bytes_ = 0;
   Time refuse_input_until_ = Time::min();
-  GroupTurn turn_;
+  GroupScheduler::Waiter waiter_;
+  bool is_sharing_home_ = false;  // The running group has a key that another one has claimed.
+  Time home_sharing_resume_time_ = Time::min();
   DeletionProber deletion_prober_{server_.runtime, server_.client};
   std::shared_ptr<KeyspaceReader> keyspace_reader_;
   std::shared_ptr<Pipeline*> self_;  // Callbacks hold a weak pointer to it.

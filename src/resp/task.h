@@ -73,6 +73,10 @@ struct Task {
   Ordering ordering = Ordering::kConnection;
 };
 
+inline bool HasFailedIndex(const Result& result) {
+  return result.outcome == Outcome::kInvalid || result.outcome == Outcome::kCheckFailed;
+}
+
 // Writes the reply of a plan that committed with `results`.
 void WriteCommittedReply(const Plan& plan, Results results, ReplyWriter& writer);
 // Writes the reply of a plan whose outcome is not kCommitted.

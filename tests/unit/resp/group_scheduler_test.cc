@@ -1,0 +1,131 @@
+#include "resp/group_scheduler.h"
+
+#include "resp/merge.h"
+#include "tests/unit/resp/server_fixture.h"
+
+namespace pairkv::resp {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+using testing::StartsWith;
+
+// `client_` has a running group with the keys x, y and a.
+class GroupSchedulerTest : public ServerTest {
+ protected:
+  void SetUp() override {
+    ServerTest::SetUp();
+    second_ = Connect();
+    third_ = Connect();
+    SendIncrements(*client_, "xya");
+  }
+
+  // Sends one INCR for each letter of `keys`.
+  void SendIncrements(TestConnection& client, std::string_view keys) {
+    for (const char key : keys)
+      client.connection->GetOutput().Append(fmt::format("INCR {}\r\n", key));
+    simulation_.RunFor(std::chrono::milliseconds(10));
+  }
+
+  void StartSharedTransaction() {
+    SendIncrements(*second_, "xyb");
+    SendIncrements(*third_, "yxc");
+    CommitCall();
+    ASSERT_EQ(DescribeCalls(), "x y b y x c");
+  }
+
+  std::unique_ptr<TestConnection> second_;
+  std::unique_ptr<TestConnection> third_;
+};
+
+TEST_F(GroupSchedulerTest, AWaiterGoesBeforeTheNextGroupOfTheHolder) {
+  SendIncrements(*second_, "xyb");
+  SendIncrements(*client_, "xyc");
+  EXPECT_EQ(DescribeCalls(), "x y a");
+  CommitCall();
+  EXPECT_THAT(DescribeCalls(), StartsWith("x y b"));
+  EXPECT_EQ(core_.calls.size(), 1);
+}
+
+TEST_F(GroupSchedulerTest, CommandsOnOtherKeysNeverWait) {
+  SendIncrements(*second_, "bcdxy");
+  SendIncrements(*third_, "efg");
+  EXPECT_EQ(DescribeCalls(), "x y a|b c d|e f g");
+}
+
+TEST_F(GroupSchedulerTest, OneCommonBucketIsSharedUntilItConflicts) {
+  SendIncrements(*second_, "xbc");
+  EXPECT_EQ(DescribeCalls(), "x y a|x b c");
+  CompleteCall({.outcome = Outcome::kConflict}, 1);
+  EXPECT_EQ(DescribeCalls(), "x y a");
+  CommitCall();
+  EXPECT_EQ(DescribeCalls(), "x b c");
+}
+
+TEST_F(GroupSchedulerTest, AStalledGroupDelaysAWaiterOnlyBriefly) {
+  SendIncrements(*second_, "xyb");
+  simulation_.RunFor(GroupScheduler::kMaxWait);
+  EXPECT_EQ(DescribeCalls(), "x y a|x");
+}
+
+TEST_F(GroupSchedulerTest, WaitersWithoutACommonKeyStaySeparate) {
+  CommitCall();
+  SendIncrements(*client_, "wxyz");
+  SendIncrements(*second_, "wxb");
+  SendIncrements(*third_, "yzc");
+  CommitCall();
+  EXPECT_EQ(DescribeCalls(), "y z c|w x b");
+}
+
+TEST_F(GroupSchedulerTest, EachMemberOfASharedTransactionGetsItsOwnResults) {
+  StartSharedTransaction();
+  CommitCall(
+      {{.number = 1}, {.number = 2}, {.number = 3}, {.number = 4}, {.number = 5}, {.number = 6}});
+  EXPECT_EQ(second_->received, ":1\r\n:2\r\n:3\r\n");
+  EXPECT_EQ(third_->received, ":4\r\n:5\r\n:6\r\n");
+}
+
+TEST_F(GroupSchedulerTest, AnErrorReachesOnlyTheMemberThatCausedIt) {
+  StartSharedTransaction();
+  const Result failure{.outcome = Outcome::kInvalid, .error = ErrorCode::kNotInteger};
+  Result shared_failure = failure;
+  shared_failure.failed_index = 3;
+  CompleteCall(shared_failure);
+  ASSERT_EQ(DescribeCalls(), "x|y");
+  CompleteCall(failure, 1);
+  while (!core_.calls.empty()) CommitCall();
+  EXPECT_EQ(second_->received, ":1\r\n:1\r\n:1\r\n");
+  EXPECT_THAT(third_->received, testing::MatchesRegex("-ERR [^:]*:1\r\n:1\r\n"));
+}
+
+TEST_F(GroupSchedulerTest, AnUnknownOutcomeReachesEveryMember) {
+  StartSharedTransaction();
+  CompleteCall({.outcome = Outcome::kUnknown});
+  EXPECT_TRUE(core_.calls.empty());
+  for (const TestConnection* member : {second_.get(), third_.get()}) {
+    EXPECT_THAT(member->received, StartsWith("-UNKNOWN "));
+    EXPECT_THAT(member->received, Not(HasSubstr("TRYAGAIN")));
+  }
+}
+
+TEST_F(GroupSchedulerTest, ASharedTransactionKeepsTheSizeLimit) {
+  const std::string keys = "xy" + std::string(kMaxMergedOperationCount / 2, 'b');
+  SendIncrements(*second_, keys);
+  SendIncrements(*third_, keys);
+  for (int turn = 0; turn < 2; ++turn) {
+    CommitCall();
+    ASSERT_EQ(core_.calls.size(), 1);
+    EXPECT_EQ(core_.calls[0].operations.size(), keys.size());
+  }
+}
+
+TEST_F(GroupSchedulerTest, AResultAfterTheServerIsDestroyedIsDropped) {
+  StartSharedTransaction();
+  SendIncrements(*client_, "xya");
+  server_.reset();
+  CommitCall();
+  EXPECT_TRUE(core_.calls.empty());
+}
+
+}  // namespace
+}  // namespace pairkv::resp
