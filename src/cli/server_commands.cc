@@ -120,6 +120,13 @@ void AddNodeCommand(CLI::App& app, int& exit_code) {
   command.add_flag("--io-uring-network", loop.use_io_uring_for_network, "Use io_uring for sockets");
   command.add_option("--datagrams", loop.use_datagrams,
                      "If false, the node opens no UDP port and sends everything over TCP");
+  command
+      .add_option_function<uint32_t>(
+          "--max-packet-spacing-ms",
+          [&loop](uint32_t count) { loop.max_packet_spacing = std::chrono::milliseconds(count); },
+          "The longest that a packet waits for more messages while the network is congested")
+      ->check(CLI::Range(0, 50))
+      ->default_str(std::to_string(ToMilliseconds(loop.max_packet_spacing)));
   command.add_option("--io-uring-disk", loop.use_io_uring_for_disk,
                      "If false, a thread writes the log");
   AddFrontEndFlags(command, flags.front_end);

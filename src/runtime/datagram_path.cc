@@ -17,13 +17,14 @@ std::unique_ptr<DatagramPath> DatagramPath::Create(Runtime& runtime, DatagramSoc
   (is_acceptor ? remote : local).SetPort(0);
   DatagramSocket* socket = sockets.GetSocket(local);
   if (socket == nullptr) return nullptr;
-  return std::make_unique<DatagramPath>(runtime, *socket, tcp_socket, remote, owner);
+  return std::make_unique<DatagramPath>(runtime, sockets, *socket, tcp_socket, remote, owner);
 }
 
-DatagramPath::DatagramPath(Runtime& runtime, DatagramSocket& socket,
+DatagramPath::DatagramPath(Runtime& runtime, DatagramSocketSet& sockets, DatagramSocket& socket,
                            const FileDescriptor& tcp_socket, const SocketAddress& remote,
                            Owner& owner)
     : runtime_(runtime),
+      sockets_(sockets),
       socket_(socket),
       tcp_socket_(tcp_socket),
       owner_(owner),
@@ -44,8 +45,9 @@ void DatagramPath::SetReceiveEnabled(bool enabled) {
 }
 
 size_t DatagramPath::Flush(std::string_view bytes, ByteBuffer& tcp_output) {
-  const bool is_urgent = std::exchange(non_urgent_bytes_, 0) != bytes.size();
+  const bool is_urgent = non_urgent_bytes_ != bytes.size();
   const size_t sent_bytes = stream_.Flush(bytes, is_urgent, runtime_.GetTime(), tcp_output);
+  if (sent_bytes > 0) non_urgent_bytes_ = 0;
   ScheduleWork();
   return sent_bytes;
 }
@@ -67,7 +69,10 @@ std::optional<std::string_view> DatagramPath::ReceiveRecords(std::string_view in
 
 void DatagramPath::OnDatagram(const SocketAddress& source, std::string_view segment) {
   if (!is_receive_enabled_ || remote_token_ == 0 || !source.HasSameHost(remote_)) return;
-  remote_.SetPort(source.GetPort());  // A NAT may change it at any time.
+  if (pacer_ == nullptr || source.GetPort() != remote_.GetPort()) {
+    remote_.SetPort(source.GetPort());  // A NAT may change it at any time.
+    pacer_ = sockets_.GetPacer(socket_.address(), remote_);
+  }
   const std::string_view bytes = stream_.ReceiveDatagram(segment, runtime_.GetTime());
   ScheduleWork();
   if (!bytes.empty()) owner_.OnDatagramInput(bytes);
@@ -75,13 +80,16 @@ void DatagramPath::OnDatagram(const SocketAddress& source, std::string_view segm
 
 void DatagramPath::SendDatagram(const SegmentHeader& header, std::string_view payload) {
   if (payload.empty() && header.flags == 0) runtime_.counters().Increment("datagram_acks_sent");
-  socket_.QueueDatagram(remote_, remote_token_,
-                        {reinterpret_cast<const char*>(&header), sizeof(header)}, payload);
+  const size_t max_shared_bytes =
+      stream_.has_remote_coalescing()
+          ? DatagramSocket::kSegmentOverheadBytes + stream_.max_payload_bytes()
+          : 0;
+  socket_.QueueSegment(remote_, remote_token_, header, payload, max_shared_bytes);
 }
 
 // A datagram of the size of a TCP segment fits the path's MTU.
 size_t DatagramPath::GetMaxPayloadBytes() const {
-  constexpr size_t kHeaderBytes = sizeof(remote_token_) + sizeof(SegmentHeader);
+  constexpr size_t kHeaderBytes = DatagramSocket::kSegmentOverheadBytes;
   int segment_bytes = 0;
   socklen_t length = sizeof(segment_bytes);
   getsockopt(tcp_socket_.get(), IPPROTO_TCP, TCP_MAXSEG, &segment_bytes, &length);

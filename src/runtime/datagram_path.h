@@ -27,8 +27,8 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
   static std::unique_ptr<DatagramPath> Create(Runtime& runtime, DatagramSocketSet& sockets,
                                               const FileDescriptor& tcp_socket, bool is_acceptor,
                                               Owner& owner);
-  DatagramPath(Runtime& runtime, DatagramSocket& socket, const FileDescriptor& tcp_socket,
-               const SocketAddress& remote, Owner& owner);
+  DatagramPath(Runtime& runtime, DatagramSocketSet& sockets, DatagramSocket& socket,
+               const FileDescriptor& tcp_socket, const SocketAddress& remote, Owner& owner);
   ~DatagramPath() override { socket_.UnregisterReceiver(local_token_); }
 
   uint64_t local_token() const { return local_token_; }
@@ -42,6 +42,7 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
   // See HybridStream.
   size_t Flush(std::string_view bytes, ByteBuffer& tcp_output);
   bool is_flush_due() const { return stream_.is_flush_due(); }
+  void ExpireHold() { stream_.ExpireHold(); }
   size_t GetUnacknowledgedBytes() const { return stream_.GetUnacknowledgedBytes(); }
   // Returns the new bytes in the records of `input`, as a view of `input` or of `storage`, or
   // nullopt if a record is malformed.
@@ -53,15 +54,18 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
   bool CanReachRemote() const override { return remote_token_ != 0 && remote_.GetPort() != 0; }
   size_t GetMaxPayloadBytes() const override;
   void OnLoss() override { runtime_.counters().Increment("datagram_fallbacks"); }
+  PacketPacer& GetPacer() override { return *pacer_; }
 
   // Follows every call that changes stream_.
   void ScheduleWork();
 
   Runtime& runtime_;
+  DatagramSocketSet& sockets_;
   DatagramSocket& socket_;
   const FileDescriptor& tcp_socket_;
   Owner& owner_;
   SocketAddress remote_;  // An acceptor learns the port from datagrams; it is 0 before.
+  std::shared_ptr<PacketPacer> pacer_;  // Of remote_. Null before the first datagram.
   const uint64_t local_token_;
   uint64_t remote_token_ = 0;
   size_t non_urgent_bytes_ = 0;  // Among those of the next flush.

@@ -22,8 +22,15 @@ bool SocketAddress::HasSameHost(const SocketAddress& other) const {
          ipv6.sin6_scope_id == other.ipv6.sin6_scope_id;
 }
 
-DatagramSocket::Batch::Batch() {
+bool SocketAddress::IsLoopback() const {
+  if (generic.sa_family == AF_INET) return ntohl(ipv4.sin_addr.s_addr) >> 24U == IN_LOOPBACKNET;
+  return IN6_IS_ADDR_LOOPBACK(&ipv6.sin6_addr);
+}
+
+DatagramSocket::Batch::Batch()
+    : buffers(std::make_unique_for_overwrite<char[]>(kBatchSize * kMaxDatagramBytes)) {
   for (size_t index = 0; index < kBatchSize; ++index) {
+    vectors[index] = {&buffers[index * kMaxDatagramBytes], kMaxDatagramBytes};
     messages[index].msg_hdr = {.msg_name = &addresses[index],
                                .msg_namelen = sizeof(SocketAddress),
                                .msg_iov = &vectors[index],
@@ -53,12 +60,7 @@ DatagramSocket::DatagramSocket(Poller& poller, Counters& counters, FileDescripto
       watcher_(poller, socket_.get(), [this] { ReceiveDatagrams(); }),
       sent_count_(counters.Get("datagrams_sent")),
       received_count_(counters.Get(kReceivedCounterName)),
-      receive_buffer_(std::make_unique_for_overwrite<char[]>(kBatchSize * kMaxDatagramBytes)) {
-  for (size_t index = 0; index < kBatchSize; ++index) {
-    receive_batch_.vectors[index] = {&receive_buffer_[index * kMaxDatagramBytes],
-                                     kMaxDatagramBytes};
-  }
-}
+      shared_segment_count_(counters.Get("datagram_segments_shared")) {}
 
 uint64_t DatagramSocket::RegisterReceiver(Receiver& receiver) {
   uint64_t token = 0;
@@ -70,29 +72,38 @@ uint64_t DatagramSocket::RegisterReceiver(Receiver& receiver) {
   return token;
 }
 
-void DatagramSocket::QueueDatagram(const SocketAddress& destination, uint64_t token,
-                                   std::string_view header, std::string_view payload) {
-  queued_bytes_.AppendObject(token);
-  queued_bytes_.Append(header);
-  queued_bytes_.Append(payload);
-  send_batch_.vectors[queued_count_].iov_len = sizeof(token) + header.size() + payload.size();
-  send_batch_.addresses[queued_count_] = destination;
-  if (++queued_count_ == kBatchSize) SendQueuedDatagrams();
+void DatagramSocket::QueueSegment(const SocketAddress& destination, uint64_t token,
+                                  const SegmentHeader& header, std::string_view payload,
+                                  size_t max_shared_bytes) {
+  const size_t byte_count = kSegmentOverheadBytes + payload.size();
+  PAIRKV_CHECK(std::max(byte_count, max_shared_bytes) <= kMaxDatagramBytes,
+               "byte_count={} max_shared_bytes={}", byte_count, max_shared_bytes);
+  size_t end_index = queued_count_;
+  while (end_index > 0 && send_batch_.addresses[end_index - 1] != destination) --end_index;
+  if (end_index > 0 &&
+      send_batch_.vectors[end_index - 1].iov_len + byte_count <= max_shared_bytes) {
+    ++shared_segment_count_;
+  } else {
+    if (queued_count_ == kBatchSize) SendQueuedDatagrams();
+    send_batch_.addresses[queued_count_] = destination;
+    send_batch_.vectors[queued_count_].iov_len = 0;
+    end_index = ++queued_count_;
+  }
+  iovec& datagram = send_batch_.vectors[end_index - 1];
+  char* output = static_cast<char*>(datagram.iov_base) + datagram.iov_len;
+  std::memcpy(output, &token, sizeof(token));
+  std::memcpy(output + sizeof(token), &header, sizeof(header));
+  payload.copy(output + kSegmentOverheadBytes, payload.size());
+  datagram.iov_len += byte_count;
 }
 
 void DatagramSocket::SendQueuedDatagrams() {
-  char* next_byte = queued_bytes_.data();
-  for (size_t index = 0; index < queued_count_; ++index) {
-    send_batch_.vectors[index].iov_base = next_byte;
-    next_byte += send_batch_.vectors[index].iov_len;
-  }
   for (size_t index = 0; index < queued_count_;) {
     const int result = sendmmsg(socket_.get(), &send_batch_.messages[index],
                                 static_cast<unsigned>(queued_count_ - index), 0);
     index += static_cast<size_t>(std::max(result, 1));
   }
   sent_count_ += std::exchange(queued_count_, 0);
-  queued_bytes_.Clear();
 }
 
 void DatagramSocket::ReceiveDatagrams() {
@@ -102,16 +113,26 @@ void DatagramSocket::ReceiveDatagrams() {
     const auto count = static_cast<size_t>(std::max(result, 0));
     received_count_ += count;
     for (size_t index = 0; index < count; ++index) {
-      const std::string_view datagram(&receive_buffer_[index * kMaxDatagramBytes],
-                                      receive_batch_.messages[index].msg_len);
-      uint64_t token = 0;
-      if (datagram.copy(reinterpret_cast<char*>(&token), sizeof(token)) < sizeof(token)) continue;
-      if (const auto receiver = receivers_.find(token); receiver != receivers_.end()) {
-        receiver->second->OnDatagram(receive_batch_.addresses[index],
-                                     datagram.substr(sizeof(token)));
-      }
+      DispatchSegments(receive_batch_.addresses[index],
+                       {&receive_batch_.buffers[index * kMaxDatagramBytes],
+                        receive_batch_.messages[index].msg_len});
     }
     if (count < kBatchSize) return;
+  }
+}
+
+void DatagramSocket::DispatchSegments(const SocketAddress& source, std::string_view datagram) {
+  while (datagram.size() >= kSegmentOverheadBytes) {
+    uint64_t token = 0;
+    SegmentHeader header;
+    std::memcpy(&token, datagram.data(), sizeof(token));
+    std::memcpy(&header, datagram.data() + sizeof(token), sizeof(header));
+    const std::string_view segment =
+        datagram.substr(sizeof(token), sizeof(header) + header.payload_bytes);
+    datagram.remove_prefix(sizeof(token) + segment.size());
+    if (const auto receiver = receivers_.find(token); receiver != receivers_.end()) {
+      receiver->second->OnDatagram(source, segment);
+    }
   }
 }
 
@@ -128,6 +149,21 @@ DatagramSocket* DatagramSocketSet::GetSocket(const SocketAddress& address) {
   if (socket != nullptr) return sockets_.emplace_back(std::move(socket)).get();
   counters_.Increment("datagram_socket_failures");
   return nullptr;
+}
+
+std::shared_ptr<PacketPacer> DatagramSocketSet::GetPacer(const SocketAddress& local,
+                                                         const SocketAddress& remote) {
+  std::weak_ptr<PacketPacer>& entry = pacers_[remote];
+  std::shared_ptr<PacketPacer> pacer = entry.lock();
+  if (pacer != nullptr) return pacer;
+  const bool is_same_host = remote.IsLoopback() || remote.HasSameHost(local);
+  pacer.reset(new PacketPacer(is_same_host ? loopback_controller_ : network_controller_),
+              [this, remote](PacketPacer* unused) {
+                pacers_.erase(remote);
+                delete unused;
+              });
+  entry = pacer;
+  return pacer;
 }
 
 void DatagramSocketSet::SendQueuedDatagrams() {

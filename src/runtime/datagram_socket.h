@@ -1,5 +1,5 @@
-// UDP sockets that the connections of one event loop share. A datagram starts with the 8-byte
-// token of its receiver.
+// UDP sockets that the connections of one event loop share. A datagram is a sequence of segments,
+// each after the 8-byte token of its receiver.
 #ifndef PAIRKV_RUNTIME_DATAGRAM_SOCKET_H_
 #define PAIRKV_RUNTIME_DATAGRAM_SOCKET_H_
 
@@ -12,10 +12,11 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
-#include "common/byte_buffer.h"
 #include "common/counters.h"
 #include "runtime/file_descriptor.h"
+#include "runtime/packet_pacer.h"
 #include "runtime/poller.h"
+#include "runtime/segment_header.h"
 
 namespace pairkv {
 
@@ -30,11 +31,24 @@ union SocketAddress {
   in_port_t GetPort() const { return ipv6.sin6_port; }
   void SetPort(in_port_t port) { ipv6.sin6_port = port; }
   bool HasSameHost(const SocketAddress& other) const;
+  bool IsLoopback() const;
+
+  bool operator==(const SocketAddress& other) const {
+    return GetPort() == other.GetPort() && HasSameHost(other);
+  }
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const SocketAddress& address) {
+    const in_addr_t host = address.generic.sa_family == AF_INET
+                               ? address.ipv4.sin_addr.s_addr
+                               : address.ipv6.sin6_addr.s6_addr32[3];
+    return Hash::combine(std::move(hash), host, address.GetPort());
+  }
 };
 
 class DatagramSocket {
  public:
   static constexpr size_t kMaxDatagramBytes = 8192;
+  static constexpr size_t kSegmentOverheadBytes = sizeof(uint64_t) + sizeof(SegmentHeader);
   static constexpr std::string_view kReceivedCounterName = "datagrams_received";
 
   class Receiver {
@@ -57,9 +71,10 @@ class DatagramSocket {
   uint64_t RegisterReceiver(Receiver& receiver);
   void UnregisterReceiver(uint64_t token) { receivers_.erase(token); }
 
-  // Queues the concatenation of `token`, `header` and `payload`. An error loses the datagram.
-  void QueueDatagram(const SocketAddress& destination, uint64_t token, std::string_view header,
-                     std::string_view payload);
+  // Appends a segment to the last queued datagram to `destination` if that then has at most
+  // `max_shared_bytes`, and otherwise starts a datagram. An error loses the datagram.
+  void QueueSegment(const SocketAddress& destination, uint64_t token, const SegmentHeader& header,
+                    std::string_view payload, size_t max_shared_bytes);
   void SendQueuedDatagrams();
 
  private:
@@ -72,9 +87,11 @@ class DatagramSocket {
     std::array<mmsghdr, kBatchSize> messages{};
     std::array<iovec, kBatchSize> vectors{};
     std::array<SocketAddress, kBatchSize> addresses;
+    std::unique_ptr<char[]> buffers;  // kMaxDatagramBytes for each message.
   };
 
   void ReceiveDatagrams();
+  void DispatchSegments(const SocketAddress& source, std::string_view datagram);
 
   const FileDescriptor socket_;
   const SocketAddress address_;
@@ -82,26 +99,34 @@ class DatagramSocket {
   absl::flat_hash_map<uint64_t, Receiver*> receivers_;
   uint64_t& sent_count_;
   uint64_t& received_count_;
+  uint64_t& shared_segment_count_;
   size_t queued_count_ = 0;
-  ByteBuffer queued_bytes_;
   Batch send_batch_;
   Batch receive_batch_;
-  std::unique_ptr<char[]> receive_buffer_;
 };
 
 // At most one socket for each local address, opened on demand and kept until the loop ends.
 class DatagramSocketSet {
  public:
-  DatagramSocketSet(Poller& poller, Counters& counters) : poller_(poller), counters_(counters) {}
+  DatagramSocketSet(Poller& poller, Counters& counters, Duration max_spacing)
+      : poller_(poller),
+        counters_(counters),
+        network_controller_(max_spacing, counters),
+        loopback_controller_(Duration::zero(), counters) {}
 
   // A port of 0 in `address` matches any port. Returns null if there can be no such socket.
   DatagramSocket* GetSocket(const SocketAddress& address);
+  // Packets within one host are never spaced, because they pass no network queue.
+  std::shared_ptr<PacketPacer> GetPacer(const SocketAddress& local, const SocketAddress& remote);
   void SendQueuedDatagrams();
 
  private:
   Poller& poller_;
   Counters& counters_;
   std::vector<std::unique_ptr<DatagramSocket>> sockets_;
+  SpacingController network_controller_;
+  SpacingController loopback_controller_;
+  absl::flat_hash_map<SocketAddress, std::weak_ptr<PacketPacer>> pacers_;  // By remote address.
 };
 
 }  // namespace pairkv

@@ -215,7 +215,7 @@ class LinuxEventLoop final : public EventLoop {
   const std::unique_ptr<Poller> poller_;
   const FileDescriptor wakeup_;
   ReadWatcher wakeup_watcher_;
-  DatagramSocketSet datagram_sockets_{*poller_, counters()};
+  DatagramSocketSet datagram_sockets_{*poller_, counters(), options_.max_packet_spacing};
   TimerQueue timers_;
   FlushQueue in_process_queue_;
   FlushQueue tls_queue_;

@@ -1,32 +1,40 @@
 #include "runtime/hybrid_stream.h"
 
-#include <bit>
 #include <cstring>
 #include <utility>
 
 namespace pairkv {
 namespace {
 
-static_assert(std::endian::native == std::endian::little && sizeof(SegmentHeader) == 24);
-
 // Bounds the copy that one flush makes of a backlog.
 constexpr size_t kMaxRecordBytes = size_t{512} << 10U;
 constexpr size_t kMaxIdleCapacityBytes = 2048;
+
+uint8_t EncodeDuration(Duration duration) {
+  const int64_t unit_count = duration / SegmentHeader::kTimeUnit;
+  return unit_count > UINT8_MAX ? 0 : static_cast<uint8_t>(unit_count);
+}
 
 }  // namespace
 
 size_t HybridStream::Flush(std::string_view bytes, bool is_urgent, Time now,
                            ByteBuffer& tcp_output) {
-  if (bytes.empty() && !is_flush_due()) return 0;
+  if ((bytes.empty() && !is_flush_due()) || HoldOutput(bytes.size(), now)) return 0;
   if (CanSendDatagrams(bytes.size(), now)) {
     SendDatagrams(bytes, is_urgent || is_ack_due_, now);
-    return bytes.size();
+  } else {
+    SendProbeIfDue(now);
+    last_record_time_ = now;
+    bytes = bytes.substr(0, kMaxRecordBytes);
+    AppendRecord(bytes, now, tcp_output);
   }
-  SendProbeIfDue(now);
-  last_record_time_ = now;
-  bytes = bytes.substr(0, kMaxRecordBytes);
-  AppendRecord(bytes, tcp_output);
+  if (!bytes.empty()) timed_sends_[timed_sends_[0].end_offset == 0 ? 0 : 1] = {sent_offset_, now};
   return bytes.size();
+}
+
+void HybridStream::ExpireHold() {
+  is_hold_expired_ = true;
+  hold_deadline_ = Time::max();
 }
 
 std::string_view HybridStream::ReceiveDatagram(std::string_view segment, Time now) {
@@ -35,14 +43,19 @@ std::string_view HybridStream::ReceiveDatagram(std::string_view segment, Time no
   std::memcpy(&header, segment.data(), sizeof(header));
   std::string_view payload = segment.substr(sizeof(header));
   if (header.payload_bytes != payload.size() || header.ack_offset > sent_offset_) return {};
+  if (header.flags == SegmentHeader::kProbe || header.flags == SegmentHeader::kProbeReply) {
+    has_remote_coalescing_ = (header.offset & SegmentHeader::kCoalescingFeature) != 0;
+  }
   if (header.flags == SegmentHeader::kProbe) {
-    delegate_.SendDatagram({.flags = SegmentHeader::kProbeReply}, {});
+    delegate_.SendDatagram({SegmentHeader::kCoalescingFeature, 0, 0, SegmentHeader::kProbeReply},
+                           {});
   } else if (header.flags == SegmentHeader::kProbeReply) {
-    if (now <= last_probe_time_ + kMaxProbeRoundTrip) is_path_validated_ = true;
+    const Duration allowance = kSpacingAllowanceFactor * GetPathSpacing();
+    if (now <= last_probe_time_ + kMaxProbeRoundTrip + allowance) is_path_validated_ = true;
   } else if (header.offset > received_offset_) {
     RequestRepair(now);
   } else if (header.flags <= SegmentHeader::kAckRequest) {
-    payload = AcceptPayload(header.offset, payload);
+    payload = AcceptPayload(header.offset, payload, now);
     CompleteSegment(header, now);
     return payload;
   }
@@ -66,7 +79,7 @@ std::optional<std::string_view> HybridStream::ReceiveRecord(std::string_view& in
   std::string_view payload = input.substr(0, record_.payload_bytes - payload_index);
   input.remove_prefix(payload.size());
   record_received_bytes_ += payload.size();
-  payload = AcceptPayload(record_.offset + payload_index, payload);
+  payload = AcceptPayload(record_.offset + payload_index, payload, now);
   if (record_received_bytes_ == sizeof(record_) + record_.payload_bytes) {
     record_received_bytes_ = 0;
     last_record_time_ = now;
@@ -81,6 +94,7 @@ void HybridStream::HandleDeadline(Time now) {
     is_ack_due_ = true;
   }
   if (now >= ack_receive_deadline_) RequestRepair(now);
+  if (now >= hold_deadline_) ExpireHold();
 }
 
 void HybridStream::FallBackToTcp(Time now) {
@@ -89,6 +103,44 @@ void HybridStream::FallBackToTcp(Time now) {
   if (now > last_probe_time_ + kMaxProbeInterval) probe_interval_ = kMinProbeInterval;
   next_probe_time_ = now + probe_interval_;
   last_probe_time_ = Time::min();
+}
+
+bool HybridStream::HoldOutput(size_t byte_count, Time now) {
+  const bool is_hold_expired = std::exchange(is_hold_expired_, false);
+  if (!has_remote_coalescing_) return false;
+  PacketPacer& pacer = delegate_.GetPacer();
+  // Neither a repair nor a full packet waits.
+  if (!is_hold_expired && !is_record_due_ && byte_count < max_payload_bytes_) {
+    if (const Time send_time = pacer.GetSendTime(now); send_time > now) {
+      hold_deadline_ = std::min(hold_deadline_, send_time);
+      return true;
+    }
+  }
+  hold_deadline_ = Time::max();
+  pacer.RecordSend(now);
+  return false;
+}
+
+SegmentHeader HybridStream::CreateHeader(Time now) {
+  if (!has_remote_coalescing_) return {};
+  return {.process_spacing = EncodeDuration(delegate_.GetPacer().GetProcessSpacing()),
+          .path_spacing = EncodeDuration(GetPathSpacing()),
+          .ack_age = EncodeDuration(now - last_receive_time_ + SegmentHeader::kTimeUnit)};
+}
+
+void HybridStream::ReportTiming(const SegmentHeader& header, Time now) {
+  PacketPacer& pacer = delegate_.GetPacer();
+  pacer.set_remote_spacing(header.process_spacing * SegmentHeader::kTimeUnit);
+  for (TimedSend& send : timed_sends_) {
+    if (send.end_offset == 0 || send.end_offset > header.ack_offset) continue;
+    if (std::exchange(send.end_offset, 0) == header.ack_offset && header.ack_age != 0) {
+      pacer.RecordRoundTrip(now - send.time - (header.ack_age - 1) * SegmentHeader::kTimeUnit, now);
+    }
+  }
+}
+
+Duration HybridStream::GetPathSpacing() const {
+  return has_remote_coalescing_ ? delegate_.GetPacer().GetPathSpacing() : Duration::zero();
 }
 
 // No datagram follows an unacknowledged record, so a gap at the receiver always means a fault.
@@ -101,9 +153,13 @@ bool HybridStream::CanSendDatagrams(size_t byte_count, Time now) const {
 
 void HybridStream::SendDatagrams(std::string_view bytes, bool is_urgent, Time now) {
   unacknowledged_.append(bytes);
-  const auto send = [&](std::string_view payload, uint64_t ack_offset, uint32_t flags) {
-    delegate_.SendDatagram({sent_offset_, ack_offset, static_cast<uint32_t>(payload.size()), flags},
-                           payload);
+  SegmentHeader header = CreateHeader(now);
+  const auto send = [&](std::string_view payload, uint64_t ack_offset, uint8_t flags) {
+    header.offset = sent_offset_;
+    header.ack_offset = ack_offset;
+    header.payload_bytes = static_cast<uint32_t>(payload.size());
+    header.flags = flags;
+    delegate_.SendDatagram(header, payload);
     sent_offset_ += payload.size();
   };
   // Only the last datagram carries the new acknowledgement.
@@ -121,21 +177,25 @@ void HybridStream::SendDatagrams(std::string_view bytes, bool is_urgent, Time no
   }
   send(bytes, TakeAckOffset(), SegmentHeader::kAckRequest);
   awaited_ack_offset_ = sent_offset_;
-  ack_receive_deadline_ = std::min(ack_receive_deadline_, now + kAckTimeout);
+  // The remote delay and the round trip each get the allowance.
+  ack_timeout_ = kAckTimeout + 2 * kSpacingAllowanceFactor * GetPathSpacing();
+  ack_receive_deadline_ = std::min(ack_receive_deadline_, now + ack_timeout_);
 }
 
 void HybridStream::SendProbeIfDue(Time now) {
   if (is_path_validated_ || now < next_probe_time_ || !delegate_.CanReachRemote()) return;
-  delegate_.SendDatagram({.flags = SegmentHeader::kProbe}, {});
+  delegate_.SendDatagram({SegmentHeader::kCoalescingFeature, 0, 0, SegmentHeader::kProbe}, {});
   max_payload_bytes_ = delegate_.GetMaxPayloadBytes();
   last_probe_time_ = now;
   next_probe_time_ = now + probe_interval_;
   probe_interval_ = std::min(2 * probe_interval_, kMaxProbeInterval);
 }
 
-void HybridStream::AppendRecord(std::string_view bytes, ByteBuffer& tcp_output) {
-  SegmentHeader header{sent_offset_ - unacknowledged_.size(), TakeAckOffset(),
-                       static_cast<uint32_t>(unacknowledged_.size() + bytes.size())};
+void HybridStream::AppendRecord(std::string_view bytes, Time now, ByteBuffer& tcp_output) {
+  SegmentHeader header = CreateHeader(now);
+  header.offset = sent_offset_ - unacknowledged_.size();
+  header.ack_offset = TakeAckOffset();
+  header.payload_bytes = static_cast<uint32_t>(unacknowledged_.size() + bytes.size());
   sent_offset_ += bytes.size();
   if (header.payload_bytes > 0) record_end_offset_ = sent_offset_;
   if (std::exchange(is_repair_request_due_, false)) {
@@ -166,13 +226,15 @@ void HybridStream::RequestRepair(Time now) {
   ack_receive_deadline_ = Time::max();
 }
 
-std::string_view HybridStream::AcceptPayload(uint64_t offset, std::string_view payload) {
+std::string_view HybridStream::AcceptPayload(uint64_t offset, std::string_view payload, Time now) {
   payload.remove_prefix(std::min<uint64_t>(received_offset_ - offset, payload.size()));
   received_offset_ += payload.size();
+  if (!payload.empty()) last_receive_time_ = now;
   return payload;
 }
 
 void HybridStream::CompleteSegment(const SegmentHeader& header, Time now) {
+  if (has_remote_coalescing_) ReportTiming(header, now);
   if (header.ack_offset > acked_offset_) {
     acked_offset_ = header.ack_offset;
     const uint64_t remaining_bytes = sent_offset_ - acked_offset_;
@@ -180,7 +242,8 @@ void HybridStream::CompleteSegment(const SegmentHeader& header, Time now) {
       DiscardUnacknowledged(unacknowledged_.size() - remaining_bytes);
     }
     if (ack_receive_deadline_ != Time::max()) {
-      ack_receive_deadline_ = acked_offset_ < awaited_ack_offset_ ? now + kAckTimeout : Time::max();
+      ack_receive_deadline_ =
+          acked_offset_ < awaited_ack_offset_ ? now + ack_timeout_ : Time::max();
     }
   }
   if ((header.flags & SegmentHeader::kRepairRequest) != 0) {
@@ -189,7 +252,9 @@ void HybridStream::CompleteSegment(const SegmentHeader& header, Time now) {
   } else if ((header.flags & SegmentHeader::kAckRequest) != 0 &&
              header.offset + header.payload_bytes > sent_ack_offset_ &&
              !std::exchange(is_ack_requested_, true)) {
-    ack_send_deadline_ = std::min(ack_send_deadline_, now + kAckDelay);
+    const Duration allowance =
+        kSpacingAllowanceFactor * header.path_spacing * SegmentHeader::kTimeUnit;
+    ack_send_deadline_ = std::min(ack_send_deadline_, now + kAckDelay + allowance);
   }
 }
 

@@ -5,43 +5,30 @@
 #define PAIRKV_RUNTIME_HYBRID_STREAM_H_
 
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <string>
 #include <string_view>
 
 #include "common/byte_buffer.h"
-#include "common/types.h"
+#include "runtime/packet_pacer.h"
+#include "runtime/segment_header.h"
 
 namespace pairkv {
-
-// Precedes the payload of a datagram or of a TCP record. Little-endian.
-struct SegmentHeader {
-  enum Flag : uint32_t {
-    // The sender runs its acknowledgement timer until this segment is acknowledged.
-    kAckRequest = 1,
-    // Records only. The receiver must resend its unacknowledged datagram bytes in a record.
-    kRepairRequest = 2,
-    // Datagrams only, without a payload or offsets.
-    kProbe = 4,
-    kProbeReply = 8,
-  };
-
-  uint64_t offset = 0;      // Of the payload in the sender's stream.
-  uint64_t ack_offset = 0;  // The number of bytes that the sender has received.
-  uint32_t payload_bytes = 0;
-  uint32_t flags = 0;
-};
 
 class HybridStream {
  public:
   static constexpr Duration kAckDelay = std::chrono::milliseconds(40);
   static constexpr Duration kMaxProbeRoundTrip = std::chrono::milliseconds(50);
   static constexpr Duration kAckTimeout = 2 * kAckDelay + kMaxProbeRoundTrip;
+  // Under congestion, kAckDelay and kMaxProbeRoundTrip grow by this multiple of the spacing.
+  // Otherwise late replies would cause bare acknowledgements and needless retransmissions.
+  static constexpr int kSpacingAllowanceFactor = 6;
   static constexpr Duration kLateAckRequestDelay = std::chrono::seconds(4);
   static constexpr Duration kMinProbeInterval = std::chrono::milliseconds(500);
   static constexpr Duration kMaxProbeInterval = std::chrono::seconds(16);
   // The next write after this time without a record is a record. That keeps the state in a NAT, and
-  // avoids TCP keepalives: with TCP_USER_TIMEOUT, losing a single one resets the connection.
+  // takes fewer packets than TCP keepalives.
   static constexpr std::chrono::seconds kTcpRefreshInterval{30};
   // About the initial congestion window of TCP.
   static constexpr size_t kMaxUnacknowledgedBytes = size_t{16} << 10U;
@@ -57,16 +44,24 @@ class HybridStream {
     virtual size_t GetMaxPayloadBytes() const = 0;
     // A timeout or a gap at this end suspended the datagrams.
     virtual void OnLoss() = 0;
+    // Only called after a datagram has arrived.
+    virtual PacketPacer& GetPacer() = 0;
   };
 
   explicit HybridStream(Delegate& delegate) : delegate_(delegate) {}
 
   // Sends a prefix of `bytes` and any due control segment, as datagrams or by appending one record
-  // to `tcp_output`. Returns the size of the prefix. Unless `is_urgent`, an acknowledgement is only
-  // requested after kLateAckRequestDelay.
+  // to `tcp_output`. Returns the size of the prefix, which is 0 while the pacer holds the output.
+  // Unless `is_urgent`, an acknowledgement is only requested after kLateAckRequestDelay.
   size_t Flush(std::string_view bytes, bool is_urgent, Time now, ByteBuffer& tcp_output);
   // Whether Flush has something to send even without new bytes.
-  bool is_flush_due() const { return is_record_due_ || is_ack_due_; }
+  bool is_flush_due() const {
+    return is_record_due_ || is_hold_expired_ || (is_ack_due_ && hold_deadline_ == Time::max());
+  }
+  // The next Flush does not wait for the pacer.
+  void ExpireHold();
+  bool has_remote_coalescing() const { return has_remote_coalescing_; }
+  size_t max_payload_bytes() const { return max_payload_bytes_; }
 
   // Returns the part of the payload that continues the stream. Ignores a malformed `segment`.
   std::string_view ReceiveDatagram(std::string_view segment, Time now);
@@ -75,7 +70,9 @@ class HybridStream {
   std::optional<std::string_view> ReceiveRecord(std::string_view& input, Time now);
 
   // Time::max() if no timer is running.
-  Time GetDeadline() const { return std::min(ack_send_deadline_, ack_receive_deadline_); }
+  Time GetDeadline() const {
+    return std::min({ack_send_deadline_, ack_receive_deadline_, hold_deadline_});
+  }
   void HandleDeadline(Time now);
   // Sends only records until a later probe succeeds, starting with the unacknowledged bytes.
   void FallBackToTcp(Time now);
@@ -83,15 +80,26 @@ class HybridStream {
   size_t GetUnacknowledgedBytes() const { return unacknowledged_.size(); }
 
  private:
+  struct TimedSend {
+    uint64_t end_offset = 0;  // 0 if there is none.
+    Time time{};
+  };
+
+  // Returns true if the output must wait until hold_deadline_.
+  bool HoldOutput(size_t byte_count, Time now);
+  // Returns a header with only the fields of kCoalescingFeature.
+  SegmentHeader CreateHeader(Time now);
+  void ReportTiming(const SegmentHeader& header, Time now);
+  Duration GetPathSpacing() const;
   bool CanSendDatagrams(size_t byte_count, Time now) const;
   void SendDatagrams(std::string_view bytes, bool is_urgent, Time now);
   void SendProbeIfDue(Time now);
-  void AppendRecord(std::string_view bytes, ByteBuffer& tcp_output);
+  void AppendRecord(std::string_view bytes, Time now, ByteBuffer& tcp_output);
   // Returns the ack_offset of a segment that is about to be sent.
   uint64_t TakeAckOffset();
   void RequestRepair(Time now);
   // Returns the new part of `payload`, whose `offset` is at most received_offset_.
-  std::string_view AcceptPayload(uint64_t offset, std::string_view payload);
+  std::string_view AcceptPayload(uint64_t offset, std::string_view payload, Time now);
   // Applies the acknowledgement and the flags of a segment whose payload has been received.
   void CompleteSegment(const SegmentHeader& header, Time now);
   void DiscardUnacknowledged(size_t byte_count);
@@ -104,8 +112,13 @@ class HybridStream {
   uint64_t awaited_ack_offset_ = 0;  // Valid while ack_receive_deadline_ is set.
   std::string unacknowledged_;       // The last bytes before sent_offset_ that no record carried.
   Time ack_receive_deadline_ = Time::max();
+  Duration ack_timeout_ = kAckTimeout;    // For the last request.
+  std::array<TimedSend, 2> timed_sends_;  // An older unacknowledged one, and the last.
+  Time hold_deadline_ = Time::max();
+  bool is_hold_expired_ = false;
 
   uint64_t received_offset_ = 0;
+  Time last_receive_time_{};  // When received_offset_ last grew.
   uint64_t sent_ack_offset_ = 0;
   Time ack_send_deadline_ = Time::max();  // Of an acknowledgement or of a late request for one.
   bool is_ack_requested_ = false;  // The remote acknowledgement timer covers the next segment.
@@ -114,6 +127,7 @@ class HybridStream {
   bool is_repair_request_due_ = false;
 
   bool is_path_validated_ = false;
+  bool has_remote_coalescing_ = false;
   size_t max_payload_bytes_ = 0;
   Time last_record_time_ = Time::min();  // In either direction.
   Time last_probe_time_ = Time::min();

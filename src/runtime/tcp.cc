@@ -1,14 +1,13 @@
 #include "runtime/tcp.h"
 
-#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
-#include <sys/ioctl.h>
 
 #include <algorithm>
 
 #include "runtime/datagram_path.h"
+#include "runtime/dead_peer_detector.h"
 #include "runtime/file_descriptor.h"
 
 namespace pairkv {
@@ -29,6 +28,12 @@ FileDescriptor OpenSocket(const Endpoint& endpoint) {
     SetSocketOption(result, SOL_SOCKET, SO_REUSEADDR, 1);
   }
   return result;
+}
+
+// Linux acknowledges the first segments of a connection at once. Delayed, the acknowledgements
+// share the packets of the handshake's messages. Accepted sockets inherit this.
+void DelayFirstAcknowledgements(const FileDescriptor& socket) {
+  SetSocketOption(socket, IPPROTO_TCP, TCP_QUICKACK, 0);
 }
 
 class TcpConnection final : public BufferedConnection,
@@ -67,9 +72,7 @@ class TcpConnection final : public BufferedConnection,
   }
 
   size_t GetUnacknowledgedBytes() const override {
-    int queued_bytes = 0;
-    if (socket_.is_open()) ioctl(socket_.get(), SIOCOUTQ, &queued_bytes);
-    return GetUnsentBytes() + static_cast<size_t>(queued_bytes) +
+    return GetUnsentBytes() + GetSendQueueBytes(socket_) +
            (path_ != nullptr ? path_->GetUnacknowledgedBytes() : 0);
   }
 
@@ -130,6 +133,7 @@ class TcpConnection final : public BufferedConnection,
       const Endpoint& endpoint = attempt_->endpoints[attempt_->next_endpoint_index++];
       CloseSocket();
       socket_ = OpenSocket(endpoint);
+      DelayFirstAcknowledgements(socket_);
       if (socket_.is_open() && BindToSource() &&
           (connect(socket_.get(), endpoint.address(), endpoint.length) == 0 ||
            errno == EINPROGRESS)) {
@@ -164,14 +168,9 @@ class TcpConnection final : public BufferedConnection,
 
   void ApplyDeadPeerTimeout() {
     if (!socket_.is_open() || dead_peer_timeout_ <= Duration::zero()) return;
-    const auto timeout_ms =
-        static_cast<int>(std::clamp<int64_t>(ToMilliseconds(dead_peer_timeout_), 1, INT32_MAX));
-    SetSocketOption(socket_, IPPROTO_TCP, TCP_USER_TIMEOUT, timeout_ms);
     std::chrono::seconds idle_time = kKeepaliveIdleTime;
     if (is_output_upgraded_) idle_time += HybridStream::kTcpRefreshInterval;
-    SetSocketOption(socket_, IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(idle_time.count()));
-    SetSocketOption(socket_, IPPROTO_TCP, TCP_KEEPINTVL, std::max(1, timeout_ms / 1000));
-    SetSocketOption(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
+    dead_peer_detector_.Configure(dead_peer_timeout_, idle_time);
   }
 
   void UpdateInterest() {
@@ -225,14 +224,19 @@ class TcpConnection final : public BufferedConnection,
       ConsumeOutput(path_->Flush(output().view(), records_));
       if (records_.empty()) context_.flush_queue.ReclaimStorage(records_);
     }
-    if (!GetTcpOutput().empty()) context_.poller.Send(socket_.get(), GetTcpOutput().view());
+    if (GetTcpOutput().empty()) return;
+    dead_peer_detector_.RecordSend();
+    context_.poller.Send(socket_.get(), GetTcpOutput().view());
   }
 
   // Includes the unacknowledged datagram bytes, which the end of the TCP stream must not overtake.
   void SendFinalOutput() {
     if (is_output_upgraded_) path_->SetReceiveEnabled(false);
     while (true) {
-      if (is_output_upgraded_) output().Consume(path_->Flush(output().view(), records_));
+      if (is_output_upgraded_) {
+        if (!output().empty()) path_->ExpireHold();
+        output().Consume(path_->Flush(output().view(), records_));
+      }
       ByteBuffer& bytes = GetTcpOutput();
       if (bytes.empty() || send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL) !=
                                static_cast<ssize_t>(bytes.size())) {
@@ -269,6 +273,8 @@ class TcpConnection final : public BufferedConnection,
       if (error != 0) return ConnectToNextEndpoint(error);
       EndAttempt();
       ApplyDeadPeerTimeout();
+      // The listener accepts only after the acknowledgement, which has no message to wait for.
+      if (output().empty()) SetSocketOption(socket_, IPPROTO_TCP, TCP_QUICKACK, 1);
     }
     is_send_blocked_ = false;
     UpdateInterest();
@@ -310,6 +316,7 @@ class TcpConnection final : public BufferedConnection,
   std::unique_ptr<DatagramPath> path_;       // Null unless a token is reserved and socket_ is open.
   ByteBuffer records_;                       // The unsent TCP bytes after UpgradeOutput.
   Duration dead_peer_timeout_{};
+  DeadPeerDetector dead_peer_detector_{context_.runtime, socket_};
   int send_error_ = 0;
   bool is_acceptor_ = false;
   bool is_output_upgraded_ = false;
@@ -385,6 +392,7 @@ absl::StatusOr<std::unique_ptr<Listener>> ListenTcp(const SocketContext& context
     const int error = errno;
     return MakeSystemError(error, "listen on " + address);
   }
+  DelayFirstAcknowledgements(socket);  // `listen` resets it.
   return std::make_unique<TcpListener>(context, std::move(socket), std::move(on_accept));
 }
 

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <linux/tcp.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -127,6 +128,24 @@ TEST_F(EventLoopTest, AnUnansweredConnectTimesOut) {
   }
   ASSERT_TRUE(RunUntil([&] { return peers.back().close_reason.has_value(); }));
   EXPECT_THAT(peers.back().close_reason->ToString(), testing::HasSubstr("timed out"));
+}
+
+TEST_F(EventLoopTest, FirstMessageCarriesTheLastAcknowledgementOfTheTcpHandshake) {
+  const std::string address = "127.0.0.1:" + ReservePort();
+  const int listener = reserved_ports_.back().get();
+  ASSERT_EQ(listen(listener, 1), 0);
+  // An attempt fails if this thread stalls for longer than the kernel delays the acknowledgement.
+  EXPECT_TRUE(RunUntil([&] {
+    RecordingPeer peer;
+    peer.Attach(loop_->Connect(address));
+    peer.Send("a");
+    RunFor(milliseconds(5));
+    const FileDescriptor accepted(accept(listener, nullptr, nullptr));
+    tcp_info info{};
+    socklen_t length = sizeof(info);
+    getsockopt(accepted.get(), IPPROTO_TCP, TCP_INFO, &info, &length);
+    return info.tcpi_bytes_received == 1 && info.tcpi_segs_in == 2;
+  }));
 }
 
 TEST_F(EventLoopTest, OutgoingConnectionsUseTheSourceHost) {

@@ -15,6 +15,7 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 constexpr size_t kMaxPayloadBytes = 100;
+constexpr Duration kMaxSpacing = milliseconds(20);
 
 std::string EncodeSegment(const SegmentHeader& header, std::string_view payload = {}) {
   return std::string(reinterpret_cast<const char*>(&header), sizeof(header)).append(payload);
@@ -29,14 +30,29 @@ class StreamPair {
       EXPECT_LE(payload.size(), kMaxPayloadBytes);
       ++datagram_count;
       datagram_bytes += payload.size();
-      pair.TransmitDatagram(pair.ends[1 - index], EncodeSegment(header, payload));
+      SegmentHeader sent_header = header;
+      if (header.flags >= SegmentHeader::kProbe && !pair.has_coalescing) sent_header.offset = 0;
+      if (header.process_spacing + header.path_spacing + header.ack_age > 0) ++timed_datagram_count;
+      pair.TransmitDatagram(pair.ends[1 - index], EncodeSegment(sent_header, payload));
     }
     bool CanReachRemote() const override { return true; }
     size_t GetMaxPayloadBytes() const override { return kMaxPayloadBytes; }
     void OnLoss() override { ++loss_count; }
+    PacketPacer& GetPacer() override { return pacer; }
+
+    // Raises the spacing to its maximum, as sustained congestion before `pair.now` would.
+    void RecordCongestion() {
+      for (Time time = pair.now - seconds(1); time < pair.now; time += Duration(100)) {
+        controller.RecordQueueingDelay(seconds(1));
+        controller.RecordPacket(time);
+      }
+    }
 
     StreamPair& pair;
     size_t index;
+    Counters counters;
+    SpacingController controller{kMaxSpacing, counters};
+    PacketPacer pacer{controller};
     HybridStream stream{*this};
     std::string written;
     size_t flushed_bytes = 0;
@@ -44,6 +60,7 @@ class StreamPair {
     std::string received;
     Time last_tcp_arrival_time{};
     size_t datagram_count = 0;
+    size_t timed_datagram_count = 0;
     size_t datagram_bytes = 0;
     size_t record_count = 0;
     size_t loss_count = 0;
@@ -99,7 +116,9 @@ class StreamPair {
   std::array<End, 2> ends{End(*this, 0), End(*this, 1)};
   Time now{};
   std::array<size_t, 2> loss_percent{};  // By the index of the receiver.
+  bool has_coalescing = true;            // If false, each end sees the probes of release 0.1.2.
   size_t duplicate_percent = 0;
+  size_t min_datagram_delay_ms = 1;
   size_t max_datagram_delay_ms = 1;
   size_t max_tcp_delay_ms = 1;
 
@@ -107,7 +126,7 @@ class StreamPair {
   void TransmitDatagram(End& receiver, const std::string& segment) {
     do {
       if (DrawBelow(100) < loss_percent[receiver.index]) continue;
-      events_.emplace(now + milliseconds(1 + DrawBelow(max_datagram_delay_ms)),
+      events_.emplace(now + milliseconds(min_datagram_delay_ms + DrawBelow(max_datagram_delay_ms)),
                       [this, &receiver, segment] {
                         receiver.received += receiver.stream.ReceiveDatagram(segment, now);
                       });
@@ -138,10 +157,11 @@ class StreamPair {
   std::multimap<Time, std::function<void()>> events_;
 };
 
-TEST(HybridStreamTest, DeliversInOrderWithinABoundUnderLossDuplicationAndReordering) {
+// With `is_congested`, one end in each burst asks for the maximum spacing.
+void CheckDeliveryUnderFaults(bool is_congested) {
   size_t datagram_bytes = 0;
   size_t loss_count = 0;
-  for (uint64_t seed = 0; seed < 2000; ++seed) {
+  for (uint64_t seed = 0; seed < (is_congested ? 1000 : 2000); ++seed) {
     StreamPair pair(seed);
     const auto choose = [&](std::array<size_t, 4> values) { return values[pair.DrawBelow(4)]; };
     for (int burst = 0; burst < 30; ++burst) {
@@ -149,6 +169,7 @@ TEST(HybridStreamTest, DeliversInOrderWithinABoundUnderLossDuplicationAndReorder
       pair.duplicate_percent = choose({0, 0, 10, 50});
       pair.max_datagram_delay_ms = choose({1, 3, 30, 5000});
       pair.max_tcp_delay_ms = choose({1, 3, 30, 100});
+      if (is_congested) pair.ends[pair.DrawBelow(2)].RecordCongestion();
       for (size_t count = 1 + pair.DrawBelow(8); count > 0; --count) {
         pair.Write(pair.DrawBelow(2), 1 + pair.DrawBelow(choose({10, 10, 200, 300})),
                    pair.DrawBelow(8) != 0);
@@ -158,7 +179,7 @@ TEST(HybridStreamTest, DeliversInOrderWithinABoundUnderLossDuplicationAndReorder
       // No further write helps to detect a loss. Each delayed acknowledgement may restart a timer.
       if (!pair.ends[0].is_urgent || !pair.ends[1].is_urgent)
         pair.RunFor(HybridStream::kLateAckRequestDelay);
-      pair.RunFor(seconds(1));
+      pair.RunFor(seconds(is_congested ? 3 : 1));
       ASSERT_TRUE(pair.IsEverythingDelivered()) << "seed=" << seed << " burst=" << burst;
       pair.loss_percent = {};
       pair.max_datagram_delay_ms = pair.max_tcp_delay_ms = 1;
@@ -173,6 +194,14 @@ TEST(HybridStreamTest, DeliversInOrderWithinABoundUnderLossDuplicationAndReorder
   }
   EXPECT_GT(datagram_bytes, 1'000'000);
   EXPECT_GT(loss_count, 5000);
+}
+
+TEST(HybridStreamTest, DeliversInOrderWithinABoundUnderLossDuplicationAndReordering) {
+  CheckDeliveryUnderFaults(/*is_congested=*/false);
+}
+
+TEST(HybridStreamTest, DeliversInOrderWithinABoundWhileThePacerHoldsOutput) {
+  CheckDeliveryUnderFaults(/*is_congested=*/true);
 }
 
 TEST(HybridStreamTest, RequestAndReplyTakeOneDatagramEachOnAnIdleConnection) {
@@ -273,6 +302,88 @@ TEST(HybridStreamTest, UsesTcpBeyondTheLimitOfUnacknowledgedBytes) {
   EXPECT_EQ(pair.ends[0].datagram_count, HybridStream::kMaxUnacknowledgedBytes / kMaxPayloadBytes);
   pair.RunFor(milliseconds(5));
   EXPECT_TRUE(pair.IsEverythingDelivered());
+}
+
+// End 1 asks for the maximum spacing, and end 0 knows that.
+void StartCongestion(StreamPair& pair) {
+  pair.ValidatePath();
+  pair.ends[1].RecordCongestion();
+  pair.ExchangeRequestAndReply();
+  pair.RunFor(kMaxSpacing);
+  for (StreamPair::End& end : pair.ends) end.datagram_count = 0;
+}
+
+TEST(HybridStreamTest, RemoteCongestionCoalescesWritesButDoesNotDelayTheFirst) {
+  StreamPair pair;
+  StartCongestion(pair);
+  for (int count = 0; count < 9; ++count) {
+    pair.Write(0, 5);
+    pair.RunFor(milliseconds(2));
+    EXPECT_EQ(pair.ends[1].received.size(), pair.ends[0].written.size() - 5 * count);
+  }
+  pair.RunFor(milliseconds(4));
+  EXPECT_TRUE(pair.IsEverythingDelivered());
+  EXPECT_EQ(pair.ends[0].datagram_count, 2);
+}
+
+TEST(HybridStreamTest, FullPacketAndExpiredHoldDoNotWait) {
+  StreamPair pair;
+  StartCongestion(pair);
+  for (const size_t byte_count : {size_t{5}, kMaxPayloadBytes}) {
+    pair.Write(0, byte_count);
+    pair.RunFor(milliseconds(2));
+    EXPECT_TRUE(pair.IsEverythingDelivered());
+  }
+  pair.Write(0, 5);
+  pair.RunFor(milliseconds(2));
+  EXPECT_FALSE(pair.IsEverythingDelivered());
+  pair.ends[0].stream.ExpireHold();
+  pair.RunFor(milliseconds(2));
+  EXPECT_TRUE(pair.IsEverythingDelivered());
+}
+
+TEST(HybridStreamTest, LateReplyUnderCongestionCausesNoAcknowledgementAndNoFallback) {
+  StreamPair pair;
+  StartCongestion(pair);
+  pair.min_datagram_delay_ms = 60;
+  for (const size_t end_index : {0, 1}) {
+    pair.Write(end_index, 10);
+    pair.RunFor(milliseconds(200));
+  }
+  pair.RunFor(seconds(10));
+  EXPECT_TRUE(pair.IsEverythingDelivered());
+  for (const StreamPair::End& end : pair.ends) {
+    EXPECT_EQ(end.datagram_count, 1);
+    EXPECT_EQ(end.record_count, 0);
+  }
+}
+
+TEST(HybridStreamTest, QueueingDelayExcludesTheTimeThatAReplyTook) {
+  for (const bool has_queue : {false, true}) {
+    StreamPair pair;
+    pair.ValidatePath();
+    pair.min_datagram_delay_ms = has_queue ? 15 : 1;
+    pair.Write(0, 10);
+    pair.RunFor(milliseconds(35));
+    pair.Write(1, 10);
+    pair.RunFor(milliseconds(20));
+    SpacingController& controller = pair.ends[0].controller;
+    for (int count = 0; count < 1000; ++count) controller.RecordPacket(pair.now - milliseconds(36));
+    controller.RecordPacket(pair.now);
+    EXPECT_EQ(controller.spacing() > Duration::zero(), has_queue);
+  }
+}
+
+TEST(HybridStreamTest, SendsNoTimingFieldsToAnOlderRelease) {
+  StreamPair pair;
+  pair.has_coalescing = false;
+  StartCongestion(pair);
+  pair.ExchangeRequestAndReply();
+  EXPECT_TRUE(pair.IsEverythingDelivered());
+  for (const StreamPair::End& end : pair.ends) {
+    EXPECT_EQ(end.datagram_count, 1);
+    EXPECT_EQ(end.timed_datagram_count, 0);
+  }
 }
 
 TEST(HybridStreamTest, IgnoresMalformedDatagramsAndRejectsMalformedRecords) {

@@ -1,0 +1,43 @@
+// The header of the segments that a HybridStream sends. See docs/datagrams.md.
+#ifndef PAIRKV_RUNTIME_SEGMENT_HEADER_H_
+#define PAIRKV_RUNTIME_SEGMENT_HEADER_H_
+
+#include <bit>
+#include <cstdint>
+
+#include "common/types.h"
+
+namespace pairkv {
+
+// Precedes the payload of a datagram or of a TCP record. Little-endian.
+struct SegmentHeader {
+  enum Flag : uint8_t {
+    // The sender runs its acknowledgement timer until this segment is acknowledged.
+    kAckRequest = 1,
+    // Records only. The receiver must resend its unacknowledged datagram bytes in a record.
+    kRepairRequest = 2,
+    // Datagrams only, without a payload. `offset` is a set of Feature bits.
+    kProbe = 4,
+    kProbeReply = 8,
+  };
+  // The sender of the probe or reply accepts several segments in one datagram, and the last three
+  // fields. Those are 0 toward a process without it, such as one of release 0.1.2.
+  enum Feature : uint8_t { kCoalescingFeature = 1 };
+
+  static constexpr Duration kTimeUnit = std::chrono::microseconds(250);
+
+  uint64_t offset = 0;      // Of the payload in the sender's stream.
+  uint64_t ack_offset = 0;  // The number of bytes that the sender has received.
+  uint32_t payload_bytes = 0;
+  uint8_t flags = 0;
+  // These three count kTimeUnit.
+  uint8_t process_spacing = 0;  // What the sender's SpacingController asks of all its peers.
+  uint8_t path_spacing = 0;     // What the sender applies, and bases its acknowledgement timer on.
+  uint8_t ack_age = 0;          // 1 + the time since the last byte arrived, or 0 if out of range.
+};
+
+static_assert(std::endian::native == std::endian::little && sizeof(SegmentHeader) == 24);
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_RUNTIME_SEGMENT_HEADER_H_

@@ -1,0 +1,93 @@
+// Segments of several connections in one datagram, on a loopback socket that sends to itself.
+#include "runtime/datagram_socket.h"
+
+#include "tests/unit/runtime/loop_fixture.h"
+
+namespace pairkv {
+namespace {
+
+struct RecordingReceiver : DatagramSocket::Receiver {
+  void OnDatagram(const SocketAddress& /*source*/, std::string_view segment) override {
+    payloads += segment.substr(sizeof(SegmentHeader));
+  }
+  std::string payloads;
+};
+
+SocketAddress MakeAddress(uint32_t host, int port) {
+  SocketAddress address;
+  address.ipv4 = {.sin_family = AF_INET,
+                  .sin_port = htons(static_cast<uint16_t>(port)),
+                  .sin_addr = {htonl(host)}};
+  return address;
+}
+
+class DatagramSocketTest : public LoopFixture {
+ protected:
+  void QueueSegment(uint64_t token, std::string_view payload, size_t max_shared_bytes) {
+    socket_->QueueSegment(address_, token, {.payload_bytes = static_cast<uint32_t>(payload.size())},
+                          payload, max_shared_bytes);
+  }
+
+  // Returns the number of datagrams that were sent.
+  uint64_t DeliverDatagrams() {
+    sockets_.SendQueuedDatagrams();
+    EXPECT_TRUE(RunUntil([&] {
+      poller_->Wait(Duration::zero());
+      poller_->DispatchEvents();
+      return counters_.Get("datagrams_received") == counters_.Get("datagrams_sent");
+    }));
+    return counters_.Get("datagrams_sent");
+  }
+
+  const SocketAddress address_ = MakeAddress(INADDR_LOOPBACK, std::stoi(ReservePort()));
+  const std::unique_ptr<Poller> poller_ = CreateEpollPoller().value();
+  Counters counters_;
+  DatagramSocketSet sockets_{*poller_, counters_, std::chrono::milliseconds(25)};
+  DatagramSocket* const socket_ = sockets_.GetSocket(address_);
+  RecordingReceiver first_;
+  RecordingReceiver second_;
+  const uint64_t first_token_ = socket_->RegisterReceiver(first_);
+  const uint64_t second_token_ = socket_->RegisterReceiver(second_);
+};
+
+TEST_F(DatagramSocketTest, SegmentsShareADatagramAndAnUnknownTokenLosesOnlyItsOwn) {
+  QueueSegment(first_token_, "a", 1400);
+  QueueSegment(first_token_ + 1, "unknown", 1400);
+  QueueSegment(second_token_, "b", 1400);
+  QueueSegment(first_token_, "c", 1400);
+  EXPECT_EQ(DeliverDatagrams(), 1);
+  EXPECT_EQ(first_.payloads, "ac");
+  EXPECT_EQ(second_.payloads, "b");
+}
+
+TEST_F(DatagramSocketTest, KeepsTheOrderAndTheSizeLimitAcrossBatches) {
+  std::string expected;
+  for (int index = 0; index < 100; ++index) {
+    const std::string payload(10, static_cast<char>(index));
+    QueueSegment(first_token_, payload, 2 * (DatagramSocket::kSegmentOverheadBytes + 10));
+    expected += payload;
+  }
+  QueueSegment(second_token_, "", 0);
+  QueueSegment(second_token_, "", 0);
+  EXPECT_EQ(DeliverDatagrams(), 52);
+  EXPECT_EQ(first_.payloads, expected);
+}
+
+TEST_F(DatagramSocketTest, OneRemoteSocketHasOnePacerAndTheOwnHostIsNeverSpaced) {
+  const SocketAddress local = MakeAddress(0xC0000201, 1);
+  const SocketAddress remote = MakeAddress(0xC0000202, 1);
+  const auto get_spacing = [&](const SocketAddress& address) {
+    const std::shared_ptr<PacketPacer> pacer = sockets_.GetPacer(local, address);
+    EXPECT_EQ(pacer, sockets_.GetPacer(local, address));
+    EXPECT_EQ(pacer->GetPathSpacing(), Duration::zero());
+    pacer->set_remote_spacing(Duration(5000));
+    return pacer->GetPathSpacing();
+  };
+  EXPECT_EQ(get_spacing(remote), Duration(5000));
+  EXPECT_EQ(get_spacing(remote), Duration(5000));
+  EXPECT_EQ(get_spacing(local), Duration::zero());
+  EXPECT_EQ(get_spacing(address_), Duration::zero());
+}
+
+}  // namespace
+}  // namespace pairkv
