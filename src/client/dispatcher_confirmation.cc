@@ -20,8 +20,7 @@ void Dispatcher::SuspendConfirmations(NodeId node) {
 
 bool Dispatcher::MayConfirm(NodeId node) const {
   const NodeLink* link = links_.FindLink(node);
-  return link == nullptr ||
-         (!link->has_failed() && runtime_.GetTime() >= link->confirmation_resume_time());
+  return link == nullptr || (!link->has_failed() && !link->are_confirmations_suspended());
 }
 
 bool Dispatcher::RequestConfirmation(BucketRequest& request) {
@@ -33,7 +32,7 @@ bool Dispatcher::RequestConfirmation(BucketRequest& request) {
   }
   const Route& route = map_.GetRoute(request.content_.bucket);
   NodeLink* backup = links_.GetLink(route.backup.node);
-  if (backup == nullptr || runtime_.GetTime() < backup->confirmation_resume_time() ||
+  if (backup == nullptr || backup->are_confirmations_suspended() ||
       !backup->PrepareToSend(/*is_idempotent=*/true)) {
     return false;
   }

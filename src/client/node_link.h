@@ -39,7 +39,9 @@ class NodeLink final : private Channel::Handler {
   uint64_t node_time_ms() const { return node_time_ms_; }
 
   // Until then the node is not asked to confirm reads.
-  Time confirmation_resume_time() const { return confirmation_resume_time_; }
+  bool are_confirmations_suspended() const {
+    return runtime_.GetTime() < confirmation_resume_time_;
+  }
   void set_confirmation_resume_time(Time time) { confirmation_resume_time_ = time; }
 
   // Disconnects if either value differs from the previous call's.

@@ -5,7 +5,6 @@
 
 #include "client/operation_codec.h"
 #include "common/planted_bug.h"
-#include "protocol/keys.h"
 
 namespace pairkv {
 namespace {
@@ -22,22 +21,17 @@ constexpr Duration kSuspensionDuration = std::chrono::seconds(2);
 
 std::unique_ptr<OneRoundAttempt> OneRoundAttempt::TryStart(CallContext& context,
                                                            std::span<const Operation> operations,
+                                                           std::span<const BucketId> buckets,
                                                            BucketId home,
                                                            BucketRequest::Handler& handler) {
   Dispatcher& dispatcher = context.dispatcher;
-  const OneRoundOptions& options = context.options.one_round;
-  const Time now = context.runtime.GetTime();
-  if (now < context.one_round_resume_time || dispatcher.round_trip() > kMaxRoundTrip ||
-      dispatcher.HasLoad(options.max_load)) {
+  if (context.runtime.GetTime() < context.one_round_resume_time ||
+      dispatcher.round_trip() > kMaxRoundTrip ||
+      dispatcher.HasLoad(context.options.one_round.max_load)) {
     return nullptr;
   }
-  absl::InlinedVector<BucketId, 8> buckets;
   size_t value_bytes = 0;
-  for (const Operation& operation : operations) {
-    if (context.heat.GetHeat(operation.key, now) > options.max_heat) return nullptr;
-    buckets.push_back(ComputeBucket(operation.key, dispatcher.map().bucket_count()));
-    value_bytes += operation.value.size();
-  }
+  for (const Operation& operation : operations) value_bytes += operation.value.size();
   OperationOrder order;
   Groups groups;
   GroupByBucket(buckets, order, groups);

@@ -19,10 +19,12 @@ class OneRoundAttempt {
  public:
   // Sends the prepares. Returns null, having sent nothing, if the transaction does not qualify or
   // one of its nodes is not ready. `handler` gets one reply, as to a RequestKind::kExecute; after
-  // kUnknown it is too late to resolve the attempt. One of `operations` is in `home`.
+  // kUnknown it is too late to resolve the attempt. `buckets` has the bucket of each operation, and
+  // contains `home`.
   static std::unique_ptr<OneRoundAttempt> TryStart(CallContext& context,
                                                    std::span<const Operation> operations,
-                                                   BucketId home, BucketRequest::Handler& handler);
+                                                   std::span<const BucketId> buckets, BucketId home,
+                                                   BucketRequest::Handler& handler);
 
   // Returns false once a bucket has refused.
   bool may_commit() const { return !is_aborted_; }

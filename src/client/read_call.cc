@@ -242,7 +242,8 @@ void ReadCall::CompletePass() {
   if (passes.number > 1 && is_single_attempt()) return FinishWith({.outcome = Outcome::kConflict});
   if (passes.number == kMaxPassCount) {
     counters.Increment("client_locking_reads");
-    const size_t home_index = ChooseHomeOperation(GetOperationIndexes(FindNewestPart()).front());
+    const size_t home_index =
+        ChooseHomeOperation(GetOperationIndexes(FindNewestPart()).front()).operation_index;
     PrepareWhole(ComputeKeyBucket(operations()[home_index].key));
     return Retry();
   }

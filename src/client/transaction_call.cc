@@ -26,21 +26,19 @@ BucketId TransactionCall::ComputeKeyBucket(std::string_view key) const {
   return ComputeBucket(key, dispatcher().map().bucket_count());
 }
 
-size_t TransactionCall::ChooseHomeOperation(size_t default_index) const {
-  if (operations_.size() == 1 || context().options.home_policy == HomePolicy::kFirstKey) {
-    return default_index;
-  }
+TransactionCall::HomeChoice TransactionCall::ChooseHomeOperation(size_t default_index) const {
+  HomeChoice choice{default_index};
+  if (operations_.size() == 1) return choice;
   const Time now = context().runtime.GetTime();
-  size_t home_index = default_index;
-  uint8_t max_heat = context().heat.GetHeat(operations_[default_index].key, now);
   for (size_t index = 0; index < operations_.size(); ++index) {
     const uint8_t heat = context().heat.GetHeat(operations_[index].key, now);
-    if (heat > max_heat) {
-      max_heat = heat;
-      home_index = index;
+    if (heat > choice.max_heat || (heat == choice.max_heat && index == default_index)) {
+      choice = {index, heat};
     }
   }
-  return home_index;
+  if (context().options.home_policy == HomePolicy::kFirstKey)
+    choice.operation_index = default_index;
+  return choice;
 }
 
 std::string TransactionCall::EncodeOperations() const {

@@ -23,8 +23,12 @@ class TransactionCall : public Call {
   // Finishes the call and returns false if an operation is not allowed.
   bool ValidateOperations();
   BucketId ComputeKeyBucket(std::string_view key) const;
-  // Returns the index of the hottest key's operation, or `default_index` if none is hotter.
-  size_t ChooseHomeOperation(size_t default_index) const;
+  struct HomeChoice {
+    size_t operation_index = 0;
+    uint8_t max_heat = 0;  // Of all keys, if there are several.
+  };
+  // Chooses the operation of the hottest key, or that at `default_index` if none is hotter.
+  HomeChoice ChooseHomeOperation(size_t default_index) const;
   std::string EncodeOperations() const;
   // Reads the result of operation `index` and records its heat. Returns false if it is malformed.
   bool DecodeResult(Decoder& decoder, size_t index, OperationResult& result) const;

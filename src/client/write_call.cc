@@ -47,6 +47,9 @@ void WriteCall::Start() {
     for (const Operation& operation : operations()) encoder.Write(ToView(operation));
     body_ = context().TakeEncodedBytes();
   }
+  buckets_.clear();
+  for (const Operation& operation : operations())
+    buckets_.push_back(ComputeKeyBucket(operation.key));
   ChooseHome();
   if (!RefuseIfOverloaded(home_)) BeginAttempt();
 }
@@ -117,12 +120,13 @@ void WriteCall::ChooseHome() {
                                         [](const Operation& each) { return IsWrite(each.code); });
   const size_t default_index =
       static_cast<size_t>(first_write - operations().begin()) % operations().size();
-  home_ = ComputeKeyBucket(operations()[ChooseHomeOperation(default_index)].key);
+  const HomeChoice choice = ChooseHomeOperation(default_index);
+  home_ = buckets_[choice.operation_index];
+  max_heat_ = choice.max_heat;
 }
 
 bool WriteCall::ChooseUnusedHome() {
-  absl::flat_hash_set<BucketId> buckets;
-  for (const Operation& operation : operations()) buckets.insert(ComputeKeyBucket(operation.key));
+  const absl::flat_hash_set<BucketId> buckets(buckets_.begin(), buckets_.end());
   const size_t bucket_count = dispatcher().map().bucket_count();
   if (buckets.size() == bucket_count) return false;
   shares_buckets_ = buckets.size() < operations().size();
@@ -145,20 +149,19 @@ bool WriteCall::ClaimReservation() {
 }
 
 void WriteCall::RecordReservation(const Result& failure) {
-  if (!options_.retries_failed_check || failure.outcome != Outcome::kCheckFailed ||
-      operations().empty())
+  if (kind_ != RequestKind::kExecuteOptimistic || failure.outcome != Outcome::kCheckFailed ||
+      operations().empty() || buckets_[failure.failed_index] != home_) {
     return;
-  const std::string& key = operations()[failure.failed_index].key;
-  if (ComputeKeyBucket(key) != home_) return;
+  }
   // Entries remain only where a caller gave up.
   if (context().reservations.size() >= kMaxReservationCount) context().reservations.clear();
-  context().reservations.emplace(HashBytes(key), failure.current.version);
+  context().reservations.emplace(HashBytes(operations()[failure.failed_index].key),
+                                 failure.current.version);
 }
 
 void WriteCall::BeginAttempt() {
   is_two_phase_ = false;
-  const auto consider_key = [&](std::string_view key) {
-    const BucketId bucket = ComputeKeyBucket(key);
+  const auto consider_key = [&](std::string_view key, BucketId bucket) {
     if (bucket == home_) return;
     is_two_phase_ = true;
     // Other callers wait for a reserved turn, and a probe would wait for the call's own locks.
@@ -171,9 +174,9 @@ void WriteCall::BeginAttempt() {
       probe_keys_.push_back(key);
     }
   };
-  if (token_ != nullptr) consider_key(token_->key());
-  if (operations().size() > 1) {
-    for (const Operation& operation : operations()) consider_key(operation.key);
+  if (token_ != nullptr) consider_key(token_->key(), ComputeKeyBucket(token_->key()));
+  for (size_t index = 0; index < buckets_.size(); ++index) {
+    consider_key(operations()[index].key, buckets_[index]);
   }
   SendProbeOrAttempt();
 }
@@ -183,16 +186,8 @@ void WriteCall::SendProbeOrAttempt() {
     if (TryOneRoundAttempt()) return;
     phase_ = Phase::kExecute;
     if (body_.empty()) body_ = EncodeOperations();
-    // A timed retry rarely finds a key free that a merged pipeline locks again and again.
-    // Every second retry is an ordinary one, which an older node accepts.
-    waits_for_lock_ = conflict_count_ % 2 == 1 && !is_two_phase_ &&
-                      deadline() - context().runtime.GetTime() > kMinTimeForLockWait;
-    RequestKind kind = waits_for_lock_ ? RequestKind::kExecuteAfterConflict : RequestKind::kExecute;
-    if (options_.retries_failed_check) kind = RequestKind::kExecuteOptimistic;
-    if (options_.validates_reads) {
-      kind = shares_buckets_ ? RequestKind::kExecuteValidatedByKey : RequestKind::kExecuteValidated;
-    }
-    dispatcher().Submit(request_, {.kind = kind,
+    kind_ = ChooseRequestKind();
+    dispatcher().Submit(request_, {.kind = *kind_,
                                    .bucket = home_,
                                    .body = body_,
                                    .is_idempotent = false,
@@ -210,14 +205,27 @@ void WriteCall::SendProbeOrAttempt() {
 }
 
 bool WriteCall::TryOneRoundAttempt() {
-  // `body_` is set by a token, whose record needs the joined results, and by any other attempt.
-  if (!is_two_phase_ || !body_.empty() || one_round_ != nullptr || has_reservation_ ||
-      options_.validates_reads) {
+  // The record of a token needs the joined results.
+  if (!is_two_phase_ || kind_ || token_ != nullptr || has_reservation_ ||
+      options_.validates_reads || max_heat_ > context().options.one_round.max_heat) {
     return false;
   }
-  one_round_ = OneRoundAttempt::TryStart(context(), operations(), home_, *this);
-  if (one_round_ != nullptr) phase_ = Phase::kOneRound;
-  return one_round_ != nullptr;
+  one_round_ = OneRoundAttempt::TryStart(context(), operations(), buckets_, home_, *this);
+  if (one_round_ == nullptr) return false;
+  phase_ = Phase::kOneRound;
+  kind_ = RequestKind::kPrepare;
+  return true;
+}
+
+RequestKind WriteCall::ChooseRequestKind() const {
+  if (options_.validates_reads) {
+    return shares_buckets_ ? RequestKind::kExecuteValidatedByKey : RequestKind::kExecuteValidated;
+  }
+  if (options_.retries_failed_check) return RequestKind::kExecuteOptimistic;
+  // A timed retry rarely finds a key free that a merged pipeline locks again and again.
+  const bool waits_for_lock = conflict_count_ > 0 && !is_two_phase_ && !uses_basic_kinds_ &&
+                              deadline() - context().runtime.GetTime() > kMinTimeForLockWait;
+  return waits_for_lock ? RequestKind::kExecuteAfterConflict : RequestKind::kExecute;
 }
 
 void WriteCall::HandleOneRoundReply(const Reply& reply) {
@@ -237,17 +245,9 @@ void WriteCall::SendAuxiliaryRequest() {
 }
 
 void WriteCall::HandleExecuteReply(const Reply& reply) {
+  if (TryFallBackToBasicKind(reply)) return;
   has_conflicted_ &= reply.code == ReplyCode::kConflict;
   if (reply.code > ReplyCode::kInvalid) aborted_homes_.insert(home_);
-  // The home may not know the request kind. A real error recurs in the next attempt.
-  if (reply.error == ErrorCode::kInvalidOperation) {
-    if (options_.validates_reads && shares_buckets_) return HandleConflict(reply);
-    if (waits_for_lock_) {
-      has_conflicted_ = true;
-      ++conflict_count_;
-      return ScheduleRetry(Duration::zero());
-    }
-  }
   switch (reply.code) {
     case ReplyCode::kOk:
       return FinishCommitted(reply.body);
@@ -262,7 +262,7 @@ void WriteCall::HandleExecuteReply(const Reply& reply) {
         return FinishFromRecord(failure->current.value);
       }
       RecordFailureHeat(reply, index);
-      if (!body_.empty()) RecordReservation(*failure);  // A one-round attempt reserves nothing.
+      RecordReservation(*failure);
       return FinishFailed(*std::move(failure));
     }
     case ReplyCode::kUnavailable:
@@ -278,6 +278,21 @@ void WriteCall::HandleExecuteReply(const Reply& reply) {
       auxiliary_body_ = EncodeToString(request_.attempt());
       return SendAuxiliaryRequest();
   }
+}
+
+// A real error recurs in the next attempt. OneRoundAttempt handles the refusal of a kPrepare, which
+// depends on the cluster's format version and so concerns every call.
+bool WriteCall::TryFallBackToBasicKind(const Reply& reply) {
+  if (reply.error != ErrorCode::kInvalidOperation ||
+      (kind_ != RequestKind::kExecuteValidatedByKey &&
+       kind_ != RequestKind::kExecuteAfterConflict)) {
+    return false;
+  }
+  uses_basic_kinds_ = true;
+  options_.validates_reads = false;
+  has_conflicted_ |= is_single_attempt();  // Its caller retries after a conflict.
+  ScheduleRetry(Duration::zero());
+  return true;
 }
 
 // After a fault, a participant can keep the locks of an aborted attempt of this call for a while.

@@ -51,9 +51,12 @@ class WriteCall final : public TransactionCall, private BucketRequest::Handler {
   void BeginAttempt();
   void SendProbeOrAttempt();
   bool TryOneRoundAttempt();
+  RequestKind ChooseRequestKind() const;
   void SendAuxiliaryRequest();
   void HandleOneRoundReply(const Reply& reply);
   void HandleExecuteReply(const Reply& reply);
+  // Returns true if the node may not know `kind_`, after scheduling an attempt that it does know.
+  bool TryFallBackToBasicKind(const Reply& reply);
   bool MayOwnStrandedLock(const ResultView& owner) const;
   void HandleConflict(const Reply& reply);
   void HandleResolveReply(const Reply& reply);
@@ -70,13 +73,16 @@ class WriteCall final : public TransactionCall, private BucketRequest::Handler {
   std::unique_ptr<OneRoundAttempt> one_round_;  // Only the first attempt can be one.
   Phase phase_ = Phase::kExecute;
   BucketId home_ = 0;
-  std::string body_;
+  uint8_t max_heat_ = 0;
+  absl::InlinedVector<BucketId, 8> buckets_;  // Of each operation.
+  std::optional<RequestKind> kind_;           // Of the latest attempt.
+  std::string body_;                          // Encoded when it is first needed.
   std::string auxiliary_body_;                // Of the probe, resolve or seal request.
   std::vector<std::string_view> probe_keys_;  // Still to be read before the next attempt.
   bool has_conflicted_ = false;               // The last attempt's reply was kConflict.
   bool has_reservation_ = false;              // The home awaits the next attempt.
   bool is_two_phase_ = false;
-  bool waits_for_lock_ = false;       // The attempt may be a kExecuteAfterConflict.
+  bool uses_basic_kinds_ = false;     // Only those that every released node knows.
   bool shares_buckets_ = false;       // With validates_reads: a bucket has several operations.
   std::set<BucketId> aborted_homes_;  // Of attempts whose participants may still hold locks.
   std::optional<BucketId> validating_home_;  // The same for an attempt that failed its validation.

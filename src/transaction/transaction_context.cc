@@ -167,15 +167,21 @@ std::optional<uint64_t> TransactionContext::RespondProvisionally(const Bucket& b
   return version;
 }
 
+NodeId TransactionContext::FindActivePrimary(BucketId bucket) const {
+  const bool is_active = bucket < node.map.bucket_count() && node.map.IsActive(bucket);
+  return is_active ? node.map.GetPrimaryNode(bucket) : kNoNode;
+}
+
 void TransactionContext::ExpectAnswer(BucketId bucket) {
-  if (bucket >= node.map.bucket_count() || !node.map.IsActive(bucket)) return;
-  peers.ExpectAnswer(node.map.GetPrimaryNode(bucket));
+  if (const NodeId primary = FindActivePrimary(bucket); primary != kNoNode) {
+    peers.ExpectAnswer(primary);
+  }
   ReportIfSilent(bucket);
 }
 
 void TransactionContext::ReportIfSilent(BucketId bucket) {
-  if (bucket >= node.map.bucket_count() || !node.map.IsActive(bucket)) return;
-  const NodeId primary = node.map.GetPrimaryNode(bucket);
+  const NodeId primary = FindActivePrimary(bucket);
+  if (primary == kNoNode) return;
   const Duration silence = peers.GetSilence(primary);
   if (silence < kSuspectSilence || node.runtime.GetTime() < next_report_time_) return;
   next_report_time_ = node.runtime.GetTime() + kMinReportInterval;

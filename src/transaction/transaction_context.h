@@ -113,6 +113,8 @@ class TransactionContext {
   Responder& responder;
 
  private:
+  // Returns kNoNode if `bucket` is invalid or inactive.
+  NodeId FindActivePrimary(BucketId bucket) const;
   // Returns the CommitCallback that sends the reply.
   auto MakeResponder(const Bucket& bucket, const Caller& caller, const Evaluation& evaluation,
                      bool has_written);
