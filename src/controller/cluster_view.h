@@ -22,12 +22,13 @@ struct NodeView {
   Incarnation incarnation = 0;
   Incarnation first_trusted_incarnation = 0;
   uint64_t host_hash = 0;
-  bool is_usable = false;      // Up, with its incarnation durable: it may be a member.
-  bool is_responsive = false;  // Connected, and not under suspicion.
-  bool is_stable = false;      // Healthy for long enough to take part in planned moves.
-  bool is_slow = false;        // Congested, by its recent heartbeats.
-  bool is_draining = false;    // On an operator's request, or because it is slow.
-  bool is_evacuating = false;  // Draining, and so slow that its buckets fail over instead.
+  bool is_usable = false;         // Up, with its incarnation durable: it may be a member.
+  bool is_responsive = false;     // Connected, and not under suspicion.
+  bool is_stable = false;         // Healthy for long enough to take part in planned moves.
+  bool is_slow = false;           // Congested, by its recent heartbeats.
+  bool is_draining = false;       // On an operator's request, or because it is slow.
+  bool is_evacuating = false;     // Draining, and so slow that its buckets fail over instead.
+  bool is_presumed_down = false;  // Usable, but its probe will probably time out.
   bool is_removed = false;
   uint32_t cut_link_count = 0;
   // Any two primaries may share a transaction, so one end of each cut link should not be one.
@@ -62,9 +63,14 @@ struct ClusterView {
   bool IsLinkCut(NodeId first, NodeId second) const {
     return !cut_links.empty() && cut_links.contains(MakeLink(first, second));
   }
-  bool HasEvacuatingMember(const Route& route) const {
-    return IsServing(route) &&
-           (nodes[route.primary.node].is_evacuating || nodes[route.backup.node].is_evacuating);
+  // Returns the member of a serving `route` that must soon do without the other, or kNoNode.
+  NodeId FindSurvivor(const Route& route) const {
+    if (!IsServing(route)) return kNoNode;
+    const auto is_leaving = [this](const Member& member) {
+      return nodes[member.node].is_evacuating || nodes[member.node].is_presumed_down;
+    };
+    if (is_leaving(route.primary) == is_leaving(route.backup)) return kNoNode;
+    return is_leaving(route.primary) ? route.backup.node : route.primary.node;
   }
   bool PrefersAsPrimary(NodeId preferred, NodeId other) const {
     return nodes[other].is_demoted && !nodes[preferred].is_demoted;

@@ -18,6 +18,7 @@ constexpr Duration kMinReconnectDelay = 20ms;
 constexpr Duration kMaxReconnectDelay = 500ms;
 constexpr Duration kReportRepeatInterval = 1s;
 constexpr Duration kWarningInterval = 10s;
+constexpr Duration kPresumptionLifetime = 300ms;
 constexpr size_t kMaxUnsentBytes = size_t{16} << 20U;
 
 uint32_t ToSaturatedMilliseconds(Duration duration) {
@@ -67,6 +68,12 @@ class Agent final : public ControlAgent {
   }
 
   void ReportDiskHealth() override { flush_timer_.Defer(); }
+
+  bool IsPresumedDown(NodeId peer) const override {
+    const auto entry = presumption_times_.find(peer);
+    return entry != presumption_times_.end() &&
+           runtime_.GetTime() - entry->second < kPresumptionLifetime;
+  }
 
  private:
   // The connection to one controller.
@@ -128,6 +135,9 @@ class Agent final : public ControlAgent {
     if (message.has_welcome() && !HandleWelcome(link, message.welcome())) return false;
     if (link.is_welcomed && message.history().sequence() > history_.sequence()) {
       history_ = message.history();
+    }
+    for (const NodeId node : message.presumed_down_nodes()) {
+      if (map_.FindNode(node) != nullptr) presumption_times_[node] = runtime_.GetTime();
     }
     if (!message.map_delta().empty()) {
       MapDelta delta;
@@ -282,6 +292,7 @@ class Agent final : public ControlAgent {
   ClusterFormat format_;
   control::HistoryPoint history_;
   absl::btree_map<std::pair<BucketId, BucketReport::Kind>, BucketReport> reports_;
+  absl::btree_map<NodeId, Time> presumption_times_;
   control::ToController outbox_;
   Time next_warning_time_{};
   std::vector<std::unique_ptr<Link>> links_;

@@ -78,6 +78,9 @@ class ControlAgent {
   // Sends a heartbeat now, because durable_incarnation, has_failed or marked_format_version has
   // changed.
   virtual void ReportDiskHealth() = 0;
+
+  // True for a short time after the controller has announced that it will probably evict `peer`.
+  virtual bool IsPresumedDown(NodeId peer) const = 0;
 };
 
 }  // namespace pairkv

@@ -10,15 +10,13 @@ constexpr size_t kMaxFailoverCount = 32;
 }  // namespace
 
 void FailoverHistory::AddFailover(const Member& member, std::string_view reason,
-                                  const PairGraph::Vertex& vertex) {
+                                  std::vector<BucketId> buckets) {
   if (failovers_.size() == kMaxFailoverCount) failovers_.pop_front();
-  Failover& failover = failovers_.emplace_back(
-      Failover{{member.node, std::string(reason), runtime_.GetUnixTimeMs(), vertex.copy_count},
-               member,
-               runtime_.GetTime()});
-  for (const auto& [partner, buckets] : vertex.partners) {
-    failover.pending_buckets.insert(failover.pending_buckets.end(), buckets.begin(), buckets.end());
-  }
+  const auto bucket_count = static_cast<uint32_t>(buckets.size());
+  failovers_.push_back({{member.node, std::string(reason), runtime_.GetUnixTimeMs(), bucket_count},
+                        member,
+                        runtime_.GetTime(),
+                        std::move(buckets)});
 }
 
 void FailoverHistory::Update(const ClusterMap& map) {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "controller/admin.h"
-#include "controller/pair_graph.h"
+#include "protocol/cluster_map.h"
 
 namespace pairkv {
 
@@ -14,7 +14,7 @@ class FailoverHistory {
  public:
   explicit FailoverHistory(Runtime& runtime) : runtime_(runtime) {}
 
-  void AddFailover(const Member& member, std::string_view reason, const PairGraph::Vertex& vertex);
+  void AddFailover(const Member& member, std::string_view reason, std::vector<BucketId> buckets);
   // Called with the stored map after every swap.
   void Update(const ClusterMap& map);
   std::vector<FailoverSummary> ListFailovers() const;

@@ -1,5 +1,7 @@
 #include "controller/failure_detector.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -31,6 +33,12 @@ constexpr Duration kFlapWindow = 10s;
 constexpr uint32_t kMaxFlapExponent = 3;
 // A node that answers this soon after its eviction is slow rather than down.
 constexpr Duration kMaxBriefEviction = 1s;
+// A node is presumed down once this many partners report it, and a ping has had time to return.
+constexpr size_t kMinPresumptionReporterCount = 2;
+constexpr size_t kMaxPresumptionReporterCount = 6;
+constexpr size_t kNodesPerPresumptionReporter = 16;
+constexpr Duration kMinPresumptionSilence = 10ms;
+constexpr Duration kWrongPresumptionDelay = 3s;  // Bounds the rate of useless copies.
 constexpr size_t kPollSampleSize = 24;
 
 }  // namespace
@@ -97,6 +105,11 @@ void FailureDetector::OnPong(NodeId node) {
   const Time now = runtime_.GetTime();
   const Time ping_time = *std::exchange(health.ping_time, std::nullopt);
   health.last_heard_time = now;
+  if (std::exchange(health.is_presumed_down, false)) {
+    spdlog::debug("node {} was wrongly presumed down", node);
+    next_presumption_time_ = now + kWrongPresumptionDelay;
+    delegate_.OnHealthChange();
+  }
   if (health.down_reason.empty()) {
     if (ping_time >= grace_time_) {
       health.probe_timeout.AddSample(now - ping_time, now);
@@ -257,9 +270,12 @@ void FailureDetector::Evaluate() {
   }
   std::vector<NodeId> candidates;
   bool has_suspect = false;
-  for (const auto& [node, health] : nodes_) {
+  for (auto& [node, health] : nodes_) {
     if (!health.down_reason.empty()) continue;
-    has_suspect |= IsSuspected(health);
+    if (IsSuspected(health)) {
+      has_suspect = true;
+      UpdatePresumption(node, health);
+    }
     if (!Diagnose(health).empty()) candidates.push_back(node);
   }
   if (candidates.empty() && !is_suspended_) {
@@ -274,6 +290,27 @@ void FailureDetector::Evaluate() {
     }
   }
   if (!is_suspended_ && (has_suspect || poll_)) evaluation_timer_.Start(kEvaluationInterval);
+}
+
+void FailureDetector::UpdatePresumption(NodeId node, NodeHealth& health) {
+  const Time now = runtime_.GetTime();
+  if (health.is_presumed_down || !health.is_connected || now < next_presumption_time_ ||
+      is_suspended_ || overload_.is_congested() ||
+      now - health.last_message_time < kMinProbeInterval ||
+      std::min(GetSilence(health), now - grace_time_) < kMinPresumptionSilence) {
+    return;
+  }
+  const size_t reporter_count = std::count_if(
+      complaints_.lower_bound({node, 0}), complaints_.lower_bound({node, kNoNode}),
+      [&](const auto& entry) { return entry.second.last_time > health.last_heard_time; });
+  if (reporter_count < std::clamp(nodes_.size() / kNodesPerPresumptionReporter,
+                                  kMinPresumptionReporterCount, kMaxPresumptionReporterCount)) {
+    return;
+  }
+  health.is_presumed_down = true;
+  runtime_.counters().Increment("controller_presumptions");
+  spdlog::debug("node {} is presumed down", node);
+  delegate_.OnHealthChange();
 }
 
 void FailureDetector::StartPoll() {
@@ -339,6 +376,7 @@ void FailureDetector::SetDownReason(NodeHealth& health, std::string_view reason)
     ++health.recent_eviction_count;
   }
   health.down_reason = reason;
+  health.is_presumed_down = false;
   health.state_time = now;
   delegate_.OnHealthChange();
 }
@@ -404,6 +442,7 @@ void FailureDetector::DescribeHealth(ClusterView& view) const {
     // A quarantined node that fails is reported as down, not as drained.
     info.is_draining |= info.is_usable && slow_nodes_.IsQuarantined(node);
     info.is_evacuating = info.is_usable && slow_nodes_.NeedsEvacuation(node);
+    info.is_presumed_down = health.is_presumed_down;
     info.relative_delay = slow_nodes_.GetRelativeDelay(node);
   }
 }

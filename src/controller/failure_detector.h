@@ -23,7 +23,7 @@ class FailureDetector {
     virtual ~Delegate() = default;
     // Only called for a connected node, and not again until its pong or its next connection.
     virtual void SendPing(NodeId node) = 0;
-    // GetDownReason, cut_links or a quarantine has changed.
+    // GetDownReason, cut_links, a quarantine or a presumption has changed.
     virtual void OnHealthChange() = 0;
   };
 
@@ -70,6 +70,7 @@ class FailureDetector {
     std::optional<Time> stall_time;  // When it first reported the current disk stall.
     Duration stall_duration{};
     bool has_disk_failed = false;
+    bool is_presumed_down = false;
     LogPosition log_position = 0;
     std::unique_ptr<PortProbe> port_probe;
   };
@@ -95,6 +96,8 @@ class FailureDetector {
   bool IsResponsive(const NodeHealth& health) const;
   Duration GetSilence(const NodeHealth& health) const;
   std::string_view Diagnose(const NodeHealth& health) const;
+  // Lets the copies of a failover start during the probe timeout, if the evidence is strong.
+  void UpdatePresumption(NodeId node, NodeHealth& health);
   bool ConfirmClusterHealth();
   void StartPoll();
   void SetDownReason(NodeHealth& health, std::string_view reason);
@@ -115,6 +118,7 @@ class FailureDetector {
   std::optional<Poll> poll_;
   bool is_suspended_ = false;
   Time grace_time_;  // Silence before this time does not count.
+  Time next_presumption_time_ = Time::min();
   Time last_tick_time_;
   Timer tick_timer_;
   Timer evaluation_timer_;

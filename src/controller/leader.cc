@@ -46,10 +46,14 @@ void Leader::OnMembershipChange() {
 void Leader::OnNodeFailure(NodeId node, std::string_view reason) {
   spdlog::info("node {} failed: {}", node, reason);
   if (node >= log_.state().map().nodes().size()) return;
-  const PairGraph::Vertex& vertex = planner_.graph().GetVertex(node);
-  if (vertex.copy_count == 0) return;
+  // The pair graph would lack the buckets that are moving away from `node`.
+  std::vector<BucketId> buckets;
+  for (const Route& route : state_.map().routes()) {
+    if (route.primary.node == node || route.backup.node == node) buckets.push_back(route.bucket);
+  }
+  if (buckets.empty()) return;
   state_.IncrementFailoverCount();
-  history_.AddFailover({node, state_.map().nodes()[node].incarnation}, reason, vertex);
+  history_.AddFailover({node, state_.map().nodes()[node].incarnation}, reason, std::move(buckets));
 }
 
 void Leader::OnBucketReport(const Member& sender, const control::BucketReport& report) {
@@ -70,6 +74,9 @@ void Leader::RunBatch() {
     planner_.Plan(membership_.BuildView(state_), runtime_.GetTime());
     for (const NodeId node : planner_.ListStalledSources(runtime_.GetTime())) {
       membership_.ProbeNode(node);
+    }
+    for (const auto& [source, suspect] : planner_.TakePresumptions()) {
+      membership_.SendPresumption(source, suspect);
     }
   }
   // A reply waits for a swap even without changes, which proves that the state was current.

@@ -113,6 +113,12 @@ void Membership::RequestInventories() {
   for (const auto& entry : session_nodes_) sessions_.Send(entry.first, message);
 }
 
+void Membership::SendPresumption(NodeId source, NodeId suspect) {
+  control::FromController message;
+  message.add_presumed_down_nodes(suspect);
+  sessions_.Send(registrants_.at(source).session, std::move(message));
+}
+
 void Membership::UpdateState() {
   // A node that contradicts the store is looked for before anything is issued to the others.
   for (const auto& [session, message] : pending_registrations_) {

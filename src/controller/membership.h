@@ -43,6 +43,8 @@ class Membership final : private FailureDetector::Delegate {
   void RaiseFormat(uint32_t max_version);
 
   void RequestInventories();
+  // Tells `source` that `suspect` is presumed down.
+  void SendPresumption(NodeId source, NodeId suspect);
   // Has `node` probed as if a partner had reported it.
   void ProbeNode(NodeId node) { detector_.OnSuspectReport(kNoNode, node, Duration::zero()); }
   ClusterView BuildView(const ClusterState& state) const;

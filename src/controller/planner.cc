@@ -66,7 +66,7 @@ void Planner::Plan(const ClusterView& view, Time now) {
     for (const Route& route : state_.map().routes()) {
       if (!view.IsServing(route) || HasMove(route) || view.nodes[route.primary.node].is_demoted ||
           view.IsLinkCut(route.primary.node, route.backup.node) ||
-          view.HasEvacuatingMember(route)) {
+          view.FindSurvivor(route) != kNoNode) {
         unsettled_.try_emplace(route.bucket);
       }
     }
@@ -117,7 +117,7 @@ void Planner::MeasureTransferLoads(const ClusterView& view) {
   for (const auto& [bucket, progress] : unsettled_) {
     const Route& route = state_.map().GetRoute(bucket);
     if (route.epoch == 0 || progress.is_ready) continue;
-    if (!view.HasLiveMembers(route) || view.HasEvacuatingMember(route)) {
+    if (!view.HasLiveMembers(route) || view.FindSurvivor(route) != kNoNode) {
       // The member that is left is about to become a source.
       transfer_loads_[route.primary.node].is_source = true;
       transfer_loads_[route.backup.node].is_source = true;
@@ -158,7 +158,9 @@ bool Planner::ReconcileBucket(const Pass& pass, BucketId bucket, Progress& progr
     }
     return false;
   }
-  if (view.HasEvacuatingMember(route) && EvacuateBucket(pass, route, progress)) return false;
+  if (const NodeId survivor = view.FindSurvivor(route); survivor != kNoNode) {
+    ReplaceMember(pass, route, survivor, progress);
+  }
   if (route.is_active && view.PrefersAsPrimary(route.backup.node, route.primary.node)) {
     counters_.Increment("controller_demotions");
     StartEpoch(pass, route, {route.primary.node}, route.backup.node, route.backup.node, progress);
@@ -223,20 +225,28 @@ bool Planner::RepairBucket(const Pass& pass, const Route& route, bool has_timed_
   return false;
 }
 
-// A planned move is paced, and would leave the bucket on the slow member for about a second.
-bool Planner::EvacuateBucket(const Pass& pass, const Route& route, Progress& progress) {
+// An evacuating member is replaced at once, because a paced move would take about a second. One
+// that is presumed down stays, but the copy for its failover starts as a move.
+void Planner::ReplaceMember(const Pass& pass, const Route& route, NodeId survivor,
+                            Progress& progress) {
   const ClusterView& view = pass.view;
-  const NodeId source =
-      view.nodes[route.primary.node].is_evacuating ? route.backup.node : route.primary.node;
-  if (!view.nodes[source].is_stable || view.nodes[source].is_evacuating) return false;
-  const std::optional<NodeId> target = ChooseRepairTarget(view, route, source, [&](NodeId node) {
-    return view.nodes[node].is_stable && !view.nodes[node].is_draining;
+  const NodeId leaver = route.primary.node == survivor ? route.backup.node : route.primary.node;
+  const bool is_evacuating = view.nodes[leaver].is_evacuating;
+  if (!view.nodes[survivor].is_stable || (!is_evacuating && HasMove(route))) return;
+  const std::optional<NodeId> target = ChooseRepairTarget(view, route, survivor, [&](NodeId node) {
+    const NodeView& info = view.nodes[node];
+    return info.is_stable && !info.is_draining && !info.is_presumed_down;
   });
-  if (!target) return false;
-  counters_.Increment("controller_evacuated_buckets");
+  if (!target) return;
   ++transfer_loads_[*target].incoming_count;
-  StartEpoch(pass, route, {source}, *target, source, progress);
-  return true;
+  if (is_evacuating) {
+    counters_.Increment("controller_evacuated_buckets");
+    StartEpoch(pass, route, {survivor}, *target, survivor, progress);
+  } else {
+    StartMove(pass, {route.bucket, survivor, *target}, progress);
+    progress.presumed_down_node = leaver;
+    presumptions_.emplace(survivor, leaver);
+  }
 }
 
 std::optional<NodeId> Planner::ChooseRepairTarget(const ClusterView& view, const Route& route,
@@ -256,6 +266,11 @@ std::optional<NodeId> Planner::ChooseRepairTarget(const ClusterView& view, const
       return holder.node;
     }
   }
+  // So may the target of a move.
+  if (route.move_source == source && view.IsLive(route.move_target) &&
+      is_healthy(route.move_target.node)) {
+    return route.move_target.node;
+  }
   std::optional<NodeId> target =
       ChooseLeastBusyPartner(graph_, view, transfer_loads_, source, is_healthy);
   if (!target) target = ChooseTarget(graph_, view, source, is_healthy);
@@ -266,10 +281,12 @@ void Planner::AdvanceMove(const Pass& pass, const Route& route, Progress& progre
   const ClusterView& view = pass.view;
   const NodeId source = route.move_source;
   const NodeId target = route.move_target.node;
-  if (!view.IsLive(route.move_target) || view.IsLinkCut(source, target) ||
+  const NodeId suspect = progress.presumed_down_node;
+  const bool is_refuted = suspect != kNoNode && !view.nodes[suspect].is_presumed_down;
+  if (is_refuted || !view.IsLive(route.move_target) || view.IsLinkCut(source, target) ||
       view.nodes[target].is_draining || HasTimedOut(pass, source, progress)) {
     CancelMove(route, progress);
-  } else if (progress.is_ready && view.nodes[target].is_responsive &&
+  } else if (progress.is_ready && suspect == kNoNode && view.nodes[target].is_responsive &&
              view.nodes[source].is_responsive) {
     const uint32_t other_primary_count =
         graph_.GetVertex(source).primary_count - (route.primary.node == source ? 1 : 0);
@@ -306,7 +323,7 @@ void Planner::Rebalance(const Pass& pass) {
 
 bool Planner::TryStartMove(const Pass& pass, const Move& move) {
   if (!state_.HasRoomForRoute()) return false;
-  Route route = state_.map().GetRoute(move.bucket);
+  const Route& route = state_.map().GetRoute(move.bucket);
   Progress& progress = unsettled_[move.bucket];
   if (route.IsHolder(move.target)) {
     counters_.Increment("controller_role_swaps");
@@ -315,11 +332,16 @@ bool Planner::TryStartMove(const Pass& pass, const Move& move) {
     return true;
   }
   counters_.Increment("controller_moves");
+  StartMove(pass, move, progress);
+  return true;
+}
+
+void Planner::StartMove(const Pass& pass, const Move& move, Progress& progress) {
+  Route route = state_.map().GetRoute(move.bucket);
   route.move_source = move.source;
   route.move_target = pass.view.GetMember(move.target);
   SetRoute(route);
   progress = {.start_time = pass.now, .attempt_count = 2};  // A move has a lower priority.
-  return true;
 }
 
 void Planner::CancelMove(Route route, Progress& progress) {

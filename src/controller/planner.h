@@ -3,6 +3,7 @@
 #define PAIRKV_CONTROLLER_PLANNER_H_
 
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "absl/status/status.h"
@@ -36,6 +37,11 @@ class Planner {
   // source, so no other node reports it if it fails silently.
   absl::btree_set<NodeId> ListStalledSources(Time now) const;
 
+  // Returns the source and the presumed-down member of the moves started since the previous call.
+  absl::btree_set<std::pair<NodeId, NodeId>> TakePresumptions() {
+    return std::exchange(presumptions_, {});
+  }
+
   const PairGraph& graph() const { return graph_; }
   bool is_balanced() const { return is_balanced_; }
 
@@ -47,6 +53,7 @@ class Planner {
     bool is_planned = false;         // The inactive epoch ends a move; it is not a failover.
     bool is_ready = false;           // The source has finished the copy.
     bool is_broken = false;
+    NodeId presumed_down_node = kNoNode;  // The member whose failover the move anticipates.
   };
   struct Pass {
     const ClusterView& view;
@@ -60,14 +67,14 @@ class Planner {
   bool ReconcileBucket(const Pass& pass, BucketId bucket, Progress& progress);
   bool HasTimedOut(const Pass& pass, NodeId source, const Progress& progress) const;
   bool RepairBucket(const Pass& pass, const Route& route, bool has_timed_out, Progress& progress);
-  // Returns false if the bucket has no healthy source or target, and so must wait for a move.
-  bool EvacuateBucket(const Pass& pass, const Route& route, Progress& progress);
+  void ReplaceMember(const Pass& pass, const Route& route, NodeId survivor, Progress& progress);
   std::optional<NodeId> ChooseRepairTarget(const ClusterView& view, const Route& route,
                                            NodeId source, NodeFilter filter) const;
   void AdvanceMove(const Pass& pass, const Route& route, Progress& progress);
   void Rebalance(const Pass& pass);
   // Returns false if the delta is full.
   bool TryStartMove(const Pass& pass, const Move& move);
+  void StartMove(const Pass& pass, const Move& move, Progress& progress);
   void CancelMove(Route route, Progress& progress);
   void StartEpoch(const Pass& pass, Route route, Source source, NodeId target, NodeId primary,
                   Progress& progress);
@@ -82,6 +89,7 @@ class Planner {
   absl::btree_map<BucketId, Progress> unsettled_;
   std::vector<Time> last_copy_times_;         // When each node last finished a copy as the source.
   std::vector<TransferLoad> transfer_loads_;  // By node ID.
+  absl::btree_set<std::pair<NodeId, NodeId>> presumptions_;
   bool needs_full_scan_ = true;
   bool has_repaired_bucket_ = false;  // In the current pass.
   int64_t arrived_count_ = 0;

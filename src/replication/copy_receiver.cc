@@ -105,13 +105,10 @@ bool CopyReceiver::InstallCopies(Source& source) {
 
 std::optional<CopyCode> CopyReceiver::CheckCopy(ReceivedCopy& copy) const {
   const Route& route = context_.map.GetRoute(copy.route.bucket);
-  if (route.epoch != copy.route.epoch) return CopyCode::kRefused;
   const Bucket* bucket = context_.buckets.Find(route.bucket);
   if (copy.route.is_active) {
-    if (route.move_target != context_.self || route.IsHolder(context_.self.node)) {
-      return CopyCode::kRefused;
-    }
-  } else if (copy.route.target() != context_.self) {
+    if (!AwaitsMoveImage(route, copy.route, bucket)) return CopyCode::kRefused;
+  } else if (route.epoch != copy.route.epoch || copy.route.target() != context_.self) {
     return CopyCode::kRefused;
   } else if (bucket != nullptr && bucket->state.position().marker_epoch == route.epoch) {
     // A repeated copy must not replace one that may already have newer entries.
@@ -125,6 +122,16 @@ std::optional<CopyCode> CopyReceiver::CheckCopy(ReceivedCopy& copy) const {
   if (!entries) return CopyCode::kNeedsImage;
   copy.known_tail_bytes = copy.tail.size() - entries->size();
   return std::nullopt;
+}
+
+bool CopyReceiver::AwaitsMoveImage(const Route& route, const Route& move_route,
+                                   const Bucket* bucket) const {
+  if (route.IsHolder(context_.self.node)) return false;
+  if (route.epoch == move_route.epoch) return route.move_target == context_.self;
+  // A failover has overtaken the move, and continues it with a tail.
+  return route.epoch == move_route.epoch + 1 && !route.is_active &&
+         route.source().node == move_route.move_source && route.target() == context_.self &&
+         (bucket == nullptr || bucket->state.position().marker_epoch != route.epoch);
 }
 
 bool CopyReceiver::InstallCopy(ReceivedCopy& copy) {

@@ -57,6 +57,8 @@ class CopyReceiver final : private Channel::Handler {
   // `known_tail_bytes` and returns nullopt.
   std::optional<CopyCode> CheckCopy(ReceivedCopy& copy) const;
   // Returns false if `copy` is malformed.
+  // `route` is the current one, and `bucket` this node's copy or null.
+  bool AwaitsMoveImage(const Route& route, const Route& move_route, const Bucket* bucket) const;
   bool InstallCopy(ReceivedCopy& copy);
   void SendDurableResults(Source& source);
 

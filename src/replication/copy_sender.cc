@@ -13,6 +13,7 @@ constexpr Duration kSupervisionInterval = milliseconds(40);
 constexpr Duration kSuspectSilence = milliseconds(200);
 // At about 20 writes per second, a request arrives before the first image has been sent.
 constexpr int64_t kMinBusyResultCount = 20 * (kResultRetention / std::chrono::seconds(1));
+constexpr size_t kMaxShortTailBytes = size_t{64} << 10U;
 
 }  // namespace
 
@@ -25,6 +26,13 @@ void CopySender::StartEpochCopy(Bucket& bucket, const Route& route) {
   const auto move = move_targets_.find(bucket.id);
   const bool continues_move = move != move_targets_.end() && move->second == route.target();
   std::unique_ptr<CopyTail> tail = std::move(bucket.tail);
+  const auto previous = copies_.find(bucket.id);
+  if (continues_move && tail != nullptr && previous != copies_.end() &&
+      previous->second.phase == Phase::kStarted) {
+    // The transport finishes the move's image, and the tail follows it on the same channel.
+    context_.CountEvent("move_images_continued");
+    copies_.erase(previous);
+  }
   Cancel(bucket.id);
   const bool is_target_holder = route.IsHolder(route.target().node);
   if (tail != nullptr && (continues_move || is_target_holder)) {
@@ -35,18 +43,18 @@ void CopySender::StartEpochCopy(Bucket& bucket, const Route& route) {
   }
   context_.buckets.AppendLocal(bucket, MarkerEntry{route.epoch, route.origin == Origin::kForced});
   context_.log.RequestSync();
-  // Both members store the result of each recent write, so a former backup knows the load too.
-  const auto result_count = static_cast<int64_t>(bucket.state.results().size());
-  const bool is_busy = result_count >= kMinBusyResultCount;
   // The lease is extended by a quarter for clocks that run at different rates.
-  Enqueue(copies_[bucket.id] = {
-              .route = route,
-              .target = route.target(),
-              .priority = is_busy ? CopyPriority::kBusy : CopyPriority::kNewEpoch,
-              .rank = is_busy ? -result_count : 0,
-              .needs_image = bucket.tail == nullptr,
-              .marker_position = context_.log.GetAppendedPosition(),
-              .ready_time = context_.runtime.GetTime() + context_.read_lease * 5 / 4});
+  const Copy copy{.route = route,
+                  .target = route.target(),
+                  .priority = CopyPriority::kShortTail,
+                  .needs_image = bucket.tail == nullptr,
+                  .marker_position = context_.log.GetAppendedPosition(),
+                  .ready_time = context_.runtime.GetTime() + context_.read_lease * 5 / 4};
+  if (continues_move && !copy.needs_image && bucket.tail->entries.size() <= kMaxShortTailBytes) {
+    Enqueue(copies_[bucket.id] = copy);
+  } else {
+    EnqueueUrgently(bucket, copy);
+  }
 }
 
 void CopySender::StartMoveCopy(Bucket& bucket, const Route& route) {
@@ -54,8 +62,22 @@ void CopySender::StartMoveCopy(Bucket& bucket, const Route& route) {
   if (move != move_targets_.end() && move->second == route.move_target) return;
   Cancel(bucket.id);
   move_targets_[bucket.id] = route.move_target;
-  Enqueue(copies_[bucket.id] = {
-              .route = route, .target = route.move_target, .priority = CopyPriority::kMove});
+  const Copy copy{.route = route, .target = route.move_target, .priority = CopyPriority::kMove};
+  const Member& other = route.primary == context_.self ? route.backup : route.primary;
+  if (context_.agent.IsPresumedDown(other.node)) {
+    EnqueueUrgently(bucket, copy);
+  } else {
+    Enqueue(copies_[bucket.id] = copy);
+  }
+}
+
+void CopySender::EnqueueUrgently(const Bucket& bucket, Copy copy) {
+  // Both members store the result of each recent write, so a former backup knows the load too.
+  const auto result_count = static_cast<int64_t>(bucket.state.results().size());
+  const bool is_busy = result_count >= kMinBusyResultCount;
+  copy.priority = is_busy ? CopyPriority::kBusy : CopyPriority::kNewEpoch;
+  copy.rank = is_busy ? -result_count : 0;
+  Enqueue(copies_[bucket.id] = copy);
 }
 
 void CopySender::Cancel(BucketId bucket_id) {
@@ -123,6 +145,7 @@ void CopySender::OnCopyResult(const CopyResult& result) {
   } else if (result.code == CopyCode::kNeedsImage) {
     context_.CountEvent("copy_tails_refused");
     copy.needs_image = true;
+    if (copy.priority == CopyPriority::kShortTail) copy.priority = CopyPriority::kAwaited;
     Enqueue(copy);
   } else {
     // The target has a newer route or a newer incarnation, which this node will also learn.

@@ -48,6 +48,8 @@ class CopySender final : private CopyTransport::Delegate {
   void OnCopyResult(const CopyResult& result) override;
   void OnChannelLost(NodeId target, bool is_failure) override;
 
+  // Starts `copy` of `bucket`, whose requests are stalled, ahead of all planned moves.
+  void EnqueueUrgently(const Bucket& bucket, Copy copy);
   void Enqueue(Copy& copy);
   void ReportFinishedCopies();
   void SuperviseCopies();

@@ -68,7 +68,8 @@ bool CopyTransport::Dequeue(NodeId target, const CopyTicket& ticket) {
 
 void CopyTransport::Cancel(NodeId target, const CopyTicket& ticket) {
   const std::optional<Stream>& stream = targets_[target].stream;
-  if (Dequeue(target, ticket) || !stream || stream->ticket.id != ticket.id) return;
+  Dequeue(target, ticket);
+  if (!stream || stream->ticket.bucket != ticket.bucket) return;
   context_.CountEvent("partial_images_cancelled");
   CloseChannel(target, /*is_failure=*/false);
 }
@@ -156,6 +157,8 @@ CopyTransport::Target* CopyTransport::ChooseTarget() {
   std::tuple<bool, bool, CopyTicket> best_rank;
   for (auto& [node, target] : targets_) {
     if (!target.has_work() || target.channel == nullptr) continue;
+    if (!target.stream && target.queue.begin()->priority == CopyPriority::kShortTail)
+      return &target;
     const bool is_paced = IsPaced(target);
     if ((is_paced && move_budget_bytes_ <= 0) || !FitsWindows(total_load, target)) continue;
     // Finishing an image comes before starting another, which minimizes the mean wait.

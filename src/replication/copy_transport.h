@@ -17,7 +17,8 @@
 
 namespace pairkv {
 
-enum class CopyPriority { kBusy, kAwaited, kNewEpoch, kMove };
+// kShortTail ends a move whose image is already sent, and is exempt from the windows.
+enum class CopyPriority { kShortTail, kBusy, kAwaited, kNewEpoch, kMove };
 
 // One send of a copy. Lower tickets start first.
 struct CopyTicket {
@@ -52,8 +53,8 @@ class CopyTransport final : private Channel::Handler {
   void Enqueue(NodeId target, const CopyTicket& ticket);
   // Returns false if `ticket` is not queued.
   bool Dequeue(NodeId target, const CopyTicket& ticket);
-  // Dequeues `ticket`, or stops its image. The latter closes the channel, because the protocol has
-  // no other way to discard a partial image.
+  // Dequeues `ticket`, and stops any image of its bucket. The latter closes the channel, because
+  // the protocol has no other way to discard a partial image.
   void Cancel(NodeId target, const CopyTicket& ticket);
   // Returns for how long `target` has been overdue with an acknowledgement or a result.
   Duration MeasureSilence(NodeId target);

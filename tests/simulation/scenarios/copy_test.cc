@@ -115,13 +115,55 @@ TEST_F(CopyScenario, WritesDuringTheImageOfAMoveArriveInItsTail) {
 TEST_F(CopyScenario, FailoverOvertakesThePartialImageOfAMove) {
   WriteLargeBucket();
   SimProgram& backup = DrainBackup();
-  RunUntilPartialImage(FrameAction::kHold);
+  const SimProgram& source = *RunUntilPartialImage(FrameAction::kHold).sender;
   WriteValue(0, 'b');
+  const uint64_t image_count = source.process->counters().Get("epoch_images_sent");
   cluster().KillProgram(backup);
   cluster().RunFor(milliseconds(100));
   scenario_.network().ReleaseHeldFrames();
   scenario_.WaitForFailover(backup);
+  EXPECT_EQ(source.process->counters().Get("move_images_continued"), 1);
+  EXPECT_EQ(source.process->counters().Get("epoch_images_sent"), image_count);
   ExpectValuesAndConvergence();
+}
+
+TEST(PresumedFailureScenario, ImagesAreSentBeforeAPausedNodeIsEvicted) {
+  Scenario scenario(/*bucket_count=*/256);
+  const std::string key = scenario.FindKey([](const Route& route) { return route.bucket == 0; });
+  for (int index = 0; index < 32; ++index) {
+    scenario.Write(fmt::format("{{{}}}{}", key, index), std::string(kValueBytes, 'a'));
+  }
+  SimProgram& primary = scenario.GetPrimary(key);
+  const SimProgram& source = scenario.GetBackup(key);
+  const uint64_t image_count = source.process->counters().Get("epoch_images_sent");
+  scenario.StartWorkload();
+  scenario.network().options().min_latency = scenario.network().options().max_latency =
+      milliseconds(3);
+  // After a heartbeat, no earlier ping starts the probe timeout.
+  scenario.RunUntilFrame(
+      [&](const SimFrame& frame) {
+        return frame.sender == primary.name && frame.type == MessageType::kControl;
+      },
+      FrameAction::kDeliver);
+  primary.process->Pause();
+  for (int count = 0; count < 16; ++count) {
+    scenario.StartCall(0, {MakeSet(scenario.FindKey([&](const Route& route) {
+                         return route.backup.node == primary.index;
+                       }),
+                                   "b")});
+  }
+  // A paced move would need 100 ms for this image.
+  scenario.RunUntilFrame(
+      [](const SimFrame& frame) {
+        CopyEnd end;
+        return frame.type == MessageType::kCopyEnd && Decode(frame.payload, end) &&
+               end.route.bucket == 0;
+      },
+      FrameAction::kDeliver);
+  EXPECT_TRUE(scenario.GetRoute(key).is_active);
+  scenario.WaitForFailover(primary);
+  EXPECT_EQ(source.process->counters().Get("epoch_images_sent"), image_count);
+  scenario.FinishAndCheck();
 }
 
 TEST_F(CopyScenario, MovePausesBetweenBursts) {

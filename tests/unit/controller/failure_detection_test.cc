@@ -39,6 +39,36 @@ TEST(FailureDetectionTest, PausedNodeIsEvictedAndReturnsWithSameIncarnation) {
   EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 1);
 }
 
+TEST(FailureDetectionTest, CopiesStartDuringTheProbeTimeoutAndAreNotRepeated) {
+  ModelCluster cluster({.node_count = 20, .bucket_count = 256});
+  const NodeSummary node = cluster.GetStatus().nodes[2];
+  const size_t expected_count = cluster.transfer_count + node.primary_count + node.backup_count;
+  cluster.nodes[2]->process.Pause();
+  cluster.RunUntil([&] { return cluster.transfer_count == expected_count; });
+  EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 0);
+  cluster.RunUntilEvacuated(2);
+  EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 1);
+  EXPECT_EQ(cluster.transfer_count, expected_count);
+  EXPECT_EQ(cluster.GetStatus().recent_failovers.at(0).bucket_count,
+            node.primary_count + node.backup_count);
+}
+
+TEST(FailureDetectionTest, WrongPresumptionChangesNoEpochAndIsRateLimited) {
+  ModelCluster cluster({.node_count = 20, .bucket_count = 256, .drains_slow_nodes = false});
+  const std::vector<Route> old_routes = cluster.GetMap().routes();
+  for (NodeId node = 0; node < 4; ++node) {
+    cluster.nodes[node]->process.Pause();
+    cluster.simulation.RunFor(160ms);
+    cluster.nodes[node]->process.Resume();
+    cluster.simulation.RunFor(500ms);
+  }
+  EXPECT_EQ(cluster.GetControllerCounter("controller_presumptions"), 1);
+  for (const Route& route : cluster.GetMap().routes()) {
+    EXPECT_EQ(route.epoch, old_routes[route.bucket].epoch);
+    EXPECT_EQ(route.move_source, kNoNode);
+  }
+}
+
 TEST(FailureDetectionTest, RepeatedlyStallingNodeIsQuarantinedUnlessTooManyAre) {
   ModelCluster cluster({.node_count = 20, .bucket_count = 256});
   const auto stall_node = [&](NodeId node) {
