@@ -155,6 +155,17 @@ def run_trade(mode: str, connection: redis.Connection, generator: random.Random)
     return int(exchange_commands(connection, ("MULTI",), *commands, ("EXEC",))[-1] is not None)
 
 
+def run_skewed_pipeline(
+    read_share: float, connection: redis.Connection, generator: random.Random
+) -> int:
+    """Send 64 commands on keys with a Zipf distribution, and return their number."""
+    keys = [format_key(int(KEY_COUNT ** generator.random())) for _ in range(64)]
+    commands = [
+        ("GET", key) if generator.random() < read_share else ("SET", key, VALUE) for key in keys
+    ]
+    return len(exchange_commands(connection, *commands))
+
+
 def run_mixed_pipeline(depth: int, connection: redis.Connection, generator: random.Random) -> int:
     """Send `depth` commands on random keys, each a GET or a SET, and return their number."""
     keys = [format_key(generator.randrange(KEY_COUNT)) for _ in range(depth)]
@@ -223,12 +234,13 @@ def measure_hot_key_latency(hot_share: float, port: str) -> float:
     return 1e6 * statistics.quantiles(latencies, n=100, method="inclusive")[-1]
 
 
+PIPELINE_SHAPES = ((1, 1), (1, 2), (1, 16), (1, 256), (1, 4096), (50, 1), (50, 16), (1000, 1))
 LARGE_SET_OPTIONS = build_large_options(4, 1, "set")
 BENCHMARK_OPTIONS = {
     **{
         f"{command[0].lower()}, {clients} x {depth}": build_options(clients, depth, *command)
         for command in (("SET", RANDOM_KEY, VALUE), ("GET", RANDOM_KEY))
-        for clients, depth in ((1, 1), (1, 16), (1, 256), (1, 4096), (50, 1), (50, 16), (1000, 1))
+        for clients, depth in PIPELINE_SHAPES
     },
     "hot key incr, 1 x 256": build_options(1, 256, "INCR", "key:hot"),
     **{
@@ -236,6 +248,7 @@ BENCHMARK_OPTIONS = {
         for count, clients in ((2, 50), (10, 1), (10, 50), (100, 4), (1000, 1))
         for command in (build_mget(count), build_mset(count))
     },
+    "mset of 10 in 100 keys, 50 x 1": build_options(50, 1, "-r", "100", *build_mset(10)),
     "hset of 1000, 4 x 1": build_options(4, 1, "HSET", HASH_KEY, *HASH_ITEMS),
     "hgetall of 1000, 4 x 1": build_options(4, 1, "HGETALL", HASH_KEY),
     "hset of 1 in 1000, 50 x 1": build_options(50, 1, "HSET", HASH_KEY, *HASH_ITEMS[:2]),
@@ -262,6 +275,12 @@ WORKLOADS: dict[str, Callable[[str], float]] = {
             run_clients, clients, partial(run_mixed_pipeline, depth)
         )
         for clients, depth in ((1, 4), (1, 16), (1, 100), (16, 16), (16, 100))
+    },
+    **{
+        f"skewed, 8 x 64, {share:.0%} reads": partial(
+            run_clients, 8, partial(run_skewed_pipeline, share)
+        )
+        for share in (0.0, 0.8)
     },
     **{f"scan, count {count}": partial(run_scan, count) for count in (10, 1000)},
     **{

@@ -48,6 +48,10 @@ class ClientCoreImpl final : public ClientCore, private Dispatcher::Observer {
 
   const ClusterMap& GetMap() const override { return dispatcher_.map(); }
 
+  uint8_t GetKeyHeat(std::string_view key) const override {
+    return context_.heat.GetHeat(key, context_.runtime.GetTime());
+  }
+
  private:
   void OnMapChanged() override { calls_.StartCalls(); }
 

@@ -140,6 +140,8 @@ class ClientCore {
   // Calls `done` once GetMap() has buckets, or with the reason after the timeout or a refusal.
   virtual void WaitForMap(absl::AnyInvocable<void(absl::Status)> done) = 0;
   virtual const ClusterMap& GetMap() const = 0;
+  // Returns 0 for a cold key. By default, the bucket of a write's hottest key is its home.
+  virtual uint8_t GetKeyHeat(std::string_view key) const = 0;
 };
 
 }  // namespace pairkv

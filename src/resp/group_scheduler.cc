@@ -10,7 +10,7 @@
 namespace pairkv::resp {
 namespace {
 
-// Each release wakes all of them.
+// A release may visit all of them.
 constexpr size_t kMaxWaiterCount = 1024;
 // A shared transaction has its members' shortest timeout, after which its outcome is unknown.
 constexpr Duration kMaxTimeoutDifference = std::chrono::milliseconds(500);
@@ -20,15 +20,36 @@ constexpr Duration kMaxTimeoutDifference = std::chrono::milliseconds(500);
 void GroupScheduler::Keys::AddPlan(const Plan& plan) {
   operation_count_ += plan.operations.size();
   byte_count_ += plan.byte_count;
-  for (size_t index = 0; plan.has_writes && index < plan.operations.size(); ++index) {
-    const std::string& key = plan.operations[index].key;
-    const uint64_t hash = hashes_.emplace_back(HashBytes(key));
-    if (!scheduler_.claims_.contains(hash)) continue;
-    const BucketId bucket = ComputeBucket(key, scheduler_.client_.GetMap().bucket_count());
-    if (!first_claimed_key_) first_claimed_key_ = {hash, bucket};
-    is_blocked_ |= !may_share_home_ || bucket != first_claimed_key_->bucket;
+  if (plan.has_writes || validates_reads_) {
+    for (const Operation& operation : plan.operations) AddKey(operation.key, plan.has_writes);
   }
   if (!first_claimed_key_) ++unclaimed_plan_count_;
+}
+
+bool GroupScheduler::Keys::IsBlocked() const {
+  return first_claimed_key_ &&
+         (needs_locked_key_ || GetHome() == kNoBucket || first_claimed_key_->bucket != GetHome());
+}
+
+void GroupScheduler::Keys::AddKey(std::string_view name, bool is_written) {
+  Key& key = (is_written ? written_keys_ : read_keys_).emplace_back(Key{HashBytes(name)});
+  if (const uint8_t heat = validates_reads_ ? 0 : scheduler_.client_.GetKeyHeat(name); heat > 0) {
+    key.bucket = ComputeBucket(name, scheduler_.client_.GetMap().bucket_count());
+    RecordHeat(key.bucket, heat);
+  }
+  const auto iterator = scheduler_.claims_.find(key.hash);
+  if (iterator == scheduler_.claims_.end()) return;
+  if (!first_claimed_key_) first_claimed_key_ = key;
+  // Groups that shared a home one after another would starve its waiters.
+  needs_locked_key_ |= iterator->second.locked_count > 0 || iterator->second.has_waiters ||
+                       key.bucket != first_claimed_key_->bucket;
+}
+
+void GroupScheduler::Keys::RecordHeat(BucketId bucket, uint8_t heat) {
+  if (bucket != hottest_bucket_) second_heat_ = std::max(second_heat_, std::min(heat, max_heat_));
+  if (heat <= max_heat_) return;
+  max_heat_ = heat;
+  hottest_bucket_ = bucket;
 }
 
 GroupScheduler::Waiter::Waiter(GroupScheduler& scheduler,
@@ -45,7 +66,8 @@ GroupScheduler::Waiter::~Waiter() {
 bool GroupScheduler::Waiter::TryWait(const Keys& keys) {
   if (scheduler_.waiters_.size() == kMaxWaiterCount || !keys.first_claimed_key_) return false;
   scheduler_.runtime_.counters().Increment("resp_group_waits");
-  scheduler_.claims_.at(keys.first_claimed_key_->hash).has_waiters = true;
+  key_hash_ = keys.first_claimed_key_->hash;
+  scheduler_.claims_.at(key_hash_).has_waiters = true;
   scheduler_.waiters_.push_back(this);
   timer_.Start(kMaxWait);
   return true;
@@ -53,41 +75,47 @@ bool GroupScheduler::Waiter::TryWait(const Keys& keys) {
 
 bool GroupScheduler::MakeRoom(const Keys& keys, Duration timeout) {
   const Transaction& open = open_transaction_;
-  const bool has_room =
-      open.operations.size() + keys.operation_count_ <= kMaxMergedOperationCount &&
-      open.byte_count + keys.byte_count_ <= kMaxMergedBytes &&
-      std::chrono::abs(open.options.timeout - timeout) <= kMaxTimeoutDifference;
+  // The home of a validated call is a bucket without any of its keys.
+  const size_t max_operation_count =
+      open.options.validates_reads || keys.validates_reads_
+          ? std::min(kMaxMergedOperationCount, client_.GetMap().bucket_count() - 1)
+          : kMaxMergedOperationCount;
+  const bool has_room = open.operations.size() + keys.operation_count_ <= max_operation_count &&
+                        open.byte_count + keys.byte_count_ <= kMaxMergedBytes &&
+                        std::chrono::abs(open.options.timeout - timeout) <= kMaxTimeoutDifference;
   if (has_room || !OverlapsOpenTransaction(keys)) return true;
   StartOpenTransaction();
   return false;
 }
 
 void GroupScheduler::Execute(const Keys& keys, std::vector<Operation> operations,
-                             CallOptions options, ClientCore::ResultCallback done) {
+                             CallOptions options, ResultCallback done) {
   Transaction own;
   const bool is_shared =
       start_timer_.is_running() && (open_key_hashes_.empty() || OverlapsOpenTransaction(keys));
   Transaction& transaction = is_shared ? open_transaction_ : own;
   transaction.members.push_back({operations.size(), std::move(done)});
-  transaction.key_hashes.insert(transaction.key_hashes.end(), keys.hashes_.begin(),
-                                keys.hashes_.end());
+  std::ranges::copy(keys.written_keys_, std::back_inserter(transaction.keys));
   transaction.byte_count += keys.byte_count_;
   if (transaction.members.size() == 1) {
+    transaction.home = keys.GetHome();
     transaction.operations = std::move(operations);
     transaction.options = std::move(options);
   } else {
     runtime_.counters().Increment("resp_shared_groups");
+    if (transaction.home != keys.GetHome()) transaction.home = kNoBucket;
     std::ranges::move(operations, std::back_inserter(transaction.operations));
     transaction.options.timeout = std::min(transaction.options.timeout, options.timeout);
+    transaction.options.validates_reads |= options.validates_reads;
   }
   if (!is_shared) return StartTransaction(std::move(own));
-  open_key_hashes_.insert(keys.hashes_.begin(), keys.hashes_.end());
+  for (const Key& key : keys.written_keys_) open_key_hashes_.insert(key.hash);
 }
 
 bool GroupScheduler::OverlapsOpenTransaction(const Keys& keys) const {
-  return !open_key_hashes_.empty() && std::ranges::any_of(keys.hashes_, [this](uint64_t hash) {
-    return open_key_hashes_.contains(hash);
-  });
+  const auto is_open = [this](const Key& key) { return open_key_hashes_.contains(key.hash); };
+  return !open_key_hashes_.empty() && (std::ranges::any_of(keys.written_keys_, is_open) ||
+                                       std::ranges::any_of(keys.read_keys_, is_open));
 }
 
 void GroupScheduler::StartOpenTransaction() {
@@ -96,7 +124,11 @@ void GroupScheduler::StartOpenTransaction() {
 }
 
 void GroupScheduler::StartTransaction(Transaction transaction) {
-  for (const uint64_t hash : transaction.key_hashes) ++claims_[hash].operation_count;
+  for (const Key& key : transaction.keys) {
+    Claim& claim = claims_[key.hash];
+    ++claim.operation_count;
+    if (transaction.IsLocked(key)) ++claim.locked_count;
+  }
   std::vector<Operation> operations = std::move(transaction.operations);
   CallOptions options = std::move(transaction.options);
   client_.Execute(std::move(operations), std::move(options),
@@ -104,31 +136,36 @@ void GroupScheduler::StartTransaction(Transaction transaction) {
                    transaction = std::move(transaction)](Result result) mutable {
                     // First, so that the waiters go before the members' next groups.
                     if (const auto self = weak_self.lock()) {
-                      (*self)->ReleaseKeys(transaction.key_hashes);
+                      (*self)->ReleaseKeys(transaction);
                     }
                     DistributeResult(transaction, std::move(result));
                   });
 }
 
-void GroupScheduler::ReleaseKeys(const std::vector<uint64_t>& key_hashes) {
+void GroupScheduler::ReleaseKeys(const Transaction& transaction) {
   bool has_waiters = false;
-  for (const uint64_t hash : key_hashes) {
-    const auto iterator = claims_.find(hash);
+  for (const Key& key : transaction.keys) {
+    const auto iterator = claims_.find(key.hash);
+    if (transaction.IsLocked(key)) --iterator->second.locked_count;
     has_waiters |= std::exchange(iterator->second.has_waiters, false);
     if (--iterator->second.operation_count == 0) claims_.erase(iterator);
   }
   if (!has_waiters) return;
   // Those that find their key claimed again return to the queue in the same order.
-  for (Waiter* waiter : std::exchange(waiters_, {})) {
+  for (Waiter* waiter : waiters_) {
+    const auto iterator = claims_.find(waiter->key_hash_);
+    if (iterator != claims_.end() && iterator->second.has_waiters) continue;
     waiter->timer_.Stop();
     waiter->on_wake_(/*has_timed_out=*/false);
   }
+  std::erase_if(waiters_, [](const Waiter* waiter) { return !waiter->is_waiting(); });
   start_timer_.Stop();
   start_timer_.Defer();
 }
 
 void GroupScheduler::DistributeResult(Transaction& transaction, Result result) {
-  if (transaction.members.size() == 1) return transaction.members[0].done(std::move(result));
+  if (transaction.members.size() == 1)
+    return transaction.members[0].done(std::move(result), /*is_shared=*/false);
   size_t begin = 0;
   for (Member& member : transaction.members) {
     const size_t end = begin + member.operation_count;
@@ -141,7 +178,7 @@ void GroupScheduler::DistributeResult(Transaction& transaction, Result result) {
     } else if (HasFailedIndex(result)) {
       own = {.outcome = Outcome::kConflict};
     }
-    member.done(std::move(own));
+    member.done(std::move(own), /*is_shared=*/true);
     begin = end;
   }
 }

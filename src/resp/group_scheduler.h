@@ -14,39 +14,53 @@
 
 namespace pairkv::resp {
 
-// A running group that writes several buckets claims its keys, and a group that needs them waits.
+// A running group that writes several buckets claims its keys, and a group that needs them waits,
+// unless they are in the home of both, which is never locked.
 // Groups that are woken together, and have a key in common, run as one transaction.
 class GroupScheduler {
+ private:
+  static constexpr BucketId kNoBucket = kMaxBucketCount;
+  struct Key {
+    uint64_t hash = 0;
+    BucketId bucket = kNoBucket;  // Only of a hot key.
+  };
+
  public:
   static constexpr Duration kMaxWait = std::chrono::milliseconds(100);
 
-  // The written keys of a group that is being built.
+  using ResultCallback = absl::AnyInvocable<void(Result result, bool is_shared)>;
+
+  // The keys of a group that is being built.
   class Keys {
    public:
-    // With `may_share_home`, one bucket with claimed keys is taken for the home of both groups,
-    // which is never locked.
-    Keys(const GroupScheduler& scheduler, bool may_share_home)
-        : scheduler_(scheduler), may_share_home_(may_share_home) {}
+    // With `validates_reads` the group has no home among its keys, and a claim also blocks a key
+    // that it only reads.
+    Keys(const GroupScheduler& scheduler, bool validates_reads)
+        : scheduler_(scheduler), validates_reads_(validates_reads) {}
 
     void AddPlan(const Plan& plan);
-    // True once the group cannot run beside the running ones.
-    bool is_blocked() const { return is_blocked_; }
-    bool has_claimed_key() const { return first_claimed_key_.has_value(); }
+    // Returns true if the group cannot run beside the running ones.
+    bool IsBlocked() const;
     // The number of plans before the first one with a claimed key.
     size_t unclaimed_plan_count() const { return unclaimed_plan_count_; }
 
    private:
     friend class GroupScheduler;
-    struct ClaimedKey {
-      uint64_t hash = 0;
-      BucketId bucket = 0;
-    };
+
+    void AddKey(std::string_view name, bool is_written);
+    void RecordHeat(BucketId bucket, uint8_t heat);
+    // Returns the bucket that the client will choose as the home, if that is certain.
+    BucketId GetHome() const { return max_heat_ > second_heat_ ? hottest_bucket_ : kNoBucket; }
 
     const GroupScheduler& scheduler_;
-    bool may_share_home_;
-    bool is_blocked_ = false;
-    std::vector<uint64_t> hashes_;
-    std::optional<ClaimedKey> first_claimed_key_;
+    const bool validates_reads_;
+    std::vector<Key> written_keys_;
+    std::vector<Key> read_keys_;
+    std::optional<Key> first_claimed_key_;
+    bool needs_locked_key_ = false;
+    BucketId hottest_bucket_ = kNoBucket;
+    uint8_t max_heat_ = 0;
+    uint8_t second_heat_ = 0;  // Of the other buckets.
     size_t unclaimed_plan_count_ = 0;
     size_t operation_count_ = 0;
     size_t byte_count_ = 0;
@@ -71,6 +85,7 @@ class GroupScheduler {
     GroupScheduler& scheduler_;
     absl::AnyInvocable<void(bool has_timed_out)> on_wake_;
     Timer timer_;
+    uint64_t key_hash_ = 0;
   };
 
   GroupScheduler(Runtime& runtime, ClientCore& client) : runtime_(runtime), client_(client) {}
@@ -80,22 +95,26 @@ class GroupScheduler {
   // Must precede Execute. Returns false if it had to start an earlier group that has some of
   // `keys`, which are then outdated.
   bool MakeRoom(const Keys& keys, Duration timeout);
-  // As ClientCore::Execute for a single attempt without validated reads. A failed operation of
+  // As ClientCore::Execute for a single attempt. A failed operation of
   // another group in the same transaction is reported as kConflict.
   void Execute(const Keys& keys, std::vector<Operation> operations, CallOptions options,
-               ClientCore::ResultCallback done);
+               ResultCallback done);
 
  private:
   struct Claim {
     uint32_t operation_count = 0;
+    uint32_t locked_count = 0;  // The operations outside their home.
     bool has_waiters = false;
   };
   struct Member {
     size_t operation_count = 0;
-    ClientCore::ResultCallback done;
+    ResultCallback done;
   };
   struct Transaction {
-    std::vector<uint64_t> key_hashes;
+    bool IsLocked(const Key& key) const { return home == kNoBucket || key.bucket != home; }
+
+    std::vector<Key> keys;
+    BucketId home = kNoBucket;
     std::vector<Operation> operations;
     size_t byte_count = 0;
     CallOptions options;
@@ -105,7 +124,7 @@ class GroupScheduler {
   bool OverlapsOpenTransaction(const Keys& keys) const;
   void StartOpenTransaction();
   void StartTransaction(Transaction transaction);
-  void ReleaseKeys(const std::vector<uint64_t>& key_hashes);
+  void ReleaseKeys(const Transaction& transaction);
   static void DistributeResult(Transaction& transaction, Result result);
 
   Runtime& runtime_;

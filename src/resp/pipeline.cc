@@ -13,10 +13,11 @@ namespace {
 constexpr size_t kMaxEntryCount = 2048;
 constexpr size_t kMaxBufferedBytes = size_t{16} << 20U;
 constexpr size_t kMaxRunningCount = 256;
+// A smaller write locks at most two keys, and the client's own retries cope with its conflicts.
+constexpr size_t kMinScheduledOperationCount = 4;
 constexpr Duration kLateTaskTimeout = std::chrono::milliseconds(300);
 // Leaves time to read the healthy keys separately when one bucket of a merged read is stalled.
 constexpr Duration kMergedReadTimeout = std::chrono::milliseconds(200);
-constexpr Duration kHomeSharingSuspension = std::chrono::milliseconds(250);
 constexpr Duration kMinTimeout = std::chrono::milliseconds(20);
 // The time to read the input that has waited in the socket behind a full pipeline.
 constexpr Duration kBacklogDrainTime = std::chrono::milliseconds(150);
@@ -30,7 +31,7 @@ Pipeline::Pipeline(ServerState& server, Connection& connection, Callback on_prog
       merge_limit_(server.options.max_merged_command_count),
       waiter_(server.group_scheduler,
               [this](bool has_timed_out) {
-                if (has_timed_out) merge_limit_ = 1;
+                if (has_timed_out) entries_[admitted_count_].must_run_alone = true;
                 on_progress_();
               }),
       self_(std::make_shared<Pipeline*>(this)) {}
@@ -172,38 +173,49 @@ bool Pipeline::HasAlternatingWrites(const Entry& first) {
 
 bool Pipeline::StartMerged(Entry& first, Duration timeout, MergeGroup::ReadMode read_mode,
                            size_t max_count) {
-  size_t position = 0;
-  Entry* candidate = FindMergeCandidate(first, position);
-  if (candidate == nullptr || first.must_run_alone || max_count < 2) return false;
-  MergeGroup group(server_.client.GetMap(), read_mode);
-  if (!group.TryAdd(first.task.plan)) return false;
   // The scheduler is for connections with one call at a time.
   const bool is_scheduled =
-      first.key_hashes.empty() && read_mode != MergeGroup::ReadMode::kValidate;
-  GroupScheduler::Keys keys(server_.group_scheduler,
-                            server_.runtime.GetTime() >= home_sharing_resume_time_);
-  if (is_scheduled) keys.AddPlan(first.task.plan);
-  Batch batch = {&first};
-  while (candidate != nullptr && batch.size() < max_count && !candidate->must_run_alone &&
-         !candidate->is_refused && group.TryAdd(candidate->task.plan)) {
-    if (is_scheduled) keys.AddPlan(candidate->task.plan);
-    if (keys.is_blocked() && group.takes_locks() && group.IsWorthwhile()) {
-      // A task never waits for a key that only a later one uses.
-      if (keys.unclaimed_plan_count() > 0) {
-        return StartMerged(first, timeout, read_mode, keys.unclaimed_plan_count());
-      }
-      // A late task would get its timeout again after the wait.
-      return timeout >= kLateTaskTimeout + GroupScheduler::kMaxWait && waiter_.TryWait(keys);
-    }
-    batch.push_back(candidate);
+      first.key_hashes.empty() && server_.options.max_merged_command_count > 1;
+  const bool is_scheduled_alone = is_scheduled && read_mode != MergeGroup::ReadMode::kValidate &&
+                                  first.task.plan.has_writes &&
+                                  first.task.plan.operations.size() >= kMinScheduledOperationCount;
+  size_t position = 0;
+  Entry* candidate = max_count > 1 ? FindMergeCandidate(first, position) : nullptr;
+  if (first.must_run_alone || (candidate == nullptr && !is_scheduled_alone)) return false;
+  MergeGroup group(server_.client.GetMap(), read_mode);
+  if (!group.TryAdd(first.task.plan)) return false;
+  const auto is_worthwhile = [&] {
+    return group.IsWorthwhile() || (is_scheduled_alone && group.takes_locks());
+  };
+  GroupScheduler::Keys keys(server_.group_scheduler, read_mode == MergeGroup::ReadMode::kValidate);
+  const auto is_blocked = [&] {
+    return keys.IsBlocked() && group.takes_locks() && is_worthwhile();
+  };
+  Batch batch;
+  const auto add_entry = [&](Entry& entry) {
+    batch.push_back(&entry);
+    if (is_scheduled) keys.AddPlan(entry.task.plan);
+  };
+  add_entry(first);
+  while (!is_blocked() && candidate != nullptr && batch.size() < max_count &&
+         !candidate->must_run_alone && !candidate->is_refused &&
+         group.TryAdd(candidate->task.plan)) {
+    add_entry(*candidate);
     candidate = FindMergeCandidate(first, position);
   }
-  if (!group.IsWorthwhile()) return false;
+  if (is_blocked()) {
+    // A task never waits for a key that only a later one uses.
+    if (keys.unclaimed_plan_count() > 0) {
+      return StartMerged(first, timeout, read_mode, keys.unclaimed_plan_count());
+    }
+    // A late task would get its timeout again after the wait.
+    return timeout >= kLateTaskTimeout + GroupScheduler::kMaxWait && waiter_.TryWait(keys);
+  }
+  if (!is_worthwhile()) return false;
   const bool claims_keys = is_scheduled && group.takes_locks();
   if (claims_keys && !server_.group_scheduler.MakeRoom(keys, timeout)) {
     return StartMerged(first, timeout, read_mode, max_count);
   }
-  is_sharing_home_ = claims_keys && keys.has_claimed_key();
   // Writes keep the full timeout, because giving up on them leaves their outcome unknown.
   if (!group.has_writes()) timeout = std::min(timeout, kMergedReadTimeout);
   Execute(std::move(batch), group.CopyOperations(),
@@ -234,8 +246,13 @@ void Pipeline::Execute(Batch batch, std::vector<Operation> operations, CallOptio
                        const GroupScheduler::Keys* keys) {
   for (Entry* entry : batch) entry->state = State::kRunning;
   ++running_count_;
-  auto done = [weak_self = std::weak_ptr(self_), batch = std::move(batch)](const Result& result) {
-    if (const auto self = weak_self.lock()) (*self)->HandleResult(batch, result);
+  auto done = [weak_self = std::weak_ptr(self_), batch = std::move(batch),
+               is_speculative = options.single_attempt](const Result& result,
+                                                        bool is_shared = false) {
+    // An operation's failure may depend on the other tasks of its transaction.
+    const bool is_final =
+        !is_speculative || (batch.size() == 1 && !is_shared && HasFailedIndex(result));
+    if (const auto self = weak_self.lock()) (*self)->HandleResult(batch, result, is_final);
   };
   if (DeletionProber::IsApplicable(operations, options)) {
     deletion_prober_.Execute(std::move(operations), std::move(options), std::move(done));
@@ -247,11 +264,11 @@ void Pipeline::Execute(Batch batch, std::vector<Operation> operations, CallOptio
   }
 }
 
-void Pipeline::HandleResult(const Batch& batch, const Result& result) {
+void Pipeline::HandleResult(const Batch& batch, const Result& result, bool is_final) {
   --running_count_;
   is_exclusive_call_running_ = false;
   on_progress_();
-  const bool is_conflict_retried = batch.size() == 1 && batch[0]->task.plan.retry_conflicts;
+  const bool is_conflict_retried = is_final && batch[0]->task.plan.retry_conflicts;
   const bool is_stalled = result.outcome == Outcome::kUnavailable ||
                           result.outcome == Outcome::kUnknown ||
                           (result.outcome == Outcome::kConflict && is_conflict_retried);
@@ -275,7 +292,7 @@ void Pipeline::HandleResult(const Batch& batch, const Result& result) {
       const bool may_apply = plan.has_writes || !plan.token.empty();
       FailEntry(*entry, {.outcome = may_apply ? Outcome::kUnknown : Outcome::kUnavailable});
     }
-  } else if (batch.size() == 1) {
+  } else if (is_final) {
     FailEntry(*batch[0], result);
   } else {
     SplitBatch(batch, result);
@@ -284,19 +301,16 @@ void Pipeline::HandleResult(const Batch& batch, const Result& result) {
 
 void Pipeline::SplitBatch(const Batch& batch, const Result& result) {
   server_.runtime.counters().Increment("resp_merge_splits");
-  if (result.outcome == Outcome::kConflict && is_sharing_home_) {
-    // The common key was probably locked, so the same group waits for it next time.
-    home_sharing_resume_time_ = server_.runtime.GetTime() + kHomeSharingSuspension;
-  } else {
-    // Finding an unavailable bucket by halving would cost a timeout for each step.
+  // Finding an unavailable bucket by halving would cost a timeout for each step.
+  if (batch.size() > 1)
     merge_limit_ = result.outcome == Outcome::kUnavailable ? 1 : batch.size() / 2;
-  }
   size_t operation_begin = 0;
   for (Entry* entry : batch) {
     const size_t operation_end = operation_begin + entry->task.plan.operations.size();
-    entry->state = State::kWaiting;
-    entry->must_run_alone = HasFailedIndex(result) && operation_begin <= result.failed_index &&
+    const bool has_failed = HasFailedIndex(result) && operation_begin <= result.failed_index &&
                             result.failed_index < operation_end;
+    entry->state = State::kWaiting;
+    entry->must_run_alone = has_failed || batch.size() == 1;
     operation_begin = operation_end;
   }
   if (!batch[0]->key_hashes.empty()) ready_entries_.push_back(batch[0]);

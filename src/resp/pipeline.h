@@ -78,7 +78,8 @@ class Pipeline {
   // Returns 0 if `entry` is to be refused.
   Duration ComputeTimeout(const Entry& entry) const;
 
-  void HandleResult(const Batch& batch, const Result& result);
+  // Unless `is_final`, the tasks of a call that did not apply run again.
+  void HandleResult(const Batch& batch, const Result& result, bool is_final);
   void SplitBatch(const Batch& batch, const Result& result);
   void HandleTimeout();
   void RefuseSuccessors(const Entry& unknown_write);
@@ -100,8 +101,6 @@ class Pipeline {
   size_t buffered_bytes_ = 0;
   Time refuse_input_until_ = Time::min();
   GroupScheduler::Waiter waiter_;
-  bool is_sharing_home_ = false;  // The running group has a key that another one has claimed.
-  Time home_sharing_resume_time_ = Time::min();
   DeletionProber deletion_prober_{server_.runtime, server_.client};
   std::shared_ptr<KeyspaceReader> keyspace_reader_;
   std::shared_ptr<Pipeline*> self_;  // Callbacks hold a weak pointer to it.

@@ -53,13 +53,60 @@ TEST_F(GroupSchedulerTest, CommandsOnOtherKeysNeverWait) {
   EXPECT_EQ(DescribeCalls(), "x y a|b c d|e f g");
 }
 
-TEST_F(GroupSchedulerTest, OneCommonBucketIsSharedUntilItConflicts) {
-  SendIncrements(*second_, "xbc");
-  EXPECT_EQ(DescribeCalls(), "x y a|x b c");
-  CompleteCall({.outcome = Outcome::kConflict}, 1);
+// A key that starts with H is hot.
+TEST_F(GroupSchedulerTest, GroupsWithTheSameHomeRunTogetherUntilAnotherWaits) {
+  CommitCall();
+  SendIncrements(*client_, "Hab");
+  SendIncrements(*second_, "cHd");
+  EXPECT_EQ(DescribeCalls(), "H a b|c H d");
+  SendIncrements(*third_, "Hae");
+  const std::unique_ptr<TestConnection> fourth = Connect();
+  SendIncrements(*fourth, "Hfg");
+  EXPECT_EQ(DescribeCalls(), "H a b|c H d");
+}
+
+TEST_F(GroupSchedulerTest, AGroupWithTwoHotKeysMayLockEither) {
+  CommitCall();
+  Send("INCR H\r\nINCR H2\r\nINCR a\r\n");
+  SendIncrements(*second_, "Hcd");
+  EXPECT_EQ(DescribeCalls(), "H H2 a");
+}
+
+TEST_F(GroupSchedulerTest, ALargeCommandWaitsAndThenRetriesOnItsOwn) {
+  second_->connection->GetOutput().Append("MSET b 1 c 1 d 1 x 1\r\n");
+  RunUntilIdle();
   EXPECT_EQ(DescribeCalls(), "x y a");
   CommitCall();
-  EXPECT_EQ(DescribeCalls(), "x b c");
+  EXPECT_TRUE(core_.calls.at(0).options.single_attempt);
+  CompleteCall({.outcome = Outcome::kConflict});
+  EXPECT_EQ(DescribeCalls(), "b c d x");
+  EXPECT_FALSE(core_.calls.at(0).options.single_attempt);
+}
+
+TEST_F(GroupSchedulerTest, AFailedCheckIsFinalUnlessItsTransactionWasShared) {
+  const std::string block = "MULTI\r\nCHECK x MIN 1\r\nDECR x\r\nINCR b\r\nINCR c\r\nEXEC\r\n";
+  for (TestConnection* client : {second_.get(), third_.get()}) {
+    client->connection->GetOutput().Append(block);
+    RunUntilIdle();
+  }
+  CommitCall();
+  ASSERT_EQ(DescribeCalls(), "x x b c x x b c");
+  CompleteCall({.outcome = Outcome::kCheckFailed, .failed_index = 4});
+  EXPECT_THAT(third_->received, Not(HasSubstr("CHECKFAILED")));
+  while (!core_.calls.empty()) CommitCall();
+
+  Send(block);
+  EXPECT_THAT(CompleteCall({.outcome = Outcome::kCheckFailed}), StartsWith("-CHECKFAILED"));
+}
+
+TEST_F(GroupSchedulerTest, AValidatedGroupWaitsForItsReadsButDoesNotClaimThem) {
+  second_->connection->GetOutput().Append(
+      "GET x\r\nINCR b\r\nGET y\r\nINCR c\r\nGET z\r\nINCR d\r\n");
+  RunUntilIdle();
+  EXPECT_EQ(DescribeCalls(), "x y a");
+  CommitCall();
+  SendIncrements(*third_, "xyz");
+  EXPECT_EQ(DescribeCalls(), "x b y c z d|x y z");
 }
 
 TEST_F(GroupSchedulerTest, AStalledGroupDelaysAWaiterOnlyBriefly) {
