@@ -1,8 +1,9 @@
 """Times one RESP port, and prints commands or transactions per second for each workload.
 
-Usage: resp_benchmark.py PORT [WORKLOAD_NAME_PREFIX ...]
+Usage: resp_benchmark.py PORT[,PORT ...] [WORKLOAD_NAME_PREFIX ...]
 Point it at a scratch cluster: it overwrites keys named key:*. The read workloads expect the keys
-of "bulk load". The "hot key p99" workloads print a latency instead.
+of "bulk load". The "hot key p99" workloads print a latency instead. The "spread" workloads use
+every PORT, and the others only the first.
 See journal/resp-front-end.md.
 """
 
@@ -187,10 +188,11 @@ def run_transfer_pipeline(
     return depth
 
 
-def repeat_step(run_step: Step, port: str, seed: int) -> int:
+def repeat_step(run_step: Step, port_list: str, seed: int) -> int:
     """Return the sum of what `run_step` returns on one connection within RUN_SECONDS."""
     generator = random.Random(seed)
-    connection = redis.Connection(port=int(port))
+    ports = port_list.split(",")
+    connection = redis.Connection(port=int(ports[seed % len(ports)]))
     total = 0
     deadline = time.monotonic() + RUN_SECONDS
     while time.monotonic() < deadline:
@@ -198,9 +200,9 @@ def repeat_step(run_step: Step, port: str, seed: int) -> int:
     return total
 
 
-def run_clients(client_count: int, run_step: Step, port: str) -> float:
+def run_clients(client_count: int, run_step: Step, port_list: str) -> float:
     with multiprocessing.Pool(client_count) as pool:
-        totals = pool.map(partial(repeat_step, run_step, port), range(client_count))
+        totals = pool.map(partial(repeat_step, run_step, port_list), range(client_count))
     return sum(totals) / RUN_SECONDS
 
 
@@ -271,6 +273,12 @@ WORKLOADS: dict[str, Callable[[str], float]] = {
         for hot_key_count in (1, HOT_KEY_COUNT)
     },
     **{
+        f"spread transfers, 8 x {depth}, {HOT_KEY_COUNT} hot": partial(
+            run_clients, 8, partial(run_transfer_pipeline, depth, HOT_KEY_COUNT)
+        )
+        for depth in (16, 256)
+    },
+    **{
         f"mixed, {clients} x {depth}": partial(
             run_clients, clients, partial(run_mixed_pipeline, depth)
         )
@@ -315,10 +323,11 @@ WORKLOADS: dict[str, Callable[[str], float]] = {
 
 
 def main() -> None:
-    port, prefixes = sys.argv[1], tuple(sys.argv[2:]) or ("",)
+    port_list, prefixes = sys.argv[1], tuple(sys.argv[2:]) or ("",)
     for name, run_workload in WORKLOADS.items():
         if name.startswith(prefixes):
-            print(f"{name:40}{run_workload(port):10,.0f}", flush=True)
+            ports = port_list if name.startswith("spread") else port_list.split(",")[0]
+            print(f"{name:40}{run_workload(ports):10,.0f}", flush=True)
 
 
 if __name__ == "__main__":

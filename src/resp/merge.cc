@@ -58,8 +58,8 @@ bool MergeGroup::TryAdd(const Plan& plan) {
 bool MergeGroup::IsWorthwhile() const {
   if (read_mode_ == ReadMode::kValidate)
     return HasUnrelatedReads() && write_run_count_ >= kMinValidatedWriteRunCount;
-  // A two-phase commit takes as long as two writes; a read takes at most as long as two reads.
-  return plans_.size() > (takes_locks() ? 2 : 1);
+  // Across buckets, a commit or a read takes at most as long as two in one bucket.
+  return plans_.size() > 1;
 }
 
 std::vector<Operation> MergeGroup::CopyOperations() const {

@@ -49,6 +49,11 @@ TEST_F(PipelineTest, MergesAlternatingCommandsWithValidatedReads) {
   EXPECT_TRUE(core_.calls[0].options.single_attempt);
 }
 
+TEST_F(PipelineTest, MergesTwoWrites) {
+  Send("INCR a\r\nINCR b\r\n");
+  EXPECT_EQ(DescribeCalls(), "a b");
+}
+
 TEST_F(PipelineTest, MergesTwoReads) {
   Send("WATCH a b\r\nMGET a b\r\n");
   EXPECT_EQ(DescribeCalls(), "a b a b");
