@@ -2,7 +2,16 @@
 
 #include <netinet/tcp.h>
 
+#include "runtime/clock.h"
+
 namespace pairkv {
+namespace {
+
+// Runtime::GetTime is cached, so input can arrive after it. That would shorten a measured round
+// trip, and the least one is the base of all queueing delays.
+Time GetReceiveTime() { return ReadClock<std::chrono::steady_clock>(); }
+
+}  // namespace
 
 std::unique_ptr<DatagramPath> DatagramPath::Create(Runtime& runtime, DatagramSocketSet& sockets,
                                                    const FileDescriptor& tcp_socket,
@@ -57,7 +66,7 @@ std::optional<std::string_view> DatagramPath::ReceiveRecords(std::string_view in
   std::string_view last_part;
   while (!input.empty()) {
     storage.Append(last_part);
-    const std::optional<std::string_view> part = stream_.ReceiveRecord(input, runtime_.GetTime());
+    const std::optional<std::string_view> part = stream_.ReceiveRecord(input, GetReceiveTime());
     if (!part) return std::nullopt;
     last_part = *part;
   }
@@ -73,7 +82,7 @@ void DatagramPath::OnDatagram(const SocketAddress& source, std::string_view segm
     remote_.SetPort(source.GetPort());  // A NAT may change it at any time.
     pacer_ = sockets_.GetPacer(socket_.address(), remote_);
   }
-  const std::string_view bytes = stream_.ReceiveDatagram(segment, runtime_.GetTime());
+  const std::string_view bytes = stream_.ReceiveDatagram(segment, GetReceiveTime());
   ScheduleWork();
   if (!bytes.empty()) owner_.OnDatagramInput(bytes);
 }

@@ -9,6 +9,7 @@
 #include <random>
 #include <thread>
 
+#include "runtime/clock.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/file_disk.h"
 #include "runtime/in_process_connection.h"
@@ -33,11 +34,6 @@ void HandleStopSignal(int /*signal_number*/) {
   const int saved_errno = errno;
   if (EventLoop* loop = signal_target.load()) loop->Stop();
   errno = saved_errno;
-}
-
-template <typename Clock>
-Duration ReadClock() {
-  return std::chrono::duration_cast<Duration>(Clock::now().time_since_epoch());
 }
 
 std::mt19937_64 CreateRandomGenerator() {

@@ -12,7 +12,7 @@ constexpr size_t kMaxIdleCapacityBytes = 2048;
 
 uint8_t EncodeDuration(Duration duration) {
   const int64_t unit_count = duration / SegmentHeader::kTimeUnit;
-  return unit_count > UINT8_MAX ? 0 : static_cast<uint8_t>(unit_count);
+  return unit_count < 0 || unit_count > UINT8_MAX ? 0 : static_cast<uint8_t>(unit_count);
 }
 
 }  // namespace
