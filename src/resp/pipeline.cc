@@ -4,7 +4,6 @@
 #include <limits>
 #include <utility>
 
-#include "client/backoff.h"
 #include "protocol/keys.h"
 
 namespace pairkv::resp {
@@ -19,9 +18,6 @@ constexpr size_t kMinScheduledOperationCount = 4;
 constexpr Duration kLateTaskTimeout = std::chrono::milliseconds(300);
 // Leaves time to read the healthy keys separately when one bucket of a merged read is stalled.
 constexpr Duration kMergedReadTimeout = std::chrono::milliseconds(200);
-constexpr Duration kBackoffBase = std::chrono::milliseconds(4);
-constexpr Duration kMaxBackoff = std::chrono::milliseconds(64);
-constexpr uint32_t kMaxBackoffCount = 8;
 constexpr Duration kMinTimeout = std::chrono::milliseconds(20);
 // The time to read the input that has waited in the socket behind a full pipeline.
 constexpr Duration kBacklogDrainTime = std::chrono::milliseconds(150);
@@ -71,7 +67,7 @@ void Pipeline::FlushReplies() {
 }
 
 void Pipeline::Dispatch() {
-  while (!is_exclusive_call_running_ && !waiter_.is_waiting() && !backoff_timer_.is_running()) {
+  while (!is_exclusive_call_running_ && !waiter_.is_waiting()) {
     Entry* const next = admitted_count_ < entries_.size() ? &entries_[admitted_count_] : nullptr;
     if (next != nullptr && next->state == State::kDone) {
       ++admitted_count_;
@@ -281,7 +277,6 @@ void Pipeline::HandleResult(const Batch& batch, const Result& result, bool is_fi
   }
 
   if (result.outcome == Outcome::kCommitted) {
-    backoff_count_ = 0;
     Results results = result.results;
     for (Entry* entry : batch) {
       const size_t count = batch.size() == 1 ? results.size() : entry->task.plan.operations.size();
@@ -299,25 +294,9 @@ void Pipeline::HandleResult(const Batch& batch, const Result& result, bool is_fi
     }
   } else if (is_final) {
     FailEntry(*batch[0], result);
-  } else if (result.outcome != Outcome::kConflict || !TryBackOff(batch)) {
+  } else {
     SplitBatch(batch, result);
   }
-}
-
-bool Pipeline::TryBackOff(const Batch& batch) {
-  const auto is_hot = [this](const Operation& operation) {
-    return server_.client.GetKeyHeat(operation.key) > 0;
-  };
-  const Entry& first = *batch[0];
-  if (batch.size() == 1 || backoff_count_ == kMaxBackoffCount || !first.key_hashes.empty() ||
-      !first.task.plan.has_writes || !std::ranges::any_of(first.task.plan.operations, is_hot) ||
-      ComputeTimeout(first) < kLateTaskTimeout + kMaxBackoff) {
-    return false;
-  }
-  server_.runtime.counters().Increment("resp_group_backoffs");
-  for (Entry* entry : batch) entry->state = State::kWaiting;
-  backoff_timer_.Start(DrawBackoff(server_.runtime, kBackoffBase, backoff_count_++, kMaxBackoff));
-  return true;
 }
 
 void Pipeline::SplitBatch(const Batch& batch, const Result& result) {

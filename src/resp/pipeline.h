@@ -81,9 +81,6 @@ class Pipeline {
   // Unless `is_final`, the tasks of a call that did not apply run again.
   void HandleResult(const Batch& batch, const Result& result, bool is_final);
   void SplitBatch(const Batch& batch, const Result& result);
-  // Delays the next attempt of a group that met another server's lock, if a smaller group would
-  // probably meet one too.
-  bool TryBackOff(const Batch& batch);
   void HandleTimeout();
   void RefuseSuccessors(const Entry& unknown_write);
   void CommitEntry(Entry& entry, Results results);
@@ -104,8 +101,6 @@ class Pipeline {
   size_t buffered_bytes_ = 0;
   Time refuse_input_until_ = Time::min();
   GroupScheduler::Waiter waiter_;
-  Timer backoff_timer_{server_.runtime, [this] { on_progress_(); }};
-  uint32_t backoff_count_ = 0;  // Since the last commit.
   DeletionProber deletion_prober_{server_.runtime, server_.client};
   std::shared_ptr<KeyspaceReader> keyspace_reader_;
   std::shared_ptr<Pipeline*> self_;  // Callbacks hold a weak pointer to it.
