@@ -13,11 +13,6 @@ namespace {
 constexpr size_t kMaxEntryCount = 2048;
 constexpr size_t kMaxBufferedBytes = size_t{16} << 20U;
 constexpr size_t kMaxRunningCount = 256;
-// A smaller write locks at most two keys, and the client's own retries cope with its conflicts.
-constexpr size_t kMinScheduledOperationCount = 4;
-constexpr Duration kLateTaskTimeout = std::chrono::milliseconds(300);
-// Leaves time to read the healthy keys separately when one bucket of a merged read is stalled.
-constexpr Duration kMergedReadTimeout = std::chrono::milliseconds(200);
 constexpr Duration kMinTimeout = std::chrono::milliseconds(20);
 // The time to read the input that has waited in the socket behind a full pipeline.
 constexpr Duration kBacklogDrainTime = std::chrono::milliseconds(150);
@@ -122,15 +117,7 @@ void Pipeline::StartEntry(Entry& first) {
                      {.outcome = plan.token.empty() ? Outcome::kUnavailable : Outcome::kUnknown});
   }
   if (first.task.query) return StartQuery(first, timeout);
-  const auto start_merged = [&](MergeGroup::ReadMode read_mode) {
-    return StartMerged(first, timeout, read_mode, merge_limit_);
-  };
-  if (server_.options.merge_reads_with_writes
-          ? start_merged(MergeGroup::ReadMode::kLock)
-          : (HasAlternatingWrites(first) && start_merged(MergeGroup::ReadMode::kValidate)) ||
-                start_merged(MergeGroup::ReadMode::kExclude)) {
-    return;
-  }
+  if (TryStartGroup(first, timeout)) return;
   for (size_t index = 0; index < plan.GetWatchCheckCount(); ++index) {
     // No key has this version. With a token the cluster must decide, in case of a replay.
     constexpr int64_t kImpossibleVersion = std::numeric_limits<int64_t>::max();
@@ -140,91 +127,6 @@ void Pipeline::StartEntry(Entry& first) {
   }
   Execute({&first}, std::move(plan.operations),
           {.retry_conflicts = plan.retry_conflicts, .token = plan.token, .timeout = timeout});
-}
-
-Pipeline::Entry* Pipeline::FindMergeCandidate(const Entry& first, size_t& position) {
-  if (first.key_hashes.empty()) {
-    while (admitted_count_ + ++position < entries_.size()) {
-      Entry& entry = entries_[admitted_count_ + position];
-      if (entry.state != State::kDone) return entry.task.query ? nullptr : &entry;
-    }
-    return nullptr;
-  }
-  const KeyQueue& queue = key_queues_[first.key_hashes[0]];
-  if (++position >= queue.size() || queue[position]->key_hashes.size() > 1) return nullptr;
-  return queue[position];
-}
-
-bool Pipeline::HasAlternatingWrites(const Entry& first) {
-  size_t write_run_count = 0;
-  size_t entry_count = 0;
-  size_t position = 0;
-  bool was_write = false;
-  for (const Entry* entry = &first; entry != nullptr && ++entry_count <= merge_limit_;
-       entry = FindMergeCandidate(first, position)) {
-    const bool is_write = entry->task.plan.has_writes;
-    if (!std::exchange(was_write, is_write) && is_write &&
-        ++write_run_count == MergeGroup::kMinValidatedWriteRunCount) {
-      return true;
-    }
-  }
-  return false;
-}
-
-bool Pipeline::StartMerged(Entry& first, Duration timeout, MergeGroup::ReadMode read_mode,
-                           size_t max_count) {
-  // The scheduler is for connections with one call at a time.
-  const bool is_scheduled =
-      first.key_hashes.empty() && server_.options.max_merged_command_count > 1;
-  const bool is_scheduled_alone = is_scheduled && read_mode != MergeGroup::ReadMode::kValidate &&
-                                  first.task.plan.has_writes &&
-                                  first.task.plan.operations.size() >= kMinScheduledOperationCount;
-  size_t position = 0;
-  Entry* candidate = max_count > 1 ? FindMergeCandidate(first, position) : nullptr;
-  if (first.must_run_alone || (candidate == nullptr && !is_scheduled_alone)) return false;
-  MergeGroup group(server_.client.GetMap(), read_mode);
-  if (!group.TryAdd(first.task.plan)) return false;
-  const auto is_worthwhile = [&] {
-    return group.IsWorthwhile() || (is_scheduled_alone && group.takes_locks());
-  };
-  GroupScheduler::Keys keys(server_.group_scheduler, read_mode == MergeGroup::ReadMode::kValidate);
-  const auto is_blocked = [&] {
-    return keys.IsBlocked() && group.takes_locks() && is_worthwhile();
-  };
-  Batch batch;
-  const auto add_entry = [&](Entry& entry) {
-    batch.push_back(&entry);
-    if (is_scheduled) keys.AddPlan(entry.task.plan);
-  };
-  add_entry(first);
-  while (!is_blocked() && candidate != nullptr && batch.size() < max_count &&
-         !candidate->must_run_alone && !candidate->is_refused &&
-         group.TryAdd(candidate->task.plan)) {
-    add_entry(*candidate);
-    candidate = FindMergeCandidate(first, position);
-  }
-  if (is_blocked()) {
-    // A task never waits for a key that only a later one uses.
-    if (keys.unclaimed_plan_count() > 0) {
-      return StartMerged(first, timeout, read_mode, keys.unclaimed_plan_count());
-    }
-    // A late task would get its timeout again after the wait.
-    return timeout >= kLateTaskTimeout + GroupScheduler::kMaxWait && waiter_.TryWait(keys);
-  }
-  if (!is_worthwhile()) return false;
-  const bool claims_keys = is_scheduled && group.takes_locks();
-  if (claims_keys && !server_.group_scheduler.MakeRoom(keys, timeout)) {
-    return StartMerged(first, timeout, read_mode, max_count);
-  }
-  // Writes keep the full timeout, because giving up on them leaves their outcome unknown.
-  if (!group.has_writes()) timeout = std::min(timeout, kMergedReadTimeout);
-  Execute(std::move(batch), group.CopyOperations(),
-          {.retry_conflicts = false,
-           .timeout = timeout,
-           .single_attempt = true,
-           .validates_reads = group.validates_reads()},
-          claims_keys ? &keys : nullptr);
-  return true;
 }
 
 void Pipeline::StartQuery(Entry& entry, Duration timeout) {
@@ -277,6 +179,7 @@ void Pipeline::HandleResult(const Batch& batch, const Result& result, bool is_fi
   }
 
   if (result.outcome == Outcome::kCommitted) {
+    if (batch.size() > 1) hot_conflict_count_ = 0;
     Results results = result.results;
     for (Entry* entry : batch) {
       const size_t count = batch.size() == 1 ? results.size() : entry->task.plan.operations.size();
@@ -297,23 +200,6 @@ void Pipeline::HandleResult(const Batch& batch, const Result& result, bool is_fi
   } else {
     SplitBatch(batch, result);
   }
-}
-
-void Pipeline::SplitBatch(const Batch& batch, const Result& result) {
-  server_.runtime.counters().Increment("resp_merge_splits");
-  // Finding an unavailable bucket by halving would cost a timeout for each step.
-  if (batch.size() > 1)
-    merge_limit_ = result.outcome == Outcome::kUnavailable ? 1 : batch.size() / 2;
-  size_t operation_begin = 0;
-  for (Entry* entry : batch) {
-    const size_t operation_end = operation_begin + entry->task.plan.operations.size();
-    const bool has_failed = HasFailedIndex(result) && operation_begin <= result.failed_index &&
-                            result.failed_index < operation_end;
-    entry->state = State::kWaiting;
-    entry->must_run_alone = has_failed || batch.size() == 1;
-    operation_begin = operation_end;
-  }
-  if (!batch[0]->key_hashes.empty()) ready_entries_.push_back(batch[0]);
 }
 
 void Pipeline::HandleTimeout() {

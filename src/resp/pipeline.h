@@ -39,6 +39,8 @@ class Pipeline {
   size_t buffered_bytes() const { return buffered_bytes_ + entries_.size() * sizeof(Entry); }
 
  private:
+  static constexpr Duration kLateTaskTimeout = std::chrono::milliseconds(300);
+
   enum class State : uint8_t { kWaiting, kRunning, kDone };
 
   struct Entry {
@@ -64,13 +66,6 @@ class Pipeline {
   void AdmitByKey(Entry& entry);
   // Starts `first`, together with as many of the tasks after it as possible.
   void StartEntry(Entry& first);
-  // Iterates over the tasks that may take effect directly after `first`; `position` starts at 0.
-  Entry* FindMergeCandidate(const Entry& first, size_t& position);
-  // A cheap necessary condition for a group with MergeGroup::ReadMode::kValidate.
-  bool HasAlternatingWrites(const Entry& first);
-  // Returns true if it has started a group of at most `max_count` tasks, or waits for its turn.
-  bool StartMerged(Entry& first, Duration timeout, MergeGroup::ReadMode read_mode,
-                   size_t max_count);
   void StartQuery(Entry& entry, Duration timeout);
   // `keys` is null unless the call is for the GroupScheduler.
   void Execute(Batch batch, std::vector<Operation> operations, CallOptions options,
@@ -80,12 +75,27 @@ class Pipeline {
 
   // Unless `is_final`, the tasks of a call that did not apply run again.
   void HandleResult(const Batch& batch, const Result& result, bool is_final);
-  void SplitBatch(const Batch& batch, const Result& result);
   void HandleTimeout();
   void RefuseSuccessors(const Entry& unknown_write);
   void CommitEntry(Entry& entry, Results results);
   void FailEntry(Entry& entry, const Result& result);
   void FinishEntry(Entry& entry, std::string encoded_reply);
+
+  // In pipeline_groups.cc.
+  // Returns false if `first` is to run alone.
+  bool TryStartGroup(Entry& first, Duration timeout);
+  // Iterates over the tasks that may take effect directly after `first`; `position` starts at 0.
+  Entry* FindMergeCandidate(const Entry& first, size_t& position);
+  // A cheap necessary condition for a group with MergeGroup::ReadMode::kValidate.
+  bool HasAlternatingWrites(const Entry& first);
+  // Returns true if it has started a group of at most `max_count` tasks, or waits for its turn.
+  bool StartMerged(Entry& first, Duration timeout, MergeGroup::ReadMode read_mode,
+                   size_t max_count);
+  void SplitBatch(const Batch& batch, const Result& result);
+  // Returns how many tasks run alone before the next group, or 0 if a smaller group may succeed.
+  size_t DrawBackoffTaskCount(const Batch& batch, const Result& result);
+  // Returns the entry of an operation of `batch`, and makes `operation_index` relative to it.
+  static Entry* FindOwner(const Batch& batch, size_t& operation_index);
 
   ServerState& server_;
   Connection& connection_;
@@ -98,6 +108,7 @@ class Pipeline {
   absl::flat_hash_map<uint64_t, KeyQueue> key_queues_;
   std::deque<Entry*> ready_entries_;  // Waiting, and first in all their key queues.
   size_t merge_limit_;
+  uint32_t hot_conflict_count_ = 0;  // Since the last commit of a group.
   size_t buffered_bytes_ = 0;
   Time refuse_input_until_ = Time::min();
   GroupScheduler::Waiter waiter_;

@@ -129,6 +129,19 @@ TEST_F(PipelineTest, AMergedConflictIsInvisible) {
   EXPECT_TRUE(core_.calls[0].options.retry_conflicts);
 }
 
+TEST_F(PipelineTest, AConflictOnAHotKeyRunsSomeCommandsAloneAndKeepsTheGroupSize) {
+  constexpr size_t kCommandCount = 100;
+  std::string commands = "INCR a\r\nINCR Hot\r\n";
+  for (size_t index = 2; index < kCommandCount; ++index) commands += "INCR b\r\n";
+  Send(commands);
+  CompleteCall({.outcome = Outcome::kConflict, .failed_index = 1});
+  size_t alone_count = 0;
+  for (; core_.calls.at(0).operations.size() == 1; ++alone_count) CommitCall();
+  EXPECT_GE(alone_count, 1);
+  EXPECT_LE(alone_count, 8);
+  EXPECT_EQ(core_.calls.at(0).operations.size(), kCommandCount - alone_count);
+}
+
 TEST_F(PipelineTest, CommandsQueuedBehindAnUnknownWriteAreRefused) {
   Send("INCR a\r\nGET b\r\nMULTI\r\nTXN.ID t\r\nINCR c\r\nEXEC\r\n");
   EXPECT_THAT(CompleteCall({.outcome = Outcome::kUnknown}),
