@@ -11,10 +11,9 @@ namespace {
 constexpr size_t kMinScheduledOperationCount = 4;
 // Leaves time to read the healthy keys separately when one bucket of a merged read is stalled.
 constexpr Duration kMergedReadTimeout = std::chrono::milliseconds(200);
-// After a conflict on a hot key, the limit on the tasks that run alone doubles within these bounds.
-constexpr size_t kMinBackoffTaskLimit = 8;
-constexpr size_t kMaxBackoffTaskLimit = 64;
-constexpr uint32_t kMaxHotConflictCount = 8;  // Further conflicts halve the group.
+// It does not grow with the conflicts, because the last winner would then keep the hot keys.
+constexpr size_t kMaxBackoffTaskCount = 8;
+constexpr uint32_t kMaxHotConflictCount = 24;  // Further conflicts halve the group.
 
 }  // namespace
 
@@ -141,9 +140,8 @@ size_t Pipeline::DrawBackoffTaskCount(const Batch& batch, const Result& result) 
   if (entry == nullptr || server_.client.GetKeyHeat(entry->task.plan.operations[index].key) == 0) {
     return 0;
   }
-  const size_t limit =
-      std::min(kMinBackoffTaskLimit << hot_conflict_count_++, kMaxBackoffTaskLimit);
-  return 1 + server_.runtime.GenerateRandom() % limit;
+  ++hot_conflict_count_;
+  return 1 + server_.runtime.GenerateRandom() % kMaxBackoffTaskCount;
 }
 
 Pipeline::Entry* Pipeline::FindOwner(const Batch& batch, size_t& operation_index) {
