@@ -295,7 +295,7 @@ void FailureDetector::Evaluate() {
 void FailureDetector::UpdatePresumption(NodeId node, NodeHealth& health) {
   const Time now = runtime_.GetTime();
   if (health.is_presumed_down || !health.is_connected || now < next_presumption_time_ ||
-      is_suspended_ || overload_.is_congested() ||
+      is_suspended_ || overload_.is_congested() || slow_nodes_.NeedsMoreSamples(node) ||
       now - health.last_message_time < kMinProbeInterval ||
       std::min(GetSilence(health), now - grace_time_) < kMinPresumptionSilence) {
     return;

@@ -14,6 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // The cluster is congested while it has one disjoint silent link for each such number of nodes.
+// Half as many prolong an overload.
 constexpr size_t kNodesPerSilentLink = 8;
 constexpr size_t kMinSilentLinkCount = 6;
 // Longer than the congestion that the copies of a failover cause.
@@ -41,17 +42,18 @@ void OverloadDetector::RecordRoundTrip(Duration round_trip, Time now) {
 void OverloadDetector::Update(std::span<const Link> silent_links, size_t node_count, Time now) {
   const Duration elapsed = now - std::exchange(update_time_, now);
   const size_t link_count = CountDisjointLinks(silent_links);
-  const bool is_congested =
-      link_count >= std::max(kMinSilentLinkCount, node_count / kNodesPerSilentLink);
+  const size_t link_limit = std::max(kMinSilentLinkCount, node_count / kNodesPerSilentLink);
+  const bool has_many_links = link_count >= (is_overloaded_ ? link_limit / 2 + 1 : link_limit);
   if (link_count >= kMinSilentLinkCount) spdlog::debug("{} disjoint links are silent", link_count);
-  congested_duration_ = std::clamp(congested_duration_ + (is_congested ? elapsed : -elapsed),
+  congested_duration_ = std::clamp(congested_duration_ + (has_many_links ? elapsed : -elapsed / 2),
                                    Duration::zero(), kMinCongestedDuration);
   absl::erase_if(brief_eviction_times_,
                  [now](const auto& entry) { return now - entry.second > kBriefEvictionWindow; });
   // In a small cluster, the stalls of three nodes may be independent faults.
   const bool evicts_live_nodes = node_count >= 2 * kMinSilentLinkCount &&
                                  brief_eviction_times_.size() >= kMinBriefEvictionCount;
-  if (congested_duration_ == kMinCongestedDuration || evicts_live_nodes) {
+  if (congested_duration_ == kMinCongestedDuration || (is_overloaded_ && has_many_links) ||
+      evicts_live_nodes) {
     end_time_ = now + kHoldDuration;
   }
   const bool was_overloaded = std::exchange(is_overloaded_, now < end_time_);
@@ -63,7 +65,7 @@ void OverloadDetector::Update(std::span<const Link> silent_links, size_t node_co
 }
 
 Duration OverloadDetector::GetMinProbeTimeout(Time now) const {
-  if (!is_overloaded_) return Duration::zero();
+  if (!is_congested()) return Duration::zero();
   return std::clamp(kProbeSafetyFactor * max_round_trip_.Get(now), kMaxExtendedProbeTimeout,
                     kMaxProbeTimeout);
 }

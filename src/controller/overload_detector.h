@@ -25,14 +25,14 @@ class OverloadDetector {
   bool is_overloaded() const { return is_overloaded_; }
   // Also true in the first moments of a possible overload.
   bool is_congested() const { return is_overloaded_ || congested_duration_ > Duration::zero(); }
-  // Returns the least probe timeout for any node, which is zero unless is_overloaded().
+  // Returns the least probe timeout for any node, which is zero unless is_congested().
   Duration GetMinProbeTimeout(Time now) const;
 
  private:
   Counters& counters_;
   absl::btree_map<NodeId, Time> brief_eviction_times_;
   DecayingDuration<5> max_round_trip_;
-  // Rises while many links are silent, and falls at the same rate otherwise.
+  // Rises while many links are silent, and falls at half that rate otherwise.
   Duration congested_duration_{};
   Time update_time_;
   Time end_time_ = Time::min();

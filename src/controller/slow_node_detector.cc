@@ -35,7 +35,7 @@ constexpr int kReplacementPenaltyFactor = 2;
 constexpr Duration kMaxMedianDelay = 12ms;
 constexpr int64_t kUpperPercentile = 80;
 constexpr Duration kMaxUpperDelay = 18ms;
-constexpr Duration kOverloadHoldDuration = 300ms;  // Until every node has had another heartbeat.
+constexpr Duration kMaxOverloadHoldDuration = 300ms;  // Until every node has had another heartbeat.
 // A node whose log grows faster has a bulk load, a copy or a hot key, which would delay any node.
 constexpr uint64_t kBusyLogBytesPerMicrosecond = 8;
 constexpr Duration kBriefEvictionWindow = 5min;
@@ -96,8 +96,9 @@ void SlowNodeDetector::RecordBriefEviction(NodeId node, Time now) {
 }
 
 void SlowNodeDetector::RecordOverload(Time now) {
-  threshold_.reset();
-  resume_time_ = now + kOverloadHoldDuration;
+  if (std::exchange(threshold_, std::nullopt)) overload_start_time_ = now;
+  // A failover's copies are a brief overload, after which a slow node should be found at once.
+  resume_time_ = now + std::min((now - overload_start_time_) / 2, kMaxOverloadHoldDuration);
 }
 
 bool SlowNodeDetector::Update(Time now) {
@@ -123,7 +124,7 @@ void SlowNodeDetector::UpdateThreshold(Time now) {
                            ComputePercentile(&NodeState::last_delay, 50));
   const Duration upper_delay = ComputePercentile(&NodeState::last_delay, kUpperPercentile);
   if (median_delay_ > kMaxMedianDelay || upper_delay > kMaxUpperDelay) RecordOverload(now);
-  if (now >= resume_time_) threshold_ = std::max(median_delay_ + kThresholdMargin, upper_delay);
+  if (now > resume_time_) threshold_ = std::max(median_delay_ + kThresholdMargin, upper_delay);
 }
 
 bool SlowNodeDetector::QuarantineSlowestNode(Time now) {

@@ -84,6 +84,7 @@ class SlowNodeDetector {
   absl::btree_map<NodeId, NodeState> nodes_;
   Duration median_delay_{};
   std::optional<Duration> threshold_;  // Empty while many nodes are slow, and until resume_time_.
+  Time overload_start_time_{};
   Time resume_time_ = Time::min();
 };
 

@@ -63,6 +63,15 @@ TEST_F(OverloadTest, StallsInAnOverloadEvictNobody) {
   EXPECT_EQ(GetCounter("controller_quarantines"), 0);
 }
 
+TEST_F(OverloadTest, StallAtTheStartOfAnOverloadEvictsNobody) {
+  RunWithReports(120ms);
+  cluster_.nodes[5]->process.Pause();
+  RunWithReports(320ms);
+  cluster_.nodes[5]->process.Resume();
+  cluster_.simulation.RunFor(1s);
+  EXPECT_EQ(GetCounter("controller_evictions"), 0);
+}
+
 TEST_F(OverloadTest, RealFaultsAreStillRepairedInAnOverload) {
   RunWithReports(2s);
   cluster_.KillNode(3);
