@@ -250,9 +250,18 @@ void Coordinator::Commit(Attempt& attempt, Bucket& home, const Evaluation& evalu
   }
   const AttemptId id = attempt.id;
   const Caller caller = attempt.caller;
-  context_.AppendWrite(
-      home, caller, evaluation.mutations, results_.view(),
-      attempt.parts.size() > 1 ? std::optional(attempt.BuildDecision()) : std::nullopt);
+  const auto append_write = [&] {
+    context_.AppendWrite(
+        home, caller, evaluation.mutations, results_.view(),
+        attempt.parts.size() > 1 ? std::optional(attempt.BuildDecision()) : std::nullopt);
+  };
+  const Part& part = attempt.GetHomePart();
+  const std::string_view key = attempt.operations[attempt.GetRequestIndex(part)].key;
+  if (part.begin != part.end && context_.GetHeat(key) != 0) {
+    context_.committed_values.KeepValueDuringWrite(home, key, append_write);
+  } else {
+    append_write();
+  }
   Erase(attempt);
   ++commit_counter_;
   if (IsPlanted(PlantedBug::kCommitBeforeDecisionSync)) announcer_.Announce(home, id);

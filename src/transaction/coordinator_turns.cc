@@ -100,7 +100,7 @@ void Coordinator::RequestEarlyTurn(Attempt& attempt, Bucket& home) {
     const uint32_t request_index = attempt.GetRequestIndex(part, index);
     if (request_index >= check_count) return;
     const std::string_view key = attempt.operations[request_index].key;
-    if (context_.heat_tracker().Observe(key, false, context_.node.GetUnixTimeMs()) == 0) continue;
+    if (context_.GetHeat(key) == 0) continue;
     attempt.turn.is_early = true;
     reservations_.Join(key, attempt, context_.node.runtime.GetTime());
     if (reservations_.FindHolder(key) == &attempt) StartEarlyTurn(attempt, home);

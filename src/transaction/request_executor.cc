@@ -22,9 +22,9 @@ bool IsValidHeader(const PrepareHeader& header, BucketId bucket, size_t bucket_c
          std::ranges::count(buckets, bucket) == 1 && std::ranges::max(buckets) < bucket_count;
 }
 
-bool AcceptsProvisionalResult(const Request& request, OperationSpan operations) {
+bool IsUnconfirmedGet(const Request& request, OperationSpan operations) {
   return request.kind == RequestKind::kExecuteUnconfirmed && operations.size() == 1 &&
-         operations[0].code == OpCode::kGet && (operations[0].flags & kAcceptProvisional) != 0;
+         operations[0].code == OpCode::kGet;
 }
 
 }  // namespace
@@ -140,10 +140,15 @@ void RequestExecutor::RunOperations(const Caller& caller, const Request& request
   const LockConflict conflict = context_.FindLockConflict(bucket, operations);
   if (conflict.owner == nullptr || (IsPlanted(PlantedBug::kReadIgnoresLocks) && !has_writes)) {
     Evaluation evaluation = context_.Evaluate(bucket, operations);
-    if (AcceptsProvisionalResult(request, operations) && evaluation.verdict.ok() &&
-        !context_.replicator.IsCommitted(bucket) &&
-        context_.RespondProvisionally(bucket, caller, evaluation)) {
-      return context_.node.CountEvent("provisional_reads");
+    if (IsUnconfirmedGet(request, operations) && evaluation.verdict.ok() &&
+        !context_.replicator.IsCommitted(bucket)) {
+      if ((operations[0].flags & kAcceptProvisional) != 0 &&
+          context_.RespondProvisionally(bucket, caller, evaluation)) {
+        return context_.node.CountEvent("provisional_reads");
+      }
+      if (context_.TryRespondWithKeptValue(bucket, caller, operations[0].key)) {
+        return context_.node.CountEvent("reads_of_kept_values");
+      }
     }
     if (!has_writes && evaluation.verdict.ok()) {
       evaluation.verdict.failed_index = ComputeSettledIndex(bucket, evaluation.read_stamp);

@@ -9,6 +9,7 @@
 
 #include "absl/container/node_hash_map.h"
 #include "transaction/attempt.h"
+#include "transaction/key_hash.h"
 
 namespace pairkv {
 
@@ -74,10 +75,6 @@ class Reservations {
     // Returns the element that refers to `attempt`.
     Attempt*& FindEntry(const Attempt& attempt);
     void Remove(Attempt& attempt);
-  };
-
-  struct KeyHash : std::hash<std::string_view> {
-    using is_transparent = void;  // NOLINT(readability-identifier-naming)
   };
 
   absl::node_hash_map<std::string, Queue, KeyHash, std::equal_to<>> queues_;

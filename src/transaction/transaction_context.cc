@@ -160,9 +160,7 @@ std::optional<uint64_t> TransactionContext::RespondProvisionally(const Bucket& b
       ProvisionalVersion{bucket.primary_epoch, result.version}.Encode();
   if (version) {
     result.version = *version;
-    provisional_body_.Reset(kMaxIdleBufferBytes);
-    Encoder(provisional_body_).Write(result);
-    responder.Respond(caller, evaluation.verdict, provisional_body_.view(), 0);
+    RespondWithResult(caller, evaluation.verdict, result);
   }
   return version;
 }
@@ -170,6 +168,23 @@ std::optional<uint64_t> TransactionContext::RespondProvisionally(const Bucket& b
 NodeId TransactionContext::FindActivePrimary(BucketId bucket) const {
   const bool is_active = bucket < node.map.bucket_count() && node.map.IsActive(bucket);
   return is_active ? node.map.GetPrimaryNode(bucket) : kNoNode;
+}
+
+bool TransactionContext::TryRespondWithKeptValue(const Bucket& bucket, const Caller& caller,
+                                                 std::string_view key) {
+  const CommittedValues::Value* value = committed_values.FindValue(bucket, key);
+  if (value == nullptr) return false;
+  RespondWithResult(
+      caller, {},
+      {.found = true, .heat = GetHeat(key), .version = value->version, .value = value->bytes});
+  return true;
+}
+
+void TransactionContext::RespondWithResult(const Caller& caller, const Verdict& verdict,
+                                           const ResultView& result) {
+  reply_body_.Reset(kMaxIdleBufferBytes);
+  Encoder(reply_body_).Write(result);
+  responder.Respond(caller, verdict, reply_body_.view(), 0);
 }
 
 void TransactionContext::ExpectAnswer(BucketId bucket) {

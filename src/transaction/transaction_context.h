@@ -8,6 +8,7 @@
 #include "replication/copy_sender.h"
 #include "replication/replicator.h"
 #include "store/evaluator.h"
+#include "transaction/committed_values.h"
 
 namespace pairkv {
 
@@ -82,6 +83,8 @@ class TransactionContext {
   // put there. Returns nullopt without a reply if the result has none.
   std::optional<uint64_t> RespondProvisionally(const Bucket& bucket, const Caller& caller,
                                                const Evaluation& evaluation);
+  // Replies at once to a kGet of `key` with a value that CommittedValues has kept, if there is one.
+  bool TryRespondWithKeptValue(const Bucket& bucket, const Caller& caller, std::string_view key);
   void Respond(const Caller& caller, ReplyCode code) { responder.Respond(caller, {code}, {}, 0); }
   // These two return the body of a ReplyCode::kWrongRoute and of a ReplyCode::kConflict.
   std::string EncodeRoute(BucketId bucket) const;
@@ -103,6 +106,10 @@ class TransactionContext {
   void ExpectAnswer(BucketId bucket);
   void ReportIfSilent(BucketId bucket);
 
+  // Returns ResultView::heat.
+  uint8_t GetHeat(std::string_view key) {
+    return heat_tracker().Observe(key, /*is_write=*/false, node.GetUnixTimeMs());
+  }
   HeatTracker& heat_tracker() { return evaluator_.heat_tracker(); }
   const HeatTracker& heat_tracker() const { return evaluator_.heat_tracker(); }
 
@@ -111,6 +118,7 @@ class TransactionContext {
   Replicator& replicator;
   CopySender& copy_sender;
   Responder& responder;
+  CommittedValues committed_values{replicator};
 
  private:
   // Returns kNoNode if `bucket` is invalid or inactive.
@@ -118,11 +126,12 @@ class TransactionContext {
   // Returns the CommitCallback that sends the reply.
   auto MakeResponder(const Bucket& bucket, const Caller& caller, const Evaluation& evaluation,
                      bool has_written);
+  void RespondWithResult(const Caller& caller, const Verdict& verdict, const ResultView& result);
   void AppendDeletions(Bucket& bucket, const ByteBuffer& deletions);
 
   Evaluator evaluator_;
   Time next_report_time_ = Time::min();
-  ByteBuffer provisional_body_;
+  ByteBuffer reply_body_;
 };
 
 }  // namespace pairkv

@@ -92,6 +92,30 @@ TEST_F(HotKeyScenario, RetryDoesNotReportARefusalFromBeforeItsStart) {
   scenario_.FinishAndCheck();
 }
 
+TEST_F(HotKeyScenario, ReadPrecedesUncommittedTradesAndFollowsThemOnceTheyReturn) {
+  const auto read_bank = [&] {
+    const auto& read = scenario_.StartCall(kParallelConfirmationClient, {MakeGet(bank_)});
+    scenario_.cluster().RunFor(5ms);
+    return read ? read->results.at(0).value : "(waiting)";
+  };
+  // The first read opens the client's connection to the backup.
+  for (int count = 0; count < 2; ++count) ASSERT_EQ(read_bank(), "0");
+  const auto& first = scenario_.StartCall(0, {MakeIncrement(bank_), MakeIncrement(keys_[1])});
+  const std::string& backup_name = scenario_.GetBackup(bank_).name;
+  scenario_.RunUntilFrame(
+      [&](const SimFrame& frame) {
+        return frame.type == MessageType::kBatchAck && frame.sender == backup_name;
+      },
+      FrameAction::kHold);
+  const auto& second = scenario_.StartCall(0, {MakeIncrement(bank_), MakeIncrement(keys_[2])});
+  for (int count = 0; count < 3; ++count) EXPECT_EQ(read_bank(), "0");
+  EXPECT_FALSE(first.has_value());
+  scenario_.network().ReleaseHeldFrames();
+  EXPECT_TRUE(scenario_.WaitForResult(second).is_committed());
+  EXPECT_EQ(read_bank(), "2");
+  scenario_.FinishAndCheck();
+}
+
 // Seed 20033919: each of these callers held the key's turn for 50 ms.
 TEST_F(HotKeyScenario, CallersThatDoNotRetryMakeNoOtherCallTimeOut) {
   std::vector<Scenario::PendingResult*> calls;

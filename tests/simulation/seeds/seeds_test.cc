@@ -64,6 +64,7 @@ constexpr std::array kRarePathCounters = {
     "provisional_reads",
     "queries_answered_abort",
     "queries_answered_commit",
+    "reads_of_kept_values",
     "reservation_waits",
     "resolves_pending",
     "sim_admin_commands",
