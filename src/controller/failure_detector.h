@@ -51,6 +51,12 @@ class FailureDetector {
   bool is_eviction_suspended() const { return is_suspended_; }
 
  private:
+  // Partners repeat a report every 50 ms.
+  static constexpr Duration kReportLifetime = std::chrono::milliseconds(150);
+  static constexpr Duration kMinProbeInterval = std::chrono::milliseconds(40);
+  // A node that was paused reports one long stall or silence; a real one is reported for longer.
+  static constexpr Duration kMinObservation = std::chrono::milliseconds(150);
+
   struct NodeHealth {
     std::string address;
     std::string_view down_reason;

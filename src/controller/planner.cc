@@ -234,8 +234,7 @@ void Planner::ReplaceMember(const Pass& pass, const Route& route, NodeId survivo
   const bool is_evacuating = view.nodes[leaver].is_evacuating;
   if (!view.nodes[survivor].is_stable || (!is_evacuating && HasMove(route))) return;
   const std::optional<NodeId> target = ChooseRepairTarget(view, route, survivor, [&](NodeId node) {
-    const NodeView& info = view.nodes[node];
-    return info.is_stable && !info.is_draining && !info.is_presumed_down;
+    return view.nodes[node].is_stable && !view.nodes[node].is_draining;
   });
   if (!target) return;
   ++transfer_loads_[*target].incoming_count;
@@ -302,6 +301,8 @@ void Planner::Rebalance(const Pass& pass) {
   Rebalancer rebalancer(state_.map(), graph_, pass.view, pass.partner_count, is_contended);
   for (const auto& [bucket, progress] : unsettled_) {
     const Route& route = state_.map().GetRoute(bucket);
+    // The graph already lacks a node that is presumed down, which would look like an imbalance.
+    if (progress.presumed_down_node != kNoNode) return;
     if (HasMove(route)) {
       rebalancer.ReserveSlots(route.move_source, route.move_target.node);
     } else if (!route.is_active && pass.view.HasLiveMembers(route)) {

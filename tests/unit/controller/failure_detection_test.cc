@@ -55,6 +55,7 @@ TEST(FailureDetectionTest, CopiesStartDuringTheProbeTimeoutAndAreNotRepeated) {
 
 TEST(FailureDetectionTest, WrongPresumptionChangesNoEpochAndIsRateLimited) {
   ModelCluster cluster({.node_count = 20, .bucket_count = 256, .drains_slow_nodes = false});
+  const uint64_t move_count = cluster.GetControllerCounter("controller_moves");
   const std::vector<Route> old_routes = cluster.GetMap().routes();
   for (NodeId node = 0; node < 4; ++node) {
     cluster.nodes[node]->process.Pause();
@@ -63,6 +64,7 @@ TEST(FailureDetectionTest, WrongPresumptionChangesNoEpochAndIsRateLimited) {
     cluster.simulation.RunFor(500ms);
   }
   EXPECT_EQ(cluster.GetControllerCounter("controller_presumptions"), 1);
+  EXPECT_EQ(cluster.GetControllerCounter("controller_moves"), move_count);
   for (const Route& route : cluster.GetMap().routes()) {
     EXPECT_EQ(route.epoch, old_routes[route.bucket].epoch);
     EXPECT_EQ(route.move_source, kNoNode);
