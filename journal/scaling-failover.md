@@ -95,3 +95,32 @@ Only 8 copies changed their target. Under load, the last buckets mostly belong t
 
 The first copies serve 35 ms after the verdict, which includes both swaps in etcd, so fewer control
 round trips could gain little. The rest is the tunnels' bandwidth.
+
+## Copying before the verdict
+
+A pause cost about 300 late trades more than a kill, because nothing happened during its 175 ms of
+detection. But after 85 ms several partners have reported the node, and it has missed a ping.
+
+| Option | Verdict |
+| --- | --- |
+| Evict at that point | Gains 90 ms, but a live machine is sometimes silent for that long, and each false eviction moves 355 MB twice |
+| **Start the copies at that point, as moves** | A move changes no epoch, so a wrong guess costs only the bytes sent so far |
+| 100 partners instead of 64 | By arithmetic 35 ms for every fault, but half again as many double failures. Not measured |
+| Demote a slow node by role swaps | Each swap makes four hops through the slow node. Not measured again; see [evacuation](scaling-slow-machines.md#evacuation) |
+
+The moves existed, but three things kept a failover from using them. The controller chose a new target;
+the source cancelled a partly sent image; and the target refused an image of the previous epoch. A
+target of 0.1.2 still does that, and then gets the image again. The short tails also bypass the copy
+windows, or a finished bucket would wait behind the other images.
+
+| Late trades per fault, four-core machines | Kill | Pause or partition |
+| --- | --- | --- |
+| 0.1.2, 48 nodes, 8 faults | 211-286, and 891 for the first | 487-716 |
+| With early copies, 40 nodes, 12 faults | 129-250 | 283-434 |
+
+The two rows are from different machines, so compare the columns: the difference fell by about half.
+
+Two bugs came from the pair graph, which counts a moving bucket at its target. The failover's record
+lacked those buckets, and the rebalancer took the silent node for an empty one. A wrong presumption
+also congested a small cluster for long enough to hide the slow node that had caused it, so a node
+that is already slow is not presumed down.
