@@ -55,6 +55,7 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
   size_t GetMaxPayloadBytes() const override;
   void OnLoss() override { runtime_.counters().Increment("datagram_fallbacks"); }
   PacketPacer& GetPacer() override { return *pacer_; }
+  int64_t GetSharingStreamCount() const override { return pacer_.use_count(); }
 
   // Follows every call that changes stream_.
   void ScheduleWork();

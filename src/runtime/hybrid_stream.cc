@@ -24,7 +24,7 @@ size_t HybridStream::Flush(std::string_view bytes, bool is_urgent, Time now,
     SendDatagrams(bytes, is_urgent || is_ack_due_, now);
   } else {
     SendProbeIfDue(now);
-    last_record_time_ = now;
+    last_record_time_ = last_record_send_time_ = now;
     bytes = bytes.substr(0, kMaxRecordBytes);
     AppendRecord(bytes, now, tcp_output);
   }
@@ -111,7 +111,15 @@ bool HybridStream::HoldOutput(size_t byte_count, Time now) {
   PacketPacer& pacer = delegate_.GetPacer();
   // Neither a repair nor a full packet waits.
   if (!is_hold_expired && !is_record_due_ && byte_count < max_payload_bytes_) {
-    if (const Time send_time = pacer.GetSendTime(now); send_time > now) {
+    Time send_time = pacer.GetSendTime(now);
+    // A record shares no packet, so each stream gets only its part of the packet rate. That also
+    // lets the last record be acknowledged, which ends the records.
+    if (!is_ack_due_ && !CanSendDatagrams(byte_count, now)) {
+      const int64_t factor =
+          std::min<int64_t>(delegate_.GetSharingStreamCount(), kSpacingAllowanceFactor);
+      send_time = std::max(send_time, last_record_send_time_ + factor * pacer.GetPathSpacing());
+    }
+    if (send_time > now) {
       hold_deadline_ = std::min(hold_deadline_, send_time);
       return true;
     }
@@ -221,9 +229,15 @@ uint64_t HybridStream::TakeAckOffset() {
 
 void HybridStream::RequestRepair(Time now) {
   if (is_path_validated_) delegate_.OnLoss();
-  FallBackToTcp(now);
-  is_record_due_ = is_repair_request_due_ = true;
+  HandleLoss(now);
+  is_repair_request_due_ = true;
   ack_receive_deadline_ = Time::max();
+}
+
+// Under congestion a full queue explains the loss, and records would only add packets to it.
+void HybridStream::HandleLoss(Time now) {
+  if (GetPathSpacing() == Duration::zero()) FallBackToTcp(now);
+  is_record_due_ = true;
 }
 
 std::string_view HybridStream::AcceptPayload(uint64_t offset, std::string_view payload, Time now) {
@@ -236,6 +250,11 @@ std::string_view HybridStream::AcceptPayload(uint64_t offset, std::string_view p
 void HybridStream::CompleteSegment(const SegmentHeader& header, Time now) {
   if (has_remote_coalescing_) ReportTiming(header, now);
   if (header.ack_offset > acked_offset_) {
+    // Output that was held for a record may now be a datagram, which waits less.
+    if (hold_deadline_ != Time::max() && acked_offset_ < record_end_offset_ &&
+        header.ack_offset >= record_end_offset_) {
+      hold_deadline_ = std::min(hold_deadline_, delegate_.GetPacer().GetSendTime(now));
+    }
     acked_offset_ = header.ack_offset;
     const uint64_t remaining_bytes = sent_offset_ - acked_offset_;
     if (remaining_bytes < unacknowledged_.size()) {
@@ -247,8 +266,7 @@ void HybridStream::CompleteSegment(const SegmentHeader& header, Time now) {
     }
   }
   if ((header.flags & SegmentHeader::kRepairRequest) != 0) {
-    FallBackToTcp(now);
-    is_record_due_ = true;
+    HandleLoss(now);
   } else if ((header.flags & SegmentHeader::kAckRequest) != 0 &&
              header.offset + header.payload_bytes > sent_ack_offset_ &&
              !std::exchange(is_ack_requested_, true)) {

@@ -46,6 +46,8 @@ class HybridStream {
     virtual void OnLoss() = 0;
     // Only called after a datagram has arrived.
     virtual PacketPacer& GetPacer() = 0;
+    // The number of streams, including this one, that have the same pacer.
+    virtual int64_t GetSharingStreamCount() const = 0;
   };
 
   explicit HybridStream(Delegate& delegate) : delegate_(delegate) {}
@@ -98,6 +100,7 @@ class HybridStream {
   // Returns the ack_offset of a segment that is about to be sent.
   uint64_t TakeAckOffset();
   void RequestRepair(Time now);
+  void HandleLoss(Time now);
   // Returns the new part of `payload`, whose `offset` is at most received_offset_.
   std::string_view AcceptPayload(uint64_t offset, std::string_view payload, Time now);
   // Applies the acknowledgement and the flags of a segment whose payload has been received.
@@ -129,6 +132,7 @@ class HybridStream {
   bool is_path_validated_ = false;
   bool has_remote_coalescing_ = false;
   size_t max_payload_bytes_ = 0;
+  Time last_record_send_time_ = Time::min();
   Time last_record_time_ = Time::min();  // In either direction.
   Time last_probe_time_ = Time::min();
   Time next_probe_time_ = Time::min();

@@ -10,8 +10,12 @@ using std::chrono::seconds;
 
 constexpr Duration kControlInterval = milliseconds(20);
 // The change in an interval whose samples all agree. It is small, because the burst of late
-// samples after a stall of the machine is not congestion.
+// samples after a stall of the machine is not congestion. It doubles with each further interval
+// whose median exceeds kOverloadFactor times the goal, so that a sudden overload does not overflow
+// the queue.
 constexpr Duration kSpacingStep = milliseconds(1);
+constexpr int kMaxStepExponent = 3;
+constexpr int kOverloadFactor = 3;
 // Send times are multiples of this, so that one wakeup serves many destinations.
 constexpr Duration kSendTimeResolution = milliseconds(1);
 // A longer route is taken for a queue for one to two of these.
@@ -26,19 +30,24 @@ void SpacingController::RecordPacket(Time now) {
   // After an idle period, `spacing_` was not in effect for all of `elapsed`.
   spacing_integral_ += static_cast<uint64_t>(
       spacing_ * std::min(elapsed, 2 * kControlInterval).count() / seconds(1));
+  const bool is_overloaded = 2 * very_late_sample_count_ > sample_count_;
   if (packet_count_ * seconds(1) < kMinPacketsPerSecond * elapsed || sample_count_ == 0) {
     spacing_ -= kSpacingStep * (elapsed / kControlInterval);
   } else {
-    spacing_ += kSpacingStep * (2 * delayed_sample_count_ - sample_count_) / sample_count_;
+    const Duration step = is_overloaded ? kSpacingStep * (1 << step_exponent_) : kSpacingStep;
+    spacing_ += step * (2 * late_sample_count_ - sample_count_) / sample_count_;
   }
+  step_exponent_ = is_overloaded ? std::min(step_exponent_ + 1, kMaxStepExponent) : 0;
   spacing_ = std::clamp(spacing_, Duration::zero(), max_spacing_);
   start_time_ = now;
-  packet_count_ = sample_count_ = delayed_sample_count_ = 0;
+  packet_count_ = sample_count_ = late_sample_count_ = very_late_sample_count_ = 0;
 }
 
 void SpacingController::RecordQueueingDelay(Duration delay) {
   ++sample_count_;
-  if (delay > kToleratedDelay + spacing_ / kGain) ++delayed_sample_count_;
+  const Duration goal = kToleratedDelay + spacing_ / kGain;
+  if (delay > goal) ++late_sample_count_;
+  if (delay > kOverloadFactor * goal) ++very_late_sample_count_;
 }
 
 Time PacketPacer::GetSendTime(Time now) const {

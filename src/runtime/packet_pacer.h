@@ -35,11 +35,13 @@ class SpacingController {
   const Duration max_spacing_;
   uint64_t& spacing_integral_;  // Grows by the spacing in microseconds in each second.
   Duration spacing_{};
+  int step_exponent_ = 0;
   // These describe the current interval.
   Time start_time_{};
   int64_t packet_count_ = 0;
   int64_t sample_count_ = 0;
-  int64_t delayed_sample_count_ = 0;
+  int64_t late_sample_count_ = 0;
+  int64_t very_late_sample_count_ = 0;
 };
 
 // The state that the connections to one remote UDP socket share, so that they send together.

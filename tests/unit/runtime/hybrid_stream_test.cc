@@ -39,6 +39,7 @@ class StreamPair {
     size_t GetMaxPayloadBytes() const override { return kMaxPayloadBytes; }
     void OnLoss() override { ++loss_count; }
     PacketPacer& GetPacer() override { return pacer; }
+    int64_t GetSharingStreamCount() const override { return pair.sharing_stream_count; }
 
     // Raises the spacing to its maximum, as sustained congestion before `pair.now` would.
     void RecordCongestion() {
@@ -117,9 +118,11 @@ class StreamPair {
   Time now{};
   std::array<size_t, 2> loss_percent{};  // By the index of the receiver.
   bool has_coalescing = true;            // If false, each end sees the probes of release 0.1.2.
+  int64_t sharing_stream_count = 4;
   size_t duplicate_percent = 0;
   size_t min_datagram_delay_ms = 1;
   size_t max_datagram_delay_ms = 1;
+  size_t min_tcp_delay_ms = 1;
   size_t max_tcp_delay_ms = 1;
 
  private:
@@ -143,8 +146,9 @@ class StreamPair {
     while (!records.empty()) {
       const std::string part(records.view().substr(0, 1 + DrawBelow(2 * records.size())));
       records.Consume(part.size());
-      receiver.last_tcp_arrival_time = std::max(
-          receiver.last_tcp_arrival_time, now + milliseconds(1 + DrawBelow(max_tcp_delay_ms)));
+      receiver.last_tcp_arrival_time =
+          std::max(receiver.last_tcp_arrival_time,
+                   now + milliseconds(min_tcp_delay_ms + DrawBelow(max_tcp_delay_ms)));
       events_.emplace(receiver.last_tcp_arrival_time, [this, &receiver, part] {
         for (std::string_view input = part; !input.empty();) {
           receiver.received += receiver.stream.ReceiveRecord(input, now).value();
@@ -355,6 +359,24 @@ TEST(HybridStreamTest, LateReplyUnderCongestionCausesNoAcknowledgementAndNoFallb
   for (const StreamPair::End& end : pair.ends) {
     EXPECT_EQ(end.datagram_count, 1);
     EXPECT_EQ(end.record_count, 0);
+  }
+}
+
+TEST(HybridStreamTest, BusyStreamReturnsToDatagramsAtOnceAfterALossUnderCongestion) {
+  StreamPair pair;
+  StartCongestion(pair);
+  // The round trip exceeds the spacing, so a record is unacknowledged at the next write.
+  pair.min_datagram_delay_ms = pair.min_tcp_delay_ms = 15;
+  for (int count = 0; count < 100; ++count) {
+    pair.loss_percent[1] = count < 5 ? 100 : 0;
+    for (const size_t end_index : {0, 1}) pair.Write(end_index, 1);
+    pair.RunFor(milliseconds(5));
+  }
+  pair.RunFor(milliseconds(50));
+  EXPECT_TRUE(pair.IsEverythingDelivered());
+  for (const StreamPair::End& end : pair.ends) {
+    EXPECT_GE(end.record_count, 1);
+    EXPECT_LE(end.record_count, 3);
   }
 }
 

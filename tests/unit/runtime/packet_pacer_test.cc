@@ -112,6 +112,16 @@ TEST(PacketPacerTest, BoundsTheQueueInAnOverloadAndStopsHoldingAfterIt) {
   }
 }
 
+TEST(PacketPacerTest, ReactsToASuddenOverloadFasterThanToOneStall) {
+  PacerModel model;
+  model.Run(8000, seconds(1));
+  model.extra_delay = milliseconds(100);
+  model.Run(8000, milliseconds(10));
+  model.extra_delay = {};
+  EXPECT_LE(model.Run(8000, seconds(1)).max_spacing, milliseconds(2));
+  EXPECT_EQ(model.Run(60'000, milliseconds(250)).max_spacing, kMaxSpacing);
+}
+
 TEST(PacketPacerTest, DelayThatSpacingCannotReduceCausesOnlyAProportionalSpacing) {
   PacerModel model;
   model.Run(8000, seconds(1));
