@@ -25,6 +25,10 @@
 #define COMMITTED 2
 #define ABORTED 3
 
+/* The partial votes. The primary's own vote needs both syncs too, so it adds no behavior. */
+#define PRIMARY_VOTE 1
+#define BACKUP_VOTE 2
+
 typedef Node {
   unsigned entry : 2;
   unsigned synced_entry : 2;
@@ -37,7 +41,7 @@ typedef Node {
   bit is_holder;           /* So did the last activated route. */
   bit is_coordinating;     /* Coordinator::IsRunning. */
   bit is_decision_durable; /* OutcomeRecord::is_durable. */
-  bit owes_vote            /* Has appended the prepare entry, and owes a vote. */
+  unsigned owed_vote : 2   /* Since it appended the prepare entry, even if the epoch has ended. */
 };
 
 typedef Route {
@@ -60,7 +64,7 @@ byte attempt_epoch; /* 0 until the client sends its request. */
 bit is_request_in_flight;
 bit is_prepare_in_flight;
 /* Once sent, these may reach any node of their bucket, at any time and any number of times. */
-bit was_vote_sent;
+byte sent_votes; /* A set of the *_VOTE flags. */
 bit was_commit_sent;
 bit was_abort_sent;
 bit was_query_sent;
@@ -94,6 +98,12 @@ bit was_abort_observed;
   (SELF.primary_epoch >= attempt_epoch || (ROUTE.source == id && SELF.marker > attempt_epoch))
 #else
 #define MAY_ANSWER_QUERY (SELF.primary_epoch >= attempt_epoch)
+#endif
+
+#ifdef MUTATION_ONE_PARTIAL_VOTE
+#define HAS_VOTE (sent_votes & PRIMARY_VOTE)
+#else
+#define HAS_VOTE (sent_votes == (PRIMARY_VOTE | BACKUP_VOTE))
 #endif
 
 #ifdef MUTATION_ANNOUNCE_BEFORE_DURABLE
@@ -148,13 +158,14 @@ inline leave_epoch() {
   SELF.primary_epoch = 0;
   SELF.backup_epoch = 0;
   SELF.backup = 0;
-  SELF.owes_vote = false;
   SELF.is_decision_durable = false
 }
 
 inline sync_log() {
   SELF.synced_entry = SELF.entry;
-  SELF.synced_marker = SELF.marker
+  SELF.synced_marker = SELF.marker;
+  sent_votes = sent_votes | SELF.owed_vote;
+  SELF.owed_vote = 0
 }
 
 /* src/replication, src/persistence and the process itself. */
@@ -164,6 +175,7 @@ end:
   :: d_step { SELF.synced_entry != SELF.entry || SELF.synced_marker != SELF.marker -> sync_log() }
   :: d_step { /* The backup applies the primary's next entry. */
        SELF.primary_epoch != 0 && IS_BACKUP_IN_EPOCH && BACKUP.entry != SELF.entry ->
+       BACKUP.owed_vote = (BUCKET != HOME && BACKUP.entry == EMPTY -> BACKUP_VOTE : BACKUP.owed_vote);
        BACKUP.entry = (BACKUP.entry == EMPTY -> 1 : SELF.entry)
      }
   :: d_step { /* The source fences the older epochs, keeps its tail and appends the marker. */
@@ -204,6 +216,7 @@ end:
        leave_epoch();
        SELF.entry = SELF.synced_entry;
        SELF.marker = SELF.synced_marker;
+       SELF.owed_vote = 0;
        SELF.is_member = false;
        SELF.is_holder = false;
        SELF.is_coordinating = false
@@ -234,7 +247,7 @@ end:
        observe_abort()
      }
   :: d_step {
-       SELF.is_coordinating && was_vote_sent && SELF.primary_epoch == attempt_epoch ->
+       SELF.is_coordinating && HAS_VOTE && SELF.primary_epoch == attempt_epoch ->
        SELF.is_coordinating = false;
        SELF.entry = DECIDED
      }
@@ -267,9 +280,8 @@ end:
        SELF.primary_epoch != 0 && is_prepare_in_flight ->
        is_prepare_in_flight = false;
        SELF.entry = PREPARED;
-       SELF.owes_vote = true
+       SELF.owed_vote = PRIMARY_VOTE
      }
-  :: d_step { SELF.owes_vote && IS_COMMITTED(PREPARED) -> was_vote_sent = true }
   :: d_step { SELF.primary_epoch != 0 && SELF.entry == PREPARED -> was_query_sent = true }
   :: d_step {
        SELF.primary_epoch != 0 && SELF.entry == PREPARED && MAY_ABORT -> SELF.entry = ABORTED

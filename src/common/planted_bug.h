@@ -37,6 +37,8 @@ enum class PlantedBug {
   kUnconfirmedRecoveryAnswer,   // A primary votes or answers "abort" without its backup.
   kUnconfirmedAbortDecision,    // The home aborts on a no vote without confirming its epoch.
   kUnconfirmedDecisionAck,      // A primary with nothing to resolve acknowledges at once.
+  kPartialVoteRevealsEntries,   // A primary votes partially behind an uncommitted entry.
+  kOnePartialVote,              // The home takes the primary's partial vote for a whole one.
 };
 
 #ifdef PAIRKV_PLANTED_BUGS

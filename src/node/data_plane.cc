@@ -10,7 +10,10 @@ DataPlane::DataPlane(NodeContext& context, absl::AnyInvocable<NodeStatus()> get_
       prefetcher_(context.buckets, context.map, coordinator_, transactions_),
       peers_(context, *this, prefetcher_),
       replicator_(context, peers_, [this](Bucket& bucket) { view_changer_.AbandonEpoch(bucket); }),
-      backup_(context, peers_),
+      backup_(context, peers_,
+              [this](BucketId bucket, std::string_view entry) {
+                partial_voter_.VoteAsBackup(bucket, entry);
+              }),
       copy_sender_(context),
       copy_receiver_(context),
       view_changer_(context, replicator_, copy_sender_, *this),
@@ -18,7 +21,7 @@ DataPlane::DataPlane(NodeContext& context, absl::AnyInvocable<NodeStatus()> get_
       transactions_(context, peers_, replicator_, copy_sender_, sessions_),
       lock_waiters_(transactions_),
       announcer_(transactions_),
-      participant_(transactions_, lock_waiters_, announcer_),
+      participant_(transactions_, lock_waiters_, announcer_, partial_voter_),
       recovery_(transactions_),
       coordinator_(transactions_, lock_waiters_, announcer_),
       executor_(transactions_, lock_waiters_, participant_, coordinator_),
@@ -50,6 +53,7 @@ void DataPlane::OnRoutesChanged(std::span<const BucketId> buckets) {
 }
 
 void DataPlane::OnDurable() {
+  partial_voter_.OnDurable();
   backup_.OnDurable();
   replicator_.OnDurable();
   copy_receiver_.OnDurable();
@@ -73,6 +77,9 @@ bool DataPlane::OnPeerMessage(NodeId peer, MessageType type, std::string_view pa
         recovery_.OnVote(vote);
         return true;
       });
+    case MessageType::kPartialVote:
+      return DecodeAndHandle<PartialVote>(
+          payload, [&](const PartialVote& vote) { return coordinator_.OnPartialVote(vote); });
     case MessageType::kVoteQuery:
       return DecodeAndHandle<VoteQuery>(
           payload, [&](const VoteQuery& query) { recovery_.OnVoteQuery(peer, query); });

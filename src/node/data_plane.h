@@ -56,6 +56,7 @@ class DataPlane final : private PeerNetwork::Handler,
   TransactionContext transactions_;
   LockWaiters lock_waiters_;
   OutcomeAnnouncer announcer_;
+  PartialVoter partial_voter_{transactions_};
   Participant participant_;
   OneRoundRecovery recovery_;
   Coordinator coordinator_;

@@ -35,6 +35,7 @@ enum class MessageType : uint8_t {
   kDecisionAck = 33,
   kDecisionQuery = 34,
   kVoteQuery = 35,
+  kPartialVote = 36,
   // controller/: the payload is a Protobuf message.
   kControl = 40,
 };

@@ -66,7 +66,11 @@ bool Backup::HandleItem(const BatchItem& item, BatchAck& ack) {
   switch (item.type) {
     case BatchItemType::kEntry:
       // An entry that is already applied was sent again after a reset.
-      return item.number <= index || context_.buckets.Append(*bucket, item.bytes);
+      if (item.number <= index) return true;
+      if (!context_.buckets.Append(*bucket, item.bytes)) return false;
+      if (static_cast<EntryType>(item.bytes.front()) == EntryType::kPrepare)
+        on_prepared_(item.bucket, item.bytes);
+      return true;
     case BatchItemType::kConfirm:
       if (!item.bytes.empty()) bucket->state.AdvanceDigest();
       return true;

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <utility>
 
 #include "replication/messages.h"
 #include "replication/peer_network.h"
@@ -12,7 +13,11 @@ namespace pairkv {
 
 class Backup {
  public:
-  Backup(NodeContext& context, PeerNetwork& peers) : context_(context), peers_(peers) {}
+  // Receives a bucket and the encoded PrepareEntry that was just appended to it.
+  using PrepareCallback = absl::AnyInvocable<void(BucketId, std::string_view)>;
+
+  Backup(NodeContext& context, PeerNetwork& peers, PrepareCallback on_prepared)
+      : context_(context), peers_(peers), on_prepared_(std::move(on_prepared)) {}
 
   // Returns null unless this node is the backup of `bucket` in `epoch`, and has not fenced it.
   Bucket* FindBucket(BucketId bucket, Epoch epoch) const;
@@ -35,6 +40,7 @@ class Backup {
 
   NodeContext& context_;
   PeerNetwork& peers_;
+  PrepareCallback on_prepared_;
   std::map<NodeId, std::deque<PendingAck>> pending_acks_;
   std::map<NodeId, Time> quiet_start_times_;  // Of the last batch from, or report on, a primary.
 };

@@ -101,6 +101,8 @@ bool Attempt::TakeVotes(Attempt& earlier) {
   for (size_t index = 0; index < parts.size(); ++index) {
     parts[index].node = earlier.parts[index].node;
     parts[index].has_voted = earlier.parts[index].has_voted;
+    parts[index].has_primary_synced = earlier.parts[index].has_primary_synced;
+    parts[index].has_backup_synced = earlier.parts[index].has_backup_synced;
     parts[index].may_hold_locks = std::exchange(earlier.parts[index].may_hold_locks, false);
     parts[index].results = std::move(earlier.parts[index].results);
   }

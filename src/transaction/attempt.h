@@ -24,6 +24,8 @@ struct Attempt {
     uint32_t end = 0;
     NodeId node = kNoNode;  // That the prepare went to.
     bool has_voted = false;
+    bool has_primary_synced = false;  // These two are set by a PartialVote.
+    bool has_backup_synced = false;
     bool may_hold_locks = false;
     // In a RequestKind::kExecuteValidated, keys that are not written. It votes twice, and the
     // second vote must have the epoch and the stamp of the first. See journal/unlocked-reads.md.

@@ -18,6 +18,7 @@ constexpr Duration kVoteTimeout = milliseconds(300);
 // Large transactions get more time for their votes.
 constexpr Duration kVoteTimePerPart = std::chrono::microseconds(100);
 constexpr size_t kAttemptOverheadBytes = 2048;
+constexpr size_t kMaxAttemptsForPartialVotes = 16;
 constexpr size_t kMaxRetainedBytes = size_t{128} << 20U;
 
 // Returns true if the caller answers `verdict`, whose index is in the whole request, with a retry.
@@ -42,12 +43,20 @@ Coordinator::Coordinator(TransactionContext& context, LockWaiters& lock_waiters,
 void Coordinator::Start(const Caller& caller, Bucket& home, std::string_view body,
                         std::span<const BucketId> buckets, bool will_retry) {
   if (retained_bytes_ > kMaxRetainedBytes) return context_.Respond(caller, ReplyCode::kOverloaded);
-  auto attempt = std::make_unique<Attempt>(AttemptId{home.id, home.primary_epoch, next_sequence_++},
-                                           caller, body, buckets);
+  auto attempt =
+      std::make_unique<Attempt>(CreateAttemptId(home, will_retry), caller, body, buckets);
   attempt->will_retry = will_retry;
   Attempt* earlier = will_retry ? FindIdleAttempt(*attempt) : nullptr;
   if (earlier != nullptr) reservations_.RecordRetry(*earlier, context_.node.runtime.GetTime());
   Begin(std::move(attempt), home, earlier);
+}
+
+// Partial votes save a hop and cost two messages, so they are for a slow network and an idle node.
+AttemptId Coordinator::CreateAttemptId(const Bucket& home, bool will_retry) {
+  const bool accepts_partial_votes =
+      will_retry && reservations_.HasSlowTurns() && attempts_.size() < kMaxAttemptsForPartialVotes;
+  return {home.id, home.primary_epoch,
+          next_sequence_++ | (accepts_partial_votes ? kPartialVotesSequenceBit : 0)};
 }
 
 bool Coordinator::IsRunning(BucketId home, uint64_t client_id, uint64_t request_id) const {
@@ -69,14 +78,16 @@ bool Coordinator::OnVote(NodeId participant, const Vote& vote) {
   id.sequence &= ~kUnlockedSequenceBit;
   Attempt* attempt = FindAttempt(id);
   if (attempt == nullptr) {
-    // The abort may have overtaken a prepare that was waiting.
-    if (vote.verdict.ok()) {
+    // The abort may have overtaken a prepare that was waiting. A commit is announced anyway.
+    const Bucket* home = context_.node.buckets.FindPrimary(id.home);
+    if (vote.verdict.ok() && (home == nullptr || home->state.FindOutcome(id) == nullptr)) {
       context_.node.CountEvent("late_votes");
       announcer_.AnswerQuery(participant, {vote.attempt, vote.bucket}, false);
     }
     return true;
   }
   Part* part = attempt->FindPart(vote.bucket, /*is_unlocked=*/id != vote.attempt);
+  if (part != nullptr && part->has_voted && part->has_backup_synced) return true;
   if (part == nullptr || part->node != participant || part->has_voted ||
       vote.verdict.failed_index >= part->end - part->begin) {
     return false;
@@ -117,6 +128,21 @@ bool Coordinator::OnVote(NodeId participant, const Vote& vote) {
     Decide(id, true);
   }
   return true;
+}
+
+bool Coordinator::OnPartialVote(const PartialVote& vote) {
+  Attempt* attempt = FindAttempt(vote.attempt);
+  if (attempt == nullptr) return true;
+  Part* part = attempt->FindPart(vote.bucket);
+  if (part == nullptr) return false;
+  if (part->has_voted) return true;
+  if (!vote.is_from_backup) part->results = vote.results;
+  (vote.is_from_backup ? part->has_backup_synced : part->has_primary_synced) = true;
+  part->has_backup_synced |= IsPlanted(PlantedBug::kOnePartialVote);
+  if (!part->has_primary_synced || !part->has_backup_synced) return true;
+  context_.node.CountEvent("votes_from_partial_votes");
+  const std::string results = std::move(part->results);
+  return OnVote(part->node, {vote.attempt, vote.bucket, {}, results});
 }
 
 void Coordinator::OnDecisionQuery(NodeId participant, const DecisionQuery& query) {

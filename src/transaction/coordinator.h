@@ -36,8 +36,9 @@ class Coordinator {
   // Returns true if the request may still append a decision.
   bool IsRunning(BucketId home, uint64_t client_id, uint64_t request_id) const;
 
-  // Returns false if `vote` is malformed.
+  // These two return false if `vote` is malformed.
   bool OnVote(NodeId participant, const Vote& vote);
+  bool OnPartialVote(const PartialVote& vote);
   void OnDecisionQuery(NodeId participant, const DecisionQuery& query);
   void OnPeerReset(NodeId peer);
   // Aborts the attempts that a change of routes has stranded, later in the loop iteration.
@@ -46,6 +47,7 @@ class Coordinator {
  private:
   static constexpr Duration kSupervisionInterval = std::chrono::milliseconds(25);
 
+  AttemptId CreateAttemptId(const Bucket& home, bool will_retry);
   // `earlier` is null, or an attempt of the same caller that this one replaces.
   void Begin(std::unique_ptr<Attempt> owned_attempt, Bucket& home, Attempt* earlier);
   // These two may destroy `attempt`.

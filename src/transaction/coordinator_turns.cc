@@ -210,9 +210,8 @@ void Coordinator::Restart(Attempt& attempt) {
       buckets[attempt.order[position]] = part.bucket;
     }
   }
-  auto successor =
-      std::make_unique<Attempt>(AttemptId{home->id, home->primary_epoch, next_sequence_++},
-                                attempt.caller, attempt.body, buckets);
+  auto successor = std::make_unique<Attempt>(CreateAttemptId(*home, attempt.will_retry),
+                                             attempt.caller, attempt.body, buckets);
   successor->will_retry = attempt.will_retry;
   Begin(std::move(successor), *home, &attempt);
 }

@@ -33,6 +33,25 @@ struct Vote {
   PAIRKV_FIELDS(attempt, bucket, verdict, body, read_epoch, read_stamp)
 };
 
+// In the sequence of an attempt whose home accepts PartialVote. Releases without that message never
+// set it, and give it no meaning.
+inline constexpr uint64_t kPartialVotesSequenceBit = uint64_t{1} << 61U;
+
+inline bool AcceptsPartialVotes(const AttemptId& attempt) {
+  return !attempt.is_one_round() && (attempt.sequence & kPartialVotesSequenceBit) != 0;
+}
+
+// The sender has synced the prepare entry. One from each member equals a Vote to commit, which the
+// primary still sends afterwards.
+struct PartialVote {
+  static constexpr MessageType kType = MessageType::kPartialVote;
+  AttemptId attempt;
+  BucketId bucket = 0;
+  bool is_from_backup = false;
+  std::string_view results;  // From the primary, as Vote::body.
+  PAIRKV_FIELDS(attempt, bucket, is_from_backup, results)
+};
+
 // From the home of a one-round commit whose client is late. The answer is a Vote, and a bucket that
 // has not prepared never will.
 struct VoteQuery {

@@ -14,10 +14,11 @@ constexpr Duration kPlantedUnlockDelay = std::chrono::milliseconds(200);
 }  // namespace
 
 Participant::Participant(TransactionContext& context, LockWaiters& lock_waiters,
-                         OutcomeAnnouncer& announcer)
+                         OutcomeAnnouncer& announcer, PartialVoter& partial_voter)
     : context_(context),
       lock_waiters_(lock_waiters),
       announcer_(announcer),
+      partial_voter_(partial_voter),
       query_timer_(context.node.runtime, [this] { QueryOverdueOutcomes(); }) {}
 
 bool Participant::OnPrepare(NodeId coordinator, const Prepare& prepare) {
@@ -65,7 +66,13 @@ bool Participant::RunPrepare(NodeId coordinator, const Prepare& prepare,
 
   const Evaluation evaluation = context_.Evaluate(*bucket, operations);
   if (evaluation.verdict.ok() && !prepare.is_unlocked) {
+    // The vote reveals the bucket's earlier entries, and CommittedValues relies on this node being
+    // the first to know that they have committed.
+    const bool may_vote_partially = context_.replicator.IsCommitted(*bucket) ||
+                                    IsPlanted(PlantedBug::kPartialVoteRevealsEntries);
     AppendPrepare(*bucket, {prepare.attempt, {}, evaluation.mutations}, operations);
+    if (may_vote_partially)
+      partial_voter_.VoteAsPrimary(prepare.attempt, bucket->id, evaluation.body);
   }
   const Vote vote{prepare.attempt,
                   prepare.bucket,

@@ -9,13 +9,15 @@
 #include "absl/functional/function_ref.h"
 #include "transaction/lock_waiters.h"
 #include "transaction/outcome_announcer.h"
+#include "transaction/partial_voter.h"
 #include "transaction/query_schedule.h"
 
 namespace pairkv {
 
 class Participant {
  public:
-  Participant(TransactionContext& context, LockWaiters& lock_waiters, OutcomeAnnouncer& announcer);
+  Participant(TransactionContext& context, LockWaiters& lock_waiters, OutcomeAnnouncer& announcer,
+              PartialVoter& partial_voter);
 
   // Returns false if `prepare` is malformed.
   bool OnPrepare(NodeId coordinator, const Prepare& prepare);
@@ -47,6 +49,7 @@ class Participant {
   TransactionContext& context_;
   LockWaiters& lock_waiters_;
   OutcomeAnnouncer& announcer_;
+  PartialVoter& partial_voter_;
   std::vector<BucketId> watched_buckets_;  // Includes every primary with a prepared write.
   QuerySchedule query_schedule_;
   Timer query_timer_;

@@ -15,6 +15,7 @@ constexpr uint32_t kMaxBypassCount = 3;
 // A retry is overdue after this many mean turns. Fewer would preempt every turn of a slow client.
 constexpr int kTurnTimeoutFactor = 5;
 constexpr Duration kMinTurnTimeout = std::chrono::milliseconds(2);
+constexpr Duration kMinSlowTurnDuration = std::chrono::milliseconds(2);
 constexpr int kAveragedTurnCount = 16;
 constexpr uint32_t kMaxTimeoutExponent = 8;
 
@@ -88,6 +89,10 @@ bool Reservations::IsCrowded(std::string_view key, Time now) const {
   const auto iterator = queues_.find(key);
   return iterator != queues_.end() && iterator->second.waiters.size() >= kPrepareLookahead &&
          !iterator->second.HasBacklog(now);
+}
+
+bool Reservations::HasSlowTurns() const {
+  return has_measured_turn_ && mean_turn_duration_ >= kMinSlowTurnDuration;
 }
 
 Attempt* Reservations::FindHolder(std::string_view key) const {
@@ -177,6 +182,7 @@ Time Reservations::StartTurn(Attempt& holder, Time now) {
 
 void Reservations::RecordRetry(const Attempt& attempt, Time now) {
   queues_.at(*attempt.contended_key).timeout_count = 0;
+  has_measured_turn_ = true;
   mean_turn_duration_ += (now - attempt.turn.start_time - mean_turn_duration_) / kAveragedTurnCount;
 }
 

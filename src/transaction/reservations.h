@@ -31,6 +31,8 @@ class Reservations {
   bool IsContended(std::string_view key) const { return queues_.contains(key); }
   // Returns true if an attempt that joined now would wait too long to lock its other keys.
   bool IsCrowded(std::string_view key, Time now) const;
+  // Returns true if a round trip to the callers takes milliseconds.
+  bool HasSlowTurns() const;
   Attempt* FindHolder(std::string_view key) const;
   // Returns the holder and the preempted attempts.
   absl::InlinedVector<Attempt*, 4> ListPastHolders(std::string_view key) const;
@@ -79,6 +81,7 @@ class Reservations {
 
   absl::node_hash_map<std::string, Queue, KeyHash, std::equal_to<>> queues_;
   Duration mean_turn_duration_ = kMaxTurnTimeout / 10;  // A moving average over all keys.
+  bool has_measured_turn_ = false;
 };
 
 }  // namespace pairkv

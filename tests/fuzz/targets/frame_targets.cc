@@ -205,7 +205,7 @@ Inputs GeneratePeerSeeds() {
     const AttemptId attempt{.home = bucket, .sequence = 1, .client_id = 1};
     seeds.push_back(
         JoinParts({MakePart(VoteQuery{attempt, bucket}), MakePart(DecisionQuery{attempt, bucket}),
-                   MakePart(Vote{attempt, bucket})}));
+                   MakePart(Vote{attempt, bucket}), MakePart(PartialVote{attempt, bucket})}));
   }
   return seeds;
 }

@@ -11,11 +11,11 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 const std::vector<MessageType> kTriggerTypes = {
-    MessageType::kHello,   MessageType::kRequest,      MessageType::kReply,
-    MessageType::kBatch,   MessageType::kBatchAck,     MessageType::kImageChunk,
-    MessageType::kCopyEnd, MessageType::kCopyResult,   MessageType::kPrepare,
-    MessageType::kVote,    MessageType::kDecision,     MessageType::kDecisionAck,
-    MessageType::kControl, MessageType::kDecisionQuery};
+    MessageType::kHello,   MessageType::kRequest,       MessageType::kReply,
+    MessageType::kBatch,   MessageType::kBatchAck,      MessageType::kImageChunk,
+    MessageType::kCopyEnd, MessageType::kCopyResult,    MessageType::kPrepare,
+    MessageType::kVote,    MessageType::kDecision,      MessageType::kDecisionAck,
+    MessageType::kControl, MessageType::kDecisionQuery, MessageType::kPartialVote};
 
 }  // namespace
 

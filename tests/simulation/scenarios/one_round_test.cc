@@ -1,11 +1,10 @@
 // The rules of the one-round commit. Each scenario must fail with the planted bug of its rule.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <set>
 
 #include "common/check.h"
-#include "tests/simulation/cluster/seed_pool.h"
+#include "tests/simulation/scenarios/planted_failure.h"
 #include "tests/simulation/scenarios/role_fault.h"
 #include "tests/simulation/scenarios/scenario.h"
 #include "transaction/messages.h"
@@ -256,15 +255,7 @@ TEST_P(OneRoundScenario, Passes) { GetParam().run(); }
 
 #ifdef PAIRKV_PLANTED_BUGS
 TEST_P(OneRoundScenario, FailsWithPlantedBug) {
-  testing::TestPartResultArray failures;
-  {
-    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
-    PlantBug(GetParam().bug);
-    GetParam().run();
-    PlantBug(PlantedBug::kNone);
-  }
-  ASSERT_GT(failures.size(), 0);
-  fmt::print("{}\n", failures.GetTestPartResult(0).message());
+  ExpectFailureWithPlantedBug(GetParam().bug, GetParam().run);
 }
 #endif
 

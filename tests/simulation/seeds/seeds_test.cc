@@ -77,6 +77,7 @@ constexpr std::array kRarePathCounters = {
     "sim_verified_buckets",
     "stalled_primaries_reported",
     "turns_overdue",
+    "votes_from_partial_votes",
     "votes_not_reused",
     "votes_reused",
     "writes_left_unknown",
