@@ -129,7 +129,7 @@ size_t Channel::OnData(std::string_view input) {
   bool destroyed = false;
   destroyed_flag_ = &destroyed;
   size_t offset = 0;
-  size_t previewed_bytes = std::exchange(previewed_, 0);
+  size_t previewed_bytes = 0;
   absl::Status status;
   MessageType type{};
   while (status.ok() && !is_closing_ && input.size() - offset >= kFrameHeaderBytes) {

@@ -121,12 +121,6 @@ class Channel final : private Connection::Handler {
 
   size_t OnData(std::string_view input) override;
   void OnClosed(const absl::Status& reason) override;
-  void OnPreview(std::string_view input) override {
-    if (previewer_ == nullptr) return;
-    if (input.empty()) return previewer_->Finish();
-    previewed_ = previewer_->AddFrames(input);
-  }
-  size_t previewed_ = 0;
   void OnDrained() override { handler_->OnDrained(*this); }
 
   absl::Status HandleFrame(MessageType type, std::string_view payload);

@@ -62,9 +62,6 @@ class BufferedConnection : public Connection {
   void ConsumeOutput(size_t byte_count);
   // Passes `bytes` to the handler, which may destroy this connection.
   void DeliverInput(std::string_view bytes);
-  void PreviewInput(std::string_view bytes) {
-    if (handler_ != nullptr && input_.empty()) handler_->OnPreview(bytes);
-  }
   // The next three call the handler later.
   void QueueInput(std::string_view bytes);
   void EndInput();

@@ -18,7 +18,6 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
     virtual ~Owner() = default;
     // May destroy the path.
     virtual void OnDatagramInput(std::string_view bytes) = 0;
-    virtual void OnDatagramPreview(std::string_view bytes) = 0;
     // is_flush_due() became true.
     virtual void OnFlushDue() = 0;
   };
@@ -51,9 +50,6 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
 
  private:
   void OnDatagram(const SocketAddress& source, std::string_view segment) override;
-  void OnPreview(std::string_view segment) override {
-    owner_.OnDatagramPreview(segment.substr(std::min(segment.size(), sizeof(SegmentHeader))));
-  }
   void SendDatagram(const SegmentHeader& header, std::string_view payload) override;
   bool CanReachRemote() const override { return remote_token_ != 0 && remote_.GetPort() != 0; }
   size_t GetMaxPayloadBytes() const override;

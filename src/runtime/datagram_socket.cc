@@ -112,21 +112,6 @@ void DatagramSocket::ReceiveDatagrams() {
         recvmmsg(socket_.get(), receive_batch_.messages.data(), kBatchSize, 0, nullptr);
     const auto count = static_cast<size_t>(std::max(result, 0));
     received_count_ += count;
-    if (count > 1) {
-      std::array<Receiver*, kBatchSize> previewed;
-      size_t n = 0;
-      for (size_t index = 0; index < count; ++index) {
-        const std::string_view datagram(&receive_batch_.buffers[index * kMaxDatagramBytes],
-                                        receive_batch_.messages[index].msg_len);
-        uint64_t token = 0;
-        if (datagram.copy(reinterpret_cast<char*>(&token), sizeof(token)) < sizeof(token)) continue;
-        if (const auto receiver = receivers_.find(token); receiver != receivers_.end()) {
-          receiver->second->OnPreview(datagram.substr(sizeof(token)));
-          previewed[n++] = receiver->second;
-        }
-      }
-      for (size_t index = 0; index < n; ++index) previewed[index]->OnPreview({});
-    }
     for (size_t index = 0; index < count; ++index) {
       DispatchSegments(receive_batch_.addresses[index],
                        {&receive_batch_.buffers[index * kMaxDatagramBytes],

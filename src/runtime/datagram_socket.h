@@ -54,7 +54,6 @@ class DatagramSocket {
   class Receiver {
    public:
     virtual ~Receiver() = default;
-    virtual void OnPreview(std::string_view /*segment*/) {}
     // `segment` follows the token. May unregister any receiver.
     virtual void OnDatagram(const SocketAddress& source, std::string_view segment) = 0;
   };

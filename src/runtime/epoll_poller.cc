@@ -1,5 +1,4 @@
 // The Poller on epoll: one wait per iteration, one recv per ready socket, one send per flush.
-#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
@@ -34,7 +33,6 @@ class EpollPoller final : public Poller {
   size_t Wait(Duration timeout) override {
     // Room for every descriptor lets one iteration pass all ready input before any timer runs.
     events_.resize(entries_.size() + 1);
-    if (polled_.size() > 1) return ready_count_ = WaitDirect(timeout);
     int result = WaitOnce(timeout);
     while (result < 0) {
       PAIRKV_CHECK(errno == EINTR, "epoll_wait: errno={}", errno);
@@ -82,19 +80,6 @@ class EpollPoller final : public Poller {
   int SetInterest(int descriptor, Interest interest) {
     Interest& current = entries_[descriptor].interest;
     if (interest == current) return 0;
-    int type = 0;
-    socklen_t length = sizeof(type);
-    if (interest.readable && getsockopt(descriptor, SOL_SOCKET, SO_TYPE, &type, &length) == 0 &&
-        type == SOCK_DGRAM) {
-      if (polled_.empty()) polled_.push_back({epoll_.get(), POLLIN, 0});
-      polled_.push_back({descriptor, POLLIN, 0});
-      current = interest;
-      return 0;
-    }
-    if (std::erase_if(polled_, [&](auto& each) { return each.fd == descriptor; })) {
-      current = interest;
-      return 0;
-    }
     epoll_event event{};
     if (interest.readable || interest.receive) event.events |= EPOLLIN;
     if (interest.writable) event.events |= EPOLLOUT;
@@ -106,23 +91,6 @@ class EpollPoller final : public Poller {
     current = interest;
     return 0;
   }
-
-  size_t WaitDirect(Duration timeout) {
-    int count = poll(polled_.data(), polled_.size(), 0);
-    if (count <= 0 && timeout > Duration::zero()) {
-      const timespec limit = absl::ToTimespec(absl::FromChrono(timeout));
-      count = ppoll(polled_.data(), polled_.size(), &limit, nullptr);
-      if (count < 0) count = poll(polled_.data(), polled_.size(), 0);
-    }
-    if (count <= 0) return 0;
-    size_t ready = polled_[0].revents != 0 ? std::max(0, WaitOnce(Duration::zero())) : 0;
-    for (size_t index = 1; index < polled_.size(); ++index) {
-      if (polled_[index].revents != 0)
-        events_[ready++] = {EPOLLIN, {.u64 = GetToken(polled_[index].fd)}};
-    }
-    return ready;
-  }
-  std::vector<pollfd> polled_;
 
   int WaitOnce(Duration timeout) {
     const auto capacity = static_cast<int>(events_.size());

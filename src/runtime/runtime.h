@@ -31,7 +31,6 @@ class Connection {
     virtual void OnClosed(const absl::Status& reason) = 0;
     // Reports that GetUnsentBytes() fell to 0 after NotifyWhenDrained().
     virtual void OnDrained() {}
-    virtual void OnPreview(std::string_view /*input*/) {}
   };
 
   virtual ~Connection() = default;

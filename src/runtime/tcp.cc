@@ -261,7 +261,6 @@ class TcpConnection final : public BufferedConnection,
     flush_queue.ReclaimStorage(storage);
   }
 
-  void OnDatagramPreview(std::string_view bytes) override { PreviewInput(bytes); }
   void OnDatagramInput(std::string_view bytes) override { DeliverInput(bytes); }
   void OnFlushDue() override { RequestFlush(); }
 
