@@ -129,7 +129,6 @@ size_t Channel::OnData(std::string_view input) {
   bool destroyed = false;
   destroyed_flag_ = &destroyed;
   size_t offset = 0;
-  awaited_bytes_ = 0;
   size_t previewed_bytes = 0;
   absl::Status status;
   MessageType type{};
@@ -145,10 +144,7 @@ size_t Channel::OnData(std::string_view input) {
                       payload_bytes, limit));
       break;
     }
-    if (input.size() - offset - kFrameHeaderBytes < payload_bytes) {
-      awaited_bytes_ = kFrameHeaderBytes + payload_bytes;
-      break;
-    }
+    if (input.size() - offset - kFrameHeaderBytes < payload_bytes) break;
     if (previewer_ != nullptr && offset >= previewed_bytes) {
       previewed_bytes = offset + previewer_->AddFrames(input.substr(offset));
       previewer_->Finish();

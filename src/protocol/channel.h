@@ -120,7 +120,6 @@ class Channel final : private Connection::Handler {
           const Credentials* credentials, Handler& handler);
 
   size_t OnData(std::string_view input) override;
-  size_t GetAwaitedBytes() const override { return awaited_bytes_; }
   void OnClosed(const absl::Status& reason) override;
   void OnDrained() override { handler_->OnDrained(*this); }
 
@@ -142,7 +141,6 @@ class Channel final : private Connection::Handler {
   bool is_open_ = false;
   bool is_closing_ = false;
   bool is_closed_ = false;
-  size_t awaited_bytes_ = 0;  // The size of the incomplete frame.
   bool* destroyed_flag_ = nullptr;
   Runtime::TimerId close_timer_ = 0;
 };

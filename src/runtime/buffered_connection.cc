@@ -10,16 +10,6 @@ namespace {
 constexpr size_t kMaxSpareBytes = size_t{2} << 20U;
 constexpr size_t kMaxSpareBufferBytes = size_t{512} << 10U;
 
-// Returns the room for `byte_count` unconsumed bytes that will grow to `awaited_bytes`.
-size_t ComputeInputCapacity(size_t byte_count, size_t awaited_bytes) {
-  // A header alone must not allocate much.
-  constexpr size_t kMaxGrowthFactor = 32;
-  // The last read may include the start of the next message.
-  constexpr size_t kMaxExcessBytes = size_t{256} << 10U;
-  if (awaited_bytes <= byte_count || awaited_bytes > kMaxGrowthFactor * byte_count) return 0;
-  return awaited_bytes + std::min(awaited_bytes, kMaxExcessBytes);
-}
-
 }  // namespace
 
 void FlushQueue::FlushConnections() {
@@ -150,17 +140,10 @@ bool BufferedConnection::CallOnData(std::string_view bytes) {
   destroyed_flag_ = nullptr;
   PAIRKV_CHECK(consumed_bytes <= bytes.size(), "consumed {} of {}", consumed_bytes, bytes.size());
   if (consumed_bytes == bytes.size()) return true;
-  const std::string_view remainder = bytes.substr(consumed_bytes);
-  const size_t capacity = ComputeInputCapacity(remainder.size(), handler_->GetAwaitedBytes());
   if (buffered.empty()) {
-    buffered.Reserve(capacity);
-    buffered.Append(remainder);
+    buffered.Append(bytes.substr(consumed_bytes));
   } else {
     buffered.Consume(consumed_bytes);
-    if (buffered.size() + buffered.GetSpaceBytes() <
-        std::min(capacity, handler_->GetAwaitedBytes())) {
-      buffered.Reallocate(capacity);
-    }
   }
   buffered.Append(input_.view());  // Input that was queued during the call.
   input_ = std::move(buffered);

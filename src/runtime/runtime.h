@@ -26,9 +26,6 @@ class Connection {
     // Receives all unconsumed input and returns the number of bytes consumed. The remainder is
     // passed again when more arrives. The handler is responsible for bounding it.
     virtual size_t OnData(std::string_view input) = 0;
-    // Returns the size that the remainder of the last OnData will reach before any of it is
-    // consumed, or 0 if that is unknown. It saves the copies of a growing buffer.
-    virtual size_t GetAwaitedBytes() const { return 0; }
     // Reports a failed connect, an error or the end of input. After the end of input
     // (absl::StatusCode::kOutOfRange) output is still sent until the connection is destroyed.
     virtual void OnClosed(const absl::Status& reason) = 0;
