@@ -236,13 +236,13 @@ def measure_hot_key_latency(hot_share: float, port: str) -> float:
     return 1e6 * statistics.quantiles(latencies, n=100, method="inclusive")[-1]
 
 
-PIPELINE_SHAPES = ((1, 1), (1, 2), (1, 16), (1, 256), (1, 4096), (50, 1), (50, 16), (1000, 1))
+PIPELINE_SHAPES = ((1, 1), (1, 2), (1, 16), (1, 256), (1, 4096), (50, 1), (50, 16))
 LARGE_SET_OPTIONS = build_large_options(4, 1, "set")
 BENCHMARK_OPTIONS = {
     **{
         f"{command[0].lower()}, {clients} x {depth}": build_options(clients, depth, *command)
         for command in (("SET", RANDOM_KEY, VALUE), ("GET", RANDOM_KEY))
-        for clients, depth in PIPELINE_SHAPES
+        for clients, depth in (*PIPELINE_SHAPES, (500, 16), (1000, 1))
     },
     "hot key incr, 1 x 256": build_options(1, 256, "INCR", "key:hot"),
     **{

@@ -301,8 +301,10 @@ void Dispatcher::CheckProgress() {
   const Time max_send_time = now - std::clamp(4 * round_trip_, kMinStallAge, kMaxStallAge);
   if (oldest->submit_time_ <= max_send_time) {
     routes_.WatchForChange(oldest->content_.bucket, now - oldest->submit_time_);
-    AbandonOverdueConfirmations(max_send_time);
+    // After a long loop iteration of this client, the replies may not have been read yet.
+    AbandonOverdueConfirmations(std::min(max_send_time, check_times_[0]));
   }
+  check_times_ = {check_times_[1], now};
   IntrusiveList<BucketRequest> due;
   delayed_.ForEach([&](BucketRequest& request) {
     if (request.event_time_ <= now) due.PushBack(request.waiting_hook_);

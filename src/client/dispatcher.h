@@ -2,6 +2,7 @@
 #ifndef PAIRKV_CLIENT_DISPATCHER_H_
 #define PAIRKV_CLIENT_DISPATCHER_H_
 
+#include <array>
 #include <memory>
 #include <utility>
 #include <vector>
@@ -163,6 +164,7 @@ class Dispatcher final : private NodeLink::Handler {
   absl::flat_hash_map<uint64_t, BucketRequest*> in_flight_;
   uint64_t last_request_id_ = 0;
   Duration round_trip_ = std::chrono::milliseconds(1);
+  std::array<Time, 2> check_times_{};  // Of the last two runs of CheckProgress, oldest first.
   Timer redrive_timer_;
   Timer progress_timer_;
 };

@@ -221,6 +221,21 @@ TEST_F(ReadCallTest, ReadsEachBucketAloneAfterOlderNodesRefuseABatch) {
   EXPECT_EQ(AwaitRequest().kind, RequestKind::kExecute);
 }
 
+TEST_F(ReadCallTest, AStallOfTheClientItselfDoesNotAbandonABatch) {
+  Execute({MakeGet(0), MakeGet(1), MakeGet(2), MakeGet(3)});
+  ASSERT_EQ(CollectRequests().size(), kNodeCount);
+  const auto get_abandoned_count = [&] {
+    return process_.counters().Get("client_confirmations_abandoned");
+  };
+  process_.Pause();
+  simulation_.RunFor(std::chrono::milliseconds(100));
+  process_.Resume();
+  simulation_.RunFor(std::chrono::milliseconds(5));
+  EXPECT_EQ(get_abandoned_count(), 0);
+  simulation_.RunFor(std::chrono::milliseconds(30));
+  EXPECT_EQ(get_abandoned_count(), kNodeCount);
+}
+
 TEST_F(ReadCallTest, TimesOutAsUnavailable) {
   EXPECT_EQ(AwaitResult(Execute({MakeGet(1), MakeGet(2)})).outcome, Outcome::kUnavailable);
 }
