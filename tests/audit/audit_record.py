@@ -14,6 +14,7 @@ LIST_WORKLOADS = ("list", "disjoint", "update")
 ELEMENT_BYTES = 10
 ACCOUNT_COUNT = 8
 INITIAL_BALANCE = 100
+RECOVERY_TIMEOUT = 5
 # The name of the promise, and the evidence.
 Violation = tuple[str, str]
 
@@ -75,6 +76,9 @@ class Fault:
     node_ids: list[int]
     start_time: float
     end_time: float
+    # The results of RecoveryProbe while a node stayed away, and after the repair.
+    failover_times: dict[str, float] = field(default_factory=dict)
+    recovery_times: dict[str, float] = field(default_factory=dict)
 
 
 @dataclass
@@ -87,6 +91,8 @@ class Record:
     final_values: dict[str, Reply] = field(default_factory=dict)
     # What every complete scan must list.
     scanned_keys: list[str] = field(default_factory=list)
+    # The keys that exist throughout the round of the workload "count".
+    constant_key_count: int = 0
     verify_exit_code: int = 0
 
     def select_calls(self, *workloads: str) -> list[Call]:

@@ -1,7 +1,5 @@
 """The load: each session sends random calls to one node and records them."""
 
-import contextlib
-import gc
 import itertools
 import random
 import time
@@ -10,9 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import large_buckets
-from audit_record import ACCOUNT_COUNT, ELEMENT_BYTES, NO_NODE_ID, NO_REPLY, Call, Outcome
+from audit_record import ACCOUNT_COUNT, ELEMENT_BYTES, NO_REPLY, Call, Outcome
 from resp_connection import Command, RespConnection
-from update_connection import UpdateConnection
 
 # Above the promised 3 s, so that a late reply is recorded as late.
 SOCKET_TIMEOUT = 3.5
@@ -28,6 +25,7 @@ COLD_LIST_COUNT = 6
 REGISTER_COUNT = 4
 MAX_TOKEN_SEND_COUNT = 4
 LARGE_WRITE_KEY_COUNT = 12
+SIBLING_COUNT = 4
 
 
 @dataclass
@@ -36,8 +34,9 @@ class LoadOptions:
     resp_ports: dict[int, int]
     seed: int
     end_time: float
-    update_command: list[str]
+    update_commands: list[list[str]]
     first_update_session_id: int
+    counts_keys: bool
 
 
 def list_account_keys(key_prefix: str) -> list[str]:
@@ -64,6 +63,7 @@ class Session:
         # an isolated or paused primary, while the other sessions of that node wait for a reply.
         self.has_short_timeout = session_id < len(self.node_ids)
         self.connections: dict[int, RespConnection] = {}
+        self.siblings: list[Session] = []  # Further connections to the same node.
         self.sequence = itertools.count()
         self.calls: list[Call] = []
         self.token_transactions: deque[list[Command]] = deque(maxlen=50)
@@ -93,6 +93,8 @@ class Session:
             self.send_transfer_blocks: 1,
             self.send_register_blocks: 1,
             self.write_large_buckets: 3,
+            self.delete_absent_keys: 1,
+            self.send_concurrent_pipelines: 1,
         }
         if self.session_id == len(self.node_ids):
             weights[self.continue_scan] = 3
@@ -100,9 +102,12 @@ class Session:
             weights = {self.access_one_list: 1}
         while time.monotonic() < self.options.end_time:
             self.random.choices(list(weights), list(weights.values()))[0]()
+        return self.close()
+
+    def close(self) -> list[Call]:
         for connection in self.connections.values():
             connection.close()
-        return self.calls
+        return self.calls + [call for sibling in self.siblings for call in sibling.close()]
 
     def create_element(self) -> str:
         return f"{self.session_id:03x}{next(self.sequence):0{ELEMENT_BYTES - 4}x};"
@@ -237,6 +242,24 @@ class Session:
         blocks = [build_multi(self.build_list_commands()) for _ in range(self.random.randint(3, 8))]
         self.execute_calls("list", *blocks)
 
+    def send_concurrent_pipelines(self) -> None:
+        """Their groups wait for each other's keys, and then share a transaction. Some fail."""
+        while len(self.siblings) < SIBLING_COUNT:
+            self.siblings.append(Session(self.session_id, self.options))
+            self.siblings[-1].sequence = self.sequence
+        keys = self.choose_lists(3)
+        sends = []
+        for sibling in self.siblings:
+            requests = [
+                self.build_list_access(key, 0.8)
+                for key in self.random.choices(keys, k=self.random.randint(2, 6))
+            ]
+            if self.random.random() < 0.3:
+                requests.insert(1, build_multi(self.build_list_commands()))
+            sends.append(sibling.start_calls("list", requests, self.node_id))
+        with ThreadPoolExecutor(SIBLING_COUNT) as pool:
+            list(pool.map(Session.finish_calls, self.siblings, sends))
+
     def send_token_transaction(self) -> None:
         token = f"{self.options.key_prefix}:{self.create_element()}"
         request = build_multi([["TXN.ID", token], *self.build_list_commands()])
@@ -263,15 +286,30 @@ class Session:
         appends = [["APPEND", f"{key}:{element}", element] for key in self.choose_lists(3)]
         self.execute_calls("disjoint", build_multi([["TXN.NORETRY"], *appends]))
 
-    def write_large_buckets(self) -> None:
-        if len(self.large_bucket_keys) < LARGE_WRITE_KEY_COUNT:
+    def choose_large_bucket_keys(self, key_count: int) -> list[str]:
+        """Returns no keys once most have been retired."""
+        keys = self.large_bucket_keys
+        return self.random.sample(keys, key_count) if len(keys) >= key_count else []
+
+    def execute_large_block(self, commands: list[Command]) -> None:
+        keys = {command[1] for command in commands}
+        if not keys or not keys.issubset(self.large_bucket_keys):
             return
-        keys = self.random.sample(self.large_bucket_keys, LARGE_WRITE_KEY_COUNT)
-        element = self.create_element()
-        commands = [large_buckets.build_command(key, element, self.random) for key in keys]
         for call in self.execute_calls("large", build_multi(commands)):
             if call.outcome is Outcome.UNKNOWN:
                 self.large_bucket_keys = [key for key in self.large_bucket_keys if key not in keys]
+
+    def write_large_buckets(self) -> None:
+        keys = self.choose_large_bucket_keys(LARGE_WRITE_KEY_COUNT)
+        element = self.create_element()
+        self.execute_large_block(
+            [large_buckets.build_command(key, element, self.random) for key in keys]
+        )
+
+    def delete_absent_keys(self) -> None:
+        """After two deletions that find no key, a read precedes the next. Some then find one."""
+        for keys in [self.choose_large_bucket_keys(2)] * 4 + [self.choose_large_bucket_keys(2)]:
+            self.execute_large_block([["DEL", key] for key in keys])
 
     def continue_scan(self) -> None:
         for call in self.execute_calls("scan", [large_buckets.build_scan(self.scan_cursor)]):
@@ -341,51 +379,3 @@ class Session:
         self.expiring_keys.append(f"{self.options.key_prefix}:expiring:{self.create_element()}")
         ttl_ms = str(2 ** self.random.randint(2, 11))
         self.execute_calls("expiry", [["SET", self.expiring_keys[-1], "value", "PX", ttl_ms]])
-
-
-class UpdateSession(Session):
-    """Writes the same lists by reading and replacing them, through Client::Update."""
-
-    def run_load(self) -> list[Call]:
-        # The progress check so fails if the library never connects.
-        self.calls.append(Call("update", build_multi([]), NO_NODE_ID, 0, 0, {"error": "TRYAGAIN"}))
-        while time.monotonic() < self.options.end_time:
-            with contextlib.suppress(ConnectionError, TimeoutError):
-                connection = UpdateConnection(self.options.update_command, SOCKET_TIMEOUT)
-                with contextlib.closing(connection):
-                    while time.monotonic() < self.options.end_time:
-                        self.update_lists(connection)
-            time.sleep(RECONNECT_DELAY)
-        return self.calls
-
-    def update_lists(self, connection: UpdateConnection) -> None:
-        keys = self.choose_cold_lists(self.random.randint(1, 3))
-        if self.random.random() < 0.6:
-            # All sessions contend for two lists, so they take turns and read uncommitted values.
-            keys[-1] = f"{self.options.key_prefix}:turns:{int(time.monotonic())}"
-            keys[-1] += self.random.choice("ab")
-        if self.random.random() < 0.2:
-            keys += self.choose_lists(1)
-        self.random.shuffle(keys)
-        append_count = self.random.choice([len(keys), self.random.randint(0, len(keys))])
-        element = self.create_element()[:-1] + self.random.choice(";a")
-        call = Call("update", [], NO_NODE_ID, time.monotonic(), 0, NO_REPLY)
-        self.calls.append(call)
-        try:
-            element, call.reply = connection.update_lists(keys, append_count, element)
-        finally:
-            call.end_time = time.monotonic()
-            call.commands = build_multi(build_appends_and_reads(keys, append_count, element))
-
-
-def run_session(session_id: int, options: LoadOptions) -> list[Call]:
-    session_class = Session if session_id < options.first_update_session_id else UpdateSession
-    return session_class(session_id, options).run_load()
-
-
-def run_sessions(session_ids: range, options: LoadOptions) -> list[Call]:
-    # A full collection stops every thread of this process, which would count as reply time.
-    gc.disable()
-    with ThreadPoolExecutor(len(session_ids)) as pool:
-        results = pool.map(run_session, session_ids, itertools.repeat(options))
-        return list(itertools.chain(*results))

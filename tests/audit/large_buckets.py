@@ -6,6 +6,7 @@ exactly, apart from that last write.
 
 import copy
 import random
+from collections import Counter
 from collections.abc import Iterator
 
 from audit_record import Call, Outcome, Record, Violation
@@ -15,6 +16,9 @@ LARGE_BUCKET_COUNT = 2
 CONSTANT_VALUE_BYTES = 200
 KEYS_PER_SESSION = 300
 SCANNED_KEY_SUFFIX = "00"
+MAX_PACKED_FIELD_COUNT = 16
+MAX_PACKED_BYTES = 4096
+HASH_FIELDS = ["", "\x00", "\xff", "f" * 130, *map(str, range(20))]
 # None if absent, a string, or the fields of a hash.
 Value = None | str | dict[str, str]
 
@@ -33,7 +37,7 @@ def build_constant_values(keys_per_bucket: int) -> dict[str, str]:
 
 def list_session_keys(key_prefix: str, session_id: int) -> list[str]:
     return [
-        format_key(f"{key_prefix}:{session_id}:{'string' if index % 5 else 'hash'}", index)
+        format_key(f"{key_prefix}:{session_id}:{'string' if index % 3 else 'hash'}", index)
         for index in range(KEYS_PER_SESSION)
     ]
 
@@ -55,9 +59,12 @@ def convert_value(reply: Reply) -> Value:
 
 def build_command(key: str, element: str, generator: random.Random) -> Command:
     text = element * generator.choice([1, 1, 5, 20, 100])
-    field = str(generator.randrange(6))
     if is_hash_key(key):
-        writes = [["HSET", key, field, text]] * 4 + [["HDEL", key, field]] * 2
+        # A hash so crosses both limits of the packed form.
+        fields = generator.sample(HASH_FIELDS, generator.choice([1, 1, 1, 2, 4, 12]))
+        pairs = [each for field in fields for each in (field, generator.choice([text, text, ""]))]
+        writes = [["HSET", key, *pairs]] * 4 + [["HDEL", key, *fields]] * 2
+        writes.append(["HGET", key, fields[0]])
     else:
         writes = [["APPEND", key, text]] * 4 + [["SET", key, text]] * 2
     return generator.choice([*writes, ["DEL", key], build_read(key)])
@@ -76,10 +83,13 @@ def apply_command(command: Command, value: Value) -> tuple[Value, Reply | Value]
     if name in ("GET", "HGETALL"):
         return value, value
     fields = copy.copy(value) if isinstance(value, dict) else {}
-    had_field = fields.pop(arguments[0], None) is not None
+    if name == "HGET":
+        return value, fields.get(arguments[0])
     if name == "HSET":
-        return fields | {arguments[0]: arguments[1]}, int(not had_field)
-    return fields or None, int(had_field)
+        new_fields = fields | dict(zip(arguments[::2], arguments[1::2], strict=True))
+        return new_fields, len(new_fields) - len(fields)
+    deleted_count = sum(fields.pop(field, None) is not None for field in arguments)
+    return fields or None, deleted_count
 
 
 def list_written_keys(calls: list[Call]) -> list[str]:
@@ -88,6 +98,20 @@ def list_written_keys(calls: list[Call]) -> list[str]:
 
 def build_scan(cursor: str) -> Command:
     return ["SCAN", cursor, "MATCH", f"*constant:*{SCANNED_KEY_SUFFIX}", "COUNT", "20000"]
+
+
+def count_paths(record: Record) -> Counter[str]:
+    """Counts what has no counter in the nodes: hashes by their form, and deletions by result."""
+    counts: Counter[str] = Counter()
+    for value in record.final_values.values():
+        if isinstance(value, dict):
+            byte_count = sum(len(field) + len(text) + 2 for field, text in value.items())
+            is_small = len(value) <= MAX_PACKED_FIELD_COUNT and byte_count <= MAX_PACKED_BYTES
+            counts["small_hashes" if is_small else "large_hashes"] += 1
+    for call in record.select_calls("large"):
+        if call.outcome is Outcome.COMMITTED and call.find_commands("DEL") == call.commands[1:-1]:
+            counts["deletions_of_present_keys" if any(call.reply) else "deletions_of_no_key"] += 1
+    return counts
 
 
 def check_scans(record: Record) -> Iterator[Violation]:

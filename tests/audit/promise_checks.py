@@ -5,7 +5,17 @@ import itertools
 from collections import defaultdict
 from collections.abc import Iterator
 
-from audit_record import ACCOUNT_COUNT, INITIAL_BALANCE, NO_REPLY, Call, Outcome, Record, Violation
+from audit_record import (
+    ACCOUNT_COUNT,
+    INITIAL_BALANCE,
+    NO_REPLY,
+    RECOVERY_TIMEOUT,
+    Call,
+    Outcome,
+    Record,
+    Violation,
+)
+from key_counts import check_key_counts
 from large_buckets import check_large_buckets, check_scans
 from list_checks import ListChecker
 
@@ -99,6 +109,13 @@ def check_expiry(record: Record) -> Iterator[Violation]:
                 yield "expiry_on_time", f"present after {latest}: {call}"
 
 
+def check_recovery(record: Record) -> Iterator[Violation]:
+    for fault in record.faults:
+        for name, duration in [*fault.failover_times.items(), *fault.recovery_times.items()]:
+            if duration > RECOVERY_TIMEOUT:
+                yield "bounded_recovery", f"{name} took {duration:.1f} s: {fault}"
+
+
 def check_coverage(record: Record) -> Iterator[Violation]:
     """A cluster that refuses everything must not pass."""
     committed = {call.workload for call in record.calls if call.outcome is Outcome.COMMITTED}
@@ -112,6 +129,6 @@ def check_coverage(record: Record) -> Iterator[Violation]:
 
 def find_violations(record: Record) -> list[Violation]:
     checks = [check_replies, check_accounts, check_versions, check_expiry, check_coverage]
-    checks += [check_large_buckets, check_scans]
+    checks += [check_large_buckets, check_scans, check_key_counts, check_recovery]
     violations = [violation for check in checks for violation in check(record)]
     return [*violations, *ListChecker(record).find_violations()]

@@ -8,7 +8,6 @@ record of the failed round as failed-record.json.
 import argparse
 import contextlib
 import itertools
-import os
 import random
 import shutil
 import signal
@@ -21,25 +20,28 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import large_buckets
-from audit_cluster import (
-    NETWORK_FAULT_NAMES,
-    AuditError,
-    Cluster,
-    FaultInjector,
+from audit_cluster import AuditError, Cluster, wait_until
+from audit_load import run_sessions
+from audit_record import INITIAL_BALANCE, LIST_WORKLOADS, Fault, Outcome, Record, Violation
+from audit_session import LoadOptions, list_account_keys
+from fault_injector import NETWORK_FAULT_NAMES, FaultInjector
+from key_counts import count_key_queries
+from network_faults import (
+    assign_node_hosts,
+    enter_network_namespace,
     filter_packets,
     format_udp_rule,
-    wait_until,
+    is_in_network_namespace,
 )
-from audit_record import INITIAL_BALANCE, LIST_WORKLOADS, Record, Violation
-from audit_session import LoadOptions, list_account_keys, run_sessions
 from promise_checks import find_violations
-from resp_connection import LOOPBACK, Command, Reply, RespConnection
+from recovery_probe import RecoveryProbe
+from resp_connection import Command, Reply, RespConnection
 
 DEFAULT_BINARY = Path(__file__).resolve().parents[2] / "build/release/bin/pairkv"
 ROUND_DURATION = 30
 LOAD_PROCESS_COUNT = 2
 KEYS_PER_CALL = 200
-# The nodes' counters that show which paths a run has reached.
+# The processes' counters that show which paths a run has reached.
 PATH_COUNTERS = (
     "client_one_round_commits",
     "client_one_round_resolves",
@@ -49,6 +51,7 @@ PATH_COUNTERS = (
     "lock_conflicts",
     "provisional_reads",
     "early_turns",
+    "reads_of_kept_values",
     "reservation_waits",
     "batched_reads",
     "datagrams_received",
@@ -69,12 +72,27 @@ PATH_COUNTERS = (
     "partial_images_cancelled",
     "copies_interrupted",
     "copy_tails_sent",
+    "move_images_continued",
+    "overdue_outcome_queries",
+    "client_key_count_fallbacks",
+    "client_refused_calls",
+    "resp_group_waits",
+    "resp_shared_groups",
+    "datagram_segments_shared",
+    "packet_spacing_integral",
+    "controller_presumptions",
+    "controller_overloads",
+    "controller_quarantines",
+    "controller_evacuated_buckets",
 )
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--duration", type=float, default=300, help="seconds of load")
+    parser.add_argument(
+        "--count-duration", type=float, default=5, help="seconds of DBSIZE and SCAN before that"
+    )
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
     parser.add_argument(
         "--initial-binary", type=Path, help="starts the cluster; each restart upgrades to --binary"
@@ -101,38 +119,32 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def enter_network_namespace() -> None:
-    """Replaces this process by a copy of itself in a namespace with only a loopback interface."""
-    environment = os.environ | {"AUDIT_NAMESPACE": "1", "PATH": os.environ["PATH"] + ":/usr/sbin"}
-    shell = ["sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
-    os.execvpe("unshare", ["unshare", "-rn", *shell, sys.executable, *sys.argv], environment)
-
-
 def generate_fault_names(arguments: argparse.Namespace) -> Iterator[str]:
     """Yields every kind once before it repeats one."""
     names = [name for name in FaultInjector.list_fault_names() if name not in NETWORK_FAULT_NAMES]
-    names = arguments.faults or names + [*NETWORK_FAULT_NAMES] * (3 if arguments.partitions else 0)
+    names = arguments.faults or names + [*NETWORK_FAULT_NAMES] * (2 if arguments.partitions else 0)
     generator = random.Random(arguments.seed)
     while True:
         yield from generator.sample(names, len(names))
 
 
 class Audit:
-    def __init__(self, cluster: Cluster, arguments: argparse.Namespace) -> None:
+    def __init__(
+        self, cluster: Cluster, probe: RecoveryProbe, arguments: argparse.Namespace
+    ) -> None:
         self.cluster = cluster
+        self.probe = probe
         self.arguments = arguments
-        self.injector = FaultInjector(cluster, arguments.seed)
+        self.injector = FaultInjector(cluster, probe, arguments.seed)
         self.fault_names = generate_fault_names(arguments)
         self.resp_ports = {
             node["id"]: node["resp_port"] for node in cluster.list_processes("nodes")
         }
-        self.update_command = [str(arguments.binary.with_name("audit_update_client"))]
-        self.update_command += [
-            f"{LOOPBACK}:{node['port']}" for node in cluster.list_processes("nodes")
-        ]
+        self.earlier_values: dict[str, large_buckets.Value] = {}
         self.earlier_lists: dict[str, str] = {}
         self.constant_values = large_buckets.build_constant_values(arguments.large_bucket_keys)
         self.totals: Counter[str] = Counter()
+        self.faults: list[Fault] = []
 
     def execute_until_success(self, command: Command) -> Reply:
         """Repeats `command` after -TRYAGAIN."""
@@ -175,21 +187,19 @@ class Audit:
             if value != self.constant_values[key]
         ]
 
-    def record_round(self, key_prefix: str, duration: float) -> Record:
-        balances = [(key, str(INITIAL_BALANCE)) for key in list_account_keys(key_prefix)]
-        self.execute_until_success(["MSET", *itertools.chain(*balances)])
+    def record_load(self, key_prefix: str, duration: float, counts_keys: bool = False) -> Record:
         end_time = time.monotonic() + duration
         options = LoadOptions(
             key_prefix,
             self.resp_ports,
             self.arguments.seed,
             end_time,
-            self.update_command,
+            self.cluster.list_update_commands(),
             self.arguments.sessions,
+            counts_keys,
         )
         session_count = self.arguments.sessions + self.arguments.update_sessions
-        suffix = large_buckets.SCANNED_KEY_SUFFIX
-        record = Record(scanned_keys=[key for key in self.constant_values if key.endswith(suffix)])
+        record = Record()
         with ProcessPoolExecutor(LOAD_PROCESS_COUNT) as pool:
             loads = [
                 pool.submit(run_sessions, range(index, session_count, LOAD_PROCESS_COUNT), options)
@@ -197,10 +207,26 @@ class Audit:
             ]
             time.sleep(1)
             while time.monotonic() < end_time - 1:
-                record.faults.append(self.injector.run_fault(next(self.fault_names)))
+                # The load of that fault creates keys.
+                if (name := next(self.fault_names)) != "congestion" or not counts_keys:
+                    record.faults.append(self.injector.run_fault(name))
                 time.sleep(self.injector.random.uniform(0, 1.5))
             record.calls = [call for load in loads for call in load.result()]
         self.cluster.check_processes()
+        return record
+
+    def record_count_round(self) -> Record:
+        """Needs a cluster without other keys than the probe's."""
+        record = self.record_load("count", self.arguments.count_duration, counts_keys=True)
+        record.constant_key_count = self.probe.count_keys()
+        return record
+
+    def record_round(self, key_prefix: str, duration: float) -> Record:
+        balances = [(key, str(INITIAL_BALANCE)) for key in list_account_keys(key_prefix)]
+        self.execute_until_success(["MSET", *itertools.chain(*balances)])
+        record = self.record_load(key_prefix, duration)
+        suffix = large_buckets.SCANNED_KEY_SUFFIX
+        record.scanned_keys = [key for key in self.constant_values if key.endswith(suffix)]
         list_calls = record.select_calls(*LIST_WORKLOADS)
         keys = sorted({each[1] for call in list_calls for each in call.find_commands("APPEND")})
         # A write without a reply may apply between two reads; two equal passes are one state.
@@ -212,33 +238,73 @@ class Audit:
         record.verify_exit_code = self.cluster.verify_copies()
         return record
 
+    def remember_values(self, record: Record) -> None:
+        """Omits the values that an unknown write may still change."""
+        self.earlier_lists |= record.final_lists
+        calls = [call for call in record.select_calls("large") if call.outcome is Outcome.UNKNOWN]
+        keys = record.final_values.keys() - large_buckets.list_written_keys(calls)
+        self.earlier_values |= {key: record.final_values[key] for key in keys}
+
     def check_earlier_rounds(self) -> list[Violation]:
-        current_lists = self.read_lists(list(self.earlier_lists))
-        return [
-            ("durability", f"{key} was {value!r}, and is {current_lists[key]!r} after later faults")
+        current = self.read_lists(list(self.earlier_lists))
+        changes: list[tuple[str, large_buckets.Value, large_buckets.Value]] = [
+            (key, value, current[key])
             for key, value in self.earlier_lists.items()
-            if not current_lists[key].startswith(value)
+            if not current[key].startswith(value)
+        ]
+        changes += [
+            (key, self.earlier_values[key], value)
+            for key, value in self.read_values(list(self.earlier_values)).items()
+            if value != self.earlier_values[key]
+        ]
+        return [
+            ("durability", f"{key} was {earlier!r}, and is {value!r} after later faults")
+            for key, earlier, value in changes
         ]
 
+    def check_round(self, name: str, record: Record) -> list[Violation]:
+        outcomes = Counter(call.error_code or call.outcome.value for call in record.calls)
+        fault_names = [fault.name for fault in record.faults]
+        print(f"{name}: {dict(outcomes)} during {fault_names}", flush=True)
+        if self.arguments.initial_binary:
+            print(f"upgrade: {self.cluster.describe_versions()}", flush=True)
+        self.totals.update(outcomes, calls=len(record.calls), faults=len(fault_names))
+        self.totals.update(large_buckets.count_paths(record) + count_key_queries(record))
+        self.faults += record.faults
+        if violations := find_violations(record):
+            record.save(self.cluster.directory / "failed-record.json")
+        return violations
+
     def run_rounds(self) -> list[Violation]:
+        self.probe.measure_recovery()  # Creates its keys.
+        if self.arguments.count_duration and (
+            violations := self.check_round("count round", self.record_count_round())
+        ):
+            return violations
         round_count = max(1, round(self.arguments.duration / ROUND_DURATION))
         self.write_constant_values()
         for index in range(round_count):
             record = self.record_round(f"round{index}", self.arguments.duration / round_count)
-            outcomes = Counter(call.error_code or call.outcome.value for call in record.calls)
-            fault_names = [fault.name for fault in record.faults]
-            print(f"round {index}: {dict(outcomes)} during {fault_names}", flush=True)
-            if self.arguments.initial_binary:
-                print(f"upgrade: {self.cluster.describe_versions()}", flush=True)
-            self.totals.update(outcomes, calls=len(record.calls), faults=len(fault_names))
-            if violations := find_violations(record) + self.check_constant_values():
-                record.save(self.cluster.directory / "failed-record.json")
+            if violations := self.check_round(f"round {index}", record):
                 return violations
-            self.earlier_lists |= record.final_lists
+            if violations := self.check_constant_values():
+                return violations
+            self.remember_values(record)
+        self.print_summary()
+        return self.check_earlier_rounds()
+
+    def print_summary(self) -> None:
+        self.totals["refused_bench_calls"] = self.injector.refused_call_count
         print(f"total: {dict(self.totals)}")
         counters = self.cluster.sample_counters()
         print(f"paths: { {name: counters[name] for name in PATH_COUNTERS} }")
-        return self.check_earlier_rounds()
+        for kind in ("failover_times", "recovery_times"):
+            samples = [
+                (round(duration, 2), name, fault.name)
+                for fault in self.faults
+                for name, duration in getattr(fault, kind).items()
+            ]
+            print(f"longest {kind}: {sorted(samples)[-3:]}")
 
 
 def run_audit(arguments: argparse.Namespace) -> list[Violation]:
@@ -246,18 +312,22 @@ def run_audit(arguments: argparse.Namespace) -> list[Violation]:
         arguments.dir.mkdir(parents=True)
     directory = (arguments.dir or Path(tempfile.mkdtemp(prefix="pairkv-audit-"))).resolve()
     print(f"seed {arguments.seed}, directory {directory}", flush=True)
-    cluster = Cluster(arguments.binary, directory)
-    node_flags = arguments.node_flag + ["--source-host=127.1.0.{id}"] * arguments.partitions
+    cluster = Cluster(arguments.binary, directory, arguments.initial_binary)
+    initial_cluster = Cluster(arguments.initial_binary or arguments.binary, directory)
     try:
-        Cluster(arguments.initial_binary or arguments.binary, directory).run_command(
+        initial_cluster.run_command(
             *("cluster", "up", "--nodes", arguments.nodes, "--buckets", arguments.buckets),
-            *("--base-port", arguments.base_port, *(f"--node-flag={flag}" for flag in node_flags)),
+            *("--base-port", arguments.base_port),
+            *(f"--node-flag={flag}" for flag in arguments.node_flag),
         )
+        if arguments.partitions:
+            assign_node_hosts(initial_cluster)
         with contextlib.ExitStack() as stack:
             if arguments.udp_loss:
                 rules = [format_udp_rule(arguments.udp_loss)]
                 stack.enter_context(filter_packets("udp_loss", rules))
-            violations = Audit(cluster, arguments).run_rounds()
+            probe = stack.enter_context(contextlib.closing(RecoveryProbe(cluster)))
+            violations = Audit(cluster, probe, arguments).run_rounds()
     except AuditError as error:
         violations = [("recovery", str(error))]
     finally:
@@ -269,7 +339,7 @@ def run_audit(arguments: argparse.Namespace) -> list[Violation]:
 
 def main() -> int:
     arguments = parse_arguments()
-    if arguments.partitions and "AUDIT_NAMESPACE" not in os.environ:
+    if arguments.partitions and not is_in_network_namespace():
         enter_network_namespace()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     if arguments.check_record:

@@ -49,6 +49,12 @@ def build_valid_calls():
         "large_unknown": ("large", build_multi([["DEL", "s"], ["HDEL", "h", "f"]]), NO_REPLY),
         "first_page": ("scan", [["SCAN", "0"]], ["7", ["k"]]),
         "last_page": ("scan", [["SCAN", "7"]], ["0", ["j"]]),
+        "creation": ("counted", [["MSET", "c", "", "d", ""]], "OK"),
+        "unknown_creation": ("counted", [["MSET", "u", "", "v", ""]], NO_REPLY),
+        "early_count": ("count", [["DBSIZE"]], 2),
+        "listing": ("count", [["SCAN", "0"]], ["0", ["c", "d", "u"]]),
+        "deletion": ("counted", [["DEL", "c", "d"]], 2),
+        "late_count": ("count", [["DBSIZE"]], 2),
         "expiring_write": ("expiry", [["SET", "e", "value", "PX", "1750"]], "OK"),
         "present": ("expiry", [["GET", "e"]], "value"),
         "expired": ("expiry", [["GET", "e"]], None),
@@ -106,6 +112,12 @@ def test_valid_record_passes_whether_or_not_the_unknown_write_applied():
         ("last_page", ["0", []], "exact_results"),
         ("last_page", ["0", ["j", "k"]], "exact_results"),
         ("present", None, "expiry_on_time"),
+        ("early_count", 1, "exact_results"),
+        ("early_count", 5, "exact_results"),
+        ("late_count", 3, "exact_results"),
+        ("listing", ["0", ["c"]], "exact_results"),
+        ("listing", ["0", ["c", "d", "d"]], "exact_results"),
+        ("listing", ["9", ["x"]], "exact_results"),
     ],
 )
 def test_altered_reply_is_reported(name, reply, promise):
@@ -172,3 +184,12 @@ def test_update_without_a_reply_is_reported():
 
 def test_unequal_copies_are_reported():
     assert find_promises(build_valid_calls(), verify_exit_code=1) == {"equal_copies"}
+
+
+@pytest.mark.parametrize("kind", ["failover_times", "recovery_times"])
+def test_one_stuck_client_is_reported(kind):
+    def build_faults(duration):
+        return [Fault("pause", [0], 1, 2, **{kind: {"client 0": 0.1, "client 1": duration}})]
+
+    assert find_promises(build_valid_calls(), faults=build_faults(4.9)) == set()
+    assert find_promises(build_valid_calls(), faults=build_faults(5.1)) == {"bounded_recovery"}

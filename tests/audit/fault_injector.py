@@ -1,0 +1,288 @@
+"""The faults of the audit."""
+
+import contextlib
+import json
+import random
+import re
+import shutil
+import signal
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from audit_cluster import PROCESS_KINDS, Cluster, Process, wait_until
+from audit_record import Fault
+from network_faults import (
+    CLIENT_HOST,
+    NODE_HOST_PREFIX,
+    filter_packets,
+    format_partition_rules,
+    format_udp_rule,
+    is_in_network_namespace,
+    limit_packet_rate,
+)
+from recovery_probe import RecoveryProbe
+
+NETWORK_FAULT_NAMES = ("partition", "udp_fault", "lost_replies", "congestion")
+CONGESTED_PACKETS_PER_SECOND = (15_000, 25_000, 40_000)
+BENCH_ARGUMENTS = (
+    "bench",
+    "--accounts=20000",
+    "--threads=1",
+    "--clients=8",
+    "--rate=20000",
+    "--duration=5",
+)
+
+
+class FaultInjector:
+    """Each inject_* method returns the nodes that could not answer their RESP connections."""
+
+    def __init__(self, cluster: Cluster, probe: RecoveryProbe, seed: int) -> None:
+        self.cluster = cluster
+        self.probe = probe
+        self.refused_call_count = 0  # Of `pairkv bench`.
+        self.failover_times: dict[str, float] = {}  # Of the current fault.
+        self.random = random.Random(seed)
+
+    @classmethod
+    def list_fault_names(cls) -> list[str]:
+        prefix = "inject_"
+        return [name.removeprefix(prefix) for name in vars(cls) if name.startswith(prefix)]
+
+    def run_fault(self, name: str) -> Fault:
+        """Returns once every process runs and every bucket has two copies again."""
+        self.cluster.check_processes()
+        self.cluster.sample_counters()
+        start_time = time.monotonic()
+        self.failover_times = {}
+        nodes = getattr(self, f"inject_{name}")()
+        fault = Fault(name, [node["id"] for node in nodes], start_time, time.monotonic())
+        wait_until(lambda: self.cluster.verify_copies() == 0, f"`verify` passes after {fault}")
+        fault.failover_times = self.failover_times
+        fault.recovery_times = self.probe.measure_recovery()
+        return fault
+
+    def choose_nodes(self, node_count: int) -> list[Process]:
+        return self.random.sample(self.cluster.list_processes("nodes"), node_count)
+
+    def choose_pair(self) -> list[Process]:
+        route = json.loads(
+            self.cluster.run_command("locate", self.random.random(), "--json").stdout
+        )
+        member_ids = self.random.sample([route["primary"], route["backup"]], 2)
+        nodes = {node["id"]: node for node in self.cluster.list_processes("nodes")}
+        return [nodes[member_id] for member_id in member_ids]
+
+    def choose_directions(self) -> list[str]:
+        return self.random.sample(["sd", "ds"], self.random.randint(1, 2))
+
+    def hold_fault(self) -> None:
+        time.sleep(self.random.choice([0, 0.1, 0.3, 1, 2, 4]))
+
+    @contextlib.contextmanager
+    def restart_nodes(
+        self, nodes: list[Process], signal_number: int = signal.SIGKILL
+    ) -> Iterator[None]:
+        """The body runs while `nodes` are down."""
+        self.cluster.kill_processes(nodes, signal_number)
+        yield
+        for node in nodes:
+            self.hold_fault()
+            self.cluster.run_command("cluster", "start-node", node["id"])
+
+    def get_data_directory(self, node: Process) -> Path:
+        return self.cluster.directory / node["data_dir"]
+
+    def inject_kill(self) -> list[Process]:
+        with self.restart_nodes(nodes := self.choose_nodes(1)):
+            return nodes
+
+    def inject_pause(self) -> list[Process]:
+        with self.cluster.pause_processes(nodes := self.choose_nodes(1)):
+            self.hold_fault()
+        return nodes
+
+    def inject_empty_disk(self, nodes: list[Process] | None = None) -> list[Process]:
+        with self.restart_nodes(nodes := nodes or self.choose_nodes(1)):
+            shutil.rmtree(self.get_data_directory(nodes[0]))
+        return nodes
+
+    def inject_old_disk(self, nodes: list[Process] | None = None) -> list[Process]:
+        nodes = nodes or self.choose_nodes(1)
+        data_directory = self.get_data_directory(nodes[0])
+        snapshot_directory = self.cluster.directory / "snapshot"
+        with self.cluster.pause_processes(nodes[:1]):
+            time.sleep(0.02)  # Lets a rename that is in progress complete.
+            shutil.copytree(data_directory, snapshot_directory)
+        self.hold_fault()
+        wait_until(lambda: self.cluster.verify_copies() == 0, "`verify` passes after the snapshot")
+        with self.restart_nodes(nodes):
+            shutil.rmtree(data_directory)
+            snapshot_directory.rename(data_directory)
+        return nodes
+
+    def inject_corrupt_disk(self, nodes: list[Process] | None = None) -> list[Process]:
+        with self.restart_nodes(nodes := nodes or self.choose_nodes(1)):
+            for path in self.get_data_directory(nodes[0]).glob("*.wal"):
+                with path.open("r+b") as segment:
+                    segment.seek(self.random.randrange(16) * 4096)
+                    segment.write(self.random.randbytes(4096))
+        return nodes
+
+    def inject_kill_pair(self) -> list[Process]:
+        with self.restart_nodes(nodes := self.choose_pair()):
+            return nodes
+
+    def inject_pause_pair(self) -> list[Process]:
+        with self.cluster.pause_processes(nodes := self.choose_pair()):
+            time.sleep(4)
+        return nodes
+
+    def inject_pair_with_empty_disk(self) -> list[Process]:
+        return self.inject_empty_disk(self.choose_pair())
+
+    def inject_pair_with_old_disk(self) -> list[Process]:
+        return self.inject_old_disk(self.choose_pair())
+
+    def inject_pair_with_corrupt_disk(self) -> list[Process]:
+        return self.inject_corrupt_disk(self.choose_pair())
+
+    def inject_pair_with_copied_disk(self) -> list[Process]:
+        """A copy made after a clean stop is intact, so the other disk is not needed."""
+        with self.restart_nodes(nodes := self.choose_pair(), signal.SIGTERM):
+            data_directory = self.get_data_directory(nodes[0])
+            copy_directory = shutil.copytree(data_directory, self.cluster.directory / "copy")
+            for node in nodes:
+                shutil.rmtree(self.get_data_directory(node))
+            copy_directory.rename(data_directory)
+        return nodes
+
+    def inject_kill_during_failover(self) -> list[Process]:
+        nodes = self.choose_nodes(2)
+        with self.restart_nodes(nodes[:1]):
+            time.sleep(self.random.uniform(0, 0.1))
+            with self.restart_nodes(nodes[1:]):
+                return nodes
+
+    def inject_kill_during_drain(self) -> list[Process]:
+        """The killed node may be the drained one, or a source or a target of the moves."""
+        (drained,) = self.choose_nodes(1)
+        # The drain continues after the command's timeout.
+        self.cluster.run_command("admin", "drain", drained["id"], "--timeout", 1, check=False)
+        nodes = self.inject_kill()
+        self.cluster.run_command("admin", "undrain", drained["id"])
+        return nodes
+
+    def inject_kill_cluster(self) -> list[Process]:
+        self.cluster.kill_processes(self.cluster.list_processes(*PROCESS_KINDS))
+        self.cluster.run_command("cluster", "up")
+        return self.cluster.list_processes("nodes")
+
+    def inject_kill_control_plane(self) -> list[Process]:
+        processes = self.cluster.list_processes("controllers", "etcd")
+        nodes = self.choose_nodes(self.random.randint(0, 1))
+        self.cluster.kill_processes(
+            self.random.sample(processes, self.random.randint(2, 6)) + nodes
+        )
+        self.hold_fault()
+        self.cluster.run_command("cluster", "up")
+        return nodes
+
+    def inject_pause_control_plane(self) -> list[Process]:
+        processes = self.cluster.list_processes("controllers", "etcd")
+        nodes = self.choose_nodes(1)
+        with self.cluster.pause_processes(self.random.sample(processes, self.random.randint(2, 6))):
+            with self.cluster.pause_processes(nodes):
+                self.hold_fault()
+            self.hold_fault()
+        return nodes
+
+    def inject_partition(self) -> list[Process]:
+        """Drops native traffic of one node, or between two. RESP clients still reach them."""
+        first, second = self.choose_nodes(2)
+        is_link = self.random.random() < 0.5
+        # Without TCP alone, open connections continue over UDP until a write is large or lost.
+        protocols = self.random.choice(["tcp, udp"] * 3 + ["tcp"])
+        rules = format_partition_rules(
+            first, second if is_link else None, self.choose_directions(), protocols
+        )
+        with filter_packets("partition", rules):
+            time.sleep(self.random.uniform(0.2, 5))
+        return []
+
+    def inject_udp_fault(self) -> list[Process]:
+        """Drops or repeats datagrams while TCP works. A node may fail meanwhile."""
+        (node,) = self.choose_nodes(1)
+        rule = self.random.choice(
+            [
+                format_udp_rule(self.random.choice([1, 10, 100])),
+                format_udp_rule(30, "dup to ip daddr device lo"),
+                f"udp {self.random.choice('sd')}port {node['port']} drop;",
+                "udp length > 200 drop;",
+            ]
+        )
+        with filter_packets("udp_fault", [rule]):
+            time.sleep(self.random.uniform(0, 1))
+            return self.random.choice([self.inject_kill, self.inject_pause, list])()
+
+    def inject_lost_replies(self) -> list[Process]:
+        """The node aborts its sockets after 3 s, which leaves their other ends half open."""
+        node, other_node = self.choose_nodes(2)
+        match = f"ip daddr {{ {CLIENT_HOST}, {NODE_HOST_PREFIX}{other_node['id']} }}"
+        # Bare TCP acknowledgements pass, so a client's own kernel sees no fault.
+        rules = [
+            f"{match} udp sport {node['port']} drop;",
+            f"{match} tcp sport {node['port']} tcp flags & psh == psh drop;",
+        ]
+        time.sleep(4.1)  # The probe's idle libraries then refresh a link before they use it.
+        with filter_packets("lost_replies", rules):
+            end_time = time.monotonic() + 4.5
+            self.probe.send_library_reads()
+            time.sleep(max(0, end_time - time.monotonic()))
+        return []
+
+    def inject_congestion(self) -> list[Process]:
+        """`pairkv bench` overloads a rate limit and checks its own answers. A node may fail."""
+        bench = Cluster(self.random.choice(self.cluster.binaries), self.cluster.directory)
+        bench.run_command(*BENCH_ARGUMENTS, "--phase=load")
+        rate = self.random.choice(CONGESTED_PACKETS_PER_SECOND)
+        with (
+            limit_packet_rate(self.cluster.list_processes("nodes"), rate),
+            ThreadPoolExecutor(1) as pool,
+        ):
+            load = pool.submit(bench.run_command, *BENCH_ARGUMENTS, "--phase=run")
+            time.sleep(4)
+            nodes = self.random.choice([self.inject_kill, self.inject_pause, list])()
+            output = load.result().stdout
+        self.refused_call_count += int(re.findall(r"unavailable (\d+)", output)[-1])
+        wait_until(lambda: self.cluster.verify_copies() == 0, "`verify` passes after congestion")
+        bench.run_command(*BENCH_ARGUMENTS, "--phase=audit")
+        return nodes
+
+    def inject_slow_node(self) -> list[Process]:
+        """With 16 nodes, the controller evacuates it. Its restart ends the quarantine."""
+        nodes = self.choose_nodes(self.random.randint(1, 2))
+        for _ in range(self.random.randint(10, 60)):
+            with self.cluster.pause_processes(nodes[:1]):
+                time.sleep(0.06)
+            time.sleep(0.001)
+        # Another node may fail while the evacuation still runs.
+        with self.restart_nodes(nodes):
+            return nodes
+
+    def inject_failure_after_stalls(self) -> list[Process]:
+        """A node stays away until all clients are served. With 12 nodes, that is in an overload."""
+        nodes = self.choose_nodes(4)
+        for node in nodes[1:]:
+            with self.cluster.pause_processes([node]):
+                time.sleep(0.7)
+        wait_until(lambda: self.cluster.verify_copies() == 0, "`verify` passes after the stalls")
+        failures = [self.restart_nodes(nodes[:1]), self.cluster.pause_processes(nodes[:1])]
+        if is_in_network_namespace():
+            rules = format_partition_rules(nodes[0], None, self.choose_directions(), "tcp, udp")
+            failures.append(filter_packets("partition", rules))
+        with self.random.choice(failures):
+            self.failover_times = self.probe.measure_recovery(failed_node_id=nodes[0]["id"])
+        return nodes
