@@ -79,7 +79,10 @@ This decided the default. The node process itself used more CPU time, which was 
 | A read on a silent channel came with a map request | The read's reply refreshes the channel | One packet for each such read; not measured |
 | The TCP socket of a connection on UDP looks idle, and sent keepalives. Under `TCP_USER_TIMEOUT`, losing one resets the connection | One record every 30 s (`022a825`) | 164 instead of 458 keepalives in a minute, against 162 without datagrams |
 
-A connection that is really idle can still be reset by one lost keepalive.
+A connection that was really idle could still be reset by one lost keepalive, because
+`TCP_USER_TIMEOUT` counts from the last input and overrides the number of probes. A longer timeout
+would also delay the detection of unacknowledged data. So the option is now set only while a
+connection sends, which costs three system calls for each burst after an idle period.
 
 ## Loss
 

@@ -38,6 +38,7 @@ DatagramPath::DatagramPath(Runtime& runtime, DatagramSocketSet& sockets, Datagra
       tcp_socket_(tcp_socket),
       owner_(owner),
       remote_(remote),
+      held_flush_count_(runtime.counters().Get("held_flushes")),
       local_token_(socket.RegisterReceiver(*this)),
       timer_(runtime,
              [this] {
@@ -56,7 +57,11 @@ void DatagramPath::SetReceiveEnabled(bool enabled) {
 size_t DatagramPath::Flush(std::string_view bytes, ByteBuffer& tcp_output) {
   const bool is_urgent = non_urgent_bytes_ != bytes.size();
   const size_t sent_bytes = stream_.Flush(bytes, is_urgent, runtime_.GetTime(), tcp_output);
-  if (sent_bytes > 0) non_urgent_bytes_ = 0;
+  if (sent_bytes > 0) {
+    non_urgent_bytes_ = 0;
+  } else if (!bytes.empty()) {
+    ++held_flush_count_;
+  }
   ScheduleWork();
   return sent_bytes;
 }

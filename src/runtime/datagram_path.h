@@ -67,6 +67,7 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
   Owner& owner_;
   SocketAddress remote_;  // An acceptor learns the port from datagrams; it is 0 before.
   std::shared_ptr<PacketPacer> pacer_;  // Of remote_. Null before the first datagram.
+  uint64_t& held_flush_count_;
   const uint64_t local_token_;
   uint64_t remote_token_ = 0;
   size_t non_urgent_bytes_ = 0;  // Among those of the next flush.
