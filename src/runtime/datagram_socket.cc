@@ -151,17 +151,26 @@ DatagramSocket* DatagramSocketSet::GetSocket(const SocketAddress& address) {
   return nullptr;
 }
 
+class DatagramSocketSet::RegisteredPacer : public PacketPacer {
+ public:
+  RegisteredPacer(SpacingController& controller, DatagramSocketSet& owner,
+                  const SocketAddress& remote)
+      : PacketPacer(controller), owner_(owner), remote_(remote) {}
+  ~RegisteredPacer() { owner_.pacers_.erase(remote_); }
+
+ private:
+  DatagramSocketSet& owner_;
+  const SocketAddress remote_;
+};
+
 std::shared_ptr<PacketPacer> DatagramSocketSet::GetPacer(const SocketAddress& local,
                                                          const SocketAddress& remote) {
   std::weak_ptr<PacketPacer>& entry = pacers_[remote];
   std::shared_ptr<PacketPacer> pacer = entry.lock();
   if (pacer != nullptr) return pacer;
   const bool is_same_host = remote.IsLoopback() || remote.HasSameHost(local);
-  pacer.reset(new PacketPacer(is_same_host ? loopback_controller_ : network_controller_),
-              [this, remote](PacketPacer* unused) {
-                pacers_.erase(remote);
-                delete unused;
-              });
+  pacer = std::make_shared<RegisteredPacer>(
+      is_same_host ? loopback_controller_ : network_controller_, *this, remote);
   entry = pacer;
   return pacer;
 }

@@ -121,6 +121,8 @@ class DatagramSocketSet {
   void SendQueuedDatagrams();
 
  private:
+  class RegisteredPacer;  // Removes itself from pacers_.
+
   Poller& poller_;
   Counters& counters_;
   std::vector<std::unique_ptr<DatagramSocket>> sockets_;

@@ -34,7 +34,7 @@ struct EventLoopOptions {
   // Lets connections without TLS send small writes over UDP. See docs/datagrams.md.
   bool use_datagrams = true;
   // While round trips show a queue, packets to one remote process are at least an adaptive time
-  // apart, up to this, so that they carry more messages. 0 disables that. Needs use_datagrams.
+  // apart, up to this, so that they carry more messages. 0 disables that. See docs/datagrams.md.
   Duration max_packet_spacing = std::chrono::milliseconds(25);
   // Connect to the exact address of one of this loop's listeners bypasses sockets and TLS.
   bool use_in_process_connections = true;

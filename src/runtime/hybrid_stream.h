@@ -42,7 +42,7 @@ class HybridStream {
     virtual bool CanReachRemote() const = 0;
     // Called for each probe, because the path's MTU may change.
     virtual size_t GetMaxPayloadBytes() const = 0;
-    // A timeout or a gap at this end suspended the datagrams.
+    // A timeout or a gap at this end started a repair.
     virtual void OnLoss() = 0;
     // Only called after a datagram has arrived.
     virtual PacketPacer& GetPacer() = 0;
