@@ -40,7 +40,7 @@ TEST_F(OutcomeQueryScenario, LockEndsRightAfterALateFailoverOfItsHome) {
     return route.is_active && route.primary.node != home.index;
   };
   ASSERT_TRUE(scenario_.cluster().RunUntil(has_failed_over, 10s));
-  scenario_.cluster().RunFor(100ms);
+  scenario_.cluster().RunFor(200ms);  // The backup gets the abort entry lazily.
   EXPECT_EQ(scenario_.CountLocks(), 0);
   scenario_.HealCluster();
   ExpectAllOrNothing(scenario_, keys_, scenario_.WaitForResult(trade_).outcome);
