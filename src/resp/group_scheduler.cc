@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "protocol/keys.h"
-#include "resp/merge.h"
 
 namespace pairkv::resp {
 namespace {
@@ -20,8 +19,9 @@ constexpr Duration kMaxTimeoutDifference = std::chrono::milliseconds(500);
 void GroupScheduler::Keys::AddPlan(const Plan& plan) {
   operation_count_ += plan.operations.size();
   byte_count_ += plan.byte_count;
-  if (plan.has_writes || validates_reads_) {
-    for (const Operation& operation : plan.operations) AddKey(operation.key, plan.has_writes);
+  const bool needs_claims = plan.has_writes || read_mode_ == MergeGroup::ReadMode::kLock;
+  if (needs_claims || validates_reads()) {
+    for (const Operation& operation : plan.operations) AddKey(operation.key, needs_claims);
   }
   if (!first_claimed_key_) ++unclaimed_plan_count_;
 }
@@ -31,9 +31,9 @@ bool GroupScheduler::Keys::IsBlocked() const {
          (needs_locked_key_ || GetHome() == kNoBucket || first_claimed_key_->bucket != GetHome());
 }
 
-void GroupScheduler::Keys::AddKey(std::string_view name, bool is_written) {
-  Key& key = (is_written ? written_keys_ : read_keys_).emplace_back(Key{HashBytes(name)});
-  if (const uint8_t heat = validates_reads_ ? 0 : scheduler_.client_.GetKeyHeat(name); heat > 0) {
+void GroupScheduler::Keys::AddKey(std::string_view name, bool needs_claim) {
+  Key& key = (needs_claim ? keys_to_claim_ : validated_keys_).emplace_back(Key{HashBytes(name)});
+  if (const uint8_t heat = validates_reads() ? 0 : scheduler_.client_.GetKeyHeat(name); heat > 0) {
     key.bucket = ComputeBucket(name, scheduler_.client_.GetMap().bucket_count());
     RecordHeat(key.bucket, heat);
   }
@@ -77,7 +77,7 @@ bool GroupScheduler::MakeRoom(const Keys& keys, Duration timeout) {
   const Transaction& open = open_transaction_;
   // The home of a validated call is a bucket without any of its keys.
   const size_t max_operation_count =
-      open.options.validates_reads || keys.validates_reads_
+      open.options.validates_reads || keys.validates_reads()
           ? std::min(kMaxMergedOperationCount, client_.GetMap().bucket_count() - 1)
           : kMaxMergedOperationCount;
   const bool has_room = open.operations.size() + keys.operation_count_ <= max_operation_count &&
@@ -95,7 +95,7 @@ void GroupScheduler::Execute(const Keys& keys, std::vector<Operation> operations
       start_timer_.is_running() && (open_key_hashes_.empty() || OverlapsOpenTransaction(keys));
   Transaction& transaction = is_shared ? open_transaction_ : own;
   transaction.members.push_back({operations.size(), std::move(done)});
-  std::ranges::copy(keys.written_keys_, std::back_inserter(transaction.keys));
+  std::ranges::copy(keys.keys_to_claim_, std::back_inserter(transaction.keys));
   transaction.byte_count += keys.byte_count_;
   if (transaction.members.size() == 1) {
     transaction.home = keys.GetHome();
@@ -109,13 +109,13 @@ void GroupScheduler::Execute(const Keys& keys, std::vector<Operation> operations
     transaction.options.validates_reads |= options.validates_reads;
   }
   if (!is_shared) return StartTransaction(std::move(own));
-  for (const Key& key : keys.written_keys_) open_key_hashes_.insert(key.hash);
+  for (const Key& key : keys.keys_to_claim_) open_key_hashes_.insert(key.hash);
 }
 
 bool GroupScheduler::OverlapsOpenTransaction(const Keys& keys) const {
   const auto is_open = [this](const Key& key) { return open_key_hashes_.contains(key.hash); };
-  return !open_key_hashes_.empty() && (std::ranges::any_of(keys.written_keys_, is_open) ||
-                                       std::ranges::any_of(keys.read_keys_, is_open));
+  return !open_key_hashes_.empty() && (std::ranges::any_of(keys.keys_to_claim_, is_open) ||
+                                       std::ranges::any_of(keys.validated_keys_, is_open));
 }
 
 void GroupScheduler::StartOpenTransaction() {

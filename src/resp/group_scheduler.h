@@ -10,7 +10,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "client/client_core.h"
-#include "resp/task.h"
+#include "resp/merge.h"
 
 namespace pairkv::resp {
 
@@ -33,10 +33,10 @@ class GroupScheduler {
   // The keys of a group that is being built.
   class Keys {
    public:
-    // With `validates_reads` the group has no home among its keys, and a claim also blocks a key
-    // that it only reads.
-    Keys(const GroupScheduler& scheduler, bool validates_reads)
-        : scheduler_(scheduler), validates_reads_(validates_reads) {}
+    // A key that the group only reads is claimed if it is locked. If it is validated, the claims of
+    // others block it, and the group has no home among its keys.
+    Keys(const GroupScheduler& scheduler, MergeGroup::ReadMode read_mode)
+        : scheduler_(scheduler), read_mode_(read_mode) {}
 
     void AddPlan(const Plan& plan);
     // Returns true if the group cannot run beside the running ones.
@@ -47,15 +47,16 @@ class GroupScheduler {
    private:
     friend class GroupScheduler;
 
-    void AddKey(std::string_view name, bool is_written);
+    bool validates_reads() const { return read_mode_ == MergeGroup::ReadMode::kValidate; }
+    void AddKey(std::string_view name, bool needs_claim);
     void RecordHeat(BucketId bucket, uint8_t heat);
     // Returns the bucket that the client will choose as the home, if that is certain.
     BucketId GetHome() const { return max_heat_ > second_heat_ ? hottest_bucket_ : kNoBucket; }
 
     const GroupScheduler& scheduler_;
-    const bool validates_reads_;
-    std::vector<Key> written_keys_;
-    std::vector<Key> read_keys_;
+    const MergeGroup::ReadMode read_mode_;
+    std::vector<Key> keys_to_claim_;
+    std::vector<Key> validated_keys_;
     std::optional<Key> first_claimed_key_;
     bool needs_locked_key_ = false;
     BucketId hottest_bucket_ = kNoBucket;

@@ -51,6 +51,7 @@ class Pipeline {
     Time deadline{};
     State state = State::kWaiting;
     size_t byte_count = 0;
+    uint8_t conflict_count = 0;  // Of its groups without other tasks.
     bool must_run_alone = false;
     bool follows_timeout = false;
     bool is_refused = false;

@@ -9,6 +9,7 @@ namespace {
 
 // A smaller write locks at most two keys, and the client's own retries cope with its conflicts.
 constexpr size_t kMinScheduledOperationCount = 4;
+constexpr uint8_t kMaxScheduledConflictCount = 4;
 // Leaves time to read the healthy keys separately when one bucket of a merged read is stalled.
 constexpr Duration kMergedReadTimeout = std::chrono::milliseconds(200);
 // It does not grow with the conflicts, because the last winner would then keep the hot keys.
@@ -72,7 +73,7 @@ bool Pipeline::StartMerged(Entry& first, Duration timeout, MergeGroup::ReadMode 
   const auto is_worthwhile = [&] {
     return group.IsWorthwhile() || (is_scheduled_alone && group.takes_locks());
   };
-  GroupScheduler::Keys keys(server_.group_scheduler, read_mode == MergeGroup::ReadMode::kValidate);
+  GroupScheduler::Keys keys(server_.group_scheduler, read_mode);
   const auto is_blocked = [&] {
     return keys.IsBlocked() && group.takes_locks() && is_worthwhile();
   };
@@ -114,7 +115,16 @@ bool Pipeline::StartMerged(Entry& first, Duration timeout, MergeGroup::ReadMode 
 
 void Pipeline::SplitBatch(const Batch& batch, const Result& result) {
   server_.runtime.counters().Increment("resp_merge_splits");
-  const size_t alone_count = batch.size() == 1 ? 1 : DrawBackoffTaskCount(batch, result);
+  if (batch.size() == 1) {
+    // One conflict reaches every member of a shared transaction. If they all retried outside the
+    // scheduler, they would cause the next ones.
+    Entry& entry = *batch[0];
+    entry.state = State::kWaiting;
+    entry.must_run_alone = result.outcome != Outcome::kConflict ||
+                           ++entry.conflict_count == kMaxScheduledConflictCount;
+    return;
+  }
+  const size_t alone_count = DrawBackoffTaskCount(batch, result);
   if (alone_count == 0) {
     // Finding an unavailable bucket by halving would cost a timeout for each step.
     merge_limit_ = result.outcome == Outcome::kUnavailable ? 1 : batch.size() / 2;

@@ -77,8 +77,10 @@ TEST_F(GroupSchedulerTest, ALargeCommandWaitsAndThenRetriesOnItsOwn) {
   RunUntilIdle();
   EXPECT_EQ(DescribeCalls(), "x y a");
   CommitCall();
-  EXPECT_TRUE(core_.calls.at(0).options.single_attempt);
-  CompleteCall({.outcome = Outcome::kConflict});
+  for (int attempt = 0; attempt < 4; ++attempt) {
+    EXPECT_TRUE(core_.calls.at(0).options.single_attempt);
+    CompleteCall({.outcome = Outcome::kConflict});
+  }
   EXPECT_EQ(DescribeCalls(), "b c d x");
   EXPECT_FALSE(core_.calls.at(0).options.single_attempt);
 }
@@ -107,6 +109,15 @@ TEST_F(GroupSchedulerTest, AValidatedGroupWaitsForItsReadsButDoesNotClaimThem) {
   CommitCall();
   SendIncrements(*third_, "xyz");
   EXPECT_EQ(DescribeCalls(), "x b y c z d|x y z");
+}
+
+TEST_F(GroupSchedulerTest, AGroupThatLocksItsReadsClaimsThem) {
+  CommitCall();
+  StartServer({.merge_reads_with_writes = true});
+  second_ = Connect();
+  Send("GET x\r\nINCR a\r\n");
+  SendIncrements(*second_, "xb");
+  EXPECT_EQ(DescribeCalls(), "x a");
 }
 
 TEST_F(GroupSchedulerTest, AStalledGroupDelaysAWaiterOnlyBriefly) {
