@@ -182,7 +182,8 @@ def run_transfer_pipeline(
         format_transfer(draw_wallets(generator)[0], draw_bank(generator, hot_key_count))
         for _ in range(depth)
     )
-    connection.send_packed_command([blocks.encode()])  # type: ignore[arg-type]
+    packed: Any = [blocks.encode()]
+    connection.send_packed_command(packed)
     for _ in range(4 * depth):
         connection.read_response()
     return depth

@@ -46,7 +46,10 @@ void DeletionProber::Execute(std::vector<Operation> operations, CallOptions opti
       std::move(probes), std::move(probe_options),
       [&runtime = runtime_, &client = client_, operations = std::move(operations),
        options = std::move(options), finish = std::move(finish), deadline](Result result) mutable {
-        if (HasFoundNoKey(result)) return finish(std::move(result));
+        if (HasFoundNoKey(result)) {
+          runtime.counters().Increment("resp_probed_deletions");
+          return finish(std::move(result));
+        }
         options.timeout = deadline - runtime.GetTime();
         if (options.timeout <= Duration::zero()) {
           return finish({.outcome = Outcome::kUnavailable});

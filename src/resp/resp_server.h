@@ -31,8 +31,9 @@ struct RespOptions {
   // The most pipelined commands that run as one transaction; 1 disables merging.
   size_t max_merged_command_count = 1024;
   // Locks the keys that a merged mix of reads and writes reads, instead of validating them, which
-  // saves a round trip. Off because a TXN.NORETRY writer can then conflict with a mere reader; turn
-  // it on if all writers retry. See journal/unlocked-reads.md.
+  // saves a round trip, and lets pipelines on hot keys share transactions. Off because a
+  // TXN.NORETRY writer can then conflict with a mere reader; turn it on if all writers retry. See
+  // journal/unlocked-reads.md.
   bool merge_reads_with_writes = false;
 };
 

@@ -1,7 +1,9 @@
 """What a RESP client sees while nodes fail, and authentication on the RESP port."""
 
 import itertools
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import wait_until
 from resp_support import Error, RespConnection
@@ -57,6 +59,50 @@ def test_a_deep_pipeline_is_answered_while_both_copies_are_paused(cluster):
         wait_until(lambda: not isinstance(connection.run_command("GET", "outage"), Error))
         unknown_count = sum(reply.prefix == "UNKNOWN" for reply in replies)
         assert 1 <= int(connection.run_command("GET", "outage")) <= 1 + unknown_count
+
+
+def test_pipelines_that_share_hot_keys_get_truthful_replies_across_failovers(cluster):
+    keys = [f"shared:{index}" for index in range(6)]
+    port = cluster.get_node(0)["resp_port"]
+    stop_event = threading.Event()
+    replies = {key: [] for key in keys}
+
+    def run_pipelines():
+        with RespConnection(port) as connection:
+            while not stop_event.is_set():
+                start_time = time.monotonic()
+                round_replies = connection.run_pipeline([("INCR", key) for key in keys])
+                assert time.monotonic() - start_time < 3  # The documented bound.
+                for key, reply in zip(keys, round_replies, strict=True):
+                    replies[key].append(reply)
+
+    def wait_for_commits():
+        reply_count = len(replies[keys[-1]])
+        wait_until(
+            lambda: sum(isinstance(reply, int) for reply in replies[keys[-1]][reply_count:]) > 200
+        )
+
+    with ThreadPoolExecutor(8) as pool:
+        writers = [pool.submit(run_pipelines) for _ in range(8)]
+        try:
+            wait_for_commits()
+            cluster.pause_node(1)
+            wait_for_commits()
+            cluster.resume_node(1)
+            wait_for_commits()
+        finally:
+            stop_event.set()
+        for writer in writers:
+            writer.result()
+    with RespConnection(port) as connection:
+        wait_until(lambda: not isinstance(connection.run_command("MGET", *keys), Error))
+        for key in keys:
+            sums = [reply for reply in replies[key] if not isinstance(reply, Error)]
+            prefixes = [reply.prefix for reply in replies[key] if isinstance(reply, Error)]
+            assert set(prefixes) <= {"TRYAGAIN", "UNKNOWN"}
+            assert len(set(sums)) == len(sums)
+            total = int(connection.run_command("GET", key))
+            assert len(sums) <= total <= len(sums) + prefixes.count("UNKNOWN")
 
 
 def test_replies_of_pipelined_increments_are_truthful_across_a_failover(cluster):
