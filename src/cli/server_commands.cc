@@ -124,7 +124,7 @@ void AddNodeCommand(CLI::App& app, int& exit_code) {
       .add_option_function<uint32_t>(
           "--max-packet-spacing-ms",
           [&loop](uint32_t count) { loop.max_packet_spacing = std::chrono::milliseconds(count); },
-          "The longest that a packet waits for more messages while the network is congested")
+          "Limit on the time between packets to one process under congestion; half without losses")
       ->check(CLI::Range(0, 50))
       ->default_str(std::to_string(ToMilliseconds(loop.max_packet_spacing)));
   command.add_option("--io-uring-disk", loop.use_io_uring_for_disk,

@@ -34,8 +34,9 @@ struct EventLoopOptions {
   // Lets connections without TLS send small writes over UDP. See docs/datagrams.md.
   bool use_datagrams = true;
   // While round trips show a queue, packets to one remote process are at least an adaptive time
-  // apart, up to this, so that they carry more messages. 0 disables that. See docs/datagrams.md.
-  Duration max_packet_spacing = std::chrono::milliseconds(25);
+  // apart, so that they carry more messages: up to this after a loss, and otherwise half. 0
+  // disables that. See docs/datagrams.md.
+  Duration max_packet_spacing = std::chrono::milliseconds(50);
   // Connect to the exact address of one of this loop's listeners bypasses sockets and TLS.
   bool use_in_process_connections = true;
   // If not empty, the numeric IP address that every outgoing socket binds to.

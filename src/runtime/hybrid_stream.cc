@@ -236,7 +236,11 @@ void HybridStream::RequestRepair(Time now) {
 
 // Under congestion a full queue explains the loss, and records would only add packets to it.
 void HybridStream::HandleLoss(Time now) {
-  if (GetPathSpacing() == Duration::zero()) FallBackToTcp(now);
+  if (GetPathSpacing() == Duration::zero()) {
+    FallBackToTcp(now);
+  } else {
+    delegate_.GetPacer().RecordLoss(now);
+  }
   is_record_due_ = true;
 }
 

@@ -16,6 +16,7 @@ constexpr Duration kControlInterval = milliseconds(20);
 constexpr Duration kSpacingStep = milliseconds(1);
 constexpr int kMaxStepExponent = 3;
 constexpr int kOverloadFactor = 3;
+constexpr Duration kLossLifetime = milliseconds(500);
 // Send times are multiples of this, so that one wakeup serves many destinations.
 constexpr Duration kSendTimeResolution = milliseconds(1);
 // A longer route is taken for a queue for one to two of these.
@@ -38,7 +39,8 @@ void SpacingController::RecordPacket(Time now) {
     spacing_ += step * (2 * late_sample_count_ - sample_count_) / sample_count_;
   }
   step_exponent_ = is_overloaded ? std::min(step_exponent_ + 1, kMaxStepExponent) : 0;
-  spacing_ = std::clamp(spacing_, Duration::zero(), max_spacing_);
+  const Duration limit = now < last_loss_time_ + kLossLifetime ? max_spacing_ : max_spacing_ / 2;
+  spacing_ = std::clamp(spacing_, Duration::zero(), limit);
   start_time_ = now;
   packet_count_ = sample_count_ = late_sample_count_ = very_late_sample_count_ = 0;
 }

@@ -30,12 +30,16 @@ class SpacingController {
 
   void RecordPacket(Time now);
   void RecordQueueingDelay(Duration delay);
+  // The upper half of the range is only used soon after a loss. It lets a queue that overflows
+  // drain, and would only add latency to a slow machine.
+  void RecordLoss(Time now) { last_loss_time_ = now; }
 
  private:
   const Duration max_spacing_;
   uint64_t& spacing_integral_;  // Grows by the spacing in microseconds in each second.
   Duration spacing_{};
   int step_exponent_ = 0;
+  Time last_loss_time_ = Time::min();
   // These describe the current interval.
   Time start_time_{};
   int64_t packet_count_ = 0;
@@ -59,6 +63,7 @@ class PacketPacer {
   // in one loop iteration, and share a packet.
   Time GetSendTime(Time now) const;
   void RecordSend(Time now);
+  void RecordLoss(Time now) { controller_.RecordLoss(now); }
   void RecordRoundTrip(Duration round_trip, Time now);
 
  private:

@@ -15,7 +15,7 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 constexpr size_t kMaxPayloadBytes = 100;
-constexpr Duration kMaxSpacing = milliseconds(20);
+constexpr Duration kMaxSpacing = milliseconds(20);  // Without losses.
 
 std::string EncodeSegment(const SegmentHeader& header, std::string_view payload = {}) {
   return std::string(reinterpret_cast<const char*>(&header), sizeof(header)).append(payload);
@@ -52,7 +52,7 @@ class StreamPair {
     StreamPair& pair;
     size_t index;
     Counters counters;
-    SpacingController controller{kMaxSpacing, counters};
+    SpacingController controller{2 * kMaxSpacing, counters};
     PacketPacer pacer{controller};
     HybridStream stream{*this};
     std::string written;

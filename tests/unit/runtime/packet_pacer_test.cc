@@ -13,7 +13,7 @@ namespace {
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
-constexpr Duration kMaxSpacing = milliseconds(25);
+constexpr Duration kMaxSpacing = milliseconds(25);  // Without losses.
 constexpr size_t kDestinationCount = 300;
 constexpr Duration kPacketServiceTime{50};  // 20,000 packets per second.
 
@@ -56,6 +56,8 @@ class PacerModel {
     return statistics_;
   }
 
+  void RecordLoss() { destinations_[0].pacer.RecordLoss(now_); }
+
   // Added to the round trips of the first `slow_destination_count` destinations.
   Duration extra_delay{};
   size_t slow_destination_count = kDestinationCount;
@@ -86,7 +88,7 @@ class PacerModel {
   }
 
   Counters counters_;
-  SpacingController controller_{kMaxSpacing, counters_};
+  SpacingController controller_{2 * kMaxSpacing, counters_};
   std::vector<Destination> destinations_;
   std::deque<Reply> replies_;
   std::mt19937_64 random_{1};
@@ -144,6 +146,16 @@ TEST(PacketPacerTest, ProcessWithFewPacketsDoesNotSpaceThem) {
   model.Run(1000, seconds(3));
   model.extra_delay = milliseconds(100);
   EXPECT_EQ(model.Run(1000, seconds(3)).held_message_count, 0);
+}
+
+TEST(PacketPacerTest, LossDoublesTheLimitForAShortTime) {
+  PacerModel model;
+  model.Run(8000, seconds(1));
+  model.extra_delay = milliseconds(200);
+  EXPECT_EQ(model.Run(8000, seconds(1)).max_spacing, kMaxSpacing);
+  model.RecordLoss();
+  EXPECT_EQ(model.Run(8000, seconds(1)).max_spacing, 2 * kMaxSpacing);
+  EXPECT_EQ(model.Run(8000, seconds(1)).max_spacing, kMaxSpacing);
 }
 
 TEST(PacketPacerTest, LongerRouteBecomesTheBase) {
