@@ -61,8 +61,11 @@ class Cluster:
         self.directory = directory
         self.counters_by_pid: dict[int, Counter[str]] = {}
 
+    def format_command(self, *arguments: object) -> list[str]:
+        return list(map(str, [self.binary, *arguments, "--dir", self.directory]))
+
     def run_command(self, *arguments: object, check: bool = True) -> subprocess.CompletedProcess:
-        command = list(map(str, [self.binary, *arguments, "--dir", self.directory]))
+        command = self.format_command(*arguments)
         result = subprocess.run(command, capture_output=True, text=True, timeout=300)
         if check and result.returncode != 0:
             raise AuditError(f"{command} failed: {result.stdout}{result.stderr}")

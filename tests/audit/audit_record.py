@@ -76,7 +76,7 @@ class Fault:
     node_ids: list[int]
     start_time: float
     end_time: float
-    # The results of RecoveryProbe while a node stayed away, and after the repair.
+    # The results of RecoveryProbe while a process stayed away, and after the repair.
     failover_times: dict[str, float] = field(default_factory=dict)
     recovery_times: dict[str, float] = field(default_factory=dict)
 

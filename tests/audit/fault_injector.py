@@ -6,6 +6,7 @@ import random
 import re
 import shutil
 import signal
+import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -25,6 +26,7 @@ from network_faults import (
 from recovery_probe import RecoveryProbe
 
 NETWORK_FAULT_NAMES = ("partition", "udp_fault", "lost_replies", "congestion")
+BENCH_FAULT_NAMES = ("congestion", "client_failure")
 CONGESTED_PACKETS_PER_SECOND = (15_000, 25_000, 40_000)
 BENCH_ARGUMENTS = (
     "bench",
@@ -243,12 +245,20 @@ class FaultInjector:
             time.sleep(max(0, end_time - time.monotonic()))
         return []
 
-    def inject_congestion(self) -> list[Process]:
-        """`pairkv bench` overloads a rate limit and checks its own answers. A node may fail."""
+    @contextlib.contextmanager
+    def load_bench_accounts(self) -> Iterator[Cluster]:
+        """Yields the cluster with one of its binaries, and then checks the ledger."""
         bench = Cluster(self.random.choice(self.cluster.binaries), self.cluster.directory)
         bench.run_command(*BENCH_ARGUMENTS, "--phase=load")
+        yield bench
+        wait_until(lambda: self.cluster.verify_copies() == 0, "`verify` passes after `bench`")
+        bench.run_command(*BENCH_ARGUMENTS, "--phase=audit")
+
+    def inject_congestion(self) -> list[Process]:
+        """`pairkv bench` overloads a rate limit and checks its own answers. A node may fail."""
         rate = self.random.choice(CONGESTED_PACKETS_PER_SECOND)
         with (
+            self.load_bench_accounts() as bench,
             limit_packet_rate(self.cluster.list_processes("nodes"), rate),
             ThreadPoolExecutor(1) as pool,
         ):
@@ -257,9 +267,25 @@ class FaultInjector:
             nodes = self.random.choice([self.inject_kill, self.inject_pause, list])()
             output = load.result().stdout
         self.refused_call_count += int(re.findall(r"unavailable (\d+)", output)[-1])
-        wait_until(lambda: self.cluster.verify_copies() == 0, "`verify` passes after congestion")
-        bench.run_command(*BENCH_ARGUMENTS, "--phase=audit")
         return nodes
+
+    def inject_client_failure(self) -> list[Process]:
+        """A client stops amid hundreds of trades, whose locks then get no waiter."""
+        with (
+            self.load_bench_accounts() as bench,
+            subprocess.Popen(
+                bench.format_command(*BENCH_ARGUMENTS, "--phase=run", "--reads=0", "--quiet"),
+                stdout=subprocess.DEVNULL,
+            ) as client,
+        ):
+            try:
+                time.sleep(self.random.uniform(0.5, 1))
+                client.send_signal(self.random.choice([signal.SIGKILL, signal.SIGSTOP]))
+                time.sleep(0.2)  # Its last requests take their locks.
+                self.failover_times = self.probe.measure_recovery()
+            finally:
+                client.kill()
+        return []
 
     def inject_slow_node(self) -> list[Process]:
         """With 16 nodes, the controller evacuates it. Its restart ends the quarantine."""

@@ -24,7 +24,7 @@ from audit_cluster import AuditError, Cluster, wait_until
 from audit_load import run_sessions
 from audit_record import INITIAL_BALANCE, LIST_WORKLOADS, Fault, Outcome, Record, Violation
 from audit_session import LoadOptions, list_account_keys
-from fault_injector import NETWORK_FAULT_NAMES, FaultInjector
+from fault_injector import BENCH_FAULT_NAMES, NETWORK_FAULT_NAMES, FaultInjector
 from key_counts import count_key_queries
 from network_faults import (
     assign_node_hosts,
@@ -51,6 +51,7 @@ PATH_COUNTERS = (
     "lock_conflicts",
     "provisional_reads",
     "early_turns",
+    "votes_from_partial_votes",
     "reads_of_kept_values",
     "reservation_waits",
     "batched_reads",
@@ -207,8 +208,8 @@ class Audit:
             ]
             time.sleep(1)
             while time.monotonic() < end_time - 1:
-                # The load of that fault creates keys.
-                if (name := next(self.fault_names)) != "congestion" or not counts_keys:
+                # `pairkv bench` creates keys.
+                if (name := next(self.fault_names)) not in BENCH_FAULT_NAMES or not counts_keys:
                     record.faults.append(self.injector.run_fault(name))
                 time.sleep(self.injector.random.uniform(0, 1.5))
             record.calls = [call for load in loads for call in load.result()]
