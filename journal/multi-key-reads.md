@@ -128,7 +128,10 @@ hops instead of four.
   confirmation fails the part is read again. That is wrong for a validation without values, whose
   repetition would find the changed stamp unchanged, so those are not batched.
 - **It needs as many parts as nodes.** With fewer it would double the client's requests.
-- A node that refuses, as older ones do, or is silent for 10 to 40 ms, is not asked for 1 s.
+- A node that refuses, as older ones do, or is silent for 20 to 40 ms, is not asked for 1 s.
+  The request must also have outlived two of the client's checks. With 500 pipelines of 16 `GET`s, the
+  front end's own loop iterations exceeded the earlier 10 ms, so it gave up on healthy nodes and lost a
+  quarter of its rate: 121k (119-131k) against 167k (147-180k) per second, on a loaded machine.
 
 Sending the existing parallel confirmation for each part would save the same packets. I did not build
 it: it doubles the requests of a front end that is limited by its CPU, and a 0.1.0 primary returns no

@@ -59,7 +59,7 @@ answer need packets of their own, whereas a primary combines the confirmations o
 So the 1,000 clients of the 200-node job do not use it. The threshold is from this reasoning; other
 values were not measured.
 
-If the backup refuses or is silent for four round trips (10 to 40 ms), the read is sent again in the
+If the backup refuses or is silent for four round trips (20 to 40 ms), the read is sent again in the
 usual form, and that backup is not asked for 1 s. A 0.1.0 node refuses the unknown request as a wrong
 route, so a rolling upgrade needs no negotiation.
 

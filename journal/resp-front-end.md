@@ -49,8 +49,6 @@ each: 13,864 and 15,763/s with a limit of 64; 49,912 and 49,923 with 256; 83,164
   two writes overlap. For the same reason a merged read never uses the client's locking fallback.
 - **`GETV` and `WATCH` never join writes.** In `SET k 1; GETV k; SET k 2` both writes would get one
   version, and a later `CHECK k VERSION` would accept a stale value.
-- **Two commands in different buckets run serially if one writes.** Merged, they take two round
-  trips too.
 - **A `MULTI` block with `WATCH`, `TXN.ID` or `TXN.NORETRY` runs alone.** Each depends on the outcome
   of its own call. Other blocks merge like any command.
 
@@ -221,7 +219,7 @@ Per second on an idle 32-core machine, median (range) of three alternating runs.
 | A reply that needs no call (`OK`, `QUEUED`) is appended to the previous queue entry. A group of blocks used to fill the queue, so the next one was not parsed meanwhile. Measured together with a bitmap of active buckets, and hashing written keys only if a read follows | A pipeline of 50,000 blocks: 63k (62-70k) at the start of this work, 98k (97-103k) after. Mixed pipe: 114k (108-125k) to 127k (117-128k). None for 2,000 blocks or the bulk load |
 | `SCAN` sizes its first round by the previous call | Keys with `COUNT 10`: 25.3k (25.1-26.6k) to 33.5k (31.2-39.0k) |
 | A merged group may commit in one round | Not measured by itself |
-| Also merge two writes, which one round makes faster (60c9abc) | None on mixed pipelines of 4. With the client's wait above, 8 pipelines on 10 hot keys fell from 9,200 to 5,100; the pair locks a hot key. Reverted |
+| Also merge two writes, which one round makes faster (60c9abc) | None on mixed pipelines of 4. With the client's wait above, 8 pipelines on 10 hot keys fell from 9,200 to 5,100; the pair locks a hot key. Reverted, and [restored later](pipelines-on-hot-keys.md) |
 | Move a group's operations, and keep an encoded copy for a split (f9d50e8) | None: bulk load 142k (127-161k) against 157k (129-171k), six runs. Reverted |
 | The front end confirms every read in parallel, at any load (f9d50e8) | `MGET` of 2: 41k (32-42k) to 47k (36-55k); `GET`, 1 x 1: none. Reverted: in a large cluster it doubles the front end's packets |
 
@@ -263,11 +261,70 @@ The same method as above, at 2943161. The rows from `SCAN` on had not been timed
 A restart with a million keys in each process took 1.51 s (1.47-1.52) until every bucket served, etcd
 and the controllers included. Valkey took 1.18 s (1.14-1.52).
 
-The gaps that remain, with their likely causes:
+The gaps of several pipelines on hot keys have [their own entry](pipelines-on-hot-keys.md). The others
+follow.
 
-- `DBSIZE` asks each of the 16,384 buckets. A batch for each node would fix it.
-- Several pipelines of transfers conflict, and each conflict wastes a round and halves the group. One
-  pipeline alone is faster than eight. Taking turns inside a front end is untried.
-- A short mixed pipeline, and a `WATCH` loop on one key, take two syncs and a read in a row.
-- `HMGET` with few callers waits for four hops, and each field is an operation with its own result.
-- `DEL` of absent keys is a synced commit here, and no write at all in Valkey.
+## DBSIZE and SCAN
+
+`DBSIZE` asked each of the 16,384 buckets, and so did a `SCAN` of a nearly empty cluster.
+
+| Option | Verdict |
+| --- | --- |
+| Add up the nodes' gauges | A replaced primary or a moving bucket is counted twice, or not at all |
+| `kReadBuckets` with an item for each bucket | Exact, but 32,768 items for each call. Not built |
+| A running count in each node | Constant time, but it must also track prepared, uncommitted and expired keys, on the write path. Not built |
+| **Each node sums its buckets, and digests prove the coverage** | Chosen |
+
+A node returns one sum of hashes over its primaries' buckets, and one over their epochs minus its
+backups' epochs. If the totals match, every bucket had one primary whose backup was in the same epoch,
+which is a [parallel confirmation](read-confirmation.md). A bucket with a prepared write, an uncommitted
+entry or an expired key is listed instead, and asked as before. After a mismatch, as in a failover or
+with an older node, all are. `SCAN` uses the list to skip empty buckets once it has met few keys.
+
+That gave 930 calls per second instead of 31, and prefetching the buckets 1,500 (single runs on a loaded
+machine). The rest is mostly each node's loop over its 5,500 copies.
+
+## DEL of absent keys
+
+Across buckets it synced locks to delete nothing. While a connection's recent deletions have found no
+key, the next one first reads whether any exists, and is then complete: a deletion of nothing is a
+read. A wrong guess costs one read. A saturating counter ends the probes when they miss.
+
+## Large values
+
+`SET` of 1 MB had seemed to fall from 0.91x to 0.67x. With the logs on tmpfs, five alternating runs on
+a loaded machine:
+
+| Version | `SET` per second | CPU for each `SET`: front end; other nodes | The same for `GET` |
+| --- | --- | --- | --- |
+| 0.1.1 | 557 (432-645) | 1.3; 2.9 ms | 0.70; 0.77 ms |
+| 0.1.2 | 524 (384-585) | 1.5; 3.3 ms | 0.70; 0.89 ms |
+
+So 0.1.2 takes 15% more CPU time, which fits the records of the [datagram transport](scaling-packets.md):
+each hop copies a value into a record, and about half of it out again. On a disk both versions write
+3.0 to 3.5 MB for each `SET`, and the disk is the limit: they reached 225-316 and 249-318 per second.
+
+By the code, a value is copied this often outside the kernel:
+
+| | Front end | Primary | Backup |
+| --- | --- | --- | --- |
+| `SET` | 5: argument, encoding, request, output, record | 9.5: input (2.5), mutation, entry, table, log, batch, output, record | 4.5: input (2.5), table, log |
+| `GET` | 4.5: input (2.5), result, output | 4: result, commit waiter, output, record | |
+
+One of the input's copies comes from its growth. Reserving the whole frame (b6a20b1)
+left `memmove` at 26% of the front end's time in a `GET`, so I reverted it. Even without any copy that
+would gain a third: the front end receives and sends each value, where Valkey only sends it.
+
+## Gaps that are the protocol's
+
+- **A `WATCH` loop on one key** commits 353 trades per second with 16 clients, and 369 with one (single
+  runs). So the losers cost nothing, and taking turns in the front end could gain nothing. Each trade
+  is a read and two syncs in a row. The native client overlaps them by reading uncommitted values,
+  which a RESP client must not see.
+- **A short mixed pipeline** takes two syncs and a read in a row, against one sync.
+- **`HMGET` of 100 fields** with four callers waits for six hops instead of two. With 50 callers it
+  reaches 0.46x (one run). The profile is flat: the largest entry outside the kernel is the search of
+  the fields, with 7%. An operation for many fields would need a fallback for older nodes, and I
+  estimate a gain of a third.
+- **A pipeline in which 5% of the commands fail** ran at 0.05x (one run, load average 29). Each failure
+  costs a failed group and at least two more calls. Keeping the group size after an error gained nothing.

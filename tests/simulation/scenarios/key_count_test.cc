@@ -26,7 +26,8 @@ class KeyCountScenario : public testing::Test {
     std::optional<KeyCount> result;
     SimProgram& program = scenario_.GetClient(kCounter);
     program.process->PostEvent([&] {
-      program.client->CountKeys(max_bucket_key_count, [&](KeyCount count) { result = count; });
+      program.client->CountKeys(max_bucket_key_count,
+                                [&](KeyCount count) { result = std::move(count); });
     });
     EXPECT_TRUE(scenario_.cluster().RunUntil([&] { return result.has_value(); }, kFailoverTimeout));
     return result.value_or(KeyCount());
