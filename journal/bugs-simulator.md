@@ -139,3 +139,13 @@ scenarios passed on that same code: the random seeds found what the scripts did 
 - Cause: the client had fetched the map just before the bucket's activation. An activation ends no long
   poll, so its route stayed inactive, and it sent `StallReport` only for active routes.
 - Fix: it reports regardless. The backup checks the route anyway.
+
+## The stalled disk of an idle node went unnoticed (seed 42019245)
+
+- Symptom: `outage` on 4eac334. A write with a timeout of 300 ms failed 2.2 s after a disk had stalled.
+- Cause: the node had no writes in that time, so it had no stalled sync to report. Detection began only
+  with that write. Every earlier release has the same gap.
+- Options: count the outage from the first write, which changes the test and leaves the first writer
+  waiting 1.3 s; or probe the disk.
+- Fix: a node without writes syncs one block every 0.5 s (`IdleDiskProbe`). That is 8 KB/s of log, and
+  nothing under load. Test: `StalledDiskOfAnIdleNodeDelaysNoLaterWrite`.

@@ -80,6 +80,20 @@ TEST(AvailabilityScenario, Row14NodeWithAFullOrStalledDiskIsReplaced) {
   }
 }
 
+TEST(AvailabilityScenario, StalledDiskOfAnIdleNodeDelaysNoLaterWrite) {
+  Scenario scenario;
+  scenario.Write("key", "before");
+  scenario.cluster().RunFor(seconds(15));
+  SimProgram& faulty_node = scenario.GetPrimary("key");
+  faulty_node.storage->SetHealth(SimStorage::Health::kStalled);
+  scenario.cluster().RunFor(seconds(5));
+  const Result result =
+      scenario.Execute(0, {MakeSet("key", "after")}, {.timeout = milliseconds(300)});
+  EXPECT_EQ(result.outcome, Outcome::kCommitted);
+  faulty_node.storage->SetHealth(SimStorage::Health::kHealthy);
+  scenario.FinishAndCheck();
+}
+
 TEST(AvailabilityScenario, Row15HealthyPairsServeWithoutTheControlPlane) {
   enum class Outage { kKill, kPause, kPartition, kNoQuorum };
   for (const Outage outage :
