@@ -147,5 +147,6 @@ scenarios passed on that same code: the random seeds found what the scripts did 
   with that write. Every earlier release has the same gap.
 - Options: count the outage from the first write, which changes the test and leaves the first writer
   waiting 1.3 s; or probe the disk.
-- Fix: a node without writes syncs one block every 0.5 s (`IdleDiskProbe`). That is 8 KB/s of log, and
-  nothing under load. Test: `StalledDiskOfAnIdleNodeDelaysNoLaterWrite`.
+- Fix: a node without writes syncs one block every 0.5 s. The first version appended a record, so an
+  idle node's log would have reached its 64 MiB in a few hours, which matters with 1,000 nodes on one
+  disk. It now writes zeros where the next batch goes. Test: `StalledDiskOfAnIdleNodeDelaysNoLaterWrite`.

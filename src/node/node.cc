@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "node/data_plane.h"
-#include "node/idle_disk_probe.h"
 #include "store/image_encoder.h"
 
 namespace pairkv {
@@ -122,7 +121,7 @@ class NodeImpl final : public Node,
     incarnation_ = incarnation;
     identity_position_ = log_->AppendIdentity({cluster_id, options_.node, incarnation});
     log_->RequestSync();
-    disk_probe_.emplace(runtime_, *log_);
+    log_->StartIdleProbes();
   }
   void OnMapDelta(const MapDelta& delta) override {
     const std::optional<std::vector<BucketId>> changed_buckets = map_.Apply(delta);
@@ -251,7 +250,6 @@ class NodeImpl final : public Node,
   ClusterMap map_;
   BucketTable buckets_{runtime_};
   std::unique_ptr<WriteAheadLog> log_;
-  std::optional<IdleDiskProbe> disk_probe_;  // From the registration on.
   std::unique_ptr<ControlAgent> agent_;
   Incarnation incarnation_ = 0;
   Incarnation durable_incarnation_ = 0;

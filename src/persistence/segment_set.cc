@@ -1,6 +1,7 @@
 #include "persistence/segment_set.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 namespace pairkv {
@@ -44,6 +45,13 @@ void SegmentSet::WriteBatch(BatchBuilder& batch, Disk::StatusCallback done) {
               std::move(done));
   PrepareSpare();
   PaceNextSpare(batch_bytes);
+}
+
+void SegmentSet::ClearNextBlock(Disk::StatusCallback done) {
+  alignas(kDiskBlockBytes) static constexpr std::array<char, kDiskBlockBytes> kZeros{};
+  size_t& file_bytes = files_.retained.back().file_bytes;
+  file_bytes = std::max(file_bytes, write_offset_ + kZeros.size());
+  disk_.Write(active_file_name_, write_offset_, {kZeros.data(), kZeros.size()}, std::move(done));
 }
 
 std::optional<SegmentName> SegmentSet::ReserveSpare(double stream_share) {

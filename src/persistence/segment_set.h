@@ -37,6 +37,9 @@ class SegmentSet {
   bool is_writable() const { return has_active_segment_ || !spares_.empty(); }
   // Writes `batch` after the previous one, which must be durable. Requires is_writable().
   void WriteBatch(BatchBuilder& batch, Disk::StatusCallback done);
+  // Writes zeros where the next batch of the active segment goes. No batch may be written
+  // meanwhile.
+  void ClearNextBlock(Disk::StatusCallback done);
 
   // Lends the next segment to a BatchStream, if it is ready. Until FinishStream or
   // CancelReservation, WriteBatch stays in the active segment. A later stream is expected to fill

@@ -12,6 +12,7 @@ namespace {
 // A batch that reaches this size is written without a sync request.
 constexpr size_t kMaxBatchBytes = size_t{4} << 20U;
 constexpr size_t kMaxSpareBatchBytes = size_t{4} << 20U;
+constexpr Duration kIdleProbeInterval = std::chrono::milliseconds(500);
 
 class SegmentedLog final : public WriteAheadLog {
  public:
@@ -62,7 +63,7 @@ class SegmentedLog final : public WriteAheadLog {
   }
 
   void RequestSync() override {
-    if (requested_position_ <= durable_position_) progress_time_ = runtime_.GetTime();
+    if (!IsAwaitingDisk()) progress_time_ = runtime_.GetTime();
     requested_position_ = appended_position_;
     defer_timer_.Defer();
   }
@@ -80,9 +81,9 @@ class SegmentedLog final : public WriteAheadLog {
   }
   size_t GetTotalBytes() const override { return segments_.GetTotalBytes(); }
   Duration GetStallDuration() const override {
-    if (requested_position_ <= durable_position_) return Duration::zero();
-    return runtime_.GetTime() - progress_time_;
+    return IsAwaitingDisk() ? runtime_.GetTime() - progress_time_ : Duration::zero();
   }
+  void StartIdleProbes() override { probe_timer_.Start(kIdleProbeInterval); }
 
  private:
   struct SealedBatch {
@@ -91,6 +92,25 @@ class SegmentedLog final : public WriteAheadLog {
   };
 
   size_t GetMaxBatchBytes() const { return std::min(kMaxBatchBytes, options_.max_segment_bytes); }
+
+  bool IsAwaitingDisk() const { return requested_position_ > durable_position_ || is_probing_; }
+
+  void ProbeIfIdle() {
+    const Duration idle_duration = runtime_.GetTime() - progress_time_;
+    if (idle_duration < kIdleProbeInterval) {
+      return probe_timer_.Start(kIdleProbeInterval - idle_duration);
+    }
+    probe_timer_.Start(kIdleProbeInterval);
+    if (IsAwaitingDisk() || is_writing_ || has_failed_ || !segments_.has_active_segment()) return;
+    is_probing_ = true;
+    progress_time_ = runtime_.GetTime();
+    segments_.ClearNextBlock([this](const absl::Status& status) {
+      if (!status.ok()) return Fail(status);
+      is_probing_ = false;
+      progress_time_ = runtime_.GetTime();
+      StartWrite();
+    });
+  }
 
   LogPosition AppendRecord(const LogRecord& record) {
     if (has_failed_) return ++appended_position_;
@@ -135,7 +155,9 @@ class SegmentedLog final : public WriteAheadLog {
   }
 
   void StartWrite() {
-    if (is_writing_ || has_failed_ || !segments_.is_writable() || stager_.IsBacklogged()) return;
+    if (is_writing_ || is_probing_ || has_failed_ || !segments_.is_writable() ||
+        stager_.IsBacklogged())
+      return;
     if (sealed_batches_.empty()) {
       if (requested_position_ <= durable_position_) return;
       SealOpenBatch();
@@ -199,6 +221,7 @@ class SegmentedLog final : public WriteAheadLog {
   LogPosition requested_position_ = 0;
   Time progress_time_{};
   bool is_writing_ = false;  // Whether the first sealed batch is being written.
+  bool is_probing_ = false;
   bool has_failed_ = false;
   BatchBuilder open_batch_;
   BatchBuilder spare_batch_;
@@ -213,6 +236,7 @@ class SegmentedLog final : public WriteAheadLog {
 
   uint64_t& write_count_ = runtime_.counters().Get("log_writes");
   uint64_t& written_bytes_ = runtime_.counters().Get("log_written_bytes");
+  Timer probe_timer_{runtime_, [this] { ProbeIfIdle(); }};
   Timer write_timer_{runtime_, [this] { AdvanceWrite(); }};
   // Deferring twice lets the other deferred callbacks of this iteration join the batch.
   Timer defer_timer_{runtime_, [this] { write_timer_.Defer(); }};
