@@ -9,6 +9,9 @@ namespace {
 // Bounds the copy that one flush makes of a backlog.
 constexpr size_t kMaxRecordBytes = size_t{512} << 10U;
 constexpr size_t kMaxIdleCapacityBytes = 2048;
+// After more losses without a delivered datagram, the path is blocked. One lost datagram can count
+// twice: by the timer, and by the remote repair request.
+constexpr int kMaxConsecutiveLossCount = 2;
 
 uint8_t EncodeDuration(Duration duration) {
   const int64_t unit_count = duration / SegmentHeader::kTimeUnit;
@@ -23,6 +26,12 @@ size_t HybridStream::Flush(std::string_view bytes, bool is_urgent, Time now,
   if (CanSendDatagrams(bytes.size(), now)) {
     SendDatagrams(bytes, is_urgent || is_ack_due_, now);
   } else {
+    // A busy stream reaches the limit before its timeout, and this record then repairs any loss.
+    if (!is_record_due_ && bytes.size() < unacknowledged_.size() &&
+        !IsWithinUnacknowledgedLimit(bytes.size()) &&
+        ++consecutive_loss_count_ > kMaxConsecutiveLossCount) {
+      FallBackToTcp(now);
+    }
     SendProbeIfDue(now);
     last_record_time_ = last_record_send_time_ = now;
     bytes = bytes.substr(0, kMaxRecordBytes);
@@ -51,7 +60,10 @@ std::string_view HybridStream::ReceiveDatagram(std::string_view segment, Time no
                            {});
   } else if (header.flags == SegmentHeader::kProbeReply) {
     const Duration allowance = kSpacingAllowanceFactor * GetPathSpacing();
-    if (now <= last_probe_time_ + kMaxProbeRoundTrip + allowance) is_path_validated_ = true;
+    if (now <= last_probe_time_ + kMaxProbeRoundTrip + allowance) {
+      is_path_validated_ = true;
+      consecutive_loss_count_ = 0;
+    }
   } else if (header.offset > received_offset_) {
     RequestRepair(now);
   } else if (header.flags <= SegmentHeader::kAckRequest) {
@@ -156,7 +168,11 @@ bool HybridStream::CanSendDatagrams(size_t byte_count, Time now) const {
   return is_path_validated_ && !is_record_due_ && acked_offset_ >= record_end_offset_ &&
          now < last_record_time_ + kTcpRefreshInterval &&
          byte_count <= kMaxDatagramsPerFlush * max_payload_bytes_ &&
-         unacknowledged_.size() + byte_count <= kMaxUnacknowledgedBytes;
+         IsWithinUnacknowledgedLimit(byte_count);
+}
+
+bool HybridStream::IsWithinUnacknowledgedLimit(size_t byte_count) const {
+  return unacknowledged_.size() + byte_count <= kMaxUnacknowledgedBytes;
 }
 
 void HybridStream::SendDatagrams(std::string_view bytes, bool is_urgent, Time now) {
@@ -184,6 +200,10 @@ void HybridStream::SendDatagrams(std::string_view bytes, bool is_urgent, Time no
     return;
   }
   send(bytes, TakeAckOffset(), SegmentHeader::kAckRequest);
+  AwaitAck(now);
+}
+
+void HybridStream::AwaitAck(Time now) {
   awaited_ack_offset_ = sent_offset_;
   // The remote delay and the round trip each get the allowance.
   ack_timeout_ = kAckTimeout + 2 * kSpacingAllowanceFactor * GetPathSpacing();
@@ -211,7 +231,7 @@ void HybridStream::AppendRecord(std::string_view bytes, Time now, ByteBuffer& tc
   } else if (ack_receive_deadline_ != Time::max()) {
     // The record may overtake the datagram that carried the request.
     header.flags = SegmentHeader::kAckRequest;
-    awaited_ack_offset_ = sent_offset_;
+    AwaitAck(now);
   }
   is_record_due_ = false;
   tcp_output.Reserve(sizeof(header) + header.payload_bytes);
@@ -236,7 +256,9 @@ void HybridStream::RequestRepair(Time now) {
 
 // Under congestion a full queue explains the loss, and records would only add packets to it.
 void HybridStream::HandleLoss(Time now) {
-  if (GetPathSpacing() == Duration::zero()) {
+  timed_sends_ = {};  // Their acknowledgements would measure the repair.
+  if (GetPathSpacing() == Duration::zero() ||
+      ++consecutive_loss_count_ > kMaxConsecutiveLossCount) {
     FallBackToTcp(now);
   } else {
     delegate_.GetPacer().RecordLoss(now);
@@ -263,6 +285,7 @@ void HybridStream::CompleteSegment(const SegmentHeader& header, Time now) {
     const uint64_t remaining_bytes = sent_offset_ - acked_offset_;
     if (remaining_bytes < unacknowledged_.size()) {
       DiscardUnacknowledged(unacknowledged_.size() - remaining_bytes);
+      consecutive_loss_count_ = 0;
     }
     if (ack_receive_deadline_ != Time::max()) {
       ack_receive_deadline_ =

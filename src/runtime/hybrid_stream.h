@@ -94,7 +94,10 @@ class HybridStream {
   void ReportTiming(const SegmentHeader& header, Time now);
   Duration GetPathSpacing() const;
   bool CanSendDatagrams(size_t byte_count, Time now) const;
+  bool IsWithinUnacknowledgedLimit(size_t byte_count) const;
   void SendDatagrams(std::string_view bytes, bool is_urgent, Time now);
+  // Follows a segment with kAckRequest.
+  void AwaitAck(Time now);
   void SendProbeIfDue(Time now);
   void AppendRecord(std::string_view bytes, Time now, ByteBuffer& tcp_output);
   // Returns the ack_offset of a segment that is about to be sent.
@@ -131,6 +134,7 @@ class HybridStream {
 
   bool is_path_validated_ = false;
   bool has_remote_coalescing_ = false;
+  int64_t consecutive_loss_count_ = 0;  // Since the remote end last got a datagram.
   size_t max_payload_bytes_ = 0;
   Time last_record_send_time_ = Time::min();
   Time last_record_time_ = Time::min();  // In either direction.

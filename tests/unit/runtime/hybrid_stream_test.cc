@@ -380,6 +380,43 @@ TEST(HybridStreamTest, BusyStreamReturnsToDatagramsAtOnceAfterALossUnderCongesti
   }
 }
 
+TEST(HybridStreamTest, FallsBackToTcpIfUdpIsBlockedDuringCongestion) {
+  using LossPercent = std::array<size_t, 2>;
+  for (const auto loss_percent :
+       {LossPercent{100, 100}, LossPercent{100, 0}, LossPercent{0, 100}}) {
+    StreamPair pair;
+    StartCongestion(pair);
+    pair.loss_percent = loss_percent;
+    for (int count = 0; count < 20; ++count) {
+      pair.ends[1].RecordCongestion();
+      if (count == 10) pair.ends[0].datagram_bytes = pair.ends[1].datagram_bytes = 0;
+      pair.ExchangeRequestAndReply();
+      pair.RunFor(seconds(2));
+    }
+    EXPECT_TRUE(pair.IsEverythingDelivered());
+    for (const StreamPair::End& end : pair.ends) {
+      EXPECT_TRUE(end.datagram_bytes == 0 || loss_percent[1 - end.index] == 0) << end.index;
+    }
+  }
+}
+
+TEST(HybridStreamTest, BusyStreamFallsBackToTcpAlthoughItsRecordsPreventEveryTimeout) {
+  StreamPair pair;
+  pair.ValidatePath();
+  pair.loss_percent = {100, 100};
+  pair.ends[1].stream.FallBackToTcp(pair.now);
+  for (int count = 0; count < 2000; ++count) {
+    if (count == 1000) pair.ends[0].datagram_bytes = 0;
+    pair.Write(0, 2 * kMaxPayloadBytes);
+    pair.RunFor(milliseconds(1));
+    if (pair.IsEverythingDelivered()) pair.Write(1, 1);
+    pair.RunFor(Duration(1));
+    // End 0 pauses for the acknowledgement of its record, after which it may send datagrams.
+    if (pair.ends[0].stream.GetUnacknowledgedBytes() == 0) pair.RunFor(milliseconds(2));
+  }
+  EXPECT_EQ(pair.ends[0].datagram_bytes, 0);
+}
+
 TEST(HybridStreamTest, QueueingDelayExcludesTheTimeThatAReplyTook) {
   for (const bool has_queue : {false, true}) {
     StreamPair pair;
