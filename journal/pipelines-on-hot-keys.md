@@ -27,7 +27,9 @@ Turns alone give the rate of one pipeline, which is little for a short one. The 
   conflict. But the conflict may hit the other group, and the waiter starved while the others kept the
   key claimed. Now the client's heat decides, and a key with a waiter admits no new group.
 - **A failure in a shared transaction is never final,** because it may depend on another member's
-  writes. Its members share an `-UNKNOWN`, and the delay if one member's bucket stalls.
+  writes. Its members share an `-UNKNOWN`, and the delay if one member's bucket stalls. That
+  includes two members that have no key in common, but each one with a third. Without sharing only the
+  third would be delayed, and `--max-merged-commands 1` restores that.
 - **A wait ends after 100 ms,** and none starts in the last 400 ms before a deadline. The command then
   runs alone, as before.
 - **A command with fewer than four operations runs outside the scheduler.** A plain trade on a hot key
@@ -62,6 +64,28 @@ alone has its hot key in the home, so it disturbs nobody, and it is progress. An
 Ethernet's capture effect: two connections got 84% of the commits.
 
 Short pipelines gain little from this. Their groups are hardly longer than the backoff.
+
+## Against 0.1.2
+
+9473974 on an idle 32-core machine, median (range) of three alternating runs of about 1 s. The `MSET`
+row is from 8ce268b, in later runs.
+
+| Workload | 0.1.2 | With the scheduler |
+| --- | --- | --- |
+| 8 long pipes, 10 hot | 15.3k (10.8-16.1k) | 71.5k (71.2-73.4k) |
+| The same with a hot key in 5% of the blocks | 36.0k (35.2-43.3k) | 64.8k (63.6-68.3k) |
+| 8 x 256, 10 hot | 7.0k (6.7-7.2k) | 73.8k (66.1-75.4k) |
+| 8 x 16, 10 hot | 4.8k (4.4-4.9k) | 26.0k (19.3-27.8k) |
+| 32 x 4, 10 hot | 8.6k (8.5-8.9k) | 11.2k (9.4-12.2k) |
+| 8 x 16, 1 hot | 39.7k (38.2-41.0k) | 35.1k (32.5-38.9k) |
+| Through six nodes: 8 x 256, 10 hot | 6.3k (5.6-6.7k) | 37.9k (33.7-40.0k) |
+| Through six nodes: 8 x 16, 10 hot | 4.3k (3.8-4.6k) | 6.5k (4.9-6.9k) |
+| `SET` on Zipf keys, 8 x 64 | 14.5k (14.5-14.9k) | 58.9k (48.0-59.6k) |
+| `MSET` of 10 among 100 keys | 763 (667-771) | 5,735 (5,614-6,680) |
+| `SET`, 1 x 2 | 1,518 (1,388-1,740) | 2,094 (1,873-2,213) |
+| Bulk load | 162k (153-170k) | 147k (146-147k) |
+
+Two rows are about 10% lower. The claims explain part of the bulk load; I did not isolate the rest.
 
 ## What remains
 

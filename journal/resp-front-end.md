@@ -303,6 +303,7 @@ a loaded machine:
 So 0.1.2 takes 15% more CPU time, which fits the records of the [datagram transport](scaling-packets.md):
 each hop copies a value into a record, and about half of it out again. On a disk both versions write
 3.0 to 3.5 MB for each `SET`, and the disk is the limit: they reached 225-316 and 249-318 per second.
+On the idle machine the fall did not recur: 0.1.1 reached 470 (290-494), and 8ce268b 496 (471-511).
 
 By the code, a value is copied this often outside the kernel:
 
@@ -328,3 +329,35 @@ would gain a third: the front end receives and sends each value, where Valkey on
   estimate a gain of a third.
 - **A pipeline in which 5% of the commands fail** ran at 0.05x (one run, load average 29). Each failure
   costs a failed group and at least two more calls. Keeping the group size after an error gained nothing.
+
+## Against Valkey, after the group scheduler
+
+The same method, at 8ce268b. Valkey was faster on several rows than in the previous table, so compare
+versions only within one set of runs.
+
+| Workload | pairkv | Valkey | Ratio |
+| --- | --- | --- | --- |
+| `SET`, 50 x 1 | 32.2k (30.1-34.7k) | 41.6k (32.1-45.4k) | 0.78 |
+| `SET`, 50 x 16 | 197k (172-209k) | 296k (265-308k) | 0.67 |
+| `GET`, 50 x 1 | 53.1k (44.5-54.8k) | 73.9k (50.3-80.4k) | 0.72 |
+| `GET`, 50 x 16 | 456k (355-464k) | 820k (575-836k) | 0.56 |
+| `MGET` of 10, 50 x 1 | 34.1k (33.7-44.9k) | 54.1k (49.7-64.7k) | 0.63 |
+| `MGET` of 100, 4 x 1 | 5,935 (5,829-7,214) | 14.7k (11.6-17.4k) | 0.40 |
+| `HSET` of 1,000 fields, 4 x 1 | 470 (406-573) | 808 (742-946) | 0.58 |
+| `HMGET` of 100 fields, 4 x 1 | 5,814 (5,494-6,483) | 21.6k (21.0-27.0k) | 0.27 |
+| `SET` of 1 MB, 4 x 1 | 496 (471-511) | 705 (692-775) | 0.70 |
+| `GET` of 1 MB, 4 x 1 | 1,363 (1,356-1,444) | 2,398 (2,226-2,555) | 0.57 |
+| Bulk load, one pipeline | 150k (144-156k) | 194k (164-208k) | 0.77 |
+| `GET` and `SET` mixed, one pipeline | 122k (119-131k) | 280k (254-299k) | 0.43 |
+| The same, 1 x 16 | 6,298 (6,211-6,836) | 30.8k (27.7-32.7k) | 0.20 |
+| `SET` on Zipf keys, 8 x 64 | 65.9k (59.7-67.3k) | 260k (259-269k) | 0.25 |
+| The same with 80% `GET` | 28.3k (27.7-29.8k) | 354k (340-387k) | 0.08 |
+| `MULTI` transfers, one pipeline | 55.6k (53.3-64.0k) | 106k (101-123k) | 0.53 |
+| 8 pipelines, 5% with a hot key | 68.1k (64.1-68.2k) | 172k (160-176k) | 0.40 |
+| 8 pipelines, all with one of 10 hot keys | 76.0k (75.5-76.7k) | 147k (131-157k) | 0.52 |
+| The same, 8 x 16 | 24.7k (24.1-27.7k) | 92.6k (76.2-93.1k) | 0.27 |
+| The same, 8 x 256 through six nodes | 44.2k (39.1-47.5k) | 230k (175-242k) | 0.19 |
+| `MSET` of 10 among 100 keys, 50 x 1 | 5,735 (5,614-6,680) | 29.3k (28.1-31.0k) | 0.20 |
+| Trades with `WATCH` on one hot key, 16 x 1 | 396 (385-443) | 1,679 (1,647-1,702) | 0.24 |
+| `DEL` of 10 absent keys, 50 x 1 | 36.9k (29.2-37.0k) | 57.5k (48.5-61.2k) | 0.64 |
+| `DBSIZE`, 1 x 1 | 1,543 (1,493-1,773) | 7,656 (7,557-7,657) | 0.20 |

@@ -7,7 +7,7 @@
 namespace pairkv::resp {
 namespace {
 
-// A smaller write locks at most two keys, and the client's own retries cope with its conflicts.
+// A smaller write locks few keys, and the client's own retries cope with its conflicts.
 constexpr size_t kMinScheduledOperationCount = 4;
 constexpr uint8_t kMaxScheduledConflictCount = 4;
 // Leaves time to read the healthy keys separately when one bucket of a merged read is stalled.
