@@ -5,13 +5,6 @@
 #include "runtime/clock.h"
 
 namespace pairkv {
-namespace {
-
-// Runtime::GetTime is cached, so input can arrive after it. That would shorten a measured round
-// trip, and the least one is the base of all queueing delays.
-Time GetReceiveTime() { return ReadClock<std::chrono::steady_clock>(); }
-
-}  // namespace
 
 std::unique_ptr<DatagramPath> DatagramPath::Create(Runtime& runtime, DatagramSocketSet& sockets,
                                                    const FileDescriptor& tcp_socket,
@@ -109,6 +102,12 @@ size_t DatagramPath::GetMaxPayloadBytes() const {
   getsockopt(tcp_socket_.get(), IPPROTO_TCP, TCP_MAXSEG, &segment_bytes, &length);
   return std::clamp<size_t>(segment_bytes, kHeaderBytes, DatagramSocket::kMaxDatagramBytes) -
          kHeaderBytes;
+}
+
+// Runtime::GetTime is cached, so input can arrive after it. That would shorten a measured round
+// trip, and the least one is the base of all queueing delays.
+Time DatagramPath::GetReceiveTime() const {
+  return stream_.is_paced() ? ReadClock<std::chrono::steady_clock>() : runtime_.GetTime();
 }
 
 void DatagramPath::ScheduleWork() {

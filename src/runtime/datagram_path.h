@@ -57,6 +57,7 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
   PacketPacer& GetPacer() override { return *pacer_; }
   int64_t GetSharingStreamCount() const override { return pacer_.use_count(); }
 
+  Time GetReceiveTime() const;
   // Follows every call that changes stream_.
   void ScheduleWork();
 

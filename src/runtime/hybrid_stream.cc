@@ -54,6 +54,7 @@ std::string_view HybridStream::ReceiveDatagram(std::string_view segment, Time no
   if (header.payload_bytes != payload.size() || header.ack_offset > sent_offset_) return {};
   if (header.flags == SegmentHeader::kProbe || header.flags == SegmentHeader::kProbeReply) {
     has_remote_coalescing_ = (header.offset & SegmentHeader::kCoalescingFeature) != 0;
+    is_paced_ = has_remote_coalescing_ && delegate_.GetPacer().is_enabled();
   }
   if (header.flags == SegmentHeader::kProbe) {
     delegate_.SendDatagram({SegmentHeader::kCoalescingFeature, 0, 0, SegmentHeader::kProbeReply},
@@ -119,7 +120,7 @@ void HybridStream::FallBackToTcp(Time now) {
 
 bool HybridStream::HoldOutput(size_t byte_count, Time now) {
   const bool is_hold_expired = std::exchange(is_hold_expired_, false);
-  if (!has_remote_coalescing_) return false;
+  if (!is_paced_) return false;
   PacketPacer& pacer = delegate_.GetPacer();
   // Neither a repair nor a full packet waits.
   if (!is_hold_expired && !is_record_due_ && byte_count < max_payload_bytes_) {
@@ -142,7 +143,7 @@ bool HybridStream::HoldOutput(size_t byte_count, Time now) {
 }
 
 SegmentHeader HybridStream::CreateHeader(Time now) {
-  if (!has_remote_coalescing_) return {};
+  if (!is_paced_) return {};
   return {.process_spacing = EncodeDuration(delegate_.GetPacer().GetProcessSpacing()),
           .path_spacing = EncodeDuration(GetPathSpacing()),
           .ack_age = EncodeDuration(now - last_receive_time_ + SegmentHeader::kTimeUnit)};
@@ -160,7 +161,7 @@ void HybridStream::ReportTiming(const SegmentHeader& header, Time now) {
 }
 
 Duration HybridStream::GetPathSpacing() const {
-  return has_remote_coalescing_ ? delegate_.GetPacer().GetPathSpacing() : Duration::zero();
+  return is_paced_ ? delegate_.GetPacer().GetPathSpacing() : Duration::zero();
 }
 
 // No datagram follows an unacknowledged record, so a gap at the receiver always means a fault.
@@ -274,7 +275,7 @@ std::string_view HybridStream::AcceptPayload(uint64_t offset, std::string_view p
 }
 
 void HybridStream::CompleteSegment(const SegmentHeader& header, Time now) {
-  if (has_remote_coalescing_) ReportTiming(header, now);
+  if (is_paced_) ReportTiming(header, now);
   if (header.ack_offset > acked_offset_) {
     // Output that was held for a record may now be a datagram, which waits less.
     if (hold_deadline_ != Time::max() && acked_offset_ < record_end_offset_ &&

@@ -63,6 +63,8 @@ class HybridStream {
   // The next Flush does not wait for the pacer.
   void ExpireHold();
   bool has_remote_coalescing() const { return has_remote_coalescing_; }
+  // Whether the stream measures round trips and obeys the pacer.
+  bool is_paced() const { return is_paced_; }
   size_t max_payload_bytes() const { return max_payload_bytes_; }
 
   // Returns the part of the payload that continues the stream. Ignores a malformed `segment`.
@@ -134,6 +136,7 @@ class HybridStream {
 
   bool is_path_validated_ = false;
   bool has_remote_coalescing_ = false;
+  bool is_paced_ = false;
   int64_t consecutive_loss_count_ = 0;  // Since the remote end last got a datagram.
   size_t max_payload_bytes_ = 0;
   Time last_record_send_time_ = Time::min();

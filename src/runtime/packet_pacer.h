@@ -53,6 +53,7 @@ class PacketPacer {
  public:
   explicit PacketPacer(SpacingController& controller) : controller_(controller) {}
 
+  bool is_enabled() const { return controller_.max_spacing() > Duration::zero(); }
   Duration GetProcessSpacing() const { return controller_.spacing(); }
   Duration GetPathSpacing() const {
     return std::clamp(remote_spacing_, controller_.spacing(), controller_.max_spacing());
