@@ -53,3 +53,4 @@ committed operation, and throughput falls by a tenth. Which messages those are w
 
 With one-round commits and datagrams the limit is near 570,000 ops/s, but throughput then falls by
 almost half. [Queries](scaling-large-cluster.md#queries-amplify-an-overload) are part of those packets.
+[Spacing the packets under congestion](coalescing.md) is the answer to both.
