@@ -21,15 +21,13 @@ load average of 3 to 25, so differences under 20% mean nothing.
 Turns alone give the rate of one pipeline, which is little for a short one. The rules:
 
 - **A command waits only for its own keys** (promise 4). A group whose first claimed key belongs to a
-  later command is cut before it. Only groups with a common key share a transaction.
+  later command is cut before it. [A later rule](#sharing-and-promise-4) limits which groups share a transaction.
 - **A common home is no conflict.** Waiting for it would serialize every pipeline that increments one
   counter. I first took any single common bucket for the home, and stopped doing so for 250 ms after a
   conflict. But the conflict may hit the other group, and the waiter starved while the others kept the
   key claimed. Now the client's heat decides, and a key with a waiter admits no new group.
 - **A failure in a shared transaction is never final,** because it may depend on another member's
-  writes. Its members share an `-UNKNOWN`, and the delay if one member's bucket stalls. That
-  includes two members that have no key in common, but each one with a third. Without sharing only the
-  third would be delayed, and `--max-merged-commands 1` restores that.
+  writes. Its members share an `-UNKNOWN`, and the delay if one member's bucket stalls.
 - **A wait ends after 100 ms,** and none starts in the last 400 ms before a deadline. The command then
   runs alone, as before.
 - **A command with fewer than four operations runs outside the scheduler.** A plain trade on a hot key
@@ -86,6 +84,23 @@ row is from 8ce268b, in later runs.
 | Bulk load | 162k (153-170k) | 147k (146-147k) |
 
 Two rows are about 10% lower. The claims explain part of the bulk load; I did not isolate the rest.
+
+## Sharing and promise 4
+
+All figures above are from a version in which a group joined a transaction if it had a key of any
+member. Two writes without a common key could then be linked through a third, and one waited for the
+failover of the other's bucket. The manual said so and named a flag, but promise 4 allows no such wait.
+
+Now the first command of each member must have a key that each other member writes, so every wait is
+one that a lock could have caused. That gives up much of the gain of short pipelines. One run each, at a
+load average of 28:
+
+| Workload | 0.1.2 | Linked by any key | Each with each |
+| --- | --- | --- | --- |
+| 8 long pipes, 10 hot | 6.1k | 45k | 42k |
+| 8 x 16, 10 hot | 2.6k | 11.5k | 5.9k |
+| `SET` on Zipf keys, 8 x 64 | 10k | 29k | 14k |
+| `MSET` of 10 among 100 keys | 340 | 2,490 | 540 |
 
 ## What remains
 

@@ -17,6 +17,9 @@ constexpr Duration kMaxTimeoutDifference = std::chrono::milliseconds(500);
 }  // namespace
 
 void GroupScheduler::Keys::AddPlan(const Plan& plan) {
+  if (operation_count_ == 0) {
+    for (const Operation& each : plan.operations) first_key_hashes_.push_back(HashBytes(each.key));
+  }
   operation_count_ += plan.operations.size();
   byte_count_ += plan.byte_count;
   const bool needs_claims = plan.has_writes || read_mode_ == MergeGroup::ReadMode::kLock;
@@ -83,7 +86,9 @@ bool GroupScheduler::MakeRoom(const Keys& keys, Duration timeout) {
   const bool has_room = open.operations.size() + keys.operation_count_ <= max_operation_count &&
                         open.byte_count + keys.byte_count_ <= kMaxMergedBytes &&
                         std::chrono::abs(open.options.timeout - timeout) <= kMaxTimeoutDifference;
-  if (has_room || !OverlapsOpenTransaction(keys)) return true;
+  if (!OverlapsOpenTransaction(keys) || (has_room && ConflictsWithEachOpenMember(keys))) {
+    return true;
+  }
   StartOpenTransaction();
   return false;
 }
@@ -92,7 +97,7 @@ void GroupScheduler::Execute(const Keys& keys, std::vector<Operation> operations
                              CallOptions options, ResultCallback done) {
   Transaction own;
   const bool is_shared =
-      start_timer_.is_running() && (open_key_hashes_.empty() || OverlapsOpenTransaction(keys));
+      start_timer_.is_running() && (open_members_.empty() || OverlapsOpenTransaction(keys));
   Transaction& transaction = is_shared ? open_transaction_ : own;
   transaction.members.push_back({operations.size(), std::move(done)});
   std::ranges::copy(keys.keys_to_claim_, std::back_inserter(transaction.keys));
@@ -109,17 +114,33 @@ void GroupScheduler::Execute(const Keys& keys, std::vector<Operation> operations
     transaction.options.validates_reads |= options.validates_reads;
   }
   if (!is_shared) return StartTransaction(std::move(own));
-  for (const Key& key : keys.keys_to_claim_) open_key_hashes_.insert(key.hash);
+  OpenMember& member = open_members_.emplace_back(OpenMember{keys.first_key_hashes_});
+  for (const Key& key : keys.keys_to_claim_) member.key_hashes.insert(key.hash);
 }
 
 bool GroupScheduler::OverlapsOpenTransaction(const Keys& keys) const {
-  const auto is_open = [this](const Key& key) { return open_key_hashes_.contains(key.hash); };
-  return !open_key_hashes_.empty() && (std::ranges::any_of(keys.keys_to_claim_, is_open) ||
-                                       std::ranges::any_of(keys.validated_keys_, is_open));
+  return std::ranges::any_of(open_members_, [&](const OpenMember& member) {
+    const auto is_open = [&](const Key& key) { return member.key_hashes.contains(key.hash); };
+    return std::ranges::any_of(keys.keys_to_claim_, is_open) ||
+           std::ranges::any_of(keys.validated_keys_, is_open);
+  });
+}
+
+// The members share one outcome and its delay, which a write on other keys must never wait for.
+bool GroupScheduler::ConflictsWithEachOpenMember(const Keys& keys) const {
+  absl::flat_hash_set<uint64_t> key_hashes;
+  for (const Key& key : keys.keys_to_claim_) key_hashes.insert(key.hash);
+  const auto intersects = [](const FirstKeyHashes& first_hashes, const auto& hashes) {
+    return std::ranges::any_of(first_hashes, [&](uint64_t hash) { return hashes.contains(hash); });
+  };
+  return std::ranges::all_of(open_members_, [&](const OpenMember& member) {
+    return intersects(keys.first_key_hashes_, member.key_hashes) &&
+           intersects(member.first_key_hashes, key_hashes);
+  });
 }
 
 void GroupScheduler::StartOpenTransaction() {
-  open_key_hashes_.clear();
+  open_members_.clear();
   if (!open_transaction_.members.empty()) StartTransaction(std::exchange(open_transaction_, {}));
 }
 

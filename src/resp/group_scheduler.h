@@ -16,7 +16,7 @@ namespace pairkv::resp {
 
 // A running group that writes several buckets claims its keys, and a group that needs them waits,
 // unless they are in the home of both, which is never locked.
-// Groups that are woken together, and have a key in common, run as one transaction.
+// Groups that are woken together run as one transaction if each would have to wait for each other.
 class GroupScheduler {
  private:
   static constexpr BucketId kNoBucket = kMaxBucketCount;
@@ -24,6 +24,8 @@ class GroupScheduler {
     uint64_t hash = 0;
     BucketId bucket = kNoBucket;  // Only of a hot key.
   };
+  // Of a group's first plan, for which all its later ones wait.
+  using FirstKeyHashes = absl::InlinedVector<uint64_t, 4>;
 
  public:
   static constexpr Duration kMaxWait = std::chrono::milliseconds(100);
@@ -57,6 +59,7 @@ class GroupScheduler {
     const MergeGroup::ReadMode read_mode_;
     std::vector<Key> keys_to_claim_;
     std::vector<Key> validated_keys_;
+    FirstKeyHashes first_key_hashes_;
     std::optional<Key> first_claimed_key_;
     bool needs_locked_key_ = false;
     BucketId hottest_bucket_ = kNoBucket;
@@ -122,7 +125,13 @@ class GroupScheduler {
     absl::InlinedVector<Member, 1> members;
   };
 
+  struct OpenMember {
+    FirstKeyHashes first_key_hashes;
+    absl::flat_hash_set<uint64_t> key_hashes;  // To claim.
+  };
+
   bool OverlapsOpenTransaction(const Keys& keys) const;
+  bool ConflictsWithEachOpenMember(const Keys& keys) const;
   void StartOpenTransaction();
   void StartTransaction(Transaction transaction);
   void ReleaseKeys(const Transaction& transaction);
@@ -134,7 +143,7 @@ class GroupScheduler {
   std::vector<Waiter*> waiters_;                 // Oldest first.
   // It takes members while `start_timer_` runs, which is until the woken waiters have run.
   Transaction open_transaction_;
-  absl::flat_hash_set<uint64_t> open_key_hashes_;
+  std::vector<OpenMember> open_members_;
   Timer start_timer_{runtime_, [this] { StartOpenTransaction(); }};
   std::shared_ptr<GroupScheduler*> self_ = std::make_shared<GroupScheduler*>(this);
 };

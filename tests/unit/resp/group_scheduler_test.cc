@@ -135,6 +135,27 @@ TEST_F(GroupSchedulerTest, WaitersWithoutACommonKeyStaySeparate) {
   EXPECT_EQ(DescribeCalls(), "y z c|w x b");
 }
 
+TEST_F(GroupSchedulerTest, DisjointWaitersShareNoTransactionThroughAThird) {
+  const std::unique_ptr<TestConnection> fourth = Connect();
+  for (const auto& [client, command] : {std::pair(second_.get(), "MSET x 1 b 1 c 1 d 1\r\n"),
+                                        std::pair(third_.get(), "MSET x 1 y 1 e 1 f 1\r\n"),
+                                        std::pair(fourth.get(), "MSET y 1 g 1 h 1 i 1\r\n")}) {
+    client->connection->GetOutput().Append(command);
+    RunUntilIdle();
+  }
+  CommitCall();
+  EXPECT_EQ(DescribeCalls(), "x b c d x y e f");
+  CommitCall();
+  EXPECT_EQ(DescribeCalls(), "y g h i");
+}
+
+TEST_F(GroupSchedulerTest, ACommandSharesNoTransactionBecauseOfALaterOne) {
+  SendIncrements(*second_, "xbc");
+  SendIncrements(*third_, "yxd");
+  CommitCall();
+  EXPECT_THAT(DescribeCalls(), StartsWith("x b c|y"));
+}
+
 TEST_F(GroupSchedulerTest, EachMemberOfASharedTransactionGetsItsOwnResults) {
   StartSharedTransaction();
   CommitCall(
