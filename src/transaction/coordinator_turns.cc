@@ -11,6 +11,8 @@ using Part = Attempt::Part;
 using Phase = Attempt::Phase;
 
 constexpr Duration kQueueTimeout = std::chrono::milliseconds(1000);
+// From 256 writes per second on, turns are short, and the preempted ones cost more than they save.
+constexpr uint8_t kMaxEarlyTurnHeat = 7;
 
 // Returns the index in the request of the first version check of the attempt's contended key.
 uint32_t FindContendedCheck(const Attempt& attempt) {
@@ -100,7 +102,9 @@ void Coordinator::RequestEarlyTurn(Attempt& attempt, Bucket& home) {
     const uint32_t request_index = attempt.GetRequestIndex(part, index);
     if (request_index >= check_count) return;
     const std::string_view key = attempt.operations[request_index].key;
-    if (context_.GetHeat(key) == 0) continue;
+    const uint8_t heat = context_.GetHeat(key);
+    if (heat == 0) continue;
+    if (heat > kMaxEarlyTurnHeat) return;
     attempt.turn.is_early = true;
     reservations_.Join(key, attempt, context_.node.runtime.GetTime());
     if (reservations_.FindHolder(key) == &attempt) StartEarlyTurn(attempt, home);

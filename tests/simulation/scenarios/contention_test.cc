@@ -61,6 +61,14 @@ TEST_F(HotKeyScenario, RetryAfterAnEarlyTurnCommitsWithTheVoteOfTheFirstRequest)
   scenario_.FinishAndCheck();
 }
 
+TEST_F(HotKeyScenario, VeryHotKeyGivesNoEarlyTurn) {
+  for (int count = 0; count < 600; ++count) scenario_.StartCall(1, {MakeSet(bank_, "0")});
+  scenario_.cluster().RunFor(100ms);
+  EXPECT_EQ(scenario_.Execute(0, MakeTrade(0, keys_[1]), kRetrying).outcome, Outcome::kCheckFailed);
+  EXPECT_EQ(GetCounter("early_turns"), 0);
+  scenario_.FinishAndCheck();
+}
+
 TEST_F(HotKeyScenario, EarlyHolderWithoutItsVoteDelaysNoOtherTradeAndLosesNoUpdate) {
   const Result failure = FailBeforeVote(MakeTrade(0, keys_[1]));
   const auto& retry =
