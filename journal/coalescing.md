@@ -101,6 +101,29 @@ for 1.5 s. The machine was overloaded too, so it only ranks the variants:
 In a model with one queue (`packet_pacer_test.cc`) the law oscillates: the delay peaks at 30-50 ms, and
 the link is 93-99% busy.
 
+## 200 machines
+
+One run at `c665853`, which predates the higher limit after a loss: 1,000 clients on 150 load machines,
+1,000 guild banks, versioned trades and steps of 4-6 s. The other columns are medians over the nodes.
+[docs/scaling.md](../docs/scaling.md#saturation) has the current figures.
+
+| Offered ops/s | Committed | Late trades | Packets per second, out and in | Spacing, ms | Cores of the process |
+| --- | --- | --- | --- | --- | --- |
+| 300,000 | 300,000 | 0.45% | 8,400, 9,300 | 0 | 0.39 |
+| 600,000 | 597,000 | 3.9% | 15,300, 17,100 | 0 | 0.45 |
+| 1,000,000 | 991,000 | 29% | 17,600, 20,300 | 4.4 | 0.48 |
+| 1,500,000 | 1,477,000 | 72% | 17,600, 19,000 | 8.9 | 0.54 |
+| 2,000,000 | 1,719,000 | 91% | 18,300, 18,100 | 12 | 0.59 |
+| 3,000,000 | 1,678,000 | 94% | 18,000, 17,000 | 12 | 0.58 |
+
+The packet rate stays flat while the throughput triples, the median node lost no datagram, and latency
+recovered within a second. But spacing buys that throughput with latency, so most trades are late.
+
+The plateau is not the transport's limit. I had overlooked `--max-pending`: the load generator keeps at
+most 200,000 operations unfinished, and did not send 14.2M of the 14.3M that were refused. With that
+limit scaled down, the emulation also stops early, at 35,000 of 45,000 ops/s. What 200 machines carry
+without it is not known from this run.
+
 ## Bugs
 
 | Symptom | Cause | Fix |
