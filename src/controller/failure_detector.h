@@ -34,6 +34,7 @@ class FailureDetector {
   void RemoveNode(NodeId node);
 
   // Each of these takes nodes that were added.
+  void ResumeQuarantine(NodeId node) { slow_nodes_.ResumeQuarantine(node, runtime_.GetTime()); }
   void OnConnected(NodeId node);
   void OnDisconnected(NodeId node);
   void OnPong(NodeId node);
@@ -46,6 +47,7 @@ class FailureDetector {
   std::string_view GetDownReason(NodeId node) const;
   // True if `node` would be evicted but for the suspension of evictions.
   bool IsUnreachable(NodeId node) const;
+  bool IsQuarantined(NodeId node) const { return slow_nodes_.IsQuarantined(node); }
   // Fills in the cut links and the health of each node. Sets is_draining for a quarantined node.
   void DescribeHealth(ClusterView& view) const;
   bool is_eviction_suspended() const { return is_suspended_; }

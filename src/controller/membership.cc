@@ -50,7 +50,10 @@ Membership::Membership(Runtime& runtime, const StateLog& log, ClusterState& work
       delegate_(delegate),
       detector_(runtime, *this, drains_slow_nodes) {
   for (const auto& [node, record] : state_.records()) {
-    if (!record.is_removed()) detector_.AddNode(state_.map().nodes()[node]);
+    if (record.is_removed()) continue;
+    const NodeInfo& info = state_.map().nodes()[node];
+    detector_.AddNode(info);
+    if (record.quarantined_incarnation() == info.incarnation) detector_.ResumeQuarantine(node);
   }
   for (const SessionId session : sessions_.ListNodeSessions()) Announce(session);
 }
@@ -200,6 +203,7 @@ void Membership::UpdateNode(NodeId node) {
     PersistPosition(node);
     delegate_.OnMembershipChange();
   }
+  PersistQuarantine(info);
   const auto entry = registrants_.find(node);
   if (entry == registrants_.end() || entry->second.disk.durable_incarnation() != info.incarnation) {
     return;
@@ -207,6 +211,14 @@ void Membership::UpdateNode(NodeId node) {
   // All nodes share the interval boundaries, so that their positions go into one swap.
   const int64_t interval = runtime_.GetTime() / kPositionInterval;
   if (std::exchange(entry->second.persisted_interval, interval) != interval) PersistPosition(node);
+}
+
+void Membership::PersistQuarantine(const NodeInfo& info) {
+  const Incarnation incarnation = detector_.IsQuarantined(info.node) ? info.incarnation : 0;
+  if (state_.FindRecord(info.node)->quarantined_incarnation() == incarnation) return;
+  control::NodeRecord record = *state_.FindRecord(info.node);
+  record.set_quarantined_incarnation(incarnation);
+  state_.SetRecord(record);
 }
 
 void Membership::PersistPosition(NodeId node) {

@@ -71,6 +71,7 @@ class Membership final : private FailureDetector::Delegate {
   void Reject(SessionId session, absl::Status reason);
   void RecordReports(NodeId node, Registrant& registrant, const control::ToController& message);
   void PersistPosition(NodeId node);
+  void PersistQuarantine(const NodeInfo& info);
   void UpdateNode(NodeId node);
 
   Runtime& runtime_;

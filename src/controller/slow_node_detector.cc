@@ -55,6 +55,11 @@ double ToFractionalMilliseconds(Duration duration) {
 
 void SlowNodeDetector::AddNode(NodeId node) { nodes_[node] = NodeState(); }
 
+void SlowNodeDetector::ResumeQuarantine(NodeId node, Time now) {
+  nodes_.at(node).penalty.Add(kMaxExcessDelay, now);
+  StartQuarantine(node, now, kSlowQuarantineDuration, "the previous controller found it slow");
+}
+
 void SlowNodeDetector::RecordHeartbeat(NodeId node, const Heartbeat& heartbeat) {
   NodeState& state = nodes_.at(node);
   const Heartbeat previous = std::exchange(state.last_heartbeat, heartbeat);

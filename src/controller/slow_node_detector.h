@@ -30,7 +30,9 @@ class SlowNodeDetector {
   void AddNode(NodeId node);
   void RemoveNode(NodeId node) { nodes_.erase(node); }
 
-  // These two take nodes that were added.
+  // These three take nodes that were added.
+  // Continues a quarantine that an earlier controller began, for a full duration.
+  void ResumeQuarantine(NodeId node, Time now);
   void RecordHeartbeat(NodeId node, const Heartbeat& heartbeat);
   void RecordBriefEviction(NodeId node, Time now);
   // For a short time, no delay counts against a node, and no quarantine starts or ends.

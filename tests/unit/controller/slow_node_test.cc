@@ -229,6 +229,21 @@ TEST(SlowNodeTest, BucketsOfSeverelySlowNodeFailOverWithoutAnEviction) {
   EXPECT_EQ(cluster.GetStatus().nodes[7].state, NodeState::kDrained);
 }
 
+TEST(SlowNodeTest, QuarantineOutlastsATakeoverButNotARestart) {
+  ModelCluster cluster({.node_count = 20, .bucket_count = 256});
+  const auto get_state_after_takeover = [&] {
+    cluster.RestartControllers(cluster.store);
+    cluster.simulation.RunFor(5s);
+    cluster.RunUntilBalanced();
+    return cluster.GetStatus().nodes[7].state;
+  };
+  SlowDownNode(cluster, 7);
+  EXPECT_EQ(get_state_after_takeover(), NodeState::kDrained);
+  cluster.StartNode(7, cluster.KillNode(7));
+  cluster.RunUntilBalanced();
+  EXPECT_EQ(get_state_after_takeover(), NodeState::kUp);
+}
+
 TEST(SlowNodeTest, SlowNodeIsDrainedWithoutAnEvictionAndLaterRefilled) {
   ModelCluster cluster({.node_count = 20, .bucket_count = 256});
   const auto get_summary = [&] { return cluster.GetStatus().nodes[7]; };
