@@ -117,8 +117,14 @@ windows, or a finished bucket would wait behind the other images.
 | --- | --- | --- |
 | 0.1.2, 48 nodes, 8 faults | 211-286, and 891 for the first | 487-716 |
 | With early copies, 40 nodes, 12 faults | 129-250 | 283-434 |
+| The same, 200 nodes, 20 faults | 200-427, median 241 | 329-452, median 378 |
 
-The two rows are from different machines, so compare the columns: the difference fell by about half.
+The rows are from different machines, so compare the columns: the difference fell by about half. That
+run of 300 s had 2 wrong presumptions.
+
+The last bucket did not gain. In 8 of 35 kills on 200 nodes it served after more than 0.5 s, against
+none of 29 before. With up to 32 nodes drained, a node had 175-210 copies; whether that explains it
+was not tested.
 
 Two bugs came from the pair graph, which counts a moving bucket at its target. The failover's record
 lacked those buckets, and the rebalancer took the silent node for an empty one. A wrong presumption

@@ -40,3 +40,24 @@ The benchmark's clients connect eagerly, and every change of the map reopened al
 connections. The map changes several times a second, so a mass reset became 800,000 simultaneous
 handshakes. Each connection carries 0.6 requests per second. Reopening on first use spreads the
 handshakes over several seconds, with 45% of them in the first.
+
+## Results
+
+The first version ended an overload 5 s after the matching was last large. On 40 saturated two-core
+nodes that happened while the backlog still drained, and a live node was evicted before the next 750 ms
+had passed. Half as many links now prolong an overload, and the timeouts grow from its first sign.
+
+| 200 nodes, one run each | `26f2ff0` | `c665853` |
+| --- | --- | --- |
+| Mass reconnect: late trades in its first three seconds, of 60,000 each | 55,534, 58,466, 44,861 | 39,771, 16,133, 5,254 |
+| In its fifth second; in its twelfth | 18,830; 4,886 | 888; 660 |
+| Cut links; drains | 39; 14 | 0; 7 |
+| False evictions and cut links in three sweeps up to 3,600,000 ops/s | | 0 |
+
+The reconnect never counted as an overload: it had at most 12 disjoint silent links, where 25 are needed.
+So its gain is that of reopening on demand, of packet spacing and of
+[rarer queries](outcome-queries.md), which were not separated. Its drains followed a takeover that had
+released about 30 slow nodes, and 4 of the 7 had been quarantined before.
+
+The matching separates the cases well. It stayed below 6 during the whole versioned run and with a fault
+every 2 s, reached 14 when ten nodes were killed, and 18-71 from about 1,500,000 ops/s.

@@ -73,15 +73,53 @@ planned moves. These changes were not measured one by one.
 On 200 nodes the new ranking also did harm. When the load began, the storm of new connections got 11
 nodes quarantined within a second, and 10 earlier quarantines ended to make room. Four nodes that were
 released in that way, then or later, relapsed. They were in about 6,200 of the run's 30,349 late
-trades. The controller should ignore delays while many nodes are slow at once. That is not built.
+trades.
+
+## Evacuation
+
+The slow log of that run showed where an episode's 800-2,600 late trades came from. Detection took
+1.1-3.2 s and the paced drain about 1 s more, while up to 1,500 of the node's 1,800 trades per second
+were late. I had capped each delay at 35 ms to ignore pauses, but only one ping is outstanding, so the
+slowest nodes supplied evidence at the lowest rate. And at the limit they first had to earn a penalty.
+
+| Change | Reason |
+| --- | --- |
+| A delay counts for up to 100 ms if the previous one did | Three heartbeats suffice instead of eight. A pause of 150 ms and its backlog still stay below the sum |
+| A reserve of 8 in 200 quarantines for clear cases; mild ones replace nobody | A clear case no longer waits for room |
+| No evidence while the 80th percentile is high, or in an [overload](scaling-overload-detection.md) | The start of the load filled the limit with healthy nodes |
+| The buckets of a node with two delays of 30 ms fail over | A failover costs about 250 late trades, and needs nothing from the slow node. Role swaps make four hops through it and leave it as a backup, so I did not measure them again |
+| Probation after a quarantine, and no release while the idle node is slow | Released nodes relapsed |
+
+These were measured only together, and with [packet spacing](coalescing.md) and less load on each load
+machine. One run of 300 s each, on different machines:
+
+| 200 nodes, versioned trades | `26f2ff0` | `c665853` |
+| --- | --- | --- |
+| Late trades | 30,349 | 13,689 |
+| With a route change | 7,778 | 7,354, which now include four evacuations |
+| With retries | 5,193 | 2,010 |
+| With slow hops | 17,378 | 4,325 |
+| Of those, on the worst load machine | 6,941 | 211 |
+| Of those, on the worst node | 2,837 | 958 |
+| Quarantines during the run | 14 | 24 |
+
+So about 40% of the gain is the load machine's. The episodes that ended in an evacuation made about
+400, 270, 650 and 1,500 trades late. A node that is stopped for 70 ms of every 74, on 40 two-core nodes,
+made 1,043 and 1,877 late.
+
+The machines of the second run were no better: 32 nodes were quarantined by its second 260, which is
+the limit with its reserve. The others then held 199 copies instead of 164, so each failover was larger.
+
+When the active controller was killed, its successor refilled about 30 quarantined nodes, and 2 of them
+were drained again within 33 s. Quarantines are now stored in the node's record.
 
 ## What is left
 
-- Each drain loads the others, and the limit is what stops that feedback.
-- A node is slow for 2-4 s before its drain has ended, and one such episode makes 800-2,600 trades
-  late. The allowance for 300 s is 18,000, of which the faults take 7,800.
+- Each drain loads the others, and the limit is what stops that feedback. At the limit, a quarantine
+  still ends for a worse case, and such a node may relapse.
 - The bare 10 hops of a two-round versioned trade, without pairkv, were 0.46% late on such machines.
-- A quarantine ends blindly, and is lost when the node restarts or another controller takes over.
-- A starved load machine makes its own trades late, and no server can help that. One had 9%.
+- A quarantine is lost when the node restarts.
+- A starved load machine makes its own trades late, and no server can help that. In the guarded run
+  one had 6,799 of the 13,276 late trades, all within 20 s.
 - Clients cannot report a node. When the tunnels between five nodes and most load machines once
   failed, those buckets stayed out of reach until the nodes were stopped.
