@@ -67,18 +67,7 @@ Backend& LoadGenerator::ChooseBackend() {
 
 void LoadGenerator::SendOperation(Duration intended_time) {
   ++pending_count_;
-  static const bool kSwitch = getenv("PAIRKV_SWITCH_WORKLOAD");
-  thread_local Workload cold(
-      [&] {
-        auto o = options_.workload;
-        o.hot_fraction = 0;
-        return o;
-      }(),
-      options_.seed + 77);
-  PlannedOperation planned =
-      (kSwitch && intended_time.count() >= 0 && intended_time.count() / 200000 % 2 == 1 ? cold
-                                                                                        : workload_)
-          .PlanOperation();
+  PlannedOperation planned = workload_.PlanOperation();
   const OperationKind kind = planned.kind;
   executor_.Execute(ChooseBackend(), std::move(planned),
                     [this, kind, intended_time](Outcome outcome, uint32_t retry_count) {

@@ -8,7 +8,6 @@
 #include "client/dispatcher.h"
 #include "client/heat_cache.h"
 #include "client/settled_index_cache.h"
-#include "client/stale_value_cache.h"
 
 namespace pairkv {
 
@@ -24,7 +23,6 @@ struct CallContext {
   // The key hash and the version of each failed check for which a home awaits the retry.
   absl::flat_hash_set<std::pair<uint64_t, uint64_t>> reservations;
   SettledIndexCache settled_indexes;
-  StaleValueCache stale_values;
   uint64_t last_one_round_sequence = 0;
   Time one_round_resume_time = Time::min();
 

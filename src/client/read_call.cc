@@ -24,16 +24,6 @@ bool ReadCall::Validate() {
 }
 
 void ReadCall::Start() {
-  static const bool kOn = getenv("PAIRKV_STALE_VALUES");
-  if (kOn && is_checked_later_ && operations().size() == 1 &&
-      (operations()[0].flags & kAcceptProvisional)) {
-    if (auto* value =
-            context().stale_values.FindValue(operations()[0].key, context().runtime.GetTime())) {
-      Result result{.outcome = Outcome::kCommitted};
-      result.results.push_back(*value);
-      return FinishWith(std::move(result));
-    }
-  }
   const BucketId first_bucket = ComputeKeyBucket(operations().front().key);
   // Encoding hides the cache miss on the route.
   PrefetchBytes(&dispatcher().map().GetRoute(first_bucket), sizeof(Route));

@@ -15,7 +15,6 @@ namespace {
 constexpr size_t kMaxProbeCount = 6;
 // The deadline must not pass while a node waits for a lock, which would leave the outcome unknown.
 constexpr Duration kMinTimeForLockWait = std::chrono::milliseconds(250);
-const bool kUsesStaleValues = getenv("PAIRKV_STALE_VALUES");
 constexpr size_t kMaxReservationCount = 4096;
 
 }  // namespace
@@ -263,11 +262,6 @@ void WriteCall::HandleExecuteReply(const Reply& reply) {
         return FinishFromRecord(failure->current.value);
       }
       RecordFailureHeat(reply, index);
-      if (ResultView view; kUsesStaleValues && options_.retries_failed_check &&
-                           reply.code == ReplyCode::kCheckFailed && Decode(reply.body, view)) {
-        context().stale_values.RecordValue(operations()[index].key, failure->current, view.heat,
-                                           dispatcher().round_trip(), context().runtime.GetTime());
-      }
       RecordReservation(*failure);
       return FinishFailed(*std::move(failure));
     }
