@@ -192,6 +192,12 @@ class FaultInjector:
         self.cluster.run_command("cluster", "up")
         return nodes
 
+    def inject_restart_controllers(self) -> list[Process]:
+        """This is the first step of an upgrade."""
+        self.cluster.kill_processes(self.cluster.list_processes("controllers"), signal.SIGTERM)
+        self.cluster.run_command("cluster", "up")
+        return []
+
     def inject_pause_control_plane(self) -> list[Process]:
         processes = self.cluster.list_processes("controllers", "etcd")
         nodes = self.choose_nodes(1)
