@@ -78,6 +78,41 @@ alternating runs. The peak is a closed loop of 4,096. The second row has every c
 About 6 points of the loss are operations that commit late. The rest is fewer commits per server
 CPU-second (101k against 114k). Trades are 12-13% of the goodput, against 20% of the load.
 
+## Late commits
+
+Version 0.1.2 kept 51-85% of its peak. Counting showed that it committed 90% or more of the peak on a
+loaded machine, but that 15-30% of those commits were late, for two reasons.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| The clients were saturated by refusals | 11.3 of 12 cores, nearly all cache misses, and a generator lag of 180-260 ms at p99. Each client held 16,384 calls that newer ones would always overtake | Once it refuses calls anyway, it keeps only one window of them, and at least 512 |
+| Reads hid the trades' latency | A commit takes five times as long as a read, so a mean of 25 ms put trades near 100 ms. 7.5% of the trades were on time, against 17% of the reads | The mean weights each call by its latency, up to 50 ms |
+
+The floor of 512 is for closed loops. A caller that repeats a refused call at once would spin, and the
+wait of 250 ms is its only backoff. A lower plain target would also have worked here, but it is below
+the unloaded latency of a real network, where reads and commits differ far less.
+
+Three nodes on an idle machine, 12 clients, 3.2 times the peak just measured, from 1 s after the onset.
+Recovery is the time until the last late operation, after the load falls to 60,000 ops/s.
+
+| Variant | Goodput, k/s | Share of the peak | Trades in the goodput | Recovery |
+| --- | --- | --- | --- | --- |
+| Both changes | 335, 324, 312 | 94, 81, 75% | 19.9% | Under 0.1 s |
+| Without the short queue | 343, 341, 321 | 78, 84, 78% | 19.7% | 0.4-0.6 s |
+| Without the weights | 269, 272 | 78, 73% | 13.5% | Up to 0.1 s |
+
+So the weights are the gain. On an idle machine the clients keep up either way, and the short queue only
+speeds up the recovery and saves half a core.
+
+At 1,300,000 ops/s, as in `bench/run-experiments overload`, `57cdae2` kept 75%, 95% and 85%, and 0.1.2
+64%, 72% and 85% in the same alternating runs. All twelve runs of this design, at 3.1 to 4.7
+times the peak, have a median of 84% (75-95), and three are below 80%. The peak itself moved between 274,000 and 421,000.
+
+Next to no commit is late now. What is lost is commits per server CPU-second, with the same log bytes
+and at most 4% more requests for each. It is not compaction, since the loss remains when the overload
+runs first. The eight busy cores of the clients may slow the nodes' cores down; that is a guess. A target
+of 15 ms kept 85%, 95% and 92%, which is within the noise.
+
 ## Callers that switch clients
 
 A closed loop whose callers change client after each operation is an open loop to each client. In

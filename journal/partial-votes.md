@@ -47,7 +47,8 @@ fewer than 16 attempts, which excludes both loopback and an overload.
 | Mild | 1 | 0.58% | 0.40% | 34.8, 31.0 ms |
 | All slow | 1 | 4.0% | 3.0% | 54.8, 51.5 ms |
 
-The model charges nothing for a packet. The change was not measured by itself on real machines.
+The model charges nothing for a packet. The change was in a full-size run, but was not measured by itself
+there.
 
 ## A rule that it broke
 

@@ -132,14 +132,8 @@ late, and a second turn costs it more than the others save. The timeout stays as
 
 ## Hops that remain
 
-A hot trade now has ten hops, and an ordinary one six.
-Three more could go, and were not built:
-
-| Option | Obstacle |
-| --- | --- |
-| The client sends the prepares | A home that has answered "abort" for an attempt that it has not yet seen must refuse it forever. That needs a fence, and attempt IDs that name the client |
-| A participant's backup votes to the home | Two more packets for each participant, and a vote for a local sync |
-| The home's backup replies to the client | The client would learn of the commit before the primary does, so a later write could conflict with the participants' locks |
+A hot trade has ten hops, or nine on a slow network, and an ordinary one six.
+[partial-votes.md](partial-votes.md) has the hop that went, and the options for two more.
 
 ## A hidden failure starved trades
 
@@ -192,9 +186,41 @@ rows that also happened without hot keys, so the host's disk is the likely cause
 
 The last change kept a hot key's value from before its uncommitted writes, and served reads from it,
 so they waited for no sync. The reads got faster and the trades slower by as much, and `ce8a166`
-reverted it. All eight nodes are busy with and without hot keys, so what counts is CPU time: a hot
-trade has 1.1-1.2 retries, which makes 15% more requests and about 20% more datagrams. Only a trade
+reverted it for a time. All eight nodes are busy with and without hot keys, so what counts is CPU time:
+a hot trade has 1.1-1.2 retries, which makes 15% more requests and about 20% more datagrams. Only a trade
 that does not first read the bank would avoid that.
+
+### A finer measurement
+
+Runs in turn cannot resolve these changes: one binary gave 400,000 to 760,000 ops/s within minutes. A
+temporary patch (`2215d96`) switched one run between 0% and 50% every 200 ms, and compared the second
+halves of the periods. On an idle machine the unchanged code then repeated within one point.
+
+| Variant | Ratio in each run of 4 s | Retries per trade | Verdict |
+| --- | --- | --- | --- |
+| As in 0.1.2 | 77.7, 77.9, 77.2% | 1.18 | |
+| Reads from before the uncommitted writes | 80.9, 78.5, 77.6% | 1.19 | Restored |
+| And even primaries | 78.4, 76.1, 76.9% | 1.19 | Still no gain |
+| Those reads, and no early turns | 81.9, 78.1, 80.2, 76.8% | 0.96 | Kept from 256 writes per second on |
+| And a cached value instead of the bank's first read (`2215d96`) | 81.7, 79.7, 77.1% | 0.99 | No gain |
+
+The two kept changes are worth one or two points together; noisier runs had suggested three for the
+reads alone. The median read falls from 1.0 to 0.5-0.7 ms. `57cdae2` kept 74% (67-88) in five pairs of
+runs in turn, and 0.1.2 63% (46-74) in six. Its own sixth pair, 145%, began on a starved host. The run with
+hot keys always came second, so later runs may have met compaction.
+**The target of 80% is not reliably met.**
+
+User time per operation is about 20% higher with hot keys, in the nodes and in the clients, and no
+function has more than a sixth of that. There are three causes:
+
+- Every trade is hot, and runs its function and its commit call twice. It cannot know the bank's value
+  before its turn, and a turn that included the votes would be too long for 800 trades per second.
+- A bank has the size of an inventory, 770 B on average, where a random key has 420 B. A trade logs 18%
+  more bytes, and half of the reads are larger. That is the workload's, and no protocol removes it.
+- By estimate a bank's turns keep it busy for over half of the time, so its trades also queue.
+
+A retry that sends only the home's operations would save an estimated two points, for a new request
+kind and its fallback. It was not built.
 
 With 5% of the traffic on hot keys, `f81385e` kept 103% (89-106, six runs). One key in every guarded
 trade took 130,000 trades/s at `52715a2` (123,000-139,000), and 143,000 before it (127,000-148,000).

@@ -44,6 +44,8 @@ limit on their rate is still not built. The collapse is deeper than before.
 
 ## Queries amplify an overload
 
+[outcome-queries.md](outcome-queries.md) has the rule that has since replaced the intervals below.
+
 All figures for 200 and more nodes predate the fix in `31b05b8`. Until then, a participant asked the
 home about each prepared write that was older than 40 ms, and repeated that every 40 ms. For a one-round
 commit, each query started a [recovery](one-round-commit.md#recovery-that-fed-an-overload) that asked
