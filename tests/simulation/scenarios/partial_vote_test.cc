@@ -28,14 +28,12 @@ struct Trade {
   Scenario::PendingResult& Start(const std::string& key) {
     return scenario.StartCall(0, MakeOperations(key), {.retries_failed_check = true});
   }
-  void HoldAcknowledgements() {
-    const std::string& backup_name = scenario.GetBackup(wallet).name;
+  void HoldFrames(MessageType type, const SimProgram& sender) {
     scenario.RunUntilFrame(
-        [&](const SimFrame& frame) {
-          return frame.type == MessageType::kBatchAck && frame.sender == backup_name;
-        },
+        [&](const SimFrame& frame) { return frame.type == type && frame.sender == sender.name; },
         FrameAction::kHold);
   }
+  void HoldAcknowledgements() { HoldFrames(MessageType::kBatchAck, scenario.GetBackup(wallet)); }
 
   Scenario scenario;
   const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(3);
@@ -62,7 +60,7 @@ void RunPrepareThatMissesTheBackup() {
   Trade trade;
   SimProgram& primary = trade.scenario.GetPrimary(trade.wallet);
   const auto& result = trade.Start(trade.wallet);
-  trade.scenario.RunUntilFrame(MessageType::kBatch, FrameAction::kDrop);
+  trade.HoldFrames(MessageType::kBatch, primary);
   trade.scenario.cluster().RunFor(20ms);
   trade.scenario.cluster().KillProgram(primary);
   EXPECT_TRUE(trade.scenario.WaitForResult(result).is_committed());
