@@ -53,7 +53,9 @@ Membership::Membership(Runtime& runtime, const StateLog& log, ClusterState& work
     if (record.is_removed()) continue;
     const NodeInfo& info = state_.map().nodes()[node];
     detector_.AddNode(info);
-    if (record.quarantined_incarnation() == info.incarnation) detector_.ResumeQuarantine(node);
+    if (drains_slow_nodes && record.quarantined_incarnation() == info.incarnation) {
+      detector_.ResumeQuarantine(node);
+    }
   }
   for (const SessionId session : sessions_.ListNodeSessions()) Announce(session);
 }

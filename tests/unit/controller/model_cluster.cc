@@ -171,7 +171,7 @@ void ModelCluster::StartController(size_t index, SimConfigService& service) {
                                         .bucket_count = options.bucket_count,
                                         .initial_node_count = options.node_count,
                                         .partner_count = options.partner_count,
-                                        .drains_slow_nodes = options.drains_slow_nodes,
+                                        .drains_slow_nodes = drains_slow_nodes,
                                         .max_format_version = controller_format_version})
                          .value();
 }

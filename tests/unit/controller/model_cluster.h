@@ -115,6 +115,7 @@ class ModelCluster {
   // For the processes that start from now on.
   uint32_t controller_format_version = options.max_format_version;
   uint32_t node_format_version = options.max_format_version;
+  bool drains_slow_nodes = options.drains_slow_nodes;
   Simulation simulation;
   SimNetwork network;
   SimConfigService store;

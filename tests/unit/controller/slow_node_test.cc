@@ -244,6 +244,16 @@ TEST(SlowNodeTest, QuarantineOutlastsATakeoverButNotARestart) {
   EXPECT_EQ(get_state_after_takeover(), NodeState::kUp);
 }
 
+TEST(SlowNodeTest, TurningDrainingOffEndsAStoredQuarantine) {
+  ModelCluster cluster({.node_count = 20, .bucket_count = 256});
+  SlowDownNode(cluster, 7);
+  ASSERT_EQ(cluster.GetControllerCounter("controller_quarantines"), 1);
+  cluster.drains_slow_nodes = false;
+  cluster.RestartControllers(cluster.store);
+  cluster.RunUntilBalanced();
+  EXPECT_EQ(cluster.GetStatus().nodes[7].state, NodeState::kUp);
+}
+
 TEST(SlowNodeTest, SlowNodeIsDrainedWithoutAnEvictionAndLaterRefilled) {
   ModelCluster cluster({.node_count = 20, .bucket_count = 256});
   const auto get_summary = [&] { return cluster.GetStatus().nodes[7]; };
