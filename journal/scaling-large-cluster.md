@@ -129,8 +129,8 @@ With the polls fixed, 48 nodes recovered from it in 2 s, and I took it for solve
 storm lasts 3 s there. As it ebbs unevenly, the controller takes congested links for cut (39, with 620
 role swaps) and the last congested nodes for slow (14 drains in 6 s). Both add load. The queries above
 probably do too; they were not counted in that run. [On 48 nodes](#the-fix-on-48-nodes) the fix removes
-a sixth of the late trades of a reconnect; 200 nodes were not run again. Not built: no cuts and no
-quarantines for some seconds after the cluster's median delay was high.
+a sixth of the late trades of a reconnect; 200 nodes were not run again.
+[Overload detection and reconnecting on demand](scaling-overload-detection.md) followed.
 
 ## Clock skew in the histories
 
@@ -142,3 +142,43 @@ raised the bound after seeing that, so it needs evidence of its own.
 - Requests that wait for a failover end at about the same moment everywhere. By that measure this
   machine's clock was 54-57 ms behind the median, and that of the other machine in two of the cycles
   44-64 ms ahead.
+
+Later runs set the clocks first and measure them every 20 s. They drift by up to 17 ms in 300 s, and the
+bounds computed from that, 8-43 ms, hold for every history.
+
+## A sweep that measured the benchmark
+
+With packet spacing, 200 nodes levelled off at 1,700,000-2,000,000 ops/s while their processes were 60%
+busy. Nearly every missing operation was "not sent": `--max-pending` allows 200,000 unfinished
+operations, and the mean latency was 0.11 s. A rehearsal had shown that counter, and I had not read it.
+
+## 640 machines
+
+To repeat the sweep, I chose 200 four-core and 437 two-core machines over about 700 small ones, and
+ran both tests on them without a preliminary run. Neither reached its goal.
+
+| At 600,000 ops/s on 200 nodes | First cluster, after a step at 300,000 | Second cluster, cold |
+| --- | --- | --- |
+| Operations that did not commit | 0.6% | 21% |
+| Nodes that lose more than half a core to their host | 9, after the drains | 29, none drained |
+| Calls that the clients refused in the whole sweep | 81,000 | 31,000,000 |
+
+The start opened 200,000 connections, and for 2 s every node had a silent link. Two mechanisms took that
+for an overload, and neither let go.
+
+- **The clients' admission windows.** A quarter of the load processes lost nothing, and a tenth more than
+  half of their operations, some on machines that were not starved. The refused keys were spread evenly
+  over the nodes. From the code, not from a reproduction: a refused call counts as growth of the
+  backlog, so the limit stays on, and a few starved nodes keep the weighted latency above its target, so
+  the window stays small. The run on 432 nodes showed the same.
+- **The controller's overload state.** The starved nodes kept 7-17 disjoint links silent, around the 13
+  that prolong it, so they were never drained. Draining a few at a time in an overload, if the same
+  nodes stay the worst, is the obvious next step. Neither change is built.
+
+The state did its job otherwise: 432 nodes under that load had no false eviction, where 527 had 103. It
+has no rule for a bulk load, in which 2 live nodes were evicted.
+
+The run on 432 nodes also suffered from two machines with failed tunnels, and from two bugs in my test
+driver. A stale barrier left out one controller and 26 nodes, and the failure of one load process cancelled
+the pause and the audit. Five load processes could not write some of their keys. All 1,730 recorded
+violations are absent keys in their five ranges; the other 250,000 were only counted.
