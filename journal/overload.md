@@ -113,6 +113,27 @@ and at most 4% more requests for each. It is not compaction, since the loss rema
 runs first. The eight busy cores of the clients may slow the nodes' cores down; that is a guess. A target
 of 15 ms kept 85%, 95% and 92%, which is within the noise.
 
+## A minority of slow nodes
+
+On [two large clusters](../docs/scaling.md#limits) that started cold, clients went on refusing up to a
+fifth of their calls, although most nodes were healthy. About 15% of the machines were starved.
+
+The model reproduces it: replies take 10 ms, a random 15% of them 150 ms longer, and an overload of 5 s
+is followed by 60% of the capacity. The slow replies keep the mean above its target at any window. The
+base latency does not absorb them, because it is a minimum over intervals of a few calls. The window then
+stays too small for the load, so the backlog grows, and that keeps the limit on.
+
+| Calls refused from 3 s after the overload | 10 clients | 60 clients |
+| --- | --- | --- |
+| The plain mean, as in 0.1.2 | 62% | 23% |
+| The weighted mean | 77% | 60% |
+| **That, if more than half of the calls have queued** | 0 | 0 |
+
+A call counts as queued above 8 times the client's least latency, or above 20 ms. Other values were not
+tried. A median alone would let slow commits hide behind reads again. Weights by the kind of call would
+be worse here, since a commit meets more nodes. The fix has not run on a large cluster, so it is not
+proven that this was the only cause there.
+
 ## Callers that switch clients
 
 A closed loop whose callers change client after each operation is an open loop to each client. In

@@ -30,6 +30,7 @@ constexpr size_t kOverloadIntervalCount = 3;
 // within 100 ms.
 constexpr Duration kTargetLatency = std::chrono::milliseconds(25);
 constexpr Duration kMaxWeight = 2 * kTargetLatency;
+constexpr int kQueuedLatencyFactor = 8;  // Times the least latency.
 constexpr Duration kSustainedDuration = std::chrono::milliseconds(1500);
 constexpr Duration kBaseLatencyLifetime = std::chrono::seconds(10);
 constexpr Duration kMaxBaseLatencyIncrease = std::chrono::milliseconds(1);  // For each interval.
@@ -71,6 +72,8 @@ void AdmissionWindow::RecordAnswer(Duration latency) {
   Interval& current = GetInterval(0);
   ++current.answer_count;
   current.unclipped_latency_sum += latency;
+  unqueued_latency_ = std::min(unqueued_latency_, kQueuedLatencyFactor * latency);
+  if (latency > unqueued_latency_) ++current.queued_count;
   const Duration sample = std::min(latency, kMaxLatencySample);
   const int64_t weight = std::min(latency, kMaxWeight).count();
   current.latency_sum += sample;
@@ -198,8 +201,10 @@ void AdmissionWindow::Resize(Time now, bool has_deferred_calls) {
   const Duration latency = ended.GetWeightedLatency();
   base_latency_ = now < base_expiry_time_ ? std::min(base_latency_, latency) : Duration::zero();
   const Duration limit = std::max(kTargetLatency, base_latency_ + base_latency_ / 2);
-  if (latency <= limit || size_ > min_size_) probe_count_ = 0;
-  if (latency <= limit) {
+  // A minority of slow nodes raises the mean too, but a smaller window would not lower that.
+  const bool is_queueing = latency > limit && 2 * ended.queued_count > ended.answer_count;
+  if (!is_queueing || size_ > min_size_) probe_count_ = 0;
+  if (!is_queueing) {
     if (has_deferred_calls) size_ += 1 + (latency < limit * 3 / 4 ? size_ / 3 : size_ / 10);
   } else if (size_ > min_size_) {
     size_ = std::max(min_size_, size_ * 3 / 4);

@@ -40,6 +40,7 @@ class AdmissionWindow {
     Time start_time{};
     size_t arrival_count = 0;
     size_t answer_count = 0;
+    size_t queued_count = 0;  // Of the answers, those slower than `unqueued_latency_`.
     size_t used_slot_count = 0;
     Duration latency_sum{};
     Duration unclipped_latency_sum{};
@@ -73,7 +74,9 @@ class AdmissionWindow {
   Time min_interval_end_{};
   size_t used_slot_count_ = 0;
   Duration base_latency_{};  // The estimated mean latency without queueing.
-  double normal_rate_ = 0;   // The last arrival rate that was served promptly.
+  // A slower call has queued. It falls to a multiple of the least latency of any call.
+  Duration unqueued_latency_ = std::chrono::milliseconds(20);
+  double normal_rate_ = 0;  // The last arrival rate that was served promptly.
   Time normal_rate_expiry_time_{};
 
   // The rest is valid while `is_limiting_`.

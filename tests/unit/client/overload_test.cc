@@ -72,6 +72,7 @@ class OverloadTest : public ClientTest {
 
   std::vector<std::unique_ptr<ClientCore>> clients_;  // If not empty, used instead of `client_`.
   Duration reply_delay_{};
+  uint64_t slow_reply_percent_ = 0;  // These take 150 ms longer, whatever the load.
   size_t capacity_ = kRequestsPerStep;
   size_t commit_pass_count_ = 1;  // How often a commit passes through the queue.
   NodeId stalled_node_ = kNoNode;
@@ -106,7 +107,9 @@ class OverloadTest : public ClientTest {
         requests_.push_back(request);
         continue;
       }
-      process_.Schedule(reply_delay_,
+      const bool is_slow =
+          slow_reply_percent_ > 0 && process_.GenerateRandom() % 100 < slow_reply_percent_;
+      process_.Schedule(reply_delay_ + (is_slow ? 150ms : 0ms),
                         [this, request, result_count] { SendResults(request, result_count); });
     }
   }
@@ -207,6 +210,20 @@ TEST_F(OverloadTest, KeepsThroughputWhenTargetLatencyIsOutOfReach) {
   const Totals totals = RunOpenLoop(15s, 3 * kRequestsPerStep);
   EXPECT_GT(totals.prompt_count + totals.late_count, 15'000 * kRequestsPerStep * 7 / 10);
 }
+
+class SlowMinorityTest : public OverloadTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(SlowMinorityTest, StopsRefusingAfterAnOverload) {
+  UseSmallClients(GetParam());
+  reply_delay_ = 10ms;
+  slow_reply_percent_ = 15;
+  RunOpenLoop(3s, 3 * kRequestsPerStep);
+  EXPECT_GT(RunOpenLoop(2s, 3 * kRequestsPerStep).prompt_count, 2000 * kRequestsPerStep * 7 / 10);
+  RunOpenLoop(3s, kRequestsPerStep * 6 / 10);
+  EXPECT_EQ(RunOpenLoop(5s, kRequestsPerStep * 6 / 10).failed_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(ClientCounts, SlowMinorityTest, testing::Values(1, 10, 60));
 
 TEST_F(OverloadTest, NeverRefusesClosedLoop) {
   is_closed_loop_ = true;
