@@ -50,6 +50,7 @@ as the host's load changed, so those runs could not resolve it.
 ## Partners
 
 With `--partners 1`, six nodes form three fixed pairs, as Valkey's do. A node then sends one batch and
-one acknowledgement where it sent up to five of each, which is the only clear gain at 128. An
-[earlier test](roofline.md) had missed it in the noise of runs in turn. It is not the default, because
+one acknowledgement where it sent up to five of each, which was the largest gain at 128. An
+[earlier test](roofline.md) had missed it in the noise of runs in turn. Five later runs in turn on an
+idle machine gave -2% for versioned and +10% for guarded trades. It is not the default, because
 one source then copies all of a failed node's data, and the late-trade ratio comes first.

@@ -36,3 +36,7 @@ Six nodes with and without the change, side by side on a loaded machine; guarded
 
 One million hashes with a 20 B key, a 10-digit integer and a 100 B value take 181 B for each copy,
 instead of 374-379 B (resident memory of two nodes, 15 s after the load).
+
+Five runs in turn of 0.1.2 and 0.1.3 on an idle machine did not show the gain: 124 (118-132) against 119
+(99-144) at 2,048. Versioned trades, which use no hash, were 15% lower in those runs, so the noise or
+another change hides it. Only the saving in memory is certain.
