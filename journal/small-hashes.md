@@ -38,5 +38,5 @@ One million hashes with a 20 B key, a 10-digit integer and a 100 B value take 18
 instead of 374-379 B (resident memory of two nodes, 15 s after the load).
 
 Five runs in turn of 0.1.2 and 0.1.3 on an idle machine did not show the gain: 124 (118-132) against 119
-(99-144) at 2,048. Versioned trades, which use no hash, were 15% lower in those runs, so the noise or
-another change hides it. Only the saving in memory is certain.
+(99-144) at 2,048. Side by side the two versions differed by +8% and +12% for guarded trades, and by -3%
+in each of three pairs for versioned ones, which use no hash. That loss is not diagnosed.
