@@ -431,12 +431,131 @@ Each is one run of `pairkv bench` or of a script, on a loaded machine.
 | A resolve reports a prepare that was later aborted | Then another bucket has refused, so the client never has all votes |
 | A lost reply that requested no acknowledgement is never resent | It was the first to carry the request's acknowledgement, so the requester's timer expires |
 
+## Fifth audit
+
+A reader who had written none of it read the difference from 84e5b3b (0.1.2) in `src` and `tests`,
+and extended the harness.
+
+| New promise or mechanism | Load or fault that reaches it | Evidence |
+| --- | --- | --- |
+| A packed hash equals the other form, also in a copy on 0.1.2 | Hashes of 24 fields that cross both limits. They are read again after all rounds | The harness counts final hashes of each size |
+| `DBSIZE` and a sparse `SCAN` are exact for keys that do not change | A round on a nearly empty cluster, while two sessions create and delete keys | `client_key_count_fallbacks` |
+| Groups of several connections share a transaction, and fail alone | Four connections send pipelines on the same three lists | `resp_group_waits`, `resp_shared_groups` |
+| A probed deletion deletes what exists | Four deletions of the same keys, and then one of others | No counter; a planted bug |
+| A kept value is current; partial votes are a vote | The existing hot lists | `reads_of_kept_values`, `votes_from_partial_votes` |
+| Spacing, shared datagrams and admission control change no answer | `pairkv bench` of either release overloads a packet rate limit | `packet_spacing_integral`, `datagram_segments_shared`, refused calls |
+| Copies before a verdict, and evacuations, lose nothing | Pauses and partitions; stalls of 60 ms on one of 16 nodes | `controller_presumptions`, `move_images_continued`, `controller_evacuated_buckets` |
+| A failure in an overload is repaired | Three of 16 nodes stall in turn, and then a fourth stays away | `controller_overloads` |
+| No client stays stuck, and no lock is stranded | A probe after every fault; lost replies; a client that stops amid its trades | The check `bounded_recovery` |
+
+Three first attempts reached nothing. Packets to a loopback address are never spaced, so each node now
+has its own address in the namespace. A limit on bytes was filled by a few large replies, so it is now
+one on packets. And the half-open connection of the fourth audit needs a link that was idle for 4 s.
+
+These runs drew from every kind of fault unless they name a subject. The upgrades started with 0.1.2
+on 6 nodes, and used its C++ client too.
+
+| Run | Commit | Seed | Duration | Calls | Faults | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5 nodes | a250613 | 1719110440 | 260 s | 1,073,038 | 57 | 0 |
+| Upgrade with old controllers | a250613 | 1436942375 | 200 s | 583,560 | 43 | 0 |
+| Upgrade, mostly in the round of `DBSIZE` | 4403ee5 | 1390208625 | 60 s | 155,632 | 23 | 0 |
+| Upgrade, controllers first | 7f3e3b1 | 3942707004 | 160 s | 631,657 | 43 | 0 |
+| Overloads and slow nodes; 16 nodes, 16,384 buckets | 4403ee5 | 4217878591 | 140 s | 419,334 | 27 | 0 |
+| Address and undefined-behavior sanitizers; nine kinds of fault | a250613 | 2587039006 | 100 s | 261,819 | 19 | 0 |
+| `pairkv chaos` | 4403ee5 | 5107 | 180 s | 617,280 | 46 | 0 |
+| The simulator | 4403ee5 | 2,000 from 103571809 | | | | 0 |
+
+The first counted 17,815 checked `DBSIZE` replies, 1,394 fallbacks of a count, 10,325 small and 875
+large hashes, 1,279 shared groups, 1,555 reads of kept values, 21,162 partial votes, 993,485 shared
+segments, 145,187 refused calls and 47 continued images. The run on 16 nodes had 6 overloads and
+1,789 evacuated buckets. There, a failure after three stalls was repaired within 2.5 s; on 5 nodes,
+which recognize no overload, within 0.6 s. After a repair, no client or lock took more than 1.8 s.
+
+The audit then ran on 42a2418, and on ff7a6fc, which is the last change of the source:
+
+| Run | Commit | Seed | Duration | Calls | Faults | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5 nodes | 42a2418 | 262305588 | 230 s | 1,041,284 | 56 | 0 |
+| Overloads and slow nodes; 16 nodes, 0.5% of datagrams lost | 42a2418 | 2259055084 | 100 s | 122,365 | 19 | 0 |
+| The simulator | 42a2418 | 3,000 from 273320040 | | | | 0 |
+| 5 nodes | ff7a6fc | 2242462862 | 195 s | 233,332 | 45 | 0 |
+| 5 nodes | ff7a6fc | 1011317687 | 165 s | 626,947 | 39 | 0 |
+| Upgrade, controllers early | ff7a6fc | 2562017917 | 105 s | 391,940 | 33 | 0 |
+| Overloads and slow nodes; 16 nodes | ff7a6fc | 2140299819 | 135 s | 429,105 | 28 | 0 |
+| `pairkv chaos` | ff7a6fc | 18404 | 240 s | 196,900 | 58 | 0 |
+| The simulator | ff7a6fc | 2,000 from 124719075 | | | | 0 |
+
+The longest failover of these took 2.6 s, and the longest recovery of one client 3.2 s, both after
+stalls on 16 nodes. The first run on ff7a6fc and `pairkv chaos` ran at the same time, at a quarter
+of the usual rate. I attribute that to the shared machine: side by side, the two commits served
+120,351 and 124,307 calls in 30 s.
+
+### Planted bugs
+
+The harness ran for 5 to 45 s against each of these temporary changes:
+
+| Planted bug | Reported as |
+| --- | --- |
+| A link sends its refresh only once, as in 31b05b8 | `bounded_recovery` |
+| A lock without a waiter is never queried | `bounded_recovery`. It was missed until a client failed amid hundreds of trades |
+| The probe timeout in an overload is 60 s | `bounded_recovery` in 45 s. A run of 20 s missed it |
+| A count ignores both digests; a count ignores prepared writes | `exact_results` |
+| A deletion ends after a probe that found a key | `exact_results`, `durability` |
+| A later member of a shared transaction is told of a conflict after the commit | `at_most_once` |
+| A hash loses its empty field when it is unpacked | `exact_results`, `durability` |
+| One bit of a shared segment changes | The checks of `pairkv bench` |
+| A count ignores the digest of the epochs | **Missed.** Probably no client reached both an isolated primary and the other nodes |
+| A read takes the newest kept value instead of the oldest | **Missed** in 111 such reads. It needs two uncommitted writes, and probably a failover that loses them |
+
+### Bugs
+
+Neither gave a wrong answer. Both were found by reading, and then reproduced.
+
+| Bug | Probe | Before | Fix |
+| --- | --- | --- | --- |
+| Connections did not return to TCP if UDP was blocked during congestion | 20,000 operations per second. All UDP is dropped, and the rate limit ends 1 s later | 330 to 510 late trades in each later second; 0 without the congestion | 353b18c: 0 |
+| A new controller resumed a quarantine despite `--drain-slow-nodes false` | A slow node among 16, and a restart of the controllers with that flag | The node stayed drained; before 0deb056 it returned | 96259cf: it returns |
+
+I attributed the first to repaired sends that counted as late round trips. The main cause was another:
+a busy connection reached its limit of unacknowledged bytes before its timeout, and that record
+repaired the loss without counting it.
+
+### Changed tests
+
+No test of 0.1.2 was removed, and `tests/compatibility` and the workload of `pairkv bench` are unchanged.
+
+| Change | As strict? |
+| --- | --- |
+| The fixture of the slow-node tests waits for a pong before the next heartbeat | Yes. No expectation changed, and the controller never has two pings outstanding |
+| The overload model and the model cluster gained options | Yes. Their defaults are the old behaviour |
+| The stream tests share their fixture and one body; so do the datagram tests and the planted-bug scenarios | Yes. The old cases keep their seeds, bounds and assertions |
+| The test of merged blocks and the simulator's trigger types have a further case | Yes. The old ones remain |
+| `FailoverOvertakesThePartialImageOfAMove` also requires that the image continues | Stricter |
+| `LockEndsRightAfterALateFailoverOfItsHome` waits 200 ms instead of 100 | The test is new, and was wrong: it counts the backup's lock, whose abort entry is lazy. The bound is still a fifth of the interval that it must exclude |
+| `PrimaryAloneDoesNotVote` holds the participant's batch instead of dropping the first of any node | Stricter. The test is new, and had stopped finding its planted bug |
+| `OneCommonBucketIsSharedUntilItConflicts` was removed, and `ALargeCommandWaitsAndThenRetriesOnItsOwn` expects four attempts | Both were new, and follow a change of the scheduler in the same commit |
+
+### Suspicions that the review rejected
+
+| Suspicion (by reading) | Why it is safe |
+| --- | --- |
+| Two partial votes commit a prepare that the next epoch lacks | A backup appends nothing after its fence, so both possible sources have synced the entry |
+| A partial vote reveals a write whose kept value is still served | The primary votes partially only if all its earlier entries have committed |
+| A kept value, which has no stamp, passes a read's second pass | Only single-pass reads are unconfirmed |
+| A late zero block of the idle probe lands in a reused segment | No batch starts, so no segment is released, until the probe ends |
+| Members of a shared transaction see one version for two values | A group with a write never reads a version |
+| A node of 0.1.2 gets the new header fields or a shared datagram | Both need the feature bit in its probe |
+
 ## Limits of the audit
 
 - SIGKILL keeps unsynced writes, and all processes share one clock. Power loss and clock faults are
   tested only in the simulator.
-- The harness does not use RESP3, TLS, read leases or overload, and does not bound disk usage. It
-  does not reorder datagrams.
-- It requires recovery within 60 s, and does not bound the duration of a failover.
+- The harness does not use RESP3, TLS or read leases, and does not bound disk usage. It does not
+  reorder datagrams.
+- It bounds the duration of a failover only in one kind of fault, at 5 s. The probe writes through
+  each node's client, but only reads through the C++ client.
+- The calls of `pairkv bench` are not in the record; they have only the benchmark's own checks. The
+  nodes' own clients rarely refuse a call.
 - At 2,000 to 7,000 calls per second, it rarely hits windows of microseconds, such as those of the
   missed planted bugs.
