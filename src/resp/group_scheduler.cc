@@ -114,8 +114,17 @@ void GroupScheduler::Execute(const Keys& keys, std::vector<Operation> operations
     transaction.options.validates_reads |= options.validates_reads;
   }
   if (!is_shared) return StartTransaction(std::move(own));
-  OpenMember& member = open_members_.emplace_back(OpenMember{keys.first_key_hashes_});
-  for (const Key& key : keys.keys_to_claim_) member.key_hashes.insert(key.hash);
+  open_members_.emplace_back(keys);
+}
+
+GroupScheduler::OpenMember::OpenMember(const Keys& keys)
+    : first_key_hashes(keys.first_key_hashes_) {
+  for (const Key& key : keys.keys_to_claim_) key_hashes.insert(key.hash);
+}
+
+bool GroupScheduler::OpenMember::WouldWaitFor(const OpenMember& other) const {
+  return std::ranges::any_of(first_key_hashes,
+                             [&](uint64_t hash) { return other.key_hashes.contains(hash); });
 }
 
 bool GroupScheduler::OverlapsOpenTransaction(const Keys& keys) const {
@@ -128,14 +137,9 @@ bool GroupScheduler::OverlapsOpenTransaction(const Keys& keys) const {
 
 // The members share one outcome and its delay, which a write on other keys must never wait for.
 bool GroupScheduler::ConflictsWithEachOpenMember(const Keys& keys) const {
-  absl::flat_hash_set<uint64_t> key_hashes;
-  for (const Key& key : keys.keys_to_claim_) key_hashes.insert(key.hash);
-  const auto intersects = [](const FirstKeyHashes& first_hashes, const auto& hashes) {
-    return std::ranges::any_of(first_hashes, [&](uint64_t hash) { return hashes.contains(hash); });
-  };
+  const OpenMember candidate(keys);
   return std::ranges::all_of(open_members_, [&](const OpenMember& member) {
-    return intersects(keys.first_key_hashes_, member.key_hashes) &&
-           intersects(member.first_key_hashes, key_hashes);
+    return candidate.WouldWaitFor(member) && member.WouldWaitFor(candidate);
   });
 }
 

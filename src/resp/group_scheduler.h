@@ -126,6 +126,9 @@ class GroupScheduler {
   };
 
   struct OpenMember {
+    explicit OpenMember(const Keys& keys);
+    bool WouldWaitFor(const OpenMember& other) const;
+
     FirstKeyHashes first_key_hashes;
     absl::flat_hash_set<uint64_t> key_hashes;  // To claim.
   };

@@ -43,20 +43,24 @@ Coordinator::Coordinator(TransactionContext& context, LockWaiters& lock_waiters,
 void Coordinator::Start(const Caller& caller, Bucket& home, std::string_view body,
                         std::span<const BucketId> buckets, bool will_retry) {
   if (retained_bytes_ > kMaxRetainedBytes) return context_.Respond(caller, ReplyCode::kOverloaded);
-  auto attempt =
-      std::make_unique<Attempt>(CreateAttemptId(home, will_retry), caller, body, buckets);
-  attempt->will_retry = will_retry;
+  std::unique_ptr<Attempt> attempt = CreateAttempt(caller, home, body, buckets, will_retry);
   Attempt* earlier = will_retry ? FindIdleAttempt(*attempt) : nullptr;
   if (earlier != nullptr) reservations_.RecordRetry(*earlier, context_.node.runtime.GetTime());
   Begin(std::move(attempt), home, earlier);
 }
 
-// Partial votes save a hop and cost two messages, so they are for a slow network and an idle node.
-AttemptId Coordinator::CreateAttemptId(const Bucket& home, bool will_retry) {
+std::unique_ptr<Attempt> Coordinator::CreateAttempt(const Caller& caller, const Bucket& home,
+                                                    std::string_view body,
+                                                    std::span<const BucketId> buckets,
+                                                    bool will_retry) {
+  // Partial votes save a hop and cost two messages, so they suit a slow network and an idle node.
   const bool accepts_partial_votes =
       will_retry && reservations_.HasSlowTurns() && attempts_.size() < kMaxAttemptsForPartialVotes;
-  return {home.id, home.primary_epoch,
-          next_sequence_++ | (accepts_partial_votes ? kPartialVotesSequenceBit : 0)};
+  const AttemptId id{home.id, home.primary_epoch,
+                     next_sequence_++ | (accepts_partial_votes ? kPartialVotesSequenceBit : 0)};
+  auto attempt = std::make_unique<Attempt>(id, caller, body, buckets);
+  attempt->will_retry = will_retry;
+  return attempt;
 }
 
 bool Coordinator::IsRunning(BucketId home, uint64_t client_id, uint64_t request_id) const {

@@ -47,7 +47,9 @@ class Coordinator {
  private:
   static constexpr Duration kSupervisionInterval = std::chrono::milliseconds(25);
 
-  AttemptId CreateAttemptId(const Bucket& home, bool will_retry);
+  std::unique_ptr<Attempt> CreateAttempt(const Caller& caller, const Bucket& home,
+                                         std::string_view body, std::span<const BucketId> buckets,
+                                         bool will_retry);
   // `earlier` is null, or an attempt of the same caller that this one replaces.
   void Begin(std::unique_ptr<Attempt> owned_attempt, Bucket& home, Attempt* earlier);
   // These two may destroy `attempt`.

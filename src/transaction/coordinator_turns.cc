@@ -214,10 +214,8 @@ void Coordinator::Restart(Attempt& attempt) {
       buckets[attempt.order[position]] = part.bucket;
     }
   }
-  auto successor = std::make_unique<Attempt>(CreateAttemptId(*home, attempt.will_retry),
-                                             attempt.caller, attempt.body, buckets);
-  successor->will_retry = attempt.will_retry;
-  Begin(std::move(successor), *home, &attempt);
+  Begin(CreateAttempt(attempt.caller, *home, attempt.body, buckets, attempt.will_retry), *home,
+        &attempt);
 }
 
 }  // namespace pairkv
