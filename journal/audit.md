@@ -472,7 +472,7 @@ segments, 145,187 refused calls and 47 continued images. The run on 16 nodes had
 1,789 evacuated buckets. There, a failure after three stalls was repaired within 2.5 s; on 5 nodes,
 which recognize no overload, within 0.6 s. After a repair, no client or lock took more than 1.8 s.
 
-The audit then ran on 42a2418, and on ff7a6fc, which is the last change of the source:
+The audit then ran on 42a2418, ff7a6fc and f91cff5, which is the last change of the source:
 
 | Run | Commit | Seed | Duration | Calls | Faults | Violations |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -485,6 +485,8 @@ The audit then ran on 42a2418, and on ff7a6fc, which is the last change of the s
 | Overloads and slow nodes; 16 nodes | ff7a6fc | 2140299819 | 135 s | 429,105 | 28 | 0 |
 | `pairkv chaos` | ff7a6fc | 18404 | 240 s | 196,900 | 58 | 0 |
 | The simulator | ff7a6fc | 2,000 from 124719075 | | | | 0 |
+| 5 nodes, no network faults | f91cff5 | 3669811901 | 120 s | 500,357 | 41 | 0 |
+| `pairkv chaos` | f91cff5 | 3835198237 | 120 s | 400,699 | 31 | 0 |
 
 The longest failover of these took 2.6 s, and the longest recovery of one client 3.2 s, both after
 stalls on 16 nodes. The first run on ff7a6fc and `pairkv chaos` ran at the same time, at a quarter
