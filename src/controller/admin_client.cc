@@ -3,8 +3,8 @@
 #include <map>
 #include <utility>
 
+#include "agent/messages.h"
 #include "controller/admin.h"
-#include "controller/messages.h"
 #include "controller/status_report.h"
 
 namespace pairkv {

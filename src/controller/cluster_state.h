@@ -6,8 +6,8 @@
 
 #include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
+#include "agent/control.pb.h"
 #include "common/format_version.h"
-#include "controller/control.pb.h"
 #include "protocol/cluster_map.h"
 
 namespace pairkv {

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "controller/messages.h"
+#include "agent/messages.h"
 
 namespace pairkv {
 

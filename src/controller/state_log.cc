@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "agent/messages.h"
 #include "common/check.h"
-#include "controller/messages.h"
 
 namespace pairkv {
 namespace {

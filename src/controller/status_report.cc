@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "controller/messages.h"
+#include "agent/messages.h"
 #include "controller/source_selection.h"
 
 namespace pairkv {

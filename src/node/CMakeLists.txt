@@ -1,1 +1,1 @@
-pairkv_add_module(node pairkv_transaction pairkv_persistence pairkv_controller)
+pairkv_add_module(node pairkv_transaction pairkv_persistence pairkv_agent)

@@ -1,1 +1,1 @@
-pairkv_add_module(replication pairkv_store)
+pairkv_add_module(replication pairkv_store pairkv_agent)

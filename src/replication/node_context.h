@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "controller/control_agent.h"
+#include "agent/control_agent.h"
 #include "protocol/channel.h"
 #include "replication/bucket_table.h"
 

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "controller/control.pb.h"
+#include "agent/control.pb.h"
 #include "tests/unit/controller/model_cluster.h"
 
 namespace pairkv {

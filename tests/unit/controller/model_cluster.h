@@ -8,7 +8,7 @@
 #include <set>
 #include <vector>
 
-#include "controller/control_agent.h"
+#include "agent/control_agent.h"
 #include "controller/controller.h"
 #include "tests/simulation/environment/sim_config_service.h"
 

@@ -1,6 +1,6 @@
 // The node's side of the control protocol: registration, heartbeats, map updates and reports.
-#ifndef PAIRKV_CONTROLLER_CONTROL_AGENT_H_
-#define PAIRKV_CONTROLLER_CONTROL_AGENT_H_
+#ifndef PAIRKV_AGENT_CONTROL_AGENT_H_
+#define PAIRKV_AGENT_CONTROL_AGENT_H_
 
 #include <memory>
 #include <string>
@@ -85,4 +85,4 @@ class ControlAgent {
 
 }  // namespace pairkv
 
-#endif  // PAIRKV_CONTROLLER_CONTROL_AGENT_H_
+#endif  // PAIRKV_AGENT_CONTROL_AGENT_H_

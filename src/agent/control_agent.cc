@@ -1,4 +1,4 @@
-#include "controller/control_agent.h"
+#include "agent/control_agent.h"
 
 #include <spdlog/spdlog.h>
 
@@ -6,7 +6,7 @@
 #include <limits>
 
 #include "absl/container/btree_map.h"
-#include "controller/messages.h"
+#include "agent/messages.h"
 
 namespace pairkv {
 namespace {

@@ -1,13 +1,13 @@
 // Framing of the Protobuf messages in control.proto.
-#ifndef PAIRKV_CONTROLLER_MESSAGES_H_
-#define PAIRKV_CONTROLLER_MESSAGES_H_
+#ifndef PAIRKV_AGENT_MESSAGES_H_
+#define PAIRKV_AGENT_MESSAGES_H_
 
 #include <algorithm>
 #include <string>
 #include <string_view>
 
+#include "agent/control.pb.h"
 #include "common/format_version.h"
-#include "controller/control.pb.h"
 #include "protocol/channel.h"
 
 namespace pairkv {
@@ -60,4 +60,4 @@ inline ClusterFormat DecodeFormat(const control::FormatVersions& versions) {
 
 }  // namespace pairkv
 
-#endif  // PAIRKV_CONTROLLER_MESSAGES_H_
+#endif  // PAIRKV_AGENT_MESSAGES_H_
