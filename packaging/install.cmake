@@ -5,7 +5,7 @@ set(packaging_directory ${CMAKE_CURRENT_LIST_DIR})
 
 # The sources are compiled again, so that the servers do not pay for position-independent code.
 # Linking pairkv_client only supplies the dependencies.
-set(sdk_modules client common protocol runtime)
+set(sdk_modules client common policy protocol runtime)
 list(TRANSFORM sdk_modules REPLACE "(.+)" "${PROJECT_SOURCE_DIR}/src/\\1/*.cc")
 file(GLOB sdk_sources CONFIGURE_DEPENDS ${sdk_modules})
 list(FILTER sdk_sources EXCLUDE REGEX "/etcd_[a-z_]+\\.cc$")

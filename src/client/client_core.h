@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "pairkv/operation.h"
+#include "policy/tuning.h"
 #include "protocol/client_messages.h"
 #include "protocol/node_key_count.h"
 #include "runtime/runtime.h"
@@ -86,6 +87,7 @@ struct ClientCoreOptions {
   BackoffPolicy backoff_policy = BackoffPolicy::kRoundTrip;
   OverloadPolicy overload_policy = OverloadPolicy::kNewestFirst;
   std::shared_ptr<SharedMap> shared_map;  // Null for a private map.
+  Tuning tuning;
 };
 
 struct CallOptions {

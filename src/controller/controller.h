@@ -7,6 +7,7 @@
 
 #include "common/format_version.h"
 #include "controller/admin.h"
+#include "policy/tuning.h"
 #include "protocol/cluster_map.h"
 #include "protocol/credentials.h"
 #include "runtime/config_store.h"
@@ -27,6 +28,7 @@ struct ControllerOptions {
   bool drains_slow_nodes = true;
   // The cluster's format is not raised above this, so that an upgrade can still be rolled back.
   uint32_t max_format_version = kMaxFormatVersion;
+  Tuning tuning;
 };
 
 class Controller {

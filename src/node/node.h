@@ -9,6 +9,7 @@
 
 #include "common/disk_origin.h"
 #include "persistence/write_ahead_log.h"
+#include "policy/tuning.h"
 #include "protocol/client_messages.h"
 #include "protocol/credentials.h"
 
@@ -24,6 +25,7 @@ struct NodeOptions {
   LogOptions log;
   DiskOrigin disk_origin;
   size_t max_connection_count = 16'000;
+  Tuning tuning;
   // If not zero, a primary answers reads by itself for this long after an exchange with its backup,
   // which saves each read one round trip, and every new epoch waits that long. It is off because a
   // paused or slow clock then gives stale reads. Set it, to the same value on every node, only

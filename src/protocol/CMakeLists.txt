@@ -1,1 +1,1 @@
-pairkv_add_module(protocol pairkv_common OpenSSL::Crypto)
+pairkv_add_module(protocol pairkv_common pairkv_policy OpenSSL::Crypto)
