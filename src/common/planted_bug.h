@@ -38,6 +38,7 @@ enum class PlantedBug {
   kUnconfirmedAbortDecision,    // The home aborts on a no vote without confirming its epoch.
   kUnconfirmedDecisionAck,      // A primary with nothing to resolve acknowledges at once.
   kPartialVoteRevealsEntries,   // A primary votes partially behind an uncommitted entry.
+  kForcedEpochKeepsVersions,    // Keys keep their versions in a forced recovery.
   kOnePartialVote,              // The home takes the primary's partial vote for a whole one.
 };
 

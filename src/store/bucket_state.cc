@@ -88,8 +88,16 @@ bool BucketState::ApplyEntry(const MarkerEntry& entry) {
   if (entry.is_forced) {
     position_.index = std::max(position_.index, LogIndex{entry.epoch} << kForcedIndexShift);
     results_.MarkIncompleteBefore(entry.epoch);
+    UpdateMinVersion();
   }
   return true;
+}
+
+// A copy that is recovered by force may hold uncommitted writes, whose versions a lost epoch gave to
+// other values. So its keys take the index before the forced marker, which no entry has.
+void BucketState::UpdateMinVersion() {
+  if (IsPlanted(PlantedBug::kForcedEpochKeepsVersions)) return;
+  table_.set_min_version(position_.index >> kForcedIndexShift << kForcedIndexShift);
 }
 
 bool BucketState::ApplyEntry(const WriteEntry& entry) {

@@ -132,6 +132,8 @@ class BucketState {
   bool ApplyEntry(const ForgetEntry& entry);
   bool ApplyEntry(const TrimResultsEntry& entry);
   bool ApplyPrepare(std::string_view fields);
+  // Must be called after `position_` has jumped.
+  void UpdateMinVersion();
 
   // Returns null if `fields` are malformed.
   const PreparedWrite* AddPreparedWrite(std::string_view fields, LogIndex index);

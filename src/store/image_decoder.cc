@@ -42,6 +42,7 @@ bool ImageDecoder::DecodeItem(Decoder& decoder) {
       LogIndex last_delete_version = 0;
       if (!decoder.Read(last_delete_version, size)) return false;
       state_->table_.StartRestore(last_delete_version, size);
+      state_->UpdateMinVersion();
       return StartSection(size);
     }
     case Section::kRecords:

@@ -2,6 +2,7 @@
 #ifndef PAIRKV_STORE_KEY_TABLE_H_
 #define PAIRKV_STORE_KEY_TABLE_H_
 
+#include <algorithm>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -31,8 +32,13 @@ class KeyTable {
   // Returns a view of type ValueType::kNone if `key` is absent.
   RecordView Find(std::string_view key) const {
     const Record* record = records_.Find(key, records_.HashKey(key));
-    return record == nullptr ? RecordView{} : record->GetView();
+    if (record == nullptr) return {};
+    RecordView view = record->GetView();
+    view.version = std::max(view.version, min_version_);
+    return view;
   }
+  // Find reports `min_version` for every key that was last written at a lower version.
+  void set_min_version(LogIndex min_version) { min_version_ = min_version; }
   bool HasExpiredKeys(uint64_t now_ms) const {
     return !expiries_.empty() && expiries_.begin()->first <= now_ms;
   }
@@ -55,6 +61,7 @@ class KeyTable {
 
   RecordSet records_;
   Expiries expiries_;
+  LogIndex min_version_ = 0;
   LogIndex last_delete_version_ = 0;
   size_t byte_count_ = 0;
   size_t encoded_byte_count_ = 0;

@@ -234,6 +234,20 @@ TEST_F(BucketStateTest, ForcedEpochSkipsVersionsAndDistrustsResults) {
   EXPECT_FALSE(state_.results().IsCompleteSince({4, 1}));
 }
 
+TEST_F(BucketStateTest, ForcedEpochGivesEveryKeyANewVersion) {
+  Put("k", "v");
+  for (const Epoch epoch : {5, 9}) {
+    const LogIndex last_index = state_.position().index;
+    Apply(MarkerEntry{epoch, true});
+    const LogIndex version = state_.table().Find("k").version;
+    EXPECT_GT(version, last_index);
+    EXPECT_LT(version, state_.position().index);
+    EXPECT_EQ(state_.table().Find("absent").version, 0);
+    Apply(MarkerEntry{epoch + 1, false});
+    EXPECT_EQ(BucketState::DecodeImage(EncodeImage())->table().Find("k").version, version);
+  }
+}
+
 TEST_F(BucketStateTest, MalformedEntryOrImageIsRejectedWithoutChange) {
   const std::string mutation = EncodeToString(Mutation{MutationType::kPut, "k", {}, "v"});
   const uint64_t digest = state_.ComputeDigest();
