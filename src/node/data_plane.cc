@@ -74,12 +74,12 @@ bool DataPlane::OnPeerMessage(NodeId peer, MessageType type, std::string_view pa
     case MessageType::kVote:
       return DecodeAndHandle<Vote>(payload, [&](const Vote& vote) {
         if (!vote.attempt.is_one_round()) return coordinator_.OnVote(peer, vote);
-        recovery_.OnVote(vote);
+        recovery_.OnVote(peer, vote);
         return true;
       });
     case MessageType::kPartialVote:
       return DecodeAndHandle<PartialVote>(
-          payload, [&](const PartialVote& vote) { return coordinator_.OnPartialVote(vote); });
+          payload, [&](const PartialVote& vote) { return coordinator_.OnPartialVote(peer, vote); });
     case MessageType::kVoteQuery:
       return DecodeAndHandle<VoteQuery>(
           payload, [&](const VoteQuery& query) { recovery_.OnVoteQuery(peer, query); });
@@ -88,7 +88,7 @@ bool DataPlane::OnPeerMessage(NodeId peer, MessageType type, std::string_view pa
           payload, [&](const Decision& decision) { participant_.OnDecision(peer, decision); });
     case MessageType::kDecisionAck:
       return DecodeAndHandle<DecisionAck>(
-          payload, [&](const DecisionAck& ack) { announcer_.OnDecisionAck(ack); });
+          payload, [&](const DecisionAck& ack) { announcer_.OnDecisionAck(peer, ack); });
     case MessageType::kDecisionQuery:
       return DecodeAndHandle<DecisionQuery>(payload, [&](const DecisionQuery& query) {
         if (query.attempt.is_one_round()) return recovery_.OnDecisionQuery(peer, query);

@@ -93,8 +93,8 @@ bool BucketState::ApplyEntry(const MarkerEntry& entry) {
   return true;
 }
 
-// A copy that is recovered by force may hold uncommitted writes, whose versions a lost epoch gave to
-// other values. So its keys take the index before the forced marker, which no entry has.
+// A copy that is recovered by force may hold uncommitted writes, whose versions a lost epoch gave
+// to other values. So its keys take the index before the forced marker, which no entry has.
 void BucketState::UpdateMinVersion() {
   if (IsPlanted(PlantedBug::kForcedEpochKeepsVersions)) return;
   table_.set_min_version(position_.index >> kForcedIndexShift << kForcedIndexShift);

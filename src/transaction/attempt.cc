@@ -100,6 +100,7 @@ bool Attempt::TakeVotes(Attempt& earlier) {
   has_inherited_prepares = true;
   for (size_t index = 0; index < parts.size(); ++index) {
     parts[index].node = earlier.parts[index].node;
+    parts[index].epoch = earlier.parts[index].epoch;
     parts[index].has_voted = earlier.parts[index].has_voted;
     parts[index].has_primary_synced = earlier.parts[index].has_primary_synced;
     parts[index].has_backup_synced = earlier.parts[index].has_backup_synced;

@@ -23,6 +23,7 @@ struct Attempt {
     uint32_t begin = 0;  // In `order`.
     uint32_t end = 0;
     NodeId node = kNoNode;  // That the prepare went to.
+    Epoch epoch = 0;        // Of the route that named `node`, if partial votes count.
     bool has_voted = false;
     bool has_primary_synced = false;  // These two are set by a PartialVote.
     bool has_backup_synced = false;

@@ -134,12 +134,18 @@ bool Coordinator::OnVote(NodeId participant, const Vote& vote) {
   return true;
 }
 
-bool Coordinator::OnPartialVote(const PartialVote& vote) {
+bool Coordinator::OnPartialVote(NodeId sender, const PartialVote& vote) {
   Attempt* attempt = FindAttempt(vote.attempt);
   if (attempt == nullptr) return true;
   Part* part = attempt->FindPart(vote.bucket);
   if (part == nullptr) return false;
   if (part->has_voted) return true;
+  const Route& route = context_.node.map.GetRoute(part->bucket);
+  if (route.epoch != part->epoch ||
+      sender != (vote.is_from_backup ? route.backup : route.primary).node) {
+    context_.node.CountEvent("messages_from_replaced_members");
+    return true;
+  }
   if (!vote.is_from_backup) part->results = vote.results;
   (vote.is_from_backup ? part->has_backup_synced : part->has_primary_synced) = true;
   part->has_backup_synced |= IsPlanted(PlantedBug::kOnePartialVote);
@@ -212,6 +218,7 @@ bool Coordinator::SendPrepare(Attempt& attempt, Part& part) {
   prepare_operations_.Reset(kMaxIdleBufferBytes);
   Encoder(prepare_operations_).Write(attempt.GetOperations(part));
   part.node = context_.node.map.GetPrimaryNode(part.bucket);
+  if (AcceptsPartialVotes(attempt.id)) part.epoch = context_.node.map.GetRoute(part.bucket).epoch;
   AttemptId id = attempt.id;
   if (part.is_unlocked) id.sequence |= kUnlockedSequenceBit;
   const bool is_sent = context_.SendToPrimary(

@@ -38,7 +38,7 @@ class Coordinator {
 
   // These two return false if `vote` is malformed.
   bool OnVote(NodeId participant, const Vote& vote);
-  bool OnPartialVote(const PartialVote& vote);
+  bool OnPartialVote(NodeId sender, const PartialVote& vote);
   void OnDecisionQuery(NodeId participant, const DecisionQuery& query);
   void OnPeerReset(NodeId peer);
   // Aborts the attempts that a change of routes has stranded, later in the loop iteration.

@@ -30,12 +30,12 @@ void OneRoundRecovery::OnDecisionQuery(NodeId participant, const DecisionQuery& 
   }
 }
 
-void OneRoundRecovery::OnVote(const Vote& vote) {
+void OneRoundRecovery::OnVote(NodeId sender, const Vote& vote) {
   const AttemptId& attempt = vote.attempt;
   Bucket* home = context_.node.buckets.FindPrimary(attempt.home);
   const PreparedWrite* prepared =
       home != nullptr ? home->state.FindPreparedWrite(attempt) : nullptr;
-  if (prepared == nullptr) return;
+  if (prepared == nullptr || !context_.IsRoutedPrimary(sender, vote.bucket)) return;
   if (!vote.verdict.ok()) {
     if (IsPlanted(PlantedBug::kUnconfirmedAbortDecision)) {
       return SendDecisions(*home, attempt, DecisionCode::kAbort);

@@ -15,7 +15,7 @@ class OneRoundRecovery {
 
   // These two run at the home.
   void OnDecisionQuery(NodeId participant, const DecisionQuery& query);
-  void OnVote(const Vote& vote);
+  void OnVote(NodeId sender, const Vote& vote);
 
   void OnVoteQuery(NodeId home_node, const VoteQuery& query);
 

@@ -59,7 +59,8 @@ void OutcomeAnnouncer::RepeatOverdue(Bucket& bucket) {
   }
 }
 
-void OutcomeAnnouncer::OnDecisionAck(const DecisionAck& ack) {
+void OutcomeAnnouncer::OnDecisionAck(NodeId sender, const DecisionAck& ack) {
+  if (!context_.IsRoutedPrimary(sender, ack.bucket)) return;
   Bucket* home = context_.node.buckets.FindPrimary(ack.attempt.home);
   const OutcomeRecord* outcome = home != nullptr ? home->state.FindOutcome(ack.attempt) : nullptr;
   if (outcome == nullptr || !outcome->is_durable) return;

@@ -19,7 +19,7 @@ class OutcomeAnnouncer {
   // Repeats the decisions that some participant has not acknowledged for a while, and asks the
   // homes whether the overdue decisions of a participant are still needed.
   void RepeatOverdue(Bucket& bucket);
-  void OnDecisionAck(const DecisionAck& ack);
+  void OnDecisionAck(NodeId sender, const DecisionAck& ack);
   // `is_running` says whether this node's coordinator may still commit the attempt.
   void AnswerQuery(NodeId participant, const DecisionQuery& query, bool is_running);
 

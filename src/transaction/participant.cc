@@ -113,6 +113,14 @@ void Participant::OnDecision(NodeId coordinator, const Decision& decision) {
     return;
   }
   const AttemptId& attempt = decision.attempt;
+  // A commit is a replicated fact. An abort is only presumed, so it counts from the routed primary,
+  // or from the coordinator of an epoch that this node has not heard of.
+  if (decision.code == DecisionCode::kAbort && bucket->state.HasPrepared(attempt) &&
+      attempt.epoch <= context_.node.map.GetRoute(attempt.home).epoch &&
+      !IsPlanted(PlantedBug::kUnlockOnTimer) &&
+      !context_.IsRoutedPrimary(coordinator, attempt.home)) {
+    return;
+  }
   const bool was_prepared =
       AppendResolve(*bucket, {attempt, decision.code != DecisionCode::kAbort, decision.results});
   // The home will not ask for the vote again.

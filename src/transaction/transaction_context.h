@@ -101,6 +101,14 @@ class TransactionContext {
     return true;
   }
 
+  // Returns true if the route of `bucket` names `peer` as its primary. A node sends a vote, an
+  // acknowledgement or an outcome only in an epoch whose route names its incarnation.
+  bool IsRoutedPrimary(NodeId peer, BucketId bucket) const {
+    if (bucket < node.map.bucket_count() && node.map.GetPrimaryNode(bucket) == peer) return true;
+    node.CountEvent("messages_from_replaced_members");
+    return false;
+  }
+
   // Follows a repeated message that the primary of `bucket` answers. Two nodes can commit in one
   // round while they are cut off from each other, so this reports a primary that stays silent.
   void ExpectAnswer(BucketId bucket);
