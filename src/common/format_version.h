@@ -8,8 +8,10 @@ namespace pairkv {
 
 // The first version with the prepare entries and the decisions of one-round commits.
 inline constexpr uint32_t kOneRoundFormatVersion = 2;
+// The first version with log suffixes, and with the messages that release 0.2.0 added.
+inline constexpr uint32_t kVersion3FormatVersion = 3;
 // This program reads every version from 1 to this one.
-inline constexpr uint32_t kMaxFormatVersion = 2;
+inline constexpr uint32_t kMaxFormatVersion = 3;
 
 // A cluster's format rises in two steps, so that every data directory has its version marker before
 // any node sends an entry of that version. Neither field ever decreases.

@@ -39,6 +39,7 @@ enum class PlantedBug {
   kUnconfirmedDecisionAck,      // A primary with nothing to resolve acknowledges at once.
   kPartialVoteRevealsEntries,   // A primary votes partially behind an uncommitted entry.
   kForcedEpochKeepsVersions,    // Keys keep their versions in a forced recovery.
+  kUnconfirmedLazyCommit,       // A lazy entry counts as synced by any run of the backup's process.
   kOnePartialVote,              // The home takes the primary's partial vote for a whole one.
 };
 

@@ -168,7 +168,7 @@ CommitWaiters& Replicator::JoinLastBatch(const Bucket& bucket, size_t payload_by
 }
 
 CommitWaiters& Replicator::RequestLazyCommit(Bucket& bucket) {
-  RequestConfirmation(bucket);
+  if (IsPlanted(PlantedBug::kUnconfirmedLazyCommit)) RequestConfirmation(bucket);
   Link& link = GetLink(bucket);
   MarkLazy(link);
   return link.lazy_waiters;
@@ -237,7 +237,7 @@ void Replicator::SealBatch(Link& link) {
   link.open->items.PrefetchSpace(batch.items.size());
   link.open->waiters.PrefetchSpace(batch.waiters.byte_count());
   if (batch.needs_sync) {
-    batch.waiters.TakeAll(link.lazy_waiters);
+    TakeLazyWaiters(link, batch);
     link.lazy_deadline = Time::max();
     context_.log.RequestSync();
     if (!IsPlanted(PlantedBug::kAcknowledgeBeforeSync)) {
@@ -247,6 +247,21 @@ void Replicator::SealBatch(Link& link) {
   ++batch_counter_;
   SendBatch(link, batch);
   supervision_timer_.Start(kSupervisionInterval);
+}
+
+// The entries of a lazy waiter may have left in an earlier batch, which the backup acknowledged
+// from memory. Only the process that received them can confirm their epoch, so `batch` names it
+// again.
+void Replicator::TakeLazyWaiters(Link& link, PendingBatch& batch) {
+  BucketEpoch last_epoch;
+  link.lazy_waiters.Visit([&](const Waiter& waiter) {
+    const BucketEpoch& epoch = waiter.bucket();
+    if (std::exchange(last_epoch, epoch) != epoch &&
+        !IsPlanted(PlantedBug::kUnconfirmedLazyCommit)) {
+      Encoder(batch.items).Write(BatchItem{BatchItemType::kConfirm, epoch.bucket, epoch.epoch});
+    }
+  });
+  batch.waiters.TakeAll(link.lazy_waiters);
 }
 
 void Replicator::SendBatch(Link& link, const PendingBatch& batch) {

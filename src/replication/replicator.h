@@ -126,6 +126,7 @@ class Replicator {
   void MarkLazy(Link& link);
   void FlushDueLinks();
   void SealBatch(Link& link);
+  static void TakeLazyWaiters(Link& link, PendingBatch& batch);
   void SendBatch(Link& link, const PendingBatch& batch);
   void CompleteBatches(Link& link);
   bool HasEnded(const BucketEpoch& epoch) const;

@@ -19,7 +19,7 @@ from transfer_load import run_transfers
 
 OLD_PAIRKV = Path(os.environ.get("PAIRKV_OLD_BINARY", PAIRKV)).resolve()
 ROUND_SECONDS = 3
-VERSION_MARKER = "v2.wal"
+VERSION_MARKER = "v3.wal"
 
 
 @contextlib.contextmanager
@@ -93,7 +93,7 @@ def expect_upgraded(cluster):
     manifest = cluster.read_manifest()
     assert set(map(read_executable, manifest["controllers"] + manifest["nodes"])) == {PAIRKV}
     assert cluster.get_status()["health"] == "ok"
-    wait_until(lambda: cluster.get_status()["format_version"] == 2)
+    wait_until(lambda: cluster.get_status()["format_version"] == 3)
     assert all((Path(node["data_dir"]) / VERSION_MARKER).exists() for node in cluster.nodes)
     cluster.run("verify")
 
@@ -170,7 +170,7 @@ def test_held_cluster_rolls_back_and_is_upgraded_later(start_cluster):
     assert cluster.connect().mget(values) == list(values.values())
 
 
-def test_new_cluster_starts_at_format_version_2(start_cluster):
+def test_new_cluster_starts_at_format_version_3(start_cluster):
     cluster = start_cluster(bucket_count=16)
-    assert cluster.get_status()["format_version"] == 2
+    assert cluster.get_status()["format_version"] == 3
     assert re.search(r"Format version +2\n", cluster.run("status").stdout)

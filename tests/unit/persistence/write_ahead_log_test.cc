@@ -266,9 +266,9 @@ TEST_F(WriteAheadLogTest, UnknownVersionAndMalformedImageFailWithoutChangingFile
   log_->AppendImage(1, "malformed");
   Sync();
   EXPECT_TRUE(absl::IsDataLoss(Reopen()));
-  files_["v3-future.wal"] = "data";
+  files_["v99-future.wal"] = "data";
   const FileMap expected = files_;
-  EXPECT_THAT(Reopen().ToString(), testing::HasSubstr("format version 3"));
+  EXPECT_THAT(Reopen().ToString(), testing::HasSubstr("format version 99"));
   EXPECT_TRUE(files_ == expected);
 }
 
