@@ -33,7 +33,7 @@ SimClusterOptions DrawClusterOptions(SimRandom& random, FaultProfile profile) {
       shares_hosts ? random.DrawInteger(3, options.node_count) : options.node_count;
   options.controller_count = random.DrawInteger(1, 3);
   options.client_count = random.DrawInteger(2, 4);
-  options.bucket_count = random.DrawElement<uint32_t>({2, 4, 8, 8, 16});
+  options.bucket_count = random.DrawElement<uint32_t>({2, 4, 8, 16, 32});
   options.partner_count = random.DrawElement<uint32_t>({2, 3, 16});
   options.client_timeout =
       random.DrawElement<Duration>({milliseconds(300), milliseconds(1000), milliseconds(2500),
@@ -45,6 +45,7 @@ SimClusterOptions DrawClusterOptions(SimRandom& random, FaultProfile profile) {
   options.network.window_bytes = random.DrawElement<size_t>({512, 8 << 10, 256 << 10});
   options.network.max_scheduling_delay = random.DrawDuration(Duration(10), milliseconds(1));
   options.storage.max_latency = random.DrawDuration(Duration(100), milliseconds(8));
+  options.confirms_all_reads_in_parallel = random.DrawBool(0.25);
   // Nearly every key of the workload is hot.
   options.one_round.max_heat = random.DrawElement<uint8_t>({0, 0, 255});
   if (random.DrawBool(kOldFormatProbability)) options.max_format_version = 1;
@@ -60,7 +61,8 @@ WorkloadOptions DrawWorkloadOptions(SimRandom& random, int64_t time_scale) {
   // Between 200 and 800 calls per second in total, if each call took no time.
   options.max_think_time = static_cast<int64_t>(options.session_count) *
                            random.DrawDuration(Duration(2500), milliseconds(10));
-  options.max_think_time *= time_scale;
+  // Under a light load, lazy entries stay unsynced until their deadline.
+  options.max_think_time *= time_scale * random.DrawElement<int64_t>({1, 1, 1, 3, 8});
   options.generation_period = time_scale * random.DrawDuration(seconds(1), seconds(5));
   return options;
 }

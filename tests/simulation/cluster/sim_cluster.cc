@@ -10,6 +10,7 @@ namespace pairkv {
 namespace {
 
 constexpr Duration kRestartDelay = std::chrono::milliseconds(500);
+constexpr Duration kAbandonedCallDelay = std::chrono::milliseconds(1);
 constexpr Duration kPollInterval = std::chrono::milliseconds(100);
 
 std::string GetAddress(const SimProgram& program) {
@@ -113,13 +114,14 @@ absl::Status SimCluster::CreateInstance(SimProgram& program) {
   const std::string address = GetAddress(program);
   if (program.kind == SimProgram::Kind::kClient) {
     program.client = ClientCore::Create(
-        process, {.seed_addresses = ListAddresses(nodes_),
-                  .timeout = options_.client_timeout,
-                  .min_load_for_parallel_confirmation =
-                      program.index == kParallelConfirmationClient
-                          ? 0
-                          : ClientCoreOptions().min_load_for_parallel_confirmation,
-                  .one_round = options_.one_round});
+        process,
+        {.seed_addresses = ListAddresses(nodes_),
+         .timeout = options_.client_timeout,
+         .min_load_for_parallel_confirmation =
+             program.index == kParallelConfirmationClient || options_.confirms_all_reads_in_parallel
+                 ? 0
+                 : ClientCoreOptions().min_load_for_parallel_confirmation,
+         .one_round = options_.one_round});
     return absl::OkStatus();
   }
   if (program.kind == SimProgram::Kind::kController) {
@@ -172,6 +174,7 @@ void SimCluster::KillProgram(SimProgram& program) {
   program.node.reset();
   program.controller.reset();
   program.client.reset();
+  for (auto& [id, done] : std::exchange(program.pending_calls, {})) AbandonCall(std::move(done));
   program.process.reset();
 }
 
@@ -201,15 +204,26 @@ const ClusterMap& SimCluster::GetMap() {
 }
 
 TransactionExecutor SimCluster::MakeExecutor(size_t client_index) {
-  return [&program = *clients_[client_index]](std::vector<Operation> operations,
-                                              CallOptions options,
-                                              ClientCore::ResultCallback done) {
-    // Posting the call keeps it from running while the client is paused.
-    program.process->PostEvent([&program, operations = std::move(operations),
-                                options = std::move(options), done = std::move(done)]() mutable {
-      program.client->Execute(std::move(operations), std::move(options), std::move(done));
-    });
-  };
+  return
+      [this, &program = *clients_[client_index]](
+          std::vector<Operation> operations, CallOptions options, ClientCore::ResultCallback done) {
+        if (!program.is_running()) return AbandonCall(std::move(done));
+        const uint64_t id = next_call_id_++;
+        program.pending_calls[id] = std::move(done);
+        // Posting the call keeps it from running while the client is paused.
+        program.process->PostEvent([&program, id, operations = std::move(operations),
+                                    options = std::move(options)]() mutable {
+          program.client->Execute(std::move(operations), std::move(options),
+                                  [&program, id](Result result) {
+                                    program.pending_calls.extract(id).mapped()(std::move(result));
+                                  });
+        });
+      };
+}
+
+void SimCluster::AbandonCall(ClientCore::ResultCallback done) {
+  driver_.Schedule(kAbandonedCallDelay,
+                   [done = std::move(done)]() mutable { done({.outcome = Outcome::kUnknown}); });
 }
 
 void SimCluster::set_frame_hook(SimNetwork::FrameHook hook) {

@@ -3,6 +3,7 @@
 #define PAIRKV_TESTS_SIMULATION_CLUSTER_SIM_CLUSTER_H_
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -29,6 +30,7 @@ struct SimClusterOptions {
   uint32_t partner_count = 16;
   Duration client_timeout = ClientCoreOptions().timeout;
   OneRoundOptions one_round;
+  bool confirms_all_reads_in_parallel = false;  // As kParallelConfirmationClient does.
   LogOptions log{
       .min_segment_bytes = 16 << 10, .max_segment_bytes = 64 << 10, .min_log_bytes = 128 << 10};
   SimNetworkOptions network;
@@ -42,6 +44,7 @@ struct SimProgram {
   enum class Kind : uint8_t { kNode, kController, kClient };
 
   bool is_running() const { return process != nullptr; }
+  bool is_node() const { return kind == Kind::kNode; }
 
   Kind kind = Kind::kNode;
   uint32_t index = 0;  // The node ID of a node.
@@ -56,6 +59,7 @@ struct SimProgram {
   std::unique_ptr<Node> node;
   std::unique_ptr<Controller> controller;
   std::unique_ptr<ClientCore> client;
+  std::map<uint64_t, ClientCore::ResultCallback> pending_calls;  // Of `client`, in start order.
 };
 
 class SimCluster {
@@ -90,6 +94,7 @@ class SimCluster {
 
   // Returns the newest map that any controller has had.
   const ClusterMap& GetMap();
+  // The calls of a client that is killed end with Outcome::kUnknown.
   TransactionExecutor MakeExecutor(size_t client_index);
   void set_frame_hook(SimNetwork::FrameHook hook);
 
@@ -103,6 +108,7 @@ class SimCluster {
  private:
   SimProgram& AddProgram(SimProgram::Kind kind, std::optional<size_t> node_host = std::nullopt);
   absl::Status CreateInstance(SimProgram& program);
+  void AbandonCall(ClientCore::ResultCallback done);
   void HandleExit(SimProgram& program, const absl::Status& reason);
 
   Simulation& simulation_;
@@ -116,6 +122,7 @@ class SimCluster {
   std::vector<SimProgram*> clients_;
   std::unique_ptr<AdminClient> admin_;
   ClusterMap map_;
+  uint64_t next_call_id_ = 0;
 };
 
 }  // namespace pairkv

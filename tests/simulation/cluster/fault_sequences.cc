@@ -1,0 +1,175 @@
+#include "tests/simulation/cluster/fault_sequences.h"
+
+#include "replication/messages.h"
+
+namespace pairkv {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr Duration kRoutePollInterval = milliseconds(1);
+constexpr Duration kMaxFailoverWait = seconds(4);
+
+const FaultKind kKill{"kill", &Faults::KillProcess};
+const FaultKind kRestart{"restart", &Faults::RestartProcess};
+const FaultKind kPause{"pause", &Faults::PauseProcess};
+const FaultKind kIsolate{"isolate_host", &Faults::IsolateHost};
+const FaultKind kIsolateWithClient{"isolate_with_client", &Faults::IsolateWithClient};
+const FaultKind kCutPower{"host_power_loss", &Faults::CutHostPower};
+const FaultKind kFreezeMap{"freeze_map", &Faults::FreezeMap};
+const FaultKind kDestroyData{"destroy_data", &Faults::DestroyData};
+const FaultKind kDegradeDisk{"degrade_disk", &Faults::DegradeDisk};
+
+// Returns a fault that makes a node unreachable and leaves its synced data intact.
+FaultKind DrawOutage(SimRandom& random) {
+  return random.DrawElement<FaultKind>(
+      {kPause, kPause, kIsolate, kIsolateWithClient, kKill, kCutPower});
+}
+
+bool HasUnsyncedEntry(const SimFrame& frame) {
+  Batch batch;
+  if (frame.type != Batch::kType || !Decode(frame.payload, batch) || batch.needs_sync) return false;
+  Decoder decoder(batch.items);
+  for (BatchItem item; decoder.Read(item);) {
+    if (item.type == BatchItemType::kEntry) return true;
+  }
+  return false;
+}
+
+void RestartPeer(Faults& faults, SimProgram& stale_node, SimProgram& peer) {
+  SimRandom& random = faults.random();
+  const Duration duration = random.DrawDuration(milliseconds(200), seconds(2));
+  faults.Inject(kFreezeMap, stale_node, duration);
+  faults.Inject(kRestart, peer);
+  // A new request would show `stale_node` that `peer` has left the epoch of its bucket.
+  if (random.DrawBool(0.5)) {
+    for (SimProgram* client : faults.cluster().clients()) faults.Inject(kPause, *client, duration);
+  }
+  if (random.DrawBool(0.8)) {
+    faults.ScheduleStep(duration, [&] { faults.Inject(kDestroyData, stale_node); });
+  }
+}
+
+// The failover of one bucket away from `first_node`.
+struct Failover {
+  SimProgram* first_node;
+  BucketId bucket;
+  Epoch old_epoch;
+  bool waits_for_activation;
+  Time deadline;
+};
+
+void InjectSecondFault(Faults& faults, SimProgram& first_node, const Route& route) {
+  SimRandom& random = faults.random();
+  SimProgram* survivor = faults.cluster().nodes()[route.source().node];
+  SimProgram* new_member = faults.cluster().nodes()[route.target().node];
+  SimProgram* target =
+      random.DrawElement<SimProgram*>({survivor, survivor, new_member, &first_node});
+  const FaultKind kind = random.DrawElement<FaultKind>(
+      {kDestroyData, kDestroyData, kRestart, kDegradeDisk, DrawOutage(random), DrawOutage(random)});
+  const Duration max_delay = random.DrawElement<Duration>({milliseconds(20), seconds(3)});
+  faults.ScheduleStep(random.DrawDuration(Duration(100), max_delay), [&faults, kind, target] {
+    if (!faults.Inject(kind, *target)) return;
+    faults.cluster().simulation().counters().Increment("sim_faults_after_failover");
+  });
+}
+
+void WaitForFailover(Faults& faults, const Failover& failover) {
+  const Route route = faults.cluster().GetMap().GetRoute(failover.bucket);
+  if (route.epoch > failover.old_epoch && (route.is_active || !failover.waits_for_activation)) {
+    do {
+      InjectSecondFault(faults, *failover.first_node, route);
+    } while (faults.random().DrawBool(0.35));
+  } else if (faults.cluster().simulation().now() < failover.deadline) {
+    faults.ScheduleStep(kRoutePollInterval,
+                        [&faults, failover] { WaitForFailover(faults, failover); });
+  }
+}
+
+}  // namespace
+
+MessageType DrawTriggerType(SimRandom& random) {
+  return random.DrawElement<MessageType>(
+      {MessageType::kHello, MessageType::kRequest, MessageType::kReply, MessageType::kBatch,
+       MessageType::kBatchAck, MessageType::kImageChunk, MessageType::kCopyEnd,
+       MessageType::kCopyResult, MessageType::kPrepare, MessageType::kVote, MessageType::kDecision,
+       MessageType::kDecisionAck, MessageType::kControl, MessageType::kDecisionQuery,
+       MessageType::kPartialVote, MessageType::kVoteQuery, MessageType::kMergeRequest,
+       MessageType::kMergeReply, MessageType::kMapReply});
+}
+
+Callback RestartPeerOfStaleNode(Faults& faults, SimProgram& /*target*/) {
+  const auto is_node = [&faults](std::string_view name) {
+    const SimProgram* program = faults.cluster().FindProgram(name);
+    return program != nullptr && program->is_node();
+  };
+  faults.AddTrigger(
+      {.matches =
+           [is_node, type = DrawTriggerType(faults.random())](const SimFrame& frame) {
+             return frame.type == type && is_node(frame.sender) && is_node(frame.receiver);
+           },
+       .on_match =
+           [&faults](SimProgram* stale_node, SimProgram* peer) {
+             if (faults.random().DrawBool(0.5)) std::swap(stale_node, peer);
+             faults.ScheduleStep(
+                 faults.random().DrawDuration(Duration(0), milliseconds(5)),
+                 [&faults, stale_node, peer] { RestartPeer(faults, *stale_node, *peer); });
+           }});
+  return DoNothing;
+}
+
+Callback RestartBackupWithLazyEntry(Faults& faults, SimProgram& /*target*/) {
+  const auto restart_after_acknowledgement = [&faults](SimProgram* primary, SimProgram* backup) {
+    if (primary == nullptr || backup == nullptr) return;
+    faults.AddTrigger({.matches =
+                           [primary, backup](const SimFrame& frame) {
+                             return frame.type == BatchAck::kType && frame.sender == backup->name &&
+                                    frame.receiver == primary->name;
+                           },
+                       .on_match =
+                           [&faults](SimProgram* sender, SimProgram* receiver) {
+                             faults.ScheduleStep(faults.cluster().network().options().max_latency,
+                                                 [&faults, sender, receiver] {
+                                                   RestartPeer(faults, *receiver, *sender);
+                                                 });
+                           }});
+  };
+  faults.AddTrigger({.matches = HasUnsyncedEntry, .on_match = restart_after_acknowledgement});
+  return DoNothing;
+}
+
+Callback InjectFaultAfterFailover(Faults& faults, SimProgram& target) {
+  SimRandom& random = faults.random();
+  std::vector<Route> routes;
+  for (const Route& route : faults.cluster().GetMap().routes()) {
+    if (target.is_node() && route.is_active && route.IsHolder(target.index))
+      routes.push_back(route);
+  }
+  // A short outage ends while the bucket is still being copied.
+  const Duration duration = random.DrawDuration(milliseconds(30), seconds(6));
+  if (routes.empty() || !faults.Inject(DrawOutage(random), target, duration)) return nullptr;
+  const Route route = random.DrawElement(routes);
+  WaitForFailover(faults, {.first_node = &target,
+                           .bucket = route.bucket,
+                           .old_epoch = route.epoch,
+                           .waits_for_activation = random.DrawBool(0.6),
+                           .deadline = faults.cluster().simulation().now() + kMaxFailoverWait});
+  return DoNothing;
+}
+
+Callback FlapNode(Faults& faults, SimProgram& target) {
+  SimRandom& random = faults.random();
+  const FaultKind kind = DrawOutage(random);
+  const Duration max_period = random.DrawDuration(milliseconds(20), seconds(1));
+  Duration delay{};
+  for (uint64_t count = random.DrawInteger(3, 12); count > 0; --count) {
+    const Duration duration = random.DrawDuration(max_period / 4, max_period);
+    faults.ScheduleStep(
+        delay, [&faults, &target, kind, duration] { faults.Inject(kind, target, duration); });
+    delay += duration + random.DrawDuration(milliseconds(1), max_period);
+  }
+  return DoNothing;
+}
+
+}  // namespace pairkv
