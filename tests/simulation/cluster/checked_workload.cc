@@ -1,6 +1,7 @@
 #include "tests/simulation/cluster/checked_workload.h"
 
 #include "tests/simulation/cluster/convergence.h"
+#include "tests/simulation/cluster/version_check.h"
 
 namespace pairkv {
 namespace {
@@ -19,10 +20,17 @@ absl::Status AddPrefix(std::string_view prefix, const absl::Status& status) {
 
 }  // namespace
 
-CheckedWorkload::CheckedWorkload(SimCluster& cluster, WorkloadOptions options) : cluster_(cluster) {
+CheckedWorkload::CheckedWorkload(SimCluster& cluster, WorkloadOptions options, bool uses_resp)
+    : cluster_(cluster) {
   std::vector<TransactionExecutor> executors;
   while (executors.size() < cluster.clients().size()) {
     executors.push_back(cluster.MakeExecutor(executors.size()));
+  }
+  options.first_fixed_node_executor = executors.size();
+  for (const SimProgram* client : uses_resp ? cluster.clients() : std::vector<SimProgram*>()) {
+    RespExecutor& executor =
+        resp_executors_.emplace_back(cluster.driver(), GetRespAddress(*client), /*password=*/"");
+    executors.emplace_back(std::bind_front(&RespExecutor::Execute, &executor));
   }
   options.seed = cluster.simulation().random().DrawBits();
   options.read_clock = [&cluster] { return cluster.simulation().now().count(); };
@@ -66,7 +74,8 @@ absl::Status CheckedWorkload::FinishLoad(bool allows_lost_buckets) {
   if (has_lost_buckets_) return absl::OkStatus();
   cluster_.simulation().Trace("== final reads");
   workload_->RunFinalReads([this] { has_final_reads_ = true; });
-  if (cluster_.RunUntil([this] { return has_final_reads_; }, kFinalReadTimeout)) {
+  if (cluster_.RunUntil([this] { return has_final_reads_; },
+                        cluster_.ScaleTimeout(kFinalReadTimeout))) {
     return absl::OkStatus();
   }
   return absl::InternalError(
@@ -93,7 +102,9 @@ absl::Status CheckedWorkload::RecoverLostBuckets() {
     // The check below fails if a command does.
     cluster_.admin().ForceRecoverBucket(refusal.bucket, [](const absl::Status&) {});
   }
-  return AddPrefix("no forced recovery", WaitForCheck(cluster_, CheckServing, kRecoveryTimeout));
+  const absl::Status status = WaitForCheck(cluster_, CheckServing, kRecoveryTimeout);
+  if (!status.ok()) return AddPrefix("no forced recovery", status);
+  return CheckVersionsNeverRepeat(cluster_, history());
 }
 
 }  // namespace pairkv

@@ -114,7 +114,7 @@ absl::Status CheckConverged(SimCluster& cluster) {
 absl::Status WaitForCheck(SimCluster& cluster, absl::FunctionRef<absl::Status(SimCluster&)> check,
                           Duration timeout) {
   absl::Status status;
-  cluster.PollUntil([&] { return (status = check(cluster)).ok(); }, timeout);
+  cluster.PollUntil([&] { return (status = check(cluster)).ok(); }, cluster.ScaleTimeout(timeout));
   return status;
 }
 

@@ -18,7 +18,7 @@ absl::Status CheckServing(SimCluster& cluster);
 // Only holds while no client writes.
 absl::Status CheckConverged(SimCluster& cluster);
 
-// Runs the simulation until `check` passes. Returns its last error after `timeout`.
+// Runs the simulation until `check` passes. Returns its last error after the scaled `timeout`.
 absl::Status WaitForCheck(SimCluster& cluster, absl::FunctionRef<absl::Status(SimCluster&)> check,
                           Duration timeout);
 

@@ -25,6 +25,7 @@ std::vector<WeightedKind> ListFaultKinds() {
       {{"cluster_power_loss", &Faults::CutClusterPower}, 1},
       {{"isolate_host", &Faults::IsolateHost}, 3, true},
       {{"isolate_with_client", &Faults::IsolateWithClient}, 3},
+      {{"isolate_from_servers", &Faults::IsolateFromServers}, 2},
       {{"cut_pair_link", &Faults::CutPairLink}, 3},
       {{"cut_control_links", &Faults::CutControlLinks}, 3},
       {{"cut_random_links", &Faults::CutRandomLinks}, 4},
@@ -44,6 +45,7 @@ std::vector<WeightedKind> ListFaultKinds() {
       {{"restart_behind_stale_node", RestartPeerOfStaleNode}, 8},
       {{"restart_with_lazy_entry", RestartBackupWithLazyEntry}, 8},
       {{"fault_after_failover", InjectFaultAfterFailover}, 10},
+      {{"lose_bucket_after_failover", DestroyHoldersAfterFailover}, 12},
       {{"flap", FlapNode}, 4},
   };
 }
@@ -61,7 +63,9 @@ FaultInjector::FaultInjector(SimCluster& cluster, FaultProfile profile)
   while (kinds_.empty()) {
     for (const auto& [kind, weight, is_single_node_fault] : ListFaultKinds()) {
       if (profile == FaultProfile::kSingle && !is_single_node_fault) continue;
-      if (profile != FaultProfile::kDataLoss && kind.name == "restore_pair") continue;
+      const bool loses_buckets =
+          kind.name == "restore_pair" || kind.name == "lose_bucket_after_failover";
+      if (profile != FaultProfile::kDataLoss && loses_buckets) continue;
       const bool is_required = profile == FaultProfile::kDataLoss && kind.name == "destroy_data";
       if (is_required || random_.DrawBool(keep_probability)) {
         kinds_.insert(kinds_.end(), weight * (is_required ? 2 : 1), kind);

@@ -51,14 +51,40 @@ void RestartPeer(Faults& faults, SimProgram& stale_node, SimProgram& peer) {
   }
 }
 
-// The failover of one bucket away from `first_node`.
-struct Failover {
-  SimProgram* first_node;
-  BucketId bucket;
-  Epoch old_epoch;
-  bool waits_for_activation;
-  Time deadline;
-};
+using RoutePredicate = std::function<bool(const Route&)>;
+
+// Calls `on_route` once the route of `bucket` satisfies `predicate`, unless `timeout` passes first.
+void WaitForRoute(Faults& faults, BucketId bucket, const RoutePredicate& predicate,
+                  const std::function<void(const Route&)>& on_route,
+                  Duration timeout = kMaxFailoverWait) {
+  const Route route = faults.cluster().GetMap().GetRoute(bucket);
+  if (predicate(route)) return on_route(route);
+  if (timeout <= Duration::zero()) return;
+  faults.ScheduleStep(kRoutePollInterval, [=, &faults] {
+    WaitForRoute(faults, bucket, predicate, on_route, timeout - kRoutePollInterval);
+  });
+}
+
+std::optional<Route> DrawActiveRoute(Faults& faults, const SimProgram& holder) {
+  std::vector<Route> routes;
+  for (const Route& route : faults.cluster().GetMap().routes()) {
+    if (holder.is_node() && route.is_active && route.IsHolder(holder.index))
+      routes.push_back(route);
+  }
+  return routes.empty() ? std::nullopt : std::optional(faults.random().DrawElement(routes));
+}
+
+// The second loss precedes the activation of the epoch that would replace the first holder.
+void DestroyHolders(Faults& faults, BucketId bucket) {
+  const Route route = faults.cluster().GetMap().GetRoute(bucket);
+  const std::vector<SimProgram*>& nodes = faults.cluster().nodes();
+  faults.Inject(kDestroyData, *nodes[route.first_holder.node]);
+  WaitForRoute(
+      faults, bucket, [](const Route& current) { return !current.is_active; },
+      [&faults, holder = nodes[route.second_holder.node]](const Route& /*current*/) {
+        faults.Inject(kDestroyData, *holder);
+      });
+}
 
 void InjectSecondFault(Faults& faults, SimProgram& first_node, const Route& route) {
   SimRandom& random = faults.random();
@@ -73,18 +99,6 @@ void InjectSecondFault(Faults& faults, SimProgram& first_node, const Route& rout
     if (!faults.Inject(kind, *target)) return;
     faults.cluster().simulation().counters().Increment("sim_faults_after_failover");
   });
-}
-
-void WaitForFailover(Faults& faults, const Failover& failover) {
-  const Route route = faults.cluster().GetMap().GetRoute(failover.bucket);
-  if (route.epoch > failover.old_epoch && (route.is_active || !failover.waits_for_activation)) {
-    do {
-      InjectSecondFault(faults, *failover.first_node, route);
-    } while (faults.random().DrawBool(0.35));
-  } else if (faults.cluster().simulation().now() < failover.deadline) {
-    faults.ScheduleStep(kRoutePollInterval,
-                        [&faults, failover] { WaitForFailover(faults, failover); });
-  }
 }
 
 }  // namespace
@@ -141,20 +155,36 @@ Callback RestartBackupWithLazyEntry(Faults& faults, SimProgram& /*target*/) {
 
 Callback InjectFaultAfterFailover(Faults& faults, SimProgram& target) {
   SimRandom& random = faults.random();
-  std::vector<Route> routes;
-  for (const Route& route : faults.cluster().GetMap().routes()) {
-    if (target.is_node() && route.is_active && route.IsHolder(target.index))
-      routes.push_back(route);
-  }
+  const std::optional<Route> old_route = DrawActiveRoute(faults, target);
   // A short outage ends while the bucket is still being copied.
   const Duration duration = random.DrawDuration(milliseconds(30), seconds(6));
-  if (routes.empty() || !faults.Inject(DrawOutage(random), target, duration)) return nullptr;
-  const Route route = random.DrawElement(routes);
-  WaitForFailover(faults, {.first_node = &target,
-                           .bucket = route.bucket,
-                           .old_epoch = route.epoch,
-                           .waits_for_activation = random.DrawBool(0.6),
-                           .deadline = faults.cluster().simulation().now() + kMaxFailoverWait});
+  if (!old_route || !faults.Inject(DrawOutage(random), target, duration)) return nullptr;
+  WaitForRoute(
+      faults, old_route->bucket,
+      [epoch = old_route->epoch, waits_for_activation = random.DrawBool(0.6)](const Route& route) {
+        return route.epoch > epoch && (route.is_active || !waits_for_activation);
+      },
+      [&faults, &target](const Route& route) {
+        do {
+          InjectSecondFault(faults, target, route);
+        } while (faults.random().DrawBool(0.35));
+      });
+  return DoNothing;
+}
+
+Callback DestroyHoldersAfterFailover(Faults& faults, SimProgram& target) {
+  const std::optional<Route> old_route = DrawActiveRoute(faults, target);
+  if (!old_route) return nullptr;
+  SimProgram& primary = *faults.cluster().nodes()[old_route->primary.node];
+  // The primary keeps appending for its clients, but loses its partners and the controllers.
+  faults.Inject({"isolate_from_servers", &Faults::IsolateFromServers}, primary, seconds(15));
+  WaitForRoute(
+      faults, old_route->bucket,
+      [&primary](const Route& route) { return route.is_active && !route.IsHolder(primary.index); },
+      [&faults](const Route& route) {
+        faults.ScheduleStep(faults.random().DrawDuration(milliseconds(200), seconds(2)),
+                            [&faults, bucket = route.bucket] { DestroyHolders(faults, bucket); });
+      });
   return DoNothing;
 }
 

@@ -206,6 +206,12 @@ Callback Faults::IsolateWithClient(SimProgram& target) {
   return BlockPaths(side, ListOtherHosts(side), /*allows_one_way=*/false);
 }
 
+Callback Faults::IsolateFromServers(SimProgram& target) {
+  std::vector<HostIndex> reachable_hosts = ListHosts(cluster_.clients());
+  reachable_hosts.push_back(target.host);
+  return BlockPaths({target.host}, ListOtherHosts(reachable_hosts), /*allows_one_way=*/false);
+}
+
 Callback Faults::CutPairLink(SimProgram& target) {
   return BlockPaths({target.host}, {DrawPartner(target).host}, /*allows_one_way=*/true);
 }

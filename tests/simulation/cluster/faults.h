@@ -67,6 +67,7 @@ class Faults {
   Callback CutClusterPower(SimProgram& target);
   Callback IsolateHost(SimProgram& target);
   Callback IsolateWithClient(SimProgram& target);
+  Callback IsolateFromServers(SimProgram& target);
   Callback CutPairLink(SimProgram& target);
   Callback CutControlLinks(SimProgram& target);
   // Cuts `target` from the controllers only.

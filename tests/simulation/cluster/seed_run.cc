@@ -1,9 +1,9 @@
 #include "tests/simulation/cluster/seed_run.h"
 
 #include "common/check.h"
+#include "tests/simulation/cluster/background_check.h"
 #include "tests/simulation/cluster/checked_workload.h"
 #include "tests/simulation/cluster/convergence.h"
-#include "tests/simulation/cluster/copy_verifier.h"
 #include "tests/simulation/cluster/fault_injector.h"
 #include "tests/simulation/cluster/trace.h"
 
@@ -17,6 +17,10 @@ using std::chrono::seconds;
 constexpr Duration kMaxOutage = seconds(2);
 constexpr double kLargeBucketProbability = 0.06;
 constexpr double kOldFormatProbability = 0.2;
+constexpr double kTypeChangeProbability = 0;
+constexpr double kPipelineProbability = 0;
+constexpr double kRandomTuningProbability = 0.5;
+constexpr double kProductDefaultsProbability = 0.15;
 
 FaultProfile DrawFaultProfile(SimRandom& random) {
   const size_t percentile = random.DrawIndex(100);
@@ -49,7 +53,25 @@ SimClusterOptions DrawClusterOptions(SimRandom& random, FaultProfile profile) {
   // Nearly every key of the workload is hot.
   options.one_round.max_heat = random.DrawElement<uint8_t>({0, 0, 255});
   if (random.DrawBool(kOldFormatProbability)) options.max_format_version = 1;
+  options.resp.merge_reads_with_writes = random.DrawBool(0.25);
+  options.resp.max_merged_command_count = random.DrawElement<size_t>({8, 1024, 1024});
+  // The outage bound of the other profiles only holds for the default values.
+  options.randomizes_tuning =
+      profile > FaultProfile::kSingle && random.DrawBool(kRandomTuningProbability);
   return options;
+}
+
+// Keeps the drawn environment, and returns every setting of the programs to the product's default.
+SimClusterOptions ResetProductOptions(const SimClusterOptions& drawn) {
+  return {.node_count = drawn.node_count,
+          .host_count = drawn.host_count,
+          .controller_count = drawn.controller_count,
+          .client_count = drawn.client_count,
+          .bucket_count = drawn.bucket_count,
+          .partner_count = ControllerOptions().partner_count,
+          .log = LogOptions(),
+          .network = drawn.network,
+          .storage = drawn.storage};
 }
 
 WorkloadOptions DrawWorkloadOptions(SimRandom& random, int64_t time_scale) {
@@ -67,10 +89,25 @@ WorkloadOptions DrawWorkloadOptions(SimRandom& random, int64_t time_scale) {
   return options;
 }
 
+std::vector<std::unique_ptr<BackgroundCheck>> StartBackgroundChecks(SimCluster& cluster,
+                                                                    bool has_large_bucket,
+                                                                    int64_t time_scale) {
+  SimRandom& random = cluster.simulation().random();
+  std::vector<std::unique_ptr<BackgroundCheck>> checks;
+  if (has_large_bucket || random.DrawBool(0.25)) checks.push_back(StartCopyCheck(cluster));
+  if (time_scale > 1) return checks;
+  if (random.DrawBool(kTypeChangeProbability)) checks.push_back(StartTypeChangeCheck(cluster));
+  for (size_t count = random.DrawBool(kPipelineProbability) ? 2 : 0; count > 0; --count) {
+    checks.push_back(StartPipelineCheck(cluster));
+  }
+  return checks;
+}
+
 absl::Status RunCluster(Simulation& simulation) {
   SimRandom& random = simulation.random();
   const FaultProfile profile = DrawFaultProfile(random);
   SimClusterOptions options = DrawClusterOptions(random, profile);
+  if (random.DrawBool(kProductDefaultsProbability)) options = ResetProductOptions(options);
   const bool has_large_bucket = random.DrawBool(kLargeBucketProbability);
   // With a smaller TCP window, a copy of megabytes would outlast the recovery timeout.
   if (has_large_bucket) options.network.window_bytes = 256 << 10;
@@ -84,8 +121,8 @@ absl::Status RunCluster(Simulation& simulation) {
   const int64_t time_scale = random.DrawBool(0.1) ? 10 : 1;
   WorkloadOptions workload_options = DrawWorkloadOptions(random, time_scale);
   if (has_large_bucket) workload_options.bulk_percent = 15;
-  CheckedWorkload workload(cluster, std::move(workload_options));
-  CopyVerifier verifier(cluster);
+  CheckedWorkload workload(cluster, std::move(workload_options),
+                           /*uses_resp=*/random.DrawBool(0.25));
   FaultInjector injector(cluster, profile);
 
   const bool has_outage_bound = profile <= FaultProfile::kSingle;
@@ -97,7 +134,7 @@ absl::Status RunCluster(Simulation& simulation) {
   }
   workload.Start();
   injector.Start();
-  if (has_large_bucket || random.DrawBool(0.25)) verifier.Start();
+  const auto background_checks = StartBackgroundChecks(cluster, has_large_bucket, time_scale);
   const Duration duration =
       profile == FaultProfile::kNone ? seconds(2) : random.DrawDuration(seconds(3), seconds(14));
   // The restart of the controllers is a fault of its own.
@@ -107,7 +144,7 @@ absl::Status RunCluster(Simulation& simulation) {
   }
   cluster.RunFor(time_scale * duration);
   injector.HealCluster();
-  verifier.Stop();
+  for (const auto& check : background_checks) check->Stop();
 
   // However long a call took, a conflict with its own earlier attempt is a false one.
   checker::CheckOptions check_options{.min_self_conflict_latency = Duration::max()};
@@ -115,8 +152,13 @@ absl::Status RunCluster(Simulation& simulation) {
   if (profile == FaultProfile::kNone) check_options.max_lock_retention = Duration(0);
   workload.history().faults = injector.periods();
   absl::Status status = workload.FinishAndCheck(check_options, profile == FaultProfile::kDataLoss);
-  status.Update(verifier.status());
-  return status;
+  for (const auto& check : background_checks) status.Update(check->status());
+  if (!status.ok() || !workload.has_lost_buckets()) return status;
+
+  // On new keys, every promise holds again after a forced recovery.
+  CheckedWorkload later_workload(cluster, {.key_prefix = "recovered"});
+  later_workload.Start();
+  return later_workload.FinishAndCheck({.min_self_conflict_latency = Duration::max()});
 }
 
 }  // namespace

@@ -24,7 +24,14 @@ std::vector<std::string> ListAddresses(const std::vector<SimProgram*>& programs)
   return addresses;
 }
 
+bool IsRespTraffic(const SimFrame& frame) {
+  return (frame.sender == "driver" && frame.receiver.starts_with("client")) ||
+         (frame.receiver == "driver" && frame.sender.starts_with("client"));
+}
+
 }  // namespace
+
+std::string GetRespAddress(const SimProgram& client) { return client.host_name + ":6379"; }
 
 SimCluster::SimCluster(Simulation& simulation, SimClusterOptions options)
     : simulation_(simulation),
@@ -63,6 +70,9 @@ SimProgram& SimCluster::AddProgram(SimProgram::Kind kind, std::optional<size_t> 
   program.host_name =
       is_node ? fmt::format("host{}", node_host.value_or(program.index)) : program.name;
   program.host = network_.ResolveHost(program.host_name);
+  program.tuning = options_.randomizes_tuning
+                       ? GenerateRandomTuning([this] { return simulation_.random().DrawBits(); })
+                       : options_.tuning;
   if (is_node) program.storage = std::make_unique<SimStorage>(simulation_, options_.storage);
   group.push_back(&program);
   return program;
@@ -121,8 +131,13 @@ absl::Status SimCluster::CreateInstance(SimProgram& program) {
              program.index == kParallelConfirmationClient || options_.confirms_all_reads_in_parallel
                  ? 0
                  : ClientCoreOptions().min_load_for_parallel_confirmation,
-         .one_round = options_.one_round});
-    return absl::OkStatus();
+         .one_round = options_.one_round,
+         .tuning = program.tuning});
+    RespOptions resp_options = options_.resp;
+    resp_options.listen_address = GetRespAddress(program);
+    auto gateway = RespServer::Start(process, *program.client, std::move(resp_options));
+    if (gateway.ok()) program.gateway = std::move(*gateway);
+    return gateway.status();
   }
   if (program.kind == SimProgram::Kind::kController) {
     auto controller =
@@ -132,7 +147,8 @@ absl::Status SimCluster::CreateInstance(SimProgram& program) {
                            .bucket_count = options_.bucket_count,
                            .initial_node_count = static_cast<uint32_t>(options_.node_count),
                            .partner_count = options_.partner_count,
-                           .max_format_version = options_.max_format_version});
+                           .max_format_version = options_.max_format_version,
+                           .tuning = program.tuning});
     if (controller.ok()) program.controller = std::move(*controller);
     return controller.status();
   }
@@ -148,7 +164,8 @@ absl::Status SimCluster::CreateInstance(SimProgram& program) {
                            .host = program.host_name,
                            .controller_addresses = ListAddresses(controllers_),
                            .log = options_.log,
-                           .disk_origin = {program.storage->files_id()}},
+                           .disk_origin = {program.storage->files_id()},
+                           .tuning = program.tuning},
                           std::move(on_fatal));
   if (node.ok()) program.node = std::move(*node);
   return node.status();
@@ -173,6 +190,7 @@ void SimCluster::KillProgram(SimProgram& program) {
   program.process->Crash();
   program.node.reset();
   program.controller.reset();
+  program.gateway.reset();
   program.client.reset();
   for (auto& [id, done] : std::exchange(program.pending_calls, {})) AbandonCall(std::move(done));
   program.process.reset();
@@ -227,10 +245,11 @@ void SimCluster::AbandonCall(ClientCore::ResultCallback done) {
 }
 
 void SimCluster::set_frame_hook(SimNetwork::FrameHook hook) {
-  if (!simulation_.is_tracing()) return network_.set_frame_hook(std::move(hook));
+  if (!hook && !simulation_.is_tracing()) return network_.set_frame_hook(nullptr);
   network_.set_frame_hook([this, hook = std::move(hook)](const SimFrame& frame) mutable {
+    if (IsRespTraffic(frame)) return FrameAction::kDeliver;
     const FrameAction action = hook ? hook(frame) : FrameAction::kDeliver;
-    TraceFrame(simulation_, frame, action);
+    if (simulation_.is_tracing()) TraceFrame(simulation_, frame, action);
     return action;
   });
 }

@@ -13,6 +13,7 @@
 #include "controller/admin.h"
 #include "controller/controller.h"
 #include "node/node.h"
+#include "resp/resp_server.h"
 #include "tests/simulation/environment/sim_config_service.h"
 #include "tests/simulation/environment/sim_storage.h"
 
@@ -31,6 +32,9 @@ struct SimClusterOptions {
   Duration client_timeout = ClientCoreOptions().timeout;
   OneRoundOptions one_round;
   bool confirms_all_reads_in_parallel = false;  // As kParallelConfirmationClient does.
+  RespOptions resp;                             // Without the listen_address.
+  Tuning tuning;
+  bool randomizes_tuning = false;  // Each program draws its own Tuning instead.
   LogOptions log{
       .min_segment_bytes = 16 << 10, .max_segment_bytes = 64 << 10, .min_log_bytes = 128 << 10};
   SimNetworkOptions network;
@@ -51,6 +55,7 @@ struct SimProgram {
   std::string name;
   std::string host_name;
   HostIndex host = 0;
+  Tuning tuning;
   bool is_retired = false;           // Never starts again.
   Incarnation last_incarnation = 0;  // The highest that a node had when it stopped.
   absl::Status last_error;           // Why it last failed to start, or exited.
@@ -59,8 +64,12 @@ struct SimProgram {
   std::unique_ptr<Node> node;
   std::unique_ptr<Controller> controller;
   std::unique_ptr<ClientCore> client;
+  std::unique_ptr<RespServer> gateway;                           // Uses `client`.
   std::map<uint64_t, ClientCore::ResultCallback> pending_calls;  // Of `client`, in start order.
 };
+
+// Every client program is also a gateway, which listens on this address.
+std::string GetRespAddress(const SimProgram& client);
 
 class SimCluster {
  public:
@@ -72,7 +81,11 @@ class SimCluster {
   SimNetwork& network() { return network_; }
   SimConfigService& config() { return config_; }
   const SimClusterOptions& options() const { return options_; }
-  // A process that no fault affects, for the workload and the admin client.
+  // A random Tuning may make every delay of the programs four times as long.
+  Duration ScaleTimeout(Duration timeout) const {
+    return options_.randomizes_tuning ? 4 * timeout : timeout;
+  }
+  // A process that no fault affects, for the workload, its RESP connections and the admin client.
   SimProcess& driver() { return driver_; }
   AdminClient& admin() { return *admin_; }
   const std::vector<SimProgram*>& nodes() const { return nodes_; }
@@ -96,6 +109,7 @@ class SimCluster {
   const ClusterMap& GetMap();
   // The calls of a client that is killed end with Outcome::kUnknown.
   TransactionExecutor MakeExecutor(size_t client_index);
+  // `hook` sees no RESP traffic.
   void set_frame_hook(SimNetwork::FrameHook hook);
 
   // Like the methods of Simulation; these also trace the changes of the map.

@@ -1,0 +1,55 @@
+// Load with an oracle of its own, for properties that the history checker does not model.
+#ifndef PAIRKV_TESTS_SIMULATION_CLUSTER_BACKGROUND_CHECK_H_
+#define PAIRKV_TESTS_SIMULATION_CLUSTER_BACKGROUND_CHECK_H_
+
+#include "tests/simulation/cluster/sim_cluster.h"
+
+namespace pairkv {
+
+// Runs from its construction. Must outlive the last event of the simulation.
+class BackgroundCheck {
+ public:
+  virtual ~BackgroundCheck() = default;
+
+  // Starts no more calls. Those in flight are still checked.
+  void Stop() { is_running_ = false; }
+  // The first violation.
+  const absl::Status& status() const { return status_; }
+
+ protected:
+  explicit BackgroundCheck(SimCluster& cluster)
+      : cluster_(cluster), random_(cluster.simulation().random()) {}
+
+  // Runs `step` after a random delay of up to `max_delay`, unless Stop has been called by then.
+  void ScheduleStep(Duration max_delay, Callback step) {
+    cluster_.driver().Schedule(random_.DrawDuration(max_delay / 100, max_delay),
+                               [this, step = std::move(step)]() mutable {
+                                 if (is_running_) step();
+                               });
+  }
+  void ReportViolation(std::string_view description) {
+    status_.Update(absl::InternalError(
+        fmt::format("{}\ntime_us={}", description, cluster_.simulation().now().count())));
+  }
+  void CountEvent(std::string_view name) { cluster_.simulation().counters().Increment(name); }
+
+  SimCluster& cluster_;
+  SimRandom& random_;
+
+ private:
+  bool is_running_ = true;
+  absl::Status status_;
+};
+
+// Runs the comparison of `pairkv verify` on random buckets. The copies must never differ.
+std::unique_ptr<BackgroundCheck> StartCopyCheck(SimCluster& cluster);
+// Runs the steps of Client::Update on keys that other calls turn into hashes and strings. An update
+// must only replace the string that its function saw.
+std::unique_ptr<BackgroundCheck> StartTypeChangeCheck(SimCluster& cluster);
+// Sends RESP pipelines of increments, reads and MULTI blocks to a gateway. They must apply in order
+// and at most once, and no write may succeed behind one whose outcome is unknown.
+std::unique_ptr<BackgroundCheck> StartPipelineCheck(SimCluster& cluster);
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_TESTS_SIMULATION_CLUSTER_BACKGROUND_CHECK_H_

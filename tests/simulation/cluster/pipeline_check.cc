@@ -1,0 +1,162 @@
+#include <array>
+#include <deque>
+
+#include "absl/strings/numbers.h"
+#include "common/check.h"
+#include "resp/reply_parser.h"
+#include "tests/simulation/cluster/background_check.h"
+
+namespace pairkv {
+namespace {
+
+using Type = resp::Value::Type;
+
+constexpr Duration kMaxThinkTime = std::chrono::milliseconds(400);
+constexpr Duration kReplyTimeout = std::chrono::seconds(5);
+constexpr size_t kMaxShortPipelineLength = 20;
+// Above the number of commands that a server queues for one connection.
+constexpr size_t kMaxLongPipelineLength = 6000;
+
+// Nothing else writes the keys of a PipelineCheck, so the replies so far bound each value.
+class PipelineCheck final : public BackgroundCheck, private Connection::Handler {
+ public:
+  explicit PipelineCheck(SimCluster& cluster)
+      : BackgroundCheck(cluster),
+        orders_by_key_(random_.DrawBool(0.25)),
+        long_pipeline_probability_(random_.DrawElement<double>({0, 0, 0.3})),
+        reply_timer_(cluster.driver(), [this] { Disconnect(); }) {
+    for (Key& key : keys_) key.name = fmt::format("pipeline:{:x}", random_.DrawBits());
+    SendPipeline();
+  }
+
+ private:
+  struct Key {
+    std::string name;
+    int64_t min_value = 0;
+    int64_t max_value = 0;
+    bool follows_unknown_write = false;  // Within the current pipeline.
+  };
+  // A command whose reply is outstanding. One with neither field has a reply that is ignored.
+  struct PendingCommand {
+    Key* read_key = nullptr;
+    std::vector<Key*> incremented_keys;
+  };
+
+  Key& DrawKey() { return keys_.at(random_.DrawIndex(keys_.size())); }
+
+  void SendCommand(const std::vector<std::string_view>& arguments, PendingCommand command) {
+    resp::EncodeCommand(arguments, connection_->GetOutput());
+    pending_commands_.push_back(std::move(command));
+  }
+
+  void SendPipeline() {
+    if (connection_ == nullptr) {
+      connection_ =
+          cluster_.driver().Connect(GetRespAddress(*random_.DrawElement(cluster_.clients())));
+      connection_->SetHandler(this);
+      if (orders_by_key_) SendCommand({"CLIENT", "ORDERING", "KEY"}, {});
+    }
+    reply_timer_.Start(kReplyTimeout);
+    for (Key& key : keys_) key.follows_unknown_write = false;
+    const size_t max_length = random_.DrawBool(long_pipeline_probability_)
+                                  ? kMaxLongPipelineLength
+                                  : kMaxShortPipelineLength;
+    for (size_t count = random_.DrawInteger(1, max_length); count > 0; --count) SendRandomCommand();
+  }
+
+  void SendRandomCommand() {
+    Key& key = DrawKey();
+    const size_t percentile = random_.DrawIndex(100);
+    if (percentile < 30) return SendCommand({"GET", key.name}, {.read_key = &key});
+    if (percentile < 85) return SendCommand({"INCR", key.name}, {.incremented_keys = {&key}});
+    Key& second_key = DrawKey();
+    SendCommand({"MULTI"}, {});
+    SendCommand({"INCR", key.name}, {});
+    SendCommand({"INCR", second_key.name}, {});
+    SendCommand({"EXEC"}, {.incremented_keys = {&key, &second_key}});
+  }
+
+  size_t OnData(std::string_view input) override {
+    for (size_t consumed_bytes = 0;;) {
+      resp::Value reply;
+      const absl::StatusOr<size_t> size = resp::ParseReply(input.substr(consumed_bytes), reply);
+      PAIRKV_CHECK(size.ok(), "malformed RESP reply: {}", size.status().ToString());
+      if (*size == 0) return consumed_bytes;
+      PAIRKV_CHECK(!pending_commands_.empty(), "unsolicited RESP reply: {}", reply.text);
+      consumed_bytes += *size;
+      CheckReply(pending_commands_.front(), reply);
+      pending_commands_.pop_front();
+      reply_timer_.Start(kReplyTimeout);
+      if (pending_commands_.empty()) FinishPipeline();
+    }
+  }
+
+  void OnClosed(const absl::Status& /*reason*/) override { Disconnect(); }
+
+  void Disconnect() {
+    connection_.reset();
+    if (pending_commands_.empty()) return;
+    for (const PendingCommand& command : std::exchange(pending_commands_, {}))
+      RecordUnknownWrite(command);
+    FinishPipeline();
+  }
+
+  void FinishPipeline() {
+    reply_timer_.Stop();
+    ScheduleStep(kMaxThinkTime, [this] { SendPipeline(); });
+  }
+
+  void CheckReply(const PendingCommand& command, const resp::Value& reply) {
+    if (reply.type == Type::kError) {
+      // Every other error promises that the command did not apply.
+      if (!reply.text.starts_with("UNKNOWN")) return;
+      CountEvent("sim_pipeline_unknown_writes");
+      return RecordUnknownWrite(command);
+    }
+    if (command.read_key != nullptr) {
+      int64_t value = 0;
+      PAIRKV_CHECK(reply.type == Type::kNull || absl::SimpleAtoi(reply.text, &value),
+                   "GET of a counter returned {}", reply.text);
+      CheckValue(*command.read_key, value);
+    }
+    for (size_t index = 0; Key * key : command.incremented_keys) {
+      CountEvent("sim_pipeline_increments");
+      if (key->follows_unknown_write)
+        ReportViolation("pipeline: a write succeeded behind an unknown one");
+      ++key->min_value;
+      ++key->max_value;
+      CheckValue(*key,
+                 reply.type == Type::kArray ? reply.elements.at(index++).integer : reply.integer);
+    }
+  }
+
+  void RecordUnknownWrite(const PendingCommand& command) {
+    for (Key* key : command.incremented_keys) {
+      ++key->max_value;
+      for (Key& other : keys_) other.follows_unknown_write |= !orders_by_key_ || &other == key;
+    }
+  }
+
+  void CheckValue(Key& key, int64_t value) {
+    if (value < key.min_value || value > key.max_value) {
+      ReportViolation(fmt::format("pipeline: wrong value\n{}={}, expected {} to {}", key.name,
+                                  value, key.min_value, key.max_value));
+    }
+    key.min_value = value;
+  }
+
+  const bool orders_by_key_;
+  const double long_pipeline_probability_;
+  Timer reply_timer_;
+  std::array<Key, 3> keys_;
+  std::unique_ptr<Connection> connection_;
+  std::deque<PendingCommand> pending_commands_;
+};
+
+}  // namespace
+
+std::unique_ptr<BackgroundCheck> StartPipelineCheck(SimCluster& cluster) {
+  return std::make_unique<PipelineCheck>(cluster);
+}
+
+}  // namespace pairkv
