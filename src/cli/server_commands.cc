@@ -112,12 +112,6 @@ void AddNodeCommand(CLI::App& app, int& exit_code) {
           "Unless 0, reads trust the clock and may be stale; the same on every node")
       ->default_str("0");
   EventLoopOptions& loop = flags.server.loop;
-  command
-      .add_option_function<uint32_t>(
-          "--poll-interval-us", [&loop](uint32_t count) { loop.poll_interval = Duration(count); },
-          "Poll at most this often, which trades latency for larger batches")
-      ->default_str(std::to_string(loop.poll_interval.count()));
-  command.add_flag("--io-uring-network", loop.use_io_uring_for_network, "Use io_uring for sockets");
   command.add_option("--datagrams", loop.use_datagrams,
                      "If false, the node opens no UDP port and sends everything over TCP");
   command

@@ -19,6 +19,27 @@ constexpr Duration kDeadPeerTimeout = std::chrono::seconds(3);
 // reconnect pays for the upgrade's packets.
 constexpr uint8_t kUpgradeFrameCount = 8;
 
+enum Feature : uint64_t {
+  kDatagramFeature = 1,
+  kPeerMergeFeature = 2,  // Always set. A dialer of release 0.1.3 tests it.
+};
+
+// The acceptor's first frame. It has the layout of a Hello.
+struct HelloReply {
+  static constexpr MessageType kType = MessageType::kHello;
+  uint32_t wire_version = kWireVersion;
+  ChannelKind unused_kind{};
+  ClusterId cluster_id = 0;
+  std::string_view unused_password;
+  NodeId unused_target_node = kNoNode;
+  NodeId node = kNoNode;
+  uint64_t unused_client_id = 0;
+  uint64_t features = 0;  // A set of Feature bits.
+  uint64_t node_time_ms = 0;
+  PAIRKV_FIELDS(wire_version, unused_kind, cluster_id, unused_password, unused_target_node, node,
+                unused_client_id, features, node_time_ms)
+};
+
 // The sender's last frame before Connection::UpgradeOutput. The acceptor answers with its own.
 struct DatagramUpgrade {
   static constexpr MessageType kType = MessageType::kDatagramUpgrade;
@@ -83,9 +104,7 @@ Channel::Channel(Runtime& runtime, const std::string& address, Hello local, Hand
 
 Channel::Channel(Runtime& runtime, std::unique_ptr<Connection> connection, Hello local,
                  const Credentials& credentials, Handler& handler)
-    : Channel(runtime, std::move(connection), std::move(local), &credentials, handler) {
-  local_.password.clear();
-}
+    : Channel(runtime, std::move(connection), std::move(local), &credentials, handler) {}
 
 Channel::Channel(Runtime& runtime, std::unique_ptr<Connection> connection, Hello local,
                  const Credentials* credentials, Handler& handler)
@@ -190,10 +209,13 @@ absl::Status Channel::HandleFrame(MessageType type, std::string_view payload) {
     is_upgrade_expected_ =
         (remote_.kind == ChannelKind::kClient || remote_.kind == ChannelKind::kPeer) &&
         connection_->ReserveDatagramToken() != 0;
-    local_.generation = kPeerMergeFeature;
-    if (is_upgrade_expected_) local_.generation |= kDatagramFeature;
-    Send(local_);
-  } else if (HasRemoteFeature(kDatagramFeature)) {
+    HelloReply reply{.cluster_id = local_.cluster_id,
+                     .node = local_.node,
+                     .features = kPeerMergeFeature,
+                     .node_time_ms = local_.node_time_ms};
+    if (is_upgrade_expected_) reply.features |= kDatagramFeature;
+    Send(reply);
+  } else if ((remote_features_ & kDatagramFeature) != 0) {
     frames_until_upgrade_ = kUpgradeFrameCount;
   }
   handler_->OnOpen(*this);
@@ -219,13 +241,26 @@ absl::Status Channel::AcceptUpgrade(std::string_view payload, std::string_view r
   return absl::OkStatus();
 }
 
+bool Channel::DecodeRemoteHello(std::string_view payload) {
+  if (credentials_ != nullptr) return Decode(payload, remote_);
+  HelloReply reply;
+  if (!Decode(payload, reply)) return false;
+  remote_ = {.kind = local_.kind,
+             .cluster_id = reply.cluster_id,
+             .node = reply.node,
+             .node_time_ms = reply.node_time_ms};
+  remote_features_ = reply.features;
+  return true;
+}
+
 absl::Status Channel::AcceptHello(std::string_view payload) {
   uint32_t wire_version = 0;
   if (Decoder(payload).Read(wire_version) && wire_version != kWireVersion) {
     return absl::FailedPreconditionError(
         fmt::format("wire version {} is not supported; expected {}", wire_version, kWireVersion));
   }
-  if (!Decode(payload, remote_) || remote_.kind > ChannelKind::kControl || remote_.node > kNoNode) {
+  if (!DecodeRemoteHello(payload) || remote_.kind > ChannelKind::kControl ||
+      remote_.node > kNoNode) {
     return absl::InvalidArgumentError("malformed Hello frame");
   }
   if (credentials_ != nullptr) {

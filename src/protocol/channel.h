@@ -20,10 +20,7 @@ inline constexpr size_t kMaxFrameBytes = size_t{96} << 20U;
 // kPeer, kBulk and kControl need Role::kCluster; kClient needs Role::kApplication.
 enum class ChannelKind : uint8_t { kClient, kPeer, kBulk, kControl };
 
-// What an acceptor supports beyond release 0.1.0, which offers none and ignores an offer.
-enum Feature : uint64_t { kDatagramFeature = 1, kPeerMergeFeature = 2 };
-
-// The first frame in each direction.
+// The dialer's first frame, and what an acceptor tells of itself in its reply.
 struct Hello {
   static constexpr MessageType kType = MessageType::kHello;
   uint32_t wire_version = kWireVersion;
@@ -34,7 +31,6 @@ struct Hello {
   NodeId node = kNoNode;         // The sender, if it is a node.
   // A client's random ID. A node that accepts a client's channel first closes that client's
   // channels with a lower `generation`, which fences every request still in flight on them.
-  // From the acceptor, `generation` is a set of Feature bits.
   uint64_t client_id = 0;
   uint64_t generation = 0;
   uint64_t node_time_ms = 0;  // From a node; see Reply::node_time_ms.
@@ -96,8 +92,6 @@ class Channel final : private Connection::Handler {
 
   bool is_open() const { return is_open_; }
   const Hello& remote() const { return remote_; }
-  // On the dialing side; false before OnOpen.
-  bool HasRemoteFeature(Feature feature) const { return (remote_.generation & feature) != 0; }
   // The node at the other end; on the dialing side also before OnOpen.
   NodeId peer_node() const { return credentials_ == nullptr ? local_.target_node : remote_.node; }
   Role role() const { return role_; }  // Of the dialer; valid on the accepting side.
@@ -124,6 +118,7 @@ class Channel final : private Connection::Handler {
   void OnDrained() override { handler_->OnDrained(*this); }
 
   absl::Status HandleFrame(MessageType type, std::string_view payload);
+  bool DecodeRemoteHello(std::string_view payload);
   absl::Status AcceptHello(std::string_view payload);
   void SendUpgrade();
   absl::Status AcceptUpgrade(std::string_view payload, std::string_view remainder);
@@ -135,6 +130,7 @@ class Channel final : private Connection::Handler {
   const Credentials* credentials_;  // Null on the dialing side.
   Hello local_;
   Hello remote_;
+  uint64_t remote_features_ = 0;
   Role role_ = Role::kNone;
   uint8_t frames_until_upgrade_ = 0;  // Not 0 while a dialer delays the upgrade.
   bool is_upgrade_expected_ = false;

@@ -91,7 +91,7 @@ ByteBuffer* PeerNetwork::GetOutput(NodeId node) {
 void PeerNetwork::StartMergeIfNeeded(NodeId node) {
   Peer& peer = GetPeer(node);
   if (node > context_.self.node || peer.accepted == nullptr || peer.dialed == nullptr ||
-      !peer.dialed->HasRemoteFeature(kPeerMergeFeature)) {
+      !peer.dialed->is_open()) {
     return;
   }
   peer.dialed->SendPayload(MessageType::kMergeRequest, {});

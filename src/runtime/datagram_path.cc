@@ -87,11 +87,8 @@ void DatagramPath::OnDatagram(const SocketAddress& source, std::string_view segm
 
 void DatagramPath::SendDatagram(const SegmentHeader& header, std::string_view payload) {
   if (payload.empty() && header.flags == 0) runtime_.counters().Increment("datagram_acks_sent");
-  const size_t max_shared_bytes =
-      stream_.has_remote_coalescing()
-          ? DatagramSocket::kSegmentOverheadBytes + stream_.max_payload_bytes()
-          : 0;
-  socket_.QueueSegment(remote_, remote_token_, header, payload, max_shared_bytes);
+  socket_.QueueSegment(remote_, remote_token_, header, payload,
+                       DatagramSocket::kSegmentOverheadBytes + stream_.max_payload_bytes());
 }
 
 // A datagram of the size of a TCP segment fits the path's MTU.

@@ -59,7 +59,7 @@ DatagramSocket::DatagramSocket(Poller& poller, Counters& counters, FileDescripto
       address_(address),
       watcher_(poller, socket_.get(), [this] { ReceiveDatagrams(); }),
       sent_count_(counters.Get("datagrams_sent")),
-      received_count_(counters.Get(kReceivedCounterName)),
+      received_count_(counters.Get("datagrams_received")),
       shared_segment_count_(counters.Get("datagram_segments_shared")) {}
 
 uint64_t DatagramSocket::RegisterReceiver(Receiver& receiver) {

@@ -49,7 +49,6 @@ class DatagramSocket {
  public:
   static constexpr size_t kMaxDatagramBytes = 8192;
   static constexpr size_t kSegmentOverheadBytes = sizeof(uint64_t) + sizeof(SegmentHeader);
-  static constexpr std::string_view kReceivedCounterName = "datagrams_received";
 
   class Receiver {
    public:

@@ -7,13 +7,11 @@
 #include <csignal>
 #include <mutex>
 #include <random>
-#include <thread>
 
 #include "runtime/clock.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/file_disk.h"
 #include "runtime/in_process_connection.h"
-#include "runtime/poll_moderator.h"
 #include "runtime/tcp.h"
 #include "runtime/timer_queue.h"
 #include "runtime/tls.h"
@@ -153,18 +151,10 @@ class LinuxEventLoop final : public EventLoop {
     const Time start_time = UpdateTime();
     const Duration timeout = GetWaitTimeout();
     const uint64_t sequence_limit = timers_.next_sequence();
-    const Duration sleep_duration = std::min(timeout, moderator_.GetSleepDuration(start_time));
-    const bool should_sleep = sleep_duration > Duration::zero();
-    if (should_sleep) std::this_thread::sleep_for(sleep_duration);
-    const size_t event_count = poller_->Wait(should_sleep ? Duration::zero() : timeout);
+    poller_->WaitForEvents(timeout);
     ++iteration_count_;
     const Time wake_time = UpdateTime();
-    const uint64_t previous_datagram_count = datagram_count_;
     poller_->DispatchEvents();
-    // One event of a UDP socket stands for the input of many connections.
-    moderator_.RecordPoll(wake_time,
-                          std::max<size_t>(event_count, datagram_count_ - previous_datagram_count),
-                          should_sleep);
     UpdateTime();
     // Input that arrived during a pause may have missed this poll. The timers that expired
     // during the pause wait for the next one, so that a timeout never overtakes its reply.
@@ -192,7 +182,6 @@ class LinuxEventLoop final : public EventLoop {
     tls_queue_.FlushConnections();
     socket_queue_.FlushConnections();
     datagram_sockets_.SendQueuedDatagrams();
-    poller_->CompleteSends();
   }
 
   std::vector<Callback> TakePosted() {
@@ -217,13 +206,11 @@ class LinuxEventLoop final : public EventLoop {
   FlushQueue tls_queue_;
   FlushQueue socket_queue_;
   std::map<std::string, std::weak_ptr<AcceptCallback>> local_listeners_;
-  PollModerator moderator_{options_.poll_interval};
   std::mt19937_64 random_ = CreateRandomGenerator();
   bool is_running_ = false;
   Time cached_time_{};
   mutable int64_t unix_time_ms_ = 0;  // 0 until it is read after UpdateTime.
   uint64_t& iteration_count_ = counters().Get("event_loop_iterations");
-  const uint64_t& datagram_count_ = counters().Get(DatagramSocket::kReceivedCounterName);
 
   std::atomic<bool> is_stop_requested_ = false;
   std::mutex posted_mutex_;
@@ -248,8 +235,7 @@ absl::StatusOr<std::unique_ptr<EventLoop>> EventLoop::Create(const EventLoopOpti
   }
   absl::StatusOr<TlsLayer> tls = TlsLayer::Create(options.tls);
   if (!tls.ok()) return tls.status();
-  absl::StatusOr<std::unique_ptr<Poller>> poller =
-      options.use_io_uring_for_network ? CreateIoUringPoller() : CreateEpollPoller();
+  absl::StatusOr<std::unique_ptr<Poller>> poller = Poller::Create();
   if (!poller.ok()) return poller.status();
   FileDescriptor wakeup(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
   if (!wakeup.is_open()) return MakeSystemError(errno, "eventfd");

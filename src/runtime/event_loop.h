@@ -23,14 +23,6 @@ struct EventLoopOptions {
   TlsOptions tls;
   // If false, or if the system refuses io_uring, a thread performs Disk::Write.
   bool use_io_uring_for_disk = true;
-  // Uses io_uring instead of epoll for sockets. It saved 17% CPU with 2,048 saturated connections
-  // and nothing with fewer. Off because it needs Linux 6.0 and containers often refuse it; turn it
-  // on for a CPU-bound process with thousands of busy connections. See journal/event-loop.md.
-  bool use_io_uring_for_network = false;
-  // A busy loop polls at most once per interval, so that batches grow. 300 us saved 20% CPU on a
-  // few busy connections. Off (0) because it adds up to one interval to each hop; turn it on when
-  // CPU time matters more than latency. See journal/event-loop.md.
-  Duration poll_interval{0};
   // Lets connections without TLS send small writes over UDP. See docs/datagrams.md.
   bool use_datagrams = true;
   // While round trips show a queue, packets to one remote process are at least an adaptive time

@@ -18,6 +18,10 @@ uint8_t EncodeDuration(Duration duration) {
   return unit_count < 0 || unit_count > UINT8_MAX ? 0 : static_cast<uint8_t>(unit_count);
 }
 
+SegmentHeader CreateProbeHeader(SegmentHeader::Flag flag) {
+  return std::bit_cast<SegmentHeader>(ProbeHeader{.flags = flag});
+}
+
 }  // namespace
 
 size_t HybridStream::Flush(std::string_view bytes, bool is_urgent, Time now,
@@ -53,12 +57,10 @@ std::string_view HybridStream::ReceiveDatagram(std::string_view segment, Time no
   std::string_view payload = segment.substr(sizeof(header));
   if (header.payload_bytes != payload.size() || header.ack_offset > sent_offset_) return {};
   if (header.flags == SegmentHeader::kProbe || header.flags == SegmentHeader::kProbeReply) {
-    has_remote_coalescing_ = (header.offset & SegmentHeader::kCoalescingFeature) != 0;
-    is_paced_ = has_remote_coalescing_ && delegate_.GetPacer().is_enabled();
+    is_paced_ = delegate_.GetPacer().is_enabled();
   }
   if (header.flags == SegmentHeader::kProbe) {
-    delegate_.SendDatagram({SegmentHeader::kCoalescingFeature, 0, 0, SegmentHeader::kProbeReply},
-                           {});
+    delegate_.SendDatagram(CreateProbeHeader(SegmentHeader::kProbeReply), {});
   } else if (header.flags == SegmentHeader::kProbeReply) {
     const Duration allowance = kSpacingAllowanceFactor * GetPathSpacing();
     if (now <= last_probe_time_ + kMaxProbeRoundTrip + allowance) {
@@ -213,7 +215,7 @@ void HybridStream::AwaitAck(Time now) {
 
 void HybridStream::SendProbeIfDue(Time now) {
   if (is_path_validated_ || now < next_probe_time_ || !delegate_.CanReachRemote()) return;
-  delegate_.SendDatagram({SegmentHeader::kCoalescingFeature, 0, 0, SegmentHeader::kProbe}, {});
+  delegate_.SendDatagram(CreateProbeHeader(SegmentHeader::kProbe), {});
   max_payload_bytes_ = delegate_.GetMaxPayloadBytes();
   last_probe_time_ = now;
   next_probe_time_ = now + probe_interval_;

@@ -62,7 +62,6 @@ class HybridStream {
   }
   // The next Flush does not wait for the pacer.
   void ExpireHold();
-  bool has_remote_coalescing() const { return has_remote_coalescing_; }
   // Whether the stream measures round trips and obeys the pacer.
   bool is_paced() const { return is_paced_; }
   size_t max_payload_bytes() const { return max_payload_bytes_; }
@@ -91,7 +90,7 @@ class HybridStream {
 
   // Returns true if the output must wait until hold_deadline_.
   bool HoldOutput(size_t byte_count, Time now);
-  // Returns a header with only the fields of kCoalescingFeature.
+  // Returns a header with only the spacings and `ack_age`.
   SegmentHeader CreateHeader(Time now);
   void ReportTiming(const SegmentHeader& header, Time now);
   Duration GetPathSpacing() const;
@@ -135,7 +134,6 @@ class HybridStream {
   bool is_repair_request_due_ = false;
 
   bool is_path_validated_ = false;
-  bool has_remote_coalescing_ = false;
   bool is_paced_ = false;
   int64_t consecutive_loss_count_ = 0;  // Since the remote end last got a datagram.
   size_t max_payload_bytes_ = 0;

@@ -1,59 +1,74 @@
-// The system calls that wait for descriptors and move socket data.
+// Waits for descriptors with epoll, and reads the ready stream sockets.
 #ifndef PAIRKV_RUNTIME_POLLER_H_
 #define PAIRKV_RUNTIME_POLLER_H_
 
+#include <sys/epoll.h>
 #include <sys/types.h>
 
 #include <memory>
-#include <string_view>
+#include <vector>
 
 #include "absl/status/statusor.h"
 #include "common/types.h"
+#include "runtime/file_descriptor.h"
 
 namespace pairkv {
 
 class Poller {
  public:
-  // A result is a byte count or a negated error number.
   class Watcher {
    public:
     virtual ~Watcher() = default;
     // The descriptor is readable or writable, as requested, or has an error.
     virtual void OnReady() {}
-    // `bytes` is valid only during the call.
+    // `result` is a byte count or a negated error number. `bytes` is valid only during the call.
     virtual void OnReceived(ssize_t /*result*/, const char* /*bytes*/) {}
-    // Must not destroy any watcher.
-    virtual void OnSent(ssize_t /*result*/) {}
   };
 
   // Level-triggered. `readable` excludes the other two.
   struct Interest {
     bool readable = false;
     bool writable = false;
-    bool receive = false;  // Reads the socket. Data read before this is cleared is still passed.
+    bool receive = false;  // Reads the socket, and calls Watcher::OnReceived.
     bool operator==(const Interest&) const = default;
   };
 
-  virtual ~Poller() = default;
+  static absl::StatusOr<std::unique_ptr<Poller>> Create();
+  explicit Poller(FileDescriptor epoll) : epoll_(std::move(epoll)) {}
 
   // Starts watching `descriptor` or changes the interest. Returns 0 or an error number.
-  virtual int Watch(int descriptor, Watcher& watcher, Interest interest) = 0;
+  int Watch(int descriptor, Watcher& watcher, Interest interest);
   // Must precede closing `descriptor`. No call to its watcher follows.
-  virtual void Unwatch(int descriptor) = 0;
+  void Unwatch(int descriptor);
 
-  // Collects ready events, blocking for at most `timeout`, and returns their number.
-  virtual size_t Wait(Duration timeout) = 0;
+  // Collects ready events, blocking for at most `timeout`.
+  void WaitForEvents(Duration timeout);
   // Passes the collected events to their watchers.
-  virtual void DispatchEvents() = 0;
+  void DispatchEvents();
 
-  // Sends without blocking on a watched descriptor. `bytes` stays valid until OnSent, which is
-  // called before the next CompleteSends returns.
-  virtual void Send(int descriptor, std::string_view bytes) = 0;
-  virtual void CompleteSends() = 0;
+ private:
+  // Also the most input that one connection passes to its handler in one iteration.
+  static constexpr size_t kReceiveBufferBytes = size_t{256} << 10U;
+
+  struct Entry {
+    Watcher* watcher = nullptr;
+    uint32_t generation = 0;  // Distinguishes the events of a reused descriptor number.
+    Interest interest;
+  };
+
+  uint64_t GetToken(int descriptor) const;
+  int SetInterest(int descriptor, Interest interest);
+  // Returns the result of epoll_wait.
+  int WaitOnce(Duration timeout);
+  void ReceiveInput(int descriptor);
+
+  FileDescriptor epoll_;
+  std::vector<Entry> entries_;  // Indexed by descriptor.
+  std::vector<epoll_event> events_;
+  size_t ready_count_ = 0;
+  bool has_epoll_pwait2_ = true;
+  std::unique_ptr<char[]> buffer_ = std::make_unique_for_overwrite<char[]>(kReceiveBufferBytes);
 };
-
-absl::StatusOr<std::unique_ptr<Poller>> CreateEpollPoller();
-absl::StatusOr<std::unique_ptr<Poller>> CreateIoUringPoller();
 
 // Calls a function whenever a descriptor is readable. The function may destroy this object.
 class ReadWatcher : public Poller::Watcher {

@@ -2,7 +2,9 @@
 #ifndef PAIRKV_RUNTIME_SEGMENT_HEADER_H_
 #define PAIRKV_RUNTIME_SEGMENT_HEADER_H_
 
+#include <array>
 #include <bit>
+#include <cstddef>
 #include <cstdint>
 
 #include "common/types.h"
@@ -16,13 +18,10 @@ struct SegmentHeader {
     kAckRequest = 1,
     // Records only. The receiver must resend its unacknowledged datagram bytes in a record.
     kRepairRequest = 2,
-    // Datagrams only, without a payload. `offset` is a set of Feature bits.
+    // Datagrams only; see ProbeHeader.
     kProbe = 4,
     kProbeReply = 8,
   };
-  // The sender of the probe or reply accepts several segments in one datagram, and the last three
-  // fields. Those are 0 toward a process without it, such as one of release 0.1.2.
-  enum Feature : uint8_t { kCoalescingFeature = 1 };
 
   static constexpr Duration kTimeUnit = std::chrono::microseconds(250);
 
@@ -36,6 +35,18 @@ struct SegmentHeader {
   uint8_t ack_age = 0;          // 1 + the time since the last byte arrived, or 0 if out of range.
 };
 
+// A segment without a payload that tests whether datagrams arrive, or answers such a test.
+struct ProbeHeader {
+  // Release 0.1.3 shares datagrams and spaces packets only toward a process that announces this.
+  static constexpr uint64_t kCoalescingFeature = 1;
+
+  uint64_t features = kCoalescingFeature;
+  std::array<uint8_t, 12> padding{};
+  uint8_t flags = 0;  // SegmentHeader::kProbe or SegmentHeader::kProbeReply.
+  std::array<uint8_t, 3> trailing_padding{};
+};
+
+static_assert(offsetof(ProbeHeader, flags) == offsetof(SegmentHeader, flags));
 static_assert(std::endian::native == std::endian::little && sizeof(SegmentHeader) == 24);
 
 }  // namespace pairkv

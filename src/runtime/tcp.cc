@@ -226,7 +226,9 @@ class TcpConnection final : public BufferedConnection,
     }
     if (GetTcpOutput().empty()) return;
     dead_peer_detector_.RecordSend();
-    context_.poller.Send(socket_.get(), GetTcpOutput().view());
+    const ssize_t result =
+        send(socket_.get(), GetTcpOutput().data(), GetTcpOutput().size(), MSG_NOSIGNAL);
+    HandleSendResult(result < 0 ? -errno : result);
   }
 
   // Includes the unacknowledged datagram bytes, which the end of the TCP stream must not overtake.
@@ -293,7 +295,7 @@ class TcpConnection final : public BufferedConnection,
     EndInput();
   }
 
-  void OnSent(ssize_t result) override {
+  void HandleSendResult(ssize_t result) {
     if (result < 0 && result != -EAGAIN && result != -EINTR) {
       // The receive path reports the error, after any input that preceded it.
       send_error_ = static_cast<int>(-result);

@@ -1,5 +1,5 @@
 // Measures the CPU time that an echo server spends per 64-byte request on each event loop.
-// Arguments: PORT CONNECTION_COUNT SEND_INTERVAL_US epoll|io_uring|asio [POLL_INTERVAL_US]
+// Arguments: PORT CONNECTION_COUNT SEND_INTERVAL_US epoll|asio
 // With a SEND_INTERVAL_US of 0, each connection has one request in flight. Otherwise it sends at
 // random times with that mean interval, whether or not it has replies.
 #include <fmt/core.h>
@@ -158,9 +158,7 @@ void MeasureEventLoop(const Workload& workload, const EventLoopOptions& options)
 int main(int argc, char** argv) {
   const std::vector<std::string> arguments(argv + 1, argv + argc);
   if (arguments.size() < 4) {
-    fmt::print(
-        stderr,
-        "usage: PORT CONNECTION_COUNT SEND_INTERVAL_US epoll|io_uring|asio [POLL_INTERVAL_US]\n");
+    fmt::print(stderr, "usage: PORT CONNECTION_COUNT SEND_INTERVAL_US epoll|asio\n");
     return 2;
   }
   const pairkv::Workload workload{static_cast<uint16_t>(std::stoul(arguments[0])),
@@ -170,7 +168,5 @@ int main(int argc, char** argv) {
     pairkv::MeasureAsio(workload);
     return 0;
   }
-  const pairkv::Duration poll_interval(arguments.size() > 4 ? std::stol(arguments[4]) : 0);
-  pairkv::MeasureEventLoop(workload, {.use_io_uring_for_network = arguments[3] == "io_uring",
-                                      .poll_interval = poll_interval});
+  pairkv::MeasureEventLoop(workload, {});
 }

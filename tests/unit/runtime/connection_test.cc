@@ -11,14 +11,10 @@ using std::chrono::milliseconds;
 class ConnectionTest : public LoopFixture, public testing::WithParamInterface<std::string> {
  protected:
   void SetUp() override {
-    EventLoopOptions options{.use_io_uring_for_network = GetParam().starts_with("io_uring"),
-                             .poll_interval = Duration(GetParam() == "moderated" ? 200 : 0),
-                             .use_in_process_connections = GetParam() == "in_process"};
+    EventLoopOptions options{.use_in_process_connections = GetParam() == "in_process"};
     if (GetParam() == "tls")
       options.tls = WriteCertificate(directory_ + "/a", "IP:127.0.0.1,DNS:localhost");
-    auto loop = EventLoop::Create(options);
-    if (!loop.ok() && options.use_io_uring_for_network) GTEST_SKIP() << loop.status();
-    loop_ = std::move(loop).value();
+    loop_ = EventLoop::Create(options).value();
     listener_ = loop_
                     ->Listen("127.0.0.1:" + port_,
                              [this](auto connection) { server_.Attach(std::move(connection)); })
@@ -164,8 +160,7 @@ TEST_P(ConnectionTest, ListenRefusesAnAddressInUse) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Transports, ConnectionTest,
-                         testing::Values("epoll", "io_uring", "moderated", "in_process", "tls",
-                                         "datagrams", "io_uring_datagrams"),
+                         testing::Values("tcp", "in_process", "tls", "datagrams"),
                          [](const auto& info) { return info.param; });
 
 }  // namespace

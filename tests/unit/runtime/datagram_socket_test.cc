@@ -32,7 +32,7 @@ class DatagramSocketTest : public LoopFixture {
   uint64_t DeliverDatagrams() {
     sockets_.SendQueuedDatagrams();
     EXPECT_TRUE(RunUntil([&] {
-      poller_->Wait(Duration::zero());
+      poller_->WaitForEvents(Duration::zero());
       poller_->DispatchEvents();
       return counters_.Get("datagrams_received") == counters_.Get("datagrams_sent");
     }));
@@ -40,7 +40,7 @@ class DatagramSocketTest : public LoopFixture {
   }
 
   const SocketAddress address_ = MakeAddress(INADDR_LOOPBACK, std::stoi(ReservePort()));
-  const std::unique_ptr<Poller> poller_ = CreateEpollPoller().value();
+  const std::unique_ptr<Poller> poller_ = Poller::Create().value();
   Counters counters_;
   DatagramSocketSet sockets_{*poller_, counters_, std::chrono::milliseconds(25)};
   DatagramSocket* const socket_ = sockets_.GetSocket(address_);

@@ -6,7 +6,6 @@
 #include <random>
 #include <thread>
 
-#include "runtime/poll_moderator.h"
 #include "runtime/timer_queue.h"
 #include "tests/unit/runtime/loop_fixture.h"
 
@@ -37,16 +36,6 @@ TEST(TimerQueueTest, RunsUncancelledTimersByDeadlineAndSequence) {
   }
   EXPECT_GT(expected.size(), 1000);
   EXPECT_EQ(actual, expected);
-}
-
-TEST(PollModeratorTest, SleepsOnlyWhileBusyAndSleepingCollectsEvents) {
-  PollModerator moderator(Duration(200));
-  moderator.RecordPoll(Time(1000), 1, false);
-  EXPECT_EQ(moderator.GetSleepDuration(Time(1010)), Duration(0));
-  moderator.RecordPoll(Time(1050), 1, false);
-  EXPECT_EQ(moderator.GetSleepDuration(Time(1060)), Duration(190));
-  moderator.RecordPoll(Time(1250), 1, true);
-  EXPECT_EQ(moderator.GetSleepDuration(Time(1260)), Duration(0));
 }
 
 TEST_F(EventLoopTest, DeferredCallbacksPrecedeTheNextIteration) {

@@ -280,18 +280,6 @@ TEST(HybridStreamTest, QueueingDelayExcludesTheTimeThatAReplyTook) {
   }
 }
 
-TEST(HybridStreamTest, SendsNoTimingFieldsToAnOlderRelease) {
-  StreamPair pair;
-  pair.has_coalescing = false;
-  StartCongestion(pair);
-  pair.ExchangeRequestAndReply();
-  EXPECT_TRUE(pair.IsEverythingDelivered());
-  for (const StreamPair::End& end : pair.ends) {
-    EXPECT_EQ(end.datagram_count, 1);
-    EXPECT_EQ(end.timed_datagram_count, 0);
-  }
-}
-
 TEST(HybridStreamTest, IgnoresMalformedDatagramsAndRejectsMalformedRecords) {
   for (const SegmentHeader& header : {SegmentHeader{.offset = UINT64_MAX, .payload_bytes = 1},
                                       SegmentHeader{.ack_offset = 1, .payload_bytes = 1},

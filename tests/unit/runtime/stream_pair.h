@@ -29,10 +29,7 @@ class StreamPair {
       EXPECT_LE(payload.size(), kMaxPayloadBytes);
       ++datagram_count;
       datagram_bytes += payload.size();
-      SegmentHeader sent_header = header;
-      if (header.flags >= SegmentHeader::kProbe && !pair.has_coalescing) sent_header.offset = 0;
-      if (header.process_spacing + header.path_spacing + header.ack_age > 0) ++timed_datagram_count;
-      pair.TransmitDatagram(pair.ends[1 - index], EncodeSegment(sent_header, payload));
+      pair.TransmitDatagram(pair.ends[1 - index], EncodeSegment(header, payload));
     }
     bool CanReachRemote() const override { return true; }
     size_t GetMaxPayloadBytes() const override { return kMaxPayloadBytes; }
@@ -60,7 +57,6 @@ class StreamPair {
     std::string received;
     Time last_tcp_arrival_time{};
     size_t datagram_count = 0;
-    size_t timed_datagram_count = 0;
     size_t datagram_bytes = 0;
     size_t record_count = 0;
     size_t loss_count = 0;
@@ -116,7 +112,6 @@ class StreamPair {
   std::array<End, 2> ends{End(*this, 0), End(*this, 1)};
   Time now{};
   std::array<size_t, 2> loss_percent{};  // By the index of the receiver.
-  bool has_coalescing = true;            // If false, each end sees the probes of release 0.1.2.
   int64_t sharing_stream_count = 4;
   size_t duplicate_percent = 0;
   size_t min_datagram_delay_ms = 1;
