@@ -12,6 +12,9 @@
 #ifndef MAX_RESTARTS
 #define MAX_RESTARTS 2
 #endif
+#ifndef MAX_DISK_LOSSES
+#define MAX_DISK_LOSSES 1 /* For each bucket. A disk loss also counts as a restart. */
+#endif
 
 #define NODES_PER_BUCKET 3
 #define NODE_COUNT 6
@@ -41,6 +44,7 @@ typedef Node {
   bit is_holder;           /* So did the last activated route. */
   bit is_coordinating;     /* Coordinator::IsRunning. */
   bit is_decision_durable; /* OutcomeRecord::is_durable. */
+  bit is_lazy_entry_acknowledged; /* By a backup that may only have had it in memory. */
   unsigned owed_vote : 2   /* Since it appended the prepare entry, even if the epoch has ended. */
 };
 
@@ -51,6 +55,7 @@ typedef Route {
   unsigned target : 3;
   unsigned first_holder : 3;
   unsigned second_holder : 3;
+  unsigned disk_loss_count : 2;
   bit is_active
 };
 
@@ -124,10 +129,23 @@ bit was_abort_observed;
 #define MAY_ABORT was_abort_sent
 #endif
 
+/*
+ * The commit entry is lazy: it travels in a batch without a sync, and a later batch syncs whatever
+ * the backup's current process has. That batch must also confirm the epoch.
+ */
+#define IS_LAZY_ENTRY_SYNCED \
+  (SELF.is_lazy_entry_acknowledged && SELF.synced_entry == SELF.entry && \
+   BACKUP.synced_entry == BACKUP.entry)
+#ifdef MUTATION_UNCONFIRMED_LAZY_COMMIT
+#define IS_LAZY_ENTRY_COMMITTED IS_LAZY_ENTRY_SYNCED
+#else
+#define IS_LAZY_ENTRY_COMMITTED (IS_LAZY_ENTRY_SYNCED && IS_BACKUP_IN_EPOCH)
+#endif
+
 #ifdef MUTATION_ACKNOWLEDGE_UNSYNCED_DECISION
 #define MAY_ACKNOWLEDGE IS_COMMITTED(EMPTY)
 #else
-#define MAY_ACKNOWLEDGE IS_COMMITTED(SELF.entry)
+#define MAY_ACKNOWLEDGE (IS_COMMITTED(SELF.entry) || IS_LAZY_ENTRY_COMMITTED)
 #endif
 
 #ifdef MUTATION_NO_READ_CONFIRMATION
@@ -158,6 +176,7 @@ inline leave_epoch() {
   SELF.primary_epoch = 0;
   SELF.backup_epoch = 0;
   SELF.backup = 0;
+  SELF.is_lazy_entry_acknowledged = false;
   SELF.is_decision_durable = false
 }
 
@@ -168,6 +187,22 @@ inline sync_log() {
   SELF.owed_vote = 0
 }
 
+/* After the last view change, a restart equals a pause. */
+#define MAY_RESTART \
+  (restart_count < MAX_RESTARTS && view_change_count < MAX_VIEW_CHANGES && \
+   (SELF.is_member || SELF.is_holder))
+
+inline restart_node() {
+  restart_count++;
+  leave_epoch();
+  SELF.entry = SELF.synced_entry;
+  SELF.marker = SELF.synced_marker;
+  SELF.owed_vote = 0;
+  SELF.is_member = false;
+  SELF.is_holder = false;
+  SELF.is_coordinating = false
+}
+
 /* src/replication, src/persistence and the process itself. */
 proctype Replica(byte id) {
 end:
@@ -176,7 +211,8 @@ end:
   :: d_step { /* The backup applies the primary's next entry. */
        SELF.primary_epoch != 0 && IS_BACKUP_IN_EPOCH && BACKUP.entry != SELF.entry ->
        BACKUP.owed_vote = (BUCKET != HOME && BACKUP.entry == EMPTY -> BACKUP_VOTE : BACKUP.owed_vote);
-       BACKUP.entry = (BACKUP.entry == EMPTY -> 1 : SELF.entry)
+       BACKUP.entry = (BACKUP.entry == EMPTY -> 1 : SELF.entry);
+       SELF.is_lazy_entry_acknowledged = BUCKET != HOME && BACKUP.entry == COMMITTED
      }
   :: d_step { /* The source fences the older epochs, keeps its tail and appends the marker. */
        !ROUTE.is_active && ROUTE.source == id && SELF.is_member && SELF.marker != ROUTE.epoch ->
@@ -209,17 +245,13 @@ end:
        SELF.marker = 0;
        sync_log()
      }
-  :: d_step { /* A restart loses unsynced entries. After the last view change it equals a pause. */
-       restart_count < MAX_RESTARTS && view_change_count < MAX_VIEW_CHANGES &&
-       (SELF.is_member || SELF.is_holder) ->
-       restart_count++;
-       leave_epoch();
-       SELF.entry = SELF.synced_entry;
-       SELF.marker = SELF.synced_marker;
-       SELF.owed_vote = 0;
-       SELF.is_member = false;
-       SELF.is_holder = false;
-       SELF.is_coordinating = false
+  :: d_step { MAY_RESTART -> restart_node() }
+  :: d_step { /* The node restarts with an empty disk. */
+       MAY_RESTART && ROUTE.disk_loss_count < MAX_DISK_LOSSES ->
+       ROUTE.disk_loss_count++;
+       SELF.synced_entry = EMPTY;
+       SELF.synced_marker = 0;
+       restart_node()
      }
   /* A read of a locked key waits. No read waits for the sync of a lazy entry. */
   :: d_step {
@@ -299,9 +331,13 @@ end:
 
 #define OTHER_HOLDER nodes[ROUTE.first_holder + ROUTE.second_holder - id]
 #define WAS_HOLDER (ROUTE.first_holder == id || ROUTE.second_holder == id)
+#ifdef MUTATION_TRUST_RESTARTED_NODE
+#define HAS_GREATER_COPY true
+#else
 #define HAS_GREATER_COPY \
-  (SELF.marker > OTHER_HOLDER.marker || \
-   (SELF.marker == OTHER_HOLDER.marker && SELF.entry >= OTHER_HOLDER.entry))
+  (SELF.marker != 0 && (SELF.marker > OTHER_HOLDER.marker || \
+                        (SELF.marker == OTHER_HOLDER.marker && SELF.entry >= OTHER_HOLDER.entry)))
+#endif
 /* ListSources in src/controller/source_selection.cc. */
 #define IS_VALID_SOURCE \
   (SELF.is_holder || (!ROUTE.is_active && ROUTE.source == id && SELF.is_member) || \

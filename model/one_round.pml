@@ -1,6 +1,7 @@
 /*
  * One attempt at a one-round commit, with its recovery, while its buckets fail over. It takes the
  * result of commit.pml as given: a failover keeps the committed entries and any part of the rest.
+ * Keeping none of the rest is what follows a restart of the backup and an empty disk at the primary.
  * Every replaced primary keeps running, but commits and confirms nothing. See docs/verification.md
  * for the properties and journal/model-checking.md for the abstractions.
  *
@@ -29,6 +30,7 @@ typedef Primary {
   unsigned entry : 3;
   bit is_fenced;          /* The watermark of the client's session covers the attempt. */
   bit is_outcome_durable; /* OutcomeRecord::is_durable. */
+  bit is_lazy_entry_acknowledged; /* By a backup that may only have had it in memory. */
   bit has_confirmed_read  /* Its backup has confirmed a read that started after the commit. */
 };
 
@@ -111,10 +113,18 @@ bit was_read_confirmed;
 #define MAY_DECIDE_ABORT IS_CURRENT
 #endif
 
+/* After the end of its epoch, the backup restarts and acknowledges a sync of its other entries. */
+#ifdef MUTATION_LAZY_COMMIT_BY_RESTARTED_BACKUP
+#define IS_LAZY_ENTRY_COMMITTED \
+  (IS_LOG_COMMITTED || (SELF.is_lazy_entry_acknowledged && !IS_CURRENT))
+#else
+#define IS_LAZY_ENTRY_COMMITTED IS_LOG_COMMITTED
+#endif
+
 #ifdef MUTATION_ANNOUNCE_UNSYNCED_OUTCOME
 #define MAY_ANNOUNCE true
 #else
-#define MAY_ANNOUNCE IS_LOG_COMMITTED
+#define MAY_ANNOUNCE IS_LAZY_ENTRY_COMMITTED
 #endif
 
 #ifdef MUTATION_FORGET_ON_ALL_PREPARED
@@ -134,7 +144,7 @@ bit was_read_confirmed;
 #elif defined(MUTATION_UNSYNCED_ACKNOWLEDGEMENT)
 #define MAY_ACKNOWLEDGE IS_CURRENT
 #else
-#define MAY_ACKNOWLEDGE IS_LOG_COMMITTED
+#define MAY_ACKNOWLEDGE IS_LAZY_ENTRY_COMMITTED
 #endif
 
 #ifdef MUTATION_READ_IGNORES_ABORT_ENTRY
@@ -204,6 +214,9 @@ end:
      }
   :: d_step {
        SELF.entry == PREPARED && (was_all_prepared_sent || was_commit_sent) ->
+#ifdef MUTATION_LAZY_COMMIT_BY_RESTARTED_BACKUP /* Nothing else reads this bit. */
+       SELF.is_lazy_entry_acknowledged = IS_PREPARE_COMMITTED;
+#endif
        SELF.entry = COMMITTED
      }
   :: d_step { SELF.entry == PREPARED && was_abort_sent -> SELF.entry = ABORTED }

@@ -17,9 +17,9 @@ foreach(model commit.pml update.pml one_round.pml)
   list(REMOVE_DUPLICATES mutations)
   foreach(mutation IN LISTS mutations)
     string(TOLOWER model_${mutation} test_name)
-    # Only one counterexample needs restarts, and the others are found sooner without them.
+    # Only three counterexamples need restarts, and the others are found sooner without them.
     set(restart_count 0)
-    if(mutation STREQUAL "MUTATION_ACKNOWLEDGE_BEFORE_SYNC")
+    if(mutation MATCHES "ACKNOWLEDGE_BEFORE_SYNC|UNCONFIRMED_LAZY_COMMIT|TRUST_RESTARTED_NODE")
       set(restart_count 2)
     endif()
     add_test(NAME ${test_name}
