@@ -192,8 +192,20 @@ inline sync_log() {
   (restart_count < MAX_RESTARTS && view_change_count < MAX_VIEW_CHANGES && \
    (SELF.is_member || SELF.is_holder))
 
+/* Merges the states that differ only in how the budget of restarts was used up. */
+inline normalize_restart_counts() {
+  if
+  :: restart_count == MAX_RESTARTS || view_change_count == MAX_VIEW_CHANGES ->
+     restart_count = MAX_RESTARTS;
+     routes[0].disk_loss_count = 0;
+     routes[1].disk_loss_count = 0
+  :: else
+  fi
+}
+
 inline restart_node() {
   restart_count++;
+  normalize_restart_counts();
   leave_epoch();
   SELF.entry = SELF.synced_entry;
   SELF.marker = SELF.synced_marker;
@@ -347,6 +359,7 @@ end:
 
 inline start_epoch(new_target, new_primary) {
   view_change_count++;
+  normalize_restart_counts();
   nodes[ROUTE.source].is_member = false;
   nodes[ROUTE.target].is_member = false;
   ROUTE.epoch++;
