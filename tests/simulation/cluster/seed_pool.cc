@@ -115,6 +115,8 @@ std::vector<NamedBug> ListPlantedBugs() {
       {"unconfirmed_failure", PlantedBug::kUnconfirmedFailure},
       {"trust_copied_files", PlantedBug::kTrustCopiedFiles},
       {"settle_prepared_writes", PlantedBug::kSettlePreparedWrites},
+      {"unconfirmed_lazy_commit", PlantedBug::kUnconfirmedLazyCommit},
+      {"forced_epoch_keeps_versions", PlantedBug::kForcedEpochKeepsVersions},
       {"prepare_ignores_fence", PlantedBug::kPrepareIgnoresFence},
       {"vote_ignores_outcome", PlantedBug::kVoteIgnoresOutcome},
       {"abort_on_lost_reply", PlantedBug::kAbortOnLostReply},

@@ -15,7 +15,6 @@ TEST(AvailabilityScenario, Row13UnrelatedFailoverStallsNeitherHotNorColdKeys) {
   constexpr Duration kInterval{500};
   constexpr Duration kDeadline = milliseconds(100);
   constexpr size_t kTradeCount = 5000;
-  constexpr OneRoundOptions kTwoRounds{.max_load = 0};
   for (const auto& [share, one_round] : std::vector<std::pair<double, OneRoundOptions>>{
            {0.05, kTwoRounds}, {0.5, kTwoRounds}, {0.05, {}}, {0.5, {}}}) {
     const double hot_share = share;

@@ -52,7 +52,7 @@ TEST(CommitScenario, Row01TradeIsAtomicWhenEachRoleFailsAtEachStep) {
       {kDecisionAck},
   };
   VisitRoleFaults(steps, [](const RoleFault& fault) {
-    Scenario scenario;
+    Scenario scenario{kTwoRounds};
     const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(3);
     const auto& trade = scenario.StartCall(0, MakeTrade(keys));
     const size_t home_index = RunUntilHomeIsChosen(scenario, keys);
@@ -69,7 +69,7 @@ TEST(CommitScenario, Row01TradeIsAtomicWhenEachRoleFailsAtEachStep) {
 TEST(ResendScenario, Row09IncrementAppliesOnceAfterALostReplyAndTwoFailovers) {
   for (const std::string token : {"", "token"}) {
     SCOPED_TRACE(token);
-    Scenario scenario;
+    Scenario scenario{kTwoRounds};
     const std::string key = "counter";
     const auto& first = scenario.StartCall(0, {MakeIncrement(key)}, {.token = token});
     DropReplyToWrite(scenario);
@@ -94,7 +94,7 @@ TEST(ResendScenario, Row09IncrementAppliesOnceAfterALostReplyAndTwoFailovers) {
 
 TEST(ResendScenario, Row09IncrementAppliesOnceWhenResentWhileTheFirstIsInFlight) {
   for (const bool holds_request : {true, false}) {
-    Scenario scenario;
+    Scenario scenario{kTwoRounds};
     const auto& first = scenario.StartCall(0, {MakeIncrement("counter")}, {.token = "token"});
     RunUntilWriteRequest(scenario, holds_request ? FrameAction::kHold : FrameAction::kDeliver);
     if (!holds_request) scenario.RunUntilFrame(MessageType::kBatchAck, FrameAction::kHold);
@@ -113,7 +113,7 @@ TEST(ResendScenario, Row09IncrementAppliesOnceWhenResentWhileTheFirstIsInFlight)
 TEST(ResendScenario, Row10ResendOfACommittedWriteNeverConflicts) {
   for (const std::string token : {"", "token"}) {
     SCOPED_TRACE(token);
-    Scenario scenario;
+    Scenario scenario{kTwoRounds};
     const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
     const CallOptions options{.retry_conflicts = false, .token = token};
     const auto& first = scenario.StartCall(0, MakeTrade(keys), options);
@@ -138,7 +138,7 @@ TEST(CommitScenario, Row11LatePrepareLeavesNoLock) {
   for (const Duration delay : {Duration(seconds(3)), 2 * kResultRetention}) {
     for (const bool loses_coordinator : {false, true}) {
       SCOPED_TRACE(fmt::format("delay={} loses_coordinator={}", delay.count(), loses_coordinator));
-      Scenario scenario;
+      Scenario scenario{kTwoRounds};
       const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
       const auto& trade = scenario.StartCall(0, MakeTrade(keys));
       const auto prepare = scenario.RunUntilFrame(MessageType::kPrepare, FrameAction::kHold);
@@ -158,7 +158,7 @@ TEST(CommitScenario, Row11LatePrepareLeavesNoLock) {
 }
 
 TEST(CommitScenario, Row12LostCommitMessageNeverShowsOldValues) {
-  Scenario scenario;
+  Scenario scenario{kTwoRounds};
   const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(3);
   const auto& trade = scenario.StartCall(0, MakeTrade(keys));
   const auto decision = scenario.RunUntilFrame(MessageType::kDecision, FrameAction::kDrop);
@@ -169,7 +169,7 @@ TEST(CommitScenario, Row12LostCommitMessageNeverShowsOldValues) {
 }
 
 TEST(ResendScenario, ResendAfterTheResultExpiredIsUnknown) {
-  Scenario scenario;
+  Scenario scenario{kTwoRounds};
   const auto& first = scenario.StartCall(0, {MakeIncrement("counter")});
   DropReplyToWrite(scenario);
   scenario.GetClient(0).process->Pause(/*freeze_clock=*/true);
@@ -181,7 +181,7 @@ TEST(ResendScenario, ResendAfterTheResultExpiredIsUnknown) {
 }
 
 TEST(ResendScenario, RetryDoesNotConflictWithItsOwnAbortedAttempt) {
-  Scenario scenario;
+  Scenario scenario{kTwoRounds};
   const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
   const auto& trade = scenario.StartCall(0, MakeTrade(keys), {.retry_conflicts = false});
   const auto vote = scenario.RunUntilFrame(MessageType::kVote, FrameAction::kDeliver);
@@ -196,7 +196,7 @@ TEST(ResendScenario, RetryDoesNotConflictWithItsOwnAbortedAttempt) {
 }
 
 TEST(ResendScenario, RetryDoesNotConflictWithItsOwnLockAtAReplacedPrimary) {
-  Scenario scenario;
+  Scenario scenario{kTwoRounds};
   const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
   SimProgram& home = scenario.GetPrimary(keys[0]);
   SimProgram& participant = scenario.GetPrimary(keys[1]);

@@ -42,7 +42,7 @@ class HotKeyScenario : public testing::Test {
     return scenario_.GetPrimary(bank_).process->counters().Get(name);
   }
 
-  Scenario scenario_;
+  Scenario scenario_{kTwoRounds};
   const std::vector<std::string> keys_ = scenario_.FindKeysOnSeparateNodes(3);
   const std::string bank_ = keys_[0];
 };
@@ -167,7 +167,7 @@ OptimisticUpdate ReadUncommittedValue(Scenario& scenario, const std::string& key
 }
 
 TEST(ContentionScenario, ProvisionalReadPassesItsCheckAtAParticipantOnceItsWriteCommits) {
-  Scenario scenario;
+  Scenario scenario{kTwoRounds};
   const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
   const OptimisticUpdate update = ReadUncommittedValue(scenario, keys[1]);
   const CallRequest commit = update.BuildCommit({MakeSet(keys[0], "a"), MakeSet(keys[1], "b")});
@@ -180,7 +180,7 @@ TEST(ContentionScenario, ProvisionalReadPassesItsCheckAtAParticipantOnceItsWrite
 }
 
 TEST(ContentionScenario, ProvisionalReadFailsItsCheckAfterAFailoverReusesItsIndex) {
-  Scenario scenario;
+  Scenario scenario{kTwoRounds};
   const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
   const OptimisticUpdate update = ReadUncommittedValue(scenario, keys[1]);
   SimProgram& primary = scenario.GetPrimary(keys[1]);
@@ -196,7 +196,7 @@ TEST(ContentionScenario, ProvisionalReadFailsItsCheckAfterAFailoverReusesItsInde
 }
 
 TEST(ContentionScenario, ContendedBucketLeavesASlowNodeAndKeepsEveryUpdate) {
-  Scenario scenario;
+  Scenario scenario{kTwoRounds};
   const std::string bank = scenario.FindKeysOnSeparateNodes(1)[0];
   const SimProgram& slow_node = scenario.GetPrimary(bank);
   const std::string cold_key = scenario.FindKey([&](const Route& route) {

@@ -35,7 +35,7 @@ class KeyCountScenario : public testing::Test {
 
   BucketId GetBucket(size_t key_index) { return scenario_.GetRoute(keys_[key_index]).bucket; }
 
-  Scenario scenario_{kBucketCount};
+  Scenario scenario_{kBucketCount, kTwoRounds};
   const std::vector<std::string> keys_ = scenario_.FindKeysOnSeparateNodes(2);
 };
 

@@ -36,7 +36,7 @@ TEST(MultiReadScenario, OnlyARecentWriteCostsASecondPass) {
 
 // The trade's version in the participant is older than a write that the reader has seen there.
 TEST(MultiReadScenario, APreparedWriteIsNotSettledByALaterEntry) {
-  Scenario scenario;
+  Scenario scenario{kTwoRounds};
   const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
   const BucketId participant = scenario.GetRoute(keys[1]).bucket;
   const std::string other_key =

@@ -20,7 +20,7 @@ std::vector<Operation> MakeUpdate(const std::string& bank, uint64_t version,
 }
 
 TEST(OptimisticScenario, UnconfirmedReadNeedsNoBackupButNeverSeesAnUncommittedValue) {
-  Scenario scenario;
+  Scenario scenario{kTwoRounds};
   const std::string key = "register:a";
   scenario.Write(key, "old");
   scenario.CutLinks(scenario.GetPrimary(key), {&scenario.GetBackup(key)});
@@ -39,7 +39,7 @@ TEST(OptimisticScenario, UnconfirmedReadNeedsNoBackupButNeverSeesAnUncommittedVa
 
 // Client::Update returns the error of its read, so no commit validates it.
 TEST(OptimisticScenario, UnconfirmedReadReportsNoErrorFromAReplacedPrimary) {
-  Scenario scenario;
+  Scenario scenario{kTwoRounds};
   const std::string key = "register:a";
   ASSERT_TRUE(
       scenario.Execute(0, {{.code = OpCode::kHashSet, .key = key, .field = "f"}}).is_committed());
@@ -58,7 +58,7 @@ TEST(OptimisticScenario, UnconfirmedReadReportsNoErrorFromAReplacedPrimary) {
 }
 
 TEST(OptimisticScenario, RetryWithOtherOperationsDoesNotReuseTheVotes) {
-  Scenario scenario;
+  Scenario scenario{kTwoRounds};
   const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
   scenario.Write(keys[0], "first");
   const Result failure = scenario.Execute(0, MakeUpdate(keys[0], 0, "a", keys[1], 5), kRetrying);
@@ -73,7 +73,7 @@ TEST(OptimisticScenario, RetryWithOtherOperationsDoesNotReuseTheVotes) {
 }
 
 TEST(OptimisticScenario, ProvisionalVersionFailsAfterAFailoverReusesItsIndex) {
-  Scenario scenario;
+  Scenario scenario{kTwoRounds};
   const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
   const std::string& bank = keys[0];
   scenario.Write(bank, "first");
@@ -100,7 +100,7 @@ TEST(OptimisticScenario, ProvisionalVersionFailsAfterAFailoverReusesItsIndex) {
 }
 
 TEST(OptimisticScenario, AbandonedRetryConflictsWithNoWriteAndNeverApplies) {
-  Scenario scenario;
+  Scenario scenario{kTwoRounds};
   const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
   scenario.Write(keys[0], "first");
   ASSERT_EQ(scenario.Execute(0, MakeUpdate(keys[0], 0, "a", keys[1], 5), kRetrying).outcome,
@@ -115,7 +115,7 @@ TEST(OptimisticScenario, AbandonedRetryConflictsWithNoWriteAndNeverApplies) {
 // The holder keeps its turn with retries that fail again, so the queue outlasts its timeout.
 TEST(OptimisticScenario, QueueTimeoutAnswersEveryWaiterAndAppliesNone) {
   constexpr size_t kContenderCount = 40;
-  Scenario scenario;
+  Scenario scenario{kTwoRounds};
   const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
   const std::string& bank = keys[0];
   scenario.Write(bank, "first");
@@ -147,7 +147,7 @@ TEST(OptimisticScenario, QueueTimeoutAnswersEveryWaiterAndAppliesNone) {
 
 TEST(OptimisticScenario, EachOfManyContendersFailsItsCheckOnlyOnce) {
   constexpr size_t kContenderCount = 12;
-  Scenario scenario;
+  Scenario scenario{kTwoRounds};
   const std::string bank = scenario.FindKeysOnSeparateNodes(1)[0];
   scenario.Write(bank, "first");
   std::vector<std::string> wallets;

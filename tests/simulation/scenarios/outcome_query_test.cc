@@ -13,7 +13,7 @@ class OutcomeQueryScenario : public testing::Test {
  protected:
   OutcomeQueryScenario() { scenario_.RunUntilFrame(MessageType::kVote, FrameAction::kHold); }
 
-  Scenario scenario_;
+  Scenario scenario_{kTwoRounds};
   const std::vector<std::string> keys_ = scenario_.FindKeysOnSeparateNodes(2);
   const Scenario::PendingResult& trade_ = scenario_.StartCall(0, MakeTrade(keys_));
 };

@@ -35,7 +35,7 @@ struct Trade {
   }
   void HoldAcknowledgements() { HoldFrames(MessageType::kBatchAck, scenario.GetBackup(wallet)); }
 
-  Scenario scenario;
+  Scenario scenario{kTwoRounds};
   const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(3);
   const std::string bank = keys[0];
   const std::string wallet = keys[1];

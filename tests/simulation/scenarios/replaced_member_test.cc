@@ -23,7 +23,7 @@ uint64_t CountIgnoredMessages(Scenario& scenario, MessageType type, SimProgram& 
 }
 
 TEST(ReplacedMemberScenario, HomeIgnoresTheAcknowledgementOfAReplacedParticipant) {
-  Scenario scenario;
+  Scenario scenario{kTwoRounds};
   const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
   ASSERT_TRUE(scenario.Execute(0, MakeTrade(keys)).is_committed());
   EXPECT_EQ(CountIgnoredMessages(scenario, MessageType::kDecisionAck, scenario.GetPrimary(keys[1])),

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <map>
 #include <set>
 
 #include "common/check.h"
@@ -15,6 +16,7 @@ namespace {
 
 constexpr size_t kNodeCount = 7;
 constexpr size_t kMaxKeySearchCount = 10'000;
+constexpr size_t kConnectionKeyCount = 200;
 constexpr Duration kStepTimeout = std::chrono::seconds(30);
 
 Simulation MakeSimulation() {
@@ -53,8 +55,23 @@ Scenario::Scenario(uint32_t bucket_count, OneRoundOptions one_round, uint32_t ma
       workload_(cluster_, {}) {
   const absl::Status status = WaitForCheck(cluster_, CheckConverged, kRecoveryTimeout);
   PAIRKV_CHECK(status.ok(), "{}", status.ToString());
+  if (one_round.max_load > 0) ConnectClients();
   // Lets the clients fetch the map, and the controller leave its start-up phase.
   cluster_.RunFor(std::chrono::seconds(2));
+}
+
+// A client only commits in one round through connections that are already open.
+void Scenario::ConnectClients() {
+  std::map<NodeId, std::string> keys;
+  for (size_t index = 0; index < kConnectionKeyCount; ++index) {
+    const std::string key = fmt::format("connection:{}", index);
+    keys.emplace(GetRoute(key).primary.node, key);
+  }
+  for (size_t index = 0; index < cluster_.clients().size(); ++index) {
+    for (const auto& [node, key] : keys) {
+      cluster_.MakeExecutor(index)({MakeGet(key)}, {}, [](const Result& /*result*/) {});
+    }
+  }
 }
 
 Route Scenario::GetRoute(const std::string& key) {

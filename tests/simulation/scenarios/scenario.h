@@ -18,6 +18,9 @@ namespace pairkv {
 // From a fault of one node until its buckets serve and its stranded locks are free.
 inline constexpr Duration kFailoverTimeout = std::chrono::seconds(3);
 
+// For scenarios of the commit that the home coordinates.
+inline constexpr OneRoundOptions kTwoRounds{.max_load = 0};
+
 Operation MakeGet(const std::string& key);
 Operation MakeSet(const std::string& key, const std::string& value);
 Operation MakeIncrement(const std::string& key, int64_t amount = 1);
@@ -27,6 +30,8 @@ std::vector<Operation> MakeTrade(const std::vector<std::string>& keys);
 // Set PAIRKV_TRACE in the environment to print the trace of a scenario.
 class Scenario {
  public:
+  static constexpr uint32_t kDefaultBucketCount = 28;
+
   using PendingResult = std::optional<Result>;
   using FramePredicate = std::function<bool(const SimFrame&)>;
   struct MatchedFrame {
@@ -35,9 +40,10 @@ class Scenario {
   };
 
   // Returns once every bucket of a cluster of seven nodes serves.
-  // By default the home coordinates every commit.
-  explicit Scenario(uint32_t bucket_count = 28, OneRoundOptions one_round = {.max_load = 0},
+  // Unless `one_round` is kTwoRounds, the clients are connected to every primary.
+  explicit Scenario(uint32_t bucket_count = kDefaultBucketCount, OneRoundOptions one_round = {},
                     uint32_t max_format_version = kMaxFormatVersion);
+  explicit Scenario(OneRoundOptions one_round) : Scenario(kDefaultBucketCount, one_round) {}
 
   SimCluster& cluster() { return cluster_; }
   SimNetwork& network() { return cluster_.network(); }
@@ -84,6 +90,8 @@ class Scenario {
     PendingResult result;
     checker::Transaction record;
   };
+
+  void ConnectClients();
 
   Simulation simulation_;
   ScopedLogCapture log_capture_;

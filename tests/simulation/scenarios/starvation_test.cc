@@ -7,7 +7,7 @@ namespace pairkv {
 namespace {
 
 TEST(StarvationScenario, ChangedHomeKeyDoesNotHideAChangedParticipantKey) {
-  Scenario scenario;
+  Scenario scenario{kTwoRounds};
   const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
   for (const std::string& key : keys) scenario.Write(key, "changed");
   const Operation stale_home_check{.code = OpCode::kCheckVersion, .key = keys[0]};
@@ -27,7 +27,7 @@ TEST(StarvationScenario, ChangedHomeKeyDoesNotHideAChangedParticipantKey) {
 
 // The lock's owner has one vote, and waits for the other until its 300 ms timeout.
 TEST(StarvationScenario, CallWithATokenStoresItsConflictBeforeItsDeadline) {
-  Scenario scenario;
+  Scenario scenario{kTwoRounds};
   const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(3);
   const CallOptions options{.token = "trade", .timeout = std::chrono::milliseconds(80)};
   scenario.StartCall(0, {MakeIncrement(keys[0]), MakeIncrement(keys[1]), MakeIncrement(keys[2])});

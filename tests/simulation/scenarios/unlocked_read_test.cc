@@ -34,7 +34,7 @@ class UnlockedReadScenario : public testing::Test {
     scenario_.cluster().RunFor(std::chrono::milliseconds(5));
   }
 
-  Scenario scenario_;
+  Scenario scenario_{kTwoRounds};
   const std::vector<std::string> keys_ = scenario_.FindKeysOnSeparateNodes(2);
   const std::string read_key_ = "{" + keys_[0] + "}read";
 };
