@@ -186,6 +186,8 @@ void RunReplacedHomeThatGetsANoVote() {
   trade.Isolate(old_home, {&trade.GetPrimary(1), &late_node});
   old_home.process->Pause();
   trade.InterceptDecisions(late_node, DecisionCode::kAllPrepared, FrameAction::kHold);
+  // With the new map, `late_node` would ignore the abort of `old_home`.
+  trade.scenario.CutLinks(late_node, trade.cluster.controllers());
   trade.scenario.WaitForFailover(old_home);
   trade.WaitUntilZero(trade.GetPrimary(1), &CopySummary::prepared_count);
   trade.WaitUntilZero(trade.GetPrimary(1), &CopySummary::outcome_count);
