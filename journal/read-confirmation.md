@@ -67,3 +67,9 @@ A backup that confirmed every epoch passed 3,000 random seeds: the client learns
 the first reply, so at most one read is exposed. A scripted scenario catches that mutation. Its first
 version did not, because the writer also reached the old primary, whose uncommitted entry then
 blocked the read.
+
+## Leases are removed
+They were the only setting with which an answer depended on a clock, no test or simulation set it, and
+parallel confirmation gains as much (39% against 30%). The cost of the removal is the first table: a
+reader with few requests in flight waits for two more hops. The field that carried the backup's route
+version in a batch acknowledgement stays on the wire, unused.

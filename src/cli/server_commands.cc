@@ -105,12 +105,6 @@ void AddNodeCommand(CLI::App& app, int& exit_code) {
   AddByteCount(command, "--max-segment-bytes", node.log.max_segment_bytes,
                "The size of the largest log file");
   command.add_option("--huge-pages", flags.use_huge_pages, "Ask for transparent huge pages");
-  command
-      .add_option_function<uint32_t>(
-          "--read-lease-ms",
-          [&node](uint32_t count) { node.read_lease = std::chrono::milliseconds(count); },
-          "Unless 0, reads trust the clock and may be stale; the same on every node")
-      ->default_str("0");
   EventLoopOptions& loop = flags.server.loop;
   command.add_option("--datagrams", loop.use_datagrams,
                      "If false, the node opens no UDP port and sends everything over TCP");

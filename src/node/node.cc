@@ -203,7 +203,7 @@ class NodeImpl final : public Node,
                       if (map_.LearnRoute(route)) data_plane_->OnRoutesChanged({&route.bucket, 1});
                     },
                     Member{options_.node, incarnation_}, options_.credentials.cluster_password,
-                    options_.read_lease,
+                    options_.tuning,
                     std::chrono::milliseconds(runtime_.GetUnixTimeMs()) - runtime_.GetTime()});
     context_->cluster_format_version = format_.active_version;
     data_plane_.emplace(*context_, [this] { return GetStatus(); });

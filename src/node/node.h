@@ -26,11 +26,6 @@ struct NodeOptions {
   DiskOrigin disk_origin;
   size_t max_connection_count = 16'000;
   Tuning tuning;
-  // If not zero, a primary answers reads by itself for this long after an exchange with its backup,
-  // which saves each read one round trip, and every new epoch waits that long. It is off because a
-  // paused or slow clock then gives stale reads. Set it, to the same value on every node, only
-  // where such reads are acceptable. See journal/read-confirmation.md.
-  Duration read_lease{};
 };
 
 // One local copy of a bucket, for tests that compare copies directly.

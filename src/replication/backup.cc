@@ -18,7 +18,7 @@ Bucket* Backup::FindBucket(BucketId bucket, Epoch epoch) const {
 
 bool Backup::OnBatch(NodeId peer, const Batch& batch) {
   quiet_start_times_[peer] = context_.runtime.GetTime();
-  PendingAck pending{0, {batch.sequence, {}, {}, context_.newest_route_version}};
+  PendingAck pending{0, {batch.sequence}};
   Decoder decoder(batch.items);
   for (BatchItem item; !decoder.empty();) {
     if (!decoder.Read(item) || !HandleItem(item, pending.ack)) return false;

@@ -43,13 +43,11 @@ void CopySender::StartEpochCopy(Bucket& bucket, const Route& route) {
   }
   context_.buckets.AppendLocal(bucket, MarkerEntry{route.epoch, route.origin == Origin::kForced});
   context_.log.RequestSync();
-  // The lease is extended by a quarter for clocks that run at different rates.
   const Copy copy{.route = route,
                   .target = route.target(),
                   .priority = CopyPriority::kShortTail,
                   .needs_image = bucket.tail == nullptr,
-                  .marker_position = context_.log.GetAppendedPosition(),
-                  .ready_time = context_.runtime.GetTime() + context_.read_lease * 5 / 4};
+                  .marker_position = context_.log.GetAppendedPosition()};
   if (continues_move && !copy.needs_image && bucket.tail->entries.size() <= kMaxShortTailBytes) {
     Enqueue(copies_[bucket.id] = copy);
   } else {
@@ -158,8 +156,7 @@ void CopySender::ReportFinishedCopies() {
   for (auto iterator = installed_.begin(); iterator != installed_.end();) {
     const BucketId bucket = *iterator;
     const Copy& copy = copies_.at(bucket);
-    if (copy.marker_position > context_.log.GetDurablePosition() ||
-        context_.runtime.GetTime() < copy.ready_time) {
+    if (copy.marker_position > context_.log.GetDurablePosition()) {
       ++iterator;
       continue;
     }

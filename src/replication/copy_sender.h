@@ -39,7 +39,6 @@ class CopySender final : private CopyTransport::Delegate {
     uint64_t id = 0;  // New for each send; orders the queue.
     bool needs_image = true;
     LogPosition marker_position = 0;
-    Time ready_time{};  // The earliest; read leases of the old epoch may last until then.
 
     CopyTicket GetTicket() const { return {priority, rank, id, route.bucket}; }
   };

@@ -49,8 +49,8 @@ struct BatchAck {
   uint64_t sequence = 0;
   std::vector<BucketEpoch> rejected;    // The sender is not their backup.
   std::vector<BucketEpoch> mismatched;  // Their BatchItemType::kDigest differed.
-  MapVersion newest_route_version = 0;  // That the sender has acted on; for read leases.
-  PAIRKV_FIELDS(sequence, rejected, mismatched, newest_route_version)
+  uint64_t reserved = 0;  // Ignored by the receiver.
+  PAIRKV_FIELDS(sequence, rejected, mismatched, reserved)
 };
 
 // A piece of the image that the next CopyEnd installs.

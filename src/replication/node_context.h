@@ -5,6 +5,7 @@
 #include <string>
 
 #include "agent/control_agent.h"
+#include "policy/tuning.h"
 #include "protocol/channel.h"
 #include "replication/bucket_table.h"
 
@@ -20,9 +21,8 @@ struct NodeContext {
   absl::AnyInvocable<void(const Route&)> learn_route;
   Member self;
   std::string cluster_password;
-  Duration read_lease{};  // See NodeOptions::read_lease.
+  const Tuning& tuning;
   Duration node_time_offset{};
-  MapVersion newest_route_version = 0;
   // Every node of the cluster reads this version of the log entries. It never decreases.
   uint32_t cluster_format_version = 1;
 

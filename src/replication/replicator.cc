@@ -40,12 +40,6 @@ bool Replicator::IsCommitted(const Bucket& bucket) const {
   return bucket.last_batch_sequence < oldest.sequence;
 }
 
-bool Replicator::HasReadLease(const Bucket& bucket) const {
-  const bool has_lease = context_.read_lease != Duration::zero() &&
-                         context_.runtime.GetTime() < GetLink(bucket).lease_expiry;
-  return (has_lease || IsPlanted(PlantedBug::kNoReadConfirmation)) && IsCommitted(bucket);
-}
-
 bool Replicator::IsOverloaded(const Bucket& bucket) const {
   return GetLink(bucket).retained_bytes > kMaxLinkBytes ||
          context_.log.GetUnsyncedBytes() > kMaxUnsyncedBytes;
@@ -112,10 +106,6 @@ bool Replicator::OnBatchAck(NodeId peer, const BatchAck& ack) {
   batch.mismatched = ack.mismatched;
   ++link->acked_count;
   link->last_ack_time = context_.runtime.GetTime();
-  // The backup has fenced no bucket that this node has not heard about.
-  if (ack.newest_route_version <= context_.map.version()) {
-    link->lease_expiry = batch.seal_time + context_.read_lease;
-  }
   CompleteBatches(*link);
   return true;
 }

@@ -61,8 +61,6 @@ class Replicator {
   }
   // Returns true if every immediate entry of `bucket` is durable on both members.
   bool IsCommitted(const Bucket& bucket) const;
-  // Returns true if a read of `bucket` may be answered without WhenCommitted.
-  bool HasReadLease(const Bucket& bucket) const;
   // Returns true if new requests for `bucket` should be refused.
   bool IsOverloaded(const Bucket& bucket) const;
   bool IsBackupSuspect(const Bucket& bucket) const;
@@ -104,7 +102,6 @@ class Replicator {
     CommitWaiters lazy_waiters;
     Time lazy_deadline = Time::max();
     Time last_ack_time{};
-    Time lease_expiry = Time::min();
     bool is_due = false;  // In due_links_.
     bool needs_resend = false;
     bool has_ended_epochs = false;

@@ -1,12 +1,9 @@
 #include "replication/view_changer.h"
 
-#include <algorithm>
-
 namespace pairkv {
 
 void ViewChanger::ApplyRoute(BucketId bucket_id) {
   const Route& route = context_.map.GetRoute(bucket_id);
-  context_.newest_route_version = std::max(context_.newest_route_version, route.version);
   Bucket* bucket = context_.buckets.Find(bucket_id);
   if (bucket != nullptr) {
     // Fencing: every operation of an older epoch needs this member, which now refuses it.

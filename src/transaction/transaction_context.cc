@@ -133,7 +133,7 @@ auto TransactionContext::MakeResponder(const Bucket& bucket, const Caller& calle
 
 void TransactionContext::RespondWhenCommitted(Bucket& bucket, const Caller& caller,
                                               const Evaluation& evaluation, bool has_written) {
-  if (replicator.HasReadLease(bucket)) {
+  if (IsPlanted(PlantedBug::kNoReadConfirmation) && replicator.IsCommitted(bucket)) {
     responder.Respond(caller, evaluation.verdict, evaluation.body, evaluation.read_stamp);
     return;
   }
