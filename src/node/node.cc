@@ -197,14 +197,13 @@ class NodeImpl final : public Node,
   }
 
   void StartDataPlane() {
-    context_.emplace(
-        NodeContext{runtime_, *log_, buckets_, map_, *agent_,
-                    [this](const Route& route) {
-                      if (map_.LearnRoute(route)) data_plane_->OnRoutesChanged({&route.bucket, 1});
-                    },
-                    Member{options_.node, incarnation_}, options_.credentials.cluster_password,
-                    options_.tuning,
-                    std::chrono::milliseconds(runtime_.GetUnixTimeMs()) - runtime_.GetTime()});
+    context_.emplace(NodeContext{
+        runtime_, *log_, buckets_, map_, *agent_,
+        [this](const Route& route) {
+          if (map_.LearnRoute(route)) data_plane_->OnRoutesChanged({&route.bucket, 1});
+        },
+        Member{options_.node, incarnation_}, options_.credentials.cluster_password, options_.tuning,
+        std::chrono::milliseconds(runtime_.GetUnixTimeMs()) - runtime_.GetTime()});
     context_->cluster_format_version = format_.active_version;
     data_plane_.emplace(*context_, [this] { return GetStatus(); });
   }

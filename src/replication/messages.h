@@ -49,7 +49,7 @@ struct BatchAck {
   uint64_t sequence = 0;
   std::vector<BucketEpoch> rejected;    // The sender is not their backup.
   std::vector<BucketEpoch> mismatched;  // Their BatchItemType::kDigest differed.
-  uint64_t reserved = 0;  // Ignored by the receiver.
+  uint64_t reserved = 0;                // Ignored by the receiver.
   PAIRKV_FIELDS(sequence, rejected, mismatched, reserved)
 };
 

@@ -16,12 +16,18 @@
 
 namespace pairkv {
 
-// Past this size a bucket accepts only reads and deletions, so that its image stays copyable.
+// Past this size a bucket refuses growth, so that its image stays copyable.
 inline constexpr size_t kMaxBucketBytes = size_t{256} << 20U;
 // Likewise, because the duration of a copy follows the number of keys and fields.
 inline constexpr size_t kMaxBucketElementCount = 1'000'000;
 // The records that one BucketState::AdvanceDigest reads.
 inline constexpr size_t kDigestSliceBytes = size_t{512} << 10U;
+
+// The errors of a write that adds a key or a hash field, or makes a value longer. kNone allows it.
+struct GrowthErrors {
+  ErrorCode data = ErrorCode::kNone;
+  ErrorCode tokens = ErrorCode::kNone;  // Without its record, a call with a token ends unknown.
+};
 
 class ImageEncoder;
 

@@ -41,10 +41,19 @@ ValueType GetRequiredType(const OperationView& operation) {
   }
 }
 
-bool CanGrowBucket(OpCode code) {
-  return IsWrite(code) && code != OpCode::kDelete && code != OpCode::kHashDelete &&
-         code != OpCode::kExpire && code != OpCode::kPersist;
+// Adds the limits of the bucket to those of its node. Tokens have a quarter more space, so that a
+// call with a token can store its refusal.
+GrowthErrors AddBucketLimits(const BucketState& state, GrowthErrors errors) {
+  const auto exceeds_percent = [&](size_t percent) {
+    return state.GetDataBytes() > kMaxBucketBytes * percent / 100 ||
+           state.table().element_count() > kMaxBucketElementCount * percent / 100;
+  };
+  if (exceeds_percent(100)) errors.data = ErrorCode::kBucketFull;
+  if (exceeds_percent(125)) errors.tokens = ErrorCode::kBucketFull;
+  return errors;
 }
+
+size_t CountElements(const StagedKey& key) { return key.exists() ? 1 + key.field_count() : 0; }
 
 ErrorCode ValidateOperation(const OperationView& operation) {
   if (operation.code > OpCode::kStoreResults) return ErrorCode::kInvalidOperation;
@@ -84,8 +93,8 @@ Verdict ValidateOperations(OperationSpan operations) {
   return {};
 }
 
-Evaluation Evaluator::Evaluate(const BucketState& state, OperationSpan operations,
-                               uint64_t now_ms) {
+Evaluation Evaluator::Evaluate(const BucketState& state, OperationSpan operations, uint64_t now_ms,
+                               GrowthErrors node_errors) {
   state_ = &state;
   now_ms_ = now_ms;
   read_stamp_ = 0;
@@ -95,8 +104,7 @@ Evaluation Evaluator::Evaluate(const BucketState& state, OperationSpan operation
   results_.Reset(kMaxIdleBufferBytes);
   mutations_.Reset(kMaxIdleBufferBytes);
 
-  const bool is_bucket_full = state.GetDataBytes() > kMaxBucketBytes ||
-                              state.table().element_count() > kMaxBucketElementCount;
+  growth_errors_ = AddBucketLimits(state, node_errors);
   for (uint32_t index = 0; index < operations.size(); ++index) {
     const OperationView& operation = operations[index];
     StagedKey& key = GetStagedKey(operation.key);
@@ -107,10 +115,8 @@ Evaluation Evaluator::Evaluate(const BucketState& state, OperationSpan operation
     ErrorCode error = ErrorCode::kNone;
     if (key.exists() && required_type != ValueType::kNone && required_type != key.type()) {
       error = ErrorCode::kWrongType;
-    } else if (is_bucket_full && CanGrowBucket(operation.code)) {
-      error = ErrorCode::kBucketFull;
     } else if (IsWrite(operation.code)) {
-      error = EvaluateWrite(operation, key, result);
+      error = EvaluateLimitedWrite(operation, key, result);
       result.version = key.version();
     } else if (IsCheck(operation.code)) {
       error = EvaluateCheck(operation, key, result, has_passed);
@@ -218,6 +224,20 @@ ErrorCode Evaluator::EvaluateCheck(const OperationView& operation, StagedKey& ke
   }
   if (!has_passed && value) result.value = *value;
   return ErrorCode::kNone;
+}
+
+// An existing integer has at most 20 bytes, so a further digit does not count as growth.
+ErrorCode Evaluator::EvaluateLimitedWrite(const OperationView& operation, StagedKey& key,
+                                          ResultView& result) {
+  const size_t old_element_count = CountElements(key);
+  const size_t old_value_bytes = key.value_bytes();
+  const ErrorCode error = EvaluateWrite(operation, key, result);
+  const bool is_increment =
+      operation.code == OpCode::kIncrement || operation.code == OpCode::kHashIncrement;
+  const bool has_grown = CountElements(key) > old_element_count ||
+                         (key.value_bytes() > old_value_bytes && !is_increment);
+  if (error != ErrorCode::kNone || !has_grown) return error;
+  return IsTokenKey(operation.key) ? growth_errors_.tokens : growth_errors_.data;
 }
 
 ErrorCode Evaluator::EvaluateWrite(const OperationView& operation, StagedKey& key,

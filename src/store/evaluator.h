@@ -41,8 +41,9 @@ Verdict ValidateOperations(OperationSpan operations);
 class Evaluator {
  public:
   // `operations` are valid, and none of their keys is locked or expired. Written keys get the
-  // index of the bucket's next entry as their version.
-  Evaluation Evaluate(const BucketState& state, OperationSpan operations, uint64_t now_ms);
+  // index of the bucket's next entry as their version. `node_errors` adds to the bucket's limits.
+  Evaluation Evaluate(const BucketState& state, OperationSpan operations, uint64_t now_ms,
+                      GrowthErrors node_errors = {});
 
   HeatTracker& heat_tracker() { return heat_tracker_; }
   const HeatTracker& heat_tracker() const { return heat_tracker_; }
@@ -52,6 +53,9 @@ class Evaluator {
   ErrorCode EvaluateRead(const OperationView& operation, StagedKey& key, ResultView& result);
   ErrorCode EvaluateCheck(const OperationView& operation, StagedKey& key, ResultView& result,
                           bool& has_passed);
+  // As EvaluateWrite, but returns one of `growth_errors_` if `operation` needs more space.
+  ErrorCode EvaluateLimitedWrite(const OperationView& operation, StagedKey& key,
+                                 ResultView& result);
   ErrorCode EvaluateWrite(const OperationView& operation, StagedKey& key, ResultView& result);
   ErrorCode EvaluateSet(const OperationView& operation, StagedKey& key, ResultView& result);
   ErrorCode EvaluateExpire(const OperationView& operation, StagedKey& key, ResultView& result);
@@ -69,6 +73,7 @@ class Evaluator {
   // The state of one evaluation; members so that their memory is reused.
   const BucketState* state_ = nullptr;
   uint64_t now_ms_ = 0;
+  GrowthErrors growth_errors_;
   uint64_t read_stamp_ = 0;
   std::vector<StagedKey> keys_;
   absl::flat_hash_map<std::string_view, size_t> key_indexes_;  // Only filled for many keys.

@@ -66,7 +66,8 @@ Evaluation TransactionContext::Evaluate(Bucket& bucket, OperationSpan operations
     if (resolved.empty()) resolved.assign(operations.begin(), operations.end());
     resolved[index].number = version;
   }
-  return evaluator_.Evaluate(bucket.state, resolved.empty() ? operations : resolved, now_ms);
+  return evaluator_.Evaluate(bucket.state, resolved.empty() ? operations : resolved, now_ms,
+                             node.growth_errors);
 }
 
 size_t TransactionContext::DeleteExpiredKeys(Bucket& bucket, size_t max_count) {

@@ -248,6 +248,48 @@ TEST_F(BucketStateTest, ForcedEpochGivesEveryKeyANewVersion) {
   }
 }
 
+TEST_F(BucketStateTest, FullBucketRefusesOnlyGrowth) {
+  using enum OpCode;
+  const auto get_error = [&](const OperationView& operation) {
+    return Execute({operation}).verdict.error;
+  };
+  const std::string token = MakeTokenKey("token");
+  Put("counter", "0");
+  Put("text", "abc");
+  Execute({{.code = kHashSet, .key = "hash", .field = "count", .value = "-9"}});
+  const std::string large_value(kMaxValueBytes, 'x');
+  // Unlike Put, an entry is not subject to the limits.
+  const auto fill_to = [&](size_t byte_count) {
+    while (state_.GetDataBytes() <= byte_count) {
+      const std::string key = std::to_string(state_.position().index);
+      Apply(WriteEntry{EncodeToString(Mutation{MutationType::kPut, key, {}, large_value})});
+    }
+  };
+  fill_to(kMaxBucketBytes + kMaxValueBytes);
+
+  for (const OperationView& operation :
+       std::vector<OperationView>{{.code = kSet, .key = "new"},
+                                  {.code = kIncrement, .key = "new"},
+                                  {.code = kSet, .key = "text", .value = "abcd"},
+                                  {.code = kAppend, .key = "text", .value = "d"},
+                                  {.code = kHashSet, .key = "hash", .field = "new"},
+                                  {.code = kHashIncrement, .key = "hash", .field = "new"}}) {
+    EXPECT_EQ(get_error(operation), ErrorCode::kBucketFull) << static_cast<int>(operation.code);
+  }
+  for (const OperationView& operation : std::vector<OperationView>{
+           {.code = kIncrement, .key = "counter", .number = -100},
+           {.code = kHashIncrement, .key = "hash", .field = "count", .number = -1},
+           {.code = kSet, .key = "text", .value = "xyz"},
+           {.code = kSet, .flags = kIfAbsent, .key = "text", .value = "longer"},
+           {.code = kExpire, .key = "text", .number = 1000},
+           {.code = kDelete, .key = "text"},
+           {.code = kStoreResults, .key = token, .value = "record"}}) {
+    EXPECT_EQ(get_error(operation), ErrorCode::kNone) << static_cast<int>(operation.code);
+  }
+  fill_to(kMaxBucketBytes * 5 / 4);
+  EXPECT_EQ(get_error({.code = kSet, .key = MakeTokenKey("other")}), ErrorCode::kBucketFull);
+}
+
 TEST_F(BucketStateTest, MalformedEntryOrImageIsRejectedWithoutChange) {
   const std::string mutation = EncodeToString(Mutation{MutationType::kPut, "k", {}, "v"});
   const uint64_t digest = state_.ComputeDigest();
