@@ -118,7 +118,8 @@ struct Result {
   std::vector<OperationResult> results;
   // With kCheckFailed and kInvalid: the index of the operation that failed.
   size_t failed_index = 0;
-  // With kCheckFailed: found, value and version of the checked key or field.
+  // With kCheckFailed: found, value and version of the checked key or field. For a key that holds
+  // a hash, `found` is true and `value` is empty.
   OperationResult current;
   ErrorCode error = ErrorCode::kNone;
 

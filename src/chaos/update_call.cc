@@ -11,8 +11,8 @@ UpdateCall::UpdateCall(PlannedUpdate plan) : plan_(std::move(plan)), update_(pla
 }
 
 PlannedCall UpdateCall::BuildNextCall() {
-  if (is_reading()) {
-    CallRequest read = update_.BuildRead(read_count_);
+  if (reread_index_ || is_reading()) {
+    CallRequest read = update_.BuildRead(reread_index_.value_or(read_count_));
     return {std::move(read.operations), std::move(read.options)};
   }
   ++attempt_count_;
@@ -25,9 +25,16 @@ PlannedCall UpdateCall::BuildNextCall() {
 }
 
 bool UpdateCall::HandleResult(Result result) {
-  if (!is_reading()) return update_.RecordCommit(result).has_value();
-  if (result.is_committed()) update_.RecordRead(read_count_++, std::move(result.results.front()));
-  return result.is_committed();
+  if (!reread_index_ && !is_reading()) {
+    const std::optional<size_t> changed_index = update_.RecordCommit(result);
+    if (changed_index && update_.NeedsRead(*changed_index)) reread_index_ = changed_index;
+    return changed_index.has_value();
+  }
+  if (!result.is_committed()) return false;
+  update_.RecordRead(reread_index_ ? *reread_index_ : read_count_++,
+                     std::move(result.results.front()));
+  reread_index_.reset();
+  return true;
 }
 
 // The write of a key changes only with its version, so that a retry can reuse the other votes.

@@ -24,6 +24,7 @@ class UpdateCall {
 
   const PlannedUpdate plan_;
   OptimisticUpdate update_;
+  std::optional<size_t> reread_index_;  // See OptimisticUpdate::NeedsRead.
   size_t read_count_ = 0;
   size_t attempt_count_ = 0;
 };

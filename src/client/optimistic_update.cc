@@ -57,15 +57,21 @@ std::optional<size_t> OptimisticUpdate::RecordCommit(Result& result) {
 }
 
 Result RunOptimisticUpdate(OptimisticUpdate& state, const Client::UpdateFunction& update,
-                           absl::FunctionRef<std::optional<Result>(CallRequest)> commit) {
+                           absl::FunctionRef<std::optional<Result>(CallRequest)> execute) {
   while (true) {
     Transaction changes;
     update(state.values(), changes);
     // A token would make the first failed version check final.
     if (!changes.token().empty()) return MakeInvalidResult(ErrorCode::kInvalidOperation);
-    std::optional<Result> result = commit(state.BuildCommit(changes.TakeOperations()));
+    std::optional<Result> result = execute(state.BuildCommit(changes.TakeOperations()));
     if (!result) return {.outcome = Outcome::kConflict};
-    if (!state.RecordCommit(*result)) return *std::move(result);
+    const std::optional<size_t> changed_index = state.RecordCommit(*result);
+    if (!changed_index) return *std::move(result);
+    if (!state.NeedsRead(*changed_index)) continue;
+    result = execute(state.BuildRead(*changed_index));
+    if (!result) return {.outcome = Outcome::kConflict};
+    if (!result->is_committed()) return *std::move(result);
+    state.RecordRead(*changed_index, std::move(result->results.front()));
   }
 }
 

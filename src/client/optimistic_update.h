@@ -35,9 +35,14 @@ class OptimisticUpdate {
 
   // `changes` were computed from values().
   CallRequest BuildCommit(std::vector<Operation> changes) const;
-  // Returns the index of the key that had changed, whose new value is now in values(). Otherwise
-  // `result` is final, and its indexes are converted to those of the changes.
+  // Returns the index of the key that had changed, whose new value is now in values() unless
+  // NeedsRead. Otherwise `result` is final, and its indexes are converted to those of the changes.
   std::optional<size_t> RecordCommit(Result& result);
+  // Returns true if the key at `index`, which RecordCommit has just returned, must be read again
+  // before its value is used. A failed check reports a hash like an empty string.
+  bool NeedsRead(size_t index) const {
+    return values_[index].found && values_[index].value.empty();
+  }
 
  private:
   std::vector<std::string> keys_;
@@ -45,9 +50,9 @@ class OptimisticUpdate {
   absl::InlinedVector<uint64_t, 4> checked_versions_;
 };
 
-// `state` has every read. `commit` returns nullopt once the time is up.
+// `state` has every read. `execute` returns nullopt once the time is up.
 Result RunOptimisticUpdate(OptimisticUpdate& state, const Client::UpdateFunction& update,
-                           absl::FunctionRef<std::optional<Result>(CallRequest)> commit);
+                           absl::FunctionRef<std::optional<Result>(CallRequest)> execute);
 
 }  // namespace pairkv
 
