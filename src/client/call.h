@@ -22,6 +22,8 @@ struct CallContext {
   ByteBuffer encode_buffer;
   // The key hash and the version of each failed check for which a home awaits the retry.
   absl::flat_hash_set<std::pair<uint64_t, uint64_t>> reservations;
+  // When an attempt across buckets was last aborted, by its home.
+  absl::flat_hash_map<BucketId, Time> abort_times;
   SettledIndexCache settled_indexes;
   uint64_t last_one_round_sequence = 0;
   Time one_round_resume_time = Time::min();

@@ -247,12 +247,16 @@ void WriteCall::SendAuxiliaryRequest() {
 void WriteCall::HandleExecuteReply(const Reply& reply) {
   if (TryFallBackToBasicKind(reply)) return;
   has_conflicted_ &= reply.code == ReplyCode::kConflict;
-  if (reply.code > ReplyCode::kInvalid) aborted_homes_.insert(home_);
+  if (reply.code > ReplyCode::kInvalid) {
+    aborted_homes_.insert(home_);
+    RecordAbort();
+  }
   switch (reply.code) {
     case ReplyCode::kOk:
       return FinishCommitted(reply.body);
     case ReplyCode::kConflict:
-      return HandleConflict(reply);
+      HandleConflict(reply);
+      return RecordAbort();
     case ReplyCode::kCheckFailed:
     case ReplyCode::kInvalid: {
       const size_t index = ToUserIndex(reply.failed_index);
@@ -304,6 +308,21 @@ bool WriteCall::MayOwnStrandedLock(const ResultView& owner) const {
          (owner_home == home_ && owner.version < request_.attempt().epoch);
 }
 
+void WriteCall::RecordAbort() {
+  if (!is_two_phase_) return;
+  context().abort_times[home_] = context().runtime.GetTime();
+  asked_homes_.insert(home_);
+}
+
+// A node does not ask the home about a lock that was taken after the request arrived. That lock may
+// be a late prepare of an earlier call, and the next attempt arrives after it.
+bool WriteCall::ShouldAskAboutLock(const ResultView& owner) {
+  const auto abort = context().abort_times.find(owner.number);
+  return abort != context().abort_times.end() &&
+         abort->second > start_time() - context().options.timeout &&
+         asked_homes_.insert(abort->first).second;
+}
+
 void WriteCall::HandleConflict(const Reply& reply) {
   context().runtime.counters().Increment("client_conflicts");
   // A lock on the token belongs to another send of this call, whose outcome is the one to report.
@@ -328,7 +347,7 @@ void WriteCall::HandleConflict(const Reply& reply) {
     has_conflicted_ = options_.retry_conflicts && !is_stranded;
     return RetryWithBackoff(reply.code);
   }
-  if (!options_.retry_conflicts) {
+  if (!options_.retry_conflicts && !(has_owner && ShouldAskAboutLock(owner))) {
     return FinishFailed({.outcome = Outcome::kConflict, .failed_index = conflict_index_});
   }
   const BackoffPolicy policy = context().options.backoff_policy;

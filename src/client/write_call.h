@@ -58,6 +58,8 @@ class WriteCall final : public TransactionCall, private BucketRequest::Handler {
   // Returns true if the node may not know `kind_`, after scheduling an attempt that it does know.
   bool TryFallBackToBasicKind(const Reply& reply);
   bool MayOwnStrandedLock(const ResultView& owner) const;
+  void RecordAbort();
+  bool ShouldAskAboutLock(const ResultView& owner);
   void HandleConflict(const Reply& reply);
   void HandleResolveReply(const Reply& reply);
   void HandleSealReply(const Reply& reply);
@@ -85,7 +87,8 @@ class WriteCall final : public TransactionCall, private BucketRequest::Handler {
   bool uses_basic_kinds_ = false;     // Only those that every released node knows.
   bool shares_buckets_ = false;       // With validates_reads: a bucket has several operations.
   std::set<BucketId> aborted_homes_;  // Of attempts whose participants may still hold locks.
-  std::optional<BucketId> validating_home_;  // The same for an attempt that failed its validation.
+  std::set<BucketId> asked_homes_;    // For which ShouldAskAboutLock returns false.
+  std::optional<BucketId> validating_home_;  // Of an attempt that failed its validation.
   uint32_t conflict_count_ = 0;
   size_t conflict_index_ = 0;
 };

@@ -246,14 +246,19 @@ void Coordinator::Decide(const AttemptId& id, bool may_wait) {
 
   const OperationList operations = attempt.GetOperations(part);
   if (const LockConflict conflict = context_.FindLockConflict(*home, operations); conflict.owner) {
+    const uint32_t failed_index = attempt.GetRequestIndex(part, conflict.operation_index);
     if (may_wait &&
         lock_waiters_.CanWait(*conflict.owner, attempt.is_read_only, attempt.arrival_index)) {
       return lock_waiters_.Wait(*home, *conflict.owner, attempt.is_read_only, 0,
-                                [this, id](bool should_retry) { Decide(id, should_retry); });
+                                [this, id, failed_index](ReplyCode code) {
+                                  if (code != ReplyCode::kUnavailable)
+                                    return Decide(id, code == ReplyCode::kOk);
+                                  if (Attempt* waiting = FindAttempt(id))
+                                    Refuse(*waiting, {code, ErrorCode::kNone, failed_index});
+                                });
     }
     return Refuse(attempt,
-                  {ReplyCode::kConflict, ErrorCode::kNone,
-                   attempt.GetRequestIndex(part, conflict.operation_index)},
+                  {lock_waiters_.GetRefusalCode(*conflict.owner), ErrorCode::kNone, failed_index},
                   context_.EncodeConflict(conflict, operations));
   }
 

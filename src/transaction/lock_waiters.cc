@@ -22,9 +22,13 @@ LockWaiters::LockWaiters(TransactionContext& context)
 
 bool LockWaiters::CanWait(const PreparedWrite& owner, bool is_read_only,
                           LogIndex arrival_index) const {
-  if (arrival_index == 0 || IsFull()) return false;
-  return (AwaitsOutcome(owner, is_read_only) || owner.index <= arrival_index) &&
-         context_.node.map.GetRoute(owner.entry.attempt.home).is_active;
+  if (arrival_index == 0 || GetRefusalCode(owner) != ReplyCode::kConflict) return false;
+  return AwaitsOutcome(owner, is_read_only) || owner.index <= arrival_index;
+}
+
+ReplyCode LockWaiters::GetRefusalCode(const PreparedWrite& owner) const {
+  return IsFull() || !context_.node.map.IsActive(owner.entry.attempt.home) ? ReplyCode::kUnavailable
+                                                                           : ReplyCode::kConflict;
 }
 
 void LockWaiters::Wait(const Bucket& bucket, const PreparedWrite& owner, bool is_read_only,
@@ -38,8 +42,8 @@ void LockWaiters::Wait(const Bucket& bucket, const PreparedWrite& owner, bool is
   context_.SendToPrimary(attempt.home,
                          DecisionQuery{attempt, bucket.id, query_id, /*has_waiters=*/true});
   AddWaiter({bucket.id, attempt},
-            {query_id, ignores_pending, context_.node.runtime.GetTime() + kAnswerTimeout,
-             retained_bytes, std::move(resume)});
+            {query_id, ignores_pending, ReplyCode::kUnavailable,
+             context_.node.runtime.GetTime() + kAnswerTimeout, retained_bytes, std::move(resume)});
 }
 
 void LockWaiters::WaitForOutcome(const Bucket& bucket, const PreparedWrite& owner, Time deadline,
@@ -52,13 +56,16 @@ bool LockWaiters::IsFull() const { return retained_bytes_ > kMaxRetainedBytes; }
 
 void LockWaiters::OnUnlocked(BucketId bucket, const AttemptId& attempt) {
   // Reads go first, because a resumed write may lock the key again.
-  ResumeWaiters({bucket, attempt}, true, [](const Waiter& waiter) { return waiter.query_id == 0; });
-  ResumeWaiters({bucket, attempt}, true, [](const Waiter&) { return true; });
+  ResumeWaiters({bucket, attempt}, ReplyCode::kOk,
+                [](const Waiter& waiter) { return waiter.query_id == 0; });
+  ResumeWaiters({bucket, attempt}, ReplyCode::kOk, [](const Waiter&) { return true; });
 }
 
 void LockWaiters::OnStillPending(const Decision& decision) {
-  ResumeWaiters({decision.bucket, decision.attempt}, false, [&](const Waiter& waiter) {
-    return !waiter.ignores_pending && waiter.query_id != 0 && waiter.query_id <= decision.query_id;
+  ResumeWaiters({decision.bucket, decision.attempt}, ReplyCode::kConflict, [&](Waiter& waiter) {
+    if (waiter.query_id == 0 || waiter.query_id > decision.query_id) return false;
+    waiter.timeout_code = ReplyCode::kConflict;
+    return !waiter.ignores_pending;
   });
 }
 
@@ -78,7 +85,7 @@ void LockWaiters::AddWaiter(const LockId& lock, Waiter waiter) {
 }
 
 template <typename Predicate>
-void LockWaiters::ResumeWaiters(const LockId& lock, bool should_retry, const Predicate& predicate) {
+void LockWaiters::ResumeWaiters(const LockId& lock, ReplyCode code, const Predicate& predicate) {
   const auto iterator = waiters_.find(lock);
   if (iterator == waiters_.end()) return;
   std::vector<Waiter> resumed;
@@ -89,7 +96,9 @@ void LockWaiters::ResumeWaiters(const LockId& lock, bool should_retry, const Pre
   if (iterator->second.empty()) waiters_.erase(iterator);
   for (Waiter& waiter : resumed) {
     retained_bytes_ -= waiter.retained_bytes;
-    waiter.resume(should_retry);
+    const ReplyCode waiter_code = code == ReplyCode::kUnavailable ? waiter.timeout_code : code;
+    if (waiter_code == ReplyCode::kUnavailable) context_.node.CountEvent("lock_wait_timeouts");
+    waiter.resume(waiter_code);
   }
 }
 
@@ -99,7 +108,8 @@ void LockWaiters::ExpireWaiters() {
   locks.reserve(waiters_.size());
   for (const auto& [lock, waiters] : waiters_) locks.push_back(lock);
   for (const LockId& lock : locks) {
-    ResumeWaiters(lock, false, [now](const Waiter& waiter) { return waiter.deadline <= now; });
+    ResumeWaiters(lock, ReplyCode::kUnavailable,
+                  [now](const Waiter& waiter) { return waiter.deadline <= now; });
   }
   if (!waiters_.empty()) expiry_timer_.Start(kExpiryInterval);
 }

@@ -16,8 +16,10 @@ namespace pairkv {
 // participant was. Without that question, a write could conflict with one that has returned.
 class LockWaiters {
  public:
-  // Receives true if the request should run again, and false if it should fail.
-  using ResumeCallback = absl::AnyInvocable<void(bool)>;
+  // Receives kOk if the lock is gone, and kConflict if its home has answered that the owner is
+  // still running. kUnavailable means a timeout: the owner may have returned to its caller, so the
+  // request must not report a conflict.
+  using ResumeCallback = absl::AnyInvocable<void(ReplyCode)>;
 
   explicit LockWaiters(TransactionContext& context);
 
@@ -26,6 +28,9 @@ class LockWaiters {
   // owner waits for nobody, so no cycle can form. Any other attempt only asks, and only about a
   // lock taken before it arrived: a later one belongs to a concurrent transaction.
   bool CanWait(const PreparedWrite& owner, bool is_read_only, LogIndex arrival_index) const;
+  // Returns the code of a request that CanWait has refused: kUnavailable if the home of `owner`
+  // cannot be asked, and otherwise kConflict.
+  ReplyCode GetRefusalCode(const PreparedWrite& owner) const;
   // `ignores_pending` keeps waiting after that answer, and is only for a request without locks.
   void Wait(const Bucket& bucket, const PreparedWrite& owner, bool is_read_only,
             size_t retained_bytes, ResumeCallback resume, bool ignores_pending = false);
@@ -44,6 +49,7 @@ class LockWaiters {
   struct Waiter {
     uint64_t query_id = 0;  // 0 for a read.
     bool ignores_pending = false;
+    ReplyCode timeout_code = ReplyCode::kUnavailable;  // kConflict after an ignored answer.
     Time deadline{};
     size_t retained_bytes = 0;
     ResumeCallback resume;
@@ -53,7 +59,7 @@ class LockWaiters {
   void AddWaiter(const LockId& lock, Waiter waiter);
   // Resumes the waiters of `lock` that satisfy `predicate`, in order of arrival.
   template <typename Predicate>
-  void ResumeWaiters(const LockId& lock, bool should_retry, const Predicate& predicate);
+  void ResumeWaiters(const LockId& lock, ReplyCode code, const Predicate& predicate);
   void ExpireWaiters();
 
   TransactionContext& context_;

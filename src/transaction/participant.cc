@@ -49,18 +49,23 @@ bool Participant::RunPrepare(NodeId coordinator, const Prepare& prepare,
     const LogIndex index = arrival_index.value_or(bucket->state.position().index);
     if (!lock_waiters_.CanWait(*conflict.owner, prepare.is_read_only, index)) {
       SendVote(coordinator, prepare,
-               {ReplyCode::kConflict, ErrorCode::kNone, conflict.operation_index},
+               {lock_waiters_.GetRefusalCode(*conflict.owner), ErrorCode::kNone,
+                conflict.operation_index},
                context_.EncodeConflict(conflict, operations));
       return true;
     }
-    lock_waiters_.Wait(*bucket, *conflict.owner, prepare.is_read_only, prepare.operations.size(),
-                       [this, coordinator, index, saved = prepare,
-                        operations = std::string(prepare.operations)](bool should_retry) {
-                         RunPrepare(coordinator,
-                                    {saved.attempt, saved.bucket, operations, saved.is_read_only,
-                                     saved.is_unlocked},
-                                    should_retry ? index : 0);
-                       });
+    lock_waiters_.Wait(
+        *bucket, *conflict.owner, prepare.is_read_only, prepare.operations.size(),
+        [this, coordinator, index, failed_index = conflict.operation_index, saved = prepare,
+         operations = std::string(prepare.operations)](ReplyCode code) {
+          if (code == ReplyCode::kUnavailable) {
+            return SendVote(coordinator, saved, {code, ErrorCode::kNone, failed_index}, {});
+          }
+          RunPrepare(
+              coordinator,
+              {saved.attempt, saved.bucket, operations, saved.is_read_only, saved.is_unlocked},
+              code == ReplyCode::kOk ? index : 0);
+        });
     return true;
   }
 

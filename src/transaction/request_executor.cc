@@ -224,15 +224,21 @@ void RequestExecutor::HandleWriteConflict(const Caller& caller, const Request& r
     waiting_writes_.emplace(caller.client_id, caller.request_id);
     lock_waiters_.Wait(
         bucket, *conflict.owner, /*is_read_only=*/false, request.body.size(),
-        [this, arrival, saved = SavedRequest(caller, request)](bool should_retry) {
+        [this, arrival, failed_index = conflict.operation_index,
+         saved = SavedRequest(caller, request)](ReplyCode code) {
           waiting_writes_.erase({saved.caller.client_id, saved.caller.request_id});
-          Resume(saved, {arrival.time, should_retry ? arrival.index : 0});
+          if (code == ReplyCode::kUnavailable) {
+            return context_.responder.Respond(saved.caller, {code, ErrorCode::kNone, failed_index},
+                                              {}, 0);
+          }
+          Resume(saved, {arrival.time, code == ReplyCode::kOk ? arrival.index : 0});
         },
         /*ignores_pending=*/request.kind == RequestKind::kExecuteAfterConflict);
   } else {
-    context_.responder.Respond(caller,
-                               {ReplyCode::kConflict, ErrorCode::kNone, conflict.operation_index},
-                               context_.EncodeConflict(conflict, operations), 0);
+    context_.responder.Respond(
+        caller,
+        {lock_waiters_.GetRefusalCode(*conflict.owner), ErrorCode::kNone, conflict.operation_index},
+        context_.EncodeConflict(conflict, operations), 0);
   }
 }
 
@@ -302,8 +308,8 @@ void RequestExecutor::WaitForOutcome(const Caller& caller, const Request& reques
   context_.node.CountEvent("reads_waited_for_lock");
   lock_waiters_.WaitForOutcome(
       bucket, owner, arrival.time + kMaxWait, request.body.size(),
-      [this, arrival, saved = SavedRequest(caller, request)](bool should_retry) {
-        if (should_retry && context_.node.runtime.GetTime() < arrival.time + kMaxWait) {
+      [this, arrival, saved = SavedRequest(caller, request)](ReplyCode code) {
+        if (code == ReplyCode::kOk && context_.node.runtime.GetTime() < arrival.time + kMaxWait) {
           return Resume(saved, arrival);
         }
         context_.Respond(saved.caller, ReplyCode::kUnavailable);

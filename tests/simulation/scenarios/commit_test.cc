@@ -191,7 +191,7 @@ TEST(ResendScenario, RetryDoesNotConflictWithItsOwnAbortedAttempt) {
   scenario.cluster().RunFor(milliseconds(200));
   scenario.HealCluster();
   EXPECT_EQ(scenario.WaitForResult(trade).outcome, Outcome::kCommitted);
-  EXPECT_GT(scenario.GetClient(0).process->counters().Get("client_own_lock_waits"), 0);
+  EXPECT_GT(vote.sender->process->counters().Get("lock_wait_timeouts"), 0);
   scenario.FinishAndCheck();
 }
 

@@ -1,0 +1,63 @@
+// A write that meets a lock of a transaction that has already returned to its caller.
+#include <gtest/gtest.h>
+
+#include "tests/simulation/scenarios/scenario.h"
+#include "transaction/messages.h"
+
+namespace pairkv {
+namespace {
+
+using std::chrono::milliseconds;
+
+const CallOptions kTryOnce{.retry_conflicts = false};
+
+bool IsFinishRequest(const SimFrame& frame) {
+  Request request;
+  return frame.type == Request::kType && Decode(frame.payload, request) &&
+         request.kind == RequestKind::kFinish;
+}
+
+enum class LockedKeyRole : uint8_t { kOnlyKey, kHome, kParticipant };
+
+// The parameters are whether commits take one round, the role of the locked key in the second
+// write, and the client that sends that write.
+class FinishedOwnerScenario
+    : public testing::TestWithParam<std::tuple<bool, LockedKeyRole, size_t>> {};
+
+TEST_P(FinishedOwnerScenario, WriteDoesNotConflictWhileTheOwnersHomeIsPaused) {
+  const auto [is_one_round, role, client] = GetParam();
+  Scenario scenario(28, is_one_round ? OneRoundOptions() : OneRoundOptions{.max_load = 0});
+  const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(3);
+  for (const std::string& key : keys) {
+    for (const size_t reader : {0, 1}) scenario.Read(key, reader);
+  }
+  // The outcome reaches the client, and the connection that carries it to the participant fails.
+  scenario.cluster().set_frame_hook([&](const SimFrame& frame) {
+    const bool is_outcome = frame.type == Decision::kType || IsFinishRequest(frame);
+    return is_outcome && frame.receiver == scenario.GetPrimary(keys[1]).name
+               ? FrameAction::kDrop
+               : FrameAction::kDeliver;
+  });
+  ASSERT_TRUE(scenario.Execute(0, MakeTrade({keys[0], keys[1]})).is_committed());
+  scenario.GetPrimary(keys[0]).process->Pause();
+  scenario.cluster().set_frame_hook(nullptr);
+
+  std::vector<std::string> written_keys = {keys[1]};
+  if (role != LockedKeyRole::kOnlyKey) {
+    written_keys.insert(written_keys.begin() + (role == LockedKeyRole::kHome ? 1 : 0), keys[2]);
+  }
+  EXPECT_EQ(scenario.Execute(client, MakeTrade(written_keys), kTryOnce).outcome,
+            Outcome::kCommitted);
+  EXPECT_EQ(scenario.Read(keys[1]), "2");
+  scenario.FinishAndCheck();
+}
+
+INSTANTIATE_TEST_SUITE_P(Roles, FinishedOwnerScenario,
+                         testing::Combine(testing::Bool(),
+                                          testing::Values(LockedKeyRole::kOnlyKey,
+                                                          LockedKeyRole::kHome,
+                                                          LockedKeyRole::kParticipant),
+                                          testing::Values(0, 1)));
+
+}  // namespace
+}  // namespace pairkv
