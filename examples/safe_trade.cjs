@@ -6,7 +6,7 @@ const PRICE = 30;
 const MAX_SEND_COUNT = 5;
 const BALANCE_INDEX = 3;
 
-// Returns the buyer's new balance. After a reconnect, ioredis resends the transaction by itself.
+// Returns the buyer's new balance.
 async function sendTrade(client, token) {
   const replies = await client
     .multi()
@@ -30,6 +30,7 @@ async function buySword(client, token) {
       await sleep(100 * sendIndex);
     }
     try {
+      if (client.status !== "ready") await client.connect();
       console.log(`committed, balance ${await sendTrade(client, token)}`);
       return 0;
     } catch (error) {
@@ -44,7 +45,14 @@ async function buySword(client, token) {
   return 2;
 }
 
-const client = new Redis({ host: "127.0.0.1", port: Number(process.argv[2]) });
+// By default ioredis reconnects by itself. It then resends every unanswered command, and runs a
+// transaction without the WATCH of the old connection.
+const client = new Redis({
+  host: "127.0.0.1",
+  port: Number(process.argv[2]),
+  lazyConnect: true,
+  retryStrategy: null,
+});
 client.on("error", (error) => console.error(error.message));
 buySword(client, process.argv[3])
   .then((exitStatus) => (process.exitCode = exitStatus))

@@ -4,6 +4,8 @@ import sys
 import time
 
 import redis
+from redis.backoff import NoBackoff
+from redis.retry import Retry
 
 PRICE = 30
 MAX_SEND_COUNT = 5
@@ -24,7 +26,9 @@ def send_trade(client: redis.Redis, token: str) -> int:
 
 
 def main() -> int:
-    client = redis.Redis(host="127.0.0.1", port=int(sys.argv[1]), socket_timeout=5)
+    # By default redis-py sends a command again after a connection error, whether it applied or not.
+    no_resends = Retry(NoBackoff(), 0)
+    client = redis.Redis("127.0.0.1", int(sys.argv[1]), socket_timeout=5, retry=no_resends)
     for send_index in range(MAX_SEND_COUNT):
         if send_index > 0:
             print("no definite answer, sending again", file=sys.stderr)

@@ -58,6 +58,15 @@ void AddFrontEndFlags(CLI::App& command, FrontEndFlags& flags) {
       ->check(CLI::PositiveNumber);
   AddByteCount(command, "--max-resp-buffer-bytes", flags.resp.max_buffer_bytes,
                "The limit on the buffers of all RESP connections");
+  command.add_flag("--require-tokens", flags.resp.requires_tokens,
+                   "Refuse every RESP write that is not in a MULTI block with TXN.ID");
+  command
+      .add_option_function<uint32_t>(
+          "--reply-timeout-ms",
+          [&flags](uint32_t count) { flags.resp.reply_timeout = std::chrono::milliseconds(count); },
+          "How long a RESP command waits for an outage to end; keep it below the clients' timeout")
+      ->check(CLI::Range(500, 2500))
+      ->default_str(std::to_string(ToMilliseconds(flags.resp.reply_timeout)));
   command.add_flag("--order-by-key", flags.resp.order_by_key,
                    "By default, order a connection's commands only where they share a key");
   command

@@ -15,6 +15,9 @@
 namespace pairkv {
 namespace {
 
+// The buckets that a stopping node still has neither serve nor fail over during this time.
+constexpr Duration kNodeShutdownTimeout = std::chrono::milliseconds(500);
+
 absl::StatusOr<std::unique_ptr<EventLoop>> StartProcess(const std::string& name,
                                                         const ServerFlags& flags) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt(name));
@@ -44,9 +47,32 @@ absl::StatusOr<std::string> ChooseAdvertiseAddress(const std::string& advertise_
       fmt::format("other processes cannot connect to {}; set --advertise-address", address));
 }
 
+// Runs `loop` until `server` has answered what it has started, `timeout`, or another stop signal.
+template <typename Server>
+void ShutDownServer(EventLoop& loop, Server& server, Duration timeout) {
+  Timer timer(loop, [&] {
+    spdlog::warn("some requests have no reply after {} ms", ToMilliseconds(timeout));
+    loop.Stop();
+  });
+  timer.Start(timeout);
+  const auto is_waiting = std::make_shared<bool>(true);
+  server.BeginShutdown([&loop, is_waiting] {
+    if (*is_waiting) loop.Stop();
+  });
+  loop.Run();
+  *is_waiting = false;
+}
+
 struct FrontEnd {
   std::unique_ptr<ClientCore> client;
   std::unique_ptr<RespServer> server;  // Destroyed first.
+  Duration reply_timeout{};
+  bool is_stopping = false;
+
+  void ShutDown(EventLoop& loop) {
+    is_stopping = true;
+    if (server != nullptr) ShutDownServer(loop, *server, 2 * reply_timeout);
+  }
 
   void AddMetrics(MetricSet& metrics) const {
     if (server == nullptr) return;
@@ -66,7 +92,7 @@ absl::StatusOr<FrontEnd> StartFrontEnd(EventLoop& loop, const FrontEndFlags& fla
   RespOptions options = flags.resp;
   options.credentials = credentials;
   PAIRKV_TRY_VALUE(server, RespServer::Start(loop, *client, std::move(options)));
-  return FrontEnd{std::move(client), std::move(server)};
+  return FrontEnd{std::move(client), std::move(server), flags.resp.reply_timeout};
 }
 
 }  // namespace
@@ -99,12 +125,15 @@ absl::Status RunNode(const NodeFlags& flags) {
   PAIRKV_TRY_VALUE(front_end, StartFrontEnd(*loop, flags.front_end, credentials, {address}));
   HttpServer http(*loop, credentials);
   AddMonitoringRoutes(
-      http, *loop, [&] { return node->GetStatus().is_ready; },
+      http, *loop, [&] { return !front_end.is_stopping && node->GetStatus().is_ready; },
       [&](MetricSet& metrics) {
         AddNodeMetrics(node->GetStatus(), metrics);
         front_end.AddMetrics(metrics);
       });
   PAIRKV_TRY(ServeUntilStopped(*loop, http, flags.server));
+  // The front end goes first, because it is a client of this node.
+  if (fatal_error.ok()) front_end.ShutDown(*loop);
+  if (fatal_error.ok()) ShutDownServer(*loop, *node, kNodeShutdownTimeout);
   if (const std::optional<LogEnd> log_end = node->GetLogEnd()) {
     const absl::Status status = RecordCleanStop(flags.data_directory, *log_end);
     if (!status.ok()) spdlog::warn("this stop will count as a crash: {}", status.ToString());
@@ -170,9 +199,11 @@ absl::Status RunGateway(const GatewayFlags& flags) {
   });
   HttpServer http(*loop, credentials);
   AddMonitoringRoutes(
-      http, *loop, [&] { return front_end.client->GetMap().bucket_count() > 0; },
+      http, *loop,
+      [&] { return !front_end.is_stopping && front_end.client->GetMap().bucket_count() > 0; },
       [&](MetricSet& metrics) { front_end.AddMetrics(metrics); });
   PAIRKV_TRY(ServeUntilStopped(*loop, http, flags.server));
+  front_end.ShutDown(*loop);
   return fatal_error;
 }
 

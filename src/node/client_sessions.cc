@@ -5,6 +5,7 @@
 namespace pairkv {
 namespace {
 constexpr size_t kMaxUnsentBytes = size_t{64} << 20U;
+constexpr Duration kShutdownPollInterval = std::chrono::milliseconds(1);
 }  // namespace
 
 ClientSessions::Session::Session(ClientSessions& owner, uint64_t id,
@@ -50,13 +51,21 @@ void ClientSessions::Session::OnClose(Channel& /*channel*/, const absl::Status& 
 
 void ClientSessions::Session::OnRequest(const Request& request) {
   const Caller caller{id_, channel_->remote().client_id, request.id};
+  if (request.kind != RequestKind::kFinish) ++open_request_count_;
+  const bool continues_request =
+      request.kind == RequestKind::kFinish || request.kind == RequestKind::kResolve;
   if (request.kind == RequestKind::kVerify && channel_->role() < Role::kAdmin) {
     owner_.Respond(caller, {ReplyCode::kInvalid, ErrorCode::kPermissionDenied}, {}, 0);
-  } else if (IsBacklogged()) {
+  } else if ((owner_.is_stopping_ && !continues_request) || IsBacklogged()) {
     owner_.Respond(caller, {ReplyCode::kOverloaded}, {}, 0);
   } else {
     owner_.handler_.OnRequest(caller, request);
   }
+}
+
+void ClientSessions::Session::SendReply(const Reply& reply) {
+  --open_request_count_;
+  channel_->Send(reply);
 }
 
 ClientSessions::ClientSessions(NodeContext& context, Handler& handler)
@@ -88,9 +97,9 @@ void ClientSessions::Respond(const Caller& caller, const Verdict& verdict, std::
                              uint64_t read_stamp) {
   const auto iterator = sessions_.find(caller.session_id);
   if (iterator == sessions_.end()) return;
-  iterator->second->channel().Send(Reply{caller.request_id, verdict.code, verdict.error,
-                                         verdict.failed_index, read_stamp, context_.map.version(),
-                                         context_.GetNodeTimeMs(), body});
+  iterator->second->SendReply(Reply{caller.request_id, verdict.code, verdict.error,
+                                    verdict.failed_index, read_stamp, context_.map.version(),
+                                    context_.GetNodeTimeMs(), body});
 }
 
 // A client sends all prepares of an attempt at once on open channels, so no later session has one.
@@ -102,6 +111,18 @@ void ClientSessions::Fence(const AttemptId& attempt) {
 bool ClientSessions::MayPrepare(const Caller& caller, const AttemptId& attempt) const {
   const auto iterator = sessions_.find(caller.session_id);
   return iterator != sessions_.end() && attempt.sequence > iterator->second->fenced_sequence();
+}
+
+void ClientSessions::BeginShutdown(Callback on_idle) {
+  is_stopping_ = true;
+  on_idle_ = std::move(on_idle);
+  shutdown_timer_.Defer();
+}
+
+void ClientSessions::ContinueShutdown() {
+  const auto is_busy = [](const auto& entry) { return entry.second->has_open_requests(); };
+  if (std::ranges::any_of(sessions_, is_busy)) return shutdown_timer_.Start(kShutdownPollInterval);
+  std::exchange(on_idle_, nullptr)();
 }
 
 void ClientSessions::Close(uint64_t session_id) {

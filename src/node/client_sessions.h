@@ -27,6 +27,8 @@ class ClientSessions final : public Responder {
   // Takes over an accepted, open channel of ChannelKind::kClient.
   void Adopt(std::unique_ptr<Channel> channel);
   void OnMapChanged(std::span<const BucketId> buckets) { map_publisher_.OnMapChanged(buckets); }
+  // Refuses new requests, and calls `on_idle` once the earlier ones have their replies.
+  void BeginShutdown(Callback on_idle);
   size_t size() const { return sessions_.size(); }
 
   void Respond(const Caller& caller, const Verdict& verdict, std::string_view body,
@@ -45,6 +47,8 @@ class ClientSessions final : public Responder {
     Channel& channel() { return *channel_; }
     // Stops reading while the client does not read its replies.
     bool IsBacklogged();
+    void SendReply(const Reply& reply);
+    bool has_open_requests() const { return open_request_count_ > 0; }
     uint64_t fenced_sequence() const { return fenced_sequence_; }
     void Fence(uint64_t sequence) { fenced_sequence_ = std::max(fenced_sequence_, sequence); }
 
@@ -58,10 +62,12 @@ class ClientSessions final : public Responder {
     ClientSessions& owner_;
     uint64_t id_;
     uint64_t fenced_sequence_ = 0;
+    int64_t open_request_count_ = 0;
     std::unique_ptr<Channel> channel_;
   };
 
   void Close(uint64_t session_id);
+  void ContinueShutdown();
 
   NodeContext& context_;
   Handler& handler_;
@@ -69,6 +75,9 @@ class ClientSessions final : public Responder {
   absl::flat_hash_map<uint64_t, uint64_t> session_by_client_;
   uint64_t next_session_id_ = 1;
   ClientMapPublisher map_publisher_;
+  bool is_stopping_ = false;
+  Callback on_idle_;
+  Timer shutdown_timer_{context_.runtime, [this] { ContinueShutdown(); }};
 };
 
 }  // namespace pairkv

@@ -29,6 +29,7 @@ class DataPlane final : private PeerNetwork::Handler,
   void Adopt(std::unique_ptr<Channel> channel);
   void OnRoutesChanged(std::span<const BucketId> buckets);
   void OnDurable();
+  void BeginShutdown(Callback on_idle) { sessions_.BeginShutdown(std::move(on_idle)); }
 
   size_t client_count() const { return sessions_.size(); }
   size_t copy_count() const { return copy_sender_.copy_count(); }

@@ -50,6 +50,11 @@ class NodeImpl final : public Node,
     return absl::OkStatus();
   }
 
+  void BeginShutdown(Callback on_idle) override {
+    if (data_plane_) return data_plane_->BeginShutdown(std::move(on_idle));
+    runtime_.Defer(std::move(on_idle));
+  }
+
   NodeStatus GetStatus() override {
     NodeStatus status{
         {options_.node, incarnation_},

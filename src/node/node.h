@@ -48,6 +48,10 @@ class Node {
                                                      NodeOptions options, FatalCallback on_fatal);
   virtual ~Node() = default;
 
+  // Refuses new client requests, and calls `on_idle` once the earlier ones have their replies. That
+  // never happens if one of them waits for a partner that has failed for good.
+  virtual void BeginShutdown(Callback on_idle) = 0;
+
   virtual NodeStatus GetStatus() = 0;
   virtual const ClusterMap& GetMap() const = 0;
   // Returns nullopt until this process has registered and synced its incarnation.

@@ -88,6 +88,7 @@ struct ServerState {
   CommandTable table;
   std::map<uint64_t, const SessionState*> sessions;
   GroupScheduler group_scheduler{runtime, client};
+  bool is_stopping = false;
   uint64_t command_count = 0;
   double scan_buckets_per_key = 0;  // In the latest SCAN.
   ByteBuffer scratch;               // For encoding one reply. Empty between uses.

@@ -30,6 +30,7 @@ class CommandParser {
   Arguments& arguments() { return arguments_; }
   const std::string& error() const { return error_; }
   size_t GetBufferedBytes() const;
+  bool is_inside_command() const { return state_ != State::kCommandStart; }
 
  private:
   enum class State : uint8_t { kCommandStart, kBulkHeader, kBulkBody, kBulkEnd };

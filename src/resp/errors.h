@@ -14,8 +14,9 @@ inline constexpr std::string_view kValueTooLargeError =
     "ERR value is too large: the limit is 4 MiB";
 inline constexpr std::string_view kTransactionTooLargeError =
     "ERR transaction is too large: the limits are 1000 commands, 100000 keys or fields and 16 MiB";
-inline constexpr std::string_view kUnavailableError =
-    "TRYAGAIN not applied: a bucket is failing over, or the cluster is overloaded";
+// It has no text: go-redis resends a whole pipeline, applied writes included, if its first reply
+// starts with "TRYAGAIN" and a space. See journal/stock-clients.md.
+inline constexpr std::string_view kTryAgainError = "TRYAGAIN";
 
 }  // namespace pairkv::resp
 

@@ -81,6 +81,9 @@ Task InterpretCommand(ServerState& server, SessionState& session, Arguments& arg
   CheckPreconditions(context);
   if (context.error.empty()) spec->handler(context);
   if (is_queued || context.formatter != nullptr) AddStep(context, first_operation);
+  if (server.options.requires_tokens && task.plan.has_writes && task.plan.token.empty()) {
+    context.Fail("ERR this server accepts a write only in a MULTI block with TXN.ID");
+  }
   if (!context.error.empty()) return RejectCommand(server, session, context.error);
   if (is_queued) context.reply.WriteStatus("QUEUED");
   task.encoded_reply = server.TakeScratch();

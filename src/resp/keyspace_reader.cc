@@ -136,7 +136,7 @@ void KeyspaceReader::Finish(bool is_available) {
   if (!done_) return;
   ReplyWriter writer(server_.scratch, Protocol::kResp2);  // These replies are the same in RESP3.
   if (!is_available) {
-    writer.WriteError(kUnavailableError);
+    writer.WriteError(kTryAgainError);
   } else if (query_.is_count) {
     writer.WriteInteger(static_cast<int64_t>(examined_key_count_));
   } else {

@@ -42,7 +42,7 @@ void Pipeline::AddTask(Task task) {
   const Plan& plan = entry.task.plan;
   entry.deadline = now + server_.options.reply_timeout;
   entry.byte_count = plan.byte_count + plan.operations.size() * sizeof(Operation);
-  entry.is_refused = now < refuse_input_until_;
+  entry.is_refused = now < refuse_input_until_ || FollowsUnknownWrite(entry.task);
   buffered_bytes_ += entry.byte_count;
 }
 
@@ -95,7 +95,7 @@ void Pipeline::AdmitByKey(Entry& entry) {
 }
 
 Duration Pipeline::ComputeTimeout(const Entry& entry) const {
-  if (entry.is_refused) return {};
+  if (entry.is_refused || server_.is_stopping) return {};
   const Duration remaining = entry.deadline - server_.runtime.GetTime();
   const Duration late_timeout = entry.follows_timeout
                                     ? std::min(kLateTaskTimeout, remaining + kLateTaskTimeout)
@@ -174,9 +174,9 @@ void Pipeline::HandleResult(const Batch& batch, const Result& result, bool is_fi
   const bool is_stalled = result.outcome == Outcome::kUnavailable ||
                           result.outcome == Outcome::kUnknown ||
                           (result.outcome == Outcome::kConflict && is_conflict_retried);
-  if (is_stalled && server_.runtime.GetTime() + kLateTaskTimeout >= batch[0]->deadline) {
-    HandleTimeout();
-  }
+  const bool has_timed_out =
+      is_stalled && server_.runtime.GetTime() + kLateTaskTimeout >= batch[0]->deadline;
+  if (has_timed_out) HandleTimeout();
 
   if (result.outcome == Outcome::kCommitted) {
     if (batch.size() > 1) hot_conflict_count_ = 0;
@@ -189,7 +189,7 @@ void Pipeline::HandleResult(const Batch& batch, const Result& result, bool is_fi
     merge_limit_ =
         std::min(merge_limit_ + 1 + batch.size() / 4, server_.options.max_merged_command_count);
   } else if (result.outcome == Outcome::kUnknown) {
-    RefuseSuccessors(*batch[0]);
+    RefuseSuccessors(*batch[0], has_timed_out);
     for (Entry* entry : batch) {
       const Plan& plan = entry->task.plan;
       const bool may_apply = plan.has_writes || !plan.token.empty();
@@ -209,13 +209,33 @@ void Pipeline::HandleTimeout() {
 
 // The write may still apply, and would then overtake the commands that the client sent before it
 // could know. Refusing them keeps the order.
-void Pipeline::RefuseSuccessors(const Entry& unknown_write) {
+void Pipeline::RefuseSuccessors(const Entry& unknown_write, bool has_timed_out) {
+  // A call that ends before its timeout has no request in flight.
+  if (has_timed_out) {
+    unknown_write_time_ = server_.runtime.GetTime();
+    unknown_key_hashes_.insert(unknown_write.key_hashes.begin(), unknown_write.key_hashes.end());
+    has_exclusive_unknown_write_ |= unknown_write.key_hashes.empty();
+  }
   for (const uint64_t key_hash : unknown_write.key_hashes) {
     for (Entry* entry : key_queues_[key_hash]) entry->is_refused = true;
   }
   for (size_t index = admitted_count_; index < entries_.size(); ++index) {
     entries_[index].is_refused = true;
   }
+}
+
+bool Pipeline::FollowsUnknownWrite(const Task& task) const {
+  if (!unknown_write_time_) return false;
+  return has_exclusive_unknown_write_ || task.ordering == Ordering::kConnection ||
+         std::ranges::any_of(task.plan.operations, [this](const Operation& operation) {
+           return unknown_key_hashes_.contains(HashBytes(operation.key));
+         });
+}
+
+void Pipeline::ForgetUnknownWrites() {
+  unknown_write_time_.reset();
+  unknown_key_hashes_.clear();
+  has_exclusive_unknown_write_ = false;
 }
 
 void Pipeline::CommitEntry(Entry& entry, Results results) {

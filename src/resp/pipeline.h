@@ -33,6 +33,12 @@ class Pipeline {
   void Dispatch();
   void FlushReplies();
 
+  // After a write has timed out with an unknown outcome, the commands that are ordered after it are
+  // refused, because it could overtake them. This is the time of the latest such write.
+  std::optional<Time> unknown_write_time() const { return unknown_write_time_; }
+  // For the moment at which the client knows of those writes.
+  void ForgetUnknownWrites();
+
   bool empty() const { return entries_.empty(); }
   // The caller stops reading while this holds.
   bool IsFull() const;
@@ -77,7 +83,8 @@ class Pipeline {
   // Unless `is_final`, the tasks of a call that did not apply run again.
   void HandleResult(const Batch& batch, const Result& result, bool is_final);
   void HandleTimeout();
-  void RefuseSuccessors(const Entry& unknown_write);
+  void RefuseSuccessors(const Entry& unknown_write, bool has_timed_out);
+  bool FollowsUnknownWrite(const Task& task) const;
   void CommitEntry(Entry& entry, Results results);
   void FailEntry(Entry& entry, const Result& result);
   void FinishEntry(Entry& entry, std::string encoded_reply);
@@ -112,6 +119,9 @@ class Pipeline {
   uint32_t hot_conflict_count_ = 0;  // Since the last commit of a group.
   size_t buffered_bytes_ = 0;
   Time refuse_input_until_ = Time::min();
+  std::optional<Time> unknown_write_time_;
+  absl::flat_hash_set<uint64_t> unknown_key_hashes_;  // Of those writes with Ordering::kKey.
+  bool has_exclusive_unknown_write_ = false;
   GroupScheduler::Waiter waiter_;
   DeletionProber deletion_prober_{server_.runtime, server_.client};
   std::shared_ptr<KeyspaceReader> keyspace_reader_;

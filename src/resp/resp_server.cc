@@ -30,6 +30,14 @@ class RespServerImpl final : public RespServer, private resp::Session::Owner {
     return absl::OkStatus();
   }
 
+  void BeginShutdown(Callback on_stopped) override {
+    listener_.reset();
+    state_.is_stopping = true;
+    on_stopped_ = std::move(on_stopped);
+    for (const auto& [id, session] : sessions_) session->BeginShutdown();
+    cleanup_timer_.Defer();
+  }
+
   size_t GetConnectionCount() const override { return sessions_.size(); }
 
  private:
@@ -58,6 +66,7 @@ class RespServerImpl final : public RespServer, private resp::Session::Owner {
 
   void CloseSessions() {
     for (const uint64_t id : std::exchange(ended_session_ids_, {})) sessions_.erase(id);
+    if (on_stopped_ && sessions_.empty()) std::exchange(on_stopped_, nullptr)();
     while (buffered_bytes_ > state_.options.max_buffer_bytes) {
       // Sessions do not report output that has been sent since, so the total may be too high.
       std::pair<size_t, uint64_t> largest;
@@ -74,6 +83,7 @@ class RespServerImpl final : public RespServer, private resp::Session::Owner {
 
   resp::ServerState state_;
   Timer cleanup_timer_;
+  Callback on_stopped_;
   uint64_t last_session_id_ = 0;
   size_t buffered_bytes_ = 0;
   std::vector<uint64_t> ended_session_ids_;

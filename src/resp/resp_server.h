@@ -19,9 +19,13 @@ struct RespOptions {
   // Of all connections together: incomplete input, queued commands and unsent replies. Beyond it
   // the connection that holds the most is closed.
   size_t max_buffer_bytes = size_t{1} << 30U;
-  // From the arrival of a command to its reply during an outage. See Pipeline for the 450 ms that
-  // may follow.
-  Duration reply_timeout = std::chrono::milliseconds(2500);
+  // From the arrival of a command to its reply during an outage. It is below the shortest default
+  // timeout of a common client, Jedis's 2 s. See Pipeline for the 450 ms that may follow.
+  Duration reply_timeout = std::chrono::milliseconds(1700);
+  // Refuses every write that is not in a MULTI block with TXN.ID, so that no resend can apply
+  // twice. Off because Redis programs send plain writes; turn it on once all writers use tokens.
+  // See journal/stock-clients.md.
+  bool requires_tokens = false;
   // A connection that has not authenticated within this time is closed.
   Duration authentication_timeout = std::chrono::seconds(10);
   // Starts every connection as if it had sent CLIENT ORDERING KEY, so that commands on different
@@ -44,6 +48,9 @@ class RespServer {
                                                            RespOptions options);
   virtual ~RespServer() = default;
 
+  // Stops listening, and starts no further command. Calls `on_stopped` once every client has the
+  // replies of its started commands and is disconnected. A client that reads none prevents that.
+  virtual void BeginShutdown(Callback on_stopped) = 0;
   virtual size_t GetConnectionCount() const = 0;
 };
 

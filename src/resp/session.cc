@@ -13,6 +13,7 @@ constexpr size_t kMaxUnauthenticatedUnsentBytes = size_t{16} << 10U;
 // Closing a socket with unread input resets it, and the client may then lose the error reply.
 constexpr Duration kLingerTime = std::chrono::milliseconds(100);
 constexpr Duration kDeadPeerTimeout = std::chrono::minutes(5);
+constexpr Duration kShutdownPollInterval = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -58,7 +59,19 @@ bool Session::IsOutputFull() const {
          (state_.role == Role::kNone ? kMaxUnauthenticatedUnsentBytes : kMaxUnsentBytes);
 }
 
+bool Session::HasPipelineEnded(Time since,
+                               const PipelineEndDetector::Thresholds& thresholds) const {
+  return pipeline_.empty() && !is_reading_paused_ && !parser_.is_inside_command() &&
+         end_detector_.HasPipelineEnded(since, thresholds);
+}
+
 size_t Session::OnData(std::string_view input) {
+  const Duration timeout = server_.options.reply_timeout;
+  if (const std::optional<Time> since = pipeline_.unknown_write_time();
+      since && HasPipelineEnded(*since, {.idle_time = timeout / 2, .reading_time = 2 * timeout})) {
+    pipeline_.ForgetUnknownWrites();
+  }
+  end_detector_.RecordInput();
   const size_t input_bytes = input.size();
   while (!is_input_finished_) {
     if (pipeline_.IsFull() || IsOutputFull()) {
@@ -94,6 +107,7 @@ void Session::Advance() {
     if (is_reading_paused_ && !pipeline_.IsFull()) {
       is_reading_paused_ = false;
       connection_->SetReadingPaused(false);
+      end_detector_.RecordInput();
     }
   }
   if (state_.role == Role::kNone) {
@@ -102,10 +116,24 @@ void Session::Advance() {
     authentication_timer_.Stop();
   }
   UpdateBufferedBytes();
+  if (server_.is_stopping) ContinueShutdown();
 
   if (!is_input_finished_ || !pipeline_.empty()) return;
   if (connection_->GetUnsentBytes() > 0) return connection_->NotifyWhenDrained();
   linger_timer_.Start(has_protocol_error_ ? kLingerTime : Duration());
+}
+
+// A client resends its whole pipeline if the connection closes before the last reply.
+void Session::ContinueShutdown() {
+  shutdown_timer_.Start(kShutdownPollInterval);
+  if (!last_call_end_time_) {
+    // The client needs time to read the last reply before a write of its own can fail.
+    if (!pipeline_.empty()) return end_detector_.RecordInput();
+    last_call_end_time_ = server_.runtime.GetTime();
+  }
+  const Duration delay = server_.options.reply_timeout / 4;
+  is_input_finished_ |=
+      HasPipelineEnded(*last_call_end_time_, {.idle_time = delay, .reading_time = delay});
 }
 
 }  // namespace pairkv::resp

@@ -6,6 +6,7 @@
 
 #include "resp/command.h"
 #include "resp/pipeline.h"
+#include "resp/pipeline_end_detector.h"
 
 namespace pairkv::resp {
 
@@ -26,6 +27,8 @@ class Session final : private Connection::Handler {
 
   // Reports any change to the owner, and returns the bytes that this connection holds.
   size_t UpdateBufferedBytes();
+  // Ends the session once its client has no reason to resend a command that has applied.
+  void BeginShutdown() { progress_timer_.Defer(); }
 
  private:
   size_t OnData(std::string_view input) override;
@@ -34,6 +37,8 @@ class Session final : private Connection::Handler {
 
   void Advance();
   bool IsOutputFull() const;
+  bool HasPipelineEnded(Time since, const PipelineEndDetector::Thresholds& thresholds) const;
+  void ContinueShutdown();
 
   ServerState& server_;
   Owner& owner_;
@@ -41,9 +46,12 @@ class Session final : private Connection::Handler {
   SessionState state_;
   CommandParser parser_;
   Pipeline pipeline_;
+  PipelineEndDetector end_detector_{server_.runtime, *connection_};
   Timer progress_timer_;
   Timer authentication_timer_;
   Timer linger_timer_;
+  Timer shutdown_timer_{server_.runtime, [this] { Advance(); }};
+  std::optional<Time> last_call_end_time_;  // Only during a shutdown.
   size_t buffered_bytes_ = 0;
   bool is_reading_paused_ = false;
   bool is_input_finished_ = false;  // Further input is ignored; the replies are still sent.

@@ -94,9 +94,9 @@ void WriteFailedReply(const Plan& plan, const Result& result, ReplyWriter& write
       return WriteInvalidReply(plan, result, writer);
     case Outcome::kConflict:
       if (!plan.retry_conflicts) return writer.WriteNullArray();
-      return writer.WriteError("TRYAGAIN not applied: a key stayed locked by other transactions");
+      return writer.WriteError(kTryAgainError);
     case Outcome::kUnavailable:
-      return writer.WriteError(kUnavailableError);
+      return writer.WriteError(kTryAgainError);
     default:
       return writer.WriteError("UNKNOWN the write may have been applied, or may still be");
   }

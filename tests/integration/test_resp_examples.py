@@ -1,6 +1,7 @@
 """Each example trade is guarded, and applies once although its first reply is lost."""
 
 import contextlib
+import os
 import struct
 import sys
 import threading
@@ -62,19 +63,25 @@ def run_native_proxies(cluster, has_dropped):
         yield address
 
 
-def run_example(language, address, token):
+def run_example(language, address, token, tmp_path):
     if language == "cpp":
         return run_program(PAIRKV.with_name("safe_trade"), address, token)
     if language == "node":
         return run_node_script(EXAMPLES / "safe_trade.cjs", address, token)
+    if language == "go":
+        # Debian installs Go libraries as a GOPATH tree.
+        environment = {**os.environ, "GO111MODULE": "off", "GOPATH": "/usr/share/gocode"}
+        program = tmp_path / "safe_trade"
+        run_program("go", "build", "-o", program, EXAMPLES / "safe_trade.go", env=environment)
+        return run_program(program, address, token)
     python = RECENT_PYTHON if language == "recent-python" else sys.executable
     if not python:
         pytest.skip("PAIRKV_RECENT_PYTHON is not set")
     return run_program(python, EXAMPLES / "safe_trade.py", address, token)
 
 
-@pytest.mark.parametrize("language", ["cpp", "python", "recent-python", "node"])
-def test_trade_applies_once_when_its_reply_is_lost(shared_cluster, resp_port, language):
+@pytest.mark.parametrize("language", ["cpp", "python", "recent-python", "node", "go"])
+def test_trade_applies_once_when_its_reply_is_lost(shared_cluster, resp_port, language, tmp_path):
     has_dropped = threading.Event()
     start_proxy = run_native_proxies if language == "cpp" else run_resp_proxy
     with (
@@ -83,9 +90,10 @@ def test_trade_applies_once_when_its_reply_is_lost(shared_cluster, resp_port, la
     ):
 
         def trade(order):
-            result = run_example(language, address, f"{language}-{order}")
-            # Only the old redis-py needs the example's own loop; the others resend by themselves.
-            assert language == "python" or "sending again" not in result.stderr
+            will_drop = not has_dropped.is_set()
+            result = run_example(language, address, f"{language}-{order}", tmp_path)
+            # Only the native client resends by itself.
+            assert ("sending again" in result.stderr) == (will_drop and language != "cpp")
             return result.returncode, result.stdout.strip()
 
         def read_accounts():

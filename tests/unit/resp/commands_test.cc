@@ -63,8 +63,8 @@ TEST_F(CommandsTest, OutcomesHaveTheirPrefixes) {
   EXPECT_THAT(execute("PING", {.outcome = Outcome::kCheckFailed}),
               StartsWith("-CHECKFAILED command 2 (check)"));
   EXPECT_THAT(execute("PING", {.outcome = Outcome::kUnknown}), StartsWith("-UNKNOWN "));
-  EXPECT_THAT(execute("PING", {.outcome = Outcome::kUnavailable}), StartsWith("-TRYAGAIN "));
-  EXPECT_THAT(execute("PING", {.outcome = Outcome::kConflict}), StartsWith("-TRYAGAIN "));
+  EXPECT_THAT(execute("PING", {.outcome = Outcome::kUnavailable}), StartsWith("-TRYAGAIN\r\n"));
+  EXPECT_THAT(execute("PING", {.outcome = Outcome::kConflict}), StartsWith("-TRYAGAIN\r\n"));
   EXPECT_EQ(execute("TXN.NORETRY", {.outcome = Outcome::kConflict}), "*-1\r\n");
   EXPECT_THAT(
       execute("PING",
@@ -155,7 +155,7 @@ TEST_F(CommandsTest, DbsizeTimesOutRatherThanUndercounting) {
   Send("DBSIZE\r\n");
   core_.queries.at(0).done(EncodeToString(uint64_t{3}));
   simulation_.RunFor(std::chrono::milliseconds(2800));
-  EXPECT_THAT(Receive(), StartsWith("-TRYAGAIN "));
+  EXPECT_THAT(Receive(), StartsWith("-TRYAGAIN\r\n"));
 }
 
 TEST_F(CommandsTest, PasswordsGrantRoles) {

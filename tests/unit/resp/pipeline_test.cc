@@ -145,7 +145,7 @@ TEST_F(PipelineTest, AConflictOnAHotKeyRunsSomeCommandsAloneAndKeepsTheGroupSize
 TEST_F(PipelineTest, CommandsQueuedBehindAnUnknownWriteAreRefused) {
   Send("INCR a\r\nGET b\r\nMULTI\r\nTXN.ID t\r\nINCR c\r\nEXEC\r\n");
   EXPECT_THAT(CompleteCall({.outcome = Outcome::kUnknown}),
-              MatchesRegex("-UNKNOWN .*-TRYAGAIN .*QUEUED\r\n-UNKNOWN .*"));
+              MatchesRegex("-UNKNOWN .*-TRYAGAIN\r\n.*QUEUED\r\n-UNKNOWN .*"));
   EXPECT_TRUE(core_.calls.empty());
   Send("GET b\r\n");
   EXPECT_EQ(DescribeCalls(), "b");
@@ -170,7 +170,7 @@ TEST_F(PipelineTest, AStalledBucketDoesNotFailTheReadsBeforeIt) {
   for (int index = 0; index < 200; ++index) commands += "GET stalled\r\n";
   client_->connection->GetOutput().Append(commands);
   ServeCallsExceptOnKey("stalled", std::chrono::seconds(3));
-  EXPECT_THAT(client_->received, StartsWith(expected_replies + "-TRYAGAIN "));
+  EXPECT_THAT(client_->received, StartsWith(expected_replies + "-TRYAGAIN\r\n"));
 }
 
 TEST_F(PipelineTest, ALongHealthyPipelineIsNotRefused) {
@@ -198,7 +198,7 @@ TEST_F(PipelineTest, KeyOrderingRefusesOnlyTheSameKeyAfterAnUnknownWrite) {
   Send("CLIENT ORDERING KEY\r\nINCR a\r\nINCR b\r\n");
   Send("INCR a\r\nINCR b\r\n");
   CompleteCall({.outcome = Outcome::kUnknown});
-  EXPECT_THAT(CommitCall(), MatchesRegex(":1\r\n-TRYAGAIN .*"));
+  EXPECT_THAT(CommitCall(), MatchesRegex(":1\r\n-TRYAGAIN\r\n"));
   EXPECT_EQ(DescribeCalls(), "b");
 }
 

@@ -1,0 +1,120 @@
+// What keeps a stock client's resends, and its unread replies, from causing a wrong result.
+#include "tests/unit/resp/server_fixture.h"
+
+namespace pairkv::resp {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+constexpr std::string_view kTryAgain = "-TRYAGAIN\r\n";
+
+class ResendTest : public ServerTest {
+ protected:
+  // Sends PING until the only call has timed out, and ends that with an unknown outcome.
+  void TimeOutWhileSending() {
+    const Time end = simulation_.now() + core_.calls.at(0).options.timeout;
+    while (simulation_.now() < end) Send("PING\r\n");
+    ASSERT_THAT(CompleteCall({.outcome = Outcome::kUnknown}), StartsWith("-UNKNOWN "));
+  }
+
+  void BeginShutdown() {
+    server_process_.Schedule({},
+                             [this] { server_->BeginShutdown([this] { has_stopped_ = true; }); });
+    RunUntilIdle();
+  }
+
+  bool has_stopped_ = false;
+};
+
+TEST_F(ResendTest, ACallTimesOutBeforeJedisDoes) {
+  Send("INCR a\r\n");
+  EXPECT_LT(core_.calls.at(0).options.timeout, 2s);
+}
+
+TEST_F(ResendTest, TheRestOfAPipelineIsRefusedAfterAnUnknownWrite) {
+  Send("INCR a\r\n");
+  TimeOutWhileSending();
+  for (int index = 0; index < 100; ++index) ASSERT_EQ(Send("INCR b\r\n"), kTryAgain) << index;
+  simulation_.RunFor(1s);
+  Send("INCR b\r\n");
+  EXPECT_EQ(DescribeCalls(), "b");
+}
+
+TEST_F(ResendTest, AClientThatWaitedForTheUnknownReplyContinuesAtOnce) {
+  Send("INCR a\r\n");
+  simulation_.RunFor(core_.calls.at(0).options.timeout);
+  CompleteCall({.outcome = Outcome::kUnknown});
+  Send("INCR b\r\n");
+  EXPECT_EQ(DescribeCalls(), "b");
+}
+
+TEST_F(ResendTest, ABusyClientThatReadsItsRepliesIsServedAgain) {
+  Send("INCR a\r\n");
+  TimeOutWhileSending();
+  const Time end = simulation_.now() + 4s;
+  while (core_.calls.empty() && simulation_.now() < end) Send("INCR b\r\n");
+  EXPECT_EQ(DescribeCalls(), "b");
+}
+
+TEST_F(ResendTest, AClientThatReadsNothingStaysRefused) {
+  Send("INCR a\r\n");
+  TimeOutWhileSending();
+  client_->connection->SetReadingPaused(true);
+  const std::string commands =
+      fmt::format("*2\r\n$4\r\nECHO\r\n$50000\r\n{}\r\nINCR b\r\n", std::string(50'000, 'x'));
+  for (int index = 0; index < 400; ++index) Send(commands);  // 8 s in all.
+  EXPECT_TRUE(core_.calls.empty());
+}
+
+TEST_F(ResendTest, KeyOrderingRefusesOnlyTheKeysOfTheUnknownWrite) {
+  Send("CLIENT ORDERING KEY\r\nINCR a\r\n");
+  TimeOutWhileSending();
+  EXPECT_EQ(Send("INCR a\r\nINCR b\r\n"), kTryAgain);
+  EXPECT_EQ(DescribeCalls(), "b");
+}
+
+TEST_F(ResendTest, AShutdownAnswersTheStartedCallAndRefusesTheRest) {
+  Send("INCR a\r\nGETV b\r\nINCR c\r\n");
+  BeginShutdown();
+  simulation_.RunFor(1s);
+  EXPECT_FALSE(client_->is_closed);
+  EXPECT_EQ(CommitCall(), ":1\r\n-TRYAGAIN\r\n-TRYAGAIN\r\n");
+  EXPECT_TRUE(core_.calls.empty());
+  simulation_.RunFor(1s);
+  EXPECT_TRUE(client_->is_closed);
+  EXPECT_TRUE(has_stopped_);
+}
+
+TEST_F(ResendTest, AShutdownAnswersThePartOfAPipelineThatArrivesLater) {
+  Send("INCR a\r\n*2\r\n$4\r\nINCR\r\n");
+  CommitCall();
+  BeginShutdown();
+  simulation_.RunFor(1s);
+  EXPECT_EQ(Send("$1\r\nb\r\n"), kTryAgain);
+  EXPECT_TRUE(core_.calls.empty());
+}
+
+TEST_F(ResendTest, AShutdownEndsAlthoughAClientKeepsSending) {
+  BeginShutdown();
+  for (int index = 0; index < 50 && !client_->is_closed; ++index) Send("INCR a\r\n");
+  EXPECT_TRUE(has_stopped_);
+  EXPECT_TRUE(core_.calls.empty());
+  EXPECT_TRUE(Connect()->is_closed);
+}
+
+TEST_F(ResendTest, AServerCanRequireTokens) {
+  StartServer({.requires_tokens = true});
+  for (const char* commands : {"INCR a\r\n", "GETEX a PERSIST\r\n", "MULTI\r\nDEL a\r\nEXEC\r\n"}) {
+    EXPECT_THAT(Send(commands), EndsWith("in a MULTI block with TXN.ID\r\n")) << commands;
+  }
+  EXPECT_TRUE(core_.calls.empty());
+  Send("MULTI\r\nINCR a\r\nTXN.ID t\r\nEXEC\r\nGET b\r\n");
+  EXPECT_THAT(CommitCall(), HasSubstr(":1\r\n"));
+  EXPECT_EQ(DescribeCalls(), "b");
+}
+
+}  // namespace
+}  // namespace pairkv::resp
