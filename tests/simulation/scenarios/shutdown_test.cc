@@ -9,7 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 
 TEST(ShutdownScenario, NodeAnswersItsStartedTradeAndStartsNoOther) {
-  Scenario scenario;
+  Scenario scenario{kTwoRounds};
   const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
   const Scenario::PendingResult& trade = scenario.StartCall(0, MakeTrade(keys));
   SimProgram& home = *scenario.RunUntilFrame(MessageType::kVote, FrameAction::kHold).receiver;
