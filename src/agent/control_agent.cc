@@ -15,7 +15,6 @@ using namespace std::chrono_literals;
 using control::BucketReport;
 
 constexpr Duration kMinReconnectDelay = 20ms;
-constexpr Duration kMaxReconnectDelay = 500ms;
 constexpr Duration kReportRepeatInterval = 1s;
 constexpr Duration kWarningInterval = 10s;
 constexpr Duration kPresumptionLifetime = 300ms;

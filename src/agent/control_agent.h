@@ -40,6 +40,8 @@ struct DiskHealth {
 
 class ControlAgent {
  public:
+  static constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(500);
+
   class Delegate {
    public:
     virtual ~Delegate() = default;

@@ -10,6 +10,7 @@
 #include <numeric>
 
 #include "absl/cleanup/cleanup.h"
+#include "cluster/etcd_data.h"
 #include "cluster/files.h"
 #include "cluster/readiness.h"
 #include "cluster/status_macros.h"
@@ -94,7 +95,10 @@ absl::Status LocalCluster::Spawn(ProcessRecord& record) {
                             {record.port, record.resp_port, record.http_port, record.peer_port}));
   const std::string config_file = directory_ / (record.GetName() + ".conf");
   std::vector<std::string> arguments = {FindProgram("etcd"), "--config-file", config_file};
-  if (record.kind != ProcessKind::kEtcd) {
+  if (record.kind == ProcessKind::kEtcd) {
+    PAIRKV_TRY(CheckEtcdPeerAddress(directory_ / record.GetName(),
+                                    manifest_.FormatAddress(record.peer_port)));
+  } else {
     const char* command = record.kind == ProcessKind::kNode ? "node" : "controller";
     arguments = {GetExecutablePath(), command, "--config", config_file};
   }

@@ -33,7 +33,11 @@ class ControllerImpl final : public Controller,
       status = SummarizeCluster(log_.state(), BuildStoredView(log_.state()), PairGraph(GetMap()));
       status.refusals.clear();
     }
-    status.active_controller = log_.head().leader_address();
+    // Callers connect to these addresses, which in a copy of the store are the original's.
+    if (log_.HasLiveLeader()) status.active_controller = log_.head().leader_address();
+    if (!leader_ || !leader_->membership().are_addresses_verified()) {
+      for (NodeSummary& node : status.nodes) node.address.clear();
+    }
     return status;
   }
 

@@ -146,6 +146,8 @@ void FailureDetector::Ping(NodeId node, NodeHealth& health) {
 }
 
 void FailureDetector::ProbePort(NodeHealth& health) {
+  // The stored address of a node that never connected may belong to a copy of the cluster.
+  if (!health.was_disconnected) return;
   if (health.port_probe &&
       runtime_.GetTime() - health.port_probe->start_time() < kPortProbeInterval) {
     return;

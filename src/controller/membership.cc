@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "agent/control_agent.h"
 #include "controller/registration.h"
 
 namespace pairkv {
@@ -13,6 +14,8 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr Duration kPositionInterval = std::chrono::seconds(1);
+// Every running node that can reach a new active controller has registered after this long.
+constexpr Duration kRegistrationDelay = ControlAgent::kMaxReconnectDelay + milliseconds(100);
 
 CopyInventory DecodeInventory(const control::Inventory& inventory) {
   CopyInventory copies;
@@ -48,7 +51,8 @@ Membership::Membership(Runtime& runtime, const StateLog& log, ClusterState& work
       sessions_(sessions),
       publisher_(publisher),
       delegate_(delegate),
-      detector_(runtime, *this, drains_slow_nodes) {
+      detector_(runtime, *this, drains_slow_nodes),
+      start_time_(runtime.GetTime()) {
   for (const auto& [node, record] : state_.records()) {
     if (record.is_removed()) continue;
     const NodeInfo& info = state_.map().nodes()[node];
@@ -129,14 +133,17 @@ void Membership::UpdateState() {
   for (const auto& [session, message] : pending_registrations_) {
     if (!halt_reason_.empty()) break;
     const control::Registration& registration = message.registration();
-    const absl::Status status = CheckRegistration(state_, registration);
+    const absl::Status status = CheckProcess(registration);
     if (absl::IsDataLoss(status)) {
       halt_reason_ = std::string(status.message());
-    } else if (status.ok() && !log_.ContainsHistoryPoint(registration.history())) {
+    } else if (!absl::IsUnavailable(status) && !log_.ContainsHistoryPoint(registration.history())) {
       halt_reason_ = fmt::format("node {} has seen swap {}, which the store lacks",
                                  registration.node(), registration.history().sequence());
     }
-    if (halt_reason_.empty()) continue;
+    if (halt_reason_.empty()) {
+      are_addresses_verified_ |= status.ok() && registration.incarnation() != 0;
+      continue;
+    }
     // If this controller has merely been replaced, the swap fails and the callback never runs.
     delegate_.RunWhenStored([this] {
       runtime_.counters().Increment("controller_halts");
@@ -146,7 +153,8 @@ void Membership::UpdateState() {
   }
   if (!halt_reason_.empty()) return;
 
-  while (!pending_registrations_.empty() && state_.HasRoomForNode()) {
+  if (!are_addresses_verified_ && !pending_registrations_.empty()) EraseStoredAddresses();
+  while (are_addresses_verified_ && !pending_registrations_.empty() && state_.HasRoomForNode()) {
     const auto entry = pending_registrations_.extract(pending_registrations_.begin());
     Register(entry.key(), entry.mapped());
   }
@@ -154,6 +162,42 @@ void Membership::UpdateState() {
     if (!state_.HasRoomForNode()) break;
     if (info.incarnation != 0 && !state_.FindRecord(info.node)->is_removed()) UpdateNode(info.node);
   }
+}
+
+// Only new processes have registered, so either the whole cluster has restarted, or this is a copy
+// of it. In a copy, the stored addresses lead to the original's nodes, which have the same cluster
+// ID and may have the same epochs.
+void Membership::EraseStoredAddresses() {
+  are_addresses_verified_ = true;
+  for (const NodeInfo& info : state_.map().nodes()) {
+    if (info.address.empty()) continue;
+    are_addresses_verified_ = false;  // Until the next call, when the change is stored.
+    if (runtime_.GetTime() - start_time_ < kRegistrationDelay || !state_.HasRoomForNode()) return;
+    StoreAddress(info.node, "");
+  }
+}
+
+void Membership::StoreAddress(NodeId node, const std::string& address) {
+  NodeInfo info = state_.map().nodes()[node];
+  if (std::exchange(info.address, address) != address) state_.SetNodeInfo(std::move(info));
+}
+
+absl::Status Membership::CheckProcess(const control::Registration& registration) const {
+  const NodeInfo* info = state_.map().FindNode(registration.node());
+  if (info != nullptr && !info->address.empty() && info->address != registration.address()) {
+    const auto registrant = registrants_.find(info->node);
+    const bool is_from_other_cluster =
+        registration.incarnation() != 0
+            ? !log_.ContainsHistoryPoint(registration.history())
+            : registrant != registrants_.end() && sessions_.IsOpen(registrant->second.session);
+    if (is_from_other_cluster) {
+      return absl::UnavailableError(fmt::format(
+          "node {} of this cluster is at {}, not at {}; stop it first if the node has moved, or "
+          "correct --controllers if this process belongs to a copy of the cluster",
+          info->node, info->address, registration.address()));
+    }
+  }
+  return CheckRegistration(state_, registration);
 }
 
 void Membership::RaiseFormat(uint32_t max_version) {
@@ -241,7 +285,7 @@ void Membership::PersistPosition(NodeId node) {
 
 void Membership::Register(SessionId session, const control::ToController& message) {
   const control::Registration& registration = message.registration();
-  if (absl::Status status = CheckRegistration(state_, registration); !status.ok()) {
+  if (absl::Status status = CheckProcess(registration); !status.ok()) {
     Reject(session, std::move(status));
     return;
   }
@@ -267,6 +311,7 @@ void Membership::Register(SessionId session, const control::ToController& messag
     }
     detector_.AddNode(state_.map().nodes()[node]);
   }
+  StoreAddress(node, registration.address());
   StoreFilesId(state_, registration);
   Attach(session, message);
 }

@@ -49,6 +49,9 @@ class Membership final : private FailureDetector::Delegate {
   void ProbeNode(NodeId node) { detector_.OnSuspectReport(kNoNode, node, Duration::zero()); }
   ClusterView BuildView(const ClusterState& state) const;
   const FailureDetector& detector() const { return detector_; }
+  // False while the stored state may be a copy whose addresses are those of another cluster's
+  // nodes. No process gets a map until it is true.
+  bool are_addresses_verified() const { return are_addresses_verified_; }
   // Not empty once a node has shown that the store has lost confirmed changes.
   const std::string& halt_reason() const { return halt_reason_; }
 
@@ -66,6 +69,10 @@ class Membership final : private FailureDetector::Delegate {
   void SendPing(NodeId node) override;
   void OnHealthChange() override { delegate_.OnMembershipChange(); }
 
+  void EraseStoredAddresses();
+  void StoreAddress(NodeId node, const std::string& address);
+  // As CheckRegistration, but also refuses a process that belongs to a copy of this cluster.
+  absl::Status CheckProcess(const control::Registration& registration) const;
   void Register(SessionId session, const control::ToController& message);
   void Attach(SessionId session, const control::ToController& message);
   void Reject(SessionId session, absl::Status reason);
@@ -81,6 +88,8 @@ class Membership final : private FailureDetector::Delegate {
   MapPublisher& publisher_;
   Delegate& delegate_;
   FailureDetector detector_;
+  const Time start_time_;
+  bool are_addresses_verified_ = false;
   std::map<SessionId, control::ToController> pending_registrations_;
   std::map<NodeId, Registrant> registrants_;
   absl::btree_map<SessionId, NodeId> session_nodes_;

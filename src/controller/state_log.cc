@@ -163,7 +163,7 @@ void StateLog::TakeOver() {
     }
     if (head_value_.empty()) state_ = ClusterState(head.cluster_id(), head.bucket_count());
     AdoptHead(head, value);
-    is_leader_ = true;
+    is_leader_ = has_live_leader_ = true;
     runtime_.counters().Increment("controller_takeovers");
     delegate_.OnElected();
   });
@@ -171,6 +171,7 @@ void StateLog::TakeOver() {
 
 void StateLog::AdoptHead(control::Head head, std::string value) {
   if (head.first_entry() != head_.first_entry()) log_bytes_ = 0;
+  has_live_leader_ |= !head_value_.empty();
   head_ = std::move(head);
   head_value_ = std::move(value);
   head_time_ = silence_start_ = runtime_.GetTime();

@@ -39,6 +39,8 @@ class StateLog {
 
   // True if this controller is the leader and has completed a swap too recently to be replaced.
   bool HasRecentLeadership() const;
+  // True once this process has written a head, or has seen another one write.
+  bool HasLiveLeader() const { return has_live_leader_; }
   bool CanAppend() const { return is_leader_ && !pending_; }
   // Standbys take over unless the leader appends, even without changes, whenever this is true.
   bool IsRenewalDue() const;
@@ -79,6 +81,7 @@ class StateLog {
   Time isolation_start_{};  // Since when the leader has had under half of this standby's sessions.
   Duration takeover_timeout_;
   bool is_leader_ = false;
+  bool has_live_leader_ = false;
   std::optional<PendingSwap> pending_;
   std::optional<Checkpoint> checkpoint_;
   size_t log_bytes_ = 0;  // Appended since the last checkpoint.

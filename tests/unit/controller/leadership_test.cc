@@ -130,6 +130,48 @@ TEST(LeadershipTest, WipedStoreLeavesRunningNodesAlone) {
   cluster.RunUntilBalanced();
 }
 
+TEST(LeadershipTest, NodesOfACopiedClusterLearnNoAddressOfTheOriginal) {
+  ModelCluster cluster({.node_count = 300, .bucket_count = 512, .is_idle = true});
+  std::vector<ModelDisk> disks;
+  for (NodeId node = 0; node < 300; ++node) disks.push_back(cluster.KillNode(node));
+  cluster.RestartControllers(cluster.store);
+  for (NodeId node = 0; node < 3; ++node) {
+    cluster.nodes[node] = std::make_unique<ModelNode>(cluster, node, disks[node], "copy");
+  }
+  for (int step = 0; step < 1000; ++step) {
+    cluster.simulation.RunFor(2ms);
+    for (const NodeInfo& info : cluster.nodes[0]->map.nodes()) {
+      ASSERT_THAT(info.address, testing::Not(testing::StartsWith("node")));
+    }
+    for (const NodeSummary& node : cluster.GetStatus().nodes) {
+      ASSERT_THAT(node.address, testing::Not(testing::StartsWith("node")));
+    }
+  }
+  ASSERT_EQ(cluster.nodes[0]->map.nodes().size(), 300);
+  EXPECT_EQ(cluster.nodes[0]->map.nodes()[2].address, "copy2:1");
+}
+
+TEST(LeadershipTest, NodeThatRestartsWithAllControllersChangesNoOtherAddress) {
+  ModelCluster cluster;
+  const NodeInfo expected_info = cluster.GetMap().nodes()[1];
+  cluster.RestartControllers(cluster.store);
+  cluster.StartNode(0, cluster.KillNode(0));
+  cluster.RunUntilBalanced();
+  EXPECT_EQ(cluster.GetMap().nodes()[1], expected_info);
+}
+
+TEST(LeadershipTest, CopyOfAConnectedNodeWaitsUntilThatNodeStops) {
+  ModelCluster cluster;
+  auto copy = std::make_unique<ModelNode>(cluster, 0, cluster.nodes[0]->disk, "copy");
+  cluster.simulation.RunFor(5s);
+  EXPECT_EQ(copy->GetMember().incarnation, 0);
+  EXPECT_FALSE(cluster.nodes[0]->rejection.has_value());
+  cluster.KillNode(0);
+  cluster.nodes[0] = std::move(copy);
+  cluster.RunUntilBalanced();
+  EXPECT_EQ(cluster.GetMap().nodes()[0].address, "copy0:1");
+}
+
 TEST(LeadershipTest, SameSeedGivesSameRun) {
   const auto run = [] {
     ModelCluster cluster;

@@ -16,14 +16,15 @@ constexpr Duration kSuspectSilence = 80ms;
 
 }  // namespace
 
-ModelNode::ModelNode(ModelCluster& cluster, NodeId node, ModelDisk initial_disk)
-    : process(cluster.network, fmt::format("node{}", node)),
+ModelNode::ModelNode(ModelCluster& cluster, NodeId node, ModelDisk initial_disk,
+                     std::string_view host_prefix)
+    : process(cluster.network, fmt::format("{}{}", host_prefix, node)),
       disk(std::move(initial_disk)),
       cluster_(cluster),
       node_(node),
       copy_timer_(process, [this] { FinishCopies(); }),
       watch_timer_(process, [this] { WatchPartners(); }) {
-  const std::string address = fmt::format("node{}:1", node);
+  const std::string address = fmt::format("{}{}:1", host_prefix, node);
   listener_ = process.Listen(address, [](auto) {}).value_or(nullptr);
   agent = ControlAgent::Create(process,
                                {node,

@@ -28,7 +28,8 @@ struct ModelDisk {
 // Copies buckets after a delay, and reports partners that it cannot reach.
 class ModelNode final : private ControlAgent::Delegate {
  public:
-  ModelNode(ModelCluster& cluster, NodeId node, ModelDisk initial_disk);
+  ModelNode(ModelCluster& cluster, NodeId node, ModelDisk initial_disk,
+            std::string_view host_prefix = "node");
 
   Member GetMember() const { return {node_, incarnation_}; }
 
