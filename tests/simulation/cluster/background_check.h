@@ -43,6 +43,9 @@ class BackgroundCheck {
 
 // Runs the comparison of `pairkv verify` on random buckets. The copies must never differ.
 std::unique_ptr<BackgroundCheck> StartCopyCheck(SimCluster& cluster);
+// Reads and writes a few keys through every client, in an open loop. No call may return a version
+// below one that was returned before its start.
+std::unique_ptr<BackgroundCheck> StartStaleReadCheck(SimCluster& cluster);
 // Runs the steps of Client::Update on keys that other calls turn into hashes and strings. An update
 // must only replace the string that its function saw.
 std::unique_ptr<BackgroundCheck> StartTypeChangeCheck(SimCluster& cluster);

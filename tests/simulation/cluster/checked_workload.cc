@@ -98,13 +98,15 @@ absl::Status CheckedWorkload::RecoverLostBuckets() {
   cluster_.simulation().counters().Increment("sim_runs_with_lost_buckets");
   const absl::StatusOr<ClusterStatus> reported = cluster_.FetchStatus();
   if (!reported.ok()) return AddPrefix("no controller", reported.status());
+  std::set<BucketId> forced_buckets;
   for (const BucketRefusal& refusal : reported->refusals) {
+    forced_buckets.insert(refusal.bucket);
     // The check below fails if a command does.
     cluster_.admin().ForceRecoverBucket(refusal.bucket, [](const absl::Status&) {});
   }
   const absl::Status status = WaitForCheck(cluster_, CheckServing, kRecoveryTimeout);
   if (!status.ok()) return AddPrefix("no forced recovery", status);
-  return CheckVersionsNeverRepeat(cluster_, history());
+  return CheckVersionsNeverRepeat(cluster_, history(), forced_buckets);
 }
 
 }  // namespace pairkv

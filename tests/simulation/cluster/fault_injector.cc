@@ -24,7 +24,7 @@ std::vector<WeightedKind> ListFaultKinds() {
       {{"pair_power_loss", &Faults::CutPairPower}, 2},
       {{"cluster_power_loss", &Faults::CutClusterPower}, 1},
       {{"isolate_host", &Faults::IsolateHost}, 3, true},
-      {{"isolate_with_client", &Faults::IsolateWithClient}, 3},
+      {{"isolate_with_client", &Faults::IsolateWithClient}, 9},
       {{"isolate_from_servers", &Faults::IsolateFromServers}, 2},
       {{"cut_pair_link", &Faults::CutPairLink}, 3},
       {{"cut_control_links", &Faults::CutControlLinks}, 3},
@@ -45,7 +45,7 @@ std::vector<WeightedKind> ListFaultKinds() {
       {{"restart_behind_stale_node", RestartPeerOfStaleNode}, 8},
       {{"restart_with_lazy_entry", RestartBackupWithLazyEntry}, 8},
       {{"fault_after_failover", InjectFaultAfterFailover}, 10},
-      {{"lose_bucket_after_failover", DestroyHoldersAfterFailover}, 12},
+      {{"lose_bucket_after_failover", DestroyHoldersAfterFailover}, 30},
       {{"flap", FlapNode}, 4},
   };
 }

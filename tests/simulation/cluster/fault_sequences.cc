@@ -79,6 +79,8 @@ void DestroyHolders(Faults& faults, BucketId bucket) {
   const Route route = faults.cluster().GetMap().GetRoute(bucket);
   const std::vector<SimProgram*>& nodes = faults.cluster().nodes();
   faults.Inject(kDestroyData, *nodes[route.first_holder.node]);
+  // Otherwise the second holder would copy the bucket at once.
+  faults.Inject(kPause, *nodes[route.second_holder.node], kMaxFailoverWait);
   WaitForRoute(
       faults, bucket, [](const Route& current) { return !current.is_active; },
       [&faults, holder = nodes[route.second_holder.node]](const Route& /*current*/) {

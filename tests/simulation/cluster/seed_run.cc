@@ -17,7 +17,8 @@ using std::chrono::seconds;
 constexpr Duration kMaxOutage = seconds(2);
 constexpr double kLargeBucketProbability = 0.06;
 constexpr double kOldFormatProbability = 0.2;
-constexpr double kTypeChangeProbability = 0;
+constexpr double kStaleReadProbability = 0.4;
+constexpr double kTypeChangeProbability = 0.15;
 constexpr double kPipelineProbability = 0;
 constexpr double kRandomTuningProbability = 0.5;
 constexpr double kProductDefaultsProbability = 0.15;
@@ -96,6 +97,7 @@ std::vector<std::unique_ptr<BackgroundCheck>> StartBackgroundChecks(SimCluster& 
   std::vector<std::unique_ptr<BackgroundCheck>> checks;
   if (has_large_bucket || random.DrawBool(0.25)) checks.push_back(StartCopyCheck(cluster));
   if (time_scale > 1) return checks;
+  if (random.DrawBool(kStaleReadProbability)) checks.push_back(StartStaleReadCheck(cluster));
   if (random.DrawBool(kTypeChangeProbability)) checks.push_back(StartTypeChangeCheck(cluster));
   for (size_t count = random.DrawBool(kPipelineProbability) ? 2 : 0; count > 0; --count) {
     checks.push_back(StartPipelineCheck(cluster));

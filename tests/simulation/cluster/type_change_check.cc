@@ -47,7 +47,12 @@ class TypeChangeCheck final : public BackgroundCheck {
   void StartUpdate(Session& session) {
     session.key = DrawKey();
     session.execute = DrawExecutor();
-    CallRequest read = session.update.emplace(std::vector{session.key}).BuildRead(0);
+    session.update.emplace(std::vector{session.key});
+    ReadKey(session);
+  }
+
+  void ReadKey(Session& session) {
+    CallRequest read = session.update->BuildRead(0);
     session.execute(std::move(read.operations), read.options, [this, &session](Result result) {
       if (!result.is_committed()) return FinishUpdate(session, result);
       session.update->RecordRead(0, std::move(result.results.front()));
@@ -63,6 +68,7 @@ class TypeChangeCheck final : public BackgroundCheck {
          {.code = OpCode::kSet, .key = session.key, .value = MakeUniqueValue()}});
     session.execute(std::move(commit.operations), commit.options, [this, &session](Result result) {
       if (session.update->RecordCommit(result)) {
+        if (session.update->NeedsRead(0)) return ReadKey(session);
         return ScheduleStep(kMaxThinkTime / 10, [this, &session] { CommitUpdate(session); });
       }
       if (result.is_committed()) CheckReplacedValue(session, result);
