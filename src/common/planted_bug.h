@@ -40,6 +40,15 @@ enum class PlantedBug {
   kPartialVoteRevealsEntries,   // A primary votes partially behind an uncommitted entry.
   kForcedEpochKeepsVersions,    // Keys keep their versions in a forced recovery.
   kUnconfirmedLazyCommit,       // A lazy entry counts as synced by any run of the backup's process.
+  kCutWithoutHold,              // A node commits writes while others have not taken their snapshot.
+  kCutIgnoresHoldTimeout,       // A snapshot counts although its hold had timed out.
+  kCutReleasedEarly,            // A backup releases a node before every bucket has a snapshot.
+  kUnconfirmedSnapshot,         // A snapshot counts without being committed in its epoch.
+  kSnapshotSeesLaterWrites,     // A snapshot does not preserve a record that changes.
+  kDeltaIgnoresTrackerId,       // A node takes another copy's change cursor for its own.
+  kCutIgnoresDecisions,         // A backup leaves out a prepared write that has a commit decision.
+  kCutIgnoresVotes,             // A backup leaves out a one-round commit that is only prepared.
+  kCutAppliesPartialVotes,      // A backup includes a one-round commit that lacks a prepare.
   kOnePartialVote,              // The home takes the primary's partial vote for a whole one.
 };
 

@@ -54,7 +54,9 @@ void ClientSessions::Session::OnRequest(const Request& request) {
   if (request.kind != RequestKind::kFinish) ++open_request_count_;
   const bool continues_request =
       request.kind == RequestKind::kFinish || request.kind == RequestKind::kResolve;
-  if (request.kind == RequestKind::kVerify && channel_->role() < Role::kAdmin) {
+  const bool needs_admin =
+      request.kind == RequestKind::kVerify || request.kind == RequestKind::kRestore;
+  if (needs_admin && channel_->role() < Role::kAdmin) {
     owner_.Respond(caller, {ReplyCode::kInvalid, ErrorCode::kPermissionDenied}, {}, 0);
   } else if ((owner_.is_stopping_ && !continues_request) || IsBacklogged()) {
     owner_.Respond(caller, {ReplyCode::kOverloaded}, {}, 0);

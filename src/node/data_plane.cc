@@ -34,6 +34,8 @@ void DataPlane::Adopt(std::unique_ptr<Channel> channel) {
                              hello.cluster_id == context_.map.cluster_id();
   if (hello.kind == ChannelKind::kClient) {
     sessions_.Adopt(std::move(channel));
+  } else if (hello.kind == ChannelKind::kSnapshot) {
+    snapshot_server_.Adopt(std::move(channel));
   } else if (hello.kind == ChannelKind::kPeer && is_other_node) {
     peers_.Adopt(std::move(channel));
   } else if (hello.kind == ChannelKind::kBulk && is_other_node) {

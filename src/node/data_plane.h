@@ -10,6 +10,7 @@
 #include "replication/backup.h"
 #include "replication/copy_receiver.h"
 #include "replication/view_changer.h"
+#include "snapshot/snapshot_server.h"
 #include "transaction/bucket_reader.h"
 #include "transaction/bucket_sweeper.h"
 #include "transaction/one_round_recovery.h"
@@ -53,6 +54,7 @@ class DataPlane final : private PeerNetwork::Handler,
   CopySender copy_sender_;
   CopyReceiver copy_receiver_;
   ViewChanger view_changer_;
+  SnapshotServer snapshot_server_{context_, replicator_};
   ClientSessions sessions_;
   TransactionContext transactions_;
   LockWaiters lock_waiters_;

@@ -62,6 +62,11 @@ absl::Status DecodeRefusal(std::string_view payload) {
   return {static_cast<absl::StatusCode>(refusal.status_code), refusal.message};
 }
 
+Role GetRequiredRole(ChannelKind kind) {
+  if (kind == ChannelKind::kClient) return Role::kApplication;
+  return kind == ChannelKind::kSnapshot ? Role::kAdmin : Role::kCluster;
+}
+
 }  // namespace
 
 size_t BeginFrame(ByteBuffer& output, MessageType type) {
@@ -259,13 +264,13 @@ absl::Status Channel::AcceptHello(std::string_view payload) {
     return absl::FailedPreconditionError(
         fmt::format("wire version {} is not supported; expected {}", wire_version, kWireVersion));
   }
-  if (!DecodeRemoteHello(payload) || remote_.kind > ChannelKind::kControl ||
+  if (!DecodeRemoteHello(payload) || remote_.kind > ChannelKind::kSnapshot ||
       remote_.node > kNoNode) {
     return absl::InvalidArgumentError("malformed Hello frame");
   }
   if (credentials_ != nullptr) {
     role_ = credentials_->Authenticate(std::exchange(remote_.password, {}));
-    if (role_ < (remote_.kind == ChannelKind::kClient ? Role::kApplication : Role::kCluster)) {
+    if (role_ < GetRequiredRole(remote_.kind)) {
       return absl::PermissionDeniedError("the password is wrong or lacks the required role");
     }
   }

@@ -17,8 +17,8 @@ inline constexpr uint32_t kWireVersion = 1;
 inline constexpr size_t kFrameHeaderBytes = 5;  // Little-endian payload size (4), type (1).
 inline constexpr size_t kMaxFrameBytes = size_t{96} << 20U;
 
-// kPeer, kBulk and kControl need Role::kCluster; kClient needs Role::kApplication.
-enum class ChannelKind : uint8_t { kClient, kPeer, kBulk, kControl };
+// kClient needs Role::kApplication, kSnapshot needs Role::kAdmin, and the others Role::kCluster.
+enum class ChannelKind : uint8_t { kClient, kPeer, kBulk, kControl, kSnapshot };
 
 // The dialer's first frame, and what an acceptor tells of itself in its reply.
 struct Hello {

@@ -83,6 +83,8 @@ enum class RequestKind : uint8_t {
   // Counts the keys of all buckets of one node. Body: the most keys of a bucket that is counted, as
   // a varint. Reply body: NodeKeyCount. The header and older releases are as for kReadBuckets.
   kCountNodeKeys,
+  // Needs Role::kAdmin. Body: RestoreRequest. Reply body: RestoreReply.
+  kRestore,
 };
 
 struct Request {

@@ -15,6 +15,8 @@ namespace pairkv {
 
 inline constexpr char kKeyEscape = '\xFF';
 inline constexpr std::string_view kTokenPrefix = "\xFFt";
+// The key of the empty token, which no transaction has. See snapshot/restore_messages.h.
+inline constexpr std::string_view kRestoreStateKey = kTokenPrefix;
 
 // Converts a user key to its stored form.
 inline void EscapeKey(std::string& key) {

@@ -38,6 +38,11 @@ enum class MessageType : uint8_t {
   kPartialVote = 36,
   // controller/: the payload is a Protobuf message.
   kControl = 40,
+  // snapshot/messages.h
+  kCutRequest = 60,
+  kCutReply = 61,
+  kPageRequest = 62,
+  kSnapshotPage = 63,
 };
 
 }  // namespace pairkv

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "absl/algorithm/container.h"
+#include "common/check.h"
 #include "common/planted_bug.h"
 
 namespace pairkv {
@@ -16,6 +17,7 @@ constexpr Duration kSupervisionInterval = milliseconds(40);
 constexpr Duration kSuspectSilence = milliseconds(70);
 constexpr Duration kMaxLazySyncDelay = milliseconds(80);
 constexpr size_t kMaxBatchBytes = size_t{1} << 20U;
+constexpr size_t kMaxHeldBatchBytes = size_t{16} << 20U;
 constexpr size_t kMaxLinkBytes = size_t{64} << 20U;
 constexpr size_t kMaxSearchedLinkBytes = size_t{1} << 20U;
 constexpr size_t kMaxUnsyncedBytes = size_t{256} << 20U;
@@ -49,6 +51,12 @@ bool Replicator::IsBackupSuspect(const Bucket& bucket) const {
   return GetSilence(GetLink(bucket)) >= kSuspectSilence;
 }
 
+bool Replicator::ReleaseBatches() {
+  if (!std::exchange(are_batches_held_, false)) return false;
+  flush_timer_.Defer();
+  return true;
+}
+
 void Replicator::StartEpoch(Bucket& bucket, const Route& route) {
   const NodeId peer = route.backup.node;
   if (peer >= links_.size()) links_.resize(peer + 1);
@@ -70,6 +78,7 @@ void Replicator::EndEpoch(Bucket& bucket) {
   --link.bucket_count;
   link.has_ended_epochs = true;
   bucket.primary_epoch = 0;
+  ReleaseBatches();
   MarkDue(link);
 }
 
@@ -172,7 +181,10 @@ void Replicator::RequestConfirmation(Bucket& bucket) {
 
 void Replicator::AddItem(Bucket& bucket, BatchItemType type, std::string_view bytes) {
   Link& link = GetLink(bucket);
-  if (link.open->items.size() > kMaxBatchBytes) SealBatch(link);
+  if (link.open->items.size() > (are_batches_held_ ? kMaxHeldBatchBytes : kMaxBatchBytes)) {
+    ReleaseBatches();
+    SealBatch(link);
+  }
   const LogIndex index = type == BatchItemType::kConfirm ? 0 : bucket.state.position().index;
   Encoder(link.open->items).Write(BatchItem{type, bucket.id, bucket.primary_epoch, index, bytes});
   link.open->retained_bytes += bytes.size();
@@ -209,7 +221,7 @@ void Replicator::MarkLazy(Link& link) {
 }
 
 void Replicator::FlushDueLinks() {
-  while (!due_links_.empty()) {
+  while (!are_batches_held_ && !due_links_.empty()) {
     Link& link = *due_links_.back();
     due_links_.pop_back();
     link.is_due = false;
@@ -220,6 +232,7 @@ void Replicator::FlushDueLinks() {
 }
 
 void Replicator::SealBatch(Link& link) {
+  PAIRKV_CHECK(!are_batches_held_, "sealing a batch for peer={} during a hold", link.peer);
   PendingBatch& batch = *link.sealed.emplace_back(std::exchange(link.open, OpenBatch(link)));
   batch.seal_time = context_.runtime.GetTime();
   batch.log_position = 0;

@@ -65,6 +65,12 @@ class Replicator {
   bool IsOverloaded(const Bucket& bucket) const;
   bool IsBackupSuspect(const Bucket& bucket) const;
 
+  // HoldBatches keeps later entries and confirmations from every backup, so that none of them
+  // commits. ReleaseBatches ends that, and returns false if the hold had already ended, which it
+  // does when an epoch ends or a batch grows too large. See journal/backup.md.
+  void HoldBatches() { are_batches_held_ = true; }
+  bool ReleaseBatches();
+
   // Makes this node the primary of `bucket` in the active `route`, or ends that. Callbacks of an
   // ended epoch run later in the loop iteration.
   void StartEpoch(Bucket& bucket, const Route& route);
@@ -139,6 +145,7 @@ class Replicator {
   std::vector<Link*> all_links_;
   std::vector<Link*> due_links_;
   std::vector<std::unique_ptr<PendingBatch>> free_batches_;
+  bool are_batches_held_ = false;
   uint64_t& batch_counter_;
   Timer flush_timer_;
   Timer supervision_timer_;

@@ -184,6 +184,7 @@ void BucketState::ApplyMutations(std::string_view mutations, LogIndex version,
     if (!encoders_.empty() || table_digest_ != nullptr) [[unlikely]] {
       NotifyScans(mutation.key);
     }
+    if (key_observer_ != nullptr) key_observer_->OnKeyChanging(table_, mutation.key);
     table_.Apply(mutation, version, results);
   }
 }

@@ -71,6 +71,13 @@ struct OutcomeRecord {
   mutable BucketList unacknowledged;
 };
 
+class KeyObserver {
+ public:
+  virtual ~KeyObserver() = default;
+  // Called before each mutation of `key`, while `table` still has its previous record.
+  virtual void OnKeyChanging(const KeyTable& table, std::string_view key) = 0;
+};
+
 class BucketState {
  public:
   // Not B-trees: most have one element, which is then one cache miss away instead of two.
@@ -93,6 +100,12 @@ class BucketState {
 
   // Applies the next entry. Returns false, and changes nothing, if `entry` is malformed.
   [[nodiscard]] bool Apply(std::string_view entry);
+
+  // The observer is not replicated, and moves and ends with this object. It may be null.
+  KeyObserver* key_observer() const { return key_observer_.get(); }
+  void set_key_observer(std::unique_ptr<KeyObserver> observer) {
+    key_observer_ = std::move(observer);
+  }
 
   const CopyPosition& position() const { return position_; }
   const KeyTable& table() const { return table_; }
@@ -156,6 +169,7 @@ class BucketState {
   size_t pending_bytes_ = 0;  // Of prepared writes and outcomes.
   mutable EncoderList encoders_;
   mutable std::unique_ptr<TableDigest> table_digest_;  // From AdvanceDigest to ComputeDigest.
+  std::unique_ptr<KeyObserver> key_observer_;
   KeyTable table_;
   ResultLog results_;
   PreparedWrites prepared_writes_;

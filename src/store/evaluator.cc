@@ -57,6 +57,7 @@ size_t CountElements(const StagedKey& key) { return key.exists() ? 1 + key.field
 
 ErrorCode ValidateOperation(const OperationView& operation) {
   if (operation.code > OpCode::kStoreResults) return ErrorCode::kInvalidOperation;
+  if (operation.key == kRestoreStateKey) return ErrorCode::kInvalidOperation;
   const bool is_token = IsTokenKey(operation.key);
   if (operation.code == OpCode::kStoreResults && !is_token) return ErrorCode::kInvalidOperation;
   const size_t key_bytes =
@@ -151,7 +152,7 @@ StagedKey& Evaluator::GetStagedKey(std::string_view key) {
   const KeyTable& table = state_->table();
   StagedKey& staged = keys_.emplace_back(key, table.Find(key));
   read_stamp_ =
-      std::max(read_stamp_, staged.exists() ? staged.version() : table.last_delete_version());
+      std::max(read_stamp_, staged.exists() ? table.ToLogIndex(staged.version()) : table.last_delete_version());
   return staged;
 }
 
@@ -358,7 +359,7 @@ void Evaluator::ReturnPrevious(StagedKey& key, ResultView& result) {
 
 void Evaluator::Emit(StagedKey& key, const Mutation& mutation) {
   Encoder(mutations_).Write(mutation);
-  key.Stage(mutation, state_->position().index + 1);
+  key.Stage(mutation, state_->table().ToClientVersion(state_->position().index + 1));
 }
 
 }  // namespace pairkv

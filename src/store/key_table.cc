@@ -105,6 +105,7 @@ void KeyTable::Insert(std::string_view key, uint64_t hash, const RecordView& vie
   AddValue(key, view);
   records_.Insert(Record(key, view), hash);
   if (IsTokenKey(key)) ++token_count_;
+  if (key == kRestoreStateKey) Decoder(view.value).Read(version_offset_);
   UpdateExpiry(key, 0, view.expiry_ms);
 }
 

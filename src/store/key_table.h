@@ -34,11 +34,15 @@ class KeyTable {
     const Record* record = records_.Find(key, records_.HashKey(key));
     if (record == nullptr) return {};
     RecordView view = record->GetView();
-    view.version = std::max(view.version, min_version_);
+    view.version = ToClientVersion(std::max(view.version, min_version_));
     return view;
   }
   // Find reports `min_version` for every key that was last written at a lower version.
   void set_min_version(LogIndex min_version) { min_version_ = min_version; }
+  // In a restored cluster, the version that Find reports is a log index plus an offset, so that it
+  // differs from the versions of the original. The record of kRestoreStateKey starts with it.
+  uint64_t ToClientVersion(LogIndex index) const { return index + version_offset_; }
+  LogIndex ToLogIndex(uint64_t client_version) const { return client_version - version_offset_; }
   bool HasExpiredKeys(uint64_t now_ms) const {
     return !expiries_.empty() && expiries_.begin()->first <= now_ms;
   }
@@ -62,6 +66,7 @@ class KeyTable {
   RecordSet records_;
   Expiries expiries_;
   LogIndex min_version_ = 0;
+  uint64_t version_offset_ = 0;
   LogIndex last_delete_version_ = 0;
   size_t byte_count_ = 0;
   size_t encoded_byte_count_ = 0;

@@ -5,6 +5,7 @@
 #include "common/format_version.h"
 #include "common/planted_bug.h"
 #include "protocol/keys.h"
+#include "snapshot/restore_handler.h"
 #include "transaction/bucket_reader.h"
 
 namespace pairkv {
@@ -104,6 +105,12 @@ void RequestExecutor::Run(const Caller& caller, const Request& request, Bucket& 
       return Inspect(caller, request, bucket, arrival);
     case RequestKind::kVerify:
       return Verify(caller, bucket);
+    case RequestKind::kRestore:
+      if (const auto reply =
+              ExecuteRestoreRequest(context_.node, context_.replicator, bucket, request.body)) {
+        return context_.RespondWhenCommitted(bucket, caller, {{}, EncodeToString(*reply)}, false);
+      }
+      break;
     case RequestKind::kReadBuckets:  // DataPlane handles these.
     case RequestKind::kCountNodeKeys:
     case RequestKind::kConfirmEpoch:

@@ -1,0 +1,1 @@
+pairkv_add_module(snapshot pairkv_replication pairkv_store)

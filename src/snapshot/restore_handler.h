@@ -1,0 +1,20 @@
+// Executes RequestKind::kRestore on a primary.
+#ifndef PAIRKV_SNAPSHOT_RESTORE_HANDLER_H_
+#define PAIRKV_SNAPSHOT_RESTORE_HANDLER_H_
+
+#include <optional>
+#include <string_view>
+
+#include "replication/replicator.h"
+#include "snapshot/restore_messages.h"
+
+namespace pairkv {
+
+// Returns the reply, which may be sent once `bucket` is committed. Returns nullopt if `body` is
+// malformed.
+std::optional<RestoreReply> ExecuteRestoreRequest(NodeContext& context, Replicator& replicator,
+                                                  Bucket& bucket, std::string_view body);
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_SNAPSHOT_RESTORE_HANDLER_H_

@@ -1,0 +1,117 @@
+#include "snapshot/snapshot_server.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/planted_bug.h"
+
+namespace pairkv {
+namespace {
+// Frees the snapshots of a backup that has stopped without closing its channel.
+constexpr Duration kCutIdleTimeout = std::chrono::seconds(15);
+constexpr size_t kMaxUnsentBytes = size_t{64} << 20U;
+}  // namespace
+
+SnapshotServer::SnapshotServer(NodeContext& context, Replicator& replicator)
+    : context_(context),
+      replicator_(replicator),
+      idle_timer_(context.runtime, [this] { EndCut(); }) {}
+
+void SnapshotServer::Adopt(std::unique_ptr<Channel> channel) {
+  if (cut_ && cut_owner_->remote().client_id == channel->remote().client_id) EndCut();
+  channel->set_handler(*this);
+  Channel* key = channel.get();
+  channels_.emplace(key, std::move(channel));
+}
+
+bool SnapshotServer::OnMessage(Channel& channel, MessageType type, std::string_view payload) {
+  if (channel.connection().GetUnsentBytes() > kMaxUnsentBytes) return false;
+  if (&channel == cut_owner_) {
+    idle_timer_.Stop();
+    idle_timer_.Start(kCutIdleTimeout);
+  }
+  if (type == MessageType::kCutRequest) {
+    return DecodeAndHandle<CutRequest>(
+        payload, [&](const CutRequest& request) { return OnCutRequest(channel, request); });
+  }
+  return type == MessageType::kPageRequest &&
+         DecodeAndHandle<PageRequest>(payload, [&](const PageRequest& request) {
+           const ByteBuffer chunks = &channel == cut_owner_ ? cut_->ReadPage(request) : ByteBuffer();
+           channel.Send(SnapshotPage{request.id, chunks.view()});
+           if (chunks.empty() && &channel == cut_owner_) EndCut();
+         });
+}
+
+void SnapshotServer::OnClose(Channel& channel, const absl::Status& /*reason*/) {
+  if (&channel == cut_owner_) EndCut();
+  channels_.erase(&channel);
+}
+
+bool SnapshotServer::OnCutRequest(Channel& channel, const CutRequest& request) {
+  if (request.step > CutStep::kRelease) return false;
+  if (&channel == cut_owner_ && request.step != CutStep::kRelease) EndCut();
+  const ClusterMap& map = context_.map;
+  CutReply reply{.id = request.id,
+                 .is_busy = cut_ && &channel != cut_owner_,
+                 .bucket_count = static_cast<uint32_t>(map.bucket_count()),
+                 .map_version = map.version()};
+  if (request.step == CutStep::kRelease) {
+    if (&channel == cut_owner_ && cut_->ReleaseCommits()) {
+      ConfirmSnapshots(std::move(reply));
+      return true;
+    }
+  } else if (!reply.is_busy) {
+    for (const Bucket* bucket : context_.buckets.ListBuckets()) {
+      if (bucket->primary_epoch != 0) reply.buckets.push_back(bucket->id);
+    }
+  }
+  if (request.step == CutStep::kList) {
+    for (const NodeInfo& node : map.nodes()) {
+      if (node.version > request.map_version) reply.nodes.push_back(node);
+    }
+  } else if (request.step == CutStep::kHold && !reply.is_busy) {
+    cut_.emplace(context_, replicator_,
+                 Duration(std::min<uint64_t>(request.hold_timeout_us, kMaxHoldTimeout.count())));
+    cut_owner_ = &channel;
+    idle_timer_.Start(kCutIdleTimeout);
+  }
+  channel.Send(reply);
+  return true;
+}
+
+// A snapshot counts once its entries, lazy ones too, are durable on both members. The backup's
+// confirmation also proves that no later epoch had begun during the hold.
+void SnapshotServer::ConfirmSnapshots(CutReply reply) {
+  const std::vector<Bucket*> buckets = cut_->ListCurrentBuckets();
+  if (buckets.empty()) return cut_owner_->Send(reply);
+  confirmation_ = {std::move(reply), buckets.size()};
+  const uint64_t generation = ++cut_generation_;
+  for (Bucket* bucket : buckets) {
+    const auto on_committed = [this, generation, id = bucket->id](CommitStatus status,
+                                                                  std::string_view /*payload*/) {
+      if (generation == cut_generation_) OnSnapshotCommitted(id, status);
+    };
+    if (IsPlanted(PlantedBug::kUnconfirmedSnapshot)) {
+      on_committed(CommitStatus::kCommitted, {});
+    } else {
+      replicator_.WhenCommittedLazily(*bucket, on_committed);
+    }
+  }
+}
+
+void SnapshotServer::OnSnapshotCommitted(BucketId bucket, CommitStatus status) {
+  if (status != CommitStatus::kEpochEnded) confirmation_->reply.buckets.push_back(bucket);
+  if (--confirmation_->uncommitted_count > 0) return;
+  cut_owner_->Send(confirmation_->reply);
+  confirmation_.reset();
+}
+
+void SnapshotServer::EndCut() {
+  cut_.reset();
+  cut_owner_ = nullptr;
+  ++cut_generation_;
+  confirmation_.reset();
+  idle_timer_.Stop();
+}
+
+}  // namespace pairkv
