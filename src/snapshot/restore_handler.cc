@@ -58,7 +58,8 @@ std::optional<RestoreReply> ExecuteRestoreRequest(NodeContext& context, Replicat
 
   ByteBuffer mutations;
   Encoder encoder(mutations);
-  if (!reply.state || request.state->is_complete || reply.state->restored_bucket_count < request.state->restored_bucket_count) {
+  if (!reply.state || request.state->is_complete ||
+      reply.state->restored_bucket_count < request.state->restored_bucket_count) {
     encoder.Write(
         Mutation{MutationType::kPut, kRestoreStateKey, {}, EncodeToString(*request.state)});
   }

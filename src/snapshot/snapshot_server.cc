@@ -36,7 +36,8 @@ bool SnapshotServer::OnMessage(Channel& channel, MessageType type, std::string_v
   }
   return type == MessageType::kPageRequest &&
          DecodeAndHandle<PageRequest>(payload, [&](const PageRequest& request) {
-           const ByteBuffer chunks = &channel == cut_owner_ ? cut_->ReadPage(request) : ByteBuffer();
+           const ByteBuffer chunks =
+               &channel == cut_owner_ ? cut_->ReadPage(request) : ByteBuffer();
            channel.Send(SnapshotPage{request.id, chunks.view()});
            if (chunks.empty() && &channel == cut_owner_) EndCut();
          });

@@ -151,8 +151,8 @@ StagedKey& Evaluator::GetStagedKey(std::string_view key) {
   }
   const KeyTable& table = state_->table();
   StagedKey& staged = keys_.emplace_back(key, table.Find(key));
-  read_stamp_ =
-      std::max(read_stamp_, staged.exists() ? table.ToLogIndex(staged.version()) : table.last_delete_version());
+  read_stamp_ = std::max(read_stamp_, staged.exists() ? table.ToLogIndex(staged.version())
+                                                      : table.last_delete_version());
   return staged;
 }
 

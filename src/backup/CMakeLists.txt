@@ -1,0 +1,1 @@
+pairkv_add_module(backup pairkv_snapshot pairkv_client pairkv_cluster)

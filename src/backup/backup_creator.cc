@@ -1,0 +1,169 @@
+#include "backup/backup_creator.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace pairkv {
+namespace {
+constexpr Duration kPageTimeout = std::chrono::seconds(5);
+constexpr size_t kMaxCutCount = 50;
+}  // namespace
+
+BackupCreator::NodeRead::NodeRead(BackupCreator& creator, NodeId node)
+    : pacing_timer(creator.runtime_, [&creator, node] { creator.RequestPage(node); }),
+      timeout_timer(creator.runtime_, [&creator, node] {
+        creator.channels_.CloseChannel(node);
+        creator.EndRead(node, "it stopped answering");
+      }) {}
+
+BackupCreator::BackupCreator(Runtime& runtime, CreateOptions options, BackupWriter& writer,
+                             DoneCallback done)
+    : runtime_(runtime),
+      options_(std::move(options)),
+      writer_(writer),
+      done_(std::move(done)),
+      channels_(runtime, options_.seed_addresses, options_.password, *this),
+      coordinator_(runtime, channels_, options_.max_hold,
+                   [this](ClusterCut cut) { OnCut(std::move(cut)); }),
+      cut_timeout_timer_(
+          runtime,
+          [this] {
+            FinishBackup(absl::UnavailableError(fmt::format("no consistent cut within {} s: {}",
+                                                            ToMilliseconds(options_.timeout) / 1000,
+                                                            coordinator_.last_failure())));
+          }),
+      finish_timer_(runtime, [this] { FinishCut(); }) {
+  StartCut();
+}
+
+CreateProgress BackupCreator::GetProgress() const {
+  CreateProgress progress = progress_;
+  progress.hold_count = coordinator_.hold_count();
+  if (progress.is_waiting_for_cut) progress.last_failure = coordinator_.last_failure();
+  return progress;
+}
+
+bool BackupCreator::OnNodeMessage(NodeId node, MessageType type, std::string_view payload) {
+  if (CutReply reply; type == MessageType::kCutReply && Decode(payload, reply)) {
+    coordinator_.OnReply(node, reply);
+    return true;
+  }
+  SnapshotPage page;
+  if (type != MessageType::kSnapshotPage || !Decode(payload, page)) return false;
+  const auto read = reads_.find(node);
+  if (read == reads_.end() || !read->second.is_running || page.id != read->second.request_id) {
+    return true;
+  }
+  return OnPage(node, read->second, page);
+}
+
+void BackupCreator::OnNodeClosed(NodeId node, const absl::Status& reason) {
+  if (absl::IsPermissionDenied(reason)) return FinishBackup(reason);
+  coordinator_.OnNodeClosed(node, reason);
+  if (reads_.contains(node)) EndRead(node, std::string(reason.message()));
+}
+
+void BackupCreator::StartCut() {
+  progress_.is_waiting_for_cut = true;
+  cut_timeout_timer_.Start(options_.timeout);
+  coordinator_.StartCut();
+}
+
+void BackupCreator::OnCut(ClusterCut cut) {
+  cut_timeout_timer_.Stop();
+  if (absl::Status status = writer_.SetCluster(channels_.cluster_id(), cut.bucket_count);
+      !status.ok()) {
+    return FinishBackup(std::move(status));
+  }
+  ++progress_.cut_count;
+  progress_.is_waiting_for_cut = false;
+  progress_.bucket_count = cut.bucket_count;
+  progress_.read_bucket_count = 0;
+  progress_.hold_duration = cut.hold_duration;
+  cut_unix_time_ms_ = cut.unix_time_ms;
+  for (auto& [node, buckets] : cut.node_buckets) {
+    std::vector<PageRequest::Item> items;
+    items.reserve(buckets.size());
+    for (const BucketId bucket : buckets) items.push_back({bucket, writer_.GetDeltaBase(bucket)});
+    reads_.try_emplace(node, *this, node).first->second.buckets = std::move(buckets);
+    RequestPage(node, std::move(items));
+  }
+}
+
+void BackupCreator::RequestPage(NodeId node, std::vector<PageRequest::Item> items) {
+  NodeRead& read = reads_.at(node);
+  read.request_id = next_request_id_++;
+  read.request_time = runtime_.GetTime();
+  read.timeout_timer.Start(kPageTimeout);
+  channels_.SendRequest(node, PageRequest{read.request_id, options_.page_bytes, std::move(items)});
+}
+
+bool BackupCreator::OnPage(NodeId node, NodeRead& read, const SnapshotPage& page) {
+  read.timeout_timer.Stop();
+  progress_.received_bytes += page.chunks.size();
+  for (Decoder decoder(page.chunks); !decoder.empty();) {
+    SnapshotChunk chunk;
+    if (!decoder.Read(chunk) || read.finished_count == read.buckets.size() ||
+        chunk.bucket != read.buckets[read.finished_count]) {
+      return false;
+    }
+    read.records.append(chunk.records);
+    if (chunk.is_lost) {
+      progress_.last_failure =
+          fmt::format("node {} lost its snapshot of bucket {}", node, chunk.bucket);
+    } else if (!chunk.summary) {
+      continue;
+    } else if (absl::Status status = writer_.AddBucket(chunk.bucket, chunk.is_delta, read.records,
+                                                       *std::move(chunk.summary));
+               status.ok()) {
+      ++progress_.read_bucket_count;
+    } else {
+      FinishBackup(std::move(status));
+      return true;
+    }
+    ++read.finished_count;
+    read.records.clear();
+  }
+  if (page.chunks.empty()) {
+    EndRead(node, "it dropped the cut");
+  } else {
+    const Duration interval(page.chunks.size() * 1'000'000 / options_.node_bytes_per_second);
+    read.pacing_timer.Start(
+        std::max(Duration::zero(), read.request_time + interval - runtime_.GetTime()));
+  }
+  return true;
+}
+
+void BackupCreator::EndRead(NodeId node, std::string_view failure) {
+  NodeRead& read = reads_.at(node);
+  if (!std::exchange(read.is_running, false)) return;
+  read.pacing_timer.Stop();
+  read.timeout_timer.Stop();
+  if (read.finished_count < read.buckets.size()) {
+    progress_.last_failure = fmt::format("the read from node {} failed: {}", node, failure);
+  }
+  if (std::ranges::none_of(reads_, [](const auto& item) { return item.second.is_running; })) {
+    finish_timer_.Defer();
+  }
+}
+
+void BackupCreator::FinishCut() {
+  reads_.clear();
+  if (!done_) return;
+  if (progress_.read_bucket_count == progress_.bucket_count) {
+    FinishBackup(writer_.Finish(runtime_.GenerateRandom(), cut_unix_time_ms_));
+  } else if (progress_.cut_count < kMaxCutCount) {
+    StartCut();
+  } else {
+    FinishBackup(absl::UnavailableError(fmt::format("none of {} cuts could be read to the end: {}",
+                                                    kMaxCutCount, progress_.last_failure)));
+  }
+}
+
+void BackupCreator::FinishBackup(absl::StatusOr<BackupResult> result) {
+  if (done_) std::exchange(done_, nullptr)(std::move(result));
+}
+
+}  // namespace pairkv

@@ -1,0 +1,160 @@
+#include "backup/backup_reader.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "absl/container/flat_hash_set.h"
+#include "cluster/status_macros.h"
+#include "protocol/keys.h"
+
+namespace pairkv {
+namespace {
+
+absl::Status MakeSegmentError(BucketId bucket, const SegmentLocation& location,
+                              std::string_view problem) {
+  return absl::DataLossError(fmt::format("{}: the segment of bucket {} at offset {} {}",
+                                         FormatDataFileName(location.file), bucket, location.offset,
+                                         problem));
+}
+
+}  // namespace
+
+absl::StatusOr<BucketRecords> ReadSegmentChain(BackupStorage& storage, const BucketEntry& entry) {
+  BucketRecords result;
+  RecordTotals totals;
+  absl::flat_hash_set<std::string_view> newer_keys;
+  for (SegmentLocation location = entry.head; location.file != 0;) {
+    PAIRKV_TRY_VALUE(bytes, storage.ReadBytes(FormatDataFileName(location.file), location.offset,
+                                              location.byte_count));
+    if (HashBytes(bytes) != location.checksum) {
+      return MakeSegmentError(entry.bucket, location, "has a wrong checksum");
+    }
+    Decoder decoder(result.segments.emplace_back(std::move(bytes)));
+    SegmentHeader header;
+    decoder.Read(header);
+    const auto records = ParseRecords(decoder.remaining());
+    if (!decoder.ok() || header.bucket != entry.bucket || !records) {
+      return MakeSegmentError(entry.bucket, location, "is malformed");
+    }
+    for (const EncodedRecord& record : *records) {
+      const bool is_replaced = header.parent.file != 0 ? !newer_keys.insert(record.key).second
+                                                       : newer_keys.contains(record.key);
+      if (is_replaced || record.is_tombstone()) continue;
+      result.records.push_back(record);
+      ++totals.record_count;
+      totals.user_key_count += IsTokenKey(record.key) ? 0 : 1;
+      totals.byte_count += record.bytes.size();
+    }
+    location = header.parent;
+  }
+  if (totals != entry.totals) {
+    return absl::DataLossError(
+        fmt::format("bucket {} has {} records of {} bytes, but its node reported {} of {} bytes",
+                    entry.bucket, totals.record_count, totals.byte_count, entry.totals.record_count,
+                    entry.totals.byte_count));
+  }
+  return result;
+}
+
+BackupNumber FindNewestBackup(const BackupStorage::FileSizes& files) {
+  BackupNumber newest = 0;
+  for (const auto& [name, byte_count] : files) {
+    const BackupNumber number = ParseBackupNumber(name).value_or(0);
+    if (name == FormatManifestFileName(number)) newest = std::max(newest, number);
+  }
+  return newest;
+}
+
+absl::StatusOr<BackupManifest> ReadManifest(BackupStorage& storage,
+                                            const BackupStorage::FileSizes& files,
+                                            BackupNumber number) {
+  const std::string name = FormatManifestFileName(number);
+  const auto file = files.find(name);
+  if (file == files.end()) return absl::DataLossError(fmt::format("{} is missing", name));
+  PAIRKV_TRY_VALUE(bytes, storage.ReadBytes(name, 0, file->second));
+  absl::StatusOr<BackupManifest> manifest = DecodeManifest(bytes);
+  if (!manifest.ok()) {
+    return absl::Status(manifest.status().code(),
+                        fmt::format("{}: {}", name, std::string(manifest.status().message())));
+  }
+  if (manifest->number == number) return manifest;
+  return absl::DataLossError(fmt::format("{} describes backup {}", name, manifest->number));
+}
+
+absl::Status CheckDataFileSize(const BackupStorage::FileSizes& files, const DataFileInfo& info) {
+  const std::string name = FormatDataFileName(info.number);
+  const auto file = files.find(name);
+  if (file == files.end()) return absl::DataLossError(fmt::format("{} is missing", name));
+  if (file->second == info.byte_count) return absl::OkStatus();
+  return absl::DataLossError(
+      fmt::format("{} has {} bytes instead of {}", name, file->second, info.byte_count));
+}
+
+absl::StatusOr<BackupReader> BackupReader::Open(BackupStorage& storage,
+                                                std::optional<BackupNumber> number) {
+  PAIRKV_TRY_VALUE(files, storage.ListFiles());
+  const BackupNumber newest = FindNewestBackup(files);
+  if (newest == 0) {
+    return absl::NotFoundError(fmt::format("{} has no complete backup", storage.GetPath()));
+  }
+  if (number && !files.contains(FormatManifestFileName(*number))) {
+    return absl::NotFoundError(fmt::format("{} has no complete backup {}; the newest is {}",
+                                           storage.GetPath(), *number, newest));
+  }
+  PAIRKV_TRY_VALUE(manifest, ReadManifest(storage, files, number.value_or(newest)));
+  BackupReader reader(storage);
+  std::vector<BucketEntry> entries(manifest.bucket_count);
+  std::vector<bool> has_entry(manifest.bucket_count);
+  for (BackupManifest current = manifest;; ++reader.parent_count_) {
+    for (const BucketEntry& entry : current.entries) {
+      if (!has_entry[entry.bucket]) entries[entry.bucket] = entry;
+      has_entry[entry.bucket] = true;
+    }
+    if (current.parent_id == 0) break;
+    reader.changed_entry_count_ += current.entries.size();
+    PAIRKV_TRY_VALUE(parent, ReadManifest(storage, files, current.number - 1));
+    if (parent.id != current.parent_id || parent.bucket_count != current.bucket_count) {
+      return absl::DataLossError(fmt::format("{} is not the backup that backup {} is based on",
+                                             FormatManifestFileName(parent.number),
+                                             current.number));
+    }
+    current = std::move(parent);
+  }
+  if (std::find(has_entry.begin(), has_entry.end(), false) != has_entry.end()) {
+    return absl::DataLossError(fmt::format("backup {} lacks a bucket", manifest.number));
+  }
+  reader.manifest_ = std::move(manifest);
+  reader.manifest_.entries = std::move(entries);
+  return reader;
+}
+
+absl::StatusOr<BucketRecords> BackupReader::ReadBucket(BucketId bucket) const {
+  PAIRKV_TRY_VALUE(result, ReadSegmentChain(*storage_, manifest_.entries[bucket]));
+  const auto overlay =
+      std::ranges::lower_bound(manifest_.overlays, bucket, {}, &BucketOverlay::bucket);
+  const bool has_overlay = overlay != manifest_.overlays.end() && overlay->bucket == bucket;
+  const auto overlay_records =
+      ParseRecords(has_overlay ? std::string_view(overlay->records) : std::string_view());
+  if (!overlay_records) {
+    return absl::DataLossError(fmt::format("the overlay of bucket {} is malformed", bucket));
+  }
+  absl::flat_hash_set<std::string_view> removed_keys{kRestoreStateKey};
+  for (const EncodedRecord& record : *overlay_records) removed_keys.insert(record.key);
+  std::erase_if(result.records,
+                [&](const EncodedRecord& record) { return removed_keys.contains(record.key); });
+  for (const EncodedRecord& record : *overlay_records) {
+    if (!record.is_tombstone()) result.records.push_back(record);
+  }
+  return std::move(result);
+}
+
+absl::Status BackupReader::VerifyBuckets(absl::FunctionRef<void(size_t)> on_progress) const {
+  for (BucketId bucket = 0; bucket < manifest_.bucket_count; ++bucket) {
+    PAIRKV_TRY(ReadBucket(bucket).status());
+    on_progress(bucket + 1);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace pairkv

@@ -1,0 +1,61 @@
+// Reads and checks one backup of a directory.
+#ifndef PAIRKV_BACKUP_BACKUP_READER_H_
+#define PAIRKV_BACKUP_BACKUP_READER_H_
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "backup/backup_format.h"
+#include "backup/backup_storage.h"
+#include "snapshot/encoded_record.h"
+
+namespace pairkv {
+
+struct BucketRecords {
+  std::deque<std::string> segments;    // What `records` borrow from.
+  std::vector<EncodedRecord> records;  // One for each key, without tombstones.
+};
+
+// Merges the chain of `entry`, and checks it against the checksums and against `entry.totals`.
+absl::StatusOr<BucketRecords> ReadSegmentChain(BackupStorage& storage, const BucketEntry& entry);
+
+// Returns the number of the newest manifest in `files`, or 0.
+BackupNumber FindNewestBackup(const BackupStorage::FileSizes& files);
+absl::StatusOr<BackupManifest> ReadManifest(BackupStorage& storage,
+                                            const BackupStorage::FileSizes& files,
+                                            BackupNumber number);
+// Checks that the data file exists with the size in `info`. It reads no data.
+absl::Status CheckDataFileSize(const BackupStorage::FileSizes& files, const DataFileInfo& info);
+
+class BackupReader {
+ public:
+  // Without `number`, opens the newest backup, and fails if that is damaged. `storage` outlives the
+  // reader.
+  static absl::StatusOr<BackupReader> Open(BackupStorage& storage,
+                                           std::optional<BackupNumber> number);
+
+  // Its `entries` has one element for each bucket, in order.
+  const BackupManifest& manifest() const { return manifest_; }
+  // The number of entries in the parent manifests and this one, except the first.
+  size_t changed_entry_count() const { return changed_entry_count_; }
+  size_t parent_count() const { return parent_count_; }
+
+  // Returns the keys and tokens of `bucket`, with its overlay. The records borrow from the reader.
+  absl::StatusOr<BucketRecords> ReadBucket(BucketId bucket) const;
+  // Reads every bucket, and calls `on_progress` with the number of buckets read.
+  absl::Status VerifyBuckets(absl::FunctionRef<void(size_t)> on_progress) const;
+
+ private:
+  explicit BackupReader(BackupStorage& storage) : storage_(&storage) {}
+
+  BackupStorage* storage_;
+  BackupManifest manifest_;
+  size_t changed_entry_count_ = 0;
+  size_t parent_count_ = 0;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_BACKUP_BACKUP_READER_H_

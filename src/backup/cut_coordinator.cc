@@ -1,0 +1,145 @@
+#include "backup/cut_coordinator.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "common/planted_bug.h"
+
+namespace pairkv {
+namespace {
+
+constexpr Duration kConfirmationTimeout = std::chrono::seconds(2);
+constexpr Duration kRetryDelay = std::chrono::milliseconds(25);
+// After an attempt that has delayed commits, the delay is this many times the limit of a hold.
+constexpr int kHoldRetryFactor = 10;
+
+}  // namespace
+
+CutCoordinator::CutCoordinator(Runtime& runtime, SnapshotChannels& channels, Duration max_hold,
+                               CutCallback on_cut)
+    : runtime_(runtime),
+      channels_(channels),
+      max_hold_(max_hold),
+      on_cut_(std::move(on_cut)),
+      step_timer_(runtime, [this] { FailAttempt(); }),
+      retry_timer_(runtime, [this] { StartCut(); }) {}
+
+// Nodes are only held if all primaries have just answered quickly.
+void CutCoordinator::StartCut() {
+  StartStep(CutStep::kList, channels_.ConnectNodes(), max_hold_ / 2);
+}
+
+void CutCoordinator::StartStep(CutStep step, const std::vector<NodeId>& nodes, Duration timeout) {
+  step_ = step;
+  step_start_time_ = runtime_.GetTime();
+  asked_nodes_ = nodes;
+  awaited_nodes_ = {nodes.begin(), nodes.end()};
+  node_buckets_.clear();
+  is_listed_.assign(is_listed_.size(), false);
+  listed_count_ = 0;
+  is_any_node_busy_ = false;
+  const CutRequest request{++request_id_, step, static_cast<uint64_t>(max_hold_.count()),
+                           channels_.map_version()};
+  for (const NodeId node : nodes) channels_.SendRequest(node, request);
+  step_timer_.Stop();
+  step_timer_.Start(timeout);
+}
+
+void CutCoordinator::OnReply(NodeId node, const CutReply& reply) {
+  channels_.LearnNodes(node, reply);
+  if (!step_ || reply.id != request_id_ || awaited_nodes_.erase(node) == 0) return;
+  is_any_node_busy_ |= reply.is_busy;
+  if (!SnapshotChannels::IsSeed(node) && reply.bucket_count <= kMaxBucketCount) {
+    if (is_listed_.empty()) is_listed_.resize(reply.bucket_count);
+    for (const BucketId bucket : reply.buckets) {
+      if (bucket >= is_listed_.size()) continue;
+      // A replaced primary may list a bucket too, but cannot confirm it.
+      if (is_listed_[bucket] && step_ == CutStep::kRelease) continue;
+      node_buckets_[node].push_back(bucket);
+      listed_count_ += is_listed_[bucket] ? 0 : 1;
+      is_listed_[bucket] = true;
+    }
+  }
+  if (step_ == CutStep::kHold && IsPlanted(PlantedBug::kCutReleasedEarly)) {
+    channels_.SendRequest(node, CutRequest{request_id_ + 1, CutStep::kRelease});
+  }
+  if (listed_count_ > 0 && listed_count_ == is_listed_.size()) return AdvanceStep();
+  if (awaited_nodes_.empty()) FailAttempt();
+}
+
+void CutCoordinator::OnNodeClosed(NodeId node, const absl::Status& reason) {
+  last_close_reason_ = reason;
+  if (!step_) return;
+  // Its snapshots are gone, and the other nodes should not wait for a timeout.
+  const bool was_needed = step_ != CutStep::kList && std::ranges::count(asked_nodes_, node) > 0;
+  if (was_needed || (awaited_nodes_.erase(node) > 0 && awaited_nodes_.empty())) FailAttempt();
+}
+
+void CutCoordinator::AdvanceStep() {
+  if (step_ == CutStep::kList) {
+    ++hold_count_;
+    StartStep(CutStep::kHold, ListPrimaries(), max_hold_);
+  } else if (step_ == CutStep::kHold) {
+    // A node that has not answered may take its snapshot after the others are released.
+    cut_.hold_duration = runtime_.GetTime() - step_start_time_;
+    cut_.unix_time_ms = runtime_.GetUnixTimeMs();
+    std::vector<NodeId> other_nodes = asked_nodes_;
+    std::erase_if(other_nodes, [&](NodeId node) { return node_buckets_.contains(node); });
+    AbortCuts(other_nodes);
+    StartStep(CutStep::kRelease, ListPrimaries(), kConfirmationTimeout + max_hold_);
+  } else {
+    step_.reset();
+    step_timer_.Stop();
+    cut_.bucket_count = static_cast<uint32_t>(is_listed_.size());
+    cut_.node_buckets = std::move(node_buckets_);
+    on_cut_(std::exchange(cut_, {}));
+  }
+}
+
+void CutCoordinator::FailAttempt() {
+  last_failure_ = DescribeFailure();
+  const bool has_held_commits = step_ != CutStep::kList;
+  if (has_held_commits) AbortCuts(asked_nodes_);
+  step_.reset();
+  step_timer_.Stop();
+  const Duration delay = has_held_commits ? kHoldRetryFactor * max_hold_ : kRetryDelay;
+  retry_timer_.Start(delay / 2 + Duration(runtime_.GenerateRandom() % delay.count()));
+}
+
+std::string CutCoordinator::DescribeFailure() const {
+  if (is_any_node_busy_) return "another backup of this cluster is running";
+  if (channels_.cluster_id() == 0) {
+    return last_close_reason_.ok() ? "no seed has answered"
+                                   : std::string(last_close_reason_.message());
+  }
+  std::string text = "no primary has answered in time";
+  if (const auto unlisted = std::find(is_listed_.begin(), is_listed_.end(), false);
+      unlisted != is_listed_.end()) {
+    text = fmt::format("{} buckets, such as {}, had no serving primary that answered in time",
+                       is_listed_.size() - listed_count_, unlisted - is_listed_.begin());
+  }
+  if (!awaited_nodes_.empty() && !SnapshotChannels::IsSeed(*awaited_nodes_.begin())) {
+    text += fmt::format("; nodes {} did not answer within {} ms (see --max-hold-ms)",
+                        fmt::join(awaited_nodes_, ", "),
+                        ToMilliseconds(runtime_.GetTime() - step_start_time_));
+  }
+  if (!last_close_reason_.ok()) text += "; " + std::string(last_close_reason_.message());
+  return text;
+}
+
+void CutCoordinator::AbortCuts(const std::vector<NodeId>& nodes) {
+  for (const NodeId node : nodes) {
+    channels_.SendRequest(node, CutRequest{.map_version = channels_.map_version()});
+  }
+}
+
+std::vector<NodeId> CutCoordinator::ListPrimaries() const {
+  std::vector<NodeId> nodes;
+  nodes.reserve(node_buckets_.size());
+  for (const auto& [node, buckets] : node_buckets_) nodes.push_back(node);
+  return nodes;
+}
+
+}  // namespace pairkv
