@@ -189,6 +189,21 @@ def run_transfer_pipeline(
     return depth
 
 
+def run_contended_mset(connection: redis.Connection, generator: random.Random) -> int:
+    """Return 1 if an MSET of 10 among 20 keys commits, else 0."""
+    items = [item for index in generator.sample(range(20), 10) for item in (format_key(index), 1)]
+    try:
+        exchange_commands(connection, ("MSET", *items))
+    except redis.ResponseError:
+        return 0
+    return 1
+
+
+def build_token_transfer(generator: random.Random, index: int) -> str:
+    token_command = f"MULTI\r\nTXN.ID {time.time_ns()}:{index}\r\n"
+    return build_transfer(0.0, generator, index).replace("MULTI\r\n", token_command)
+
+
 def repeat_step(run_step: Step, port_list: str, seed: int) -> int:
     """Return the sum of what `run_step` returns on one connection within RUN_SECONDS."""
     generator = random.Random(seed)
@@ -204,6 +219,8 @@ def repeat_step(run_step: Step, port_list: str, seed: int) -> int:
 def run_clients(client_count: int, run_step: Step, port_list: str) -> float:
     with multiprocessing.Pool(client_count) as pool:
         totals = pool.map(partial(repeat_step, run_step, port_list), range(client_count))
+    if min(totals) < statistics.mean(totals) / 2:
+        print(f"  uneven: each client did {min(totals)} to {max(totals)}")
     return sum(totals) / RUN_SECONDS
 
 
@@ -264,6 +281,10 @@ WORKLOADS: dict[str, Callable[[str], float]] = {
     "bulk load": partial(run_pipes, partial(build_get_or_set, 0.0), 1, KEY_COUNT),
     "mixed pipe": partial(run_pipes, partial(build_get_or_set, 0.5), 1, 10_000),
     "multi pipe, 1": partial(run_pipes, partial(build_transfer, 0.0), 1, 2_000),
+    "multi pipe, 1, tokens": partial(run_pipes, build_token_transfer, 1, 2_000),
+    "mset of 10 in 20 keys, 48 x 1": partial(run_clients, 48, run_contended_mset),
+    "spread mset of 10 in 20 keys, 48 x 1": partial(run_clients, 48, run_contended_mset),
+    "spread trade, hot watch": partial(run_clients, TRADER_COUNT, partial(run_trade, "hot watch")),
     "multi pipe, 8, 5% hot": partial(run_pipes, partial(build_transfer, 0.05), 8, 1_000),
     "multi pipe, 8, all hot": partial(run_pipes, partial(build_transfer, 1.0), 8, 1_000),
     **{

@@ -23,6 +23,8 @@ inline constexpr std::string_view kCompatibleRedisVersion = "7.0.0";
 // What the commands of one connection share.
 struct SessionState {
   uint64_t id = 0;
+  Time start_time{};
+  Time last_command_time{};
   Role role = Role::kNone;
   Protocol protocol = Protocol::kResp2;
   Ordering ordering = Ordering::kConnection;
@@ -106,7 +108,7 @@ struct CommandContext {
   Task& task;
   Plan& plan;  // The open transaction's if the command is queued, else task.plan.
   ReplyWriter reply;
-  ReplyFormatter formatter = nullptr;
+  ReplyFormatter formatter;
   std::string error;
 
   // Keeps the first error. The command's operations and reply are discarded.
@@ -125,6 +127,9 @@ struct CommandContext {
   // Reads a time in units of `unit_ms` and returns it in milliseconds, or calls Fail.
   int64_t ReadExpiryMs(size_t index, int64_t unit_ms, bool is_absolute, bool must_be_positive);
 };
+
+// Reads the cursor of SCAN or HSCAN and the options after it, or calls Fail.
+KeyspaceQuery ReadScanArguments(CommandContext& context, size_t cursor_index);
 
 // Formatters that several groups of commands use.
 void FormatOk(Results results, ReplyWriter& writer);

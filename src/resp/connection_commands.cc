@@ -40,12 +40,17 @@ bool SetClientAttribute(CommandContext& context, size_t index, std::string& attr
   return true;
 }
 
-std::string DescribeSession(const SessionState& session) {
+// It has only fields of Redis, because go-redis refuses others, and all that redis-py converts.
+std::string DescribeSession(const SessionState& session, Time now) {
+  const auto count_seconds = [now](Time start) { return ToMilliseconds(now - start) / 1000; };
   return fmt::format(
-      "id={} name={} db=0 multi={} resp={} ordering={} lib-name={} lib-ver={}\n", session.id,
-      session.name, session.transaction ? static_cast<int>(session.transaction->steps.size()) : -1,
-      static_cast<int>(session.protocol), session.ordering == Ordering::kKey ? "key" : "connection",
-      session.library_name, session.library_version);
+      "id={} addr=?:0 laddr=?:0 fd=-1 name={} age={} idle={} flags={} db=0 sub=0 psub=0 ssub=0 "
+      "multi={} qbuf=0 qbuf-free=0 argv-mem=0 multi-mem=0 obl=0 oll=0 omem=0 tot-mem=0 events=r "
+      "cmd=NULL user=default redir=-1 resp={} lib-name={} lib-ver={}\n",
+      session.id, session.name, count_seconds(session.start_time),
+      count_seconds(session.last_command_time), session.transaction ? 'x' : 'N',
+      session.transaction ? static_cast<int>(session.transaction->steps.size()) : -1,
+      static_cast<int>(session.protocol), session.library_name, session.library_version);
 }
 
 void WriteHelloReply(const SessionState& session, ReplyWriter& reply) {
@@ -120,7 +125,9 @@ void HandleClientList(CommandContext& context) {
     return context.Fail("NOPERM CLIENT LIST needs the admin password");
   }
   std::string text;
-  for (const auto& [id, session] : context.server.sessions) text += DescribeSession(*session);
+  for (const auto& [id, session] : context.server.sessions) {
+    text += DescribeSession(*session, context.server.runtime.GetTime());
+  }
   context.reply.WriteVerbatimText(text);
 }
 
@@ -131,7 +138,9 @@ void HandleClient(CommandContext& context) {
     return context.IsArgument(1, name) && context.arguments.size() == 2 + operand_count;
   };
   if (is_subcommand("id", 0)) return reply.WriteInteger(static_cast<int64_t>(session.id));
-  if (is_subcommand("info", 0)) return reply.WriteVerbatimText(DescribeSession(session));
+  if (is_subcommand("info", 0)) {
+    return reply.WriteVerbatimText(DescribeSession(session, context.server.runtime.GetTime()));
+  }
   if (is_subcommand("list", 0)) return HandleClientList(context);
   if (is_subcommand("getname", 0)) {
     return session.name.empty() ? reply.WriteNull() : reply.WriteString(session.name);
@@ -152,6 +161,9 @@ void HandleClient(CommandContext& context) {
   reply.WriteOk();
 }
 
+// Every read is current, so allowing stale ones changes nothing.
+void HandleReadMode(CommandContext& context) { context.reply.WriteOk(); }
+
 void HandleQuit(CommandContext& context) {
   context.session.is_quitting = true;
   context.reply.WriteOk();
@@ -168,6 +180,8 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"ping", HandlePing, -1},
     {"echo", HandleEcho, 2},
     {"select", HandleSelect, 2},
+    {"readonly", HandleReadMode, 1},
+    {"readwrite", HandleReadMode, 1},
     {"client", HandleClient, -2, kNotInMulti},
     {"quit", HandleQuit, -1, kAllowedBeforeAuth | kNeverQueued},
     {"reset", HandleReset, 1, kAllowedBeforeAuth | kNeverQueued},

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "resp/command.h"
+#include "resp/glob.h"
 
 namespace pairkv::resp {
 namespace {
@@ -35,13 +36,13 @@ void FormatAlternateItems(Results results, ReplyWriter& writer) {
   for (size_t index = kOffset; index < items.size(); index += 2) writer.WriteString(items[index]);
 }
 
-template <OpCode kCode, ReplyFormatter kFormatter>
+template <OpCode kCode, FormatFunction* kFormatter>
 void HandleWholeHash(CommandContext& context) {
   context.AddOperation(kCode);
   context.formatter = kFormatter;
 }
 
-template <OpCode kCode, ReplyFormatter kFormatter>
+template <OpCode kCode, FormatFunction* kFormatter>
 void HandleEachField(CommandContext& context) {
   context.ReserveOperations(context.arguments.size() - 2);
   for (size_t index = 2; index < context.arguments.size(); ++index) {
@@ -50,7 +51,7 @@ void HandleEachField(CommandContext& context) {
   context.formatter = kFormatter;
 }
 
-template <uint8_t kFlags, ReplyFormatter kFormatter>
+template <uint8_t kFlags, FormatFunction* kFormatter>
 void HandleHset(CommandContext& context) {
   if (context.arguments.size() % 2 != 0) return context.FailArity();
   context.ReserveOperations(context.arguments.size() / 2 - 1);
@@ -65,6 +66,27 @@ void HandleHset(CommandContext& context) {
 void HandleHincrby(CommandContext& context) {
   AddFieldOperation(context, OpCode::kHashIncrement, 2).number = context.ReadInteger(3);
   context.formatter = FormatNumber;
+}
+
+// A hash is at most one value large, so one page has all its fields, whatever the cursor.
+void HandleHscan(CommandContext& context) {
+  context.AddOperation(OpCode::kHashGetAll);
+  context.formatter = [pattern = ReadScanArguments(context, 2).pattern.value_or("*")](
+                          Results results, ReplyWriter& writer) {
+    const GlobPattern glob(pattern);
+    const std::vector<std::string>& items = results[0].items;
+    std::vector<size_t> field_indexes;
+    for (size_t index = 0; index < items.size(); index += 2) {
+      if (glob.Matches(items[index])) field_indexes.push_back(index);
+    }
+    writer.WriteArrayHeader(2);
+    writer.WriteString("0");
+    writer.WriteArrayHeader(2 * field_indexes.size());
+    for (const size_t index : field_indexes) {
+      writer.WriteString(items[index]);
+      writer.WriteString(items[index + 1]);
+    }
+  };
 }
 
 constexpr OpCode kGetAll = OpCode::kHashGetAll;
@@ -82,6 +104,7 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
      1},
     {"hlen", HandleWholeHash<OpCode::kHashLength, FormatNumber>, 2, kReadOnlyCommand, 1, 1, 1},
     {"hgetall", HandleWholeHash<kGetAll, FormatItemMap>, 2, kReadOnlyCommand, 1, 1, 1},
+    {"hscan", HandleHscan, -3, kReadOnlyCommand, 1, 1, 1},
     {"hkeys", HandleWholeHash<kGetAll, FormatAlternateItems<0>>, 2, kReadOnlyCommand, 1, 1, 1},
     {"hvals", HandleWholeHash<kGetAll, FormatAlternateItems<1>>, 2, kReadOnlyCommand, 1, 1, 1},
 });

@@ -44,6 +44,8 @@ void AddStep(CommandContext& context, size_t first_operation) {
 
 SessionState CreateSessionState(const ServerState& server, uint64_t id) {
   return {.id = id,
+          .start_time = server.runtime.GetTime(),
+          .last_command_time = server.runtime.GetTime(),
           .role = server.options.credentials.Authenticate(""),
           .ordering = server.options.order_by_key ? Ordering::kKey : Ordering::kConnection};
 }
@@ -60,6 +62,7 @@ Task RejectCommand(ServerState& server, SessionState& session, std::string_view 
 
 Task InterpretCommand(ServerState& server, SessionState& session, Arguments& arguments) {
   ++server.command_count;
+  session.last_command_time = server.runtime.GetTime();
   const CommandSpec* spec = server.table.FindCommand(arguments[0]);
   if (spec == nullptr) {
     // A web page can make a browser post a body of inline commands to this port.

@@ -64,24 +64,7 @@ ValueType ReadType(const CommandContext& context, size_t index) {
 }
 
 void HandleScan(CommandContext& context) {
-  const std::optional<int64_t> cursor = ParseInteger(context.arguments[1]);
-  if (!cursor || *cursor < 0) return context.Fail("ERR invalid cursor");
-  if (context.arguments.size() % 2 != 0) return context.Fail(kSyntaxError);
-  KeyspaceQuery query{.cursor = static_cast<uint64_t>(*cursor)};
-  for (size_t index = 2; index < context.arguments.size(); index += 2) {
-    if (context.IsArgument(index, "match")) {
-      query.pattern = context.TakeArgument(index + 1);
-      if (query.pattern->size() > kMaxKeyBytes) return context.Fail(kKeyTooLargeError);
-    } else if (context.IsArgument(index, "type")) {
-      query.type = ReadType(context, index + 1);
-    } else if (context.IsArgument(index, "count") && context.ReadInteger(index + 1) > 0) {
-      query.count_hint =
-          std::min(static_cast<size_t>(context.ReadInteger(index + 1)), kMaxScanCount);
-    } else {
-      return context.Fail(kSyntaxError);
-    }
-  }
-  context.task.query = std::make_unique<KeyspaceQuery>(std::move(query));
+  context.task.query = std::make_unique<KeyspaceQuery>(ReadScanArguments(context, 1));
 }
 
 void HandleDbsize(CommandContext& context) {
@@ -105,6 +88,28 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
 });
 
 }  // namespace
+
+KeyspaceQuery ReadScanArguments(CommandContext& context, size_t cursor_index) {
+  const std::optional<int64_t> cursor = ParseInteger(context.arguments[cursor_index]);
+  if (!cursor || *cursor < 0) context.Fail("ERR invalid cursor");
+  if ((context.arguments.size() - cursor_index) % 2 == 0) context.Fail(kSyntaxError);
+  KeyspaceQuery query{.cursor = static_cast<uint64_t>(cursor.value_or(0))};
+  const bool has_key = cursor_index > 1;
+  for (size_t index = cursor_index + 1; index + 1 < context.arguments.size(); index += 2) {
+    if (context.IsArgument(index, "match")) {
+      query.pattern = context.TakeArgument(index + 1);
+      if (query.pattern->size() > kMaxKeyBytes) context.Fail(kKeyTooLargeError);
+    } else if (context.IsArgument(index, "type") && !has_key) {
+      query.type = ReadType(context, index + 1);
+    } else if (context.IsArgument(index, "count") && context.ReadInteger(index + 1) > 0) {
+      query.count_hint =
+          std::min(static_cast<size_t>(context.ReadInteger(index + 1)), kMaxScanCount);
+    } else {
+      context.Fail(kSyntaxError);
+    }
+  }
+  return query;
+}
 
 absl::Span<const CommandSpec> GetKeyCommands() { return kCommands; }
 

@@ -2,6 +2,7 @@
 #ifndef PAIRKV_RESP_TASK_H_
 #define PAIRKV_RESP_TASK_H_
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -16,7 +17,8 @@
 namespace pairkv::resp {
 
 using Results = absl::Span<const OperationResult>;
-using ReplyFormatter = void (*)(Results results, ReplyWriter& writer);
+using FormatFunction = void(Results results, ReplyWriter& writer);
+using ReplyFormatter = std::function<FormatFunction>;
 
 // Which earlier commands of its connection a command takes effect after.
 enum class Ordering : uint8_t { kConnection, kKey };
@@ -25,7 +27,7 @@ enum class Ordering : uint8_t { kConnection, kKey };
 struct Step {
   std::string_view command_name;
   size_t operation_count = 0;
-  ReplyFormatter formatter = nullptr;
+  ReplyFormatter formatter;
   std::string encoded_reply;  // Used without a formatter.
 };
 

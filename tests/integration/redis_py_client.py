@@ -12,11 +12,14 @@ def main():
     client = redis.Redis(host="127.0.0.1", port=int(port), client_name="test", **options)
     wallet, items = f"{prefix}:wallet", f"{prefix}:items"
     assert client.info()["cluster_enabled"] == 0
+    assert client.client_info()["name"] == "test"
+    assert "test" in [each["name"] for each in client.client_list()]
     assert client.command()["mset"]["step_count"] == 2
     assert client.set(wallet, 100, ex=100)
     assert client.ttl(wallet) > 0
     assert client.hset(items, mapping={"sword": 1}) == 1
     assert client.hgetall(items) == {b"sword": b"1"}
+    assert dict(client.hscan_iter(items, match="s*")) == {b"sword": b"1"}
     assert client.pipeline().decrby(wallet, 30).hincrby(items, "sword").execute() == [70, 2]
 
     pipeline = client.pipeline(transaction=False).incr(wallet).incr(items).incr(wallet)

@@ -1,5 +1,7 @@
 """Stock Redis clients and tools work unchanged."""
 
+import re
+import shutil
 import sys
 from pathlib import Path
 
@@ -43,6 +45,19 @@ def test_redis_cli_bulk_load_and_scan(resp_port):
     assert f"errors: 0, replies: {len(keys)}" in result.stdout
     result = run_program("redis-cli", "-p", resp_port, "--scan", "--pattern", "bulk:*")
     assert sorted(result.stdout.split()) == sorted(keys)
+
+
+@pytest.mark.parametrize("tool", ["redis-cli", "valkey-cli"])
+def test_the_largest_keys_are_found(resp_port, tool):
+    if not shutil.which(tool):
+        pytest.skip(f"{tool} is not in PATH")
+    with RespConnection(resp_port) as connection:
+        fields = [item for index in range(5000) for item in (index, "value")]
+        connection.run_transaction(("SET", "large-text", "x" * 99_999), ("HSET", "wide", *fields))
+    result = run_program(tool, "-p", resp_port, "--bigkeys")
+    assert result.returncode == 0
+    assert re.search(r"Biggest +string found \S*large-text\S* has 99999 bytes", result.stdout)
+    assert re.search(r"Biggest +hash found \S*wide\S* has 5000 fields", result.stdout)
 
 
 @pytest.mark.parametrize("depth", [1, 16])

@@ -24,6 +24,7 @@ WRITE_TEMPLATES = [
 READ_TEMPLATES = [
     *["GET k", "GET", "STRLEN k", "MGET k k k", "EXISTS k k k", "TYPE k", "TTL k", "PTTL k"],
     *["HGET k f", "HMGET k f f", "HGETALL k", "HKEYS k", "HVALS k", "HEXISTS k f", "HLEN k"],
+    *["HSCAN k 0", "HSCAN k 0 MATCH a* COUNT 5"],
     *["HSTRLEN k f", "PING", "ECHO v", "EXEC", "DISCARD", "UNWATCH", "SELECT 0"],
 ]
 # These cannot fail at run time, where pairkv aborts the transaction and Redis does not.
@@ -78,6 +79,8 @@ def normalize_reply(command, reply):
         return pytest.approx(reply, abs=60 if name == "TTL" else 60_000)
     if name in ("HKEYS", "HVALS"):
         return sorted(reply)
+    if name == "HSCAN":
+        return reply[0], normalize_reply(["HGETALL"], reply[1])
     if name == "HGETALL" and isinstance(reply, list):
         return sorted(zip(reply[::2], reply[1::2], strict=True))
     return reply

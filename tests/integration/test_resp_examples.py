@@ -7,7 +7,7 @@ import sys
 import threading
 
 import pytest
-from harness import PAIRKV, REPOSITORY
+from harness import PAIRKV, REPOSITORY, wait_until
 from resp_support import (
     RECENT_PYTHON,
     RespConnection,
@@ -115,3 +115,14 @@ def test_trade_applies_once_when_its_reply_is_lost(shared_cluster, resp_port, la
         assert trade(3) == (1, "check_failed")
         assert trade(1) == (0, "committed, balance 40")
         assert read_accounts() == [[b"10", b"60"], b"2", b"3"]
+
+
+def test_a_reward_is_paid_once_although_its_token_expires(shared_cluster, start_gateway):
+    port = start_gateway(shared_cluster, "--require-tokens", "--token-retention-seconds", 1)
+
+    def claim(reward):
+        return run_program(sys.executable, EXAMPLES / "reward_once.py", port, 7, reward).stdout
+
+    assert claim("first-quest") == "paid, balance 50\n"
+    wait_until(lambda: claim("first-quest") == "paid before\n")
+    assert claim("second-quest") == "paid, balance 100\n"
