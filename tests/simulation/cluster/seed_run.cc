@@ -19,7 +19,7 @@ constexpr double kLargeBucketProbability = 0.06;
 constexpr double kOldFormatProbability = 0.2;
 constexpr double kStaleReadProbability = 0.4;
 constexpr double kTypeChangeProbability = 0.15;
-constexpr double kPipelineProbability = 0;
+constexpr double kPipelineProbability = 0.2;
 constexpr double kRandomTuningProbability = 0.5;
 constexpr double kProductDefaultsProbability = 0.15;
 
