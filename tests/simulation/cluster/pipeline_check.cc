@@ -51,8 +51,8 @@ class PipelineCheck final : public BackgroundCheck, private Connection::Handler 
 
   void SendPipeline() {
     if (connection_ == nullptr) {
-      connection_ =
-          cluster_.driver().Connect(GetRespAddress(*random_.DrawElement(cluster_.clients())));
+      gateway_ = random_.DrawElement(cluster_.clients());
+      connection_ = cluster_.driver().Connect(GetRespAddress(*gateway_));
       connection_->SetHandler(this);
       if (orders_by_key_) SendCommand({"CLIENT", "ORDERING", "KEY"}, {});
     }
@@ -62,6 +62,12 @@ class PipelineCheck final : public BackgroundCheck, private Connection::Handler 
                                   ? kMaxLongPipelineLength
                                   : kMaxShortPipelineLength;
     for (size_t count = random_.DrawInteger(1, max_length); count > 0; --count) SendRandomCommand();
+    TraceEvent("sent");
+  }
+
+  void TraceEvent(std::string_view event) {
+    cluster_.simulation().Trace("== {} to {}: {}, pending_commands={}", keys_[0].name,
+                                gateway_->name, event, pending_commands_.size());
   }
 
   void SendRandomCommand() {
@@ -111,6 +117,7 @@ class PipelineCheck final : public BackgroundCheck, private Connection::Handler 
       // Every other error promises that the command did not apply.
       if (!reply.text.starts_with("UNKNOWN")) return;
       CountEvent("sim_pipeline_unknown_writes");
+      TraceEvent("unknown");
       return RecordUnknownWrite(command);
     }
     if (command.read_key != nullptr) {
@@ -121,8 +128,10 @@ class PipelineCheck final : public BackgroundCheck, private Connection::Handler 
     }
     for (size_t index = 0; Key * key : command.incremented_keys) {
       CountEvent("sim_pipeline_increments");
-      if (key->follows_unknown_write)
+      if (key->follows_unknown_write) {
+        TraceEvent("success");
         ReportViolation("pipeline: a write succeeded behind an unknown one");
+      }
       ++key->min_value;
       ++key->max_value;
       CheckValue(*key,
@@ -149,6 +158,7 @@ class PipelineCheck final : public BackgroundCheck, private Connection::Handler 
   const double long_pipeline_probability_;
   Timer reply_timer_;
   std::array<Key, 3> keys_;
+  const SimProgram* gateway_ = nullptr;
   std::unique_ptr<Connection> connection_;
   std::deque<PendingCommand> pending_commands_;
 };
