@@ -69,6 +69,10 @@ transactions would have weakened it for every other key.
 - **A bucket that was not lost keeps every acknowledged write.** Two seeds showed otherwise, without
   a bug in the commit. A forced recovery of a home aborts the prepared parts in other buckets, and a
   call that validates its reads has a home that holds none of its keys.
+- **The fix for pipelines would close that case.** With long pipelines in every seed, 1 of 2,000 still
+  had a write succeed behind an `-UNKNOWN`. The gateway was cut off for 1.2 s in the middle of the
+  pipeline, and took the idle input for its end. RESP does not mark that end, so the check exempts
+  such pipelines from this one rule. Their values are still checked.
 - **The scenarios would use one-round commits once the option was on.** All of them passed unchanged,
   including those that wait for a two-round prepare. A client without open connections never commits
   in one round. With connected clients, 22 scenarios turned out to depend on the two-round path, and

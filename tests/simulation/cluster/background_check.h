@@ -50,8 +50,10 @@ std::unique_ptr<BackgroundCheck> StartStaleReadCheck(SimCluster& cluster);
 // must only replace the string that its function saw.
 std::unique_ptr<BackgroundCheck> StartTypeChangeCheck(SimCluster& cluster);
 // Sends RESP pipelines of increments, reads and MULTI blocks to a gateway. They must apply in order
-// and at most once, and no write may succeed behind one whose outcome is unknown.
-std::unique_ptr<BackgroundCheck> StartPipelineCheck(SimCluster& cluster);
+// and at most once, and no write may succeed behind one whose outcome is unknown, unless the
+// network stalled the pipeline. Long pipelines can overload a slow network.
+std::unique_ptr<BackgroundCheck> StartPipelineCheck(SimCluster& cluster,
+                                                    bool allows_long_pipelines);
 
 }  // namespace pairkv
 

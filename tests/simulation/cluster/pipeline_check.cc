@@ -13,6 +13,7 @@ using Type = resp::Value::Type;
 
 constexpr Duration kMaxThinkTime = std::chrono::milliseconds(400);
 constexpr Duration kReplyTimeout = std::chrono::seconds(5);
+constexpr Duration kNetworkPollInterval = std::chrono::milliseconds(100);
 constexpr size_t kMaxShortPipelineLength = 20;
 // Above the number of commands that a server queues for one connection.
 constexpr size_t kMaxLongPipelineLength = 6000;
@@ -20,13 +21,15 @@ constexpr size_t kMaxLongPipelineLength = 6000;
 // Nothing else writes the keys of a PipelineCheck, so the replies so far bound each value.
 class PipelineCheck final : public BackgroundCheck, private Connection::Handler {
  public:
-  explicit PipelineCheck(SimCluster& cluster)
+  PipelineCheck(SimCluster& cluster, bool allows_long_pipelines)
       : BackgroundCheck(cluster),
         orders_by_key_(random_.DrawBool(0.25)),
-        long_pipeline_probability_(random_.DrawElement<double>({0, 0, 0.3})),
-        reply_timer_(cluster.driver(), [this] { Disconnect(); }) {
+        long_pipeline_probability_(allows_long_pipelines && random_.DrawBool(0.4) ? 0.3 : 0),
+        reply_timer_(cluster.driver(), [this] { Disconnect(); }),
+        poll_timer_(cluster.driver(), [this] { PollNetwork(); }) {
     for (Key& key : keys_) key.name = fmt::format("pipeline:{:x}", random_.DrawBits());
     SendPipeline();
+    PollNetwork();
   }
 
  private:
@@ -44,6 +47,14 @@ class PipelineCheck final : public BackgroundCheck, private Connection::Handler 
 
   Key& DrawKey() { return keys_.at(random_.DrawIndex(keys_.size())); }
 
+  // A server takes input that stalls between two commands for the end of the pipeline.
+  void PollNetwork() {
+    SimNetwork& network = cluster_.network();
+    may_input_have_stalled_ |= !network.IsReachable(cluster_.driver().host(), gateway_->host) ||
+                               network.options().delay_probability > 0;
+    poll_timer_.Start(kNetworkPollInterval);
+  }
+
   void SendCommand(const std::vector<std::string_view>& arguments, PendingCommand command) {
     resp::EncodeCommand(arguments, connection_->GetOutput());
     pending_commands_.push_back(std::move(command));
@@ -58,6 +69,7 @@ class PipelineCheck final : public BackgroundCheck, private Connection::Handler 
     }
     reply_timer_.Start(kReplyTimeout);
     for (Key& key : keys_) key.follows_unknown_write = false;
+    may_input_have_stalled_ = false;
     const size_t max_length = random_.DrawBool(long_pipeline_probability_)
                                   ? kMaxLongPipelineLength
                                   : kMaxShortPipelineLength;
@@ -128,7 +140,7 @@ class PipelineCheck final : public BackgroundCheck, private Connection::Handler 
     }
     for (size_t index = 0; Key * key : command.incremented_keys) {
       CountEvent("sim_pipeline_increments");
-      if (key->follows_unknown_write) {
+      if (key->follows_unknown_write && !may_input_have_stalled_) {
         TraceEvent("success");
         ReportViolation("pipeline: a write succeeded behind an unknown one");
       }
@@ -157,6 +169,8 @@ class PipelineCheck final : public BackgroundCheck, private Connection::Handler 
   const bool orders_by_key_;
   const double long_pipeline_probability_;
   Timer reply_timer_;
+  Timer poll_timer_;
+  bool may_input_have_stalled_ = false;  // Within the current pipeline.
   std::array<Key, 3> keys_;
   const SimProgram* gateway_ = nullptr;
   std::unique_ptr<Connection> connection_;
@@ -165,8 +179,9 @@ class PipelineCheck final : public BackgroundCheck, private Connection::Handler 
 
 }  // namespace
 
-std::unique_ptr<BackgroundCheck> StartPipelineCheck(SimCluster& cluster) {
-  return std::make_unique<PipelineCheck>(cluster);
+std::unique_ptr<BackgroundCheck> StartPipelineCheck(SimCluster& cluster,
+                                                    bool allows_long_pipelines) {
+  return std::make_unique<PipelineCheck>(cluster, allows_long_pipelines);
 }
 
 }  // namespace pairkv

@@ -92,6 +92,7 @@ WorkloadOptions DrawWorkloadOptions(SimRandom& random, int64_t time_scale) {
 
 std::vector<std::unique_ptr<BackgroundCheck>> StartBackgroundChecks(SimCluster& cluster,
                                                                     bool has_large_bucket,
+                                                                    bool has_outage_bound,
                                                                     int64_t time_scale) {
   SimRandom& random = cluster.simulation().random();
   std::vector<std::unique_ptr<BackgroundCheck>> checks;
@@ -100,7 +101,7 @@ std::vector<std::unique_ptr<BackgroundCheck>> StartBackgroundChecks(SimCluster& 
   if (random.DrawBool(kStaleReadProbability)) checks.push_back(StartStaleReadCheck(cluster));
   if (random.DrawBool(kTypeChangeProbability)) checks.push_back(StartTypeChangeCheck(cluster));
   for (size_t count = random.DrawBool(kPipelineProbability) ? 2 : 0; count > 0; --count) {
-    checks.push_back(StartPipelineCheck(cluster));
+    checks.push_back(StartPipelineCheck(cluster, /*allows_long_pipelines=*/!has_outage_bound));
   }
   return checks;
 }
@@ -136,7 +137,8 @@ absl::Status RunCluster(Simulation& simulation) {
   }
   workload.Start();
   injector.Start();
-  const auto background_checks = StartBackgroundChecks(cluster, has_large_bucket, time_scale);
+  const auto background_checks =
+      StartBackgroundChecks(cluster, has_large_bucket, has_outage_bound, time_scale);
   const Duration duration =
       profile == FaultProfile::kNone ? seconds(2) : random.DrawDuration(seconds(3), seconds(14));
   // The restart of the controllers is a fault of its own.

@@ -33,7 +33,7 @@ bool IsRespTraffic(const SimFrame& frame) {
 
 std::string GetRespAddress(const SimProgram& client) { return client.host_name + ":6379"; }
 
-SimCluster::SimCluster(Simulation& simulation, SimClusterOptions options)
+SimCluster::SimCluster(Simulation& simulation, const SimClusterOptions& options)
     : simulation_(simulation),
       options_(options),
       network_(simulation, options.network),

@@ -74,7 +74,7 @@ std::string GetRespAddress(const SimProgram& client);
 class SimCluster {
  public:
   // Starts every program.
-  SimCluster(Simulation& simulation, SimClusterOptions options);
+  SimCluster(Simulation& simulation, const SimClusterOptions& options);
   ~SimCluster();
 
   Simulation& simulation() { return simulation_; }

@@ -76,6 +76,7 @@ constexpr std::array kRarePathCounters = {
     "sim_fault_restore_pair",
     "sim_faults_after_failover",
     "sim_old_disks",
+    "sim_pipeline_unknown_writes",
     "sim_updates_of_hashes",
     "sim_verified_buckets",
     "stalled_primaries_reported",
