@@ -124,7 +124,7 @@ scenarios passed on that same code: the random seeds found what the scripts did 
 ## A replaced primary served a read after a wrong abort (scripted; no seed)
 
 - Symptom: `dependency_cycle` on 9612393. A trade had returned, and a later read of one of its keys
-  found the key absent. 0.1.0 is not affected, as it has no parallel confirmation.
+  found the key absent. A 0.1.0 primary is affected only during an upgrade; see [unsafe-defaults.md](unsafe-defaults.md).
 - Cause: a participant misses the decision. Its backup confirms a client's read, whose request to the
   primary is delayed. The bucket fails over, its next primary acknowledges the commit, and the home
   forgets. The replaced primary then asks the home, is told "abort", unlocks and serves the read.

@@ -161,6 +161,7 @@ class Agent final : public ControlAgent {
     registration.set_incarnation(incarnation_);
     registration.set_address(options_.address);
     registration.set_host(options_.host);
+    registration.set_machine_id(options_.machine_id);
     registration.set_cluster_id(cluster_id_);
     registration.set_disk_incarnation(options_.disk_incarnation);
     registration.set_disk_position(options_.disk_position);

@@ -26,6 +26,7 @@ struct AgentOptions {
   LogPosition disk_position = 0;
   DiskOrigin disk_origin;
   uint32_t max_format_version = kMaxFormatVersion;
+  std::string machine_id;  // See Registration in control.proto.
 };
 
 struct DiskHealth {

@@ -15,6 +15,7 @@ struct AdminFlags {
   NodeId node = kNoNode;
   std::vector<BucketId> buckets;
   bool recover_all = false;
+  bool allow_down_nodes = false;
   uint32_t timeout_seconds = 3600;
 
   Duration GetTimeout() const { return std::chrono::seconds(timeout_seconds); }
@@ -58,7 +59,7 @@ absl::Status RunSafeToStop(const AdminFlags& flags) {
 
 absl::Status RunWaitBalanced(const AdminFlags& flags) {
   PAIRKV_TRY_VALUE(session, AdminSession::Connect(flags.connection));
-  PAIRKV_TRY(session.WaitUntilBalanced(flags.GetTimeout()));
+  PAIRKV_TRY(session.WaitUntilBalanced(flags.GetTimeout(), [&](NodeId /*node*/) { return flags.allow_down_nodes; }));
   return PrintSuccess(flags, "all buckets serve, and no move is left");
 }
 
@@ -112,7 +113,8 @@ void AddAdminCommands(CLI::App& app, int& exit_code) {
                     RunSafeToStop)}) {
     command->add_option("ID", flags->node, "The node")->required()->default_str("");
   }
-  add_command("wait-balanced", "Wait until all buckets serve and no move is left", RunWaitBalanced);
+  const auto [wait, wait_flags] = add_command("wait-balanced", "Wait until every node is up, all buckets serve and no move is left", RunWaitBalanced);
+  wait->add_flag("--allow-down-nodes", wait_flags->allow_down_nodes, "Do not wait for nodes that are down");
 
   const auto [recover, flags] = add_command(
       "recover-bucket", "Restart buckets that lost both copies from the best remaining data",

@@ -45,11 +45,36 @@ absl::Status AdminSession::DrainNode(NodeId node, Duration timeout) {
   });
 }
 
-absl::Status AdminSession::WaitUntilBalanced(Duration timeout) {
+absl::Status AdminSession::CheckNodesUp(const ClusterStatus& status,
+                                        absl::FunctionRef<bool(NodeId)> may_be_down) {
+  std::vector<const NodeSummary*> nodes;
+  std::vector<std::string> addresses;
+  for (const NodeSummary& node : status.nodes) {
+    if (node.state == NodeState::kDrained || node.state == NodeState::kRemoved ||
+        may_be_down(node.node)) {
+      continue;
+    }
+    if (node.state == NodeState::kDown) {
+      return absl::UnavailableError(
+          fmt::format("node {} is down; start it, drain it or remove it", node.node));
+    }
+    nodes.push_back(&node);
+    addresses.push_back(node.address);
+  }
+  // The controller reports a node as up until it has noticed its stop.
+  PAIRKV_TRY_VALUE(statuses, CheckNodesReady(probe_, addresses));
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (statuses[index].member == Member{nodes[index]->node, nodes[index]->incarnation}) continue;
+    return absl::UnavailableError(fmt::format("node {} has just restarted", nodes[index]->node));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status AdminSession::WaitUntilBalanced(Duration timeout, absl::FunctionRef<bool(NodeId)> may_be_down) {
   return RetryUntilReady(timeout, [&]() -> absl::Status {
     PAIRKV_TRY_VALUE(status, GetStatus());
     if (status.is_balanced && status.serving_bucket_count == status.bucket_count) {
-      return absl::OkStatus();
+      return CheckNodesUp(status, may_be_down);
     }
     return absl::UnavailableError(fmt::format("{} of {} buckets serve, and {} are moving",
                                               status.serving_bucket_count, status.bucket_count,

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "absl/functional/function_ref.h"
 #include "cluster/cluster_probe.h"
 #include "controller/admin.h"
 
@@ -21,12 +22,15 @@ class AdminSession {
 
   // Starts a drain, and waits until `node` holds no bucket. After a timeout the drain continues.
   absl::Status DrainNode(NodeId node, Duration timeout);
-  // Waits until all buckets serve and no move is left.
-  absl::Status WaitUntilBalanced(Duration timeout);
+  // Waits until all buckets serve, no move is left, and every node is up, apart from the drained,
+  // the removed, and those for which `may_be_down` returns true.
+  absl::Status WaitUntilBalanced(Duration timeout, absl::FunctionRef<bool(NodeId)> may_be_down);
 
  private:
   AdminSession(ClusterProbe probe, AdminOptions options)
       : probe_(std::move(probe)), admin_(AdminClient::Create(probe_.loop(), std::move(options))) {}
+
+  absl::Status CheckNodesUp(const ClusterStatus& status, absl::FunctionRef<bool(NodeId)> may_be_down);
 
   ClusterProbe probe_;
   std::unique_ptr<AdminClient> admin_;

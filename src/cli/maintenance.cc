@@ -4,8 +4,10 @@
 #include <httplib.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "cli/admin_session.h"
+#include "cluster/endpoints.h"
 #include "cluster/files.h"
 #include "cluster/readiness.h"
 #include "cluster/status_macros.h"
@@ -14,25 +16,29 @@ namespace pairkv {
 namespace {
 
 using Json = nlohmann::ordered_json;
+using NodeSet = std::set<NodeId>;
 
 void PrintProgress(const std::string& message) {
   fmt::print("{}\n", message);
   std::fflush(stdout);
 }
 
-absl::Status RestartController(LocalCluster& cluster, AdminSession& session, uint32_t id,
+// `ignored_nodes` were down before the rolling restart. Any other node that is down stops it.
+absl::Status RestartController(LocalCluster& cluster, uint32_t id, const NodeSet& ignored_nodes,
                                Duration timeout) {
   PAIRKV_TRY(cluster.Stop(ProcessKind::kController, id));
   PAIRKV_TRY(cluster.Start(ProcessKind::kController, id));
+  PAIRKV_TRY_VALUE(session, AdminSession::Connect({.directory = cluster.directory()}));
   // Every node is reported as up only once the active controller is in contact with it.
-  PAIRKV_TRY(session.WaitUntilBalanced(timeout));
+  PAIRKV_TRY(session.WaitUntilBalanced(timeout, [&](NodeId node) { return ignored_nodes.contains(node); }));
   PAIRKV_TRY(cluster.WaitUntilServing(timeout));
   PrintProgress(fmt::format("controller {} restarted", id));
   return absl::OkStatus();
 }
 
-absl::Status RestartNode(LocalCluster& cluster, AdminSession& session, NodeId node,
+absl::Status RestartNode(LocalCluster& cluster, NodeId node, const NodeSet& ignored_nodes,
                          Duration timeout) {
+  PAIRKV_TRY_VALUE(session, AdminSession::Connect({.directory = cluster.directory()}));
   PAIRKV_TRY_VALUE(status, session.GetStatus());
   const NodeSummary* summary = FindNodeSummary(status, node);
   const bool was_in_service = summary != nullptr && summary->state == NodeState::kUp;
@@ -42,7 +48,7 @@ absl::Status RestartNode(LocalCluster& cluster, AdminSession& session, NodeId no
   PAIRKV_TRY(cluster.Start(ProcessKind::kNode, node));
   PAIRKV_TRY(cluster.WaitForNode(node, timeout));
   if (was_in_service) PAIRKV_TRY(session.Run(&AdminClient::UndrainNode, node));
-  PAIRKV_TRY(session.WaitUntilBalanced(timeout));
+  PAIRKV_TRY(session.WaitUntilBalanced(timeout, [&](NodeId other) { return other != node && ignored_nodes.contains(other); }));
   PrintProgress(fmt::format("node {} restarted", node));
   return absl::OkStatus();
 }
@@ -112,12 +118,20 @@ absl::Status SetAsideDirectory(const std::filesystem::path& directory) {
 absl::Status RestartRolling(LocalCluster& cluster, Duration timeout) {
   PAIRKV_TRY_VALUE(session, AdminSession::Connect({.directory = cluster.directory()}));
   const ClusterManifest manifest = cluster.manifest();
+  NodeSet ignored_nodes;
+  for (const ProcessRecord& node : manifest.nodes) {
+    if (!IsProcessRunning(node.identity)) ignored_nodes.insert(node.id);
+  }
+  // Without an active controller, only this directory's stopped nodes are known.
+  for (const NodeSummary& node : session.GetStatus().value_or(ClusterStatus{}).nodes) {
+    if (node.state == NodeState::kDown) ignored_nodes.insert(node.node);
+  }
   for (const ProcessRecord& controller : manifest.controllers) {
-    PAIRKV_TRY(RestartController(cluster, session, controller.id, timeout));
+    PAIRKV_TRY(RestartController(cluster, controller.id, ignored_nodes, timeout));
   }
   for (const ProcessRecord& node : manifest.nodes) {
     if (!IsProcessRunning(node.identity)) continue;
-    PAIRKV_TRY(RestartNode(cluster, session, node.id, timeout));
+    PAIRKV_TRY(RestartNode(cluster, node.id, ignored_nodes, timeout));
   }
   return absl::OkStatus();
 }
@@ -128,11 +142,17 @@ absl::Status ReplaceEtcdMember(LocalCluster& cluster, uint32_t id, Duration time
   const std::string own_address = manifest.FormatAddress(record->port);
   const std::filesystem::path config_file = cluster.directory() / (record->GetName() + ".conf");
   PAIRKV_TRY_VALUE(config_text, ReadTextFile(config_file));
+  PAIRKV_TRY_VALUE(endpoints, ListEndpoints(cluster.directory(), manifest));
+  std::vector<std::string>& other_addresses = endpoints.etcd_addresses;
+  std::erase(other_addresses, own_address);
+  if (other_addresses.size() != kControlReplicaCount - 1) {
+    return absl::FailedPreconditionError(
+        fmt::format("replacing etcd member {} needs the other {} members, but {} of them run", id,
+                    kControlReplicaCount - 1, other_addresses.size()));
+  }
   try {
     Json config = Json::parse(config_text);
     const std::string peer_url = config.at("initial-advertise-peer-urls");
-    std::vector<std::string> other_addresses = manifest.etcd_addresses;
-    std::erase(other_addresses, own_address);
     for (const std::string& address : other_addresses) {
       PAIRKV_TRY(EtcdGateway(manifest, {address}, timeout).WaitForQuorum());
     }

@@ -103,7 +103,7 @@ void AddNodeCommand(CLI::App& app, int& exit_code) {
   AddAddressList(command, "--controllers", node.controller_addresses, "Every controller")
       ->required();
   command.add_option("--host-label", node.host,
-                     "The copies of a bucket never share a label; by default the host name");
+                     "The copies of a bucket never share a label; by default one for each machine");
   AddNativeAddresses(command, node.listen_address, node.advertise_address);
   command
       .add_option("--max-connections", node.max_connection_count,

@@ -6,6 +6,7 @@
 #include <asio/ip/host_name.hpp>
 
 #include "cli/heap.h"
+#include "cluster/process.h"
 #include "cluster/status_macros.h"
 #include "common/check.h"
 #include "monitoring/metrics.h"
@@ -108,7 +109,14 @@ absl::Status RunNode(const NodeFlags& flags) {
                    ChooseAdvertiseAddress(options.advertise_address, options.listen_address));
   options.credentials = credentials;
   options.advertise_address = address;
-  if (options.host.empty()) options.host = asio::ip::host_name();
+  if (options.host.empty()) {
+    options.host = asio::ip::host_name();
+    options.machine_id = GetBootId();
+    if (options.machine_id.empty()) {
+      return absl::FailedPreconditionError(
+          "cannot read the kernel's boot ID, which identifies this machine; set --host-label");
+    }
+  }
   options.log.min_segment_bytes =
       std::min(options.log.min_segment_bytes, options.log.max_segment_bytes);
 
@@ -185,6 +193,9 @@ absl::Status RunGateway(const GatewayFlags& flags) {
                        security, {flags.front_end.resp.listen_address, flags.server.http_address}));
   PAIRKV_TRY_VALUE(connection,
                    ResolveConnection({.directory = flags.cluster_directory, .seeds = flags.seeds}));
+  if (connection.seed_addresses.empty()) {
+    return absl::FailedPreconditionError(fmt::format("no node runs from {}", flags.cluster_directory));
+  }
   PAIRKV_TRY_VALUE(loop, StartProcess("gateway", flags.server));
   PAIRKV_TRY_VALUE(front_end,
                    StartFrontEnd(*loop, flags.front_end, credentials, connection.seed_addresses));

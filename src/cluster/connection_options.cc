@@ -3,9 +3,8 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
-#include "absl/strings/str_split.h"
+#include "cluster/endpoints.h"
 #include "cluster/files.h"
-#include "cluster/manifest.h"
 #include "cluster/status_macros.h"
 
 namespace pairkv {
@@ -29,17 +28,12 @@ absl::StatusOr<ConnectionSettings> ResolveConnection(const ConnectionOptions& op
   std::string password_file = options.password_file;
   if (!options.directory.empty()) {
     PAIRKV_TRY_VALUE(manifest, LoadManifest(options.directory));
-    for (const ProcessRecord& node : manifest.nodes) {
-      settings.seed_addresses.push_back(manifest.FormatAddress(node.port));
-    }
-    settings.seed_addresses.insert(settings.seed_addresses.end(), manifest.remote_seeds.begin(),
-                                   manifest.remote_seeds.end());
-    settings.controller_addresses =
-        absl::StrSplit(manifest.GetNodeSetting("controllers"), ',', absl::SkipEmpty());
+    PAIRKV_TRY_VALUE(endpoints, ListEndpoints(options.directory, manifest));
+    settings.seed_addresses = std::move(endpoints.node_addresses);
+    settings.controller_addresses = std::move(endpoints.controller_addresses);
     if (password_file.empty()) password_file = manifest.GetNodeSetting("admin-password-file");
     if (settings.tls.ca_file.empty()) settings.tls.ca_file = manifest.GetNodeSetting("tls-ca-file");
-  }
-  if (settings.seed_addresses.empty()) {
+  } else if (settings.seed_addresses.empty()) {
     return absl::InvalidArgumentError("--dir or --seeds is required");
   }
   PAIRKV_TRY_VALUE(password, ReadPasswordFile(password_file));

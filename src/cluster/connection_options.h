@@ -34,8 +34,8 @@ struct ConnectionSettings {
 // `options` must outlive `command`.
 void AddConnectionOptions(CLI::App& command, ConnectionOptions& options);
 
-// Reads the password file. With a directory, cluster.json supplies the seeds, and the defaults
-// for the password file (the admin's) and the CA file.
+// Reads the password file. With a directory, ListEndpoints supplies the addresses, and
+// cluster.json the defaults for the password file (the admin's) and the CA file.
 absl::StatusOr<ConnectionSettings> ResolveConnection(const ConnectionOptions& options);
 
 // Returns the exit code for `status`, after printing an error to stderr unless it is OK.

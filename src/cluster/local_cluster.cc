@@ -11,6 +11,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "cluster/etcd_data.h"
+#include "cluster/endpoints.h"
 #include "cluster/files.h"
 #include "cluster/readiness.h"
 #include "cluster/status_macros.h"
@@ -51,7 +52,9 @@ absl::StatusOr<LocalCluster> LocalCluster::Create(const fs::path& directory, uin
   std::vector<uint16_t> ports(
       std::min(kControlPortCount + kPortsPerNode * node_count, 65'536U - options.base_port));
   std::iota(ports.begin(), ports.end(), options.base_port);
-  PAIRKV_TRY(CheckPortsFree(host.name, ports));
+  if (const absl::Status status = CheckPortsFree(host.name, ports); !status.ok()) {
+    return absl::FailedPreconditionError(fmt::format("{}. Free the port, or choose another --base-port", std::string(status.message())));
+  }
   PAIRKV_TRY(WriteLayout({host}, options));
   return Open(directory);
 }
@@ -111,6 +114,7 @@ absl::Status LocalCluster::Spawn(ProcessRecord& record) {
 
 absl::Status LocalCluster::StartMissing(std::vector<ProcessRecord>& started) {
   return Update([&]() -> absl::Status {
+    PAIRKV_TRY(CheckStoppedPortsFree(manifest_));
     for (const ProcessKind kind : kStartOrder) {
       for (ProcessRecord& record : manifest_.GetRecords(kind)) {
         if (IsProcessRunning(record.identity)) continue;
@@ -158,46 +162,42 @@ absl::Status LocalCluster::Up(Duration timeout) {
 
 absl::Status LocalCluster::Down() {
   PAIRKV_TRY(Reload());
-  std::vector<ProcessRecord> records;
-  for (const ProcessKind kind : kStartOrder) {
-    for (const ProcessRecord& record : manifest_.GetRecords(kind)) records.push_back(record);
-  }
-  return StopRecords(records);
+  return StopRecords(manifest_.ListAllRecords());
 }
 
 absl::Status LocalCluster::WaitUntilServing(Duration timeout) const {
-  PAIRKV_TRY_VALUE(probe, ClusterProbe::Connect({.directory = directory_}));
-  std::vector<ProcessRecord> running;
+  std::vector<ProcessRecord> running = manifest_.ListAllRecords();
+  std::erase_if(running, [](const ProcessRecord& record) { return record.identity.pid == 0; });
   std::vector<std::string> addresses;
-  for (const auto* records : {&manifest_.etcd_members, &manifest_.controllers, &manifest_.nodes}) {
-    for (const ProcessRecord& record : *records) {
-      if (record.identity.pid == 0) continue;
-      running.push_back(record);
-      if (record.kind == ProcessKind::kNode) {
-        addresses.push_back(manifest_.FormatAddress(record.port));
-      }
-    }
+  for (const ProcessRecord& node : manifest_.nodes) {
+    if (node.identity.pid != 0) addresses.push_back(manifest_.FormatAddress(node.port));
   }
+  absl::StatusOr<ClusterProbe> probe = ClusterProbe::Connect({.directory = directory_});
   return RetryUntilReady(timeout, [&]() -> absl::Status {
     PAIRKV_TRY(CheckStillRunning(directory_, running));
-    return CheckAllBucketsServe(probe, addresses);
+    PAIRKV_TRY(probe.status());
+    return CheckAllBucketsServe(*probe, addresses);
   });
 }
 
 absl::Status LocalCluster::WaitForNode(NodeId node, Duration timeout) const {
   PAIRKV_TRY_VALUE(record, manifest_.FindRecord(ProcessKind::kNode, node));
-  PAIRKV_TRY_VALUE(probe, ClusterProbe::Connect({.directory = directory_}));
+  absl::StatusOr<ClusterProbe> probe = ClusterProbe::Connect({.directory = directory_});
   return RetryUntilReady(timeout, [&]() -> absl::Status {
     PAIRKV_TRY(CheckStillRunning(directory_, {*record}));
-    return CheckNodesReady(probe, {manifest_.FormatAddress(record->port)}).status();
+    PAIRKV_TRY(probe.status());
+    return CheckNodesReady(*probe, {manifest_.FormatAddress(record->port)}).status();
   });
 }
 
 absl::Status LocalCluster::Start(ProcessKind kind, uint32_t id) {
-  return UpdateRecord(kind, id, [&](ProcessRecord& record) {
-    if (!IsProcessRunning(record.identity)) return Spawn(record);
-    return absl::AlreadyExistsError(
+  return UpdateRecord(kind, id, [&](ProcessRecord& record) -> absl::Status {
+    if (IsProcessRunning(record.identity)) {
+      return absl::AlreadyExistsError(
         fmt::format("{} is already running as process {}", record.GetName(), record.identity.pid));
+    }
+    PAIRKV_TRY(CheckStoppedPortsFree(manifest_));
+    return Spawn(record);
   });
 }
 
@@ -225,6 +225,7 @@ absl::StatusOr<NodeId> LocalCluster::AddNode(std::optional<NodeId> node, const s
       return absl::AlreadyExistsError(
           fmt::format("--id {} is taken; use at least {}", *node, manifest_.next_node_id));
     }
+    PAIRKV_TRY(CheckStoppedPortsFree(manifest_));
     manifest_.next_node_id = node.value_or(manifest_.next_node_id);
     return AppendNode(directory_, label, {}, manifest_);
   }));

@@ -33,7 +33,7 @@ Json EncodeRecords(const std::filesystem::path& directory,
   return items;
 }
 
-std::vector<ProcessRecord> DecodeRecords(ProcessKind kind, const Json& items) {
+std::vector<ProcessRecord> DecodeRecords(const std::filesystem::path& directory, ProcessKind kind, const Json& items) {
   std::vector<ProcessRecord> records;
   for (const Json& item : items) {
     records.push_back({.kind = kind,
@@ -45,6 +45,7 @@ std::vector<ProcessRecord> DecodeRecords(ProcessKind kind, const Json& items) {
                        .http_port = item.value("http_port", uint16_t{0}),
                        .peer_port = item.value("peer_port", uint16_t{0}),
                        .extra_arguments = item.at("extra_arguments")});
+    if (IsRunningInOtherDirectory(records.back().identity, directory)) records.back().identity = {};
   }
   return records;
 }
@@ -59,6 +60,13 @@ std::string ProcessRecord::GetName() const {
 std::vector<ProcessRecord>& ClusterManifest::GetRecords(ProcessKind kind) {
   if (kind == ProcessKind::kEtcd) return etcd_members;
   return kind == ProcessKind::kController ? controllers : nodes;
+}
+
+std::vector<ProcessRecord> ClusterManifest::ListAllRecords() const {
+  std::vector<ProcessRecord> records = etcd_members;
+  records.insert(records.end(), controllers.begin(), controllers.end());
+  records.insert(records.end(), nodes.begin(), nodes.end());
+  return records;
 }
 
 absl::StatusOr<const ProcessRecord*> ClusterManifest::FindRecord(ProcessKind kind,
@@ -103,9 +111,9 @@ absl::StatusOr<ClusterManifest> LoadManifest(const std::filesystem::path& direct
         .node_settings = json.at("node_settings"),
         .next_node_id = json.at("next_node_id"),
         .next_port = json.at("next_port"),
-        .etcd_members = DecodeRecords(ProcessKind::kEtcd, json.at("etcd")),
-        .controllers = DecodeRecords(ProcessKind::kController, json.at("controllers")),
-        .nodes = DecodeRecords(ProcessKind::kNode, json.at("nodes"))};
+        .etcd_members = DecodeRecords(directory, ProcessKind::kEtcd, json.at("etcd")),
+        .controllers = DecodeRecords(directory, ProcessKind::kController, json.at("controllers")),
+        .nodes = DecodeRecords(directory, ProcessKind::kNode, json.at("nodes"))};
   } catch (const Json::exception& error) {
     return absl::InvalidArgumentError(
         fmt::format("{} is malformed: {}", path.string(), error.what()));

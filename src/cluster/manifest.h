@@ -49,6 +49,7 @@ struct ClusterManifest {
   std::vector<ProcessRecord> nodes;
 
   std::vector<ProcessRecord>& GetRecords(ProcessKind kind);
+  std::vector<ProcessRecord> ListAllRecords() const;  // In start order.
   absl::StatusOr<const ProcessRecord*> FindRecord(ProcessKind kind, uint32_t id) const;
   std::string FormatAddress(uint16_t port) const;
   std::string FormatListenAddress(uint16_t port) const;
@@ -56,6 +57,8 @@ struct ClusterManifest {
   std::string GetNodeSetting(const std::string& name) const;
 };
 
+// The cluster.json of a copied directory lists the processes of the original. Their records are
+// returned as stopped.
 absl::StatusOr<ClusterManifest> LoadManifest(const std::filesystem::path& directory);
 absl::Status SaveManifest(const std::filesystem::path& directory, const ClusterManifest& manifest);
 

@@ -39,11 +39,10 @@ std::optional<ProcessStat> ReadProcessStat(int pid) {
   std::vector<std::string> fields(25);
   for (size_t number = 3; number < fields.size(); ++number) input >> fields[number];
   if (!input) return std::nullopt;
-  static const std::string kBootId = ReadFirstLine("/proc/sys/kernel/random/boot_id");
   // The main thread is a zombie while other threads may still hold sockets and file locks.
   return ProcessStat{
       .has_exited = (fields[3] == "Z" || fields[3] == "X") && std::stoi(fields[20]) <= 1,
-      .start_id = fmt::format("{}/{}", kBootId, fields[22]),
+      .start_id = fmt::format("{}/{}", GetBootId(), fields[22]),
       .usage = {.cpu_seconds = (std::stod(fields[14]) + std::stod(fields[15])) /
                                static_cast<double>(sysconf(_SC_CLK_TCK)),
                 .rss_bytes = std::stoull(fields[24]) * sysconf(_SC_PAGESIZE)}};
@@ -107,6 +106,19 @@ std::optional<ProcessUsage> ReadProcessUsage(const ProcessIdentity& process) {
 
 ProcessUsage ReadOwnUsage() { return ReadProcessStat(getpid()).value_or(ProcessStat{}).usage; }
 
+bool IsRunningInOtherDirectory(const ProcessIdentity& process,
+                               const std::filesystem::path& directory) {
+  namespace fs = std::filesystem;
+  if (!IsProcessRunning(process)) return false;
+  const fs::path process_directory = fmt::format("/proc/{}", process.pid);
+  std::error_code error;
+  const bool is_same = fs::equivalent(process_directory / "cwd", directory, error);
+  if (error != std::errc::permission_denied) return !is_same && fs::exists(process_directory / "cwd", error);
+  // Of another user's process, only the command line is readable. It names a file in its directory.
+  const std::string prefix = '\0' + (fs::canonical(directory, error) / "").string();
+  return ReadFirstLine(process_directory / "cmdline").find(prefix) == std::string::npos;
+}
+
 absl::Status SignalProcess(const ProcessIdentity& process, int signal_number) {
   if (!IsProcessRunning(process)) {
     return absl::NotFoundError(fmt::format("process {} is not running", process.pid));
@@ -127,6 +139,11 @@ absl::Status StopProcesses(const std::vector<ProcessIdentity>& processes, int si
   }
   return absl::DeadlineExceededError(
       fmt::format("process {} is still running after SIGKILL", remaining.front().pid));
+}
+
+const std::string& GetBootId() {
+  static const std::string kBootId = ReadFirstLine("/proc/sys/kernel/random/boot_id");
+  return kBootId;
 }
 
 std::filesystem::path GetExecutablePath() {

@@ -34,11 +34,19 @@ inline bool IsProcessRunning(const ProcessIdentity& process) {
 }
 ProcessUsage ReadOwnUsage();
 
+// Returns true if `process` is running, and SpawnProcess started it in a directory other than
+// `directory`. Renaming a directory does not change its identity.
+bool IsRunningInOtherDirectory(const ProcessIdentity& process,
+                               const std::filesystem::path& directory);
+
 // Returns absl::StatusCode::kNotFound if the process is not running.
 absl::Status SignalProcess(const ProcessIdentity& process, int signal_number);
 
 // Sends `signal_number` and SIGCONT, then SIGKILL after 10 s, and waits until all have exited.
 absl::Status StopProcesses(const std::vector<ProcessIdentity>& processes, int signal_number);
+
+// Identifies the running kernel, which all containers of a machine share. Empty if it is unreadable.
+const std::string& GetBootId();
 
 std::filesystem::path GetExecutablePath();
 

@@ -45,7 +45,7 @@ class NodeImpl final : public Node,
          options_.advertise_address.empty() ? options_.listen_address : options_.advertise_address,
          options_.host, options_.controller_addresses, options_.credentials.cluster_password,
          identity.cluster_id, identity.incarnation, log_->GetDurablePosition(),
-         options_.disk_origin},
+         options_.disk_origin, kMaxFormatVersion, options_.machine_id},
         map_, *this);
     return absl::OkStatus();
   }

@@ -3,9 +3,9 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include <algorithm>
 #include <filesystem>
 #include <fstream>
+#include <vector>
 
 #include "runtime/file_operations.h"
 
@@ -14,6 +14,7 @@ namespace {
 
 constexpr std::string_view kOriginFileName = "origin";
 constexpr std::string_view kCleanStopFileName = "clean-stop";
+constexpr std::string_view kLogFileExtension = ".wal";
 
 int64_t ToNanoseconds(const statx_timestamp& time) {
   return time.tv_sec * 1'000'000'000 + time.tv_nsec;
@@ -23,36 +24,45 @@ absl::Status SyncFileAndDirectory(const FileDescriptor& file, const std::filesys
   return fsync(file.get()) == 0 ? SyncDirectory(path.parent_path()) : MakeFileError("sync", path);
 }
 
-// Returns the latest birth time of a file that was last modified before its birth, or 0. Such a
-// file is a copy with a preserved modification time.
-int64_t FindLatestCopyTime(const std::filesystem::path& directory) {
-  int64_t latest_ns = 0;
+std::vector<std::filesystem::path> ListCopiedLogFiles(const std::filesystem::path& directory) {
+  std::vector<std::filesystem::path> paths;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
        entry.increment(error)) {
     struct statx file {};
-    if (statx(AT_FDCWD, entry->path().c_str(), 0, STATX_BASIC_STATS | STATX_BTIME, &file) == 0 &&
-        S_ISREG(file.stx_mode) && (file.stx_mask & STATX_BTIME) != 0 &&
-        ToNanoseconds(file.stx_mtime) < ToNanoseconds(file.stx_btime)) {
-      latest_ns = std::max(latest_ns, ToNanoseconds(file.stx_btime));
+    if (entry->path().extension() == kLogFileExtension &&
+        statx(AT_FDCWD, entry->path().c_str(), 0, STATX_BASIC_STATS | STATX_BTIME, &file) == 0 &&
+        (file.stx_mask & STATX_BTIME) != 0 &&
+        IsCopiedFile({ToNanoseconds(file.stx_btime), ToNanoseconds(file.stx_mtime),
+                      ToNanoseconds(file.stx_ctime)})) {
+      paths.push_back(entry->path());
     }
   }
-  return latest_ns;
+  return paths;
+}
+
+// Durably sets the modification time and the change time of `path` to the current time.
+absl::Status RenewFileTimes(const std::filesystem::path& path) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const bool is_renewed = file.is_open() && futimens(file.get(), nullptr) == 0 && fsync(file.get()) == 0;
+  return is_renewed ? absl::OkStatus() : MakeFileError("update the times of", path);
 }
 
 // The ID is the change time (ctime) of an empty file: no copy can preserve that.
 absl::StatusOr<uint64_t> LoadFilesId(const std::filesystem::path& directory) {
   const std::filesystem::path path = directory / kOriginFileName;
   const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  if (!file.is_open()) return MakeFileError("open", path);
+  // A tool such as rsync replaces only the files that differ, which the origin file never does.
+  // The ID changes first. Renewing the copies then keeps them from counting at the next start.
+  std::vector<std::filesystem::path> outdated_paths = ListCopiedLogFiles(directory);
+  if (!outdated_paths.empty()) outdated_paths.insert(outdated_paths.begin(), path);
+  for (const std::filesystem::path& outdated_path : outdated_paths) {
+    if (absl::Status status = RenewFileTimes(outdated_path); !status.ok()) return status;
+  }
   struct statx origin {};
-  const auto read_times = [&] {
-    return statx(file.get(), "", AT_EMPTY_PATH, STATX_CTIME, &origin) == 0;
-  };
-  if (!file.is_open() || !read_times()) return MakeFileError("open", path);
-  // A tool such as rsync replaces only the files that differ, which this one never does.
-  if (FindLatestCopyTime(directory) > ToNanoseconds(origin.stx_ctime) &&
-      (futimens(file.get(), nullptr) != 0 || !read_times())) {
-    return MakeFileError("update the times of", path);
+  if (statx(file.get(), "", AT_EMPTY_PATH, STATX_CTIME, &origin) != 0) {
+    return MakeFileError("read the times of", path);
   }
   if (absl::Status status = SyncFileAndDirectory(file, path); !status.ok()) return status;
   return static_cast<uint64_t>(ToNanoseconds(origin.stx_ctime));
@@ -66,6 +76,10 @@ LogEnd ReadCleanStop(const std::filesystem::path& directory) {
 }
 
 }  // namespace
+
+bool IsCopiedFile(const FileTimes& times) {
+  return times.modification_ns < times.birth_ns && times.birth_ns <= times.change_ns;
+}
 
 absl::StatusOr<DiskOrigin> LoadDiskOrigin(const std::string& directory) {
   const absl::StatusOr<uint64_t> files_id = LoadFilesId(directory);

@@ -10,6 +10,16 @@
 
 namespace pairkv {
 
+struct FileTimes {
+  int64_t birth_ns = 0;
+  int64_t modification_ns = 0;
+  int64_t change_ns = 0;
+};
+
+// Returns true for a copy with a preserved modification time. A Disk sets the modification time
+// and the change time together, so no clock step puts the birth of its own files between them.
+bool IsCopiedFile(const FileTimes& times);
+
 // Both block, so they are only for the start and the end of a process.
 absl::StatusOr<DiskOrigin> LoadDiskOrigin(const std::string& directory);
 // The node must acknowledge no record beyond `end` afterwards.

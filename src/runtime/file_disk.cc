@@ -185,6 +185,8 @@ class FileDisk final : public Disk {
     open_files_.erase(to);
     RunMetadataOperation(
         [source = GetPath(from), target = GetPath(to)] {
+          // A rename sets only the change time; see IsCopiedFile.
+          utimensat(AT_FDCWD, source.c_str(), nullptr, 0);
           return CheckResult(rename(source.c_str(), target.c_str()), "rename", source);
         },
         std::move(done));

@@ -136,7 +136,9 @@ class Cluster:
         self.run("cluster", "start-node", node_id)
 
     def wait_until_balanced(self):
-        self.run("admin", "wait-balanced", "--timeout", 120)
+        """Does not wait for nodes that are down."""
+        arguments = ["admin", "wait-balanced", "--allow-down-nodes", "--timeout", 120]
+        run_pairkv(*arguments, "--dir", self.directory)
 
     def stop(self):
         if (self.directory / "cluster.json").exists():

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import LOOPBACK, PAIRKV, Cluster, is_port_open, run_pairkv, wait_until
+from harness import LOOPBACK, PAIRKV, Cluster, is_port_open, run_in_background, run_pairkv, wait_until
 
 VALUES = {f"key:{index}": b"%d" % index for index in range(500)}
 
@@ -108,6 +108,27 @@ def test_plan_runs_on_several_hosts(tmp_path, base_port, exit_stack):
     shares[1].stop()
     shares[0].wait_until_balanced()
     assert shares[0].connect().mget(VALUES) == list(VALUES.values())
+
+
+def test_containers_on_one_machine_share_the_default_host_label(
+    start_cluster, tmp_path, base_port, exit_stack
+):
+    cluster = start_cluster(node_count=2, bucket_count=64)
+    controllers = cluster.read_manifest()["node_settings"]["controllers"]
+    for node_id in (2, 3):
+        port = base_port + 2 * node_id
+        # Like a container, the process has a host name of its own.
+        namespace = ["unshare", "--map-root-user", "--uts", "sh", "-c", 'hostname $0 && exec "$@"']
+        command = [PAIRKV, "node", "--id", node_id, "--data-dir", tmp_path / f"node-{node_id}"]
+        addresses = [f"--listen-address={LOOPBACK}:{port}", f"--resp-address={LOOPBACK}:{port + 1}"]
+        exit_stack.enter_context(
+            run_in_background(
+                *namespace, f"container-{node_id}", *command, *addresses, f"--controllers={controllers}"
+            )
+        )
+        wait_until(lambda count=node_id + 1: len(cluster.get_status()["nodes"]) == count)
+    labels = [node["host"] for node in cluster.get_status()["nodes"]]
+    assert labels == ["host-0", "host-1", "container-2", "container-2"]
 
 
 @pytest.mark.parametrize(

@@ -41,6 +41,19 @@ def test_rolling_restart_without_a_failed_request(cluster, start_gateway):
     cluster.run("verify")
 
 
+def test_wait_balanced_waits_for_a_restarted_node(cluster):
+    cluster.run("admin", "drain", 2)
+    cluster.run("cluster", "stop-node", 2)
+    cluster.run("admin", "wait-balanced", "--timeout", 60)
+    cluster.run("admin", "undrain", 2)
+    result = cluster.run("admin", "wait-balanced", "--timeout", 3, check=False)
+    assert (result.returncode, "node 2 is down" in result.stderr) == (1, True)
+    cluster.run("admin", "wait-balanced", "--allow-down-nodes", "--timeout", 60)
+    cluster.run("cluster", "start-node", 2, "--timeout", 0)
+    cluster.run("admin", "wait-balanced", "--timeout", 60)
+    assert count_buckets(cluster)[2] > 0
+
+
 def test_safe_to_stop_needs_a_spare_node(start_cluster):
     cluster = start_cluster(node_count=3)
     cluster.run("admin", "safe-to-stop", 0)

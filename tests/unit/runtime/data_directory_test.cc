@@ -1,6 +1,8 @@
 #include "runtime/data_directory.h"
 
+#include <filesystem>
 #include <fstream>
+#include <thread>
 
 #include "tests/unit/runtime/loop_fixture.h"
 
@@ -20,6 +22,42 @@ TEST_F(DataDirectoryTest, FilesIdSurvivesWritesAndCleanStops) {
   const DiskOrigin second = LoadDiskOrigin(directory_).value();
   EXPECT_EQ(second.files_id, first.files_id);
   EXPECT_EQ(second.clean_stop, end);
+}
+
+TEST(FileTimesTest, WriteAfterABackwardClockStepIsNoCopy) {
+  EXPECT_FALSE(IsCopiedFile({.birth_ns = 100, .modification_ns = 40, .change_ns = 40}));
+  EXPECT_FALSE(IsCopiedFile({.birth_ns = 100, .modification_ns = 100, .change_ns = 100}));
+  EXPECT_FALSE(IsCopiedFile({.birth_ns = 100, .modification_ns = 120, .change_ns = 130}));
+  EXPECT_TRUE(IsCopiedFile({.birth_ns = 100, .modification_ns = 40, .change_ns = 100}));
+}
+
+// Writes a file whose modification time is an hour before its birth time.
+void WriteBackdatedFile(const std::string& path) {
+  std::ofstream(path) << "records";
+  std::filesystem::last_write_time(path, std::filesystem::last_write_time(path) - std::chrono::hours(1));
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));  // File times advance in ticks.
+}
+
+TEST_F(DataDirectoryTest, CopiedFileChangesTheFilesIdOnce) {
+  const uint64_t original_id = LoadDiskOrigin(directory_).value().files_id;
+  WriteBackdatedFile(directory_ + "/segment.wal");
+  const uint64_t copy_id = LoadDiskOrigin(directory_).value().files_id;
+  EXPECT_NE(copy_id, original_id);
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  EXPECT_EQ(LoadDiskOrigin(directory_).value().files_id, copy_id);
+}
+
+// The segment was last written during a backward clock step, and is reused after it.
+TEST_F(DataDirectoryTest, RenamedSegmentIsNoCopy) {
+  const std::unique_ptr<Disk> disk = loop_->OpenDisk(directory_).value();
+  const uint64_t original_id = LoadDiskOrigin(directory_).value().files_id;
+  WriteBackdatedFile(directory_ + "/old.wal");
+  disk->RenameFile("old.wal", "new.wal", [&](const absl::Status& status) {
+    EXPECT_TRUE(status.ok()) << status;
+    loop_->Stop();
+  });
+  loop_->Run();
+  EXPECT_EQ(LoadDiskOrigin(directory_).value().files_id, original_id);
 }
 
 TEST_F(DataDirectoryTest, IgnoresAMalformedCleanStop) {
