@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(pairkv VERSION 0.1.3 LANGUAGES CXX)
+project(pairkv VERSION 0.2.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -7,11 +7,23 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 
-option(PAIRKV_BUILD_TESTS "Build the tests and the simulator" ${PROJECT_IS_TOP_LEVEL})
+option(PAIRKV_BUILD_SERVERS "Build the programs, not only pairkv::client" ${PROJECT_IS_TOP_LEVEL})
+include(CMakeDependentOption)
+cmake_dependent_option(PAIRKV_BUILD_TESTS "Build the tests and the simulator"
+  ${PROJECT_IS_TOP_LEVEL} PAIRKV_BUILD_SERVERS OFF)
 option(PAIRKV_PLANTED_BUGS "Compile the planted protocol bugs; never for a release" OFF)
 set(PAIRKV_SANITIZER "" CACHE STRING "Value for -fsanitize=, such as address,undefined")
 
+include(cmake/layers.cmake)
 include(cmake/modules.cmake)
+
+if(NOT PAIRKV_BUILD_SERVERS)
+  foreach(module client common policy protocol runtime)
+    add_subdirectory(src/${module} EXCLUDE_FROM_ALL)
+  endforeach()
+  include(cmake/client_library.cmake)
+  return()
+endif()
 
 if(PAIRKV_BUILD_TESTS)
   enable_testing()
@@ -29,3 +41,9 @@ foreach(module_list IN LISTS module_lists)
   cmake_path(GET module_list PARENT_PATH module_directory)
   add_subdirectory(${module_directory})
 endforeach()
+
+pairkv_enforce_layers()
+include(cmake/client_library.cmake)
+if(PROJECT_IS_TOP_LEVEL)
+  include(packaging/install.cmake)
+endif()

@@ -25,12 +25,29 @@ if(PAIRKV_SANITIZER)
 endif()
 
 # Declares the static library pairkv_<name> from every .cc file in the current directory.
-# The remaining arguments are its dependencies.
+# The remaining arguments are its dependencies, which also limit its includes; see layers.cmake.
 function(pairkv_add_module name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_library(pairkv_${name} STATIC ${sources})
   target_compile_options(pairkv_${name} PRIVATE -Werror)
   target_link_libraries(pairkv_${name} PUBLIC pairkv_options ${ARGN})
+  pairkv_register_layer(pairkv_${name})
+endfunction()
+
+# The same for the executable <name>.
+function(pairkv_add_program name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_executable(${name} ${sources})
+  target_compile_options(${name} PRIVATE -Werror)
+  target_link_libraries(${name} PRIVATE ${ARGN})
+  if(NOT PAIRKV_SANITIZER)
+    # The sanitizers bring their own allocator.
+    find_package(mimalloc REQUIRED)
+    target_link_options(${name} PRIVATE LINKER:--no-as-needed)
+    target_link_libraries(${name} PRIVATE mimalloc)
+    target_compile_definitions(${name} PRIVATE PAIRKV_MIMALLOC)
+  endif()
+  pairkv_register_layer(${name})
 endfunction()
 
 # Registers each case of the executable <name>_test with CTest, as <name>.<suite>.<case>.

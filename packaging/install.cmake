@@ -1,33 +1,15 @@
-# The client's shared library, the install rules and the Debian package.
+# The install rules and the Debian package.
 include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 set(packaging_directory ${CMAKE_CURRENT_LIST_DIR})
 
-# The sources are compiled again, so that the servers do not pay for position-independent code.
-# Linking pairkv_client only supplies the dependencies.
-set(sdk_modules client common policy protocol runtime)
-list(TRANSFORM sdk_modules REPLACE "(.+)" "${PROJECT_SOURCE_DIR}/src/\\1/*.cc")
-file(GLOB sdk_sources CONFIGURE_DEPENDS ${sdk_modules})
-list(FILTER sdk_sources EXCLUDE REGEX "/etcd_[a-z_]+\\.cc$")
-add_library(pairkv_sdk SHARED EXCLUDE_FROM_ALL ${sdk_sources})
-add_library(pairkv::client ALIAS pairkv_sdk)
-target_link_libraries(pairkv_sdk PRIVATE pairkv_client)
-target_link_options(pairkv_sdk PRIVATE LINKER:--no-undefined LINKER:--as-needed LINKER:-Bsymbolic)
-target_compile_features(pairkv_sdk PUBLIC cxx_std_20)
-target_include_directories(pairkv_sdk INTERFACE
-  $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>)
-set_target_properties(pairkv_sdk PROPERTIES OUTPUT_NAME pairkv EXPORT_NAME client
-  VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
-if(NOT PROJECT_IS_TOP_LEVEL)
-  return()
-endif()
-
 set(config_directory ${CMAKE_INSTALL_LIBDIR}/cmake/pairkv)
-install(TARGETS pairkv)
+install(TARGETS pairkv pairkv-tools)
 install(TARGETS pairkv_sdk EXPORT pairkv_targets)
 install(EXPORT pairkv_targets NAMESPACE pairkv:: FILE pairkv-config.cmake
   DESTINATION ${config_directory})
-write_basic_package_version_file(pairkv-config-version.cmake COMPATIBILITY SameMinorVersion)
+# The API of an earlier release still compiles.
+write_basic_package_version_file(pairkv-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/pairkv-config-version.cmake
   DESTINATION ${config_directory})
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/ TYPE INCLUDE)

@@ -1,1 +1,1 @@
-pairkv_add_module(checker pairkv_common xxhash)
+pairkv_add_module(checker pairkv_protocol xxhash)

@@ -59,7 +59,8 @@ absl::Status RunSafeToStop(const AdminFlags& flags) {
 
 absl::Status RunWaitBalanced(const AdminFlags& flags) {
   PAIRKV_TRY_VALUE(session, AdminSession::Connect(flags.connection));
-  PAIRKV_TRY(session.WaitUntilBalanced(flags.GetTimeout(), [&](NodeId /*node*/) { return flags.allow_down_nodes; }));
+  PAIRKV_TRY(session.WaitUntilBalanced(flags.GetTimeout(),
+                                       [&](NodeId /*node*/) { return flags.allow_down_nodes; }));
   return PrintSuccess(flags, "all buckets serve, and no move is left");
 }
 
@@ -113,8 +114,11 @@ void AddAdminCommands(CLI::App& app, int& exit_code) {
                     RunSafeToStop)}) {
     command->add_option("ID", flags->node, "The node")->required()->default_str("");
   }
-  const auto [wait, wait_flags] = add_command("wait-balanced", "Wait until every node is up, all buckets serve and no move is left", RunWaitBalanced);
-  wait->add_flag("--allow-down-nodes", wait_flags->allow_down_nodes, "Do not wait for nodes that are down");
+  const auto [wait, wait_flags] = add_command(
+      "wait-balanced", "Wait until every node is up, all buckets serve and no move is left",
+      RunWaitBalanced);
+  wait->add_flag("--allow-down-nodes", wait_flags->allow_down_nodes,
+                 "Do not wait for nodes that are down");
 
   const auto [recover, flags] = add_command(
       "recover-bucket", "Restart buckets that lost both copies from the best remaining data",

@@ -70,7 +70,8 @@ absl::Status AdminSession::CheckNodesUp(const ClusterStatus& status,
   return absl::OkStatus();
 }
 
-absl::Status AdminSession::WaitUntilBalanced(Duration timeout, absl::FunctionRef<bool(NodeId)> may_be_down) {
+absl::Status AdminSession::WaitUntilBalanced(Duration timeout,
+                                             absl::FunctionRef<bool(NodeId)> may_be_down) {
   return RetryUntilReady(timeout, [&]() -> absl::Status {
     PAIRKV_TRY_VALUE(status, GetStatus());
     if (status.is_balanced && status.serving_bucket_count == status.bucket_count) {

@@ -30,7 +30,8 @@ class AdminSession {
   AdminSession(ClusterProbe probe, AdminOptions options)
       : probe_(std::move(probe)), admin_(AdminClient::Create(probe_.loop(), std::move(options))) {}
 
-  absl::Status CheckNodesUp(const ClusterStatus& status, absl::FunctionRef<bool(NodeId)> may_be_down);
+  absl::Status CheckNodesUp(const ClusterStatus& status,
+                            absl::FunctionRef<bool(NodeId)> may_be_down);
 
   ClusterProbe probe_;
   std::unique_ptr<AdminClient> admin_;

@@ -1,56 +1,53 @@
-#include <fcntl.h>
-#include <sys/resource.h>
+#include <fmt/core.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <csignal>
-#include <iostream>
+#include <array>
 
-#include "bench/bench_command.h"
-#include "chaos/chaos_command.h"
 #include "cli/commands.h"
+#include "cluster/command_line.h"
+#include "cluster/process.h"
 
+namespace pairkv {
 namespace {
 
-constexpr int kUsageExitCode = 2;
+struct ToolCommand {
+  const char* name;
+  const char* help;
+};
 
-// A node holds a socket for each client and peer, far more than the usual soft limit of 1,024.
-void RaiseOpenFileLimit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-  // Growing the kernel's descriptor table blocks a process with threads for tens of milliseconds,
-  // so it grows now. See journal/tail-latency.md.
-  constexpr rlim_t kReservedDescriptorCount = 16'384;
-  const int last = static_cast<int>(std::min(limit.rlim_cur, kReservedDescriptorCount)) - 1;
-  if (const int copy = fcntl(STDERR_FILENO, F_DUPFD, last); copy >= 0) close(copy);
+// The commands of pairkv-tools. The servers contain no load generator and no fault injector.
+constexpr std::array<ToolCommand, 3> kToolCommands = {
+    {{"bench", "Run the main job and check every answer"},
+     {"chaos", "Start a cluster, inject faults under load, and check what the clients saw"},
+     {"check-history", "Merge history files and check them"}}};
+
+// Replaces this process with pairkv-tools. Returns only after an error.
+absl::Status ExecuteTools(char** argv) {
+  const std::string program = FindProgram("pairkv-tools");
+  setenv(kServerProgramVariable, GetExecutablePath().c_str(), /*replace=*/1);
+  execvp(program.c_str(), argv);
+  return absl::ErrnoToStatus(
+      errno,
+      fmt::format("`pairkv {}` needs the program pairkv-tools, beside pairkv or in PATH", argv[1]));
+}
+
+void AddCommands(CLI::App& app, int& exit_code) {
+  AddClusterCommands(app, exit_code);
+  AddQueryCommands(app, exit_code);
+  AddAdminCommands(app, exit_code);
+  AddServerCommands(app, exit_code);
+  for (const ToolCommand& tool : kToolCommands) app.add_subcommand(tool.name, tool.help);
 }
 
 }  // namespace
+}  // namespace pairkv
 
 int main(int argc, char** argv) {
-  RaiseOpenFileLimit();
-  std::signal(SIGPIPE, SIG_IGN);
-
-  CLI::App app("A replicated key-value store with atomic multi-key writes", "pairkv");
-  app.set_version_flag("--version", "pairkv " PAIRKV_VERSION);
-  app.require_subcommand(1);
-  app.option_defaults()->always_capture_default();
-  int exit_code = EXIT_SUCCESS;
-  pairkv::AddClusterCommands(app, exit_code);
-  pairkv::AddQueryCommands(app, exit_code);
-  pairkv::AddAdminCommands(app, exit_code);
-  pairkv::AddBenchCommand(app, exit_code);
-  pairkv::AddServerCommands(app, exit_code);
-  pairkv::AddChaosCommands(app, exit_code);
-  try {
-    app.parse(argc, argv);
-  } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitCode;
-  } catch (const std::system_error& error) {
-    if (error.code() == std::errc::broken_pipe) return EXIT_FAILURE;  // As in `pairkv ... | head`.
-    return pairkv::ReportStatus(absl::UnknownError(error.what()));
+  const std::string_view command = argc > 1 ? argv[1] : "";
+  if (std::ranges::any_of(pairkv::kToolCommands,
+                          [&](const auto& tool) { return command == tool.name; })) {
+    return pairkv::ReportStatus(pairkv::ExecuteTools(argv));
   }
-  return exit_code;
+  return pairkv::RunCommandLine(argc, argv, pairkv::AddCommands);
 }

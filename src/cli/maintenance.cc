@@ -30,7 +30,8 @@ absl::Status RestartController(LocalCluster& cluster, uint32_t id, const NodeSet
   PAIRKV_TRY(cluster.Start(ProcessKind::kController, id));
   PAIRKV_TRY_VALUE(session, AdminSession::Connect({.directory = cluster.directory()}));
   // Every node is reported as up only once the active controller is in contact with it.
-  PAIRKV_TRY(session.WaitUntilBalanced(timeout, [&](NodeId node) { return ignored_nodes.contains(node); }));
+  PAIRKV_TRY(session.WaitUntilBalanced(timeout,
+                                       [&](NodeId node) { return ignored_nodes.contains(node); }));
   PAIRKV_TRY(cluster.WaitUntilServing(timeout));
   PrintProgress(fmt::format("controller {} restarted", id));
   return absl::OkStatus();
@@ -48,7 +49,8 @@ absl::Status RestartNode(LocalCluster& cluster, NodeId node, const NodeSet& igno
   PAIRKV_TRY(cluster.Start(ProcessKind::kNode, node));
   PAIRKV_TRY(cluster.WaitForNode(node, timeout));
   if (was_in_service) PAIRKV_TRY(session.Run(&AdminClient::UndrainNode, node));
-  PAIRKV_TRY(session.WaitUntilBalanced(timeout, [&](NodeId other) { return other != node && ignored_nodes.contains(other); }));
+  PAIRKV_TRY(session.WaitUntilBalanced(
+      timeout, [&](NodeId other) { return other != node && ignored_nodes.contains(other); }));
   PrintProgress(fmt::format("node {} restarted", node));
   return absl::OkStatus();
 }

@@ -6,6 +6,7 @@
 #include <asio/ip/host_name.hpp>
 
 #include "cli/heap.h"
+#include "cluster/command_line.h"
 #include "cluster/process.h"
 #include "cluster/status_macros.h"
 #include "common/check.h"
@@ -33,7 +34,7 @@ absl::StatusOr<std::unique_ptr<EventLoop>> StartProcess(const std::string& name,
 
 absl::Status ServeUntilStopped(EventLoop& loop, HttpServer& http, const ServerFlags& flags) {
   if (!flags.http_address.empty()) PAIRKV_TRY(http.Listen(flags.http_address));
-  spdlog::info("pairkv {} started", PAIRKV_VERSION);
+  spdlog::info("pairkv {} started", GetProgramVersion());
   loop.Run();
   spdlog::info("stopping");
   return absl::OkStatus();
@@ -194,7 +195,8 @@ absl::Status RunGateway(const GatewayFlags& flags) {
   PAIRKV_TRY_VALUE(connection,
                    ResolveConnection({.directory = flags.cluster_directory, .seeds = flags.seeds}));
   if (connection.seed_addresses.empty()) {
-    return absl::FailedPreconditionError(fmt::format("no node runs from {}", flags.cluster_directory));
+    return absl::FailedPreconditionError(
+        fmt::format("no node runs from {}", flags.cluster_directory));
   }
   PAIRKV_TRY_VALUE(loop, StartProcess("gateway", flags.server));
   PAIRKV_TRY_VALUE(front_end,

@@ -1,5 +1,6 @@
 // The addresses that a command with --dir may connect to. A copy of a cluster directory lists the
-// same ports as the original, so a port counts only while a process of this directory listens on it.
+// same ports as the original, so a port counts only while a process of this directory listens on
+// it.
 #ifndef PAIRKV_CLUSTER_ENDPOINTS_H_
 #define PAIRKV_CLUSTER_ENDPOINTS_H_
 

@@ -10,8 +10,8 @@
 #include <numeric>
 
 #include "absl/cleanup/cleanup.h"
-#include "cluster/etcd_data.h"
 #include "cluster/endpoints.h"
+#include "cluster/etcd_data.h"
 #include "cluster/files.h"
 #include "cluster/readiness.h"
 #include "cluster/status_macros.h"
@@ -53,7 +53,8 @@ absl::StatusOr<LocalCluster> LocalCluster::Create(const fs::path& directory, uin
       std::min(kControlPortCount + kPortsPerNode * node_count, 65'536U - options.base_port));
   std::iota(ports.begin(), ports.end(), options.base_port);
   if (const absl::Status status = CheckPortsFree(host.name, ports); !status.ok()) {
-    return absl::FailedPreconditionError(fmt::format("{}. Free the port, or choose another --base-port", std::string(status.message())));
+    return absl::FailedPreconditionError(fmt::format(
+        "{}. Free the port, or choose another --base-port", std::string(status.message())));
   }
   PAIRKV_TRY(WriteLayout({host}, options));
   return Open(directory);
@@ -193,8 +194,8 @@ absl::Status LocalCluster::WaitForNode(NodeId node, Duration timeout) const {
 absl::Status LocalCluster::Start(ProcessKind kind, uint32_t id) {
   return UpdateRecord(kind, id, [&](ProcessRecord& record) -> absl::Status {
     if (IsProcessRunning(record.identity)) {
-      return absl::AlreadyExistsError(
-        fmt::format("{} is already running as process {}", record.GetName(), record.identity.pid));
+      return absl::AlreadyExistsError(fmt::format("{} is already running as process {}",
+                                                  record.GetName(), record.identity.pid));
     }
     PAIRKV_TRY(CheckStoppedPortsFree(manifest_));
     return Spawn(record);

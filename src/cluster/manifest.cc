@@ -33,7 +33,8 @@ Json EncodeRecords(const std::filesystem::path& directory,
   return items;
 }
 
-std::vector<ProcessRecord> DecodeRecords(const std::filesystem::path& directory, ProcessKind kind, const Json& items) {
+std::vector<ProcessRecord> DecodeRecords(const std::filesystem::path& directory, ProcessKind kind,
+                                         const Json& items) {
   std::vector<ProcessRecord> records;
   for (const Json& item : items) {
     records.push_back({.kind = kind,

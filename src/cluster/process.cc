@@ -58,6 +58,16 @@ void WaitForExit(std::vector<ProcessIdentity>& processes, std::chrono::seconds t
   }
 }
 
+std::filesystem::path& GetExecutablePathStorage() {
+  static std::filesystem::path path = [] {
+    std::error_code error;
+    const std::string target = std::filesystem::read_symlink("/proc/self/exe", error);
+    // The kernel appends this suffix if the file was replaced after this process started.
+    return std::string(absl::StripSuffix(target, " (deleted)"));
+  }();
+  return path;
+}
+
 }  // namespace
 
 absl::StatusOr<ProcessIdentity> SpawnProcess(std::vector<std::string> arguments,
@@ -113,7 +123,8 @@ bool IsRunningInOtherDirectory(const ProcessIdentity& process,
   const fs::path process_directory = fmt::format("/proc/{}", process.pid);
   std::error_code error;
   const bool is_same = fs::equivalent(process_directory / "cwd", directory, error);
-  if (error != std::errc::permission_denied) return !is_same && fs::exists(process_directory / "cwd", error);
+  if (error != std::errc::permission_denied)
+    return !is_same && fs::exists(process_directory / "cwd", error);
   // Of another user's process, only the command line is readable. It names a file in its directory.
   const std::string prefix = '\0' + (fs::canonical(directory, error) / "").string();
   return ReadFirstLine(process_directory / "cmdline").find(prefix) == std::string::npos;
@@ -146,12 +157,9 @@ const std::string& GetBootId() {
   return kBootId;
 }
 
-std::filesystem::path GetExecutablePath() {
-  std::error_code error;
-  const std::string path = std::filesystem::read_symlink("/proc/self/exe", error);
-  // The kernel appends this suffix if the file was replaced after this process started.
-  return std::string(absl::StripSuffix(path, " (deleted)"));
-}
+std::filesystem::path GetExecutablePath() { return GetExecutablePathStorage(); }
+
+void SetExecutablePath(std::filesystem::path path) { GetExecutablePathStorage() = std::move(path); }
 
 std::string FindProgram(const std::string& name) {
   std::error_code error;

@@ -45,13 +45,20 @@ absl::Status SignalProcess(const ProcessIdentity& process, int signal_number);
 // Sends `signal_number` and SIGCONT, then SIGKILL after 10 s, and waits until all have exited.
 absl::Status StopProcesses(const std::vector<ProcessIdentity>& processes, int signal_number);
 
-// Identifies the running kernel, which all containers of a machine share. Empty if it is unreadable.
+// Identifies the running kernel, which all containers of a machine share. Empty if it is
+// unreadable.
 const std::string& GetBootId();
 
-std::filesystem::path GetExecutablePath();
+// The environment variable in which the pairkv program passes its path to pairkv-tools.
+inline constexpr const char* kServerProgramVariable = "PAIRKV_SERVER_PROGRAM";
 
-// Returns the path of `name` in the directory of this executable if it exists there, else `name`,
-// which SpawnProcess looks up in PATH.
+// Returns the path of the pairkv program: this executable, unless SetExecutablePath was called.
+std::filesystem::path GetExecutablePath();
+// Call it before any thread starts.
+void SetExecutablePath(std::filesystem::path path);
+
+// Returns the path of `name` in the directory of GetExecutablePath() if it exists there, else
+// `name`, which SpawnProcess looks up in PATH.
 std::string FindProgram(const std::string& name);
 
 }  // namespace pairkv

@@ -37,8 +37,7 @@ absl::Status CheckPortsFree(const std::string& host, const std::vector<uint16_t>
       const asio::ip::tcp::acceptor acceptor(context, {asio::ip::make_address(host), port});
     } catch (const std::system_error& error) {
       return absl::FailedPreconditionError(
-          fmt::format("cannot listen on {}:{}: {}",
-                      host, port, error.code().message()));
+          fmt::format("cannot listen on {}:{}: {}", host, port, error.code().message()));
     }
   }
   return absl::OkStatus();

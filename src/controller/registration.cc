@@ -78,7 +78,8 @@ absl::Status CheckRegistration(const ClusterState& state,
                                const control::Registration& registration) {
   const NodeId node = registration.node();
   if (node > kMaxNodeId || registration.process_id() == 0 || registration.address().empty() ||
-      std::max({registration.address().size(), registration.host().size(), registration.machine_id().size()}) > kMaxLabelBytes) {
+      std::max({registration.address().size(), registration.host().size(),
+                registration.machine_id().size()}) > kMaxLabelBytes) {
     return absl::InvalidArgumentError(
         fmt::format("a node needs an ID of at most {}, an address, and an address and a host label "
                     "of at most {} bytes",
@@ -119,7 +120,8 @@ std::string_view IssueIncarnation(ClusterState& state, const control::Registrati
   control::NodeRecord record = old_record == nullptr ? control::NodeRecord() : *old_record;
   const std::string_view defect = FindDiskDefect(record, registration);
   if (!defect.empty()) record.set_first_trusted_incarnation(incarnation);
-  state.SetNodeInfo({node, 0, incarnation, true, registration.address(), ChooseHostLabel(state, registration)});
+  state.SetNodeInfo(
+      {node, 0, incarnation, true, registration.address(), ChooseHostLabel(state, registration)});
   record.set_machine_id(registration.machine_id());
   record.set_node(node);
   record.set_process_id(registration.process_id());

@@ -1,1 +1,1 @@
-pairkv_add_module(replication pairkv_store pairkv_agent)
+pairkv_add_module(replication pairkv_persistence pairkv_store pairkv_agent)

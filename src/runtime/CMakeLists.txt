@@ -1,4 +1,7 @@
 pairkv_add_module(runtime pairkv_common OpenSSL::SSL Threads::Threads uring)
+if(NOT PAIRKV_BUILD_SERVERS)
+  return()
+endif()
 
 # For etcd_store.cc. The definitions must match those of the packaged cpp-httplib library.
 find_package(nlohmann_json REQUIRED)

@@ -44,7 +44,8 @@ std::vector<std::filesystem::path> ListCopiedLogFiles(const std::filesystem::pat
 // Durably sets the modification time and the change time of `path` to the current time.
 absl::Status RenewFileTimes(const std::filesystem::path& path) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  const bool is_renewed = file.is_open() && futimens(file.get(), nullptr) == 0 && fsync(file.get()) == 0;
+  const bool is_renewed =
+      file.is_open() && futimens(file.get(), nullptr) == 0 && fsync(file.get()) == 0;
   return is_renewed ? absl::OkStatus() : MakeFileError("update the times of", path);
 }
 

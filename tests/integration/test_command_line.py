@@ -8,7 +8,15 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import LOOPBACK, PAIRKV, Cluster, is_port_open, run_in_background, run_pairkv, wait_until
+from harness import (
+    LOOPBACK,
+    PAIRKV,
+    Cluster,
+    is_port_open,
+    run_in_background,
+    run_pairkv,
+    wait_until,
+)
 
 VALUES = {f"key:{index}": b"%d" % index for index in range(500)}
 
@@ -123,7 +131,11 @@ def test_containers_on_one_machine_share_the_default_host_label(
         addresses = [f"--listen-address={LOOPBACK}:{port}", f"--resp-address={LOOPBACK}:{port + 1}"]
         exit_stack.enter_context(
             run_in_background(
-                *namespace, f"container-{node_id}", *command, *addresses, f"--controllers={controllers}"
+                *namespace,
+                f"container-{node_id}",
+                *command,
+                *addresses,
+                f"--controllers={controllers}",
             )
         )
         wait_until(lambda count=node_id + 1: len(cluster.get_status()["nodes"]) == count)

@@ -7,7 +7,15 @@ import subprocess
 
 import pytest
 import redis
-from harness import LOOPBACK, PORT_BLOCK_SIZE, Cluster, is_port_open, run_in_background, wait_until
+from harness import (
+    LOOPBACK,
+    PORT_BLOCK_SIZE,
+    Cluster,
+    is_port_open,
+    run_in_background,
+    run_pairkv,
+    wait_until,
+)
 
 KEYS = [f"key{index}" for index in range(100)]
 MISSING_NODE = 3
@@ -81,8 +89,13 @@ def test_copy_with_a_missing_node_never_reaches_the_original(cluster, copy, exit
     ]
     served_key = next(key for key in KEYS if key not in missing_node_keys)
     wait_until(lambda: write_key(served_key))
-    wait_until(lambda: copy.run_json("status", check=False)["nodes"][MISSING_NODE]["state"] != "up")
-    status = copy.run_json("status", check=False)
+
+    def get_status():
+        """--dir reaches only the processes that `pairkv cluster` has started."""
+        return json.loads(run_pairkv("status", "--json", "--seeds", copy.get_seeds()).stdout)
+
+    wait_until(lambda: get_status()["nodes"][MISSING_NODE]["state"] != "up")
+    status = get_status()
     assert status["nodes"][MISSING_NODE]["address"] == ""
     assert "keys" not in status["nodes"][MISSING_NODE]
     assert not write_key(missing_node_keys[0])

@@ -1,9 +1,11 @@
 """Each way to install pairkv, outside the checkout, runs the main job."""
 
+import re
+import shutil
 import subprocess
 
 import pytest
-from harness import LOOPBACK, REPOSITORY, run_cluster
+from harness import LOOPBACK, PAIRKV, REPOSITORY, run_cluster
 
 
 def run_program(*arguments):
@@ -12,16 +14,52 @@ def run_program(*arguments):
     return result.stdout
 
 
+def check_consumer(cluster, build_directory, *cmake_options):
+    """Returns the output of the build."""
+    source = REPOSITORY / "tests/integration/consumer"
+    run_program("cmake", "-GNinja", "-S", source, "-B", build_directory, *cmake_options)
+    output = run_program("cmake", "--build", build_directory)
+    seed = f"{LOOPBACK}:{cluster.get_node(0)['port']}"
+    assert run_program(build_directory / "consumer", seed) == "hello\n"
+    return output
+
+
 def check_installation(prefix, work_directory, *, has_client=True):
     with run_cluster(work_directory / "cluster", binary=prefix / "bin/pairkv") as cluster:
         cluster.run("bench", "--accounts", 2000, "--rate", 500, "--duration", 2)
         cluster.run("verify")
+        assert "--faults" in run_program(cluster.binary, "chaos", "--help")
         if has_client:
-            source, build = REPOSITORY / "tests/integration/consumer", work_directory / "consumer"
-            run_program("cmake", "-GNinja", "-S", source, "-B", build, f"-Dpairkv_ROOT={prefix}")
-            run_program("cmake", "--build", build)
-            seed = f"{LOOPBACK}:{cluster.get_node(0)['port']}"
-            assert run_program(build / "consumer", seed) == "hello\n"
+            check_consumer(cluster, work_directory / "consumer", f"-Dpairkv_ROOT={prefix}")
+
+
+def test_fetching_project_builds_only_the_client(cluster, tmp_path):
+    server_packages = ("CLI11", "GTest", "mimalloc", "nlohmann_json", "prometheus-cpp", "Protobuf")
+    options = [f"-DCMAKE_DISABLE_FIND_PACKAGE_{name}=ON" for name in server_packages]
+    output = check_consumer(cluster, tmp_path / "build", f"-DPAIRKV_SOURCE={REPOSITORY}", *options)
+    assert set(re.findall(r"CMakeFiles/(\w+)\.dir", output)) == {"consumer", "pairkv_sdk"}
+
+
+def test_forbidden_include_fails_the_build(tmp_path):
+    source = tmp_path / "source"
+    for name in ("bench", "cmake", "include", "packaging", "src"):
+        shutil.copytree(REPOSITORY / name, source / name)
+    shutil.copy(REPOSITORY / "CMakeLists.txt", source)
+    (source / "src/common/violation.h").write_text('#include "runtime/event_loop.h"\n')
+    build = tmp_path / "build"
+    run_program("cmake", "-GNinja", "-S", source, "-B", build, "-DPAIRKV_BUILD_TESTS=OFF")
+    result = subprocess.run(["ninja", "-C", build, "pairkv_common"], capture_output=True, text=True)
+    assert result.returncode != 0
+    assert "violation.h: error: includes runtime/event_loop.h" in result.stdout
+
+
+def test_server_contains_no_tools(tmp_path):
+    assert "FaultInjector" in run_program("nm", "--demangle", PAIRKV.with_name("pairkv-tools"))
+    assert "FaultInjector" not in run_program("nm", "--demangle", PAIRKV)
+    result = subprocess.run(
+        [shutil.copy(PAIRKV, tmp_path), "bench"], env={"PATH": ""}, capture_output=True, text=True
+    )
+    assert (result.returncode, "needs the program pairkv-tools" in result.stderr) == (1, True)
 
 
 def test_debian_package(tmp_path):

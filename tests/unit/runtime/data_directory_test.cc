@@ -34,7 +34,8 @@ TEST(FileTimesTest, WriteAfterABackwardClockStepIsNoCopy) {
 // Writes a file whose modification time is an hour before its birth time.
 void WriteBackdatedFile(const std::string& path) {
   std::ofstream(path) << "records";
-  std::filesystem::last_write_time(path, std::filesystem::last_write_time(path) - std::chrono::hours(1));
+  std::filesystem::last_write_time(path,
+                                   std::filesystem::last_write_time(path) - std::chrono::hours(1));
   std::this_thread::sleep_for(std::chrono::milliseconds(20));  // File times advance in ticks.
 }
 

@@ -1,0 +1,1 @@
+pairkv_add_program(pairkv-tools pairkv_bench pairkv_chaos pairkv_cluster)

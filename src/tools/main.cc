@@ -1,0 +1,18 @@
+// pairkv-tools, which `pairkv bench`, `pairkv chaos` and `pairkv check-history` execute.
+#include <CLI/CLI.hpp>
+#include <cstdlib>
+
+#include "bench/bench_command.h"
+#include "chaos/chaos_command.h"
+#include "cluster/command_line.h"
+#include "cluster/process.h"
+
+int main(int argc, char** argv) {
+  const char* server_program = std::getenv(pairkv::kServerProgramVariable);
+  pairkv::SetExecutablePath(server_program != nullptr ? server_program
+                                                      : pairkv::FindProgram("pairkv"));
+  return pairkv::RunCommandLine(argc, argv, [](CLI::App& app, int& exit_code) {
+    pairkv::AddBenchCommand(app, exit_code);
+    pairkv::AddChaosCommands(app, exit_code);
+  });
+}
