@@ -105,7 +105,7 @@ class ClientTest : public testing::Test {
   std::deque<ReceivedRequest> requests_;
   std::vector<std::unique_ptr<FakeNode>> nodes_;
   SimProcess process_{network_, "client"};
-  ClientCoreOptions options_{.seed_addresses = {"node0:1"}, .one_round = {.max_load = 0}};
+  ClientCoreOptions options_{.seed_addresses = {"node0:1"}};
   std::unique_ptr<ClientCore> client_;
 };
 

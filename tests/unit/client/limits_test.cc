@@ -39,6 +39,7 @@ TEST_F(LimitsTest, FullWindowHoldsOnlyItsOwnPair) {
 
 // As when every fourth trade on a hot key waits for the vote of a paused participant.
 TEST_F(LimitsTest, OvertakenCommitsDoNotFillTheWindow) {
+  options_.one_round.max_load = 0;  // Only the commits that a home coordinates can be overtaken.
   options_.max_requests_per_pair = 16;
   size_t request_count = 0;
   for (size_t call_count = 1; call_count <= 300; ++call_count) {
@@ -51,6 +52,7 @@ TEST_F(LimitsTest, OvertakenCommitsDoNotFillTheWindow) {
 }
 
 TEST_F(LimitsTest, ReadsDoNotOvertakeCommits) {
+  options_.one_round.max_load = 0;  // Only the commits that a home coordinates can be overtaken.
   options_.max_requests_per_pair = 16;
   size_t commit_count = 0;
   for (int step = 0; step < 100; ++step) {

@@ -9,7 +9,6 @@ class OneRoundTest : public ClientTest {
  protected:
   // Only open channels carry prepares.
   OneRoundTest() {
-    options_.one_round = {};
     options_.connect_eagerly = true;
     EXPECT_TRUE(AwaitMap(GetClient()).ok());
     simulation_.RunFor(5ms);
