@@ -7,7 +7,22 @@
 namespace pairkv {
 
 struct TransportTuning {
-  void RandomizeParameters(TuningRandomizer& /*randomizer*/) {}
+  // The time that one loop iteration spends on the new input of ordinary connections, and again on
+  // their backlog. One connection gets `input_slice` of it at a time.
+  Duration input_budget = std::chrono::milliseconds(4);
+  Duration input_slice = std::chrono::milliseconds(1);
+  // A connection to a host name uses the name's last addresses if its lookup takes longer.
+  Duration max_lookup_wait = std::chrono::milliseconds(20);
+  // Packets are spaced while the median queueing delay exceeds this, unless the process sends fewer
+  // than `min_spaced_packets_per_second`, and so is not the cause of the queue.
+  Duration tolerated_queueing_delay = std::chrono::milliseconds(8);
+  int64_t min_spaced_packets_per_second = 2000;
+
+  void RandomizeParameters(TuningRandomizer& randomizer) {
+    randomizer.ScaleParameters(input_budget, input_slice);
+    randomizer.DrawParameter(tolerated_queueing_delay, Duration::zero(), tolerated_queueing_delay);
+    randomizer.DrawParameter(min_spaced_packets_per_second, 0, min_spaced_packets_per_second);
+  }
 };
 
 }  // namespace pairkv

@@ -154,6 +154,8 @@ size_t Channel::OnData(std::string_view input) {
   destroyed_flag_ = &destroyed;
   size_t offset = 0;
   size_t previewed_bytes = 0;
+  // A short request can cause much work. Other frames cause work in proportion to their size.
+  const bool may_yield = credentials_ != nullptr && remote_.kind == ChannelKind::kClient;
   absl::Status status;
   MessageType type{};
   while (status.ok() && !is_closing_ && input.size() - offset >= kFrameHeaderBytes) {
@@ -169,6 +171,10 @@ size_t Channel::OnData(std::string_view input) {
       break;
     }
     if (input.size() - offset - kFrameHeaderBytes < payload_bytes) break;
+    if (may_yield && offset > 0 && runtime_.ShouldYield()) {
+      connection_->YieldInput();
+      break;
+    }
     if (previewer_ != nullptr && offset >= previewed_bytes) {
       previewed_bytes = offset + previewer_->AddFrames(input.substr(offset));
       previewer_->Finish();
@@ -209,6 +215,9 @@ absl::Status Channel::HandleFrame(MessageType type, std::string_view payload) {
   if (absl::Status status = AcceptHello(payload); !status.ok()) return status;
   runtime_.Cancel(close_timer_);
   is_open_ = true;
+  if (remote_.kind == ChannelKind::kPeer || remote_.kind == ChannelKind::kControl) {
+    connection_->SetHighPriority();
+  }
   if (credentials_ != nullptr) {
     // Copies fill whole segments, and failure detection relies on the control channel.
     is_upgrade_expected_ =

@@ -42,7 +42,8 @@ class RespServerImpl final : public RespServer, private resp::Session::Owner {
 
  private:
   void Accept(std::unique_ptr<Connection> connection) {
-    if (sessions_.size() >= state_.options.max_connection_count) {
+    if (sessions_.size() >= state_.options.max_connection_count ||
+        connection->IsNearDescriptorLimit()) {
       state_.runtime.counters().Increment("resp_rejected_connections");
       connection->GetOutput().Append("-ERR max number of clients reached\r\n");
       return;

@@ -1,4 +1,4 @@
-pairkv_add_module(runtime pairkv_common OpenSSL::SSL Threads::Threads uring)
+pairkv_add_module(runtime pairkv_common pairkv_policy OpenSSL::SSL Threads::Threads uring)
 if(NOT PAIRKV_BUILD_SERVERS)
   return()
 endif()

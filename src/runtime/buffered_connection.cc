@@ -9,14 +9,28 @@ namespace {
 
 constexpr size_t kMaxSpareBytes = size_t{2} << 20U;
 constexpr size_t kMaxSpareBufferBytes = size_t{512} << 10U;
+constexpr size_t kMaxSmallFlushBytes = size_t{32} << 10U;
+constexpr size_t kLargeFlushBudgetBytes = 4 * kMaxFlushBytes;
+// A connection in the backlog stops reading above this.
+constexpr size_t kMaxBacklogInputBytes = size_t{256} << 10U;
 
 }  // namespace
 
 void FlushQueue::FlushConnections() {
   const size_t count = connections_.size();
+  size_t postponed_count = 0;
+  size_t large_flush_bytes = 0;
   for (size_t index = 0; index < count; ++index) {
     BufferedConnection* connection = std::exchange(connections_[index], nullptr);
     if (connection == nullptr) continue;
+    if (const size_t byte_count = connection->output_.size();
+        byte_count > kMaxSmallFlushBytes && !connection->is_high_priority_) {
+      if (large_flush_bytes >= kLargeFlushBudgetBytes) {
+        connections_[postponed_count++] = connection;
+        continue;
+      }
+      large_flush_bytes += std::min(byte_count, kMaxFlushBytes);
+    }
     connection->is_flush_queued_ = false;
     if (connection->has_failed_ ||
         (connection->output_.empty() && !connection->HasTransportOutput())) {
@@ -25,7 +39,8 @@ void FlushQueue::FlushConnections() {
       connection->Flush();
     }
   }
-  connections_.erase(connections_.begin(), connections_.begin() + static_cast<ptrdiff_t>(count));
+  connections_.erase(connections_.begin() + static_cast<ptrdiff_t>(postponed_count),
+                     connections_.begin() + static_cast<ptrdiff_t>(count));
 }
 
 void FlushQueue::LendStorage(ByteBuffer& buffer) {
@@ -47,23 +62,29 @@ void FlushQueue::ReclaimStorage(ByteBuffer& buffer) {
   }
 }
 
-BufferedConnection::BufferedConnection(Runtime& runtime, FlushQueue& flush_queue)
-    : flush_queue_(flush_queue),
-      input_timer_(runtime, [this] { DeliverPendingInput(); }),
-      drain_timer_(runtime, [this] { ReportDrained(); }) {}
+BufferedConnection::BufferedConnection(ConnectionContext& context)
+    : context_(context),
+      input_timer_(context.runtime,
+                   [this] {
+                     const bool needs_slice = is_input_pending_ && !is_paused_;
+                     if (!is_in_backlog_ && (!needs_slice || TryStartSlice()))
+                       DeliverPendingInput();
+                   }),
+      drain_timer_(context.runtime, [this] { ReportDrained(); }) {}
 
 BufferedConnection::~BufferedConnection() {
   if (destroyed_flag_ != nullptr) *destroyed_flag_ = true;
+  if (is_in_backlog_) context_.input_scheduler.RemoveFromBacklog(*this);
   if (is_flush_queued_) {
-    *std::find(flush_queue_.connections_.rbegin(), flush_queue_.connections_.rend(), this) =
-        nullptr;
+    std::vector<BufferedConnection*>& connections = context_.flush_queue.connections_;
+    *std::find(connections.rbegin(), connections.rend(), this) = nullptr;
   }
 }
 
 ByteBuffer& BufferedConnection::GetOutput() {
   if (!is_flush_queued_) {
     RequestFlush();
-    flush_queue_.LendStorage(output_);
+    context_.flush_queue.LendStorage(output_);
   }
   return output_;
 }
@@ -81,19 +102,27 @@ void BufferedConnection::SetReadingPaused(bool paused) {
   }
 }
 
+void BufferedConnection::YieldInput() {
+  is_input_pending_ = true;
+  if (!std::exchange(is_in_backlog_, true)) context_.input_scheduler.AddToBacklog(*this);
+}
+
 void BufferedConnection::RequestFlush() {
-  if (!std::exchange(is_flush_queued_, true)) flush_queue_.connections_.push_back(this);
+  if (std::exchange(is_flush_queued_, true)) return;
+  FlushQueue& queue = context_.flush_queue;
+  queue.connections_.push_back(this);
+  if (queue.on_queued_) queue.on_queued_();
 }
 
 void BufferedConnection::ConsumeOutput(size_t byte_count) {
   output_.Consume(byte_count);
   if (!output_.empty()) return;
-  flush_queue_.ReclaimStorage(output_);
+  context_.flush_queue.ReclaimStorage(output_);
   if (is_drain_requested_) drain_timer_.Start(Duration::zero());
 }
 
 void BufferedConnection::DeliverInput(std::string_view bytes) {
-  if (is_paused_) {
+  if (is_paused_ || is_in_backlog_ || !TryStartSlice()) {
     QueueInput(bytes);
   } else if (!is_close_reported_) {
     CallOnData(bytes);
@@ -103,7 +132,7 @@ void BufferedConnection::DeliverInput(std::string_view bytes) {
 void BufferedConnection::QueueInput(std::string_view bytes) {
   input_.Append(bytes);
   is_input_pending_ = true;
-  if (!is_paused_) {
+  if (!is_paused_ && !(is_in_backlog_ && input_.size() > kMaxBacklogInputBytes)) {
     input_timer_.Defer();
   } else if (!std::exchange(is_input_blocked_, true)) {
     SetInputBlocked(true);
@@ -121,6 +150,17 @@ void BufferedConnection::Fail(const absl::Status& reason) {
   RequestFlush();
   // Not deferred: a handler that reconnects at once must not keep one iteration from ending.
   input_timer_.Start(Duration::zero());
+}
+
+bool BufferedConnection::TryStartSlice() {
+  if (is_high_priority_ || context_.input_scheduler.TryStartSlice()) return true;
+  YieldInput();
+  return false;
+}
+
+void BufferedConnection::RunSlice() {
+  is_in_backlog_ = false;
+  DeliverPendingInput();
 }
 
 bool BufferedConnection::CallOnData(std::string_view bytes) {
@@ -153,6 +193,7 @@ bool BufferedConnection::CallOnData(std::string_view bytes) {
 void BufferedConnection::DeliverPendingInput() {
   if (is_close_reported_) return;
   if (is_input_pending_ && !is_paused_ && !CallOnData({})) return;
+  if (is_in_backlog_) return;
   if (!has_failed_) {
     if (is_paused_ || is_input_pending_) return;
     if (std::exchange(is_input_blocked_, false)) SetInputBlocked(false);

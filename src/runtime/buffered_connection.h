@@ -4,19 +4,26 @@
 
 #include <vector>
 
+#include "runtime/input_scheduler.h"
 #include "runtime/runtime.h"
 
 namespace pairkv {
 
 class BufferedConnection;
 
+// The most output that one connection sends, or encrypts, in one loop iteration.
+inline constexpr size_t kMaxFlushBytes = size_t{512} << 10U;
+
 // The connections that have output to send at the end of this loop iteration, and the buffers
 // that they borrow for it, so that an idle connection holds none.
 class FlushQueue {
  public:
   bool empty() const { return connections_.empty(); }
-  // Flushes the queued connections. Those that are queued meanwhile stay queued.
+  // Flushes the queued connections, but only the first few of those with much output. The others
+  // stay queued, ahead of those that are queued meanwhile.
   void FlushConnections();
+  // For an owner that does not call FlushConnections in every loop iteration.
+  void set_on_queued(Callback on_queued) { on_queued_ = std::move(on_queued); }
 
   // Gives `buffer` the most recently returned storage, if it has none.
   void LendStorage(ByteBuffer& buffer);
@@ -27,13 +34,21 @@ class FlushQueue {
   friend class BufferedConnection;
 
   std::vector<BufferedConnection*> connections_;  // Null for a destroyed connection.
+  Callback on_queued_;
   std::vector<ByteBuffer> spare_buffers_;
   size_t spare_bytes_ = 0;
 };
 
-class BufferedConnection : public Connection {
+// What the connections of one kind, such as TCP or TLS, share.
+struct ConnectionContext {
+  Runtime& runtime;
+  InputScheduler& input_scheduler;
+  FlushQueue flush_queue;
+};
+
+class BufferedConnection : public Connection, private InputScheduler::Task {
  public:
-  BufferedConnection(Runtime& runtime, FlushQueue& flush_queue);
+  explicit BufferedConnection(ConnectionContext& context);
   ~BufferedConnection() override;
 
   void SetHandler(Handler* handler) final { handler_ = handler; }
@@ -41,9 +56,11 @@ class BufferedConnection : public Connection {
   size_t GetUnsentBytes() const override { return output_.size(); }
   void NotifyWhenDrained() final;
   void SetReadingPaused(bool paused) final;
+  void YieldInput() final;
+  void SetHighPriority() override { is_high_priority_ = true; }
 
  protected:
-  // Sends as much of output() as possible.
+  // Sends a prefix of output(), and sees to it that Flush is called again for the rest.
   virtual void Flush() = 0;
   // Asks the transport to stop or to resume passing input. A pause takes effect only when input
   // arrives during it, which saves two system calls for each pause that ends earlier.
@@ -53,6 +70,7 @@ class BufferedConnection : public Connection {
   // Whether Flush must be called although output() is empty.
   virtual bool HasTransportOutput() const { return false; }
 
+  ConnectionContext& context() { return context_; }
   ByteBuffer& output() { return output_; }
   bool is_input_blocked() const { return is_input_blocked_; }
   bool has_failed() const { return has_failed_; }
@@ -62,6 +80,8 @@ class BufferedConnection : public Connection {
   void ConsumeOutput(size_t byte_count);
   // Passes `bytes` to the handler, which may destroy this connection.
   void DeliverInput(std::string_view bytes);
+  // Removes the input that is queued for the handler.
+  ByteBuffer TakeQueuedInput() { return std::move(input_); }
   // The next three call the handler later.
   void QueueInput(std::string_view bytes);
   void EndInput();
@@ -71,18 +91,23 @@ class BufferedConnection : public Connection {
  private:
   friend class FlushQueue;
 
+  // Returns true if the handler may run now, and otherwise joins the backlog.
+  bool TryStartSlice();
+  void RunSlice() final;
   // Returns false if the handler destroyed this connection.
   bool CallOnData(std::string_view bytes);
   void DeliverPendingInput();
   void ReportDrained();
 
-  FlushQueue& flush_queue_;
+  ConnectionContext& context_;
   Handler* handler_ = nullptr;
   ByteBuffer input_;
   ByteBuffer output_;
   bool* destroyed_flag_ = nullptr;
   bool is_flush_queued_ = false;
   bool is_paused_ = false;
+  bool is_high_priority_ = false;
+  bool is_in_backlog_ = false;  // Of the InputScheduler.
   bool is_input_blocked_ = false;
   bool is_input_pending_ = false;  // Whether the handler must be offered input_.
   bool is_drain_requested_ = false;

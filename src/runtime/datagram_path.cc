@@ -1,34 +1,21 @@
 #include "runtime/datagram_path.h"
 
-#include <netinet/tcp.h>
-
-#include "runtime/clock.h"
+#include <fmt/core.h>
 
 namespace pairkv {
 
 std::unique_ptr<DatagramPath> DatagramPath::Create(Runtime& runtime, DatagramSocketSet& sockets,
-                                                   const FileDescriptor& tcp_socket,
-                                                   bool is_acceptor, Owner& owner) {
-  SocketAddress local;
-  SocketAddress remote;
-  socklen_t length = sizeof(SocketAddress);
-  if (getsockname(tcp_socket.get(), &local.generic, &length) != 0 ||
-      getpeername(tcp_socket.get(), &remote.generic, &length) != 0) {
-    return nullptr;
-  }
-  (is_acceptor ? remote : local).SetPort(0);
-  DatagramSocket* socket = sockets.GetSocket(local);
+                                                   const Addresses& addresses, Owner& owner) {
+  DatagramSocket* socket = sockets.GetSocket(addresses.local);
   if (socket == nullptr) return nullptr;
-  return std::make_unique<DatagramPath>(runtime, sockets, *socket, tcp_socket, remote, owner);
+  return std::make_unique<DatagramPath>(runtime, sockets, *socket, addresses.remote, owner);
 }
 
 DatagramPath::DatagramPath(Runtime& runtime, DatagramSocketSet& sockets, DatagramSocket& socket,
-                           const FileDescriptor& tcp_socket, const SocketAddress& remote,
-                           Owner& owner)
+                           const SocketAddress& remote, Owner& owner)
     : runtime_(runtime),
       sockets_(sockets),
       socket_(socket),
-      tcp_socket_(tcp_socket),
       owner_(owner),
       remote_(remote),
       held_flush_count_(runtime.counters().Get("held_flushes")),
@@ -59,13 +46,18 @@ size_t DatagramPath::Flush(std::string_view bytes, ByteBuffer& tcp_output) {
   return sent_bytes;
 }
 
-std::optional<std::string_view> DatagramPath::ReceiveRecords(std::string_view input,
-                                                             ByteBuffer& storage) {
+absl::StatusOr<std::string_view> DatagramPath::ReceiveRecords(std::string_view input,
+                                                              ByteBuffer& storage) {
   std::string_view last_part;
   while (!input.empty()) {
     storage.Append(last_part);
     const std::optional<std::string_view> part = stream_.ReceiveRecord(input, GetReceiveTime());
-    if (!part) return std::nullopt;
+    if (!part) {
+      const SegmentHeader& header = stream_.record_header();
+      return absl::InvalidArgumentError(
+          fmt::format("invalid TCP record with offset={} ack_offset={} flags={}", header.offset,
+                      header.ack_offset, header.flags));
+    }
     last_part = *part;
   }
   ScheduleWork();
@@ -94,17 +86,14 @@ void DatagramPath::SendDatagram(const SegmentHeader& header, std::string_view pa
 // A datagram of the size of a TCP segment fits the path's MTU.
 size_t DatagramPath::GetMaxPayloadBytes() const {
   constexpr size_t kHeaderBytes = DatagramSocket::kSegmentOverheadBytes;
-  int segment_bytes = 0;
-  socklen_t length = sizeof(segment_bytes);
-  getsockopt(tcp_socket_.get(), IPPROTO_TCP, TCP_MAXSEG, &segment_bytes, &length);
-  return std::clamp<size_t>(segment_bytes, kHeaderBytes, DatagramSocket::kMaxDatagramBytes) -
+  return std::clamp(owner_.GetMaxSegmentBytes(), kHeaderBytes, DatagramSocket::kMaxDatagramBytes) -
          kHeaderBytes;
 }
 
 // Runtime::GetTime is cached, so input can arrive after it. That would shorten a measured round
 // trip, and the least one is the base of all queueing delays.
 Time DatagramPath::GetReceiveTime() const {
-  return stream_.is_paced() ? ReadClock<std::chrono::steady_clock>() : runtime_.GetTime();
+  return stream_.is_paced() ? runtime_.ReadPreciseTime() : runtime_.GetTime();
 }
 
 void DatagramPath::ScheduleWork() {

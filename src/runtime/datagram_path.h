@@ -1,9 +1,8 @@
-// Connects the HybridStream of one TCP connection to a DatagramSocket and to a timer.
+// Connects the HybridStream of one connection to a DatagramSocket and to a timer.
 #ifndef PAIRKV_RUNTIME_DATAGRAM_PATH_H_
 #define PAIRKV_RUNTIME_DATAGRAM_PATH_H_
 
 #include <memory>
-#include <optional>
 
 #include "runtime/datagram_socket.h"
 #include "runtime/hybrid_stream.h"
@@ -20,15 +19,22 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
     virtual void OnDatagramInput(std::string_view bytes) = 0;
     // is_flush_due() became true.
     virtual void OnFlushDue() = 0;
+    // The most bytes that one packet of the reliable stream carries.
+    virtual size_t GetMaxSegmentBytes() const = 0;
   };
 
-  // `tcp_socket` is connected, and outlives the path. An acceptor receives datagrams on the port of
-  // its listener. Returns null if that UDP port is unavailable.
+  // An acceptor receives datagrams on the port of its listener, and learns the remote port from
+  // them, so its `remote` has port 0. A dialer's `local` has port 0.
+  struct Addresses {
+    SocketAddress local;
+    SocketAddress remote;
+  };
+
+  // Returns null if `addresses.local` cannot be bound.
   static std::unique_ptr<DatagramPath> Create(Runtime& runtime, DatagramSocketSet& sockets,
-                                              const FileDescriptor& tcp_socket, bool is_acceptor,
-                                              Owner& owner);
+                                              const Addresses& addresses, Owner& owner);
   DatagramPath(Runtime& runtime, DatagramSocketSet& sockets, DatagramSocket& socket,
-               const FileDescriptor& tcp_socket, const SocketAddress& remote, Owner& owner);
+               const SocketAddress& remote, Owner& owner);
   ~DatagramPath() override { socket_.UnregisterReceiver(local_token_); }
 
   uint64_t local_token() const { return local_token_; }
@@ -44,9 +50,8 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
   bool is_flush_due() const { return stream_.is_flush_due(); }
   void ExpireHold() { stream_.ExpireHold(); }
   size_t GetUnacknowledgedBytes() const { return stream_.GetUnacknowledgedBytes(); }
-  // Returns the new bytes in the records of `input`, as a view of `input` or of `storage`, or
-  // nullopt if a record is malformed.
-  std::optional<std::string_view> ReceiveRecords(std::string_view input, ByteBuffer& storage);
+  // Returns the new bytes in the records of `input`, as a view of `input` or of `storage`.
+  absl::StatusOr<std::string_view> ReceiveRecords(std::string_view input, ByteBuffer& storage);
 
  private:
   void OnDatagram(const SocketAddress& source, std::string_view segment) override;
@@ -64,7 +69,6 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
   Runtime& runtime_;
   DatagramSocketSet& sockets_;
   DatagramSocket& socket_;
-  const FileDescriptor& tcp_socket_;
   Owner& owner_;
   SocketAddress remote_;  // An acceptor learns the port from datagrams; it is 0 before.
   std::shared_ptr<PacketPacer> pacer_;  // Of remote_. Null before the first datagram.

@@ -1,5 +1,5 @@
-// UDP sockets that the connections of one event loop share. A datagram is a sequence of segments,
-// each after the 8-byte token of its receiver.
+// Datagram sockets that the connections of one event loop share. A datagram is a sequence of
+// segments, each after the 8-byte token of its receiver.
 #ifndef PAIRKV_RUNTIME_DATAGRAM_SOCKET_H_
 #define PAIRKV_RUNTIME_DATAGRAM_SOCKET_H_
 
@@ -8,14 +8,13 @@
 
 #include <array>
 #include <memory>
+#include <span>
 #include <string_view>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
 #include "common/counters.h"
-#include "runtime/file_descriptor.h"
 #include "runtime/packet_pacer.h"
-#include "runtime/poller.h"
 #include "runtime/segment_header.h"
 
 namespace pairkv {
@@ -45,6 +44,7 @@ union SocketAddress {
   }
 };
 
+// A subclass performs the I/O.
 class DatagramSocket {
  public:
   static constexpr size_t kMaxDatagramBytes = 8192;
@@ -57,13 +57,10 @@ class DatagramSocket {
     virtual void OnDatagram(const SocketAddress& source, std::string_view segment) = 0;
   };
 
-  // Returns null if `address` cannot be bound.
-  static std::unique_ptr<DatagramSocket> Open(Poller& poller, Counters& counters,
-                                              const SocketAddress& address);
-  DatagramSocket(Poller& poller, Counters& counters, FileDescriptor socket,
-                 const SocketAddress& address);
+  // A port of 0 in `address` stands for one that the system chooses.
+  DatagramSocket(Counters& counters, const SocketAddress& address);
+  virtual ~DatagramSocket() = default;
 
-  // As passed to Open.
   const SocketAddress& address() const { return address_; }
 
   // Returns an unpredictable token that is not 0.
@@ -76,41 +73,44 @@ class DatagramSocket {
                     std::string_view payload, size_t max_shared_bytes);
   void SendQueuedDatagrams();
 
- private:
+ protected:
   static constexpr size_t kBatchSize = 32;
 
-  // The arguments of sendmmsg or recvmmsg.
-  struct Batch {
-    Batch();
-
-    std::array<mmsghdr, kBatchSize> messages{};
-    std::array<iovec, kBatchSize> vectors{};
-    std::array<SocketAddress, kBatchSize> addresses;
-    std::unique_ptr<char[]> buffers;  // kMaxDatagramBytes for each message.
+  struct Datagram {
+    SocketAddress remote;
+    size_t byte_count = 0;
+    std::array<char, kMaxDatagramBytes> bytes;
   };
 
-  void ReceiveDatagrams();
-  void DispatchSegments(const SocketAddress& source, std::string_view datagram);
+  // Returns an unpredictable number.
+  virtual uint64_t GenerateToken() = 0;
+  // Sends at most kBatchSize `datagrams`, each of which may be lost, duplicated or delayed.
+  virtual void TransmitDatagrams(std::span<Datagram> datagrams) = 0;
+  // Passes each segment of a received `datagram` to its receiver.
+  void DispatchDatagram(const SocketAddress& source, std::string_view datagram);
 
-  const FileDescriptor socket_;
+ private:
   const SocketAddress address_;
-  ReadWatcher watcher_;
   absl::flat_hash_map<uint64_t, Receiver*> receivers_;
   uint64_t& sent_count_;
   uint64_t& received_count_;
   uint64_t& shared_segment_count_;
   size_t queued_count_ = 0;
-  Batch send_batch_;
-  Batch receive_batch_;
+  const std::unique_ptr<Datagram[]> queued_ =
+      std::make_unique_for_overwrite<Datagram[]>(kBatchSize);
 };
 
 // At most one socket for each local address, opened on demand and kept until the loop ends.
 class DatagramSocketSet {
  public:
-  DatagramSocketSet(Poller& poller, Counters& counters, Duration max_spacing)
-      : poller_(poller),
+  // Returns null if the address cannot be bound.
+  using SocketFactory = absl::AnyInvocable<std::unique_ptr<DatagramSocket>(const SocketAddress&)>;
+
+  DatagramSocketSet(SocketFactory open_socket, Counters& counters, Duration max_spacing,
+                    const TransportTuning& tuning = {})
+      : open_socket_(std::move(open_socket)),
         counters_(counters),
-        network_controller_(max_spacing, counters),
+        network_controller_(max_spacing, counters, tuning),
         loopback_controller_(Duration::zero(), counters) {}
 
   // A port of 0 in `address` matches any port. Returns null if there can be no such socket.
@@ -122,7 +122,7 @@ class DatagramSocketSet {
  private:
   class RegisteredPacer;  // Removes itself from pacers_.
 
-  Poller& poller_;
+  SocketFactory open_socket_;
   Counters& counters_;
   std::vector<std::unique_ptr<DatagramSocket>> sockets_;
   SpacingController network_controller_;

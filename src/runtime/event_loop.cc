@@ -15,6 +15,7 @@
 #include "runtime/tcp.h"
 #include "runtime/timer_queue.h"
 #include "runtime/tls.h"
+#include "runtime/udp_socket.h"
 
 namespace pairkv {
 namespace {
@@ -49,12 +50,8 @@ class LinuxEventLoop final : public EventLoop {
         poller_(std::move(poller)),
         wakeup_(std::move(wakeup)),
         wakeup_watcher_(*poller_, wakeup_.get(), [this] { RunPosted(); }),
-        socket_context_{*this,
-                        *poller_,
-                        resolver_,
-                        socket_queue_,
-                        options_.use_datagrams ? &datagram_sockets_ : nullptr,
-                        source} {
+        socket_context_{socket_connections_, *poller_, resolver_,
+                        options_.use_datagrams ? &datagram_sockets_ : nullptr, source} {
     const int error = wakeup_watcher_.SetEnabled(true);
     PAIRKV_CHECK(error == 0, "watching the eventfd failed: errno={}", error);
   }
@@ -76,7 +73,9 @@ class LinuxEventLoop final : public EventLoop {
     }
     return unix_time_ms_;
   }
+  Time ReadPreciseTime() const override { return ReadClock<std::chrono::steady_clock>(); }
   uint64_t GenerateRandom() override { return random_(); }
+  bool ShouldYield() override { return input_scheduler_.IsSliceOver(); }
 
   TimerId Schedule(Duration delay, Callback callback) override {
     return timers_.Schedule(GetTime() + std::clamp(delay, Duration::zero(), kMaxTimerDelay),
@@ -90,7 +89,7 @@ class LinuxEventLoop final : public EventLoop {
     const auto callback = std::make_shared<AcceptCallback>(std::move(on_accept));
     auto listener = ListenTcp(
         socket_context_, address, [this, callback](std::unique_ptr<Connection> connection) {
-          (*callback)(tls_.WrapAccepted(*this, tls_queue_, std::move(connection)));
+          (*callback)(tls_.WrapAccepted(tls_connections_, std::move(connection)));
         });
     if (listener.ok() && options_.use_in_process_connections) local_listeners_[address] = callback;
     return listener;
@@ -99,11 +98,13 @@ class LinuxEventLoop final : public EventLoop {
   std::unique_ptr<Connection> Connect(const std::string& address) override {
     const auto listener = local_listeners_.find(address);
     if (listener != local_listeners_.end() && !listener->second.expired()) {
-      return ConnectInProcess(*this, in_process_queue_, listener->second);
+      return ConnectInProcess(in_process_connections_, listener->second);
     }
-    return tls_.WrapOutgoing(*this, tls_queue_, ConnectTcp(socket_context_, address),
+    return tls_.WrapOutgoing(tls_connections_, ConnectTcp(socket_context_, address),
                              GetHost(address));
   }
+
+  void PrefetchAddress(const std::string& address) override { resolver_.Prefetch(address); }
 
   absl::StatusOr<std::unique_ptr<Disk>> OpenDisk(const std::string& directory) override {
     return OpenFileDisk(*this, *poller_, directory, options_.use_io_uring_for_disk);
@@ -113,6 +114,7 @@ class LinuxEventLoop final : public EventLoop {
     PAIRKV_CHECK(!is_running_, "Run was called from a callback");
     is_running_ = true;
     UpdateTime();
+    input_scheduler_.StartBudget();
     FinishIteration();
     while (!is_stop_requested_.load(std::memory_order_acquire)) RunIteration();
     is_stop_requested_ = false;
@@ -154,8 +156,10 @@ class LinuxEventLoop final : public EventLoop {
     poller_->WaitForEvents(timeout);
     ++iteration_count_;
     const Time wake_time = UpdateTime();
+    input_scheduler_.StartBudget();
     poller_->DispatchEvents();
     UpdateTime();
+    input_scheduler_.StartBudget();
     // Input that arrived during a pause may have missed this poll. The timers that expired
     // during the pause wait for the next one, so that a timeout never overtakes its reply.
     const bool was_paused = wake_time > start_time + timeout + kPauseThreshold;
@@ -164,8 +168,8 @@ class LinuxEventLoop final : public EventLoop {
   }
 
   Duration GetWaitTimeout() const {
-    if (timers_.has_deferred() || !in_process_queue_.empty() || !tls_queue_.empty() ||
-        !socket_queue_.empty()) {
+    if (timers_.has_deferred() || !in_process_connections_.flush_queue.empty() ||
+        !tls_connections_.flush_queue.empty() || !socket_connections_.flush_queue.empty()) {
       return Duration::zero();
     }
     const std::optional<Time> deadline = timers_.GetNextDeadline();
@@ -175,12 +179,13 @@ class LinuxEventLoop final : public EventLoop {
 
   void FinishIteration() {
     timers_.RunDeferred();
-    for (int round = 0; round < kMaxInProcessRoundCount && !in_process_queue_.empty(); ++round) {
-      in_process_queue_.FlushConnections();
+    for (int round = 0;
+         round < kMaxInProcessRoundCount && !in_process_connections_.flush_queue.empty(); ++round) {
+      in_process_connections_.flush_queue.FlushConnections();
       timers_.RunDeferred();
     }
-    tls_queue_.FlushConnections();
-    socket_queue_.FlushConnections();
+    tls_connections_.flush_queue.FlushConnections();
+    socket_connections_.flush_queue.FlushConnections();
     datagram_sockets_.SendQueuedDatagrams();
   }
 
@@ -200,11 +205,14 @@ class LinuxEventLoop final : public EventLoop {
   const std::unique_ptr<Poller> poller_;
   const FileDescriptor wakeup_;
   ReadWatcher wakeup_watcher_;
-  DatagramSocketSet datagram_sockets_{*poller_, counters(), options_.max_packet_spacing};
+  DatagramSocketSet datagram_sockets_{
+      [this](const SocketAddress& address) { return OpenUdpSocket(*poller_, counters(), address); },
+      counters(), options_.max_packet_spacing, options_.tuning};
   TimerQueue timers_;
-  FlushQueue in_process_queue_;
-  FlushQueue tls_queue_;
-  FlushQueue socket_queue_;
+  InputScheduler input_scheduler_{*this, options_.tuning};
+  ConnectionContext in_process_connections_{*this, input_scheduler_};
+  ConnectionContext tls_connections_{*this, input_scheduler_};
+  ConnectionContext socket_connections_{*this, input_scheduler_};
   std::map<std::string, std::weak_ptr<AcceptCallback>> local_listeners_;
   std::mt19937_64 random_ = CreateRandomGenerator();
   bool is_running_ = false;
@@ -217,7 +225,7 @@ class LinuxEventLoop final : public EventLoop {
   std::vector<Callback> posted_;
 
   // Its threads call Post, so it is destroyed before the members above.
-  Resolver resolver_{*this};
+  Resolver resolver_{*this, options_.tuning.max_lookup_wait};
   const SocketContext socket_context_;
 };
 
@@ -226,7 +234,7 @@ class LinuxEventLoop final : public EventLoop {
 absl::StatusOr<std::unique_ptr<EventLoop>> EventLoop::Create(const EventLoopOptions& options) {
   std::optional<Endpoint> source;
   if (!options.source_host.empty()) {
-    const Endpoints endpoints = ResolveAddress(options.source_host + ":0", /*allow_lookup=*/false);
+    const Endpoints endpoints = ParseAddress(options.source_host + ":0");
     if (!endpoints.ok()) {
       return absl::InvalidArgumentError("source_host must be a numeric IP address: " +
                                         endpoints.status().ToString());

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "policy/transport_tuning.h"
 #include "runtime/disk.h"
 #include "runtime/runtime.h"
 
@@ -23,7 +24,7 @@ struct EventLoopOptions {
   TlsOptions tls;
   // If false, or if the system refuses io_uring, a thread performs Disk::Write.
   bool use_io_uring_for_disk = true;
-  // Lets connections without TLS send small writes over UDP. See docs/datagrams.md.
+  // Lets connections send small writes over UDP. See docs/datagrams.md.
   bool use_datagrams = true;
   // While round trips show a queue, packets to one remote process are at least an adaptive time
   // apart, so that they carry more messages: up to this after a loss, and otherwise half. 0
@@ -33,6 +34,7 @@ struct EventLoopOptions {
   bool use_in_process_connections = true;
   // If not empty, the numeric IP address that every outgoing socket binds to.
   std::string source_host;
+  TransportTuning tuning;
 };
 
 // Must outlive its connections, listeners, disks and timers.

@@ -71,6 +71,8 @@ class HybridStream {
   // Removes at most one record from `input`, and returns the part of it that continues the stream,
   // or nullopt if the record is malformed.
   std::optional<std::string_view> ReceiveRecord(std::string_view& input, Time now);
+  // Of the record that ReceiveRecord last read.
+  const SegmentHeader& record_header() const { return record_; }
 
   // Time::max() if no timer is running.
   Time GetDeadline() const {

@@ -5,8 +5,7 @@ namespace {
 
 class InProcessConnection final : public BufferedConnection {
  public:
-  InProcessConnection(Runtime& runtime, FlushQueue& flush_queue)
-      : BufferedConnection(runtime, flush_queue) {}
+  using BufferedConnection::BufferedConnection;
 
   ~InProcessConnection() override {
     if (peer_ == nullptr) return;
@@ -49,18 +48,18 @@ class InProcessConnection final : public BufferedConnection {
 
 }  // namespace
 
-std::unique_ptr<Connection> ConnectInProcess(Runtime& runtime, FlushQueue& flush_queue,
+std::unique_ptr<Connection> ConnectInProcess(ConnectionContext& context,
                                              std::weak_ptr<Runtime::AcceptCallback> on_accept) {
-  auto client = std::make_unique<InProcessConnection>(runtime, flush_queue);
-  auto server = std::make_unique<InProcessConnection>(runtime, flush_queue);
+  auto client = std::make_unique<InProcessConnection>(context);
+  auto server = std::make_unique<InProcessConnection>(context);
   client->Link(*server);
-  runtime.Schedule(Duration::zero(),
-                   [server = std::move(server), on_accept = std::move(on_accept)]() mutable {
-                     const std::shared_ptr<Runtime::AcceptCallback> callback = on_accept.lock();
-                     if (callback == nullptr) return server->Refuse();
-                     server->SetReadingPaused(false);
-                     (*callback)(std::move(server));
-                   });
+  context.runtime.Schedule(
+      Duration::zero(), [server = std::move(server), on_accept = std::move(on_accept)]() mutable {
+        const std::shared_ptr<Runtime::AcceptCallback> callback = on_accept.lock();
+        if (callback == nullptr) return server->Refuse();
+        server->SetReadingPaused(false);
+        (*callback)(std::move(server));
+      });
   return client;
 }
 

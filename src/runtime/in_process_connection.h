@@ -9,7 +9,7 @@
 namespace pairkv {
 
 // Passes the other end to `on_accept` in the next iteration, or fails if that has expired.
-std::unique_ptr<Connection> ConnectInProcess(Runtime& runtime, FlushQueue& flush_queue,
+std::unique_ptr<Connection> ConnectInProcess(ConnectionContext& context,
                                              std::weak_ptr<Runtime::AcceptCallback> on_accept);
 
 }  // namespace pairkv

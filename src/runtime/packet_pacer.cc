@@ -32,7 +32,8 @@ void SpacingController::RecordPacket(Time now) {
   spacing_integral_ += static_cast<uint64_t>(
       spacing_ * std::min(elapsed, 2 * kControlInterval).count() / seconds(1));
   const bool is_overloaded = 2 * very_late_sample_count_ > sample_count_;
-  if (packet_count_ * seconds(1) < kMinPacketsPerSecond * elapsed || sample_count_ == 0) {
+  if (packet_count_ * seconds(1) < tuning_.min_spaced_packets_per_second * elapsed ||
+      sample_count_ == 0) {
     spacing_ -= kSpacingStep * (elapsed / kControlInterval);
   } else {
     const Duration step = is_overloaded ? kSpacingStep * (1 << step_exponent_) : kSpacingStep;
@@ -47,7 +48,7 @@ void SpacingController::RecordPacket(Time now) {
 
 void SpacingController::RecordQueueingDelay(Duration delay) {
   ++sample_count_;
-  const Duration goal = kToleratedDelay + spacing_ / kGain;
+  const Duration goal = tuning_.tolerated_queueing_delay + spacing_ / kGain;
   if (delay > goal) ++late_sample_count_;
   if (delay > kOverloadFactor * goal) ++very_late_sample_count_;
 }

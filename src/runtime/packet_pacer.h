@@ -6,24 +6,23 @@
 #include <algorithm>
 
 #include "common/counters.h"
-#include "common/types.h"
+#include "policy/transport_tuning.h"
 
 namespace pairkv {
 
 // Moves the spacing of one event loop toward kGain times the excess of its median queueing delay
-// over kToleratedDelay. The median ignores a minority of slow peers, which ask for their own
+// over the tolerated one. The median ignores a minority of slow peers, which ask for their own
 // spacing. The law is proportional, because the delay of a machine that lacks CPU time does not
 // fall with the spacing, and an integral law would then drive the spacing to its maximum.
 class SpacingController {
  public:
-  static constexpr Duration kToleratedDelay = std::chrono::milliseconds(8);
   static constexpr int kGain = 2;
-  // A process that sends fewer packets is not the cause of a queue.
-  static constexpr int64_t kMinPacketsPerSecond = 2000;
 
   // A `max_spacing` of 0 disables spacing, also that which a remote process asks for.
-  SpacingController(Duration max_spacing, Counters& counters)
-      : max_spacing_(max_spacing), spacing_integral_(counters.Get("packet_spacing_integral")) {}
+  SpacingController(Duration max_spacing, Counters& counters, const TransportTuning& tuning = {})
+      : max_spacing_(max_spacing),
+        tuning_(tuning),
+        spacing_integral_(counters.Get("packet_spacing_integral")) {}
 
   Duration max_spacing() const { return max_spacing_; }
   Duration spacing() const { return spacing_; }
@@ -36,6 +35,7 @@ class SpacingController {
 
  private:
   const Duration max_spacing_;
+  const TransportTuning tuning_;
   uint64_t& spacing_integral_;  // Grows by the spacing in microseconds in each second.
   Duration spacing_{};
   int step_exponent_ = 0;

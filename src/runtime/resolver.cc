@@ -10,14 +10,10 @@
 #include "common/check.h"
 
 namespace pairkv {
+namespace {
 
-std::string GetHost(const std::string& address) {
-  std::string host = address.substr(0, address.rfind(':'));
-  if (host.starts_with('[') && host.ends_with(']')) return host.substr(1, host.size() - 2);
-  return host;
-}
-
-Endpoints ResolveAddress(const std::string& address, bool allow_lookup) {
+// `flags` are those of getaddrinfo.
+Endpoints ResolveAddress(const std::string& address, int flags) {
   const size_t colon = address.rfind(':');
   const std::string host = GetHost(address);
   uint32_t port = 0;
@@ -28,11 +24,11 @@ Endpoints ResolveAddress(const std::string& address, bool allow_lookup) {
   }
   addrinfo hints{};
   hints.ai_socktype = SOCK_STREAM;
-  hints.ai_flags = AI_NUMERICSERV | (allow_lookup ? 0 : AI_NUMERICHOST);
+  hints.ai_flags = AI_NUMERICSERV | flags;
   addrinfo* list = nullptr;
   if (const int error = getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &list)) {
     return absl::Status(
-        allow_lookup ? absl::StatusCode::kUnavailable : absl::StatusCode::kNotFound,
+        error == EAI_NONAME ? absl::StatusCode::kNotFound : absl::StatusCode::kUnavailable,
         fmt::format("resolve \"{}\": {}", absl::CEscape(host), gai_strerror(error)));
   }
   std::vector<Endpoint> endpoints;
@@ -48,28 +44,64 @@ Endpoints ResolveAddress(const std::string& address, bool allow_lookup) {
   return endpoints;
 }
 
+}  // namespace
+
+std::string GetHost(const std::string& address) {
+  std::string host = address.substr(0, address.rfind(':'));
+  if (host.starts_with('[') && host.ends_with(']')) return host.substr(1, host.size() - 2);
+  return host;
+}
+
+Endpoints ParseAddress(const std::string& address) {
+  return ResolveAddress(address, AI_NUMERICHOST);
+}
+
+Endpoints LookUpAddress(const std::string& address) { return ResolveAddress(address, 0); }
+
 uint64_t Resolver::Resolve(const std::string& address, ResultCallback done) {
-  if (!requests_.contains(address)) {
-    threads_.Submit([this, address] {
-      loop_.Post([this, address, endpoints = ResolveAddress(address, /*allow_lookup=*/true)] {
-        CompleteLookup(address, endpoints);
-      });
-    });
+  Entry& entry = entries_[address];
+  StartLookup(address, entry);
+  entry.requests.emplace(++last_request_id_, std::move(done));
+  if (!entry.last_endpoints.empty()) {
+    if (!entry.wait_timer) {
+      entry.wait_timer.emplace(loop_, [&entry] { CompleteRequests(entry, entry.last_endpoints); });
+    }
+    entry.wait_timer->Start(*entry.lookup_start_time + max_wait_ - loop_.GetTime());
   }
-  requests_[address].emplace(++last_request_id_, std::move(done));
   return last_request_id_;
 }
 
 void Resolver::Cancel(const std::string& address, uint64_t request_id) {
-  if (const auto found = requests_.find(address); found != requests_.end()) {
-    found->second.erase(request_id);
+  if (const auto found = entries_.find(address); found != entries_.end()) {
+    found->second.requests.erase(request_id);
   }
 }
 
-void Resolver::CompleteLookup(const std::string& address, const Endpoints& endpoints) {
-  auto& requests = requests_[address];
-  while (!requests.empty()) requests.extract(requests.begin()).mapped()(endpoints);
-  requests_.erase(address);
+void Resolver::Prefetch(const std::string& address) {
+  if (!absl::IsNotFound(ParseAddress(address).status())) return;
+  if (Entry& entry = entries_[address]; entry.last_endpoints.empty()) StartLookup(address, entry);
+}
+
+void Resolver::StartLookup(const std::string& address, Entry& entry) {
+  if (entry.lookup_start_time) return;
+  entry.lookup_start_time = loop_.GetTime();
+  threads_.Submit([this, address, &entry] {
+    loop_.Post([&entry, endpoints = look_up_(address)] { CompleteLookup(entry, endpoints); });
+  });
+}
+
+void Resolver::CompleteLookup(Entry& entry, const Endpoints& endpoints) {
+  entry.lookup_start_time.reset();
+  entry.wait_timer.reset();
+  if (endpoints.ok()) entry.last_endpoints = *endpoints;
+  if (absl::IsNotFound(endpoints.status())) entry.last_endpoints.clear();
+  CompleteRequests(entry, entry.last_endpoints.empty() ? endpoints : entry.last_endpoints);
+}
+
+void Resolver::CompleteRequests(Entry& entry, const Endpoints& endpoints) {
+  while (!entry.requests.empty()) {
+    entry.requests.extract(entry.requests.begin()).mapped()(endpoints);
+  }
 }
 
 }  // namespace pairkv

@@ -4,7 +4,9 @@
 
 #include <sys/socket.h>
 
+#include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -26,27 +28,49 @@ using Endpoints = absl::StatusOr<std::vector<Endpoint>>;
 // Returns the host part of `address`, without the brackets of an IPv6 literal.
 std::string GetHost(const std::string& address);
 
-// Blocks while it looks up a host name. Without `allow_lookup`, a name gives kNotFound instead.
-Endpoints ResolveAddress(const std::string& address, bool allow_lookup);
+// Returns kNotFound if `address` has a host name instead of a numeric host.
+Endpoints ParseAddress(const std::string& address);
+// Blocks while it looks up a host name. Returns kNotFound if a name server denies that the name
+// exists, and kUnavailable if none answers.
+Endpoints LookUpAddress(const std::string& address);
 
-// Looks up host names on other threads, with one lookup at a time for each address.
+// Looks up host names on other threads, with one lookup at a time for each address. While name
+// servers are slow or fail, it answers with the last result of each address.
 class Resolver {
  public:
   using ResultCallback = absl::AnyInvocable<void(const Endpoints&)>;
+  // Blocks. Called on several threads at once.
+  using LookupFunction = std::function<Endpoints(const std::string& address)>;
 
-  explicit Resolver(EventLoop& loop) : loop_(loop) {}
+  // A request for an address with an earlier result waits for at most `max_wait`.
+  Resolver(EventLoop& loop, Duration max_wait, LookupFunction look_up = LookUpAddress)
+      : loop_(loop), max_wait_(max_wait), look_up_(std::move(look_up)) {}
 
   // Calls `done` on the event loop, unless the request is cancelled by the returned ID.
   uint64_t Resolve(const std::string& address, ResultCallback done);
   void Cancel(const std::string& address, uint64_t request_id);
+  // Starts a lookup if `address` has a host name and no earlier result.
+  void Prefetch(const std::string& address);
 
  private:
-  static constexpr size_t kMaxThreadCount = 4;
+  // Each lookup can block one for seconds.
+  static constexpr size_t kMaxThreadCount = 16;
 
-  void CompleteLookup(const std::string& address, const Endpoints& endpoints);
+  struct Entry {
+    std::vector<Endpoint> last_endpoints;
+    std::optional<Time> lookup_start_time;  // Set while a lookup runs.
+    std::map<uint64_t, ResultCallback> requests;
+    std::optional<Timer> wait_timer;
+  };
+
+  void StartLookup(const std::string& address, Entry& entry);
+  static void CompleteLookup(Entry& entry, const Endpoints& endpoints);
+  static void CompleteRequests(Entry& entry, const Endpoints& endpoints);
 
   EventLoop& loop_;
-  std::map<std::string, std::map<uint64_t, ResultCallback>> requests_;
+  const Duration max_wait_;
+  const LookupFunction look_up_;
+  std::map<std::string, Entry> entries_;  // By address.
   uint64_t last_request_id_ = 0;
   ThreadPool threads_{kMaxThreadCount};
 };

@@ -46,6 +46,16 @@ class Connection {
   virtual void NotifyWhenDrained() = 0;
   // While paused, OnData is not called. Resuming passes any unconsumed input again.
   virtual void SetReadingPaused(bool paused) = 0;
+  // Called in OnData, which then returns. Passes the unconsumed input again in a later loop
+  // iteration, after other connections have had a time slice. See Runtime::ShouldYield.
+  virtual void YieldInput() = 0;
+  // In a busy loop, other connections wait for a later iteration before they pass input or send
+  // much output. This exempts the connection, which should be one whose delay is taken for a
+  // failure.
+  virtual void SetHighPriority() {}
+  // Whether the process had few file descriptors left when it accepted this connection. The rest
+  // are for the cluster's own connections and for files, so a client should then be refused.
+  virtual bool IsNearDescriptorLimit() const { return false; }
   // Fails the connection when connecting, or the peer's host acknowledging sent data or a
   // keepalive, takes longer than `timeout`. A paused process on a reachable host acknowledges
   // until its receive buffer is full.
@@ -82,7 +92,12 @@ class Runtime {
   // Both clocks are cheap: they may be cached between events.
   virtual Time GetTime() const = 0;
   virtual int64_t GetUnixTimeMs() const = 0;
+  // GetTime without the cache.
+  virtual Time ReadPreciseTime() const { return GetTime(); }
   virtual uint64_t GenerateRandom() = 0;
+  // Whether the running callback has used up its time slice. It should then make some progress, and
+  // leave the remaining work to a later loop iteration. Reads the clock.
+  virtual bool ShouldYield() { return false; }
 
   // A `delay` of 0 runs `callback` in the next loop iteration, after polling for input.
   virtual TimerId Schedule(Duration delay, Callback callback) = 0;
@@ -96,6 +111,8 @@ class Runtime {
   virtual absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
                                                            AcceptCallback on_accept) = 0;
   virtual std::unique_ptr<Connection> Connect(const std::string& address) = 0;
+  // Looks up the host name of `address` now, so that Connect needs no answer from a name server.
+  virtual void PrefetchAddress(const std::string& /*address*/) {}
 
   Counters& counters() { return counters_; }
 

@@ -3,12 +3,13 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 
-#include "runtime/datagram_path.h"
 #include "runtime/dead_peer_detector.h"
 #include "runtime/file_descriptor.h"
+#include "runtime/hybrid_connection.h"
 
 namespace pairkv {
 namespace {
@@ -19,8 +20,30 @@ constexpr std::chrono::seconds kKeepaliveIdleTime{15};
 constexpr int kMaxAcceptsPerIteration = 128;
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
 
+constexpr rlim_t kMaxFileReserveCount = 64;
+
+enum class DescriptorRange : uint8_t { kCommon, kReservedForCluster, kReservedForFiles };
+
+// The kernel hands out the lowest free number. So if no socket keeps one of the highest numbers,
+// files can always be opened, whoever else in the process holds descriptors.
+DescriptorRange GetDescriptorRange(const FileDescriptor& descriptor) {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return DescriptorRange::kCommon;
+  const auto number = static_cast<rlim_t>(descriptor.get());
+  const rlim_t reserve_count = limit.rlim_cur / 4;
+  if (number < limit.rlim_cur - reserve_count) return DescriptorRange::kCommon;
+  return number < limit.rlim_cur - std::min(reserve_count / 2, kMaxFileReserveCount)
+             ? DescriptorRange::kReservedForCluster
+             : DescriptorRange::kReservedForFiles;
+}
+
+// On failure, errno holds the error.
 FileDescriptor OpenSocket(const Endpoint& endpoint) {
   FileDescriptor result(socket(endpoint.storage.ss_family, SOCK_STREAM | kSocketFlags, 0));
+  if (result.is_open() && GetDescriptorRange(result) == DescriptorRange::kReservedForFiles) {
+    result = FileDescriptor();
+    errno = EMFILE;
+  }
   if (result.is_open()) {
     // Accepted sockets inherit both. On an outgoing socket, SO_REUSEADDR lets a restarting server
     // bind a port that was meanwhile chosen as an ephemeral one.
@@ -36,23 +59,22 @@ void DelayFirstAcknowledgements(const FileDescriptor& socket) {
   SetSocketOption(socket, IPPROTO_TCP, TCP_QUICKACK, 0);
 }
 
-class TcpConnection final : public BufferedConnection,
-                            private Poller::Watcher,
-                            private DatagramPath::Owner {
+class TcpConnection final : public HybridConnection, private Poller::Watcher {
  public:
-  TcpConnection(const SocketContext& context, FileDescriptor socket)
-      : BufferedConnection(context.runtime, context.flush_queue),
+  TcpConnection(const SocketContext& context, FileDescriptor socket, DescriptorRange range)
+      : HybridConnection(context.connections, context.datagram_sockets),
         context_(context),
         socket_(std::move(socket)),
-        is_acceptor_(true) {
+        is_acceptor_(true),
+        is_near_descriptor_limit_(range != DescriptorRange::kCommon) {
     UpdateInterest();
   }
 
   TcpConnection(const SocketContext& context, const std::string& address)
-      : BufferedConnection(context.runtime, context.flush_queue),
+      : HybridConnection(context.connections, context.datagram_sockets),
         context_(context),
         attempt_(std::make_unique<ConnectAttempt>(ConnectAttempt{.address = address})) {
-    const Endpoints endpoints = ResolveAddress(address, /*allow_lookup=*/false);
+    const Endpoints endpoints = ParseAddress(address);
     if (absl::IsNotFound(endpoints.status())) {
       attempt_->lookup_id = context_.resolver.Resolve(
           address, [this](const Endpoints& result) { StartConnecting(result); });
@@ -67,50 +89,24 @@ class TcpConnection final : public BufferedConnection,
     CloseSocket();
   }
 
-  size_t GetUnsentBytes() const override {
-    return BufferedConnection::GetUnsentBytes() + records_.size();
+  size_t GetUnacknowledgedBytes() const override {
+    return HybridConnection::GetUnacknowledgedBytes() + GetSendQueueBytes(socket_);
   }
 
-  size_t GetUnacknowledgedBytes() const override {
-    return GetUnsentBytes() + GetSendQueueBytes(socket_) +
-           (path_ != nullptr ? path_->GetUnacknowledgedBytes() : 0);
-  }
+  bool IsNearDescriptorLimit() const override { return is_near_descriptor_limit_; }
 
   void SetDeadPeerTimeout(Duration timeout) override {
     dead_peer_timeout_ = timeout;
     if (attempt_ == nullptr) return ApplyDeadPeerTimeout();
-    context_.runtime.Cancel(attempt_->timeout_id);
-    attempt_->timeout_id = context_.runtime.Schedule(
-        timeout, [this] { Abort(MakeSystemError(ETIMEDOUT, "connect to " + attempt_->address)); });
-  }
-
-  uint64_t ReserveDatagramToken() override {
-    if (path_ == nullptr && context_.datagram_sockets != nullptr) {
-      path_ = DatagramPath::Create(context_.runtime, *context_.datagram_sockets, socket_,
-                                   is_acceptor_, *this);
-    }
-    return path_ != nullptr ? path_->local_token() : 0;
+    context_.connections.runtime.Cancel(attempt_->timeout_id);
+    attempt_->timeout_id = context_.connections.runtime.Schedule(timeout, [this] {
+      AbortConnection(MakeSystemError(ETIMEDOUT, "connect to " + attempt_->address));
+    });
   }
 
   void UpgradeOutput() override {
-    if (path_ == nullptr) return;  // The connection has failed.
-    records_ = std::move(output());
-    is_output_upgraded_ = true;
+    HybridConnection::UpgradeOutput();
     ApplyDeadPeerTimeout();
-  }
-
-  void UpgradeInput(uint64_t remote_token, std::string_view remainder) override {
-    if (path_ == nullptr) return;
-    path_->set_remote_token(remote_token);
-    is_input_upgraded_ = true;
-    UpdateInterest();
-    ByteBuffer storage;
-    const std::string_view bytes = DecodeRecords(remainder, storage);
-    if (!bytes.empty()) QueueInput(bytes);
-  }
-
-  void AllowLateRetransmission(size_t byte_count) override {
-    if (path_ != nullptr && is_output_upgraded_) path_->AllowLateRetransmission(byte_count);
   }
 
  private:
@@ -123,7 +119,7 @@ class TcpConnection final : public BufferedConnection,
   };
 
   void StartConnecting(const Endpoints& endpoints) {
-    if (!endpoints.ok()) return Abort(endpoints.status());
+    if (!endpoints.ok()) return AbortConnection(endpoints.status());
     attempt_->endpoints = *endpoints;
     ConnectToNextEndpoint(EHOSTUNREACH);
   }
@@ -133,7 +129,7 @@ class TcpConnection final : public BufferedConnection,
       const Endpoint& endpoint = attempt_->endpoints[attempt_->next_endpoint_index++];
       CloseSocket();
       socket_ = OpenSocket(endpoint);
-      DelayFirstAcknowledgements(socket_);
+      if (socket_.is_open()) DelayFirstAcknowledgements(socket_);
       if (socket_.is_open() && BindToSource() &&
           (connect(socket_.get(), endpoint.address(), endpoint.length) == 0 ||
            errno == EINPROGRESS)) {
@@ -141,7 +137,7 @@ class TcpConnection final : public BufferedConnection,
       }
       last_error = errno;
     }
-    Abort(MakeSystemError(last_error, "connect to " + attempt_->address));
+    AbortConnection(MakeSystemError(last_error, "connect to " + attempt_->address));
   }
 
   bool BindToSource() {
@@ -162,14 +158,14 @@ class TcpConnection final : public BufferedConnection,
   void EndAttempt() {
     if (attempt_ == nullptr) return;
     context_.resolver.Cancel(attempt_->address, attempt_->lookup_id);
-    context_.runtime.Cancel(attempt_->timeout_id);
+    context_.connections.runtime.Cancel(attempt_->timeout_id);
     attempt_.reset();
   }
 
   void ApplyDeadPeerTimeout() {
     if (!socket_.is_open() || dead_peer_timeout_ <= Duration::zero()) return;
     std::chrono::seconds idle_time = kKeepaliveIdleTime;
-    if (is_output_upgraded_) idle_time += HybridStream::kTcpRefreshInterval;
+    if (is_output_upgraded()) idle_time += HybridStream::kTcpRefreshInterval;
     dead_peer_detector_.Configure(dead_peer_timeout_, idle_time);
   }
 
@@ -179,9 +175,9 @@ class TcpConnection final : public BufferedConnection,
         .writable = attempt_ != nullptr || is_send_blocked_,
         .receive = attempt_ == nullptr && !has_input_ended_ && !is_input_blocked()};
     if (const int error = context_.poller.Watch(socket_.get(), *this, interest)) {
-      return Abort(MakeSystemError(error, "watch socket"));
+      return AbortConnection(MakeSystemError(error, "watch socket"));
     }
-    if (path_ != nullptr) path_->SetReceiveEnabled(interest.receive);
+    SetDatagramInputEnabled(interest.receive);
   }
 
   void CloseSocket() {
@@ -189,82 +185,56 @@ class TcpConnection final : public BufferedConnection,
     socket_ = FileDescriptor();
   }
 
-  void Abort(const absl::Status& reason) {
+  void CloseStream() override {
     EndAttempt();
     CloseSocket();
-    path_.reset();
-    records_.Reset(0);
-    Fail(reason);
   }
 
   void SetInputBlocked(bool /*blocked*/) override {
-    if (send_error_ != 0) return Abort(MakeSystemError(send_error_, "send"));
+    if (send_error_ != 0) return AbortConnection(MakeSystemError(send_error_, "send"));
     UpdateInterest();
   }
 
-  ByteBuffer& GetTcpOutput() { return is_output_upgraded_ ? records_ : output(); }
-
-  void ConsumeTcpOutput(size_t byte_count) {
-    if (!is_output_upgraded_) return ConsumeOutput(byte_count);
-    records_.Consume(byte_count);
-    if (!records_.empty()) return;
-    context_.flush_queue.ReclaimStorage(records_);
-    ConsumeOutput(0);
-    if (!output().empty() || HasTransportOutput()) RequestFlush();
-  }
-
-  bool HasTransportOutput() const override {
-    return !records_.empty() || (path_ != nullptr && path_->is_flush_due());
-  }
-
-  void Flush() override {
-    if (attempt_ != nullptr || is_send_blocked_) return;
-    if (is_output_upgraded_ && records_.empty()) {
-      context_.flush_queue.LendStorage(records_);
-      ConsumeOutput(path_->Flush(output().view(), records_));
-      if (records_.empty()) context_.flush_queue.ReclaimStorage(records_);
+  std::optional<DatagramPath::Addresses> GetDatagramAddresses() const override {
+    DatagramPath::Addresses addresses;
+    socklen_t length = sizeof(SocketAddress);
+    if (getsockname(socket_.get(), &addresses.local.generic, &length) != 0 ||
+        getpeername(socket_.get(), &addresses.remote.generic, &length) != 0) {
+      return std::nullopt;
     }
-    if (GetTcpOutput().empty()) return;
+    (is_acceptor_ ? addresses.remote : addresses.local).SetPort(0);
+    return addresses;
+  }
+
+  size_t GetMaxSegmentBytes() const override {
+    int segment_bytes = 0;
+    socklen_t length = sizeof(segment_bytes);
+    getsockopt(socket_.get(), IPPROTO_TCP, TCP_MAXSEG, &segment_bytes, &length);
+    return static_cast<size_t>(segment_bytes);
+  }
+
+  bool IsStreamWritable() const override { return attempt_ == nullptr && !is_send_blocked_; }
+
+  size_t WriteToStream(std::string_view bytes) override {
     dead_peer_detector_.RecordSend();
-    const ssize_t result =
-        send(socket_.get(), GetTcpOutput().data(), GetTcpOutput().size(), MSG_NOSIGNAL);
-    HandleSendResult(result < 0 ? -errno : result);
-  }
-
-  // Includes the unacknowledged datagram bytes, which the end of the TCP stream must not overtake.
-  void SendFinalOutput() {
-    if (is_output_upgraded_) path_->SetReceiveEnabled(false);
-    while (true) {
-      if (is_output_upgraded_) {
-        if (!output().empty()) path_->ExpireHold();
-        output().Consume(path_->Flush(output().view(), records_));
+    const ssize_t result = send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    if (result < 0 && errno != EAGAIN && errno != EINTR) {
+      // The receive path reports the error, after any input that preceded it.
+      if (send_error_ == 0) send_error_ = errno;
+      if (has_input_ended_ || is_input_blocked()) {
+        AbortConnection(MakeSystemError(send_error_, "send"));
+      } else {
+        shutdown(socket_.get(), SHUT_RDWR);
       }
-      ByteBuffer& bytes = GetTcpOutput();
-      if (bytes.empty() || send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL) !=
-                               static_cast<ssize_t>(bytes.size())) {
-        return;
-      }
-      bytes.Clear();
+      return bytes.size();
     }
+    const auto sent_bytes = static_cast<size_t>(std::max<ssize_t>(result, 0));
+    if (sent_bytes < bytes.size()) {
+      is_send_blocked_ = true;
+      UpdateInterest();
+    }
+    return sent_bytes;
   }
-
-  std::string_view DecodeRecords(std::string_view input, ByteBuffer& storage) {
-    const std::optional<std::string_view> bytes = path_->ReceiveRecords(input, storage);
-    if (!bytes) Abort(absl::InvalidArgumentError("a TCP record has invalid offsets or flags"));
-    return bytes.value_or("");
-  }
-
-  void DeliverRecords(std::string_view input) {
-    FlushQueue& flush_queue = context_.flush_queue;  // The handler may destroy this connection.
-    ByteBuffer storage;
-    flush_queue.LendStorage(storage);
-    const std::string_view bytes = DecodeRecords(input, storage);
-    if (!bytes.empty()) DeliverInput(bytes);
-    flush_queue.ReclaimStorage(storage);
-  }
-
-  void OnDatagramInput(std::string_view bytes) override { DeliverInput(bytes); }
-  void OnFlushDue() override { RequestFlush(); }
 
   void OnReady() override {
     if (attempt_ != nullptr) {
@@ -284,45 +254,22 @@ class TcpConnection final : public BufferedConnection,
   }
 
   void OnReceived(ssize_t result, const char* bytes) override {
-    if (result > 0) {
-      const std::string_view input(bytes, static_cast<size_t>(result));
-      return is_input_upgraded_ ? DeliverRecords(input) : DeliverInput(input);
-    }
-    if (send_error_ != 0) return Abort(MakeSystemError(send_error_, "send"));
-    if (result < 0) return Abort(MakeSystemError(static_cast<int>(-result), "receive"));
+    if (result > 0) return ReceiveFromStream({bytes, static_cast<size_t>(result)});
+    if (send_error_ != 0) return AbortConnection(MakeSystemError(send_error_, "send"));
+    if (result < 0) return AbortConnection(MakeSystemError(static_cast<int>(-result), "receive"));
     has_input_ended_ = true;
     UpdateInterest();
     EndInput();
   }
 
-  void HandleSendResult(ssize_t result) {
-    if (result < 0 && result != -EAGAIN && result != -EINTR) {
-      // The receive path reports the error, after any input that preceded it.
-      send_error_ = static_cast<int>(-result);
-      output().Clear();
-      ConsumeTcpOutput(GetTcpOutput().size());
-      if (has_input_ended_ || is_input_blocked())
-        return Abort(MakeSystemError(send_error_, "send"));
-      shutdown(socket_.get(), SHUT_RDWR);
-      return;
-    }
-    ConsumeTcpOutput(static_cast<size_t>(std::max<ssize_t>(result, 0)));
-    if (GetTcpOutput().empty()) return;
-    is_send_blocked_ = true;
-    UpdateInterest();
-  }
-
   const SocketContext& context_;
   FileDescriptor socket_;
   std::unique_ptr<ConnectAttempt> attempt_;  // Null unless connecting.
-  std::unique_ptr<DatagramPath> path_;       // Null unless a token is reserved and socket_ is open.
-  ByteBuffer records_;                       // The unsent TCP bytes after UpgradeOutput.
   Duration dead_peer_timeout_{};
-  DeadPeerDetector dead_peer_detector_{context_.runtime, socket_};
+  DeadPeerDetector dead_peer_detector_{context_.connections.runtime, socket_};
   int send_error_ = 0;
   bool is_acceptor_ = false;
-  bool is_output_upgraded_ = false;
-  bool is_input_upgraded_ = false;
+  bool is_near_descriptor_limit_ = false;
   bool is_send_blocked_ = false;
   bool has_input_ended_ = false;
 };
@@ -335,7 +282,7 @@ class TcpListener final : public Listener {
         socket_(std::move(socket)),
         on_accept_(std::make_shared<Runtime::AcceptCallback>(std::move(on_accept))),
         watcher_(context.poller, socket_.get(), [this] { AcceptConnections(); }),
-        retry_timer_(context.runtime, [this] { StartAccepting(); }) {
+        retry_timer_(context.connections.runtime, [this] { StartAccepting(); }) {
     StartAccepting();
   }
 
@@ -351,7 +298,12 @@ class TcpListener final : public Listener {
       FileDescriptor socket(accept4(socket_.get(), nullptr, nullptr, kSocketFlags));
       if (socket.is_open()) {
         is_failing_ = false;
-        (*on_accept)(std::make_unique<TcpConnection>(context_, std::move(socket)));
+        if (const DescriptorRange range = GetDescriptorRange(socket);
+            range != DescriptorRange::kReservedForFiles) {
+          (*on_accept)(std::make_unique<TcpConnection>(context_, std::move(socket), range));
+        } else {
+          context_.connections.runtime.counters().Increment("accept_failures");
+        }
       } else if (errno == EAGAIN) {
         return;
       } else if (errno != ECONNABORTED && errno != EINTR) {
@@ -363,7 +315,7 @@ class TcpListener final : public Listener {
   // After an error such as EMFILE the socket stays readable, so retrying at once would spin.
   void SuspendAccepting(const absl::Status& reason) {
     if (!std::exchange(is_failing_, true)) spdlog::warn("{}; retrying", reason.ToString());
-    context_.runtime.counters().Increment("accept_failures");
+    context_.connections.runtime.counters().Increment("accept_failures");
     watcher_.SetEnabled(false);
     retry_timer_.Start(kAcceptRetryDelay);
   }
@@ -385,7 +337,7 @@ std::unique_ptr<Connection> ConnectTcp(const SocketContext& context, const std::
 absl::StatusOr<std::unique_ptr<Listener>> ListenTcp(const SocketContext& context,
                                                     const std::string& address,
                                                     Runtime::AcceptCallback on_accept) {
-  const Endpoints endpoints = ResolveAddress(address, /*allow_lookup=*/true);
+  const Endpoints endpoints = LookUpAddress(address);
   if (!endpoints.ok()) return endpoints.status();
   const Endpoint& endpoint = endpoints->front();
   FileDescriptor socket = OpenSocket(endpoint);

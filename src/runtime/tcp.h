@@ -15,10 +15,9 @@ namespace pairkv {
 
 // The parts of the event loop that sockets use.
 struct SocketContext {
-  Runtime& runtime;
+  ConnectionContext& connections;
   Poller& poller;
   Resolver& resolver;
-  FlushQueue& flush_queue;
   DatagramSocketSet* datagram_sockets;  // Null if datagrams are disabled.
   std::optional<Endpoint> source;       // Of outgoing connections.
 };

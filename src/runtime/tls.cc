@@ -9,6 +9,9 @@
 namespace pairkv {
 namespace {
 
+// Input waits for UpgradeInput only while the handler is paused or in the backlog.
+constexpr size_t kMaxUpgradedInputBytes = size_t{32} << 20U;
+
 std::string TakeOpenSslError() {
   const auto code = ERR_get_error();
   ERR_clear_error();
@@ -22,13 +25,42 @@ absl::Status MakeFileError(std::string_view description, const std::string& path
       fmt::format("cannot use TLS {} \"{}\": {}", description, path, TakeOpenSslError()));
 }
 
+// Finds where the TLS records in a byte stream end.
+class RecordScanner {
+ public:
+  bool is_at_boundary() const { return header_index_ == 0 && body_bytes_ == 0; }
+
+  // Returns the size of the prefix of `input` that continues the records. A SegmentHeader with
+  // offset 0 ends them, because 0 is no content type of TLS.
+  size_t ScanRecords(std::string_view input) {
+    size_t offset = 0;
+    while (offset < input.size() && !(is_at_boundary() && input[offset] == 0)) {
+      if (body_bytes_ > 0) {
+        const size_t byte_count = std::min(body_bytes_, input.size() - offset);
+        offset += byte_count;
+        body_bytes_ -= byte_count;
+        continue;
+      }
+      last_header_bytes_ =
+          static_cast<uint16_t>(last_header_bytes_ << 8U | static_cast<uint8_t>(input[offset++]));
+      header_index_ = (header_index_ + 1) % SSL3_RT_HEADER_LENGTH;
+      if (header_index_ == 0) body_bytes_ = last_header_bytes_;
+    }
+    return offset;
+  }
+
+ private:
+  size_t header_index_ = 0;
+  size_t body_bytes_ = 0;           // That the current record still has.
+  uint16_t last_header_bytes_ = 0;  // A header ends with the big-endian size of its body.
+};
+
 class TlsConnection final : public BufferedConnection, private Connection::Handler {
  public:
   // Acts as the server if `host` is null.
-  TlsConnection(Runtime& runtime, FlushQueue& flush_queue, SSL_CTX* context,
+  TlsConnection(ConnectionContext& connections, SSL_CTX* context,
                 std::unique_ptr<Connection> transport, const std::string* host)
-      : BufferedConnection(runtime, flush_queue),
-        runtime_(runtime),
+      : BufferedConnection(connections),
         transport_(std::move(transport)),
         session_(SSL_new(context), &SSL_free) {
     BIO* bio = BIO_new(GetBioMethod());
@@ -46,7 +78,7 @@ class TlsConnection final : public BufferedConnection, private Connection::Handl
 
   ~TlsConnection() override {
     if (!IsEstablished()) return;
-    Flush();
+    EncryptOutput(output().size());
     SSL_shutdown(session_.get());
     ERR_clear_error();
   }
@@ -58,6 +90,31 @@ class TlsConnection final : public BufferedConnection, private Connection::Handl
     return BufferedConnection::GetUnsentBytes() + transport_->GetUnacknowledgedBytes();
   }
   void SetDeadPeerTimeout(Duration timeout) override { transport_->SetDeadPeerTimeout(timeout); }
+  bool IsNearDescriptorLimit() const override { return transport_->IsNearDescriptorLimit(); }
+  void SetHighPriority() override {
+    BufferedConnection::SetHighPriority();
+    transport_->SetHighPriority();
+  }
+
+  // The transport carries the same ordered stream of TLS records after its upgrade.
+  uint64_t ReserveDatagramToken() override {
+    const uint64_t token = transport_->ReserveDatagramToken();
+    is_upgrade_expected_ |= token != 0 && !is_input_upgraded_;
+    return token;
+  }
+  void UpgradeOutput() override {
+    EncryptOutput(output().size());
+    transport_->UpgradeOutput();
+  }
+  void UpgradeInput(uint64_t remote_token, std::string_view remainder) override {
+    if (!remainder.empty() || !record_scanner_.is_at_boundary()) {
+      return Fail(absl::InvalidArgumentError("TLS: data follows the datagram upgrade"));
+    }
+    is_upgrade_expected_ = false;
+    is_input_upgraded_ = true;
+    transport_->UpgradeInput(remote_token, std::exchange(upgraded_input_, {}).view());
+  }
+  void AllowLateRetransmission(size_t byte_count) override { non_urgent_bytes_ += byte_count; }
 
  private:
   // Lets OpenSSL use the transport's buffers, so that it keeps none of its own.
@@ -111,19 +168,26 @@ class TlsConnection final : public BufferedConnection, private Connection::Handl
     if (const auto result = SSL_get_verify_result(session_.get()); result != X509_V_OK) {
       message += fmt::format(": {}", X509_verify_cert_error_string(result));
     }
-    runtime_.counters().Increment("tls_failures");
+    context().runtime.counters().Increment("tls_failures");
     Fail(absl::UnavailableError(message));
   }
 
-  void Flush() override {
-    if (!IsEstablished() || output().empty()) return;
+  void EncryptOutput(size_t byte_count) {
+    if (!IsEstablished() || byte_count == 0) return;
+    const bool is_urgent = std::exchange(non_urgent_bytes_, 0) != output().size();
+    const size_t previous_bytes = transport_->GetUnsentBytes();
     ERR_clear_error();
-    size_t byte_count = 0;
-    if (SSL_write_ex(session_.get(), output().data(), output().size(), &byte_count) != 1) {
+    if (SSL_write_ex(session_.get(), output().data(), byte_count, &byte_count) != 1) {
       return FailWithTlsError();
     }
+    if (!is_urgent) {
+      transport_->AllowLateRetransmission(transport_->GetUnsentBytes() - previous_bytes);
+    }
     ConsumeOutput(byte_count);
+    if (!output().empty()) RequestFlush();
   }
+
+  void Flush() override { EncryptOutput(std::min(output().size(), kMaxFlushBytes)); }
 
   void SetInputBlocked(bool blocked) override { transport_->SetReadingPaused(blocked); }
 
@@ -133,8 +197,10 @@ class TlsConnection final : public BufferedConnection, private Connection::Handl
 
   size_t OnData(std::string_view input) override {
     if (has_failed()) return input.size();
-    ciphertext_ = input;
+    ciphertext_ = input.substr(0, HoldUpgradedInput(input));
+    FlushQueue& flush_queue = context().flush_queue;  // The handler may destroy this connection.
     ByteBuffer plaintext;
+    flush_queue.LendStorage(plaintext);
     plaintext.Reserve(input.size() + SSL3_RT_MAX_PLAIN_LENGTH);
     ERR_clear_error();
     int result = 0;
@@ -151,7 +217,22 @@ class TlsConnection final : public BufferedConnection, private Connection::Handl
     }
     if (!output().empty()) RequestFlush();  // It may have waited for the handshake.
     if (!plaintext.empty()) DeliverInput(plaintext.view());
+    flush_queue.ReclaimStorage(plaintext);
     return input.size();
+  }
+
+  // Keeps the part of `input` that the remote end sent after its UpgradeOutput, which the transport
+  // must decode, and returns the size of the part before it.
+  size_t HoldUpgradedInput(std::string_view input) {
+    if (is_input_upgraded_) return input.size();
+    const size_t record_bytes = upgraded_input_.empty() ? record_scanner_.ScanRecords(input) : 0;
+    if (!is_upgrade_expected_) return input.size();
+    upgraded_input_.Append(input.substr(record_bytes));
+    if (upgraded_input_.size() > kMaxUpgradedInputBytes) {
+      Fail(absl::ResourceExhaustedError(
+          fmt::format("TLS: {} bytes wait for the datagram upgrade", upgraded_input_.size())));
+    }
+    return record_bytes;
   }
 
   void OnClosed(const absl::Status& reason) override {
@@ -162,10 +243,14 @@ class TlsConnection final : public BufferedConnection, private Connection::Handl
 
   void OnDrained() override { ConsumeOutput(0); }
 
-  Runtime& runtime_;
   std::unique_ptr<Connection> transport_;
   std::unique_ptr<SSL, decltype(&SSL_free)> session_;
   std::string_view ciphertext_;  // The input that OpenSSL has not read yet.
+  RecordScanner record_scanner_;
+  ByteBuffer upgraded_input_;
+  size_t non_urgent_bytes_ = 0;  // Of output().
+  bool is_upgrade_expected_ = false;
+  bool is_input_upgraded_ = false;
 };
 
 }  // namespace
@@ -201,18 +286,17 @@ absl::StatusOr<TlsLayer> TlsLayer::Create(const TlsOptions& options) {
   return layer;
 }
 
-std::unique_ptr<Connection> TlsLayer::WrapOutgoing(Runtime& runtime, FlushQueue& flush_queue,
+std::unique_ptr<Connection> TlsLayer::WrapOutgoing(ConnectionContext& connections,
                                                    std::unique_ptr<Connection> transport,
                                                    const std::string& host) const {
   if (!encrypts_outgoing_) return transport;
-  return std::make_unique<TlsConnection>(runtime, flush_queue, context_.get(), std::move(transport),
-                                         &host);
+  return std::make_unique<TlsConnection>(connections, context_.get(), std::move(transport), &host);
 }
 
-std::unique_ptr<Connection> TlsLayer::WrapAccepted(Runtime& runtime, FlushQueue& flush_queue,
+std::unique_ptr<Connection> TlsLayer::WrapAccepted(ConnectionContext& connections,
                                                    std::unique_ptr<Connection> transport) const {
   if (!encrypts_accepted_) return transport;
-  return std::make_unique<TlsConnection>(runtime, flush_queue, context_.get(), std::move(transport),
+  return std::make_unique<TlsConnection>(connections, context_.get(), std::move(transport),
                                          nullptr);
 }
 

@@ -17,10 +17,10 @@ class TlsLayer {
   static absl::StatusOr<TlsLayer> Create(const TlsOptions& options);
 
   // Both return `transport` itself if TlsOptions leaves that direction in plaintext.
-  std::unique_ptr<Connection> WrapOutgoing(Runtime& runtime, FlushQueue& flush_queue,
+  std::unique_ptr<Connection> WrapOutgoing(ConnectionContext& connections,
                                            std::unique_ptr<Connection> transport,
                                            const std::string& host) const;
-  std::unique_ptr<Connection> WrapAccepted(Runtime& runtime, FlushQueue& flush_queue,
+  std::unique_ptr<Connection> WrapAccepted(ConnectionContext& connections,
                                            std::unique_ptr<Connection> transport) const;
 
  private:

@@ -32,6 +32,7 @@ std::vector<WeightedKind> ListFaultKinds() {
       {{"split_network", &Faults::SplitNetwork}, 2},
       {{"reset_connections", &Faults::ResetConnections}, 4, true},
       {{"delay_network", &Faults::DelayNetwork}, 2},
+      {{"disturb_datagrams", &Faults::DisturbDatagrams}, 4},
       {{"step_wall_clock", &Faults::StepWallClock}, 1, true},
       {{"degrade_disk", &Faults::DegradeDisk}, 3, true},
       {{"slow_disk", &Faults::SlowDisk}, 2},

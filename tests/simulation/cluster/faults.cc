@@ -270,6 +270,16 @@ Callback Faults::DelayNetwork(SimProgram& /*target*/) {
   return [this] { cluster_.network().options() = cluster_.options().network; };
 }
 
+Callback Faults::DisturbDatagrams(SimProgram& /*target*/) {
+  SimNetworkOptions& options = cluster_.network().options();
+  if (!options.uses_datagrams) return nullptr;
+  options.datagram_loss_probability = random_.DrawElement<double>({0, 0.01, 0.2, 1});
+  options.datagram_duplication_probability = random_.DrawElement<double>({0, 0.05, 0.5});
+  options.datagram_reordering_probability = random_.DrawElement<double>({0, 0.02, 0.3});
+  options.max_delay = random_.DrawDuration(milliseconds(1), seconds(5));
+  return [this] { cluster_.network().options() = cluster_.options().network; };
+}
+
 Callback Faults::StepWallClock(SimProgram& target) {
   if (!target.is_running()) return nullptr;
   // Far below the retention of tokens, which is the one promise that depends on this clock.

@@ -77,6 +77,7 @@ class Faults {
   Callback SplitNetwork(SimProgram& target);
   Callback ResetConnections(SimProgram& target);
   Callback DelayNetwork(SimProgram& target);
+  Callback DisturbDatagrams(SimProgram& target);
   Callback StepWallClock(SimProgram& target);
   Callback DegradeDisk(SimProgram& target);
   Callback SlowDisk(SimProgram& target);

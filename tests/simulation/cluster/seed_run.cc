@@ -49,6 +49,9 @@ SimClusterOptions DrawClusterOptions(SimRandom& random, FaultProfile profile) {
   options.network.split_probability = random.DrawElement<double>({0, 0.02, 0.3});
   options.network.window_bytes = random.DrawElement<size_t>({512, 8 << 10, 256 << 10});
   options.network.max_scheduling_delay = random.DrawDuration(Duration(10), milliseconds(1));
+  options.network.yield_probability = random.DrawElement<double>({0, 0, 0.02, 0.3});
+  options.network.uses_datagrams = random.DrawBool(0.75);
+  options.network.max_segment_bytes = random.DrawElement<size_t>({200, 1448, 8192});
   options.storage.max_latency = random.DrawDuration(Duration(100), milliseconds(8));
   options.confirms_all_reads_in_parallel = random.DrawBool(0.25);
   // Nearly every key of the workload is hot.
@@ -111,6 +114,10 @@ absl::Status RunCluster(Simulation& simulation) {
   const FaultProfile profile = DrawFaultProfile(random);
   SimClusterOptions options = DrawClusterOptions(random, profile);
   if (random.DrawBool(kProductDefaultsProbability)) options = ResetProductOptions(options);
+  if (options.randomizes_tuning) {
+    options.network.transport_tuning =
+        GenerateRandomTuning([&] { return random.DrawBits(); }).transport;
+  }
   const bool has_large_bucket = random.DrawBool(kLargeBucketProbability);
   // With a smaller TCP window, a copy of megabytes would outlast the recovery timeout.
   if (has_large_bucket) options.network.window_bytes = 256 << 10;

@@ -1,1 +1,1 @@
-pairkv_add_module(simulation pairkv_common pairkv_protocol)
+pairkv_add_module(simulation pairkv_common pairkv_protocol pairkv_runtime)

@@ -3,16 +3,18 @@
 #include <algorithm>
 #include <cstring>
 
+#include "absl/strings/numbers.h"
 #include "common/check.h"
 #include "protocol/channel.h"
 #include "protocol/keys.h"
+#include "tests/simulation/environment/sim_datagram_stack.h"
 
 namespace pairkv {
 namespace {
 constexpr Duration kMaxRetransmissionDelay = std::chrono::milliseconds(400);
 }  // namespace
 
-class SimLink::SimConnection final : public Connection {
+class SimLink::SimConnection final : public SimStream {
  public:
   SimConnection(std::shared_ptr<SimLink> link, Socket& socket)
       : link_(std::move(link)), socket_(socket) {}
@@ -42,6 +44,22 @@ class SimLink::SimConnection final : public Connection {
       link_->RequestPoll(socket_);
     }
   }
+  void YieldInput() override {
+    socket_.repeats_input = true;
+    link_->RequestPoll(socket_);
+  }
+  Endpoints GetEndpoints() const override {
+    uint32_t port = 0;
+    PAIRKV_CHECK(absl::SimpleAtoi(link_->address_.substr(link_->address_.rfind(':') + 1), &port),
+                 "address={}", link_->address_);
+    return {socket_.host, link_->GetPeer(socket_).host, static_cast<uint16_t>(port),
+            &socket_ == &link_->acceptor_};
+  }
+  bool InspectFrames(std::string_view frames) override {
+    return *socket_.process == nullptr ||
+           link_->InspectFrames(socket_, frames, socket_.outgoing.written + socket_.output.size(),
+                                /*has_exact_offsets=*/false);
+  }
   void SetDeadPeerTimeout(Duration timeout) override {
     socket_.dead_peer_timeout = timeout;
     link_->ArmDeadPeerTimeout(socket_);
@@ -64,7 +82,15 @@ SimLink::SimLink(SimNetwork& network, SimProcess& dialer, std::string address)
 std::unique_ptr<Connection> SimLink::Dial() {
   if (*dialer_.process != nullptr) dialer_.state = Socket::State::kConnecting;
   ScheduleCall(network_.DrawLatency(), &SimLink::ReceiveSyn, dialer_);
-  return std::make_unique<SimConnection>(shared_from_this(), dialer_);
+  return CreateConnection(dialer_);
+}
+
+std::unique_ptr<Connection> SimLink::CreateConnection(Socket& socket) {
+  auto stream = std::make_unique<SimConnection>(shared_from_this(), socket);
+  SimProcess* process = *socket.process;
+  socket.is_wrapped = process != nullptr && process->datagram_stack() != nullptr;
+  if (!socket.is_wrapped) return stream;
+  return process->datagram_stack()->WrapStream(std::move(stream));
 }
 
 size_t SimLink::CountUnsentBytes(const Socket& socket) {
@@ -85,7 +111,7 @@ void SimLink::ReceiveSyn(Socket& dialer) {
   acceptor_.process_name = (*acceptor->process)->name();
   (*acceptor->process)
       ->PostEvent([this, self = shared_from_this(), weak = std::weak_ptr(acceptor)] {
-        auto connection = std::make_unique<SimConnection>(self, acceptor_);
+        std::unique_ptr<Connection> connection = CreateConnection(acceptor_);
         if (const auto listening = weak.lock()) listening->on_accept(std::move(connection));
         PAIRKV_CHECK(
             connection != nullptr || acceptor_.is_destroyed || acceptor_.handler != nullptr,
@@ -199,7 +225,9 @@ void SimLink::Flush(Socket& sender) {
   if (sender.state != Socket::State::kEstablished) return;
   Stream& stream = sender.outgoing;
   if (!sender.output.empty()) {
-    if (network_.frame_hook_) InspectFrames(sender);
+    if (!sender.is_wrapped) {
+      InspectFrames(sender, sender.output.view(), stream.written, /*has_exact_offsets=*/true);
+    }
     simulation_.MixIntoHash(HashBytes(sender.output.view()));
     stream.bytes.Append(sender.output.view());
     stream.written += sender.output.size();
@@ -217,22 +245,26 @@ void SimLink::Flush(Socket& sender) {
   if (sender.awaits_drain && CountUnsentBytes(sender) == 0) RequestPoll(sender);
 }
 
-void SimLink::InspectFrames(Socket& sender) {
-  const std::string_view output = sender.output.view();
+bool SimLink::InspectFrames(Socket& sender, std::string_view frames, uint64_t stream_offset,
+                            bool has_exact_offsets) {
+  if (!network_.frame_hook_) return true;
+  bool is_delivered = true;
   Stream& stream = sender.outgoing;
-  for (size_t offset = 0; offset + kFrameHeaderBytes <= output.size();) {
+  for (size_t offset = 0; offset + kFrameHeaderBytes <= frames.size();) {
     uint32_t payload_bytes = 0;
-    std::memcpy(&payload_bytes, output.data() + offset, sizeof(payload_bytes));
+    std::memcpy(&payload_bytes, frames.data() + offset, sizeof(payload_bytes));
     const FrameAction action =
         network_.frame_hook_({sender.process_name, GetPeer(sender).process_name,
-                              static_cast<MessageType>(output[offset + kFrameHeaderBytes - 1]),
-                              output.substr(offset + kFrameHeaderBytes, payload_bytes)});
+                              static_cast<MessageType>(frames[offset + kFrameHeaderBytes - 1]),
+                              frames.substr(offset + kFrameHeaderBytes, payload_bytes)});
     if (action != FrameAction::kDeliver) {
       uint64_t& limit = action == FrameAction::kHold ? stream.hold_offset : stream.drop_offset;
-      limit = std::min(limit, stream.written + offset);
+      limit = std::min(limit, stream_offset + (has_exact_offsets ? offset : 0));
+      is_delivered = false;
     }
     offset += kFrameHeaderBytes + payload_bytes;
   }
+  return is_delivered;
 }
 
 void SimLink::SendSegment(Socket& sender, bool is_end) {

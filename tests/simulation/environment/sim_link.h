@@ -57,6 +57,7 @@ class SimLink : public std::enable_shared_from_this<SimLink> {
     absl::Status close_reason;  // Reported once the input before it has been read.
     Duration dead_peer_timeout{};
     uint64_t timeout_generation = 0;
+    bool is_wrapped = false;  // By a SimDatagramStack, which inspects the frames.
     bool is_destroyed = false;
     bool is_close_reported = false;
     bool is_reading_paused = false;
@@ -72,6 +73,7 @@ class SimLink : public std::enable_shared_from_this<SimLink> {
   // Calls `method` after `delay`, and keeps the link alive until then.
   void ScheduleCall(Duration delay, void (SimLink::*method)(Socket&), Socket& socket);
 
+  std::unique_ptr<Connection> CreateConnection(Socket& socket);
   void ReceiveSyn(Socket& dialer);
   void ReceiveSynAck(Socket& dialer);
   void ReceiveReset(Socket& socket);
@@ -81,7 +83,10 @@ class SimLink : public std::enable_shared_from_this<SimLink> {
 
   void RequestFlush(Socket& sender);
   void Flush(Socket& sender);
-  void InspectFrames(Socket& sender);
+  // Passes `frames` to the frame hook. They start at `stream_offset` of the sender's stream, or
+  // without `has_exact_offsets`, anywhere after it. Returns false if one is held or dropped.
+  bool InspectFrames(Socket& sender, std::string_view frames, uint64_t stream_offset,
+                     bool has_exact_offsets);
   void SendSegment(Socket& sender, bool is_end);
   void Deliver(Socket& sender);
   void RequestPoll(Socket& socket);

@@ -76,6 +76,38 @@ Duration SimNetwork::DrawExtraLatency(HostIndex host) {
   return Duration(max_us == 0 ? 0 : simulation_.random().DrawInteger(0, max_us));
 }
 
+SimNetwork::DatagramPort SimNetwork::BindDatagramPort(DatagramPort port,
+                                                      DatagramCallback on_datagram) {
+  if (port.port == 0) port.port = ++last_ephemeral_port_;
+  datagram_callbacks_[port] = std::move(on_datagram);
+  return port;
+}
+
+void SimNetwork::SendDatagram(DatagramPort source, DatagramPort destination,
+                              std::string_view bytes) {
+  SimRandom& random = simulation_.random();
+  if (random.DrawBool(options_.datagram_loss_probability)) return;
+  do {
+    Time arrival_time = simulation_.now() + DrawLatency();
+    for (const HostIndex host : {source.host, destination.host}) {
+      arrival_time += DrawExtraLatency(host);
+    }
+    if (random.DrawBool(options_.datagram_reordering_probability)) {
+      arrival_time += random.DrawDuration(options_.min_latency, options_.max_delay);
+    } else {
+      Time& last_time = hosts_[source.host].last_datagram_arrival_times[destination.host];
+      arrival_time = last_time = std::max(last_time, arrival_time);
+    }
+    simulation_.Schedule(arrival_time - simulation_.now(), [this, source, destination,
+                                                            copy = std::string(bytes)]() mutable {
+      const auto callback = datagram_callbacks_.find(destination);
+      if (callback != datagram_callbacks_.end() && IsPathOpen(source.host, destination.host)) {
+        callback->second(source, std::move(copy));
+      }
+    });
+  } while (random.DrawBool(options_.datagram_duplication_probability));
+}
+
 absl::StatusOr<std::unique_ptr<Listener>> SimNetwork::Listen(SimProcess& process,
                                                              const std::string& address,
                                                              Runtime::AcceptCallback on_accept) {

@@ -1,4 +1,4 @@
-// Simulated hosts and the TCP connections between them.
+// Simulated hosts and the TCP connections and datagrams between them.
 #ifndef PAIRKV_TESTS_SIMULATION_ENVIRONMENT_SIM_NETWORK_H_
 #define PAIRKV_TESTS_SIMULATION_ENVIRONMENT_SIM_NETWORK_H_
 
@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "policy/transport_tuning.h"
 #include "protocol/message_type.h"
 #include "runtime/runtime.h"
 #include "tests/simulation/environment/simulation.h"
@@ -31,6 +32,17 @@ struct SimNetworkOptions {
   size_t window_bytes = size_t{256} << 10U;
   // From an event to the loop iteration that handles it; a longer one makes larger batches.
   Duration max_scheduling_delay{50};
+  // The share of the calls to Runtime::ShouldYield that return true.
+  double yield_probability = 0;
+
+  // Whether the processes that start from now on run the product's datagram transport.
+  bool uses_datagrams = false;
+  TransportTuning transport_tuning;
+  size_t max_segment_bytes = 1448;  // Also the size of the largest datagram.
+  double datagram_loss_probability = 0;
+  double datagram_duplication_probability = 0;
+  // The share of datagrams that later ones may overtake for up to `max_delay`.
+  double datagram_reordering_probability = 0;
 };
 
 // One frame of the native protocol, at the moment when its sender flushes it.
@@ -87,6 +99,16 @@ class SimNetwork {
   Duration DrawLatency();
   Duration DrawExtraLatency(HostIndex host);
 
+  struct DatagramPort {
+    HostIndex host = 0;
+    uint16_t port = 0;
+    auto operator<=>(const DatagramPort&) const = default;
+  };
+  using DatagramCallback = absl::AnyInvocable<void(DatagramPort source, std::string bytes)>;
+  // Replaces any earlier callback of `port`. Returns `port`, with an unused number instead of 0.
+  DatagramPort BindDatagramPort(DatagramPort port, DatagramCallback on_datagram);
+  void SendDatagram(DatagramPort source, DatagramPort destination, std::string_view bytes);
+
  private:
   friend class SimLink;
   friend class SimProcess;
@@ -95,7 +117,8 @@ class SimNetwork {
     std::string name;
     bool is_powered = true;
     Duration max_extra_latency{};
-    std::map<HostIndex, int> block_counts;  // By receiver.
+    std::map<HostIndex, int> block_counts;                  // By receiver.
+    std::map<HostIndex, Time> last_datagram_arrival_times;  // By receiver.
   };
   struct Acceptor {
     std::shared_ptr<SimProcess*> process;
@@ -116,6 +139,8 @@ class SimNetwork {
   std::vector<Host> hosts_;
   std::map<std::string, std::weak_ptr<Acceptor>> acceptors_;
   std::vector<std::shared_ptr<SimLink>> links_;
+  std::map<DatagramPort, DatagramCallback> datagram_callbacks_;
+  uint16_t last_ephemeral_port_ = 32768;
 };
 
 }  // namespace pairkv

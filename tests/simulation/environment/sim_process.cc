@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "common/check.h"
+#include "tests/simulation/environment/sim_datagram_stack.h"
 
 namespace pairkv {
 namespace {
@@ -21,7 +22,9 @@ SimProcess::SimProcess(SimNetwork& network, const std::string& host, const std::
       clock_offset_(
           simulation_.random().DrawDuration(std::chrono::seconds(1), std::chrono::hours(1000)) -
           simulation_.now()),
-      wall_offset_(kUnixTimeAtStart - clock_offset_) {}
+      wall_offset_(kUnixTimeAtStart - clock_offset_) {
+  if (network.options().uses_datagrams) datagram_stack_ = std::make_unique<SimDatagramStack>(*this);
+}
 
 SimProcess::~SimProcess() {
   Crash();
@@ -32,6 +35,11 @@ SimProcess::~SimProcess() {
 }
 
 const SimProcess* SimProcess::GetRunningProcess() { return running_process; }
+
+bool SimProcess::ShouldYield() {
+  const double probability = network_.options().yield_probability;
+  return probability > 0 && simulation_.random().DrawBool(probability);
+}
 
 Runtime::TimerId SimProcess::Schedule(Duration delay, Callback callback) {
   const TimerId id = next_id_++;
@@ -107,6 +115,7 @@ void SimProcess::RunIteration() {
   if (is_paused_) return;
   running_process = this;
   const TimerId first_new_id = next_id_;
+  if (datagram_stack_ != nullptr) datagram_stack_->StartIteration();
   if (std::exchange(skips_next_poll_, false)) {
     RequestIteration();
   } else {
@@ -122,6 +131,7 @@ void SimProcess::RunIteration() {
   // NOLINTNEXTLINE(modernize-loop-convert): the callbacks append to `deferred_ids_`.
   for (size_t index = 0; index < deferred_ids_.size(); ++index) RunCallback(deferred_ids_[index]);
   deferred_ids_.clear();
+  if (datagram_stack_ != nullptr && datagram_stack_->FlushOutput()) RequestIteration();
   running_process = nullptr;
   running_events_.swap(flushes_);
   for (Callback& flush : running_events_) flush();

@@ -12,6 +12,8 @@
 
 namespace pairkv {
 
+class SimDatagramStack;
+
 // Example:
 //   Simulation simulation(seed);
 //   SimNetwork network(simulation);
@@ -36,6 +38,7 @@ class SimProcess final : public Runtime {
   Time GetTime() const override { return simulation_.now() + clock_offset_; }
   int64_t GetUnixTimeMs() const override { return ToMilliseconds(GetTime() + wall_offset_); }
   uint64_t GenerateRandom() override { return simulation_.random().DrawBits(); }
+  bool ShouldYield() override;
   TimerId Schedule(Duration delay, Callback callback) override;
   TimerId Defer(Callback callback) override;
   void Cancel(TimerId id) override;
@@ -57,6 +60,8 @@ class SimProcess final : public Runtime {
   HostIndex host() const { return host_; }
   const Handle& handle() const { return handle_; }
   SimNetwork& network() { return network_; }
+  // Null unless SimNetworkOptions::uses_datagrams.
+  SimDatagramStack* datagram_stack() { return datagram_stack_.get(); }
   // Returns the process whose callback is running on this thread, or null.
   static const SimProcess* GetRunningProcess();
 
@@ -99,6 +104,7 @@ class SimProcess final : public Runtime {
   bool is_clock_frozen_ = false;
   bool skips_next_poll_ = false;
   Time pause_time_{};
+  std::unique_ptr<SimDatagramStack> datagram_stack_;
 };
 
 }  // namespace pairkv

@@ -2,6 +2,7 @@
 #include "protocol/channel.h"
 #include "runtime/hybrid_stream.h"
 #include "tests/unit/runtime/loop_fixture.h"
+#include "tests/unit/runtime/test_certificate.h"
 
 namespace pairkv {
 namespace {
@@ -26,7 +27,8 @@ struct ChannelEnd : Channel::Handler {
 class ChannelUpgradeTest : public LoopFixture {
  protected:
   void Connect(ChannelKind kind = ChannelKind::kPeer, bool use_datagrams = true) {
-    loop_ = EventLoop::Create({.use_datagrams = use_datagrams, .use_in_process_connections = false})
+    loop_ = EventLoop::Create(
+                {.tls = tls_, .use_datagrams = use_datagrams, .use_in_process_connections = false})
                 .value();
     listener_ = loop_
                     ->Listen(address_,
@@ -80,6 +82,7 @@ class ChannelUpgradeTest : public LoopFixture {
 
   const std::string port_ = ReservePort();
   const std::string address_ = "127.0.0.1:" + port_;
+  TlsOptions tls_;
   Credentials credentials_;
   std::unique_ptr<Listener> listener_;
   ChannelEnd dialer_;
@@ -89,6 +92,25 @@ class ChannelUpgradeTest : public LoopFixture {
 TEST_F(ChannelUpgradeTest, KeepsTheOrderWhileBothEndsSendDuringTheUpgrade) {
   Connect();
   ExchangeMessages(200);
+  ExchangeMessagesUntilUpgraded();
+}
+
+TEST_F(ChannelUpgradeTest, KeepsTheOrderDuringTheUpgradeOfATlsConnection) {
+  tls_ = WriteCertificate(directory_ + "/a", "IP:127.0.0.1");
+  Connect();
+  ExchangeMessages(200);
+  ExchangeMessagesUntilUpgraded();
+}
+
+TEST_F(ChannelUpgradeTest, TlsInputThatFollowsTheUpgradeWaitsForAPausedHandler) {
+  tls_ = WriteCertificate(directory_ + "/a", "IP:127.0.0.1");
+  Connect();
+  for (int count = 0; count < 8; ++count) acceptor_.Send("a");
+  acceptor_.channel->connection().SetReadingPaused(true);
+  ASSERT_TRUE(RunUntil([&] { return dialer_.received == acceptor_.sent; }));
+  dialer_.Send("after the upgrade");
+  RunFor(std::chrono::milliseconds(5));
+  acceptor_.channel->connection().SetReadingPaused(false);
   ExchangeMessagesUntilUpgraded();
 }
 

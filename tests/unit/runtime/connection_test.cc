@@ -1,4 +1,5 @@
 #include <random>
+#include <set>
 
 #include "tests/unit/runtime/loop_fixture.h"
 #include "tests/unit/runtime/test_certificate.h"
@@ -12,7 +13,7 @@ class ConnectionTest : public LoopFixture, public testing::WithParamInterface<st
  protected:
   void SetUp() override {
     EventLoopOptions options{.use_in_process_connections = GetParam() == "in_process"};
-    if (GetParam() == "tls")
+    if (GetParam().starts_with("tls"))
       options.tls = WriteCertificate(directory_ + "/a", "IP:127.0.0.1,DNS:localhost");
     loop_ = EventLoop::Create(options).value();
     listener_ = loop_
@@ -101,6 +102,39 @@ TEST_P(ConnectionTest, ResumePassesUnconsumedInputBeforeTheEndOfInput) {
   EXPECT_TRUE(absl::IsOutOfRange(*server_.close_reason)) << *server_.close_reason;
 }
 
+TEST_P(ConnectionTest, YieldPassesUnconsumedInputInLaterIterationsBeforeTheEndOfInput) {
+  std::set<uint64_t> iterations;
+  server_.on_data = [&](std::string_view input) {
+    iterations.insert(loop_->counters().Get("event_loop_iterations"));
+    if (input.size() > 1) server_.connection->YieldInput();
+    return 1;
+  };
+  client_.Send("abcde");
+  client_.connection.reset();
+  ASSERT_TRUE(RunUntil([&] { return server_.close_reason.has_value(); }));
+  EXPECT_EQ(server_.received, "abcde");
+  EXPECT_EQ(iterations.size(), 5);
+}
+
+TEST_P(ConnectionTest, YieldAppliesBackpressure) {
+  bool is_slow = true;
+  server_.on_data = [&](std::string_view input) {
+    if (!is_slow) return input.size();
+    server_.connection->YieldInput();
+    return size_t{1};
+  };
+  const std::string chunk(size_t{1} << 20U, 'x');
+  constexpr size_t kChunkCount = 48;
+  for (size_t index = 0; index < kChunkCount; ++index) {
+    client_.Send(chunk);
+    RunFor(milliseconds(1));
+  }
+  RunFor(milliseconds(50));
+  EXPECT_GT(client_.connection->GetUnsentBytes(), 0);
+  is_slow = false;
+  EXPECT_TRUE(RunUntil([&] { return server_.received.size() == kChunkCount * chunk.size(); }));
+}
+
 TEST_P(ConnectionTest, HandlerMayReplyAndDestroyTheConnection) {
   server_.on_data = [&](std::string_view input) {
     server_.Send(input);
@@ -160,7 +194,7 @@ TEST_P(ConnectionTest, ListenRefusesAnAddressInUse) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Transports, ConnectionTest,
-                         testing::Values("tcp", "in_process", "tls", "datagrams"),
+                         testing::Values("tcp", "in_process", "tls", "datagrams", "tls_datagrams"),
                          [](const auto& info) { return info.param; });
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Segments of several connections in one datagram, on a loopback socket that sends to itself.
 #include "runtime/datagram_socket.h"
 
+#include "runtime/udp_socket.h"
 #include "tests/unit/runtime/loop_fixture.h"
 
 namespace pairkv {
@@ -42,7 +43,9 @@ class DatagramSocketTest : public LoopFixture {
   const SocketAddress address_ = MakeAddress(INADDR_LOOPBACK, std::stoi(ReservePort()));
   const std::unique_ptr<Poller> poller_ = Poller::Create().value();
   Counters counters_;
-  DatagramSocketSet sockets_{*poller_, counters_, std::chrono::milliseconds(25)};
+  DatagramSocketSet sockets_{
+      [this](const SocketAddress& address) { return OpenUdpSocket(*poller_, counters_, address); },
+      counters_, std::chrono::milliseconds(25)};
   DatagramSocket* const socket_ = sockets_.GetSocket(address_);
   RecordingReceiver first_;
   RecordingReceiver second_;

@@ -1,11 +1,14 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <linux/tcp.h>
 #include <sys/resource.h>
 
 #include <csignal>
+#include <deque>
 #include <random>
 #include <thread>
 
+#include "runtime/buffered_connection.h"
 #include "runtime/timer_queue.h"
 #include "tests/unit/runtime/loop_fixture.h"
 
@@ -102,6 +105,94 @@ TEST_F(EventLoopTest, AcceptResumesAfterDescriptorsWereExhausted) {
   EXPECT_TRUE(RunUntil([&] { return loop_->counters().Get("accept_failures") > 0; }));
   ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
   EXPECT_TRUE(RunUntil([&] { return server.received == "a"; }));
+}
+
+class ManyConnectionsTest : public LoopFixture {
+ protected:
+  // Returns once the loop has accepted `count` connections.
+  void AcceptConnections(size_t count) {
+    loop_ = EventLoop::Create({.use_in_process_connections = false}).value();
+    listener_ = loop_
+                    ->Listen(address_,
+                             [&](auto connection) {
+                               servers_.emplace_back().Attach(std::move(connection));
+                             })
+                    .value();
+    while (clients_.size() < count) {
+      clients_.emplace_back().Attach(loop_->Connect(address_));
+      ASSERT_TRUE(RunUntil([&] { return servers_.size() == clients_.size(); }));
+    }
+  }
+
+  uint64_t GetIterationCount() { return loop_->counters().Get("event_loop_iterations"); }
+
+  const std::string address_ = "127.0.0.1:" + ReservePort();
+  std::unique_ptr<Listener> listener_;
+  std::deque<RecordingPeer> clients_;
+  std::deque<RecordingPeer> servers_;
+};
+
+TEST_F(ManyConnectionsTest, SlowHandlersShareIterationsAndAHighPriorityConnectionDoesNotWait) {
+  AcceptConnections(41);
+  std::map<uint64_t, int> call_counts;  // By iteration.
+  std::string order;
+  for (size_t index = 0; index < 40; ++index) {
+    servers_[index].on_data = [&, index](std::string_view input) {
+      ++call_counts[GetIterationCount()];
+      order += input.front();
+      std::this_thread::sleep_for(TransportTuning().input_budget / 2);
+      if (input.size() > 1) servers_[index].connection->YieldInput();
+      return 1;
+    };
+    clients_[index].Send("ab");
+  }
+  servers_.back().connection->SetHighPriority();
+  servers_.back().on_data = [&](std::string_view input) {
+    order += input;
+    return input.size();
+  };
+  clients_.back().Send("!");
+  ASSERT_TRUE(RunUntil([&] { return order.size() == 81; }));
+  EXPECT_LE(order.find('!'), 4);
+  EXPECT_GE(std::count(order.begin(), order.begin() + 41, 'a'), 38);
+  for (const auto& [iteration, call_count] : call_counts) EXPECT_LE(call_count, 4);
+}
+
+TEST_F(ManyConnectionsTest, OneIterationSendsAllSmallOutputButFewLargeOnes) {
+  AcceptConnections(41);
+  const std::string value(kMaxFlushBytes, 'x');
+  size_t started_count = 0;
+  loop_->Schedule(Duration(0), [&] {
+    for (size_t index = 0; index < 40; ++index) servers_[index].Send(value);
+    servers_.back().Send("small");
+    loop_->Schedule(Duration(0), [&] {
+      EXPECT_EQ(servers_.back().connection->GetUnsentBytes(), 0);
+      started_count = std::ranges::count_if(servers_, [&](const RecordingPeer& server) {
+        return server.connection->GetUnsentBytes() < value.size();
+      });
+    });
+  });
+  ASSERT_TRUE(RunUntil(
+      [&] { return std::ranges::count(clients_, value, &RecordingPeer::received) == 40; }));
+  EXPECT_EQ(started_count, 5);
+}
+
+TEST_F(ManyConnectionsTest, SocketsLeaveDescriptorsForFiles) {
+  AcceptConnections(1);
+  EXPECT_FALSE(servers_.front().connection->IsNearDescriptorLimit());
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const rlimit lowered{128, limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &lowered), 0);
+  for (int count = 0; count < 100; ++count) {
+    clients_.emplace_back().Attach(loop_->Connect(address_));
+    RunFor(milliseconds(1));
+  }
+  std::vector<FileDescriptor> files(16);
+  for (FileDescriptor& file : files) file = FileDescriptor(open(directory_.c_str(), O_RDONLY));
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  EXPECT_TRUE(files.back().is_open());
+  EXPECT_TRUE(servers_.back().connection->IsNearDescriptorLimit());
 }
 
 TEST_F(EventLoopTest, AnUnansweredConnectTimesOut) {

@@ -127,7 +127,7 @@ TEST(PacketPacerTest, ReactsToASuddenOverloadFasterThanToOneStall) {
 TEST(PacketPacerTest, DelayThatSpacingCannotReduceCausesOnlyAProportionalSpacing) {
   PacerModel model;
   model.Run(8000, seconds(1));
-  model.extra_delay = SpacingController::kToleratedDelay + milliseconds(2);
+  model.extra_delay = TransportTuning().tolerated_queueing_delay + milliseconds(2);
   const Duration max_spacing = model.Run(8000, seconds(5)).max_spacing;
   EXPECT_GE(max_spacing, milliseconds(3));
   EXPECT_LE(max_spacing, milliseconds(6));

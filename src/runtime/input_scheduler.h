@@ -1,0 +1,51 @@
+// Bounds the time that one loop iteration spends on input, and shares it among the connections.
+#ifndef PAIRKV_RUNTIME_INPUT_SCHEDULER_H_
+#define PAIRKV_RUNTIME_INPUT_SCHEDULER_H_
+
+#include <deque>
+
+#include "policy/transport_tuning.h"
+#include "runtime/runtime.h"
+
+namespace pairkv {
+
+// A connection handles its input in time slices. New input gets one at once while the iteration's
+// budget lasts. Otherwise, and after a slice that was too short, the connection joins a round-robin
+// backlog with a budget of its own, so that new input never waits for the backlog.
+class InputScheduler {
+ public:
+  class Task {
+   public:
+    virtual ~Task() = default;
+    // The task has left the backlog. May destroy it.
+    virtual void RunSlice() = 0;
+  };
+
+  InputScheduler(Runtime& runtime, const TransportTuning& tuning)
+      : runtime_(runtime), tuning_(tuning) {}
+
+  // Starts the budget for new input, and a slice, at Runtime::GetTime().
+  void StartBudget();
+  // Starts a slice, or returns false if the budget is used up.
+  bool TryStartSlice();
+  bool IsSliceOver() const { return runtime_.ReadPreciseTime() >= slice_end_time_; }
+
+  // `task` is not in the backlog.
+  void AddToBacklog(Task& task);
+  void RemoveFromBacklog(Task& task);
+
+ private:
+  void RunBacklog();
+
+  Runtime& runtime_;
+  const TransportTuning& tuning_;
+  Time budget_end_time_ = Time::max();
+  Time slice_end_time_ = Time::max();
+  std::deque<Task*> backlog_;
+  uint64_t& postponed_count_ = runtime_.counters().Get("input_postponements");
+  Timer backlog_timer_{runtime_, [this] { RunBacklog(); }};
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_RUNTIME_INPUT_SCHEDULER_H_
