@@ -45,6 +45,18 @@ class Agent final : public ControlAgent {
   void ReportCopyReady(BucketId bucket, Epoch epoch) override {
     AddReport(BucketReport::COPY_READY, bucket, epoch, {});
   }
+  void ReportSuffixReady(BucketId bucket, Epoch epoch, Member base,
+                         CopyPosition position) override {
+    BucketReport report;
+    report.set_base_node(base.node);
+    report.set_base_incarnation(base.incarnation);
+    report.set_base_marker_epoch(position.marker_epoch);
+    report.set_base_index(position.index);
+    AddReport(BucketReport::SUFFIX_READY, bucket, epoch, {}, std::move(report));
+  }
+  void ReportImageInstalled(BucketId bucket, Epoch marker_epoch) override {
+    AddReport(BucketReport::IMAGE_INSTALLED, bucket, marker_epoch, {});
+  }
   void ReportMoveReady(BucketId bucket, Epoch epoch, Member target) override {
     AddReport(BucketReport::MOVE_READY, bucket, epoch, target);
   }
@@ -220,23 +232,24 @@ class Agent final : public ControlAgent {
 
   control::Inventory BuildInventory() const {
     control::Inventory inventory;
-    for (const auto& [bucket, position] : delegate_.ListCopies()) {
+    for (const auto& [bucket, position, is_log_only] : delegate_.ListCopies()) {
       control::Inventory::Copy& copy = *inventory.add_copies();
       copy.set_bucket(bucket);
       copy.set_marker_epoch(position.marker_epoch);
       copy.set_index(position.index);
+      copy.set_is_log_only(is_log_only);
     }
     return inventory;
   }
 
-  void AddReport(BucketReport::Kind kind, BucketId bucket, Epoch epoch, Member target) {
-    BucketReport& report = reports_[{bucket, kind}];
+  void AddReport(BucketReport::Kind kind, BucketId bucket, Epoch epoch, Member target,
+                 BucketReport report = {}) {
     report.set_kind(kind);
     report.set_bucket(bucket);
     report.set_epoch(epoch);
     report.set_target_node(target.node);
     report.set_target_incarnation(target.incarnation);
-    *outbox_.add_bucket_reports() = report;
+    *outbox_.add_bucket_reports() = reports_[{bucket, kind}] = std::move(report);
     flush_timer_.Defer();
   }
 
@@ -244,11 +257,15 @@ class Agent final : public ControlAgent {
     if (report.kind() == BucketReport::CONTENDED) return true;  // The primary repeats it.
     if (report.bucket() >= map_.bucket_count()) return false;
     const Route& route = map_.GetRoute(report.bucket());
+    if (report.kind() == BucketReport::IMAGE_INSTALLED) {
+      return !route.has_log_only_holder() || route.second_holder.node != options_.node ||
+             (route.is_active && route.epoch > report.epoch());
+    }
     if (route.epoch != report.epoch()) return route.epoch > report.epoch();
     if (report.kind() == BucketReport::MOVE_READY) {
       return route.move_target != Member{report.target_node(), report.target_incarnation()};
     }
-    return report.kind() == BucketReport::COPY_READY && route.is_active;
+    return report.kind() != BucketReport::BROKEN_EPOCH && route.is_active;
   }
 
   void RepeatReports(Link& link, control::ToController& message) {

@@ -56,17 +56,22 @@ class ControlAgent {
     // or a program that is too old.
     virtual void OnRejected(const absl::Status& reason) = 0;
     virtual DiskHealth GetDiskHealth() const = 0;
-    virtual std::vector<std::pair<BucketId, CopyPosition>> ListCopies() const = 0;
+    virtual std::vector<InventoryItem> ListCopies() const = 0;
   };
 
   static std::unique_ptr<ControlAgent> Create(Runtime& runtime, AgentOptions options,
                                               const ClusterMap& map, Delegate& delegate);
   virtual ~ControlAgent() = default;
 
-  // The agent batches these three, and repeats them to each new controller until the map shows
+  // The agent batches these five, and repeats them to each new controller until the map shows
   // that they are obsolete.
   // From the source: both members hold the marker of the inactive `epoch` durably.
   virtual void ReportCopyReady(BucketId bucket, Epoch epoch) = 0;
+  // As ReportCopyReady, but the target has only the entries after `position`, which `base` has.
+  virtual void ReportSuffixReady(BucketId bucket, Epoch epoch, Member base,
+                                 CopyPosition position) = 0;
+  // From a holder that was log-only: it has a complete, durable copy with `marker_epoch`.
+  virtual void ReportImageInstalled(BucketId bucket, Epoch marker_epoch) = 0;
   // From the move source: `target` holds an image from the active `epoch`.
   virtual void ReportMoveReady(BucketId bucket, Epoch epoch, Member target) = 0;
   // This node is a member of `epoch` but cannot continue in it; the bucket needs a new one.

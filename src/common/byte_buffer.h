@@ -75,6 +75,8 @@ class ByteBuffer {
     begin_ += byte_count;
     if (begin_ == end_) Clear();
   }
+  // Keeps the first `byte_count` bytes, which is at most size().
+  void Truncate(size_t byte_count) { end_ = begin_ + byte_count; }
   void Clear() { begin_ = end_ = storage_.get(); }
 
   // Moves the content to new storage of at least `min_capacity` bytes, which must hold it.

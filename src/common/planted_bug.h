@@ -49,6 +49,14 @@ enum class PlantedBug {
   kCutIgnoresDecisions,         // A backup leaves out a prepared write that has a commit decision.
   kCutIgnoresVotes,             // A backup leaves out a one-round commit that is only prepared.
   kCutAppliesPartialVotes,      // A backup includes a one-round commit that lacks a prepare.
+  kSuffixStartsAtOwnPosition,   // A survivor omits the entries that its partner may lack.
+  kStableBeforeSync,            // An entry counts as stable once the backup has it in memory.
+  kBaseDropsItsCopy,            // The base deletes its copy while the backup is log-only.
+  kLogOnlyHolderAsBase,         // A second failover names the log-only backup as its base.
+  kReportLogOnlyAsComplete,     // A backup reports its image before it has one.
+  kBaseIgnoresSuffix,           // The base starts an epoch without the log-only holder's entries.
+  kReplayForgetsUndo,           // A restarted primary cannot take back its last entries.
+  kCompactionForgetsUndo,       // Nor can one whose log was compacted.
   kOnePartialVote,              // The home takes the primary's partial vote for a whole one.
 };
 

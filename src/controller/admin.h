@@ -52,6 +52,7 @@ struct ClusterStatus {
   uint32_t bucket_count = 0;
   // Every bucket is in exactly one of these five counts.
   uint32_t serving_bucket_count = 0;   // Active, with both members up.
+  uint32_t log_only_bucket_count = 0;  // Of those, the ones whose backup awaits its image.
   uint32_t copying_bucket_count = 0;   // A new epoch is being copied.
   uint32_t one_copy_bucket_count = 0;  // One good copy, and no node to copy it to.
   uint32_t lost_bucket_count = 0;      // See BucketRefusal::is_lost.

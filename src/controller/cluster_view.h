@@ -12,7 +12,7 @@
 
 namespace pairkv {
 
-using CopyInventory = absl::btree_map<BucketId, CopyPosition>;
+using CopyInventory = absl::btree_map<BucketId, InventoryItem>;
 using Link = std::pair<NodeId, NodeId>;  // The lower ID first.
 
 inline Link MakeLink(NodeId first, NodeId second) { return std::minmax(first, second); }
@@ -37,10 +37,13 @@ struct NodeView {
   // The copies of the current incarnation; null until it has reported to this controller.
   const CopyInventory* inventory = nullptr;
 
-  CopyPosition GetCopyPosition(BucketId bucket) const {
+  // Returns position 0 without a copy. A log-only one counts only if `accepts_log_only`.
+  CopyPosition GetCopyPosition(BucketId bucket, bool accepts_log_only = false) const {
     if (inventory == nullptr) return {};
-    const auto iterator = inventory->find(bucket);
-    return iterator == inventory->end() ? CopyPosition{} : iterator->second;
+    const auto copy = inventory->find(bucket);
+    return copy != inventory->end() && (accepts_log_only || !copy->second.is_log_only)
+               ? copy->second.position
+               : CopyPosition{};
   }
 };
 
@@ -60,6 +63,12 @@ struct ClusterView {
     return IsLive(route.primary) && IsLive(route.backup);
   }
   bool IsServing(const Route& route) const { return route.is_active && HasLiveMembers(route); }
+  // Returns true if `member`, which once held `bucket`, is usable and still has a complete copy at
+  // `position` or later.
+  bool HasCopyAt(const Member& member, BucketId bucket, CopyPosition position) const {
+    const NodeView& node = nodes[member.node];
+    return node.is_usable && (IsCurrent(member) || node.GetCopyPosition(bucket) >= position);
+  }
   bool IsLinkCut(NodeId first, NodeId second) const {
     return !cut_links.empty() && cut_links.contains(MakeLink(first, second));
   }
@@ -67,10 +76,11 @@ struct ClusterView {
   NodeId FindSurvivor(const Route& route) const {
     if (!IsServing(route)) return kNoNode;
     const auto is_leaving = [this](const Member& member) {
-      return nodes[member.node].is_evacuating || nodes[member.node].is_presumed_down;
+      return nodes[member.node].is_evacuating;
     };
     if (is_leaving(route.primary) == is_leaving(route.backup)) return kNoNode;
-    return is_leaving(route.primary) ? route.backup.node : route.primary.node;
+    if (is_leaving(route.backup)) return route.primary.node;
+    return route.has_log_only_holder() ? kNoNode : route.backup.node;
   }
   bool PrefersAsPrimary(NodeId preferred, NodeId other) const {
     return nodes[other].is_demoted && !nodes[preferred].is_demoted;

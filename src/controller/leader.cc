@@ -75,9 +75,6 @@ void Leader::RunBatch() {
     for (const NodeId node : planner_.ListStalledSources(runtime_.GetTime())) {
       membership_.ProbeNode(node);
     }
-    for (const auto& [source, suspect] : planner_.TakePresumptions()) {
-      membership_.SendPresumption(source, suspect);
-    }
   }
   // A reply waits for a swap even without changes, which proves that the state was current.
   if (state_.HasChanges() || !stored_callbacks_.empty() || log_.IsRenewalDue()) log_.Append(state_);

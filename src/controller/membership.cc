@@ -20,7 +20,8 @@ constexpr Duration kRegistrationDelay = ControlAgent::kMaxReconnectDelay + milli
 CopyInventory DecodeInventory(const control::Inventory& inventory) {
   CopyInventory copies;
   for (const control::Inventory::Copy& copy : inventory.copies()) {
-    copies[copy.bucket()] = {copy.marker_epoch(), copy.index()};
+    copies[copy.bucket()] = {
+        copy.bucket(), {copy.marker_epoch(), copy.index()}, copy.is_log_only()};
   }
   return copies;
 }
@@ -101,6 +102,11 @@ void Membership::RecordReports(NodeId node, Registrant& registrant,
     }
   }
   for (const control::BucketReport& report : message.bucket_reports()) {
+    if (const auto copy = registrant.inventory.find(report.bucket());
+        report.kind() == control::BucketReport::IMAGE_INSTALLED &&
+        copy != registrant.inventory.end()) {
+      copy->second.is_log_only = false;
+    }
     delegate_.OnBucketReport({node, registrant.incarnation}, report);
   }
 }
@@ -221,6 +227,12 @@ void Membership::RaiseFormat(uint32_t max_version) {
   ClusterFormat format{.required_version = std::max(old_format.required_version, readable_version)};
   format.active_version =
       std::clamp(marked_version, old_format.active_version, format.required_version);
+  // The marker of an epoch that started before its source wrote version 3 is not revocable.
+  const std::vector<Route>& routes = state_.map().routes();
+  if (std::any_of(routes.begin(), routes.end(),
+                  [](const Route& route) { return route.epoch != 0 && !route.is_active; })) {
+    format.active_version = old_format.active_version;
+  }
   if (format == old_format) return;
   state_.SetFormat(format);
   delegate_.RunWhenStored([this, format] {

@@ -41,6 +41,13 @@ Planner::Planner(ClusterState& state, PlannerOptions options, Counters& counters
 void Planner::AddReport(const Member& sender, const control::BucketReport& report) {
   if (report.bucket() >= state_.map().bucket_count()) return;
   const Route& route = state_.map().GetRoute(report.bucket());
+  if (report.kind() == control::BucketReport::IMAGE_INSTALLED) {
+    if (route.has_log_only_holder() && sender.node == route.second_holder.node &&
+        report.epoch() >= state_.GetActivatedEpoch(route.bucket)) {
+      unsettled_[route.bucket].has_image = true;
+    }
+    return;
+  }
   if (report.epoch() != route.epoch || (sender != route.primary && sender != route.backup)) {
     counters_.Increment("controller_obsolete_reports");
     return;
@@ -55,6 +62,15 @@ void Planner::AddReport(const Member& sender, const control::BucketReport& repor
              (report.kind() == control::BucketReport::MOVE_READY &&
               sender.node == route.move_source && move_target == route.move_target)) {
     unsettled_[route.bucket].is_ready = true;
+  } else if (const Member base{report.base_node(), report.base_incarnation()};
+             report.kind() == control::BucketReport::SUFFIX_READY && !route.is_active &&
+             sender == route.primary && sender == route.source() && base.node != kNoNode &&
+             route.NeedsCopyOf(base.node)) {
+    Progress& progress = unsettled_[route.bucket];
+    progress.is_ready = true;
+    progress.base = Base{base,
+                         {report.base_marker_epoch(), report.base_index()},
+                         /*is_second_holder_log_only=*/true};
   }
 }
 
@@ -64,7 +80,9 @@ void Planner::Plan(const ClusterView& view, Time now) {
   if (std::exchange(needs_full_scan_, false)) {
     is_balanced_ = false;
     for (const Route& route : state_.map().routes()) {
-      if (!view.IsServing(route) || HasMove(route) || view.nodes[route.primary.node].is_demoted ||
+      if (route.has_base()) returns_.AddBucket(route, now);
+      if (!view.IsServing(route) || HasMove(route) || route.has_log_only_holder() ||
+          view.nodes[route.primary.node].is_demoted ||
           view.IsLinkCut(route.primary.node, route.backup.node) ||
           view.FindSurvivor(route) != kNoNode) {
         unsettled_.try_emplace(route.bucket);
@@ -89,6 +107,7 @@ void Planner::Plan(const ClusterView& view, Time now) {
     const bool is_settled = ReconcileBucket(pass, entry->first, entry->second);
     entry = is_settled ? unsettled_.erase(entry) : std::next(entry);
   }
+  PlanReturns(pass);
   // A role swap in this pass could fence a repaired bucket again before it has served.
   if (std::exchange(has_repaired_bucket_, false)) return;
   if (const std::optional<Move> move = hot_buckets_.PlanMove(state_.map(), graph_, view, now);
@@ -126,6 +145,8 @@ void Planner::MeasureTransferLoads(const ClusterView& view) {
       ++transfer_loads_[route.target().node].incoming_count;
     } else if (HasMove(route)) {
       ++transfer_loads_[route.move_target.node].incoming_count;
+    } else if (route.has_log_only_holder()) {
+      ++transfer_loads_[route.backup.node].incoming_count;
     }
   }
 }
@@ -134,23 +155,31 @@ bool Planner::ReconcileBucket(const Pass& pass, BucketId bucket, Progress& progr
   const ClusterView& view = pass.view;
   const Route& route = state_.map().GetRoute(bucket);  // Reflects each change below.
   if (!progress.start_time) progress.start_time = pass.now;
+  if (std::exchange(progress.has_image, false)) {
+    last_copy_times_[route.primary.node] = pass.now;
+    Route changed_route = route;
+    changed_route.base.is_second_holder_log_only = false;
+    SetRoute(changed_route);
+  }
   if (!route.is_active && progress.is_ready && view.IsCurrent(route.primary) &&
       view.IsCurrent(route.backup)) {
     Activate(pass, route, progress);
   }
-  const bool has_timed_out =
-      !route.is_active && route.epoch > 0 && HasTimedOut(pass, route.source().node, progress);
+  const bool is_copying =
+      route.is_active ? route.has_log_only_holder() && !HasMove(route) : route.epoch > 0;
+  const bool has_timed_out = is_copying && HasTimedOut(pass, route, progress);
+  const bool has_lost_source = !route.is_active && !FindCurrentSource(route, view);
   const bool is_broken =
       progress.is_broken &&
       (route.is_active ||
        pass.now - *progress.start_time >= ApplyBackoff(kBrokenEpochDelay, progress.attempt_count));
-  if (has_timed_out || is_broken || !view.HasLiveMembers(route) ||
+  if (has_timed_out || is_broken || has_lost_source || !view.HasLiveMembers(route) ||
       view.IsLinkCut(route.primary.node, route.backup.node)) {
     if (RepairBucket(pass, route, has_timed_out, progress)) return false;
-    if (view.HasLiveMembers(route) && (has_timed_out || is_broken)) {
+    if (view.HasLiveMembers(route) && !has_lost_source && (has_timed_out || is_broken)) {
       // No other pair is possible, so the same one tries again.
       const Source source =
-          route.is_active ? Source{route.primary.node} : Source{route.source().node, route.origin};
+          route.is_active ? Source{route.primary.node} : *FindCurrentSource(route, view);
       const NodeId target = route.is_active ? route.backup.node : route.target().node;
       StartEpoch(pass, route, source, target, route.primary.node, progress);
     } else if (HasMove(route)) {
@@ -161,19 +190,26 @@ bool Planner::ReconcileBucket(const Pass& pass, BucketId bucket, Progress& progr
   if (const NodeId survivor = view.FindSurvivor(route); survivor != kNoNode) {
     ReplaceMember(pass, route, survivor, progress);
   }
-  if (route.is_active && view.PrefersAsPrimary(route.backup.node, route.primary.node)) {
+  if (route.is_active && !route.has_log_only_holder() &&
+      view.PrefersAsPrimary(route.backup.node, route.primary.node)) {
     counters_.Increment("controller_demotions");
     StartEpoch(pass, route, {route.primary.node}, route.backup.node, route.backup.node, progress);
   }
   if (HasMove(route)) AdvanceMove(pass, route, progress);
-  return route.is_active && !HasMove(route);
+  return route.is_active && !HasMove(route) && !route.has_log_only_holder();
 }
 
 // A source with many buckets to copy makes progress as long as it finishes any of them.
-bool Planner::HasTimedOut(const Pass& pass, NodeId source, const Progress& progress) const {
+bool Planner::HasTimedOut(const Pass& pass, const Route& route, const Progress& progress) const {
+  const NodeId source = HasMove(route)    ? route.move_source
+                        : route.is_active ? route.primary.node
+                                          : route.source().node;
   const Duration timeout = ApplyBackoff(kCopyTimeout, progress.attempt_count);
   const Duration age = pass.now - *progress.start_time;
-  return age >= timeout && (pass.now - last_copy_times_[source] >= timeout || age >= 8 * timeout);
+  // The image for a log-only backup may wait behind all others of its source.
+  const bool may_wait = route.is_active && !HasMove(route);
+  return age >= timeout &&
+         (pass.now - last_copy_times_[source] >= timeout || (!may_wait && age >= 8 * timeout));
 }
 
 bool Planner::RepairBucket(const Pass& pass, const Route& route, bool has_timed_out,
@@ -188,6 +224,7 @@ bool Planner::RepairBucket(const Pass& pass, const Route& route, bool has_timed_
     return true;
   }
   const NodeId old_source = route.is_active ? route.primary.node : route.source().node;
+  const NodeId old_target = route.is_active ? route.backup.node : route.target().node;
   const bool has_failed_copy = has_timed_out || (!route.is_active && progress.is_broken);
   const auto rank = [&](const Source& source) {
     const NodeView& node = view.nodes[source.node];
@@ -198,13 +235,15 @@ bool Planner::RepairBucket(const Pass& pass, const Route& route, bool has_timed_
 
   // A pair with a dead member takes any target. Another one only changes for a reachable target.
   for (const bool is_last_resort : {false, true}) {
-    if (is_last_resort && view.HasLiveMembers(route)) break;
+    if (is_last_resort && view.HasLiveMembers(route) &&
+        (route.is_active || FindCurrentSource(route, view)))
+      break;
     for (const Source& source : sources) {
       // A node that has not registered with this controller may only appear to be unchanged.
       if (view.nodes[source.node].inventory == nullptr) continue;
       const auto target = ChooseRepairTarget(view, route, source.node, [&](NodeId node) {
-        return is_last_resort || (!view.IsLinkCut(source.node, node) &&
-                                  !(has_timed_out && node == route.target().node));
+        return is_last_resort ||
+               (!view.IsLinkCut(source.node, node) && !(has_timed_out && node == old_target));
       });
       if (!target) continue;
       // The source is the primary because it can order its copies by the waiting requests. After
@@ -213,6 +252,7 @@ bool Planner::RepairBucket(const Pass& pass, const Route& route, bool has_timed_
           *target == route.first_holder.node && view.GetMember(source.node) != route.second_holder;
       if (has_timed_out) counters_.Increment("controller_copy_timeouts");
       if (progress.is_broken) counters_.Increment("controller_broken_epochs");
+      if (source.suffix_incarnation != 0) counters_.Increment("controller_suffix_merges");
       if (source.origin == Origin::kHolder && view.GetMember(source.node) != route.first_holder &&
           view.GetMember(source.node) != route.second_holder) {
         counters_.Increment("controller_restarted_sources");
@@ -225,27 +265,18 @@ bool Planner::RepairBucket(const Pass& pass, const Route& route, bool has_timed_
   return false;
 }
 
-// An evacuating member is replaced at once, because a paced move would take about a second. One
-// that is presumed down stays, but the copy for its failover starts as a move.
+// An evacuating member is replaced at once, because a paced move would take about a second.
 void Planner::ReplaceMember(const Pass& pass, const Route& route, NodeId survivor,
                             Progress& progress) {
   const ClusterView& view = pass.view;
-  const NodeId leaver = route.primary.node == survivor ? route.backup.node : route.primary.node;
-  const bool is_evacuating = view.nodes[leaver].is_evacuating;
-  if (!view.nodes[survivor].is_stable || (!is_evacuating && HasMove(route))) return;
+  if (!view.nodes[survivor].is_stable) return;
   const std::optional<NodeId> target = ChooseRepairTarget(view, route, survivor, [&](NodeId node) {
     return view.nodes[node].is_stable && !view.nodes[node].is_draining;
   });
   if (!target) return;
   ++transfer_loads_[*target].incoming_count;
-  if (is_evacuating) {
-    counters_.Increment("controller_evacuated_buckets");
-    StartEpoch(pass, route, {survivor}, *target, survivor, progress);
-  } else {
-    StartMove(pass, {route.bucket, survivor, *target}, progress);
-    progress.presumed_down_node = leaver;
-    presumptions_.emplace(survivor, leaver);
-  }
+  counters_.Increment("controller_evacuated_buckets");
+  StartEpoch(pass, route, {survivor}, *target, survivor, progress);
 }
 
 std::optional<NodeId> Planner::ChooseRepairTarget(const ClusterView& view, const Route& route,
@@ -254,24 +285,28 @@ std::optional<NodeId> Planner::ChooseRepairTarget(const ClusterView& view, const
     const NodeView& info = view.nodes[node];
     return info.is_responsive && !info.is_draining && info.cut_link_count < 2 && filter(node);
   };
-  // A holder that still has its copy may need no transfer at all.
-  const Epoch activated_epoch = state_.GetActivatedEpoch(route.bucket);
-  for (const Member& holder : {route.first_holder, route.second_holder}) {
-    if (activated_epoch == 0 || !view.CanPair(source, holder.node) || !is_healthy(holder.node)) {
-      continue;
-    }
-    if (view.IsCurrent(holder) ||
-        view.nodes[holder.node].GetCopyPosition(route.bucket).marker_epoch >= activated_epoch) {
-      return holder.node;
-    }
+  const auto continues_copy = [&](const Member& member, CopyPosition position) {
+    return member.node != kNoNode && view.CanPair(source, member.node) && is_healthy(member.node) &&
+           view.HasCopyAt(member, route.bucket, position);
+  };
+  // A node that still has a copy needs only the end of the log.
+  if (route.has_log_only_holder() && continues_copy(route.base.member, route.base.position)) {
+    return route.base.member.node;
   }
-  // So may the target of a move.
+  for (const Member& holder : {route.first_holder, route.second_holder}) {
+    if (continues_copy(holder, {state_.GetActivatedEpoch(route.bucket), 0})) return holder.node;
+  }
   if (route.move_source == source && view.IsLive(route.move_target) &&
       is_healthy(route.move_target.node)) {
     return route.move_target.node;
   }
+  // The other nodes that the route names cannot become log-only, so requests would await an image.
+  const auto accepts_suffix = [&](NodeId node) {
+    return is_healthy(node) && !route.NeedsCopyOf(node);
+  };
   std::optional<NodeId> target =
-      ChooseLeastBusyPartner(graph_, view, transfer_loads_, source, is_healthy);
+      ChooseLeastBusyPartner(graph_, view, transfer_loads_, source, accepts_suffix);
+  if (!target) target = ChooseTarget(graph_, view, source, accepts_suffix);
   if (!target) target = ChooseTarget(graph_, view, source, is_healthy);
   return target ? target : ChooseTarget(graph_, view, source, filter);
 }
@@ -280,12 +315,10 @@ void Planner::AdvanceMove(const Pass& pass, const Route& route, Progress& progre
   const ClusterView& view = pass.view;
   const NodeId source = route.move_source;
   const NodeId target = route.move_target.node;
-  const NodeId suspect = progress.presumed_down_node;
-  const bool is_refuted = suspect != kNoNode && !view.nodes[suspect].is_presumed_down;
-  if (is_refuted || !view.IsLive(route.move_target) || view.IsLinkCut(source, target) ||
-      view.nodes[target].is_draining || HasTimedOut(pass, source, progress)) {
+  if (!view.IsLive(route.move_target) || view.IsLinkCut(source, target) ||
+      view.nodes[target].is_draining || HasTimedOut(pass, route, progress)) {
     CancelMove(route, progress);
-  } else if (progress.is_ready && suspect == kNoNode && view.nodes[target].is_responsive &&
+  } else if (progress.is_ready && view.nodes[target].is_responsive &&
              view.nodes[source].is_responsive) {
     const uint32_t other_primary_count =
         graph_.GetVertex(source).primary_count - (route.primary.node == source ? 1 : 0);
@@ -296,16 +329,31 @@ void Planner::AdvanceMove(const Pass& pass, const Route& route, Progress& progre
   }
 }
 
+void Planner::PlanReturns(const Pass& pass) {
+  returns_.PlanReturns(
+      state_.map(), pass.view, pass.now, [&](const Route& route, ReturnPlanner::Action action) {
+        if (!state_.HasRoomForRoute()) return false;
+        if (action == ReturnPlanner::Action::kReleaseBase) {
+          SetRoute(route.RemoveBase());
+        } else {
+          counters_.Increment("controller_returns");
+          StartMove(pass, {route.bucket, route.primary.node, route.base.member.node},
+                    unsettled_[route.bucket]);
+        }
+        is_balanced_ = false;
+        return true;
+      });
+}
+
 void Planner::Rebalance(const Pass& pass) {
   const auto is_contended = [this](BucketId bucket) { return hot_buckets_.IsContended(bucket); };
   Rebalancer rebalancer(state_.map(), graph_, pass.view, pass.partner_count, is_contended);
   for (const auto& [bucket, progress] : unsettled_) {
     const Route& route = state_.map().GetRoute(bucket);
-    // The graph already lacks a node that is presumed down, which would look like an imbalance.
-    if (progress.presumed_down_node != kNoNode) return;
     if (HasMove(route)) {
       rebalancer.ReserveSlots(route.move_source, route.move_target.node);
-    } else if (!route.is_active && pass.view.HasLiveMembers(route)) {
+    } else if ((!route.is_active || route.has_log_only_holder()) &&
+               pass.view.HasLiveMembers(route)) {
       if (!progress.is_planned && pass.now - *progress.start_time < kFailoverPriorityDuration) {
         return;
       }
@@ -325,6 +373,7 @@ void Planner::Rebalance(const Pass& pass) {
 bool Planner::TryStartMove(const Pass& pass, const Move& move) {
   if (!state_.HasRoomForRoute()) return false;
   const Route& route = state_.map().GetRoute(move.bucket);
+  if (route.has_log_only_holder()) return false;
   Progress& progress = unsettled_[move.bucket];
   if (route.IsHolder(move.target)) {
     counters_.Increment("controller_role_swaps");
@@ -342,27 +391,39 @@ void Planner::StartMove(const Pass& pass, const Move& move, Progress& progress) 
   route.move_source = move.source;
   route.move_target = pass.view.GetMember(move.target);
   SetRoute(route);
-  progress = {.start_time = pass.now, .attempt_count = 2};  // A move has a lower priority.
+  progress = {.start_time = pass.now,
+              .attempt_count = 2,
+              .has_image = progress.has_image};  // A move has a lower priority.
 }
 
 void Planner::CancelMove(Route route, Progress& progress) {
   counters_.Increment("controller_cancelled_moves");
   SetRoute(RemoveMove(route));
-  progress = {.is_broken = progress.is_broken};
+  progress = {.attempt_count = 2, .is_broken = progress.is_broken};
 }
 
 void Planner::StartEpoch(const Pass& pass, Route route, Source source, NodeId target,
                          NodeId primary, Progress& progress) {
   progress = {.start_time = pass.now,
-              .attempt_count = route.is_active ? 1 : progress.attempt_count + 1};
+              .attempt_count =
+                  route.is_active && !route.has_log_only_holder() ? 1 : progress.attempt_count + 1};
+  // A target without a copy can be log-only, which a primary cannot.
+  const bool has_target_copy =
+      route.IsHolder(target) ? !route.has_log_only_holder() : target == route.move_target.node;
   if (pass.view.PrefersAsPrimary(source.node, target)) primary = source.node;
-  if (pass.view.PrefersAsPrimary(target, source.node)) primary = target;
+  if (pass.view.PrefersAsPrimary(target, source.node) && has_target_copy) primary = target;
+  if (source.origin == Origin::kForced) {
+    // Without its base, a log-only holder must never be chosen as a source.
+    if (route.has_log_only_holder()) route.second_holder = route.first_holder;
+    route = route.RemoveBase();
+  }
   ++route.epoch;
   route.is_active = false;
   route.is_backup_source = primary == target;
   route.primary = pass.view.GetMember(primary);
   route.backup = pass.view.GetMember(route.is_backup_source ? source.node : target);
-  route.origin = source.origin;
+  if (!route.has_base()) route.origin = source.origin;
+  route.base.suffix_incarnation = source.suffix_incarnation;
   SetRoute(RemoveMove(route));
 }
 
@@ -377,8 +438,17 @@ void Planner::Activate(const Pass& pass, Route route, Progress& progress) {
   route.is_active = true;
   route.first_holder = route.primary;
   route.second_holder = route.backup;
+  route = route.RemoveBase();
+  if (progress.base) {
+    counters_.Increment("controller_log_only_activations");
+    route.origin = Origin::kHolderWithBase;
+    route.base = *progress.base;
+    returns_.AddBucket(route, pass.now);
+  }
   SetRoute(route);
-  progress = {.start_time = pass.now, .is_broken = progress.is_broken};
+  progress = {.start_time = pass.now,
+              .attempt_count = progress.base ? std::max(progress.attempt_count, 2U) : 0,
+              .is_broken = progress.is_broken};
 }
 
 void Planner::SetRoute(const Route& route) {

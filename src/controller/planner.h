@@ -11,6 +11,7 @@
 #include "controller/cluster_state.h"
 #include "controller/hot_bucket_placer.h"
 #include "controller/rebalancer.h"
+#include "controller/return_planner.h"
 #include "controller/source_selection.h"
 
 namespace pairkv {
@@ -37,23 +38,19 @@ class Planner {
   // source, so no other node reports it if it fails silently.
   absl::btree_set<NodeId> ListStalledSources(Time now) const;
 
-  // Returns the source and the presumed-down member of the moves started since the previous call.
-  absl::btree_set<std::pair<NodeId, NodeId>> TakePresumptions() {
-    return std::exchange(presumptions_, {});
-  }
-
   const PairGraph& graph() const { return graph_; }
   bool is_balanced() const { return is_balanced_; }
 
  private:
-  // The volatile state of a bucket that is inactive, moving or damaged.
+  // The volatile state of a bucket that is inactive, moving, damaged or partly log-only.
   struct Progress {
     std::optional<Time> start_time;  // Of the current inactive epoch or move.
     uint32_t attempt_count = 0;      // Consecutive inactive epochs.
     bool is_planned = false;         // The inactive epoch ends a move; it is not a failover.
     bool is_ready = false;           // The source has finished the copy.
     bool is_broken = false;
-    NodeId presumed_down_node = kNoNode;  // The member whose failover the move anticipates.
+    bool has_image = false;    // The log-only holder has reported a complete copy.
+    std::optional<Base> base;  // With `is_ready`, if the target is log-only.
   };
   struct Pass {
     const ClusterView& view;
@@ -65,14 +62,15 @@ class Planner {
   void MeasureTransferLoads(const ClusterView& view);
   // Returns true if the bucket needs no more attention.
   bool ReconcileBucket(const Pass& pass, BucketId bucket, Progress& progress);
-  bool HasTimedOut(const Pass& pass, NodeId source, const Progress& progress) const;
+  bool HasTimedOut(const Pass& pass, const Route& route, const Progress& progress) const;
   bool RepairBucket(const Pass& pass, const Route& route, bool has_timed_out, Progress& progress);
   void ReplaceMember(const Pass& pass, const Route& route, NodeId survivor, Progress& progress);
   std::optional<NodeId> ChooseRepairTarget(const ClusterView& view, const Route& route,
                                            NodeId source, NodeFilter filter) const;
   void AdvanceMove(const Pass& pass, const Route& route, Progress& progress);
+  void PlanReturns(const Pass& pass);
   void Rebalance(const Pass& pass);
-  // Returns false if the delta is full.
+  // Returns false if the delta is full, or the backup is log-only.
   bool TryStartMove(const Pass& pass, const Move& move);
   void StartMove(const Pass& pass, const Move& move, Progress& progress);
   void CancelMove(Route route, Progress& progress);
@@ -86,10 +84,10 @@ class Planner {
   Counters& counters_;
   PairGraph graph_;
   HotBucketPlacer hot_buckets_;
+  ReturnPlanner returns_;
   absl::btree_map<BucketId, Progress> unsettled_;
   std::vector<Time> last_copy_times_;         // When each node last finished a copy as the source.
   std::vector<TransferLoad> transfer_loads_;  // By node ID.
-  absl::btree_set<std::pair<NodeId, NodeId>> presumptions_;
   bool needs_full_scan_ = true;
   bool has_repaired_bucket_ = false;  // In the current pass.
   int64_t arrived_count_ = 0;

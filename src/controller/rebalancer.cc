@@ -107,15 +107,18 @@ bool Rebalancer::IsSurplusPair(NodeId first, NodeId second) const {
 
 std::optional<BucketId> Rebalancer::FindIdleBucket(NodeId first, NodeId second,
                                                    NodeId primary) const {
+  std::optional<BucketId> bucket_with_base;
   for (const BucketId bucket : graph_.GetVertex(first).partners.at(second)) {
     const Route& route = map_.GetRoute(bucket);
-    if (view_.IsServing(route) && !HasMove(route) &&
+    if (view_.IsServing(route) && !HasMove(route) && !route.has_log_only_holder() &&
         (primary == kNoNode || route.primary.node == primary) &&
         (view_.nodes[second].is_draining || !is_pinned_(bucket))) {
-      return bucket;
+      // A new epoch releases the base, which then needs an image to return.
+      if (!route.has_base()) return bucket;
+      bucket_with_base = bucket;
     }
   }
-  return std::nullopt;
+  return bucket_with_base;
 }
 
 std::optional<Move> Rebalancer::FindDrainMove(NodeId node) const {

@@ -20,7 +20,13 @@ enum class HolderState {
   kTrusted,    // Restarted with such a copy, on a disk that checks out.
 };
 
-HolderState ClassifyHolder(const Member& holder, BucketId bucket, Epoch activated_epoch,
+CopyPosition GetHolderPosition(const Member& holder, const Route& route, const ClusterView& view) {
+  return view.nodes[holder.node].GetCopyPosition(
+      route.bucket,
+      /*accepts_log_only=*/route.has_log_only_holder() && holder == route.second_holder);
+}
+
+HolderState ClassifyHolder(const Member& holder, const Route& route, Epoch activated_epoch,
                            const ClusterView& view) {
   const NodeView& node = view.nodes[holder.node];
   if (view.IsLive(holder)) return HolderState::kUnchanged;
@@ -32,7 +38,8 @@ HolderState ClassifyHolder(const Member& holder, BucketId bucket, Epoch activate
     const bool is_starting = node.inventory != nullptr && node.is_responsive;
     return is_trusted || is_starting ? HolderState::kUnreachable : HolderState::kDiscarded;
   }
-  if (node.GetCopyPosition(bucket).marker_epoch < activated_epoch) return HolderState::kNoCopy;
+  if (GetHolderPosition(holder, route, view).marker_epoch < activated_epoch)
+    return HolderState::kNoCopy;
   return is_trusted ? HolderState::kTrusted : HolderState::kUntrusted;
 }
 
@@ -42,12 +49,12 @@ std::optional<NodeId> CompareRestartedHolders(const Route& route, Epoch activate
   std::tuple<CopyPosition, bool> best_rank;
   bool has_trusted_copy = false;
   for (const Member& holder : {route.first_holder, route.second_holder}) {
-    const HolderState state = ClassifyHolder(holder, route.bucket, activated_epoch, view);
-    if (state == HolderState::kUnreachable) return std::nullopt;
+    const HolderState state = ClassifyHolder(holder, route, activated_epoch, view);
+    // An unchanged holder gets here only if it is log-only, and no complete copy is up.
+    if (state == HolderState::kUnreachable || state == HolderState::kUnchanged) return std::nullopt;
     if (state != HolderState::kTrusted && state != HolderState::kUntrusted) continue;
     has_trusted_copy |= state == HolderState::kTrusted;
-    const std::tuple rank(view.nodes[holder.node].GetCopyPosition(route.bucket),
-                          state == HolderState::kTrusted);
+    const std::tuple rank(GetHolderPosition(holder, route, view), state == HolderState::kTrusted);
     if (!best_node || rank > best_rank) {
       best_node = holder.node;
       best_rank = rank;
@@ -77,24 +84,50 @@ std::string_view DescribeHolderState(HolderState state) {
   return "";
 }
 
+// `holder` has every acknowledged write. If it has only a suffix, the sources are the complete
+// copies that the suffix continues.
+void AddSourcesOfHolder(NodeId holder, const Route& route, const ClusterView& view,
+                        SourceList& sources) {
+  if (!route.has_log_only_holder() || holder != route.second_holder.node)
+    return sources.push_back({holder});
+  for (const Member& member : {route.first_holder, route.base.member}) {
+    if (view.HasCopyAt(member, route.bucket, route.base.position)) {
+      sources.push_back({member.node, Origin::kHolder, view.nodes[holder].incarnation});
+    }
+  }
+}
+
 }  // namespace
+
+std::optional<Source> FindCurrentSource(const Route& route, const ClusterView& view) {
+  const Incarnation suffix_incarnation = route.base.suffix_incarnation;
+  if (route.is_active || !view.IsLive(route.source()) ||
+      (suffix_incarnation != 0 && (!route.has_log_only_holder() ||
+                                   !view.IsLive({route.second_holder.node, suffix_incarnation})))) {
+    return std::nullopt;
+  }
+  return Source{route.source().node, route.RemoveBase().origin, suffix_incarnation};
+}
 
 SourceList ListSources(const Route& route, Epoch activated_epoch, const ClusterView& view) {
   SourceList sources;
   if (activated_epoch != 0) {
     for (const Member& holder : {route.first_holder, route.second_holder}) {
-      if (ClassifyHolder(holder, route.bucket, activated_epoch, view) == HolderState::kUnchanged) {
-        sources.push_back({holder.node});
+      // A complete holder needs no suffix from the other.
+      if (route.has_log_only_holder() && !sources.empty()) break;
+      if (ClassifyHolder(holder, route, activated_epoch, view) == HolderState::kUnchanged) {
+        AddSourcesOfHolder(holder.node, route, view, sources);
       }
     }
   }
   // The source of an unfinished epoch has been validated, and stays valid while its process runs.
-  if (sources.empty() && !route.is_active && view.IsLive(route.source())) {
-    sources.push_back({route.source().node, route.origin});
+  if (const std::optional<Source> source = FindCurrentSource(route, view);
+      source && sources.empty()) {
+    sources.push_back(*source);
   }
   if (sources.empty() && activated_epoch != 0) {
     if (const auto node = CompareRestartedHolders(route, activated_epoch, view)) {
-      sources.push_back({*node});
+      AddSourcesOfHolder(*node, route, view, sources);
     }
   }
   return sources;
@@ -103,11 +136,23 @@ SourceList ListSources(const Route& route, Epoch activated_epoch, const ClusterV
 std::string DescribeMissingSource(const Route& route, Epoch activated_epoch,
                                   const ClusterView& view) {
   const auto describe = [&](const Member& holder) {
-    return DescribeHolderState(ClassifyHolder(holder, route.bucket, activated_epoch, view));
+    return DescribeHolderState(ClassifyHolder(holder, route, activated_epoch, view));
   };
-  return fmt::format("of the holders of epoch {}, node {} {}, and node {} {}", activated_epoch,
-                     route.first_holder.node, describe(route.first_holder),
-                     route.second_holder.node, describe(route.second_holder));
+  std::string text =
+      fmt::format("of the holders of epoch {}, node {} {}, and node {} {}", activated_epoch,
+                  route.first_holder.node, describe(route.first_holder), route.second_holder.node,
+                  describe(route.second_holder));
+  if (route.has_log_only_holder()) {
+    const NodeView& base = view.nodes[route.base.member.node];
+    text += fmt::format(
+        "; node {} has only the end of the log, which continues the copy of node {}, which {}",
+        route.second_holder.node, route.base.member.node,
+        view.HasCopyAt(route.base.member, route.bucket, route.base.position) ? "is up"
+        : base.is_removed                                                    ? "was removed"
+        : base.is_usable ? "restarted without it"
+                         : "is down (restart it)");
+  }
+  return text;
 }
 
 }  // namespace pairkv

@@ -2,6 +2,7 @@
 #ifndef PAIRKV_CONTROLLER_SOURCE_SELECTION_H_
 #define PAIRKV_CONTROLLER_SOURCE_SELECTION_H_
 
+#include <optional>
 #include <string>
 
 #include "absl/container/inlined_vector.h"
@@ -11,13 +12,17 @@ namespace pairkv {
 
 struct Source {
   NodeId node = kNoNode;
-  Origin origin = Origin::kHolder;
+  Origin origin = Origin::kHolder;     // Never kHolderWithBase.
+  Incarnation suffix_incarnation = 0;  // As in Base.
   bool operator==(const Source&) const = default;
 };
 using SourceList = absl::InlinedVector<Source, 3>;
 
 // Returns the nodes from which the epoch after `route` may start; none if the bucket is lost.
 SourceList ListSources(const Route& route, Epoch activated_epoch, const ClusterView& view);
+
+// Returns the source of the inactive `route`, unless it has become invalid.
+std::optional<Source> FindCurrentSource(const Route& route, const ClusterView& view);
 
 // Explains why ListSources is empty.
 std::string DescribeMissingSource(const Route& route, Epoch activated_epoch,

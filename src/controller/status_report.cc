@@ -12,9 +12,10 @@ namespace {
 
 constexpr size_t kMaxRefusalCount = 1000;
 
-std::array<NodeId, 5> ListInvolvedNodes(const Route& route) {
-  return {route.primary.node, route.backup.node, route.first_holder.node, route.second_holder.node,
-          route.move_target.node};
+std::array<NodeId, 6> ListInvolvedNodes(const Route& route) {
+  return {route.primary.node,      route.backup.node,
+          route.first_holder.node, route.second_holder.node,
+          route.move_target.node,  route.has_log_only_holder() ? route.base.member.node : kNoNode};
 }
 
 void CountBucket(const Route& route, Epoch activated_epoch, const ClusterView& view,
@@ -22,6 +23,7 @@ void CountBucket(const Route& route, Epoch activated_epoch, const ClusterView& v
   if (HasMove(route)) ++status.move_count;
   if (view.HasLiveMembers(route)) {
     ++(route.is_active ? status.serving_bucket_count : status.copying_bucket_count);
+    if (route.is_active && route.has_log_only_holder()) ++status.log_only_bucket_count;
     return;
   }
   if (activated_epoch == 0) {
@@ -96,7 +98,7 @@ absl::Status CheckSafeToStop(const ClusterMap& map, const ClusterView& view, Nod
   absl::btree_set<NodeId> partners;
   for (const Route& route : map.routes()) {
     if (!IsInvolved(route, node)) continue;
-    if (!view.IsServing(route)) {
+    if (!view.IsServing(route) || route.has_log_only_holder()) {
       return absl::FailedPreconditionError(
           fmt::format("bucket {} of node {} does not have two copies now", route.bucket, node));
     }
@@ -128,6 +130,7 @@ control::StatusReport EncodeStatus(const ClusterStatus& status) {
   report.set_map_version(status.map_version);
   report.set_bucket_count(status.bucket_count);
   report.set_serving_bucket_count(status.serving_bucket_count);
+  report.set_log_only_bucket_count(status.log_only_bucket_count);
   report.set_copying_bucket_count(status.copying_bucket_count);
   report.set_one_copy_bucket_count(status.one_copy_bucket_count);
   report.set_lost_bucket_count(status.lost_bucket_count);
@@ -174,6 +177,7 @@ ClusterStatus DecodeStatus(const control::StatusReport& report) {
                        .map_version = report.map_version(),
                        .bucket_count = report.bucket_count(),
                        .serving_bucket_count = report.serving_bucket_count(),
+                       .log_only_bucket_count = report.log_only_bucket_count(),
                        .copying_bucket_count = report.copying_bucket_count(),
                        .one_copy_bucket_count = report.one_copy_bucket_count(),
                        .lost_bucket_count = report.lost_bucket_count(),

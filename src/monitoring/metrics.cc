@@ -54,6 +54,8 @@ void AddControllerMetrics(bool is_active, const ClusterStatus& status, MetricSet
                                      {"unplaced", status.unplaced_bucket_count}}) {
     metrics.Add("cluster_buckets", "Buckets by state", count, {{"state", state}});
   }
+  metrics.Add("cluster_log_only_buckets", "Serving buckets whose backup awaits its image",
+              status.log_only_bucket_count);
   for (const NodeState state :
        {NodeState::kUp, NodeState::kDown, NodeState::kDraining, NodeState::kDrained}) {
     const auto count = std::count_if(status.nodes.begin(), status.nodes.end(),

@@ -62,6 +62,7 @@ Table BuildSummary(const StatusReport& report) {
                {"Active controller", controller},
                {"Format version", get("/format_version")},
                {"Serving buckets", get("/buckets/serving") + " of " + get("/buckets/total")},
+               {"Awaiting an image", get("/buckets/log_only")},
                {"One-copy buckets", fmt::format("{} being copied, {} without a target node",
                                                 get("/buckets/copying"), get("/buckets/one_copy"))},
                {"Lost buckets", get("/buckets/lost")},

@@ -14,9 +14,9 @@ DataPlane::DataPlane(NodeContext& context, absl::AnyInvocable<NodeStatus()> get_
               [this](BucketId bucket, std::string_view entry) {
                 partial_voter_.VoteAsBackup(bucket, entry);
               }),
-      copy_sender_(context),
-      copy_receiver_(context),
-      view_changer_(context, replicator_, copy_sender_, *this),
+      copy_sender_(context, peers_),
+      copy_receiver_(context, peers_, backup_, copy_sender_),
+      view_changer_(context, replicator_, backup_, copy_sender_, copy_receiver_, *this),
       sessions_(context, *this),
       transactions_(context, peers_, replicator_, copy_sender_, sessions_),
       lock_waiters_(transactions_),
@@ -70,6 +70,16 @@ bool DataPlane::OnPeerMessage(NodeId peer, MessageType type, std::string_view pa
     case MessageType::kBatchAck:
       return DecodeAndHandle<BatchAck>(
           payload, [&](const BatchAck& ack) { return replicator_.OnBatchAck(peer, ack); });
+    case MessageType::kBackupRestarted:
+      return DecodeAndHandle<BackupRestarted>(payload, [&](const BackupRestarted& restart) {
+        replicator_.OnBackupRestarted(peer, restart.incarnation);
+      });
+    case MessageType::kCopyEnd:
+    case MessageType::kLogOnlyCopy:
+      return copy_receiver_.OnPeerCopy(peer, type, payload);
+    case MessageType::kCopyResult:
+      return DecodeAndHandle<CopyResult>(
+          payload, [&](const CopyResult& result) { copy_sender_.OnCopyResult(result); });
     case MessageType::kPrepare:
       return DecodeAndHandle<Prepare>(
           payload, [&](const Prepare& prepare) { return participant_.OnPrepare(peer, prepare); });
@@ -117,6 +127,7 @@ void DataPlane::OnRequest(const Caller& caller, const Request& request) {
 void DataPlane::OnPeerReset(NodeId peer) {
   backup_.OnPeerReset(peer);
   replicator_.OnPeerReset(peer);
+  copy_sender_.OnPeerReset(peer);
   coordinator_.OnPeerReset(peer);
   participant_.OnPeerReset(peer);
 }

@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "node/data_plane.h"
-#include "store/image_encoder.h"
 
 namespace pairkv {
 namespace {
@@ -82,7 +81,7 @@ class NodeImpl final : public Node,
     std::vector<CopySummary> summaries;
     for (const Bucket* bucket : buckets_.ListBuckets()) {
       const BucketState& state = bucket->state;
-      summaries.push_back({bucket->id, state.position(), state.ComputeDigest(),
+      summaries.push_back({bucket->id, bucket->position(), state.ComputeDigest(),
                            state.prepared_writes().size(), state.outcomes().size(),
                            state.results().size()});
     }
@@ -98,7 +97,10 @@ class NodeImpl final : public Node,
     return buckets_.Find(bucket) != nullptr && buckets_.Replay(*buckets_.Find(bucket), entry);
   }
   std::unique_ptr<ImageSource> StartImage(BucketId bucket) override {
-    return std::make_unique<ImageEncoder>(buckets_.Find(bucket)->state);
+    return buckets_.StartImage(*buckets_.Find(bucket));
+  }
+  std::string EncodeImageTrailer(BucketId bucket) override {
+    return BucketTable::EncodeImageTrailer(*buckets_.Find(bucket));
   }
   size_t GetLiveBytes() const override { return buckets_.live_bytes(); }
   void OnDurable() override {
@@ -141,10 +143,10 @@ class NodeImpl final : public Node,
     return {durable_incarnation_, log_->GetDurablePosition(), log_->GetStallDuration(),
             has_disk_failed_, log_->GetMarkedFormatVersion()};
   }
-  std::vector<std::pair<BucketId, CopyPosition>> ListCopies() const override {
-    std::vector<std::pair<BucketId, CopyPosition>> copies;
+  std::vector<InventoryItem> ListCopies() const override {
+    std::vector<InventoryItem> copies;
     for (const Bucket* bucket : buckets_.ListBuckets()) {
-      copies.emplace_back(bucket->id, bucket->state.position());
+      copies.push_back({bucket->id, bucket->position(), bucket->is_log_only});
     }
     return copies;
   }
@@ -223,6 +225,7 @@ class NodeImpl final : public Node,
         {"map_version", map_.version()}};
     uint64_t& primary_count = gauges["primary_buckets"];
     uint64_t& backup_count = gauges["backup_buckets"];
+    uint64_t& log_only_count = gauges["log_only_buckets"];
     uint64_t& key_count = gauges["keys"];
     uint64_t& result_count = gauges["result_records"];
     uint64_t& outcome_count = gauges["outcome_records"];
@@ -231,6 +234,7 @@ class NodeImpl final : public Node,
     for (const Bucket* bucket : buckets_.ListBuckets()) {
       const BucketState& state = bucket->state;
       backup_count += bucket->backup_epoch != 0 ? 1 : 0;
+      log_only_count += bucket->is_log_only ? 1 : 0;
       key_count += state.table().user_key_count();
       result_count += state.results().size();
       if (bucket->primary_epoch == 0) continue;

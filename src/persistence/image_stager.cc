@@ -39,8 +39,8 @@ bool ImageStager::IsBacklogged() const {
   return batch_ != nullptr && batch_->stream().GetPendingPieceCount() >= kMaxBacklogPieceCount;
 }
 
-void ImageStager::StageImage(BucketId bucket, ImageSource& source, Callback on_staged) {
-  requests_.push_back({bucket, &source, std::move(on_staged)});
+void ImageStager::StageRecord(const LogRecord& header, ImageSource& source, Callback on_staged) {
+  requests_.push_back({header, &source, std::move(on_staged)});
   Resume();
 }
 
@@ -81,7 +81,7 @@ void ImageStager::ServeRequest() {
     log_.segments.ExpectLargeBatch();
     if (!OpenBatch()) return;
     is_serving_request_ = true;
-    batch_->StartImage(requests_.front().bucket, *requests_.front().source);
+    batch_->StartRecord(requests_.front().header, *requests_.front().source);
   }
   const BatchStream& stream = batch_->stream();
   if (batch_->is_copying()) {
@@ -125,8 +125,12 @@ void ImageStager::CompactBuckets() {
       const BucketPins::Pin pin = *FindNextPin();
       next_pin_position_ = pin.position + 1;
       compaction_source_ = log_.delegate.StartImage(pin.bucket);
-      batch_->StartImage(pin.bucket, *compaction_source_);
+      batch_->StartRecord({RecordType::kImage, pin.bucket}, *compaction_source_);
       batch_->StartMirroring(pin.bucket);
+      if (const std::string trailer = log_.delegate.EncodeImageTrailer(pin.bucket);
+          !trailer.empty()) {
+        batch_->MirrorRecord({RecordType::kEntry, pin.bucket, trailer});
+      }
       log_.runtime.counters().Increment("log_compaction_images");
     }
     // A tiny image costs more time than its bytes suggest.

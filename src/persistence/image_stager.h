@@ -49,14 +49,14 @@ class ImageStager {
   // The log has failed.
   void Stop() { is_stopped_ = true; }
 
-  // As in WriteAheadLog.
-  void StageImage(BucketId bucket, ImageSource& source, Callback on_staged);
+  // As in WriteAheadLog. `header` has the type and the bucket of the record.
+  void StageRecord(const LogRecord& header, ImageSource& source, Callback on_staged);
   void CancelStagedImage(const ImageSource& source);
   void AppendStagedImage();
 
  private:
   struct Request {
-    BucketId bucket = 0;
+    LogRecord header;
     ImageSource* source = nullptr;
     Callback on_staged;
   };

@@ -4,11 +4,11 @@
 
 namespace pairkv {
 
-void StagedBatch::StartImage(BucketId bucket, ImageSource& source) {
+void StagedBatch::StartRecord(const LogRecord& header, ImageSource& source) {
   source_ = &source;
-  source_bucket_ = bucket;
+  source_bucket_ = header.bucket;
   remaining_bytes_ = source.image_bytes();
-  AppendRecordHeader({RecordType::kImage, bucket}, remaining_bytes_);
+  AppendRecordHeader(header, remaining_bytes_);
 }
 
 size_t StagedBatch::CopySlice(size_t max_bytes) {
@@ -53,7 +53,8 @@ size_t StagedBatch::AppendDeferredRecords(size_t min_bytes) {
 }
 
 void StagedBatch::AppendRecordHeader(const LogRecord& record, size_t byte_count) {
-  pins_.AddRecord(record, stream_.payload_bytes());
+  // The bucket of an entry has an earlier image, in this batch or in the log.
+  if (record.type != RecordType::kEntry) pins_.AddRecord(record, stream_.payload_bytes());
   std::array<char, kMaxRecordHeaderBytes> header;
   stream_.Append({header.data(), WriteRecordHeader(record, byte_count, header.data())});
 }

@@ -27,8 +27,9 @@ class StagedBatch {
     return bucket < is_mirrored_.size() && is_mirrored_[bucket];
   }
 
-  // Requires !is_copying(). `source` must stay valid while is_copying().
-  void StartImage(BucketId bucket, ImageSource& source);
+  // Starts a record with the type and the bucket of `header`, and the bytes of `source`, which must
+  // stay valid while is_copying(). Requires !is_copying().
+  void StartRecord(const LogRecord& header, ImageSource& source);
   // Copies about `max_bytes` of the image or of the records after it, and returns how many.
   size_t CopySlice(size_t max_bytes);
   // From now on, the log passes the records of `bucket` to MirrorRecord.

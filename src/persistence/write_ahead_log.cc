@@ -49,12 +49,10 @@ class SegmentedLog final : public WriteAheadLog {
 
   size_t GetMaxUnstagedImageBytes() const override { return GetMaxBatchBytes(); }
   void StageImage(BucketId bucket, ImageSource& source, Callback on_staged) override {
-    // Staging needs a segment in which the other records can continue.
-    if (!segments_.has_active_segment()) {
-      AppendIdentity(identity_);
-      RequestSync();
-    }
-    stager_.StageImage(bucket, source, std::move(on_staged));
+    StageRecord({RecordType::kImage, bucket}, source, std::move(on_staged));
+  }
+  void StageEntry(BucketId bucket, ImageSource& source, Callback on_staged) override {
+    StageRecord({RecordType::kEntry, bucket}, source, std::move(on_staged));
   }
   void CancelStagedImage(const ImageSource& source) override { stager_.CancelStagedImage(source); }
   LogPosition AppendStagedImage() override {
@@ -92,6 +90,15 @@ class SegmentedLog final : public WriteAheadLog {
   };
 
   size_t GetMaxBatchBytes() const { return std::min(kMaxBatchBytes, options_.max_segment_bytes); }
+
+  void StageRecord(const LogRecord& header, ImageSource& source, Callback on_staged) {
+    // Staging needs a segment in which the other records can continue.
+    if (!segments_.has_active_segment()) {
+      AppendIdentity(identity_);
+      RequestSync();
+    }
+    stager_.StageRecord(header, source, std::move(on_staged));
+  }
 
   bool IsAwaitingDisk() const { return requested_position_ > durable_position_ || is_probing_; }
 

@@ -6,6 +6,7 @@
 #define PAIRKV_PERSISTENCE_WRITE_AHEAD_LOG_H_
 
 #include <memory>
+#include <string>
 #include <string_view>
 
 #include "common/image_source.h"
@@ -40,6 +41,9 @@ class WriteAheadLog {
     // Called for compaction, never from inside an Append method. The image reflects exactly the
     // entries appended so far. It is not read after an image or a drop of `bucket` is appended.
     virtual std::unique_ptr<ImageSource> StartImage(BucketId bucket) = 0;
+    // Called right after StartImage. Returns an entry that follows the image atomically, with what
+    // else the superseded records held, or an empty string.
+    virtual std::string EncodeImageTrailer(BucketId /*bucket*/) { return {}; }
     // Estimates the total size of the images of all buckets, in constant time.
     virtual size_t GetLiveBytes() const = 0;
     // GetDurablePosition() has advanced.
@@ -70,6 +74,8 @@ class WriteAheadLog {
   // may call AppendStagedImage. Otherwise, or after CancelStagedImage, the log is unchanged.
   // `source` must stay valid until the callback or the cancellation.
   virtual void StageImage(BucketId bucket, ImageSource& source, Callback on_staged) = 0;
+  // As StageImage, but the bytes of `source` become an entry, which supersedes nothing.
+  virtual void StageEntry(BucketId bucket, ImageSource& source, Callback on_staged) = 0;
   virtual void CancelStagedImage(const ImageSource& source) = 0;
   // As AppendImage and RequestSync, in constant time.
   virtual LogPosition AppendStagedImage() = 0;

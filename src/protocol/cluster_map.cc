@@ -7,9 +7,9 @@ namespace {
 
 bool IsValidRoute(const Route& route, size_t bucket_count) {
   const auto is_valid_member = [](const Member& member) { return member.node <= kNoNode; };
-  return route.bucket < bucket_count && route.origin <= Origin::kForced &&
+  return route.bucket < bucket_count && route.origin <= Origin::kHolderWithBase &&
          is_valid_member(route.primary) && is_valid_member(route.backup) &&
-         is_valid_member(route.move_target);
+         is_valid_member(route.move_target) && is_valid_member(route.base.member);
 }
 
 bool IsValidDelta(const MapDelta& delta) {

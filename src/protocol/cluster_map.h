@@ -29,11 +29,33 @@ struct CopyPosition {
   auto operator<=>(const CopyPosition&) const = default;
 };
 
+// One of the copies that a node reports to the controller.
+struct InventoryItem {
+  BucketId bucket = 0;
+  CopyPosition position;
+  bool is_log_only = false;
+};
+
 // Where the source of an inactive epoch takes the bucket's state from.
 enum class Origin : uint8_t {
   kHolder,  // Its own copy, which has every acknowledged write.
   kNew,     // Nowhere: the bucket has never been active, and starts empty.
   kForced,  // Whatever copy it has, or none: an operator has accepted data loss.
+  // As kHolder, in a route that has a Base. Since format version 3, and never sent to a client.
+  kHolderWithBase,
+};
+
+// A former member that keeps its copy. The log suffix after `position` brings that copy up to date.
+struct Base {
+  Member member;
+  CopyPosition position;
+  // The second holder stores only that suffix, so the first has the only other copy of the rest.
+  bool is_second_holder_log_only = false;
+  // If not 0, the source of the inactive epoch first takes the suffix from this incarnation of the
+  // second holder.
+  Incarnation suffix_incarnation = 0;
+  PAIRKV_FIELDS(member, position, is_second_holder_log_only, suffix_incarnation)
+  bool operator==(const Base&) const = default;
 };
 
 struct Route {
@@ -54,14 +76,27 @@ struct Route {
   // `move_target` ahead of the next epoch, in which they are the source and the target.
   NodeId move_source = kNoNode;
   Member move_target;
+  Base base;  // Empty unless has_base().
   PAIRKV_FIELDS(bucket, version, epoch, is_active, primary, backup, is_backup_source, origin,
                 first_holder, second_holder, move_source, move_target)
+  PAIRKV_FIELDS_IF(has_base(), base)
   bool operator==(const Route&) const = default;
 
   const Member& source() const { return is_backup_source ? backup : primary; }
   const Member& target() const { return is_backup_source ? primary : backup; }
   bool IsHolder(NodeId node) const {
     return first_holder.node == node || second_holder.node == node;
+  }
+  bool has_base() const { return origin == Origin::kHolderWithBase; }
+  bool has_log_only_holder() const { return base.is_second_holder_log_only; }
+  // Returns true if a later epoch may need the copy of `node`.
+  bool NeedsCopyOf(NodeId node) const { return IsHolder(node) || base.member.node == node; }
+  // Returns the route as clients see it. A node must not adopt the result.
+  Route RemoveBase() const {
+    Route route = *this;
+    if (has_base()) route.origin = Origin::kHolder;
+    route.base = {};
+    return route;
   }
 };
 

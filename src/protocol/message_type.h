@@ -25,6 +25,8 @@ enum class MessageType : uint8_t {
   kImageChunk = 22,
   kCopyEnd = 23,
   kCopyResult = 24,
+  kLogOnlyCopy = 25,
+  kBackupRestarted = 26,
   // replication/peer_network.cc
   kMergeRequest = 28,
   kMergeReply = 29,

@@ -30,7 +30,7 @@ std::string PackDelta(const MapDelta& delta) {
   BucketId previous_bucket = 0;
   for (const Route& route : delta.routes) {
     PAIRKV_CHECK(route.bucket >= previous_bucket, "bucket {} is out of order", route.bucket);
-    Route placement = route;
+    Route placement = route.RemoveBase();
     placement.bucket = 0;
     placement.version = 0;
     placement.epoch = 0;

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "common/format_version.h"
 #include "common/planted_bug.h"
 
 namespace pairkv {
@@ -16,14 +17,66 @@ Bucket* Backup::FindBucket(BucketId bucket, Epoch epoch) const {
   return found != nullptr && epoch != 0 && found->backup_epoch == epoch ? found : nullptr;
 }
 
+void Backup::StartEpoch(Bucket& bucket, const Route& route) {
+  bucket.backup_epoch = route.epoch;
+  const Link* link = FindLink(route.primary);
+  BucketTable::AttachWindow(
+      bucket, {.window = link != nullptr ? link->window : std::make_shared<EntryWindow>(),
+               .partner = route.primary,
+               .is_exact = context_.cluster_format_version >= kVersion3FormatVersion});
+}
+
+void Backup::EndEpoch(Bucket& bucket) {
+  bucket.backup_epoch = 0;
+  BucketTable::DetachWindow(bucket);
+}
+
+// The buckets of a primary's earlier process keep their window, which its successor must not trim.
+Backup::Link* Backup::FindLink(const Member& primary) {
+  Link& link = links_[primary.node];
+  if (primary.incarnation > link.incarnation) link = {primary.incarnation};
+  return link.incarnation == primary.incarnation ? &link : nullptr;
+}
+
+void Backup::TrimWindow(NodeId peer, const Batch& batch) {
+  if (!batch.has_extension()) {
+    if (batch.items.empty()) return;
+    Link& link = links_[peer];
+    link.window->TrimRecords(link.window->end_offset());
+    link.window->set_is_exact(false);
+    link.batch_ends.clear();
+    link.last_unextended_sequence = batch.sequence;
+    return;
+  }
+  Link* link = FindLink({peer, batch.extension.primary_incarnation});
+  if (link == nullptr) return;
+  const uint64_t stable_sequence = batch.extension.stable_sequence;
+  auto& ends = link->batch_ends;
+  for (; !ends.empty() && ends.front().first <= stable_sequence; ends.pop_front()) {
+    link->window->TrimRecords(ends.front().second);
+  }
+  const EntryWindow::Offset end_offset = link->window->end_offset();
+  if (link->window->Contains(end_offset - 1) &&
+      (ends.empty() || ends.back().second != end_offset)) {
+    ends.emplace_back(batch.sequence, end_offset);
+  }
+  link->window->set_is_exact(stable_sequence >= link->last_unextended_sequence);
+}
+
 bool Backup::OnBatch(NodeId peer, const Batch& batch) {
+  if (batch.has_extension() && batch.extension.backup_incarnation != context_.self.incarnation &&
+      !IsPlanted(PlantedBug::kUnconfirmedLazyCommit)) {
+    peers_.Send(peer, BackupRestarted{context_.self.incarnation});
+    return true;
+  }
   quiet_start_times_[peer] = context_.runtime.GetTime();
   PendingAck pending{0, {batch.sequence}};
   Decoder decoder(batch.items);
   for (BatchItem item; !decoder.empty();) {
     if (!decoder.Read(item) || !HandleItem(item, pending.ack)) return false;
   }
-  if (batch.needs_sync) {
+  TrimWindow(peer, batch);
+  if (batch.needs_sync()) {
     context_.log.RequestSync();
     if (!IsPlanted(PlantedBug::kAcknowledgeBeforeSync)) {
       pending.log_position = context_.log.GetAppendedPosition();
@@ -55,14 +108,14 @@ void Backup::OnStallReport(BucketId bucket) {
 bool Backup::HandleItem(const BatchItem& item, BatchAck& ack) {
   Bucket* bucket = FindBucket(item.bucket, item.epoch);
   const BucketEpoch bucket_epoch{item.bucket, item.epoch};
-  if (bucket == nullptr || item.number > bucket->state.position().index + 1) {
+  if (bucket == nullptr || item.number > bucket->position().index + 1) {
     if (IsPlanted(PlantedBug::kNoSealing)) return true;
     if (ack.rejected.empty() || ack.rejected.back() != bucket_epoch) {
       ack.rejected.push_back(bucket_epoch);
     }
     return true;
   }
-  const LogIndex index = bucket->state.position().index;
+  const LogIndex index = bucket->position().index;
   switch (item.type) {
     case BatchItemType::kEntry:
       // An entry that is already applied was sent again after a reset.
@@ -75,7 +128,7 @@ bool Backup::HandleItem(const BatchItem& item, BatchAck& ack) {
       if (!item.bytes.empty()) bucket->state.AdvanceDigest();
       return true;
     case BatchItemType::kDigest:
-      if (item.number != index) {
+      if (item.number != index || bucket->is_log_only) {
         // After a reset the copy may be past the digest's index, and cannot be compared.
         ack.rejected.push_back(bucket_epoch);
       } else if (item.bytes != EncodeToString(bucket->state.ComputeDigest())) {

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 #include <utility>
 
 #include "replication/messages.h"
@@ -21,6 +22,9 @@ class Backup {
 
   // Returns null unless this node is the backup of `bucket` in `epoch`, and has not fenced it.
   Bucket* FindBucket(BucketId bucket, Epoch epoch) const;
+  // Makes this node the backup of `bucket` in the epoch of `route`, or fences that epoch.
+  void StartEpoch(Bucket& bucket, const Route& route);
+  static void EndEpoch(Bucket& bucket);
   // Returns false if `batch` is malformed.
   bool OnBatch(NodeId peer, const Batch& batch);
   // The primary sends its unacknowledged batches again.
@@ -35,12 +39,24 @@ class Backup {
     BatchAck ack;
   };
 
+  // The entries from one process of a primary.
+  struct Link {
+    Incarnation incarnation = 0;
+    std::shared_ptr<EntryWindow> window = std::make_shared<EntryWindow>();
+    std::deque<std::pair<uint64_t, EntryWindow::Offset>> batch_ends;  // With their sequences.
+    uint64_t last_unextended_sequence = 0;
+  };
+
+  // Returns null if a later process of that node is known.
+  Link* FindLink(const Member& primary);
+  void TrimWindow(NodeId peer, const Batch& batch);
   bool HandleItem(const BatchItem& item, BatchAck& ack);
   void SendDurableAcks(NodeId peer, std::deque<PendingAck>& acks);
 
   NodeContext& context_;
   PeerNetwork& peers_;
   PrepareCallback on_prepared_;
+  std::map<NodeId, Link> links_;
   std::map<NodeId, std::deque<PendingAck>> pending_acks_;
   std::map<NodeId, Time> quiet_start_times_;  // Of the last batch from, or report on, a primary.
 };

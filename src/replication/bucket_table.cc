@@ -1,13 +1,78 @@
 #include "replication/bucket_table.h"
 
+#include <algorithm>
+#include <span>
 #include <utility>
 
 #include "common/check.h"
+#include "common/format_version.h"
+#include "common/planted_bug.h"
+#include "replication/local_record.h"
+#include "store/image_encoder.h"
 
 namespace pairkv {
 namespace {
-constexpr size_t kMaxTailBytes = size_t{32} << 20U;
+
+std::string EncodeUndoRecords(LocalRecordType type, std::span<const std::string> undo_records) {
+  ByteBuffer record;
+  Encoder(record).Write(type);
+  for (const std::string& undo_record : undo_records) Encoder(record).Write(undo_record);
+  return std::string(record.view());
+}
+
+std::optional<std::vector<std::string>> DecodeUndoRecords(std::string_view bytes) {
+  std::vector<std::string> undo_records;
+  for (Decoder decoder(bytes); !decoder.empty();) {
+    if (!decoder.Read(undo_records.emplace_back()) || !DecodeUndoSteps(undo_records.back())) {
+      return std::nullopt;
+    }
+  }
+  return undo_records;
+}
+
+std::string EncodeSuffixRecord(const SuffixView& suffix) {
+  return EncodeToString(LocalRecordType::kSuffix, suffix.start).append(suffix.entries);
+}
+
+void AddUndoRecord(std::vector<std::string>& undo_records, std::string_view undo_record) {
+  if (undo_record.empty()) return undo_records.clear();
+  undo_records.emplace_back(undo_record);
+}
+
+std::vector<std::string> ListUndoRecords(const Bucket& bucket) {
+  if (bucket.cursor.last_offset == 0) return bucket.undo_records;
+  std::vector<std::string> undo_records;
+  for (const auto& record : bucket.cursor.window->ListRecords(bucket.cursor.last_offset)) {
+    AddUndoRecord(undo_records, record.undo_record);
+  }
+  return undo_records;
+}
+
+bool IsForcedMarker(std::string_view entry) {
+  MarkerEntry marker;
+  return entry.starts_with(static_cast<char>(EntryType::kMarker)) &&
+         Decode(entry.substr(1), marker) && marker.is_forced;
+}
+
+// Returns an upper bound of the number of entries that the node may still have to take back.
+LogIndex CountRevocableEntries(Bucket& bucket) {
+  WindowCursor& cursor = bucket.cursor;
+  if (cursor.window == nullptr) return bucket.undo_records.size();
+  const LogIndex index = bucket.state.position().index;
+  if (!cursor.window->Contains(cursor.checkpoint_offset)) {
+    cursor.stable_index =
+        cursor.window->Contains(cursor.last_offset) ? cursor.checkpoint_index : index;
+    cursor.checkpoint_index = index + 1;
+    cursor.checkpoint_offset = cursor.window->end_offset();
+  }
+  return index - cursor.stable_index;
+}
+
 }  // namespace
+
+bool BucketTable::WritesFormatVersion3() const {
+  return log_->GetMarkedFormatVersion() >= kVersion3FormatVersion;
+}
 
 std::vector<const Bucket*> BucketTable::ListBuckets() const {
   std::vector<const Bucket*> buckets;
@@ -22,6 +87,185 @@ Bucket* BucketTable::Restore(BucketId id, std::string_view image) {
   return state == nullptr || id >= kMaxBucketCount ? nullptr : &Replace(id, std::move(*state));
 }
 
+bool BucketTable::Replay(Bucket& bucket, std::string_view record) {
+  if (!IsLocalRecord(record)) return ApplyEntry(bucket, record, /*is_revocable=*/false);
+  Decoder decoder(record.substr(1));
+  switch (static_cast<LocalRecordType>(record.front())) {
+    case LocalRecordType::kRevocableEntry: {
+      size_t kept_count = 0;
+      if (!decoder.Read(kept_count)) return false;
+      if (IsPlanted(PlantedBug::kReplayForgetsUndo)) kept_count = 0;
+      std::vector<std::string>& records = bucket.undo_records;
+      records.erase(records.begin(),
+                    records.end() - static_cast<ptrdiff_t>(std::min(kept_count, records.size())));
+      return ApplyEntry(bucket, decoder.remaining(), !IsPlanted(PlantedBug::kReplayForgetsUndo));
+    }
+    case LocalRecordType::kUndoRecords: {
+      std::optional<std::vector<std::string>> records = DecodeUndoRecords(decoder.remaining());
+      if (records) bucket.undo_records = *std::move(records);
+      return records.has_value();
+    }
+    case LocalRecordType::kRollback:
+      return RevertEntries(bucket, decoder.remaining());
+    case LocalRecordType::kSuffix: {
+      CopyPosition start;
+      return decoder.Read(start) && ReplaceBySuffix(bucket.id, {start, decoder.remaining()});
+    }
+    case LocalRecordType::kBaseImage: {
+      const std::unique_ptr<BucketState> state = BucketState::DecodeImage(decoder.remaining());
+      return state != nullptr && CompleteCopy(bucket, std::move(*state));
+    }
+  }
+  return false;
+}
+
+std::unique_ptr<ImageSource> BucketTable::StartImage(const Bucket& bucket) const {
+  // The state of a log-only bucket is replaced without a record that ends the image.
+  return std::make_unique<ImageEncoder>(bucket.is_log_only ? empty_state_ : bucket.state);
+}
+
+std::string BucketTable::EncodeImageTrailer(const Bucket& bucket) {
+  if (bucket.is_log_only) return EncodeSuffixRecord(bucket.suffix->view());
+  const std::vector<std::string> undo_records = ListUndoRecords(bucket);
+  if (undo_records.empty() || IsPlanted(PlantedBug::kCompactionForgetsUndo)) return {};
+  return EncodeUndoRecords(LocalRecordType::kUndoRecords, undo_records);
+}
+
+bool BucketTable::Append(Bucket& bucket, std::string_view entry) {
+  if (!ApplyEntry(bucket, entry, /*is_revocable=*/false)) return false;
+  log_->AppendEntry(bucket.id, entry);
+  return true;
+}
+
+size_t BucketTable::StartLocalRecord(Bucket& bucket) {
+  record_buffer_.Reset(kMaxIdleBufferBytes);
+  if (WritesFormatVersion3()) {
+    Encoder(record_buffer_).Write(LocalRecordType::kRevocableEntry, CountRevocableEntries(bucket));
+  }
+  return record_buffer_.size();
+}
+
+std::string_view BucketTable::FinishLocalRecord(Bucket& bucket, size_t header_bytes) {
+  const std::string_view entry = record_buffer_.view().substr(header_bytes);
+  PAIRKV_CHECK(!bucket.is_log_only && ApplyEntry(bucket, entry, /*is_revocable=*/header_bytes > 0),
+               "invalid local entry in bucket={} epoch={} is_log_only={}", bucket.id,
+               bucket.position().marker_epoch, bucket.is_log_only);
+  log_->AppendEntry(bucket.id, record_buffer_.view());
+  return entry;
+}
+
+bool BucketTable::ApplyEntry(Bucket& bucket, std::string_view entry, bool is_revocable) {
+  undo_buffer_.Reset(kMaxIdleBufferBytes);
+  if (bucket.is_log_only) {
+    if (!bucket.suffix->AppendEntry(entry)) return false;
+  } else {
+    const size_t previous_bytes = bucket.state.GetImageBytes();
+    const bool has_undo_record = is_revocable && !IsForcedMarker(entry);
+    if (!bucket.state.Apply(entry, has_undo_record ? &undo_buffer_ : nullptr)) return false;
+    live_bytes_ += bucket.state.GetImageBytes() - previous_bytes;
+    if (bucket.suffix != nullptr && (!bucket.suffix->AppendEntry(entry) ||
+                                     bucket.suffix->byte_count() > bucket.max_suffix_bytes)) {
+      bucket.suffix.reset();
+    }
+  }
+  WindowCursor& cursor = bucket.cursor;
+  if (cursor.window == nullptr) {
+    AddUndoRecord(bucket.undo_records, undo_buffer_.view());
+  } else {
+    cursor.last_offset = cursor.window->AddRecord(cursor.last_offset, {entry, undo_buffer_.view()});
+  }
+  return true;
+}
+
+void BucketTable::RollBack(Bucket& bucket, size_t entry_count) {
+  if (entry_count == 0) return;
+  PAIRKV_CHECK(bucket.cursor.window == nullptr && entry_count <= bucket.undo_records.size(),
+               "bucket={} entry_count={} revocable_count={}", bucket.id, entry_count,
+               bucket.undo_records.size());
+  // The record holds the undo records themselves, so its replay needs no earlier record.
+  const std::string record =
+      EncodeUndoRecords(LocalRecordType::kRollback,
+                        std::span<const std::string>(bucket.undo_records).last(entry_count));
+  PAIRKV_CHECK(Replay(bucket, record), "invalid undo record in bucket={} index={}", bucket.id,
+               bucket.position().index);
+  log_->AppendEntry(bucket.id, record);
+}
+
+bool BucketTable::RevertEntries(Bucket& bucket, std::string_view undo_records) {
+  std::optional<std::vector<std::string>> records = DecodeUndoRecords(undo_records);
+  if (!records || bucket.is_log_only) return false;
+  bucket.suffix.reset();
+  for (; !records->empty(); records->pop_back()) {
+    const size_t previous_bytes = bucket.state.GetImageBytes();
+    if (!bucket.state.Revert(records->back())) return false;
+    live_bytes_ += bucket.state.GetImageBytes() - previous_bytes;
+    if (!bucket.undo_records.empty()) bucket.undo_records.pop_back();
+  }
+  return true;
+}
+
+void BucketTable::AttachWindow(Bucket& bucket, WindowCursor cursor) {
+  PAIRKV_CHECK(bucket.cursor.window == nullptr, "bucket={} already has a window", bucket.id);
+  bucket.cursor = std::move(cursor);
+}
+
+void BucketTable::DetachWindow(Bucket& bucket) {
+  bucket.undo_records = ListUndoRecords(bucket);
+  const WindowCursor cursor = std::exchange(bucket.cursor, {});
+  if (bucket.is_log_only || !(cursor.is_activation_known || cursor.last_offset != 0)) return;
+  std::vector<EntryWindow::Record> records = cursor.window->ListRecords(cursor.last_offset);
+  if (IsPlanted(PlantedBug::kSuffixStartsAtOwnPosition)) records.clear();
+  const CopyPosition start{bucket.position().marker_epoch,
+                           bucket.position().index - records.size()};
+  if (!bucket.FindSuffix(start)) {
+    bucket.suffix = std::make_unique<LogSuffix>(start);
+    for (const EntryWindow::Record& record : records) {
+      PAIRKV_CHECK(bucket.suffix->AppendEntry(record.entry), "bucket={}", bucket.id);
+    }
+  }
+  RetainSuffix(bucket, kMaxSuffixBytes);
+  bucket.stable_point = {cursor.partner, start};
+  // Without proof the position still serves a partner that turns out to have it, but not a base.
+  if (!cursor.is_exact && !cursor.window->is_exact()) bucket.stable_point->partner = {};
+}
+
+void BucketTable::RetainSuffix(Bucket& bucket, size_t max_bytes) {
+  if (bucket.suffix == nullptr) bucket.suffix = std::make_unique<LogSuffix>(bucket.position());
+  bucket.max_suffix_bytes = max_bytes;
+}
+
+Bucket& BucketTable::CreateEmpty(BucketId id) {
+  ByteBuffer image;
+  BucketState().EncodeImage(image);
+  log_->AppendImage(id, image.view());
+  return Replace(id, BucketState());
+}
+
+Bucket& BucketTable::InstallSuffix(BucketId id, const SuffixView& suffix) {
+  // One record replaces an earlier suffix, which a crash must not lose without the new one.
+  if (Find(id) == nullptr || !Find(id)->is_log_only) CreateEmpty(id);
+  PAIRKV_CHECK(ReplaceBySuffix(id, suffix), "malformed suffix of bucket={}", id);
+  log_->AppendEntry(id, EncodeSuffixRecord(suffix));
+  return *Find(id);
+}
+
+bool BucketTable::ReplaceBySuffix(BucketId id, SuffixView suffix) {
+  Bucket& bucket = Replace(id, BucketState());
+  bucket.is_log_only = true;
+  bucket.suffix = std::make_unique<LogSuffix>(suffix.start);
+  while (const std::optional<std::string_view> entry = suffix.PopEntry()) {
+    if (!bucket.suffix->AppendEntry(*entry)) return false;
+  }
+  return suffix.entries.empty();
+}
+
+void BucketTable::Drop(BucketId id) {
+  live_bytes_ -= buckets_[id]->state.GetImageBytes();
+  FreeLater(std::move(buckets_[id]->state));
+  buckets_[id].reset();
+  log_->AppendDrop(id);
+}
+
 Bucket& BucketTable::Replace(BucketId id, BucketState state) {
   if (id >= buckets_.size()) buckets_.resize(id + 1);
   if (buckets_[id] == nullptr) buckets_[id] = std::make_unique<Bucket>();
@@ -31,9 +275,26 @@ Bucket& BucketTable::Replace(BucketId id, BucketState state) {
                bucket.backup_epoch);
   live_bytes_ += state.GetImageBytes() - bucket.state.GetImageBytes();
   bucket.id = id;
-  bucket.tail.reset();
+  bucket.is_log_only = false;
+  bucket.suffix.reset();
+  bucket.undo_records.clear();
+  bucket.stable_point.reset();
   FreeLater(std::exchange(bucket.state, std::move(state)));
   return bucket;
+}
+
+bool BucketTable::CompleteCopy(Bucket& bucket, BucketState state) {
+  std::optional<SuffixView> part =
+      bucket.is_log_only ? bucket.FindSuffix(state.position()) : std::nullopt;
+  if (!part) return false;
+  while (const std::optional<std::string_view> entry = part->PopEntry()) {
+    if (!state.Apply(*entry)) return false;
+  }
+  live_bytes_ += state.GetImageBytes();
+  bucket.state = std::move(state);
+  bucket.is_log_only = false;
+  bucket.suffix.reset();
+  return true;
 }
 
 void BucketTable::FreeLater(BucketState state) {
@@ -50,47 +311,6 @@ void BucketTable::FreeSlice() {
     if (state.FreeSlice(kSliceElementCount)) unfreed_states_.pop_front();
   }
   if (!unfreed_states_.empty()) free_timer_.Start(Duration::zero());
-}
-
-Bucket* BucketTable::Install(BucketId id, std::string_view image) {
-  Bucket* bucket = Restore(id, image);
-  if (bucket != nullptr) log_->AppendImage(id, image);
-  return bucket;
-}
-
-bool BucketTable::Replay(Bucket& bucket, std::string_view entry) {
-  const size_t previous_bytes = bucket.state.GetImageBytes();
-  if (!bucket.state.Apply(entry)) return false;
-  live_bytes_ += bucket.state.GetImageBytes() - previous_bytes;
-  return true;
-}
-
-bool BucketTable::Append(Bucket& bucket, std::string_view entry) {
-  if (!Replay(bucket, entry)) return false;
-  log_->AppendEntry(bucket.id, entry);
-  if (bucket.tail != nullptr) {
-    Encoder(bucket.tail->entries).Write(entry);
-    if (bucket.tail->entries.size() > kMaxTailBytes) bucket.tail.reset();
-  }
-  return true;
-}
-
-void BucketTable::AppendEntryBuffer(Bucket& bucket) {
-  PAIRKV_CHECK(Append(bucket, entry_buffer_.view()), "invalid local entry in bucket={} epoch={}",
-               bucket.id, bucket.state.position().marker_epoch);
-}
-
-Bucket& BucketTable::CreateEmpty(BucketId id) {
-  ByteBuffer image;
-  BucketState().EncodeImage(image);
-  return *Install(id, image.view());
-}
-
-void BucketTable::Drop(BucketId id) {
-  live_bytes_ -= buckets_[id]->state.GetImageBytes();
-  FreeLater(std::move(buckets_[id]->state));
-  buckets_[id].reset();
-  log_->AppendDrop(id);
 }
 
 }  // namespace pairkv

@@ -4,32 +4,17 @@
 
 #include <deque>
 #include <memory>
+#include <string>
 #include <string_view>
 #include <vector>
 
 #include "persistence/write_ahead_log.h"
-#include "store/bucket_state.h"
+#include "replication/bucket.h"
 
 namespace pairkv {
 
-// The entries that a copy has gained since `base`, for a target that already has `base`.
-struct CopyTail {
-  CopyPosition base;
-  ByteBuffer entries;
-};
-
-struct alignas(kCacheLineBytes) Bucket {
-  BucketId id = 0;
-  // The epoch in which this node acts as the primary or the backup; 0 while it does not.
-  Epoch primary_epoch = 0;
-  Epoch backup_epoch = 0;
-  NodeId backup_node = kNoNode;      // With primary_epoch.
-  Time primary_start_time{};         // With primary_epoch.
-  uint64_t last_batch_sequence = 0;  // Of the last entry that a reader must wait for.
-  bool is_watched = false;           // By the transaction layer's timers.
-  std::unique_ptr<CopyTail> tail;    // Dropped when it grows too large.
-  BucketState state;
-};
+// The most that one message can carry.
+inline constexpr size_t kMaxSuffixBytes = size_t{88} << 20U;
 
 class BucketTable {
  public:
@@ -38,6 +23,8 @@ class BucketTable {
   // `log` may be set after the replay, which only uses Restore and Replay.
   void set_log(WriteAheadLog& log) { log_ = &log; }
   size_t live_bytes() const { return live_bytes_; }
+  // Returns true if every node reads format version 3, and this node's log may hold it.
+  bool WritesFormatVersion3() const;
 
   // A Bucket stays at its address until it is dropped.
   Bucket* Find(BucketId id) const { return id < buckets_.size() ? buckets_[id].get() : nullptr; }
@@ -56,36 +43,62 @@ class BucketTable {
   }
   std::vector<const Bucket*> ListBuckets() const;
 
-  // These change nothing and return null or false if the bytes are malformed.
+  // Restore and Replay take the records of the log at start-up. They return null or false if the
+  // bytes are malformed.
   Bucket* Restore(BucketId id, std::string_view image);
-  Bucket* Install(BucketId id, std::string_view image);
-  [[nodiscard]] bool Replay(Bucket& bucket, std::string_view entry);
-  [[nodiscard]] bool Append(Bucket& bucket, std::string_view entry);
+  [[nodiscard]] bool Replay(Bucket& bucket, std::string_view record);
+  // These two implement the methods of WriteAheadLog::Delegate with the same names.
+  std::unique_ptr<ImageSource> StartImage(const Bucket& bucket) const;
+  static std::string EncodeImageTrailer(const Bucket& bucket);
 
-  // Appends an entry that this node made. The result is valid until the next call.
+  // Appends an entry of another node, which makes all earlier entries irrevocable. Returns false,
+  // and changes nothing, if `entry` is malformed.
+  [[nodiscard]] bool Append(Bucket& bucket, std::string_view entry);
+  // Appends a revocable entry that this node made. The result is valid until the next call.
   template <typename Entry>
   std::string_view AppendLocal(Bucket& bucket, const Entry& entry) {
-    entry_buffer_.Reset(kMaxIdleBufferBytes);
-    Encoder(entry_buffer_).Write(Entry::kType, entry);
-    AppendEntryBuffer(bucket);
-    return entry_buffer_.view();
+    const size_t header_bytes = StartLocalRecord(bucket);
+    Encoder(record_buffer_).Write(Entry::kType, entry);
+    return FinishLocalRecord(bucket, header_bytes);
   }
+  // Takes back the last `entry_count` entries, which is at most the size of `bucket.undo_records`.
+  void RollBack(Bucket& bucket, size_t entry_count);
+
+  // From AttachWindow until DetachWindow, the entries of `bucket` also go to `cursor.window`.
+  // DetachWindow moves those that remain there to its suffix and its undo records.
+  static void AttachWindow(Bucket& bucket, WindowCursor cursor);
+  static void DetachWindow(Bucket& bucket);
+  // Makes the complete `bucket` keep its later entries, up to `max_bytes` with those that it has.
+  static void RetainSuffix(Bucket& bucket, size_t max_bytes);
 
   Bucket& CreateEmpty(BucketId id);
+  // Replaces any copy by a log-only one. `suffix` must be well-formed.
+  Bucket& InstallSuffix(BucketId id, const SuffixView& suffix);
   void Drop(BucketId id);
-  // The caller appends the image of `state` to the log.
+  // The caller of Replace and CompleteCopy appends the image of `state` to the log. CompleteCopy
+  // applies the later entries of the log-only `bucket` to `state`, and returns false, with the
+  // bucket unchanged, unless they continue it.
   Bucket& Replace(BucketId id, BucketState state);
+  [[nodiscard]] bool CompleteCopy(Bucket& bucket, BucketState state);
   // Frees `state` over several loop iterations.
   void FreeLater(BucketState state);
 
  private:
-  void AppendEntryBuffer(Bucket& bucket);
+  // Returns the size of the header that it has written to `record_buffer_`.
+  size_t StartLocalRecord(Bucket& bucket);
+  std::string_view FinishLocalRecord(Bucket& bucket, size_t header_bytes);
+  // Applies `entry` in memory. It is revocable if `is_revocable` and it is no forced marker.
+  bool ApplyEntry(Bucket& bucket, std::string_view entry, bool is_revocable);
+  bool RevertEntries(Bucket& bucket, std::string_view undo_records);
+  bool ReplaceBySuffix(BucketId id, SuffixView suffix);
   void FreeSlice();
 
   WriteAheadLog* log_ = nullptr;
   std::vector<std::unique_ptr<Bucket>> buckets_;
   size_t live_bytes_ = 0;
-  ByteBuffer entry_buffer_;
+  const BucketState empty_state_;
+  ByteBuffer record_buffer_;
+  ByteBuffer undo_buffer_;
   std::deque<BucketState> unfreed_states_;
   Timer free_timer_;
 };

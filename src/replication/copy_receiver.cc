@@ -1,28 +1,33 @@
 #include "replication/copy_receiver.h"
 
 #include <utility>
+#include <vector>
+
+#include "common/planted_bug.h"
 
 namespace pairkv {
 namespace {
 
+using Action = CopyInstaller::Action;
+
 constexpr size_t kMaxImageBytes = size_t{512} << 20U;
 
-// Returns the entries of `tail`, which starts at `base`, that follow `position`. Returns nullopt
-// unless the tail passes through `position`; only then is the copy there a prefix of the source's.
-std::optional<std::string_view> FindEntriesAfter(CopyPosition position, CopyPosition base,
-                                                 std::string_view tail) {
-  Decoder decoder(tail);
-  for (; base != position; ++base.index) {
-    std::string_view entry;
-    EntryType type{};
-    if (!decoder.Read(entry) || !Decoder(entry).Read(type) || type == EntryType::kMarker) {
-      return std::nullopt;
-    }
+// Passes the messages of `queue` whose log position is durable to `send`, and removes them.
+void SendDurableMessages(const WriteAheadLog& log, auto& queue, const auto& send) {
+  for (; !queue.empty() && queue.front().log_position <= log.GetDurablePosition();
+       queue.pop_front()) {
+    send(queue.front().message);
   }
-  return decoder.remaining();
 }
 
 }  // namespace
+
+CopyReceiver::CopyReceiver(NodeContext& context, PeerNetwork& peers, Backup& backup,
+                           CopySender& copy_sender)
+    : context_(context),
+      peers_(peers),
+      installer_(context, backup, copy_sender),
+      early_image_timer_(context.runtime, [this] { ResumeEarlyImages(); }) {}
 
 void CopyReceiver::Adopt(std::unique_ptr<Channel> channel) {
   channel->set_handler(*this);
@@ -31,8 +36,40 @@ void CopyReceiver::Adopt(std::unique_ptr<Channel> channel) {
   sources_[node].channel = std::move(channel);
 }
 
+bool CopyReceiver::OnPeerCopy(NodeId peer, MessageType type, std::string_view payload) {
+  const std::optional<ReceivedCopy> copy = DecodeCopy(type, payload);
+  const auto result = copy ? InstallCopy(installer_.ChooseAction(*copy), *copy) : std::nullopt;
+  if (!result) return false;
+  peer_results_.push_back({result->log_position, {peer, result->message}});
+  OnDurable();
+  return true;
+}
+
+void CopyReceiver::ReportCompleteCopy(const Route& route) {
+  const Bucket* bucket = context_.buckets.Find(route.bucket);
+  if (!route.has_log_only_holder() || route.second_holder.node != context_.self.node ||
+      bucket == nullptr ||
+      (bucket->is_log_only && !IsPlanted(PlantedBug::kReportLogOnlyAsComplete))) {
+    return;
+  }
+  context_.log.RequestSync();
+  complete_copies_.push_back(
+      {context_.log.GetAppendedPosition(), {bucket->id, bucket->position().marker_epoch}});
+  OnDurable();
+}
+
 void CopyReceiver::OnDurable() {
-  for (auto& [node, source] : sources_) SendDurableResults(source);
+  const WriteAheadLog& log = context_.log;
+  for (auto& entry : sources_) {
+    Source& source = entry.second;
+    SendDurableMessages(log, source.results,
+                        [&](const CopyResult& result) { source.channel->Send(result); });
+  }
+  SendDurableMessages(log, peer_results_,
+                      [&](const auto& result) { peers_.Send(result.first, result.second); });
+  SendDurableMessages(log, complete_copies_, [&](const BucketEpoch& copy) {
+    context_.agent.ReportImageInstalled(copy.bucket, copy.epoch);
+  });
 }
 
 bool CopyReceiver::OnMessage(Channel& channel, MessageType type, std::string_view payload) {
@@ -41,9 +78,14 @@ bool CopyReceiver::OnMessage(Channel& channel, MessageType type, std::string_vie
     return DecodeAndHandle<ImageChunk>(
         payload, [&](const ImageChunk& chunk) { return OnImageChunk(source, chunk); });
   }
-  return type == MessageType::kCopyEnd &&
-         DecodeAndHandle<CopyEnd>(payload,
-                                  [&](const CopyEnd& end) { return OnCopyEnd(source, end); });
+  if (source.partial_image != nullptr && !source.partial_image->IsComplete()) return false;
+  std::optional<ReceivedCopy> copy = DecodeCopy(type, payload);
+  if (!copy) return false;
+  copy->image = std::move(source.partial_image);
+  source.copies.push_back(*std::move(copy));
+  if (source.copies.size() == 1) return InstallCopies(source);
+  source.channel->connection().SetReadingPaused(true);
+  return true;
 }
 
 void CopyReceiver::OnClose(Channel& channel, const absl::Status& /*reason*/) {
@@ -61,99 +103,71 @@ bool CopyReceiver::OnImageChunk(Source& source, const ImageChunk& chunk) {
   return true;
 }
 
-bool CopyReceiver::OnCopyEnd(Source& source, const CopyEnd& end) {
-  if (end.route.bucket >= context_.map.bucket_count() ||
-      (source.partial_image != nullptr && !source.partial_image->IsComplete())) {
-    return false;
+std::optional<ReceivedCopy> CopyReceiver::DecodeCopy(MessageType type, std::string_view payload) {
+  CopyEnd end;
+  if ((type != CopyEnd::kType && type != LogOnlyCopy::kType) || !Decode(payload, end) ||
+      end.route.bucket >= context_.map.bucket_count()) {
+    return std::nullopt;
   }
   context_.learn_route(end.route);
-  source.copies.push_back(
-      {std::move(source.partial_image), end.copy_id, end.route, end.base, std::string(end.tail)});
-  if (source.copies.size() == 1) return InstallCopies(source);
-  source.channel->connection().SetReadingPaused(true);
+  return ReceivedCopy{nullptr,
+                      end.copy_id,
+                      end.route,
+                      end.start,
+                      std::string(end.entries),
+                      type == LogOnlyCopy::kType};
+}
+
+bool CopyReceiver::InstallCopies(Source& source) {
+  for (; !source.copies.empty(); source.copies.pop_front()) {
+    const ReceivedCopy& copy = source.copies.front();
+    // The route can change while the log writes an image, so it is checked before and after.
+    const Action action = installer_.ChooseAction(copy);
+    const bool is_staged = std::exchange(source.is_staging, false);
+    if (action == Action::kAwaitEntries) {
+      early_image_timer_.Start(context_.tuning.replication.min_poll_interval);
+      break;
+    }
+    if (copy.image != nullptr && !is_staged && action != Action::kRefuse &&
+        action != Action::kKeepCopy) {
+      source.is_staging =
+          !copy.image->Prepare(copy.route.bucket, /*is_base_image=*/action == Action::kCompleteCopy,
+                               [this, node = source.channel->peer_node()] { ResumeCopies(node); });
+      if (source.is_staging) break;
+    }
+    const std::optional<Pending<CopyResult>> result = InstallCopy(action, copy);
+    if (!result) return false;
+    source.results.push_back(*result);
+  }
+  OnDurable();
   return true;
 }
 
-void CopyReceiver::OnImagePrepared(Source& source) {
+void CopyReceiver::ResumeCopies(NodeId node) {
+  Source& source = sources_.at(node);
   if (!InstallCopies(source)) {
-    sources_.erase(source.channel->peer_node());
+    sources_.erase(node);
   } else if (source.copies.size() <= 1) {
     source.channel->connection().SetReadingPaused(false);
   }
 }
 
-bool CopyReceiver::InstallCopies(Source& source) {
-  for (; !source.copies.empty(); source.copies.pop_front()) {
-    ReceivedCopy& copy = source.copies.front();
-    // The route can change while the log writes an image, so it is checked before and after.
-    const std::optional<CopyCode> skip_code = CheckCopy(copy);
-    if (!skip_code) {
-      if (copy.image != nullptr && !std::exchange(copy.is_prepared, true) &&
-          !copy.image->Prepare(copy.route.bucket, [this, &source] { OnImagePrepared(source); })) {
-        break;
-      }
-      if (!InstallCopy(copy)) return false;
-    }
-    context_.log.RequestSync();
-    source.results.push_back(
-        {context_.log.GetAppendedPosition(),
-         {copy.id, copy.route.bucket, skip_code.value_or(CopyCode::kInstalled)}});
+void CopyReceiver::ResumeEarlyImages() {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, source] : sources_) {
+    if (!source.copies.empty() && !source.is_staging) nodes.push_back(node);
   }
-  SendDurableResults(source);
-  return true;
+  for (const NodeId node : nodes) ResumeCopies(node);
 }
 
-std::optional<CopyCode> CopyReceiver::CheckCopy(ReceivedCopy& copy) const {
-  const Route& route = context_.map.GetRoute(copy.route.bucket);
-  const Bucket* bucket = context_.buckets.Find(route.bucket);
-  if (copy.route.is_active) {
-    if (!AwaitsMoveImage(route, copy.route, bucket)) return CopyCode::kRefused;
-  } else if (route.epoch != copy.route.epoch || copy.route.target() != context_.self) {
-    return CopyCode::kRefused;
-  } else if (bucket != nullptr && bucket->state.position().marker_epoch == route.epoch) {
-    // A repeated copy must not replace one that may already have newer entries.
-    context_.CountEvent("copies_repeated");
-    return CopyCode::kInstalled;
-  }
-  if (copy.image != nullptr) return std::nullopt;
-  const std::optional<std::string_view> entries =
-      bucket != nullptr ? FindEntriesAfter(bucket->state.position(), copy.base, copy.tail)
-                        : std::nullopt;
-  if (!entries) return CopyCode::kNeedsImage;
-  copy.known_tail_bytes = copy.tail.size() - entries->size();
-  return std::nullopt;
-}
-
-bool CopyReceiver::AwaitsMoveImage(const Route& route, const Route& move_route,
-                                   const Bucket* bucket) const {
-  if (route.IsHolder(context_.self.node)) return false;
-  if (route.epoch == move_route.epoch) return route.move_target == context_.self;
-  // A failover has overtaken the move, and continues it with a tail.
-  return route.epoch == move_route.epoch + 1 && !route.is_active &&
-         route.source().node == move_route.move_source && route.target() == context_.self &&
-         (bucket == nullptr || bucket->state.position().marker_epoch != route.epoch);
-}
-
-bool CopyReceiver::InstallCopy(ReceivedCopy& copy) {
-  const Route& route = context_.map.GetRoute(copy.route.bucket);
-  Bucket* bucket = context_.buckets.Find(route.bucket);
-  if (bucket != nullptr && (bucket->primary_epoch != 0 || bucket->backup_epoch != 0)) return false;
-  if (copy.image != nullptr) bucket = &copy.image->Install();
-  Decoder decoder(std::string_view(copy.tail).substr(copy.known_tail_bytes));
-  for (std::string_view entry; !decoder.empty();) {
-    if (!decoder.Read(entry) || !context_.buckets.Append(*bucket, entry)) return false;
-  }
-  // The primary may hear of the activation first, so the backup is ready before it.
-  if (!copy.route.is_active && route.backup == context_.self) bucket->backup_epoch = route.epoch;
-  return true;
-}
-
-void CopyReceiver::SendDurableResults(Source& source) {
-  while (!source.results.empty() &&
-         source.results.front().log_position <= context_.log.GetDurablePosition()) {
-    source.channel->Send(source.results.front().result);
-    source.results.pop_front();
-  }
+std::optional<CopyReceiver::Pending<CopyResult>> CopyReceiver::InstallCopy(
+    Action action, const ReceivedCopy& copy) {
+  const std::optional<CopyCode> code = installer_.RunAction(action, copy);
+  if (!code) return std::nullopt;
+  if (action == Action::kCompleteCopy) ReportCompleteCopy(context_.map.GetRoute(copy.route.bucket));
+  context_.log.RequestSync();
+  return Pending<CopyResult>{context_.log.GetAppendedPosition(),
+                             {copy.id, copy.route.bucket, *code}};
 }
 
 }  // namespace pairkv

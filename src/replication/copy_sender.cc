@@ -1,90 +1,155 @@
 #include "replication/copy_sender.h"
 
+#include <algorithm>
 #include <utility>
 
-#include "protocol/client_messages.h"
+#include "common/format_version.h"
+#include "common/planted_bug.h"
 
 namespace pairkv {
-namespace {
 
-using std::chrono::milliseconds;
-
-constexpr Duration kSupervisionInterval = milliseconds(40);
-constexpr Duration kSuspectSilence = milliseconds(200);
-// At about 20 writes per second, a request arrives before the first image has been sent.
-constexpr int64_t kMinBusyResultCount = 20 * (kResultRetention / std::chrono::seconds(1));
-constexpr size_t kMaxShortTailBytes = size_t{64} << 10U;
-
-}  // namespace
-
-CopySender::CopySender(NodeContext& context)
+CopySender::CopySender(NodeContext& context, PeerNetwork& peers)
     : context_(context),
+      peers_(peers),
       transport_(context, *this),
-      supervision_timer_(context.runtime, [this] { SuperviseCopies(); }) {}
+      image_timer_(context.runtime, [this] { StartDelayedImages(); }) {}
 
 void CopySender::StartEpochCopy(Bucket& bucket, const Route& route) {
-  const auto move = move_targets_.find(bucket.id);
-  const bool continues_move = move != move_targets_.end() && move->second == route.target();
-  std::unique_ptr<CopyTail> tail = std::move(bucket.tail);
-  const auto previous = copies_.find(bucket.id);
-  if (continues_move && tail != nullptr && previous != copies_.end() &&
-      previous->second.phase == Phase::kStarted) {
-    // The transport finishes the move's image, and the tail follows it on the same channel.
-    context_.CountEvent("move_images_continued");
-    copies_.erase(previous);
+  Copy copy{.route = route, .target = route.target(), .start = GuessTargetPosition(bucket, route)};
+  // A holder that is log-only continues no copy, and takes the whole suffix again.
+  if (!copy.start ||
+      (route.has_log_only_holder() && copy.target.node == route.second_holder.node)) {
+    copy.base = ChooseBase(bucket, route);
+    if (copy.base) copy.start = copy.base->position;
   }
-  Cancel(bucket.id);
-  const bool is_target_holder = route.IsHolder(route.target().node);
-  if (tail != nullptr && (continues_move || is_target_holder)) {
-    bucket.tail = std::move(tail);
-  } else if (is_target_holder) {
-    // The other holder is usually at the same position, and then only needs the marker.
-    bucket.tail = std::make_unique<CopyTail>(CopyTail{bucket.state.position(), {}});
-  }
+  CancelCopy(bucket.id);
+  BucketTable::RetainSuffix(bucket, kMaxSuffixBytes);
   context_.buckets.AppendLocal(bucket, MarkerEntry{route.epoch, route.origin == Origin::kForced});
   context_.log.RequestSync();
-  const Copy copy{.route = route,
-                  .target = route.target(),
-                  .priority = CopyPriority::kShortTail,
-                  .needs_image = bucket.tail == nullptr,
-                  .marker_position = context_.log.GetAppendedPosition()};
-  if (continues_move && !copy.needs_image && bucket.tail->entries.size() <= kMaxShortTailBytes) {
-    Enqueue(copies_[bucket.id] = copy);
+  copy.marker_position = context_.log.GetAppendedPosition();
+  SendUrgently(bucket, copy);
+}
+
+std::optional<CopyPosition> CopySender::GuessTargetPosition(const Bucket& bucket,
+                                                            const Route& route) const {
+  const Member& target = route.target();
+  const auto move = moves_.find(bucket.id);
+  if (move != moves_.end() && move->second.target == target && move->second.is_installed) {
+    return move->second.position;
+  }
+  if (target.node == route.base.member.node) return route.base.position;
+  if (!route.IsHolder(target.node)) return std::nullopt;
+  return bucket.stable_point && bucket.FindSuffix(bucket.stable_point->position)
+             ? bucket.stable_point->position
+             : bucket.position();
+}
+
+// Only a holder that has not restarted offers a base. Whatever the base has received since it was a
+// member then came from this process, so the base can roll back to the suffix or continue it.
+std::optional<StablePoint> CopySender::ChooseBase(const Bucket& bucket, const Route& route) const {
+  const bool is_first_holder = route.first_holder == context_.self;
+  if (context_.cluster_format_version < kVersion3FormatVersion || route.is_backup_source ||
+      route.origin == Origin::kForced || route.base.suffix_incarnation != 0 ||
+      (!is_first_holder && route.second_holder != context_.self)) {
+    return std::nullopt;
+  }
+  std::optional<StablePoint> base = bucket.stable_point;
+  if (route.has_log_only_holder() && !IsPlanted(PlantedBug::kLogOnlyHolderAsBase)) {
+    base = StablePoint{route.base.member, route.base.position};
+  } else if (!base ||
+             base->partner != (is_first_holder ? route.second_holder : route.first_holder)) {
+    return std::nullopt;
+  }
+  const std::optional<SuffixView> suffix = bucket.FindSuffix(base->position);
+  return suffix && suffix->entries.size() <= kMaxLogOnlyBytes ? base : std::nullopt;
+}
+
+void CopySender::SendSuffixToSource(const Bucket& bucket, const Route& route) {
+  if (HasCopy(route, Purpose::kSuffixToSource)) return;
+  CancelCopy(bucket.id);
+  SendUrgently(bucket, {.purpose = Purpose::kSuffixToSource,
+                        .route = route,
+                        .target = route.source(),
+                        .start = bucket.suffix->view().start});
+}
+
+void CopySender::ApplyActiveRoute(Bucket& bucket, const Route& route) {
+  if (route.move_source == context_.self.node && route.move_target.node != kNoNode) {
+    StartMoveCopy(route);
+  } else if (route.primary != context_.self || !route.has_log_only_holder()) {
+    CancelCopy(bucket.id);
+  } else if (!HasCopy(route, Purpose::kBaseImage)) {
+    CancelCopy(bucket.id);
+    copies_[bucket.id] = {.purpose = Purpose::kBaseImage,
+                          .route = route,
+                          .target = route.backup,
+                          .priority = CopyPriority::kBaseImage,
+                          .creation_time = context_.runtime.GetTime()};
+    image_timer_.Start(context_.tuning.replication.image_delay);
+  }
+  TrimSuffix(bucket, route);
+}
+
+void CopySender::StartMoveCopy(const Route& route) {
+  const auto move = moves_.find(route.bucket);
+  if (move != moves_.end() && move->second.target == route.move_target) return;
+  CancelCopy(route.bucket);
+  moves_[route.bucket] = {route.move_target};
+  Copy& copy = copies_[route.bucket] = {.purpose = Purpose::kMove,
+                                        .route = route,
+                                        .target = route.move_target,
+                                        .priority = CopyPriority::kMove};
+  if (route.move_target.node == route.base.member.node) copy.start = route.base.position;
+  EnqueueCopy(copy);
+}
+
+void CopySender::TrimSuffix(Bucket& bucket, const Route& route) {
+  bucket.stable_point.reset();
+  if (bucket.is_log_only || bucket.suffix == nullptr) return;
+  const bool is_for_base = route.has_base() && route.primary == context_.self &&
+                           bucket.suffix->TrimEntries(route.base.position);
+  if (moves_.contains(bucket.id) || (is_for_base && route.has_log_only_holder())) {
+    bucket.max_suffix_bytes = kMaxSuffixBytes;
+  } else if (is_for_base) {
+    const ReplicationTuning& tuning = context_.tuning.replication;
+    bucket.max_suffix_bytes =
+        std::clamp(bucket.state.GetImageBytes() / tuning.image_bytes_per_suffix_byte,
+                   tuning.min_suffix_bytes, kMaxSuffixBytes);
   } else {
-    EnqueueUrgently(bucket, copy);
+    bucket.suffix.reset();
   }
 }
 
-void CopySender::StartMoveCopy(Bucket& bucket, const Route& route) {
-  const auto move = move_targets_.find(bucket.id);
-  if (move != move_targets_.end() && move->second == route.move_target) return;
-  Cancel(bucket.id);
-  move_targets_[bucket.id] = route.move_target;
-  const Copy copy{.route = route, .target = route.move_target, .priority = CopyPriority::kMove};
-  const Member& other = route.primary == context_.self ? route.backup : route.primary;
-  if (context_.agent.IsPresumedDown(other.node)) {
-    EnqueueUrgently(bucket, copy);
-  } else {
-    Enqueue(copies_[bucket.id] = copy);
+bool CopySender::HasCopy(const Route& route, Purpose purpose) const {
+  const auto copy = copies_.find(route.bucket);
+  return copy != copies_.end() && copy->second.purpose == purpose &&
+         copy->second.route.epoch == route.epoch;
+}
+
+void CopySender::SendUrgently(const Bucket& bucket, const Copy& new_copy) {
+  Copy& copy = copies_[bucket.id] = new_copy;
+  const std::optional<SuffixView> suffix =
+      copy.start ? bucket.FindSuffix(*copy.start) : std::nullopt;
+  if (suffix && suffix->entries.size() <= context_.tuning.replication.max_short_suffix_bytes) {
+    copy.priority = CopyPriority::kShortSuffix;
+    if (context_.cluster_format_version >= kVersion3FormatVersion) {
+      copy.id = next_copy_id_++;
+      const CopyTransport::Content content = StartCopy(copy.GetTicket());
+      copy.phase = Phase::kOnPeerChannel;
+      peers_.ExpectAnswer(copy.target.node);
+      if (content.VisitEnd([&](const auto& end) { return peers_.Send(copy.target.node, end); }))
+        return;
+    }
   }
+  EnqueueCopy(copy);
 }
 
-void CopySender::EnqueueUrgently(const Bucket& bucket, Copy copy) {
-  // Both members store the result of each recent write, so a former backup knows the load too.
-  const auto result_count = static_cast<int64_t>(bucket.state.results().size());
-  const bool is_busy = result_count >= kMinBusyResultCount;
-  copy.priority = is_busy ? CopyPriority::kBusy : CopyPriority::kNewEpoch;
-  copy.rank = is_busy ? -result_count : 0;
-  Enqueue(copies_[bucket.id] = copy);
-}
-
-void CopySender::Cancel(BucketId bucket_id) {
-  if (const auto entry = copies_.extract(bucket_id)) {
-    installed_.erase(bucket_id);
+void CopySender::CancelCopy(BucketId bucket) {
+  if (const auto entry = copies_.extract(bucket)) {
+    installed_.erase(bucket);
     transport_.Cancel(entry.mapped().target.node, entry.mapped().GetTicket());
   }
-  move_targets_.erase(bucket_id);
-  if (Bucket* bucket = context_.buckets.Find(bucket_id)) bucket->tail.reset();
+  moves_.erase(bucket);
 }
 
 void CopySender::Prioritize(BucketId bucket) {
@@ -95,40 +160,59 @@ void CopySender::Prioritize(BucketId bucket) {
   copy.priority = CopyPriority::kAwaited;
   if (!is_queued) return;
   context_.CountEvent("copies_prioritized");
-  Enqueue(copy);
+  EnqueueCopy(copy);
 }
 
-void CopySender::OnChannelLost(NodeId target, bool is_failure) {
-  bool has_copies = false;
+void CopySender::OnPeerReset(NodeId peer) { ResendCopies(peer, Phase::kOnPeerChannel); }
+
+void CopySender::ResendCopies(NodeId target, Phase phase) {
   for (auto& [bucket, copy] : copies_) {
-    if (copy.target.node != target || copy.phase != Phase::kStarted) continue;
-    has_copies = true;
-    Enqueue(copy);
+    if (copy.target.node != target || copy.phase != phase) continue;
+    context_.CountEvent("copies_interrupted");
+    EnqueueCopy(copy);
   }
-  if (!has_copies || !is_failure) return;
-  context_.CountEvent("copies_interrupted");
-  context_.agent.ReportSuspect(target, Duration::zero());
 }
 
-void CopySender::Enqueue(Copy& copy) {
+void CopySender::EnqueueCopy(Copy& copy) {
   copy.phase = Phase::kQueued;
   copy.id = next_copy_id_++;
   transport_.Enqueue(copy.target.node, copy.GetTicket());
-  supervision_timer_.Start(kSupervisionInterval);
+}
+
+// While the base is up, it will probably take the bucket back, and no disk loss can lose data.
+void CopySender::StartDelayedImages() {
+  const ReplicationTuning& tuning = context_.tuning.replication;
+  for (auto& [bucket, copy] : copies_) {
+    if (copy.phase != Phase::kDelayed) continue;
+    const Duration delay = context_.map.IsUp(copy.route.base.member)
+                               ? tuning.image_delay_with_live_base
+                               : tuning.image_delay;
+    if (context_.runtime.GetTime() - copy.creation_time >= delay) {
+      EnqueueCopy(copy);
+    } else {
+      image_timer_.Start(tuning.image_delay / 4);
+    }
+  }
 }
 
 CopyTransport::Content CopySender::StartCopy(const CopyTicket& ticket) {
   Copy& copy = copies_.at(ticket.bucket);
   Bucket& bucket = *context_.buckets.Find(ticket.bucket);
-  copy.phase = Phase::kStarted;
-  if (!copy.needs_image && bucket.tail != nullptr) {
-    context_.CountEvent("copy_tails_sent");
-    return {nullptr, {copy.id, copy.route, bucket.tail->base, bucket.tail->entries.view()}};
+  copy.phase = Phase::kInTransport;
+  if (copy.purpose == Purpose::kMove) {
+    BucketTable::RetainSuffix(bucket, kMaxSuffixBytes);
+    moves_.at(bucket.id).position = bucket.position();
   }
-  bucket.tail = copy.route.is_active
-                    ? std::make_unique<CopyTail>(CopyTail{bucket.state.position(), {}})
-                    : nullptr;
-  context_.CountEvent(copy.route.is_active ? "move_images_sent" : "epoch_images_sent");
+  if (const auto suffix = copy.start ? bucket.FindSuffix(*copy.start) : std::nullopt) {
+    context_.CountEvent("copy_suffixes_sent");
+    return {nullptr, {copy.id, copy.route, suffix->start, suffix->entries}, copy.base.has_value()};
+  }
+  // The source's image has replaced the suffix, so the source needs it no longer.
+  if (copy.purpose == Purpose::kSuffixToSource)
+    return {nullptr, {copy.id, copy.route, bucket.position()}};
+  context_.CountEvent(copy.purpose == Purpose::kMove        ? "move_images_sent"
+                      : copy.purpose == Purpose::kBaseImage ? "base_images_sent"
+                                                            : "epoch_images_sent");
   return {std::make_unique<ImageEncoder>(bucket.state), {copy.id, copy.route}};
 }
 
@@ -136,18 +220,21 @@ void CopySender::OnCopyResult(const CopyResult& result) {
   const auto iterator = copies_.find(result.bucket);
   if (iterator == copies_.end() || iterator->second.id != result.copy_id) return;
   Copy& copy = iterator->second;
-  if (result.code == CopyCode::kInstalled) {
+  const bool is_reported = copy.purpose == Purpose::kEpoch || copy.purpose == Purpose::kMove;
+  if (result.code == CopyCode::kInstalled) copy.base.reset();
+  if (is_reported && (result.code == CopyCode::kInstalled ||
+                      (result.code == CopyCode::kInstalledLogOnly && copy.base))) {
     copy.phase = Phase::kInstalled;
     installed_.insert(result.bucket);
     ReportFinishedCopies();
-  } else if (result.code == CopyCode::kNeedsImage) {
-    context_.CountEvent("copy_tails_refused");
-    copy.needs_image = true;
-    if (copy.priority == CopyPriority::kShortTail) copy.priority = CopyPriority::kAwaited;
-    Enqueue(copy);
+  } else if (is_reported && result.code == CopyCode::kNeedsImage) {
+    context_.CountEvent("copy_suffixes_refused");
+    copy.start.reset();
+    if (copy.priority == CopyPriority::kShortSuffix) copy.priority = CopyPriority::kAwaited;
+    EnqueueCopy(copy);
   } else {
-    // The target has a newer route or a newer incarnation, which this node will also learn.
-    context_.CountEvent("copies_refused");
+    // A target refuses if it has a newer route or incarnation, which this node will also learn.
+    if (result.code == CopyCode::kRefused) context_.CountEvent("copies_refused");
     copies_.erase(iterator);
   }
 }
@@ -160,26 +247,18 @@ void CopySender::ReportFinishedCopies() {
       ++iterator;
       continue;
     }
-    if (copy.route.is_active) {
+    if (copy.purpose == Purpose::kMove) {
+      moves_.at(bucket).is_installed = true;
       context_.agent.ReportMoveReady(bucket, copy.route.epoch, copy.target);
+    } else if (copy.base) {
+      context_.agent.ReportSuffixReady(bucket, copy.route.epoch, copy.base->partner,
+                                       copy.base->position);
     } else {
       context_.agent.ReportCopyReady(bucket, copy.route.epoch);
-      context_.buckets.Find(bucket)->tail.reset();
     }
     copies_.erase(bucket);
     iterator = installed_.erase(iterator);
   }
-}
-
-void CopySender::SuperviseCopies() {
-  ReportFinishedCopies();
-  std::set<NodeId> awaited_nodes;
-  for (const auto& [bucket, copy] : copies_) awaited_nodes.insert(copy.target.node);
-  for (const NodeId node : awaited_nodes) {
-    const Duration silence = transport_.MeasureSilence(node);
-    if (silence >= kSuspectSilence) context_.agent.ReportSuspect(node, silence);
-  }
-  if (!copies_.empty()) supervision_timer_.Start(kSupervisionInterval);
 }
 
 }  // namespace pairkv

@@ -1,66 +1,91 @@
-// The source's side of copying buckets, for new epochs and ahead of planned moves.
+// The sending side of copying buckets: it chooses what each copy holds, and reports its end.
 #ifndef PAIRKV_REPLICATION_COPY_SENDER_H_
 #define PAIRKV_REPLICATION_COPY_SENDER_H_
 
 #include <map>
+#include <optional>
 #include <set>
 
 #include "replication/copy_transport.h"
+#include "replication/peer_network.h"
 
 namespace pairkv {
 
-// Copies go over their own channels, a few at a time, so that the first buckets serve again long
-// before the last. The busiest buckets go first, and then those with waiting requests.
+// The longest suffix for a log-only backup. Its primary refuses requests beyond this.
+inline constexpr size_t kMaxLogOnlyBytes = size_t{32} << 20U;
+
+// A bucket has at most one copy in progress. A short suffix that requests wait for uses the peer
+// channel, which is open already. Everything else goes through CopyTransport.
 class CopySender final : private CopyTransport::Delegate {
  public:
-  explicit CopySender(NodeContext& context);
+  CopySender(NodeContext& context, PeerNetwork& peers);
 
   // This node is the source of the inactive `route` and has fenced `bucket`. Appends the epoch
   // marker, copies, and reports when both members have the marker durably.
   void StartEpochCopy(Bucket& bucket, const Route& route);
-  // This node is the move source of the active `route`.
-  void StartMoveCopy(Bucket& bucket, const Route& route);
-  // Abandons any copy of `bucket`.
-  void Cancel(BucketId bucket);
+  // This node has fenced its log-only `bucket`, whose suffix the source of `route` waits for.
+  void SendSuffixToSource(const Bucket& bucket, const Route& route);
+  // This node is a member of the active `route`. Starts or cancels its move or its image for a
+  // log-only backup, and drops the entries that no other node can still ask for.
+  void ApplyActiveRoute(Bucket& bucket, const Route& route);
+  void CancelCopy(BucketId bucket);
   // Moves a queued copy ahead, because a request waits for `bucket`.
   void Prioritize(BucketId bucket);
+
+  void OnCopyResult(const CopyResult& result) override;
+  void OnPeerReset(NodeId peer);
   void OnDurable() { ReportFinishedCopies(); }
 
   size_t copy_count() const { return copies_.size(); }
 
  private:
-  enum class Phase { kQueued, kStarted, kInstalled };
+  enum class Purpose { kEpoch, kMove, kBaseImage, kSuffixToSource };
+  enum class Phase { kDelayed, kQueued, kInTransport, kOnPeerChannel, kInstalled };
   struct Copy {
+    Purpose purpose = Purpose::kEpoch;
     Route route;
     Member target;
     CopyPriority priority = CopyPriority::kNewEpoch;
-    int64_t rank = 0;  // Orders the copies of CopyPriority::kBusy.
-    Phase phase = Phase::kQueued;
-    uint64_t id = 0;  // New for each send; orders the queue.
-    bool needs_image = true;
+    std::optional<CopyPosition> start;  // Of the entries to send; nullopt for an image.
+    std::optional<StablePoint> base;    // Set if the target may be, or has become, log-only.
     LogPosition marker_position = 0;
+    Time creation_time{};
+    Phase phase = Phase::kDelayed;
+    uint64_t id = 0;  // New for each send; orders the queue.
 
-    CopyTicket GetTicket() const { return {priority, rank, id, route.bucket}; }
+    CopyTicket GetTicket() const { return {priority, id, route.bucket}; }
+  };
+  struct Move {
+    Member target;
+    CopyPosition position;  // That the target has once `is_installed`.
+    bool is_installed = false;
   };
 
   CopyTransport::Content StartCopy(const CopyTicket& ticket) override;
-  void OnCopyResult(const CopyResult& result) override;
-  void OnChannelLost(NodeId target, bool is_failure) override;
+  void OnChannelLost(NodeId target) override { ResendCopies(target, Phase::kInTransport); }
 
-  // Starts `copy` of `bucket`, whose requests are stalled, ahead of all planned moves.
-  void EnqueueUrgently(const Bucket& bucket, Copy copy);
-  void Enqueue(Copy& copy);
+  // Returns the base that would complete the log-only target of `route`, if there is one.
+  std::optional<StablePoint> ChooseBase(const Bucket& bucket, const Route& route) const;
+  // Returns a position that the target of `route` probably has.
+  std::optional<CopyPosition> GuessTargetPosition(const Bucket& bucket, const Route& route) const;
+  void StartMoveCopy(const Route& route);
+  void TrimSuffix(Bucket& bucket, const Route& route);
+  bool HasCopy(const Route& route, Purpose purpose) const;
+  // Sends `copy` of `bucket`, whose requests are waiting, ahead of all background copies.
+  void SendUrgently(const Bucket& bucket, const Copy& copy);
+  void EnqueueCopy(Copy& copy);
+  void ResendCopies(NodeId target, Phase phase);
+  void StartDelayedImages();
   void ReportFinishedCopies();
-  void SuperviseCopies();
 
   NodeContext& context_;
+  PeerNetwork& peers_;
   std::map<BucketId, Copy> copies_;
   std::set<BucketId> installed_;
-  // The target that holds the base of each bucket's tail.
-  std::map<BucketId, Member> move_targets_;
+  std::map<BucketId, Move> moves_;
   uint64_t next_copy_id_ = 1;
   CopyTransport transport_;
-  Timer supervision_timer_;
+  Timer image_timer_;
 };
 
 }  // namespace pairkv

@@ -24,19 +24,12 @@ constexpr Duration kCopyQueueDelay = milliseconds(10);
 constexpr size_t kMinCopyCount = 3;
 constexpr size_t kCopyOverheadBytes = 512;
 // A target that makes no progress for this long no longer counts against the others.
-constexpr Duration kSilentTargetDelay = milliseconds(100);
-// If more targets are silent, this node is probably congested itself. Further images would share
+constexpr Duration kStalledTargetDelay = milliseconds(100);
+// If more targets are stalled, this node is probably congested itself. Further images would share
 // its link, so that none of them finishes before the controller's timeout.
 constexpr size_t kMaxIgnoredTargetCount = 2;
-constexpr Duration kRedialDelay = milliseconds(30);
 // An acknowledgement by the target's host is no event, so it is polled.
-constexpr Duration kMinPollInterval = milliseconds(1);
-constexpr int kSilencePerPollInterval = 8;
-
-// Moves are sent in bursts. The pause after each is a multiple of the time that it took.
-constexpr int64_t kMoveBurstBytes = int64_t{128} << 10U;
-constexpr int kMovePauseFactor = 3;
-constexpr Duration kMaxMovePause = milliseconds(40);
+constexpr int kStallPerPollInterval = 8;
 // The rest of a large image is not paced, so that it ends before the controller's timeout.
 constexpr Duration kMaxPacedDuration = std::chrono::seconds(2);
 
@@ -74,13 +67,6 @@ void CopyTransport::Cancel(NodeId target, const CopyTicket& ticket) {
   CloseChannel(target, /*is_failure=*/false);
 }
 
-Duration CopyTransport::MeasureSilence(NodeId node) {
-  Target& target = targets_[node];
-  CollectAcknowledgements(target);
-  const Duration install_duration(target.unanswered.byte_count() / kMinBytesPerMicrosecond);
-  return target.GetSilence(context_.runtime.GetTime()) - install_duration;
-}
-
 bool CopyTransport::OnMessage(Channel& channel, MessageType type, std::string_view payload) {
   Target& target = targets_[channel.peer_node()];
   return type == MessageType::kCopyResult && !target.unanswered.empty() &&
@@ -98,9 +84,11 @@ void CopyTransport::OnClose(Channel& channel, const absl::Status& /*reason*/) {
 void CopyTransport::CloseChannel(NodeId node, bool is_failure) {
   Target& target = targets_[node];
   target = {.queue = std::move(target.queue),
-            .next_dial_time = is_failure ? context_.runtime.GetTime() + kRedialDelay : Time::min()};
+            .next_dial_time =
+                is_failure ? context_.runtime.GetTime() + context_.tuning.replication.retry_interval
+                           : Time::min()};
   RequestSend();
-  delegate_.OnChannelLost(node, is_failure);
+  delegate_.OnChannelLost(node);
 }
 
 void CopyTransport::RequestSend() {
@@ -116,7 +104,7 @@ void CopyTransport::SendWithinWindows() {
       target.channel = context_.Dial(node, ChannelKind::kBulk, *this);
     }
   }
-  RenewMoveBudget();
+  RenewBurstBudget();
   size_t sent_bytes = 0;
   while (sent_bytes < kMaxBytesPerIteration) {
     Target* target = ChooseTarget();
@@ -125,8 +113,8 @@ void CopyTransport::SendWithinWindows() {
     const size_t byte_count = SendNextPart(*target);
     sent_bytes += byte_count;
     if (is_paced) {
-      move_budget_bytes_ -= static_cast<int64_t>(byte_count);
-      last_move_send_time_ = context_.runtime.GetTime();
+      burst_budget_bytes_ -= static_cast<int64_t>(byte_count);
+      last_paced_send_time_ = context_.runtime.GetTime();
     }
   }
   ScheduleNextAttempt(sent_bytes > 0);
@@ -138,17 +126,29 @@ void CopyTransport::CollectAcknowledgements(Target& target) {
                                        network_window_, context_.runtime.GetTime());
 }
 
-void CopyTransport::RenewMoveBudget() {
-  if (move_budget_bytes_ > 0) return;
+void CopyTransport::RenewBurstBudget() {
+  if (burst_budget_bytes_ > 0) return;
   const Time now = context_.runtime.GetTime();
   if (!next_burst_time_) {
     if (MeasureLoad().is_awaiting_target) return;
     next_burst_time_ =
-        now + std::min(kMovePauseFactor * (now - last_move_send_time_), kMaxMovePause);
+        now + std::min(std::chrono::duration_cast<Duration>(ChoosePace().pause_factor *
+                                                            (now - last_paced_send_time_)),
+                       context_.tuning.replication.max_burst_pause);
   }
   if (now < *next_burst_time_) return;
   next_burst_time_.reset();
-  move_budget_bytes_ = kMoveBurstBytes;
+  burst_budget_bytes_ = ChoosePace().burst_bytes;
+}
+
+const CopyPace& CopyTransport::ChoosePace() const {
+  const bool has_base_image = std::any_of(targets_.begin(), targets_.end(), [](const auto& entry) {
+    const Target& target = entry.second;
+    return (target.stream && target.stream->ticket.priority == CopyPriority::kBaseImage) ||
+           (!target.queue.empty() && target.queue.begin()->priority == CopyPriority::kBaseImage);
+  });
+  const ReplicationTuning& tuning = context_.tuning.replication;
+  return has_base_image ? tuning.base_image_pace : tuning.move_pace;
 }
 
 CopyTransport::Target* CopyTransport::ChooseTarget() {
@@ -157,10 +157,10 @@ CopyTransport::Target* CopyTransport::ChooseTarget() {
   std::tuple<bool, bool, CopyTicket> best_rank;
   for (auto& [node, target] : targets_) {
     if (!target.has_work() || target.channel == nullptr) continue;
-    if (!target.stream && target.queue.begin()->priority == CopyPriority::kShortTail)
+    if (!target.stream && target.queue.begin()->priority == CopyPriority::kShortSuffix)
       return &target;
     const bool is_paced = IsPaced(target);
-    if ((is_paced && move_budget_bytes_ <= 0) || !FitsWindows(total_load, target)) continue;
+    if ((is_paced && burst_budget_bytes_ <= 0) || !FitsWindows(total_load, target)) continue;
     // Finishing an image comes before starting another, which minimizes the mean wait.
     const std::tuple rank(
         is_paced, !target.stream,
@@ -175,35 +175,36 @@ CopyTransport::Target* CopyTransport::ChooseTarget() {
 
 CopyTransport::Load CopyTransport::MeasureLoad() const {
   Load responsive_load;
-  Load total_load{.includes_silent_targets = true};
-  size_t silent_count = 0;
+  Load total_load{.includes_stalled_targets = true};
+  size_t stalled_count = 0;
   for (const auto& [node, target] : targets_) {
     total_load.Add(target);
-    if (IsSilent(target)) {
-      ++silent_count;
+    if (IsStalled(target)) {
+      ++stalled_count;
     } else {
       responsive_load.Add(target);
     }
   }
-  return silent_count > kMaxIgnoredTargetCount ? total_load : responsive_load;
+  return stalled_count > kMaxIgnoredTargetCount ? total_load : responsive_load;
 }
 
-bool CopyTransport::IsSilent(const Target& target) const {
-  return target.GetSilence(context_.runtime.GetTime()) >= kSilentTargetDelay;
+bool CopyTransport::IsStalled(const Target& target) const {
+  return target.GetStallDuration(context_.runtime.GetTime()) >= kStalledTargetDelay;
 }
 
-// A move is not paced while a fenced bucket waits behind it for the same channel.
+// A background copy is not paced while a fenced bucket waits behind it for the same channel.
 bool CopyTransport::IsPaced(const Target& target) const {
-  if (!target.queue.empty() && target.queue.begin()->priority != CopyPriority::kMove) return false;
+  if (!target.queue.empty() && target.queue.begin()->priority < CopyPriority::kBaseImage)
+    return false;
   return !target.stream ||
-         (target.stream->ticket.priority == CopyPriority::kMove &&
+         (target.stream->ticket.priority >= CopyPriority::kBaseImage &&
           context_.runtime.GetTime() - target.stream->start_time < kMaxPacedDuration);
 }
 
 bool CopyTransport::FitsWindows(const Load& total_load, const Target& target) {
   const Time now = context_.runtime.GetTime();
   Load load = total_load;
-  if (!load.includes_silent_targets && IsSilent(target)) load.Add(target);
+  if (!load.includes_stalled_targets && IsStalled(target)) load.Add(target);
   const size_t network_limit = network_window_.GetLimit(now);
   if (load.unacknowledged_bytes >= network_limit ||
       target.unacknowledged.byte_count() >= network_limit - kReservedWindowBytes) {
@@ -227,9 +228,9 @@ size_t CopyTransport::SendNextPart(Target& target) {
         ImageChunk{content.image->image_bytes(), content.image->EncodeSlice(kChunkBytes)});
   }
   if (content.image == nullptr || content.image->is_done()) {
-    target.channel->Send(content.end);
+    content.VisitEnd([&](const auto& end) { target.channel->Send(end); });
     target.unanswered.Add(kCopyOverheadBytes + (content.image ? content.image->image_bytes()
-                                                              : content.end.tail.size()),
+                                                              : content.end.entries.size()),
                           now);
     target.stream.reset();
   }
@@ -243,8 +244,9 @@ void CopyTransport::ScheduleNextAttempt(bool has_sent) {
   std::optional<Duration> delay;
   for (const auto& [node, target] : targets_) {
     if (!target.has_work()) continue;
-    const Duration interval = std::clamp(target.GetSilence(now) / kSilencePerPollInterval,
-                                         kMinPollInterval, kRedialDelay);
+    const Duration interval = std::clamp(target.GetStallDuration(now) / kStallPerPollInterval,
+                                         context_.tuning.replication.min_poll_interval,
+                                         context_.tuning.replication.retry_interval);
     delay = std::min(delay.value_or(interval), interval);
   }
   if (!delay) return;

@@ -17,13 +17,12 @@
 
 namespace pairkv {
 
-// kShortTail ends a move whose image is already sent, and is exempt from the windows.
-enum class CopyPriority { kShortTail, kBusy, kAwaited, kNewEpoch, kMove };
+// kShortSuffix is exempt from the windows. Requests wait for all but the last two, which are paced.
+enum class CopyPriority { kShortSuffix, kAwaited, kNewEpoch, kBaseImage, kMove };
 
 // One send of a copy. Lower tickets start first.
 struct CopyTicket {
   CopyPriority priority = CopyPriority::kNewEpoch;
-  int64_t rank = 0;
   uint64_t id = 0;
   BucketId bucket = 0;
   auto operator<=>(const CopyTicket&) const = default;
@@ -31,21 +30,27 @@ struct CopyTicket {
 
 // Two windows apply over all targets: one to the bytes that their hosts have not acknowledged,
 // which queue in the network, and one to the copies that they have not answered, which also queue
-// for their loops and disks. Planned moves only use a fraction of the time.
+// for their loops and disks. Background copies only use a fraction of the time.
 class CopyTransport final : private Channel::Handler {
  public:
   struct Content {
-    std::unique_ptr<ImageEncoder> image;  // Null if `end` has a tail instead.
+    std::unique_ptr<ImageEncoder> image;  // Null if `end` has entries instead.
     CopyEnd end;
+    bool allows_log_only = false;
+
+    // Returns the result of `visit` for `end`, as the message of the right type.
+    auto VisitEnd(const auto& visit) const {
+      return allows_log_only ? visit(LogOnlyCopy{end}) : visit(end);
+    }
   };
   class Delegate {
    public:
     virtual ~Delegate() = default;
-    // The tail in the result only has to stay valid until the next event.
+    // The entries in the result only have to stay valid until the next event.
     virtual Content StartCopy(const CopyTicket& ticket) = 0;
     virtual void OnCopyResult(const CopyResult& result) = 0;
     // The copies that were started for `target` get no result. Queued ones remain queued.
-    virtual void OnChannelLost(NodeId target, bool is_failure) = 0;
+    virtual void OnChannelLost(NodeId target) = 0;
   };
 
   CopyTransport(NodeContext& context, Delegate& delegate);
@@ -56,8 +61,6 @@ class CopyTransport final : private Channel::Handler {
   // Dequeues `ticket`, and stops any image of its bucket. The latter closes the channel, because
   // the protocol has no other way to discard a partial image.
   void Cancel(NodeId target, const CopyTicket& ticket);
-  // Returns for how long `target` has been overdue with an acknowledgement or a result.
-  Duration MeasureSilence(NodeId target);
 
  private:
   struct Stream {
@@ -74,8 +77,8 @@ class CopyTransport final : private Channel::Handler {
     FlightQueue unanswered;  // Copies that are completely sent.
 
     bool has_work() const { return stream || !queue.empty(); }
-    Duration GetSilence(Time now) const {
-      return std::max(unacknowledged.GetSilence(now), unanswered.GetSilence(now));
+    Duration GetStallDuration(Time now) const {
+      return std::max(unacknowledged.GetStallDuration(now), unanswered.GetStallDuration(now));
     }
   };
   struct Load {
@@ -83,7 +86,7 @@ class CopyTransport final : private Channel::Handler {
     size_t copy_count = 0;  // Started, and not answered.
     size_t copy_bytes = 0;
     bool is_awaiting_target = false;
-    bool includes_silent_targets = false;
+    bool includes_stalled_targets = false;
 
     void Add(const Target& target);
   };
@@ -96,10 +99,11 @@ class CopyTransport final : private Channel::Handler {
   // Returns the target that may send next, or null.
   Target* ChooseTarget();
   Load MeasureLoad() const;
-  bool IsSilent(const Target& target) const;
+  bool IsStalled(const Target& target) const;
   bool IsPaced(const Target& target) const;
   bool FitsWindows(const Load& total_load, const Target& target);
-  void RenewMoveBudget();
+  void RenewBurstBudget();
+  const CopyPace& ChoosePace() const;
   // Sends a chunk of an image, the end of a copy, or both. Returns the number of bytes.
   size_t SendNextPart(Target& target);
   void CloseChannel(NodeId node, bool is_failure);
@@ -111,8 +115,8 @@ class CopyTransport final : private Channel::Handler {
   std::map<NodeId, Target> targets_;
   DelayWindow network_window_;
   DelayWindow copy_window_;
-  int64_t move_budget_bytes_ = 0;  // What is left of the current burst.
-  Time last_move_send_time_{};
+  int64_t burst_budget_bytes_ = 0;  // What is left of the current burst.
+  Time last_paced_send_time_{};
   std::optional<Time> next_burst_time_ = Time::min();  // Unknown until the last burst is complete.
   Timer send_timer_;
 };

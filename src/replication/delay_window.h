@@ -46,7 +46,9 @@ class FlightQueue {
   // Completes the sends that are not among the last `remaining_bytes`.
   void CompleteAllBut(size_t remaining_bytes, DelayWindow& window, Time now);
   // Returns for how long sends have been outstanding without a completion.
-  Duration GetSilence(Time now) const { return empty() ? Duration::zero() : now - progress_time_; }
+  Duration GetStallDuration(Time now) const {
+    return empty() ? Duration::zero() : now - progress_time_;
+  }
 
  private:
   struct Flight {

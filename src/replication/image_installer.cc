@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "replication/local_record.h"
+
 namespace pairkv {
 
 ImageInstaller::~ImageInstaller() {
@@ -14,26 +16,44 @@ void ImageInstaller::AddChunk(std::string_view bytes) {
   decoder_.DecodeSlice(bytes);
   byte_count_ += bytes.size();
   // Growing one large buffer would copy it in one step.
-  if (blocks_.empty() || (IsStaged() && blocks_.back().size() >= kBackgroundWriteBytes)) {
+  if (blocks_.empty() || (NeedsStaging() && blocks_.back().size() >= kBackgroundWriteBytes)) {
     blocks_.emplace_back();
   }
   blocks_.back().Append(bytes);
 }
 
-bool ImageInstaller::Prepare(BucketId bucket, Callback on_ready) {
+bool ImageInstaller::Prepare(BucketId bucket, bool is_base_image, Callback on_ready) {
   bucket_ = bucket;
-  if (IsStaged()) context_.log.StageImage(bucket, *this, std::move(on_ready));
-  return !IsStaged();
+  is_staged_ = NeedsStaging();
+  if (is_staged_ && is_base_image) {
+    Encoder(blocks_.emplace_front()).Write(LocalRecordType::kBaseImage);
+    byte_count_ += blocks_.front().size();
+    context_.log.StageEntry(bucket, *this, std::move(on_ready));
+  } else if (is_staged_) {
+    context_.log.StageImage(bucket, *this, std::move(on_ready));
+  }
+  return !is_staged_;
 }
 
-Bucket& ImageInstaller::Install() {
+Bucket& ImageInstaller::ReplaceCopy() {
   Bucket& bucket = context_.buckets.Replace(bucket_, std::move(*decoder_.TakeState()));
-  if (IsStaged()) {
+  if (is_staged_) {
     context_.log.AppendStagedImage();
   } else {
     context_.log.AppendImage(bucket_, blocks_.front().view());
   }
   return bucket;
+}
+
+bool ImageInstaller::CompleteCopy(Bucket& bucket) {
+  if (!context_.buckets.CompleteCopy(bucket, std::move(*decoder_.TakeState()))) return false;
+  if (is_staged_) {
+    context_.log.AppendStagedImage();
+  } else {
+    context_.log.AppendEntry(
+        bucket_, EncodeToString(LocalRecordType::kBaseImage).append(blocks_.front().view()));
+  }
+  return true;
 }
 
 std::string_view ImageInstaller::EncodeSlice(size_t max_bytes) {

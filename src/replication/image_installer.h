@@ -22,25 +22,30 @@ class ImageInstaller final : private ImageSource {
   // Returns true if the chunks so far are exactly one valid image.
   bool IsComplete() const { return decoder_.is_complete(); }
 
+  // Requires IsComplete().
+  const CopyPosition& position() const { return decoder_.position(); }
+
   void AddChunk(std::string_view bytes);
-  // Requires IsComplete(). Returns true if Install may be called now. Otherwise the log first
-  // writes the image and then calls `on_ready`, which either calls Install or gives up. It may
-  // destroy this object.
-  bool Prepare(BucketId bucket, Callback on_ready);
-  // Replaces the bucket's state, and appends the image to the log.
-  Bucket& Install();
+  // Requires IsComplete(). Returns true if the image may be installed now. Otherwise the log first
+  // writes it and then calls `on_ready`, which either installs it or gives up, and may destroy this
+  // object. The image is installed by CompleteCopy if `is_base_image`, and else by ReplaceCopy.
+  bool Prepare(BucketId bucket, bool is_base_image, Callback on_ready);
+  // Both also append the image to the log. See BucketTable::Replace and BucketTable::CompleteCopy.
+  Bucket& ReplaceCopy();
+  [[nodiscard]] bool CompleteCopy(Bucket& bucket);
 
  private:
   size_t image_bytes() const override { return byte_count_; }
   std::string_view EncodeSlice(size_t max_bytes) override;
 
-  bool IsStaged() const { return byte_count_ > context_.log.GetMaxUnstagedImageBytes(); }
+  bool NeedsStaging() const { return byte_count_ > context_.log.GetMaxUnstagedImageBytes(); }
 
   NodeContext& context_;
   ImageDecoder decoder_;
-  std::deque<ByteBuffer> blocks_;  // The image; only one unless IsStaged().
+  std::deque<ByteBuffer> blocks_;  // The image; only one unless NeedsStaging().
   size_t byte_count_ = 0;
   BucketId bucket_ = 0;
+  bool is_staged_ = false;
 };
 
 }  // namespace pairkv

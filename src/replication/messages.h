@@ -27,13 +27,36 @@ struct BatchItem {
   PAIRKV_FIELDS(type, bucket, epoch, number, bytes)
 };
 
+// What a Batch also holds from format version 3 on.
+struct BatchExtension {
+  Incarnation primary_incarnation = 0;
+  Incarnation backup_incarnation = 0;  // Any other process answers with BackupRestarted.
+  uint64_t stable_sequence =
+      0;  // Both members have synced the entries of the batches up to this one.
+  PAIRKV_FIELDS(primary_incarnation, backup_incarnation, stable_sequence)
+};
+
 // From a primary to a backup, for all the buckets that they share in these roles.
 struct Batch {
   static constexpr MessageType kType = MessageType::kBatch;
+  static constexpr uint8_t kNeedsSync = 1;
+  static constexpr uint8_t kHasExtension = 2;
   uint64_t sequence = 0;
-  bool needs_sync = false;
+  uint8_t flags = 0;
   std::string_view items;  // Concatenated, without a count.
-  PAIRKV_FIELDS(sequence, needs_sync, items)
+  BatchExtension extension;
+  PAIRKV_FIELDS(sequence, flags, items)
+  PAIRKV_FIELDS_IF(has_extension(), extension)
+
+  bool needs_sync() const { return (flags & kNeedsSync) != 0; }
+  bool has_extension() const { return (flags & kHasExtension) != 0; }
+};
+
+// Replaces the acknowledgement of a Batch for an earlier incarnation.
+struct BackupRestarted {
+  static constexpr MessageType kType = MessageType::kBackupRestarted;
+  Incarnation incarnation = 0;
+  PAIRKV_FIELDS(incarnation)
 };
 
 struct BucketEpoch {
@@ -43,7 +66,7 @@ struct BucketEpoch {
   bool operator==(const BucketEpoch&) const = default;
 };
 
-// One for each Batch, in order. With Batch::needs_sync, every entry so far is durable.
+// One for each Batch, in order. With Batch::kNeedsSync, every entry so far is durable.
 struct BatchAck {
   static constexpr MessageType kType = MessageType::kBatchAck;
   uint64_t sequence = 0;
@@ -61,19 +84,23 @@ struct ImageChunk {
   PAIRKV_FIELDS(image_bytes, bytes)
 };
 
-// Ends a copy for `route`: a planned move's early copy if the route is active, else the copy that
-// starts its epoch. Without an image, `tail` starts at `base` and continues the target's own copy,
-// which may have some of its entries already.
+// Ends a copy for `route`; CopyInstaller::Action lists its purposes. Without an image, `entries`
+// follow `start`, and continue the receiver's own copy, which may have some of them already.
 struct CopyEnd {
   static constexpr MessageType kType = MessageType::kCopyEnd;
   uint64_t copy_id = 0;
   Route route;
-  CopyPosition base;
-  std::string_view tail;  // Entries, each encoded as a string, without a count.
-  PAIRKV_FIELDS(copy_id, route, base, tail)
+  CopyPosition start;
+  std::string_view entries;  // Each encoded as a string, without a count.
+  PAIRKV_FIELDS(copy_id, route, start, entries)
 };
 
-enum class CopyCode : uint8_t { kInstalled, kNeedsImage, kRefused };
+// As CopyEnd without an image. A target that cannot continue a copy stores only the entries.
+struct LogOnlyCopy : CopyEnd {
+  static constexpr MessageType kType = MessageType::kLogOnlyCopy;
+};
+
+enum class CopyCode : uint8_t { kInstalled, kNeedsImage, kRefused, kInstalledLogOnly };
 
 struct CopyResult {
   static constexpr MessageType kType = MessageType::kCopyResult;

@@ -5,7 +5,9 @@
 
 #include "absl/algorithm/container.h"
 #include "common/check.h"
+#include "common/format_version.h"
 #include "common/planted_bug.h"
+#include "replication/copy_sender.h"
 
 namespace pairkv {
 namespace {
@@ -15,11 +17,9 @@ using Waiter = CommitWaiters::Waiter;
 
 constexpr Duration kSupervisionInterval = milliseconds(40);
 constexpr Duration kSuspectSilence = milliseconds(70);
-constexpr Duration kMaxLazySyncDelay = milliseconds(80);
 constexpr size_t kMaxBatchBytes = size_t{1} << 20U;
 constexpr size_t kMaxHeldBatchBytes = size_t{16} << 20U;
 constexpr size_t kMaxLinkBytes = size_t{64} << 20U;
-constexpr size_t kMaxSearchedLinkBytes = size_t{1} << 20U;
 constexpr size_t kMaxUnsyncedBytes = size_t{256} << 20U;
 constexpr size_t kWaiterOverheadBytes = 256;
 constexpr size_t kMaxFreeBatches = 64;
@@ -44,7 +44,13 @@ bool Replicator::IsCommitted(const Bucket& bucket) const {
 
 bool Replicator::IsOverloaded(const Bucket& bucket) const {
   return GetLink(bucket).retained_bytes > kMaxLinkBytes ||
-         context_.log.GetUnsyncedBytes() > kMaxUnsyncedBytes;
+         context_.log.GetUnsyncedBytes() > kMaxUnsyncedBytes ||
+         (bucket.suffix != nullptr && bucket.suffix->byte_count() > kMaxLogOnlyBytes &&
+          HasLogOnlyBackup(bucket));
+}
+
+bool Replicator::HasLogOnlyBackup(const Bucket& bucket) const {
+  return context_.map.GetRoute(bucket.id).has_log_only_holder();
 }
 
 bool Replicator::IsBackupSuspect(const Bucket& bucket) const {
@@ -57,7 +63,7 @@ bool Replicator::ReleaseBatches() {
   return true;
 }
 
-void Replicator::StartEpoch(Bucket& bucket, const Route& route) {
+bool Replicator::StartEpoch(Bucket& bucket, const Route& route) {
   const NodeId peer = route.backup.node;
   if (peer >= links_.size()) links_.resize(peer + 1);
   if (links_[peer] == nullptr) {
@@ -66,11 +72,19 @@ void Replicator::StartEpoch(Bucket& bucket, const Route& route) {
     links_[peer]->open = OpenBatch(*links_[peer]);
     all_links_.push_back(links_[peer].get());
   }
-  ++links_[peer]->bucket_count;
+  Link& link = *links_[peer];
+  OnBackupRestarted(peer, route.backup.incarnation);
+  if (route.backup.incarnation != link.incarnation) return false;
+  ++link.bucket_count;
+  BucketTable::AttachWindow(
+      bucket, {.window = link.window,
+               .partner = route.backup,
+               .is_exact = context_.cluster_format_version >= kVersion3FormatVersion});
   bucket.primary_epoch = route.epoch;
   bucket.backup_node = peer;
   bucket.primary_start_time = context_.runtime.GetTime();
   bucket.last_batch_sequence = 0;
+  return true;
 }
 
 void Replicator::EndEpoch(Bucket& bucket) {
@@ -78,27 +92,24 @@ void Replicator::EndEpoch(Bucket& bucket) {
   --link.bucket_count;
   link.has_ended_epochs = true;
   bucket.primary_epoch = 0;
+  BucketTable::DetachWindow(bucket);
   ReleaseBatches();
   MarkDue(link);
 }
 
-std::unique_ptr<CopyTail> Replicator::CollectUnacknowledgedEntries(const Bucket& bucket) const {
-  const Link& link = GetLink(bucket);
-  if (link.retained_bytes > kMaxSearchedLinkBytes) return nullptr;
-  std::unique_ptr<CopyTail> tail;
-  for (size_t index = link.acked_count; index <= link.sealed.size(); ++index) {
-    Decoder decoder((index < link.sealed.size() ? link.sealed[index] : link.open)->items.view());
-    for (BatchItem item; !decoder.empty() && decoder.Read(item);) {
-      if (item.type != BatchItemType::kEntry || item.bucket != bucket.id ||
-          item.epoch != bucket.primary_epoch) {
-        continue;
-      }
-      if (tail == nullptr)
-        tail = std::make_unique<CopyTail>(CopyTail{{item.epoch, item.number - 1}});
-      Encoder(tail->entries).Write(item.bytes);
+void Replicator::OnBackupRestarted(NodeId peer, Incarnation incarnation) {
+  Link* link = FindLink(peer);
+  if (link == nullptr || incarnation <= link->incarnation) return;
+  link->incarnation = incarnation;
+  if (link->bucket_count > 0) {
+    for (const Bucket* bucket : context_.buckets.ListBuckets()) {
+      if (bucket->primary_epoch == 0 || bucket->backup_node != peer) continue;
+      context_.CountEvent("epochs_of_restarted_backups");
+      on_rejected_(*context_.buckets.Find(bucket->id));
     }
   }
-  return tail;
+  // The new process has acknowledged none of the batches for the old one.
+  ResendBatches(*link);
 }
 
 bool Replicator::OnBatchAck(NodeId peer, const BatchAck& ack) {
@@ -195,6 +206,7 @@ void Replicator::AddItem(Bucket& bucket, BatchItemType type, std::string_view by
 void Replicator::SendEntry(Bucket& bucket, std::string_view entry, Urgency urgency) {
   AddItem(bucket, BatchItemType::kEntry, entry);
   Link& link = GetLink(bucket);
+  link.window_end = link.window->end_offset();
   if (urgency != Urgency::kLazy) bucket.last_batch_sequence = link.open->sequence;
   if (urgency != Urgency::kImmediate) return MarkLazy(link);
   link.open->needs_sync = true;
@@ -216,7 +228,7 @@ void Replicator::MarkDue(Link& link) {
 
 void Replicator::MarkLazy(Link& link) {
   if (link.lazy_deadline != Time::max()) return;
-  link.lazy_deadline = context_.runtime.GetTime() + kMaxLazySyncDelay;
+  link.lazy_deadline = context_.runtime.GetTime() + context_.tuning.replication.max_lazy_sync_delay;
   supervision_timer_.Start(kSupervisionInterval);
 }
 
@@ -236,6 +248,8 @@ void Replicator::SealBatch(Link& link) {
   PendingBatch& batch = *link.sealed.emplace_back(std::exchange(link.open, OpenBatch(link)));
   batch.seal_time = context_.runtime.GetTime();
   batch.log_position = 0;
+  batch.has_extension = context_.buckets.WritesFormatVersion3();
+  batch.window_end = link.window_end;
   // The next batch is probably as large, and its buffers were last used milliseconds ago.
   link.open->items.PrefetchSpace(batch.items.size());
   link.open->waiters.PrefetchSpace(batch.waiters.byte_count());
@@ -269,8 +283,30 @@ void Replicator::TakeLazyWaiters(Link& link, PendingBatch& batch) {
 
 void Replicator::SendBatch(Link& link, const PendingBatch& batch) {
   if (link.needs_resend) return;
-  link.needs_resend =
-      !peers_.Send(link.peer, Batch{batch.sequence, batch.needs_sync, batch.items.view()});
+  const auto flags = static_cast<uint8_t>((batch.needs_sync ? Batch::kNeedsSync : 0) |
+                                          (batch.has_extension ? Batch::kHasExtension : 0));
+  link.needs_resend = !peers_.Send(
+      link.peer, Batch{batch.sequence,
+                       flags,
+                       batch.items.view(),
+                       {context_.self.incarnation, link.incarnation, link.stable_sequence}});
+  link.unannounced_stable_bytes = 0;
+}
+
+void Replicator::ResendBatches(Link& link) {
+  link.needs_resend = false;
+  for (size_t index = link.acked_count; index < link.sealed.size(); ++index) {
+    context_.CountEvent("batches_resent");
+    SendBatch(link, *link.sealed[index]);
+  }
+}
+
+void Replicator::MarkStable(Link& link, const PendingBatch& batch) {
+  link.unannounced_stable_bytes += link.window->TrimRecords(batch.window_end);
+  link.window->set_is_exact(batch.has_extension);
+  link.stable_sequence = batch.sequence;
+  // On a link that then falls idle, one more batch lets the backup free these entries.
+  if (link.unannounced_stable_bytes > kMaxIdleBatchBytes) MarkLazy(link);
 }
 
 void Replicator::CompleteBatches(Link& link) {
@@ -289,6 +325,7 @@ void Replicator::CompleteBatches(Link& link) {
     link.sealed.pop_front();
     --link.acked_count;
     link.retained_bytes -= batch->retained_bytes;
+    if (batch->needs_sync || IsPlanted(PlantedBug::kStableBeforeSync)) MarkStable(link, *batch);
     batch->waiters.Visit([&](const Waiter& waiter) {
       if (link.has_ended_epochs && HasEnded(waiter.bucket())) {
         waiter.Call(CommitStatus::kEpochEnded);
@@ -320,7 +357,8 @@ void Replicator::FailEndedWaiters(Link& link) {
   extract_ended(link.open->waiters);
   extract_ended(link.lazy_waiters);
   if (link.bucket_count == 0) {
-    link = Link{.peer = link.peer, .next_sequence = link.next_sequence};
+    link = Link{
+        .peer = link.peer, .incarnation = link.incarnation, .next_sequence = link.next_sequence};
     link.open = OpenBatch(link);
   }
   ended.Visit([](const Waiter& waiter) { waiter.Call(CommitStatus::kEpochEnded); });
@@ -336,12 +374,7 @@ void Replicator::SuperviseLinks() {
   const Time now = context_.runtime.GetTime();
   for (Link* link : all_links_) {
     if (link->bucket_count == 0) continue;
-    if (std::exchange(link->needs_resend, false)) {
-      for (size_t index = link->acked_count; index < link->sealed.size(); ++index) {
-        context_.CountEvent("batches_resent");
-        SendBatch(*link, *link->sealed[index]);
-      }
-    }
+    if (link->needs_resend) ResendBatches(*link);
     if (now >= link->lazy_deadline) {
       link->open->needs_sync = true;
       MarkDue(*link);

@@ -52,9 +52,10 @@ class Replicator {
     RequestLazyCommit(bucket).Add({bucket.id, bucket.primary_epoch}, {}, done);
   }
   // As WhenCommitted, and has the backup compare its copy once both have computed their digests.
+  // A log-only backup cannot, which counts as CommitStatus::kEpochEnded.
   void CompareCopies(Bucket& bucket, const CommitCallback auto& done) {
     digests_.Add(bucket, [this, done](Bucket* ready) {
-      if (ready == nullptr) return done(CommitStatus::kEpochEnded, {});
+      if (ready == nullptr || HasLogOnlyBackup(*ready)) return done(CommitStatus::kEpochEnded, {});
       AddItem(*ready, BatchItemType::kDigest, EncodeToString(ready->state.ComputeDigest()));
       WhenCommitted(*ready, {}, done);
     });
@@ -72,15 +73,14 @@ class Replicator {
   bool ReleaseBatches();
 
   // Makes this node the primary of `bucket` in the active `route`, or ends that. Callbacks of an
-  // ended epoch run later in the loop iteration.
-  void StartEpoch(Bucket& bucket, const Route& route);
+  // ended epoch run later in the loop iteration. StartEpoch returns false, and does nothing, if
+  // the backup is known to have restarted.
+  [[nodiscard]] bool StartEpoch(Bucket& bucket, const Route& route);
   void EndEpoch(Bucket& bucket);
-  // Returns the entries of the primary `bucket` that its backup may lack. Returns null if there are
-  // none, or if the link's backlog is too long to search.
-  std::unique_ptr<CopyTail> CollectUnacknowledgedEntries(const Bucket& bucket) const;
 
   // Returns false if `ack` skips a batch.
   bool OnBatchAck(NodeId peer, const BatchAck& ack);
+  void OnBackupRestarted(NodeId peer, Incarnation incarnation);
   void OnPeerReset(NodeId peer);
   void OnDurable();
 
@@ -88,7 +88,9 @@ class Replicator {
   struct PendingBatch {
     uint64_t sequence = 0;
     bool needs_sync = false;
+    bool has_extension = false;
     LogPosition log_position = 0;
+    EntryWindow::Offset window_end = 0;  // After the entries of this batch and the earlier ones.
     Time seal_time{};
     size_t retained_bytes = 0;
     ByteBuffer items;
@@ -97,7 +99,12 @@ class Replicator {
   };
   struct Link {
     NodeId peer = kNoNode;
+    Incarnation incarnation = 0;  // Of the backup in the epochs of all `bucket_count` buckets.
     size_t bucket_count = 0;
+    std::shared_ptr<EntryWindow> window = std::make_shared<EntryWindow>();
+    EntryWindow::Offset window_end = 0;  // After the entries of `open`.
+    uint64_t stable_sequence = 0;
+    size_t unannounced_stable_bytes = 0;  // That the backup still retains in its window.
     std::unique_ptr<PendingBatch> open;
     BucketEpoch last_item;  // Of `open`; a confirmation right after it would be redundant.
     // Sealed, in order. The first `acked_count` only wait for the local disk.
@@ -131,7 +138,10 @@ class Replicator {
   void SealBatch(Link& link);
   static void TakeLazyWaiters(Link& link, PendingBatch& batch);
   void SendBatch(Link& link, const PendingBatch& batch);
+  void ResendBatches(Link& link);
   void CompleteBatches(Link& link);
+  void MarkStable(Link& link, const PendingBatch& batch);
+  bool HasLogOnlyBackup(const Bucket& bucket) const;
   bool HasEnded(const BucketEpoch& epoch) const;
   void FailEndedWaiters(Link& link);
   // Returns how long the backup has owed an acknowledgement.

@@ -1,5 +1,7 @@
 #include "replication/view_changer.h"
 
+#include "common/planted_bug.h"
+
 namespace pairkv {
 
 void ViewChanger::ApplyRoute(BucketId bucket_id) {
@@ -7,17 +9,15 @@ void ViewChanger::ApplyRoute(BucketId bucket_id) {
   Bucket* bucket = context_.buckets.Find(bucket_id);
   if (bucket != nullptr) {
     // Fencing: every operation of an older epoch needs this member, which now refuses it.
-    if (bucket->primary_epoch != 0 && bucket->primary_epoch != route.epoch) {
-      EndPrimary(*bucket,
-                 route.source() == context_.self && route.target().node == bucket->backup_node);
-    }
-    if (bucket->backup_epoch != route.epoch) bucket->backup_epoch = 0;
+    if (bucket->primary_epoch != 0 && bucket->primary_epoch != route.epoch) EndPrimary(*bucket);
+    if (bucket->backup_epoch != 0 && bucket->backup_epoch != route.epoch) Backup::EndEpoch(*bucket);
   }
   if (const auto abandoned = abandoned_epochs_.find(bucket_id);
       abandoned != abandoned_epochs_.end()) {
     if (abandoned->second == route.epoch) return;
     abandoned_epochs_.erase(abandoned);
   }
+  copy_receiver_.ReportCompleteCopy(route);
   if (route.is_active) {
     ApplyActiveRoute(bucket, route);
   } else {
@@ -28,59 +28,63 @@ void ViewChanger::ApplyRoute(BucketId bucket_id) {
 void ViewChanger::AbandonEpoch(Bucket& bucket) {
   abandoned_epochs_[bucket.id] = bucket.primary_epoch;
   context_.agent.ReportBrokenEpoch(bucket.id, bucket.primary_epoch);
-  // The backup may only have been the first to learn of a role swap.
-  EndPrimary(bucket, /*may_keep_pair=*/true);
+  EndPrimary(bucket);
 }
 
-void ViewChanger::EndPrimary(Bucket& bucket, bool may_keep_pair) {
-  if (may_keep_pair && bucket.tail == nullptr) {
-    bucket.tail = replicator_.CollectUnacknowledgedEntries(bucket);
-  }
+void ViewChanger::EndPrimary(Bucket& bucket) {
   replicator_.EndEpoch(bucket);
   observer_.OnPrimaryEnded(bucket.id);
 }
 
 void ViewChanger::ApplyInactiveRoute(Bucket* bucket, const Route& route) {
   if (route.source() != context_.self) {
-    if (bucket != nullptr) copy_sender_.Cancel(route.bucket);
-    return;
-  }
-  if (bucket == nullptr) {
-    if (route.origin == Origin::kHolder) {
-      context_.agent.ReportBrokenEpoch(route.bucket, route.epoch);
-      return;
+    if (bucket == nullptr) return;
+    if (bucket->is_log_only &&
+        Member{route.second_holder.node, route.base.suffix_incarnation} == context_.self) {
+      return copy_sender_.SendSuffixToSource(*bucket, route);
     }
+    return copy_sender_.CancelCopy(route.bucket);
+  }
+  if (bucket == nullptr || bucket->is_log_only) {
+    if (route.origin != Origin::kNew && route.origin != Origin::kForced) {
+      return context_.agent.ReportBrokenEpoch(route.bucket, route.epoch);
+    }
+    copy_sender_.CancelCopy(route.bucket);
     bucket = &context_.buckets.CreateEmpty(route.bucket);
   }
-  if (bucket->state.position().marker_epoch == route.epoch) return;
+  if (bucket->position().marker_epoch == route.epoch) return;
+  // The CopyInstaller starts the epoch when the suffix arrives.
+  if (route.base.suffix_incarnation != 0) return copy_sender_.CancelCopy(route.bucket);
   copy_sender_.StartEpochCopy(*bucket, route);
-  if (route.is_backup_source) bucket->backup_epoch = route.epoch;
+  if (route.is_backup_source) backup_.StartEpoch(*bucket, route);
 }
 
 void ViewChanger::ApplyActiveRoute(Bucket* bucket, const Route& route) {
-  const Member& self = context_.self;
-  if (route.primary != self && route.backup != self) {
-    if (bucket == nullptr) return;
-    copy_sender_.Cancel(route.bucket);
-    // An earlier incarnation of this node may be a holder, whose copy the next epoch needs.
-    const bool is_needed = route.primary.node == self.node || route.backup.node == self.node ||
-                           route.move_target.node == self.node;
-    if (!is_needed) context_.buckets.Drop(route.bucket);
+  if (route.primary != context_.self && route.backup != context_.self) {
+    if (bucket != nullptr) ApplyRouteOfOtherPair(*bucket, route);
     return;
   }
-  if (bucket == nullptr || bucket->state.position().marker_epoch != route.epoch) {
-    context_.agent.ReportBrokenEpoch(route.bucket, route.epoch);
-    return;
+  if (bucket == nullptr || bucket->position().marker_epoch != route.epoch) {
+    return context_.agent.ReportBrokenEpoch(route.bucket, route.epoch);
   }
-  if (route.move_source == self.node && route.move_target.node != kNoNode) {
-    copy_sender_.StartMoveCopy(*bucket, route);
-  } else {
-    copy_sender_.Cancel(route.bucket);
-  }
-  if (route.primary == self && bucket->primary_epoch == 0) {
-    replicator_.StartEpoch(*bucket, route);
+  copy_sender_.ApplyActiveRoute(*bucket, route);
+  if (route.primary == context_.self && bucket->primary_epoch == 0) {
+    if (!replicator_.StartEpoch(*bucket, route)) {
+      return context_.agent.ReportBrokenEpoch(route.bucket, route.epoch);
+    }
     observer_.OnPrimaryStarted(*bucket);
   }
+  bucket->cursor.is_activation_known = true;
+}
+
+void ViewChanger::ApplyRouteOfOtherPair(Bucket& bucket, const Route& route) {
+  const NodeId self = context_.self.node;
+  copy_sender_.CancelCopy(route.bucket);
+  // This node may be the base, and an earlier incarnation of it may be a holder.
+  const bool is_needed =
+      IsPlanted(PlantedBug::kBaseDropsItsCopy) ? route.IsHolder(self) : route.NeedsCopyOf(self);
+  if (!is_needed && route.move_target.node != self) return context_.buckets.Drop(route.bucket);
+  if (!bucket.is_log_only) bucket.suffix.reset();
 }
 
 }  // namespace pairkv

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "replication/copy_sender.h"
+#include "replication/copy_receiver.h"
 #include "replication/replicator.h"
 
 namespace pairkv {
@@ -19,11 +19,13 @@ class ViewChanger {
     virtual void OnPrimaryEnded(BucketId bucket) = 0;
   };
 
-  ViewChanger(NodeContext& context, Replicator& replicator, CopySender& copy_sender,
-              Observer& observer)
+  ViewChanger(NodeContext& context, Replicator& replicator, Backup& backup, CopySender& copy_sender,
+              CopyReceiver& copy_receiver, Observer& observer)
       : context_(context),
         replicator_(replicator),
+        backup_(backup),
         copy_sender_(copy_sender),
+        copy_receiver_(copy_receiver),
         observer_(observer) {}
 
   // Acts on the map's route for `bucket`, which has changed.
@@ -32,14 +34,16 @@ class ViewChanger {
   void AbandonEpoch(Bucket& bucket);
 
  private:
-  // With `may_keep_pair`, keeps what the backup needs to enter the next epoch without an image.
-  void EndPrimary(Bucket& bucket, bool may_keep_pair);
+  void EndPrimary(Bucket& bucket);
   void ApplyInactiveRoute(Bucket* bucket, const Route& route);
   void ApplyActiveRoute(Bucket* bucket, const Route& route);
+  void ApplyRouteOfOtherPair(Bucket& bucket, const Route& route);
 
   NodeContext& context_;
   Replicator& replicator_;
+  Backup& backup_;
   CopySender& copy_sender_;
+  CopyReceiver& copy_receiver_;
   Observer& observer_;
   std::map<BucketId, Epoch> abandoned_epochs_;
 };

@@ -28,11 +28,13 @@ bool AreValidMutations(std::string_view mutations) {
 
 }  // namespace
 
-bool BucketState::Apply(std::string_view entry) {
+bool BucketState::Apply(std::string_view entry, ByteBuffer* undo_output) {
   Decoder decoder(entry);
   EntryType type{};
   if (!decoder.Read(type)) return false;
   const std::string_view fields = decoder.remaining();
+  undo_ = UndoWriter(undo_output);
+  undo_.AddStep(undo::RestoreCounters{position_, table_.last_delete_version(), results_.size()});
   bool is_valid = false;
   switch (type) {
     case EntryType::kMarker:
@@ -54,8 +56,21 @@ bool BucketState::Apply(std::string_view entry) {
       is_valid = DecodeAndApply<TrimResultsEntry>(fields);
       break;
   }
+  undo_ = UndoWriter();
   if (is_valid) ++position_.index;
   return is_valid;
+}
+
+bool BucketState::Revert(std::string_view undo_record) {
+  const std::optional<std::vector<UndoStep>> steps = DecodeUndoSteps(undo_record);
+  if (!steps ||
+      std::get<undo::RestoreCounters>(steps->front()).position.index + 1 != position_.index) {
+    return false;
+  }
+  for (ImageEncoder* encoder : encoders_) encoder->PreserveResults();
+  return std::all_of(steps->rbegin(), steps->rend(), [this](const UndoStep& step) {
+    return std::visit([this](const auto& fields) { return this->RunUndoStep(fields); }, step);
+  });
 }
 
 const PreparedWrite* BucketState::FindPreparedWrite(const AttemptId& attempt) const {
@@ -117,17 +132,14 @@ bool BucketState::ApplyEntry(const ResolveEntry& entry) {
   if (entry.is_commit && entry.attempt.is_one_round()) {
     AddOutcome({entry.attempt, prepared.entry.buckets}, {});
   }
-  for (const std::string_view key : prepared.entry.keys) {
-    locks_.erase(std::find_if(locks_.lower_bound(MakeLockKey(key)), locks_.end(),
-                              [&](const auto& lock) { return lock.second == &prepared; }));
-  }
-  pending_bytes_ -= prepared.encoded_entry.size();
-  prepared_writes_.erase(iterator);
+  undo_.AddStep(undo::RestorePreparedWrite{prepared.index, prepared.encoded_entry});
+  ErasePreparedWrite(iterator);
   return true;
 }
 
 bool BucketState::ApplyEntry(const ForgetEntry& entry) {
   if (const auto iterator = outcomes_.find(entry.attempt); iterator != outcomes_.end()) {
+    undo_.AddStep(undo::RestoreOutcome{iterator->second.decision, iterator->second.results});
     pending_bytes_ -= iterator->second.results.size();
     outcomes_.erase(iterator);
   }
@@ -136,6 +148,8 @@ bool BucketState::ApplyEntry(const ForgetEntry& entry) {
 
 bool BucketState::ApplyEntry(const TrimResultsEntry& entry) {
   for (ImageEncoder* encoder : encoders_) encoder->PreserveResults();
+  undo_.AddStep(
+      undo::RestoreOldestResults{results_.horizon(), results_.GetOldestBytes(entry.result_count)});
   results_.DropOldest(entry.result_count);
   return true;
 }
@@ -143,8 +157,65 @@ bool BucketState::ApplyEntry(const TrimResultsEntry& entry) {
 bool BucketState::ApplyPrepare(std::string_view fields) {
   const PreparedWrite* prepared = AddPreparedWrite(fields, position_.index + 1);
   if (prepared == nullptr) return false;
+  undo_.AddStep(undo::DropPreparedWrite{prepared->entry.attempt});
   if (prepared->entry.attempt.is_one_round()) results_.Append(prepared->entry.result);
   return true;
+}
+
+bool BucketState::RunUndoStep(const undo::RestoreCounters& step) {
+  position_ = step.position;
+  table_.set_last_delete_version(step.last_delete_version);
+  while (results_.size() > step.result_count) results_.DropNewest();
+  return true;
+}
+
+bool BucketState::RunUndoStep(const undo::ApplyMutation& step) {
+  if (step.mutation.type > MutationType::kHashDelete) return false;
+  ApplyMutation(step.mutation, step.version, {});
+  return true;
+}
+
+bool BucketState::RunUndoStep(const undo::TruncateValue& step) {
+  const RecordView view = table_.Find(step.key);
+  if (view.type != ValueType::kString) return false;
+  const std::string prefix(view.value.substr(0, step.byte_count));
+  ApplyMutation({MutationType::kPut, step.key, {}, prefix, view.expiry_ms}, step.version, {});
+  return true;
+}
+
+bool BucketState::RunUndoStep(const undo::RestoreOldestResults& step) {
+  results_.set_horizon(step.horizon);
+  return results_.PrependEncoded(step.records);
+}
+
+bool BucketState::RunUndoStep(const undo::DropPreparedWrite& step) {
+  const auto iterator = prepared_writes_.find(step.attempt);
+  if (iterator == prepared_writes_.end()) return false;
+  ErasePreparedWrite(iterator);
+  return true;
+}
+
+bool BucketState::RunUndoStep(const undo::RestorePreparedWrite& step) {
+  return AddPreparedWrite(step.encoded_entry, step.index) != nullptr;
+}
+
+bool BucketState::RunUndoStep(const undo::DropOutcome& step) {
+  return ApplyEntry(ForgetEntry{step.attempt});
+}
+
+bool BucketState::RunUndoStep(const undo::RestoreOutcome& step) {
+  AddOutcome(step.decision, step.results);
+  return true;
+}
+
+void BucketState::ErasePreparedWrite(PreparedWrites::iterator iterator) {
+  const PreparedWrite& prepared = iterator->second;
+  for (const std::string_view key : prepared.entry.keys) {
+    locks_.erase(std::find_if(locks_.lower_bound(MakeLockKey(key)), locks_.end(),
+                              [&](const auto& lock) { return lock.second == &prepared; }));
+  }
+  pending_bytes_ -= prepared.encoded_entry.size();
+  prepared_writes_.erase(iterator);
 }
 
 const PreparedWrite* BucketState::AddPreparedWrite(std::string_view fields, LogIndex index) {
@@ -171,6 +242,7 @@ const PreparedWrite* BucketState::AddPreparedWrite(std::string_view fields, LogI
 void BucketState::AddOutcome(const CommitDecision& decision, std::string_view results) {
   const auto [iterator, is_new] = outcomes_.try_emplace(decision.attempt);
   if (!is_new) return;
+  undo_.AddStep(undo::DropOutcome{decision.attempt});
   OutcomeRecord& outcome = iterator->second;
   outcome.decision = decision;
   if (decision.results_bucket) outcome.results = results;
@@ -181,12 +253,18 @@ void BucketState::ApplyMutations(std::string_view mutations, LogIndex version,
                                  std::string_view results) {
   Decoder decoder(mutations);
   for (Mutation mutation; !decoder.empty() && decoder.Read(mutation);) {
-    if (!encoders_.empty() || table_digest_ != nullptr) [[unlikely]] {
-      NotifyScans(mutation.key);
-    }
-    if (key_observer_ != nullptr) key_observer_->OnKeyChanging(table_, mutation.key);
-    table_.Apply(mutation, version, results);
+    undo_.AddInverse(table_, mutation);
+    ApplyMutation(mutation, version, results);
   }
+}
+
+void BucketState::ApplyMutation(const Mutation& mutation, LogIndex version,
+                                std::string_view results) {
+  if (!encoders_.empty() || table_digest_ != nullptr) [[unlikely]] {
+    NotifyScans(mutation.key);
+  }
+  if (key_observer_ != nullptr) key_observer_->OnKeyChanging(table_, mutation.key);
+  table_.Apply(mutation, version, results);
 }
 
 void BucketState::NotifyScans(std::string_view key) {

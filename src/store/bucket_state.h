@@ -13,6 +13,7 @@
 #include "store/log_entry.h"
 #include "store/result_log.h"
 #include "store/table_digest.h"
+#include "store/undo_record.h"
 
 namespace pairkv {
 
@@ -98,8 +99,12 @@ class BucketState {
   // As RecordSet::FreeSlice, but table().element_count() stays valid and unchanged.
   bool FreeSlice(size_t element_count) { return table_.FreeSlice(element_count); }
 
-  // Applies the next entry. Returns false, and changes nothing, if `entry` is malformed.
-  [[nodiscard]] bool Apply(std::string_view entry);
+  // Applies the next entry. Returns false, and changes nothing, if `entry` is malformed. Appends
+  // the entry's undo record to `undo_output` unless that is null; a forced marker has no valid one.
+  [[nodiscard]] bool Apply(std::string_view entry, ByteBuffer* undo_output = nullptr);
+  // Takes back the last entry, whose undo record is `undo_record`. Returns false if that is
+  // malformed, which may leave the state unusable.
+  [[nodiscard]] bool Revert(std::string_view undo_record);
 
   // The observer is not replicated, and moves and ends with this object. It may be null.
   KeyObserver* key_observer() const { return key_observer_.get(); }
@@ -154,10 +159,21 @@ class BucketState {
   // Must be called after `position_` has jumped.
   void UpdateMinVersion();
 
+  bool RunUndoStep(const undo::RestoreCounters& step);
+  bool RunUndoStep(const undo::ApplyMutation& step);
+  bool RunUndoStep(const undo::TruncateValue& step);
+  bool RunUndoStep(const undo::RestoreOldestResults& step);
+  bool RunUndoStep(const undo::DropPreparedWrite& step);
+  bool RunUndoStep(const undo::RestorePreparedWrite& step);
+  bool RunUndoStep(const undo::DropOutcome& step);
+  bool RunUndoStep(const undo::RestoreOutcome& step);
+
   // Returns null if `fields` are malformed.
   const PreparedWrite* AddPreparedWrite(std::string_view fields, LogIndex index);
+  void ErasePreparedWrite(PreparedWrites::iterator iterator);
   void AddOutcome(const CommitDecision& decision, std::string_view results);
   void ApplyMutations(std::string_view mutations, LogIndex version, std::string_view results);
+  void ApplyMutation(const Mutation& mutation, LogIndex version, std::string_view results);
   // Must be called before `key` changes.
   void NotifyScans(std::string_view key);
   // Writes the part of an image before the bytes of GetImageResults().
@@ -165,6 +181,7 @@ class BucketState {
   const ResultLog& GetImageResults() const;
 
   CopyPosition position_;
+  UndoWriter undo_;  // Has an output only during Apply.
   Locks locks_;
   size_t pending_bytes_ = 0;  // Of prepared writes and outcomes.
   mutable EncoderList encoders_;

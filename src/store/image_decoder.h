@@ -15,6 +15,7 @@ class ImageDecoder {
   // Takes the next bytes of the image, which may be divided anywhere.
   void DecodeSlice(std::string_view slice);
   // Returns true if the slices so far are exactly one valid image.
+  const CopyPosition& position() const { return state_->position(); }
   bool is_complete() const { return section_ == Section::kEnd && remainder_.empty(); }
   // Ends the use of the decoder. Unless is_complete(), the result may only be freed.
   std::unique_ptr<BucketState> TakeState() { return std::move(state_); }

@@ -28,6 +28,7 @@ class KeyTable {
   size_t encoded_byte_count() const { return encoded_byte_count_; }
   // The highest version at which a key was deleted.
   LogIndex last_delete_version() const { return last_delete_version_; }
+  void set_last_delete_version(LogIndex version) { last_delete_version_ = version; }
 
   // Returns a view of type ValueType::kNone if `key` is absent.
   RecordView Find(std::string_view key) const {

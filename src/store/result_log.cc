@@ -75,6 +75,29 @@ void ResultLog::DropOldest(size_t result_count) {
     records_.Reallocate(records_.size(), allocate_short_lived_bytes);
 }
 
+void ResultLog::DropNewest() {
+  SizeField record_bytes = 0;
+  std::memcpy(&record_bytes, records_.data() + records_.size() - sizeof(SizeField),
+              sizeof(SizeField));
+  records_.Truncate(records_.size() - sizeof(SizeField) - record_bytes);
+  --result_count_;
+}
+
+std::string_view ResultLog::GetOldestBytes(size_t result_count) const {
+  std::string_view remainder = records_.view();
+  while (result_count > 0 && PopFront(remainder)) --result_count;
+  return records_.view().substr(0, records_.size() - remainder.size());
+}
+
+bool ResultLog::PrependEncoded(std::string_view records) {
+  ResultLog older;
+  while (const size_t byte_count = older.AppendEncoded(records)) records.remove_prefix(byte_count);
+  older.records_.Append(records_.view());
+  records_ = std::move(older.records_);
+  result_count_ += older.result_count_;
+  return records.empty();
+}
+
 size_t ResultLog::AppendEncoded(std::string_view records) {
   const size_t input_bytes = records.size();
   if (const std::optional<StoredResult> result = PopFront(records)) Append(*result);

@@ -29,6 +29,11 @@ class ResultLog {
   size_t CountDroppable(uint64_t node_time_ms, uint64_t retention_ms, size_t max_bytes,
                         Epoch min_epoch = 0) const;
   void DropOldest(size_t result_count);
+  void DropNewest();  // Requires size() > 0.
+  // Returns the records that DropOldest(result_count) would drop. PrependEncoded restores them, or
+  // returns false if `records` are malformed.
+  std::string_view GetOldestBytes(size_t result_count) const;
+  bool PrependEncoded(std::string_view records);
   // Records that any result before `epoch` may have been lost.
   void MarkIncompleteBefore(Epoch epoch) { horizon_ = {epoch, 0}; }
 

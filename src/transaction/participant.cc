@@ -31,7 +31,8 @@ bool Participant::RunPrepare(NodeId coordinator, const Prepare& prepare,
   Bucket* bucket = context_.node.buckets.FindPrimary(prepare.bucket);
   if (bucket == nullptr) {
     context_.copy_sender.Prioritize(prepare.bucket);
-    SendVote(coordinator, prepare, {ReplyCode::kWrongRoute}, context_.EncodeRoute(prepare.bucket));
+    SendVote(coordinator, prepare, {ReplyCode::kWrongRoute},
+             context_.EncodePeerRoute(prepare.bucket));
     return true;
   }
   OperationList operations;
@@ -90,7 +91,7 @@ bool Participant::RunPrepare(NodeId coordinator, const Prepare& prepare,
       [this, coordinator, vote](CommitStatus status, std::string_view body) {
         if (status == CommitStatus::kEpochEnded) {
           SendVote(coordinator, {vote.attempt, vote.bucket}, {ReplyCode::kWrongRoute},
-                   context_.EncodeRoute(vote.bucket));
+                   context_.EncodePeerRoute(vote.bucket));
         } else {
           context_.peers.Send(coordinator, Vote{vote.attempt, vote.bucket, vote.verdict, body,
                                                 vote.read_epoch, vote.read_stamp});

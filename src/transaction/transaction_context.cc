@@ -205,6 +205,11 @@ void TransactionContext::ReportIfSilent(BucketId bucket) {
 }
 
 std::string TransactionContext::EncodeRoute(BucketId bucket) const {
+  return bucket < node.map.bucket_count() ? EncodeToString(node.map.GetRoute(bucket).RemoveBase())
+                                          : "";
+}
+
+std::string TransactionContext::EncodePeerRoute(BucketId bucket) const {
   return bucket < node.map.bucket_count() ? EncodeToString(node.map.GetRoute(bucket)) : "";
 }
 

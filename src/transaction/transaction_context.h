@@ -88,6 +88,7 @@ class TransactionContext {
   void Respond(const Caller& caller, ReplyCode code) { responder.Respond(caller, {code}, {}, 0); }
   // These two return the body of a ReplyCode::kWrongRoute and of a ReplyCode::kConflict.
   std::string EncodeRoute(BucketId bucket) const;
+  std::string EncodePeerRoute(BucketId bucket) const;
   std::string EncodeConflict(const LockConflict& conflict, OperationSpan operations);
 
   template <typename Message>

@@ -36,6 +36,7 @@ absl::Status CheckFormatVersion(SimProgram& program, uint32_t expected_version) 
 
 absl::Status CheckCopies(const Route& route, const std::map<NodeId, CopySummary>& copies) {
   if (route.move_source != kNoNode) return MakeError("unfinished move: {}", FormatRoute(route));
+  if (route.has_base()) return MakeError("unreleased base: {}", FormatRoute(route));
   for (const auto& [node, copy] : copies) {
     if (node != route.primary.node && node != route.backup.node) {
       return MakeError("extra copy on node{}: {}", node, FormatRoute(route));

@@ -29,7 +29,8 @@ FaultKind DrawOutage(SimRandom& random) {
 
 bool HasUnsyncedEntry(const SimFrame& frame) {
   Batch batch;
-  if (frame.type != Batch::kType || !Decode(frame.payload, batch) || batch.needs_sync) return false;
+  if (frame.type != Batch::kType || !Decode(frame.payload, batch) || batch.needs_sync())
+    return false;
   Decoder decoder(batch.items);
   for (BatchItem item; decoder.Read(item);) {
     if (item.type == BatchItemType::kEntry) return true;

@@ -111,7 +111,8 @@ bool Faults::IsDataLossRepaired() {
     const auto is_lost = [&](const Member& holder) {
       return holder.node == data_loss_->node && holder.incarnation <= data_loss_->last_incarnation;
     };
-    return is_lost(route.first_holder) || is_lost(route.second_holder);
+    return is_lost(route.first_holder) || is_lost(route.second_holder) ||
+           (route.has_log_only_holder() && is_lost(route.base.member));
   });
 }
 

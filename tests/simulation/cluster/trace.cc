@@ -60,6 +60,11 @@ std::string FormatRoute(const Route& route) {
     text += fmt::format(" inactive source={} holders={},{}", FormatMember(route.source()),
                         FormatMember(route.first_holder), FormatMember(route.second_holder));
   }
+  if (const Base& base = route.base; route.has_base()) {
+    text += fmt::format(" base={}@{}:{}{}", FormatMember(base.member), base.position.marker_epoch,
+                        base.position.index, base.is_second_holder_log_only ? " log_only" : "");
+    if (base.suffix_incarnation != 0) text += " merge";
+  }
   if (route.move_source != kNoNode) {
     text += fmt::format(" move=node{}>{}", route.move_source, FormatMember(route.move_target));
   }

@@ -108,7 +108,7 @@ TEST_F(CopyScenario, WritesDuringTheImageOfAMoveArriveInItsTail) {
   scenario_.network().ReleaseHeldFrames();
   scenario_.WaitForFailover(backup);
   EXPECT_EQ(source.process->counters().Get("move_images_sent"), 1);
-  EXPECT_EQ(source.process->counters().Get("copy_tails_refused"), 0);
+  EXPECT_EQ(source.process->counters().Get("copy_suffixes_refused"), 0);
   ExpectValuesAndConvergence();
 }
 
@@ -120,50 +120,11 @@ TEST_F(CopyScenario, FailoverOvertakesThePartialImageOfAMove) {
   const uint64_t image_count = source.process->counters().Get("epoch_images_sent");
   cluster().KillProgram(backup);
   cluster().RunFor(milliseconds(100));
+  EXPECT_TRUE(scenario_.GetRoute(FormatKey(0)).is_active);
   scenario_.network().ReleaseHeldFrames();
   scenario_.WaitForFailover(backup);
-  EXPECT_EQ(source.process->counters().Get("move_images_continued"), 1);
   EXPECT_EQ(source.process->counters().Get("epoch_images_sent"), image_count);
   ExpectValuesAndConvergence();
-}
-
-TEST(PresumedFailureScenario, ImagesAreSentBeforeAPausedNodeIsEvicted) {
-  Scenario scenario(/*bucket_count=*/256);
-  const std::string key = scenario.FindKey([](const Route& route) { return route.bucket == 0; });
-  for (int index = 0; index < 32; ++index) {
-    scenario.Write(fmt::format("{{{}}}{}", key, index), std::string(kValueBytes, 'a'));
-  }
-  SimProgram& primary = scenario.GetPrimary(key);
-  const SimProgram& source = scenario.GetBackup(key);
-  const uint64_t image_count = source.process->counters().Get("epoch_images_sent");
-  scenario.StartWorkload();
-  scenario.network().options().min_latency = scenario.network().options().max_latency =
-      milliseconds(3);
-  // After a heartbeat, no earlier ping starts the probe timeout.
-  scenario.RunUntilFrame(
-      [&](const SimFrame& frame) {
-        return frame.sender == primary.name && frame.type == MessageType::kControl;
-      },
-      FrameAction::kDeliver);
-  primary.process->Pause();
-  for (int count = 0; count < 16; ++count) {
-    scenario.StartCall(0, {MakeSet(scenario.FindKey([&](const Route& route) {
-                         return route.backup.node == primary.index;
-                       }),
-                                   "b")});
-  }
-  // A paced move would need 100 ms for this image.
-  scenario.RunUntilFrame(
-      [](const SimFrame& frame) {
-        CopyEnd end;
-        return frame.type == MessageType::kCopyEnd && Decode(frame.payload, end) &&
-               end.route.bucket == 0;
-      },
-      FrameAction::kDeliver);
-  EXPECT_TRUE(scenario.GetRoute(key).is_active);
-  scenario.WaitForFailover(primary);
-  EXPECT_EQ(source.process->counters().Get("epoch_images_sent"), image_count);
-  scenario.FinishAndCheck();
 }
 
 TEST_F(CopyScenario, MovePausesBetweenBursts) {
@@ -210,12 +171,9 @@ TEST_F(CopyScenario, BackupThatIsBehindNeedsNoImage) {
   scenario_.RunUntilFrame(MessageType::kBatchAck, FrameAction::kHold);
   scenario_.StartCall(0, {MakeSet(FormatKey(1), values_[1] = "not received")});
   scenario_.RunUntilFrame(MessageType::kBatch, FrameAction::kHold);
-  // Keeps the primary from sending its batches again to the restarted backup.
-  cluster().set_frame_hook([](const SimFrame& frame) {
-    return frame.type == MessageType::kBatch ? FrameAction::kHold : FrameAction::kDeliver;
-  });
   SimProgram& backup = scenario_.GetBackup(FormatKey(0));
   cluster().KillProgram(backup);
+  scenario_.network().ReleaseHeldFrames();
   cluster().StartProgram(backup);
   const uint64_t image_count = primary.process->counters().Get("epoch_images_sent");
   ASSERT_TRUE(cluster().RunUntil(
@@ -225,8 +183,6 @@ TEST_F(CopyScenario, BackupThatIsBehindNeedsNoImage) {
       },
       kFailoverTimeout));
   EXPECT_EQ(primary.process->counters().Get("epoch_images_sent"), image_count);
-  cluster().set_frame_hook(nullptr);
-  scenario_.network().ReleaseHeldFrames();
   ExpectValuesAndConvergence();
 }
 
@@ -258,30 +214,6 @@ TEST(CongestedSourceScenario, SilenceOfAllTargetsStartsNoFurtherImages) {
   scenario.cluster().set_frame_hook(nullptr);
   scenario.network().ReleaseHeldFrames();
   scenario.WaitForFailover(backup);
-  scenario.FinishAndCheck();
-}
-
-TEST(CopyOrderScenario, BusiestBucketIsCopiedFirst) {
-  Scenario scenario(/*bucket_count=*/256);
-  const std::string key = scenario.FindKey([](const Route& route) { return route.bucket == 255; });
-  for (int count = 0; count < 250; ++count) scenario.Write(key, std::to_string(count));
-  SimProgram& primary = scenario.GetPrimary(key);
-  const std::string source_name = scenario.GetBackup(key).name;
-  // The copies from the same source to the same target, in the order in which they were sent.
-  std::vector<BucketId> buckets;
-  scenario.cluster().set_frame_hook([&](const SimFrame& frame) {
-    CopyEnd end;
-    if (frame.sender == source_name && frame.type == MessageType::kCopyEnd &&
-        Decode(frame.payload, end) && end.route.target() == scenario.GetRoute(key).target()) {
-      buckets.push_back(end.route.bucket);
-    }
-    return FrameAction::kDeliver;
-  });
-  scenario.cluster().KillProgram(primary);
-  scenario.WaitForFailover(primary);
-  scenario.cluster().set_frame_hook(nullptr);
-  ASSERT_GT(buckets.size(), 1);
-  EXPECT_EQ(buckets.front(), 255);
   scenario.FinishAndCheck();
 }
 

@@ -235,6 +235,7 @@ TEST(ViewChangeScenario, Row08CopyCompletionFromAWipedTargetIsRejected) {
     ASSERT_TRUE(
         cluster.RunUntil([&] { return scenario.GetRoute(kKey).is_active; }, kFailoverTimeout));
     EXPECT_GT(scenario.GetRoute(kKey).epoch, copying.epoch);
+    scenario.WaitForImages();
     cluster.KillProgram(source);
     EXPECT_EQ(scenario.Read(kKey), "new");
     scenario.FinishAndCheck();

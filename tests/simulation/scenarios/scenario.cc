@@ -187,6 +187,18 @@ void Scenario::WaitForFailover(const SimProgram& node) {
   };
   EXPECT_EQ(WaitForCheck(cluster_, check_failover, kFailoverTimeout), absl::OkStatus())
       << "failover from " << node.name;
+  WaitForImages();
+}
+
+void Scenario::WaitForImages() {
+  const auto check_images = [](SimCluster& cluster) {
+    for (const Route& route : cluster.GetMap().routes()) {
+      if (route.has_log_only_holder()) return absl::InternalError(FormatRoute(route));
+    }
+    return absl::OkStatus();
+  };
+  // The target of an image may have to be replaced first.
+  EXPECT_EQ(WaitForCheck(cluster_, check_images, 2 * kFailoverTimeout), absl::OkStatus());
 }
 
 size_t Scenario::CountLocks() {

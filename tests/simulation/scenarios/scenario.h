@@ -74,8 +74,10 @@ class Scenario {
   // Blocks both directions until HealCluster.
   void CutLinks(const SimProgram& program, const std::vector<SimProgram*>& others);
   void BlockPath(HostIndex sender, HostIndex receiver);
-  // Expects every bucket to serve without `node` within kFailoverTimeout.
+  // Expects every bucket to serve without `node` within kFailoverTimeout, and calls WaitForImages.
   void WaitForFailover(const SimProgram& node);
+  // Runs until no backup is log-only.
+  void WaitForImages();
   // Of the running nodes that are not paused.
   size_t CountLocks();
 

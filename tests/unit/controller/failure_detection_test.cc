@@ -39,20 +39,6 @@ TEST(FailureDetectionTest, PausedNodeIsEvictedAndReturnsWithSameIncarnation) {
   EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 1);
 }
 
-TEST(FailureDetectionTest, CopiesStartDuringTheProbeTimeoutAndAreNotRepeated) {
-  ModelCluster cluster({.node_count = 20, .bucket_count = 256});
-  const NodeSummary node = cluster.GetStatus().nodes[2];
-  const size_t expected_count = cluster.transfer_count + node.primary_count + node.backup_count;
-  cluster.nodes[2]->process.Pause();
-  cluster.RunUntil([&] { return cluster.transfer_count == expected_count; });
-  EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 0);
-  cluster.RunUntilEvacuated(2);
-  EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 1);
-  EXPECT_EQ(cluster.transfer_count, expected_count);
-  EXPECT_EQ(cluster.GetStatus().recent_failovers.at(0).bucket_count,
-            node.primary_count + node.backup_count);
-}
-
 TEST(FailureDetectionTest, WrongPresumptionChangesNoEpochAndIsRateLimited) {
   ModelCluster cluster({.node_count = 20, .bucket_count = 256, .drains_slow_nodes = false});
   const uint64_t move_count = cluster.GetControllerCounter("controller_moves");

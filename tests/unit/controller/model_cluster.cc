@@ -79,8 +79,11 @@ DiskHealth ModelNode::GetDiskHealth() const {
           has_disk_failed, disk.marked_format_version};
 }
 
-std::vector<std::pair<BucketId, CopyPosition>> ModelNode::ListCopies() const {
-  return {disk.copies.begin(), disk.copies.end()};
+std::vector<InventoryItem> ModelNode::ListCopies() const {
+  std::vector<InventoryItem> copies;
+  copies.reserve(disk.copies.size());
+  for (const auto& [bucket, position] : disk.copies) copies.push_back({bucket, position});
+  return copies;
 }
 
 ModelNode* ModelNode::FindReachablePeer(const Member& peer) {

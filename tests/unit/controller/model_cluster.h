@@ -50,7 +50,7 @@ class ModelNode final : private ControlAgent::Delegate {
   void OnMapDelta(const MapDelta& delta) override;
   void OnRejected(const absl::Status& reason) override { rejection = reason; }
   DiskHealth GetDiskHealth() const override;
-  std::vector<std::pair<BucketId, CopyPosition>> ListCopies() const override;
+  std::vector<InventoryItem> ListCopies() const override;
 
   ModelNode* FindReachablePeer(const Member& peer);
   void FinishCopies();

@@ -68,12 +68,12 @@ TEST(FlightQueueTest, SilenceStartsAtTheFirstSendOrTheLastCompletion) {
   flights.Add(100, milliseconds(10));
   flights.Add(100, milliseconds(20));
   flights.CompleteAllBut(101, window, milliseconds(25));
-  EXPECT_EQ(flights.GetSilence(milliseconds(30)), milliseconds(20));
+  EXPECT_EQ(flights.GetStallDuration(milliseconds(30)), milliseconds(20));
   flights.CompleteAllBut(100, window, milliseconds(30));
   EXPECT_EQ(flights.byte_count(), 100);
-  EXPECT_EQ(flights.GetSilence(milliseconds(35)), milliseconds(5));
+  EXPECT_EQ(flights.GetStallDuration(milliseconds(35)), milliseconds(5));
   flights.CompleteAllBut(0, window, milliseconds(40));
-  EXPECT_EQ(flights.GetSilence(milliseconds(50)), Duration::zero());
+  EXPECT_EQ(flights.GetStallDuration(milliseconds(50)), Duration::zero());
 }
 
 }  // namespace

@@ -1,0 +1,507 @@
+/*
+ * The failover of one bucket to a backup that stores only a suffix of the log.
+ *
+ * An epoch has one writer, so a position (marker epoch, index) names a prefix of that epoch's log.
+ * Every write may be lazy: the backup receives it and syncs it in separate steps. A write counts as
+ * committed once both members have synced it, which is all that commit.pml and one_round.pml assume
+ * of a prepare, a decision, a partial vote or a lazy commit entry.
+ *
+ * The controller may suspect any node at any time. Nodes learn routes late, and a copy arrives at
+ * any time after it was sent. Each MUTATION_* macro removes one rule, and must give a counterexample.
+ */
+
+#ifndef NODE_COUNT
+#define NODE_COUNT 3
+#endif
+#ifndef MAX_EPOCH
+#define MAX_EPOCH 3
+#endif
+#ifndef MAX_WRITES
+#define MAX_WRITES 1
+#endif
+#ifndef MAX_RESTARTS
+#define MAX_RESTARTS 1
+#endif
+#define LOG_SIZE (MAX_EPOCH + MAX_WRITES + 1)
+#define NO_NODE 7
+
+mtype = { ABSENT, COMPLETE, LOG_ONLY };
+
+typedef Copy {
+  mtype kind;
+  byte epoch; /* Of the last marker. */
+  byte index;
+  byte start; /* LOG_ONLY: the index before the first entry. COMPLETE: the least one of a rollback. */
+  byte kept   /* Bit set of writes that a mutation has failed to drop. */
+};
+
+typedef Node {
+  Copy memory;
+  Copy disk;
+  byte incarnation;
+  byte known_epoch;
+  byte acting_epoch;  /* The epoch in which it is a member and has not fenced, or 0. */
+  bit knows_activation;
+  byte stable_index;  /* It has the entries after this one, which are all that its partner may lack. */
+  byte partner;       /* NO_NODE if `stable_index` is unknown. */
+  bit has_base_suffix /* It has the entries after `base_index`. */
+};
+
+/* The log of an epoch, and the route and the copy that started it. */
+typedef Epoch {
+  byte marker_epochs[LOG_SIZE];
+  byte writes[LOG_SIZE]; /* Bit set of the writes up to each index. */
+  byte last_index;
+  byte marker_index;     /* 0 until the source has sent its copy. */
+  byte source;
+  byte target;
+  byte source_incarnation;
+  byte target_incarnation;
+  byte suffix_incarnation; /* Not 0 if the source first needs the suffix of `second`. */
+  byte start;              /* Of the entries that the source sends. */
+  byte offered_base;       /* NO_NODE unless the target may become log-only. */
+  mtype installed_kind;
+  bit was_activated
+};
+
+Node nodes[NODE_COUNT];
+Epoch epochs[MAX_EPOCH + 1];
+
+/* The route. `first` was the primary of the last activated epoch. */
+byte epoch = 1;
+byte activated_epoch = 1;
+byte first = 0;
+byte second = 1;
+byte base = NO_NODE;
+byte base_index;
+bit is_log_only;
+
+byte write_count;
+byte restart_count;
+byte lost_node = NO_NODE;
+byte committed_writes;
+byte dropped_writes;
+
+/* Scratch variables, which every step resets. */
+byte i;
+byte fork_index;
+
+#define MEMORY(n) nodes[n].memory
+#define DISK(n) nodes[n].disk
+#define WRITES(copy) (epochs[copy.epoch].writes[copy.index] | copy.kept)
+#define IS_GREATER(a, b) (a.epoch > b.epoch || (a.epoch == b.epoch && a.index > b.index))
+#define CURRENT epochs[epoch]
+#define ACTIVATED epochs[activated_epoch]
+#define IS_FIRST_UNCHANGED (nodes[first].incarnation == ACTIVATED.source_incarnation)
+#define IS_SECOND_UNCHANGED (nodes[second].incarnation == ACTIVATED.target_incarnation)
+#define IS_NEEDED(n) (n == first || n == second || n == base)
+#define HAS_ACTIVATED_COPY(n) (MEMORY(n).kind != ABSENT && MEMORY(n).epoch >= activated_epoch)
+
+inline set_copy(copy, new_kind, new_epoch, new_index, new_start, new_kept) {
+  copy.kind = new_kind;
+  copy.epoch = new_epoch;
+  copy.index = new_index;
+  copy.start = new_start;
+  copy.kept = new_kept
+}
+
+inline assign_copy(to, from) { set_copy(to, from.kind, from.epoch, from.index, from.start, from.kept) }
+
+/*
+ * Sets `fork_index` to the last position of the complete `copy` that is on the path from
+ * `path_start` to `path_end` in the log of `path_epoch`, or to 0 if it can roll back to none.
+ */
+inline find_fork(copy, path_epoch, path_start, path_end) {
+  fork_index = 0;
+  for (i : 1 .. LOG_SIZE - 1) {
+    if
+    :: copy.kind == COMPLETE && i >= copy.start && i <= copy.index && i >= path_start &&
+       i <= path_end && epochs[copy.epoch].marker_epochs[i] == epochs[path_epoch].marker_epochs[i] ->
+       fork_index = i
+    :: else
+    fi
+  }
+  i = 0
+}
+
+/* Asserts that the disks of the other nodes are enough if either holder loses its disk now. */
+inline check_single_disk_loss() {
+  if
+  :: lost_node == NO_NODE ->
+     assert(DISK(first).kind == COMPLETE && (WRITES(DISK(first)) & committed_writes) == committed_writes);
+     assert(DISK(second).kind != ABSENT && (WRITES(DISK(second)) & committed_writes) == committed_writes);
+     if
+     :: DISK(second).kind == LOG_ONLY ->
+        assert(is_log_only && base != NO_NODE && DISK(base).kind == COMPLETE);
+        find_fork(DISK(base), DISK(second).epoch, DISK(second).start, DISK(second).index);
+        assert(fork_index > 0 || IS_GREATER(DISK(base), DISK(second)));
+        fork_index = 0
+     :: else
+     fi
+  :: else
+  fi
+}
+
+inline learn_route(n) {
+  if
+  :: nodes[n].acting_epoch != epoch ->
+     nodes[n].acting_epoch = 0;
+     nodes[n].knows_activation = 0
+  :: else
+  fi;
+  nodes[n].known_epoch = epoch
+}
+
+inline start_epoch(new_source, new_target, new_suffix_incarnation) {
+  epoch++;
+  CURRENT.source = new_source;
+  CURRENT.target = new_target;
+  CURRENT.source_incarnation = nodes[new_source].incarnation;
+  CURRENT.target_incarnation = nodes[new_target].incarnation;
+  CURRENT.suffix_incarnation = new_suffix_incarnation;
+  CURRENT.installed_kind = ABSENT
+}
+
+#ifdef MUTATION_KEEP_TAIL_OF_BASE
+#define KEPT_WRITES(copy) WRITES(copy)
+#else
+#define KEPT_WRITES(copy) 0
+#endif
+
+/* The source takes the entries that only the log-only holder has. That holder fences first. */
+inline merge_suffix(n) {
+#ifndef MUTATION_SEND_SUFFIX_WITHOUT_FENCE
+  learn_route(second);
+#endif
+  if
+  :: IS_GREATER(MEMORY(second), MEMORY(n)) ->
+     find_fork(MEMORY(n), MEMORY(second).epoch, MEMORY(second).start, MEMORY(second).index);
+     if
+     :: fork_index > 0 ->
+        set_copy(MEMORY(n), COMPLETE, MEMORY(second).epoch, MEMORY(second).index,
+                 MEMORY(second).index, KEPT_WRITES(MEMORY(n)));
+        CURRENT.suffix_incarnation = 0
+     :: else
+     fi;
+     fork_index = 0
+  :: else -> CURRENT.suffix_incarnation = 0
+  fi;
+  nodes[n].partner = NO_NODE;
+  nodes[n].has_base_suffix = 0
+}
+
+/* The source appends its marker, and chooses the start of its entries and the base. */
+inline send_copy(n) {
+  assert(MEMORY(n).kind == COMPLETE);
+  for (i : 1 .. MEMORY(n).index) {
+    CURRENT.marker_epochs[i] = epochs[MEMORY(n).epoch].marker_epochs[i];
+    CURRENT.writes[i] = epochs[MEMORY(n).epoch].writes[i]
+  }
+  CURRENT.marker_epochs[i] = epoch;
+  CURRENT.writes[i] = WRITES(MEMORY(n));
+  CURRENT.marker_index = i;
+  CURRENT.last_index = i;
+  CURRENT.start = i - 1;
+  CURRENT.offered_base = NO_NODE;
+  if
+  :: is_log_only && n == first && nodes[n].has_base_suffix ->
+     CURRENT.offered_base = base;
+#ifdef MUTATION_ADVANCE_START_OF_BASE
+     CURRENT.start = nodes[n].stable_index
+#else
+     CURRENT.start = base_index
+#endif
+  :: !is_log_only && nodes[n].partner != NO_NODE && nodes[n].partner == first + second - n ->
+     CURRENT.offered_base = nodes[n].partner;
+#ifndef MUTATION_START_AT_OWN_POSITION
+     CURRENT.start = nodes[n].stable_index
+#endif
+  :: else
+  fi;
+  MEMORY(n).epoch = epoch;
+  MEMORY(n).index = i;
+#ifdef MUTATION_IRREVOCABLE_MARKER
+  MEMORY(n).start = i;
+#endif
+  i = 0
+}
+
+inline install_copy(n) {
+  find_fork(MEMORY(n), epoch, CURRENT.start, CURRENT.marker_index);
+  if
+  :: fork_index > 0 ->
+     set_copy(MEMORY(n), COMPLETE, epoch, CURRENT.marker_index, CURRENT.marker_index,
+              KEPT_WRITES(MEMORY(n)))
+  :: fork_index == 0 && CURRENT.offered_base != NO_NODE &&
+#ifdef MUTATION_REPLACE_NEEDED_COPY
+     true ->
+#else
+     (!IS_NEEDED(n) || (n == second && is_log_only && MEMORY(n).kind == LOG_ONLY)) ->
+#endif
+     set_copy(MEMORY(n), LOG_ONLY, epoch, CURRENT.marker_index, CURRENT.start, 0)
+  :: else ->
+     set_copy(MEMORY(n), COMPLETE, epoch, CURRENT.marker_index, CURRENT.marker_index, 0)
+  fi;
+  fork_index = 0;
+  assign_copy(DISK(n), MEMORY(n));
+  CURRENT.installed_kind = MEMORY(n).kind;
+  nodes[n].partner = NO_NODE;
+  nodes[n].has_base_suffix = 0;
+  nodes[n].acting_epoch = epoch
+}
+
+inline activate_epoch() {
+  i = CURRENT.writes[CURRENT.marker_index];
+  assert((i & committed_writes) == committed_writes && (i & dropped_writes) == 0);
+  dropped_writes = ((1 << write_count) - 1) & ~i;
+  committed_writes = i;
+  i = 0;
+  /* No read may still be confirmed in the previous epoch. */
+  assert(nodes[first].acting_epoch != activated_epoch || nodes[second].acting_epoch != activated_epoch);
+  is_log_only = (CURRENT.installed_kind == LOG_ONLY);
+  base = (is_log_only -> CURRENT.offered_base : NO_NODE);
+  base_index = (is_log_only -> CURRENT.start : 0);
+  first = CURRENT.source;
+  second = CURRENT.target;
+  activated_epoch = epoch;
+  CURRENT.was_activated = 1;
+  nodes[first].partner = NO_NODE;
+  nodes[first].has_base_suffix = is_log_only
+}
+
+inline restart_node(n) {
+  restart_count++;
+  assign_copy(MEMORY(n), DISK(n));
+  nodes[n].incarnation++;
+  nodes[n].known_epoch = epoch;
+  nodes[n].acting_epoch = 0;
+  nodes[n].knows_activation = 0;
+  nodes[n].stable_index = 0;
+  nodes[n].partner = NO_NODE;
+  nodes[n].has_base_suffix = 0
+}
+
+#define OWN epochs[nodes[n].acting_epoch]
+#define IS_PRIMARY (nodes[n].knows_activation && OWN.source == n)
+#define IS_BACKUP (nodes[n].acting_epoch != 0 && OWN.target == n && OWN.was_activated)
+#define IS_MEMBER(node, member_incarnation) (n == node && nodes[n].incarnation == member_incarnation)
+#ifdef MUTATION_ACKNOWLEDGE_FROM_ANY_INCARNATION
+#define BACKUP_SYNCED_INDEX \
+  (nodes[OWN.target].incarnation != OWN.target_incarnation -> MEMORY(n).index : DISK(OWN.target).index)
+#define MAY_ACKNOWLEDGE \
+  (nodes[OWN.target].acting_epoch == nodes[n].acting_epoch || \
+   nodes[OWN.target].incarnation != OWN.target_incarnation)
+#else
+#define BACKUP_SYNCED_INDEX DISK(OWN.target).index
+#define MAY_ACKNOWLEDGE (nodes[OWN.target].acting_epoch == nodes[n].acting_epoch)
+#endif
+#define MIN(a, b) (a < b -> a : b)
+#ifdef MUTATION_STABLE_BEFORE_SYNC
+#define STABLE_INDEX MIN(DISK(n).index, MEMORY(OWN.target).index)
+#else
+#define STABLE_INDEX MIN(DISK(n).index, BACKUP_SYNCED_INDEX)
+#endif
+
+proctype run_node(byte n) {
+end:
+  do
+  :: d_step { nodes[n].known_epoch < epoch -> learn_route(n) }
+  /* A member learns of the activation, by which both have synced the marker. */
+  :: d_step {
+       epoch == activated_epoch && !nodes[n].knows_activation && nodes[n].known_epoch == epoch &&
+       (IS_MEMBER(first, CURRENT.source_incarnation) || IS_MEMBER(second, CURRENT.target_incarnation)) ->
+       nodes[n].acting_epoch = epoch;
+       nodes[n].knows_activation = 1;
+       nodes[n].stable_index = CURRENT.marker_index;
+       nodes[n].partner = first + second - n
+     }
+  :: d_step {
+       IS_PRIMARY && write_count < MAX_WRITES ->
+       OWN.last_index++;
+       OWN.marker_epochs[OWN.last_index] = nodes[n].acting_epoch;
+       OWN.writes[OWN.last_index] = OWN.writes[OWN.last_index - 1] | (1 << write_count);
+       write_count++;
+       MEMORY(n).index++;
+#ifdef MUTATION_COMPACT_WITHOUT_UNDO
+       MEMORY(n).start = MEMORY(n).index
+#endif
+     }
+  :: d_step {
+       IS_BACKUP && MEMORY(n).index < OWN.last_index ->
+       MEMORY(n).index++;
+       if
+       :: MEMORY(n).kind == COMPLETE -> MEMORY(n).start = MEMORY(n).index
+       :: else
+       fi
+     }
+  :: d_step {
+       (MEMORY(n).kind != DISK(n).kind || MEMORY(n).epoch != DISK(n).epoch ||
+        MEMORY(n).index != DISK(n).index) ->
+       assign_copy(DISK(n), MEMORY(n));
+       /* The primary and the backup may each tell a home that it has synced. */
+       if
+       :: nodes[n].acting_epoch != 0 && DISK(OWN.source).epoch == nodes[n].acting_epoch &&
+          DISK(OWN.target).epoch == nodes[n].acting_epoch && OWN.was_activated &&
+          nodes[OWN.source].acting_epoch == nodes[OWN.target].acting_epoch ->
+          committed_writes = committed_writes | OWN.writes[MIN(DISK(OWN.source).index, DISK(OWN.target).index)]
+       :: else
+       fi;
+       check_single_disk_loss()
+     }
+  /* An acknowledgement lets the primary discard its undo records, and it announces that. */
+  :: d_step {
+       IS_PRIMARY && MAY_ACKNOWLEDGE && nodes[n].stable_index < STABLE_INDEX ->
+       nodes[n].stable_index = STABLE_INDEX;
+       MEMORY(n).start = STABLE_INDEX;
+       DISK(n).start = STABLE_INDEX
+     }
+  :: d_step {
+       IS_BACKUP && nodes[n].knows_activation && nodes[OWN.source].acting_epoch == nodes[n].acting_epoch &&
+       nodes[n].stable_index < nodes[OWN.source].stable_index ->
+       nodes[n].stable_index = nodes[OWN.source].stable_index
+     }
+  :: d_step {
+       epoch > activated_epoch && IS_MEMBER(CURRENT.source, CURRENT.source_incarnation) &&
+       CURRENT.suffix_incarnation == nodes[second].incarnation && MEMORY(second).kind == LOG_ONLY ->
+       learn_route(n);
+       merge_suffix(n)
+     }
+  :: d_step {
+       epoch > activated_epoch && IS_MEMBER(CURRENT.source, CURRENT.source_incarnation) &&
+       CURRENT.suffix_incarnation == 0 && CURRENT.marker_index == 0 ->
+       learn_route(n);
+       send_copy(n)
+     }
+  :: d_step {
+       epoch > activated_epoch && IS_MEMBER(CURRENT.target, CURRENT.target_incarnation) &&
+       CURRENT.marker_index != 0 && CURRENT.installed_kind == ABSENT ->
+       learn_route(n);
+       install_copy(n);
+       check_single_disk_loss()
+     }
+  /* The primary's image arrives. */
+  :: d_step {
+       IS_BACKUP && MEMORY(n).kind == LOG_ONLY ->
+       MEMORY(n).kind = COMPLETE;
+       MEMORY(n).start = MEMORY(n).index
+     }
+  /* A move brings the base up to date, also with entries that are not committed. */
+  :: d_step {
+       epoch == activated_epoch && n == base && nodes[first].acting_epoch == epoch &&
+       nodes[first].has_base_suffix && IS_GREATER(MEMORY(first), MEMORY(n)) ->
+       learn_route(n);
+       find_fork(MEMORY(n), epoch, base_index, MEMORY(first).index);
+       set_copy(MEMORY(n), COMPLETE, epoch, MEMORY(first).index, MEMORY(first).index,
+                (fork_index > 0 -> KEPT_WRITES(MEMORY(n)) : 0));
+       fork_index = 0
+     }
+  :: d_step {
+       epoch == activated_epoch && MEMORY(n).kind != ABSENT &&
+#ifdef MUTATION_BASE_DROPS_ITS_COPY
+       n != first && n != second ->
+#else
+       !IS_NEEDED(n) ->
+#endif
+       learn_route(n);
+       set_copy(MEMORY(n), ABSENT, 0, 0, 0, 0);
+       assign_copy(DISK(n), MEMORY(n));
+       nodes[n].partner = NO_NODE;
+       nodes[n].stable_index = 0;
+       nodes[n].has_base_suffix = 0;
+       check_single_disk_loss()
+     }
+  :: d_step { restart_count < MAX_RESTARTS -> restart_node(n) }
+  :: d_step {
+       restart_count < MAX_RESTARTS && lost_node == NO_NODE ->
+       lost_node = n;
+       set_copy(DISK(n), ABSENT, 0, 0, 0, 0);
+       restart_node(n)
+     }
+  od
+}
+
+#define MAY_START (epoch < MAX_EPOCH)
+#define IS_DONOR(n) (n != NO_NODE && MEMORY(n).kind == COMPLETE && MEMORY(n).index >= base_index)
+#define IS_SECOND_AHEAD \
+  (!IS_FIRST_UNCHANGED && HAS_ACTIVATED_COPY(second) && \
+   (IS_SECOND_UNCHANGED || !HAS_ACTIVATED_COPY(first) || IS_GREATER(MEMORY(second), MEMORY(first))))
+#define IS_FIRST_AHEAD \
+  (IS_FIRST_UNCHANGED || (!IS_SECOND_UNCHANGED && HAS_ACTIVATED_COPY(first) && !IS_SECOND_AHEAD))
+
+/* Starts the epochs whose target is `target`. */
+proctype run_planner(byte target) {
+end:
+  do
+  :: d_step { MAY_START && target != first && IS_FIRST_AHEAD -> start_epoch(first, target, 0) }
+  :: d_step {
+       MAY_START && target != second && !is_log_only && (IS_SECOND_UNCHANGED || IS_SECOND_AHEAD) ->
+       start_epoch(second, target, 0)
+     }
+  :: d_step {
+       MAY_START && is_log_only && target != first && IS_SECOND_AHEAD && IS_DONOR(first) ->
+       start_epoch(first, target, nodes[second].incarnation)
+     }
+  :: d_step {
+       MAY_START && is_log_only && target != base && (IS_SECOND_UNCHANGED || IS_SECOND_AHEAD) &&
+       IS_DONOR(base) ->
+#ifdef MUTATION_BASE_WITHOUT_SUFFIX
+       start_epoch(base, target, 0)
+#else
+       start_epoch(base, target, nodes[second].incarnation)
+#endif
+     }
+  od
+}
+
+proctype run_controller() {
+end:
+  do
+  :: d_step {
+       epoch > activated_epoch && CURRENT.installed_kind != ABSENT &&
+       DISK(CURRENT.source).epoch == epoch &&
+       nodes[CURRENT.source].incarnation == CURRENT.source_incarnation &&
+       nodes[CURRENT.target].incarnation == CURRENT.target_incarnation ->
+       activate_epoch();
+       check_single_disk_loss()
+     }
+  :: d_step {
+       is_log_only && DISK(second).epoch >= activated_epoch &&
+#ifdef MUTATION_REPORT_UNSYNCED_IMAGE
+       MEMORY(second).kind == COMPLETE ->
+#else
+       DISK(second).kind == COMPLETE ->
+#endif
+       is_log_only = 0;
+       check_single_disk_loss()
+     }
+  :: d_step { epoch == activated_epoch && !is_log_only && base != NO_NODE -> base = NO_NODE; base_index = 0 }
+  od
+}
+
+init {
+  byte n;
+  atomic {
+    for (n : 0 .. NODE_COUNT - 1) {
+      set_copy(MEMORY(n), (n < 2 -> COMPLETE : ABSENT), (n < 2), (n < 2), (n < 2), 0);
+      assign_copy(DISK(n), MEMORY(n));
+      nodes[n].incarnation = 1;
+      nodes[n].known_epoch = 1;
+      nodes[n].acting_epoch = (n < 2);
+      nodes[n].knows_activation = (n < 2);
+      nodes[n].stable_index = (n < 2);
+      nodes[n].partner = (n < 2 -> 1 - n : NO_NODE)
+    }
+    CURRENT.marker_epochs[1] = 1;
+    CURRENT.last_index = 1;
+    CURRENT.marker_index = 1;
+    CURRENT.target = 1;
+    CURRENT.source_incarnation = 1;
+    CURRENT.target_incarnation = 1;
+    CURRENT.was_activated = 1;
+    for (n : 0 .. NODE_COUNT - 1) {
+      run run_node(n);
+      run run_planner(n)
+    }
+    run run_controller()
+  }
+}

@@ -1,0 +1,38 @@
+// Decides when a bucket moves back to the base of its route, and when the base may drop its copy.
+#ifndef PAIRKV_CONTROLLER_RETURN_PLANNER_H_
+#define PAIRKV_CONTROLLER_RETURN_PLANNER_H_
+
+#include "absl/container/btree_map.h"
+#include "absl/functional/function_ref.h"
+#include "controller/cluster_view.h"
+
+namespace pairkv {
+
+class ReturnPlanner {
+ public:
+  enum class Action { kMoveToBase, kReleaseBase };
+  // Returns false if it could not act, and no further action is possible in this pass.
+  using ActionHandler = absl::FunctionRef<bool(const Route&, Action)>;
+
+  // `route` has a base. Does nothing if that base is known already.
+  void AddBucket(const Route& route, Time now);
+  void PlanReturns(const ClusterMap& map, const ClusterView& view, Time now, ActionHandler handler);
+
+ private:
+  struct Candidate {
+    Member base;
+    Time start_time{};
+    // A move to the base is tried once while the backup is log-only, and once afterwards.
+    bool has_moved_early = false;
+    bool has_moved_late = false;
+  };
+
+  static std::optional<Action> ChooseAction(const Route& route, const Candidate& candidate,
+                                            const ClusterView& view, Time now);
+
+  absl::btree_map<BucketId, Candidate> candidates_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CONTROLLER_RETURN_PLANNER_H_

@@ -1,0 +1,96 @@
+// What takes a bucket's state back to the position before one entry. The encoding is part of the
+// disk format: a sequence of steps, each its index in UndoStep and its fields, which run in
+// reverse.
+#ifndef PAIRKV_STORE_UNDO_RECORD_H_
+#define PAIRKV_STORE_UNDO_RECORD_H_
+
+#include <optional>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "protocol/cluster_map.h"
+#include "store/key_table.h"
+
+namespace pairkv {
+namespace undo {
+
+// The first step of every record.
+struct RestoreCounters {
+  CopyPosition position;
+  LogIndex last_delete_version = 0;
+  uint64_t result_count = 0;  // Newer results are dropped.
+  PAIRKV_FIELDS(position, last_delete_version, result_count)
+};
+
+struct ApplyMutation {
+  Mutation mutation;
+  LogIndex version = 0;
+  PAIRKV_FIELDS(mutation, version)
+};
+
+struct TruncateValue {
+  std::string_view key;
+  uint64_t byte_count = 0;
+  LogIndex version = 0;
+  PAIRKV_FIELDS(key, byte_count, version)
+};
+
+struct RestoreOldestResults {
+  ResultStamp horizon;
+  std::string_view records;
+  PAIRKV_FIELDS(horizon, records)
+};
+
+struct DropPreparedWrite {
+  AttemptId attempt;
+  PAIRKV_FIELDS(attempt)
+};
+
+struct RestorePreparedWrite {
+  LogIndex index = 0;
+  std::string_view encoded_entry;
+  PAIRKV_FIELDS(index, encoded_entry)
+};
+
+struct DropOutcome {
+  AttemptId attempt;
+  PAIRKV_FIELDS(attempt)
+};
+
+struct RestoreOutcome {
+  CommitDecision decision;
+  std::string_view results;
+  PAIRKV_FIELDS(decision, results)
+};
+
+}  // namespace undo
+
+using UndoStep = std::variant<undo::RestoreCounters, undo::ApplyMutation, undo::TruncateValue,
+                              undo::RestoreOldestResults, undo::DropPreparedWrite,
+                              undo::RestorePreparedWrite, undo::DropOutcome, undo::RestoreOutcome>;
+
+// Appends steps to one record. Without an output it does nothing.
+class UndoWriter {
+ public:
+  explicit UndoWriter(ByteBuffer* output = nullptr) : output_(output) {}
+
+  template <typename Step>
+  void AddStep(const Step& step) const {
+    if (output_ != nullptr) Encoder(*output_).Write(UndoStep(Step{}).index(), step);
+  }
+  // Adds the steps that revert `mutation`, which is about to be applied to `table`. Their size
+  // follows what the mutation overwrites, not the size of the key's value.
+  void AddInverse(const KeyTable& table, const Mutation& mutation) const;
+
+ private:
+  ByteBuffer* output_;
+};
+
+// Both return nullopt if `record` is malformed. The steps refer to `record`.
+std::optional<std::vector<UndoStep>> DecodeUndoSteps(std::string_view record);
+std::optional<CopyPosition> DecodeUndoPosition(std::string_view record);
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_STORE_UNDO_RECORD_H_
