@@ -11,6 +11,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "resp/command_parser.h"
 #include "resp/group_scheduler.h"
+#include "resp/reply_budget.h"
 #include "resp/resp_server.h"
 #include "resp/task.h"
 
@@ -89,7 +90,9 @@ struct ServerState {
   Time start_time{};
   CommandTable table;
   std::map<uint64_t, const SessionState*> sessions;
-  GroupScheduler group_scheduler{runtime, client};
+  GroupScheduler group_scheduler{runtime, client, options.tuning.stall_timeout};
+  ReplyBudget reply_budget{runtime, options.tuning};
+  size_t buffered_bytes = 0;  // Of all connections.
   bool is_stopping = false;
   uint64_t command_count = 0;
   double scan_buckets_per_key = 0;  // In the latest SCAN.

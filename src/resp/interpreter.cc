@@ -21,6 +21,11 @@ void CheckPreconditions(CommandContext& context) {
   }
 }
 
+bool ReturnsValue(const Operation& operation) {
+  return operation.code == OpCode::kGet || operation.code == OpCode::kHashGet ||
+         operation.code == OpCode::kHashGetAll || (operation.flags & kReturnPrevious) != 0;
+}
+
 // Adds a step for the operations from `first_operation` on, and checks the plan's limits.
 void AddStep(CommandContext& context, size_t first_operation) {
   Plan& plan = context.plan;
@@ -32,6 +37,7 @@ void AddStep(CommandContext& context, size_t first_operation) {
   for (const Operation& operation : absl::MakeSpan(plan.operations).subspan(first_operation)) {
     if (operation.field.size() > kMaxKeyBytes) context.Fail(kKeyTooLargeError);
     plan.byte_count += operation.key.size() + operation.field.size() + operation.value.size();
+    plan.value_count += ReturnsValue(operation) ? 1 : 0;
     plan.has_writes |= IsWrite(operation.code);
   }
   if (plan.steps.size() > kMaxTransactionCommandCount || plan.byte_count > kMaxTransactionBytes ||

@@ -7,14 +7,15 @@
 
 namespace pairkv::resp {
 
-bool MergeGroup::TryAdd(const Plan& plan) {
+bool MergeGroup::TryAddPlan(const Plan& plan) {
   // These depend on the outcome of their own call: a replay, a conflict, or versions set at the
   // start.
   const bool needs_own_call =
       !plan.token.empty() || !plan.retry_conflicts || plan.GetWatchCheckCount() > 0;
   if (needs_own_call || map_.bucket_count() == 0 ||
       operation_count_ + plan.operations.size() > kMaxMergedOperationCount ||
-      byte_count_ + plan.byte_count > kMaxMergedBytes) {
+      byte_count_ + plan.byte_count > kMaxMergedBytes ||
+      (!plans_.empty() && value_count_ + plan.value_count > max_value_count_)) {
     return false;
   }
   std::optional<BucketId> last_bucket = last_bucket_;
@@ -47,6 +48,7 @@ bool MergeGroup::TryAdd(const Plan& plan) {
   plans_.push_back(&plan);
   operation_count_ += plan.operations.size();
   byte_count_ += plan.byte_count;
+  value_count_ += plan.value_count;
   last_bucket_ = last_bucket;
   spans_buckets_ = spans_buckets;
   has_writes_ = has_writes;
@@ -55,7 +57,7 @@ bool MergeGroup::TryAdd(const Plan& plan) {
   return true;
 }
 
-bool MergeGroup::IsWorthwhile() const {
+bool MergeGroup::ShouldMerge() const {
   if (read_mode_ == ReadMode::kValidate)
     return HasUnrelatedReads() && write_run_count_ >= kMinValidatedWriteRunCount;
   // Across buckets, a commit or a read takes at most as long as two in one bucket.

@@ -23,13 +23,15 @@ class MergeGroup {
   // Validation takes two synced round trips and a read; each run of writes takes at least one.
   static constexpr size_t kMinValidatedWriteRunCount = 3;
 
-  MergeGroup(const ClusterMap& map, ReadMode read_mode) : map_(map), read_mode_(read_mode) {}
+  // The group reads at most `max_value_count` values, unless its first plan has more.
+  MergeGroup(const ClusterMap& map, ReadMode read_mode, size_t max_value_count)
+      : map_(map), read_mode_(read_mode), max_value_count_(max_value_count) {}
 
   // Adds `plan`, which outlives the group, unless it has to run separately. After that no other
   // plan may be added.
-  bool TryAdd(const Plan& plan);
+  bool TryAddPlan(const Plan& plan);
   // False if running the plans one after another, or in smaller groups, is as fast.
-  bool IsWorthwhile() const;
+  bool ShouldMerge() const;
   // True if the group's call needs CallOptions::validates_reads.
   bool validates_reads() const { return read_mode_ == ReadMode::kValidate && HasUnrelatedReads(); }
   bool has_writes() const { return has_writes_; }
@@ -42,6 +44,8 @@ class MergeGroup {
 
   const ClusterMap& map_;
   ReadMode read_mode_;
+  size_t max_value_count_;
+  size_t value_count_ = 0;
   std::vector<const Plan*> plans_;
   absl::flat_hash_set<absl::string_view> written_keys_;  // Of the first `indexed_plan_count_`.
   size_t indexed_plan_count_ = 0;

@@ -54,8 +54,9 @@ class RespServerImpl final : public RespServer, private resp::Session::Owner {
   }
 
   void OnBufferedBytesChanged(size_t old_byte_count, size_t new_byte_count) override {
-    buffered_bytes_ += new_byte_count - old_byte_count;
-    if (new_byte_count > old_byte_count && buffered_bytes_ > state_.options.max_buffer_bytes) {
+    state_.buffered_bytes += new_byte_count - old_byte_count;
+    if (new_byte_count > old_byte_count &&
+        state_.buffered_bytes > state_.options.max_buffer_bytes) {
       cleanup_timer_.Defer();
     }
   }
@@ -68,13 +69,13 @@ class RespServerImpl final : public RespServer, private resp::Session::Owner {
   void CloseSessions() {
     for (const uint64_t id : std::exchange(ended_session_ids_, {})) sessions_.erase(id);
     if (on_stopped_ && sessions_.empty()) std::exchange(on_stopped_, nullptr)();
-    while (buffered_bytes_ > state_.options.max_buffer_bytes) {
+    while (state_.buffered_bytes > state_.options.max_buffer_bytes) {
       // Sessions do not report output that has been sent since, so the total may be too high.
       std::pair<size_t, uint64_t> largest;
       for (const auto& [id, session] : sessions_) {
         largest = std::max(largest, {session->UpdateBufferedBytes(), id});
       }
-      if (buffered_bytes_ <= state_.options.max_buffer_bytes) return;
+      if (state_.buffered_bytes <= state_.options.max_buffer_bytes) return;
       spdlog::warn("closing RESP connection {} with {} buffered bytes: all exceed the limit of {}",
                    largest.second, largest.first, state_.options.max_buffer_bytes);
       state_.runtime.counters().Increment("resp_buffer_limit_closes");
@@ -86,7 +87,6 @@ class RespServerImpl final : public RespServer, private resp::Session::Owner {
   Timer cleanup_timer_;
   Callback on_stopped_;
   uint64_t last_session_id_ = 0;
-  size_t buffered_bytes_ = 0;
   std::vector<uint64_t> ended_session_ids_;
   std::map<uint64_t, std::unique_ptr<resp::Session>> sessions_;
   std::unique_ptr<Listener> listener_;

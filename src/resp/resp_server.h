@@ -20,7 +20,7 @@ struct RespOptions {
   // the connection that holds the most is closed.
   size_t max_buffer_bytes = size_t{1} << 30U;
   // From the arrival of a command to its reply during an outage. It is below the shortest default
-  // timeout of a common client, Jedis's 2 s. See Pipeline for the 450 ms that may follow.
+  // timeout of a common client, Jedis's 2 s. See TaskDeadlines for the 450 ms that may follow.
   Duration reply_timeout = std::chrono::milliseconds(1700);
   // Refuses every write that is not in a MULTI block with TXN.ID, so that no resend can apply
   // twice. Off because Redis programs send plain writes; turn it on once all writers use tokens.
@@ -39,6 +39,7 @@ struct RespOptions {
   // TXN.NORETRY writer can then conflict with a mere reader; turn it on if all writers retry. See
   // journal/unlocked-reads.md.
   bool merge_reads_with_writes = false;
+  RespTuning tuning;
 };
 
 class RespServer {

@@ -1,5 +1,7 @@
 #include "resp/session.h"
 
+#include <spdlog/spdlog.h>
+
 #include <utility>
 
 #include "resp/interpreter.h"
@@ -7,13 +9,18 @@
 namespace pairkv::resp {
 namespace {
 
-// Large, because some clients send a whole pipeline before they read any reply.
-constexpr size_t kMaxUnsentBytes = size_t{128} << 20U;
+constexpr size_t kMaxUnsentBytes = size_t{16} << 20U;
+// Instead, while the buffers of all connections exceed a quarter of their limit.
+constexpr size_t kMaxUnsentBytesUnderPressure = size_t{64} << 10U;
+constexpr size_t kMaxBacklogBytes = size_t{64} << 20U;
+// A client with a full backlog is disconnected if it reads nothing for this many reply timeouts.
+constexpr int kDeadlockTimeoutFactor = 4;
+// Asking the runtime whether to yield reads the clock.
+constexpr size_t kCommandCountPerYieldCheck = 32;
 constexpr size_t kMaxUnauthenticatedUnsentBytes = size_t{16} << 10U;
 // Closing a socket with unread input resets it, and the client may then lose the error reply.
 constexpr Duration kLingerTime = std::chrono::milliseconds(100);
 constexpr Duration kDeadPeerTimeout = std::chrono::minutes(5);
-constexpr Duration kShutdownPollInterval = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -24,17 +31,14 @@ Session::Session(ServerState& server, Owner& owner, uint64_t id,
       connection_(std::move(connection)),
       state_(CreateSessionState(server, id)),
       pipeline_(server, *connection_, [this] { progress_timer_.Defer(); }),
-      progress_timer_(server.runtime, [this] { Advance(); }),
-      authentication_timer_(server.runtime,
-                            [this] {
-                              server_.runtime.counters().Increment("resp_authentication_timeouts");
-                              owner_.OnSessionEnded(state_.id);
-                            }),
-      linger_timer_(server.runtime, [this] { owner_.OnSessionEnded(state_.id); }) {
+      authentication_timer_(server.runtime, [this] {
+        server_.runtime.counters().Increment("resp_authentication_timeouts");
+        EndSession();
+      }) {
   server_.sessions[id] = &state_;
   connection_->SetHandler(this);
   connection_->SetDeadPeerTimeout(kDeadPeerTimeout);
-  Advance();
+  ContinueWork();
 }
 
 Session::~Session() {
@@ -43,8 +47,8 @@ Session::~Session() {
 }
 
 size_t Session::UpdateBufferedBytes() {
-  size_t byte_count =
-      parser_.GetBufferedBytes() + pipeline_.buffered_bytes() + connection_->GetUnsentBytes();
+  size_t byte_count = backlog_.size() + parser_.GetBufferedBytes() + pipeline_.GetBufferedBytes() +
+                      connection_->GetUnsentBytes();
   if (state_.transaction) {
     byte_count +=
         state_.transaction->byte_count + state_.transaction->operations.size() * sizeof(Operation);
@@ -55,29 +59,51 @@ size_t Session::UpdateBufferedBytes() {
 }
 
 bool Session::IsOutputFull() const {
-  return connection_->GetUnsentBytes() >=
-         (state_.role == Role::kNone ? kMaxUnauthenticatedUnsentBytes : kMaxUnsentBytes);
+  const size_t unsent_bytes = connection_->GetUnsentBytes();
+  if (state_.role == Role::kNone) return unsent_bytes >= kMaxUnauthenticatedUnsentBytes;
+  const bool is_under_pressure = server_.buffered_bytes > server_.options.max_buffer_bytes / 4;
+  return unsent_bytes >= (is_under_pressure ? kMaxUnsentBytesUnderPressure : kMaxUnsentBytes);
 }
 
 bool Session::HasPipelineEnded(Time since,
                                const PipelineEndDetector::Thresholds& thresholds) const {
-  return pipeline_.empty() && !is_reading_paused_ && !parser_.is_inside_command() &&
-         end_detector_.HasPipelineEnded(since, thresholds);
+  return pipeline_.empty() && !is_reading_paused_ && !has_unparsed_input_ &&
+         !parser_.is_inside_command() && end_detector_.HasPipelineEnded(since, thresholds);
 }
 
 size_t Session::OnData(std::string_view input) {
   const Duration timeout = server_.options.reply_timeout;
   if (const std::optional<Time> since = pipeline_.unknown_write_time();
-      since && HasPipelineEnded(*since, {.idle_time = timeout / 2, .reading_time = 2 * timeout})) {
+      since && !state_.transaction &&
+      HasPipelineEnded(*since, {.idle_time = timeout / 2, .reading_time = 2 * timeout})) {
     pipeline_.ForgetUnknownWrites();
   }
   end_detector_.RecordInput();
+  progress_timer_.Defer();
   const size_t input_bytes = input.size();
-  while (!is_input_finished_) {
-    if (pipeline_.IsFull() || IsOutputFull()) {
-      is_reading_paused_ = true;
-      connection_->SetReadingPaused(true);
-      break;
+  const ParseEnd end = backlog_.empty() ? ParseCommands(input) : ParseEnd::kOutputFull;
+  if (end == ParseEnd::kOutputFull && state_.role != Role::kNone) {
+    backlog_.Append(input);
+    is_backlog_parsed_ = false;
+    has_unparsed_input_ = true;
+    return input_bytes;
+  }
+  if (end == ParseEnd::kYield) {
+    connection_->YieldInput();
+  } else if (end != ParseEnd::kNeedsInput) {
+    is_reading_paused_ = true;
+    connection_->SetReadingPaused(true);
+  }
+  return input_bytes - input.size();
+}
+
+Session::ParseEnd Session::ParseCommands(std::string_view& input) {
+  has_unparsed_input_ = true;
+  for (size_t count = 1; !is_input_finished_ && !input.empty(); ++count) {
+    if (IsOutputFull()) return ParseEnd::kOutputFull;
+    if (pipeline_.IsFull()) return ParseEnd::kPipelineFull;
+    if (count % kCommandCountPerYieldCheck == 0 && server_.runtime.ShouldYield()) {
+      return ParseEnd::kYield;
     }
     const CommandParser::Event event = parser_.Parse(input, state_.role != Role::kNone);
     if (event == CommandParser::Event::kIncomplete) break;
@@ -88,28 +114,36 @@ size_t Session::OnData(std::string_view input) {
     if (has_protocol_error_) server_.runtime.counters().Increment("resp_protocol_errors");
     is_input_finished_ = has_protocol_error_ || state_.is_quitting;
   }
-  progress_timer_.Defer();
-  return is_input_finished_ ? input_bytes : input_bytes - input.size();
+  if (is_input_finished_) input = {};
+  has_unparsed_input_ = !input.empty();
+  return ParseEnd::kNeedsInput;
+}
+
+void Session::ParseBacklog() {
+  std::string_view input = backlog_.view();
+  const ParseEnd end = ParseCommands(input);
+  backlog_.Consume(backlog_.size() - input.size());
+  if (backlog_.empty()) backlog_.Reset(0);
+  is_backlog_parsed_ = end == ParseEnd::kNeedsInput;
+  if (end == ParseEnd::kYield) progress_timer_.Start(Duration::zero());
 }
 
 void Session::OnClosed(const absl::Status& reason) {
-  is_input_finished_ = true;
-  if (!absl::IsOutOfRange(reason)) return owner_.OnSessionEnded(state_.id);
+  has_input_ended_ = true;
+  if (!absl::IsOutOfRange(reason)) return EndSession();
   progress_timer_.Defer();
 }
 
-void Session::Advance() {
+void Session::ContinueWork() {
   pipeline_.FlushReplies();
-  if (IsOutputFull()) {
-    connection_->NotifyWhenDrained();
-  } else {
-    pipeline_.Dispatch();
-    if (is_reading_paused_ && !pipeline_.IsFull()) {
-      is_reading_paused_ = false;
-      connection_->SetReadingPaused(false);
-      end_detector_.RecordInput();
-    }
+  if (!is_backlog_parsed_) ParseBacklog();
+  const bool is_output_full = IsOutputFull();
+  if (!is_output_full) {
+    if (was_output_full_) pipeline_.RestartDeadlines();
+    pipeline_.StartTasks();
   }
+  was_output_full_ = is_output_full;
+  UpdateReading(is_output_full);
   if (state_.role == Role::kNone) {
     authentication_timer_.Start(server_.options.authentication_timeout);
   } else {
@@ -118,20 +152,46 @@ void Session::Advance() {
   UpdateBufferedBytes();
   if (server_.is_stopping) ContinueShutdown();
 
-  if (!is_input_finished_ || !pipeline_.empty()) return;
-  if (connection_->GetUnsentBytes() > 0) return connection_->NotifyWhenDrained();
-  linger_timer_.Start(has_protocol_error_ ? kLingerTime : Duration());
+  const size_t unsent_bytes = connection_->GetUnsentBytes();
+  const bool is_done =
+      (is_input_finished_ || (has_input_ended_ && is_backlog_parsed_)) && pipeline_.empty();
+  if (is_done && unsent_bytes == 0) {
+    linger_timer_.Start(has_protocol_error_ ? kLingerTime : Duration());
+  } else if (is_done || is_output_full || unsent_bytes >= kMaxUnsentBytesUnderPressure) {
+    connection_->NotifyWhenDrained();
+  }
+}
+
+void Session::UpdateReading(bool is_output_full) {
+  const bool is_backlog_full = backlog_.size() >= kMaxBacklogBytes;
+  const bool should_pause = is_output_full ? is_backlog_full || state_.role == Role::kNone
+                                           : pipeline_.IsFull() || !is_backlog_parsed_;
+  if (std::exchange(is_reading_paused_, should_pause) != should_pause) {
+    connection_->SetReadingPaused(should_pause);
+    end_detector_.RecordInput();
+  }
+  if (!is_output_full || !is_backlog_full) return deadlock_timer_.Stop();
+  if (!deadlock_timer_.is_running()) deadlock_unsent_bytes_ = connection_->GetUnsentBytes();
+  deadlock_timer_.Start(kDeadlockTimeoutFactor * server_.options.reply_timeout);
+}
+
+void Session::CheckForDeadlock() {
+  if (connection_->GetUnsentBytes() != deadlock_unsent_bytes_) return ContinueWork();
+  spdlog::warn("closing RESP connection {}: it has sent {} bytes of commands, and reads no reply",
+               state_.id, backlog_.size());
+  server_.runtime.counters().Increment("resp_backlog_limit_closes");
+  EndSession();
 }
 
 // A client resends its whole pipeline if the connection closes before the last reply.
 void Session::ContinueShutdown() {
-  shutdown_timer_.Start(kShutdownPollInterval);
+  const Duration delay = server_.options.reply_timeout / 4;
+  shutdown_timer_.Start(delay / 16);
   if (!last_call_end_time_) {
     // The client needs time to read the last reply before a write of its own can fail.
     if (!pipeline_.empty()) return end_detector_.RecordInput();
     last_call_end_time_ = server_.runtime.GetTime();
   }
-  const Duration delay = server_.options.reply_timeout / 4;
   is_input_finished_ |=
       HasPipelineEnded(*last_call_end_time_, {.idle_time = delay, .reading_time = delay});
 }

@@ -31,14 +31,22 @@ class Session final : private Connection::Handler {
   void BeginShutdown() { progress_timer_.Defer(); }
 
  private:
+  enum class ParseEnd : uint8_t { kNeedsInput, kPipelineFull, kOutputFull, kYield };
+
   size_t OnData(std::string_view input) override;
   void OnClosed(const absl::Status& reason) override;
   void OnDrained() override { progress_timer_.Defer(); }
 
-  void Advance();
+  // Interprets the commands in `input`, and removes them from it.
+  ParseEnd ParseCommands(std::string_view& input);
+  void ParseBacklog();
+  void ContinueWork();
   bool IsOutputFull() const;
+  void UpdateReading(bool is_output_full);
+  void CheckForDeadlock();
   bool HasPipelineEnded(Time since, const PipelineEndDetector::Thresholds& thresholds) const;
   void ContinueShutdown();
+  void EndSession() { owner_.OnSessionEnded(state_.id); }
 
   ServerState& server_;
   Owner& owner_;
@@ -47,13 +55,22 @@ class Session final : private Connection::Handler {
   CommandParser parser_;
   Pipeline pipeline_;
   PipelineEndDetector end_detector_{server_.runtime, *connection_};
-  Timer progress_timer_;
+  // Some clients read no reply before they have sent a whole pipeline. So input is still accepted
+  // while the output is full, and waits here.
+  ByteBuffer backlog_;
+  Timer progress_timer_{server_.runtime, [this] { ContinueWork(); }};
   Timer authentication_timer_;
-  Timer linger_timer_;
-  Timer shutdown_timer_{server_.runtime, [this] { Advance(); }};
+  Timer linger_timer_{server_.runtime, [this] { EndSession(); }};
+  Timer deadlock_timer_{server_.runtime, [this] { CheckForDeadlock(); }};
+  Timer shutdown_timer_{server_.runtime, [this] { ContinueWork(); }};
   std::optional<Time> last_call_end_time_;  // Only during a shutdown.
+  size_t deadlock_unsent_bytes_ = 0;        // When `deadlock_timer_` started.
   size_t buffered_bytes_ = 0;
   bool is_reading_paused_ = false;
+  bool is_backlog_parsed_ = true;  // Apart from the start of a command.
+  bool has_unparsed_input_ = false;
+  bool was_output_full_ = false;
+  bool has_input_ended_ = false;
   bool is_input_finished_ = false;  // Further input is ignored; the replies are still sent.
   bool has_protocol_error_ = false;
 };

@@ -43,7 +43,8 @@ struct WatchList {
 struct Plan {
   std::vector<Operation> operations;
   absl::InlinedVector<Step, 1> steps;
-  size_t byte_count = 0;  // Of keys, fields, values and encoded replies.
+  size_t byte_count = 0;   // Of keys, fields, values and encoded replies.
+  size_t value_count = 0;  // Of the operations whose result has a stored value.
   bool has_writes = false;
   bool reads_versions = false;  // The client will rely on the versions in the results.
   bool is_multi = false;

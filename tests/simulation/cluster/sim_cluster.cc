@@ -134,6 +134,7 @@ absl::Status SimCluster::CreateInstance(SimProgram& program) {
          .one_round = options_.one_round,
          .tuning = program.tuning});
     RespOptions resp_options = options_.resp;
+    resp_options.tuning = program.tuning.resp;
     resp_options.listen_address = GetRespAddress(program);
     auto gateway = RespServer::Start(process, *program.client, std::move(resp_options));
     if (gateway.ok()) program.gateway = std::move(*gateway);

@@ -122,7 +122,7 @@ TEST_F(GroupSchedulerTest, AGroupThatLocksItsReadsClaimsThem) {
 
 TEST_F(GroupSchedulerTest, AStalledGroupDelaysAWaiterOnlyBriefly) {
   SendIncrements(*second_, "xyb");
-  simulation_.RunFor(GroupScheduler::kMaxWait);
+  simulation_.RunFor(RespTuning().stall_timeout);
   EXPECT_EQ(DescribeCalls(), "x y a|x");
 }
 

@@ -1,0 +1,83 @@
+// The tasks of one connection, and the order in which they may take effect.
+#ifndef PAIRKV_RESP_TASK_QUEUE_H_
+#define PAIRKV_RESP_TASK_QUEUE_H_
+
+#include <deque>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/functional/function_ref.h"
+#include "common/types.h"
+#include "resp/task.h"
+
+namespace pairkv::resp {
+
+struct QueuedTask {
+  enum class State : uint8_t { kWaiting, kRunning, kDone };
+
+  explicit QueuedTask(Task&& task) : task(std::move(task)) {}
+
+  // `task.encoded_reply` ends with the replies of the following commands that need no call.
+  Task task;
+  State state = State::kWaiting;
+  Time deadline{};
+  bool must_run_alone = false;
+  uint8_t conflict_count = 0;
+  bool follows_timeout = false;  // A call of the connection timed out while this was queued.
+  bool is_refused = false;
+  size_t byte_count = 0;
+  // With Ordering::kKey, once admitted: its distinct keys, and in how many of their queues it is
+  // not yet first. A hash collision only adds a dependency.
+  absl::InlinedVector<uint64_t, 2> key_hashes;
+  size_t blocked_key_count = 0;
+};
+
+// The tasks of one call, in order.
+using Batch = absl::InlinedVector<QueuedTask*, 1>;
+
+// A task with Ordering::kConnection starts once all earlier ones are done, and no other starts
+// while it runs. One with Ordering::kKey starts once it is first in the queue of each of its keys.
+class TaskQueue {
+ public:
+  // The reference is valid until FlushReplies has taken the task's reply.
+  QueuedTask& AddTask(Task task);
+  // Appends to the reply of the last task.
+  void AppendReply(std::string_view encoded_reply);
+  // Moves the replies of the leading tasks that are done to the output.
+  void FlushReplies(absl::FunctionRef<ByteBuffer&()> get_output);
+
+  // Returns a task whose predecessors are done, or null. It is returned again until it starts.
+  QueuedTask* FindStartableTask();
+  // Iterates over the tasks that may take effect directly after `first`, a startable task, in the
+  // same call. `position` starts at 0.
+  QueuedTask* FindNextInGroup(const QueuedTask& first, size_t& position);
+
+  void BeginCall(const Batch& batch);
+  // Makes the tasks of `batch` wait again. Those that are not finished next will start again.
+  void EndCall(const Batch& batch);
+  // `queued` waits, and its predecessors are done.
+  void FinishTask(QueuedTask& queued, std::string encoded_reply);
+
+  std::deque<QueuedTask>& tasks() { return tasks_; }
+  bool empty() const { return tasks_.empty(); }
+  bool IsFull() const;
+  size_t GetBufferedBytes() const { return byte_count_ + tasks_.size() * sizeof(QueuedTask); }
+
+ private:
+  void AdmitByKey(QueuedTask& queued);
+
+  std::deque<QueuedTask> tasks_;
+  // Each of the first `admitted_count_` tasks is done, or is in the queues of its keys.
+  size_t admitted_count_ = 0;
+  size_t running_call_count_ = 0;
+  bool is_exclusive_call_running_ = false;
+  absl::flat_hash_map<uint64_t, absl::InlinedVector<QueuedTask*, 1>> key_queues_;
+  std::deque<QueuedTask*> ready_tasks_;  // Waiting, and first in all their key queues.
+  size_t byte_count_ = 0;
+};
+
+}  // namespace pairkv::resp
+
+#endif  // PAIRKV_RESP_TASK_QUEUE_H_
