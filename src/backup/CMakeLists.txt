@@ -1,1 +1,1 @@
-pairkv_add_module(backup pairkv_snapshot pairkv_client pairkv_cluster)
+pairkv_add_module(backup pairkv_snapshot pairkv_client pairkv_cluster pairkv_persistence pairkv_resp)

@@ -43,6 +43,7 @@ class BackupCreator final : private SnapshotChannels::Handler {
   // that, but not inside it.
   BackupCreator(Runtime& runtime, CreateOptions options, BackupWriter& writer, DoneCallback done);
 
+  bool is_done() const { return done_ == nullptr; }
   CreateProgress GetProgress() const;
 
  private:

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "cluster/status_macros.h"
+#include "common/planted_bug.h"
 #include "protocol/keys.h"
 
 namespace pairkv {
@@ -33,6 +34,7 @@ BackupRestorer::BackupRestorer(Runtime& runtime, ClientCoreOptions client_option
       last_success_time_(runtime.GetTime()),
       retry_timer_(runtime, [this] { SendRequests(); }),
       client_(ClientCore::Create(runtime, std::move(client_options))) {
+  if (IsPlanted(PlantedBug::kRestoreKeepsVersions)) state_.version_offset = 0;
   client_->WaitForMap([this](absl::Status status) {
     if (!status.ok()) return FinishRestore(std::move(status));
     StartPhase(Phase::kInspect);
@@ -173,7 +175,7 @@ absl::Status BackupRestorer::CheckReply(BucketId bucket, const RestoreReply& rep
 
 absl::Status BackupRestorer::CheckInspection(BucketId bucket, const RestoreReply& reply) {
   if (reply.is_empty) return absl::OkStatus();
-  if (!reply.state || (bucket == 0 && reply.state->is_complete)) {
+  if (!reply.state) {
     return absl::FailedPreconditionError(fmt::format(
         "the cluster has data (in bucket {}, for one); restore into a new cluster", bucket));
   }
@@ -181,6 +183,12 @@ absl::Status BackupRestorer::CheckInspection(BucketId bucket, const RestoreReply
     return absl::FailedPreconditionError(
         "the cluster has data from the restore of another backup; restore into a new cluster, or "
         "resume that restore with --backup");
+  }
+  if (bucket == 0 && reply.state->is_complete) {
+    return absl::AlreadyExistsError(
+        "the cluster has data: a restore of this backup has completed, and clients may have "
+        "written "
+        "since; restore into a new cluster");
   }
   progress_.is_resumed = true;
   state_.version_offset = reply.state->version_offset;

@@ -70,12 +70,11 @@ absl::Status BackupWriter::SetCluster(ClusterId cluster_id, uint32_t bucket_coun
         storage_.GetPath(), cluster_id_, cluster_id));
   }
   cluster_id_ = cluster_id;
-  if (!entries_.empty()) return absl::OkStatus();
   if (base_ && base_->manifest().bucket_count != bucket_count) base_.reset();
-  if (base_) entries_ = base_->manifest().entries;
+  if (base_ && entries_.empty()) entries_ = base_->manifest().entries;
   while (entries_.size() < bucket_count)
     entries_.push_back({static_cast<BucketId>(entries_.size())});
-  summaries_.resize(bucket_count);
+  summaries_.resize(entries_.size());
   return absl::OkStatus();
 }
 

@@ -34,7 +34,8 @@ class BackupWriter {
   const absl::Status& base_status() const { return base_status_; }
   uint64_t stored_bytes() const { return data_bytes_; }
 
-  // Precedes the methods below. Fails if the directory has the backups of another cluster.
+  // Precedes the methods below. For a full backup, a later call may raise `bucket_count`. Fails if
+  // the directory has the backups of another cluster.
   absl::Status SetCluster(ClusterId cluster_id, uint32_t bucket_count);
   // Returns the position to which the next delta of `bucket` must refer, if it may be a delta.
   ChangeCursor GetDeltaBase(BucketId bucket) const;

@@ -63,7 +63,7 @@ void CutCoordinator::OnReply(NodeId node, const CutReply& reply) {
     }
   }
   if (step_ == CutStep::kHold && IsPlanted(PlantedBug::kCutReleasedEarly)) {
-    channels_.SendRequest(node, CutRequest{request_id_ + 1, CutStep::kRelease});
+    return StartStep(CutStep::kRelease, std::vector(asked_nodes_), kConfirmationTimeout);
   }
   if (listed_count_ > 0 && listed_count_ == is_listed_.size()) return AdvanceStep();
   if (awaited_nodes_.empty()) FailAttempt();
@@ -117,8 +117,11 @@ std::string CutCoordinator::DescribeFailure() const {
   std::string text = "no primary has answered in time";
   if (const auto unlisted = std::find(is_listed_.begin(), is_listed_.end(), false);
       unlisted != is_listed_.end()) {
-    text = fmt::format("{} buckets, such as {}, had no serving primary that answered in time",
-                       is_listed_.size() - listed_count_, unlisted - is_listed_.begin());
+    text = fmt::format("{} buckets, such as {}, {}", is_listed_.size() - listed_count_,
+                       unlisted - is_listed_.begin(),
+                       step_ == CutStep::kRelease
+                           ? "changed their epoch, or the hold of their primary timed out"
+                           : "had no serving primary that answered in time");
   }
   if (!awaited_nodes_.empty() && !SnapshotChannels::IsSeed(*awaited_nodes_.begin())) {
     text += fmt::format("; nodes {} did not answer within {} ms (see --max-hold-ms)",

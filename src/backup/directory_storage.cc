@@ -14,6 +14,8 @@
 namespace pairkv {
 namespace {
 
+constexpr size_t kFlushBytes = size_t{1} << 20U;
+
 class DirectoryStorage final : public BackupStorage {
  public:
   DirectoryStorage(std::filesystem::path directory, FileDescriptor lock)
@@ -56,6 +58,11 @@ class DirectoryStorage final : public BackupStorage {
   absl::Status AppendBytes(const std::string& name, std::string_view bytes) override {
     const std::string path = directory_ / name;
     PAIRKV_TRY(OpenOutput(path));
+    // One large sync at the end would stall the log of a node on the same disk.
+    if ((unflushed_bytes_ += bytes.size()) >= kFlushBytes) {
+      sync_file_range(output_.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+      unflushed_bytes_ = 0;
+    }
     while (!bytes.empty()) {
       const ssize_t result = write(output_.get(), bytes.data(), bytes.size());
       PAIRKV_TRY(CheckResult(result, "write", path));
@@ -100,6 +107,7 @@ class DirectoryStorage final : public BackupStorage {
   FileDescriptor lock_;
   FileDescriptor output_;
   std::string output_path_;
+  size_t unflushed_bytes_ = 0;
 };
 
 absl::StatusOr<FileDescriptor> OpenDirectory(const std::filesystem::path& directory) {

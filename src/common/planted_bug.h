@@ -49,6 +49,9 @@ enum class PlantedBug {
   kCutIgnoresDecisions,         // A backup leaves out a prepared write that has a commit decision.
   kCutIgnoresVotes,             // A backup leaves out a one-round commit that is only prepared.
   kCutAppliesPartialVotes,      // A backup includes a one-round commit that lacks a prepare.
+  kRecoveryTakesFirstCopy,      // A backup from disks does not compare the copies of a bucket.
+  kRecoveryTrustsTwoCopies,     // It takes two copies as proof, however many disks are missing.
+  kRestoreKeepsVersions,        // A restored cluster has no version offset.
   kSuffixStartsAtOwnPosition,   // A survivor omits the entries that its partner may lack.
   kStableBeforeSync,            // An entry counts as stable once the backup has it in memory.
   kBaseDropsItsCopy,            // The base deletes its copy while the backup is log-only.

@@ -1,0 +1,127 @@
+#include "backup/disk_recovery.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "cluster/status_macros.h"
+#include "common/planted_bug.h"
+#include "persistence/log_recovery.h"
+#include "protocol/keys.h"
+#include "replication/bucket_table.h"
+#include "snapshot/bucket_snapshot.h"
+
+namespace pairkv {
+namespace {
+
+// Replays a log as a node does at its start.
+class LogReplay final : public WriteAheadLog::Delegate {
+ public:
+  explicit LogReplay(Runtime& runtime) : buckets_(runtime) {}
+
+  const BucketTable& buckets() const { return buckets_; }
+
+  bool RestoreImage(BucketId bucket, std::string_view image) override {
+    return buckets_.Restore(bucket, image) != nullptr;
+  }
+  bool ReplayEntry(BucketId bucket, std::string_view entry) override {
+    return buckets_.Find(bucket) != nullptr && buckets_.Replay(*buckets_.Find(bucket), entry);
+  }
+  std::unique_ptr<ImageSource> StartImage(BucketId /*bucket*/) override { return nullptr; }
+  size_t GetLiveBytes() const override { return 0; }
+  void OnDurable() override {}
+  void OnLogFailure(const absl::Status& /*reason*/) override {}
+
+ private:
+  BucketTable buckets_;
+};
+
+}  // namespace
+
+absl::StatusOr<DiskRecovery::DiskSummary> DiskRecovery::ReadDisk(Disk& disk,
+                                                                 const std::string& name) {
+  LogReplay replay(runtime_);
+  const absl::StatusOr<RecoveredLog> log = RecoverLog(disk, runtime_.counters(), replay);
+  if (!log.ok()) {
+    return absl::Status(log.status().code(),
+                        fmt::format("{}: {}", name, std::string(log.status().message())));
+  }
+  const LogIdentity& identity = log->identity;
+  if (identity.cluster_id == 0) return DiskSummary{};
+  if (cluster_id_ != 0 && identity.cluster_id != cluster_id_) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} and {} belong to different clusters", disk_names_.begin()->second, name));
+  }
+  cluster_id_ = identity.cluster_id;
+  if (const auto [other, is_new] = disk_names_.emplace(identity.node, name); !is_new) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} and {} both belong to node {}", other->second, name, identity.node));
+  }
+  const std::vector<const Bucket*> buckets = replay.buckets().ListBuckets();
+  for (const Bucket* bucket : buckets) PAIRKV_TRY(AddCopy(bucket->id, bucket->state));
+  return DiskSummary{identity.node, buckets.size()};
+}
+
+absl::Status DiskRecovery::AddCopy(BucketId bucket, const BucketState& state) {
+  buckets_.resize(std::max<size_t>(buckets_.size(), bucket + 1));
+  BucketCopies& copies = buckets_[bucket];
+  const CopyPosition& position = state.position();
+  ++copies.copy_count;
+  if (position.marker_epoch > copies.best_position.marker_epoch) copies.latest_epoch_count = 0;
+  if (position.marker_epoch >= copies.best_position.marker_epoch) ++copies.latest_epoch_count;
+  const bool is_better = IsPlanted(PlantedBug::kRecoveryTakesFirstCopy)
+                             ? copies.copy_count == 1
+                             : position > copies.best_position;
+  if (!is_better) return absl::OkStatus();
+  copies.best_position = position;
+  ByteBuffer records;
+  state.table().records().VisitAll([&](const Record& record) {
+    if (record.GetKey() != kRestoreStateKey) copies.sample_key = record.GetKey();
+    EncodeRecord(record, records);
+  });
+  PAIRKV_TRY(writer_.SetCluster(cluster_id_, static_cast<uint32_t>(buckets_.size())));
+  return writer_.AddBucket(bucket, /*is_delta=*/false, records.view(), SummarizeBucket(state));
+}
+
+// No disk stores the count, and the last buckets may have no copy.
+absl::StatusOr<uint32_t> DiskRecovery::InferBucketCount() const {
+  for (auto count = static_cast<uint32_t>(buckets_.size()); count <= kMaxBucketCount; ++count) {
+    const auto has_own_key = [&](const BucketCopies& copies) {
+      return copies.sample_key.empty() ||
+             &copies == buckets_.data() + ComputeBucket(copies.sample_key, count);
+    };
+    if (std::all_of(buckets_.rbegin(), buckets_.rend(), has_own_key)) return count;
+  }
+  return absl::DataLossError("the keys on the disks fit no number of buckets");
+}
+
+// An acknowledged write is on two disks. So with all disks, one of them may even be an old copy.
+// With one disk missing, no later epoch can have been active without a marker on another disk.
+std::string DiskRecovery::ExplainDoubt(const BucketCopies& copies, size_t missing_disk_count) {
+  if (copies.copy_count == 0) return "no disk has a copy, so the backup has none of its keys";
+  const bool has_two_copies =
+      (missing_disk_count == 0 ? copies.copy_count : copies.latest_epoch_count) >= 2;
+  if (missing_disk_count < 2 || IsPlanted(PlantedBug::kRecoveryTrustsTwoCopies)) {
+    return has_two_copies ? ""
+                          : "only one disk has its latest epoch, and that could be an old copy";
+  }
+  return fmt::format("{} its latest known epoch, but two missing disks could have a later one",
+                     has_two_copies ? "two disks have" : "one disk has");
+}
+
+absl::StatusOr<BackupResult> DiskRecovery::FinishBackup(size_t node_count) {
+  if (buckets_.empty()) return absl::NotFoundError("no disk has a copy of any bucket");
+  PAIRKV_TRY_VALUE(bucket_count, InferBucketCount());
+  buckets_.resize(bucket_count);
+  PAIRKV_TRY(writer_.SetCluster(cluster_id_, bucket_count));
+  const size_t missing_disk_count = node_count - std::min(node_count, disk_names_.size());
+  std::vector<UnprovenBucket> unproven_buckets;
+  for (BucketId bucket = 0; bucket < bucket_count; ++bucket) {
+    std::string reason = ExplainDoubt(buckets_[bucket], missing_disk_count);
+    if (!reason.empty()) unproven_buckets.push_back({bucket, std::move(reason)});
+  }
+  return writer_.Finish(runtime_.GenerateRandom(), runtime_.GetUnixTimeMs(),
+                        std::move(unproven_buckets));
+}
+
+}  // namespace pairkv

@@ -1,0 +1,79 @@
+#include "backup/import_spool.h"
+
+#include <fmt/core.h>
+
+#include <cstdlib>
+#include <filesystem>
+
+#include "cluster/files.h"
+#include "cluster/status_macros.h"
+#include "pairkv/operation.h"
+#include "runtime/file_operations.h"
+#include "store/hash_value.h"
+
+namespace pairkv {
+namespace {
+
+absl::Status CheckSize(std::string_view name, size_t byte_count, size_t max_bytes) {
+  if (byte_count <= max_bytes) return absl::OkStatus();
+  return absl::OutOfRangeError(
+      fmt::format("{} has {} bytes, above the limit of {}", name, byte_count, max_bytes));
+}
+
+absl::Status CheckLimits(const ImportedKey& key) {
+  PAIRKV_TRY(CheckSize("the key", key.key.size(), kMaxKeyBytes));
+  size_t value_bytes = key.value.size();
+  for (const auto& [name, value] : key.fields) {
+    PAIRKV_TRY(CheckSize("a field name", name.size(), kMaxKeyBytes));
+    value_bytes += HashValue::ComputeFieldBytes(name, value);
+  }
+  return CheckSize("the value", value_bytes, kMaxValueBytes);
+}
+
+}  // namespace
+
+absl::StatusOr<ImportSpool> ImportSpool::Create(std::function<void(size_t)> on_progress) {
+  ImportSpool spool;
+  spool.on_progress_ = std::move(on_progress);
+  std::error_code error;
+  spool.directory_ = std::filesystem::temp_directory_path(error);
+  PAIRKV_TRY(ConvertFileError(error, "use the directory in", "TMPDIR"));
+  std::string path = spool.directory_ + "/pairkv-import-XXXXXX";
+  spool.file_.reset(fdopen(mkstemp(path.data()), "w+"));
+  if (spool.file_ == nullptr) return MakeFileError("create a temporary file in", spool.directory_);
+  unlink(path.c_str());
+  return spool;
+}
+
+absl::Status ImportSpool::AddKey(const ImportedKey& key) {
+  PAIRKV_TRY(CheckLimits(key));
+  const std::string bytes = EncodeToString(key);
+  const size_t byte_count = bytes.size();
+  if (std::fwrite(&byte_count, sizeof(byte_count), 1, file_.get()) != 1 ||
+      std::fwrite(bytes.data(), byte_count, 1, file_.get()) != 1) {
+    return MakeFileError("write a temporary file (see TMPDIR) in", directory_);
+  }
+  on_progress_(++key_count_);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<ImportedKey>> ImportSpool::ReadKeys(size_t max_bytes) {
+  if (read_count_ == 0 && std::fseek(file_.get(), 0, SEEK_SET) != 0) {
+    return MakeFileError("write a temporary file (see TMPDIR) in", directory_);
+  }
+  std::vector<ImportedKey> keys;
+  std::string bytes;
+  for (size_t total_bytes = 0; total_bytes < max_bytes && read_count_ < key_count_; ++read_count_) {
+    size_t byte_count = 0;
+    const bool has_size = std::fread(&byte_count, sizeof(byte_count), 1, file_.get()) == 1;
+    bytes.resize(byte_count);
+    if (!has_size || std::fread(bytes.data(), byte_count, 1, file_.get()) != 1 ||
+        !Decode(bytes, keys.emplace_back())) {
+      return MakeFileError("read a temporary file in", directory_);
+    }
+    total_bytes += byte_count + sizeof(ImportedKey) + keys.back().fields.size() * sizeof(Operation);
+  }
+  return keys;
+}
+
+}  // namespace pairkv

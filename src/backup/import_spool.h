@@ -1,0 +1,54 @@
+// Holds the keys of an import in a temporary file, so that all are checked before any is written.
+#ifndef PAIRKV_BACKUP_IMPORT_SPOOL_H_
+#define PAIRKV_BACKUP_IMPORT_SPOOL_H_
+
+#include <cstdio>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "common/codec.h"
+
+namespace pairkv {
+
+struct ImportedKey {
+  struct Field {
+    std::string name;
+    std::string value;
+    PAIRKV_FIELDS(name, value)
+  };
+  std::string key;            // A user key, not escaped.
+  uint64_t expiry_ms = 0;     // Unix time; 0 for none.
+  std::string value;          // Of a string.
+  std::vector<Field> fields;  // Not empty for a hash.
+  PAIRKV_FIELDS(key, expiry_ms, value, fields)
+};
+
+class ImportSpool {
+ public:
+  // `on_progress` receives key_count() after each AddKey.
+  static absl::StatusOr<ImportSpool> Create(std::function<void(size_t)> on_progress);
+
+  size_t key_count() const { return key_count_; }
+
+  // Fails with absl::StatusCode::kOutOfRange if `key` exceeds a limit of the cluster.
+  absl::Status AddKey(const ImportedKey& key);
+  // Returns the next keys in the order of AddKey, about `max_bytes` of them, and none at the end.
+  // No AddKey may follow.
+  absl::StatusOr<std::vector<ImportedKey>> ReadKeys(size_t max_bytes);
+
+ private:
+  ImportSpool() = default;
+
+  std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_{nullptr, std::fclose};
+  std::string directory_;
+  std::function<void(size_t)> on_progress_;
+  size_t key_count_ = 0;
+  size_t read_count_ = 0;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_BACKUP_IMPORT_SPOOL_H_
