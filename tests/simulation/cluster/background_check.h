@@ -31,6 +31,7 @@ class BackgroundCheck {
     status_.Update(absl::InternalError(
         fmt::format("{}\ntime_us={}", description, cluster_.simulation().now().count())));
   }
+  bool is_running() const { return is_running_; }
   void CountEvent(std::string_view name) { cluster_.simulation().counters().Increment(name); }
 
   SimCluster& cluster_;
@@ -54,6 +55,9 @@ std::unique_ptr<BackgroundCheck> StartTypeChangeCheck(SimCluster& cluster);
 // network stalled the pipeline. Long pipelines can overload a slow network.
 std::unique_ptr<BackgroundCheck> StartPipelineCheck(SimCluster& cluster,
                                                     bool allows_long_pipelines);
+// Takes backups into one directory during a LedgerLoad. Each must be a consistent cut. Needs a
+// cluster that loses no bucket.
+std::unique_ptr<BackgroundCheck> StartBackupCheck(SimCluster& cluster);
 
 }  // namespace pairkv
 

@@ -94,6 +94,12 @@ SeedPoolReport RunSeedPool(const SeedPoolOptions& options,
 std::vector<NamedBug> ListPlantedBugs() {
   return {
       {"no_read_confirmation", PlantedBug::kNoReadConfirmation},
+      {"cut_without_hold", PlantedBug::kCutWithoutHold},
+      {"cut_released_early", PlantedBug::kCutReleasedEarly},
+      {"snapshot_sees_later_writes", PlantedBug::kSnapshotSeesLaterWrites},
+      {"delta_ignores_tracker_id", PlantedBug::kDeltaIgnoresTrackerId},
+      {"cut_ignores_decisions", PlantedBug::kCutIgnoresDecisions},
+      {"cut_applies_partial_votes", PlantedBug::kCutAppliesPartialVotes},
       {"no_sealing", PlantedBug::kNoSealing},
       {"acknowledge_one_copy", PlantedBug::kAcknowledgeOneCopy},
       {"acknowledge_before_sync", PlantedBug::kAcknowledgeBeforeSync},

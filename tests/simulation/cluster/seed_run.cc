@@ -15,6 +15,7 @@ using std::chrono::seconds;
 
 // With one fault at a time, no call may fail later than this after it.
 constexpr Duration kMaxOutage = seconds(2);
+constexpr double kBackupProbability = 0.2;
 constexpr double kLargeBucketProbability = 0.06;
 constexpr double kOldFormatProbability = 0.2;
 constexpr double kStaleReadProbability = 0.4;
@@ -144,8 +145,12 @@ absl::Status RunCluster(Simulation& simulation) {
   }
   workload.Start();
   injector.Start();
-  const auto background_checks =
+  auto background_checks =
       StartBackgroundChecks(cluster, has_large_bucket, has_outage_bound, time_scale);
+  if (profile != FaultProfile::kDataLoss && time_scale == 1 &&
+      random.DrawBool(kBackupProbability)) {
+    background_checks.push_back(StartBackupCheck(cluster));
+  }
   const Duration duration =
       profile == FaultProfile::kNone ? seconds(2) : random.DrawDuration(seconds(3), seconds(14));
   // The restart of the controllers is a fault of its own.

@@ -13,23 +13,23 @@ constexpr Duration kRestartDelay = std::chrono::milliseconds(500);
 constexpr Duration kAbandonedCallDelay = std::chrono::milliseconds(1);
 constexpr Duration kPollInterval = std::chrono::milliseconds(100);
 
-std::string GetAddress(const SimProgram& program) {
-  return fmt::format("{}:{}", program.host_name, 7000 + program.index);
-}
-
-std::vector<std::string> ListAddresses(const std::vector<SimProgram*>& programs) {
-  std::vector<std::string> addresses;
-  addresses.reserve(programs.size());
-  for (const SimProgram* program : programs) addresses.push_back(GetAddress(*program));
-  return addresses;
-}
-
 bool IsRespTraffic(const SimFrame& frame) {
   return (frame.sender == "driver" && frame.receiver.starts_with("client")) ||
          (frame.receiver == "driver" && frame.sender.starts_with("client"));
 }
 
 }  // namespace
+
+std::string GetNativeAddress(const SimProgram& program) {
+  return fmt::format("{}:{}", program.host_name, 7000 + program.index);
+}
+
+std::vector<std::string> ListNativeAddresses(const std::vector<SimProgram*>& programs) {
+  std::vector<std::string> addresses;
+  addresses.reserve(programs.size());
+  for (const SimProgram* program : programs) addresses.push_back(GetNativeAddress(*program));
+  return addresses;
+}
 
 std::string GetRespAddress(const SimProgram& client) { return client.host_name + ":6379"; }
 
@@ -47,7 +47,8 @@ SimCluster::SimCluster(Simulation& simulation, const SimClusterOptions& options)
   }
   while (clients_.size() < options.client_count) AddProgram(SimProgram::Kind::kClient);
   for (SimProgram& program : programs_) StartProgram(program);
-  admin_ = AdminClient::Create(driver_, {.controller_addresses = ListAddresses(controllers_)});
+  admin_ =
+      AdminClient::Create(driver_, {.controller_addresses = ListNativeAddresses(controllers_)});
 }
 
 SimCluster::~SimCluster() {
@@ -121,11 +122,11 @@ void SimCluster::StartProgram(SimProgram& program) {
 
 absl::Status SimCluster::CreateInstance(SimProgram& program) {
   SimProcess& process = *program.process;
-  const std::string address = GetAddress(program);
+  const std::string address = GetNativeAddress(program);
   if (program.kind == SimProgram::Kind::kClient) {
     program.client = ClientCore::Create(
         process,
-        {.seed_addresses = ListAddresses(nodes_),
+        {.seed_addresses = ListNativeAddresses(nodes_),
          .timeout = options_.client_timeout,
          .min_load_for_parallel_confirmation =
              program.index == kParallelConfirmationClient || options_.confirms_all_reads_in_parallel
@@ -163,7 +164,7 @@ absl::Status SimCluster::CreateInstance(SimProgram& program) {
                            .listen_address = address,
                            .advertise_address = address,
                            .host = program.host_name,
-                           .controller_addresses = ListAddresses(controllers_),
+                           .controller_addresses = ListNativeAddresses(controllers_),
                            .log = options_.log,
                            .disk_origin = {program.storage->files_id()},
                            .tuning = program.tuning},

@@ -71,6 +71,9 @@ struct SimProgram {
 // Every client program is also a gateway, which listens on this address.
 std::string GetRespAddress(const SimProgram& client);
 
+std::string GetNativeAddress(const SimProgram& program);
+std::vector<std::string> ListNativeAddresses(const std::vector<SimProgram*>& programs);
+
 class SimCluster {
  public:
   // Starts every program.

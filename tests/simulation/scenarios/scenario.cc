@@ -150,13 +150,14 @@ std::string Scenario::Read(const std::string& key, size_t client_index) {
 
 Scenario::MatchedFrame Scenario::RunUntilFrame(FramePredicate predicate, FrameAction action) {
   MatchedFrame matched;
+  bool has_matched = false;
   cluster_.set_frame_hook([&](const SimFrame& frame) {
-    if (matched.sender != nullptr || !predicate(frame)) return FrameAction::kDeliver;
+    if (has_matched || !predicate(frame)) return FrameAction::kDeliver;
+    has_matched = true;
     matched = {cluster_.FindProgram(frame.sender), cluster_.FindProgram(frame.receiver)};
     return action;
   });
-  const bool has_matched =
-      cluster_.RunUntil([&] { return matched.sender != nullptr; }, kStepTimeout);
+  cluster_.RunUntil([&] { return has_matched; }, kStepTimeout);
   PAIRKV_CHECK(has_matched, "the scenario's frame was never sent");
   cluster_.set_frame_hook(nullptr);
   return matched;

@@ -1,0 +1,225 @@
+// Restores and recoveries from disks, each on a range of seeds with random faults.
+#include <gmock/gmock.h>
+
+#include "backup/backup_restorer.h"
+#include "backup/disk_recovery.h"
+#include "protocol/keys.h"
+#include "tests/simulation/cluster/backup_run.h"
+#include "tests/simulation/cluster/convergence.h"
+#include "tests/simulation/cluster/fault_injector.h"
+#include "tests/simulation/scenarios/planted_failure.h"
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace pairkv {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+using testing::HasSubstr;
+
+constexpr uint64_t kSeedCount = 40;
+
+// A serving cluster of a random size, with its own simulation.
+struct RandomCluster {
+  explicit RandomCluster(uint64_t seed)
+      : simulation(seed), log_capture(simulation), cluster(simulation, DrawOptions()) {
+    EXPECT_TRUE(WaitForCheck(cluster, CheckServing, kRecoveryTimeout).ok());
+    cluster.RunFor(seconds(1));
+  }
+
+  SimClusterOptions DrawOptions() {
+    const size_t node_count = random.DrawInteger(3, 7);
+    return {.node_count = node_count,
+            .host_count = node_count,
+            .bucket_count = random.DrawElement<uint32_t>({3, 8, 32}),
+            .one_round = {.max_heat = random.DrawElement<uint8_t>({0, 255})}};
+  }
+
+  Result Execute(std::vector<Operation> operations, CallOptions options = {}) {
+    std::optional<Result> result;
+    cluster.MakeExecutor(0)(std::move(operations), std::move(options),
+                            [&](Result value) { result = std::move(value); });
+    cluster.RunUntil([&] { return result.has_value(); }, kRecoveryTimeout);
+    return result.value();
+  }
+
+  // Returns nullopt if the restore is interrupted after `timeout`.
+  std::optional<absl::Status> Restore(const BackupReader& reader, Duration timeout = seconds(60)) {
+    std::optional<absl::Status> status;
+    const BackupRestorer restorer(cluster.driver(),
+                                  {.seed_addresses = ListNativeAddresses(cluster.nodes())},
+                                  {.request_bytes = 300, .node_window_bytes = 300}, reader,
+                                  [&](absl::Status value) { status = std::move(value); });
+    cluster.RunUntil([&] { return status.has_value(); }, timeout);
+    resume_count += restorer.progress().first_bucket > 0 ? 1 : 0;
+    return status;
+  }
+
+  Simulation simulation;
+  SimRandom& random = simulation.random();
+  ScopedLogCapture log_capture;
+  SimCluster cluster;
+  size_t resume_count = 0;
+};
+
+TEST(RestoreScenario, InterruptedRestoreUnderFaultsEqualsTheBackup) {
+  RandomCluster source(/*seed=*/1);
+  LedgerLoad load(source.cluster, /*session_count=*/8, milliseconds(20));
+  source.cluster.RunFor(seconds(1));
+  MemoryBackupStorage storage;
+  BackupRun(source.cluster, storage).WaitForValues();
+  source.cluster.RunFor(milliseconds(200));
+  const StoredValues expected = BackupRun(source.cluster, storage).WaitForValues();
+  ASSERT_GT(expected.size(), 1000);
+  const BackupReader reader = BackupReader::Open(storage, std::nullopt).value();
+
+  size_t resume_count = 0;
+  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    RandomCluster target(seed);
+    FaultInjector injector(target.cluster, FaultProfile::kOverlapping);
+    injector.Start();
+    std::optional<absl::Status> status;
+    for (int count = 0; count < 8 && !status; ++count) {
+      status = target.Restore(reader, target.random.DrawDuration(milliseconds(5), seconds(3)));
+    }
+    injector.HealCluster();
+    ASSERT_TRUE(WaitForCheck(target.cluster, CheckServing, kRecoveryTimeout).ok());
+    if (!status || absl::IsUnavailable(*status)) status = target.Restore(reader);
+    // The interruption may have come after the last write.
+    ASSERT_TRUE(status->ok() || absl::IsAlreadyExists(*status)) << status->ToString();
+    MemoryBackupStorage copy;
+    EXPECT_TRUE(BackupRun(target.cluster, copy).WaitForValues() == expected);
+    resume_count += target.resume_count;
+  }
+  EXPECT_GT(resume_count, 0);
+}
+
+void RunChecksOfOldVersions() {
+  RandomCluster source(/*seed=*/1);
+  const std::vector<Operation> reward = {MakeIncrement("wallet", 5)};
+  const Result first_result = source.Execute(reward, {.token = "reward"});
+  MemoryBackupStorage storage;
+  BackupRun(source.cluster, storage).WaitForValues();
+  const BackupReader reader = BackupReader::Open(storage, std::nullopt).value();
+  std::set<uint64_t> versions;
+  const auto write_wallet = [&](RandomCluster& cluster) {
+    EXPECT_TRUE(versions.insert(cluster.Execute({MakeGet("wallet")}).results.at(0).version).second);
+    for (int count = 0; count < 20; ++count) {
+      const uint64_t version = cluster.Execute({MakeIncrement("wallet")}).results.at(0).version;
+      EXPECT_TRUE(versions.insert(version).second);
+      const Operation check{OpCode::kCheckVersion,        0, "wallet", "", "",
+                            static_cast<int64_t>(version)};
+      EXPECT_TRUE(cluster.Execute({check, MakeSet("other", "")}).is_committed());
+    }
+  };
+  write_wallet(source);
+  for (const uint64_t seed : {1, 2}) {
+    RandomCluster target(seed);
+    ASSERT_TRUE(target.Restore(reader)->ok());
+    EXPECT_EQ(target.Execute(reward, {.token = "reward"}).results.at(0).number,
+              first_result.results.at(0).number);
+    EXPECT_EQ(target.Execute({MakeGet("wallet")}).results.at(0).value, "5");
+    // The offset is part of the bucket's image.
+    const BucketId bucket = ComputeBucket("wallet", target.cluster.options().bucket_count);
+    const Route route = target.cluster.GetMap().GetRoute(bucket);
+    for (const NodeId node : {route.primary.node, route.backup.node}) {
+      target.cluster.KillProgram(*target.cluster.nodes()[node]);
+      ASSERT_TRUE(WaitForCheck(target.cluster, CheckServing, kRecoveryTimeout).ok());
+      target.cluster.StartProgram(*target.cluster.nodes()[node]);
+      target.cluster.RunFor(seconds(2));
+    }
+    write_wallet(target);
+  }
+}
+
+TEST(RestoreScenario, KeepsTokensAndRepeatsNoVersion) { RunChecksOfOldVersions(); }
+
+TEST(RestoreScenario, RefusesAClusterWithOtherData) {
+  RandomCluster source(/*seed=*/1);
+  MemoryBackupStorage storage;
+  for (const char* key : {"first", "second"}) {
+    source.Execute({MakeSet(key, "value")});
+    BackupRun(source.cluster, storage).WaitForValues();
+  }
+  const BackupReader first = BackupReader::Open(storage, 1).value();
+  const BackupReader second = BackupReader::Open(storage, 2).value();
+  EXPECT_THAT(source.Restore(first)->ToString(), HasSubstr("the cluster has data"));
+
+  RandomCluster target(/*seed=*/2);
+  for (Duration timeout = milliseconds(1);
+       !target.Execute({MakeGet("first")}).results.at(0).found;) {
+    target.Restore(first, timeout += milliseconds(1));
+  }
+  EXPECT_THAT(target.Restore(second)->ToString(), HasSubstr("the cluster has data"));
+  EXPECT_FALSE(target.Execute({MakeGet("second")}).results.at(0).found);
+}
+
+// Kills all nodes of a cluster under faults, and omits `missing_disk_count` disks.
+void RunRecoveryFromDisks(uint64_t seed, size_t missing_disk_count, size_t& prepared_count) {
+  SCOPED_TRACE(fmt::format("seed {}", seed));
+  RandomCluster source(seed);
+  LedgerLoad load(source.cluster, /*session_count=*/8, milliseconds(40));
+  FaultInjector injector(source.cluster, FaultProfile::kSingle);
+  injector.Start();
+  source.cluster.RunFor(source.random.DrawDuration(milliseconds(500), seconds(5)));
+  injector.HealCluster();
+  std::vector<SimProgram*> nodes = source.cluster.nodes();
+  source.random.Shuffle(nodes);
+  for (SimProgram* node : nodes) {
+    source.cluster.KillProgram(*node);
+    node->is_retired = true;
+    source.cluster.RunFor(
+        source.random.DrawElement<Duration>({{}, {}, milliseconds(3), milliseconds(300)}));
+  }
+  load.Stop();
+  source.cluster.RunFor(seconds(3));
+
+  MemoryBackupStorage storage;
+  const auto writer = BackupWriter::Open(storage, /*is_full=*/true).value();
+  DiskRecovery recovery(source.cluster.driver(), *writer);
+  for (size_t index = missing_disk_count; index < nodes.size(); ++index) {
+    const auto disk = nodes[index]->storage->OpenDisk(source.cluster.driver());
+    ASSERT_TRUE(recovery.ReadDisk(*disk, nodes[index]->name).ok());
+  }
+  const absl::StatusOr<BackupResult> result = recovery.FinishBackup(nodes.size());
+  if (missing_disk_count >= 2) {
+    if (!result.ok()) return;
+    EXPECT_EQ(result->manifest.unproven_buckets.size(), result->manifest.bucket_count);
+    return;
+  }
+  ASSERT_TRUE(result.ok()) << result.status().ToString();
+  EXPECT_EQ(result->manifest.bucket_count, source.cluster.options().bucket_count);
+  prepared_count += result->committed_write_count;
+  const bool has_lost_another_disk =
+      std::ranges::any_of(injector.periods(), [](const auto& period) {
+        return period.description.find("destroy_data") != std::string::npos;
+      });
+  if (missing_disk_count > 0 && has_lost_another_disk) return;
+  const absl::Status status =
+      load.CheckCut(ReadStoredValues(storage, 1).value(), source.simulation.now());
+  EXPECT_TRUE(status.ok()) << status.ToString();
+}
+
+void RunRecoveries(size_t missing_disk_count) {
+  size_t prepared_count = 0;
+  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    RunRecoveryFromDisks(seed, missing_disk_count, prepared_count);
+  }
+  EXPECT_TRUE(prepared_count > 0 || missing_disk_count >= 2);
+}
+
+TEST(DiskRecoveryScenario, AllDisksGiveEveryAcknowledgedWrite) { RunRecoveries(0); }
+TEST(DiskRecoveryScenario, OneMissingDiskLosesNothing) { RunRecoveries(1); }
+TEST(DiskRecoveryScenario, TwoMissingDisksProveNothing) { RunRecoveries(2); }
+
+#ifdef PAIRKV_PLANTED_BUGS
+TEST(RestoreScenario, FailsWithPlantedBugs) {
+  ExpectFailureWithPlantedBug(PlantedBug::kRestoreKeepsVersions, RunChecksOfOldVersions);
+  ExpectFailureWithPlantedBug(PlantedBug::kRecoveryTakesFirstCopy, [] { RunRecoveries(0); });
+  ExpectFailureWithPlantedBug(PlantedBug::kRecoveryIgnoresMissingDisks, [] { RunRecoveries(2); });
+}
+#endif
+
+}  // namespace
+}  // namespace pairkv
