@@ -217,7 +217,7 @@ TEST(DiskRecoveryScenario, TwoMissingDisksProveNothing) { RunRecoveries(2); }
 TEST(RestoreScenario, FailsWithPlantedBugs) {
   ExpectFailureWithPlantedBug(PlantedBug::kRestoreKeepsVersions, RunChecksOfOldVersions);
   ExpectFailureWithPlantedBug(PlantedBug::kRecoveryTakesFirstCopy, [] { RunRecoveries(0); });
-  ExpectFailureWithPlantedBug(PlantedBug::kRecoveryIgnoresMissingDisks, [] { RunRecoveries(2); });
+  ExpectFailureWithPlantedBug(PlantedBug::kRecoveryTrustsTwoCopies, [] { RunRecoveries(2); });
 }
 #endif
 
