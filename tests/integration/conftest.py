@@ -4,11 +4,14 @@ import contextlib
 import itertools
 import os
 import shutil
+import subprocess
+from pathlib import Path
 
 import pytest
 from harness import (
     LOOPBACK,
     PAIRKV,
+    REPOSITORY,
     Secrets,
     is_port_open,
     reserve_port_block,
@@ -16,6 +19,8 @@ from harness import (
     run_in_background,
     wait_until,
 )
+
+MISSING_COMMIT_EXIT_CODE = 3  # Of scripts/build-previous-release.
 
 
 @pytest.hookimpl(hookwrapper=True, tryfirst=True)
@@ -76,6 +81,19 @@ def shared_cluster(tmp_path_factory):
 def resp_port(shared_cluster):
     """The RESP port of one node of shared_cluster."""
     return shared_cluster.nodes[0]["resp_port"]
+
+
+@pytest.fixture(scope="session")
+def old_binary():
+    """The program of the last release: PAIRKV_OLD_BINARY, or else built from its commit."""
+    if path := os.environ.get("PAIRKV_OLD_BINARY"):
+        return Path(path).resolve()
+    script = REPOSITORY / "scripts/build-previous-release"
+    result = subprocess.run([script], capture_output=True, text=True)
+    if result.returncode == MISSING_COMMIT_EXIT_CODE:
+        pytest.skip(result.stderr)
+    assert result.returncode == 0, result.stderr
+    return Path(result.stdout.strip()).resolve()
 
 
 @pytest.fixture(scope="session")

@@ -63,7 +63,7 @@ def start_by_hand(exit_stack, copy, name):
     program = ["etcd", "--config-file"]
     if not name.startswith("etcd"):
         program = [copy.binary, name.split("-")[0], "--config"]
-    log = exit_stack.enter_context(open(copy.directory / f"{name}.log", "w"))
+    log = exit_stack.enter_context((copy.directory / f"{name}.log").open("w"))
     exit_stack.enter_context(
         run_in_background(*program, f"{name}.conf", cwd=copy.directory, stderr=log)
     )

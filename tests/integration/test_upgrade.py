@@ -1,7 +1,4 @@
-"""A rolling upgrade from the binary in PAIRKV_OLD_BINARY, with old and new clients under load.
-
-Without that variable both versions are the binary under test. See docs/verification.md.
-"""
+"""A rolling upgrade from the last release, with old and new clients under load."""
 
 import contextlib
 import itertools
@@ -10,6 +7,7 @@ import os
 import re
 import signal
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -17,13 +15,13 @@ import pytest
 from harness import LOOPBACK, PAIRKV, Cluster, run_pairkv, wait_until
 from transfer_load import run_transfers
 
-OLD_PAIRKV = Path(os.environ.get("PAIRKV_OLD_BINARY", PAIRKV)).resolve()
+OLD_FORMAT_VERSION = 2
 ROUND_SECONDS = 3
 VERSION_MARKER = "v3.wal"
 
 
 @contextlib.contextmanager
-def run_checked_load(cluster, directory):
+def run_checked_load(cluster, directory, old_binary):
     """Runs the chaos workload of both versions on the same keys, and checks each round."""
     stop_event = threading.Event()
     seeds = cluster.get_seeds()
@@ -36,7 +34,7 @@ def run_checked_load(cluster, directory):
             *("--key-prefix", f"round{round_number}", "--seed", round_number),
             *("--process-id", process_id, "--duration", ROUND_SECONDS),
             *("--sessions", 12, "--keys", 4, "--history-file", history_file),
-            binary=(OLD_PAIRKV, PAIRKV)[process_id],
+            binary=(old_binary, PAIRKV)[process_id],
         )
         return history_file
 
@@ -98,21 +96,25 @@ def expect_upgraded(cluster):
     cluster.run("verify")
 
 
-@pytest.mark.parametrize("gateway_binary", [OLD_PAIRKV, PAIRKV], ids=["old-client", "new-client"])
+@pytest.mark.parametrize("has_old_gateway", [True, False], ids=["old-client", "new-client"])
 def test_rolling_upgrade_without_a_failed_request(
-    start_cluster, start_gateway, tmp_path, gateway_binary
+    start_cluster, start_gateway, tmp_path, old_binary, has_old_gateway
 ):
-    old_cluster = start_cluster(bucket_count=64, binary=OLD_PAIRKV)
+    old_cluster = start_cluster(bucket_count=64, binary=old_binary)
     cluster = Cluster(old_cluster.directory)
-    gateway_port = start_gateway(cluster, binary=gateway_binary)
-    with run_transfers(gateway_port), run_checked_load(cluster, tmp_path):
+    assert cluster.get_status()["format_version"] == OLD_FORMAT_VERSION
+    gateway_port = start_gateway(cluster, binary=old_binary if has_old_gateway else PAIRKV)
+    with run_transfers(gateway_port), run_checked_load(cluster, tmp_path, old_binary):
         cluster.run("cluster", "restart", "--timeout", 60)
-    expect_upgraded(cluster)
+        expect_upgraded(cluster)
+        # The load goes on at the new format version.
+        time.sleep(ROUND_SECONDS)
+    cluster.run("verify")
 
 
 @pytest.mark.parametrize("upgrades_controllers_first", [True, False])
-def test_failovers_between_old_and_new_nodes(start_cluster, tmp_path, upgrades_controllers_first):
-    old_cluster = start_cluster(bucket_count=64, binary=OLD_PAIRKV)
+def test_failovers_between_old_and_new_nodes(start_cluster, tmp_path, old_binary, upgrades_controllers_first):
+    old_cluster = start_cluster(bucket_count=64, binary=old_binary)
     cluster = Cluster(old_cluster.directory)
     values = {f"key:{index}": b"%d" % index for index in range(1000)}
     cluster.connect().mset(values)
@@ -130,7 +132,7 @@ def test_failovers_between_old_and_new_nodes(start_cluster, tmp_path, upgrades_c
             starter.start_node(node_id)
         cluster.wait_until_balanced()
 
-    with run_checked_load(cluster, tmp_path):
+    with run_checked_load(cluster, tmp_path, old_binary):
         if upgrades_controllers_first:
             upgrade_controllers()
         for node_id in (0, 1):
@@ -146,15 +148,15 @@ def test_failovers_between_old_and_new_nodes(start_cluster, tmp_path, upgrades_c
     assert cluster.connect().mget(values) == list(values.values())
 
 
-def test_held_cluster_rolls_back_and_is_upgraded_later(start_cluster):
-    cluster = start_cluster("--controller-flag=--max-format-version=1", bucket_count=16)
+def test_held_cluster_rolls_back_and_is_upgraded_later(start_cluster, old_binary):
+    cluster = start_cluster(f"--controller-flag=--max-format-version={OLD_FORMAT_VERSION}", bucket_count=16)
     values = {f"key:{index}": b"%d" % index for index in range(100)}
     cluster.connect().mset(values)
-    old_cluster = Cluster(cluster.directory, OLD_PAIRKV)
+    old_cluster = Cluster(cluster.directory, old_binary)
     for node in cluster.nodes:
         assert not (Path(node["data_dir"]) / VERSION_MARKER).exists()
         restart_node(old_cluster, node["id"])
-    assert cluster.get_status()["format_version"] == 1
+    assert cluster.get_status()["format_version"] == OLD_FORMAT_VERSION
     assert cluster.connect().mget(values) == list(values.values())
 
     cluster.stop()
@@ -173,4 +175,4 @@ def test_held_cluster_rolls_back_and_is_upgraded_later(start_cluster):
 def test_new_cluster_starts_at_format_version_3(start_cluster):
     cluster = start_cluster(bucket_count=16)
     assert cluster.get_status()["format_version"] == 3
-    assert re.search(r"Format version +2\n", cluster.run("status").stdout)
+    assert re.search(r"Format version +3\n", cluster.run("status").stdout)
