@@ -111,6 +111,23 @@ absl::Status RunRestart(const ClusterFlags& flags) {
   return RestartRolling(cluster, flags.GetTimeout());
 }
 
+absl::Status RunReload(const ClusterFlags& flags) {
+  PAIRKV_TRY_VALUE(cluster, LocalCluster::Open(flags.directory));
+  const ClusterManifest& manifest = cluster.manifest();
+  // A process only logs an invalid file, so this command checks them first.
+  PAIRKV_TRY(LoadCredentials({manifest.GetNodeSetting("application-password-file"),
+                              manifest.GetNodeSetting("admin-password-file"),
+                              manifest.GetNodeSetting("cluster-password-file")},
+                             {})
+                 .status());
+  for (const ProcessRecord& record : manifest.ListAllRecords()) {
+    if (record.kind == ProcessKind::kEtcd) continue;
+    const absl::Status status = SignalProcess(record.identity, SIGHUP);
+    if (!absl::IsNotFound(status)) PAIRKV_TRY(status);
+  }
+  return absl::OkStatus();
+}
+
 absl::Status RunReplaceEtcd(const ClusterFlags& flags) {
   PAIRKV_TRY_VALUE(cluster, LocalCluster::Open(flags.directory));
   PAIRKV_TRY(ReplaceEtcdMember(cluster, flags.id, flags.GetTimeout()));
@@ -184,6 +201,7 @@ void AddClusterCommands(CLI::App& app, int& exit_code) {
       add_command("restart", "Restart the controllers and nodes, one at a time", RunRestart);
   restart.flags.timeout_seconds = 3600;
   restart.AddTimeout("How long to wait for each step");
+  add_command("reload", "Make the controllers and nodes reread their password files", RunReload);
   add_command("replace-etcd", "Replace an etcd member with an empty one", RunReplaceEtcd)
       .AddId("The member: 0, 1 or 2")
       .AddTimeout("How long to wait for each step");

@@ -6,6 +6,7 @@
 #include <asio/ip/host_name.hpp>
 
 #include "cli/heap.h"
+#include "cli/password_reloader.h"
 #include "cluster/command_line.h"
 #include "cluster/process.h"
 #include "cluster/status_macros.h"
@@ -32,7 +33,9 @@ absl::StatusOr<std::unique_ptr<EventLoop>> StartProcess(const std::string& name,
   return std::move(loop);
 }
 
-absl::Status ServeUntilStopped(EventLoop& loop, HttpServer& http, const ServerFlags& flags) {
+absl::Status ServeUntilStopped(EventLoop& loop, HttpServer& http, const ServerFlags& flags,
+                               const Credentials& credentials) {
+  const PasswordReloader reloader(loop, flags.security, credentials);
   if (!flags.http_address.empty()) PAIRKV_TRY(http.Listen(flags.http_address));
   spdlog::info("pairkv {} started", GetProgramVersion());
   loop.Run();
@@ -100,6 +103,7 @@ absl::StatusOr<FrontEnd> StartFrontEnd(EventLoop& loop, const FrontEndFlags& fla
 }  // namespace
 
 absl::Status RunNode(const NodeFlags& flags) {
+  PasswordReloader::BlockReloadSignal();
   if (flags.use_huge_pages) EnableHugePages();
   NodeOptions options = flags.node;
   PAIRKV_TRY_VALUE(credentials,
@@ -134,12 +138,16 @@ absl::Status RunNode(const NodeFlags& flags) {
   PAIRKV_TRY_VALUE(front_end, StartFrontEnd(*loop, flags.front_end, credentials, {address}));
   HttpServer http(*loop, credentials);
   AddMonitoringRoutes(
-      http, *loop, [&] { return !front_end.is_stopping && node->GetStatus().is_ready; },
-      [&](MetricSet& metrics) {
-        AddNodeMetrics(node->GetStatus(), metrics);
-        front_end.AddMetrics(metrics);
-      });
-  PAIRKV_TRY(ServeUntilStopped(*loop, http, flags.server));
+      http, *loop, flags.server.security.tls,
+      {.is_ready = [&] { return !front_end.is_stopping && node->GetStatus().is_ready; },
+       .add_metrics =
+           [&](MetricSet& metrics) {
+             AddNodeMetrics(node->GetStatus(), metrics);
+             AddDiskMetrics(flags.data_directory, metrics);
+             front_end.AddMetrics(metrics);
+           },
+       .is_live = [&] { return loop->counters().Get("log_failures") == 0; }});
+  PAIRKV_TRY(ServeUntilStopped(*loop, http, flags.server, credentials));
   // The front end goes first, because it is a client of this node.
   if (fatal_error.ok()) front_end.ShutDown(*loop);
   if (fatal_error.ok()) ShutDownServer(*loop, *node, kNodeShutdownTimeout);
@@ -151,6 +159,7 @@ absl::Status RunNode(const NodeFlags& flags) {
 }
 
 absl::Status RunController(const ControllerFlags& flags) {
+  PasswordReloader::BlockReloadSignal();
   ControllerOptions options = flags.controller;
   PAIRKV_TRY_VALUE(
       credentials,
@@ -166,11 +175,13 @@ absl::Status RunController(const ControllerFlags& flags) {
   PAIRKV_TRY_VALUE(store, CreateEtcdStore(*loop, std::move(etcd)));
   PAIRKV_TRY_VALUE(controller, Controller::Start(*loop, std::move(store), std::move(options)));
   HttpServer http(*loop, credentials);
-  AddMonitoringRoutes(
-      http, *loop, [&] { return controller->GetMap().cluster_id() != 0; },
-      [&](MetricSet& metrics) {
-        AddControllerMetrics(controller->IsActive(), controller->GetStatus(), metrics);
-      });
+  AddMonitoringRoutes(http, *loop, flags.server.security.tls,
+                      {.is_ready = [&] { return controller->GetMap().cluster_id() != 0; },
+                       .add_metrics =
+                           [&](MetricSet& metrics) {
+                             AddControllerMetrics(controller->IsActive(), controller->GetStatus(),
+                                                  metrics);
+                           }});
   StatusPage page(*loop);
   http.AddRoute("/", Role::kAdmin, [&](HttpServer::Responder respond) {
     ConnectionSettings settings{.password = credentials.admin_password,
@@ -184,10 +195,11 @@ absl::Status RunController(const ControllerFlags& flags) {
     }
     page.Serve(std::move(settings), std::move(respond));
   });
-  return ServeUntilStopped(*loop, http, flags.server);
+  return ServeUntilStopped(*loop, http, flags.server, credentials);
 }
 
 absl::Status RunGateway(const GatewayFlags& flags) {
+  PasswordReloader::BlockReloadSignal();
   const SecurityOptions& security = flags.server.security;
   PAIRKV_TRY_VALUE(credentials,
                    LoadGatewayCredentials(
@@ -212,10 +224,11 @@ absl::Status RunGateway(const GatewayFlags& flags) {
   });
   HttpServer http(*loop, credentials);
   AddMonitoringRoutes(
-      http, *loop,
-      [&] { return !front_end.is_stopping && front_end.client->GetMap().bucket_count() > 0; },
-      [&](MetricSet& metrics) { front_end.AddMetrics(metrics); });
-  PAIRKV_TRY(ServeUntilStopped(*loop, http, flags.server));
+      http, *loop, security.tls,
+      {.is_ready =
+           [&] { return !front_end.is_stopping && front_end.client->GetMap().bucket_count() > 0; },
+       .add_metrics = [&](MetricSet& metrics) { front_end.AddMetrics(metrics); }});
+  PAIRKV_TRY(ServeUntilStopped(*loop, http, flags.server, credentials));
   front_end.ShutDown(*loop);
   return fatal_error;
 }

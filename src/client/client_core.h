@@ -10,6 +10,7 @@
 #include "pairkv/operation.h"
 #include "policy/tuning.h"
 #include "protocol/client_messages.h"
+#include "protocol/credentials.h"
 #include "protocol/node_key_count.h"
 #include "runtime/runtime.h"
 
@@ -62,7 +63,7 @@ std::shared_ptr<SharedMap> CreateSharedMap();
 
 struct ClientCoreOptions {
   std::vector<std::string> seed_addresses;  // Native addresses of any nodes.
-  std::string password;
+  Password password;
   // Every call completes within this time.
   Duration timeout = std::chrono::milliseconds(2500);
   Duration token_retention = std::chrono::minutes(10);

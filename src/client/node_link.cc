@@ -18,11 +18,12 @@ constexpr Duration kMaxLazyDelay = std::chrono::milliseconds(1);
 }  // namespace
 
 NodeLink::NodeLink(Runtime& runtime, const ClusterMap& map, NodeId node, uint64_t client_id,
-                   std::string password, Handler& handler)
+                   Password password, Handler& handler)
     : runtime_(runtime),
       map_(map),
       handler_(handler),
-      hello_{.password = std::move(password), .target_node = node, .client_id = client_id},
+      password_(std::move(password)),
+      hello_{.target_node = node, .client_id = client_id},
       connect_timer_(runtime, [this] { Connect(); }) {}
 
 void NodeLink::SetEndpoint(const std::string& address, Incarnation incarnation) {
@@ -48,6 +49,7 @@ void NodeLink::Connect() {
     connect_timer_.Start(delay);
     return;
   }
+  hello_.password = password_;
   hello_.cluster_id = map_.cluster_id();
   channel_ =
       std::make_unique<Channel>(runtime_, address_, hello_, static_cast<Channel::Handler&>(*this));

@@ -24,7 +24,7 @@ class NodeLink final : private Channel::Handler {
 
   // `node` is kNoNode for a seed. `map` and `handler` outlive the link.
   NodeLink(Runtime& runtime, const ClusterMap& map, NodeId node, uint64_t client_id,
-           std::string password, Handler& handler);
+           Password password, Handler& handler);
 
   NodeId node() const { return hello_.target_node; }
   const std::string& address() const { return address_; }
@@ -75,6 +75,7 @@ class NodeLink final : private Channel::Handler {
   Runtime& runtime_;
   const ClusterMap& map_;
   Handler& handler_;
+  Password password_;
   Hello hello_;
   std::string address_;
   Incarnation incarnation_ = 0;

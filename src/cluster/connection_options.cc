@@ -37,7 +37,7 @@ absl::StatusOr<ConnectionSettings> ResolveConnection(const ConnectionOptions& op
     return absl::InvalidArgumentError("--dir or --seeds is required");
   }
   PAIRKV_TRY_VALUE(password, ReadPasswordFile(password_file));
-  settings.password = std::move(password);
+  settings.password = password;
   return settings;
 }
 

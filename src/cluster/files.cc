@@ -67,17 +67,21 @@ absl::StatusOr<std::vector<ContentLine>> ReadContentLines(const std::filesystem:
   return lines;
 }
 
-absl::StatusOr<std::string> ReadPasswordFile(const std::string& path) {
-  if (path.empty()) return std::string();
-  PAIRKV_TRY_VALUE(password, ReadTextFile(path));
-  absl::StripAsciiWhitespace(&password);
+absl::StatusOr<Password> ReadPasswordFile(const std::string& path) {
+  if (path.empty()) return Password();
+  PAIRKV_TRY_VALUE(text, ReadTextFile(path));
+  std::vector<std::string> values =
+      absl::StrSplit(text, absl::ByAnyChar("\r\n"), absl::SkipWhitespace());
   constexpr size_t kMaxPasswordBytes = 256;
-  if (password.empty() || password.size() > kMaxPasswordBytes ||
-      password.find_first_of("\r\n") != std::string::npos) {
-    return absl::InvalidArgumentError(fmt::format(
-        "password file {} must hold one line of 1 to {} bytes", path, kMaxPasswordBytes));
+  bool is_valid = values.size() == 1 || values.size() == 2;
+  for (std::string& value : values) {
+    absl::StripAsciiWhitespace(&value);
+    is_valid &= value.size() <= kMaxPasswordBytes;
   }
-  return password;
+  if (is_valid) return Password(std::move(values));
+  return absl::InvalidArgumentError(
+      fmt::format("password file {} must hold one line of 1 to {} bytes, or two during a rotation",
+                  path, kMaxPasswordBytes));
 }
 
 }  // namespace pairkv

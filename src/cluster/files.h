@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "protocol/credentials.h"
 
 namespace pairkv {
 
@@ -26,8 +27,9 @@ struct ContentLine {
 // white space starts a comment.
 absl::StatusOr<std::vector<ContentLine>> ReadContentLines(const std::filesystem::path& path);
 
-// Returns the one line of `path` without surrounding white space, or "" if `path` is empty.
-absl::StatusOr<std::string> ReadPasswordFile(const std::string& path);
+// Returns the one or two lines of `path` without surrounding white space. An empty `path` gives an
+// empty password.
+absl::StatusOr<Password> ReadPasswordFile(const std::string& path);
 
 // Returns OK if `error` is clear, else a status that names `action` and `path`.
 absl::Status ConvertFileError(const std::error_code& error, std::string_view action,

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <asio/ip/address.hpp>
 
 #include "cluster/files.h"
@@ -13,6 +14,11 @@ namespace {
 bool AreAllOrNoneEmpty(const std::string& first, const std::string& second,
                        const std::string& third) {
   return first.empty() == second.empty() && second.empty() == third.empty();
+}
+
+bool HaveCommonValue(const Password& first, const Password& second) {
+  return std::ranges::any_of(first.values(),
+                             [&](const auto& value) { return second.MatchesValue(value); });
 }
 
 }  // namespace
@@ -54,8 +60,10 @@ absl::StatusOr<Credentials> LoadGatewayCredentials(
     if (application.empty())
       return absl::InvalidArgumentError(
           "--application-password-file is required with any other password");
-    if (application != admin && application != cluster && (admin.empty() || admin != cluster))
+    if (!HaveCommonValue(application, admin) && !HaveCommonValue(application, cluster) &&
+        !HaveCommonValue(admin, cluster)) {
       return credentials;
+    }
     return absl::InvalidArgumentError(
         "the application, admin and cluster passwords must differ, because a password grants the "
         "highest role that it matches");

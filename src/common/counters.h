@@ -1,5 +1,5 @@
-// Named event counters. /metrics exports them, and the simulator uses them to show that rare
-// recovery paths ran.
+// Named event counters and histograms. /metrics exports them, and the simulator uses them to show
+// that rare recovery paths ran.
 #ifndef PAIRKV_COMMON_COUNTERS_H_
 #define PAIRKV_COMMON_COUNTERS_H_
 
@@ -8,6 +8,8 @@
 #include <map>
 #include <string>
 #include <string_view>
+
+#include "common/duration_histogram.h"
 
 namespace pairkv {
 
@@ -23,8 +25,13 @@ class Counters {
   void Increment(std::string_view name) { ++Get(name); }
   const Map& values() const { return values_; }
 
+  // The reference stays valid. /metrics exports the histogram as pairkv_`name`_seconds.
+  DurationHistogram& GetHistogram(const std::string& name) { return histograms_[name]; }
+  const std::map<std::string, DurationHistogram>& histograms() const { return histograms_; }
+
  private:
   Map values_;
+  std::map<std::string, DurationHistogram> histograms_;
 };
 
 }  // namespace pairkv

@@ -1,12 +1,66 @@
 #include "monitoring/metrics.h"
 
+#include <openssl/pem.h>
 #include <prometheus/text_serializer.h>
 
 #include <algorithm>
+#include <filesystem>
+#include <limits>
+#include <optional>
 
+#include "cluster/command_line.h"
 #include "cluster/process.h"
 
 namespace pairkv {
+namespace {
+
+double ToSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+// Returns the Unix time at which the first certificate of the PEM file at `path` expires.
+std::optional<time_t> ReadCertificateExpiry(const std::string& path) {
+  if (path.empty()) return std::nullopt;
+  const std::unique_ptr<BIO, decltype(&BIO_free)> file(BIO_new_file(path.c_str(), "r"), BIO_free);
+  if (file == nullptr) return std::nullopt;
+  const std::unique_ptr<X509, decltype(&X509_free)> certificate(
+      PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr), X509_free);
+  tm expiry{};
+  if (certificate == nullptr ||
+      ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &expiry) != 1) {
+    return std::nullopt;
+  }
+  return timegm(&expiry);
+}
+
+// Returns the metrics that do not change while the process runs.
+MetricSet CollectStartMetrics(const TlsOptions& tls) {
+  MetricSet metrics;
+  metrics.Add("build_info", "The release of this program", 1,
+              {{"version", std::string(GetProgramVersion())}});
+  for (const auto& [name, path] :
+       {std::pair{"certificate", tls.certificate_file}, {"ca", tls.ca_file}}) {
+    if (const std::optional<time_t> expiry = ReadCertificateExpiry(path)) {
+      metrics.Add("certificate_expiry_timestamp_seconds", "When the loaded certificate expires",
+                  static_cast<double>(*expiry), {{"file", name}});
+    }
+  }
+  return metrics;
+}
+
+void AddProcessMetrics(const Counters& counters, MetricSet& metrics) {
+  for (const auto& [name, count] : counters.values()) {
+    metrics.Add("events_total", "Events since the process started", static_cast<double>(count),
+                {{"event", name}});
+  }
+  for (const auto& [name, histogram] : counters.histograms()) {
+    metrics.AddHistogram(name + "_seconds", histogram);
+  }
+  const ProcessUsage usage = ReadOwnUsage();
+  metrics.Add("process_cpu_seconds_total", "CPU time", usage.cpu_seconds);
+  metrics.Add("process_resident_memory_bytes", "Resident memory",
+              static_cast<double>(usage.rss_bytes));
+}
+
+}  // namespace
 
 void MetricSet::Add(const std::string& name, const std::string& help, double value, Labels labels) {
   const std::string full_name = "pairkv_" + name;
@@ -18,6 +72,21 @@ void MetricSet::Add(const std::string& name, const std::string& help, double val
     family = families_.insert(family, {.name = full_name, .help = help, .type = type});
   }
   family->metric.push_back({.label = std::move(labels), .counter = {value}, .gauge = {value}});
+}
+
+void MetricSet::AddHistogram(const std::string& name, const DurationHistogram& histogram) {
+  prometheus::ClientMetric::Histogram samples{.sample_sum = ToSeconds(histogram.total_duration())};
+  for (size_t index = 0; index < DurationHistogram::kBucketCount; ++index) {
+    samples.sample_count += histogram.counts()[index];
+    const bool is_last = index + 1 == DurationHistogram::kBucketCount;
+    samples.bucket.push_back(
+        {samples.sample_count, is_last ? std::numeric_limits<double>::infinity()
+                                       : ToSeconds(DurationHistogram::GetUpperBound(index))});
+  }
+  families_.push_back({.name = "pairkv_" + name,
+                       .help = "See docs/monitoring.md",
+                       .type = prometheus::MetricType::Histogram,
+                       .metric = {{.histogram = std::move(samples)}}});
 }
 
 std::string MetricSet::Serialize() const {
@@ -72,33 +141,37 @@ void AddControllerMetrics(bool is_active, const ClusterStatus& status, MetricSet
               static_cast<double>(status.failover_count));
   if (!status.recent_failovers.empty()) {
     metrics.Add("cluster_last_failover_seconds", "From the last eviction until its buckets served",
-                std::chrono::duration<double>(status.recent_failovers.back().duration).count());
+                ToSeconds(status.recent_failovers.back().duration));
   }
 }
 
-void AddMonitoringRoutes(HttpServer& server, Runtime& runtime, std::function<bool()> is_ready,
-                         std::function<void(MetricSet&)> add_metrics) {
+void AddDiskMetrics(const std::string& data_directory, MetricSet& metrics) {
+  std::error_code error;
+  const std::filesystem::space_info space = std::filesystem::space(data_directory, error);
+  if (error) return;
+  metrics.Add("node_disk_bytes", "The size of the data directory's file system",
+              static_cast<double>(space.capacity));
+  metrics.Add("node_disk_free_bytes", "Its free space", static_cast<double>(space.available));
+}
+
+void AddMonitoringRoutes(HttpServer& server, Runtime& runtime, const TlsOptions& tls,
+                         const MonitoredProcess& process) {
   using Responder = HttpServer::Responder;
-  server.AddRoute("/livez", Role::kNone, [](const Responder& respond) { respond({200, "ok\n"}); });
-  server.AddRoute("/readyz", Role::kNone, [is_ready](const Responder& respond) {
-    respond(is_ready() ? HttpResponse{200, "ok\n"} : HttpResponse{503, "not ready\n"});
+  server.AddRoute("/livez", Role::kNone, [process](const Responder& respond) {
+    respond(process.is_live() ? HttpResponse{200, "ok\n"} : HttpResponse{503, "needs a restart\n"});
   });
-  server.AddRoute("/metrics", Role::kAdmin,
-                  [&runtime, is_ready = std::move(is_ready),
-                   add_metrics = std::move(add_metrics)](const Responder& respond) {
-                    MetricSet metrics;
-                    metrics.Add("ready", "1 while /readyz succeeds", is_ready() ? 1 : 0);
-                    add_metrics(metrics);
-                    for (const auto& [name, count] : runtime.counters().values()) {
-                      metrics.Add("events_total", "Events since the process started",
-                                  static_cast<double>(count), {{"event", name}});
-                    }
-                    const ProcessUsage usage = ReadOwnUsage();
-                    metrics.Add("process_cpu_seconds_total", "CPU time", usage.cpu_seconds);
-                    metrics.Add("process_resident_memory_bytes", "Resident memory",
-                                static_cast<double>(usage.rss_bytes));
-                    respond({200, metrics.Serialize(), "text/plain; version=0.0.4"});
-                  });
+  server.AddRoute("/readyz", Role::kNone, [process](const Responder& respond) {
+    respond(process.is_ready() ? HttpResponse{200, "ok\n"} : HttpResponse{503, "not ready\n"});
+  });
+  server.AddRoute(
+      "/metrics", Role::kAdmin,
+      [&runtime, process, start_metrics = CollectStartMetrics(tls)](const Responder& respond) {
+        MetricSet metrics = start_metrics;
+        metrics.Add("ready", "1 while /readyz succeeds", process.is_ready() ? 1 : 0);
+        process.add_metrics(metrics);
+        AddProcessMetrics(runtime.counters(), metrics);
+        respond({200, metrics.Serialize(), "text/plain; version=0.0.4"});
+      });
 }
 
 }  // namespace pairkv

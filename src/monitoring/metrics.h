@@ -11,6 +11,7 @@
 #include "controller/admin.h"
 #include "monitoring/http_server.h"
 #include "protocol/client_messages.h"
+#include "runtime/event_loop.h"
 
 namespace pairkv {
 
@@ -21,6 +22,7 @@ class MetricSet {
 
   // A `name` that ends in "_total" is a counter, and any other a gauge.
   void Add(const std::string& name, const std::string& help, double value, Labels labels = {});
+  void AddHistogram(const std::string& name, const DurationHistogram& histogram);
   std::string Serialize() const;
 
  private:
@@ -31,9 +33,19 @@ void AddNodeMetrics(const NodeStatus& status, MetricSet& metrics);
 // Only the active controller reports the cluster, so that no sample is stale or counted twice.
 void AddControllerMetrics(bool is_active, const ClusterStatus& status, MetricSet& metrics);
 
-// Adds the three routes. /metrics also has the counters of `runtime` and the process's usage.
-void AddMonitoringRoutes(HttpServer& server, Runtime& runtime, std::function<bool()> is_ready,
-                         std::function<void(MetricSet&)> add_metrics);
+// Adds the size and the free space of the file system of `data_directory`.
+void AddDiskMetrics(const std::string& data_directory, MetricSet& metrics);
+
+struct MonitoredProcess {
+  std::function<bool()> is_ready;
+  std::function<void(MetricSet&)> add_metrics;
+  std::function<bool()> is_live = [] { return true; };  // False if only a restart can help.
+};
+
+// Adds the three routes. /metrics also has the counters of `runtime`, the process's version and
+// usage, and the expiry of the certificates that `tls` names now.
+void AddMonitoringRoutes(HttpServer& server, Runtime& runtime, const TlsOptions& tls,
+                         const MonitoredProcess& process);
 
 }  // namespace pairkv
 

@@ -2,20 +2,21 @@
 
 #include <openssl/crypto.h>
 
-namespace pairkv {
-namespace {
+#include <algorithm>
 
-bool MatchPassword(std::string_view expected, std::string_view actual) {
-  return !expected.empty() && expected.size() == actual.size() &&
-         CRYPTO_memcmp(expected.data(), actual.data(), actual.size()) == 0;
+namespace pairkv {
+
+bool Password::MatchesValue(std::string_view candidate) const {
+  return std::ranges::any_of(*values_, [&](const std::string& value) {
+    return !value.empty() && value.size() == candidate.size() &&
+           CRYPTO_memcmp(value.data(), candidate.data(), candidate.size()) == 0;
+  });
 }
 
-}  // namespace
-
 Role Credentials::Authenticate(std::string_view password) const {
-  if (empty() || MatchPassword(cluster_password, password)) return Role::kCluster;
-  if (MatchPassword(admin_password, password)) return Role::kAdmin;
-  if (MatchPassword(application_password, password)) return Role::kApplication;
+  if (empty() || cluster_password.MatchesValue(password)) return Role::kCluster;
+  if (admin_password.MatchesValue(password)) return Role::kAdmin;
+  if (application_password.MatchesValue(password)) return Role::kApplication;
   return Role::kNone;
 }
 

@@ -3,18 +3,43 @@
 #define PAIRKV_PROTOCOL_CREDENTIALS_H_
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace pairkv {
 
 // Each role includes the ones before it.
 enum class Role : uint8_t { kNone, kApplication, kAdmin, kCluster };
 
+// The password of one role. Copies share their values, so ReplaceValues reaches every part of a
+// process. All copies belong to one thread.
+class Password {
+ public:
+  // NOLINTBEGIN(google-explicit-constructor): it stands for the string that it presents.
+  Password(std::string value = "") : Password(std::vector<std::string>{std::move(value)}) {}
+  Password(const char* value) : Password(std::string(value)) {}
+  // The value that outgoing connections present.
+  operator const std::string&() const { return values_->front(); }
+  // NOLINTEND(google-explicit-constructor)
+  // The first of `values` is presented. During a rotation, the second is also accepted.
+  explicit Password(std::vector<std::string> values)
+      : values_(std::make_shared<std::vector<std::string>>(std::move(values))) {}
+
+  bool empty() const { return values_->front().empty(); }
+  const std::vector<std::string>& values() const { return *values_; }
+  bool MatchesValue(std::string_view candidate) const;
+  void ReplaceValues(const Password& other) { *values_ = other.values(); }
+
+ private:
+  std::shared_ptr<std::vector<std::string>> values_;  // Has at least one element.
+};
+
 struct Credentials {
-  std::string application_password;
-  std::string admin_password;
-  std::string cluster_password;
+  Password application_password;
+  Password admin_password;
+  Password cluster_password;
 
   bool empty() const {
     return application_password.empty() && admin_password.empty() && cluster_password.empty();

@@ -20,7 +20,7 @@ struct NodeContext {
   // Adopts a route that arrived from a peer, if it is newer, and acts on it before returning.
   absl::AnyInvocable<void(const Route&)> learn_route;
   Member self;
-  std::string cluster_password;
+  Password cluster_password;
   const Tuning& tuning;
   Duration node_time_offset{};
   // Every node of the cluster reads this version of the log entries. It never decreases.

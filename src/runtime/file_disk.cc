@@ -12,6 +12,7 @@
 
 #include "runtime/file_operations.h"
 #include "runtime/space_reclaimer.h"
+#include "runtime/space_waiter.h"
 #include "runtime/thread_pool.h"
 #include "runtime/zero_fill_pacer.h"
 
@@ -39,10 +40,12 @@ WritableFile OpenForWriting(const std::string& path, int flags) {
   return file;
 }
 
-absl::Status WriteFully(const WritableFile& file, size_t offset, std::string_view bytes) {
+absl::Status WriteFully(const WritableFile& file, size_t offset, std::string_view bytes,
+                        SpaceWaiter& waiter) {
   while (!bytes.empty()) {
-    const ssize_t result =
-        pwrite(file.descriptor.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    const ssize_t result = waiter.RunSystemCall(file.path, [&] {
+      return pwrite(file.descriptor.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    });
     if (result < 0 && errno == EINTR) continue;
     if (result < 0) return MakeFileError("write", file.path);
     bytes.remove_prefix(static_cast<size_t>(result));
@@ -52,10 +55,15 @@ absl::Status WriteFully(const WritableFile& file, size_t offset, std::string_vie
 }
 
 // Writes real zeros, because the first write into a block from fallocate also syncs metadata.
-absl::Status CreateZeroFilledFile(const std::string& path, ZeroFillPacer& pacer) {
+absl::Status CreateZeroFilledFile(const std::string& path, ZeroFillPacer& pacer,
+                                  SpaceWaiter& waiter) {
   alignas(kDiskBlockBytes) static char zeros[kBackgroundWriteBytes];
-  const WritableFile file = OpenForWriting(path, O_CREAT | O_TRUNC);
-  absl::Status status = CheckResult(file.descriptor.get(), "create", path);
+  WritableFile file;
+  const auto create_file = [&] {
+    file = OpenForWriting(path, O_CREAT | O_TRUNC);
+    return file.descriptor.get();
+  };
+  absl::Status status = CheckResult(waiter.RunSystemCall(path, create_file), "create", path);
   size_t end_offset = 0;
   while (status.ok()) {
     const auto [offset, byte_count] = pacer.ClaimChunk();
@@ -66,7 +74,8 @@ absl::Status CreateZeroFilledFile(const std::string& path, ZeroFillPacer& pacer)
     }
     end_offset = offset + byte_count;
     if (byte_count == 0) break;
-    status = WriteFully(file, offset, {zeros, byte_count / kDiskBlockBytes * kDiskBlockBytes});
+    status =
+        WriteFully(file, offset, {zeros, byte_count / kDiskBlockBytes * kDiskBlockBytes}, waiter);
   }
   if (!status.ok()) return status;
   status = CheckResult(ftruncate(file.descriptor.get(), static_cast<off_t>(end_offset)), "truncate",
@@ -100,6 +109,7 @@ class FileDisk final : public Disk {
   ~FileDisk() override {
     *is_alive_ = false;
     pacer_->ShortenFile();
+    space_waiter_.CancelWaits();
     if (!ring_watcher_) return;
     ring_watcher_.reset();
     while (!ring_writes_.empty()) {
@@ -158,7 +168,9 @@ class FileDisk final : public Disk {
     open_files_.erase(name);
     pacer_ = std::make_shared<ZeroFillPacer>(byte_count);
     RunMetadataOperation(
-        [path = GetPath(name), pacer = pacer_] { return CreateZeroFilledFile(path, *pacer); },
+        [this, path = GetPath(name), pacer = pacer_] {
+          return CreateZeroFilledFile(path, *pacer, space_waiter_);
+        },
         std::move(done));
   }
   void AdvanceNewFile(size_t byte_count) override { pacer_->GrantCredit(byte_count); }
@@ -169,7 +181,7 @@ class FileDisk final : public Disk {
              StatusCallback done) override {
     absl::StatusOr<std::shared_ptr<WritableFile>> file = GetOpenFile(name);
     if (!file.ok()) return PostResult(file.status(), std::move(done));
-    PendingWrite write{*std::move(file), offset, bytes, std::move(done)};
+    PendingWrite write{*std::move(file), offset, bytes, std::move(done), loop_.GetTime()};
     if (!SubmitToRing(write)) WriteOnThread(std::move(write));
   }
 
@@ -184,10 +196,11 @@ class FileDisk final : public Disk {
     open_files_.erase(from);
     open_files_.erase(to);
     RunMetadataOperation(
-        [source = GetPath(from), target = GetPath(to)] {
+        [this, source = GetPath(from), target = GetPath(to)] {
           // A rename sets only the change time; see IsCopiedFile.
           utimensat(AT_FDCWD, source.c_str(), nullptr, 0);
-          return CheckResult(rename(source.c_str(), target.c_str()), "rename", source);
+          const auto rename_file = [&] { return rename(source.c_str(), target.c_str()); };
+          return CheckResult(space_waiter_.RunSystemCall(target, rename_file), "rename", source);
         },
         std::move(done));
   }
@@ -214,6 +227,7 @@ class FileDisk final : public Disk {
     size_t offset;
     std::string_view bytes;
     StatusCallback done;
+    Time start_time;
   };
 
   std::string GetPath(const std::string& name) const { return directory_ + "/" + name; }
@@ -242,12 +256,20 @@ class FileDisk final : public Disk {
     });
   }
 
+  // May destroy this object.
+  void FinishWrite(PendingWrite& write, const absl::Status& status) {
+    sync_durations_.RecordDuration(loop_.GetTime() - write.start_time);
+    write.done(status);
+  }
+
   void WriteOnThread(PendingWrite write) {
     loop_.counters().Increment("disk_writes_on_thread");
     write_thread_.Submit([this, write = std::move(write)]() mutable {
-      const absl::Status status = WriteFully(*write.file, write.offset, write.bytes);
+      const absl::Status status = WriteFully(*write.file, write.offset, write.bytes, space_waiter_);
       write.file.reset();
-      PostResult(status, std::move(write.done));
+      loop_.Post([this, is_alive = is_alive_, status, write = std::move(write)]() mutable {
+        if (*is_alive) FinishWrite(write, status);
+      });
     });
   }
 
@@ -290,10 +312,10 @@ class FileDisk final : public Disk {
     PendingWrite write = std::move(ring_writes_.extract(completion->user_data).mapped());
     io_uring_cqe_seen(&ring_, completion);
     if (result == -EIO) {
-      write.done(MakeSystemError(EIO, "write " + write.file->path));
+      FinishWrite(write, MakeSystemError(EIO, "write " + write.file->path));
     } else if (static_cast<size_t>(result) == write.bytes.size()) {
       write.file.reset();
-      write.done(absl::OkStatus());
+      FinishWrite(write, absl::OkStatus());
     } else {
       // A short, cancelled or unsupported write: repeating it completes it or gives its error.
       WriteOnThread(std::move(write));
@@ -313,7 +335,9 @@ class FileDisk final : public Disk {
   uint64_t last_write_id_ = 0;
   // Of the latest CreateFile.
   std::shared_ptr<ZeroFillPacer> pacer_ = std::make_shared<ZeroFillPacer>(0);
+  DurationHistogram& sync_durations_ = loop_.counters().GetHistogram("disk_sync");
   SpaceReclaimer reclaimer_;
+  SpaceWaiter space_waiter_;
   // Separate, so that a write never waits for zero-filling.
   ThreadPool metadata_thread_{1};
   ThreadPool write_thread_{1};

@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import http.client
 import json
 import os
 import random
@@ -53,6 +54,14 @@ def is_port_free(port: int) -> bool:
 def is_port_open(port: int) -> bool:
     with socket.socket() as probe:
         return probe.connect_ex((LOOPBACK, port)) == 0
+
+
+def fetch_path(port: int, path: str, password: str = "") -> tuple[int, str]:
+    """Returns the status code and the body of an HTTP GET."""
+    connection = http.client.HTTPConnection(LOOPBACK, port, timeout=20)
+    connection.request("GET", path, headers={"Authorization": f"Bearer {password}"})
+    response = connection.getresponse()
+    return response.status, response.read().decode()
 
 
 @contextlib.contextmanager

@@ -1,6 +1,5 @@
 """The HTTP endpoints, the alert rules in a real Prometheus, and the status page in a browser."""
 
-import http.client
 import json
 import os
 import re
@@ -10,16 +9,18 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import LOOPBACK, PAIRKV, REPOSITORY, is_port_open, run_in_background, wait_until
+from harness import (
+    LOOPBACK,
+    PAIRKV,
+    REPOSITORY,
+    fetch_path,
+    is_port_open,
+    run_in_background,
+    run_pairkv,
+    wait_until,
+)
 
 ALERT_RULES = REPOSITORY / "packaging/config/alerts.yml"
-
-
-def fetch_path(port, path):
-    connection = http.client.HTTPConnection(LOOPBACK, port, timeout=20)
-    connection.request("GET", path)
-    response = connection.getresponse()
-    return response.status, response.read().decode()
 
 
 def list_http_ports(cluster):
@@ -34,7 +35,20 @@ def test_metrics_are_valid_and_cover_the_alert_rules(shared_cluster, start_gatew
         text = fetch_path(port, "/metrics")[1]
         subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
         names |= set(re.findall(r"pairkv_\w+", text))
+    # test_security.py covers the metric that needs TLS.
+    names.add("pairkv_certificate_expiry_timestamp_seconds")
     assert set(re.findall(r"pairkv_\w+", ALERT_RULES.read_text())) <= names
+
+
+def test_node_exports_its_histograms_and_version(shared_cluster):
+    shared_cluster.connect().mset({f"key:{index}": index for index in range(100)})
+    text = fetch_path(shared_cluster.get_node(0)["http_port"], "/metrics")[1]
+    samples = dict(line.split() for line in text.splitlines() if not line.startswith("#"))
+    version = run_pairkv("--version").stdout.split()[1]
+    assert samples[f'pairkv_build_info{{version="{version}"}}'] == "1"
+    for name in ("pairkv_disk_sync_seconds",):
+        assert samples[name + '_bucket{le="+Inf"}'] == samples[name + "_count"]
+        assert 0 < float(samples[name + "_sum"]) / int(samples[name + "_count"]) < 5
 
 
 def test_node_without_a_controller_is_live_but_not_ready(tmp_path, base_port):

@@ -31,11 +31,15 @@ def test_old_node_is_refused(start_cluster, old_binary):
     cluster.run("cluster", "stop-node", 3)
     data_directory = Path(cluster.get_node(3)["data_dir"])
     files = read_files(data_directory)
-    assert "the log has format version 3, but this program reads only" in run_old_node(old_binary, cluster, 3)
+    assert "the log has format version 3, but this program reads only" in run_old_node(
+        old_binary, cluster, 3
+    )
     assert read_files(data_directory) == files
 
     shutil.rmtree(data_directory)
-    assert "the cluster has format version 3, but the program of node 3" in run_old_node(old_binary, cluster, 3)
+    assert "the cluster has format version 3, but the program of node 3" in run_old_node(
+        old_binary, cluster, 3
+    )
     cluster.start_node(3)
     cluster.wait_until_balanced()
     expect_upgraded(cluster)

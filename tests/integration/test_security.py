@@ -2,6 +2,7 @@
 
 import base64
 import http.client
+import re
 import shutil
 import ssl
 from pathlib import Path
@@ -59,6 +60,19 @@ def test_http_needs_the_admin_role(secure_cluster, secrets):
         codes = [fetch_status_code(context, port, path, password) for password in passwords]
         assert codes == [401, 401, 401, 200]
         assert fetch_status_code(context, port, "/readyz") == 200
+
+
+def test_metrics_have_the_expiry_of_the_certificates(secure_cluster, secrets):
+    context = ssl.create_default_context(cafile=secrets.ca_file)
+    port = secure_cluster.get_node(0)["http_port"]
+    connection = http.client.HTTPSConnection(LOOPBACK, port, context=context, timeout=20)
+    headers = {"Authorization": f"Bearer {secrets.admin_password}"}
+    connection.request("GET", "/metrics", headers=headers)
+    expiry = ssl.cert_time_to_seconds(connection.sock.getpeercert()["notAfter"])
+    text = connection.getresponse().read().decode()
+    samples = dict(re.findall(r'certificate_expiry_timestamp_seconds{file="(\w+)"} (\S+)', text))
+    assert float(samples["certificate"]) == expiry
+    assert expiry - 60 < float(samples["ca"]) <= expiry
 
 
 def test_etcd_needs_a_client_certificate(secure_cluster, secrets):

@@ -113,7 +113,9 @@ def test_rolling_upgrade_without_a_failed_request(
 
 
 @pytest.mark.parametrize("upgrades_controllers_first", [True, False])
-def test_failovers_between_old_and_new_nodes(start_cluster, tmp_path, old_binary, upgrades_controllers_first):
+def test_failovers_between_old_and_new_nodes(
+    start_cluster, tmp_path, old_binary, upgrades_controllers_first
+):
     old_cluster = start_cluster(bucket_count=64, binary=old_binary)
     cluster = Cluster(old_cluster.directory)
     values = {f"key:{index}": b"%d" % index for index in range(1000)}
@@ -149,7 +151,9 @@ def test_failovers_between_old_and_new_nodes(start_cluster, tmp_path, old_binary
 
 
 def test_held_cluster_rolls_back_and_is_upgraded_later(start_cluster, old_binary):
-    cluster = start_cluster(f"--controller-flag=--max-format-version={OLD_FORMAT_VERSION}", bucket_count=16)
+    cluster = start_cluster(
+        f"--controller-flag=--max-format-version={OLD_FORMAT_VERSION}", bucket_count=16
+    )
     values = {f"key:{index}": b"%d" % index for index in range(100)}
     cluster.connect().mset(values)
     old_cluster = Cluster(cluster.directory, old_binary)
