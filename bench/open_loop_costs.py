@@ -23,7 +23,7 @@ from pathlib import Path
 from systems import SYSTEMS, Report, Target, add_common_arguments, start_system
 
 OPERATIONS_PER_CLIENT_SECOND = 300  # As in the main job.
-WARM_UP_SECONDS = 3
+WARM_UP_SECONDS = 4
 ETHERNET_HEADER_BYTES = 14
 UDP_HEADER_BYTES = 8
 SEGMENT_HEADER = struct.Struct("<QQQIBBBB")  # See docs/datagrams.md.

@@ -51,6 +51,7 @@ void ClientSessions::Session::OnClose(Channel& /*channel*/, const absl::Status& 
 
 void ClientSessions::Session::OnRequest(const Request& request) {
   const Caller caller{id_, channel_->remote().client_id, request.id};
+  owner_.context_.runtime.RecordRequest();
   if (request.kind != RequestKind::kFinish) ++open_request_count_;
   const bool continues_request =
       request.kind == RequestKind::kFinish || request.kind == RequestKind::kResolve;
@@ -68,6 +69,10 @@ void ClientSessions::Session::OnRequest(const Request& request) {
 void ClientSessions::Session::SendReply(const Reply& reply) {
   --open_request_count_;
   channel_->Send(reply);
+  if (reply.code != ReplyCode::kCheckFailed) return;
+  // The other callers of a hot key wait until this caller's retry has arrived.
+  channel_->connection().SkipPacketSpacing();
+  owner_.context_.runtime.SuspendPollPacing();
 }
 
 ClientSessions::ClientSessions(NodeContext& context, Handler& handler)
@@ -83,8 +88,11 @@ void ClientSessions::Adopt(std::unique_ptr<Channel> channel) {
   if (hello.client_id != 0) {
     if (const auto previous = session_by_client_.find(hello.client_id);
         previous != session_by_client_.end()) {
-      if (sessions_.at(previous->second)->channel().remote().generation >= hello.generation) {
-        channel->SendRefusal(absl::AbortedError("the client has a channel of a newer generation"));
+      const uint64_t generation = sessions_.at(previous->second)->channel().remote().generation;
+      if (generation >= hello.generation) {
+        channel->SendRefusal(absl::AbortedError(
+            fmt::format("the client has a channel of generation {}, which is not older than {}",
+                        generation, hello.generation)));
         return;
       }
       context_.CountEvent("client_channels_fenced");

@@ -17,9 +17,15 @@ struct TransportTuning {
   // than `min_spaced_packets_per_second`, and so is not the cause of the queue.
   Duration tolerated_queueing_delay = std::chrono::milliseconds(8);
   int64_t min_spaced_packets_per_second = 2000;
+  // A node paces its polls only if each then handles this many requests, and if that lowers the
+  // request rate by less than the share `tolerated_pacing_slowdown`.
+  double min_requests_per_paced_poll = 2;
+  double tolerated_pacing_slowdown = 0.1;
 
   void RandomizeParameters(TuningRandomizer& randomizer) {
     randomizer.ScaleParameters(input_budget, input_slice);
+    randomizer.DrawParameter(min_requests_per_paced_poll, 0, min_requests_per_paced_poll);
+    randomizer.DrawParameter(tolerated_pacing_slowdown, 0, 1);
     randomizer.DrawParameter(tolerated_queueing_delay, Duration::zero(), tolerated_queueing_delay);
     randomizer.DrawParameter(min_spaced_packets_per_second, 0, min_spaced_packets_per_second);
   }

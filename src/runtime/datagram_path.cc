@@ -35,6 +35,7 @@ void DatagramPath::SetReceiveEnabled(bool enabled) {
 }
 
 size_t DatagramPath::Flush(std::string_view bytes, ByteBuffer& tcp_output) {
+  if (!bytes.empty() && std::exchange(skips_packet_spacing_, false)) stream_.ExpireHold();
   const bool is_urgent = non_urgent_bytes_ != bytes.size();
   const size_t sent_bytes = stream_.Flush(bytes, is_urgent, runtime_.GetTime(), tcp_output);
   if (sent_bytes > 0) {

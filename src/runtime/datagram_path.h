@@ -44,6 +44,7 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
 
   // See Connection.
   void AllowLateRetransmission(size_t byte_count) { non_urgent_bytes_ += byte_count; }
+  void SkipPacketSpacing() { skips_packet_spacing_ = true; }
 
   // See HybridStream.
   size_t Flush(std::string_view bytes, ByteBuffer& tcp_output);
@@ -76,6 +77,7 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
   const uint64_t local_token_;
   uint64_t remote_token_ = 0;
   size_t non_urgent_bytes_ = 0;  // Among those of the next flush.
+  bool skips_packet_spacing_ = false;
   bool is_receive_enabled_ = true;
   Time timer_deadline_ = Time::max();
   Timer timer_;

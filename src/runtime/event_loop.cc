@@ -7,7 +7,9 @@
 #include <csignal>
 #include <mutex>
 #include <random>
+#include <thread>
 
+#include "policy/poll_pacer.h"
 #include "runtime/clock.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/file_disk.h"
@@ -24,6 +26,8 @@ constexpr Duration kMaxWaitTimeout = std::chrono::hours(1);
 constexpr Duration kMaxTimerDelay = std::chrono::hours(24 * 365 * 100);
 // A wait that returns this much too late indicates that the process was paused.
 constexpr Duration kPauseThreshold = std::chrono::milliseconds(10);
+// More input than this from one connection is part of a transfer, which a sleep would slow.
+constexpr size_t kMaxPacedInputBytes = size_t{64} << 10U;
 // Bounds how long two in-process connections can answer each other without a poll.
 constexpr int kMaxInProcessRoundCount = 4;
 
@@ -83,6 +87,9 @@ class LinuxEventLoop final : public EventLoop {
   }
   TimerId Defer(Callback callback) override { return timers_.Defer(std::move(callback)); }
   void Cancel(TimerId id) override { timers_.Cancel(id); }
+
+  void RecordRequest() override { poll_pacer_.RecordRequest(); }
+  void SuspendPollPacing() override { poll_pacer_.Suspend(GetTime()); }
 
   absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
                                                    AcceptCallback on_accept) override {
@@ -153,16 +160,20 @@ class LinuxEventLoop final : public EventLoop {
     const Time start_time = UpdateTime();
     const Duration timeout = GetWaitTimeout();
     const uint64_t sequence_limit = timers_.next_sequence();
-    poller_->WaitForEvents(timeout);
+    const Duration delay =
+        timeout > Duration::zero() ? poll_pacer_.GetPollDelay(start_time) : Duration::zero();
+    if (delay > Duration::zero()) std::this_thread::sleep_for(delay);
+    poller_->WaitForEvents(std::max(timeout - delay, Duration::zero()));
     ++iteration_count_;
     const Time wake_time = UpdateTime();
     input_scheduler_.StartBudget();
-    poller_->DispatchEvents();
+    if (poll_pacer_.is_enabled()) poll_pacer_.RecordPoll(wake_time, GetUnixTimeMs());
+    if (poller_->DispatchEvents() > kMaxPacedInputBytes) SuspendPollPacing();
     UpdateTime();
     input_scheduler_.StartBudget();
     // Input that arrived during a pause may have missed this poll. The timers that expired
     // during the pause wait for the next one, so that a timeout never overtakes its reply.
-    const bool was_paused = wake_time > start_time + timeout + kPauseThreshold;
+    const bool was_paused = wake_time > start_time + std::max(timeout, delay) + kPauseThreshold;
     timers_.RunExpired(was_paused ? start_time : wake_time, sequence_limit);
     FinishIteration();
   }
@@ -214,6 +225,7 @@ class LinuxEventLoop final : public EventLoop {
   ConnectionContext tls_connections_{*this, input_scheduler_};
   ConnectionContext socket_connections_{*this, input_scheduler_};
   std::map<std::string, std::weak_ptr<AcceptCallback>> local_listeners_;
+  PollPacer poll_pacer_{options_.poll_interval, options_.tuning, counters()};
   std::mt19937_64 random_ = CreateRandomGenerator();
   bool is_running_ = false;
   Time cached_time_{};

@@ -43,6 +43,12 @@ void HybridConnection::AllowLateRetransmission(size_t byte_count) {
   if (path_ != nullptr && is_output_upgraded_) path_->AllowLateRetransmission(byte_count);
 }
 
+void HybridConnection::SkipPacketSpacing() {
+  if (path_ == nullptr) return;
+  path_->SkipPacketSpacing();
+  if (!output().empty()) RequestFlush();
+}
+
 void HybridConnection::ReceiveFromStream(std::string_view bytes) {
   if (!is_input_upgraded_) return DeliverInput(bytes);
   FlushQueue& flush_queue = context().flush_queue;  // The handler may destroy this connection.

@@ -19,6 +19,7 @@ class HybridConnection : public BufferedConnection, private DatagramPath::Owner 
   void UpgradeOutput() override;
   void UpgradeInput(uint64_t remote_token, std::string_view remainder) final;
   void AllowLateRetransmission(size_t byte_count) final;
+  void SkipPacketSpacing() final;
 
  protected:
   // `datagram_sockets` is null if datagrams are disabled.

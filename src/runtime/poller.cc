@@ -2,6 +2,8 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
+
 #include "absl/time/time.h"
 
 namespace pairkv {
@@ -35,14 +37,15 @@ void Poller::WaitForEvents(Duration timeout) {
   ready_count_ = static_cast<size_t>(result);
 }
 
-void Poller::DispatchEvents() {
+size_t Poller::DispatchEvents() {
+  size_t max_input_bytes = 0;
   for (size_t index = 0; index < ready_count_; ++index) {
     const uint64_t token = events_[index].data.u64;
     const uint32_t flags = events_[index].events;
     const auto descriptor = static_cast<int>(token & UINT32_MAX);
     if (GetToken(descriptor) != token) continue;
     if (entries_[descriptor].interest.receive && (flags & ~uint32_t{EPOLLOUT}) != 0) {
-      ReceiveInput(descriptor);
+      max_input_bytes = std::max(max_input_bytes, ReceiveInput(descriptor));
       if (GetToken(descriptor) != token) continue;
     }
     const Entry& entry = entries_[descriptor];
@@ -51,6 +54,7 @@ void Poller::DispatchEvents() {
     }
   }
   ready_count_ = 0;
+  return max_input_bytes;
 }
 
 uint64_t Poller::GetToken(int descriptor) const {
@@ -84,10 +88,11 @@ int Poller::WaitOnce(Duration timeout) {
   return epoll_wait(epoll_.get(), events_.data(), capacity, static_cast<int>(timeout_ms));
 }
 
-void Poller::ReceiveInput(int descriptor) {
+size_t Poller::ReceiveInput(int descriptor) {
   const ssize_t result = recv(descriptor, buffer_.get(), kReceiveBufferBytes, 0);
-  if (result < 0 && (errno == EAGAIN || errno == EINTR)) return;
+  if (result < 0 && (errno == EAGAIN || errno == EINTR)) return 0;
   entries_[descriptor].watcher->OnReceived(result < 0 ? -errno : result, buffer_.get());
+  return static_cast<size_t>(std::max<ssize_t>(result, 0));
 }
 
 }  // namespace pairkv

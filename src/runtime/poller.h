@@ -43,8 +43,8 @@ class Poller {
 
   // Collects ready events, blocking for at most `timeout`.
   void WaitForEvents(Duration timeout);
-  // Passes the collected events to their watchers.
-  void DispatchEvents();
+  // Passes the collected events to their watchers. Returns the size of the largest input.
+  size_t DispatchEvents();
 
  private:
   // Also the most input that one connection passes to its handler in one iteration.
@@ -60,7 +60,8 @@ class Poller {
   int SetInterest(int descriptor, Interest interest);
   // Returns the result of epoll_wait.
   int WaitOnce(Duration timeout);
-  void ReceiveInput(int descriptor);
+  // Returns the number of received bytes.
+  size_t ReceiveInput(int descriptor);
 
   FileDescriptor epoll_;
   std::vector<Entry> entries_;  // Indexed by descriptor.

@@ -74,6 +74,8 @@ class Connection {
   // The last `byte_count` appended bytes get no reply, and may be retransmitted seconds after a
   // loss unless other output follows. That saves their acknowledgement.
   virtual void AllowLateRetransmission(size_t /*byte_count*/) {}
+  // The next output does not wait for the packet spacing of a congested network.
+  virtual void SkipPacketSpacing() {}
 };
 
 // Stops listening when destroyed.
@@ -106,6 +108,11 @@ class Runtime {
   virtual TimerId Defer(Callback callback) = 0;
   // Ignores an `id` that has run or was cancelled.
   virtual void Cancel(TimerId id) = 0;
+
+  // A loop that serves many requests may wait between its polls; see PollPacer. The first method
+  // counts a client's request. The second announces input that others wait for.
+  virtual void RecordRequest() {}
+  virtual void SuspendPollPacing() {}
 
   // An address is "host:port".
   virtual absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,

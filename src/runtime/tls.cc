@@ -115,6 +115,7 @@ class TlsConnection final : public BufferedConnection, private Connection::Handl
     transport_->UpgradeInput(remote_token, std::exchange(upgraded_input_, {}).view());
   }
   void AllowLateRetransmission(size_t byte_count) override { non_urgent_bytes_ += byte_count; }
+  void SkipPacketSpacing() override { transport_->SkipPacketSpacing(); }
 
  private:
   // Lets OpenSSL use the transport's buffers, so that it keeps none of its own.

@@ -40,6 +40,7 @@ struct ModelOptions {
   std::string fault = "none";
   uint32_t fault_interval_s = 4;
   uint32_t config_latency_ms = 5;
+  uint32_t poll_interval_us = 2000;
   bool prints_counters = false;
 };
 
@@ -53,7 +54,8 @@ SimClusterOptions BuildClusterOptions(const ModelOptions& options) {
                       .max_latency = Duration(2900),
                       .delay_probability = 0.02,
                       .max_delay = milliseconds(30),
-                      .split_probability = 0},
+                      .split_probability = 0,
+                      .poll_interval = Duration(options.poll_interval_us)},
           .storage = {.min_latency = Duration(500), .max_latency = Duration(3000)}};
 }
 
@@ -189,6 +191,7 @@ int main(int argc, char** argv) {
   app.add_option("--config-latency-ms", options.config_latency_ms,
                  "The latency of etcd; raise it for longer outages")
       ->check(CLI::Range(1, 400));
+  app.add_option("--poll-interval-us", options.poll_interval_us, "As for `pairkv node`");
   app.add_flag("--counters", options.prints_counters, "Print the counters of all processes");
   CLI11_PARSE(app, argc, argv);
   return pairkv::RunModel(options);

@@ -34,10 +34,12 @@ struct SimNetworkOptions {
   Duration max_scheduling_delay{50};
   // The share of the calls to Runtime::ShouldYield that return true.
   double yield_probability = 0;
+  // See EventLoopOptions. These two apply to the processes that start from now on.
+  Duration poll_interval{};
+  TransportTuning transport_tuning;
 
   // Whether the processes that start from now on run the product's datagram transport.
   bool uses_datagrams = false;
-  TransportTuning transport_tuning;
   size_t max_segment_bytes = 1448;  // Also the size of the largest datagram.
   double datagram_loss_probability = 0;
   double datagram_duplication_probability = 0;

@@ -22,7 +22,8 @@ SimProcess::SimProcess(SimNetwork& network, const std::string& host, const std::
       clock_offset_(
           simulation_.random().DrawDuration(std::chrono::seconds(1), std::chrono::hours(1000)) -
           simulation_.now()),
-      wall_offset_(kUnixTimeAtStart - clock_offset_) {
+      wall_offset_(kUnixTimeAtStart - clock_offset_),
+      poll_pacer_(network.options().poll_interval, network.options().transport_tuning, counters()) {
   if (network.options().uses_datagrams) datagram_stack_ = std::make_unique<SimDatagramStack>(*this);
 }
 
@@ -101,9 +102,13 @@ void SimProcess::PostFlush(Callback callback) {
 }
 
 void SimProcess::RequestIteration() {
-  if (is_paused_ || std::exchange(is_iteration_pending_, true)) return;
-  const Duration delay =
-      simulation_.random().DrawDuration(Duration(1), network_.options().max_scheduling_delay);
+  if (is_paused_ || is_iteration_pending_) return;
+  ScheduleIteration(
+      simulation_.random().DrawDuration(Duration(1), network_.options().max_scheduling_delay));
+}
+
+void SimProcess::ScheduleIteration(Duration delay) {
+  if (std::exchange(is_iteration_pending_, true)) return;
   simulation_.Schedule(delay, [handle = handle_] {
     if (*handle == nullptr) return;
     (*handle)->is_iteration_pending_ = false;
@@ -113,7 +118,11 @@ void SimProcess::RequestIteration() {
 
 void SimProcess::RunIteration() {
   if (is_paused_) return;
+  if (simulation_.now() < next_poll_time_) {
+    return ScheduleIteration(next_poll_time_ - simulation_.now());
+  }
   running_process = this;
+  if (poll_pacer_.is_enabled()) poll_pacer_.RecordPoll(GetTime(), GetUnixTimeMs());
   const TimerId first_new_id = next_id_;
   if (datagram_stack_ != nullptr) datagram_stack_->StartIteration();
   if (std::exchange(skips_next_poll_, false)) {
@@ -137,6 +146,10 @@ void SimProcess::RunIteration() {
   for (Callback& flush : running_events_) flush();
   running_events_.clear();
   ArmTimer();
+  // As in the real loop, a process with remaining work does not sleep.
+  if (timer_heap_.empty() || timer_heap_.front().deadline > GetTime()) {
+    next_poll_time_ = simulation_.now() + poll_pacer_.GetPollDelay(GetTime());
+  }
 }
 
 void SimProcess::RunCallback(TimerId id) {

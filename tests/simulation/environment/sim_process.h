@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "policy/poll_pacer.h"
 #include "runtime/runtime.h"
 #include "tests/simulation/environment/sim_network.h"
 
@@ -42,6 +43,8 @@ class SimProcess final : public Runtime {
   TimerId Schedule(Duration delay, Callback callback) override;
   TimerId Defer(Callback callback) override;
   void Cancel(TimerId id) override;
+  void RecordRequest() override { poll_pacer_.RecordRequest(); }
+  void SuspendPollPacing() override { poll_pacer_.Suspend(GetTime()); }
   absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
                                                    AcceptCallback on_accept) override;
   std::unique_ptr<Connection> Connect(const std::string& address) override;
@@ -77,6 +80,7 @@ class SimProcess final : public Runtime {
   };
 
   void RequestIteration();
+  void ScheduleIteration(Duration delay);
   void RunIteration();
   void RunCallback(TimerId id);
   TimerId PopTimer();
@@ -104,6 +108,8 @@ class SimProcess final : public Runtime {
   bool is_clock_frozen_ = false;
   bool skips_next_poll_ = false;
   Time pause_time_{};
+  PollPacer poll_pacer_;
+  Time next_poll_time_ = Time::min();  // In simulation time.
   std::unique_ptr<SimDatagramStack> datagram_stack_;
 };
 
