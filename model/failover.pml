@@ -163,9 +163,9 @@ inline start_epoch(new_source, new_target, new_suffix_incarnation) {
 }
 
 #ifdef MUTATION_KEEP_TAIL_OF_BASE
-#define KEPT_WRITES(copy) WRITES(copy)
+#define KEPT_WRITES(n) (epochs[nodes[n].memory.epoch].writes[nodes[n].memory.index])
 #else
-#define KEPT_WRITES(copy) 0
+#define KEPT_WRITES(n) 0
 #endif
 
 /* The source takes the entries that only the log-only holder has. That holder fences first. */
@@ -178,8 +178,10 @@ inline merge_suffix(n) {
      find_fork(MEMORY(n), MEMORY(second).epoch, MEMORY(second).start, MEMORY(second).index);
      if
      :: fork_index > 0 ->
+        i = KEPT_WRITES(n);
         set_copy(MEMORY(n), COMPLETE, MEMORY(second).epoch, MEMORY(second).index,
-                 MEMORY(second).index, KEPT_WRITES(MEMORY(n)));
+                 MEMORY(second).index, i);
+        i = 0;
         CURRENT.suffix_incarnation = 0
      :: else
      fi;
@@ -230,14 +232,9 @@ inline install_copy(n) {
   find_fork(MEMORY(n), epoch, CURRENT.start, CURRENT.marker_index);
   if
   :: fork_index > 0 ->
-     set_copy(MEMORY(n), COMPLETE, epoch, CURRENT.marker_index, CURRENT.marker_index,
-              KEPT_WRITES(MEMORY(n)))
+     set_copy(MEMORY(n), COMPLETE, epoch, CURRENT.marker_index, CURRENT.marker_index, 0)
   :: fork_index == 0 && CURRENT.offered_base != NO_NODE &&
-#ifdef MUTATION_REPLACE_NEEDED_COPY
-     true ->
-#else
      (!IS_NEEDED(n) || (n == second && is_log_only && MEMORY(n).kind == LOG_ONLY)) ->
-#endif
      set_copy(MEMORY(n), LOG_ONLY, epoch, CURRENT.marker_index, CURRENT.start, 0)
   :: else ->
      set_copy(MEMORY(n), COMPLETE, epoch, CURRENT.marker_index, CURRENT.marker_index, 0)
@@ -391,8 +388,7 @@ end:
        nodes[first].has_base_suffix && IS_GREATER(MEMORY(first), MEMORY(n)) ->
        learn_route(n);
        find_fork(MEMORY(n), epoch, base_index, MEMORY(first).index);
-       set_copy(MEMORY(n), COMPLETE, epoch, MEMORY(first).index, MEMORY(first).index,
-                (fork_index > 0 -> KEPT_WRITES(MEMORY(n)) : 0));
+       set_copy(MEMORY(n), COMPLETE, epoch, MEMORY(first).index, MEMORY(first).index, 0);
        fork_index = 0
      }
   :: d_step {

@@ -7,19 +7,20 @@ set(model_directory ${PROJECT_SOURCE_DIR}/model)
 add_test(NAME model COMMAND ${model_directory}/check)
 add_test(NAME model_update COMMAND ${model_directory}/check update.pml)
 add_test(NAME model_one_round COMMAND ${model_directory}/check one_round.pml)
+add_test(NAME model_failover COMMAND ${model_directory}/check failover.pml)
 # The longest test starts first.
 set_tests_properties(model PROPERTIES COST 100)
 
-foreach(model commit.pml update.pml one_round.pml)
+foreach(model commit.pml update.pml one_round.pml failover.pml)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${model_directory}/${model})
   file(READ ${model_directory}/${model} model_text)
   string(REGEX MATCHALL "MUTATION_[A-Z_]+" mutations "${model_text}")
   list(REMOVE_DUPLICATES mutations)
   foreach(mutation IN LISTS mutations)
     string(TOLOWER model_${mutation} test_name)
-    # Only three counterexamples need restarts, and the others are found sooner without them.
+    # Only four counterexamples need restarts, and the others are found sooner without them.
     set(restart_count 0)
-    if(mutation MATCHES "ACKNOWLEDGE_BEFORE_SYNC|UNCONFIRMED_LAZY_COMMIT|TRUST_RESTARTED_NODE")
+    if(mutation MATCHES "ACKNOWLEDGE_(BEFORE_SYNC|FROM_ANY_INCARNATION)|UNCONFIRMED_LAZY_COMMIT|TRUST_RESTARTED_NODE")
       set(restart_count 2)
     endif()
     add_test(NAME ${test_name}

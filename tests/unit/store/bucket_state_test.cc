@@ -104,6 +104,73 @@ TEST_F(BucketStateTest, OneTransactionEqualsItsOperationsInSequence) {
   }
 }
 
+// Returns the next entry of a random history with every entry type.
+std::string DrawEntry(std::mt19937& random, const BucketState& state) {
+  Evaluator evaluator;
+  std::vector<OperationView> operations(1 + random() % 3);
+  for (OperationView& operation : operations) operation = DrawOperation(random);
+  const Evaluation evaluation = evaluator.Evaluate(state, operations, kNowMs);
+  const std::string_view mutations = evaluation.verdict.ok() ? evaluation.mutations : "";
+  const AttemptId attempt{0, static_cast<Epoch>(random() % 2), random() % 3};
+  const StoredResult result{{1, state.position().index}, 1, random(), "result"};
+  switch (random() % 8) {
+    case 0:
+      return EncodeToString(EntryType::kMarker, MarkerEntry{state.position().marker_epoch + 1});
+    case 1:
+      return EncodeToString(EntryType::kPrepare,
+                            PrepareEntry{attempt, {operations[0].key}, mutations, result});
+    case 2:
+      return EncodeToString(EntryType::kResolve, ResolveEntry{attempt, random() % 2 == 0});
+    case 3:
+      return EncodeToString(EntryType::kForget, ForgetEntry{attempt});
+    case 4:
+      return EncodeToString(EntryType::kTrimResults, TrimResultsEntry{random() % 6});
+    default:
+      return EncodeToString(EntryType::kWrite,
+                            WriteEntry{mutations, result, CommitDecision{attempt, {1}, 1}});
+  }
+}
+
+TEST_F(BucketStateTest, RevertRestoresEachEarlierState) {
+  struct Step {
+    uint64_t digest;
+    size_t image_bytes;
+    KeyTable::Expiries expiries;
+    ByteBuffer undo_record;
+  };
+  std::mt19937 random(7);
+  for (int round = 0; round < 3000; ++round) {
+    std::vector<Step> steps;
+    for (size_t remaining = 1 + random() % 12; remaining > 0; --remaining) {
+      Step step{state_.ComputeDigest(), state_.GetImageBytes(), state_.table().expiries()};
+      // A prepare of a locked key is malformed.
+      if (state_.Apply(DrawEntry(random, state_), &step.undo_record))
+        steps.push_back(std::move(step));
+    }
+    for (const size_t kept_count = random() % 3; steps.size() > kept_count; steps.pop_back()) {
+      ASSERT_TRUE(state_.Revert(steps.back().undo_record.view())) << "round " << round;
+      ASSERT_EQ(state_.ComputeDigest(), steps.back().digest) << "round " << round;
+      ASSERT_EQ(state_.GetImageBytes(), steps.back().image_bytes);
+      ASSERT_EQ(state_.table().expiries(), steps.back().expiries);
+    }
+  }
+}
+
+TEST_F(BucketStateTest, UndoRecordOfASmallChangeIsSmall) {
+  const std::string large(size_t{1} << 20U, 'x');
+  Put("string", large);
+  Execute({{.code = OpCode::kHashSet, .key = "hash", .field = "large", .value = large}});
+  const std::vector<OperationView> operations = {
+      {.code = OpCode::kAppend, .key = "string", .value = "y"},
+      {.code = OpCode::kHashSet, .key = "hash", .field = "small", .value = "y"}};
+  const Evaluation evaluation = evaluator_.Evaluate(state_, operations, kNowMs);
+  ByteBuffer undo_record;
+  ASSERT_TRUE(state_.Apply(EncodeToString(EntryType::kWrite, WriteEntry{evaluation.mutations}),
+                           &undo_record));
+  EXPECT_LT(undo_record.size(), 64);
+  EXPECT_FALSE(state_.Revert(undo_record.view().substr(0, undo_record.size() - 1)));
+}
+
 TEST_F(BucketStateTest, StringsMatchReferenceModel) {
   std::mt19937 random(2);
   std::map<std::string, std::string> model;

@@ -1,0 +1,313 @@
+// A failover to a backup that stores only the end of the log. "First" is the member that fails,
+// "survivor" its partner, and "newcomer" the log-only backup. Every duration is simulated time.
+#include <gmock/gmock.h>
+
+#include "replication/messages.h"
+#include "tests/simulation/cluster/convergence.h"
+#include "tests/simulation/scenarios/planted_failure.h"
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace pairkv {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr const char* kKey = "key";
+constexpr const char* kOtherKey = "other";
+
+// One bucket, whose images never arrive until AllowImages.
+class Failover {
+ public:
+  explicit Failover(size_t filler_bytes = size_t{64} << 10U) {
+    constexpr size_t kValueBytes = size_t{16} << 10U;
+    for (size_t index = 0; index < filler_bytes / kValueBytes; ++index) {
+      scenario.Write(fmt::format("filler{}", index), std::string(kValueBytes, 'x'));
+    }
+    scenario.Write(kKey, "before");
+    scenario.Write(kOtherKey, "before");
+    cluster.RunFor(200ms);
+    cluster.set_frame_hook([this](const SimFrame& frame) {
+      if (frame.type == MessageType::kImageChunk) return image_action;
+      return frame.type == MessageType::kBatch && frame.sender == muted_name_
+                 ? FrameAction::kHold
+                 : FrameAction::kDeliver;
+    });
+  }
+
+  Route GetRoute() { return scenario.GetRoute(kKey); }
+  static uint64_t GetCounter(const SimProgram& node, const char* name) {
+    return node.process->counters().Get(name);
+  }
+
+  // Leaves a write of kOtherKey on the primary's disk that its backup never receives.
+  const Scenario::PendingResult& StartUnreplicatedWrite() {
+    muted_name_ = primary.name;
+    const auto& result =
+        scenario.StartCall(0, {MakeSet(kOtherKey, "unacknowledged")}, {.single_attempt = true});
+    cluster.RunFor(10ms);
+    return result;
+  }
+
+  // Returns the log-only backup.
+  SimProgram& WaitUntilServingWithout(const SimProgram& node) {
+    EXPECT_TRUE(
+        cluster.RunUntil([&] { return GetRoute().is_active && !GetRoute().IsHolder(node.index); },
+                         kFailoverTimeout));
+    EXPECT_TRUE(GetRoute().has_log_only_holder());
+    muted_name_.clear();
+    return scenario.GetBackup(kKey);
+  }
+
+  void EraseDisk(SimProgram& node) {
+    cluster.KillProgram(node);
+    node.storage->files().clear();
+  }
+  void RestartNode(SimProgram& node) {
+    cluster.KillProgram(node);
+    cluster.StartProgram(node);
+  }
+  void AllowImages() { image_action = FrameAction::kDeliver; }
+
+  void HealAndExpectValues(const std::string& value, const std::string& other_value = "before") {
+    AllowImages();
+    scenario.HealCluster();
+    ASSERT_EQ(WaitForCheck(cluster, CheckServing, kRecoveryTimeout), absl::OkStatus());
+    EXPECT_EQ(scenario.Read(kKey), value);
+    EXPECT_EQ(scenario.Read(kOtherKey), other_value);
+    scenario.FinishAndCheck();
+  }
+
+  Scenario scenario{/*bucket_count=*/1};
+  SimCluster& cluster = scenario.cluster();
+  SimProgram& primary = scenario.GetPrimary(kKey);
+  SimProgram& backup = scenario.GetBackup(kKey);
+  FrameAction image_action = FrameAction::kDrop;
+
+ private:
+  std::string muted_name_;
+};
+
+TEST(LogOnlyScenario, OutageDoesNotDependOnTheSizeOfTheBucket) {
+  for (const size_t filler_bytes : {size_t{0}, size_t{8} << 20U}) {
+    Failover failover(filler_bytes);
+    const Time start_time = failover.scenario.now();
+    failover.cluster.KillProgram(failover.primary);
+    failover.scenario.Write(kKey, "after");
+    EXPECT_LT(failover.scenario.now() - start_time, 50ms) << filler_bytes;
+    EXPECT_TRUE(failover.GetRoute().has_log_only_holder());
+    EXPECT_EQ(failover.cluster.FetchStatus().value_or(ClusterStatus()).log_only_bucket_count, 1);
+    failover.HealAndExpectValues("after");
+  }
+}
+
+enum class FirstFate { kPaused, kRestarted, kCompactedAndRestarted };
+
+// The first primary has a write that the next epoch reports as not applied.
+void RunSurvivorLossAfterAPrimaryFailed(FirstFate fate) {
+  Failover failover;
+  SimProgram& first = failover.primary;
+  // The first primary stays in its epoch for as long as the scenario needs.
+  failover.scenario.CutLinks(first, failover.cluster.controllers());
+  const auto& unacknowledged = failover.StartUnreplicatedWrite();
+  if (fate == FirstFate::kCompactedAndRestarted) {
+    const uint64_t image_count = Failover::GetCounter(first, "log_compaction_images");
+    for (int count = 0; count < 24; ++count) {
+      failover.scenario.StartCall(0, {MakeSet(kOtherKey, std::string(size_t{48} << 10U, 'y'))},
+                                  {.single_attempt = true});
+    }
+    EXPECT_TRUE(failover.cluster.RunUntil(
+        [&] { return Failover::GetCounter(first, "log_compaction_images") > image_count; }, 1s));
+    failover.cluster.RunFor(20ms);
+  }
+  fate == FirstFate::kPaused ? first.process->Pause() : failover.cluster.KillProgram(first);
+  failover.WaitUntilServingWithout(first);
+  EXPECT_EQ(failover.scenario.WaitForResult(unacknowledged).outcome, Outcome::kUnavailable);
+  failover.scenario.Write(kKey, "after");
+  failover.EraseDisk(failover.backup);
+  failover.cluster.RunFor(200ms);
+  failover.HealAndExpectValues("after");
+}
+
+void RunWithRestartedPrimary() { RunSurvivorLossAfterAPrimaryFailed(FirstFate::kRestarted); }
+void RunWithCompactedPrimary() {
+  RunSurvivorLossAfterAPrimaryFailed(FirstFate::kCompactedAndRestarted);
+}
+
+TEST(LogOnlyScenario, PausedPrimaryReplacesTheSurvivorsDisk) {
+  RunSurvivorLossAfterAPrimaryFailed(FirstFate::kPaused);
+}
+TEST(LogOnlyScenario, RestartedPrimaryReplacesTheSurvivorsDisk) { RunWithRestartedPrimary(); }
+TEST(LogOnlyScenario, CompactedPrimaryReplacesTheSurvivorsDisk) { RunWithCompactedPrimary(); }
+
+// The survivor's unacknowledged write becomes committed in the next epoch, although the base lacks
+// it.
+void RunSurvivorLossAfterABackupFailed() {
+  Failover failover;
+  failover.StartUnreplicatedWrite();
+  failover.cluster.KillProgram(failover.backup);
+  failover.WaitUntilServingWithout(failover.backup);
+  EXPECT_EQ(failover.scenario.Read(kOtherKey), "unacknowledged");
+  failover.EraseDisk(failover.primary);
+  failover.cluster.RunFor(200ms);
+  failover.HealAndExpectValues("before", "unacknowledged");
+}
+
+TEST(LogOnlyScenario, BackupThatIsBehindReplacesTheSurvivorsDisk) {
+  RunSurvivorLossAfterABackupFailed();
+}
+
+// The survivor cannot reach the base, which learns that it is no member.
+void RunBaseThatSeesTheNewRoute() {
+  Failover failover;
+  SimProgram& first = failover.primary;
+  failover.cluster.KillProgram(first);
+  failover.WaitUntilServingWithout(first);
+  failover.scenario.Write(kKey, "after");
+  failover.scenario.CutLinks(first, {&failover.backup});
+  failover.cluster.admin().DrainNode(first.index,
+                                     [](const absl::Status& status) { EXPECT_TRUE(status.ok()); });
+  failover.cluster.RunFor(50ms);
+  failover.cluster.StartProgram(first);
+  failover.cluster.RunFor(200ms);
+  failover.EraseDisk(failover.backup);
+  failover.HealAndExpectValues("after");
+}
+
+TEST(LogOnlyScenario, DrainedBaseKeepsItsCopyUntilTheImageIsInstalled) {
+  RunBaseThatSeesTheNewRoute();
+}
+
+void RunSecondNewcomer() {
+  Failover failover;
+  failover.cluster.KillProgram(failover.primary);
+  SimProgram& newcomer = failover.WaitUntilServingWithout(failover.primary);
+  failover.scenario.Write(kOtherKey, "on the first newcomer");
+  failover.cluster.KillProgram(newcomer);
+  failover.WaitUntilServingWithout(newcomer);
+  EXPECT_EQ(failover.GetRoute().base.member.node, failover.primary.index);
+  failover.scenario.Write(kKey, "after");
+  failover.EraseDisk(failover.backup);
+  failover.cluster.RunFor(200ms);
+  failover.HealAndExpectValues("after", "on the first newcomer");
+}
+
+TEST(LogOnlyScenario, SecondNewcomerGetsTheSuffixFromTheSameBase) { RunSecondNewcomer(); }
+
+TEST(LogOnlyScenario, SuffixSurvivesCompactionAndARestartOfTheNewcomer) {
+  Failover failover;
+  failover.cluster.KillProgram(failover.primary);
+  SimProgram& newcomer = failover.WaitUntilServingWithout(failover.primary);
+  for (int count = 0; count < 12; ++count)
+    failover.scenario.Write(kKey, std::string(size_t{48} << 10U, 'y'));
+  failover.scenario.Write(kKey, "after");
+  EXPECT_GT(Failover::GetCounter(newcomer, "log_compaction_images"), 0);
+  failover.EraseDisk(failover.backup);
+  failover.RestartNode(newcomer);
+  failover.HealAndExpectValues("after");
+}
+
+TEST(LogOnlyScenario, RestartedSurvivorServesWithoutTheBase) {
+  Failover failover;
+  failover.EraseDisk(failover.primary);
+  failover.WaitUntilServingWithout(failover.primary);
+  failover.scenario.Write(kKey, "after");
+  failover.AllowImages();
+  failover.RestartNode(failover.backup);
+  EXPECT_EQ(failover.scenario.Read(kKey), "after");
+  failover.HealAndExpectValues("after");
+}
+
+// The image exceeds the largest batch of the log, and is replayed after the entries that follow it.
+TEST(LogOnlyScenario, StagedImageSurvivesARestartOfTheNewcomer) {
+  Failover failover(/*filler_bytes=*/size_t{256} << 10U);
+  failover.image_action = FrameAction::kHold;
+  failover.EraseDisk(failover.primary);
+  SimProgram& newcomer = failover.WaitUntilServingWithout(failover.primary);
+  failover.cluster.RunFor(500ms);
+  failover.scenario.Write(kKey, "after");
+  failover.AllowImages();
+  failover.scenario.network().ReleaseHeldFrames();
+  failover.scenario.WaitForImages();
+  EXPECT_EQ(Failover::GetCounter(newcomer, "log_staged_images"), 1);
+  failover.EraseDisk(failover.backup);
+  failover.RestartNode(newcomer);
+  failover.HealAndExpectValues("after");
+}
+
+TEST(LogOnlyScenario, LossOfBothOldDisksIsReportedAndAnswersNothing) {
+  Failover failover;
+  failover.EraseDisk(failover.primary);
+  failover.WaitUntilServingWithout(failover.primary);
+  failover.scenario.Write(kKey, "after");
+  failover.EraseDisk(failover.backup);
+  failover.AllowImages();
+  failover.scenario.HealCluster();
+  failover.cluster.RunFor(2s);
+  EXPECT_EQ(failover.scenario.Execute(1, {MakeGet(kKey)}).outcome, Outcome::kUnavailable);
+  const ClusterStatus status = failover.cluster.FetchStatus().value_or(ClusterStatus());
+  ASSERT_EQ(status.refusals.size(), 1);
+  EXPECT_TRUE(status.refusals[0].is_lost);
+  EXPECT_THAT(status.refusals[0].reason, testing::HasSubstr("has only the end of the log"));
+  failover.cluster.admin().ForceRecoverBucket(
+      0, [](const absl::Status& result) { EXPECT_TRUE(result.ok()); });
+  EXPECT_EQ(WaitForCheck(failover.cluster, CheckServing, kRecoveryTimeout), absl::OkStatus());
+}
+
+TEST(LogOnlyScenario, WronglySuspectedPrimaryReturnsWithoutAnImage) {
+  Failover failover;
+  SimProgram& first = failover.primary;
+  const SimProgram& survivor = failover.backup;
+  const uint64_t image_count = Failover::GetCounter(survivor, "epoch_images_sent");
+  failover.StartUnreplicatedWrite();
+  first.process->Pause();
+  failover.WaitUntilServingWithout(first);
+  failover.scenario.network().ReleaseHeldFrames();
+  first.process->Resume();
+  ASSERT_TRUE(failover.cluster.RunUntil([&] { return failover.GetRoute().IsHolder(first.index); },
+                                        kFailoverTimeout));
+  EXPECT_EQ(Failover::GetCounter(first, "copies_rolled_back"), 1);
+  EXPECT_EQ(Failover::GetCounter(survivor, "epoch_images_sent"), image_count);
+  EXPECT_EQ(Failover::GetCounter(survivor, "move_images_sent"), 0);
+  failover.HealAndExpectValues("before");
+}
+
+// After `changed_bytes` of writes, the first node returns with `expected_image_count` images.
+void RunLateReturn(size_t changed_bytes, uint64_t expected_image_count) {
+  Failover failover;
+  SimProgram& first = failover.primary;
+  failover.AllowImages();
+  failover.StartUnreplicatedWrite();
+  failover.cluster.KillProgram(first);
+  failover.WaitUntilServingWithout(first);
+  failover.scenario.network().ReleaseHeldFrames();
+  failover.scenario.WaitForImages();
+  failover.scenario.Write(kKey, std::string(changed_bytes, 'y'));
+  failover.scenario.Write(kKey, "after");
+  failover.cluster.RunFor(10s);
+  failover.cluster.StartProgram(first);
+  ASSERT_TRUE(failover.cluster.RunUntil([&] { return failover.GetRoute().IsHolder(first.index); },
+                                        kFailoverTimeout));
+  EXPECT_EQ(Failover::GetCounter(failover.backup, "move_images_sent"), expected_image_count);
+  failover.HealAndExpectValues("after");
+}
+
+TEST(LogOnlyScenario, RestartedNodeReceivesOnlyWhatChanged) { RunLateReturn(size_t{8} << 10U, 0); }
+TEST(LogOnlyScenario, SurvivorKeepsNoSuffixThatRivalsTheImage) {
+  RunLateReturn(size_t{64} << 10U, 1);
+}
+
+#ifdef PAIRKV_PLANTED_BUGS
+TEST(LogOnlyScenario, FailsWithPlantedBugs) {
+  using enum PlantedBug;
+  ExpectFailureWithPlantedBug(kReplayForgetsUndo, RunWithRestartedPrimary);
+  ExpectFailureWithPlantedBug(kCompactionForgetsUndo, RunWithCompactedPrimary);
+  ExpectFailureWithPlantedBug(kBaseIgnoresSuffix, RunWithRestartedPrimary);
+  ExpectFailureWithPlantedBug(kReportLogOnlyAsComplete, RunWithRestartedPrimary);
+  ExpectFailureWithPlantedBug(kSuffixStartsAtOwnPosition, RunSurvivorLossAfterABackupFailed);
+  ExpectFailureWithPlantedBug(kBaseDropsItsCopy, RunBaseThatSeesTheNewRoute);
+  ExpectFailureWithPlantedBug(kLogOnlyHolderAsBase, RunSecondNewcomer);
+}
+#endif
+
+}  // namespace
+}  // namespace pairkv
