@@ -277,7 +277,7 @@ Callback Faults::DisturbDatagrams(SimProgram& /*target*/) {
   options.datagram_loss_probability = random_.DrawElement<double>({0, 0.01, 0.2, 1});
   options.datagram_duplication_probability = random_.DrawElement<double>({0, 0.05, 0.5});
   options.datagram_reordering_probability = random_.DrawElement<double>({0, 0.02, 0.3});
-  options.max_delay = random_.DrawDuration(milliseconds(1), seconds(5));
+  options.max_delay = random_.DrawDuration(milliseconds(5), seconds(5));
   return [this] { cluster_.network().options() = cluster_.options().network; };
 }
 
