@@ -37,7 +37,6 @@ enum class PlantedBug {
   kUnconfirmedRecoveryAnswer,   // A primary votes or answers "abort" without its backup.
   kUnconfirmedAbortDecision,    // The home aborts on a no vote without confirming its epoch.
   kUnconfirmedDecisionAck,      // A primary with nothing to resolve acknowledges at once.
-  kPartialVoteRevealsEntries,   // A primary votes partially behind an uncommitted entry.
   kForcedEpochKeepsVersions,    // Keys keep their versions in a forced recovery.
   kUnconfirmedLazyCommit,       // A lazy entry counts as synced by any run of the backup's process.
   kCutWithoutHold,              // A node commits writes while others have not taken their snapshot.
@@ -60,7 +59,9 @@ enum class PlantedBug {
   kBaseIgnoresSuffix,           // The base starts an epoch without the log-only holder's entries.
   kReplayForgetsUndo,           // A restarted primary cannot take back its last entries.
   kCompactionForgetsUndo,       // Nor can one whose log was compacted.
-  kOnePartialVote,              // The home takes the primary's partial vote for a whole one.
+  kSettleReservedVersions,      // A settled index covers a version whose write is still pending.
+  kStampIgnoresReservedVersion,  // A read stamp stays the same after a write at a reserved version.
+  kOnePartialVote,               // The home takes the primary's partial vote for a whole one.
 };
 
 #ifdef PAIRKV_PLANTED_BUGS

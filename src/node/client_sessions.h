@@ -8,7 +8,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "node/map_publisher.h"
-#include "transaction/transaction_context.h"
+#include "transaction/responder.h"
 
 namespace pairkv {
 

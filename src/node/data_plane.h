@@ -11,11 +11,7 @@
 #include "replication/copy_receiver.h"
 #include "replication/view_changer.h"
 #include "snapshot/snapshot_server.h"
-#include "transaction/bucket_reader.h"
-#include "transaction/bucket_sweeper.h"
-#include "transaction/one_round_recovery.h"
-#include "transaction/participant.h"
-#include "transaction/request_executor.h"
+#include "transaction/transaction_layer.h"
 
 namespace pairkv {
 
@@ -34,14 +30,17 @@ class DataPlane final : private PeerNetwork::Handler,
 
   size_t client_count() const { return sessions_.size(); }
   size_t copy_count() const { return copy_sender_.copy_count(); }
+  Duration GetOldestLockAge() const { return transactions_.GetOldestLockAge(); }
   HeatTracker& heat_tracker() { return transactions_.heat_tracker(); }
 
  private:
   bool OnPeerMessage(NodeId peer, MessageType type, std::string_view payload) override;
   void OnPeerReset(NodeId peer) override;
-  void OnPrimaryStarted(Bucket& bucket) override;
-  void OnPrimaryEnded(BucketId bucket) override;
-  void OnRequest(const Caller& caller, const Request& request) override;
+  void OnPrimaryStarted(Bucket& bucket) override { transactions_.OnPrimaryStarted(bucket); }
+  void OnPrimaryEnded(BucketId bucket) override { transactions_.OnPrimaryEnded(bucket); }
+  void OnRequest(const Caller& caller, const Request& request) override {
+    transactions_.OnRequest(caller, request);
+  }
   void OnStallReport(BucketId bucket) override { backup_.OnStallReport(bucket); }
   NodeStatus GetStatus() override { return get_status_(); }
 
@@ -56,16 +55,7 @@ class DataPlane final : private PeerNetwork::Handler,
   ViewChanger view_changer_;
   SnapshotServer snapshot_server_{context_, replicator_};
   ClientSessions sessions_;
-  TransactionContext transactions_;
-  LockWaiters lock_waiters_;
-  OutcomeAnnouncer announcer_;
-  PartialVoter partial_voter_{transactions_};
-  Participant participant_;
-  OneRoundRecovery recovery_;
-  Coordinator coordinator_;
-  RequestExecutor executor_;
-  BucketSweeper sweeper_;
-  BucketReader bucket_reader_{transactions_, backup_};
+  TransactionLayer transactions_;
 };
 
 }  // namespace pairkv

@@ -230,7 +230,8 @@ class NodeImpl final : public Node,
     uint64_t& result_count = gauges["result_records"];
     uint64_t& outcome_count = gauges["outcome_records"];
     uint64_t& prepared_count = gauges["prepared_transactions"];
-    uint64_t& oldest_prepared_ms = gauges["oldest_prepared_ms"];
+    gauges["oldest_prepared_ms"] =
+        data_plane_ ? ToMilliseconds(data_plane_->GetOldestLockAge()) : 0;
     for (const Bucket* bucket : buckets_.ListBuckets()) {
       const BucketState& state = bucket->state;
       backup_count += bucket->backup_epoch != 0 ? 1 : 0;
@@ -241,10 +242,6 @@ class NodeImpl final : public Node,
       ++primary_count;
       outcome_count += state.outcomes().size();
       prepared_count += state.prepared_writes().size();
-      for (const auto& [attempt, prepared] : state.prepared_writes()) {
-        oldest_prepared_ms = std::max<uint64_t>(
-            oldest_prepared_ms, ToMilliseconds(runtime_.GetTime() - prepared.prepare_time));
-      }
     }
     std::vector<NodeStatus::Metric> metrics;
     metrics.reserve(gauges.size());

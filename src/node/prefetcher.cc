@@ -116,10 +116,10 @@ void Prefetcher::AddBatchedReads(std::string_view items) {
 }
 
 void Prefetcher::AddVote(const AttemptId& id) {
-  if (const Attempt* attempt = coordinator_.FindAttempt(id)) {
-    PrefetchObject(attempt);
+  if (const Attempt* attempt = transactions_.coordinator().FindAttempt(id)) {
+    PrefetchObject(attempt->transaction.get());
     AddBucket(id.home);
-    voting_attempts_.push_back(attempt);
+    voting_transactions_.push_back(attempt->transaction.get());
   }
 }
 
@@ -172,17 +172,17 @@ void Prefetcher::PrefetchBuckets() {
 }
 
 void Prefetcher::PrefetchHomeOperations() {
-  for (const Attempt* attempt : voting_attempts_) {
-    const Attempt::Part& home = attempt->GetHomePart();
-    for (uint32_t index = 0; index < std::min<size_t>(home.end - home.begin, kMaxItemCount);
-         ++index) {
-      const OperationView& operation = attempt->operations[attempt->GetRequestIndex(home, index)];
+  for (const SplitTransaction* transaction : voting_transactions_) {
+    const SplitTransaction::Part& home = transaction->home_part();
+    for (uint32_t index = 0; index < std::min<size_t>(home.size(), kMaxItemCount); ++index) {
+      const OperationView& operation =
+          transaction->operations()[transaction->GetRequestIndex(home, index)];
       PrefetchString(operation.key);
       PrefetchString(operation.value);
       AddKey(home.bucket, operation.key, IsWrite(operation.code));
     }
   }
-  voting_attempts_.clear();
+  voting_transactions_.clear();
 }
 
 void Prefetcher::PrefetchPendingTransactions() {

@@ -7,7 +7,7 @@
 
 #include "protocol/channel.h"
 #include "replication/bucket_table.h"
-#include "transaction/coordinator.h"
+#include "transaction/transaction_layer.h"
 
 namespace pairkv {
 
@@ -17,10 +17,10 @@ namespace pairkv {
 // malformed frames. See journal/cache-misses.md.
 class Prefetcher final : public FramePreviewer {
  public:
-  // `coordinator` and `transactions` may be constructed later.
-  Prefetcher(const BucketTable& buckets, const ClusterMap& map, const Coordinator& coordinator,
-             const TransactionContext& transactions)
-      : buckets_(buckets), map_(map), coordinator_(coordinator), transactions_(transactions) {}
+  // `transactions` may be constructed later.
+  Prefetcher(const BucketTable& buckets, const ClusterMap& map,
+             const TransactionLayer& transactions)
+      : buckets_(buckets), map_(map), transactions_(transactions) {}
 
   void AddFrame(MessageType type, std::string_view payload) override;
   void Finish() override;
@@ -64,12 +64,11 @@ class Prefetcher final : public FramePreviewer {
 
   const BucketTable& buckets_;
   const ClusterMap& map_;
-  const Coordinator& coordinator_;
-  const TransactionContext& transactions_;
+  const TransactionLayer& transactions_;
   std::vector<BucketLookup> bucket_lookups_;
   std::vector<KeyLookup> key_lookups_;
   std::vector<const Record*> records_;
-  std::vector<const Attempt*> voting_attempts_;
+  std::vector<const SplitTransaction*> voting_transactions_;
   std::vector<AttemptLookup> prepared_lookups_;
   std::vector<BucketId> outcome_buckets_;
 };

@@ -26,6 +26,10 @@ struct OperationView {
   PAIRKV_FIELDS(code, flags, key, field, value, number)
 };
 
+// In the flags of a kCheckVersion of a RequestKind::kExecuteOptimistic. The caller reads its keys
+// again before it retries, so the home keeps no lock for it and does not tell it a pending value.
+inline constexpr uint8_t kRetryRereadsKeys = 1U << 0U;
+
 // An OperationResult that borrows its value. For kHashGetAll, `value` is the items, each encoded
 // as a string, without a count.
 struct ResultView {
@@ -150,10 +154,7 @@ struct VerifyReport {
 // apply. For kResolve, only kNotApplied says so of the original attempt.
 enum class ReplyCode : uint8_t {
   kOk,
-  // At failed_index. Body: empty, or a ResultView with `found`, the key's `heat`, and the home
-  // bucket and epoch of the lock's owner as `number` and `version`. For a one-round owner, `value`
-  // is its encoded PrepareHeader::sequence.
-  kConflict,
+  kConflict,     // At failed_index. Body: ConflictBody, or empty.
   kCheckFailed,  // At failed_index. Body: the ResultView of the checked key or field.
   kInvalid,      // `error`, at failed_index.
   kWrongRoute,   // The node is not the active primary of this epoch. Body: its Route, or empty.
@@ -168,6 +169,16 @@ enum class ReplyCode : uint8_t {
 constexpr bool IsDefiniteFailure(ReplyCode code) {
   return code == ReplyCode::kCheckFailed || code == ReplyCode::kInvalid;
 }
+
+// The body of a ReplyCode::kConflict that has met a lock.
+struct ConflictBody {
+  bool has_owner = true;
+  uint8_t log2_write_rate = 0;  // Of the locked key, as ResultView::heat.
+  Epoch owner_epoch = 0;        // Of the owner's home; 0 in a one-round commit.
+  int64_t owner_home = 0;
+  std::string owner_sequence;  // The encoded PrepareHeader::sequence of a one-round owner.
+  PAIRKV_FIELDS(has_owner, log2_write_rate, owner_epoch, owner_home, owner_sequence)
+};
 
 struct Reply {
   static constexpr MessageType kType = MessageType::kReply;

@@ -41,7 +41,6 @@ struct alignas(kCacheLineBytes) Bucket {
   NodeId backup_node = kNoNode;      // With primary_epoch.
   Time primary_start_time{};         // With primary_epoch.
   uint64_t last_batch_sequence = 0;  // Of the last entry that a reader must wait for.
-  bool is_watched = false;           // By the transaction layer's timers.
   bool is_log_only = false;          // The copy is `suffix`, and `state` is empty.
   // The last entries of the log. A complete copy keeps them only for a node that lacks them, and
   // drops them when they exceed `max_suffix_bytes`.

@@ -21,7 +21,7 @@ BucketState::LockKey MakeLockKey(std::string_view key) { return {HashBytes(key),
 bool AreValidMutations(std::string_view mutations) {
   Decoder decoder(mutations);
   for (Mutation mutation; !decoder.empty();) {
-    if (!decoder.Read(mutation) || mutation.type > MutationType::kHashDelete) return false;
+    if (!decoder.Read(mutation) || mutation.type > MutationType::kPutAtVersion) return false;
   }
   return true;
 }
@@ -254,7 +254,8 @@ void BucketState::ApplyMutations(std::string_view mutations, LogIndex version,
   Decoder decoder(mutations);
   for (Mutation mutation; !decoder.empty() && decoder.Read(mutation);) {
     undo_.AddInverse(table_, mutation);
-    ApplyMutation(mutation, version, results);
+    const bool has_version = mutation.type == MutationType::kPutAtVersion;
+    ApplyMutation(mutation, has_version ? mutation.version : version, results);
   }
 }
 

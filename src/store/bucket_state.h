@@ -42,19 +42,6 @@ struct PreparedWrite {
   std::string encoded_entry;
   PrepareEntry entry;  // Refers to `encoded_entry`.
 
-  // The state of a QuerySchedule.
-  struct Queries {
-    Time last_time{};
-    uint32_t count = 0;  // Since the last failure or the first waiter.
-    bool has_met_failure = false;
-    bool has_had_waiters = false;
-  };
-
-  // Not replicated; only the primary uses them.
-  mutable Time prepare_time{};
-  mutable Queries queries;
-  mutable BucketList prepared_buckets;  // Those of PrepareEntry::buckets that have voted to commit.
-
   LockMode GetLockMode() const {
     return entry.mutations.empty() ? LockMode::kShared : LockMode::kExclusive;
   }
@@ -65,11 +52,6 @@ struct PreparedWrite {
 struct OutcomeRecord {
   CommitDecision decision;
   std::string results;  // Only with CommitDecision::results_bucket.
-
-  // Not replicated; only the primary uses them.
-  mutable bool is_durable = false;  // On both members, so it may be announced.
-  mutable Time announce_time{};
-  mutable BucketList unacknowledged;
 };
 
 class KeyObserver {

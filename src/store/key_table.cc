@@ -61,6 +61,7 @@ void KeyTable::Apply(const Mutation& mutation, LogIndex version, std::string_vie
       suffix = results;
       [[fallthrough]];
     case MutationType::kPut:
+    case MutationType::kPutAtVersion:
       view = {ValueType::kString, version, mutation.expiry_ms, mutation.value};
       break;
     case MutationType::kAppend:

@@ -17,10 +17,11 @@ enum class MutationType : uint8_t {
   kPut,             // value, expiry_ms.
   kPutWithResults,  // As kPut, with the transaction's results appended to the value.
   kDelete,
-  kAppend,      // value.
-  kSetExpiry,   // expiry_ms.
-  kHashPut,     // field, value.
-  kHashDelete,  // field. Deleting the last field deletes the key.
+  kAppend,        // value.
+  kSetExpiry,     // expiry_ms.
+  kHashPut,       // field, value.
+  kHashDelete,    // field. Deleting the last field deletes the key.
+  kPutAtVersion,  // As kPut, with `version`. From format 3 on.
 };
 
 // A change to one key whose effect depends on neither a clock nor a condition.
@@ -30,7 +31,9 @@ struct Mutation {
   std::string_view field;
   std::string_view value;
   uint64_t expiry_ms = 0;
+  LogIndex version = 0;  // The index of an earlier, empty entry.
   PAIRKV_FIELDS(type, key, field, value, expiry_ms)
+  PAIRKV_FIELDS_IF(type == MutationType::kPutAtVersion, version)
 };
 
 // One try at a two-phase commit.
@@ -44,6 +47,10 @@ struct AttemptId {
 
   bool is_one_round() const { return epoch == 0; }
   auto operator<=>(const AttemptId&) const = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const AttemptId& id) {
+    return Hash::combine(std::move(hash), id.home, id.sequence, id.client_id);
+  }
 };
 
 // Orders the results of one bucket without trusting a clock: an epoch has only one primary, and

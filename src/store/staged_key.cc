@@ -43,6 +43,7 @@ void StagedKey::Stage(const Mutation& mutation, LogIndex version) {
   view_.version = version;
   switch (mutation.type) {
     case MutationType::kPut:
+    case MutationType::kPutAtVersion:
     case MutationType::kPutWithResults:
       Replace({ValueType::kString, version, mutation.expiry_ms, mutation.value});
       break;

@@ -1,107 +1,85 @@
-// The home's record of one two-phase commit, up to the decision.
+// A transaction at its home, from its arrival to its decision.
 #ifndef PAIRKV_TRANSACTION_ATTEMPT_H_
 #define PAIRKV_TRANSACTION_ATTEMPT_H_
 
+#include <memory>
 #include <optional>
-#include <span>
-#include <string>
 
-#include "protocol/bucket_groups.h"
-#include "transaction/transaction_context.h"
+#include "common/check.h"
+#include "policy/ticket.h"
+#include "transaction/lock_waiters.h"
+#include "transaction/vote_round.h"
 
 namespace pairkv {
 
-inline bool IsKeyVersionCheck(const OperationView& operation) {
-  return operation.code == OpCode::kCheckVersion && (operation.flags & kOnField) == 0;
+enum class AttemptMode : uint8_t {
+  kPlain,
+  kUnlocksReads,        // RequestKind::kExecuteValidated.
+  kRetriesFailedCheck,  // RequestKind::kExecuteOptimistic: uses the ReservationTable.
+  kFollowsConflict,     // RequestKind::kExecuteAfterConflict: uses the OverlapQueue.
+};
+
+// docs/architecture.md has the diagram.
+enum class AttemptState : uint8_t {
+  kQueued,          // Waits for another attempt on its keys. It may collect votes meanwhile.
+  kAwaitingRetry,   // Its caller has been told a newer version, and has no request here.
+  kVoting,          // Decides once its VoteRound is complete.
+  kWaitingForLock,  // Has its votes, and has met a lock on a key of the home.
+  kEnded,
+};
+
+constexpr bool IsLegalTransition(AttemptState from, AttemptState to) {
+  using enum AttemptState;
+  switch (from) {
+    case kQueued:
+      return to != kWaitingForLock;
+    case kAwaitingRetry:
+      return to == kQueued || to == kEnded;
+    case kVoting:
+      return to != kAwaitingRetry;
+    case kWaitingForLock:
+      return to == kVoting || to == kEnded;
+    case kEnded:
+      break;
+  }
+  return false;
 }
 
-// Not movable, because its operations refer to its body.
-struct Attempt {
-  // The operations that are in one bucket, and are all locked or all unlocked.
-  struct Part {
-    BucketId bucket = 0;
-    uint32_t begin = 0;  // In `order`.
-    uint32_t end = 0;
-    NodeId node = kNoNode;  // That the prepare went to.
-    Epoch epoch = 0;        // Of the route that named `node`, if partial votes count.
-    bool has_voted = false;
-    bool has_primary_synced = false;  // These two are set by a PartialVote.
-    bool has_backup_synced = false;
-    bool may_hold_locks = false;
-    // In a RequestKind::kExecuteValidated, keys that are not written. It votes twice, and the
-    // second vote must have the epoch and the stamp of the first. See journal/unlocked-reads.md.
-    bool is_unlocked = false;
-    Epoch read_epoch = 0;  // 0 before the first vote.
-    uint64_t read_stamp = 0;
-    std::string results;
-  };
-  struct Failure {
-    Verdict verdict;  // With the index in the whole request.
-    std::string body;
-  };
-  // The state on `contended_key` that an attempt passes on to its successor.
-  struct Turn {
-    Time join_time{};
-    Time start_time{};      // When the caller was last told the key's version.
-    uint32_t count = 0;     // How often it was told.
-    bool is_early = false;  // It has joined before its votes, and has never had all of them.
-  };
-  enum class Phase {
-    kVoting,
-    kQueued,  // Has every vote or is released, and waits for the reservation of `contended_key`.
-    kIdle,    // Has failed a version check, and awaits the caller's retry. Votes may be missing.
-  };
+// The retry of a failed version check continues the same Attempt with a new `caller` and
+// `transaction`. Each VoteRound has its own AttemptId.
+class Attempt {
+ public:
+  Attempt(Ticket ticket, BucketEpoch home, AttemptMode mode)
+      : ticket(ticket), home(home), mode(mode) {}
 
-  // `body` is a valid sequence of operations, and `buckets` has the bucket of each. If none is
-  // the home, the keys that it does not write are unlocked.
-  Attempt(const AttemptId& id, const Caller& caller, std::string_view body,
-          std::span<const BucketId> buckets);
-  Attempt(const Attempt&) = delete;
-  Attempt& operator=(const Attempt&) = delete;
-
-  Part* FindPart(BucketId bucket, bool is_unlocked = false);
-  // Gives the keys of each part that are not written an unlocked part of their own.
-  void SeparateUnlockedParts();
-  const Part& GetHomePart() const { return parts[home_part_index]; }
-  // Converts an index among the operations of `part` to an index in the request.
-  uint32_t GetRequestIndex(const Part& part, uint32_t index = 0) const {
-    return order[part.begin + index];
+  AttemptState state() const { return state_; }
+  void SetState(AttemptState state) {
+    PAIRKV_CHECK(IsLegalTransition(state_, state), "transition from={} to={} in bucket={} epoch={}",
+                 static_cast<int>(state_), static_cast<int>(state), home.bucket, home.epoch);
+    PAIRKV_CHECK(state != AttemptState::kWaitingForLock || HasAllVotes(),
+                 "lock wait without votes in bucket={} epoch={}", home.bucket, home.epoch);
+    PAIRKV_CHECK(state != AttemptState::kEnded || !round,
+                 "end with a vote round in bucket={} epoch={}", home.bucket, home.epoch);
+    state_ = state;
   }
-  OperationList GetOperations(const Part& part) const;
-  // Keeps the failure with the lowest index.
-  void RecordFailure(const Part& part, Verdict verdict, std::string_view failure_body);
-  // Takes the ID and the votes of `earlier`, also those still to come, if its participants were
-  // asked to prepare the same operations.
-  bool TakeVotes(Attempt& earlier);
-  // Joins the results of all parts. Returns false if they are malformed or too large.
-  bool MergeResults(std::string_view home_results, ByteBuffer& output) const;
-  CommitDecision BuildDecision() const;
+  bool HasAllVotes() const { return round && round->state() == VoteRound::State::kComplete; }
 
-  AttemptId id;
+  const Ticket ticket;
+  const BucketEpoch home;
+  AttemptMode mode;
+
   Caller caller;
-  Phase phase = Phase::kVoting;
-  LogIndex arrival_index = 0;
-  Time deadline{};  // Of the phase.
-  size_t missing_vote_count = 0;
-  size_t home_part_index = 0;
-  std::optional<Failure> failure;
+  std::unique_ptr<SplitTransaction> transaction;
+  Time arrival_time{};
+  LockWait lock_wait;
 
-  bool is_read_only = false;
-  bool needs_validation = false;  // Has unlocked parts that were not asked for their second vote.
-  bool will_retry = false;        // RequestKind::kExecuteOptimistic.
-  // The participants were told to abort or were never asked, so `id` cannot commit.
-  bool is_released = false;
-  // The missing votes answer the prepares of a request that has already had its reply.
-  bool has_inherited_prepares = false;
-  // The key in whose queue this attempt is.
-  std::optional<std::string> contended_key;
-  LogIndex reported_version = 0;  // Of that key, in Phase::kIdle.
-  Turn turn;
+  std::optional<VoteRound> round;
+  // `round` began before the current request did, so only its votes to commit are current. If it
+  // has ended, no new one starts while the attempt is queued.
+  bool is_round_inherited = false;
 
-  std::string body;
-  OperationList operations;
-  OperationOrder order;
-  absl::InlinedVector<Part, 4> parts;  // Sorted by bucket.
+ private:
+  AttemptState state_ = AttemptState::kQueued;
 };
 
 }  // namespace pairkv

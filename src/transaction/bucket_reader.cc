@@ -26,11 +26,35 @@ void PrefetchLaterBuckets(std::span<const Bucket* const> buckets, size_t index) 
 
 }  // namespace
 
-uint32_t ComputeSettledIndex(const Bucket& bucket, uint64_t read_stamp) {
-  // A prepared write has its version already, but has not taken effect.
-  return bucket.state.prepared_writes().empty() || IsPlanted(PlantedBug::kSettlePreparedWrites)
-             ? EncodeSettledIndex(bucket.state.position().index, read_stamp)
-             : 0;
+const PreparedWrite* BucketReader::ReadBucket(const Caller& caller, Bucket& bucket,
+                                              OperationSpan operations, Freshness freshness) {
+  if (freshness == Freshness::kProvisional) {
+    if (const std::optional<ResultView> value =
+            retries_.ReadPendingValue(bucket, operations[0].key)) {
+      context_.node.CountEvent("speculative_reads");
+      context_.Respond(caller, {}, context_.EncodeTemporary(*value));
+      return nullptr;
+    }
+  }
+  const auto result = EvaluateRead(bucket, operations);
+  if (const auto* conflict = std::get_if<LockConflict>(&result)) return conflict->owner;
+  const auto& evaluation = std::get<Evaluation>(result);
+  if (freshness == Freshness::kConfirmed ||
+      (!evaluation.verdict.ok() && !IsPlanted(PlantedBug::kUnconfirmedFailure))) {
+    context_.RespondWhenCommitted(bucket, caller, evaluation, /*has_written=*/false);
+  } else if (freshness == Freshness::kProvisional && evaluation.verdict.ok() &&
+             !context_.replicator.IsCommitted(bucket) &&
+             context_.RespondProvisionally(bucket, caller, {{}, evaluation.body})) {
+    context_.node.CountEvent("provisional_reads");
+  } else {
+    context_.RespondUnconfirmed(bucket, caller, evaluation);
+  }
+  return nullptr;
+}
+
+void BucketReader::ConfirmEpoch(const Caller& caller, const Request& request) {
+  const bool is_backup = backup_.FindBucket(request.bucket, request.epoch) != nullptr;
+  context_.Respond(caller, {is_backup ? ReplyCode::kOk : ReplyCode::kWrongRoute});
 }
 
 void BucketReader::ReadBuckets(const Caller& caller, std::string_view body) {
@@ -39,15 +63,13 @@ void BucketReader::ReadBuckets(const Caller& caller, std::string_view body) {
   for (BatchedReadItem item; verdict.ok() && !decoder.empty();) {
     verdict = decoder.Read(item) ? HandleItem(item) : kMalformed;
   }
-  context_.responder.Respond(caller, verdict, verdict.ok() ? results_.view() : "", 0);
+  context_.Respond(caller, verdict, verdict.ok() ? results_.view() : "");
   results_.Reset(kMaxIdleBufferBytes);
 }
 
-void BucketReader::CountKeys(const Caller& caller, std::string_view body) {
+void BucketReader::CountNodeKeys(const Caller& caller, std::string_view body) {
   uint64_t max_bucket_key_count = 0;
-  if (!Decode(body, max_bucket_key_count)) {
-    return context_.responder.Respond(caller, kMalformed, {}, 0);
-  }
+  if (!Decode(body, max_bucket_key_count)) return context_.RefuseMalformed(caller);
   const uint64_t now_ms = context_.node.GetUnixTimeMs();
   NodeKeyCount count;
   const std::vector<const Bucket*> buckets = context_.node.buckets.ListBuckets();
@@ -68,7 +90,7 @@ void BucketReader::CountKeys(const Caller& caller, std::string_view body) {
       count.primaries.key_count += table.user_key_count();
     }
   }
-  context_.responder.Respond(caller, {}, EncodeToString(count), 0);
+  context_.Respond(caller, {}, EncodeToString(count));
 }
 
 Verdict BucketReader::HandleItem(const BatchedReadItem& item) {
@@ -83,21 +105,33 @@ Verdict BucketReader::HandleItem(const BatchedReadItem& item) {
       ComputeBucket(operations[0].key, context_.node.map.bucket_count()) != item.bucket) {
     return kMalformed;
   }
-  Encoder(results_).Write(ReadBucket(*bucket, operations));
+  BatchedReadResult batched_result;
+  if (results_.size() <= kMaxBatchedResultBytes) {
+    // The evaluation may append the deletion of an expired key.
+    const auto result = EvaluateRead(*bucket, operations);
+    const auto* read = std::get_if<Evaluation>(&result);
+    if (read != nullptr && read->verdict.ok() && context_.replicator.IsCommitted(*bucket)) {
+      ++batched_read_counter_;
+      batched_result = {read->verdict.failed_index, read->read_stamp, read->body};
+    }
+  }
+  Encoder(results_).Write(batched_result);
   return {};
 }
 
-BatchedReadResult BucketReader::ReadBucket(Bucket& bucket, OperationSpan operations) {
-  if (results_.size() > kMaxBatchedResultBytes ||
-      context_.FindLockConflict(bucket, operations).owner != nullptr) {
-    return {};
+std::variant<Evaluation, LockConflict> BucketReader::EvaluateRead(Bucket& bucket,
+                                                                  OperationSpan operations) {
+  const auto conflict = context_.evaluator.FindLockConflict(bucket, operations);
+  if (conflict && !IsPlanted(PlantedBug::kReadIgnoresLocks)) return *conflict;
+  Evaluation evaluation = context_.evaluator.Evaluate(bucket, operations);
+  // A prepared or reserved write has its version already, but has not taken effect.
+  if (evaluation.verdict.ok() &&
+      !context_.evaluator.reserved_versions().HasReservations(bucket.id) &&
+      (bucket.state.prepared_writes().empty() || IsPlanted(PlantedBug::kSettlePreparedWrites))) {
+    evaluation.verdict.failed_index =
+        EncodeSettledIndex(bucket.state.position().index, evaluation.read_stamp);
   }
-  // The evaluation may append the deletion of an expired key.
-  const Evaluation evaluation = context_.Evaluate(bucket, operations);
-  if (!evaluation.verdict.ok() || !context_.replicator.IsCommitted(bucket)) return {};
-  ++read_counter_;
-  return {ComputeSettledIndex(bucket, evaluation.read_stamp), evaluation.read_stamp,
-          evaluation.body};
+  return evaluation;
 }
 
 }  // namespace pairkv

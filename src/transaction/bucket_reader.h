@@ -1,34 +1,48 @@
-// Answers RequestKind::kReadBuckets and kCountNodeKeys at once. A bucket that would have to wait is
-// left to the caller.
+// Every read of one bucket, alone or as an item of a node's batch.
 #ifndef PAIRKV_TRANSACTION_BUCKET_READER_H_
 #define PAIRKV_TRANSACTION_BUCKET_READER_H_
 
+#include <variant>
+
 #include "protocol/batched_read.h"
 #include "replication/backup.h"
-#include "transaction/transaction_context.h"
+#include "transaction/retry_scheduler.h"
 
 namespace pairkv {
 
-// Returns Reply::failed_index for a successful read of `bucket`; see protocol/settled_index.h.
-uint32_t ComputeSettledIndex(const Bucket& bucket, uint64_t read_stamp);
+// What a read proves. A failure is always confirmed, because no later check would detect that it is
+// stale.
+enum class Freshness : uint8_t {
+  kConfirmed,    // The values are committed, and the backup has confirmed the epoch.
+  kCommitted,    // The caller confirms the epoch, or checks the versions in a later commit.
+  kProvisional,  // The value may never commit, and has a ProvisionalVersion then.
+};
 
 class BucketReader {
  public:
-  BucketReader(TransactionContext& context, const Backup& backup)
-      : context_(context), backup_(backup) {}
+  BucketReader(TransactionContext& context, const Backup& backup, RetryScheduler& retries)
+      : context_(context), backup_(backup), retries_(retries) {}
 
+  // Answers `operations`, which have no write, unless it returns the owner of a lock in their way.
+  const PreparedWrite* ReadBucket(const Caller& caller, Bucket& bucket, OperationSpan operations,
+                                  Freshness freshness);
+  // These three answer RequestKind::kConfirmEpoch, kReadBuckets and kCountNodeKeys at once. A
+  // bucket that would have to wait is left to the caller.
+  void ConfirmEpoch(const Caller& caller, const Request& request);
   void ReadBuckets(const Caller& caller, std::string_view body);
-  void CountKeys(const Caller& caller, std::string_view body);
+  void CountNodeKeys(const Caller& caller, std::string_view body);
 
  private:
+  // With kOk, the verdict has the settled index.
+  std::variant<Evaluation, LockConflict> EvaluateRead(Bucket& bucket, OperationSpan operations);
   // Adds the result of `item`, if it has one, to `results_`.
   Verdict HandleItem(const BatchedReadItem& item);
-  BatchedReadResult ReadBucket(Bucket& bucket, OperationSpan operations);
 
   TransactionContext& context_;
   const Backup& backup_;
+  RetryScheduler& retries_;
   ByteBuffer results_;
-  uint64_t& read_counter_ = context_.node.runtime.counters().Get("batched_reads");
+  uint64_t& batched_read_counter_ = context_.node.runtime.counters().Get("batched_reads");
 };
 
 }  // namespace pairkv

@@ -23,9 +23,9 @@ void BucketSweeper::SweepSlice() {
     if (Bucket* bucket = context_.node.buckets.FindPrimary(next_bucket_)) {
       ++primary_count;
       if (!context_.replicator.IsOverloaded(*bucket)) {
-        context_.TrimResults(*bucket);
-        announcer_.RepeatOverdue(*bucket);
-        expiry_budget -= context_.DeleteExpiredKeys(*bucket, expiry_budget);
+        context_.evaluator.TrimResults(*bucket);
+        announcer_.RepeatOverdueDecisions(*bucket);
+        expiry_budget -= context_.evaluator.DeleteExpiredKeys(*bucket, expiry_budget);
         if (expiry_budget == 0) break;  // The next slice continues in this bucket.
       }
     }

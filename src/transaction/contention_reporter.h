@@ -12,14 +12,14 @@ class ContentionReporter {
   explicit ContentionReporter(NodeContext& node)
       : node_(node), report_timer_(node.runtime, [this] { SendReports(); }) {}
 
-  // A caller has got a turn on a key of `bucket`.
-  void RecordTurn(BucketId bucket);
+  // A caller has been granted the reservation of a key of `bucket`.
+  void RecordGrant(BucketId bucket);
 
  private:
   void SendReports();
 
   NodeContext& node_;
-  absl::btree_map<BucketId, uint32_t> turn_counts_;  // Since the last reports.
+  absl::btree_map<BucketId, uint32_t> grant_counts_;  // Since the last reports.
   Timer report_timer_;
 };
 

@@ -1,135 +1,92 @@
 #include "transaction/coordinator.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "common/planted_bug.h"
+#include "protocol/keys.h"
 
 namespace pairkv {
 namespace {
 
-using std::chrono::milliseconds;
-using Part = Attempt::Part;
-using Phase = Attempt::Phase;
+using enum AttemptState;
+using Position = RetryScheduler::Position;
 
-// Marks the attempt ID of an unlocked part. Its bucket may hold a locked part too, and refuses an
-// ID that it has prepared.
-constexpr uint64_t kUnlockedSequenceBit = uint64_t{1} << 62U;
-constexpr Duration kVoteTimeout = milliseconds(300);
-// Large transactions get more time for their votes.
-constexpr Duration kVoteTimePerPart = std::chrono::microseconds(100);
 constexpr size_t kAttemptOverheadBytes = 2048;
-constexpr size_t kMaxAttemptsForPartialVotes = 16;
 constexpr size_t kMaxRetainedBytes = size_t{128} << 20U;
 
-// Returns true if the caller answers `verdict`, whose index is in the whole request, with a retry.
-bool IsRetried(const Attempt& attempt, const Verdict& verdict) {
-  return attempt.will_retry && verdict.code == ReplyCode::kCheckFailed &&
-         IsKeyVersionCheck(attempt.operations[verdict.failed_index]);
+std::vector<uint64_t> HashKeys(OperationSpan operations) {
+  std::vector<uint64_t> hashes;
+  for (const OperationView& operation : operations) hashes.push_back(HashBytes(operation.key));
+  return hashes;
 }
 
 }  // namespace
 
-Coordinator::Coordinator(TransactionContext& context, LockWaiters& lock_waiters,
-                         OutcomeAnnouncer& announcer)
-    : context_(context),
-      lock_waiters_(lock_waiters),
-      announcer_(announcer),
-      commit_counter_(context.node.runtime.counters().Get("two_phase_commits")),
-      route_timer_(context.node.runtime, [this] { SuperviseAttempts(); }),
-      supervision_timer_(context.node.runtime, [this] { SuperviseAttempts(); }),
-      queue_timer_(context.node.runtime, [this] { AdvanceQueues(); }),
-      turn_timer_(context.node.runtime, [this] { ExpireTurns(); }) {}
-
-void Coordinator::Start(const Caller& caller, Bucket& home, std::string_view body,
-                        std::span<const BucketId> buckets, bool will_retry) {
-  if (retained_bytes_ > kMaxRetainedBytes) return context_.Respond(caller, ReplyCode::kOverloaded);
-  std::unique_ptr<Attempt> attempt = CreateAttempt(caller, home, body, buckets, will_retry);
-  Attempt* earlier = will_retry ? FindIdleAttempt(*attempt) : nullptr;
-  if (earlier != nullptr) reservations_.RecordRetry(*earlier, context_.node.runtime.GetTime());
-  Begin(std::move(attempt), home, earlier);
-}
-
-std::unique_ptr<Attempt> Coordinator::CreateAttempt(const Caller& caller, const Bucket& home,
-                                                    std::string_view body,
-                                                    std::span<const BucketId> buckets,
-                                                    bool will_retry) {
-  // Partial votes save a hop and cost two messages, so they suit a slow network and an idle node.
-  const bool accepts_partial_votes =
-      will_retry && reservations_.HasSlowTurns() && attempts_.size() < kMaxAttemptsForPartialVotes;
-  const AttemptId id{home.id, home.primary_epoch,
-                     next_sequence_++ | (accepts_partial_votes ? kPartialVotesSequenceBit : 0)};
-  auto attempt = std::make_unique<Attempt>(id, caller, body, buckets);
-  attempt->will_retry = will_retry;
-  return attempt;
-}
-
-bool Coordinator::IsRunning(BucketId home, uint64_t client_id, uint64_t request_id) const {
-  for (auto iterator = attempts_.lower_bound({home, 0, 0});
-       iterator != attempts_.end() && iterator->first.home == home; ++iterator) {
-    const Attempt& attempt = *iterator->second;
-    if (attempt.caller.client_id == client_id && attempt.caller.request_id == request_id) {
-      return attempt.phase != Phase::kIdle;
-    }
+void Coordinator::StartAttempt(const Caller& caller, const Bucket& home, std::string_view body,
+                               std::span<const BucketId> buckets, AttemptMode mode) {
+  if (retained_bytes_ > kMaxRetainedBytes) {
+    return context_.Respond(caller, {ReplyCode::kOverloaded});
   }
-  return false;
+  auto transaction = std::make_unique<SplitTransaction>(home.id, body, buckets,
+                                                        mode == AttemptMode::kUnlocksReads);
+  const Ticket holder = mode == AttemptMode::kRetriesFailedCheck
+                            ? retries_.ClaimReservation(caller, home, *transaction)
+                            : 0;
+  const Ticket ticket = holder != 0 ? holder : ++last_sequence_;
+  std::unique_ptr<Attempt>& attempt = attempts_[ticket];
+  if (holder == 0) {
+    attempt = std::make_unique<Attempt>(ticket, BucketEpoch{home.id, home.primary_epoch}, mode);
+    retained_bytes_ += kAttemptOverheadBytes;
+  } else {
+    const bool reuses_votes = attempt->round && transaction->HasSamePrepares(*attempt->transaction);
+    context_.node.CountEvent(reuses_votes ? "votes_reused" : "votes_not_reused");
+    reuses_votes ? attempt->round->ReuseForRetry(*transaction) : EndRound(*attempt);
+    retained_bytes_ -= attempt->transaction->byte_count();
+    attempt->SetState(kQueued);
+  }
+  retained_bytes_ += body.size();
+  attempt->caller = caller;
+  attempt->transaction = std::move(transaction);
+  attempt->arrival_time = context_.GetTime();
+  attempt->lock_wait = {home.state.position().index};
+  if (mode == AttemptMode::kFollowsConflict) {
+    overlap_queue_.AddTicket(ticket, HashKeys(attempt->transaction->operations()));
+  } else if (holder == 0) {
+    retries_.TryEnqueue(*attempt, home);
+  }
+  RunAttempt(*attempt);
 }
 
-bool Coordinator::OnVote(NodeId participant, const Vote& vote) {
+Attempt* Coordinator::FindAttempt(const AttemptId& id) const {
+  const auto attempt = attempts_by_round_.find(id.sequence);
+  return attempt != attempts_by_round_.end() && attempt->second->round->id() == id ? attempt->second
+                                                                                   : nullptr;
+}
+
+bool Coordinator::IsRunning(uint64_t client_id, uint64_t request_id) const {
+  return std::ranges::any_of(attempts_, [&](const auto& entry) {
+    const Attempt& attempt = *entry.second;
+    return attempt.caller.client_id == client_id && attempt.caller.request_id == request_id &&
+           attempt.state() != kAwaitingRetry;
+  });
+}
+
+bool Coordinator::OnVote(NodeId sender, const Vote& vote) {
   if (Route route; vote.verdict.code == ReplyCode::kWrongRoute && Decode(vote.body, route)) {
     context_.node.learn_route(route);
   }
-  AttemptId id = vote.attempt;
-  id.sequence &= ~kUnlockedSequenceBit;
-  Attempt* attempt = FindAttempt(id);
-  if (attempt == nullptr) {
-    // The abort may have overtaken a prepare that was waiting. A commit is announced anyway.
-    const Bucket* home = context_.node.buckets.FindPrimary(id.home);
-    if (vote.verdict.ok() && (home == nullptr || home->state.FindOutcome(id) == nullptr)) {
-      context_.node.CountEvent("late_votes");
-      announcer_.AnswerQuery(participant, {vote.attempt, vote.bucket}, false);
-    }
+  const AttemptId id = SetUnlockedPart(vote.attempt, false);
+  if (Attempt* attempt = FindAttempt(id)) {
+    if (!attempt->round->RecordVote(sender, vote)) return false;
+    RunAttempt(*attempt);
     return true;
   }
-  Part* part = attempt->FindPart(vote.bucket, /*is_unlocked=*/id != vote.attempt);
-  if (part != nullptr && part->has_voted && part->has_backup_synced) return true;
-  if (part == nullptr || part->node != participant || part->has_voted ||
-      vote.verdict.failed_index >= part->end - part->begin) {
-    return false;
-  }
-  part->has_voted = true;
-  // After kWrongRoute the prepare entry may have survived into the next epoch.
-  part->may_hold_locks &= vote.verdict.ok() || vote.verdict.code == ReplyCode::kWrongRoute;
-  if (attempt->has_inherited_prepares) {
-    OnInheritedVote(*attempt, *part, vote);
-    return true;
-  }
-  if (vote.verdict.ok() && part->read_epoch != 0) {
-    if (vote.read_epoch != part->read_epoch || vote.read_stamp != part->read_stamp) {
-      context_.node.CountEvent("unlocked_reads_changed");
-      Refuse(*attempt, {ReplyCode::kConflict, ErrorCode::kNone, attempt->GetRequestIndex(*part)});
-      return true;
-    }
-  } else if (vote.verdict.ok()) {
-    part->read_epoch = vote.read_epoch;
-    part->read_stamp = vote.read_stamp;
-    part->results = vote.body;
-  } else if (IsDefiniteFailure(vote.verdict.code)) {
-    // The other votes are still awaited, so that the first failure in request order is reported.
-    attempt->RecordFailure(*part, vote.verdict, vote.body);
-  } else {
-    const bool is_wrong_route = vote.verdict.code == ReplyCode::kWrongRoute;
-    Refuse(*attempt,
-           {is_wrong_route ? ReplyCode::kUnavailable : vote.verdict.code, ErrorCode::kNone,
-            attempt->GetRequestIndex(*part, vote.verdict.failed_index)},
-           is_wrong_route ? std::string_view() : vote.body);
-    return true;
-  }
-  if (--attempt->missing_vote_count > 0) return true;
-  if (std::exchange(attempt->needs_validation, false) && !attempt->failure &&
-      !IsPlanted(PlantedBug::kSkipUnlockedReadValidation)) {
-    ValidateUnlockedParts(*attempt);
-  } else {
-    Decide(id, true);
+  // The abort may have overtaken a prepare that was waiting. A commit is announced anyway.
+  const Bucket* home = context_.node.buckets.FindPrimary(id.home);
+  if (vote.verdict.ok() && (home == nullptr || home->state.FindOutcome(id) == nullptr)) {
+    context_.node.CountEvent("late_votes");
+    announcer_.AnswerQuery(sender, {vote.attempt, vote.bucket}, /*is_running=*/false);
   }
   return true;
 }
@@ -137,208 +94,263 @@ bool Coordinator::OnVote(NodeId participant, const Vote& vote) {
 bool Coordinator::OnPartialVote(NodeId sender, const PartialVote& vote) {
   Attempt* attempt = FindAttempt(vote.attempt);
   if (attempt == nullptr) return true;
-  Part* part = attempt->FindPart(vote.bucket);
-  if (part == nullptr) return false;
-  if (part->has_voted) return true;
-  const Route& route = context_.node.map.GetRoute(part->bucket);
-  if (route.epoch != part->epoch ||
-      sender != (vote.is_from_backup ? route.backup : route.primary).node) {
-    context_.node.CountEvent("messages_from_replaced_members");
+  if (!attempt->round->RecordPartialVote(sender, vote)) return false;
+  RunAttempt(*attempt);
+  return true;
+}
+
+void Coordinator::OnDecisionQuery(NodeId sender, const DecisionQuery& query) {
+  // No request waits for the locks of an attempt that itself waits for a grant or for its caller.
+  if (Attempt* attempt = FindAttempt(query.attempt);
+      attempt != nullptr && query.has_waiters && attempt->state() <= kAwaitingRetry) {
+    EndRound(*attempt);
+    attempt->is_round_inherited = true;
+  }
+  announcer_.AnswerQuery(sender, query, FindAttempt(query.attempt) != nullptr);
+}
+
+void Coordinator::RunAttempt(Attempt& attempt) {
+  while (attempt.state() != kEnded && TakeStep(attempt)) {
+  }
+  if (attempt.state() == kEnded) {
+    retained_bytes_ -= attempt.transaction->byte_count() + kAttemptOverheadBytes;
+    attempts_.erase(Ticket{attempt.ticket});
+  }
+  ScheduleTimers();
+}
+
+bool Coordinator::TakeStep(Attempt& attempt) {
+  Bucket* home = context_.node.buckets.FindPrimary(attempt.home.bucket, attempt.home.epoch);
+  if (home == nullptr) {
+    RefuseAttempt(attempt, {ReplyCode::kWrongRoute}, context_.EncodeRoute(attempt.home.bucket));
+    return false;
+  }
+  if (attempt.round && attempt.round->failure()) {
+    if (attempt.is_round_inherited) {
+      // A failure holds no lock, so it may be outdated by the start of the retry.
+      context_.node.CountEvent("inherited_prepares_refused");
+      EndRound(attempt);
+    } else if (attempt.round->state() == VoteRound::State::kRefused) {
+      RefuseAttempt(attempt, attempt.round->failure()->verdict, attempt.round->failure()->body);
+      return false;
+    } else {
+      retries_.RemoveAttempt(attempt);
+    }
+  }
+  if (attempt.state() == kAwaitingRetry) {
+    if (retries_.table().GetPosition(attempt.ticket) != Position::kHolder) {
+      context_.node.CountEvent("reservations_unused");
+      AbortAttempt(attempt);
+    }
+    return false;
+  }
+  if (attempt.state() == kWaitingForLock || !PassQueues(attempt, *home)) {
+    return attempt.round && attempt.round->state() == VoteRound::State::kRefused;
+  }
+  if (!attempt.round) {
+    StartRound(attempt);
     return true;
   }
-  if (!vote.is_from_backup) part->results = vote.results;
-  (vote.is_from_backup ? part->has_backup_synced : part->has_primary_synced) = true;
-  part->has_backup_synced |= IsPlanted(PlantedBug::kOnePartialVote);
-  if (!part->has_primary_synced || !part->has_backup_synced) return true;
-  context_.node.CountEvent("votes_from_partial_votes");
-  const std::string results = std::move(part->results);
-  return OnVote(part->node, {vote.attempt, vote.bucket, {}, results});
+  return attempt.HasAllVotes() && DecideAttempt(attempt, *home);
 }
 
-void Coordinator::OnDecisionQuery(NodeId participant, const DecisionQuery& query) {
-  Attempt* attempt = FindAttempt(query.attempt);
-  if (attempt != nullptr && attempt->phase != Phase::kVoting && query.has_waiters) {
-    ReleaseParticipants(*attempt);
+bool Coordinator::PassQueues(Attempt& attempt, Bucket& home) {
+  const Position position = retries_.AdvancePosition(attempt, home);
+  const bool is_blocked = overlap_queue_.IsBlocked(attempt.ticket);
+  if (!is_blocked && (position == Position::kNone || position >= Position::kWriter)) {
+    attempt.SetState(kVoting);
+    if (position == Position::kWriter && !attempt.round) StartRound(attempt);
+    return position != Position::kWriter;
   }
-  announcer_.AnswerQuery(participant, query, attempt != nullptr && !attempt->is_released);
-}
-
-Attempt* Coordinator::FindAttempt(const AttemptId& id) const {
-  const auto iterator = attempts_.find(id);
-  return iterator == attempts_.end() ? nullptr : iterator->second.get();
-}
-
-void Coordinator::Begin(std::unique_ptr<Attempt> owned_attempt, Bucket& home, Attempt* earlier) {
-  Attempt& attempt = *owned_attempt;
-  const bool is_successor = earlier != nullptr;
-  if (is_successor) {
-    context_.node.CountEvent(attempt.TakeVotes(*earlier) ? "votes_reused" : "votes_not_reused");
-    if (earlier->contended_key) reservations_.Transfer(*earlier, attempt);
-    ReleaseParticipants(*earlier);
-    Erase(*earlier);
+  if (position != Position::kHolder) context_.node.CountEvent("queue_waits");
+  attempt.SetState(kQueued);
+  if (is_blocked || position == Position::kBacklog || RereadsKeys(attempt)) {
+    EndRound(attempt);
+  } else if (!attempt.round && !attempt.is_round_inherited) {
+    StartRound(attempt);
   }
-  attempts_.emplace(attempt.id, std::move(owned_attempt));
-  retained_bytes_ += attempt.body.size() + kAttemptOverheadBytes;
-  attempt.arrival_index = home.state.position().index;
-  // A missing vote must not hold up the queue of a reserved key for long.
-  const bool may_block_queue = attempt.contended_key && !attempt.turn.is_early;
-  attempt.deadline = context_.node.runtime.GetTime() +
-                     (may_block_queue ? 2 * Reservations::kMaxTurnTimeout : kVoteTimeout) +
-                     Duration(attempt.body.size() / kMinBytesPerMicrosecond) +
-                     kVoteTimePerPart * attempt.parts.size();
-  supervision_timer_.Start(kSupervisionInterval);
-  if (attempt.missing_vote_count == 0) return Decide(AttemptId(attempt.id), true);
-  if (attempt.has_inherited_prepares || (!is_successor && WaitWithoutVotes(attempt))) return;
-  if (!is_successor) RequestEarlyTurn(attempt, home);
-  RequestVotes(attempt);
-}
-
-// Every written key is locked now, so the transaction can take effect at this instant if no
-// unlocked key changes between its first read, which has ended, and its second.
-void Coordinator::ValidateUnlockedParts(Attempt& attempt) {
-  context_.node.CountEvent("unlocked_read_validations");
-  for (Part& part : attempt.parts) {
-    if (!part.is_unlocked) continue;
-    part.has_voted = false;
-    ++attempt.missing_vote_count;
+  if (position == Position::kHolder) {
+    attempt.SetState(kAwaitingRetry);
+    attempt.is_round_inherited = true;
   }
-  RequestVotes(attempt);
+  return false;
 }
 
-void Coordinator::RequestVotes(Attempt& attempt) {
-  for (Part& part : attempt.parts) {
-    if (!part.has_voted && !SendPrepare(attempt, part)) {
-      return Refuse(attempt,
-                    {ReplyCode::kUnavailable, ErrorCode::kNone, attempt.GetRequestIndex(part)});
-    }
-  }
-}
-
-bool Coordinator::SendPrepare(Attempt& attempt, Part& part) {
-  prepare_operations_.Reset(kMaxIdleBufferBytes);
-  Encoder(prepare_operations_).Write(attempt.GetOperations(part));
-  part.node = context_.node.map.GetPrimaryNode(part.bucket);
-  if (AcceptsPartialVotes(attempt.id)) part.epoch = context_.node.map.GetRoute(part.bucket).epoch;
-  AttemptId id = attempt.id;
-  if (part.is_unlocked) id.sequence |= kUnlockedSequenceBit;
-  const bool is_sent = context_.SendToPrimary(
-      part.bucket,
-      Prepare{id, part.bucket, prepare_operations_.view(), attempt.is_read_only, part.is_unlocked});
-  part.may_hold_locks = is_sent && !part.is_unlocked;
-  context_.peers.ExpectAnswer(part.node);
-  return is_sent;
-}
-
-void Coordinator::Decide(const AttemptId& id, bool may_wait) {
-  Attempt* found = FindAttempt(id);
-  if (found == nullptr) return;
-  Attempt& attempt = *found;
-  attempt.phase = Phase::kVoting;
-  Bucket* home = context_.node.buckets.FindPrimary(id.home, id.epoch);
-  if (home == nullptr) return RefuseRoute(attempt);
-  const Part& part = attempt.GetHomePart();
+bool Coordinator::DecideAttempt(Attempt& attempt, Bucket& home) {
+  const SplitTransaction& transaction = *attempt.transaction;
+  const SplitTransaction::Part& part = transaction.home_part();
+  const std::optional<Failure>& failure = attempt.round->failure();
   // A hot key of the home changes before every retry, so its failure must not hide a participant's.
-  if (attempt.failure && (part.begin == part.end || IsRetried(attempt, attempt.failure->verdict) ||
-                          attempt.failure->verdict.failed_index < attempt.GetRequestIndex(part))) {
-    return Refuse(attempt, attempt.failure->verdict, attempt.failure->body);
+  if (failure && (part.size() == 0 || IsRetried(attempt, failure->verdict) ||
+                  failure->verdict.failed_index < transaction.GetRequestIndex(part))) {
+    RefuseAttempt(attempt, failure->verdict, failure->body);
+    return false;
   }
-  if (WaitForTurn(attempt, *home)) return;
-
-  const OperationList operations = attempt.GetOperations(part);
-  if (const LockConflict conflict = context_.FindLockConflict(*home, operations); conflict.owner) {
-    const uint32_t failed_index = attempt.GetRequestIndex(part, conflict.operation_index);
-    if (may_wait &&
-        lock_waiters_.CanWait(*conflict.owner, attempt.is_read_only, attempt.arrival_index)) {
-      return lock_waiters_.Wait(*home, *conflict.owner, attempt.is_read_only, 0,
-                                [this, id, failed_index](ReplyCode code) {
-                                  if (code != ReplyCode::kUnavailable)
-                                    return Decide(id, code == ReplyCode::kOk);
-                                  if (Attempt* waiting = FindAttempt(id))
-                                    Refuse(*waiting, {code, ErrorCode::kNone, failed_index});
-                                });
-    }
-    return Refuse(attempt,
-                  {lock_waiters_.GetRefusalCode(*conflict.owner), ErrorCode::kNone, failed_index},
-                  context_.EncodeConflict(conflict, operations));
+  const OperationList operations = transaction.GetOperations(part);
+  if (const auto conflict = context_.evaluator.FindLockConflict(home, operations)) {
+    WaitForLock(attempt, home, *conflict, operations);
+    return false;
   }
-
-  const Evaluation evaluation = context_.Evaluate(*home, operations);
-  if (evaluation.verdict.ok() && !attempt.failure) {
-    return attempt.is_released ? Restart(attempt) : Commit(attempt, *home, evaluation);
+  if (!failure && retries_.table().GetPosition(attempt.ticket) == Position::kNone &&
+      retries_.TryEnqueue(attempt, home)) {
+    return true;
   }
-  const bool has_participant_failed = attempt.failure.has_value();
-  if (!evaluation.verdict.ok()) attempt.RecordFailure(part, evaluation.verdict, evaluation.body);
-  if (!has_participant_failed && IsRetried(attempt, attempt.failure->verdict)) {
-    return RequestRetry(attempt, *home);
+  Evaluation evaluation = context_.evaluator.Evaluate(home, operations);
+  Verdict& verdict = evaluation.verdict;
+  if (verdict.ok() && !failure) {
+    CommitAttempt(attempt, home, retries_.ApplyReservedVersion(attempt, home, evaluation));
+    return false;
   }
-  context_.RespondWhenCommitted(*home, attempt.caller,
-                                {attempt.failure->verdict, attempt.failure->body}, false);
-  Abort(attempt);
+  verdict.failed_index = transaction.GetRequestIndex(part, verdict.failed_index);
+  if (!failure && IsRetried(attempt, verdict) &&
+      retries_.TryEnqueue(attempt, home, verdict.failed_index)) {
+    return true;
+  }
+  if (failure && (verdict.ok() || failure->verdict.failed_index < verdict.failed_index)) {
+    evaluation = {failure->verdict, failure->body};
+  }
+  context_.RespondWhenCommitted(home, attempt.caller, {verdict, evaluation.body},
+                                /*has_written=*/false);
+  AbortAttempt(attempt);
+  return false;
 }
 
-void Coordinator::ReleaseParticipants(Attempt& attempt) {
-  attempt.is_released = true;
-  for (Part& part : attempt.parts) {
-    if (std::exchange(part.may_hold_locks, false)) {
-      context_.SendToPrimary(part.bucket, Decision{attempt.id, part.bucket, DecisionCode::kAbort});
-    }
-  }
-}
-
-void Coordinator::Commit(Attempt& attempt, Bucket& home, const Evaluation& evaluation) {
-  results_.Reset(kMaxIdleBufferBytes);
-  if (!attempt.MergeResults(evaluation.body, results_)) {
-    return Refuse(attempt, {ReplyCode::kInvalid, ErrorCode::kResultTooLarge});
-  }
-  const AttemptId id = attempt.id;
-  const Caller caller = attempt.caller;
-  const auto append_write = [&] {
-    context_.AppendWrite(
-        home, caller, evaluation.mutations, results_.view(),
-        attempt.parts.size() > 1 ? std::optional(attempt.BuildDecision()) : std::nullopt);
-  };
-  const Part& part = attempt.GetHomePart();
-  const std::string_view key = attempt.operations[attempt.GetRequestIndex(part)].key;
-  if (part.begin != part.end && context_.GetHeat(key) != 0) {
-    context_.committed_values.KeepValueDuringWrite(home, key, append_write);
-  } else {
-    append_write();
-  }
-  Erase(attempt);
-  ++commit_counter_;
-  if (IsPlanted(PlantedBug::kCommitBeforeDecisionSync)) announcer_.Announce(home, id);
-  context_.replicator.WhenCommitted(
-      home, results_.view(),
-      [this, id, caller, &home](CommitStatus status, std::string_view results) {
-        if (status == CommitStatus::kEpochEnded) {
-          context_.node.CountEvent("decisions_left_unknown");
-          context_.Respond(caller, ReplyCode::kUnknown);
-          return;
-        }
-        announcer_.Announce(home, id);
-        context_.responder.Respond(caller, {}, results, 0);
+void Coordinator::WaitForLock(Attempt& attempt, Bucket& home, const LockConflict& conflict,
+                              OperationSpan home_operations) {
+  const SplitTransaction& transaction = *attempt.transaction;
+  retries_.RemoveAttempt(attempt);
+  const ReplyCode code = lock_waiters_.TryWait(
+      home, *conflict.owner, attempt.lock_wait, {.is_read_only = transaction.is_read_only()},
+      [this, ticket = attempt.ticket](const LockWait& wait) {
+        const auto waiting = attempts_.find(ticket);
+        if (waiting == attempts_.end()) return;
+        waiting->second->lock_wait = wait;
+        waiting->second->SetState(kVoting);
+        RunAttempt(*waiting->second);
       });
+  if (code == ReplyCode::kOk) return attempt.SetState(kWaitingForLock);
+  const uint32_t index =
+      transaction.GetRequestIndex(transaction.home_part(), conflict.operation_index);
+  RefuseAttempt(attempt, {code, ErrorCode::kNone, index},
+                context_.EncodeConflict(conflict, home_operations));
 }
 
-void Coordinator::Abort(Attempt& attempt) {
+void Coordinator::CommitAttempt(Attempt& attempt, Bucket& home, const Evaluation& evaluation) {
+  PAIRKV_CHECK(attempt.state() == kVoting && attempt.HasAllVotes() && !attempt.round->failure(),
+               "commit without votes in bucket={} epoch={}", home.id, home.primary_epoch);
+  results_.Reset(kMaxIdleBufferBytes);
+  if (!attempt.round->MergeResults(evaluation.body, results_)) {
+    return RefuseAttempt(attempt, {ReplyCode::kInvalid, ErrorCode::kResultTooLarge});
+  }
+  const AttemptId id = attempt.round->id();
+  std::optional<CommitDecision> decision;
+  if (attempt.transaction->parts().size() > 1) decision = attempt.transaction->BuildDecision(id);
+  context_.evaluator.AppendWrite(home, attempt.caller, evaluation.mutations, results_.view(),
+                                 std::move(decision));
+  retries_.RemoveAttempt(attempt, /*has_committed=*/true);
+  EndRound(attempt, /*has_committed=*/true);
+  attempt.SetState(kEnded);
+  ++commit_counter_;
+  if (IsPlanted(PlantedBug::kCommitBeforeDecisionSync)) announcer_.AnnounceCommit(home, id);
+  context_.replicator.WhenCommitted(home, results_.view(),
+                                    [this, id, caller = attempt.caller, ticket = attempt.ticket,
+                                     &home](CommitStatus status, std::string_view results) {
+                                      if (status == CommitStatus::kEpochEnded) {
+                                        context_.node.CountEvent("decisions_left_unknown");
+                                        context_.Respond(caller, {ReplyCode::kUnknown});
+                                      } else {
+                                        announcer_.AnnounceCommit(home, id);
+                                        context_.Respond(caller, {}, results);
+                                      }
+                                      // The next prepares follow the decisions on each link, and so
+                                      // find the keys unlocked.
+                                      LeaveOverlapQueue(ticket);
+                                    });
+}
+
+void Coordinator::RefuseAttempt(Attempt& attempt, const Verdict& verdict, std::string_view body) {
+  if (attempt.state() != kAwaitingRetry) context_.Respond(attempt.caller, verdict, body);
+  AbortAttempt(attempt);
+}
+
+void Coordinator::AbortAttempt(Attempt& attempt) {
   context_.node.CountEvent("two_phase_aborts");
-  ReleaseParticipants(attempt);
-  Erase(attempt);
+  EndRound(attempt);
+  retries_.RemoveAttempt(attempt);
+  LeaveOverlapQueue(attempt.ticket);
+  attempt.SetState(kEnded);
 }
 
-void Coordinator::Refuse(Attempt& attempt, const Verdict& verdict, std::string_view body) {
-  if (attempt.phase != Phase::kIdle) context_.responder.Respond(attempt.caller, verdict, body, 0);
-  Abort(attempt);
+void Coordinator::StartRound(Attempt& attempt) {
+  const TransactionTuning& tuning = context_.tuning;
+  const bool accepts_partial_votes =
+      attempt.mode == AttemptMode::kRetriesFailedCheck &&
+      retries_.table().round_trip() >= tuning.min_partial_vote_round_trip &&
+      attempts_.size() <= tuning.max_partial_vote_attempt_count;
+  const AttemptId id{attempt.home.bucket, attempt.home.epoch,
+                     ++last_sequence_ | (accepts_partial_votes ? kPartialVotesSequenceBit : 0)};
+  PAIRKV_CHECK(!attempt.round, "second vote round in bucket={} epoch={}", id.home, id.epoch);
+  attempt.round.emplace(context_, id, *attempt.transaction);
+  attempt.is_round_inherited = false;
+  attempts_by_round_.emplace(id.sequence, &attempt);
 }
 
-void Coordinator::RefuseRoute(Attempt& attempt) {
-  Refuse(attempt, {ReplyCode::kWrongRoute}, context_.EncodeRoute(attempt.id.home));
+void Coordinator::EndRound(Attempt& attempt, bool has_committed) {
+  if (!attempt.round) return;
+  if (!has_committed) attempt.round->AbortParticipants();
+  attempts_by_round_.erase(attempt.round->id().sequence);
+  attempt.round.reset();
 }
 
-void Coordinator::Erase(Attempt& attempt) {
-  LeaveQueue(attempt);
-  retained_bytes_ -= attempt.body.size() + kAttemptOverheadBytes;
-  attempts_.erase(AttemptId(attempt.id));
+void Coordinator::LeaveOverlapQueue(Ticket ticket) {
+  for (const Ticket unblocked : overlap_queue_.RemoveTicket(ticket)) {
+    unblocked_tickets_.push_back(unblocked);
+    queue_timer_.Defer();
+  }
+}
+
+void Coordinator::ScheduleTimers() {
+  if (!attempts_.empty()) supervision_timer_.Start(context_.tuning.poll_interval);
+  if (retries_.table().has_moved_tickets()) queue_timer_.Defer();
+  const Time deadline = retries_.table().next_deadline();
+  if (deadline == Time::max() ||
+      (reservation_timer_.is_running() && reservation_deadline_ <= deadline)) {
+    return;
+  }
+  reservation_deadline_ = deadline;
+  reservation_timer_.Stop();
+  reservation_timer_.Start(std::max(deadline - context_.GetTime(), Duration::zero()));
+}
+
+void Coordinator::RunMovedAttempts() {
+  ReservationTable& table = retries_.table();
+  if (context_.GetTime() >= table.next_deadline()) table.RemoveOverdueTickets(context_.GetTime());
+  for (const std::vector<Ticket>& tickets :
+       {std::exchange(unblocked_tickets_, {}), table.TakeMovedTickets()}) {
+    for (const Ticket ticket : tickets) {
+      if (const auto attempt = attempts_.find(ticket); attempt != attempts_.end()) {
+        RunAttempt(*attempt->second);
+      }
+    }
+  }
+  ScheduleTimers();
+}
+
+void Coordinator::SuperviseAttempts(NodeId reset_peer) {
+  for (auto next = attempts_.begin(); next != attempts_.end();) {
+    Attempt& attempt = *next->second;
+    const Ticket ticket = attempt.ticket;
+    if (attempt.round) attempt.round->CheckMissingVotes(reset_peer);
+    if (attempt.state() == kQueued &&
+        context_.GetTime() - attempt.arrival_time >= context_.tuning.max_wait) {
+      context_.node.CountEvent("queue_timeouts");
+      attempt.mode = AttemptMode::kPlain;
+      retries_.RemoveAttempt(attempt);
+      LeaveOverlapQueue(ticket);
+    }
+    RunAttempt(attempt);
+    next = attempts_.upper_bound(ticket);
+  }
 }
 
 }  // namespace pairkv

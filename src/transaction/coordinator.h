@@ -6,112 +6,82 @@
 #include <vector>
 
 #include "absl/container/btree_map.h"
-#include "absl/functional/function_ref.h"
-#include "transaction/contention_reporter.h"
-#include "transaction/lock_waiters.h"
+#include "absl/container/flat_hash_map.h"
+#include "policy/overlap_queue.h"
 #include "transaction/outcome_announcer.h"
-#include "transaction/reservations.h"
+#include "transaction/retry_scheduler.h"
 
 namespace pairkv {
 
 // The home decides last: it touches its own keys only after every vote, in the entry that holds
 // the decision, so they are never locked.
 //
-// If a version check fails at the home and the caller will retry, the attempt stays, with its votes
-// and a reservation of the key. A retry that changes only the home's operations commits at once.
-// On a hot key that failure may be reported before the votes are complete.
-// The locks of such an attempt are released as soon as a participant reports a request that waits
-// for one. See journal/reservations.md.
+// Each event updates one Attempt and then calls RunAttempt, which takes every step that has become
+// possible. No other method erases an attempt.
 class Coordinator {
  public:
-  Coordinator(TransactionContext& context, LockWaiters& lock_waiters, OutcomeAnnouncer& announcer);
+  Coordinator(TransactionContext& context, LockWaiters& lock_waiters, OutcomeAnnouncer& announcer,
+              RetryScheduler& retries)
+      : context_(context), lock_waiters_(lock_waiters), announcer_(announcer), retries_(retries) {}
 
-  // `body` is a valid sequence of operations, and `buckets` has the bucket of each. At least one is
-  // in `home`, except in a RequestKind::kExecuteValidated.
-  void Start(const Caller& caller, Bucket& home, std::string_view body,
-             std::span<const BucketId> buckets, bool will_retry);
+  // `body` is a valid sequence of operations, and `buckets` has the bucket of each.
+  void StartAttempt(const Caller& caller, const Bucket& home, std::string_view body,
+                    std::span<const BucketId> buckets, AttemptMode mode);
 
-  // Returns null if the attempt has ended.
+  // Returns the attempt whose VoteRound has `id`, or null.
   Attempt* FindAttempt(const AttemptId& id) const;
   // Returns true if the request may still append a decision.
-  bool IsRunning(BucketId home, uint64_t client_id, uint64_t request_id) const;
+  bool IsRunning(uint64_t client_id, uint64_t request_id) const;
 
   // These two return false if `vote` is malformed.
-  bool OnVote(NodeId participant, const Vote& vote);
+  bool OnVote(NodeId sender, const Vote& vote);
   bool OnPartialVote(NodeId sender, const PartialVote& vote);
-  void OnDecisionQuery(NodeId participant, const DecisionQuery& query);
-  void OnPeerReset(NodeId peer);
-  // Aborts the attempts that a change of routes has stranded, later in the loop iteration.
+  void OnDecisionQuery(NodeId sender, const DecisionQuery& query);
+  void OnPeerReset(NodeId peer) { SuperviseAttempts(peer); }
+  // Ends the attempts that have lost a route, later in the loop iteration.
   void OnRoutesChanged() { route_timer_.Defer(); }
 
  private:
-  static constexpr Duration kSupervisionInterval = std::chrono::milliseconds(25);
+  // Erases `attempt` if it ends.
+  void RunAttempt(Attempt& attempt);
+  // Returns true if `attempt` can take another step.
+  bool TakeStep(Attempt& attempt);
+  // Returns true if the queues let `attempt` decide once it has its votes.
+  bool PassQueues(Attempt& attempt, Bucket& home);
+  // Returns true if `attempt` can take another step.
+  bool DecideAttempt(Attempt& attempt, Bucket& home);
+  void WaitForLock(Attempt& attempt, Bucket& home, const LockConflict& conflict,
+                   OperationSpan home_operations);
+  void CommitAttempt(Attempt& attempt, Bucket& home, const Evaluation& evaluation);
+  void RefuseAttempt(Attempt& attempt, const Verdict& verdict, std::string_view body = {});
+  void AbortAttempt(Attempt& attempt);
 
-  std::unique_ptr<Attempt> CreateAttempt(const Caller& caller, const Bucket& home,
-                                         std::string_view body, std::span<const BucketId> buckets,
-                                         bool will_retry);
-  // `earlier` is null, or an attempt of the same caller that this one replaces.
-  void Begin(std::unique_ptr<Attempt> owned_attempt, Bucket& home, Attempt* earlier);
-  // These two may destroy `attempt`.
-  void ValidateUnlockedParts(Attempt& attempt);
-  void RequestVotes(Attempt& attempt);
-  bool SendPrepare(Attempt& attempt, Attempt::Part& part);
-  void Decide(const AttemptId& id, bool may_wait);
-  void ReleaseParticipants(Attempt& attempt);
-  // These five destroy `attempt`.
-  void Commit(Attempt& attempt, Bucket& home, const Evaluation& evaluation);
-  void Abort(Attempt& attempt);
-  void Refuse(Attempt& attempt, const Verdict& verdict, std::string_view body = {});
-  void RefuseRoute(Attempt& attempt);
-  void Erase(Attempt& attempt);
-
-  // coordinator_turns.cc
-  Attempt* FindIdleAttempt(Attempt& retry) const;
-  // Returns true if `attempt`, which is in no queue, has joined that of a key that it checks.
-  bool JoinQueue(Attempt& attempt, bool only_if_crowded);
-  // These two return true if `attempt` now waits for its turn. The first is for a new attempt.
-  bool WaitWithoutVotes(Attempt& attempt);
-  bool WaitForTurn(Attempt& attempt, const Bucket& home);
-  void StartWaiting(Attempt& attempt) const;
-  // Lets a new attempt on a hot key have its turn while its participants prepare.
-  void RequestEarlyTurn(Attempt& attempt, Bucket& home);
-  void StartEarlyTurn(Attempt& holder, Bucket& home);
-  // These two may destroy `attempt`. The first reports its failed version check.
-  void RequestRetry(Attempt& attempt, Bucket& home);
-  void OnInheritedVote(Attempt& attempt, Attempt::Part& part, const Vote& vote);
-  // Returns the version that it reported.
-  uint64_t ReportFailedCheck(const Attempt& attempt, Bucket& home);
-  void LeaveQueue(Attempt& attempt);
-  void AdvanceQueues();
-  void ScheduleTurnExpiry(Time deadline);
-  void ExpireTurns();
-  // Replaces the released `attempt` with one that asks for votes again.
-  void Restart(Attempt& attempt);
-
-  // coordinator_supervision.cc
-  // Calls `visit` for each attempt; it may destroy and create attempts.
-  void VisitAttempts(absl::FunctionRef<void(Attempt&)> visit);
-  void RefuseIfStranded(Attempt& attempt,
-                        absl::FunctionRef<bool(const Attempt::Part&)> is_stranded);
-  void SuperviseAttempts();
+  void StartRound(Attempt& attempt);
+  // Without `has_committed`, the participants abort.
+  void EndRound(Attempt& attempt, bool has_committed = false);
+  void LeaveOverlapQueue(Ticket ticket);
+  void ScheduleTimers();
+  void RunMovedAttempts();
+  // `reset_peer` is kNoNode, or has lost the prepares that were sent to it.
+  void SuperviseAttempts(NodeId reset_peer = kNoNode);
 
   TransactionContext& context_;
   LockWaiters& lock_waiters_;
   OutcomeAnnouncer& announcer_;
-  absl::btree_map<AttemptId, std::unique_ptr<Attempt>> attempts_;
-  Reservations reservations_;
-  ContentionReporter contention_{context_.node};
-  std::vector<std::string> advanced_keys_;  // Whose turn may have passed on.
-  uint64_t next_sequence_ = 1;
+  RetryScheduler& retries_;
+  OverlapQueue overlap_queue_;
+  absl::btree_map<Ticket, std::unique_ptr<Attempt>> attempts_;
+  absl::flat_hash_map<uint64_t, Attempt*> attempts_by_round_;  // By AttemptId::sequence.
+  std::vector<Ticket> unblocked_tickets_;                      // From `overlap_queue_`.
+  uint64_t last_sequence_ = 0;                                 // Of tickets and rounds.
   size_t retained_bytes_ = 0;
-  ByteBuffer prepare_operations_;
   ByteBuffer results_;
-  uint64_t& commit_counter_;
-  Timer route_timer_;
-  Timer supervision_timer_;
-  Timer queue_timer_;
-  Timer turn_timer_;
-  Time turn_expiry_time_{};  // Of turn_timer_.
+  uint64_t& commit_counter_ = context_.node.runtime.counters().Get("two_phase_commits");
+  Timer route_timer_{context_.node.runtime, [this] { SuperviseAttempts(); }};
+  Timer supervision_timer_{context_.node.runtime, [this] { SuperviseAttempts(); }};
+  Timer queue_timer_{context_.node.runtime, [this] { RunMovedAttempts(); }};
+  Timer reservation_timer_{context_.node.runtime, [this] { RunMovedAttempts(); }};
+  Time reservation_deadline_{};  // Of `reservation_timer_`.
 };
 
 }  // namespace pairkv

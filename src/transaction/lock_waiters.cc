@@ -4,88 +4,93 @@
 
 namespace pairkv {
 namespace {
-
-constexpr Duration kLockingReadTimeout = std::chrono::milliseconds(100);
-constexpr Duration kAnswerTimeout = std::chrono::milliseconds(40);
-constexpr Duration kExpiryInterval = std::chrono::milliseconds(10);
 constexpr size_t kWaiterOverheadBytes = 512;
 constexpr size_t kMaxRetainedBytes = size_t{128} << 20U;
-
-bool AwaitsOutcome(const PreparedWrite& owner, bool is_read_only) {
-  return is_read_only && owner.GetLockMode() == LockMode::kExclusive;
-}
-
 }  // namespace
 
-LockWaiters::LockWaiters(TransactionContext& context)
-    : context_(context), expiry_timer_(context.node.runtime, [this] { ExpireWaiters(); }) {}
-
-bool LockWaiters::CanWait(const PreparedWrite& owner, bool is_read_only,
-                          LogIndex arrival_index) const {
-  if (arrival_index == 0 || GetRefusalCode(owner) != ReplyCode::kConflict) return false;
-  return AwaitsOutcome(owner, is_read_only) || owner.index <= arrival_index;
-}
-
-ReplyCode LockWaiters::GetRefusalCode(const PreparedWrite& owner) const {
-  return IsFull() || !context_.node.map.IsActive(owner.entry.attempt.home) ? ReplyCode::kUnavailable
-                                                                           : ReplyCode::kConflict;
-}
-
-void LockWaiters::Wait(const Bucket& bucket, const PreparedWrite& owner, bool is_read_only,
-                       size_t retained_bytes, ResumeCallback resume, bool ignores_pending) {
-  if (AwaitsOutcome(owner, is_read_only)) {
-    return WaitForOutcome(bucket, owner, context_.node.runtime.GetTime() + kLockingReadTimeout,
-                          retained_bytes, std::move(resume));
-  }
+ReplyCode LockWaiters::TryWait(const Bucket& bucket, const PreparedWrite& owner,
+                               const LockWait& wait, const Options& options,
+                               ResumeCallback resume) {
   const AttemptId& attempt = owner.entry.attempt;
-  const uint64_t query_id = next_query_id_++;
-  context_.SendToPrimary(attempt.home,
-                         DecisionQuery{attempt, bucket.id, query_id, /*has_waiters=*/true});
-  AddWaiter({bucket.id, attempt},
-            {query_id, ignores_pending, ReplyCode::kUnavailable,
-             context_.node.runtime.GetTime() + kAnswerTimeout, retained_bytes, std::move(resume)});
+  if (wait.code != ReplyCode::kOk) return wait.code;
+  if (retained_bytes_ > kMaxRetainedBytes || !context_.node.map.IsActive(attempt.home)) {
+    return ReplyCode::kUnavailable;
+  }
+  Waiter waiter{options, {wait.arrival_index, ReplyCode::kUnavailable}};
+  waiter.resume = std::move(resume);
+  if (options.is_read_only && owner.GetLockMode() == LockMode::kExclusive) {
+    waiter.deadline = context_.GetTime() + context_.tuning.response_timeout;
+  } else if (owner.index > wait.arrival_index) {
+    return ReplyCode::kConflict;
+  } else {
+    waiter.deadline = context_.GetTime() + context_.tuning.query_timeout;
+    waiter.query_id = ++last_query_id_;
+    context_.SendToPrimary(
+        attempt.home, DecisionQuery{attempt, bucket.id, waiter.query_id, /*has_waiters=*/true});
+  }
+  AddWaiter({bucket.id, attempt}, std::move(waiter));
+  return ReplyCode::kOk;
 }
 
-void LockWaiters::WaitForOutcome(const Bucket& bucket, const PreparedWrite& owner, Time deadline,
-                                 size_t retained_bytes, ResumeCallback resume) {
-  AddWaiter({bucket.id, owner.entry.attempt},
-            {.deadline = deadline, .retained_bytes = retained_bytes, .resume = std::move(resume)});
+ReplyCode LockWaiters::TryWaitForOutcome(const Bucket& bucket, const PreparedWrite& owner,
+                                         const LockWait& wait, Time deadline, size_t retained_bytes,
+                                         ResumeCallback resume) {
+  if (context_.GetTime() >= deadline) return ReplyCode::kUnavailable;
+  if (retained_bytes_ > kMaxRetainedBytes) return ReplyCode::kOverloaded;
+  context_.node.CountEvent("reads_waited_for_lock");
+  AddWaiter({bucket.id, owner.entry.attempt}, {.options = {.retained_bytes = retained_bytes},
+                                               .wait = wait,
+                                               .deadline = deadline,
+                                               .resume = std::move(resume)});
+  return ReplyCode::kOk;
 }
 
-bool LockWaiters::IsFull() const { return retained_bytes_ > kMaxRetainedBytes; }
+bool LockWaiters::IsWaiting(BucketId bucket, uint64_t client_id, uint64_t request_id) const {
+  const auto is_request = [&](const Waiter& waiter) {
+    const Caller& caller = waiter.options.caller;
+    return caller.client_id == client_id && caller.request_id == request_id;
+  };
+  for (auto lock = waiters_.lower_bound({bucket, {}});
+       lock != waiters_.end() && lock->first.first == bucket; ++lock) {
+    if (std::ranges::any_of(lock->second, is_request)) return true;
+  }
+  return false;
+}
 
 void LockWaiters::OnUnlocked(BucketId bucket, const AttemptId& attempt) {
   // Reads go first, because a resumed write may lock the key again.
-  ResumeWaiters({bucket, attempt}, ReplyCode::kOk,
-                [](const Waiter& waiter) { return waiter.query_id == 0; });
-  ResumeWaiters({bucket, attempt}, ReplyCode::kOk, [](const Waiter&) { return true; });
+  for (const bool resumes_writes : {false, true}) {
+    ResumeWaiters({bucket, attempt}, [&](Waiter& waiter) {
+      waiter.wait.code = ReplyCode::kOk;
+      return resumes_writes || waiter.query_id == 0;
+    });
+  }
 }
 
 void LockWaiters::OnStillPending(const Decision& decision) {
-  ResumeWaiters({decision.bucket, decision.attempt}, ReplyCode::kConflict, [&](Waiter& waiter) {
+  ResumeWaiters({decision.bucket, decision.attempt}, [&](Waiter& waiter) {
     if (waiter.query_id == 0 || waiter.query_id > decision.query_id) return false;
-    waiter.timeout_code = ReplyCode::kConflict;
-    return !waiter.ignores_pending;
+    waiter.wait.code = ReplyCode::kConflict;
+    return !waiter.options.ignores_pending;
   });
 }
 
 void LockWaiters::OnPrimaryEnded(BucketId bucket) {
-  for (auto iterator = waiters_.lower_bound({bucket, {}});
-       iterator != waiters_.end() && iterator->first.first == bucket;
-       iterator = waiters_.lower_bound({bucket, {}})) {
-    OnUnlocked(bucket, AttemptId(iterator->first.second));
+  for (auto lock = waiters_.lower_bound({bucket, {}});
+       lock != waiters_.end() && lock->first.first == bucket;
+       lock = waiters_.lower_bound({bucket, {}})) {
+    OnUnlocked(bucket, AttemptId(lock->first.second));
   }
 }
 
 void LockWaiters::AddWaiter(const LockId& lock, Waiter waiter) {
-  waiter.retained_bytes += kWaiterOverheadBytes;
-  retained_bytes_ += waiter.retained_bytes;
+  retained_bytes_ += waiter.options.retained_bytes + kWaiterOverheadBytes;
   waiters_[lock].push_back(std::move(waiter));
-  expiry_timer_.Start(kExpiryInterval);
+  expiry_timer_.Start(context_.tuning.poll_interval);
 }
 
 template <typename Predicate>
-void LockWaiters::ResumeWaiters(const LockId& lock, ReplyCode code, const Predicate& predicate) {
+void LockWaiters::ResumeWaiters(const LockId& lock, const Predicate& predicate) {
   const auto iterator = waiters_.find(lock);
   if (iterator == waiters_.end()) return;
   std::vector<Waiter> resumed;
@@ -95,23 +100,21 @@ void LockWaiters::ResumeWaiters(const LockId& lock, ReplyCode code, const Predic
   std::erase_if(iterator->second, [](const Waiter& waiter) { return waiter.resume == nullptr; });
   if (iterator->second.empty()) waiters_.erase(iterator);
   for (Waiter& waiter : resumed) {
-    retained_bytes_ -= waiter.retained_bytes;
-    const ReplyCode waiter_code = code == ReplyCode::kUnavailable ? waiter.timeout_code : code;
-    if (waiter_code == ReplyCode::kUnavailable) context_.node.CountEvent("lock_wait_timeouts");
-    waiter.resume(waiter_code);
+    retained_bytes_ -= waiter.options.retained_bytes + kWaiterOverheadBytes;
+    if (waiter.wait.code == ReplyCode::kUnavailable) context_.node.CountEvent("lock_wait_timeouts");
+    waiter.resume(waiter.wait);
   }
 }
 
 void LockWaiters::ExpireWaiters() {
-  const Time now = context_.node.runtime.GetTime();
+  const Time now = context_.GetTime();
   std::vector<LockId> locks;
   locks.reserve(waiters_.size());
   for (const auto& [lock, waiters] : waiters_) locks.push_back(lock);
   for (const LockId& lock : locks) {
-    ResumeWaiters(lock, ReplyCode::kUnavailable,
-                  [now](const Waiter& waiter) { return waiter.deadline <= now; });
+    ResumeWaiters(lock, [now](const Waiter& waiter) { return waiter.deadline <= now; });
   }
-  if (!waiters_.empty()) expiry_timer_.Start(kExpiryInterval);
+  if (!waiters_.empty()) expiry_timer_.Start(context_.tuning.poll_interval);
 }
 
 }  // namespace pairkv

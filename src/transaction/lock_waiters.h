@@ -11,35 +11,45 @@
 
 namespace pairkv {
 
+// What a request carries from one wait for a lock to its next.
+struct LockWait {
+  LogIndex arrival_index = 0;  // Of the bucket. A later lock belongs to a concurrent transaction.
+  // How the last wait ended: kOk if the lock is gone, kConflict if its owner is still running, and
+  // kUnavailable after a timeout, when the owner may have returned to its caller.
+  ReplyCode code = ReplyCode::kOk;
+};
+
 // A read waits for the lock's outcome. A write never does: it only asks the lock's home whether
 // the outcome is already decided, because the owner's caller may have been told before this
 // participant was. Without that question, a write could conflict with one that has returned.
 class LockWaiters {
  public:
-  // Receives kOk if the lock is gone, and kConflict if its home has answered that the owner is
-  // still running. kUnavailable means a timeout: the owner may have returned to its caller, so the
-  // request must not report a conflict.
-  using ResumeCallback = absl::AnyInvocable<void(ReplyCode)>;
+  // Runs the request again.
+  using ResumeCallback = absl::AnyInvocable<void(const LockWait&)>;
+  struct Options {
+    // A read-only transaction waits briefly for an exclusive lock, whose owner waits for nobody.
+    bool is_read_only = false;
+    // Keeps waiting after the answer that the owner is running. Only for a request without locks.
+    bool ignores_pending = false;
+    size_t retained_bytes = 0;
+    Caller caller;  // For IsWaiting.
+  };
 
-  explicit LockWaiters(TransactionContext& context);
+  explicit LockWaiters(TransactionContext& context) : context_(context) {}
 
-  // Returns false if an attempt that arrived at `arrival_index` should fail at once instead; it
-  // always should with index 0. A read-only attempt waits briefly for an exclusive lock, whose
-  // owner waits for nobody, so no cycle can form. Any other attempt only asks, and only about a
-  // lock taken before it arrived: a later one belongs to a concurrent transaction.
-  bool CanWait(const PreparedWrite& owner, bool is_read_only, LogIndex arrival_index) const;
-  // Returns the code of a request that CanWait has refused: kUnavailable if the home of `owner`
-  // cannot be asked, and otherwise kConflict.
-  ReplyCode GetRefusalCode(const PreparedWrite& owner) const;
-  // `ignores_pending` keeps waiting after that answer, and is only for a request without locks.
-  void Wait(const Bucket& bucket, const PreparedWrite& owner, bool is_read_only,
-            size_t retained_bytes, ResumeCallback resume, bool ignores_pending = false);
-  void WaitForOutcome(const Bucket& bucket, const PreparedWrite& owner, Time deadline,
-                      size_t retained_bytes, ResumeCallback resume);
-  bool IsFull() const;
+  // For a write or a part of a transaction. Returns kOk if it will call `resume`, and otherwise the
+  // code with which the request fails.
+  ReplyCode TryWait(const Bucket& bucket, const PreparedWrite& owner, const LockWait& wait,
+                    const Options& options, ResumeCallback resume);
+  // The same for a read that holds no lock, and so may wait until `deadline`.
+  ReplyCode TryWaitForOutcome(const Bucket& bucket, const PreparedWrite& owner,
+                              const LockWait& wait, Time deadline, size_t retained_bytes,
+                              ResumeCallback resume);
   bool HasWaiters(BucketId bucket, const AttemptId& attempt) const {
     return waiters_.contains({bucket, attempt});
   }
+  // Returns true if the write request waits in `bucket`, and so may still apply.
+  bool IsWaiting(BucketId bucket, uint64_t client_id, uint64_t request_id) const;
 
   void OnUnlocked(BucketId bucket, const AttemptId& attempt);
   void OnStillPending(const Decision& decision);
@@ -47,11 +57,10 @@ class LockWaiters {
 
  private:
   struct Waiter {
-    uint64_t query_id = 0;  // 0 for a read.
-    bool ignores_pending = false;
-    ReplyCode timeout_code = ReplyCode::kUnavailable;  // kConflict after an ignored answer.
+    Options options;
+    LockWait wait;          // With the code of a timeout.
+    uint64_t query_id = 0;  // 0 if it waits for the outcome.
     Time deadline{};
-    size_t retained_bytes = 0;
     ResumeCallback resume;
   };
   using LockId = std::pair<BucketId, AttemptId>;
@@ -59,14 +68,14 @@ class LockWaiters {
   void AddWaiter(const LockId& lock, Waiter waiter);
   // Resumes the waiters of `lock` that satisfy `predicate`, in order of arrival.
   template <typename Predicate>
-  void ResumeWaiters(const LockId& lock, ReplyCode code, const Predicate& predicate);
+  void ResumeWaiters(const LockId& lock, const Predicate& predicate);
   void ExpireWaiters();
 
   TransactionContext& context_;
   std::map<LockId, std::vector<Waiter>> waiters_;
   size_t retained_bytes_ = 0;
-  uint64_t next_query_id_ = 1;
-  Timer expiry_timer_;
+  uint64_t last_query_id_ = 0;
+  Timer expiry_timer_{context_.node.runtime, [this] { ExpireWaiters(); }};
 };
 
 }  // namespace pairkv

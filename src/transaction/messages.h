@@ -16,7 +16,7 @@ struct Prepare {
   BucketId bucket = 0;
   std::string_view operations;  // A sequence of OperationView.
   bool is_read_only = false;    // The whole transaction, not only this part.
-  bool is_unlocked = false;     // Only reads, and is sent a second time. See Attempt::Part.
+  bool is_unlocked = false;     // Only reads, and is sent a second time. See VoteRound.
   PAIRKV_FIELDS(attempt, bucket, operations, is_read_only, is_unlocked)
 };
 
@@ -33,12 +33,23 @@ struct Vote {
   PAIRKV_FIELDS(attempt, bucket, verdict, body, read_epoch, read_stamp)
 };
 
-// In the sequence of an attempt whose home accepts PartialVote. Releases without that message never
-// set it, and give it no meaning.
+// AttemptId::sequence is a counter below these two flags.
 inline constexpr uint64_t kPartialVotesSequenceBit = uint64_t{1} << 61U;
+// The bucket of an unlocked part may hold a locked part too, which needs an ID of its own.
+inline constexpr uint64_t kUnlockedSequenceBit = uint64_t{1} << 62U;
 
 inline bool AcceptsPartialVotes(const AttemptId& attempt) {
   return !attempt.is_one_round() && (attempt.sequence & kPartialVotesSequenceBit) != 0;
+}
+
+inline bool IsUnlockedPart(const AttemptId& attempt) {
+  return (attempt.sequence & kUnlockedSequenceBit) != 0;
+}
+
+inline AttemptId SetUnlockedPart(AttemptId attempt, bool is_unlocked) {
+  attempt.sequence &= ~kUnlockedSequenceBit;
+  if (is_unlocked) attempt.sequence |= kUnlockedSequenceBit;
+  return attempt;
 }
 
 // The sender has synced the prepare entry. One from each member equals a Vote to commit, which the

@@ -5,76 +5,74 @@
 
 namespace pairkv {
 
-void OneRoundRecovery::OnDecisionQuery(NodeId participant, const DecisionQuery& query) {
+void OneRoundRecovery::OnDecisionQuery(NodeId participant, Bucket& home,
+                                       const DecisionQuery& query) {
   const AttemptId& attempt = query.attempt;
-  Bucket* home = FindQueriedBucket(attempt.home);
-  if (home == nullptr) return;
-  if (const OutcomeRecord* outcome = home->state.FindOutcome(attempt)) {
-    const bool is_durable = outcome->is_durable || IsPlanted(PlantedBug::kAnnounceUnsyncedOutcome);
+  if (home.state.FindOutcome(attempt) != nullptr) {
+    const bool is_durable =
+        announcer_.IsAnnounced(attempt) || IsPlanted(PlantedBug::kAnnounceUnsyncedOutcome);
     context_.peers.Send(participant,
                         Decision{attempt, query.bucket,
                                  is_durable ? DecisionCode::kCommit : DecisionCode::kAllPrepared});
-  } else if (const PreparedWrite* prepared = home->state.FindPreparedWrite(attempt)) {
+  } else if (const PreparedWrite* prepared = home.state.FindPreparedWrite(attempt)) {
     context_.node.CountEvent("one_round_vote_queries");
+    const BucketList& voters = voters_[attempt];
+    cleanup_timer_.Start(context_.tuning.max_wait);
     for (const BucketId bucket : prepared->entry.buckets) {
-      if (!absl::c_linear_search(prepared->prepared_buckets, bucket)) {
-        context_.SendToPrimary(bucket, VoteQuery{attempt, bucket});
-        context_.ExpectAnswer(bucket);
-      }
+      if (absl::c_linear_search(voters, bucket)) continue;
+      context_.SendToPrimary(bucket, VoteQuery{attempt, bucket});
+      context_.ExpectResponse(bucket);
     }
     // Without the query's ID, so that a waiting write keeps waiting for the votes.
     context_.peers.Send(participant, Decision{attempt, query.bucket, DecisionCode::kPending});
   } else {
     context_.responder.Fence(attempt);
-    SendWhenCommitted(*home, participant, Decision{attempt, query.bucket, DecisionCode::kAbort});
+    SendWhenCommitted(home, participant, Decision{attempt, query.bucket, DecisionCode::kAbort});
   }
 }
 
 void OneRoundRecovery::OnVote(NodeId sender, const Vote& vote) {
   const AttemptId& attempt = vote.attempt;
-  Bucket* home = context_.node.buckets.FindPrimary(attempt.home);
-  const PreparedWrite* prepared =
-      home != nullptr ? home->state.FindPreparedWrite(attempt) : nullptr;
-  if (prepared == nullptr || !context_.IsRoutedPrimary(sender, vote.bucket)) return;
-  if (!vote.verdict.ok()) {
-    if (IsPlanted(PlantedBug::kUnconfirmedAbortDecision)) {
-      return SendDecisions(*home, attempt, DecisionCode::kAbort);
-    }
-    // The bucket may have forgotten a commit that the home's next primary has announced.
-    context_.replicator.WhenCommitted(
-        *home, {}, [this, home, attempt](CommitStatus status, std::string_view /*payload*/) {
-          if (status != CommitStatus::kEpochEnded) {
-            SendDecisions(*home, attempt, DecisionCode::kAbort);
-          }
-        });
+  const PreparedWrite* prepared = FindHomeWrite(attempt);
+  const auto entry = voters_.find(attempt);
+  if (prepared == nullptr || entry == voters_.end() ||
+      !context_.IsRoutedPrimary(sender, vote.bucket)) {
     return;
   }
-  BucketList& voters = prepared->prepared_buckets;
-  if (!absl::c_linear_search(voters, vote.bucket)) voters.push_back(vote.bucket);
+  if (!vote.verdict.ok()) {
+    if (IsPlanted(PlantedBug::kUnconfirmedAbortDecision)) {
+      return SendDecisions(attempt, DecisionCode::kAbort);
+    }
+    // The bucket may have forgotten a commit that the home's next primary has announced.
+    return context_.replicator.WhenCommitted(
+        *context_.node.buckets.FindPrimary(attempt.home), {},
+        [this, attempt](CommitStatus status, std::string_view /*payload*/) {
+          if (status != CommitStatus::kEpochEnded) SendDecisions(attempt, DecisionCode::kAbort);
+        });
+  }
+  BucketList& voters = entry->second;
   const auto has_voted = [&](BucketId bucket) { return absl::c_linear_search(voters, bucket); };
+  if (!has_voted(vote.bucket)) voters.push_back(vote.bucket);
   if (absl::c_all_of(prepared->entry.buckets, has_voted)) {
-    voters.clear();  // If the home's own decision is lost, the next query starts again.
-    SendDecisions(*home, attempt, DecisionCode::kAllPrepared);
+    voters_.erase(entry);  // If the home's own decision is lost, the next query starts again.
+    SendDecisions(attempt, DecisionCode::kAllPrepared);
   }
 }
 
-void OneRoundRecovery::OnVoteQuery(NodeId home_node, const VoteQuery& query) {
-  Bucket* bucket = FindQueriedBucket(query.bucket);
-  if (bucket == nullptr) return;
+void OneRoundRecovery::OnVoteQuery(NodeId home_node, Bucket& bucket, const VoteQuery& query) {
   Vote vote{query.attempt, query.bucket};
-  if (!bucket->state.HasPrepared(query.attempt) ||
+  if (!bucket.state.HasPrepared(query.attempt) ||
       (IsPlanted(PlantedBug::kVoteIgnoresOutcome) &&
-       bucket->state.FindOutcome(query.attempt) != nullptr)) {
+       bucket.state.FindOutcome(query.attempt) != nullptr)) {
     context_.responder.Fence(query.attempt);
     vote.verdict.code = ReplyCode::kNotApplied;
   }
-  SendWhenCommitted(*bucket, home_node, vote);
+  SendWhenCommitted(bucket, home_node, vote);
 }
 
-Bucket* OneRoundRecovery::FindQueriedBucket(BucketId id) {
-  Bucket* bucket = context_.node.buckets.FindPrimary(id);
-  if (bucket == nullptr) context_.copy_sender.Prioritize(id);
-  return bucket;
+const PreparedWrite* OneRoundRecovery::FindHomeWrite(const AttemptId& attempt) const {
+  const Bucket* home = context_.node.buckets.FindPrimary(attempt.home);
+  return home != nullptr ? home->state.FindPreparedWrite(attempt) : nullptr;
 }
 
 template <typename Message>
@@ -86,15 +84,19 @@ void OneRoundRecovery::SendWhenCommitted(Bucket& bucket, NodeId peer, const Mess
       });
 }
 
-void OneRoundRecovery::SendDecisions(const Bucket& home, const AttemptId& attempt,
-                                     DecisionCode code) {
-  const PreparedWrite* prepared = home.state.FindPreparedWrite(attempt);
+void OneRoundRecovery::SendDecisions(const AttemptId& attempt, DecisionCode code) {
+  const PreparedWrite* prepared = FindHomeWrite(attempt);
   if (prepared == nullptr) return;
   context_.node.CountEvent(code == DecisionCode::kAbort ? "one_round_recovered_aborts"
                                                         : "one_round_recovered_commits");
   for (const BucketId bucket : prepared->entry.buckets) {
     context_.SendToPrimary(bucket, Decision{attempt, bucket, code});
   }
+}
+
+void OneRoundRecovery::EraseResolvedAttempts() {
+  std::erase_if(voters_, [&](const auto& entry) { return FindHomeWrite(entry.first) == nullptr; });
+  if (!voters_.empty()) cleanup_timer_.Start(context_.tuning.max_wait);
 }
 
 }  // namespace pairkv

@@ -2,8 +2,9 @@
 #ifndef PAIRKV_TRANSACTION_ONE_ROUND_RECOVERY_H_
 #define PAIRKV_TRANSACTION_ONE_ROUND_RECOVERY_H_
 
-#include "transaction/messages.h"
-#include "transaction/transaction_context.h"
+#include <map>
+
+#include "transaction/outcome_announcer.h"
 
 namespace pairkv {
 
@@ -11,23 +12,29 @@ namespace pairkv {
 // asks each one. A bucket that has not prepared fences the attempt, so no vote ever changes.
 class OneRoundRecovery {
  public:
-  explicit OneRoundRecovery(TransactionContext& context) : context_(context) {}
+  OneRoundRecovery(TransactionContext& context, const OutcomeAnnouncer& announcer)
+      : context_(context), announcer_(announcer) {}
 
   // These two run at the home.
-  void OnDecisionQuery(NodeId participant, const DecisionQuery& query);
+  void OnDecisionQuery(NodeId participant, Bucket& home, const DecisionQuery& query);
   void OnVote(NodeId sender, const Vote& vote);
 
-  void OnVoteQuery(NodeId home_node, const VoteQuery& query);
+  void OnVoteQuery(NodeId home_node, Bucket& bucket, const VoteQuery& query);
 
  private:
-  // Returns null, and hastens the bucket's copy, unless this node is its primary.
-  Bucket* FindQueriedBucket(BucketId id);
+  // Returns the prepared write of `attempt` at its home, if this node is that primary.
+  const PreparedWrite* FindHomeWrite(const AttemptId& attempt) const;
   // Sends `message` once what it says of `bucket` is committed and the epoch is confirmed.
   template <typename Message>
   void SendWhenCommitted(Bucket& bucket, NodeId peer, const Message& message);
-  void SendDecisions(const Bucket& home, const AttemptId& attempt, DecisionCode code);
+  void SendDecisions(const AttemptId& attempt, DecisionCode code);
+  void EraseResolvedAttempts();
 
   TransactionContext& context_;
+  const OutcomeAnnouncer& announcer_;
+  // The buckets that have voted to commit, for each attempt that this home has asked about.
+  std::map<AttemptId, BucketList> voters_;
+  Timer cleanup_timer_{context_.node.runtime, [this] { EraseResolvedAttempts(); }};
 };
 
 }  // namespace pairkv

@@ -2,6 +2,9 @@
 #ifndef PAIRKV_TRANSACTION_OUTCOME_ANNOUNCER_H_
 #define PAIRKV_TRANSACTION_OUTCOME_ANNOUNCER_H_
 
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
 #include "transaction/messages.h"
 #include "transaction/transaction_context.h"
 
@@ -12,21 +15,33 @@ class OutcomeAnnouncer {
   explicit OutcomeAnnouncer(TransactionContext& context) : context_(context) {}
 
   // The decision for `attempt` is durable on both members of `home`.
-  void Announce(Bucket& home, const AttemptId& attempt);
-  // `bucket` has appended the commit entry of the one-round `attempt`.
-  void OnResolved(Bucket& bucket, const AttemptId& attempt);
-  void OnPrimaryStarted(Bucket& bucket);
+  void AnnounceCommit(Bucket& home, const AttemptId& attempt);
+  // `home` has lazily appended the commit entry of the one-round `attempt`.
+  void AnnounceWhenCommitted(Bucket& home, const AttemptId& attempt);
+  bool IsAnnounced(const AttemptId& attempt) const { return unacknowledged_.contains(attempt); }
   // Repeats the decisions that some participant has not acknowledged for a while, and asks the
   // homes whether the overdue decisions of a participant are still needed.
-  void RepeatOverdue(Bucket& bucket);
-  void OnDecisionAck(NodeId sender, const DecisionAck& ack);
-  // `is_running` says whether this node's coordinator may still commit the attempt.
+  void RepeatOverdueDecisions(Bucket& bucket);
+  // `is_running` says whether this node's coordinator may still commit the attempt of `query`.
   void AnswerQuery(NodeId participant, const DecisionQuery& query, bool is_running);
 
+  void OnPrimaryStarted(Bucket& bucket);
+  void OnPrimaryEnded(const Bucket& bucket);
+  void OnDecisionAck(NodeId sender, const DecisionAck& ack);
+
  private:
-  void SendDecisions(const OutcomeRecord& outcome);
+  // The outcomes that a bucket had at `time`.
+  struct Sample {
+    Time time{};
+    std::vector<AttemptId> attempts;
+  };
+
+  void SendDecisions(const OutcomeRecord& outcome, const BucketList& buckets);
 
   TransactionContext& context_;
+  // For each durable decision of a home, the participants that may still need it.
+  absl::flat_hash_map<AttemptId, BucketList> unacknowledged_;
+  absl::flat_hash_map<BucketId, Sample> samples_;
 };
 
 }  // namespace pairkv

@@ -19,17 +19,12 @@ void PartialVoter::SendWhenDurable(const PartialVote& vote, std::string_view res
 }
 
 void PartialVoter::OnDurable() {
-  const ClusterMap& map = context_.node.map;
   for (; !pending_votes_.empty() &&
          pending_votes_.front().log_position <= context_.node.log.GetDurablePosition();
        pending_votes_.pop_front()) {
     PartialVote& vote = pending_votes_.front().vote;
     vote.results = pending_votes_.front().results;
-    // The primary of another epoch may run a release that does not know the message.
-    const BucketId home = vote.attempt.home;
-    if (home < map.bucket_count() && map.GetRoute(home).epoch == vote.attempt.epoch) {
-      context_.SendToPrimary(home, vote);
-    }
+    context_.SendToPrimary(vote.attempt.home, vote);
   }
 }
 

@@ -3,56 +3,58 @@
 #ifndef PAIRKV_TRANSACTION_PARTICIPANT_H_
 #define PAIRKV_TRANSACTION_PARTICIPANT_H_
 
-#include <span>
-#include <vector>
-
-#include "absl/functional/function_ref.h"
-#include "transaction/lock_waiters.h"
+#include "transaction/lock_monitor.h"
 #include "transaction/outcome_announcer.h"
 #include "transaction/partial_voter.h"
-#include "transaction/query_schedule.h"
 
 namespace pairkv {
 
 class Participant {
  public:
-  Participant(TransactionContext& context, LockWaiters& lock_waiters, OutcomeAnnouncer& announcer,
-              PartialVoter& partial_voter);
+  Participant(TransactionContext& context, LockWaiters& lock_waiters, LockMonitor& lock_monitor,
+              OutcomeAnnouncer& announcer, PartialVoter& partial_voter)
+      : context_(context),
+        lock_waiters_(lock_waiters),
+        lock_monitor_(lock_monitor),
+        announcer_(announcer),
+        partial_voter_(partial_voter) {}
 
   // Returns false if `prepare` is malformed.
   bool OnPrepare(NodeId coordinator, const Prepare& prepare);
-  // Appends `entry`, which locks the keys of `operations`.
-  void AppendPrepare(Bucket& bucket, PrepareEntry entry, OperationSpan operations);
-  void OnDecision(NodeId coordinator, const Decision& decision);
-  void OnFinish(const Caller& caller, const Request& request);
-  // Asks the homes about the prepared writes that the bucket's last primary left.
-  void OnPrimaryStarted(Bucket& bucket);
-  // These two ask for the outcomes that the failure may have lost.
-  void OnRoutesChanged(std::span<const BucketId> buckets);
-  void OnPeerReset(NodeId peer);
+  // `body` is that of a RequestKind::kPrepare.
+  void OnPrepareRequest(const Caller& caller, Bucket& bucket, std::string_view body);
+  void OnDecision(NodeId sender, Bucket& bucket, const Decision& decision);
+  void OnFinishRequest(const Caller& caller, const Request& request);
 
  private:
-  // `arrival_index` is nullopt on arrival, and 0 if the prepare may not wait again.
-  bool RunPrepare(NodeId coordinator, const Prepare& prepare,
-                  std::optional<LogIndex> arrival_index);
-  void SendVote(NodeId coordinator, const Prepare& prepare, const Verdict& verdict,
-                std::string_view body);
+  // A prepare from a home or, in a one-round commit, from a client.
+  struct Job {
+    Prepare prepare;
+    NodeId coordinator = kNoNode;
+    // These three are only set in a one-round commit.
+    Caller caller;
+    Epoch epoch = 0;
+    BucketList buckets;
+  };
+
+  // Locks, evaluates, appends the prepare entry and votes. `operations` are those of `job`.
+  void RunPrepare(const Job& job, Bucket& bucket, OperationSpan operations, const LockWait& wait);
+  void ResumePrepare(const Job& job, const LockWait& wait);
+  // Returns kOk if `job` may append its entry now, apart from locks.
+  ReplyCode CheckAdmission(const Job& job, const Bucket& bucket);
+  void AppendPrepare(const Job& job, Bucket& bucket, OperationSpan operations,
+                     const Evaluation& evaluation);
+  void SendVoteWhenCommitted(const Job& job, Bucket& bucket, const Evaluation& evaluation);
+  void SendRefusal(const Job& job, const Verdict& verdict, std::string_view body = {});
+  void RefuseRoute(const Job& job);
   // Returns false if the attempt is not prepared in `bucket`.
   bool AppendResolve(Bucket& bucket, const ResolveEntry& entry);
-  void Watch(Bucket& bucket);
-  void QueryAffectedOutcomes(absl::FunctionRef<bool(BucketId)> is_affected);
-  // Sends the query later in the loop iteration.
-  void QueryAfterFailure(const PreparedWrite& prepared);
-  // Asks for each outcome that is overdue. A lock is never released on a timer.
-  void QueryOverdueOutcomes();
 
   TransactionContext& context_;
   LockWaiters& lock_waiters_;
+  LockMonitor& lock_monitor_;
   OutcomeAnnouncer& announcer_;
   PartialVoter& partial_voter_;
-  std::vector<BucketId> watched_buckets_;  // Includes every primary with a prepared write.
-  QuerySchedule query_schedule_;
-  Timer query_timer_;
 };
 
 }  // namespace pairkv

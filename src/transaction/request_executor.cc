@@ -1,262 +1,180 @@
 #include "transaction/request_executor.h"
 
 #include <algorithm>
+#include <string>
 
-#include "common/format_version.h"
-#include "common/planted_bug.h"
 #include "protocol/keys.h"
 #include "snapshot/restore_handler.h"
-#include "transaction/bucket_reader.h"
 
 namespace pairkv {
 namespace {
-constexpr Duration kMaxWait = std::chrono::seconds(1);
-constexpr Duration kExpiryInterval = std::chrono::milliseconds(100);
-constexpr size_t kParkedOverheadBytes = 256;
-constexpr size_t kMaxParkedBytes = size_t{64} << 20U;
-constexpr size_t kExpiredKeysPerEntry = 1000;
 
-bool IsValidHeader(const PrepareHeader& header, BucketId bucket, size_t bucket_count) {
-  const BucketList& buckets = header.buckets;
-  if (header.home != bucket) return header.home < bucket_count && buckets.empty();
-  return buckets.size() >= 2 && buckets.size() <= kMaxOneRoundBucketCount &&
-         std::ranges::count(buckets, bucket) == 1 && std::ranges::max(buckets) < bucket_count;
+AttemptMode GetAttemptMode(RequestKind kind) {
+  switch (kind) {
+    case RequestKind::kExecuteOptimistic:
+      return AttemptMode::kRetriesFailedCheck;
+    case RequestKind::kExecuteValidated:
+    case RequestKind::kExecuteValidatedByKey:
+      return AttemptMode::kUnlocksReads;
+    case RequestKind::kExecuteAfterConflict:
+      return AttemptMode::kFollowsConflict;
+    default:
+      return AttemptMode::kPlain;
+  }
 }
 
-bool IsUnconfirmedGet(const Request& request, OperationSpan operations) {
-  return request.kind == RequestKind::kExecuteUnconfirmed && operations.size() == 1 &&
-         operations[0].code == OpCode::kGet;
+Freshness GetFreshness(RequestKind kind, OperationSpan operations) {
+  if (kind != RequestKind::kExecuteUnconfirmed) return Freshness::kConfirmed;
+  return operations.size() == 1 && operations[0].code == OpCode::kGet &&
+                 (operations[0].flags & kAcceptProvisional) != 0
+             ? Freshness::kProvisional
+             : Freshness::kCommitted;
 }
 
 }  // namespace
 
-RequestExecutor::RequestExecutor(TransactionContext& context, LockWaiters& lock_waiters,
-                                 Participant& participant, Coordinator& coordinator)
-    : context_(context),
-      lock_waiters_(lock_waiters),
-      participant_(participant),
-      coordinator_(coordinator),
-      request_counter_(context.node.runtime.counters().Get("requests")),
-      expiry_timer_(context.node.runtime, [this] { ExpireParkedRequests(); }) {}
-
-void RequestExecutor::Execute(const Caller& caller, const Request& request) {
-  ++request_counter_;
-  Admit(caller, request, context_.node.runtime.GetTime() + kMaxWait);
-}
-
-void RequestExecutor::OnRouteChanged(BucketId bucket) {
-  const auto requests = parked_requests_.extract(bucket);
-  if (requests.empty()) return;
-  for (const ParkedRequest& parked : requests.mapped()) {
-    parked_bytes_ -= parked.saved.body.size() + kParkedOverheadBytes;
-    // A client that has reconnected relies on its earlier requests never running.
-    if (context_.responder.IsConnected(parked.saved.caller)) {
-      Admit(parked.saved.caller, parked.saved.GetRequest(), parked.deadline);
-    }
+void RequestExecutor::ExecuteRequest(const Caller& caller, const Request& request) {
+  switch (request.kind) {
+    case RequestKind::kFinish:
+      return participant_.OnFinishRequest(caller, request);
+    case RequestKind::kConfirmEpoch:
+      return reader_.ConfirmEpoch(caller, request);
+    case RequestKind::kReadBuckets:
+      return reader_.ReadBuckets(caller, request.body);
+    case RequestKind::kCountNodeKeys:
+      return reader_.CountNodeKeys(caller, request.body);
+    default:
+      ++request_counter_;
+      return AdmitCall({caller, request, context_.GetTime() + context_.tuning.max_wait});
   }
 }
 
-void RequestExecutor::Admit(const Caller& caller, const Request& request, Time deadline) {
-  NodeContext& node = context_.node;
+void RequestExecutor::AdmitCall(Call call) {
+  const NodeContext& node = context_.node;
+  const Request& request = call.request;
   if (Bucket* bucket = node.buckets.FindPrimary(request.bucket, request.epoch)) {
     if (context_.replicator.IsOverloaded(*bucket)) {
       node.CountEvent("requests_refused_overloaded");
-      context_.Respond(caller, ReplyCode::kOverloaded);
-    } else {
-      Run(caller, request, *bucket, {node.runtime.GetTime(), bucket->state.position().index});
+      return context_.Respond(call.caller, {ReplyCode::kOverloaded});
     }
-    return;
+    call.lock_wait = {bucket->state.position().index};
+    return RunCall(call, *bucket);
   }
-  if (request.bucket >= node.map.bucket_count()) {
-    RefuseMalformed(caller);
-    return;
-  }
+  if (request.bucket >= node.map.bucket_count()) return context_.RefuseMalformed(call.caller);
   const Route& route = node.map.GetRoute(request.bucket);
   const bool may_become_primary =
       request.epoch > route.epoch ||
       (request.epoch == route.epoch && !route.is_active && route.primary == node.self);
-  if (!may_become_primary || node.runtime.GetTime() >= deadline ||
-      parked_bytes_ > kMaxParkedBytes) {
-    RefuseRoute(caller, request.bucket);
-    return;
+  auto resume = [this, call, body = std::string(request.body)]() mutable {
+    call.request.body = body;
+    // A client that has reconnected relies on its earlier requests never running.
+    if (context_.responder.IsConnected(call.caller)) AdmitCall(call);
+  };
+  if (!may_become_primary || !parked_work_.TryPark(request.bucket, call.deadline,
+                                                   request.body.size(), std::move(resume))) {
+    context_.RefuseRoute(call.caller, request.bucket);
   }
-  context_.copy_sender.Prioritize(request.bucket);
-  parked_requests_[request.bucket].push_back({{caller, request}, deadline});
-  parked_bytes_ += request.body.size() + kParkedOverheadBytes;
-  expiry_timer_.Start(kExpiryInterval);
 }
 
-void RequestExecutor::Run(const Caller& caller, const Request& request, Bucket& bucket,
-                          const Arrival& arrival) {
-  switch (request.kind) {
+void RequestExecutor::RunCall(const Call& call, Bucket& bucket) {
+  switch (call.request.kind) {
     case RequestKind::kExecute:
     case RequestKind::kExecuteAfterConflict:
     case RequestKind::kExecuteOptimistic:
     case RequestKind::kExecuteValidated:
     case RequestKind::kExecuteValidatedByKey:
     case RequestKind::kExecuteUnconfirmed:
-      return RunOperations(caller, request, bucket, arrival);
+      return RunOperations(call, bucket);
     case RequestKind::kPrepare:
-      return RunPrepare(caller, request, bucket, arrival);
+      return participant_.OnPrepareRequest(call.caller, bucket, call.request.body);
     case RequestKind::kResolve:
-      return Resolve(caller, request, bucket);
+      return ResolveRequest(call, bucket);
     case RequestKind::kListKeys:
     case RequestKind::kCountKeys:
-      return Inspect(caller, request, bucket, arrival);
+      return ScanKeys(call, bucket);
     case RequestKind::kVerify:
-      return Verify(caller, bucket);
+      return VerifyCopies(call.caller, bucket);
     case RequestKind::kRestore:
-      if (const auto reply =
-              ExecuteRestoreRequest(context_.node, context_.replicator, bucket, request.body)) {
-        return context_.RespondWhenCommitted(bucket, caller, {{}, EncodeToString(*reply)}, false);
+      if (const auto reply = ExecuteRestoreRequest(context_.node, context_.replicator, bucket,
+                                                   call.request.body)) {
+        return context_.RespondWhenCommitted(bucket, call.caller, {{}, EncodeToString(*reply)},
+                                             /*has_written=*/false);
       }
-      break;
-    case RequestKind::kReadBuckets:  // DataPlane handles these.
-    case RequestKind::kCountNodeKeys:
-    case RequestKind::kConfirmEpoch:
-    case RequestKind::kFinish:
-      break;
+      [[fallthrough]];
+    default:
+      return context_.RefuseMalformed(call.caller);
   }
-  RefuseMalformed(caller);
 }
 
-void RequestExecutor::RunOperations(const Caller& caller, const Request& request, Bucket& bucket,
-                                    const Arrival& arrival) {
+LockWaiters::ResumeCallback RequestExecutor::SaveCall(const Call& call) {
+  return [this, call = call, body = std::string(call.request.body)](const LockWait& wait) mutable {
+    call.request.body = body;
+    call.lock_wait = wait;
+    Bucket* bucket = context_.node.buckets.FindPrimary(call.request.bucket, call.request.epoch);
+    if (bucket == nullptr) return context_.RefuseRoute(call.caller, call.request.bucket);
+    RunCall(call, *bucket);
+  };
+}
+
+void RequestExecutor::RunOperations(const Call& call, Bucket& bucket) {
   OperationList operations;
-  if (!Decode(request.body, operations)) return RefuseMalformed(caller);
+  if (!Decode(call.request.body, operations) || operations.empty()) {
+    return context_.RefuseMalformed(call.caller);
+  }
   if (const Verdict verdict = ValidateOperations(operations); !verdict.ok()) {
-    return context_.responder.Respond(caller, verdict, {}, 0);
+    return context_.Respond(call.caller, verdict);
   }
   absl::InlinedVector<BucketId, 8> buckets;
   for (const OperationView& operation : operations) {
     buckets.push_back(ComputeBucket(operation.key, context_.node.map.bucket_count()));
   }
-  const auto home_count =
-      static_cast<size_t>(std::count(buckets.begin(), buckets.end(), bucket.id));
-  const bool is_validated = request.kind == RequestKind::kExecuteValidated ||
-                            request.kind == RequestKind::kExecuteValidatedByKey;
-  if (is_validated ? home_count > 0 || !HasWrites(operations) : home_count == 0) {
-    return RefuseMalformed(caller);
-  }
-  const bool will_retry = request.kind == RequestKind::kExecuteOptimistic;
-  if (home_count < buckets.size() || will_retry) {
-    return coordinator_.Start(caller, bucket, request.body, buckets, will_retry);
-  }
-
+  const auto home_count = static_cast<size_t>(std::ranges::count(buckets, bucket.id));
+  const AttemptMode mode = GetAttemptMode(call.request.kind);
   const bool has_writes = HasWrites(operations);
-  const LockConflict conflict = context_.FindLockConflict(bucket, operations);
-  if (conflict.owner == nullptr || (IsPlanted(PlantedBug::kReadIgnoresLocks) && !has_writes)) {
-    Evaluation evaluation = context_.Evaluate(bucket, operations);
-    if (IsUnconfirmedGet(request, operations) && evaluation.verdict.ok() &&
-        !context_.replicator.IsCommitted(bucket)) {
-      if ((operations[0].flags & kAcceptProvisional) != 0 &&
-          context_.RespondProvisionally(bucket, caller, evaluation)) {
-        return context_.node.CountEvent("provisional_reads");
-      }
-      if (context_.TryRespondWithKeptValue(bucket, caller, operations[0].key)) {
-        return context_.node.CountEvent("reads_of_kept_values");
-      }
-    }
-    if (!has_writes && evaluation.verdict.ok()) {
-      evaluation.verdict.failed_index = ComputeSettledIndex(bucket, evaluation.read_stamp);
-    }
-    // An error ends the caller's transaction, so no later check would detect that it is stale.
-    if (request.kind == RequestKind::kExecuteUnconfirmed && !has_writes &&
-        (evaluation.verdict.ok() || IsPlanted(PlantedBug::kUnconfirmedFailure))) {
-      return context_.RespondUnconfirmed(bucket, caller, evaluation);
-    }
-    const bool has_written = !evaluation.mutations.empty();
-    if (has_written) context_.AppendWrite(bucket, caller, evaluation.mutations, evaluation.body);
-    context_.RespondWhenCommitted(bucket, caller, evaluation, has_written);
-  } else if (!has_writes) {
-    WaitForOutcome(caller, request, bucket, *conflict.owner, arrival);
-  } else {
-    HandleWriteConflict(caller, request, bucket, arrival, conflict, operations);
+  const bool is_valid =
+      mode == AttemptMode::kUnlocksReads
+          ? home_count == 0 && has_writes
+          : home_count > 0 || (mode == AttemptMode::kFollowsConflict && has_writes);
+  if (!is_valid) return context_.RefuseMalformed(call.caller);
+  if (home_count < buckets.size() || mode == AttemptMode::kRetriesFailedCheck) {
+    return coordinator_.StartAttempt(call.caller, bucket, call.request.body, buckets, mode);
+  }
+  if (has_writes) return RunWrite(call, bucket, operations);
+  if (const PreparedWrite* owner = reader_.ReadBucket(
+          call.caller, bucket, operations, GetFreshness(call.request.kind, operations))) {
+    WaitForOutcome(call, bucket, *owner);
   }
 }
 
-void RequestExecutor::RunPrepare(const Caller& caller, const Request& request, Bucket& bucket,
-                                 const Arrival& arrival) {
-  const size_t bucket_count = context_.node.map.bucket_count();
-  const auto is_in_bucket = [&](const OperationView& operation) {
-    return operation.code != OpCode::kStoreResults &&
-           ComputeBucket(operation.key, bucket_count) == bucket.id;
-  };
-  PrepareHeader header;
-  OperationList operations;
-  if (context_.node.cluster_format_version < kOneRoundFormatVersion || caller.client_id == 0 ||
-      !Decode(request.body, header, operations) ||
-      !IsValidHeader(header, bucket.id, bucket_count) ||
-      !std::ranges::all_of(operations, is_in_bucket)) {
-    return RefuseMalformed(caller);
+void RequestExecutor::RunWrite(const Call& call, Bucket& bucket, OperationSpan operations) {
+  if (const auto conflict = context_.evaluator.FindLockConflict(bucket, operations)) {
+    const ReplyCode code = lock_waiters_.TryWait(
+        bucket, *conflict->owner, call.lock_wait,
+        {.ignores_pending = call.request.kind == RequestKind::kExecuteAfterConflict,
+         .retained_bytes = call.request.body.size(),
+         .caller = call.caller},
+        SaveCall(call));
+    if (code == ReplyCode::kOk) return;
+    return context_.Respond(call.caller, {code, ErrorCode::kNone, conflict->operation_index},
+                            context_.EncodeConflict(*conflict, operations));
   }
-  if (const Verdict verdict = ValidateOperations(operations); !verdict.ok()) {
-    return context_.responder.Respond(caller, verdict, {}, 0);
+  const Evaluation evaluation = context_.evaluator.Evaluate(bucket, operations);
+  const bool has_written = !evaluation.mutations.empty();
+  if (has_written) {
+    context_.evaluator.AppendWrite(bucket, call.caller, evaluation.mutations, evaluation.body);
   }
-  const AttemptId attempt = MakeOneRoundId(caller, header.home, header.sequence);
-  if (bucket.state.HasPrepared(attempt)) return RefuseMalformed(caller);
-  if (!context_.responder.MayPrepare(caller, attempt) &&
-      !IsPlanted(PlantedBug::kPrepareIgnoresFence)) {
-    context_.node.CountEvent("prepares_fenced");
-    return context_.Respond(caller, ReplyCode::kNotApplied);
-  }
-  // A missing vote would keep the keys of the other buckets locked.
-  if (context_.replicator.IsBackupSuspect(bucket)) {
-    return context_.Respond(caller, ReplyCode::kUnavailable);
-  }
-  if (const LockConflict conflict = context_.FindLockConflict(bucket, operations); conflict.owner) {
-    return HandleWriteConflict(caller, request, bucket, arrival, conflict, operations);
-  }
-  const Evaluation evaluation = context_.Evaluate(bucket, operations);
-  if (evaluation.verdict.ok()) {
-    // Nobody can refuse the joined results once every bucket has prepared.
-    if (evaluation.body.size() > kMaxResultBytes / kMaxOneRoundBucketCount) {
-      return context_.Respond(caller, ReplyCode::kNotApplied);
-    }
-    participant_.AppendPrepare(bucket,
-                               {.attempt = attempt,
-                                .mutations = evaluation.mutations,
-                                .result = context_.MakeResult(bucket, caller, evaluation.body),
-                                .buckets = std::move(header.buckets)},
-                               operations);
-    context_.LimitResultBytes(bucket);
-  }
-  context_.RespondWhenCommitted(bucket, caller, evaluation, evaluation.verdict.ok());
+  context_.RespondWhenCommitted(bucket, call.caller, evaluation, has_written);
 }
 
-void RequestExecutor::HandleWriteConflict(const Caller& caller, const Request& request,
-                                          Bucket& bucket, const Arrival& arrival,
-                                          const LockConflict& conflict, OperationSpan operations) {
-  if (lock_waiters_.CanWait(*conflict.owner, /*is_read_only=*/false, arrival.index)) {
-    waiting_writes_.emplace(caller.client_id, caller.request_id);
-    lock_waiters_.Wait(
-        bucket, *conflict.owner, /*is_read_only=*/false, request.body.size(),
-        [this, arrival, failed_index = conflict.operation_index,
-         saved = SavedRequest(caller, request)](ReplyCode code) {
-          waiting_writes_.erase({saved.caller.client_id, saved.caller.request_id});
-          if (code == ReplyCode::kUnavailable) {
-            return context_.responder.Respond(saved.caller, {code, ErrorCode::kNone, failed_index},
-                                              {}, 0);
-          }
-          Resume(saved, {arrival.time, code == ReplyCode::kOk ? arrival.index : 0});
-        },
-        /*ignores_pending=*/request.kind == RequestKind::kExecuteAfterConflict);
-  } else {
-    context_.responder.Respond(
-        caller,
-        {lock_waiters_.GetRefusalCode(*conflict.owner), ErrorCode::kNone, conflict.operation_index},
-        context_.EncodeConflict(conflict, operations), 0);
-  }
-}
-
-void RequestExecutor::Resolve(const Caller& caller, const Request& request, Bucket& bucket) {
+void RequestExecutor::ResolveRequest(const Call& call, Bucket& bucket) {
+  const Caller& caller = call.caller;
   ResolveBody attempt;
-  if (!Decode(request.body, attempt)) return RefuseMalformed(caller);
-  if (attempt.epoch > request.epoch) return RefuseRoute(caller, bucket.id);
-  if (waiting_writes_.contains({caller.client_id, attempt.request_id}) ||
-      coordinator_.IsRunning(bucket.id, caller.client_id, attempt.request_id)) {
+  if (!Decode(call.request.body, attempt)) return context_.RefuseMalformed(caller);
+  if (attempt.epoch > call.request.epoch) return context_.RefuseRoute(caller, bucket.id);
+  if (lock_waiters_.IsWaiting(bucket.id, caller.client_id, attempt.request_id) ||
+      coordinator_.IsRunning(caller.client_id, attempt.request_id)) {
     context_.node.CountEvent("resolves_pending");
-    return context_.Respond(caller, ReplyCode::kPending);
+    return context_.Respond(caller, {ReplyCode::kPending});
   }
   const ResultLog& results = bucket.state.results();
   const ResultStamp earliest{attempt.epoch, attempt.node_time_ms};
@@ -271,83 +189,42 @@ void RequestExecutor::Resolve(const Caller& caller, const Request& request, Buck
     context_.node.CountEvent("resolves_expired");
     answer.verdict.code = ReplyCode::kUnknown;
   }
-  context_.RespondWhenCommitted(bucket, caller, answer, false);
+  context_.RespondWhenCommitted(bucket, caller, answer, /*has_written=*/false);
 }
 
-void RequestExecutor::Inspect(const Caller& caller, const Request& request, Bucket& bucket,
-                              const Arrival& arrival) {
+void RequestExecutor::ScanKeys(const Call& call, Bucket& bucket) {
   // A write that has returned may still be only prepared here.
   for (const auto& [attempt, prepared] : bucket.state.prepared_writes()) {
-    if (prepared.index <= arrival.index) {
-      return WaitForOutcome(caller, request, bucket, prepared, arrival);
+    if (prepared.index <= call.lock_wait.arrival_index) {
+      return WaitForOutcome(call, bucket, prepared);
     }
   }
-  while (context_.DeleteExpiredKeys(bucket, kExpiredKeysPerEntry) > 0) {
+  if (call.request.kind == RequestKind::kCountKeys) {
+    return key_scanner_.StartScan(call.caller, bucket, std::nullopt);
   }
-  const KeyTable& table = bucket.state.table();
-  std::string body;
-  if (request.kind == RequestKind::kCountKeys) {
-    body = EncodeToString(table.user_key_count());
-  } else if (ListKeysBody page; Decode(request.body, page)) {
-    return key_lister_.ListKeys(caller, bucket, page.min_hash);
-  } else {
-    return RefuseMalformed(caller);
-  }
-  context_.RespondWhenCommitted(bucket, caller, {{}, body}, false);
+  ListKeysBody page;
+  if (!Decode(call.request.body, page)) return context_.RefuseMalformed(call.caller);
+  key_scanner_.StartScan(call.caller, bucket, page.min_hash);
 }
 
-void RequestExecutor::Verify(const Caller& caller, Bucket& bucket) {
+void RequestExecutor::VerifyCopies(const Caller& caller, Bucket& bucket) {
   const BucketState& state = bucket.state;
   const VerifyReport report{false, state.table().user_key_count(), state.prepared_writes().size(),
                             state.outcomes().size()};
   context_.replicator.CompareCopies(bucket, [this, caller, report, bucket_id = bucket.id](
                                                 CommitStatus status, std::string_view /*payload*/) {
-    if (status == CommitStatus::kEpochEnded) return RefuseRoute(caller, bucket_id);
+    if (status == CommitStatus::kEpochEnded) return context_.RefuseRoute(caller, bucket_id);
     VerifyReport completed_report = report;
     completed_report.is_equal = status == CommitStatus::kCommitted;
-    context_.responder.Respond(caller, {}, EncodeToString(completed_report), 0);
+    context_.Respond(caller, {}, EncodeToString(completed_report));
   });
 }
 
-void RequestExecutor::WaitForOutcome(const Caller& caller, const Request& request, Bucket& bucket,
-                                     const PreparedWrite& owner, const Arrival& arrival) {
-  if (lock_waiters_.IsFull()) return context_.Respond(caller, ReplyCode::kOverloaded);
-  context_.node.CountEvent("reads_waited_for_lock");
-  lock_waiters_.WaitForOutcome(
-      bucket, owner, arrival.time + kMaxWait, request.body.size(),
-      [this, arrival, saved = SavedRequest(caller, request)](ReplyCode code) {
-        if (code == ReplyCode::kOk && context_.node.runtime.GetTime() < arrival.time + kMaxWait) {
-          return Resume(saved, arrival);
-        }
-        context_.Respond(saved.caller, ReplyCode::kUnavailable);
-      });
-}
-
-void RequestExecutor::Resume(const SavedRequest& saved, const Arrival& arrival) {
-  const Request request = saved.GetRequest();
-  if (Bucket* bucket = context_.node.buckets.FindPrimary(request.bucket, request.epoch)) {
-    Run(saved.caller, request, *bucket, arrival);
-  } else {
-    RefuseRoute(saved.caller, request.bucket);
-  }
-}
-
-void RequestExecutor::RefuseRoute(const Caller& caller, BucketId bucket) {
-  context_.node.CountEvent("requests_refused_wrong_route");
-  context_.responder.Respond(caller, {ReplyCode::kWrongRoute}, context_.EncodeRoute(bucket), 0);
-}
-
-void RequestExecutor::RefuseMalformed(const Caller& caller) {
-  context_.responder.Respond(caller, {ReplyCode::kInvalid, ErrorCode::kInvalidOperation}, {}, 0);
-}
-
-void RequestExecutor::ExpireParkedRequests() {
-  std::vector<BucketId> buckets;
-  for (const auto& [bucket, requests] : parked_requests_) {
-    if (requests.front().deadline <= context_.node.runtime.GetTime()) buckets.push_back(bucket);
-  }
-  for (const BucketId bucket : buckets) OnRouteChanged(bucket);
-  if (!parked_requests_.empty()) expiry_timer_.Start(kExpiryInterval);
+void RequestExecutor::WaitForOutcome(const Call& call, const Bucket& bucket,
+                                     const PreparedWrite& owner) {
+  const ReplyCode code = lock_waiters_.TryWaitForOutcome(
+      bucket, owner, call.lock_wait, call.deadline, call.request.body.size(), SaveCall(call));
+  if (code != ReplyCode::kOk) context_.Respond(call.caller, {code});
 }
 
 }  // namespace pairkv

@@ -2,82 +2,57 @@
 #ifndef PAIRKV_TRANSACTION_REQUEST_EXECUTOR_H_
 #define PAIRKV_TRANSACTION_REQUEST_EXECUTOR_H_
 
-#include <deque>
-#include <map>
-#include <set>
-#include <string>
-#include <utility>
-
+#include "transaction/bucket_reader.h"
 #include "transaction/coordinator.h"
-#include "transaction/key_lister.h"
+#include "transaction/key_scanner.h"
+#include "transaction/parked_work.h"
 #include "transaction/participant.h"
 
 namespace pairkv {
 
 class RequestExecutor {
  public:
-  RequestExecutor(TransactionContext& context, LockWaiters& lock_waiters, Participant& participant,
-                  Coordinator& coordinator);
+  RequestExecutor(TransactionContext& context, ParkedWork& parked_work, LockWaiters& lock_waiters,
+                  BucketReader& reader, Participant& participant, Coordinator& coordinator)
+      : context_(context),
+        parked_work_(parked_work),
+        lock_waiters_(lock_waiters),
+        reader_(reader),
+        participant_(participant),
+        coordinator_(coordinator) {}
 
-  // Replies exactly once, unless the caller's channel closes first.
-  void Execute(const Caller& caller, const Request& request);
-  // Runs or refuses the requests that were waiting for a new route of `bucket`.
-  void OnRouteChanged(BucketId bucket);
+  // Replies exactly once, unless the caller's channel closes first or `request` has no reply.
+  void ExecuteRequest(const Caller& caller, const Request& request);
 
  private:
-  // When a request first ran. A request that may not wait for a lock again has index 0.
-  struct Arrival {
-    Time time{};
-    LogIndex index = 0;
-  };
-  // A request with its own copy of the body.
-  struct SavedRequest {
+  // A request for one bucket, on its way through the waits for a route and for locks.
+  struct Call {
     Caller caller;
-    Request header;
-    std::string body;
-
-    SavedRequest(const Caller& caller, const Request& request)
-        : caller(caller), header(request), body(request.body) {}
-    Request GetRequest() const {
-      return {header.id, header.kind, header.bucket, header.epoch, body};
-    }
-  };
-  struct ParkedRequest {
-    SavedRequest saved;
+    Request request;
     Time deadline{};
+    LockWait lock_wait;
   };
 
-  void Admit(const Caller& caller, const Request& request, Time deadline);
-  void Run(const Caller& caller, const Request& request, Bucket& bucket, const Arrival& arrival);
-  void RunOperations(const Caller& caller, const Request& request, Bucket& bucket,
-                     const Arrival& arrival);
-  void RunPrepare(const Caller& caller, const Request& request, Bucket& bucket,
-                  const Arrival& arrival);
-  void HandleWriteConflict(const Caller& caller, const Request& request, Bucket& bucket,
-                           const Arrival& arrival, const LockConflict& conflict,
-                           OperationSpan operations);
-  void Resolve(const Caller& caller, const Request& request, Bucket& bucket);
-  void Inspect(const Caller& caller, const Request& request, Bucket& bucket,
-               const Arrival& arrival);
-  void Verify(const Caller& caller, Bucket& bucket);
-  void WaitForOutcome(const Caller& caller, const Request& request, Bucket& bucket,
-                      const PreparedWrite& owner, const Arrival& arrival);
-  void Resume(const SavedRequest& saved, const Arrival& arrival);
-  void RefuseRoute(const Caller& caller, BucketId bucket);
-  void RefuseMalformed(const Caller& caller);
-  void ExpireParkedRequests();
+  // Runs `call`, or parks it until this node may be its primary.
+  void AdmitCall(Call call);
+  void RunCall(const Call& call, Bucket& bucket);
+  // Returns a callback that has its own copy of the body of `call`, and runs it again.
+  LockWaiters::ResumeCallback SaveCall(const Call& call);
+  void RunOperations(const Call& call, Bucket& bucket);
+  void RunWrite(const Call& call, Bucket& bucket, OperationSpan operations);
+  void ResolveRequest(const Call& call, Bucket& bucket);
+  void ScanKeys(const Call& call, Bucket& bucket);
+  void VerifyCopies(const Caller& caller, Bucket& bucket);
+  void WaitForOutcome(const Call& call, const Bucket& bucket, const PreparedWrite& owner);
 
   TransactionContext& context_;
+  ParkedWork& parked_work_;
   LockWaiters& lock_waiters_;
+  BucketReader& reader_;
   Participant& participant_;
   Coordinator& coordinator_;
-  // In order of arrival, so that a kResolve never overtakes the attempt that it asks about.
-  std::map<BucketId, std::deque<ParkedRequest>> parked_requests_;
-  size_t parked_bytes_ = 0;
-  std::set<std::pair<uint64_t, uint64_t>> waiting_writes_;  // Client and request IDs.
-  uint64_t& request_counter_;
-  Timer expiry_timer_;
-  KeyLister key_lister_{context_};
+  KeyScanner key_scanner_{context_};
+  uint64_t& request_counter_ = context_.node.runtime.counters().Get("requests");
 };
 
 }  // namespace pairkv

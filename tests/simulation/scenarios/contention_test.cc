@@ -47,7 +47,7 @@ class HotKeyScenario : public testing::Test {
   const std::string bank_ = keys_[0];
 };
 
-TEST_F(HotKeyScenario, RetryAfterAnEarlyTurnCommitsWithTheVoteOfTheFirstRequest) {
+TEST_F(HotKeyScenario, RetryBeforeTheVoteCommitsWithTheVoteOfTheFirstRequest) {
   const Result failure = FailBeforeVote(MakeTrade(0, keys_[1]));
   const auto& retry =
       scenario_.StartCall(0, MakeTrade(failure.current.version, keys_[1]), kRetrying);
@@ -61,21 +61,16 @@ TEST_F(HotKeyScenario, RetryAfterAnEarlyTurnCommitsWithTheVoteOfTheFirstRequest)
   scenario_.FinishAndCheck();
 }
 
-TEST_F(HotKeyScenario, VeryHotKeyGivesNoEarlyTurn) {
-  for (int count = 0; count < 600; ++count) scenario_.StartCall(1, {MakeSet(bank_, "0")});
-  scenario_.cluster().RunFor(100ms);
-  EXPECT_EQ(scenario_.Execute(0, MakeTrade(0, keys_[1]), kRetrying).outcome, Outcome::kCheckFailed);
-  EXPECT_EQ(GetCounter("early_turns"), 0);
-  scenario_.FinishAndCheck();
-}
-
-TEST_F(HotKeyScenario, EarlyHolderWithoutItsVoteDelaysNoOtherTradeAndLosesNoUpdate) {
+TEST_F(HotKeyScenario, WriterWithoutItsVoteDelaysAnotherTradeBrieflyAndLosesNoUpdate) {
   const Result failure = FailBeforeVote(MakeTrade(0, keys_[1]));
   const auto& retry =
       scenario_.StartCall(0, MakeTrade(failure.current.version, keys_[1]), kRetrying);
+  scenario_.cluster().RunFor(2ms);
+  const Time start_time = scenario_.now();
   const Result other = scenario_.Execute(1, MakeTrade(0, keys_[2]), kRetrying);
   EXPECT_TRUE(
       scenario_.Execute(1, MakeTrade(other.current.version, keys_[2]), kRetrying).is_committed());
+  EXPECT_LT(scenario_.now() - start_time, 60ms);
   EXPECT_FALSE(retry.has_value());
   scenario_.network().ReleaseHeldFrames();
   const Result second_failure = scenario_.WaitForResult(retry);
@@ -100,7 +95,7 @@ TEST_F(HotKeyScenario, RetryDoesNotReportARefusalFromBeforeItsStart) {
   scenario_.FinishAndCheck();
 }
 
-TEST_F(HotKeyScenario, ReadPrecedesUncommittedTradesAndFollowsThemOnceTheyReturn) {
+TEST_F(HotKeyScenario, ReadWaitsForUncommittedTrades) {
   const auto read_bank = [&] {
     const auto& read = scenario_.StartCall(kParallelConfirmationClient, {MakeGet(bank_)});
     scenario_.cluster().RunFor(5ms);
@@ -116,7 +111,7 @@ TEST_F(HotKeyScenario, ReadPrecedesUncommittedTradesAndFollowsThemOnceTheyReturn
       },
       FrameAction::kHold);
   const auto& second = scenario_.StartCall(0, {MakeIncrement(bank_), MakeIncrement(keys_[2])});
-  for (int count = 0; count < 3; ++count) EXPECT_EQ(read_bank(), "0");
+  for (int count = 0; count < 3; ++count) EXPECT_EQ(read_bank(), "(waiting)");
   EXPECT_FALSE(first.has_value());
   scenario_.network().ReleaseHeldFrames();
   EXPECT_TRUE(scenario_.WaitForResult(second).is_committed());
@@ -124,7 +119,7 @@ TEST_F(HotKeyScenario, ReadPrecedesUncommittedTradesAndFollowsThemOnceTheyReturn
   scenario_.FinishAndCheck();
 }
 
-// Seed 20033919: each of these callers held the key's turn for 50 ms.
+// Seed 20033919: each of these callers held the key's reservation for 50 ms.
 TEST_F(HotKeyScenario, CallersThatDoNotRetryMakeNoOtherCallTimeOut) {
   std::vector<Scenario::PendingResult*> calls;
   for (size_t index = 0; index < 40; ++index) {
@@ -138,15 +133,54 @@ TEST_F(HotKeyScenario, CallersThatDoNotRetryMakeNoOtherCallTimeOut) {
   scenario_.FinishAndCheck();
 }
 
-TEST_F(HotKeyScenario, OverdueRetryStillCommitsIfItIsTheFirst) {
+TEST_F(HotKeyScenario, OverdueRetryQueuesAgainAndLosesNoUpdate) {
   const Result slow = scenario_.Execute(0, MakeTrade(0, keys_[1]), kRetrying);
   const Result next = scenario_.Execute(1, MakeTrade(0, keys_[2]), kRetrying);
   ASSERT_EQ(next.current.version, slow.current.version);
+  const auto& overdue =
+      scenario_.StartCall(0, MakeTrade(slow.current.version, keys_[1]), kRetrying);
+  scenario_.cluster().RunFor(2ms);
   EXPECT_TRUE(
-      scenario_.Execute(0, MakeTrade(slow.current.version, keys_[1]), kRetrying).is_committed());
-  EXPECT_EQ(GetCounter("votes_reused"), 1);
-  EXPECT_EQ(scenario_.Execute(1, MakeTrade(next.current.version, keys_[2]), kRetrying).outcome,
+      scenario_.Execute(1, MakeTrade(next.current.version, keys_[2]), kRetrying).is_committed());
+  const Result failure = scenario_.WaitForResult(overdue);
+  ASSERT_EQ(failure.outcome, Outcome::kCheckFailed);
+  EXPECT_TRUE(
+      scenario_.Execute(0, MakeTrade(failure.current.version, keys_[1]), kRetrying).is_committed());
+  EXPECT_EQ(scenario_.Read(bank_), "2");
+  scenario_.FinishAndCheck();
+}
+
+TEST_F(HotKeyScenario, BacklogHoldsNoLocks) {
+  constexpr size_t kCallCount = 40;
+  // The holder never retries, and new calls keep arriving after the backlog has become old.
+  std::vector<Scenario::PendingResult*> calls;
+  for (size_t index = 0; index < kCallCount; ++index) {
+    const std::string wallet = scenario_.FindKey([](const Route&) { return true; });
+    calls.push_back(&scenario_.StartCall(0, MakeTrade(0, wallet), kRetrying));
+    if (index == kCallCount / 2) scenario_.cluster().RunFor(42ms);
+  }
+  scenario_.cluster().RunFor(5ms);
+  // Both members of a pair count.
+  EXPECT_LE(scenario_.CountLocks(), 2 * (TransactionTuning().prepare_lookahead + 1));
+  for (const Scenario::PendingResult* call : calls) scenario_.WaitForResult(*call);
+  scenario_.FinishAndCheck();
+}
+
+TEST_F(HotKeyScenario, CallerThatReadsAgainMeetsNoLockAndKeepsItsReservation) {
+  const auto make_trade = [&](uint64_t bank_version, const std::string& wallet) {
+    std::vector<Operation> operations = MakeTrade(bank_version, wallet);
+    operations[0].flags = kRetryRereadsKeys;
+    return operations;
+  };
+  ASSERT_EQ(scenario_.Execute(0, make_trade(0, keys_[1]), kRetrying).outcome,
             Outcome::kCheckFailed);
+  const auto& other = scenario_.StartCall(1, make_trade(0, keys_[2]), kRetrying);
+  const uint64_t version = scenario_.Execute(0, {MakeGet(bank_)}).results.at(0).version;
+  EXPECT_EQ(scenario_.CountLocks(), 0);
+  EXPECT_FALSE(other.has_value());
+  EXPECT_TRUE(scenario_.Execute(0, make_trade(version, keys_[1]), kRetrying).is_committed());
+  EXPECT_EQ(scenario_.WaitForResult(other).current.value, "1");
+  EXPECT_EQ(GetCounter("reservations_unused"), 0);
   scenario_.FinishAndCheck();
 }
 

@@ -1,4 +1,5 @@
 // ClientCore::CountKeys, which DBSIZE and SCAN use.
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "tests/simulation/scenarios/scenario.h"
@@ -69,6 +70,40 @@ TEST_F(KeyCountScenario, LeavesOutAnExpiredKey) {
   ASSERT_TRUE(scenario_.Execute(kWriter, {set}).is_committed());
   scenario_.cluster().RunFor(std::chrono::milliseconds(30));
   EXPECT_EQ(CountKeys().key_count, 1);
+}
+
+// The simulator charges nothing for CPU time, so this counts the entries of one loop iteration.
+TEST_F(KeyCountScenario, ManyExpiredKeysAreDeletedOverSeveralIterations) {
+  constexpr int kKeyCount = 20'000;
+  std::vector<Operation> sets;
+  for (int index = 0; index < kKeyCount; ++index) {
+    sets.push_back(
+        {.code = OpCode::kSet, .key = fmt::format("{{{}}}{}", keys_[1], index), .number = 50});
+  }
+  SimCluster& cluster = scenario_.cluster();
+  std::optional<Result> result;
+  cluster.MakeExecutor(kWriter)(std::move(sets), {},
+                                [&](Result done) { result = std::move(done); });
+  ASSERT_TRUE(cluster.RunUntil([&] { return result.has_value(); }, kFailoverTimeout));
+  cluster.RunFor(std::chrono::milliseconds(50));
+
+  const SimProgram& primary = scenario_.GetPrimary(keys_[1]);
+  size_t batch_count = 0;
+  cluster.set_frame_hook([&](const SimFrame& frame) {
+    if (frame.type == MessageType::kBatch && frame.sender == primary.name) ++batch_count;
+    return FrameAction::kDeliver;
+  });
+  std::optional<uint64_t> key_count;
+  SimProgram& counter = scenario_.GetClient(kCounter);
+  counter.process->PostEvent([&] {
+    counter.client->QueryBucket(RequestKind::kCountKeys, GetBucket(1), "", [&](const auto& body) {
+      EXPECT_TRUE(body.ok() && Decode(*body, key_count.emplace()));
+    });
+  });
+  ASSERT_TRUE(cluster.RunUntil([&] { return key_count.has_value(); }, kFailoverTimeout));
+  cluster.set_frame_hook(nullptr);
+  EXPECT_EQ(key_count, 0);
+  EXPECT_GE(batch_count, 8);
 }
 
 TEST_F(KeyCountScenario, CountsNothingWhileANodeIsUnreachable) {

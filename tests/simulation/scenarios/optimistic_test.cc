@@ -112,20 +112,20 @@ TEST(OptimisticScenario, AbandonedRetryConflictsWithNoWriteAndNeverApplies) {
   EXPECT_EQ(scenario.Read(keys[1]), "1");
 }
 
-// The holder keeps its turn with retries that fail again, so the queue outlasts its timeout.
+// The holder keeps its reservation with retries that fail again, so the queue outlasts its timeout.
 TEST(OptimisticScenario, QueueTimeoutAnswersEveryWaiterAndAppliesNone) {
   constexpr size_t kContenderCount = 40;
   Scenario scenario{kTwoRounds};
   const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
   const std::string& bank = keys[0];
   scenario.Write(bank, "first");
-  // The retry checks for two versions of the bank, of which the second never passes.
+  // A write that needs no reservation precedes each retry.
   const auto send_holder_request = [&](uint64_t version) {
-    std::vector<Operation> operations = MakeUpdate(bank, version, "holder", keys[1], 1);
-    operations.insert(operations.begin() + 1, {.code = OpCode::kCheckVersion, .key = bank});
-    return scenario.Execute(0, std::move(operations), kRetrying).current.version;
+    scenario.Write(bank, "first");
+    return scenario.Execute(0, MakeUpdate(bank, version, "holder", keys[1], 1), kRetrying)
+        .current.version;
   };
-  const uint64_t version = send_holder_request(0);
+  uint64_t version = send_holder_request(0);
   std::vector<std::pair<std::string, Scenario::PendingResult*>> calls;
   for (size_t index = 0; index < kContenderCount; ++index) {
     const std::string wallet = scenario.FindKey([](const Route&) { return true; });
@@ -133,14 +133,14 @@ TEST(OptimisticScenario, QueueTimeoutAnswersEveryWaiterAndAppliesNone) {
         wallet, &scenario.StartCall(index % 2, MakeUpdate(bank, 0, wallet, wallet, 1), kRetrying));
   }
   for (const Time end_time = scenario.now() + milliseconds(1200); scenario.now() < end_time;) {
-    send_holder_request(version);
+    version = send_holder_request(version);
   }
   for (const auto& [wallet, call] : calls) {
     const Result result = scenario.WaitForResult(*call);
     EXPECT_EQ(result.outcome, Outcome::kCheckFailed) << wallet;
     EXPECT_EQ(result.current.value, "first");
   }
-  EXPECT_GT(scenario.GetPrimary(bank).process->counters().Get("reservation_timeouts"), 0);
+  EXPECT_GT(scenario.GetPrimary(bank).process->counters().Get("queue_timeouts"), 0);
   scenario.FinishAndCheck();
   for (const auto& [wallet, call] : calls) EXPECT_EQ(scenario.Read(wallet), "");
 }

@@ -1,6 +1,6 @@
 // Lets an Abseil hash table with std::string keys be searched by std::string_view.
-#ifndef PAIRKV_TRANSACTION_KEY_HASH_H_
-#define PAIRKV_TRANSACTION_KEY_HASH_H_
+#ifndef PAIRKV_COMMON_KEY_HASH_H_
+#define PAIRKV_COMMON_KEY_HASH_H_
 
 #include <functional>
 #include <string_view>
@@ -14,4 +14,4 @@ struct KeyHash : std::hash<std::string_view> {
 
 }  // namespace pairkv
 
-#endif  // PAIRKV_TRANSACTION_KEY_HASH_H_
+#endif  // PAIRKV_COMMON_KEY_HASH_H_

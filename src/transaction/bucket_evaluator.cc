@@ -1,0 +1,122 @@
+#include "transaction/bucket_evaluator.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/planted_bug.h"
+#include "protocol/provisional_version.h"
+
+namespace pairkv {
+namespace {
+constexpr size_t kMaxStoredResultBytes = size_t{64} << 20U;
+}  // namespace
+
+bool HasWrites(OperationSpan operations) {
+  return std::ranges::any_of(operations, IsWrite, &OperationView::code);
+}
+
+LogIndex ResolveCheckedVersion(const OperationView& check, const Bucket& bucket) {
+  const auto version = static_cast<uint64_t>(check.number);
+  const std::optional<ProvisionalVersion> provisional = ProvisionalVersion::Decode(version);
+  return provisional && (provisional->epoch == bucket.primary_epoch ||
+                         IsPlanted(PlantedBug::kProvisionalIgnoresEpoch))
+             ? provisional->index
+             : version;
+}
+
+std::optional<LockConflict> BucketEvaluator::FindLockConflict(const Bucket& bucket,
+                                                              OperationSpan operations) const {
+  if (bucket.state.prepared_writes().empty()) return std::nullopt;
+  // Reading an expired key deletes it.
+  const LockMode mode =
+      HasWrites(operations) || bucket.state.table().HasExpiredKeys(node_.GetUnixTimeMs())
+          ? LockMode::kExclusive
+          : LockMode::kShared;
+  for (uint32_t index = 0; index < operations.size(); ++index) {
+    if (const PreparedWrite* owner = bucket.state.FindLock(operations[index].key, mode)) {
+      return LockConflict{owner, index};
+    }
+  }
+  return std::nullopt;
+}
+
+Evaluation BucketEvaluator::Evaluate(Bucket& bucket, OperationSpan operations) {
+  const uint64_t now_ms = node_.GetUnixTimeMs();
+  const KeyTable& table = bucket.state.table();
+  if (table.HasExpiredKeys(now_ms)) {
+    // An expired key is only ever seen as absent through a replicated deletion, so that it cannot
+    // return under a primary with a slower clock.
+    ByteBuffer deletions;
+    for (const OperationView& operation : operations) {
+      const uint64_t expiry_ms = table.Find(operation.key).expiry_ms;
+      if (expiry_ms != 0 && expiry_ms <= now_ms) {
+        Encoder(deletions).Write(Mutation{MutationType::kDelete, operation.key});
+      }
+    }
+    AppendDeletions(bucket, deletions);
+  }
+  OperationList resolved;
+  for (size_t index = 0; index < operations.size(); ++index) {
+    if (operations[index].code != OpCode::kCheckVersion) continue;
+    const auto version = static_cast<int64_t>(ResolveCheckedVersion(operations[index], bucket));
+    if (version == operations[index].number) continue;
+    if (resolved.empty()) resolved.assign(operations.begin(), operations.end());
+    resolved[index].number = version;
+  }
+  Evaluation evaluation = evaluator_.Evaluate(
+      bucket.state, resolved.empty() ? operations : resolved, now_ms, node_.growth_errors);
+  if (operations.size() > 1) {
+    evaluation.read_stamp =
+        std::max(evaluation.read_stamp, reserved_versions_.GetMinReadStamp(bucket));
+  }
+  return evaluation;
+}
+
+size_t BucketEvaluator::DeleteExpiredKeys(Bucket& bucket, size_t max_count) {
+  const uint64_t now_ms = node_.GetUnixTimeMs();
+  ByteBuffer deletions;
+  size_t key_count = 0;
+  for (const auto& [expiry_ms, key] : bucket.state.table().expiries()) {
+    if (expiry_ms > now_ms || key_count == max_count) break;
+    if (bucket.state.FindLock(key) != nullptr) continue;
+    Encoder(deletions).Write(Mutation{MutationType::kDelete, key});
+    ++key_count;
+  }
+  AppendDeletions(bucket, deletions);
+  return key_count;
+}
+
+void BucketEvaluator::AppendDeletions(Bucket& bucket, const ByteBuffer& deletions) {
+  if (deletions.empty()) return;
+  node_.CountEvent("expiry_entries");
+  replicator_.Append(bucket, WriteEntry{deletions.view()});
+}
+
+void BucketEvaluator::AppendWrite(Bucket& bucket, const Caller& caller, std::string_view mutations,
+                                  std::string_view results,
+                                  std::optional<CommitDecision> decision) {
+  replicator_.Append(
+      bucket, WriteEntry{mutations, MakeResult(bucket, caller, results), std::move(decision)});
+  LimitResultBytes(bucket);
+}
+
+StoredResult BucketEvaluator::MakeResult(const Bucket& bucket, const Caller& caller,
+                                         std::string_view results) const {
+  return {
+      {bucket.primary_epoch, node_.GetNodeTimeMs()}, caller.client_id, caller.request_id, results};
+}
+
+void BucketEvaluator::LimitResultBytes(Bucket& bucket) {
+  if (bucket.state.results().byte_count() > kMaxStoredResultBytes) TrimResults(bucket);
+}
+
+void BucketEvaluator::TrimResults(Bucket& bucket) {
+  // Results of earlier epochs are at least as old as this one, whatever clock stamped them.
+  const bool is_old_epoch = node_.runtime.GetTime() - bucket.primary_start_time > kResultRetention;
+  const size_t result_count = bucket.state.results().CountDroppable(
+      node_.GetNodeTimeMs(), ToMilliseconds(kResultRetention), kMaxStoredResultBytes / 2,
+      is_old_epoch ? bucket.primary_epoch : 0);
+  if (result_count > 0) replicator_.Append(bucket, TrimResultsEntry{result_count}, Urgency::kLazy);
+}
+
+}  // namespace pairkv

@@ -1,0 +1,68 @@
+// Evaluates operations on the buckets of which this node is the primary, and appends their writes.
+#ifndef PAIRKV_TRANSACTION_BUCKET_EVALUATOR_H_
+#define PAIRKV_TRANSACTION_BUCKET_EVALUATOR_H_
+
+#include <optional>
+
+#include "replication/replicator.h"
+#include "store/evaluator.h"
+#include "transaction/reserved_versions.h"
+#include "transaction/responder.h"
+
+namespace pairkv {
+
+using OperationList = absl::InlinedVector<OperationView, 8>;
+
+// The first operation that names a locked key.
+struct LockConflict {
+  const PreparedWrite* owner = nullptr;
+  uint32_t operation_index = 0;
+};
+
+bool HasWrites(OperationSpan operations);
+// Returns the version that `check` expects. A provisional one of another epoch matches no key.
+LogIndex ResolveCheckedVersion(const OperationView& check, const Bucket& bucket);
+
+class BucketEvaluator {
+ public:
+  BucketEvaluator(NodeContext& node, Replicator& replicator)
+      : node_(node), replicator_(replicator) {}
+
+  std::optional<LockConflict> FindLockConflict(const Bucket& bucket,
+                                               OperationSpan operations) const;
+  // Deletes those keys of `operations` that have expired, then evaluates. No lock conflicts.
+  Evaluation Evaluate(Bucket& bucket, OperationSpan operations);
+  // Deletes up to `max_count` expired keys that are not locked, and returns their number.
+  size_t DeleteExpiredKeys(Bucket& bucket, size_t max_count);
+
+  // Appends `mutations`, and `results` for a later RequestKind::kResolve from `caller`.
+  void AppendWrite(Bucket& bucket, const Caller& caller, std::string_view mutations,
+                   std::string_view results, std::optional<CommitDecision> decision = {});
+  StoredResult MakeResult(const Bucket& bucket, const Caller& caller,
+                          std::string_view results) const;
+  // Follows an entry with a result. It cannot precede it, because the results already name the
+  // next index as their version.
+  void LimitResultBytes(Bucket& bucket);
+  // Drops stored results that are past their retention or their size limit.
+  void TrimResults(Bucket& bucket);
+
+  // Returns ResultView::heat for `key`, after counting a write if `is_write`.
+  uint8_t GetWriteRate(std::string_view key, bool is_write = false) {
+    return heat_tracker().Observe(key, is_write, node_.GetUnixTimeMs());
+  }
+  HeatTracker& heat_tracker() { return evaluator_.heat_tracker(); }
+  const HeatTracker& heat_tracker() const { return evaluator_.heat_tracker(); }
+  ReservedVersions& reserved_versions() { return reserved_versions_; }
+
+ private:
+  void AppendDeletions(Bucket& bucket, const ByteBuffer& deletions);
+
+  NodeContext& node_;
+  Replicator& replicator_;
+  Evaluator evaluator_;
+  ReservedVersions reserved_versions_{replicator_};
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_TRANSACTION_BUCKET_EVALUATOR_H_

@@ -1,0 +1,49 @@
+// Asks for the outcomes of this node's prepared writes when they are overdue.
+#ifndef PAIRKV_TRANSACTION_LOCK_MONITOR_H_
+#define PAIRKV_TRANSACTION_LOCK_MONITOR_H_
+
+#include <span>
+#include <utility>
+
+#include "absl/container/btree_map.h"
+#include "absl/functional/function_ref.h"
+#include "policy/query_schedule.h"
+#include "transaction/lock_waiters.h"
+
+namespace pairkv {
+
+// It only sends questions: a lock is never released on a timer.
+class LockMonitor {
+ public:
+  LockMonitor(TransactionContext& context, const LockWaiters& lock_waiters)
+      : context_(context), lock_waiters_(lock_waiters) {}
+
+  void AddLock(BucketId bucket, const AttemptId& attempt);
+  void RemoveLock(BucketId bucket, const AttemptId& attempt);
+  Duration GetOldestLockAge() const;
+
+  // Asks the homes about the prepared writes that the last primary of `bucket` left.
+  void OnPrimaryStarted(const Bucket& bucket);
+  void OnPrimaryEnded(BucketId bucket);
+  // These two ask for the outcomes that the failure may have lost.
+  void OnRoutesChanged(std::span<const BucketId> buckets);
+  void OnPeerReset(NodeId peer);
+
+ private:
+  using LockId = std::pair<BucketId, AttemptId>;
+
+  void QueryAffectedOutcomes(absl::FunctionRef<bool(BucketId)> is_affected);
+  void QueryOverdueOutcomes();
+
+  TransactionContext& context_;
+  const LockWaiters& lock_waiters_;
+  QuerySchedule schedule_{context_.tuning};
+  // Exactly the prepared writes of the buckets of which this node is the primary.
+  absl::btree_map<LockId, QuerySchedule::Lock> locks_;
+  Timer poll_timer_{context_.node.runtime, [this] { QueryOverdueOutcomes(); }};
+  Timer failure_timer_{context_.node.runtime, [this] { QueryOverdueOutcomes(); }};
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_TRANSACTION_LOCK_MONITOR_H_

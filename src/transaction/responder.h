@@ -1,0 +1,34 @@
+// What the transaction layer needs of the clients' channels.
+#ifndef PAIRKV_TRANSACTION_RESPONDER_H_
+#define PAIRKV_TRANSACTION_RESPONDER_H_
+
+#include "store/evaluator.h"
+
+namespace pairkv {
+
+// Identifies a client's request and the channel that awaits its reply.
+struct Caller {
+  uint64_t session_id = 0;
+  uint64_t client_id = 0;
+  uint64_t request_id = 0;
+};
+
+class Responder {
+ public:
+  virtual ~Responder() = default;
+  // Does nothing if the caller's channel has closed.
+  virtual void Respond(const Caller& caller, const Verdict& verdict, std::string_view body,
+                       uint64_t read_stamp) = 0;
+  virtual bool IsConnected(const Caller& caller) const = 0;
+  // From now on, MayPrepare is false for the one-round `attempt` and its client's earlier ones.
+  virtual void Fence(const AttemptId& attempt) = 0;
+  virtual bool MayPrepare(const Caller& caller, const AttemptId& attempt) const = 0;
+};
+
+inline AttemptId MakeOneRoundId(const Caller& caller, BucketId home, uint64_t sequence) {
+  return {.home = home, .sequence = sequence, .client_id = caller.client_id};
+}
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_TRANSACTION_RESPONDER_H_

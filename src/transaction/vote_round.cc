@@ -1,0 +1,164 @@
+#include "transaction/vote_round.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/check.h"
+#include "common/planted_bug.h"
+
+namespace pairkv {
+namespace {
+
+// A part counts as this many bytes in the time that a transaction gets for its votes.
+constexpr size_t kPartOverheadBytes = 2000;
+
+Duration ComputeTransferTime(const SplitTransaction& transaction) {
+  return Duration((transaction.byte_count() + kPartOverheadBytes * transaction.parts().size()) /
+                  kMinBytesPerMicrosecond);
+}
+
+}  // namespace
+
+VoteRound::VoteRound(TransactionContext& context, const AttemptId& id,
+                     const SplitTransaction& transaction)
+    : context_(context),
+      id_(id),
+      transaction_(&transaction),
+      deadline_(context.GetTime() + context.tuning.vote_timeout + ComputeTransferTime(transaction)),
+      voters_(transaction.parts().size()) {
+  SendPrepares();
+}
+
+bool VoteRound::RecordVote(NodeId sender, const Vote& vote) {
+  const std::optional<size_t> index =
+      transaction_->FindPartIndex(vote.bucket, IsUnlockedPart(vote.attempt));
+  if (!index) return false;
+  const Part& part = transaction_->parts()[*index];
+  Voter& voter = voters_[*index];
+  if (voter.node != sender || vote.verdict.failed_index >= part.size()) return false;
+  // The primary's vote follows the partial ones.
+  if (!std::exchange(voter.is_awaited, false)) return voter.has_backup_synced;
+  const ReplyCode code = vote.verdict.code;
+  // After kWrongRoute the prepare entry may have survived into the next epoch.
+  voter.may_hold_locks &= code == ReplyCode::kOk || code == ReplyCode::kWrongRoute;
+  if (state_ == State::kRefused) return true;
+
+  const std::pair read_stamp(vote.read_epoch, vote.read_stamp);
+  if (code == ReplyCode::kWrongRoute) {
+    SetRefused(*index, {ReplyCode::kUnavailable});
+  } else if (IsDefiniteFailure(code)) {
+    // The other votes are still awaited, so that the first failure in request order is reported.
+    const uint32_t request_index = transaction_->GetRequestIndex(part, vote.verdict.failed_index);
+    if (!failure_ || request_index < failure_->verdict.failed_index) {
+      failure_ = {{code, vote.verdict.error, request_index}, std::string(vote.body)};
+    }
+  } else if (code != ReplyCode::kOk) {
+    SetRefused(*index, vote.verdict, vote.body);
+  } else if (state_ == State::kCollecting) {
+    voter.read_stamp = read_stamp;
+    voter.results = vote.body;
+  } else if (read_stamp != voter.read_stamp) {
+    context_.node.CountEvent("unlocked_reads_changed");
+    SetRefused(*index, {ReplyCode::kConflict});
+  }
+  if (state_ != State::kRefused && --awaited_count_ == 0) FinishState();
+  return true;
+}
+
+bool VoteRound::RecordPartialVote(NodeId sender, const PartialVote& vote) {
+  const std::optional<size_t> index = transaction_->FindPartIndex(vote.bucket, false);
+  if (!index) return false;
+  Voter& voter = voters_[*index];
+  if (!voter.is_awaited) return true;
+  const Route& route = context_.node.map.GetRoute(vote.bucket);
+  if (route.epoch != voter.epoch ||
+      sender != (vote.is_from_backup ? route.backup : route.primary).node) {
+    context_.node.CountEvent("messages_from_replaced_members");
+    return true;
+  }
+  if (!vote.is_from_backup) voter.results = vote.results;
+  (vote.is_from_backup ? voter.has_backup_synced : voter.has_primary_synced) = true;
+  voter.has_backup_synced |= IsPlanted(PlantedBug::kOnePartialVote);
+  if (!voter.has_primary_synced || !voter.has_backup_synced) return true;
+  context_.node.CountEvent("votes_from_partial_votes");
+  const std::string results = std::move(voter.results);
+  return RecordVote(voter.node, {id_, vote.bucket, {}, results});
+}
+
+void VoteRound::CheckMissingVotes(NodeId reset_peer) {
+  for (size_t index = 0; index < voters_.size() && state_ < State::kComplete; ++index) {
+    const Voter& voter = voters_[index];
+    if (!voter.is_awaited) continue;
+    context_.ReportIfUnresponsive(voter.node, context_.tuning.response_timeout);
+    if (context_.GetTime() >= deadline_ || voter.node == reset_peer ||
+        voter.node != context_.node.map.GetPrimaryNode(transaction_->parts()[index].bucket)) {
+      context_.node.CountEvent("attempts_without_vote");
+      SetRefused(index, {ReplyCode::kUnavailable});
+    }
+  }
+}
+
+void VoteRound::AbortParticipants() {
+  for (size_t index = 0; index < voters_.size(); ++index) {
+    if (!voters_[index].may_hold_locks) continue;
+    const BucketId bucket = transaction_->parts()[index].bucket;
+    context_.SendToPrimary(bucket, Decision{id_, bucket, DecisionCode::kAbort});
+  }
+}
+
+bool VoteRound::MergeResults(std::string_view home_results, ByteBuffer& output) const {
+  const std::span<const Part> parts = transaction_->parts();
+  const auto get_results = [&](const Part& part) -> std::string_view {
+    if (part.bucket == id_.home) return home_results;
+    return voters_[static_cast<size_t>(&part - parts.data())].results;
+  };
+  return MergeGroupResults(transaction_->order(), parts, get_results, output);
+}
+
+void VoteRound::SendPrepares() {
+  for (size_t index = 0; index < voters_.size(); ++index) {
+    const Part& part = transaction_->parts()[index];
+    if (part.bucket == id_.home || (state_ == State::kValidating && !part.is_unlocked)) continue;
+    Voter& voter = voters_[index];
+    voter.node = context_.node.map.GetPrimaryNode(part.bucket);
+    if (AcceptsPartialVotes(id_)) voter.epoch = context_.node.map.GetRoute(part.bucket).epoch;
+    const Prepare prepare{SetUnlockedPart(id_, part.is_unlocked), part.bucket,
+                          context_.EncodeTemporary(transaction_->GetOperations(part)),
+                          transaction_->is_read_only(), part.is_unlocked};
+    if (!context_.SendToPrimary(part.bucket, prepare)) {
+      return SetRefused(index, {ReplyCode::kUnavailable});
+    }
+    context_.peers.ExpectAnswer(voter.node);
+    voter.may_hold_locks = !part.is_unlocked;
+    voter.is_awaited = true;
+    ++awaited_count_;
+  }
+  if (awaited_count_ == 0) state_ = State::kComplete;
+}
+
+void VoteRound::SetRefused(size_t part_index, const Verdict& verdict, std::string_view body) {
+  PAIRKV_CHECK(state_ < State::kComplete, "refusal in state={} of home={} sequence={}",
+               static_cast<int>(state_), id_.home, id_.sequence);
+  state_ = State::kRefused;
+  const uint32_t request_index =
+      transaction_->GetRequestIndex(transaction_->parts()[part_index], verdict.failed_index);
+  failure_ = {{verdict.code, ErrorCode::kNone, request_index}, std::string(body)};
+}
+
+// Once every written key is locked, the transaction can take effect if no unlocked key changes
+// between its first read, which has ended, and its second.
+void VoteRound::FinishState() {
+  PAIRKV_CHECK(state_ < State::kComplete, "last vote in state={} of home={} sequence={}",
+               static_cast<int>(state_), id_.home, id_.sequence);
+  if (state_ == State::kValidating || failure_ ||
+      std::ranges::none_of(transaction_->parts(), &Part::is_unlocked) ||
+      IsPlanted(PlantedBug::kSkipUnlockedReadValidation)) {
+    state_ = State::kComplete;
+    return;
+  }
+  context_.node.CountEvent("unlocked_read_validations");
+  state_ = State::kValidating;
+  SendPrepares();
+}
+
+}  // namespace pairkv

@@ -1,0 +1,81 @@
+// The first phase of a two-phase commit at its home: the prepares of one AttemptId and their votes.
+#ifndef PAIRKV_TRANSACTION_VOTE_ROUND_H_
+#define PAIRKV_TRANSACTION_VOTE_ROUND_H_
+
+#include <optional>
+#include <string>
+
+#include "transaction/messages.h"
+#include "transaction/split_transaction.h"
+#include "transaction/transaction_context.h"
+
+namespace pairkv {
+
+// A reply that ends a request without a write. The verdict has the index in the whole request.
+struct Failure {
+  Verdict verdict;
+  std::string body;
+};
+
+class VoteRound {
+ public:
+  enum class State : uint8_t {
+    kCollecting,
+    kValidating,  // Every written key is locked, and the unlocked parts vote a second time.
+    kComplete,    // Every part has voted to commit, or `failure` is a check or an error.
+    kRefused,     // `failure` is a conflict or a missing vote, so no other vote matters.
+  };
+
+  // Sends the prepares. `transaction` outlives the round, or until ReuseForRetry.
+  VoteRound(TransactionContext& context, const AttemptId& id, const SplitTransaction& transaction);
+
+  const AttemptId& id() const { return id_; }
+  State state() const { return state_; }
+  // The failure with the lowest index so far, or the refusal.
+  const std::optional<Failure>& failure() const { return failure_; }
+
+  // These two return false if `vote` is malformed.
+  bool RecordVote(NodeId sender, const Vote& vote);
+  bool RecordPartialVote(NodeId sender, const PartialVote& vote);
+  // Refuses if a vote is overdue, or its node has lost its route or is `reset_peer`.
+  void CheckMissingVotes(NodeId reset_peer);
+  // `retry` has the same prepares as the round's transaction, and replaces it.
+  void ReuseForRetry(const SplitTransaction& retry) { transaction_ = &retry; }
+  // Tells each participant that may hold locks to abort.
+  void AbortParticipants();
+  // Joins the results of all parts. Returns false if they are malformed or too large.
+  bool MergeResults(std::string_view home_results, ByteBuffer& output) const;
+
+ private:
+  using Part = SplitTransaction::Part;
+  // What the round knows of one Part.
+  struct Voter {
+    NodeId node = kNoNode;  // That the prepare went to.
+    Epoch epoch = 0;        // Of the route that named `node`, if partial votes count.
+    bool is_awaited = false;
+    bool has_primary_synced = false;
+    bool has_backup_synced = false;
+    bool may_hold_locks = false;
+    // Of the first vote of an unlocked part, which the second must repeat.
+    std::pair<Epoch, uint64_t> read_stamp;
+    std::string results;
+  };
+
+  void SendPrepares();
+  void SetRefused(size_t part_index, const Verdict& verdict, std::string_view body = {});
+  // Follows the last awaited vote.
+  void FinishState();
+
+  TransactionContext& context_;
+  const AttemptId id_;
+  const SplitTransaction* transaction_;
+  const Time deadline_;
+  State state_ = State::kCollecting;
+  size_t awaited_count_ = 0;
+  std::optional<Failure> failure_;
+  absl::InlinedVector<Voter, 4> voters_;  // Parallel to the parts of `transaction_`.
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_TRANSACTION_VOTE_ROUND_H_
