@@ -1,0 +1,113 @@
+# Failover to a log-only backup
+
+## Problem
+
+At `34557e2` a bucket served only after its whole image had reached a new backup. On 40 four-core
+machines that caused 91% of the late trades: about 300 per fault with 200,000 accounts per node, and
+1,600 with five times the data. Three rounds of tuning the copy (windows, priorities, copying before
+the verdict) had stopped gaining. [view-change.md](view-change.md) had rejected "activate first, copy
+behind", because a crash of the survivor "leaves acknowledged writes on a node that cannot serve them
+and a stale base on another". That was the wrong conclusion from a true statement: the two parts
+together are a complete copy, as in Harp. The work is in keeping them joinable.
+
+A fails, B survives, C is the new backup. [docs/failover.md](../docs/failover.md) has the result.
+
+## The hard part: A's unacknowledged entries
+
+A primary applies an entry before its backup has it. If B is lost, A must go back to a position that
+C's suffix continues. I first took this for the rare path, which may be slow. It is not rare: a paused
+primary executes its queued requests when it resumes, before it learns the new route, so under load
+many of its buckets have diverged whenever it returns. The same operation decides whether a wrong
+suspicion is cheap.
+
+| Option | Cost | Verdict |
+| --- | --- | --- |
+| Rebuild the bucket from the log on disk, and let compaction wait until an image is stable | Nothing on the write path. A scan of 1.3 GB per return, an asynchronous reader, and a base with a permanent tail pins the log | Not built |
+| B sends the current records of the keys that A changed | A second mechanism, which does nothing when B is gone | Not built |
+| Send an image for each diverged bucket | By arithmetic a quarter of the node's data for each wrong suspicion, and still no answer when B is gone | Not built |
+| **Undo records in memory, rebuilt at replay** | One copy of each overwritten value | Built. One mechanism serves the recovery, the wrong suspicion and the later return |
+
+An undo record holds inverse mutations, not the old record: an `HSET` on a 4 MiB hash or an `APPEND`
+would otherwise copy all of it. The log does not store undo records. It stores, with each entry, how
+many earlier entries are still revocable (two bytes), and the replay computes them again. Two records
+do hold them: the trailer of a compaction image, and a rollback. I first let a rollback name only a
+position. Then a node whose memory had an undo record that its log could not rebuild would have
+written a log that it cannot replay, so the record is self-contained.
+
+The entries and undo records that are not stable live in one queue for each link, chained by bucket.
+A queue for each bucket is simpler, but costs two or three cache misses per write on both members, and
+retains each bucket's last write until a sweep.
+
+## Where the suffix starts
+
+It must start at a position that A has synced. A primary knows that from its acknowledgements. A backup
+does not, so each batch now carries the sequence of the last stable batch. Three traps, each found by
+reasoning before the code existed, and then kept as a mutation of the model or a planted bug:
+
+- An acknowledgement of a batch without a sync proves nothing, since lazy entries ride on reads.
+- A restarted backup acknowledged sync batches for a process that no longer existed. That is the
+  [half-applied trade](half-applied-trade-checks.md) again, now as a wrong start position. So a batch
+  names the backup's incarnation, and any other process answers `BackupRestarted`.
+- A restarted primary numbers its batches from 1, and would trim the queue of its predecessor, whose
+  buckets the backup may not have fenced yet. The backup keeps one queue for each incarnation.
+
+## Recovery without B
+
+My first design made C the source, and A the target of its suffix: the same message as a return. It
+fails when A is *ahead* of C, which happens when a return had begun and brought A entries that C never
+received. Those are not A's own, so it cannot take them back. Making every received entry revocable,
+and shipping undo records with images, would fix that at a high price.
+
+Instead A is the source, and first takes C's suffix if C's position is greater. That is the existing
+rule for two restarted holders. The epoch then uses a whole image, and so does any source that has
+restarted. I had wanted a log-only backup there too, and found a sequence in which the base holds a
+marker that its restarted source lost. With the restriction, everything irrevocable on a base came from
+the process that offers it.
+
+## The upgrade
+
+A base must have logged revocable entries, which a node does once it has marked its log as format 3.
+The cluster's format becomes active only after every node has done so. Two holes remained. An old
+epoch's link may have been trimmed by the old rules, so it offers no base until one batch of the new
+form is stable. And the marker of an epoch that began under format 2 is irrevocable, so the format
+rises only while no epoch is inactive.
+
+Old clients decode routes, and reject an unknown field. The base is therefore a conditional field that
+clients never get. The default encoding includes it, because a node that adopted a route without it
+would delete a needed copy.
+
+## Checks
+
+`model/failover.pml` was written before the code. It has lazy entries, restarts, a lost disk, late
+routes and copies, a return with uncommitted entries, and the recovery. After every step that changes a
+disk it asserts that the loss of either holder's disk would lose nothing. Transactions enter only
+through the one property that their models assume: an entry that both members have synced survives,
+and a dropped one never returns.
+
+| Nodes | Epochs | Writes | Restarts | States | Result |
+| --- | --- | --- | --- | --- | --- |
+| 3 | 3 | 1 | 1 | 1.7M | No violation; runs in CI |
+| 4 | 3 | 1 | 1 | 21M | No violation (hash compaction) |
+| 3 | 3 | 2 | 2 | 48M | No violation (hash compaction) |
+| 3 | 4 | 1 | 1 | 86M | No violation (hash compaction) |
+
+Each of its eleven mutations gives a counterexample. A twelfth, which let a needed copy be replaced by a
+suffix, gave none: such a copy always continues the suffix unless its disk was lost. The code keeps
+that rule as a defence.
+
+The first 600 simulator seeds found one bug, in what the model leaves out. The controller reads a
+node's inventory at its registration. A log-only holder that restarted, and then got its image, still
+counted as log-only there, and the bucket had no source.
+
+Two planted bugs at first survived their scenarios. The scenarios held the image's frames and released
+them when they healed the network, so the dead survivor's image arrived after all. They now drop them.
+
+## What was removed
+
+| Mechanism | Why it no longer pays |
+| --- | --- |
+| Copies during the probe timeout, and a failover that continues a move's image | They hid part of an image that no request waits for now |
+| The busiest bucket first | The same |
+| The search of a link's unacknowledged batches for a role swap | The queue above has those entries |
+
+`34557e2` has all three.
