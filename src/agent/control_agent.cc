@@ -17,7 +17,6 @@ using control::BucketReport;
 constexpr Duration kMinReconnectDelay = 20ms;
 constexpr Duration kReportRepeatInterval = 1s;
 constexpr Duration kWarningInterval = 10s;
-constexpr Duration kPresumptionLifetime = 300ms;
 constexpr size_t kMaxUnsentBytes = size_t{16} << 20U;
 
 uint32_t ToSaturatedMilliseconds(Duration duration) {
@@ -68,25 +67,28 @@ class Agent final : public ControlAgent {
     AddReport(BucketReport::CONTENDED, bucket, epoch, {});
   }
 
-  void ReportSuspect(NodeId peer, Duration silence) override {
+  void AddSuspect(NodeId peer, Duration unanswered_duration) override {
     const NodeInfo* info = map_.FindNode(peer);
-    if (info == nullptr || !info->is_up) return;
-    control::SuspectReport& report = *outbox_.add_suspects();
-    report.set_node(peer);
-    report.set_incarnation(info->incarnation);
-    report.set_silence_ms(ToSaturatedMilliseconds(silence));
+    if (info == nullptr) return;
+    suspects_[peer] = {info->incarnation, runtime_.GetTime() - unanswered_duration};
+    flush_timer_.Defer();
+  }
+  void RemoveSuspect(NodeId peer) override {
+    if (suspects_.erase(peer) > 0) flush_timer_.Defer();
+  }
+  void ReportUnreachableByClients(NodeId node) override {
+    outbox_.add_nodes_unreachable_by_clients(node);
     flush_timer_.Defer();
   }
 
   void ReportDiskHealth() override { flush_timer_.Defer(); }
 
-  bool IsPresumedDown(NodeId peer) const override {
-    const auto entry = presumption_times_.find(peer);
-    return entry != presumption_times_.end() &&
-           runtime_.GetTime() - entry->second < kPresumptionLifetime;
-  }
-
  private:
+  struct Suspect {
+    Incarnation incarnation = 0;
+    Time first_ping_time{};
+  };
+
   // The connection to one controller.
   struct Link final : Channel::Handler {
     Link(Agent& owner, std::string controller_address)
@@ -146,9 +148,6 @@ class Agent final : public ControlAgent {
     if (message.has_welcome() && !HandleWelcome(link, message.welcome())) return false;
     if (link.is_welcomed && message.history().sequence() > history_.sequence()) {
       history_ = message.history();
-    }
-    for (const NodeId node : message.presumed_down_nodes()) {
-      if (map_.FindNode(node) != nullptr) presumption_times_[node] = runtime_.GetTime();
     }
     if (!message.map_delta().empty()) {
       MapDelta delta;
@@ -286,8 +285,14 @@ class Agent final : public ControlAgent {
     }
   }
 
-  // Every message carries the disk's health and position.
+  // Every message carries the suspected peers, and the disk's health and position.
   void Send(Link& link, control::ToController message) {
+    for (const auto& [peer, suspect] : suspects_) {
+      control::SuspectReport& report = *message.add_suspects();
+      report.set_node(peer);
+      report.set_incarnation(suspect.incarnation);
+      report.set_unanswered_ms(ToSaturatedMilliseconds(runtime_.GetTime() - suspect.first_ping_time));
+    }
     const DiskHealth health = delegate_.GetDiskHealth();
     control::DiskReport& disk = *message.mutable_disk();
     disk.set_durable_incarnation(health.durable_incarnation);
@@ -309,7 +314,7 @@ class Agent final : public ControlAgent {
   ClusterFormat format_;
   control::HistoryPoint history_;
   absl::btree_map<std::pair<BucketId, BucketReport::Kind>, BucketReport> reports_;
-  absl::btree_map<NodeId, Time> presumption_times_;
+  absl::btree_map<NodeId, Suspect> suspects_;
   control::ToController outbox_;
   Time next_warning_time_{};
   std::vector<std::unique_ptr<Link>> links_;

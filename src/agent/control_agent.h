@@ -80,15 +80,16 @@ class ControlAgent {
   // Callers take turns on a key of `bucket`. The primary repeats this every second while it lasts.
   virtual void ReportContention(BucketId bucket, Epoch epoch) = 0;
 
-  // `peer` has left replication or a copy unanswered for `silence`, or its connection was reset.
-  // The node repeats this about every 50 ms while it lasts.
-  virtual void ReportSuspect(NodeId peer, Duration silence) = 0;
+  // The controller learns each change of the suspected peers at once. See PeerMonitor::Delegate.
+  virtual void AddSuspect(NodeId peer, Duration unanswered_duration) = 0;
+  virtual void RemoveSuspect(NodeId peer) = 0;
+  // Several clients have just reported that `node` does not answer them.
+  virtual void ReportUnreachableByClients(NodeId node) = 0;
   // Sends a heartbeat now, because durable_incarnation, has_failed or marked_format_version has
   // changed.
   virtual void ReportDiskHealth() = 0;
 
-  // True for a short time after the controller has announced that it will probably evict `peer`.
-  virtual bool IsPresumedDown(NodeId peer) const = 0;
+  void ReportSuspect(NodeId /*peer*/, Duration /*silence*/) {}
 };
 
 }  // namespace pairkv

@@ -28,12 +28,11 @@ struct NodeView {
   bool is_slow = false;           // Congested, by its recent heartbeats.
   bool is_draining = false;       // On an operator's request, or because it is slow.
   bool is_evacuating = false;     // Draining, and so slow that its buckets fail over instead.
-  bool is_presumed_down = false;  // Usable, but its probe will probably time out.
   bool is_removed = false;
   uint32_t cut_link_count = 0;
   // Any two primaries may share a transaction, so one end of each cut link should not be one.
   bool is_demoted = false;
-  Duration relative_delay{};  // See SlowNodeDetector::GetRelativeDelay.
+  Duration relative_delay{};  // See NodeScores::Node.
   // The copies of the current incarnation; null until it has reported to this controller.
   const CopyInventory* inventory = nullptr;
 

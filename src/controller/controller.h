@@ -24,7 +24,7 @@ struct ControllerOptions {
   // Buckets are first placed once this many nodes are up, or 10 s after the last of a majority.
   uint32_t initial_node_count = 2;
   uint32_t partner_count = 0;  // 0 for GetDefaultPartnerCount, which follows the cluster's size.
-  // If false, only repeated evictions quarantine a node, as in version 0.1.0.
+  // If false, a slow node keeps its buckets, and only the status names it.
   bool drains_slow_nodes = true;
   // The cluster's format is not raised above this, so that an upgrade can still be rolled back.
   uint32_t max_format_version = kMaxFormatVersion;

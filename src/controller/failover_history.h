@@ -1,4 +1,4 @@
-// Measures how long each failover takes, for the status report.
+// Measures how long each failover takes, for the status report and the log.
 #ifndef PAIRKV_CONTROLLER_FAILOVER_HISTORY_H_
 #define PAIRKV_CONTROLLER_FAILOVER_HISTORY_H_
 
@@ -14,9 +14,10 @@ class FailoverHistory {
  public:
   explicit FailoverHistory(Runtime& runtime) : runtime_(runtime) {}
 
-  void AddFailover(const Member& member, std::string_view reason, std::vector<BucketId> buckets);
-  // Called with the stored map after every swap.
-  void Update(const ClusterMap& map);
+  // Returns false if `node` has no bucket in `map`. If `ends_on_return`, a bucket may stay with it.
+  bool AddFailover(const ClusterMap& map, NodeId node, std::string_view reason, bool ends_on_return);
+  // Takes the stored `map` after every swap. Returns true if that swap advanced a failover.
+  bool UpdateFailovers(const ClusterMap& map);
   std::vector<FailoverSummary> ListFailovers() const;
 
  private:
@@ -25,6 +26,8 @@ class FailoverHistory {
     Member member;
     Time start_time{};
     std::vector<BucketId> pending_buckets;
+    bool ends_on_return = false;
+    bool is_stored = false;
   };
 
   Runtime& runtime_;

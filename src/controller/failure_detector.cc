@@ -3,193 +3,342 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <utility>
+#include <cmath>
+#include <tuple>
 
 namespace pairkv {
 namespace {
 
-using namespace std::chrono_literals;
+constexpr int kEvaluationsPerHeartbeat = 5;
+// In a larger cluster the heartbeat interval grows, which bounds the controller's packet rate.
+constexpr size_t kMaxHeartbeatsPerInterval = 200;
+// Multiples of the failure timeout.
+constexpr int kSingleReportTimeoutFactor = 3;
+constexpr int kLinkTimeoutFactor = 10;
+// A wrong verdict doubles the backoff, and adds this fraction of the node's stall.
+constexpr int kBackoffDivisor = 4;
+// A stall of this many base timeouts that ends before its verdict keeps the backoff from decaying.
+constexpr int kLongStallFactor = 4;
 
-constexpr Duration kTickInterval = 50ms;
-constexpr Duration kEvaluationInterval = 10ms;  // While any node is under suspicion.
-constexpr Duration kOwnPauseThreshold = 250ms;
-constexpr Duration kMinHeartbeatInterval = 250ms;
-constexpr Duration kHeartbeatIntervalPerNode = 1ms;  // At most 1,000 heartbeats per second.
-constexpr Duration kHeartbeatTimeout = 2500ms;       // In addition to the probe timeout.
-constexpr Duration kPortProbeInterval = 1s;
-constexpr Duration kNoticeableStall = 100ms;
-constexpr Duration kDiskStallTimeout = 1s;
-constexpr Duration kMinDownDuration = 200ms;
-constexpr Duration kStableDelay = 500ms;  // Doubles with each eviction that soon follows a return.
-constexpr Duration kFlapWindow = 10s;
-constexpr uint32_t kMaxFlapExponent = 3;
-// A node that answers this soon after its eviction is slow rather than down.
-constexpr Duration kMaxBriefEviction = 1s;
-constexpr Duration kWrongPresumptionDelay = 3s;  // Bounds the rate of useless copies.
-constexpr size_t kPollSampleSize = 24;
+Duration MultiplyDuration(Duration duration, double factor) {
+  return std::chrono::duration_cast<Duration>(duration * factor);
+}
 
 }  // namespace
 
-FailureDetector::FailureDetector(Runtime& runtime, Delegate& delegate, bool drains_slow_nodes)
+FailureDetector::FailureDetector(Runtime& runtime, const ControllerTuning& tuning,
+                                 bool drains_slow_nodes, Delegate& delegate)
     : runtime_(runtime),
-      delegate_(delegate),
+      tuning_(tuning),
       drains_slow_nodes_(drains_slow_nodes),
-      slow_nodes_(runtime.counters()),
-      cut_links_(runtime.counters()),
-      overload_(runtime.counters(), runtime.GetTime()),
-      grace_time_(runtime.GetTime()),
-      last_tick_time_(runtime.GetTime()),
-      tick_timer_(runtime, [this] { Tick(); }),
-      evaluation_timer_(runtime, [this] { Evaluate(); }),
-      immediate_evaluation_timer_(runtime, [this] { Evaluate(); }) {
-  tick_timer_.Start(kTickInterval);
+      delegate_(delegate),
+      scores_(tuning, drains_slow_nodes),
+      now_(runtime.GetTime()),
+      last_evaluation_time_(now_),
+      next_evaluation_time_(now_),
+      base_timeout_(tuning.failure_timeout.min),
+      timeout_(base_timeout_),
+      suspension_end_time_(now_),
+      evaluation_timer_(runtime, [this] { EvaluateNodes(); }),
+      immediate_evaluation_timer_(runtime, [this] { EvaluateNodes(); }) {
+  evaluation_timer_.Start({});
 }
 
-void FailureDetector::AddNode(const NodeInfo& info) {
-  const Time now = runtime_.GetTime();
+// After a stall of this process, the answers that would refute a verdict may still be unread.
+void FailureDetector::AdvanceClock() {
+  const Duration tolerance = tuning_.failure_timeout.min / 4;
+  Time time = runtime_.GetTime() - own_stall_duration_;
+  if (time > next_evaluation_time_ + tolerance) {
+    runtime_.counters().Increment("controller_own_pauses");
+    next_evaluation_time_ = now_ + tolerance / 2;
+    own_stall_duration_ += time - next_evaluation_time_;
+    time = next_evaluation_time_;
+  }
+  now_ = time;
+}
+
+void FailureDetector::AddNode(const NodeInfo& info, bool is_excluded) {
+  AdvanceClock();
   RemoveNode(info.node);
-  slow_nodes_.AddNode(info.node);
+  scores_.AddNode(info.node, is_excluded);
   NodeHealth& health = nodes_[info.node];
-  health.address = info.address;
+  health.host = info.host;
   if (!info.is_up) health.down_reason = "it was down when this controller took over";
-  health.state_time = health.last_heard_time = now;
-  health.stable_time = now + kStableDelay;
+  health.state_time = health.connection_time = health.responsive_time = now_;
 }
 
 void FailureDetector::RemoveNode(NodeId node) {
-  nodes_.erase(node);
-  slow_nodes_.RemoveNode(node);
-  cut_links_.RemoveNode(node);
-  absl::erase_if(complaints_, [node](const auto& entry) { return HasEnd(entry.first, node); });
-}
-
-void FailureDetector::OnConnected(NodeId node) {
-  NodeHealth& health = nodes_.at(node);
-  health.is_connected = true;
-  health.was_disconnected = false;
-  health.last_heard_time = runtime_.GetTime();
-  health.ping_time.reset();
-  health.port_probe.reset();
-  // A random phase spreads the heartbeats over the interval.
-  health.next_ping_time = runtime_.GetTime();
-  if (health.down_reason.empty()) {
-    health.next_ping_time += Duration(runtime_.GenerateRandom() % GetHeartbeatInterval().count());
+  if (nodes_.erase(node) == 0) return;
+  scores_.RemoveNode(node);
+  absl::erase_if(cut_link_end_times_, [node](const auto& link) { return HasEnd(link.first, node); });
+  for (auto& [reporter, health] : nodes_) {
+    std::erase_if(health.suspicions, [node](const auto& entry) { return entry.suspect == node; });
   }
 }
 
-void FailureDetector::OnDisconnected(NodeId node) {
+void FailureDetector::SetConnected(NodeId node, bool is_connected) {
+  AdvanceClock();
   NodeHealth& health = nodes_.at(node);
-  health.is_connected = false;
-  health.was_disconnected = true;
+  health.is_connected = is_connected;
+  health.has_disconnected = !is_connected;
+  health.connection_time = health.responsive_time = now_;
   health.ping_time.reset();
-  if (health.down_reason.empty()) ProbePort(health);
+  health.suspicions.clear();
+  // A random phase spreads the heartbeats over the interval.
+  health.last_ping_time =
+      now_ - Duration(runtime_.GenerateRandom() % tuning_.heartbeat_interval.count());
   immediate_evaluation_timer_.Defer();
 }
 
-void FailureDetector::OnPong(NodeId node) {
+void FailureDetector::RecordReport(NodeId node, const NodeReport& report) {
+  AdvanceClock();
   NodeHealth& health = nodes_.at(node);
-  if (!health.ping_time) return;
-  const Time now = runtime_.GetTime();
-  const Time ping_time = *std::exchange(health.ping_time, std::nullopt);
-  health.last_heard_time = now;
-  if (std::exchange(health.is_presumed_down, false)) {
-    spdlog::debug("node {} was wrongly presumed down", node);
-    next_presumption_time_ = now + kWrongPresumptionDelay;
-    delegate_.OnHealthChange();
+  const std::vector<Suspicion> old_suspicions = std::exchange(health.suspicions, {});
+  for (const auto& [suspect, unanswered_duration] : report.suspects) {
+    if (suspect == node || !nodes_.contains(suspect)) continue;
+    const auto old = std::ranges::find(old_suspicions, suspect, &Suspicion::suspect);
+    const bool is_new = old == old_suspicions.end();
+    health.suspicions.push_back(is_new ? Suspicion{node, suspect, now_ - unanswered_duration, now_}
+                                       : *old);
+    if (is_new) immediate_evaluation_timer_.Defer();
   }
+  for (const NodeId other : report.nodes_unreachable_by_clients) {
+    if (GetDownReason(other).empty()) scores_.RecordClientReport(other, now_);
+  }
+
+  health.has_disk_failed = report.has_disk_failed;
+  if (report.sync_age < tuning_.disk_stall_timeout / 2) {
+    health.stall_time.reset();
+  } else if (!health.stall_time) {
+    health.stall_time = now_;
+  }
+  if (report.is_pong && health.ping_time) RecordPong(node, health, report);
+  if (!health.down_reason.empty()) return;
+  // A node that was paused reports one long stall; a real one is reported for longer.
+  const Time stall_time = std::max(health.stall_time.value_or(now_), suspension_end_time_);
+  if (health.has_disk_failed) {
+    SetDownReason(health, "its disk failed");
+  } else if (now_ - stall_time >= std::max(tuning_.disk_stall_timeout / 2, timeout_)) {
+    SetDownReason(health, "its disk stalled");
+  }
+}
+
+void FailureDetector::RecordPong(NodeId node, NodeHealth& health, const NodeReport& report) {
+  const Time ping_time = *std::exchange(health.ping_time, std::nullopt);
+  const Duration round_trip = now_ - ping_time;
+  const Duration max_backoff = tuning_.failure_timeout.max / 2;
+  // A slow node's stalls say nothing about the cluster.
+  const bool affects_backoff = !scores_.GetNode(node).IsSlow() && round_trip < max_backoff;
+  if (round_trip + report.sync_age > timeout_) health.responsive_time = now_;
   if (health.down_reason.empty()) {
-    if (ping_time >= grace_time_) {
-      health.probe_timeout.AddSample(now - ping_time, now);
-      overload_.RecordRoundTrip(now - ping_time, now);
-      // The additional pings would give a slow node too much weight.
-      if (!slow_nodes_.NeedsMoreSamples(node)) probe_timeout_.AddSample(now - ping_time);
-      if (drains_slow_nodes_) {
-        slow_nodes_.RecordHeartbeat(
-            node, {now, now - ping_time, health.stall_duration, health.log_position});
-      }
+    if (affects_backoff && round_trip > kLongStallFactor * base_timeout_ && round_trip < timeout_) {
+      backoff_ = std::clamp(MultiplyDuration(round_trip, 1.5 / fault_count_) - base_timeout_, backoff_, max_backoff);
     }
-  } else if (!health.stall_time && !health.has_disk_failed &&
-             now - health.state_time >= kMinDownDuration) {
-    if (now - health.state_time <= kMaxBriefEviction) {
-      health.probe_timeout.AddSample(now - ping_time, now);
-      probe_timeout_.RecordBriefEviction(now);
-      overload_.RecordRoundTrip(now - ping_time, now);
-      overload_.RecordBriefEviction(node, now);
-      if (!overload_.is_overloaded()) slow_nodes_.RecordBriefEviction(node, now);
+    // Exclusions cannot repair more faults than their limit, and would add to an overload.
+    const bool is_scored = ping_time - health.state_time >= tuning_.warm_up_duration &&
+                           fault_count_ <= static_cast<double>(scores_.GetExclusionLimit());
+    // A ping that a report triggered has missed the start of the stall.
+    const Duration missed_delay = ping_time - std::min(ping_time, health.quorum_time);
+    scores_.RecordHeartbeat(node, {now_, round_trip, report.sync_age + missed_delay, report.log_position}, is_scored);
+  } else if (!health.stall_time && !health.has_disk_failed) {
+    // A later ping means that the node has reconnected, or that its disk was the reason.
+    if (ping_time < health.state_time) {
+      spdlog::info("node {} answered {} ms after its verdict", node,
+                   ToMilliseconds(now_ - health.state_time));
+      if (affects_backoff) {
+        runtime_.counters().Increment("controller_wrong_verdicts");
+        backoff_ = std::min(2 * backoff_ + round_trip / kBackoffDivisor, max_backoff);
+      }
+      scores_.RecordReturn(node);
     }
     SetDownReason(health, "");
   }
-  if (poll_ && !poll_->eviction_time) immediate_evaluation_timer_.Defer();
+  if (scores_.TakeChange()) delegate_.OnHealthChange();
 }
 
-void FailureDetector::OnDiskReport(NodeId node, Duration stall_duration, bool has_failed) {
-  NodeHealth& health = nodes_.at(node);
-  health.last_message_time = runtime_.GetTime();
-  health.stall_duration = stall_duration;
-  health.has_disk_failed = has_failed;
-  if (stall_duration < kNoticeableStall) {
-    health.stall_time.reset();
-  } else if (!health.stall_time) {
-    health.stall_time = runtime_.GetTime();
+void FailureDetector::EvaluateNodes() {
+  AdvanceClock();
+  const std::vector<Suspicion> suspicions = CollectSuspicions();
+  UpdateTimeout(now_ - std::exchange(last_evaluation_time_, now_), suspicions);
+  // The jitter keeps the heartbeats from always missing a node's periodic stalls.
+  const Duration interval = tuning_.heartbeat_interval / kEvaluationsPerHeartbeat;
+  next_evaluation_time_ = now_ + interval / 2 + Duration(runtime_.GenerateRandom() % interval.count());
+  for (auto& [node, health] : nodes_) {
+    const std::span<const Suspicion> reports =
+        std::ranges::equal_range(suspicions, node, {}, &Suspicion::suspect);
+    SendPingIfDue(node, health, !reports.empty());
+    if (!health.down_reason.empty() || is_suspended_) continue;
+    if (health.ping_time && !reports.empty() && reports.size() >= GetQuorum(node)) {
+      health.quorum_time = reports[GetQuorum(node) - 1].start_time;
+    }
+    const Verdict verdict = PredictVerdict(node, reports);
+    if (verdict.time > now_) {
+      next_evaluation_time_ = std::min(next_evaluation_time_, verdict.time);
+      continue;
+    }
+    const Suspicion first = reports.empty() ? Suspicion{node, node, now_, now_} : reports.front();
+    spdlog::info(
+        "verdict on node {}: {} reports; first unanswered ping {} ms ago, reported {} ms ago; "
+        "timeout {} ms",
+        node, reports.size(), ToMilliseconds(now_ - first.start_time),
+        ToMilliseconds(now_ - first.report_time), ToMilliseconds(timeout_));
+    SetDownReason(health, verdict.reason);
   }
-  if (has_failed && health.down_reason.empty()) SetDownReason(health, "its disk failed");
+  UpdateCutLinks(suspicions);
+  if (scores_.TakeChange()) delegate_.OnHealthChange();
+  evaluation_timer_.Stop();
+  evaluation_timer_.Start(next_evaluation_time_ - now_);
 }
 
-Duration FailureDetector::GetHeartbeatInterval() const {
-  return std::max(kMinHeartbeatInterval, kHeartbeatIntervalPerNode * std::ssize(nodes_));
+std::vector<FailureDetector::Suspicion> FailureDetector::CollectSuspicions() const {
+  std::vector<Suspicion> suspicions;
+  for (const auto& [node, health] : nodes_) {
+    if (!health.down_reason.empty()) continue;
+    for (const Suspicion& suspicion : health.suspicions) {
+      if (GetDownReason(suspicion.suspect).empty()) suspicions.push_back(suspicion);
+    }
+  }
+  std::ranges::sort(suspicions, {}, [](const Suspicion& entry) {
+    return std::tuple(entry.suspect, entry.start_time, entry.reporter);
+  });
+  return suspicions;
 }
 
-void FailureDetector::Ping(NodeId node, NodeHealth& health) {
+// The timeout grows with the median node's delay, with recent wrong verdicts, and with the number
+// of independent faults that the reports imply. Each of these is a sign of an overload.
+void FailureDetector::UpdateTimeout(Duration elapsed, const std::vector<Suspicion>& suspicions) {
+  std::vector<Duration> delays;
+  int64_t connected_margin = 0;
+  for (const auto& [node, health] : nodes_) {
+    const NodeScores::Node& score = scores_.GetNode(node);
+    if (!health.down_reason.empty()) continue;
+    connected_margin += health.is_connected ? 1 : -1;
+    if (score.is_excluded) continue;
+    const Duration unanswered_duration = GetUnansweredDuration(health);
+    delays.push_back(std::max(
+        score.mean_delay,
+        unanswered_duration - (health.is_connected ? std::min(score.min_round_trip, unanswered_duration)
+                                                   : Duration::zero())));
+  }
+  is_majority_connected_ = connected_margin >= 0;
+  scores_.UpdateScores(elapsed, std::move(delays));
+  backoff_ = MultiplyDuration(backoff_, std::exp2(-1.0 * elapsed / tuning_.backoff_half_life));
+  base_timeout_ = tuning_.failure_timeout.ToDuration(scores_.median_delay());
+
+  // A maximal matching of the hosts: one bad host adds 1, however many nodes and links it has.
+  absl::btree_set<std::string_view> hosts;
+  double link_count = 0;
+  for (const Suspicion& suspicion : suspicions) {
+    const std::string_view first = nodes_.at(suspicion.reporter).host;
+    const std::string_view second = nodes_.at(suspicion.suspect).host;
+    if (now_ - suspicion.start_time < base_timeout_ / 2 || hosts.contains(first) ||
+        hosts.contains(second) ||
+        cut_link_end_times_.contains(MakeLink(suspicion.reporter, suspicion.suspect))) {
+      continue;
+    }
+    hosts.insert({first, second});
+    ++link_count;
+  }
+  // Reports come and go, so the count falls only by 1 in each base timeout.
+  fault_count_ = std::max({link_count, fault_count_ - 1.0 * elapsed / base_timeout_, 1.0});
+  timeout_ =
+      std::min(MultiplyDuration(base_timeout_ + backoff_, fault_count_), tuning_.failure_timeout.max);
+
+  if (is_suspended_) suspension_end_time_ = now_;
+  const bool was_suspended = std::exchange(is_suspended_, base_timeout_ >= tuning_.failure_timeout.max);
+  if (is_suspended_ && !was_suspended) {
+    runtime_.counters().Increment("controller_eviction_suspensions");
+  }
+}
+
+void FailureDetector::SendPingIfDue(NodeId node, NodeHealth& health, bool is_suspected) {
   if (!health.is_connected || health.ping_time) return;
-  health.ping_time = runtime_.GetTime();
+  Duration interval = tuning_.heartbeat_interval *
+                      std::max(nodes_.size(), kMaxHeartbeatsPerInterval) /
+                      kMaxHeartbeatsPerInterval;
+  // The timeout is long in an overload, in which many more pings would congest the controller.
+  if (is_suspected || scores_.NeedsMoreSamples(node)) interval = std::min(interval, timeout_ / 4);
+  if (now_ - health.last_ping_time < interval) return;
+  health.ping_time = health.last_ping_time = now_;
+  health.quorum_time = Time::max();
   delegate_.SendPing(node);
 }
 
-void FailureDetector::ProbePort(NodeHealth& health) {
-  // The stored address of a node that never connected may belong to a copy of the cluster.
-  if (!health.was_disconnected) return;
-  if (health.port_probe &&
-      runtime_.GetTime() - health.port_probe->start_time() < kPortProbeInterval) {
-    return;
+size_t FailureDetector::GetQuorum(NodeId node) const {
+  return std::min<size_t>(delegate_.CountPartners(node) / 2 + 1, tuning_.max_report_quorum);
+}
+
+FailureDetector::Verdict FailureDetector::PredictVerdict(
+    NodeId node, std::span<const Suspicion> suspicions) const {
+  const NodeHealth& health = nodes_.at(node);
+  if (health.is_connected && !health.ping_time) return {};
+  const Duration min_round_trip = scores_.GetNode(node).min_round_trip;
+  const Time start_time =
+      std::max(now_ - GetUnansweredDuration(health), suspension_end_time_) +
+      (min_round_trip == Duration::max() ? Duration::zero() : min_round_trip);
+  if (health.has_disconnected && delegate_.CountPartners(node) == 0) {
+    return {start_time + kSingleReportTimeoutFactor * timeout_, "its connection to the controller closed"};
   }
-  health.port_probe = std::make_unique<PortProbe>(runtime_, health.address,
-                                                  [this] { immediate_evaluation_timer_.Defer(); });
-}
-
-void FailureDetector::Tick() {
-  const Time now = runtime_.GetTime();
-  for (auto& [node, health] : nodes_) {
-    if (now < health.next_ping_time && !slow_nodes_.NeedsMoreSamples(node)) continue;
-    health.next_ping_time = now + GetHeartbeatInterval();
-    Ping(node, health);
+  if (suspicions.empty()) {
+    return {start_time + tuning_.heartbeat_timeout + timeout_, "its heartbeat timed out"};
   }
-  Evaluate();
-  overload_.Update(CollectSilentLinks(), nodes_.size(), now);
-  UpdateCutLinks();
-  if (overload_.is_congested()) slow_nodes_.RecordOverload(now);
-  if (slow_nodes_.Update(now)) delegate_.OnHealthChange();
-  tick_timer_.Start(kTickInterval);
+  const size_t quorum = GetQuorum(node);
+  // A reporter that has lost its own connection too has probably seen a reset in the network.
+  const auto is_independent = [&](const Suspicion& suspicion) {
+    return nodes_.at(suspicion.reporter).connection_time < health.connection_time;
+  };
+  if (health.has_disconnected && is_majority_connected_ &&
+      std::cmp_greater_equal(std::ranges::count_if(suspicions, is_independent), quorum)) {
+    return {now_, "its connections to the controller and to its partners closed"};
+  }
+  const Verdict single{
+      std::max(start_time, suspicions.front().start_time) + kSingleReportTimeoutFactor * timeout_,
+      "it answered neither a peer nor the controller"};
+  if (suspicions.size() < quorum) return single;
+  const Time time = std::max(start_time + timeout_ / 2, suspicions[quorum - 1].start_time + timeout_);
+  return time < single.time ? Verdict{time, "it answered neither its partners nor the controller"}
+                            : single;
 }
 
-Duration FailureDetector::GetProbeTimeout(const NodeHealth& health) const {
-  const Time now = runtime_.GetTime();
-  return std::max({probe_timeout_.Get(), probe_timeout_.GetBackoff(now),
-                   health.probe_timeout.Get(now), overload_.GetMinProbeTimeout(now)});
+// A link is cut if one end keeps suspecting the other although both answer this controller.
+void FailureDetector::UpdateCutLinks(const std::vector<Suspicion>& suspicions) {
+  const Duration link_timeout = std::min(kLinkTimeoutFactor * timeout_, tuning_.cut_link_retention);
+  bool has_changed = false;
+  for (const Suspicion& suspicion : suspicions) {
+    const Link link = MakeLink(suspicion.reporter, suspicion.suspect);
+    const NodeHealth& first = nodes_.at(link.first);
+    const NodeHealth& second = nodes_.at(link.second);
+    const Time start_time = std::max(
+        {suspicion.start_time, first.responsive_time, second.responsive_time, suspension_end_time_});
+    if (!cut_link_end_times_.contains(link)) {
+      if (now_ - start_time < link_timeout || now_ - suspicion.report_time < link_timeout / 2 ||
+          !IsResponsive(first) || !IsResponsive(second)) {
+        continue;
+      }
+      has_changed = true;
+      runtime_.counters().Increment("controller_cut_links");
+      spdlog::info("the link between nodes {} and {} is cut", link.first, link.second);
+    }
+    cut_link_end_times_[link] = now_ + tuning_.cut_link_retention;
+  }
+  has_changed |=
+      absl::erase_if(cut_link_end_times_, [this](const auto& link) { return link.second <= now_; }) > 0;
+  if (has_changed) delegate_.OnHealthChange();
 }
 
-bool FailureDetector::IsSuspected(const NodeHealth& health) const {
-  return health.last_suspect_time &&
-         runtime_.GetTime() - *health.last_suspect_time <= kReportLifetime + probe_timeout_.Get();
+void FailureDetector::SetDownReason(NodeHealth& health, std::string_view reason) {
+  health.down_reason = reason;
+  health.state_time = health.responsive_time = now_;
+  delegate_.OnHealthChange();
 }
 
-Duration FailureDetector::GetSilence(const NodeHealth& health) const {
-  const Time now = runtime_.GetTime();
-  return now - (health.is_connected ? health.ping_time.value_or(now) : health.last_heard_time);
+Duration FailureDetector::GetUnansweredDuration(const NodeHealth& health) const {
+  return now_ - (health.is_connected ? health.ping_time.value_or(now_) : health.connection_time);
 }
 
 bool FailureDetector::IsResponsive(const NodeHealth& health) const {
-  return health.is_connected && health.stall_duration < kDiskStallTimeout / 2 &&
-         GetSilence(health) < probe_timeout_.Get() / 2;
+  return health.is_connected && health.down_reason.empty() && !health.stall_time &&
+         GetUnansweredDuration(health) < timeout_;
 }
 
 std::string_view FailureDetector::GetDownReason(NodeId node) const {
@@ -199,145 +348,44 @@ std::string_view FailureDetector::GetDownReason(NodeId node) const {
 
 bool FailureDetector::IsUnreachable(NodeId node) const {
   const auto entry = nodes_.find(node);
-  return is_suspended_ && entry != nodes_.end() && !Diagnose(entry->second).empty();
+  return is_suspended_ && entry != nodes_.end() &&
+         !IsResponsive(entry->second);
 }
 
-std::string_view FailureDetector::Diagnose(const NodeHealth& health) const {
-  const Time now = runtime_.GetTime();
-  const Duration timeout = GetProbeTimeout(health);
-  const Duration silence = std::min(GetSilence(health), now - grace_time_);
-  if (health.port_probe && health.port_probe->is_refused()) return "its port refuses connections";
-  if (IsSuspected(health)) {
-    if (health.was_disconnected) return "its connection closed and a partner reported it";
-    // A node that has never connected to this controller may only be looking for it.
-    const bool has_waited = health.is_connected || now - health.first_suspect_time >= 2 * timeout;
-    // A congested node gets its pings late, but its own reports show that it runs.
-    const bool is_silent = now - health.last_message_time >= timeout ||
-                           (silence >= kMaxExtendedProbeTimeout && !overload_.is_overloaded());
-    if (has_waited && is_silent && silence >= timeout) {
-      return "a partner reported it and a probe timed out";
-    }
-  }
-  if (silence >= kHeartbeatTimeout + timeout) return "its heartbeat timed out";
-  if (health.stall_time && health.stall_duration >= kDiskStallTimeout &&
-      health.last_heard_time - std::max(*health.stall_time, grace_time_) >= kMinObservation) {
-    return "its disk stalled";
-  }
-  return "";
-}
-
-void FailureDetector::Evaluate() {
-  const Time now = runtime_.GetTime();
-  if (now - std::exchange(last_tick_time_, now) > kOwnPauseThreshold) {
-    runtime_.counters().Increment("controller_own_pauses");
-    grace_time_ = now;
-    poll_.reset();
-  }
-  std::vector<NodeId> candidates;
-  bool has_suspect = false;
-  for (auto& [node, health] : nodes_) {
-    if (!health.down_reason.empty()) continue;
-    if (IsSuspected(health)) {
-      has_suspect = true;
-      UpdatePresumption(node, health);
-    }
-    if (!Diagnose(health).empty()) candidates.push_back(node);
-  }
-  if (candidates.empty() && !is_suspended_) {
-    poll_.reset();
-  } else if (ConfirmClusterHealth()) {
-    const bool is_due = now >= *poll_->eviction_time;
-    if (is_due) poll_.reset();
-    for (const NodeId node : candidates) {
-      NodeHealth& health = nodes_.at(node);
-      // More time does not help a node whose connection has closed.
-      if (is_due || health.was_disconnected) SetDownReason(health, Diagnose(health));
-    }
-  }
-  if (!is_suspended_ && (has_suspect || poll_)) evaluation_timer_.Start(kEvaluationInterval);
-}
-
-void FailureDetector::StartPoll() {
-  poll_ = Poll{runtime_.GetTime()};
-  std::vector<NodeId>& sample = poll_->sample;
-  for (const auto& [node, health] : nodes_) {
-    if (health.down_reason.empty()) sample.push_back(node);
-  }
-  const size_t sample_size = std::min(sample.size(), kPollSampleSize);
-  for (size_t index = 0; index < sample_size; ++index) {
-    std::swap(sample[index], sample[index + runtime_.GenerateRandom() % (sample.size() - index)]);
-    Ping(sample[index], nodes_.at(sample[index]));
-  }
-  sample.resize(sample_size);
-}
-
-// Returns true once a poll that began after the diagnosis has shown that the rest of the cluster,
-// and this controller's own network, work.
-bool FailureDetector::ConfirmClusterHealth() {
-  const Time now = runtime_.GetTime();
-  if (!poll_) StartPoll();
-  const Duration elapsed = now - poll_->start_time;
-  if (!poll_->eviction_time) {
-    const auto answer_count =
-        std::count_if(poll_->sample.begin(), poll_->sample.end(), [this](NodeId node) {
-          const auto entry = nodes_.find(node);
-          return entry != nodes_.end() && IsResponsive(entry->second) &&
-                 entry->second.last_heard_time >= poll_->start_time;
-        });
-    // The sample can err; the nodes that are already known to be silent are counted exactly.
-    int64_t health_margin = 0;
-    for (const auto& [node, health] : nodes_) {
-      if (health.down_reason.empty()) health_margin += IsResponsive(health) ? 1 : -1;
-    }
-    if (2 * answer_count < std::ssize(poll_->sample) || health_margin < 0) {
-      if (elapsed < probe_timeout_.Get()) return false;
-      if (!std::exchange(is_suspended_, true)) {
-        runtime_.counters().Increment("controller_eviction_suspensions");
-      }
-      poll_.reset();
-      return false;
-    }
-    if (std::exchange(is_suspended_, false)) {
-      grace_time_ = now;
-      poll_.reset();
-      return false;
-    }
-    // If the median node was slow to answer, the slowest ones get proportionally more time.
-    poll_->eviction_time = elapsed < kEvaluationInterval ? now : now + 2 * elapsed;
-  }
-  return true;
-}
-
-void FailureDetector::SetDownReason(NodeHealth& health, std::string_view reason) {
-  const Time now = runtime_.GetTime();
-  if (reason.empty()) {
-    health.stable_time =
-        now +
-        kStableDelay * (1U << std::min(health.recent_eviction_count, kMaxFlapExponent + 1)) / 2;
-    health.last_suspect_time.reset();
-  } else {
-    if (now - health.state_time > kFlapWindow) health.recent_eviction_count = 0;
-    ++health.recent_eviction_count;
-  }
-  health.down_reason = reason;
-  health.is_presumed_down = false;
-  health.state_time = now;
-  delegate_.OnHealthChange();
+std::string FailureDetector::DescribeSlowness(NodeId node) const {
+  if (!nodes_.contains(node) || !scores_.GetNode(node).IsSlow()) return "";
+  const NodeScores::Node& score = scores_.GetNode(node);
+  const auto to_milliseconds = [](Duration duration) {
+    return std::chrono::duration<double, std::milli>(duration).count();
+  };
+  return fmt::format("it is slow: score {:.1f}; its delay is {:.1f} ms, and the median's {:.1f} ms",
+                     score.score, to_milliseconds(score.mean_delay),
+                     to_milliseconds(scores_.median_delay()));
 }
 
 void FailureDetector::DescribeHealth(ClusterView& view) const {
-  cut_links_.DescribeLinks(view);
+  for (const auto& [link, end_time] : cut_link_end_times_) {
+    view.cut_links.insert(link);
+    ++view.nodes[link.first].cut_link_count;
+    ++view.nodes[link.second].cut_link_count;
+  }
+  const auto rank = [&](NodeId node) { return std::pair(view.nodes[node].cut_link_count, node); };
+  for (const auto& [first, second] : view.cut_links) {
+    if (!view.nodes[first].is_usable || !view.nodes[second].is_usable) continue;
+    view.nodes[std::max(rank(first), rank(second)).second].is_demoted = true;
+  }
   for (const auto& [node, health] : nodes_) {
     NodeView& info = view.nodes[node];
-    info.is_responsive = IsResponsive(health) && !health.is_presumed_down;
-    info.is_slow = slow_nodes_.IsSlow(node);
+    const NodeScores::Node& score = scores_.GetNode(node);
+    info.is_responsive = IsResponsive(health);
     info.is_stable = info.is_usable && info.is_responsive && info.cut_link_count == 0 &&
-                     !is_suspended_ && runtime_.GetTime() >= health.stable_time;
-    // A quarantined node that fails is reported as down, not as drained.
-    info.is_draining |= info.is_usable && slow_nodes_.IsQuarantined(node);
-    info.is_evacuating = info.is_usable && slow_nodes_.NeedsEvacuation(node);
-    info.is_presumed_down = health.is_presumed_down;
-    info.relative_delay = slow_nodes_.GetRelativeDelay(node);
+                     !is_suspended_ && now_ - health.state_time >= tuning_.warm_up_duration;
+    // An excluded node that fails is reported as down, not as drained.
+    info.is_evacuating = info.is_usable && score.is_excluded;
+    info.is_draining |= info.is_evacuating;
+    if (!drains_slow_nodes_) continue;
+    info.is_slow = score.IsSlow();
+    info.relative_delay = score.relative_delay;
   }
 }
 

@@ -1,21 +1,21 @@
-// Decides which nodes are down and which pairs are cut. See journal/failure-detection.md.
+// Decides which nodes are down and which links are cut. See journal/quorum-detection.md.
 #ifndef PAIRKV_CONTROLLER_FAILURE_DETECTOR_H_
 #define PAIRKV_CONTROLLER_FAILURE_DETECTOR_H_
 
 #include <map>
-#include <memory>
 #include <optional>
+#include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "controller/cluster_view.h"
-#include "controller/cut_links.h"
-#include "controller/overload_detector.h"
-#include "controller/probes.h"
-#include "controller/slow_node_detector.h"
+#include "policy/node_scores.h"
+#include "runtime/runtime.h"
 
 namespace pairkv {
 
+// A verdict only starts a view change, which is safe whether or not the node runs.
 class FailureDetector {
  public:
   class Delegate {
@@ -23,112 +23,109 @@ class FailureDetector {
     virtual ~Delegate() = default;
     // Only called for a connected node, and not again until its pong or its next connection.
     virtual void SendPing(NodeId node) = 0;
-    // GetDownReason, cut_links, a quarantine or a presumption has changed.
+    virtual size_t CountPartners(NodeId node) const = 0;
+    // GetDownReason, IsExcluded or another result of DescribeHealth has changed.
     virtual void OnHealthChange() = 0;
   };
 
-  FailureDetector(Runtime& runtime, Delegate& delegate, bool drains_slow_nodes);
+  // One message of a node.
+  struct NodeReport {
+    bool is_pong = false;
+    Duration sync_age{};
+    bool has_disk_failed = false;
+    LogPosition log_position = 0;
+    // Every node that the sender suspects, with the age of its first unanswered ping.
+    std::vector<std::pair<NodeId, Duration>> suspects;
+    std::vector<NodeId> nodes_unreachable_by_clients;
+  };
 
-  // Starts to watch a node, or a new incarnation of it.
-  void AddNode(const NodeInfo& info);
+  // `tuning` outlives the detector.
+  FailureDetector(Runtime& runtime, const ControllerTuning& tuning, bool drains_slow_nodes,
+                  Delegate& delegate);
+
+  // Starts to watch a node, or a new incarnation of it. See NodeScores::AddNode for `is_excluded`.
+  void AddNode(const NodeInfo& info, bool is_excluded);
   void RemoveNode(NodeId node);
 
-  // Each of these takes nodes that were added.
-  void ResumeQuarantine(NodeId node) { slow_nodes_.ResumeQuarantine(node, runtime_.GetTime()); }
-  void OnConnected(NodeId node);
-  void OnDisconnected(NodeId node);
-  void OnPong(NodeId node);
-  // Every message of a node has a disk report.
-  void OnDiskReport(NodeId node, Duration stall_duration, bool has_failed);
-  void OnLogPosition(NodeId node, LogPosition position) { nodes_.at(node).log_position = position; }
-  void OnSuspectReport(NodeId reporter, NodeId suspect, Duration silence);
+  // Each `node` below was added.
+  void SetConnected(NodeId node, bool is_connected);
+  void RecordReport(NodeId node, const NodeReport& report);
+  bool IsExcluded(NodeId node) const { return scores_.GetNode(node).is_excluded; }
+  // Returns an empty string unless `node` is slow.
+  std::string DescribeSlowness(NodeId node) const;
 
   // Returns an empty string for a node that is up.
   std::string_view GetDownReason(NodeId node) const;
-  // True if `node` would be evicted but for the suspension of evictions.
+  // True if `node` does not answer, and is only up because evictions are suspended.
   bool IsUnreachable(NodeId node) const;
-  bool IsQuarantined(NodeId node) const { return slow_nodes_.IsQuarantined(node); }
-  // Fills in the cut links and the health of each node. Sets is_draining for a quarantined node.
+  // Fills in the cut links and the health of each node.
   void DescribeHealth(ClusterView& view) const;
+  // True while most nodes do not answer, which suggests a fault of this controller's network.
   bool is_eviction_suspended() const { return is_suspended_; }
 
  private:
-  // Partners repeat a report every 50 ms.
-  static constexpr Duration kReportLifetime = std::chrono::milliseconds(150);
-  static constexpr Duration kMinProbeInterval = std::chrono::milliseconds(40);
-  // A node that was paused reports one long stall or silence; a real one is reported for longer.
-  static constexpr Duration kMinObservation = std::chrono::milliseconds(150);
-
+  // A node's suspicion of another.
+  struct Suspicion {
+    NodeId reporter = kNoNode;
+    NodeId suspect = kNoNode;
+    Time start_time{};   // Of the first unanswered ping.
+    Time report_time{};  // When this controller learned of it.
+  };
   struct NodeHealth {
-    std::string address;
+    std::string host;
     std::string_view down_reason;
-    Time state_time{};   // When it last went up or down.
-    Time stable_time{};  // When it may take part in planned moves.
-    uint32_t recent_eviction_count = 0;
+    Time state_time{};  // When it last went up or down.
     bool is_connected = false;
-    bool was_disconnected = false;
-    Time last_heard_time{};
-    Time last_message_time{};
-    NodeProbeTimeout probe_timeout;
-    Time next_ping_time{};
+    bool has_disconnected = false;
+    Time connection_time{};         // When `is_connected` last changed.
     std::optional<Time> ping_time;  // Of the unanswered ping.
-    // The first and the last report in the current run of reports by its partners.
-    Time first_suspect_time{};
-    std::optional<Time> last_suspect_time;
+    Time last_ping_time{};
+    // Since when a quorum has suspected it, as seen while the current ping was unanswered.
+    Time quorum_time = Time::max();
+    Time responsive_time{};          // Since when its heartbeats have been within the timeout.
     std::optional<Time> stall_time;  // When it first reported the current disk stall.
-    Duration stall_duration{};
     bool has_disk_failed = false;
-    bool is_presumed_down = false;
-    LogPosition log_position = 0;
-    std::unique_ptr<PortProbe> port_probe;
+    std::vector<Suspicion> suspicions;  // Its own, of other nodes.
   };
-  // A run of reports by one node about another.
-  struct Complaint {
-    Time first_time{};
-    Time last_time{};
-    Duration silence{};
-  };
-  // A ping to a sample of the nodes, which tests that most of the cluster is healthy.
-  struct Poll {
-    Time start_time{};
-    std::vector<NodeId> sample;
-    std::optional<Time> eviction_time;  // Set once half of the sample has answered.
+  // When a node is down unless it answers first.
+  struct Verdict {
+    Time time = Time::max();
+    std::string_view reason;
   };
 
-  void Tick();
-  void Evaluate();
-  void Ping(NodeId node, NodeHealth& health);
-  void ProbePort(NodeHealth& health);
-  Duration GetProbeTimeout(const NodeHealth& health) const;
-  bool IsSuspected(const NodeHealth& health) const;
-  bool IsResponsive(const NodeHealth& health) const;
-  Duration GetSilence(const NodeHealth& health) const;
-  std::string_view Diagnose(const NodeHealth& health) const;
-  // Lets the copies of a failover start during the probe timeout, if the evidence is strong.
-  void UpdatePresumption(NodeId node, NodeHealth& health);
-  bool ConfirmClusterHealth();
-  void StartPoll();
+  void AdvanceClock();
+  void RecordPong(NodeId node, NodeHealth& health, const NodeReport& report);
+  void EvaluateNodes();
+  // Returns the suspicions between nodes that are up, ordered by suspect and then by start time.
+  std::vector<Suspicion> CollectSuspicions() const;
+  void UpdateTimeout(Duration elapsed, const std::vector<Suspicion>& suspicions);
+  void SendPingIfDue(NodeId node, NodeHealth& health, bool is_suspected);
+  size_t GetQuorum(NodeId node) const;
+  Verdict PredictVerdict(NodeId node, std::span<const Suspicion> suspicions) const;
+  void UpdateCutLinks(const std::vector<Suspicion>& suspicions);
   void SetDownReason(NodeHealth& health, std::string_view reason);
-  // Drops the expired complaints, and returns the links of the others whose ends are both up.
-  std::vector<Link> CollectSilentLinks();
-  void UpdateCutLinks();
-  Duration GetHeartbeatInterval() const;
+  Duration GetUnansweredDuration(const NodeHealth& health) const;
+  bool IsResponsive(const NodeHealth& health) const;
 
   Runtime& runtime_;
-  Delegate& delegate_;
+  const ControllerTuning& tuning_;
   const bool drains_slow_nodes_;
-  SlowNodeDetector slow_nodes_;
+  Delegate& delegate_;
+  NodeScores scores_;
   std::map<NodeId, NodeHealth> nodes_;
-  absl::btree_map<std::pair<NodeId, NodeId>, Complaint> complaints_;  // By (suspect, reporter).
-  CutLinks cut_links_;
-  OverloadDetector overload_;
-  ProbeTimeout probe_timeout_;
-  std::optional<Poll> poll_;
+  absl::btree_map<Link, Time> cut_link_end_times_;
+  // Every time in this class is on a clock that omits the stalls of this process.
+  Time now_;
+  Duration own_stall_duration_{};
+  Time last_evaluation_time_;
+  Time next_evaluation_time_;
+  Duration base_timeout_;  // From the median delay.
+  Duration backoff_{};     // From wrong verdicts.
+  double fault_count_ = 1;
+  Duration timeout_;  // (base_timeout_ + backoff_) * fault_count_.
+  bool is_majority_connected_ = false;
   bool is_suspended_ = false;
-  Time grace_time_;  // Silence before this time does not count.
-  Time next_presumption_time_ = Time::min();
-  Time last_tick_time_;
-  Timer tick_timer_;
+  Time suspension_end_time_;  // No timeout starts earlier.
   Timer evaluation_timer_;
   Timer immediate_evaluation_timer_;
 };

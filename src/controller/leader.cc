@@ -34,7 +34,7 @@ Leader::Leader(Runtime& runtime, StateLog& log, SessionServer& sessions,
       history_(runtime),
       batch_timer_(runtime, [this] { RunBatch(); }),
       periodic_timer_(runtime, [this] { RunBatch(); }),
-      membership_(runtime, log, state_, sessions, publisher_, *this, options.drains_slow_nodes) {
+      membership_(runtime, log, state_, sessions, publisher_, *this, options) {
   periodic_timer_.Start(kBatchInterval);
 }
 
@@ -45,15 +45,18 @@ void Leader::OnMembershipChange() {
 
 void Leader::OnNodeFailure(NodeId node, std::string_view reason) {
   spdlog::info("node {} failed: {}", node, reason);
-  if (node >= log_.state().map().nodes().size()) return;
-  // The pair graph would lack the buckets that are moving away from `node`.
-  std::vector<BucketId> buckets;
-  for (const Route& route : state_.map().routes()) {
-    if (route.primary.node == node || route.backup.node == node) buckets.push_back(route.bucket);
+  if (history_.AddFailover(state_.map(), node, reason, /*ends_on_return=*/true)) {
+    state_.IncrementFailoverCount();
   }
-  if (buckets.empty()) return;
-  state_.IncrementFailoverCount();
-  history_.AddFailover({node, state_.map().nodes()[node].incarnation}, reason, std::move(buckets));
+}
+
+void Leader::OnNodeExclusion(NodeId node, std::string_view reason) {
+  spdlog::warn("node {} gives up its buckets: {}", node, reason);
+  history_.AddFailover(state_.map(), node, reason, /*ends_on_return=*/false);
+}
+
+size_t Leader::CountPartners(NodeId node) const {
+  return planner_.graph().HasVertex(node) ? planner_.graph().GetDegree(node) : 0;
 }
 
 void Leader::OnBucketReport(const Member& sender, const control::BucketReport& report) {
@@ -72,18 +75,14 @@ void Leader::RunBatch() {
   RunCommands();
   if (membership_.halt_reason().empty()) {
     planner_.Plan(membership_.BuildView(state_), runtime_.GetTime());
-    for (const NodeId node : planner_.ListStalledSources(runtime_.GetTime())) {
-      membership_.ProbeNode(node);
-    }
   }
   // A reply waits for a swap even without changes, which proves that the state was current.
   if (state_.HasChanges() || !stored_callbacks_.empty() || log_.IsRenewalDue()) log_.Append(state_);
 }
 
 void Leader::OnStored() {
-  publisher_.Publish();
+  publisher_.Publish(/*is_failover=*/history_.UpdateFailovers(state_.map()));
   for (Callback& callback : std::exchange(stored_callbacks_, {})) callback();
-  history_.Update(state_.map());
   batch_timer_.Defer();
 }
 
@@ -178,6 +177,7 @@ ClusterStatus Leader::GetStatus() const {
   }
   ClusterStatus status = SummarizeCluster(stored_state, view, planner_.graph());
   for (NodeSummary& node : status.nodes) {
+    if (node.state != NodeState::kRemoved) node.slow_reason = detector.DescribeSlowness(node.node);
     if (node.state != NodeState::kDown) continue;
     node.down_reason = detector.GetDownReason(node.node);
     if (!node.down_reason.empty()) continue;

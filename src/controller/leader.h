@@ -33,6 +33,8 @@ class Leader final : private Membership::Delegate {
 
   void OnMembershipChange() override;
   void OnNodeFailure(NodeId node, std::string_view reason) override;
+  void OnNodeExclusion(NodeId node, std::string_view reason) override;
+  size_t CountPartners(NodeId node) const override;
   void OnBucketReport(const Member& sender, const control::BucketReport& report) override;
   void RunWhenStored(Callback callback) override;
 

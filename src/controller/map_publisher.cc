@@ -7,11 +7,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A sweep updates every node in slices, so that it never delays a report by more than one slice.
-// A failure is urgent: every node must stop waiting for the failed one.
+// The route of a planned change reaches a node that needs it in a rejection from the old primary,
+// so the other nodes get it in slices, which bounds the controller's packet rate.
 constexpr size_t kSendsPerSlice = 48;
-constexpr Duration kUrgentSliceInterval = 2ms;
-// Any other route reaches a node that needs it sooner in a rejection from the old primary.
 constexpr Duration kSliceInterval = 25ms;
 constexpr size_t kMaxCachedPayloadCount = 16;
 
@@ -22,21 +20,20 @@ MapPublisher::MapPublisher(Runtime& runtime, const StateLog& log, SessionServer&
       sessions_(sessions),
       published_version_(log.state().map().version()),
       delta_counter_(runtime.counters().Get("controller_map_deltas")),
+      broadcast_timer_(runtime, [this] { for (auto& entry : subscribers_) SendDelta(entry.second); }),
       sweep_timer_(runtime, [this] { ContinueSweep(); }) {}
 
 void MapPublisher::Subscribe(NodeId node, SessionId session, MapVersion version) {
   SendDelta(subscribers_[node] = {session, version});
-  RequestSweep(/*is_urgent=*/false);
+  RequestSweep();
 }
 
-void MapPublisher::Publish() {
+void MapPublisher::Publish(bool is_failover) {
   const ClusterMap& map = log_.state().map();
   if (map.version() == published_version_) return;
   payloads_.clear();
   const MapDelta delta = map.BuildDelta(std::exchange(published_version_, map.version()));
-  bool is_urgent = !delta.nodes.empty();
   for (const Route& route : delta.routes) {
-    is_urgent |= map.IsFailingOver(route);
     for (const Member& member : {route.primary, route.backup, route.move_target, route.first_holder,
                                  route.second_holder}) {
       if (const auto entry = subscribers_.find(member.node); entry != subscribers_.end()) {
@@ -44,7 +41,9 @@ void MapPublisher::Publish() {
       }
     }
   }
-  RequestSweep(is_urgent);
+  // In the next loop iteration, after the sends above and the start of the next swap.
+  if (is_failover || !delta.nodes.empty()) broadcast_timer_.Start({});
+  RequestSweep();
 }
 
 bool MapPublisher::SendDelta(Subscriber& subscriber) {
@@ -52,7 +51,7 @@ bool MapPublisher::SendDelta(Subscriber& subscriber) {
     return false;
   }
   if (sessions_.IsCongested(subscriber.session)) {
-    RequestSweep(/*is_urgent=*/false);
+    RequestSweep();
     return false;
   }
   if (!payloads_.contains(subscriber.version)) {
@@ -68,10 +67,9 @@ bool MapPublisher::SendDelta(Subscriber& subscriber) {
   return true;
 }
 
-void MapPublisher::RequestSweep(bool is_urgent) {
+void MapPublisher::RequestSweep() {
   remaining_count_ = subscribers_.size();
-  if (is_urgent && std::exchange(urgent_count_, remaining_count_) == 0) sweep_timer_.Stop();
-  sweep_timer_.Start(is_urgent ? kUrgentSliceInterval : kSliceInterval);
+  sweep_timer_.Start(kSliceInterval);
 }
 
 void MapPublisher::ContinueSweep() {
@@ -82,12 +80,9 @@ void MapPublisher::ContinueSweep() {
     if (entry == subscribers_.end()) entry = subscribers_.begin();
     next_sweep_node_ = entry->first + 1;
     --remaining_count_;
-    if (urgent_count_ > 0) --urgent_count_;
     if (SendDelta(entry->second)) ++send_count;
   }
-  sweep_timer_.Stop();
-  if (remaining_count_ == 0) return;
-  sweep_timer_.Start(urgent_count_ > 0 ? kUrgentSliceInterval : kSliceInterval);
+  if (remaining_count_ > 0) sweep_timer_.Start(kSliceInterval);
 }
 
 }  // namespace pairkv

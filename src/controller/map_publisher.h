@@ -16,8 +16,8 @@ class MapPublisher {
 
   // Starts sending the changes after `version`, which `node` already has.
   void Subscribe(NodeId node, SessionId session, MapVersion version);
-  // Called after every swap.
-  void Publish();
+  // Called after every swap. If `is_failover`, or a node has changed, every node is told at once.
+  void Publish(bool is_failover);
 
  private:
   struct Subscriber {
@@ -27,7 +27,7 @@ class MapPublisher {
 
   // Returns true if it sent a message.
   bool SendDelta(Subscriber& subscriber);
-  void RequestSweep(bool is_urgent);
+  void RequestSweep();
   void ContinueSweep();
 
   const StateLog& log_;
@@ -36,10 +36,9 @@ class MapPublisher {
   MapVersion published_version_;
   absl::btree_map<MapVersion, std::string> payloads_;  // Up to published_version_, by base version.
   NodeId next_sweep_node_ = 0;
-  // The subscribers that the sweep has yet to visit, and how many of them at the urgent rate.
-  size_t remaining_count_ = 0;
-  size_t urgent_count_ = 0;
+  size_t remaining_count_ = 0;  // The subscribers that the sweep has yet to visit.
   uint64_t& delta_counter_;
+  Timer broadcast_timer_;
   Timer sweep_timer_;
 };
 

@@ -45,22 +45,19 @@ ClusterView BuildStoredView(const ClusterState& state) {
 
 Membership::Membership(Runtime& runtime, const StateLog& log, ClusterState& working_state,
                        SessionServer& sessions, MapPublisher& publisher, Delegate& delegate,
-                       bool drains_slow_nodes)
+                       const ControllerOptions& options)
     : runtime_(runtime),
       log_(log),
       state_(working_state),
       sessions_(sessions),
       publisher_(publisher),
       delegate_(delegate),
-      detector_(runtime, *this, drains_slow_nodes),
+      detector_(runtime, options.tuning.controller, options.drains_slow_nodes, *this),
       start_time_(runtime.GetTime()) {
   for (const auto& [node, record] : state_.records()) {
     if (record.is_removed()) continue;
     const NodeInfo& info = state_.map().nodes()[node];
-    detector_.AddNode(info);
-    if (drains_slow_nodes && record.quarantined_incarnation() == info.incarnation) {
-      detector_.ResumeQuarantine(node);
-    }
+    detector_.AddNode(info, record.excluded_incarnation() == info.incarnation);
   }
   for (const SessionId session : sessions_.ListNodeSessions()) Announce(session);
 }
@@ -90,17 +87,22 @@ void Membership::RecordReports(NodeId node, Registrant& registrant,
       delegate_.OnMembershipChange();
     }
     registrant.disk = disk;
-    detector_.OnDiskReport(node, milliseconds(disk.stall_ms()), disk.has_failed());
-    detector_.OnLogPosition(node, disk.durable_position());
   }
-  if (message.is_pong()) detector_.OnPong(node);
   if (message.has_inventory()) registrant.inventory = DecodeInventory(message.inventory());
+  const auto& unreachable_nodes = message.nodes_unreachable_by_clients();
+  FailureDetector::NodeReport node_report{
+      .is_pong = message.is_pong(),
+      .sync_age = milliseconds(registrant.disk.stall_ms()),
+      .has_disk_failed = registrant.disk.has_failed(),
+      .log_position = registrant.disk.durable_position(),
+      .nodes_unreachable_by_clients = {unreachable_nodes.begin(), unreachable_nodes.end()}};
   for (const control::SuspectReport& suspect : message.suspects()) {
     const NodeInfo* info = state_.map().FindNode(suspect.node());
     if (info != nullptr && info->incarnation == suspect.incarnation()) {
-      detector_.OnSuspectReport(node, suspect.node(), milliseconds(suspect.silence_ms()));
+      node_report.suspects.emplace_back(suspect.node(), milliseconds(suspect.unanswered_ms()));
     }
   }
+  detector_.RecordReport(node, node_report);
   for (const control::BucketReport& report : message.bucket_reports()) {
     if (const auto copy = registrant.inventory.find(report.bucket());
         report.kind() == control::BucketReport::IMAGE_INSTALLED &&
@@ -113,7 +115,7 @@ void Membership::RecordReports(NodeId node, Registrant& registrant,
 
 void Membership::OnSessionClose(SessionId session) {
   pending_registrations_.erase(session);
-  if (const auto entry = session_nodes_.extract(session)) detector_.OnDisconnected(entry.mapped());
+  if (const auto entry = session_nodes_.extract(session)) { detector_.SetConnected(entry.mapped(), false); }
 }
 
 void Membership::SendPing(NodeId node) {
@@ -126,12 +128,6 @@ void Membership::RequestInventories() {
   control::FromController message;
   message.set_requests_inventory(true);
   for (const auto& entry : session_nodes_) sessions_.Send(entry.first, message);
-}
-
-void Membership::SendPresumption(NodeId source, NodeId suspect) {
-  control::FromController message;
-  message.add_presumed_down_nodes(suspect);
-  sessions_.Send(registrants_.at(source).session, std::move(message));
 }
 
 void Membership::UpdateState() {
@@ -261,7 +257,7 @@ void Membership::UpdateNode(NodeId node) {
     PersistPosition(node);
     delegate_.OnMembershipChange();
   }
-  PersistQuarantine(info);
+  PersistExclusion(info);
   const auto entry = registrants_.find(node);
   if (entry == registrants_.end() || entry->second.disk.durable_incarnation() != info.incarnation) {
     return;
@@ -271,11 +267,17 @@ void Membership::UpdateNode(NodeId node) {
   if (std::exchange(entry->second.persisted_interval, interval) != interval) PersistPosition(node);
 }
 
-void Membership::PersistQuarantine(const NodeInfo& info) {
-  const Incarnation incarnation = detector_.IsQuarantined(info.node) ? info.incarnation : 0;
-  if (state_.FindRecord(info.node)->quarantined_incarnation() == incarnation) return;
+void Membership::PersistExclusion(const NodeInfo& info) {
+  const Incarnation incarnation = detector_.IsExcluded(info.node) ? info.incarnation : 0;
+  if (state_.FindRecord(info.node)->excluded_incarnation() == incarnation) return;
+  if (incarnation != 0) {
+    runtime_.counters().Increment("controller_exclusions");
+    delegate_.OnNodeExclusion(info.node, detector_.DescribeSlowness(info.node));
+  } else {
+    spdlog::info("node {} may hold buckets again", info.node);
+  }
   control::NodeRecord record = *state_.FindRecord(info.node);
-  record.set_quarantined_incarnation(incarnation);
+  record.set_excluded_incarnation(incarnation);
   state_.SetRecord(record);
 }
 
@@ -321,7 +323,7 @@ void Membership::Register(SessionId session, const control::ToController& messag
       runtime_.counters().Increment("controller_untrusted_disks");
       spdlog::warn("node {} started with {}", node, defect);
     }
-    detector_.AddNode(state_.map().nodes()[node]);
+    detector_.AddNode(state_.map().nodes()[node], /*is_excluded=*/false);
   }
   StoreAddress(node, registration.address());
   StoreFilesId(state_, registration);
@@ -338,7 +340,7 @@ void Membership::Attach(SessionId session, const control::ToController& message)
   registrant.max_format_version = DecodeFormatVersion(message.registration().max_format_version());
   registrant.inventory = DecodeInventory(message.registration().inventory());
   session_nodes_[session] = node;
-  detector_.OnConnected(node);
+  detector_.SetConnected(node, true);
   RecordReports(node, registrant, message);
   delegate_.OnMembershipChange();
 

@@ -23,14 +23,17 @@ class Membership final : private FailureDetector::Delegate {
     virtual void OnMembershipChange() = 0;
     // A node that was up has failed or restarted.
     virtual void OnNodeFailure(NodeId node, std::string_view reason) = 0;
+    // The buckets of `node` are about to fail over, because it is slow.
+    virtual void OnNodeExclusion(NodeId node, std::string_view reason) = 0;
     virtual void OnBucketReport(const Member& sender, const control::BucketReport& report) = 0;
+    virtual size_t CountPartners(NodeId node) const = 0;
     // Runs `callback` once the current working state is stored.
     virtual void RunWhenStored(Callback callback) = 0;
   };
 
   Membership(Runtime& runtime, const StateLog& log, ClusterState& working_state,
              SessionServer& sessions, MapPublisher& publisher, Delegate& delegate,
-             bool drains_slow_nodes);
+             const ControllerOptions& options);
 
   void Announce(SessionId session);
   void OnMessage(SessionId session, control::ToController message);
@@ -43,10 +46,6 @@ class Membership final : private FailureDetector::Delegate {
   void RaiseFormat(uint32_t max_version);
 
   void RequestInventories();
-  // Tells `source` that `suspect` is presumed down.
-  void SendPresumption(NodeId source, NodeId suspect);
-  // Has `node` probed as if a partner had reported it.
-  void ProbeNode(NodeId node) { detector_.OnSuspectReport(kNoNode, node, Duration::zero()); }
   ClusterView BuildView(const ClusterState& state) const;
   const FailureDetector& detector() const { return detector_; }
   // False while the stored state may be a copy whose addresses are those of another cluster's
@@ -67,6 +66,7 @@ class Membership final : private FailureDetector::Delegate {
   };
 
   void SendPing(NodeId node) override;
+  size_t CountPartners(NodeId node) const override { return delegate_.CountPartners(node); }
   void OnHealthChange() override { delegate_.OnMembershipChange(); }
 
   void EraseStoredAddresses();
@@ -78,7 +78,7 @@ class Membership final : private FailureDetector::Delegate {
   void Reject(SessionId session, absl::Status reason);
   void RecordReports(NodeId node, Registrant& registrant, const control::ToController& message);
   void PersistPosition(NodeId node);
-  void PersistQuarantine(const NodeInfo& info);
+  void PersistExclusion(const NodeInfo& info);
   void UpdateNode(NodeId node);
 
   Runtime& runtime_;

@@ -28,6 +28,7 @@ class PairGraph {
   void AddRoute(const Route& route);
   void RemoveRoute(const Route& route);
 
+  bool HasVertex(NodeId node) const { return node < vertices_.size(); }
   const Vertex& GetVertex(NodeId node) const { return vertices_[node]; }
   size_t GetDegree(NodeId node) const { return vertices_[node].partners.size(); }
   size_t GetSharedCount(NodeId first, NodeId second) const;

@@ -15,7 +15,6 @@ using namespace std::chrono_literals;
 constexpr Duration kCopyTimeout = 4s;
 constexpr Duration kBrokenEpochDelay = 20ms;
 constexpr uint32_t kMaxBackoffExponent = 4;
-constexpr Duration kStalledSourceDelay = 300ms;
 // The first placement does without a minority of the initial nodes after this long.
 constexpr Duration kArrivalTimeout = 10s;
 // A failover blocks new planned moves for at most this long.
@@ -115,20 +114,6 @@ void Planner::Plan(const ClusterView& view, Time now) {
     counters_.Increment("controller_hot_bucket_moves");
   }
   if (!is_balanced_ && pass.can_place) Rebalance(pass);
-}
-
-absl::btree_set<NodeId> Planner::ListStalledSources(Time now) const {
-  absl::btree_set<NodeId> sources;
-  for (const auto& [bucket, progress] : unsettled_) {
-    const Route& route = state_.map().GetRoute(bucket);
-    // No request waits for the first placement, which may overload a starting cluster.
-    if (route.is_active || state_.GetActivatedEpoch(bucket) == 0 || !progress.start_time) continue;
-    const NodeId source = route.source().node;
-    if (now - std::max(*progress.start_time, last_copy_times_[source]) >= kStalledSourceDelay) {
-      sources.insert(source);
-    }
-  }
-  return sources;
 }
 
 void Planner::MeasureTransferLoads(const ClusterView& view) {

@@ -34,10 +34,6 @@ class Planner {
   void Plan(const ClusterView& view, Time now);
   absl::Status ForceRecoverBucket(BucketId bucket, const ClusterView& view, Time now);
 
-  // Returns the sources that have finished no copy for a while. Nothing waits for an answer from a
-  // source, so no other node reports it if it fails silently.
-  absl::btree_set<NodeId> ListStalledSources(Time now) const;
-
   const PairGraph& graph() const { return graph_; }
   bool is_balanced() const { return is_balanced_; }
 

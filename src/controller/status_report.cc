@@ -152,6 +152,7 @@ control::StatusReport EncodeStatus(const ClusterStatus& status) {
     entry.set_backup_count(node.backup_count);
     entry.set_partner_count(node.partner_count);
     entry.set_down_reason(node.down_reason);
+    entry.set_slow_reason(node.slow_reason);
   }
   for (const BucketRefusal& refusal : status.refusals) {
     control::StatusReport::Refusal& entry = *report.add_refusals();
@@ -191,7 +192,7 @@ ClusterStatus DecodeStatus(const control::StatusReport& report) {
   for (const auto& node : report.nodes()) {
     status.nodes.push_back({node.node(), node.incarnation(), static_cast<NodeState>(node.state()),
                             node.address(), node.host(), node.primary_count(), node.backup_count(),
-                            node.partner_count(), node.down_reason()});
+                            node.partner_count(), node.down_reason(), node.slow_reason()});
   }
   for (const auto& refusal : report.refusals()) {
     status.refusals.push_back({refusal.bucket(), refusal.is_lost(), refusal.reason()});

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "protocol/liveness_messages.h"
+
 namespace pairkv {
 namespace {
 constexpr size_t kMaxUnsentBytes = size_t{64} << 20U;
@@ -35,6 +37,10 @@ bool ClientSessions::Session::OnMessage(Channel& channel, MessageType type,
     case MessageType::kStallReport:
       return DecodeAndHandle<StallReport>(payload, [&](const StallReport& report) {
         owner_.handler_.OnStallReport(report.bucket);
+      });
+    case MessageType::kUnreachableReport:
+      return DecodeAndHandle<UnreachableReport>(payload, [&](const UnreachableReport& report) {
+        owner_.handler_.OnUnreachableReport(report.bucket, id_);
       });
     case MessageType::kStatusRequest:
       if (channel.role() < Role::kAdmin || IsBacklogged()) return false;

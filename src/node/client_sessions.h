@@ -19,6 +19,7 @@ class ClientSessions final : public Responder {
     virtual ~Handler() = default;
     virtual void OnRequest(const Caller& caller, const Request& request) = 0;
     virtual void OnStallReport(BucketId bucket) = 0;
+    virtual void OnUnreachableReport(BucketId bucket, uint64_t session_id) = 0;
     virtual NodeStatus GetStatus() = 0;
   };
 

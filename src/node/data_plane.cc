@@ -8,7 +8,7 @@ DataPlane::DataPlane(NodeContext& context, absl::AnyInvocable<NodeStatus()> get_
     : context_(context),
       get_status_(std::move(get_status)),
       prefetcher_(context.buckets, context.map, transactions_),
-      peers_(context, *this, prefetcher_),
+      peers_(context, *this, prefetcher_, liveness_.monitor()),
       replicator_(context, peers_, [this](Bucket& bucket) { view_changer_.AbandonEpoch(bucket); }),
       backup_(context, peers_,
               [this](BucketId bucket, std::string_view entry) {
@@ -40,6 +40,7 @@ void DataPlane::Adopt(std::unique_ptr<Channel> channel) {
 }
 
 void DataPlane::OnRoutesChanged(std::span<const BucketId> buckets) {
+  liveness_.OnRoutesChanged(buckets);
   for (const BucketId bucket : buckets) view_changer_.ApplyRoute(bucket);
   transactions_.OnRoutesChanged(buckets);
   sessions_.OnMapChanged(buckets);
@@ -55,6 +56,10 @@ void DataPlane::OnDurable() {
 
 bool DataPlane::OnPeerMessage(NodeId peer, MessageType type, std::string_view payload) {
   switch (type) {
+    case MessageType::kPeerPing:
+      return DecodeAndHandle<PeerPing>(payload, [&](const PeerPing& ping) { liveness_.OnPing(peer, ping); });
+    case MessageType::kPeerPong:
+      return DecodeAndHandle<PeerPong>(payload, [&](const PeerPong& pong) { liveness_.OnPong(pong); });
     case MessageType::kBatch:
       return DecodeAndHandle<Batch>(
           payload, [&](const Batch& batch) { return backup_.OnBatch(peer, batch); });

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "node/client_sessions.h"
+#include "node/liveness_reporter.h"
 #include "node/prefetcher.h"
 #include "replication/backup.h"
 #include "replication/copy_receiver.h"
@@ -41,12 +42,14 @@ class DataPlane final : private PeerNetwork::Handler,
   void OnRequest(const Caller& caller, const Request& request) override {
     transactions_.OnRequest(caller, request);
   }
-  void OnStallReport(BucketId bucket) override { backup_.OnStallReport(bucket); }
+  void OnStallReport(BucketId bucket) override { liveness_.OnStallReport(bucket); }
+  void OnUnreachableReport(BucketId bucket, uint64_t session_id) override { liveness_.OnUnreachableReport(bucket, session_id, sessions_.size()); }
   NodeStatus GetStatus() override { return get_status_(); }
 
   NodeContext& context_;
   absl::AnyInvocable<NodeStatus()> get_status_;
   Prefetcher prefetcher_;
+  LivenessReporter liveness_{context_, peers_};
   PeerNetwork peers_;
   Replicator replicator_;
   Backup backup_;

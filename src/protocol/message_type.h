@@ -38,7 +38,11 @@ enum class MessageType : uint8_t {
   kDecisionQuery = 34,
   kVoteQuery = 35,
   kPartialVote = 36,
-  // controller/: the payload is a Protobuf message.
+  // liveness_messages.h
+  kPeerPing = 60,
+  kPeerPong = 61,
+  kUnreachableReport = 62,
+  // agent/: the payload is a Protobuf message.
   kControl = 40,
   // snapshot/messages.h
   kCutRequest = 60,

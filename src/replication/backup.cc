@@ -8,9 +8,6 @@
 #include "common/planted_bug.h"
 
 namespace pairkv {
-namespace {
-constexpr Duration kMinSuspectSilence = std::chrono::milliseconds(70);
-}  // namespace
 
 Bucket* Backup::FindBucket(BucketId bucket, Epoch epoch) const {
   Bucket* found = context_.buckets.Find(bucket);
@@ -69,7 +66,6 @@ bool Backup::OnBatch(NodeId peer, const Batch& batch) {
     peers_.Send(peer, BackupRestarted{context_.self.incarnation});
     return true;
   }
-  quiet_start_times_[peer] = context_.runtime.GetTime();
   PendingAck pending{0, {batch.sequence}};
   Decoder decoder(batch.items);
   for (BatchItem item; !decoder.empty();) {
@@ -90,19 +86,6 @@ bool Backup::OnBatch(NodeId peer, const Batch& batch) {
 
 void Backup::OnDurable() {
   for (auto& [peer, acks] : pending_acks_) SendDurableAcks(peer, acks);
-}
-
-void Backup::OnStallReport(BucketId bucket) {
-  if (bucket >= context_.map.bucket_count()) return;
-  const Route& route = context_.map.GetRoute(bucket);
-  if (!route.is_active || route.backup != context_.self) return;
-  const Time now = context_.runtime.GetTime();
-  Time& quiet_start_time = quiet_start_times_[route.primary.node];
-  if (now - quiet_start_time < kMinSuspectSilence) return;
-  quiet_start_time = now;
-  context_.CountEvent("stalled_primaries_reported");
-  // A silence of 0 makes the controller probe the primary, but never marks the link as cut.
-  context_.agent.ReportSuspect(route.primary.node, Duration::zero());
 }
 
 bool Backup::HandleItem(const BatchItem& item, BatchAck& ack) {

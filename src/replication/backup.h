@@ -30,8 +30,6 @@ class Backup {
   // The primary sends its unacknowledged batches again.
   void OnPeerReset(NodeId peer) { pending_acks_.erase(peer); }
   void OnDurable();
-  // A backup awaits nothing from its primary, so only a client can tell that it should be sending.
-  void OnStallReport(BucketId bucket);
 
  private:
   struct PendingAck {
@@ -58,7 +56,6 @@ class Backup {
   PrepareCallback on_prepared_;
   std::map<NodeId, Link> links_;
   std::map<NodeId, std::deque<PendingAck>> pending_acks_;
-  std::map<NodeId, Time> quiet_start_times_;  // Of the last batch from, or report on, a primary.
 };
 
 }  // namespace pairkv

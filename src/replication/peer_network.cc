@@ -12,10 +12,11 @@ constexpr Duration kRedialDelay = std::chrono::milliseconds(20);
 constexpr size_t kMaxUnsentBytes = size_t{512} << 20U;
 }  // namespace
 
-PeerNetwork::PeerNetwork(NodeContext& context, Handler& handler, FramePreviewer& previewer)
+PeerNetwork::PeerNetwork(NodeContext& context, Handler& handler, FramePreviewer& previewer, PeerMonitor& monitor)
     : context_(context),
       handler_(handler),
       previewer_(previewer),
+      monitor_(monitor),
       local_timer_(context.runtime, [this] { DeliverLocalMessages(); }),
       lazy_timer_(context.runtime, [this] { FlushLazyOutput(); }) {}
 
@@ -30,17 +31,6 @@ void PeerNetwork::Adopt(std::unique_ptr<Channel> channel) {
   StartMergeIfNeeded(node);
 }
 
-void PeerNetwork::ExpectAnswer(NodeId node) {
-  Peer& peer = GetPeer(node);
-  if (!peer.silence_start && node != context_.self.node)
-    peer.silence_start = context_.runtime.GetTime();
-}
-
-Duration PeerNetwork::GetSilence(NodeId node) {
-  const Time now = context_.runtime.GetTime();
-  return now - GetPeer(node).silence_start.value_or(now);
-}
-
 void PeerNetwork::OnOpen(Channel& channel) {
   channel.set_previewer(previewer_);
   StartMergeIfNeeded(channel.peer_node());
@@ -48,7 +38,7 @@ void PeerNetwork::OnOpen(Channel& channel) {
 
 bool PeerNetwork::OnMessage(Channel& channel, MessageType type, std::string_view payload) {
   Peer& peer = peers_[channel.peer_node()];
-  peer.silence_start.reset();
+  monitor_.RecordMessage(channel.peer_node());
   if (type == MessageType::kMergeRequest) return payload.empty() && AcceptMerge(peer, channel);
   if (type == MessageType::kMergeReply) return payload.empty() && FinishMerge(peer);
   return handler_.OnPeerMessage(channel.peer_node(), type, payload);
@@ -56,6 +46,7 @@ bool PeerNetwork::OnMessage(Channel& channel, MessageType type, std::string_view
 
 void PeerNetwork::OnClose(Channel& channel, const absl::Status& reason) {
   spdlog::debug("channel to node {} closed: {}", channel.peer_node(), reason.ToString());
+  monitor_.RecordConnectionLoss(channel.peer_node());
   Reset(channel.peer_node());
 }
 
@@ -117,8 +108,7 @@ bool PeerNetwork::FinishMerge(Peer& peer) {
 
 void PeerNetwork::Reset(NodeId node) {
   Peer& peer = GetPeer(node);
-  peer = Peer{.next_dial_time = context_.runtime.GetTime() + kRedialDelay,
-              .silence_start = peer.silence_start};
+  peer = Peer{.next_dial_time = context_.runtime.GetTime() + kRedialDelay};
   context_.CountEvent("peer_resets");
   handler_.OnPeerReset(node);
 }

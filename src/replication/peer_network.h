@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "policy/peer_monitor.h"
 #include "replication/node_context.h"
 
 namespace pairkv {
@@ -21,7 +22,7 @@ class PeerNetwork final : private Channel::Handler {
     virtual void OnPeerReset(NodeId peer) = 0;
   };
 
-  PeerNetwork(NodeContext& context, Handler& handler, FramePreviewer& previewer);
+  PeerNetwork(NodeContext& context, Handler& handler, FramePreviewer& previewer, PeerMonitor& monitor);
 
   // Takes over an accepted, open channel of ChannelKind::kPeer.
   void Adopt(std::unique_ptr<Channel> channel);
@@ -41,10 +42,10 @@ class PeerNetwork final : private Channel::Handler {
     lazy_timer_.Start(kMaxLazyDelay);
   }
 
-  // The last message to `peer` needs an answer. GetSilence is the time since the first such call
-  // after the last message from `peer`.
-  void ExpectAnswer(NodeId peer);
-  Duration GetSilence(NodeId peer);
+  // The last message to `peer` needs an answer, so `peer` is suspected if it sends nothing.
+  void ExpectAnswer(NodeId peer) { monitor_.ExpectAnswer(peer); }
+  bool IsSuspected(NodeId peer) const { return monitor_.IsSuspected(peer); }
+  Duration GetSilence(NodeId peer) const { return Duration(IsSuspected(peer) ? 1 : 0); }
 
   static constexpr Duration kMaxLazyDelay = std::chrono::milliseconds(500);
 
@@ -56,7 +57,6 @@ class PeerNetwork final : private Channel::Handler {
     ByteBuffer lazy_output;
     std::optional<ByteBuffer> held_output;  // Set while a merge awaits its reply.
     Time next_dial_time = Time::min();
-    std::optional<Time> silence_start;
   };
 
   void OnOpen(Channel& channel) override;
@@ -78,6 +78,7 @@ class PeerNetwork final : private Channel::Handler {
   NodeContext& context_;
   Handler& handler_;
   FramePreviewer& previewer_;
+  PeerMonitor& monitor_;
   std::vector<Peer> peers_;
   ByteBuffer local_output_;
   ByteBuffer local_input_;

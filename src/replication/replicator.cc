@@ -16,7 +16,6 @@ using std::chrono::milliseconds;
 using Waiter = CommitWaiters::Waiter;
 
 constexpr Duration kSupervisionInterval = milliseconds(40);
-constexpr Duration kSuspectSilence = milliseconds(70);
 constexpr size_t kMaxBatchBytes = size_t{1} << 20U;
 constexpr size_t kMaxHeldBatchBytes = size_t{16} << 20U;
 constexpr size_t kMaxLinkBytes = size_t{64} << 20U;
@@ -54,7 +53,7 @@ bool Replicator::HasLogOnlyBackup(const Bucket& bucket) const {
 }
 
 bool Replicator::IsBackupSuspect(const Bucket& bucket) const {
-  return GetSilence(GetLink(bucket)) >= kSuspectSilence;
+  return peers_.IsSuspected(GetLink(bucket).peer);
 }
 
 bool Replicator::ReleaseBatches() {
@@ -125,7 +124,6 @@ bool Replicator::OnBatchAck(NodeId peer, const BatchAck& ack) {
   }
   batch.mismatched = ack.mismatched;
   ++link->acked_count;
-  link->last_ack_time = context_.runtime.GetTime();
   CompleteBatches(*link);
   return true;
 }
@@ -134,7 +132,6 @@ void Replicator::OnPeerReset(NodeId peer) {
   Link* link = FindLink(peer);
   if (link == nullptr || link->bucket_count == 0) return;
   link->needs_resend = true;
-  context_.agent.ReportSuspect(peer, Duration::zero());
   supervision_timer_.Start(kSupervisionInterval);
 }
 
@@ -246,7 +243,6 @@ void Replicator::FlushDueLinks() {
 void Replicator::SealBatch(Link& link) {
   PAIRKV_CHECK(!are_batches_held_, "sealing a batch for peer={} during a hold", link.peer);
   PendingBatch& batch = *link.sealed.emplace_back(std::exchange(link.open, OpenBatch(link)));
-  batch.seal_time = context_.runtime.GetTime();
   batch.log_position = 0;
   batch.has_extension = context_.buckets.WritesFormatVersion3();
   batch.window_end = link.window_end;
@@ -282,6 +278,7 @@ void Replicator::TakeLazyWaiters(Link& link, PendingBatch& batch) {
 }
 
 void Replicator::SendBatch(Link& link, const PendingBatch& batch) {
+  peers_.ExpectAnswer(link.peer);
   if (link.needs_resend) return;
   const auto flags = static_cast<uint8_t>((batch.needs_sync ? Batch::kNeedsSync : 0) |
                                           (batch.has_extension ? Batch::kHasExtension : 0));
@@ -364,12 +361,6 @@ void Replicator::FailEndedWaiters(Link& link) {
   ended.Visit([](const Waiter& waiter) { waiter.Call(CommitStatus::kEpochEnded); });
 }
 
-Duration Replicator::GetSilence(const Link& link) const {
-  if (link.acked_count == link.sealed.size()) return Duration::zero();
-  return context_.runtime.GetTime() -
-         std::max(link.last_ack_time, link.sealed[link.acked_count]->seal_time);
-}
-
 void Replicator::SuperviseLinks() {
   const Time now = context_.runtime.GetTime();
   for (Link* link : all_links_) {
@@ -380,9 +371,6 @@ void Replicator::SuperviseLinks() {
       MarkDue(*link);
     }
     const bool awaits_ack = link->acked_count < link->sealed.size();
-    if (const Duration silence = GetSilence(*link); silence >= kSuspectSilence) {
-      context_.agent.ReportSuspect(link->peer, silence);
-    }
     if (awaits_ack || link->lazy_deadline != Time::max()) {
       supervision_timer_.Start(kSupervisionInterval);
     }

@@ -91,7 +91,6 @@ class Replicator {
     bool has_extension = false;
     LogPosition log_position = 0;
     EntryWindow::Offset window_end = 0;  // After the entries of this batch and the earlier ones.
-    Time seal_time{};
     size_t retained_bytes = 0;
     ByteBuffer items;
     CommitWaiters waiters;
@@ -114,7 +113,6 @@ class Replicator {
     uint64_t next_sequence = 1;
     CommitWaiters lazy_waiters;
     Time lazy_deadline = Time::max();
-    Time last_ack_time{};
     bool is_due = false;  // In due_links_.
     bool needs_resend = false;
     bool has_ended_epochs = false;
@@ -144,8 +142,6 @@ class Replicator {
   bool HasLogOnlyBackup(const Bucket& bucket) const;
   bool HasEnded(const BucketEpoch& epoch) const;
   void FailEndedWaiters(Link& link);
-  // Returns how long the backup has owed an acknowledgement.
-  Duration GetSilence(const Link& link) const;
   void SuperviseLinks();
 
   NodeContext& context_;

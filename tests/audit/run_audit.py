@@ -81,9 +81,8 @@ PATH_COUNTERS = (
     "resp_shared_groups",
     "datagram_segments_shared",
     "packet_spacing_integral",
-    "controller_presumptions",
-    "controller_overloads",
-    "controller_quarantines",
+    "controller_wrong_verdicts",
+    "controller_exclusions",
     "controller_evacuated_buckets",
 )
 

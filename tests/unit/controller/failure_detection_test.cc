@@ -15,7 +15,7 @@ size_t CountSharedBuckets(const ClusterMap& map, NodeId first, NodeId second) {
 }
 
 TEST(FailureDetectionTest, EvictsKilledNodeWithoutWaitingForTimeout) {
-  ModelCluster cluster({.is_idle = true});
+  ModelCluster cluster;
   cluster.KillNode(2);
   EXPECT_LT(cluster.RunUntilEvacuated(2), 80ms);
   const ClusterStatus status = cluster.GetStatus();
@@ -23,13 +23,13 @@ TEST(FailureDetectionTest, EvictsKilledNodeWithoutWaitingForTimeout) {
   ASSERT_EQ(status.recent_failovers.size(), 1);
   EXPECT_EQ(status.recent_failovers[0].node, 2);
   EXPECT_EQ(status.recent_failovers[0].pending_bucket_count, 0);
-  EXPECT_EQ(status.nodes[2].down_reason, "its port refuses connections");
+  EXPECT_EQ(status.nodes[2].down_reason, "its connections to the controller and to its partners closed");
 }
 
 TEST(FailureDetectionTest, PausedNodeIsEvictedAndReturnsWithSameIncarnation) {
   ModelCluster cluster;
   cluster.nodes[2]->process.Pause();
-  EXPECT_LT(cluster.RunUntilEvacuated(2), 320ms);
+  EXPECT_LT(cluster.RunUntilEvacuated(2), 150ms);
   cluster.simulation.RunFor(10s);
   cluster.nodes[2]->process.Resume();
   cluster.RunUntilBalanced();
@@ -39,72 +39,53 @@ TEST(FailureDetectionTest, PausedNodeIsEvictedAndReturnsWithSameIncarnation) {
   EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 1);
 }
 
-TEST(FailureDetectionTest, WrongPresumptionChangesNoEpochAndIsRateLimited) {
-  ModelCluster cluster({.node_count = 20, .bucket_count = 256, .drains_slow_nodes = false});
-  const uint64_t move_count = cluster.GetControllerCounter("controller_moves");
-  const std::vector<Route> old_routes = cluster.GetMap().routes();
-  for (NodeId node = 0; node < 4; ++node) {
-    cluster.nodes[node]->process.Pause();
-    cluster.simulation.RunFor(160ms);
-    cluster.nodes[node]->process.Resume();
-    cluster.simulation.RunFor(500ms);
-  }
-  EXPECT_EQ(cluster.GetControllerCounter("controller_presumptions"), 1);
-  EXPECT_EQ(cluster.GetControllerCounter("controller_moves"), move_count);
-  for (const Route& route : cluster.GetMap().routes()) {
-    EXPECT_EQ(route.epoch, old_routes[route.bucket].epoch);
-    EXPECT_EQ(route.move_source, kNoNode);
+Duration RunUntilDown(ModelCluster& cluster, NodeId node) {
+  return cluster.RunUntil([&] { return !cluster.GetMap().nodes()[node].is_up; }, 1ms);
+}
+
+TEST(FailureDetectionTest, PausedIdleNodeIsDownWithinATenthOfASecondInAClusterOfAnySize) {
+  for (const uint32_t node_count : {2, 3, 4, 10, 60}) {
+    ModelCluster cluster({.node_count = node_count, .bucket_count = 512, .partner_count = 4});
+    cluster.nodes[1]->process.Pause();
+    EXPECT_LT(RunUntilDown(cluster, 1), 100ms) << node_count;
   }
 }
 
-TEST(FailureDetectionTest, RepeatedlyStallingNodeIsQuarantinedUnlessTooManyAre) {
-  ModelCluster cluster({.node_count = 20, .bucket_count = 256});
-  const auto stall_node = [&](NodeId node) {
-    cluster.nodes[node]->process.Pause();
-    cluster.RunUntilEvacuated(node);
-    cluster.nodes[node]->process.Resume();
-    cluster.simulation.RunFor(15s);
-  };
-  const auto count_copies = [&](NodeId node) {
-    const NodeSummary summary = cluster.GetStatus().nodes[node];
-    return summary.primary_count + summary.backup_count;
-  };
-  stall_node(2);
-  EXPECT_GT(count_copies(2), 0);
-  stall_node(2);
-  EXPECT_EQ(count_copies(2), 0);
-
-  stall_node(3);
-  stall_node(3);
-  EXPECT_GT(count_copies(3), 0);
-  cluster.simulation.RunFor(90s);
-  EXPECT_GT(count_copies(2), 0);
+TEST(FailureDetectionTest, ClosedControlConnectionAloneEvictsNoNodeQuickly) {
+  ModelCluster cluster;
+  for (const auto& entry : cluster.controllers) {
+    cluster.network.BlockPath(cluster.nodes[0]->process.host(), entry.process->host());
+  }
+  cluster.network.ResetConnections(cluster.nodes[0]->process.host());
+  EXPECT_GT(RunUntilDown(cluster, 0), 2s);
 }
 
-TEST(FailureDetectionTest, IdleClusterEvictsPausedNodeOnHeartbeatTimeout) {
-  ModelCluster cluster({.is_idle = true});
+TEST(FailureDetectionTest, UnreportedPausedNodeIsEvictedOnHeartbeatTimeout) {
+  ModelCluster cluster({.monitors_peers = false});
   cluster.nodes[2]->process.Pause();
   const Duration duration = cluster.RunUntilEvacuated(2);
   EXPECT_GT(duration, 2s);
   EXPECT_LT(duration, 4s);
 }
 
-TEST(FailureDetectionTest, ReportAloneDoesNotEvictResponsiveNode) {
+TEST(FailureDetectionTest, ReportsAloneDoNotEvictResponsiveNode) {
   ModelCluster cluster;
   for (int round = 0; round < 100; ++round) {
-    cluster.nodes[0]->agent->ReportSuspect(1, 90ms);
+    for (NodeId node = 1; node < 6; ++node) cluster.nodes[node]->agent->AddSuspect(0, 90ms);
     cluster.simulation.RunFor(50ms);
+    for (NodeId node = 1; node < 6; ++node) cluster.nodes[node]->agent->RemoveSuspect(0);
+    cluster.simulation.RunFor(1ms);
   }
   EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 0);
   EXPECT_EQ(cluster.GetControllerCounter("controller_cut_links"), 0);
 }
 
-TEST(FailureDetectionTest, ProbeTimeoutAdaptsToSlowCluster) {
+TEST(FailureDetectionTest, TimeoutAdaptsToSlowCluster) {
   ModelCluster cluster({.node_count = 20});
   cluster.network.options().max_latency = 150ms;
   cluster.simulation.RunFor(5s);
   for (int round = 0; round < 200; ++round) {
-    for (NodeId node = 1; node < 4; ++node) cluster.nodes[0]->agent->ReportSuspect(node, 90ms);
+    for (NodeId node = 1; node < 4; ++node) cluster.nodes[0]->agent->AddSuspect(node, 90ms);
     cluster.simulation.RunFor(50ms);
   }
   EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 0);
@@ -116,37 +97,7 @@ void StallNode(ModelCluster& cluster, NodeId node, Duration duration) {
   cluster.nodes[node]->process.Resume();
 }
 
-TEST(FailureDetectionTest, RecentlySlowNodeGetsLongerProbeTimeout) {
-  ModelCluster cluster({.node_count = 40, .bucket_count = 256, .drains_slow_nodes = false});
-  cluster.network.SetExtraLatency(cluster.nodes[2]->process.host(), 70ms);
-  cluster.simulation.RunFor(5s);
-  cluster.network.SetExtraLatency(cluster.nodes[2]->process.host(), 0ms);
-  StallNode(cluster, 2, 300ms);
-  cluster.simulation.RunFor(15s);
-  EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 0);
-  StallNode(cluster, 2, 300ms);
-  EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 1);
-}
-
-TEST(FailureDetectionTest, NodeThatGetsItsPingsLateButStillReportsIsNotEvicted) {
-  ModelCluster cluster({.node_count = 40, .bucket_count = 256});
-  cluster.network.set_frame_hook([](const SimFrame& frame) {
-    return frame.receiver == "node2" ? FrameAction::kHold : FrameAction::kDeliver;
-  });
-  const auto exchange_reports = [&](Duration duration) {
-    for (Duration elapsed{}; elapsed < duration; elapsed += 40ms) {
-      cluster.nodes[1]->agent->ReportSuspect(2, 80ms);
-      cluster.nodes[2]->agent->ReportSuspect(1, 80ms);
-      cluster.simulation.RunFor(40ms);
-    }
-  };
-  exchange_reports(320ms);
-  EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 0);
-  exchange_reports(200ms);
-  EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 1);
-}
-
-TEST(FailureDetectionTest, RepeatedBriefEvictionsRaiseEveryProbeTimeoutTemporarily) {
+TEST(FailureDetectionTest, RepeatedBriefEvictionsRaiseTheTimeoutTemporarily) {
   ModelCluster cluster({.node_count = 40, .bucket_count = 256, .drains_slow_nodes = false});
   for (NodeId node = 0; node < 20; ++node) {
     StallNode(cluster, node, 350ms);
@@ -155,7 +106,7 @@ TEST(FailureDetectionTest, RepeatedBriefEvictionsRaiseEveryProbeTimeoutTemporari
   EXPECT_LE(cluster.GetControllerCounter("controller_evictions"), 4);
   cluster.simulation.RunFor(1min);
   cluster.nodes[30]->process.Pause();
-  EXPECT_LT(cluster.RunUntilEvacuated(30), 320ms);
+  EXPECT_LT(cluster.RunUntilEvacuated(30), 200ms);
 }
 
 TEST(FailureDetectionTest, EarlierStallsDelayNoEvictionBeyondTheExtendedTimeout) {
@@ -207,11 +158,13 @@ TEST(FailureDetectionTest, EvictsNodeWithFailedOrStalledDisk) {
   cluster.nodes[0]->agent->ReportDiskHealth();
   cluster.nodes[1]->stall_start_time = cluster.simulation.now();
   cluster.RunUntilEvacuated(0);
-  EXPECT_LT(cluster.RunUntilEvacuated(1), 2s);
+  EXPECT_LT(cluster.RunUntilEvacuated(1) + RunUntilDown(cluster, 1), 2s);
   EXPECT_EQ(cluster.GetStatus().nodes[0].down_reason, "its disk failed");
   EXPECT_EQ(cluster.GetStatus().nodes[1].down_reason, "its disk stalled");
   cluster.nodes[1]->stall_start_time.reset();
-  cluster.RunUntil([&] { return cluster.GetStatus().nodes[1].primary_count > 0; });
+  cluster.RunUntil([&] { return cluster.GetMap().nodes()[1].is_up; });
+  cluster.simulation.RunFor(4min);
+  EXPECT_GT(cluster.GetStatus().nodes[1].primary_count, 0);
 }
 
 TEST(FailureDetectionTest, EvictsNobodyWhenAllDisksStall) {

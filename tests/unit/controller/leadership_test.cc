@@ -80,7 +80,7 @@ TEST(LeadershipTest, AmbiguousSwapsDoNotDeposeLeader) {
 }
 
 TEST(LeadershipTest, CheckpointsBoundLogAndPreserveState) {
-  ModelCluster cluster({.node_count = 3, .bucket_count = 5000, .is_idle = true});
+  ModelCluster cluster({.node_count = 3, .bucket_count = 5000, .monitors_peers = false});
   const auto& standby = cluster.controllers[(*cluster.FindActiveController() + 1) % 3];
   standby.process->Pause();
   for (int round = 0; round < 1500; ++round) {
@@ -131,7 +131,7 @@ TEST(LeadershipTest, WipedStoreLeavesRunningNodesAlone) {
 }
 
 TEST(LeadershipTest, NodesOfACopiedClusterLearnNoAddressOfTheOriginal) {
-  ModelCluster cluster({.node_count = 300, .bucket_count = 512, .is_idle = true});
+  ModelCluster cluster({.node_count = 300, .bucket_count = 512, .monitors_peers = false});
   std::vector<ModelDisk> disks;
   for (NodeId node = 0; node < 300; ++node) disks.push_back(cluster.KillNode(node));
   cluster.RestartControllers(cluster.store);

@@ -11,8 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kCopyDuration = 20ms;
-constexpr Duration kWatchInterval = 40ms;
-constexpr Duration kSuspectSilence = 80ms;
+constexpr Duration kPeerLatency = 500us;
 
 }  // namespace
 
@@ -20,10 +19,10 @@ ModelNode::ModelNode(ModelCluster& cluster, NodeId node, ModelDisk initial_disk,
                      std::string_view host_prefix)
     : process(cluster.network, fmt::format("{}{}", host_prefix, node)),
       disk(std::move(initial_disk)),
+      monitor(process, cluster.tuning, *this),
       cluster_(cluster),
       node_(node),
-      copy_timer_(process, [this] { FinishCopies(); }),
-      watch_timer_(process, [this] { WatchPartners(); }) {
+      copy_timer_(process, [this] { FinishCopies(); }) {
   const std::string address = fmt::format("{}{}:1", host_prefix, node);
   listener_ = process.Listen(address, [](auto) {}).value_or(nullptr);
   agent = ControlAgent::Create(process,
@@ -38,7 +37,6 @@ ModelNode::ModelNode(ModelCluster& cluster, NodeId node, ModelDisk initial_disk,
                                 {},
                                 cluster.node_format_version},
                                map, *this);
-  if (!cluster.options.is_idle) watch_timer_.Start(kWatchInterval);
 }
 
 void ModelNode::OnFormatRaised(const ClusterFormat& new_format) {
@@ -71,6 +69,7 @@ void ModelNode::OnMapDelta(const MapDelta& delta) {
     copying_buckets_.insert(bucket);
     copy_timer_.Start(kCopyDuration);
   }
+  if (cluster_.options.monitors_peers) UpdatePartners();
 }
 
 DiskHealth ModelNode::GetDiskHealth() const {
@@ -124,26 +123,34 @@ void ModelNode::FinishCopies() {
   if (!copying_buckets_.empty()) copy_timer_.Start(kCopyDuration);
 }
 
-void ModelNode::WatchPartners() {
-  std::map<NodeId, Time> start_times;
+void ModelNode::UpdatePartners() {
+  std::vector<bool> is_partner(map.nodes().size());
   for (const BucketId bucket : involved_buckets_) {
     const Route& route = map.GetRoute(bucket);
     if (route.primary != GetMember() && route.backup != GetMember()) continue;
-    for (const Member& peer : {route.primary, route.backup, route.move_target}) {
-      if (peer.node == kNoNode || peer.node == node_ || FindReachablePeer(peer) != nullptr ||
-          (peer == route.move_target && route.move_source != node_)) {
-        continue;
-      }
-      start_times[peer.node] =
-          silence_start_times_.try_emplace(peer.node, process.GetTime()).first->second;
-    }
+    is_partner[route.primary.node] = is_partner[route.backup.node] = true;
+    if (route.move_source == node_) is_partner[route.move_target.node] = true;
   }
-  silence_start_times_ = start_times;
-  for (const auto& [peer, start_time] : start_times) {
-    const Duration silence = process.GetTime() - start_time;
-    if (silence >= kSuspectSilence) agent->ReportSuspect(peer, silence);
+  for (const NodeInfo& info : map.nodes()) {
+    if (info.incarnation == 0 || info.node == node_) continue;
+    monitor.SetIncarnation(info.node, info.is_up ? info.incarnation : 0);
+    monitor.SetPartner(info.node, is_partner[info.node]);
   }
-  watch_timer_.Start(kWatchInterval);
+}
+
+void ModelNode::SendToPeer(NodeId peer, absl::AnyInvocable<void(ModelNode&)> handler) {
+  const auto entry = cluster_.nodes.find(peer);
+  if (entry == cluster_.nodes.end()) return;
+  ModelNode& node = *entry->second;
+  if (!cluster_.network.IsReachable(process.host(), node.process.host())) return;
+  node.process.Schedule(kPeerLatency, [&node, sender = node_, handler = std::move(handler)]() mutable {
+    node.monitor.RecordMessage(sender);
+    handler(node);
+  });
+}
+
+void ModelNode::SendPing(NodeId peer) {
+  SendToPeer(peer, [sender = node_](ModelNode& node) { node.SendToPeer(sender, [](ModelNode&) {}); });
 }
 
 ModelCluster::ModelCluster(ModelOptions model_options)
@@ -210,6 +217,10 @@ void ModelCluster::StartNode(NodeId node, ModelDisk disk) {
 ModelDisk ModelCluster::KillNode(NodeId node) {
   const auto entry = nodes.extract(node);
   entry.mapped()->process.Crash();
+  for (const auto& [id, peer] : nodes) {
+    if (!network.IsReachable(entry.mapped()->process.host(), peer->process.host())) continue;
+    peer->process.Schedule(kPeerLatency, [node, &monitor = peer->monitor] { monitor.RecordConnectionLoss(node); });
+  }
   return entry.mapped()->disk;
 }
 

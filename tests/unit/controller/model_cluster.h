@@ -10,6 +10,7 @@
 
 #include "agent/control_agent.h"
 #include "controller/controller.h"
+#include "policy/peer_monitor.h"
 #include "tests/simulation/environment/sim_config_service.h"
 
 namespace pairkv {
@@ -25,8 +26,8 @@ struct ModelDisk {
   uint32_t marked_format_version = 1;
 };
 
-// Copies buckets after a delay, and reports partners that it cannot reach.
-class ModelNode final : private ControlAgent::Delegate {
+// Copies buckets after a delay, and monitors its partners as a node without requests does.
+class ModelNode final : private ControlAgent::Delegate, private PeerMonitor::Delegate {
  public:
   ModelNode(ModelCluster& cluster, NodeId node, ModelDisk initial_disk,
             std::string_view host_prefix = "node");
@@ -43,6 +44,7 @@ class ModelNode final : private ControlAgent::Delegate {
   bool writes_version_marker = true;
   ClusterFormat format;
   std::unique_ptr<ControlAgent> agent;
+  PeerMonitor monitor;
 
  private:
   void OnFormatRaised(const ClusterFormat& new_format) override;
@@ -52,19 +54,23 @@ class ModelNode final : private ControlAgent::Delegate {
   DiskHealth GetDiskHealth() const override;
   std::vector<InventoryItem> ListCopies() const override;
 
+  void SendPing(NodeId peer) override;
+  void OnSuspicionStart(NodeId peer, Duration duration) override { agent->AddSuspect(peer, duration); }
+  void OnSuspicionEnd(NodeId peer) override { agent->RemoveSuspect(peer); }
+
+  // Runs `handler` in the process of `peer`, unless the message cannot get there.
+  void SendToPeer(NodeId peer, absl::AnyInvocable<void(ModelNode&)> handler);
   ModelNode* FindReachablePeer(const Member& peer);
   void FinishCopies();
-  void WatchPartners();
+  void UpdatePartners();
 
   ModelCluster& cluster_;
   NodeId node_;
   Incarnation incarnation_ = 0;
   std::set<BucketId> copying_buckets_;
   std::set<BucketId> involved_buckets_;
-  std::map<NodeId, Time> silence_start_times_;
   std::unique_ptr<Listener> listener_;
   Timer copy_timer_;
-  Timer watch_timer_;
 };
 
 struct ModelOptions {
@@ -72,7 +78,7 @@ struct ModelOptions {
   uint32_t bucket_count = 64;
   uint32_t partner_count = 16;
   uint32_t nodes_per_host = 1;
-  bool is_idle = false;  // Idle nodes do not notice that a partner is silent.
+  bool monitors_peers = true;
   bool drains_slow_nodes = true;
   uint64_t seed = 1;
   SimConfigOptions store;
@@ -113,6 +119,7 @@ class ModelCluster {
   uint64_t GetControllerCounter(std::string_view name);
 
   const ModelOptions options;
+  const ControllerTuning tuning;
   // For the processes that start from now on.
   uint32_t controller_format_version = options.max_format_version;
   uint32_t node_format_version = options.max_format_version;

@@ -13,15 +13,20 @@ class OverloadTest : public testing::Test {
   static constexpr NodeId kNodeCount = 64;
   static constexpr Duration kReportInterval = 40ms;
 
-  // Each node below `reporter_count` keeps reporting the next one.
-  void RunWithReports(Duration duration, NodeId reporter_count = kNodeCount) {
+  // Every link of a ring is congested: in turn, a third of the nodes suspect the next one.
+  void RunWithReports(Duration duration) {
     for (Duration elapsed{}; elapsed < duration; elapsed += kReportInterval) {
-      for (NodeId node = 0; node < reporter_count; ++node) {
-        if (!cluster_.nodes.contains(node)) continue;
-        cluster_.nodes[node]->agent->ReportSuspect((node + 1) % kNodeCount, 80ms);
+      ++round_;
+      for (const auto& [node, model] : cluster_.nodes) {
+        model->agent->RemoveSuspect((node + 1) % kNodeCount);
+        if ((node + round_) % 3 == 0) model->agent->AddSuspect((node + 1) % kNodeCount, 80ms);
       }
       cluster_.simulation.RunFor(kReportInterval);
     }
+  }
+
+  void EndReports() {
+    for (const auto& [node, model] : cluster_.nodes) model->agent->RemoveSuspect((node + 1) % kNodeCount);
   }
 
   void SetExtraLatency(NodeId node, Duration max_latency) {
@@ -30,24 +35,33 @@ class OverloadTest : public testing::Test {
 
   uint64_t GetCounter(std::string_view name) { return cluster_.GetControllerCounter(name); }
 
-  ModelCluster cluster_{{.node_count = kNodeCount, .bucket_count = 512}};
+  ModelCluster cluster_{{.node_count = kNodeCount, .bucket_count = 512, .partner_count = 6}};
+  uint32_t round_ = 0;
 };
 
-TEST_F(OverloadTest, NeitherFewBadNodesNorBriefCongestionAreAnOverload) {
-  for (int round = 0; round < 100; ++round) {
-    for (NodeId node = 0; node < kNodeCount; ++node) {
-      for (NodeId bad_node = 0; bad_node < 4; ++bad_node) {
-        cluster_.nodes[node]->agent->ReportSuspect(bad_node, 80ms);
-        cluster_.nodes[bad_node]->agent->ReportSuspect(node, 80ms);
-      }
-    }
-    cluster_.simulation.RunFor(kReportInterval);
+TEST_F(OverloadTest, BriefCongestionDelaysNoLaterFailover) {
+  RunWithReports(300ms);
+  EndReports();
+  cluster_.simulation.RunFor(1s);
+  cluster_.nodes[9]->process.Pause();
+  EXPECT_LT(cluster_.RunUntilEvacuated(9), 150ms);
+}
+
+TEST_F(OverloadTest, SimultaneousStallsOfASixthOfTheNodesEvictNobody) {
+  for (NodeId node = 0; node < kNodeCount; node += 6) cluster_.nodes[node]->process.Pause();
+  cluster_.simulation.RunFor(200ms);
+  for (NodeId node = 0; node < kNodeCount; node += 6) cluster_.nodes[node]->process.Resume();
+  cluster_.simulation.RunFor(1s);
+  EXPECT_EQ(GetCounter("controller_evictions"), 0);
+}
+
+TEST_F(OverloadTest, ResetOfEveryConnectionEvictsNobody) {
+  for (const auto& [node, model] : cluster_.nodes) {
+    cluster_.network.ResetConnections(model->process.host());
+    for (NodeId peer = 0; peer < kNodeCount; ++peer) model->monitor.RecordConnectionLoss(peer);
   }
-  for (int failover = 0; failover < 10; ++failover) {
-    RunWithReports(300ms);
-    cluster_.simulation.RunFor(1700ms);
-  }
-  EXPECT_EQ(GetCounter("controller_overloads"), 0);
+  cluster_.simulation.RunFor(2s);
+  EXPECT_EQ(GetCounter("controller_evictions"), 0);
 }
 
 TEST_F(OverloadTest, StallsInAnOverloadEvictNobody) {
@@ -58,9 +72,8 @@ TEST_F(OverloadTest, StallsInAnOverloadEvictNobody) {
     RunWithReports(std::min<Duration>(280ms + 80ms * (node - 2), 1s));
     cluster_.nodes[node]->process.Resume();
   }
-  EXPECT_EQ(GetCounter("controller_overloads"), 1);
   EXPECT_EQ(GetCounter("controller_evictions"), 0);
-  EXPECT_EQ(GetCounter("controller_quarantines"), 0);
+  EXPECT_EQ(GetCounter("controller_exclusions"), 0);
 }
 
 TEST_F(OverloadTest, StallAtTheStartOfAnOverloadEvictsNobody) {
@@ -78,7 +91,6 @@ TEST_F(OverloadTest, RealFaultsAreStillRepairedInAnOverload) {
   EXPECT_LT(cluster_.RunUntilEvacuated(3), 100ms);
   cluster_.nodes[9]->process.Pause();
   EXPECT_LT(cluster_.RunUntilEvacuated(9), 800ms);
-  EXPECT_EQ(GetCounter("controller_overloads"), 1);
 }
 
 TEST_F(OverloadTest, RepeatedFalseEvictionsLimitTheirOwnRate) {
@@ -91,23 +103,29 @@ TEST_F(OverloadTest, RepeatedFalseEvictionsLimitTheirOwnRate) {
   EXPECT_EQ(GetCounter("controller_evictions"), 3);
   cluster_.simulation.RunFor(1min);
   cluster_.nodes[30]->process.Pause();
-  EXPECT_LT(cluster_.RunUntilEvacuated(30), 320ms);
+  EXPECT_LT(cluster_.RunUntilEvacuated(30), 200ms);
 }
 
-// The pattern of a mass reconnect: all nodes are congested, and a few recover 3 s after the others.
-TEST_F(OverloadTest, UnevenRecoveryCutsNoLinkAndDrainsNoNode) {
-  const MapVersion version = cluster_.GetMap().version();
+// The pattern of a mass reconnect: all nodes are congested, and a few recover after the others.
+TEST_F(OverloadTest, UnevenRecoveryCutsNoLinkAndMovesOnlyTheSlowNodes) {
+  const std::vector<Route> old_routes = cluster_.GetMap().routes();
   for (NodeId node = 0; node < 4; ++node) SetExtraLatency(node, 20ms);
   RunWithReports(2s);
-  for (Duration silence{}; silence < 3s; silence += kReportInterval) {
-    for (NodeId node = 0; node < 4; ++node) {
-      cluster_.nodes[node]->agent->ReportSuspect(node + 10, silence);
-    }
-    cluster_.simulation.RunFor(kReportInterval);
-  }
+  EXPECT_EQ(cluster_.GetMap().routes(), old_routes);
+  EndReports();
+  for (NodeId node = 0; node < 4; ++node) cluster_.nodes[node]->agent->AddSuspect(node + 10, 0ms);
+  cluster_.simulation.RunFor(800ms);
+  for (NodeId node = 0; node < 4; ++node) cluster_.nodes[node]->agent->RemoveSuspect(node + 10);
+  cluster_.simulation.RunFor(2s);
   for (NodeId node = 0; node < 4; ++node) SetExtraLatency(node, 0ms);
   cluster_.simulation.RunFor(10s);
-  EXPECT_EQ(cluster_.GetMap().version(), version);
+  EXPECT_EQ(GetCounter("controller_cut_links"), 0);
+  for (NodeId node = 4; node < kNodeCount; ++node) {
+    EXPECT_EQ(cluster_.GetStatus().nodes[node].state, NodeState::kUp) << node;
+  }
+  for (const FailoverSummary& failover : cluster_.GetStatus().recent_failovers) {
+    EXPECT_LT(failover.node, 4);
+  }
 }
 
 TEST_F(OverloadTest, LinkThatStaysSilentIsCutDespiteAnOverload) {

@@ -1,0 +1,102 @@
+#include "policy/node_scores.h"
+
+#include <algorithm>
+
+namespace pairkv {
+namespace {
+
+constexpr int kMeanSampleCount = 4;
+constexpr int kRelativeDelaySampleCount = 64;
+
+double ToSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+}  // namespace
+
+void NodeScores::AddNode(NodeId node, bool is_excluded) {
+  nodes_[node] = is_excluded && allows_exclusion_ ? Node{tuning_.exclusion_score, true} : Node{};
+}
+
+void NodeScores::RecordClientReport(NodeId node, Time now) {
+  nodes_.at(node).client_report_end_time = now + tuning_.heartbeat_interval;
+}
+
+void NodeScores::RecordHeartbeat(NodeId node, const Heartbeat& heartbeat, bool is_scored) {
+  Node& state = nodes_.at(node);
+  const Heartbeat previous = std::exchange(state.last_heartbeat, heartbeat);
+  const Duration elapsed = heartbeat.time - previous.time;
+  state.min_round_trip = std::min(state.min_round_trip, heartbeat.round_trip);
+  Duration delay = heartbeat.round_trip - state.min_round_trip + heartbeat.other_delay;
+  if (previous.time < state.client_report_end_time) {
+    delay = std::max(delay, tuning_.max_counted_delay);
+  }
+  state.last_delay = delay;
+  state.mean_delay +=
+      (std::min(delay, tuning_.failure_timeout.max) - state.mean_delay) / kMeanSampleCount;
+  const double log_growth = static_cast<double>(heartbeat.log_position) -
+                            static_cast<double>(previous.log_position);
+  if (!is_scored || log_growth > tuning_.busy_log_bytes_per_second * ToSeconds(elapsed)) return;
+
+  const Duration counted_delay = std::min(delay, tuning_.max_counted_delay);
+  state.relative_delay +=
+      (counted_delay - median_delay_ - state.relative_delay) / kRelativeDelaySampleCount;
+  if (counted_delay <= threshold_) return;
+  // A heartbeat is evidence only for the time that it waited. Further heartbeats follow at once.
+  const Duration duration = std::min({elapsed, delay, tuning_.heartbeat_interval});
+  RaiseScore(node, ToSeconds(counted_delay - threshold_) / ToSeconds(tuning_.max_counted_delay) *
+                       ToSeconds(duration) / ToSeconds(tuning_.score_rise_duration));
+}
+
+bool NodeScores::NeedsMoreSamples(NodeId node) const {
+  const Node& state = nodes_.at(node);
+  return !state.is_excluded && state.score < tuning_.exclusion_score - 0.1 &&
+         (std::min(std::max(state.last_delay, state.mean_delay), tuning_.max_counted_delay) >
+              threshold_ ||
+          state.last_heartbeat.time < state.client_report_end_time);
+}
+
+void NodeScores::RaiseScore(NodeId node, double increment) {
+  Node& state = nodes_.at(node);
+  const bool was_slow = state.IsSlow();
+  state.score = std::min(state.score + increment,
+                         tuning_.exclusion_score);
+  has_changed_ |= state.IsSlow() != was_slow;
+  if (state.is_excluded || !state.IsSlow() || !ReserveExclusion(state.score)) return;
+  state.score = tuning_.exclusion_score;
+  state.is_excluded = has_changed_ = true;
+}
+
+bool NodeScores::ReserveExclusion(double score) {
+  if (!allows_exclusion_ || nodes_.size() <= 2) return false;
+  int64_t free_count = GetExclusionLimit();
+  Node* lowest = nullptr;
+  for (auto& [node, state] : nodes_) {
+    if (!state.is_excluded) continue;
+    --free_count;
+    if (lowest == nullptr || state.score < lowest->score) lowest = &state;
+  }
+  if (free_count > 0) return true;
+  if (lowest == nullptr || lowest->score + 1 > score) return false;
+  lowest->score = 0;
+  lowest->is_excluded = false;
+  return true;
+}
+
+void NodeScores::UpdateScores(Duration elapsed, std::vector<Duration> delays) {
+  const double decrement = ToSeconds(elapsed) / ToSeconds(tuning_.score_decay_duration);
+  for (auto& [node, state] : nodes_) {
+    const bool was_slow = state.IsSlow();
+    state.score = std::max(state.score - decrement, 0.0);
+    state.is_excluded &= state.score > 0;
+    has_changed_ |= state.IsSlow() != was_slow;
+  }
+  if (delays.empty()) return;
+  // Half of the nodes may fail, and a quarter may be slow, without moving these two.
+  const auto median = delays.begin() + (std::ssize(delays) - 1) / 2;
+  const auto upper_quartile = delays.begin() + (std::ssize(delays) - 1) * 3 / 4;
+  std::nth_element(delays.begin(), upper_quartile, delays.end());
+  std::nth_element(delays.begin(), median, upper_quartile);
+  median_delay_ = *median;
+  threshold_ = tuning_.slow_delay.ToDuration(*upper_quartile);
+}
+
+}  // namespace pairkv

@@ -1,0 +1,86 @@
+// One score for each node, which measures how much more it delays requests than the others do.
+// See journal/node-score.md.
+#ifndef PAIRKV_POLICY_NODE_SCORES_H_
+#define PAIRKV_POLICY_NODE_SCORES_H_
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "absl/container/btree_map.h"
+#include "policy/controller_tuning.h"
+
+namespace pairkv {
+
+struct Heartbeat {
+  Time time{};
+  Duration round_trip{};
+  // The age of the node's pending log write, plus the time that its partners had already waited.
+  Duration other_delay{};
+  LogPosition log_position = 0;
+};
+
+// A score is the integral of the node's delay above a threshold, and falls at a constant rate. At 1
+// the node is slow. It is then excluded from holding buckets, if the limit allows, until the score
+// is 0 again. The threshold follows the delays of the other nodes, so an overload raises no score.
+class NodeScores {
+ public:
+  struct Node {
+    double score = 0;
+    bool is_excluded = false;
+    // A heartbeat's delay is its round trip above this one, plus its other_delay.
+    Duration min_round_trip = Duration::max();
+    Duration last_delay{};
+    Duration mean_delay{};      // Of the last few heartbeats.
+    Duration relative_delay{};  // Above the median node's, over several seconds.
+    Heartbeat last_heartbeat;
+    Time client_report_end_time = Time::min();
+
+    bool IsSlow() const { return is_excluded || score >= 1; }
+  };
+
+  // `tuning` outlives the scores. Unless `allows_exclusion`, a slow node keeps its buckets.
+  NodeScores(const ControllerTuning& tuning, bool allows_exclusion)
+      : tuning_(tuning), allows_exclusion_(allows_exclusion) {}
+
+  // Forgets the earlier incarnation of `node`. `is_excluded` continues an earlier controller's
+  // exclusion.
+  void AddNode(NodeId node, bool is_excluded);
+  void RemoveNode(NodeId node) { nodes_.erase(node); }
+
+  // Each `node` below was added.
+  const Node& GetNode(NodeId node) const { return nodes_.at(node); }
+  // Unless `is_scored`, `heartbeat` only updates the node's delays.
+  void RecordHeartbeat(NodeId node, const Heartbeat& heartbeat, bool is_scored);
+  // The process of `node` answers again after it was evicted.
+  void RecordReturn(NodeId node) { RaiseScore(node, tuning_.eviction_score); }
+  // Many clients cannot reach `node`, so its heartbeats of the next interval count as delayed.
+  void RecordClientReport(NodeId node, Time now);
+  // Returns true while more frequent heartbeats would sooner show whether `node` is slow.
+  bool NeedsMoreSamples(NodeId node) const;
+
+  // Lowers the scores by `elapsed`, and sets the threshold from the current `delays` of the nodes
+  // that hold buckets.
+  void UpdateScores(Duration elapsed, std::vector<Duration> delays);
+  int64_t GetExclusionLimit() const { return std::max<int64_t>(std::ssize(nodes_) / tuning_.nodes_per_exclusion, 1); }
+  Duration median_delay() const { return median_delay_; }
+  // Returns true if IsSlow or is_excluded of any node has changed since the previous call.
+  bool TakeChange() { return std::exchange(has_changed_, false); }
+
+ private:
+  void RaiseScore(NodeId node, double increment);
+  // Returns false if the limit is reached, and every excluded node was slow too recently to make
+  // room for one with `score`.
+  bool ReserveExclusion(double score);
+
+  const ControllerTuning& tuning_;
+  const bool allows_exclusion_;
+  absl::btree_map<NodeId, Node> nodes_;
+  Duration median_delay_{};
+  Duration threshold_ = Duration::max();
+  bool has_changed_ = false;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_POLICY_NODE_SCORES_H_
