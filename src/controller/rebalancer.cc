@@ -11,8 +11,6 @@ namespace {
 constexpr uint32_t kCopiesPerSlot = 32;
 constexpr uint32_t kMinSlotCount = 2;
 constexpr uint32_t kMaxSlotCount = 256;
-// Moves must not keep a node congested, so a slow one has this fraction of the slots.
-constexpr uint32_t kSlowSlotDivisor = 4;
 // Differences below 1/64 of the mean are tolerated.
 constexpr uint32_t kToleranceDivisor = 64;
 // By how much a node may exceed partner_count so that an added node finds partners.
@@ -35,7 +33,7 @@ Rebalancer::Rebalancer(const ClusterMap& map, const PairGraph& graph, const Clus
     const NodeView& info = view.nodes[node];
     if (!info.is_usable || info.is_draining) continue;
     ++usable_count;
-    if (info.is_stable) receivers_.push_back(node);
+    if (info.is_stable && !info.is_slow) receivers_.push_back(node);
     max_copy_count_ = std::max(max_copy_count_, GetCopyCount(node));
     max_primary_count_ = std::max(max_primary_count_, graph.GetVertex(node).primary_count);
   }
@@ -91,11 +89,11 @@ bool Rebalancer::StartMoves(MoveFinder finder, const std::vector<NodeId>& nodes,
 
 bool Rebalancer::HasSlot(NodeId node) const {
   const NodeView& info = view_.nodes[node];
-  return info.is_stable && used_slots_[node] * (info.is_slow ? kSlowSlotDivisor : 1) < slot_count_;
+  return info.is_stable && used_slots_[node] < slot_count_;
 }
 
 bool Rebalancer::CanReceive(NodeId node) const {
-  return HasSlot(node) && !view_.nodes[node].is_draining;
+  return HasSlot(node) && !view_.nodes[node].is_draining && !view_.nodes[node].is_slow;
 }
 
 bool Rebalancer::IsSurplusPair(NodeId first, NodeId second) const {
@@ -133,7 +131,7 @@ std::optional<Move> Rebalancer::FindDrainMove(NodeId node) const {
     // This choice ignores slots: a busy partner is no reason to create a new pair.
     if (!target) {
       target = ChooseTarget(graph_, view_, source, [this](NodeId candidate) {
-        return view_.nodes[candidate].is_stable && !view_.nodes[candidate].is_draining;
+        return view_.nodes[candidate].is_stable && !view_.nodes[candidate].is_draining && !view_.nodes[candidate].is_slow;
       });
     }
     if (target && HasSlot(*target)) return Move{*bucket, source, *target};
