@@ -1,4 +1,6 @@
 // Copies of buckets whose images have many chunks. Every duration is simulated time.
+#include <set>
+
 #include <map>
 
 #include "replication/messages.h"
@@ -198,15 +200,18 @@ TEST(CongestedSourceScenario, SilenceOfAllTargetsStartsNoFurtherImages) {
   const std::string source_name = scenario.GetPrimary("key").name;
   SimProgram& backup = scenario.GetBackup("key");
   size_t sent_bytes = 0;
+  std::set<std::string> targets;
   scenario.cluster().set_frame_hook([&](const SimFrame& frame) {
     if (frame.sender != source_name || frame.type != MessageType::kImageChunk) {
       return FrameAction::kDeliver;
     }
     sent_bytes += frame.payload.size();
+    targets.emplace(frame.receiver);
     return FrameAction::kHold;
   });
   scenario.cluster().KillProgram(backup);
-  ASSERT_TRUE(scenario.cluster().RunUntil([&] { return sent_bytes > 0; }, kFailoverTimeout));
+  // Images start one after the other, and up to two stalled targets do not count.
+  ASSERT_TRUE(scenario.cluster().RunUntil([&] { return targets.size() > 2; }, kFailoverTimeout));
   scenario.cluster().RunFor(milliseconds(50));
   const size_t window_bytes = sent_bytes;
   scenario.cluster().RunFor(milliseconds(250));
