@@ -291,7 +291,8 @@ class Agent final : public ControlAgent {
       control::SuspectReport& report = *message.add_suspects();
       report.set_node(peer);
       report.set_incarnation(suspect.incarnation);
-      report.set_unanswered_ms(ToSaturatedMilliseconds(runtime_.GetTime() - suspect.first_ping_time));
+      report.set_unanswered_ms(
+          ToSaturatedMilliseconds(runtime_.GetTime() - suspect.first_ping_time));
     }
     const DiskHealth health = delegate_.GetDiskHealth();
     control::DiskReport& disk = *message.mutable_disk();

@@ -10,6 +10,7 @@
 #include "common/disk_origin.h"
 #include "common/format_version.h"
 #include "protocol/cluster_map.h"
+#include "protocol/credentials.h"
 #include "runtime/runtime.h"
 
 namespace pairkv {
@@ -19,7 +20,7 @@ struct AgentOptions {
   std::string address;
   std::string host;
   std::vector<std::string> controller_addresses;
-  std::string cluster_password;
+  Password cluster_password;
   // What the write-ahead log held at start-up; all 0 for an empty disk.
   ClusterId disk_cluster_id = 0;
   Incarnation disk_incarnation = 0;

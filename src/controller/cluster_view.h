@@ -22,12 +22,12 @@ struct NodeView {
   Incarnation incarnation = 0;
   Incarnation first_trusted_incarnation = 0;
   uint64_t host_hash = 0;
-  bool is_usable = false;         // Up, with its incarnation durable: it may be a member.
-  bool is_responsive = false;     // Connected, and not under suspicion.
-  bool is_stable = false;         // Healthy for long enough to take part in planned moves.
-  bool is_slow = false;           // By its score. It gets no planned move.
-  bool is_draining = false;       // On an operator's request, or because it is slow.
-  bool is_evacuating = false;     // Excluded as slow: its buckets fail over at once.
+  bool is_usable = false;      // Up, with its incarnation durable: it may be a member.
+  bool is_responsive = false;  // Connected, and not under suspicion.
+  bool is_stable = false;      // Healthy for long enough to take part in planned moves.
+  bool is_slow = false;        // By its score. It gets no planned move.
+  bool is_draining = false;    // On an operator's request, or because it is slow.
+  bool is_evacuating = false;  // Excluded as slow: its buckets fail over at once.
   bool is_removed = false;
   uint32_t cut_link_count = 0;
   // Any two primaries may share a transaction, so one end of each cut link should not be one.

@@ -11,7 +11,8 @@ constexpr size_t kMaxFailoverCount = 32;
 
 }  // namespace
 
-bool FailoverHistory::AddFailover(const ClusterMap& map, NodeId node, std::string_view reason, bool ends_on_return) {
+bool FailoverHistory::AddFailover(const ClusterMap& map, NodeId node, std::string_view reason,
+                                  bool ends_on_return) {
   std::vector<BucketId> buckets;
   for (const Route& route : map.routes()) {
     if (route.primary.node == node || route.backup.node == node) buckets.push_back(route.bucket);
@@ -22,7 +23,8 @@ bool FailoverHistory::AddFailover(const ClusterMap& map, NodeId node, std::strin
   failovers_.push_back({{node, std::string(reason), runtime_.GetUnixTimeMs(), bucket_count},
                         {node, map.nodes()[node].incarnation},
                         runtime_.GetTime(),
-                        std::move(buckets), ends_on_return});
+                        std::move(buckets),
+                        ends_on_return});
   return true;
 }
 

@@ -15,7 +15,8 @@ class FailoverHistory {
   explicit FailoverHistory(Runtime& runtime) : runtime_(runtime) {}
 
   // Returns false if `node` has no bucket in `map`. If `ends_on_return`, a bucket may stay with it.
-  bool AddFailover(const ClusterMap& map, NodeId node, std::string_view reason, bool ends_on_return);
+  bool AddFailover(const ClusterMap& map, NodeId node, std::string_view reason,
+                   bool ends_on_return);
   // Takes the stored `map` after every swap. Returns true if that swap advanced a failover.
   bool UpdateFailovers(const ClusterMap& map);
   std::vector<FailoverSummary> ListFailovers() const;

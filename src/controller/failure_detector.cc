@@ -70,7 +70,8 @@ void FailureDetector::AddNode(const NodeInfo& info, bool is_excluded) {
 void FailureDetector::RemoveNode(NodeId node) {
   if (nodes_.erase(node) == 0) return;
   scores_.RemoveNode(node);
-  absl::erase_if(cut_link_end_times_, [node](const auto& link) { return HasEnd(link.first, node); });
+  absl::erase_if(cut_link_end_times_,
+                 [node](const auto& link) { return HasEnd(link.first, node); });
   for (auto& [reporter, health] : nodes_) {
     std::erase_if(health.suspicions, [node](const auto& entry) { return entry.suspect == node; });
   }
@@ -132,14 +133,16 @@ void FailureDetector::RecordPong(NodeId node, NodeHealth& health, const NodeRepo
   if (round_trip + report.sync_age > timeout_) health.responsive_time = now_;
   if (health.down_reason.empty()) {
     if (affects_backoff && round_trip > kLongStallFactor * base_timeout_ && round_trip < timeout_) {
-      backoff_ = std::clamp(MultiplyDuration(round_trip, 1.5 / fault_count_) - base_timeout_, backoff_, max_backoff);
+      backoff_ = std::clamp(MultiplyDuration(round_trip, 1.5 / fault_count_) - base_timeout_,
+                            backoff_, max_backoff);
     }
     // Exclusions cannot repair more faults than their limit, and would add to an overload.
     const bool is_scored = ping_time - health.state_time >= tuning_.warm_up_duration &&
                            fault_count_ <= static_cast<double>(scores_.GetExclusionLimit());
     // A ping that a report triggered has missed the start of the stall.
     const Duration missed_delay = ping_time - std::min(ping_time, health.quorum_time);
-    scores_.RecordHeartbeat(node, {now_, round_trip, report.sync_age + missed_delay, report.log_position}, is_scored);
+    scores_.RecordHeartbeat(
+        node, {now_, round_trip, report.sync_age + missed_delay, report.log_position}, is_scored);
   } else if (!health.stall_time && !health.has_disk_failed) {
     // A later ping means that the node has reconnected, or that its disk was the reason.
     if (ping_time < health.state_time) {
@@ -162,7 +165,8 @@ void FailureDetector::EvaluateNodes() {
   UpdateTimeout(now_ - std::exchange(last_evaluation_time_, now_), suspicions);
   // The jitter keeps the heartbeats from always missing a node's periodic stalls.
   const Duration interval = tuning_.heartbeat_interval / kEvaluationsPerHeartbeat;
-  next_evaluation_time_ = now_ + interval / 2 + Duration(runtime_.GenerateRandom() % interval.count());
+  next_evaluation_time_ =
+      now_ + interval / 2 + Duration(runtime_.GenerateRandom() % interval.count());
   for (auto& [node, health] : nodes_) {
     const std::span<const Suspicion> reports =
         std::ranges::equal_range(suspicions, node, {}, &Suspicion::suspect);
@@ -215,10 +219,11 @@ void FailureDetector::UpdateTimeout(Duration elapsed, const std::vector<Suspicio
     connected_margin += health.is_connected ? 1 : -1;
     if (score.is_excluded) continue;
     const Duration unanswered_duration = GetUnansweredDuration(health);
-    delays.push_back(std::max(
-        score.mean_delay,
-        unanswered_duration - (health.is_connected ? std::min(score.min_round_trip, unanswered_duration)
-                                                   : Duration::zero())));
+    delays.push_back(
+        std::max(score.mean_delay,
+                 unanswered_duration - (health.is_connected
+                                            ? std::min(score.min_round_trip, unanswered_duration)
+                                            : Duration::zero())));
   }
   is_majority_connected_ = connected_margin >= 0;
   scores_.UpdateScores(elapsed, std::move(delays));
@@ -241,11 +246,12 @@ void FailureDetector::UpdateTimeout(Duration elapsed, const std::vector<Suspicio
   }
   // Reports come and go, so the count falls only by 1 in each base timeout.
   fault_count_ = std::max({link_count, fault_count_ - 1.0 * elapsed / base_timeout_, 1.0});
-  timeout_ =
-      std::min(MultiplyDuration(base_timeout_ + backoff_, fault_count_), tuning_.failure_timeout.max);
+  timeout_ = std::min(MultiplyDuration(base_timeout_ + backoff_, fault_count_),
+                      tuning_.failure_timeout.max);
 
   if (is_suspended_) suspension_end_time_ = now_;
-  const bool was_suspended = std::exchange(is_suspended_, base_timeout_ >= tuning_.failure_timeout.max);
+  const bool was_suspended =
+      std::exchange(is_suspended_, base_timeout_ >= tuning_.failure_timeout.max);
   if (is_suspended_ && !was_suspended) {
     runtime_.counters().Increment("controller_eviction_suspensions");
   }
@@ -273,11 +279,11 @@ FailureDetector::Verdict FailureDetector::PredictVerdict(
   const NodeHealth& health = nodes_.at(node);
   if (health.is_connected && !health.ping_time) return {};
   const Duration min_round_trip = scores_.GetNode(node).min_round_trip;
-  const Time start_time =
-      std::max(now_ - GetUnansweredDuration(health), suspension_end_time_) +
-      (min_round_trip == Duration::max() ? Duration::zero() : min_round_trip);
+  const Time start_time = std::max(now_ - GetUnansweredDuration(health), suspension_end_time_) +
+                          (min_round_trip == Duration::max() ? Duration::zero() : min_round_trip);
   if (health.has_disconnected && delegate_.CountPartners(node) == 0) {
-    return {start_time + kSingleReportTimeoutFactor * timeout_, "its connection to the controller closed"};
+    return {start_time + kSingleReportTimeoutFactor * timeout_,
+            "its connection to the controller closed"};
   }
   if (suspicions.empty()) {
     return {start_time + tuning_.heartbeat_timeout + timeout_, "its heartbeat timed out"};
@@ -295,7 +301,8 @@ FailureDetector::Verdict FailureDetector::PredictVerdict(
       std::max(start_time, suspicions.front().start_time) + kSingleReportTimeoutFactor * timeout_,
       "it answered neither a peer nor the controller"};
   if (suspicions.size() < quorum) return single;
-  const Time time = std::max(start_time + timeout_ / 2, suspicions[quorum - 1].start_time + timeout_);
+  const Time time =
+      std::max(start_time + timeout_ / 2, suspicions[quorum - 1].start_time + timeout_);
   return time < single.time ? Verdict{time, "it answered neither its partners nor the controller"}
                             : single;
 }
@@ -308,8 +315,8 @@ void FailureDetector::UpdateCutLinks(const std::vector<Suspicion>& suspicions) {
     const Link link = MakeLink(suspicion.reporter, suspicion.suspect);
     const NodeHealth& first = nodes_.at(link.first);
     const NodeHealth& second = nodes_.at(link.second);
-    const Time start_time = std::max(
-        {suspicion.start_time, first.responsive_time, second.responsive_time, suspension_end_time_});
+    const Time start_time = std::max({suspicion.start_time, first.responsive_time,
+                                      second.responsive_time, suspension_end_time_});
     if (!cut_link_end_times_.contains(link)) {
       if (now_ - start_time < link_timeout || now_ - suspicion.report_time < link_timeout / 2 ||
           !IsResponsive(first) || !IsResponsive(second)) {
@@ -321,8 +328,8 @@ void FailureDetector::UpdateCutLinks(const std::vector<Suspicion>& suspicions) {
     }
     cut_link_end_times_[link] = now_ + tuning_.cut_link_retention;
   }
-  has_changed |=
-      absl::erase_if(cut_link_end_times_, [this](const auto& link) { return link.second <= now_; }) > 0;
+  has_changed |= absl::erase_if(cut_link_end_times_,
+                                [this](const auto& link) { return link.second <= now_; }) > 0;
   if (has_changed) delegate_.OnHealthChange();
 }
 
@@ -348,8 +355,7 @@ std::string_view FailureDetector::GetDownReason(NodeId node) const {
 
 bool FailureDetector::IsUnreachable(NodeId node) const {
   const auto entry = nodes_.find(node);
-  return is_suspended_ && entry != nodes_.end() &&
-         !IsResponsive(entry->second);
+  return is_suspended_ && entry != nodes_.end() && !IsResponsive(entry->second);
 }
 
 std::string FailureDetector::DescribeSlowness(NodeId node) const {

@@ -20,7 +20,10 @@ MapPublisher::MapPublisher(Runtime& runtime, const StateLog& log, SessionServer&
       sessions_(sessions),
       published_version_(log.state().map().version()),
       delta_counter_(runtime.counters().Get("controller_map_deltas")),
-      broadcast_timer_(runtime, [this] { for (auto& entry : subscribers_) SendDelta(entry.second); }),
+      broadcast_timer_(runtime,
+                       [this] {
+                         for (auto& entry : subscribers_) SendDelta(entry.second);
+                       }),
       sweep_timer_(runtime, [this] { ContinueSweep(); }) {}
 
 void MapPublisher::Subscribe(NodeId node, SessionId session, MapVersion version) {

@@ -115,7 +115,9 @@ void Membership::RecordReports(NodeId node, Registrant& registrant,
 
 void Membership::OnSessionClose(SessionId session) {
   pending_registrations_.erase(session);
-  if (const auto entry = session_nodes_.extract(session)) { detector_.SetConnected(entry.mapped(), false); }
+  if (const auto entry = session_nodes_.extract(session)) {
+    detector_.SetConnected(entry.mapped(), false);
+  }
 }
 
 void Membership::SendPing(NodeId node) {

@@ -131,7 +131,8 @@ std::optional<Move> Rebalancer::FindDrainMove(NodeId node) const {
     // This choice ignores slots: a busy partner is no reason to create a new pair.
     if (!target) {
       target = ChooseTarget(graph_, view_, source, [this](NodeId candidate) {
-        return view_.nodes[candidate].is_stable && !view_.nodes[candidate].is_draining && !view_.nodes[candidate].is_slow;
+        return view_.nodes[candidate].is_stable && !view_.nodes[candidate].is_draining &&
+               !view_.nodes[candidate].is_slow;
       });
     }
     if (target && HasSlot(*target)) return Move{*bucket, source, *target};

@@ -36,7 +36,8 @@ std::optional<ReturnPlanner::Action> ReturnPlanner::ChooseAction(const Route& ro
   const NodeView& node = view.nodes[base];
   const bool has_copy = view.HasCopyAt(route.base.member, route.bucket, route.base.position);
   const bool is_useless =
-      node.is_removed || node.is_draining || node.is_slow || now - candidate.start_time >= kBaseRetention ||
+      node.is_removed || node.is_draining || node.is_slow ||
+      now - candidate.start_time >= kBaseRetention ||
       (route.has_log_only_holder() ? candidate.has_moved_early : candidate.has_moved_late) ||
       (node.is_usable && node.inventory != nullptr && (!has_copy || !view.CanPair(primary, base)));
   if (is_useless)

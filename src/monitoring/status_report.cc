@@ -67,7 +67,7 @@ Json DescribeNode(const NodeSummary& node, const absl::StatusOr<NodeStatus>& sta
                {"backup_buckets", node.backup_count},
                {"partners", node.partner_count},
                {"slow", !node.slow_reason.empty()},
-{"problem", node.down_reason.empty() ? node.slow_reason : node.down_reason}};
+               {"problem", node.down_reason.empty() ? node.slow_reason : node.down_reason}};
   if (!status.ok()) {
     if (node.down_reason.empty()) item["problem"] = std::string(status.status().message());
     return item;
@@ -123,7 +123,9 @@ StatusReport BuildStatusReport(const ClusterStatus& cluster,
       cluster.bucket_count > 0 && cluster.serving_bucket_count == cluster.bucket_count;
   const bool do_all_answer = std::all_of(node_statuses.begin(), node_statuses.end(),
                                          [](const auto& status) { return status.ok(); });
-  const bool has_slow_node = std::any_of(cluster.nodes.begin(), cluster.nodes.end(), [](const auto& node) { return !node.slow_reason.empty(); });
+  const bool has_slow_node =
+      std::any_of(cluster.nodes.begin(), cluster.nodes.end(),
+                  [](const auto& node) { return !node.slow_reason.empty(); });
   const char* health = has_controller && do_all_answer && !has_slow_node ? "ok" : "degraded";
   if (!do_all_serve) health = "unavailable";
   if (!cluster.halt_reason.empty()) health = "halted";

@@ -57,9 +57,11 @@ void DataPlane::OnDurable() {
 bool DataPlane::OnPeerMessage(NodeId peer, MessageType type, std::string_view payload) {
   switch (type) {
     case MessageType::kPeerPing:
-      return DecodeAndHandle<PeerPing>(payload, [&](const PeerPing& ping) { liveness_.OnPing(peer, ping); });
+      return DecodeAndHandle<PeerPing>(payload,
+                                       [&](const PeerPing& ping) { liveness_.OnPing(peer, ping); });
     case MessageType::kPeerPong:
-      return DecodeAndHandle<PeerPong>(payload, [&](const PeerPong& pong) { liveness_.OnPong(pong); });
+      return DecodeAndHandle<PeerPong>(payload,
+                                       [&](const PeerPong& pong) { liveness_.OnPong(pong); });
     case MessageType::kBatch:
       return DecodeAndHandle<Batch>(
           payload, [&](const Batch& batch) { return backup_.OnBatch(peer, batch); });

@@ -43,7 +43,9 @@ class DataPlane final : private PeerNetwork::Handler,
     transactions_.OnRequest(caller, request);
   }
   void OnStallReport(BucketId bucket) override { liveness_.OnStallReport(bucket); }
-  void OnUnreachableReport(BucketId bucket, uint64_t session_id) override { liveness_.OnUnreachableReport(bucket, session_id, sessions_.size()); }
+  void OnUnreachableReport(BucketId bucket, uint64_t session_id) override {
+    liveness_.OnUnreachableReport(bucket, session_id, sessions_.size());
+  }
   NodeStatus GetStatus() override { return get_status_(); }
 
   NodeContext& context_;

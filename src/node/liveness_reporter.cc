@@ -9,7 +9,9 @@
 namespace pairkv {
 
 LivenessReporter::LivenessReporter(NodeContext& context, PeerNetwork& peers)
-    : context_(context), peers_(peers), monitor_(context.runtime, context.tuning.controller, *this) {}
+    : context_(context),
+      peers_(peers),
+      monitor_(context.runtime, context.tuning.controller, *this) {}
 
 void LivenessReporter::OnRoutesChanged(std::span<const BucketId> buckets) {
   const ClusterMap& map = context_.map;
@@ -70,10 +72,12 @@ void LivenessReporter::OnSuspicionStart(NodeId peer, Duration unanswered_duratio
 void LivenessReporter::OnSuspicionEnd(NodeId peer) { context_.agent.RemoveSuspect(peer); }
 
 void LivenessReporter::OnStallReport(BucketId bucket) {
-  if (bucket < context_.map.bucket_count()) monitor_.ExpectAnswer(context_.map.GetPrimaryNode(bucket));
+  if (bucket < context_.map.bucket_count())
+    monitor_.ExpectAnswer(context_.map.GetPrimaryNode(bucket));
 }
 
-void LivenessReporter::OnUnreachableReport(BucketId bucket, uint64_t session_id, size_t session_count) {
+void LivenessReporter::OnUnreachableReport(BucketId bucket, uint64_t session_id,
+                                           size_t session_count) {
   OnStallReport(bucket);
   if (bucket >= context_.map.bucket_count()) return;
   const Route& route = context_.map.GetRoute(bucket);
@@ -85,7 +89,8 @@ void LivenessReporter::OnUnreachableReport(BucketId bucket, uint64_t session_id,
   if (now - reports.start_time > tuning.warm_up_duration) reports = {now};
   reports.session_ids.insert(session_id);
   // A client with a bad network of its own is no reason to move buckets for all the others.
-  if (reports.session_ids.size() < std::max<size_t>(2, session_count / tuning.clients_per_report)) return;
+  if (reports.session_ids.size() < std::max<size_t>(2, session_count / tuning.clients_per_report))
+    return;
   client_reports_.erase(node);
   context_.agent.ReportUnreachableByClients(node);
 }

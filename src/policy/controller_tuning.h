@@ -45,12 +45,11 @@ struct ControllerTuning {
   double busy_log_bytes_per_second = 8e6;
 
   void RandomizeParameters(TuningRandomizer& randomizer) {
-    randomizer.ScaleParameters(peer_timeout, idle_ping_interval, clients_per_report,
-                               heartbeat_interval, failure_timeout, max_report_quorum,
-                               heartbeat_timeout, disk_stall_timeout, backoff_half_life,
-                               warm_up_duration, cut_link_retention, slow_delay, max_counted_delay,
-                               score_rise_duration, score_decay_duration, eviction_score,
-                               busy_log_bytes_per_second);
+    randomizer.ScaleParameters(
+        peer_timeout, idle_ping_interval, clients_per_report, heartbeat_interval, failure_timeout,
+        max_report_quorum, heartbeat_timeout, disk_stall_timeout, backoff_half_life,
+        warm_up_duration, cut_link_retention, slow_delay, max_counted_delay, score_rise_duration,
+        score_decay_duration, eviction_score, busy_log_bytes_per_second);
     randomizer.DrawParameter(exclusion_score, 1.0, 10.0);
     randomizer.DrawParameter(nodes_per_exclusion, 3, 20);
   }

@@ -32,8 +32,8 @@ void NodeScores::RecordHeartbeat(NodeId node, const Heartbeat& heartbeat, bool i
   state.last_delay = delay;
   state.mean_delay +=
       (std::min(delay, tuning_.failure_timeout.max) - state.mean_delay) / kMeanSampleCount;
-  const double log_growth = static_cast<double>(heartbeat.log_position) -
-                            static_cast<double>(previous.log_position);
+  const double log_growth =
+      static_cast<double>(heartbeat.log_position) - static_cast<double>(previous.log_position);
   if (!is_scored || log_growth > tuning_.busy_log_bytes_per_second * ToSeconds(elapsed)) return;
 
   const Duration counted_delay = std::min(delay, tuning_.max_counted_delay);
@@ -57,8 +57,7 @@ bool NodeScores::NeedsMoreSamples(NodeId node) const {
 void NodeScores::RaiseScore(NodeId node, double increment) {
   Node& state = nodes_.at(node);
   const bool was_slow = state.IsSlow();
-  state.score = std::min(state.score + increment,
-                         tuning_.exclusion_score);
+  state.score = std::min(state.score + increment, tuning_.exclusion_score);
   has_changed_ |= state.IsSlow() != was_slow;
   if (state.is_excluded || !state.IsSlow() || !ReserveExclusion(state.score)) return;
   state.score = tuning_.exclusion_score;

@@ -62,7 +62,9 @@ class NodeScores {
   // Lowers the scores by `elapsed`, and sets the threshold from the current `delays` of the nodes
   // that hold buckets.
   void UpdateScores(Duration elapsed, std::vector<Duration> delays);
-  int64_t GetExclusionLimit() const { return std::max<int64_t>(std::ssize(nodes_) / tuning_.nodes_per_exclusion, 1); }
+  int64_t GetExclusionLimit() const {
+    return std::max<int64_t>(std::ssize(nodes_) / tuning_.nodes_per_exclusion, 1);
+  }
   Duration median_delay() const { return median_delay_; }
   // Returns true if IsSlow or is_excluded of any node has changed since the previous call.
   bool TakeChange() { return std::exchange(has_changed_, false); }

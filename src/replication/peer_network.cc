@@ -12,7 +12,8 @@ constexpr Duration kRedialDelay = std::chrono::milliseconds(20);
 constexpr size_t kMaxUnsentBytes = size_t{512} << 20U;
 }  // namespace
 
-PeerNetwork::PeerNetwork(NodeContext& context, Handler& handler, FramePreviewer& previewer, PeerMonitor& monitor)
+PeerNetwork::PeerNetwork(NodeContext& context, Handler& handler, FramePreviewer& previewer,
+                         PeerMonitor& monitor)
     : context_(context),
       handler_(handler),
       previewer_(previewer),

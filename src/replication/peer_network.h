@@ -22,7 +22,8 @@ class PeerNetwork final : private Channel::Handler {
     virtual void OnPeerReset(NodeId peer) = 0;
   };
 
-  PeerNetwork(NodeContext& context, Handler& handler, FramePreviewer& previewer, PeerMonitor& monitor);
+  PeerNetwork(NodeContext& context, Handler& handler, FramePreviewer& previewer,
+              PeerMonitor& monitor);
 
   // Takes over an accepted, open channel of ChannelKind::kPeer.
   void Adopt(std::unique_ptr<Channel> channel);

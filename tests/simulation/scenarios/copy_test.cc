@@ -1,7 +1,6 @@
 // Copies of buckets whose images have many chunks. Every duration is simulated time.
-#include <set>
-
 #include <map>
+#include <set>
 
 #include "replication/messages.h"
 #include "tests/simulation/scenarios/scenario.h"

@@ -23,7 +23,8 @@ TEST(FailureDetectionTest, EvictsKilledNodeWithoutWaitingForTimeout) {
   ASSERT_EQ(status.recent_failovers.size(), 1);
   EXPECT_EQ(status.recent_failovers[0].node, 2);
   EXPECT_EQ(status.recent_failovers[0].pending_bucket_count, 0);
-  EXPECT_EQ(status.nodes[2].down_reason, "its connections to the controller and to its partners closed");
+  EXPECT_EQ(status.nodes[2].down_reason,
+            "its connections to the controller and to its partners closed");
 }
 
 TEST(FailureDetectionTest, PausedNodeIsEvictedAndReturnsWithSameIncarnation) {

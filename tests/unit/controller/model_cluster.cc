@@ -143,14 +143,16 @@ void ModelNode::SendToPeer(NodeId peer, absl::AnyInvocable<void(ModelNode&)> han
   if (entry == cluster_.nodes.end()) return;
   ModelNode& node = *entry->second;
   if (!cluster_.network.IsReachable(process.host(), node.process.host())) return;
-  node.process.Schedule(kPeerLatency, [&node, sender = node_, handler = std::move(handler)]() mutable {
-    node.monitor.RecordMessage(sender);
-    handler(node);
-  });
+  node.process.Schedule(kPeerLatency,
+                        [&node, sender = node_, handler = std::move(handler)]() mutable {
+                          node.monitor.RecordMessage(sender);
+                          handler(node);
+                        });
 }
 
 void ModelNode::SendPing(NodeId peer) {
-  SendToPeer(peer, [sender = node_](ModelNode& node) { node.SendToPeer(sender, [](ModelNode&) {}); });
+  SendToPeer(peer,
+             [sender = node_](ModelNode& node) { node.SendToPeer(sender, [](ModelNode&) {}); });
 }
 
 ModelCluster::ModelCluster(ModelOptions model_options)
@@ -219,7 +221,8 @@ ModelDisk ModelCluster::KillNode(NodeId node) {
   entry.mapped()->process.Crash();
   for (const auto& [id, peer] : nodes) {
     if (!network.IsReachable(entry.mapped()->process.host(), peer->process.host())) continue;
-    peer->process.Schedule(kPeerLatency, [node, &monitor = peer->monitor] { monitor.RecordConnectionLoss(node); });
+    peer->process.Schedule(
+        kPeerLatency, [node, &monitor = peer->monitor] { monitor.RecordConnectionLoss(node); });
   }
   return entry.mapped()->disk;
 }

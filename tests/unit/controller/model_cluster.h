@@ -55,7 +55,9 @@ class ModelNode final : private ControlAgent::Delegate, private PeerMonitor::Del
   std::vector<InventoryItem> ListCopies() const override;
 
   void SendPing(NodeId peer) override;
-  void OnSuspicionStart(NodeId peer, Duration duration) override { agent->AddSuspect(peer, duration); }
+  void OnSuspicionStart(NodeId peer, Duration duration) override {
+    agent->AddSuspect(peer, duration);
+  }
   void OnSuspicionEnd(NodeId peer) override { agent->RemoveSuspect(peer); }
 
   // Runs `handler` in the process of `peer`, unless the message cannot get there.

@@ -26,7 +26,8 @@ class OverloadTest : public testing::Test {
   }
 
   void EndReports() {
-    for (const auto& [node, model] : cluster_.nodes) model->agent->RemoveSuspect((node + 1) % kNodeCount);
+    for (const auto& [node, model] : cluster_.nodes)
+      model->agent->RemoveSuspect((node + 1) % kNodeCount);
   }
 
   void SetExtraLatency(NodeId node, Duration max_latency) {
