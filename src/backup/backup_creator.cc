@@ -26,7 +26,7 @@ BackupCreator::BackupCreator(Runtime& runtime, CreateOptions options, BackupWrit
       done_(std::move(done)),
       channels_(runtime, options_.seed_addresses, options_.password, *this),
       coordinator_(runtime, channels_, options_.max_hold,
-                   [this](ClusterCut cut) { OnCut(std::move(cut)); }),
+                   [this](const ClusterCut& cut) { OnCut(cut); }),
       cut_timeout_timer_(
           runtime,
           [this] {
@@ -71,7 +71,7 @@ void BackupCreator::StartCut() {
   coordinator_.StartCut();
 }
 
-void BackupCreator::OnCut(ClusterCut cut) {
+void BackupCreator::OnCut(const ClusterCut& cut) {
   cut_timeout_timer_.Stop();
   if (absl::Status status = writer_.SetCluster(channels_.cluster_id(), cut.bucket_count);
       !status.ok()) {
@@ -83,11 +83,11 @@ void BackupCreator::OnCut(ClusterCut cut) {
   progress_.read_bucket_count = 0;
   progress_.hold_duration = cut.hold_duration;
   cut_unix_time_ms_ = cut.unix_time_ms;
-  for (auto& [node, buckets] : cut.node_buckets) {
+  for (const auto& [node, buckets] : cut.node_buckets) {
     std::vector<PageRequest::Item> items;
     items.reserve(buckets.size());
     for (const BucketId bucket : buckets) items.push_back({bucket, writer_.GetDeltaBase(bucket)});
-    reads_.try_emplace(node, *this, node).first->second.buckets = std::move(buckets);
+    reads_.try_emplace(node, *this, node).first->second.buckets = buckets;
     RequestPage(node, std::move(items));
   }
 }

@@ -64,7 +64,7 @@ class BackupCreator final : private SnapshotChannels::Handler {
   void OnNodeClosed(NodeId node, const absl::Status& reason) override;
 
   void StartCut();
-  void OnCut(ClusterCut cut);
+  void OnCut(const ClusterCut& cut);
   void RequestPage(NodeId node, std::vector<PageRequest::Item> items = {});
   // Returns false if `page` is malformed.
   bool OnPage(NodeId node, NodeRead& read, const SnapshotPage& page);

@@ -13,8 +13,12 @@
 namespace pairkv {
 namespace {
 
-constexpr std::string_view kManifestMagic = "pairkv backup manifest\n";
+constexpr std::string_view kManifestMagic = "pairkv backup manifest ";
 constexpr std::string_view kFileNamePrefix = "backup-";
+
+std::string FormatManifestHeader(std::string_view body) {
+  return fmt::format("{}{:016x}\n", kManifestMagic, HashBytes(body));
+}
 
 bool HasValidBuckets(const BackupManifest& manifest) {
   const auto is_in_range = [&](const auto& item) { return item.bucket < manifest.bucket_count; };
@@ -45,16 +49,14 @@ std::optional<BackupNumber> ParseBackupNumber(std::string_view name) {
 // The checksum covers the version, so that damage is not reported as a later format.
 std::string EncodeManifest(const BackupManifest& manifest) {
   const std::string body = EncodeToString(kBackupFormatVersion, manifest);
-  return std::string(kManifestMagic) + EncodeToString(HashBytes(body)) + body;
+  return FormatManifestHeader(body) + body;
 }
 
 absl::StatusOr<BackupManifest> DecodeManifest(std::string_view bytes) {
   if (!bytes.starts_with(kManifestMagic)) return absl::DataLossError("it is not a manifest");
-  Decoder decoder(bytes.substr(kManifestMagic.size()));
-  uint64_t checksum = 0;
+  Decoder decoder(bytes.substr(std::min(bytes.size(), FormatManifestHeader("").size())));
   uint32_t version = 0;
-  if (!decoder.Read(checksum) || checksum != HashBytes(decoder.remaining()) ||
-      !decoder.Read(version)) {
+  if (!bytes.starts_with(FormatManifestHeader(decoder.remaining())) || !decoder.Read(version)) {
     return absl::DataLossError("its checksum is wrong");
   }
   if (version != kBackupFormatVersion) {

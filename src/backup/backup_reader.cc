@@ -149,12 +149,4 @@ absl::StatusOr<BucketRecords> BackupReader::ReadBucket(BucketId bucket) const {
   return std::move(result);
 }
 
-absl::Status BackupReader::VerifyBuckets(absl::FunctionRef<void(size_t)> on_progress) const {
-  for (BucketId bucket = 0; bucket < manifest_.bucket_count; ++bucket) {
-    PAIRKV_TRY(ReadBucket(bucket).status());
-    on_progress(bucket + 1);
-  }
-  return absl::OkStatus();
-}
-
 }  // namespace pairkv

@@ -43,9 +43,8 @@ class BackupReader {
   size_t parent_count() const { return parent_count_; }
 
   // Returns the keys and tokens of `bucket`, with its overlay. The records borrow from the reader.
+  // It is thread-safe if BackupStorage::ReadBytes is.
   absl::StatusOr<BucketRecords> ReadBucket(BucketId bucket) const;
-  // Reads every bucket, and calls `on_progress` with the number of buckets read.
-  absl::Status VerifyBuckets(absl::FunctionRef<void(size_t)> on_progress) const;
 
  private:
   explicit BackupReader(BackupStorage& storage) : storage_(&storage) {}

@@ -6,40 +6,78 @@
 #include <utility>
 
 #include "cluster/status_macros.h"
-#include "common/planted_bug.h"
 #include "protocol/keys.h"
 
 namespace pairkv {
 namespace {
 
-// The new versions start between one and two of these above the backup's. The original cluster can
-// only reach them after that many more writes to one bucket, and two restores differ at random.
-constexpr uint64_t kVersionGap = uint64_t{1} << 36U;
-constexpr size_t kMaxRunningCount = 512;
-constexpr size_t kMaxWindowNodeCount = 128;
-constexpr size_t kCheckpointCount = 256;
+constexpr size_t kMaxRunningCount = 1024;
+constexpr size_t kMaxWindowNodeCount = 64;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
 
 }  // namespace
 
 BackupRestorer::BackupRestorer(Runtime& runtime, ClientCoreOptions client_options,
-                               RestoreOptions options, const BackupReader& reader,
-                               DoneCallback done)
+                               RestoreOptions options, const BackupReader& reader, RestoreJob& job)
     : runtime_(runtime),
       options_(options),
       reader_(reader),
-      done_(std::move(done)),
-      state_{reader.manifest().max_version + kVersionGap + runtime.GenerateRandom() % kVersionGap,
-             reader.manifest().id},
-      last_success_time_(runtime.GetTime()),
+      job_(job),
       retry_timer_(runtime, [this] { SendRequests(); }),
-      client_(ClientCore::Create(runtime, std::move(client_options))) {
-  if (IsPlanted(PlantedBug::kRestoreKeepsVersions)) state_.version_offset = 0;
+      client_(ClientCore::Create(runtime, std::move(client_options))) {}
+
+void BackupRestorer::RunPhase(RestorePhase phase, DoneCallback done) {
+  phase_ = phase;
+  done_ = std::move(done);
+  last_success_time_ = runtime_.GetTime();
   client_->WaitForMap([this](absl::Status status) {
-    if (!status.ok()) return FinishRestore(std::move(status));
-    StartPhase(Phase::kInspect);
+    if (!status.ok()) return FinishPhase(std::move(status));
+    QueueFirstRequests();
     SendRequests();
   });
+}
+
+void BackupRestorer::QueueFirstRequests() {
+  if (phase_ == RestorePhase::kClaim || phase_ == RestorePhase::kCompleteFirst) QueueState(0);
+  for (BucketId bucket = 0; bucket < client_->GetMap().bucket_count(); ++bucket) {
+    if (phase_ == RestorePhase::kInspect) {
+      queued_requests_.push_back({bucket, EncodeToString(RestoreRequest{})});
+    } else if (phase_ == RestorePhase::kCompleteOthers && bucket != 0) {
+      QueueState(bucket);
+    }
+  }
+}
+
+void BackupRestorer::QueueState(BucketId bucket) {
+  RestoreState state = job_.GetState();
+  state.is_complete = phase_ > RestorePhase::kWrite;
+  queued_requests_.push_back({bucket, EncodeToString(RestoreRequest{state})});
+}
+
+absl::Status BackupRestorer::QueueRecords(BucketId source_bucket) {
+  PAIRKV_TRY_VALUE(content, reader_.ReadBucket(source_bucket));
+  const RestoreState state = job_.GetState();
+  SourceBucket& source = source_buckets_[source_bucket];
+  const auto queue_records = [&](BucketId bucket, std::string& records) {
+    queued_requests_.push_back(
+        {bucket, EncodeToString(RestoreRequest{state, records}), source_bucket});
+    ++source.unfinished_request_count;
+    source.byte_count += records.size();
+    records.clear();
+  };
+  // Buckets are ranges of hash values, so each of the backup overlaps few of the cluster.
+  std::map<BucketId, std::string> bucket_records;
+  for (const EncodedRecord& record : content.records) {
+    const BucketId bucket = ComputeBucket(record.key, client_->GetMap().bucket_count());
+    std::string& records = bucket_records[bucket];
+    records.append(record.bytes);
+    if (records.size() >= options_.request_bytes) queue_records(bucket, records);
+  }
+  for (auto& [bucket, records] : bucket_records) {
+    if (!records.empty()) queue_records(bucket, records);
+  }
+  if (source.unfinished_request_count == 0) FinishSourceBucket(source_bucket);
+  return absl::OkStatus();
 }
 
 void BackupRestorer::SendRequests() {
@@ -48,7 +86,15 @@ void BackupRestorer::SendRequests() {
   while (done_ && !retry_timer_.is_running() && running_count_ < kMaxRunningCount &&
          running_bytes_ < window_bytes) {
     if (queued_requests_.empty()) {
-      if (!QueueRequests()) return;
+      const std::optional<BucketId> source_bucket =
+          phase_ == RestorePhase::kWrite ? job_.TakeNextBucket() : std::nullopt;
+      if (!source_bucket) {
+        if (running_count_ == 0) FinishPhase(absl::OkStatus());
+        return;
+      }
+      if (absl::Status status = QueueRecords(*source_bucket); !status.ok()) {
+        return FinishPhase(std::move(status));
+      }
       continue;
     }
     BucketRequest request = std::move(queued_requests_.front());
@@ -66,71 +112,6 @@ void BackupRestorer::SendRequests() {
   }
 }
 
-bool BackupRestorer::QueueRequests() {
-  if (phase_ == Phase::kWrite && next_source_bucket_ < reader_.manifest().bucket_count) {
-    if (absl::Status status = QueueRecords(next_source_bucket_++); !status.ok()) {
-      FinishRestore(std::move(status));
-    }
-    RecordProgress();
-    return true;
-  }
-  if (running_count_ > 0) return false;
-  StartPhase(static_cast<Phase>(static_cast<int>(phase_) + 1));
-  return true;
-}
-
-void BackupRestorer::StartPhase(Phase phase) {
-  phase_ = phase;
-  const size_t bucket_count = client_->GetMap().bucket_count();
-  switch (phase) {
-    case Phase::kInspect:
-      for (BucketId bucket = 0; bucket < bucket_count; ++bucket) {
-        queued_requests_.push_back({bucket, EncodeToString(RestoreRequest{})});
-      }
-      return;
-    case Phase::kWrite:
-      next_source_bucket_ = static_cast<BucketId>(state_.restored_bucket_count);
-      progress_.first_bucket = progress_.restored_bucket_count = next_source_bucket_;
-      return;
-    case Phase::kCompleteOthers:
-      state_.is_complete = true;
-      for (BucketId bucket = 1; bucket < bucket_count; ++bucket) QueueState(bucket);
-      return;
-    case Phase::kClaim:
-    case Phase::kCompleteFirst:
-      return QueueState(0);
-    case Phase::kDone:
-      return FinishRestore(absl::OkStatus());
-  }
-}
-
-void BackupRestorer::QueueState(BucketId bucket) {
-  queued_requests_.push_back({bucket, EncodeToString(RestoreRequest{state_})});
-}
-
-absl::Status BackupRestorer::QueueRecords(BucketId source_bucket) {
-  PAIRKV_TRY_VALUE(content, reader_.ReadBucket(source_bucket));
-  const RestoreState state{state_.version_offset, state_.backup_id};
-  const auto queue_records = [&](BucketId bucket, std::string& records) {
-    queued_requests_.push_back(
-        {bucket, EncodeToString(RestoreRequest{state, records}), source_bucket});
-    ++unfinished_request_counts_[source_bucket];
-    records.clear();
-  };
-  // Buckets are ranges of hash values, so each of the backup overlaps few of the cluster.
-  std::map<BucketId, std::string> bucket_records;
-  for (const EncodedRecord& record : content.records) {
-    const BucketId bucket = ComputeBucket(record.key, client_->GetMap().bucket_count());
-    std::string& records = bucket_records[bucket];
-    records.append(record.bytes);
-    if (records.size() >= options_.request_bytes) queue_records(bucket, records);
-  }
-  for (auto& [bucket, records] : bucket_records) {
-    if (!records.empty()) queue_records(bucket, records);
-  }
-  return absl::OkStatus();
-}
-
 void BackupRestorer::OnReply(BucketRequest request, const absl::StatusOr<std::string>& body) {
   --running_count_;
   running_bytes_ -= request.body.size();
@@ -139,28 +120,26 @@ void BackupRestorer::OnReply(BucketRequest request, const absl::StatusOr<std::st
     queued_requests_.push_front(std::move(request));
     return retry_timer_.Start(kRetryDelay);
   }
-  if (!body.ok()) return FinishRestore(body.status());
+  if (!body.ok()) return FinishPhase(body.status());
   RestoreReply reply;
   if (!Decode(*body, reply)) {
-    return FinishRestore(
+    return FinishPhase(
         absl::InternalError(fmt::format("the reply of bucket {} is malformed", request.bucket)));
   }
   if (absl::Status status = CheckReply(request.bucket, reply); !status.ok()) {
-    return FinishRestore(std::move(status));
+    return FinishPhase(std::move(status));
   }
   last_success_time_ = runtime_.GetTime();
-  if (!request.source_bucket) return;
-  progress_.written_bytes += request.body.size();
-  if (--unfinished_request_counts_[*request.source_bucket] == 0) {
-    unfinished_request_counts_.erase(*request.source_bucket);
-    RecordProgress();
+  if (request.source_bucket &&
+      --source_buckets_[*request.source_bucket].unfinished_request_count == 0) {
+    FinishSourceBucket(*request.source_bucket);
   }
 }
 
 absl::Status BackupRestorer::CheckReply(BucketId bucket, const RestoreReply& reply) {
   switch (reply.code) {
     case RestoreCode::kOk:
-      return phase_ == Phase::kInspect ? CheckInspection(bucket, reply) : absl::OkStatus();
+      return phase_ == RestorePhase::kInspect ? CheckInspection(bucket, reply) : absl::OkStatus();
     case RestoreCode::kOldClusterFormat:
       return absl::FailedPreconditionError(
           "the cluster has not activated format 3; upgrade all of its nodes and controllers");
@@ -179,7 +158,7 @@ absl::Status BackupRestorer::CheckInspection(BucketId bucket, const RestoreReply
     return absl::FailedPreconditionError(fmt::format(
         "the cluster has data (in bucket {}, for one); restore into a new cluster", bucket));
   }
-  if (reply.state->backup_id != state_.backup_id) {
+  if (reply.state->backup_id != reader_.manifest().id) {
     return absl::FailedPreconditionError(
         "the cluster has data from the restore of another backup; restore into a new cluster, or "
         "resume that restore with --backup");
@@ -190,23 +169,17 @@ absl::Status BackupRestorer::CheckInspection(BucketId bucket, const RestoreReply
         "written "
         "since; restore into a new cluster");
   }
-  progress_.is_resumed = true;
-  state_.version_offset = reply.state->version_offset;
-  if (bucket == 0) state_.restored_bucket_count = reply.state->restored_bucket_count;
+  job_.ResumeRestore(*reply.state);
   return absl::OkStatus();
 }
 
-void BackupRestorer::RecordProgress() {
-  progress_.restored_bucket_count = unfinished_request_counts_.empty()
-                                        ? next_source_bucket_
-                                        : unfinished_request_counts_.begin()->first;
-  const size_t interval = reader_.manifest().bucket_count / kCheckpointCount;
-  if (progress_.restored_bucket_count <= state_.restored_bucket_count + interval) return;
-  state_.restored_bucket_count = progress_.restored_bucket_count;
-  QueueState(0);
+void BackupRestorer::FinishSourceBucket(BucketId source_bucket) {
+  const uint64_t byte_count = source_buckets_.extract(source_bucket).mapped().byte_count;
+  if (job_.FinishBucket(source_bucket, byte_count)) QueueState(0);
 }
 
-void BackupRestorer::FinishRestore(absl::Status status) {
+void BackupRestorer::FinishPhase(absl::Status status) {
+  if (!status.ok()) job_.CancelRestore();
   if (done_) std::exchange(done_, nullptr)(std::move(status));
 }
 

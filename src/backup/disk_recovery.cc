@@ -3,12 +3,14 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "cluster/status_macros.h"
 #include "common/planted_bug.h"
 #include "persistence/log_recovery.h"
 #include "protocol/keys.h"
 #include "replication/bucket_table.h"
+#include "replication/copy_installer.h"
 #include "snapshot/bucket_snapshot.h"
 
 namespace pairkv {
@@ -36,6 +38,19 @@ class LogReplay final : public WriteAheadLog::Delegate {
   BucketTable buckets_;
 };
 
+// Rolls `bucket` back to its last position in `suffix`, and applies the rest, in memory only.
+bool ContinueCopy(Bucket& bucket, SuffixView suffix) {
+  std::optional<SuffixView> part = FindPartAfterFork(bucket, suffix);
+  if (!part) return false;
+  for (; bucket.position().index > part->start.index; bucket.undo_records.pop_back()) {
+    if (!bucket.state.Revert(bucket.undo_records.back())) return false;
+  }
+  while (const std::optional<std::string_view> entry = part->PopEntry()) {
+    if (!bucket.state.Apply(*entry)) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 absl::StatusOr<DiskRecovery::DiskSummary> DiskRecovery::ReadDisk(Disk& disk,
@@ -58,22 +73,36 @@ absl::StatusOr<DiskRecovery::DiskSummary> DiskRecovery::ReadDisk(Disk& disk,
         fmt::format("{} and {} both belong to node {}", other->second, name, identity.node));
   }
   const std::vector<const Bucket*> buckets = replay.buckets().ListBuckets();
-  for (const Bucket* bucket : buckets) PAIRKV_TRY(AddCopy(bucket->id, bucket->state));
+  for (const Bucket* bucket : buckets) PAIRKV_TRY(AddCopy(disk, *replay.buckets().Find(bucket->id)));
+  disks_.push_back(&disk);
   return DiskSummary{identity.node, buckets.size()};
 }
 
-absl::Status DiskRecovery::AddCopy(BucketId bucket, const BucketState& state) {
-  buckets_.resize(std::max<size_t>(buckets_.size(), bucket + 1));
-  BucketCopies& copies = buckets_[bucket];
-  const CopyPosition& position = state.position();
+absl::Status DiskRecovery::AddCopy(Disk& disk, Bucket& bucket) {
+  buckets_.resize(std::max<size_t>(buckets_.size(), bucket.id + 1));
+  BucketCopies& copies = buckets_[bucket.id];
+  const CopyPosition position = bucket.position();
+  if (position.marker_epoch == 0) return absl::OkStatus();  // A crash interrupted its installation.
   ++copies.copy_count;
-  if (position.marker_epoch > copies.best_position.marker_epoch) copies.latest_epoch_count = 0;
-  if (position.marker_epoch >= copies.best_position.marker_epoch) ++copies.latest_epoch_count;
+  if (position.marker_epoch > copies.latest_epoch) copies.latest_epoch_count = 0;
+  copies.latest_epoch = std::max(copies.latest_epoch, position.marker_epoch);
+  copies.latest_epoch_count += position.marker_epoch == copies.latest_epoch ? 1 : 0;
+  if (bucket.is_log_only) {
+    if (copies.suffix == nullptr || position > copies.suffix->end()) {
+      copies.suffix = std::move(bucket.suffix);
+    }
+    return absl::OkStatus();
+  }
+  copies.complete_disks.push_back(&disk);
   const bool is_better = IsPlanted(PlantedBug::kRecoveryTakesFirstCopy)
-                             ? copies.copy_count == 1
-                             : position > copies.best_position;
-  if (!is_better) return absl::OkStatus();
-  copies.best_position = position;
+                             ? copies.complete_disks.size() == 1
+                             : position > copies.stored_position;
+  return is_better ? StoreState(bucket.id, bucket.state) : absl::OkStatus();
+}
+
+absl::Status DiskRecovery::StoreState(BucketId bucket, const BucketState& state) {
+  BucketCopies& copies = buckets_[bucket];
+  copies.stored_position = state.position();
   ByteBuffer records;
   state.table().records().VisitAll([&](const Record& record) {
     if (record.GetKey() != kRestoreStateKey) copies.sample_key = record.GetKey();
@@ -81,6 +110,24 @@ absl::Status DiskRecovery::AddCopy(BucketId bucket, const BucketState& state) {
   });
   PAIRKV_TRY(writer_.SetCluster(cluster_id_, static_cast<uint32_t>(buckets_.size())));
   return writer_.AddBucket(bucket, /*is_delta=*/false, records.view(), SummarizeBucket(state));
+}
+
+absl::Status DiskRecovery::ApplySuffixes() {
+  for (Disk* disk : disks_) {
+    std::optional<LogReplay> replay;
+    for (BucketId id = 0; id < buckets_.size(); ++id) {
+      const BucketCopies& copies = buckets_[id];
+      if (!copies.HasUnusedSuffix() || std::ranges::count(copies.complete_disks, disk) == 0) continue;
+      if (!replay) {
+        PAIRKV_TRY(RecoverLog(*disk, runtime_.counters(), replay.emplace(runtime_)).status());
+      }
+      Bucket* bucket = replay->buckets().Find(id);
+      if (bucket != nullptr && ContinueCopy(*bucket, copies.suffix->view())) {
+        PAIRKV_TRY(StoreState(id, bucket->state));
+      }
+    }
+  }
+  return absl::OkStatus();
 }
 
 // No disk stores the count, and the last buckets may have no copy.
@@ -98,7 +145,8 @@ absl::StatusOr<uint32_t> DiskRecovery::InferBucketCount() const {
 // An acknowledged write is on two disks. So with all disks, one of them may even be an old copy.
 // With one disk missing, no later epoch can have been active without a marker on another disk.
 std::string DiskRecovery::ExplainDoubt(const BucketCopies& copies, size_t missing_disk_count) {
-  if (copies.copy_count == 0) return "no disk has a copy, so the backup has none of its keys";
+  if (copies.complete_disks.empty()) return "no disk has a copy, so the backup has none of its keys";
+  if (copies.HasUnusedSuffix()) return "its latest log entries continue a copy that no disk has";
   const bool has_two_copies =
       (missing_disk_count == 0 ? copies.copy_count : copies.latest_epoch_count) >= 2;
   if (missing_disk_count < 2 || IsPlanted(PlantedBug::kRecoveryTrustsTwoCopies)) {
@@ -111,6 +159,7 @@ std::string DiskRecovery::ExplainDoubt(const BucketCopies& copies, size_t missin
 
 absl::StatusOr<BackupResult> DiskRecovery::FinishBackup(size_t node_count) {
   if (buckets_.empty()) return absl::NotFoundError("no disk has a copy of any bucket");
+  if (!IsPlanted(PlantedBug::kRecoveryIgnoresSuffix)) PAIRKV_TRY(ApplySuffixes());
   PAIRKV_TRY_VALUE(bucket_count, InferBucketCount());
   buckets_.resize(bucket_count);
   PAIRKV_TRY(writer_.SetCluster(cluster_id_, bucket_count));

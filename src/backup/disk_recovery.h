@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "backup/backup_writer.h"
+#include "replication/bucket.h"
 #include "runtime/disk.h"
 #include "runtime/runtime.h"
-#include "store/bucket_state.h"
 
 namespace pairkv {
 
@@ -25,20 +25,28 @@ class DiskRecovery {
   // `writer` was opened for a full backup.
   DiskRecovery(Runtime& runtime, BackupWriter& writer) : runtime_(runtime), writer_(writer) {}
 
-  // `name` is for messages.
+  // `disk` stays open until FinishBackup returns. `name` is for messages.
   absl::StatusOr<DiskSummary> ReadDisk(Disk& disk, const std::string& name);
   // `node_count` is the number of nodes that the cluster had, including those without a disk.
   absl::StatusOr<BackupResult> FinishBackup(size_t node_count);
 
  private:
   struct BucketCopies {
-    CopyPosition best_position;
+    bool HasUnusedSuffix() const { return suffix != nullptr && suffix->end() > stored_position; }
+
+    CopyPosition stored_position;  // Of the state in the backup.
+    std::unique_ptr<LogSuffix> suffix;  // The log-only copy with the greatest position.
+    std::vector<Disk*> complete_disks;  // Those with a complete copy.
+    Epoch latest_epoch = 0;
     size_t copy_count = 0;
-    size_t latest_epoch_count = 0;  // Of the copies with the marker of `best_position`.
+    size_t latest_epoch_count = 0;  // Of the copies whose last marker is `latest_epoch`.
     std::string sample_key;
   };
 
-  absl::Status AddCopy(BucketId bucket, const BucketState& state);
+  absl::Status AddCopy(Disk& disk, Bucket& bucket);
+  absl::Status StoreState(BucketId bucket, const BucketState& state);
+  // Reads the disks again whose copies a log-only copy with a greater position may continue.
+  absl::Status ApplySuffixes();
   absl::StatusOr<uint32_t> InferBucketCount() const;
   // Returns "" if the best of `copies` has every acknowledged write.
   static std::string ExplainDoubt(const BucketCopies& copies, size_t missing_disk_count);
@@ -47,6 +55,7 @@ class DiskRecovery {
   BackupWriter& writer_;
   ClusterId cluster_id_ = 0;
   std::map<NodeId, std::string> disk_names_;
+  std::vector<Disk*> disks_;
   std::vector<BucketCopies> buckets_;
 };
 

@@ -94,6 +94,25 @@ absl::Status RunCreate(const CreateFlags& flags) {
   return absl::OkStatus();
 }
 
+absl::Status RunRestorePhases(ClusterProbe& probe, const RestoreOptions& options,
+                              const BackupReader& reader, RestoreJob& job) {
+  const ClientCoreOptions client_options{.seed_addresses = probe.settings().seed_addresses,
+                                         .password = probe.settings().password};
+  BackupRestorer restorer(probe.loop(), client_options, options, reader, job);
+  for (const RestorePhase phase : kRestorePhases) {
+    PAIRKV_TRY(RunInThreads([&](size_t thread_index) -> absl::Status {
+      if (thread_index == 0) {
+        return probe.Await<absl::Status>([&](auto done) { restorer.RunPhase(phase, std::move(done)); });
+      }
+      if (phase != RestorePhase::kWrite) return absl::OkStatus();
+      PAIRKV_TRY_VALUE(own_probe, ClusterProbe::Create(probe.settings()));
+      BackupRestorer writer(own_probe.loop(), client_options, options, reader, job);
+      return own_probe.Await<absl::Status>([&](auto done) { writer.RunPhase(phase, std::move(done)); });
+    }));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status RunRestore(const RestoreFlags& flags) {
   ProgressPrinter printer(flags.is_quiet);
   PAIRKV_TRY_VALUE(storage, OpenStorageForReading(flags.selection.directory));
@@ -111,27 +130,21 @@ absl::Status RunRestore(const RestoreFlags& flags) {
   printer.PrintLine("restoring {}", DescribeBackup(manifest));
   PAIRKV_TRY(VerifyBackup(reader, printer));
 
-  std::optional<BackupRestorer> restorer;
+  RestoreJob job(manifest, probe.loop().GenerateRandom());
   const ProgressTimer timer(probe.loop(), [&] {
-    if (!restorer) return;
-    printer.PrintLineIfDue("restored {} of {} buckets; wrote {}",
-                           restorer->progress().restored_bucket_count, manifest.bucket_count,
-                           FormatMegabytes(restorer->progress().written_bytes));
+    const RestoreProgress progress = job.GetProgress();
+    printer.PrintLineIfDue("restored {} of {} buckets; wrote {}", progress.restored_bucket_count,
+                           manifest.bucket_count, FormatMegabytes(progress.written_bytes));
   });
-  const auto status = probe.Await<absl::Status>([&](auto done) {
-    restorer.emplace(probe.loop(),
-                     ClientCoreOptions{.seed_addresses = probe.settings().seed_addresses,
-                                       .password = probe.settings().password},
-                     RestoreOptions{.timeout = std::chrono::seconds(flags.timeout_s)}, reader,
-                     std::move(done));
-  });
+  const absl::Status status =
+      RunRestorePhases(probe, {.timeout = std::chrono::seconds(flags.timeout_s)}, reader, job);
   if (absl::IsUnavailable(status)) {
     return absl::UnavailableError(
         fmt::format("{}; run the command with --backup {} to resume the restore",
                     std::string(status.message()), manifest.number));
   }
   PAIRKV_TRY(status);
-  const RestoreProgress& progress = restorer->progress();
+  const RestoreProgress progress = job.GetProgress();
   if (flags.connection.print_json) {
     Json json = ConvertBackupToJson(manifest);
     json.update({{"resumed", progress.is_resumed},

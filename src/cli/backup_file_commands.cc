@@ -5,7 +5,9 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <atomic>
 #include <filesystem>
+#include <future>
 #include <map>
 
 #include "backup/backup_catalog.h"
@@ -274,10 +276,26 @@ void PrintUnprovenBuckets(const BackupManifest& manifest) {
   }
 }
 
+absl::Status RunInThreads(absl::FunctionRef<absl::Status(size_t)> run) {
+  std::vector<std::future<absl::Status>> results;
+  for (size_t index = 1; index < std::min(std::thread::hardware_concurrency(), 4U); ++index) {
+    results.push_back(std::async(std::launch::async, run, index));
+  }
+  absl::Status status = run(0);
+  for (std::future<absl::Status>& result : results) status.Update(result.get());
+  return status;
+}
+
 absl::Status VerifyBackup(const BackupReader& reader, ProgressPrinter& printer) {
   const BackupManifest& manifest = reader.manifest();
-  const absl::Status status = reader.VerifyBuckets([&](size_t bucket_count) {
-    printer.PrintLineIfDue("verified {} of {} buckets", bucket_count, manifest.bucket_count);
+  std::atomic<BucketId> next_bucket = 0;
+  const absl::Status status = RunInThreads([&](size_t thread_index) -> absl::Status {
+    for (BucketId bucket = next_bucket++; bucket < manifest.bucket_count; bucket = next_bucket++) {
+      PAIRKV_TRY(reader.ReadBucket(bucket).status());
+      if (thread_index != 0) continue;
+      printer.PrintLineIfDue("verified {} of {} buckets", bucket, manifest.bucket_count);
+    }
+    return absl::OkStatus();
   });
   if (!absl::IsDataLoss(status)) return status;
   return absl::DataLossError(

@@ -27,6 +27,9 @@ nlohmann::ordered_json ConvertBackupToJson(const BackupManifest& manifest);
 void PrintNewBackup(const BackupResult& result, const ProgressPrinter& printer, bool prints_json,
                     const nlohmann::ordered_json& details);
 void PrintUnprovenBuckets(const BackupManifest& manifest);
+// Calls `run` with the index of each of up to four threads, where 0 is the calling one. Returns the
+// first failure.
+absl::Status RunInThreads(absl::FunctionRef<absl::Status(size_t)> run);
 absl::Status VerifyBackup(const BackupReader& reader, ProgressPrinter& printer);
 
 }  // namespace pairkv

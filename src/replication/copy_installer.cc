@@ -8,8 +8,12 @@
 namespace pairkv {
 namespace {
 
-// Returns the part of `suffix` after the last of its positions that `bucket` has or can roll back
-// to.
+CopyCode GetInstalledCode(const Bucket& bucket) {
+  return bucket.is_log_only ? CopyCode::kInstalledLogOnly : CopyCode::kInstalled;
+}
+
+}  // namespace
+
 std::optional<SuffixView> FindPartAfterFork(const Bucket& bucket, SuffixView suffix) {
   const std::vector<std::string>& undo_records = bucket.undo_records;
   const CopyPosition& position = bucket.position();
@@ -26,12 +30,6 @@ std::optional<SuffixView> FindPartAfterFork(const Bucket& bucket, SuffixView suf
   }
   return part;
 }
-
-CopyCode GetInstalledCode(const Bucket& bucket) {
-  return bucket.is_log_only ? CopyCode::kInstalledLogOnly : CopyCode::kInstalled;
-}
-
-}  // namespace
 
 CopyInstaller::Action CopyInstaller::ChooseAction(const ReceivedCopy& copy) const {
   const Member& self = context_.self;

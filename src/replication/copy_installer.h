@@ -23,6 +23,10 @@ struct ReceivedCopy {
   SuffixView suffix() const { return {start, entries}; }
 };
 
+// Returns the part of `suffix` after the last of its positions that `bucket` has or can roll back
+// to.
+std::optional<SuffixView> FindPartAfterFork(const Bucket& bucket, SuffixView suffix);
+
 class CopyInstaller {
  public:
   enum class Action {

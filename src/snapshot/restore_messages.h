@@ -14,7 +14,7 @@ struct RestoreState {
   // See KeyTable::ToClientVersion. It stays the first field.
   uint64_t version_offset = 0;
   uint64_t backup_id = 0;
-  // How many buckets of the backup are wholly restored. Only advances in bucket 0 of the cluster.
+  // At least this many buckets of the backup, from the first, are wholly restored.
   uint64_t restored_bucket_count = 0;
   bool is_complete = false;  // The bucket then ignores all further records.
   PAIRKV_FIELDS(version_offset, backup_id, restored_bucket_count, is_complete)

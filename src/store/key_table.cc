@@ -115,6 +115,7 @@ void KeyTable::Erase(const Record& record, uint64_t hash, LogIndex version) {
   const std::string_view key = record.GetKey();
   byte_count_ -= kRecordOverheadBytes + key.size();
   if (IsTokenKey(key)) --token_count_;
+  if (key == kRestoreStateKey) version_offset_ = 0;  // Its entry is rolled back.
   UpdateExpiry(key, record.GetView().expiry_ms, 0);
   last_delete_version_ = std::max(last_delete_version_, version);
   records_.Erase(record, hash);

@@ -20,10 +20,14 @@ class BackupRun {
         writer_(*BackupWriter::Open(storage, /*is_full=*/false)) {
     options.seed_addresses = ListNativeAddresses(cluster.nodes());
     creator_.emplace(process_, std::move(options), *writer_,
-                     [this](auto result) { result_ = std::move(result); });
+                     [this](auto result) {
+ result_ = std::move(result);
+ end_time_ = cluster_.simulation().now(); });
   }
 
   SimProcess& process() { return process_; }
+  bool is_done() const { return result_.has_value(); }
+  Time end_time() const { return end_time_; }
   CreateProgress GetProgress() const { return creator_->GetProgress(); }
 
   absl::StatusOr<BackupResult> WaitForResult() {
@@ -43,6 +47,7 @@ class BackupRun {
   SimProcess process_;
   std::unique_ptr<BackupWriter> writer_;
   std::optional<absl::StatusOr<BackupResult>> result_;
+  Time end_time_{};
   std::optional<BackupCreator> creator_;
 };
 

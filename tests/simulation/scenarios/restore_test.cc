@@ -45,13 +45,28 @@ struct RandomCluster {
 
   // Returns nullopt if the restore is interrupted after `timeout`.
   std::optional<absl::Status> Restore(const BackupReader& reader, Duration timeout = seconds(60)) {
-    std::optional<absl::Status> status;
-    const BackupRestorer restorer(cluster.driver(),
-                                  {.seed_addresses = ListNativeAddresses(cluster.nodes())},
-                                  {.request_bytes = 300, .node_window_bytes = 300}, reader,
-                                  [&](absl::Status value) { status = std::move(value); });
-    cluster.RunUntil([&] { return status.has_value(); }, timeout);
-    resume_count += restorer.progress().first_bucket > 0 ? 1 : 0;
+    const Time deadline = simulation.now() + timeout;
+    RestoreJob job(reader.manifest(), random.DrawBits());
+    std::deque<BackupRestorer> restorers;
+    absl::Status status;
+    for (const RestorePhase phase : kRestorePhases) {
+      size_t running_count = phase == RestorePhase::kWrite ? 2 : 1;
+      for (size_t count = running_count; count > 0; --count) {
+        restorers
+            .emplace_back(cluster.driver(),
+                          ClientCoreOptions{.seed_addresses = ListNativeAddresses(cluster.nodes())},
+                          RestoreOptions{.request_bytes = 300, .node_window_bytes = 300}, reader, job)
+            .RunPhase(phase, [&](const absl::Status& result) {
+              status.Update(result);
+              --running_count;
+            });
+      }
+      if (!cluster.RunUntil([&] { return running_count == 0; }, deadline - simulation.now())) {
+        return std::nullopt;
+      }
+      if (!status.ok()) break;
+    }
+    resume_count += job.GetProgress().first_bucket > 0 ? 1 : 0;
     return status;
   }
 
@@ -178,9 +193,10 @@ void RunRecoveryFromDisks(uint64_t seed, size_t missing_disk_count, size_t& prep
   MemoryBackupStorage storage;
   const auto writer = BackupWriter::Open(storage, /*is_full=*/true).value();
   DiskRecovery recovery(source.cluster.driver(), *writer);
+  std::vector<std::unique_ptr<Disk>> disks;
   for (size_t index = missing_disk_count; index < nodes.size(); ++index) {
-    const auto disk = nodes[index]->storage->OpenDisk(source.cluster.driver());
-    ASSERT_TRUE(recovery.ReadDisk(*disk, nodes[index]->name).ok());
+    disks.push_back(nodes[index]->storage->OpenDisk(source.cluster.driver()));
+    ASSERT_TRUE(recovery.ReadDisk(*disks.back(), nodes[index]->name).ok());
   }
   const absl::StatusOr<BackupResult> result = recovery.FinishBackup(nodes.size());
   if (missing_disk_count >= 2) {
@@ -201,6 +217,40 @@ void RunRecoveryFromDisks(uint64_t seed, size_t missing_disk_count, size_t& prep
   EXPECT_TRUE(status.ok()) << status.ToString();
 }
 
+// The primary fails, its successor commits with a log-only backup, and the successor's disk is lost.
+void RunRecoveryFromASuffix() {
+  Scenario scenario;
+  const std::string key = scenario.FindKeysOnSeparateNodes(1).front();
+  const std::string base_key = "{" + key + "}base";
+  scenario.Write(base_key, "base");
+  SimProgram& primary = scenario.GetPrimary(key);
+  SimProgram& successor = scenario.GetBackup(key);
+  scenario.BlockPath(primary.host, successor.host);
+  scenario.StartCall(2, {MakeSet(base_key, "never committed")}, {.timeout = milliseconds(10)});
+  scenario.cluster().RunFor(milliseconds(10));
+  scenario.cluster().set_frame_hook([](const SimFrame& frame) {
+    return frame.type == MessageType::kImageChunk ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  scenario.cluster().KillProgram(primary);
+  scenario.Write(key, "suffix");
+  ASSERT_TRUE(scenario.GetRoute(key).has_log_only_holder());
+
+  MemoryBackupStorage storage;
+  const auto writer = BackupWriter::Open(storage, /*is_full=*/true).value();
+  DiskRecovery recovery(scenario.cluster().driver(), *writer);
+  std::vector<std::unique_ptr<Disk>> disks;
+  for (SimProgram* node : scenario.cluster().nodes()) {
+    scenario.cluster().KillProgram(*node);
+    if (node == &successor) continue;
+    disks.push_back(node->storage->OpenDisk(scenario.cluster().driver()));
+    ASSERT_TRUE(recovery.ReadDisk(*disks.back(), node->name).ok());
+  }
+  ASSERT_TRUE(recovery.FinishBackup(disks.size() + 1).ok());
+  StoredValues values = ReadStoredValues(storage, 1).value();
+  EXPECT_EQ(values[key].value, "suffix");
+  EXPECT_EQ(values[base_key].value, "base");
+}
+
 void RunRecoveries(size_t missing_disk_count) {
   size_t prepared_count = 0;
   for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
@@ -209,6 +259,7 @@ void RunRecoveries(size_t missing_disk_count) {
   EXPECT_TRUE(prepared_count > 0 || missing_disk_count >= 2);
 }
 
+TEST(DiskRecoveryScenario, LogOnlyCopyContinuesItsBase) { RunRecoveryFromASuffix(); }
 TEST(DiskRecoveryScenario, AllDisksGiveEveryAcknowledgedWrite) { RunRecoveries(0); }
 TEST(DiskRecoveryScenario, OneMissingDiskLosesNothing) { RunRecoveries(1); }
 TEST(DiskRecoveryScenario, TwoMissingDisksProveNothing) { RunRecoveries(2); }
@@ -216,6 +267,7 @@ TEST(DiskRecoveryScenario, TwoMissingDisksProveNothing) { RunRecoveries(2); }
 #ifdef PAIRKV_PLANTED_BUGS
 TEST(RestoreScenario, FailsWithPlantedBugs) {
   ExpectFailureWithPlantedBug(PlantedBug::kRestoreKeepsVersions, RunChecksOfOldVersions);
+  ExpectFailureWithPlantedBug(PlantedBug::kRecoveryIgnoresSuffix, RunRecoveryFromASuffix);
   ExpectFailureWithPlantedBug(PlantedBug::kRecoveryTakesFirstCopy, [] { RunRecoveries(0); });
   ExpectFailureWithPlantedBug(PlantedBug::kRecoveryTrustsTwoCopies, [] { RunRecoveries(2); });
 }

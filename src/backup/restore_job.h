@@ -1,0 +1,52 @@
+// What the threads of one restore share. Every method is thread-safe.
+#ifndef PAIRKV_BACKUP_RESTORE_JOB_H_
+#define PAIRKV_BACKUP_RESTORE_JOB_H_
+
+#include <set>
+#include <mutex>
+#include <optional>
+
+#include "backup/backup_format.h"
+#include "snapshot/restore_messages.h"
+
+namespace pairkv {
+
+struct RestoreProgress {
+  bool is_resumed = false;
+  size_t first_bucket = 0;  // Of the backup. An earlier run has restored those before it.
+  size_t restored_bucket_count = 0;
+  uint64_t written_bytes = 0;
+};
+
+// Hands out the buckets of the backup in order, and tracks how many are wholly restored.
+class RestoreJob {
+ public:
+  // `random` chooses the version offset.
+  RestoreJob(const BackupManifest& manifest, uint64_t random);
+
+  // Its `restored_bucket_count` is that of the last checkpoint.
+  RestoreState GetState() const;
+  RestoreProgress GetProgress() const;
+
+  // Continues the interrupted restore that has left `state`. Precedes TakeNextBucket.
+  void ResumeRestore(const RestoreState& state);
+  // Returns nullopt if there is none left, or after CancelRestore.
+  std::optional<BucketId> TakeNextBucket();
+  // All records of `bucket` are committed. Returns true if GetState should be stored as a
+  // checkpoint.
+  bool FinishBucket(BucketId bucket, uint64_t written_bytes);
+  void CancelRestore();
+
+ private:
+  const uint32_t bucket_count_;
+  mutable std::mutex mutex_;
+  RestoreState state_;
+  RestoreProgress progress_;
+  BucketId next_bucket_ = 0;
+  std::set<BucketId> unfinished_buckets_;  // Before `next_bucket_`.
+  bool is_cancelled_ = false;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_BACKUP_RESTORE_JOB_H_
