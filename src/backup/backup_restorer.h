@@ -16,9 +16,9 @@ namespace pairkv {
 
 // Each phase starts after the previous one has succeeded.
 enum class RestorePhase : uint8_t {
-  kInspect,  // Every bucket is empty, or belongs to an interrupted restore of this backup.
-  kClaim,    // Bucket 0 gets the RestoreState, which excludes a concurrent restore.
-  kWrite,    // Several restorers may run it at once, and all of them must succeed.
+  kInspect,         // Every bucket is empty, or belongs to an interrupted restore of this backup.
+  kClaim,           // Bucket 0 gets the RestoreState, which excludes a concurrent restore.
+  kWrite,           // Several restorers may run it at once, and all of them must succeed.
   kCompleteOthers,  // The buckets after 0 get their final RestoreState.
   kCompleteFirst,
 };
@@ -70,7 +70,7 @@ class BackupRestorer {
   const BackupReader& reader_;
   RestoreJob& job_;
   RestorePhase phase_ = RestorePhase::kInspect;
-  DoneCallback done_;  // Null between phases.
+  DoneCallback done_;                                // Null between phases.
   std::map<BucketId, SourceBucket> source_buckets_;  // Those that are being written.
   std::deque<BucketRequest> queued_requests_;
   size_t running_count_ = 0;

@@ -73,7 +73,8 @@ absl::StatusOr<DiskRecovery::DiskSummary> DiskRecovery::ReadDisk(Disk& disk,
         fmt::format("{} and {} both belong to node {}", other->second, name, identity.node));
   }
   const std::vector<const Bucket*> buckets = replay.buckets().ListBuckets();
-  for (const Bucket* bucket : buckets) PAIRKV_TRY(AddCopy(disk, *replay.buckets().Find(bucket->id)));
+  for (const Bucket* bucket : buckets)
+    PAIRKV_TRY(AddCopy(disk, *replay.buckets().Find(bucket->id)));
   disks_.push_back(&disk);
   return DiskSummary{identity.node, buckets.size()};
 }
@@ -117,7 +118,8 @@ absl::Status DiskRecovery::ApplySuffixes() {
     std::optional<LogReplay> replay;
     for (BucketId id = 0; id < buckets_.size(); ++id) {
       const BucketCopies& copies = buckets_[id];
-      if (!copies.HasUnusedSuffix() || std::ranges::count(copies.complete_disks, disk) == 0) continue;
+      if (!copies.HasUnusedSuffix() || std::ranges::count(copies.complete_disks, disk) == 0)
+        continue;
       if (!replay) {
         PAIRKV_TRY(RecoverLog(*disk, runtime_.counters(), replay.emplace(runtime_)).status());
       }
@@ -145,7 +147,8 @@ absl::StatusOr<uint32_t> DiskRecovery::InferBucketCount() const {
 // An acknowledged write is on two disks. So with all disks, one of them may even be an old copy.
 // With one disk missing, no later epoch can have been active without a marker on another disk.
 std::string DiskRecovery::ExplainDoubt(const BucketCopies& copies, size_t missing_disk_count) {
-  if (copies.complete_disks.empty()) return "no disk has a copy, so the backup has none of its keys";
+  if (copies.complete_disks.empty())
+    return "no disk has a copy, so the backup has none of its keys";
   if (copies.HasUnusedSuffix()) return "its latest log entries continue a copy that no disk has";
   const bool has_two_copies =
       (missing_disk_count == 0 ? copies.copy_count : copies.latest_epoch_count) >= 2;

@@ -34,7 +34,7 @@ class DiskRecovery {
   struct BucketCopies {
     bool HasUnusedSuffix() const { return suffix != nullptr && suffix->end() > stored_position; }
 
-    CopyPosition stored_position;  // Of the state in the backup.
+    CopyPosition stored_position;       // Of the state in the backup.
     std::unique_ptr<LogSuffix> suffix;  // The log-only copy with the greatest position.
     std::vector<Disk*> complete_disks;  // Those with a complete copy.
     Epoch latest_epoch = 0;

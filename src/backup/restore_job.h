@@ -2,9 +2,9 @@
 #ifndef PAIRKV_BACKUP_RESTORE_JOB_H_
 #define PAIRKV_BACKUP_RESTORE_JOB_H_
 
-#include <set>
 #include <mutex>
 #include <optional>
+#include <set>
 
 #include "backup/backup_format.h"
 #include "snapshot/restore_messages.h"

@@ -102,12 +102,14 @@ absl::Status RunRestorePhases(ClusterProbe& probe, const RestoreOptions& options
   for (const RestorePhase phase : kRestorePhases) {
     PAIRKV_TRY(RunInThreads([&](size_t thread_index) -> absl::Status {
       if (thread_index == 0) {
-        return probe.Await<absl::Status>([&](auto done) { restorer.RunPhase(phase, std::move(done)); });
+        return probe.Await<absl::Status>(
+            [&](auto done) { restorer.RunPhase(phase, std::move(done)); });
       }
       if (phase != RestorePhase::kWrite) return absl::OkStatus();
       PAIRKV_TRY_VALUE(own_probe, ClusterProbe::Create(probe.settings()));
       BackupRestorer writer(own_probe.loop(), client_options, options, reader, job);
-      return own_probe.Await<absl::Status>([&](auto done) { writer.RunPhase(phase, std::move(done)); });
+      return own_probe.Await<absl::Status>(
+          [&](auto done) { writer.RunPhase(phase, std::move(done)); });
     }));
   }
   return absl::OkStatus();

@@ -50,7 +50,7 @@ enum class PlantedBug {
   kCutAppliesPartialVotes,      // A backup includes a one-round commit that lacks a prepare.
   kRecoveryTakesFirstCopy,      // A backup from disks does not compare the copies of a bucket.
   kRecoveryTrustsTwoCopies,     // It takes two copies as proof, however many disks are missing.
-  kRecoveryIgnoresSuffix,  // It leaves out the entries of a log-only copy.
+  kRecoveryIgnoresSuffix,       // It leaves out the entries of a log-only copy.
   kRestoreKeepsVersions,        // A restored cluster has no version offset.
   kSuffixStartsAtOwnPosition,   // A survivor omits the entries that its partner may lack.
   kStableBeforeSync,            // An entry counts as stable once the backup has it in memory.

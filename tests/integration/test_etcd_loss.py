@@ -19,17 +19,7 @@ def kill_control_plane(cluster):
     return [Path(member["data_dir"]) for member in manifest["etcd"]]
 
 
-def copy_keys(source, target):
-    for key in source.scan_iter():
-        if source.type(key) == b"hash":
-            target.hset(key, mapping=source.hgetall(key))
-        else:
-            target.set(key, source.get(key))
-        if (ttl_ms := source.pttl(key)) > 0:
-            target.pexpire(key, ttl_ms)
-
-
-def test_keys_can_be_copied_out_of_a_cluster_whose_etcd_is_empty(start_cluster):
+def test_keys_can_be_copied_out_of_a_cluster_whose_etcd_is_empty(start_cluster, tmp_path):
     cluster = start_cluster()
     cluster.wait_until_balanced()
     source = cluster.connect()
@@ -45,8 +35,10 @@ def test_keys_can_be_copied_out_of_a_cluster_whose_etcd_is_empty(start_cluster):
         node_log = cluster.directory / "node-0.log"
         wait_until(lambda: "belongs to cluster" in node_log.read_text())
 
-    target = start_cluster().connect()
-    copy_keys(source, target)
+    cluster.run("backup", "create", "--to", tmp_path / "backups")
+    target_cluster = start_cluster()
+    target_cluster.run("backup", "restore", "--from", tmp_path / "backups")
+    target = target_cluster.connect()
     assert target.dbsize() == source.dbsize()
     assert target.mget(values) == list(values.values())
     assert target.hgetall("hash") == {b"field": b"value"}

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "tests/latency_model/host_stalls.h"
+#include "tests/latency_model/model_backups.h"
 #include "tests/latency_model/model_load.h"
 #include "tests/simulation/cluster/convergence.h"
 #include "tests/simulation/cluster/trace.h"
@@ -41,6 +42,7 @@ struct ModelOptions {
   uint32_t fault_interval_s = 4;
   uint32_t config_latency_ms = 5;
   uint32_t poll_interval_us = 2000;
+  uint32_t backup_interval_s = 0;
   bool prints_counters = false;
 };
 
@@ -137,8 +139,11 @@ bool RunLoad(Simulation& simulation, const ModelOptions& options) {
        time += seconds(options.fault_interval_s)) {
     simulation.Schedule(warm_up + time, [&] { InjectFault(cluster, load, options, random); });
   }
+  ModelBackups backups(cluster, seconds(options.backup_interval_s));
+  if (options.backup_interval_s != 0) simulation.Schedule(warm_up, [&] { backups.StartBackups(); });
   if (!cluster.RunUntil([&] { return load.is_finished(); }, warm_up + duration + kStepTimeout))
     return false;
+  backups.PrintBackup();
   PrintReport(load);
   return true;
 }
@@ -192,6 +197,8 @@ int main(int argc, char** argv) {
                  "The latency of etcd; raise it for longer outages")
       ->check(CLI::Range(1, 400));
   app.add_option("--poll-interval-us", options.poll_interval_us, "As for `pairkv node`");
+  app.add_option("--backup-interval", options.backup_interval_s,
+                 "Seconds between backups; 0 for none");
   app.add_flag("--counters", options.prints_counters, "Print the counters of all processes");
   CLI11_PARSE(app, argc, argv);
   return pairkv::RunModel(options);

@@ -19,10 +19,10 @@ class BackupRun {
         process_(cluster.network(), "backup"),
         writer_(*BackupWriter::Open(storage, /*is_full=*/false)) {
     options.seed_addresses = ListNativeAddresses(cluster.nodes());
-    creator_.emplace(process_, std::move(options), *writer_,
-                     [this](auto result) {
- result_ = std::move(result);
- end_time_ = cluster_.simulation().now(); });
+    creator_.emplace(process_, std::move(options), *writer_, [this](auto result) {
+      result_ = std::move(result);
+      end_time_ = cluster_.simulation().now();
+    });
   }
 
   SimProcess& process() { return process_; }

@@ -55,7 +55,8 @@ struct RandomCluster {
         restorers
             .emplace_back(cluster.driver(),
                           ClientCoreOptions{.seed_addresses = ListNativeAddresses(cluster.nodes())},
-                          RestoreOptions{.request_bytes = 300, .node_window_bytes = 300}, reader, job)
+                          RestoreOptions{.request_bytes = 300, .node_window_bytes = 300}, reader,
+                          job)
             .RunPhase(phase, [&](const absl::Status& result) {
               status.Update(result);
               --running_count;
@@ -217,7 +218,8 @@ void RunRecoveryFromDisks(uint64_t seed, size_t missing_disk_count, size_t& prep
   EXPECT_TRUE(status.ok()) << status.ToString();
 }
 
-// The primary fails, its successor commits with a log-only backup, and the successor's disk is lost.
+// The primary fails, its successor commits with a log-only backup, and the successor's disk is
+// lost.
 void RunRecoveryFromASuffix() {
   Scenario scenario;
   const std::string key = scenario.FindKeysOnSeparateNodes(1).front();
