@@ -113,22 +113,8 @@ void AddClientOptions(CLI::App& group, BenchOptions& options) {
   AddNumber(group, "--clients", options.client_count, 0, 1e6,
             "Client instances; at least one for each thread");
   AddNumber(group, "--timeout", options.timeout_seconds, 0.1, 3600, "Seconds for each call");
-  AddChoice(group, "--home", options.client.home_policy,
-            {{"hottest", HomePolicy::kHottestKey}, {"first", HomePolicy::kFirstKey}},
-            "The key whose bucket coordinates a trade");
   group.add_option("--reservations", options.uses_reservations,
                    "Whether versioned trades take turns on a contended key");
-  AddChoice(group, "--backoff", options.client.backoff_policy,
-            {{"round-trip", BackoffPolicy::kRoundTrip},
-             {"none", BackoffPolicy::kNone},
-             {"exponential", BackoffPolicy::kExponential},
-             {"wait-for-unlock", BackoffPolicy::kWaitForUnlock}},
-            "The delay after a lock conflict");
-  AddChoice(group, "--overload", options.client.overload_policy,
-            {{"newest-first", OverloadPolicy::kNewestFirst},
-             {"oldest-first", OverloadPolicy::kOldestFirst},
-             {"unlimited", OverloadPolicy::kUnlimited}},
-            "Which calls start while the cluster is overloaded");
   group
       .add_option_function<int>(
           "--max-queue-delay-ms",
@@ -137,8 +123,6 @@ void AddClientOptions(CLI::App& group, BenchOptions& options) {
           },
           "Queueing time in a client beyond which it refuses new calls; by default 250")
       ->check(CLI::Range(1, 3'600'000));
-  AddNumber(group, "--max-requests-per-pair", options.client.max_requests_per_pair, 1, 1e6,
-            "Requests that a client has in flight to one pair of nodes");
 }
 
 void AddFaultOptions(CLI::App& group, FaultOptions& options) {

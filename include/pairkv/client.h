@@ -27,9 +27,21 @@ struct ClientOptions {
   size_t max_pending_calls = 16'384;
   // Under sustained overload the newest calls start first, and a call that has not started after
   // this time fails with Outcome::kUnavailable. It fails sooner behind hundreds of newer calls.
+  // Calls that take less than this time are never taken for an overload.
   std::chrono::milliseconds max_queue_delay{250};
-  // Connects to every node at the start, instead of on first use.
+  // Connects to every node at the start, which saves the first request to each a handshake. It is
+  // off because an idle client would hold a socket on every node. Turn it on if the client uses all
+  // nodes. See journal/route-discovery.md.
   bool connect_eagerly = false;
+};
+
+struct UpdateOptions {
+  // If not empty, the update applies at most once among all calls with this token, as with
+  // Transaction::SetToken. A later call returns the first final result, whatever its function adds.
+  // Other keys under the same token fail with ErrorCode::kTokenReused.
+  std::string token;
+  // For all reads and attempts together, at most 24 hours. 0 for ClientOptions::timeout.
+  std::chrono::milliseconds timeout{};
 };
 
 // Thread-safe; one instance serves a whole process. Transactions are atomic and strictly
@@ -63,9 +75,18 @@ class Client {
   // kConflict at the timeout. Only the `values` of a call that commits are known to be current and
   // consistent, so `update` must have no lasting side effects and must not keep their versions. It
   // runs on the calling thread, and may not set a token. The result's indexes refer to the
-  // operations that `update` added.
+  // operations that `update` added. A key that holds a hash gives ErrorCode::kWrongType.
   [[nodiscard]] virtual Result Update(const std::vector<std::string>& keys,
-                                      const UpdateFunction& update) = 0;
+                                      const UpdateFunction& update, UpdateOptions options) = 0;
+  [[nodiscard]] Result Update(const std::vector<std::string>& keys, const UpdateFunction& update) {
+    return Update(keys, update, {});
+  }
+  // Here `update` runs on the client's thread, under the rules of a ResultCallback.
+  virtual void UpdateAsync(std::vector<std::string> keys, UpdateFunction update,
+                           ResultCallback done, UpdateOptions options) = 0;
+  void UpdateAsync(std::vector<std::string> keys, UpdateFunction update, ResultCallback done) {
+    UpdateAsync(std::move(keys), std::move(update), std::move(done), {});
+  }
 
   // With kCommitted, results[0] has `found`, `value` and `version`.
   [[nodiscard]] Result Get(std::string key) {

@@ -3,15 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "client/backoff.h"
+#include "common/check.h"
+
 namespace pairkv {
 namespace {
-
-constexpr Duration kMaxTimeout = std::chrono::hours(24);
-constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(50);
-// A write whose reply misses the deadline turns a definite failure into kUnknown.
-constexpr Duration kReplyMargin = std::chrono::milliseconds(100);
 constexpr size_t kMaxIdleEncodeBufferBytes = size_t{256} << 10U;
-
 }  // namespace
 
 std::string CallContext::TakeEncodedBytes() {
@@ -20,15 +17,12 @@ std::string CallContext::TakeEncodedBytes() {
   return bytes;
 }
 
-Call::Call(CallContext& context, Duration timeout, bool is_single_attempt)
+Call::Call(CallContext& context, Duration timeout)
     : context_(context),
-      start_time_(context.runtime.GetTime()),
-      deadline_(
-          start_time_ +
-          std::min(timeout > Duration::zero() ? timeout : context.options.timeout, kMaxTimeout)),
-      is_single_attempt_(is_single_attempt) {
-  context.retry_budget.RecordCall();
-}
+      start_time_(context.now()),
+      deadline_(start_time_ +
+                std::min(timeout > Duration::zero() ? timeout : context.options.timeout,
+                         kMaxCallTimeout)) {}
 
 void Call::Finish() {
   CancelRetry();
@@ -36,13 +30,12 @@ void Call::Finish() {
   context_.calls.MarkFinished(*this);
 }
 
-void Call::ScheduleRetry(Duration delay, bool is_new_attempt) {
-  const Duration margin = std::min(kReplyMargin, (deadline_ - start_time_) / 8);
-  if (is_new_attempt &&
-      (is_single_attempt_ || context_.runtime.GetTime() + delay + margin >= deadline_)) {
-    StopRetrying();
-    return;
-  }
+void Call::ScheduleRetry(Duration delay) {
+  PAIRKV_CHECK(retry_timer_ == 0, "a retry is already scheduled; retry_count={}", retry_count_);
+  // A write whose reply misses the deadline turns a definite failure into kUnknown.
+  const Duration margin =
+      std::min(context_.tuning().repeat_interval / 2, (deadline_ - start_time_) / 8);
+  if (context_.now() + delay + margin >= deadline_) return StopRetrying();
   retry_timer_ = context_.runtime.Schedule(delay, [this] {
     retry_timer_ = 0;
     Retry();
@@ -50,14 +43,17 @@ void Call::ScheduleRetry(Duration delay, bool is_new_attempt) {
 }
 
 void Call::RetryWithBackoff(ReplyCode code) {
-  if (code == ReplyCode::kOverloaded && !context_.retry_budget.TrySpendRetry()) {
-    context_.runtime.counters().Increment("client_retry_budget_refusals");
-    Abort(ErrorCode::kNone);
-    return;
+  const Duration interval = context_.tuning().repeat_interval;
+  if (code != ReplyCode::kOverloaded) {
+    const Duration base = retry_count_ == 0 ? Duration::zero() : dispatcher().round_trip();
+    return ScheduleRetry(DrawBackoff(context_.runtime, base, retry_count_++, interval / 4));
   }
-  ScheduleRetry(
-      DrawBackoff(context_.runtime, dispatcher().round_trip(), retry_count_++, kMaxRetryDelay),
-      /*is_new_attempt=*/code != ReplyCode::kPending);
+  if (context_.now() - start_time_ < context_.options.max_queue_delay) {
+    const Duration delay = std::min(interval, (deadline_ - context_.now()) / 3);
+    return ScheduleRetry(delay + DrawBackoff(context_.runtime, delay, 0, delay));
+  }
+  context_.CountEvent("client_refused_calls");
+  Abort(ErrorCode::kNone);
 }
 
 void Call::CancelRetry() {

@@ -4,155 +4,76 @@
 #include <utility>
 
 #include "client/call.h"
+#include "common/check.h"
 
 namespace pairkv {
 namespace {
 
-// A call expires up to this much early, so that one scan serves many deadlines.
-constexpr Duration kMaxDeadlineSlack = std::chrono::milliseconds(10);
-constexpr Duration kMinEvictionAge = std::chrono::milliseconds(100);
-constexpr Duration kEvictionInterval = std::chrono::milliseconds(5);
-constexpr Duration kAdmissionPollInterval = std::chrono::milliseconds(10);
 constexpr size_t kMinGroupLimit = 8;
-constexpr size_t kMinDeferredLimit = 512;
+// The wait of this many calls is the only backoff of callers that repeat a refused call at once.
+constexpr size_t kMinWaitingLimit = 512;
+constexpr std::string_view kRefusalCounter = "client_refused_calls";
 
 }  // namespace
 
 CallTable::CallTable(Runtime& runtime, const ClientCoreOptions& options)
     : runtime_(runtime),
       options_(options),
-      refusal_counter_(runtime.counters().Get("client_refused_calls")),
-      deadline_timer_(runtime, [this] { ExpireCalls(); }),
-      admission_timer_(runtime, [this] { AdmitDeferredCalls(); }),
-      admission_poll_timer_(runtime, [this] { AdmitDeferredCalls(); }) {}
+      limit_(options.tuning.client.concurrency, options.max_queue_delay) {}
 
 CallTable::~CallTable() {
   *is_destroyed_ = true;
   for (const Runtime::TimerId timer : {finished_timer_, refused_timer_}) {
     if (timer != 0) runtime_.Cancel(timer);
   }
-  for (IntrusiveList<Call>* calls : {&running_, &finished_, &refused_}) {
+  for (IntrusiveList<Call>* calls : {&unfinished_, &finished_, &refused_}) {
     while (Call* call = calls->PopFront()) delete call;
   }
 }
 
 void CallTable::AddCall(std::unique_ptr<Call> owned_call) {
-  is_admitting_ = true;
-  const bool has_room = running_count_ < options_.max_pending_calls || MakeRoom();
   Call& call = *owned_call.release();
-  running_.PushBack(call.hook());
-  ++running_count_;
+  unfinished_.PushBack(call.entry().hook);
+  ++unfinished_count_;
   WatchDeadline(call.deadline());
+  is_starting_calls_ = true;
   if (call.Validate()) {
-    AdvanceWindow(call.start_time());
-    window_.RecordArrival();
-    if (!has_room) {
-      ++refusal_counter_;
-      DropCall(call);
-    } else if (ShouldDefer(call)) {
-      DeferCall(call);
-    } else if (is_started_) {
-      AdmitCall(call);
+    AdvanceTime(call.start_time());
+    const bool is_limited = limit_.size() == 0 || !call.IsContinuation();
+    if (is_limited) limit_.RecordArrival();
+    if (!ReserveSpace(call)) {
+      DropCall(call, kRefusalCounter);
+    } else if (!is_limited) {
+      call.Start();
+    } else if (waiting_.empty() && !limit_.is_full() && !limit_.is_overloaded()) {
+      StartCall(call);
+    } else {
+      waiting_.PushBack(call.entry().waiting_hook);
+      ++waiting_count_;
+      start_timer_.Defer();
     }
   }
-  is_admitting_ = false;
+  is_starting_calls_ = false;
 }
 
-bool CallTable::ShouldDefer(const Call& call) const {
-  return window_.is_limiting() && options_.overload_policy != OverloadPolicy::kUnlimited &&
-         !call.IsContinuation();
-}
-
-void CallTable::AdvanceWindow(Time now) {
-  const bool was_limiting = window_.is_limiting();
-  window_.AdvanceTime(now, running_count_, !deferred_.empty());
-  if (was_limiting || !window_.is_limiting()) return;
-  // The backlog from before the detection would delay every call that is admitted after it.
-  running_.ForEach([this](Call& call) {
-    if (!call.IsUnsent() || !ShouldDefer(call)) return;
-    call.CancelRequests();
-    window_.ReleaseSlot(std::exchange(call.admission().slot, 0));
-    DeferCall(call);
-  });
-}
-
-void CallTable::DeferCall(Call& call) {
-  deferred_.PushBack(call.admission().deferred_hook);
-  ++deferred_count_;
-  admission_timer_.Defer();
-}
-
-void CallTable::EndDeferral(Call& call) {
-  ListHook<Call>& hook = call.admission().deferred_hook;
-  if (!hook.is_linked()) return;
-  hook.Unlink();
-  if (--deferred_count_ == 0) has_overflowed_ = false;
-}
-
-// Newer calls keep overtaking those beyond the limit. Refusing them only after max_queue_delay,
-// when their memory has left the CPU cache, would saturate the client.
-bool CallTable::ShouldRefuseOldest(Time now) const {
-  const bool is_sustained = window_.IsSustained(now);
-  if (is_sustained && now - deferred_.front()->start_time() > options_.max_queue_delay) return true;
-  return (is_sustained || has_overflowed_) && IsNewestFirst() &&
-         deferred_count_ > std::max(kMinDeferredLimit, window_.size());
-}
-
-bool CallTable::IsNewestFirst() const {
-  return window_.is_limiting() && options_.overload_policy == OverloadPolicy::kNewestFirst;
-}
-
-void CallTable::AdmitCall(Call& call) {
-  EndDeferral(call);
-  call.admission().slot = window_.AcquireSlot();
-  call.admission().time = runtime_.GetTime();
-  call.Start();
-}
-
-void CallTable::AdmitDeferredCalls() {
-  const Time now = runtime_.GetTime();
-  AdvanceWindow(now);
-  is_admitting_ = true;
-  // Calls made at one time, such as the reads of one trade, are admitted together.
-  Time group_time = Time::min();
-  size_t excess_count = 0;
-  while (Call* call = IsNewestFirst() ? deferred_.back() : deferred_.front()) {
-    if (window_.is_full() && (call->start_time() != group_time ||
-                              ++excess_count > std::max(kMinGroupLimit, window_.size()))) {
-      admission_poll_timer_.Start(kAdmissionPollInterval);
-      break;
-    }
-    group_time = call->start_time();
-    AdmitCall(*call);
-  }
-  while (!deferred_.empty() && ShouldRefuseOldest(now)) {
-    ++refusal_counter_;
-    DropCall(*deferred_.front());
-  }
-  is_admitting_ = false;
-}
-
-void CallTable::DropCall(Call& call) {
-  window_.ReleaseSlot(std::exchange(call.admission().slot, 0));
-  call.Abort(ErrorCode::kNone);
-}
-
-void CallTable::StartCalls() {
-  if (std::exchange(is_started_, true)) return;
-  running_.ForEach([this](Call& call) { AdmitCall(call); });
+void CallTable::SetNodeCount(size_t node_count) {
+  limit_.set_node_count(std::max<size_t>(node_count, 1));
+  StartWaitingCalls();
 }
 
 void CallTable::AbortCalls(ErrorCode error) {
-  running_.ForEach([error](Call& call) { call.Abort(error); });
+  unfinished_.ForEach([error](Call& call) { call.Abort(error); });
 }
 
 void CallTable::MarkFinished(Call& call) {
-  --running_count_;
-  Admission& admission = call.admission();
-  EndDeferral(call);
-  window_.ReleaseSlot(admission.slot);
-  if (is_admitting_) [[unlikely]] {
-    refused_.PushBack(call.hook());
+  Entry& entry = call.entry();
+  PAIRKV_CHECK(!std::exchange(entry.is_finished, true), "a call has finished twice; age_ms={}",
+               ToMilliseconds(runtime_.GetTime() - call.start_time()));
+  --unfinished_count_;
+  EndWait(call);
+  limit_.ReleaseSlot(entry.slot);
+  if (is_starting_calls_) [[unlikely]] {
+    refused_.PushBack(entry.hook);
     if (refused_timer_ != 0) return;
     refused_timer_ = runtime_.Schedule(Duration::zero(), [this] {
       refused_timer_ = 0;
@@ -160,9 +81,9 @@ void CallTable::MarkFinished(Call& call) {
     });
     return;
   }
-  if (admission.slot != 0) window_.RecordAnswer(runtime_.GetTime() - admission.time);
-  if (!deferred_.empty()) admission_timer_.Defer();
-  finished_.PushBack(call.hook());
+  if (entry.slot != 0) limit_.RecordAnswer(runtime_.GetTime() - entry.slot_time);
+  if (!waiting_.empty()) start_timer_.Defer();
+  finished_.PushBack(entry.hook);
   if (finished_timer_ != 0) return;
   finished_timer_ = runtime_.Defer([this] {
     finished_timer_ = 0;
@@ -170,26 +91,68 @@ void CallTable::MarkFinished(Call& call) {
   });
 }
 
-// Calls that wait for a stalled pair would otherwise fill the table and block every other pair.
-bool CallTable::MakeRoom() {
-  if (!deferred_.empty()) {
-    has_overflowed_ = true;
-    ++refusal_counter_;
-    DropCall(*deferred_.front());
-    return true;
-  }
+void CallTable::AdvanceTime(Time now) {
+  limit_.AdvanceTime(
+      now, std::chrono::milliseconds(runtime_.GetUnixTimeMs()),
+      waiting_.empty() ? std::nullopt : std::optional(now - waiting_.front()->start_time()));
+}
+
+bool CallTable::ReserveSpace(const Call& call) {
+  const size_t max_count = options_.max_pending_calls;
+  if (unfinished_count_ <= max_count - max_count / 8) return true;
+  // The last eighth is kept for healthy pairs, since calls to a failed one leave only at a timeout.
+  if (limit_.size() != 0 && call.NeedsSuspectBucket()) return false;
+  if (unfinished_count_ <= max_count) return true;
+  if (!limit_.is_overloaded() || waiting_.empty()) return false;
+  limit_.RecordLostCall();
+  DropCall(*waiting_.front(), kRefusalCounter);
+  return true;
+}
+
+void CallTable::StartCall(Call& call) {
+  EndWait(call);
+  call.entry().slot = limit_.AcquireSlot();
+  call.entry().slot_time = runtime_.GetTime();
+  call.Start();
+}
+
+void CallTable::StartWaitingCalls() {
+  if (limit_.size() == 0) return;
   const Time now = runtime_.GetTime();
-  if (now < next_eviction_time_) return false;
-  next_eviction_time_ = now + kEvictionInterval;
-  const size_t target_count = options_.max_pending_calls - (options_.max_pending_calls + 7) / 8;
-  running_.ForEach([&](Call& call) {
-    if (running_count_ > target_count && now - call.start_time() >= kMinEvictionAge &&
-        call.IsEvictable()) {
-      runtime_.counters().Increment("client_evicted_calls");
-      DropCall(call);
+  AdvanceTime(now);
+  is_starting_calls_ = true;
+  // Calls made at one time, such as the reads of one trade, start together under overload.
+  Time group_time = Time::min();
+  size_t excess_count = 0;
+  while (Call* call = limit_.is_overloaded() ? waiting_.back() : waiting_.front()) {
+    if (limit_.is_full() && (!limit_.is_overloaded() || call->start_time() != group_time ||
+                             ++excess_count > std::max(kMinGroupLimit, limit_.size()))) {
+      round_timer_.Start(limit_.round_end_time() - now);
+      break;
     }
-  });
-  return running_count_ < options_.max_pending_calls;
+    group_time = call->start_time();
+    StartCall(*call);
+  }
+  // Newer calls keep overtaking these. Keeping all of them for max_queue_delay, until their memory
+  // has left the CPU cache, would saturate the client.
+  while (limit_.is_overload_sustained() && !waiting_.empty() &&
+         (waiting_count_ > std::max(kMinWaitingLimit, limit_.size()) ||
+          now - waiting_.front()->start_time() > options_.max_queue_delay)) {
+    DropCall(*waiting_.front(), kRefusalCounter);
+  }
+  is_starting_calls_ = false;
+}
+
+void CallTable::EndWait(Call& call) {
+  if (!call.entry().waiting_hook.is_linked()) return;
+  call.entry().waiting_hook.Unlink();
+  --waiting_count_;
+}
+
+void CallTable::DropCall(Call& call, std::string_view counter_name) {
+  runtime_.counters().Increment(counter_name);
+  limit_.ReleaseSlot(std::exchange(call.entry().slot, 0));
+  call.Abort(ErrorCode::kNone);
 }
 
 void CallTable::WatchDeadline(Time deadline) {
@@ -202,11 +165,11 @@ void CallTable::WatchDeadline(Time deadline) {
 void CallTable::ExpireCalls() {
   const Time now = runtime_.GetTime();
   Time earliest_deadline = Time::max();
-  running_.ForEach([&](Call& call) {
-    const Duration slack = std::min(kMaxDeadlineSlack, (call.deadline() - call.start_time()) / 64);
-    if (call.deadline() - slack <= now) {
-      runtime_.counters().Increment("client_timeouts");
-      DropCall(call);
+  unfinished_.ForEach([&](Call& call) {
+    // A call expires slightly early, so that one scan serves many deadlines.
+    if (call.deadline() - (call.deadline() - call.start_time()) / 256 <= now) {
+      if (call.entry().waiting_hook.is_linked()) limit_.RecordLostCall();
+      DropCall(call, "client_timeouts");
     } else {
       earliest_deadline = std::min(earliest_deadline, call.deadline());
     }
@@ -218,7 +181,7 @@ void CallTable::ExpireCalls() {
 void CallTable::DeliverResults(IntrusiveList<Call>& calls) {
   // Calls that finish during these callbacks have their own timer.
   IntrusiveList<Call> batch;
-  calls.ForEach([&](Call& call) { batch.PushBack(call.hook()); });
+  calls.ForEach([&](Call& call) { batch.PushBack(call.entry().hook); });
   const std::shared_ptr<const bool> is_destroyed = is_destroyed_;
   while (const std::unique_ptr<Call> call{batch.PopFront()}) {
     if (!*is_destroyed) call->InvokeCallback();

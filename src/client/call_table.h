@@ -1,13 +1,13 @@
-// Owns the unfinished calls of a client, admits them, enforces their deadlines and delivers their
-// results.
+// Owns the unfinished calls of a client, starts them within its ConcurrencyLimit, enforces their
+// deadlines and delivers their results.
 #ifndef PAIRKV_CLIENT_CALL_TABLE_H_
 #define PAIRKV_CLIENT_CALL_TABLE_H_
 
 #include <memory>
 
-#include "client/admission_window.h"
 #include "client/client_core.h"
 #include "client/intrusive_list.h"
+#include "policy/concurrency_limit.h"
 
 namespace pairkv {
 
@@ -18,65 +18,58 @@ class Call;
 class CallTable {
  public:
   // The table's state in each call.
-  struct Admission {
-    ListHook<Call> deferred_hook;
-    AdmissionWindow::Slot slot = 0;
-    Time time{};
+  struct Entry {
+    ListHook<Call> hook;
+    ListHook<Call> waiting_hook;
+    ConcurrencyLimit::Slot slot = 0;
+    Time slot_time{};
+    bool is_finished = false;
   };
 
   // `options` outlives the table.
   CallTable(Runtime& runtime, const ClientCoreOptions& options);
   ~CallTable();
 
-  // Takes `call`, and starts it unless StartCalls is still to come, the table is full, or the
-  // cluster is overloaded.
+  // Takes `call`, and starts it, queues it or refuses it.
   void AddCall(std::unique_ptr<Call> call);
-  // Starts every call, and from now on each new one. Does nothing the second time.
-  void StartCalls();
+  // Every call waits until this has been called for the first map.
+  void SetNodeCount(size_t node_count);
   void AbortCalls(ErrorCode error);
   // Moves `call` to the calls whose result is ready.
   void MarkFinished(Call& call);
 
  private:
-  bool ShouldDefer(const Call& call) const;
-  void AdvanceWindow(Time now);
-  void DeferCall(Call& call);
-  // Does nothing unless `call` is deferred.
-  void EndDeferral(Call& call);
-  // Is asked about the oldest deferred call.
-  bool ShouldRefuseOldest(Time now) const;
-  bool IsNewestFirst() const;
-  void AdmitCall(Call& call);
-  void AdmitDeferredCalls();
+  void AdvanceTime(Time now);
+  // Returns false if the table has no space for `call`.
+  bool ReserveSpace(const Call& call);
+  void StartCall(Call& call);
+  void StartWaitingCalls();
+  // Does nothing unless `call` is in `waiting_`.
+  void EndWait(Call& call);
   // Aborts `call` without counting it as answered.
-  void DropCall(Call& call);
-  bool MakeRoom();
+  void DropCall(Call& call, std::string_view counter_name);
   void WatchDeadline(Time deadline);
   void ExpireCalls();
   void DeliverResults(IntrusiveList<Call>& calls);
 
   Runtime& runtime_;
   const ClientCoreOptions& options_;
-  IntrusiveList<Call> running_;  // Oldest first.
-  size_t running_count_ = 0;
-  AdmissionWindow window_;
-  IntrusiveList<Call> deferred_;  // The running calls that wait for `window_`, oldest first.
-  size_t deferred_count_ = 0;
-  bool has_overflowed_ = false;  // The table was full since `deferred_` was last empty.
+  ConcurrencyLimit limit_;
+  IntrusiveList<Call> unfinished_;
+  size_t unfinished_count_ = 0;
+  IntrusiveList<Call> waiting_;  // The unfinished calls that have not started, oldest first.
+  size_t waiting_count_ = 0;
+  bool is_starting_calls_ = false;
   IntrusiveList<Call> finished_;
-  // Calls that finished during their admission. They are delivered one loop iteration later, so
+  // Calls that finished while `is_starting_calls_`. They are delivered one loop iteration later, so
   // that a callback that repeats a refused call cannot keep the loop from reading replies.
   IntrusiveList<Call> refused_;
-  bool is_started_ = false;
-  bool is_admitting_ = false;
   // Outlives a table that a callback destroys.
   const std::shared_ptr<bool> is_destroyed_ = std::make_shared<bool>(false);
-  Time next_eviction_time_{};
   Time next_deadline_ = Time::max();
-  uint64_t& refusal_counter_;
-  Timer deadline_timer_;
-  Timer admission_timer_;
-  Timer admission_poll_timer_;
+  Timer deadline_timer_{runtime_, [this] { ExpireCalls(); }};
+  Timer start_timer_{runtime_, [this] { StartWaitingCalls(); }};
+  Timer round_timer_{runtime_, [this] { StartWaitingCalls(); }};
   Runtime::TimerId finished_timer_ = 0;
   Runtime::TimerId refused_timer_ = 0;
 };

@@ -7,7 +7,7 @@
 #include "client/key_count_call.h"
 #include "client/query_call.h"
 #include "client/read_call.h"
-#include "client/write_call.h"
+#include "client/token_call.h"
 
 namespace pairkv {
 namespace {
@@ -22,14 +22,15 @@ class ClientCoreImpl final : public ClientCore, private Dispatcher::Observer {
 
   void Execute(std::vector<Operation> operations, CallOptions options,
                ResultCallback done) override {
-    const auto is_write = [](const Operation& operation) { return IsWrite(operation.code); };
-    if (options.token.empty() && std::none_of(operations.begin(), operations.end(), is_write)) {
-      calls_.AddCall(
-          std::make_unique<ReadCall>(context_, std::move(operations), options, std::move(done)));
+    std::unique_ptr<Call> call;
+    if (!options.token.empty()) {
+      call = CreateCall<TokenCall>(operations, options, done);
+    } else if (std::ranges::any_of(operations, IsWrite, &Operation::code)) {
+      call = CreateCall<WriteCall>(operations, options, done);
     } else {
-      calls_.AddCall(std::make_unique<WriteCall>(context_, std::move(operations),
-                                                 std::move(options), std::move(done)));
+      call = CreateCall<ReadCall>(operations, options, done);
     }
+    calls_.AddCall(std::move(call));
   }
 
   void QueryBucket(RequestKind kind, BucketId bucket, std::string body,
@@ -49,11 +50,19 @@ class ClientCoreImpl final : public ClientCore, private Dispatcher::Observer {
   const ClusterMap& GetMap() const override { return dispatcher_.map(); }
 
   uint8_t GetKeyHeat(std::string_view key) const override {
-    return context_.heat.GetHeat(key, context_.runtime.GetTime());
+    return context_.homes.GetWriteRate(key, context_.now());
   }
 
  private:
-  void OnMapChanged() override { calls_.StartCalls(); }
+  // Moves from each argument.
+  template <typename CallType>
+  std::unique_ptr<Call> CreateCall(std::vector<Operation>& operations, CallOptions& options,
+                                   ResultCallback& done) {
+    return std::make_unique<CallType>(context_, std::move(operations), std::move(options),
+                                      std::move(done));
+  }
+
+  void OnMapChanged() override { calls_.SetNodeCount(GetMap().nodes().size()); }
 
   void OnSeedFailed(const std::string& address, const absl::Status& reason) override {
     seed_error_ = absl::Status(reason.code(), absl::StrCat(address, ": ", reason.message()));

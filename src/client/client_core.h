@@ -16,37 +16,7 @@
 
 namespace pairkv {
 
-// Which bucket coordinates a transaction. See journal/home-selection.md.
-enum class HomePolicy : uint8_t {
-  kHottestKey,
-  // Off by default: it locks a hot key across a round trip whenever that key is not written first.
-  // It saves the heat lookups; turn it on only if the application orders its keys itself.
-  kFirstKey,
-};
-
-// The delay before a conflicting write is retried. See journal/conflict-backoff.md.
-enum class BackoffPolicy : uint8_t {
-  kRoundTrip,  // Uniform up to the observed round trip, doubling to 8 times that.
-  // Retries at once. Off: it causes up to 7 times the conflicts. For idle clusters only.
-  kNone,
-  // Uniform up to 1 ms, doubling to 128 ms. Off: slightly fewer conflicts, but old trades wait
-  // longest. For clients whose server load matters more than their worst latency.
-  kExponential,
-  // Reads the conflicting key, which waits for its lock. Off: no measured gain for the extra
-  // request. For locks that are held for many round trips.
-  kWaitForUnlock,
-};
-
-// Which calls start while the cluster is overloaded. See journal/overload.md.
-enum class OverloadPolicy : uint8_t {
-  kNewestFirst,
-  // Starts calls in their order of arrival. Off: every call then waits for max_queue_delay, so
-  // goodput is near 0. For clients without a latency objective.
-  kOldestFirst,
-  // Starts every call at once. Off: larger batches raise throughput, but goodput is near 0. For
-  // clients that only need throughput.
-  kUnlimited,
-};
+inline constexpr Duration kMaxCallTimeout = std::chrono::hours(24);
 
 // Which transactions commit in one round. See journal/one-round-commit.md.
 struct OneRoundOptions {
@@ -69,26 +39,27 @@ struct ClientCoreOptions {
   Duration token_retention = std::chrono::minutes(10);
   // Calls beyond this many unfinished ones fail at once with Outcome::kUnavailable.
   size_t max_pending_calls = 16'384;
-  // The most requests in flight to one (primary, backup) pair; further ones queue in the client.
-  // Two-phase commits that later ones have overtaken do not count.
-  size_t max_requests_per_pair = 256;
   // With this many requests in flight for each node, a read of one key asks the backup for its
   // confirmation, instead of leaving that to the primary. See journal/read-confirmation.md.
   // A read of several buckets counts two requests for each, and then uses a ReadBatch.
   size_t min_load_for_parallel_confirmation = 2;
   OneRoundOptions one_round;
-  // Under sustained overload, a call that has not started after this time is refused. So is a new
-  // call to one responsive pair whose queue is older than four times this.
+  // Calls that queue for longer may be an overload. In a lasting one, a call that has not started
+  // after this time is refused.
   Duration max_queue_delay = std::chrono::milliseconds(250);
   // Connects to every node as soon as the map names it, instead of on first use. It saves each
   // first request a handshake, and is off because an idle client would hold a socket on every
   // node. Turn it on in a client that uses all nodes. See journal/route-discovery.md.
   bool connect_eagerly = false;
-  HomePolicy home_policy = HomePolicy::kHottestKey;
-  BackoffPolicy backoff_policy = BackoffPolicy::kRoundTrip;
-  OverloadPolicy overload_policy = OverloadPolicy::kNewestFirst;
   std::shared_ptr<SharedMap> shared_map;  // Null for a private map.
   Tuning tuning;
+};
+
+// What the commit of an OptimisticUpdate with a token needs to know of that update.
+struct UpdateStep {
+  uint64_t digest = 0;   // Identifies the request in place of its operations, which vary.
+  size_t key_count = 0;  // A failure of one of this many leading checks is not final for the token.
+  ErrorCode read_error = ErrorCode::kNone;  // If set, the call only stores this failure.
 };
 
 struct CallOptions {
@@ -99,8 +70,9 @@ struct CallOptions {
   std::string token;
   Duration timeout{};  // 0 for ClientCoreOptions::timeout.
   // For speculative batches, which the caller splits on failure; not for calls with a token. The
-  // call ends with kConflict or kUnavailable instead of waiting for a failover or sending again.
-  // An attempt without a reply is still resolved. A read that fails validation is kConflict.
+  // call ends with kUnavailable instead of waiting for a failover, and with kConflict after a
+  // failed validation. An attempt without a reply is still resolved, and `retry_conflicts` still
+  // applies.
   bool single_attempt = false;
   // The caller will answer a failed kCheckVersion at once with a new call that checks for the
   // returned version. The home then reserves the key for that call; see journal/reservations.md.
@@ -114,6 +86,10 @@ struct CallOptions {
   // For a read of one bucket: the caller relies on the result only through a later kCheckVersion.
   // It saves the backup's confirmation, and may be stale; see journal/cpu-per-operation.md.
   bool is_checked_later = false;
+  // The keys are in stored form (protocol/keys.h), and the caller has checked the limits. The
+  // operations may include OpCode::kStoreResults.
+  bool has_stored_keys = false;
+  std::shared_ptr<const UpdateStep> update;  // Only with a token.
 };
 
 // Callbacks never run inside the call that takes them. The destructor drops pending callbacks,

@@ -15,7 +15,7 @@ KeyCountCall::KeyCountCall(CallContext& context, uint64_t max_bucket_key_count,
 void KeyCountCall::Start() {
   for (const NodeInfo& node : dispatcher().map().nodes()) {
     if (!node.is_up) continue;
-    dispatcher().Submit(requests_.emplace_back(static_cast<Handler&>(*this)),
+    dispatcher().Submit(requests_.emplace_back(static_cast<Handler&>(*this), this),
                         {.kind = RequestKind::kCountNodeKeys,
                          .body = body_,
                          .is_single_attempt = true,
@@ -25,7 +25,7 @@ void KeyCountCall::Start() {
 }
 
 void KeyCountCall::Abort(ErrorCode /*error*/) {
-  context().runtime.counters().Increment("client_key_count_fallbacks");
+  context().CountEvent("client_key_count_fallbacks");
   total_.primaries = {0, std::vector<BucketId>(dispatcher().map().bucket_count())};
   std::vector<BucketId>& buckets = total_.primaries.uncounted_buckets;
   std::iota(buckets.begin(), buckets.end(), BucketId{0});

@@ -17,13 +17,11 @@ class KeyCountCall final : public Call, private BucketRequest::Handler {
 
   void Start() override;
   void Abort(ErrorCode error) override;
-  bool IsEvictable() const override { return false; }
   void InvokeCallback() override { done_(std::move(total_.primaries)); }
 
  private:
   void OnReply(const Reply& reply) override;
   void CancelRequests() override;
-  void Retry() override {}
 
   void FinishIfAnswered();
 

@@ -17,8 +17,8 @@ LinkPool::LinkPool(Runtime& runtime, const ClientCoreOptions& options, const Clu
   for (const std::string& address : options.seed_addresses) {
     // With `client_id_`, a seed's channel and the same node's request channel would fence each
     // other.
-    seeds_.push_back(std::make_unique<NodeLink>(runtime, map, kNoNode, GenerateClientId(runtime),
-                                                options.password, handler));
+    seeds_.push_back(std::make_unique<NodeLink>(runtime, options, map, kNoNode,
+                                                GenerateClientId(runtime), handler));
     seeds_.back()->SetEndpoint(address, 0);
   }
 }
@@ -38,8 +38,7 @@ NodeLink* LinkPool::CreateLink(NodeId node) {
   const NodeInfo* info = map_.FindNode(node);
   if (info == nullptr) return nullptr;
   if (node >= links_.size()) links_.resize(node + 1);
-  links_[node] =
-      std::make_unique<NodeLink>(runtime_, map_, node, client_id_, options_.password, handler_);
+  links_[node] = std::make_unique<NodeLink>(runtime_, options_, map_, node, client_id_, handler_);
   links_[node]->SetEndpoint(info->address, info->incarnation);
   return links_[node].get();
 }

@@ -7,22 +7,19 @@
 namespace pairkv {
 namespace {
 
-// An attempt can be resolved for kResultRetention after the node_time_ms that preceded it, so
-// that value must be recent. A paused node also stops receiving requests after this time.
-constexpr Duration kMaxSilence = std::chrono::seconds(4);
-constexpr Duration kRefreshInterval = std::chrono::milliseconds(500);
-constexpr Duration kReconnectBase = std::chrono::milliseconds(10);
-constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(500);
-constexpr Duration kMaxLazyDelay = std::chrono::milliseconds(1);
+// A write can be resolved for kResultRetention after the node_time_ms that preceded it, so that
+// value must be recent.
+constexpr Duration kMaxNodeTimeAge = kResultRetention * 2 / 5;
 
 }  // namespace
 
-NodeLink::NodeLink(Runtime& runtime, const ClusterMap& map, NodeId node, uint64_t client_id,
-                   Password password, Handler& handler)
+NodeLink::NodeLink(Runtime& runtime, const ClientCoreOptions& options, const ClusterMap& map,
+                   NodeId node, uint64_t client_id, Handler& handler)
     : runtime_(runtime),
+      tuning_(options.tuning.client),
       map_(map),
       handler_(handler),
-      password_(std::move(password)),
+      password_(options.password),
       hello_{.target_node = node, .client_id = client_id},
       connect_timer_(runtime, [this] { Connect(); }) {}
 
@@ -39,7 +36,8 @@ void NodeLink::Disconnect() {
   channel_.reset();
   connect_timer_.Stop();
   ++hello_.generation;
-  refresh_timer_.Stop();
+  ping_timer_.Stop();
+  is_unresponsive_ = false;
   is_awaiting_map_ = false;
 }
 
@@ -61,27 +59,39 @@ bool NodeLink::PrepareToSend(bool is_idempotent) {
     Connect();
     return false;
   }
-  if (runtime_.GetTime() - last_receive_time_ <= kMaxSilence) [[likely]] {
-    return true;
+  if (is_unresponsive_) [[unlikely]] {
+    return false;
   }
-  if (refresh_timer_.is_running()) return false;
-  // Such a request is never resolved, and its reply has the node's time. It may wait for a lock,
-  // so a second request does not wait for that reply.
-  if (is_idempotent && !std::exchange(has_sent_during_silence_, true)) return true;
-  runtime_.counters().Increment("client_channel_refreshes");
-  SendRefresh();
+  if (is_idempotent || runtime_.GetTime() - last_receive_time_ <= kMaxNodeTimeAge) return true;
+  StartPinging();
   return false;
 }
 
-// The node may have dropped the connection without a reset. Only another send reveals that.
-void NodeLink::SendRefresh() {
-  RequestMap(/*wait_for_change=*/false);
-  refresh_timer_.Start(kRefreshInterval);
+bool NodeLink::CheckLiveness(Duration timeout) {
+  const Time now = runtime_.GetTime();
+  if (!is_open()) return false;
+  if (now - last_receive_time_ >= timeout) StartPinging();
+  is_unresponsive_ = ping_timer_.is_running() && now - first_ping_time_ >= timeout;
+  return !is_unresponsive_;
+}
+
+void NodeLink::StartPinging() {
+  if (ping_timer_.is_running()) return;
+  runtime_.counters().Increment("client_pings");
+  first_ping_time_ = runtime_.GetTime();
+  SendPing();
+}
+
+// The node may have dropped the connection without a reset, which only another send reveals. Any
+// node answers this request at once.
+void NodeLink::SendPing() {
+  Send({.kind = RequestKind::kConfirmEpoch});
+  ping_timer_.Start(tuning_.repeat_interval);
 }
 
 void NodeLink::SendOneWay(const Request& request, bool may_wait) {
   AppendFrame(lazy_output_, request);
-  may_wait ? lazy_timer_.Start(kMaxLazyDelay) : FlushLazyOutput();
+  may_wait ? lazy_timer_.Start(tuning_.max_outcome_delay) : FlushLazyOutput();
 }
 
 void NodeLink::FlushLazyOutput() {
@@ -130,8 +140,9 @@ void NodeLink::OnClose(Channel& /*channel*/, const absl::Status& reason) {
   const absl::Status reason_copy = reason;  // `reason` may belong to the channel.
   Disconnect();
   has_failed_ = true;
-  next_connect_time_ = runtime_.GetTime() + kReconnectBase / 10 +
-                       DrawBackoff(runtime_, kReconnectBase, failure_count_++, kMaxReconnectDelay);
+  const Duration base = tuning_.overdue_age.min;
+  next_connect_time_ = runtime_.GetTime() + base / 8 +
+                       DrawBackoff(runtime_, base, failure_count_++, 2 * tuning_.repeat_interval);
   handler_.OnLinkClosed(*this, reason_copy);
 }
 
@@ -139,9 +150,9 @@ void NodeLink::RecordNodeTime(uint64_t node_time_ms) {
   node_time_ms_ = node_time_ms;
   last_receive_time_ = runtime_.GetTime();
   failure_count_ = 0;
-  has_sent_during_silence_ = false;
-  if (!refresh_timer_.is_running()) return;
-  refresh_timer_.Stop();
+  if (!ping_timer_.is_running()) return;
+  ping_timer_.Stop();
+  is_unresponsive_ = false;
   handler_.OnLinkReady(*this);
 }
 

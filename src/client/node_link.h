@@ -1,10 +1,11 @@
-// A client's channel to one node: connecting on demand, reconnecting and refreshing.
+// A client's channel to one node: connecting on demand, reconnecting and pinging.
 #ifndef PAIRKV_CLIENT_NODE_LINK_H_
 #define PAIRKV_CLIENT_NODE_LINK_H_
 
 #include <memory>
 #include <string>
 
+#include "client/client_core.h"
 #include "protocol/channel.h"
 #include "protocol/client_messages.h"
 
@@ -22,9 +23,9 @@ class NodeLink final : private Channel::Handler {
     virtual void OnMapReply(const MapReply& reply) = 0;
   };
 
-  // `node` is kNoNode for a seed. `map` and `handler` outlive the link.
-  NodeLink(Runtime& runtime, const ClusterMap& map, NodeId node, uint64_t client_id,
-           Password password, Handler& handler);
+  // `node` is kNoNode for a seed. The references outlive the link.
+  NodeLink(Runtime& runtime, const ClientCoreOptions& options, const ClusterMap& map, NodeId node,
+           uint64_t client_id, Handler& handler);
 
   NodeId node() const { return hello_.target_node; }
   const std::string& address() const { return address_; }
@@ -38,11 +39,9 @@ class NodeLink final : private Channel::Handler {
   uint64_t generation() const { return hello_.generation; }
   uint64_t node_time_ms() const { return node_time_ms_; }
 
-  // Until then the node is not asked to confirm reads.
-  bool are_confirmations_suspended() const {
-    return runtime_.GetTime() < confirmation_resume_time_;
-  }
-  void set_confirmation_resume_time(Time time) { confirmation_resume_time_ = time; }
+  // Until then the node is in no ReadBatch.
+  Time batch_resume_time() const { return batch_resume_time_; }
+  void set_batch_resume_time(Time time) { batch_resume_time_ = time; }
 
   // Disconnects if either value differs from the previous call's.
   void SetEndpoint(const std::string& address, Incarnation incarnation);
@@ -52,6 +51,9 @@ class NodeLink final : private Channel::Handler {
   void Connect();
   // Returns true if Send is allowed. Otherwise OnLinkReady or OnLinkClosed follows.
   bool PrepareToSend(bool is_idempotent);
+  // Pings the node if it has sent nothing for `timeout`. Returns false if the link is not open, or
+  // if that ping is older than `timeout`; requests then wait in the client until the node answers.
+  bool CheckLiveness(Duration timeout);
   void Send(const Request& request) {
     if (!lazy_output_.empty()) FlushLazyOutput();
     channel_->Send(request);
@@ -68,11 +70,13 @@ class NodeLink final : private Channel::Handler {
   void OnOpen(Channel& channel) override;
   bool OnMessage(Channel& channel, MessageType type, std::string_view payload) override;
   void OnClose(Channel& channel, const absl::Status& reason) override;
-  void SendRefresh();
+  void StartPinging();
+  void SendPing();
   void FlushLazyOutput();
   void RecordNodeTime(uint64_t node_time_ms);
 
   Runtime& runtime_;
+  const ClientTuning& tuning_;
   const ClusterMap& map_;
   Handler& handler_;
   Password password_;
@@ -82,8 +86,9 @@ class NodeLink final : private Channel::Handler {
   std::unique_ptr<Channel> channel_;
   uint64_t node_time_ms_ = 0;
   Time last_receive_time_{};
-  Time confirmation_resume_time_ = Time::min();
-  bool has_sent_during_silence_ = false;
+  Time first_ping_time_{};
+  Time batch_resume_time_ = Time::min();
+  bool is_unresponsive_ = false;
   bool is_awaiting_map_ = false;
   bool wait_for_change_ = false;
   bool has_failed_ = false;
@@ -91,7 +96,7 @@ class NodeLink final : private Channel::Handler {
   Time next_connect_time_{};
   ByteBuffer lazy_output_;
   Timer connect_timer_;
-  Timer refresh_timer_{runtime_, [this] { SendRefresh(); }};  // Runs until a refresh is answered.
+  Timer ping_timer_{runtime_, [this] { SendPing(); }};  // Runs until the node answers.
   Timer lazy_timer_{runtime_, [this] { FlushLazyOutput(); }};
 };
 

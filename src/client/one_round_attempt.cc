@@ -4,18 +4,13 @@
 #include <utility>
 
 #include "client/operation_codec.h"
-#include "common/planted_bug.h"
+#include "common/check.h"
 
 namespace pairkv {
 namespace {
 
 // A larger prepare could still be in transit when the other buckets ask for its vote.
 constexpr size_t kMaxValueBytesInAll = size_t{256} << 10U;
-// With slower replies the nodes take the locks for stranded, and their recoveries add to the load.
-constexpr Duration kMaxRoundTrip = std::chrono::milliseconds(45);
-constexpr Duration kResolveInterval = std::chrono::milliseconds(10);
-// After a node has refused the request kind, as it does until its cluster is upgraded.
-constexpr Duration kSuspensionDuration = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -25,8 +20,8 @@ std::unique_ptr<OneRoundAttempt> OneRoundAttempt::TryStart(CallContext& context,
                                                            BucketId home,
                                                            BucketRequest::Handler& handler) {
   Dispatcher& dispatcher = context.dispatcher;
-  if (context.runtime.GetTime() < context.one_round_resume_time ||
-      dispatcher.round_trip() > kMaxRoundTrip ||
+  if (context.now() < context.one_round_resume_time ||
+      dispatcher.round_trip() > context.tuning().max_one_round_latency ||
       dispatcher.HasLoad(context.options.one_round.max_load)) {
     return nullptr;
   }
@@ -53,21 +48,16 @@ OneRoundAttempt::OneRoundAttempt(CallContext& context, BucketId home, OperationO
       home_(home),
       sequence_(++context.last_one_round_sequence),
       order_(std::move(order)),
-      parts_(groups.size()),
-      resolve_timer_(context.runtime, [this] {
-        for (Part& part : parts_) {
-          if (part.state == State::kResolveDue) SendResolve(part);
-        }
-      }) {
+      parts_(groups.size()) {
   for (size_t index = 0; index < groups.size(); ++index) {
     static_cast<Group&>(parts_[index]) = groups[index];
     parts_[index].attempt = this;
+    parts_[index].request.emplace(context, parts_[index], &parts_[index]);
   }
 }
 
 void OneRoundAttempt::CancelRequests() {
-  resolve_timer_.Stop();
-  for (Part& part : parts_) context_.dispatcher.Cancel(part.request);
+  for (Part& part : parts_) part.request->Cancel();
 }
 
 void OneRoundAttempt::SendPrepares(std::span<const Operation> operations) {
@@ -82,45 +72,33 @@ void OneRoundAttempt::SendPrepares(std::span<const Operation> operations) {
     for (uint32_t position = part.begin; position < part.end; ++position) {
       encoder.Write(ToView(operations[order_[position]]));
     }
-    context_.dispatcher.SendNow(part.request, RequestKind::kPrepare, part.bucket, buffer.view());
+    part.request->Submit(RequestKind::kPrepare, part.bucket, buffer.view(),
+                         /*is_single_attempt=*/true);
     buffer.Clear();
   }
 }
 
-void OneRoundAttempt::HandleReply(Part& part, const Reply& reply) {
-  const bool is_resolving = part.state == State::kResolving;
+void OneRoundAttempt::RecordVote(Part& part, const Reply& reply) {
+  PAIRKV_CHECK(part.vote == Vote::kPending, "bucket={} has voted twice", part.bucket);
   if (reply.code == ReplyCode::kOk) {
-    part.state = State::kPrepared;
-    part.body = reply.body;
-  } else if (IsPlanted(PlantedBug::kAbortOnLostReply) && reply.code == ReplyCode::kUnknown) {
-    RecordRefusal(part, {.code = ReplyCode::kNotApplied});
-  } else if (!is_resolving && reply.code == ReplyCode::kUnknown) {
-    context_.runtime.counters().Increment("client_one_round_resolves");
-    part.body = EncodeToString(part.request.attempt());
-    SendResolve(part);
-  } else if (!is_resolving || reply.code == ReplyCode::kNotApplied) {
-    RecordRefusal(part, reply);
-  } else if (reply.code == ReplyCode::kUnknown || reply.code == ReplyCode::kInvalid) {
-    part.state = State::kUnknown;
+    part.vote = Vote::kPrepared;
+    part.results = reply.body;
+  } else if (reply.code == ReplyCode::kUnknown) {
+    part.vote = Vote::kUnknown;
   } else {
-    part.state = State::kResolveDue;
-    resolve_timer_.Start(kResolveInterval);
+    RecordRefusal(part, reply);
   }
   ReplyIfDecided();
 }
 
-void OneRoundAttempt::SendResolve(Part& part) {
-  part.state = State::kResolving;
-  context_.dispatcher.Submit(part.request, {RequestKind::kResolve, part.bucket, part.body});
-}
-
 void OneRoundAttempt::RecordRefusal(Part& part, const Reply& reply) {
-  part.state = State::kRefused;
+  part.vote = Vote::kRefused;
   Reply refusal = reply;
   refusal.failed_index =
       order_[part.begin + std::min(reply.failed_index, part.end - part.begin - 1)];
+  // A node refuses the request kind until its cluster has left format 1.
   if (reply.code == ReplyCode::kInvalid && reply.error == ErrorCode::kInvalidOperation) {
-    context_.one_round_resume_time = context_.runtime.GetTime() + kSuspensionDuration;
+    context_.one_round_resume_time = context_.now() + context_.tuning().suspension_duration;
     refusal.code = ReplyCode::kNotApplied;
   }
   if (!is_aborted_ || refusal.failed_index < reply_.failed_index) {
@@ -134,7 +112,7 @@ void OneRoundAttempt::SendOutcome(bool is_commit) {
   ByteBuffer& buffer = context_.encode_buffer;
   Encoder(buffer).Write(FinishBody{home_, sequence_, is_commit});
   for (const Part& part : parts_) {
-    if (part.state == State::kRefused) continue;
+    if (part.vote == Vote::kRefused) continue;
     context_.dispatcher.SendWithoutReply(RequestKind::kFinish, part.bucket, buffer.view());
   }
   buffer.Clear();
@@ -143,17 +121,17 @@ void OneRoundAttempt::SendOutcome(bool is_commit) {
 void OneRoundAttempt::ReplyIfDecided() {
   // A failed check or an error waits for every vote. An earlier operation may fail too, and a
   // prepare that still waits for a lock would take its own after the call has returned.
-  const auto is_pending = [](const Part& part) { return part.state < State::kPrepared; };
+  const auto is_pending = [](const Part& part) { return part.vote == Vote::kPending; };
   if ((!is_aborted_ || IsDefiniteFailure(reply_.code)) && std::ranges::any_of(parts_, is_pending)) {
     return;
   }
   CancelRequests();
-  const auto is_prepared = [](const Part& part) { return part.state == State::kPrepared; };
+  const auto is_prepared = [](const Part& part) { return part.vote == Vote::kPrepared; };
   if (std::ranges::all_of(parts_, is_prepared)) {
-    context_.runtime.counters().Increment("client_one_round_commits");
+    context_.CountEvent("client_one_round_commits");
     SendOutcome(/*is_commit=*/true);
     ByteBuffer& buffer = context_.encode_buffer;
-    const auto get_results = [](const Part& part) { return std::string_view(part.body); };
+    const auto get_results = [](const Part& part) { return std::string_view(part.results); };
     if (!MergeGroupResults(order_, parts_, get_results, buffer)) reply_.code = ReplyCode::kUnknown;
     reply_.body = reply_body_ = context_.TakeEncodedBytes();
   } else if (!is_aborted_) {

@@ -8,7 +8,7 @@
 #include <string>
 
 #include "absl/container/fixed_array.h"
-#include "client/call.h"
+#include "client/write_request.h"
 #include "protocol/bucket_groups.h"
 
 namespace pairkv {
@@ -18,9 +18,8 @@ namespace pairkv {
 class OneRoundAttempt {
  public:
   // Sends the prepares. Returns null, having sent nothing, if the transaction does not qualify or
-  // one of its nodes is not ready. `handler` gets one reply, as to a RequestKind::kExecute; after
-  // kUnknown it is too late to resolve the attempt. `buckets` has the bucket of each operation, and
-  // contains `home`.
+  // one of its nodes is not ready. `handler` gets one reply, as from a WriteRequest. `buckets` has
+  // the bucket of each operation, and contains `home`.
   static std::unique_ptr<OneRoundAttempt> TryStart(CallContext& context,
                                                    std::span<const Operation> operations,
                                                    std::span<const BucketId> buckets, BucketId home,
@@ -42,23 +41,22 @@ class OneRoundAttempt {
   };
   using Groups = absl::InlinedVector<Group, 4>;
 
-  enum class State : uint8_t { kPreparing, kResolving, kResolveDue, kPrepared, kRefused, kUnknown };
+  enum class Vote : uint8_t { kPending, kPrepared, kRefused, kUnknown };
 
   struct Part final : Group, BucketRequest::Handler {
-    void OnReply(const Reply& reply) override { attempt->HandleReply(*this, reply); }
+    void OnReply(const Reply& reply) override { attempt->RecordVote(*this, reply); }
 
     OneRoundAttempt* attempt = nullptr;
-    State state = State::kPreparing;
-    BucketRequest request{*this};
-    std::string body;  // Of the resolve request, and then the results.
+    Vote vote = Vote::kPending;
+    std::optional<WriteRequest> request;
+    std::string results;
   };
 
   OneRoundAttempt(CallContext& context, BucketId home, OperationOrder order, const Groups& groups,
                   BucketRequest::Handler& handler);
 
   void SendPrepares(std::span<const Operation> operations);
-  void HandleReply(Part& part, const Reply& reply);
-  void SendResolve(Part& part);
+  void RecordVote(Part& part, const Reply& reply);
   void RecordRefusal(Part& part, const Reply& reply);
   void SendOutcome(bool is_commit);
   void ReplyIfDecided();
@@ -72,7 +70,6 @@ class OneRoundAttempt {
   bool is_aborted_ = false;
   Reply reply_;  // The refusal to report, with the index in the whole transaction.
   std::string reply_body_;
-  Timer resolve_timer_;
 };
 
 }  // namespace pairkv

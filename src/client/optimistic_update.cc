@@ -2,13 +2,42 @@
 
 #include <algorithm>
 #include <iterator>
+#include <numeric>
 #include <utility>
 
 #include "client/operation_codec.h"
 #include "common/planted_bug.h"
+#include "protocol/keys.h"
 #include "protocol/provisional_version.h"
 
 namespace pairkv {
+namespace {
+
+struct RunningUpdate {
+  ClientCore& client;
+  Runtime& runtime;
+  UpdateLoop loop;
+  Client::UpdateFunction update;
+  ClientCore::ResultCallback done;
+  size_t pending_count = 0;
+};
+
+// Returns false if the update has ended.
+bool StartCalls(const std::shared_ptr<RunningUpdate>& running) {
+  UpdateLoop::Calls calls = running->loop.BuildCalls(running->update, running->runtime.GetTime());
+  running->pending_count = calls.size();
+  for (size_t index = 0; index < calls.size(); ++index) {
+    running->client.Execute(std::move(calls[index].operations), std::move(calls[index].options),
+                            [running, index](Result result) {
+                              running->loop.RecordResult(index, std::move(result));
+                              if (--running->pending_count > 0 || StartCalls(running)) return;
+                              running->done(running->loop.TakeResult());
+                            });
+  }
+  return !calls.empty();
+}
+
+}  // namespace
 
 OptimisticUpdate::OptimisticUpdate(std::vector<std::string> keys)
     : keys_(std::move(keys)), values_(keys_.size()), checked_versions_(keys_.size()) {}
@@ -56,23 +85,84 @@ std::optional<size_t> OptimisticUpdate::RecordCommit(Result& result) {
   return std::nullopt;
 }
 
-Result RunOptimisticUpdate(OptimisticUpdate& state, const Client::UpdateFunction& update,
-                           absl::FunctionRef<std::optional<Result>(CallRequest)> execute) {
-  while (true) {
-    Transaction changes;
-    update(state.values(), changes);
-    // A token would make the first failed version check final.
-    if (!changes.token().empty()) return MakeInvalidResult(ErrorCode::kInvalidOperation);
-    std::optional<Result> result = execute(state.BuildCommit(changes.TakeOperations()));
-    if (!result) return {.outcome = Outcome::kConflict};
-    const std::optional<size_t> changed_index = state.RecordCommit(*result);
-    if (!changed_index) return *std::move(result);
-    if (!state.NeedsRead(*changed_index)) continue;
-    result = execute(state.BuildRead(*changed_index));
-    if (!result) return {.outcome = Outcome::kConflict};
-    if (!result->is_committed()) return *std::move(result);
-    state.RecordRead(*changed_index, std::move(result->results.front()));
+UpdateLoop::UpdateLoop(std::vector<std::string> keys, std::string token, Time start_time,
+                       Duration timeout)
+    : state_(std::move(keys)),
+      token_(std::move(token)),
+      deadline_(start_time + timeout),
+      min_commit_timeout_(timeout / 16),
+      read_indexes_(state_.keys().size()) {
+  std::iota(read_indexes_.begin(), read_indexes_.end(), 0);
+  if (token_.empty()) return;
+  // The operations of another transaction start with their count, which is not this.
+  const uint64_t digest = HashBytes(EncodeToString(kMaxOperationCount + 1, state_.keys()));
+  step_ = std::make_shared<UpdateStep>(UpdateStep{digest, state_.keys().size()});
+}
+
+UpdateLoop::Calls UpdateLoop::BuildCalls(const Client::UpdateFunction& update, Time now) {
+  // A commit that starts just before the deadline would end in kUnknown.
+  if (!result_ && deadline_ - now <= min_commit_timeout_) {
+    result_ = {.outcome = !token_.empty()     ? Outcome::kUnknown
+                          : has_failed_check_ ? Outcome::kConflict
+                                              : Outcome::kUnavailable};
   }
+  Calls calls;
+  if (result_) return calls;
+  for (const size_t index : read_indexes_) calls.push_back(state_.BuildRead(index));
+  if (calls.empty()) {
+    Transaction changes;
+    if (step_ == nullptr || step_->read_error == ErrorCode::kNone) update(state_.values(), changes);
+    // The token must not depend on the values.
+    if (!changes.token().empty()) {
+      result_ = MakeInvalidResult(ErrorCode::kInvalidOperation);
+      return calls;
+    }
+    CallRequest& commit = calls.emplace_back(state_.BuildCommit(changes.TakeOperations()));
+    commit.options.token = token_;
+    commit.options.update = step_;
+  }
+  for (CallRequest& call : calls) call.options.timeout = deadline_ - now;
+  return calls;
+}
+
+void UpdateLoop::RecordResult(size_t call_index, Result result) {
+  if (!read_indexes_.empty()) {
+    if (result.is_committed()) {
+      state_.RecordRead(read_indexes_[call_index], std::move(result.results.front()));
+    } else {
+      RecordReadFailure(std::move(result));
+    }
+    if (++finished_read_count_ < read_indexes_.size()) return;
+    finished_read_count_ = 0;
+    read_indexes_.clear();
+  } else if (const std::optional<size_t> changed_index = state_.RecordCommit(result)) {
+    has_failed_check_ = true;
+    if (state_.NeedsRead(*changed_index)) read_indexes_.push_back(*changed_index);
+  } else {
+    result_ = std::move(result);
+  }
+}
+
+Result UpdateLoop::TakeResult() { return std::exchange(result_, {}).value_or(Result{}); }
+
+// An earlier call with the token may have applied, and may have changed the key's type itself.
+void UpdateLoop::RecordReadFailure(Result result) {
+  if (step_ != nullptr && result.error == ErrorCode::kWrongType) {
+    step_->read_error = result.error;
+  } else if (step_ != nullptr && result.outcome != Outcome::kInvalid) {
+    result_ = {.outcome = Outcome::kUnknown};
+  } else {
+    result_ = std::move(result);
+  }
+}
+
+void StartUpdate(ClientCore& client, Runtime& runtime, UpdateLoop loop,
+                 Client::UpdateFunction update, ClientCore::ResultCallback done) {
+  const auto running = std::make_shared<RunningUpdate>(
+      RunningUpdate{client, runtime, std::move(loop), std::move(update), std::move(done)});
+  if (StartCalls(running)) return;
+  // An empty transaction delays the callback as any other call does.
+  client.Execute({}, {}, [running](const Result&) { running->done(running->loop.TakeResult()); });
 }
 
 }  // namespace pairkv

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "absl/container/inlined_vector.h"
-#include "absl/functional/function_ref.h"
 #include "client/client_core.h"
 #include "pairkv/client.h"
 
@@ -18,12 +17,13 @@ struct CallRequest {
   CallOptions options;
 };
 
-// The state of one update. It makes no calls, so that blocking and asynchronous callers share it:
-// execute BuildRead for every key, then BuildCommit until RecordCommit returns nullopt.
+// The values and versions of one update. Execute
+// BuildRead for every key, then BuildCommit until RecordCommit returns nullopt.
 class OptimisticUpdate {
  public:
   explicit OptimisticUpdate(std::vector<std::string> keys);
 
+  const std::vector<std::string>& keys() const { return keys_; }
   // The latest known value of each key.
   const std::vector<OperationResult>& values() const { return values_; }
   // Returns the version that the commit checks for, which may be a ProvisionalVersion.
@@ -50,9 +50,41 @@ class OptimisticUpdate {
   absl::InlinedVector<uint64_t, 4> checked_versions_;
 };
 
-// `state` has every read. `execute` returns nullopt once the time is up.
-Result RunOptimisticUpdate(OptimisticUpdate& state, const Client::UpdateFunction& update,
-                           absl::FunctionRef<std::optional<Result>(CallRequest)> execute);
+// One call of Client::Update. It makes no calls itself, so that both forms share it: execute all of
+// BuildCalls, pass each result to RecordResult, and repeat until BuildCalls returns nothing.
+class UpdateLoop {
+ public:
+  using Calls = absl::InlinedVector<CallRequest, 4>;
+
+  // `timeout` is positive, and counts from `start_time`. `token` may be empty.
+  UpdateLoop(std::vector<std::string> keys, std::string token, Time start_time, Duration timeout);
+
+  // Returns the reads that are due, or else runs `update` and returns the commit. Calls that start
+  // in one loop iteration are admitted together under overload.
+  Calls BuildCalls(const Client::UpdateFunction& update, Time now);
+  // `call_index` is the index in the latest BuildCalls.
+  void RecordResult(size_t call_index, Result result);
+  // Valid once BuildCalls has returned nothing.
+  Result TakeResult();
+
+ private:
+  void RecordReadFailure(Result result);
+
+  OptimisticUpdate state_;
+  const std::string token_;
+  const Time deadline_;
+  const Duration min_commit_timeout_;
+  std::shared_ptr<UpdateStep> step_;             // Only with a token.
+  absl::InlinedVector<size_t, 4> read_indexes_;  // Of the keys whose reads are due or running.
+  size_t finished_read_count_ = 0;
+  bool has_failed_check_ = false;
+  std::optional<Result> result_;
+};
+
+// Runs an UpdateLoop on `client`, whose thread also runs `update` and `done`. `done` never runs
+// inside this call, and not at all if `client` is destroyed first. `runtime` is that of `client`.
+void StartUpdate(ClientCore& client, Runtime& runtime, UpdateLoop loop,
+                 Client::UpdateFunction update, ClientCore::ResultCallback done);
 
 }  // namespace pairkv
 

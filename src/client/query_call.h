@@ -15,7 +15,6 @@ class QueryCall final : public Call, private BucketRequest::Handler {
 
   void Start() override;
   void Abort(ErrorCode error) override;
-  bool IsEvictable() const override { return !request_.is_in_flight(); }
   void InvokeCallback() override { done_(std::move(result_)); }
 
  private:
@@ -27,7 +26,7 @@ class QueryCall final : public Call, private BucketRequest::Handler {
   BucketId bucket_;
   std::string body_;
   ClientCore::BodyCallback done_;
-  BucketRequest request_{*this};
+  BucketRequest request_{*this, this};
   absl::StatusOr<std::string> result_;
 };
 
@@ -39,13 +38,9 @@ class MapWaitCall final : public Call {
 
   void Start() override { Finish(); }
   void Abort(ErrorCode error) override;
-  bool IsEvictable() const override { return false; }
   void InvokeCallback() override { done_(std::move(result_)); }
 
  private:
-  void CancelRequests() override {}
-  void Retry() override {}
-
   const absl::Status& seed_error_;
   absl::AnyInvocable<void(absl::Status)> done_;
   absl::Status result_;

@@ -1,6 +1,7 @@
 #include "client/read_batch.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/batched_read.h"
 
@@ -9,79 +10,95 @@ namespace {
 constexpr size_t kInitialBodyBytes = 256;
 }  // namespace
 
-ReadBatch::ReadBatch(Dispatcher& dispatcher, Handler& handler)
-    : dispatcher_(dispatcher), handler_(handler), nodes_(dispatcher.map().nodes().size()) {
-  for (NodeId node = 0; node < nodes_.size(); ++node) {
-    nodes_[node].batch = this;
-    nodes_[node].is_usable = dispatcher.MayConfirm(node);
-  }
-}
-
-bool ReadBatch::TryAdd(uint32_t read_id, BucketId bucket, std::string_view operations) {
-  const Route& route = dispatcher_.map().GetRoute(bucket);
-  const auto is_usable = [this](NodeId node) {
-    return node < nodes_.size() && nodes_[node].is_usable;
+bool ReadBatch::CanRead(CallContext& context, BucketId bucket) {
+  const Route& route = context.dispatcher.map().GetRoute(bucket);
+  const auto is_usable = [&](NodeId node) {
+    const NodeLink* link = context.dispatcher.links().GetLink(node);
+    return link != nullptr && !link->has_failed() && context.now() >= link->batch_resume_time();
   };
-  if (!route.is_active || !is_usable(route.primary.node) || !is_usable(route.backup.node)) {
-    return false;
-  }
-  AddItem(nodes_[route.primary.node], route, operations);
-  AddItem(nodes_[route.backup.node], route, {});
-  nodes_[route.primary.node].reads.push_back({read_id, route.epoch, route.backup.node});
-  return true;
+  return route.is_active && is_usable(route.primary.node) && is_usable(route.backup.node);
 }
 
-void ReadBatch::AddItem(NodeRequest& node, const Route& route, std::string_view operations) {
-  if (node.body.empty()) node.body.Reserve(kInitialBodyBytes);
-  Encoder(node.body).Write(BatchedReadItem{route.bucket, route.epoch, operations});
-  node.last_bucket = route.bucket;
-}
-
-bool ReadBatch::Submit() {
-  for (NodeId id = 0; id < nodes_.size(); ++id) {
-    NodeRequest& node = nodes_[id];
-    if (node.body.empty()) continue;
-    ++pending_count_;
-    dispatcher_.Submit(node.request, {.kind = RequestKind::kReadBuckets,
-                                      .bucket = node.last_bucket,
-                                      .body = node.body.view(),
-                                      .is_single_attempt = true,
-                                      .node = id});
+ReadBatch::ReadBatch(CallContext& context, Handler& handler, Reads reads)
+    : context_(context),
+      handler_(handler),
+      reads_(std::move(reads)),
+      requests_(AssignNodes()),
+      pending_count_(requests_.size()) {
+  for (uint32_t index = 0; index < reads_.size(); ++index) {
+    const Read& read = reads_[index];
+    const Route& route = context.dispatcher.map().GetRoute(read.bucket);
+    AddItem(requests_[read.primary_index], route.primary.node, read, read.operations);
+    AddItem(requests_[read.backup_index], route.backup.node, read, {});
+    requests_[read.primary_index].read_indexes.push_back(index);
   }
-  return pending_count_ > 0;
+  for (NodeRequest& request : requests_) {
+    request.batch = this;
+    context.dispatcher.Submit(request.request, request.content);
+  }
 }
 
 void ReadBatch::Cancel() {
-  for (NodeRequest& node : nodes_) dispatcher_.Cancel(node.request);
+  for (NodeRequest& request : requests_) context_.dispatcher.Cancel(request.request);
 }
 
-void ReadBatch::HandleReply(NodeRequest& node, const Reply& reply) {
-  node.is_confirmed = reply.code == ReplyCode::kOk;
-  if (node.is_confirmed) {
+size_t ReadBatch::AssignNodes() {
+  const ClusterMap& map = context_.dispatcher.map();
+  uint16_t node_count = 0;
+  absl::FixedArray<uint16_t, 256> numbers(map.nodes().size(), 0);  // By node ID: its index plus 1.
+  const auto assign_index = [&](NodeId node) {
+    if (numbers[node] == 0) numbers[node] = ++node_count;
+    return static_cast<uint16_t>(numbers[node] - 1);
+  };
+  for (Read& read : reads_) {
+    const Route& route = map.GetRoute(read.bucket);
+    read.epoch = route.epoch;
+    read.primary_index = assign_index(route.primary.node);
+    read.backup_index = assign_index(route.backup.node);
+  }
+  return node_count;
+}
+
+void ReadBatch::AddItem(NodeRequest& request, NodeId node, const Read& read,
+                        std::string_view operations) {
+  request.content = {RequestKind::kReadBuckets,  read.bucket, operations, /*is_idempotent=*/true,
+                     /*is_single_attempt=*/true, node};
+  if (reads_.size() > 1) {
+    if (request.body.empty()) request.body.Reserve(kInitialBodyBytes);
+    Encoder(request.body).Write(BatchedReadItem{read.bucket, read.epoch, operations});
+    request.content.body = request.body.view();
+  } else if (operations.empty()) {
+    request.content.kind = RequestKind::kConfirmEpoch;
+  } else {
+    // A read on its own may wait for a lock or a sync, which saves it a second request.
+    request.content.kind = RequestKind::kExecuteUnconfirmed;
+    request.content.node = kNoNode;
+  }
+}
+
+void ReadBatch::HandleReply(NodeRequest& request, const Reply& reply) {
+  request.is_confirmed = reply.code == ReplyCode::kOk;
+  if (request.is_confirmed) {
     Decoder decoder(reply.body);
-    for (Read& read : node.reads) {
-      BatchedReadResult result;
-      read.is_answered = decoder.Read(result) && !result.body.empty() &&
+    for (const uint32_t index : request.read_indexes) {
+      Read& read = reads_[index];
+      BatchedReadResult result{reply.failed_index, reply.read_stamp, reply.body};
+      read.is_answered = (reads_.size() == 1 || decoder.Read(result)) && !result.body.empty() &&
                          handler_.OnBatchedReply(read.id, read.epoch,
                                                  {.failed_index = result.settled_index,
                                                   .read_stamp = result.read_stamp,
                                                   .body = result.body});
     }
-  } else {
-    node.is_usable = false;
-    dispatcher_.SuspendConfirmations(static_cast<NodeId>(&node - nodes_.data()));
+  } else if (NodeLink* link = context_.dispatcher.links().FindLink(request.content.node)) {
+    // The primaries may still reach a backup that this client cannot.
+    context_.CountEvent("client_confirmations_abandoned");
+    link->set_batch_resume_time(context_.now() + context_.tuning().suspension_duration);
   }
-  if (--pending_count_ == 0) Finish();
-}
-
-void ReadBatch::Finish() {
+  if (--pending_count_ > 0) return;
   absl::InlinedVector<uint32_t, 8> failed_ids;
-  for (NodeRequest& node : nodes_) {
-    for (const Read& read : node.reads) {
-      if (!read.is_answered || !nodes_[read.backup].is_confirmed) failed_ids.push_back(read.id);
-    }
-    node.reads.clear();
-    node.body.Clear();
+  for (const Read& read : reads_) {
+    if (!read.is_answered || !requests_[read.backup_index].is_confirmed)
+      failed_ids.push_back(read.id);
   }
   handler_.OnBatchEnded(failed_ids);
 }

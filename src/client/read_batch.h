@@ -1,5 +1,8 @@
-// Reads of single keys in many buckets, with one request for each node. That request carries the
-// node's reads as a primary and its confirmations as a backup. See journal/multi-key-reads.md.
+// Reads of single keys that the client confirms at the backups. See journal/multi-key-reads.md.
+//
+// A later epoch starts only after the primary or the backup has fenced this one. So if both answer,
+// no later epoch had started when the read was sent. That is not enough for several keys of a
+// bucket, because the primary may evaluate them after it has been replaced.
 #ifndef PAIRKV_CLIENT_READ_BATCH_H_
 #define PAIRKV_CLIENT_READ_BATCH_H_
 
@@ -8,10 +11,11 @@
 
 #include "absl/container/fixed_array.h"
 #include "absl/container/inlined_vector.h"
-#include "client/dispatcher.h"
+#include "client/call.h"
 
 namespace pairkv {
 
+// Each node gets one request, with its reads as a primary and its confirmations as a backup.
 class ReadBatch {
  public:
   class Handler {
@@ -20,47 +24,51 @@ class ReadBatch {
     // `reply` has the code kOk and a committed value, whose epoch may not be confirmed yet. Returns
     // false if it is malformed.
     virtual bool OnBatchedReply(uint32_t read_id, Epoch epoch, const Reply& reply) = 0;
-    // The reads that are not in `failed_ids` were answered and confirmed. The batch is empty again.
+    // The reads that are not in `failed_ids` were answered and confirmed. May destroy the batch.
     virtual void OnBatchEnded(std::span<const uint32_t> failed_ids) = 0;
   };
 
-  ReadBatch(Dispatcher& dispatcher, Handler& handler);
+  struct Read {
+    uint32_t id = 0;
+    BucketId bucket = 0;
+    std::string_view operations;  // The encoded sequence of one operation.
+    // The batch sets the rest.
+    Epoch epoch = 0;
+    uint16_t primary_index = 0;  // These two are indexes of node requests.
+    uint16_t backup_index = 0;
+    bool is_answered = false;
+  };
+  using Reads = absl::InlinedVector<Read, 1>;
 
-  // `operations` is the encoded sequence of one operation. Returns false if the pair of `bucket`
-  // is not expected to answer.
-  bool TryAdd(uint32_t read_id, BucketId bucket, std::string_view operations);
-  // Returns false if the batch is empty.
-  bool Submit();
+  // Returns true if both members of the pair of `bucket` are expected to answer.
+  static bool CanRead(CallContext& context, BucketId bucket);
+
+  // Sends `reads`, of which there is at least one. CanRead is true of each.
+  ReadBatch(CallContext& context, Handler& handler, Reads reads);
   void Cancel();
 
  private:
-  struct Read {
-    uint32_t id = 0;
-    Epoch epoch = 0;
-    NodeId backup = kNoNode;
-    bool is_answered = false;
-  };
-
   struct NodeRequest final : BucketRequest::Handler {
     void OnReply(const Reply& reply) override { batch->HandleReply(*this, reply); }
 
     ReadBatch* batch = nullptr;
-    BucketId last_bucket = 0;  // The dispatcher follows its route.
-    bool is_usable = false;
+    BucketRequest::Content content;
     bool is_confirmed = false;
     ByteBuffer body;
-    absl::InlinedVector<Read, 8> reads;
-    BucketRequest request{*this};
+    absl::InlinedVector<uint32_t, 4> read_indexes;  // Of which the node is the primary.
+    BucketRequest request{*this, this};
   };
 
-  void AddItem(NodeRequest& node, const Route& route, std::string_view operations);
-  void HandleReply(NodeRequest& node, const Reply& reply);
-  void Finish();
+  // Sets the epoch and the indexes of each read, and returns the number of distinct nodes.
+  size_t AssignNodes();
+  void AddItem(NodeRequest& request, NodeId node, const Read& read, std::string_view operations);
+  void HandleReply(NodeRequest& request, const Reply& reply);
 
-  Dispatcher& dispatcher_;
+  CallContext& context_;
   Handler& handler_;
-  absl::FixedArray<NodeRequest, 0> nodes_;  // Indexed by node ID.
-  size_t pending_count_ = 0;
+  Reads reads_;
+  absl::FixedArray<NodeRequest, 2> requests_;
+  size_t pending_count_;
 };
 
 }  // namespace pairkv

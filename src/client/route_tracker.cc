@@ -9,22 +9,17 @@
 namespace pairkv {
 namespace {
 
-constexpr Duration kSeedInterval = std::chrono::milliseconds(100);
-constexpr Duration kPullJitter = std::chrono::milliseconds(20);
-constexpr Duration kMinPullInterval = std::chrono::milliseconds(100);
-constexpr Duration kMinPollInterval = std::chrono::milliseconds(5);
-// A long poll on a paused node looks like one without news. So once a request has stalled for this
-// long, another node is polled, and the stall is reported, at this interval.
-constexpr Duration kLongStallDuration = std::chrono::milliseconds(200);
-constexpr Duration kLongPollDuration = std::chrono::seconds(1);
+constexpr Duration kLongPollDuration = std::chrono::seconds(1);  // See MapRequest.
 constexpr uint32_t kUnansweredRoundsBeforeSeeds = 8;
 
 }  // namespace
 
 std::shared_ptr<SharedMap> CreateSharedMap() { return std::make_shared<SharedMap>(); }
 
-RouteTracker::RouteTracker(Runtime& runtime, SharedMap& shared, LinkPool& links, Callback on_change)
+RouteTracker::RouteTracker(Runtime& runtime, const ClientTuning& tuning, SharedMap& shared,
+                           LinkPool& links, Callback on_change)
     : runtime_(runtime),
+      tuning_(tuning),
       shared_(shared),
       links_(links),
       change_timer_(runtime,
@@ -42,7 +37,7 @@ RouteTracker::RouteTracker(Runtime& runtime, SharedMap& shared, LinkPool& links,
   } else if (shared_.change_timers.size() == 1) {
     Bootstrap();
   } else {
-    bootstrap_timer_.Start(kSeedInterval);
+    bootstrap_timer_.Start(GetRequestInterval());
   }
 }
 
@@ -67,8 +62,9 @@ void RouteTracker::SchedulePull(NodeId node, MapVersion version) {
   pull_node_ = node;
   pull_version_ = version;
   if (pull_timer_.is_running()) return;
+  const Duration max_jitter = GetRequestInterval() / 5;
   pull_timer_.Start(std::max(shared_.next_pull_time - runtime_.GetTime(), Duration::zero()) +
-                    DrawBackoff(runtime_, kPullJitter, 0, kPullJitter));
+                    DrawBackoff(runtime_, max_jitter, 0, max_jitter));
 }
 
 void RouteTracker::PullMap() {
@@ -76,7 +72,7 @@ void RouteTracker::PullMap() {
   if (pull_version_ <= shared_.map.version() || link == nullptr) return;
   // Another client of the map has just pulled.
   if (runtime_.GetTime() < shared_.next_pull_time) return SchedulePull(pull_node_, pull_version_);
-  shared_.next_pull_time = runtime_.GetTime() + kMinPullInterval;
+  shared_.next_pull_time = runtime_.GetTime() + GetRequestInterval();
   runtime_.counters().Increment("client_map_pulls");
   link->RequestMap(/*wait_for_change=*/false);
 }
@@ -84,25 +80,21 @@ void RouteTracker::PullMap() {
 void RouteTracker::WatchForChange(BucketId bucket, Duration stall_duration) {
   const Time now = runtime_.GetTime();
   const Route& route = shared_.map.GetRoute(bucket);
+  // A long poll on a paused node looks like one without news, so a long stall adds further nodes.
   const bool is_long_stall =
-      std::min(stall_duration, now - last_long_stall_time_) >= kLongStallDuration;
+      std::min(stall_duration, now - last_long_stall_time_) >= tuning_.repeat_interval;
   const bool has_open_poll = HasOpenPolls();
-  if (!is_long_stall && (has_open_poll || now - last_poll_time_ < kMinPollInterval)) return;
+  if (!is_long_stall && (has_open_poll || now - last_poll_time_ < tuning_.overdue_age.min / 4))
+    return;
   last_poll_time_ = now;
-  NodeLink* backup = links_.GetLink(route.backup.node);
-  if (backup != nullptr) backup->Connect();  // For the report, should the stall last.
-  if (is_long_stall) {
-    last_long_stall_time_ = now;
-    // Also for an inactive route, which may have been activated since. The backup checks that.
-    if (backup != nullptr) backup->ReportStall(bucket);
-  }
+  if (is_long_stall) last_long_stall_time_ = now;
   if (!has_open_poll) polled_links_.clear();
 
   // A new round polls two nodes, since one may be paused too. The members come last: if one of
   // them is congested, the polls of all its clients would keep it so.
   const bool has_other = PollNodeOutside(route, /*prefer_open=*/!has_open_poll);
   if (!has_other || (!has_open_poll && !PollNodeOutside(route, /*prefer_open=*/true))) {
-    if (backup != nullptr) PollNode(*backup);
+    if (NodeLink* backup = links_.GetLink(route.backup.node)) PollNode(*backup);
   }
   if (!has_other) {
     if (NodeLink* primary = links_.GetLink(route.primary.node)) PollNode(*primary);
@@ -117,7 +109,7 @@ void RouteTracker::HandleClosedLink(const NodeLink& link) {
 void RouteTracker::Bootstrap() {
   if (has_map()) return;
   PollNextSeed();
-  bootstrap_timer_.Start(kSeedInterval);
+  bootstrap_timer_.Start(GetRequestInterval());
 }
 
 void RouteTracker::PollNextSeed() {

@@ -17,7 +17,8 @@ struct SharedMap {
 class RouteTracker {
  public:
   // Starts fetching the first map. `on_change` runs deferred after any change of the map.
-  RouteTracker(Runtime& runtime, SharedMap& shared, LinkPool& links, Callback on_change);
+  RouteTracker(Runtime& runtime, const ClientTuning& tuning, SharedMap& shared, LinkPool& links,
+               Callback on_change);
   ~RouteTracker();
 
   void ApplyReply(const MapReply& reply);
@@ -29,11 +30,13 @@ class RouteTracker {
     }
   }
   // Keeps long polls open on other nodes. Call it repeatedly while a request to `bucket` stalls.
-  void WatchForChange(BucketId bucket, Duration stall_duration = {});
+  void WatchForChange(BucketId bucket, Duration stall_duration);
   void HandleClosedLink(const NodeLink& link);
 
  private:
   bool has_map() const { return shared_.map.bucket_count() != 0; }
+  // Of map pulls, and of the first requests to the seeds.
+  Duration GetRequestInterval() const { return tuning_.repeat_interval / 2; }
   void NotifyTrackers();
   void SchedulePull(NodeId node, MapVersion version);
   void PullMap();
@@ -47,6 +50,7 @@ class RouteTracker {
   NodeLink* ChooseNodeOutside(const Route& route, bool prefer_open);
 
   Runtime& runtime_;
+  const ClientTuning& tuning_;
   SharedMap& shared_;
   LinkPool& links_;
   Timer change_timer_;

@@ -5,6 +5,7 @@
 #include <span>
 #include <thread>
 #include <utility>
+#include <variant>
 
 #include "client/client_core.h"
 #include "client/operation_codec.h"
@@ -48,50 +49,70 @@ class ThreadedClient final : public Client {
     return SubmitForFuture(MakeRequest(std::move(transaction), /*retry_conflicts=*/true)).get();
   }
   void CommitAsync(Transaction transaction, ResultCallback done) override {
-    SubmitForCallback(MakeRequest(std::move(transaction), /*retry_conflicts=*/true),
-                      std::move(done));
+    Submit({MakeRequest(std::move(transaction), /*retry_conflicts=*/true),
+            ToCoreCallback(std::move(done))});
   }
   Result TryCommit(Transaction transaction) override {
     return SubmitForFuture(MakeRequest(std::move(transaction), /*retry_conflicts=*/false)).get();
   }
   void TryCommitAsync(Transaction transaction, ResultCallback done) override {
-    SubmitForCallback(MakeRequest(std::move(transaction), /*retry_conflicts=*/false),
-                      std::move(done));
+    Submit({MakeRequest(std::move(transaction), /*retry_conflicts=*/false),
+            ToCoreCallback(std::move(done))});
   }
 
-  Result Update(const std::vector<std::string>& keys, const UpdateFunction& update) override {
-    if (IsLoopThread()) return MakeInvalidResult(ErrorCode::kInvalidOperation);
-    const auto deadline = std::chrono::steady_clock::now() + timeout_;
-    OptimisticUpdate state(keys);
-    std::vector<std::future<Result>> reads;
-    reads.reserve(keys.size());
-    std::vector<Submission> submissions;
-    for (size_t index = 0; index < keys.size(); ++index) {
-      std::promise<Result> promise;
-      reads.push_back(promise.get_future());
-      submissions.push_back({state.BuildRead(index), FulfillPromise(std::move(promise))});
+  Result Update(const std::vector<std::string>& keys, const UpdateFunction& update,
+                UpdateOptions options) override {
+    if (IsLoopThread() || !IsValid(options)) return MakeInvalidResult(ErrorCode::kInvalidOperation);
+    const auto start_time = std::chrono::steady_clock::now();
+    const Duration timeout = GetTimeout(options);
+    UpdateLoop loop(keys, std::move(options.token), Time(), timeout);
+    while (true) {
+      const auto elapsed = std::chrono::steady_clock::now() - start_time;
+      UpdateLoop::Calls calls = loop.BuildCalls(update, std::chrono::duration_cast<Time>(elapsed));
+      if (calls.empty()) return loop.TakeResult();
+      std::vector<std::future<Result>> results;
+      std::vector<Submission> submissions;
+      for (CallRequest& call : calls) {
+        std::promise<Result> promise;
+        results.push_back(promise.get_future());
+        submissions.push_back({std::move(call), FulfillPromise(std::move(promise))});
+      }
+      EnqueueSubmissions(submissions);
+      for (size_t index = 0; index < results.size(); ++index) {
+        loop.RecordResult(index, results[index].get());
+      }
     }
-    // Calls that start in one loop iteration are admitted together under overload.
-    EnqueueSubmissions(submissions);
-    for (size_t index = 0; index < keys.size(); ++index) {
-      Result result = reads[index].get();
-      if (!result.is_committed()) return result;
-      state.RecordRead(index, std::move(result.results.front()));
-    }
-    return RunOptimisticUpdate(state, update, [&](CallRequest commit) -> std::optional<Result> {
-      commit.options.timeout =
-          std::chrono::duration_cast<Duration>(deadline - std::chrono::steady_clock::now());
-      // A commit that starts just before the deadline would end in kUnknown.
-      if (commit.options.timeout <= timeout_ / 16) return std::nullopt;
-      return SubmitForFuture(std::move(commit)).get();
-    });
+  }
+
+  void UpdateAsync(std::vector<std::string> keys, UpdateFunction update, ResultCallback done,
+                   UpdateOptions options) override {
+    Submit({AsyncUpdate{std::move(keys), std::move(update), std::move(options)},
+            ToCoreCallback(std::move(done))});
   }
 
  private:
+  struct AsyncUpdate {
+    std::vector<std::string> keys;
+    UpdateFunction function;
+    UpdateOptions options;
+  };
   struct Submission {
-    CallRequest request;
+    std::variant<CallRequest, AsyncUpdate> request;
     ClientCore::ResultCallback done;
   };
+
+  static bool IsValid(const UpdateOptions& options) {
+    return options.timeout.count() >= 0 &&
+           options.timeout <=
+               std::chrono::duration_cast<std::chrono::milliseconds>(kMaxCallTimeout);
+  }
+  Duration GetTimeout(const UpdateOptions& options) const {
+    return options.timeout.count() == 0 ? timeout_ : options.timeout;
+  }
+  static ClientCore::ResultCallback ToCoreCallback(ResultCallback done) {
+    if (done == nullptr) return [](const Result&) {};
+    return done;
+  }
 
   static CallRequest MakeRequest(Transaction transaction, bool retry_conflicts) {
     return {transaction.TakeOperations(),
@@ -111,18 +132,12 @@ class ThreadedClient final : public Client {
     if (IsLoopThread()) {
       promise.set_value(MakeInvalidResult(ErrorCode::kInvalidOperation));
     } else {
-      Submit(std::move(request), FulfillPromise(std::move(promise)));
+      Submit({std::move(request), FulfillPromise(std::move(promise))});
     }
     return future;
   }
 
-  void SubmitForCallback(CallRequest request, ResultCallback done) {
-    if (done == nullptr) done = [](const Result&) {};
-    Submit(std::move(request), std::move(done));
-  }
-
-  void Submit(CallRequest request, ClientCore::ResultCallback done) {
-    Submission submission{std::move(request), std::move(done)};
+  void Submit(Submission submission) {
     if (IsLoopThread()) return StartCall(std::move(submission));
     EnqueueSubmissions({&submission, 1});
   }
@@ -147,12 +162,25 @@ class ThreadedClient final : public Client {
 
   void StartCall(Submission submission) {
     ++pending_count_;
-    core_->Execute(std::move(submission.request.operations), std::move(submission.request.options),
-                   [this, done = std::move(submission.done)](Result result) mutable {
-                     done(std::move(result));
-                     --pending_count_;
-                     StopIfIdle();
-                   });
+    auto done = [this, done = std::move(submission.done)](Result result) mutable {
+      done(std::move(result));
+      --pending_count_;
+      StopIfIdle();
+    };
+    if (auto* call = std::get_if<CallRequest>(&submission.request)) {
+      return core_->Execute(std::move(call->operations), std::move(call->options), std::move(done));
+    }
+    auto& [keys, function, options] = std::get<AsyncUpdate>(submission.request);
+    if (function == nullptr || !IsValid(options)) {
+      loop_->Post([done = std::move(done)]() mutable {
+        done(MakeInvalidResult(ErrorCode::kInvalidOperation));
+      });
+      return;
+    }
+    const Duration timeout = GetTimeout(options);
+    StartUpdate(*core_, *loop_,
+                UpdateLoop(std::move(keys), std::move(options.token), loop_->GetTime(), timeout),
+                std::move(function), std::move(done));
   }
 
   void StopIfIdle() {
@@ -177,13 +205,13 @@ class ThreadedClient final : public Client {
 
 absl::Status ValidateOptions(const ClientOptions& options) {
   if (options.seed_addresses.empty()) return absl::InvalidArgumentError("seed_addresses is empty");
-  if (options.timeout.count() <= 0 || options.timeout > std::chrono::hours(24)) {
+  if (options.timeout.count() <= 0 || options.timeout > kMaxCallTimeout) {
     return absl::InvalidArgumentError("timeout must be between 1 ms and 24 hours");
   }
   if (options.token_retention.count() <= 0 || options.token_retention > std::chrono::years(1)) {
     return absl::InvalidArgumentError("token_retention must be between 1 ms and 1 year");
   }
-  if (options.max_queue_delay.count() <= 0 || options.max_queue_delay > std::chrono::hours(24)) {
+  if (options.max_queue_delay.count() <= 0 || options.max_queue_delay > kMaxCallTimeout) {
     return absl::InvalidArgumentError("max_queue_delay must be between 1 ms and 24 hours");
   }
   if (options.max_pending_calls == 0) return absl::InvalidArgumentError("max_pending_calls is 0");

@@ -1,4 +1,4 @@
-// What read-only and writing transactions share: validation, encoding and the choice of home.
+// What read-only and writing transactions share: validation, encoding and the result.
 #ifndef PAIRKV_CLIENT_TRANSACTION_CALL_H_
 #define PAIRKV_CLIENT_TRANSACTION_CALL_H_
 
@@ -11,37 +11,32 @@ namespace pairkv {
 
 class TransactionCall : public Call {
  public:
-  TransactionCall(CallContext& context, std::vector<Operation> operations,
-                  const CallOptions& options, ClientCore::ResultCallback done);
+  TransactionCall(CallContext& context, std::vector<Operation> operations, CallOptions options,
+                  ClientCore::ResultCallback done);
 
+  // Also converts the keys to their stored form.
+  bool Validate() override;
+  bool NeedsSuspectBucket() const final;
   void InvokeCallback() final { done_(std::move(result_)); }
 
  protected:
-  // With keys in stored form, once ValidateOperations has returned true.
+  std::vector<Operation>& operations() { return operations_; }
   const std::vector<Operation>& operations() const { return operations_; }
+  const CallOptions& options() const { return options_; }
 
-  // Finishes the call and returns false if an operation is not allowed.
-  bool ValidateOperations();
   BucketId ComputeKeyBucket(std::string_view key) const;
-  struct HomeChoice {
-    size_t operation_index = 0;
-    uint8_t max_heat = 0;  // Of all keys, if there are several.
-  };
-  // Chooses the operation of the hottest key, or that at `default_index` if none is hotter.
-  HomeChoice ChooseHomeOperation(size_t default_index) const;
   std::string EncodeOperations() const;
-  // Reads the result of operation `index` and records its heat. Returns false if it is malformed.
+  // Reads the result of the operation at `index`. Returns false if it is malformed.
   bool DecodeResult(Decoder& decoder, size_t index, OperationResult& result) const;
-  // Records the heat in a kConflict or kCheckFailed reply for operation `index`.
-  void RecordFailureHeat(const Reply& reply, size_t index) const;
-  // Finishes with kCommitted, unless the rest of `decoder` is not one result for each operation.
-  bool TryFinishCommitted(Decoder decoder);
+  // Records the write rate in `view`, which describes the key of the operation at `index`.
+  void RecordWriteRate(size_t index, const ResultView& view) const;
+  // As RetryWithBackoff, but ends a call with CallOptions::single_attempt.
+  void RetryAfterFailure(ReplyCode code);
   void FinishWith(Result result);
-  // Finishes the call and returns true if `bucket` cannot take another one.
-  bool RefuseIfOverloaded(BucketId bucket);
 
  private:
   std::vector<Operation> operations_;
+  const CallOptions options_;
   ClientCore::ResultCallback done_;
   Result result_;
 };

@@ -4,424 +4,244 @@
 #include <utility>
 
 #include "absl/container/flat_hash_set.h"
+#include "client/backoff.h"
 #include "client/operation_codec.h"
-#include "common/planted_bug.h"
-#include "protocol/keys.h"
+#include "common/check.h"
 
 namespace pairkv {
 namespace {
-
-// Probes run one after another, so a large transaction checks only some of its participants.
-constexpr size_t kMaxProbeCount = 6;
-// The deadline must not pass while a node waits for a lock, which would leave the outcome unknown.
-constexpr Duration kMinTimeForLockWait = std::chrono::milliseconds(250);
-constexpr size_t kMaxReservationCount = 4096;
-
+// The waits run one after another, so a large transaction awaits only some of its participants.
+constexpr size_t kMaxAwaitedBucketCount = 6;
 }  // namespace
 
-WriteCall::WriteCall(CallContext& context, std::vector<Operation> operations, CallOptions options,
-                     ClientCore::ResultCallback done)
-    : TransactionCall(context, std::move(operations), options, std::move(done)),
-      options_(std::move(options)) {}
-
-bool WriteCall::Validate() {
-  if (options_.token.size() > kMaxKeyBytes) {
-    FinishWith(MakeInvalidResult(ErrorCode::kKeyTooLarge));
-    return false;
-  }
-  return ValidateOperations();
-}
-
 bool WriteCall::IsContinuation() const {
-  return std::any_of(operations().begin(), operations().end(),
-                     [](const Operation& each) { return each.code == OpCode::kCheckVersion; });
+  return std::ranges::count(operations(), OpCode::kCheckVersion, &Operation::code) > 0;
 }
 
 void WriteCall::Start() {
-  if (!options_.token.empty()) {
-    token_ = std::make_unique<Token>(options_.token, EncodeOperations(),
-                                     context().options.token_retention);
-    Encoder encoder(context().encode_buffer);
-    encoder.Write(Token::kGuardOperationCount + operations().size());
-    token_->EncodeGuard(encoder);
-    for (const Operation& operation : operations()) encoder.Write(ToView(operation));
-    body_ = context().TakeEncodedBytes();
-  }
-  buckets_.clear();
-  for (const Operation& operation : operations())
-    buckets_.push_back(ComputeKeyBucket(operation.key));
-  ChooseHome();
-  if (!RefuseIfOverloaded(home_)) BeginAttempt();
+  for (const Operation& each : operations()) buckets_.push_back(ComputeKeyBucket(each.key));
+  // The record of a token needs the joined results.
+  may_use_one_round_ &= guard_count_ == 0;
+  validates_reads_ &= guard_count_ == 0;
+  Retry();
 }
 
 void WriteCall::Abort(ErrorCode error) {
-  // Without a sealed record, an earlier or concurrent call with the same token may have applied.
-  if (!options_.token.empty() || phase_ == Phase::kResolve ||
-      (phase_ == Phase::kOneRound && one_round_->may_commit()) ||
-      (phase_ == Phase::kExecute && request_.is_in_flight())) {
-    context().runtime.counters().Increment("client_unknown_outcomes");
+  if (write_.is_unresolved() || (state_ == State::kOneRound && one_round_->may_commit())) {
+    context().CountEvent("client_unknown_outcomes");
     FinishWith({.outcome = Outcome::kUnknown, .error = error});
   } else if (error != ErrorCode::kNone) {
     FinishWith(MakeInvalidResult(error));
-  } else if (has_conflicted_) {
-    FinishWith({.outcome = Outcome::kConflict, .failed_index = conflict_index_});
   } else {
-    FinishWith({.outcome = Outcome::kUnavailable});
-  }
-}
-
-bool WriteCall::IsEvictable() const {
-  // A call with a token ends in kUnknown, but resending it is safe.
-  return phase_ <= Phase::kExecute && !request_.is_in_flight();
-}
-
-void WriteCall::OnReply(const Reply& reply) {
-  switch (phase_) {
-    case Phase::kProbe:
-      return SendProbeOrAttempt();
-    case Phase::kExecute:
-      return HandleExecuteReply(reply);
-    case Phase::kOneRound:
-      return HandleOneRoundReply(reply);
-    case Phase::kResolve:
-      return HandleResolveReply(reply);
-    case Phase::kSeal:
-      return HandleSealReply(reply);
+    FinishWith({.outcome = conflict_index_ ? Outcome::kConflict : Outcome::kUnavailable,
+                .failed_index = conflict_index_.value_or(0)});
   }
 }
 
 void WriteCall::CancelRequests() {
-  dispatcher().Cancel(request_);
+  write_.Cancel();
+  if (wait_ != nullptr) dispatcher().Cancel(wait_->request);
   if (one_round_ != nullptr) one_round_->CancelRequests();
 }
 
 void WriteCall::Retry() {
-  if (phase_ != Phase::kExecute) return SendAuxiliaryRequest();
   ChooseHome();
-  BeginAttempt();
+  is_two_phase_ = false;
+  for (size_t index = 0; index < buckets_.size(); ++index) {
+    const BucketId bucket = buckets_[index];
+    if (bucket == home_) continue;
+    is_two_phase_ = true;
+    // Other callers wait for a reservation, and the read would wait for the call's own locks.
+    if (!has_reservation_ && awaited_indexes_.size() < kMaxAwaitedBucketCount &&
+        dispatcher().IsSuspect(bucket) && std::ranges::none_of(awaited_indexes_, [&](size_t other) {
+          return buckets_[other] == bucket;
+        })) {
+      awaited_indexes_.push_back(index);
+    }
+  }
+  ContinueAttempt();
 }
 
-// A call with a token can report its conflict only after storing it, so it cannot use Abort.
 void WriteCall::StopRetrying() {
-  if (!has_conflicted_) return Abort(ErrorCode::kNone);
-  FinishFailed({.outcome = Outcome::kConflict, .failed_index = conflict_index_});
+  EndAttempts({.outcome = conflict_index_ ? Outcome::kConflict : Outcome::kUnavailable,
+               .failed_index = conflict_index_.value_or(0)});
+}
+
+void WriteCall::OnReply(const Reply& reply) {
+  const State state = std::exchange(state_, State::kIdle);
+  PAIRKV_CHECK(state != State::kIdle, "an unexpected reply; home={}", home_);
+  if (state == State::kWaitingForBucket) return ContinueAttempt();
+  HandleOutcome(reply, std::min<size_t>(reply.failed_index, operations().size() - 1));
+}
+
+void WriteCall::LeaveIdleState(State new_state) {
+  PAIRKV_CHECK(state_ == State::kIdle, "home={} state={} new_state={}", home_,
+               static_cast<int>(state_), static_cast<int>(new_state));
+  state_ = new_state;
 }
 
 void WriteCall::ChooseHome() {
-  if (operations().empty()) {
-    home_ = ComputeKeyBucket(token_->key());
-    return;
+  validates_reads_ = validates_reads_ && ChooseUnusedHome();
+  if (validates_reads_) return;
+  // A retry that went to another home would leave the reserved key idle until a timeout.
+  std::optional<size_t> index;
+  if (options().retries_failed_check) index = context().homes.ClaimReservation(operations());
+  has_reservation_ = index.has_value();
+  if (!has_reservation_) {
+    const auto first_write =
+        std::find_if(operations().begin() + static_cast<ptrdiff_t>(guard_count_),
+                     operations().end(), [](const Operation& each) { return IsWrite(each.code); });
+    const size_t default_index =
+        std::min(static_cast<size_t>(first_write - operations().begin()), operations().size() - 1);
+    const HomeSelector::Choice choice =
+        context().homes.FindHottestKey(operations(), default_index, context().now());
+    index = choice.operation_index;
+    may_use_one_round_ &= choice.log2_write_rate <= context().options.one_round.max_heat;
   }
-  options_.validates_reads = options_.validates_reads && token_ == nullptr && ChooseUnusedHome();
-  if (options_.validates_reads) return;
-  has_reservation_ = options_.retries_failed_check && ClaimReservation();
-  if (has_reservation_) return;
-  const auto first_write = std::find_if(operations().begin(), operations().end(),
-                                        [](const Operation& each) { return IsWrite(each.code); });
-  const size_t default_index =
-      static_cast<size_t>(first_write - operations().begin()) % operations().size();
-  const HomeChoice choice = ChooseHomeOperation(default_index);
-  home_ = buckets_[choice.operation_index];
-  max_heat_ = choice.max_heat;
+  home_ = buckets_[*index];
 }
 
 bool WriteCall::ChooseUnusedHome() {
   const absl::flat_hash_set<BucketId> buckets(buckets_.begin(), buckets_.end());
   const size_t bucket_count = dispatcher().map().bucket_count();
   if (buckets.size() == bucket_count) return false;
-  shares_buckets_ = buckets.size() < operations().size();
   home_ = static_cast<BucketId>(context().runtime.GenerateRandom() % bucket_count);
   while (buckets.contains(home_)) home_ = static_cast<BucketId>((home_ + 1) % bucket_count);
   return true;
 }
 
-// A retry that went to another home would leave the reserved key idle until a timeout.
-bool WriteCall::ClaimReservation() {
-  if (context().reservations.empty()) return false;
-  for (const Operation& operation : operations()) {
-    if (operation.code == OpCode::kCheckVersion &&
-        context().reservations.erase({HashBytes(operation.key), operation.number}) > 0) {
-      home_ = ComputeKeyBucket(operation.key);
-      return true;
-    }
-  }
-  return false;
-}
-
-void WriteCall::RecordReservation(const Result& failure) {
-  if (kind_ != RequestKind::kExecuteOptimistic || failure.outcome != Outcome::kCheckFailed ||
-      operations().empty() || buckets_[failure.failed_index] != home_) {
-    return;
-  }
-  // Entries remain only where a caller gave up.
-  if (context().reservations.size() >= kMaxReservationCount) context().reservations.clear();
-  context().reservations.emplace(HashBytes(operations()[failure.failed_index].key),
-                                 failure.current.version);
-}
-
-void WriteCall::BeginAttempt() {
-  is_two_phase_ = false;
-  const auto consider_key = [&](std::string_view key, BucketId bucket) {
-    if (bucket == home_) return;
-    is_two_phase_ = true;
-    // Other callers wait for a reserved turn, and a probe would wait for the call's own locks.
-    if (has_reservation_ || probe_keys_.size() == kMaxProbeCount || !dispatcher().IsSuspect(bucket))
-      return;
-    const auto is_same_bucket = [&](std::string_view other) {
-      return ComputeKeyBucket(other) == bucket;
-    };
-    if (std::none_of(probe_keys_.begin(), probe_keys_.end(), is_same_bucket)) {
-      probe_keys_.push_back(key);
-    }
-  };
-  if (token_ != nullptr) consider_key(token_->key(), ComputeKeyBucket(token_->key()));
-  for (size_t index = 0; index < buckets_.size(); ++index) {
-    consider_key(operations()[index].key, buckets_[index]);
-  }
-  SendProbeOrAttempt();
-}
-
-void WriteCall::SendProbeOrAttempt() {
-  if (probe_keys_.empty()) {
+void WriteCall::ContinueAttempt() {
+  if (awaited_indexes_.empty()) {
     if (TryOneRoundAttempt()) return;
-    phase_ = Phase::kExecute;
+    LeaveIdleState(State::kExecuting);
     if (body_.empty()) body_ = EncodeOperations();
-    kind_ = ChooseRequestKind();
-    dispatcher().Submit(request_, {.kind = *kind_,
-                                   .bucket = home_,
-                                   .body = body_,
-                                   .is_idempotent = false,
-                                   .is_single_attempt = is_single_attempt(),
-                                   .is_two_phase = is_two_phase_});
-    return;
+    return write_.Submit(ChooseRequestKind(), home_, body_, options().single_attempt);
   }
-  if (is_single_attempt()) return Abort(ErrorCode::kNone);
-  context().runtime.counters().Increment("client_probes");
-  phase_ = Phase::kProbe;
-  const std::string_view key = probe_keys_.back();
-  probe_keys_.pop_back();
-  auxiliary_body_ = EncodeToString(size_t{1}, OperationView{.code = OpCode::kGetType, .key = key});
-  dispatcher().Submit(request_, {RequestKind::kExecute, ComputeKeyBucket(key), auxiliary_body_});
+  if (options().single_attempt) return StopRetrying();
+  LeaveIdleState(State::kWaitingForBucket);
+  context().CountEvent("client_bucket_waits");
+  const size_t index = awaited_indexes_.back();
+  awaited_indexes_.pop_back();
+  const OperationView read{.code = OpCode::kGetType, .key = operations()[index].key};
+  wait_.reset(new BucketWait{{*this, this}, EncodeToString(size_t{1}, read)});
+  dispatcher().Submit(wait_->request, {RequestKind::kExecute, buckets_[index], wait_->body});
 }
 
 bool WriteCall::TryOneRoundAttempt() {
-  // The record of a token needs the joined results.
-  if (!is_two_phase_ || kind_ || token_ != nullptr || has_reservation_ ||
-      options_.validates_reads || max_heat_ > context().options.one_round.max_heat) {
+  if (!std::exchange(may_use_one_round_, false) || !is_two_phase_ || has_reservation_ ||
+      validates_reads_) {
     return false;
   }
   one_round_ = OneRoundAttempt::TryStart(context(), operations(), buckets_, home_, *this);
-  if (one_round_ == nullptr) return false;
-  phase_ = Phase::kOneRound;
-  kind_ = RequestKind::kPrepare;
-  return true;
+  if (one_round_ != nullptr) LeaveIdleState(State::kOneRound);
+  return one_round_ != nullptr;
 }
 
 RequestKind WriteCall::ChooseRequestKind() const {
-  if (options_.validates_reads) {
-    return shares_buckets_ ? RequestKind::kExecuteValidatedByKey : RequestKind::kExecuteValidated;
-  }
-  if (options_.retries_failed_check) return RequestKind::kExecuteOptimistic;
-  // A timed retry rarely finds a key free that a merged pipeline locks again and again.
-  const bool waits_for_lock = conflict_count_ > 0 && !is_two_phase_ && !uses_basic_kinds_ &&
-                              deadline() - context().runtime.GetTime() > kMinTimeForLockWait;
+  if (validates_reads_) return RequestKind::kExecuteValidatedByKey;
+  if (options().retries_failed_check) return RequestKind::kExecuteOptimistic;
+  // A timed retry rarely finds a key free that a merged pipeline locks again and again. The
+  // deadline must not pass during the node's wait, which would leave the outcome unknown.
+  const bool waits_for_lock = conflict_count_ > 0 && !is_two_phase_ &&
+                              deadline() - context().now() > context().tuning().repeat_interval;
   return waits_for_lock ? RequestKind::kExecuteAfterConflict : RequestKind::kExecute;
 }
 
-void WriteCall::HandleOneRoundReply(const Reply& reply) {
-  if (reply.code == ReplyCode::kUnknown) return Abort(ErrorCode::kNone);
-  phase_ = Phase::kExecute;
-  if (reply.code == ReplyCode::kNotApplied) return ScheduleRetry(Duration::zero());
-  HandleExecuteReply(reply);
-}
-
-void WriteCall::SendAuxiliaryRequest() {
-  if (phase_ == Phase::kResolve) {
-    dispatcher().Submit(request_, {RequestKind::kResolve, home_, auxiliary_body_});
-  } else {
-    dispatcher().Submit(request_,
-                        {RequestKind::kExecute, ComputeKeyBucket(token_->key()), auxiliary_body_});
-  }
-}
-
-void WriteCall::HandleExecuteReply(const Reply& reply) {
-  if (TryFallBackToBasicKind(reply)) return;
-  has_conflicted_ &= reply.code == ReplyCode::kConflict;
-  if (reply.code > ReplyCode::kInvalid) {
-    aborted_homes_.insert(home_);
-    RecordAbort();
-  }
+void WriteCall::HandleOutcome(const Reply& reply, size_t failed_index) {
+  conflict_index_.reset();
   switch (reply.code) {
     case ReplyCode::kOk:
-      return FinishCommitted(reply.body);
+      return HandleCommit(reply.body);
     case ReplyCode::kConflict:
-      HandleConflict(reply);
-      return RecordAbort();
+      return HandleConflict(reply, failed_index);
     case ReplyCode::kCheckFailed:
-    case ReplyCode::kInvalid: {
-      const size_t index = ToUserIndex(reply.failed_index);
-      std::optional<Result> failure = ConvertFailure(reply, index);
-      if (!failure) return Abort(ErrorCode::kNone);
-      if (token_ != nullptr && reply.code == ReplyCode::kCheckFailed && reply.failed_index == 0) {
-        return FinishFromRecord(failure->current.value);
-      }
-      RecordFailureHeat(reply, index);
-      RecordReservation(*failure);
-      return FinishFailed(*std::move(failure));
-    }
+    case ReplyCode::kInvalid:
+      return HandleFailure(reply, failed_index);
     case ReplyCode::kUnavailable:
-      // `failed_index` names the participant that did not vote.
-      if (!operations().empty()) probe_keys_.push_back(GetKeyAt(reply.failed_index));
-      return RetryWithBackoff(reply.code);
+      // `failed_index` names a participant that did not vote, or a lock whose home did not answer.
+      awaited_indexes_.push_back(failed_index);
+      [[fallthrough]];
     case ReplyCode::kOverloaded:
-      return RetryWithBackoff(reply.code);
+    case ReplyCode::kNotApplied:
+      RecordAbort(/*is_failure=*/true);
+      return RetryAfterFailure(reply.code);
     default:
-      if (IsPlanted(PlantedBug::kResendWithoutResolve)) return Retry();
-      context().runtime.counters().Increment("client_resolves");
-      phase_ = Phase::kResolve;
-      auxiliary_body_ = EncodeToString(request_.attempt());
-      return SendAuxiliaryRequest();
+      context().CountEvent("client_unknown_outcomes");
+      return EndAttempts({.outcome = Outcome::kUnknown, .error = reply.error});
   }
 }
 
-// A real error recurs in the next attempt. OneRoundAttempt handles the refusal of a kPrepare, which
-// depends on the cluster's format version and so concerns every call.
-bool WriteCall::TryFallBackToBasicKind(const Reply& reply) {
-  if (reply.error != ErrorCode::kInvalidOperation ||
-      (kind_ != RequestKind::kExecuteValidatedByKey &&
-       kind_ != RequestKind::kExecuteAfterConflict)) {
-    return false;
+void WriteCall::HandleCommit(std::string_view body) {
+  Decoder decoder(body);
+  std::vector<OperationResult> results(operations().size());
+  bool is_valid = true;
+  for (size_t index = 0; is_valid && index < results.size(); ++index) {
+    is_valid = DecodeResult(decoder, index, results[index]);
   }
-  uses_basic_kinds_ = true;
-  options_.validates_reads = false;
-  has_conflicted_ |= is_single_attempt();  // Its caller retries after a conflict.
-  ScheduleRetry(Duration::zero());
-  return true;
+  if (!is_valid || !decoder.empty()) return EndAttempts({.outcome = Outcome::kUnknown});
+  EndAttempts({.outcome = Outcome::kCommitted, .results = std::move(results)});
 }
 
-// After a fault, a participant can keep the locks of an aborted attempt of this call for a while.
-bool WriteCall::MayOwnStrandedLock(const ResultView& owner) const {
+void WriteCall::HandleFailure(const Reply& reply, size_t failed_index) {
+  if (ResultView view; reply.code == ReplyCode::kCheckFailed && Decode(reply.body, view)) {
+    RecordWriteRate(failed_index, view);
+    if (options().retries_failed_check && !body_.empty() && buckets_[failed_index] == home_ &&
+        operations()[failed_index].code == OpCode::kCheckVersion) {
+      context().homes.RecordReservation(operations()[failed_index].key);
+    }
+  }
+  EndAttempts(
+      ConvertFailure(reply, failed_index).value_or(Result{.outcome = Outcome::kUnavailable}));
+}
+
+void WriteCall::HandleConflict(const Reply& reply, size_t failed_index) {
+  context().CountEvent("client_conflicts");
+  ResultView owner;
+  if (Decode(reply.body, owner)) RecordWriteRate(failed_index, owner);
+  const bool is_own_lock = owner.found && MayOwnLock(owner);
+  const bool should_retry =
+      options().retry_conflicts || (owner.found && MayEarlierCallOwnLock(owner));
+  // The retry after a failed validation has another home, and may meet this attempt's locks.
+  RecordAbort(/*is_failure=*/validates_reads_);
+  if (std::exchange(validates_reads_, false)) {
+    // A failed validation does not prove that a lock conflicted, so the next attempt locks.
+    if (options().single_attempt) conflict_index_ = failed_index;
+    return RetryAfterFailure(reply.code);
+  }
+  // A lock on a token belongs to another send of this call, whose outcome is the one to report.
+  if (is_own_lock || failed_index < guard_count_) {
+    if (is_own_lock) context().CountEvent("client_own_lock_waits");
+    return RetryAfterFailure(reply.code);
+  }
+  conflict_index_ = failed_index;
+  if (!should_retry) return StopRetrying();
+  const Duration round_trip = dispatcher().round_trip();
+  ScheduleRetry(DrawBackoff(context().runtime, round_trip, conflict_count_++,
+                            round_trip * context().tuning().max_conflict_backoff_factor));
+}
+
+bool WriteCall::MayOwnLock(const ResultView& owner) const {
   if (!owner.value.empty()) return one_round_ != nullptr && one_round_->MayOwnLock(owner);
-  const auto owner_home = static_cast<BucketId>(owner.number);
+  const auto home = known_homes_.find(static_cast<BucketId>(owner.number));
   // The dispatcher resends an attempt whose home has left its epoch without telling this call.
-  return aborted_homes_.contains(owner_home) ||
-         (owner_home == home_ && owner.version < request_.attempt().epoch);
-}
-
-void WriteCall::RecordAbort() {
-  if (!is_two_phase_) return;
-  context().abort_times[home_] = context().runtime.GetTime();
-  asked_homes_.insert(home_);
+  return (home != known_homes_.end() && home->second) ||
+         (owner.number == home_ && owner.version < write_.epoch());
 }
 
 // A node does not ask the home about a lock that was taken after the request arrived. That lock may
 // be a late prepare of an earlier call, and the next attempt arrives after it.
-bool WriteCall::ShouldAskAboutLock(const ResultView& owner) {
+bool WriteCall::MayEarlierCallOwnLock(const ResultView& owner) {
   const auto abort = context().abort_times.find(owner.number);
   return abort != context().abort_times.end() &&
          abort->second > start_time() - context().options.timeout &&
-         asked_homes_.insert(abort->first).second;
+         known_homes_.emplace(abort->first, false).second;
 }
 
-void WriteCall::HandleConflict(const Reply& reply) {
-  context().runtime.counters().Increment("client_conflicts");
-  // A lock on the token belongs to another send of this call, whose outcome is the one to report.
-  if (token_ != nullptr && reply.failed_index < Token::kGuardOperationCount) {
-    return RetryWithBackoff(reply.code);
-  }
-  has_conflicted_ = true;
-  conflict_index_ = ToUserIndex(reply.failed_index);
-  // A failed validation does not prove that a lock conflicted.
-  if (std::exchange(options_.validates_reads, false)) {
-    has_conflicted_ = is_single_attempt();
-    validating_home_ = home_;
-    return ScheduleRetry(Duration::zero());
-  }
-  RecordFailureHeat(reply, conflict_index_);
-  ResultView owner;
-  const bool has_owner = Decode(reply.body, owner) && owner.found;
-  const bool is_stranded = has_owner && MayOwnStrandedLock(owner);
-  if (is_stranded || (has_owner && validating_home_ == owner.number)) {
-    context().runtime.counters().Increment("client_own_lock_waits");
-    // If the call ends now, the cause is a fault or else the writer that failed its validation.
-    has_conflicted_ = options_.retry_conflicts && !is_stranded;
-    return RetryWithBackoff(reply.code);
-  }
-  if (!options_.retry_conflicts && !(has_owner && ShouldAskAboutLock(owner))) {
-    return FinishFailed({.outcome = Outcome::kConflict, .failed_index = conflict_index_});
-  }
-  const BackoffPolicy policy = context().options.backoff_policy;
-  if (policy == BackoffPolicy::kWaitForUnlock && !operations().empty()) {
-    probe_keys_.push_back(GetKeyAt(reply.failed_index));
-  }
-  ScheduleRetry(
-      DrawConflictBackoff(context().runtime, policy, dispatcher().round_trip(), conflict_count_++));
-}
-
-void WriteCall::HandleResolveReply(const Reply& reply) {
-  switch (reply.code) {
-    case ReplyCode::kOk:
-      context().runtime.counters().Increment("client_resolved_committed");
-      return FinishCommitted(reply.body);
-    case ReplyCode::kNotApplied:
-      context().runtime.counters().Increment("client_resolved_not_applied");
-      phase_ = Phase::kExecute;
-      return ScheduleRetry(Duration::zero());
-    case ReplyCode::kUnknown:
-    case ReplyCode::kInvalid:
-      return Abort(reply.error);
-    default:
-      // Not charged to the retry budget: giving up would leave the outcome unknown.
-      return RetryWithBackoff(ReplyCode::kPending);
-  }
-}
-
-void WriteCall::HandleSealReply(const Reply& reply) {
-  if (reply.code == ReplyCode::kInvalid) return Abort(reply.error);
-  if (reply.code != ReplyCode::kOk) return RetryWithBackoff(ReplyCode::kPending);
-  ResultView previous;
-  size_t operation_count = 0;
-  OperationView seal;
-  if (!Decode(reply.body, previous) || !Decode(auxiliary_body_, operation_count, seal)) {
-    return Abort(ErrorCode::kNone);
-  }
-  FinishFromRecord(previous.found ? previous.value : seal.value);
-}
-
-void WriteCall::FinishCommitted(std::string_view body) {
-  Decoder decoder(body);
-  if (token_ != nullptr) {
-    ResultView ignored;
-    for (uint32_t index = 0; index < Token::kGuardOperationCount; ++index) decoder.Read(ignored);
-  }
-  if (!TryFinishCommitted(decoder)) FinishWith({.outcome = Outcome::kUnknown});
-}
-
-void WriteCall::FinishFromRecord(std::string_view value) {
-  if (phase_ == Phase::kExecute) context().runtime.counters().Increment("client_token_replays");
-  std::optional<Token::Record> record = token_->DecodeRecord(value);
-  if (!record) return Abort(ErrorCode::kNone);
-  if (record->failure) return FinishWith(*std::move(record->failure));
-  FinishCommitted(record->results);
-}
-
-void WriteCall::FinishFailed(Result failure) {
-  if (token_ == nullptr) return FinishWith(std::move(failure));
-  context().runtime.counters().Increment("client_token_seals");
-  phase_ = Phase::kSeal;
-  auxiliary_body_ = token_->EncodeSeal(failure);
-  SendAuxiliaryRequest();
-}
-
-std::string_view WriteCall::GetKeyAt(uint32_t wire_index) const {
-  if (token_ != nullptr && wire_index < Token::kGuardOperationCount) return token_->key();
-  return operations()[ToUserIndex(wire_index)].key;
-}
-
-size_t WriteCall::ToUserIndex(uint32_t wire_index) const {
-  const uint32_t guard_count = token_ != nullptr ? Token::kGuardOperationCount : 0;
-  if (wire_index < guard_count || operations().empty()) return 0;
-  return std::min<size_t>(wire_index - guard_count, operations().size() - 1);
+void WriteCall::RecordAbort(bool is_failure) {
+  if (!is_two_phase_) return;
+  context().abort_times[home_] = context().now();
+  // The locks of a one-round attempt name it exactly.
+  known_homes_[home_] |= is_failure && !body_.empty();
 }
 
 }  // namespace pairkv

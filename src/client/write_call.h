@@ -1,96 +1,91 @@
-// A transaction that writes or has a token. See journal/at-most-once.md.
+// A transaction that writes: its attempts, and what follows each reply.
 #ifndef PAIRKV_CLIENT_WRITE_CALL_H_
 #define PAIRKV_CLIENT_WRITE_CALL_H_
 
+#include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "client/one_round_attempt.h"
-#include "client/token.h"
 #include "client/transaction_call.h"
 
 namespace pairkv {
 
 // At most one attempt is unresolved at any time, and a new one starts only after a node has said
 // that the previous one did not and will not apply.
-class WriteCall final : public TransactionCall, private BucketRequest::Handler {
+class WriteCall : public TransactionCall, private BucketRequest::Handler {
  public:
-  WriteCall(CallContext& context, std::vector<Operation> operations, CallOptions options,
-            ClientCore::ResultCallback done);
+  using TransactionCall::TransactionCall;
 
-  bool Validate() override;
   bool IsContinuation() const override;
   void Start() override;
   void Abort(ErrorCode error) override;
-  bool IsEvictable() const override;
-  bool IsUnsent() const override { return phase_ == Phase::kExecute && request_.is_unsent(); }
 
- private:
-  enum class Phase : uint8_t {
-    kProbe,     // Reading a key, to wait for its bucket or its lock without holding other locks.
-    kExecute,   // Before, during or between attempts.
-    kOneRound,  // During a OneRoundAttempt.
-    kResolve,   // Asking for the outcome of an attempt that has none.
-    kSeal,      // Storing a failure under the token.
-  };
-
-  void OnReply(const Reply& reply) override;
+ protected:
+  // Receives the result once no attempt can apply any more, or kUnknown.
+  virtual void EndAttempts(Result result) { FinishWith(std::move(result)); }
   void CancelRequests() override;
   void Retry() override;
   void StopRetrying() override;
+  // The first `count` operations guard a token. A conflict on them is always retried, and they are
+  // no home unless nothing else is.
+  void set_guard_count(size_t count) { guard_count_ = count; }
+
+ private:
+  // Each transition leads from or to kIdle.
+  enum class State : uint8_t {
+    kIdle,
+    kWaitingForBucket,  // Reads a key, to wait for its bucket or its lock without holding locks.
+    kOneRound,
+    kExecuting,  // The home coordinates.
+  };
+
+  void OnReply(const Reply& reply) override;
+  void LeaveIdleState(State new_state);
 
   void ChooseHome();
   // Chooses a bucket without any of the keys. Returns false if there is none.
   bool ChooseUnusedHome();
-  bool ClaimReservation();
-  void RecordReservation(const Result& failure);
-  // Probes the participants that are suspect, and then executes.
-  void BeginAttempt();
-  void SendProbeOrAttempt();
+  // Waits for the next of `awaited_indexes_`, or else starts the attempt.
+  void ContinueAttempt();
   bool TryOneRoundAttempt();
   RequestKind ChooseRequestKind() const;
-  void SendAuxiliaryRequest();
-  void HandleOneRoundReply(const Reply& reply);
-  void HandleExecuteReply(const Reply& reply);
-  // Returns true if the node may not know `kind_`, after scheduling an attempt that it does know.
-  bool TryFallBackToBasicKind(const Reply& reply);
-  bool MayOwnStrandedLock(const ResultView& owner) const;
-  void RecordAbort();
-  bool ShouldAskAboutLock(const ResultView& owner);
-  void HandleConflict(const Reply& reply);
-  void HandleResolveReply(const Reply& reply);
-  void HandleSealReply(const Reply& reply);
-  void FinishCommitted(std::string_view body);
-  void FinishFromRecord(std::string_view value);
-  void FinishFailed(Result failure);
-  std::string_view GetKeyAt(uint32_t wire_index) const;
-  size_t ToUserIndex(uint32_t wire_index) const;
 
-  CallOptions options_;
-  std::unique_ptr<Token> token_;
-  BucketRequest request_{*this};
-  std::unique_ptr<OneRoundAttempt> one_round_;  // Only the first attempt can be one.
-  Phase phase_ = Phase::kExecute;
-  BucketId home_ = 0;
-  uint8_t max_heat_ = 0;
-  absl::InlinedVector<BucketId, 8> buckets_;  // Of each operation.
-  std::optional<RequestKind> kind_;           // Of the latest attempt.
-  std::string body_;                          // Encoded when it is first needed.
-  std::string auxiliary_body_;                // Of the probe, resolve or seal request.
-  std::vector<std::string_view> probe_keys_;  // Still to be read before the next attempt.
-  bool has_conflicted_ = false;               // The last attempt's reply was kConflict.
-  bool has_reservation_ = false;              // The home awaits the next attempt.
+  void HandleOutcome(const Reply& reply, size_t failed_index);
+  void HandleCommit(std::string_view body);
+  void HandleFailure(const Reply& reply, size_t failed_index);
+  void HandleConflict(const Reply& reply, size_t failed_index);
+  // `owner` is the body of a kConflict.
+  bool MayOwnLock(const ResultView& owner) const;
+  bool MayEarlierCallOwnLock(const ResultView& owner);
+  // `is_failure` is false if the attempt has only met a lock.
+  void RecordAbort(bool is_failure);
+
+  State state_ = State::kIdle;
   bool is_two_phase_ = false;
-  bool uses_basic_kinds_ = false;     // Only those that every released node knows.
-  bool shares_buckets_ = false;       // With validates_reads: a bucket has several operations.
-  std::set<BucketId> aborted_homes_;  // Of attempts whose participants may still hold locks.
-  std::set<BucketId> asked_homes_;    // For which ShouldAskAboutLock returns false.
-  std::optional<BucketId> validating_home_;  // Of an attempt that failed its validation.
+  bool has_reservation_ = false;  // The home awaits the next attempt.
+  bool validates_reads_ = options().validates_reads;
+  bool may_use_one_round_ = !options().has_stored_keys;
+  BucketId home_ = 0;
+  size_t guard_count_ = 0;
+  absl::InlinedVector<BucketId, 8> buckets_;  // Of each operation.
+  std::string body_;                          // Encoded when it is first needed.
+  WriteRequest write_{context(), *this, this};
+  std::unique_ptr<OneRoundAttempt> one_round_;
+  // The operations whose keys are read before the next attempt, each in another bucket.
+  std::vector<size_t> awaited_indexes_;
+  struct BucketWait {
+    BucketRequest request;
+    std::string body;
+  };
+  std::unique_ptr<BucketWait> wait_;
+  // The homes of lock owners that this call has been or has asked about. The value is true if an
+  // attempt of this call failed there, so that its participants may keep their locks for a while.
+  std::map<BucketId, bool> known_homes_;
+  std::optional<size_t> conflict_index_;  // Set if the last attempt conflicted with another call.
   uint32_t conflict_count_ = 0;
-  size_t conflict_index_ = 0;
 };
 
 }  // namespace pairkv

@@ -150,6 +150,41 @@ TEST_F(ClientClusterTest, UpdateLosesNoChange) {
   EXPECT_EQ(ReadBalance("to"), kThreadCount * kUpdateCount);
 }
 
+TEST_F(ClientClusterTest, AsynchronousUpdatesApplyOnceForEachToken) {
+  constexpr int kTokenCount = 200;
+  const auto append_mark = [](const std::vector<OperationResult>& values, Transaction& changes) {
+    changes.Set("marks", values[0].value + "+");
+  };
+  const auto make_options = [](int index) {
+    return UpdateOptions{fmt::format("mark:{}", index), std::chrono::seconds(20)};
+  };
+  std::vector<std::promise<Result>> results(kTokenCount);
+  for (int index = 0; index < kTokenCount; ++index) {
+    client_->UpdateAsync(
+        {"marks"}, append_mark,
+        [&, index](Result result) { results[index].set_value(std::move(result)); },
+        make_options(index));
+  }
+  for (int index = 0; index < kTokenCount; ++index) {
+    const uint64_t version = results[index].get_future().get().results.at(0).version;
+    EXPECT_EQ(client_->Update({"marks"}, append_mark, make_options(index)).results.at(0).version,
+              version);
+  }
+  EXPECT_EQ(client_->Get("marks").results.at(0).value, std::string(kTokenCount, '+'));
+}
+
+TEST_F(ClientClusterTest, UpdateRejectsATimeoutOutOfRange) {
+  const auto add_nothing = [](const std::vector<OperationResult>&, Transaction&) {};
+  EXPECT_EQ(
+      client_->Update({"key"}, add_nothing, {.timeout = std::chrono::milliseconds::max()}).error,
+      ErrorCode::kInvalidOperation);
+  std::promise<ErrorCode> error;
+  client_->UpdateAsync({"key"}, add_nothing,
+                       [&](const Result& result) { error.set_value(result.error); },
+                       {.timeout = std::chrono::milliseconds(-1)});
+  EXPECT_EQ(error.get_future().get(), ErrorCode::kInvalidOperation);
+}
+
 TEST_F(ClientClusterTest, UpdateReportsTheCommittedVersionForACheckOfItsFunction) {
   const uint64_t version = client_->Set("guarded", "1").results.at(0).version;
   const Result result = client_->Update({}, [&](const auto&, Transaction& changes) {

@@ -61,6 +61,7 @@ bool FakeNode::OnMessage(Channel& channel, MessageType type, std::string_view pa
   const uint64_t channel_id = FindChannelId(channel);
   if (Request request; type == Request::kType && Decode(payload, request)) {
     if (request.kind == RequestKind::kConfirmEpoch) {
+      ping_count_ += request.id == 0 ? 1 : 0;
       channel.Send(Reply{.id = request.id, .node_time_ms = GetNodeTimeMs()});
       return true;
     }
@@ -68,7 +69,10 @@ bool FakeNode::OnMessage(Channel& channel, MessageType type, std::string_view pa
                          request.bucket, request.epoch, std::string(request.body)});
     return true;
   }
-  if (type == StallReport::kType) return true;
+  if (type == StallReport::kType) {
+    ++report_count_;
+    return true;
+  }
   MapRequest request;
   PAIRKV_CHECK(type == MapRequest::kType && Decode(payload, request), "unexpected message");
   ++map_request_count_;

@@ -43,6 +43,8 @@ class FakeNode final : private Channel::Handler {
   SimProcess& process() { return process_; }
   size_t channel_count() const { return channels_.size(); }
   size_t map_request_count() const { return map_request_count_; }
+  size_t ping_count() const { return ping_count_; }
+  size_t report_count() const { return report_count_; }
   uint64_t GetNodeTimeMs() const { return ToMilliseconds(process_.GetTime()); }
 
   void SendReply(const ReceivedRequest& request, Reply reply);
@@ -64,6 +66,8 @@ class FakeNode final : private Channel::Handler {
   std::map<uint64_t, MapVersion> long_polls_;  // The base version, by channel ID.
   uint64_t last_channel_id_ = 0;
   size_t map_request_count_ = 0;
+  size_t ping_count_ = 0;
+  size_t report_count_ = 0;
 };
 
 // Bucket b starts in epoch 1, with node b % 4 as its primary and the next node as its backup.

@@ -25,78 +25,61 @@ TEST_F(LimitsTest, RejectsInvalidTransactionsWithoutCluster) {
   EXPECT_TRUE(AwaitResult(Execute({})).is_committed());
 }
 
-TEST_F(LimitsTest, FullWindowHoldsOnlyItsOwnPair) {
-  options_.max_requests_per_pair = 2;
-  MoveBucket(5, 1, 3);  // The primary of bucket 1, with another backup.
-  for (int index = 0; index < 5; ++index) Execute({MakeGet(1)});
-  Execute({MakeGet(5)});
+TEST_F(LimitsTest, LimitsTheCallsInFlight) {
+  options_.tuning.client.concurrency.max_calls_per_node = 2;
+  for (int index = 0; index < 20; ++index) Execute({MakeIncrement(1), MakeIncrement(2)});
   const std::vector<ReceivedRequest> requests = CollectRequests();
-  ASSERT_EQ(requests.size(), 3);
-  EXPECT_EQ(requests[2].bucket, 5);
-  SendResults(requests[0], 1);
+  ASSERT_EQ(requests.size(), 2 * kNodeCount);
+  SendResults(requests[0], 2);
   EXPECT_EQ(CollectRequests().size(), 1);
 }
 
-// As when every fourth trade on a hot key waits for the vote of a paused participant.
-TEST_F(LimitsTest, OvertakenCommitsDoNotFillTheWindow) {
-  options_.one_round.max_load = 0;  // Only the commits that a home coordinates can be overtaken.
-  options_.max_requests_per_pair = 16;
-  size_t request_count = 0;
-  for (size_t call_count = 1; call_count <= 300; ++call_count) {
-    Execute({MakeIncrement(1), MakeIncrement(2)});
-    for (const ReceivedRequest& request : CollectRequests(1ms)) {
-      if (++request_count % 4 != 0) SendResults(request, 2);
-    }
+// The home of the trades is healthy, and awaits the vote of a failed participant.
+TEST_F(LimitsTest, TradesThatWaitForAFailedPairDelayNoDisjointWrite) {
+  options_.one_round.max_load = 0;
+  for (int step = 0; step < 200; ++step) {
+    for (int index = 0; index < 20; ++index) Execute({MakeIncrement(1), MakeIncrement(2)});
+    CollectRequests(1ms);
   }
-  EXPECT_EQ(request_count + CollectRequests().size(), 300);
+  CollectRequests();
+  const ResultSlot slot = Execute({{.code = OpCode::kIncrement, .key = MakeKey(1, 1)}});
+  SendResults(AwaitRequest(/*timeout=*/2ms), 1);
+  EXPECT_TRUE(AwaitResult(slot).is_committed());
 }
 
-TEST_F(LimitsTest, ReadsDoNotOvertakeCommits) {
-  options_.one_round.max_load = 0;  // Only the commits that a home coordinates can be overtaken.
-  options_.max_requests_per_pair = 16;
-  size_t commit_count = 0;
-  for (int step = 0; step < 100; ++step) {
-    Execute({MakeGet(1)});
-    Execute({MakeIncrement(1), MakeIncrement(2)});
-    for (const ReceivedRequest& request : CollectRequests(5ms)) {
-      if (request.DecodeOperations(/*may_be_unconfirmed=*/true).size() == 1) {
-        SendResults(request, 1);
-      } else {
-        ++commit_count;
-      }
-    }
+// The home keeps the locks of a failed attempt for its retry.
+TEST_F(LimitsTest, CommitWithAVersionCheckNeverWaitsInTheClient) {
+  options_.tuning.client.concurrency.max_calls_per_node = 2;
+  const auto start_commit = [this] {
+    Execute({{.code = OpCode::kCheckVersion, .key = MakeKey(1)}, MakeIncrement(1)},
+            {.retries_failed_check = true});
+  };
+  for (int index = 0; index < 1000; ++index) {
+    Execute({MakeIncrement(1)});
+    start_commit();
   }
-  EXPECT_EQ(commit_count, options_.max_requests_per_pair);
-}
-
-TEST_F(LimitsTest, RefusesCallsToSlowPairButQueuesForSilentPair) {
-  options_.max_requests_per_pair = 1;
-  for (int index = 0; index < 10; ++index) Execute({MakeGet(1)});
-  const ReceivedRequest request = AwaitRequest();
-  simulation_.RunFor(4 * options_.max_queue_delay + 10ms);
-  SendResults(request, 1);
-  simulation_.RunFor(1ms);
-  const ResultSlot queued = Execute({MakeIncrement(1)});
-  for (int index = 0; index < 6; ++index) SendResults(CollectRequests(50ms).at(0), 1);
-  const ResultSlot refused = Execute({MakeIncrement(1)});
-  simulation_.RunFor(1ms);
-  EXPECT_FALSE(queued->has_value());
-  EXPECT_EQ(refused->value().outcome, Outcome::kUnavailable);
+  CollectRequests();
+  start_commit();
+  EXPECT_EQ(AwaitRequest(/*timeout=*/2ms).kind, RequestKind::kExecuteOptimistic);
 }
 
 TEST_F(LimitsTest, StalledNodeCannotFillCallTable) {
   options_.max_pending_calls = 8;
   nodes_[1]->process().Pause();
-  const ResultSlot oldest = Execute({MakeIncrement(1)});
-  for (int index = 0; index < 7; ++index) Execute({MakeIncrement(1)});
-  EXPECT_EQ(AwaitResult(Execute({MakeGet(2)})).outcome, Outcome::kUnavailable);
-  simulation_.RunFor(200ms);
+  std::vector<ResultSlot> slots;
+  for (int index = 0; index < 20; ++index) {
+    slots.push_back(Execute({MakeIncrement(1)}));
+    simulation_.RunFor(10ms);
+  }
   Execute({MakeGet(2)});
   EXPECT_EQ(AwaitRequest().bucket, 2);
-  EXPECT_EQ(oldest->value().outcome, Outcome::kUnavailable);
+  EXPECT_FALSE(slots.front()->has_value());
+  EXPECT_EQ(slots.back()->value().outcome, Outcome::kUnavailable);
+  EXPECT_EQ(AwaitResult(Execute({MakeGet(2)})).outcome, Outcome::kUnavailable);
+  EXPECT_TRUE(requests_.empty());
 }
 
-TEST_F(LimitsTest, RetryBudgetBoundsLoadOnOverloadedNode) {
+TEST_F(LimitsTest, BoundsLoadOnOverloadedNode) {
   constexpr size_t kCallCount = 200;
   std::vector<ResultSlot> slots;
   for (size_t index = 0; index < kCallCount; ++index) slots.push_back(Execute({MakeIncrement(1)}));

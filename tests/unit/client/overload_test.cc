@@ -152,15 +152,6 @@ TEST_F(OverloadTest, BacklogFromBeforeTheDetectionDelaysNoLaterCall) {
   EXPECT_GT(RunOpenLoop(300ms, 5 * kRequestsPerStep).prompt_count, 300 * kRequestsPerStep * 8 / 10);
 }
 
-TEST_F(OverloadTest, OtherPoliciesLoseGoodput) {
-  for (const OverloadPolicy policy : {OverloadPolicy::kOldestFirst, OverloadPolicy::kUnlimited}) {
-    options_.overload_policy = policy;
-    client_ = ClientCore::Create(process_, options_);
-    RunOpenLoop(2s, 3 * kRequestsPerStep);
-    EXPECT_LT(RunOpenLoop(1s, 3 * kRequestsPerStep).prompt_count, 1000 * kRequestsPerStep / 10);
-  }
-}
-
 TEST_F(OverloadTest, AdmitsTheCallsOfOneTradeTogether) {
   const auto start_trades = [this] {
     for (int index = 0; index < 8; ++index) StartOperation(3, true);
@@ -176,6 +167,14 @@ TEST_F(OverloadTest, SmallClientsDoNotRaiseEachOthersLatencyLimit) {
   };
   RunSteps(6s, start_trades);
   EXPECT_GT(RunSteps(3s, start_trades).prompt_count, 3000 * kRequestsPerStep / 4 * 8 / 10);
+}
+
+TEST_F(OverloadTest, LatencyDoesNotCreepUpInALongOverload) {
+  UseSmallClients(20);
+  reply_delay_ = 15ms;
+  RunOpenLoop(25s, 2 * kRequestsPerStep);
+  const Totals totals = RunOpenLoop(5s, 2 * kRequestsPerStep);
+  EXPECT_GT(totals.prompt_count, 5000 * kRequestsPerStep * 8 / 10);
 }
 
 TEST_F(OverloadTest, SmallClientsDetectMildOverload) {
@@ -223,6 +222,17 @@ TEST_P(SlowMinorityTest, StopsRefusingAfterAnOverload) {
   EXPECT_EQ(RunOpenLoop(5s, kRequestsPerStep * 6 / 10).failed_count, 0);
 }
 
+TEST_P(SlowMinorityTest, EarlierFastRepliesCauseNoRefusals) {
+  UseSmallClients(GetParam());
+  RunOpenLoop(1s, 1);
+  simulation_.RunFor(20s);
+  reply_delay_ = 10ms;
+  slow_reply_percent_ = 15;
+  RunOpenLoop(5s, 3 * kRequestsPerStep);
+  RunOpenLoop(3s, kRequestsPerStep * 6 / 10);
+  EXPECT_EQ(RunOpenLoop(5s, kRequestsPerStep * 6 / 10).failed_count, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(ClientCounts, SlowMinorityTest, testing::Values(1, 10, 60));
 
 TEST_F(OverloadTest, NeverRefusesClosedLoop) {
@@ -252,6 +262,21 @@ TEST_F(OverloadTest, LimitsNormalLoadOnlyAfterLastingLossOfCapacity) {
   EXPECT_EQ(RunOpenLoop(3s, kLoad).failed_count, 0);
   RunOpenLoop(13s, kLoad);
   EXPECT_GT(RunOpenLoop(3s, kLoad).prompt_count, 3000 * capacity_ * 8 / 10);
+}
+
+TEST_P(SlowMinorityTest, RecoversFromAColdStartAtFullLoad) {
+  constexpr size_t kLoad = kRequestsPerStep * 8 / 10;
+  UseSmallClients(GetParam());
+  reply_delay_ = 10ms;
+  slow_reply_percent_ = 15;
+  // The handshakes take most of the nodes' time at first.
+  capacity_ = kRequestsPerStep / 5;
+  RunOpenLoop(1s, kLoad);
+  capacity_ = kRequestsPerStep;
+  RunOpenLoop(7s, kLoad);
+  const Totals totals = RunOpenLoop(3s, kLoad);
+  EXPECT_EQ(totals.failed_count, 0);
+  EXPECT_GT(totals.prompt_count, 3000 * kLoad * 8 / 10);
 }
 
 TEST_F(OverloadTest, NeverRefusesWhenDiskBecomesSlow) {

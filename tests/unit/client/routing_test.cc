@@ -107,6 +107,28 @@ TEST_F(RoutingTest, SlowRequestsAddNoPollsToTheirPairAndFewToOtherNodes) {
   EXPECT_EQ(nodes_[3]->map_request_count(), 1);
 }
 
+TEST_F(RoutingTest, ReportsEachUnresponsivePrimaryButNoSlowRequest) {
+  for (const BucketId bucket : {0, 1, 2}) Execute({MakeGet(bucket)});
+  ASSERT_EQ(CollectRequests().size(), 3);
+  nodes_[2]->process().Pause();
+  simulation_.RunFor(500ms);
+  // The oldest requests wait at nodes that still answer pings.
+  EXPECT_EQ(nodes_[1]->report_count(), 0);
+  EXPECT_GE(nodes_[3]->report_count(), 2);
+}
+
+TEST_F(RoutingTest, HoldsWritesForAnUnresponsiveNodeSoThatTheyNeedNoResolve) {
+  Execute({MakeGet(1)});
+  AwaitRequest();
+  nodes_[1]->process().Pause();
+  simulation_.RunFor(150ms);
+  Execute({MakeIncrement(1)});
+  MoveBucket(1, 2, 3);
+  const std::vector<ReceivedRequest> requests = CollectRequests();
+  ASSERT_EQ(requests.size(), 2);
+  for (const ReceivedRequest& request : requests) EXPECT_EQ(request.kind, RequestKind::kExecute);
+}
+
 TEST_F(RoutingTest, LimitsRateOfMapPulls) {
   for (int step = 0; step < 100; ++step) {
     Execute({MakeGet(1)});

@@ -25,31 +25,18 @@ TEST_F(WriteCallTest, ResolvesLostReplyOnNewerChannel) {
   EXPECT_EQ(AwaitResult(slot).results.at(0).number, 41);
 }
 
-TEST_F(WriteCallTest, OlderHomeCannotLockAValidatedReadInAWrittenBucket) {
-  const CallOptions options{.single_attempt = true, .validates_reads = true};
-  Execute({MakeIncrement(1), MakeGet(2)}, options);
-  EXPECT_EQ(AwaitRequest().kind, RequestKind::kExecuteValidated);
-
-  const ResultSlot slot = Execute({MakeIncrement(1), {.key = MakeKey(1, 1)}}, options);
-  const ReceivedRequest attempt = AwaitRequest();
-  EXPECT_EQ(attempt.kind, RequestKind::kExecuteValidatedByKey);
-  SendReply(attempt, {.code = ReplyCode::kInvalid, .error = ErrorCode::kInvalidOperation});
-  EXPECT_EQ(AwaitResult(slot).outcome, Outcome::kConflict);
-}
-
-TEST_F(WriteCallTest, RepeatsAnUnansweredRefreshUntilTheNodeReplies) {
+TEST_F(WriteCallTest, RepeatsAnUnansweredPingUntilTheNodeReplies) {
   Execute({MakeIncrement(1)});
   SendResults(AwaitRequest(), 1);
   simulation_.RunFor(5s);
-  const size_t initial_count = nodes_[1]->map_request_count();
   nodes_[1]->process().Pause();
   const ResultSlot slot = Execute({MakeIncrement(1)});
-  simulation_.RunFor(1200ms);
+  simulation_.RunFor(500ms);
   nodes_[1]->process().Resume();
   SendResults(AwaitRequest(), 1);
   EXPECT_TRUE(AwaitResult(slot).is_committed());
   simulation_.RunFor(2s);
-  EXPECT_EQ(nodes_[1]->map_request_count() - initial_count, 3);
+  EXPECT_EQ(nodes_[1]->ping_count(), 3);
 }
 
 TEST_F(WriteCallTest, StartsNewAttemptOnlyAfterNotApplied) {
@@ -90,17 +77,14 @@ TEST_F(WriteCallTest, ReportsUnavailableWhenNothingWasSent) {
   EXPECT_EQ(AwaitResult(Execute({MakeIncrement(1)})).outcome, Outcome::kUnavailable);
 }
 
-TEST_F(WriteCallTest, RetriesWithoutWaitingIfAnOlderNodeRefusesTheWait) {
+TEST_F(WriteCallTest, RetryInOneBucketWaitsForTheLock) {
   // The token is in the key's bucket, and precedes the operation in the request.
   for (const char* token : {"", "{tag}token"}) {
     Execute({{.code = OpCode::kIncrement, .key = "{tag}key"}}, {.token = token});
     const ReceivedRequest first = AwaitRequest();
     const auto last_index = static_cast<uint32_t>(first.DecodeOperations().size() - 1);
     SendReply(first, {.code = ReplyCode::kConflict, .failed_index = last_index});
-    const ReceivedRequest waiting = AwaitRequest();
-    EXPECT_EQ(waiting.kind, RequestKind::kExecuteAfterConflict);
-    SendReply(waiting, {.code = ReplyCode::kInvalid, .error = ErrorCode::kInvalidOperation});
-    EXPECT_EQ(AwaitRequest().kind, RequestKind::kExecute);
+    EXPECT_EQ(AwaitRequest().kind, RequestKind::kExecuteAfterConflict);
   }
 }
 
@@ -157,12 +141,9 @@ TEST_F(WriteCallTest, ReportsUnavailableWhenOnlyItsAbortedAttemptHoldsTheLock) {
   EXPECT_EQ((*slot)->outcome, Outcome::kUnavailable);
 }
 
-TEST_F(WriteCallTest, EndsPersistentConflictAsConflictUnderEveryPolicy) {
-  for (const BackoffPolicy policy : {BackoffPolicy::kRoundTrip, BackoffPolicy::kNone,
-                                     BackoffPolicy::kExponential, BackoffPolicy::kWaitForUnlock}) {
-    options_.backoff_policy = policy;
-    client_.reset();
-    const ResultSlot slot = Execute({MakeIncrement(1)});
+TEST_F(WriteCallTest, EndsPersistentConflictAsConflict) {
+  for (const bool is_single_attempt : {false, true}) {
+    const ResultSlot slot = Execute({MakeIncrement(1)}, {.single_attempt = is_single_attempt});
     size_t attempt_count = 0;
     while (!slot->has_value()) {
       for (const ReceivedRequest& request : CollectRequests()) {
@@ -213,12 +194,6 @@ TEST_F(HomeTest, IsFirstWrittenKeyUnlessAnotherIsHot) {
   ReportHotKey(2);
   EXPECT_EQ(FindHome(), 2);
   simulation_.RunFor(300s);
-  EXPECT_EQ(FindHome(), 1);
-}
-
-TEST_F(HomeTest, IgnoresHeatUnderFirstKeyPolicy) {
-  options_.home_policy = HomePolicy::kFirstKey;
-  ReportHotKey(2);
   EXPECT_EQ(FindHome(), 1);
 }
 
@@ -278,31 +253,16 @@ TEST_F(WriteCallTest, ReservedRetryDoesNotProbeASilentParticipant) {
   EXPECT_EQ(AwaitRequest().bucket, 2);
 }
 
-TEST_F(WriteCallTest, OnlyOneReadAccompaniesTheRefreshOfASilentChannel) {
+TEST_F(WriteCallTest, ReadOnAnIdleChannelNeedsNoPing) {
   Execute({MakeGet(1)});
   SendResults(AwaitRequest(), 1);
   simulation_.RunFor(60s);
-  network_.set_frame_hook([](const SimFrame& frame) {
-    return frame.type == MapReply::kType ? FrameAction::kHold : FrameAction::kDeliver;
-  });
-  Execute({MakeGet(1)});
-  Execute({MakeGet(1)});
-  EXPECT_EQ(CollectRequests().size(), 1);
-  network_.ReleaseHeldFrames();
-  EXPECT_EQ(CollectRequests().size(), 1);
-}
-
-TEST_F(WriteCallTest, ReadOnASilentChannelNeedsNoMapRequest) {
-  Execute({MakeGet(1)});
-  SendResults(AwaitRequest(), 1);
-  simulation_.RunFor(60s);
-  const size_t map_request_count = nodes_[1]->map_request_count();
   for (int count = 0; count < 3; ++count) {
     Execute({MakeGet(1)});
     SendResults(AwaitRequest(), 1);
     simulation_.RunFor(60s);
   }
-  EXPECT_EQ(nodes_[1]->map_request_count(), map_request_count);
+  EXPECT_EQ(nodes_[1]->ping_count(), 0);
 }
 
 TEST_F(WriteCallTest, RefreshesSilentChannelBeforeSending) {

@@ -1,0 +1,67 @@
+#include "client/write_request.h"
+
+#include "client/backoff.h"
+#include "common/check.h"
+#include "common/planted_bug.h"
+
+namespace pairkv {
+
+void WriteRequest::Submit(RequestKind kind, BucketId bucket, std::string_view body,
+                          bool is_single_attempt) {
+  PAIRKV_CHECK(state_ == State::kIdle, "the write to bucket={} is unresolved", bucket_);
+  state_ = State::kSubmitted;
+  bucket_ = bucket;
+  context_.dispatcher.Submit(request_,
+                             {kind, bucket, body, /*is_idempotent=*/false, is_single_attempt});
+  is_prepare_ = kind == RequestKind::kPrepare;
+  // The fence of a one-round commit covers only the channels that were open at its start.
+  PAIRKV_CHECK(!is_prepare_ || request_.is_in_flight(), "a prepare waits for bucket={}", bucket);
+}
+
+void WriteRequest::Cancel() {
+  state_ = State::kIdle;
+  resolve_timer_.Stop();
+  context_.dispatcher.Cancel(request_);
+}
+
+void WriteRequest::OnReply(const Reply& reply) {
+  PAIRKV_CHECK(state_ != State::kIdle, "an unexpected reply from bucket={}", bucket_);
+  if (state_ == State::kResolving) return HandleResolveReply(reply);
+  if (reply.code != ReplyCode::kUnknown) return DeliverReply(reply);
+  if (IsPlanted(is_prepare_ ? PlantedBug::kAbortOnLostReply : PlantedBug::kResendWithoutResolve)) {
+    return DeliverReply({.code = ReplyCode::kNotApplied});
+  }
+  context_.CountEvent(is_prepare_ ? "client_one_round_resolves" : "client_resolves");
+  state_ = State::kResolving;
+  resolve_count_ = 0;
+  resolve_body_ = EncodeToString(request_.attempt());
+  SendResolve();
+}
+
+void WriteRequest::HandleResolveReply(const Reply& reply) {
+  switch (reply.code) {
+    case ReplyCode::kOk:
+      context_.CountEvent("client_resolved_committed");
+      return DeliverReply(reply);
+    case ReplyCode::kNotApplied:
+      context_.CountEvent("client_resolved_not_applied");
+      return DeliverReply(reply);
+    case ReplyCode::kUnknown:
+    case ReplyCode::kInvalid:
+      return DeliverReply({.code = ReplyCode::kUnknown, .error = reply.error});
+    default:
+      resolve_timer_.Start(DrawBackoff(context_.runtime, context_.dispatcher.round_trip(),
+                                       resolve_count_++, context_.tuning().repeat_interval / 4));
+  }
+}
+
+void WriteRequest::SendResolve() {
+  context_.dispatcher.Submit(request_, {RequestKind::kResolve, bucket_, resolve_body_});
+}
+
+void WriteRequest::DeliverReply(const Reply& reply) {
+  state_ = State::kIdle;
+  handler_.OnReply(reply);
+}
+
+}  // namespace pairkv
