@@ -18,6 +18,7 @@ constexpr Duration kPollInterval = 100ms;
 constexpr Duration kMinTakeoverTimeout = 700ms;
 constexpr Duration kTakeoverJitter = 200ms;
 constexpr Duration kRetryDelay = 20ms;
+constexpr int kSwapsPerTakeoverTimeout = 3;
 constexpr int kMaxTermCount = 32;
 constexpr uint64_t kCheckpointEntryCount = 500;
 constexpr size_t kCheckpointBytesPerChunk = size_t{256} << 10U;
@@ -64,7 +65,19 @@ bool StateLog::ContainsHistoryPoint(const control::HistoryPoint& point) const {
 }
 
 bool StateLog::HasRecentLeadership() const {
-  return is_leader_ && runtime_.GetTime() - head_time_ < kMinTakeoverTimeout;
+  return is_leader_ && runtime_.GetTime() - head_time_ < kMinTakeoverTimeout + GetStoreDelay();
+}
+
+Duration StateLog::GetStoreDelay() const {
+  return kSwapsPerTakeoverTimeout *
+         std::max<Duration>(swap_duration_, std::chrono::milliseconds(head_.swap_duration_ms()));
+}
+
+std::string StateLog::DescribeInactivity() const {
+  if (!last_problem_.ok()) return "it cannot reach the configuration store, or is refused: " + std::string(last_problem_.message());
+  if (!is_leader_) return "it is a standby";
+  return fmt::format("the configuration store has confirmed no swap for {} ms",
+                     ToMilliseconds(runtime_.GetTime() - head_time_));
 }
 
 bool StateLog::IsRenewalDue() const { return runtime_.GetTime() - head_time_ >= kRenewalInterval; }
@@ -82,7 +95,7 @@ void StateLog::OnRead(const absl::StatusOr<std::vector<ConfigStore::Item>>& item
   if (!status.ok()) {
     LogProblem(status);
     // An outage of the store is no evidence against the leader.
-    silence_start_ = runtime_.GetTime();
+    unchanged_start_ = runtime_.GetTime();
   } else if (ShouldTakeOver()) {
     TakeOver();
     return;
@@ -133,8 +146,8 @@ absl::Status StateLog::Follow(const std::vector<ConfigStore::Item>& items) {
 bool StateLog::ShouldTakeOver() const {
   // A leader at this controller's own address is an earlier process, or an ambiguous takeover.
   return head_value_.empty() || head_.leader_address() == options_.advertise_address ||
-         runtime_.GetTime() - silence_start_ >= takeover_timeout_ ||
-         runtime_.GetTime() - isolation_start_ >= 2 * takeover_timeout_;
+         runtime_.GetTime() - unchanged_start_ >= takeover_timeout_ + GetStoreDelay() ||
+         runtime_.GetTime() - isolation_start_ >= 2 * takeover_timeout_ + GetStoreDelay();
 }
 
 void StateLog::TakeOver() {
@@ -155,9 +168,8 @@ void StateLog::TakeOver() {
 
   std::string value = head.SerializeAsString();
   ConfigStore::Swap swap{std::string(kHeadKey), head_value_, {{std::string(kHeadKey), value}}};
-  store_->CompareAndSwap(std::move(swap), [this, head, value](const absl::StatusOr<bool>& result) {
+  SendTimedSwap(std::move(swap), [this, head, value](const absl::StatusOr<bool>& result) {
     if (!result.value_or(false)) {
-      if (!result.ok()) LogProblem(result.status());
       poll_timer_.Start(kPollInterval);
       return;
     }
@@ -171,10 +183,13 @@ void StateLog::TakeOver() {
 
 void StateLog::AdoptHead(control::Head head, std::string value) {
   if (head.first_entry() != head_.first_entry()) log_bytes_ = 0;
+  last_problem_ = absl::OkStatus();
+  // A standby takes the store's speed from each new head.
+  if (head.leader_address() != options_.advertise_address) swap_duration_ = {};
   has_live_leader_ |= !head_value_.empty();
   head_ = std::move(head);
   head_value_ = std::move(value);
-  head_time_ = silence_start_ = runtime_.GetTime();
+  head_time_ = unchanged_start_ = runtime_.GetTime();
 }
 
 void StateLog::AdvanceCheckpoint(ClusterState& working_state, control::Head& next_head) {
@@ -197,6 +212,7 @@ void StateLog::Append(ClusterState& working_state) {
   PendingSwap pending{head_, std::nullopt, {std::string(kHeadKey), head_value_}};
   pending.head.set_sequence(head_.sequence() + 1);
   pending.head.set_leader_session_count(delegate_.CountNodeSessions());
+  pending.head.set_swap_duration_ms(static_cast<uint32_t>(ToMilliseconds(swap_duration_)));
   pending.head.set_format_version(working_state.format().required_version);
   AdvanceCheckpoint(working_state, pending.head);
   if (working_state.HasChanges()) {
@@ -214,15 +230,27 @@ void StateLog::Append(ClusterState& working_state) {
   SendSwap();
 }
 
+void StateLog::SendTimedSwap(ConfigStore::Swap swap, ConfigStore::SwapCallback done) {
+  store_->CompareAndSwap(std::move(swap), [this, start_time = runtime_.GetTime(),
+                                           done = std::move(done)](absl::StatusOr<bool> result) mutable {
+    if (result.ok()) {
+      const Duration duration = runtime_.GetTime() - start_time;
+      swap_duration_ = std::min(duration, std::exchange(last_swap_duration_, duration));
+    } else {
+      LogProblem(result.status());
+    }
+    done(std::move(result));
+  });
+}
+
 void StateLog::SendSwap() {
-  store_->CompareAndSwap(pending_->swap, [this](const auto& result) { OnSwapResult(result); });
+  SendTimedSwap(pending_->swap, [this](const auto& result) { OnSwapResult(result); });
 }
 
 void StateLog::OnSwapResult(const absl::StatusOr<bool>& result) {
   ConfigStore::Swap& swap = pending_->swap;
   if (!result.ok()) {
     runtime_.counters().Increment("controller_ambiguous_swaps");
-    LogProblem(result.status());
     pending_->is_ambiguous = true;
     retry_timer_.Start(kRetryDelay);
   } else if (*result) {
@@ -241,7 +269,7 @@ void StateLog::OnSwapResult(const absl::StatusOr<bool>& result) {
     is_leader_ = false;
     pending_.reset();
     checkpoint_.reset();
-    silence_start_ = isolation_start_ = runtime_.GetTime();
+    unchanged_start_ = isolation_start_ = runtime_.GetTime();
     runtime_.counters().Increment("controller_depositions");
     poll_timer_.Start({});
     delegate_.OnDeposed();
@@ -249,6 +277,7 @@ void StateLog::OnSwapResult(const absl::StatusOr<bool>& result) {
 }
 
 void StateLog::LogProblem(const absl::Status& problem) {
+  last_problem_ = problem;
   if (runtime_.GetTime() < next_log_time_) return;
   next_log_time_ = runtime_.GetTime() + 10s;
   spdlog::warn("configuration store: {}", problem.ToString());

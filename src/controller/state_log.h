@@ -41,6 +41,8 @@ class StateLog {
   bool HasRecentLeadership() const;
   // True once this process has written a head, or has seen another one write.
   bool HasLiveLeader() const { return has_live_leader_; }
+  // Returns why HasRecentLeadership is false.
+  std::string DescribeInactivity() const;
   bool CanAppend() const { return is_leader_ && !pending_; }
   // Standbys take over unless the leader appends, even without changes, whenever this is true.
   bool IsRenewalDue() const;
@@ -66,6 +68,9 @@ class StateLog {
   void TakeOver();
   void AdoptHead(control::Head head, std::string value);
   void AdvanceCheckpoint(ClusterState& working_state, control::Head& next_head);
+  // Returns the time that the timeouts allow for a slow store.
+  Duration GetStoreDelay() const;
+  void SendTimedSwap(ConfigStore::Swap swap, ConfigStore::SwapCallback done);
   void SendSwap();
   void OnSwapResult(const absl::StatusOr<bool>& result);
   void LogProblem(const absl::Status& problem);
@@ -77,9 +82,12 @@ class StateLog {
   control::Head head_;
   std::string head_value_;  // Empty until a head has been read or written.
   Time head_time_{};        // When head_ last changed.
-  Time silence_start_{};    // Since when reads have succeeded and returned no newer head.
+  Time unchanged_start_{};    // Since when reads have succeeded and returned no newer head.
   Time isolation_start_{};  // Since when the leader has had under half of this standby's sessions.
   Duration takeover_timeout_;
+  Duration last_swap_duration_{};  // Of the last own swap that got an answer.
+  Duration swap_duration_{};  // The shorter of the last two, since one may have included a pause.
+  absl::Status last_problem_;  // Since head_ last changed.
   bool is_leader_ = false;
   bool has_live_leader_ = false;
   std::optional<PendingSwap> pending_;

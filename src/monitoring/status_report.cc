@@ -52,9 +52,11 @@ absl::StatusOr<ClusterStatus> FetchClusterStatus(ClusterProbe& probe) {
       [&](auto done) { admin->GetStatus(std::move(done)); });
   if (status.ok() || absl::IsPermissionDenied(status.status())) return status;
   const absl::StatusOr<ClusterMap> map = probe.FetchMap();
-  if (map.ok()) return SummarizeMap(*map);
-  return absl::UnavailableError("no controller is active, and " +
-                                std::string(map.status().message()));
+  const std::string problem(status.status().message());
+  if (!map.ok()) return absl::UnavailableError(problem + "; and " + std::string(map.status().message()));
+  status = SummarizeMap(*map);
+  status->controller_problem = problem;
+  return status;
 }
 
 Json DescribeNode(const NodeSummary& node, const absl::StatusOr<NodeStatus>& status) {
@@ -133,7 +135,8 @@ StatusReport BuildStatusReport(const ClusterStatus& cluster,
                  {"halt_reason", cluster.halt_reason},
                  {"cluster_id", fmt::format("{:016x}", cluster.cluster_id)},
                  {"active_controller", has_controller ? Json(cluster.active_controller) : Json()},
-                 {"map_version", cluster.map_version},
+                 {"controller_problem", cluster.controller_problem},
+{"map_version", cluster.map_version},
                  {"format_version", has_controller ? Json(cluster.format_version) : Json()},
                  {"buckets",
                   {{"total", cluster.bucket_count},

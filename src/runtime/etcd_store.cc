@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <httplib.h>
 
+#include <algorithm>
+#include <chrono>
 #include <condition_variable>
 #include <csignal>
 #include <deque>
@@ -23,6 +25,16 @@ using nlohmann::json;
 
 constexpr int kHttpOk = 200;
 constexpr size_t kMaxErrorBytes = 200;
+// The gateway of etcd 3.4.16 fails on a reply above 4 MiB, and a value has up to 1 MiB.
+constexpr int kKeysPerPage = 3;
+constexpr int kMaxTimeoutFactor = 8;
+constexpr int kTimeoutPerLatency = 3;
+constexpr Duration kTimeoutRetention = std::chrono::seconds(30);
+constexpr int kLeaderQueryTimeoutDivisor = 10;  // Of EtcdOptions::request_timeout.
+
+Time ReadClock() {
+  return std::chrono::duration_cast<Time>(std::chrono::steady_clock::now().time_since_epoch());
+}
 
 struct Endpoint {
   std::string name;
@@ -58,9 +70,6 @@ absl::StatusOr<Endpoint> CreateEndpoint(const std::string& name, const EtcdOptio
   }
   endpoint.client->set_keep_alive(true);
   endpoint.client->set_tcp_nodelay(true);
-  endpoint.client->set_connection_timeout(options.request_timeout);
-  endpoint.client->set_read_timeout(options.request_timeout);
-  endpoint.client->set_write_timeout(options.request_timeout);
   return endpoint;
 }
 
@@ -71,6 +80,45 @@ bool DecodeBytesField(const json& object, const char* name, std::string& bytes) 
          (field->is_string() && absl::Base64Unescape(field->get_ref<const std::string&>(), &bytes));
 }
 
+// Returns kUnavailable if `request` was never sent, and kDeadlineExceeded if it has no reply.
+absl::StatusOr<json> PostToEndpoint(const Endpoint& endpoint, const char* path, const json& request,
+                                    Duration timeout) {
+  endpoint.client->set_connection_timeout(timeout);
+  endpoint.client->set_read_timeout(timeout);
+  endpoint.client->set_write_timeout(timeout);
+  // An error reply ends in an HTTP trailer, on which cpp-httplib fails and drops the response.
+  int http_status = 0;
+  std::string body;
+  httplib::Request post{.method = "POST", .path = path, .body = request.dump()};
+  post.set_header("Content-Type", "application/json");
+  post.response_handler = [&](const httplib::Response& response) {
+    http_status = response.status;
+    return true;
+  };
+  post.content_receiver = [&](const char* data, size_t size, uint64_t, uint64_t) {
+    body.append(data, size);
+    return true;
+  };
+  const httplib::Error error = endpoint.client->send(post).error();
+  json reply = json::parse(body, nullptr, /*allow_exceptions=*/false);
+  if (http_status == kHttpOk && reply.is_object() && reply.value("header", json()).is_object()) {
+    return reply;
+  }
+  const std::string prefix = fmt::format("etcd at {}: ", endpoint.name);
+  if (http_status != 0) {
+    if (reply.is_object() && reply.value("error", json()).is_string()) body = reply["error"];
+    return absl::UnknownError(fmt::format("{}HTTP status {}: {}", prefix, http_status,
+                                          absl::CEscape(body.substr(0, kMaxErrorBytes))));
+  }
+  if (error == httplib::Error::Read) {
+    return absl::DeadlineExceededError(fmt::format(
+        "{}the connection closed, or no reply came within {} ms", prefix, ToMilliseconds(timeout)));
+  }
+  const std::string message = prefix + "HTTP error " + httplib::to_string(error);
+  return error == httplib::Error::Connection ? absl::UnavailableError(message)
+                                             : absl::UnknownError(message);
+}
+
 // Blocking calls to etcd; only the worker thread uses it.
 class EtcdClient {
  public:
@@ -78,20 +126,27 @@ class EtcdClient {
       : endpoints_(std::move(endpoints)), options_(std::move(options)) {}
 
   absl::StatusOr<std::vector<ConfigStore::Item>> ReadRange(const ConfigStore::KeyRange& range) {
-    const absl::StatusOr<json> reply = Post("/v3/kv/range", EncodeRange(range));
-    if (!reply.ok()) return reply.status();
+    json request = EncodeRange(range);
+    request["limit"] = kKeysPerPage;
     std::vector<ConfigStore::Item> items;
-    if (!reply->contains("kvs")) return items;
-    for (const json& entry : reply->at("kvs")) {
-      ConfigStore::Item& item = items.emplace_back();
-      if (!DecodeBytesField(entry, "key", item.key) ||
-          !DecodeBytesField(entry, "value", item.value) ||
-          !absl::StartsWith(item.key, options_.key_prefix)) {
-        return absl::InternalError("etcd returned a malformed key or value");
+    while (true) {
+      const absl::StatusOr<json> reply = Post("/v3/kv/range", request);
+      if (!reply.ok()) return reply.status();
+      if (!reply->contains("kvs") || reply->at("kvs").empty()) return items;
+      for (const json& entry : reply->at("kvs")) {
+        ConfigStore::Item& item = items.emplace_back();
+        if (!DecodeBytesField(entry, "key", item.key) ||
+            !DecodeBytesField(entry, "value", item.value) ||
+            !absl::StartsWith(item.key, options_.key_prefix)) {
+          return absl::InternalError("etcd returned a malformed key or value");
+        }
+        item.key.erase(0, options_.key_prefix.size());
       }
-      item.key.erase(0, options_.key_prefix.size());
+      if (reply->value("more", json()) != true) return items;
+      request["key"] = EncodeKey(items.back().key + '\0');
+      // Every page is from the revision of the first.
+      request.emplace("revision", reply->at("header").value("revision", json()));
     }
-    return items;
   }
 
   absl::StatusOr<bool> CompareAndSwap(const ConfigStore::Swap& swap) {
@@ -127,6 +182,22 @@ class EtcdClient {
     if (!revision.is_null()) Post("/v3/kv/compaction", {{"revision", revision}}).IgnoreError();
   }
 
+  // A follower forwards each swap to the leader, which adds a round trip to it.
+  void FindLeaderIfDue() {
+    if (endpoints_.size() == 1 || std::exchange(leader_raft_term_, raft_term_) == raft_term_) return;
+    for (size_t offset = 0; offset < endpoints_.size(); ++offset) {
+      const size_t index = (endpoint_index_ + offset) % endpoints_.size();
+      const absl::StatusOr<json> reply =
+          PostToEndpoint(endpoints_[index], "/v3/maintenance/status", json::object(),
+                         options_.request_timeout / kLeaderQueryTimeoutDivisor);
+      if (reply.ok() && reply->contains("leader") &&
+          reply->at("leader") == reply->at("header").value("member_id", json())) {
+        endpoint_index_ = index;
+        return;
+      }
+    }
+  }
+
  private:
   std::string EncodeKey(const std::string& key) const {
     return absl::Base64Escape(options_.key_prefix + key);
@@ -138,29 +209,40 @@ class EtcdClient {
 
   // Moves to the next endpoint after any error, but only resends a request that was never sent.
   absl::StatusOr<json> Post(const char* path, const json& request) {
-    const std::string body = request.dump();
-    std::string error;
+    absl::StatusOr<json> reply;
     for (size_t attempt = 0; attempt < endpoints_.size(); ++attempt) {
-      const Endpoint& endpoint = endpoints_[endpoint_index_];
-      const httplib::Result result = endpoint.client->Post(path, body, "application/json");
-      if (result && result->status == kHttpOk) {
-        json reply = json::parse(result->body, nullptr, /*allow_exceptions=*/false);
-        if (reply.is_object() && reply.value("header", json()).is_object()) return reply;
+      const Time start_time = ReadClock();
+      if (start_time >= timeout_end_time_) timeout_ = options_.request_timeout;
+      reply = PostToEndpoint(endpoints_[endpoint_index_], path, request, timeout_);
+      const Duration latency = ReadClock() - start_time;
+      if (reply.ok()) {
+        unanswered_count_ = 0;
+        raft_term_ = reply->at("header").value("raft_term", json());
+        ExtendTimeout(kTimeoutPerLatency * latency);
+        return reply;
       }
-      error =
-          fmt::format("etcd at {}: {}", endpoint.name,
-                      result ? fmt::format("HTTP status {}: {}", result->status,
-                                           absl::CEscape(result->body.substr(0, kMaxErrorBytes)))
-                             : "HTTP error " + httplib::to_string(result.error()));
+      // One member that does not answer may be paused. If none does, etcd is slow.
+      if (latency >= timeout_ && ++unanswered_count_ >= endpoints_.size()) ExtendTimeout(2 * timeout_);
       endpoint_index_ = (endpoint_index_ + 1) % endpoints_.size();
-      if (result.error() != httplib::Error::Connection) break;
+      if (!absl::IsUnavailable(reply.status())) break;
     }
-    return absl::UnavailableError(error);
+    return absl::UnavailableError(reply.status().message());
+  }
+
+  void ExtendTimeout(Duration timeout) {
+    if (2 * timeout < timeout_) return;
+    timeout_ = std::clamp(timeout, timeout_, kMaxTimeoutFactor * options_.request_timeout);
+    timeout_end_time_ = ReadClock() + kTimeoutRetention;
   }
 
   std::vector<Endpoint> endpoints_;
   EtcdOptions options_;
   size_t endpoint_index_ = 0;
+  Duration timeout_{};
+  Time timeout_end_time_ = Time::min();
+  size_t unanswered_count_ = 0;  // Consecutive requests that timed out.
+  json raft_term_;
+  json leader_raft_term_;  // In which the leader was last looked for.
   uint32_t swap_count_ = 0;
   json revision_;  // The gateway encodes 64-bit integers as strings; they are passed through.
   json compaction_revision_;
@@ -212,6 +294,7 @@ class EtcdStore final : public ConfigStore {
     while (Callback job = TakeJob()) {
       job();
       client_.CompactIfDue();
+      client_.FindLeaderIfDue();
     }
   }
 

@@ -17,6 +17,7 @@ struct EtcdOptions {
   std::vector<std::string> endpoints;
   std::string key_prefix = "/pairkv/";
   TlsOptions tls;  // `certificate_file` and `key_file` are the client certificate.
+  // The least timeout. While etcd answers slowly, it grows to up to 8 times this.
   Duration request_timeout = std::chrono::seconds(1);
   // After this many swaps the store compacts etcd's history, of all keys, up to the revision of
   // its previous compaction. 0 leaves that to etcd's --auto-compaction-retention.

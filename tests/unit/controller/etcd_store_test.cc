@@ -3,11 +3,13 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <httplib.h>
 #include <spawn.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <fstream>
+#include <thread>
 
 #include "tests/unit/runtime/loop_fixture.h"
 #include "tests/unit/runtime/test_certificate.h"
@@ -16,6 +18,32 @@ namespace pairkv {
 namespace {
 
 using Items = std::vector<ConfigStore::Item>;
+
+// Forwards to etcd, with the reply limit of the gateway of etcd 3.4.16.
+class GatewayProxy {
+ public:
+  GatewayProxy(const std::string& etcd_url, std::function<void()> on_request) {
+    server_.set_keep_alive_timeout(1);
+    server_.Post(".*", [=](const httplib::Request& request, httplib::Response& response) {
+      on_request();
+      const auto result = httplib::Client(etcd_url).Post(request.path, request.body, "application/json");
+      constexpr size_t kMaxBase64Bytes = (size_t{4} << 20U) * 4 / 3;
+      response.status = result && result->body.size() <= kMaxBase64Bytes ? result->status : 429;
+      if (response.status != 429) response.body = result->body;
+    });
+    address_ = "127.0.0.1:" + std::to_string(server_.bind_to_any_port("127.0.0.1"));
+    thread_ = std::jthread([this] { server_.listen_after_bind(); });
+    while (!server_.is_running()) std::this_thread::yield();
+  }
+  ~GatewayProxy() { server_.stop(); }
+
+  const std::string& address() const { return address_; }
+
+ private:
+  httplib::Server server_;
+  std::string address_;
+  std::jthread thread_;
+};
 
 class EtcdStoreTest : public LoopFixture {
  protected:
@@ -93,6 +121,41 @@ TEST_F(EtcdStoreTest, ReadsManyLargestSwapsAcrossCompactions) {
   const Items items = Read("a", "z").value();
   ASSERT_EQ(items.size(), 8);
   EXPECT_TRUE(items[7].value == value);
+}
+
+TEST_F(EtcdStoreTest, ReadsOneSnapshotInPagesThatAnOldGatewayAccepts) {
+  ASSERT_NO_FATAL_FAILURE(StartEtcd());
+  const std::string value(size_t{1} << 20U, 'x');
+  for (char key = 'a'; key < 'i'; ++key) ASSERT_TRUE(Swap({"none", "", {{{key}, value}}}).value());
+  const std::string etcd_url = options_.endpoints[0];
+  int request_count = 0;
+  const GatewayProxy proxy(etcd_url, [&] {
+    if (++request_count != 2) return;
+    // The key is "/pairkv/h".
+    EXPECT_TRUE(httplib::Client(etcd_url).Post("/v3/kv/deleterange", R"({"key":"L3BhaXJrdi9o"})", "application/json"));
+  });
+  options_.endpoints = {proxy.address()};
+  OpenStore();
+  EXPECT_EQ(Read("a", "z").value().size(), 8);
+  EXPECT_EQ(Read("a", "z").value().size(), 7);
+  store_.reset();
+}
+
+TEST_F(EtcdStoreTest, TimeoutGrowsUntilASlowEtcdAnswers) {
+  ASSERT_NO_FATAL_FAILURE(StartEtcd());
+  const GatewayProxy proxy(options_.endpoints[0], [] { std::this_thread::sleep_for(std::chrono::milliseconds(300)); });
+  options_.endpoints = {proxy.address()};
+  options_.request_timeout = std::chrono::milliseconds(200);
+  OpenStore();
+  EXPECT_THAT(Read("a", "z").status().ToString(), testing::HasSubstr("no reply came within 200 ms"));
+  EXPECT_TRUE(RunUntil([this] { return Read("a", "z").ok(); }));
+  store_.reset();
+}
+
+TEST_F(EtcdStoreTest, ErrorNamesTheQuotaAlarm) {
+  ASSERT_NO_FATAL_FAILURE(StartEtcd("http://", {"--quota-backend-bytes=500000"}));
+  const absl::Status status = Swap({"none", "", {{"a", std::string(600'000, 'x')}}}).status();
+  EXPECT_THAT(status.ToString(), testing::HasSubstr("database space exceeded"));
 }
 
 TEST_F(EtcdStoreTest, SkipsDeadEndpointAndTimesOutOnPausedOne) {

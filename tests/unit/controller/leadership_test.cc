@@ -79,6 +79,29 @@ TEST(LeadershipTest, AmbiguousSwapsDoNotDeposeLeader) {
   cluster.RunUntilBalanced();
 }
 
+TEST(LeadershipTest, SlowStoreKeepsOneActiveControllerThatRepairsFailures) {
+  ModelCluster cluster;
+  cluster.store.options() = {.min_latency = 700ms, .max_latency = 900ms, .timeout = 8s};
+  cluster.simulation.RunFor(10s);
+  const uint64_t takeover_count = cluster.GetControllerCounter("controller_takeovers");
+  for (int step = 0; step < 300; ++step) {
+    cluster.simulation.RunFor(100ms);
+    ASSERT_TRUE(cluster.FindActiveController().has_value());
+  }
+  EXPECT_EQ(cluster.GetControllerCounter("controller_takeovers"), takeover_count);
+  cluster.KillController(*cluster.FindActiveController());
+  cluster.KillNode(0);
+  EXPECT_LT(cluster.RunUntilEvacuated(0), 30s);
+}
+
+TEST(LeadershipTest, AdminCommandNamesTheStoresProblem) {
+  ModelCluster cluster;
+  cluster.store.SetAvailable(false);
+  cluster.simulation.RunFor(3s);
+  const absl::Status status = cluster.RunCommand([](AdminClient& admin, auto done) { admin.DrainNode(0, std::move(done)); });
+  EXPECT_THAT(status.ToString(), testing::HasSubstr("the configuration store timed out"));
+}
+
 TEST(LeadershipTest, CheckpointsBoundLogAndPreserveState) {
   ModelCluster cluster({.node_count = 3, .bucket_count = 5000, .monitors_peers = false});
   const auto& standby = cluster.controllers[(*cluster.FindActiveController() + 1) % 3];
