@@ -89,8 +89,6 @@ class ControlAgent {
   // Sends a heartbeat now, because durable_incarnation, has_failed or marked_format_version has
   // changed.
   virtual void ReportDiskHealth() = 0;
-
-  void ReportSuspect(NodeId /*peer*/, Duration /*silence*/) {}
 };
 
 }  // namespace pairkv

@@ -47,7 +47,7 @@ struct FailoverSummary {
 };
 
 struct ClusterStatus {
-  std::string active_controller;  // Its advertised address.
+  std::string active_controller;   // Its advertised address.
   std::string controller_problem;  // Set by a caller that has found no active controller.
   ClusterId cluster_id = 0;
   MapVersion map_version = 0;

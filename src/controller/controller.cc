@@ -75,7 +75,8 @@ class ControllerImpl final : public Controller,
   void OnAdminRequest(SessionId session, const control::AdminRequest& request) override {
     control::FromController reply;
     if (!IsActive()) {
-      *reply.mutable_admin_result() = EncodeResult(absl::UnavailableError(log_.DescribeInactivity()));
+      *reply.mutable_admin_result() =
+          EncodeResult(absl::UnavailableError(log_.DescribeInactivity()));
     } else if (request.kind() == control::AdminRequest::GET_STATUS) {
       *reply.mutable_admin_result() = EncodeResult(absl::OkStatus());
       *reply.mutable_status() = EncodeStatus(GetStatus());

@@ -59,8 +59,13 @@ void FailureDetector::AdvanceClock() {
 
 void FailureDetector::AddNode(const NodeInfo& info, bool is_excluded) {
   AdvanceClock();
+  const auto old = nodes_.find(info.node);
+  // A restart does not make a slow machine faster.
+  const bool keeps_score = old != nodes_.end() && old->second.host == info.host;
+  double score = is_excluded ? tuning_.exclusion_score : 0;
+  if (keeps_score && IsExcluded(info.node)) score = scores_.GetNode(info.node).score;
   RemoveNode(info.node);
-  scores_.AddNode(info.node, is_excluded);
+  scores_.AddNode(info.node, score);
   NodeHealth& health = nodes_[info.node];
   health.host = info.host;
   if (!info.is_up) health.down_reason = "it was down when this controller took over";
@@ -143,7 +148,13 @@ void FailureDetector::RecordPong(NodeId node, NodeHealth& health, const NodeRepo
     const Duration missed_delay = ping_time - std::min(ping_time, health.quorum_time);
     scores_.RecordHeartbeat(
         node, {now_, round_trip, report.sync_age + missed_delay, report.log_position}, is_scored);
-  } else if (!health.stall_time && !health.has_disk_failed) {
+  } else if (health.return_time) {
+    if (IsReadyToReturn(health)) SetDownReason(health, "");
+  } else {
+    // This pong may have waited in the network since before the verdict, so another must follow.
+    health.return_time = now_;
+    health.last_ping_time = now_ - tuning_.heartbeat_timeout;
+    immediate_evaluation_timer_.Defer();
     // A later ping means that the node has reconnected, or that its disk was the reason.
     if (ping_time < health.state_time) {
       spdlog::info("node {} answered {} ms after its verdict", node,
@@ -154,9 +165,17 @@ void FailureDetector::RecordPong(NodeId node, NodeHealth& health, const NodeRepo
       }
       scores_.RecordReturn(node);
     }
-    SetDownReason(health, "");
   }
   if (scores_.TakeChange()) delegate_.OnHealthChange();
+}
+
+// After a partition, a node's links to its peers may recover later than that to the controller.
+bool FailureDetector::IsReadyToReturn(const NodeHealth& health) const {
+  if (health.stall_time || health.has_disk_failed) return false;
+  return now_ - *health.return_time >= tuning_.heartbeat_timeout ||
+         std::ranges::none_of(health.suspicions, [this](const Suspicion& suspicion) {
+           return IsResponsive(nodes_.at(suspicion.suspect));
+         });
 }
 
 void FailureDetector::EvaluateNodes() {
@@ -263,7 +282,9 @@ void FailureDetector::SendPingIfDue(NodeId node, NodeHealth& health, bool is_sus
                       std::max(nodes_.size(), kMaxHeartbeatsPerInterval) /
                       kMaxHeartbeatsPerInterval;
   // The timeout is long in an overload, in which many more pings would congest the controller.
-  if (is_suspected || scores_.NeedsMoreSamples(node)) interval = std::min(interval, timeout_ / 4);
+  if (is_suspected || (health.return_time && !health.suspicions.empty()) ||
+      scores_.NeedsMoreSamples(node))
+    interval = std::min(interval, timeout_ / 4);
   if (now_ - health.last_ping_time < interval) return;
   health.ping_time = health.last_ping_time = now_;
   health.quorum_time = Time::max();
@@ -335,6 +356,7 @@ void FailureDetector::UpdateCutLinks(const std::vector<Suspicion>& suspicions) {
 
 void FailureDetector::SetDownReason(NodeHealth& health, std::string_view reason) {
   health.down_reason = reason;
+  health.return_time.reset();
   health.state_time = health.responsive_time = now_;
   delegate_.OnHealthChange();
 }

@@ -43,7 +43,8 @@ class FailureDetector {
   FailureDetector(Runtime& runtime, const ControllerTuning& tuning, bool drains_slow_nodes,
                   Delegate& delegate);
 
-  // Starts to watch a node, or a new incarnation of it. See NodeScores::AddNode for `is_excluded`.
+  // Starts to watch a node, or a new incarnation of it. `is_excluded` continues an earlier
+  // controller's exclusion.
   void AddNode(const NodeInfo& info, bool is_excluded);
   void RemoveNode(NodeId node);
 
@@ -74,7 +75,8 @@ class FailureDetector {
   struct NodeHealth {
     std::string host;
     std::string_view down_reason;
-    Time state_time{};  // When it last went up or down.
+    Time state_time{};                // When it last went up or down.
+    std::optional<Time> return_time;  // Of its first pong while down.
     bool is_connected = false;
     bool has_disconnected = false;
     Time connection_time{};         // When `is_connected` last changed.
@@ -95,6 +97,7 @@ class FailureDetector {
 
   void AdvanceClock();
   void RecordPong(NodeId node, NodeHealth& health, const NodeReport& report);
+  bool IsReadyToReturn(const NodeHealth& health) const;
   void EvaluateNodes();
   // Returns the suspicions between nodes that are up, ordered by suspect and then by start time.
   std::vector<Suspicion> CollectSuspicions() const;

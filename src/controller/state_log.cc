@@ -74,7 +74,9 @@ Duration StateLog::GetStoreDelay() const {
 }
 
 std::string StateLog::DescribeInactivity() const {
-  if (!last_problem_.ok()) return "it cannot reach the configuration store, or is refused: " + std::string(last_problem_.message());
+  if (!last_problem_.ok())
+    return "it cannot reach the configuration store, or is refused: " +
+           std::string(last_problem_.message());
   if (!is_leader_) return "it is a standby";
   return fmt::format("the configuration store has confirmed no swap for {} ms",
                      ToMilliseconds(runtime_.GetTime() - head_time_));
@@ -231,16 +233,17 @@ void StateLog::Append(ClusterState& working_state) {
 }
 
 void StateLog::SendTimedSwap(ConfigStore::Swap swap, ConfigStore::SwapCallback done) {
-  store_->CompareAndSwap(std::move(swap), [this, start_time = runtime_.GetTime(),
-                                           done = std::move(done)](absl::StatusOr<bool> result) mutable {
-    if (result.ok()) {
-      const Duration duration = runtime_.GetTime() - start_time;
-      swap_duration_ = std::min(duration, std::exchange(last_swap_duration_, duration));
-    } else {
-      LogProblem(result.status());
-    }
-    done(std::move(result));
-  });
+  store_->CompareAndSwap(
+      std::move(swap), [this, start_time = runtime_.GetTime(),
+                        done = std::move(done)](absl::StatusOr<bool> result) mutable {
+        if (result.ok()) {
+          const Duration duration = runtime_.GetTime() - start_time;
+          swap_duration_ = std::min(duration, std::exchange(last_swap_duration_, duration));
+        } else {
+          LogProblem(result.status());
+        }
+        done(std::move(result));
+      });
 }
 
 void StateLog::SendSwap() {

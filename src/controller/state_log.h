@@ -82,11 +82,11 @@ class StateLog {
   control::Head head_;
   std::string head_value_;  // Empty until a head has been read or written.
   Time head_time_{};        // When head_ last changed.
-  Time unchanged_start_{};    // Since when reads have succeeded and returned no newer head.
+  Time unchanged_start_{};  // Since when reads have succeeded and returned no newer head.
   Time isolation_start_{};  // Since when the leader has had under half of this standby's sessions.
   Duration takeover_timeout_;
   Duration last_swap_duration_{};  // Of the last own swap that got an answer.
-  Duration swap_duration_{};  // The shorter of the last two, since one may have included a pause.
+  Duration swap_duration_{};   // The shorter of the last two, since one may have included a pause.
   absl::Status last_problem_;  // Since head_ last changed.
   bool is_leader_ = false;
   bool has_live_leader_ = false;

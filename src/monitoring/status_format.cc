@@ -47,7 +47,9 @@ Table BuildSummary(const StatusReport& report) {
     return FormatCell(report.at(StatusReport::json_pointer(pointer)));
   };
   std::string controller = get("/active_controller");
-  if (report["active_controller"].is_null()) { controller = "none: no failure will be repaired; " + get("/controller_problem"); }
+  if (report["active_controller"].is_null()) {
+    controller = "none: no failure will be repaired; " + get("/controller_problem");
+  }
   if (report["eviction_suspended"] == true) controller += " (evictions are suspended)";
   if (report["health"] == "halted") controller += " has halted: " + get("/halt_reason");
   std::string oldest = "none";

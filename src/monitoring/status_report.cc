@@ -53,7 +53,8 @@ absl::StatusOr<ClusterStatus> FetchClusterStatus(ClusterProbe& probe) {
   if (status.ok() || absl::IsPermissionDenied(status.status())) return status;
   const absl::StatusOr<ClusterMap> map = probe.FetchMap();
   const std::string problem(status.status().message());
-  if (!map.ok()) return absl::UnavailableError(problem + "; and " + std::string(map.status().message()));
+  if (!map.ok())
+    return absl::UnavailableError(problem + "; and " + std::string(map.status().message()));
   status = SummarizeMap(*map);
   status->controller_problem = problem;
   return status;
@@ -136,7 +137,7 @@ StatusReport BuildStatusReport(const ClusterStatus& cluster,
                  {"cluster_id", fmt::format("{:016x}", cluster.cluster_id)},
                  {"active_controller", has_controller ? Json(cluster.active_controller) : Json()},
                  {"controller_problem", cluster.controller_problem},
-{"map_version", cluster.map_version},
+                 {"map_version", cluster.map_version},
                  {"format_version", has_controller ? Json(cluster.format_version) : Json()},
                  {"buckets",
                   {{"total", cluster.bucket_count},

@@ -12,8 +12,8 @@ double ToSeconds(Duration duration) { return std::chrono::duration<double>(durat
 
 }  // namespace
 
-void NodeScores::AddNode(NodeId node, bool is_excluded) {
-  nodes_[node] = is_excluded && allows_exclusion_ ? Node{tuning_.exclusion_score, true} : Node{};
+void NodeScores::AddNode(NodeId node, double excluded_score) {
+  nodes_[node] = excluded_score > 0 && allows_exclusion_ ? Node{excluded_score, true} : Node{};
 }
 
 void NodeScores::RecordClientReport(NodeId node, Time now) {

@@ -43,9 +43,8 @@ class NodeScores {
   NodeScores(const ControllerTuning& tuning, bool allows_exclusion)
       : tuning_(tuning), allows_exclusion_(allows_exclusion) {}
 
-  // Forgets the earlier incarnation of `node`. `is_excluded` continues an earlier controller's
-  // exclusion.
-  void AddNode(NodeId node, bool is_excluded);
+  // A positive `excluded_score` continues an earlier exclusion of `node`.
+  void AddNode(NodeId node, double excluded_score);
   void RemoveNode(NodeId node) { nodes_.erase(node); }
 
   // Each `node` below was added.

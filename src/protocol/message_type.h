@@ -39,9 +39,9 @@ enum class MessageType : uint8_t {
   kVoteQuery = 35,
   kPartialVote = 36,
   // liveness_messages.h
-  kPeerPing = 60,
-  kPeerPong = 61,
-  kUnreachableReport = 62,
+  kPeerPing = 70,
+  kPeerPong = 71,
+  kUnreachableReport = 72,
   // agent/: the payload is a Protobuf message.
   kControl = 40,
   // snapshot/messages.h

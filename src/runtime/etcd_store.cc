@@ -184,7 +184,8 @@ class EtcdClient {
 
   // A follower forwards each swap to the leader, which adds a round trip to it.
   void FindLeaderIfDue() {
-    if (endpoints_.size() == 1 || std::exchange(leader_raft_term_, raft_term_) == raft_term_) return;
+    if (endpoints_.size() == 1 || std::exchange(leader_raft_term_, raft_term_) == raft_term_)
+      return;
     for (size_t offset = 0; offset < endpoints_.size(); ++offset) {
       const size_t index = (endpoint_index_ + offset) % endpoints_.size();
       const absl::StatusOr<json> reply =
@@ -222,7 +223,8 @@ class EtcdClient {
         return reply;
       }
       // One member that does not answer may be paused. If none does, etcd is slow.
-      if (latency >= timeout_ && ++unanswered_count_ >= endpoints_.size()) ExtendTimeout(2 * timeout_);
+      if (latency >= timeout_ && ++unanswered_count_ >= endpoints_.size())
+        ExtendTimeout(2 * timeout_);
       endpoint_index_ = (endpoint_index_ + 1) % endpoints_.size();
       if (!absl::IsUnavailable(reply.status())) break;
     }

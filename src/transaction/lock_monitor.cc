@@ -71,7 +71,6 @@ void LockMonitor::QueryOverdueOutcomes() {
     const auto& [bucket, attempt] = id;
     const bool has_waiters = lock_waiters_.HasWaiters(bucket, attempt);
     if (!schedule_.TryStartQuery(lock, has_waiters, now)) {
-      if (lock.query_count > 0) context_.ReportPrimaryIfUnresponsive(attempt.home);
       continue;
     }
     context_.node.CountEvent("overdue_outcome_queries");

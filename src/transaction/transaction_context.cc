@@ -83,21 +83,8 @@ bool TransactionContext::IsRoutedPrimary(NodeId peer, BucketId bucket) const {
   return false;
 }
 
-void TransactionContext::ReportIfUnresponsive(NodeId peer, Duration timeout) {
-  const Duration duration = peers.GetSilence(peer);
-  if (duration < timeout || GetTime() < next_report_time_) return;
-  next_report_time_ = GetTime() + tuning.poll_interval;
-  node.agent.ReportSuspect(peer, duration);
-}
-
 void TransactionContext::ExpectResponse(BucketId bucket) {
   if (node.map.IsActive(bucket)) peers.ExpectAnswer(node.map.GetPrimaryNode(bucket));
-  ReportPrimaryIfUnresponsive(bucket);
-}
-
-void TransactionContext::ReportPrimaryIfUnresponsive(BucketId bucket) {
-  if (!node.map.IsActive(bucket)) return;
-  ReportIfUnresponsive(node.map.GetPrimaryNode(bucket), 3 * PeerNetwork::kMaxLazyDelay);
 }
 
 }  // namespace pairkv

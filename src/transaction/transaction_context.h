@@ -58,11 +58,8 @@ class TransactionContext {
   // acknowledgement or an outcome only in an epoch whose route names its incarnation.
   bool IsRoutedPrimary(NodeId peer, BucketId bucket) const;
 
-  // Two nodes that share no pair have no other way to notice that they are cut off from each other.
-  void ReportIfUnresponsive(NodeId peer, Duration timeout);
   // Follows a repeated message that the primary of `bucket` answers, perhaps lazily.
   void ExpectResponse(BucketId bucket);
-  void ReportPrimaryIfUnresponsive(BucketId bucket);
 
   NodeContext& node;
   const TransactionTuning& tuning = node.tuning.transaction;
@@ -76,7 +73,6 @@ class TransactionContext {
   auto MakeResponder(const Bucket& bucket, const Caller& caller, const Evaluation& evaluation,
                      bool has_written);
 
-  Time next_report_time_ = Time::min();
   ByteBuffer buffer_;
 };
 

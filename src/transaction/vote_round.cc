@@ -89,7 +89,6 @@ void VoteRound::CheckMissingVotes(NodeId reset_peer) {
   for (size_t index = 0; index < voters_.size() && state_ < State::kComplete; ++index) {
     const Voter& voter = voters_[index];
     if (!voter.is_awaited) continue;
-    context_.ReportIfUnresponsive(voter.node, context_.tuning.response_timeout);
     if (context_.GetTime() >= deadline_ || voter.node == reset_peer ||
         voter.node != context_.node.map.GetPrimaryNode(transaction_->parts()[index].bucket)) {
       context_.node.CountEvent("attempts_without_vote");

@@ -26,7 +26,8 @@ class GatewayProxy {
     server_.set_keep_alive_timeout(1);
     server_.Post(".*", [=](const httplib::Request& request, httplib::Response& response) {
       on_request();
-      const auto result = httplib::Client(etcd_url).Post(request.path, request.body, "application/json");
+      const auto result =
+          httplib::Client(etcd_url).Post(request.path, request.body, "application/json");
       constexpr size_t kMaxBase64Bytes = (size_t{4} << 20U) * 4 / 3;
       response.status = result && result->body.size() <= kMaxBase64Bytes ? result->status : 429;
       if (response.status != 429) response.body = result->body;
@@ -132,7 +133,8 @@ TEST_F(EtcdStoreTest, ReadsOneSnapshotInPagesThatAnOldGatewayAccepts) {
   const GatewayProxy proxy(etcd_url, [&] {
     if (++request_count != 2) return;
     // The key is "/pairkv/h".
-    EXPECT_TRUE(httplib::Client(etcd_url).Post("/v3/kv/deleterange", R"({"key":"L3BhaXJrdi9o"})", "application/json"));
+    EXPECT_TRUE(httplib::Client(etcd_url).Post("/v3/kv/deleterange", R"({"key":"L3BhaXJrdi9o"})",
+                                               "application/json"));
   });
   options_.endpoints = {proxy.address()};
   OpenStore();
@@ -143,11 +145,13 @@ TEST_F(EtcdStoreTest, ReadsOneSnapshotInPagesThatAnOldGatewayAccepts) {
 
 TEST_F(EtcdStoreTest, TimeoutGrowsUntilASlowEtcdAnswers) {
   ASSERT_NO_FATAL_FAILURE(StartEtcd());
-  const GatewayProxy proxy(options_.endpoints[0], [] { std::this_thread::sleep_for(std::chrono::milliseconds(300)); });
+  const GatewayProxy proxy(options_.endpoints[0],
+                           [] { std::this_thread::sleep_for(std::chrono::milliseconds(300)); });
   options_.endpoints = {proxy.address()};
   options_.request_timeout = std::chrono::milliseconds(200);
   OpenStore();
-  EXPECT_THAT(Read("a", "z").status().ToString(), testing::HasSubstr("no reply came within 200 ms"));
+  EXPECT_THAT(Read("a", "z").status().ToString(),
+              testing::HasSubstr("no reply came within 200 ms"));
   EXPECT_TRUE(RunUntil([this] { return Read("a", "z").ok(); }));
   store_.reset();
 }

@@ -52,6 +52,25 @@ TEST(FailureDetectionTest, PausedIdleNodeIsDownWithinATenthOfASecondInAClusterOf
   }
 }
 
+TEST(FailureDetectionTest, PartitionedNodeReturnsOnlyOnceItHearsItsPeers) {
+  ModelCluster cluster;
+  const HostIndex host = cluster.nodes[0]->process.host();
+  for (NodeId node = 1; node < 6; ++node)
+    cluster.network.BlockPath(cluster.nodes[node]->process.host(), host);
+  for (const auto& entry : cluster.controllers)
+    cluster.network.BlockPath(host, entry.process->host());
+  cluster.simulation.RunFor(1500ms);
+  for (const auto& entry : cluster.controllers)
+    cluster.network.UnblockPath(host, entry.process->host());
+  for (int step = 0; step < 200; ++step) {
+    cluster.simulation.RunFor(10ms);
+    ASSERT_FALSE(cluster.GetMap().nodes()[0].is_up);
+  }
+  for (NodeId node = 1; node < 6; ++node)
+    cluster.network.UnblockPath(cluster.nodes[node]->process.host(), host);
+  EXPECT_LT(cluster.RunUntil([&] { return cluster.GetMap().nodes()[0].is_up; }), 300ms);
+}
+
 TEST(FailureDetectionTest, ClosedControlConnectionAloneEvictsNoNodeQuickly) {
   ModelCluster cluster;
   for (const auto& entry : cluster.controllers) {

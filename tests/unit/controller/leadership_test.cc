@@ -98,7 +98,8 @@ TEST(LeadershipTest, AdminCommandNamesTheStoresProblem) {
   ModelCluster cluster;
   cluster.store.SetAvailable(false);
   cluster.simulation.RunFor(3s);
-  const absl::Status status = cluster.RunCommand([](AdminClient& admin, auto done) { admin.DrainNode(0, std::move(done)); });
+  const absl::Status status = cluster.RunCommand(
+      [](AdminClient& admin, auto done) { admin.DrainNode(0, std::move(done)); });
   EXPECT_THAT(status.ToString(), testing::HasSubstr("the configuration store timed out"));
 }
 

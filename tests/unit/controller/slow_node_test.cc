@@ -111,7 +111,7 @@ TEST(SlowNodeTest, ASixthOfTheNodesAreExcludedAndNoOther) {
   EXPECT_EQ(cluster.GetControllerCounter("controller_exclusions"), 5);
 }
 
-TEST(SlowNodeTest, ExclusionOutlastsATakeoverButNotARestart) {
+TEST(SlowNodeTest, ExclusionOutlastsATakeoverAndARestart) {
   ModelCluster cluster(MakeOptions());
   const auto get_state_after_takeover = [&] {
     cluster.RestartControllers(cluster.store);
@@ -123,6 +123,8 @@ TEST(SlowNodeTest, ExclusionOutlastsATakeoverButNotARestart) {
   EXPECT_EQ(get_state_after_takeover(), NodeState::kDrained);
   cluster.StartNode(7, cluster.KillNode(7));
   cluster.RunUntilBalanced();
+  EXPECT_EQ(get_state_after_takeover(), NodeState::kDrained);
+  cluster.simulation.RunFor(150s);
   EXPECT_EQ(get_state_after_takeover(), NodeState::kUp);
 }
 
