@@ -37,6 +37,31 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "A trade has held its locks on {{ $labels.instance }} for {{ $value }} s."
+      - alert: PairkvMemoryFull
+        expr: pairkv_node_memory_used_bytes > 0.99 * pairkv_node_memory_growth_limit_bytes
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} refuses new data. Delete keys or add nodes."
+      - alert: PairkvMemoryHigh
+        expr: >-
+          pairkv_node_memory_used_bytes > 0.8 * pairkv_node_memory_growth_limit_bytes
+          or pairkv_process_resident_memory_bytes > 0.9 * pairkv_node_memory_limit_bytes
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is near its memory limit. Add nodes."
+      - alert: PairkvDiskSpaceLow
+        expr: pairkv_node_disk_free_bytes < pairkv_node_data_bytes + 256 * 1024 * 1024
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanize1024 }}B of free disk space."
+      - alert: PairkvCertificateExpiring
+        expr: pairkv_certificate_expiry_timestamp_seconds - time() < 14 * 24 * 3600
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.file }} file of {{ $labels.instance }} expires within 14 days."
       - alert: PairkvNodeDown
         expr: max(pairkv_cluster_nodes{state="down"}) > 0
         for: 5m

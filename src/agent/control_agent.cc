@@ -17,6 +17,8 @@ using control::BucketReport;
 constexpr Duration kMinReconnectDelay = 20ms;
 constexpr Duration kReportRepeatInterval = 1s;
 constexpr Duration kWarningInterval = 10s;
+constexpr Duration kMaxMemoryReportAge = 10s;
+constexpr size_t kMemoryChangeDivisor = 64;
 constexpr size_t kMaxUnsentBytes = size_t{16} << 20U;
 
 uint32_t ToSaturatedMilliseconds(Duration duration) {
@@ -134,6 +136,8 @@ class Agent final : public ControlAgent {
     std::unique_ptr<Channel> channel;
     bool is_welcomed = false;
     Time next_repeat_time{};
+    MemoryUsage reported_memory;
+    Time memory_report_time{};
     Duration reconnect_delay = kMinReconnectDelay;
     Timer reconnect_timer;
   };
@@ -159,6 +163,7 @@ class Agent final : public ControlAgent {
       reply.set_is_pong(message.is_ping());
       if (message.requests_inventory()) *reply.mutable_inventory() = BuildInventory();
       if (runtime_.GetTime() >= link.next_repeat_time) RepeatReports(link, reply);
+      if (IsMemoryReportDue(link)) AddMemoryReport(link, reply);
       Send(link, std::move(reply));
     }
     return true;
@@ -184,6 +189,7 @@ class Agent final : public ControlAgent {
     registration.set_map_version(map_.version());
     *registration.mutable_history() = history_;
     *registration.mutable_inventory() = BuildInventory();
+    AddMemoryReport(link, message);
     Send(link, std::move(message));
   }
 
@@ -239,6 +245,31 @@ class Agent final : public ControlAgent {
       copy.set_is_log_only(is_log_only);
     }
     return inventory;
+  }
+
+  bool IsMemoryReportDue(const Link& link) const {
+    const MemoryUsage usage = delegate_.GetMemoryUsage();
+    const auto [low_bytes, high_bytes] =
+        std::minmax(usage.used_bytes, link.reported_memory.used_bytes);
+    const Duration age = runtime_.GetTime() - link.memory_report_time;
+    // The older the last report, the smaller the change that replaces it.
+    const size_t reference_bytes = age >= kMaxMemoryReportAge     ? 0
+                                   : age >= kReportRepeatInterval ? high_bytes
+                                                                  : usage.capacity_bytes;
+    return usage.capacity_bytes != link.reported_memory.capacity_bytes ||
+           high_bytes - low_bytes > reference_bytes / kMemoryChangeDivisor;
+  }
+
+  void AddMemoryReport(Link& link, control::ToController& message) const {
+    link.reported_memory = delegate_.GetMemoryUsage();
+    link.memory_report_time = runtime_.GetTime();
+    control::MemoryReport& report = *message.mutable_memory();
+    report.set_capacity_bytes(link.reported_memory.capacity_bytes);
+    for (const auto& [bucket, byte_count] : delegate_.ListCopySizes()) {
+      control::MemoryReport::Copy& copy = *report.add_copies();
+      copy.set_bucket(bucket);
+      copy.set_memory_bytes(byte_count);
+    }
   }
 
   void AddReport(BucketReport::Kind kind, BucketId bucket, Epoch epoch, Member target,

@@ -9,6 +9,7 @@
 
 #include "common/disk_origin.h"
 #include "common/format_version.h"
+#include "policy/memory_budget.h"
 #include "protocol/cluster_map.h"
 #include "protocol/credentials.h"
 #include "runtime/runtime.h"
@@ -40,6 +41,11 @@ struct DiskHealth {
   uint32_t marked_format_version = 1;  // See WriteAheadLog::MarkFormatVersion.
 };
 
+struct MemoryUsage {
+  size_t capacity_bytes = kUnlimitedMemoryBytes;  // See MemoryBudget.
+  size_t used_bytes = 0;
+};
+
 class ControlAgent {
  public:
   static constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(500);
@@ -58,6 +64,9 @@ class ControlAgent {
     virtual void OnRejected(const absl::Status& reason) = 0;
     virtual DiskHealth GetDiskHealth() const = 0;
     virtual std::vector<InventoryItem> ListCopies() const = 0;
+    virtual MemoryUsage GetMemoryUsage() const { return {}; }
+    // Returns the memory bytes of each complete copy.
+    virtual std::vector<std::pair<BucketId, size_t>> ListCopySizes() const { return {}; }
   };
 
   static std::unique_ptr<ControlAgent> Create(Runtime& runtime, AgentOptions options,

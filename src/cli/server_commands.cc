@@ -32,9 +32,9 @@ CLI::Option* AddAddressList(CLI::App& command, const std::string& name,
       ->type_name("HOST:PORT");
 }
 
-void AddByteCount(CLI::App& command, const std::string& name, size_t& byte_count,
-                  const std::string& help) {
-  command.add_option(name, byte_count, help + "; KB, MB and GB are powers of 1024")
+CLI::Option* AddByteCount(CLI::App& command, const std::string& name, size_t& byte_count,
+                          const std::string& help) {
+  return command.add_option(name, byte_count, help + "; KB, MB and GB are powers of 1024")
       ->check(CLI::Range(size_t{1} << 16U, size_t{1} << 40U).description(""))
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
       ->type_name("SIZE");
@@ -109,6 +109,9 @@ void AddNodeCommand(CLI::App& app, int& exit_code) {
       .add_option("--max-connections", node.max_connection_count,
                   "Further native connections are refused")
       ->check(CLI::PositiveNumber);
+  AddByteCount(command, "--max-memory-bytes", flags.max_memory_bytes,
+               "The memory of this process; by default its share of the cgroup or the machine")
+      ->default_str("automatic");
   AddByteCount(command, "--min-log-bytes", node.log.min_log_bytes,
                "The log is not compacted below this size");
   AddByteCount(command, "--max-segment-bytes", node.log.max_segment_bytes,
@@ -134,6 +137,9 @@ void AddNodeCommand(CLI::App& app, int& exit_code) {
   command.add_option("--io-uring-disk", loop.use_io_uring_for_disk,
                      "If false, a thread writes the log");
   AddFrontEndFlags(command, flags.front_end);
+  command.get_option("--max-resp-buffer-bytes")
+      ->default_str("1GB, or a quarter of the memory")
+      ->each([&flags](const std::string& /*value*/) { flags.has_resp_buffer_limit = true; });
   AddServerFlags(command, flags.server);
 }
 

@@ -10,6 +10,7 @@
 #include "cluster/command_line.h"
 #include "cluster/process.h"
 #include "cluster/status_macros.h"
+#include "cluster/system_memory.h"
 #include "common/check.h"
 #include "monitoring/metrics.h"
 #include "monitoring/status_page.h"
@@ -100,6 +101,21 @@ absl::StatusOr<FrontEnd> StartFrontEnd(EventLoop& loop, const FrontEndFlags& fla
   return FrontEnd{std::move(client), std::move(server), flags.resp.reply_timeout};
 }
 
+// Sets the node's memory limit, and keeps the largest buffers in proportion to it.
+void ApplyMemoryLimit(const NodeFlags& flags, NodeOptions& node, RespOptions& resp) {
+  node.get_memory_limit = [&flags](const ClusterMap& map) {
+    if (flags.max_memory_bytes != 0) return flags.max_memory_bytes;
+    return ReadDefaultMemoryLimit(CountMachineNodes(map, flags.node.node, flags.node.host.empty()));
+  };
+  // A limit below this does not bound the process, whose own size is a good part of it.
+  constexpr size_t kMinScaledLimitBytes = size_t{256} << 20U;
+  const size_t limit_bytes = std::max(node.get_memory_limit(ClusterMap()), kMinScaledLimitBytes);
+  // A restart holds one segment in memory, beside the data.
+  node.log.max_segment_bytes = std::min(node.log.max_segment_bytes, limit_bytes / 16);
+  if (!flags.has_resp_buffer_limit)
+    resp.max_buffer_bytes = std::min(resp.max_buffer_bytes, limit_bytes / 4);
+}
+
 }  // namespace
 
 absl::Status RunNode(const NodeFlags& flags) {
@@ -122,6 +138,8 @@ absl::Status RunNode(const NodeFlags& flags) {
           "cannot read the kernel's boot ID, which identifies this machine; set --host-label");
     }
   }
+  FrontEndFlags front_end_flags = flags.front_end;
+  ApplyMemoryLimit(flags, options, front_end_flags.resp);
   options.log.min_segment_bytes =
       std::min(options.log.min_segment_bytes, options.log.max_segment_bytes);
 
@@ -135,7 +153,7 @@ absl::Status RunNode(const NodeFlags& flags) {
                                        fatal_error = reason;
                                        loop->Stop();
                                      }));
-  PAIRKV_TRY_VALUE(front_end, StartFrontEnd(*loop, flags.front_end, credentials, {address}));
+  PAIRKV_TRY_VALUE(front_end, StartFrontEnd(*loop, front_end_flags, credentials, {address}));
   HttpServer http(*loop, credentials);
   AddMonitoringRoutes(
       http, *loop, flags.server.security.tls,
@@ -146,7 +164,7 @@ absl::Status RunNode(const NodeFlags& flags) {
              AddDiskMetrics(flags.data_directory, metrics);
              front_end.AddMetrics(metrics);
            },
-       .is_live = [&] { return loop->counters().Get("log_failures") == 0; }});
+       .is_live = [&] { return !node->HasDiskFailed(); }});
   PAIRKV_TRY(ServeUntilStopped(*loop, http, flags.server, credentials));
   // The front end goes first, because it is a client of this node.
   if (fatal_error.ok()) front_end.ShutDown(*loop);

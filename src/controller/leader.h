@@ -36,6 +36,9 @@ class Leader final : private Membership::Delegate {
   void OnNodeExclusion(NodeId node, std::string_view reason) override;
   size_t CountPartners(NodeId node) const override;
   void OnBucketReport(const Member& sender, const control::BucketReport& report) override;
+  void OnMemoryReport(NodeId sender, const control::MemoryReport& report) override {
+    planner_.AddMemoryReport(sender, report);
+  }
   void RunWhenStored(Callback callback) override;
 
   void RunBatch();

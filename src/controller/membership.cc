@@ -88,6 +88,7 @@ void Membership::RecordReports(NodeId node, Registrant& registrant,
     }
     registrant.disk = disk;
   }
+  if (message.has_memory()) delegate_.OnMemoryReport(node, message.memory());
   if (message.has_inventory()) registrant.inventory = DecodeInventory(message.inventory());
   const auto& unreachable_nodes = message.nodes_unreachable_by_clients();
   FailureDetector::NodeReport node_report{
@@ -376,6 +377,7 @@ void Membership::RemoveNode(NodeId node) {
   state_.SetRecord(record);
   NodeInfo info = state_.map().nodes()[node];
   info.is_up = false;
+  info.host.clear();
   state_.SetNodeInfo(std::move(info));
   detector_.RemoveNode(node);
   if (const auto old = registrants_.extract(node)) {

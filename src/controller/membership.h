@@ -26,6 +26,7 @@ class Membership final : private FailureDetector::Delegate {
     // The buckets of `node` are about to fail over, because it is slow.
     virtual void OnNodeExclusion(NodeId node, std::string_view reason) = 0;
     virtual void OnBucketReport(const Member& sender, const control::BucketReport& report) = 0;
+    virtual void OnMemoryReport(NodeId sender, const control::MemoryReport& report) = 0;
     virtual size_t CountPartners(NodeId node) const = 0;
     // Runs `callback` once the current working state is stored.
     virtual void RunWhenStored(Callback callback) = 0;

@@ -73,6 +73,10 @@ void Planner::AddReport(const Member& sender, const control::BucketReport& repor
   }
 }
 
+void Planner::AddMemoryReport(NodeId sender, const control::MemoryReport& report) {
+  if (memory_.AddReport(sender, report)) is_balanced_ = false;
+}
+
 void Planner::Plan(const ClusterView& view, Time now) {
   graph_.AddNodes(view.nodes.size());
   last_copy_times_.resize(view.nodes.size());
@@ -265,7 +269,8 @@ void Planner::ReplaceMember(const Pass& pass, const Route& route, NodeId survivo
 }
 
 std::optional<NodeId> Planner::ChooseRepairTarget(const ClusterView& view, const Route& route,
-                                                  NodeId source, NodeFilter filter) const {
+                                                  NodeId source, NodeFilter is_allowed) const {
+  const auto filter = [&](NodeId node) { return is_allowed(node) && memory_.HasRoom(node, route); };
   const auto is_healthy = [&](NodeId node) {
     const NodeView& info = view.nodes[node];
     return info.is_responsive && !info.is_draining && info.cut_link_count < 2 && filter(node);
@@ -332,7 +337,7 @@ void Planner::PlanReturns(const Pass& pass) {
 
 void Planner::Rebalance(const Pass& pass) {
   const auto is_contended = [this](BucketId bucket) { return hot_buckets_.IsContended(bucket); };
-  Rebalancer rebalancer(state_.map(), graph_, pass.view, pass.partner_count, is_contended);
+  Rebalancer rebalancer(state_.map(), graph_, memory_, pass.view, pass.partner_count, is_contended);
   for (const auto& [bucket, progress] : unsettled_) {
     const Route& route = state_.map().GetRoute(bucket);
     if (HasMove(route)) {
@@ -358,7 +363,7 @@ void Planner::Rebalance(const Pass& pass) {
 bool Planner::TryStartMove(const Pass& pass, const Move& move) {
   if (!state_.HasRoomForRoute()) return false;
   const Route& route = state_.map().GetRoute(move.bucket);
-  if (route.has_log_only_holder()) return false;
+  if (route.has_log_only_holder() || !memory_.HasRoom(move.target, route)) return false;
   Progress& progress = unsettled_[move.bucket];
   if (route.IsHolder(move.target)) {
     counters_.Increment("controller_role_swaps");
@@ -439,6 +444,7 @@ void Planner::Activate(const Pass& pass, Route route, Progress& progress) {
 void Planner::SetRoute(const Route& route) {
   graph_.RemoveRoute(state_.map().GetRoute(route.bucket));
   graph_.AddRoute(route);
+  memory_.ChangeRoute(route);
   state_.SetRoute(route);
 }
 

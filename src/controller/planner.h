@@ -10,6 +10,7 @@
 #include "common/counters.h"
 #include "controller/cluster_state.h"
 #include "controller/hot_bucket_placer.h"
+#include "controller/memory_ledger.h"
 #include "controller/rebalancer.h"
 #include "controller/return_planner.h"
 #include "controller/source_selection.h"
@@ -28,6 +29,7 @@ class Planner {
 
   // Notes `report` for the next Plan, unless it is obsolete or `sender` is not entitled to it.
   void AddReport(const Member& sender, const control::BucketReport& report);
+  void AddMemoryReport(NodeId sender, const control::MemoryReport& report);
   // Makes the next Plan examine every bucket, after a node or a link has changed.
   void RequestFullScan() { needs_full_scan_ = true; }
   // Changes as many routes as fit into one delta.
@@ -62,11 +64,11 @@ class Planner {
   bool RepairBucket(const Pass& pass, const Route& route, bool has_timed_out, Progress& progress);
   void ReplaceMember(const Pass& pass, const Route& route, NodeId survivor, Progress& progress);
   std::optional<NodeId> ChooseRepairTarget(const ClusterView& view, const Route& route,
-                                           NodeId source, NodeFilter filter) const;
+                                           NodeId source, NodeFilter is_allowed) const;
   void AdvanceMove(const Pass& pass, const Route& route, Progress& progress);
   void PlanReturns(const Pass& pass);
   void Rebalance(const Pass& pass);
-  // Returns false if the delta is full, or the backup is log-only.
+  // Returns false if the delta is full, the backup is log-only, or the target lacks the memory.
   bool TryStartMove(const Pass& pass, const Move& move);
   void StartMove(const Pass& pass, const Move& move, Progress& progress);
   void CancelMove(Route route, Progress& progress);
@@ -79,6 +81,7 @@ class Planner {
   PlannerOptions options_;
   Counters& counters_;
   PairGraph graph_;
+  MemoryLedger memory_{state_.map()};
   HotBucketPlacer hot_buckets_;
   ReturnPlanner returns_;
   absl::btree_map<BucketId, Progress> unsettled_;

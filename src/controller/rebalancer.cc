@@ -20,10 +20,11 @@ constexpr uint32_t kMaxNewPairsPerPass = 256;
 
 }  // namespace
 
-Rebalancer::Rebalancer(const ClusterMap& map, const PairGraph& graph, const ClusterView& view,
-                       uint32_t partner_count, BucketFilter is_pinned)
+Rebalancer::Rebalancer(const ClusterMap& map, const PairGraph& graph, const MemoryLedger& memory,
+                       const ClusterView& view, uint32_t partner_count, BucketFilter is_pinned)
     : map_(map),
       graph_(graph),
+      memory_(memory),
       view_(view),
       partner_count_(partner_count),
       is_pinned_(is_pinned),
@@ -126,13 +127,14 @@ std::optional<Move> Rebalancer::FindDrainMove(NodeId node) const {
     const std::optional<BucketId> bucket = FindIdleBucket(source, node);
     if (!bucket) continue;
     // Waiting for the least loaded partner would send every copy to a node that is being refilled.
-    std::optional<NodeId> target = ChoosePartner(
-        graph_, view_, source, [this](NodeId candidate) { return CanReceive(candidate); });
+    std::optional<NodeId> target = ChoosePartner(graph_, view_, source, [&](NodeId candidate) {
+      return CanReceive(candidate) && HasRoom(candidate, *bucket);
+    });
     // This choice ignores slots: a busy partner is no reason to create a new pair.
     if (!target) {
-      target = ChooseTarget(graph_, view_, source, [this](NodeId candidate) {
-        return view_.nodes[candidate].is_stable && !view_.nodes[candidate].is_draining &&
-               !view_.nodes[candidate].is_slow;
+      target = ChooseTarget(graph_, view_, source, [&](NodeId candidate) {
+        return HasRoom(candidate, *bucket) && view_.nodes[candidate].is_stable &&
+               !view_.nodes[candidate].is_draining && !view_.nodes[candidate].is_slow;
       });
     }
     if (target && HasSlot(*target)) return Move{*bucket, source, *target};
@@ -156,7 +158,7 @@ std::optional<Move> Rebalancer::FindPruneMove(NodeId node) const {
   const size_t shared_count = graph_.GetSharedCount(source, donor);
   // Between surplus pairs buckets only move towards the larger one, which rules out a cycle.
   const std::optional<NodeId> target = ChoosePartner(graph_, view_, source, [&](NodeId candidate) {
-    return candidate != donor && CanReceive(candidate) &&
+    return candidate != donor && CanReceive(candidate) && HasRoom(candidate, *bucket) &&
            (!IsSurplusPair(source, candidate) ||
             graph_.GetSharedCount(source, candidate) >= shared_count);
   });
@@ -218,7 +220,9 @@ std::optional<Move> Rebalancer::FindCopyMoveFrom(NodeId source, NodeId receiver)
     }
   }
   if (!donor.node()) return std::nullopt;
-  return Move{*FindIdleBucket(source, *donor.node()), source, receiver};
+  const BucketId bucket = *FindIdleBucket(source, *donor.node());
+  if (!HasRoom(receiver, bucket)) return std::nullopt;
+  return Move{bucket, source, receiver};
 }
 
 std::optional<Move> Rebalancer::FindRoleSwap(NodeId receiver) const {

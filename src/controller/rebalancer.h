@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "controller/memory_ledger.h"
 #include "controller/placement.h"
 
 namespace pairkv {
@@ -27,8 +28,8 @@ class Rebalancer {
   using BucketFilter = absl::FunctionRef<bool(BucketId)>;
 
   // A bucket that `is_pinned` moves only off a draining node.
-  Rebalancer(const ClusterMap& map, const PairGraph& graph, const ClusterView& view,
-             uint32_t partner_count, BucketFilter is_pinned);
+  Rebalancer(const ClusterMap& map, const PairGraph& graph, const MemoryLedger& memory,
+             const ClusterView& view, uint32_t partner_count, BucketFilter is_pinned);
 
   // Counts a copy that is in progress against the limits of both nodes.
   void ReserveSlots(NodeId source, NodeId target);
@@ -50,10 +51,14 @@ class Rebalancer {
   bool IsSurplusPair(NodeId first, NodeId second) const;
   bool HasSlot(NodeId node) const;
   bool CanReceive(NodeId node) const;
+  bool HasRoom(NodeId node, BucketId bucket) const {
+    return memory_.HasRoom(node, map_.GetRoute(bucket));
+  }
   uint32_t GetCopyCount(NodeId node) const { return graph_.GetVertex(node).copy_count; }
 
   const ClusterMap& map_;
   const PairGraph& graph_;
+  const MemoryLedger& memory_;
   const ClusterView& view_;
   uint32_t partner_count_;
   BucketFilter is_pinned_;

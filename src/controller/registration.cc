@@ -67,7 +67,9 @@ std::string ChooseHostLabel(const ClusterState& state, const control::Registrati
   if (registration.machine_id().empty()) return registration.host();
   for (const NodeInfo& info : state.map().nodes()) {
     const control::NodeRecord* record = state.FindRecord(info.node);
-    if (record != nullptr && record->machine_id() == registration.machine_id()) return info.host;
+    if (record != nullptr && !record->is_removed() &&
+        record->machine_id() == registration.machine_id())
+      return info.host;
   }
   return registration.host();
 }

@@ -37,7 +37,7 @@ void CountBucket(const Route& route, Epoch activated_epoch, const ClusterView& v
       {route.bucket, sources.empty(),
        sources.empty() ? DescribeMissingSource(route, activated_epoch, view)
                        : fmt::format("node {} has the only copy, and no node on another host is "
-                                     "available for the second",
+                                     "available with memory for the second",
                                      sources[0].node)});
 }
 

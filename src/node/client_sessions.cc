@@ -56,7 +56,8 @@ void ClientSessions::Session::OnClose(Channel& /*channel*/, const absl::Status& 
 }
 
 void ClientSessions::Session::OnRequest(const Request& request) {
-  const Caller caller{id_, channel_->remote().client_id, request.id};
+  const Caller caller{id_, channel_->remote().client_id, request.id,
+                      owner_.context_.runtime.GetTime()};
   owner_.context_.runtime.RecordRequest();
   if (request.kind != RequestKind::kFinish) ++open_request_count_;
   const bool continues_request =
@@ -113,6 +114,7 @@ void ClientSessions::Respond(const Caller& caller, const Verdict& verdict, std::
                              uint64_t read_stamp) {
   const auto iterator = sessions_.find(caller.session_id);
   if (iterator == sessions_.end()) return;
+  request_durations_.RecordDuration(context_.runtime.GetTime() - caller.arrival_time);
   iterator->second->SendReply(Reply{caller.request_id, verdict.code, verdict.error,
                                     verdict.failed_index, read_stamp, context_.map.version(),
                                     context_.GetNodeTimeMs(), body});

@@ -76,6 +76,7 @@ class ClientSessions final : public Responder {
   absl::flat_hash_map<uint64_t, uint64_t> session_by_client_;
   uint64_t next_session_id_ = 1;
   ClientMapPublisher map_publisher_;
+  DurationHistogram& request_durations_ = context_.runtime.counters().GetHistogram("node_request");
   bool is_stopping_ = false;
   Callback on_idle_;
   Timer shutdown_timer_{context_.runtime, [this] { ContinueShutdown(); }};

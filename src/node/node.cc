@@ -13,6 +13,7 @@ namespace pairkv {
 namespace {
 
 constexpr size_t kMaxListedHotKeys = 20;
+constexpr Duration kMaxReadyStallDuration = std::chrono::seconds(1);
 
 class NodeImpl final : public Node,
                        private WriteAheadLog::Delegate,
@@ -27,6 +28,7 @@ class NodeImpl final : public Node,
     if (!log.ok()) return log.status();
     log_ = *std::move(log);
     buckets_.set_log(*log_);
+    memory_.SetLimit(options_.get_memory_limit(map_));
     const LogIdentity identity = log_->GetIdentity();
     if (identity.cluster_id != 0 && identity.node != options_.node) {
       return absl::FailedPreconditionError(fmt::format(
@@ -55,11 +57,12 @@ class NodeImpl final : public Node,
   }
 
   NodeStatus GetStatus() override {
-    NodeStatus status{
-        {options_.node, incarnation_},
-        data_plane_.has_value() && !has_disk_failed_ && durable_incarnation_ == incarnation_,
-        options_.controller_addresses,
-        MeasureGauges()};
+    NodeStatus status{{options_.node, incarnation_},
+                      data_plane_.has_value() && !has_disk_failed_ &&
+                          durable_incarnation_ == incarnation_ &&
+                          log_->GetStallDuration() < kMaxReadyStallDuration,
+                      options_.controller_addresses,
+                      MeasureGauges()};
     for (const auto& [name, value] : runtime_.counters().values()) {
       status.counters.push_back({name, value});
     }
@@ -70,6 +73,7 @@ class NodeImpl final : public Node,
     return status;
   }
 
+  bool HasDiskFailed() const override { return has_disk_failed_; }
   const ClusterMap& GetMap() const override { return map_; }
 
   std::optional<LogEnd> GetLogEnd() const override {
@@ -133,6 +137,7 @@ class NodeImpl final : public Node,
   void OnMapDelta(const MapDelta& delta) override {
     const std::optional<std::vector<BucketId>> changed_buckets = map_.Apply(delta);
     if (!changed_buckets) return;
+    if (!delta.nodes.empty()) UpdateMemoryLimit();
     if (!data_plane_) StartDataPlane();
     data_plane_->OnRoutesChanged(*changed_buckets);
   }
@@ -149,6 +154,16 @@ class NodeImpl final : public Node,
       copies.push_back({bucket->id, bucket->position(), bucket->is_log_only});
     }
     return copies;
+  }
+  MemoryUsage GetMemoryUsage() const override {
+    return {memory_.budget().GetCapacityBytes(), buckets_.memory_bytes()};
+  }
+  std::vector<std::pair<BucketId, size_t>> ListCopySizes() const override {
+    std::vector<std::pair<BucketId, size_t>> sizes;
+    for (const Bucket* bucket : buckets_.ListBuckets()) {
+      if (!bucket->is_log_only) sizes.emplace_back(bucket->id, bucket->state.GetMemoryBytes());
+    }
+    return sizes;
   }
 
   // Channel::Handler, for channels that have not finished their handshake.
@@ -180,6 +195,16 @@ class NodeImpl final : public Node,
     }
   }
 
+  void UpdateMemoryLimit() {
+    memory_.UpdateReserve();
+    // The limit may be read from files, which should not delay a failover.
+    const auto node_count = std::ranges::count_if(
+        map_.nodes(), [](const NodeInfo& info) { return !info.host.empty(); });
+    if (std::exchange(node_count_, node_count) != node_count) {
+      memory_.SetLimit(options_.get_memory_limit(map_));
+    }
+  }
+
   void AcceptConnection(std::unique_ptr<Connection> connection) {
     auto channel =
         std::make_unique<Channel>(runtime_, std::move(connection),
@@ -205,7 +230,7 @@ class NodeImpl final : public Node,
 
   void StartDataPlane() {
     context_.emplace(NodeContext{
-        runtime_, *log_, buckets_, map_, *agent_,
+        runtime_, *log_, buckets_, memory_, map_, *agent_,
         [this](const Route& route) {
           if (map_.LearnRoute(route)) data_plane_->OnRoutesChanged({&route.bucket, 1});
         },
@@ -220,6 +245,10 @@ class NodeImpl final : public Node,
         {"copying_buckets", data_plane_ ? data_plane_->copy_count() : 0},
         {"client_connections", data_plane_ ? data_plane_->client_count() : 0},
         {"data_bytes", buckets_.live_bytes()},
+        {"memory_used_bytes", buckets_.memory_bytes()},
+        {"memory_growth_limit_bytes", memory_.GetGrowthLimitBytes()},
+        {"memory_capacity_bytes", memory_.budget().GetCapacityBytes()},
+        {"memory_limit_bytes", memory_.budget().limit_bytes()},
         {"log_bytes", log_->GetTotalBytes()},
         {"format_version", format_.active_version},
         {"map_version", map_.version()}};
@@ -254,6 +283,8 @@ class NodeImpl final : public Node,
   FatalCallback on_fatal_;
   ClusterMap map_;
   BucketTable buckets_{runtime_};
+  MemoryLimiter memory_{buckets_, map_, options_.node};
+  int64_t node_count_ = 0;  // In `map_`, without removed nodes.
   std::unique_ptr<WriteAheadLog> log_;
   std::unique_ptr<ControlAgent> agent_;
   Incarnation incarnation_ = 0;

@@ -2,6 +2,7 @@
 #ifndef PAIRKV_NODE_NODE_H_
 #define PAIRKV_NODE_NODE_H_
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -9,6 +10,7 @@
 
 #include "common/disk_origin.h"
 #include "persistence/write_ahead_log.h"
+#include "policy/memory_budget.h"
 #include "policy/tuning.h"
 #include "protocol/client_messages.h"
 #include "protocol/credentials.h"
@@ -27,6 +29,10 @@ struct NodeOptions {
   DiskOrigin disk_origin;
   size_t max_connection_count = 16'000;
   Tuning tuning;
+  // Returns the memory limit of the process. It is called again whenever `map` has another node.
+  std::function<size_t(const ClusterMap& map)> get_memory_limit = [](const ClusterMap& /*map*/) {
+    return kUnlimitedMemoryBytes;
+  };
 };
 
 // One local copy of a bucket, for tests that compare copies directly.
@@ -54,6 +60,8 @@ class Node {
   virtual void BeginShutdown(Callback on_idle) = 0;
 
   virtual NodeStatus GetStatus() = 0;
+  // Returns true after a disk error, from which only a restart recovers.
+  virtual bool HasDiskFailed() const = 0;
   virtual const ClusterMap& GetMap() const = 0;
   // Returns nullopt until this process has registered and synced its incarnation.
   virtual std::optional<LogEnd> GetLogEnd() const = 0;

@@ -106,7 +106,7 @@ struct NodeInfo {
   Incarnation incarnation = 0;
   bool is_up = false;   // False while the controller considers the node failed, or removed.
   std::string address;  // Of the native protocol.
-  std::string host;     // The two members of a pair never share a host label.
+  std::string host;     // The two members of a pair never share a host label. Empty once removed.
   PAIRKV_FIELDS(node, version, incarnation, is_up, address, host)
   bool operator==(const NodeInfo&) const = default;
 };

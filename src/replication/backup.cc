@@ -126,6 +126,7 @@ bool Backup::HandleItem(const BatchItem& item, BatchAck& ack) {
 
 void Backup::SendDurableAcks(NodeId peer, std::deque<PendingAck>& acks) {
   while (!acks.empty() && acks.front().log_position <= context_.log.GetDurablePosition()) {
+    acks.front().ack.growth_level = static_cast<uint64_t>(context_.memory.GetGrowthLevel());
     peers_.Send(peer, acks.front().ack);
     acks.pop_front();
   }

@@ -159,10 +159,11 @@ bool BucketTable::ApplyEntry(Bucket& bucket, std::string_view entry, bool is_rev
   if (bucket.is_log_only) {
     if (!bucket.suffix->AppendEntry(entry)) return false;
   } else {
-    const size_t previous_bytes = bucket.state.GetImageBytes();
     const bool has_undo_record = is_revocable && !IsForcedMarker(entry);
-    if (!bucket.state.Apply(entry, has_undo_record ? &undo_buffer_ : nullptr)) return false;
-    live_bytes_ += bucket.state.GetImageBytes() - previous_bytes;
+    totals_.SubtractState(bucket.state);
+    const bool is_valid = bucket.state.Apply(entry, has_undo_record ? &undo_buffer_ : nullptr);
+    totals_.AddState(bucket.state);
+    if (!is_valid) return false;
     if (bucket.suffix != nullptr && (!bucket.suffix->AppendEntry(entry) ||
                                      bucket.suffix->byte_count() > bucket.max_suffix_bytes)) {
       bucket.suffix.reset();
@@ -196,9 +197,10 @@ bool BucketTable::RevertEntries(Bucket& bucket, std::string_view undo_records) {
   if (!records || bucket.is_log_only) return false;
   bucket.suffix.reset();
   for (; !records->empty(); records->pop_back()) {
-    const size_t previous_bytes = bucket.state.GetImageBytes();
-    if (!bucket.state.Revert(records->back())) return false;
-    live_bytes_ += bucket.state.GetImageBytes() - previous_bytes;
+    totals_.SubtractState(bucket.state);
+    const bool is_valid = bucket.state.Revert(records->back());
+    totals_.AddState(bucket.state);
+    if (!is_valid) return false;
     if (!bucket.undo_records.empty()) bucket.undo_records.pop_back();
   }
   return true;
@@ -260,7 +262,8 @@ bool BucketTable::ReplaceBySuffix(BucketId id, SuffixView suffix) {
 }
 
 void BucketTable::Drop(BucketId id) {
-  live_bytes_ -= buckets_[id]->state.GetImageBytes();
+  totals_.SubtractState(buckets_[id]->state);
+  --copy_count_;
   FreeLater(std::move(buckets_[id]->state));
   buckets_[id].reset();
   log_->AppendDrop(id);
@@ -268,12 +271,16 @@ void BucketTable::Drop(BucketId id) {
 
 Bucket& BucketTable::Replace(BucketId id, BucketState state) {
   if (id >= buckets_.size()) buckets_.resize(id + 1);
-  if (buckets_[id] == nullptr) buckets_[id] = std::make_unique<Bucket>();
+  if (buckets_[id] == nullptr) {
+    buckets_[id] = std::make_unique<Bucket>();
+    ++copy_count_;
+  }
   Bucket& bucket = *buckets_[id];
   PAIRKV_CHECK(bucket.primary_epoch == 0 && bucket.backup_epoch == 0,
                "replacing bucket={} in primary_epoch={} backup_epoch={}", id, bucket.primary_epoch,
                bucket.backup_epoch);
-  live_bytes_ += state.GetImageBytes() - bucket.state.GetImageBytes();
+  totals_.SubtractState(bucket.state);
+  totals_.AddState(state);
   bucket.id = id;
   bucket.is_log_only = false;
   bucket.suffix.reset();
@@ -290,7 +297,7 @@ bool BucketTable::CompleteCopy(Bucket& bucket, BucketState state) {
   while (const std::optional<std::string_view> entry = part->PopEntry()) {
     if (!state.Apply(*entry)) return false;
   }
-  live_bytes_ += state.GetImageBytes();
+  totals_.AddState(state);
   bucket.state = std::move(state);
   bucket.is_log_only = false;
   bucket.suffix.reset();

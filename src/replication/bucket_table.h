@@ -22,7 +22,9 @@ class BucketTable {
 
   // `log` may be set after the replay, which only uses Restore and Replay.
   void set_log(WriteAheadLog& log) { log_ = &log; }
-  size_t live_bytes() const { return live_bytes_; }
+  size_t live_bytes() const { return totals_.image_bytes; }
+  size_t memory_bytes() const { return totals_.memory_bytes; }  // An estimate.
+  size_t copy_count() const { return copy_count_; }
   // Returns true if every node reads format version 3, and this node's log may hold it.
   bool WritesFormatVersion3() const;
 
@@ -84,6 +86,21 @@ class BucketTable {
   void FreeLater(BucketState state);
 
  private:
+  // Sums over the states of all buckets. A state is subtracted before it changes.
+  struct Totals {
+    size_t image_bytes = 0;
+    size_t memory_bytes = 0;
+
+    void AddState(const BucketState& state) {
+      image_bytes += state.GetImageBytes();
+      memory_bytes += state.GetMemoryBytes();
+    }
+    void SubtractState(const BucketState& state) {
+      image_bytes -= state.GetImageBytes();
+      memory_bytes -= state.GetMemoryBytes();
+    }
+  };
+
   // Returns the size of the header that it has written to `record_buffer_`.
   size_t StartLocalRecord(Bucket& bucket);
   std::string_view FinishLocalRecord(Bucket& bucket, size_t header_bytes);
@@ -95,7 +112,8 @@ class BucketTable {
 
   WriteAheadLog* log_ = nullptr;
   std::vector<std::unique_ptr<Bucket>> buckets_;
-  size_t live_bytes_ = 0;
+  Totals totals_;
+  size_t copy_count_ = 0;
   const BucketState empty_state_;
   ByteBuffer record_buffer_;
   ByteBuffer undo_buffer_;

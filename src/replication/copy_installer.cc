@@ -35,7 +35,7 @@ CopyInstaller::Action CopyInstaller::ChooseAction(const ReceivedCopy& copy) cons
   const Member& self = context_.self;
   const Route& route = context_.map.GetRoute(copy.route.bucket);
   const Bucket* bucket = context_.buckets.Find(route.bucket);
-  if (route.epoch != copy.route.epoch) return Action::kRefuse;
+  if (route.epoch != copy.route.epoch || copy.lacks_memory) return Action::kRefuse;
   if (copy.route.is_active && route.backup == self) {
     if (copy.image == nullptr || backup_.FindBucket(route.bucket, route.epoch) == nullptr)
       return Action::kRefuse;

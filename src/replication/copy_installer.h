@@ -19,6 +19,7 @@ struct ReceivedCopy {
   CopyPosition start;
   std::string entries;
   bool allows_log_only = false;
+  bool lacks_memory = false;  // Its image does not fit, and may have been discarded.
 
   SuffixView suffix() const { return {start, entries}; }
 };
@@ -30,7 +31,7 @@ std::optional<SuffixView> FindPartAfterFork(const Bucket& bucket, SuffixView suf
 class CopyInstaller {
  public:
   enum class Action {
-    kRefuse,        // The route has changed, or names another incarnation of this node.
+    kRefuse,        // The route has changed, names another incarnation, or the image is too large.
     kKeepCopy,      // An earlier send of the copy is installed, and may have newer entries.
     kStartEpoch,    // This node is the target of the inactive epoch.
     kPrepareMove,   // This node is the target of a move.

@@ -82,10 +82,18 @@ bool CopyReceiver::OnMessage(Channel& channel, MessageType type, std::string_vie
   std::optional<ReceivedCopy> copy = DecodeCopy(type, payload);
   if (!copy) return false;
   copy->image = std::move(source.partial_image);
+  copy->lacks_memory = std::exchange(source.is_discarding_image, false) || !HasRoomForCopy(*copy);
+  if (copy->lacks_memory) context_.CountEvent("images_refused_for_memory");
   source.copies.push_back(*std::move(copy));
   if (source.copies.size() == 1) return InstallCopies(source);
   source.channel->connection().SetReadingPaused(true);
   return true;
+}
+
+bool CopyReceiver::HasRoomForCopy(const ReceivedCopy& copy) const {
+  const Bucket* bucket = context_.buckets.Find(copy.route.bucket);
+  return copy.image == nullptr || (bucket != nullptr && !bucket->is_log_only) ||
+         context_.memory.HasRoomForImage(copy.image->byte_count());
 }
 
 void CopyReceiver::OnClose(Channel& channel, const absl::Status& /*reason*/) {
@@ -94,6 +102,12 @@ void CopyReceiver::OnClose(Channel& channel, const absl::Status& /*reason*/) {
 
 bool CopyReceiver::OnImageChunk(Source& source, const ImageChunk& chunk) {
   std::unique_ptr<ImageInstaller>& image = source.partial_image;
+  if (source.is_discarding_image) return true;
+  if (image == nullptr && chunk.image_bytes <= kMaxImageBytes &&
+      !context_.memory.CanBufferImage(chunk.image_bytes)) {
+    source.is_discarding_image = true;
+    return true;
+  }
   if (image == nullptr) image = std::make_unique<ImageInstaller>(context_);
   if (chunk.image_bytes > kMaxImageBytes ||
       image->byte_count() + chunk.bytes.size() > chunk.image_bytes) {

@@ -34,6 +34,7 @@ class CopyReceiver final : private Channel::Handler {
   struct Source {
     std::unique_ptr<Channel> channel;
     std::unique_ptr<ImageInstaller> partial_image;
+    bool is_discarding_image = false;
     // The first one waits for the log to write its image if `is_staging`, and else for entries.
     std::deque<ReceivedCopy> copies;
     bool is_staging = false;
@@ -44,6 +45,7 @@ class CopyReceiver final : private Channel::Handler {
   void OnClose(Channel& channel, const absl::Status& reason) override;
 
   bool OnImageChunk(Source& source, const ImageChunk& chunk);
+  bool HasRoomForCopy(const ReceivedCopy& copy) const;
   // Also adopts the copy's route. Returns nullopt if `payload` is malformed.
   std::optional<ReceivedCopy> DecodeCopy(MessageType type, std::string_view payload);
   // Stops at a copy that has to wait. Returns false if a copy is malformed.

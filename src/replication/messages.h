@@ -72,8 +72,9 @@ struct BatchAck {
   uint64_t sequence = 0;
   std::vector<BucketEpoch> rejected;    // The sender is not their backup.
   std::vector<BucketEpoch> mismatched;  // Their BatchItemType::kDigest differed.
-  uint64_t reserved = 0;                // Ignored by the receiver.
-  PAIRKV_FIELDS(sequence, rejected, mismatched, reserved)
+  // The sender's GrowthLevel. Before format version 3 the field has another meaning.
+  uint64_t growth_level = 0;
+  PAIRKV_FIELDS(sequence, rejected, mismatched, growth_level)
 };
 
 // A piece of the image that the next CopyEnd installs.

@@ -8,6 +8,7 @@
 #include "policy/tuning.h"
 #include "protocol/channel.h"
 #include "replication/bucket_table.h"
+#include "replication/memory_limiter.h"
 
 namespace pairkv {
 
@@ -15,6 +16,7 @@ struct NodeContext {
   Runtime& runtime;
   WriteAheadLog& log;
   BucketTable& buckets;
+  MemoryLimiter& memory;
   const ClusterMap& map;
   ControlAgent& agent;
   // Adopts a route that arrived from a peer, if it is newer, and acts on it before returning.
@@ -25,7 +27,6 @@ struct NodeContext {
   Duration node_time_offset{};
   // Every node of the cluster reads this version of the log entries. It never decreases.
   uint32_t cluster_format_version = 1;
-  GrowthErrors growth_errors;  // Of the limits of the whole node.
 
   // Monotonic, yet close to Unix time, so that stamps from different nodes are comparable.
   uint64_t GetNodeTimeMs() const {

@@ -123,6 +123,11 @@ bool Replicator::OnBatchAck(NodeId peer, const BatchAck& ack) {
     }
   }
   batch.mismatched = ack.mismatched;
+  if (context_.cluster_format_version >= kVersion3FormatVersion) {
+    context_.memory.SetBackupLevel(
+        peer, static_cast<GrowthLevel>(
+                  std::min(ack.growth_level, static_cast<uint64_t>(GrowthLevel::kNone))));
+  }
   ++link->acked_count;
   CompleteBatches(*link);
   return true;

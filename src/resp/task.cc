@@ -23,7 +23,7 @@ std::string_view DescribeError(ErrorCode error, std::string_view command_name) {
     case ErrorCode::kResultTooLarge:
       return "ERR reply is too large: the limit is 32 MiB";
     case ErrorCode::kBucketFull:
-      return "OOM the key's bucket is full";
+      return "OOM the key's bucket is full, or one of its nodes is at its memory limit";
     case ErrorCode::kTokenReused:
       return "ERR the TXN.ID token was already used by a different transaction";
     case ErrorCode::kPermissionDenied:

@@ -102,6 +102,9 @@ class BucketState {
   const Locks& locks() const { return locks_; }
   size_t GetDataBytes() const { return table_.byte_count() + pending_bytes_; }
   size_t GetImageBytes() const { return GetDataBytes() + results_.byte_count(); }
+  size_t GetMemoryBytes() const {
+    return table_.memory_byte_count() + pending_bytes_ + results_.byte_count();
+  }
 
   // These two return null if the bucket has none for `attempt`.
   const PreparedWrite* FindPreparedWrite(const AttemptId& attempt) const;

@@ -3,12 +3,28 @@
 #include <algorithm>
 #include <functional>
 
+#include "common/size_class.h"
 #include "protocol/keys.h"
 
 namespace pairkv {
 namespace {
 
 constexpr size_t kRecordOverheadBytes = 8;
+
+// The figures are in journal/memory-limit.md.
+size_t EstimateMemoryBytes(std::string_view key, const RecordView& view) {
+  constexpr size_t kSlotBytes = 12;
+  constexpr size_t kExpiryEntryBytes = 56;
+  constexpr size_t kFieldEntryBytes = 96;
+  size_t byte_count =
+      kSlotBytes + GetSizeClass(kRecordOverheadBytes + key.size() + view.value.size()).block_bytes;
+  if (view.expiry_ms != 0)
+    byte_count += kExpiryEntryBytes + GetSizeClass(key.size() + 1).block_bytes;
+  if (view.hash != nullptr) {
+    byte_count += view.hash->fields().size() * kFieldEntryBytes + view.hash->byte_count() / 8 * 9;
+  }
+  return byte_count;
+}
 
 void ResetUnlessType(RecordView& view, ValueType type) {
   if (view.type != type) view = {type, view.version, view.expiry_ms};
@@ -92,12 +108,14 @@ void KeyTable::Apply(const Mutation& mutation, LogIndex version, std::string_vie
 void KeyTable::AddValue(std::string_view key, const RecordView& view) {
   byte_count_ += view.GetValueBytes();
   encoded_byte_count_ += ComputeEncodedBytes(key, view);
+  memory_byte_count_ += EstimateMemoryBytes(key, view);
   field_count_ += view.GetFieldCount();
 }
 
 void KeyTable::SubtractValue(std::string_view key, const RecordView& view) {
   byte_count_ -= view.GetValueBytes();
   encoded_byte_count_ -= ComputeEncodedBytes(key, view);
+  memory_byte_count_ -= EstimateMemoryBytes(key, view);
   field_count_ -= view.GetFieldCount();
 }
 

@@ -26,6 +26,8 @@ class KeyTable {
   size_t byte_count() const { return byte_count_; }
   // The exact size of the records in an image.
   size_t encoded_byte_count() const { return encoded_byte_count_; }
+  // Estimates what the records, their slots and the expiry index take from the allocator.
+  size_t memory_byte_count() const { return memory_byte_count_; }
   // The highest version at which a key was deleted.
   LogIndex last_delete_version() const { return last_delete_version_; }
   void set_last_delete_version(LogIndex version) { last_delete_version_ = version; }
@@ -71,6 +73,7 @@ class KeyTable {
   LogIndex last_delete_version_ = 0;
   size_t byte_count_ = 0;
   size_t encoded_byte_count_ = 0;
+  size_t memory_byte_count_ = 0;
   size_t field_count_ = 0;
   size_t token_count_ = 0;
 };

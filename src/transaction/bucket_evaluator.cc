@@ -63,8 +63,9 @@ Evaluation BucketEvaluator::Evaluate(Bucket& bucket, OperationSpan operations) {
     if (resolved.empty()) resolved.assign(operations.begin(), operations.end());
     resolved[index].number = version;
   }
-  Evaluation evaluation = evaluator_.Evaluate(
-      bucket.state, resolved.empty() ? operations : resolved, now_ms, node_.growth_errors);
+  Evaluation evaluation =
+      evaluator_.Evaluate(bucket.state, resolved.empty() ? operations : resolved, now_ms,
+                          node_.memory.GetGrowthErrors(bucket));
   if (operations.size() > 1) {
     evaluation.read_stamp =
         std::max(evaluation.read_stamp, reserved_versions_.GetMinReadStamp(bucket));

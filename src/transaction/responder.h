@@ -11,6 +11,7 @@ struct Caller {
   uint64_t session_id = 0;
   uint64_t client_id = 0;
   uint64_t request_id = 0;
+  Time arrival_time{};
 };
 
 class Responder {

@@ -12,9 +12,14 @@ tests:
       - {series: pairkv_controller_active, values: 1x10 0x10}
       - {series: pairkv_controller_halted, values: 0x10 1x10}
       - {series: pairkv_node_oldest_prepared_seconds, values: 0.01x10 60x10}
+      - {series: pairkv_node_memory_used_bytes, values: 70x10 100x10}
+      - {series: pairkv_node_memory_growth_limit_bytes, values: 100x20}
+      - {series: pairkv_node_data_bytes, values: 1000000000x20}
+      - {series: pairkv_node_disk_free_bytes, values: 3000000000x10 1000000000x10}
+      - {series: pairkv_certificate_expiry_timestamp_seconds, values: 1210500x20}
       - {series: pairkv_ready, values: 1x10 0x10}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 10m, exp_samples: []}
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{labels: "{}", value: 9}]
+        exp_samples: [{labels: "{}", value: 13}]

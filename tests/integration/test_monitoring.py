@@ -46,7 +46,7 @@ def test_node_exports_its_histograms_and_version(shared_cluster):
     samples = dict(line.split() for line in text.splitlines() if not line.startswith("#"))
     version = run_pairkv("--version").stdout.split()[1]
     assert samples[f'pairkv_build_info{{version="{version}"}}'] == "1"
-    for name in ("pairkv_disk_sync_seconds",):
+    for name in ("pairkv_disk_sync_seconds", "pairkv_node_request_seconds"):
         assert samples[name + '_bucket{le="+Inf"}'] == samples[name + "_count"]
         assert 0 < float(samples[name + "_sum"]) / int(samples[name + "_count"]) < 5
 

@@ -159,6 +159,8 @@ absl::Status SimCluster::CreateInstance(SimProgram& program) {
       if (*handle != nullptr) HandleExit(program, reason);
     });
   };
+  const auto get_memory_limit =
+      [limit_bytes = program.memory_limit_bytes](const ClusterMap& /*map*/) { return limit_bytes; };
   auto node = Node::Start(process, program.storage->OpenDisk(process),
                           {.node = program.index,
                            .listen_address = address,
@@ -167,7 +169,8 @@ absl::Status SimCluster::CreateInstance(SimProgram& program) {
                            .controller_addresses = ListNativeAddresses(controllers_),
                            .log = options_.log,
                            .disk_origin = {program.storage->files_id()},
-                           .tuning = program.tuning},
+                           .tuning = program.tuning,
+                           .get_memory_limit = get_memory_limit},
                           std::move(on_fatal));
   if (node.ok()) program.node = std::move(*node);
   return node.status();

@@ -56,7 +56,8 @@ struct SimProgram {
   std::string host_name;
   HostIndex host = 0;
   Tuning tuning;
-  bool is_retired = false;           // Never starts again.
+  size_t memory_limit_bytes = kUnlimitedMemoryBytes;  // Of a node, from its next start.
+  bool is_retired = false;                            // Never starts again.
   Incarnation last_incarnation = 0;  // The highest that a node had when it stopped.
   absl::Status last_error;           // Why it last failed to start, or exited.
   std::unique_ptr<SimStorage> storage;

@@ -1,0 +1,46 @@
+// The memory that each node needs for the copies that the routes give it, finished or not.
+#ifndef PAIRKV_CONTROLLER_MEMORY_LEDGER_H_
+#define PAIRKV_CONTROLLER_MEMORY_LEDGER_H_
+
+#include <vector>
+
+#include "agent/control.pb.h"
+#include "policy/memory_budget.h"
+#include "protocol/cluster_map.h"
+
+namespace pairkv {
+
+// A bucket without a reported size is empty, and a node without a report is unlimited.
+class MemoryLedger {
+ public:
+  explicit MemoryLedger(const ClusterMap& map) : map_(map), bucket_bytes_(map.bucket_count()) {}
+
+  // Returns true if a node may now have room that it lacked.
+  bool AddReport(NodeId sender, const control::MemoryReport& report);
+  // Call it before `new_route` replaces the route of its bucket in the map.
+  void ChangeRoute(const Route& new_route);
+
+  // Returns true if `node` has a copy of the bucket of `route`, or the memory for one.
+  bool HasRoom(NodeId node, const Route& route) const;
+
+ private:
+  struct Account {
+    int64_t capacity_bytes = kUnlimitedMemoryBytes;
+    int64_t assigned_bytes = 0;
+    mutable bool has_refused = false;  // HasRoom has returned false.
+
+    int64_t GetFreeBytes() const { return capacity_bytes - assigned_bytes; }
+  };
+
+  Account& GetAccount(NodeId node);
+  // Adds `byte_count`, which may be negative, to each node of `route`.
+  void AssignBytes(const Route& route, int64_t byte_count);
+
+  const ClusterMap& map_;
+  std::vector<int64_t> bucket_bytes_;
+  std::vector<Account> accounts_;  // By node ID.
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_CONTROLLER_MEMORY_LEDGER_H_

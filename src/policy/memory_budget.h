@@ -1,0 +1,48 @@
+// Divides a node's memory limit between its data, the data of a failed host, and its buffers.
+// See journal/memory-limit.md.
+#ifndef PAIRKV_POLICY_MEMORY_BUDGET_H_
+#define PAIRKV_POLICY_MEMORY_BUDGET_H_
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+namespace pairkv {
+
+inline constexpr size_t kUnlimitedMemoryBytes = size_t{1} << 50U;
+
+// Which writes may make the data larger. Each level refuses more than the one before it.
+enum class GrowthLevel : uint8_t { kAll, kOnlyTokens, kNone };
+
+// The shares of all buckets that one node holds while the cluster is balanced.
+struct BucketShares {
+  double normal = 0;
+  double after_failure = 0;  // Of the other host whose failure adds the most.
+};
+
+// `node_counts` has the number of nodes of each host, and the node's own host is at `own_index`.
+BucketShares ComputeBucketShares(std::span<const size_t> node_counts, size_t own_index);
+
+// Every method but the first returns a limit on the estimated memory of the node's buckets.
+class MemoryBudget {
+ public:
+  explicit MemoryBudget(size_t limit_bytes) : limit_bytes_(limit_bytes) {}
+
+  size_t limit_bytes() const { return limit_bytes_; }
+  // The controller places no copy beyond this.
+  size_t GetCapacityBytes() const;
+  // The node accepts no image beyond this, whatever the controller has planned.
+  size_t GetReceiveLimitBytes() const { return (GetCapacityBytes() + limit_bytes_) / 2; }
+  // Writes stop growing the data here, so that the node could still go from its `current_share` of
+  // the buckets to `shares.after_failure`.
+  size_t GetGrowthLimitBytes(const BucketShares& shares, double current_share) const;
+  // Tokens get more, so that a refused call with a token can store its refusal.
+  size_t GetTokenLimitBytes(size_t growth_limit_bytes) const;
+
+ private:
+  size_t limit_bytes_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_POLICY_MEMORY_BUDGET_H_

@@ -1,0 +1,72 @@
+#include "replication/memory_limiter.h"
+
+#include <algorithm>
+#include <map>
+#include <string_view>
+
+namespace pairkv {
+
+void MemoryLimiter::SetLimit(size_t limit_bytes) {
+  budget_ = MemoryBudget(limit_bytes);
+  UpdateBudget();
+}
+
+void MemoryLimiter::UpdateReserve() {
+  const NodeInfo* self = map_.FindNode(node_);
+  if (self == nullptr) return;
+  // A node that is down counts too, because the reserve is for its data. A removed one has no host.
+  std::map<std::string_view, size_t> counts_by_host;
+  for (const NodeInfo& info : map_.nodes()) {
+    if (!info.host.empty() && info.host != self->host) ++counts_by_host[info.host];
+  }
+  std::vector<size_t> node_counts = {
+      static_cast<size_t>(std::ranges::count(map_.nodes(), self->host, &NodeInfo::host))};
+  for (const auto& [host, count] : counts_by_host) node_counts.push_back(count);
+  shares_ = ComputeBucketShares(node_counts, /*own_index=*/0);
+  UpdateBudget();
+}
+
+void MemoryLimiter::UpdateBudget() {
+  min_growth_limit_bytes_ = budget_.GetGrowthLimitBytes(shares_, /*current_share=*/0);
+}
+
+void MemoryLimiter::SetBackupLevel(NodeId backup, GrowthLevel level) {
+  if (backup >= backup_levels_.size()) backup_levels_.resize(backup + 1);
+  backup_levels_[backup] = level;
+}
+
+size_t MemoryLimiter::GetGrowthLimitBytes() const {
+  const auto bucket_count = static_cast<double>(std::max<size_t>(map_.bucket_count(), 1));
+  return budget_.GetGrowthLimitBytes(shares_,
+                                     static_cast<double>(buckets_.copy_count()) / bucket_count);
+}
+
+GrowthLevel MemoryLimiter::GetGrowthLevel() const {
+  const size_t used_bytes = buckets_.memory_bytes();
+  if (used_bytes <= min_growth_limit_bytes_) return GrowthLevel::kAll;
+  const size_t limit_bytes = GetGrowthLimitBytes();
+  if (used_bytes <= limit_bytes) return GrowthLevel::kAll;
+  return used_bytes <= budget_.GetTokenLimitBytes(limit_bytes) ? GrowthLevel::kOnlyTokens
+                                                               : GrowthLevel::kNone;
+}
+
+GrowthErrors MemoryLimiter::GetGrowthErrors(const Bucket& bucket) const {
+  GrowthLevel level = GetGrowthLevel();
+  if (bucket.backup_node < backup_levels_.size()) {
+    level = std::max(level, backup_levels_[bucket.backup_node]);
+  }
+  return {.data = level >= GrowthLevel::kOnlyTokens ? ErrorCode::kBucketFull : ErrorCode::kNone,
+          .tokens = level >= GrowthLevel::kNone ? ErrorCode::kBucketFull : ErrorCode::kNone};
+}
+
+bool MemoryLimiter::CanBufferImage(size_t image_bytes) const {
+  constexpr size_t kSmallImageDivisor = 32;
+  return image_bytes <= budget_.limit_bytes() / kSmallImageDivisor || HasRoomForImage(image_bytes);
+}
+
+// Until it is in the log, an image is held both encoded and decoded.
+bool MemoryLimiter::HasRoomForImage(size_t image_bytes) const {
+  return buckets_.memory_bytes() + 2 * image_bytes <= budget_.GetReceiveLimitBytes();
+}
+
+}  // namespace pairkv
