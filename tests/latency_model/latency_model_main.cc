@@ -104,6 +104,11 @@ void PrintReport(const ModelLoad& load) {
   fmt::print("retries {}; trades in an outage {}, of which late {}; longest outage {} ms\n",
              statistics.retry_count, statistics.outage_trade_count,
              statistics.late_outage_trade_count, ToMilliseconds(load.max_outage()));
+  if (const auto& latency = statistics.resumed_trades.latency; latency.ComputeCount() > 0) {
+    fmt::print("trades end after their outage: p50 {} ms, p90 {} ms, p99 {} ms\n",
+               ToMilliseconds(latency.ComputeQuantile(0.5)), ToMilliseconds(latency.ComputeQuantile(0.9)),
+               ToMilliseconds(latency.ComputeQuantile(0.99)));
+  }
 }
 
 bool RunLoad(Simulation& simulation, const ModelOptions& options) {

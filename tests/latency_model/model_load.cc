@@ -7,7 +7,7 @@
 
 namespace pairkv {
 namespace {
-constexpr Duration kOutagePollInterval = std::chrono::milliseconds(5);
+constexpr Duration kOutagePollInterval = std::chrono::milliseconds(1);
 }  // namespace
 
 struct ModelLoad::Task {
@@ -135,15 +135,20 @@ void ModelLoad::FinishOperation(const Task& task, Outcome outcome) {
   if (outcome != Outcome::kCommitted)
     latency = std::max(latency, cluster_.options().client_timeout);
   const bool is_late = latency > bench::kLateThreshold;
-  const bool met_outage = std::any_of(task.keys.begin(), task.keys.end(), [&](const auto& key) {
-    return last_outage_times_[ComputeBucket(key, last_outage_times_.size())] >= task.start_time;
-  });
-  if (!met_outage) {
+  Time outage_end_time{};
+  for (const std::string& key : task.keys) {
+    outage_end_time =
+        std::max(outage_end_time, last_outage_times_[ComputeBucket(key, last_outage_times_.size())]);
+  }
+  if (outage_end_time < task.start_time) {
     bench::KindStatistics& statistics = statistics_.kinds[static_cast<size_t>(task.kind)];
     statistics.latency.Record(latency);
     statistics.late_count += is_late ? 1 : 0;
   } else if (IsTrade(task.kind)) {
     ++statistics_.outage_trade_count;
+    if (outage_end_time + 2 * kOutagePollInterval < simulation_.now()) {
+      statistics_.resumed_trades.latency.Record(simulation_.now() - outage_end_time);
+    }
     statistics_.late_outage_trade_count += is_late ? 1 : 0;
   }
 }

@@ -18,6 +18,8 @@ struct LoadStatistics {
   std::array<bench::KindStatistics, bench::kOperationKindCount> kinds;
   uint64_t outage_trade_count = 0;  // The trades among those.
   uint64_t late_outage_trade_count = 0;
+  // From the end of the outage of a trade's last bucket to the end of that trade.
+  bench::KindStatistics resumed_trades;
   uint64_t retry_count = 0;
 };
 
