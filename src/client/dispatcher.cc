@@ -15,6 +15,7 @@ Dispatcher::Dispatcher(Runtime& runtime, const ClientCoreOptions& options, Obser
       routes_(runtime, tuning_, *options.shared_map, links_,
               [this] {
                 rejection_round_count_ = 0;
+                absl::erase_if(served_epochs_, [this](const auto& entry) { return map_.IsActive(entry.first); });
                 RedriveRequests();
                 observer_.OnMapChanged();
               }),
@@ -52,8 +53,14 @@ void Dispatcher::SendWithoutReply(RequestKind kind, BucketId bucket, std::string
 bool Dispatcher::IsSuspect(BucketId bucket) const {
   const Route& route = map_.GetRoute(bucket);
   const NodeLink* link = links_.FindLink(route.primary.node);
-  return !route.is_active || (link != nullptr && link->has_failed()) ||
+  return !IsServing(route) || (link != nullptr && link->has_failed()) ||
          monitor_.IsUnresponsive(route);
+}
+
+bool Dispatcher::IsServing(const Route& route) const {
+  if (route.is_active) return true;
+  const auto entry = served_epochs_.find(route.bucket);
+  return entry != served_epochs_.end() && entry->second == route.epoch;
 }
 
 bool Dispatcher::CanSendNow(BucketId bucket) {
@@ -108,6 +115,10 @@ void Dispatcher::OnReply(NodeLink& link, const Reply& reply) {
     return HandleWrongRoute(request, reply);
   }
   monitor_.RecordReply(request);
+  const BucketId bucket = request.content_.bucket;
+  if (!map_.IsActive(bucket) && request.content_.node == kNoNode && reply.code != ReplyCode::kOverloaded) [[unlikely]] {
+    served_epochs_[bucket] = request.attempt_.epoch;
+  }
   CompleteRequest(request, reply);
 }
 

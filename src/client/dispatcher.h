@@ -55,6 +55,7 @@ class Dispatcher final : private NodeLink::Handler {
   void OnReply(NodeLink& link, const Reply& reply) override;
   void OnMapReply(const MapReply& reply) override { routes_.ApplyReply(reply); }
 
+  bool IsServing(const Route& route) const;
   static void ChangeState(BucketRequest& request, State expected_state, State new_state);
   // These two need an idle `request`.
   void RouteRequest(BucketRequest& request);
@@ -75,6 +76,8 @@ class Dispatcher final : private NodeLink::Handler {
   RequestMonitor monitor_;
   absl::node_hash_map<NodeId, IntrusiveList<BucketRequest>> link_queues_;
   absl::flat_hash_map<uint64_t, InFlightRequest> in_flight_;
+  // The epochs that the map has as inactive, but whose primary has since answered a request.
+  absl::flat_hash_map<BucketId, Epoch> served_epochs_;
   uint64_t last_request_id_ = 0;
   uint32_t rejection_round_count_ = 0;  // Runs of `rejection_timer_` since the last map change.
   Timer redrive_timer_{runtime_, [this] { RedriveRequests(); }};

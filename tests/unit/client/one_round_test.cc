@@ -206,6 +206,19 @@ TEST_F(OneRoundTest, MemberThatIsDownGetsNoPrepare) {
   EXPECT_EQ(StartTrade().at(0).kind, RequestKind::kExecute);
 }
 
+// The map with the activation comes later than the reply to a request that was waiting for it.
+TEST_F(OneRoundTest, ReplyOfANewPrimaryEndsTheWaitForItsBucket) {
+  const ResultSlot read = Execute({MakeGet(1)});
+  AwaitRequest();
+  MoveBucket(1, 2, 3, /*is_active=*/false);
+  SendResults(AwaitRequest(), 1);
+  ASSERT_TRUE(AwaitResult(read).is_committed());
+  ASSERT_FALSE(GetClient().GetMap().IsActive(1));
+  const std::vector<ReceivedRequest> prepares = StartTrade();
+  ASSERT_EQ(prepares.size(), 3);
+  EXPECT_EQ(prepares[0].kind, RequestKind::kPrepare);
+}
+
 TEST_F(OneRoundTest, HotKeyTokenOrInactiveRouteLeavesTheCommitToTheHome) {
   EXPECT_EQ(StartTrade({.token = "token"}).at(0).kind, RequestKind::kExecute);
 

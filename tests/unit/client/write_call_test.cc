@@ -205,6 +205,7 @@ TEST_F(HomeTest, MovesToHotKeyThatConflicted) {
 }
 
 TEST_F(WriteCallTest, WaitsForInactiveParticipantWithoutLocking) {
+  options_.one_round.max_load = 0;
   MoveBucket(2, 3, 0, /*is_active=*/false);
   Execute({MakeIncrement(1), MakeIncrement(2)});
   const ReceivedRequest probe = AwaitRequest();
