@@ -15,7 +15,8 @@ Dispatcher::Dispatcher(Runtime& runtime, const ClientCoreOptions& options, Obser
       routes_(runtime, tuning_, *options.shared_map, links_,
               [this] {
                 rejection_round_count_ = 0;
-                absl::erase_if(served_epochs_, [this](const auto& entry) { return map_.IsActive(entry.first); });
+                absl::erase_if(served_epochs_,
+                               [this](const auto& entry) { return map_.IsActive(entry.first); });
                 RedriveRequests();
                 observer_.OnMapChanged();
               }),
@@ -116,7 +117,8 @@ void Dispatcher::OnReply(NodeLink& link, const Reply& reply) {
   }
   monitor_.RecordReply(request);
   const BucketId bucket = request.content_.bucket;
-  if (!map_.IsActive(bucket) && request.content_.node == kNoNode && reply.code != ReplyCode::kOverloaded) [[unlikely]] {
+  if (!map_.IsActive(bucket) && request.content_.node == kNoNode &&
+      reply.code != ReplyCode::kOverloaded) [[unlikely]] {
     served_epochs_[bucket] = request.attempt_.epoch;
   }
   CompleteRequest(request, reply);

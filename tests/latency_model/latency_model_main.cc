@@ -106,7 +106,8 @@ void PrintReport(const ModelLoad& load) {
              statistics.late_outage_trade_count, ToMilliseconds(load.max_outage()));
   if (const auto& latency = statistics.resumed_trades.latency; latency.ComputeCount() > 0) {
     fmt::print("trades end after their outage: p50 {} ms, p90 {} ms, p99 {} ms\n",
-               ToMilliseconds(latency.ComputeQuantile(0.5)), ToMilliseconds(latency.ComputeQuantile(0.9)),
+               ToMilliseconds(latency.ComputeQuantile(0.5)),
+               ToMilliseconds(latency.ComputeQuantile(0.9)),
                ToMilliseconds(latency.ComputeQuantile(0.99)));
   }
 }

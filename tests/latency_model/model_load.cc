@@ -137,8 +137,8 @@ void ModelLoad::FinishOperation(const Task& task, Outcome outcome) {
   const bool is_late = latency > bench::kLateThreshold;
   Time outage_end_time{};
   for (const std::string& key : task.keys) {
-    outage_end_time =
-        std::max(outage_end_time, last_outage_times_[ComputeBucket(key, last_outage_times_.size())]);
+    outage_end_time = std::max(outage_end_time,
+                               last_outage_times_[ComputeBucket(key, last_outage_times_.size())]);
   }
   if (outage_end_time < task.start_time) {
     bench::KindStatistics& statistics = statistics_.kinds[static_cast<size_t>(task.kind)];
