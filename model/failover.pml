@@ -44,6 +44,8 @@ typedef Node {
   bit knows_activation;
   byte stable_index;  /* It has the entries after this one, which are all that its partner may lack. */
   byte partner;       /* NO_NODE if `stable_index` is unknown. */
+  bit serves_early;   /* `partner` and `early_index` are still those of the previous epoch. */
+  byte early_index;
   bit has_base_suffix /* It has the entries after `base_index`. */
 };
 
@@ -57,11 +59,11 @@ typedef Epoch {
   byte target;
   byte source_incarnation;
   byte target_incarnation;
-  byte suffix_incarnation; /* Not 0 if the source first needs the suffix of `second`. */
+  byte suffix_incarnation; /* Not 0 if the source first needs the entries of SUFFIX_HOLDER. */
   byte start;              /* Of the entries that the source sends. */
   byte offered_base;       /* NO_NODE unless the target may become log-only. */
   mtype installed_kind;
-  bit was_activated
+  bit has_served
 };
 
 Node nodes[NODE_COUNT];
@@ -72,6 +74,9 @@ byte epoch = 1;
 byte activated_epoch = 1;
 byte first = 0;
 byte second = 1;
+byte first_incarnation = 1;
+byte second_incarnation = 1;
+byte early_backup = NO_NODE; /* It may have served with `first` in an epoch that is not activated. */
 byte base = NO_NODE;
 byte base_index;
 bit is_log_only;
@@ -85,15 +90,16 @@ byte dropped_writes;
 /* Scratch variables, which every step resets. */
 byte i;
 byte fork_index;
+byte suffix_holder;
 
 #define MEMORY(n) nodes[n].memory
 #define DISK(n) nodes[n].disk
 #define WRITES(copy) (epochs[copy.epoch].writes[copy.index] | copy.kept)
 #define IS_GREATER(a, b) (a.epoch > b.epoch || (a.epoch == b.epoch && a.index > b.index))
 #define CURRENT epochs[epoch]
-#define ACTIVATED epochs[activated_epoch]
-#define IS_FIRST_UNCHANGED (nodes[first].incarnation == ACTIVATED.source_incarnation)
-#define IS_SECOND_UNCHANGED (nodes[second].incarnation == ACTIVATED.target_incarnation)
+#define SUFFIX_HOLDER (early_backup != NO_NODE -> early_backup : second)
+#define IS_FIRST_UNCHANGED (nodes[first].incarnation == first_incarnation)
+#define IS_SECOND_UNCHANGED (nodes[second].incarnation == second_incarnation)
 #define IS_NEEDED(n) (n == first || n == second || n == base)
 #define HAS_ACTIVATED_COPY(n) (MEMORY(n).kind != ABSENT && MEMORY(n).epoch >= activated_epoch)
 
@@ -124,19 +130,28 @@ inline find_fork(copy, path_epoch, path_start, path_end) {
   i = 0
 }
 
+#define HAS_COMMITTED_WRITES(copy) ((WRITES(copy) & committed_writes) == committed_writes)
+
+/* Asserts that the disks of `donor` and `holder` together have every committed write. */
+inline check_merge(donor, holder) {
+  assert(DISK(donor).kind == COMPLETE && HAS_COMMITTED_WRITES(DISK(holder)));
+  find_fork(DISK(donor), DISK(holder).epoch, DISK(holder).start, DISK(holder).index);
+  assert(fork_index > 0 || DISK(holder).kind == COMPLETE || IS_GREATER(DISK(donor), DISK(holder)));
+  fork_index = 0
+}
+
 /* Asserts that the disks of the other nodes are enough if either holder loses its disk now. */
 inline check_single_disk_loss() {
   if
   :: lost_node == NO_NODE ->
-     assert(DISK(first).kind == COMPLETE && (WRITES(DISK(first)) & committed_writes) == committed_writes);
-     assert(DISK(second).kind != ABSENT && (WRITES(DISK(second)) & committed_writes) == committed_writes);
+     assert(DISK(first).kind == COMPLETE && HAS_COMMITTED_WRITES(DISK(first)));
      if
-     :: DISK(second).kind == LOG_ONLY ->
-        assert(is_log_only && base != NO_NODE && DISK(base).kind == COMPLETE);
-        find_fork(DISK(base), DISK(second).epoch, DISK(second).start, DISK(second).index);
-        assert(fork_index > 0 || IS_GREATER(DISK(base), DISK(second)));
-        fork_index = 0
-     :: else
+     :: early_backup != NO_NODE && IS_GREATER(DISK(early_backup), DISK(second)) ->
+        check_merge(second, early_backup)
+     :: early_backup == NO_NODE && DISK(second).kind == LOG_ONLY ->
+        assert(is_log_only && base != NO_NODE);
+        check_merge(base, second)
+     :: else -> assert(DISK(second).kind == COMPLETE && HAS_COMMITTED_WRITES(DISK(second)))
      fi
   :: else
   fi
@@ -168,19 +183,24 @@ inline start_epoch(new_source, new_target, new_suffix_incarnation) {
 #define KEPT_WRITES(n) 0
 #endif
 
-/* The source takes the entries that only the log-only holder has. That holder fences first. */
-inline merge_suffix(n) {
+/* The source takes the entries that only `holder` has, which fences first. */
+inline merge_suffix(n, holder) {
 #ifndef MUTATION_SEND_SUFFIX_WITHOUT_FENCE
-  learn_route(second);
+  learn_route(holder);
 #endif
   if
-  :: IS_GREATER(MEMORY(second), MEMORY(n)) ->
-     find_fork(MEMORY(n), MEMORY(second).epoch, MEMORY(second).start, MEMORY(second).index);
+  :: IS_GREATER(MEMORY(holder), MEMORY(n)) ->
+     find_fork(MEMORY(n), MEMORY(holder).epoch, MEMORY(holder).start, MEMORY(holder).index);
      if
-     :: fork_index > 0 ->
+#ifdef MUTATION_COMPLETE_HOLDER_SENDS_NOTHING
+     :: MEMORY(holder).kind == COMPLETE -> CURRENT.suffix_incarnation = 0
+     :: MEMORY(holder).kind != COMPLETE && fork_index > 0 ->
+#else
+     :: MEMORY(holder).kind == COMPLETE || fork_index > 0 ->
+#endif
         i = KEPT_WRITES(n);
-        set_copy(MEMORY(n), COMPLETE, MEMORY(second).epoch, MEMORY(second).index,
-                 MEMORY(second).index, i);
+        set_copy(MEMORY(n), COMPLETE, MEMORY(holder).epoch, MEMORY(holder).index,
+                 MEMORY(holder).index, i);
         i = 0;
         CURRENT.suffix_incarnation = 0
      :: else
@@ -216,7 +236,7 @@ inline send_copy(n) {
   :: !is_log_only && nodes[n].partner != NO_NODE && nodes[n].partner == first + second - n ->
      CURRENT.offered_base = nodes[n].partner;
 #ifndef MUTATION_START_AT_OWN_POSITION
-     CURRENT.start = nodes[n].stable_index
+     CURRENT.start = (nodes[n].serves_early -> nodes[n].early_index : nodes[n].stable_index)
 #endif
   :: else
   fi;
@@ -247,22 +267,38 @@ inline install_copy(n) {
   nodes[n].acting_epoch = epoch
 }
 
+inline start_serving() {
+  if
+  :: !CURRENT.has_served ->
+     i = CURRENT.writes[CURRENT.marker_index];
+     assert((i & committed_writes) == committed_writes && (i & dropped_writes) == 0);
+     dropped_writes = ((1 << write_count) - 1) & ~i;
+     committed_writes = i;
+     /* No read may still be confirmed in an earlier epoch. */
+     for (i : 1 .. epoch - 1) {
+       assert(!epochs[i].has_served || nodes[epochs[i].source].acting_epoch != i ||
+              nodes[epochs[i].target].acting_epoch != i)
+     }
+     i = 0;
+     CURRENT.has_served = 1
+  :: else
+  fi
+}
+
 inline activate_epoch() {
-  i = CURRENT.writes[CURRENT.marker_index];
-  assert((i & committed_writes) == committed_writes && (i & dropped_writes) == 0);
-  dropped_writes = ((1 << write_count) - 1) & ~i;
-  committed_writes = i;
-  i = 0;
-  /* No read may still be confirmed in the previous epoch. */
-  assert(nodes[first].acting_epoch != activated_epoch || nodes[second].acting_epoch != activated_epoch);
+  start_serving();
+  early_backup = NO_NODE;
   is_log_only = (CURRENT.installed_kind == LOG_ONLY);
   base = (is_log_only -> CURRENT.offered_base : NO_NODE);
   base_index = (is_log_only -> CURRENT.start : 0);
   first = CURRENT.source;
   second = CURRENT.target;
   activated_epoch = epoch;
-  CURRENT.was_activated = 1;
+  first_incarnation = CURRENT.source_incarnation;
+  second_incarnation = CURRENT.target_incarnation;
   nodes[first].partner = NO_NODE;
+  nodes[first].serves_early = 0;
+  nodes[first].early_index = 0;
   nodes[first].has_base_suffix = is_log_only
 }
 
@@ -275,12 +311,14 @@ inline restart_node(n) {
   nodes[n].knows_activation = 0;
   nodes[n].stable_index = 0;
   nodes[n].partner = NO_NODE;
+  nodes[n].serves_early = 0;
+  nodes[n].early_index = 0;
   nodes[n].has_base_suffix = 0
 }
 
 #define OWN epochs[nodes[n].acting_epoch]
 #define IS_PRIMARY (nodes[n].knows_activation && OWN.source == n)
-#define IS_BACKUP (nodes[n].acting_epoch != 0 && OWN.target == n && OWN.was_activated)
+#define IS_BACKUP (nodes[n].acting_epoch != 0 && OWN.target == n && OWN.has_served)
 #define IS_MEMBER(node, member_incarnation) (n == node && nodes[n].incarnation == member_incarnation)
 #ifdef MUTATION_ACKNOWLEDGE_FROM_ANY_INCARNATION
 #define BACKUP_SYNCED_INDEX \
@@ -312,6 +350,23 @@ end:
        nodes[n].stable_index = CURRENT.marker_index;
        nodes[n].partner = first + second - n
      }
+  /* The source serves before the activation is stored. */
+  :: d_step {
+       epoch > activated_epoch && !CURRENT.has_served && IS_MEMBER(first, first_incarnation) &&
+       CURRENT.source == n && CURRENT.installed_kind == LOG_ONLY && DISK(n).epoch == epoch &&
+#ifdef MUTATION_SERVE_EARLY_WITH_ANY_BACKUP
+       true ->
+#else
+       CURRENT.target == early_backup ->
+#endif
+       start_serving();
+       nodes[n].acting_epoch = epoch;
+       nodes[n].knows_activation = 1;
+       nodes[n].serves_early = 1;
+       nodes[n].early_index = CURRENT.start;
+       nodes[n].stable_index = CURRENT.marker_index;
+       check_single_disk_loss()
+     }
   :: d_step {
        IS_PRIMARY && write_count < MAX_WRITES ->
        OWN.last_index++;
@@ -338,7 +393,7 @@ end:
        /* The primary and the backup may each tell a home that it has synced. */
        if
        :: nodes[n].acting_epoch != 0 && DISK(OWN.source).epoch == nodes[n].acting_epoch &&
-          DISK(OWN.target).epoch == nodes[n].acting_epoch && OWN.was_activated &&
+          DISK(OWN.target).epoch == nodes[n].acting_epoch && OWN.has_served &&
           nodes[OWN.source].acting_epoch == nodes[OWN.target].acting_epoch ->
           committed_writes = committed_writes | OWN.writes[MIN(DISK(OWN.source).index, DISK(OWN.target).index)]
        :: else
@@ -359,9 +414,11 @@ end:
      }
   :: d_step {
        epoch > activated_epoch && IS_MEMBER(CURRENT.source, CURRENT.source_incarnation) &&
-       CURRENT.suffix_incarnation == nodes[second].incarnation && MEMORY(second).kind == LOG_ONLY ->
+       CURRENT.suffix_incarnation == nodes[SUFFIX_HOLDER].incarnation ->
        learn_route(n);
-       merge_suffix(n)
+       suffix_holder = SUFFIX_HOLDER;
+       merge_suffix(n, suffix_holder);
+       suffix_holder = 0
      }
   :: d_step {
        epoch > activated_epoch && IS_MEMBER(CURRENT.source, CURRENT.source_incarnation) &&
@@ -417,6 +474,8 @@ end:
 }
 
 #define MAY_START (epoch < MAX_EPOCH)
+#define MAY_SERVE_EARLY (MAY_START && epoch == activated_epoch && !is_log_only && !IS_NEEDED(target))
+#define HAS_EARLY_BACKUP (early_backup != NO_NODE && early_backup != lost_node)
 #define IS_DONOR(n) (n != NO_NODE && MEMORY(n).kind == COMPLETE && MEMORY(n).index >= base_index)
 #define IS_SECOND_AHEAD \
   (!IS_FIRST_UNCHANGED && HAS_ACTIVATED_COPY(second) && \
@@ -428,10 +487,45 @@ end:
 proctype run_planner(byte target) {
 end:
   do
-  :: d_step { MAY_START && target != first && IS_FIRST_AHEAD -> start_epoch(first, target, 0) }
   :: d_step {
-       MAY_START && target != second && !is_log_only && (IS_SECOND_UNCHANGED || IS_SECOND_AHEAD) ->
+       MAY_START && target != first && IS_FIRST_AHEAD && (early_backup == NO_NODE || IS_FIRST_UNCHANGED) ->
+       start_epoch(first, target, 0)
+     }
+  :: d_step {
+       MAY_START && target != second && !is_log_only && (IS_SECOND_UNCHANGED || IS_SECOND_AHEAD) &&
+#ifdef MUTATION_IGNORE_EARLY_BACKUP
+       true ->
+#else
+       early_backup == NO_NODE ->
+#endif
        start_epoch(second, target, 0)
+     }
+  /* The first epoch of a failover may serve early. Its source becomes `first`. */
+  :: d_step {
+       MAY_SERVE_EARLY && IS_FIRST_UNCHANGED ->
+       early_backup = target;
+       start_epoch(first, target, 0)
+     }
+  :: d_step {
+       MAY_SERVE_EARLY && IS_SECOND_UNCHANGED ->
+       early_backup = target;
+       i = first; first = second; second = i;
+       i = first_incarnation; first_incarnation = second_incarnation; second_incarnation = i;
+       i = 0;
+       start_epoch(first, target, 0)
+     }
+  /* Afterwards any other source needs the early backup's entries, unless it has the same ones. */
+  :: d_step {
+       MAY_START && HAS_EARLY_BACKUP && target != first && IS_FIRST_AHEAD && !IS_FIRST_UNCHANGED ->
+       start_epoch(first, target, nodes[early_backup].incarnation)
+     }
+  :: d_step {
+       MAY_START && HAS_EARLY_BACKUP && target != second && (IS_SECOND_UNCHANGED || IS_SECOND_AHEAD) ->
+       start_epoch(second, target, nodes[early_backup].incarnation)
+     }
+  :: d_step {
+       MAY_START && early_backup != NO_NODE && early_backup == lost_node && target != first ->
+       start_epoch(first, target, 0)
      }
   :: d_step {
        MAY_START && is_log_only && target != first && IS_SECOND_AHEAD && IS_DONOR(first) ->
@@ -493,7 +587,7 @@ init {
     CURRENT.target = 1;
     CURRENT.source_incarnation = 1;
     CURRENT.target_incarnation = 1;
-    CURRENT.was_activated = 1;
+    CURRENT.has_served = 1;
     for (n : 0 .. NODE_COUNT - 1) {
       run run_node(n);
       run run_planner(n)
