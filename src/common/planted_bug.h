@@ -58,9 +58,11 @@ enum class PlantedBug {
   kLogOnlyHolderAsBase,         // A second failover names the log-only backup as its base.
   kReportLogOnlyAsComplete,     // A backup reports its image before it has one.
   kBaseIgnoresSuffix,           // The base starts an epoch without the log-only holder's entries.
-  kReplayForgetsUndo,           // A restarted primary cannot take back its last entries.
-  kCompactionForgetsUndo,       // Nor can one whose log was compacted.
-  kSettleReservedVersions,      // A settled index covers a version whose write is still pending.
+  kServeEarlyWithAnyBackup,     // A source serves with a backup that the route does not record.
+  kIgnoreEarlyBackup,       // The old partner starts an epoch without the early backup's entries.
+  kReplayForgetsUndo,       // A restarted primary cannot take back its last entries.
+  kCompactionForgetsUndo,   // Nor can one whose log was compacted.
+  kSettleReservedVersions,  // A settled index covers a version whose write is still pending.
   kStampIgnoresReservedVersion,  // A read stamp stays the same after a write at a reserved version.
   kOnePartialVote,               // The home takes the primary's partial vote for a whole one.
 };

@@ -38,7 +38,7 @@ void MapPublisher::Publish(bool is_failover) {
   const MapDelta delta = map.BuildDelta(std::exchange(published_version_, map.version()));
   for (const Route& route : delta.routes) {
     for (const Member& member : {route.primary, route.backup, route.move_target, route.first_holder,
-                                 route.second_holder}) {
+                                 route.second_holder, route.suffix_holder}) {
       if (const auto entry = subscribers_.find(member.node); entry != subscribers_.end()) {
         SendDelta(entry->second);
       }

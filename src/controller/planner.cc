@@ -241,7 +241,7 @@ bool Planner::RepairBucket(const Pass& pass, const Route& route, bool has_timed_
           *target == route.first_holder.node && view.GetMember(source.node) != route.second_holder;
       if (has_timed_out) counters_.Increment("controller_copy_timeouts");
       if (progress.is_broken) counters_.Increment("controller_broken_epochs");
-      if (source.suffix_incarnation != 0) counters_.Increment("controller_suffix_merges");
+      if (source.suffix_holder.node != kNoNode) counters_.Increment("controller_suffix_merges");
       if (source.origin == Origin::kHolder && view.GetMember(source.node) != route.first_holder &&
           view.GetMember(source.node) != route.second_holder) {
         counters_.Increment("controller_restarted_sources");
@@ -407,13 +407,23 @@ void Planner::StartEpoch(const Pass& pass, Route route, Source source, NodeId ta
     if (route.has_log_only_holder()) route.second_holder = route.first_holder;
     route = route.RemoveBase();
   }
+  // The first epoch of a failover saves the wait for its activation. See journal/early-epochs.md.
+  if (state_.format().active_version >= kVersion3FormatVersion && route.is_active &&
+      !route.has_log_only_holder() && source.origin == Origin::kHolder && primary == source.node &&
+      !route.NeedsCopyOf(target) && target != route.move_target.node &&
+      (route.primary == pass.view.GetMember(primary) ||
+       route.backup == pass.view.GetMember(primary))) {
+    if (route.second_holder.node == primary) std::swap(route.first_holder, route.second_holder);
+    route.early_backup = pass.view.GetMember(target);
+  }
   ++route.epoch;
   route.is_active = false;
   route.is_backup_source = primary == target;
   route.primary = pass.view.GetMember(primary);
   route.backup = pass.view.GetMember(route.is_backup_source ? source.node : target);
-  if (!route.has_base()) route.origin = source.origin;
-  route.base.suffix_incarnation = source.suffix_incarnation;
+  route.origin =
+      route.has_base() || route.has_early_backup() ? Origin::kHolderExtended : source.origin;
+  route.suffix_holder = source.suffix_holder;
   SetRoute(RemoveMove(route));
 }
 
@@ -431,7 +441,7 @@ void Planner::Activate(const Pass& pass, Route route, Progress& progress) {
   route = route.RemoveBase();
   if (progress.base) {
     counters_.Increment("controller_log_only_activations");
-    route.origin = Origin::kHolderWithBase;
+    route.origin = Origin::kHolderExtended;
     route.base = *progress.base;
     returns_.AddBucket(route, pass.now);
   }

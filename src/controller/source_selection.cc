@@ -50,7 +50,7 @@ std::optional<NodeId> CompareRestartedHolders(const Route& route, Epoch activate
   bool has_trusted_copy = false;
   for (const Member& holder : {route.first_holder, route.second_holder}) {
     const HolderState state = ClassifyHolder(holder, route, activated_epoch, view);
-    // An unchanged holder gets here only if it is log-only, and no complete copy is up.
+    // An unchanged holder gets here only if another node that it needs is down.
     if (state == HolderState::kUnreachable || state == HolderState::kUnchanged) return std::nullopt;
     if (state != HolderState::kTrusted && state != HolderState::kUntrusted) continue;
     has_trusted_copy |= state == HolderState::kTrusted;
@@ -92,33 +92,60 @@ void AddSourcesOfHolder(NodeId holder, const Route& route, const ClusterView& vi
     return sources.push_back({holder});
   for (const Member& member : {route.first_holder, route.base.member}) {
     if (view.HasCopyAt(member, route.bucket, route.base.position)) {
-      sources.push_back({member.node, Origin::kHolder, view.nodes[holder].incarnation});
+      sources.push_back({member.node, Origin::kHolder, view.GetMember(holder)});
     }
+  }
+}
+
+SourceList ListHolderSources(const Route& route, Epoch activated_epoch, const ClusterView& view) {
+  SourceList sources;
+  for (const Member& holder : {route.first_holder, route.second_holder}) {
+    // A complete holder needs no suffix from the other.
+    if (route.has_log_only_holder() && !sources.empty()) break;
+    if (ClassifyHolder(holder, route, activated_epoch, view) == HolderState::kUnchanged) {
+      AddSourcesOfHolder(holder.node, route, view, sources);
+    }
+  }
+  return sources;
+}
+
+// Restricts `sources`, which have the acknowledged writes of the activated epoch, to those that get
+// the writes of an early epoch too. Those are on the first holder and on the early backup.
+SourceList RequireEarlyWrites(SourceList sources, const Route& route, Epoch activated_epoch,
+                              const ClusterView& view) {
+  if (!route.has_early_backup() || IsPlanted(PlantedBug::kIgnoreEarlyBackup)) return sources;
+  const HolderState first_state = ClassifyHolder(route.first_holder, route, activated_epoch, view);
+  if (first_state == HolderState::kUnchanged) return {{route.first_holder.node}};
+  // The early backup may rightly have no copy, so no epoch is required of it.
+  switch (ClassifyHolder(route.early_backup, route, /*activated_epoch=*/0, view)) {
+    case HolderState::kUnchanged:
+    case HolderState::kTrusted:
+      for (Source& source : sources) source.suffix_holder = view.GetMember(route.early_backup.node);
+      return sources;
+    case HolderState::kUnreachable:
+      return {};
+    default:
+      return first_state == HolderState::kTrusted ? SourceList{{route.first_holder.node}}
+                                                  : SourceList();
   }
 }
 
 }  // namespace
 
 std::optional<Source> FindCurrentSource(const Route& route, const ClusterView& view) {
-  const Incarnation suffix_incarnation = route.base.suffix_incarnation;
   if (route.is_active || !view.IsLive(route.source()) ||
-      (suffix_incarnation != 0 && (!route.has_log_only_holder() ||
-                                   !view.IsLive({route.second_holder.node, suffix_incarnation})))) {
+      (route.has_suffix_holder() && !view.IsLive(route.suffix_holder))) {
     return std::nullopt;
   }
-  return Source{route.source().node, route.RemoveBase().origin, suffix_incarnation};
+  return Source{route.source().node, route.RemoveBase().origin, route.suffix_holder};
 }
 
 SourceList ListSources(const Route& route, Epoch activated_epoch, const ClusterView& view) {
   SourceList sources;
   if (activated_epoch != 0) {
-    for (const Member& holder : {route.first_holder, route.second_holder}) {
-      // A complete holder needs no suffix from the other.
-      if (route.has_log_only_holder() && !sources.empty()) break;
-      if (ClassifyHolder(holder, route, activated_epoch, view) == HolderState::kUnchanged) {
-        AddSourcesOfHolder(holder.node, route, view, sources);
-      }
-    }
+    sources = ListHolderSources(route, activated_epoch, view);
+    if (!sources.empty())
+      sources = RequireEarlyWrites(std::move(sources), route, activated_epoch, view);
   }
   // The source of an unfinished epoch has been validated, and stays valid while its process runs.
   if (const std::optional<Source> source = FindCurrentSource(route, view);
@@ -128,6 +155,7 @@ SourceList ListSources(const Route& route, Epoch activated_epoch, const ClusterV
   if (sources.empty() && activated_epoch != 0) {
     if (const auto node = CompareRestartedHolders(route, activated_epoch, view)) {
       AddSourcesOfHolder(*node, route, view, sources);
+      sources = RequireEarlyWrites(std::move(sources), route, activated_epoch, view);
     }
   }
   return sources;
@@ -151,6 +179,11 @@ std::string DescribeMissingSource(const Route& route, Epoch activated_epoch,
         : base.is_removed                                                    ? "was removed"
         : base.is_usable ? "restarted without it"
                          : "is down (restart it)");
+  }
+  if (route.has_early_backup()) {
+    text += fmt::format("; node {} may have later writes, and {}", route.early_backup.node,
+                        DescribeHolderState(ClassifyHolder(route.early_backup, route,
+                                                           /*activated_epoch=*/0, view)));
   }
   return text;
 }

@@ -12,8 +12,8 @@ namespace pairkv {
 
 struct Source {
   NodeId node = kNoNode;
-  Origin origin = Origin::kHolder;     // Never kHolderWithBase.
-  Incarnation suffix_incarnation = 0;  // As in Base.
+  Origin origin = Origin::kHolder;  // Never kHolderExtended.
+  Member suffix_holder;             // As in Route.
   bool operator==(const Source&) const = default;
 };
 using SourceList = absl::InlinedVector<Source, 3>;

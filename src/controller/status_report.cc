@@ -12,10 +12,14 @@ namespace {
 
 constexpr size_t kMaxRefusalCount = 1000;
 
-std::array<NodeId, 6> ListInvolvedNodes(const Route& route) {
-  return {route.primary.node,      route.backup.node,
-          route.first_holder.node, route.second_holder.node,
-          route.move_target.node,  route.has_log_only_holder() ? route.base.member.node : kNoNode};
+std::array<NodeId, 7> ListInvolvedNodes(const Route& route) {
+  return {route.primary.node,
+          route.backup.node,
+          route.first_holder.node,
+          route.second_holder.node,
+          route.move_target.node,
+          route.early_backup.node,
+          route.has_log_only_holder() ? route.base.member.node : kNoNode};
 }
 
 void CountBucket(const Route& route, Epoch activated_epoch, const ClusterView& view,

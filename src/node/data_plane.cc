@@ -14,7 +14,12 @@ DataPlane::DataPlane(NodeContext& context, absl::AnyInvocable<NodeStatus()> get_
               [this](BucketId bucket, std::string_view entry) {
                 transactions_.OnBackupPrepared(bucket, entry);
               }),
-      copy_sender_(context, peers_),
+      copy_sender_(context, peers_,
+                   [this](Bucket& bucket) {
+                     const BucketId id = bucket.id;
+                     if (view_changer_.TryStartEarly(bucket))
+                       transactions_.OnRoutesChanged({&id, 1});
+                   }),
       copy_receiver_(context, peers_, backup_, copy_sender_),
       view_changer_(context, replicator_, backup_, copy_sender_, copy_receiver_, *this),
       sessions_(context, *this),

@@ -24,7 +24,7 @@ struct ReplicationTuning {
   // little. See journal/log-only-failover.md.
   Duration image_delay = std::chrono::milliseconds(200);
   Duration image_delay_with_live_base = std::chrono::seconds(1);
-  CopyPace base_image_pace{int64_t{256} << 10U, 1};
+  CopyPace base_image_pace{int64_t{384} << 10U, 0};
   CopyPace move_pace{int64_t{128} << 10U, 3};
   Duration max_burst_pause = std::chrono::milliseconds(40);
   // A suffix up to this size bypasses the windows of the bulk channels.

@@ -41,8 +41,8 @@ enum class Origin : uint8_t {
   kHolder,  // Its own copy, which has every acknowledged write.
   kNew,     // Nowhere: the bucket has never been active, and starts empty.
   kForced,  // Whatever copy it has, or none: an operator has accepted data loss.
-  // As kHolder, in a route that has a Base. Since format version 3, and never sent to a client.
-  kHolderWithBase,
+  // As kHolder, in a route with the fields of format version 3. Never sent to a client.
+  kHolderExtended,
 };
 
 // A former member that keeps its copy. The log suffix after `position` brings that copy up to date.
@@ -51,10 +51,7 @@ struct Base {
   CopyPosition position;
   // The second holder stores only that suffix, so the first has the only other copy of the rest.
   bool is_second_holder_log_only = false;
-  // If not 0, the source of the inactive epoch first takes the suffix from this incarnation of the
-  // second holder.
-  Incarnation suffix_incarnation = 0;
-  PAIRKV_FIELDS(member, position, is_second_holder_log_only, suffix_incarnation)
+  PAIRKV_FIELDS(member, position, is_second_holder_log_only)
   bool operator==(const Base&) const = default;
 };
 
@@ -62,7 +59,7 @@ struct Route {
   BucketId bucket = 0;
   MapVersion version = 0;  // The map version that last changed this route.
   Epoch epoch = 0;         // 0 until the first placement.
-  // While false, the source copies the bucket to the other member and nobody serves it.
+  // While false, the source copies the bucket to the other member; see `early_backup`.
   bool is_active = false;
   Member primary;
   Member backup;
@@ -76,10 +73,16 @@ struct Route {
   // `move_target` ahead of the next epoch, in which they are the source and the target.
   NodeId move_source = kNoNode;
   Member move_target;
-  Base base;  // Empty unless has_base().
+  // The next three are empty unless `origin` is kHolderExtended.
+  Base base;
+  // With this log-only backup, the first holder serves before the activation is stored. Until one
+  // is, any other source therefore needs this node's entries.
+  Member early_backup;
+  // The source of the inactive epoch first takes any later entries from this node.
+  Member suffix_holder;
   PAIRKV_FIELDS(bucket, version, epoch, is_active, primary, backup, is_backup_source, origin,
                 first_holder, second_holder, move_source, move_target)
-  PAIRKV_FIELDS_IF(has_base(), base)
+  PAIRKV_FIELDS_IF(origin == Origin::kHolderExtended, base, early_backup, suffix_holder)
   bool operator==(const Route&) const = default;
 
   const Member& source() const { return is_backup_source ? backup : primary; }
@@ -87,15 +90,18 @@ struct Route {
   bool IsHolder(NodeId node) const {
     return first_holder.node == node || second_holder.node == node;
   }
-  bool has_base() const { return origin == Origin::kHolderWithBase; }
+  bool has_base() const { return base.member.node != kNoNode; }
+  bool has_early_backup() const { return early_backup.node != kNoNode; }
+  bool has_suffix_holder() const { return suffix_holder.node != kNoNode; }
   bool has_log_only_holder() const { return base.is_second_holder_log_only; }
   // Returns true if a later epoch may need the copy of `node`.
   bool NeedsCopyOf(NodeId node) const { return IsHolder(node) || base.member.node == node; }
   // Returns the route as clients see it. A node must not adopt the result.
   Route RemoveBase() const {
     Route route = *this;
-    if (has_base()) route.origin = Origin::kHolder;
+    if (origin == Origin::kHolderExtended) route.origin = Origin::kHolder;
     route.base = {};
+    route.early_backup = route.suffix_holder = {};
     return route;
   }
 };

@@ -30,7 +30,8 @@ struct WindowCursor {
   EntryWindow::Offset checkpoint_offset = 0;
   Member partner;
   bool is_activation_known = false;  // Otherwise `partner` may not have synced the marker.
-  bool is_exact = false;             // As EntryWindow::is_exact, for this bucket's entries.
+  bool is_early = false;  // The primary serves before the activation, which may never come.
+  bool is_exact = false;  // As EntryWindow::is_exact, for this bucket's entries.
 };
 
 struct alignas(kCacheLineBytes) Bucket {

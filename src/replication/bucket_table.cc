@@ -214,7 +214,9 @@ void BucketTable::AttachWindow(Bucket& bucket, WindowCursor cursor) {
 void BucketTable::DetachWindow(Bucket& bucket) {
   bucket.undo_records = ListUndoRecords(bucket);
   const WindowCursor cursor = std::exchange(bucket.cursor, {});
-  if (bucket.is_log_only || !(cursor.is_activation_known || cursor.last_offset != 0)) return;
+  if (bucket.is_log_only || cursor.is_early ||
+      !(cursor.is_activation_known || cursor.last_offset != 0))
+    return;
   std::vector<EntryWindow::Record> records = cursor.window->ListRecords(cursor.last_offset);
   if (IsPlanted(PlantedBug::kSuffixStartsAtOwnPosition)) records.clear();
   const CopyPosition start{bucket.position().marker_epoch,

@@ -47,8 +47,8 @@ CopyInstaller::Action CopyInstaller::ChooseAction(const ReceivedCopy& copy) cons
     return route.move_target == self && !route.IsHolder(self.node) ? Action::kPrepareMove
                                                                    : Action::kRefuse;
   }
-  const bool is_merging = copy.route.source() == self && copy.route.base.suffix_incarnation != 0 &&
-                          copy.image == nullptr && bucket != nullptr && !bucket->is_log_only;
+  const bool is_merging = copy.route.source() == self && copy.route.has_suffix_holder() &&
+                          bucket != nullptr && !bucket->is_log_only;
   if (!is_merging && copy.route.target() != self) return Action::kRefuse;
   if (bucket != nullptr && bucket->position().marker_epoch == route.epoch) return Action::kKeepCopy;
   return is_merging ? Action::kMergeSuffix : Action::kStartEpoch;
@@ -70,7 +70,8 @@ std::optional<CopyCode> CopyInstaller::RunAction(Action action, const ReceivedCo
       (bucket != nullptr && (bucket->primary_epoch != 0 || bucket->backup_epoch != 0))) {
     return std::nullopt;
   }
-  if (action == Action::kMergeSuffix) return MergeSuffix(*bucket, copy.suffix(), route);
+  if (action == Action::kMergeSuffix) return MergeSuffix(*bucket, copy, route);
+  copy_sender_.CancelCopy(route.bucket);
   const std::optional<CopyCode> code = ReplaceOrContinueCopy(copy, route);
   // The primary may hear of the activation first, so the backup is ready before it.
   if (action == Action::kStartEpoch && code && code != CopyCode::kNeedsImage &&
@@ -101,12 +102,15 @@ bool CopyInstaller::MayBecomeLogOnly(const ReceivedCopy& copy, const Route& rout
           copy.start == route.base.position);
 }
 
-std::optional<CopyCode> CopyInstaller::MergeSuffix(Bucket& bucket, const SuffixView& suffix,
+std::optional<CopyCode> CopyInstaller::MergeSuffix(Bucket& bucket, const ReceivedCopy& copy,
                                                    const Route& route) {
   // A copy at a greater position has all that the suffix has.
+  const CopyPosition position = copy.image != nullptr
+                                    ? copy.image->position()
+                                    : copy.suffix().ComputeEnd().value_or(CopyPosition());
   const std::optional<CopyCode> code =
-      suffix.ComputeEnd() > bucket.position() && !IsPlanted(PlantedBug::kBaseIgnoresSuffix)
-          ? ContinueCopy(bucket, suffix)
+      position > bucket.position() && !IsPlanted(PlantedBug::kBaseIgnoresSuffix)
+          ? ReplaceOrContinueCopy(copy, route)
           : CopyCode::kInstalled;
   if (code == CopyCode::kInstalled) {
     context_.CountEvent("suffixes_merged");

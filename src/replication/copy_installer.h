@@ -37,7 +37,7 @@ class CopyInstaller {
     kPrepareMove,   // This node is the target of a move.
     kAwaitEntries,  // As kCompleteCopy, once the entries up to the image's position have arrived.
     kCompleteCopy,  // This node is the log-only backup.
-    kMergeSuffix,   // This node is the source, and waits for the log-only holder's entries.
+    kMergeSuffix,   // This node is the source, and waits for the suffix holder's entries.
   };
 
   CopyInstaller(NodeContext& context, Backup& backup, CopySender& copy_sender)
@@ -51,7 +51,7 @@ class CopyInstaller {
 
  private:
   std::optional<CopyCode> ReplaceOrContinueCopy(const ReceivedCopy& copy, const Route& route);
-  std::optional<CopyCode> MergeSuffix(Bucket& bucket, const SuffixView& suffix, const Route& route);
+  std::optional<CopyCode> MergeSuffix(Bucket& bucket, const ReceivedCopy& copy, const Route& route);
   // Rolls the complete `bucket` back to its last position in `suffix`, and appends the rest.
   // Returns kNeedsImage, with `bucket` unchanged, if there is no such position.
   std::optional<CopyCode> ContinueCopy(Bucket& bucket, SuffixView suffix);

@@ -2,15 +2,18 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "common/format_version.h"
 #include "common/planted_bug.h"
 
 namespace pairkv {
 
-CopySender::CopySender(NodeContext& context, PeerNetwork& peers)
+CopySender::CopySender(NodeContext& context, PeerNetwork& peers,
+                       absl::AnyInvocable<void(Bucket&)> on_suffix_synced)
     : context_(context),
       peers_(peers),
+      on_suffix_synced_(std::move(on_suffix_synced)),
       transport_(context, *this),
       image_timer_(context.runtime, [this] { StartDelayedImages(); }) {}
 
@@ -49,7 +52,7 @@ std::optional<CopyPosition> CopySender::GuessTargetPosition(const Bucket& bucket
 std::optional<StablePoint> CopySender::ChooseBase(const Bucket& bucket, const Route& route) const {
   const bool is_first_holder = route.first_holder == context_.self;
   if (context_.cluster_format_version < kVersion3FormatVersion || route.is_backup_source ||
-      route.origin == Origin::kForced || route.base.suffix_incarnation != 0 ||
+      route.origin == Origin::kForced || route.has_suffix_holder() ||
       (!is_first_holder && route.second_holder != context_.self)) {
     return std::nullopt;
   }
@@ -70,7 +73,8 @@ void CopySender::SendSuffixToSource(const Bucket& bucket, const Route& route) {
   SendUrgently(bucket, {.purpose = Purpose::kSuffixToSource,
                         .route = route,
                         .target = route.source(),
-                        .start = bucket.suffix->view().start});
+                        .start = bucket.is_log_only ? std::optional(bucket.suffix->view().start)
+                                                    : std::nullopt});
 }
 
 void CopySender::ApplyActiveRoute(Bucket& bucket, const Route& route) {
@@ -207,9 +211,6 @@ CopyTransport::Content CopySender::StartCopy(const CopyTicket& ticket) {
     context_.CountEvent("copy_suffixes_sent");
     return {nullptr, {copy.id, copy.route, suffix->start, suffix->entries}, copy.base.has_value()};
   }
-  // The source's image has replaced the suffix, so the source needs it no longer.
-  if (copy.purpose == Purpose::kSuffixToSource)
-    return {nullptr, {copy.id, copy.route, bucket.position()}};
   context_.CountEvent(copy.purpose == Purpose::kMove        ? "move_images_sent"
                       : copy.purpose == Purpose::kBaseImage ? "base_images_sent"
                                                             : "epoch_images_sent");
@@ -240,6 +241,7 @@ void CopySender::OnCopyResult(const CopyResult& result) {
 }
 
 void CopySender::ReportFinishedCopies() {
+  std::vector<BucketId> log_only_buckets;
   for (auto iterator = installed_.begin(); iterator != installed_.end();) {
     const BucketId bucket = *iterator;
     const Copy& copy = copies_.at(bucket);
@@ -251,6 +253,7 @@ void CopySender::ReportFinishedCopies() {
       moves_.at(bucket).is_installed = true;
       context_.agent.ReportMoveReady(bucket, copy.route.epoch, copy.target);
     } else if (copy.base) {
+      log_only_buckets.push_back(bucket);
       context_.agent.ReportSuffixReady(bucket, copy.route.epoch, copy.base->partner,
                                        copy.base->position);
     } else {
@@ -259,6 +262,7 @@ void CopySender::ReportFinishedCopies() {
     copies_.erase(bucket);
     iterator = installed_.erase(iterator);
   }
+  for (const BucketId bucket : log_only_buckets) on_suffix_synced_(*context_.buckets.Find(bucket));
 }
 
 }  // namespace pairkv

@@ -18,12 +18,16 @@ inline constexpr size_t kMaxLogOnlyBytes = size_t{32} << 20U;
 // channel, which is open already. Everything else goes through CopyTransport.
 class CopySender final : private CopyTransport::Delegate {
  public:
-  CopySender(NodeContext& context, PeerNetwork& peers);
+  // `on_suffix_synced` is told of a bucket whose log-only target has synced the marker, as this
+  // node has. The bucket's route is still inactive.
+  CopySender(NodeContext& context, PeerNetwork& peers,
+             absl::AnyInvocable<void(Bucket&)> on_suffix_synced);
 
   // This node is the source of the inactive `route` and has fenced `bucket`. Appends the epoch
   // marker, copies, and reports when both members have the marker durably.
   void StartEpochCopy(Bucket& bucket, const Route& route);
-  // This node has fenced its log-only `bucket`, whose suffix the source of `route` waits for.
+  // This node is the suffix holder of `route`, and has fenced `bucket`. A complete one sends its
+  // image.
   void SendSuffixToSource(const Bucket& bucket, const Route& route);
   // This node is a member of the active `route`. Starts or cancels its move or its image for a
   // log-only backup, and drops the entries that no other node can still ask for.
@@ -80,6 +84,7 @@ class CopySender final : private CopyTransport::Delegate {
 
   NodeContext& context_;
   PeerNetwork& peers_;
+  absl::AnyInvocable<void(Bucket&)> on_suffix_synced_;
   std::map<BucketId, Copy> copies_;
   std::set<BucketId> installed_;
   std::map<BucketId, Move> moves_;

@@ -49,7 +49,7 @@ bool Replicator::IsOverloaded(const Bucket& bucket) const {
 }
 
 bool Replicator::HasLogOnlyBackup(const Bucket& bucket) const {
-  return context_.map.GetRoute(bucket.id).has_log_only_holder();
+  return bucket.cursor.is_early || context_.map.GetRoute(bucket.id).has_log_only_holder();
 }
 
 bool Replicator::IsBackupSuspect(const Bucket& bucket) const {

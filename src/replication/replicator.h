@@ -72,7 +72,7 @@ class Replicator {
   void HoldBatches() { are_batches_held_ = true; }
   bool ReleaseBatches();
 
-  // Makes this node the primary of `bucket` in the active `route`, or ends that. Callbacks of an
+  // Makes this node the primary of `bucket` in the epoch of `route`, or ends that. Callbacks of an
   // ended epoch run later in the loop iteration. StartEpoch returns false, and does nothing, if
   // the backup is known to have restarted.
   [[nodiscard]] bool StartEpoch(Bucket& bucket, const Route& route);

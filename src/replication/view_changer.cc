@@ -38,12 +38,14 @@ void ViewChanger::EndPrimary(Bucket& bucket) {
 
 void ViewChanger::ApplyInactiveRoute(Bucket* bucket, const Route& route) {
   if (route.source() != context_.self) {
-    if (bucket == nullptr) return;
-    if (bucket->is_log_only &&
-        Member{route.second_holder.node, route.base.suffix_incarnation} == context_.self) {
-      return copy_sender_.SendSuffixToSource(*bucket, route);
+    if (route.suffix_holder == context_.self) {
+      if (bucket == nullptr) bucket = &context_.buckets.CreateEmpty(route.bucket);
+      if (bucket->position().marker_epoch != route.epoch)
+        copy_sender_.SendSuffixToSource(*bucket, route);
+    } else if (bucket != nullptr) {
+      copy_sender_.CancelCopy(route.bucket);
     }
-    return copy_sender_.CancelCopy(route.bucket);
+    return;
   }
   if (bucket == nullptr || bucket->is_log_only) {
     if (route.origin != Origin::kNew && route.origin != Origin::kForced) {
@@ -54,7 +56,7 @@ void ViewChanger::ApplyInactiveRoute(Bucket* bucket, const Route& route) {
   }
   if (bucket->position().marker_epoch == route.epoch) return;
   // The CopyInstaller starts the epoch when the suffix arrives.
-  if (route.base.suffix_incarnation != 0) return copy_sender_.CancelCopy(route.bucket);
+  if (route.has_suffix_holder()) return copy_sender_.CancelCopy(route.bucket);
   copy_sender_.StartEpochCopy(*bucket, route);
   if (route.is_backup_source) backup_.StartEpoch(*bucket, route);
 }
@@ -68,13 +70,31 @@ void ViewChanger::ApplyActiveRoute(Bucket* bucket, const Route& route) {
     return context_.agent.ReportBrokenEpoch(route.bucket, route.epoch);
   }
   copy_sender_.ApplyActiveRoute(*bucket, route);
-  if (route.primary == context_.self && bucket->primary_epoch == 0) {
-    if (!replicator_.StartEpoch(*bucket, route)) {
-      return context_.agent.ReportBrokenEpoch(route.bucket, route.epoch);
-    }
-    observer_.OnPrimaryStarted(*bucket);
-  }
+  bucket->cursor.is_early = false;
+  if (route.primary == context_.self && bucket->primary_epoch == 0 && !StartPrimary(*bucket, route))
+    return;
   bucket->cursor.is_activation_known = true;
+}
+
+bool ViewChanger::TryStartEarly(Bucket& bucket) {
+  const Route& route = context_.map.GetRoute(bucket.id);
+  if (route.is_active || route.epoch != bucket.position().marker_epoch ||
+      route.first_holder != context_.self ||
+      (route.backup != route.early_backup && !IsPlanted(PlantedBug::kServeEarlyWithAnyBackup))) {
+    return false;
+  }
+  context_.CountEvent("early_epochs");
+  return StartPrimary(bucket, route);
+}
+
+bool ViewChanger::StartPrimary(Bucket& bucket, const Route& route) {
+  if (!replicator_.StartEpoch(bucket, route)) {
+    context_.agent.ReportBrokenEpoch(route.bucket, route.epoch);
+    return false;
+  }
+  bucket.cursor.is_early = !route.is_active;
+  observer_.OnPrimaryStarted(bucket);
+  return true;
 }
 
 void ViewChanger::ApplyRouteOfOtherPair(Bucket& bucket, const Route& route) {

@@ -30,10 +30,15 @@ class ViewChanger {
 
   // Acts on the map's route for `bucket`, which has changed.
   void ApplyRoute(BucketId bucket);
+  // The log-only target of `bucket` has synced the marker, as this node has. Starts to serve, and
+  // returns true, if the route allows that before its activation.
+  bool TryStartEarly(Bucket& bucket);
   // Stops serving the primary `bucket`, and asks the controller for a new epoch.
   void AbandonEpoch(Bucket& bucket);
 
  private:
+  // Returns false if the backup has restarted.
+  bool StartPrimary(Bucket& bucket, const Route& route);
   void EndPrimary(Bucket& bucket);
   void ApplyInactiveRoute(Bucket* bucket, const Route& route);
   void ApplyActiveRoute(Bucket* bucket, const Route& route);

@@ -23,7 +23,12 @@ foreach(model commit.pml update.pml one_round.pml failover.pml)
     if(mutation MATCHES "ACKNOWLEDGE_(BEFORE_SYNC|FROM_ANY_INCARNATION)|UNCONFIRMED_LAZY_COMMIT|TRUST_RESTARTED_NODE")
       set(restart_count 2)
     endif()
+    set(extra_definitions)
+    if(mutation STREQUAL "MUTATION_COMPLETE_HOLDER_SENDS_NOTHING")
+      set(extra_definitions -DMAX_EPOCH=4)
+    endif()
     add_test(NAME ${test_name}
-             COMMAND ${model_directory}/check ${model} ${mutation} -DMAX_RESTARTS=${restart_count})
+             COMMAND ${model_directory}/check ${model} ${mutation} -DMAX_RESTARTS=${restart_count}
+                     ${extra_definitions})
   endforeach()
 endforeach()

@@ -112,6 +112,7 @@ bool Faults::IsDataLossRepaired() {
       return holder.node == data_loss_->node && holder.incarnation <= data_loss_->last_incarnation;
     };
     return is_lost(route.first_holder) || is_lost(route.second_holder) ||
+           is_lost(route.early_backup) ||
            (route.has_log_only_holder() && is_lost(route.base.member));
   });
 }

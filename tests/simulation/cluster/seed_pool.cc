@@ -128,6 +128,7 @@ std::vector<NamedBug> ListPlantedBugs() {
       {"log_only_holder_as_base", PlantedBug::kLogOnlyHolderAsBase},
       {"report_log_only_as_complete", PlantedBug::kReportLogOnlyAsComplete},
       {"base_ignores_suffix", PlantedBug::kBaseIgnoresSuffix},
+      {"ignore_early_backup", PlantedBug::kIgnoreEarlyBackup},
       {"replay_forgets_undo", PlantedBug::kReplayForgetsUndo},
       {"compaction_forgets_undo", PlantedBug::kCompactionForgetsUndo},
       {"forced_epoch_keeps_versions", PlantedBug::kForcedEpochKeepsVersions},

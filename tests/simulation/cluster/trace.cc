@@ -63,8 +63,9 @@ std::string FormatRoute(const Route& route) {
   if (const Base& base = route.base; route.has_base()) {
     text += fmt::format(" base={}@{}:{}{}", FormatMember(base.member), base.position.marker_epoch,
                         base.position.index, base.is_second_holder_log_only ? " log_only" : "");
-    if (base.suffix_incarnation != 0) text += " merge";
   }
+  if (route.has_early_backup()) text += " early=" + FormatMember(route.early_backup);
+  if (route.has_suffix_holder()) text += " suffix_holder=" + FormatMember(route.suffix_holder);
   if (route.move_source != kNoNode) {
     text += fmt::format(" move=node{}>{}", route.move_source, FormatMember(route.move_target));
   }

@@ -28,6 +28,8 @@ class Failover {
     cluster.RunFor(200ms);
     cluster.set_frame_hook([this](const SimFrame& frame) {
       if (frame.type == MessageType::kImageChunk) return image_action;
+      if (frame.type == MessageType::kControl && frame.sender == unreported_name_)
+        return FrameAction::kHold;
       return frame.type == MessageType::kBatch && frame.sender == muted_name_
                  ? FrameAction::kHold
                  : FrameAction::kDeliver;
@@ -58,6 +60,17 @@ class Failover {
     return scenario.GetBackup(kKey);
   }
 
+  // Fails the primary, and commits a write of kKey in an epoch whose activation is never stored.
+  // Returns the log-only backup.
+  SimProgram& WriteInAnEarlyEpoch() {
+    cluster.KillProgram(primary);
+    EXPECT_TRUE(cluster.RunUntil([&] { return !GetRoute().is_active; }, kFailoverTimeout));
+    unreported_name_ = backup.name;
+    scenario.Write(kKey, "early");
+    EXPECT_FALSE(GetRoute().is_active);
+    return scenario.GetBackup(kKey);
+  }
+
   void EraseDisk(SimProgram& node) {
     cluster.KillProgram(node);
     node.storage->files().clear();
@@ -70,6 +83,7 @@ class Failover {
 
   void HealAndExpectValues(const std::string& value, const std::string& other_value = "before") {
     AllowImages();
+    unreported_name_.clear();
     scenario.HealCluster();
     ASSERT_EQ(WaitForCheck(cluster, CheckServing, kRecoveryTimeout), absl::OkStatus());
     EXPECT_EQ(scenario.Read(kKey), value);
@@ -85,6 +99,7 @@ class Failover {
 
  private:
   std::string muted_name_;
+  std::string unreported_name_;
 };
 
 TEST(LogOnlyScenario, OutageDoesNotDependOnTheSizeOfTheBucket) {
@@ -94,7 +109,7 @@ TEST(LogOnlyScenario, OutageDoesNotDependOnTheSizeOfTheBucket) {
     failover.cluster.KillProgram(failover.primary);
     failover.scenario.Write(kKey, "after");
     EXPECT_LT(failover.scenario.now() - start_time, 50ms) << filler_bytes;
-    EXPECT_TRUE(failover.GetRoute().has_log_only_holder());
+    failover.WaitUntilServingWithout(failover.primary);
     EXPECT_EQ(failover.cluster.FetchStatus().value_or(ClusterStatus()).log_only_bucket_count, 1);
     failover.HealAndExpectValues("after");
   }
@@ -253,6 +268,60 @@ TEST(LogOnlyScenario, LossOfBothOldDisksIsReportedAndAnswersNothing) {
   EXPECT_EQ(WaitForCheck(failover.cluster, CheckServing, kRecoveryTimeout), absl::OkStatus());
 }
 
+void RunSurvivorLossInAnEarlyEpoch() {
+  Failover failover;
+  failover.WriteInAnEarlyEpoch();
+  failover.EraseDisk(failover.backup);
+  failover.cluster.RunFor(200ms);
+  failover.HealAndExpectValues("early");
+}
+
+TEST(EarlyEpochScenario, WriteSurvivesTheLossOfTheSurvivorsDisk) {
+  RunSurvivorLossInAnEarlyEpoch();
+}
+
+TEST(EarlyEpochScenario, WriteSurvivesTheLossOfTheNewcomersDiskAndARestartOfTheSurvivor) {
+  Failover failover;
+  SimProgram& newcomer = failover.WriteInAnEarlyEpoch();
+  failover.cluster.KillProgram(failover.backup);
+  failover.EraseDisk(newcomer);
+  failover.cluster.RunFor(200ms);
+  failover.HealAndExpectValues("early");
+}
+
+TEST(EarlyEpochScenario, FirstNodeAloneAnswersNothing) {
+  Failover failover;
+  SimProgram& newcomer = failover.WriteInAnEarlyEpoch();
+  failover.cluster.KillProgram(failover.backup);
+  failover.cluster.KillProgram(newcomer);
+  failover.AllowImages();
+  failover.cluster.StartProgram(failover.primary);
+  failover.cluster.RunFor(1s);
+  EXPECT_EQ(failover.scenario.Execute(1, {MakeGet(kKey)}).outcome, Outcome::kUnavailable);
+  failover.HealAndExpectValues("early");
+}
+
+// The route keeps the first newcomer as its early backup, so the second must wait for an
+// activation.
+void RunSecondNewcomerBeforeAnActivation() {
+  Failover failover;
+  SimProgram& newcomer = failover.WriteInAnEarlyEpoch();
+  const Epoch early_epoch = failover.GetRoute().epoch;
+  failover.cluster.KillProgram(newcomer);
+  ASSERT_TRUE(failover.cluster.RunUntil([&] { return failover.GetRoute().epoch > early_epoch; },
+                                        kFailoverTimeout));
+  const auto& write =
+      failover.scenario.StartCall(1, {MakeSet(kOtherKey, "late")}, {.single_attempt = true});
+  failover.cluster.RunFor(20ms);
+  EXPECT_FALSE(write && write->is_committed());
+  failover.EraseDisk(failover.backup);
+  failover.HealAndExpectValues("early");
+}
+
+TEST(EarlyEpochScenario, SecondNewcomerServesOnlyAfterItsActivation) {
+  RunSecondNewcomerBeforeAnActivation();
+}
+
 TEST(LogOnlyScenario, WronglySuspectedPrimaryReturnsWithoutAnImage) {
   Failover failover;
   SimProgram& first = failover.primary;
@@ -268,6 +337,7 @@ TEST(LogOnlyScenario, WronglySuspectedPrimaryReturnsWithoutAnImage) {
   EXPECT_EQ(Failover::GetCounter(first, "copies_rolled_back"), 1);
   EXPECT_EQ(Failover::GetCounter(survivor, "epoch_images_sent"), image_count);
   EXPECT_EQ(Failover::GetCounter(survivor, "move_images_sent"), 0);
+  EXPECT_EQ(Failover::GetCounter(survivor, "base_images_sent"), 0);
   failover.HealAndExpectValues("before");
 }
 
@@ -304,6 +374,8 @@ TEST(LogOnlyScenario, FailsWithPlantedBugs) {
   ExpectFailureWithPlantedBug(kBaseIgnoresSuffix, RunWithRestartedPrimary);
   ExpectFailureWithPlantedBug(kReportLogOnlyAsComplete, RunWithRestartedPrimary);
   ExpectFailureWithPlantedBug(kSuffixStartsAtOwnPosition, RunSurvivorLossAfterABackupFailed);
+  ExpectFailureWithPlantedBug(kIgnoreEarlyBackup, RunSurvivorLossInAnEarlyEpoch);
+  ExpectFailureWithPlantedBug(kServeEarlyWithAnyBackup, RunSecondNewcomerBeforeAnActivation);
   ExpectFailureWithPlantedBug(kBaseDropsItsCopy, RunBaseThatSeesTheNewRoute);
   ExpectFailureWithPlantedBug(kLogOnlyHolderAsBase, RunSecondNewcomer);
 }

@@ -235,7 +235,8 @@ void RunRecoveryFromASuffix() {
   });
   scenario.cluster().KillProgram(primary);
   scenario.Write(key, "suffix");
-  ASSERT_TRUE(scenario.GetRoute(key).has_log_only_holder());
+  ASSERT_TRUE(scenario.cluster().RunUntil(
+      [&] { return scenario.GetRoute(key).has_log_only_holder(); }, kFailoverTimeout));
 
   MemoryBackupStorage storage;
   const auto writer = BackupWriter::Open(storage, /*is_full=*/true).value();

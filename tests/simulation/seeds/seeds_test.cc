@@ -46,6 +46,7 @@ constexpr std::array kRarePathCounters = {
     "datagram_fallbacks",
     "copies_rolled_back",
     "copy_suffixes_refused",
+    "early_epochs",
     "log_only_copies",
     "base_images_sent",
     "suffixes_merged",
