@@ -1,5 +1,5 @@
 /*
- * One Client::Update with its retries: provisional versions, early turns and reused votes.
+ * One Client::Update with its retries: provisional versions, reserved versions and reused votes.
  * Its key is in the home bucket, where other clients also write it and failovers drop the tail of
  * the log. commit.pml checks replication, so here a bucket is one log with a committed prefix.
  *
@@ -10,9 +10,20 @@
 #define MAX_VIEW_CHANGES 2
 #endif
 #define MAX_OTHER_WRITES 3
+#if defined(MUTATION_RESERVE_WITHOUT_ENTRY) || defined(MUTATION_PUT_BELOW_STORED_VERSION)
+#define HAS_PENDING_WRITER
+#endif
+/* A pending writer does not depend on the reuse of votes, and both together take 52 million states. */
+#ifdef HAS_PENDING_WRITER
+#define MAY_RESERVE true
+#define MAX_REQUESTS 2
+#define MAX_ATTEMPTS 2
+#else
+#define MAY_RESERVE false
 #define MAX_REQUESTS 3
 #define MAX_ATTEMPTS 4
-#define LOG_SIZE (MAX_VIEW_CHANGES + MAX_OTHER_WRITES + 2)
+#endif
+#define LOG_SIZE (MAX_VIEW_CHANGES + MAX_OTHER_WRITES + 3)
 #define UPDATED_VALUE (MAX_OTHER_WRITES + 1) /* Other writes store 1, 2, ... */
 
 /* An entry holds the key's state after it, so a marker repeats that of its predecessor. */
@@ -28,6 +39,11 @@ byte committed_index;
 byte decision_index; /* Of the Update's entry; 0 while the log has none. */
 byte epoch = 1;
 byte other_write_count;
+
+/* One of the other writes may be a pending writer, whose value is read before it is in the log. */
+bit has_reserved;
+byte reserved_version; /* 0 without a pending writer. */
+byte pending_value;
 
 /* The client. */
 mtype = { READING, COMPUTING, SENDING, WAITING };
@@ -78,6 +94,18 @@ byte lock_attempt;
 #define INHERITED_VOTE has_vote
 #endif
 
+#ifdef MUTATION_RESERVE_WITHOUT_ENTRY
+#define RESERVES_ENTRY false
+#else
+#define RESERVES_ENTRY true
+#endif
+
+#ifdef MUTATION_PUT_BELOW_STORED_VERSION
+#define MAY_USE_RESERVED_VERSION true
+#else
+#define MAY_USE_RESERVED_VERSION (LAST.version < reserved_version)
+#endif
+
 #ifdef MUTATION_READ_UNCOMMITTED
 #define READ_LIMIT last_index
 #else
@@ -105,6 +133,7 @@ inline append_entry(new_version, new_value, decided_attempt) {
 
 inline commit_entry() {
   committed_index++;
+  assert(entries[committed_index].version >= entries[committed_index - 1].version);
   if
   :: committed_index == decision_index ->
      /* No lost update: the function saw the value that its write replaces. */
@@ -131,9 +160,9 @@ inline begin_attempt() {
 }
 
 inline report_provisional_value() {
-  checked_version = LAST.version;
+  checked_version = (reserved_version != 0 -> (reserved_version) : LAST.version);
   checked_epoch = epoch;
-  assumed_value = LAST.value;
+  assumed_value = (reserved_version != 0 -> (pending_value) : LAST.value);
   client_state = COMPUTING
 }
 
@@ -145,6 +174,28 @@ end:
        other_write_count++;
        append_entry(last_index + 1, other_write_count, 0)
      }
+  :: d_step {
+       MAY_RESERVE && other_write_count < MAX_OTHER_WRITES && !has_reserved ->
+       has_reserved = true;
+       other_write_count++;
+       pending_value = other_write_count;
+       reserved_version = last_index + 1;
+       if
+       :: RESERVES_ENTRY -> append_entry(LAST.version, LAST.value, 0)
+       :: else
+       fi
+     }
+  :: d_step { /* The pending writer commits, whatever version it has checked. */
+       reserved_version != 0 ->
+       if
+       :: MAY_USE_RESERVED_VERSION
+       :: else -> reserved_version = last_index + 1
+       fi;
+       append_entry(reserved_version, pending_value, 0);
+       reserved_version = 0;
+       pending_value = 0
+     }
+  :: d_step { reserved_version != 0 -> reserved_version = 0; pending_value = 0 } /* It aborts. */
   :: d_step { committed_index < last_index -> commit_entry() }
   :: d_step { /* The source lacks the entries that have not committed by now. */
        epoch <= MAX_VIEW_CHANGES ->
@@ -160,6 +211,8 @@ end:
        append_entry(LAST.version, LAST.value, 0);
        commit_entry();
        epoch++;
+       reserved_version = 0;
+       pending_value = 0;
        phase = NONE
      }
   od
@@ -199,7 +252,7 @@ end:
 active proctype Home() {
 end:
   do
-  :: d_step { /* Coordinator::Begin. */
+  :: d_step { /* Coordinator::StartAttempt. */
        client_state == SENDING && attempt_count < MAX_ATTEMPTS ->
        if
        :: phase == IDLE && MAY_REUSE_VOTES ->
@@ -221,8 +274,8 @@ end:
        (phase == IDLE || (phase == VOTING && has_vote)) -> release_participant()
      }
   :: d_step { phase != NONE -> release_participant(); phase = NONE } /* A timeout. */
-  :: d_step { /* The failure is reported at once, even before the vote: an early turn. */
-       phase == VOTING && !PASSES_CHECK ->
+  :: d_step { /* The failure is reported at once, even before the vote. */
+       phase == VOTING && (!PASSES_CHECK || reserved_version != 0) ->
        report_provisional_value();
        phase = IDLE
      }

@@ -6,6 +6,7 @@ endif()
 set(model_directory ${PROJECT_SOURCE_DIR}/model)
 add_test(NAME model COMMAND ${model_directory}/check)
 add_test(NAME model_update COMMAND ${model_directory}/check update.pml)
+add_test(NAME model_pending_writer COMMAND ${model_directory}/check update.pml -DHAS_PENDING_WRITER)
 add_test(NAME model_one_round COMMAND ${model_directory}/check one_round.pml)
 add_test(NAME model_failover COMMAND ${model_directory}/check failover.pml)
 # The longest test starts first.
