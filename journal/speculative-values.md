@@ -35,8 +35,12 @@ with `--slow-latency-ms 2`, a round trip of about 12 ms. Seed 1, unless a range 
 | First version with 20 round trips | 0.12% | 1.5% | 19% | |
 | First version with a lookahead of 2 instead of 4 | 0.29% | 2.1% | 19% | |
 | First version without partial votes | 0.44% | 2.8% | 23% | |
-| No preemption, 100 ms for the votes | 0.15% | 1.2% | 19% | 1.57% |
-FINAL
+| No preemption, 10 round trips within 50-100 ms (`40fce02`) | 0.22% (0.20-0.22) | 1.4% (1.4-1.5) | 19% (19-21) | 0.64% (0.63-0.73) |
+| **No preemption, 100 ms for the votes** | 0.15% | 1.2% | 19% | 1.57% |
+
+Retries per trade fell from 0.77 to 0.34 in Steady, and from 1.04 to 0.63 in All slow. In Outages a
+fifth of the time passes in an outage of 0.9 s, on 20 nodes. The main job has a small fraction of that,
+so the longer timeout wins there.
 
 The first version's variants were set through the environment, and were not committed.
 

@@ -27,9 +27,9 @@ class OneRoundAttempt {
 
   // Returns false once a bucket has refused.
   bool may_commit() const { return !is_aborted_; }
-  // `owner` is the body of a ReplyCode::kConflict. It does not name the client.
-  bool MayOwnLock(const ResultView& owner) const {
-    return owner.number == home_ && owner.value == EncodeToString(sequence_);
+  // `owner` does not name the client.
+  bool MayOwnLock(const ConflictBody& owner) const {
+    return owner.owner_home == home_ && owner.owner_sequence == EncodeToString(sequence_);
   }
   void CancelRequests();
 

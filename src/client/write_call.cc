@@ -83,6 +83,11 @@ void WriteCall::LeaveIdleState(State new_state) {
 void WriteCall::ChooseHome() {
   validates_reads_ = validates_reads_ && ChooseUnusedHome();
   if (validates_reads_) return;
+  if (queue_home_ && MayQueueAt(*queue_home_)) {
+    home_ = *queue_home_;
+    return;
+  }
+  queue_home_.reset();
   // A retry that went to another home would leave the reserved key idle until a timeout.
   std::optional<size_t> index;
   if (options().retries_failed_check) index = context().homes.ClaimReservation(operations());
@@ -96,6 +101,7 @@ void WriteCall::ChooseHome() {
     const HomeSelector::Choice choice =
         context().homes.FindHottestKey(operations(), default_index, context().now());
     index = choice.operation_index;
+    has_hot_home_ = choice.log2_write_rate > 0;
     may_use_one_round_ &= choice.log2_write_rate <= context().options.one_round.max_heat;
   }
   home_ = buckets_[*index];
@@ -139,6 +145,7 @@ bool WriteCall::TryOneRoundAttempt() {
 
 RequestKind WriteCall::ChooseRequestKind() const {
   if (validates_reads_) return RequestKind::kExecuteValidatedByKey;
+  if (queue_home_) return RequestKind::kExecuteAfterConflict;
   if (options().retries_failed_check) return RequestKind::kExecuteOptimistic;
   // A timed retry rarely finds a key free that a merged pipeline locks again and again. The
   // deadline must not pass during the node's wait, which would leave the outcome unknown.
@@ -149,6 +156,10 @@ RequestKind WriteCall::ChooseRequestKind() const {
 
 void WriteCall::HandleOutcome(const Reply& reply, size_t failed_index) {
   conflict_index_.reset();
+  if (queue_home_ && reply.error == ErrorCode::kInvalidOperation) {
+    may_queue_ = false;  // The node has not been upgraded. A real error recurs.
+    return RetryAfterFailure(ReplyCode::kNotApplied);
+  }
   switch (reply.code) {
     case ReplyCode::kOk:
       return HandleCommit(reply.body);
@@ -164,6 +175,7 @@ void WriteCall::HandleOutcome(const Reply& reply, size_t failed_index) {
     case ReplyCode::kOverloaded:
     case ReplyCode::kNotApplied:
       RecordAbort(/*is_failure=*/true);
+      queue_home_.reset();
       return RetryAfterFailure(reply.code);
     default:
       context().CountEvent("client_unknown_outcomes");
@@ -196,11 +208,12 @@ void WriteCall::HandleFailure(const Reply& reply, size_t failed_index) {
 
 void WriteCall::HandleConflict(const Reply& reply, size_t failed_index) {
   context().CountEvent("client_conflicts");
-  ResultView owner;
-  if (Decode(reply.body, owner)) RecordWriteRate(failed_index, owner);
-  const bool is_own_lock = owner.found && MayOwnLock(owner);
+  ConflictBody owner;
+  const bool has_owner = Decode(reply.body, owner) && owner.has_owner;
+  if (has_owner) RecordWriteRate(failed_index, {.heat = owner.log2_write_rate});
+  const bool is_own_lock = has_owner && MayOwnLock(owner);
   const bool should_retry =
-      options().retry_conflicts || (owner.found && MayEarlierCallOwnLock(owner));
+      options().retry_conflicts || (has_owner && MayEarlierCallOwnLock(owner));
   // The retry after a failed validation has another home, and may meet this attempt's locks.
   RecordAbort(/*is_failure=*/validates_reads_);
   if (std::exchange(validates_reads_, false)) {
@@ -215,23 +228,47 @@ void WriteCall::HandleConflict(const Reply& reply, size_t failed_index) {
   }
   conflict_index_ = failed_index;
   if (!should_retry) return StopRetrying();
+  if (has_owner && TryFollowOwner(owner)) return ScheduleRetry(Duration::zero());
   const Duration round_trip = dispatcher().round_trip();
   ScheduleRetry(DrawBackoff(context().runtime, round_trip, conflict_count_++,
                             round_trip * context().tuning().max_conflict_backoff_factor));
 }
 
-bool WriteCall::MayOwnLock(const ResultView& owner) const {
-  if (!owner.value.empty()) return one_round_ != nullptr && one_round_->MayOwnLock(owner);
-  const auto home = known_homes_.find(static_cast<BucketId>(owner.number));
+// Contenders that share a home wait in its queue instead of aborting each other. Of two queues that
+// conflict, the one with the lower bucket remains. See journal/overlapping-writes.md.
+bool WriteCall::TryFollowOwner(const ConflictBody& owner) {
+  const auto owner_home = static_cast<BucketId>(owner.owner_home);
+  // A single hot key is better made the home, and a single conflict needs no queue.
+  const bool expects_conflicts = conflict_count_ > 0 || (has_hot_home_ && owner.log2_write_rate > 0);
+  if (!is_two_phase_ || !expects_conflicts ||
+      (queue_home_ && *queue_home_ <= owner_home) || !MayQueueAt(owner_home)) {
+    return false;
+  }
+  context().CountEvent("client_queued_retries");
+  queue_home_ = owner_home;
+  ++conflict_count_;
+  return true;
+}
+
+// The deadline must not pass during the node's wait, which would leave the outcome unknown.
+bool WriteCall::MayQueueAt(BucketId home) const {
+  const Duration max_wait = context().options.tuning.transaction.max_wait;
+  return may_queue_ && home < dispatcher().map().bucket_count() && !dispatcher().IsSuspect(home) &&
+         deadline() - context().now() > max_wait + context().tuning().repeat_interval;
+}
+
+bool WriteCall::MayOwnLock(const ConflictBody& owner) const {
+  if (!owner.owner_sequence.empty()) return one_round_ != nullptr && one_round_->MayOwnLock(owner);
+  const auto home = known_homes_.find(static_cast<BucketId>(owner.owner_home));
   // The dispatcher resends an attempt whose home has left its epoch without telling this call.
   return (home != known_homes_.end() && home->second) ||
-         (owner.number == home_ && owner.version < write_.epoch());
+         (owner.owner_home == home_ && owner.owner_epoch < write_.epoch());
 }
 
 // A node does not ask the home about a lock that was taken after the request arrived. That lock may
 // be a late prepare of an earlier call, and the next attempt arrives after it.
-bool WriteCall::MayEarlierCallOwnLock(const ResultView& owner) {
-  const auto abort = context().abort_times.find(owner.number);
+bool WriteCall::MayEarlierCallOwnLock(const ConflictBody& owner) {
+  const auto abort = context().abort_times.find(owner.owner_home);
   return abort != context().abort_times.end() &&
          abort->second > start_time() - context().options.timeout &&
          known_homes_.emplace(abort->first, false).second;

@@ -57,9 +57,11 @@ class WriteCall : public TransactionCall, private BucketRequest::Handler {
   void HandleCommit(std::string_view body);
   void HandleFailure(const Reply& reply, size_t failed_index);
   void HandleConflict(const Reply& reply, size_t failed_index);
-  // `owner` is the body of a kConflict.
-  bool MayOwnLock(const ResultView& owner) const;
-  bool MayEarlierCallOwnLock(const ResultView& owner);
+  // Returns true if the next attempt goes to the home of `owner`.
+  bool TryFollowOwner(const ConflictBody& owner);
+  bool MayQueueAt(BucketId home) const;
+  bool MayOwnLock(const ConflictBody& owner) const;
+  bool MayEarlierCallOwnLock(const ConflictBody& owner);
   // `is_failure` is false if the attempt has only met a lock.
   void RecordAbort(bool is_failure);
 
@@ -68,7 +70,10 @@ class WriteCall : public TransactionCall, private BucketRequest::Handler {
   bool has_reservation_ = false;  // The home awaits the next attempt.
   bool validates_reads_ = options().validates_reads;
   bool may_use_one_round_ = !options().has_stored_keys;
+  bool has_hot_home_ = false;
+  bool may_queue_ = !options().retries_failed_check && !options().single_attempt;
   BucketId home_ = 0;
+  std::optional<BucketId> queue_home_;  // Orders this call and those that it has conflicted with.
   size_t guard_count_ = 0;
   absl::InlinedVector<BucketId, 8> buckets_;  // Of each operation.
   std::string body_;                          // Encoded when it is first needed.

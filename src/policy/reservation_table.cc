@@ -41,9 +41,7 @@ void ReservationTable::AddWriter(Ticket ticket, bool has_known_value, Time now) 
   queue.timeout_count = 0;
   GetEntry(ticket).has_known_value = has_known_value;
   MoveTicket(ticket, Position::kWriter);
-  SetDeadline(ticket, now + std::min(std::max(tuning_.grant_timeout,
-                                              tuning_.writer_timeout_round_trips * round_trip_),
-                                     tuning_.response_timeout));
+  SetDeadline(ticket, now + tuning_.response_timeout);
   FillPositions(queue, now);
 }
 

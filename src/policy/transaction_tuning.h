@@ -21,9 +21,6 @@ struct TransactionTuning {
 
   // The longest wait of a contended key for the retry of its reservation's holder.
   Duration grant_timeout = std::chrono::milliseconds(50);
-  // A pending writer loses its position after this many round trips from a grant to its retry, but
-  // within `grant_timeout` to `response_timeout`.
-  int writer_timeout_round_trips = 10;
   // Once the oldest waiter of a key has waited this long, newer ones go first.
   Duration backlog_age = std::chrono::milliseconds(40);
   // In a backlog the oldest waiter goes after this many newer ones, so none starves.
@@ -33,6 +30,9 @@ struct TransactionTuning {
   // No grant follows this many pending writers of a key. With 0, no value is speculative.
   size_t max_pending_writer_count = 16;
 
+  // The first attempt in a queue of overlapping writes prepares again at most this often.
+  uint32_t max_restart_count = 3;
+
   // Partial votes save a hop and cost two messages for each participant. They are used from this
   // round trip on, while the node coordinates fewer than `max_partial_vote_attempt_count` attempts.
   Duration min_partial_vote_round_trip = std::chrono::milliseconds(2);
@@ -40,9 +40,10 @@ struct TransactionTuning {
 
   void RandomizeParameters(TuningRandomizer& randomizer) {
     randomizer.ScaleParameters(poll_interval, max_wait, query_timeout, response_timeout,
-                               vote_timeout, grant_timeout, writer_timeout_round_trips, backlog_age,
+                               vote_timeout, grant_timeout, backlog_age,
                                max_bypass_count, prepare_lookahead, min_partial_vote_round_trip,
                                max_partial_vote_attempt_count);
+    randomizer.DrawParameter(max_restart_count, 0, 8);
     randomizer.DrawParameter(max_pending_writer_count, 0, 8);
   }
 };

@@ -56,19 +56,18 @@ enum class RequestKind : uint8_t {
   // No body; needs Role::kAdmin. Compares the two copies at one log index. Reply: VerifyReport.
   kVerify,
   // As kExecute, from a caller that retries a failed kCheckVersion at once, with the value from the
-  // reply. Such callers take turns on a contended key of the home, so the reply may be delayed.
+  // reply. Such callers queue for a contended key of the home, so the reply may be delayed.
   // The version in such a reply may be a ProvisionalVersion.
   kExecuteOptimistic,
   // As kExecute, with at least one write and no operation in the home. A key that is not written
-  // takes no lock: it is read twice while the others are locked, and a change is kConflict. The
-  // releases without kExecuteValidatedByKey lock every key of a bucket that is written.
+  // takes no lock: it is read twice while the others are locked, and a change is kConflict.
   kExecuteValidated,
   // As kExecute for reads in one bucket, whose versions a later commit will check. The values are
   // committed, but the epoch is not confirmed, so a replaced primary may return stale ones.
-  // A single kGet with kAcceptProvisional, which older nodes ignore, may get a ProvisionalVersion.
+  // A single kGet with kAcceptProvisional may get a ProvisionalVersion.
   kExecuteUnconfirmed,
   // No body; sent to the backup, with the ID of a kExecuteUnconfirmed read of one key. kOk makes
-  // that read linearizable. The reply of a 0.1.0 node is always kWrongRoute.
+  // that read linearizable.
   kConfirmEpoch,
   // One bucket's part of a one-round commit; see docs/architecture.md. Body: PrepareHeader and a
   // sequence of OperationView. Replies as kExecute does, where kOk is the vote to commit, or with
@@ -76,16 +75,17 @@ enum class RequestKind : uint8_t {
   kPrepare,
   // The outcome of a one-round commit. Body: FinishBody. It has no reply.
   kFinish,
-  // The same as kExecuteValidated, but those releases reply ErrorCode::kInvalidOperation.
+  // The same as kExecuteValidated. Clients of 0.1.3 send both.
   kExecuteValidatedByKey,
   // Reads and confirmations for many buckets of one node; see batched_read.h. The header's bucket
-  // and epoch are ignored. The releases without it reply kWrongRoute or kInvalid.
+  // and epoch are ignored.
   kReadBuckets,
-  // As kExecute for the retry of a write in one bucket, which waits briefly for a lock that it
-  // meets. The releases without it reply ErrorCode::kInvalidOperation.
+  // As kExecute for the retry of a write after a conflict. In one bucket it waits briefly for a lock
+  // that it meets. Across buckets the home runs such requests with common keys one after another, and
+  // needs none of the keys; a node of 0.1.3 then replies ErrorCode::kInvalidOperation.
   kExecuteAfterConflict,
   // Counts the keys of all buckets of one node. Body: the most keys of a bucket that is counted, as
-  // a varint. Reply body: NodeKeyCount. The header and older releases are as for kReadBuckets.
+  // a varint. Reply body: NodeKeyCount. The header is as for kReadBuckets.
   kCountNodeKeys,
   // Needs Role::kAdmin. Body: RestoreRequest. Reply body: RestoreReply.
   kRestore,

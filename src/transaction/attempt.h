@@ -72,6 +72,7 @@ class Attempt {
   std::unique_ptr<SplitTransaction> transaction;
   Time arrival_time{};
   LockWait lock_wait;
+  uint32_t restart_count = 0;  // Rounds that ended in a conflict.
 
   std::optional<VoteRound> round;
   // `round` began before the current request did, so only its votes to commit are current. If it

@@ -131,8 +131,8 @@ bool Coordinator::TakeStep(Attempt& attempt) {
       context_.node.CountEvent("inherited_prepares_refused");
       EndRound(attempt);
     } else if (attempt.round->state() == VoteRound::State::kRefused) {
-      RefuseAttempt(attempt, attempt.round->failure()->verdict, attempt.round->failure()->body);
-      return false;
+      const Failure& refusal = *attempt.round->failure();
+      return RefuseOrRestart(attempt, *home, refusal.verdict, refusal.body);
     } else {
       retries_.RemoveAttempt(attempt);
     }
@@ -188,8 +188,7 @@ bool Coordinator::DecideAttempt(Attempt& attempt, Bucket& home) {
   }
   const OperationList operations = transaction.GetOperations(part);
   if (const auto conflict = context_.evaluator.FindLockConflict(home, operations)) {
-    WaitForLock(attempt, home, *conflict, operations);
-    return false;
+    return WaitForLock(attempt, home, *conflict, operations);
   }
   if (!failure && retries_.table().GetPosition(attempt.ticket) == Position::kNone &&
       retries_.TryEnqueue(attempt, home)) {
@@ -215,7 +214,7 @@ bool Coordinator::DecideAttempt(Attempt& attempt, Bucket& home) {
   return false;
 }
 
-void Coordinator::WaitForLock(Attempt& attempt, Bucket& home, const LockConflict& conflict,
+bool Coordinator::WaitForLock(Attempt& attempt, Bucket& home, const LockConflict& conflict,
                               OperationSpan home_operations) {
   const SplitTransaction& transaction = *attempt.transaction;
   retries_.RemoveAttempt(attempt);
@@ -228,10 +227,13 @@ void Coordinator::WaitForLock(Attempt& attempt, Bucket& home, const LockConflict
         waiting->second->SetState(kVoting);
         RunAttempt(*waiting->second);
       });
-  if (code == ReplyCode::kOk) return attempt.SetState(kWaitingForLock);
+  if (code == ReplyCode::kOk) {
+    attempt.SetState(kWaitingForLock);
+    return false;
+  }
   const uint32_t index =
       transaction.GetRequestIndex(transaction.home_part(), conflict.operation_index);
-  RefuseAttempt(attempt, {code, ErrorCode::kNone, index},
+  return RefuseOrRestart(attempt, home, {code, ErrorCode::kNone, index},
                 context_.EncodeConflict(conflict, home_operations));
 }
 
@@ -266,6 +268,21 @@ void Coordinator::CommitAttempt(Attempt& attempt, Bucket& home, const Evaluation
                                       // find the keys unlocked.
                                       LeaveOverlapQueue(ticket);
                                     });
+}
+
+// The lock is probably that of a first attempt, which this one has made abort too. A refusal would
+// send the caller to the end of the queue.
+bool Coordinator::RefuseOrRestart(Attempt& attempt, const Bucket& home, const Verdict& verdict,
+                                  std::string_view body) {
+  if (attempt.mode != AttemptMode::kFollowsConflict || verdict.code != ReplyCode::kConflict ||
+      attempt.restart_count++ >= context_.tuning.max_restart_count) {
+    RefuseAttempt(attempt, verdict, body);
+    return false;
+  }
+  context_.node.CountEvent("queued_attempts_restarted");
+  EndRound(attempt);
+  attempt.lock_wait = {home.state.position().index};
+  return true;
 }
 
 void Coordinator::RefuseAttempt(Attempt& attempt, const Verdict& verdict, std::string_view body) {
@@ -344,9 +361,12 @@ void Coordinator::SuperviseAttempts(NodeId reset_peer) {
     if (attempt.state() == kQueued &&
         context_.GetTime() - attempt.arrival_time >= context_.tuning.max_wait) {
       context_.node.CountEvent("queue_timeouts");
-      attempt.mode = AttemptMode::kPlain;
-      retries_.RemoveAttempt(attempt);
-      LeaveOverlapQueue(ticket);
+      if (attempt.mode == AttemptMode::kFollowsConflict) {
+        RefuseAttempt(attempt, {ReplyCode::kOverloaded});
+      } else {
+        attempt.mode = AttemptMode::kPlain;  // Its caller gets an ordinary failed check.
+        retries_.RemoveAttempt(attempt);
+      }
     }
     RunAttempt(attempt);
     next = attempts_.upper_bound(ticket);

@@ -48,9 +48,11 @@ class Coordinator {
   bool TakeStep(Attempt& attempt);
   // Returns true if the queues let `attempt` decide once it has its votes.
   bool PassQueues(Attempt& attempt, Bucket& home);
-  // Returns true if `attempt` can take another step.
+  // These three return true if `attempt` can take another step.
+  bool RefuseOrRestart(Attempt& attempt, const Bucket& home, const Verdict& verdict,
+                       std::string_view body);
   bool DecideAttempt(Attempt& attempt, Bucket& home);
-  void WaitForLock(Attempt& attempt, Bucket& home, const LockConflict& conflict,
+  bool WaitForLock(Attempt& attempt, Bucket& home, const LockConflict& conflict,
                    OperationSpan home_operations);
   void CommitAttempt(Attempt& attempt, Bucket& home, const Evaluation& evaluation);
   void RefuseAttempt(Attempt& attempt, const Verdict& verdict, std::string_view body = {});

@@ -70,7 +70,7 @@ TEST_F(HotKeyScenario, WriterWithoutItsVoteDelaysAnotherTradeBrieflyAndLosesNoUp
   const Result other = scenario_.Execute(1, MakeTrade(0, keys_[2]), kRetrying);
   EXPECT_TRUE(
       scenario_.Execute(1, MakeTrade(other.current.version, keys_[2]), kRetrying).is_committed());
-  EXPECT_LT(scenario_.now() - start_time, 60ms);
+  EXPECT_LT(scenario_.now() - start_time, TransactionTuning().response_timeout + 10ms);
   EXPECT_FALSE(retry.has_value());
   scenario_.network().ReleaseHeldFrames();
   const Result second_failure = scenario_.WaitForResult(retry);

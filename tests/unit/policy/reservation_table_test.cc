@@ -89,7 +89,7 @@ TEST_F(ReservationTableTest, GrantWaitsUnlessThePendingValueCanBeTold) {
 TEST_F(ReservationTableTest, WritersAfterAnOverdueOneWaitAgainInOrder) {
   AddWaiters(4);
   for (const Ticket ticket : {1, 2, 3}) table_.AddWriter(ticket, /*has_known_value=*/true, now_);
-  EXPECT_EQ(RunUntilOverdue(), tuning_.grant_timeout);
+  EXPECT_EQ(RunUntilOverdue(), tuning_.response_timeout);
   EXPECT_THAT(ListPositions(), ElementsAre(kNone, kHolder, kLookahead, kLookahead));
   EXPECT_THAT(RemoveHolders(2), ElementsAre(3, 4));
 }

@@ -1,0 +1,44 @@
+# Writes that overlap in many keys
+
+## Problem
+
+48 RESP clients that each wrote 10 of 20 keys committed 3,600-5,100 times a second through one node, which
+merges them, and 40 times through three. All prepares of an attempt go out at once and no lock waits, so
+two contenders each take some of the keys and both abort. Backoff only makes such meetings rarer.
+
+## Options
+
+Locks must not wait: a write that holds one lock and waits for another would make a third, disjoint write
+wait for it.
+
+| Option | Verdict |
+| --- | --- |
+| Longer backoff | The keys idle, and the caller that has failed most often waits longest |
+| Lock in key order, with waiting | Ten hops in sequence, and it breaks the rule above |
+| Priorities, where the older attempt aborts the younger | Not built. It guarantees progress, but every loser still syncs its prepares in every round, and three messages need a new field |
+| One queue for the cluster | Unrelated hot spots would share a node |
+| **Retry at the home of the lock's owner, which queues retries with common keys** | Chosen. A conflict already names that home, so contenders find each other without any state, and the queue holds no lock |
+
+When two such queues conflict, the losers move to the lower bucket. The next attempt starts once the
+decision is announced, so its prepares follow the unlocks on each link.
+
+## Measurements
+
+`OverlappingWriteScenario`: commits in 2 s of simulated time, and those of the least successful caller.
+One caller alone commits 520 times.
+
+| Variant | 3 callers | 12 | 48 |
+| --- | --- | --- | --- |
+| Backoff only | 449; 125 | 244; 16 | 30; 0, and 27 calls time out |
+| The queue | 514; 135 | 532; 37 | 549; 5 |
+| And its first attempt prepares again after a conflict | 521; 166 | 526; 39 | 563; 8 |
+
+A new call still makes one attempt outside the queue. I expected those to be harmless, since they arrive
+after the queue's prepares. But one that arrives between two queued attempts sent the second to the end of
+the queue, hence the last row.
+
+## Limit
+
+The queue runs one overlapping transaction for each two syncs. More needs merged transactions, as the RESP
+front end makes them: each gateway is one contender. The home cannot merge, because merged writes of a key
+would share a version, and their results an entry.
