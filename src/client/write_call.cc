@@ -239,9 +239,10 @@ void WriteCall::HandleConflict(const Reply& reply, size_t failed_index) {
 bool WriteCall::TryFollowOwner(const ConflictBody& owner) {
   const auto owner_home = static_cast<BucketId>(owner.owner_home);
   // A single hot key is better made the home, and a single conflict needs no queue.
-  const bool expects_conflicts = conflict_count_ > 0 || (has_hot_home_ && owner.log2_write_rate > 0);
-  if (!is_two_phase_ || !expects_conflicts ||
-      (queue_home_ && *queue_home_ <= owner_home) || !MayQueueAt(owner_home)) {
+  const bool expects_conflicts =
+      conflict_count_ > 0 || (has_hot_home_ && owner.log2_write_rate > 0);
+  if (!is_two_phase_ || !expects_conflicts || (queue_home_ && *queue_home_ <= owner_home) ||
+      !MayQueueAt(owner_home)) {
     return false;
   }
   context().CountEvent("client_queued_retries");

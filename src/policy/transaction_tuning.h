@@ -40,8 +40,8 @@ struct TransactionTuning {
 
   void RandomizeParameters(TuningRandomizer& randomizer) {
     randomizer.ScaleParameters(poll_interval, max_wait, query_timeout, response_timeout,
-                               vote_timeout, grant_timeout, backlog_age,
-                               max_bypass_count, prepare_lookahead, min_partial_vote_round_trip,
+                               vote_timeout, grant_timeout, backlog_age, max_bypass_count,
+                               prepare_lookahead, min_partial_vote_round_trip,
                                max_partial_vote_attempt_count);
     randomizer.DrawParameter(max_restart_count, 0, 8);
     randomizer.DrawParameter(max_pending_writer_count, 0, 8);

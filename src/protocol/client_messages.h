@@ -80,8 +80,10 @@ enum class RequestKind : uint8_t {
   // Reads and confirmations for many buckets of one node; see batched_read.h. The header's bucket
   // and epoch are ignored.
   kReadBuckets,
-  // As kExecute for the retry of a write after a conflict. In one bucket it waits briefly for a lock
-  // that it meets. Across buckets the home runs such requests with common keys one after another, and
+  // As kExecute for the retry of a write after a conflict. In one bucket it waits briefly for a
+  // lock
+  // that it meets. Across buckets the home runs such requests with common keys one after another,
+  // and
   // needs none of the keys; a node of 0.1.3 then replies ErrorCode::kInvalidOperation.
   kExecuteAfterConflict,
   // Counts the keys of all buckets of one node. Body: the most keys of a bucket that is counted, as

@@ -234,7 +234,7 @@ bool Coordinator::WaitForLock(Attempt& attempt, Bucket& home, const LockConflict
   const uint32_t index =
       transaction.GetRequestIndex(transaction.home_part(), conflict.operation_index);
   return RefuseOrRestart(attempt, home, {code, ErrorCode::kNone, index},
-                context_.EncodeConflict(conflict, home_operations));
+                         context_.EncodeConflict(conflict, home_operations));
 }
 
 void Coordinator::CommitAttempt(Attempt& attempt, Bucket& home, const Evaluation& evaluation) {

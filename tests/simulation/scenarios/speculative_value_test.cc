@@ -81,14 +81,14 @@ TEST(SpeculativeValueScenario, ValueOfAFailedHomePassesNoCheck) {
   trade.scenario.FinishAndCheck();
 }
 
-// A read of `home_keys` and of the trade's wallet sees the home before the trade, and waits for the
+// A read of the bank and of the trade's wallet sees the home before the trade, and waits for the
 // wallet's lock. A later write in the home has a greater version than the reserved one.
 void RunReadAcrossThePendingTrade(bool reads_the_later_write) {
   PendingTrade trade;
   Scenario& scenario = trade.scenario;
   const std::string later_key = "{" + trade.bank + "}later";
   trade.ReadBank(1);
-  scenario.Write(later_key, "1");
+  scenario.Write(later_key, std::string(size_t{64} << 10U, 'x'));  // The second pass omits it.
   scenario.Read(later_key, 1);
   std::vector<Operation> operations = {MakeGet(trade.bank), MakeGet(trade.keys[1])};
   if (reads_the_later_write) operations.push_back(MakeGet(later_key));
