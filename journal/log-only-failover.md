@@ -91,7 +91,7 @@ and a dropped one never returns.
 | 3 | 3 | 2 | 2 | 48M | No violation (hash compaction) |
 | 3 | 4 | 1 | 1 | 86M | No violation (hash compaction) |
 
-Each of its eleven mutations gives a counterexample. A twelfth, which let a needed copy be replaced by a
+[early-epochs.md](early-epochs.md) extends it. Each of its mutations gives a counterexample. One more, which let a needed copy be replaced by a
 suffix, gave none: such a copy always continues the suffix unless its disk was lost. The code keeps
 that rule as a defence.
 
@@ -99,8 +99,34 @@ The first 600 simulator seeds found one bug, in what the model leaves out. The c
 node's inventory at its registration. A log-only holder that restarted, and then got its image, still
 counted as log-only there, and the bucket had no source.
 
-Two planted bugs at first survived their scenarios. The scenarios held the image's frames and released
+Random seeds catch all eight planted bugs of this design by seed 103. Two of them at first survived their scenarios. The scenarios held the image's frames and released
 them when they healed the network, so the dead survivor's image arrived after all. They now drop them.
+
+## Measurements
+
+40 four-core machines, 200,000 accounts and 1,500 ops/s per node, 16 partners. One run of `0b2669c`,
+which has only this change to the failover; the first column is from the problem above.
+
+| Median (worst) | `34557e2` | `0b2669c` |
+| --- | --- | --- |
+| Verdict to the last bucket | 170-510 ms | 35 (57) ms |
+| Late trades of a kill or an empty disk | About 300 | 0 (12) |
+| Late trades of a pause or a partition | About 300 | 264 (284) |
+| Writes resume after a kill | | 61 (85) ms |
+| p99 of single keys during the images, and during a refill | | 17 (21) ms, as without a fault |
+| Until the last image | 0.5 s | 4.5 (5.8) s |
+| Until a paused node has its buckets back | | 0.8 (1.2) s |
+
+The silent faults gained almost nothing, because their verdict still took 177 ms: the old copies had
+started during that time. I had expected the two changes to add up, but each is worth little without
+the other.
+
+The images were too slow. Bursts of 256 KiB with an equal pause gave 8 MB/s per source, half of my
+estimate, because a burst ends only when its last image is synced. Partners times the window was 45 to
+80 s against a limit of 40. The pause is now gone, and a burst has 384 KiB.
+
+On ten local processes, two killed nodes that restarted after 10 s took 325 buckets back without one
+image. Ten of those buckets rolled back.
 
 ## What was removed
 

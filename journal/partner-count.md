@@ -46,3 +46,22 @@ not, because detection does not get faster: with 0.2 s for that, 16 x 0.47 s bec
 a quarter as many. An operator who fears double failures more than late trades sets `--partners 16`.
 
 An upgraded cluster keeps its pairs. Each node takes more partners when it next returns empty.
+
+## With log-only backups
+
+A [failover no longer waits for images](log-only-failover.md), so the reason for 64 partners is gone.
+One run each of `0b2669c` on 40 machines:
+
+| Partners | Server CPU and packets sent per operation, at 1,500 ops/s per node | Late trades and trade p50 at 7,500 | 90% of the images |
+| --- | --- | --- | --- |
+| 16 | 245 us, 4.7 | 0.39%, 30 ms | 2.8 s |
+| 6 | 245 us, 4.5 | 0.25%, 27 ms | 6.5 s |
+
+I expected fewer partners to fill the batches. Alone they hardly do, because a batch leaves in the loop
+iteration of its first entry; they pay only together with paced polls. The chance of losing a bucket
+follows partners times the image window, which is about equal in both rows, since each source sends at
+a fixed rate.
+
+The default is 8. That leaves a quorum of observers after a failure or two, and gives each partner of a
+failed node an eighth more primaries. Below format version 3 it stays at 64, so that an upgrade moves
+no bucket before its last node.

@@ -19,6 +19,9 @@ about 0.03 x (T - 0.1) / 15 of the trades late, so 0.1% needs T below 0.6 s.
 
 ## Options
 
+This entry describes versions 0.1.0 to 0.1.3. [log-only-failover.md](log-only-failover.md) later built the
+second option, and answers the objection to it.
+
 **Activate after the whole copy (chosen).** The outage grows with the data of a node, divided by
 its number of partners.
 

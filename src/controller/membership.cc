@@ -234,6 +234,7 @@ void Membership::RaiseFormat(uint32_t max_version) {
   }
   if (format == old_format) return;
   state_.SetFormat(format);
+  delegate_.OnMembershipChange();  // The default partner count depends on the format.
   delegate_.RunWhenStored([this, format] {
     spdlog::info("the cluster requires format version {}, and writes version {}",
                  format.required_version, format.active_version);

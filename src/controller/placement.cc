@@ -6,10 +6,6 @@
 namespace pairkv {
 namespace {
 
-constexpr uint32_t kNodesPerDefaultPartner = 3;
-constexpr uint32_t kMinDefaultPartnerCount = 16;
-constexpr uint32_t kMaxDefaultPartnerCount = 64;
-
 std::optional<NodeId> ChooseNewPartner(const PairGraph& graph, const ClusterView& view,
                                        NodeId source, NodeFilter filter) {
   BestNode<std::tuple<size_t, uint32_t, uint64_t>> best;
@@ -25,12 +21,8 @@ std::optional<NodeId> ChooseNewPartner(const PairGraph& graph, const ClusterView
 
 }  // namespace
 
-uint32_t GetDefaultPartnerCount(const ClusterView& view) {
-  const auto node_count = static_cast<uint32_t>(std::count_if(
-      view.nodes.begin(), view.nodes.end(),
-      [](const NodeView& node) { return node.incarnation != 0 && !node.is_removed; }));
-  return std::clamp(node_count / kNodesPerDefaultPartner, kMinDefaultPartnerCount,
-                    kMaxDefaultPartnerCount);
+uint32_t GetDefaultPartnerCount(const ClusterFormat& format) {
+  return format.active_version >= kVersion3FormatVersion ? 8 : 64;
 }
 
 uint64_t HashNodes(NodeId first, NodeId second) {

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "absl/functional/function_ref.h"
+#include "common/format_version.h"
 #include "controller/cluster_view.h"
 #include "controller/pair_graph.h"
 
@@ -36,8 +37,9 @@ struct TransferLoad {
   bool is_source = false;
 };
 
-// Returns a third of the nodes, within 16 to 64. See journal/partner-count.md.
-uint32_t GetDefaultPartnerCount(const ClusterView& view);
+// Few partners fill the replication batches. Without log-only backups, many are needed to shorten a
+// failover. See journal/partner-count.md.
+uint32_t GetDefaultPartnerCount(const ClusterFormat& format);
 
 // Returns a pseudo-random number that breaks ties without favoring low node IDs.
 uint64_t HashNodes(NodeId first, NodeId second);

@@ -100,9 +100,9 @@ void Planner::Plan(const ClusterView& view, Time now) {
   const bool has_enough_nodes = arrived_count >= options_.initial_node_count ||
                                 (2 * arrived_count > options_.initial_node_count &&
                                  now - last_arrival_time_ >= kArrivalTimeout);
-  const Pass pass{
-      view, now, has_enough_nodes || state_.map().GetRoute(0).epoch > 0,
-      options_.partner_count != 0 ? options_.partner_count : GetDefaultPartnerCount(view)};
+  const Pass pass{view, now, has_enough_nodes || state_.map().GetRoute(0).epoch > 0,
+                  options_.partner_count != 0 ? options_.partner_count
+                                              : GetDefaultPartnerCount(state_.format())};
   MeasureTransferLoads(view);
   if (!unsettled_.empty()) is_balanced_ = false;
   for (auto entry = unsettled_.begin(); entry != unsettled_.end();) {

@@ -204,16 +204,9 @@ TEST_P(OverlappingFaultTest, CopiesSpreadOverSourcesAndTargets) {
   EXPECT_LE(sent.max, 3 * (copies_per_pair + 1));
 }
 
-TEST(DefaultPartnerCountTest, IsAThirdOfTheNodesWithinBounds) {
-  const auto get_count = [](size_t node_count, size_t removed_count) {
-    ClusterView view;
-    view.nodes.resize(node_count, {.incarnation = 1});
-    view.nodes.resize(node_count + removed_count, {.incarnation = 1, .is_removed = true});
-    return GetDefaultPartnerCount(view);
-  };
-  EXPECT_EQ(get_count(3, 0), 16);
-  EXPECT_EQ(get_count(99, 50), 33);
-  EXPECT_EQ(get_count(1000, 0), 64);
+TEST(DefaultPartnerCountTest, IsSmallOnlyOnceFailoversNeedNoImage) {
+  EXPECT_EQ(GetDefaultPartnerCount({.required_version = 3, .active_version = 2}), 64);
+  EXPECT_EQ(GetDefaultPartnerCount({.required_version = 3, .active_version = 3}), 8);
 }
 
 std::string FormatShape(const testing::TestParamInfo<Shape>& info) {
