@@ -25,7 +25,7 @@ std::array<NodeId, 7> ListInvolvedNodes(const Route& route) {
 void CountBucket(const Route& route, Epoch activated_epoch, const ClusterView& view,
                  ClusterStatus& status) {
   if (HasMove(route)) ++status.move_count;
-  if (view.HasLiveMembers(route)) {
+  if (view.HasLiveMembers(route) && (route.is_active || FindCurrentSource(route, view))) {
     ++(route.is_active ? status.serving_bucket_count : status.copying_bucket_count);
     if (route.is_active && route.has_log_only_holder()) ++status.log_only_bucket_count;
     return;

@@ -268,6 +268,28 @@ TEST(LogOnlyScenario, LossOfBothOldDisksIsReportedAndAnswersNothing) {
   EXPECT_EQ(WaitForCheck(failover.cluster, CheckServing, kRecoveryTimeout), absl::OkStatus());
 }
 
+// The base and its target are up, but the suffix that they wait for is gone.
+TEST(LogOnlyScenario, LossOfTheSuffixDuringARecoveryIsReported) {
+  Failover failover;
+  failover.primary.process->Pause();
+  SimProgram& newcomer = failover.WaitUntilServingWithout(failover.primary);
+  failover.scenario.Write(kKey, "after");
+  failover.EraseDisk(failover.backup);
+  failover.cluster.RunFor(100ms);
+  // The newcomer is then not the target too.
+  failover.cluster.admin().DrainNode(newcomer.index,
+                                     [](const absl::Status& status) { EXPECT_TRUE(status.ok()); });
+  failover.cluster.RunFor(50ms);
+  failover.primary.process->Resume();
+  ASSERT_TRUE(failover.cluster.RunUntil([&] { return failover.GetRoute().has_suffix_holder(); },
+                                        kFailoverTimeout));
+  ASSERT_NE(failover.GetRoute().target().node, newcomer.index);
+  failover.EraseDisk(newcomer);
+  failover.scenario.HealCluster();
+  failover.cluster.RunFor(2s);
+  EXPECT_EQ(failover.cluster.FetchStatus().value_or(ClusterStatus()).lost_bucket_count, 1);
+}
+
 void RunSurvivorLossInAnEarlyEpoch() {
   Failover failover;
   failover.WriteInAnEarlyEpoch();
