@@ -209,8 +209,9 @@ void WriteCall::HandleFailure(const Reply& reply, size_t failed_index) {
 void WriteCall::HandleConflict(const Reply& reply, size_t failed_index) {
   context().CountEvent("client_conflicts");
   ConflictBody owner;
-  const bool has_owner = Decode(reply.body, owner) && owner.has_owner;
-  if (has_owner) RecordWriteRate(failed_index, {.heat = owner.log2_write_rate});
+  const bool has_body = Decode(reply.body, owner);
+  const bool has_owner = has_body && owner.has_owner;
+  if (has_body) RecordWriteRate(failed_index, {.heat = owner.log2_write_rate});
   const bool is_own_lock = has_owner && MayOwnLock(owner);
   const bool should_retry =
       options().retry_conflicts || (has_owner && MayEarlierCallOwnLock(owner));
