@@ -1,1 +1,1 @@
-pairkv_add_test(policy pairkv_policy)
+pairkv_add_test(policy pairkv_policy pairkv_simulation)

@@ -1,0 +1,60 @@
+// Failure detection with real nodes and clients. Every duration is simulated time.
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace pairkv {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+uint64_t GetControllerCounter(Scenario& scenario, std::string_view name) {
+  uint64_t count = 0;
+  for (const SimProgram* controller : scenario.cluster().controllers()) {
+    count += controller->process->counters().Get(name);
+  }
+  return count;
+}
+
+TEST(DetectionScenario, PausedIdleNodeIsDownWithinATenthOfASecondInEveryFormat) {
+  for (uint32_t format_version = 1; format_version <= kMaxFormatVersion; ++format_version) {
+    SCOPED_TRACE(format_version);
+    Scenario scenario(/*bucket_count=*/128, {}, format_version);
+    scenario.cluster().RunFor(seconds(2));
+    SimProgram& node = scenario.GetPrimary("key");
+    node.process->Pause();
+    EXPECT_TRUE(scenario.cluster().RunUntil(
+        [&] { return !scenario.cluster().GetMap().nodes()[node.index].is_up; }, milliseconds(100)));
+    scenario.WaitForFailover(node);
+    EXPECT_EQ(GetControllerCounter(scenario, "controller_evictions"), 1);
+    node.process->Resume();
+    scenario.FinishAndCheck();
+  }
+}
+
+TEST(DetectionScenario, NodeThatNoClientReachesGivesUpItsBuckets) {
+  Scenario scenario;
+  scenario.Write("key", "before");
+  SimProgram& node = scenario.GetPrimary("key");
+  scenario.CutLinks(node, scenario.cluster().clients());
+  const Time start_time = scenario.now();
+  const auto& read = scenario.StartCall(0, {MakeGet("key")}, {.timeout = seconds(3)});
+  const auto& other_read = scenario.StartCall(1, {MakeGet("key")}, {.timeout = seconds(3)});
+  EXPECT_EQ(scenario.WaitForResult(read).outcome, Outcome::kCommitted);
+  EXPECT_EQ(scenario.WaitForResult(other_read).outcome, Outcome::kCommitted);
+  EXPECT_LT(scenario.now() - start_time, milliseconds(1500));
+  scenario.WaitForFailover(node);
+  scenario.FinishAndCheck();
+}
+
+TEST(DetectionScenario, OneClientWithABadNetworkMovesNoBucket) {
+  Scenario scenario;
+  scenario.Write("key", "before", /*client_index=*/0);
+  scenario.CutLinks(scenario.GetPrimary("key"), {&scenario.GetClient(0)});
+  EXPECT_NE(scenario.Execute(0, {MakeGet("key")}, {.timeout = seconds(5)}).outcome, Outcome::kCommitted);
+  EXPECT_EQ(GetControllerCounter(scenario, "controller_exclusions"), 0);
+  EXPECT_EQ(GetControllerCounter(scenario, "controller_evictions"), 0);
+  scenario.FinishAndCheck();
+}
+
+}  // namespace
+}  // namespace pairkv
