@@ -26,6 +26,8 @@ void DigestQueue::RunSlice() {
   for (size_t byte_count = 0; byte_count < kDigestSliceBytes && !jobs_.empty();) {
     const BucketEpoch& next = jobs_.front().bucket;
     Bucket* bucket = context_.buckets.FindPrimary(next.bucket, next.epoch);
+    // A log-only backup would miss the slices, and later compute the whole digest in one step.
+    if (context_.map.GetRoute(next.bucket).has_log_only_holder()) bucket = nullptr;
     if (bucket != nullptr && !bucket->state.AdvanceDigest()) {
       ++unacknowledged_slice_count_;
       on_slice_(*bucket);

@@ -11,7 +11,8 @@ namespace pairkv {
 
 class DigestQueue {
  public:
-  // Receives null if this node is no longer the bucket's primary in the same epoch.
+  // Receives null if this node is no longer the bucket's primary in the same epoch, or if the
+  // backup is log-only.
   using ReadyCallback = absl::AnyInvocable<void(Bucket*)>;
 
   // `on_slice` is told of each BucketState::AdvanceDigest that left work to do, and leads to one
