@@ -162,6 +162,14 @@ void AddControllerCommand(CLI::App& app, int& exit_code) {
   command.add_option("--partners", controller.partner_count, "The nodes that one node pairs with")
       ->default_str("automatic")
       ->check(CLI::PositiveNumber);
+  Duration& failure_timeout = controller.tuning.controller.failure_timeout.min;
+  command
+      .add_option_function<uint32_t>(
+          "--failure-timeout-ms",
+          [&failure_timeout](uint32_t count) { failure_timeout = std::chrono::milliseconds(count); },
+          "The least time that a node may leave its partners unanswered before it fails over")
+      ->check(CLI::Range(10, 1000))
+      ->default_str(std::to_string(ToMilliseconds(failure_timeout)));
   command.add_option("--drain-slow-nodes", controller.drains_slow_nodes,
                      "Whether a node that is much slower than the others is drained");
   command

@@ -321,7 +321,7 @@ FailureDetector::Verdict FailureDetector::PredictVerdict(
   const Verdict single{
       std::max(start_time, suspicions.front().start_time) + kSingleReportTimeoutFactor * timeout_,
       "it answered neither a peer nor the controller"};
-  if (suspicions.size() < std::max<size_t>(quorum, 2)) return single;
+  if (suspicions.size() < quorum) return single;
   const Time time =
       std::max(start_time + timeout_ / 2, suspicions[quorum - 1].start_time + timeout_);
   return time < single.time ? Verdict{time, "it answered neither its partners nor the controller"}

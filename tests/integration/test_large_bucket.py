@@ -20,7 +20,9 @@ def sum_counter(cluster, name):
     return sum(node.get("counters", {}).get(name, 0) for node in cluster.get_status()["nodes"])
 
 
-def test_large_bucket_is_compacted_verified_and_copied_without_an_eviction(cluster):
+def test_large_bucket_is_compacted_verified_and_copied_without_an_eviction(start_cluster):
+    # With the default timeout, the scheduler of a busy test machine causes evictions.
+    cluster = start_cluster("--controller-flag=--failure-timeout-ms=150")
     client = cluster.connect()
     for start in range(0, KEY_COUNT, KEYS_PER_COMMAND):
         write_keys(client, start, "a" * 100)

@@ -44,8 +44,8 @@ Duration RunUntilDown(ModelCluster& cluster, NodeId node) {
   return cluster.RunUntil([&] { return !cluster.GetMap().nodes()[node].is_up; }, 1ms);
 }
 
-TEST(FailureDetectionTest, PausedIdleNodeIsDownWithinATenthOfASecondFromThreeNodes) {
-  for (const uint32_t node_count : {3, 4, 10, 60}) {
+TEST(FailureDetectionTest, PausedIdleNodeIsDownWithinATenthOfASecondInAClusterOfAnySize) {
+  for (const uint32_t node_count : {2, 3, 4, 10, 60}) {
     ModelCluster cluster({.node_count = node_count, .bucket_count = 512, .partner_count = 4});
     cluster.nodes[1]->process.Pause();
     EXPECT_LT(RunUntilDown(cluster, 1), 100ms) << node_count;
