@@ -166,7 +166,9 @@ void AddControllerCommand(CLI::App& app, int& exit_code) {
   command
       .add_option_function<uint32_t>(
           "--failure-timeout-ms",
-          [&failure_timeout](uint32_t count) { failure_timeout = std::chrono::milliseconds(count); },
+          [&failure_timeout](uint32_t count) {
+            failure_timeout = std::chrono::milliseconds(count);
+          },
           "The least time that a node may leave its partners unanswered before it fails over")
       ->check(CLI::Range(10, 1000))
       ->default_str(std::to_string(ToMilliseconds(failure_timeout)));

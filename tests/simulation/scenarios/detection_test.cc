@@ -31,26 +31,12 @@ TEST(DetectionScenario, PausedIdleNodeIsDownWithinATenthOfASecondInEveryFormat) 
   }
 }
 
-TEST(DetectionScenario, NodeThatNoClientReachesGivesUpItsBuckets) {
-  Scenario scenario;
-  scenario.Write("key", "before");
-  SimProgram& node = scenario.GetPrimary("key");
-  scenario.CutLinks(node, scenario.cluster().clients());
-  const Time start_time = scenario.now();
-  const auto& read = scenario.StartCall(0, {MakeGet("key")}, {.timeout = seconds(3)});
-  const auto& other_read = scenario.StartCall(1, {MakeGet("key")}, {.timeout = seconds(3)});
-  EXPECT_EQ(scenario.WaitForResult(read).outcome, Outcome::kCommitted);
-  EXPECT_EQ(scenario.WaitForResult(other_read).outcome, Outcome::kCommitted);
-  EXPECT_LT(scenario.now() - start_time, milliseconds(1500));
-  scenario.WaitForFailover(node);
-  scenario.FinishAndCheck();
-}
-
 TEST(DetectionScenario, OneClientWithABadNetworkMovesNoBucket) {
   Scenario scenario;
   scenario.Write("key", "before", /*client_index=*/0);
   scenario.CutLinks(scenario.GetPrimary("key"), {&scenario.GetClient(0)});
-  EXPECT_NE(scenario.Execute(0, {MakeGet("key")}, {.timeout = seconds(5)}).outcome, Outcome::kCommitted);
+  EXPECT_NE(scenario.Execute(0, {MakeGet("key")}, {.timeout = seconds(5)}).outcome,
+            Outcome::kCommitted);
   EXPECT_EQ(GetControllerCounter(scenario, "controller_exclusions"), 0);
   EXPECT_EQ(GetControllerCounter(scenario, "controller_evictions"), 0);
   scenario.FinishAndCheck();

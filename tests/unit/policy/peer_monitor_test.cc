@@ -23,7 +23,9 @@ class PeerMonitorTest : public testing::Test, private PeerMonitor::Delegate {
     ++ping_count_;
     if (answers_pings_) process_.Schedule(1ms, [this, peer] { monitor_.RecordMessage(peer); });
   }
-  void OnSuspicionStart(NodeId /*peer*/, Duration /*unanswered_duration*/) override { ++start_count_; }
+  void OnSuspicionStart(NodeId /*peer*/, Duration /*unanswered_duration*/) override {
+    ++start_count_;
+  }
   void OnSuspicionEnd(NodeId /*peer*/) override { ++end_count_; }
 
   Simulation simulation_{/*seed=*/1};
