@@ -48,6 +48,14 @@ enum class OpCode : uint8_t {
   kHashDelete,     // field -> found (before).
   kHashIncrement,  // field, number -> number (the sum).
   kStoreResults,   // Internal, for tokens: kSet of `value` followed by the transaction's results.
+
+  // The codes from here on need cluster format 3.
+  // Internal. As kStoreResults, for the results whose bits are set in `field`, lowest bit first.
+  kStoreSelectedResults,
+  // As kExpire -> number (1 if applied). kIfAbsent and kIfPresent refer to the old expiry time.
+  kExpireIf,
+  kExpireIfLater,  // As kExpireIf, if the new time is later. A key without one expires last.
+  kExpireIfEarlier,
 };
 
 // Bits of Operation::flags.

@@ -64,6 +64,8 @@ class Call {
   virtual void StopRetrying() { Abort(ErrorCode::kNone); }
 
   void Finish();
+  // For Abort at the deadline, instead of finishing.
+  void ExtendDeadline() { deadline_ = context_.now() + context_.options.timeout; }
   // Calls Retry after `delay`, or StopRetrying at once if its reply could miss the deadline.
   void ScheduleRetry(Duration delay);
   // Calls ScheduleRetry after the transient failure `code`. The first retry has no delay, unless a
@@ -76,7 +78,7 @@ class Call {
   CallContext& context_;
   CallTable::Entry entry_{ListHook<Call>(this), ListHook<Call>(this)};
   const Time start_time_;
-  const Time deadline_;
+  Time deadline_;
   Runtime::TimerId retry_timer_ = 0;
   uint32_t retry_count_ = 0;
 };

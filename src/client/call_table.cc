@@ -91,6 +91,12 @@ void CallTable::MarkFinished(Call& call) {
   });
 }
 
+void CallTable::DeferCallback(Callback callback) {
+  runtime_.Defer([is_destroyed = is_destroyed_, callback = std::move(callback)]() mutable {
+    if (!*is_destroyed) callback();
+  });
+}
+
 void CallTable::AdvanceTime(Time now) {
   limit_.AdvanceTime(
       now, std::chrono::milliseconds(runtime_.GetUnixTimeMs()),
@@ -167,12 +173,12 @@ void CallTable::ExpireCalls() {
   Time earliest_deadline = Time::max();
   unfinished_.ForEach([&](Call& call) {
     // A call expires slightly early, so that one scan serves many deadlines.
-    if (call.deadline() - (call.deadline() - call.start_time()) / 256 <= now) {
+    if (call.deadline() - std::min(call.deadline() - call.start_time(), options_.timeout) / 256 <=
+        now) {
       if (call.entry().waiting_hook.is_linked()) limit_.RecordLostCall();
       DropCall(call, "client_timeouts");
-    } else {
-      earliest_deadline = std::min(earliest_deadline, call.deadline());
     }
+    if (!call.entry().is_finished) earliest_deadline = std::min(earliest_deadline, call.deadline());
   });
   next_deadline_ = Time::max();
   WatchDeadline(earliest_deadline);

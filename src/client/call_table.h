@@ -37,6 +37,8 @@ class CallTable {
   void AbortCalls(ErrorCode error);
   // Moves `call` to the calls whose result is ready.
   void MarkFinished(Call& call);
+  // As Runtime::Defer, but `callback` is dropped if the table is destroyed first.
+  void DeferCallback(Callback callback);
 
  private:
   void AdvanceTime(Time now);

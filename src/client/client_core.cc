@@ -8,6 +8,7 @@
 #include "client/query_call.h"
 #include "client/read_call.h"
 #include "client/token_call.h"
+#include "client/token_group_call.h"
 
 namespace pairkv {
 namespace {
@@ -25,6 +26,8 @@ class ClientCoreImpl final : public ClientCore, private Dispatcher::Observer {
     std::unique_ptr<Call> call;
     if (!options.token.empty()) {
       call = CreateCall<TokenCall>(operations, options, done);
+    } else if (!options.token_blocks.empty()) {
+      call = CreateCall<TokenGroupCall>(operations, options, done);
     } else if (std::ranges::any_of(operations, IsWrite, &Operation::code)) {
       call = CreateCall<WriteCall>(operations, options, done);
     } else {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "absl/container/inlined_vector.h"
 #include "pairkv/operation.h"
 #include "policy/tuning.h"
 #include "protocol/client_messages.h"
@@ -62,6 +63,13 @@ struct UpdateStep {
   ErrorCode read_error = ErrorCode::kNone;  // If set, the call only stores this failure.
 };
 
+// Consecutive operations of a call that have their own token.
+struct TokenBlock {
+  std::string token;
+  size_t first_index = 0;
+  size_t operation_count = 0;
+};
+
 struct CallOptions {
   // If false, a lock conflict ends the call with Outcome::kConflict. Failovers are always retried.
   bool retry_conflicts = true;
@@ -86,9 +94,16 @@ struct CallOptions {
   // For a read of one bucket: the caller relies on the result only through a later kCheckVersion.
   // It saves the backup's confirmation, and may be stale; see journal/cpu-per-operation.md.
   bool is_checked_later = false;
-  // The keys are in stored form (protocol/keys.h), and the caller has checked the limits. The
-  // operations may include OpCode::kStoreResults.
-  bool has_stored_keys = false;
+  // With `retries_failed_check`: the caller ignores the returned value, and reads its keys again.
+  bool rereads_keys = false;
+  // For a call with `single_attempt` and without `token`: each of these blocks applies at most
+  // once, as if it had its own call. A used token fails the call at the block's first operation,
+  // and no failure is stored, so the caller then sends the blocks separately. Needs cluster
+  // format 3.
+  std::vector<TokenBlock> token_blocks;
+  // Each of these is one higher from a kUnknown result until no request of the call can apply any
+  // more. The client keeps asking for that as long as one of them exists.
+  absl::InlinedVector<std::weak_ptr<size_t>, 1> pending_write_counts;
   std::shared_ptr<const UpdateStep> update;  // Only with a token.
 };
 

@@ -1,5 +1,7 @@
 #include "client/operation_codec.h"
 
+#include "protocol/operation_traits.h"
+
 namespace pairkv {
 
 std::optional<Result> FindViolation(std::span<const Operation> operations) {
@@ -7,7 +9,7 @@ std::optional<Result> FindViolation(std::span<const Operation> operations) {
   for (size_t index = 0; index < operations.size(); ++index) {
     const Operation& operation = operations[index];
     byte_count += operation.key.size() + operation.field.size() + operation.value.size();
-    if (operation.code >= OpCode::kStoreResults) {
+    if (operation.code > kLastOpCode || StoresResults(operation.code)) {
       return MakeInvalidResult(ErrorCode::kInvalidOperation, index);
     }
     if (operation.key.size() > kMaxKeyBytes || operation.field.size() > kMaxKeyBytes) {

@@ -4,9 +4,11 @@
 #include <utility>
 
 #include "client/operation_codec.h"
+#include "client/token_group_call.h"
 #include "common/check.h"
 #include "pairkv/client.h"
 #include "protocol/keys.h"
+#include "protocol/operation_traits.h"
 
 namespace pairkv {
 namespace {
@@ -45,10 +47,7 @@ void TokenCall::Start() {
 }
 
 // Without a record, an earlier or concurrent call with the same token may have applied.
-void TokenCall::Abort(ErrorCode error) {
-  context().CountEvent("client_unknown_outcomes");
-  FinishWith({.outcome = Outcome::kUnknown, .error = error});
-}
+void TokenCall::Abort(ErrorCode error) { AbortAsUnknown(error); }
 
 void TokenCall::EndAttempts(Result result) {
   if (result.is_unknown() || result.outcome == Outcome::kUnavailable) {
@@ -73,40 +72,52 @@ void TokenCall::EndAttempts(Result result) {
 
 void TokenCall::CancelRequests() {
   WriteCall::CancelRequests();
-  if (store_ != nullptr) dispatcher().Cancel(store_->request);
+  if (record_request_ != nullptr) dispatcher().Cancel(record_request_->request);
+  if (group_request_ != nullptr) dispatcher().Cancel(group_request_->request);
 }
 
 void TokenCall::Retry() {
-  if (store_ == nullptr) return WriteCall::Retry();
-  dispatcher().Submit(store_->request,
-                      {RequestKind::kExecute, ComputeKeyBucket(operations()[0].key), store_->body});
+  RecordRequest* latest = (group_request_ != nullptr ? group_request_ : record_request_).get();
+  if (latest == nullptr) return WriteCall::Retry();
+  dispatcher().Submit(latest->request, {RequestKind::kExecute, latest->bucket, latest->body});
 }
 
 void TokenCall::StopRetrying() {
-  store_ == nullptr ? WriteCall::StopRetrying() : Abort(ErrorCode::kNone);
+  if (record_request_ == nullptr && group_request_ == nullptr) return WriteCall::StopRetrying();
+  Abort(ErrorCode::kNone);
+}
+
+TokenCall::RecordRequest::RecordRequest(TokenCall& call, const OperationView& operation,
+                                        ResultHandler on_result)
+    : call(call),
+      bucket(call.ComputeKeyBucket(operation.key)),
+      body(EncodeToString(size_t{1}, operation)),
+      on_result(std::move(on_result)) {}
+
+void TokenCall::RecordRequest::OnReply(const Reply& reply) {
+  if (reply.code == ReplyCode::kInvalid) return call.Abort(reply.error);
+  if (reply.code != ReplyCode::kOk) return call.RetryWithBackoff(ReplyCode::kPending);
+  ResultView previous;
+  if (!Decode(reply.body, previous)) return call.Abort(ErrorCode::kNone);
+  on_result(previous);
 }
 
 void TokenCall::StoreFailure(const Result& failure) {
-  PAIRKV_CHECK(store_ == nullptr, "a second failure; outcome={}", GetOutcomeName(failure.outcome));
+  PAIRKV_CHECK(record_request_ == nullptr, "a second failure; outcome={}",
+               GetOutcomeName(failure.outcome));
   context().CountEvent("client_token_seals");
   const OperationResult& current = failure.current;
-  store_ = std::make_unique<FailureStore>(
-      *this, EncodeToString(digest_, failure.outcome, failure.error, failure.failed_index,
-                            current.found, current.version, current.number, current.value));
+  const std::string record =
+      EncodeToString(digest_, failure.outcome, failure.error, failure.failed_index, current.found,
+                     current.version, current.number, current.value);
   const Operation& guard = operations()[1];
-  store_->body = EncodeToString(
-      size_t{1},
-      OperationView{
-          OpCode::kSet, kIfAbsent | kReturnPrevious, guard.key, {}, store_->record, guard.number});
+  record_request_ = std::make_unique<RecordRequest>(
+      *this,
+      OperationView{OpCode::kSet, kIfAbsent | kReturnPrevious, guard.key, {}, record, guard.number},
+      [this, record](const ResultView& previous) {
+        FinishFromRecord(previous.found ? previous.value : record);
+      });
   Retry();
-}
-
-void TokenCall::HandleStoreReply(const Reply& reply) {
-  if (reply.code == ReplyCode::kInvalid) return Abort(reply.error);
-  if (reply.code != ReplyCode::kOk) return RetryWithBackoff(ReplyCode::kPending);
-  ResultView previous;
-  if (!Decode(reply.body, previous)) return Abort(ErrorCode::kNone);
-  FinishFromRecord(previous.found ? previous.value : store_->record);
 }
 
 void TokenCall::FinishFromRecord(std::string_view record) {
@@ -115,22 +126,17 @@ void TokenCall::FinishFromRecord(std::string_view record) {
   Result result;
   if (!decoder.Read(digest, result.outcome)) return Abort(ErrorCode::kNone);
   if (digest != digest_) return FinishWith(MakeInvalidResult(ErrorCode::kTokenReused));
+  if (result.outcome == kGroupReferenceTag) return ReadGroupRecord(decoder.remaining());
   if (result.is_committed()) {
     std::vector<OpCode> codes;
     if (options().update != nullptr) {
       decoder.Read(codes);
     } else {
-      for (size_t index = kGuardCount; index < operations().size(); ++index) {
-        codes.push_back(operations()[index].code);
-      }
+      codes = ListUserCodes();
     }
     ResultView view;
     for (size_t index = 0; index < kGuardCount; ++index) decoder.Read(view);
-    for (const OpCode code : codes) {
-      if (!decoder.Read(view) || !ConvertResult(code, view, result.results.emplace_back())) {
-        return Abort(ErrorCode::kNone);
-      }
-    }
+    if (!DecodeStoredResults(decoder, codes, result)) return Abort(ErrorCode::kNone);
   } else {
     OperationResult& current = result.current;
     decoder.Read(result.error, result.failed_index, current.found, current.version, current.number,
@@ -138,6 +144,41 @@ void TokenCall::FinishFromRecord(std::string_view record) {
   }
   if (!decoder.ok() || !decoder.empty()) return Abort(ErrorCode::kNone);
   FinishWith(std::move(result));
+}
+
+void TokenCall::ReadGroupRecord(std::string_view reference) {
+  std::string_view group_key;
+  size_t first_index = 0;
+  if (!Decode(reference, group_key, first_index)) return Abort(ErrorCode::kNone);
+  context().CountEvent("client_token_group_reads");
+  group_request_ = std::make_unique<RecordRequest>(
+      *this, OperationView{.key = group_key}, [this, first_index](const ResultView& record) {
+        Decoder decoder(record.value);
+        ResultView skipped;
+        for (size_t index = 0; index < first_index && decoder.ok(); ++index) decoder.Read(skipped);
+        Result result{.outcome = Outcome::kCommitted};
+        if (!DecodeStoredResults(decoder, ListUserCodes(), result)) return Abort(ErrorCode::kNone);
+        // A later block of the group may have written another value under the same version.
+        for (OperationResult& each : result.results) each.version = kImpossibleVersion;
+        FinishWith(std::move(result));
+      });
+  Retry();
+}
+
+bool TokenCall::DecodeStoredResults(Decoder& decoder, const std::vector<OpCode>& codes,
+                                    Result& result) {
+  return std::ranges::all_of(codes, [&](OpCode code) {
+    ResultView view;
+    return decoder.Read(view) && ConvertResult(code, view, result.results.emplace_back());
+  });
+}
+
+std::vector<OpCode> TokenCall::ListUserCodes() const {
+  std::vector<OpCode> codes;
+  for (size_t index = kGuardCount; index < operations().size(); ++index) {
+    codes.push_back(operations()[index].code);
+  }
+  return codes;
 }
 
 }  // namespace pairkv

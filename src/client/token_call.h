@@ -1,7 +1,8 @@
 // A transaction that applies at most once for its token. See journal/at-most-once.md.
 //
 // The token's record is the value of a hidden key: a digest of the request, an Outcome, and then
-// either the results, which the server appends, or the failure, which the client stores.
+// either the results, which the server appends, or the failure, which the client stores. See
+// token_group_call.h for a third form.
 #ifndef PAIRKV_CLIENT_TOKEN_CALL_H_
 #define PAIRKV_CLIENT_TOKEN_CALL_H_
 
@@ -22,13 +23,17 @@ class TokenCall final : public WriteCall {
   void Abort(ErrorCode error) override;
 
  private:
-  struct FailureStore final : BucketRequest::Handler {
-    FailureStore(TokenCall& call, std::string record) : call(call), record(std::move(record)) {}
-    void OnReply(const Reply& reply) override { call.HandleStoreReply(reply); }
+  // A request for one hidden key, whose result is the key's previous value.
+  struct RecordRequest final : BucketRequest::Handler {
+    using ResultHandler = absl::AnyInvocable<void(const ResultView&)>;
+
+    RecordRequest(TokenCall& call, const OperationView& operation, ResultHandler on_result);
+    void OnReply(const Reply& reply) override;
 
     TokenCall& call;
-    std::string record;
+    BucketId bucket;
     std::string body;
+    ResultHandler on_result;
     BucketRequest request{*this, this};
   };
 
@@ -39,11 +44,17 @@ class TokenCall final : public WriteCall {
 
   // Stores `failure` unless a record exists, and finishes with whichever record remains.
   void StoreFailure(const Result& failure);
-  void HandleStoreReply(const Reply& reply);
   void FinishFromRecord(std::string_view record);
+  // `reference` is the rest of a record that a TokenGroupCall has stored.
+  void ReadGroupRecord(std::string_view reference);
+  // Reads one result for each of `codes`. Returns false if they are malformed.
+  static bool DecodeStoredResults(Decoder& decoder, const std::vector<OpCode>& codes,
+                                  Result& result);
+  std::vector<OpCode> ListUserCodes() const;
 
   uint64_t digest_ = 0;
-  std::unique_ptr<FailureStore> store_;  // Null until the attempts have ended in a failure.
+  std::unique_ptr<RecordRequest> record_request_;  // Null until the attempts have ended.
+  std::unique_ptr<RecordRequest> group_request_;   // Null unless the record refers to a group's.
 };
 
 }  // namespace pairkv

@@ -16,7 +16,6 @@ TransactionCall::TransactionCall(CallContext& context, std::vector<Operation> op
       done_(std::move(done)) {}
 
 bool TransactionCall::Validate() {
-  if (options_.has_stored_keys) return true;
   if (std::optional<Result> violation = FindViolation(operations_)) {
     FinishWith(*std::move(violation));
     return false;
@@ -62,6 +61,13 @@ void TransactionCall::RetryAfterFailure(ReplyCode code) {
 void TransactionCall::FinishWith(Result result) {
   result_ = std::move(result);
   Finish();
+}
+
+void TransactionCall::ReportEarly(Result result) {
+  context().calls.DeferCallback(
+      [done = std::exchange(done_, nullptr), result = std::move(result)]() mutable {
+        done(std::move(result));
+      });
 }
 
 }  // namespace pairkv

@@ -17,7 +17,9 @@ class TransactionCall : public Call {
   // Also converts the keys to their stored form.
   bool Validate() override;
   bool NeedsSuspectBucket() const final;
-  void InvokeCallback() final { done_(std::move(result_)); }
+  void InvokeCallback() final {
+    if (done_) done_(std::move(result_));
+  }
 
  protected:
   std::vector<Operation>& operations() { return operations_; }
@@ -33,6 +35,8 @@ class TransactionCall : public Call {
   // As RetryWithBackoff, but ends a call with CallOptions::single_attempt.
   void RetryAfterFailure(ReplyCode code);
   void FinishWith(Result result);
+  // Gives the caller `result` although the call continues.
+  void ReportEarly(Result result);
 
  private:
   std::vector<Operation> operations_;

@@ -22,19 +22,45 @@ void WriteCall::Start() {
   for (const Operation& each : operations()) buckets_.push_back(ComputeKeyBucket(each.key));
   // The record of a token needs the joined results.
   may_use_one_round_ &= guard_count_ == 0;
-  validates_reads_ &= guard_count_ == 0;
+  validates_reads_ &= options().token.empty();
+  for (Operation& each : operations()) {
+    if (options().rereads_keys && each.code == OpCode::kCheckVersion)
+      each.flags |= kRetryRereadsKeys;
+  }
   Retry();
 }
 
 void WriteCall::Abort(ErrorCode error) {
-  if (write_.is_unresolved() || (state_ == State::kOneRound && one_round_->may_commit())) {
-    context().CountEvent("client_unknown_outcomes");
-    FinishWith({.outcome = Outcome::kUnknown, .error = error});
+  if (has_reported_unknown_ || HasPendingAttempt()) {
+    AbortAsUnknown(error);
   } else if (error != ErrorCode::kNone) {
     FinishWith(MakeInvalidResult(error));
   } else {
     FinishWith({.outcome = conflict_index_ ? Outcome::kConflict : Outcome::kUnavailable,
                 .failed_index = conflict_index_.value_or(0)});
+  }
+}
+
+bool WriteCall::HasPendingAttempt() const {
+  return write_.is_unresolved() || (state_ == State::kOneRound && one_round_->may_commit());
+}
+
+void WriteCall::AbortAsUnknown(ErrorCode error) {
+  if (!has_reported_unknown_) context().CountEvent("client_unknown_outcomes");
+  const auto has_reader = [](const std::weak_ptr<size_t>& count) { return !count.expired(); };
+  if (!HasPendingAttempt() || std::ranges::none_of(options().pending_write_counts, has_reader)) {
+    if (has_reported_unknown_) ChangePendingCounts(-1);
+    return FinishWith({.outcome = Outcome::kUnknown, .error = error});
+  }
+  ExtendDeadline();
+  if (std::exchange(has_reported_unknown_, true)) return;
+  ChangePendingCounts(1);
+  ReportEarly({.outcome = Outcome::kUnknown, .error = error});
+}
+
+void WriteCall::ChangePendingCounts(int change) const {
+  for (const std::weak_ptr<size_t>& weak_count : options().pending_write_counts) {
+    if (const auto count = weak_count.lock()) *count += static_cast<size_t>(change);
   }
 }
 
@@ -70,6 +96,10 @@ void WriteCall::StopRetrying() {
 void WriteCall::OnReply(const Reply& reply) {
   const State state = std::exchange(state_, State::kIdle);
   PAIRKV_CHECK(state != State::kIdle, "an unexpected reply; home={}", home_);
+  if (has_reported_unknown_) {
+    context().CountEvent("client_late_outcomes");
+    return AbortAsUnknown(ErrorCode::kNone);
+  }
   if (state == State::kWaitingForBucket) return ContinueAttempt();
   HandleOutcome(reply, std::min<size_t>(reply.failed_index, operations().size() - 1));
 }

@@ -29,6 +29,8 @@ class WriteCall : public TransactionCall, private BucketRequest::Handler {
   void CancelRequests() override;
   void Retry() override;
   void StopRetrying() override;
+  // Reports kUnknown, and finishes unless CallOptions::pending_write_counts has a reader.
+  void AbortAsUnknown(ErrorCode error);
   // The first `count` operations guard a token. A conflict on them is always retried, and they are
   // no home unless nothing else is.
   void set_guard_count(size_t count) { guard_count_ = count; }
@@ -43,6 +45,8 @@ class WriteCall : public TransactionCall, private BucketRequest::Handler {
   };
 
   void OnReply(const Reply& reply) override;
+  bool HasPendingAttempt() const;
+  void ChangePendingCounts(int change) const;
   void LeaveIdleState(State new_state);
 
   void ChooseHome();
@@ -69,9 +73,10 @@ class WriteCall : public TransactionCall, private BucketRequest::Handler {
   bool is_two_phase_ = false;
   bool has_reservation_ = false;  // The home awaits the next attempt.
   bool validates_reads_ = options().validates_reads;
-  bool may_use_one_round_ = !options().has_stored_keys;
+  bool may_use_one_round_ = true;
   bool has_hot_home_ = false;
-  bool may_queue_ = !options().retries_failed_check && !options().single_attempt;
+  bool may_queue_ = !options().retries_failed_check;
+  bool has_reported_unknown_ = false;  // The call only waits for its last request.
   BucketId home_ = 0;
   std::optional<BucketId> queue_home_;  // Orders this call and those that it has conflicted with.
   size_t guard_count_ = 0;

@@ -10,7 +10,7 @@ void GroupKeys::AddPlan(const Plan& plan) {
   if (operation_count_ == 0) {
     for (const Operation& each : plan.operations) first_key_hashes_.push_back(HashBytes(each.key));
   }
-  operation_count_ += plan.operations.size();
+  operation_count_ += plan.GetCallOperationCount();
   byte_count_ += plan.byte_count;
   const bool needs_claims = plan.has_writes || read_mode_ == MergeGroup::ReadMode::kLock;
   if (needs_claims || validates_reads()) {

@@ -63,7 +63,7 @@ GroupPlanner::Choice GroupPlanner::PlanGroup(QueuedTask& first, ReadMode read_mo
   const bool is_scheduled =
       first.key_hashes.empty() && server_.options.max_merged_command_count > 1;
   const bool is_scheduled_alone = is_scheduled && read_mode != ReadMode::kValidate &&
-                                  plan.has_writes &&
+                                  plan.has_writes && plan.token.empty() &&
                                   plan.operations.size() >= tuning_.min_scheduled_operation_count;
   size_t position = 0;
   QueuedTask* next = limits.task_count > 1 ? queue_.FindNextInGroup(first, position) : nullptr;
@@ -106,10 +106,13 @@ GroupPlanner::Choice GroupPlanner::PlanGroup(QueuedTask& first, ReadMode read_mo
   call.operations = group.CopyOperations();
   // Writes keep the full timeout, because giving up on them leaves their outcome unknown.
   if (!group.has_writes()) limits.timeout = std::min(limits.timeout, tuning_.stall_timeout);
-  call.options = {.retry_conflicts = false,
+  // A group must not wait for a lock that only its later tasks need. Single tasks retry together,
+  // so that each server is one contender.
+  call.options = {.retry_conflicts = call.batch.size() == 1,
                   .timeout = limits.timeout,
                   .single_attempt = true,
-                  .validates_reads = group.validates_reads()};
+                  .validates_reads = group.validates_reads(),
+                  .token_blocks = group.ListTokenBlocks()};
   return call;
 }
 
@@ -124,8 +127,8 @@ void GroupPlanner::SplitBatch(const Batch& batch, const Result& result) {
   if (batch.size() == 1) {
     // One conflict reaches every member of a shared transaction. If they all retried outside the
     // scheduler, they would cause the next ones.
-    batch[0]->must_run_alone =
-        result.outcome != Outcome::kConflict || ++batch[0]->conflict_count == 4;
+    batch[0]->must_run_alone = result.outcome != Outcome::kConflict ||
+                               ++batch[0]->conflict_count >= tuning_.max_scheduled_conflict_count;
     return;
   }
   const size_t alone_count = DrawBackoffTaskCount(batch, result);

@@ -30,12 +30,35 @@ void HandleType(CommandContext& context) {
   };
 }
 
+void ReadExpireConditions(CommandContext& context, Operation& operation) {
+  bool has_gt = false;
+  bool has_lt = false;
+  for (size_t index = 3; index < context.arguments.size(); ++index) {
+    if (context.IsArgument(index, "nx")) {
+      operation.flags |= kIfAbsent;
+    } else if (context.IsArgument(index, "xx")) {
+      operation.flags |= kIfPresent;
+    } else if (context.IsArgument(index, "gt")) {
+      has_gt = true;
+    } else if (context.IsArgument(index, "lt")) {
+      has_lt = true;
+    } else {
+      return context.Fail("ERR Unsupported option " + QuoteArgument(context.arguments[index]));
+    }
+  }
+  if ((operation.flags & kIfAbsent) != 0 && (operation.flags != kIfAbsent || has_gt || has_lt)) {
+    context.Fail("ERR NX and XX, GT or LT options at the same time are not compatible");
+  }
+  if (has_gt && has_lt) context.Fail("ERR GT and LT options at the same time are not compatible");
+  if (operation.flags != 0) operation.code = OpCode::kExpireIf;
+  if (has_gt) operation.code = OpCode::kExpireIfLater;
+  if (has_lt) operation.code = OpCode::kExpireIfEarlier;
+}
+
 template <int64_t kUnitMs, bool kIsAbsolute>
 void HandleExpire(CommandContext& context) {
-  if (context.arguments.size() > 3) {
-    return context.Fail("ERR Unsupported option " + QuoteArgument(context.arguments[3]));
-  }
   Operation& operation = context.AddOperation(OpCode::kExpire);
+  ReadExpireConditions(context, operation);
   operation.number = context.ReadExpiryMs(2, kUnitMs, kIsAbsolute, /*must_be_positive=*/false);
   if (kIsAbsolute) operation.flags |= kAbsoluteTime;
   context.formatter = FormatNumber;

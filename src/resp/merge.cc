@@ -8,18 +8,18 @@
 namespace pairkv::resp {
 
 bool MergeGroup::TryAddPlan(const Plan& plan) {
-  // These depend on the outcome of their own call: a replay, a conflict, or versions set at the
-  // start.
-  const bool needs_own_call =
-      !plan.token.empty() || !plan.retry_conflicts || plan.GetWatchCheckCount() > 0;
+  // These depend on the outcome of their own call: a conflict, or versions that are set at the
+  // start or that a replay must return.
+  const bool needs_own_call = !plan.retry_conflicts || plan.GetWatchCheckCount() > 0 ||
+                              (!plan.token.empty() && (!plan.has_writes || plan.reads_versions));
   if (needs_own_call || map_.bucket_count() == 0 ||
-      operation_count_ + plan.operations.size() > kMaxMergedOperationCount ||
+      operation_count_ + plan.GetCallOperationCount() > kMaxMergedOperationCount ||
       byte_count_ + plan.byte_count > kMaxMergedBytes ||
       (!plans_.empty() && value_count_ + plan.value_count > max_value_count_)) {
     return false;
   }
   std::optional<BucketId> last_bucket = last_bucket_;
-  bool spans_buckets = spans_buckets_;
+  bool spans_buckets = spans_buckets_ || !plan.token.empty();
   for (const Operation& operation : plan.operations) {
     const BucketId bucket = ComputeBucket(operation.key, map_.bucket_count());
     if (!map_.IsActive(bucket)) return false;
@@ -29,30 +29,29 @@ bool MergeGroup::TryAddPlan(const Plan& plan) {
   }
 
   const bool has_writes = has_writes_ || plan.has_writes;
-  const bool reads_versions = reads_versions_ || plan.reads_versions;
   const bool reads_unwritten_keys =
-      reads_unwritten_keys_ || (!plan.has_writes && !AreKeysWritten(plan));
+      reads_unwritten_keys_ ||
+      (!plan.has_writes && CountWrittenKeys(plan) < plan.operations.size());
   // All writes of a transaction to a key get one version, which would not identify the value read.
-  if (has_writes && reads_versions) return false;
+  if (plan.reads_versions && (plan.has_writes || CountWrittenKeys(plan) > 0)) return false;
   // A write across buckets also locks the keys that it reads.
   if (has_writes && spans_buckets && reads_unwritten_keys && read_mode_ == ReadMode::kExclude) {
     return false;
   }
   // The home of a validated call is a bucket without any of its keys.
   if (read_mode_ == ReadMode::kValidate &&
-      operation_count_ + plan.operations.size() >= map_.bucket_count()) {
+      operation_count_ + plan.GetCallOperationCount() >= map_.bucket_count()) {
     return false;
   }
 
   if (plan.has_writes && (plans_.empty() || !plans_.back()->has_writes)) ++write_run_count_;
   plans_.push_back(&plan);
-  operation_count_ += plan.operations.size();
+  operation_count_ += plan.GetCallOperationCount();
   byte_count_ += plan.byte_count;
   value_count_ += plan.value_count;
   last_bucket_ = last_bucket;
   spans_buckets_ = spans_buckets;
   has_writes_ = has_writes;
-  reads_versions_ = reads_versions;
   reads_unwritten_keys_ = reads_unwritten_keys;
   return true;
 }
@@ -73,7 +72,18 @@ std::vector<Operation> MergeGroup::CopyOperations() const {
   return operations;
 }
 
-bool MergeGroup::AreKeysWritten(const Plan& plan) {
+std::vector<TokenBlock> MergeGroup::ListTokenBlocks() const {
+  std::vector<TokenBlock> blocks;
+  size_t index = 0;
+  for (const Plan* plan : plans_) {
+    if (!plan->token.empty()) blocks.push_back({plan->token, index, plan->operations.size()});
+    index += plan->operations.size();
+  }
+  return blocks;
+}
+
+size_t MergeGroup::CountWrittenKeys(const Plan& plan) {
+  if (!has_writes_) return 0;
   for (; indexed_plan_count_ < plans_.size(); ++indexed_plan_count_) {
     const Plan& earlier = *plans_[indexed_plan_count_];
     if (!earlier.has_writes) continue;
@@ -82,7 +92,7 @@ bool MergeGroup::AreKeysWritten(const Plan& plan) {
   const auto is_written = [this](const Operation& read) {
     return written_keys_.contains(read.key);
   };
-  return has_writes_ && std::all_of(plan.operations.begin(), plan.operations.end(), is_written);
+  return static_cast<size_t>(std::ranges::count_if(plan.operations, is_written));
 }
 
 }  // namespace pairkv::resp

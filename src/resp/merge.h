@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_set.h"
-#include "protocol/cluster_map.h"
+#include "client/client_core.h"
 #include "resp/task.h"
 
 namespace pairkv::resp {
@@ -37,10 +37,12 @@ class MergeGroup {
   bool has_writes() const { return has_writes_; }
   bool takes_locks() const { return has_writes_ && spans_buckets_; }
   std::vector<Operation> CopyOperations() const;
+  std::vector<TokenBlock> ListTokenBlocks() const;
 
  private:
   bool HasUnrelatedReads() const { return takes_locks() && reads_unwritten_keys_; }
-  bool AreKeysWritten(const Plan& plan);
+  // Counts the operations of `plan` whose key is in an earlier plan that writes.
+  size_t CountWrittenKeys(const Plan& plan);
 
   const ClusterMap& map_;
   ReadMode read_mode_;
@@ -56,7 +58,6 @@ class MergeGroup {
   bool spans_buckets_ = false;
   bool has_writes_ = false;
   bool reads_unwritten_keys_ = false;
-  bool reads_versions_ = false;
 };
 
 }  // namespace pairkv::resp

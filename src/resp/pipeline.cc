@@ -1,7 +1,10 @@
 #include "resp/pipeline.h"
 
-#include <limits>
+#include <algorithm>
 #include <utility>
+
+#include "protocol/keys.h"
+#include "protocol/operation_traits.h"
 
 namespace pairkv::resp {
 
@@ -14,7 +17,7 @@ void Pipeline::AddTask(Task task) {
     return queue_.AppendReply(task.encoded_reply);
   }
   QueuedTask& queued = queue_.AddTask(std::move(task));
-  queued.is_refused = unknown_writes_.PrecedeTask(queued.task);
+  queued.is_refused = unknown_writes_.RefuseTask(queued.task);
   deadlines_.SetDeadline(queued);
 }
 
@@ -26,11 +29,6 @@ void Pipeline::RestartDeadlines() {
   for (QueuedTask& queued : queue_.tasks()) {
     if (queued.state == QueuedTask::State::kWaiting) deadlines_.SetDeadline(queued);
   }
-}
-
-void Pipeline::ForgetUnknownWrites() {
-  unknown_writes_ = {};
-  unknown_write_time_.reset();
 }
 
 void Pipeline::StartTasks() {
@@ -91,19 +89,33 @@ void Pipeline::StartQuery(QueuedTask& queued, Duration timeout) {
 void Pipeline::StartAlone(QueuedTask& queued, Duration timeout) {
   Plan& plan = queued.task.plan;
   for (size_t index = 0; index < plan.GetWatchCheckCount(); ++index) {
-    // No key has this version. With a token the cluster must decide, in case of a replay.
-    constexpr int64_t kImpossibleVersion = std::numeric_limits<int64_t>::max();
+    // With a token the cluster must decide, in case of a replay.
     plan.operations[index].number = plan.watch_list->has_failed
                                         ? kImpossibleVersion
                                         : static_cast<int64_t>(plan.watch_list->versions[index]);
   }
+  for (const Operation& operation : plan.operations) {
+    if (plan.has_writes) queued.moved_key_hashes.push_back(HashBytes(operation.key));
+  }
+  // A caller that lost a race for a watched key gets the next one. Only a nil reply may rest on a
+  // write that is not committed yet, so the block must have no version check of its own.
+  const auto version_check_count = static_cast<size_t>(
+      std::ranges::count(plan.operations, OpCode::kCheckVersion, &Operation::code));
+  const bool queues_for_key = version_check_count > 0 && plan.has_writes && plan.retry_conflicts &&
+                              version_check_count == plan.GetWatchCheckCount() &&
+                              !plan.watch_list->has_failed;
   StartCall({{&queued},
              std::move(plan.operations),
-             {.retry_conflicts = plan.retry_conflicts, .token = plan.token, .timeout = timeout}});
+             {.retry_conflicts = plan.retry_conflicts,
+              .token = plan.token,
+              .timeout = timeout,
+              .retries_failed_check = queues_for_key,
+              .rereads_keys = queues_for_key}});
 }
 
 void Pipeline::StartCall(GroupPlanner::RunGroup call) {
   queue_.BeginCall(call.batch);
+  call.options.pending_write_counts = {unknown_writes_.pending_count()};
   size_t value_count = 0;
   for (const QueuedTask* queued : call.batch) value_count += queued->task.plan.value_count;
   auto done = [weak_self = std::weak_ptr(self_), batch = std::move(call.batch), value_count,
@@ -129,11 +141,10 @@ void Pipeline::StartCall(GroupPlanner::RunGroup call) {
 void Pipeline::HandleResult(const Batch& batch, const Result& result, bool is_final) {
   queue_.EndCall(batch);
   on_progress_();
-  const bool is_conflict_retried = is_final && batch[0]->task.plan.retry_conflicts;
+  const bool is_conflict_retried = batch.size() == 1 && batch[0]->task.plan.retry_conflicts;
   const bool is_stalled = result.outcome == Outcome::kUnavailable || result.is_unknown() ||
                           (result.outcome == Outcome::kConflict && is_conflict_retried);
-  const bool has_timed_out = is_stalled && deadlines_.IsNearDeadline(*batch[0]);
-  if (has_timed_out) deadlines_.RecordTimeout(queue_);
+  if (is_stalled && deadlines_.IsNearDeadline(*batch[0])) deadlines_.RecordTimeout(queue_);
 
   if (result.is_committed()) {
     Results results = result.results;
@@ -144,7 +155,7 @@ void Pipeline::HandleResult(const Batch& batch, const Result& result, bool is_fi
     }
     planner_.RecordCommit(batch);
   } else if (result.is_unknown()) {
-    HandleUnknownOutcome(batch, has_timed_out);
+    HandleUnknownOutcome(batch);
   } else if (is_final) {
     FailTask(*batch[0], result);
   } else {
@@ -152,15 +163,8 @@ void Pipeline::HandleResult(const Batch& batch, const Result& result, bool is_fi
   }
 }
 
-void Pipeline::HandleUnknownOutcome(const Batch& batch, bool has_timed_out) {
-  UnknownWrites write;
-  write.AddWrite(*batch[0]);
-  for (QueuedTask& queued : queue_.tasks()) queued.is_refused |= write.PrecedeTask(queued.task);
-  // A call that ends before its timeout has no request in flight.
-  if (has_timed_out) {
-    unknown_writes_.AddWrite(*batch[0]);
-    unknown_write_time_ = server_.runtime.GetTime();
-  }
+void Pipeline::HandleUnknownOutcome(const Batch& batch) {
+  unknown_writes_.AddWrites(batch, queue_, server_.runtime.GetTime());
   for (QueuedTask* queued : batch) {
     const Plan& plan = queued->task.plan;
     const bool may_apply = plan.has_writes || !plan.token.empty();

@@ -3,7 +3,6 @@
 #define PAIRKV_RESP_PIPELINE_H_
 
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "resp/command.h"
@@ -26,12 +25,7 @@ class Pipeline {
   // Gives the queued tasks their whole timeout again, after the client itself has delayed them.
   void RestartDeadlines();
 
-  // After a write has timed out with an unknown outcome, new tasks that are ordered after it are
-  // refused. This is the time of the latest such write.
-  std::optional<Time> unknown_write_time() const { return unknown_write_time_; }
-  // For the moment at which the client knows of those writes.
-  void ForgetUnknownWrites();
-
+  UnknownWrites& unknown_writes() { return unknown_writes_; }
   bool empty() const { return queue_.empty(); }
   // The caller stops parsing while this holds.
   bool IsFull() const { return queue_.IsFull(); }
@@ -47,7 +41,7 @@ class Pipeline {
 
   // Unless `is_final`, the tasks of a call that did not apply run again.
   void HandleResult(const Batch& batch, const Result& result, bool is_final);
-  void HandleUnknownOutcome(const Batch& batch, bool has_timed_out);
+  void HandleUnknownOutcome(const Batch& batch);
   void CommitTask(QueuedTask& queued, Results results);
   void FailTask(QueuedTask& queued, const Result& result);
 
@@ -60,7 +54,6 @@ class Pipeline {
   ReplyBudget::Account budget_{server_.reply_budget, [this] { on_progress_(); }};
   Timer budget_timer_{server_.runtime, [this] { HandleBudgetTimeout(); }};
   UnknownWrites unknown_writes_;
-  std::optional<Time> unknown_write_time_;
   std::shared_ptr<KeyspaceReader> keyspace_reader_;
   // Callbacks hold a weak pointer to it.
   std::shared_ptr<Pipeline*> self_ = std::make_shared<Pipeline*>(this);

@@ -31,18 +31,21 @@ void ReplyBudget::Account::CancelRequest() {
   if (grant_) budget_.RemoveCharge(*std::exchange(grant_, std::nullopt));
 }
 
-// New connections often come in a burst and read alike, so their calls are charged like those of
-// the previous ones. Their positions in the queue are not, so that a small first read passes the
+// New connections often come in a burst and read alike, so their values are predicted from those of
+// the previous ones. Their positions in the queue are not, so that a small first read passes a
 // burst.
+size_t ReplyBudget::Account::PredictValueBytes() const {
+  return has_sample_ ? value_bytes_ : std::max(value_bytes_, budget_.PredictFirstValueBytes());
+}
+
 size_t ReplyBudget::Account::PredictBytes(size_t value_count) const {
-  const size_t first_value_bytes = has_sample_ ? 0 : budget_.first_value_bytes_;
-  return std::min(value_count * std::max(value_bytes_, first_value_bytes), kMaxResultBytes);
+  return std::min(value_count * PredictValueBytes(), kMaxResultBytes);
 }
 
 size_t ReplyBudget::Account::GetMaxGroupValueCount() const {
   const RespTuning& tuning = budget_.tuning_;
   return (budget_.HasRoom() ? tuning.max_group_reply_bytes : tuning.small_reply_bytes) /
-         PredictBytes(1);
+         PredictValueBytes();
 }
 
 ReplyBudget::Charge ReplyBudget::Account::BeginCall(size_t value_count) {
@@ -68,8 +71,15 @@ void ReplyBudget::Account::RecordSample(size_t value_count, Results results) {
   // One small value among large ones says little.
   const bool had_sample = std::exchange(has_sample_, true);
   value_bytes_ = std::max(1 + byte_count / value_count, had_sample ? value_bytes_ / 2 : 0);
-  if (!had_sample)
-    budget_.first_value_bytes_ = std::max(value_bytes_, budget_.first_value_bytes_ / 2);
+  if (had_sample) return;
+  budget_.first_value_bytes_ = std::max(value_bytes_, budget_.PredictFirstValueBytes() / 2);
+  budget_.first_value_expiry_ = budget_.runtime_.GetTime() + budget_.tuning_.stall_timeout;
+}
+
+// As in TCP's slow start, each small first reply halves it, and an idle period restores it.
+size_t ReplyBudget::PredictFirstValueBytes() const {
+  return runtime_.GetTime() < first_value_expiry_ ? first_value_bytes_
+                                                  : tuning_.initial_value_bytes;
 }
 
 ReplyBudget::Charge ReplyBudget::AddCharge(size_t byte_count) {

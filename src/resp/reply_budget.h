@@ -45,6 +45,7 @@ class ReplyBudget {
    private:
     friend class ReplyBudget;
 
+    size_t PredictValueBytes() const;
     size_t PredictBytes(size_t value_count) const;
     void RecordSample(size_t value_count, Results results);
 
@@ -59,21 +60,24 @@ class ReplyBudget {
   };
 
   ReplyBudget(Runtime& runtime, const RespTuning& tuning)
-      : tuning_(tuning), stall_timer_(runtime, [this] { ForgetCharges(); }) {}
+      : runtime_(runtime), tuning_(tuning), stall_timer_(runtime, [this] { ForgetCharges(); }) {}
 
  private:
   bool HasRoom() const { return waiters_.empty() && charged_bytes_ < tuning_.reply_budget_bytes; }
+  size_t PredictFirstValueBytes() const;
   Charge AddCharge(size_t byte_count);
   void RemoveCharge(Charge charge);
   // The calls that wait for a failed node must not stop all large reads.
   void ForgetCharges();
   void GrantRequests();
 
+  const Runtime& runtime_;
   const RespTuning& tuning_;
   Timer stall_timer_;
   size_t charged_bytes_ = 0;
   size_t first_value_bytes_ = 0;  // The size of a value in recent connections' first replies.
-  uint64_t generation_ = 0;       // Charges of earlier generations no longer count.
+  Time first_value_expiry_ = Time::min();
+  uint64_t generation_ = 0;  // Charges of earlier generations no longer count.
   // Self-clocked fair queuing: the key is `virtual_time_` at the request, plus its bytes.
   std::multimap<uint64_t, Account*> waiters_;
   uint64_t virtual_time_ = 0;

@@ -73,10 +73,10 @@ bool Session::HasPipelineEnded(Time since,
 
 size_t Session::OnData(std::string_view input) {
   const Duration timeout = server_.options.reply_timeout;
-  if (const std::optional<Time> since = pipeline_.unknown_write_time();
+  if (const std::optional<Time> since = pipeline_.unknown_writes().open_pipeline_time();
       since && !state_.transaction &&
       HasPipelineEnded(*since, {.idle_time = timeout / 2, .reading_time = 2 * timeout})) {
-    pipeline_.ForgetUnknownWrites();
+    pipeline_.unknown_writes().EndPipeline();
   }
   end_detector_.RecordInput();
   progress_timer_.Defer();
@@ -150,7 +150,11 @@ void Session::ContinueWork() {
     authentication_timer_.Stop();
   }
   UpdateBufferedBytes();
-  if (server_.is_stopping) ContinueShutdown();
+  if (server_.is_stopping || pipeline_.unknown_writes().blocks_other_keys()) {
+    ContinueShutdown();
+  } else {
+    last_call_end_time_.reset();
+  }
 
   const size_t unsent_bytes = connection_->GetUnsentBytes();
   const bool is_done =

@@ -63,7 +63,7 @@ class Session final : private Connection::Handler {
   Timer linger_timer_{server_.runtime, [this] { EndSession(); }};
   Timer deadlock_timer_{server_.runtime, [this] { CheckForDeadlock(); }};
   Timer shutdown_timer_{server_.runtime, [this] { ContinueWork(); }};
-  std::optional<Time> last_call_end_time_;  // Only during a shutdown.
+  std::optional<Time> last_call_end_time_;  // Only while the session is about to end.
   size_t deadlock_unsent_bytes_ = 0;        // When `deadlock_timer_` started.
   size_t buffered_bytes_ = 0;
   bool is_reading_paused_ = false;

@@ -47,7 +47,7 @@ bool SharedTransaction::CanAddGroup(const GroupKeys& keys, Duration timeout,
                                          : kMaxMergedOperationCount;
   // The transaction has its members' shortest timeout, after which its outcome is unknown.
   const auto [min_timeout, max_timeout] = std::minmax(options_.timeout, timeout);
-  if (operations_.size() + keys.operation_count() > max_operation_count ||
+  if (call_operation_count_ + keys.operation_count() > max_operation_count ||
       byte_count_ + keys.byte_count() > kMaxMergedBytes || 4 * min_timeout < 3 * max_timeout) {
     return false;
   }
@@ -65,6 +65,7 @@ void SharedTransaction::AddGroup(const GroupKeys& keys, std::vector<Operation> o
   members_.push_back(
       {operations.size(), std::move(done), keys.first_key_hashes(), keys.keys_to_claim().size()});
   std::ranges::copy(keys.keys_to_claim(), std::back_inserter(keys_to_claim_));
+  call_operation_count_ += keys.operation_count();
   byte_count_ += keys.byte_count();
   if (members_.size() == 1) {
     home_ = keys.GetHome();
@@ -73,6 +74,12 @@ void SharedTransaction::AddGroup(const GroupKeys& keys, std::vector<Operation> o
     return;
   }
   if (home_ != keys.GetHome()) home_ = kNoHome;
+  for (TokenBlock& block : options.token_blocks) {
+    block.first_index += operations_.size();
+    options_.token_blocks.push_back(std::move(block));
+  }
+  std::ranges::move(options.pending_write_counts,
+                    std::back_inserter(options_.pending_write_counts));
   std::ranges::move(operations, std::back_inserter(operations_));
   options_.timeout = std::min(options_.timeout, options.timeout);
   options_.retry_conflicts &= options.retry_conflicts;

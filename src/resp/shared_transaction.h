@@ -47,6 +47,7 @@ class SharedTransaction {
   mutable size_t indexed_key_count_ = 0;
   BucketId home_ = kNoHome;
   std::vector<Operation> operations_;
+  size_t call_operation_count_ = 0;
   size_t byte_count_ = 0;
   CallOptions options_;
 };

@@ -29,7 +29,7 @@ std::string_view DescribeError(ErrorCode error, std::string_view command_name) {
     case ErrorCode::kPermissionDenied:
       return "NOPERM the cluster refused this server's password";
     default:
-      return "ERR invalid operation";
+      return "ERR invalid operation; during an upgrade, some nodes may not support it yet";
   }
 }
 

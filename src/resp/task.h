@@ -55,6 +55,8 @@ struct Plan {
   std::shared_ptr<WatchList> watch_list;
   size_t watch_offset = 0;
 
+  // With those that the client adds for a token, at most.
+  size_t GetCallOperationCount() const { return operations.size() + (token.empty() ? 0 : 3); }
   size_t GetWatchCheckCount() const { return is_multi && watch_list ? watch_list->keys.size() : 0; }
 };
 

@@ -32,6 +32,8 @@ struct QueuedTask {
   // not yet first. A hash collision only adds a dependency.
   absl::InlinedVector<uint64_t, 2> key_hashes;
   size_t blocked_key_count = 0;
+  // The keys of a write whose operations were moved into its call.
+  absl::InlinedVector<uint64_t, 2> moved_key_hashes;
 };
 
 // The tasks of one call, in order.

@@ -4,6 +4,7 @@
 
 #include "common/integer_text.h"
 #include "protocol/keys.h"
+#include "protocol/operation_traits.h"
 
 namespace pairkv {
 namespace {
@@ -55,11 +56,23 @@ GrowthErrors AddBucketLimits(const BucketState& state, GrowthErrors errors) {
 
 size_t CountElements(const StagedKey& key) { return key.exists() ? 1 + key.field_count() : 0; }
 
+// `old_expiry_ms` is 0 for a key that does not expire.
+bool MayChangeExpiry(const OperationView& operation, uint64_t old_expiry_ms, int64_t expiry_ms) {
+  if (operation.code == OpCode::kExpire) return true;
+  const bool had_expiry = old_expiry_ms != 0;
+  if (HasFlag(operation, had_expiry ? kIfAbsent : kIfPresent)) return false;
+  if (operation.code == OpCode::kExpireIfLater) {
+    return had_expiry && std::cmp_greater(expiry_ms, old_expiry_ms);
+  }
+  return operation.code == OpCode::kExpireIf || !had_expiry ||
+         std::cmp_less(expiry_ms, old_expiry_ms);
+}
+
 ErrorCode ValidateOperation(const OperationView& operation) {
-  if (operation.code > OpCode::kStoreResults) return ErrorCode::kInvalidOperation;
+  if (operation.code > kLastOpCode) return ErrorCode::kInvalidOperation;
   if (operation.key == kRestoreStateKey) return ErrorCode::kInvalidOperation;
   const bool is_token = IsTokenKey(operation.key);
-  if (operation.code == OpCode::kStoreResults && !is_token) return ErrorCode::kInvalidOperation;
+  if (StoresResults(operation.code) && !is_token) return ErrorCode::kInvalidOperation;
   const size_t key_bytes =
       is_token ? operation.key.size() - kTokenPrefix.size() : UnescapeKey(operation.key).size();
   if (key_bytes > kMaxKeyBytes || operation.field.size() > kMaxKeyBytes) {
@@ -246,6 +259,7 @@ ErrorCode Evaluator::EvaluateWrite(const OperationView& operation, StagedKey& ke
   switch (operation.code) {
     case OpCode::kSet:
     case OpCode::kStoreResults:
+    case OpCode::kStoreSelectedResults:
       return EvaluateSet(operation, key, result);
     case OpCode::kDelete:
       if (HasFlag(operation, kReturnPrevious)) ReturnPrevious(key, result);
@@ -269,6 +283,9 @@ ErrorCode Evaluator::EvaluateWrite(const OperationView& operation, StagedKey& ke
       result.number = static_cast<int64_t>(key.value_bytes());
       return ErrorCode::kNone;
     case OpCode::kExpire:
+    case OpCode::kExpireIf:
+    case OpCode::kExpireIfLater:
+    case OpCode::kExpireIfEarlier:
       return EvaluateExpire(operation, key, result);
     case OpCode::kPersist:
       result.number = key.expiry_ms() != 0 ? 1 : 0;
@@ -290,11 +307,10 @@ ErrorCode Evaluator::EvaluateSet(const OperationView& operation, StagedKey& key,
   if (*expiry_ms != 0 && static_cast<uint64_t>(*expiry_ms) <= now_ms_) {
     Emit(key, {MutationType::kDelete, operation.key});
   } else {
-    Emit(key, {operation.code == OpCode::kSet ? MutationType::kPut : MutationType::kPutWithResults,
-               operation.key,
-               {},
-               operation.value,
-               static_cast<uint64_t>(*expiry_ms)});
+    Emit(key,
+         {operation.code == OpCode::kSet ? MutationType::kPut : MutationType::kPutWithResults,
+          operation.key, operation.code == OpCode::kStoreSelectedResults ? operation.field : "",
+          operation.value, static_cast<uint64_t>(*expiry_ms)});
   }
   return ErrorCode::kNone;
 }
@@ -303,7 +319,9 @@ ErrorCode Evaluator::EvaluateExpire(const OperationView& operation, StagedKey& k
                                     ResultView& result) {
   const std::optional<int64_t> expiry_ms = ComputeExpiry(operation);
   if (!expiry_ms) return ErrorCode::kInvalidOperation;
-  if (!key.exists()) return ErrorCode::kNone;
+  if (!key.exists() || !MayChangeExpiry(operation, key.expiry_ms(), *expiry_ms)) {
+    return ErrorCode::kNone;
+  }
   result.number = 1;
   if (*expiry_ms <= static_cast<int64_t>(now_ms_)) {
     Emit(key, {MutationType::kDelete, operation.key});

@@ -14,8 +14,10 @@
 namespace pairkv {
 
 enum class MutationType : uint8_t {
-  kPut,             // value, expiry_ms.
-  kPutWithResults,  // As kPut, with the transaction's results appended to the value.
+  kPut,  // value, expiry_ms.
+  // As kPut, with the transaction's results appended to the value. From format 3 on, a `field` that
+  // is not empty selects them, as for OpCode::kStoreSelectedResults.
+  kPutWithResults,
   kDelete,
   kAppend,        // value.
   kSetExpiry,     // expiry_ms.

@@ -7,6 +7,7 @@
 #include "common/format_version.h"
 #include "common/planted_bug.h"
 #include "protocol/keys.h"
+#include "protocol/operation_traits.h"
 
 namespace pairkv {
 namespace {
@@ -39,7 +40,7 @@ bool Participant::OnPrepare(NodeId coordinator, const Prepare& prepare) {
 void Participant::OnPrepareRequest(const Caller& caller, Bucket& bucket, std::string_view body) {
   const size_t bucket_count = context_.node.map.bucket_count();
   const auto is_in_bucket = [&](const OperationView& operation) {
-    return operation.code != OpCode::kStoreResults &&
+    return !StoresResults(operation.code) && context_.IsCodeActive(operation.code) &&
            ComputeBucket(operation.key, bucket_count) == bucket.id;
   };
   Decoder decoder(body);

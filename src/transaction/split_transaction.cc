@@ -6,15 +6,15 @@
 #include "absl/container/flat_hash_set.h"
 #include "common/key_hash.h"
 #include "common/planted_bug.h"
+#include "protocol/operation_traits.h"
 
 namespace pairkv {
 namespace {
 
 // A TTL counts from the evaluation, which must not be earlier than the request.
 bool DependsOnTime(const OperationView& operation) {
-  return operation.code == OpCode::kExpire || operation.code == OpCode::kGetTtl ||
-         operation.code == OpCode::kStoreResults ||
-         (operation.code == OpCode::kSet && operation.number != 0);
+  return IsExpire(operation.code) || operation.code == OpCode::kGetTtl ||
+         StoresResults(operation.code) || (operation.code == OpCode::kSet && operation.number != 0);
 }
 
 bool IsRepeatable(const OperationView& left, const OperationView& right) {
@@ -66,7 +66,7 @@ CommitDecision SplitTransaction::BuildDecision(const AttemptId& attempt) const {
     if (&part == &home_part() || part.is_unlocked) continue;
     decision.participants.push_back(part.bucket);
     for (uint32_t index = 0; index < part.size(); ++index) {
-      if (operations_[GetRequestIndex(part, index)].code == OpCode::kStoreResults) {
+      if (StoresResults(operations_[GetRequestIndex(part, index)].code)) {
         decision.results_bucket = part.bucket;
       }
     }

@@ -4,6 +4,8 @@
 
 #include <string>
 
+#include "common/format_version.h"
+#include "protocol/operation_traits.h"
 #include "transaction/bucket_evaluator.h"
 
 namespace pairkv {
@@ -20,6 +22,9 @@ class TransactionContext {
     responder.Respond(caller, verdict, body, 0);
   }
   void RefuseRoute(const Caller& caller, BucketId bucket);
+  bool IsCodeActive(OpCode code) const {
+    return !NeedsFormat3(code) || node.cluster_format_version >= kVersion3FormatVersion;
+  }
   void RefuseMalformed(const Caller& caller) {
     Respond(caller, {ReplyCode::kInvalid, ErrorCode::kInvalidOperation});
   }

@@ -10,14 +10,17 @@ INT64_MAX = 2**63 - 1
 VALUES = ["", "0", "7", "-3", "007", " 1", "text", INT64_MAX, -INT64_MAX - 1, b"\x00\r\n\xff"]
 # Each is either in the past, or far enough ahead that no key expires during a test.
 TIMES = [0, -5, "x", INT64_MAX, 4_000_000_000_000]
+ABSOLUTE_TIMES = [1, 3_000_000_000_000, 4_000_000_000_000, 5_000_000_000_000]
 SET_OPTIONS = ["NX", "XX", "GET", "KEEPTTL", "EX t", "PX t", "EXAT t", "PXAT t", "PXAT 1", "NOPE"]
 # In a template, k is a key, v a value, f a field, t a time and o an option of SET.
+# a is an absolute time, and c a condition of EXPIRE.
 WRITE_TEMPLATES = [
     *["SET k v", "SET k v o", "SET k v o o", "SETNX k v", "SETEX k t v", "PSETEX k t v"],
     *["GETSET k v", "GETDEL k", "GETEX k", "GETEX k PERSIST", "GETEX k PX 4000000000000"],
     *["DEL k", "DEL k k k", "UNLINK k k", "INCR k", "DECR k", "INCRBY k v", "DECRBY k v"],
     *["APPEND k v", "MSET k v k v", "MSET k v k", "MSETNX k v k v", "PERSIST k"],
     *["EXPIRE k t", "PEXPIRE k t", "EXPIREAT k t", "PEXPIREAT k t"],
+    *["PEXPIREAT k a c", "PEXPIREAT k a c", "PEXPIREAT k a c c", "EXPIRE k 0 c"],
     *["HSET k f v", "HSET k f v f v", "HSET k f v f", "HMSET k f v", "HSETNX k f v"],
     *["HDEL k f", "HDEL k f f", "HINCRBY k f v"],
 ]
@@ -50,6 +53,7 @@ def redis_port(tmp_path, base_port):
 
 def expand_template(generator, keys, template):
     choices = {"k": keys, "v": VALUES, "f": ["a", "b", ""], "t": TIMES}
+    choices |= {"a": ABSOLUTE_TIMES, "c": ["NX", "XX", "GT", "LT"]}
     arguments = []
     for word in template.split():
         if word == "o":

@@ -95,3 +95,12 @@ def test_a_planned_restart_applies_no_write_twice(cluster, base_port, exit_stack
         wait_for_transfers()
         acknowledged_count = int(client.communicate(timeout=60)[0])
     assert int(observer.get("transfers")) == acknowledged_count
+
+
+def test_no_write_overtakes_however_long_a_pipeline_stalls(outage):
+    connection, key = outage
+    assert connection.run_command("SET", "stalled", 1).prefix == "UNKNOWN"
+    # To the server, this is a pipeline whose second command was delayed in the network.
+    assert connection.run_command("SET", key, 1).prefix == "TRYAGAIN"
+    with RespConnection(connection.socket.getpeername()[1]) as new_connection:
+        assert new_connection.run_command("INCR", key) == 1

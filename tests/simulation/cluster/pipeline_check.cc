@@ -37,6 +37,11 @@ class PipelineCheck final : public BackgroundCheck, private Connection::Handler 
     std::string name;
     int64_t min_value = 0;
     int64_t max_value = 0;
+    int64_t closed_unknown_count = 0;  // Increments without a reply, or of earlier connections.
+    int64_t open_unknown_count = 0;    // Increments of this connection that ended -UNKNOWN.
+    // A later write has succeeded, so those can no longer apply, and the next value shows which
+    // did.
+    bool is_settled = false;
     bool follows_unknown_write = false;  // Within the current pipeline.
   };
   // A command whose reply is outstanding. One with neither field has a reply that is ignored.
@@ -47,7 +52,9 @@ class PipelineCheck final : public BackgroundCheck, private Connection::Handler 
 
   Key& DrawKey() { return keys_.at(random_.DrawIndex(keys_.size())); }
 
-  // A server takes input that stalls between two commands for the end of the pipeline.
+  // A server takes input that stalls between two commands for the end of the pipeline. A later
+  // write may then succeed, but only once the unknown one can no longer overtake it; see
+  // Key::is_settled.
   void PollNetwork() {
     SimNetwork& network = cluster_.network();
     may_input_have_stalled_ |= !network.IsReachable(cluster_.driver().host(), gateway_->host) ||
@@ -113,6 +120,12 @@ class PipelineCheck final : public BackgroundCheck, private Connection::Handler 
 
   void Disconnect() {
     connection_.reset();
+    for (Key& key : keys_) {
+      for (const PendingCommand& command : pending_commands_) {
+        key.closed_unknown_count += std::ranges::count(command.incremented_keys, &key);
+      }
+      key.closed_unknown_count += std::exchange(key.open_unknown_count, 0);
+    }
     if (pending_commands_.empty()) return;
     for (const PendingCommand& command : std::exchange(pending_commands_, {}))
       RecordUnknownWrite(command);
@@ -129,6 +142,10 @@ class PipelineCheck final : public BackgroundCheck, private Connection::Handler 
       // Every other error promises that the command did not apply.
       if (!reply.text.starts_with("UNKNOWN")) return;
       CountEvent("sim_pipeline_unknown_writes");
+      for (Key* key : command.incremented_keys) {
+        ++key->open_unknown_count;
+        key->is_settled = false;
+      }
       TraceEvent("unknown");
       return RecordUnknownWrite(command);
     }
@@ -144,6 +161,7 @@ class PipelineCheck final : public BackgroundCheck, private Connection::Handler 
         TraceEvent("success");
         ReportViolation("pipeline: a write succeeded behind an unknown one");
       }
+      for (Key& other : keys_) other.is_settled |= !orders_by_key_ || &other == key;
       ++key->min_value;
       ++key->max_value;
       CheckValue(*key,
@@ -164,6 +182,9 @@ class PipelineCheck final : public BackgroundCheck, private Connection::Handler 
                                   value, key.min_value, key.max_value));
     }
     key.min_value = value;
+    if (!std::exchange(key.is_settled, false)) return;
+    key.max_value = std::min(key.max_value, value + key.closed_unknown_count);
+    key.open_unknown_count = 0;
   }
 
   const bool orders_by_key_;

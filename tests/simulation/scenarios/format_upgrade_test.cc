@@ -28,6 +28,25 @@ TEST(FormatUpgradeScenario, NoNodeWritesTheNewFormatBeforeEveryDirectoryIsMarked
   EXPECT_EQ(GetFormatVersion(stalled_node), kMaxFormatVersion);
 }
 
+TEST(FormatUpgradeScenario, NewOperationCodesAreRefusedInTheOldFormat) {
+  Scenario scenario(/*bucket_count=*/28, OneRoundOptions(), /*max_format_version=*/2);
+  const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
+  const auto execute = [&] {
+    const auto result = std::make_shared<std::optional<Result>>();
+    SimProgram& client = scenario.GetClient(0);
+    client.process->Schedule({}, [&] {
+      client.client->Execute(
+          {MakeIncrement(keys[0]), {.code = OpCode::kExpireIf, .key = keys[1], .number = 1}}, {},
+          [result](Result value) { *result = std::move(value); });
+    });
+    return scenario.WaitForResult(*result);
+  };
+  EXPECT_EQ(execute().error, ErrorCode::kInvalidOperation);
+  scenario.cluster().AllowLatestFormat();
+  scenario.cluster().RunFor(kFailoverTimeout);
+  EXPECT_TRUE(execute().is_committed());
+}
+
 TEST(FormatUpgradeScenario, EmptyDirectoryIsMarkedBeforeItsNodeIsReady) {
   Scenario scenario;
   SimCluster& cluster = scenario.cluster();

@@ -78,7 +78,6 @@ TEST_F(CommandsTest, OutcomesHaveTheirPrefixes) {
   };
   EXPECT_THAT(execute("PING", {.outcome = Outcome::kCheckFailed}),
               StartsWith("-CHECKFAILED command 2 (check)"));
-  EXPECT_THAT(execute("PING", {.outcome = Outcome::kUnknown}), StartsWith("-UNKNOWN "));
   EXPECT_THAT(execute("PING", {.outcome = Outcome::kUnavailable}), StartsWith("-TRYAGAIN\r\n"));
   EXPECT_THAT(execute("PING", {.outcome = Outcome::kConflict}), StartsWith("-TRYAGAIN\r\n"));
   EXPECT_EQ(execute("TXN.NORETRY", {.outcome = Outcome::kConflict}), "*-1\r\n");
@@ -86,6 +85,7 @@ TEST_F(CommandsTest, OutcomesHaveTheirPrefixes) {
       execute("PING",
               {.outcome = Outcome::kInvalid, .failed_index = 1, .error = ErrorCode::kWrongType}),
       StartsWith("-EXECABORT Transaction discarded because of command 3 (incr): WRONGTYPE"));
+  EXPECT_THAT(execute("PING", {.outcome = Outcome::kUnknown}), StartsWith("-UNKNOWN "));
 }
 
 TEST_F(CommandsTest, PipelinedWatchGuardsExec) {

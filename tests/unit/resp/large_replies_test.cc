@@ -18,6 +18,8 @@ std::string RepeatText(std::string_view text, size_t count) {
 
 class LargeRepliesTest : public ServerTest {
  protected:
+  LargeRepliesTest() { initial_value_bytes_ = RespTuning().initial_value_bytes; }
+
   // Commits all open calls with values of `value_bytes`, and returns the number of values.
   size_t CommitAllCalls(size_t value_bytes) {
     size_t value_count = 0;
@@ -70,9 +72,9 @@ TEST_F(LargeRepliesTest, SmallReadsAndWritesDoNotWaitForLargeReads) {
 }
 
 TEST_F(LargeRepliesTest, StalledReadsDoNotKeepTheBudget) {
-  ConnectReaders(300, 1);
+  ConnectReaders(10, 1);
   ASSERT_LT(core_.calls.size(), readers_.size());
-  simulation_.RunFor(5 * RespTuning().stall_timeout);
+  simulation_.RunFor(3 * RespTuning().stall_timeout);
   EXPECT_EQ(core_.calls.size(), readers_.size());
 }
 

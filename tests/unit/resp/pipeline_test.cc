@@ -90,8 +90,8 @@ TEST_F(PipelineTest, AFailedCheckAbortsOnlyItsOwnBlock) {
   EXPECT_EQ(CommitCall(), ":1\r\n");
 }
 
-TEST_F(PipelineTest, NeverMergesABlockWithWatchTokenNoRetryOrVersionRead) {
-  for (const std::string command : {"TXN.ID t", "TXN.NORETRY", "GETV a", "PING"}) {
+TEST_F(PipelineTest, NeverMergesABlockWithWatchNoRetryOrVersionRead) {
+  for (const std::string command : {"TXN.NORETRY", "GETV a", "PING"}) {
     if (command == "PING") {
       Send("WATCH a\r\n");
       CommitCall();
@@ -107,6 +107,30 @@ TEST_F(PipelineTest, NeverMergesABlockWithWatchTokenNoRetryOrVersionRead) {
 TEST_F(PipelineTest, NeverMergesAVersionReadWithWrites) {
   Send("SET a 1\r\nGETV a\r\nSET a 2\r\n");
   EXPECT_EQ(DescribeCalls(), "a");
+}
+
+TEST_F(PipelineTest, MergesAVersionReadBeforeTheWritesOfItsKey) {
+  Send("GETV {p}a\r\nSET {p}a 1\r\nGETV {p}b\r\nGETV {p}a\r\n");
+  EXPECT_EQ(DescribeCalls(), "{p}a {p}a {p}b");
+}
+
+TEST_F(PipelineTest, MergesBlocksWithTokensAndSendsAFailedOneAlone) {
+  Send("MULTI\r\nTXN.ID t\r\nINCR a\r\nEXEC\r\nINCR b\r\nMULTI\r\nTXN.ID u\r\nINCR c\r\nEXEC\r\n");
+  ASSERT_EQ(DescribeCalls(), "a b c");
+  EXPECT_THAT(core_.calls[0].options.token_blocks,
+              testing::ElementsAre(testing::FieldsAre("t", 0, 1), testing::FieldsAre("u", 2, 1)));
+  EXPECT_EQ(CompleteCall({.outcome = Outcome::kCheckFailed}), "");
+  EXPECT_EQ(DescribeCalls(), "a");
+  EXPECT_EQ(core_.calls[0].options.token, "t");
+}
+
+TEST_F(PipelineTest, OnlyAWatchQueuesForAContendedKey) {
+  for (const std::string check : {"", "CHECK b VERSION 1\r\n"}) {
+    Send("WATCH a\r\nMULTI\r\n" + check + "INCR a\r\nEXEC\r\n");
+    CommitCall();
+    EXPECT_EQ(core_.calls.at(0).options.retries_failed_check, check.empty());
+    CommitCall();
+  }
 }
 
 TEST_F(PipelineTest, AnErrorDoesNotAffectItsNeighbours) {
@@ -147,6 +171,7 @@ TEST_F(PipelineTest, CommandsQueuedBehindAnUnknownWriteAreRefused) {
   EXPECT_THAT(CompleteCall({.outcome = Outcome::kUnknown}),
               MatchesRegex("-UNKNOWN .*-TRYAGAIN\r\n.*QUEUED\r\n-UNKNOWN .*"));
   EXPECT_TRUE(core_.calls.empty());
+  simulation_.RunFor(RespOptions().reply_timeout);
   Send("GET b\r\n");
   EXPECT_EQ(DescribeCalls(), "b");
 }
@@ -175,7 +200,8 @@ TEST_F(PipelineTest, AStalledBucketDoesNotFailTheReadsBeforeIt) {
 
 TEST_F(PipelineTest, ALongHealthyPipelineIsNotRefused) {
   std::string commands;
-  for (int index = 0; index < 200; ++index) commands += "INCR a\r\nGETV b\r\n";
+  for (int index = 0; index < 400; ++index)
+    commands += "MULTI\r\nTXN.NORETRY\r\nINCR a\r\nEXEC\r\n";
   std::string replies = Send(commands);
   for (int index = 0; index < 400; ++index) replies += CommitCall();  // 8 s in all.
   EXPECT_THAT(replies, testing::Not(HasSubstr("TRYAGAIN")));

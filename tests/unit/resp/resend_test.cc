@@ -20,6 +20,16 @@ class ResendTest : public ServerTest {
     ASSERT_THAT(CompleteCall({.outcome = Outcome::kUnknown}), StartsWith("-UNKNOWN "));
   }
 
+  // Returns the count that the client lowers once the write can no longer apply.
+  std::shared_ptr<size_t> TimeOutWithRequestInFlight() {
+    Send("INCR a\r\n");
+    simulation_.RunFor(core_.calls.at(0).options.timeout);
+    const auto pending_count = core_.calls[0].options.pending_write_counts.at(0).lock();
+    ++*pending_count;
+    CompleteCall({.outcome = Outcome::kUnknown});
+    return pending_count;
+  }
+
   void BeginShutdown() {
     server_process_.Schedule({},
                              [this] { server_->BeginShutdown([this] { has_stopped_ = true; }); });
@@ -51,6 +61,29 @@ TEST_F(ResendTest, AClientThatWaitedForTheUnknownReplyContinuesAtOnce) {
   EXPECT_EQ(DescribeCalls(), "b");
 }
 
+TEST_F(ResendTest, APendingWriteBlocksItsKeysAfterAnyIdleTime) {
+  const std::shared_ptr<size_t> pending_count = TimeOutWithRequestInFlight();
+  simulation_.RunFor(1min);
+  EXPECT_EQ(Send("INCR a\r\nGET a\r\nGET b\r\n"), "-TRYAGAIN\r\n-TRYAGAIN\r\n");
+  EXPECT_EQ(DescribeCalls(), "b");
+  CommitCall();
+  simulation_.RunFor(1min);
+  --*pending_count;
+  Send("INCR a\r\n");
+  EXPECT_EQ(DescribeCalls(), "a");
+}
+
+TEST_F(ResendTest, AWriteOfOtherKeysBehindAPendingWriteEndsTheConnection) {
+  const std::shared_ptr<size_t> pending_count = TimeOutWithRequestInFlight();
+  simulation_.RunFor(1min);
+  EXPECT_EQ(Send("INCR b\r\n"), kTryAgain);
+  simulation_.RunFor(1s);
+  EXPECT_TRUE(client_->is_closed);
+  client_ = Connect();
+  Send("INCR b\r\n");
+  EXPECT_EQ(DescribeCalls(), "b");
+}
+
 TEST_F(ResendTest, ABusyClientThatReadsItsRepliesIsServedAgain) {
   Send("INCR a\r\n");
   TimeOutWhileSending();
@@ -77,7 +110,7 @@ TEST_F(ResendTest, KeyOrderingRefusesOnlyTheKeysOfTheUnknownWrite) {
 }
 
 TEST_F(ResendTest, AShutdownAnswersTheStartedCallAndRefusesTheRest) {
-  Send("INCR a\r\nGETV b\r\nINCR c\r\n");
+  Send("INCR a\r\nGETV a\r\nINCR c\r\n");
   BeginShutdown();
   simulation_.RunFor(1s);
   EXPECT_FALSE(client_->is_closed);

@@ -91,6 +91,7 @@ class ServerTest : public testing::Test {
   void StartServer(RespOptions options) {
     server_.reset();
     options.listen_address = "server:1";
+    options.tuning.initial_value_bytes = initial_value_bytes_;
     server_ = *RespServer::Start(server_process_, core_, std::move(options));
     client_ = Connect();
   }
@@ -138,6 +139,7 @@ class ServerTest : public testing::Test {
     return text.substr(0, text.size() - 1);
   }
 
+  size_t initial_value_bytes_ = 1;  // So that the first reads of a connection are merged too.
   Simulation simulation_{1};
   SimNetwork network_{simulation_};
   SimProcess server_process_{network_, "server"};

@@ -75,6 +75,23 @@ OperationView DrawOperation(std::mt19937& random) {
   return operation;
 }
 
+TEST_F(BucketStateTest, ARecordKeepsOnlyTheSelectedResults) {
+  const std::string token = MakeTokenKey("group");
+  const Evaluation evaluation = evaluator_.Evaluate(
+      state_,
+      std::vector<OperationView>{{.code = OpCode::kIncrement, .key = "a", .number = 5},
+                                 {.code = OpCode::kGet, .key = "a"},
+                                 {.code = OpCode::kIncrement, .key = "a", .number = 2},
+                                 {OpCode::kStoreSelectedResults, 0, token, "\x05"}},
+      kNowMs);
+  Apply(WriteEntry{evaluation.mutations, StoredResult{{1, 0}, 1, 1, evaluation.body}});
+  ResultView first;
+  ResultView second;
+  ASSERT_TRUE(Decode(ExecuteOne({.key = token}).value, first, second));
+  EXPECT_EQ(first.number, 5);
+  EXPECT_EQ(second.number, 7);
+}
+
 // The staged view of a transaction and the stored table implement the same semantics separately.
 TEST_F(BucketStateTest, OneTransactionEqualsItsOperationsInSequence) {
   std::mt19937 random(1);
