@@ -56,7 +56,12 @@ class NodeLink final : private Channel::Handler {
   bool CheckLiveness(Duration timeout);
   void Send(const Request& request) {
     if (!lazy_output_.empty()) FlushLazyOutput();
-    channel_->Send(request);
+    FrameOrder order = FrameOrder::kForeground;
+    if (MayBeOvertaken(request.kind)) order = FrameOrder::kBackgroundIfLarge;
+    if (request.kind == RequestKind::kResolve) order = FrameOrder::kAfterBackground;
+    channel_->Send(request, order);
+    // A versioned trade has this kind only if it is on a hot key, or cannot use one round.
+    if (request.kind == RequestKind::kExecuteOptimistic) channel_->connection().SkipPacketSpacing();
   }
   // For a request that gets no reply, and whose loss the node recovers from by itself. If
   // `may_wait`, it is sent before the next other request, or after a short delay.

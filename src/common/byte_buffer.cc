@@ -20,6 +20,20 @@ void ByteBuffer::Grow(size_t byte_count) {
   }
 }
 
+ByteBuffer ByteBuffer::SplitOff(size_t offset) {
+  ByteBuffer suffix;
+  if (offset < size() / 2) {
+    suffix = std::move(*this);
+    *this = ByteBuffer();
+    Append(suffix.view().substr(0, offset));
+    suffix.Consume(offset);
+  } else {
+    suffix.Append(view().substr(offset));
+    end_ = begin_ + offset;
+  }
+  return suffix;
+}
+
 void ByteBuffer::Reallocate(size_t min_capacity, ByteAllocator allocate) {
   ByteBuffer moved;
   if (min_capacity > 0) {

@@ -79,6 +79,9 @@ class ByteBuffer {
   void Truncate(size_t byte_count) { end_ = begin_ + byte_count; }
   void Clear() { begin_ = end_ = storage_.get(); }
 
+  // Removes and returns the bytes from `offset` on. Copies the shorter of the two parts.
+  ByteBuffer SplitOff(size_t offset);
+
   // Moves the content to new storage of at least `min_capacity` bytes, which must hold it.
   void Reallocate(size_t min_capacity, ByteAllocator allocate = AllocateBytes);
 

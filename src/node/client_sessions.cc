@@ -18,7 +18,7 @@ ClientSessions::Session::Session(ClientSessions& owner, uint64_t id,
 
 bool ClientSessions::Session::IsBacklogged() {
   Connection& connection = channel_->connection();
-  if (connection.GetUnsentBytes() <= kMaxUnsentBytes) return false;
+  if (channel_->GetUnsentBytes() <= kMaxUnsentBytes) return false;
   connection.SetReadingPaused(true);
   connection.NotifyWhenDrained();
   return true;
@@ -75,7 +75,7 @@ void ClientSessions::Session::OnRequest(const Request& request) {
 
 void ClientSessions::Session::SendReply(const Reply& reply) {
   --open_request_count_;
-  channel_->Send(reply);
+  channel_->Send(reply, FrameOrder::kBackgroundIfLarge);
   if (reply.code != ReplyCode::kCheckFailed) return;
   // The other callers of a hot key wait until this caller's retry has arrived.
   channel_->connection().SkipPacketSpacing();

@@ -46,6 +46,7 @@ void DataPlane::Adopt(std::unique_ptr<Channel> channel) {
 
 void DataPlane::OnRoutesChanged(std::span<const BucketId> buckets) {
   liveness_.OnRoutesChanged(buckets);
+  peers_.OnMapChanged();
   for (const BucketId bucket : buckets) view_changer_.ApplyRoute(bucket);
   transactions_.OnRoutesChanged(buckets);
   sessions_.OnMapChanged(buckets);
@@ -83,9 +84,36 @@ bool DataPlane::OnPeerMessage(NodeId peer, MessageType type, std::string_view pa
     case MessageType::kCopyResult:
       return DecodeAndHandle<CopyResult>(
           payload, [&](const CopyResult& result) { copy_sender_.OnCopyResult(result); });
+    case MessageType::kPrepare:
+      if (preloader_.IsLarge(payload)) return OnLargePrepare(peer, payload);
+      [[fallthrough]];
     default:
       return transactions_.OnPeerMessage(peer, type, payload);
   }
+}
+
+bool DataPlane::OnLargePrepare(NodeId peer, std::string_view payload) {
+  return DecodeAndHandle<Prepare>(payload, [&](const Prepare& prepare) {
+    preloader_.RunAfterPreload(prepare.bucket, prepare.operations, payload, /*session_id=*/0,
+                               [this, peer](std::string_view delayed) {
+                                 // If it is malformed, the home aborts for lack of a vote.
+                                 transactions_.OnPeerMessage(peer, Prepare::kType, delayed);
+                               });
+  });
+}
+
+void DataPlane::OnRequest(const Caller& caller, const Request& request) {
+  // The answer to kResolve must take every earlier request of the session into account.
+  if (request.kind == RequestKind::kResolve) preloader_.RunDelayedMessages(caller.session_id);
+  if (!preloader_.IsLarge(request.body) || !MayBeOvertaken(request.kind)) [[likely]] {
+    return transactions_.OnRequest(caller, request);
+  }
+  preloader_.RunAfterPreload(request.bucket, request.body, request.body, caller.session_id,
+                             [this, caller, delayed = request](std::string_view body) mutable {
+                               delayed.body = body;
+                               // Closing a session fences its requests.
+                               if (sessions_.IsConnected(caller)) transactions_.OnRequest(caller, delayed);
+                             });
 }
 
 void DataPlane::OnPeerReset(NodeId peer) {

@@ -8,6 +8,7 @@
 #include "node/client_sessions.h"
 #include "node/liveness_reporter.h"
 #include "node/prefetcher.h"
+#include "node/value_preloader.h"
 #include "replication/backup.h"
 #include "replication/copy_receiver.h"
 #include "replication/view_changer.h"
@@ -39,14 +40,14 @@ class DataPlane final : private PeerNetwork::Handler,
   void OnPeerReset(NodeId peer) override;
   void OnPrimaryStarted(Bucket& bucket) override { transactions_.OnPrimaryStarted(bucket); }
   void OnPrimaryEnded(BucketId bucket) override { transactions_.OnPrimaryEnded(bucket); }
-  void OnRequest(const Caller& caller, const Request& request) override {
-    transactions_.OnRequest(caller, request);
-  }
+  void OnRequest(const Caller& caller, const Request& request) override;
   void OnStallReport(BucketId bucket) override { liveness_.OnStallReport(bucket); }
   void OnUnreachableReport(BucketId bucket, uint64_t session_id) override {
     liveness_.OnUnreachableReport(bucket, session_id, sessions_.size());
   }
   NodeStatus GetStatus() override { return get_status_(); }
+
+  bool OnLargePrepare(NodeId peer, std::string_view payload);
 
   NodeContext& context_;
   absl::AnyInvocable<NodeStatus()> get_status_;
@@ -61,6 +62,7 @@ class DataPlane final : private PeerNetwork::Handler,
   SnapshotServer snapshot_server_{context_, replicator_};
   ClientSessions sessions_;
   TransactionLayer transactions_;
+  ValuePreloader preloader_{context_, peers_};
 };
 
 }  // namespace pairkv

@@ -138,6 +138,7 @@ class NodeImpl final : public Node,
     const std::optional<std::vector<BucketId>> changed_buckets = map_.Apply(delta);
     if (!changed_buckets) return;
     if (!delta.nodes.empty()) UpdateMemoryLimit();
+    for (const NodeInfo& node : delta.nodes) runtime_.PrefetchAddress(node.address);
     if (!data_plane_) StartDataPlane();
     data_plane_->OnRoutesChanged(*changed_buckets);
   }
@@ -171,7 +172,7 @@ class NodeImpl final : public Node,
     auto entry = new_channels_.extract(&channel);
     // Other nodes are admitted past the limit, so that clients cannot block a repair.
     if (channel.remote().kind == ChannelKind::kClient &&
-        data_plane_->client_count() >= options_.max_connection_count) {
+        (data_plane_->client_count() >= options_.max_connection_count || channel.connection().IsNearDescriptorLimit())) {
       RefuseExcessConnection(channel);
     } else {
       data_plane_->Adopt(std::move(entry.mapped()));
@@ -225,7 +226,7 @@ class NodeImpl final : public Node,
   void RefuseExcessConnection(Channel& channel) {
     runtime_.counters().Increment("connections_refused");
     channel.SendRefusal(absl::ResourceExhaustedError(fmt::format(
-        "the node has reached its limit of {} connections", options_.max_connection_count)));
+        "the node has reached its limit of {} connections, or of open files", options_.max_connection_count)));
   }
 
   void StartDataPlane() {

@@ -21,9 +21,19 @@ struct TransportTuning {
   // request rate by less than the share `tolerated_pacing_slowdown`.
   double min_requests_per_paced_poll = 2;
   double tolerated_pacing_slowdown = 0.1;
+  // A larger frame may go in the background, in fragments of `fragment_bytes`. Their window lets
+  // them delay other frames by about `background_queueing_delay`.
+  size_t max_small_frame_bytes = size_t{128} << 10U;
+  size_t fragment_bytes = size_t{16} << 10U;
+  Duration background_queueing_delay = std::chrono::milliseconds(4);
+  // When a node returns, a channel to it that has had no input for this long is dialed again.
+  Duration stalled_channel_timeout = std::chrono::milliseconds(200);
 
   void RandomizeParameters(TuningRandomizer& randomizer) {
-    randomizer.ScaleParameters(input_budget, input_slice);
+    randomizer.ScaleParameters(input_budget, input_slice, background_queueing_delay, stalled_channel_timeout);
+    // The frames of the simulator's workload are short.
+    randomizer.DrawParameter(max_small_frame_bytes, 16, 400);
+    randomizer.DrawParameter(fragment_bytes, 64, 4096);
     randomizer.DrawParameter(min_requests_per_paced_poll, 0, min_requests_per_paced_poll);
     randomizer.DrawParameter(tolerated_pacing_slowdown, 0, 1);
     randomizer.DrawParameter(tolerated_queueing_delay, Duration::zero(), tolerated_queueing_delay);

@@ -5,6 +5,9 @@
 #include <utility>
 
 #include "common/check.h"
+#include "policy/transport_tuning.h"
+#include "protocol/background_receiver.h"
+#include "protocol/background_sender.h"
 
 namespace pairkv {
 namespace {
@@ -22,6 +25,15 @@ constexpr uint8_t kUpgradeFrameCount = 8;
 enum Feature : uint64_t {
   kDatagramFeature = 1,
   kPeerMergeFeature = 2,  // Always set. A dialer of release 0.1.3 tests it.
+  kBackgroundFeature = 4,  // The frames of background_messages.h.
+  kUnreachableReportFeature = 8,
+};
+
+// The dialer's answer to a HelloReply with kBackgroundFeature.
+struct DialerFeatures {
+  static constexpr MessageType kType = MessageType::kDialerFeatures;
+  uint64_t features = 0;
+  PAIRKV_FIELDS(features)
 };
 
 // The acceptor's first frame. It has the layout of a Hello.
@@ -83,6 +95,12 @@ void EndFrame(ByteBuffer& output, size_t frame_offset) {
   std::memcpy(output.data() + frame_offset, &size_field, sizeof(size_field));
 }
 
+void AppendPayloadFrame(ByteBuffer& output, MessageType type, std::string_view payload) {
+  const size_t frame_offset = BeginFrame(output, type);
+  output.Append(payload);
+  EndFrame(output, frame_offset);
+}
+
 FrameHeader ReadFrameHeader(std::string_view input) {
   FrameHeader header{0, static_cast<MessageType>(input[kFrameHeaderBytes - 1])};
   std::memcpy(&header.payload_bytes, input.data(), sizeof(header.payload_bytes));
@@ -115,6 +133,7 @@ Channel::Channel(Runtime& runtime, std::unique_ptr<Connection> connection, Hello
                  const Credentials* credentials, Handler& handler)
     : runtime_(runtime),
       connection_(std::move(connection)),
+      max_small_frame_bytes_(runtime.GetTransportTuning().max_small_frame_bytes),
       handler_(&handler),
       credentials_(credentials),
       local_(std::move(local)) {
@@ -131,10 +150,40 @@ Channel::~Channel() {
 }
 
 void Channel::SendPayload(MessageType type, std::string_view payload) {
-  ByteBuffer& output = connection_->GetOutput();
-  const size_t frame_offset = BeginFrame(output, type);
-  output.Append(payload);
-  EndFrame(output, frame_offset);
+  AppendPayloadFrame(connection_->GetOutput(), type, payload);
+}
+
+bool Channel::PreloadValues(std::span<const std::string_view> values, Callback on_sent) {
+  BackgroundSender* sender = GetBackgroundSender();
+  if (sender != nullptr) sender->QueuePreload(values, std::move(on_sent));
+  return sender != nullptr;
+}
+
+bool Channel::AcceptsUnreachableReports() const {
+  return (remote_features_ & kUnreachableReportFeature) != 0;
+}
+
+size_t Channel::GetUnsentBytes() const {
+  return connection_->GetUnsentBytes() +
+         (background_sender_ != nullptr ? background_sender_->queued_bytes() : 0);
+}
+
+BackgroundSender* Channel::GetBackgroundSender() {
+  if (background_sender_ == nullptr && (remote_features_ & kBackgroundFeature) != 0) {
+    background_sender_ = std::make_unique<BackgroundSender>(runtime_, *connection_);
+  }
+  return background_sender_.get();
+}
+
+void Channel::RerouteLastFrame(size_t frame_offset, FrameOrder order) {
+  BackgroundSender* sender = GetBackgroundSender();
+  if (sender == nullptr || (order == FrameOrder::kForeground && !sender->has_preloads()) ||
+      (order == FrameOrder::kAfterBackground && sender->queued_bytes() == 0)) {
+    return;
+  }
+  ByteBuffer frame = connection_->GetOutput().SplitOff(frame_offset);
+  if (order == FrameOrder::kForeground) return sender->SendCompressed(frame.view());
+  sender->QueueFrame(std::move(frame));
 }
 
 void Channel::SendRefusal(const absl::Status& reason) {
@@ -201,13 +250,34 @@ void Channel::OnClosed(const absl::Status& reason) {
   handler_->OnClose(*this, reason);
 }
 
+absl::Status Channel::HandleBackgroundFrame(MessageType type, std::string_view payload) {
+  if (background_receiver_ == nullptr) background_receiver_ = std::make_unique<BackgroundReceiver>();
+  const absl::StatusOr<ByteBuffer> frame = background_receiver_->ReceiveFrame(type, payload);
+  if (!frame.ok()) return frame.status();
+  if (frame->empty()) {
+    handler_->OnFragment(*this);
+    return absl::OkStatus();
+  }
+  return DeliverMessage(ReadFrameHeader(frame->view()).type,
+                        frame->view().substr(kFrameHeaderBytes));
+}
+
+absl::Status Channel::DeliverMessage(MessageType type, std::string_view payload) {
+  if (handler_->OnMessage(*this, type, payload)) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("malformed or unexpected message of type {}", static_cast<int>(type)));
+}
+
 absl::Status Channel::HandleFrame(MessageType type, std::string_view payload) {
   if (type == MessageType::kRefusal) return DecodeRefusal(payload);
   if (is_open_) {
     if (frames_until_upgrade_ > 0 && --frames_until_upgrade_ == 0) SendUpgrade();
-    if (handler_->OnMessage(*this, type, payload)) return absl::OkStatus();
-    return absl::InvalidArgumentError(
-        fmt::format("malformed or unexpected message of type {}", static_cast<int>(type)));
+    if (BackgroundReceiver::HandlesType(type)) return HandleBackgroundFrame(type, payload);
+    if (DialerFeatures dialer; type == DialerFeatures::kType && Decode(payload, dialer)) {
+      remote_features_ = dialer.features;
+      return absl::OkStatus();
+    }
+    return DeliverMessage(type, payload);
   }
   if (type != MessageType::kHello) {
     return absl::InvalidArgumentError("the first frame must be a Hello");
@@ -218,19 +288,21 @@ absl::Status Channel::HandleFrame(MessageType type, std::string_view payload) {
   if (remote_.kind == ChannelKind::kPeer || remote_.kind == ChannelKind::kControl) {
     connection_->SetHighPriority();
   }
+  // Copies fill whole segments, and failure detection relies on the control channel.
+  const bool carries_requests =
+      remote_.kind == ChannelKind::kClient || remote_.kind == ChannelKind::kPeer;
   if (credentials_ != nullptr) {
-    // Copies fill whole segments, and failure detection relies on the control channel.
-    is_upgrade_expected_ =
-        (remote_.kind == ChannelKind::kClient || remote_.kind == ChannelKind::kPeer) &&
-        connection_->ReserveDatagramToken() != 0;
+    is_upgrade_expected_ = carries_requests && connection_->ReserveDatagramToken() != 0;
     HelloReply reply{.cluster_id = local_.cluster_id,
                      .node = local_.node,
-                     .features = kPeerMergeFeature,
+                     .features = kPeerMergeFeature | kUnreachableReportFeature,
                      .node_time_ms = local_.node_time_ms};
     if (is_upgrade_expected_) reply.features |= kDatagramFeature;
+    if (carries_requests) reply.features |= kBackgroundFeature;
     Send(reply);
-  } else if ((remote_features_ & kDatagramFeature) != 0) {
-    frames_until_upgrade_ = kUpgradeFrameCount;
+  } else {
+    if ((remote_features_ & kDatagramFeature) != 0) frames_until_upgrade_ = kUpgradeFrameCount;
+    if ((remote_features_ & kBackgroundFeature) != 0) Send(DialerFeatures{kBackgroundFeature});
   }
   handler_->OnOpen(*this);
   return absl::OkStatus();

@@ -3,6 +3,7 @@
 #define PAIRKV_PROTOCOL_CHANNEL_H_
 
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -49,6 +50,8 @@ void AppendFrame(ByteBuffer& output, const Message& message) {
   EndFrame(output, frame_offset);
 }
 
+void AppendPayloadFrame(ByteBuffer& output, MessageType type, std::string_view payload);
+
 struct FrameHeader {
   uint32_t payload_bytes = 0;
   MessageType type{};
@@ -68,6 +71,18 @@ class FramePreviewer {
   size_t AddFrames(std::string_view input);
 };
 
+// No frame arrives before an earlier one, unless that is a background frame.
+enum class FrameOrder : uint8_t {
+  kForeground,
+  // Above TransportTuning::max_small_frame_bytes, later frames may overtake it.
+  kBackgroundIfLarge,
+  // Overtakes no frame, and so may be a background frame itself.
+  kAfterBackground,
+};
+
+class BackgroundReceiver;
+class BackgroundSender;
+
 // May be destroyed inside any of its callbacks.
 class Channel final : private Connection::Handler {
  public:
@@ -80,6 +95,8 @@ class Channel final : private Connection::Handler {
     virtual bool OnMessage(Channel& channel, MessageType type, std::string_view payload) = 0;
     // The last callback. A refused password is absl::StatusCode::kPermissionDenied.
     virtual void OnClose(Channel& channel, const absl::Status& reason) = 0;
+    // A part of a background frame arrived, which shows that the remote process is running.
+    virtual void OnFragment(Channel& /*channel*/) {}
     virtual void OnDrained(Channel& /*channel*/) {}
   };
 
@@ -92,6 +109,8 @@ class Channel final : private Connection::Handler {
 
   bool is_open() const { return is_open_; }
   const Hello& remote() const { return remote_; }
+  // On the dialing side; false before OnOpen.
+  bool AcceptsUnreachableReports() const;
   // The node at the other end; on the dialing side also before OnOpen.
   NodeId peer_node() const { return credentials_ == nullptr ? local_.target_node : remote_.node; }
   Role role() const { return role_; }  // Of the dialer; valid on the accepting side.
@@ -100,10 +119,23 @@ class Channel final : private Connection::Handler {
   void set_handler(Handler& handler) { handler_ = &handler; }
 
   template <typename Message>
-  void Send(const Message& message) {
-    AppendFrame(connection_->GetOutput(), message);
+  void Send(const Message& message, FrameOrder order = FrameOrder::kForeground) {
+    ByteBuffer& output = connection_->GetOutput();
+    const size_t frame_offset = output.size();
+    AppendFrame(output, message);
+    if (output.size() - frame_offset > max_small_frame_bytes_ ||
+        order == FrameOrder::kAfterBackground) [[unlikely]] {
+      RerouteLastFrame(frame_offset, order);
+    }
   }
   void SendPayload(MessageType type, std::string_view payload);
+  // Sends `values` in the background, so that a later foreground frame which contains them is short.
+  // Calls `on_sent` in a later loop iteration, also if the channel is destroyed before. Returns
+  // false, and does neither, if the remote end cannot take them.
+  bool PreloadValues(std::span<const std::string_view> values, Callback on_sent);
+  bool has_background_frames() const { return GetUnsentBytes() > connection_->GetUnsentBytes(); }
+  // Includes the background frames.
+  size_t GetUnsentBytes() const;
   // Tells the remote side why the caller is about to destroy the channel.
   void SendRefusal(const absl::Status& reason);
   // Delivers no more messages, and calls OnClose in the next loop iteration.
@@ -117,6 +149,12 @@ class Channel final : private Connection::Handler {
   void OnClosed(const absl::Status& reason) override;
   void OnDrained() override { handler_->OnDrained(*this); }
 
+  // Returns null if the remote end is not known to accept background frames.
+  BackgroundSender* GetBackgroundSender();
+  // Moves the frame at `frame_offset` of the output to the background, or compresses it.
+  void RerouteLastFrame(size_t frame_offset, FrameOrder order);
+  absl::Status HandleBackgroundFrame(MessageType type, std::string_view payload);
+  absl::Status DeliverMessage(MessageType type, std::string_view payload);
   absl::Status HandleFrame(MessageType type, std::string_view payload);
   bool DecodeRemoteHello(std::string_view payload);
   absl::Status AcceptHello(std::string_view payload);
@@ -125,6 +163,10 @@ class Channel final : private Connection::Handler {
 
   Runtime& runtime_;
   std::unique_ptr<Connection> connection_;
+  // These two are created on first use.
+  std::unique_ptr<BackgroundSender> background_sender_;
+  std::unique_ptr<BackgroundReceiver> background_receiver_;
+  const size_t max_small_frame_bytes_;
   Handler* handler_;
   FramePreviewer* previewer_ = nullptr;
   const Credentials* credentials_;  // Null on the dialing side.

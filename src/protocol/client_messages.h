@@ -93,6 +93,13 @@ enum class RequestKind : uint8_t {
   kRestore,
 };
 
+// Whether later requests on the channel, except kResolve, may overtake a large request of `kind`.
+// The body of such a request is a sequence of OperationView.
+constexpr bool MayBeOvertaken(RequestKind kind) {
+  return kind == RequestKind::kExecute || kind == RequestKind::kExecuteOptimistic ||
+         kind == RequestKind::kExecuteValidatedByKey || kind == RequestKind::kExecuteAfterConflict;
+}
+
 struct Request {
   static constexpr MessageType kType = MessageType::kRequest;
   uint64_t id = 0;  // Unique for the client ID; each attempt has a new one.

@@ -11,6 +11,12 @@ enum class MessageType : uint8_t {
   kHello = 1,
   kRefusal = 2,
   kDatagramUpgrade = 3,
+  kDialerFeatures = 4,
+  // background_messages.h
+  kFragment = 5,
+  kPreload = 6,
+  kPreloadRelease = 7,
+  kCompressedFrame = 8,
   // client_messages.h
   kRequest = 10,
   kReply = 11,

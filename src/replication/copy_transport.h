@@ -10,7 +10,7 @@
 #include <optional>
 #include <set>
 
-#include "replication/delay_window.h"
+#include "policy/delay_window.h"
 #include "replication/messages.h"
 #include "replication/node_context.h"
 #include "store/image_encoder.h"

@@ -10,6 +10,11 @@ namespace pairkv {
 namespace {
 constexpr Duration kRedialDelay = std::chrono::milliseconds(20);
 constexpr size_t kMaxUnsentBytes = size_t{512} << 20U;
+
+struct MergeRequest {
+  static constexpr MessageType kType = MessageType::kMergeRequest;
+  PAIRKV_FIELDS()
+};
 }  // namespace
 
 PeerNetwork::PeerNetwork(NodeContext& context, Handler& handler, FramePreviewer& previewer,
@@ -25,11 +30,25 @@ void PeerNetwork::Adopt(std::unique_ptr<Channel> channel) {
   const NodeId node = channel->remote().node;
   // A peer dials again only after it has lost the earlier channel.
   if (GetPeer(node).accepted != nullptr) Reset(node);
+  ResetIfStalled(node);
   Peer& peer = GetPeer(node);
   channel->set_handler(*this);
   peer.accepted = std::move(channel);
+  peer.last_input_time = context_.runtime.GetTime();
   if (peer.sender == nullptr) peer.sender = peer.accepted.get();
   StartMergeIfNeeded(node);
+}
+
+void PeerNetwork::OnMapChanged() {
+  const MapVersion old_version = std::exchange(map_version_, context_.map.version());
+  if (old_version == map_version_) return;
+  const NodeInfo* self = context_.map.FindNode(context_.self.node);
+  const bool has_self_changed = self != nullptr && self->version > old_version;
+  for (const NodeInfo& info : context_.map.nodes()) {
+    if (info.is_up && info.node < peers_.size() && (has_self_changed || info.version > old_version)) {
+      ResetIfStalled(info.node);
+    }
+  }
 }
 
 void PeerNetwork::OnOpen(Channel& channel) {
@@ -39,10 +58,15 @@ void PeerNetwork::OnOpen(Channel& channel) {
 
 bool PeerNetwork::OnMessage(Channel& channel, MessageType type, std::string_view payload) {
   Peer& peer = peers_[channel.peer_node()];
-  monitor_.RecordMessage(channel.peer_node());
+  OnFragment(channel);
   if (type == MessageType::kMergeRequest) return payload.empty() && AcceptMerge(peer, channel);
   if (type == MessageType::kMergeReply) return payload.empty() && FinishMerge(peer);
   return handler_.OnPeerMessage(channel.peer_node(), type, payload);
+}
+
+void PeerNetwork::OnFragment(Channel& channel) {
+  peers_[channel.peer_node()].last_input_time = context_.runtime.GetTime();
+  monitor_.RecordMessage(channel.peer_node());
 }
 
 void PeerNetwork::OnClose(Channel& channel, const absl::Status& reason) {
@@ -65,12 +89,13 @@ ByteBuffer* PeerNetwork::GetOutput(NodeId node) {
     if (peer.sender == nullptr && context_.runtime.GetTime() >= peer.next_dial_time) {
       peer.dialed = context_.Dial(node, ChannelKind::kPeer, *this);
       peer.sender = peer.dialed.get();
+      peer.last_input_time = context_.runtime.GetTime();
     }
     if (peer.sender == nullptr) return nullptr;
     Connection& connection = peer.sender->connection();
-    if ((peer.held_output ? peer.held_output->size() : connection.GetUnsentBytes()) >
-        kMaxUnsentBytes) {
-      peer.sender->CloseLater(absl::ResourceExhaustedError("the peer does not read its input"));
+    const size_t unsent_bytes = peer.held_output ? peer.held_output->size() : peer.sender->GetUnsentBytes();
+    if (unsent_bytes > kMaxUnsentBytes) {
+      peer.sender->CloseLater(absl::ResourceExhaustedError(fmt::format("node {} has not read {} bytes", node, unsent_bytes)));
       return nullptr;
     }
     output = peer.held_output ? &*peer.held_output : &connection.GetOutput();
@@ -86,7 +111,7 @@ void PeerNetwork::StartMergeIfNeeded(NodeId node) {
       !peer.dialed->is_open()) {
     return;
   }
-  peer.dialed->SendPayload(MessageType::kMergeRequest, {});
+  peer.dialed->Send(MergeRequest{}, FrameOrder::kAfterBackground);
   peer.held_output.emplace();
 }
 
@@ -105,6 +130,18 @@ bool PeerNetwork::FinishMerge(Peer& peer) {
   peer.dialed.reset();
   context_.CountEvent("peer_channel_merges");
   return true;
+}
+
+void PeerNetwork::ResetIfStalled(NodeId node) {
+  const Peer& peer = GetPeer(node);
+  // The host of a paused process still acknowledges.
+  if (peer.sender == nullptr || peer.sender->connection().GetUnacknowledgedBytes() == 0 ||
+      context_.runtime.GetTime() - peer.last_input_time < context_.tuning.transport.stalled_channel_timeout) {
+    return;
+  }
+  context_.CountEvent("stalled_peer_channels");
+  Reset(node);
+  GetPeer(node).next_dial_time = Time::min();
 }
 
 void PeerNetwork::Reset(NodeId node) {

@@ -12,7 +12,7 @@ namespace pairkv {
 
 // Two nodes normally share one channel, so that all traffic between them shares packets. If both
 // dial at once, the one with the higher ID moves its output to the other's channel. Messages to one
-// peer arrive in order, and are only lost together with an OnPeerReset. A node may send to itself.
+// peer arrive in order, except that later ones may overtake a large prepare or vote. They are only lost together with an OnPeerReset. A node may send to itself.
 class PeerNetwork final : private Channel::Handler {
  public:
   class Handler {
@@ -28,12 +28,27 @@ class PeerNetwork final : private Channel::Handler {
   // Takes over an accepted, open channel of ChannelKind::kPeer.
   void Adopt(std::unique_ptr<Channel> channel);
 
+  // Replaces the stalled channels to the nodes that have returned, or to all nodes if this one has.
+  // TCP would resume them only at its next retransmission, which may be seconds later.
+  void OnMapChanged();
+
+  // Returns the channel that Send would use now, or null.
+  Channel* FindChannel(NodeId peer) const {
+    return peer < peers_.size() && !peers_[peer].held_output ? peers_[peer].sender : nullptr;
+  }
+
   // Returns false, having sent nothing, if `peer` cannot be dialed now or its queue is full.
   template <typename Message>
   bool Send(NodeId peer, const Message& message) {
     ByteBuffer* output = GetOutput(peer);
-    if (output != nullptr) AppendFrame(*output, message);
-    return output != nullptr;
+    if (output == nullptr) return false;
+    if (Channel* channel = FindChannel(peer)) {
+      constexpr bool kMayBeOvertaken = Message::kType == MessageType::kPrepare || Message::kType == MessageType::kVote;
+      channel->Send(message, kMayBeOvertaken ? FrameOrder::kBackgroundIfLarge : FrameOrder::kForeground);
+    } else {
+      AppendFrame(*output, message);
+    }
+    return true;
   }
 
   // Sends `message` with the next other message to `peer`, or within kMaxLazyDelay.
@@ -58,10 +73,12 @@ class PeerNetwork final : private Channel::Handler {
     ByteBuffer lazy_output;
     std::optional<ByteBuffer> held_output;  // Set while a merge awaits its reply.
     Time next_dial_time = Time::min();
+    Time last_input_time{};  // Or that of the dial.
   };
 
   void OnOpen(Channel& channel) override;
   bool OnMessage(Channel& channel, MessageType type, std::string_view payload) override;
+  void OnFragment(Channel& channel) override;
   void OnClose(Channel& channel, const absl::Status& reason) override;
 
   Peer& GetPeer(NodeId node);
@@ -72,6 +89,8 @@ class PeerNetwork final : private Channel::Handler {
   // These two close the redundant channel without a reset, or return false for an unexpected frame.
   bool AcceptMerge(Peer& peer, Channel& channel);
   bool FinishMerge(Peer& peer);
+  // Resets the channels to `node` if nothing has arrived for a while, although something is due.
+  void ResetIfStalled(NodeId node);
   void Reset(NodeId node);
   void DeliverLocalMessages();
   void FlushLazyOutput();
@@ -81,6 +100,7 @@ class PeerNetwork final : private Channel::Handler {
   FramePreviewer& previewer_;
   PeerMonitor& monitor_;
   std::vector<Peer> peers_;
+  MapVersion map_version_ = 0;
   ByteBuffer local_output_;
   ByteBuffer local_input_;
   Timer local_timer_;

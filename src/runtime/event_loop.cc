@@ -45,6 +45,13 @@ std::mt19937_64 CreateRandomGenerator() {
   return std::mt19937_64(seed);
 }
 
+// The wait for a paced poll lengthens a round trip, but is no congestion.
+TransportTuning AllowForPollInterval(const EventLoopOptions& options) {
+  TransportTuning tuning = options.tuning;
+  tuning.tolerated_queueing_delay += options.poll_interval;
+  return tuning;
+}
+
 class LinuxEventLoop final : public EventLoop {
  public:
   LinuxEventLoop(EventLoopOptions options, std::optional<Endpoint> source, TlsLayer tls,
@@ -110,6 +117,8 @@ class LinuxEventLoop final : public EventLoop {
     return tls_.WrapOutgoing(tls_connections_, ConnectTcp(socket_context_, address),
                              GetHost(address));
   }
+
+  const TransportTuning& GetTransportTuning() const override { return options_.tuning; }
 
   void PrefetchAddress(const std::string& address) override { resolver_.Prefetch(address); }
 
@@ -218,7 +227,7 @@ class LinuxEventLoop final : public EventLoop {
   ReadWatcher wakeup_watcher_;
   DatagramSocketSet datagram_sockets_{
       [this](const SocketAddress& address) { return OpenUdpSocket(*poller_, counters(), address); },
-      counters(), options_.max_packet_spacing, options_.tuning};
+      counters(), options_.max_packet_spacing, AllowForPollInterval(options_)};
   TimerQueue timers_;
   InputScheduler input_scheduler_{*this, options_.tuning};
   ConnectionContext in_process_connections_{*this, input_scheduler_};

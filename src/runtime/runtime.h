@@ -16,6 +16,8 @@
 
 namespace pairkv {
 
+struct TransportTuning;
+
 // An ordered byte stream. Destroying it makes one non-blocking attempt to send the remaining
 // output and closes it; that is allowed inside any callback, and no callback follows.
 class Connection {
@@ -121,6 +123,7 @@ class Runtime {
   // Looks up the host name of `address` now, so that Connect needs no answer from a name server.
   virtual void PrefetchAddress(const std::string& /*address*/) {}
 
+  virtual const TransportTuning& GetTransportTuning() const = 0;
   Counters& counters() { return counters_; }
 
  private:

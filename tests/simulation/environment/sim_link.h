@@ -33,6 +33,7 @@ class SimLink : public std::enable_shared_from_this<SimLink> {
     ByteBuffer bytes;        // From `read` to `written`.
     uint64_t written = 0;    // Flushed by the sending process.
     uint64_t accepted = 0;   // Taken by the sending host.
+    uint64_t sent = 0;       // In the sending host's transmission queue, or past it.
     uint64_t arrived = 0;    // Its latency has passed.
     uint64_t delivered = 0;  // Taken by the receiving host.
     uint64_t read = 0;       // Taken by the receiving process.

@@ -63,6 +63,14 @@ bool SimNetwork::IsPathOpen(HostIndex sender, HostIndex receiver) const {
   return hosts_[receiver].is_powered && !hosts_[sender].block_counts.contains(receiver);
 }
 
+Duration SimNetwork::QueueTransmission(HostIndex host, size_t byte_count) {
+  if (options_.host_bytes_per_second == 0) return Duration::zero();
+  Time& end_time = hosts_[host].transmission_end_time;
+  end_time = std::max(end_time, simulation_.now()) +
+             Duration(byte_count * std::micro::den / options_.host_bytes_per_second);
+  return end_time - simulation_.now();
+}
+
 Duration SimNetwork::DrawLatency() {
   SimRandom& random = simulation_.random();
   if (random.DrawBool(options_.delay_probability)) {
@@ -88,7 +96,7 @@ void SimNetwork::SendDatagram(DatagramPort source, DatagramPort destination,
   SimRandom& random = simulation_.random();
   if (random.DrawBool(options_.datagram_loss_probability)) return;
   do {
-    Time arrival_time = simulation_.now() + DrawLatency();
+    Time arrival_time = simulation_.now() + QueueTransmission(source.host, bytes.size()) + DrawLatency();
     for (const HostIndex host : {source.host, destination.host}) {
       arrival_time += DrawExtraLatency(host);
     }

@@ -30,6 +30,8 @@ struct SimNetworkOptions {
   double split_probability = 0.05;
   // The bytes that one direction accepts ahead of the reader.
   size_t window_bytes = size_t{256} << 10U;
+  // Unless 0, each host sends its segments and datagrams from one queue at this rate.
+  size_t host_bytes_per_second = 0;
   // From an event to the loop iteration that handles it; a longer one makes larger batches.
   Duration max_scheduling_delay{50};
   // The share of the calls to Runtime::ShouldYield that return true.
@@ -98,6 +100,8 @@ class SimNetwork {
   bool IsReachable(HostIndex first, HostIndex second) const {
     return IsPathOpen(first, second) && IsPathOpen(second, first);
   }
+  // Returns the time until `host` has sent `byte_count` more bytes.
+  Duration QueueTransmission(HostIndex host, size_t byte_count);
   Duration DrawLatency();
   Duration DrawExtraLatency(HostIndex host);
 
@@ -119,6 +123,7 @@ class SimNetwork {
     std::string name;
     bool is_powered = true;
     Duration max_extra_latency{};
+    Time transmission_end_time{};
     std::map<HostIndex, int> block_counts;                  // By receiver.
     std::map<HostIndex, Time> last_datagram_arrival_times;  // By receiver.
   };

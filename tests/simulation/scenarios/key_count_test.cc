@@ -114,6 +114,7 @@ TEST_F(KeyCountScenario, CountsNothingWhileANodeIsUnreachable) {
 }
 
 TEST_F(KeyCountScenario, AReplacedPrimaryIsNotCounted) {
+  scenario_.cluster().RunFor(std::chrono::seconds(2));  // Ends the client's long polls for the map.
   SimProgram& primary = scenario_.GetPrimary(keys_[1]);
   std::vector<SimProgram*> others = scenario_.cluster().nodes();
   std::erase(others, &primary);

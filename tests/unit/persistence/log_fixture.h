@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "persistence/write_ahead_log.h"
+#include "policy/transport_tuning.h"
 #include "runtime/timer_queue.h"
 #include "tests/unit/persistence/memory_disk.h"
 #include "tests/unit/persistence/string_image.h"
@@ -17,6 +18,10 @@ inline constexpr size_t kLargeEntryBytes = size_t{512} << 10U;
 
 class ManualRuntime : public Runtime {
  public:
+  const TransportTuning& GetTransportTuning() const override {
+    static constexpr TransportTuning kTuning;
+    return kTuning;
+  }
   explicit ManualRuntime(std::mt19937_64& random) : random_(random) {}
 
   void RunIteration(Duration elapsed) {

@@ -1,4 +1,4 @@
-#include "replication/delay_window.h"
+#include "policy/delay_window.h"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 // Flow control that bounds the time which a sender's data waits in queues.
-#ifndef PAIRKV_REPLICATION_DELAY_WINDOW_H_
-#define PAIRKV_REPLICATION_DELAY_WINDOW_H_
+#ifndef PAIRKV_POLICY_DELAY_WINDOW_H_
+#define PAIRKV_POLICY_DELAY_WINDOW_H_
 
 #include <deque>
 
@@ -63,4 +63,4 @@ class FlightQueue {
 
 }  // namespace pairkv
 
-#endif  // PAIRKV_REPLICATION_DELAY_WINDOW_H_
+#endif  // PAIRKV_POLICY_DELAY_WINDOW_H_
