@@ -36,15 +36,21 @@ def limit_links(nodes: list[Report], mbit: int) -> None:
     commands = ["qdisc add dev lo root handle 1: htb"]
     for node in nodes:
         flow = f"1:{node['id'] + 1}"
-        commands.append(f"class add dev lo parent 1: classid {flow} htb rate {mbit}mbit quantum 1500")
+        commands.append(
+            f"class add dev lo parent 1: classid {flow} htb rate {mbit}mbit quantum 1500"
+        )
         commands.append(f"qdisc add dev lo parent {flow} bfifo limit {mbit * 12_500}")
         for match in (f"src 127.1.0.{node['id']}", f"sport {node['port']} 0xffff"):
-            commands.append(f"filter add dev lo parent 1: protocol ip u32 match ip {match} flowid {flow}")
+            commands.append(
+                f"filter add dev lo parent 1: protocol ip u32 match ip {match} flowid {flow}"
+            )
     for command in commands:
         subprocess.run(["tc", *command.split()], check=True)
 
 
-def write_values(port: int, prefix: str, value_bytes: int, interval: float, duration: float) -> list[float]:
+def write_values(
+    port: int, prefix: str, value_bytes: int, interval: float, duration: float
+) -> list[float]:
     """Returns the latency of each write in ms, which is infinite for a failed one."""
     client, value = redis.Redis("127.0.0.1", port), os.urandom(value_bytes)
     latencies: list[float] = []
@@ -79,9 +85,13 @@ def main() -> None:
         for writer_count in options.writers:
             loads = [(ports[0], "small", 8, SMALL_WRITE_INTERVAL_SECONDS)]
             for index in range(writer_count):
-                loads.append((ports[(index + 1) % len(ports)], f"large{index}.", options.value_bytes, 0))
+                loads.append(
+                    (ports[(index + 1) % len(ports)], f"large{index}.", options.value_bytes, 0)
+                )
             with multiprocessing.Pool(len(loads)) as pool:
-                small, *large = pool.starmap(write_values, [(*load, options.duration) for load in loads])
+                small, *large = pool.starmap(
+                    write_values, [(*load, options.duration) for load in loads]
+                )
             print(
                 f"{writer_count} writers: small {format_latencies(small)};",
                 f"large {format_latencies(list(itertools.chain(*large)))};",

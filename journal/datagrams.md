@@ -103,3 +103,25 @@ nodes. One run each, all at the same time.
 | Stay on TCP while a fifth of the writes exceed one datagram (`7c439a3`) | -6% (-9 to -1) in the table's last row, against -3% without it |
 
 Not tried: UDP segmentation offload, which would make a flush of several datagrams one packet.
+
+## In the simulator, and with TLS
+
+The transport was on by default, but only a test of two streams ran its logic, and none ran the code
+between that logic and a socket: the upgrade, pauses, and the last output before a close. That code is now
+`HybridConnection`, over a stream and a `DatagramSocket` that both TCP and the simulator provide.
+
+| Option | Verdict |
+| --- | --- |
+| Repeat the glue in the simulator's own connection | Not built. It would test a copy |
+| Put every simulated connection on the product's classes | Not built. Scenarios hold single frames, which needs exact stream offsets |
+| **Wrap the simulated TCP connection in 75% of the seeds** | A held or dropped frame first moves its connection to TCP, so the frame triggers keep working |
+
+300 seeds send 2.4 million datagrams, with 4,585 repairs and 1,489 spaced flushes. The first 1,500 seeds
+found no bug in the transport. One later seed found one in the new fault, whose delay bound could fall
+below the ordinary latency.
+
+The transport is an ordered byte stream, so TLS can run over it unchanged; DTLS is not needed. The one
+difficulty is the switch, because the upgrade frame is encrypted and the transport cannot see it. The first
+byte after it is 0, which is no TLS content type, so the TLS layer stops there and hands the rest back. My
+first version lost the bytes that the transport had queued while the handler was paused. A test written
+for that case found it.

@@ -94,3 +94,19 @@ median (range) of three alternating runs.
 | epoll, 2 partners instead of 5 | 18.4 (17.3-18.8) | 81 (76-101) |
 
 None gains, and moderation costs 29% of the throughput at 128. The defaults stay.
+
+## Removed in 0.2.0
+
+`34557e2` holds all three. Server CPU time per operation, open loop at 1,500 ops/s on each of 6 nodes, with
+four clusters side by side on a shared machine; three runs.
+
+| Setting | us | Verdict |
+| --- | --- | --- |
+| Default | 157, 159, 160 | |
+| io_uring for sockets | 192, 196, 192 | Removed |
+| Polls every 1 ms | 111, 112, 121 | |
+| Polls every 2 ms | 95, 89, 91 | Replaced by [poll pacing](poll-pacing.md) |
+
+I expected to confirm that moderation gains nothing. Every earlier test of it on a cluster's CPU time had been a
+closed loop, where the nodes never sleep. The block cache in `operator new` was not measured alone again:
+[its gain](cache-misses.md) was 1 to 3%, and equal binaries differ by 5%.

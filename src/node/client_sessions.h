@@ -49,7 +49,9 @@ class ClientSessions final : public Responder {
     // Stops reading while the client does not read its replies.
     bool IsBacklogged();
     void SendReply(const Reply& reply);
-    bool has_open_requests() const { return open_request_count_ > 0 || channel_->has_background_frames(); }
+    bool has_open_requests() const {
+      return open_request_count_ > 0 || channel_->has_background_frames();
+    }
     uint64_t fenced_sequence() const { return fenced_sequence_; }
     void Fence(uint64_t sequence) { fenced_sequence_ = std::max(fenced_sequence_, sequence); }
 

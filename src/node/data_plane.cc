@@ -112,7 +112,8 @@ void DataPlane::OnRequest(const Caller& caller, const Request& request) {
                              [this, caller, delayed = request](std::string_view body) mutable {
                                delayed.body = body;
                                // Closing a session fences its requests.
-                               if (sessions_.IsConnected(caller)) transactions_.OnRequest(caller, delayed);
+                               if (sessions_.IsConnected(caller))
+                                 transactions_.OnRequest(caller, delayed);
                              });
 }
 

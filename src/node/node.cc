@@ -172,7 +172,8 @@ class NodeImpl final : public Node,
     auto entry = new_channels_.extract(&channel);
     // Other nodes are admitted past the limit, so that clients cannot block a repair.
     if (channel.remote().kind == ChannelKind::kClient &&
-        (data_plane_->client_count() >= options_.max_connection_count || channel.connection().IsNearDescriptorLimit())) {
+        (data_plane_->client_count() >= options_.max_connection_count ||
+         channel.connection().IsNearDescriptorLimit())) {
       RefuseExcessConnection(channel);
     } else {
       data_plane_->Adopt(std::move(entry.mapped()));
@@ -225,8 +226,9 @@ class NodeImpl final : public Node,
 
   void RefuseExcessConnection(Channel& channel) {
     runtime_.counters().Increment("connections_refused");
-    channel.SendRefusal(absl::ResourceExhaustedError(fmt::format(
-        "the node has reached its limit of {} connections, or of open files", options_.max_connection_count)));
+    channel.SendRefusal(absl::ResourceExhaustedError(
+        fmt::format("the node has reached its limit of {} connections, or of open files",
+                    options_.max_connection_count)));
   }
 
   void StartDataPlane() {

@@ -1,5 +1,5 @@
 // Decides whether an event loop waits between its polls, so that several messages share a wakeup,
-// a sync and a packet. It performs no I/O. See docs/datagrams.md and journal/poll-pacing.md.
+// a sync and a packet. It performs no I/O. See docs/transport.md and journal/poll-pacing.md.
 #ifndef PAIRKV_POLICY_POLL_PACER_H_
 #define PAIRKV_POLICY_POLL_PACER_H_
 

@@ -30,7 +30,8 @@ struct TransportTuning {
   Duration stalled_channel_timeout = std::chrono::milliseconds(200);
 
   void RandomizeParameters(TuningRandomizer& randomizer) {
-    randomizer.ScaleParameters(input_budget, input_slice, background_queueing_delay, stalled_channel_timeout);
+    randomizer.ScaleParameters(input_budget, input_slice, background_queueing_delay,
+                               stalled_channel_timeout);
     // The frames of the simulator's workload are short.
     randomizer.DrawParameter(max_small_frame_bytes, 16, 400);
     randomizer.DrawParameter(fragment_bytes, 64, 4096);

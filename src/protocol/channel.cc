@@ -24,7 +24,7 @@ constexpr uint8_t kUpgradeFrameCount = 8;
 
 enum Feature : uint64_t {
   kDatagramFeature = 1,
-  kPeerMergeFeature = 2,  // Always set. A dialer of release 0.1.3 tests it.
+  kPeerMergeFeature = 2,   // Always set. A dialer of release 0.1.3 tests it.
   kBackgroundFeature = 4,  // The frames of background_messages.h.
   kUnreachableReportFeature = 8,
 };
@@ -251,7 +251,8 @@ void Channel::OnClosed(const absl::Status& reason) {
 }
 
 absl::Status Channel::HandleBackgroundFrame(MessageType type, std::string_view payload) {
-  if (background_receiver_ == nullptr) background_receiver_ = std::make_unique<BackgroundReceiver>();
+  if (background_receiver_ == nullptr)
+    background_receiver_ = std::make_unique<BackgroundReceiver>();
   const absl::StatusOr<ByteBuffer> frame = background_receiver_->ReceiveFrame(type, payload);
   if (!frame.ok()) return frame.status();
   if (frame->empty()) {

@@ -129,9 +129,9 @@ class Channel final : private Connection::Handler {
     }
   }
   void SendPayload(MessageType type, std::string_view payload);
-  // Sends `values` in the background, so that a later foreground frame which contains them is short.
-  // Calls `on_sent` in a later loop iteration, also if the channel is destroyed before. Returns
-  // false, and does neither, if the remote end cannot take them.
+  // Sends `values` in the background, so that a later foreground frame which contains them is
+  // short. Calls `on_sent` in a later loop iteration, also if the channel is destroyed before.
+  // Returns false, and does neither, if the remote end cannot take them.
   bool PreloadValues(std::span<const std::string_view> values, Callback on_sent);
   bool has_background_frames() const { return GetUnsentBytes() > connection_->GetUnsentBytes(); }
   // Includes the background frames.

@@ -45,7 +45,8 @@ void PeerNetwork::OnMapChanged() {
   const NodeInfo* self = context_.map.FindNode(context_.self.node);
   const bool has_self_changed = self != nullptr && self->version > old_version;
   for (const NodeInfo& info : context_.map.nodes()) {
-    if (info.is_up && info.node < peers_.size() && (has_self_changed || info.version > old_version)) {
+    if (info.is_up && info.node < peers_.size() &&
+        (has_self_changed || info.version > old_version)) {
       ResetIfStalled(info.node);
     }
   }
@@ -93,9 +94,11 @@ ByteBuffer* PeerNetwork::GetOutput(NodeId node) {
     }
     if (peer.sender == nullptr) return nullptr;
     Connection& connection = peer.sender->connection();
-    const size_t unsent_bytes = peer.held_output ? peer.held_output->size() : peer.sender->GetUnsentBytes();
+    const size_t unsent_bytes =
+        peer.held_output ? peer.held_output->size() : peer.sender->GetUnsentBytes();
     if (unsent_bytes > kMaxUnsentBytes) {
-      peer.sender->CloseLater(absl::ResourceExhaustedError(fmt::format("node {} has not read {} bytes", node, unsent_bytes)));
+      peer.sender->CloseLater(absl::ResourceExhaustedError(
+          fmt::format("node {} has not read {} bytes", node, unsent_bytes)));
       return nullptr;
     }
     output = peer.held_output ? &*peer.held_output : &connection.GetOutput();
@@ -136,7 +139,8 @@ void PeerNetwork::ResetIfStalled(NodeId node) {
   const Peer& peer = GetPeer(node);
   // The host of a paused process still acknowledges.
   if (peer.sender == nullptr || peer.sender->connection().GetUnacknowledgedBytes() == 0 ||
-      context_.runtime.GetTime() - peer.last_input_time < context_.tuning.transport.stalled_channel_timeout) {
+      context_.runtime.GetTime() - peer.last_input_time <
+          context_.tuning.transport.stalled_channel_timeout) {
     return;
   }
   context_.CountEvent("stalled_peer_channels");

@@ -12,7 +12,8 @@ namespace pairkv {
 
 // Two nodes normally share one channel, so that all traffic between them shares packets. If both
 // dial at once, the one with the higher ID moves its output to the other's channel. Messages to one
-// peer arrive in order, except that later ones may overtake a large prepare or vote. They are only lost together with an OnPeerReset. A node may send to itself.
+// peer arrive in order, except that later ones may overtake a large prepare or vote. They are only
+// lost together with an OnPeerReset. A node may send to itself.
 class PeerNetwork final : private Channel::Handler {
  public:
   class Handler {
@@ -43,8 +44,10 @@ class PeerNetwork final : private Channel::Handler {
     ByteBuffer* output = GetOutput(peer);
     if (output == nullptr) return false;
     if (Channel* channel = FindChannel(peer)) {
-      constexpr bool kMayBeOvertaken = Message::kType == MessageType::kPrepare || Message::kType == MessageType::kVote;
-      channel->Send(message, kMayBeOvertaken ? FrameOrder::kBackgroundIfLarge : FrameOrder::kForeground);
+      constexpr bool kMayBeOvertaken =
+          Message::kType == MessageType::kPrepare || Message::kType == MessageType::kVote;
+      channel->Send(message,
+                    kMayBeOvertaken ? FrameOrder::kBackgroundIfLarge : FrameOrder::kForeground);
     } else {
       AppendFrame(*output, message);
     }

@@ -270,7 +270,8 @@ bool SimLink::InspectFrames(Socket& sender, std::string_view frames, uint64_t st
 void SimLink::SendSegment(Socket& sender, bool is_end) {
   Stream& stream = sender.outgoing;
   // A loss of power lowers `accepted`.
-  const uint64_t previous_offset = std::min(std::exchange(stream.sent, stream.accepted), stream.accepted);
+  const uint64_t previous_offset =
+      std::min(std::exchange(stream.sent, stream.accepted), stream.accepted);
   Duration latency = network_.QueueTransmission(sender.host, stream.sent - previous_offset) +
                      network_.DrawLatency();
   for (const HostIndex host : {dialer_.host, acceptor_.host}) {

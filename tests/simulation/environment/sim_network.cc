@@ -96,7 +96,8 @@ void SimNetwork::SendDatagram(DatagramPort source, DatagramPort destination,
   SimRandom& random = simulation_.random();
   if (random.DrawBool(options_.datagram_loss_probability)) return;
   do {
-    Time arrival_time = simulation_.now() + QueueTransmission(source.host, bytes.size()) + DrawLatency();
+    Time arrival_time =
+        simulation_.now() + QueueTransmission(source.host, bytes.size()) + DrawLatency();
     for (const HostIndex host : {source.host, destination.host}) {
       arrival_time += DrawExtraLatency(host);
     }

@@ -43,7 +43,9 @@ class SimProcess final : public Runtime {
   TimerId Schedule(Duration delay, Callback callback) override;
   TimerId Defer(Callback callback) override;
   void Cancel(TimerId id) override;
-  const TransportTuning& GetTransportTuning() const override { return network_.options().transport_tuning; }
+  const TransportTuning& GetTransportTuning() const override {
+    return network_.options().transport_tuning;
+  }
   void RecordRequest() override { poll_pacer_.RecordRequest(); }
   void SuspendPollPacing() override { poll_pacer_.Suspend(GetTime()); }
   absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,

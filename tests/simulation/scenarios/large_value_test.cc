@@ -51,7 +51,8 @@ TEST_F(LargeValueTest, FourWritersAndReadersDelayNoSmallWriteOfTheirClientAndLin
   std::vector<std::string> keys;
   std::vector<const Scenario::PendingResult*> results;
   for (size_t index = 0; index < 4; ++index) {
-    keys.push_back(scenario_.FindKey([&](const Route& other) { return other.bucket == route.bucket; }));
+    keys.push_back(
+        scenario_.FindKey([&](const Route& other) { return other.bucket == route.bucket; }));
     results.push_back(&scenario_.StartCall(index % 3, {MakeSet(keys.back(), value_)}));
   }
   EXPECT_LT(IncrementUntilDone(small_key, results), milliseconds(50));
@@ -68,7 +69,8 @@ TEST_F(LargeValueTest, TransactionWithTwoLargeValuesDelaysNoSmallWriteOfEitherLi
   const std::vector<std::string> keys = scenario_.FindKeysOnSeparateNodes(2);
   for (const std::string& key : keys) {
     const std::string small_key = FindKeyOfSameLink(key);
-    const auto& result = scenario_.StartCall(0, {MakeSet(keys[0], value_), MakeSet(keys[1], value_)});
+    const auto& result =
+        scenario_.StartCall(0, {MakeSet(keys[0], value_), MakeSet(keys[1], value_)});
     EXPECT_LT(IncrementUntilDone(small_key, {&result}), milliseconds(50));
   }
 }

@@ -25,7 +25,9 @@ struct RecordingHandler : Channel::Handler {
     if (!message.values.empty()) last_values = message.values;
     return true;
   }
-  void OnClose(Channel& /*channel*/, const absl::Status& reason) override { ADD_FAILURE() << reason; }
+  void OnClose(Channel& /*channel*/, const absl::Status& reason) override {
+    ADD_FAILURE() << reason;
+  }
 
   std::unique_ptr<Channel> channel;
   std::string names;
@@ -43,9 +45,13 @@ class BackgroundFramesTest : public LoopFixture {
   void SetUp() override {
     loop_ = EventLoop::Create({.use_in_process_connections = false}).value();
     const std::string address = "127.0.0.1:" + ReservePort();
-    listener_ = loop_->Listen(address, [this](auto connection) {
-      acceptor_.channel = std::make_unique<Channel>(*loop_, std::move(connection), Hello(), credentials_, acceptor_);
-    }).value();
+    listener_ = loop_
+                    ->Listen(address,
+                             [this](auto connection) {
+                               acceptor_.channel = std::make_unique<Channel>(
+                                   *loop_, std::move(connection), Hello(), credentials_, acceptor_);
+                             })
+                    .value();
     dialer_.channel = std::make_unique<Channel>(*loop_, address, Hello(), dialer_);
     ASSERT_TRUE(RunUntil([&] { return dialer_.channel->is_open(); }));
     dialer_.channel->Send(TestMessage{"."});
