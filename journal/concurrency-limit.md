@@ -64,3 +64,27 @@ see some.
 Clients whose clocks differ by more than about 100 ms do not drain together, so their base can rise by
 30% every 3-6 s of an overload. That was not measured. A failover that halves the capacity for more
 than about 3 s now leads to refusals; before, a load that had been normal was exempt for 10 s.
+
+## On real processes
+
+A shared machine with a load average of 50-70, so only large differences count.
+
+| Callers of `Update` on one key, 4 nodes, 5 s, one run each | 0.1.3: commits/s; p99 of reads of their other keys | Now, with this release's nodes |
+| --- | --- | --- |
+| 100 on one client | 2,602; 8 ms | 2,149; 10 ms |
+| 1,000 on one client | 106; 251 ms | 1,357; 37 ms (36 ms for unrelated keys) |
+| 1,000 on ten clients | 2,964; 540 ms | 1,290; 9 ms |
+
+Three nodes on one core (92,000 ops/s in a closed loop), offered 150,000 by 12 clients. Goodput in
+thousands for each second, with the same nodes for both clients:
+
+| Client | First run | Second run |
+| --- | --- | --- |
+| Before | 52, 68, 90, 89, 79, 66, 62 | 45, 64, 81, 83, 94, 84, 82 |
+| Now | 15, 25, 69, 74, 76, 64, 58 | 50, 5, 73, 89, 91, 71, 89 |
+
+The steady goodput is alike, and both recover within a second. The onset costs about one second more,
+because overload now needs a median of 310 ms instead of a mean of 50 ms. I kept that, since a false
+start after a failover would make trades late in normal operation. The client's CPU time for each
+operation, with both running at once, was 8.7-10.4 us against 8.3-9.2 at 128 concurrent operations, and
+7.5-7.9 against 7.3-8.1 at 2,048.
