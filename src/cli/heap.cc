@@ -12,6 +12,7 @@
 #include <memory>
 #include <new>
 
+#include "cluster/process.h"
 #include "common/byte_buffer.h"
 #include "runtime/huge_page_prefaulter.h"
 
@@ -88,6 +89,22 @@ void pairkv::EnableHugePages() {
   prefaulter = new HugePagePrefaulter();
 }
 
+size_t pairkv::MeasureProcessMemory(size_t min_resident_bytes) {
+  if (ReadOwnUsage().rss_bytes < min_resident_bytes) return 0;
+  constexpr size_t kCodeAndStackBytes = size_t{32} << 20U;
+  size_t byte_count = kCodeAndStackBytes;
+  const auto add_page = [](const mi_heap_t* /*heap*/, const mi_heap_area_t* area, void* /*block*/,
+                           size_t /*block_bytes*/, void* total) {
+    *static_cast<size_t*>(total) += area->reserved;
+    return true;
+  };
+  for (const mi_heap_t* heap : {mi_heap_get_default(), short_lived_heap}) {
+    if (heap != nullptr)
+      mi_heap_visit_blocks(heap, /*visit_all_blocks=*/false, add_page, &byte_count);
+  }
+  return byte_count;
+}
+
 void* operator new(size_t byte_count) {
   return FinishAllocation(mi_malloc(byte_count), byte_count);
 }
@@ -105,5 +122,6 @@ void operator delete[](void* block, size_t /*byte_count*/) noexcept { mi_free(bl
 #else
 
 void pairkv::EnableHugePages() {}
+size_t pairkv::MeasureProcessMemory(size_t /*min_resident_bytes*/) { return 0; }
 
 #endif  // PAIRKV_MIMALLOC

@@ -2,12 +2,17 @@
 #ifndef PAIRKV_CLI_HEAP_H_
 #define PAIRKV_CLI_HEAP_H_
 
+#include <cstddef>
+
 namespace pairkv {
 
 // Puts the later allocations of the calling thread in transparent huge pages, which another thread
 // touches first. Those never return to the system, so short-lived bytes get a heap of their own.
 // Call it once. It does nothing in a build with a sanitizer.
 void EnableHugePages();
+
+// A ProcessMemoryMeter for the calling thread's heap. Returns 0 under a sanitizer.
+size_t MeasureProcessMemory(size_t min_resident_bytes);
 
 }  // namespace pairkv
 

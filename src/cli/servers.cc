@@ -107,9 +107,8 @@ void ApplyMemoryLimit(const NodeFlags& flags, NodeOptions& node, RespOptions& re
     if (flags.max_memory_bytes != 0) return flags.max_memory_bytes;
     return ReadDefaultMemoryLimit(CountMachineNodes(map, flags.node.node, flags.node.host.empty()));
   };
-  // A limit below this does not bound the process, whose own size is a good part of it.
-  constexpr size_t kMinScaledLimitBytes = size_t{256} << 20U;
-  const size_t limit_bytes = std::max(node.get_memory_limit(ClusterMap()), kMinScaledLimitBytes);
+  node.measure_process_memory = MeasureProcessMemory;
+  const size_t limit_bytes = std::max(node.get_memory_limit(ClusterMap()), kMinProcessLimitBytes);
   // A restart holds one segment in memory, beside the data.
   node.log.max_segment_bytes = std::min(node.log.max_segment_bytes, limit_bytes / 16);
   if (!flags.has_resp_buffer_limit)

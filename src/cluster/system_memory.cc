@@ -80,7 +80,10 @@ size_t ReadDefaultMemoryLimit(size_t machine_node_count, const fs::path& root) {
   if (limit_bytes == machine_bytes) limit_bytes /= machine_node_count;
   for (const auto resource : {RLIMIT_AS, RLIMIT_DATA}) {
     if (rlimit limit{}; getrlimit(resource, &limit) == 0) {
-      limit_bytes = std::min<size_t>(limit_bytes, limit.rlim_cur);
+      // These limits also count untouched stacks, and the unused part of the allocator's segments.
+      constexpr size_t kUntouchedBytes = size_t{64} << 20U;
+      limit_bytes = std::min<size_t>(
+          limit_bytes, limit.rlim_cur - std::min<size_t>(kUntouchedBytes, limit.rlim_cur / 2));
     }
   }
   return limit_bytes;

@@ -286,7 +286,7 @@ class NodeImpl final : public Node,
   FatalCallback on_fatal_;
   ClusterMap map_;
   BucketTable buckets_{runtime_};
-  MemoryLimiter memory_{buckets_, map_, options_.node};
+  MemoryLimiter memory_{runtime_, buckets_, map_, options_.node, options_.measure_process_memory};
   int64_t node_count_ = 0;  // In `map_`, without removed nodes.
   std::unique_ptr<WriteAheadLog> log_;
   std::unique_ptr<ControlAgent> agent_;

@@ -10,10 +10,10 @@
 
 #include "common/disk_origin.h"
 #include "persistence/write_ahead_log.h"
-#include "policy/memory_budget.h"
 #include "policy/tuning.h"
 #include "protocol/client_messages.h"
 #include "protocol/credentials.h"
+#include "replication/memory_limiter.h"
 
 namespace pairkv {
 
@@ -33,6 +33,7 @@ struct NodeOptions {
   std::function<size_t(const ClusterMap& map)> get_memory_limit = [](const ClusterMap& /*map*/) {
     return kUnlimitedMemoryBytes;
   };
+  ProcessMemoryMeter measure_process_memory;  // Optional.
 };
 
 // One local copy of a bucket, for tests that compare copies directly.

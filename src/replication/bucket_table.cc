@@ -102,8 +102,9 @@ bool BucketTable::Replay(Bucket& bucket, std::string_view record) {
     }
     case LocalRecordType::kUndoRecords: {
       std::optional<std::vector<std::string>> records = DecodeUndoRecords(decoder.remaining());
-      if (records) bucket.undo_records = *std::move(records);
-      return records.has_value();
+      if (!records) return false;
+      bucket.undo_records = *std::move(records);
+      return true;
     }
     case LocalRecordType::kRollback:
       return RevertEntries(bucket, decoder.remaining());

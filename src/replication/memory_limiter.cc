@@ -5,9 +5,34 @@
 #include <string_view>
 
 namespace pairkv {
+namespace {
+
+// A measurement visits every page of the heap, so a larger process measures less often.
+constexpr Duration kMeterInterval = std::chrono::milliseconds(100);
+constexpr size_t kBytesPerMeterInterval = size_t{512} << 20U;
+
+}  // namespace
+
+MemoryLimiter::MemoryLimiter(Runtime& runtime, const BucketTable& buckets, const ClusterMap& map,
+                             NodeId node, ProcessMemoryMeter meter)
+    : buckets_(buckets),
+      map_(map),
+      node_(node),
+      meter_(std::move(meter)),
+      meter_timer_(runtime, [this] { MeasureOverhead(); }) {}
 
 void MemoryLimiter::SetLimit(size_t limit_bytes) {
   budget_ = MemoryBudget(limit_bytes);
+  MeasureOverhead();
+}
+
+void MemoryLimiter::MeasureOverhead() {
+  overhead_bytes_ = 0;
+  if (meter_ && budget_.limit_bytes() >= kMinProcessLimitBytes) {
+    const size_t process_bytes = meter_(budget_.GetCapacityBytes());
+    overhead_bytes_ = process_bytes - std::min(process_bytes, buckets_.memory_bytes());
+    meter_timer_.Start(kMeterInterval * (1 + budget_.limit_bytes() / kBytesPerMeterInterval));
+  }
   UpdateBudget();
 }
 
@@ -27,7 +52,8 @@ void MemoryLimiter::UpdateReserve() {
 }
 
 void MemoryLimiter::UpdateBudget() {
-  min_growth_limit_bytes_ = budget_.GetGrowthLimitBytes(shares_, /*current_share=*/0);
+  min_growth_limit_bytes_ =
+      overhead_bytes_ > 0 ? 0 : budget_.GetGrowthLimitBytes(shares_, /*current_share=*/0);
 }
 
 void MemoryLimiter::SetBackupLevel(NodeId backup, GrowthLevel level) {
@@ -36,6 +62,17 @@ void MemoryLimiter::SetBackupLevel(NodeId backup, GrowthLevel level) {
 }
 
 size_t MemoryLimiter::GetGrowthLimitBytes() const {
+  const size_t process_limit_bytes = budget_.GetReceiveLimitBytes();
+  return std::min(GetDataGrowthLimitBytes(),
+                  process_limit_bytes - std::min(overhead_bytes_, process_limit_bytes));
+}
+
+bool MemoryLimiter::HasProcessRoom(size_t byte_count) const {
+  return buckets_.memory_bytes() + overhead_bytes_ + byte_count <=
+         (budget_.GetReceiveLimitBytes() + budget_.limit_bytes()) / 2;
+}
+
+size_t MemoryLimiter::GetDataGrowthLimitBytes() const {
   const auto bucket_count = static_cast<double>(std::max<size_t>(map_.bucket_count(), 1));
   return budget_.GetGrowthLimitBytes(shares_,
                                      static_cast<double>(buckets_.copy_count()) / bucket_count);
@@ -44,10 +81,10 @@ size_t MemoryLimiter::GetGrowthLimitBytes() const {
 GrowthLevel MemoryLimiter::GetGrowthLevel() const {
   const size_t used_bytes = buckets_.memory_bytes();
   if (used_bytes <= min_growth_limit_bytes_) return GrowthLevel::kAll;
-  const size_t limit_bytes = GetGrowthLimitBytes();
-  if (used_bytes <= limit_bytes) return GrowthLevel::kAll;
-  return used_bytes <= budget_.GetTokenLimitBytes(limit_bytes) ? GrowthLevel::kOnlyTokens
-                                                               : GrowthLevel::kNone;
+  if (used_bytes <= GetGrowthLimitBytes()) return GrowthLevel::kAll;
+  const bool has_token_room =
+      used_bytes <= budget_.GetTokenLimitBytes(GetDataGrowthLimitBytes()) && HasProcessRoom(0);
+  return has_token_room ? GrowthLevel::kOnlyTokens : GrowthLevel::kNone;
 }
 
 GrowthErrors MemoryLimiter::GetGrowthErrors(const Bucket& bucket) const {
@@ -66,7 +103,8 @@ bool MemoryLimiter::CanBufferImage(size_t image_bytes) const {
 
 // Until it is in the log, an image is held both encoded and decoded.
 bool MemoryLimiter::HasRoomForImage(size_t image_bytes) const {
-  return buckets_.memory_bytes() + 2 * image_bytes <= budget_.GetReceiveLimitBytes();
+  return buckets_.memory_bytes() + 2 * image_bytes <= budget_.GetReceiveLimitBytes() &&
+         HasProcessRoom(2 * image_bytes);
 }
 
 }  // namespace pairkv

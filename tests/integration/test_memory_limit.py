@@ -1,5 +1,6 @@
 """Nodes whose operating system limit ends them if they grow past it."""
 
+import contextlib
 import itertools
 import subprocess
 
@@ -25,11 +26,11 @@ def list_batch_keys(batch):
     return [f"key:{batch}:{index}" for index in range(BATCH_SIZE)]
 
 
-def write_until_refused(client):
+def write_until_refused(client, value=VALUE):
     """Returns the number of stored batches."""
     for batch in itertools.count():
         try:
-            client.mset(dict.fromkeys(list_batch_keys(batch), VALUE))
+            client.mset(dict.fromkeys(list_batch_keys(batch), value))
         except redis.ResponseError as error:
             assert "memory limit" in str(error)
             return batch
@@ -65,6 +66,32 @@ def test_full_cluster_survives_a_failover_and_a_restart(start_cluster):
         assert client.delete(*list_batch_keys(batch)) == BATCH_SIZE
     assert client.mset(dict.fromkeys(list_batch_keys(0), VALUE))
     cluster.run("verify")
+
+
+def test_free_blocks_between_small_values_count_against_the_limit(start_cluster):
+    cluster = start_cluster(node_count=2)
+    for node in cluster.nodes:
+        cluster.run("cluster", "stop-node", node["id"])
+    start_limited_nodes(cluster)
+    client = cluster.connect()
+    batch_count = write_until_refused(client, VALUE[:2000])
+    for batch in range(batch_count):
+        client.delete(*list_batch_keys(batch)[BATCH_SIZE // 10 :])
+    # No page of the allocator is free, so larger values need new ones.
+    with pytest.raises(redis.ResponseError, match="memory limit"):
+        for batch in itertools.count(batch_count):
+            client.mset(dict.fromkeys(list_batch_keys(batch), VALUE))
+    assert count_keys(client, batch_count) == batch_count * (BATCH_SIZE // 10)
+
+    for batch in range(batch_count):
+        client.delete(*list_batch_keys(batch))
+
+    def is_write_accepted():
+        with contextlib.suppress(redis.ResponseError):
+            return client.mset(dict.fromkeys(list_batch_keys(0), VALUE))
+        return False
+
+    wait_until(is_write_accepted)
 
 
 def test_flag_sets_the_limit(start_cluster):

@@ -16,7 +16,9 @@ from transfer_load import run_transfers
 # The docs omit --dir. Like systemctl, the replacement returns before the node has registered.
 SHELL_FUNCTIONS = """
 pairkv() { "$PAIRKV" "$@" --dir "$CLUSTER"; }
-systemctl() { pairkv cluster stop-node "${2#*@}" && pairkv cluster start-node "${2#*@}" --timeout 0; }
+systemctl() {
+  pairkv cluster stop-node "${2#*@}" && pairkv cluster start-node "${2#*@}" --timeout 0
+}
 reload() { pairkv cluster reload; sleep 0.5; pairkv verify; }
 """
 
