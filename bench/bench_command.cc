@@ -112,6 +112,8 @@ void AddClientOptions(CLI::App& group, BenchOptions& options) {
   AddNumber(group, "--threads", options.thread_count, 1, 1024, "Threads in each load process");
   AddNumber(group, "--clients", options.client_count, 0, 1e6,
             "Client instances; at least one for each thread");
+  AddList(group, "--gateways", options.gateway_addresses,
+          "Send the run through these RESP ports, with tokens: HOST:PORT, comma-separated");
   AddNumber(group, "--timeout", options.timeout_seconds, 0.1, 3600, "Seconds for each call");
   group.add_option("--reservations", options.uses_reservations,
                    "Whether versioned trades take turns on a contended key");
@@ -200,6 +202,9 @@ void AddBenchCommand(CLI::App& app, int& exit_code) {
   command.get_option("--valkey")
       ->excludes(command.get_option("--dir"), command.get_option("--seeds"),
                  command.get_option("--history-file"));
+
+  command.get_option("--gateways")
+      ->excludes(command.get_option("--valkey"), command.get_option("--history-file"));
 
   const auto paths = std::make_shared<std::vector<std::string>>();
   CLI::App& merge = *command.add_subcommand("merge", "Combine result files into one report");

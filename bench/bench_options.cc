@@ -56,13 +56,14 @@ std::string DescribeLoad(const BenchOptions& options) {
   if (options.concurrency > 0)
     loop = fmt::format("closed loop of {} operations", options.concurrency);
   return fmt::format(
-      "{}, mix {:g}/{:g}/{:g}, skew {:g}, hot fraction {:g}{}, {} clients on {} threads, seed {}",
+      "{}, mix {:g}/{:g}/{:g}, skew {:g}, hot fraction {:g}{}, {} {}clients on {} threads, seed {}",
       loop, workload.read_weight, workload.write_weight, workload.trade_weight, workload.skew,
       workload.hot_fraction,
       workload.hot_trade_fraction ? fmt::format(" (trades {:g})", *workload.hot_trade_fraction)
                                   : "",
       std::max<uint64_t>(options.client_count, options.GetGlobalThreadCount()),
-      options.GetGlobalThreadCount(), options.seed);
+      options.gateway_addresses.empty() ? "" : "RESP ", options.GetGlobalThreadCount(),
+      options.seed);
 }
 
 }  // namespace pairkv::bench

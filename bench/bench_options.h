@@ -23,6 +23,8 @@ struct BenchOptions {
   // The connection options and `timeout_seconds` override the corresponding fields.
   ClientCoreOptions client{.connect_eagerly = true};
   bool uses_reservations = true;
+  // If not empty, the run uses RESP. The clients are divided among these addresses.
+  std::vector<std::string> gateway_addresses;
   ValkeyOptions valkey;
   std::vector<int> server_pids;
 

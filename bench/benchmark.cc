@@ -4,9 +4,11 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "absl/strings/str_cat.h"
 #include "bench/data_set.h"
+#include "bench/gateway_backend.h"
 #include "bench/pairkv_backend.h"
 #include "bench/run_phase.h"
 #include "bench/run_registry.h"
@@ -42,11 +44,23 @@ absl::StatusOr<std::unique_ptr<WorkerPool>> ConnectWorkers(const BenchOptions& o
   // The clients of a thread share a map, or 1,000 of them would take gigabytes.
   std::vector<ClientCoreOptions> thread_options(options.thread_count, client_options);
   for (ClientCoreOptions& item : thread_options) item.shared_map = CreateSharedMap();
+  // Only the back ends own these, because a client must be destroyed on its own thread.
+  std::vector<std::weak_ptr<Backend>> shared_clients(options.thread_count);
+  std::atomic<size_t> gateway_index = options.process_index;
+  const auto create_backend = [&](Worker& worker) {
+    const auto create_client = [&] {
+      return CreatePairkvBackend(*worker.loop, thread_options[worker.index],
+                                 options.uses_reservations);
+    };
+    const std::vector<std::string>& addresses = options.gateway_addresses;
+    if (addresses.empty()) return create_client();
+    std::shared_ptr<Backend> native = shared_clients[worker.index].lock();
+    if (native == nullptr) shared_clients[worker.index] = native = create_client();
+    return CreateGatewayBackend(*worker.loop, addresses[gateway_index++ % addresses.size()],
+                                settings.password, std::move(native));
+  };
   return WorkerPool::Create(options.thread_count, client_count, {.tls = settings.tls},
-                            [&](Worker& worker) {
-                              return CreatePairkvBackend(*worker.loop, thread_options[worker.index],
-                                                         options.uses_reservations);
-                            });
+                            create_backend);
 }
 
 DataSetParts DivideDataSet(const BenchOptions& options, WorkerPool& pool) {

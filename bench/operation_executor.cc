@@ -29,9 +29,10 @@ struct OperationExecutor::Task {
   };
 
   struct VersionedTrade {
-    OptimisticUpdate update;
+    UpdateLoop loop;
     std::array<Operation, kMaxTradeKeyCount> writes;  // Without a key until they are computed.
     size_t pending_read_count = 0;
+    size_t changed_index = 0;  // Of the key whose check failed last.
   };
 
   KeyId GetKey(size_t index) const { return planned.transfers[index].key; }
@@ -48,8 +49,7 @@ struct OperationExecutor::Task {
   Backend* backend = nullptr;
   PlannedOperation planned;
   DoneCallback done;
-  Time deadline{};
-  Outcome outcome = Outcome::kCommitted;  // Of the reads, and then of the latest transaction.
+  Outcome outcome = Outcome::kCommitted;  // Of the latest transaction.
   uint32_t retry_count = 0;
   ResultHandler handler = nullptr;  // Of the latest transaction.
   size_t operation_count = 0;
@@ -82,7 +82,6 @@ void OperationExecutor::Execute(Backend& backend, PlannedOperation planned, Done
   task->backend = &backend;
   task->planned = std::move(planned);
   task->done = std::move(done);
-  task->deadline = runtime_.GetTime() + timeout_;
   if (task->planned.kind == OperationKind::kRead) {
     SendRead(task);
   } else if (task->planned.kind == OperationKind::kWrite) {
@@ -116,49 +115,55 @@ void OperationExecutor::StartVersionedTrade(Task* task) {
     keys[index] = format_.keys().FormatKey(task->GetKey(index));
   }
   task->trade = std::make_unique<Task::VersionedTrade>(
-      Task::VersionedTrade{OptimisticUpdate(std::move(keys))});
-  for (size_t index = 0; index < task->key_count(); ++index) SendTradeRead(task, index);
+      Task::VersionedTrade{UpdateLoop(std::move(keys), "", runtime_.GetTime(), timeout_)});
+  ContinueVersionedTrade(task);
 }
 
-// The read is no promise by itself. The history has the commit's check of its version.
-void OperationExecutor::SendTradeRead(Task* task, size_t index) {
-  ++task->trade->pending_read_count;
-  task->keys[index].min_version = 0;
-  task->backend->ExecuteWithOptions(
-      task->trade->update.BuildRead(index),
-      [task, index](Result result) { task->executor->HandleTradeRead(task, index, result); });
-}
-
-void OperationExecutor::HandleTradeRead(Task* task, size_t index, Result& result) {
+void OperationExecutor::ContinueVersionedTrade(Task* task) {
   Task::VersionedTrade& trade = *task->trade;
-  if (const Outcome outcome = AcceptRead(*task, index, result); outcome != Outcome::kCommitted) {
-    task->outcome = outcome;
-  } else {
-    trade.update.RecordRead(index, std::move(result.results.front()));
-    trade.writes[index].key.clear();
+  UpdateLoop::Calls calls =
+      trade.loop.BuildCalls([this, task](const std::vector<OperationResult>& /*values*/,
+                                         Transaction& changes) { AddTradeWrites(*task, changes); },
+                            runtime_.GetTime());
+  if (calls.empty()) return task->Finish(trade.loop.TakeResult().outcome);
+  if (!calls.front().options.is_checked_later) {
+    return SendTransaction(task, std::move(calls.front()),
+                           &OperationExecutor::HandleVersionedResult);
   }
-  if (--trade.pending_read_count > 0) return;
-  if (task->outcome == Outcome::kCommitted) return SendVersionedTrade(task);
-  task->Finish(task->outcome);
+  // A read is no promise by itself. The history has the commit's check of its version.
+  trade.pending_read_count = calls.size();
+  for (size_t index = 0; index < calls.size(); ++index) {
+    task->backend->ExecuteWithOptions(std::move(calls[index]), [task, index](Result result) {
+      task->executor->HandleTradeRead(task, index, std::move(result));
+    });
+  }
 }
 
-void OperationExecutor::SendVersionedTrade(Task* task) {
-  std::vector<Operation> changes;
-  changes.reserve(task->key_count());
-  for (size_t index = 0; index < task->key_count(); ++index) {
-    Task::KeyState& state = task->keys[index];
-    Operation& write = task->trade->writes[index];
+void OperationExecutor::HandleTradeRead(Task* task, size_t call_index, Result result) {
+  Task::VersionedTrade& trade = *task->trade;
+  const size_t index = task->retry_count == 0 ? call_index : trade.changed_index;
+  task->keys[index].min_version = 0;
+  if (const Outcome outcome = AcceptRead(*task, index, result); outcome != Outcome::kCommitted) {
+    result = {outcome};
+  }
+  trade.loop.RecordResult(call_index, std::move(result));
+  if (--trade.pending_read_count == 0) ContinueVersionedTrade(task);
+}
+
+// The holdings were parsed when their values were checked.
+void OperationExecutor::AddTradeWrites(Task& task, Transaction& changes) {
+  for (size_t index = 0; index < task.key_count(); ++index) {
+    Task::KeyState& state = task.keys[index];
+    Operation& write = task.trade->writes[index];
     // As in an application, a retry writes the same value to a key that it has not read again.
     if (write.key.empty()) {
-      state.written_holding = {state.read_holding.balance + task->planned.transfers[index].amount,
+      state.written_holding = {state.read_holding.balance + task.planned.transfers[index].amount,
                                state.read_holding.trade_count + 1, next_write_id_++};
-      write = format_.BuildWrite(task->GetKey(index), state.written_holding);
+      write = format_.BuildWrite(task.GetKey(index), state.written_holding);
     }
-    state.write_index = index;
-    changes.push_back(write);
+    state.write_index = task.key_count() + index;
+    changes.Set(write.key, write.value);
   }
-  SendTransaction(task, task->trade->update.BuildCommit(std::move(changes)),
-                  &OperationExecutor::HandleVersionedResult);
 }
 
 void OperationExecutor::SendGuardedTrade(Task* task) {
@@ -198,9 +203,8 @@ void OperationExecutor::HandleWriteResult(Task* task, Result& result) {
 }
 
 void OperationExecutor::HandleVersionedResult(Task* task, Result& result) {
-  if (task->outcome == Outcome::kInvalid) return task->Finish(task->outcome);
-  if (const auto index = task->trade->update.RecordCommit(result)) {
-    return RetryVersionedTrade(task, *index);
+  if (task->outcome == Outcome::kCheckFailed && result.failed_index < task->key_count()) {
+    return RetryVersionedTrade(task, std::move(result));
   }
   if (task->outcome == Outcome::kCheckFailed) {
     checker_.ReportViolation(task->GetKey(0), "a write of a trade failed a check");
@@ -229,29 +233,30 @@ void OperationExecutor::HandleGuardedResult(Task* task, Result& result) {
   HandleWriteResult(task, result);
 }
 
-void OperationExecutor::RetryVersionedTrade(Task* task, size_t index) {
-  OperationResult current = task->trade->update.values()[index];
-  current.version = task->trade->update.GetCheckedVersion(index);
+void OperationExecutor::RetryVersionedTrade(Task* task, Result result) {
+  const size_t index = result.failed_index;
+  task->trade->changed_index = index;
   task->trade->writes[index].key.clear();
-  if (current.version == task->keys[index].read_version) {
+  if (result.current.version == task->keys[index].read_version) {
     checker_.ReportViolation(task->GetKey(0),
                              fmt::format("operation {} of a trade failed without cause", index));
-    task->Finish(Outcome::kInvalid);
-  } else if (!AcceptValue(*task, index, current)) {
-    task->Finish(Outcome::kInvalid);
-  } else if (runtime_.GetTime() >= task->deadline) {
-    task->Finish(Outcome::kCheckFailed);
-  } else if (++task->retry_count <= kImmediateRetryCount || task->backend->HasReservations()) {
-    SendVersionedTrade(task);
-  } else {
-    const uint32_t doubling_count =
-        std::min(task->retry_count - kImmediateRetryCount - 1, kMaxBackoffDoublingCount);
-    const uint64_t max_delay_us = static_cast<uint64_t>(kInitialBackoff.count()) << doubling_count;
-    task->outcome = Outcome::kCommitted;
-    // The value from the failed check is stale after the delay.
-    runtime_.Schedule(Duration(runtime_.GenerateRandom() % max_delay_us),
-                      [this, task, index] { SendTradeRead(task, index); });
+    return task->Finish(Outcome::kInvalid);
   }
+  // UpdateLoop reads a key again if its value is empty.
+  const bool lacks_value = result.current.found && result.current.value.empty();
+  if (!lacks_value && !AcceptValue(*task, index, result.current)) {
+    return task->Finish(Outcome::kInvalid);
+  }
+  const bool is_immediate =
+      ++task->retry_count <= kImmediateRetryCount || task->backend->HasReservations();
+  if (!is_immediate) result.current.value.clear();  // It would be stale after the delay.
+  task->trade->loop.RecordResult(0, std::move(result));
+  if (is_immediate) return ContinueVersionedTrade(task);
+  const uint32_t doubling_count =
+      std::min(task->retry_count - kImmediateRetryCount - 1, kMaxBackoffDoublingCount);
+  const uint64_t max_delay_us = static_cast<uint64_t>(kInitialBackoff.count()) << doubling_count;
+  runtime_.Schedule(Duration(runtime_.GenerateRandom() % max_delay_us),
+                    [this, task] { ContinueVersionedTrade(task); });
 }
 
 Outcome OperationExecutor::AcceptRead(Task& task, size_t index, const Result& result) {

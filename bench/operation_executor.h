@@ -38,17 +38,17 @@ class OperationExecutor {
   void SendWrite(Task* task);
   void SendGuardedTrade(Task* task);
   void StartVersionedTrade(Task* task);
-  // Reads the key of transfer `index`. The last outstanding read finishes or commits the task.
-  void SendTradeRead(Task* task, size_t index);
-  void SendVersionedTrade(Task* task);
+  // Sends the next reads or the commit of the task's UpdateLoop, or finishes the task.
+  void ContinueVersionedTrade(Task* task);
+  void AddTradeWrites(Task& task, Transaction& changes);
   void SendTransaction(Task* task, CallRequest request, ResultHandler handler);
 
-  void HandleTradeRead(Task* task, size_t index, Result& result);
+  void HandleTradeRead(Task* task, size_t call_index, Result result);
   void HandleWriteResult(Task* task, Result& result);
   void HandleVersionedResult(Task* task, Result& result);
   void HandleGuardedResult(Task* task, Result& result);
-  // The key of transfer `index` has changed, and the task's update has its new value.
-  void RetryVersionedTrade(Task* task, size_t index);
+  // `result` is a failed version check.
+  void RetryVersionedTrade(Task* task, Result result);
   // Checks the `result` of a read and stores its holding in `task`. Returns the read's outcome.
   Outcome AcceptRead(Task& task, size_t index, const Result& result);
   // The same for one value. Returns false if it is invalid.

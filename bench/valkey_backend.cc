@@ -8,8 +8,8 @@
 
 #include "absl/container/inlined_vector.h"
 #include "bench/key_space.h"
+#include "bench/resp_pipeline.h"
 #include "bench/task_queue.h"
-#include "bench/valkey_pipeline.h"
 #include "common/check.h"
 
 namespace pairkv::bench {
@@ -102,10 +102,10 @@ class ValkeyBackend final : public Backend {
   ValkeyBackend(Runtime& runtime, const ValkeyOptions& options) : runtime_(runtime) {
     for (const std::string& address : options.addresses) {
       Shard& shard = shards_.emplace_back();
-      shard.main = std::make_unique<ValkeyPipeline>(runtime, address,
-                                                    options.mode != ValkeyMode::kAsynchronous);
+      shard.main = std::make_unique<RespPipeline>(runtime, "Valkey", address,
+                                                  options.mode != ValkeyMode::kAsynchronous);
       if (options.mode == ValkeyMode::kSyncedWrites) {
-        shard.reads = std::make_unique<ValkeyPipeline>(runtime, address, false);
+        shard.reads = std::make_unique<RespPipeline>(runtime, "Valkey", address, false);
       }
     }
   }
@@ -146,8 +146,8 @@ class ValkeyBackend final : public Backend {
 
  private:
   struct Shard {
-    std::unique_ptr<ValkeyPipeline> main;
-    std::unique_ptr<ValkeyPipeline> reads;  // Null if reads use `main`.
+    std::unique_ptr<RespPipeline> main;
+    std::unique_ptr<RespPipeline> reads;  // Null if reads use `main`.
   };
 
   // Also tries WAITAOF, so that a server without it or without a replica is reported at once.
@@ -173,7 +173,7 @@ class ValkeyBackend final : public Backend {
     call->operation_count = operations.size();
     call->done = std::move(done);
     const bool is_write = IsWrite(operations.front().code);
-    ValkeyPipeline& pipeline = !is_write && shard.reads ? *shard.reads : *shard.main;
+    RespPipeline& pipeline = !is_write && shard.reads ? *shard.reads : *shard.main;
     for (const Operation& operation : operations) {
       pipeline.Send(BuildCommand(operation), is_write, [call](resp::Value& reply) {
         if (reply.type == Type::kError) call->result.outcome = Outcome::kUnknown;

@@ -45,6 +45,27 @@ def test_one_key_in_every_trade_conserves_assets(shared_cluster, style):
     assert report["run"]["latency"]["hot_trades"]["count"] > 0
 
 
+@pytest.mark.parametrize("style", ["versioned", "guarded"])
+def test_main_job_passes_through_gateways(shared_cluster, start_gateway, style):
+    ports = [start_gateway(shared_cluster, "--require-tokens") for _ in range(2)]
+    report = shared_cluster.run_json(
+        *("bench", *SMALL_DATA_SET, "--concurrency", 16, "--duration", 1, "--warm-up", 0),
+        *("--clients", 4, "--hot-keys", 2, "--hot-fraction", 0.2, "--trade-style", style),
+        *("--gateways", ",".join(f"{LOOPBACK}:{port}" for port in ports)),
+    )
+    assert report["ok"]
+    assert report["audit"]["key_count"] == KEY_COUNT - 98
+    assert all(row["count"] > 0 for row in report["run"]["latency"].values())
+    assert report["run"]["outcomes"]["committed"] > 100
+    assert (report["run"]["trade_retry_count"] > 0) == (style == "versioned")
+
+
+def test_unreachable_gateway_is_an_error(shared_cluster, base_port):
+    result = shared_cluster.run("bench", "--gateways", f"{LOOPBACK}:{base_port}", check=False)
+    assert result.returncode == 1
+    assert f"gateway at {LOOPBACK}:{base_port}" in result.stderr
+
+
 def test_audit_fails_after_another_client_creates_coins(shared_cluster):
     arguments = ["bench", *SMALL_DATA_SET, "--trade-style", "guarded", "--phase"]
     shared_cluster.run(*arguments, "load")

@@ -1,6 +1,6 @@
-#include "bench/valkey_pipeline.h"
+#include "bench/resp_pipeline.h"
 
-#include "absl/strings/str_cat.h"
+#include <fmt/core.h>
 
 namespace pairkv::bench {
 namespace {
@@ -9,8 +9,9 @@ constexpr Duration kStallTimeout = std::chrono::seconds(10);
 
 }  // namespace
 
-ValkeyPipeline::ValkeyPipeline(Runtime& runtime, const std::string& address, bool is_synced)
-    : address_(address),
+RespPipeline::RespPipeline(Runtime& runtime, std::string_view server_name,
+                           const std::string& address, bool is_synced)
+    : description_(fmt::format("{} at {}", server_name, address)),
       is_synced_(is_synced),
       connection_(runtime.Connect(address)),
       batch_timer_(runtime, [this] { connection_ ? SendBatch() : FailCommands(); }),
@@ -19,8 +20,8 @@ ValkeyPipeline::ValkeyPipeline(Runtime& runtime, const std::string& address, boo
   progress_timer_.Start(kStallTimeout);
 }
 
-void ValkeyPipeline::Send(absl::Span<const std::string_view> command, bool is_write,
-                          ReplyCallback done) {
+void RespPipeline::Send(absl::Span<const std::string_view> command, bool is_write,
+                        ReplyCallback done) {
   commands_.push_back({std::move(done), is_write});
   if (!connection_) {
     batch_timer_.Start(Duration(0));
@@ -34,7 +35,7 @@ void ValkeyPipeline::Send(absl::Span<const std::string_view> command, bool is_wr
   }
 }
 
-void ValkeyPipeline::SendBatch() {
+void RespPipeline::SendBatch() {
   if (sent_count_ > 0 || is_waiting_for_sync_ || batch_.empty()) return;
   is_waiting_for_sync_ = std::exchange(has_batch_write_, false);
   connection_->GetOutput().Append(batch_.view());
@@ -45,7 +46,7 @@ void ValkeyPipeline::SendBatch() {
 
 // Redis before 7.2 lacks WAITAOF. With `appendfsync always`, a server syncs before it sends any
 // output, a replica's acknowledgement included, so WAIT is the closest equivalent.
-void ValkeyPipeline::SendWait() {
+void RespPipeline::SendWait() {
   if (has_waitaof_) {
     resp::EncodeCommand({"WAITAOF", "1", "1", "0"}, connection_->GetOutput());
   } else {
@@ -53,7 +54,7 @@ void ValkeyPipeline::SendWait() {
   }
 }
 
-size_t ValkeyPipeline::OnData(std::string_view input) {
+size_t RespPipeline::OnData(std::string_view input) {
   has_progressed_ = true;
   size_t offset = 0;
   while (offset < input.size()) {
@@ -71,7 +72,7 @@ size_t ValkeyPipeline::OnData(std::string_view input) {
   return offset;
 }
 
-void ValkeyPipeline::HandleReply(resp::Value& reply) {
+void RespPipeline::HandleReply(resp::Value& reply) {
   if (sent_count_ == 0) {
     if (has_waitaof_ && reply.text.starts_with("ERR unknown command")) {
       has_waitaof_ = false;
@@ -92,7 +93,7 @@ void ValkeyPipeline::HandleReply(resp::Value& reply) {
   }
 }
 
-void ValkeyPipeline::ConfirmWrites(const resp::Value& reply) {
+void RespPipeline::ConfirmWrites(const resp::Value& reply) {
   is_waiting_for_sync_ = false;
   const bool is_confirmed = !has_waitaof_
                                 ? reply.integer > 0
@@ -108,7 +109,7 @@ void ValkeyPipeline::ConfirmWrites(const resp::Value& reply) {
   unconfirmed_writes_.clear();
 }
 
-void ValkeyPipeline::CheckProgress() {
+void RespPipeline::CheckProgress() {
   const bool is_idle = sent_count_ == 0 && !is_waiting_for_sync_;
   if (!std::exchange(has_progressed_, is_idle) && !is_idle) {
     OnClosed(absl::DeadlineExceededError("no reply for 10 s"));
@@ -117,14 +118,15 @@ void ValkeyPipeline::CheckProgress() {
   }
 }
 
-void ValkeyPipeline::OnClosed(const absl::Status& reason) {
-  error_ = absl::StrCat("Valkey at ", address_, ": ", reason.message());
+void RespPipeline::OnClosed(const absl::Status& reason) {
+  error_ =
+      fmt::format("{} from {}: {}", kConnectionError, description_, std::string(reason.message()));
   connection_.reset();
   progress_timer_.Stop();
   FailCommands();
 }
 
-void ValkeyPipeline::FailCommands() {
+void RespPipeline::FailCommands() {
   resp::Value reply{.type = resp::Value::Type::kError, .text = error_};
   ConfirmWrites(reply);
   for (Command& command : std::exchange(commands_, {})) command.done(reply);

@@ -1,6 +1,6 @@
-// One pipelined connection to a Valkey server. It does not reconnect.
-#ifndef PAIRKV_BENCH_VALKEY_PIPELINE_H_
-#define PAIRKV_BENCH_VALKEY_PIPELINE_H_
+// One pipelined connection to a Valkey server or a gateway. It does not reconnect.
+#ifndef PAIRKV_BENCH_RESP_PIPELINE_H_
+#define PAIRKV_BENCH_RESP_PIPELINE_H_
 
 #include <deque>
 #include <memory>
@@ -12,16 +12,23 @@
 
 namespace pairkv::bench {
 
-class ValkeyPipeline final : private Connection::Handler {
+class RespPipeline final : private Connection::Handler {
  public:
   // Receives an error reply if the connection fails, or if WAITAOF does not confirm both copies.
   using ReplyCallback = absl::AnyInvocable<void(resp::Value&)>;
 
+  // The first word of the error reply after a failure of the connection.
+  static constexpr std::string_view kConnectionError = "DISCONNECTED";
+
+  // `server_name` is for error messages.
   // With `is_synced`, commands accumulate while a batch is in flight. WAITAOF blocks a connection,
   // so sending them earlier would only split them into more batches, each with its own sync.
-  ValkeyPipeline(Runtime& runtime, const std::string& address, bool is_synced);
+  RespPipeline(Runtime& runtime, std::string_view server_name, const std::string& address,
+               bool is_synced);
 
   void Send(absl::Span<const std::string_view> command, bool is_write, ReplyCallback done);
+  // Returns true if the connection is open, and no command awaits a reply.
+  bool IsIdle() const { return connection_ != nullptr && commands_.empty(); }
 
  private:
   struct Command {
@@ -40,7 +47,7 @@ class ValkeyPipeline final : private Connection::Handler {
   void CheckProgress();
   void FailCommands();
 
-  std::string address_;
+  std::string description_;
   bool is_synced_;
   std::unique_ptr<Connection> connection_;  // Null after a failure.
   std::string error_;
@@ -58,4 +65,4 @@ class ValkeyPipeline final : private Connection::Handler {
 
 }  // namespace pairkv::bench
 
-#endif  // PAIRKV_BENCH_VALKEY_PIPELINE_H_
+#endif  // PAIRKV_BENCH_RESP_PIPELINE_H_
