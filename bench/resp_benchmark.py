@@ -156,6 +156,15 @@ def run_trade(mode: str, connection: redis.Connection, generator: random.Random)
     return int(exchange_commands(connection, ("MULTI",), *commands, ("EXEC",))[-1] is not None)
 
 
+def retry_hot_trade(connection: redis.Connection, generator: random.Random) -> int:
+    """Repeat one trade on the hot key until it commits or RUN_SECONDS have passed."""
+    seed, deadline = generator.random(), time.monotonic() + RUN_SECONDS
+    while time.monotonic() < deadline:
+        if run_trade("hot watch", connection, random.Random(seed)):
+            return 1
+    return 0
+
+
 def run_skewed_pipeline(
     read_share: float, connection: redis.Connection, generator: random.Random
 ) -> int:
@@ -285,6 +294,7 @@ WORKLOADS: dict[str, Callable[[str], float]] = {
     "mset of 10 in 20 keys, 48 x 1": partial(run_clients, 48, run_contended_mset),
     "spread mset of 10 in 20 keys, 48 x 1": partial(run_clients, 48, run_contended_mset),
     "spread trade, hot watch": partial(run_clients, TRADER_COUNT, partial(run_trade, "hot watch")),
+    "spread trade, retried watch": partial(run_clients, TRADER_COUNT, retry_hot_trade),
     "multi pipe, 8, 5% hot": partial(run_pipes, partial(build_transfer, 0.05), 8, 1_000),
     "multi pipe, 8, all hot": partial(run_pipes, partial(build_transfer, 1.0), 8, 1_000),
     **{

@@ -70,11 +70,17 @@ Ticket RetryScheduler::ClaimReservation(const Caller& caller, const Bucket& home
     if (ticket == 0) continue;
     Entry& entry = entries_.at(ticket);
     const Attempt& holder = *entry.attempt;
-    if (holder.state() == AttemptState::kAwaitingRetry &&
-        holder.home == BucketEpoch{home.id, home.primary_epoch} &&
+    if (holder.state() != AttemptState::kAwaitingRetry ||
+        holder.home != BucketEpoch{home.id, home.primary_epoch}) {
+      continue;
+    }
+    const bool is_current = IsCurrent(check, home);
+    const bool is_retry =
         holder.caller.client_id == caller.client_id &&
-        (entry.reported_version == static_cast<uint64_t>(check.number) || IsCurrent(check, home)) &&
-        HaveSameLeadingChecks(*holder.transaction, transaction)) {
+        (entry.reported_version == static_cast<uint64_t>(check.number) || is_current) &&
+        HaveSameLeadingChecks(*holder.transaction, transaction);
+    // A WATCH caller has not promised to retry, so the key goes to the first one that is current.
+    if (is_retry || (is_current && (check.flags & kRetryRereadsKeys) != 0 && RereadsKeys(holder))) {
       entry = {&holder, index};
       table_.RecordRetry(ticket, context_.GetTime());
       return ticket;

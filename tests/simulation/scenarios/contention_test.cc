@@ -184,6 +184,15 @@ TEST_F(HotKeyScenario, CallerThatReadsAgainMeetsNoLockAndKeepsItsReservation) {
   scenario_.FinishAndCheck();
 }
 
+TEST_F(HotKeyScenario, WatchThatIsNotRetriedDoesNotDelayACurrentOne) {
+  const CallOptions watching{.retries_failed_check = true, .rereads_keys = true};
+  ASSERT_EQ(scenario_.Execute(0, MakeTrade(0, keys_[1]), watching).outcome, Outcome::kCheckFailed);
+  const uint64_t version = scenario_.Execute(1, {MakeGet(bank_)}).results.at(0).version;
+  EXPECT_TRUE(scenario_.Execute(1, MakeTrade(version, keys_[2]), watching).is_committed());
+  EXPECT_EQ(GetCounter("reservations_unused"), 0);
+  scenario_.FinishAndCheck();
+}
+
 // The primary of `key` has an uncommitted write of it, which the returned update has read.
 OptimisticUpdate ReadUncommittedValue(Scenario& scenario, const std::string& key) {
   scenario.Write(key, "first");
