@@ -6,30 +6,15 @@
 #include <algorithm>
 #include <tuple>
 
+#include "controller/route_transitions.h"
+
 namespace pairkv {
 namespace {
 
-using namespace std::chrono_literals;
-
-// Both double with each consecutive attempt.
-constexpr Duration kCopyTimeout = 4s;
-constexpr Duration kBrokenEpochDelay = 20ms;
 constexpr uint32_t kMaxBackoffExponent = 4;
-// The first placement does without a minority of the initial nodes after this long.
-constexpr Duration kArrivalTimeout = 10s;
-// A failover blocks new planned moves for at most this long.
-constexpr Duration kFailoverPriorityDuration = 2s;
-// So does a bucket that waits for a node, because the whole cluster may be starting.
-constexpr Duration kRestartGracePeriod = 10s;
 
 Duration ApplyBackoff(Duration duration, uint32_t attempt_count) {
   return duration * (1U << std::min(std::max(attempt_count, 1U) - 1, kMaxBackoffExponent));
-}
-
-Route RemoveMove(Route route) {
-  route.move_source = kNoNode;
-  route.move_target = {};
-  return route;
 }
 
 }  // namespace
@@ -99,7 +84,7 @@ void Planner::Plan(const ClusterView& view, Time now) {
   if (std::exchange(arrived_count_, arrived_count) != arrived_count) last_arrival_time_ = now;
   const bool has_enough_nodes = arrived_count >= options_.initial_node_count ||
                                 (2 * arrived_count > options_.initial_node_count &&
-                                 now - last_arrival_time_ >= kArrivalTimeout);
+                                 now - last_arrival_time_ >= options_.tuning.start_up_timeout);
   const Pass pass{view, now, has_enough_nodes || state_.map().GetRoute(0).epoch > 0,
                   options_.partner_count != 0 ? options_.partner_count
                                               : GetDefaultPartnerCount(state_.format())};
@@ -159,9 +144,9 @@ bool Planner::ReconcileBucket(const Pass& pass, BucketId bucket, Progress& progr
   const bool has_timed_out = is_copying && HasTimedOut(pass, route, progress);
   const bool has_lost_source = !route.is_active && !FindCurrentSource(route, view);
   const bool is_broken =
-      progress.is_broken &&
-      (route.is_active ||
-       pass.now - *progress.start_time >= ApplyBackoff(kBrokenEpochDelay, progress.attempt_count));
+      progress.is_broken && (route.is_active || pass.now - *progress.start_time >=
+                                                    ApplyBackoff(options_.tuning.broken_epoch_delay,
+                                                                 progress.attempt_count));
   if (has_timed_out || is_broken || has_lost_source || !view.HasLiveMembers(route) ||
       view.IsLinkCut(route.primary.node, route.backup.node)) {
     if (RepairBucket(pass, route, has_timed_out, progress)) return false;
@@ -193,7 +178,7 @@ bool Planner::HasTimedOut(const Pass& pass, const Route& route, const Progress& 
   const NodeId source = HasMove(route)    ? route.move_source
                         : route.is_active ? route.primary.node
                                           : route.source().node;
-  const Duration timeout = ApplyBackoff(kCopyTimeout, progress.attempt_count);
+  const Duration timeout = ApplyBackoff(options_.tuning.copy_timeout, progress.attempt_count);
   const Duration age = pass.now - *progress.start_time;
   // The image for a log-only backup may wait behind all others of its source.
   const bool may_wait = route.is_active && !HasMove(route);
@@ -235,8 +220,8 @@ bool Planner::RepairBucket(const Pass& pass, const Route& route, bool has_timed_
                (!view.IsLinkCut(source.node, node) && !(has_timed_out && node == old_target));
       });
       if (!target) continue;
-      // The source is the primary because it can order its copies by the waiting requests. After
-      // a restart of both holders, keeping their roles keeps the primaries balanced.
+      // The source is the primary, so that the target may be log-only. After a restart of both
+      // holders, keeping their roles keeps the primaries balanced.
       const bool keeps_roles =
           *target == route.first_holder.node && view.GetMember(source.node) != route.second_holder;
       if (has_timed_out) counters_.Increment("controller_copy_timeouts");
@@ -344,11 +329,12 @@ void Planner::Rebalance(const Pass& pass) {
       rebalancer.ReserveSlots(route.move_source, route.move_target.node);
     } else if ((!route.is_active || route.has_log_only_holder()) &&
                pass.view.HasLiveMembers(route)) {
-      if (!progress.is_planned && pass.now - *progress.start_time < kFailoverPriorityDuration) {
+      if (!progress.is_planned &&
+          pass.now - *progress.start_time < options_.tuning.failover_priority_duration) {
         return;
       }
       rebalancer.ReserveSlots(route.primary.node, route.backup.node);
-    } else if (pass.now - *progress.start_time < kRestartGracePeriod &&
+    } else if (pass.now - *progress.start_time < options_.tuning.start_up_timeout &&
                !pass.view.HasLiveMembers(route)) {
       return;
     }
@@ -381,9 +367,7 @@ void Planner::StartMove(const Pass& pass, const Move& move, Progress& progress) 
   route.move_source = move.source;
   route.move_target = pass.view.GetMember(move.target);
   SetRoute(route);
-  progress = {.start_time = pass.now,
-              .attempt_count = 2,
-              .has_image = progress.has_image};  // A move has a lower priority.
+  progress = {.start_time = pass.now, .attempt_count = 2};  // A move has a lower priority.
 }
 
 void Planner::CancelMove(Route route, Progress& progress) {
@@ -392,7 +376,7 @@ void Planner::CancelMove(Route route, Progress& progress) {
   progress = {.attempt_count = 2, .is_broken = progress.is_broken};
 }
 
-void Planner::StartEpoch(const Pass& pass, Route route, Source source, NodeId target,
+void Planner::StartEpoch(const Pass& pass, const Route& route, Source source, NodeId target,
                          NodeId primary, Progress& progress) {
   progress = {.start_time = pass.now,
               .attempt_count =
@@ -402,29 +386,8 @@ void Planner::StartEpoch(const Pass& pass, Route route, Source source, NodeId ta
       route.IsHolder(target) ? !route.has_log_only_holder() : target == route.move_target.node;
   if (pass.view.PrefersAsPrimary(source.node, target)) primary = source.node;
   if (pass.view.PrefersAsPrimary(target, source.node) && has_target_copy) primary = target;
-  if (source.origin == Origin::kForced) {
-    // Without its base, a log-only holder must never be chosen as a source.
-    if (route.has_log_only_holder()) route.second_holder = route.first_holder;
-    route = route.RemoveBase();
-  }
-  // The first epoch of a failover saves the wait for its activation. See journal/early-epochs.md.
-  if (state_.format().active_version >= kVersion3FormatVersion && route.is_active &&
-      !route.has_log_only_holder() && source.origin == Origin::kHolder && primary == source.node &&
-      !route.NeedsCopyOf(target) && target != route.move_target.node &&
-      (route.primary == pass.view.GetMember(primary) ||
-       route.backup == pass.view.GetMember(primary))) {
-    if (route.second_holder.node == primary) std::swap(route.first_holder, route.second_holder);
-    route.early_backup = pass.view.GetMember(target);
-  }
-  ++route.epoch;
-  route.is_active = false;
-  route.is_backup_source = primary == target;
-  route.primary = pass.view.GetMember(primary);
-  route.backup = pass.view.GetMember(route.is_backup_source ? source.node : target);
-  route.origin =
-      route.has_base() || route.has_early_backup() ? Origin::kHolderExtended : source.origin;
-  route.suffix_holder = source.suffix_holder;
-  SetRoute(RemoveMove(route));
+  SetRoute(MakeNextEpoch(route, source, target, /*is_target_primary=*/primary == target, pass.view,
+                         state_.format()));
 }
 
 void Planner::Activate(const Pass& pass, Route route, Progress& progress) {
@@ -435,17 +398,12 @@ void Planner::Activate(const Pass& pass, Route route, Progress& progress) {
                   route.source().node, route.target().node,
                   ToMilliseconds(pass.now - *progress.start_time));
   }
-  route.is_active = true;
-  route.first_holder = route.primary;
-  route.second_holder = route.backup;
-  route = route.RemoveBase();
+  route = MakeActivatedRoute(route, progress.base);
+  SetRoute(route);
   if (progress.base) {
     counters_.Increment("controller_log_only_activations");
-    route.origin = Origin::kHolderExtended;
-    route.base = *progress.base;
     returns_.AddBucket(route, pass.now);
   }
-  SetRoute(route);
   progress = {.start_time = pass.now,
               .attempt_count = progress.base ? std::max(progress.attempt_count, 2U) : 0,
               .is_broken = progress.is_broken};

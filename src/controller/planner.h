@@ -14,12 +14,14 @@
 #include "controller/rebalancer.h"
 #include "controller/return_planner.h"
 #include "controller/source_selection.h"
+#include "policy/planner_tuning.h"
 
 namespace pairkv {
 
 struct PlannerOptions {
   uint32_t initial_node_count = 2;
   uint32_t partner_count = 0;  // 0 for GetDefaultPartnerCount.
+  PlannerTuning tuning;
 };
 
 class Planner {
@@ -72,8 +74,8 @@ class Planner {
   bool TryStartMove(const Pass& pass, const Move& move);
   void StartMove(const Pass& pass, const Move& move, Progress& progress);
   void CancelMove(Route route, Progress& progress);
-  void StartEpoch(const Pass& pass, Route route, Source source, NodeId target, NodeId primary,
-                  Progress& progress);
+  void StartEpoch(const Pass& pass, const Route& route, Source source, NodeId target,
+                  NodeId primary, Progress& progress);
   void Activate(const Pass& pass, Route route, Progress& progress);
   void SetRoute(const Route& route);
 
@@ -83,7 +85,7 @@ class Planner {
   PairGraph graph_;
   MemoryLedger memory_{state_.map()};
   HotBucketPlacer hot_buckets_;
-  ReturnPlanner returns_;
+  ReturnPlanner returns_{options_.tuning.base_retention};
   absl::btree_map<BucketId, Progress> unsettled_;
   std::vector<Time> last_copy_times_;         // When each node last finished a copy as the source.
   std::vector<TransferLoad> transfer_loads_;  // By node ID.

@@ -3,10 +3,6 @@
 #include "controller/pair_graph.h"
 
 namespace pairkv {
-namespace {
-// After this long, the entries that a base lacks are rarely much smaller than an image.
-constexpr Duration kBaseRetention = std::chrono::minutes(5);
-}  // namespace
 
 void ReturnPlanner::AddBucket(const Route& route, Time now) {
   Candidate& candidate = candidates_[route.bucket];
@@ -29,7 +25,7 @@ void ReturnPlanner::PlanReturns(const ClusterMap& map, const ClusterView& view, 
 std::optional<ReturnPlanner::Action> ReturnPlanner::ChooseAction(const Route& route,
                                                                  const Candidate& candidate,
                                                                  const ClusterView& view,
-                                                                 Time now) {
+                                                                 Time now) const {
   if (!view.IsServing(route) || HasMove(route)) return std::nullopt;
   const NodeId primary = route.primary.node;
   const NodeId base = route.base.member.node;
@@ -37,7 +33,7 @@ std::optional<ReturnPlanner::Action> ReturnPlanner::ChooseAction(const Route& ro
   const bool has_copy = view.HasCopyAt(route.base.member, route.bucket, route.base.position);
   const bool is_useless =
       node.is_removed || node.is_draining || node.is_slow ||
-      now - candidate.start_time >= kBaseRetention ||
+      now - candidate.start_time >= base_retention_ ||
       (route.has_log_only_holder() ? candidate.has_moved_early : candidate.has_moved_late) ||
       (node.is_usable && node.inventory != nullptr && (!has_copy || !view.CanPair(primary, base)));
   if (is_useless)

@@ -2,6 +2,8 @@
 #ifndef PAIRKV_CONTROLLER_RETURN_PLANNER_H_
 #define PAIRKV_CONTROLLER_RETURN_PLANNER_H_
 
+#include <optional>
+
 #include "absl/container/btree_map.h"
 #include "absl/functional/function_ref.h"
 #include "controller/cluster_view.h"
@@ -13,6 +15,8 @@ class ReturnPlanner {
   enum class Action { kMoveToBase, kReleaseBase };
   // Returns false if it could not act, and no further action is possible in this pass.
   using ActionHandler = absl::FunctionRef<bool(const Route&, Action)>;
+
+  explicit ReturnPlanner(Duration base_retention) : base_retention_(base_retention) {}
 
   // `route` has a base. Does nothing if that base is known already.
   void AddBucket(const Route& route, Time now);
@@ -27,9 +31,10 @@ class ReturnPlanner {
     bool has_moved_late = false;
   };
 
-  static std::optional<Action> ChooseAction(const Route& route, const Candidate& candidate,
-                                            const ClusterView& view, Time now);
+  std::optional<Action> ChooseAction(const Route& route, const Candidate& candidate,
+                                     const ClusterView& view, Time now) const;
 
+  Duration base_retention_;
   absl::btree_map<BucketId, Candidate> candidates_;
 };
 

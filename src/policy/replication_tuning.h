@@ -27,6 +27,10 @@ struct ReplicationTuning {
   CopyPace base_image_pace{int64_t{384} << 10U, 0};
   CopyPace move_pace{int64_t{128} << 10U, 3};
   Duration max_burst_pause = std::chrono::milliseconds(40);
+  // What a copy may wait in the network. It may wait as long again for its target's loop and disk.
+  Duration copy_queue_delay = std::chrono::milliseconds(5);
+  // A target that makes no progress for this long no longer counts against the others.
+  Duration stalled_target_delay = std::chrono::milliseconds(100);
   // A suffix up to this size bypasses the windows of the bulk channels.
   size_t max_short_suffix_bytes = size_t{64} << 10U;
   // A primary keeps the entries that a failed member lacks up to this share of the image's size.
@@ -37,8 +41,8 @@ struct ReplicationTuning {
     randomizer.ScaleParameters(max_lazy_sync_delay, retry_interval, min_poll_interval, image_delay,
                                image_delay_with_live_base, base_image_pace.burst_bytes,
                                base_image_pace.pause_factor, move_pace.burst_bytes,
-                               move_pace.pause_factor, max_burst_pause,
-                               image_bytes_per_suffix_byte);
+                               move_pace.pause_factor, max_burst_pause, copy_queue_delay,
+                               stalled_target_delay, image_bytes_per_suffix_byte);
     randomizer.DrawParameter(max_short_suffix_bytes, 0, 2048);
     randomizer.DrawParameter(min_suffix_bytes, 0, size_t{64} << 10U);
   }

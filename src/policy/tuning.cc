@@ -7,6 +7,7 @@ Tuning GenerateRandomTuning(absl::FunctionRef<uint64_t()> generate_random) {
   Tuning tuning;
   tuning.client.RandomizeParameters(randomizer);
   tuning.controller.RandomizeParameters(randomizer);
+  tuning.planner.RandomizeParameters(randomizer);
   tuning.replication.RandomizeParameters(randomizer);
   tuning.resp.RandomizeParameters(randomizer);
   tuning.transaction.RandomizeParameters(randomizer);

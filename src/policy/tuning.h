@@ -7,6 +7,7 @@
 
 #include "policy/client_tuning.h"
 #include "policy/controller_tuning.h"
+#include "policy/planner_tuning.h"
 #include "policy/replication_tuning.h"
 #include "policy/resp_tuning.h"
 #include "policy/transaction_tuning.h"
@@ -17,6 +18,7 @@ namespace pairkv {
 struct Tuning {
   ClientTuning client;
   ControllerTuning controller;
+  PlannerTuning planner;
   ReplicationTuning replication;
   RespTuning resp;
   TransactionTuning transaction;

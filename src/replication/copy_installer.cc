@@ -97,9 +97,11 @@ std::optional<CopyCode> CopyInstaller::ReplaceOrContinueCopy(const ReceivedCopy&
 bool CopyInstaller::MayBecomeLogOnly(const ReceivedCopy& copy, const Route& route) const {
   const NodeId self = context_.self.node;
   if (!copy.allows_log_only || route.is_active || route.backup != context_.self) return false;
-  return !route.NeedsCopyOf(self) ||
-         (route.has_log_only_holder() && route.second_holder.node == self &&
-          copy.start == route.base.position);
+  if (!route.NeedsCopyOf(self)) return true;
+  // The controller may already know of a complete copy.
+  const Bucket* bucket = context_.buckets.Find(route.bucket);
+  return (bucket == nullptr || bucket->is_log_only) && route.has_log_only_holder() &&
+         route.second_holder.node == self && copy.start == route.base.position;
 }
 
 std::optional<CopyCode> CopyInstaller::MergeSuffix(Bucket& bucket, const ReceivedCopy& copy,

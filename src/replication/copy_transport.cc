@@ -7,31 +7,23 @@
 namespace pairkv {
 namespace {
 
-using std::chrono::milliseconds;
-
 constexpr size_t kChunkBytes = size_t{64} << 10U;
 // Encoding stops for one loop iteration after this much, so that requests are served in between.
 constexpr size_t kMaxBytesPerIteration = size_t{256} << 10U;
 // Keeps the link busy while round trips vary between 3 and 20 ms.
 constexpr size_t kMinNetworkWindowBytes = size_t{1} << 20U;
-constexpr Duration kNetworkQueueDelay = milliseconds(5);
 // One target cannot take this part of the network window, so that neither a slow target nor the
 // slow start of a new connection stops the other copies.
 constexpr size_t kReservedWindowBytes = size_t{640} << 10U;
 constexpr size_t kMinCopyWindowBytes = size_t{1} << 20U;
-constexpr Duration kCopyQueueDelay = milliseconds(10);
 // This many copies overlap, however large they are.
 constexpr size_t kMinCopyCount = 3;
 constexpr size_t kCopyOverheadBytes = 512;
-// A target that makes no progress for this long no longer counts against the others.
-constexpr Duration kStalledTargetDelay = milliseconds(100);
 // If more targets are stalled, this node is probably congested itself. Further images would share
 // its link, so that none of them finishes before the controller's timeout.
 constexpr size_t kMaxIgnoredTargetCount = 2;
 // An acknowledgement by the target's host is no event, so it is polled.
 constexpr int kStallPerPollInterval = 8;
-// The rest of a large image is not paced, so that it ends before the controller's timeout.
-constexpr Duration kMaxPacedDuration = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -46,8 +38,8 @@ void CopyTransport::Load::Add(const Target& target) {
 CopyTransport::CopyTransport(NodeContext& context, Delegate& delegate)
     : context_(context),
       delegate_(delegate),
-      network_window_(kMinNetworkWindowBytes, kNetworkQueueDelay),
-      copy_window_(kMinCopyWindowBytes, kCopyQueueDelay),
+      network_window_(kMinNetworkWindowBytes, context.tuning.replication.copy_queue_delay),
+      copy_window_(kMinCopyWindowBytes, 2 * context.tuning.replication.copy_queue_delay),
       send_timer_(context.runtime, [this] { SendWithinWindows(); }) {}
 
 void CopyTransport::Enqueue(NodeId target, const CopyTicket& ticket) {
@@ -189,16 +181,18 @@ CopyTransport::Load CopyTransport::MeasureLoad() const {
 }
 
 bool CopyTransport::IsStalled(const Target& target) const {
-  return target.GetStallDuration(context_.runtime.GetTime()) >= kStalledTargetDelay;
+  return target.GetStallDuration(context_.runtime.GetTime()) >=
+         context_.tuning.replication.stalled_target_delay;
 }
 
-// A background copy is not paced while a fenced bucket waits behind it for the same channel.
+// A background copy is not paced while a fenced bucket waits behind it for the same channel. Nor is
+// the rest of a large image, so that it ends before the controller's timeout.
 bool CopyTransport::IsPaced(const Target& target) const {
   if (!target.queue.empty() && target.queue.begin()->priority < CopyPriority::kBaseImage)
     return false;
-  return !target.stream ||
-         (target.stream->ticket.priority >= CopyPriority::kBaseImage &&
-          context_.runtime.GetTime() - target.stream->start_time < kMaxPacedDuration);
+  return !target.stream || (target.stream->ticket.priority >= CopyPriority::kBaseImage &&
+                            context_.runtime.GetTime() - target.stream->start_time <
+                                context_.tuning.planner.copy_timeout / 2);
 }
 
 bool CopyTransport::FitsWindows(const Load& total_load, const Target& target) {

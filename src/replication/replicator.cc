@@ -12,10 +12,8 @@
 namespace pairkv {
 namespace {
 
-using std::chrono::milliseconds;
 using Waiter = CommitWaiters::Waiter;
 
-constexpr Duration kSupervisionInterval = milliseconds(40);
 constexpr size_t kMaxBatchBytes = size_t{1} << 20U;
 constexpr size_t kMaxHeldBatchBytes = size_t{16} << 20U;
 constexpr size_t kMaxLinkBytes = size_t{64} << 20U;
@@ -137,7 +135,7 @@ void Replicator::OnPeerReset(NodeId peer) {
   Link* link = FindLink(peer);
   if (link == nullptr || link->bucket_count == 0) return;
   link->needs_resend = true;
-  supervision_timer_.Start(kSupervisionInterval);
+  supervision_timer_.Start(context_.tuning.replication.retry_interval);
 }
 
 void Replicator::OnDurable() {
@@ -231,7 +229,7 @@ void Replicator::MarkDue(Link& link) {
 void Replicator::MarkLazy(Link& link) {
   if (link.lazy_deadline != Time::max()) return;
   link.lazy_deadline = context_.runtime.GetTime() + context_.tuning.replication.max_lazy_sync_delay;
-  supervision_timer_.Start(kSupervisionInterval);
+  supervision_timer_.Start(context_.tuning.replication.retry_interval);
 }
 
 void Replicator::FlushDueLinks() {
@@ -264,7 +262,7 @@ void Replicator::SealBatch(Link& link) {
   }
   ++batch_counter_;
   SendBatch(link, batch);
-  supervision_timer_.Start(kSupervisionInterval);
+  supervision_timer_.Start(context_.tuning.replication.retry_interval);
 }
 
 // The entries of a lazy waiter may have left in an earlier batch, which the backup acknowledged
@@ -377,7 +375,7 @@ void Replicator::SuperviseLinks() {
     }
     const bool awaits_ack = link->acked_count < link->sealed.size();
     if (awaits_ack || link->lazy_deadline != Time::max()) {
-      supervision_timer_.Start(kSupervisionInterval);
+      supervision_timer_.Start(context_.tuning.replication.retry_interval);
     }
   }
 }

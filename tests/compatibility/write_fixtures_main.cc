@@ -29,6 +29,12 @@ void WriteFixtures(const std::filesystem::path& directory) {
   cluster.StartProgram(*cluster.nodes().back());
   cluster.RunFor(std::chrono::seconds(2));
   commit({{kIncrement, 0, "counter", "", "", 7}}, "token");
+  // The cluster stops with log-only copies, whose base is the killed node.
+  cluster.set_frame_hook([](const SimFrame& frame) {
+    return frame.type == MessageType::kImageChunk ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  cluster.KillProgram(*cluster.nodes().front());
+  cluster.RunFor(std::chrono::milliseconds(100));
   // A one-round commit needs open channels.
   for (const char key : std::string_view("abcdefghijkl")) commit({{kGet, 0, {key}}});
   // The cluster stops once the second call has returned, and before the participants sync its
