@@ -33,10 +33,15 @@ fault takes 16 ms.
 | Before | 28, 48 | 14; 14 | 302; 382 |
 | A reply of the new primary counts as its activation | 17, 37 | 6; 16 | 270; 210 |
 | With early epochs in the nodes (not a change of the client) | 15, 35 | 5; 4 | 77; 66 |
+| A later commit, as the base of the next row | 15, 34 | 5; 8 | 86; 100 |
+| A one-round attempt that a failover has ended is repeated in one round, once | 15, 32 | 3; 2 | 82; 72 |
 
 Three changes came with the client's rewrite, and were not measured by themselves. The first retry
 after a failure has no backoff. Every pair with an overdue request is watched, not only the oldest. A
 node that answers no ping gets no further requests, which then need no resolve.
+
+A stopping node used to answer `kOverloaded`, to which a client now waits 200 ms. It answers `kWrongRoute`
+instead, so the client watches for the next route.
 
 Parking copies was not built. It could save one round trip only where the client learns the new epoch
 after it serves, about 4% of the traced trades, and would cost two packets for every slow request.

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "client/backoff.h"
+#include "protocol/liveness_messages.h"
 
 namespace pairkv {
 namespace {
@@ -110,6 +111,12 @@ void NodeLink::RequestMap(bool wait_for_change) {
   } else {
     Connect();
   }
+}
+
+void NodeLink::ReportUnreachablePrimary(BucketId bucket) {
+  if (!is_open()) return Connect();
+  channel_->AcceptsUnreachableReports() ? channel_->Send(UnreachableReport{bucket})
+                                        : channel_->Send(StallReport{bucket});
 }
 
 void NodeLink::OnOpen(Channel& channel) {

@@ -69,7 +69,7 @@ class NodeLink final : private Channel::Handler {
   // Asks for the changes after the map's version, connecting first if needed.
   void RequestMap(bool wait_for_change);
   // Only connects if the link is not open; the caller repeats the report.
-  void ReportStall(BucketId bucket) { is_open() ? channel_->Send(StallReport{bucket}) : Connect(); }
+  void ReportUnreachablePrimary(BucketId bucket);
 
  private:
   void OnOpen(Channel& channel) override;

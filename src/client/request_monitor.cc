@@ -93,7 +93,8 @@ void RequestMonitor::CheckStall(const Pair& pair, Stall& stall) {
   }
   stall.next_report_time = now + tuning_.repeat_interval;
   // Also for an inactive route, which may have been activated since. The backup checks that.
-  if (NodeLink* backup = links_.GetLink(pair.second)) backup->ReportStall(stall.bucket);
+  if (NodeLink* backup = links_.GetLink(pair.second))
+    backup->ReportUnreachablePrimary(stall.bucket);
 }
 
 }  // namespace pairkv

@@ -206,6 +206,9 @@ void WriteCall::HandleOutcome(const Reply& reply, size_t failed_index) {
     case ReplyCode::kNotApplied:
       RecordAbort(/*is_failure=*/true);
       queue_home_.reset();
+      // A failover has probably ended the attempt, and two rounds would delay the call further.
+      may_use_one_round_ =
+          body_.empty() && ++one_round_failure_count_ == 1 && options().retry_conflicts;
       return RetryAfterFailure(reply.code);
     default:
       context().CountEvent("client_unknown_outcomes");

@@ -96,6 +96,7 @@ class WriteCall : public TransactionCall, private BucketRequest::Handler {
   std::map<BucketId, bool> known_homes_;
   std::optional<size_t> conflict_index_;  // Set if the last attempt conflicted with another call.
   uint32_t conflict_count_ = 0;
+  uint32_t one_round_failure_count_ = 0;
 };
 
 }  // namespace pairkv

@@ -66,7 +66,10 @@ void ClientSessions::Session::OnRequest(const Request& request) {
       request.kind == RequestKind::kVerify || request.kind == RequestKind::kRestore;
   if (needs_admin && channel_->role() < Role::kAdmin) {
     owner_.Respond(caller, {ReplyCode::kInvalid, ErrorCode::kPermissionDenied}, {}, 0);
-  } else if ((owner_.is_stopping_ && !continues_request) || IsBacklogged()) {
+  } else if (owner_.is_stopping_ && !continues_request) {
+    // The client then watches for the next route, whereas it would back off from an overload.
+    owner_.Respond(caller, {ReplyCode::kWrongRoute}, {}, 0);
+  } else if (IsBacklogged()) {
     owner_.Respond(caller, {ReplyCode::kOverloaded}, {}, 0);
   } else {
     owner_.handler_.OnRequest(caller, request);

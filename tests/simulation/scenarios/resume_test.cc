@@ -1,4 +1,4 @@
-// How soon the keys of a prepared trade can be written again after one of its nodes fails.
+// How soon calls continue after a node fails, stops, or becomes unreachable for clients.
 #include <gtest/gtest.h>
 
 #include "tests/simulation/scenarios/scenario.h"
@@ -52,6 +52,44 @@ TEST_P(ResumeScenario, PreparedTradeFreesItsKeysSoonAfterAnyOfItsNodesFails) {
 
 INSTANTIATE_TEST_SUITE_P(Faults, ResumeScenario,
                          testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST(UnreachableNodeScenario, ClusterLeavesANodeThatNoClientReaches) {
+  Scenario scenario;
+  SimProgram& primary = scenario.GetPrimary("key");
+  scenario.CutLinks(primary, scenario.cluster().clients());
+  std::vector<const Scenario::PendingResult*> writes;
+  for (const size_t client : {0, 1, 2}) {
+    writes.push_back(&scenario.StartCall(client, {MakeIncrement("key")}));
+  }
+  for (const auto* write : writes) EXPECT_TRUE(scenario.WaitForResult(*write).is_committed());
+  EXPECT_NE(&scenario.GetPrimary("key"), &primary);
+  EXPECT_EQ(scenario.Read("key"), "3");
+  scenario.FinishAndCheck();
+}
+
+TEST(UnreachableNodeScenario, OneClientWithABrokenPathMovesNoBucket) {
+  Scenario scenario;
+  const Epoch epoch = scenario.GetRoute("key").epoch;
+  scenario.CutLinks(scenario.GetPrimary("key"), {&scenario.GetClient(0)});
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_EQ(scenario.Execute(0, {MakeGet("key")}).outcome, Outcome::kUnavailable);
+  }
+  EXPECT_EQ(scenario.GetRoute("key").epoch, epoch);
+  scenario.FinishAndCheck();
+}
+
+TEST(StoppingNodeScenario, RefusedWriteFollowsTheNextRouteWithoutBackoff) {
+  Scenario scenario;
+  SimProgram& primary = scenario.GetPrimary("key");
+  primary.process->Schedule({}, [&] { primary.node->BeginShutdown([] {}); });
+  const Scenario::PendingResult& write = scenario.StartCall(0, {MakeIncrement("key")});
+  scenario.cluster().RunFor(milliseconds(5));
+  const Time exit_time = scenario.now();
+  scenario.cluster().KillProgram(primary);
+  EXPECT_TRUE(scenario.WaitForResult(write).is_committed());
+  EXPECT_LE(ToMilliseconds(scenario.now() - exit_time), 50);
+  scenario.FinishAndCheck();
+}
 
 }  // namespace
 }  // namespace pairkv

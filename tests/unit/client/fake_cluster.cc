@@ -69,7 +69,7 @@ bool FakeNode::OnMessage(Channel& channel, MessageType type, std::string_view pa
                          request.bucket, request.epoch, std::string(request.body)});
     return true;
   }
-  if (type == StallReport::kType) {
+  if (type == MessageType::kUnreachableReport) {
     ++report_count_;
     return true;
   }
