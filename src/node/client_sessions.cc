@@ -82,7 +82,7 @@ void ClientSessions::Session::SendReply(const Reply& reply) {
   if (reply.code != ReplyCode::kCheckFailed) return;
   // The other callers of a hot key wait until this caller's retry has arrived.
   channel_->connection().SkipPacketSpacing();
-  owner_.context_.runtime.SuspendPollPacing();
+  owner_.context_.runtime.SuspendPollPacing(Duration::zero());
 }
 
 ClientSessions::ClientSessions(NodeContext& context, Handler& handler)

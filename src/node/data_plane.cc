@@ -1,5 +1,6 @@
 #include "node/data_plane.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace pairkv {
@@ -47,6 +48,10 @@ void DataPlane::Adopt(std::unique_ptr<Channel> channel) {
 void DataPlane::OnRoutesChanged(std::span<const BucketId> buckets) {
   liveness_.OnRoutesChanged(buckets);
   peers_.OnMapChanged();
+  if (!std::ranges::all_of(buckets,
+                           [&](BucketId bucket) { return context_.map.IsActive(bucket); })) {
+    context_.runtime.SuspendPollPacing(context_.tuning.transport.unpaced_failover_duration);
+  }
   for (const BucketId bucket : buckets) view_changer_.ApplyRoute(bucket);
   transactions_.OnRoutesChanged(buckets);
   sessions_.OnMapChanged(buckets);

@@ -3,6 +3,7 @@
 #ifndef PAIRKV_POLICY_POLL_PACER_H_
 #define PAIRKV_POLICY_POLL_PACER_H_
 
+#include <algorithm>
 #include <array>
 
 #include "common/counters.h"
@@ -25,8 +26,10 @@ class PollPacer {
   // Precedes the RecordRequest calls of each loop iteration.
   void RecordPoll(Time now, int64_t unix_time_ms);
   void RecordRequest() { ++request_counts_[window_ % kWindowsPerCycle]; }
-  // Lets the loop poll without waiting for one interval.
-  void Suspend(Time now) { suspension_end_time_ = now + interval_; }
+  // Lets the loop poll without waiting for `duration`, and for at least one interval.
+  void Suspend(Time now, Duration duration = {}) {
+    suspension_end_time_ = std::max(suspension_end_time_, now + std::max(duration, interval_));
+  }
   // Returns how long the loop should sleep before its next poll.
   Duration GetPollDelay(Time now);
 

@@ -21,6 +21,8 @@ struct TransportTuning {
   // request rate by less than the share `tolerated_pacing_slowdown`.
   double min_requests_per_paced_poll = 2;
   double tolerated_pacing_slowdown = 0.1;
+  // It does not pace them for this long after a failover has started.
+  Duration unpaced_failover_duration = std::chrono::milliseconds(100);
   // A larger frame may go in the background, in fragments of `fragment_bytes`. Their window lets
   // them delay other frames by about `background_queueing_delay`.
   size_t max_small_frame_bytes = size_t{128} << 10U;

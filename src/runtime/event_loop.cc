@@ -96,7 +96,9 @@ class LinuxEventLoop final : public EventLoop {
   void Cancel(TimerId id) override { timers_.Cancel(id); }
 
   void RecordRequest() override { poll_pacer_.RecordRequest(); }
-  void SuspendPollPacing() override { poll_pacer_.Suspend(GetTime()); }
+  void SuspendPollPacing(Duration min_duration) override {
+    poll_pacer_.Suspend(GetTime(), min_duration);
+  }
 
   absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
                                                    AcceptCallback on_accept) override {
@@ -177,7 +179,7 @@ class LinuxEventLoop final : public EventLoop {
     const Time wake_time = UpdateTime();
     input_scheduler_.StartBudget();
     if (poll_pacer_.is_enabled()) poll_pacer_.RecordPoll(wake_time, GetUnixTimeMs());
-    if (poller_->DispatchEvents() > kMaxPacedInputBytes) SuspendPollPacing();
+    if (poller_->DispatchEvents() > kMaxPacedInputBytes) poll_pacer_.Suspend(wake_time);
     UpdateTime();
     input_scheduler_.StartBudget();
     // Input that arrived during a pause may have missed this poll. The timers that expired

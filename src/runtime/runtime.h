@@ -114,7 +114,7 @@ class Runtime {
   // A loop that serves many requests may wait between its polls; see PollPacer. The first method
   // counts a client's request. The second announces input that others wait for.
   virtual void RecordRequest() {}
-  virtual void SuspendPollPacing() {}
+  virtual void SuspendPollPacing(Duration /*min_duration*/) {}
 
   // An address is "host:port".
   virtual absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,

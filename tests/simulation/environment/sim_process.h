@@ -47,7 +47,9 @@ class SimProcess final : public Runtime {
     return network_.options().transport_tuning;
   }
   void RecordRequest() override { poll_pacer_.RecordRequest(); }
-  void SuspendPollPacing() override { poll_pacer_.Suspend(GetTime()); }
+  void SuspendPollPacing(Duration min_duration) override {
+    poll_pacer_.Suspend(GetTime(), min_duration);
+  }
   absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
                                                    AcceptCallback on_accept) override;
   std::unique_ptr<Connection> Connect(const std::string& address) override;

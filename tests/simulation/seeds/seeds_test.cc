@@ -17,6 +17,7 @@ constexpr uint64_t kMaxSeedCountPerBug = 3000;
 // Each of these recovery paths and faults must occur in the quick seeds.
 constexpr std::array kRarePathCounters = {
     "attempts_without_vote",
+    "background_frames",
     "batches_resent",
     "client_channels_fenced",
     "client_locking_reads",
@@ -67,7 +68,10 @@ constexpr std::array kRarePathCounters = {
     "one_round_recovered_aborts",
     "one_round_recovered_commits",
     "outcomes_inherited",
+    "paced_polls",
     "peer_channel_merges",
+    "preloaded_values_used",
+    "stalled_peer_channels",
     "prepared_writes_inherited",
     "prepares_fenced",
     "provisional_reads",

@@ -92,12 +92,15 @@ TEST_P(PollPacerTest, ResumesAfterAStepOfTheClock) {
   }
 }
 
-TEST_P(PollPacerTest, SuspensionLastsOneInterval) {
+TEST_P(PollPacerTest, SuspensionLastsAtLeastOneInterval) {
   RunLoad(seconds(2), 3000, 0);
   while (pacer_.GetPollDelay(now_) == Duration::zero()) RunLoad(milliseconds(1), 3000, 0);
   pacer_.Suspend(now_ - kInterval / 2);
   EXPECT_EQ(pacer_.GetPollDelay(now_), Duration::zero());
   EXPECT_EQ(pacer_.GetPollDelay(now_ + kInterval / 2), kInterval / 2);
+  pacer_.Suspend(now_ - milliseconds(50), milliseconds(100));
+  pacer_.Suspend(now_ - kInterval);
+  EXPECT_EQ(pacer_.GetPollDelay(now_ + kInterval / 2), Duration::zero());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PollPacerTest, testing::Range(1, 5));
