@@ -61,7 +61,11 @@ bool BackupCreator::OnNodeMessage(NodeId node, MessageType type, std::string_vie
 
 void BackupCreator::OnNodeClosed(NodeId node, const absl::Status& reason) {
   if (absl::IsPermissionDenied(reason)) return FinishBackup(reason);
-  coordinator_.OnNodeClosed(node, reason);
+  coordinator_.OnNodeClosed(
+      node, absl::IsInvalidArgument(reason)
+                ? absl::InvalidArgumentError(fmt::format("{}; every node must run 0.2.0 or later",
+                                                         std::string(reason.message())))
+                : reason);
   if (reads_.contains(node)) EndRead(node, std::string(reason.message()));
 }
 

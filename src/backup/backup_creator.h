@@ -14,7 +14,8 @@ namespace pairkv {
 struct CreateOptions {
   std::vector<std::string> seed_addresses;
   std::string password;
-  // The longest time for which one attempt at a cut delays the commits of a node.
+  // An attempt at a cut delays commits until every node has answered, or for this time. A node
+  // that gets no release resumes after twice this time.
   Duration max_hold = std::chrono::milliseconds(50);
   // The backup fails if a cut takes longer than this.
   Duration timeout = std::chrono::seconds(60);

@@ -120,6 +120,10 @@ void BackupRestorer::OnReply(BucketRequest request, const absl::StatusOr<std::st
     queued_requests_.push_front(std::move(request));
     return retry_timer_.Start(kRetryDelay);
   }
+  if (absl::IsInvalidArgument(body.status())) {
+    return FinishPhase(absl::InvalidArgumentError(fmt::format(
+        "{}; every node must run 0.2.0 or later", std::string(body.status().message()))));
+  }
   if (!body.ok()) return FinishPhase(body.status());
   RestoreReply reply;
   if (!Decode(*body, reply)) {

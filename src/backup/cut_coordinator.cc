@@ -28,7 +28,7 @@ CutCoordinator::CutCoordinator(Runtime& runtime, SnapshotChannels& channels, Dur
 
 // Nodes are only held if all primaries have just answered quickly.
 void CutCoordinator::StartCut() {
-  StartStep(CutStep::kList, channels_.ConnectNodes(), max_hold_ / 2);
+  StartStep(CutStep::kList, channels_.ConnectNodes(), max_hold_);
 }
 
 void CutCoordinator::StartStep(CutStep step, const std::vector<NodeId>& nodes, Duration timeout) {
@@ -40,7 +40,8 @@ void CutCoordinator::StartStep(CutStep step, const std::vector<NodeId>& nodes, D
   is_listed_.assign(is_listed_.size(), false);
   listed_count_ = 0;
   is_any_node_busy_ = false;
-  const CutRequest request{++request_id_, step, static_cast<uint64_t>(max_hold_.count()),
+  // A node waits for the slowest reply, and then for its own release.
+  const CutRequest request{++request_id_, step, static_cast<uint64_t>(2 * max_hold_.count()),
                            channels_.map_version()};
   for (const NodeId node : nodes) channels_.SendRequest(node, request);
   step_timer_.Stop();

@@ -57,13 +57,14 @@ void PrintCreateProgress(const CreateProgress& progress, ProgressPrinter& printe
   }
   printer.PrintLineIfDue("cut {}: read {} of {} buckets; received {}{}{}", progress.cut_count,
                          progress.read_bucket_count, progress.bucket_count,
-                         FormatMegabytes(progress.received_bytes),
+                         FormatByteCount(progress.received_bytes),
                          progress.last_failure.empty() ? "" : "; ", progress.last_failure);
 }
 
 absl::Status RunCreate(const CreateFlags& flags) {
   ProgressPrinter printer(flags.is_quiet);
   PAIRKV_TRY_VALUE(probe, ClusterProbe::Connect(flags.connection));
+  PAIRKV_TRY(probe.FetchMap().status());
   PAIRKV_TRY_VALUE(storage, OpenStorageForWriting(flags.directory));
   PAIRKV_TRY_VALUE(writer, BackupWriter::Open(*storage, flags.is_full));
   if (!writer->base_status().ok()) {
@@ -85,7 +86,7 @@ absl::Status RunCreate(const CreateFlags& flags) {
   const CreateProgress progress = creator->GetProgress();
   printer.PrintLine("cut {}: read {} of {} buckets; received {}", progress.cut_count,
                     progress.read_bucket_count, progress.bucket_count,
-                    FormatMegabytes(progress.received_bytes));
+                    FormatByteCount(progress.received_bytes));
   PrintNewBackup(result, printer, flags.connection.print_json,
                  {{"received_bytes", progress.received_bytes},
                   {"cuts", progress.cut_count},
@@ -136,7 +137,7 @@ absl::Status RunRestore(const RestoreFlags& flags) {
   const ProgressTimer timer(probe.loop(), [&] {
     const RestoreProgress progress = job.GetProgress();
     printer.PrintLineIfDue("restored {} of {} buckets; wrote {}", progress.restored_bucket_count,
-                           manifest.bucket_count, FormatMegabytes(progress.written_bytes));
+                           manifest.bucket_count, FormatByteCount(progress.written_bytes));
   });
   const absl::Status status =
       RunRestorePhases(probe, {.timeout = std::chrono::seconds(flags.timeout_s)}, reader, job);
@@ -170,8 +171,8 @@ void AddCreateCommand(CLI::App& backup, int& exit_code) {
   command.add_flag("--full", flags.is_full, "Store everything, and depend on no earlier backup");
   command
       .add_option("--max-hold-ms", flags.max_hold_ms,
-                  "The longest delay of commits during a cut; above two round trips to every node")
-      ->check(CLI::Range(int64_t{2}, ToMilliseconds(kMaxHoldTimeout)));
+                  "Repeat a cut if a node takes longer to answer; commits wait meanwhile")
+      ->check(CLI::Range(int64_t{2}, ToMilliseconds(kMaxHoldTimeout) / 2));
   command.add_option("--node-rate-mb", flags.node_rate_mb, "MB per second to read from each node")
       ->check(CLI::Range(1, 100'000));
   command.add_option("--timeout", flags.timeout_s, "Seconds to wait until all buckets serve")

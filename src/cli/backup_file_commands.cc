@@ -45,7 +45,7 @@ std::string_view GetStateName(BackupState state) {
 absl::StatusOr<std::vector<CatalogItem>> ReadCatalog(BackupStorage& storage, CatalogCheck check,
                                                      ProgressPrinter& printer) {
   return ListBackups(storage, check, [&](uint64_t byte_count) {
-    printer.PrintLineIfDue("checked {} of data files", FormatMegabytes(byte_count));
+    printer.PrintLineIfDue("checked {} of data files", FormatByteCount(byte_count));
   });
 }
 
@@ -71,7 +71,7 @@ void PrintCatalog(const std::vector<CatalogItem>& items) {
     fmt::print(kRowFormat, item.number,
                item.manifest ? FormatTime(item.manifest->unix_time_ms) : "-",
                item.manifest ? std::to_string(item.manifest->user_key_count) : "-",
-               FormatMegabytes(item.stored_bytes), GetStateName(item.state), note);
+               FormatByteCount(item.stored_bytes), GetStateName(item.state), note);
   }
 }
 
@@ -233,7 +233,7 @@ void AddBackupSelection(CLI::App& command, BackupSelection& selection) {
 std::string DescribeBackup(const BackupManifest& manifest) {
   return fmt::format("backup {} ({}, {} keys, {})", manifest.number,
                      FormatTime(manifest.unix_time_ms), manifest.user_key_count,
-                     FormatMegabytes(manifest.record_bytes));
+                     FormatByteCount(manifest.record_bytes));
 }
 
 Json ConvertBackupToJson(const BackupManifest& manifest) {
@@ -254,7 +254,7 @@ void PrintNewBackup(const BackupResult& result, const ProgressPrinter& printer, 
                     const Json& details) {
   if (!prints_json) {
     return fmt::print("{} is complete; stored {} in {:.1f} s\n", DescribeBackup(result.manifest),
-                      FormatMegabytes(result.stored_bytes), printer.GetElapsedSeconds());
+                      FormatByteCount(result.stored_bytes), printer.GetElapsedSeconds());
   }
   Json json = ConvertBackupToJson(result.manifest);
   json.update({{"stored_bytes", result.stored_bytes},

@@ -38,9 +38,10 @@ class ProgressPrinter {
   double last_line_seconds_ = 0;
 };
 
-inline std::string FormatMegabytes(uint64_t byte_count) {
-  return fmt::format("{:.{}f} MB", static_cast<double>(byte_count) / 1e6,
-                     byte_count < 1'000'000 ? 3 : 1);
+inline std::string FormatByteCount(uint64_t byte_count) {
+  const bool is_small = byte_count < 1'000'000;
+  return fmt::format("{:.1f} {}", static_cast<double>(byte_count) / (is_small ? 1e3 : 1e6),
+                     is_small ? "kB" : "MB");
 }
 
 }  // namespace pairkv

@@ -20,7 +20,7 @@ def write_sample_keys(client):
 
 
 def read_keys(client):
-    """Maps each key to its value and to whether it has a TTL, which must be near that of the sample."""
+    """Maps each key to its value and to whether it has a TTL, which must be about an hour."""
     keys = {}
     for key in client.scan_iter(count=100_000):
         ttl = client.ttl(key)

@@ -46,7 +46,7 @@ void RunWritesAroundALateSnapshot(Duration delay, bool suspends_backup) {
 }
 
 void RunSnapshotWithinTheHold() { RunWritesAroundALateSnapshot(milliseconds(35), false); }
-void RunSnapshotAfterTheHold() { RunWritesAroundALateSnapshot(milliseconds(100), true); }
+void RunSnapshotAfterTheHold() { RunWritesAroundALateSnapshot(3 * CreateOptions().max_hold, true); }
 
 // The primary takes its snapshot with a write that its backup never receives.
 void RunSnapshotOfALostWrite() {
