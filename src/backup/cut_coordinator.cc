@@ -11,6 +11,8 @@ namespace pairkv {
 namespace {
 
 constexpr Duration kConfirmationTimeout = std::chrono::seconds(2);
+// Epoch changes come in bursts, and each one fails a cut. So a backup first waits for a pause.
+constexpr Duration kStableMapTimeout = std::chrono::seconds(10);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(25);
 // After an attempt that has delayed commits, the delay is this many times the limit of a hold.
 constexpr int kHoldRetryFactor = 10;
@@ -24,10 +26,17 @@ CutCoordinator::CutCoordinator(Runtime& runtime, SnapshotChannels& channels, Dur
       max_hold_(max_hold),
       on_cut_(std::move(on_cut)),
       step_timer_(runtime, [this] { FailAttempt(); }),
-      retry_timer_(runtime, [this] { StartCut(); }) {}
+      retry_timer_(runtime, [this] { StartAttempt(); }) {}
+
+void CutCoordinator::StartCut() {
+  stable_map_deadline_ = runtime_.GetTime() + kStableMapTimeout;
+  StartAttempt();
+}
 
 // Nodes are only held if all primaries have just answered quickly.
-void CutCoordinator::StartCut() {
+void CutCoordinator::StartAttempt() {
+  attempt_map_version_.reset();
+  has_map_changed_ = false;
   StartStep(CutStep::kList, channels_.ConnectNodes(), max_hold_);
 }
 
@@ -52,6 +61,12 @@ void CutCoordinator::OnReply(NodeId node, const CutReply& reply) {
   channels_.LearnNodes(node, reply);
   if (!step_ || reply.id != request_id_ || awaited_nodes_.erase(node) == 0) return;
   is_any_node_busy_ |= reply.is_busy;
+  if (step_ != CutStep::kRelease && !reply.buckets.empty() &&
+      runtime_.GetTime() < stable_map_deadline_) {
+    has_map_changed_ = attempt_map_version_.value_or(reply.map_version) != reply.map_version;
+    attempt_map_version_ = reply.map_version;
+    if (has_map_changed_) return FailAttempt();
+  }
   if (!SnapshotChannels::IsSeed(node) && reply.bucket_count <= kMaxBucketCount) {
     if (is_listed_.empty()) is_listed_.resize(reply.bucket_count);
     for (const BucketId bucket : reply.buckets) {
@@ -111,6 +126,7 @@ void CutCoordinator::FailAttempt() {
 
 std::string CutCoordinator::DescribeFailure() const {
   if (is_any_node_busy_) return "another backup of this cluster is running";
+  if (has_map_changed_) return "buckets are moving or failing over";
   if (channels_.cluster_id() == 0) {
     return last_close_reason_.ok() ? "no seed has answered"
                                    : std::string(last_close_reason_.message());

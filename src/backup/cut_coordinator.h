@@ -35,6 +35,7 @@ class CutCoordinator {
   size_t hold_count() const { return hold_count_; }
 
  private:
+  void StartAttempt();
   void StartStep(CutStep step, const std::vector<NodeId>& nodes, Duration timeout);
   void AdvanceStep();
   void FailAttempt();
@@ -57,6 +58,10 @@ class CutCoordinator {
   std::vector<bool> is_listed_;
   size_t listed_count_ = 0;
   bool is_any_node_busy_ = false;
+  // Until this time, an attempt ends at the first sign of a change of the map.
+  Time stable_map_deadline_{};
+  std::optional<MapVersion> attempt_map_version_;  // Of the attempt's first reply.
+  bool has_map_changed_ = false;
   ClusterCut cut_;
   size_t hold_count_ = 0;
   std::string last_failure_ = "no node has answered";

@@ -307,7 +307,14 @@ bool BucketTable::CompleteCopy(Bucket& bucket, BucketState state) {
   return true;
 }
 
+void BucketTable::FreeRetainedStates() {
+  for (BucketState& state : std::exchange(retained_states_, {})) FreeLater(std::move(state));
+}
+
 void BucketTable::FreeLater(BucketState state) {
+  if (state.key_observer() != nullptr && state.key_observer()->IsStateNeeded()) {
+    return retained_states_.push_back(std::move(state));
+  }
   if (state.table().element_count() == 0) return;
   unfreed_states_.push_back(std::move(state));
   free_timer_.Start(Duration::zero());

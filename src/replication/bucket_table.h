@@ -84,6 +84,10 @@ class BucketTable {
   [[nodiscard]] bool CompleteCopy(Bucket& bucket, BucketState state);
   // Frees `state` over several loop iterations.
   void FreeLater(BucketState state);
+  // The states that FreeLater has kept because of KeyObserver::IsStateNeeded.
+  const std::deque<BucketState>& retained_states() const { return retained_states_; }
+  // Passes the retained states that are no longer needed to FreeLater.
+  void FreeRetainedStates();
 
  private:
   // Sums over the states of all buckets. A state is subtracted before it changes.
@@ -117,6 +121,7 @@ class BucketTable {
   const BucketState empty_state_;
   ByteBuffer record_buffer_;
   ByteBuffer undo_buffer_;
+  std::deque<BucketState> retained_states_;
   std::deque<BucketState> unfreed_states_;
   Timer free_timer_;
 };

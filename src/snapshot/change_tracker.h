@@ -32,6 +32,7 @@ class ChangeTracker final : public KeyObserver {
   std::optional<std::string_view> FindChangedKeys(ChangeCursor begin, ChangeCursor end) const;
 
   void OnKeyChanging(const KeyTable& table, std::string_view key) override;
+  bool IsStateNeeded() const override { return !snapshot_.expired(); }
 
  private:
   uint64_t id_;

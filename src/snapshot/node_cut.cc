@@ -27,6 +27,12 @@ NodeCut::NodeCut(NodeContext& context, Replicator& replicator, Duration hold_tim
   }
 }
 
+NodeCut::~NodeCut() {
+  ReleaseCommits();
+  buckets_.clear();
+  context_.buckets.FreeRetainedStates();
+}
+
 bool NodeCut::ReleaseCommits() {
   hold_timer_.Stop();
   return replicator_.ReleaseBatches() || IsPlanted(PlantedBug::kCutWithoutHold) ||
@@ -54,20 +60,31 @@ ByteBuffer NodeCut::ReadPage(const PageRequest& request) {
   return page;
 }
 
+const BucketState* NodeCut::FindState(BucketId bucket, const BucketSnapshot& snapshot) const {
+  const Bucket* current = context_.buckets.Find(bucket);
+  if (current != nullptr && snapshot.IsReadable(current->state)) return &current->state;
+  for (const BucketState& state : context_.buckets.retained_states()) {
+    if (!snapshot.IsReadable(state)) continue;
+    context_.CountEvent("backup_reads_of_dropped_copies");
+    return &state;
+  }
+  return nullptr;
+}
+
 bool NodeCut::AppendChunk(const PageRequest::Item& item, size_t max_record_bytes,
                           ByteBuffer& page) {
-  const Bucket* bucket = context_.buckets.Find(item.bucket);
   const auto cut = buckets_.find(item.bucket);
-  if (bucket == nullptr || cut == buckets_.end() ||
-      !cut->second.snapshot->IsReadable(bucket->state)) {
+  const BucketState* state =
+      cut == buckets_.end() ? nullptr : FindState(item.bucket, *cut->second.snapshot);
+  if (state == nullptr) {
     context_.CountEvent("backup_snapshots_lost");
     Encoder(page).Write(SnapshotChunk{.bucket = item.bucket, .is_lost = true});
     return true;
   }
   BucketSnapshot& snapshot = *cut->second.snapshot;
-  snapshot.StartReading(bucket->state, item.base);
+  snapshot.StartReading(*state, item.base);
   records_.Reset(kMaxIdleBufferBytes);
-  const bool is_last = snapshot.ReadRecords(bucket->state.table(), max_record_bytes, records_);
+  const bool is_last = snapshot.ReadRecords(state->table(), max_record_bytes, records_);
   SnapshotChunk chunk{item.bucket, false, snapshot.is_delta(), records_.view()};
   if (is_last) chunk.summary = snapshot.summary();
   Encoder(page).Write(chunk);

@@ -16,7 +16,7 @@ class NodeCut {
  public:
   // Takes the snapshots, and holds all commits of the node for at most `hold_timeout`.
   NodeCut(NodeContext& context, Replicator& replicator, Duration hold_timeout);
-  ~NodeCut() { ReleaseCommits(); }
+  ~NodeCut();
 
   // Returns false if the hold had already ended, so that a later write may have been acknowledged.
   bool ReleaseCommits();
@@ -32,6 +32,9 @@ class NodeCut {
     std::shared_ptr<BucketSnapshot> snapshot;
   };
 
+  // Returns the state of which `snapshot` was taken, even if the node has since dropped or replaced
+  // its copy of `bucket`. Returns null if the snapshot is lost.
+  const BucketState* FindState(BucketId bucket, const BucketSnapshot& snapshot) const;
   // Appends the next chunk of `item` to `page`. Returns true if that was its last.
   bool AppendChunk(const PageRequest::Item& item, size_t max_record_bytes, ByteBuffer& page);
 

@@ -59,6 +59,8 @@ class KeyObserver {
   virtual ~KeyObserver() = default;
   // Called before each mutation of `key`, while `table` still has its previous record.
   virtual void OnKeyChanging(const KeyTable& table, std::string_view key) = 0;
+  // While this returns true, a state that has been dropped or replaced is not freed.
+  virtual bool IsStateNeeded() const { return false; }
 };
 
 class BucketState {

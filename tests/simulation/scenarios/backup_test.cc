@@ -117,6 +117,22 @@ TEST(BackupScenario, FailoverDuringTheReadRepeatsOnlyTheFailedNodesBuckets) {
   EXPECT_LT(backup.GetProgress().received_bytes, 450'000);
 }
 
+TEST(BackupScenario, BucketsThatMoveAwayAreReadFromTheSameCut) {
+  Scenario scenario;
+  for (int index = 0; index < 400; ++index) {
+    scenario.Write(fmt::format("key{}", index), std::string(1000, 'v'));
+  }
+  MemoryBackupStorage storage;
+  BackupRun backup(scenario.cluster(), storage, {.page_bytes = 2000});
+  SimProgram& node = *scenario.RunUntilFrame(MessageType::kSnapshotPage, FrameAction::kHold).sender;
+  scenario.cluster().admin().DrainNode(node.index, [](const absl::Status& /*status*/) {});
+  ASSERT_TRUE(scenario.cluster().PollUntil([&] { return node.node->SummarizeCopies().empty(); },
+                                           std::chrono::seconds(4)));
+  scenario.network().ReleaseHeldFrames();
+  EXPECT_EQ(backup.WaitForValues().size(), 400);
+  EXPECT_EQ(backup.GetProgress().cut_count, 1);
+}
+
 TEST(BackupScenario, UnchangedBucketsAreNotStoredAgainAfterTheirPrimaryFails) {
   Scenario scenario;
   for (int index = 0; index < 400; ++index) {
