@@ -96,6 +96,7 @@ Task InterpretCommand(ServerState& server, SessionState& session, Arguments& arg
   if (!context.error.empty()) return RejectCommand(server, session, context.error);
   if (is_queued) context.reply.WriteStatus("QUEUED");
   task.encoded_reply = server.TakeScratch();
+  task.is_inside_block = session.transaction.has_value();
   return task;
 }
 

@@ -13,15 +13,26 @@ Pipeline::Pipeline(ServerState& server, Connection& connection, Callback on_prog
 
 void Pipeline::AddTask(Task task) {
   if (task.plan.operations.empty() && !task.query) {
-    if (queue_.empty()) return connection_.GetOutput().Append(task.encoded_reply);
-    return queue_.AppendReply(task.encoded_reply);
+    if (!queue_.empty()) return queue_.AppendReply(task.encoded_reply);
+    block_replies_ += task.encoded_reply;
+    if (!task.is_inside_block) FlushBlockReplies();
+    return;
   }
   QueuedTask& queued = queue_.AddTask(std::move(task));
   queued.is_refused = unknown_writes_.RefuseTask(queued.task);
   deadlines_.SetDeadline(queued);
 }
 
+void Pipeline::FlushBlockReplies() {
+  if (block_replies_.empty()) return;
+  connection_.GetOutput().Append(block_replies_);
+  block_replies_.clear();
+}
+
 void Pipeline::FlushReplies() {
+  if (queue_.empty() || queue_.tasks().front().state == QueuedTask::State::kDone) {
+    FlushBlockReplies();
+  }
   queue_.FlushReplies([this]() -> ByteBuffer& { return connection_.GetOutput(); });
 }
 
@@ -182,6 +193,7 @@ void Pipeline::CommitTask(QueuedTask& queued, Results results) {
   // The next reply in order skips the scratch buffer, which saves two copies and an allocation.
   FlushReplies();
   const bool is_next = &queued == &queue_.tasks().front();
+  if (is_next) FlushBlockReplies();
   ReplyWriter writer(is_next ? connection_.GetOutput() : server_.scratch, queued.task.protocol);
   WriteCommittedReply(plan, results, writer);
   queue_.FinishTask(queued, server_.TakeScratch());

@@ -3,6 +3,7 @@
 #define PAIRKV_RESP_PIPELINE_H_
 
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "resp/command.h"
@@ -29,7 +30,7 @@ class Pipeline {
   bool empty() const { return queue_.empty(); }
   // The caller stops parsing while this holds.
   bool IsFull() const { return queue_.IsFull(); }
-  size_t GetBufferedBytes() const { return queue_.GetBufferedBytes(); }
+  size_t GetBufferedBytes() const { return block_replies_.size() + queue_.GetBufferedBytes(); }
 
  private:
   // Starts `first` with as many of the tasks after it as possible, refuses it, or begins to wait.
@@ -38,6 +39,7 @@ class Pipeline {
   void StartAlone(QueuedTask& queued, Duration timeout);
   void StartCall(GroupPlanner::RunGroup call);
   void HandleBudgetTimeout();
+  void FlushBlockReplies();
 
   // Unless `is_final`, the tasks of a call that did not apply run again.
   void HandleResult(const Batch& batch, const Result& result, bool is_final);
@@ -48,6 +50,9 @@ class Pipeline {
   ServerState& server_;
   Connection& connection_;
   Callback on_progress_;
+  // The replies to MULTI and the commands after it, which precede `queue_`. If EXEC arrives with
+  // them they wait for its reply, which saves a packet and a wakeup of the client.
+  std::string block_replies_;
   TaskQueue queue_;
   TaskDeadlines deadlines_{server_.runtime, server_.options};
   GroupPlanner planner_{server_, queue_, [this] { on_progress_(); }};

@@ -76,6 +76,7 @@ struct Task {
   std::string encoded_reply;
   Protocol protocol = Protocol::kResp2;
   Ordering ordering = Ordering::kConnection;
+  bool is_inside_block = false;  // MULTI, or a command that it has queued.
 };
 
 inline bool HasFailedIndex(const Result& result) {

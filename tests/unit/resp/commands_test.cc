@@ -68,13 +68,20 @@ TEST_F(CommandsTest, ExecIsOneCallWithItsOptions) {
   EXPECT_EQ(core_.calls[0].options.token, "t");
   EXPECT_FALSE(core_.calls[0].options.retry_conflicts);
   EXPECT_EQ(core_.calls[0].operations[0].flags, kOnField);
-  EXPECT_EQ(CommitCall(), "*5\r\n+OK\r\n+OK\r\n+OK\r\n:1\r\n+PONG\r\n");
+  EXPECT_EQ(SkipBlockReplies(CommitCall(), 5), "*5\r\n+OK\r\n+OK\r\n+OK\r\n:1\r\n+PONG\r\n");
+}
+
+TEST_F(CommandsTest, ABlockThatIsSentInStepsGetsEachReplyAtOnce) {
+  EXPECT_EQ(Send("MULTI\r\n"), "+OK\r\n");
+  EXPECT_EQ(Send("INCR a\r\n"), "+QUEUED\r\n");
+  EXPECT_EQ(Send("INCR b\r\nEXEC\r\n"), "");
+  EXPECT_EQ(CommitCall(), "+QUEUED\r\n*2\r\n:1\r\n:1\r\n");
 }
 
 TEST_F(CommandsTest, OutcomesHaveTheirPrefixes) {
   const auto execute = [&](const std::string& first_command, Result result) {
     Send("MULTI\r\n" + first_command + "\r\nCHECK a EXISTS\r\nINCR b\r\nEXEC\r\n");
-    return CompleteCall(std::move(result));
+    return SkipBlockReplies(CompleteCall(std::move(result)), 3);
   };
   EXPECT_THAT(execute("PING", {.outcome = Outcome::kCheckFailed}),
               StartsWith("-CHECKFAILED command 2 (check)"));

@@ -98,7 +98,8 @@ TEST_F(GroupSchedulerTest, AFailedCheckIsFinalUnlessItsTransactionWasShared) {
   while (!core_.calls.empty()) CommitCall();
 
   Send(block);
-  EXPECT_THAT(CompleteCall({.outcome = Outcome::kCheckFailed}), StartsWith("-CHECKFAILED"));
+  EXPECT_THAT(SkipBlockReplies(CompleteCall({.outcome = Outcome::kCheckFailed}), 4),
+              StartsWith("-CHECKFAILED"));
 }
 
 TEST_F(GroupSchedulerTest, AValidatedGroupWaitsForItsReadsButDoesNotClaimThem) {

@@ -129,6 +129,14 @@ class ServerTest : public testing::Test {
                         call_index);
   }
 
+  // Returns what follows the replies to MULTI and its `queued_count` commands.
+  static std::string SkipBlockReplies(const std::string& replies, size_t queued_count) {
+    std::string prefix = "+OK\r\n";
+    for (; queued_count > 0; --queued_count) prefix += "+QUEUED\r\n";
+    EXPECT_THAT(replies, testing::StartsWith(prefix));
+    return replies.substr(prefix.size());
+  }
+
   // Returns the keys of the unfinished calls, such as "a b|c" for two calls.
   std::string DescribeCalls() const {
     std::string text;
