@@ -24,7 +24,9 @@ struct OneRoundOptions {
   // The limit on the client's requests in flight for each node; 0 for none of them. Above it the
   // messages share packets anyway, and a coordinator on a node takes less CPU time.
   size_t max_load = 16;
-  // The limit on the heat of their keys, which stay locked while any of their pairs fails over.
+  // The limit on log2 of the writes per second of their keys, which stay locked while any of their
+  // pairs fails over. Raising it saves a round on hot keys, but they then conflict, so it is 0.
+  // Only tests raise it. See journal/one-round-commit.md.
   uint8_t max_heat = 0;
 };
 
@@ -134,7 +136,8 @@ class ClientCore {
   // Calls `done` once GetMap() has buckets, or with the reason after the timeout or a refusal.
   virtual void WaitForMap(absl::AnyInvocable<void(absl::Status)> done) = 0;
   virtual const ClusterMap& GetMap() const = 0;
-  // Returns 0 for a cold key. By default, the bucket of a write's hottest key is its home.
+  // Of the writes per second; 0 for a cold key. By default, the bucket of a write's hottest key is
+  // its home.
   virtual uint8_t GetKeyHeat(std::string_view key) const = 0;
 };
 

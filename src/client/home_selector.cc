@@ -28,7 +28,7 @@ void HomeSelector::RecordWriteRate(std::string_view key, uint8_t log2_write_rate
   *entry = update;
 }
 
-uint8_t HomeSelector::GetWriteRate(std::string_view key, Time now) const {
+uint8_t HomeSelector::GetLog2WriteRate(std::string_view key, Time now) const {
   const uint64_t hash = HashBytes(key);
   const Set& set = sets_[hash % sets_.size()];
   const auto* entry = std::ranges::find(set, ComputeFingerprint(hash), &Entry::fingerprint);
@@ -42,7 +42,7 @@ HomeSelector::Choice HomeSelector::FindHottestKey(std::span<const Operation> ope
   Choice choice{default_index};
   if (operations.size() == 1) return choice;
   for (size_t index = 0; index < operations.size(); ++index) {
-    const uint8_t rate = GetWriteRate(operations[index].key, now);
+    const uint8_t rate = GetLog2WriteRate(operations[index].key, now);
     if (rate > choice.log2_write_rate ||
         (rate == choice.log2_write_rate && index == default_index)) {
       choice = {index, rate};

@@ -27,7 +27,7 @@ class HomeSelector {
 
   // Replaces the coldest entry of the set of `key`, unless that one is hotter.
   void RecordWriteRate(std::string_view key, uint8_t log2_write_rate, Time now);
-  uint8_t GetWriteRate(std::string_view key, Time now) const;
+  uint8_t GetLog2WriteRate(std::string_view key, Time now) const;
   // Chooses the operation of the hottest key, or that at `default_index` if none is hotter.
   Choice FindHottestKey(std::span<const Operation> operations, size_t default_index,
                         Time now) const;

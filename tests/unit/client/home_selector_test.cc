@@ -14,7 +14,7 @@ TEST(HomeSelectorTest, KeepsHundredsOfEquallyHotKeys) {
   for (int number = 0; number < kKeyCount; ++number)
     homes.RecordWriteRate(FormatBank(number), 5, {});
   for (int number = 0; number < kKeyCount; ++number) {
-    EXPECT_EQ(homes.GetWriteRate(FormatBank(number), {}), 5) << number;
+    EXPECT_EQ(homes.GetLog2WriteRate(FormatBank(number), {}), 5) << number;
   }
 }
 
@@ -23,12 +23,12 @@ TEST(HomeSelectorTest, FullCacheTakesTheLatestKeyUnlessAllOthersAreHotter) {
   homes.RecordWriteRate("hottest", 9, {});
   for (int number = 0; number < 20'000; ++number) {
     homes.RecordWriteRate(FormatBank(number), 5, {});
-    ASSERT_EQ(homes.GetWriteRate(FormatBank(number), {}), 5) << number;
+    ASSERT_EQ(homes.GetLog2WriteRate(FormatBank(number), {}), 5) << number;
   }
   homes.RecordWriteRate("warm", 3, {});
-  EXPECT_EQ(homes.GetWriteRate("warm", {}), 0);
-  EXPECT_EQ(homes.GetWriteRate("hottest", {}), 9);
-  EXPECT_EQ(homes.GetWriteRate("hottest", Time(2 * HomeSelector::kWriteRateHalfLife)), 7);
+  EXPECT_EQ(homes.GetLog2WriteRate("warm", {}), 0);
+  EXPECT_EQ(homes.GetLog2WriteRate("hottest", {}), 9);
+  EXPECT_EQ(homes.GetLog2WriteRate("hottest", Time(2 * HomeSelector::kWriteRateHalfLife)), 7);
 }
 
 }  // namespace
