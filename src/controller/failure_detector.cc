@@ -111,6 +111,9 @@ void FailureDetector::RecordReport(NodeId node, const NodeReport& report) {
   for (const NodeId other : report.nodes_unreachable_by_clients) {
     if (GetDownReason(other).empty()) scores_.RecordClientReport(other, now_);
   }
+  for (const auto& [partner, delay] : report.ack_delays) {
+    if (GetDownReason(partner).empty()) scores_.RecordAckDelay(partner, node, delay, now_);
+  }
 
   health.has_disk_failed = report.has_disk_failed;
   if (report.sync_age < tuning_.disk_stall_timeout / 2) {
@@ -163,7 +166,7 @@ void FailureDetector::RecordPong(NodeId node, NodeHealth& health, const NodeRepo
         runtime_.counters().Increment("controller_wrong_verdicts");
         backoff_ = std::min(2 * backoff_ + round_trip / kBackoffDivisor, max_backoff);
       }
-      scores_.RecordReturn(node);
+      scores_.RecordReturn(node, round_trip);
     }
   }
   if (scores_.TakeChange()) delegate_.OnHealthChange();
@@ -386,9 +389,11 @@ std::string FailureDetector::DescribeSlowness(NodeId node) const {
   const auto to_milliseconds = [](Duration duration) {
     return std::chrono::duration<double, std::milli>(duration).count();
   };
-  return fmt::format("it is slow: score {:.1f}; its delay is {:.1f} ms, and the median's {:.1f} ms",
-                     score.score, to_milliseconds(score.mean_delay),
-                     to_milliseconds(scores_.median_delay()));
+  return fmt::format(
+      "it is slow: score {:.1f}; heartbeat delay {:.1f} ms (median {:.1f}), acknowledgement delay "
+      "{:.1f} ms",
+      score.score, to_milliseconds(score.mean_delay), to_milliseconds(scores_.median_delay()),
+      to_milliseconds(score.ack_delay));
 }
 
 void FailureDetector::DescribeHealth(ClusterView& view) const {

@@ -50,6 +50,7 @@ void PeerMonitor::RecordRoundTrip(Duration round_trip) {
   const Duration sample = std::clamp(round_trip, Duration::zero(), 2 * timeout_);
   mean_round_trip_ += (sample - mean_round_trip_) / kAveragedSampleCount;
   timeout_ = tuning_.peer_timeout.ToDuration(mean_round_trip_);
+  ping_delay_ = std::max(timeout_ / 2, tuning_.peer_timeout.min);
 }
 
 Time PeerMonitor::GetDeadline(const Peer& state) const {
@@ -65,7 +66,7 @@ Time PeerMonitor::GetDeadline(const Peer& state) const {
           ? state.message_time + std::max(tuning_.idle_ping_interval * partner_count_, 4 * timeout_)
           : Time::max();
   if (state.expectation_time == Time::max()) return idle_deadline;
-  return std::min(idle_deadline, state.expectation_time + timeout_);
+  return std::min(idle_deadline, state.expectation_time + ping_delay_);
 }
 
 void PeerMonitor::ScheduleCheck(Time deadline) {

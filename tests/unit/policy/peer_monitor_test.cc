@@ -85,9 +85,9 @@ TEST_F(PeerMonitorTest, TimeoutFollowsTheRoundTrip) {
   answers_pings_ = false;
   for (int sample = 0; sample < 50; ++sample) monitor_.RecordRoundTrip(50ms);
   monitor_.ExpectAnswer(1);
-  simulation_.RunFor(180ms);
+  simulation_.RunFor(100ms);
   EXPECT_FALSE(monitor_.IsSuspected(1));
-  simulation_.RunFor(30ms);
+  simulation_.RunFor(20ms);
   EXPECT_TRUE(monitor_.IsSuspected(1));
 }
 
