@@ -11,8 +11,8 @@ struct ControllerTuning {
   using Milliseconds = std::chrono::milliseconds;
 
   // PeerMonitor, in each node. The round trip is that of its pings.
-  // A peer that owes an answer is pinged after half of this time without any message, but not before
-  // the minimum. It is suspected once the ping has been unanswered for this time.
+  // A peer that owes an answer is pinged after half of this time without any message, but not
+  // before the minimum. It is suspected once the ping has been unanswered for this time.
   RoundTripMultiple peer_timeout{1.5, Milliseconds(8), Milliseconds(200)};
   // A node pings one of its idle partners in each such interval, on average.
   Duration idle_ping_interval = Milliseconds(12);

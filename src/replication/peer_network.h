@@ -64,7 +64,6 @@ class PeerNetwork final : private Channel::Handler {
   // The last message to `peer` needs an answer, so `peer` is suspected if it sends nothing.
   void ExpectAnswer(NodeId peer) { monitor_.ExpectAnswer(peer); }
   bool IsSuspected(NodeId peer) const { return monitor_.IsSuspected(peer); }
-  Duration GetSilence(NodeId peer) const { return Duration(IsSuspected(peer) ? 1 : 0); }
 
   static constexpr Duration kMaxLazyDelay = std::chrono::milliseconds(500);
 

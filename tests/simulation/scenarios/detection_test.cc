@@ -31,6 +31,21 @@ TEST(DetectionScenario, PausedIdleNodeIsDownWithinATenthOfASecondInEveryFormat) 
   }
 }
 
+TEST(DetectionScenario, NodeThatNoClientReachesGivesUpItsBuckets) {
+  Scenario scenario;
+  scenario.Write("key", "before");
+  SimProgram& node = scenario.GetPrimary("key");
+  scenario.CutLinks(node, scenario.cluster().clients());
+  const Time start_time = scenario.now();
+  const auto& read = scenario.StartCall(0, {MakeGet("key")}, {.timeout = seconds(3)});
+  const auto& other_read = scenario.StartCall(1, {MakeGet("key")}, {.timeout = seconds(3)});
+  EXPECT_EQ(scenario.WaitForResult(read).outcome, Outcome::kCommitted);
+  EXPECT_EQ(scenario.WaitForResult(other_read).outcome, Outcome::kCommitted);
+  EXPECT_LT(scenario.now() - start_time, milliseconds(1500));
+  scenario.WaitForFailover(node);
+  scenario.FinishAndCheck();
+}
+
 TEST(DetectionScenario, OneClientWithABadNetworkMovesNoBucket) {
   Scenario scenario;
   scenario.Write("key", "before", /*client_index=*/0);
