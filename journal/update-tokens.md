@@ -29,3 +29,11 @@ makes no calls: it returns the next ones and takes their results, and each form 
 repeats each until it is final. In 400 seeds every committed token was in both of its keys once, and
 both senders got the same versions. With a timeout of 500 ms and only four keys, 14% of the tokens ended
 in a stored `kConflict`; without faults none did.
+
+## A retry with other bytes
+
+If a retry writes other bytes to its cold keys, as with a timestamp, the home cannot reuse their votes.
+Since the next caller gets a pending writer's value, that no longer holds up the key. In
+`pairkv_latency_model --only-trades --duration 12`, with every value changed to the current time, the
+median hot trade took 42 ms instead of 38, its p99 102 ms instead of 94, and 1.1-1.2% were late instead
+of 0.6% (seeds 1 and 2).
