@@ -37,6 +37,16 @@ A new call still makes one attempt outside the queue. I expected those to be har
 after the queue's prepares. But one that arrives between two queued attempts sent the second to the end of
 the queue, hence the last row.
 
+Four nodes on a shared machine with a load average near 70, `bench/resp_benchmark.py`, two alternating runs:
+
+| `MSET`s per second | Through one node | Through three |
+| --- | --- | --- |
+| 0.1.3 | 3,230; 3,221 | 50; 40, and some clients commit nothing |
+| With the queue | 4,015; 3,164 | 1,224; 1,224 |
+
+That is a third of the one-node rate, and the target was half. Each of three gateways merges a third as
+many commands into a transaction.
+
 ## Limit
 
 The queue runs one overlapping transaction for each two syncs. More needs merged transactions, as the RESP

@@ -76,7 +76,10 @@ Each rule has a planted bug and a scenario.
 With 1,000 callers on one key, reads of their other keys took 630 ms at p99. Newest-first needed new
 attempts to have their votes, so in a backlog every arrival locked its keys, and most then aged in the
 queue. The unit test asserted exactly that, and no benchmark read the cold keys. The choice between newest
-and oldest now happens before the lookahead, so at most four waiters hold locks.
+and oldest now happens before the lookahead, so at most four waiters hold locks. On four nodes of a
+busy machine, those reads then took 13-41 ms at p99, as did those of unrelated keys, against 751-777 ms. The
+key's rate was the same within the noise: 1,531-2,348 commits per second against 1,813-2,144 in alternating
+runs, and once 689 against 1,495.
 
 ## What was removed
 

@@ -52,7 +52,7 @@ class ClientCoreImpl final : public ClientCore, private Dispatcher::Observer {
 
   const ClusterMap& GetMap() const override { return dispatcher_.map(); }
 
-  uint8_t GetKeyHeat(std::string_view key) const override {
+  uint8_t GetKeyWriteRate(std::string_view key) const override {
     return context_.homes.GetLog2WriteRate(key, context_.now());
   }
 

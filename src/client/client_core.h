@@ -27,7 +27,7 @@ struct OneRoundOptions {
   // The limit on log2 of the writes per second of their keys, which stay locked while any of their
   // pairs fails over. Raising it saves a round on hot keys, but they then conflict, so it is 0.
   // Only tests raise it. See journal/one-round-commit.md.
-  uint8_t max_heat = 0;
+  uint8_t max_log2_write_rate = 0;
 };
 
 // One copy of the cluster map for several ClientCores of one Runtime and one cluster.
@@ -138,7 +138,7 @@ class ClientCore {
   virtual const ClusterMap& GetMap() const = 0;
   // Of the writes per second; 0 for a cold key. By default, the bucket of a write's hottest key is
   // its home.
-  virtual uint8_t GetKeyHeat(std::string_view key) const = 0;
+  virtual uint8_t GetKeyWriteRate(std::string_view key) const = 0;
 };
 
 }  // namespace pairkv

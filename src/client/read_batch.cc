@@ -82,10 +82,10 @@ void ReadBatch::HandleReply(NodeRequest& request, const Reply& reply) {
     Decoder decoder(reply.body);
     for (const uint32_t index : request.read_indexes) {
       Read& read = reads_[index];
-      BatchedReadResult result{reply.failed_index, reply.read_stamp, reply.body};
+      BatchedReadResult result{reply.settled_distance, reply.read_stamp, reply.body};
       read.is_answered = (reads_.size() == 1 || decoder.Read(result)) && !result.body.empty() &&
                          handler_.OnBatchedReply(read.id, read.epoch,
-                                                 {.failed_index = result.settled_index,
+                                                 {.settled_distance = result.settled_distance,
                                                   .read_stamp = result.read_stamp,
                                                   .body = result.body});
     }

@@ -50,8 +50,8 @@ bool TransactionCall::DecodeResult(Decoder& decoder, size_t index, OperationResu
 
 void TransactionCall::RecordWriteRate(size_t index, const ResultView& view) const {
   // Cold keys, the common case, are not hashed; a key that cooled down decays instead.
-  if (view.heat == 0) return;
-  context().homes.RecordWriteRate(operations_[index].key, view.heat, context().now());
+  if (view.log2_write_rate == 0) return;
+  context().homes.RecordWriteRate(operations_[index].key, view.log2_write_rate, context().now());
 }
 
 void TransactionCall::RetryAfterFailure(ReplyCode code) {

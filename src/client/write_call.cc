@@ -132,7 +132,7 @@ void WriteCall::ChooseHome() {
         context().homes.FindHottestKey(operations(), default_index, context().now());
     index = choice.operation_index;
     has_hot_home_ = choice.log2_write_rate > 0;
-    may_use_one_round_ &= choice.log2_write_rate <= context().options.one_round.max_heat;
+    may_use_one_round_ &= choice.log2_write_rate <= context().options.one_round.max_log2_write_rate;
   }
   home_ = buckets_[*index];
 }
@@ -188,7 +188,7 @@ void WriteCall::HandleOutcome(const Reply& reply, size_t failed_index) {
   conflict_index_.reset();
   if (queue_home_ && reply.error == ErrorCode::kInvalidOperation) {
     may_queue_ = false;  // The node has not been upgraded. A real error recurs.
-    return RetryAfterFailure(ReplyCode::kNotApplied);
+    return ScheduleRetry(Duration::zero());
   }
   switch (reply.code) {
     case ReplyCode::kOk:
@@ -244,7 +244,7 @@ void WriteCall::HandleConflict(const Reply& reply, size_t failed_index) {
   ConflictBody owner;
   const bool has_body = Decode(reply.body, owner);
   const bool has_owner = has_body && owner.has_owner;
-  if (has_body) RecordWriteRate(failed_index, {.heat = owner.log2_write_rate});
+  if (has_body) RecordWriteRate(failed_index, {.log2_write_rate = owner.log2_write_rate});
   const bool is_own_lock = has_owner && MayOwnLock(owner);
   const bool should_retry =
       options().retry_conflicts || (has_owner && MayEarlierCallOwnLock(owner));

@@ -75,7 +75,7 @@ class WriteCall : public TransactionCall, private BucketRequest::Handler {
   bool validates_reads_ = options().validates_reads;
   bool may_use_one_round_ = true;
   bool has_hot_home_ = false;
-  bool may_queue_ = !options().retries_failed_check;
+  bool may_queue_ = options().retry_conflicts && !options().retries_failed_check;
   bool has_reported_unknown_ = false;  // The call only waits for its last request.
   BucketId home_ = 0;
   std::optional<BucketId> queue_home_;  // Orders this call and those that it has conflicted with.

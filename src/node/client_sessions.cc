@@ -65,12 +65,12 @@ void ClientSessions::Session::OnRequest(const Request& request) {
   const bool needs_admin =
       request.kind == RequestKind::kVerify || request.kind == RequestKind::kRestore;
   if (needs_admin && channel_->role() < Role::kAdmin) {
-    owner_.Respond(caller, {ReplyCode::kInvalid, ErrorCode::kPermissionDenied}, {}, 0);
+    owner_.Respond(caller, {ReplyCode::kInvalid, ErrorCode::kPermissionDenied}, {}, {});
   } else if (owner_.is_stopping_ && !continues_request) {
     // The client then watches for the next route, whereas it would back off from an overload.
-    owner_.Respond(caller, {ReplyCode::kWrongRoute}, {}, 0);
+    owner_.Respond(caller, {ReplyCode::kWrongRoute}, {}, {});
   } else if (IsBacklogged()) {
-    owner_.Respond(caller, {ReplyCode::kOverloaded}, {}, 0);
+    owner_.Respond(caller, {ReplyCode::kOverloaded}, {}, {});
   } else {
     owner_.handler_.OnRequest(caller, request);
   }
@@ -114,12 +114,13 @@ void ClientSessions::Adopt(std::unique_ptr<Channel> channel) {
 }
 
 void ClientSessions::Respond(const Caller& caller, const Verdict& verdict, std::string_view body,
-                             uint64_t read_stamp) {
+                             const ReadPoint& read_point) {
   const auto iterator = sessions_.find(caller.session_id);
   if (iterator == sessions_.end()) return;
   request_durations_.RecordDuration(context_.runtime.GetTime() - caller.arrival_time);
   iterator->second->SendReply(Reply{caller.request_id, verdict.code, verdict.error,
-                                    verdict.failed_index, read_stamp, context_.map.version(),
+                                    verdict.failed_index, read_point.settled_distance,
+                                    read_point.read_stamp, context_.map.version(),
                                     context_.GetNodeTimeMs(), body});
 }
 

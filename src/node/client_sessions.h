@@ -33,7 +33,7 @@ class ClientSessions final : public Responder {
   size_t size() const { return sessions_.size(); }
 
   void Respond(const Caller& caller, const Verdict& verdict, std::string_view body,
-               uint64_t read_stamp) override;
+               const ReadPoint& read_point) override;
   bool IsConnected(const Caller& caller) const override {
     return sessions_.contains(caller.session_id);
   }

@@ -33,7 +33,7 @@ class DataPlane final : private PeerNetwork::Handler,
   size_t client_count() const { return sessions_.size(); }
   size_t copy_count() const { return copy_sender_.copy_count(); }
   Duration GetOldestLockAge() const { return transactions_.GetOldestLockAge(); }
-  HeatTracker& heat_tracker() { return transactions_.heat_tracker(); }
+  WriteRateTracker& write_rate_tracker() { return transactions_.write_rate_tracker(); }
 
  private:
   bool OnPeerMessage(NodeId peer, MessageType type, std::string_view payload) override;

@@ -67,8 +67,8 @@ class NodeImpl final : public Node,
       status.counters.push_back({name, value});
     }
     if (data_plane_) {
-      status.hot_keys =
-          data_plane_->heat_tracker().ListHotKeys(kMaxListedHotKeys, context_->GetUnixTimeMs());
+      status.hot_keys = data_plane_->write_rate_tracker().ListHotKeys(kMaxListedHotKeys,
+                                                                      context_->GetUnixTimeMs());
     }
     return status;
   }

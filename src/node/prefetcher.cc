@@ -95,7 +95,7 @@ void Prefetcher::AddOperations(BucketId bucket, std::string_view operations) {
     const BucketId key_bucket =
         count == 1 ? bucket : ComputeBucket(operation.key, map_.bucket_count());
     if (key_bucket == bucket) {
-      transactions_.heat_tracker().Prefetch(operation.key);
+      transactions_.write_rate_tracker().Prefetch(operation.key);
       AddKey(bucket, operation.key, IsWrite(operation.code));
     } else {
       has_participants = true;

@@ -20,10 +20,10 @@ struct BatchedReadItem {
 // The reply is kOk if the node has the role of every item in its epoch. Its body then has one of
 // these for each item with an operation. The fields are those of a Reply with the code kOk.
 struct BatchedReadResult {
-  uint32_t settled_index = 0;
+  uint32_t settled_distance = 0;
   uint64_t read_stamp = 0;
   std::string_view body;  // Empty if the read needs a request of its own.
-  PAIRKV_FIELDS(settled_index, read_stamp, body)
+  PAIRKV_FIELDS(settled_distance, read_stamp, body)
 };
 
 }  // namespace pairkv

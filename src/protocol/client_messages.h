@@ -34,11 +34,11 @@ inline constexpr uint8_t kRetryRereadsKeys = 1U << 0U;
 // as a string, without a count.
 struct ResultView {
   bool found = false;
-  uint8_t heat = 0;  // 0 for a cold key, else log2 of its recent writes per second.
+  uint8_t log2_write_rate = 0;  // 0 for a cold key, else log2 of its recent writes per second.
   uint64_t version = 0;
   int64_t number = 0;
   std::string_view value;
-  PAIRKV_FIELDS(found, heat, version, number, value)
+  PAIRKV_FIELDS(found, log2_write_rate, version, number, value)
 };
 
 enum class RequestKind : uint8_t {
@@ -182,7 +182,7 @@ constexpr bool IsDefiniteFailure(ReplyCode code) {
 // The body of a ReplyCode::kConflict that has met a lock.
 struct ConflictBody {
   bool has_owner = true;
-  uint8_t log2_write_rate = 0;  // Of the locked key, as ResultView::heat.
+  uint8_t log2_write_rate = 0;  // Of the locked key, as ResultView::log2_write_rate.
   Epoch owner_epoch = 0;        // Of the owner's home; 0 in a one-round commit.
   int64_t owner_home = 0;
   std::string owner_sequence;  // The encoded PrepareHeader::sequence of a one-round owner.
@@ -194,14 +194,17 @@ struct Reply {
   uint64_t id = 0;
   ReplyCode code = ReplyCode::kOk;
   ErrorCode error = ErrorCode::kNone;
-  uint32_t failed_index = 0;  // With kOk, see settled_index.h.
+  uint32_t failed_index = 0;      // Unless the code is kOk.
+  uint32_t settled_distance = 0;  // Only with kOk. See settled_index.h.
   // For a one-bucket request without writes: a number that grows whenever one of its keys is
   // written, created or deleted. Multi-bucket reads compare it within an epoch.
   uint64_t read_stamp = 0;
   MapVersion map_version = 0;  // The node's; a client that is behind sends a MapRequest.
   uint64_t node_time_ms = 0;   // Monotonic within one run of the node.
   std::string_view body;
-  PAIRKV_FIELDS(id, code, error, failed_index, read_stamp, map_version, node_time_ms, body)
+  PAIRKV_FIELDS(id, code, error)
+  PAIRKV_FIELDS_IF(true, code == ReplyCode::kOk ? settled_distance : failed_index, read_stamp,
+                   map_version, node_time_ms, body)
 };
 
 struct MapRequest {

@@ -1,8 +1,8 @@
 // A bucket's settled index: every write with a version up to it has taken effect, and every later
 // change of a key in the same epoch gets a greater version. See journal/multi-key-reads.md.
 //
-// The kOk reply to a one-bucket read carries it in Reply::failed_index, which is otherwise 0 there.
-// Nodes of version 0.1.0 always send 0, and clients of that version ignore the field.
+// The reply to a one-bucket read has it as Reply::settled_distance: its distance from the read
+// stamp plus 1, or 0 if the bucket has none.
 #ifndef PAIRKV_PROTOCOL_SETTLED_INDEX_H_
 #define PAIRKV_PROTOCOL_SETTLED_INDEX_H_
 
@@ -21,8 +21,8 @@ inline uint32_t EncodeSettledIndex(LogIndex settled_index, uint64_t read_stamp) 
 
 // `reply` has the code kOk.
 inline std::optional<LogIndex> DecodeSettledIndex(const Reply& reply) {
-  if (reply.failed_index == 0) return std::nullopt;
-  return reply.read_stamp + reply.failed_index - 1;
+  if (reply.settled_distance == 0) return std::nullopt;
+  return reply.read_stamp + reply.settled_distance - 1;
 }
 
 }  // namespace pairkv

@@ -26,7 +26,7 @@ bool GroupKeys::IsBlocked() const {
 void GroupKeys::AddKey(std::string_view name, bool needs_claim) {
   GroupKey& key =
       (needs_claim ? keys_to_claim_ : validated_keys_).emplace_back(GroupKey{HashBytes(name)});
-  if (const uint8_t rate = validates_reads() ? 0 : client_.GetKeyHeat(name); rate > 0) {
+  if (const uint8_t rate = validates_reads() ? 0 : client_.GetKeyWriteRate(name); rate > 0) {
     key.bucket = ComputeBucket(name, client_.GetMap().bucket_count());
     RecordWriteRate(key.bucket, rate);
   }

@@ -154,7 +154,8 @@ size_t GroupPlanner::DrawBackoffTaskCount(const Batch& batch, const Result& resu
   }
   size_t index = result.failed_index;
   const QueuedTask* owner = FindOwner(batch, index);
-  if (owner == nullptr || server_.client.GetKeyHeat(owner->task.plan.operations[index].key) == 0) {
+  if (owner == nullptr ||
+      server_.client.GetKeyWriteRate(owner->task.plan.operations[index].key) == 0) {
     return 0;
   }
   ++hot_conflict_count_;

@@ -123,7 +123,8 @@ Evaluation Evaluator::Evaluate(const BucketState& state, OperationSpan operation
     const OperationView& operation = operations[index];
     StagedKey& key = GetStagedKey(operation.key);
     ResultView result{.found = key.exists(), .version = key.version()};
-    result.heat = heat_tracker_.Observe(operation.key, IsWrite(operation.code), now_ms);
+    result.log2_write_rate =
+        write_rate_tracker_.Observe(operation.key, IsWrite(operation.code), now_ms);
     const ValueType required_type = GetRequiredType(operation);
     bool has_passed = true;
     ErrorCode error = ErrorCode::kNone;

@@ -10,8 +10,8 @@
 #include "absl/container/flat_hash_map.h"
 #include "protocol/client_messages.h"
 #include "store/bucket_state.h"
-#include "store/heat_tracker.h"
 #include "store/staged_key.h"
+#include "store/write_rate_tracker.h"
 
 namespace pairkv {
 
@@ -27,12 +27,21 @@ struct Verdict {
   bool ok() const { return code == ReplyCode::kOk; }
 };
 
+// What a reply says of the time of its read. See the fields of Reply.
+struct ReadPoint {
+  uint64_t read_stamp = 0;
+  uint32_t settled_distance = 0;
+};
+
 // Its views are valid until the next evaluation.
 struct Evaluation {
   Verdict verdict;
   std::string_view body;  // As Reply::body for `verdict`.
   std::string_view mutations;
   uint64_t read_stamp = 0;
+  uint32_t settled_distance = 0;
+
+  ReadPoint GetReadPoint() const { return {read_stamp, settled_distance}; }
 };
 
 // Checks what does not depend on stored data: codes, sizes and counts.
@@ -45,8 +54,8 @@ class Evaluator {
   Evaluation Evaluate(const BucketState& state, OperationSpan operations, uint64_t now_ms,
                       GrowthErrors node_errors = {});
 
-  HeatTracker& heat_tracker() { return heat_tracker_; }
-  const HeatTracker& heat_tracker() const { return heat_tracker_; }
+  WriteRateTracker& write_rate_tracker() { return write_rate_tracker_; }
+  const WriteRateTracker& write_rate_tracker() const { return write_rate_tracker_; }
 
  private:
   StagedKey& GetStagedKey(std::string_view key);
@@ -68,7 +77,7 @@ class Evaluator {
   void ReturnPrevious(StagedKey& key, ResultView& result);
   void Emit(StagedKey& key, const Mutation& mutation);
 
-  HeatTracker heat_tracker_;
+  WriteRateTracker write_rate_tracker_;
 
   // The state of one evaluation; members so that their memory is reused.
   const BucketState* state_ = nullptr;

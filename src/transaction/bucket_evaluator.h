@@ -46,12 +46,12 @@ class BucketEvaluator {
   // Drops stored results that are past their retention or their size limit.
   void TrimResults(Bucket& bucket);
 
-  // Returns ResultView::heat for `key`, after counting a write if `is_write`.
+  // Returns ResultView::log2_write_rate for `key`, after counting a write if `is_write`.
   uint8_t GetWriteRate(std::string_view key, bool is_write = false) {
-    return heat_tracker().Observe(key, is_write, node_.GetUnixTimeMs());
+    return write_rate_tracker().Observe(key, is_write, node_.GetUnixTimeMs());
   }
-  HeatTracker& heat_tracker() { return evaluator_.heat_tracker(); }
-  const HeatTracker& heat_tracker() const { return evaluator_.heat_tracker(); }
+  WriteRateTracker& write_rate_tracker() { return evaluator_.write_rate_tracker(); }
+  const WriteRateTracker& write_rate_tracker() const { return evaluator_.write_rate_tracker(); }
   ReservedVersions& reserved_versions() { return reserved_versions_; }
 
  private:

@@ -112,7 +112,7 @@ Verdict BucketReader::HandleItem(const BatchedReadItem& item) {
     const auto* read = std::get_if<Evaluation>(&result);
     if (read != nullptr && read->verdict.ok() && context_.replicator.IsCommitted(*bucket)) {
       ++batched_read_counter_;
-      batched_result = {read->verdict.failed_index, read->read_stamp, read->body};
+      batched_result = {read->settled_distance, read->read_stamp, read->body};
     }
   }
   Encoder(results_).Write(batched_result);
@@ -128,7 +128,7 @@ std::variant<Evaluation, LockConflict> BucketReader::EvaluateRead(Bucket& bucket
   if (evaluation.verdict.ok() &&
       !context_.evaluator.reserved_versions().HasReservations(bucket.id) &&
       (bucket.state.prepared_writes().empty() || IsPlanted(PlantedBug::kSettlePreparedWrites))) {
-    evaluation.verdict.failed_index =
+    evaluation.settled_distance =
         EncodeSettledIndex(bucket.state.position().index, evaluation.read_stamp);
   }
   return evaluation;

@@ -33,7 +33,6 @@ class BucketReader {
   void CountNodeKeys(const Caller& caller, std::string_view body);
 
  private:
-  // With kOk, the verdict has the settled index.
   std::variant<Evaluation, LockConflict> EvaluateRead(Bucket& bucket, OperationSpan operations);
   // Adds the result of `item`, if it has one, to `results_`.
   Verdict HandleItem(const BatchedReadItem& item);

@@ -55,6 +55,11 @@ void Coordinator::StartAttempt(const Caller& caller, const Bucket& home, std::st
   } else if (holder == 0) {
     retries_.TryEnqueue(*attempt, home);
   }
+  const Position position = retries_.table().GetPosition(ticket);
+  if (overlap_queue_.IsBlocked(ticket) || position == Position::kBacklog ||
+      position == Position::kLookahead) {
+    context_.node.CountEvent("queue_waits");
+  }
   RunAttempt(*attempt);
 }
 
@@ -162,7 +167,6 @@ bool Coordinator::PassQueues(Attempt& attempt, Bucket& home) {
     if (position == Position::kWriter && !attempt.round) StartRound(attempt);
     return position != Position::kWriter;
   }
-  if (position != Position::kHolder) context_.node.CountEvent("queue_waits");
   attempt.SetState(kQueued);
   if (is_blocked || position == Position::kBacklog || RereadsKeys(attempt)) {
     EndRound(attempt);

@@ -19,7 +19,7 @@ class Responder {
   virtual ~Responder() = default;
   // Does nothing if the caller's channel has closed.
   virtual void Respond(const Caller& caller, const Verdict& verdict, std::string_view body,
-                       uint64_t read_stamp) = 0;
+                       const ReadPoint& read_point) = 0;
   virtual bool IsConnected(const Caller& caller) const = 0;
   // From now on, MayPrepare is false for the one-round `attempt` and its client's earlier ones.
   virtual void Fence(const AttemptId& attempt) = 0;

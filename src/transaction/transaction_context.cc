@@ -13,10 +13,10 @@ void TransactionContext::RefuseRoute(const Caller& caller, BucketId bucket) {
 
 auto TransactionContext::MakeResponder(const Bucket& bucket, const Caller& caller,
                                        const Evaluation& evaluation, bool has_written) {
-  return [this, caller, read_stamp = evaluation.read_stamp, verdict = evaluation.verdict,
+  return [this, caller, read_point = evaluation.GetReadPoint(), verdict = evaluation.verdict,
           bucket_id = bucket.id, has_written](CommitStatus status, std::string_view body) {
     if (status != CommitStatus::kEpochEnded) {
-      responder.Respond(caller, verdict, body, read_stamp);
+      responder.Respond(caller, verdict, body, read_point);
     } else if (has_written) {
       node.CountEvent("writes_left_unknown");
       Respond(caller, {ReplyCode::kUnknown});
@@ -29,7 +29,7 @@ auto TransactionContext::MakeResponder(const Bucket& bucket, const Caller& calle
 void TransactionContext::RespondWhenCommitted(Bucket& bucket, const Caller& caller,
                                               const Evaluation& evaluation, bool has_written) {
   if (IsPlanted(PlantedBug::kNoReadConfirmation) && replicator.IsCommitted(bucket)) {
-    responder.Respond(caller, evaluation.verdict, evaluation.body, evaluation.read_stamp);
+    responder.Respond(caller, evaluation.verdict, evaluation.body, evaluation.GetReadPoint());
     return;
   }
   replicator.WhenCommitted(bucket, evaluation.body,
@@ -39,7 +39,7 @@ void TransactionContext::RespondWhenCommitted(Bucket& bucket, const Caller& call
 void TransactionContext::RespondUnconfirmed(Bucket& bucket, const Caller& caller,
                                             const Evaluation& evaluation) {
   if (replicator.IsCommitted(bucket) || IsPlanted(PlantedBug::kUnconfirmedUncommittedRead)) {
-    responder.Respond(caller, evaluation.verdict, evaluation.body, evaluation.read_stamp);
+    responder.Respond(caller, evaluation.verdict, evaluation.body, evaluation.GetReadPoint());
     return;
   }
   replicator.WhenEntriesCommitted(bucket, evaluation.body,

@@ -19,7 +19,7 @@ class TransactionContext {
   Time GetTime() const { return node.runtime.GetTime(); }
 
   void Respond(const Caller& caller, const Verdict& verdict, std::string_view body = {}) {
-    responder.Respond(caller, verdict, body, 0);
+    responder.Respond(caller, verdict, body, {});
   }
   void RefuseRoute(const Caller& caller, BucketId bucket);
   bool IsCodeActive(OpCode code) const {

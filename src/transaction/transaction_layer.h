@@ -35,8 +35,10 @@ class TransactionLayer {
   void OnDurable() { partial_voter_.OnDurable(); }
 
   const Coordinator& coordinator() const { return coordinator_; }
-  HeatTracker& heat_tracker() { return context_.evaluator.heat_tracker(); }
-  const HeatTracker& heat_tracker() const { return context_.evaluator.heat_tracker(); }
+  WriteRateTracker& write_rate_tracker() { return context_.evaluator.write_rate_tracker(); }
+  const WriteRateTracker& write_rate_tracker() const {
+    return context_.evaluator.write_rate_tracker();
+  }
   Duration GetOldestLockAge() const { return lock_monitor_.GetOldestLockAge(); }
 
  private:

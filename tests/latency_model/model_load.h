@@ -44,7 +44,7 @@ class ModelLoad {
   void CommitVersionedTrade(const TaskPointer& task);
   void FinishOperation(const Task& task, Outcome outcome);
   void WatchOutages();
-  // A client that has run for a minute has seen the heat of every bank.
+  // A client that has run for a minute has seen the write rate of every bank.
   void ReadAllBanks();
 
   SimCluster& cluster_;

@@ -58,7 +58,7 @@ SimClusterOptions DrawClusterOptions(SimRandom& random, FaultProfile profile) {
   options.storage.max_latency = random.DrawDuration(Duration(100), milliseconds(8));
   options.confirms_all_reads_in_parallel = random.DrawBool(0.25);
   // Nearly every key of the workload is hot.
-  options.one_round.max_heat = random.DrawElement<uint8_t>({0, 0, 255});
+  options.one_round.max_log2_write_rate = random.DrawElement<uint8_t>({0, 0, 255});
   if (random.DrawBool(kOldFormatProbability)) options.max_format_version = 1;
   options.resp.merge_reads_with_writes = random.DrawBool(0.25);
   options.resp.max_merged_command_count = random.DrawElement<size_t>({8, 1024, 1024});

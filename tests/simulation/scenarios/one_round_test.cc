@@ -171,6 +171,8 @@ void RunVoteQueryToReplacedPrimary() {
 void RunDecisionToReplacedPrimary() {
   Trade trade;
   trade.ReplacePrimaryUnknownToHome();
+  // They would replace the home too, and its successor would announce the commit again.
+  for (SimProgram* controller : trade.cluster.controllers()) controller->process->Pause();
   trade.scenario.CutLinks(trade.GetPrimary(kHome), {&trade.GetPrimary(1)});
   trade.CommitWithoutNotifying({1});
   trade.cluster.RunFor(seconds(1));

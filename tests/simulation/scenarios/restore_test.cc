@@ -32,7 +32,7 @@ struct RandomCluster {
     return {.node_count = node_count,
             .host_count = node_count,
             .bucket_count = random.DrawElement<uint32_t>({3, 8, 32}),
-            .one_round = {.max_heat = random.DrawElement<uint8_t>({0, 255})}};
+            .one_round = {.max_log2_write_rate = random.DrawElement<uint8_t>({0, 255})}};
   }
 
   Result Execute(std::vector<Operation> operations, CallOptions options = {}) {

@@ -223,7 +223,7 @@ TEST_F(OneRoundTest, HotKeyTokenOrInactiveRouteLeavesTheCommitToTheHome) {
   EXPECT_EQ(StartTrade({.token = "token"}).at(0).kind, RequestKind::kExecute);
 
   const ResultSlot read = Execute({MakeGet(1)});
-  SendResults(AwaitRequest(), 1, {.heat = 3});
+  SendResults(AwaitRequest(), 1, {.log2_write_rate = 3});
   AwaitResult(read);
   const std::vector<ReceivedRequest> requests = StartTrade();
   ASSERT_EQ(requests.size(), 1);

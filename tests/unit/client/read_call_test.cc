@@ -26,7 +26,7 @@ class ReadCallTest : public ClientTest {
       const uint64_t stamp = stamps.at(request.bucket);
       const std::string body = EncodeToString(ResultView{.version = stamp});
       SendReply(request,
-                {.failed_index = settled_index ? EncodeSettledIndex(*settled_index, stamp) : 0,
+                {.settled_distance = settled_index ? EncodeSettledIndex(*settled_index, stamp) : 0,
                  .read_stamp = stamp,
                  .body = body});
     }

@@ -177,7 +177,7 @@ class HomeTest : public ClientTest {
  protected:
   void ReportHotKey(BucketId bucket) {
     const ResultSlot slot = Execute({MakeGet(bucket)});
-    SendResults(AwaitRequest(), 1, {.heat = 8});
+    SendResults(AwaitRequest(), 1, {.log2_write_rate = 8});
     AwaitResult(slot);
   }
   BucketId FindHome() {
@@ -199,7 +199,7 @@ TEST_F(HomeTest, IsFirstWrittenKeyUnlessAnotherIsHot) {
 
 TEST_F(HomeTest, MovesToHotKeyThatConflicted) {
   Execute({MakeIncrement(1), MakeIncrement(2)});
-  const std::string body = EncodeToString(ResultView{.heat = 5});
+  const std::string body = EncodeToString(ResultView{.log2_write_rate = 5});
   SendReply(AwaitRequest(), {.code = ReplyCode::kConflict, .failed_index = 1, .body = body});
   EXPECT_EQ(AwaitRequest().bucket, 2);
 }

@@ -60,7 +60,9 @@ class MockClientCore final : public ClientCore {
     runtime_.Defer([done = std::move(done)]() mutable { done(absl::OkStatus()); });
   }
   const ClusterMap& GetMap() const override { return map_; }
-  uint8_t GetKeyHeat(std::string_view key) const override { return key.starts_with('H') ? 5 : 0; }
+  uint8_t GetKeyWriteRate(std::string_view key) const override {
+    return key.starts_with('H') ? 5 : 0;
+  }
 
   std::deque<Call> calls;
   std::deque<Query> queries;

@@ -50,7 +50,8 @@ class BucketStateTest : public testing::Test {
   Evaluator evaluator_;
 };
 
-// Returns the results without their versions and heat, which depend on how operations are grouped.
+// Returns the results without their versions and write rates, which depend on how operations are
+// grouped.
 std::string NormalizeResults(std::string_view body) {
   std::string text;
   Decoder decoder(body);
@@ -401,8 +402,8 @@ TEST_F(BucketStateTest, PagesListEachUserKeyOnce) {
   EXPECT_GT(page_count, 1);
 }
 
-TEST(HeatTrackerTest, FlagsFrequentKeyAmongColdOnesAndForgetsIt) {
-  HeatTracker tracker;
+TEST(WriteRateTrackerTest, FlagsFrequentKeyAmongColdOnesAndForgetsIt) {
+  WriteRateTracker tracker;
   for (int index = 0; index < 6400; ++index) {
     EXPECT_EQ(tracker.Observe(std::to_string(index), true, kNowMs), 0);
     if (index % 64 == 0) tracker.Observe("bank", true, kNowMs);

@@ -1,4 +1,4 @@
-#include "store/heat_tracker.h"
+#include "store/write_rate_tracker.h"
 
 #include <algorithm>
 #include <bit>
@@ -8,7 +8,7 @@
 
 namespace pairkv {
 
-void HeatTracker::Slot::AdvanceTo(uint64_t now_ms) {
+void WriteRateTracker::Slot::AdvanceTo(uint64_t now_ms) {
   const auto current_second = static_cast<uint32_t>(now_ms / 1000);
   if (current_second == second) return;
   previous_write_count = current_second == second + 1 ? write_count : 0;
@@ -16,7 +16,7 @@ void HeatTracker::Slot::AdvanceTo(uint64_t now_ms) {
   second = current_second;
 }
 
-uint8_t HeatTracker::Observe(std::string_view key, bool is_write, uint64_t now_ms) {
+uint8_t WriteRateTracker::Observe(std::string_view key, bool is_write, uint64_t now_ms) {
   const uint64_t hash = HashBytes(key);
   const size_t slot_index = hash % kSlotCount;
   const auto tag = static_cast<uint32_t>(hash >> 32U);
@@ -39,11 +39,11 @@ uint8_t HeatTracker::Observe(std::string_view key, bool is_write, uint64_t now_m
                                       : static_cast<uint8_t>(std::bit_width(slot.GetRate()) - 1);
 }
 
-void HeatTracker::Prefetch(std::string_view key) const {
+void WriteRateTracker::Prefetch(std::string_view key) const {
   PrefetchObject(&slots_[HashBytes(key) % kSlotCount]);
 }
 
-std::vector<NodeStatus::Metric> HeatTracker::ListHotKeys(size_t max_count, uint64_t now_ms) {
+std::vector<NodeStatus::Metric> WriteRateTracker::ListHotKeys(size_t max_count, uint64_t now_ms) {
   std::vector<NodeStatus::Metric> hot_keys;
   for (const auto& [slot_index, key] : hot_key_by_slot_) {
     Slot& slot = slots_[slot_index];

@@ -1,6 +1,6 @@
 // Finds the most frequently written keys of a node in fixed memory.
-#ifndef PAIRKV_STORE_HEAT_TRACKER_H_
-#define PAIRKV_STORE_HEAT_TRACKER_H_
+#ifndef PAIRKV_STORE_WRITE_RATE_TRACKER_H_
+#define PAIRKV_STORE_WRITE_RATE_TRACKER_H_
 
 #include <array>
 #include <map>
@@ -14,9 +14,9 @@ namespace pairkv {
 
 // Each slot keeps the majority key among those that hash to it (Boyer-Moore voting), so rates
 // are lower bounds.
-class HeatTracker {
+class WriteRateTracker {
  public:
-  // Counts a write if `is_write`, and returns ResultView::heat for `key`.
+  // Counts a write if `is_write`, and returns ResultView::log2_write_rate for `key`.
   uint8_t Observe(std::string_view key, bool is_write, uint64_t now_ms);
   // Starts to load the memory that Observe reads.
   void Prefetch(std::string_view key) const;
@@ -42,4 +42,4 @@ class HeatTracker {
 
 }  // namespace pairkv
 
-#endif  // PAIRKV_STORE_HEAT_TRACKER_H_
+#endif  // PAIRKV_STORE_WRITE_RATE_TRACKER_H_
