@@ -202,7 +202,11 @@ void FailureDetector::EvaluateNodes() {
       next_evaluation_time_ = std::min(next_evaluation_time_, verdict.time);
       continue;
     }
-    const Suspicion first = reports.empty() ? Suspicion{node, node, now_, now_} : reports.front();
+    Suspicion first{node, node, now_, now_};
+    for (const Suspicion& report : reports) {
+      first.start_time = std::min(first.start_time, report.start_time);
+      first.report_time = std::min(first.report_time, report.report_time);
+    }
     spdlog::info(
         "verdict on node {}: {} reports; first unanswered ping {} ms ago, reported {} ms ago; "
         "timeout {} ms",

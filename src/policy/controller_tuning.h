@@ -10,7 +10,7 @@ namespace pairkv {
 struct ControllerTuning {
   using Milliseconds = std::chrono::milliseconds;
 
-  // PeerMonitor, in each node. The round trip is that of its pings.
+  // PeerMonitor, in each node. The round trip is that of its pings and batches.
   // A peer that owes an answer is pinged after half of this time without any message, but not
   // before the minimum. It is suspected once the ping has been unanswered for this time.
   RoundTripMultiple peer_timeout{1.5, Milliseconds(8), Milliseconds(200)};

@@ -6,7 +6,7 @@
 namespace pairkv {
 namespace {
 
-constexpr int kAveragedSampleCount = 8;
+constexpr int kAveragedSampleCount = 32;
 
 }  // namespace
 

@@ -127,7 +127,7 @@ bool Replicator::OnBatchAck(NodeId peer, const BatchAck& ack) {
                   std::min(ack.growth_level, static_cast<uint64_t>(GrowthLevel::kNone))));
   }
   ++link->acked_count;
-  context_.agent.RecordAckDelay(peer, context_.runtime.GetTime() - batch.seal_time);
+  peers_.RecordAckDelay(peer, context_.runtime.GetTime() - batch.seal_time);
   CompleteBatches(*link);
   return true;
 }
