@@ -48,6 +48,8 @@ class PipelineCheck final : public BackgroundCheck, private Connection::Handler 
   struct PendingCommand {
     Key* read_key = nullptr;
     std::vector<Key*> incremented_keys;
+    std::string token;
+    std::vector<int64_t> replayed_sums;  // If not empty, the block has committed with these.
   };
 
   Key& DrawKey() { return keys_.at(random_.DrawIndex(keys_.size())); }
@@ -94,11 +96,32 @@ class PipelineCheck final : public BackgroundCheck, private Connection::Handler 
     const size_t percentile = random_.DrawIndex(100);
     if (percentile < 30) return SendCommand({"GET", key.name}, {.read_key = &key});
     if (percentile < 85) return SendCommand({"INCR", key.name}, {.incremented_keys = {&key}});
-    Key& second_key = DrawKey();
+    if (percentile >= 98 && !committed_blocks_.empty()) {
+      return SendBlock(random_.DrawElement(committed_blocks_));
+    }
+    SendBlock({.incremented_keys = {&key, &DrawKey()},
+               .token = uses_tokens_ ? fmt::format("{:x}", random_.DrawBits()) : ""});
+  }
+
+  void SendBlock(PendingCommand block) {
     SendCommand({"MULTI"}, {});
-    SendCommand({"INCR", key.name}, {});
-    SendCommand({"INCR", second_key.name}, {});
-    SendCommand({"EXEC"}, {.incremented_keys = {&key, &second_key}});
+    for (const Key* key : block.incremented_keys) SendCommand({"INCR", key->name}, {});
+    if (!block.token.empty()) SendCommand({"TXN.ID", block.token}, {});
+    if (!block.replayed_sums.empty()) block.incremented_keys.clear();
+    SendCommand({"EXEC"}, std::move(block));
+  }
+
+  void CheckTokenReply(const PendingCommand& block, const resp::Value& reply) {
+    if (reply.type == Type::kError) {
+      if (block.replayed_sums.empty() || reply.text.starts_with("UNKNOWN")) return;
+      return ReportViolation("pipeline: the replay of a committed token failed\n" + reply.text);
+    }
+    const std::vector<int64_t> sums = {reply.elements.at(0).integer, reply.elements.at(1).integer};
+    if (block.replayed_sums.empty()) {
+      committed_blocks_.emplace_back(block).replayed_sums = sums;
+    } else if (sums != block.replayed_sums) {
+      ReportViolation("pipeline: a replay returned other results");
+    }
   }
 
   size_t OnData(std::string_view input) override {
@@ -138,6 +161,7 @@ class PipelineCheck final : public BackgroundCheck, private Connection::Handler 
   }
 
   void CheckReply(const PendingCommand& command, const resp::Value& reply) {
+    if (!command.token.empty()) CheckTokenReply(command, reply);
     if (reply.type == Type::kError) {
       // Every other error promises that the command did not apply.
       if (!reply.text.starts_with("UNKNOWN")) return;
@@ -172,6 +196,8 @@ class PipelineCheck final : public BackgroundCheck, private Connection::Handler 
   void RecordUnknownWrite(const PendingCommand& command) {
     for (Key* key : command.incremented_keys) {
       ++key->max_value;
+      // A block with a token is also unknown if it was never sent.
+      if (!command.token.empty()) continue;
       for (Key& other : keys_) other.follows_unknown_write |= !orders_by_key_ || &other == key;
     }
   }
@@ -189,6 +215,8 @@ class PipelineCheck final : public BackgroundCheck, private Connection::Handler 
 
   const bool orders_by_key_;
   const double long_pipeline_probability_;
+  const bool uses_tokens_ = random_.DrawBool(0.5);
+  std::vector<PendingCommand> committed_blocks_;  // With a token.
   Timer reply_timer_;
   Timer poll_timer_;
   bool may_input_have_stalled_ = false;  // Within the current pipeline.

@@ -93,6 +93,8 @@ constexpr std::array kRarePathCounters = {
     "sim_faults_after_failover",
     "sim_old_disks",
     "sim_pipeline_unknown_writes",
+    "client_late_outcomes",
+    "client_token_group_reads",
     "sim_updates_of_hashes",
     "sim_verified_buckets",
     "speculative_grants",
