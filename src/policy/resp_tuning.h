@@ -17,9 +17,6 @@ struct RespTuning {
   size_t min_scheduled_operation_count = 4;
   // It also does after this many of its shared transactions have conflicted.
   size_t max_scheduled_conflict_count = 4;
-  // The transaction after a shared one waits this part of that one's duration for its members' next
-  // commands. Otherwise the callers form two halves that alternate.
-  RoundTripMultiple member_return_delay{.factor = 0.125, .max = std::chrono::milliseconds(3)};
   // After a conflict on a hot key, up to this many commands run alone. It does not grow with the
   // conflicts, because the last winner would then keep the hot keys.
   size_t max_backoff_command_count = 8;
@@ -37,7 +34,7 @@ struct RespTuning {
 
   void RandomizeParameters(TuningRandomizer& randomizer) {
     randomizer.ScaleParameters(late_call_timeout, stall_timeout, min_scheduled_operation_count,
-                               member_return_delay, max_scheduled_conflict_count, max_backoff_command_count,
+                               max_scheduled_conflict_count, max_backoff_command_count,
                                max_hot_conflict_count, max_group_reply_bytes, small_reply_bytes,
                                initial_value_bytes);
     randomizer.DrawParameter(reply_budget_bytes, 1, 4 * small_reply_bytes);

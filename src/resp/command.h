@@ -90,7 +90,7 @@ struct ServerState {
   Time start_time{};
   CommandTable table;
   std::map<uint64_t, const SessionState*> sessions;
-  GroupScheduler group_scheduler{runtime, client, options.tuning};
+  GroupScheduler group_scheduler{runtime, client, options.tuning.stall_timeout};
   ReplyBudget reply_budget{runtime, options.tuning};
   size_t buffered_bytes = 0;  // Of all connections.
   bool is_stopping = false;

@@ -28,7 +28,7 @@ bool GroupScheduler::Waiter::TryWait(const GroupKeys& keys) {
   key_hash_ = keys.first_claimed_key()->hash;
   scheduler_.claims_.at(key_hash_).has_waiters = true;
   scheduler_.waiters_.push_back(this);
-  timer_.Start(scheduler_.tuning_.stall_timeout);
+  timer_.Start(scheduler_.max_wait_);
   return true;
 }
 
@@ -67,15 +67,15 @@ void GroupScheduler::StartTransaction(SharedTransaction transaction) {
   std::vector<Operation> operations = transaction.TakeOperations();
   CallOptions options = transaction.options();
   client_.Execute(std::move(operations), std::move(options),
-                  [weak_self = std::weak_ptr(self_), start_time = runtime_.GetTime(),
+                  [weak_self = std::weak_ptr(self_),
                    transaction = std::move(transaction)](Result result) mutable {
                     // First, so that the waiters go before the members' next groups.
-                    if (const auto self = weak_self.lock()) (*self)->ReleaseKeys(transaction, start_time);
+                    if (const auto self = weak_self.lock()) (*self)->ReleaseKeys(transaction);
                     transaction.DistributeResult(std::move(result));
                   });
 }
 
-void GroupScheduler::ReleaseKeys(const SharedTransaction& transaction, Time start_time) {
+void GroupScheduler::ReleaseKeys(const SharedTransaction& transaction) {
   bool has_waiters = false;
   for (const GroupKey& key : transaction.keys_to_claim()) {
     const auto iterator = claims_.find(key.hash);
@@ -93,8 +93,7 @@ void GroupScheduler::ReleaseKeys(const SharedTransaction& transaction, Time star
   }
   std::erase_if(waiters_, [](const Waiter* waiter) { return !waiter->is_waiting(); });
   start_timer_.Stop();
-  if (transaction.member_count() == 1) return start_timer_.Defer();
-  start_timer_.Start(tuning_.member_return_delay.ToDuration(runtime_.GetTime() - start_time));
+  start_timer_.Defer();
 }
 
 }  // namespace pairkv::resp

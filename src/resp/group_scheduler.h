@@ -6,7 +6,6 @@
 #include <memory>
 #include <vector>
 
-#include "policy/resp_tuning.h"
 #include "resp/shared_transaction.h"
 
 namespace pairkv::resp {
@@ -37,8 +36,8 @@ class GroupScheduler {
     uint64_t key_hash_ = 0;
   };
 
-  GroupScheduler(Runtime& runtime, ClientCore& client, const RespTuning& tuning)
-      : runtime_(runtime), client_(client), tuning_(tuning) {}
+  GroupScheduler(Runtime& runtime, ClientCore& client, Duration max_wait)
+      : runtime_(runtime), client_(client), max_wait_(max_wait) {}
   GroupScheduler(const GroupScheduler&) = delete;
   GroupScheduler& operator=(const GroupScheduler&) = delete;
 
@@ -53,14 +52,14 @@ class GroupScheduler {
  private:
   void StartOpenTransaction();
   void StartTransaction(SharedTransaction transaction);
-  void ReleaseKeys(const SharedTransaction& transaction, Time start_time);
+  void ReleaseKeys(const SharedTransaction& transaction);
 
   Runtime& runtime_;
   ClientCore& client_;
-  const RespTuning& tuning_;
+  const Duration max_wait_;
   KeyClaims claims_;
   std::vector<Waiter*> waiters_;  // Oldest first.
-  // It takes members while `start_timer_` runs, at least until the woken waiters have run.
+  // It takes members while `start_timer_` runs, which is until the woken waiters have run.
   SharedTransaction open_transaction_;
   Timer start_timer_{runtime_, [this] { StartOpenTransaction(); }};
   std::shared_ptr<GroupScheduler*> self_ = std::make_shared<GroupScheduler*>(this);

@@ -17,7 +17,6 @@ class SharedTransaction {
   using ResultCallback = absl::AnyInvocable<void(Result result, bool is_shared)>;
 
   bool empty() const { return members_.empty(); }
-  size_t member_count() const { return members_.size(); }
   bool HasAnyKey(const GroupKeys& keys) const;
   bool CanAddGroup(const GroupKeys& keys, Duration timeout, size_t bucket_count) const;
   void AddGroup(const GroupKeys& keys, std::vector<Operation> operations, CallOptions options,
