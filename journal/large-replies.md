@@ -22,14 +22,21 @@ arrives. The largest tested read load had four connections. The deepest tested p
 | **Predict from the connection's last reply, and queue by bytes** | Chosen |
 
 A server charges each call its predicted bytes against 4 MiB. While that is used up, a read predicted above
-64 KiB waits in a fair queue, and smaller reads and writes pass. A new connection is taken to read 64 KiB values.
+64 KiB waits in a fair queue, and smaller reads and writes pass. At first a new connection was taken to read 64 KiB values.
 
 A wrong guess: I thought that this start value was enough. With 1 MiB values each new connection was
-undercharged 16 times, through the whole burst, and a node was still evicted. A new connection is now charged
-like the previous new ones, but keeps its early position in the queue.
+undercharged 16 times, and nodes were still evicted. It took three steps, on 1,000 connections that never read:
+
+| A new connection's prediction | Longest stall of a node, or of a write | Runs with an eviction |
+| --- | --- | --- |
+| Like the previous new ones; its queue position stays that of 64 KiB | 0.35-0.52 s for a write | 3 of 4 |
+| And a charge of 512 KiB for each value, so 16 MiB in the first burst | 89-125 ms for a `PING` | 3 of 3, under a 40 ms failure detector |
+| **Slow start: 1 MiB, halved by each small first reply** | Under 60 ms for a `PING` | 0 of 3, under that detector but at half the machine's load |
+
+The price is that the first read of a new connection is not merged.
 
 The prediction fails once when a connection changes from small to large values. The nodes' own limits and
-the event loop's time slices have to carry that case.
+the event loop's time slices have to carry that case, and a single `MGET` of 32 MiB too.
 
 Four nodes, single runs, on a shared 32-core machine with a load average of 60 to 80. The pause is the longest
 time without a commit of an unrelated `SET`. The second column includes the event loop's fair queue, where named.
@@ -38,7 +45,7 @@ time without a commit of an unrelated `SET`. The second column includes the even
 | --- | --- | --- |
 | 64 KiB, read at once | Ends in `-TRYAGAIN`; 2 evictions; pause 1.2 s | 11,600 reads/s; no eviction; 0.06 s |
 | 1 MiB, read at once; with the loop's queue | Not run | 870 reads/s; no eviction; 0.11 s |
-| 1 MiB, never read | 4 evictions; 3.7 s | SLOWREAD |
+| 1 MiB, never read | 4 evictions; 3.7 s | See above |
 
 ## Unread replies
 

@@ -108,3 +108,50 @@ Pipelines with 80% reads on Zipf keys stay at 0.1x. Some other connection nearly
 a group's validated keys, so the groups shrink to runs of reads and writes. Making that writer wait
 would break promise 4. `--merge-reads-with-writes true` accepts this, and with the scheduler it was
 3.3 times as fast as in 0.1.2 (one run, load average 50).
+
+## What 0.2.0 kept and removed
+
+A review proposed to delete the shared transactions and the deletion prober. I switched both off in f7f5232's
+front end. Per second through one of six nodes, three alternating runs at a load average of 20 to 35:
+
+| Workload | With | Without |
+| --- | --- | --- |
+| `MSET` of 10 among 20 keys, 48 clients | 6,180-6,990 | 390-470 |
+| 8 x 16, 10 hot | 6,900-11,000 | 4,600-6,500 |
+| 8 long pipes, 10 hot | 43-90k | 74-97k |
+| `DEL` of 10 absent keys, 50 clients | 17.9-38.6k | 9.9-18.9k |
+
+The prober went (last in 0b2669c): it doubled one row that no game sends. **The shared transactions stayed.** The review had
+judged them by long pipelines, where they gain nothing. Writes that all overlap commit one after another, so only a
+batch can pass one for each sync.
+
+## Contended writes through several servers
+
+Through three nodes those 48 clients committed 54-81 times a second. After four conflicts each member left its
+batch, so 48 calls aborted each other. Now a batch of single commands retries as one call, and
+[waits in a queue](overlapping-writes.md) at the home of the lock's owner. Three alternating runs, load average 60:
+
+| Servers | Per second | If the next batch waits an eighth of the last one's time for its members |
+| --- | --- | --- |
+| 1 | 3,690-4,560 | 3,180-3,670 |
+| 3 | 1,410-1,910 | 1,630-1,700 |
+| 6 | 740-940 | 1,020-1,090 |
+
+No client got less than half of the mean. The batches commit in turn, so n servers get about 1/n of one server's
+rate and a little more. Half of it through any number would need the home to merge them. The wait was removed again.
+
+## `WATCH` on a hot key
+
+An `EXEC` now joins the key's reservation queue, as `Client::Update` does. The rate hardly changes, since the
+winner's read and two syncs are still in a row. Sixteen clients through three nodes, single runs on a loaded machine:
+
+| Version | Each tries other keys after nil | Each retries its trade; the fewest and most commits of a client |
+| --- | --- | --- |
+| No queue | 144 | 164; 2 and 50 |
+| The key waits for the same client and keys (2b0b80e) | **14** | 156 |
+| Any current `WATCH` trade may take it (48a20ee) | 174-186 | 175-201; 11 and 42 in the worse run |
+
+A wrong guess: I took a nil for a promise to retry. Each caller that did not left the key idle for 50 ms.
+
+`CHECK key VERSION n` does not queue. The queue reports a failure before the winner's write has committed. That
+is allowed for nil, but `-CHECKFAILED` would state something that may never have been true.

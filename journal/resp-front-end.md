@@ -286,6 +286,8 @@ machine). The rest is mostly each node's loop over its 5,500 copies.
 
 ## DEL of absent keys
 
+This was [removed in 0.2.0](pipelines-on-hot-keys.md#what-020-kept-and-removed).
+
 Across buckets it synced locks to delete nothing. While a connection's recent deletions have found no
 key, the next one first reads whether any exists, and is then complete: a deletion of nothing is a
 read. A wrong guess costs one read. A saturating counter ends the probes when they miss.

@@ -45,19 +45,21 @@ Both other bugs need to know that the client has read a reply. RESP cannot tell.
 
 | After an `-UNKNOWN` write | Verdict |
 | --- | --- |
-| Close the connection | Exact, but redis-py and go-redis then resend the pipeline: duplicates instead of a wrong order |
-| Refuse until the write is resolved | Exact. But while one pair is lost, every connection that wrote to it once stays useless for all keys |
-| A deadline in the request, on the node's clock | Would help native clients too, but rests on clock rates. Not built |
-| **Refuse until the input is idle, or the client has kept reading for a while** | Chosen |
+| Close the connection at once | Exact, but redis-py and go-redis then resend the pipeline: duplicates instead of a wrong order |
+| Refuse until the input is idle, or the client has kept reading for a while (f7f5232) | Wrong in 1 of 2,000 seeds: a partition stalled the pipeline between two commands |
+| Refuse until the write has an outcome | Exact. But while one pair is lost, every connection that wrote to it once stays useless for all keys |
+| A deadline in the request, on the node's clock | Would cost no connection and help native clients too, but rests on clock rates. Not built |
+| **Refuse writes until it has an outcome, and close a connection that this blocks** (2b0b80e) | Chosen |
 
-A client that waited for the reply has been idle for the whole timeout, so it continues at once. One that
-sends before it reads is never idle, and soon stops acknowledging our output. A multiplexed connection
-is never idle either, but it reads, and loses twice the reply timeout.
+I first shipped the second row and documented its limit, because I took every exact rule for too costly. The
+simulator met that limit within minutes. Now the client library keeps the timed-out request alive, without new
+attempts, and tells the connection when it has its answer. The idle test remains, but only chooses when reads of
+other keys resume and when to close.
 
-**The limit:** a client that reads nothing, and either pauses for 0.85 s or sends few enough commands for
-its socket to hold 3.4 s of refusals, looks like one that has read. Its later commands run.
+The cost falls on a client that got `-UNKNOWN` during a lasting outage and then writes a healthy key on the same
+connection. It gets `-TRYAGAIN` for 0.4 s, and must reconnect. Resending the same write never closes it.
 
-A stop uses the same test before it closes. I first meant to close at once behind the last started
+A stop uses the idle test too before it closes. I first meant to close at once behind the last started
 command, which lets a client resend the next one unnoticed. But if that command is the second half of a
 pipeline, the client resends the first half too. So everything gets a reply, and the price is some
 `-TRYAGAIN` errors in the last 0.4 s.

@@ -6,6 +6,11 @@ import urllib.request
 from resp_support import Error, RespConnection
 
 
+def read_metrics(node):
+    with urllib.request.urlopen(f"http://127.0.0.1:{node['http_port']}/metrics") as response:
+        return response.read()
+
+
 def build_transfer(token, source, target):
     moves = [("CHECK", source, "MIN", 1), ("DECR", source), ("INCR", target)]
     return [("MULTI",), ("TXN.ID", token), *moves, ("EXEC",)]
@@ -39,6 +44,15 @@ def test_each_block_has_its_own_result_and_replays_it_on_any_node(shared_cluster
         assert list(map(int, second.run_command("MGET", *balances))) == list(balances.values())
         reuse = run_blocks(second, [build_transfer("group-3", "x", "y")])[0]
         assert "already used" in reuse.text
-    metrics_url = f"http://127.0.0.1:{shared_cluster.nodes[1]['http_port']}/metrics"
-    with urllib.request.urlopen(metrics_url) as response:
-        assert b"client_token_group_reads" in response.read()
+    assert b"client_token_group_reads" in read_metrics(shared_cluster.nodes[1])
+
+
+def test_a_token_that_is_tagged_with_its_key_needs_one_phase(cluster):
+    with RespConnection(cluster.nodes[0]["resp_port"]) as connection:
+        for index in range(20):
+            key = f"tagged:{index}"
+            assert connection.run_transaction(("TXN.ID", f"{{{key}}}1"), ("INCR", key)) == ["OK", 1]
+        assert not any(b"two_phase_commits" in read_metrics(node) for node in cluster.nodes)
+        for index in range(20):
+            connection.run_transaction(("TXN.ID", f"untagged-{index}"), ("INCR", "tagged:0"))
+        assert any(b"two_phase_commits" in read_metrics(node) for node in cluster.nodes)
