@@ -1,0 +1,61 @@
+# One score for slow nodes
+
+## Problem
+
+Slow machines caused about a third of the late trades on 200 machines. The rules against them had grown
+by one for each incident: quarantine, probation, a penalty, a reserve, evacuation, presumption and three
+tests for an overload, with about 30 constants ([scaling-slow-machines.md](scaling-slow-machines.md),
+[scaling-overload-detection.md](scaling-overload-detection.md)). Their limit was 0 below 16 nodes, so a
+small cluster refilled a slow node after each eviction, and `status` showed it as healthy.
+
+## Design
+
+The score is the integral of a node's delay above a threshold, and leaks at a constant rate. At 1 the
+buckets fail over and the score jumps to 3; at 0 they return. That gap is the hysteresis.
+
+| Old rule | In the score |
+| --- | --- |
+| Drain, or evacuation if very slow | Always a failover. A slower node only reaches 1 sooner |
+| Quarantine after two brief evictions | A wrong verdict adds up to 0.6 |
+| Probation and doubled durations | Any delay of an excluded node raises its score again |
+| The penalty and the reserve | At the limit, a node replaces one whose score is lower by 1 |
+| Three overload tests | The threshold is a multiple of the 75th percentile. No delay counts while more links are suspected than nodes may be excluded |
+| Nothing | Clients' reports count as the longest delay |
+
+A heartbeat counts only for the time that it waited, and more follow at once. Weighted by the whole
+interval, one late packet would add 0.36, and ordinary noise would fill the limit within minutes.
+
+## What failed
+
+| First version | Symptom | Change |
+| --- | --- | --- |
+| Heartbeats at a fixed interval | They always missed stalls of 50 ms in each 100 ms | Jitter |
+| A ping's own round trip | A ping that a report triggers sees only the end of a stall | The time since the quorum's first ping is added |
+| Clients' `StallReport` as evidence | Release 0.1.3 also sends it for a hot key's queue, and a scenario excluded the healthy primary | A new message, which only a client that receives nothing sends |
+| A restart clears the score | A killed slow machine was refilled: 75 late trades | The exclusion stays with the host label |
+| Each wrong verdict adds 0.6 | Two stalls of 50 ms during a refill excluded a healthy node for 150 s | In proportion to the stall, up to 180 ms |
+| Heartbeats only, and no delay counts above 8 MB/s of log | See below | Acknowledgement delays; 32 MB/s |
+
+## Results
+
+Forty machines at `5006707`. Seven nodes that were slowed down at once all lost their buckets within
+0.6-1.5 s, and no other node did. Four of them kept some buckets for 6-10 s.
+
+The full job on the same machines showed the gap. Two starved machines caused half of its late trades,
+and were excluded only after 11 and 50 s. Their data queues grew while their heartbeats stayed prompt.
+Each node also wrote 7-16 MB/s of log, which the exception for bulk loads often excused. I had rejected
+the partners' measurements because an empty node has none, and that was wrong: the two sources complement
+each other. Since `0b5a393`, each heartbeat carries the node's mean wait for each partner's
+acknowledgements. The median over the reporters ignores one slow reporter, and one link with slow
+requests.
+
+In the controller's model, a node whose acknowledgements take 45 ms instead of 14 is excluded within
+0.8 s. In the latency model, the late trades outside outages fell from 151 and 188 to 124 and 118 (seeds 1
+and 2; the builds also differ in other commits).
+
+## Limits
+
+- A node that is slow only under load returns after 150 s, and is excluded again.
+- A bucket whose only complete copy is on the slow node leaves it only after an image.
+- One client alone cannot have a node excluded.
+- More than a quarter of slow nodes raise the threshold, and none is excluded.

@@ -1,0 +1,92 @@
+# Detecting a silent node on a quorum of its partners
+
+## Problem
+
+With [log-only backups](log-only-failover.md), a kill made no trade late on 40 machines, but a pause or
+partition made 264-312 late. The verdict took 177 ms of the 213-235 ms until writes resumed. Five timers
+in the nodes reported a peer after 70 to 1,500 ms, and the controller then waited at least 100 ms for
+its own ping. An idle node took 2.5 s. Those waits existed because a wrong verdict copied a node's data.
+
+## Design
+
+| Question | Choice | Rejected, by reasoning |
+| --- | --- | --- |
+| What is evidence of life? | Any message, so a busy link needs no ping | Only acknowledgements: a slow disk or a lock wait looks like a failure |
+| Who watches an idle node? | Each node pings one idle partner in 12 ms, whatever its partner count | A fixed interval for each partner: 64 partners cost 2,000 packets/s |
+| What does a node send? | Its set of suspects, when that changes and with each heartbeat | Repeated reports with a lifetime: three constants, and most traffic in an overload |
+| Who decides? | The controller, if a majority of the partners (at most 3) and its own ping agree. The waits overlap | Partners alone: a node that is cut off accuses all of them |
+| A killed node | Its closed control connection and a quorum of closed peer connections | The port probe. It took any error for a refusal (`EMFILE`, a failed lookup), and could reach a [copied cluster](copied-cluster.md) |
+
+Below cluster format 3, the ping is an empty batch, which every release acknowledges.
+
+Four estimators, a poll and an overload state set the old timeout. It is now one product: the median
+node's delay, a backoff after wrong verdicts, and the number of suspected links that share no host. The
+median includes unanswered pings, so a controller that loses most nodes never reaches its timeout. The
+detector's clock omits the controller's own stalls.
+
+## Results
+
+Six idle local nodes on a shared machine. The time from the fault until a write to the node's bucket
+returns; three alternating runs with five faults of each kind.
+
+| Median (range) | `34557e2` | `61a3996` |
+| --- | --- | --- |
+| Pause | 234 ms (220-363) | 80 ms (55-99) |
+| Kill | 22 ms (11-30) | 14 ms (10-36) |
+
+Forty four-core machines at 1,500 ops/s per node, one run each. The second run is the first with this detector,
+and the third also serves before the activation is stored.
+
+| Pause or partition | `0b2669c` | `5006707` | `bcbd9c3` |
+| --- | --- | --- | --- |
+| Verdict | 177 ms | 43 ms | |
+| Writes resume | 213 ms | 89 ms | 78 ms |
+| Late trades per fault | 264 | 15 (at most 24) | |
+
+At `5006707`, saturation at 1.42M ops/s evicted no node, and a reconnect of 4,000 clients had one bad
+second. A cold start at 300,000 ops/s had one wrong verdict.
+
+## A wrong verdict is not free
+
+I expected it to be. But a stall of 50 ms alone makes no trade late, and the same stall plus a failover
+does. `pairkv_latency_model --only-trades --duration 24 --poll-interval-us 0 --fault silent` has six
+faults, and every host spends 1.5% of its time in stalls of up to 60 ms. These variants were a temporary
+patch on `b03e992`; seeds 1 and 2.
+
+| Timeout | Wrong verdicts | Late trades in outages | The same with 0.1% stalls |
+| --- | --- | --- | --- |
+| 30 ms, no backoff | 16, 16 | 1,401, 1,393 | |
+| The greater of 20 ms and the backoff | 10, 10 | 1,298, 1,127 | |
+| The greater of 30 ms and the backoff | 9, 7 | 1,115, 953 | |
+| That, without the count of links | 9, 9 | 1,203, 1,124 | |
+| **30 ms plus the backoff** | 5, 6 | 971, 802 | 484, 528 |
+| 50 ms plus the backoff | 0, 0 | 877, 631 | 593, 639 |
+
+Each wrong verdict costs about 50 late trades there. So 50 ms is better on machines that stall often,
+and 30 ms on those that do not, which the measured ones are. `--failure-timeout-ms` selects it.
+
+## What failed
+
+| First version | Symptom | Change |
+| --- | --- | --- |
+| A node is up at its first pong | After a partition it got buckets before its peer links had reconnected: 50-210 late trades, and cut links | It must also hear its former peers |
+| That, on the first pong | The pong had waited in TCP since before the node suspected anybody | A second ping |
+| The link count is the current one | Reports come and go, and a dip evicted 5 nodes in the overload test | It falls by 1 in each base timeout |
+| The backoff only decays | Stalls of 700 ms in turn evicted 20 of 20 nodes, then 8 | A higher limit, and a long stall that ends in time sustains it: 3 |
+| At least two reporters (`c7554e0`) | With one partner, a trade's keys stayed locked for 103-117 ms | Removed in `67491fe` |
+| The peer timeout follows the pings' round trip | A loaded link is pinged only when it stalls. At 300,000 ops/s one pause had a single report after 90 ms | Batch acknowledgements are samples too. Not measured on machines |
+
+The short timeout also found a real stall. `verify` during a log-only phase let the primary finish its
+digest alone, and the backup then computed that of 1M keys in one step of 100 ms.
+
+## The controller's path
+
+A failover's routes and activations go to every node at once, not to 48 nodes in each 2 or 25 ms. Swaps
+go to etcd's leader, which saves a follower's round trip. Neither was measured alone. On the machines, the
+first swap is stored 6-10 ms after the verdict.
+
+## What is left
+
+- A restarted node often stalls for 45-115 ms when its refill starts, and is evicted once.
+- Several simultaneous pauses on different hosts each wait one more timeout.
+- An idle node sends and receives about 80 pings and pongs per second.
