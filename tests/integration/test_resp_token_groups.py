@@ -1,14 +1,20 @@
 """Pipelined blocks with tokens run as one transaction, and each still applies once."""
 
 import random
+import re
 import urllib.request
 
 from resp_support import Error, RespConnection
 
 
-def read_metrics(node):
-    with urllib.request.urlopen(f"http://127.0.0.1:{node['http_port']}/metrics") as response:
-        return response.read()
+def count_events(cluster, name):
+    total = 0
+    for node in cluster.nodes:
+        with urllib.request.urlopen(f"http://127.0.0.1:{node['http_port']}/metrics") as response:
+            total += sum(
+                map(float, re.findall(rf'event="{name}"}} (\S+)', response.read().decode()))
+            )
+    return total
 
 
 def build_transfer(token, source, target):
@@ -44,7 +50,7 @@ def test_each_block_has_its_own_result_and_replays_it_on_any_node(shared_cluster
         assert list(map(int, second.run_command("MGET", *balances))) == list(balances.values())
         reuse = run_blocks(second, [build_transfer("group-3", "x", "y")])[0]
         assert "already used" in reuse.text
-    assert b"client_token_group_reads" in read_metrics(shared_cluster.nodes[1])
+    assert count_events(shared_cluster, "client_token_group_reads") > 0
 
 
 def test_a_token_that_is_tagged_with_its_key_needs_one_phase(cluster):
@@ -52,7 +58,7 @@ def test_a_token_that_is_tagged_with_its_key_needs_one_phase(cluster):
         for index in range(20):
             key = f"tagged:{index}"
             assert connection.run_transaction(("TXN.ID", f"{{{key}}}1"), ("INCR", key)) == ["OK", 1]
-        assert not any(b"two_phase_commits" in read_metrics(node) for node in cluster.nodes)
+        assert count_events(cluster, "two_phase_commits") == 0
         for index in range(20):
             connection.run_transaction(("TXN.ID", f"untagged-{index}"), ("INCR", "tagged:0"))
-        assert any(b"two_phase_commits" in read_metrics(node) for node in cluster.nodes)
+        assert count_events(cluster, "two_phase_commits") > 0
