@@ -39,13 +39,14 @@ The prediction fails once when a connection changes from small to large values. 
 the event loop's time slices have to carry that case, and a single `MGET` of 32 MiB too.
 
 Four nodes, single runs, on a shared 32-core machine with a load average of 60 to 80. The pause is the longest
-time without a commit of an unrelated `SET`. The second column includes the event loop's fair queue, where named.
+time without a commit of an unrelated `SET`. The rows for 1 MiB were taken at 5d51353, so they
+include the event loop's fair queue.
 
 | 1,000 connections x 50 reads | 34557e2 | With the budget |
 | --- | --- | --- |
 | 64 KiB, read at once | Ends in `-TRYAGAIN`; 2 evictions; pause 1.2 s | 11,600 reads/s; no eviction; 0.06 s |
-| 1 MiB, read at once; with the loop's queue | Not run | 870 reads/s; no eviction; 0.11 s |
-| 1 MiB, never read | 4 evictions; 3.7 s | See above |
+| 1 MiB, read at once | Not run | 800 reads/s; no eviction; 0.03 s |
+| 1 MiB, never read | 4 evictions; 3.7 s | No eviction; 0.05 s; 611 MiB of memory |
 
 ## Unread replies
 
