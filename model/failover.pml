@@ -225,6 +225,15 @@ inline send_copy(n) {
   CURRENT.last_index = i;
   CURRENT.start = i - 1;
   CURRENT.offered_base = NO_NODE;
+#ifndef MUTATION_OFFER_BASE_AFTER_MISSED_EPOCH
+  /* The base may have been the source of that epoch, and copied its marker to the other holder. */
+  if
+  :: base != NO_NODE && MEMORY(n).epoch + 1 != epoch ->
+     nodes[n].partner = NO_NODE;
+     nodes[n].has_base_suffix = 0
+  :: else
+  fi;
+#endif
   if
   :: is_log_only && n == first && nodes[n].has_base_suffix ->
      CURRENT.offered_base = base;

@@ -117,6 +117,7 @@ std::optional<CopyCode> CopyInstaller::MergeSuffix(Bucket& bucket, const Receive
   if (code == CopyCode::kInstalled) {
     context_.CountEvent("suffixes_merged");
     copy_sender_.StartEpochCopy(bucket, route);
+    if (route.is_backup_source) backup_.StartEpoch(bucket, route);
   } else {
     spdlog::error("the suffix of bucket {} does not continue the copy at epoch {} index {}",
                   bucket.id, bucket.position().marker_epoch, bucket.position().index);

@@ -8,16 +8,30 @@
 #include "common/planted_bug.h"
 
 namespace pairkv {
+namespace {
+
+// The bits of a copy ID above these hold the incarnation, because the peer channel may deliver a
+// CopyResult that was meant for an earlier process of this node.
+constexpr unsigned kCopySequenceBits = 32;
+
+}  // namespace
 
 CopySender::CopySender(NodeContext& context, PeerNetwork& peers,
                        absl::AnyInvocable<void(Bucket&)> on_suffix_synced)
     : context_(context),
       peers_(peers),
       on_suffix_synced_(std::move(on_suffix_synced)),
+      next_copy_id_((uint64_t{context.self.incarnation} << kCopySequenceBits) + 1),
       transport_(context, *this),
       image_timer_(context.runtime, [this] { StartDelayedImages(); }) {}
 
 void CopySender::StartEpochCopy(Bucket& bucket, const Route& route) {
+  // The base may have been the source of an epoch that this node missed. That epoch's marker is
+  // irrevocable wherever it was copied, so no copy is known to continue with this node's entries.
+  if (route.has_base() && bucket.position().marker_epoch + 1 != route.epoch) {
+    bucket.suffix.reset();
+    bucket.stable_point.reset();
+  }
   Copy copy{.route = route, .target = route.target(), .start = GuessTargetPosition(bucket, route)};
   // A holder that is log-only continues no copy, and takes the whole suffix again.
   if (!copy.start ||

@@ -88,7 +88,7 @@ class CopySender final : private CopyTransport::Delegate {
   std::map<BucketId, Copy> copies_;
   std::set<BucketId> installed_;
   std::map<BucketId, Move> moves_;
-  uint64_t next_copy_id_ = 1;
+  uint64_t next_copy_id_;
   CopyTransport transport_;
   Timer image_timer_;
 };

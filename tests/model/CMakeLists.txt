@@ -27,6 +27,8 @@ foreach(model commit.pml update.pml one_round.pml failover.pml)
     set(extra_definitions)
     if(mutation STREQUAL "MUTATION_COMPLETE_HOLDER_SENDS_NOTHING")
       set(extra_definitions -DMAX_EPOCH=4)
+    elseif(mutation STREQUAL "MUTATION_OFFER_BASE_AFTER_MISSED_EPOCH")
+      set(extra_definitions -DNODE_COUNT=4 -DMAX_EPOCH=4 -DMAX_WRITES=0)
     endif()
     add_test(NAME ${test_name}
              COMMAND ${model_directory}/check ${model} ${mutation} -DMAX_RESTARTS=${restart_count}
