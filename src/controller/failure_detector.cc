@@ -190,8 +190,9 @@ void FailureDetector::EvaluateNodes() {
   next_evaluation_time_ =
       now_ + interval / 2 + Duration(runtime_.GenerateRandom() % interval.count());
   for (auto& [node, health] : nodes_) {
-    const std::span<const Suspicion> reports =
-        std::ranges::equal_range(suspicions, node, {}, &Suspicion::suspect);
+    const auto begin = std::ranges::lower_bound(suspicions, node, {}, &Suspicion::suspect);
+    const auto end = std::ranges::upper_bound(suspicions, node, {}, &Suspicion::suspect);
+    const std::span<const Suspicion> reports(begin, end);
     SendPingIfDue(node, health, !reports.empty());
     if (!health.down_reason.empty() || is_suspended_) continue;
     if (health.ping_time && !reports.empty() && reports.size() >= GetQuorum(node)) {

@@ -22,7 +22,7 @@ using Items = std::vector<ConfigStore::Item>;
 // Forwards to etcd, with the reply limit of the gateway of etcd 3.4.16.
 class GatewayProxy {
  public:
-  GatewayProxy(const std::string& etcd_url, std::function<void()> on_request) {
+  GatewayProxy(const std::string& etcd_url, const std::function<void()>& on_request) {
     server_.set_keep_alive_timeout(1);
     server_.Post(".*", [=](const httplib::Request& request, httplib::Response& response) {
       on_request();
