@@ -27,8 +27,11 @@ Route MakeNextEpoch(Route route, const Source& source, NodeId target, bool is_ta
   const Member source_member = view.GetMember(source.node);
   const Member target_member = view.GetMember(target);
   if (source.origin == Origin::kForced) {
-    // Without its base, a log-only holder must never be chosen as a source.
-    if (route.has_log_only_holder()) route.second_holder = route.first_holder;
+    // Without the base or the early backup, the second holder lacks acknowledged writes, and must
+    // never be the source of an epoch that is not forced.
+    if (route.has_log_only_holder() || route.has_early_backup()) {
+      route.second_holder = route.first_holder;
+    }
     route = route.RemoveBase();
   } else if (format.active_version >= kVersion3FormatVersion && !is_target_primary &&
              MayServeEarly(route, source_member, target)) {

@@ -3,6 +3,22 @@
 namespace pairkv {
 namespace {
 
+// Stands for one ApplyMutation of type kHashPut for each field of a hash, whose key would otherwise
+// be repeated. The key, the version and the number of fields follow, and then each field and value.
+constexpr size_t kPutFieldsIndex = 64;
+static_assert(kPutFieldsIndex >= std::variant_size_v<UndoStep>);
+
+bool ReadFieldSteps(Decoder& decoder, std::vector<UndoStep>& steps) {
+  undo::ApplyMutation step{{MutationType::kHashPut}};
+  size_t field_count = 0;
+  if (!decoder.Read(step.mutation.key, step.version, field_count)) return false;
+  for (; field_count > 0; --field_count) {
+    if (!decoder.Read(step.mutation.field, step.mutation.value)) return false;
+    steps.emplace_back(step);
+  }
+  return true;
+}
+
 template <size_t kIndex = 0>
 std::optional<UndoStep> ReadStep(Decoder& decoder, size_t step_index) {
   if constexpr (kIndex == std::variant_size_v<UndoStep>) {
@@ -12,11 +28,6 @@ std::optional<UndoStep> ReadStep(Decoder& decoder, size_t step_index) {
     std::variant_alternative_t<kIndex, UndoStep> step;
     return decoder.Read(step) ? std::optional<UndoStep>(std::move(step)) : std::nullopt;
   }
-}
-
-std::optional<UndoStep> ReadNextStep(Decoder& decoder) {
-  size_t step_index = 0;
-  return decoder.Read(step_index) ? ReadStep(decoder, step_index) : std::nullopt;
 }
 
 }  // namespace
@@ -42,8 +53,9 @@ void UndoWriter::AddInverse(const KeyTable& table, const Mutation& mutation) con
     const std::optional<std::string_view> value = old.FindField(mutation.field);
     return add_mutation(value ? kHashPut : kHashDelete, mutation.field, value.value_or(""));
   }
+  Encoder(*output_).Write(kPutFieldsIndex, key, old.version, old.GetFieldCount());
   old.ForEachField([&](std::string_view field, std::string_view value) {
-    add_mutation(kHashPut, field, value);
+    Encoder(*output_).Write(field, value);
   });
   add_mutation(kDelete, {}, {});
 }
@@ -52,16 +64,22 @@ std::optional<std::vector<UndoStep>> DecodeUndoSteps(std::string_view record) {
   if (!DecodeUndoPosition(record)) return std::nullopt;
   std::vector<UndoStep> steps;
   for (Decoder decoder(record); !decoder.empty();) {
-    std::optional<UndoStep> step = ReadNextStep(decoder);
-    if (!step) return std::nullopt;
-    steps.push_back(*std::move(step));
+    size_t step_index = 0;
+    if (!decoder.Read(step_index)) return std::nullopt;
+    if (std::optional<UndoStep> step = ReadStep(decoder, step_index)) {
+      steps.push_back(*std::move(step));
+    } else if (step_index != kPutFieldsIndex || !ReadFieldSteps(decoder, steps)) {
+      return std::nullopt;
+    }
   }
   return steps;
 }
 
 std::optional<CopyPosition> DecodeUndoPosition(std::string_view record) {
   Decoder decoder(record);
-  const std::optional<UndoStep> step = ReadNextStep(decoder);
+  size_t step_index = 0;
+  const std::optional<UndoStep> step =
+      decoder.Read(step_index) ? ReadStep(decoder, step_index) : std::nullopt;
   const auto* counters = step ? std::get_if<undo::RestoreCounters>(&*step) : nullptr;
   return counters != nullptr ? std::optional(counters->position) : std::nullopt;
 }

@@ -1,6 +1,6 @@
 // What takes a bucket's state back to the position before one entry. The encoding is part of the
 // disk format: a sequence of steps, each its index in UndoStep and its fields, which run in
-// reverse.
+// reverse. undo_record.cc has a shorter encoding for the steps that restore all fields of a hash.
 #ifndef PAIRKV_STORE_UNDO_RECORD_H_
 #define PAIRKV_STORE_UNDO_RECORD_H_
 

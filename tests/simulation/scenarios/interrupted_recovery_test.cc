@@ -136,5 +136,35 @@ TEST_F(InterruptedRecoveryScenario, SourceThatTookASuffixActsAsTheBackup) {
   HealAndExpectValue("after");
 }
 
+// The first node lacks the early epoch's write, so it must not serve without a forced marker.
+TEST_F(InterruptedRecoveryScenario, InterruptedForcedRecoveryRepeatsNoVersion) {
+  cluster_.KillProgram(first_);
+  ASSERT_TRUE(WaitForRoute([](const Route& route) { return route.has_early_backup(); }));
+  HoldFrames(survivor_, MessageType::kControl);
+  scenario_.Write(kKey, "early");
+  const uint64_t lost_version = scenario_.Execute(1, {MakeGet(kKey)}).results.at(0).version;
+  ASSERT_FALSE(GetRoute().is_active);
+  for (SimProgram* node : {&survivor_, &scenario_.GetBackup(kKey)}) {
+    cluster_.KillProgram(*node);
+    node->storage->files().clear();
+    cluster_.StartProgram(*node);
+  }
+  survivor_image_action_ = FrameAction::kDeliver;
+  held_sender_name_.clear();  // The held report, which would activate the epoch, never arrives.
+  cluster_.StartProgram(first_);
+  cluster_.RunFor(2s);
+  ASSERT_TRUE(GetRoute().has_early_backup());
+  const auto expect_ok = [](const absl::Status& status) { EXPECT_TRUE(status.ok()) << status; };
+  cluster_.admin().ForceRecoverBucket(0, expect_ok);
+  ASSERT_TRUE(WaitForRoute([](const Route& route) { return route.origin == Origin::kForced; }));
+  RestartNode(first_);
+  cluster_.RunFor(2s);
+  cluster_.admin().ForceRecoverBucket(0, expect_ok);
+  ASSERT_EQ(WaitForCheck(cluster_, CheckServing, kRecoveryTimeout), absl::OkStatus());
+  cluster_.RunFor(100ms);
+  scenario_.Write(kKey, "after");
+  EXPECT_GT(scenario_.Execute(1, {MakeGet(kKey)}).results.at(0).version, lost_version);
+}
+
 }  // namespace
 }  // namespace pairkv

@@ -189,6 +189,21 @@ TEST_F(BucketStateTest, UndoRecordOfASmallChangeIsSmall) {
   EXPECT_FALSE(state_.Revert(undo_record.view().substr(0, undo_record.size() - 1)));
 }
 
+TEST_F(BucketStateTest, UndoRecordOfADeletedHashIsNoLargerThanTheImage) {
+  const std::string key(kMaxKeyBytes, 'k');
+  for (int index = 0; index < 1000; ++index) {
+    Execute({{.code = OpCode::kHashSet, .key = key, .field = std::to_string(index), .value = "v"}});
+  }
+  const uint64_t digest = state_.ComputeDigest();
+  const size_t image_bytes = EncodeImage().size();
+  const std::string deletion = EncodeToString(Mutation{MutationType::kDelete, key});
+  ByteBuffer undo_record;
+  ASSERT_TRUE(state_.Apply(EncodeToString(EntryType::kWrite, WriteEntry{deletion}), &undo_record));
+  EXPECT_LT(undo_record.size(), image_bytes + 2 * key.size());
+  ASSERT_TRUE(state_.Revert(undo_record.view()));
+  EXPECT_EQ(state_.ComputeDigest(), digest);
+}
+
 TEST_F(BucketStateTest, StringsMatchReferenceModel) {
   std::mt19937 random(2);
   std::map<std::string, std::string> model;
