@@ -1,5 +1,5 @@
-// The forms of new and delete that are not replaced here are those of mimalloc. Sanitizers keep
-// their own.
+// Also puts a BlockCache in front of the allocator for the objects of the `pairkv` program. The
+// forms of new and delete that are not replaced here use it directly. Sanitizers keep their own.
 #include "cli/heap.h"
 
 #ifdef PAIRKV_MIMALLOC
@@ -13,6 +13,7 @@
 #include <new>
 
 #include "cluster/process.h"
+#include "common/block_cache.h"
 #include "common/byte_buffer.h"
 #include "runtime/huge_page_prefaulter.h"
 
@@ -20,8 +21,13 @@ namespace {
 
 constexpr size_t kSegmentBytes = size_t{32} << 20U;  // Of mimalloc.
 
+constinit thread_local pairkv::BlockCache block_cache;
 constinit thread_local pairkv::HugePagePrefaulter* prefaulter = nullptr;
 constinit thread_local mi_heap_t* short_lived_heap = nullptr;
+
+struct BlockCacheCloser {
+  ~BlockCacheCloser() { block_cache.Close(); }
+};
 
 void* FinishAllocation(void* block, size_t byte_count) {
   if (block == nullptr) throw std::bad_alloc();
@@ -106,14 +112,23 @@ size_t pairkv::MeasureProcessMemory(size_t min_resident_bytes) {
 }
 
 void* operator new(size_t byte_count) {
-  return FinishAllocation(mi_malloc(byte_count), byte_count);
+  return FinishAllocation(block_cache.Allocate(byte_count), byte_count);
 }
 
 void* operator new[](size_t byte_count) {
   return FinishAllocation(mi_malloc(byte_count), byte_count);
 }
 
-void operator delete(void* block, size_t /*byte_count*/) noexcept { mi_free(block); }
+// Its blocks reach the sized delete too, so they need the full size of their class.
+void* operator new(size_t byte_count, const std::nothrow_t& /*tag*/) noexcept {
+  return block_cache.Allocate(byte_count);
+}
+
+void operator delete(void* block, size_t byte_count) noexcept {
+  thread_local BlockCacheCloser closer;
+  if (block != nullptr) block_cache.Free(block, byte_count);
+}
+
 void operator delete(void* block) noexcept { mi_free(block); }
 
 void operator delete[](void* block) noexcept { mi_free(block); }

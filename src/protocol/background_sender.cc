@@ -113,7 +113,7 @@ void BackgroundSender::SendFragments() {
 
 void BackgroundSender::CompleteFrame(QueuedFrame frame) {
   if (!frame.on_sent) return;
-  SentPreload& preload = preloads_.emplace_back(std::move(frame.bytes));
+  SentPreload& preload = preloads_.emplace_back(SentPreload{std::move(frame.bytes)});
   PAIRKV_CHECK(Decode(preload.frame.view().substr(kFrameHeaderBytes), preload.message),
                "a Preload of {} bytes is malformed", preload.frame.size());
   preload.expiry_time = runtime_.GetTime() + kPreloadLifetime;

@@ -8,6 +8,7 @@
 #define PAIRKV_STORE_RECORD_SET_H_
 
 #include <bit>
+#include <cstdlib>
 #include <string_view>
 #include <vector>
 
@@ -69,7 +70,20 @@ class RecordSet {
   bool FreeSlice(size_t element_count);
 
  private:
-  using Slots = std::vector<Record>;
+  // Bypasses the BlockCache of operator new. All tables outgrow a size at about the same time, and
+  // each cached block of that size would keep a whole page of the allocator in use.
+  template <typename T>
+  struct UncachedAllocator {
+    using value_type = T;
+    T* allocate(size_t count) {
+      void* slots = std::malloc(count * sizeof(T));
+      PAIRKV_CHECK(slots != nullptr, "out of memory for slot_count={}", count);
+      return static_cast<T*>(slots);
+    }
+    void deallocate(T* slots, size_t /*count*/) { std::free(slots); }
+    bool operator==(const UncachedAllocator&) const = default;
+  };
+  using Slots = std::vector<Record, UncachedAllocator<Record>>;
 
   // The records whose hashes share a prefix.
   struct Shard {
