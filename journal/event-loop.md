@@ -97,7 +97,7 @@ None gains, and moderation costs 29% of the throughput at 128. The defaults stay
 
 ## Removed in 0.2.0
 
-`34557e2` holds all three. Server CPU time per operation, open loop at 1,500 ops/s on each of 6 nodes, with
+`34557e2` holds both switches. Server CPU time per operation, open loop at 1,500 ops/s on each of 6 nodes, with
 four clusters side by side on a shared machine; three runs.
 
 | Setting | us | Verdict |
@@ -108,5 +108,21 @@ four clusters side by side on a shared machine; three runs.
 | Polls every 2 ms | 95, 89, 91 | Replaced by [poll pacing](poll-pacing.md) |
 
 I expected to confirm that moderation gains nothing. Every earlier test of it on a cluster's CPU time had been a
-closed loop, where the nodes never sleep. The block cache in `operator new` was not measured alone again:
-[its gain](cache-misses.md) was 1 to 3%, and equal binaries differ by 5%.
+closed loop, where the nodes never sleep.
+
+### The block cache stays
+
+I also removed the block cache in `operator new` (`b4d0b0e`), without measuring it again:
+[its gain](cache-misses.md) had been 1 to 3%. That was wrong. A later comparison with 0.1.3 showed a third less
+throughput at 2,048 concurrent operations, and a profile showed why. With the main job's values, six nodes
+side by side on a shared machine, two runs:
+
+| | Operations per server CPU-second | Share of mimalloc in a node's time |
+| --- | --- | --- |
+| 0.1.3 | 52,900; 49,100 | 0.9% |
+| Without the cache (`b89ca37`) | 40,400; 39,400 | 9.1% |
+| With it again, and 15 minutes of other commits | 48,700; 47,100 | 0.9% |
+| That, with `--poll-interval-us 0` | 39,800; 39,800 | |
+
+The shares explain about half of the difference. The last row shows how much of this comparison is
+pacing, which is active on a machine so loaded that it slows nobody.
