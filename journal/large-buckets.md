@@ -57,7 +57,7 @@ drained in slices.
 ## What remains
 One value is still encoded and freed in one step (at most 4 MiB). A digest hashes the stored results
 in one step, and an encoder copies what remains of them if they are trimmed (at most 64 MiB). Fresh
-huge pages cost [8-11 ms each](tail-latency.md#what-remains) on this virtual machine.
+huge pages cost [8-11 ms each](tail-latency.md#what-remained-after-those-changes) on this virtual machine.
 
 ## Tests
 `sliced_image_test` runs overlapping encoders against random writes. `persistence_test` crashes the

@@ -166,7 +166,7 @@ of three alternating runs of 2 s. The second row has every change since 0.1.0, n
 The remaining loss has two causes, and neither is waste. Nearly every trade needs one retry, which
 makes 1.8 requests per operation instead of 1.6. And the 100 keys are placed unevenly: the busiest
 node gets 0.26 requests per operation instead of 0.20. Guarded trades have no retry, and keep 97%
-(89-99, at 8b725c9). The four load threads are saturated with and without hot keys, so they do not
+(89-99, at a commit that was later rebased). The four load threads are saturated with and without hot keys, so they do not
 explain the difference.
 
 Three later changes aimed at that ratio. The runs are like those above, and each is compared with

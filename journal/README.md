@@ -1,0 +1,187 @@
+# Journal
+
+Each entry records one decision or one bug: the problem, the options with their figures, and what failed.
+An entry describes the code of its time, so a later one may replace its result. [docs/](../docs) describes
+the present.
+
+## Replication and failover
+
+- [view-change](view-change.md): replacing a member when two copies give no majority
+- [log-only-failover](log-only-failover.md): serving before the new backup has the bucket's image
+- [early-epochs](early-epochs.md): serving before the activation is stored
+- [failover-review](failover-review.md): five faults that a review of that failover found
+- [resuming-requests](resuming-requests.md): why a trade stayed slow after its failover had ended
+- [failover-time](failover-time.md): the parts of an outage on one machine, when it included the copy
+- [copy-flow-control](copy-flow-control.md): windows and pacing that keep copies from delaying requests
+- [large-buckets](large-buckets.md): copying, compacting and scanning a bucket in slices
+- [read-confirmation](read-confirmation.md): keeping a replaced primary from answering, and why leases went
+- [old-disks](old-disks.md): recognizing a data directory that was restored from a copy
+
+## Transactions
+
+- [locks-and-commit](locks-and-commit.md): the commit in which the home decides last
+- [one-round-commit](one-round-commit.md): a commit in four hops, and its recovery
+- [attempt-state-machine](attempt-state-machine.md): five asserted states instead of phases and flags
+- [commit-packets](commit-packets.md): which packets of the commit protocol can be saved
+- [outcome-queries](outcome-queries.md): when a participant asks about a lock
+- [multi-key-reads](multi-key-reads.md): atomic reads across buckets, usually without locks
+- [overlapping-writes](overlapping-writes.md): a queue for wide writes that abort each other
+- [at-most-once](at-most-once.md): request IDs and tokens
+
+## Hot keys
+
+- [home-selection](home-selection.md): making the hottest key's bucket the coordinator
+- [conflict-backoff](conflict-backoff.md): when to retry after a lock conflict
+- [reservations](reservations.md): a queue for version-checked trades
+- [speculative-values](speculative-values.md): reading a trade's value before its commit
+- [partial-votes](partial-votes.md): saving a hop with a vote from each member
+- [hot-bucket-placement](hot-bucket-placement.md): keeping contended buckets on fast nodes
+
+## Controller
+
+- [configuration-store](configuration-store.md): the controller's log in etcd
+- [placement](placement.md): which nodes share buckets
+- [partner-count](partner-count.md): batching and double failures against the time of a copy
+- [failure-detection](failure-detection.md): the first detector, with timers and probes
+- [quorum-detection](quorum-detection.md): its replacement, a quorum of partners
+- [node-score](node-score.md): one score instead of several rules for slow nodes
+
+## C++ client
+
+- [route-discovery](route-discovery.md): learning a new route quickly, and the former window for each pair
+- [overload](overload.md): admission control that keeps the goodput
+- [concurrency-limit](concurrency-limit.md): one limit instead of six mechanisms
+- [update-tokens](update-tokens.md): a token and an asynchronous form for `Update`
+- [client-cpu](client-cpu.md): the client's CPU time for each operation
+
+## Redis protocol
+
+- [resp-front-end](resp-front-end.md): pipelines that are ordered and still fast
+- [unlocked-reads](unlocked-reads.md): merging reads with writes without locking the reads
+- [pipelines-on-hot-keys](pipelines-on-hot-keys.md): pipelines and `WATCH` trades that share keys
+- [token-groups](token-groups.md): many tokens in one transaction
+- [large-replies](large-replies.md): bounding large and unread replies
+- [stock-clients](stock-clients.md): libraries that resend by themselves
+
+## Network and event loop
+
+- [event-loop](event-loop.md): epoll against io_uring, and timers
+- [poll-pacing](poll-pacing.md): fewer wakeups in an open loop, without slowing a closed one
+- [loop-fairness](loop-fairness.md): bounding what one client takes of a loop iteration
+- [large-values](large-values.md): fragments that let small messages pass large ones
+- [rounds](rounds.md): phases and held output, which saved packets but no CPU time
+- [datagrams](datagrams.md): small writes over UDP
+- [coalescing](coalescing.md): spacing packets under congestion
+
+## Storage, memory and CPU
+
+- [write-ahead-log](write-ahead-log.md): segments, syncs and compaction
+- [tail-latency](tail-latency.md): latency during compaction and table growth
+- [memory](memory.md): bytes for each key
+- [small-hashes](small-hashes.md): a compact form for small hashes
+- [baseline](baseline.md): the first complete measurement
+- [roofline](roofline.md): what the hardware allows
+- [cpu-per-operation](cpu-per-operation.md): the first round of CPU savings
+- [cache-misses](cache-misses.md): prefetching, and the second round
+- [efficiency-plateau](efficiency-plateau.md): the experiments that no longer gained
+- [saturation](saturation.md): peak throughput and latency on one machine
+
+## Bottlenecks on many machines
+
+- [scaling-packets](scaling-packets.md): the cost of a packet
+- [scaling-failover](scaling-failover.md): the copy in a failover
+- [scaling-hot-keys](scaling-hot-keys.md): versioned trades on one key
+- [scaling-slow-machines](scaling-slow-machines.md): slow machines, and the first rules against them
+- [scaling-false-evictions](scaling-false-evictions.md): evictions without a fault
+- [scaling-overload-detection](scaling-overload-detection.md): a controller that fed an overload
+- [scaling-control-traffic](scaling-control-traffic.md): map changes and long polls
+- [scaling-freed-memory](scaling-freed-memory.md): freed memory that froze a virtual machine
+- [scaling-large-cluster](scaling-large-cluster.md): hundreds of nodes on small machines
+
+## Operations
+
+- [operations](operations.md): starting clusters, HTTP and security defaults
+- [backup](backup.md): a consistent cut of a serving cluster
+- [format-upgrades](format-upgrades.md): raising the format during a rolling restart
+- [memory-limit](memory-limit.md): refusing growth, with room for a failover
+- [full-disk](full-disk.md): treating a full disk as a stall
+- [password-rotation](password-rotation.md): changing a password without a stop
+- [build-layers](build-layers.md): enforcing the layers in the build
+
+## Tests and measurement
+
+- [simulator](simulator.md): deterministic simulation, and planted bugs
+- [history-checker](history-checker.md): deciding strict serializability from a record of calls
+- [model-checking](model-checking.md): the spin models
+- [fuzzing](fuzzing.md): the fuzz targets and what they found
+- [audit](audit.md): a separate check of each promise, and reviews of changed tests
+- [real-machine-faults](real-machine-faults.md): power loss and partitions on separate machines
+- [benchmark-method](benchmark-method.md): how the benchmark avoids flattering figures
+- [latency-model](latency-model.md): the full-size run in the simulator
+
+## Bugs
+
+- [half-applied-trade-checks](half-applied-trade-checks.md): the half-applied transaction of 0.1.0 to 0.1.3, and why no check found it
+- [update-changed-type](update-changed-type.md): `Update` overwrote a key that had become a hash
+- [finished-lock-owners](finished-lock-owners.md): a conflict with a transaction that had returned
+- [copied-cluster](copied-cluster.md): a copy of a cluster reached the original
+- [copied-directories](copied-directories.md): commands on a copied directory stopped the original
+- [unsafe-defaults](unsafe-defaults.md): host labels, `wait-balanced`, a clock step, and the stale read of 0.1.0
+- [slow-etcd](slow-etcd.md): a large log, a slow etcd and its lost errors
+- [bugs-simulator](bugs-simulator.md): those that the simulator found
+- [bugs-chaos](bugs-chaos.md): those that `pairkv chaos` found
+- [bugs-transactions](bugs-transactions.md): those in the store and the transaction layer
+- [bugs-controller](bugs-controller.md): those in the controller
+- [bugs-resp](bugs-resp.md): those in the RESP front end
+
+## Removed paths
+
+Check out the commit to build a path. The releases are `1dce86b` (0.1.0), `9612393` (0.1.1) and `34557e2` (0.1.3).
+Variants that an entry calls temporary or not committed have no commit.
+
+### Mechanisms of 0.1.3
+
+| Path | Last commit | Measured effect of the path, or its replacement | Entry |
+| --- | --- | --- | --- |
+| Read leases | `a1df466` | +30% operations per CPU-second, which parallel confirmation equals | [read-confirmation](read-confirmation.md) |
+| io_uring for sockets | `5cad5b8` | 20% more CPU time | [event-loop](event-loop.md) |
+| A fixed poll interval | `5cad5b8` | -29% throughput in a closed loop; replaced by poll pacing | [event-loop](event-loop.md) |
+| Copies before the verdict, continued images of moves, busiest bucket first | `c072c19` | Not needed with log-only backups | [log-only-failover](log-only-failover.md) |
+| A read before a `DEL` of absent keys | `0b2669c` | 17,900-38,600 such commands per second, against 9,900-18,900 without | [pipelines-on-hot-keys](pipelines-on-hot-keys.md) |
+| Early turns | `a5b870e` | 3.2% late hot trades, against 3.8% without and 1.2% with their replacement | [speculative-values](speculative-values.md) |
+| Kept values | `a5b870e` | 1-2 points of goodput with half of the traffic on hot keys | [speculative-values](speculative-values.md) |
+| An adaptive turn timeout | `a5b870e` | None: 2.87% late, against 2.83% without | [speculative-values](speculative-values.md) |
+| Five silence timers, the controller's poll, four estimators of the probe timeout | `5f1138a` | A verdict after 177 ms, against 43 ms with their replacement | [quorum-detection](quorum-detection.md) |
+| The port probe; staged publication of a failover's routes | `5f1138a` | Not measured alone | [quorum-detection](quorum-detection.md) |
+| Presumption, quarantine, probation, penalty, reserve, three overload tests | `5f1138a` | Replaced by one score; not measured one by one | [node-score](node-score.md) |
+| The first key as the home | `17568be` | 50-90 times slower on one hot key | [home-selection](home-selection.md) |
+| No backoff; exponential backoff; waiting for the unlock | `17568be` | Goodput of 263,000, 308,000 and 336,000, against 361,000 | [conflict-backoff](conflict-backoff.md) |
+| Oldest call first, or no limit, in an overload | `17568be` | No goodput at three times the capacity | [overload](overload.md) |
+| The admission window, the window for each pair, the retry budget, eviction of calls | `17568be` | Replaced by one limit | [concurrency-limit](concurrency-limit.md) |
+| The client's fallbacks for nodes of 0.1.0 and 0.1.1 | `17568be` | None with nodes of 0.1.3 | [concurrency-limit](concurrency-limit.md) |
+
+### Experiments that lost
+
+| Path | Last commit | Result | Entry |
+| --- | --- | --- | --- |
+| `operator new` without its block cache | `e55ad85` | About 17% fewer operations per CPU-second at 2,048 concurrent ones | [event-loop](event-loop.md) |
+| Clock-aligned rounds | `1df60f1` | At best 16% more operations per CPU-second, for 71% less throughput | [rounds](rounds.md) |
+| Polling again, held flushes, delayed acknowledgements | `c4f6716` | Fewer segments, but no less CPU time | [rounds](rounds.md) |
+| Holding peer output during a sync; spacing syncs | `195a2a7` | Within the noise | [rounds](rounds.md) |
+| One prefetch for all ready sockets | `ef6e59c` | 2-3% slower | [cache-misses](cache-misses.md) |
+| Polling UDP outside epoll; one prefetch for all datagrams | `ff13f1c` | 1-2% each | [efficiency-plateau](efficiency-plateau.md) |
+| Spinning before a sleep | `aae26fd` | 4-24% fewer operations per CPU-second | [datagrams](datagrams.md) |
+| Staying on TCP while writes are large | `7c439a3` | No gain | [datagrams](datagrams.md) |
+| A linked `fdatasync` instead of `O_DSYNC` | `eb44b0e` | 1.52 ms for a sync, against 1.17 ms | [tail-latency](tail-latency.md) |
+| Another target for a stalled image | `9c987de` | Within the noise | [scaling-failover](scaling-failover.md) |
+| Demoting slow nodes | `d34a358` | Stopped buckets for up to 2.5 s | [scaling-slow-machines](scaling-slow-machines.md) |
+| Spreading the primaries of contended buckets | `ce8a166` | No gain | [hot-bucket-placement](hot-bucket-placement.md) |
+| Reads from before a hot key's uncommitted writes | `140b5eb` | Faster reads, the same throughput | [reservations](reservations.md) |
+| Cached first reads of very hot keys | `2215d96` | No gain | [reservations](reservations.md) |
+| A pending writer's timeout in round trips | `bff9f25` | 0.22% late hot trades against 0.15%; under constant outages 0.64% against 1.57% | [speculative-values](speculative-values.md) |
+| A quorum of at least two reporters | `21e34aa` | Keys stayed locked for 103-117 ms with one partner | [quorum-detection](quorum-detection.md) |
+| The client's wait for a lock; merging two writes | `60c9abc` | 5,100 blocks per second, against 9,200 | [resp-front-end](resp-front-end.md) |
+| Moved operations, and parallel confirmation at any load | `f9d50e8` | No gain, and twice the packets in a large cluster | [resp-front-end](resp-front-end.md) |
+| Reserving the input buffer for a whole frame | `b6a20b1` | No gain | [resp-front-end](resp-front-end.md) |
+| A timed backoff of a merged group | `28c8a3a` | As fast as the kept rule, but with delays of up to 250 ms | [pipelines-on-hot-keys](pipelines-on-hot-keys.md) |
+| Waiting for the members of a shared transaction | `f0fecf2` | +20% through six servers, -10% through one | [pipelines-on-hot-keys](pipelines-on-hot-keys.md) |
