@@ -18,11 +18,18 @@ from resp_connection import LOOPBACK
 REPAIR_TIMEOUT = 60
 PROCESS_KINDS = ("nodes", "controllers", "etcd")
 EVENT_PATTERN = re.compile(r'^pairkv_events_total\{event="(\w+)"\} (\S+)$', re.MULTILINE)
+LOG_ONLY_PATTERN = re.compile(r"^pairkv_node_log_only_buckets (\S+)$", re.MULTILINE)
 Process = dict[str, Any]
 
 
 class AuditError(Exception):
     """The cluster did not start or recover, or a process exited by itself."""
+
+    promise = "recovery"
+
+
+class UnequalCopiesError(AuditError):
+    promise = "equal_copies"
 
 
 def wait_until(predicate: Callable[[], bool], description: str) -> None:
@@ -52,6 +59,10 @@ def fetch_metrics(process: Process) -> str:
     url = f"http://{LOOPBACK}:{process['http_port']}/metrics"
     with urllib.request.urlopen(url, timeout=REPAIR_TIMEOUT) as response:
         return response.read().decode()
+
+
+def has_log_only_bucket(node: Process) -> bool:
+    return any(map(float, LOG_ONLY_PATTERN.findall(fetch_metrics(node))))
 
 
 class Cluster:
@@ -89,12 +100,24 @@ class Cluster:
             self.counters_by_pid[process["pid"]] = counters
         return sum(self.counters_by_pid.values(), Counter())
 
+    def is_upgraded(self, process: Process) -> bool:
+        return self.binary.samefile(f"/proc/{process['pid']}/exe")
+
+    def query_json(self, *arguments: object) -> dict[str, Any]:
+        """Returns an empty object if the command prints no result."""
+        return json.loads(self.run_command(*arguments, "--json", check=False).stdout or "{}")
+
+    def locate_pair(self, key: str, seed: Process) -> list[Process]:
+        """Returns the primary and the backup of `key` in the map of the node `seed`."""
+        command = [self.binary, "locate", key, "--json", f"--seeds={LOOPBACK}:{seed['port']}"]
+        route = json.loads(subprocess.check_output(command, timeout=REPAIR_TIMEOUT))
+        nodes = {node["id"]: node for node in self.list_processes("nodes")}
+        return [nodes[route["primary"]], nodes[route["backup"]]]
+
     def describe_versions(self) -> str:
         processes = self.list_processes("nodes", "controllers")
-        new_count = sum(self.binary.samefile(f"/proc/{each['pid']}/exe") for each in processes)
-        version = json.loads(self.run_command("status", "--json", check=False).stdout)[
-            "format_version"
-        ]
+        new_count = sum(map(self.is_upgraded, processes))
+        version = self.query_json("status")["format_version"]
         return f"{new_count} of {len(processes)} processes are new; format version {version}"
 
     def kill_processes(self, processes: list[Process], signal_number: int = signal.SIGKILL) -> None:
@@ -117,6 +140,16 @@ class Cluster:
             if not is_running(process):
                 raise AuditError(f"a process exited by itself: {process}")
 
-    def verify_copies(self) -> int:
-        """Returns the exit code of `pairkv verify`."""
-        return self.run_command("verify", check=False).returncode
+    def has_two_complete_copies(self) -> bool:
+        """Raises if two copies differ, even if a later failover would replace one."""
+        verification = self.query_json("verify")
+        if verification.get("unequal_buckets"):
+            raise UnequalCopiesError(f"`pairkv verify` found unequal copies: {verification}")
+        if not verification.get("ok"):
+            return False
+        status = self.query_json("status")
+        return bool(status.get("active_controller")) and status["buckets"]["log_only"] == 0
+
+    def wait_for_repair(self, cause: object) -> None:
+        """Afterwards any one disk may be lost."""
+        wait_until(self.has_two_complete_copies, f"all copies are complete after {cause}")

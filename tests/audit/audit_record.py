@@ -39,6 +39,9 @@ class Call:
     pipeline_id: str = ""
     # A command with one key, after CLIENT ORDERING KEY.
     is_key_ordered: bool = False
+    connection_id: str = ""
+    # The reply is NO_REPLY because the node closed the connection, and not after a timeout.
+    is_closed_by_node: bool = False
 
     @property
     def is_multi(self) -> bool:
@@ -93,7 +96,8 @@ class Record:
     scanned_keys: list[str] = field(default_factory=list)
     # The keys that exist throughout the round of the workload "count".
     constant_key_count: int = 0
-    verify_exit_code: int = 0
+    # The nodes that ran the previous release when the round began.
+    old_node_ids: list[int] = field(default_factory=list)
 
     def select_calls(self, *workloads: str) -> list[Call]:
         return [call for call in self.calls if call.workload in workloads]

@@ -63,6 +63,7 @@ class Session:
         # an isolated or paused primary, while the other sessions of that node wait for a reply.
         self.has_short_timeout = session_id < len(self.node_ids)
         self.connections: dict[int, RespConnection] = {}
+        self.connection_ids: dict[int, str] = {}
         self.siblings: list[Session] = []  # Further connections to the same node.
         self.sequence = itertools.count()
         self.calls: list[Call] = []
@@ -81,6 +82,7 @@ class Session:
             self.send_alternating_pipeline: 1,
             self.send_token_transaction: 2,
             self.replay_token: 1,
+            self.send_token_blocks: 1,
             self.write_disjoint_keys: 2,
             self.transfer_balance: 2,
             self.read_accounts: 1,
@@ -136,6 +138,7 @@ class Session:
                 port = self.options.resp_ports[node_id]
                 timeout = SHORT_SOCKET_TIMEOUT if self.has_short_timeout else SOCKET_TIMEOUT
                 self.connections[node_id] = RespConnection(port, timeout)
+                self.connection_ids[node_id] = self.create_element()
             except OSError:
                 time.sleep(RECONNECT_DELAY)
                 return []
@@ -144,6 +147,8 @@ class Session:
         calls = [
             Call(workload, each, node_id, now, now, NO_REPLY, pipeline_id) for each in requests
         ]
+        for call in calls:
+            call.connection_id = self.connection_ids[node_id]
         self.calls += calls
         try:
             self.connections[node_id].send_commands(list(itertools.chain(*requests)))
@@ -152,12 +157,15 @@ class Session:
         return calls
 
     def finish_calls(self, calls: list[Call]) -> list[Call]:
+        is_closed_by_node = False
         for call in calls:
             if connection := self.connections.get(call.node_id):
                 try:
                     call.reply = [connection.read_reply() for _ in call.commands][-1]
-                except OSError:
+                except OSError as error:
+                    is_closed_by_node = isinstance(error, ConnectionError)
                     self.connections.pop(call.node_id).close()
+            call.is_closed_by_node = is_closed_by_node
             call.end_time = time.monotonic()
         return calls
 
@@ -260,10 +268,31 @@ class Session:
         with ThreadPoolExecutor(SIBLING_COUNT) as pool:
             list(pool.map(Session.finish_calls, self.siblings, sends))
 
-    def send_token_transaction(self) -> None:
+    def build_token_transaction(self, is_cold: bool = False) -> list[Command]:
         token = f"{self.options.key_prefix}:{self.create_element()}"
-        request = build_multi([["TXN.ID", token], *self.build_list_commands()])
+        request = build_multi([["TXN.ID", token], *self.build_list_commands(is_cold)])
         self.token_transactions.append(request)
+        return request
+
+    def send_token_blocks(self) -> None:
+        """They are merged, also with replays, with a repeated token and with a block without one."""
+        is_cold = self.random.random() < 0.7
+        blocks = [self.build_token_transaction(is_cold) for _ in range(self.random.randint(2, 6))]
+        blocks += self.random.choices(self.token_transactions, k=self.random.choice([0, 0, 1, 2]))
+        if self.random.random() < 0.3:
+            blocks.append(build_multi(self.build_list_commands(is_cold)))
+        self.random.shuffle(blocks)
+        calls = self.execute_calls("list", *blocks)
+        # A client resends the rest of its pipeline on a new connection.
+        if resends := [
+            call.commands
+            for call in calls
+            if call.outcome is Outcome.UNKNOWN and call.find_commands("TXN.ID")
+        ]:
+            self.finish_calls(self.start_calls("list", resends, self.random.choice(self.node_ids)))
+
+    def send_token_transaction(self) -> None:
+        request = self.build_token_transaction()
         node_ids = [self.node_id]
         if self.random.random() < 0.2:
             node_ids = self.random.sample(self.node_ids, 2)
@@ -307,7 +336,7 @@ class Session:
         )
 
     def delete_absent_keys(self) -> None:
-        """After two deletions that find no key, a read precedes the next. Some then find one."""
+        """Most of these deletions find no key, and so write no entry."""
         for keys in [self.choose_large_bucket_keys(2)] * 4 + [self.choose_large_bucket_keys(2)]:
             self.execute_large_block([["DEL", key] for key in keys])
 

@@ -1,19 +1,21 @@
 """The faults of the audit."""
 
 import contextlib
-import json
 import random
 import re
 import shutil
 import signal
 import subprocess
 import time
+from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from audit_cluster import PROCESS_KINDS, Cluster, Process, wait_until
+import large_buckets
+from audit_cluster import PROCESS_KINDS, Cluster, Process, has_log_only_bucket
 from audit_record import Fault
+from controller_log import ControllerLog
 from network_faults import (
     CLIENT_HOST,
     NODE_HOST_PREFIX,
@@ -28,6 +30,9 @@ from recovery_probe import RecoveryProbe
 NETWORK_FAULT_NAMES = ("partition", "udp_fault", "lost_replies", "congestion")
 BENCH_FAULT_NAMES = ("congestion", "client_failure")
 CONGESTED_PACKETS_PER_SECOND = (15_000, 25_000, 40_000)
+# The controller's log lines for the verdict, the first map and the last activation of a failover.
+FAILOVER_STEPS = ("node {} failed", "failover of node {} is stored", "of node {} serve again")
+FAILOVER_STEP_TIMEOUT = 1
 BENCH_ARGUMENTS = (
     "bench",
     "--accounts=20000",
@@ -44,7 +49,7 @@ class FaultInjector:
     def __init__(self, cluster: Cluster, probe: RecoveryProbe, seed: int) -> None:
         self.cluster = cluster
         self.probe = probe
-        self.refused_call_count = 0  # Of `pairkv bench`.
+        self.path_counts: Counter[str] = Counter()
         self.failover_times: dict[str, float] = {}  # Of the current fault.
         self.random = random.Random(seed)
 
@@ -54,14 +59,14 @@ class FaultInjector:
         return [name.removeprefix(prefix) for name in vars(cls) if name.startswith(prefix)]
 
     def run_fault(self, name: str) -> Fault:
-        """Returns once every process runs and every bucket has two copies again."""
+        """Returns once every process runs and every bucket has two complete copies again."""
         self.cluster.check_processes()
         self.cluster.sample_counters()
         start_time = time.monotonic()
         self.failover_times = {}
         nodes = getattr(self, f"inject_{name}")()
         fault = Fault(name, [node["id"] for node in nodes], start_time, time.monotonic())
-        wait_until(lambda: self.cluster.verify_copies() == 0, f"`verify` passes after {fault}")
+        self.cluster.wait_for_repair(fault)
         fault.failover_times = self.failover_times
         fault.recovery_times = self.probe.measure_recovery()
         return fault
@@ -69,13 +74,9 @@ class FaultInjector:
     def choose_nodes(self, node_count: int) -> list[Process]:
         return self.random.sample(self.cluster.list_processes("nodes"), node_count)
 
-    def choose_pair(self) -> list[Process]:
-        route = json.loads(
-            self.cluster.run_command("locate", self.random.random(), "--json").stdout
-        )
-        member_ids = self.random.sample([route["primary"], route["backup"]], 2)
-        nodes = {node["id"]: node for node in self.cluster.list_processes("nodes")}
-        return [nodes[member_id] for member_id in member_ids]
+    def choose_pair(self, key: str | None = None) -> list[Process]:
+        pair = self.cluster.locate_pair(key or str(self.random.random()), *self.choose_nodes(1))
+        return self.random.sample(pair, 2)
 
     def choose_directions(self) -> list[str]:
         return self.random.sample(["sd", "ds"], self.random.randint(1, 2))
@@ -96,6 +97,20 @@ class FaultInjector:
 
     def get_data_directory(self, node: Process) -> Path:
         return self.cluster.directory / node["data_dir"]
+
+    @contextlib.contextmanager
+    def lose_disk(self, node: Process) -> Iterator[None]:
+        with self.restart_nodes([node]):
+            shutil.rmtree(self.get_data_directory(node))
+            yield
+
+    def choose_failure(self, node: Process) -> contextlib.AbstractContextManager[None]:
+        """Returns a kill, a pause or a partition of `node` that lasts while the body runs."""
+        failures = [self.restart_nodes([node]), self.cluster.pause_processes([node])]
+        if is_in_network_namespace():
+            rules = format_partition_rules(node, None, self.choose_directions(), "tcp, udp")
+            failures.append(filter_packets(f"partition{node['id']}", rules))
+        return self.random.choice(failures)
 
     def inject_kill(self) -> list[Process]:
         with self.restart_nodes(nodes := self.choose_nodes(1)):
@@ -119,7 +134,7 @@ class FaultInjector:
             time.sleep(0.02)  # Lets a rename that is in progress complete.
             shutil.copytree(data_directory, snapshot_directory)
         self.hold_fault()
-        wait_until(lambda: self.cluster.verify_copies() == 0, "`verify` passes after the snapshot")
+        self.cluster.wait_for_repair("the snapshot")
         with self.restart_nodes(nodes):
             shutil.rmtree(data_directory)
             snapshot_directory.rename(data_directory)
@@ -167,6 +182,85 @@ class FaultInjector:
             time.sleep(self.random.uniform(0, 0.1))
             with self.restart_nodes(nodes[1:]):
                 return nodes
+
+    def fail_during_failover(self, role: str, loses_disk: bool = False) -> list[Process]:
+        """A member of a large bucket fails, and then the node in `role`, before the image arrives.
+
+        `role` is "survivor" or "new_backup". With `loses_disk` that node returns empty. Either
+        node may return first.
+        """
+        key = large_buckets.format_key("", self.random.randrange(large_buckets.LARGE_BUCKET_COUNT))
+        base, second = self.choose_pair(key)
+        log = ControllerLog(self.cluster)
+        with contextlib.ExitStack() as first_failure, contextlib.ExitStack() as second_failure:
+            first_failure.enter_context(self.choose_failure(base))
+            step = self.random.choice(FAILOVER_STEPS[role == "new_backup" :])
+            log.wait_for_text(step.format(base["id"]), FAILOVER_STEP_TIMEOUT)
+            # The image starts 200 ms after the failover.
+            delay = self.random.choice([0, self.random.uniform(0.01, 0.4)])
+            time.sleep(delay)
+            if role == "new_backup" or delay:
+                others = [each for each in self.cluster.locate_pair(key, second) if each != second]
+                if others[0] != base:
+                    self.path_counts[f"{role}_failures_before_image"] += has_log_only_bucket(
+                        others[0]
+                    )
+                    second = others[0] if role == "new_backup" else second
+            else:
+                self.path_counts[f"{role}_failures_at_a_failover_step"] += 1
+            second_failure.enter_context(
+                self.lose_disk(second) if loses_disk else self.choose_failure(second)
+            )
+            self.hold_fault()
+            self.random.choice([first_failure, second_failure]).close()
+            self.hold_fault()
+        return [base, second]
+
+    def inject_survivor_failure(self) -> list[Process]:
+        return self.fail_during_failover("survivor")
+
+    def inject_survivor_disk_loss(self) -> list[Process]:
+        return self.fail_during_failover("survivor", loses_disk=True)
+
+    def inject_new_backup_failure(self) -> list[Process]:
+        return self.fail_during_failover("new_backup", loses_disk=self.random.random() < 0.5)
+
+    def inject_cluster_failure_during_failover(self) -> list[Process]:
+        """Every node is killed while backups are log-only, and any one of them loses its disk."""
+        nodes = self.choose_nodes(len(self.cluster.list_processes("nodes")))
+        log = ControllerLog(self.cluster)
+        self.cluster.kill_processes(nodes[:1])
+        step = self.random.choice(FAILOVER_STEPS)
+        log.wait_for_text(step.format(nodes[0]["id"]), FAILOVER_STEP_TIMEOUT)
+        time.sleep(self.random.choice([0, self.random.uniform(0.01, 0.4)]))
+        self.cluster.kill_processes(nodes[1:])
+        shutil.rmtree(self.get_data_directory(self.random.choice(nodes)))
+        self.cluster.run_command("cluster", "up")
+        return nodes
+
+    def inject_flapping(self) -> list[Process]:
+        """The members of a pair pause in turn for about the failure timeout, or much longer."""
+        nodes = self.choose_pair()[: self.random.randint(1, 2)]
+        for _ in range(self.random.randint(4, 12)):
+            with self.cluster.pause_processes([self.random.choice(nodes)]):
+                time.sleep(self.random.choice([0.02, 0.04, 0.06, 0.1, 0.3]))
+            time.sleep(self.random.choice([0, 0.01, 0.05, 0.3]))
+        # One may lose its disk while it, or its partner, is being taken back.
+        if self.random.random() < 0.5:
+            self.inject_empty_disk([self.random.choice(nodes)])
+        return nodes
+
+    def inject_planned_restart(self) -> list[Process]:
+        """A node gets SIGTERM, with or without a drain. It must answer what it has started."""
+        node = self.choose_pair()[0]
+        if is_drained := self.random.random() < 0.5:
+            self.cluster.run_command("admin", "drain", node["id"], "--timeout", 5, check=False)
+        start_time = time.monotonic()
+        with self.restart_nodes([node], signal.SIGTERM):
+            self.failover_times = {"stop": time.monotonic() - start_time}
+        if is_drained:
+            self.cluster.run_command("admin", "undrain", node["id"])
+        return [node]
 
     def inject_kill_during_drain(self) -> list[Process]:
         """The killed node may be the drained one, or a source or a target of the moves."""
@@ -257,7 +351,7 @@ class FaultInjector:
         bench = Cluster(self.random.choice(self.cluster.binaries), self.cluster.directory)
         bench.run_command(*BENCH_ARGUMENTS, "--phase=load")
         yield bench
-        wait_until(lambda: self.cluster.verify_copies() == 0, "`verify` passes after `bench`")
+        self.cluster.wait_for_repair("`bench`")
         bench.run_command(*BENCH_ARGUMENTS, "--phase=audit")
 
     def inject_congestion(self) -> list[Process]:
@@ -272,7 +366,7 @@ class FaultInjector:
             time.sleep(4)
             nodes = self.random.choice([self.inject_kill, self.inject_pause, list])()
             output = load.result().stdout
-        self.refused_call_count += int(re.findall(r"unavailable (\d+)", output)[-1])
+        self.path_counts["refused_bench_calls"] += int(re.findall(r"unavailable (\d+)", output)[-1])
         return nodes
 
     def inject_client_failure(self) -> list[Process]:
@@ -294,7 +388,7 @@ class FaultInjector:
         return []
 
     def inject_slow_node(self) -> list[Process]:
-        """With 16 nodes, the controller evacuates it. Its restart ends the quarantine."""
+        """The controller excludes it, also beyond its restart."""
         nodes = self.choose_nodes(self.random.randint(1, 2))
         for _ in range(self.random.randint(10, 60)):
             with self.cluster.pause_processes(nodes[:1]):
@@ -310,11 +404,7 @@ class FaultInjector:
         for node in nodes[1:]:
             with self.cluster.pause_processes([node]):
                 time.sleep(0.7)
-        wait_until(lambda: self.cluster.verify_copies() == 0, "`verify` passes after the stalls")
-        failures = [self.restart_nodes(nodes[:1]), self.cluster.pause_processes(nodes[:1])]
-        if is_in_network_namespace():
-            rules = format_partition_rules(nodes[0], None, self.choose_directions(), "tcp, udp")
-            failures.append(filter_packets("partition", rules))
-        with self.random.choice(failures):
+        self.cluster.wait_for_repair("the stalls")
+        with self.choose_failure(nodes[0]):
             self.failover_times = self.probe.measure_recovery(failed_node_id=nodes[0]["id"])
         return nodes

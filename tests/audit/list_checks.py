@@ -24,6 +24,10 @@ class Transaction:
         self.end_time = self.result.end_time if self.definite_sends else math.inf
         self.appends = [(key, element) for _, key, element in self.result.find_commands("APPEND")]
 
+    def has_one_execution(self) -> bool:
+        """Returns whether every send other than `result` can only have been a replay."""
+        return all(call is self.result or call.start_time > self.end_time for call in self.sends)
+
     def get_reads(self) -> Iterator[tuple[str, str]]:
         for command, result in self.result.get_results():
             if command[0] in ("GET", "MGET"):
@@ -42,6 +46,8 @@ def group_sends(calls: list[Call]) -> list[Transaction]:
 class ListChecker:
     def __init__(self, record: Record) -> None:
         self.final_lists = record.final_lists
+        self.old_node_ids = record.old_node_ids
+        self.planned_restarts = [each for each in record.faults if each.name == "planned_restart"]
         self.transactions = group_sends(record.select_calls(*LIST_WORKLOADS))
         self.elements = {
             key: [value[at : at + ELEMENT_BYTES] for at in range(0, len(value), ELEMENT_BYTES)]
@@ -52,6 +58,11 @@ class ListChecker:
             for key, elements in self.elements.items()
             for index, element in enumerate(elements)
         }
+        transactions = {each.result: each for each in self.transactions if each.has_one_execution()}
+        # In the order of the record, which is that of each connection.
+        self.executing_sends = [
+            (call, transactions[call]) for call in record.calls if call in transactions
+        ]
         self.writers = {append: each for each in self.transactions for append in each.appends}
         self.predecessors: dict[Hashable, set[Hashable]] = defaultdict(set)
 
@@ -70,6 +81,16 @@ class ListChecker:
                 if (key, element) not in self.writers:
                     yield "only_written_values", f"no call appended {element} to {key}"
 
+    def is_cut_by_planned_stop(self, call: Call) -> bool:
+        return (
+            call.is_closed_by_node
+            and call.node_id not in self.old_node_ids
+            and any(
+                call.node_id in fault.node_ids and fault.start_time < call.start_time < fault.end_time
+                for fault in self.planned_restarts
+            )
+        )
+
     def check_transaction(self, transaction: Transaction) -> Iterator[Violation]:
         result = transaction.result
         is_applied = [append in self.indexes for append in transaction.appends]
@@ -79,6 +100,8 @@ class ListChecker:
             yield "failures_never_apply", str(result)
         elif any(is_applied) and not all(is_applied):
             yield "atomic_visibility", f"only some appends were applied: {result}"
+        if any(is_applied) and len(transaction.sends) == 1 and self.is_cut_by_planned_stop(result):
+            yield "graceful_stop", f"a write applied without a reply: {result}"
         if any(send.reply != result.reply for send in transaction.definite_sends):
             yield "token_replay", f"the replies differ: {transaction.definite_sends}"
         for key, value in transaction.get_reads():
@@ -97,6 +120,7 @@ class ListChecker:
             ("atomic_visibility", self.add_data_edges),
             ("real_time_order", self.add_real_time_edges),
             ("pipeline_order", self.add_pipeline_edges),
+            ("pipeline_order", self.add_unknown_write_edges),
         ]:
             add_edges()
             try:
@@ -134,10 +158,22 @@ class ListChecker:
 
     def add_pipeline_edges(self) -> None:
         previous: dict[tuple[str, str], Transaction] = {}
-        for transaction in self.transactions:
-            call = transaction.result
+        for call, transaction in self.executing_sends:
             if call.pipeline_id and call.outcome is Outcome.COMMITTED:
                 sequence = call.pipeline_id, call.commands[0][1] if call.is_key_ordered else ""
                 if sequence in previous:
                     self.predecessors[transaction].add(previous[sequence])
                 previous[sequence] = transaction
+
+    def add_unknown_write_edges(self) -> None:
+        """A write that applied after -UNKNOWN precedes the later writes of its connection."""
+        unknown_writes: dict[str, list[Transaction]] = defaultdict(list)
+        for call, transaction in self.executing_sends:
+            if not call.connection_id or call.is_key_ordered or call.node_id in self.old_node_ids:
+                continue
+            if not any(append in self.indexes for append in transaction.appends):
+                continue
+            if call.error_code == "UNKNOWN":
+                unknown_writes[call.connection_id].append(transaction)
+            elif call.outcome is Outcome.COMMITTED:
+                self.predecessors[transaction].update(unknown_writes.pop(call.connection_id, []))

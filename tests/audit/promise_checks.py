@@ -123,8 +123,6 @@ def check_coverage(record: Record) -> Iterator[Violation]:
         yield "progress", f"no call of the workload {workload} committed"
     if not record.calls:
         yield "progress", "no call was sent"
-    if record.verify_exit_code != 0:
-        yield "equal_copies", f"`pairkv verify` exited with {record.verify_exit_code}"
 
 
 def find_violations(record: Record) -> list[Violation]:

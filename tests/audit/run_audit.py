@@ -72,8 +72,23 @@ PATH_COUNTERS = (
     "move_images_sent",
     "partial_images_cancelled",
     "copies_interrupted",
-    "copy_tails_sent",
-    "move_images_continued",
+    "log_only_copies",
+    "early_epochs",
+    "copy_suffixes_sent",
+    "copy_suffixes_refused",
+    "copies_rolled_back",
+    "suffixes_merged",
+    "suffixes_not_merged",
+    "epochs_of_restarted_backups",
+    "controller_returns",
+    "controller_restarted_sources",
+    "controller_cut_links",
+    "speculative_values_committed",
+    "client_queued_retries",
+    "client_token_groups",
+    "client_token_group_reads",
+    "client_token_replays",
+    "client_late_outcomes",
     "overdue_outcome_queries",
     "client_key_count_fallbacks",
     "client_refused_calls",
@@ -84,6 +99,7 @@ PATH_COUNTERS = (
     "controller_wrong_verdicts",
     "controller_exclusions",
     "controller_evacuated_buckets",
+    "base_images_sent",
 )
 
 
@@ -114,6 +130,9 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument(
         "--udp-loss", type=float, help="percent of datagrams always dropped; needs --partitions"
+    )
+    parser.add_argument(
+        "--required-paths", nargs="+", default=[], help="counters that must be above 0 at the end"
     )
     parser.add_argument("--check-record", type=Path, help="only check this saved record")
     return parser.parse_args()
@@ -199,7 +218,8 @@ class Audit:
             counts_keys,
         )
         session_count = self.arguments.sessions + self.arguments.update_sessions
-        record = Record()
+        nodes = self.cluster.list_processes("nodes")
+        record = Record(old_node_ids=[node["id"] for node in nodes if not self.cluster.is_upgraded(node)])
         with ProcessPoolExecutor(LOAD_PROCESS_COUNT) as pool:
             loads = [
                 pool.submit(run_sessions, range(index, session_count, LOAD_PROCESS_COUNT), options)
@@ -235,7 +255,7 @@ class Audit:
         keys = large_buckets.list_written_keys(record.select_calls("large"))
         while (final_values := self.read_values(keys)) != record.final_values:
             record.final_values = final_values
-        record.verify_exit_code = self.cluster.verify_copies()
+        self.cluster.wait_for_repair(key_prefix)
         return record
 
     def remember_values(self, record: Record) -> None:
@@ -290,13 +310,16 @@ class Audit:
             if violations := self.check_constant_values():
                 return violations
             self.remember_values(record)
-        self.print_summary()
-        return self.check_earlier_rounds()
-
-    def print_summary(self) -> None:
-        self.totals["refused_bench_calls"] = self.injector.refused_call_count
-        print(f"total: {dict(self.totals)}")
         counters = self.cluster.sample_counters()
+        self.print_summary(counters)
+        return self.check_earlier_rounds() + [
+            ("progress", f"the counter {name} is 0")
+            for name in self.arguments.required_paths
+            if not counters[name]
+        ]
+
+    def print_summary(self, counters: Counter[str]) -> None:
+        print(f"total: { {**self.totals, **self.injector.path_counts} }")
         print(f"paths: { {name: counters[name] for name in PATH_COUNTERS} }")
         for kind in ("failover_times", "recovery_times"):
             samples = [
@@ -329,7 +352,7 @@ def run_audit(arguments: argparse.Namespace) -> list[Violation]:
             probe = stack.enter_context(contextlib.closing(RecoveryProbe(cluster)))
             violations = Audit(cluster, probe, arguments).run_rounds()
     except AuditError as error:
-        violations = [("recovery", str(error))]
+        violations = [(error.promise, str(error))]
     finally:
         cluster.run_command("cluster", "down", check=False)
     if not violations:

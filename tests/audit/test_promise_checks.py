@@ -1,6 +1,9 @@
 """Each check must pass a valid record, and fail once the record has been altered."""
 
+from pathlib import Path
+
 import pytest
+from audit_cluster import Cluster, UnequalCopiesError
 from audit_record import NO_REPLY, Call, Fault, Record
 from audit_session import build_multi
 from promise_checks import find_violations
@@ -182,8 +185,39 @@ def test_update_without_a_reply_is_reported():
     assert find_promises(calls) == {"reply_timeout"}
 
 
-def test_unequal_copies_are_reported():
-    assert find_promises(build_valid_calls(), verify_exit_code=1) == {"equal_copies"}
+def test_copies_are_complete_only_if_equal_and_not_log_only():
+    results = {
+        "verify": {"ok": True, "unequal_buckets": 0},
+        "status": {"active_controller": "host:1", "buckets": {"log_only": 0}},
+    }
+    cluster = Cluster(Path(), Path())
+    cluster.query_json = results.get
+    assert cluster.has_two_complete_copies()
+    results["status"]["buckets"]["log_only"] = 1
+    assert not cluster.has_two_complete_copies()
+    results["verify"] = {"ok": False, "unequal_buckets": 1}
+    with pytest.raises(UnequalCopiesError):
+        cluster.has_two_complete_copies()
+
+
+def test_planned_stop_must_answer_a_write_that_applies():
+    calls = build_valid_calls()
+    calls["unknown"].reply = NO_REPLY
+    calls["unknown"].is_closed_by_node = True
+    applied = dict.fromkeys("xy", FIRST + SECOND + UNKNOWN)
+    stop = [Fault("planned_restart", [0], 5.9, 7)]
+    assert find_promises(calls, faults=stop) == set()
+    assert find_promises(calls, applied, faults=[Fault("kill", [0], 5.9, 7)]) == set()
+    assert find_promises(calls, applied, faults=stop) == {"graceful_stop"}
+
+
+@pytest.mark.parametrize(("connection_id", "promises"), [("a", {"pipeline_order"}), ("b", set())])
+def test_unknown_write_must_not_overtake_on_its_connection(connection_id, promises):
+    calls = build_valid_calls()
+    calls["unknown"].connection_id = "a"
+    calls["later"] = Call("list", [["APPEND", "x", LAST]], 0, 50, 51, 30, connection_id=connection_id)
+    final_lists = {"x": FIRST + SECOND + LAST + UNKNOWN, "y": FIRST + SECOND + UNKNOWN}
+    assert find_promises(calls, final_lists) == promises
 
 
 @pytest.mark.parametrize("kind", ["failover_times", "recovery_times"])
