@@ -86,7 +86,8 @@ class ListChecker:
             call.is_closed_by_node
             and call.node_id not in self.old_node_ids
             and any(
-                call.node_id in fault.node_ids and fault.start_time < call.start_time < fault.end_time
+                call.node_id in fault.node_ids
+                and fault.start_time < call.start_time < fault.end_time
                 for fault in self.planned_restarts
             )
         )

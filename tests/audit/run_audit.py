@@ -219,7 +219,9 @@ class Audit:
         )
         session_count = self.arguments.sessions + self.arguments.update_sessions
         nodes = self.cluster.list_processes("nodes")
-        record = Record(old_node_ids=[node["id"] for node in nodes if not self.cluster.is_upgraded(node)])
+        record = Record(
+            old_node_ids=[node["id"] for node in nodes if not self.cluster.is_upgraded(node)]
+        )
         with ProcessPoolExecutor(LOAD_PROCESS_COUNT) as pool:
             loads = [
                 pool.submit(run_sessions, range(index, session_count, LOAD_PROCESS_COUNT), options)

@@ -215,7 +215,9 @@ def test_planned_stop_must_answer_a_write_that_applies():
 def test_unknown_write_must_not_overtake_on_its_connection(connection_id, promises):
     calls = build_valid_calls()
     calls["unknown"].connection_id = "a"
-    calls["later"] = Call("list", [["APPEND", "x", LAST]], 0, 50, 51, 30, connection_id=connection_id)
+    calls["later"] = Call(
+        "list", [["APPEND", "x", LAST]], 0, 50, 51, 30, connection_id=connection_id
+    )
     final_lists = {"x": FIRST + SECOND + LAST + UNKNOWN, "y": FIRST + SECOND + UNKNOWN}
     assert find_promises(calls, final_lists) == promises
 

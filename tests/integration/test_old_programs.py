@@ -52,7 +52,8 @@ def test_old_controller_stays_a_standby(start_cluster, old_binary, tmp_path):
     log_file = tmp_path / "old-controller.log"
     command = (old_binary, "controller", "--config", cluster.directory / "controller-0.conf")
     with log_file.open("w") as log, run_in_background(*command, stdout=log, stderr=log):
-        wait_until(lambda: "log/head is not in" in log_file.read_text())
+        expected_text = "log/head is not in a format version from 1 to 2"
+        wait_until(lambda: expected_text in log_file.read_text())
         time.sleep(2)  # Twice the takeover timeout.
         assert cluster.run_json("status", check=False)["active_controller"] is None
     cluster.run("cluster", "up")

@@ -59,7 +59,9 @@ SimClusterOptions DrawClusterOptions(SimRandom& random, FaultProfile profile) {
   options.confirms_all_reads_in_parallel = random.DrawBool(0.25);
   // Nearly every key of the workload is hot.
   options.one_round.max_log2_write_rate = random.DrawElement<uint8_t>({0, 0, 255});
-  if (random.DrawBool(kOldFormatProbability)) options.max_format_version = 1;
+  if (random.DrawBool(kOldFormatProbability)) {
+    options.max_format_version = random.DrawElement<uint32_t>({1, 2, 2});
+  }
   options.resp.merge_reads_with_writes = random.DrawBool(0.25);
   options.resp.max_merged_command_count = random.DrawElement<size_t>({8, 1024, 1024});
   // The outage bound of the other profiles only holds for the default values.

@@ -77,6 +77,7 @@ TEST(ResendScenario, Row09IncrementAppliesOnceAfterALostReplyAndTwoFailovers) {
     for (SimProgram* member : {&scenario.GetPrimary(key), &scenario.GetBackup(key)}) {
       scenario.cluster().KillProgram(*member);
       scenario.WaitForFailover(*member);
+      scenario.WaitForImages();
     }
     std::vector<Result> results;
     if (!token.empty())

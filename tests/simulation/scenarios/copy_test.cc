@@ -44,6 +44,16 @@ class CopyScenario : public testing::Test {
         action);
   }
 
+  void WaitForRepair(const SimProgram& node) {
+    scenario_.WaitForFailover(node);
+    scenario_.WaitForImages();
+  }
+
+  static uint64_t CountImages(const SimProgram& source) {
+    Counters& counters = source.process->counters();
+    return counters.Get("epoch_images_sent") + counters.Get("base_images_sent");
+  }
+
   void ExpectValuesAndConvergence() {
     for (const auto& [index, value] : values_) {
       EXPECT_TRUE(scenario_.Read(FormatKey(index)) == value) << index;
@@ -74,7 +84,7 @@ TEST_F(CopyScenario, SourceStopsAtItsWindowWhileNothingIsAcknowledged) {
   EXPECT_LE(sent_bytes, size_t{384} << 10U);
   cluster().set_frame_hook(nullptr);
   scenario_.network().ReleaseHeldFrames();
-  scenario_.WaitForFailover(backup);
+  WaitForRepair(backup);
   ExpectValuesAndConvergence();
 }
 
@@ -83,7 +93,7 @@ TEST_F(CopyScenario, ImageStartsAgainAfterAReset) {
   SimProgram& backup = scenario_.GetBackup(FormatKey(0));
   cluster().KillProgram(backup);
   const SimProgram& source = *RunUntilPartialImage(FrameAction::kDrop).sender;
-  scenario_.WaitForFailover(backup);
+  WaitForRepair(backup);
   EXPECT_EQ(source.process->counters().Get("copies_interrupted"), 1);
   ExpectValuesAndConvergence();
 }
@@ -94,7 +104,7 @@ TEST_F(CopyScenario, PartialImageIsCancelledWhenItsTargetPauses) {
   cluster().KillProgram(backup);
   const auto [source, target] = RunUntilPartialImage(FrameAction::kDeliver);
   target->process->Pause();
-  scenario_.WaitForFailover(backup);
+  WaitForRepair(backup);
   EXPECT_FALSE(scenario_.GetRoute(FormatKey(0)).IsHolder(target->index));
   EXPECT_EQ(source->process->counters().Get("partial_images_cancelled"), 1);
   ExpectValuesAndConvergence();
@@ -107,7 +117,7 @@ TEST_F(CopyScenario, WritesDuringTheImageOfAMoveArriveInItsTail) {
   for (size_t index = 0; index < kValueCount; index += 8) WriteValue(index, 'b');
   WriteValue(kValueCount, 'c');
   scenario_.network().ReleaseHeldFrames();
-  scenario_.WaitForFailover(backup);
+  WaitForRepair(backup);
   EXPECT_EQ(source.process->counters().Get("move_images_sent"), 1);
   EXPECT_EQ(source.process->counters().Get("copy_suffixes_refused"), 0);
   ExpectValuesAndConvergence();
@@ -118,13 +128,14 @@ TEST_F(CopyScenario, FailoverOvertakesThePartialImageOfAMove) {
   SimProgram& backup = DrainBackup();
   const SimProgram& source = *RunUntilPartialImage(FrameAction::kHold).sender;
   WriteValue(0, 'b');
-  const uint64_t image_count = source.process->counters().Get("epoch_images_sent");
+  const uint64_t image_count = CountImages(source);
   cluster().KillProgram(backup);
   cluster().RunFor(milliseconds(100));
   EXPECT_TRUE(scenario_.GetRoute(FormatKey(0)).is_active);
   scenario_.network().ReleaseHeldFrames();
-  scenario_.WaitForFailover(backup);
-  EXPECT_EQ(source.process->counters().Get("epoch_images_sent"), image_count);
+  WaitForRepair(backup);
+  // The partial image is discarded, and the bucket serves while one more is sent.
+  EXPECT_EQ(CountImages(source), image_count + 1);
   ExpectValuesAndConvergence();
 }
 
@@ -138,7 +149,7 @@ TEST_F(CopyScenario, MovePausesBetweenBursts) {
   scenario_.RunUntilFrame(MessageType::kCopyEnd, FrameAction::kDeliver);
   // Each burst of 128 KiB takes one latency, and the pause after it three.
   EXPECT_GE(scenario_.now() - start_time, (kImageBytes >> 17U) * 4 * kLatency);
-  scenario_.WaitForFailover(backup);
+  WaitForRepair(backup);
   ExpectValuesAndConvergence();
 }
 
@@ -176,14 +187,15 @@ TEST_F(CopyScenario, BackupThatIsBehindNeedsNoImage) {
   cluster().KillProgram(backup);
   scenario_.network().ReleaseHeldFrames();
   cluster().StartProgram(backup);
-  const uint64_t image_count = primary.process->counters().Get("epoch_images_sent");
+  const uint64_t image_count = CountImages(primary);
   ASSERT_TRUE(cluster().RunUntil(
       [&] {
         const Route current = scenario_.GetRoute(FormatKey(0));
         return current.is_active && current.epoch > route.epoch;
       },
       kFailoverTimeout));
-  EXPECT_EQ(primary.process->counters().Get("epoch_images_sent"), image_count);
+  scenario_.WaitForImages();
+  EXPECT_EQ(CountImages(primary), image_count);
   ExpectValuesAndConvergence();
 }
 

@@ -188,7 +188,6 @@ void Scenario::WaitForFailover(const SimProgram& node) {
   };
   EXPECT_EQ(WaitForCheck(cluster_, check_failover, kFailoverTimeout), absl::OkStatus())
       << "failover from " << node.name;
-  WaitForImages();
 }
 
 void Scenario::WaitForImages() {
@@ -198,8 +197,7 @@ void Scenario::WaitForImages() {
     }
     return absl::OkStatus();
   };
-  // The target of an image may have to be replaced first.
-  EXPECT_EQ(WaitForCheck(cluster_, check_images, 2 * kFailoverTimeout), absl::OkStatus());
+  EXPECT_EQ(WaitForCheck(cluster_, check_images, kFailoverTimeout), absl::OkStatus());
 }
 
 size_t Scenario::CountLocks() {

@@ -74,7 +74,7 @@ class Scenario {
   // Blocks both directions until HealCluster.
   void CutLinks(const SimProgram& program, const std::vector<SimProgram*>& others);
   void BlockPath(HostIndex sender, HostIndex receiver);
-  // Expects every bucket to serve without `node` within kFailoverTimeout, and calls WaitForImages.
+  // Expects every bucket to serve without `node` within kFailoverTimeout. Images may be pending.
   void WaitForFailover(const SimProgram& node);
   // Runs until no backup is log-only.
   void WaitForImages();
