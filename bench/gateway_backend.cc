@@ -6,6 +6,7 @@
 
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
+#include "bench/key_space.h"
 #include "bench/resp_pipeline.h"
 #include "common/check.h"
 
@@ -42,6 +43,14 @@ void QueueOperation(const Operation& operation, RespPipeline& pipeline) {
       if ((operation.flags & kOnField) == 0) return send({"CHECK", operation.key, "MIN", number});
       return send({"HCHECK", operation.key, operation.field, "MIN", number});
   }
+}
+
+// With this tag, a token's record lies in the bucket of the busiest key, and adds no participant.
+const std::string& ChooseTokenTag(const std::vector<Operation>& operations) {
+  const auto bank = std::find_if(operations.begin(), operations.end(), [](const Operation& item) {
+    return KeySpace::IsBankName(item.key);
+  });
+  return (bank == operations.end() ? operations.front() : *bank).key;
 }
 
 // The text of a failed check starts with "CHECKFAILED command N", where N counts from 1. It has no
@@ -123,7 +132,8 @@ class GatewayBackend final : public Backend {
                     });
       return;
     }
-    const std::string token = fmt::format("{:x}-{:x}", token_prefix_, ++token_count_);
+    const std::string token = fmt::format("{{{}}}{:x}-{:x}", ChooseTokenTag(request.operations),
+                                          token_prefix_, ++token_count_);
     pipeline.Send({"MULTI"}, true, IgnoreReply);
     pipeline.Send({"TXN.ID", token}, true, IgnoreReply);
     for (const Operation& operation : request.operations) QueueOperation(operation, pipeline);
