@@ -71,6 +71,12 @@ last index, as a prepared write does, but without a lock. That breaks two rules 
 
 Each rule has a planted bug and a scenario.
 
+A version of 2^42 or more has no provisional form, and a forced recovery in epoch 64 or later starts
+there. The next holder was then told nothing, but did not count as current either, although its check
+passed against the stored value. It left the queue, its decision queued it again, and the node never
+returned to its event loop. Such a holder now waits behind the writer. A review found this by asking
+when a check can pass and not be current; no test had traded on such a version.
+
 ## Locks in the queue
 
 With 1,000 callers on one key, reads of their other keys took 630 ms at p99. Newest-first needed new

@@ -121,6 +121,9 @@ RetryScheduler::Position RetryScheduler::AdvancePosition(const Attempt& attempt,
         entry.value = FindWrittenValue(*attempt.transaction, entry.GetCheck().key);
       }
       table_.AddWriter(attempt.ticket, entry.value.has_value(), context_.GetTime());
+    } else if (!pending_value && table_.FindLastWriter(entry.GetCheck().key) != 0) {
+      // That writer's version has no provisional form, so the check is evaluated after its outcome.
+      table_.AddWriter(attempt.ticket, /*has_known_value=*/false, context_.GetTime());
     } else if (!ReportFailedCheck(entry, home, pending_value)) {
       RemoveAttempt(attempt);
     }
