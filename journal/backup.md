@@ -80,6 +80,11 @@ My first random check did **not** catch the missing hold in 700 seeds. The snaps
 apart, less than one commit takes. Extra latency of up to 40 ms on the command's host fixed the check.
 Real nodes on one machine have the same blind spot, so a passing audit there says little about the hold.
 
+A review found that the command applied a prepared write by other rules than a node. Merged RESP blocks
+store only selected results, and that selection was in `BucketState`, above the `KeyTable::Apply` that the
+command calls. After a restore, a replay of such a block returned another operation's result. `LedgerLoad`
+sends no merged blocks, so no seed could see it. Every rule of a mutation is now in `KeyTable::Apply`.
+
 ### What it costs
 
 On 20 modelled nodes the first design looked finished: 9 holds for 8 backups, and no visible change in

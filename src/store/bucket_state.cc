@@ -12,18 +12,6 @@
 namespace pairkv {
 namespace {
 
-std::string SelectResults(std::string_view results, std::string_view bitmap) {
-  std::string selected;
-  Decoder decoder(results);
-  ResultView result;
-  for (size_t index = 0; index < 8 * bitmap.size() && decoder.Read(result); ++index) {
-    if (((static_cast<uint8_t>(bitmap[index / 8]) >> (index % 8)) & 1U) != 0) {
-      selected += EncodeToString(result);
-    }
-  }
-  return selected;
-}
-
 // A forced epoch continues at index epoch << kForcedIndexShift, above any lost version.
 constexpr unsigned kForcedIndexShift = 36;
 // A digest that falls this many changed keys behind was abandoned.
@@ -267,12 +255,7 @@ void BucketState::ApplyMutations(std::string_view mutations, LogIndex version,
   Decoder decoder(mutations);
   for (Mutation mutation; !decoder.empty() && decoder.Read(mutation);) {
     undo_.AddInverse(table_, mutation);
-    const bool has_version = mutation.type == MutationType::kPutAtVersion;
-    if (mutation.type == MutationType::kPutWithResults && !mutation.field.empty()) {
-      ApplyMutation(mutation, version, SelectResults(results, mutation.field));
-    } else {
-      ApplyMutation(mutation, has_version ? mutation.version : version, results);
-    }
+    ApplyMutation(mutation, version, results);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "common/size_class.h"
+#include "protocol/client_messages.h"
 #include "protocol/keys.h"
 
 namespace pairkv {
@@ -24,6 +25,18 @@ size_t EstimateMemoryBytes(std::string_view key, const RecordView& view) {
     byte_count += view.hash->fields().size() * kFieldEntryBytes + view.hash->byte_count() / 8 * 9;
   }
   return byte_count;
+}
+
+std::string SelectResults(std::string_view results, std::string_view bitmap) {
+  std::string selected;
+  Decoder decoder(results);
+  ResultView result;
+  for (size_t index = 0; index < 8 * bitmap.size() && decoder.Read(result); ++index) {
+    if (((static_cast<uint8_t>(bitmap[index / 8]) >> (index % 8)) & 1U) != 0) {
+      selected += EncodeToString(result);
+    }
+  }
+  return selected;
 }
 
 void ResetUnlessType(RecordView& view, ValueType type) {
@@ -51,6 +64,12 @@ std::string_view ChangeField(RecordView& view, std::string_view field,
 }  // namespace
 
 void KeyTable::Apply(const Mutation& mutation, LogIndex version, std::string_view results) {
+  if (mutation.type == MutationType::kPutWithResults && !mutation.field.empty()) [[unlikely]] {
+    Mutation put = mutation;
+    put.field = {};
+    return Apply(put, version, SelectResults(results, mutation.field));
+  }
+  if (mutation.type == MutationType::kPutAtVersion) version = mutation.version;
   const uint64_t hash = records_.HashKey(mutation.key);
   const Record* record = records_.Find(mutation.key, hash);
   if (record == nullptr) {

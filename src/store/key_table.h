@@ -50,6 +50,7 @@ class KeyTable {
     return !expiries_.empty() && expiries_.begin()->first <= now_ms;
   }
 
+  // `version` and `results` are those of the whole transaction that has `mutation`.
   void Apply(const Mutation& mutation, LogIndex version, std::string_view results);
 
   // These two fill an empty table from an image. The second takes ownership of the hash of `view`,

@@ -151,6 +151,32 @@ void RunChecksOfOldVersions() {
 
 TEST(RestoreScenario, KeepsTokensAndRepeatsNoVersion) { RunChecksOfOldVersions(); }
 
+// The blocks have returned, but the buckets other than their home are only prepared at the cut.
+TEST(RestoreScenario, MergedBlocksThatWerePreparedReplayTheirResults) {
+  Scenario source(kTwoRounds);
+  const std::vector<std::string> keys = source.FindKeysOnSeparateNodes(2);
+  // A single attempt needs a current map.
+  source.Read(keys[0]);
+  source.cluster().RunFor(seconds(1));
+  const std::vector<Operation> blocks = {MakeIncrement(keys[0], 5), MakeIncrement(keys[1], 7)};
+  source.cluster().set_frame_hook([](const SimFrame& frame) {
+    return frame.type == MessageType::kDecision ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  const std::vector<TokenBlock> token_blocks = {{"first", 0, 1}, {"second", 1, 1}};
+  const CallOptions options{.single_attempt = true, .token_blocks = token_blocks};
+  ASSERT_EQ(source.Execute(1, blocks, options).outcome, Outcome::kCommitted);
+  MemoryBackupStorage storage;
+  ASSERT_GT(BackupRun(source.cluster(), storage).WaitForResult()->committed_write_count, 0);
+
+  RandomCluster target(/*seed=*/1);
+  ASSERT_TRUE(target.Restore(BackupReader::Open(storage, std::nullopt).value())->ok());
+  for (const TokenBlock& block : token_blocks) {
+    const Operation& increment = blocks[block.first_index];
+    EXPECT_EQ(target.Execute({increment}, {.token = block.token}).results.at(0).number,
+              increment.number);
+  }
+}
+
 TEST(RestoreScenario, RefusesAClusterWithOtherData) {
   RandomCluster source(/*seed=*/1);
   MemoryBackupStorage storage;
