@@ -12,6 +12,7 @@ void GroupKeys::AddPlan(const Plan& plan) {
   }
   operation_count_ += plan.GetCallOperationCount();
   byte_count_ += plan.byte_count;
+  reads_versions_ |= plan.reads_versions;
   const bool needs_claims = plan.has_writes || read_mode_ == MergeGroup::ReadMode::kLock;
   if (needs_claims || validates_reads()) {
     for (const Operation& operation : plan.operations) AddKey(operation.key, needs_claims);

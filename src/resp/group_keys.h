@@ -49,6 +49,7 @@ class GroupKeys {
   size_t unclaimed_plan_count() const { return unclaimed_plan_count_; }
 
   bool validates_reads() const { return read_mode_ == MergeGroup::ReadMode::kValidate; }
+  bool reads_versions() const { return reads_versions_; }
   const std::vector<GroupKey>& keys_to_claim() const { return keys_to_claim_; }
   const std::vector<GroupKey>& validated_keys() const { return validated_keys_; }
   // Of the first plan, for which all later ones wait.
@@ -68,6 +69,7 @@ class GroupKeys {
   KeyHashes first_key_hashes_;
   std::optional<GroupKey> first_claimed_key_;
   bool needs_locked_key_ = false;
+  bool reads_versions_ = false;
   BucketId hottest_bucket_ = kNoHome;
   uint8_t max_rate_ = 0;     // Of any key, as log2 of its writes per second.
   uint8_t second_rate_ = 0;  // The same outside `hottest_bucket_`.

@@ -41,6 +41,8 @@ bool SharedTransaction::HasAnyKey(const GroupKeys& keys) const {
 
 bool SharedTransaction::CanAddGroup(const GroupKeys& keys, Duration timeout,
                                     size_t bucket_count) const {
+  // An earlier member's write has the same version as every later write of that key.
+  if (keys.reads_versions()) return false;
   // The home of a validated call is a bucket without any of its keys.
   const size_t max_operation_count = options_.validates_reads || keys.validates_reads()
                                          ? std::min(kMaxMergedOperationCount, bucket_count - 1)
