@@ -15,7 +15,9 @@ A replay reads the keys and runs the function before it learns of the record. Re
 would save that, but would cost every first call a request. One read can fail, though: the first call
 may have turned its own key into a hash. So a type error of a read goes through the token too: it is
 stored unless a record exists, and otherwise that record is the answer. Any other failed read is
-`kUnknown`.
+`kUnknown`. Operations that exceed a limit take the same path. At first the client refused those before it
+looked at the token, so the replay of an append that had just reached 4 MiB reported "not applied". A review
+found that; the tests' values were all small.
 
 ## One loop for both forms
 

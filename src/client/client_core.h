@@ -4,6 +4,7 @@
 #define PAIRKV_CLIENT_CLIENT_CORE_H_
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -62,7 +63,7 @@ struct ClientCoreOptions {
 struct UpdateStep {
   uint64_t digest = 0;   // Identifies the request in place of its operations, which vary.
   size_t key_count = 0;  // A failure of one of this many leading checks is not final for the token.
-  ErrorCode read_error = ErrorCode::kNone;  // If set, the call only stores this failure.
+  std::optional<Result> failure;  // If set, the call only stores it.
 };
 
 // Consecutive operations of a call that have their own token.

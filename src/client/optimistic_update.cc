@@ -111,13 +111,18 @@ UpdateLoop::Calls UpdateLoop::BuildCalls(const Client::UpdateFunction& update, T
   for (const size_t index : read_indexes_) calls.push_back(state_.BuildRead(index));
   if (calls.empty()) {
     Transaction changes;
-    if (step_ == nullptr || step_->read_error == ErrorCode::kNone) update(state_.values(), changes);
+    if (step_ == nullptr || !step_->failure) update(state_.values(), changes);
     // The token must not depend on the values.
     if (!changes.token().empty()) {
       result_ = MakeInvalidResult(ErrorCode::kInvalidOperation);
       return calls;
     }
     CallRequest& commit = calls.emplace_back(state_.BuildCommit(changes.TakeOperations()));
+    // The operations of a repeated call may exceed a limit, although the first call has applied.
+    if (step_ != nullptr && !step_->failure) {
+      step_->failure = FindViolation(commit.operations);
+      if (step_->failure) commit.operations.resize(step_->key_count);
+    }
     commit.options.token = token_;
     commit.options.update = step_;
   }
@@ -148,7 +153,7 @@ Result UpdateLoop::TakeResult() { return std::exchange(result_, {}).value_or(Res
 // An earlier call with the token may have applied, and may have changed the key's type itself.
 void UpdateLoop::RecordReadFailure(Result result) {
   if (step_ != nullptr && result.error == ErrorCode::kWrongType) {
-    step_->read_error = result.error;
+    step_->failure = MakeInvalidResult(result.error);
   } else if (step_ != nullptr && result.outcome != Outcome::kInvalid) {
     result_ = {.outcome = Outcome::kUnknown};
   } else {

@@ -42,8 +42,8 @@ bool TokenCall::Validate() {
 
 void TokenCall::Start() {
   const UpdateStep* update = options().update.get();
-  if (update == nullptr || update->read_error == ErrorCode::kNone) return WriteCall::Start();
-  StoreFailure(MakeInvalidResult(update->read_error));
+  if (update == nullptr || !update->failure) return WriteCall::Start();
+  StoreFailure(*update->failure);
 }
 
 // Without a record, an earlier or concurrent call with the same token may have applied.

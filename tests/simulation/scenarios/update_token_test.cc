@@ -69,6 +69,21 @@ TEST_F(UpdateTokenScenario, ReplayReturnsTheFirstResultsWhateverItsFunctionAdds)
   EXPECT_EQ(scenario_.Read(keys_[1]), "7");
 }
 
+TEST_F(UpdateTokenScenario, OperationsBeyondALimitGoThroughTheToken) {
+  const auto exceed_limit = [&](const std::vector<OperationResult>&, Transaction& changes) {
+    changes.Set(keys_[0], "small").Set(std::string(kMaxKeyBytes + 1, 'k'), "value");
+  };
+  ASSERT_TRUE(RunUpdate("committed", MakeAppender()).is_committed());
+  EXPECT_TRUE(RunUpdate("committed", exceed_limit).is_committed());
+
+  for (const Result& result :
+       {RunUpdate("refused", exceed_limit), RunUpdate("refused", MakeAppender())}) {
+    EXPECT_EQ(result.error, ErrorCode::kKeyTooLarge);
+    EXPECT_EQ(result.failed_index, 1);
+  }
+  EXPECT_EQ(scenario_.Read(keys_[0]), "+");
+}
+
 TEST_F(UpdateTokenScenario, FailuresAreFinal) {
   const auto require_funds = [&](const std::vector<OperationResult>&, Transaction& changes) {
     changes.Set(keys_[0], "bought").CheckMin(keys_[1], 5);
