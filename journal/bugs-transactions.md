@@ -47,7 +47,7 @@ nor its refusal; tokens now have a quarter more space.
 
 ## Open: large stored results get a node evicted
 
-`test_write_returns_its_version_while_stored_results_are_trimmed` failed in 6 of 27 runs on a machine with
+`test_write_returns_its_version_while_stored_results_are_trimmed` failed in 5 of 27 runs on a machine with
 more runnable threads than cores. Its writes each store a result of 4 MiB. In the run that I examined, the
 nodes paused for 60-300 ms, which now suffices for a verdict, and were evicted in turn. A bucket's results are
 one buffer of up to 64 MiB that is copied as it grows. With a limit of 16 MiB no run of 12 failed, but the
