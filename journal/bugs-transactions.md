@@ -45,10 +45,11 @@ a key or a field, or makes a value longer. A counter that exists may gain a digi
 must work. A token's record is itself a write, so in a full bucket a call could store neither its result
 nor its refusal; tokens now have a quarter more space.
 
-## Open: large stored results get a node evicted
+## Partly fixed: large stored results get a node evicted
 
 `test_write_returns_its_version_while_stored_results_are_trimmed` failed in 5 of 27 runs on a machine with
 more runnable threads than cores. Its writes each store a result of 4 MiB. In the run that I examined, the
 nodes paused for 60-300 ms, which now suffices for a verdict, and were evicted in turn. A bucket's results are
-one buffer of up to 64 MiB that is copied as it grows. With a limit of 16 MiB no run of 12 failed, but the
-verdicts only fell from 23 to 12, so that copy is at most half of the cause, and the limit stays.
+one buffer of up to 64 MiB that is copied as it grows, and a trim copied half of it into an undo record. With a limit of 16 MiB no run of 12 failed, but the
+verdicts only fell from 23 to 12, so that copy is at most half of the cause, and the rest is unknown. The limit is now 16 MiB, which shortens the time for
+which a lost reply can be resolved only in a bucket that stores more than about 1 MB of results per second.

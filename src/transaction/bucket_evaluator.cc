@@ -8,7 +8,8 @@
 
 namespace pairkv {
 namespace {
-constexpr size_t kMaxStoredResultBytes = size_t{64} << 20U;
+// They are one buffer, which is copied when it grows, and into an undo record when it is trimmed.
+constexpr size_t kMaxStoredResultBytes = size_t{16} << 20U;
 }  // namespace
 
 bool HasWrites(OperationSpan operations) {

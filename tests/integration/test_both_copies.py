@@ -27,7 +27,7 @@ def read_key(client, key):
     try:
         return client.get(key)
     except redis.ResponseError as error:
-        assert "not applied" in str(error)
+        assert str(error) == "TRYAGAIN"
         return "refused"
 
 

@@ -16,7 +16,7 @@ def execute_multi(client, *commands):
 def test_write_returns_its_version_while_stored_results_are_trimmed(shared_cluster):
     client = shared_cluster.connect()
     client.set("{trim}large", MAX_VALUE)
-    # Each result has 4 MiB, and a bucket trims its stored results above 64 MiB.
+    # Each result has 4 MiB, and a bucket trims its stored results above 16 MiB.
     for index in range(40):
         _, written, _ = execute_multi(
             client, ("SET", "{trim}key", index), ("GETV", "{trim}key"), ("GET", "{trim}large")

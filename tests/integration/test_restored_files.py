@@ -69,7 +69,7 @@ def expect_refusal_until_recovery(cluster, bucket):
 
     wait_until(is_decided)
     wait_until(lambda: all(is_port_open(node["resp_port"]) for node in cluster.nodes))
-    with pytest.raises(redis.ResponseError, match="not applied"):
+    with pytest.raises(redis.ResponseError, match="^TRYAGAIN$"):
         print("the bucket served", cluster.connect().get(KEY))
     wait_until(lambda: all(node["state"] == "up" for node in read_status(cluster)["nodes"]))
     cluster.run("admin", "recover-bucket", "--all-lost", "--accept-data-loss")
