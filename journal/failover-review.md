@@ -32,9 +32,18 @@ activation.
 | Nodes | Epochs | Writes | Restarts | States with the fix | Result |
 | --- | --- | --- | --- | --- | --- |
 | 4 | 4 | 0 | 0 | 31M | No violation (hash compaction) |
+| 4 | 4 | 0 | 1 | Over 200M | Stopped unfinished, without a violation |
+| 3 | 5 | 0 | 1 | 260M | Out of memory, without a violation |
 
 The code keeps a target's stable position when a copy continues its log, and the model forgets it. A
-variant that keeps it had no violation either, in 33M states with the same bounds.
+variant that keeps it had no violation either, with 4, 4, 0 and 0 (33M states) and with
+3, 4, 1 and 1 (162M).
+
+`FailoverSearchScenario` aims random faults at the nodes that one route names, just after a route
+change or a copy's message. Its first version either faulted or revived one node per step, and erased
+any of their disks: it missed this fault in 7,100 seeds. The second does both in most steps, and
+usually erases the last primary's disk. Without the fix, 16 of 131 runs of 100 seeds fail, among them the
+default one. With it, 33,100 seeds pass.
 
 ## The others
 
