@@ -126,3 +126,18 @@ side by side on a shared machine, two runs:
 
 The shares explain about half of the difference. The last row shows how much of this comparison is
 pacing, which is active on a machine so loaded that it slows nobody.
+
+On an idle machine the cache returns only a part. Thousands of operations per server CPU-second with the main
+job's values; median (range) of three runs. Valkey ran beside `93f7fb4`.
+
+| | 128 concurrent | 2,048 concurrent |
+| --- | --- | --- |
+| `34557e2` | 31.9 (31.7-32.6) | 80.7 (79.9-88.8) |
+| `93f7fb4`, without the cache; the host starved two runs | 30.1 (24.5-32.0) | 62.9 (51.3-63.7) |
+| `92c0037`, with it | 30.1 (29.7-30.4) | 69.6 (61.0-70.8) |
+| That, with `--poll-interval-us 0` | | 72.0 (64.8-78.9) |
+| Valkey, synced | 14.9 (13.2-16.2) | 48.9 (48.0-50.5) |
+| Valkey, asynchronous | 52.4 (40.8-54.2) | 70.1 (68.2-72.9) |
+
+`92c0037` commits 179,000 and 445,000 ops/s, and asynchronous Valkey 227,000 and 297,000. I did not find
+where the remaining 6% and 14% went; the profile is flat, and the whole release lies between those commits.

@@ -27,15 +27,16 @@ since a miss is safe. The scenario with a limited bandwidth failed, with an evic
 
 ## Measurements
 
-`bench/large_values.py` on an idle machine with 4 nodes, `34557e2` against `93f7fb4`; three runs, except as noted.
+`bench/large_values.py` on an idle machine with 4 nodes, `34557e2` against `93f7fb4`; three runs. The last row adds three runs of `92c0037`.
 
 | Load | Small writes, p99 in ms | Large writes, p50 in ms |
 | --- | --- | --- |
 | None | 1.3-1.6; 1.4-1.6 | |
 | One writer, loopback | 11-13; 12-13 | 14-15; 22-24 |
-| Four writers, 100 Mbit/s | 850-1,140; 38 (one run) | 970-1,370 with 2-9 failures; 906 with none |
+| Four writers, 100 Mbit/s | 850-1,140; 32-38 | 970-1,370 with 2, 9 and 2 failures; 870-960 with 0, 0, 0 and 22 |
 
-On a machine with a load average of 56, the last row was 809 against 87 ms, and the new version had one
+Those writes take up to 1.5 s, which is near the time that the RESP front end allows. I did not look at the
+errors. On a machine with a load average of 56, the last row was 809 against 87 ms, and the new version had one
 failover and 7 failed large writes of 21. It also had one failover there with one writer on loopback. I did not
 find out whether the machine's load or the values caused those.
 
