@@ -109,10 +109,16 @@ class Cluster:
 
     def locate_pair(self, key: str, seed: Process) -> list[Process]:
         """Returns the primary and the backup of `key` in the map of the node `seed`."""
-        command = [self.binary, "locate", key, "--json", f"--seeds={LOOPBACK}:{seed['port']}"]
+        command = [str(self.binary), "locate", key, "--json", f"--seeds={LOOPBACK}:{seed['port']}"]
         route = json.loads(subprocess.check_output(command, timeout=REPAIR_TIMEOUT))
         nodes = {node["id"]: node for node in self.list_processes("nodes")}
         return [nodes[route["primary"]], nodes[route["backup"]]]
+
+    def export_backup(self, directory: Path, key_prefix: str) -> dict[str, Any]:
+        """Returns the values of the newest backup in `directory`."""
+        command = [str(self.binary), "backup", "export", "--quiet", f"--from={directory}"]
+        lines = subprocess.check_output([*command, f"--prefix={key_prefix}"]).splitlines()
+        return {record["key"]: record["value"] for record in map(json.loads, lines)}
 
     def describe_versions(self) -> str:
         processes = self.list_processes("nodes", "controllers")

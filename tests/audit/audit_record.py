@@ -42,6 +42,8 @@ class Call:
     connection_id: str = ""
     # The reply is NO_REPLY because the node closed the connection, and not after a timeout.
     is_closed_by_node: bool = False
+    # It stands for `pairkv backup create`, which has no reply timeout.
+    is_backup: bool = False
 
     @property
     def is_multi(self) -> bool:
@@ -82,6 +84,20 @@ class Fault:
     # The results of RecoveryProbe while a process stayed away, and after the repair.
     failover_times: dict[str, float] = field(default_factory=dict)
     recovery_times: dict[str, float] = field(default_factory=dict)
+
+
+@dataclass
+class Backup:
+    start_time: float
+    end_time: float
+    values: dict[str, Reply]
+
+    def convert_to_read(self, workload: str, keys: list[str]) -> Call:
+        reply = [self.values.get(key) for key in keys]
+        commands = [["MGET", *keys]]
+        return Call(
+            workload, commands, NO_NODE_ID, self.start_time, self.end_time, reply, is_backup=True
+        )
 
 
 @dataclass

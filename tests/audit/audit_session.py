@@ -275,7 +275,7 @@ class Session:
         return request
 
     def send_token_blocks(self) -> None:
-        """They are merged, also with replays, with a repeated token and with a block without one."""
+        """They are merged, also with replays, a repeated token or a block without a token."""
         is_cold = self.random.random() < 0.7
         blocks = [self.build_token_transaction(is_cold) for _ in range(self.random.randint(2, 6))]
         blocks += self.random.choices(self.token_transactions, k=self.random.choice([0, 0, 1, 2]))

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import large_buckets
 from audit_cluster import PROCESS_KINDS, Cluster, Process, has_log_only_bucket
-from audit_record import Fault
+from audit_record import Backup, Fault
 from controller_log import ControllerLog
 from network_faults import (
     CLIENT_HOST,
@@ -51,6 +51,8 @@ class FaultInjector:
         self.probe = probe
         self.path_counts: Counter[str] = Counter()
         self.failover_times: dict[str, float] = {}  # Of the current fault.
+        self.key_prefix = ""  # Of the current round.
+        self.backups: list[Backup] = []  # Of the current round.
         self.random = random.Random(seed)
 
     @classmethod
@@ -238,6 +240,26 @@ class FaultInjector:
         self.cluster.run_command("cluster", "up")
         return nodes
 
+    def inject_disk_loss_in_early_epoch(self) -> list[Process]:
+        """etcd fails before it stores an activation, and then the survivor loses its disk.
+
+        No later controller knows whether the new epoch has served.
+        """
+        base, survivor = nodes = self.choose_pair()
+        log = ControllerLog(self.cluster)
+        etcd_members = self.cluster.list_processes("etcd")
+        with self.cluster.pause_processes([base]):
+            log.wait_for_text(FAILOVER_STEPS[1].format(base["id"]), FAILOVER_STEP_TIMEOUT)
+            self.cluster.kill_processes(etcd_members)
+            time.sleep(self.random.choice([0.05, 0.15, 0.5]))
+            is_activated = log.has_text(FAILOVER_STEPS[2].format(base["id"]))
+            self.path_counts["disk_losses_before_activation"] += not is_activated
+            controllers = self.cluster.list_processes("controllers")
+            self.cluster.kill_processes([survivor, *controllers[: self.random.choice([0, 3])]])
+            shutil.rmtree(self.get_data_directory(survivor))
+        self.cluster.run_command("cluster", "up")
+        return nodes
+
     def inject_flapping(self) -> list[Process]:
         """The members of a pair pause in turn for about the failure timeout, or much longer."""
         nodes = self.choose_pair()[: self.random.randint(1, 2)]
@@ -261,6 +283,23 @@ class FaultInjector:
         if is_drained:
             self.cluster.run_command("admin", "undrain", node["id"])
         return [node]
+
+    def inject_failure_during_backup(self) -> list[Process]:
+        """A backup that succeeds counts as one read of all the round's lists and accounts."""
+        directory = self.cluster.directory / "backups"
+        arguments = ("backup", "create", "--to", directory)
+        start_time = time.monotonic()
+        with ThreadPoolExecutor(1) as pool:
+            backup = pool.submit(self.cluster.run_command, *arguments, check=False)
+            time.sleep(self.random.uniform(0, 0.1))
+            nodes = self.random.choice([self.inject_kill, self.inject_pause, list])()
+        is_complete = backup.result().returncode == 0
+        self.path_counts["complete_backups" if is_complete else "failed_backups"] += 1
+        if is_complete:
+            end_time = time.monotonic()
+            values = self.cluster.export_backup(directory, f"{self.key_prefix}:")
+            self.backups.append(Backup(start_time, end_time, values))
+        return nodes
 
     def inject_kill_during_drain(self) -> list[Process]:
         """The killed node may be the drained one, or a source or a target of the moves."""

@@ -28,6 +28,8 @@ EXPECTED_ERROR_CODES = ("", "TRYAGAIN", "UNKNOWN", "CHECKFAILED", NO_REPLY["erro
 def check_replies(record: Record) -> Iterator[Violation]:
     previous_end_times: dict[str, float] = {}
     for call in record.calls:
+        if call.is_backup:
+            continue
         if call.error_code not in EXPECTED_ERROR_CODES:
             yield "documented_replies", str(call)
         if call.workload == "disjoint" and call.reply is None:

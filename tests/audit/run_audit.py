@@ -208,6 +208,7 @@ class Audit:
 
     def record_load(self, key_prefix: str, duration: float, counts_keys: bool = False) -> Record:
         end_time = time.monotonic() + duration
+        self.injector.key_prefix, self.injector.backups = key_prefix, []
         options = LoadOptions(
             key_prefix,
             self.resp_ports,
@@ -251,6 +252,9 @@ class Audit:
         record.scanned_keys = [key for key in self.constant_values if key.endswith(suffix)]
         list_calls = record.select_calls(*LIST_WORKLOADS)
         keys = sorted({each[1] for call in list_calls for each in call.find_commands("APPEND")})
+        for backup in self.injector.backups:
+            record.calls.append(backup.convert_to_read("list", keys))
+            record.calls.append(backup.convert_to_read("account", list_account_keys(key_prefix)))
         # A write without a reply may apply between two reads; two equal passes are one state.
         while (final_lists := self.read_lists(keys)) != record.final_lists:
             record.final_lists = final_lists
