@@ -72,8 +72,9 @@ void LivenessReporter::OnSuspicionStart(NodeId peer, Duration unanswered_duratio
 void LivenessReporter::OnSuspicionEnd(NodeId peer) { context_.agent.RemoveSuspect(peer); }
 
 void LivenessReporter::OnStallReport(BucketId bucket) {
-  if (bucket < context_.map.bucket_count())
-    monitor_.ExpectAnswer(context_.map.GetPrimaryNode(bucket));
+  if (bucket >= context_.map.bucket_count()) return;
+  context_.CountEvent("stalled_primaries_reported");
+  monitor_.ExpectAnswer(context_.map.GetPrimaryNode(bucket));
 }
 
 void LivenessReporter::OnUnreachableReport(BucketId bucket, uint64_t session_id,

@@ -6,7 +6,6 @@
 #include "common/check.h"
 #include "resp/command_parser.h"
 #include "resp/reply_parser.h"
-#include "resp/resp_server.h"
 #include "tests/fuzz/targets/fuzz_target.h"
 #include "tests/fuzz/targets/target_cluster.h"
 
@@ -57,10 +56,7 @@ void RunReplyParser(std::string_view input) {
 // The parts go to two connections in turn. Whatever they are, the replies must be valid RESP.
 void RunServer(std::string_view input) {
   TargetCluster target;
-  const std::string address = target.client().host_name + ":6379";
-  const auto server = RespServer::Start(*target.client().process, *target.client().client,
-                                        {.listen_address = address});
-  PAIRKV_CHECK(server.ok(), "{}", server.status().ToString());
+  const std::string address = GetRespAddress(target.client());
   const std::array connections{target.Connect(address), target.Connect(address)};
   size_t part_index = 0;
   for (const std::string_view part : SplitParts(input)) {

@@ -29,7 +29,7 @@ class Failover {
     cluster.set_frame_hook([this](const SimFrame& frame) {
       if (frame.type == MessageType::kImageChunk) return image_action;
       if (frame.type == MessageType::kControl && frame.sender == unreported_name_)
-        return FrameAction::kHold;
+        return report_action;
       return frame.type == MessageType::kBatch && frame.sender == muted_name_
                  ? FrameAction::kHold
                  : FrameAction::kDeliver;
@@ -96,6 +96,9 @@ class Failover {
   SimProgram& primary = scenario.GetPrimary(kKey);
   SimProgram& backup = scenario.GetBackup(kKey);
   FrameAction image_action = FrameAction::kDrop;
+  // For the survivor's control frames in an early epoch. Held ones arrive when the cluster heals,
+  // and then activate that epoch.
+  FrameAction report_action = FrameAction::kHold;
 
  private:
   std::string muted_name_;
@@ -290,16 +293,23 @@ TEST(LogOnlyScenario, LossOfTheSuffixDuringARecoveryIsReported) {
   EXPECT_EQ(failover.cluster.FetchStatus().value_or(ClusterStatus()).lost_bucket_count, 1);
 }
 
-void RunSurvivorLossInAnEarlyEpoch() {
+void RunSurvivorLossInAnEarlyEpoch(FrameAction report_action) {
   Failover failover;
+  failover.report_action = report_action;
   failover.WriteInAnEarlyEpoch();
   failover.EraseDisk(failover.backup);
   failover.cluster.RunFor(200ms);
   failover.HealAndExpectValues("early");
 }
 
+void RunSurvivorLossWithoutAnActivation() { RunSurvivorLossInAnEarlyEpoch(FrameAction::kDrop); }
+
 TEST(EarlyEpochScenario, WriteSurvivesTheLossOfTheSurvivorsDisk) {
-  RunSurvivorLossInAnEarlyEpoch();
+  RunSurvivorLossWithoutAnActivation();
+}
+
+TEST(EarlyEpochScenario, WriteSurvivesAnActivationAfterTheLossOfTheSurvivorsDisk) {
+  RunSurvivorLossInAnEarlyEpoch(FrameAction::kHold);
 }
 
 TEST(EarlyEpochScenario, WriteSurvivesTheLossOfTheNewcomersDiskAndARestartOfTheSurvivor) {
@@ -332,6 +342,9 @@ void RunSecondNewcomerBeforeAnActivation() {
   failover.cluster.KillProgram(newcomer);
   ASSERT_TRUE(failover.cluster.RunUntil([&] { return failover.GetRoute().epoch > early_epoch; },
                                         kFailoverTimeout));
+  // The rejection of this read gives the client the new route, which the write needs.
+  EXPECT_FALSE(
+      failover.scenario.Execute(1, {MakeGet(kKey)}, {.single_attempt = true}).is_committed());
   const auto& write =
       failover.scenario.StartCall(1, {MakeSet(kOtherKey, "late")}, {.single_attempt = true});
   failover.cluster.RunFor(20ms);
@@ -396,7 +409,7 @@ TEST(LogOnlyScenario, FailsWithPlantedBugs) {
   ExpectFailureWithPlantedBug(kBaseIgnoresSuffix, RunWithRestartedPrimary);
   ExpectFailureWithPlantedBug(kReportLogOnlyAsComplete, RunWithRestartedPrimary);
   ExpectFailureWithPlantedBug(kSuffixStartsAtOwnPosition, RunSurvivorLossAfterABackupFailed);
-  ExpectFailureWithPlantedBug(kIgnoreEarlyBackup, RunSurvivorLossInAnEarlyEpoch);
+  ExpectFailureWithPlantedBug(kIgnoreEarlyBackup, RunSurvivorLossWithoutAnActivation);
   ExpectFailureWithPlantedBug(kServeEarlyWithAnyBackup, RunSecondNewcomerBeforeAnActivation);
   ExpectFailureWithPlantedBug(kBaseDropsItsCopy, RunBaseThatSeesTheNewRoute);
   ExpectFailureWithPlantedBug(kLogOnlyHolderAsBase, RunSecondNewcomer);
