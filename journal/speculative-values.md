@@ -76,6 +76,8 @@ there. The next holder was then told nothing, but did not count as current eithe
 passed against the stored value. It left the queue, its decision queued it again, and the node never
 returned to its event loop. Such a holder now waits behind the writer. A review found this by asking
 when a check can pass and not be current; no test had traded on such a version.
+The opposite case looped too: a malformed request that writes a token and then checks its old version is
+current, and fails. Checks of tokens are no longer queued.
 
 ## Locks in the queue
 

@@ -18,7 +18,11 @@ bool IsKeyVersionCheck(const OperationView& operation) {
 auto GetLeadingChecks(const SplitTransaction& transaction) {
   const OperationList& operations = transaction.operations();
   const auto* first = std::ranges::find_if_not(operations, IsTokenKey, &OperationView::key);
-  const auto* last = std::find_if_not(first, operations.end(), IsKeyVersionCheck);
+  // A queued check must see the stored version, and the operations before `first` may write a
+  // token.
+  const auto* last = std::find_if(first, operations.end(), [](const OperationView& operation) {
+    return !IsKeyVersionCheck(operation) || IsTokenKey(operation.key);
+  });
   return std::pair(static_cast<uint32_t>(first - operations.begin()),
                    static_cast<uint32_t>(last - operations.begin()));
 }

@@ -1,8 +1,8 @@
-// Trades in a bucket whose versions are too large for a ProvisionalVersion, as after a forced
-// recovery in epoch 64 or later.
+// Version checks whose evaluation differs from what the queue of a hot key expects.
 #include <gtest/gtest.h>
 
 #include "client/optimistic_update.h"
+#include "protocol/keys.h"
 #include "protocol/provisional_version.h"
 #include "snapshot/restore_messages.h"
 #include "tests/simulation/scenarios/scenario.h"
@@ -12,25 +12,29 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// `bucket` is empty.
-void SetVersionOffset(Scenario& scenario, BucketId bucket, uint64_t version_offset) {
+absl::StatusOr<std::string> SendRequest(Scenario& scenario, RequestKind kind, BucketId bucket,
+                                        const std::string& body) {
   SimCluster& cluster = scenario.cluster();
   const auto client = ClientCore::Create(cluster.driver(),
                                          {.seed_addresses = ListNativeAddresses(cluster.nodes())});
-  bool is_done = false;
+  std::optional<absl::StatusOr<std::string>> reply;
   client->WaitForMap([&](const absl::Status& /*status*/) {
-    const RestoreState state{.version_offset = version_offset, .is_complete = true};
-    client->QueryBucket(RequestKind::kRestore, bucket, EncodeToString(RestoreRequest{state}),
-                        [&](const absl::StatusOr<std::string>& reply) { is_done = reply.ok(); });
+    client->QueryBucket(kind, bucket, body,
+                        [&](absl::StatusOr<std::string> result) { reply = std::move(result); });
   });
-  ASSERT_TRUE(cluster.RunUntil([&] { return is_done; }, 1s));
+  cluster.RunUntil([&] { return reply.has_value(); }, kFailoverTimeout);
+  return reply.value_or(absl::DeadlineExceededError("no reply"));
 }
 
-TEST(VersionLimitScenario, TradeWaitsForAPendingWriterWhoseValueCannotBeTold) {
+// A forced recovery in epoch 64 or later also starts at such versions.
+TEST(QueuedCheckScenario, TradeWaitsForAPendingWriterWhoseValueCannotBeTold) {
   Scenario scenario(kTwoRounds);
   const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(3);
   const std::string& bank = keys[0];
-  SetVersionOffset(scenario, scenario.GetRoute(bank).bucket, ProvisionalVersion::kIndexLimit);
+  const RestoreState state{.version_offset = ProvisionalVersion::kIndexLimit, .is_complete = true};
+  ASSERT_TRUE(SendRequest(scenario, RequestKind::kRestore, scenario.GetRoute(bank).bucket,
+                          EncodeToString(RestoreRequest{state}))
+                  .ok());
   for (int count = 0; count < 20; ++count) scenario.Write(bank, "0");
   OptimisticUpdate update({bank});
   update.RecordRead(0, scenario.Execute(0, {MakeGet(bank)}).results.at(0));
@@ -49,6 +53,18 @@ TEST(VersionLimitScenario, TradeWaitsForAPendingWriterWhoseValueCannotBeTold) {
   EXPECT_EQ(refusal.outcome, Outcome::kCheckFailed);
   EXPECT_EQ(refusal.current.value, "first");
   EXPECT_EQ(scenario.Read(keys[2]), "");
+}
+
+// The client library sends no such request. The last check passes only against the stored version.
+TEST(QueuedCheckScenario, CheckOfATokenThatTheRequestHasWrittenIsNotQueued) {
+  Scenario scenario(/*bucket_count=*/1);
+  const std::string token_key = MakeTokenKey("token");
+  const std::vector<OperationView> operations = {{.code = OpCode::kSet, .key = token_key},
+                                                 {.code = OpCode::kCheckVersion, .key = "key"},
+                                                 {.code = OpCode::kCheckVersion, .key = token_key}};
+  EXPECT_FALSE(
+      SendRequest(scenario, RequestKind::kExecuteOptimistic, 0, EncodeToString(operations)).ok());
+  scenario.Write("key", "value");
 }
 
 }  // namespace
