@@ -57,7 +57,7 @@ std::unique_ptr<BackgroundCheck> StartPipelineCheck(SimCluster& cluster,
                                                     bool allows_long_pipelines);
 // Takes backups into one directory during a LedgerLoad. Each must be a consistent cut. Needs a
 // cluster that loses no bucket.
-std::unique_ptr<BackgroundCheck> StartBackupCheck(SimCluster& cluster);
+std::unique_ptr<BackgroundCheck> StartBackupCheck(SimCluster& cluster, bool uses_default_hold);
 
 }  // namespace pairkv
 

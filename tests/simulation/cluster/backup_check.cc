@@ -15,8 +15,9 @@ constexpr Duration kCheckDelay = std::chrono::seconds(3);
 
 class BackupCheck final : public BackgroundCheck {
  public:
-  explicit BackupCheck(SimCluster& cluster)
+  BackupCheck(SimCluster& cluster, bool uses_default_hold)
       : BackgroundCheck(cluster),
+        uses_default_hold_(uses_default_hold),
         process_(cluster.network(), "backup"),
         load_(cluster, random_.DrawInteger(2, 8),
               random_.DrawDuration(milliseconds(10), milliseconds(200))) {
@@ -38,6 +39,9 @@ class BackupCheck final : public BackgroundCheck {
         .max_hold = 4 * latency + random_.DrawDuration(milliseconds(15), milliseconds(100)),
         .node_bytes_per_second = random_.DrawElement<size_t>({100'000, 100'000'000}),
         .page_bytes = random_.DrawElement<uint32_t>({300, 4000, CreateOptions().page_bytes})};
+    // A pause of this process stops commits for twice `max_hold`, which can exceed a call's
+    // timeout.
+    if (uses_default_hold_) options.max_hold = CreateOptions().max_hold;
     creator_.emplace(process_, std::move(options), *writer_,
                      [this, start_time = cluster_.simulation().now()](auto result) {
                        if (result.ok()) OnBackupCreated(*result, start_time);
@@ -79,6 +83,7 @@ class BackupCheck final : public BackgroundCheck {
     });
   }
 
+  bool uses_default_hold_;
   SimProcess process_;
   LedgerLoad load_;
   MemoryBackupStorage storage_;
@@ -88,8 +93,8 @@ class BackupCheck final : public BackgroundCheck {
 
 }  // namespace
 
-std::unique_ptr<BackgroundCheck> StartBackupCheck(SimCluster& cluster) {
-  return std::make_unique<BackupCheck>(cluster);
+std::unique_ptr<BackgroundCheck> StartBackupCheck(SimCluster& cluster, bool uses_default_hold) {
+  return std::make_unique<BackupCheck>(cluster, uses_default_hold);
 }
 
 }  // namespace pairkv

@@ -87,7 +87,10 @@ void FaultInjector::ScheduleNextFault() {
     ScheduleNextFault();
     if (random_.DrawBool(0.3)) faults_.SaveOldDisk(*random_.DrawElement(cluster_.nodes()));
     if (profile_ == FaultProfile::kSingle) {
-      if (faults_.has_active_fault() || !CheckServing(cluster_).ok()) return;
+      // A bucket with a log-only backup serves before its lost copy is replaced.
+      if (faults_.has_active_fault() || !faults_.IsDataLossRepaired() ||
+          !CheckServing(cluster_).ok())
+        return;
       return InjectFault(*random_.DrawElement(cluster_.nodes()));
     }
     if (random_.DrawBool(0.5)) return InjectFault(DrawTarget());

@@ -42,6 +42,8 @@ class Faults {
   SimCluster& cluster() { return cluster_; }
   SimRandom& random() { return random_; }
   bool has_active_fault() const { return !undos_.empty(); }
+  // Returns false while a bucket counts on a copy that the last data loss has destroyed.
+  bool IsDataLossRepaired();
   // The time of each injection and of each repair.
   const std::vector<checker::FaultPeriod>& periods() const { return periods_; }
 
@@ -98,7 +100,6 @@ class Faults {
   void ScheduleUndo(std::string description, Callback undo, std::optional<Duration> duration);
   void RecordPeriod(const std::string& description);
   FrameAction HandleFrame(const SimFrame& frame);
-  bool IsDataLossRepaired();
   Callback BlockPaths(const std::vector<HostIndex>& first, const std::vector<HostIndex>& second,
                       bool allows_one_way);
   Callback CutPowerOfHosts(std::vector<HostIndex> hosts);

@@ -153,7 +153,7 @@ absl::Status RunCluster(Simulation& simulation) {
       StartBackgroundChecks(cluster, has_large_bucket, has_outage_bound, time_scale);
   if (profile != FaultProfile::kDataLoss && time_scale == 1 &&
       random.DrawBool(kBackupProbability)) {
-    background_checks.push_back(StartBackupCheck(cluster));
+    background_checks.push_back(StartBackupCheck(cluster, /*uses_default_hold=*/has_outage_bound));
   }
   const Duration duration =
       profile == FaultProfile::kNone ? seconds(2) : random.DrawDuration(seconds(3), seconds(14));

@@ -10,6 +10,9 @@ namespace pairkv {
 namespace {
 
 constexpr size_t kMaxKeysPerCall = 500;
+// A random `fragment_bytes` can limit large frames to 3 KB/s, at which the prepares of
+// kMaxKeysPerCall keys outlast the vote timeout.
+constexpr size_t kMaxKeysPerCallWithRandomTuning = 25;
 
 struct WrittenKey {
   std::string name;
@@ -118,8 +121,10 @@ absl::Status CheckVersionsNeverRepeat(SimCluster& cluster, const checker::Histor
     return forced_buckets.contains(ComputeBucket(access.key, cluster.options().bucket_count));
   });
   absl::Status status;
-  for (size_t index = 0; index < keys.size() && status.ok(); index += kMaxKeysPerCall) {
-    status = CheckKeys(cluster, absl::MakeConstSpan(keys).subspan(index, kMaxKeysPerCall));
+  const size_t key_count =
+      cluster.options().randomizes_tuning ? kMaxKeysPerCallWithRandomTuning : kMaxKeysPerCall;
+  for (size_t index = 0; index < keys.size() && status.ok(); index += key_count) {
+    status = CheckKeys(cluster, absl::MakeConstSpan(keys).subspan(index, key_count));
   }
   return status;
 }
