@@ -150,3 +150,30 @@ scenarios passed on that same code: the random seeds found what the scripts did 
 - Fix: a node without writes syncs one block every 0.5 s. The first version appended a record, so an
   idle node's log would have reached its 64 MiB in a few hours, which matters with 1,000 nodes on one
   disk. It now writes zeros where the next batch goes. Test: `StalledDiskOfAnIdleNodeDelaysNoLaterWrite`.
+
+## Three seeds in which the check was wrong (0.2.0)
+
+None was a wrong answer. Each check had assumed something that a new mechanism no longer provides.
+
+| Seed | Symptom | Cause | Change |
+| --- | --- | --- | --- |
+| 50041 of 816209f | `outage` without a fault: one lock lasted 300 ms | The backup's process was paused between its hold and its release. The check had drawn a `max_hold` of 193 ms, so nodes held their commits for 386 ms, and the calls had 300 ms | Seeds with an outage bound use the default of 50 ms, and still pause the process |
+| 1007664 of 6eac202 | `outage` of 3.9 s with "one fault at a time" | A disk was erased, and 55 ms later its partner was killed. The injector took "every bucket serves" for "repaired", but the new backups were log-only | That profile waits until the lost copies are replaced |
+| 1001557 of 6eac202 | No call commits after a forced recovery | Random tuning gave fragments of 101 bytes. A window of two went as datagrams, whose acknowledgement waits 40 ms. At 5 KB/s the prepares of 500 keys outlasted the vote timeout, every time | With random tuning, the version check sends the same keys in calls of 25 |
+
+- The first looked like starvation in the lock queue, because the trace showed one outcome query per
+  millisecond. The missing vote, and then the missing batch, led to the hold.
+- The second is the price of [log-only backups](../docs/failover.md#a-second-failure): for at least 200 ms
+  after a disk is lost, its buckets serve but cannot survive the absence of the other old member.
+- For the third, a longer timeout cannot help. A minimum window of some kilobytes would, but the
+  simulator's short frames would then never be overtaken, which is what small fragments are drawn for.
+  The default window is 32 KiB, which goes by TCP.
+
+## Two scenarios no longer needed their rule (0.2.0)
+
+`LogOnlyScenario.FailsWithPlantedBugs` showed that two `EarlyEpochScenario` tests passed with their bugs.
+
+- `kIgnoreEarlyBackup`: the scenario held the survivor's report. Healing delivered it although its sender was
+  dead, so the epoch was activated before a source was chosen. It now runs with a dropped report too.
+- `kServeEarlyWithAnyBackup`: the write that must not commit had one attempt and an old route, so it was
+  rejected with or without the bug. A read now fetches the route first.
