@@ -19,9 +19,6 @@ constexpr Duration kReportRepeatInterval = 1s;
 constexpr Duration kWarningInterval = 10s;
 constexpr Duration kMaxMemoryReportAge = 10s;
 constexpr size_t kMemoryChangeDivisor = 64;
-// These two keep one stalled batch from dominating a mean.
-constexpr Duration kMaxAckDelay = 100ms;
-constexpr int64_t kMinAckCount = 8;
 constexpr size_t kMaxUnsentBytes = size_t{16} << 20U;
 
 uint32_t ToSaturatedMilliseconds(Duration duration) {
@@ -81,11 +78,6 @@ class Agent final : public ControlAgent {
   void RemoveSuspect(NodeId peer) override {
     if (suspects_.erase(peer) > 0) flush_timer_.Defer();
   }
-  void RecordAckDelay(NodeId peer, Duration delay) override {
-    if (peer >= ack_delays_.size()) ack_delays_.resize(peer + 1);
-    ack_delays_[peer].sum += std::min(delay, kMaxAckDelay);
-    ++ack_delays_[peer].count;
-  }
   void ReportUnreachableByClients(NodeId node) override {
     outbox_.add_nodes_unreachable_by_clients(node);
     flush_timer_.Defer();
@@ -94,10 +86,6 @@ class Agent final : public ControlAgent {
   void ReportDiskHealth() override { flush_timer_.Defer(); }
 
  private:
-  struct AckDelays {
-    Duration sum{};
-    int64_t count = 0;
-  };
   struct Suspect {
     Incarnation incarnation = 0;
     Time first_ping_time{};
@@ -173,23 +161,12 @@ class Agent final : public ControlAgent {
     if (link.channel && (message.is_ping() || message.requests_inventory())) {
       control::ToController reply;
       reply.set_is_pong(message.is_ping());
-      TakeAckDelays(reply);
       if (message.requests_inventory()) *reply.mutable_inventory() = BuildInventory();
       if (runtime_.GetTime() >= link.next_repeat_time) RepeatReports(link, reply);
       if (IsMemoryReportDue(link)) AddMemoryReport(link, reply);
       Send(link, std::move(reply));
     }
     return true;
-  }
-
-  void TakeAckDelays(control::ToController& message) {
-    for (NodeId peer = 0; peer < ack_delays_.size(); ++peer) {
-      if (ack_delays_[peer].count < kMinAckCount) continue;
-      const auto [sum, count] = std::exchange(ack_delays_[peer], {});
-      control::AckDelay& delay = *message.add_ack_delays();
-      delay.set_node(peer);
-      delay.set_mean_us(static_cast<uint32_t>(sum.count() / count));
-    }
   }
 
   void SendRegistration(Link& link, const control::Announcement& announcement) {
@@ -370,7 +347,6 @@ class Agent final : public ControlAgent {
   control::HistoryPoint history_;
   absl::btree_map<std::pair<BucketId, BucketReport::Kind>, BucketReport> reports_;
   absl::btree_map<NodeId, Suspect> suspects_;
-  std::vector<AckDelays> ack_delays_;  // By node ID, since the last report.
   control::ToController outbox_;
   Time next_warning_time_{};
   std::vector<std::unique_ptr<Link>> links_;

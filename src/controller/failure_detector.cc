@@ -111,9 +111,6 @@ void FailureDetector::RecordReport(NodeId node, const NodeReport& report) {
   for (const NodeId other : report.nodes_unreachable_by_clients) {
     if (GetDownReason(other).empty()) scores_.RecordClientReport(other, now_);
   }
-  for (const auto& [partner, delay] : report.ack_delays) {
-    if (GetDownReason(partner).empty()) scores_.RecordAckDelay(partner, node, delay, now_);
-  }
 
   health.has_disk_failed = report.has_disk_failed;
   if (report.sync_age < tuning_.disk_stall_timeout / 2) {
@@ -166,7 +163,7 @@ void FailureDetector::RecordPong(NodeId node, NodeHealth& health, const NodeRepo
         runtime_.counters().Increment("controller_wrong_verdicts");
         backoff_ = std::min(2 * backoff_ + round_trip / kBackoffDivisor, max_backoff);
       }
-      scores_.RecordReturn(node, round_trip);
+      scores_.RecordReturn(node);
     }
   }
   if (scores_.TakeChange()) delegate_.OnHealthChange();
@@ -203,11 +200,7 @@ void FailureDetector::EvaluateNodes() {
       next_evaluation_time_ = std::min(next_evaluation_time_, verdict.time);
       continue;
     }
-    Suspicion first{node, node, now_, now_};
-    for (const Suspicion& report : reports) {
-      first.start_time = std::min(first.start_time, report.start_time);
-      first.report_time = std::min(first.report_time, report.report_time);
-    }
+    const Suspicion first = reports.empty() ? Suspicion{node, node, now_, now_} : reports.front();
     spdlog::info(
         "verdict on node {}: {} reports; first unanswered ping {} ms ago, reported {} ms ago; "
         "timeout {} ms",
@@ -394,11 +387,9 @@ std::string FailureDetector::DescribeSlowness(NodeId node) const {
   const auto to_milliseconds = [](Duration duration) {
     return std::chrono::duration<double, std::milli>(duration).count();
   };
-  return fmt::format(
-      "it is slow: score {:.1f}; heartbeat delay {:.1f} ms (median {:.1f}), acknowledgement delay "
-      "{:.1f} ms",
-      score.score, to_milliseconds(score.mean_delay), to_milliseconds(scores_.median_delay()),
-      to_milliseconds(score.ack_delay));
+  return fmt::format("it is slow: score {:.1f}; its delay is {:.1f} ms, and the median's {:.1f} ms",
+                     score.score, to_milliseconds(score.mean_delay),
+                     to_milliseconds(scores_.median_delay()));
 }
 
 void FailureDetector::DescribeHealth(ClusterView& view) const {

@@ -37,7 +37,6 @@ class FailureDetector {
     // Every node that the sender suspects, with the age of its first unanswered ping.
     std::vector<std::pair<NodeId, Duration>> suspects;
     std::vector<NodeId> nodes_unreachable_by_clients;
-    std::vector<std::pair<NodeId, Duration>> ack_delays;  // See NodeScores::RecordAckDelay.
   };
 
   // `tuning` outlives the detector.

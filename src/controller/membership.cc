@@ -103,9 +103,6 @@ void Membership::RecordReports(NodeId node, Registrant& registrant,
       node_report.suspects.emplace_back(suspect.node(), milliseconds(suspect.unanswered_ms()));
     }
   }
-  for (const control::AckDelay& delay : message.ack_delays()) {
-    node_report.ack_delays.emplace_back(delay.node(), Duration(delay.mean_us()));
-  }
   detector_.RecordReport(node, node_report);
   for (const control::BucketReport& report : message.bucket_reports()) {
     if (const auto copy = registrant.inventory.find(report.bucket());

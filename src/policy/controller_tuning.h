@@ -10,10 +10,10 @@ namespace pairkv {
 struct ControllerTuning {
   using Milliseconds = std::chrono::milliseconds;
 
-  // PeerMonitor, in each node. The round trip is that of its pings and batches.
-  // A peer that owes an answer is pinged after half of this time without any message, but not
-  // before the minimum. It is suspected once the ping has been unanswered for this time.
-  RoundTripMultiple peer_timeout{1.5, Milliseconds(8), Milliseconds(200)};
+  // PeerMonitor, in each node. The round trip is that of its pings.
+  // A peer that owes an answer is pinged after this long without any message, and reported once the
+  // ping has been unanswered for as long.
+  RoundTripMultiple peer_timeout{2, Milliseconds(8), Milliseconds(200)};
   // A node pings one of its idle partners in each such interval, on average.
   Duration idle_ping_interval = Milliseconds(12);
   // A node counts as unreachable once one in this many of another node's clients report it.
@@ -33,25 +33,23 @@ struct ControllerTuning {
 
   // NodeScores. The round trip is the 75th percentile of the nodes' heartbeat delays.
   RoundTripMultiple slow_delay{3, Milliseconds(5)};
-  // Above the 75th percentile of the delays after which the nodes acknowledge batches.
-  RoundTripMultiple slow_ack_margin{0.6, Milliseconds(5)};
   // A longer delay counts as this one, which makes most trades through the node late.
   Duration max_counted_delay = Milliseconds(45);
   // A delay of `max_counted_delay` above `slow_delay` adds 1 to the score in this time.
   Duration score_rise_duration = Milliseconds(180);
   Duration score_decay_duration = std::chrono::seconds(50);  // Subtracts 1.
-  double eviction_score = 0.6;  // Added when an evicted node answers; less after a short stall.
+  double eviction_score = 0.6;  // Added when a node that was down answers again.
   double exclusion_score = 3;   // The maximum. An excluded node starts with it, and returns at 0.
   uint32_t nodes_per_exclusion = 5;
   // A node whose log grows faster has a bulk load or a copy, which would delay any node.
-  double busy_log_bytes_per_second = 32e6;
+  double busy_log_bytes_per_second = 8e6;
 
   void RandomizeParameters(TuningRandomizer& randomizer) {
     randomizer.ScaleParameters(
         peer_timeout, idle_ping_interval, clients_per_report, heartbeat_interval, failure_timeout,
         max_report_quorum, heartbeat_timeout, disk_stall_timeout, backoff_half_life,
         warm_up_duration, cut_link_retention, slow_delay, max_counted_delay, score_rise_duration,
-        score_decay_duration, eviction_score, busy_log_bytes_per_second, slow_ack_margin);
+        score_decay_duration, eviction_score, busy_log_bytes_per_second);
     randomizer.DrawParameter(exclusion_score, 1.0, 10.0);
     randomizer.DrawParameter(nodes_per_exclusion, 3, 20);
   }

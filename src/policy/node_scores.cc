@@ -10,13 +10,6 @@ constexpr int kRelativeDelaySampleCount = 64;
 
 double ToSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
-// Half of `delays` may be extreme without moving the median, and a quarter for the upper quartile.
-Duration ComputeQuartile(std::vector<Duration>& delays, int64_t quartile) {
-  const auto element = delays.begin() + (std::ssize(delays) - 1) * quartile / 4;
-  std::nth_element(delays.begin(), element, delays.end());
-  return *element;
-}
-
 }  // namespace
 
 void NodeScores::AddNode(NodeId node, double excluded_score) {
@@ -39,46 +32,18 @@ void NodeScores::RecordHeartbeat(NodeId node, const Heartbeat& heartbeat, bool i
   state.last_delay = delay;
   state.mean_delay +=
       (std::min(delay, tuning_.failure_timeout.max) - state.mean_delay) / kMeanSampleCount;
-  UpdateAckDelay(state, heartbeat.time);
-  const double log_rate =
-      (static_cast<double>(heartbeat.log_position) - static_cast<double>(previous.log_position)) /
-      ToSeconds(std::max(elapsed, Duration(1)));
-  state.mean_log_bytes_per_second += (log_rate - state.mean_log_bytes_per_second) *
-                                     std::min(1.0 * elapsed / tuning_.warm_up_duration, 1.0);
-  if (!is_scored ||
-      std::max(log_rate, state.mean_log_bytes_per_second) > tuning_.busy_log_bytes_per_second) {
-    return;
-  }
+  const double log_growth =
+      static_cast<double>(heartbeat.log_position) - static_cast<double>(previous.log_position);
+  if (!is_scored || log_growth > tuning_.busy_log_bytes_per_second * ToSeconds(elapsed)) return;
 
   const Duration counted_delay = std::min(delay, tuning_.max_counted_delay);
   state.relative_delay +=
       (counted_delay - median_delay_ - state.relative_delay) / kRelativeDelaySampleCount;
-  const auto compute_increment = [this](Duration excess_delay, Duration duration) {
-    return std::clamp(1.0 * excess_delay / tuning_.max_counted_delay, 0.0, 1.0) *
-           (1.0 * duration / tuning_.score_rise_duration);
-  };
+  if (counted_delay <= threshold_) return;
   // A heartbeat is evidence only for the time that it waited. Further heartbeats follow at once.
-  const Duration duration = std::min(elapsed, tuning_.heartbeat_interval);
-  const double increment =
-      std::max(compute_increment(counted_delay - threshold_, std::min(duration, delay)),
-               compute_increment(state.ack_delay - ack_threshold_, duration));
-  if (increment > 0) RaiseScore(node, increment);
-}
-
-// One slow partner, or one link with slow requests, does not move the lower median of two reports.
-void NodeScores::UpdateAckDelay(Node& state, Time now) const {
-  absl::erase_if(state.ack_reports, [&](const auto& report) {
-    return now - report.second.first > 2 * tuning_.heartbeat_interval;
-  });
-  std::vector<Duration> delays;
-  delays.reserve(state.ack_reports.size());
-  for (const auto& [reporter, report] : state.ack_reports) delays.push_back(report.second);
-  state.ack_delay = delays.size() < 2 ? Duration::zero() : ComputeQuartile(delays, 2);
-}
-
-void NodeScores::RecordReturn(NodeId node, Duration stall_duration) {
-  RaiseScore(node, tuning_.eviction_score *
-                       std::min(1.0 * stall_duration / tuning_.score_rise_duration, 1.0));
+  const Duration duration = std::min({elapsed, delay, tuning_.heartbeat_interval});
+  RaiseScore(node, ToSeconds(counted_delay - threshold_) / ToSeconds(tuning_.max_counted_delay) *
+                       ToSeconds(duration) / ToSeconds(tuning_.score_rise_duration));
 }
 
 bool NodeScores::NeedsMoreSamples(NodeId node) const {
@@ -124,16 +89,13 @@ void NodeScores::UpdateScores(Duration elapsed, std::vector<Duration> delays) {
     has_changed_ |= state.IsSlow() != was_slow;
   }
   if (delays.empty()) return;
-  median_delay_ = ComputeQuartile(delays, 2);
-  threshold_ = tuning_.slow_delay.ToDuration(ComputeQuartile(delays, 3));
-  delays.clear();
-  for (const auto& [node, state] : nodes_) {
-    if (!state.is_excluded && state.ack_delay > Duration::zero()) delays.push_back(state.ack_delay);
-  }
-  ack_threshold_ = Duration::max();
-  if (delays.empty()) return;
-  const Duration usual_delay = ComputeQuartile(delays, 3);
-  ack_threshold_ = usual_delay + tuning_.slow_ack_margin.ToDuration(usual_delay);
+  // Half of the nodes may fail, and a quarter may be slow, without moving these two.
+  const auto median = delays.begin() + (std::ssize(delays) - 1) / 2;
+  const auto upper_quartile = delays.begin() + (std::ssize(delays) - 1) * 3 / 4;
+  std::nth_element(delays.begin(), upper_quartile, delays.end());
+  std::nth_element(delays.begin(), median, upper_quartile);
+  median_delay_ = *median;
+  threshold_ = tuning_.slow_delay.ToDuration(*upper_quartile);
 }
 
 }  // namespace pairkv

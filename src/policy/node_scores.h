@@ -34,10 +34,6 @@ class NodeScores {
     Duration mean_delay{};      // Of the last few heartbeats.
     Duration relative_delay{};  // Above the median node's, over several seconds.
     Heartbeat last_heartbeat;
-    double mean_log_bytes_per_second = 0;
-    // The arrival time and the delay of each partner's last report, and their median or zero.
-    absl::btree_map<NodeId, std::pair<Time, Duration>> ack_reports;
-    Duration ack_delay{};
     Time client_report_end_time = Time::min();
 
     bool IsSlow() const { return is_excluded || score >= 1; }
@@ -55,13 +51,8 @@ class NodeScores {
   const Node& GetNode(NodeId node) const { return nodes_.at(node); }
   // Unless `is_scored`, `heartbeat` only updates the node's delays.
   void RecordHeartbeat(NodeId node, const Heartbeat& heartbeat, bool is_scored);
-  // `reporter` has recently waited `mean_delay` for `node` to acknowledge a batch. This shows the
-  // queues of the data path, which a heartbeat bypasses.
-  void RecordAckDelay(NodeId node, NodeId reporter, Duration mean_delay, Time now) {
-    nodes_.at(node).ack_reports[reporter] = {now, mean_delay};
-  }
-  // The process of `node` was evicted, and answers again after `stall_duration`.
-  void RecordReturn(NodeId node, Duration stall_duration);
+  // The process of `node` answers again after it was evicted.
+  void RecordReturn(NodeId node) { RaiseScore(node, tuning_.eviction_score); }
   // Many clients cannot reach `node`, so its heartbeats of the next interval count as delayed.
   void RecordClientReport(NodeId node, Time now);
   // Returns true while more frequent heartbeats would sooner show whether `node` is slow.
@@ -78,7 +69,6 @@ class NodeScores {
   bool TakeChange() { return std::exchange(has_changed_, false); }
 
  private:
-  void UpdateAckDelay(Node& state, Time now) const;
   void RaiseScore(NodeId node, double increment);
   // Returns false if the limit is reached, and every excluded node was slow too recently to make
   // room for one with `score`.
@@ -89,7 +79,6 @@ class NodeScores {
   absl::btree_map<NodeId, Node> nodes_;
   Duration median_delay_{};
   Duration threshold_ = Duration::max();
-  Duration ack_threshold_ = Duration::max();
   bool has_changed_ = false;
 };
 

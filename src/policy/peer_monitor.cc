@@ -6,7 +6,7 @@
 namespace pairkv {
 namespace {
 
-constexpr int kAveragedSampleCount = 32;
+constexpr int kAveragedSampleCount = 8;
 
 }  // namespace
 
@@ -50,7 +50,6 @@ void PeerMonitor::RecordRoundTrip(Duration round_trip) {
   const Duration sample = std::clamp(round_trip, Duration::zero(), 2 * timeout_);
   mean_round_trip_ += (sample - mean_round_trip_) / kAveragedSampleCount;
   timeout_ = tuning_.peer_timeout.ToDuration(mean_round_trip_);
-  ping_delay_ = std::max(timeout_ / 2, tuning_.peer_timeout.min);
 }
 
 Time PeerMonitor::GetDeadline(const Peer& state) const {
@@ -66,7 +65,7 @@ Time PeerMonitor::GetDeadline(const Peer& state) const {
           ? state.message_time + std::max(tuning_.idle_ping_interval * partner_count_, 4 * timeout_)
           : Time::max();
   if (state.expectation_time == Time::max()) return idle_deadline;
-  return std::min(idle_deadline, state.expectation_time + ping_delay_);
+  return std::min(idle_deadline, state.expectation_time + timeout_);
 }
 
 void PeerMonitor::ScheduleCheck(Time deadline) {

@@ -35,7 +35,7 @@ class PeerMonitor {
   void ExpectAnswer(NodeId peer) {
     if (peer >= peers_.size() || peers_[peer].expectation_time != Time::max()) return;
     peers_[peer].expectation_time = runtime_.GetTime();
-    ScheduleCheck(runtime_.GetTime() + ping_delay_);
+    ScheduleCheck(runtime_.GetTime() + timeout_);
   }
   void RecordMessage(NodeId peer) {
     if (peer >= peers_.size()) return;
@@ -79,7 +79,6 @@ class PeerMonitor {
   int partner_count_ = 0;
   Duration mean_round_trip_{};
   Duration timeout_;
-  Duration ping_delay_ = timeout_;
   Time check_time_ = Time::max();
   Timer check_timer_;
 };

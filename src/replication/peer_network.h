@@ -63,11 +63,6 @@ class PeerNetwork final : private Channel::Handler {
 
   // The last message to `peer` needs an answer, so `peer` is suspected if it sends nothing.
   void ExpectAnswer(NodeId peer) { monitor_.ExpectAnswer(peer); }
-  // Pings alone would overestimate the round trip, since a busy link has them only when it stalls.
-  void RecordAckDelay(NodeId peer, Duration delay) {
-    monitor_.RecordRoundTrip(delay);
-    context_.agent.RecordAckDelay(peer, delay);
-  }
   bool IsSuspected(NodeId peer) const { return monitor_.IsSuspected(peer); }
 
   static constexpr Duration kMaxLazyDelay = std::chrono::milliseconds(500);

@@ -127,7 +127,6 @@ bool Replicator::OnBatchAck(NodeId peer, const BatchAck& ack) {
                   std::min(ack.growth_level, static_cast<uint64_t>(GrowthLevel::kNone))));
   }
   ++link->acked_count;
-  peers_.RecordAckDelay(peer, context_.runtime.GetTime() - batch.seal_time);
   CompleteBatches(*link);
   return true;
 }
@@ -247,7 +246,6 @@ void Replicator::FlushDueLinks() {
 void Replicator::SealBatch(Link& link) {
   PAIRKV_CHECK(!are_batches_held_, "sealing a batch for peer={} during a hold", link.peer);
   PendingBatch& batch = *link.sealed.emplace_back(std::exchange(link.open, OpenBatch(link)));
-  batch.seal_time = context_.runtime.GetTime();
   batch.log_position = 0;
   batch.has_extension = context_.buckets.WritesFormatVersion3();
   batch.window_end = link.window_end;

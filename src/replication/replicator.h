@@ -91,7 +91,6 @@ class Replicator {
     bool has_extension = false;
     LogPosition log_position = 0;
     EntryWindow::Offset window_end = 0;  // After the entries of this batch and the earlier ones.
-    Time seal_time{};
     size_t retained_bytes = 0;
     ByteBuffer items;
     CommitWaiters waiters;

@@ -84,39 +84,6 @@ TEST(SlowNodeTest, NodeThatClientsCannotReachGivesUpItsBuckets) {
   EXPECT_EQ(CountCopies(cluster, 2), 0);
 }
 
-// Each node acknowledges the batches of the four before it.
-void RunWithAckDelays(ModelCluster& cluster, Duration duration,
-                      absl::FunctionRef<Duration(NodeId, NodeId)> get_delay) {
-  for (Duration time{}; time < duration; time += 5ms) {
-    for (const auto& [node, model] : cluster.nodes) {
-      for (NodeId offset = 1; offset <= 4; ++offset) {
-        const NodeId peer = (node + offset) % cluster.options.node_count;
-        model->agent->RecordAckDelay(peer, get_delay(node, peer));
-      }
-    }
-    cluster.simulation.RunFor(5ms);
-  }
-}
-
-TEST(SlowNodeTest, NodeWithPromptHeartbeatsAndSlowAcknowledgementsIsExcluded) {
-  ModelCluster cluster(MakeOptions());
-  RunWithAckDelays(cluster, 20s, [](NodeId node, NodeId peer) -> Duration {
-    return node == 2 && peer == 3 ? 90ms : 12ms + peer % 5 * 1ms;
-  });
-  EXPECT_THAT(ListSlowNodes(cluster), IsEmpty());
-  RunWithAckDelays(cluster, 800ms, [](NodeId node, NodeId peer) -> Duration {
-    return node == 7 || peer == 7 ? 45ms : 14ms;
-  });
-  EXPECT_THAT(ListSlowNodes(cluster), ElementsAre(7));
-}
-
-TEST(SlowNodeTest, TwoShortWrongEvictionsExcludeNoNode) {
-  ModelCluster cluster(MakeOptions());
-  StallRepeatedly(cluster, 7, 100ms, 3s, 5s);
-  EXPECT_EQ(cluster.GetControllerCounter("controller_wrong_verdicts"), 2);
-  EXPECT_THAT(ListSlowNodes(cluster), IsEmpty());
-}
-
 TEST(SlowNodeTest, OccasionalPausesExcludeNoNode) {
   ModelCluster cluster(MakeOptions(4));
   for (const Duration pause_duration : {20ms, 150ms, 1000ms, 10'000ms, 150ms}) {

@@ -85,7 +85,7 @@ TEST_F(NodeScoresTest, CountsSlowSyncsButNotDistanceOrSmallDifferences) {
 }
 
 TEST_F(NodeScoresTest, IgnoresDelaysDuringBulkWrites) {
-  log_bytes_per_second_ = 50'000'000;
+  log_bytes_per_second_ = 20'000'000;
   RunFor(100ms);
   delays_[5] = 20ms;
   EXPECT_THAT(RunFor(1min), IsEmpty());
