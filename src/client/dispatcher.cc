@@ -43,12 +43,12 @@ void Dispatcher::Cancel(BucketRequest& request) {
   monitor_.RemoveRequest(request);
 }
 
-void Dispatcher::SendWithoutReply(RequestKind kind, BucketId bucket, std::string_view body,
-                                  bool may_wait) {
+void Dispatcher::SendWithoutReply(RequestKind kind, BucketId bucket, std::string_view body) {
   const Route& route = map_.GetRoute(bucket);
   NodeLink* link = links_.FindLink(route.primary.node);
   if (link == nullptr || !link->is_open()) return;
-  link->SendOneWay({0, kind, bucket, route.epoch, body}, may_wait);
+  // Under load, the next request to that node follows soon enough to share its packet.
+  link->SendOneWay({0, kind, bucket, route.epoch, body}, /*may_wait=*/HasLoad(1));
 }
 
 bool Dispatcher::IsSuspect(BucketId bucket) const {

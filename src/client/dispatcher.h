@@ -29,9 +29,8 @@ class Dispatcher final : private NodeLink::Handler {
   void Submit(BucketRequest& request, const BucketRequest::Content& content);
   // Does nothing if `request` is idle.
   void Cancel(BucketRequest& request);
-  // Does nothing unless a channel to the primary of `bucket` is open. `may_wait` is as for
-  // NodeLink::SendOneWay.
-  void SendWithoutReply(RequestKind kind, BucketId bucket, std::string_view body, bool may_wait);
+  // Does nothing unless a channel to the primary of `bucket` is open.
+  void SendWithoutReply(RequestKind kind, BucketId bucket, std::string_view body);
 
   bool HasLoad(size_t requests_per_node) const {
     return in_flight_.size() >= requests_per_node * map_.nodes().size();

@@ -92,26 +92,7 @@ void NodeLink::SendPing() {
 
 void NodeLink::SendOneWay(const Request& request, bool may_wait) {
   AppendFrame(lazy_output_, request);
-  const bool is_lazy = may_wait && mean_request_interval_ < tuning_.max_outcome_delay &&
-                       runtime_.GetTime() >= lazy_resume_time_;
-  if (!is_lazy) return FlushLazyOutput();
-  if (lazy_output_deadline_ == Time::max()) {
-    lazy_output_deadline_ = runtime_.GetTime() + tuning_.max_outcome_delay;
-  }
-  lazy_timer_.Start(tuning_.max_outcome_delay);
-}
-
-void NodeLink::FlushOverdueOutput() {
-  if (lazy_output_deadline_ <= runtime_.GetTime()) return FlushLazyOutput();
-  if (!lazy_output_.empty()) lazy_timer_.Start(lazy_output_deadline_ - runtime_.GetTime());
-}
-
-void NodeLink::RecordRequestInterval() {
-  constexpr int kAveragedRequestCount = 16;
-  const Time now = runtime_.GetTime();
-  const Duration interval =
-      std::min(now - std::exchange(last_request_time_, now), 8 * tuning_.max_outcome_delay);
-  mean_request_interval_ += (interval - mean_request_interval_) / kAveragedRequestCount;
+  may_wait ? lazy_timer_.Start(tuning_.max_outcome_delay) : FlushLazyOutput();
 }
 
 void NodeLink::FlushLazyOutput() {
@@ -119,7 +100,6 @@ void NodeLink::FlushLazyOutput() {
     channel_->connection().GetOutput().Append(lazy_output_.view());
     channel_->connection().AllowLateRetransmission(lazy_output_.size());
   }
-  lazy_output_deadline_ = Time::max();
   lazy_output_.Clear();
 }
 
@@ -151,11 +131,6 @@ bool NodeLink::OnMessage(Channel& /*channel*/, MessageType type, std::string_vie
   if (Reply reply; type == Reply::kType) {
     if (!Decode(payload, reply) || reply.code > ReplyCode::kNotApplied) return false;
     RecordNodeTime(reply.node_time_ms);
-    if (reply.id == kOutcomeRequestId) {
-      // The outcome may still be undecided.
-      lazy_resume_time_ = runtime_.GetTime() + tuning_.max_outcome_delay;
-      FlushLazyOutput();
-    }
     handler_.OnReply(*this, reply);
     return true;
   }

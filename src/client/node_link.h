@@ -56,7 +56,6 @@ class NodeLink final : private Channel::Handler {
   bool CheckLiveness(Duration timeout);
   void Send(const Request& request) {
     if (!lazy_output_.empty()) FlushLazyOutput();
-    RecordRequestInterval();
     FrameOrder order = FrameOrder::kForeground;
     if (MayBeOvertaken(request.kind)) order = FrameOrder::kBackgroundIfLarge;
     if (request.kind == RequestKind::kResolve) order = FrameOrder::kAfterBackground;
@@ -65,7 +64,7 @@ class NodeLink final : private Channel::Handler {
     if (request.kind == RequestKind::kExecuteOptimistic) channel_->connection().SkipPacketSpacing();
   }
   // For a request that gets no reply, and whose loss the node recovers from by itself. If
-  // `may_wait`, it shares the packet of the next other request if that is likely to come soon.
+  // `may_wait`, it is sent before the next other request, or after a short delay.
   void SendOneWay(const Request& request, bool may_wait);
   // Asks for the changes after the map's version, connecting first if needed.
   void RequestMap(bool wait_for_change);
@@ -79,8 +78,6 @@ class NodeLink final : private Channel::Handler {
   void StartPinging();
   void SendPing();
   void FlushLazyOutput();
-  void FlushOverdueOutput();
-  void RecordRequestInterval();
   void RecordNodeTime(uint64_t node_time_ms);
 
   Runtime& runtime_;
@@ -103,13 +100,9 @@ class NodeLink final : private Channel::Handler {
   uint32_t failure_count_ = 0;
   Time next_connect_time_{};
   ByteBuffer lazy_output_;
-  Time lazy_output_deadline_ = Time::max();
-  Time last_request_time_{};
-  Duration mean_request_interval_ = 8 * tuning_.max_outcome_delay;
-  Time lazy_resume_time_ = Time::min();  // Until then the node waits for an outcome.
   Timer connect_timer_;
   Timer ping_timer_{runtime_, [this] { SendPing(); }};  // Runs until the node answers.
-  Timer lazy_timer_{runtime_, [this] { FlushOverdueOutput(); }};
+  Timer lazy_timer_{runtime_, [this] { FlushLazyOutput(); }};
 };
 
 }  // namespace pairkv

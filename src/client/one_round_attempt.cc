@@ -113,8 +113,7 @@ void OneRoundAttempt::SendOutcome(bool is_commit) {
   Encoder(buffer).Write(FinishBody{home_, sequence_, is_commit});
   for (const Part& part : parts_) {
     if (part.vote == Vote::kRefused) continue;
-    context_.dispatcher.SendWithoutReply(RequestKind::kFinish, part.bucket, buffer.view(),
-                                         /*may_wait=*/is_commit);
+    context_.dispatcher.SendWithoutReply(RequestKind::kFinish, part.bucket, buffer.view());
   }
   buffer.Clear();
 }

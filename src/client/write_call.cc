@@ -262,7 +262,8 @@ void WriteCall::HandleConflict(const Reply& reply, size_t failed_index) {
   }
   conflict_index_ = failed_index;
   if (!should_retry) return StopRetrying();
-  if (has_owner && TryFollowOwner(owner)) return ScheduleRetry(Duration::zero());
+  if (has_owner && TryFollowOwner(owner, buckets_[failed_index]))
+    return ScheduleRetry(Duration::zero());
   const Duration round_trip = dispatcher().round_trip();
   ScheduleRetry(DrawBackoff(context().runtime, round_trip, conflict_count_++,
                             round_trip * context().tuning().max_conflict_backoff_factor));
@@ -270,11 +271,13 @@ void WriteCall::HandleConflict(const Reply& reply, size_t failed_index) {
 
 // Contenders that share a home wait in its queue instead of aborting each other. Of two queues that
 // conflict, the one with the lower bucket remains. See journal/overlapping-writes.md.
-bool WriteCall::TryFollowOwner(const ConflictBody& owner) {
+bool WriteCall::TryFollowOwner(const ConflictBody& owner, BucketId conflict_bucket) {
   const auto owner_home = static_cast<BucketId>(owner.owner_home);
-  // A single hot key is better made the home, and a single conflict needs no queue.
-  const bool expects_conflicts =
-      conflict_count_ > 0 || (has_hot_home_ && owner.log2_write_rate > 0);
+  // A single hot key is better made the home: any other home locks it for a round trip, and so
+  // sends its further callers into the queue too. A single conflict needs no queue.
+  const bool is_hot = owner.log2_write_rate > 0;
+  const bool expects_conflicts = queue_home_ || (has_hot_home_ ? is_hot && conflict_bucket != home_
+                                                               : !is_hot && conflict_count_ > 0);
   if (!is_two_phase_ || !expects_conflicts || (queue_home_ && *queue_home_ <= owner_home) ||
       !MayQueueAt(owner_home)) {
     return false;

@@ -62,7 +62,7 @@ class WriteCall : public TransactionCall, private BucketRequest::Handler {
   void HandleFailure(const Reply& reply, size_t failed_index);
   void HandleConflict(const Reply& reply, size_t failed_index);
   // Returns true if the next attempt goes to the home of `owner`.
-  bool TryFollowOwner(const ConflictBody& owner);
+  bool TryFollowOwner(const ConflictBody& owner, BucketId conflict_bucket);
   bool MayQueueAt(BucketId home) const;
   bool MayOwnLock(const ConflictBody& owner) const;
   bool MayEarlierCallOwnLock(const ConflictBody& owner);

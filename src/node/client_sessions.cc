@@ -124,17 +124,6 @@ void ClientSessions::Respond(const Caller& caller, const Verdict& verdict, std::
                                     context_.GetNodeTimeMs(), body});
 }
 
-void ClientSessions::RequestOutcome(const AttemptId& attempt) {
-  const auto iterator = session_by_client_.find(attempt.client_id);
-  if (iterator == session_by_client_.end()) return;
-  context_.CountEvent("outcomes_requested");
-  sessions_.at(iterator->second)
-      ->channel()
-      .Send(Reply{.id = kOutcomeRequestId,
-                  .map_version = context_.map.version(),
-                  .node_time_ms = context_.GetNodeTimeMs()});
-}
-
 // A client sends all prepares of an attempt at once on open channels, so no later session has one.
 void ClientSessions::Fence(const AttemptId& attempt) {
   const auto iterator = session_by_client_.find(attempt.client_id);

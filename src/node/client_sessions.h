@@ -37,7 +37,6 @@ class ClientSessions final : public Responder {
   bool IsConnected(const Caller& caller) const override {
     return sessions_.contains(caller.session_id);
   }
-  void RequestOutcome(const AttemptId& attempt) override;
   void Fence(const AttemptId& attempt) override;
   bool MayPrepare(const Caller& caller, const AttemptId& attempt) const override;
 

@@ -34,7 +34,7 @@ struct ClientTuning {
   // With slower replies the nodes take one-round locks for orphaned, and their recoveries add load.
   Duration max_one_round_latency = std::chrono::milliseconds(45);
   // How long the outcome of a one-round commit may wait for another request to its node.
-  Duration max_outcome_delay = std::chrono::milliseconds(100);
+  Duration max_outcome_delay = std::chrono::milliseconds(1);
 
   void RandomizeParameters(TuningRandomizer& randomizer) {
     randomizer.ScaleParameters(concurrency.target_latency, concurrency.observation_period,

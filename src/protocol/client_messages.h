@@ -189,10 +189,6 @@ struct ConflictBody {
   PAIRKV_FIELDS(has_owner, log2_write_rate, owner_epoch, owner_home, owner_sequence)
 };
 
-// A Reply with this ID answers no request, or a ping. It asks the client for every
-// RequestKind::kFinish that it is holding back for this node.
-inline constexpr uint64_t kOutcomeRequestId = 0;
-
 struct Reply {
   static constexpr MessageType kType = MessageType::kReply;
   uint64_t id = 0;

@@ -85,9 +85,7 @@ void LockWaiters::OnPrimaryEnded(BucketId bucket) {
 
 void LockWaiters::AddWaiter(const LockId& lock, Waiter waiter) {
   retained_bytes_ += waiter.options.retained_bytes + kWaiterOverheadBytes;
-  std::vector<Waiter>& waiters = waiters_[lock];
-  if (waiters.empty() && lock.second.is_one_round()) context_.responder.RequestOutcome(lock.second);
-  waiters.push_back(std::move(waiter));
+  waiters_[lock].push_back(std::move(waiter));
   expiry_timer_.Start(context_.tuning.poll_interval);
 }
 

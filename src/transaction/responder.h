@@ -21,8 +21,6 @@ class Responder {
   virtual void Respond(const Caller& caller, const Verdict& verdict, std::string_view body,
                        const ReadPoint& read_point) = 0;
   virtual bool IsConnected(const Caller& caller) const = 0;
-  // Asks the client of the one-round `attempt` for its outcome.
-  virtual void RequestOutcome(const AttemptId& attempt) = 0;
   // From now on, MayPrepare is false for the one-round `attempt` and its client's earlier ones.
   virtual void Fence(const AttemptId& attempt) = 0;
   virtual bool MayPrepare(const Caller& caller, const AttemptId& attempt) const = 0;

@@ -79,23 +79,6 @@ void RunEveryFault(OneRoundOptions one_round, size_t max_frame_count) {
   }
 }
 
-TEST(LockReleaseScenario, RequestThatMeetsALockFetchesTheOutcomeThatABusyClientHoldsBack) {
-  Scenario scenario;
-  const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
-  for (int count = 0; count < 50; ++count) {
-    for (const std::string& key : keys) scenario.Read(key, 0);
-  }
-  ASSERT_TRUE(scenario.Execute(0, MakeTrade(keys)).is_committed());
-  scenario.cluster().RunFor(5ms);
-  EXPECT_EQ(CountLocksOfPrimaries(scenario, keys), 2);
-  const Time start_time = scenario.now();
-  EXPECT_EQ(scenario.Read(keys[0], 1), "1");
-  EXPECT_LT(scenario.now() - start_time, kMaxReleaseDelay);
-  EXPECT_TRUE(
-      scenario.Execute(1, {MakeIncrement(keys[1])}, {.retry_conflicts = false}).is_committed());
-  scenario.FinishAndCheck();
-}
-
 TEST(LockReleaseScenario, OneRoundTradeFreesItsKeysWhenTheFailoverEnds) { RunEveryFault({}, 15); }
 
 TEST(LockReleaseScenario, TwoRoundTradeFreesItsKeysWhenTheFailoverEnds) {

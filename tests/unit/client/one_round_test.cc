@@ -63,19 +63,16 @@ TEST_F(OneRoundTest, CommitsAfterTheLastVoteAndJoinsTheResults) {
 }
 
 TEST_F(OneRoundTest, OutcomeOfABusyClientPrecedesItsNextRequestOrFollowsAlone) {
-  for (int round = 0; round < 50; ++round) {
-    for (const BucketId bucket : {1, 2, 3}) Execute({MakeIncrement(bucket)});
-    for (const ReceivedRequest& request : CollectRequests()) SendResults(request, 1);
-  }
+  for (NodeId index = 0; index < kNodeCount; ++index) Execute({MakeIncrement(0)});
+  CollectRequests();
   for (const ReceivedRequest& prepare : StartTrade()) SendResults(prepare, 1);
   AwaitResult(slot_);
   Execute({MakeIncrement(1)});
   const std::vector<ReceivedRequest> requests = CollectRequests();
-  ASSERT_EQ(requests.size(), 2);
-  EXPECT_EQ(requests[0].kind, RequestKind::kFinish);
-  SendResults(requests[1], 1);
-  simulation_.RunFor(options_.tuning.client.max_outcome_delay);
-  EXPECT_TRUE(ExpectOutcome(/*is_commit=*/true, {2, 3}).empty());
+  ASSERT_EQ(requests.size(), 4);
+  for (size_t index = 0; index < requests.size(); ++index) {
+    EXPECT_EQ(requests[index].kind, index == 1 ? RequestKind::kExecute : RequestKind::kFinish);
+  }
 }
 
 TEST_F(OneRoundTest, ConflictAbortsWithoutWaitingForTheOtherVotes) {
