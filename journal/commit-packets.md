@@ -34,6 +34,10 @@ That is 8% of a node's input and 3% of all its packets; the CPU time did not cha
 locks to show in the late trades, and they do not. A larger cluster gains less, since each client sends to
 each node less often.
 
+This was reverted; `1264e9d` has it. The first run on machines that included it had a
+[collapse on the guild banks](overlapping-writes.md#the-queue-captured-the-guild-banks), which a longer lock can
+start. Its share in that was not measured, and 3% of the packets did not justify the risk.
+
 ## Calls with a token in one round
 
 Feasible, and not built. A token's record holds the joined results, which no bucket has when it prepares.

@@ -45,7 +45,7 @@ The full job on the same machines showed the gap. Two starved machines caused ha
 and were excluded only after 11 and 50 s. Their data queues grew while their heartbeats stayed prompt.
 Each node also wrote 7-16 MB/s of log, which the exception for bulk loads often excused. I had rejected
 the partners' measurements because an empty node has none, and that was wrong: the two sources complement
-each other. Since `0b5a393`, each heartbeat carries the node's mean wait for each partner's
+each other. In `0b5a393`, later reverted, each heartbeat carried the node's mean wait for each partner's
 acknowledgements. The median over the reporters ignores one slow reporter, and one link with slow
 requests.
 
@@ -59,3 +59,21 @@ and 2; the builds also differ in other commits).
 - A bucket whose only complete copy is on the slow node leaves it only after an image.
 - One client alone cannot have a node excluded.
 - More than a quarter of slow nodes raise the threshold, and none is excluded.
+
+## Acknowledgement delays were reverted
+
+`0b5a393` added the partners' acknowledgement delays to the score, and `816209f` to the peer timeout. Both
+passed the controller's model. On 40 machines at 300,000 ops/s they did harm together (one run each, on
+different clusters):
+
+| | Without | With both |
+| --- | --- | --- |
+| Wrong verdicts in 60 s | 0-1 | 7 |
+| Nodes excluded as slow | 0-2 | 8, the limit |
+| Late trades | 0.24% | 2.2% |
+
+A wrong verdict is cheap, but an exclusion is not at 1,000,000 accounts per node: its buckets stay log-only
+for 12 s. Several overlapped, the next fault hit a node with the only complete copy, and those buckets
+waited up to 16 s for an image. Both commits are reverted, so a node whose data queues grow while its
+heartbeats stay prompt is still left late. A second attempt should first limit exclusions by the number of
+buckets that await an image.

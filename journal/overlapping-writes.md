@@ -52,3 +52,15 @@ many commands into a transaction.
 The queue runs one overlapping transaction for each two syncs. More needs merged transactions, as the RESP
 front end makes them: each gateway is one contender. The home cannot merge, because merged writes of a key
 would share a version, and their results an entry.
+
+## The queue captured the guild banks
+
+On 40 machines at 300,000 ops/s, 10.7% of the guarded trades were late, with a median of 2.1 s on a
+guild bank. A trade that met a lock on its own hot key followed the owner to another home. From there it
+locked the bank for a round trip, so the next trade met that lock and followed too, and the queue never
+drained. No earlier run had combined the queue with guarded trades in an open loop.
+
+A call now enters a queue only for a conflict on a second hot key, or for repeated conflicts on a cold
+one. In the latency model (`--guarded --only-trades --nodes 12 --banks 6 --slow-host-interval 1
+--slow-latency-ms 5`, one seed) the median hot trade fell from the timeout of 2,500 ms to 116 ms, that of an
+ordinary trade. That figure includes the revert of [delayed outcomes](commit-packets.md).

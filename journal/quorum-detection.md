@@ -90,3 +90,6 @@ first swap is stored 6-10 ms after the verdict.
 - A restarted node often stalls for 45-115 ms when its refill starts, and is evicted once.
 - Several simultaneous pauses on different hosts each wait one more timeout.
 - An idle node sends and receives about 80 pings and pongs per second.
+
+The peer timeout from batch acknowledgements, and the earlier ping, were
+[reverted](node-score.md#acknowledgement-delays-were-reverted) after a run on machines.

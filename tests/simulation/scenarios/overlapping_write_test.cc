@@ -55,5 +55,35 @@ TEST(OverlappingWriteScenario, ContendersCommitNearlyAsOftenAsOneCallerAndNoneSt
   }
 }
 
+// At any other home the trades would lock the bank, and send its further trades there too.
+TEST(OverlappingWriteScenario, SingleHotKeyStaysTheHomeAfterAConflict) {
+  Scenario scenario{kTwoRounds};
+  const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(3);
+  const std::string& bank = keys[0];
+  for (int count = 0; count < 200; ++count) scenario.Execute(0, {MakeIncrement(bank)});
+  // Client 1 does not know that the bank is hot, and locks it from another home.
+  const auto& owner = scenario.StartCall(1, MakeTrade({keys[1], bank, keys[2]}));
+  scenario.RunUntilFrame(
+      [&](const SimFrame& frame) {
+        return frame.type == MessageType::kPrepare &&
+               frame.receiver == scenario.GetPrimary(keys[2]).name;
+      },
+      FrameAction::kHold);
+  scenario.cluster().RunFor(5ms);
+  const std::string other_key = scenario.FindKey([&](const Route& route) {
+    return route.primary == scenario.GetRoute(bank).primary &&
+           route.bucket != scenario.GetRoute(bank).bucket;
+  });
+  const auto& contender = scenario.StartCall(0, MakeTrade({other_key, bank}));
+  Counters& counters = scenario.GetClient(0).process->counters();
+  ASSERT_TRUE(
+      scenario.cluster().RunUntil([&] { return counters.Get("client_conflicts") > 0; }, 200ms));
+  scenario.network().ReleaseHeldFrames();
+  EXPECT_TRUE(scenario.WaitForResult(owner).is_committed());
+  EXPECT_TRUE(scenario.WaitForResult(contender).is_committed());
+  EXPECT_EQ(counters.Get("client_queued_retries"), 0);
+  scenario.FinishAndCheck();
+}
+
 }  // namespace
 }  // namespace pairkv
