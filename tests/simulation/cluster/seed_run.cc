@@ -124,8 +124,11 @@ absl::Status RunCluster(Simulation& simulation) {
         GenerateRandomTuning([&] { return random.DrawBits(); }).transport;
   }
   const bool has_large_bucket = random.DrawBool(kLargeBucketProbability);
-  // With a smaller TCP window, a copy of megabytes would outlast the recovery timeout.
-  if (has_large_bucket) options.network.window_bytes = 256 << 10;
+  // With a smaller window, a copy or a read of megabytes would outlast the recovery timeout.
+  if (has_large_bucket) {
+    options.network.window_bytes = 256 << 10;
+    options.network.transport_tuning.fragment_bytes = TransportTuning().fragment_bytes;
+  }
   simulation.Trace(
       "== profile={} nodes={} hosts={} controllers={} buckets={} latency={}us disk={}us window={}",
       static_cast<int>(profile), options.node_count, options.host_count, options.controller_count,
