@@ -151,21 +151,22 @@ scenarios passed on that same code: the random seeds found what the scripts did 
   idle node's log would have reached its 64 MiB in a few hours, which matters with 1,000 nodes on one
   disk. It now writes zeros where the next batch goes. Test: `StalledDiskOfAnIdleNodeDelaysNoLaterWrite`.
 
-## Three seeds in which the check was wrong (0.2.0)
+## Seeds in which the check was wrong (0.2.0)
 
 None was a wrong answer. Each check had assumed something that a new mechanism no longer provides.
 
 | Seed | Symptom | Cause | Change |
 | --- | --- | --- | --- |
 | 50041 of 816209f | `outage` without a fault: one lock lasted 300 ms | The backup's process was paused between its hold and its release. The check had drawn a `max_hold` of 193 ms, so nodes held their commits for 386 ms, and the calls had 300 ms | Seeds with an outage bound use the default of 50 ms, and still pause the process |
-| 1007664 of 6eac202 | `outage` of 3.9 s with "one fault at a time" | A disk was erased, and 55 ms later its partner was killed. The injector took "every bucket serves" for "repaired", but the new backups were log-only | That profile waits until the lost copies are replaced |
+| 1007664 of 6eac202, and 1017697 of 26172a3 | `outage` of 3.9 s with "one fault at a time" | A disk was erased, and 55 ms later its partner was killed. The injector took "every bucket serves" for "repaired", but the new backups were log-only | That profile waits until the lost copies are replaced |
 | 1001557 of 6eac202 | No call commits after a forced recovery | Random tuning gave fragments of 101 bytes. A window of two went as datagrams, whose acknowledgement waits 40 ms. At 5 KB/s the prepares of 500 keys outlasted the vote timeout, every time | With random tuning, the version check sends the same keys in calls of 25 |
+| 1025807 of 42ef7d3 | The final reads did not commit | The same window, with fragments of 86 bytes and a large bucket | Seeds with a large bucket keep the default fragment size, as they keep a large TCP window |
 
 - The first looked like starvation in the lock queue, because the trace showed one outcome query per
   millisecond. The missing vote, and then the missing batch, led to the hold.
 - The second is the price of [log-only backups](../docs/failover.md#a-second-failure): for at least 200 ms
   after a disk is lost, its buckets serve but cannot survive the absence of the other old member.
-- For the third, a longer timeout cannot help. A minimum window of some kilobytes would, but the
+- For the last two, a longer timeout is no fix. A minimum window of some kilobytes would, but the
   simulator's short frames would then never be overtaken, which is what small fragments are drawn for.
   The default window is 32 KiB, which goes by TCP.
 
@@ -177,3 +178,22 @@ None was a wrong answer. Each check had assumed something that a new mechanism n
   dead, so the epoch was activated before a source was chosen. It now runs with a dropped report too.
 - `kServeEarlyWithAnyBackup`: the write that must not commit had one attempt and an old route, so it was
   rejected with or without the bug. A read now fetches the route first.
+
+## A lasting suspicion made healthy nodes slow (2 seeds of 25,000)
+
+- Symptom: `outage` in seeds 1019361 of 26172a3 and 1024564 of b51581c. One of three nodes could send but not
+  receive. In the first seed its verdict came after 3.2 s, with "timeout 1879 ms".
+- Cause: a heartbeat's delay includes the time for which a quorum had already suspected the node. The
+  isolated node suspected both peers for good, and was the whole quorum of a peer with one partner. So
+  every prompt answer of that peer counted as a longer delay. With two such peers the median, and with it
+  the failure timeout, grew faster than any suspicion aged. After a plain cut link, the same term excluded a healthy end.
+- Why the checks missed it: it needs a quorum of faulty reporters, so nodes with one partner, and a
+  failure timeout already raised by an earlier wrong verdict. Without that, the verdict came first.
+- Fix: a suspicion that is older than an answered ping adds at most `max_counted_delay`, and nothing if the
+  quorum is one node. Adding nothing at all failed `NodeCutFromAllPeersLosesItsBuckets` with three nodes,
+  which relies on this score. The two seeds then have their
+  verdicts after 416 and 273 ms. Test: `CutLinkMakesNeitherOfItsEndsSlow`.
+- First guess, tried and dropped: the isolated node's pings end its peers' suspicions, which is true. Ignoring
+  the pings of a suspect left the idle case unchanged at about 0.15 to 0.25 s, since they also keep a peer from
+  pinging at all. Still open: those pings come every 200 ms, so while the failure timeout exceeds about 180 ms,
+  such a node may only be found by the heartbeat timeout.

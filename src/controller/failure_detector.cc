@@ -131,6 +131,7 @@ void FailureDetector::RecordReport(NodeId node, const NodeReport& report) {
 
 void FailureDetector::RecordPong(NodeId node, NodeHealth& health, const NodeReport& report) {
   const Time ping_time = *std::exchange(health.ping_time, std::nullopt);
+  const Time previous_ping_time = std::exchange(health.answered_ping_time, ping_time);
   const Duration round_trip = now_ - ping_time;
   const Duration max_backoff = tuning_.failure_timeout.max / 2;
   // A slow node's stalls say nothing about the cluster.
@@ -145,7 +146,12 @@ void FailureDetector::RecordPong(NodeId node, NodeHealth& health, const NodeRepo
     const bool is_scored = ping_time - health.state_time >= tuning_.warm_up_duration &&
                            fault_count_ <= static_cast<double>(scores_.GetExclusionLimit());
     // A ping that a report triggered has missed the start of the stall.
-    const Duration missed_delay = ping_time - std::min(ping_time, health.quorum_time);
+    Duration missed_delay = ping_time - std::min(ping_time, health.quorum_time);
+    if (health.quorum_time <= previous_ping_time) {
+      // The node has answered since, so the fault is in its links, or in those of a lone reporter.
+      missed_delay = GetQuorum(node) > 1 ? std::min(missed_delay, tuning_.max_counted_delay)
+                                         : Duration::zero();
+    }
     scores_.RecordHeartbeat(
         node, {now_, round_trip, report.sync_age + missed_delay, report.log_position}, is_scored);
   } else if (health.return_time) {

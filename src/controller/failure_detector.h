@@ -82,6 +82,7 @@ class FailureDetector {
     Time connection_time{};         // When `is_connected` last changed.
     std::optional<Time> ping_time;  // Of the unanswered ping.
     Time last_ping_time{};
+    Time answered_ping_time{};  // When the last answered ping was sent.
     // Since when a quorum has suspected it, as seen while the current ping was unanswered.
     Time quorum_time = Time::max();
     Time responsive_time{};          // Since when its heartbeats have been within the timeout.

@@ -31,6 +31,18 @@ TEST(DetectionScenario, PausedIdleNodeIsDownWithinATenthOfASecondInEveryFormat) 
   }
 }
 
+// Each end is the other's whole quorum, and suspects it across many answered heartbeats.
+TEST(DetectionScenario, CutLinkMakesNeitherOfItsEndsSlow) {
+  Scenario scenario(/*bucket_count=*/1);
+  scenario.cluster().RunFor(seconds(2));
+  scenario.CutLinks(scenario.GetPrimary("key"), {&scenario.GetBackup("key")});
+  scenario.cluster().RunFor(seconds(1));
+  EXPECT_EQ(GetControllerCounter(scenario, "controller_exclusions"), 0);
+  EXPECT_EQ(GetControllerCounter(scenario, "controller_cut_links"), 1);
+  scenario.Write("key", "after");
+  scenario.FinishAndCheck();
+}
+
 TEST(DetectionScenario, NodeThatNoClientReachesGivesUpItsBuckets) {
   Scenario scenario;
   scenario.Write("key", "before");
