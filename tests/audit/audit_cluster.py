@@ -158,4 +158,9 @@ class Cluster:
 
     def wait_for_repair(self, cause: object) -> None:
         """Afterwards any one disk may be lost."""
-        wait_until(self.has_two_complete_copies, f"all copies are complete after {cause}")
+        try:
+            wait_until(self.has_two_complete_copies, f"all copies are complete after {cause}")
+        except AuditError as error:
+            (self.directory / "failed-status.json").write_text(json.dumps(self.query_json("status")))
+            error.args = (f"{error}; {self.query_json('verify')}",)
+            raise
