@@ -549,14 +549,91 @@ No test of 0.1.2 was removed, and `tests/compatibility` and the workload of `pai
 | Members of a shared transaction see one version for two values | A group with a write never reads a version |
 | A node of 0.1.2 gets the new header fields or a shared datagram | Both need the feature bit in its probe |
 
+## Sixth audit
+
+This one covers 0.2.0. The load average was 35 to 60 on 32 cores, so healthy nodes also got wrong
+verdicts, and no duration below is a benchmark.
+
+| Promise or mechanism | The harness of 0.1.3 | Now |
+| --- | --- | --- |
+| One lost disk loses nothing while a backup is log-only | Only by chance | Five faults that follow the controller's log, and strike at the verdict, at the first map, after the activation or up to 0.4 s later |
+| A bucket serves before its second copy is complete | Waited for `verify` | Also waits until `status` has no `log_only` bucket |
+| A wrong verdict is harmless | Stalls of 60 ms in one node | Also pauses of 20 to 300 ms that alternate within a pair |
+| A planned stop answers what it applies | Not checked | `graceful_stop` |
+| An unknown write overtakes no later write of its connection | Not checked: only committed calls had pipeline edges | An edge to the connection's next committed write |
+| Tokens in merged blocks | Tokens were never pipelined | Pipelines with new, repeated and replayed tokens, resent through another node |
+| A backup is a consistent cut | Not checked | One read of all lists and accounts, in the same dependency graph |
+| Overlapping versioned trades | The `Client::Update` sessions already reach them | Unchanged |
+| The copies are equal | Repeated `verify` until it passed, so a later failover could hide a difference | The first difference fails the run |
+
+| Run | Commit | Seed | Calls | Faults | Violations |
+| --- | --- | --- | --- | --- | --- |
+| The harness of 0.1.3 | ab7dde9 | 1835772284 | 482,479 | 37 | 0 |
+| Second failures, flapping, planned restarts | 5d51353 | 3033003224 | 536,987 | 48 | 0 |
+| Upgrade from 34557e2; 7 nodes, of which 2 stayed old | 5d51353 | 1447262701 | 558,558 | 51 | 0 |
+| All faults | 6f173ea | 1967437369 | 921,451 | 67 | 0 |
+| Backups | 6cff501 | 566047711 | 459,608 | 39 | 0 |
+| Disk losses before an activation | 6cff501 | 225999239 | 232,756 | 39 | 0 |
+| Upgrade from 34557e2, to format 3 | 6cff501 | 3826277702 | 362,852 | 29 | 0 |
+| Second failures and stalls; 16 nodes, 0.5% of datagrams lost | 10ba5c8 | 2074486342 | 444,807 | 28 | 0 |
+| Losses of the survivor's disk | b51581c | 3975005329 | 196,633 | 12 | 0 |
+| All faults; 6 nodes, 4,096 buckets | b51581c | 3345188276 | 642,827 | 50 | 0 |
+| Second failures; 4 nodes, 64 buckets | b51581c | 148215317 | 789,237 | 60 | 0 |
+
+The second run shows that the paths are reached: 7,039 early epochs, 7,715 log-only copies, 2,872
+suffixes merged into a base or a restarted survivor, 209 rollbacks, 4,423 returns, 3,409 commits of
+speculative values and 1,109 groups of tokens. The longest recovery of one client in any run took
+3.2 s, after the loss of a survivor's disk.
+
+### Planted bugs
+
+| Planted bug | Reported as |
+| --- | --- |
+| The base ignores the log-only backup's suffix | `durability` and six more checks, in the first round |
+| The controller ignores the early backup | **Missed** in 60 s of survivor failures, because an activation is stored within milliseconds. I added a fault that kills etcd after the first map: `durability` and eight more, in the first round |
+| A survivor omits the entries that its partner may lack | Missed in a run with six disk losses. Two runs with only that fault each reported `recovery`; the one that I inspected had three lost buckets |
+| 0.1.3 itself, with the new check of planned stops | `graceful_stop` |
+
+The new edges for unknown writes have failed only on an altered record, not on a planted bug.
+
+### Changed tests
+
+Four checks had become weaker without a reason in the product, and are restored:
+
+| Test | Weakness | Now |
+| --- | --- | --- |
+| `Scenario::WaitForFailover` | It also waited for every image, and allowed 6 s more. No older scenario then continued on a log-only backup | It returns when the buckets serve. Only the scenarios that need an image, or lose a second copy, call `WaitForImages`, within 3 s |
+| `FailoverOvertakesThePartialImageOfAMove`, `BackupThatIsBehindNeedsNoImage` | They counted only `epoch_images_sent`, which a failover no longer raises | They count both kinds of image. That showed that the first one's partial image is now discarded and sent again; it expects exactly one |
+| The seeds with an old format | They still used only format 1, so no seed ran at format 2, where every upgrade starts | Two thirds of them use format 2 |
+| `test_old_controller_stays_a_standby` | It matched only the start of the message | It matches the versions |
+
+These are weaker because the product has changed, and cannot be restored:
+
+| Test | What is no longer true |
+| --- | --- |
+| `UnevenRecoveryCutsNoLink…` | After an overload, a link could stay suspected for 3 s without a cut, and no bucket moved. Now 0.8 s is tested, and slow nodes may move |
+| `IgnoresAnOccasionalPause…` | A pause every 5 s excluded no node. Now the test's pauses are 40 s apart |
+| `RecentlySlowNodeGetsLongerProbeTimeout`, `NodeThatGetsItsPingsLateButStillReportsIsNotEvicted` | Removed: the timeout is the same for all nodes |
+| `ReadWaitsForUncommittedTrades` | A read of a hot key did not wait for uncommitted trades |
+| `WriterWithoutItsVoteDelaysAnotherTradeBriefly…`, `OverdueRetryQueuesAgain…` | A slow caller delayed no other, and an overdue one could still commit first |
+| `Row08`, `Row09`, the seeds with one fault at a time | Both former holders could be killed as soon as the bucket served again. They now wait for the image |
+| `test_large_bucket.py` | It passes with a failure timeout of 150 ms, about that of 0.1.3, but not reliably with the default on a busy machine |
+
+The others are as strict as before, or went with their mechanisms: presumption, the order of copies,
+kept values, the deletion prober, the client's windows and policies, and the fallbacks for 0.1.2.
+`AReplacedPrimaryIsNotCounted` only waits for its precondition, and the default partner count's test
+follows the new default. Three changes to the seeds followed failures that lay in their own random
+settings: a backup's hold above the calls' timeout, and twice fragments of a few bytes.
+
 ## Limits of the audit
 
 - SIGKILL keeps unsynced writes, and all processes share one clock. Power loss and clock faults are
   tested only in the simulator.
-- The harness does not use RESP3, TLS or read leases, and does not bound disk usage. It does not
-  reorder datagrams.
-- It bounds the duration of a failover only in one kind of fault, at 5 s. The probe writes through
-  each node's client, but only reads through the C++ client.
+- The harness does not use RESP3, TLS, gateways, `UpdateAsync`, a restore or a memory limit, and
+  does not bound disk usage. It does not reorder datagrams.
+- It bounds the duration of a failover only in one kind of fault, at 5 s, and so does not check the
+  time of a detection. The probe writes through each node's client, but only reads through the C++
+  client.
 - The calls of `pairkv bench` are not in the record; they have only the benchmark's own checks. The
   nodes' own clients rarely refuse a call.
 - At 2,000 to 7,000 calls per second, it rarely hits windows of microseconds, such as those of the

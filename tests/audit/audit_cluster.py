@@ -161,6 +161,8 @@ class Cluster:
         try:
             wait_until(self.has_two_complete_copies, f"all copies are complete after {cause}")
         except AuditError as error:
-            (self.directory / "failed-status.json").write_text(json.dumps(self.query_json("status")))
+            (self.directory / "failed-status.json").write_text(
+                json.dumps(self.query_json("status"))
+            )
             error.args = (f"{error}; {self.query_json('verify')}",)
             raise
