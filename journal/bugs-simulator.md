@@ -179,9 +179,9 @@ None was a wrong answer. Each check had assumed something that a new mechanism n
 - `kServeEarlyWithAnyBackup`: the write that must not commit had one attempt and an old route, so it was
   rejected with or without the bug. A read now fetches the route first.
 
-## A lasting suspicion made healthy nodes slow (2 seeds of 25,000)
+## A lasting suspicion made healthy nodes slow (3 seeds of 40,000)
 
-- Symptom: `outage` in seeds 1019361 of 26172a3 and 1024564 of b51581c. One of three nodes could send but not
+- Symptom: `outage` in seeds 1019361 of 26172a3, 1024564 of b51581c and 1039056 of 4c000d9. One of three nodes could send but not
   receive. In the first seed its verdict came after 3.2 s, with "timeout 1879 ms".
 - Cause: a heartbeat's delay includes the time for which a quorum had already suspected the node. The
   isolated node suspected both peers for good, and was the whole quorum of a peer with one partner. So
@@ -191,9 +191,10 @@ None was a wrong answer. Each check had assumed something that a new mechanism n
   failure timeout already raised by an earlier wrong verdict. Without that, the verdict came first.
 - Fix: a suspicion that is older than an answered ping adds at most `max_counted_delay`, and nothing if the
   quorum is one node. Adding nothing at all failed `NodeCutFromAllPeersLosesItsBuckets` with three nodes,
-  which relies on this score. The two seeds then have their
-  verdicts after 416 and 273 ms. Test: `CutLinkMakesNeitherOfItsEndsSlow`.
+  which relies on this score. The seeds then have their
+  verdicts after 416, 273 and 628 ms. Test: `CutLinkMakesNeitherOfItsEndsSlow`.
 - First guess, tried and dropped: the isolated node's pings end its peers' suspicions, which is true. Ignoring
   the pings of a suspect left the idle case unchanged at about 0.15 to 0.25 s, since they also keep a peer from
-  pinging at all. Still open: those pings come every 200 ms, so while the failure timeout exceeds about 180 ms,
-  such a node may only be found by the heartbeat timeout.
+  pinging at all. But those pings come every 200 ms, so no suspicion outlasted a failure timeout above about 180 ms.
+- Second fix: three timeouts count from the first quorum during one unanswered ping of the controller, even if
+  the suspicions have restarted since. Test: `SuspicionsShorterThanTheTimeoutEvictANodeThatDoesNotAnswer`.

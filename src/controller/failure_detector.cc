@@ -199,7 +199,7 @@ void FailureDetector::EvaluateNodes() {
     SendPingIfDue(node, health, !reports.empty());
     if (!health.down_reason.empty() || is_suspended_) continue;
     if (health.ping_time && !reports.empty() && reports.size() >= GetQuorum(node)) {
-      health.quorum_time = reports[GetQuorum(node) - 1].start_time;
+      health.quorum_time = std::min(health.quorum_time, reports[GetQuorum(node) - 1].start_time);
     }
     const Verdict verdict = PredictVerdict(node, reports);
     if (verdict.time > now_) {
@@ -325,9 +325,10 @@ FailureDetector::Verdict FailureDetector::PredictVerdict(
       std::cmp_greater_equal(std::ranges::count_if(suspicions, is_independent), quorum)) {
     return {now_, "its connections to the controller and to its partners closed"};
   }
-  const Verdict single{
-      std::max(start_time, suspicions.front().start_time) + kSingleReportTimeoutFactor * timeout_,
-      "it answered neither a peer nor the controller"};
+  // A node that receives nothing still sends pings, each of which restarts its peers' suspicions.
+  const Time suspicion_time = std::min(suspicions.front().start_time, health.quorum_time);
+  const Verdict single{std::max(start_time, suspicion_time) + kSingleReportTimeoutFactor * timeout_,
+                       "it answered neither a peer nor the controller"};
   if (suspicions.size() < quorum) return single;
   const Time time =
       std::max(start_time + timeout_ / 2, suspicions[quorum - 1].start_time + timeout_);

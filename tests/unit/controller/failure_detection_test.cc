@@ -164,6 +164,19 @@ TEST(FailureDetectionTest, NodeCutFromAllPeersLosesItsBuckets) {
   }
 }
 
+// A node that receives nothing still sends pings, each of which ends its partners' suspicions.
+TEST(FailureDetectionTest, SuspicionsShorterThanTheTimeoutEvictANodeThatDoesNotAnswer) {
+  ModelCluster cluster({.monitors_peers = false});
+  cluster.nodes[0]->process.Pause();
+  for (int round = 0; round < 10; ++round) {
+    for (NodeId node = 1; node <= 3; ++node) cluster.nodes[node]->agent->AddSuspect(0, 0ms);
+    cluster.simulation.RunFor(20ms);
+    for (NodeId node = 1; node <= 3; ++node) cluster.nodes[node]->agent->RemoveSuspect(0);
+    cluster.simulation.RunFor(5ms);
+  }
+  EXPECT_EQ(cluster.GetControllerCounter("controller_evictions"), 1);
+}
+
 TEST(FailureDetectionTest, NodeCutFromControllersOnlyIsNotEvictedQuickly) {
   ModelCluster cluster;
   for (const auto& entry : cluster.controllers) {
