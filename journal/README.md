@@ -180,6 +180,8 @@ Variants that an entry calls temporary or not committed have no commit.
 | Cached first reads of very hot keys | `2215d96` | No gain | [reservations](reservations.md) |
 | A pending writer's timeout in round trips | `bff9f25` | 0.22% late hot trades against 0.15%; under constant outages 0.64% against 1.57% | [speculative-values](speculative-values.md) |
 | A quorum of at least two reporters | `21e34aa` | Keys stayed locked for 103-117 ms with one partner | [quorum-detection](quorum-detection.md) |
+| Acknowledgement delays in the peer timeout and the node score | `42ef7d3` | 2.2% late trades against 0.24%, in one run each | [node-score](node-score.md) |
+| Sending a commit's outcome with the client's next request | `6e090d5` | 3% fewer packets, but longer locks | [commit-packets](commit-packets.md) |
 | The client's wait for a lock; merging two writes | `60c9abc` | 5,100 blocks per second, against 9,200 | [resp-front-end](resp-front-end.md) |
 | Moved operations, and parallel confirmation at any load | `f9d50e8` | No gain, and twice the packets in a large cluster | [resp-front-end](resp-front-end.md) |
 | Reserving the input buffer for a whole frame | `b6a20b1` | No gain | [resp-front-end](resp-front-end.md) |
