@@ -198,3 +198,19 @@ None was a wrong answer. Each check had assumed something that a new mechanism n
   pinging at all. But those pings come every 200 ms, so no suspicion outlasted a failure timeout above about 180 ms.
 - Second fix: three timeouts count from the first quorum during one unanswered ping of the controller, even if
   the suspicions have restarted since. Test: `SuspicionsShorterThanTheTimeoutEvictANodeThatDoesNotAnswer`.
+
+## An early backup's old disk lost an acknowledged write (2 seeds of 65,000)
+
+- Symptom: `dependency_cycle` in seeds 1051493 of 2ca9117 and 1060943 of cb386f5. A final read returned the
+  value from before a committed write. No release has this bug.
+- Cause: A fails, and B commits a write with C in an early epoch. Before its activation is stored, B restarts with its disk,
+  and C with an old one that checks out, because its last stored log position is older still. A then
+  became the source, took C's entries, which were none, and overwrote B.
+- The rule for two restarted holders compares their copies for this very reason. `RequireEarlyWrites` took
+  "checks out" for "has every write", and asked B only if C's disk had failed the check.
+- Why the checks missed it: the scenarios gave C an empty disk, which is always recognized. In `failover.pml`,
+  a lost disk is `lost_node`, which the controller knows. A seed needs an activation that stays unstored until
+  both members have restarted, and a rolled-back disk: 50,000 seeds had passed before.
+- Fix: if C has restarted, the controller waits for B, and B is the source if its copy is in a later epoch than the
+  activated one and ahead of C's. Test: `WriteSurvivesAnOldDiskOfTheNewcomerAndARestartOfTheSurvivor`.
+- Open: the model still has no unrecognized old disk for C.

@@ -109,6 +109,14 @@ SourceList ListHolderSources(const Route& route, Epoch activated_epoch, const Cl
   return sources;
 }
 
+// Returns true if the first holder has entries after `activated_epoch` that the early backup lacks.
+bool IsAheadOfEarlyBackup(const Route& route, Epoch activated_epoch, const ClusterView& view) {
+  const CopyPosition position = GetHolderPosition(route.first_holder, route, view);
+  return position.marker_epoch > activated_epoch &&
+         position > view.nodes[route.early_backup.node].GetCopyPosition(route.bucket,
+                                                                        /*accepts_log_only=*/true);
+}
+
 // Restricts `sources`, which have the acknowledged writes of the activated epoch, to those that get
 // the writes of an early epoch too. Those are on the first holder and on the early backup.
 SourceList RequireEarlyWrites(SourceList sources, const Route& route, Epoch activated_epoch,
@@ -118,8 +126,15 @@ SourceList RequireEarlyWrites(SourceList sources, const Route& route, Epoch acti
   if (first_state == HolderState::kUnchanged) return {{route.first_holder.node}};
   // The early backup may rightly have no copy, so no epoch is required of it.
   switch (ClassifyHolder(route.early_backup, route, /*activated_epoch=*/0, view)) {
-    case HolderState::kUnchanged:
     case HolderState::kTrusted:
+      // A disk that checks out may still be an old one, which only the other copy can show.
+      if (first_state == HolderState::kUnreachable) return {};
+      if ((first_state == HolderState::kTrusted || first_state == HolderState::kUntrusted) &&
+          IsAheadOfEarlyBackup(route, activated_epoch, view)) {
+        return {{route.first_holder.node}};
+      }
+      [[fallthrough]];
+    case HolderState::kUnchanged:
       for (Source& source : sources) source.suffix_holder = view.GetMember(route.early_backup.node);
       return sources;
     case HolderState::kUnreachable:

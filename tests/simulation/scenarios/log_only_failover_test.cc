@@ -62,8 +62,8 @@ class Failover {
 
   // Fails the primary, and commits a write of kKey in an epoch whose activation is never stored.
   // Returns the log-only backup.
-  SimProgram& WriteInAnEarlyEpoch() {
-    cluster.KillProgram(primary);
+  SimProgram& WriteInAnEarlyEpoch(bool pauses_primary = false) {
+    pauses_primary ? primary.process->Pause() : cluster.KillProgram(primary);
     EXPECT_TRUE(cluster.RunUntil([&] { return !GetRoute().is_active; }, kFailoverTimeout));
     unreported_name_ = backup.name;
     scenario.Write(kKey, "early");
@@ -319,6 +319,32 @@ TEST(EarlyEpochScenario, WriteSurvivesTheLossOfTheNewcomersDiskAndARestartOfTheS
   failover.EraseDisk(newcomer);
   failover.cluster.RunFor(200ms);
   failover.HealAndExpectValues("early");
+}
+
+// The newcomer's old disk is so recent that it checks out, and only the survivor has the write.
+TEST(EarlyEpochScenario, WriteSurvivesAnOldDiskOfTheNewcomerAndARestartOfTheSurvivor) {
+  for (const bool restarts_first : {false, true}) {
+    for (const Duration survivor_delay : {0ms, 1000ms}) {
+      SCOPED_TRACE(fmt::format("restarts_first={} survivor_delay={}us", restarts_first,
+                               survivor_delay.count()));
+      Failover failover;
+      failover.report_action = FrameAction::kDrop;
+      std::map<const SimProgram*, SimStorage::Files> old_disks;
+      for (const SimProgram* node : failover.cluster.nodes())
+        old_disks[node] = node->storage->files();
+      SimProgram& newcomer = failover.WriteInAnEarlyEpoch(/*pauses_primary=*/!restarts_first);
+      failover.cluster.KillProgram(failover.backup);
+      failover.cluster.KillProgram(newcomer);
+      newcomer.storage->files() = old_disks[&newcomer];
+      failover.AllowImages();
+      failover.cluster.StartProgram(newcomer);
+      failover.cluster.RunFor(200ms);
+      restarts_first ? failover.cluster.StartProgram(failover.primary)
+                     : failover.primary.process->Resume();
+      failover.cluster.RunFor(survivor_delay);
+      failover.HealAndExpectValues("early");
+    }
+  }
 }
 
 TEST(EarlyEpochScenario, FirstNodeAloneAnswersNothing) {
