@@ -53,3 +53,8 @@ Two cases were not in my first sketch.
 | 3 | 4 | 1 | 1 | 154M | No violation (hash compaction) |
 
 The first 1,000 seeds had 38,706 early epochs and no failure.
+
+## Result
+
+On 40 machines at 1,500 ops/s per node, writes resumed 55 to 61 ms after a kill with two swaps, and
+35 ms after it with early epochs. [Scaling](../docs/scaling.md) has the current figures.
