@@ -213,4 +213,17 @@ None was a wrong answer. Each check had assumed something that a new mechanism n
   both members have restarted, and a rolled-back disk: 50,000 seeds had passed before.
 - Fix: if C has restarted, the controller waits for B, and B is the source if its copy is in a later epoch than the
   activated one and ahead of C's. Test: `WriteSurvivesAnOldDiskOfTheNewcomerAndARestartOfTheSurvivor`.
+- More old disks and higher weights for the existing faults found it in none of 6,000 seeds. The new sequence
+  `restart_pair_of_early_epoch`, enabled in every seed and with old disks only, fails 102 of 539 seeds without the
+  fix, and none of 600 with it.
 - Open: the model still has no unrecognized old disk for C.
+
+## An activation gave up a complete copy (1 seed; not fixed in the product)
+
+- Symptom: `no recovery` in seed 1090262 of 5c80979. The bucket was reported as lost, and answered nothing.
+- Cause: A lost its disk. B began an epoch with a second log-only backup D, and while that was inactive, the first
+  one, C, completed its image. The activation then made B and D the holders, again with the base A, so C's copy
+  no longer counted. B lost its disk 0.8 s later, before D had an image.
+- [A and B lost their disks](../docs/failover.md#a-second-failure), so the outcome is the documented one. The injector had taken
+  the moment of C's completion for the repair of the first loss. It now waits for the activation.
+- Open: the controller knew that A was empty, and could have kept C as the base.

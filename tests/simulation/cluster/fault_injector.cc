@@ -48,6 +48,7 @@ std::vector<WeightedKind> ListFaultKinds() {
       {{"fault_after_failover", InjectFaultAfterFailover}, 10},
       {{"lose_bucket_after_failover", DestroyHoldersAfterFailover}, 30},
       {{"flap", FlapNode}, 4},
+      {{"restart_pair_of_early_epoch", RestartPairOfEarlyEpoch}, 6},
   };
 }
 

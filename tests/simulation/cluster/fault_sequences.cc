@@ -175,6 +175,32 @@ Callback InjectFaultAfterFailover(Faults& faults, SimProgram& target) {
   return DoNothing;
 }
 
+Callback RestartPairOfEarlyEpoch(Faults& faults, SimProgram& target) {
+  const std::optional<Route> old_route = DrawActiveRoute(faults, target);
+  const Duration duration = faults.random().DrawDuration(milliseconds(100), seconds(3));
+  if (!old_route || !faults.Inject(DrawOutage(faults.random()), target, duration)) return nullptr;
+  WaitForRoute(
+      faults, old_route->bucket, [](const Route& route) { return route.has_early_backup(); },
+      [&faults, &target](const Route& route) {
+        SimRandom& random = faults.random();
+        SimProgram* restarted = faults.cluster().nodes()[route.first_holder.node];
+        SimProgram* rolled_back = faults.cluster().nodes()[route.early_backup.node];
+        if (random.DrawBool(0.3)) std::swap(restarted, rolled_back);
+        faults.SaveOldDisk(*rolled_back);
+        // The controller then stores neither the activation nor a later log position.
+        const Duration delay = random.DrawDuration(milliseconds(20), milliseconds(400));
+        faults.Inject({"config_outage", &Faults::StopConfigService}, target, 2 * delay);
+        if (SimProgram* controller = faults.cluster().FindActiveController()) {
+          faults.Inject(kKill, *controller, 2 * delay);
+        }
+        faults.ScheduleStep(delay, [&faults, restarted, rolled_back] {
+          faults.Inject(kKill, *restarted);
+          faults.Inject(kDestroyData, *rolled_back);
+        });
+      });
+  return DoNothing;
+}
+
 Callback DestroyHoldersAfterFailover(Faults& faults, SimProgram& target) {
   const std::optional<Route> old_route = DrawActiveRoute(faults, target);
   if (!old_route) return nullptr;

@@ -18,6 +18,9 @@ Callback RestartBackupWithLazyEntry(Faults& faults, SimProgram& target);
 // Stops `target`. Within 3 s of the start or the end of the failover of one of its buckets, further
 // faults hit the survivor, the new member or `target`.
 Callback InjectFaultAfterFailover(Faults& faults, SimProgram& target);
+// Stops `target`. The pair of an early epoch serves without a stored activation, and then both
+// members stop. One of them loses its disk, or returns with its state from before that epoch.
+Callback RestartPairOfEarlyEpoch(Faults& faults, SimProgram& target);
 // Isolates the primary of a bucket of `target` with entries that its backup lacks. After the
 // failover both new holders lose their disks, so a forced recovery starts from those entries.
 Callback DestroyHoldersAfterFailover(Faults& faults, SimProgram& target);
