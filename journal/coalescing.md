@@ -105,7 +105,7 @@ the link is 93-99% busy.
 
 One run at `c665853`, which predates the higher limit after a loss: 1,000 clients on 150 load machines,
 1,000 guild banks, versioned trades and steps of 4-6 s. The other columns are medians over the nodes.
-[docs/scaling.md](../docs/scaling.md#saturation) has the current figures.
+[scaling-0.1.3.md](scaling-0.1.3.md#saturation) has the figures.
 
 | Offered ops/s | Committed | Late trades | Packets per second, out and in | Spacing, ms | Cores of the process |
 | --- | --- | --- | --- | --- | --- |

@@ -115,7 +115,7 @@ of 15 ms kept 85%, 95% and 92%, which is within the noise.
 
 ## A minority of slow nodes
 
-On [two large clusters](../docs/scaling.md#limits) that started cold, clients went on refusing up to a
+On [two large clusters](scaling-0.1.3.md#limits) that started cold, clients went on refusing up to a
 fifth of their calls, although most nodes were healthy. About 15% of the machines were starved.
 
 The model reproduces it: replies take 10 ms, a random 15% of them 150 ms longer, and an overload of 5 s

@@ -71,7 +71,7 @@ are not shown to be the only cause. A flat 400 ms would keep stranded locks for 
 two-phase commits. It alternated with `cc8faf9`, in the nodes and the load processes, on one cluster:
 48 two-core nodes, 24 three-core load machines, 9.6M accounts, 100 guild banks, 1,000 clients and
 versioned trades. All nodes restarted before each run. The machines are those of
-[docs/scaling.md](../docs/scaling.md#machines), whose speed varies by up to a factor of two.
+[scaling-0.1.3.md](scaling-0.1.3.md#machines), whose speed varies by up to a factor of two.
 
 After a 4 s warm-up, each run offered 72,000 ops/s for 4 s, then 130,000, 190,000, 260,000 and 380,000 for
 7 s each, and 72,000 again. The first pair had no step at 380,000. A cell lists the runs in their order,
