@@ -26,7 +26,7 @@ packets to one remote process are a *spacing* apart.
 40 four-core nodes, 20 three-core load machines with 10 clients on one thread each, 4M accounts, 200
 guild banks and versioned trades. Each run had steps of 4 s, of which the first second is left out. A
 temporary patch made the constants parameters. A row is one run, all on one cluster. At the end the
-audit passed, and all copies were equal. [The machines' speed varies](../docs/scaling.md#machines).
+audit passed, and all copies were equal. [The machines' speed varies](scaling-0.1.3.md#machines).
 
 | Late trades, % | 60,000 ops/s | 160,000 | 400,000 | 600,000 | Committed of 900,000 |
 | --- | --- | --- | --- | --- | --- |

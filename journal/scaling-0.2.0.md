@@ -9,7 +9,7 @@ on one cluster. Clusters differ, so only compare the runs of one.
 
 - A partition is a packet filter on the node's machine. A kill is SIGKILL, and a process of 2 GB needs 30-50 ms to exit.
 - The clocks were compared with the reference every 8 s. Fault times are corrected by that, and each history's skew bound
-  (5-12 ms) was computed from it before the check.
+  (5-23 ms) was computed from it before the check.
 - The times of a fault come from the slow log and the controller's log, and the images' from its metrics.
 - With 8M accounts at 300,000 ops/s, `--skew 0.55` keeps the top player as busy as among 40M.
 - A fault on a node that held no bucket is left out of the medians.
@@ -52,7 +52,9 @@ Two of those pauses and partitions needed 156 and 311 ms until the verdict, with
 | 5 | `77b3000`, 200,000 ops/s | Versioned | 0.116% | 44% failovers; 18% on one load machine |
 | 6 | `6c3768c` | Versioned | 2.2% | A cascade; see below |
 | 6 | `6c3768c` | Guarded | 10.7% | The guild banks, with a median of 2.1 s, and the same cascade |
-@JOBS@
+| 8 | `4c000d9`, after three reverts | Versioned | 0.21% | 36% failovers, 31% retries; 21% on one starved node |
+| 8 | `4c000d9` | Guarded | 0.28% | 74% failovers. Two verdicts took 185 and 297 ms with one report each, and one of them came 3 s after a slow node had been left, so its last bucket took 4.4 s |
+| 8 | `4c000d9`, 180,000 ops/s | Versioned | 0.032% | 79% failovers |
 
 ### A cascade
 
@@ -60,7 +62,11 @@ Two changes each answered a finding above. `816209f` made partners report a stal
 acknowledgements. Together they gave 7 wrong verdicts in 60 s, each for a stall of 35-60 ms, and 8 nodes gave up their buckets,
 which is the limit. Each such failover leaves 820 buckets with one complete copy for over 12 s. They overlapped, up to 4,000 buckets, so later
 verdicts hit survivors, and their buckets stopped for 2.5-16 s. A failover is only cheap while images are rare. The simulator's
-scenarios have too little data for images to overlap.
+scenarios probably have too little data for images to overlap. `6e090d5` reverts both changes; they were not measured one by one.
+
+The guarded trades of that commit were slow for another reason: after one conflict, a bank's trades went to the lock owner's home and ran one
+after another. No earlier run had guarded trades at this rate and round trip. `4c000d9` keeps a hot key as the home and reverts `1264e9d`,
+and the median of the banks' trades fell from 2,081 to 29 ms.
 
 ### Wrong guesses about the latency
 
@@ -76,6 +82,36 @@ At 7,500 ops/s per node a read takes 16-21 ms, although a node uses half a core.
 What remains is the queue in each server's tunnel, which a client's round trip crosses once and a peer's twice. That was inferred, not
 measured inside the tunnel.
 
+## 200 machines
+
+`4c000d9`, 120 load machines, each run on fresh data. Both audits passed, as did the histories of 233,937 and 52,473 calls.
+
+| Faults | Late trades | 0.1.3, without its 14 worst load machines | Per kill; per pause or partition |
+| --- | --- | --- | --- |
+| 20 in 300 s | 0.025% | 0.076% | 34; 64 in the next 2 s, of any cause |
+| 29 in 60 s | 0.36% | 0.31% | 38; 100 |
+
+- Failovers and moves made 699 trades late in 300 s, against 7,354 with 0.1.3. That alone is 0.004%. The target of 0.01% is missed because of
+  slow hops (2,414) and retries (1,459). Three load machines had 1,434 of the slow hops. Node 99 had 698, and gave up its buckets only at second 267.
+- A kill's verdict took 58 ms, against 16 on 40 machines. The cause was not found.
+- With a fault every 2 s, about 7,600 of the 13,011 late trades fell between seconds 14 and 22. The controller's adaptive timeout had risen to
+  1,119-2,000 ms, so node 75, which fell silent without an injected fault and had 32 reports, stayed in service for 2.6 s
+  until its planned kill. Those buckets were out of reach meanwhile; in the whole run 3,172 calls were refused and 396 ended unknown. Why the timeout rose was not established. About 4,300 more fell into the last
+  11 s, and one load machine had 3,579 with slow hops. The other 41 s had 0.044%.
+
+## Stress
+
+Cluster 3, `5006707`, one run each. [docs/scaling.md](../docs/scaling.md#stress) has the results. In the cold start the banks built a backlog that took 7 s
+to clear, and 389 trades timed out.
+
+## Open defects
+
+| Defect | Evidence |
+| --- | --- |
+| A node with an empty disk stalls for 60-110 ms during its refill, is evicted, and then counts as slow | In most runs that lasted 5 s past such a restart, also at `4c000d9`. The stall's cause is unknown |
+| A verdict that rests on one or two reports takes 145-310 ms | 5 pauses and partitions with 1,000,000 accounts per node. `816209f` addressed it, and caused the cascade |
+| A starved node is left late or never | The score sees its heartbeats, and not its data queues |
+
 ## Gateways
 
 One gateway on each of 30 load machines, 8M accounts, 210,000 ops/s, 30 s with a kill and a pause.
@@ -84,7 +120,7 @@ One gateway on each of 30 load machines, 8M accounts, 210,000 ops/s, 30 s with a
 | --- | --- | --- | --- |
 | `bcbd9c3` | Versioned | 64% | `GETV` and `CHECK` get no reservation, so the banks had a retry storm. Untagged tokens made every write a two-phase commit |
 | `6c3768c` | Guarded, with tagged tokens | 6.7% | 97% on the guild banks; 0.19% of the other trades were late |
-@GATEWAYS@
+| `4c000d9` | The same | 0.073% | Half of them in one second on one load machine |
 
 ## Backups
 
