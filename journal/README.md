@@ -89,7 +89,8 @@ the present.
 ## Bottlenecks on many machines
 
 - [scaling-0.2.0](scaling-0.2.0.md): every run of 0.2.0 on 40 and 200 machines, and each change's gain
-- [scaling-0.1.3](scaling-0.1.3.md), [performance-0.1.3](performance-0.1.3.md): the figures of the previous release
+- [scaling-0.1.3](scaling-0.1.3.md): the figures of 0.1.3 on many machines
+- [performance-0.1.3](performance-0.1.3.md): the figures of 0.1.3 on one machine
 - [scaling-packets](scaling-packets.md): the cost of a packet
 - [scaling-failover](scaling-failover.md): the copy in a failover
 - [scaling-hot-keys](scaling-hot-keys.md): versioned trades on one key
