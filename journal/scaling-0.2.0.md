@@ -96,7 +96,7 @@ measured inside the tunnel.
 - A kill's verdict took 58 ms, against 16 on 40 machines. The cause was not found.
 - With a fault every 2 s, about 7,600 of the 13,011 late trades fell between seconds 14 and 22. The controller's adaptive timeout had risen to
   1,119-2,000 ms, so node 75, which fell silent without an injected fault and had 32 reports, stayed in service for 2.6 s
-  until its planned kill. Those buckets were out of reach meanwhile; in the whole run 3,172 calls were refused and 396 ended unknown. `0d8a852` and `cb386f5` change that rule, and have not run on such machines. About 4,300 more fell into the last
+  until its planned kill. Those buckets were out of reach meanwhile; in the whole run 3,172 calls were refused and 396 ended unknown. Why it rose was not established. `0d8a852` and `cb386f5` change that rule, and have not run on such machines. About 4,300 more fell into the last
   11 s, and one load machine had 3,579 with slow hops. The other 41 s had 0.044%.
 
 ## Stress
