@@ -570,7 +570,7 @@ verdicts, and no duration below is a benchmark.
 | --- | --- | --- | --- | --- | --- |
 | The harness of 0.1.3 | ab7dde9 | 1835772284 | 482,479 | 37 | 0 |
 | Second failures, flapping, planned restarts | 5d51353 | 3033003224 | 536,987 | 48 | 0 |
-| Upgrade from 34557e2; 7 nodes, of which 2 stayed old | 5d51353 | 1447262701 | 558,558 | 51 | 0 |
+| Upgrade from 34557e2; 7 nodes, of which 1 stayed old | 5d51353 | 1447262701 | 558,558 | 51 | 0 |
 | All faults | 6f173ea | 1967437369 | 921,451 | 67 | 0 |
 | Backups | 6cff501 | 566047711 | 459,608 | 39 | 0 |
 | Disk losses before an activation | 6cff501 | 225999239 | 232,756 | 39 | 0 |
@@ -579,11 +579,19 @@ verdicts, and no duration below is a benchmark.
 | Losses of the survivor's disk | b51581c | 3975005329 | 196,633 | 12 | 0 |
 | All faults; 6 nodes, 4,096 buckets | b51581c | 3345188276 | 642,827 | 50 | 0 |
 | Second failures; 4 nodes, 64 buckets | b51581c | 148215317 | 789,237 | 60 | 0 |
+| All faults; 0.5% of datagrams lost | 0d8a852 | 4231310558 | 1,101,943 | 88 | 0 |
+| **After the last change of the source:** all faults | 5c80979 | 994229655 | 1,097,460 | 92 | 0 |
+| Second failures, flapping, planned restarts | 5c80979 | 2997359989 | 492,357 | 48 | 0 |
+| Upgrade from 34557e2, to format 3 | 5c80979 | 3940079160 | 532,078 | 44 | 0 |
 
 The second run shows that the paths are reached: 7,039 early epochs, 7,715 log-only copies, 2,872
 suffixes merged into a base or a restarted survivor, 209 rollbacks, 4,423 returns, 3,409 commits of
 speculative values and 1,109 groups of tokens. The longest recovery of one client in any run took
-3.2 s, after the loss of a survivor's disk.
+3.5 s, after a partition in the last upgrade; I did not find out why.
+
+**The audit missed a loss of data** that the simulator found and 34ad329 fixed. It needs an old disk
+of the early backup that passes the controller's check. The audit's old disks are copies, which are
+always recognized.
 
 ### Planted bugs
 
@@ -623,7 +631,9 @@ The others are as strict as before, or went with their mechanisms: presumption, 
 kept values, the deletion prober, the client's windows and policies, and the fallbacks for 0.1.2.
 `AReplacedPrimaryIsNotCounted` only waits for its precondition, and the default partner count's test
 follows the new default. Three changes to the seeds followed failures that lay in their own random
-settings: a backup's hold above the calls' timeout, and twice fragments of a few bytes.
+settings: a backup's hold above the calls' timeout, and twice fragments of a few bytes. A fourth
+makes the injector wait longer between two disk losses (seed 1090262). It agrees with the documented
+outcome, but the product [could have kept that bucket](bugs-simulator.md).
 
 ## Limits of the audit
 
