@@ -87,7 +87,7 @@ class ControlAgent {
   // This node is a member of `epoch` but cannot continue in it; the bucket needs a new one.
   virtual void ReportBrokenEpoch(BucketId bucket, Epoch epoch) = 0;
 
-  // Callers take turns on a key of `bucket`. The primary repeats this every second while it lasts.
+  // A key of `bucket` has reservations. The primary repeats this every second while it lasts.
   virtual void ReportContention(BucketId bucket, Epoch epoch) = 0;
 
   // The controller learns each change of the suspected peers at once. See PeerMonitor::Delegate.
