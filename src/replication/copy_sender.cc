@@ -250,6 +250,8 @@ void CopySender::OnCopyResult(const CopyResult& result) {
   } else {
     // A target refuses if it has a newer route or incarnation, which this node will also learn.
     if (result.code == CopyCode::kRefused) context_.CountEvent("copies_refused");
+    // That route may name the same move again, if this node has missed its cancellation.
+    if (copy.purpose == Purpose::kMove) moves_.erase(result.bucket);
     copies_.erase(iterator);
   }
 }

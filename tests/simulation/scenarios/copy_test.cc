@@ -233,5 +233,42 @@ TEST(CongestedSourceScenario, SilenceOfAllTargetsStartsNoFurtherImages) {
   scenario.FinishAndCheck();
 }
 
+// The source learns of the cancellation and of the second move together, and sees no difference.
+TEST(MoveScenario, RefusedCopyIsRepeatedAfterAMissedCancellation) {
+  Scenario scenario(/*bucket_count=*/1);
+  SimCluster& cluster = scenario.cluster();
+  scenario.Write("key", "value");
+  const SimProgram& source = scenario.GetPrimary("key");
+  const SimProgram& backup = scenario.GetBackup("key");
+  const auto expect_ok = [](const absl::Status& status) { EXPECT_TRUE(status.ok()); };
+  const auto get_target = [&] { return scenario.GetRoute("key").move_target.node; };
+  cluster.admin().DrainNode(backup.index, expect_ok);
+  scenario.RunUntilFrame(MessageType::kCopyEnd, FrameAction::kHold);
+  const NodeId target = get_target();
+  // The following steps fit between two heartbeats, so the source stays responsive.
+  scenario.RunUntilFrame(
+      [&](const SimFrame& frame) {
+        return frame.type == MessageType::kControl && frame.sender == source.name;
+      },
+      FrameAction::kDeliver);
+  const HostIndex controller_host = cluster.FindActiveController()->host;
+  scenario.network().BlockPath(controller_host, source.host);
+  for (const SimProgram* node : cluster.nodes()) {
+    if (node != &source && node != &backup) cluster.admin().DrainNode(node->index, expect_ok);
+  }
+  ASSERT_TRUE(cluster.RunUntil([&] { return get_target() != target; }, kFailoverTimeout));
+  cluster.RunFor(milliseconds(50));
+  scenario.network().ReleaseHeldFrames();
+  ASSERT_TRUE(cluster.RunUntil([&] { return source.process->counters().Get("copies_refused") > 0; },
+                               kFailoverTimeout));
+  cluster.admin().UndrainNode(target, expect_ok);
+  ASSERT_TRUE(cluster.RunUntil([&] { return get_target() == target; }, kFailoverTimeout));
+  scenario.network().ResetConnections(controller_host);
+  scenario.network().UnblockPath(controller_host, source.host);
+  EXPECT_TRUE(cluster.RunUntil([&] { return scenario.GetRoute("key").IsHolder(target); },
+                               kFailoverTimeout));
+  scenario.FinishAndCheck();
+}
+
 }  // namespace
 }  // namespace pairkv
