@@ -218,12 +218,41 @@ None was a wrong answer. Each check had assumed something that a new mechanism n
   fix, and none of 600 with it.
 - Open: the model still has no unrecognized old disk for C.
 
-## An activation gave up a complete copy (1 seed; not fixed in the product)
+## An activation gave up a complete copy (4 seeds of 100,000; not fixed in the product)
 
-- Symptom: `no recovery` in seed 1090262 of 5c80979. The bucket was reported as lost, and answered nothing.
+- Symptom: `no recovery` in seeds 1090262, 1129795, 1166214 and 1173440 of 5c80979. The bucket was reported as lost, and answered nothing.
 - Cause: A lost its disk. B began an epoch with a second log-only backup D, and while that was inactive, the first
   one, C, completed its image. The activation then made B and D the holders, again with the base A, so C's copy
-  no longer counted. B lost its disk 0.8 s later, before D had an image.
+  no longer counted. B lost its disk 0.8 s later in the first seed, and 5 to 8 ms before the activation in the others.
 - [A and B lost their disks](../docs/failover.md#a-second-failure), so the outcome is the documented one. The injector had taken
   the moment of C's completion for the repair of the first loss. It now waits for the activation.
-- Open: the controller knew that A was empty, and could have kept C as the base.
+- Open: the loss was avoidable, since C had every write, and the changed injector no longer reaches it. The
+  controller should start another epoch instead of activating one whose base a complete holder has replaced. Why
+  the epoch stayed inactive for about 0.7 s in the last three seeds was not examined.
+
+## A refused move was never sent again (1 seed of 100,000)
+
+- Symptom: `no convergence: unfinished move` in seed 1113227 of 5c80979. The bucket kept serving.
+- Cause: the target refused a copy, because it knew that the move was cancelled. The source had no controller, and
+  its next map named the same move again. `CopySender::moves_` still had it, so nothing was sent. Each timeout
+  cancelled and planned the move in one batch, which the source could not see either.
+- Why the checks missed it: no scenario let a source miss a cancellation.
+- Fix: a refusal erases the move. Test: `RefusedCopyIsRepeatedAfterAMissedCancellation`.
+
+## The seeds of 0.2.0
+
+| Commits | Seeds | Failed | Wrong answers |
+| --- | --- | --- | --- |
+| Several, from 6eac202 to 34ad329 | 1,000,000 to 1,089,999 | 9 | 2, from the early backup's old disk |
+| 5c80979 | 1,090,000 to 1,189,999 | 9 | 0 |
+
+The 100,000 seeds of 5c80979 lack `restart_pair_of_early_epoch`, which has run in 3,000 seeds without a failure, and
+the fix for refused moves. Their failures:
+
+| Seeds | Kind | Cause | State |
+| --- | --- | --- | --- |
+| 1090262, 1129795, 1166214, 1173440 | A bucket is lost after two disk losses, and is reported as lost | An activation gave up a complete copy; see above | Open |
+| 1113227 | A move hangs | A refused move; see above | Fixed |
+| 1138990, 1148816 | An outage of more than 2 s | A node can send but not receive. Its pings, 200 ms apart, count as signs of life, and one partner never pinged it. The first seed needed the heartbeat timeout of 2.5 s. Probably that partner's own timeout had grown | Open |
+| 1102649 | Three calls of 300 ms fail without a fault | Retries on hot keys queued prepares for 200 ms on one link. It had a TCP window of 512 bytes, and its receiver polled every 5 ms | Open |
+| 1114657 | One call of 300 ms ends unknown, 5 s after a pause began | A call with a token lost six conflicts on the two remaining nodes, and its last request started 3 ms before its deadline. TCP window of 512 bytes | Open |
