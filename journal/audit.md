@@ -632,8 +632,8 @@ kept values, the deletion prober, the client's windows and policies, and the fal
 `AReplacedPrimaryIsNotCounted` only waits for its precondition, and the default partner count's test
 follows the new default. Three changes to the seeds followed failures that lay in their own random
 settings: a backup's hold above the calls' timeout, and twice fragments of a few bytes. A fourth
-makes the injector wait longer between two disk losses (seed 1090262). It agrees with the documented
-outcome, but the product [could have kept that bucket](bugs-simulator.md).
+made the injector wait longer between two disk losses (seed 1090262). It agreed with the documented
+outcome, but the product [could have kept that bucket](bugs-simulator.md), so it is reverted.
 
 ## Limits of the audit
 

@@ -225,8 +225,9 @@ None was a wrong answer. Each check had assumed something that a new mechanism n
   one, C, completed its image. The activation then made B and D the holders, again with the base A, so C's copy
   no longer counted. B lost its disk 0.8 s later in the first seed, and 5 to 8 ms before the activation in the others.
 - [A and B lost their disks](../docs/failover.md#a-second-failure), so the outcome is the documented one. The injector had taken
-  the moment of C's completion for the repair of the first loss. It now waits for the activation.
-- Open: the loss was avoidable, since C had every write, and the changed injector no longer reaches it. The
+  the moment of C's completion for the repair of the first loss. Making it wait for the activation (`abb6da0`) hid
+  the case, so that change is reverted, and about one seed in 25,000 is expected to fail until the product is fixed.
+- Open: the loss was avoidable, since C had every write. The
   controller should start another epoch instead of activating one whose base a complete holder has replaced. Why
   the epoch stayed inactive for about 0.7 s in the last three seeds was not examined.
 

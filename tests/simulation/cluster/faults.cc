@@ -113,8 +113,7 @@ bool Faults::IsDataLossRepaired() {
     };
     return is_lost(route.first_holder) || is_lost(route.second_holder) ||
            is_lost(route.early_backup) ||
-           // An inactive epoch may be activated with a log-only backup on the same base.
-           ((route.has_log_only_holder() || !route.is_active) && is_lost(route.base.member));
+           (route.has_log_only_holder() && is_lost(route.base.member));
   });
 }
 
