@@ -580,9 +580,10 @@ verdicts, and no duration below is a benchmark.
 | All faults; 6 nodes, 4,096 buckets | b51581c | 3345188276 | 642,827 | 50 | 0 |
 | Second failures; 4 nodes, 64 buckets | b51581c | 148215317 | 789,237 | 60 | 0 |
 | All faults; 0.5% of datagrams lost | 0d8a852 | 4231310558 | 1,101,943 | 88 | 0 |
-| **After the last change of the source:** all faults | 5c80979 | 994229655 | 1,097,460 | 92 | 0 |
+| All faults | 5c80979 | 994229655 | 1,097,460 | 92 | 0 |
 | Second failures, flapping, planned restarts | 5c80979 | 2997359989 | 492,357 | 48 | 0 |
 | Upgrade from 34557e2, to format 3 | 5c80979 | 3940079160 | 532,078 | 44 | 0 |
+| **After the last change of the source:** all faults, with partitions | 22a29d7 | 2359253893 | 1,181,125 | 48 | 0 |
 
 The second run shows that the paths are reached: 7,039 early epochs, 7,715 log-only copies, 2,872
 suffixes merged into a base or a restarted survivor, 209 rollbacks, 4,423 returns, 3,409 commits of
