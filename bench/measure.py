@@ -13,17 +13,14 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-from systems import SYSTEMS, Report, Target, add_common_arguments, start_system
+from systems import Report, Target, add_single_system_arguments, start_system
 
 DETAILS = ["costs", "size", "failovers", "conflicts", "timeline"]
 
 
 def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser = argparse.ArgumentParser(description=__doc__)
-    add_common_arguments(parser, node_count=6)
-    parser.add_argument("--system", choices=SYSTEMS, default="pairkv")
-    parser.add_argument("--valkey-server", help="default: valkey-server, else redis-server")
-    parser.add_argument("--label", default="", help="printed before each line")
+    add_single_system_arguments(parser)
     parser.add_argument(
         "--run",
         action="append",

@@ -20,7 +20,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from systems import SYSTEMS, Report, Target, add_common_arguments, start_system
+from systems import Report, Target, add_single_system_arguments, start_system
 
 OPERATIONS_PER_CLIENT_SECOND = 300  # As in the main job.
 WARM_UP_SECONDS = 4
@@ -33,10 +33,7 @@ MESSAGE_TYPE_HEADER = Path(__file__).resolve().parent.parent / "src/protocol/mes
 
 def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser = argparse.ArgumentParser(description=__doc__)
-    add_common_arguments(parser, node_count=6)
-    parser.add_argument("--system", choices=SYSTEMS, default="pairkv")
-    parser.add_argument("--valkey-server", help="default: valkey-server, else redis-server")
-    parser.add_argument("--label", default="", help="printed before each line")
+    add_single_system_arguments(parser)
     parser.add_argument("--rates", type=int, nargs="+", default=[1500], help="ops/s per node")
     parser.add_argument("--by-kind", action="store_true", help="also sample the packets' messages")
     parser.add_argument("--perf", help="arguments of `perf` to run on the servers, as one string")

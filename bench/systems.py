@@ -66,6 +66,14 @@ def add_common_arguments(parser: argparse.ArgumentParser, node_count: int) -> No
     parser.allow_abbrev = False
 
 
+def add_single_system_arguments(parser: argparse.ArgumentParser) -> None:
+    """Adds the arguments of a script that measures one of SYSTEMS."""
+    add_common_arguments(parser, node_count=6)
+    parser.add_argument("--system", choices=SYSTEMS, default="pairkv")
+    parser.add_argument("--valkey-server", help="default: valkey-server, else redis-server")
+    parser.add_argument("--label", default="", help="printed before each line")
+
+
 @contextlib.contextmanager
 def start_pairkv(options: argparse.Namespace) -> Iterator[Target]:
     """Runs an empty cluster as configured by the arguments of add_common_arguments."""
