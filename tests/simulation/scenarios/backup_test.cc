@@ -102,11 +102,15 @@ TEST(BackupScenario, FailsWithPlantedBugs) {
 }
 #endif
 
-TEST(BackupScenario, FailoverDuringTheReadRepeatsOnlyTheFailedNodesBuckets) {
-  Scenario scenario;
-  for (int index = 0; index < 400; ++index) {
+void WriteKilobyteValues(Scenario& scenario, int key_count) {
+  for (int index = 0; index < key_count; ++index) {
     scenario.Write(fmt::format("key{}", index), std::string(1000, 'v'));
   }
+}
+
+TEST(BackupScenario, FailoverDuringTheReadRepeatsOnlyTheFailedNodesBuckets) {
+  Scenario scenario;
+  WriteKilobyteValues(scenario, 400);
   MemoryBackupStorage storage;
   BackupRun backup(scenario.cluster(), storage, {.page_bytes = 2000});
   SimProgram& node = *scenario.RunUntilFrame(MessageType::kSnapshotPage, FrameAction::kHold).sender;
@@ -119,9 +123,7 @@ TEST(BackupScenario, FailoverDuringTheReadRepeatsOnlyTheFailedNodesBuckets) {
 
 TEST(BackupScenario, BucketsThatMoveAwayAreReadFromTheSameCut) {
   Scenario scenario;
-  for (int index = 0; index < 400; ++index) {
-    scenario.Write(fmt::format("key{}", index), std::string(1000, 'v'));
-  }
+  WriteKilobyteValues(scenario, 400);
   MemoryBackupStorage storage;
   BackupRun backup(scenario.cluster(), storage, {.page_bytes = 2000});
   SimProgram& node = *scenario.RunUntilFrame(MessageType::kSnapshotPage, FrameAction::kHold).sender;
@@ -135,9 +137,7 @@ TEST(BackupScenario, BucketsThatMoveAwayAreReadFromTheSameCut) {
 
 TEST(BackupScenario, UnchangedBucketsAreNotStoredAgainAfterTheirPrimaryFails) {
   Scenario scenario;
-  for (int index = 0; index < 400; ++index) {
-    scenario.Write(fmt::format("key{}", index), std::string(1000, 'v'));
-  }
+  WriteKilobyteValues(scenario, 400);
   MemoryBackupStorage storage;
   StoredValues expected = BackupRun(scenario.cluster(), storage).WaitForValues();
   SimProgram& primary = scenario.GetPrimary("key1");
