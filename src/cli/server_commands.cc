@@ -47,6 +47,8 @@ void AddServerFlags(CLI::App& command, ServerFlags& flags) {
                      "The local IP address of outgoing connections");
   command.add_option("--log-level", flags.log_level, "The least severe level to log")
       ->check(CLI::IsMember({"debug", "info", "warn", "error"}));
+  command.add_option("--stall-log-ms", flags.stall_log_ms,
+                     "Log the stack of an event loop that stalls for this long; 0 for never");
   AddSecurityOptions(command, flags.security);
 }
 

@@ -13,6 +13,7 @@
 #include "cluster/system_memory.h"
 #include "common/check.h"
 #include "monitoring/metrics.h"
+#include "monitoring/stall_logger.h"
 #include "monitoring/status_page.h"
 #include "runtime/data_directory.h"
 
@@ -39,6 +40,7 @@ absl::Status ServeUntilStopped(EventLoop& loop, HttpServer& http, const ServerFl
   const PasswordReloader reloader(loop, flags.security, credentials);
   if (!flags.http_address.empty()) PAIRKV_TRY(http.Listen(flags.http_address));
   spdlog::info("pairkv {} started", GetProgramVersion());
+  const StallLogger stall_logger(loop, std::chrono::milliseconds(flags.stall_log_ms));
   loop.Run();
   spdlog::info("stopping");
   return absl::OkStatus();

@@ -19,6 +19,7 @@ struct ServerFlags {
   EventLoopOptions loop;     // Its TLS files come from `security`.
   std::string http_address;  // Empty for no HTTP port.
   std::string log_level = "info";
+  uint32_t stall_log_ms = 20;
 };
 
 struct FrontEndFlags {
