@@ -55,6 +55,7 @@ enum class PlantedBug {
   kSuffixStartsAtOwnPosition,   // A survivor omits the entries that its partner may lack.
   kStableBeforeSync,            // An entry counts as stable once the backup has it in memory.
   kBaseDropsItsCopy,            // The base deletes its copy while the backup is log-only.
+  kDropSpareCopy,               // So does a replaced backup whose image is complete.
   kLogOnlyHolderAsBase,         // A second failover names the log-only backup as its base.
   kReportLogOnlyAsComplete,     // A backup reports its image before it has one.
   kBaseIgnoresSuffix,           // The base starts an epoch without the log-only holder's entries.

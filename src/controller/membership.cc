@@ -26,6 +26,16 @@ CopyInventory DecodeInventory(const control::Inventory& inventory) {
   return copies;
 }
 
+void RecordCompleteCopy(const Route& route, NodeId node, Epoch marker_epoch,
+                        CopyInventory& inventory) {
+  if (route.IsSpareCopy(node, marker_epoch)) {
+    InventoryItem& copy = inventory[route.bucket];
+    copy = {route.bucket, std::max(copy.position, {marker_epoch, 0})};
+  } else if (const auto copy = inventory.find(route.bucket); copy != inventory.end()) {
+    copy->second.is_log_only = false;
+  }
+}
+
 }  // namespace
 
 ClusterView BuildStoredView(const ClusterState& state) {
@@ -105,10 +115,10 @@ void Membership::RecordReports(NodeId node, Registrant& registrant,
   }
   detector_.RecordReport(node, node_report);
   for (const control::BucketReport& report : message.bucket_reports()) {
-    if (const auto copy = registrant.inventory.find(report.bucket());
-        report.kind() == control::BucketReport::IMAGE_INSTALLED &&
-        copy != registrant.inventory.end()) {
-      copy->second.is_log_only = false;
+    if (report.kind() == control::BucketReport::IMAGE_INSTALLED &&
+        report.bucket() < state_.map().bucket_count()) {
+      RecordCompleteCopy(state_.map().GetRoute(report.bucket()), node, report.epoch(),
+                         registrant.inventory);
     }
     delegate_.OnBucketReport({node, registrant.incarnation}, report);
   }

@@ -62,6 +62,9 @@ Route MakeActivatedRoute(const Route& route, const std::optional<Base>& base) {
   if (base) {
     activated.origin = Origin::kHolderExtended;
     activated.base = *base;
+    const bool keeps_base =
+        base->member == route.base.member && base->position == route.base.position;
+    activated.base.first_epoch = keeps_base ? route.base.first_epoch : route.epoch;
   }
   return activated;
 }

@@ -95,6 +95,12 @@ void AddSourcesOfHolder(NodeId holder, const Route& route, const ClusterView& vi
       sources.push_back({member.node, Origin::kHolder, view.GetMember(holder)});
     }
   }
+  for (NodeId node = 0; node < view.GetNodeLimit() && sources.empty(); ++node) {
+    if (view.nodes[node].is_usable &&
+        route.IsSpareCopy(node, view.nodes[node].GetCopyPosition(route.bucket).marker_epoch)) {
+      sources.push_back({node, Origin::kHolder, view.GetMember(holder)});
+    }
+  }
 }
 
 SourceList ListHolderSources(const Route& route, Epoch activated_epoch, const ClusterView& view) {

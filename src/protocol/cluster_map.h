@@ -51,7 +51,9 @@ struct Base {
   CopyPosition position;
   // The second holder stores only that suffix, so the first has the only other copy of the rest.
   bool is_second_holder_log_only = false;
-  PAIRKV_FIELDS(member, position, is_second_holder_log_only)
+  // The first epoch that was activated with this base. The suffix has every marker since then.
+  Epoch first_epoch = 0;
+  PAIRKV_FIELDS(member, position, is_second_holder_log_only, first_epoch)
   bool operator==(const Base&) const = default;
 };
 
@@ -96,6 +98,11 @@ struct Route {
   bool has_log_only_holder() const { return base.is_second_holder_log_only; }
   // Returns true if a later epoch may need the copy of `node`.
   bool NeedsCopyOf(NodeId node) const { return IsHolder(node) || base.member.node == node; }
+  // Returns true if a complete copy on `node`, whose last marker is `marker_epoch`, can take the
+  // log-only holder's entries as the base's copy can.
+  bool IsSpareCopy(NodeId node, Epoch marker_epoch) const {
+    return has_log_only_holder() && !NeedsCopyOf(node) && marker_epoch >= base.first_epoch;
+  }
   // Returns the route as clients see it. A node must not adopt the result.
   Route RemoveBase() const {
     Route route = *this;

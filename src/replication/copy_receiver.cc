@@ -47,8 +47,10 @@ bool CopyReceiver::OnPeerCopy(NodeId peer, MessageType type, std::string_view pa
 
 void CopyReceiver::ReportCompleteCopy(const Route& route) {
   const Bucket* bucket = context_.buckets.Find(route.bucket);
-  if (!route.has_log_only_holder() || route.second_holder.node != context_.self.node ||
-      bucket == nullptr ||
+  const NodeId self = context_.self.node;
+  if (!route.has_log_only_holder() || bucket == nullptr ||
+      (route.second_holder.node != self &&
+       !route.IsSpareCopy(self, bucket->position().marker_epoch)) ||
       (bucket->is_log_only && !IsPlanted(PlantedBug::kReportLogOnlyAsComplete))) {
     return;
   }

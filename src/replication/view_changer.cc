@@ -103,7 +103,10 @@ void ViewChanger::ApplyRouteOfOtherPair(Bucket& bucket, const Route& route) {
   // This node may be the base, and an earlier incarnation of it may be a holder.
   const bool is_needed =
       IsPlanted(PlantedBug::kBaseDropsItsCopy) ? route.IsHolder(self) : route.NeedsCopyOf(self);
-  if (!is_needed && route.move_target.node != self) return context_.buckets.Drop(route.bucket);
+  const bool is_spare = !bucket.is_log_only && !IsPlanted(PlantedBug::kDropSpareCopy) &&
+                        route.IsSpareCopy(self, bucket.position().marker_epoch);
+  if (!is_needed && !is_spare && route.move_target.node != self)
+    return context_.buckets.Drop(route.bucket);
   if (!bucket.is_log_only) bucket.suffix.reset();
 }
 

@@ -71,6 +71,9 @@ class Failover {
     return scenario.GetBackup(kKey);
   }
 
+  // Applies `report_action` to the control frames of `node` alone.
+  void WithholdReports(const SimProgram* node) { unreported_name_ = node ? node->name : ""; }
+
   void EraseDisk(SimProgram& node) {
     cluster.KillProgram(node);
     node.storage->files().clear();
@@ -210,6 +213,55 @@ void RunSecondNewcomer() {
 }
 
 TEST(LogOnlyScenario, SecondNewcomerGetsTheSuffixFromTheSameBase) { RunSecondNewcomer(); }
+
+enum class ImageReport { kBeforeActivation, kAfterActivation };
+
+// The first newcomer stops after it has synced its image, and reports that only once its
+// replacement has begun. The base and the survivor both lose their disks.
+void RunReplacementOfACompleteNewcomer(ImageReport report, bool restarts_newcomer) {
+  Failover failover;
+  SimCluster& cluster = failover.cluster;
+  failover.image_action = FrameAction::kHold;
+  failover.EraseDisk(failover.primary);
+  SimProgram& newcomer = failover.WaitUntilServingWithout(failover.primary);
+  cluster.RunFor(500ms);
+  failover.report_action = FrameAction::kDrop;
+  failover.WithholdReports(&newcomer);
+  failover.AllowImages();
+  failover.scenario.network().ReleaseHeldFrames();
+  cluster.RunFor(20ms);
+  failover.image_action = FrameAction::kDrop;
+  restarts_newcomer ? cluster.KillProgram(newcomer) : newcomer.process->Pause();
+  ASSERT_TRUE(cluster.RunUntil([&] { return !failover.GetRoute().is_active; }, kFailoverTimeout));
+  ASSERT_TRUE(failover.GetRoute().has_log_only_holder());
+  const auto resume_newcomer = [&] {
+    restarts_newcomer ? cluster.StartProgram(newcomer) : newcomer.process->Resume();
+  };
+  if (report == ImageReport::kBeforeActivation) {
+    failover.report_action = FrameAction::kHold;
+    failover.WithholdReports(&failover.backup);
+    resume_newcomer();
+    ASSERT_TRUE(cluster.RunUntil([&] { return !failover.GetRoute().has_log_only_holder(); }, 1s));
+  }
+  failover.WithholdReports(nullptr);
+  failover.scenario.network().ReleaseHeldFrames();
+  failover.WaitUntilServingWithout(newcomer);
+  if (report == ImageReport::kAfterActivation) resume_newcomer();
+  failover.scenario.Write(kKey, "after");
+  cluster.RunFor(200ms);
+  failover.EraseDisk(failover.backup);
+  failover.HealAndExpectValues("after");
+}
+
+TEST(LogOnlyScenario, ReplacedNewcomerWithAnImageReplacesTwoLostDisks) {
+  for (const auto report : {ImageReport::kBeforeActivation, ImageReport::kAfterActivation}) {
+    for (const bool restarts_newcomer : {false, true}) {
+      SCOPED_TRACE(fmt::format("report={} restarts_newcomer={}", static_cast<int>(report),
+                               restarts_newcomer));
+      RunReplacementOfACompleteNewcomer(report, restarts_newcomer);
+    }
+  }
+}
 
 TEST(LogOnlyScenario, SuffixSurvivesCompactionAndARestartOfTheNewcomer) {
   Failover failover;
@@ -438,6 +490,9 @@ TEST(LogOnlyScenario, FailsWithPlantedBugs) {
   ExpectFailureWithPlantedBug(kIgnoreEarlyBackup, RunSurvivorLossWithoutAnActivation);
   ExpectFailureWithPlantedBug(kServeEarlyWithAnyBackup, RunSecondNewcomerBeforeAnActivation);
   ExpectFailureWithPlantedBug(kBaseDropsItsCopy, RunBaseThatSeesTheNewRoute);
+  ExpectFailureWithPlantedBug(kDropSpareCopy, [] {
+    RunReplacementOfACompleteNewcomer(ImageReport::kBeforeActivation, /*restarts_newcomer=*/true);
+  });
   ExpectFailureWithPlantedBug(kLogOnlyHolderAsBase, RunSecondNewcomer);
 }
 #endif
