@@ -8,6 +8,9 @@
  *
  * The controller may suspect any node at any time. Nodes learn routes late, and a copy arrives at
  * any time after it was sent. Each MUTATION_* macro removes one rule, and must give a counterexample.
+ *
+ * One disk may be lost, which the controller learns. If OLD_DISK_NODE is defined, that node's disk
+ * may return to any earlier state instead, and the controller takes it for intact.
  */
 
 #ifndef NODE_COUNT
@@ -79,11 +82,18 @@ byte second_incarnation = 1;
 byte early_backup = NO_NODE; /* It may have served with `first` in an epoch that is not activated. */
 byte base = NO_NODE;
 byte base_index;
+byte base_first_epoch;
 bit is_log_only;
 
 byte write_count;
 byte restart_count;
 byte lost_node = NO_NODE;
+#ifdef OLD_DISK_NODE
+Copy old_disk;
+#define DETECTED_NODE NO_NODE
+#else
+#define DETECTED_NODE lost_node
+#endif
 byte committed_writes;
 byte dropped_writes;
 
@@ -101,7 +111,15 @@ byte suffix_holder;
 #define IS_FIRST_UNCHANGED (nodes[first].incarnation == first_incarnation)
 #define IS_SECOND_UNCHANGED (nodes[second].incarnation == second_incarnation)
 #define IS_NEEDED(n) (n == first || n == second || n == base)
-#define HAS_ACTIVATED_COPY(n) (MEMORY(n).kind != ABSENT && MEMORY(n).epoch >= activated_epoch)
+#ifdef MUTATION_ANY_COPY_IS_SPARE
+#define MIN_SPARE_EPOCH 0
+#else
+#define MIN_SPARE_EPOCH base_first_epoch
+#endif
+#define IS_SPARE(n) \
+  (is_log_only && !IS_NEEDED(n) && MEMORY(n).kind == COMPLETE && MEMORY(n).epoch >= MIN_SPARE_EPOCH)
+#define HAS_ACTIVATED_COPY(n) \
+  ((MEMORY(n).kind == COMPLETE || (is_log_only && n == second)) && MEMORY(n).epoch >= activated_epoch)
 
 inline set_copy(copy, new_kind, new_epoch, new_index, new_start, new_kept) {
   copy.kind = new_kind;
@@ -203,7 +221,7 @@ inline merge_suffix(n, holder) {
                  MEMORY(holder).index, i);
         i = 0;
         CURRENT.suffix_incarnation = 0
-     :: else
+     :: else -> assert(IS_NEEDED(n))
      fi;
      fork_index = 0
   :: else -> CURRENT.suffix_incarnation = 0
@@ -298,6 +316,12 @@ inline activate_epoch() {
   start_serving();
   early_backup = NO_NODE;
   is_log_only = (CURRENT.installed_kind == LOG_ONLY);
+  if
+  :: !is_log_only -> base_first_epoch = 0
+  :: is_log_only && (base != CURRENT.offered_base || base_index != CURRENT.start) ->
+     base_first_epoch = epoch
+  :: else
+  fi;
   base = (is_log_only -> CURRENT.offered_base : NO_NODE);
   base_index = (is_log_only -> CURRENT.start : 0);
   first = CURRENT.source;
@@ -462,7 +486,7 @@ end:
 #ifdef MUTATION_BASE_DROPS_ITS_COPY
        n != first && n != second ->
 #else
-       !IS_NEEDED(n) ->
+       !IS_NEEDED(n) && !IS_SPARE(n) ->
 #endif
        learn_route(n);
        set_copy(MEMORY(n), ABSENT, 0, 0, 0, 0);
@@ -473,18 +497,41 @@ end:
        check_single_disk_loss()
      }
   :: d_step { restart_count < MAX_RESTARTS -> restart_node(n) }
+#ifdef OLD_DISK_NODE
+  :: d_step {
+       restart_count < MAX_RESTARTS && lost_node == NO_NODE && n == OLD_DISK_NODE ->
+       assign_copy(old_disk, DISK(n))
+     }
+  :: d_step {
+       restart_count < MAX_RESTARTS && lost_node == NO_NODE && n == OLD_DISK_NODE ->
+       lost_node = n;
+       assign_copy(DISK(n), old_disk);
+       set_copy(old_disk, ABSENT, 0, 0, 0, 0);
+       restart_node(n)
+     }
+#else
   :: d_step {
        restart_count < MAX_RESTARTS && lost_node == NO_NODE ->
        lost_node = n;
        set_copy(DISK(n), ABSENT, 0, 0, 0, 0);
        restart_node(n)
      }
+#endif
   od
 }
 
 #define MAY_START (epoch < MAX_EPOCH)
 #define MAY_SERVE_EARLY (MAY_START && epoch == activated_epoch && !is_log_only && !IS_NEEDED(target))
-#define HAS_EARLY_BACKUP (early_backup != NO_NODE && early_backup != lost_node)
+#ifdef MUTATION_TRUST_RESTARTED_EARLY_BACKUP
+#define IS_EARLY_BACKUP_BEHIND false
+#else
+#define IS_EARLY_BACKUP_BEHIND \
+  (nodes[early_backup].incarnation != epochs[activated_epoch + 1].target_incarnation && \
+   MEMORY(first).epoch > activated_epoch && IS_GREATER(MEMORY(first), MEMORY(early_backup)))
+#endif
+#define HAS_EARLY_BACKUP \
+  (early_backup != NO_NODE && early_backup != DETECTED_NODE && !IS_EARLY_BACKUP_BEHIND)
+#define FOURTH_NODE (0 + 1 + 2 + 3 - first - second - base)
 #define IS_DONOR(n) (n != NO_NODE && MEMORY(n).kind == COMPLETE && MEMORY(n).index >= base_index)
 #define IS_SECOND_AHEAD \
   (!IS_FIRST_UNCHANGED && HAS_ACTIVATED_COPY(second) && \
@@ -533,7 +580,7 @@ end:
        start_epoch(second, target, nodes[early_backup].incarnation)
      }
   :: d_step {
-       MAY_START && early_backup != NO_NODE && early_backup == lost_node && target != first ->
+       MAY_START && early_backup != NO_NODE && !HAS_EARLY_BACKUP && target != first ->
        start_epoch(first, target, 0)
      }
   :: d_step {
@@ -549,6 +596,13 @@ end:
        start_epoch(base, target, nodes[second].incarnation)
 #endif
      }
+#if NODE_COUNT == 4
+  :: d_step {
+       MAY_START && is_log_only && target != FOURTH_NODE && IS_SPARE(FOURTH_NODE) &&
+       (IS_SECOND_UNCHANGED || IS_SECOND_AHEAD) ->
+       start_epoch(FOURTH_NODE, target, nodes[second].incarnation)
+     }
+#endif
   od
 }
 
@@ -573,7 +627,12 @@ end:
        is_log_only = 0;
        check_single_disk_loss()
      }
-  :: d_step { epoch == activated_epoch && !is_log_only && base != NO_NODE -> base = NO_NODE; base_index = 0 }
+  :: d_step {
+       epoch == activated_epoch && !is_log_only && base != NO_NODE ->
+       base = NO_NODE;
+       base_index = 0;
+       base_first_epoch = 0
+     }
   od
 }
 
@@ -590,6 +649,9 @@ init {
       nodes[n].stable_index = (n < 2);
       nodes[n].partner = (n < 2 -> 1 - n : NO_NODE)
     }
+#ifdef OLD_DISK_NODE
+    assign_copy(old_disk, DISK(OLD_DISK_NODE));
+#endif
     CURRENT.marker_epochs[1] = 1;
     CURRENT.last_index = 1;
     CURRENT.marker_index = 1;

@@ -19,7 +19,7 @@ foreach(model commit.pml update.pml one_round.pml failover.pml)
   list(REMOVE_DUPLICATES mutations)
   foreach(mutation IN LISTS mutations)
     string(TOLOWER model_${mutation} test_name)
-    # Only four counterexamples need restarts, and the others are found sooner without them.
+    # Only five counterexamples need restarts, and the others are found sooner without them.
     set(restart_count 0)
     if(mutation MATCHES "ACKNOWLEDGE_(BEFORE_SYNC|FROM_ANY_INCARNATION)|UNCONFIRMED_LAZY_COMMIT|TRUST_RESTARTED_NODE")
       set(restart_count 2)
@@ -27,8 +27,11 @@ foreach(model commit.pml update.pml one_round.pml failover.pml)
     set(extra_definitions)
     if(mutation STREQUAL "MUTATION_COMPLETE_HOLDER_SENDS_NOTHING")
       set(extra_definitions -DMAX_EPOCH=4)
-    elseif(mutation STREQUAL "MUTATION_OFFER_BASE_AFTER_MISSED_EPOCH")
+    elseif(mutation MATCHES "OFFER_BASE_AFTER_MISSED_EPOCH|ANY_COPY_IS_SPARE")
       set(extra_definitions -DNODE_COUNT=4 -DMAX_EPOCH=4 -DMAX_WRITES=0)
+    elseif(mutation STREQUAL "MUTATION_TRUST_RESTARTED_EARLY_BACKUP")
+      set(restart_count 2)
+      set(extra_definitions -DOLD_DISK_NODE=2)
     endif()
     add_test(NAME ${test_name}
              COMMAND ${model_directory}/check ${model} ${mutation} -DMAX_RESTARTS=${restart_count}
