@@ -30,6 +30,7 @@ class BucketRequest {
     // If set, the request goes there instead of to the primary, and receives kUnavailable when it
     // is overdue.
     NodeId node = kNoNode;
+    ExecuteMode mode = ExecuteMode::kPlain;
   };
 
   // `owner` is the object whose memory `handler` will access; it is prefetched.

@@ -168,7 +168,8 @@ void Dispatcher::SendRequest(BucketRequest& request) {
   request.send_time_ = runtime_.GetTime();
   in_flight_.emplace(last_request_id_, InFlightRequest{&request, request.owner_bytes_});
   const BucketRequest::Content& content = request.content_;
-  link.Send({last_request_id_, content.kind, content.bucket, request.attempt_.epoch, content.body});
+  link.Send({last_request_id_, content.kind, content.bucket, request.attempt_.epoch, content.body,
+             content.mode});
 }
 
 void Dispatcher::RerouteRequest(BucketRequest& request) {

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "client/backoff.h"
+#include "protocol/legacy_messages.h"
 #include "protocol/liveness_messages.h"
 
 namespace pairkv {
@@ -86,12 +87,24 @@ void NodeLink::StartPinging() {
 // The node may have dropped the connection without a reset, which only another send reveals. Any
 // node answers this request at once.
 void NodeLink::SendPing() {
-  Send({.kind = RequestKind::kConfirmEpoch});
+  Send({.kind = RequestKind::kReadBuckets});
   ping_timer_.Start(tuning_.repeat_interval);
 }
 
+void NodeLink::Send(const Request& request) {
+  if (!lazy_output_.empty()) FlushLazyOutput();
+  FrameOrder order = FrameOrder::kForeground;
+  if (request.kind == RequestKind::kExecute) order = FrameOrder::kBackgroundIfLarge;
+  if (request.kind == RequestKind::kResolve) order = FrameOrder::kAfterBackground;
+  channel_->has_legacy_acceptor() ? channel_->Send(ConvertToLegacy(request), order)
+                                  : channel_->Send(request, order);
+  // A versioned trade has this mode only if it is on a hot key, or cannot use one round.
+  if (request.mode == ExecuteMode::kRetriesFailedCheck) channel_->connection().SkipPacketSpacing();
+}
+
 void NodeLink::SendOneWay(const Request& request, bool may_wait) {
-  AppendFrame(lazy_output_, request);
+  channel_->has_legacy_acceptor() ? AppendFrame(lazy_output_, ConvertToLegacy(request))
+                                  : AppendFrame(lazy_output_, request);
   may_wait ? lazy_timer_.Start(tuning_.max_outcome_delay) : FlushLazyOutput();
 }
 
@@ -115,8 +128,8 @@ void NodeLink::RequestMap(bool wait_for_change) {
 
 void NodeLink::ReportUnreachablePrimary(BucketId bucket) {
   if (!is_open()) return Connect();
-  channel_->AcceptsUnreachableReports() ? channel_->Send(UnreachableReport{bucket})
-                                        : channel_->Send(StallReport{bucket});
+  channel_->has_legacy_acceptor() ? channel_->Send(StallReport{bucket})
+                                  : channel_->Send(UnreachableReport{bucket});
 }
 
 void NodeLink::OnOpen(Channel& channel) {
@@ -128,8 +141,11 @@ void NodeLink::OnOpen(Channel& channel) {
 }
 
 bool NodeLink::OnMessage(Channel& /*channel*/, MessageType type, std::string_view payload) {
-  if (Reply reply; type == Reply::kType) {
-    if (!Decode(payload, reply) || reply.code > ReplyCode::kNotApplied) return false;
+  if (type == Reply::kType || type == LegacyReply::kType) {
+    LegacyReply legacy;
+    Reply& reply = legacy.reply;
+    const bool is_decoded = type == Reply::kType ? Decode(payload, reply) : Decode(payload, legacy);
+    if (!is_decoded || reply.code > ReplyCode::kNotApplied) return false;
     RecordNodeTime(reply.node_time_ms);
     handler_.OnReply(*this, reply);
     return true;

@@ -54,15 +54,7 @@ class NodeLink final : private Channel::Handler {
   // Pings the node if it has sent nothing for `timeout`. Returns false if the link is not open, or
   // if that ping is older than `timeout`; requests then wait in the client until the node answers.
   bool CheckLiveness(Duration timeout);
-  void Send(const Request& request) {
-    if (!lazy_output_.empty()) FlushLazyOutput();
-    FrameOrder order = FrameOrder::kForeground;
-    if (MayBeOvertaken(request.kind)) order = FrameOrder::kBackgroundIfLarge;
-    if (request.kind == RequestKind::kResolve) order = FrameOrder::kAfterBackground;
-    channel_->Send(request, order);
-    // A versioned trade has this kind only if it is on a hot key, or cannot use one round.
-    if (request.kind == RequestKind::kExecuteOptimistic) channel_->connection().SkipPacketSpacing();
-  }
+  void Send(const Request& request);
   // For a request that gets no reply, and whose loss the node recovers from by itself. If
   // `may_wait`, it is sent before the next other request, or after a short delay.
   void SendOneWay(const Request& request, bool may_wait);

@@ -72,8 +72,10 @@ void OneRoundAttempt::SendPrepares(std::span<const Operation> operations) {
     for (uint32_t position = part.begin; position < part.end; ++position) {
       encoder.Write(ToView(operations[order_[position]]));
     }
-    part.request->Submit(RequestKind::kPrepare, part.bucket, buffer.view(),
-                         /*is_single_attempt=*/true);
+    part.request->Submit({.kind = RequestKind::kPrepare,
+                          .bucket = part.bucket,
+                          .body = buffer.view(),
+                          .is_single_attempt = true});
     buffer.Clear();
   }
 }

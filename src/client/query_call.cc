@@ -15,7 +15,7 @@ QueryCall::QueryCall(CallContext& context, RequestKind kind, BucketId bucket, st
       done_(std::move(done)) {}
 
 void QueryCall::Start() {
-  if (kind_ < RequestKind::kListKeys || bucket_ >= dispatcher().map().bucket_count()) {
+  if (kind_ < RequestKind::kScanKeys || bucket_ >= dispatcher().map().bucket_count()) {
     return Abort(ErrorCode::kInvalidOperation);
   }
   Retry();

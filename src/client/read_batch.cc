@@ -63,17 +63,17 @@ void ReadBatch::AddItem(NodeRequest& request, NodeId node, const Read& read,
                         std::string_view operations) {
   request.content = {RequestKind::kReadBuckets,  read.bucket, operations, /*is_idempotent=*/true,
                      /*is_single_attempt=*/true, node};
-  if (reads_.size() > 1) {
-    if (request.body.empty()) request.body.Reserve(kInitialBodyBytes);
-    Encoder(request.body).Write(BatchedReadItem{read.bucket, read.epoch, operations});
-    request.content.body = request.body.view();
-  } else if (operations.empty()) {
-    request.content.kind = RequestKind::kConfirmEpoch;
-  } else {
+  if (reads_.size() == 1 && !operations.empty()) {
     // A read on its own may wait for a lock or a sync, which saves it a second request.
-    request.content.kind = RequestKind::kExecuteUnconfirmed;
+    request.content.kind = RequestKind::kExecute;
+    request.content.mode = ExecuteMode::kUnconfirmed;
     request.content.node = kNoNode;
+    return;
   }
+  if (reads_.size() > 1 && request.body.empty()) request.body.reserve(kInitialBodyBytes);
+  Encoder(context_.encode_buffer).Write(BatchedReadItem{read.bucket, read.epoch, operations});
+  request.content.body = request.body.append(context_.encode_buffer.view());
+  context_.encode_buffer.Clear();
 }
 
 void ReadBatch::HandleReply(NodeRequest& request, const Reply& reply) {

@@ -7,6 +7,7 @@
 #define PAIRKV_CLIENT_READ_BATCH_H_
 
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "absl/container/fixed_array.h"
@@ -54,7 +55,7 @@ class ReadBatch {
     ReadBatch* batch = nullptr;
     BucketRequest::Content content;
     bool is_confirmed = false;
-    ByteBuffer body;
+    std::string body;
     absl::InlinedVector<uint32_t, 4> read_indexes;  // Of which the node is the primary.
     BucketRequest request{*this, this};
   };

@@ -120,8 +120,10 @@ void ReadCall::SubmitPart(uint32_t part_index) {
     part.own_request = std::make_unique<PartRequest>(*this, part_index);
   const bool is_unconfirmed = options().is_checked_later && parts_.size() == 1 && pass_ == 1;
   dispatcher().Submit(part.own_request->request,
-                      {is_unconfirmed ? RequestKind::kExecuteUnconfirmed : RequestKind::kExecute,
-                       part.bucket, part.body, /*is_idempotent=*/true, options().single_attempt});
+                      {.bucket = part.bucket,
+                       .body = part.body,
+                       .is_single_attempt = options().single_attempt,
+                       .mode = is_unconfirmed ? ExecuteMode::kUnconfirmed : ExecuteMode::kPlain});
 }
 
 void ReadCall::HandlePartReply(uint32_t part_index, const Reply& reply) {

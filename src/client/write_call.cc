@@ -151,7 +151,10 @@ void WriteCall::ContinueAttempt() {
     if (TryOneRoundAttempt()) return;
     LeaveIdleState(State::kExecuting);
     if (body_.empty()) body_ = EncodeOperations();
-    return write_.Submit(ChooseRequestKind(), home_, body_, options().single_attempt);
+    return write_.Submit({.bucket = home_,
+                          .body = body_,
+                          .is_single_attempt = options().single_attempt,
+                          .mode = ChooseExecuteMode()});
   }
   if (options().single_attempt) return StopRetrying();
   LeaveIdleState(State::kWaitingForBucket);
@@ -173,15 +176,15 @@ bool WriteCall::TryOneRoundAttempt() {
   return one_round_ != nullptr;
 }
 
-RequestKind WriteCall::ChooseRequestKind() const {
-  if (validates_reads_) return RequestKind::kExecuteValidatedByKey;
-  if (queue_home_) return RequestKind::kExecuteAfterConflict;
-  if (options().retries_failed_check) return RequestKind::kExecuteOptimistic;
+ExecuteMode WriteCall::ChooseExecuteMode() const {
+  if (validates_reads_) return ExecuteMode::kUnlocksReads;
+  if (queue_home_) return ExecuteMode::kFollowsConflict;
+  if (options().retries_failed_check) return ExecuteMode::kRetriesFailedCheck;
   // A timed retry rarely finds a key free that a merged pipeline locks again and again. The
   // deadline must not pass during the node's wait, which would leave the outcome unknown.
   const bool waits_for_lock = conflict_count_ > 0 && !is_two_phase_ &&
                               deadline() - context().now() > context().tuning().repeat_interval;
-  return waits_for_lock ? RequestKind::kExecuteAfterConflict : RequestKind::kExecute;
+  return waits_for_lock ? ExecuteMode::kFollowsConflict : ExecuteMode::kPlain;
 }
 
 void WriteCall::HandleOutcome(const Reply& reply, size_t failed_index) {

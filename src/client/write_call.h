@@ -55,7 +55,7 @@ class WriteCall : public TransactionCall, private BucketRequest::Handler {
   // Waits for the next of `awaited_indexes_`, or else starts the attempt.
   void ContinueAttempt();
   bool TryOneRoundAttempt();
-  RequestKind ChooseRequestKind() const;
+  ExecuteMode ChooseExecuteMode() const;
 
   void HandleOutcome(const Reply& reply, size_t failed_index);
   void HandleCommit(std::string_view body);

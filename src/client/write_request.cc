@@ -6,16 +6,15 @@
 
 namespace pairkv {
 
-void WriteRequest::Submit(RequestKind kind, BucketId bucket, std::string_view body,
-                          bool is_single_attempt) {
+void WriteRequest::Submit(BucketRequest::Content content) {
   PAIRKV_CHECK(state_ == State::kIdle, "the write to bucket={} is unresolved", bucket_);
   state_ = State::kSubmitted;
-  bucket_ = bucket;
-  context_.dispatcher.Submit(request_,
-                             {kind, bucket, body, /*is_idempotent=*/false, is_single_attempt});
-  is_prepare_ = kind == RequestKind::kPrepare;
+  bucket_ = content.bucket;
+  content.is_idempotent = false;
+  context_.dispatcher.Submit(request_, content);
+  is_prepare_ = content.kind == RequestKind::kPrepare;
   // The fence of a one-round commit covers only the channels that were open at its start.
-  PAIRKV_CHECK(!is_prepare_ || request_.is_in_flight(), "a prepare waits for bucket={}", bucket);
+  PAIRKV_CHECK(!is_prepare_ || request_.is_in_flight(), "a prepare waits for bucket={}", bucket_);
 }
 
 void WriteRequest::Cancel() {

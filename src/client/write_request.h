@@ -21,8 +21,8 @@ class WriteRequest final : private BucketRequest::Handler {
   // Of the latest transmission.
   Epoch epoch() const { return request_.attempt().epoch; }
 
-  // The arguments are those of BucketRequest::Content.
-  void Submit(RequestKind kind, BucketId bucket, std::string_view body, bool is_single_attempt);
+  // Ignores `content.is_idempotent`.
+  void Submit(BucketRequest::Content content);
   void Cancel();
 
  private:

@@ -28,6 +28,11 @@
   auto TieConditionalFields() { return std::tie(__VA_ARGS__); } \
   auto TieConditionalFields() const { return std::tie(__VA_ARGS__); }
 
+// A std::string_view after all fields, without a length prefix. The struct must end its input.
+#define PAIRKV_TRAILING_BYTES(field)                     \
+  std::string_view& GetTrailingBytes() { return field; } \
+  std::string_view GetTrailingBytes() const { return field; }
+
 namespace pairkv {
 
 inline constexpr size_t kMaxVarintBytes = 10;
@@ -45,6 +50,11 @@ inline char* WriteString(char* output, std::string_view bytes) {
 template <typename T>
 concept HasFields = requires(T value) {
   value.TieFields();
+};
+
+template <typename T>
+concept HasTrailingBytes = requires(T value) {
+  value.GetTrailingBytes();
 };
 
 // Calls `visit` with the fields of `value`, and again with its conditional ones if it has them.
@@ -87,6 +97,7 @@ class Encoder {
     } else if constexpr (HasFields<T>) {
       size_t byte_count = 0;
       VisitFields(value, [&](const auto&... fields) { byte_count += GetMaxBytes(fields...); });
+      if constexpr (HasTrailingBytes<T>) byte_count += value.GetTrailingBytes().size();
       return byte_count;
     } else if constexpr (kIsOptional<T>) {
       return 1 + (value ? GetMaxValueBytes(*value) : 0);
@@ -117,6 +128,9 @@ class Encoder {
       return WriteString(output, value);
     } else if constexpr (HasFields<T>) {
       VisitFields(value, [&](const auto&... fields) { output = WriteValues(output, fields...); });
+      if constexpr (HasTrailingBytes<T>) {
+        output = std::ranges::copy(value.GetTrailingBytes(), output).out;
+      }
       return output;
     } else if constexpr (kIsOptional<T>) {
       output = WriteVarint(output, value.has_value() ? 1 : 0);
@@ -193,6 +207,10 @@ class Decoder {
       next_ += length;
     } else if constexpr (HasFields<T>) {
       VisitFields(value, [this](auto&... fields) { this->Read(fields...); });
+      if constexpr (HasTrailingBytes<T>) {
+        value.GetTrailingBytes() = remaining();
+        next_ = end_;
+      }
     } else if constexpr (kIsOptional<T>) {
       value.reset();
       if (ReadVarint(1) == 1) ReadValue(value.emplace());

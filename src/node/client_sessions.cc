@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "protocol/legacy_messages.h"
 #include "protocol/liveness_messages.h"
 
 namespace pairkv {
@@ -29,6 +30,13 @@ bool ClientSessions::Session::OnMessage(Channel& channel, MessageType type,
   switch (type) {
     case MessageType::kRequest:
       return DecodeAndHandle<Request>(payload, [&](const Request& request) { OnRequest(request); });
+    case MessageType::kLegacyRequest: {
+      Request request;
+      if (!DecodeLegacyRequest(payload, request)) return false;
+      is_legacy_ = true;
+      OnRequest(request);
+      return true;
+    }
     case MessageType::kMapRequest:
       return !IsBacklogged() &&
              DecodeAndHandle<MapRequest>(payload, [&](const MapRequest& request) {
@@ -78,7 +86,8 @@ void ClientSessions::Session::OnRequest(const Request& request) {
 
 void ClientSessions::Session::SendReply(const Reply& reply) {
   --open_request_count_;
-  channel_->Send(reply, FrameOrder::kBackgroundIfLarge);
+  is_legacy_ ? channel_->Send(LegacyReply{reply}, FrameOrder::kBackgroundIfLarge)
+             : channel_->Send(reply, FrameOrder::kBackgroundIfLarge);
   if (reply.code != ReplyCode::kCheckFailed) return;
   // The other callers of a hot key wait until this caller's retry has arrived.
   channel_->connection().SkipPacketSpacing();

@@ -67,6 +67,7 @@ class ClientSessions final : public Responder {
     uint64_t fenced_sequence_ = 0;
     int64_t open_request_count_ = 0;
     std::unique_ptr<Channel> channel_;
+    bool is_legacy_ = false;  // The client runs release 0.1.3.
   };
 
   void Close(uint64_t session_id);

@@ -110,7 +110,7 @@ bool DataPlane::OnLargePrepare(NodeId peer, std::string_view payload) {
 void DataPlane::OnRequest(const Caller& caller, const Request& request) {
   // The answer to kResolve must take every earlier request of the session into account.
   if (request.kind == RequestKind::kResolve) preloader_.RunDelayedMessages(caller.session_id);
-  if (!preloader_.IsLarge(request.body) || !MayBeOvertaken(request.kind)) [[likely]] {
+  if (!preloader_.IsLarge(request.body) || request.kind != RequestKind::kExecute) [[likely]] {
     return transactions_.OnRequest(caller, request);
   }
   preloader_.RunAfterPreload(request.bucket, request.body, request.body, caller.session_id,

@@ -69,7 +69,6 @@ void Prefetcher::Finish() {
 void Prefetcher::AddRequest(const Request& request) {
   if (request.kind == RequestKind::kReadBuckets) return AddBatchedReads(request.body);
   Decoder decoder(request.body);
-  if (request.kind == RequestKind::kConfirmEpoch) return AddBucket(request.bucket, kEpochBytes);
   if (FinishBody finish; request.kind == RequestKind::kFinish && decoder.Read(finish)) {
     return AddPreparedWrite(request.bucket, {finish.home, 0, finish.sequence});
   }

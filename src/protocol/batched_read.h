@@ -8,8 +8,9 @@
 
 namespace pairkv {
 
-// The request's body is these, concatenated without a count. With `operations`, the item is a
-// kExecuteUnconfirmed read of one operation. Without, it is a kConfirmEpoch.
+// The request's body is these, concatenated without a count. With `operations`, the item is a read
+// of one key at the primary, as with ExecuteMode::kUnconfirmed. Without, it asks the backup to
+// confirm the epoch, which makes such a read linearizable.
 struct BatchedReadItem {
   BucketId bucket = 0;
   Epoch epoch = 0;

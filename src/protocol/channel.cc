@@ -24,9 +24,9 @@ constexpr uint8_t kUpgradeFrameCount = 8;
 
 enum Feature : uint64_t {
   kDatagramFeature = 1,
-  kPeerMergeFeature = 2,   // Always set. A dialer of release 0.1.3 tests it.
-  kBackgroundFeature = 4,  // The frames of background_messages.h.
-  kUnreachableReportFeature = 8,
+  kPeerMergeFeature = 2,         // Always set. A dialer of release 0.1.3 tests it.
+  kBackgroundFeature = 4,        // The frames of background_messages.h.
+  kClientProtocol2Feature = 16,  // Request, Reply and UnreachableReport.
 };
 
 // The dialer's answer to a HelloReply with kBackgroundFeature.
@@ -157,10 +157,6 @@ bool Channel::PreloadValues(std::span<const std::string_view> values, Callback o
   BackgroundSender* sender = GetBackgroundSender();
   if (sender != nullptr) sender->QueuePreload(values, std::move(on_sent));
   return sender != nullptr;
-}
-
-bool Channel::AcceptsUnreachableReports() const {
-  return (remote_features_ & kUnreachableReportFeature) != 0;
 }
 
 size_t Channel::GetUnsentBytes() const {
@@ -296,7 +292,7 @@ absl::Status Channel::HandleFrame(MessageType type, std::string_view payload) {
     is_upgrade_expected_ = carries_requests && connection_->ReserveDatagramToken() != 0;
     HelloReply reply{.cluster_id = local_.cluster_id,
                      .node = local_.node,
-                     .features = kPeerMergeFeature | kUnreachableReportFeature,
+                     .features = kPeerMergeFeature | kClientProtocol2Feature,
                      .node_time_ms = local_.node_time_ms};
     if (is_upgrade_expected_) reply.features |= kDatagramFeature;
     if (carries_requests) reply.features |= kBackgroundFeature;
@@ -337,6 +333,7 @@ bool Channel::DecodeRemoteHello(std::string_view payload) {
              .node = reply.node,
              .node_time_ms = reply.node_time_ms};
   remote_features_ = reply.features;
+  has_legacy_acceptor_ = (reply.features & kClientProtocol2Feature) == 0;
   return true;
 }
 

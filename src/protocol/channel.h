@@ -109,8 +109,8 @@ class Channel final : private Connection::Handler {
 
   bool is_open() const { return is_open_; }
   const Hello& remote() const { return remote_; }
-  // On the dialing side; false before OnOpen.
-  bool AcceptsUnreachableReports() const;
+  // Returns true if the acceptor runs release 0.1.3. Valid on the dialing side, after OnOpen.
+  bool has_legacy_acceptor() const { return has_legacy_acceptor_; }
   // The node at the other end; on the dialing side also before OnOpen.
   NodeId peer_node() const { return credentials_ == nullptr ? local_.target_node : remote_.node; }
   Role role() const { return role_; }  // Of the dialer; valid on the accepting side.
@@ -176,6 +176,7 @@ class Channel final : private Connection::Handler {
   Role role_ = Role::kNone;
   uint8_t frames_until_upgrade_ = 0;  // Not 0 while a dialer delays the upgrade.
   bool is_upgrade_expected_ = false;
+  bool has_legacy_acceptor_ = false;
   bool is_open_ = false;
   bool is_closing_ = false;
   bool is_closed_ = false;

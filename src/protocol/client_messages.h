@@ -26,7 +26,7 @@ struct OperationView {
   PAIRKV_FIELDS(code, flags, key, field, value, number)
 };
 
-// In the flags of a kCheckVersion of a RequestKind::kExecuteOptimistic. The caller reads its keys
+// In the flags of a kCheckVersion with ExecuteMode::kRetriesFailedCheck. The caller reads its keys
 // again before it retries, so the home keeps no lock for it and does not tell it a pending value.
 inline constexpr uint8_t kRetryRereadsKeys = 1U << 0U;
 
@@ -42,63 +42,60 @@ struct ResultView {
 };
 
 enum class RequestKind : uint8_t {
-  // Body: a sequence of OperationView, at least one of them in the request's bucket, which is the
-  // home. Operations in several buckets always run as a two-phase commit, even if all are reads.
+  // Body: a sequence of OperationView. The request's bucket is the home. Operations in several
+  // buckets run as a two-phase commit, even if all are reads. Later requests on the channel, except
+  // kResolve, may overtake a large one.
   // Reply body: one ResultView for each operation, concatenated without a count.
   kExecute,
-  // Body: ResolveBody. Sent to the home's current primary after a kExecute write got no reply or
-  // kUnknown. Replies kOk with the original body, kNotApplied, kPending or kUnknown (expired).
+  // Body: ResolveBody. Sent to the home's current primary after a write got no reply or kUnknown.
+  // Replies kOk with the original body, kNotApplied, kPending or kUnknown (expired).
   kResolve,
-  // Body: ListKeysBody. Reply body: KeyPage.
-  kListKeys,
-  // No body. Reply body: the number of user keys, as a varint.
-  kCountKeys,
-  // No body; needs Role::kAdmin. Compares the two copies at one log index. Reply: VerifyReport.
-  kVerify,
-  // As kExecute, from a caller that retries a failed kCheckVersion at once, with the value from the
-  // reply. Such callers queue for a contended key of the home, so the reply may be delayed.
-  // The version in such a reply may be a ProvisionalVersion.
-  kExecuteOptimistic,
-  // As kExecute, with at least one write and no operation in the home. A key that is not written
-  // takes no lock: it is read twice while the others are locked, and a change is kConflict.
-  kExecuteValidated,
-  // As kExecute for reads in one bucket, whose versions a later commit will check. The values are
-  // committed, but the epoch is not confirmed, so a replaced primary may return stale ones.
-  // A single kGet with kAcceptProvisional may get a ProvisionalVersion.
-  kExecuteUnconfirmed,
-  // No body; sent to the backup, with the ID of a kExecuteUnconfirmed read of one key. kOk makes
-  // that read linearizable.
-  kConfirmEpoch,
   // One bucket's part of a one-round commit; see docs/architecture.md. Body: PrepareHeader and a
   // sequence of OperationView. Replies as kExecute does, where kOk is the vote to commit, or with
   // kNotApplied. A node that cannot take it replies kInvalid with ErrorCode::kInvalidOperation.
   kPrepare,
   // The outcome of a one-round commit. Body: FinishBody. It has no reply.
   kFinish,
-  // The same as kExecuteValidated. Clients of 0.1.3 send both.
-  kExecuteValidatedByKey,
-  // Reads and confirmations for many buckets of one node; see batched_read.h. The header's bucket
-  // and epoch are ignored.
-  kReadBuckets,
-  // As kExecute for the retry of a write after a conflict. In one bucket it waits briefly for a
-  // lock
-  // that it meets. Across buckets the home runs such requests with common keys one after another,
-  // and
-  // needs none of the keys; a node of 0.1.3 then replies ErrorCode::kInvalidOperation.
-  kExecuteAfterConflict,
-  // Counts the keys of all buckets of one node. Body: the most keys of a bucket that is counted, as
-  // a varint. Reply body: NodeKeyCount. The header is as for kReadBuckets.
-  kCountNodeKeys,
+  // Scans the user keys. With a ListKeysBody, the reply body is a KeyPage. Without a body, it is
+  // their number, as a varint.
+  kScanKeys,
+  // No body; needs Role::kAdmin. Compares the two copies at one log index. Reply: VerifyReport.
+  kVerify,
   // Needs Role::kAdmin. Body: RestoreRequest. Reply body: RestoreReply.
   kRestore,
+  // Reads and confirmations for any number of a node's buckets; see batched_read.h. It never waits,
+  // so one without items serves as a ping.
+  kReadBuckets,
+  // Counts the keys of all buckets of a node. Body: the most keys of a bucket that is counted, as a
+  // varint. Reply body: NodeKeyCount.
+  kCountNodeKeys,
 };
 
-// Whether later requests on the channel, except kResolve, may overtake a large request of `kind`.
-// The body of such a request is a sequence of OperationView.
-constexpr bool MayBeOvertaken(RequestKind kind) {
-  return kind == RequestKind::kExecute || kind == RequestKind::kExecuteOptimistic ||
-         kind == RequestKind::kExecuteValidatedByKey || kind == RequestKind::kExecuteAfterConflict;
+constexpr bool IsForOneBucket(RequestKind kind) {
+  return kind != RequestKind::kReadBuckets && kind != RequestKind::kCountNodeKeys;
 }
+
+// How the home runs a RequestKind::kExecute. Unless the mode says otherwise, at least one operation
+// is in the home.
+enum class ExecuteMode : uint8_t {
+  kPlain,
+  // The caller retries a failed kCheckVersion at once, with the value from the reply. Such callers
+  // queue for a contended key of the home, so the reply may be delayed. The version in such a reply
+  // may be a ProvisionalVersion.
+  kRetriesFailedCheck,
+  // With at least one write and no operation in the home. A key that is not written takes no lock:
+  // it is read twice while the others are locked, and a change is kConflict.
+  kUnlocksReads,
+  // The retry of a write after a conflict. In one bucket it waits briefly for a lock that it meets.
+  // Across buckets the home runs such requests with common keys one after another, and needs none
+  // of the keys; a node of 0.1.3 then replies ErrorCode::kInvalidOperation.
+  kFollowsConflict,
+  // Reads in one bucket, whose epoch the caller confirms or whose versions a later commit checks.
+  // The values are committed, but a replaced primary may return stale ones. A single kGet with
+  // kAcceptProvisional may get a ProvisionalVersion.
+  kUnconfirmed,
+  kMax = kUnconfirmed,
+};
 
 struct Request {
   static constexpr MessageType kType = MessageType::kRequest;
@@ -107,7 +104,10 @@ struct Request {
   BucketId bucket = 0;
   Epoch epoch = 0;
   std::string_view body;
-  PAIRKV_FIELDS(id, kind, bucket, epoch, body)
+  ExecuteMode mode = ExecuteMode::kPlain;
+  PAIRKV_FIELDS(id, kind)
+  PAIRKV_FIELDS_IF(IsForOneBucket(kind), bucket, epoch, mode)
+  PAIRKV_TRAILING_BYTES(body)
 };
 
 struct ResolveBody {
@@ -193,18 +193,18 @@ struct Reply {
   static constexpr MessageType kType = MessageType::kReply;
   uint64_t id = 0;
   ReplyCode code = ReplyCode::kOk;
-  ErrorCode error = ErrorCode::kNone;
-  uint32_t failed_index = 0;      // Unless the code is kOk.
-  uint32_t settled_distance = 0;  // Only with kOk. See settled_index.h.
+  ErrorCode error = ErrorCode::kNone;  // Unless the code is kOk.
+  uint32_t failed_index = 0;           // Unless the code is kOk.
+  uint32_t settled_distance = 0;       // Only with kOk. See settled_index.h.
   // For a one-bucket request without writes: a number that grows whenever one of its keys is
   // written, created or deleted. Multi-bucket reads compare it within an epoch.
   uint64_t read_stamp = 0;
   MapVersion map_version = 0;  // The node's; a client that is behind sends a MapRequest.
   uint64_t node_time_ms = 0;   // Monotonic within one run of the node.
   std::string_view body;
-  PAIRKV_FIELDS(id, code, error)
-  PAIRKV_FIELDS_IF(true, code == ReplyCode::kOk ? settled_distance : failed_index, read_stamp,
-                   map_version, node_time_ms, body)
+  PAIRKV_FIELDS(id, code, settled_distance, read_stamp, map_version, node_time_ms)
+  PAIRKV_FIELDS_IF(code != ReplyCode::kOk, error, failed_index)
+  PAIRKV_TRAILING_BYTES(body)
 };
 
 struct MapRequest {

@@ -17,14 +17,17 @@ enum class MessageType : uint8_t {
   kPreload = 6,
   kPreloadRelease = 7,
   kCompressedFrame = 8,
+  // legacy_messages.h
+  kLegacyRequest = 10,
+  kLegacyReply = 11,
   // client_messages.h
-  kRequest = 10,
-  kReply = 11,
   kMapRequest = 12,
   kMapReply = 13,
   kStatusRequest = 14,
   kStatusReply = 15,
   kStallReport = 16,
+  kRequest = 17,
+  kReply = 18,
   // replication/messages.h
   kBatch = 20,
   kBatchAck = 21,

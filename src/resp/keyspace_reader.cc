@@ -94,8 +94,7 @@ void KeyspaceReader::StartRound() {
     const size_t index = pending_count_++;
     bodies_.emplace_back();
     server_.client.QueryBucket(
-        query_.is_count ? RequestKind::kCountKeys : RequestKind::kListKeys,
-        static_cast<BucketId>(bucket),
+        RequestKind::kScanKeys, static_cast<BucketId>(bucket),
         query_.is_count ? "" : EncodeToString(ListKeysBody{.min_hash = index == 0 ? min_hash_ : 0}),
         [weak_reader = weak_from_this(), index](absl::StatusOr<std::string> body) {
           const auto self = weak_reader.lock();

@@ -12,13 +12,6 @@
 
 namespace pairkv {
 
-enum class AttemptMode : uint8_t {
-  kPlain,
-  kUnlocksReads,        // RequestKind::kExecuteValidated.
-  kRetriesFailedCheck,  // RequestKind::kExecuteOptimistic: uses the ReservationTable.
-  kFollowsConflict,     // RequestKind::kExecuteAfterConflict: uses the OverlapQueue.
-};
-
 // docs/architecture.md has the diagram.
 enum class AttemptState : uint8_t {
   kQueued,          // Waits for another attempt on its keys. It may collect votes meanwhile.
@@ -49,7 +42,7 @@ constexpr bool IsLegalTransition(AttemptState from, AttemptState to) {
 // `transaction`. Each VoteRound has its own AttemptId.
 class Attempt {
  public:
-  Attempt(Ticket ticket, BucketEpoch home, AttemptMode mode)
+  Attempt(Ticket ticket, BucketEpoch home, ExecuteMode mode)
       : ticket(ticket), home(home), mode(mode) {}
 
   AttemptState state() const { return state_; }
@@ -66,7 +59,7 @@ class Attempt {
 
   const Ticket ticket;
   const BucketEpoch home;
-  AttemptMode mode;
+  ExecuteMode mode;
 
   Caller caller;
   std::unique_ptr<SplitTransaction> transaction;

@@ -52,11 +52,6 @@ const PreparedWrite* BucketReader::ReadBucket(const Caller& caller, Bucket& buck
   return nullptr;
 }
 
-void BucketReader::ConfirmEpoch(const Caller& caller, const Request& request) {
-  const bool is_backup = backup_.FindBucket(request.bucket, request.epoch) != nullptr;
-  context_.Respond(caller, {is_backup ? ReplyCode::kOk : ReplyCode::kWrongRoute});
-}
-
 void BucketReader::ReadBuckets(const Caller& caller, std::string_view body) {
   Verdict verdict;
   Decoder decoder(body);

@@ -26,9 +26,8 @@ class BucketReader {
   // Answers `operations`, which have no write, unless it returns the owner of a lock in their way.
   const PreparedWrite* ReadBucket(const Caller& caller, Bucket& bucket, OperationSpan operations,
                                   Freshness freshness);
-  // These three answer RequestKind::kConfirmEpoch, kReadBuckets and kCountNodeKeys at once. A
-  // bucket that would have to wait is left to the caller.
-  void ConfirmEpoch(const Caller& caller, const Request& request);
+  // RequestKind::kReadBuckets and kCountNodeKeys are answered at once. A bucket that would have to
+  // wait is left to the caller.
   void ReadBuckets(const Caller& caller, std::string_view body);
   void CountNodeKeys(const Caller& caller, std::string_view body);
 

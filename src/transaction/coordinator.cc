@@ -24,13 +24,13 @@ std::vector<uint64_t> HashKeys(OperationSpan operations) {
 }  // namespace
 
 void Coordinator::StartAttempt(const Caller& caller, const Bucket& home, std::string_view body,
-                               std::span<const BucketId> buckets, AttemptMode mode) {
+                               std::span<const BucketId> buckets, ExecuteMode mode) {
   if (retained_bytes_ > kMaxRetainedBytes) {
     return context_.Respond(caller, {ReplyCode::kOverloaded});
   }
   auto transaction = std::make_unique<SplitTransaction>(home.id, body, buckets,
-                                                        mode == AttemptMode::kUnlocksReads);
-  const Ticket holder = mode == AttemptMode::kRetriesFailedCheck
+                                                        mode == ExecuteMode::kUnlocksReads);
+  const Ticket holder = mode == ExecuteMode::kRetriesFailedCheck
                             ? retries_.ClaimReservation(caller, home, *transaction)
                             : 0;
   const Ticket ticket = holder != 0 ? holder : ++last_sequence_;
@@ -50,7 +50,7 @@ void Coordinator::StartAttempt(const Caller& caller, const Bucket& home, std::st
   attempt->transaction = std::move(transaction);
   attempt->arrival_time = context_.GetTime();
   attempt->lock_wait = {home.state.position().index};
-  if (mode == AttemptMode::kFollowsConflict) {
+  if (mode == ExecuteMode::kFollowsConflict) {
     overlap_queue_.AddTicket(ticket, HashKeys(attempt->transaction->operations()));
   } else if (holder == 0) {
     retries_.TryEnqueue(*attempt, home);
@@ -278,7 +278,7 @@ void Coordinator::CommitAttempt(Attempt& attempt, Bucket& home, const Evaluation
 // send the caller to the end of the queue.
 bool Coordinator::RefuseOrRestart(Attempt& attempt, const Bucket& home, const Verdict& verdict,
                                   std::string_view body) {
-  if (attempt.mode != AttemptMode::kFollowsConflict || verdict.code != ReplyCode::kConflict ||
+  if (attempt.mode != ExecuteMode::kFollowsConflict || verdict.code != ReplyCode::kConflict ||
       attempt.restart_count++ >= context_.tuning.max_restart_count) {
     RefuseAttempt(attempt, verdict, body);
     return false;
@@ -305,7 +305,7 @@ void Coordinator::AbortAttempt(Attempt& attempt) {
 void Coordinator::StartRound(Attempt& attempt) {
   const TransactionTuning& tuning = context_.tuning;
   const bool accepts_partial_votes =
-      attempt.mode == AttemptMode::kRetriesFailedCheck &&
+      attempt.mode == ExecuteMode::kRetriesFailedCheck &&
       retries_.table().round_trip() >= tuning.min_partial_vote_round_trip &&
       attempts_.size() <= tuning.max_partial_vote_attempt_count;
   const AttemptId id{attempt.home.bucket, attempt.home.epoch,
@@ -365,10 +365,10 @@ void Coordinator::SuperviseAttempts(NodeId reset_peer) {
     if (attempt.state() == kQueued &&
         context_.GetTime() - attempt.arrival_time >= context_.tuning.max_wait) {
       context_.node.CountEvent("queue_timeouts");
-      if (attempt.mode == AttemptMode::kFollowsConflict) {
+      if (attempt.mode == ExecuteMode::kFollowsConflict) {
         RefuseAttempt(attempt, {ReplyCode::kOverloaded});
       } else {
-        attempt.mode = AttemptMode::kPlain;  // Its caller gets an ordinary failed check.
+        attempt.mode = ExecuteMode::kPlain;  // Its caller gets an ordinary failed check.
         retries_.RemoveAttempt(attempt);
       }
     }

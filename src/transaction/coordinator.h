@@ -26,7 +26,7 @@ class Coordinator {
 
   // `body` is a valid sequence of operations, and `buckets` has the bucket of each.
   void StartAttempt(const Caller& caller, const Bucket& home, std::string_view body,
-                    std::span<const BucketId> buckets, AttemptMode mode);
+                    std::span<const BucketId> buckets, ExecuteMode mode);
 
   // Returns the attempt whose VoteRound has `id`, or null.
   Attempt* FindAttempt(const AttemptId& id) const;

@@ -1,5 +1,5 @@
-// Answers RequestKind::kCountKeys and kListKeys, over several loop iterations if the bucket is
-// large or has many expired keys.
+// Answers RequestKind::kScanKeys, over several loop iterations if the bucket is large or has many
+// expired keys.
 #ifndef PAIRKV_TRANSACTION_KEY_SCANNER_H_
 #define PAIRKV_TRANSACTION_KEY_SCANNER_H_
 

@@ -9,22 +9,8 @@
 namespace pairkv {
 namespace {
 
-AttemptMode GetAttemptMode(RequestKind kind) {
-  switch (kind) {
-    case RequestKind::kExecuteOptimistic:
-      return AttemptMode::kRetriesFailedCheck;
-    case RequestKind::kExecuteValidated:
-    case RequestKind::kExecuteValidatedByKey:
-      return AttemptMode::kUnlocksReads;
-    case RequestKind::kExecuteAfterConflict:
-      return AttemptMode::kFollowsConflict;
-    default:
-      return AttemptMode::kPlain;
-  }
-}
-
-Freshness GetFreshness(RequestKind kind, OperationSpan operations) {
-  if (kind != RequestKind::kExecuteUnconfirmed) return Freshness::kConfirmed;
+Freshness GetFreshness(ExecuteMode mode, OperationSpan operations) {
+  if (mode != ExecuteMode::kUnconfirmed) return Freshness::kConfirmed;
   return operations.size() == 1 && operations[0].code == OpCode::kGet &&
                  (operations[0].flags & kAcceptProvisional) != 0
              ? Freshness::kProvisional
@@ -37,8 +23,6 @@ void RequestExecutor::ExecuteRequest(const Caller& caller, const Request& reques
   switch (request.kind) {
     case RequestKind::kFinish:
       return participant_.OnFinishRequest(caller, request);
-    case RequestKind::kConfirmEpoch:
-      return reader_.ConfirmEpoch(caller, request);
     case RequestKind::kReadBuckets:
       return reader_.ReadBuckets(caller, request.body);
     case RequestKind::kCountNodeKeys:
@@ -79,18 +63,12 @@ void RequestExecutor::AdmitCall(Call call) {
 void RequestExecutor::RunCall(const Call& call, Bucket& bucket) {
   switch (call.request.kind) {
     case RequestKind::kExecute:
-    case RequestKind::kExecuteAfterConflict:
-    case RequestKind::kExecuteOptimistic:
-    case RequestKind::kExecuteValidated:
-    case RequestKind::kExecuteValidatedByKey:
-    case RequestKind::kExecuteUnconfirmed:
       return RunOperations(call, bucket);
     case RequestKind::kPrepare:
       return participant_.OnPrepareRequest(call.caller, bucket, call.request.body);
     case RequestKind::kResolve:
       return ResolveRequest(call, bucket);
-    case RequestKind::kListKeys:
-    case RequestKind::kCountKeys:
+    case RequestKind::kScanKeys:
       return ScanKeys(call, bucket);
     case RequestKind::kVerify:
       return VerifyCopies(call.caller, bucket);
@@ -130,19 +108,19 @@ void RequestExecutor::RunOperations(const Call& call, Bucket& bucket) {
     buckets.push_back(ComputeBucket(operation.key, context_.node.map.bucket_count()));
   }
   const auto home_count = static_cast<size_t>(std::ranges::count(buckets, bucket.id));
-  const AttemptMode mode = GetAttemptMode(call.request.kind);
+  const ExecuteMode mode = call.request.mode;
   const bool has_writes = HasWrites(operations);
   const bool is_valid =
-      mode == AttemptMode::kUnlocksReads
+      mode == ExecuteMode::kUnlocksReads
           ? home_count == 0 && has_writes
-          : home_count > 0 || (mode == AttemptMode::kFollowsConflict && has_writes);
-  if (!is_valid) return context_.RefuseMalformed(call.caller);
-  if (home_count < buckets.size() || mode == AttemptMode::kRetriesFailedCheck) {
+          : home_count > 0 || (mode == ExecuteMode::kFollowsConflict && has_writes);
+  if (!is_valid || mode > ExecuteMode::kMax) return context_.RefuseMalformed(call.caller);
+  if (home_count < buckets.size() || mode == ExecuteMode::kRetriesFailedCheck) {
     return coordinator_.StartAttempt(call.caller, bucket, call.request.body, buckets, mode);
   }
   if (has_writes) return RunWrite(call, bucket, operations);
-  if (const PreparedWrite* owner = reader_.ReadBucket(
-          call.caller, bucket, operations, GetFreshness(call.request.kind, operations))) {
+  if (const PreparedWrite* owner =
+          reader_.ReadBucket(call.caller, bucket, operations, GetFreshness(mode, operations))) {
     WaitForOutcome(call, bucket, *owner);
   }
 }
@@ -151,7 +129,7 @@ void RequestExecutor::RunWrite(const Call& call, Bucket& bucket, OperationSpan o
   if (const auto conflict = context_.evaluator.FindLockConflict(bucket, operations)) {
     const ReplyCode code = lock_waiters_.TryWait(
         bucket, *conflict->owner, call.lock_wait,
-        {.ignores_pending = call.request.kind == RequestKind::kExecuteAfterConflict,
+        {.ignores_pending = call.request.mode == ExecuteMode::kFollowsConflict,
          .retained_bytes = call.request.body.size(),
          .caller = call.caller},
         SaveCall(call));
@@ -200,9 +178,7 @@ void RequestExecutor::ScanKeys(const Call& call, Bucket& bucket) {
       return WaitForOutcome(call, bucket, prepared);
     }
   }
-  if (call.request.kind == RequestKind::kCountKeys) {
-    return key_scanner_.StartScan(call.caller, bucket, std::nullopt);
-  }
+  if (call.request.body.empty()) return key_scanner_.StartScan(call.caller, bucket, std::nullopt);
   ListKeysBody page;
   if (!Decode(call.request.body, page)) return context_.RefuseMalformed(call.caller);
   key_scanner_.StartScan(call.caller, bucket, page.min_hash);

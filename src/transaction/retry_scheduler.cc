@@ -53,7 +53,7 @@ std::optional<std::string_view> FindWrittenValue(const SplitTransaction& transac
 }  // namespace
 
 bool IsRetried(const Attempt& attempt, const Verdict& verdict) {
-  return attempt.mode == AttemptMode::kRetriesFailedCheck &&
+  return attempt.mode == ExecuteMode::kRetriesFailedCheck &&
          verdict.code == ReplyCode::kCheckFailed &&
          IsKeyVersionCheck(attempt.transaction->operations()[verdict.failed_index]);
 }
@@ -95,7 +95,7 @@ Ticket RetryScheduler::ClaimReservation(const Caller& caller, const Bucket& home
 
 bool RetryScheduler::TryEnqueue(const Attempt& attempt, const Bucket& home,
                                 std::optional<uint32_t> failed_index) {
-  if (attempt.mode != AttemptMode::kRetriesFailedCheck) return false;
+  if (attempt.mode != ExecuteMode::kRetriesFailedCheck) return false;
   const SplitTransaction& transaction = *attempt.transaction;
   const auto [begin, end] = GetLeadingChecks(transaction);
   for (uint32_t part_index = 0; part_index < transaction.home_part().size(); ++part_index) {

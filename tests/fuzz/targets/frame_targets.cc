@@ -7,6 +7,7 @@
 
 #include "common/check.h"
 #include "protocol/channel.h"
+#include "protocol/legacy_messages.h"
 #include "protocol/packed_delta.h"
 #include "tests/fuzz/targets/fuzz_target.h"
 #include "tests/fuzz/targets/target_cluster.h"
@@ -211,15 +212,16 @@ Inputs GeneratePeerSeeds() {
 }
 
 Inputs GenerateClientSeeds() {
-  Inputs seeds = RecordSeeds("node0", MessageType::kRequest, MessageType::kStallReport);
+  Inputs seeds = RecordSeeds("node0", MessageType::kMapRequest, MessageType::kRequest);
   seeds.push_back(JoinParts({MakePart(StatusRequest{}), MakePart(MapRequest{1000, true})}));
   for (BucketId bucket = 0; bucket < TargetCluster::kBucketCount; ++bucket) {
-    const auto make_request = [bucket](RequestKind kind, const std::string& body) {
-      return MakePart(Request{1, kind, bucket, 1, body});
+    const auto make_request = [bucket](RequestKind kind, const std::string& body,
+                                       ExecuteMode mode = ExecuteMode::kPlain) {
+      return MakePart(Request{1, kind, bucket, 1, body, mode});
     };
     Inputs parts = {make_request(RequestKind::kResolve, EncodeToString(ResolveBody{1, 1, 1})),
-                    make_request(RequestKind::kListKeys, EncodeToString(ListKeysBody{})),
-                    make_request(RequestKind::kCountKeys, ""),
+                    make_request(RequestKind::kScanKeys, EncodeToString(ListKeysBody{})),
+                    MakePart(ConvertToLegacy({1, RequestKind::kScanKeys, bucket, 1})),
                     make_request(RequestKind::kVerify, ""), MakePart(StallReport{bucket})};
     for (const std::vector<Operation>& operations : ListSampleTransactions()) {
       parts.push_back(make_request(RequestKind::kExecute, EncodeRequestBody(operations)));
@@ -239,11 +241,12 @@ Inputs GenerateClientSeeds() {
     parts.clear();
     for (const int64_t version : {1, 2, 2, 3}) {
       parts.push_back(
-          make_request(RequestKind::kExecuteOptimistic,
+          make_request(RequestKind::kExecute,
                        EncodeRequestBody({{OpCode::kCheckVersion, 0, "a", "", "", version},
                                           {OpCode::kIncrement, 0, "a", "", "", 1},
                                           {OpCode::kDelete, 0, "b"},
-                                          {OpCode::kGet, 0, "c"}})));
+                                          {OpCode::kGet, 0, "c"}}),
+                       ExecuteMode::kRetriesFailedCheck));
     }
     seeds.push_back(JoinParts(parts));
   }
@@ -266,7 +269,7 @@ std::vector<FuzzTarget> ListFrameTargets() {
       {"control_channel", RunControllerChannel<ChannelKind::kControl>, kRecordControlSeeds},
       {"admin_channel", RunControllerChannel<ChannelKind::kClient>, kRecordControlSeeds},
       {"control_agent", RunControlAgent, [] { return RecordSeeds("node", kControl, kControl); }},
-      {"client_library", RunClientLibrary, [] { return RecordSeeds("client", kReply, kMapReply); }},
+      {"client_library", RunClientLibrary, [] { return RecordSeeds("client", kMapReply, kReply); }},
   };
 }
 

@@ -38,9 +38,9 @@ std::string EscapePayload(std::string_view payload) {
 
 std::string FormatPayload(const SimFrame& frame) {
   if (Request request; frame.type == Request::kType && Decode(frame.payload, request)) {
-    return fmt::format("request id={} kind={} bucket={} epoch={} {}", request.id,
-                       static_cast<int>(request.kind), request.bucket, request.epoch,
-                       EscapePayload(request.body));
+    return fmt::format("request id={} kind={} mode={} bucket={} epoch={} {}", request.id,
+                       static_cast<int>(request.kind), static_cast<int>(request.mode),
+                       request.bucket, request.epoch, EscapePayload(request.body));
   }
   if (Reply reply; frame.type == Reply::kType && Decode(frame.payload, reply)) {
     return fmt::format("reply id={} code={} map={} {}", reply.id, static_cast<int>(reply.code),

@@ -96,7 +96,7 @@ TEST_F(KeyCountScenario, ManyExpiredKeysAreDeletedOverSeveralIterations) {
   std::optional<uint64_t> key_count;
   SimProgram& counter = scenario_.GetClient(kCounter);
   counter.process->PostEvent([&] {
-    counter.client->QueryBucket(RequestKind::kCountKeys, GetBucket(1), "", [&](const auto& body) {
+    counter.client->QueryBucket(RequestKind::kScanKeys, GetBucket(1), "", [&](const auto& body) {
       EXPECT_TRUE(body.ok() && Decode(*body, key_count.emplace()));
     });
   });

@@ -45,13 +45,14 @@ class Trade {
 
   void Start() { result_ = &scenario.StartCall(0, MakeTrade(keys), {.timeout = seconds(20)}); }
   // Applies `action` to every request of `kind` for the buckets of the keys at `indexes`.
-  void InterceptRequests(RequestKind kind, const std::vector<size_t>& indexes, FrameAction action) {
+  void InterceptRequests(RequestKind kind, const std::vector<size_t>& indexes, FrameAction action,
+                         ExecuteMode mode = ExecuteMode::kPlain) {
     std::set<BucketId> buckets;
     for (const size_t index : indexes) buckets.insert(scenario.GetRoute(keys[index]).bucket);
     rules_.emplace_back(action, [=](const SimFrame& frame) {
       Request request;
       return frame.type == Request::kType && Decode(frame.payload, request) &&
-             request.kind == kind && buckets.contains(request.bucket);
+             request.kind == kind && request.mode == mode && buckets.contains(request.bucket);
     });
   }
   void InterceptDecisions(const SimProgram& receiver, DecisionCode code, FrameAction action) {
@@ -210,7 +211,8 @@ void RunReadFromReplacedPrimary() {
   trade.InterceptDecisions(old_primary, DecisionCode::kAllPrepared, FrameAction::kDrop);
   trade.CommitWithoutNotifying({1});
   trade.scenario.network().BlockPath(old_primary.host, home.host);
-  trade.InterceptRequests(RequestKind::kExecuteUnconfirmed, {1}, FrameAction::kHold);
+  trade.InterceptRequests(RequestKind::kExecute, {1}, FrameAction::kHold,
+                          ExecuteMode::kUnconfirmed);
   const auto& read =
       trade.scenario.StartCall(kReader, {MakeGet(trade.keys[1])}, {.timeout = seconds(20)});
   trade.cluster.RunFor(milliseconds(2));

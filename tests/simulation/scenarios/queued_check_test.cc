@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "client/optimistic_update.h"
+#include "protocol/channel.h"
 #include "protocol/keys.h"
 #include "protocol/provisional_version.h"
 #include "snapshot/restore_messages.h"
@@ -55,6 +56,19 @@ TEST(QueuedCheckScenario, TradeWaitsForAPendingWriterWhoseValueCannotBeTold) {
   EXPECT_EQ(scenario.Read(keys[2]), "");
 }
 
+struct ReplyRecorder final : Channel::Handler {
+  bool OnMessage(Channel& /*channel*/, MessageType /*type*/, std::string_view payload) override {
+    Reply reply;
+    if (Decode(payload, reply)) code = reply.code;
+    return code.has_value();
+  }
+  void OnClose(Channel& /*channel*/, const absl::Status& reason) override {
+    ADD_FAILURE() << reason;
+  }
+
+  std::optional<ReplyCode> code;
+};
+
 // The client library sends no such request. The last check passes only against the stored version.
 TEST(QueuedCheckScenario, CheckOfATokenThatTheRequestHasWrittenIsNotQueued) {
   Scenario scenario(/*bucket_count=*/1);
@@ -62,8 +76,16 @@ TEST(QueuedCheckScenario, CheckOfATokenThatTheRequestHasWrittenIsNotQueued) {
   const std::vector<OperationView> operations = {{.code = OpCode::kSet, .key = token_key},
                                                  {.code = OpCode::kCheckVersion, .key = "key"},
                                                  {.code = OpCode::kCheckVersion, .key = token_key}};
-  EXPECT_FALSE(
-      SendRequest(scenario, RequestKind::kExecuteOptimistic, 0, EncodeToString(operations)).ok());
+  SimCluster& cluster = scenario.cluster();
+  ReplyRecorder recorder;
+  Channel channel(cluster.driver(),
+                  cluster.GetMap().nodes()[scenario.GetRoute("key").primary.node].address, Hello{},
+                  recorder);
+  channel.Send(Request{.epoch = scenario.GetRoute("key").epoch,
+                       .body = EncodeToString(operations),
+                       .mode = ExecuteMode::kRetriesFailedCheck});
+  cluster.RunUntil([&] { return recorder.code.has_value(); }, kFailoverTimeout);
+  EXPECT_TRUE(recorder.code && IsDefiniteFailure(*recorder.code));
   scenario.Write("key", "value");
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "protocol/batched_read.h"
 #include "protocol/keys.h"
 #include "protocol/packed_delta.h"
 
@@ -17,8 +18,9 @@ std::string FormatAddress(NodeId node) { return fmt::format("node{}:1", node); }
 
 std::vector<OperationView> ReceivedRequest::DecodeOperations(bool may_be_unconfirmed) const {
   std::vector<OperationView> operations;
-  if (!may_be_unconfirmed || kind != RequestKind::kExecuteUnconfirmed) {
-    EXPECT_EQ(kind, RequestKind::kExecute);
+  EXPECT_EQ(kind, RequestKind::kExecute);
+  if (!may_be_unconfirmed || mode != ExecuteMode::kUnconfirmed) {
+    EXPECT_EQ(mode, ExecuteMode::kPlain);
   }
   EXPECT_TRUE(Decode(body, operations));
   return operations;
@@ -60,13 +62,15 @@ void FakeNode::CloseChannels() {
 bool FakeNode::OnMessage(Channel& channel, MessageType type, std::string_view payload) {
   const uint64_t channel_id = FindChannelId(channel);
   if (Request request; type == Request::kType && Decode(payload, request)) {
-    if (request.kind == RequestKind::kConfirmEpoch) {
+    BatchedReadItem item;
+    const bool is_confirmation = Decode(request.body, item) && item.operations.empty();
+    if (request.kind == RequestKind::kReadBuckets && (request.body.empty() || is_confirmation)) {
       ping_count_ += request.id == 0 ? 1 : 0;
       channel.Send(Reply{.id = request.id, .node_time_ms = GetNodeTimeMs()});
       return true;
     }
     requests_.push_back({id_, channel_id, channel.remote().generation, request.id, request.kind,
-                         request.bucket, request.epoch, std::string(request.body)});
+                         request.bucket, request.epoch, std::string(request.body), request.mode});
     return true;
   }
   if (type == MessageType::kUnreachableReport) {

@@ -29,6 +29,7 @@ struct ReceivedRequest {
   BucketId bucket = 0;
   Epoch epoch = 0;
   std::string body;
+  ExecuteMode mode = ExecuteMode::kPlain;
 
   // `may_be_unconfirmed` is for a client with enough load for parallel confirmation.
   std::vector<OperationView> DecodeOperations(bool may_be_unconfirmed = false) const;

@@ -60,7 +60,7 @@ TEST_F(LimitsTest, CommitWithAVersionCheckNeverWaitsInTheClient) {
   }
   CollectRequests();
   start_commit();
-  EXPECT_EQ(AwaitRequest(/*timeout=*/2ms).kind, RequestKind::kExecuteOptimistic);
+  EXPECT_EQ(AwaitRequest(/*timeout=*/2ms).mode, ExecuteMode::kRetriesFailedCheck);
 }
 
 TEST_F(LimitsTest, StalledNodeCannotFillCallTable) {

@@ -155,11 +155,11 @@ TEST_F(RoutingTest, SharedMapRedrivesEveryClient) {
 TEST_F(RoutingTest, QueriesBucket) {
   absl::StatusOr<std::string> body;
   const auto store_body = [&](absl::StatusOr<std::string> result) { body = std::move(result); };
-  GetClient().QueryBucket(RequestKind::kCountKeys, 3, "", store_body);
+  GetClient().QueryBucket(RequestKind::kScanKeys, 3, "", store_body);
   SendReply(AwaitRequest(), {.body = "count"});
   simulation_.RunFor(5ms);
   EXPECT_EQ(body.value(), "count");
-  GetClient().QueryBucket(RequestKind::kCountKeys, kBucketCount, "", store_body);
+  GetClient().QueryBucket(RequestKind::kScanKeys, kBucketCount, "", store_body);
   simulation_.RunFor(5ms);
   EXPECT_TRUE(absl::IsInvalidArgument(body.status()));
 }

@@ -84,7 +84,7 @@ TEST_F(WriteCallTest, RetryInOneBucketWaitsForTheLock) {
     const ReceivedRequest first = AwaitRequest();
     const auto last_index = static_cast<uint32_t>(first.DecodeOperations().size() - 1);
     SendReply(first, {.code = ReplyCode::kConflict, .failed_index = last_index});
-    EXPECT_EQ(AwaitRequest().kind, RequestKind::kExecuteAfterConflict);
+    EXPECT_EQ(AwaitRequest().mode, ExecuteMode::kFollowsConflict);
   }
 }
 
@@ -249,7 +249,7 @@ TEST_F(WriteCallTest, ReservedRetryDoesNotProbeASilentParticipant) {
             {.code = ReplyCode::kCheckFailed, .body = EncodeToString(ResultView{.version = 2})});
   ASSERT_EQ(AwaitResult(first).outcome, Outcome::kCheckFailed);
   execute_trade(2);
-  EXPECT_EQ(AwaitRequest().kind, RequestKind::kExecuteOptimistic);
+  EXPECT_EQ(AwaitRequest().mode, ExecuteMode::kRetriesFailedCheck);
   execute_trade(3);
   EXPECT_EQ(AwaitRequest().bucket, 2);
 }

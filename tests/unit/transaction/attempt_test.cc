@@ -10,7 +10,7 @@ namespace {
 using enum AttemptState;
 
 TEST(AttemptDeathTest, IllegalTransitionAborts) {
-  Attempt attempt(1, {7, 3}, AttemptMode::kRetriesFailedCheck);
+  Attempt attempt(1, {7, 3}, ExecuteMode::kRetriesFailedCheck);
   attempt.SetState(kAwaitingRetry);
   EXPECT_DEATH(attempt.SetState(kVoting), "transition from=1 to=2 in bucket=7 epoch=3");
   attempt.SetState(kQueued);
