@@ -7,10 +7,12 @@
 #include <mimalloc.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <memory>
 #include <new>
+#include <optional>
 
 #include "cluster/process.h"
 #include "common/block_cache.h"
@@ -20,6 +22,10 @@
 namespace {
 
 constexpr size_t kSegmentBytes = size_t{32} << 20U;  // Of mimalloc.
+// From this size on, a block gets segments of its own.
+constexpr size_t kMinHugeBlockBytes = kSegmentBytes / 2;
+// Covers the buffers that one received image allocates in a loop iteration.
+constexpr size_t kPrefaultedPageCount = 6;
 
 constinit thread_local pairkv::BlockCache block_cache;
 constinit thread_local pairkv::HugePagePrefaulter* prefaulter = nullptr;
@@ -29,16 +35,17 @@ struct BlockCacheCloser {
   ~BlockCacheCloser() { block_cache.Close(); }
 };
 
-void* FinishAllocation(void* block, size_t byte_count) {
+void* FinishAllocation(void* block, size_t byte_count, size_t page_count = kPrefaultedPageCount) {
   if (block == nullptr) throw std::bad_alloc();
-  if (prefaulter != nullptr) prefaulter->OnAllocation(block, byte_count);
+  if (prefaulter != nullptr) prefaulter->OnAllocation(block, byte_count, page_count);
   return block;
 }
 
 char* AllocateShortLivedBytes(size_t byte_count) {
-  void* block = mi_heap_malloc(short_lived_heap, byte_count);
-  return block != nullptr ? static_cast<char*>(FinishAllocation(block, byte_count))
-                          : new char[byte_count];
+  void* block =
+      short_lived_heap != nullptr ? mi_heap_malloc(short_lived_heap, byte_count) : nullptr;
+  if (block == nullptr) block = mi_malloc(byte_count);
+  return static_cast<char*>(FinishAllocation(block, byte_count, /*page_count=*/1));
 }
 
 // Returns true if a mapping counts against a limit even while it is untouched.
@@ -52,22 +59,33 @@ bool IsAddressSpaceLimited() {
   return std::ifstream("/proc/sys/vm/overcommit_memory").get() == kStrictOvercommitMode;
 }
 
-// mimalloc returns free memory only from an arena that is declared as uncommitted small pages.
-void CreateShortLivedHeap() {
-  // Only address space. Beyond it, short-lived bytes go to the default heap.
-  constexpr size_t kArenaBytes = size_t{4} << 30U;
-  size_t mapping_bytes = kArenaBytes + kSegmentBytes;
+// Gives mimalloc `arena_bytes` of address space. It returns free memory only from an arena that is
+// declared as uncommitted small pages, and the default heap uses only one that is not exclusive.
+std::optional<mi_arena_id_t> CreateArena(size_t arena_bytes, bool is_short_lived) {
+  size_t mapping_bytes = arena_bytes + kSegmentBytes;
   void* start = mmap(nullptr, mapping_bytes, PROT_READ | PROT_WRITE,
                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (start == MAP_FAILED) return;
+  if (start == MAP_FAILED) return std::nullopt;
   madvise(start, mapping_bytes, MADV_HUGEPAGE);
-  std::align(kSegmentBytes, kArenaBytes, start, mapping_bytes);
+  std::align(kSegmentBytes, arena_bytes, start, mapping_bytes);
   mi_arena_id_t arena = 0;
-  if (mi_manage_os_memory_ex(start, kArenaBytes, /*is_committed=*/false, /*is_large=*/false,
-                             /*is_zero=*/true, /*numa_node=*/-1, /*exclusive=*/true, &arena)) {
-    short_lived_heap = mi_heap_new_in_arena(arena);
+  return mi_manage_os_memory_ex(start, arena_bytes, /*is_committed=*/!is_short_lived,
+                                /*is_large=*/!is_short_lived, /*is_zero=*/true, /*numa_node=*/-1,
+                                /*exclusive=*/is_short_lived, &arena)
+             ? std::optional(arena)
+             : std::nullopt;
+}
+
+void CreateArenas() {
+  // Segments follow each other in an arena, so the prefaulter reaches the next one before its use.
+  CreateArena(static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE)),
+              /*is_short_lived=*/false);
+  // Beyond this, short-lived bytes go to the default heap.
+  constexpr size_t kShortLivedArenaBytes = size_t{4} << 30U;
+  if (const auto arena = CreateArena(kShortLivedArenaBytes, /*is_short_lived=*/true)) {
+    short_lived_heap = mi_heap_new_in_arena(*arena);
+    pairkv::allocate_short_lived_bytes = AllocateShortLivedBytes;
   }
-  if (short_lived_heap != nullptr) pairkv::allocate_short_lived_bytes = AllocateShortLivedBytes;
 }
 
 // The first segment was mapped before any option could be set, so mimalloc commits and returns it
@@ -90,7 +108,7 @@ void ExhaustFirstSegment() {
 void pairkv::EnableHugePages() {
   mi_option_enable(mi_option_large_os_pages);
   ExhaustFirstSegment();
-  if (!IsAddressSpaceLimited()) CreateShortLivedHeap();
+  if (!IsAddressSpaceLimited()) CreateArenas();
   // Never destroyed, because the thread allocates until the process exits.
   prefaulter = new HugePagePrefaulter();
 }
@@ -112,10 +130,16 @@ size_t pairkv::MeasureProcessMemory(size_t min_resident_bytes) {
 }
 
 void* operator new(size_t byte_count) {
+  if (byte_count >= kMinHugeBlockBytes) [[unlikely]] {
+    return AllocateShortLivedBytes(byte_count);
+  }
   return FinishAllocation(block_cache.Allocate(byte_count), byte_count);
 }
 
 void* operator new[](size_t byte_count) {
+  if (byte_count >= kMinHugeBlockBytes) [[unlikely]] {
+    return AllocateShortLivedBytes(byte_count);
+  }
   return FinishAllocation(mi_malloc(byte_count), byte_count);
 }
 
