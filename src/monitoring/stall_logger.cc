@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <csignal>
@@ -30,9 +31,11 @@ void RecordStack(int /*signal_number*/) {
   errno = saved_errno;
 }
 
-std::string FormatStack() {
+// Stops at the first of `outer_frames`.
+std::string FormatStack(const std::vector<void*>& outer_frames) {
   std::string text;
   for (int index = kHandlerFrameCount; index < stack_frame_count; ++index) {
+    if (std::ranges::count(outer_frames, stack_frames.at(index)) > 0) break;
     std::array<char, 80> name{};
     if (!text.empty()) text += " < ";
     text += absl::Symbolize(stack_frames.at(index), name.data(), name.size()) ? name.data() : "?";
@@ -52,6 +55,7 @@ StallLogger::StallLogger(Runtime& runtime, Duration threshold)
   if (threshold == Duration::zero()) return;
   // The first call loads the unwinder, which a signal handler must not do.
   RecordStack(kStallSignal);
+  outer_frames_.assign(stack_frames.begin(), stack_frames.begin() + stack_frame_count);
   struct sigaction action {};
   action.sa_handler = RecordStack;
   action.sa_flags = SA_RESTART;
@@ -104,7 +108,7 @@ void StallLogger::LogStall(Duration delay) const {
       GetElapsedMilliseconds(start_usage_.ru_stime, usage.ru_stime),
       usage.ru_minflt + usage.ru_majflt - start_usage_.ru_minflt - start_usage_.ru_majflt,
       usage.ru_nvcsw - start_usage_.ru_nvcsw, usage.ru_nivcsw - start_usage_.ru_nivcsw,
-      FormatStack());
+      FormatStack(outer_frames_));
 }
 
 }  // namespace pairkv

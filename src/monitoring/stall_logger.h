@@ -6,6 +6,7 @@
 
 #include <ctime>
 #include <optional>
+#include <vector>
 
 #include "runtime/runtime.h"
 
@@ -30,6 +31,7 @@ class StallLogger {
   Runtime& runtime_;
   const Duration threshold_;
   std::optional<timer_t> signal_timer_;
+  std::vector<void*> outer_frames_;  // The stack of the constructor.
   Time period_end_time_{};
   rusage start_usage_{};  // Of the thread, at the start of the period.
   Time last_log_time_{};
