@@ -101,8 +101,7 @@ void CopySender::ApplyActiveRoute(Bucket& bucket, const Route& route) {
     copies_[bucket.id] = {.purpose = Purpose::kBaseImage,
                           .route = route,
                           .target = route.backup,
-                          .priority = CopyPriority::kBaseImage,
-                          .creation_time = context_.runtime.GetTime()};
+                          .priority = CopyPriority::kBaseImage};
     image_timer_.Start(context_.tuning.replication.image_delay);
   }
   TrimSuffix(bucket, route);
@@ -197,19 +196,9 @@ void CopySender::EnqueueCopy(Copy& copy) {
   transport_.Enqueue(copy.target.node, copy.GetTicket());
 }
 
-// While the base is up, it will probably take the bucket back, and no disk loss can lose data.
 void CopySender::StartDelayedImages() {
-  const ReplicationTuning& tuning = context_.tuning.replication;
   for (auto& [bucket, copy] : copies_) {
-    if (copy.phase != Phase::kDelayed) continue;
-    const Duration delay = context_.map.IsUp(copy.route.base.member)
-                               ? tuning.image_delay_with_live_base
-                               : tuning.image_delay;
-    if (context_.runtime.GetTime() - copy.creation_time >= delay) {
-      EnqueueCopy(copy);
-    } else {
-      image_timer_.Start(tuning.image_delay / 4);
-    }
+    if (copy.phase == Phase::kDelayed) EnqueueCopy(copy);
   }
 }
 

@@ -53,7 +53,6 @@ class CopySender final : private CopyTransport::Delegate {
     std::optional<CopyPosition> start;  // Of the entries to send; nullopt for an image.
     std::optional<StablePoint> base;    // Set if the target may be, or has become, log-only.
     LogPosition marker_position = 0;
-    Time creation_time{};
     Phase phase = Phase::kDelayed;
     uint64_t id = 0;  // New for each send; orders the queue.
 

@@ -7,13 +7,16 @@
 namespace pairkv {
 namespace {
 
-constexpr size_t kChunkBytes = size_t{64} << 10U;
+constexpr size_t kChunkBytes = size_t{32} << 10U;
 // Encoding stops for one loop iteration after this much, so that requests are served in between.
 constexpr size_t kMaxBytesPerIteration = size_t{256} << 10U;
-// Keeps the link busy while round trips vary between 3 and 20 ms.
-constexpr size_t kMinNetworkWindowBytes = size_t{1} << 20U;
-// One target cannot take this part of the network window, so that neither a slow target nor the
-// slow start of a new connection stops the other copies.
+// One chunk is on the link while the other's acknowledgement returns. Also the size of a move's
+// burst.
+constexpr size_t kMinNetworkWindowBytes = 4 * kChunkBytes;
+// While requests wait for a copy. Keeps the link busy while round trips vary between 3 and 20 ms.
+constexpr size_t kMinUrgentWindowBytes = size_t{1} << 20U;
+// One target cannot take this part of that window, so that neither a slow target nor the slow start
+// of a new connection stops the other copies. Nor can all background copies together.
 constexpr size_t kReservedWindowBytes = size_t{640} << 10U;
 constexpr size_t kMinCopyWindowBytes = size_t{1} << 20U;
 // This many copies overlap, however large they are.
@@ -38,8 +41,8 @@ void CopyTransport::Load::Add(const Target& target) {
 CopyTransport::CopyTransport(NodeContext& context, Delegate& delegate)
     : context_(context),
       delegate_(delegate),
-      network_window_(kMinNetworkWindowBytes, context.tuning.replication.copy_queue_delay),
-      copy_window_(kMinCopyWindowBytes, 2 * context.tuning.replication.copy_queue_delay),
+      network_window_(kMinNetworkWindowBytes, context.tuning.replication.min_poll_interval),
+      copy_window_(kMinCopyWindowBytes, context.tuning.replication.copy_queue_delay),
       send_timer_(context.runtime, [this] { SendWithinWindows(); }) {}
 
 void CopyTransport::Enqueue(NodeId target, const CopyTicket& ticket) {
@@ -101,13 +104,14 @@ void CopyTransport::SendWithinWindows() {
   while (sent_bytes < kMaxBytesPerIteration) {
     Target* target = ChooseTarget();
     if (target == nullptr) break;
-    const bool is_paced = IsPaced(*target);
+    const CopyPriority pace = ChoosePace(*target);
     const size_t byte_count = SendNextPart(*target);
     sent_bytes += byte_count;
-    if (is_paced) {
+    if (pace == CopyPriority::kMove) {
       burst_budget_bytes_ -= static_cast<int64_t>(byte_count);
-      last_paced_send_time_ = context_.runtime.GetTime();
+      last_move_send_time_ = context_.runtime.GetTime();
     }
+    if (pace >= CopyPriority::kBaseImage && sent_bytes >= kChunkBytes) break;
   }
   ScheduleNextAttempt(sent_bytes > 0);
 }
@@ -123,24 +127,14 @@ void CopyTransport::RenewBurstBudget() {
   const Time now = context_.runtime.GetTime();
   if (!next_burst_time_) {
     if (MeasureLoad().is_awaiting_target) return;
+    const ReplicationTuning& tuning = context_.tuning.replication;
+    const auto pause = tuning.move_pause_factor * (now - last_move_send_time_);
     next_burst_time_ =
-        now + std::min(std::chrono::duration_cast<Duration>(ChoosePace().pause_factor *
-                                                            (now - last_paced_send_time_)),
-                       context_.tuning.replication.max_burst_pause);
+        now + std::min(std::chrono::duration_cast<Duration>(pause), tuning.retry_interval);
   }
   if (now < *next_burst_time_) return;
   next_burst_time_.reset();
-  burst_budget_bytes_ = ChoosePace().burst_bytes;
-}
-
-const CopyPace& CopyTransport::ChoosePace() const {
-  const bool has_base_image = std::any_of(targets_.begin(), targets_.end(), [](const auto& entry) {
-    const Target& target = entry.second;
-    return (target.stream && target.stream->ticket.priority == CopyPriority::kBaseImage) ||
-           (!target.queue.empty() && target.queue.begin()->priority == CopyPriority::kBaseImage);
-  });
-  const ReplicationTuning& tuning = context_.tuning.replication;
-  return has_base_image ? tuning.base_image_pace : tuning.move_pace;
+  burst_budget_bytes_ = kMinNetworkWindowBytes;
 }
 
 CopyTransport::Target* CopyTransport::ChooseTarget() {
@@ -151,11 +145,13 @@ CopyTransport::Target* CopyTransport::ChooseTarget() {
     if (!target.has_work() || target.channel == nullptr) continue;
     if (!target.stream && target.queue.begin()->priority == CopyPriority::kShortSuffix)
       return &target;
-    const bool is_paced = IsPaced(target);
-    if ((is_paced && burst_budget_bytes_ <= 0) || !FitsWindows(total_load, target)) continue;
+    const CopyPriority pace = ChoosePace(target);
+    if ((pace == CopyPriority::kMove && burst_budget_bytes_ <= 0) ||
+        !FitsWindows(total_load, target))
+      continue;
     // Finishing an image comes before starting another, which minimizes the mean wait.
     const std::tuple rank(
-        is_paced, !target.stream,
+        pace >= CopyPriority::kBaseImage, !target.stream,
         target.stream ? CopyTicket{.id = target.stream->ticket.id} : *target.queue.begin());
     if (best_target == nullptr || rank < best_rank) {
       best_target = &target;
@@ -185,23 +181,30 @@ bool CopyTransport::IsStalled(const Target& target) const {
          context_.tuning.replication.stalled_target_delay;
 }
 
-// A background copy is not paced while a fenced bucket waits behind it for the same channel. Nor is
-// the rest of a large image, so that it ends before the controller's timeout.
-bool CopyTransport::IsPaced(const Target& target) const {
-  if (!target.queue.empty() && target.queue.begin()->priority < CopyPriority::kBaseImage)
-    return false;
-  return !target.stream || (target.stream->ticket.priority >= CopyPriority::kBaseImage &&
-                            context_.runtime.GetTime() - target.stream->start_time <
-                                context_.tuning.planner.copy_timeout / 2);
+// An image inherits the priority of the copies that wait behind it for the same channel. The rest
+// of a large image is urgent, so that it ends before the controller's timeout.
+CopyPriority CopyTransport::ChoosePace(const Target& target) const {
+  const CopyPriority queued_priority =
+      target.queue.empty() ? CopyPriority::kMove : target.queue.begin()->priority;
+  if (!target.stream) return queued_priority;
+  const bool is_overdue = context_.runtime.GetTime() - target.stream->start_time >=
+                          context_.tuning.planner.copy_timeout / 2;
+  return std::min(queued_priority,
+                  is_overdue ? CopyPriority::kNewEpoch : target.stream->ticket.priority);
 }
 
 bool CopyTransport::FitsWindows(const Load& total_load, const Target& target) {
   const Time now = context_.runtime.GetTime();
   Load load = total_load;
   if (!load.includes_stalled_targets && IsStalled(target)) load.Add(target);
-  const size_t network_limit = network_window_.GetLimit(now);
-  if (load.unacknowledged_bytes >= network_limit ||
-      target.unacknowledged.byte_count() >= network_limit - kReservedWindowBytes) {
+  const size_t measured_limit = network_window_.GetLimit(now);
+  const size_t urgent_limit = std::max(measured_limit, kMinUrgentWindowBytes);
+  // The next chunk must also fit, apart from its header.
+  const size_t background_limit =
+      std::min(measured_limit, kMinUrgentWindowBytes - kReservedWindowBytes) - kChunkBytes / 2;
+  if (load.unacknowledged_bytes >=
+          (ChoosePace(target) < CopyPriority::kBaseImage ? urgent_limit : background_limit) ||
+      target.unacknowledged.byte_count() >= urgent_limit - kReservedWindowBytes) {
     return false;
   }
   return target.stream || load.copy_count < kMinCopyCount ||

@@ -30,7 +30,8 @@ struct CopyTicket {
 
 // Two windows apply over all targets: one to the bytes that their hosts have not acknowledged,
 // which queue in the network, and one to the copies that they have not answered, which also queue
-// for their loops and disks. Background copies only use a fraction of the time.
+// for their loops and disks. Copies that no request waits for use a part of the first window, and
+// moves only a fraction of the time.
 class CopyTransport final : private Channel::Handler {
  public:
   struct Content {
@@ -100,10 +101,10 @@ class CopyTransport final : private Channel::Handler {
   Target* ChooseTarget();
   Load MeasureLoad() const;
   bool IsStalled(const Target& target) const;
-  bool IsPaced(const Target& target) const;
+  // Returns the priority whose pace applies to `target`, which has work.
+  CopyPriority ChoosePace(const Target& target) const;
   bool FitsWindows(const Load& total_load, const Target& target);
   void RenewBurstBudget();
-  const CopyPace& ChoosePace() const;
   // Sends a chunk of an image, the end of a copy, or both. Returns the number of bytes.
   size_t SendNextPart(Target& target);
   void CloseChannel(NodeId node, bool is_failure);
@@ -116,7 +117,7 @@ class CopyTransport final : private Channel::Handler {
   DelayWindow network_window_;
   DelayWindow copy_window_;
   int64_t burst_budget_bytes_ = 0;  // What is left of the current burst.
-  Time last_paced_send_time_{};
+  Time last_move_send_time_{};
   std::optional<Time> next_burst_time_ = Time::min();  // Unknown until the last burst is complete.
   Timer send_timer_;
 };

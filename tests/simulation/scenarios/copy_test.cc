@@ -153,6 +153,40 @@ TEST_F(CopyScenario, MovePausesBetweenBursts) {
   ExpectValuesAndConvergence();
 }
 
+// The parameter is the rate of each host's link, in bytes per second.
+class LimitedLinkScenario : public CopyScenario, public testing::WithParamInterface<size_t> {};
+
+TEST_P(LimitedLinkScenario, ImageFillsTheLinkWithAShortQueue) {
+  constexpr size_t kLargeValueCount = 4 * kValueCount;
+  const auto get_send_duration = [](size_t byte_count) {
+    return Duration(byte_count * std::micro::den / GetParam());
+  };
+  const auto measure_write = [&] {
+    const Time start_time = scenario_.now();
+    scenario_.Write("{large}small", "value");
+    return scenario_.now() - start_time;
+  };
+  for (size_t index = 0; index < kLargeValueCount; ++index) WriteValue(index, 'a');
+  auto& network = scenario_.network().options();
+  network.min_latency = network.max_latency = milliseconds(1);
+  network.host_bytes_per_second = GetParam();
+  const Duration idle_latency = measure_write();
+  SimProgram& backup = scenario_.GetBackup(FormatKey(0));
+  cluster().KillProgram(backup);
+  scenario_.RunUntilFrame(MessageType::kImageChunk, FrameAction::kDeliver);
+  const Time start_time = scenario_.now();
+  int write_count = 0;
+  for (; scenario_.GetRoute(FormatKey(0)).has_log_only_holder(); ++write_count) measure_write();
+  const Duration image_duration = scenario_.now() - start_time;
+  EXPECT_LE(image_duration, 1.2 * get_send_duration(kLargeValueCount * kValueBytes));
+  // A write passes the source's queue twice: in its batch, and in its reply.
+  EXPECT_LE(image_duration,
+            write_count * (idle_latency + 2 * get_send_duration(size_t{128} << 10U)));
+  ExpectValuesAndConvergence();
+}
+
+INSTANTIATE_TEST_SUITE_P(Rates, LimitedLinkScenario, testing::Values(16'000'000, 32'000'000));
+
 // The bucket is idle, and its source is nobody's backup, so no node awaits an answer from it.
 TEST_F(CopyScenario, SourceThatFailsSilentlyIsReplacedWithinASecond) {
   WriteValue(0, 'a');
