@@ -110,7 +110,7 @@ bool CopyReceiver::OnImageChunk(Source& source, const ImageChunk& chunk) {
     source.is_discarding_image = true;
     return true;
   }
-  if (image == nullptr) image = std::make_unique<ImageInstaller>(context_);
+  if (image == nullptr) image = std::make_unique<ImageInstaller>(context_, chunk.image_bytes);
   if (chunk.image_bytes > kMaxImageBytes ||
       image->byte_count() + chunk.bytes.size() > chunk.image_bytes) {
     return false;

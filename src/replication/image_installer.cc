@@ -6,6 +6,12 @@
 
 namespace pairkv {
 
+ImageInstaller::ImageInstaller(NodeContext& context, size_t image_bytes)
+    : context_(context), is_staged_(image_bytes > context.log.GetMaxUnstagedImageBytes()) {
+  blocks_.emplace_back().Reserve(kMaxVarintBytes + (is_staged_ ? 0 : image_bytes));
+  Encoder(blocks_.back()).Write(LocalRecordType::kBaseImage);
+}
+
 ImageInstaller::~ImageInstaller() {
   context_.log.CancelStagedImage(*this);
   if (auto state = decoder_.TakeState()) context_.buckets.FreeLater(std::move(*state));
@@ -15,19 +21,20 @@ void ImageInstaller::AddChunk(std::string_view bytes) {
   if (bytes.empty()) return;
   decoder_.DecodeSlice(bytes);
   byte_count_ += bytes.size();
-  // Growing one large buffer would copy it in one step.
-  if (blocks_.empty() || (NeedsStaging() && blocks_.back().size() >= kBackgroundWriteBytes)) {
-    blocks_.emplace_back();
+  if (blocks_.back().GetSpaceBytes() < bytes.size()) {
+    blocks_.emplace_back().Reserve(kBackgroundWriteBytes);
   }
   blocks_.back().Append(bytes);
 }
 
 bool ImageInstaller::Prepare(BucketId bucket, bool is_base_image, Callback on_ready) {
   bucket_ = bucket;
-  is_staged_ = NeedsStaging();
+  if (is_base_image) {
+    byte_count_ += sizeof(LocalRecordType);
+  } else {
+    blocks_.front().Consume(sizeof(LocalRecordType));
+  }
   if (is_staged_ && is_base_image) {
-    Encoder(blocks_.emplace_front()).Write(LocalRecordType::kBaseImage);
-    byte_count_ += blocks_.front().size();
     context_.log.StageEntry(bucket, *this, std::move(on_ready));
   } else if (is_staged_) {
     context_.log.StageImage(bucket, *this, std::move(on_ready));
@@ -50,8 +57,7 @@ bool ImageInstaller::CompleteCopy(Bucket& bucket) {
   if (is_staged_) {
     context_.log.AppendStagedImage();
   } else {
-    context_.log.AppendEntry(
-        bucket_, EncodeToString(LocalRecordType::kBaseImage).append(blocks_.front().view()));
+    context_.log.AppendEntry(bucket_, blocks_.front().view());
   }
   return true;
 }

@@ -12,12 +12,12 @@ namespace pairkv {
 
 class ImageInstaller final : private ImageSource {
  public:
-  explicit ImageInstaller(NodeContext& context) : context_(context) {}
+  // The chunks must not exceed `image_bytes` in total.
+  ImageInstaller(NodeContext& context, size_t image_bytes);
   ImageInstaller(const ImageInstaller&) = delete;
   ImageInstaller& operator=(const ImageInstaller&) = delete;
   ~ImageInstaller() override;
 
-  bool empty() const { return byte_count_ == 0; }
   size_t byte_count() const { return byte_count_; }
   // Returns true if the chunks so far are exactly one valid image.
   bool IsComplete() const { return decoder_.is_complete(); }
@@ -38,14 +38,13 @@ class ImageInstaller final : private ImageSource {
   size_t image_bytes() const override { return byte_count_; }
   std::string_view EncodeSlice(size_t max_bytes) override;
 
-  bool NeedsStaging() const { return byte_count_ > context_.log.GetMaxUnstagedImageBytes(); }
-
   NodeContext& context_;
   ImageDecoder decoder_;
-  std::deque<ByteBuffer> blocks_;  // The image; only one unless NeedsStaging().
+  // LocalRecordType::kBaseImage, which Prepare may remove, and the image. One unless `is_staged_`.
+  std::deque<ByteBuffer> blocks_;
   size_t byte_count_ = 0;
   BucketId bucket_ = 0;
-  bool is_staged_ = false;
+  const bool is_staged_;
 };
 
 }  // namespace pairkv
