@@ -12,7 +12,7 @@
 #include <fstream>
 #include <memory>
 #include <new>
-#include <optional>
+#include <span>
 
 #include "cluster/process.h"
 #include "common/block_cache.h"
@@ -24,8 +24,6 @@ namespace {
 constexpr size_t kSegmentBytes = size_t{32} << 20U;  // Of mimalloc.
 // From this size on, a block gets segments of its own.
 constexpr size_t kMinHugeBlockBytes = kSegmentBytes / 2;
-// Covers the buffers that one received image allocates in a loop iteration.
-constexpr size_t kPrefaultedPageCount = 6;
 
 constinit thread_local pairkv::BlockCache block_cache;
 constinit thread_local pairkv::HugePagePrefaulter* prefaulter = nullptr;
@@ -35,9 +33,9 @@ struct BlockCacheCloser {
   ~BlockCacheCloser() { block_cache.Close(); }
 };
 
-void* FinishAllocation(void* block, size_t byte_count, size_t page_count = kPrefaultedPageCount) {
+void* FinishAllocation(void* block, size_t byte_count) {
   if (block == nullptr) throw std::bad_alloc();
-  if (prefaulter != nullptr) prefaulter->OnAllocation(block, byte_count, page_count);
+  if (prefaulter != nullptr) prefaulter->OnAllocation(block, byte_count);
   return block;
 }
 
@@ -45,7 +43,7 @@ char* AllocateShortLivedBytes(size_t byte_count) {
   void* block =
       short_lived_heap != nullptr ? mi_heap_malloc(short_lived_heap, byte_count) : nullptr;
   if (block == nullptr) block = mi_malloc(byte_count);
-  return static_cast<char*>(FinishAllocation(block, byte_count, /*page_count=*/1));
+  return static_cast<char*>(FinishAllocation(block, byte_count));
 }
 
 // Returns true if a mapping counts against a limit even while it is untouched.
@@ -59,33 +57,39 @@ bool IsAddressSpaceLimited() {
   return std::ifstream("/proc/sys/vm/overcommit_memory").get() == kStrictOvercommitMode;
 }
 
-// Gives mimalloc `arena_bytes` of address space. It returns free memory only from an arena that is
-// declared as uncommitted small pages, and the default heap uses only one that is not exclusive.
-std::optional<mi_arena_id_t> CreateArena(size_t arena_bytes, bool is_short_lived) {
-  size_t mapping_bytes = arena_bytes + kSegmentBytes;
+// Returns `byte_count` bytes of address space for segments, or an empty span.
+std::span<char> MapArena(size_t byte_count) {
+  size_t mapping_bytes = byte_count + kSegmentBytes;
   void* start = mmap(nullptr, mapping_bytes, PROT_READ | PROT_WRITE,
                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (start == MAP_FAILED) return std::nullopt;
+  if (start == MAP_FAILED) return {};
   madvise(start, mapping_bytes, MADV_HUGEPAGE);
-  std::align(kSegmentBytes, arena_bytes, start, mapping_bytes);
-  mi_arena_id_t arena = 0;
-  return mi_manage_os_memory_ex(start, arena_bytes, /*is_committed=*/!is_short_lived,
-                                /*is_large=*/!is_short_lived, /*is_zero=*/true, /*numa_node=*/-1,
-                                /*exclusive=*/is_short_lived, &arena)
-             ? std::optional(arena)
-             : std::nullopt;
+  return {static_cast<char*>(std::align(kSegmentBytes, byte_count, start, mapping_bytes)),
+          byte_count};
 }
 
-void CreateArenas() {
-  // Segments follow each other in an arena, so the prefaulter reaches the next one before its use.
-  CreateArena(static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE)),
-              /*is_short_lived=*/false);
-  // Beyond this, short-lived bytes go to the default heap.
-  constexpr size_t kShortLivedArenaBytes = size_t{4} << 30U;
-  if (const auto arena = CreateArena(kShortLivedArenaBytes, /*is_short_lived=*/true)) {
-    short_lived_heap = mi_heap_new_in_arena(*arena);
-    pairkv::allocate_short_lived_bytes = AllocateShortLivedBytes;
+// Segments follow each other in an arena, so the prefaulter reaches the next one before its use.
+std::span<char> CreateDefaultArena() {
+  const auto machine_bytes = static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+  const std::span<char> arena = MapArena(machine_bytes / kSegmentBytes * kSegmentBytes);
+  if (!arena.empty()) {
+    mi_manage_os_memory(arena.data(), arena.size(), /*is_committed=*/true, /*is_large=*/true,
+                        /*is_zero=*/true, /*numa_node=*/-1);
   }
+  return arena;
+}
+
+// mimalloc returns free memory only from an arena that is declared as uncommitted small pages.
+void CreateShortLivedHeap() {
+  // Beyond it, short-lived bytes go to the default heap.
+  const std::span<char> arena = MapArena(size_t{4} << 30U);
+  mi_arena_id_t arena_id = 0;
+  if (!arena.empty() &&
+      mi_manage_os_memory_ex(arena.data(), arena.size(), /*is_committed=*/false, /*is_large=*/false,
+                             /*is_zero=*/true, /*numa_node=*/-1, /*exclusive=*/true, &arena_id)) {
+    short_lived_heap = mi_heap_new_in_arena(arena_id);
+  }
+  if (short_lived_heap != nullptr) pairkv::allocate_short_lived_bytes = AllocateShortLivedBytes;
 }
 
 // The first segment was mapped before any option could be set, so mimalloc commits and returns it
@@ -108,9 +112,13 @@ void ExhaustFirstSegment() {
 void pairkv::EnableHugePages() {
   mi_option_enable(mi_option_large_os_pages);
   ExhaustFirstSegment();
-  if (!IsAddressSpaceLimited()) CreateArenas();
+  std::span<char> arena;
+  if (!IsAddressSpaceLimited()) {
+    arena = CreateDefaultArena();
+    CreateShortLivedHeap();
+  }
   // Never destroyed, because the thread allocates until the process exits.
-  prefaulter = new HugePagePrefaulter();
+  prefaulter = new HugePagePrefaulter(arena);
 }
 
 size_t pairkv::MeasureProcessMemory(size_t min_resident_bytes) {

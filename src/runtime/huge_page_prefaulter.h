@@ -5,9 +5,11 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <bitset>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 
 #include "runtime/thread_pool.h"
 
@@ -18,28 +20,44 @@ inline constexpr size_t kHugePageBytes = size_t{2} << 20U;
 // Relies on an allocator that uses each of its mappings from the start to the end.
 class HugePagePrefaulter {
  public:
-  // The first allocation that ends in a huge page populates the next `page_count` pages, as far as
-  // they are mapped. Must always be called from the same thread. Its own allocations are ignored.
-  void OnAllocation(const void* block, size_t byte_count, size_t page_count) {
+  // Covers the buffers that one received image allocates in a loop iteration.
+  static constexpr size_t kArenaPageCount = 6;
+
+  // `arena` may be empty. It is aligned to huge pages, and stays writable.
+  explicit HugePagePrefaulter(std::span<char> arena) : arena_(arena) {}
+
+  // The first allocation that ends in a huge page populates the next kArenaPageCount pages of the
+  // arena, or elsewhere the next page, if that is mapped. This changes no content. Must always be
+  // called from the same thread. Its own allocations are ignored.
+  void OnAllocation(const void* block, size_t byte_count) {
     const uintptr_t page_index = (reinterpret_cast<uintptr_t>(block) + byte_count) / kHugePageBytes;
     if (is_submitting_ || used_pages_[page_index % used_pages_.size()]) [[likely]] {
       return;
     }
     used_pages_[page_index % used_pages_.size()] = true;
     is_submitting_ = true;
-    thread_.Submit([page_index, page_count] {
-      // One call for each page, because a call blocks every mmap of the process.
-      for (uintptr_t index = page_index + 1; index <= page_index + page_count; ++index) {
-        // This changes no content. It fails harmlessly on Linux before 5.14.
-        // NOLINTNEXTLINE(performance-no-int-to-ptr)
-        madvise(reinterpret_cast<void*>(index * kHugePageBytes), kHugePageBytes,
-                MADV_POPULATE_WRITE);
-      }
-    });
+    thread_.Submit([this, page_index] { PopulatePages((page_index + 1) * kHugePageBytes); });
     is_submitting_ = false;
   }
 
  private:
+  void PopulatePages(uintptr_t address) const {
+    size_t offset = address - reinterpret_cast<uintptr_t>(arena_.data());
+    if (offset > arena_.size()) {
+      // It fails harmlessly on Linux before 5.14.
+      // NOLINTNEXTLINE(performance-no-int-to-ptr)
+      madvise(reinterpret_cast<void*>(address), kHugePageBytes, MADV_POPULATE_WRITE);
+      return;
+    }
+    // Unlike that call, a page fault does not block mmap and mprotect elsewhere, since Linux 6.4.
+    constexpr size_t kSmallPageBytes = 4096;
+    const size_t end_offset = std::min(offset + kArenaPageCount * kHugePageBytes, arena_.size());
+    for (; offset < end_offset; offset += kSmallPageBytes) {
+      __atomic_fetch_add(static_cast<volatile char*>(&arena_[offset]), 0, __ATOMIC_RELAXED);
+    }
+  }
+
+  const std::span<char> arena_;
   std::bitset<size_t{1} << 19U> used_pages_;  // For 1 TiB of addresses; others alias.
   bool is_submitting_ = false;
   ThreadPool thread_{1};

@@ -10,7 +10,7 @@ namespace {
 
 class HugePagePrefaulterTest : public LoopFixture {
  protected:
-  static constexpr size_t kMappingBytes = 6 * kHugePageBytes;
+  static constexpr size_t kMappingBytes = 7 * kHugePageBytes;
 
   void SetUp() override {
     loop_ = EventLoop::Create({}).value();
@@ -33,15 +33,26 @@ class HugePagePrefaulterTest : public LoopFixture {
       mmap(nullptr, kMappingBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
 };
 
-TEST_F(HugePagePrefaulterTest, PopulatesOnlyThePagesAfterAnAllocationAndKeepsTheirContent) {
+TEST_F(HugePagePrefaulterTest, PopulatesOnlyThePageAfterAnAllocationAndKeepsItsContent) {
   GetPage(2)[100] = 'x';
   {
-    HugePagePrefaulter prefaulter;
-    prefaulter.OnAllocation(GetPage(0), kHugePageBytes + 1, /*page_count=*/2);
-    EXPECT_TRUE(RunUntil([&] { return IsResident(2) && IsResident(3); }));
+    HugePagePrefaulter prefaulter(/*arena=*/{});
+    prefaulter.OnAllocation(GetPage(0), kHugePageBytes + 1);
+    EXPECT_TRUE(RunUntil([&] { return IsResident(2); }));
   }
   EXPECT_EQ(GetPage(2)[100], 'x');
-  EXPECT_FALSE(IsResident(4));
+  EXPECT_FALSE(IsResident(3));
+}
+
+TEST_F(HugePagePrefaulterTest, PopulatesSeveralPagesUpToTheEndOfTheArena) {
+  GetPage(2)[0] = 'x';
+  {
+    HugePagePrefaulter prefaulter({GetPage(0), GetPage(5)});
+    prefaulter.OnAllocation(GetPage(0), 1);
+    EXPECT_TRUE(RunUntil([&] { return IsResident(1) && IsResident(4); }));
+  }
+  EXPECT_EQ(GetPage(2)[0], 'x');
+  EXPECT_FALSE(IsResident(5));
 }
 
 }  // namespace
