@@ -6,6 +6,7 @@
 #include <asio/ip/host_name.hpp>
 
 #include "cli/heap.h"
+#include "cli/memory_holder.h"
 #include "cli/password_reloader.h"
 #include "cluster/command_line.h"
 #include "cluster/process.h"
@@ -121,6 +122,7 @@ void ApplyMemoryLimit(const NodeFlags& flags, NodeOptions& node, RespOptions& re
 
 absl::Status RunNode(const NodeFlags& flags) {
   PasswordReloader::BlockReloadSignal();
+  const absl::Status holder_status = StartMemoryHolder();
   if (flags.use_huge_pages) EnableHugePages();
   NodeOptions options = flags.node;
   PAIRKV_TRY_VALUE(credentials,
@@ -145,6 +147,9 @@ absl::Status RunNode(const NodeFlags& flags) {
       std::min(options.log.min_segment_bytes, options.log.max_segment_bytes);
 
   PAIRKV_TRY_VALUE(loop, StartProcess(fmt::format("node-{}", options.node), flags.server));
+  if (!holder_status.ok()) {
+    spdlog::warn("a crash of this node will be detected later: {}", holder_status.ToString());
+  }
   PAIRKV_TRY_VALUE(disk, loop->OpenDisk(flags.data_directory));
   PAIRKV_TRY_VALUE(disk_origin, LoadDiskOrigin(flags.data_directory));
   options.disk_origin = disk_origin;

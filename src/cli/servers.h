@@ -34,8 +34,7 @@ struct NodeFlags {
   std::string data_directory;
   size_t max_memory_bytes = 0;         // 0 for ReadDefaultMemoryLimit.
   bool has_resp_buffer_limit = false;  // From the operator; else it follows the memory limit.
-  // A killed node's connections only close after the kernel has freed its pages, and the targets
-  // of its buckets fault in as many. See journal/failover-time.md.
+  // They spare the targets of a failover most page faults. See journal/failover-time.md.
   bool use_huge_pages = true;
 };
 

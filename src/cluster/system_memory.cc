@@ -44,7 +44,11 @@ std::optional<MemoryCgroup> FindMemoryCgroup(const fs::path& root) {
 bool HasOtherNode(const fs::path& root, const fs::path& directory) {
   std::ifstream pids(directory / "cgroup.procs");
   for (int pid = 0; pids >> pid;) {
-    std::ifstream command_line(root / "proc" / std::to_string(pid) / "cmdline");
+    const fs::path process_directory = root / "proc" / std::to_string(pid);
+    std::string name;
+    std::ifstream(process_directory / "comm") >> name;
+    if (name == kMemoryHolderName) continue;
+    std::ifstream command_line(process_directory / "cmdline");
     std::string program;
     std::string command;
     std::getline(std::getline(command_line, program, '\0'), command, '\0');

@@ -48,6 +48,9 @@ TEST_F(SystemMemoryTest, OnlyASharedCgroupIsDivided) {
 
   CreateFile("proc/1/cmdline", "/usr/bin/pairkv\0node\0--id=1\0"sv);
   EXPECT_EQ(ReadDefaultMemoryLimit(4, root_), 750);
+
+  CreateFile("proc/1/comm", "pairkv-memory\n");
+  EXPECT_EQ(ReadDefaultMemoryLimit(4, root_), 3000);
 }
 
 TEST_F(SystemMemoryTest, ReadsAContainerOfCgroupVersion1) {
