@@ -17,6 +17,7 @@ enum class PlantedBug {
   kCommitBeforeDecisionSync,    // The home announces a decision that is not replicated yet.
   kReadIgnoresLocks,            // A read does not wait for a prepared key.
   kImageOmitsLocks,             // A bucket image leaves out prepared writes.
+  kUploadMatchesBySize,         // A write refers to an upload without comparing its bytes.
   kImageOmitsResults,           // A bucket image leaves out request results.
   kSkipReadValidation,          // A multi-bucket read has no second pass.
   kResendWithoutResolve,        // The client retries an unknown attempt as a new one.

@@ -90,7 +90,7 @@ bool DataPlane::OnPeerMessage(NodeId peer, MessageType type, std::string_view pa
       return DecodeAndHandle<CopyResult>(
           payload, [&](const CopyResult& result) { copy_sender_.OnCopyResult(result); });
     case MessageType::kPrepare:
-      if (preloader_.IsLarge(payload)) return OnLargePrepare(peer, payload);
+      if (uploader_.IsLarge(payload)) return OnLargePrepare(peer, payload);
       [[fallthrough]];
     default:
       return transactions_.OnPeerMessage(peer, type, payload);
@@ -99,27 +99,27 @@ bool DataPlane::OnPeerMessage(NodeId peer, MessageType type, std::string_view pa
 
 bool DataPlane::OnLargePrepare(NodeId peer, std::string_view payload) {
   return DecodeAndHandle<Prepare>(payload, [&](const Prepare& prepare) {
-    preloader_.RunAfterPreload(prepare.bucket, prepare.operations, payload, /*session_id=*/0,
-                               [this, peer](std::string_view delayed) {
-                                 // If it is malformed, the home aborts for lack of a vote.
-                                 transactions_.OnPeerMessage(peer, Prepare::kType, delayed);
-                               });
+    uploader_.RunAfterUpload(prepare.bucket, prepare.operations, payload, /*session_id=*/0,
+                             [this, peer](std::string_view delayed) {
+                               // If it is malformed, the home aborts for lack of a vote.
+                               transactions_.OnPeerMessage(peer, Prepare::kType, delayed);
+                             });
   });
 }
 
 void DataPlane::OnRequest(const Caller& caller, const Request& request) {
   // The answer to kResolve must take every earlier request of the session into account.
-  if (request.kind == RequestKind::kResolve) preloader_.RunDelayedMessages(caller.session_id);
-  if (!preloader_.IsLarge(request.body) || request.kind != RequestKind::kExecute) [[likely]] {
+  if (request.kind == RequestKind::kResolve) uploader_.RunDelayedMessages(caller.session_id);
+  if (!uploader_.IsLarge(request.body) || request.kind != RequestKind::kExecute) [[likely]] {
     return transactions_.OnRequest(caller, request);
   }
-  preloader_.RunAfterPreload(request.bucket, request.body, request.body, caller.session_id,
-                             [this, caller, delayed = request](std::string_view body) mutable {
-                               delayed.body = body;
-                               // Closing a session fences its requests.
-                               if (sessions_.IsConnected(caller))
-                                 transactions_.OnRequest(caller, delayed);
-                             });
+  uploader_.RunAfterUpload(request.bucket, request.body, request.body, caller.session_id,
+                           [this, caller, delayed = request](std::string_view body) mutable {
+                             delayed.body = body;
+                             // Closing a session fences its requests.
+                             if (sessions_.IsConnected(caller))
+                               transactions_.OnRequest(caller, delayed);
+                           });
 }
 
 void DataPlane::OnPeerReset(NodeId peer) {

@@ -8,7 +8,7 @@
 #include "node/client_sessions.h"
 #include "node/liveness_reporter.h"
 #include "node/prefetcher.h"
-#include "node/value_preloader.h"
+#include "node/value_uploader.h"
 #include "replication/backup.h"
 #include "replication/copy_receiver.h"
 #include "replication/view_changer.h"
@@ -62,7 +62,7 @@ class DataPlane final : private PeerNetwork::Handler,
   SnapshotServer snapshot_server_{context_, replicator_};
   ClientSessions sessions_;
   TransactionLayer transactions_;
-  ValuePreloader preloader_{context_, peers_};
+  ValueUploader uploader_{context_, replicator_};
 };
 
 }  // namespace pairkv

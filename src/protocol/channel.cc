@@ -25,7 +25,7 @@ constexpr uint8_t kUpgradeFrameCount = 8;
 enum Feature : uint64_t {
   kDatagramFeature = 1,
   kPeerMergeFeature = 2,         // Always set. A dialer of release 0.1.3 tests it.
-  kBackgroundFeature = 4,        // The frames of background_messages.h.
+  kBackgroundFeature = 4,        // MessageType::kFragment.
   kClientProtocol2Feature = 16,  // Request, Reply and UnreachableReport.
 };
 
@@ -153,12 +153,6 @@ void Channel::SendPayload(MessageType type, std::string_view payload) {
   AppendPayloadFrame(connection_->GetOutput(), type, payload);
 }
 
-bool Channel::PreloadValues(std::span<const std::string_view> values, Callback on_sent) {
-  BackgroundSender* sender = GetBackgroundSender();
-  if (sender != nullptr) sender->QueuePreload(values, std::move(on_sent));
-  return sender != nullptr;
-}
-
 size_t Channel::GetUnsentBytes() const {
   return connection_->GetUnsentBytes() +
          (background_sender_ != nullptr ? background_sender_->queued_bytes() : 0);
@@ -173,12 +167,11 @@ BackgroundSender* Channel::GetBackgroundSender() {
 
 void Channel::RerouteLastFrame(size_t frame_offset, FrameOrder order) {
   BackgroundSender* sender = GetBackgroundSender();
-  if (sender == nullptr || (order == FrameOrder::kForeground && !sender->has_preloads()) ||
+  if (sender == nullptr || order == FrameOrder::kForeground ||
       (order == FrameOrder::kAfterBackground && sender->queued_bytes() == 0)) {
     return;
   }
   ByteBuffer frame = connection_->GetOutput().SplitOff(frame_offset);
-  if (order == FrameOrder::kForeground) return sender->SendCompressed(frame.view());
   sender->QueueFrame(std::move(frame));
 }
 
@@ -246,10 +239,10 @@ void Channel::OnClosed(const absl::Status& reason) {
   handler_->OnClose(*this, reason);
 }
 
-absl::Status Channel::HandleBackgroundFrame(MessageType type, std::string_view payload) {
+absl::Status Channel::HandleFragment(std::string_view payload) {
   if (background_receiver_ == nullptr)
     background_receiver_ = std::make_unique<BackgroundReceiver>();
-  const absl::StatusOr<ByteBuffer> frame = background_receiver_->ReceiveFrame(type, payload);
+  const absl::StatusOr<ByteBuffer> frame = background_receiver_->AddFragment(payload);
   if (!frame.ok()) return frame.status();
   if (frame->empty()) {
     handler_->OnFragment(*this);
@@ -269,7 +262,7 @@ absl::Status Channel::HandleFrame(MessageType type, std::string_view payload) {
   if (type == MessageType::kRefusal) return DecodeRefusal(payload);
   if (is_open_) {
     if (frames_until_upgrade_ > 0 && --frames_until_upgrade_ == 0) SendUpgrade();
-    if (BackgroundReceiver::HandlesType(type)) return HandleBackgroundFrame(type, payload);
+    if (type == MessageType::kFragment) return HandleFragment(payload);
     if (DialerFeatures dialer; type == DialerFeatures::kType && Decode(payload, dialer)) {
       remote_features_ = dialer.features;
       return absl::OkStatus();

@@ -129,10 +129,6 @@ class Channel final : private Connection::Handler {
     }
   }
   void SendPayload(MessageType type, std::string_view payload);
-  // Sends `values` in the background, so that a later foreground frame which contains them is
-  // short. Calls `on_sent` in a later loop iteration, also if the channel is destroyed before.
-  // Returns false, and does neither, if the remote end cannot take them.
-  bool PreloadValues(std::span<const std::string_view> values, Callback on_sent);
   bool has_background_frames() const { return GetUnsentBytes() > connection_->GetUnsentBytes(); }
   // Includes the background frames.
   size_t GetUnsentBytes() const;
@@ -151,9 +147,9 @@ class Channel final : private Connection::Handler {
 
   // Returns null if the remote end is not known to accept background frames.
   BackgroundSender* GetBackgroundSender();
-  // Moves the frame at `frame_offset` of the output to the background, or compresses it.
+  // Moves the frame at `frame_offset` of the output to the background, if `order` allows it.
   void RerouteLastFrame(size_t frame_offset, FrameOrder order);
-  absl::Status HandleBackgroundFrame(MessageType type, std::string_view payload);
+  absl::Status HandleFragment(std::string_view payload);
   absl::Status DeliverMessage(MessageType type, std::string_view payload);
   absl::Status HandleFrame(MessageType type, std::string_view payload);
   bool DecodeRemoteHello(std::string_view payload);

@@ -12,11 +12,7 @@ enum class MessageType : uint8_t {
   kRefusal = 2,
   kDatagramUpgrade = 3,
   kDialerFeatures = 4,
-  // background_messages.h
-  kFragment = 5,
-  kPreload = 6,
-  kPreloadRelease = 7,
-  kCompressedFrame = 8,
+  kFragment = 5,  // The next part of one background frame, which starts with its header.
   // legacy_messages.h
   kLegacyRequest = 10,
   kLegacyReply = 11,

@@ -174,7 +174,7 @@ bool BucketTable::ApplyEntry(Bucket& bucket, std::string_view entry, bool is_rev
   if (cursor.window == nullptr) {
     AddUndoRecord(bucket.undo_records, undo_buffer_.view());
   } else {
-    cursor.last_offset = cursor.window->AddRecord(cursor.last_offset, {entry, undo_buffer_.view()});
+    cursor.last_offset = cursor.window->AddRecord(cursor.last_offset, entry, undo_buffer_);
   }
   return true;
 }

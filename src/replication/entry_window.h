@@ -3,6 +3,7 @@
 #ifndef PAIRKV_REPLICATION_ENTRY_WINDOW_H_
 #define PAIRKV_REPLICATION_ENTRY_WINDOW_H_
 
+#include <map>
 #include <string_view>
 #include <vector>
 
@@ -24,7 +25,8 @@ class EntryWindow {
   bool Contains(Offset offset) const { return offset >= start_offset_; }
 
   // Returns the offset of the new record. `previous_offset` is that of its bucket's last one.
-  Offset AddRecord(Offset previous_offset, const Record& record);
+  // Takes the storage of a large `undo_record`.
+  Offset AddRecord(Offset previous_offset, std::string_view entry, ByteBuffer& undo_record);
   // Drops the records before `offset`, which was once end_offset(). Returns their size.
   size_t TrimRecords(Offset offset);
   // Returns the chain that ends at `last_offset`, oldest first. It is valid until the next change.
@@ -43,6 +45,7 @@ class EntryWindow {
   };
 
   ByteBuffer records_;
+  std::map<Offset, ByteBuffer> large_undo_records_;  // Their headers have no `undo_bytes`.
   Offset start_offset_ = 1;
   bool is_exact_ = false;
 };

@@ -19,12 +19,31 @@ constexpr size_t kMaxDigestChangedKeyCount = 100'000;
 
 BucketState::LockKey MakeLockKey(std::string_view key) { return {HashBytes(key), key}; }
 
-bool AreValidMutations(std::string_view mutations) {
+// Calls `visit` with each mutation of a key, and with the ID of the upload that gave its value, or
+// 0. Returns false if `mutations` are malformed, or use what is no complete upload of `uploads`.
+bool VisitMutations(std::string_view mutations, const UploadSet& uploads, const auto& visit) {
   Decoder decoder(mutations);
+  UploadId previous_id = 0;
   for (Mutation mutation; !decoder.empty();) {
-    if (!decoder.Read(mutation) || mutation.type > MutationType::kPutAtVersion) return false;
+    if (!decoder.Read(mutation)) return false;
+    UploadId upload_id = 0;
+    if (mutation.type == MutationType::kUseUpload) [[unlikely]] {
+      const std::optional<UploadEntry> upload = uploads.Find(mutation.version);
+      if (!upload || !upload->is_complete() || upload->id <= previous_id ||
+          !decoder.Read(mutation)) {
+        return false;
+      }
+      previous_id = upload_id = upload->id;
+      mutation.value = upload->bytes;
+    }
+    if (mutation.type > MutationType::kPutAtVersion) return false;
+    visit(mutation, upload_id);
   }
   return true;
+}
+
+bool AreValidMutations(std::string_view mutations, const UploadSet& uploads = {}) {
+  return VisitMutations(mutations, uploads, [](const Mutation& /*mutation*/, UploadId /*id*/) {});
 }
 
 }  // namespace
@@ -45,7 +64,7 @@ bool BucketState::Apply(std::string_view entry, ByteBuffer* undo_output) {
       is_valid = DecodeAndApply<WriteEntry>(fields);
       break;
     case EntryType::kPrepare:
-      is_valid = ApplyPrepare(fields);
+      is_valid = uploads_.empty() ? ApplyPrepare(fields) : ApplyPrepareWithUploads(fields);
       break;
     case EntryType::kResolve:
       is_valid = DecodeAndApply<ResolveEntry>(fields);
@@ -55,6 +74,12 @@ bool BucketState::Apply(std::string_view entry, ByteBuffer* undo_output) {
       break;
     case EntryType::kTrimResults:
       is_valid = DecodeAndApply<TrimResultsEntry>(fields);
+      break;
+    case EntryType::kUpload:
+      is_valid = DecodeAndApply<UploadEntry>(fields);
+      break;
+    case EntryType::kDropUpload:
+      is_valid = DecodeAndApply<DropUploadEntry>(fields);
       break;
   }
   undo_ = UndoWriter();
@@ -101,6 +126,7 @@ bool BucketState::DecodeAndApply(std::string_view fields) {
 
 bool BucketState::ApplyEntry(const MarkerEntry& entry) {
   position_.marker_epoch = entry.epoch;
+  for (const UploadEntry& upload : uploads_.ListUploads()) ApplyEntry(DropUploadEntry{upload.id});
   if (entry.is_forced) {
     position_.index = std::max(position_.index, LogIndex{entry.epoch} << kForcedIndexShift);
     results_.MarkIncompleteBefore(entry.epoch);
@@ -117,7 +143,7 @@ void BucketState::UpdateMinVersion() {
 }
 
 bool BucketState::ApplyEntry(const WriteEntry& entry) {
-  if (!AreValidMutations(entry.mutations)) return false;
+  if (!AreValidMutations(entry.mutations, uploads_)) return false;
   const std::string_view results = entry.result ? entry.result->results : std::string_view();
   ApplyMutations(entry.mutations, position_.index + 1, results);
   if (entry.result) results_.Append(*entry.result);
@@ -152,6 +178,37 @@ bool BucketState::ApplyEntry(const TrimResultsEntry& entry) {
   undo_.AddStep(
       undo::RestoreOldestResults{results_.horizon(), results_.GetOldestBytes(entry.result_count)});
   results_.DropOldest(entry.result_count);
+  return true;
+}
+
+bool BucketState::ApplyEntry(const UploadEntry& entry) {
+  const std::optional<UploadEntry> previous = uploads_.Find(entry.id);
+  undo_.AddStep(undo::TruncateUpload{entry.id, previous ? previous->bytes.size() : 0});
+  return uploads_.AddPart(entry);
+}
+
+bool BucketState::ApplyEntry(const DropUploadEntry& entry) {
+  if (const auto upload = uploads_.Find(entry.id)) undo_.AddStep(undo::RestoreUpload{*upload});
+  uploads_.Truncate(entry.id, 0);
+  return true;
+}
+
+bool BucketState::ApplyPrepareWithUploads(std::string_view fields) {
+  PrepareEntry entry;
+  ByteBuffer mutations;
+  std::vector<UploadId> upload_ids;
+  const auto add_mutation = [&](const Mutation& mutation, UploadId upload_id) {
+    Encoder(mutations).Write(mutation);
+    if (upload_id != 0) upload_ids.push_back(upload_id);
+  };
+  if (!Decode(fields, entry) || !VisitMutations(entry.mutations, uploads_, add_mutation)) {
+    return false;
+  }
+  entry.mutations = mutations.view();
+  ByteBuffer expanded_fields;
+  Encoder(expanded_fields).Write(entry);
+  if (!ApplyPrepare(expanded_fields.view())) return false;
+  for (const UploadId id : upload_ids) ApplyEntry(DropUploadEntry{id});
   return true;
 }
 
@@ -209,6 +266,20 @@ bool BucketState::RunUndoStep(const undo::RestoreOutcome& step) {
   return true;
 }
 
+bool BucketState::RunUndoStep(const undo::TruncateUpload& step) {
+  uploads_.Truncate(step.id, step.byte_count);
+  return true;
+}
+
+bool BucketState::RunUndoStep(const undo::RestoreUpload& step) {
+  return uploads_.AddPart(step.upload);
+}
+
+bool BucketState::RunUndoStep(const undo::RestoreUploadFromKey& step) {
+  const std::string_view value = table_.Find(step.key).value;
+  return uploads_.AddPart({step.id, value.size(), value});
+}
+
 void BucketState::ErasePreparedWrite(PreparedWrites::iterator iterator) {
   const PreparedWrite& prepared = iterator->second;
   for (const std::string_view key : prepared.entry.keys) {
@@ -252,11 +323,17 @@ void BucketState::AddOutcome(const CommitDecision& decision, std::string_view re
 
 void BucketState::ApplyMutations(std::string_view mutations, LogIndex version,
                                  std::string_view results) {
-  Decoder decoder(mutations);
-  for (Mutation mutation; !decoder.empty() && decoder.Read(mutation);) {
+  VisitMutations(mutations, uploads_, [&](const Mutation& mutation, UploadId upload_id) {
     undo_.AddInverse(table_, mutation);
     ApplyMutation(mutation, version, results);
-  }
+    if (upload_id == 0) return;
+    if (mutation.type == MutationType::kPut) {
+      undo_.AddStep(undo::RestoreUploadFromKey{upload_id, mutation.key});
+      uploads_.Truncate(upload_id, 0);
+    } else {
+      ApplyEntry(DropUploadEntry{upload_id});
+    }
+  });
 }
 
 void BucketState::ApplyMutation(const Mutation& mutation, LogIndex version,
@@ -281,10 +358,11 @@ void BucketState::EncoderList::CancelAll() {
 
 void BucketState::EncodeMetadata(Encoder& encoder) const {
   encoder.Write(position_);
-  if (IsPlanted(PlantedBug::kImageOmitsLocks)) {
-    encoder.Write(size_t{0});
-  } else {
-    encoder.Write(prepared_writes_.size());
+  const std::vector<UploadEntry> uploads = uploads_.ListUploads();
+  const bool has_locks = !IsPlanted(PlantedBug::kImageOmitsLocks);
+  encoder.Write(uploads.size() + (has_locks ? prepared_writes_.size() : 0));
+  for (const UploadEntry& upload : uploads) encoder.Write(kImageUploadIndex, upload);
+  if (has_locks) {
     for (const auto& [attempt, prepared] : prepared_writes_) {
       encoder.Write(prepared.index, prepared.encoded_entry);
     }

@@ -14,6 +14,7 @@
 #include "store/result_log.h"
 #include "store/table_digest.h"
 #include "store/undo_record.h"
+#include "store/upload_set.h"
 
 namespace pairkv {
 
@@ -102,6 +103,7 @@ class BucketState {
   const PreparedWrites& prepared_writes() const { return prepared_writes_; }
   const Outcomes& outcomes() const { return outcomes_; }
   const Locks& locks() const { return locks_; }
+  const UploadSet& uploads() const { return uploads_; }
   size_t GetDataBytes() const { return table_.byte_count() + pending_bytes_; }
   size_t GetImageBytes() const { return GetDataBytes() + results_.byte_count(); }
   size_t GetMemoryBytes() const {
@@ -135,6 +137,9 @@ class BucketState {
     void CancelAll();
   };
 
+  // In an image, a prepared write with this index is an UploadEntry instead.
+  static constexpr LogIndex kImageUploadIndex = 0;
+
   template <typename Entry>
   bool DecodeAndApply(std::string_view fields);
   bool ApplyEntry(const MarkerEntry& entry);
@@ -142,7 +147,12 @@ class BucketState {
   bool ApplyEntry(const ResolveEntry& entry);
   bool ApplyEntry(const ForgetEntry& entry);
   bool ApplyEntry(const TrimResultsEntry& entry);
+  bool ApplyEntry(const UploadEntry& entry);
+  bool ApplyEntry(const DropUploadEntry& entry);
   bool ApplyPrepare(std::string_view fields);
+  // A prepared write outlives its epoch, so it gets the values of its uploads instead of
+  // references.
+  bool ApplyPrepareWithUploads(std::string_view fields);
   // Must be called after `position_` has jumped.
   void UpdateMinVersion();
 
@@ -154,6 +164,9 @@ class BucketState {
   bool RunUndoStep(const undo::RestorePreparedWrite& step);
   bool RunUndoStep(const undo::DropOutcome& step);
   bool RunUndoStep(const undo::RestoreOutcome& step);
+  bool RunUndoStep(const undo::TruncateUpload& step);
+  bool RunUndoStep(const undo::RestoreUpload& step);
+  bool RunUndoStep(const undo::RestoreUploadFromKey& step);
 
   // Returns null if `fields` are malformed.
   const PreparedWrite* AddPreparedWrite(std::string_view fields, LogIndex index);
@@ -174,6 +187,7 @@ class BucketState {
   mutable EncoderList encoders_;
   mutable std::unique_ptr<TableDigest> table_digest_;  // From AdvanceDigest to ComputeDigest.
   std::unique_ptr<KeyObserver> key_observer_;
+  UploadSet uploads_;
   KeyTable table_;
   ResultLog results_;
   PreparedWrites prepared_writes_;

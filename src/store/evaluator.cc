@@ -117,6 +117,7 @@ Evaluation Evaluator::Evaluate(const BucketState& state, OperationSpan operation
   sums_.clear();
   results_.Reset(kMaxIdleBufferBytes);
   mutations_.Reset(kMaxIdleBufferBytes);
+  last_upload_id_ = 0;
 
   growth_errors_ = AddBucketLimits(state, node_errors);
   for (uint32_t index = 0; index < operations.size(); ++index) {
@@ -377,7 +378,13 @@ void Evaluator::ReturnPrevious(StagedKey& key, ResultView& result) {
 }
 
 void Evaluator::Emit(StagedKey& key, const Mutation& mutation) {
-  Encoder(mutations_).Write(mutation);
+  Mutation logged = mutation;
+  if (const auto upload_id = state_->uploads().FindValue(mutation.value, last_upload_id_)) {
+    last_upload_id_ = *upload_id;
+    Encoder(mutations_).Write(Mutation{.type = MutationType::kUseUpload, .version = *upload_id});
+    logged.value = {};
+  }
+  Encoder(mutations_).Write(logged);
   key.Stage(mutation, state_->table().ToClientVersion(state_->position().index + 1));
 }
 

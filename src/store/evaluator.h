@@ -84,6 +84,7 @@ class Evaluator {
   uint64_t now_ms_ = 0;
   GrowthErrors growth_errors_;
   uint64_t read_stamp_ = 0;
+  UploadId last_upload_id_ = 0;
   std::vector<StagedKey> keys_;
   absl::flat_hash_map<std::string_view, size_t> key_indexes_;  // Only filled for many keys.
   std::forward_list<std::string> sums_;

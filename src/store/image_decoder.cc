@@ -57,7 +57,11 @@ bool ImageDecoder::DecodeItem(Decoder& decoder) {
 bool ImageDecoder::DecodePreparedWrite(Decoder& decoder) {
   LogIndex index = 0;
   std::string_view fields;
-  if (!decoder.Read(index, fields)) return false;
+  if (!decoder.Read(index)) return false;
+  if (UploadEntry upload; index == BucketState::kImageUploadIndex) {
+    return decoder.Read(upload) && (state_->uploads_.AddPart(upload) ? Advance(1) : Fail());
+  }
+  if (!decoder.Read(fields)) return false;
   return state_->AddPreparedWrite(fields, index) != nullptr ? Advance(1) : Fail();
 }
 

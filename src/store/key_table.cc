@@ -118,6 +118,8 @@ void KeyTable::Apply(const Mutation& mutation, LogIndex version, std::string_vie
     case MutationType::kDelete:
       Erase(*record, hash, version);
       return;
+    case MutationType::kUseUpload:  // BucketState resolves it.
+      break;
   }
   UpdateExpiry(mutation.key, previous.expiry_ms, view.expiry_ms);
   record->Assign(view, suffix);

@@ -24,7 +24,13 @@ enum class MutationType : uint8_t {
   kHashPut,       // field, value.
   kHashDelete,    // field. Deleting the last field deletes the key.
   kPutAtVersion,  // As kPut, with `version`. From format 3 on.
+  // Changes no key. It consumes the upload whose ID is `version`, which becomes the value of the
+  // next mutation. The IDs ascend within an entry. From format 3 on.
+  kUseUpload,
 };
+
+// The index of the first UploadEntry of a value.
+using UploadId = LogIndex;
 
 // A change to one key whose effect depends on neither a clock nor a condition.
 struct Mutation {
@@ -35,7 +41,7 @@ struct Mutation {
   uint64_t expiry_ms = 0;
   LogIndex version = 0;  // The index of an earlier, empty entry.
   PAIRKV_FIELDS(type, key, field, value, expiry_ms)
-  PAIRKV_FIELDS_IF(type == MutationType::kPutAtVersion, version)
+  PAIRKV_FIELDS_IF(type >= MutationType::kPutAtVersion, version)
 };
 
 // One try at a two-phase commit.
@@ -81,7 +87,16 @@ struct CommitDecision {
   PAIRKV_FIELDS(attempt, participants, results_bucket)
 };
 
-enum class EntryType : uint8_t { kMarker, kWrite, kPrepare, kResolve, kForget, kTrimResults };
+enum class EntryType : uint8_t {
+  kMarker,
+  kWrite,
+  kPrepare,
+  kResolve,
+  kForget,
+  kTrimResults,
+  kUpload,
+  kDropUpload,
+};
 
 struct MarkerEntry {
   static constexpr EntryType kType = EntryType::kMarker;
@@ -130,6 +145,23 @@ struct TrimResultsEntry {
   static constexpr EntryType kType = EntryType::kTrimResults;
   uint64_t result_count = 0;
   PAIRKV_FIELDS(result_count)
+};
+
+// Adds the next part to a value that a later entry of the epoch may use. From format 3 on.
+struct UploadEntry {
+  static constexpr EntryType kType = EntryType::kUpload;
+  UploadId id = 0;
+  uint64_t value_bytes = 0;  // Of all parts.
+  std::string_view bytes;
+  PAIRKV_FIELDS(id, value_bytes, bytes)
+
+  bool is_complete() const { return bytes.size() == value_bytes; }
+};
+
+struct DropUploadEntry {
+  static constexpr EntryType kType = EntryType::kDropUpload;
+  UploadId id = 0;
+  PAIRKV_FIELDS(id)
 };
 
 }  // namespace pairkv

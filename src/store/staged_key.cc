@@ -66,6 +66,8 @@ void StagedKey::Stage(const Mutation& mutation, LogIndex version) {
       StageField(mutation.field, std::nullopt);
       if (field_count_ == 0) Replace({});
       break;
+    case MutationType::kUseUpload:
+      break;
   }
 }
 

@@ -64,11 +64,31 @@ struct RestoreOutcome {
   PAIRKV_FIELDS(decision, results)
 };
 
+struct TruncateUpload {
+  UploadId id = 0;
+  uint64_t byte_count = 0;  // 0 erases the upload.
+  PAIRKV_FIELDS(id, byte_count)
+};
+
+struct RestoreUpload {
+  UploadEntry upload;
+  PAIRKV_FIELDS(upload)
+};
+
+// The upload has the bytes of the current value of `key`.
+struct RestoreUploadFromKey {
+  UploadId id = 0;
+  std::string_view key;
+  PAIRKV_FIELDS(id, key)
+};
+
 }  // namespace undo
 
-using UndoStep = std::variant<undo::RestoreCounters, undo::ApplyMutation, undo::TruncateValue,
-                              undo::RestoreOldestResults, undo::DropPreparedWrite,
-                              undo::RestorePreparedWrite, undo::DropOutcome, undo::RestoreOutcome>;
+using UndoStep =
+    std::variant<undo::RestoreCounters, undo::ApplyMutation, undo::TruncateValue,
+                 undo::RestoreOldestResults, undo::DropPreparedWrite, undo::RestorePreparedWrite,
+                 undo::DropOutcome, undo::RestoreOutcome, undo::TruncateUpload, undo::RestoreUpload,
+                 undo::RestoreUploadFromKey>;
 
 // Appends steps to one record. Without an output it does nothing.
 class UndoWriter {

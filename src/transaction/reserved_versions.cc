@@ -15,7 +15,14 @@ ReservedVersions::Reservation ReservedVersions::ReserveVersion(Bucket& bucket) {
 Evaluation ReservedVersions::ApplyReservation(const Reservation& reservation, const Bucket& bucket,
                                               const Evaluation& evaluation) {
   Mutation put;
-  PAIRKV_CHECK(Decode(evaluation.mutations, put) && put.type == MutationType::kPut,
+  Decoder mutations(evaluation.mutations);
+  mutation_.Reset(kMaxIdleBufferBytes);
+  bool is_valid = mutations.Read(put);
+  if (put.type == MutationType::kUseUpload) {
+    Encoder(mutation_).Write(put);
+    is_valid = mutations.Read(put);
+  }
+  PAIRKV_CHECK(is_valid && mutations.empty() && put.type == MutationType::kPut,
                "expected one put for reserved index={} in bucket={}", reservation.index, bucket.id);
   const KeyTable& table = bucket.state.table();
   const uint64_t version = table.ToClientVersion(reservation.index);
@@ -28,7 +35,6 @@ Evaluation ReservedVersions::ApplyReservation(const Reservation& reservation, co
   reservation.record->last_write_index = entry_index;
   put.type = MutationType::kPutAtVersion;
   put.version = reservation.index;
-  mutation_.Reset(kMaxIdleBufferBytes);
   Encoder(mutation_).Write(put);
   results_.Reset(kMaxIdleBufferBytes);
   Decoder decoder(evaluation.body);

@@ -11,9 +11,12 @@ namespace {
 
 // A part counts as this many bytes in the time that a transaction gets for its votes.
 constexpr size_t kPartOverheadBytes = 2000;
+// A part crosses two links in sequence, and the home's other transfers may take half of each.
+constexpr size_t kTransferFactor = 4;
 
 Duration ComputeTransferTime(const SplitTransaction& transaction) {
-  return Duration((transaction.byte_count() + kPartOverheadBytes * transaction.parts().size()) /
+  return Duration((kTransferFactor * transaction.byte_count() +
+                   kPartOverheadBytes * transaction.parts().size()) /
                   kMinBytesPerMicrosecond);
 }
 

@@ -89,6 +89,18 @@ Inputs ListSampleEntries() {
                                {0, 1}}),
       EncodeEntry(ResolveEntry{one_round_attempt, true}),
       EncodeEntry(TrimResultsEntry{1}),
+      EncodeEntry(UploadEntry{10, 4, "pa"}),
+      EncodeEntry(UploadEntry{10, 4, "rt"}),
+      EncodeEntry(UploadEntry{12, 1, "x"}),
+      EncodeEntry(UploadEntry{13, 2, "y"}),
+      EncodeEntry(WriteEntry{
+          EncodeToString(Mutation{.type = kUseUpload, .version = 10}, Mutation{kPut, "u"})}),
+      EncodeEntry(PrepareEntry{
+          other_attempt,
+          {"u"},
+          EncodeToString(Mutation{.type = kUseUpload, .version = 12}, Mutation{kAppend, "u"})}),
+      EncodeEntry(ResolveEntry{other_attempt, true}),
+      EncodeEntry(DropUploadEntry{13}),
       EncodeEntry(MarkerEntry{2, true}),
   };
 }

@@ -59,22 +59,6 @@ class BackgroundFramesTest : public LoopFixture {
     acceptor_.names.clear();
   }
 
-  void PreloadValues(const std::vector<std::string_view>& values) {
-    bool is_sent = false;
-    ASSERT_TRUE(dialer_.channel->PreloadValues(values, [&] { is_sent = true; }));
-    ASSERT_TRUE(RunUntil([&] { return is_sent && dialer_.channel->GetUnsentBytes() == 0; }));
-  }
-
-  // Returns the number of bytes that the dialer needed for `values`.
-  size_t TransferValues(const std::vector<std::string>& values) {
-    acceptor_.names.clear();
-    dialer_.channel->Send(TestMessage{"v", values});
-    const size_t byte_count = dialer_.channel->GetUnsentBytes();
-    EXPECT_TRUE(RunUntil([&] { return acceptor_.names == "v"; }));
-    EXPECT_TRUE(acceptor_.last_values == values);
-    return byte_count;
-  }
-
   const std::string first_ = GenerateValue(size_t{4} << 20U, 1);
   const std::string second_ = GenerateValue(size_t{1} << 20U, 2);
   Credentials credentials_;
@@ -98,44 +82,10 @@ TEST_F(BackgroundFramesTest, OnlySmallAndForegroundFramesOvertakeInBothDirection
   }
 }
 
-TEST_F(BackgroundFramesTest, PreloadedValuesAreLeftOutOfOneLaterFrame) {
-  PreloadValues({first_, second_});
-  EXPECT_LT(TransferValues({"x", first_, "y", second_, "z"}), 100);
-  EXPECT_GT(TransferValues({second_}), second_.size());
-}
-
-TEST_F(BackgroundFramesTest, ValueThatDiffersFromItsPreloadIsSentWhole) {
-  PreloadValues({second_});
-  std::string changed = second_;
-  changed.back() ^= 1;
-  EXPECT_GT(TransferValues({changed}), changed.size());
-  EXPECT_LT(TransferValues({second_}), 100);
-}
-
-TEST_F(BackgroundFramesTest, UnusedPreloadsStayWithinTheLimitOfTheReceiver) {
-  for (int count = 0; count < 10; ++count) PreloadValues({first_, first_, first_});
-  PreloadValues({second_});
-  EXPECT_LT(TransferValues({second_}), 100);
-}
-
-TEST_F(BackgroundFramesTest, PreloadCallbackRunsAlthoughTheChannelIsDestroyed) {
-  bool is_called = false;
-  ASSERT_TRUE(dialer_.channel->PreloadValues(std::vector<std::string_view>{first_},
-                                             [&] { is_called = true; }));
-  dialer_.channel.reset();
-  acceptor_.channel.reset();
-  EXPECT_TRUE(RunUntil([&] { return is_called; }));
-}
-
 TEST(BackgroundReceiverTest, RejectsMalformedFrames) {
-  const std::vector<std::pair<MessageType, std::string>> frames = {
-      {MessageType::kFragment, std::string("\xff\xff\xff\xff\x0a")},
-      {MessageType::kFragment, std::string("\x01\0\0\0\x0axx", 7)},
-      {PreloadRelease::kType, EncodeToString(PreloadRelease{1})},
-      {CompressedFrame::kType, ""},
-      {CompressedFrame::kType, EncodeToString(CompressedFrame{.pieces = {{"", 1, 0}}})}};
-  for (const auto& [type, payload] : frames) {
-    EXPECT_TRUE(absl::IsInvalidArgument(BackgroundReceiver().ReceiveFrame(type, payload).status()));
+  for (const std::string& fragment :
+       {std::string("\xff\xff\xff\xff\x0a"), std::string("\x01\0\0\0\x0axx", 7)}) {
+    EXPECT_TRUE(absl::IsInvalidArgument(BackgroundReceiver().AddFragment(fragment).status()));
   }
 }
 

@@ -131,7 +131,8 @@ std::string DrawEntry(std::mt19937& random, const BucketState& state) {
   const std::string_view mutations = evaluation.verdict.ok() ? evaluation.mutations : "";
   const AttemptId attempt{0, static_cast<Epoch>(random() % 2), random() % 3};
   const StoredResult result{{1, state.position().index}, 1, random(), "result"};
-  switch (random() % 8) {
+  const UploadId upload_id = 1 + random() % 4;
+  switch (random() % 14) {
     case 0:
       return EncodeToString(EntryType::kMarker, MarkerEntry{state.position().marker_epoch + 1});
     case 1:
@@ -143,6 +144,16 @@ std::string DrawEntry(std::mt19937& random, const BucketState& state) {
       return EncodeToString(EntryType::kForget, ForgetEntry{attempt});
     case 4:
       return EncodeToString(EntryType::kTrimResults, TrimResultsEntry{random() % 6});
+    case 5:
+      return EncodeToString(EntryType::kDropUpload, DropUploadEntry{upload_id});
+    case 6:
+    case 7:
+    case 8:
+      return EncodeToString(EntryType::kUpload, UploadEntry{upload_id, 1, "a"});
+    case 9:
+    case 10:
+      return EncodeToString(EntryType::kUpload,
+                            UploadEntry{upload_id, 2, state.uploads().Find(upload_id) ? "7" : "-"});
     default:
       return EncodeToString(EntryType::kWrite,
                             WriteEntry{mutations, result, CommitDecision{attempt, {1}, 1}});
@@ -172,6 +183,55 @@ TEST_F(BucketStateTest, RevertRestoresEachEarlierState) {
       ASSERT_EQ(state_.table().expiries(), steps.back().expiries);
     }
   }
+}
+
+TEST_F(BucketStateTest, UploadContinuesInAnImageAndServesOneMutation) {
+  const std::string value(1000, 'v');
+  Apply(UploadEntry{1, value.size(), value.substr(0, 400)});
+  state_ = std::move(*BucketState::DecodeImage(EncodeImage()));
+  Apply(UploadEntry{1, value.size(), value.substr(400)});
+  const Evaluation evaluation = Execute({{.code = OpCode::kSet, .key = "a", .value = value},
+                                         {.code = OpCode::kSet, .key = "b", .value = value}});
+  EXPECT_LT(evaluation.mutations.size(), 2 * value.size());
+  EXPECT_TRUE(state_.uploads().empty());
+  EXPECT_EQ(ExecuteOne({.key = "a"}).value, value);
+  EXPECT_EQ(ExecuteOne({.key = "b"}).value, value);
+}
+
+TEST_F(BucketStateTest, PreparedWriteKeepsItsUploadInTheNextEpoch) {
+  Apply(UploadEntry{1, 4, "used"});
+  Apply(UploadEntry{2, 6, "unused"});
+  const std::vector<OperationView> set = {{.code = OpCode::kSet, .key = "a", .value = "used"}};
+  const AttemptId attempt{0, 1, 1};
+  Apply(PrepareEntry{attempt, {"a"}, evaluator_.Evaluate(state_, set, kNowMs).mutations});
+  EXPECT_FALSE(state_.uploads().Find(1));
+  Apply(MarkerEntry{2});
+  EXPECT_TRUE(state_.uploads().empty());
+  Apply(ResolveEntry{attempt, true});
+  EXPECT_EQ(ExecuteOne({.key = "a"}).value, "used");
+}
+
+TEST_F(BucketStateTest, RejectsInvalidPartsAndReferences) {
+  Apply(UploadEntry{1, 2, "ab"});
+  Apply(UploadEntry{2, 2, "a"});
+  const uint64_t digest = state_.ComputeDigest();
+  for (const UploadEntry& part : std::vector<UploadEntry>{
+           {1, 2, "c"}, {2, 3, "b"}, {3, 1, ""}, {3, kMaxValueBytes + 1, "a"}}) {
+    EXPECT_FALSE(state_.Apply(EncodeToString(EntryType::kUpload, part)));
+  }
+  const Mutation put{MutationType::kPut, "key"};
+  const auto use_upload = [](UploadId id) {
+    return Mutation{.type = MutationType::kUseUpload, .version = id};
+  };
+  for (const std::string& mutations :
+       {EncodeToString(use_upload(1)), EncodeToString(use_upload(2), put),
+        EncodeToString(use_upload(3), put), EncodeToString(use_upload(1), use_upload(1)),
+        EncodeToString(use_upload(1), put, use_upload(1), put)}) {
+    EXPECT_FALSE(state_.Apply(EncodeToString(EntryType::kWrite, WriteEntry{mutations})));
+    EXPECT_FALSE(state_.Apply(
+        EncodeToString(EntryType::kPrepare, PrepareEntry{{0, 1, 1}, {"key"}, mutations})));
+  }
+  EXPECT_EQ(state_.ComputeDigest(), digest);
 }
 
 TEST_F(BucketStateTest, UndoRecordOfASmallChangeIsSmall) {
