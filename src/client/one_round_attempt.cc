@@ -17,7 +17,7 @@ constexpr size_t kMaxValueBytesInAll = size_t{256} << 10U;
 std::unique_ptr<OneRoundAttempt> OneRoundAttempt::TryStart(CallContext& context,
                                                            std::span<const Operation> operations,
                                                            std::span<const BucketId> buckets,
-                                                           BucketId home,
+                                                           BucketId home, bool retries_failed_check,
                                                            BucketRequest::Handler& handler) {
   Dispatcher& dispatcher = context.dispatcher;
   if (context.now() < context.one_round_resume_time ||
@@ -37,6 +37,12 @@ std::unique_ptr<OneRoundAttempt> OneRoundAttempt::TryStart(CallContext& context,
   }
   std::unique_ptr<OneRoundAttempt> attempt(
       new OneRoundAttempt(context, home, std::move(order), groups, handler));
+  attempt->retries_failed_check_ =
+      retries_failed_check && std::ranges::all_of(operations, [](const Operation& operation) {
+        return operation.flags == 0 &&
+               (operation.code == OpCode::kCheckVersion || operation.code == OpCode::kSet ||
+                operation.code == OpCode::kDelete);
+      });
   attempt->SendPrepares(operations);
   return attempt;
 }
@@ -72,10 +78,12 @@ void OneRoundAttempt::SendPrepares(std::span<const Operation> operations) {
     for (uint32_t position = part.begin; position < part.end; ++position) {
       encoder.Write(ToView(operations[order_[position]]));
     }
-    part.request->Submit({.kind = RequestKind::kPrepare,
-                          .bucket = part.bucket,
-                          .body = buffer.view(),
-                          .is_single_attempt = true});
+    part.request->Submit(
+        {.kind = RequestKind::kPrepare,
+         .bucket = part.bucket,
+         .body = buffer.view(),
+         .is_single_attempt = true,
+         .mode = retries_failed_check_ ? ExecuteMode::kRetriesFailedCheck : ExecuteMode::kPlain});
     buffer.Clear();
   }
 }
@@ -124,7 +132,10 @@ void OneRoundAttempt::ReplyIfDecided() {
   // A failed check or an error waits for every vote. An earlier operation may fail too, and a
   // prepare that still waits for a lock would take its own after the call has returned.
   const auto is_pending = [](const Part& part) { return part.vote == Vote::kPending; };
-  if ((!is_aborted_ || IsDefiniteFailure(reply_.code)) && std::ranges::any_of(parts_, is_pending)) {
+  // A failure that the caller retries is no result. The retry follows the aborts on each channel.
+  const bool is_final = IsDefiniteFailure(reply_.code) &&
+                        !(retries_failed_check_ && reply_.code == ReplyCode::kCheckFailed);
+  if ((!is_aborted_ || is_final) && std::ranges::any_of(parts_, is_pending)) {
     return;
   }
   CancelRequests();

@@ -23,6 +23,7 @@ class OneRoundAttempt {
   static std::unique_ptr<OneRoundAttempt> TryStart(CallContext& context,
                                                    std::span<const Operation> operations,
                                                    std::span<const BucketId> buckets, BucketId home,
+                                                   bool retries_failed_check,
                                                    BucketRequest::Handler& handler);
 
   // Returns false once a bucket has refused.
@@ -67,6 +68,7 @@ class OneRoundAttempt {
   const uint64_t sequence_;
   const OperationOrder order_;
   absl::FixedArray<Part, 3> parts_;
+  bool retries_failed_check_ = false;  // The caller retries after any kCheckFailed.
   bool is_aborted_ = false;
   Reply reply_;  // The refusal to report, with the index in the whole transaction.
   std::string reply_body_;

@@ -7,11 +7,17 @@
 #include "client/backoff.h"
 #include "client/operation_codec.h"
 #include "common/check.h"
+#include "protocol/provisional_version.h"
 
 namespace pairkv {
 namespace {
 // The waits run one after another, so a large transaction awaits only some of its participants.
 constexpr size_t kMaxAwaitedBucketCount = 6;
+
+uint64_t RemoveEpoch(uint64_t version) {
+  const std::optional<ProvisionalVersion> provisional = ProvisionalVersion::Decode(version);
+  return provisional ? provisional->index : version;
+}
 }  // namespace
 
 bool WriteCall::IsContinuation() const {
@@ -100,7 +106,7 @@ void WriteCall::OnReply(const Reply& reply) {
     context().CountEvent("client_late_outcomes");
     return AbortAsUnknown(ErrorCode::kNone);
   }
-  if (state == State::kWaitingForBucket) return ContinueAttempt();
+  if (state == State::kWaitingForBucket) return HandleAwaitedRead(reply);
   HandleOutcome(reply, std::min<size_t>(reply.failed_index, operations().size() - 1));
 }
 
@@ -161,9 +167,39 @@ void WriteCall::ContinueAttempt() {
   context().CountEvent("client_bucket_waits");
   const size_t index = awaited_indexes_.back();
   awaited_indexes_.pop_back();
-  const OperationView read{.code = OpCode::kGetType, .key = operations()[index].key};
-  wait_.reset(new BucketWait{{*this, this}, EncodeToString(size_t{1}, read)});
-  dispatcher().Submit(wait_->request, {RequestKind::kExecute, buckets_[index], wait_->body});
+  const std::optional<size_t> check_index = FindRetriedCheck(index);
+  OperationView read{.code = OpCode::kGetType, .key = operations()[index].key};
+  if (check_index) read = {.code = OpCode::kGet, .flags = kAcceptProvisional, .key = read.key};
+  wait_.reset(new BucketWait{{*this, this}, EncodeToString(size_t{1}, read), check_index});
+  dispatcher().Submit(wait_->request,
+                      {.bucket = buckets_[index],
+                       .body = wait_->body,
+                       .mode = check_index ? ExecuteMode::kUnconfirmed : ExecuteMode::kPlain});
+}
+
+std::optional<size_t> WriteCall::FindRetriedCheck(size_t operation_index) const {
+  if (!options().retries_failed_check) return std::nullopt;
+  for (size_t index = 0; index < operations().size(); ++index) {
+    const Operation& check = operations()[index];
+    if (check.code != OpCode::kCheckVersion || check.flags != 0 || index < guard_count_) break;
+    if (check.key == operations()[operation_index].key) return index;
+  }
+  return std::nullopt;
+}
+
+// Versions only grow, so an attempt that checks for an older one would fail after all its votes.
+void WriteCall::HandleAwaitedRead(const Reply& reply) {
+  const std::optional<size_t> index = wait_->check_index;
+  ResultView value;
+  if (!index || reply.code != ReplyCode::kOk || !Decode(reply.body, value) ||
+      RemoveEpoch(value.version) <=
+          RemoveEpoch(static_cast<uint64_t>(operations()[*index].number))) {
+    return ContinueAttempt();
+  }
+  context().CountEvent("client_checks_failed_by_read");
+  RecordWriteRate(*index, value);
+  EndAttempts(ConvertFailure({.code = ReplyCode::kCheckFailed, .body = reply.body}, *index)
+                  .value_or(Result{.outcome = Outcome::kUnavailable}));
 }
 
 bool WriteCall::TryOneRoundAttempt() {
@@ -171,7 +207,8 @@ bool WriteCall::TryOneRoundAttempt() {
       validates_reads_) {
     return false;
   }
-  one_round_ = OneRoundAttempt::TryStart(context(), operations(), buckets_, home_, *this);
+  one_round_ = OneRoundAttempt::TryStart(context(), operations(), buckets_, home_,
+                                         options().retries_failed_check, *this);
   if (one_round_ != nullptr) LeaveIdleState(State::kOneRound);
   return one_round_ != nullptr;
 }
@@ -267,6 +304,14 @@ void WriteCall::HandleConflict(const Reply& reply, size_t failed_index) {
   if (!should_retry) return StopRetrying();
   if (has_owner && TryFollowOwner(owner, buckets_[failed_index]))
     return ScheduleRetry(Duration::zero());
+  const bool is_rare = conflict_count_ == 0 && owner.log2_write_rate == 0;
+  may_use_one_round_ = is_rare && body_.empty() && options().retry_conflicts;
+  // A read returns when the lock ends. It would resume all contenders of a hot key at once.
+  if (is_rare && FindRetriedCheck(failed_index)) {
+    ++conflict_count_;
+    awaited_indexes_.push_back(failed_index);
+    return ScheduleRetry(Duration::zero());
+  }
   const Duration round_trip = dispatcher().round_trip();
   ScheduleRetry(DrawBackoff(context().runtime, round_trip, conflict_count_++,
                             round_trip * context().tuning().max_conflict_backoff_factor));

@@ -54,6 +54,10 @@ class WriteCall : public TransactionCall, private BucketRequest::Handler {
   bool ChooseUnusedHome();
   // Waits for the next of `awaited_indexes_`, or else starts the attempt.
   void ContinueAttempt();
+  // Returns the index of the leading version check of the key at `operation_index`, if the caller
+  // retries its failure with any newer value.
+  std::optional<size_t> FindRetriedCheck(size_t operation_index) const;
+  void HandleAwaitedRead(const Reply& reply);
   bool TryOneRoundAttempt();
   ExecuteMode ChooseExecuteMode() const;
 
@@ -89,6 +93,7 @@ class WriteCall : public TransactionCall, private BucketRequest::Handler {
   struct BucketWait {
     BucketRequest request;
     std::string body;
+    std::optional<size_t> check_index;  // From FindRetriedCheck.
   };
   std::unique_ptr<BucketWait> wait_;
   // The homes of lock owners that this call has been or has asked about. The value is true if an

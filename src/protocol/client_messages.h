@@ -53,6 +53,7 @@ enum class RequestKind : uint8_t {
   // One bucket's part of a one-round commit; see docs/architecture.md. Body: PrepareHeader and a
   // sequence of OperationView. Replies as kExecute does, where kOk is the vote to commit, or with
   // kNotApplied. A node that cannot take it replies kInvalid with ErrorCode::kInvalidOperation.
+  // With ExecuteMode::kRetriesFailedCheck, a failed kCheckVersion may report a ProvisionalVersion.
   kPrepare,
   // The outcome of a one-round commit. Body: FinishBody. It has no reply.
   kFinish,

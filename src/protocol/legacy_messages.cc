@@ -36,8 +36,10 @@ constexpr uint8_t kLegacyConfirmEpoch = 8;
 }  // namespace
 
 LegacyRequest ConvertToLegacy(const Request& request) {
-  const auto index = std::ranges::find(kLegacyKinds, LegacyKind{request.kind, request.mode}) -
-                     kLegacyKinds.begin();
+  const ExecuteMode mode =
+      request.kind == RequestKind::kPrepare ? ExecuteMode::kPlain : request.mode;
+  const auto index =
+      std::ranges::find(kLegacyKinds, LegacyKind{request.kind, mode}) - kLegacyKinds.begin();
   const bool is_count = request.kind == RequestKind::kScanKeys && request.body.empty();
   return {request.id, is_count ? kLegacyCountKeys : static_cast<uint8_t>(index), request.bucket,
           request.epoch, request.body};

@@ -37,13 +37,13 @@ bool Participant::OnPrepare(NodeId coordinator, const Prepare& prepare) {
   return true;
 }
 
-void Participant::OnPrepareRequest(const Caller& caller, Bucket& bucket, std::string_view body) {
+void Participant::OnPrepareRequest(const Caller& caller, Bucket& bucket, const Request& request) {
   const size_t bucket_count = context_.node.map.bucket_count();
   const auto is_in_bucket = [&](const OperationView& operation) {
     return !StoresResults(operation.code) && context_.IsCodeActive(operation.code) &&
            ComputeBucket(operation.key, bucket_count) == bucket.id;
   };
-  Decoder decoder(body);
+  Decoder decoder(request.body);
   PrepareHeader header;
   OperationList operations;
   if (context_.node.cluster_format_version < kOneRoundFormatVersion || caller.client_id == 0 ||
@@ -59,7 +59,8 @@ void Participant::OnPrepareRequest(const Caller& caller, Bucket& bucket, std::st
                           decoder.remaining()},
               .caller = caller,
               .epoch = bucket.primary_epoch,
-              .buckets = std::move(header.buckets)},
+              .buckets = std::move(header.buckets),
+              .retries_failed_check = request.mode == ExecuteMode::kRetriesFailedCheck},
              bucket, operations, {bucket.state.position().index});
 }
 
@@ -85,6 +86,12 @@ void Participant::RunPrepare(const Job& job, Bucket& bucket, OperationSpan opera
                        context_.EncodeConflict(*conflict, operations));
   }
   const Evaluation evaluation = context_.evaluator.Evaluate(bucket, operations);
+  // The retry's check validates the value, so it needs no confirmation by the backup.
+  if (job.retries_failed_check && evaluation.verdict.code == ReplyCode::kCheckFailed &&
+      operations[evaluation.verdict.failed_index].code == OpCode::kCheckVersion &&
+      context_.RespondProvisionally(bucket, job.caller, evaluation)) {
+    return context_.node.CountEvent("provisional_prepare_failures");
+  }
   if (evaluation.verdict.ok() && !prepare.is_unlocked) {
     // Nobody can refuse the joined results once every bucket has prepared.
     if (prepare.attempt.is_one_round() &&

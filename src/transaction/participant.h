@@ -22,7 +22,7 @@ class Participant {
   // Returns false if `prepare` is malformed.
   bool OnPrepare(NodeId coordinator, const Prepare& prepare);
   // `body` is that of a RequestKind::kPrepare.
-  void OnPrepareRequest(const Caller& caller, Bucket& bucket, std::string_view body);
+  void OnPrepareRequest(const Caller& caller, Bucket& bucket, const Request& request);
   void OnDecision(NodeId sender, Bucket& bucket, const Decision& decision);
   void OnFinishRequest(const Caller& caller, const Request& request);
 
@@ -35,6 +35,7 @@ class Participant {
     Caller caller;
     Epoch epoch = 0;
     BucketList buckets;
+    bool retries_failed_check = false;
   };
 
   // Locks, evaluates, appends the prepare entry and votes. `operations` are those of `job`.

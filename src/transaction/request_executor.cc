@@ -65,7 +65,7 @@ void RequestExecutor::RunCall(const Call& call, Bucket& bucket) {
     case RequestKind::kExecute:
       return RunOperations(call, bucket);
     case RequestKind::kPrepare:
-      return participant_.OnPrepareRequest(call.caller, bucket, call.request.body);
+      return participant_.OnPrepareRequest(call.caller, bucket, call.request);
     case RequestKind::kResolve:
       return ResolveRequest(call, bucket);
     case RequestKind::kScanKeys:
