@@ -45,6 +45,10 @@ void ReservationTable::AddWriter(Ticket ticket, bool has_known_value, Time now) 
   FillPositions(queue, now);
 }
 
+void ReservationTable::RevokeGrant(Ticket ticket) {
+  SetDeadline(ticket, GetEntry(ticket).queue->second.grant_time);
+}
+
 void ReservationTable::RecordRetry(Ticket ticket, Time now) {
   Queue& queue = GetEntry(ticket).queue->second;
   PAIRKV_CHECK(queue.holder == ticket, "ticket={} is not holder={}", ticket, queue.holder);
@@ -89,7 +93,9 @@ Time ReservationTable::RemoveOverdueTickets(Time now) {
   std::ranges::sort(overdue_tickets);  // For determinism.
   for (const Ticket ticket : overdue_tickets) {
     const Entry& entry = GetEntry(ticket);
-    if (entry.position == Position::kHolder) ++entry.queue->second.timeout_count;
+    Queue& queue = entry.queue->second;
+    if (entry.position == Position::kHolder && entry.deadline > queue.grant_time)
+      ++queue.timeout_count;
     moved_tickets_.push_back(ticket);
     RemoveTicket(ticket, /*has_committed=*/false, now);
   }

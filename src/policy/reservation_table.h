@@ -47,6 +47,8 @@ class ReservationTable {
   // The holder `ticket` has read the value that follows all pending writers, and becomes the last
   // of them. `has_known_value` says whether its own value can be told to the next caller.
   void AddWriter(Ticket ticket, bool has_known_value, Time now);
+  // Ends the reservation of the holder `ticket` with the next RemoveOverdueTickets.
+  void RevokeGrant(Ticket ticket);
   // The retry of the holder `ticket` has arrived.
   void RecordRetry(Ticket ticket, Time now);
   // Unless a writer `has_committed`, the writers after it become waiters.

@@ -9,6 +9,8 @@
 namespace pairkv {
 namespace {
 
+constexpr size_t kMaxExpiredGrantCount = 4096;
+
 bool IsKeyVersionCheck(const OperationView& operation) {
   return operation.code == OpCode::kCheckVersion && (operation.flags & kOnField) == 0;
 }
@@ -107,6 +109,11 @@ bool RetryScheduler::TryEnqueue(const Attempt& attempt, const Bucket& home,
                      : table_.IsContended(key) || context_.evaluator.GetWriteRate(key) != 0;
     if (!is_contended || home.state.FindLock(key) != nullptr) continue;
     RemoveAttempt(attempt);
+    if (const auto expired = expired_grant_times_.find(attempt.caller.client_id);
+        expired != expired_grant_times_.end() &&
+        context_.GetTime() - expired->second < context_.tuning.grant_timeout) {
+      expired_grant_times_.erase(expired);
+    }
     entries_[attempt.ticket] = {&attempt, index};
     table_.AddWaiter(key, attempt.ticket, !RereadsKeys(attempt), context_.GetTime());
     return true;
@@ -145,7 +152,13 @@ Evaluation RetryScheduler::ApplyReservedVersion(const Attempt& attempt, const Bu
 }
 
 void RetryScheduler::RemoveAttempt(const Attempt& attempt, bool has_committed) {
-  if (entries_.erase(attempt.ticket) == 0) return;
+  const auto entry = entries_.extract(attempt.ticket);
+  if (entry.empty()) return;
+  if (attempt.state() == AttemptState::kAwaitingRetry && !RereadsKeys(attempt) &&
+      table_.GetPosition(attempt.ticket) == Position::kNone) {
+    if (expired_grant_times_.size() >= kMaxExpiredGrantCount) expired_grant_times_.clear();
+    expired_grant_times_[attempt.caller.client_id] = entry.mapped().report_time;
+  }
   table_.RemoveTicket(attempt.ticket, has_committed, context_.GetTime());
 }
 
@@ -191,6 +204,11 @@ bool RetryScheduler::ReportFailedCheck(Entry& entry, Bucket& home,
     const std::optional<uint64_t> version = context_.RespondProvisionally(home, caller, evaluation);
     if (!version) context_.RespondWhenCommitted(home, caller, evaluation, /*has_written=*/false);
     entry.reported_version = version.value_or(home.state.table().Find(check.key).version);
+  }
+  entry.report_time = context_.GetTime();
+  if (expired_grant_times_.contains(caller.client_id)) {
+    context_.node.CountEvent("grants_revoked");
+    table_.RevokeGrant(entry.attempt->ticket);
   }
   contention_.RecordGrant(home.id);
   return true;

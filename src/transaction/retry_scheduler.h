@@ -47,6 +47,7 @@ class RetryScheduler {
     const Attempt* attempt = nullptr;
     uint32_t check_index = 0;       // In the request.
     uint64_t reported_version = 0;  // Of a holder.
+    Time report_time{};
     // These two belong to a writer. The version is reserved when the value is first read.
     std::optional<std::string_view> value;
     std::optional<ReservedVersions::Reservation> reservation;
@@ -67,6 +68,9 @@ class RetryScheduler {
   ReservationTable table_{context_.tuning};
   ContentionReporter contention_{context_.node};
   absl::flat_hash_map<Ticket, Entry> entries_;
+  // The clients whose last grant has expired, with its time. They are told the version without a
+  // reservation until they retry within the timeout.
+  absl::flat_hash_map<uint64_t, Time> expired_grant_times_;
 };
 
 // Returns true if the caller of `attempt` answers `verdict` with a retry.
