@@ -29,14 +29,19 @@ struct OperationExecutor::Task {
   };
 
   struct VersionedTrade {
-    UpdateLoop loop;
     std::array<Operation, kMaxTradeKeyCount> writes;  // Without a key until they are computed.
-    size_t pending_read_count = 0;
+    // Of each key's read. That of a commit has index 0.
+    std::array<Backend::ResultCallback, kMaxTradeKeyCount> callbacks;
+    size_t read_count = 0;
     size_t changed_index = 0;  // Of the key whose check failed last.
   };
 
   KeyId GetKey(size_t index) const { return planned.transfers[index].key; }
   size_t key_count() const { return planned.transfers.size(); }
+  // Passes `result` to the update, which may finish the task.
+  void ResumeUpdate(Result result, size_t callback_index = 0) const {
+    std::exchange(trade->callbacks[callback_index], nullptr)(std::move(result));
+  }
   // The task is reused afterwards.
   void Finish(Outcome final_outcome) {
     DoneCallback callback = std::move(done);
@@ -114,40 +119,40 @@ void OperationExecutor::StartVersionedTrade(Task* task) {
   for (size_t index = 0; index < keys.size(); ++index) {
     keys[index] = format_.keys().FormatKey(task->GetKey(index));
   }
-  task->trade = std::make_unique<Task::VersionedTrade>(
-      Task::VersionedTrade{UpdateLoop(std::move(keys), "", runtime_.GetTime(), timeout_)});
-  ContinueVersionedTrade(task);
+  task->trade = std::make_unique<Task::VersionedTrade>();
+  StartUpdate(
+      [this, task](CallRequest call, Backend::ResultCallback done) {
+        SendUpdateCall(task, std::move(call), std::move(done));
+      },
+      runtime_, UpdateLoop(std::move(keys), "", runtime_.GetTime(), timeout_),
+      [this, task](const std::vector<OperationResult>& /*values*/, Transaction& changes) {
+        AddTradeWrites(*task, changes);
+      },
+      [task](const Result& result) { task->Finish(result.outcome); });
 }
 
-void OperationExecutor::ContinueVersionedTrade(Task* task) {
+void OperationExecutor::SendUpdateCall(Task* task, CallRequest call, Backend::ResultCallback done) {
   Task::VersionedTrade& trade = *task->trade;
-  UpdateLoop::Calls calls =
-      trade.loop.BuildCalls([this, task](const std::vector<OperationResult>& /*values*/,
-                                         Transaction& changes) { AddTradeWrites(*task, changes); },
-                            runtime_.GetTime());
-  if (calls.empty()) return task->Finish(trade.loop.TakeResult().outcome);
-  if (!calls.front().options.is_checked_later) {
-    return SendTransaction(task, std::move(calls.front()),
-                           &OperationExecutor::HandleVersionedResult);
+  // The update has timed out before its first read.
+  if (call.operations.empty()) return done({});
+  if (!call.options.is_checked_later) {
+    trade.callbacks[0] = std::move(done);
+    return SendTransaction(task, std::move(call), &OperationExecutor::HandleVersionedResult);
   }
   // A read is no promise by itself. The history has the commit's check of its version.
-  trade.pending_read_count = calls.size();
-  for (size_t index = 0; index < calls.size(); ++index) {
-    task->backend->ExecuteWithOptions(std::move(calls[index]), [task, index](Result result) {
-      task->executor->HandleTradeRead(task, index, std::move(result));
-    });
-  }
+  const size_t index = task->retry_count == 0 ? trade.read_count++ : trade.changed_index;
+  trade.callbacks[index] = std::move(done);
+  task->backend->ExecuteWithOptions(std::move(call), [task, index](Result result) {
+    task->executor->HandleTradeRead(task, index, std::move(result));
+  });
 }
 
-void OperationExecutor::HandleTradeRead(Task* task, size_t call_index, Result result) {
-  Task::VersionedTrade& trade = *task->trade;
-  const size_t index = task->retry_count == 0 ? call_index : trade.changed_index;
+void OperationExecutor::HandleTradeRead(Task* task, size_t index, Result result) {
   task->keys[index].min_version = 0;
   if (const Outcome outcome = AcceptRead(*task, index, result); outcome != Outcome::kCommitted) {
     result = {outcome};
   }
-  trade.loop.RecordResult(call_index, std::move(result));
-  if (--trade.pending_read_count == 0) ContinueVersionedTrade(task);
+  task->ResumeUpdate(std::move(result), index);
 }
 
 // The holdings were parsed when their values were checked.
@@ -192,13 +197,16 @@ void OperationExecutor::SendTransaction(Task* task, CallRequest request, ResultH
   });
 }
 
-void OperationExecutor::HandleWriteResult(Task* task, Result& result) {
-  for (size_t index = 0; task->outcome == Outcome::kCommitted && index < task->key_count();
-       ++index) {
-    const Task::KeyState& state = task->keys[index];
-    checker_.CheckWrite(task->GetKey(index), state.min_version,
+void OperationExecutor::CheckWrites(const Task& task, const Result& result) {
+  for (size_t index = 0; task.outcome == Outcome::kCommitted && index < task.key_count(); ++index) {
+    const Task::KeyState& state = task.keys[index];
+    checker_.CheckWrite(task.GetKey(index), state.min_version,
                         result.results[state.write_index].version, state.written_holding);
   }
+}
+
+void OperationExecutor::HandleWriteResult(Task* task, Result& result) {
+  CheckWrites(*task, result);
   task->Finish(task->outcome);
 }
 
@@ -208,11 +216,13 @@ void OperationExecutor::HandleVersionedResult(Task* task, Result& result) {
   }
   if (task->outcome == Outcome::kCheckFailed) {
     checker_.ReportViolation(task->GetKey(0), "a write of a trade failed a check");
-    return task->Finish(Outcome::kInvalid);
+    return task->ResumeUpdate({Outcome::kInvalid});
   }
   if (task->outcome == Outcome::kCommitted) ledger_.committed_write_count += task->key_count();
   if (task->outcome == Outcome::kUnknown) ledger_.unknown_write_count += task->key_count();
-  HandleWriteResult(task, result);
+  CheckWrites(*task, result);
+  result.outcome = task->outcome;
+  task->ResumeUpdate(std::move(result));
 }
 
 void OperationExecutor::HandleGuardedResult(Task* task, Result& result) {
@@ -240,23 +250,23 @@ void OperationExecutor::RetryVersionedTrade(Task* task, Result result) {
   if (result.current.version == task->keys[index].read_version) {
     checker_.ReportViolation(task->GetKey(0),
                              fmt::format("operation {} of a trade failed without cause", index));
-    return task->Finish(Outcome::kInvalid);
+    return task->ResumeUpdate({Outcome::kInvalid});
   }
   // UpdateLoop reads a key again if its value is empty.
   const bool lacks_value = result.current.found && result.current.value.empty();
   if (!lacks_value && !AcceptValue(*task, index, result.current)) {
-    return task->Finish(Outcome::kInvalid);
+    return task->ResumeUpdate({Outcome::kInvalid});
   }
   const bool is_immediate =
       ++task->retry_count <= kImmediateRetryCount || task->backend->HasReservations();
-  if (!is_immediate) result.current.value.clear();  // It would be stale after the delay.
-  task->trade->loop.RecordResult(0, std::move(result));
-  if (is_immediate) return ContinueVersionedTrade(task);
+  if (is_immediate) return task->ResumeUpdate(std::move(result));
+  result.current.value.clear();  // It would be stale after the delay.
   const uint32_t doubling_count =
       std::min(task->retry_count - kImmediateRetryCount - 1, kMaxBackoffDoublingCount);
   const uint64_t max_delay_us = static_cast<uint64_t>(kInitialBackoff.count()) << doubling_count;
-  runtime_.Schedule(Duration(runtime_.GenerateRandom() % max_delay_us),
-                    [this, task] { ContinueVersionedTrade(task); });
+  runtime_.Schedule(
+      Duration(runtime_.GenerateRandom() % max_delay_us),
+      [task, result = std::move(result)]() mutable { task->ResumeUpdate(std::move(result)); });
 }
 
 Outcome OperationExecutor::AcceptRead(Task& task, size_t index, const Result& result) {

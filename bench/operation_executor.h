@@ -38,12 +38,13 @@ class OperationExecutor {
   void SendWrite(Task* task);
   void SendGuardedTrade(Task* task);
   void StartVersionedTrade(Task* task);
-  // Sends the next reads or the commit of the task's UpdateLoop, or finishes the task.
-  void ContinueVersionedTrade(Task* task);
+  // Sends a read or a commit of the task's update. `done` gets the result once it has been checked.
+  void SendUpdateCall(Task* task, CallRequest call, Backend::ResultCallback done);
   void AddTradeWrites(Task& task, Transaction& changes);
   void SendTransaction(Task* task, CallRequest request, ResultHandler handler);
 
-  void HandleTradeRead(Task* task, size_t call_index, Result result);
+  void HandleTradeRead(Task* task, size_t index, Result result);
+  void CheckWrites(const Task& task, const Result& result);
   void HandleWriteResult(Task* task, Result& result);
   void HandleVersionedResult(Task* task, Result& result);
   void HandleGuardedResult(Task* task, Result& result);

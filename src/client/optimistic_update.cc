@@ -14,7 +14,7 @@ namespace pairkv {
 namespace {
 
 struct RunningUpdate {
-  ClientCore& client;
+  CallExecutor execute;
   Runtime& runtime;
   UpdateLoop loop;
   Client::UpdateFunction update;
@@ -27,12 +27,11 @@ bool StartCalls(const std::shared_ptr<RunningUpdate>& running) {
   UpdateLoop::Calls calls = running->loop.BuildCalls(running->update, running->runtime.GetTime());
   running->pending_count = calls.size();
   for (size_t index = 0; index < calls.size(); ++index) {
-    running->client.Execute(std::move(calls[index].operations), std::move(calls[index].options),
-                            [running, index](Result result) {
-                              running->loop.RecordResult(index, std::move(result));
-                              if (--running->pending_count > 0 || StartCalls(running)) return;
-                              running->done(running->loop.TakeResult());
-                            });
+    running->execute(std::move(calls[index]), [running, index](Result result) {
+      running->loop.RecordResult(index, std::move(result));
+      if (--running->pending_count > 0 || StartCalls(running)) return;
+      running->done(running->loop.TakeResult());
+    });
   }
   return !calls.empty();
 }
@@ -163,11 +162,19 @@ void UpdateLoop::RecordReadFailure(Result result) {
 
 void StartUpdate(ClientCore& client, Runtime& runtime, UpdateLoop loop,
                  Client::UpdateFunction update, ClientCore::ResultCallback done) {
-  const auto running = std::make_shared<RunningUpdate>(
-      RunningUpdate{client, runtime, std::move(loop), std::move(update), std::move(done)});
+  const auto execute = [&client](CallRequest call, ClientCore::ResultCallback call_done) {
+    client.Execute(std::move(call.operations), std::move(call.options), std::move(call_done));
+  };
+  StartUpdate(execute, runtime, std::move(loop), std::move(update), std::move(done));
+}
+
+void StartUpdate(CallExecutor execute, Runtime& runtime, UpdateLoop loop,
+                 Client::UpdateFunction update, ClientCore::ResultCallback done) {
+  const auto running = std::make_shared<RunningUpdate>(RunningUpdate{
+      std::move(execute), runtime, std::move(loop), std::move(update), std::move(done)});
   if (StartCalls(running)) return;
   // An empty transaction delays the callback as any other call does.
-  client.Execute({}, {}, [running](const Result&) { running->done(running->loop.TakeResult()); });
+  running->execute({}, [running](const Result&) { running->done(running->loop.TakeResult()); });
 }
 
 }  // namespace pairkv

@@ -86,6 +86,11 @@ class UpdateLoop {
 void StartUpdate(ClientCore& client, Runtime& runtime, UpdateLoop loop,
                  Client::UpdateFunction update, ClientCore::ResultCallback done);
 
+// The same, but each call goes through `execute`, which has the contract of ClientCore::Execute.
+using CallExecutor = absl::AnyInvocable<void(CallRequest, ClientCore::ResultCallback)>;
+void StartUpdate(CallExecutor execute, Runtime& runtime, UpdateLoop loop,
+                 Client::UpdateFunction update, ClientCore::ResultCallback done);
+
 }  // namespace pairkv
 
 #endif  // PAIRKV_CLIENT_OPTIMISTIC_UPDATE_H_
