@@ -207,8 +207,9 @@ bool WriteCall::TryOneRoundAttempt() {
       validates_reads_) {
     return false;
   }
-  one_round_ = OneRoundAttempt::TryStart(context(), operations(), buckets_, home_,
-                                         options().retries_failed_check, *this);
+  one_round_ =
+      OneRoundAttempt::TryStart(context(), operations(), buckets_, home_,
+                                options().retries_failed_check && guard_count_ == 0, *this);
   if (one_round_ != nullptr) LeaveIdleState(State::kOneRound);
   return one_round_ != nullptr;
 }
