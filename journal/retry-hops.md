@@ -31,6 +31,9 @@ The figures below are from the [latency model](latency-model.md) with `--only-tr
 These ratios rest on 24 to 38 trades, so the means say more. With the last row, the mean for 200 machines
 fell from 51 to 45 ms. An update with a token gains nothing, because it commits in two rounds.
 
+The first version reported the read's plain version. That read is not confirmed, but a failed check with a
+plain version promises the latest value. One seed in 2,000 found the cycle. The version is now always provisional.
+
 A guarded trade now repeats its one-round attempt after a first conflict on a cold key. With
 `--guarded --slow-latency-ms 2`, 0.093% of the ordinary trades were late instead of 0.128%.
 

@@ -196,9 +196,16 @@ void WriteCall::HandleAwaitedRead(const Reply& reply) {
           RemoveEpoch(static_cast<uint64_t>(operations()[*index].number))) {
     return ContinueAttempt();
   }
+  // The read was not confirmed, and a failure with a plain version promises the latest value.
+  if (!ProvisionalVersion::Decode(value.version)) {
+    const auto version = ProvisionalVersion{wait_->request.attempt().epoch, value.version}.Encode();
+    if (!version) return ContinueAttempt();
+    value.version = *version;
+  }
+  const std::string body = EncodeToString(value);
   context().CountEvent("client_checks_failed_by_read");
   RecordWriteRate(*index, value);
-  EndAttempts(ConvertFailure({.code = ReplyCode::kCheckFailed, .body = reply.body}, *index)
+  EndAttempts(ConvertFailure({.code = ReplyCode::kCheckFailed, .body = body}, *index)
                   .value_or(Result{.outcome = Outcome::kUnavailable}));
 }
 

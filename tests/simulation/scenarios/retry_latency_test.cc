@@ -62,6 +62,7 @@ TEST(RetryLatencyScenario, ConflictReportsTheOwnersValueWithoutASecondAttempt) {
   EXPECT_EQ(failure.outcome, Outcome::kCheckFailed);
   EXPECT_EQ(failure.current.value, "3");
   EXPECT_EQ(conflict_count, earlier_conflict_count + 1);
+  EXPECT_TRUE(ProvisionalVersion::Decode(failure.current.version).has_value());
   scenario.FinishAndCheck();
 }
 
