@@ -19,7 +19,7 @@ page faults of up to 7 ms each, or `mmap` calls.
 | --- | --- |
 | The prefaulter was one huge page ahead, and could not reach a segment that was not mapped yet | The heap is one arena, in which it stays 12 MiB ahead (`c93843d`). That arena never returns memory, so blocks of 16 MiB and more use the short-lived heap |
 | A received image was doubled into its buffer, and copied again behind a record type | One allocation (`2d90f39`) |
-| `MADV_POPULATE_WRITE` holds the address space lock, for which the loop's `mmap` and `mprotect` wait | In the arena the thread touches the pages instead |
+| `MADV_POPULATE_WRITE` holds the address space lock, for which the loop's `mmap` and `mprotect` wait | In the arena the thread touches the pages instead (`ea59566`) |
 
 9 local nodes with 1,000,000 accounts each, five faults, logs in memory, one run each on a busy machine. The table counts
 the logged stalls in which the thread ran or blocked, and not those in which it only waited for a core.
@@ -29,7 +29,8 @@ the logged stalls in which the thread ran or blocked, and not those in which it 
 | `e8afc89` | 267 | 132 | 32 ms |
 | With the arena alone | 82 | 5 | 10 ms |
 
-The other two changes were not measured alone.
+The second run also had a stall of 40 ms in `sendmmsg`. The other two changes were not measured alone. The arena costs
+a node up to 10 MiB more of resident memory.
 
 ## The exit of a killed process
 
@@ -67,6 +68,19 @@ Without an image a write takes 4.1 ms.
 The first window did not shorten the queue: the least delay already includes a chunk's transmission and a poll, and chunks that
 are acknowledged together sustain their own window. The simulator's latency was constant here. Jitter keeps the window at its
 minimum, so a congested network may get its images later than with bursts.
+
+## Ten times the data
+
+`3614710`, 6 local nodes with 2,000,000 accounts and 820 copies each, 9,000 ops/s, logs in memory. One run of 180 s with 12 faults, on a
+machine with other work, and without the final audit. 2 of 324,518 trades were late, both in one partition, and no verdict was wrong.
+
+| Faults | Worst read or write: median (worst) |
+| --- | --- |
+| 3 kills and 3 empty disks | 21 (39) ms |
+| 3 pauses and 3 partitions | 62 (112) ms |
+
+94 stalls of 5-19 ms remain, 13 of them from 10 ms. The most frequent stacks are the allocation of a record, the copy of an image into
+the log's batch, and the freeing of a dropped bucket. Images on loopback probably outrun the prefaulter.
 
 ## Not changed
 
