@@ -216,9 +216,11 @@ None was a wrong answer. Each check had assumed something that a new mechanism n
 - More old disks and higher weights for the existing faults found it in none of 6,000 seeds. The new sequence
   `restart_pair_of_early_epoch`, enabled in every seed and with old disks only, fails 102 of 539 seeds without the
   fix, and none of 600 with it.
-- Open: the model still has no unrecognized old disk for C.
+- The model now has such a disk (`OLD_DISK_NODE`). With three nodes, three epochs and two restarts, it has no
+  violation in 15.8M, 15.3M and 19.6M states, one search for each node. Without the rule, it finds a lost write
+  after 8.8M states. CI runs only that mutation.
 
-## An activation gave up a complete copy (4 seeds of 100,000; not fixed in the product)
+## An activation gave up a complete copy (4 seeds of 100,000)
 
 - Symptom: `no recovery` in seeds 1090262, 1129795, 1166214 and 1173440 of 5c80979. The bucket was reported as lost, and answered nothing.
 - Cause: A lost its disk. B began an epoch with a second log-only backup D, and while that was inactive, the first
@@ -226,10 +228,29 @@ None was a wrong answer. Each check had assumed something that a new mechanism n
   no longer counted. B lost its disk 0.8 s later in the first seed, and 5 to 8 ms before the activation in the others.
 - [A and B lost their disks](../docs/failover.md#a-second-failure), so the outcome is the documented one. The injector had taken
   the moment of C's completion for the repair of the first loss. Making it wait for the activation (`abb6da0`) hid
-  the case, so that change is reverted, and about one seed in 25,000 is expected to fail until the product is fixed.
-- Open: the loss was avoidable, since C had every write. The
-  controller should start another epoch instead of activating one whose base a complete holder has replaced. Why
-  the epoch stayed inactive for about 0.7 s in the last three seeds was not examined.
+  the case, so that change is reverted. The loss was avoidable, since C had every write.
+- The epoch stayed inactive for 0.68 to 0.95 s in the last three seeds because the fault `freeze_map` had cut B from
+  the controllers. Each activation began within 0.05 ms of that fault's end.
+- Fix (1b4cfd1): the last option below. Test: `ReplacedNewcomerWithAnImageReplacesTwoLostDisks`, whose four cases
+  all failed before.
+
+| Option | Verdict |
+| --- | --- |
+| Start another epoch instead of that activation, or activate it with C as the base | Not built. Both miss a report of C that arrives after the activation, and both release A, which may be the better copy |
+| Take any complete copy as a source | Wrong: the suffix may not continue it (`MUTATION_ANY_COPY_IS_SPARE`) |
+| **Keep each complete copy from the base's first epoch on, as a source of last resort** | Chosen. It costs one field in the route and no epoch |
+
+With four nodes and four epochs and no restart, the model has no violation in 31M states without a write. With one
+write, the search reached its memory limit after 261M states, also without one.
+
+## A recovery from disks had a token without its writes (`DiskRecoveryScenario`, seed 40)
+
+- Symptom: "the token of call N does not match its writes", once, in a working tree from before a rebase. It cannot
+  be replayed.
+- Probable cause: until 801c81c, a recovery from disks ignored log-only copies. With that bug planted and one disk
+  missing, 61 of 1,500 seeds fail, 5 of them with this message.
+- Without it, and with a token on 70% of the writes instead of 10%, 8,000 seeds passed with one disk missing, and
+  4,000 with all disks.
 
 ## A refused move was never sent again (1 seed of 100,000)
 
@@ -252,7 +273,7 @@ the fix for refused moves. Their failures:
 
 | Seeds | Kind | Cause | State |
 | --- | --- | --- | --- |
-| 1090262, 1129795, 1166214, 1173440 | A bucket is lost after two disk losses, and is reported as lost | An activation gave up a complete copy; see above | Open |
+| 1090262, 1129795, 1166214, 1173440 | A bucket is lost after two disk losses, and is reported as lost | An activation gave up a complete copy; see above | Fixed |
 | 1113227 | A move hangs | A refused move; see above | Fixed |
 | 1138990, 1148816 | An outage of more than 2 s | A node can send but not receive. Its pings, 200 ms apart, count as signs of life, and one partner never pinged it. The first seed needed the heartbeat timeout of 2.5 s. Probably that partner's own timeout had grown | Open |
 | 1102649 | Three calls of 300 ms fail without a fault | Retries on hot keys queued prepares for 200 ms on one link. It had a TCP window of 512 bytes, and its receiver polled every 5 ms | Open |

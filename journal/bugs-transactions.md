@@ -53,3 +53,16 @@ nodes paused for 60-300 ms, which now suffices for a verdict, and were evicted i
 one buffer of up to 64 MiB that is copied as it grows, and a trim copied half of it into an undo record. With a limit of 16 MiB no run of 12 failed, but the
 verdicts only fell from 23 to 12, so that copy is at most half of the cause, and the rest is unknown. The limit is now 16 MiB, which shortens the time for
 which a lost reply can be resolved only in a bucket that stores more than about 1 MB of results per second.
+
+## A forced recovery of a home without keys applies a transaction partly (not fixed)
+
+From the code, without a reproduction: the home commits, one participant applies the decision, and both disks of the
+home are lost before another has it. The recovered home has no record, so it answers "abort".
+
+No answer would be right. A participant of two rounds keeps no record of an outcome, so the remaining buckets cannot
+tell this case from one in which the first participant refused.
+
+| Option | Why it was not built |
+| --- | --- |
+| Participants keep outcomes, and prepares list all buckets, as in one round | One more log entry and message for each participant of every such transaction |
+| Only a bucket with a key may be the home | The recovery may then lose that key's part instead, and retries could not share a queue |
