@@ -130,7 +130,7 @@ def create_loads(options: argparse.Namespace, target: Target, ports: list[int]) 
     if options.native:
         kind, other_kind = ("reads", "writes") if options.read else ("writes", "reads")
         arguments = (
-            f"--accounts={LARGE_KEY_COUNT // 2} --value-bytes={options.value_bytes} --hot-keys=1 "
+            f"--accounts={LARGE_KEY_COUNT} --value-bytes={options.value_bytes} --hot-keys=1 "
             f"--hot-fraction=0 --{other_kind}=0 --trades=0 --concurrency=1 --threads=1"
         )
         return [small, load_native_client(target, kind, arguments)]

@@ -6,7 +6,7 @@ A value of 4 MiB takes 335 ms on a link of 100 Mbit/s. It crosses two, and every
 connection waited: the same client's other requests, the other buckets' batches, and the answers that show
 that a node runs. Four writers got links cut. The simulator's links had no bandwidth, and every real test ran on loopback.
 
-## Options
+## First design: preloaded values
 
 | Option | Verdict |
 | --- | --- |
@@ -25,7 +25,7 @@ would then never get them. The window follows the kernel's unacknowledged bytes 
 My first version decoded the operations without their count, and so preloaded almost nothing. The seeds passed,
 since a miss is safe. The scenario with a limited bandwidth failed, with an eviction and a wait of 368 ms.
 
-## Measurements
+### Measurements
 
 `bench/large_values.py` on an idle machine with 4 nodes, `34557e2` against `93f7fb4`; three runs. The last row adds three runs of `92c0037`.
 
@@ -40,10 +40,61 @@ errors. On a machine with a load average of 56, the last row was 809 against 87 
 failover and 7 failed large writes of 21. It also had one failover there with one writer on loopback. I did not
 find out whether the machine's load or the values caused those.
 
+On a fast network nothing improved: the goal was twice the usual p99, and it was eight times. I attributed
+that to small syncs that queue behind 4 MiB in the log, which was wrong.
+
+## Where a small write waited
+
+With the data in tmpfs, the p99 of a new cluster was 32 ms against 44 ms on the disk. `bench/disk_interference.py`
+gives the floor of the device, with two plain files:
+
+| Synced writes to another file, 270-400 MB/s | None | 64 KiB | 256 KiB | 1 MiB | 4 MiB |
+| --- | --- | --- | --- | --- | --- |
+| p99 of a small sync, ms | 0.26 | 0.31 | 0.36 | 0.50 | 1.06 |
+
+A preloaded library then timed each large `memcpy`, comparison and checksum, and each loop iteration. One write
+made about 23 passes over 4 MiB, of 0.2 to 0.35 ms each. Eleven were in one iteration of the primary, and a small write
+can wait at the gateway, the primary and the backup in turn. A pass over memory that the hypervisor had not backed took up to 12 ms.
+
+## Second design: uploads in the bucket's log
+
+| Option | Verdict |
+| --- | --- |
+| Shared buffers, and a local log record that refers to a value written ahead | Not built. The batch, the entry window, the log, the staged batch and recovery would each need to know the references |
+| **Commit the value in parts, as entries that change no key** (`8d6499e`) | All those layers see only short entries, and are unchanged. The commit paces the network and both disks together. It replaces the three frames of the preloaded values, which `3614710` has last |
+
+Uploads are replicated state: images and digests include them, and each entry has an exact undo record. A mutation
+refers to one only after a comparison of all bytes, and otherwise carries its value.
+
+`3614710` against `8d6499e`, on an idle machine with 4 nodes and one RESP writer. The ranges cover all periods
+of 2.5 s in three runs.
+
+| Load | p99 without the writer, ms | With it, before | After | Large write p50, before | After |
+| --- | --- | --- | --- | --- | --- |
+| 4 MiB beside small RESP writes | 1.3-1.5 | 9.7-21 | 4.1-5.9 | 25-30 | 36-48 |
+| 1 MiB beside small RESP writes | 1.3-1.8 | 4.5-5.9 | 3.3-4.6 | 8-9 | 10-12 |
+| 4 MiB beside the main job's trades, 6,000 ops/s | 11.6-11.9 | 15-29 | 9.8-13.4 | 30-37 | 41-78 |
+
+The writer has a closed loop, so it also sent fewer bytes afterwards. The last row's usual value includes paced polls, which an
+upload suspends. The old version had one failover in these runs.
+
+The other cases ran once against `d39bf17`, on a loaded machine whose usual p99 was 4-10 ms. Writers of 256 KiB stayed within that range in both
+versions. A reader of 4 MiB gave 7-12 ms; its path did not change. With four writers at 100 Mbit/s the p99 was 37-104 ms before and 41-43 ms after,
+with 553 failed large writes against one. With one writer it rose from 37 to 48 ms.
+
+One part commits at a time, so a slow link idles during each sync. A transaction with two large values then just
+missed its vote timeout at 100 Mbit/s. That timeout had counted one link, and now allows four times as long for each byte.
+
 ## What is not solved
 
-On a fast network nothing improved, and a lone large write takes 8 ms longer, for the window's start and three more
-copies. The goal was twice the usual p99, and it is eight times. Copies take only 6 ms of a write's 26 ms of CPU time on
-all nodes together, so I attribute the wait to the log: a small write's sync queues behind 4 MiB on both
-members. The values now arrive before their entry, so they could be written ahead too, as images are. That
-needs a log record that refers to them, and was not built.
+On an idle cluster the p99 is still three to four times its usual value. These passes over a whole value remain:
+
+| Process | Passes in one iteration |
+| --- | --- |
+| Client or gateway | Three copies, to encode the operations and the frame |
+| Primary | One copy of the request. Later the comparison, the undo record of the old value, and the new record |
+| Backup | The new record |
+| Both members | One copy for each value that compaction encodes. A prepared write also copies its value twice |
+
+A record that adopts the upload's buffer, and an undo record that adopts the old one, would remove most of those on the
+nodes. I did not measure how much of the remaining wait they cause, and how much the longer batches do.
