@@ -81,6 +81,8 @@ upload suspends. The old version had one failover in these runs.
 The other cases ran once against `d39bf17`, on a loaded machine whose usual p99 was 4-10 ms. Writers of 256 KiB stayed within that range in both
 versions. A reader of 4 MiB gave 7-12 ms; its path did not change. With four writers at 100 Mbit/s the p99 was 37-104 ms before and 41-43 ms after,
 with 553 failed large writes against one. With one writer it rose from 37 to 48 ms.
+A native writer of 2 MiB showed no gain: the p99 was 6-10 ms before and 7-14 ms after, against a usual 2-3 ms, and its own
+p50 rose from 10-12 to 14-30 ms. A native reader gave 3-4 ms against a usual 1.6 ms.
 
 One part commits at a time, so a slow link idles during each sync. A transaction with two large values then just
 missed its vote timeout at 100 Mbit/s. That timeout had counted one link, and now allows four times as long for each byte.
