@@ -52,7 +52,7 @@ void DataPlane::OnRoutesChanged(std::span<const BucketId> buckets) {
                            [&](BucketId bucket) { return context_.map.IsActive(bucket); })) {
     context_.runtime.SuspendPollPacing(context_.tuning.transport.unpaced_failover_duration);
   }
-  for (const BucketId bucket : buckets) view_changer_.ApplyRoute(bucket);
+  view_changer_.ApplyMapChange(buckets);
   transactions_.OnRoutesChanged(buckets);
   sessions_.OnMapChanged(buckets);
 }

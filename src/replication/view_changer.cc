@@ -1,8 +1,25 @@
 #include "replication/view_changer.h"
 
+#include <utility>
+
 #include "common/planted_bug.h"
 
 namespace pairkv {
+namespace {
+
+bool HasLiveMembers(const ClusterMap& map, const Route& route) {
+  return map.IsUp(route.primary) && map.IsUp(route.backup);
+}
+
+}  // namespace
+
+void ViewChanger::ApplyMapChange(std::span<const BucketId> changed_buckets) {
+  for (const BucketId bucket : changed_buckets) {
+    postponed_drops_.erase(bucket);
+    ApplyRoute(bucket);
+  }
+  for (const BucketId bucket : std::exchange(postponed_drops_, {})) ApplyRoute(bucket);
+}
 
 void ViewChanger::ApplyRoute(BucketId bucket_id) {
   const Route& route = context_.map.GetRoute(bucket_id);
@@ -105,8 +122,11 @@ void ViewChanger::ApplyRouteOfOtherPair(Bucket& bucket, const Route& route) {
       IsPlanted(PlantedBug::kBaseDropsItsCopy) ? route.IsHolder(self) : route.NeedsCopyOf(self);
   const bool is_spare = !bucket.is_log_only && !IsPlanted(PlantedBug::kDropSpareCopy) &&
                         route.IsSpareCopy(self, bucket.position().marker_epoch);
-  if (!is_needed && !is_spare && route.move_target.node != self)
-    return context_.buckets.Drop(route.bucket);
+  if (!is_needed && !is_spare && route.move_target.node != self) {
+    // Without both members the bucket may be lost, and a forced recovery takes any copy.
+    if (HasLiveMembers(context_.map, route)) return context_.buckets.Drop(route.bucket);
+    postponed_drops_.insert(route.bucket);
+  }
   if (!bucket.is_log_only) bucket.suffix.reset();
 }
 

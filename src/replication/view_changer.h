@@ -3,6 +3,8 @@
 #define PAIRKV_REPLICATION_VIEW_CHANGER_H_
 
 #include <map>
+#include <set>
+#include <span>
 
 #include "replication/copy_receiver.h"
 #include "replication/replicator.h"
@@ -28,8 +30,8 @@ class ViewChanger {
         copy_receiver_(copy_receiver),
         observer_(observer) {}
 
-  // Acts on the map's route for `bucket`, which has changed.
-  void ApplyRoute(BucketId bucket);
+  // Acts on the routes of `changed_buckets`, and on any change of the map's nodes.
+  void ApplyMapChange(std::span<const BucketId> changed_buckets);
   // The log-only target of `bucket` has synced the marker, as this node has. Starts to serve, and
   // returns true, if the route allows that before its activation.
   bool TryStartEarly(Bucket& bucket);
@@ -40,6 +42,7 @@ class ViewChanger {
   // Returns false if the backup has restarted.
   bool StartPrimary(Bucket& bucket, const Route& route);
   void EndPrimary(Bucket& bucket);
+  void ApplyRoute(BucketId bucket);
   void ApplyInactiveRoute(Bucket* bucket, const Route& route);
   void ApplyActiveRoute(Bucket* bucket, const Route& route);
   void ApplyRouteOfOtherPair(Bucket& bucket, const Route& route);
@@ -51,6 +54,7 @@ class ViewChanger {
   CopyReceiver& copy_receiver_;
   Observer& observer_;
   std::map<BucketId, Epoch> abandoned_epochs_;
+  std::set<BucketId> postponed_drops_;  // Outdated copies of buckets with a member that is down.
 };
 
 }  // namespace pairkv
