@@ -20,10 +20,10 @@ ReplyCode LockWaiters::TryWait(const Bucket& bucket, const PreparedWrite& owner,
   waiter.resume = std::move(resume);
   if (options.is_read_only && owner.GetLockMode() == LockMode::kExclusive) {
     waiter.deadline = context_.GetTime() + context_.tuning.response_timeout;
-  } else if (owner.index > wait.arrival_index) {
-    return ReplyCode::kConflict;
   } else {
     waiter.deadline = context_.GetTime() + context_.tuning.query_timeout;
+    // A request could otherwise wait for one running owner after another.
+    waiter.options.ignores_pending &= owner.index <= wait.arrival_index;
     waiter.query_id = ++last_query_id_;
     context_.SendToPrimary(
         attempt.home, DecisionQuery{attempt, bucket.id, waiter.query_id, /*has_waiters=*/true});

@@ -13,7 +13,7 @@ namespace pairkv {
 
 // What a request carries from one wait for a lock to its next.
 struct LockWait {
-  LogIndex arrival_index = 0;  // Of the bucket. A later lock belongs to a concurrent transaction.
+  LogIndex arrival_index = 0;  // The bucket's log index when the request arrived.
   // How the last wait ended: kOk if the lock is gone, kConflict if its owner is still running, and
   // kUnavailable after a timeout, when the owner may have returned to its caller.
   ReplyCode code = ReplyCode::kOk;

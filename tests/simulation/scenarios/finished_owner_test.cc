@@ -59,5 +59,42 @@ INSTANTIATE_TEST_SUITE_P(Roles, FinishedOwnerScenario,
                                                           LockedKeyRole::kParticipant),
                                           testing::Values(0, 1)));
 
+// The aborted write's prepare and the last write wait for the same lock, and the prepare is first.
+TEST(LatePrepareScenario, WriteDoesNotConflictWithAnAbortedWriteOfAnotherClient) {
+  Scenario scenario(kTwoRounds);
+  const auto find_key = [&](NodeId primary) {
+    const std::string key =
+        scenario.FindKey([&](const Route& route) { return route.primary.node == primary; });
+    for (const size_t reader : {0, 1, 2}) scenario.Read(key, reader);
+    return key;
+  };
+  const std::string key = find_key(0);
+  const std::string committed_home = find_key(1);
+  const std::string running_home = find_key(2);
+  const std::string aborted_home = find_key(3);
+  const std::string locked_key = find_key(4);
+  const std::string slow_key = find_key(5);
+  scenario.cluster().set_frame_hook([&](const SimFrame& frame) {
+    const bool is_held =
+        (frame.type == Decision::kType &&
+         frame.sender == scenario.GetPrimary(committed_home).name) ||
+        (frame.type == Vote::kType && frame.sender == scenario.GetPrimary(slow_key).name);
+    return is_held ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  ASSERT_TRUE(scenario.Execute(0, MakeTrade({committed_home, key})).is_committed());
+  scenario.StartCall(0, MakeTrade({running_home, locked_key, slow_key}));
+  scenario.cluster().RunFor(milliseconds(5));
+  ASSERT_EQ(scenario.Execute(1, MakeTrade({aborted_home, key, locked_key}), kTryOnce).outcome,
+            Outcome::kConflict);
+  const auto& write = scenario.StartCall(2, MakeTrade({key}), kTryOnce);
+  scenario.cluster().RunFor(milliseconds(5));
+  scenario.cluster().set_frame_hook(nullptr);
+  scenario.network().ReleaseHeldFrames();
+  EXPECT_EQ(scenario.WaitForResult(write).outcome, Outcome::kCommitted);
+  scenario.cluster().RunFor(milliseconds(5));
+  EXPECT_EQ(scenario.GetPrimary(aborted_home).process->counters().Get("late_votes"), 1);
+  scenario.FinishAndCheck();
+}
+
 }  // namespace
 }  // namespace pairkv
