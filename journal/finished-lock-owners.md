@@ -31,12 +31,16 @@ arrived, and a node asks only about locks that precede a request.
 | The client remembers its finished transactions | Misses a caller that moves between gateways, and needs an owner's full ID in each reply |
 | A longer timeout | Moves the limit; a pause can last any time |
 | **No answer is `kUnavailable`** | Chosen. The client already answers that code with a read of the key, which waits for the outcome without locks. Older clients get the fix from the nodes |
-| Ask the home about every lock | Covers the second interleaving too. Not built: each question about a one-round owner fences its other prepares, so contenders would abort each other |
+| Ask the home about every lock | Covers the second interleaving too. Built later; see below. At first rejected for fear that contenders would abort each other |
 | **Retry once if the lock's home recently aborted an attempt of this client** | Chosen for the second. The retry arrives after the lock, so the node asks |
 
 The price: `TryCommit` waits for a failover if a really concurrent owner's home has just failed. It
 also does so when one of its own buckets fails over. The late prepare of *another* client's aborted
-transaction can still give a conflict, for the time that its abort is in transit.
+transaction could still give a conflict (`LatePrepareScenario`), so a node now asks about every lock. The client's
+retry remains for nodes of 0.1.3.
+
+Conflicts in seeds 1 to 3 of `pairkv_latency_model --only-trades --guarded --accounts 20000 --duration 3`:
+3,664 / 3,880 / 3,477 before, and 1,935 / 1,960 / 1,886 after.
 
 ## Why the checks missed it
 
