@@ -263,6 +263,40 @@ TEST(LogOnlyScenario, ReplacedNewcomerWithAnImageReplacesTwoLostDisks) {
   }
 }
 
+// A member fails at the `frame_count`th batch or acknowledgement of a large write, and the survivor
+// then loses its disk. The base must roll back or continue the upload to the survivor's outcome.
+void RunSurvivorLossAfterAnInterruptedUpload(bool fails_primary, int frame_count) {
+  Failover failover;
+  Scenario& scenario = failover.scenario;
+  SimProgram& first = fails_primary ? failover.primary : failover.backup;
+  failover.cluster.set_frame_hook([&](const SimFrame& frame) {
+    if (frame.type == MessageType::kBatch || frame.type == MessageType::kBatchAck) --frame_count;
+    return frame.type == MessageType::kImageChunk ? failover.image_action : FrameAction::kDeliver;
+  });
+  const auto& result = scenario.StartCall(0, {MakeSet(kOtherKey, std::string(300'000, 'n'))},
+                                          {.single_attempt = true});
+  ASSERT_TRUE(failover.cluster.RunUntil([&] { return frame_count <= 0; }, kFailoverTimeout));
+  ASSERT_GT(Failover::GetCounter(failover.primary, "upload_parts"), 0);
+  failover.cluster.KillProgram(first);
+  failover.WaitUntilServingWithout(first);
+  scenario.WaitForResult(result);
+  const std::string other_value = scenario.Read(kOtherKey);
+  const std::string value(300'000, 'a');
+  scenario.Write(kKey, value);
+  ASSERT_TRUE(failover.GetRoute().has_log_only_holder());
+  failover.EraseDisk(fails_primary ? failover.backup : failover.primary);
+  failover.HealAndExpectValues(value, other_value);
+}
+
+TEST(LogOnlyScenario, BaseContinuesFromAnInterruptedUpload) {
+  for (const bool fails_primary : {false, true}) {
+    for (int frame_count = 1; frame_count <= 4; ++frame_count) {
+      SCOPED_TRACE(fmt::format("fails_primary={} frame_count={}", fails_primary, frame_count));
+      RunSurvivorLossAfterAnInterruptedUpload(fails_primary, frame_count);
+    }
+  }
+}
+
 TEST(LogOnlyScenario, SuffixSurvivesCompactionAndARestartOfTheNewcomer) {
   Failover failover;
   failover.cluster.KillProgram(failover.primary);
