@@ -14,6 +14,7 @@ the present.
 - [failover-time](failover-time.md): the parts of an outage on one machine, when it included the copy
 - [copy-flow-control](copy-flow-control.md): windows and pacing that keep copies from delaying requests
 - [large-buckets](large-buckets.md): copying, compacting and scanning a bucket in slices
+- [large-nodes](large-nodes.md): stalls, process exit and image pace with 1-2M accounts per node
 - [read-confirmation](read-confirmation.md): keeping a replaced primary from answering, and why leases went
 - [old-disks](old-disks.md): recognizing a data directory that was restored from a copy
 
@@ -34,6 +35,7 @@ the present.
 - [conflict-backoff](conflict-backoff.md): when to retry after a lock conflict
 - [reservations](reservations.md): a queue for version-checked trades
 - [speculative-values](speculative-values.md): reading a trade's value before its commit
+- [retry-hops](retry-hops.md): fewer hops for a retry, and slow callers on a hot key
 - [partial-votes](partial-votes.md): saving a hop with a vote from each member
 - [hot-bucket-placement](hot-bucket-placement.md): keeping contended buckets on fast nodes
 
@@ -68,10 +70,11 @@ the present.
 - [event-loop](event-loop.md): epoll against io_uring, and timers
 - [poll-pacing](poll-pacing.md): fewer wakeups in an open loop, without slowing a closed one
 - [loop-fairness](loop-fairness.md): bounding what one client takes of a loop iteration
-- [large-values](large-values.md): fragments that let small messages pass large ones
+- [large-values](large-values.md): fragments, and values committed in parts
 - [rounds](rounds.md): phases and held output, which saved packets but no CPU time
 - [datagrams](datagrams.md): small writes over UDP
 - [coalescing](coalescing.md): spacing packets under congestion
+- [batch-spacing](batch-spacing.md): packets by kind, and two lost attempts on packets and latency
 
 ## Storage, memory and CPU
 
@@ -89,6 +92,7 @@ the present.
 ## Bottlenecks on many machines
 
 - [scaling-0.2.0](scaling-0.2.0.md): every run of 0.2.0 on 40 and 200 machines, and each change's gain
+- [unmerged-changes](unmerged-changes.md): three more clusters, and four changes that are not merged
 - [scaling-0.1.3](scaling-0.1.3.md): the figures of 0.1.3 on many machines
 - [performance-0.1.3](performance-0.1.3.md): the figures of 0.1.3 on one machine
 - [scaling-packets](scaling-packets.md): the cost of a packet
@@ -168,6 +172,7 @@ Variants that an entry calls temporary or not committed have no commit.
 | Path | Last commit | Result | Entry |
 | --- | --- | --- | --- |
 | `operator new` without its block cache | `e55ad85` | About 17% fewer operations per CPU-second at 2,048 concurrent ones | [event-loop](event-loop.md) |
+| Preloaded large values | `3614710` | A p99 of 10-21 ms for other keys, against 4-6 | [large-values](large-values.md) |
 | Clock-aligned rounds | `1df60f1` | At best 16% more operations per CPU-second, for 71% less throughput | [rounds](rounds.md) |
 | Polling again, held flushes, delayed acknowledgements | `c4f6716` | Fewer segments, but no less CPU time | [rounds](rounds.md) |
 | Holding peer output during a sync; spacing syncs | `195a2a7` | Within the noise | [rounds](rounds.md) |
