@@ -1,5 +1,6 @@
 #include "runtime/tcp.h"
 
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
@@ -21,6 +22,8 @@ constexpr int kMaxAcceptsPerIteration = 128;
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
 
 constexpr rlim_t kMaxFileReserveCount = 64;
+// Above the clients' descriptors, and within the table that RaiseOpenFileLimit allocates.
+constexpr int kMinDuplicateDescriptor = 12'288;
 
 enum class DescriptorRange : uint8_t { kCommon, kReservedForCluster, kReservedForFiles };
 
@@ -94,6 +97,14 @@ class TcpConnection final : public HybridConnection, private Poller::Watcher {
   }
 
   bool IsNearDescriptorLimit() const override { return is_near_descriptor_limit_; }
+
+  // Linux closes a killed process's sockets from the highest descriptor down. With a high
+  // duplicate, this one's close, which starts the failover, does not wait behind one packet for
+  // each client.
+  void SetHighPriority() override {
+    HybridConnection::SetHighPriority();
+    duplicate_ = FileDescriptor(fcntl(socket_.get(), F_DUPFD_CLOEXEC, kMinDuplicateDescriptor));
+  }
 
   void SetDeadPeerTimeout(Duration timeout) override {
     dead_peer_timeout_ = timeout;
@@ -183,6 +194,7 @@ class TcpConnection final : public HybridConnection, private Poller::Watcher {
   void CloseSocket() {
     if (socket_.is_open()) context_.poller.Unwatch(socket_.get());
     socket_ = FileDescriptor();
+    duplicate_ = FileDescriptor();
   }
 
   void CloseStream() override {
@@ -264,6 +276,7 @@ class TcpConnection final : public HybridConnection, private Poller::Watcher {
 
   const SocketContext& context_;
   FileDescriptor socket_;
+  FileDescriptor duplicate_;                 // Of `socket_`; see SetHighPriority.
   std::unique_ptr<ConnectAttempt> attempt_;  // Null unless connecting.
   Duration dead_peer_timeout_{};
   DeadPeerDetector dead_peer_detector_{context_.connections.runtime, socket_};
