@@ -72,7 +72,7 @@ bool DataPlane::OnPeerMessage(NodeId peer, MessageType type, std::string_view pa
                                        [&](const PeerPing& ping) { liveness_.OnPing(peer, ping); });
     case MessageType::kPeerPong:
       return DecodeAndHandle<PeerPong>(payload,
-                                       [&](const PeerPong& pong) { liveness_.OnPong(pong); });
+                                       [&](const PeerPong& pong) { liveness_.OnPong(peer, pong); });
     case MessageType::kBatch:
       return DecodeAndHandle<Batch>(
           payload, [&](const Batch& batch) { return backup_.OnBatch(peer, batch); });

@@ -57,10 +57,10 @@ void LivenessReporter::OnPing(NodeId peer, const PeerPing& ping) {
   peers_.Send(peer, PeerPong{ping.send_time_us});
 }
 
-void LivenessReporter::OnPong(const PeerPong& pong) {
+void LivenessReporter::OnPong(NodeId peer, const PeerPong& pong) {
   const auto now_us = static_cast<uint64_t>(context_.runtime.GetTime().count());
   if (pong.ping_send_time_us <= now_us) {
-    monitor_.RecordRoundTrip(Duration(now_us - pong.ping_send_time_us));
+    monitor_.RecordPong(peer, Time(pong.ping_send_time_us));
   }
 }
 

@@ -4,18 +4,14 @@
 #include <utility>
 
 namespace pairkv {
-namespace {
-
-constexpr int kAveragedSampleCount = 8;
-
-}  // namespace
 
 PeerMonitor::PeerMonitor(Runtime& runtime, const ControllerTuning& tuning, Delegate& delegate)
     : runtime_(runtime),
       tuning_(tuning),
       delegate_(delegate),
       timeout_(tuning.peer_timeout.ToDuration({})),
-      check_timer_(runtime, [this] { CheckPeers(); }) {}
+      check_timer_(runtime, [this] { CheckPeers(); }),
+      sampling_timer_(runtime, [this] { SendSamplingPing(); }) {}
 
 PeerMonitor::Peer& PeerMonitor::GetPeer(NodeId peer) {
   if (peer >= peers_.size()) peers_.resize(peer + 1);
@@ -31,6 +27,7 @@ void PeerMonitor::SetIncarnation(NodeId peer, Incarnation incarnation) {
 void PeerMonitor::SetPartner(NodeId peer, bool is_partner) {
   if (std::exchange(GetPeer(peer).is_partner, is_partner) == is_partner) return;
   partner_count_ += is_partner ? 1 : -1;
+  sampling_timer_.Start(tuning_.heartbeat_interval);
   ScheduleCheck(GetDeadline(peers_[peer]));
 }
 
@@ -45,11 +42,32 @@ void PeerMonitor::RecordConnectionLoss(NodeId peer) {
   delegate_.OnSuspicionStart(peer, now - state.first_ping_time);
 }
 
-void PeerMonitor::RecordRoundTrip(Duration round_trip) {
-  // One paused peer must not delay the suspicion of the next.
-  const Duration sample = std::clamp(round_trip, Duration::zero(), 2 * timeout_);
-  mean_round_trip_ += (sample - mean_round_trip_) / kAveragedSampleCount;
-  timeout_ = tuning_.peer_timeout.ToDuration(mean_round_trip_);
+void PeerMonitor::SendSamplingPing() {
+  if (partner_count_ == 0) return;
+  sampling_timer_.Start(tuning_.heartbeat_interval);
+  do {
+    sampled_peer_ = static_cast<NodeId>((sampled_peer_ + 1) % peers_.size());
+  } while (!peers_[sampled_peer_].is_partner);
+  Peer& state = peers_[sampled_peer_];
+  if (state.incarnation == 0 || state.is_suspected) return;
+  state.sampling_time = std::min(state.sampling_time, runtime_.GetTime());
+  delegate_.SendPing(sampled_peer_);
+}
+
+void PeerMonitor::RecordPong(NodeId peer, Time ping_time) {
+  Peer& state = GetPeer(peer);
+  if (ping_time < state.sampling_time) return;
+  state.sampling_time = Time::max();
+  state.round_trip = runtime_.GetTime() - ping_time;
+  std::vector<Duration> round_trips;
+  for (const Peer& other : peers_) {
+    if (other.is_partner && other.round_trip > Duration::zero())
+      round_trips.push_back(other.round_trip);
+  }
+  if (round_trips.empty()) return;
+  // A paused or slow partner does not move the lower median.
+  std::ranges::sort(round_trips);
+  timeout_ = tuning_.peer_timeout.ToDuration(round_trips[(round_trips.size() - 1) / 2]);
 }
 
 Time PeerMonitor::GetDeadline(const Peer& state) const {

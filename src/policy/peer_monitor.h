@@ -9,8 +9,11 @@
 
 namespace pairkv {
 
-// Any message shows that its sender runs, so a busy link carries no pings. A peer is suspected from
-// the timeout of a ping, or the loss of its connection, until its next message.
+// Any message shows that its sender runs. A peer is suspected from the timeout of a ping, or the
+// loss of its connection, until its next message.
+//
+// The partners get a sampling ping in turn, whatever their state. Only those measure the round
+// trip: the other pings are sent because a peer stalls, so they would measure the stalls.
 class PeerMonitor {
  public:
   class Delegate {
@@ -43,7 +46,8 @@ class PeerMonitor {
     ClearExpectation(peer);
   }
   void RecordConnectionLoss(NodeId peer);
-  void RecordRoundTrip(Duration round_trip);
+  // `peer` has answered the ping that was sent at `ping_time`.
+  void RecordPong(NodeId peer, Time ping_time);
 
   bool IsSuspected(NodeId peer) const { return peer < peers_.size() && peers_[peer].is_suspected; }
 
@@ -54,6 +58,8 @@ class PeerMonitor {
     Time expectation_time = Time::max();
     Time first_ping_time = Time::max();
     Time last_ping_time{};
+    Time sampling_time = Time::max();  // Of the first unanswered sampling ping.
+    Duration round_trip{};             // Of the last answered one.
     Incarnation incarnation = 0;
     bool is_partner = false;
     bool is_suspected = false;
@@ -71,16 +77,18 @@ class PeerMonitor {
   Time GetDeadline(const Peer& state) const;
   void ScheduleCheck(Time deadline);
   void CheckPeers();
+  void SendSamplingPing();
 
   Runtime& runtime_;
   const ControllerTuning& tuning_;
   Delegate& delegate_;
   std::vector<Peer> peers_;  // By node ID.
   int partner_count_ = 0;
-  Duration mean_round_trip_{};
+  NodeId sampled_peer_ = 0;
   Duration timeout_;
   Time check_time_ = Time::max();
   Timer check_timer_;
+  Timer sampling_timer_;
 };
 
 }  // namespace pairkv

@@ -21,7 +21,13 @@ class PeerMonitorTest : public testing::Test, private PeerMonitor::Delegate {
 
   void SendPing(NodeId peer) override {
     ++ping_count_;
-    if (answers_pings_) process_.Schedule(1ms, [this, peer] { monitor_.RecordMessage(peer); });
+    if (!answers_pings_) return;
+    const Time now = process_.GetTime();
+    const Duration pause = peer == 1 ? std::max(resume_time_ - now, Duration()) : Duration();
+    process_.Schedule(pause + round_trip_, [this, peer, now] {
+      monitor_.RecordMessage(peer);
+      monitor_.RecordPong(peer, now);
+    });
   }
   void OnSuspicionStart(NodeId /*peer*/, Duration /*unanswered_duration*/) override {
     ++start_count_;
@@ -34,19 +40,21 @@ class PeerMonitorTest : public testing::Test, private PeerMonitor::Delegate {
   const ControllerTuning tuning_;
   PeerMonitor monitor_{process_, tuning_, *this};
   bool answers_pings_ = true;
+  Duration round_trip_ = 1ms;
+  Time resume_time_{};  // Peer 1 is paused until then.
   int ping_count_ = 0;
   int start_count_ = 0;
   int end_count_ = 0;
 };
 
-TEST_F(PeerMonitorTest, BusyLinkCarriesNoPing) {
+TEST_F(PeerMonitorTest, BusyLinkCarriesOnlySamplingPings) {
   monitor_.SetPartner(1, true);
   for (int batch = 0; batch < 1000; ++batch) {
     monitor_.ExpectAnswer(1);
     simulation_.RunFor(3ms);
     monitor_.RecordMessage(1);
   }
-  EXPECT_EQ(ping_count_, 0);
+  EXPECT_NEAR(ping_count_, 3s / tuning_.heartbeat_interval, 1);
 }
 
 TEST_F(PeerMonitorTest, IdlePingRateDoesNotGrowWithThePartnerCount) {
@@ -82,13 +90,27 @@ TEST_F(PeerMonitorTest, SuspectsAPeerOnceUntilItsNextMessage) {
 }
 
 TEST_F(PeerMonitorTest, TimeoutFollowsTheRoundTrip) {
+  round_trip_ = 50ms;
+  monitor_.SetPartner(2, true);
+  simulation_.RunFor(1s);
   answers_pings_ = false;
-  for (int sample = 0; sample < 50; ++sample) monitor_.RecordRoundTrip(50ms);
   monitor_.ExpectAnswer(1);
   simulation_.RunFor(180ms);
   EXPECT_FALSE(monitor_.IsSuspected(1));
   simulation_.RunFor(30ms);
   EXPECT_TRUE(monitor_.IsSuspected(1));
+}
+
+TEST_F(PeerMonitorTest, StallsOfOnePeerDelayNoSuspicionOfAnother) {
+  for (int stall = 0; stall < 3; ++stall) {
+    resume_time_ = process_.GetTime() + 300ms;
+    monitor_.ExpectAnswer(1);
+    simulation_.RunFor(5s);
+  }
+  answers_pings_ = false;
+  monitor_.ExpectAnswer(2);
+  simulation_.RunFor(18ms);
+  EXPECT_TRUE(monitor_.IsSuspected(2));
 }
 
 TEST_F(PeerMonitorTest, LostConnectionIsASuspicionOnlyOfANeededPeer) {
