@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <cmath>
 #include <tuple>
 
 namespace pairkv {
@@ -15,10 +14,8 @@ constexpr size_t kMaxHeartbeatsPerInterval = 200;
 // Multiples of the failure timeout.
 constexpr int kSingleReportTimeoutFactor = 3;
 constexpr int kLinkTimeoutFactor = 10;
-// A wrong verdict doubles the backoff, and adds this fraction of the node's stall.
-constexpr int kBackoffDivisor = 4;
-// A stall of this many base timeouts that ends before its verdict keeps the backoff from decaying.
-constexpr int kLongStallFactor = 4;
+// In a cluster of up to this many nodes, each further fault adds one base timeout.
+constexpr double kNodesPerFault = 64;
 
 Duration MultiplyDuration(Duration duration, double factor) {
   return std::chrono::duration_cast<Duration>(duration * factor);
@@ -133,24 +130,28 @@ void FailureDetector::RecordPong(NodeId node, NodeHealth& health, const NodeRepo
   const Time ping_time = *std::exchange(health.ping_time, std::nullopt);
   const Time previous_ping_time = std::exchange(health.answered_ping_time, ping_time);
   const Duration round_trip = now_ - ping_time;
-  const Duration max_backoff = tuning_.failure_timeout.max / 2;
-  // A slow node's stalls say nothing about the cluster.
-  const bool affects_backoff = !scores_.GetNode(node).IsSlow() && round_trip < max_backoff;
+  // A ping that a report triggered has missed the start of the stall.
+  Duration missed_delay = ping_time - std::min(ping_time, health.quorum_time);
+  if (health.quorum_time <= previous_ping_time) {
+    // The node has answered since, so the fault is in its links, or in those of a lone reporter.
+    missed_delay =
+        GetQuorum(node) > 1 ? std::min(missed_delay, tuning_.max_counted_delay) : Duration::zero();
+  }
+  // A slow node's stalls, and real faults, say nothing about the cluster.
+  const bool is_typical =
+      !scores_.GetNode(node).IsSlow() && round_trip < tuning_.failure_timeout.max / 2;
+  if (is_typical && round_trip + missed_delay >= health.longest_delay) {
+    health.longest_delay = round_trip + missed_delay;
+    health.longest_delay_time = now_;
+  }
   if (round_trip + report.sync_age > timeout_) health.responsive_time = now_;
   if (health.down_reason.empty()) {
-    if (affects_backoff && round_trip > kLongStallFactor * base_timeout_ && round_trip < timeout_) {
-      backoff_ = std::clamp(MultiplyDuration(round_trip, 1.5 / fault_count_) - base_timeout_,
-                            backoff_, max_backoff);
-    }
     // Exclusions cannot repair more faults than their limit, and would add to an overload.
     const bool is_scored = ping_time - health.state_time >= tuning_.warm_up_duration &&
                            fault_count_ <= static_cast<double>(scores_.GetExclusionLimit());
-    // A ping that a report triggered has missed the start of the stall.
-    Duration missed_delay = ping_time - std::min(ping_time, health.quorum_time);
-    if (health.quorum_time <= previous_ping_time) {
-      // The node has answered since, so the fault is in its links, or in those of a lone reporter.
-      missed_delay = GetQuorum(node) > 1 ? std::min(missed_delay, tuning_.max_counted_delay)
-                                         : Duration::zero();
+    if (health.quorum_time > previous_ping_time && health.quorum_time < now_ - base_timeout_) {
+      spdlog::info("node {} answered after a stall of {} ms; timeout {} ms", node,
+                   ToMilliseconds(now_ - health.quorum_time), ToMilliseconds(timeout_));
     }
     scores_.RecordHeartbeat(
         node, {now_, round_trip, report.sync_age + missed_delay, report.log_position}, is_scored);
@@ -165,11 +166,8 @@ void FailureDetector::RecordPong(NodeId node, NodeHealth& health, const NodeRepo
     if (ping_time < health.state_time) {
       spdlog::info("node {} answered {} ms after its verdict", node,
                    ToMilliseconds(now_ - health.state_time));
-      if (affects_backoff) {
-        runtime_.counters().Increment("controller_wrong_verdicts");
-        backoff_ = std::min(2 * backoff_ + round_trip / kBackoffDivisor, max_backoff);
-      }
-      scores_.RecordReturn(node);
+      if (is_typical) runtime_.counters().Increment("controller_wrong_verdicts");
+      scores_.RecordReturn(node, round_trip);
     }
   }
   if (scores_.TakeChange()) delegate_.OnHealthChange();
@@ -206,18 +204,26 @@ void FailureDetector::EvaluateNodes() {
       next_evaluation_time_ = std::min(next_evaluation_time_, verdict.time);
       continue;
     }
-    const Suspicion first = reports.empty() ? Suspicion{node, node, now_, now_} : reports.front();
-    spdlog::info(
-        "verdict on node {}: {} reports; first unanswered ping {} ms ago, reported {} ms ago; "
-        "timeout {} ms",
-        node, reports.size(), ToMilliseconds(now_ - first.start_time),
-        ToMilliseconds(now_ - first.report_time), ToMilliseconds(timeout_));
+    LogVerdict(node, reports);
     SetDownReason(health, verdict.reason);
   }
   UpdateCutLinks(suspicions);
   if (scores_.TakeChange()) delegate_.OnHealthChange();
   evaluation_timer_.Stop();
   evaluation_timer_.Start(next_evaluation_time_ - now_);
+}
+
+void FailureDetector::LogVerdict(NodeId node, std::span<const Suspicion> suspicions) const {
+  std::string ages;
+  for (const Suspicion& suspicion : suspicions) {
+    ages += fmt::format(" {}/{}", ToMilliseconds(now_ - suspicion.start_time),
+                        ToMilliseconds(now_ - suspicion.report_time));
+  }
+  spdlog::info(
+      "verdict on node {}: silent for {} ms; timeout {} ms (base {} ms, {:.1f} faults); {} "
+      "reports, with ping/report ages in ms:{}",
+      node, ToMilliseconds(GetUnansweredDuration(nodes_.at(node))), ToMilliseconds(timeout_),
+      ToMilliseconds(base_timeout_), fault_count_, suspicions.size(), ages);
 }
 
 std::vector<FailureDetector::Suspicion> FailureDetector::CollectSuspicions() const {
@@ -234,13 +240,18 @@ std::vector<FailureDetector::Suspicion> FailureDetector::CollectSuspicions() con
   return suspicions;
 }
 
-// The timeout grows with the median node's delay, with recent wrong verdicts, and with the number
-// of independent faults that the reports imply. Each of these is a sign of an overload.
+// The timeout grows with the median node's delay, with the stalls that several nodes have had, and
+// with the number of independent faults that the reports imply. The last two are relative to the
+// cluster's size, since a large cluster always has a few nodes that stall.
 void FailureDetector::UpdateTimeout(Duration elapsed, const std::vector<Suspicion>& suspicions) {
   std::vector<Duration> delays;
+  const size_t stall_rank = std::max<size_t>(nodes_.size() / tuning_.nodes_per_common_stall, 3);
+  std::vector<Duration> stalls(stall_rank);
   int64_t connected_margin = 0;
-  for (const auto& [node, health] : nodes_) {
+  for (auto& [node, health] : nodes_) {
     const NodeScores::Node& score = scores_.GetNode(node);
+    if (now_ - health.longest_delay_time > tuning_.stall_retention) health.longest_delay = {};
+    if (!score.IsSlow()) stalls.push_back(health.longest_delay);
     if (!health.down_reason.empty()) continue;
     connected_margin += health.is_connected ? 1 : -1;
     if (score.is_excluded) continue;
@@ -253,7 +264,6 @@ void FailureDetector::UpdateTimeout(Duration elapsed, const std::vector<Suspicio
   }
   is_majority_connected_ = connected_margin >= 0;
   scores_.UpdateScores(elapsed, std::move(delays));
-  backoff_ = MultiplyDuration(backoff_, std::exp2(-1.0 * elapsed / tuning_.backoff_half_life));
   base_timeout_ = tuning_.failure_timeout.ToDuration(scores_.median_delay());
 
   // A maximal matching of the hosts: one bad host adds 1, however many nodes and links it has.
@@ -272,7 +282,12 @@ void FailureDetector::UpdateTimeout(Duration elapsed, const std::vector<Suspicio
   }
   // Reports come and go, so the count falls only by 1 in each base timeout.
   fault_count_ = std::max({link_count, fault_count_ - 1.0 * elapsed / base_timeout_, 1.0});
-  timeout_ = std::min(MultiplyDuration(base_timeout_ + backoff_, fault_count_),
+  const auto common_stall = stalls.end() - static_cast<ptrdiff_t>(stall_rank);
+  std::ranges::nth_element(stalls, common_stall);
+  const double fault_weight =
+      kNodesPerFault / std::max(static_cast<double>(nodes_.size()), kNodesPerFault);
+  timeout_ = std::min(std::max(base_timeout_, *common_stall * 5 / 4) +
+                          MultiplyDuration(base_timeout_, (fault_count_ - 1) * fault_weight),
                       tuning_.failure_timeout.max);
 
   if (is_suspended_) suspension_end_time_ = now_;
@@ -289,7 +304,7 @@ void FailureDetector::SendPingIfDue(NodeId node, NodeHealth& health, bool is_sus
                       std::max(nodes_.size(), kMaxHeartbeatsPerInterval) /
                       kMaxHeartbeatsPerInterval;
   // The timeout is long in an overload, in which many more pings would congest the controller.
-  if (is_suspected || (health.return_time && !health.suspicions.empty()) ||
+  if (is_suspected || (health.return_time && IsReadyToReturn(health)) ||
       scores_.NeedsMoreSamples(node))
     interval = std::min(interval, timeout_ / 4);
   if (now_ - health.last_ping_time < interval) return;

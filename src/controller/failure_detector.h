@@ -87,6 +87,8 @@ class FailureDetector {
     Time quorum_time = Time::max();
     Time responsive_time{};          // Since when its heartbeats have been within the timeout.
     std::optional<Time> stall_time;  // When it first reported the current disk stall.
+    Duration longest_delay{};        // Of its recent heartbeats.
+    Time longest_delay_time{};
     bool has_disk_failed = false;
     std::vector<Suspicion> suspicions;  // Its own, of other nodes.
   };
@@ -106,6 +108,7 @@ class FailureDetector {
   void SendPingIfDue(NodeId node, NodeHealth& health, bool is_suspected);
   size_t GetQuorum(NodeId node) const;
   Verdict PredictVerdict(NodeId node, std::span<const Suspicion> suspicions) const;
+  void LogVerdict(NodeId node, std::span<const Suspicion> suspicions) const;
   void UpdateCutLinks(const std::vector<Suspicion>& suspicions);
   void SetDownReason(NodeHealth& health, std::string_view reason);
   Duration GetUnansweredDuration(const NodeHealth& health) const;
@@ -124,9 +127,8 @@ class FailureDetector {
   Time last_evaluation_time_;
   Time next_evaluation_time_;
   Duration base_timeout_;  // From the median delay.
-  Duration backoff_{};     // From wrong verdicts.
   double fault_count_ = 1;
-  Duration timeout_;  // (base_timeout_ + backoff_) * fault_count_.
+  Duration timeout_;
   bool is_majority_connected_ = false;
   bool is_suspended_ = false;
   Time suspension_end_time_;  // No timeout starts earlier.

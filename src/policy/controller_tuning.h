@@ -10,7 +10,7 @@ namespace pairkv {
 struct ControllerTuning {
   using Milliseconds = std::chrono::milliseconds;
 
-  // PeerMonitor, in each node. The round trip is that of its pings.
+  // PeerMonitor, in each node. The round trip is that to its median partner.
   // A peer that owes an answer is pinged after this long without any message, and reported once the
   // ping has been unanswered for as long.
   RoundTripMultiple peer_timeout{2, Milliseconds(8), Milliseconds(200)};
@@ -25,8 +25,10 @@ struct ControllerTuning {
   uint32_t max_report_quorum = 3;
   Duration heartbeat_timeout = Milliseconds(2500);  // Without any report.
   Duration disk_stall_timeout = Milliseconds(1000);
-  // Of the extension of `failure_timeout` that follows a wrong verdict.
-  Duration backoff_half_life = Milliseconds(3000);
+  // `failure_timeout` grows to exceed a stall that one node in `nodes_per_common_stall` has had
+  // within `stall_retention`.
+  Duration stall_retention = std::chrono::seconds(8);
+  uint32_t nodes_per_common_stall = 20;
   // A node that comes up gets no planned move, and its delays do not count, for this long.
   Duration warm_up_duration = Milliseconds(500);
   Duration cut_link_retention = Milliseconds(4000);  // After the last report of the link.
@@ -38,7 +40,7 @@ struct ControllerTuning {
   // A delay of `max_counted_delay` above `slow_delay` adds 1 to the score in this time.
   Duration score_rise_duration = Milliseconds(180);
   Duration score_decay_duration = std::chrono::seconds(50);  // Subtracts 1.
-  double eviction_score = 0.6;  // Added when a node that was down answers again.
+  double eviction_score = 0.6;  // Added when an evicted node answers; less after a short stall.
   double exclusion_score = 3;   // The maximum. An excluded node starts with it, and returns at 0.
   uint32_t nodes_per_exclusion = 5;
   // A node whose log grows faster has a bulk load or a copy, which would delay any node.
@@ -47,9 +49,9 @@ struct ControllerTuning {
   void RandomizeParameters(TuningRandomizer& randomizer) {
     randomizer.ScaleParameters(
         peer_timeout, idle_ping_interval, clients_per_report, heartbeat_interval, failure_timeout,
-        max_report_quorum, heartbeat_timeout, disk_stall_timeout, backoff_half_life,
-        warm_up_duration, cut_link_retention, slow_delay, max_counted_delay, score_rise_duration,
-        score_decay_duration, eviction_score, busy_log_bytes_per_second);
+        max_report_quorum, heartbeat_timeout, disk_stall_timeout, stall_retention,
+        nodes_per_common_stall, warm_up_duration, cut_link_retention, slow_delay, max_counted_delay,
+        score_rise_duration, score_decay_duration, eviction_score, busy_log_bytes_per_second);
     randomizer.DrawParameter(exclusion_score, 1.0, 10.0);
     randomizer.DrawParameter(nodes_per_exclusion, 3, 20);
   }

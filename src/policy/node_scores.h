@@ -51,8 +51,11 @@ class NodeScores {
   const Node& GetNode(NodeId node) const { return nodes_.at(node); }
   // Unless `is_scored`, `heartbeat` only updates the node's delays.
   void RecordHeartbeat(NodeId node, const Heartbeat& heartbeat, bool is_scored);
-  // The process of `node` answers again after it was evicted.
-  void RecordReturn(NodeId node) { RaiseScore(node, tuning_.eviction_score); }
+  // The process of `node` was evicted, and answers again after `stall_duration`.
+  void RecordReturn(NodeId node, Duration stall_duration) {
+    RaiseScore(node, tuning_.eviction_score *
+                         std::min(1.0 * stall_duration / tuning_.score_rise_duration, 1.0));
+  }
   // Many clients cannot reach `node`, so its heartbeats of the next interval count as delayed.
   void RecordClientReport(NodeId node, Time now);
   // Returns true while more frequent heartbeats would sooner show whether `node` is slow.
