@@ -138,5 +138,22 @@ TEST_F(OverloadTest, LinkThatStaysSilentIsCutDespiteAnOverload) {
   EXPECT_EQ(GetCounter("controller_cut_links"), 1);
 }
 
+// Each node stalls once in 100 s, which in 200 nodes is twice a second.
+TEST(LargeClusterTest, RareStallsOfEveryNodeDelayNoFailover) {
+  ModelCluster cluster({.node_count = 200, .bucket_count = 2048, .partner_count = 8});
+  NodeId node = 0;
+  for (int round = 0; round < 8; ++round) {
+    for (const Duration stall_duration : {50ms, 60ms, 400ms, 45ms}) {
+      cluster.nodes[++node]->process.Pause();
+      cluster.simulation.RunFor(stall_duration);
+      cluster.nodes[node]->process.Resume();
+      cluster.simulation.RunFor(500ms - stall_duration);
+    }
+    cluster.nodes[++node]->process.Pause();
+    EXPECT_LT(cluster.RunUntil([&] { return !cluster.GetMap().nodes()[node].is_up; }, 1ms), 130ms)
+        << "round " << round;
+  }
+}
+
 }  // namespace
 }  // namespace pairkv
