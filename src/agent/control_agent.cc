@@ -78,6 +78,7 @@ class Agent final : public ControlAgent {
   void RemoveSuspect(NodeId peer) override {
     if (suspects_.erase(peer) > 0) flush_timer_.Defer();
   }
+  void ReportPeerRoundTrip(Duration round_trip) override { peer_round_trip_ = round_trip; }
   void ReportUnreachableByClients(NodeId node) override {
     outbox_.add_nodes_unreachable_by_clients(node);
     flush_timer_.Defer();
@@ -161,6 +162,8 @@ class Agent final : public ControlAgent {
     if (link.channel && (message.is_ping() || message.requests_inventory())) {
       control::ToController reply;
       reply.set_is_pong(message.is_ping());
+      reply.set_peer_round_trip_us(
+          static_cast<uint32_t>(std::exchange(peer_round_trip_, {}).count()));
       if (message.requests_inventory()) *reply.mutable_inventory() = BuildInventory();
       if (runtime_.GetTime() >= link.next_repeat_time) RepeatReports(link, reply);
       if (IsMemoryReportDue(link)) AddMemoryReport(link, reply);
@@ -347,6 +350,7 @@ class Agent final : public ControlAgent {
   control::HistoryPoint history_;
   absl::btree_map<std::pair<BucketId, BucketReport::Kind>, BucketReport> reports_;
   absl::btree_map<NodeId, Suspect> suspects_;
+  Duration peer_round_trip_{};
   control::ToController outbox_;
   Time next_warning_time_{};
   std::vector<std::unique_ptr<Link>> links_;

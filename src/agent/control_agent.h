@@ -93,6 +93,8 @@ class ControlAgent {
   // The controller learns each change of the suspected peers at once. See PeerMonitor::Delegate.
   virtual void AddSuspect(NodeId peer, Duration unanswered_duration) = 0;
   virtual void RemoveSuspect(NodeId peer) = 0;
+  // The next heartbeat carries `round_trip`, which is that to the median partner.
+  virtual void ReportPeerRoundTrip(Duration round_trip) = 0;
   // Several clients have just reported that `node` does not answer them.
   virtual void ReportUnreachableByClients(NodeId node) = 0;
   // Sends a heartbeat now, because durable_incarnation, has_failed or marked_format_version has

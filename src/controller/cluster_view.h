@@ -31,6 +31,7 @@ struct NodeView {
   bool is_removed = false;
   uint32_t cut_link_count = 0;
   // Any two primaries may share a transaction, so one end of each cut link should not be one.
+  // Nor should a node with a slow data path.
   bool is_demoted = false;
   Duration relative_delay{};  // See NodeScores::Node.
   // The copies of the current incarnation; null until it has reported to this controller.

@@ -153,8 +153,10 @@ void FailureDetector::RecordPong(NodeId node, NodeHealth& health, const NodeRepo
       spdlog::info("node {} answered after a stall of {} ms; timeout {} ms", node,
                    ToMilliseconds(now_ - health.quorum_time), ToMilliseconds(timeout_));
     }
-    scores_.RecordHeartbeat(
-        node, {now_, round_trip, report.sync_age + missed_delay, report.log_position}, is_scored);
+    scores_.RecordHeartbeat(node,
+                            {now_, round_trip, report.sync_age + missed_delay, report.log_position,
+                             report.peer_round_trip},
+                            is_scored);
   } else if (health.return_time) {
     if (IsReadyToReturn(health)) SetDownReason(health, "");
   } else {
@@ -403,17 +405,6 @@ bool FailureDetector::IsUnreachable(NodeId node) const {
   return is_suspended_ && entry != nodes_.end() && !IsResponsive(entry->second);
 }
 
-std::string FailureDetector::DescribeSlowness(NodeId node) const {
-  if (!nodes_.contains(node) || !scores_.GetNode(node).IsSlow()) return "";
-  const NodeScores::Node& score = scores_.GetNode(node);
-  const auto to_milliseconds = [](Duration duration) {
-    return std::chrono::duration<double, std::milli>(duration).count();
-  };
-  return fmt::format("it is slow: score {:.1f}; its delay is {:.1f} ms, and the median's {:.1f} ms",
-                     score.score, to_milliseconds(score.mean_delay),
-                     to_milliseconds(scores_.median_delay()));
-}
-
 void FailureDetector::DescribeHealth(ClusterView& view) const {
   for (const auto& [link, end_time] : cut_link_end_times_) {
     view.cut_links.insert(link);
@@ -432,9 +423,10 @@ void FailureDetector::DescribeHealth(ClusterView& view) const {
     info.is_stable = info.is_usable && info.is_responsive && info.cut_link_count == 0 &&
                      !is_suspended_ && now_ - health.state_time >= tuning_.warm_up_duration;
     // An excluded node that fails is reported as down, not as drained.
-    info.is_evacuating = info.is_usable && score.is_excluded;
-    info.is_draining |= info.is_evacuating;
+    info.is_draining |= info.is_usable && score.is_excluded;
+    info.is_evacuating = info.is_usable && score.is_excluded && !score.IsDemoted();
     if (!drains_slow_nodes_) continue;
+    info.is_demoted |= score.IsDemoted() && info.cut_link_count == 0;
     info.is_slow = score.IsSlow();
     info.relative_delay = score.relative_delay;
   }

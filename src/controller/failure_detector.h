@@ -34,6 +34,7 @@ class FailureDetector {
     Duration sync_age{};
     bool has_disk_failed = false;
     LogPosition log_position = 0;
+    Duration peer_round_trip{};
     // Every node that the sender suspects, with the age of its first unanswered ping.
     std::vector<std::pair<NodeId, Duration>> suspects;
     std::vector<NodeId> nodes_unreachable_by_clients;
@@ -53,7 +54,7 @@ class FailureDetector {
   void RecordReport(NodeId node, const NodeReport& report);
   bool IsExcluded(NodeId node) const { return scores_.GetNode(node).is_excluded; }
   // Returns an empty string unless `node` is slow.
-  std::string DescribeSlowness(NodeId node) const;
+  std::string DescribeSlowness(NodeId node) const { return scores_.DescribeSlowness(node); }
 
   // Returns an empty string for a node that is up.
   std::string_view GetDownReason(NodeId node) const;

@@ -106,6 +106,7 @@ void Membership::RecordReports(NodeId node, Registrant& registrant,
       .sync_age = milliseconds(registrant.disk.stall_ms()),
       .has_disk_failed = registrant.disk.has_failed(),
       .log_position = registrant.disk.durable_position(),
+      .peer_round_trip = Duration(message.peer_round_trip_us()),
       .nodes_unreachable_by_clients = {unreachable_nodes.begin(), unreachable_nodes.end()}};
   for (const control::SuspectReport& suspect : message.suspects()) {
     const NodeInfo* info = state_.map().FindNode(suspect.node());

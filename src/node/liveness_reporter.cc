@@ -59,8 +59,9 @@ void LivenessReporter::OnPing(NodeId peer, const PeerPing& ping) {
 
 void LivenessReporter::OnPong(NodeId peer, const PeerPong& pong) {
   const auto now_us = static_cast<uint64_t>(context_.runtime.GetTime().count());
-  if (pong.ping_send_time_us <= now_us) {
-    monitor_.RecordPong(peer, Time(pong.ping_send_time_us));
+  if (pong.ping_send_time_us > now_us) return;
+  if (const auto round_trip = monitor_.RecordPong(peer, Time(pong.ping_send_time_us))) {
+    context_.agent.ReportPeerRoundTrip(*round_trip);
   }
 }
 

@@ -45,13 +45,19 @@ struct ControllerTuning {
   uint32_t nodes_per_exclusion = 5;
   // A node whose log grows faster has a bulk load or a copy, which would delay any node.
   double busy_log_bytes_per_second = 8e6;
+  // A node's data path is slow if its peer round trip exceeds the 75th percentile of all by this.
+  RoundTripMultiple slow_path_margin{0.5, Milliseconds(5)};
+  // After this long with a slow data path it gives up its primaries, and later its other copies.
+  Duration demotion_delay = std::chrono::seconds(2);
+  Duration drain_delay = std::chrono::seconds(10);
 
   void RandomizeParameters(TuningRandomizer& randomizer) {
     randomizer.ScaleParameters(
         peer_timeout, idle_ping_interval, clients_per_report, heartbeat_interval, failure_timeout,
         max_report_quorum, heartbeat_timeout, disk_stall_timeout, stall_retention,
         nodes_per_common_stall, warm_up_duration, cut_link_retention, slow_delay, max_counted_delay,
-        score_rise_duration, score_decay_duration, eviction_score, busy_log_bytes_per_second);
+        score_rise_duration, score_decay_duration, eviction_score, busy_log_bytes_per_second,
+        slow_path_margin, demotion_delay, drain_delay);
     randomizer.DrawParameter(exclusion_score, 1.0, 10.0);
     randomizer.DrawParameter(nodes_per_exclusion, 3, 20);
   }

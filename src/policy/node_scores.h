@@ -4,6 +4,7 @@
 #define PAIRKV_POLICY_NODE_SCORES_H_
 
 #include <algorithm>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -18,11 +19,15 @@ struct Heartbeat {
   // The age of the node's pending log write, plus the time that its partners had already waited.
   Duration other_delay{};
   LogPosition log_position = 0;
+  Duration peer_round_trip{};  // To the node's median partner; zero without a new sample.
 };
 
 // A score is the integral of the node's delay above a threshold, and falls at a constant rate. At 1
 // the node is slow. It is then excluded from holding buckets, if the limit allows, until the score
 // is 0 again. The threshold follows the delays of the other nodes, so an overload raises no score.
+//
+// Heartbeats bypass the queues of the data path. A node whose round trips to its partners stay long
+// is therefore demoted: it becomes the backup of its buckets, which copies no data.
 class NodeScores {
  public:
   struct Node {
@@ -35,8 +40,12 @@ class NodeScores {
     Duration relative_delay{};  // Above the median node's, over several seconds.
     Heartbeat last_heartbeat;
     Time client_report_end_time = Time::min();
+    Duration peer_round_trip{};
+    Duration slow_path_duration{};  // The time with a slow data path, minus that with a normal one.
+    Duration remaining_demotion{};
 
-    bool IsSlow() const { return is_excluded || score >= 1; }
+    bool IsDemoted() const { return remaining_demotion > Duration::zero(); }
+    bool IsSlow() const { return is_excluded || score >= 1 || IsDemoted(); }
   };
 
   // `tuning` outlives the scores. Unless `allows_exclusion`, a slow node keeps its buckets.
@@ -67,11 +76,14 @@ class NodeScores {
   int64_t GetExclusionLimit() const {
     return std::max<int64_t>(std::ssize(nodes_) / tuning_.nodes_per_exclusion, 1);
   }
+  // Returns an empty string unless `node` was added and is slow.
+  std::string DescribeSlowness(NodeId node) const;
   Duration median_delay() const { return median_delay_; }
   // Returns true if IsSlow or is_excluded of any node has changed since the previous call.
   bool TakeChange() { return std::exchange(has_changed_, false); }
 
  private:
+  void RecordPeerRoundTrip(NodeId node, Duration round_trip);
   void RaiseScore(NodeId node, double increment);
   // Returns false if the limit is reached, and every excluded node was slow too recently to make
   // room for one with `score`.
@@ -82,6 +94,7 @@ class NodeScores {
   absl::btree_map<NodeId, Node> nodes_;
   Duration median_delay_{};
   Duration threshold_ = Duration::max();
+  Duration peer_threshold_ = Duration::max();
   bool has_changed_ = false;
 };
 

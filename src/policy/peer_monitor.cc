@@ -54,9 +54,9 @@ void PeerMonitor::SendSamplingPing() {
   delegate_.SendPing(sampled_peer_);
 }
 
-void PeerMonitor::RecordPong(NodeId peer, Time ping_time) {
+std::optional<Duration> PeerMonitor::RecordPong(NodeId peer, Time ping_time) {
   Peer& state = GetPeer(peer);
-  if (ping_time < state.sampling_time) return;
+  if (ping_time < state.sampling_time) return std::nullopt;
   state.sampling_time = Time::max();
   state.round_trip = runtime_.GetTime() - ping_time;
   std::vector<Duration> round_trips;
@@ -64,10 +64,12 @@ void PeerMonitor::RecordPong(NodeId peer, Time ping_time) {
     if (other.is_partner && other.round_trip > Duration::zero())
       round_trips.push_back(other.round_trip);
   }
-  if (round_trips.empty()) return;
+  if (round_trips.empty()) return std::nullopt;
   // A paused or slow partner does not move the lower median.
   std::ranges::sort(round_trips);
-  timeout_ = tuning_.peer_timeout.ToDuration(round_trips[(round_trips.size() - 1) / 2]);
+  const Duration median = round_trips[(round_trips.size() - 1) / 2];
+  timeout_ = tuning_.peer_timeout.ToDuration(median);
+  return round_trips.size() > 1 ? std::optional(median) : std::nullopt;
 }
 
 Time PeerMonitor::GetDeadline(const Peer& state) const {

@@ -2,6 +2,7 @@
 #ifndef PAIRKV_POLICY_PEER_MONITOR_H_
 #define PAIRKV_POLICY_PEER_MONITOR_H_
 
+#include <optional>
 #include <vector>
 
 #include "policy/controller_tuning.h"
@@ -46,8 +47,9 @@ class PeerMonitor {
     ClearExpectation(peer);
   }
   void RecordConnectionLoss(NodeId peer);
-  // `peer` has answered the ping that was sent at `ping_time`.
-  void RecordPong(NodeId peer, Time ping_time);
+  // `peer` has answered the ping that was sent at `ping_time`. Returns the round trip to the median
+  // partner if that was a sampling ping, and several partners have answered one.
+  std::optional<Duration> RecordPong(NodeId peer, Time ping_time);
 
   bool IsSuspected(NodeId peer) const { return peer < peers_.size() && peers_[peer].is_suspected; }
 

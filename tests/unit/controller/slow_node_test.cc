@@ -84,6 +84,53 @@ TEST(SlowNodeTest, NodeThatClientsCannotReachGivesUpItsBuckets) {
   EXPECT_EQ(CountCopies(cluster, 2), 0);
 }
 
+// The first `slow_count` nodes report `slow_round_trip`, and the others 8 to 12 ms.
+void RunWithPeerRoundTrips(ModelCluster& cluster, Duration duration, NodeId slow_count,
+                           Duration slow_round_trip = 25ms) {
+  for (Duration time{}; time < duration; time += 100ms) {
+    for (const auto& [node, model] : cluster.nodes) {
+      model->agent->ReportPeerRoundTrip(node < slow_count ? slow_round_trip : 8ms + node % 5 * 1ms);
+    }
+    cluster.simulation.RunFor(100ms);
+  }
+}
+
+TEST(SlowNodeTest, NodeWithASlowDataPathGivesUpItsPrimariesAndRegainsThem) {
+  ModelCluster cluster(MakeOptions());
+  RunWithPeerRoundTrips(cluster, 3s, /*slow_count=*/1);
+  EXPECT_THAT(ListSlowNodes(cluster), ElementsAre(0));
+  EXPECT_EQ(cluster.GetStatus().nodes[0].primary_count, 0);
+  RunWithPeerRoundTrips(cluster, 1min, /*slow_count=*/0);
+  EXPECT_GT(cluster.GetStatus().nodes[0].primary_count, 0);
+  EXPECT_EQ(cluster.GetControllerCounter("controller_exclusions"), 0);
+}
+
+TEST(SlowNodeTest, NodesWhoseDataPathsStaySlowAreDrainedOneAtATimeWithoutAFailover) {
+  ModelCluster cluster(MakeOptions());
+  RunWithPeerRoundTrips(cluster, 30s, /*slow_count=*/3);
+  EXPECT_EQ(cluster.GetControllerCounter("controller_exclusions"), 1);
+  RunWithPeerRoundTrips(cluster, 100s, /*slow_count=*/3);
+  EXPECT_THAT(ListSlowNodes(cluster), ElementsAre(0, 1, 2));
+  for (NodeId node = 0; node < 3; ++node) EXPECT_EQ(CountCopies(cluster, node), 0);
+  EXPECT_EQ(cluster.GetControllerCounter("controller_evacuated_buckets"), 0);
+}
+
+TEST(SlowNodeTest, BriefOrWidespreadCongestionDemotesNoNode) {
+  ModelCluster cluster(MakeOptions());
+  for (int round = 0; round < 10; ++round) {
+    RunWithPeerRoundTrips(cluster, 1s, /*slow_count=*/1, 200ms);
+    RunWithPeerRoundTrips(cluster, 3s, /*slow_count=*/8, 200ms);
+  }
+  EXPECT_EQ(cluster.GetControllerCounter("controller_demotions"), 0);
+}
+
+TEST(SlowNodeTest, TwoShortWrongEvictionsExcludeNoNode) {
+  ModelCluster cluster(MakeOptions());
+  StallRepeatedly(cluster, 7, 100ms, 3s, 5s);
+  EXPECT_EQ(cluster.GetControllerCounter("controller_wrong_verdicts"), 2);
+  EXPECT_THAT(ListSlowNodes(cluster), IsEmpty());
+}
+
 TEST(SlowNodeTest, OccasionalPausesExcludeNoNode) {
   ModelCluster cluster(MakeOptions(4));
   for (const Duration pause_duration : {20ms, 150ms, 1000ms, 10'000ms, 150ms}) {
