@@ -7,17 +7,13 @@
 
 #include "absl/container/btree_map.h"
 #include "agent/messages.h"
+#include "policy/shared_timeouts.h"
 
 namespace pairkv {
 namespace {
 
-using namespace std::chrono_literals;
 using control::BucketReport;
 
-constexpr Duration kMinReconnectDelay = 20ms;
-constexpr Duration kReportRepeatInterval = 1s;
-constexpr Duration kWarningInterval = 10s;
-constexpr Duration kMaxMemoryReportAge = 10s;
 constexpr size_t kMemoryChangeDivisor = 64;
 constexpr size_t kMaxUnsentBytes = size_t{16} << 20U;
 
@@ -138,7 +134,7 @@ class Agent final : public ControlAgent {
     Time next_repeat_time{};
     MemoryUsage reported_memory;
     Time memory_report_time{};
-    Duration reconnect_delay = kMinReconnectDelay;
+    Duration reconnect_delay = kRetryDelay;
     Timer reconnect_timer;
   };
 
@@ -211,7 +207,7 @@ class Agent final : public ControlAgent {
       return false;
     }
     link.is_welcomed = true;
-    link.reconnect_delay = kMinReconnectDelay;
+    link.reconnect_delay = kRetryDelay;
     control::ToController message;
     RepeatReports(link, message);
     Send(link, std::move(message));
@@ -251,11 +247,11 @@ class Agent final : public ControlAgent {
     const MemoryUsage usage = delegate_.GetMemoryUsage();
     const auto [low_bytes, high_bytes] =
         std::minmax(usage.used_bytes, link.reported_memory.used_bytes);
-    const Duration age = runtime_.GetTime() - link.memory_report_time;
-    // The older the last report, the smaller the change that replaces it.
-    const size_t reference_bytes = age >= kMaxMemoryReportAge     ? 0
-                                   : age >= kReportRepeatInterval ? high_bytes
-                                                                  : usage.capacity_bytes;
+    const int64_t interval_count = (runtime_.GetTime() - link.memory_report_time) / kReportInterval;
+    // The change that replaces the last report halves with each interval of its age.
+    const size_t reference_bytes = interval_count == 0
+                                       ? usage.capacity_bytes
+                                       : high_bytes >> std::min<size_t>(interval_count - 1, 63);
     return usage.capacity_bytes != link.reported_memory.capacity_bytes ||
            high_bytes - low_bytes > reference_bytes / kMemoryChangeDivisor;
   }
@@ -299,7 +295,7 @@ class Agent final : public ControlAgent {
   }
 
   void RepeatReports(Link& link, control::ToController& message) {
-    link.next_repeat_time = runtime_.GetTime() + kReportRepeatInterval;
+    link.next_repeat_time = runtime_.GetTime() + kReportInterval;
     absl::erase_if(reports_, [this](const auto& entry) { return IsObsolete(entry.second); });
     for (const auto& entry : reports_) *message.add_bucket_reports() = entry.second;
   }

@@ -48,6 +48,8 @@ struct MemoryUsage {
 
 class ControlAgent {
  public:
+  // Of what a node reports periodically: pending bucket reports, contention and its disk position.
+  static constexpr Duration kReportInterval = std::chrono::seconds(1);
   static constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(500);
 
   class Delegate {

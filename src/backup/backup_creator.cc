@@ -5,9 +5,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "policy/shared_timeouts.h"
+
 namespace pairkv {
 namespace {
-constexpr Duration kPageTimeout = std::chrono::seconds(5);
 constexpr size_t kMaxCutCount = 50;
 }  // namespace
 
@@ -100,7 +101,7 @@ void BackupCreator::RequestPage(NodeId node, std::vector<PageRequest::Item> item
   NodeRead& read = reads_.at(node);
   read.request_id = next_request_id_++;
   read.request_time = runtime_.GetTime();
-  read.timeout_timer.Start(kPageTimeout);
+  read.timeout_timer.Start(kResponseTimeout);
   channels_.SendRequest(node, PageRequest{read.request_id, options_.page_bytes, std::move(items)});
 }
 

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "cluster/status_macros.h"
+#include "policy/shared_timeouts.h"
 #include "protocol/keys.h"
 
 namespace pairkv {
@@ -13,7 +14,6 @@ namespace {
 
 constexpr size_t kMaxRunningCount = 1024;
 constexpr size_t kMaxWindowNodeCount = 64;
-constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
 
 }  // namespace
 

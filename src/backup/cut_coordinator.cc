@@ -6,14 +6,13 @@
 #include <utility>
 
 #include "common/planted_bug.h"
+#include "policy/shared_timeouts.h"
 
 namespace pairkv {
 namespace {
 
-constexpr Duration kConfirmationTimeout = std::chrono::seconds(2);
 // Epoch changes come in bursts, and each one fails a cut. So a backup first waits for a pause.
 constexpr Duration kStableMapTimeout = std::chrono::seconds(10);
-constexpr Duration kRetryDelay = std::chrono::milliseconds(25);
 // After an attempt that has delayed commits, the delay is this many times the limit of a hold.
 constexpr int kHoldRetryFactor = 10;
 
@@ -79,7 +78,7 @@ void CutCoordinator::OnReply(NodeId node, const CutReply& reply) {
     }
   }
   if (step_ == CutStep::kHold && IsPlanted(PlantedBug::kCutReleasedEarly)) {
-    return StartStep(CutStep::kRelease, std::vector(asked_nodes_), kConfirmationTimeout);
+    return StartStep(CutStep::kRelease, std::vector(asked_nodes_), kResponseTimeout);
   }
   if (listed_count_ > 0 && listed_count_ == is_listed_.size()) return AdvanceStep();
   if (awaited_nodes_.empty()) FailAttempt();
@@ -104,7 +103,7 @@ void CutCoordinator::AdvanceStep() {
     std::vector<NodeId> other_nodes = asked_nodes_;
     std::erase_if(other_nodes, [&](NodeId node) { return node_buckets_.contains(node); });
     AbortCuts(other_nodes);
-    StartStep(CutStep::kRelease, ListPrimaries(), kConfirmationTimeout + max_hold_);
+    StartStep(CutStep::kRelease, ListPrimaries(), kResponseTimeout + max_hold_);
   } else {
     step_.reset();
     step_timer_.Stop();

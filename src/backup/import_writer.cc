@@ -8,6 +8,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "backup/json_lines.h"
 #include "pairkv/client.h"
+#include "policy/shared_timeouts.h"
 #include "protocol/keys.h"
 
 namespace pairkv {
@@ -16,7 +17,6 @@ namespace {
 constexpr size_t kBatchBytes = size_t{64} << 10U;
 constexpr size_t kBatchOperationCount = 500;
 constexpr size_t kRunningCountPerNode = 16;
-constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
 
 absl::Status DescribeFailure(const std::vector<Operation>& operations, const Result& result) {
   const Operation& operation = operations[std::min(result.failed_index, operations.size() - 1)];

@@ -5,10 +5,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "policy/shared_timeouts.h"
+
 namespace pairkv {
-namespace {
-constexpr Duration kResponseTimeout = std::chrono::seconds(3);
-}  // namespace
 
 class SnapshotChannels::NodeChannel final : public Channel::Handler {
  public:

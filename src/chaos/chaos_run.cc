@@ -15,12 +15,10 @@
 namespace pairkv {
 namespace {
 
-constexpr Duration kConvergenceTimeout = std::chrono::seconds(60);
-
 absl::Status WaitForConvergence(const LocalCluster& cluster, const ConnectionSettings& settings) {
-  PAIRKV_TRY(cluster.WaitUntilServing(kConvergenceTimeout));
+  PAIRKV_TRY(cluster.WaitUntilServing(kChaosRecoveryTimeout));
   PAIRKV_TRY_VALUE(probe, ClusterProbe::Create(settings));
-  PAIRKV_TRY(RetryUntilReady(kConvergenceTimeout, [&]() -> absl::Status {
+  PAIRKV_TRY(RetryUntilReady(kChaosRecoveryTimeout, [&]() -> absl::Status {
     PAIRKV_TRY_VALUE(statuses, CheckNodesReady(probe, settings.seed_addresses));
     for (const NodeStatus& status : statuses) {
       for (const char* gauge : {"prepared_transactions", "outcome_records"}) {

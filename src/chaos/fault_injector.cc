@@ -7,13 +7,12 @@
 
 #include "absl/strings/str_join.h"
 #include "chaos/load_runner.h"
+#include "chaos/workload.h"
 #include "cluster/readiness.h"
 #include "cluster/status_macros.h"
 
 namespace pairkv {
 namespace {
-
-constexpr Duration kRecoveryTimeout = std::chrono::seconds(60);
 
 std::string JoinNames(const std::vector<ProcessRecord>& processes) {
   if (processes.empty()) return "everything";
@@ -70,7 +69,7 @@ absl::Status FaultInjector::RunNextFault() {
   for (const Fault& fault : GetFaults()) {
     if (name == fault.name) PAIRKV_TRY((this->*fault.run)());
   }
-  const absl::Status recovery = cluster_.WaitUntilServing(kRecoveryTimeout);
+  const absl::Status recovery = cluster_.WaitUntilServing(kChaosRecoveryTimeout);
   PAIRKV_TRY(CheckAllRunning());
   return recovery;
 }
@@ -95,7 +94,7 @@ absl::Status FaultInjector::RollBackDisk() {
   const ProcessRecord node = DrawNode().front();
   PAIRKV_TRY(Pause({node}, [&] { return cluster_.SaveNodeData(node.id); }));
   PAIRKV_TRY(Sleep());
-  PAIRKV_TRY(cluster_.WaitUntilServing(kRecoveryTimeout));
+  PAIRKV_TRY(cluster_.WaitUntilServing(kChaosRecoveryTimeout));
   return RestartWithDisk(node, &LocalCluster::RestoreNodeData);
 }
 
@@ -219,7 +218,7 @@ absl::Status FaultInjector::RunEvent(std::string description, Action action) {
 absl::Status FaultInjector::RunOutage(std::string description, Action action) {
   return RunEvent(std::move(description), [&] {
     PAIRKV_TRY(action());
-    return cluster_.WaitUntilServing(kRecoveryTimeout);
+    return cluster_.WaitUntilServing(kChaosRecoveryTimeout);
   });
 }
 

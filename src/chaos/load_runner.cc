@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "cluster/status_macros.h"
+#include "policy/shared_timeouts.h"
 
 namespace pairkv {
 namespace {
@@ -10,8 +11,6 @@ namespace {
 constexpr size_t kMinClientCount = 4;
 // Further calls use the native client, so that a paused node cannot hold every session.
 constexpr size_t kMaxPendingRespCalls = 4;
-constexpr Duration kPollPeriod = std::chrono::milliseconds(20);
-constexpr Duration kPhaseTimeout = std::chrono::seconds(120);
 
 template <typename Clock>
 Duration ReadClock() {
@@ -67,7 +66,7 @@ absl::StatusOr<std::unique_ptr<LoadRunner>> LoadRunner::Create(
 absl::Status LoadRunner::RunUntil(absl::FunctionRef<bool()> is_done) {
   Timer poll_timer(*loop_, [this] { loop_->Stop(); });
   while (!is_done()) {
-    poll_timer.Start(kPollPeriod);
+    poll_timer.Start(kRetryDelay);
     loop_->Run();
     if (poll_timer.is_running()) return absl::CancelledError("interrupted by a signal");
   }
@@ -77,11 +76,11 @@ absl::Status LoadRunner::RunUntil(absl::FunctionRef<bool()> is_done) {
 absl::Status LoadRunner::RunPhase(void (Workload::*start)(Callback), std::string_view name) {
   is_phase_done_ = false;
   (workload_.get()->*start)([this] { is_phase_done_ = true; });
-  const int64_t deadline_us = ReadHistoryClock() + kPhaseTimeout.count();
+  const int64_t deadline_us = ReadHistoryClock() + kChaosRecoveryTimeout.count();
   PAIRKV_TRY(RunUntil([&] { return is_phase_done_ || ReadHistoryClock() > deadline_us; }));
   if (is_phase_done_) return absl::OkStatus();
   return absl::DeadlineExceededError(
-      fmt::format("{} did not finish within {} ms", name, ToMilliseconds(kPhaseTimeout)));
+      fmt::format("{} did not finish within {} ms", name, ToMilliseconds(kChaosRecoveryTimeout)));
 }
 
 absl::Status LoadRunner::RunLoad(absl::FunctionRef<bool()> is_done) {

@@ -4,11 +4,11 @@
 
 #include "chaos/transaction_generator.h"
 #include "chaos/update_call.h"
+#include "policy/shared_timeouts.h"
 
 namespace pairkv {
 namespace {
 
-constexpr Duration kFinalReadRetryDelay = std::chrono::milliseconds(50);
 constexpr int kMaxTokenResendCount = 3;
 
 class RecordingWorkload final : public Workload {
@@ -146,7 +146,7 @@ class RecordingWorkload final : public Workload {
   void FinishCall(Session& session, Outcome outcome) {
     if (phase_ == Phase::kFinalReads && outcome != Outcome::kCommitted) {
       final_reads_.push_back(session.call);
-      return session.timer.Start(kFinalReadRetryDelay);
+      return session.timer.Start(kRetryDelay);
     }
     if (phase_ != Phase::kMixed) return session.timer.Start({});
     if (!session.call.options.token.empty() && session.resend_count++ < kMaxTokenResendCount &&

@@ -14,6 +14,9 @@
 
 namespace pairkv {
 
+// After its faults have ended, a cluster must serve every bucket within this time.
+inline constexpr Duration kChaosRecoveryTimeout = std::chrono::seconds(60);
+
 // Runs one transaction, like ClientCore::Execute. It must call `done` exactly once, and later.
 using TransactionExecutor =
     std::function<void(std::vector<Operation>, CallOptions, ClientCore::ResultCallback done)>;

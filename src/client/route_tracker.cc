@@ -4,12 +4,12 @@
 #include <utility>
 
 #include "client/backoff.h"
+#include "policy/shared_timeouts.h"
 #include "protocol/packed_delta.h"
 
 namespace pairkv {
 namespace {
 
-constexpr Duration kLongPollDuration = std::chrono::seconds(1);  // See MapRequest.
 constexpr uint32_t kUnansweredRoundsBeforeSeeds = 8;
 
 }  // namespace
@@ -120,7 +120,7 @@ void RouteTracker::PollNextSeed() {
 }
 
 bool RouteTracker::HasOpenPolls() const {
-  return !polled_links_.empty() && runtime_.GetTime() - last_poll_time_ < kLongPollDuration &&
+  return !polled_links_.empty() && runtime_.GetTime() - last_poll_time_ < kLongPollTimeout &&
          std::all_of(polled_links_.begin(), polled_links_.end(),
                      [](const NodeLink* link) { return link->is_awaiting_map(); });
 }

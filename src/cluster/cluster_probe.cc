@@ -12,7 +12,6 @@
 namespace pairkv {
 namespace {
 
-constexpr Duration kQueryTimeout = std::chrono::seconds(1);
 constexpr size_t kSeedGroupSize = 3;
 
 // One query on its own channel. `on_done` runs once, after `result` is set.
@@ -25,10 +24,10 @@ class Exchange final : public Channel::Handler {
       : address_(address),
         result_(result),
         on_done_(std::move(on_done)),
-        timeout_(runtime, [this] { Fail(absl::DeadlineExceededError("no reply within 1 s")); }),
+        timeout_(runtime, [this] { Fail(absl::DeadlineExceededError("no reply within 2 s")); }),
         channel_(std::make_unique<Channel>(runtime, address, std::move(hello), *this)) {
     channel_->Send(query);
-    timeout_.Start(kQueryTimeout);
+    timeout_.Start(ClusterProbe::kQueryTimeout);
   }
 
   bool OnMessage(Channel& /*channel*/, MessageType type, std::string_view payload) override {

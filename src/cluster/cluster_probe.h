@@ -13,9 +13,12 @@
 namespace pairkv {
 
 // Owns an event loop, which runs only inside its methods. Each query opens new connections and
-// gives a node 1 s to answer, so a paused node delays it by no more.
+// gives a node kQueryTimeout to answer, so a paused node delays it by no more.
 class ClusterProbe {
  public:
+  // Of a status query to a node or to the controllers. It outlasts a controller takeover.
+  static constexpr Duration kQueryTimeout = std::chrono::seconds(2);
+
   static absl::StatusOr<ClusterProbe> Create(ConnectionSettings settings);
   static absl::StatusOr<ClusterProbe> Connect(const ConnectionOptions& options);
 

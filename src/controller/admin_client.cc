@@ -6,14 +6,13 @@
 #include "agent/messages.h"
 #include "controller/admin.h"
 #include "controller/status_report.h"
+#include "policy/shared_timeouts.h"
 
 namespace pairkv {
 namespace {
 
 using control::AdminRequest;
 using ReplyCallback = absl::AnyInvocable<void(absl::Status, const control::StatusReport&)>;
-
-constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 
 // Sends one request to one controller until it gets an answer other than kUnavailable.
 class Attempt final : private Channel::Handler {

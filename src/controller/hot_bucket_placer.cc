@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "agent/control_agent.h"
+
 namespace pairkv {
 namespace {
 
@@ -13,9 +15,10 @@ constexpr Duration kMinSlowDelay = 1500us;
 constexpr Duration kMaxTargetDelay = kMinSlowDelay / 4;
 // Every move is three changes of the map, so this bounds their rate.
 constexpr Duration kPlanInterval = 200ms;
-constexpr Duration kReportLifetime = 5s;
-// Doubles with each move of a bucket, whose own load may be what slows its nodes down.
-constexpr Duration kMinMoveInterval = 1s;
+// A bucket is no longer contended after this many reports without it.
+constexpr int kMaxMissedReportCount = 5;
+// A moved bucket stays for one report interval. That doubles with each move of the bucket, whose
+// own load may be what slows its nodes down.
 constexpr uint32_t kMaxMoveIntervalExponent = 8;
 
 }  // namespace
@@ -28,13 +31,13 @@ std::optional<Move> HotBucketPlacer::PlanMove(const ClusterMap& map, const PairG
     if (std::exchange(state.is_reported, false)) state.report_time = now;
   }
   absl::erase_if(buckets_, [now](const auto& entry) {
-    return now - entry.second.report_time > kReportLifetime;
+    return now - entry.second.report_time > kMaxMissedReportCount * ControlAgent::kReportInterval;
   });
   const std::optional<Move> move = FindMove(map, graph, view, now);
   if (!move) return std::nullopt;
   BucketState& state = buckets_.at(move->bucket);
-  state.next_move_time =
-      now + kMinMoveInterval * (1U << std::min(state.move_count++, kMaxMoveIntervalExponent));
+  state.next_move_time = now + ControlAgent::kReportInterval *
+                                   (1U << std::min(state.move_count++, kMaxMoveIntervalExponent));
   return move;
 }
 

@@ -13,7 +13,6 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr Duration kPositionInterval = std::chrono::seconds(1);
 // Every running node that can reach a new active controller has registered after this long.
 constexpr Duration kRegistrationDelay = ControlAgent::kMaxReconnectDelay + milliseconds(100);
 
@@ -277,7 +276,7 @@ void Membership::UpdateNode(NodeId node) {
     return;
   }
   // All nodes share the interval boundaries, so that their positions go into one swap.
-  const int64_t interval = runtime_.GetTime() / kPositionInterval;
+  const int64_t interval = runtime_.GetTime() / ControlAgent::kReportInterval;
   if (std::exchange(entry->second.persisted_interval, interval) != interval) PersistPosition(node);
 }
 

@@ -7,6 +7,7 @@
 
 #include "agent/messages.h"
 #include "common/check.h"
+#include "policy/shared_timeouts.h"
 
 namespace pairkv {
 namespace {
@@ -16,8 +17,6 @@ using namespace std::chrono_literals;
 constexpr Duration kRenewalInterval = 200ms;
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kMinTakeoverTimeout = 700ms;
-constexpr Duration kTakeoverJitter = 200ms;
-constexpr Duration kRetryDelay = 20ms;
 constexpr int kSwapsPerTakeoverTimeout = 3;
 constexpr int kMaxTermCount = 32;
 constexpr uint64_t kCheckpointEntryCount = 500;
@@ -46,7 +45,7 @@ StateLog::StateLog(Runtime& runtime, std::unique_ptr<ConfigStore> store,
       delegate_(delegate),
       isolation_start_(runtime.GetTime()),
       takeover_timeout_(kMinTakeoverTimeout +
-                        Duration(runtime.GenerateRandom() % kTakeoverJitter.count())),
+                        Duration(runtime.GenerateRandom() % kRenewalInterval.count())),
       poll_timer_(runtime, [this] { Poll(); }),
       retry_timer_(runtime, [this] { SendSwap(); }),
       store_(std::move(store)) {
@@ -282,7 +281,7 @@ void StateLog::OnSwapResult(const absl::StatusOr<bool>& result) {
 void StateLog::LogProblem(const absl::Status& problem) {
   last_problem_ = problem;
   if (runtime_.GetTime() < next_log_time_) return;
-  next_log_time_ = runtime_.GetTime() + 10s;
+  next_log_time_ = runtime_.GetTime() + kWarningInterval;
   spdlog::warn("configuration store: {}", problem.ToString());
 }
 

@@ -5,6 +5,7 @@
 
 #include "absl/strings/escaping.h"
 #include "absl/strings/match.h"
+#include "policy/shared_timeouts.h"
 
 namespace pairkv {
 namespace {
@@ -38,7 +39,7 @@ class HttpServer::Session final : public Connection::Handler {
       : server_(server),
         id_(id),
         connection_(std::move(connection)),
-        timeout_id_(server.runtime_.Schedule(kConnectionTimeout, [this] { Close(); })) {
+        timeout_id_(server.runtime_.Schedule(kIdleCallerTimeout, [this] { Close(); })) {
     connection_->SetHandler(this);
     http_parser_init(&parser_, HTTP_REQUEST);
     parser_.data = this;

@@ -28,7 +28,6 @@ class HttpServer {
   // Beyond this many connections, the oldest one is closed.
   static constexpr size_t kMaxConnectionCount = 64;
   static constexpr size_t kMaxRequestBytes = 16'384;
-  static constexpr Duration kConnectionTimeout = std::chrono::seconds(10);
 
   HttpServer(Runtime& runtime, Credentials credentials);
   ~HttpServer();

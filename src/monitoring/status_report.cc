@@ -14,7 +14,6 @@ namespace {
 using Json = StatusReport;
 
 constexpr size_t kHotKeyCount = 10;
-constexpr Duration kControllerTimeout = std::chrono::seconds(2);
 
 ClusterStatus SummarizeMap(const ClusterMap& map) {
   ClusterStatus status{.cluster_id = map.cluster_id(),
@@ -47,7 +46,7 @@ absl::StatusOr<ClusterStatus> FetchClusterStatus(ClusterProbe& probe) {
   PAIRKV_TRY_VALUE(controllers, probe.FindControllers());
   const auto admin = AdminClient::Create(probe.loop(), {.controller_addresses = controllers,
                                                         .password = probe.settings().password,
-                                                        .timeout = kControllerTimeout});
+                                                        .timeout = ClusterProbe::kQueryTimeout});
   auto status = probe.Await<absl::StatusOr<ClusterStatus>>(
       [&](auto done) { admin->GetStatus(std::move(done)); });
   if (status.ok() || absl::IsPermissionDenied(status.status())) return status;

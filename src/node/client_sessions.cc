@@ -8,7 +8,6 @@
 namespace pairkv {
 namespace {
 constexpr size_t kMaxUnsentBytes = size_t{64} << 20U;
-constexpr Duration kShutdownPollInterval = std::chrono::milliseconds(1);
 }  // namespace
 
 ClientSessions::Session::Session(ClientSessions& owner, uint64_t id,
@@ -152,7 +151,8 @@ void ClientSessions::BeginShutdown(Callback on_idle) {
 
 void ClientSessions::ContinueShutdown() {
   const auto is_busy = [](const auto& entry) { return entry.second->has_open_requests(); };
-  if (std::ranges::any_of(sessions_, is_busy)) return shutdown_timer_.Start(kShutdownPollInterval);
+  if (std::ranges::any_of(sessions_, is_busy))
+    return shutdown_timer_.Start(context_.tuning.replication.min_poll_interval);
   std::exchange(on_idle_, nullptr)();
 }
 

@@ -3,15 +3,15 @@
 #include <algorithm>
 #include <utility>
 
+#include "policy/shared_timeouts.h"
 #include "protocol/packed_delta.h"
 
 namespace pairkv {
 namespace {
 
-constexpr Duration kMaxWait = std::chrono::milliseconds(900);
-// Buckets may move all the time, and a stalled client polls again after each reply.
+// Buckets may move all the time, and a stalled client polls again after each reply. The
+// waiting requests are checked at this interval.
 constexpr Duration kPlannedChangeWait = std::chrono::milliseconds(200);
-constexpr Duration kDeadlineInterval = std::chrono::milliseconds(100);
 constexpr size_t kMaxCachedReplyCount = 64;
 constexpr size_t kMaxBytesPerIteration = size_t{256} << 10U;
 // A system call costs about as much as sending this many bytes.
@@ -33,7 +33,7 @@ void ClientMapPublisher::AddRequest(uint64_t session_id, const MapRequest& reque
   if (!request.wait_for_change || IsDue(pending)) {
     MarkDue(session_id, pending);
   } else {
-    deadline_timer_.Start(kDeadlineInterval);
+    deadline_timer_.Start(kPlannedChangeWait);
   }
 }
 
@@ -53,7 +53,8 @@ void ClientMapPublisher::OnMapChanged(std::span<const BucketId> changed_buckets)
 bool ClientMapPublisher::IsDue(const PendingRequest& request) const {
   const Duration age = context_.runtime.GetTime() - request.arrival_time;
   // A single route may be newer than the map, whose version is all that a client remembers.
-  if (context_.map.version() <= request.base_version) return age >= kMaxWait;
+  if (context_.map.version() <= request.base_version)
+    return age >= kLongPollTimeout - kPlannedChangeWait;
   return failure_version_ > request.base_version || age >= kPlannedChangeWait;
 }
 
@@ -61,7 +62,7 @@ void ClientMapPublisher::MarkDueRequests() {
   for (auto& [session_id, request] : requests_) {
     if (IsDue(request)) MarkDue(session_id, request);
   }
-  if (!requests_.empty()) deadline_timer_.Start(kDeadlineInterval);
+  if (!requests_.empty()) deadline_timer_.Start(kPlannedChangeWait);
 }
 
 void ClientMapPublisher::MarkDue(uint64_t session_id, PendingRequest& request) {

@@ -13,7 +13,6 @@ namespace pairkv {
 namespace {
 
 constexpr size_t kMaxListedHotKeys = 20;
-constexpr Duration kMaxReadyStallDuration = std::chrono::seconds(1);
 
 class NodeImpl final : public Node,
                        private WriteAheadLog::Delegate,
@@ -60,7 +59,7 @@ class NodeImpl final : public Node,
     NodeStatus status{{options_.node, incarnation_},
                       data_plane_.has_value() && !has_disk_failed_ &&
                           durable_incarnation_ == incarnation_ &&
-                          log_->GetStallDuration() < kMaxReadyStallDuration,
+                          log_->GetStallDuration() < options_.tuning.controller.disk_stall_timeout,
                       options_.controller_addresses,
                       MeasureGauges()};
     for (const auto& [name, value] : runtime_.counters().values()) {

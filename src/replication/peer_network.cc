@@ -5,10 +5,10 @@
 #include <utility>
 
 #include "common/check.h"
+#include "policy/shared_timeouts.h"
 
 namespace pairkv {
 namespace {
-constexpr Duration kRedialDelay = std::chrono::milliseconds(20);
 constexpr size_t kMaxUnsentBytes = size_t{512} << 20U;
 
 struct MergeRequest {
@@ -150,7 +150,7 @@ void PeerNetwork::ResetIfStalled(NodeId node) {
 
 void PeerNetwork::Reset(NodeId node) {
   Peer& peer = GetPeer(node);
-  peer = Peer{.next_dial_time = context_.runtime.GetTime() + kRedialDelay};
+  peer = Peer{.next_dial_time = context_.runtime.GetTime() + kRetryDelay};
   context_.CountEvent("peer_resets");
   handler_.OnPeerReset(node);
 }

@@ -10,8 +10,6 @@ namespace {
 
 constexpr unsigned kCursorBucketShift = 32;
 constexpr size_t kMaxRoundBucketCount = 256;
-// After this time SCAN returns what it has, even if that is fewer keys than COUNT.
-constexpr Duration kMaxScanTime = std::chrono::milliseconds(100);
 // Limits the reply after the buckets have grown.
 constexpr double kMaxFirstRoundBucketCount = 32;
 // A SCAN asks the nodes for their occupied buckets once it has visited this many for each key.
@@ -81,9 +79,10 @@ size_t KeyspaceReader::FindQueriedBucket(size_t bucket) const {
 
 void KeyspaceReader::StartRound() {
   const size_t bucket_count = server_.client.GetMap().bucket_count();
-  const bool is_page_full =
-      !query_.is_count && (examined_key_count_ >= query_.count_hint ||
-                           server_.runtime.GetTime() - start_time_ > kMaxScanTime);
+  // A stalled SCAN returns what it has, even if that is fewer keys than COUNT.
+  const bool is_page_full = !query_.is_count && (examined_key_count_ >= query_.count_hint ||
+                                                 server_.runtime.GetTime() - start_time_ >
+                                                     server_.options.tuning.stall_timeout);
   if (bucket_ >= bucket_count || (is_page_full && !bodies_.empty())) {
     return Finish(/*is_available=*/true);
   }

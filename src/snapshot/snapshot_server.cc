@@ -4,11 +4,10 @@
 #include <utility>
 
 #include "common/planted_bug.h"
+#include "policy/shared_timeouts.h"
 
 namespace pairkv {
 namespace {
-// Frees the snapshots of a backup that has stopped without closing its channel.
-constexpr Duration kCutIdleTimeout = std::chrono::seconds(15);
 constexpr size_t kMaxUnsentBytes = size_t{64} << 20U;
 }  // namespace
 
@@ -28,7 +27,7 @@ bool SnapshotServer::OnMessage(Channel& channel, MessageType type, std::string_v
   if (channel.connection().GetUnsentBytes() > kMaxUnsentBytes) return false;
   if (&channel == cut_owner_) {
     idle_timer_.Stop();
-    idle_timer_.Start(kCutIdleTimeout);
+    idle_timer_.Start(kIdleCallerTimeout);
   }
   if (type == MessageType::kCutRequest) {
     return DecodeAndHandle<CutRequest>(
@@ -74,7 +73,8 @@ bool SnapshotServer::OnCutRequest(Channel& channel, const CutRequest& request) {
     cut_.emplace(context_, replicator_,
                  Duration(std::min<uint64_t>(request.hold_timeout_us, kMaxHoldTimeout.count())));
     cut_owner_ = &channel;
-    idle_timer_.Start(kCutIdleTimeout);
+    // Frees the snapshots of a backup that has stopped without closing its channel.
+    idle_timer_.Start(kIdleCallerTimeout);
   }
   channel.Send(reply);
   return true;

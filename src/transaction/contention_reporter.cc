@@ -5,7 +5,6 @@
 namespace pairkv {
 namespace {
 
-constexpr Duration kReportInterval = std::chrono::seconds(1);
 // With fewer grants in one interval, even a slow node forms no queue.
 constexpr uint32_t kMinGrantCount = 15;
 
@@ -13,7 +12,7 @@ constexpr uint32_t kMinGrantCount = 15;
 
 void ContentionReporter::RecordGrant(BucketId bucket) {
   ++grant_counts_[bucket];
-  report_timer_.Start(kReportInterval);
+  report_timer_.Start(ControlAgent::kReportInterval);
 }
 
 void ContentionReporter::SendReports() {
