@@ -17,6 +17,13 @@ struct TransportTuning {
   // than `min_spaced_packets_per_second`, and so is not the cause of the queue.
   Duration tolerated_queueing_delay = std::chrono::milliseconds(8);
   int64_t min_spaced_packets_per_second = 2000;
+  // The spacing changes by `spacing_step` in an interval whose samples all agree. The step is
+  // small, because the late samples after a stall of the machine are not congestion. Send times are
+  // multiples of it, so that one wakeup serves many destinations.
+  Duration spacing_control_interval = std::chrono::milliseconds(20);
+  Duration spacing_step = std::chrono::milliseconds(1);
+  // A longer route is taken for a queue for one to two of these.
+  Duration base_round_trip_period = std::chrono::seconds(30);
   // A node paces its polls only if each then handles this many requests, and if that lowers the
   // request rate by less than the share `tolerated_pacing_slowdown`.
   double min_requests_per_paced_poll = 2;

@@ -22,10 +22,7 @@
 namespace pairkv {
 namespace {
 
-constexpr Duration kMaxWaitTimeout = std::chrono::hours(1);
 constexpr Duration kMaxTimerDelay = std::chrono::hours(24 * 365 * 100);
-// A wait that returns this much too late indicates that the process was paused.
-constexpr Duration kPauseThreshold = std::chrono::milliseconds(10);
 // More input than this from one connection is part of a transfer, which a sleep would slow.
 constexpr size_t kMaxPacedInputBytes = size_t{64} << 10U;
 // Bounds how long two in-process connections can answer each other without a poll.
@@ -182,9 +179,11 @@ class LinuxEventLoop final : public EventLoop {
     if (poller_->DispatchEvents() > kMaxPacedInputBytes) poll_pacer_.Suspend(wake_time);
     UpdateTime();
     input_scheduler_.StartBudget();
+    // A wait that is late by more than the longest regular iteration indicates a pause.
+    const Duration max_lateness = 2 * (options_.tuning.input_budget + options_.tuning.input_slice);
     // Input that arrived during a pause may have missed this poll. The timers that expired
     // during the pause wait for the next one, so that a timeout never overtakes its reply.
-    const bool was_paused = wake_time > start_time + std::max(timeout, delay) + kPauseThreshold;
+    const bool was_paused = wake_time > start_time + std::max(timeout, delay) + max_lateness;
     timers_.RunExpired(was_paused ? start_time : wake_time, sequence_limit);
     FinishIteration();
   }
@@ -195,8 +194,8 @@ class LinuxEventLoop final : public EventLoop {
       return Duration::zero();
     }
     const std::optional<Time> deadline = timers_.GetNextDeadline();
-    if (!deadline) return kMaxWaitTimeout;
-    return std::clamp(*deadline - cached_time_, Duration::zero(), kMaxWaitTimeout);
+    if (!deadline) return kMaxTimerDelay;
+    return std::clamp(*deadline - cached_time_, Duration::zero(), kMaxTimerDelay);
   }
 
   void FinishIteration() {

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <chrono>
 #include <string_view>
 #include <system_error>
 #include <utility>
@@ -14,6 +15,9 @@
 #include "common/check.h"
 
 namespace pairkv {
+
+// Of a system call that failed for lack of descriptors, memory or disk space.
+inline constexpr std::chrono::milliseconds kResourceRetryInterval{100};
 
 class FileDescriptor {
  public:

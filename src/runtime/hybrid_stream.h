@@ -26,7 +26,7 @@ class HybridStream {
   static constexpr int kSpacingAllowanceFactor = 6;
   static constexpr Duration kLateAckRequestDelay = std::chrono::seconds(4);
   static constexpr Duration kMinProbeInterval = std::chrono::milliseconds(500);
-  static constexpr Duration kMaxProbeInterval = std::chrono::seconds(16);
+  static constexpr Duration kMaxProbeInterval = 32 * kMinProbeInterval;
   // The next write after this time without a record is a record. That keeps the state in a NAT, and
   // takes fewer packets than TCP keepalives.
   static constexpr std::chrono::seconds kTcpRefreshInterval{30};

@@ -24,6 +24,7 @@ class SpacingController {
         tuning_(tuning),
         spacing_integral_(counters.Get("packet_spacing_integral")) {}
 
+  const TransportTuning& tuning() const { return tuning_; }
   Duration max_spacing() const { return max_spacing_; }
   Duration spacing() const { return spacing_; }
 

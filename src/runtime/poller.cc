@@ -85,7 +85,8 @@ int Poller::WaitOnce(Duration timeout) {
     has_epoll_pwait2_ = false;  // Linux before 5.11, or a seccomp filter.
   }
   const auto timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(timeout).count();
-  return epoll_wait(epoll_.get(), events_.data(), capacity, static_cast<int>(timeout_ms));
+  return epoll_wait(epoll_.get(), events_.data(), capacity,
+                    static_cast<int>(std::min<int64_t>(timeout_ms, INT32_MAX)));
 }
 
 size_t Poller::ReceiveInput(int descriptor) {

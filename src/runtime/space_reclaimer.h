@@ -37,7 +37,7 @@ class SpaceReclaimer {
  private:
   static constexpr off_t kStepBytes = off_t{1} << 20U;
   static constexpr std::chrono::milliseconds kMinStepInterval{32};
-  static constexpr std::chrono::milliseconds kMaxStepInterval{128};
+  static constexpr std::chrono::milliseconds kMaxStepInterval = 4 * kMinStepInterval;
   // Further files are freed at once.
   static constexpr off_t kMaxPendingBytes = off_t{640} << 20U;
 

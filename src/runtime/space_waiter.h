@@ -7,9 +7,10 @@
 
 #include <atomic>
 #include <cerrno>
-#include <chrono>
 #include <string>
 #include <thread>
+
+#include "runtime/file_descriptor.h"
 
 namespace pairkv {
 
@@ -25,7 +26,7 @@ class SpaceWaiter {
       if (result >= 0 && has_waited) spdlog::info("the disk has space for {} again", path);
       if (result >= 0 || (errno != ENOSPC && errno != EDQUOT) || is_cancelled_) return result;
       if (!has_waited) spdlog::error("the disk is full; waiting for space to write {}", path);
-      std::this_thread::sleep_for(kRetryInterval);
+      std::this_thread::sleep_for(kResourceRetryInterval);
     }
   }
 
@@ -33,8 +34,6 @@ class SpaceWaiter {
   void CancelWaits() { is_cancelled_ = true; }
 
  private:
-  static constexpr std::chrono::milliseconds kRetryInterval{100};
-
   std::atomic<bool> is_cancelled_ = false;
 };
 

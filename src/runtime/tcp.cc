@@ -16,9 +16,8 @@ namespace {
 
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr int kListenBacklog = 65'535;
-constexpr std::chrono::seconds kKeepaliveIdleTime{15};
+constexpr std::chrono::seconds kKeepaliveIdleTime = HybridStream::kTcpRefreshInterval / 2;
 constexpr int kMaxAcceptsPerIteration = 128;
-constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
 
 constexpr rlim_t kMaxFileReserveCount = 64;
 
@@ -288,7 +287,7 @@ class TcpListener final : public Listener {
 
  private:
   void StartAccepting() {
-    if (watcher_.SetEnabled(true) != 0) retry_timer_.Start(kAcceptRetryDelay);
+    if (watcher_.SetEnabled(true) != 0) retry_timer_.Start(kResourceRetryInterval);
   }
 
   void AcceptConnections() {
@@ -317,7 +316,7 @@ class TcpListener final : public Listener {
     if (!std::exchange(is_failing_, true)) spdlog::warn("{}; retrying", reason.ToString());
     context_.connections.runtime.counters().Increment("accept_failures");
     watcher_.SetEnabled(false);
-    retry_timer_.Start(kAcceptRetryDelay);
+    retry_timer_.Start(kResourceRetryInterval);
   }
 
   const SocketContext& context_;
