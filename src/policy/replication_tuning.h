@@ -9,6 +9,9 @@ namespace pairkv {
 struct ReplicationTuning {
   // A lazy entry shares the next sync, or starts one after this long.
   Duration max_lazy_sync_delay = std::chrono::milliseconds(80);
+  // The least time between two batches of a link while one is unacknowledged, from the link's own
+  // round trip. See journal/batch-spacing.md.
+  RoundTripMultiple batch_spacing{0.25, Duration::zero(), std::chrono::milliseconds(4)};
   // Of sending batches again after a reset, and of dialing a bulk channel again. No copy pauses for
   // longer.
   Duration retry_interval = std::chrono::milliseconds(30);
