@@ -42,11 +42,6 @@ Duration PollPacer::GetPollDelay(Time now) {
   return delay;
 }
 
-bool PollPacer::ShouldWakeForSync() const {
-  return GetBaseline(kBaselineWindowCount) * interval_ <
-         tuning_.max_requests_per_interrupted_poll * kWindowDuration;
-}
-
 bool PollPacer::IsPacedWindow() const {
   const uint64_t index = window_ % kWindowsPerCycle;
   if (is_active_) return index != kUnpacedTrialIndex;

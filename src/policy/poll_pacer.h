@@ -32,8 +32,6 @@ class PollPacer {
   }
   // Returns how long the loop should sleep before its next poll.
   Duration GetPollDelay(Time now);
-  // Whether the loop should handle a finished sync during that sleep.
-  bool ShouldWakeForSync() const;
 
  private:
   static constexpr Duration kWindowDuration = std::chrono::milliseconds(40);

@@ -28,9 +28,6 @@ struct TransportTuning {
   // request rate by less than the share `tolerated_pacing_slowdown`.
   double min_requests_per_paced_poll = 2;
   double tolerated_pacing_slowdown = 0.1;
-  // With fewer requests in a poll, a finished sync is handled between two polls. With more, its
-  // acknowledgements would share the packets of the next poll, and so wait for that.
-  double max_requests_per_interrupted_poll = 16;
   // It does not pace them for this long after a failover has started.
   Duration unpaced_failover_duration = std::chrono::milliseconds(100);
   // A larger frame may go in the background, in fragments of `fragment_bytes`. Their window lets

@@ -170,12 +170,8 @@ class LinuxEventLoop final : public EventLoop {
     const uint64_t sequence_limit = timers_.next_sequence();
     const Duration delay =
         timeout > Duration::zero() ? poll_pacer_.GetPollDelay(start_time) : Duration::zero();
-    if (delay > Duration::zero()) {
-      SleepUntil(start_time + delay);
-      UpdateTime();
-    }
-    // The callback of a sync may have started a timer during the sleep.
-    poller_->WaitForEvents(delay > Duration::zero() ? GetWaitTimeout() : timeout);
+    if (delay > Duration::zero()) std::this_thread::sleep_for(delay);
+    poller_->WaitForEvents(std::max(timeout - delay, Duration::zero()));
     ++iteration_count_;
     const Time wake_time = UpdateTime();
     input_scheduler_.StartBudget();
@@ -190,16 +186,6 @@ class LinuxEventLoop final : public EventLoop {
     const bool was_paused = wake_time > start_time + std::max(timeout, delay) + max_lateness;
     timers_.RunExpired(was_paused ? start_time : wake_time, sequence_limit);
     FinishIteration();
-  }
-
-  void SleepUntil(Time poll_time) {
-    if (!poll_pacer_.ShouldWakeForSync()) return std::this_thread::sleep_for(poll_time - GetTime());
-    while (poller_->WaitForDiskEvent(poll_time - UpdateTime())) {
-      UpdateTime();
-      input_scheduler_.StartBudget();
-      poller_->DispatchEvents();
-      FinishIteration();
-    }
   }
 
   Duration GetWaitTimeout() const {

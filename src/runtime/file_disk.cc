@@ -103,7 +103,6 @@ class FileDisk final : public Disk {
     if (use_io_uring && io_uring_queue_init(kRingEntryCount, &ring_, 0) == 0) {
       ring_watcher_.emplace(poller, ring_.ring_fd, [this] { PollWrites(); });
       is_ring_usable_ = ring_watcher_->SetEnabled(true) == 0;
-      if (is_ring_usable_) poller.set_disk_descriptor(ring_.ring_fd);
     }
   }
 

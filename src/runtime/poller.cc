@@ -1,6 +1,5 @@
 #include "runtime/poller.h"
 
-#include <poll.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -23,7 +22,6 @@ int Poller::Watch(int descriptor, Watcher& watcher, Interest interest) {
 
 void Poller::Unwatch(int descriptor) {
   if (static_cast<size_t>(descriptor) >= entries_.size()) return;
-  if (descriptor == disk_descriptor_) disk_descriptor_ = -1;
   SetInterest(descriptor, {});
   ++entries_[descriptor].generation;
 }
@@ -37,16 +35,6 @@ void Poller::WaitForEvents(Duration timeout) {
     result = WaitOnce(Duration::zero());
   }
   ready_count_ = static_cast<size_t>(result);
-}
-
-bool Poller::WaitForDiskEvent(Duration timeout) {
-  pollfd request{.fd = disk_descriptor_, .events = POLLIN};
-  const timespec limit = absl::ToTimespec(absl::FromChrono(timeout));
-  if (timeout <= Duration::zero() || ppoll(&request, 1, &limit, nullptr) <= 0) return false;
-  events_.resize(entries_.size() + 1);
-  events_[0] = {EPOLLIN, {.u64 = GetToken(disk_descriptor_)}};
-  ready_count_ = 1;
-  return true;
 }
 
 size_t Poller::DispatchEvents() {

@@ -43,10 +43,6 @@ class Poller {
 
   // Collects ready events, blocking for at most `timeout`.
   void WaitForEvents(Duration timeout);
-  // As WaitForEvents, but only for the watched `descriptor` of set_disk_descriptor. Returns whether
-  // that is readable.
-  bool WaitForDiskEvent(Duration timeout);
-  void set_disk_descriptor(int descriptor) { disk_descriptor_ = descriptor; }
   // Passes the collected events to their watchers. Returns the size of the largest input.
   size_t DispatchEvents();
 
@@ -71,7 +67,6 @@ class Poller {
   std::vector<Entry> entries_;  // Indexed by descriptor.
   std::vector<epoll_event> events_;
   size_t ready_count_ = 0;
-  int disk_descriptor_ = -1;
   bool has_epoll_pwait2_ = true;
   std::unique_ptr<char[]> buffer_ = std::make_unique_for_overwrite<char[]>(kReceiveBufferBytes);
 };
