@@ -236,9 +236,9 @@ void Replicator::MarkLazy(Link& link) {
 
 Duration Replicator::GetSealDelay(const Link& link) const {
   if (link.has_ended_epochs || link.acked_count == link.sealed.size()) return Duration::zero();
+  const Duration excess = link.round_trip - context_.tuning.transport.tolerated_queueing_delay;
   return link.sealed.back()->seal_time +
-         context_.tuning.replication.batch_spacing.ToDuration(link.round_trip) -
-         context_.runtime.GetTime();
+         context_.tuning.replication.batch_spacing.ToDuration(excess) - context_.runtime.GetTime();
 }
 
 void Replicator::FlushDueLinks() {
