@@ -9,10 +9,6 @@ namespace pairkv {
 struct ReplicationTuning {
   // A lazy entry shares the next sync, or starts one after this long.
   Duration max_lazy_sync_delay = std::chrono::milliseconds(80);
-  // The least time between two batches of a link while one is unacknowledged, from the excess of
-  // the link's round trip over TransportTuning::tolerated_queueing_delay. See
-  // journal/batch-spacing.md.
-  RoundTripMultiple batch_spacing{1, Duration::zero(), std::chrono::milliseconds(4)};
   // Of sending batches again after a reset, and of dialing a bulk channel again. No copy pauses for
   // longer.
   Duration retry_interval = std::chrono::milliseconds(30);
@@ -35,9 +31,9 @@ struct ReplicationTuning {
   size_t min_suffix_bytes = size_t{4} << 10U;
 
   void RandomizeParameters(TuningRandomizer& randomizer) {
-    randomizer.ScaleParameters(batch_spacing, max_lazy_sync_delay, retry_interval,
-                               min_poll_interval, image_delay, move_pause_factor, copy_queue_delay,
-                               stalled_target_delay, image_bytes_per_suffix_byte);
+    randomizer.ScaleParameters(max_lazy_sync_delay, retry_interval, min_poll_interval, image_delay,
+                               move_pause_factor, copy_queue_delay, stalled_target_delay,
+                               image_bytes_per_suffix_byte);
     randomizer.DrawParameter(max_short_suffix_bytes, 0, 2048);
     randomizer.DrawParameter(min_suffix_bytes, 0, size_t{64} << 10U);
   }

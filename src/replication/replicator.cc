@@ -126,9 +126,7 @@ bool Replicator::OnBatchAck(NodeId peer, const BatchAck& ack) {
         peer, static_cast<GrowthLevel>(
                   std::min(ack.growth_level, static_cast<uint64_t>(GrowthLevel::kNone))));
   }
-  link->round_trip += (context_.runtime.GetTime() - batch.seal_time - link->round_trip) / 8;
   ++link->acked_count;
-  if (link->is_due) flush_timer_.Defer();
   CompleteBatches(*link);
   return true;
 }
@@ -234,33 +232,15 @@ void Replicator::MarkLazy(Link& link) {
   supervision_timer_.Start(context_.tuning.replication.retry_interval);
 }
 
-Duration Replicator::GetSealDelay(const Link& link) const {
-  if (link.has_ended_epochs || link.acked_count == link.sealed.size()) return Duration::zero();
-  const Duration excess = link.round_trip - context_.tuning.transport.tolerated_queueing_delay;
-  return link.sealed.back()->seal_time +
-         context_.tuning.replication.batch_spacing.ToDuration(excess) - context_.runtime.GetTime();
-}
-
 void Replicator::FlushDueLinks() {
-  Duration min_delay = Duration::max();
   while (!are_batches_held_ && !due_links_.empty()) {
     Link& link = *due_links_.back();
     due_links_.pop_back();
-    if (const Duration delay = GetSealDelay(link); delay > Duration::zero()) {
-      min_delay = std::min(min_delay, delay);
-      spaced_links_.push_back(&link);
-      continue;
-    }
     link.is_due = false;
     if (link.has_ended_epochs) FailEndedWaiters(link);
     if (link.open->needs_sync || !link.open->waiters.empty()) SealBatch(link);
     if (IsPlanted(PlantedBug::kAcknowledgeOneCopy)) CompleteBatches(link);
   }
-  spacing_timer_.Stop();
-  if (spaced_links_.empty()) return;
-  due_links_.insert(due_links_.end(), spaced_links_.begin(), spaced_links_.end());
-  spaced_links_.clear();
-  spacing_timer_.Start(min_delay);
 }
 
 void Replicator::SealBatch(Link& link) {

@@ -89,7 +89,6 @@ class Replicator {
     uint64_t sequence = 0;
     bool needs_sync = false;
     bool has_extension = false;
-    Time seal_time{};
     LogPosition log_position = 0;
     EntryWindow::Offset window_end = 0;  // After the entries of this batch and the earlier ones.
     size_t retained_bytes = 0;
@@ -112,7 +111,6 @@ class Replicator {
     size_t acked_count = 0;
     size_t retained_bytes = 0;
     uint64_t next_sequence = 1;
-    Duration round_trip{};  // A moving average, from the seal of a batch to its acknowledgement.
     CommitWaiters lazy_waiters;
     Time lazy_deadline = Time::max();
     bool is_due = false;  // In due_links_.
@@ -135,8 +133,6 @@ class Replicator {
   void MarkDue(Link& link);
   void MarkLazy(Link& link);
   void FlushDueLinks();
-  // Returns how much longer the open batch of `link` should collect items, if that is positive.
-  Duration GetSealDelay(const Link& link) const;
   void SealBatch(Link& link);
   static void TakeLazyWaiters(Link& link, PendingBatch& batch);
   void SendBatch(Link& link, const PendingBatch& batch);
@@ -154,12 +150,10 @@ class Replicator {
   std::vector<std::unique_ptr<Link>> links_;  // By node ID.
   std::vector<Link*> all_links_;
   std::vector<Link*> due_links_;
-  std::vector<Link*> spaced_links_;  // Empty outside FlushDueLinks.
   std::vector<std::unique_ptr<PendingBatch>> free_batches_;
   bool are_batches_held_ = false;
   uint64_t& batch_counter_;
   Timer flush_timer_;
-  Timer spacing_timer_{context_.runtime, [this] { flush_timer_.Defer(); }};
   Timer supervision_timer_;
   DigestQueue digests_{context_, [this](Bucket& bucket) { SendDigestSlice(bucket); }};
 };
