@@ -5,7 +5,8 @@
 #include <span>
 #include <utility>
 
-#include "absl/container/btree_map.h"
+#include "absl/container/flat_hash_map.h"
+#include "absl/container/inlined_vector.h"
 #include "absl/functional/function_ref.h"
 #include "policy/query_schedule.h"
 #include "transaction/lock_waiters.h"
@@ -30,16 +31,19 @@ class LockMonitor {
   void OnPeerReset(NodeId peer);
 
  private:
-  using LockId = std::pair<BucketId, AttemptId>;
+  using AttemptLock = std::pair<AttemptId, QuerySchedule::Lock>;
 
+  // Adds the lock if it is unknown, and returns it with the current time.
+  QuerySchedule::Lock& ResetLock(BucketId bucket, const AttemptId& attempt);
   void QueryAffectedOutcomes(absl::FunctionRef<bool(BucketId)> is_affected);
   void QueryOverdueOutcomes();
 
   TransactionContext& context_;
   const LockWaiters& lock_waiters_;
   QuerySchedule schedule_{context_.tuning};
-  // Exactly the prepared writes of the buckets of which this node is the primary.
-  absl::btree_map<LockId, QuerySchedule::Lock> locks_;
+  // Exactly the prepared writes of the buckets of which this node is the primary. No vector is
+  // empty.
+  absl::flat_hash_map<BucketId, absl::InlinedVector<AttemptLock, 1>> locks_;
   Timer poll_timer_{context_.node.runtime, [this] { QueryOverdueOutcomes(); }};
   Timer failure_timer_{context_.node.runtime, [this] { QueryOverdueOutcomes(); }};
 };
