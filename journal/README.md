@@ -47,6 +47,7 @@ the present.
 - [failure-detection](failure-detection.md): the first detector, with timers and probes
 - [quorum-detection](quorum-detection.md): its replacement, a quorum of partners
 - [node-score](node-score.md): one score instead of several rules for slow nodes
+- [detector-experiments](detector-experiments.md): four unmerged changes to failure detection
 
 ## C++ client
 
@@ -62,6 +63,7 @@ the present.
 - [unlocked-reads](unlocked-reads.md): merging reads with writes without locking the reads
 - [pipelines-on-hot-keys](pipelines-on-hot-keys.md): pipelines and `WATCH` trades that share keys
 - [token-groups](token-groups.md): many tokens in one transaction
+- [gateway-trades](gateway-trades.md): provisional values for RESP trades, not merged
 - [large-replies](large-replies.md): bounding large and unread replies
 - [stock-clients](stock-clients.md): libraries that resend by themselves
 
