@@ -114,6 +114,8 @@ void AddClientOptions(CLI::App& group, BenchOptions& options) {
             "Client instances; at least one for each thread");
   AddList(group, "--gateways", options.gateway_addresses,
           "Send the run through these RESP ports, with tokens: HOST:PORT, comma-separated");
+  group.add_option("--provisional", options.uses_provisional_values,
+                   "Whether versioned trades through gateways use the option PROVISIONAL");
   AddNumber(group, "--timeout", options.timeout_seconds, 0.1, 3600, "Seconds for each call");
   group.add_option("--reservations", options.uses_reservations,
                    "Whether versioned trades take turns on a contended key");

@@ -25,6 +25,7 @@ struct BenchOptions {
   bool uses_reservations = true;
   // If not empty, the run uses RESP. The clients are divided among these addresses.
   std::vector<std::string> gateway_addresses;
+  bool uses_provisional_values = true;  // Through gateways.
   ValkeyOptions valkey;
   std::vector<int> server_pids;
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "absl/strings/escaping.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
 #include "bench/key_space.h"
@@ -23,7 +24,7 @@ using Type = resp::Value::Type;
 void IgnoreReply(resp::Value& /*reply*/) {}
 
 // An error of a queued command also fails the EXEC, so its own reply is ignored.
-void QueueOperation(const Operation& operation, RespPipeline& pipeline) {
+void QueueOperation(const Operation& operation, bool is_provisional, RespPipeline& pipeline) {
   const std::string number = std::to_string(operation.number);
   const auto send = [&pipeline](absl::Span<const std::string_view> command) {
     pipeline.Send(command, true, IgnoreReply);
@@ -36,6 +37,7 @@ void QueueOperation(const Operation& operation, RespPipeline& pipeline) {
     case OpCode::kHashIncrement:
       return send({"HINCRBY", operation.key, operation.field, number});
     case OpCode::kCheckVersion:
+      if (is_provisional) return send({"CHECK", operation.key, "VERSION", number, "PROVISIONAL"});
       return send({"CHECK", operation.key, "VERSION", number});
     default:
       PAIRKV_CHECK(operation.code == OpCode::kCheckMin, "operation code {} is not supported",
@@ -53,16 +55,23 @@ const std::string& ChooseTokenTag(const std::vector<Operation>& operations) {
   return (bank == operations.end() ? operations.front() : *bank).key;
 }
 
-// The text of a failed check starts with "CHECKFAILED command N", where N counts from 1. It has no
-// value, so the result has a key that is found and empty, which UpdateLoop reads again.
+// The text of a failed check is "CHECKFAILED command N (check) did not hold at version V; nothing
+// was applied; value BASE64", where N counts from 1. Without the value, the result has a key that
+// is found and empty, which UpdateLoop reads again.
 Result ConvertError(const std::string& text) {
-  const std::vector<std::string> words = absl::StrSplit(text, ' ');
+  constexpr size_t kVersionIndex = 9;
+  constexpr size_t kValueIndex = 14;
+  const std::vector<std::string> words =
+      absl::StrSplit(text, absl::ByAnyChar(" ;"), absl::SkipEmpty());
+  OperationResult current{.found = true};
   size_t command_number = 0;
-  if (words[0] == "CHECKFAILED" && words.size() > 2 &&
+  if (words[0] == "CHECKFAILED" && words.size() > kVersionIndex &&
+      absl::SimpleAtoi(words[kVersionIndex], &current.version) &&
+      (words.size() <= kValueIndex || absl::Base64Unescape(words[kValueIndex], &current.value)) &&
       absl::SimpleAtoi(words[2], &command_number) && command_number > kPrefixCommandCount) {
     return {.outcome = Outcome::kCheckFailed,
             .failed_index = command_number - 1 - kPrefixCommandCount,
-            .current = {.found = true}};
+            .current = std::move(current)};
   }
   if (words[0] == "TRYAGAIN") return {Outcome::kUnavailable};
   if (words[0] == "UNKNOWN" || words[0] == RespPipeline::kConnectionError) {
@@ -81,7 +90,9 @@ Result ConvertReadReply(OpCode code, resp::Value& reply) {
   } else if (reply.elements.size() == 2) {
     value.found = reply.elements[0].type == Type::kString;
     value.value = std::move(reply.elements[0].text);
-    value.version = static_cast<uint64_t>(reply.elements[1].integer);
+    if (!absl::SimpleAtoi(reply.elements[1].text, &value.version)) {
+      value.version = static_cast<uint64_t>(reply.elements[1].integer);
+    }
   }
   return result;
 }
@@ -99,10 +110,11 @@ Result ConvertExecReply(const resp::Value& reply) {
 class GatewayBackend final : public Backend {
  public:
   GatewayBackend(Runtime& runtime, std::string address, std::string password,
-                 std::shared_ptr<Backend> native)
+                 bool uses_provisional_values, std::shared_ptr<Backend> native)
       : runtime_(runtime),
         address_(std::move(address)),
         password_(std::move(password)),
+        uses_provisional_values_(uses_provisional_values),
         native_(std::move(native)),
         token_prefix_(runtime.GenerateRandom()) {}
 
@@ -126,7 +138,12 @@ class GatewayBackend final : public Backend {
     RespPipeline& pipeline = ChooseConnection();
     const Operation& first = request.operations.front();
     if (first.code == OpCode::kGet || first.code == OpCode::kHashGetAll) {
-      pipeline.Send({first.code == OpCode::kGet ? "GETV" : "HGETALL", first.key}, false,
+      absl::InlinedVector<std::string_view, 3> command = {
+          first.code == OpCode::kGet ? "GETV" : "HGETALL", first.key};
+      if (uses_provisional_values_ && request.options.is_checked_later) {
+        command.push_back("PROVISIONAL");
+      }
+      pipeline.Send(command, false,
                     [code = first.code, done = std::move(done)](resp::Value& reply) mutable {
                       done(ConvertReadReply(code, reply));
                     });
@@ -136,7 +153,9 @@ class GatewayBackend final : public Backend {
                                           token_prefix_, ++token_count_);
     pipeline.Send({"MULTI"}, true, IgnoreReply);
     pipeline.Send({"TXN.ID", token}, true, IgnoreReply);
-    for (const Operation& operation : request.operations) QueueOperation(operation, pipeline);
+    for (const Operation& operation : request.operations) {
+      QueueOperation(operation, uses_provisional_values_, pipeline);
+    }
     pipeline.Send({"EXEC"}, true, [done = std::move(done)](const resp::Value& reply) mutable {
       done(ConvertExecReply(reply));
     });
@@ -168,6 +187,7 @@ class GatewayBackend final : public Backend {
   Runtime& runtime_;
   const std::string address_;
   const std::string password_;
+  const bool uses_provisional_values_;
   const std::shared_ptr<Backend> native_;
   const uint64_t token_prefix_;
   uint64_t token_count_ = 0;
@@ -177,10 +197,10 @@ class GatewayBackend final : public Backend {
 }  // namespace
 
 std::unique_ptr<Backend> CreateGatewayBackend(Runtime& runtime, std::string address,
-                                              std::string password,
+                                              std::string password, bool uses_provisional_values,
                                               std::shared_ptr<Backend> native) {
   return std::make_unique<GatewayBackend>(runtime, std::move(address), std::move(password),
-                                          std::move(native));
+                                          uses_provisional_values, std::move(native));
 }
 
 }  // namespace pairkv::bench

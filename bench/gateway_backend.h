@@ -12,9 +12,10 @@ namespace pairkv::bench {
 
 // Sends the calls of a run (ExecuteWithOptions) to the RESP port at `address`, through a pool of
 // connections. Every write is a MULTI block with a token. `native` loads and audits the data, and
-// may be shared by the back ends of one event loop.
+// may be shared by the back ends of one event loop. With `uses_provisional_values`, the reads and
+// checks of versioned trades have the option PROVISIONAL.
 std::unique_ptr<Backend> CreateGatewayBackend(Runtime& runtime, std::string address,
-                                              std::string password,
+                                              std::string password, bool uses_provisional_values,
                                               std::shared_ptr<Backend> native);
 
 }  // namespace pairkv::bench

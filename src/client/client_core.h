@@ -71,6 +71,7 @@ struct TokenBlock {
   std::string token;
   size_t first_index = 0;
   size_t operation_count = 0;
+  std::shared_ptr<const UpdateStep> update;  // As CallOptions::update, for its digest.
 };
 
 struct CallOptions {
@@ -99,6 +100,10 @@ struct CallOptions {
   bool is_checked_later = false;
   // With `retries_failed_check`: the caller ignores the returned value, and reads its keys again.
   bool rereads_keys = false;
+  // With `retries_failed_check`: the returned value is committed and confirmed, as that of a read.
+  bool needs_committed_failure = false;
+  // The caller uses no version in the results of a commit, nor `found` of a check or a plain kSet.
+  bool ignores_versions = false;
   // For a call with `single_attempt` and without `token`: each of these blocks applies at most
   // once, as if it had its own call. A used token fails the call at the block's first operation,
   // and no failure is stored, so the caller then sends the blocks separately. Needs cluster

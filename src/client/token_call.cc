@@ -12,7 +12,24 @@
 
 namespace pairkv {
 namespace {
+
 constexpr size_t kGuardCount = 2;
+
+// Returns true if every commit gives `operation` one result, under CallOptions::ignores_versions.
+bool HasFixedResult(const Operation& operation) {
+  return IsCheck(operation.code) ||
+         (operation.code == OpCode::kSet && (operation.flags & ~(kKeepTtl | kAbsoluteTime)) == 0);
+}
+
+// Encodes what a node would append to the record, if HasFixedResult holds for all `operations`.
+void EncodeFixedResults(const std::vector<Operation>& operations, Encoder encoder) {
+  for (size_t index = 0; index < kGuardCount; ++index) encoder.Write(ResultView{});
+  for (const Operation& operation : operations) {
+    encoder.Write(
+        ResultView{.version = kImpossibleVersion, .number = IsWrite(operation.code) ? 1 : 0});
+  }
+}
+
 }  // namespace
 
 bool TokenCall::Validate() {
@@ -30,12 +47,19 @@ bool TokenCall::Validate() {
     for (const Operation& operation : operations()) codes.push_back(operation.code);
     header += EncodeToString(codes);
   }
+  // A record that is known in advance is a plain write, which a one-round commit can carry.
+  OpCode store_code = OpCode::kStoreResults;
+  if (options().ignores_versions && std::ranges::all_of(operations(), HasFixedResult)) {
+    store_code = OpCode::kSet;
+    EncodeFixedResults(operations(), Encoder(context().encode_buffer));
+    header += context().TakeEncodedBytes();
+  }
   const std::string key = MakeTokenKey(options().token);
   const int64_t retention_ms =
       std::max<int64_t>(ToMilliseconds(context().options.token_retention), 1);
   operations().insert(operations().begin(),
                       {{.code = OpCode::kCheckAbsent, .key = key},
-                       {OpCode::kStoreResults, 0, key, {}, std::move(header), retention_ms}});
+                       {store_code, 0, key, {}, std::move(header), retention_ms}});
   set_guard_count(kGuardCount);
   return true;
 }

@@ -48,6 +48,7 @@ bool TokenGroupCall::Validate() {
 }
 
 uint64_t TokenGroupCall::ComputeDigest(const TokenBlock& block) const {
+  if (block.update != nullptr) return block.update->digest;
   ByteBuffer& buffer = context().encode_buffer;
   Encoder encoder(buffer);
   encoder.Write(block.operation_count);

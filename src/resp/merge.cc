@@ -76,7 +76,9 @@ std::vector<TokenBlock> MergeGroup::ListTokenBlocks() const {
   std::vector<TokenBlock> blocks;
   size_t index = 0;
   for (const Plan* plan : plans_) {
-    if (!plan->token.empty()) blocks.push_back({plan->token, index, plan->operations.size()});
+    if (!plan->token.empty()) {
+      blocks.push_back({plan->token, index, plan->operations.size(), BuildUpdateStep(*plan)});
+    }
     index += plan->operations.size();
   }
   return blocks;

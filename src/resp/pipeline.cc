@@ -1,12 +1,19 @@
 #include "resp/pipeline.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
+#include "common/planted_bug.h"
 #include "protocol/keys.h"
 #include "protocol/operation_traits.h"
 
 namespace pairkv::resp {
+namespace {
+
+bool IsVersionCheck(const Operation& operation) { return operation.code == OpCode::kCheckVersion; }
+
+}  // namespace
 
 Pipeline::Pipeline(ServerState& server, Connection& connection, Callback on_progress)
     : server_(server), connection_(connection), on_progress_(std::move(on_progress)) {}
@@ -17,6 +24,9 @@ void Pipeline::AddTask(Task task) {
     block_replies_ += task.encoded_reply;
     if (!task.is_inside_block) FlushBlockReplies();
     return;
+  }
+  if (!queue_.empty() && queue_.tasks().back().task.plan.is_multi) {
+    multiplexed_end_time_ = server_.runtime.GetTime() + server_.options.reply_timeout;
   }
   QueuedTask& queued = queue_.AddTask(std::move(task));
   queued.is_refused = unknown_writes_.RefuseTask(queued.task);
@@ -68,6 +78,7 @@ void Pipeline::StartTask(QueuedTask& first) {
   }
   if (first.task.query) return StartQuery(first, timeout);
   if (!budget_.TryAdmit(plan.value_count)) return;
+  if (ShouldQueueForKey(plan)) return StartAlone(first, timeout);
   GroupPlanner::Choice choice = planner_.PlanCall(first, timeout, budget_.GetMaxGroupValueCount());
   if (auto* group = std::get_if<GroupPlanner::RunGroup>(&choice)) {
     StartCall(std::move(*group));
@@ -97,6 +108,21 @@ void Pipeline::StartQuery(QueuedTask& queued, Duration timeout) {
                             });
 }
 
+bool Pipeline::ShouldQueueForKey(const Plan& plan) const {
+  const std::span checks(plan.operations.begin(),
+                         std::ranges::find_if_not(plan.operations, IsVersionCheck));
+  if (checks.empty() || !plan.has_writes || !plan.retry_conflicts ||
+      std::ranges::any_of(std::span(plan.operations).subspan(checks.size()), IsVersionCheck)) {
+    return false;
+  }
+  if (plan.GetWatchCheckCount() > 0) return !plan.watch_list->has_failed;
+  // The retry that the key awaits could be behind this block on the same connection.
+  if (server_.runtime.GetTime() < multiplexed_end_time_) return false;
+  return plan.value_check_count > 0 || std::ranges::any_of(checks, [&](const Operation& check) {
+           return server_.client.GetKeyWriteRate(check.key) > 0;
+         });
+}
+
 void Pipeline::StartAlone(QueuedTask& queued, Duration timeout) {
   Plan& plan = queued.task.plan;
   for (size_t index = 0; index < plan.GetWatchCheckCount(); ++index) {
@@ -108,24 +134,33 @@ void Pipeline::StartAlone(QueuedTask& queued, Duration timeout) {
   for (const Operation& operation : plan.operations) {
     if (plan.has_writes) queued.moved_key_hashes.push_back(HashBytes(operation.key));
   }
-  // A caller that lost a race for a watched key gets the next one. Only a nil reply may rest on a
-  // write that is not committed yet, so the block must have no version check of its own.
-  const auto version_check_count = static_cast<size_t>(
-      std::ranges::count(plan.operations, OpCode::kCheckVersion, &Operation::code));
-  const bool queues_for_key = version_check_count > 0 && plan.has_writes && plan.retry_conflicts &&
-                              version_check_count == plan.GetWatchCheckCount() &&
-                              !plan.watch_list->has_failed;
+  const bool queues_for_key = ShouldQueueForKey(plan);
+  const bool uses_failed_value = queues_for_key && plan.value_check_count > 0;
+  // Only a nil reply and a PROVISIONAL check may rest on a write that is not committed yet.
+  const size_t provisional_check_count =
+      plan.accepts_provisional ? plan.value_check_count : plan.GetWatchCheckCount();
+  const bool has_final_check = queues_for_key &&
+                               IsVersionCheck(plan.operations[provisional_check_count]) &&
+                               !IsPlanted(PlantedBug::kProvisionalFinalResult);
+  const bool is_provisional_read = plan.accepts_provisional && !plan.is_multi;
+  if (is_provisional_read) plan.operations[0].flags |= kAcceptProvisional;
+  std::shared_ptr<const UpdateStep> update = BuildUpdateStep(plan);
   StartCall({{&queued},
              std::move(plan.operations),
              {.retry_conflicts = plan.retry_conflicts,
               .token = plan.token,
               .timeout = timeout,
               .retries_failed_check = queues_for_key,
-              .rereads_keys = queues_for_key}});
+              .is_checked_later = is_provisional_read,
+              .rereads_keys = queues_for_key && !uses_failed_value,
+              .needs_committed_failure = has_final_check,
+              .update = std::move(update)}});
 }
 
 void Pipeline::StartCall(GroupPlanner::RunGroup call) {
   queue_.BeginCall(call.batch);
+  call.options.ignores_versions = std::ranges::none_of(
+      call.batch, [](const QueuedTask* queued) { return queued->task.plan.reads_versions; });
   call.options.pending_write_counts = {unknown_writes_.pending_count()};
   size_t value_count = 0;
   for (const QueuedTask* queued : call.batch) value_count += queued->task.plan.value_count;

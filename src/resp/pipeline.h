@@ -36,6 +36,8 @@ class Pipeline {
   // Starts `first` with as many of the tasks after it as possible, refuses it, or begins to wait.
   void StartTask(QueuedTask& first);
   void StartQuery(QueuedTask& queued, Duration timeout);
+  // Returns true if `plan` waits in the queue of a contended key, which then awaits its retry.
+  bool ShouldQueueForKey(const Plan& plan) const;
   void StartAlone(QueuedTask& queued, Duration timeout);
   void StartCall(GroupPlanner::RunGroup call);
   void HandleBudgetTimeout();
@@ -59,6 +61,8 @@ class Pipeline {
   ReplyBudget::Account budget_{server_.reply_budget, [this] { on_progress_(); }};
   Timer budget_timer_{server_.runtime, [this] { HandleBudgetTimeout(); }};
   UnknownWrites unknown_writes_;
+  // Until then the connection counts as shared by several callers.
+  Time multiplexed_end_time_{};
   std::shared_ptr<KeyspaceReader> keyspace_reader_;
   // Callbacks hold a weak pointer to it.
   std::shared_ptr<Pipeline*> self_ = std::make_shared<Pipeline*>(this);

@@ -85,6 +85,7 @@ void SharedTransaction::AddGroup(const GroupKeys& keys, std::vector<Operation> o
   std::ranges::move(operations, std::back_inserter(operations_));
   options_.timeout = std::min(options_.timeout, options.timeout);
   options_.retry_conflicts &= options.retry_conflicts;
+  options_.ignores_versions &= options.ignores_versions;
   options_.validates_reads |= options.validates_reads;
 }
 

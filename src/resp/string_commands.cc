@@ -50,6 +50,13 @@ void FormatValueAndVersion(Results results, ReplyWriter& writer) {
   writer.WriteInteger(static_cast<int64_t>(results[0].version));
 }
 
+// A provisional version exceeds 2^53, above which some clients round an integer reply.
+void FormatValueAndVersionText(Results results, ReplyWriter& writer) {
+  writer.WriteArrayHeader(2);
+  FormatValue(results, writer);
+  writer.WriteString(std::to_string(results[0].version));
+}
+
 void HandleGet(CommandContext& context) {
   context.AddOperationPerKey(OpCode::kGet);
   context.formatter = FormatValue;
@@ -58,7 +65,10 @@ void HandleGet(CommandContext& context) {
 void HandleGetv(CommandContext& context) {
   context.AddOperation(OpCode::kGet);
   context.plan.reads_versions = true;
-  context.formatter = FormatValueAndVersion;
+  const bool is_provisional = context.IsArgument(2, "provisional");
+  if (context.arguments.size() != (is_provisional ? 3 : 2)) return context.Fail(kSyntaxError);
+  if (!context.plan.is_multi) context.plan.accepts_provisional = is_provisional;
+  context.formatter = is_provisional ? FormatValueAndVersionText : FormatValueAndVersion;
 }
 
 void HandleSet(CommandContext& context) {
@@ -170,7 +180,7 @@ void HandleMsetnx(CommandContext& context) {
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
     {"get", HandleGet, 2, kReadOnlyCommand, 1, 1, 1},
-    {"getv", HandleGetv, 2, kReadOnlyCommand, 1, 1, 1},
+    {"getv", HandleGetv, -2, kReadOnlyCommand, 1, 1, 1},
     {"set", HandleSet, -3, kWriteCommand, 1, 1, 1},
     {"setnx", HandleSetnx, 3, kWriteCommand, 1, 1, 1},
     {"setex", HandleSetex<1000>, 4, kWriteCommand, 1, 1, 1},

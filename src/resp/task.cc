@@ -1,10 +1,14 @@
 #include "resp/task.h"
 
+#include "absl/strings/escaping.h"
 #include "common/check.h"
+#include "protocol/keys.h"
 #include "resp/errors.h"
 
 namespace pairkv::resp {
 namespace {
+
+constexpr size_t kMaxReportedValueBytes = size_t{64} << 10U;
 
 std::string_view DescribeError(ErrorCode error, std::string_view command_name) {
   switch (error) {
@@ -51,9 +55,16 @@ void WriteCheckFailure(const Plan& plan, const Result& result, ReplyWriter& writ
     return writer.WriteNullArray();
   }
   const size_t step_index = FindStep(plan, result.failed_index);
-  writer.WriteError(
+  std::string text =
       fmt::format("CHECKFAILED command {} ({}) did not hold at version {}; nothing was applied",
-                  step_index + 1, plan.steps[step_index].command_name, result.current.version));
+                  step_index + 1, plan.steps[step_index].command_name, result.current.version);
+  // A failed check reports a hash like an empty string.
+  const std::string& value = result.current.value;
+  if (result.failed_index < plan.value_check_count && !value.empty() &&
+      value.size() <= kMaxReportedValueBytes) {
+    text.append("; value ").append(absl::Base64Escape(value));
+  }
+  writer.WriteError(text);
 }
 
 void WriteInvalidReply(const Plan& plan, const Result& result, ReplyWriter& writer) {
@@ -72,6 +83,18 @@ void WriteInvalidReply(const Plan& plan, const Result& result, ReplyWriter& writ
 }
 
 }  // namespace
+
+// The attempts differ in their values and numbers, and a replay must fit the same formatters.
+std::shared_ptr<const UpdateStep> BuildUpdateStep(const Plan& plan) {
+  if (plan.token.empty() || plan.value_check_count == 0) return nullptr;
+  ByteBuffer buffer;
+  Encoder encoder(buffer);
+  encoder.Write(kMaxOperationCount + 2);  // No other digest starts with this; see UpdateLoop.
+  for (const Operation& each : plan.operations) {
+    encoder.Write(each.code, each.flags, each.key, each.field);
+  }
+  return std::make_shared<UpdateStep>(UpdateStep{HashBytes(buffer.view()), plan.value_check_count});
+}
 
 void WriteCommittedReply(const Plan& plan, Results results, ReplyWriter& writer) {
   if (plan.is_multi) writer.WriteArrayHeader(plan.steps.size());

@@ -11,7 +11,7 @@
 
 #include "absl/container/inlined_vector.h"
 #include "absl/types/span.h"
-#include "pairkv/operation.h"
+#include "client/client_core.h"
 #include "resp/reply_writer.h"
 
 namespace pairkv::resp {
@@ -43,8 +43,10 @@ struct WatchList {
 struct Plan {
   std::vector<Operation> operations;
   absl::InlinedVector<Step, 1> steps;
-  size_t byte_count = 0;   // Of keys, fields, values and encoded replies.
-  size_t value_count = 0;  // Of the operations whose result has a stored value.
+  size_t byte_count = 0;             // Of keys, fields, values and encoded replies.
+  size_t value_count = 0;            // Of the operations whose result has a stored value.
+  size_t value_check_count = 0;      // The leading checks, whose failure reports the key's value.
+  bool accepts_provisional = false;  // That value, or the one of a single GETV, may be uncommitted.
   bool has_writes = false;
   bool reads_versions = false;  // The client will rely on the versions in the results.
   bool is_multi = false;
@@ -78,6 +80,10 @@ struct Task {
   Ordering ordering = Ordering::kConnection;
   bool is_inside_block = false;  // MULTI, or a command that it has queued.
 };
+
+// Returns what makes the token of `plan` valid for all attempts of a read-then-commit loop, or null
+// if it has no token or no `value_check_count`.
+std::shared_ptr<const UpdateStep> BuildUpdateStep(const Plan& plan);
 
 inline bool HasFailedIndex(const Result& result) {
   return result.outcome == Outcome::kInvalid || result.outcome == Outcome::kCheckFailed;

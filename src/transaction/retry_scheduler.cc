@@ -32,17 +32,18 @@ auto GetLeadingChecks(const SplitTransaction& transaction) {
 bool HaveSameLeadingChecks(const SplitTransaction& left, const SplitTransaction& right) {
   const auto [begin, end] = GetLeadingChecks(left);
   return GetLeadingChecks(right) == std::pair(begin, end) &&
-         std::ranges::equal(OperationSpan(left.operations()).first(end),
-                            OperationSpan(right.operations()).first(end), {}, &OperationView::key,
-                            &OperationView::key);
+         std::ranges::equal(OperationSpan(left.operations()).subspan(begin, end - begin),
+                            OperationSpan(right.operations()).subspan(begin, end - begin), {},
+                            &OperationView::key, &OperationView::key);
 }
 
 // Returns the new value of `key` if the only write in the home of `transaction` is a plain kSet.
+// The record of a token may precede it.
 std::optional<std::string_view> FindWrittenValue(const SplitTransaction& transaction,
                                                  std::string_view key) {
   std::optional<std::string_view> value;
   for (const OperationView& operation : transaction.GetOperations(transaction.home_part())) {
-    if (!IsWrite(operation.code)) continue;
+    if (!IsWrite(operation.code) || (!value && IsTokenKey(operation.key))) continue;
     if (value || operation.code != OpCode::kSet || operation.key != key || operation.flags != 0 ||
         operation.number != 0) {
       return std::nullopt;
@@ -50,6 +51,10 @@ std::optional<std::string_view> FindWrittenValue(const SplitTransaction& transac
     value = operation.value;
   }
   return value;
+}
+
+bool NeedsCommittedFailure(const OperationView& check) {
+  return (check.flags & kRetryNeedsCommittedFailure) != 0;
 }
 
 }  // namespace
@@ -102,8 +107,10 @@ bool RetryScheduler::TryEnqueue(const Attempt& attempt, const Bucket& home,
   const auto [begin, end] = GetLeadingChecks(transaction);
   for (uint32_t part_index = 0; part_index < transaction.home_part().size(); ++part_index) {
     const uint32_t index = transaction.GetRequestIndex(transaction.home_part(), part_index);
-    if (index < begin || index >= end) continue;
     const std::string_view key = transaction.operations()[index].key;
+    // The replay of a token gets its record.
+    if (index < begin && home.state.table().Find(key).type != ValueType::kNone) return false;
+    if (index < begin || index >= end) continue;
     const bool is_contended =
         failed_index ? index == *failed_index
                      : table_.IsContended(key) || context_.evaluator.GetWriteRate(key) != 0;
@@ -115,7 +122,10 @@ bool RetryScheduler::TryEnqueue(const Attempt& attempt, const Bucket& home,
       expired_grant_times_.erase(expired);
     }
     entries_[attempt.ticket] = {&attempt, index};
-    table_.AddWaiter(key, attempt.ticket, !RereadsKeys(attempt), context_.GetTime());
+    table_.AddWaiter(
+        key, attempt.ticket,
+        !RereadsKeys(attempt) && !NeedsCommittedFailure(transaction.operations()[index]),
+        context_.GetTime());
     return true;
   }
   return false;
@@ -125,7 +135,9 @@ RetryScheduler::Position RetryScheduler::AdvancePosition(const Attempt& attempt,
   if (table_.GetPosition(attempt.ticket) == Position::kHolder) {
     Entry& entry = entries_.at(attempt.ticket);
     entry = {&attempt, entry.check_index};
-    const std::optional<ResultView> pending_value = ReadPendingValue(home, entry.GetCheck().key);
+    const std::optional<ResultView> pending_value =
+        NeedsCommittedFailure(entry.GetCheck()) ? std::nullopt
+                                                : ReadPendingValue(home, entry.GetCheck().key);
     if (IsCurrent(entry.GetCheck(), home)) {
       if (context_.node.cluster_format_version >= kVersion3FormatVersion &&
           context_.tuning.max_pending_writer_count > 0 && entry.GetCheck().number != 0) {
@@ -133,7 +145,7 @@ RetryScheduler::Position RetryScheduler::AdvancePosition(const Attempt& attempt,
       }
       table_.AddWriter(attempt.ticket, entry.value.has_value(), context_.GetTime());
     } else if (!pending_value && table_.FindLastWriter(entry.GetCheck().key) != 0) {
-      // That writer's version has no provisional form, so the check is evaluated after its outcome.
+      // That writer's version cannot be reported, so the check is evaluated after its outcome.
       table_.AddWriter(attempt.ticket, /*has_known_value=*/false, context_.GetTime());
     } else if (!ReportFailedCheck(entry, home, pending_value)) {
       RemoveAttempt(attempt);
@@ -147,8 +159,17 @@ Evaluation RetryScheduler::ApplyReservedVersion(const Attempt& attempt, const Bu
   const auto entry = entries_.find(attempt.ticket);
   if (entry == entries_.end() || !entry->second.reservation) return evaluation;
   context_.node.CountEvent("speculative_values_committed");
-  return context_.evaluator.reserved_versions().ApplyReservation(*entry->second.reservation, home,
-                                                                 evaluation);
+  // The record of a token keeps the version of the entry.
+  Evaluation put = evaluation;
+  Decoder decoder(evaluation.mutations);
+  for (Mutation mutation; decoder.Read(mutation) && IsTokenKey(mutation.key);) {
+    put.mutations = decoder.remaining();
+  }
+  mutations_.assign(evaluation.mutations, 0, evaluation.mutations.size() - put.mutations.size());
+  put = context_.evaluator.reserved_versions().ApplyReservation(*entry->second.reservation, home,
+                                                                put);
+  if (!mutations_.empty()) put.mutations = mutations_.append(put.mutations);
+  return put;
 }
 
 void RetryScheduler::RemoveAttempt(const Attempt& attempt, bool has_committed) {
@@ -201,7 +222,9 @@ bool RetryScheduler::ReportFailedCheck(Entry& entry, Bucket& home,
     Evaluation evaluation = context_.evaluator.Evaluate(home, {&check, 1});
     if (evaluation.verdict.code != ReplyCode::kCheckFailed) return false;
     evaluation.verdict = verdict;
-    const std::optional<uint64_t> version = context_.RespondProvisionally(home, caller, evaluation);
+    const std::optional<uint64_t> version =
+        NeedsCommittedFailure(check) ? std::nullopt
+                                     : context_.RespondProvisionally(home, caller, evaluation);
     if (!version) context_.RespondWhenCommitted(home, caller, evaluation, /*has_written=*/false);
     entry.reported_version = version.value_or(home.state.table().Find(check.key).version);
   }

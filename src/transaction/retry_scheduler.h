@@ -71,6 +71,7 @@ class RetryScheduler {
   // The clients whose last grant has expired, with its time. They are told the version without a
   // reservation until they retry within the timeout.
   absl::flat_hash_map<uint64_t, Time> expired_grant_times_;
+  std::string mutations_;  // Of the last ApplyReservedVersion with a token.
 };
 
 // Returns true if the caller of `attempt` answers `verdict` with a retry.

@@ -6,13 +6,16 @@
 #include "absl/container/flat_hash_set.h"
 #include "common/key_hash.h"
 #include "common/planted_bug.h"
+#include "protocol/keys.h"
 #include "protocol/operation_traits.h"
 
 namespace pairkv {
 namespace {
 
-// A TTL counts from the evaluation, which must not be earlier than the request.
+// A TTL counts from the evaluation, which must not be earlier than the request. The retention of a
+// token may count from its first attempt.
 bool DependsOnTime(const OperationView& operation) {
+  if (IsTokenKey(operation.key)) return false;
   return IsExpire(operation.code) || operation.code == OpCode::kGetTtl ||
          StoresResults(operation.code) || (operation.code == OpCode::kSet && operation.number != 0);
 }

@@ -35,9 +35,11 @@ struct ModelOptions {
   uint32_t duration_s = 10;
   bool is_guarded = false;
   bool has_only_trades = false;
+  double load_share = 1;
   double stalled_share = 0.015;
   size_t slow_host_interval = 10;
   uint32_t slow_latency_ms = 3;
+  std::string interface = "native";
   std::string fault = "none";
   uint32_t fault_interval_s = 4;
   uint32_t config_latency_ms = 5;
@@ -56,6 +58,7 @@ SimClusterOptions BuildClusterOptions(const ModelOptions& options) {
                       .max_latency = Duration(2900),
                       .delay_probability = 0.02,
                       .max_delay = milliseconds(30),
+                      .has_instant_loopback = options.interface != "native",
                       .split_probability = 0,
                       .poll_interval = Duration(options.poll_interval_us)},
           .storage = {.min_latency = Duration(500), .max_latency = Duration(3000)}};
@@ -126,7 +129,7 @@ bool RunLoad(Simulation& simulation, const ModelOptions& options) {
                                   .trade_style = options.is_guarded
                                                      ? bench::TradeStyle::kGuarded
                                                      : bench::TradeStyle::kVersioned};
-  double rate = kRatePerNode * static_cast<double>(options.node_count);
+  double rate = options.load_share * kRatePerNode * static_cast<double>(options.node_count);
   workload.hot_trade_fraction = bench::ComputeHotTradeFraction(workload);
   if (options.bank_count != 0) {
     *workload.hot_trade_fraction *=
@@ -141,6 +144,7 @@ bool RunLoad(Simulation& simulation, const ModelOptions& options) {
   const Duration duration = seconds(options.duration_s);
   const Duration warm_up = seconds(options.warm_up_s);
   ModelLoad load(cluster, workload, {duration, rate}, warm_up, options.seed);
+  if (options.interface != "native") load.ConnectGateways(options.interface == "provisional");
   for (Duration time{}; options.fault != "none" && time < duration;
        time += seconds(options.fault_interval_s)) {
     simulation.Schedule(warm_up + time, [&] { InjectFault(cluster, load, options, random); });
@@ -186,6 +190,11 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(1, 3600));
   app.add_option("--duration", options.duration_s, "Simulated seconds")->check(CLI::Range(1, 3600));
   app.add_flag("--guarded", options.is_guarded, "Trades without a read phase");
+  app.add_option("--interface", options.interface,
+                 "Other than native: RESP with tokens, through a gateway on each client's host")
+      ->check(CLI::IsMember({"native", "resp", "provisional"}));
+  app.add_option("--load-share", options.load_share, "Of the main job's rate")
+      ->check(CLI::Range(0.01, 10.0));
   app.add_flag("--only-trades", options.has_only_trades, "Omit reads and writes, to run faster");
   app.add_option("--stalled-share", options.stalled_share,
                  "The share of time that every host spends in stalls of 1-60 ms")

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "bench/gateway_backend.h"
 #include "protocol/keys.h"
 
 namespace pairkv {
@@ -34,6 +35,13 @@ ModelLoad::ModelLoad(SimCluster& cluster, const bench::WorkloadOptions& workload
   ScheduleArrival();
   WatchOutages();
   simulation_.Schedule(warm_up / 2, [this] { ReadAllBanks(); });
+}
+
+void ModelLoad::ConnectGateways(bool uses_provisional_values) {
+  for (const SimProgram* client : cluster_.clients()) {
+    gateways_.push_back(bench::CreateGatewayBackend(*client->process, GetRespAddress(*client), "",
+                                                    uses_provisional_values, nullptr));
+  }
 }
 
 void ModelLoad::RecordFault(NodeId node) {
@@ -90,23 +98,28 @@ void ModelLoad::StartOperation() {
     return Execute(task, std::move(request),
                    [this, task](const Result& result) { FinishOperation(*task, result.outcome); });
   }
-  task->pending_read_count = keys.size();
-  for (size_t index = 0; index < keys.size(); ++index) {
-    Execute(task, task->update.BuildRead(index), [this, task, index](Result result) {
-      if (result.is_committed()) {
-        task->update.RecordRead(index, std::move(result.results.front()));
-      } else {
-        task->read_outcome = result.outcome;
-      }
-      if (--task->pending_read_count > 0) return;
-      if (task->read_outcome == Outcome::kCommitted) return CommitVersionedTrade(task);
-      FinishOperation(*task, task->read_outcome);
-    });
-  }
+  for (size_t index = 0; index < keys.size(); ++index) ReadTradeKey(task, index);
+}
+
+void ModelLoad::ReadTradeKey(const TaskPointer& task, size_t index) {
+  ++task->pending_read_count;
+  Execute(task, task->update.BuildRead(index), [this, task, index](Result result) {
+    if (result.is_committed()) {
+      task->update.RecordRead(index, std::move(result.results.front()));
+    } else {
+      task->read_outcome = result.outcome;
+    }
+    if (--task->pending_read_count > 0) return;
+    if (task->read_outcome == Outcome::kCommitted) return CommitVersionedTrade(task);
+    FinishOperation(*task, task->read_outcome);
+  });
 }
 
 void ModelLoad::Execute(const TaskPointer& task, CallRequest request,
                         ClientCore::ResultCallback done) {
+  if (!gateways_.empty()) {
+    return gateways_[task->client_index]->ExecuteWithOptions(std::move(request), std::move(done));
+  }
   cluster_.MakeExecutor(task->client_index)(std::move(request.operations),
                                             std::move(request.options), std::move(done));
 }
@@ -119,11 +132,13 @@ void ModelLoad::CommitVersionedTrade(const TaskPointer& task) {
                        .value = std::to_string(task->update.values()[index].version)});
   }
   Execute(task, task->update.BuildCommit(std::move(changes)), [this, task](Result result) {
-    if (!task->update.RecordCommit(result) ||
+    const std::optional<size_t> changed_index = task->update.RecordCommit(result);
+    if (!changed_index ||
         simulation_.now() - task->start_time >= cluster_.options().client_timeout) {
       return FinishOperation(*task, result.outcome);
     }
     if (task->start_time >= origin_) ++statistics_.retry_count;
+    if (task->update.NeedsRead(*changed_index)) return ReadTradeKey(task, *changed_index);
     CommitVersionedTrade(task);
   });
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "bench/arrival_process.h"
+#include "bench/backend.h"
 #include "bench/results.h"
 #include "client/optimistic_update.h"
 #include "tests/simulation/cluster/sim_cluster.h"
@@ -28,6 +29,8 @@ class ModelLoad {
   ModelLoad(SimCluster& cluster, const bench::WorkloadOptions& workload, bench::RateStep load,
             Duration warm_up, uint64_t seed);
 
+  // Sends all operations through the RESP port of their client, as `pairkv bench --gateways` does.
+  void ConnectGateways(bool uses_provisional_values);
   // A bucket is in an outage while it has a copy on `node` or its route is inactive.
   void RecordFault(NodeId node);
   bool is_finished() const { return !has_arrivals_ && pending_count_ == 0; }
@@ -41,6 +44,7 @@ class ModelLoad {
   void ScheduleArrival();
   void StartOperation();
   void Execute(const TaskPointer& task, CallRequest request, ClientCore::ResultCallback done);
+  void ReadTradeKey(const TaskPointer& task, size_t index);
   void CommitVersionedTrade(const TaskPointer& task);
   void FinishOperation(const Task& task, Outcome outcome);
   void WatchOutages();
@@ -54,7 +58,8 @@ class ModelLoad {
   bench::Workload workload_;
   bench::ArrivalProcess arrivals_;
   SimRandom random_;
-  const Time origin_;  // The end of the warm-up.
+  bench::Backends gateways_;  // By client, or empty.
+  const Time origin_;         // The end of the warm-up.
   bool has_arrivals_ = true;
   size_t pending_count_ = 0;
   std::vector<Time> last_outage_times_;  // By bucket.

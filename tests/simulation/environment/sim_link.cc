@@ -277,6 +277,7 @@ void SimLink::SendSegment(Socket& sender, bool is_end) {
   for (const HostIndex host : {dialer_.host, acceptor_.host}) {
     latency += network_.DrawExtraLatency(host);
   }
+  if (network_.options().has_instant_loopback && dialer_.host == acceptor_.host) latency = {};
   stream.last_arrival_time = std::max(stream.last_arrival_time, simulation_.now() + latency);
   simulation_.Schedule(stream.last_arrival_time - simulation_.now(),
                        [self = shared_from_this(), &sender, offset = stream.accepted, is_end] {

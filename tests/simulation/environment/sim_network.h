@@ -26,6 +26,8 @@ struct SimNetworkOptions {
   // The share of segments that take up to `max_delay` instead.
   double delay_probability = 0;
   Duration max_delay = std::chrono::milliseconds(200);
+  // Whether a segment within one host takes no time.
+  bool has_instant_loopback = false;
   // The share of sends that arrive as two segments.
   double split_probability = 0.05;
   // The bytes that one direction accepts ahead of the reader.

@@ -119,17 +119,19 @@ TEST_F(PipelineTest, MergesBlocksWithTokensAndSendsAFailedOneAlone) {
   Send("MULTI\r\nTXN.ID t\r\nINCR a\r\nEXEC\r\nINCR b\r\nMULTI\r\nTXN.ID u\r\nINCR c\r\nEXEC\r\n");
   ASSERT_EQ(DescribeCalls(), "a b c");
   EXPECT_THAT(core_.calls[0].options.token_blocks,
-              testing::ElementsAre(testing::FieldsAre("t", 0, 1), testing::FieldsAre("u", 2, 1)));
+              testing::ElementsAre(testing::FieldsAre("t", 0, 1, nullptr),
+                                   testing::FieldsAre("u", 2, 1, nullptr)));
   EXPECT_EQ(CompleteCall({.outcome = Outcome::kCheckFailed}), "");
   EXPECT_EQ(DescribeCalls(), "a");
   EXPECT_EQ(core_.calls[0].options.token, "t");
 }
 
-TEST_F(PipelineTest, OnlyAWatchQueuesForAContendedKey) {
+TEST_F(PipelineTest, OnlyAWatchMayFailBecauseOfAnUncommittedWrite) {
   for (const std::string check : {"", "CHECK b VERSION 1\r\n"}) {
     Send("WATCH a\r\nMULTI\r\n" + check + "INCR a\r\nEXEC\r\n");
     CommitCall();
-    EXPECT_EQ(core_.calls.at(0).options.retries_failed_check, check.empty());
+    EXPECT_TRUE(core_.calls.at(0).options.retries_failed_check);
+    EXPECT_EQ(core_.calls.at(0).options.needs_committed_failure, !check.empty());
     CommitCall();
   }
 }
