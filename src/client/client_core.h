@@ -100,8 +100,6 @@ struct CallOptions {
   bool is_checked_later = false;
   // With `retries_failed_check`: the caller ignores the returned value, and reads its keys again.
   bool rereads_keys = false;
-  // With `retries_failed_check`: the returned value is committed and confirmed, as that of a read.
-  bool needs_committed_failure = false;
   // The caller uses no version in the results of a commit, nor `found` of a check or a plain kSet.
   bool ignores_versions = false;
   // For a call with `single_attempt` and without `token`: each of these blocks applies at most

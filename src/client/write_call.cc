@@ -31,9 +31,8 @@ void WriteCall::Start() {
   may_use_one_round_ &= std::ranges::none_of(operations(), StoresResults, &Operation::code);
   validates_reads_ &= options().token.empty();
   for (Operation& each : operations()) {
-    if (each.code != OpCode::kCheckVersion) continue;
-    if (options().rereads_keys) each.flags |= kRetryRereadsKeys;
-    if (options().needs_committed_failure) each.flags |= kRetryNeedsCommittedFailure;
+    if (options().rereads_keys && each.code == OpCode::kCheckVersion)
+      each.flags |= kRetryRereadsKeys;
   }
   Retry();
 }
@@ -128,7 +127,7 @@ void WriteCall::ChooseHome() {
   queue_home_.reset();
   // A retry that went to another home would leave the reserved key idle until a timeout.
   std::optional<size_t> index;
-  if (retries_failed_check_) index = context().homes.ClaimReservation(operations());
+  if (options().retries_failed_check) index = context().homes.ClaimReservation(operations());
   has_reservation_ = index.has_value();
   if (!has_reservation_) {
     const auto first_write =
@@ -226,7 +225,7 @@ bool WriteCall::TryOneRoundAttempt() {
 ExecuteMode WriteCall::ChooseExecuteMode() const {
   if (validates_reads_) return ExecuteMode::kUnlocksReads;
   if (queue_home_) return ExecuteMode::kFollowsConflict;
-  if (retries_failed_check_) return ExecuteMode::kRetriesFailedCheck;
+  if (options().retries_failed_check) return ExecuteMode::kRetriesFailedCheck;
   // A timed retry rarely finds a key free that a merged pipeline locks again and again. The
   // deadline must not pass during the node's wait, which would leave the outcome unknown.
   const bool waits_for_lock = conflict_count_ > 0 && !is_two_phase_ &&
@@ -280,12 +279,7 @@ void WriteCall::HandleCommit(std::string_view body) {
 void WriteCall::HandleFailure(const Reply& reply, size_t failed_index) {
   if (ResultView view; reply.code == ReplyCode::kCheckFailed && Decode(reply.body, view)) {
     RecordWriteRate(failed_index, view);
-    // The node has not been upgraded.
-    if (options().needs_committed_failure && ProvisionalVersion::Decode(view.version) &&
-        std::exchange(retries_failed_check_, false)) {
-      return ScheduleRetry(Duration::zero());
-    }
-    if (retries_failed_check_ && !body_.empty() && buckets_[failed_index] == home_ &&
+    if (options().retries_failed_check && !body_.empty() && buckets_[failed_index] == home_ &&
         operations()[failed_index].code == OpCode::kCheckVersion) {
       context().homes.RecordReservation(operations()[failed_index].key);
     }

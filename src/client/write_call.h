@@ -77,7 +77,6 @@ class WriteCall : public TransactionCall, private BucketRequest::Handler {
   bool is_two_phase_ = false;
   bool has_reservation_ = false;  // The home awaits the next attempt.
   bool validates_reads_ = options().validates_reads;
-  bool retries_failed_check_ = options().retries_failed_check;
   bool may_use_one_round_ = true;
   bool has_hot_home_ = false;
   bool may_queue_ = options().retry_conflicts && !options().retries_failed_check;

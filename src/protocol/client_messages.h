@@ -29,8 +29,6 @@ struct OperationView {
 // In the flags of a kCheckVersion with ExecuteMode::kRetriesFailedCheck. The caller reads its keys
 // again before it retries, so the home keeps no lock for it and does not tell it a pending value.
 inline constexpr uint8_t kRetryRereadsKeys = 1U << 0U;
-// Likewise. A failure is reported only once it is committed. A node of 0.1.3 ignores this flag.
-inline constexpr uint8_t kRetryNeedsCommittedFailure = 1U << 1U;
 
 // An OperationResult that borrows its value. For kHashGetAll, `value` is the items, each encoded
 // as a string, without a count.

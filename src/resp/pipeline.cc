@@ -1,19 +1,12 @@
 #include "resp/pipeline.h"
 
 #include <algorithm>
-#include <span>
 #include <utility>
 
-#include "common/planted_bug.h"
 #include "protocol/keys.h"
 #include "protocol/operation_traits.h"
 
 namespace pairkv::resp {
-namespace {
-
-bool IsVersionCheck(const Operation& operation) { return operation.code == OpCode::kCheckVersion; }
-
-}  // namespace
 
 Pipeline::Pipeline(ServerState& server, Connection& connection, Callback on_progress)
     : server_(server), connection_(connection), on_progress_(std::move(on_progress)) {}
@@ -108,19 +101,18 @@ void Pipeline::StartQuery(QueuedTask& queued, Duration timeout) {
                             });
 }
 
+// Only a nil reply and a PROVISIONAL check may rest on a write that is not committed yet, so the
+// block must have no other version check. See journal/gateway-trades.md.
 bool Pipeline::ShouldQueueForKey(const Plan& plan) const {
-  const std::span checks(plan.operations.begin(),
-                         std::ranges::find_if_not(plan.operations, IsVersionCheck));
-  if (checks.empty() || !plan.has_writes || !plan.retry_conflicts ||
-      std::ranges::any_of(std::span(plan.operations).subspan(checks.size()), IsVersionCheck)) {
+  const size_t check_count = plan.GetWatchCheckCount() + plan.value_check_count;
+  if (check_count == 0 || !plan.has_writes || !plan.retry_conflicts ||
+      std::cmp_not_equal(check_count, std::ranges::count(plan.operations, OpCode::kCheckVersion,
+                                                         &Operation::code))) {
     return false;
   }
-  if (plan.GetWatchCheckCount() > 0) return !plan.watch_list->has_failed;
-  // The retry that the key awaits could be behind this block on the same connection.
-  if (server_.runtime.GetTime() < multiplexed_end_time_) return false;
-  return plan.value_check_count > 0 || std::ranges::any_of(checks, [&](const Operation& check) {
-           return server_.client.GetKeyWriteRate(check.key) > 0;
-         });
+  if (plan.watch_list) return !plan.watch_list->has_failed;
+  // The retry that the key awaits could be behind this block on a multiplexed connection.
+  return server_.runtime.GetTime() >= multiplexed_end_time_;
 }
 
 void Pipeline::StartAlone(QueuedTask& queued, Duration timeout) {
@@ -136,14 +128,7 @@ void Pipeline::StartAlone(QueuedTask& queued, Duration timeout) {
   }
   const bool queues_for_key = ShouldQueueForKey(plan);
   const bool uses_failed_value = queues_for_key && plan.value_check_count > 0;
-  // Only a nil reply and a PROVISIONAL check may rest on a write that is not committed yet.
-  const size_t provisional_check_count =
-      plan.accepts_provisional ? plan.value_check_count : plan.GetWatchCheckCount();
-  const bool has_final_check = queues_for_key &&
-                               IsVersionCheck(plan.operations[provisional_check_count]) &&
-                               !IsPlanted(PlantedBug::kProvisionalFinalResult);
-  const bool is_provisional_read = plan.accepts_provisional && !plan.is_multi;
-  if (is_provisional_read) plan.operations[0].flags |= kAcceptProvisional;
+  if (plan.is_provisional_read) plan.operations[0].flags |= kAcceptProvisional;
   std::shared_ptr<const UpdateStep> update = BuildUpdateStep(plan);
   StartCall({{&queued},
              std::move(plan.operations),
@@ -151,9 +136,8 @@ void Pipeline::StartAlone(QueuedTask& queued, Duration timeout) {
               .token = plan.token,
               .timeout = timeout,
               .retries_failed_check = queues_for_key,
-              .is_checked_later = is_provisional_read,
+              .is_checked_later = plan.is_provisional_read,
               .rereads_keys = queues_for_key && !uses_failed_value,
-              .needs_committed_failure = has_final_check,
               .update = std::move(update)}});
 }
 

@@ -67,7 +67,7 @@ void HandleGetv(CommandContext& context) {
   context.plan.reads_versions = true;
   const bool is_provisional = context.IsArgument(2, "provisional");
   if (context.arguments.size() != (is_provisional ? 3 : 2)) return context.Fail(kSyntaxError);
-  if (!context.plan.is_multi) context.plan.accepts_provisional = is_provisional;
+  if (!context.plan.is_multi) context.plan.is_provisional_read = is_provisional;
   context.formatter = is_provisional ? FormatValueAndVersionText : FormatValueAndVersion;
 }
 

@@ -43,10 +43,10 @@ struct WatchList {
 struct Plan {
   std::vector<Operation> operations;
   absl::InlinedVector<Step, 1> steps;
-  size_t byte_count = 0;             // Of keys, fields, values and encoded replies.
-  size_t value_count = 0;            // Of the operations whose result has a stored value.
-  size_t value_check_count = 0;      // The leading checks, whose failure reports the key's value.
-  bool accepts_provisional = false;  // That value, or the one of a single GETV, may be uncommitted.
+  size_t byte_count = 0;         // Of keys, fields, values and encoded replies.
+  size_t value_count = 0;        // Of the operations whose result has a stored value.
+  size_t value_check_count = 0;  // The leading PROVISIONAL checks, whose failure reports a value.
+  bool is_provisional_read = false;  // A single GETV, whose value may be uncommitted.
   bool has_writes = false;
   bool reads_versions = false;  // The client will rely on the versions in the results.
   bool is_multi = false;

@@ -99,10 +99,9 @@ void HandleCheck(CommandContext& context) {
                                                             {"min", OpCode::kCheckMin, 1},
                                                             {"max", OpCode::kCheckMax, 1}}};
   constexpr size_t kKeywordIndex = kIsOnField ? 3 : 2;
-  const bool is_provisional = context.IsArgument(kKeywordIndex + 2, "provisional");
-  const bool reports_value = !kIsOnField && context.IsArgument(kKeywordIndex, "version") &&
-                             (is_provisional || context.IsArgument(kKeywordIndex + 2, "get"));
-  const size_t argument_count = context.arguments.size() - (reports_value ? 1 : 0);
+  const bool is_provisional = !kIsOnField && context.IsArgument(kKeywordIndex, "version") &&
+                              context.IsArgument(kKeywordIndex + 2, "provisional");
+  const size_t argument_count = context.arguments.size() - (is_provisional ? 1 : 0);
   const auto* condition =
       std::find_if(kConditions.begin(), kConditions.end(), [&](const Condition& candidate) {
         return context.IsArgument(kKeywordIndex, candidate.keyword) &&
@@ -112,9 +111,8 @@ void HandleCheck(CommandContext& context) {
     return context.Fail(
         "ERR syntax error: expected VERSION n, EQ v, EXISTS, ABSENT, MIN n or MAX n");
   }
-  context.plan.accepts_provisional |= reports_value && is_provisional;
-  if (reports_value && (context.plan.value_check_count++ != context.plan.operations.size() ||
-                        context.session.watch_list)) {
+  if (is_provisional && (context.plan.value_check_count++ != context.plan.operations.size() ||
+                         context.session.watch_list)) {
     return context.Fail(
         "ERR a PROVISIONAL check cannot follow WATCH or another kind of command on a key");
   }

@@ -53,10 +53,6 @@ std::optional<std::string_view> FindWrittenValue(const SplitTransaction& transac
   return value;
 }
 
-bool NeedsCommittedFailure(const OperationView& check) {
-  return (check.flags & kRetryNeedsCommittedFailure) != 0;
-}
-
 }  // namespace
 
 bool IsRetried(const Attempt& attempt, const Verdict& verdict) {
@@ -122,10 +118,7 @@ bool RetryScheduler::TryEnqueue(const Attempt& attempt, const Bucket& home,
       expired_grant_times_.erase(expired);
     }
     entries_[attempt.ticket] = {&attempt, index};
-    table_.AddWaiter(
-        key, attempt.ticket,
-        !RereadsKeys(attempt) && !NeedsCommittedFailure(transaction.operations()[index]),
-        context_.GetTime());
+    table_.AddWaiter(key, attempt.ticket, !RereadsKeys(attempt), context_.GetTime());
     return true;
   }
   return false;
@@ -135,9 +128,7 @@ RetryScheduler::Position RetryScheduler::AdvancePosition(const Attempt& attempt,
   if (table_.GetPosition(attempt.ticket) == Position::kHolder) {
     Entry& entry = entries_.at(attempt.ticket);
     entry = {&attempt, entry.check_index};
-    const std::optional<ResultView> pending_value =
-        NeedsCommittedFailure(entry.GetCheck()) ? std::nullopt
-                                                : ReadPendingValue(home, entry.GetCheck().key);
+    const std::optional<ResultView> pending_value = ReadPendingValue(home, entry.GetCheck().key);
     if (IsCurrent(entry.GetCheck(), home)) {
       if (context_.node.cluster_format_version >= kVersion3FormatVersion &&
           context_.tuning.max_pending_writer_count > 0 && entry.GetCheck().number != 0) {
@@ -145,7 +136,7 @@ RetryScheduler::Position RetryScheduler::AdvancePosition(const Attempt& attempt,
       }
       table_.AddWriter(attempt.ticket, entry.value.has_value(), context_.GetTime());
     } else if (!pending_value && table_.FindLastWriter(entry.GetCheck().key) != 0) {
-      // That writer's version cannot be reported, so the check is evaluated after its outcome.
+      // That writer's version has no provisional form, so the check is evaluated after its outcome.
       table_.AddWriter(attempt.ticket, /*has_known_value=*/false, context_.GetTime());
     } else if (!ReportFailedCheck(entry, home, pending_value)) {
       RemoveAttempt(attempt);
@@ -222,9 +213,7 @@ bool RetryScheduler::ReportFailedCheck(Entry& entry, Bucket& home,
     Evaluation evaluation = context_.evaluator.Evaluate(home, {&check, 1});
     if (evaluation.verdict.code != ReplyCode::kCheckFailed) return false;
     evaluation.verdict = verdict;
-    const std::optional<uint64_t> version =
-        NeedsCommittedFailure(check) ? std::nullopt
-                                     : context_.RespondProvisionally(home, caller, evaluation);
+    const std::optional<uint64_t> version = context_.RespondProvisionally(home, caller, evaluation);
     if (!version) context_.RespondWhenCommitted(home, caller, evaluation, /*has_written=*/false);
     entry.reported_version = version.value_or(home.state.table().Find(check.key).version);
   }

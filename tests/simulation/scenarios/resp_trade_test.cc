@@ -4,7 +4,6 @@
 
 #include "absl/strings/escaping.h"
 #include "absl/strings/str_split.h"
-#include "tests/simulation/scenarios/planted_failure.h"
 #include "tests/simulation/scenarios/resp_client.h"
 
 namespace pairkv {
@@ -85,25 +84,6 @@ TEST(RespTradeScenario, OnlyAProvisionalReadSeesThePendingValueWhichFailsIfItsWr
   const resp::Value failure = trade.second.ExecuteCommands(
       trade.BuildTrade("second", pending.elements.at(1).text + " PROVISIONAL", trade.keys[2]));
   EXPECT_THAT(failure.text, EndsWith("; value " + absl::Base64Escape("overtaking")));
-}
-
-void RunPlainCheckBehindThePendingTrade() {
-  PendingRespTrade trade;
-  trade.second.SendCommands(trade.BuildTrade("second", trade.old_version, trade.keys[2]));
-  trade.scenario.cluster().RunFor(10ms);
-  EXPECT_FALSE(trade.second.has_all_replies());
-  EXPECT_EQ(trade.GetHomeCounter("queue_waits"), 1);
-  trade.scenario.network().ReleaseHeldFrames();
-  const std::string version = GetReportedVersion(trade.second.WaitForLastReply());
-  EXPECT_EQ(version, trade.ReadBankVersion());
-}
-
-TEST(RespTradeScenario, PlainCheckQueuesAndFailsOnlyAtACommittedVersion) {
-  RunPlainCheckBehindThePendingTrade();
-#ifdef PAIRKV_PLANTED_BUGS
-  ExpectFailureWithPlantedBug(PlantedBug::kProvisionalFinalResult,
-                              RunPlainCheckBehindThePendingTrade);
-#endif
 }
 
 TEST(RespTradeScenario, TokenWithFixedResultsCommitsInOneRoundAndOnlyOnce) {

@@ -126,14 +126,23 @@ TEST_F(PipelineTest, MergesBlocksWithTokensAndSendsAFailedOneAlone) {
   EXPECT_EQ(core_.calls[0].options.token, "t");
 }
 
-TEST_F(PipelineTest, OnlyAWatchMayFailBecauseOfAnUncommittedWrite) {
+TEST_F(PipelineTest, OnlyAWatchQueuesForAContendedKey) {
   for (const std::string check : {"", "CHECK b VERSION 1\r\n"}) {
     Send("WATCH a\r\nMULTI\r\n" + check + "INCR a\r\nEXEC\r\n");
     CommitCall();
-    EXPECT_TRUE(core_.calls.at(0).options.retries_failed_check);
-    EXPECT_EQ(core_.calls.at(0).options.needs_committed_failure, !check.empty());
+    EXPECT_EQ(core_.calls.at(0).options.retries_failed_check, check.empty());
     CommitCall();
   }
+}
+
+TEST_F(PipelineTest, ProvisionalCheckQueuesUnlessItsBlockHasAPlainOne) {
+  for (const std::string check : {"", "CHECK b VERSION 1\r\n"}) {
+    Send("MULTI\r\nCHECK a VERSION 1 PROVISIONAL\r\n" + check + "INCR a\r\nEXEC\r\n");
+    EXPECT_EQ(core_.calls.at(0).options.retries_failed_check, check.empty());
+    CommitCall();
+  }
+  EXPECT_THAT(Send("MULTI\r\nINCR a\r\nCHECK a VERSION 1 PROVISIONAL\r\nEXEC\r\n"),
+              testing::HasSubstr("-EXECABORT"));
 }
 
 TEST_F(PipelineTest, AnErrorDoesNotAffectItsNeighbours) {
