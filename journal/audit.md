@@ -636,6 +636,37 @@ settings: a backup's hold above the calls' timeout, and twice fragments of a few
 made the injector wait longer between two disk losses (seed 1090262). It agreed with the documented
 outcome, but the product [could have kept that bucket](bugs-simulator.md), so it is reverted.
 
+## Seventh audit
+
+This one covers the changes from d39bf17 to 1e14ffb, with one run of the unchanged harness.
+
+| Run | Commit | Seed | Duration | Calls | Faults | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| All faults, with partitions | 1e14ffb | 4031018572 | 200 s | 1,216,523 | 50 | 0 |
+
+It reached 6,232 early epochs, 6,989 log-only copies, 818 merged suffixes and 244 rollbacks. The
+longest recovery of one client took 0.85 s.
+
+Besides the [general limits](#limits-of-the-audit), it does not cover these:
+
+- The adapter for the requests of 0.1.3 (08590fe): no upgrade was audited.
+- Uploads of large values (8d6499e) and spare copies. The run prints no counter for either, so nothing
+  shows that it reached them.
+- The rejection of an old epoch, and that disjoint writes never wait for each other. The harness checks
+  only for stale answers and for conflicts.
+
+### Changed tests
+
+No fault test has a looser limit or another seed. This is from reading the diff.
+
+| Change | As strict? |
+| --- | --- |
+| Four unit tests of preloaded values, and three malformed frames, are removed | They went with their mechanism. `UploadScenario` injects four faults at each of four frames |
+| `WriteThatWaitsForItsUpload…` injects its fault at a batch instead of a fragment | Yes. Uploads are sent in batches, and the assertions are unchanged |
+| The seeds require `upload_parts` and `uploads_dropped` instead of `preloaded_values_used` | Yes |
+| Tests name the merged request kinds and their modes | Yes. The fixtures of formats 1 and 2 are unchanged |
+| `DrawEntry` in `bucket_state_test.cc` also draws upload entries | Broader, but each older entry type is drawn 8/14 as often |
+
 ## Limits of the audit
 
 - SIGKILL keeps unsynced writes, and all processes share one clock. Power loss and clock faults are
