@@ -18,7 +18,7 @@ from resp_support import (
 )
 
 EXAMPLES = REPOSITORY / "examples"
-NATIVE_REPLY_TYPE = 11
+NATIVE_REPLY_TYPE = 18
 
 
 @contextlib.contextmanager
