@@ -126,7 +126,7 @@ class ClientCore {
   virtual void Execute(std::vector<Operation> operations, CallOptions options,
                        ResultCallback done) = 0;
 
-  // Sends a kListKeys, kCountKeys or kVerify request to the primary of `bucket`, with retries.
+  // Sends a kScanKeys, kVerify or kRestore request to the primary of `bucket`, with retries.
   virtual void QueryBucket(RequestKind kind, BucketId bucket, std::string body,
                            BodyCallback done) = 0;
 

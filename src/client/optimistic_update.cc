@@ -50,8 +50,7 @@ CallRequest OptimisticUpdate::BuildRead(size_t index) const {
 // If the attempt commits, the index of a provisional version was the key's version.
 void OptimisticUpdate::RecordRead(size_t index, OperationResult value) {
   checked_versions_[index] = value.version;
-  if (const auto version = ProvisionalVersion::Decode(value.version))
-    value.version = version->index;
+  value.version = RemoveEpoch(value.version);
   values_[index] = std::move(value);
 }
 

@@ -13,11 +13,6 @@ namespace pairkv {
 namespace {
 // The waits run one after another, so a large transaction awaits only some of its participants.
 constexpr size_t kMaxAwaitedBucketCount = 6;
-
-uint64_t RemoveEpoch(uint64_t version) {
-  const std::optional<ProvisionalVersion> provisional = ProvisionalVersion::Decode(version);
-  return provisional ? provisional->index : version;
-}
 }  // namespace
 
 bool WriteCall::IsContinuation() const {
@@ -359,8 +354,8 @@ bool WriteCall::MayOwnLock(const ConflictBody& owner) const {
          (owner.owner_home == home_ && owner.owner_epoch < write_.epoch());
 }
 
-// A node does not ask the home about a lock that was taken after the request arrived. That lock may
-// be a late prepare of an earlier call, and the next attempt arrives after it.
+// A node of 0.1.3 does not ask the home about a lock that was taken after the request arrived. That
+// lock may be a late prepare of an earlier call, and the next attempt arrives after it.
 bool WriteCall::MayEarlierCallOwnLock(const ConflictBody& owner) {
   const auto abort = context().abort_times.find(owner.owner_home);
   return abort != context().abort_times.end() &&

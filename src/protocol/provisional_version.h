@@ -36,6 +36,12 @@ struct ProvisionalVersion {
   LogIndex index = 0;
 };
 
+// Returns the index of a provisional `version`, and an ordinary one unchanged.
+constexpr uint64_t RemoveEpoch(uint64_t version) {
+  const std::optional<ProvisionalVersion> provisional = ProvisionalVersion::Decode(version);
+  return provisional ? provisional->index : version;
+}
+
 }  // namespace pairkv
 
 #endif  // PAIRKV_PROTOCOL_PROVISIONAL_VERSION_H_

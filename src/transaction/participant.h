@@ -21,7 +21,7 @@ class Participant {
 
   // Returns false if `prepare` is malformed.
   bool OnPrepare(NodeId coordinator, const Prepare& prepare);
-  // `body` is that of a RequestKind::kPrepare.
+  // `request` is a RequestKind::kPrepare.
   void OnPrepareRequest(const Caller& caller, Bucket& bucket, const Request& request);
   void OnDecision(NodeId sender, Bucket& bucket, const Decision& decision);
   void OnFinishRequest(const Caller& caller, const Request& request);
