@@ -52,11 +52,11 @@ They made 89,000 and 75,000 operations per server CPU-second, a difference of 2.
 | Growth per operation, us | Where |
 | --- | --- |
 | 0.26 | `memmove`, probably the copy of each entry into its link's window |
-| 0.16 | The ordered map of `LockMonitor`, which is now a hash map |
+| 0.16 | The ordered map of `LockMonitor` |
 | 0.07 | Clock reads, probably those for input slices |
 | 0.04 | `BucketTable::ApplyEntry`, net of the code that it replaced |
 
 No other function grew by more than 0.07 us. Three quarters of the difference are spread out or noise.
 
-The hash map lowers `LockMonitor`'s share of a profile from 2.0% to 1.6%. The operations per server CPU-second changed by +1% and -5%
+A hash map (in `a5cd817`, not merged) lowers `LockMonitor`'s share of a profile from 2.0% to 1.6%. The operations per server CPU-second changed by +1% and -5%
 in two pairs, which is within the noise.

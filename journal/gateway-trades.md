@@ -48,7 +48,7 @@ queue's home for their hot keys, so that a new call does not abort the merged on
 
 ## One ioredis connection
 
-`bench/ioredis_trades.cjs`, trades per second through one of six nodes. Runs of 2 s at a load average of about 15,
+`bench/ioredis_trades.cjs` of `1a2e18f`, trades per second through one of six nodes. Runs of 2 s at a load average of about 15,
 before the changes above:
 
 | Workload | 0.1.3 | d39bf17 |

@@ -22,7 +22,7 @@ git grep -hE '^ +(Duration|RoundTripMultiple) \w+( =|\{)' C -- 'src/policy/*_tun
 
 ## Built, not merged
 
-The branch `shared-timeouts` shares constants of the same meaning, and has 111.
+`8f2c587` shares constants of the same meaning, and has 111.
 
 | Shared constant | Replaces |
 | --- | --- |

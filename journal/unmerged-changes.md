@@ -1,6 +1,6 @@
 # Three more clusters, and four changes that are not merged
 
-The method is that of [scaling-0.2.0](scaling-0.2.0.md). Each row is one run, and every audit passed.
+The method is that of [scaling-0.2.0](scaling-0.2.0.md). Each row is one run, and each run of pairkv passed its audit.
 Compare only the rows of one cluster.
 
 ## 300,000 ops/s on 40 nodes
@@ -46,7 +46,8 @@ These commits are in the history, but their code is not in the tree.
 | `0a41f22` | A killed node closes its peers' connections first; a failure timeout from the stalls of several nodes; demotion for a slow data path | With it and the next two, `FormerHolderKeepsTheLastCopyOfALostBucket` fails, undiagnosed, and so does the scenario below |
 | `8f2c587` | Shared timing constants | With it and the next one, the scenario below fails |
 | `a5cd817` | 11 timing constants in the runtime instead of 21; [two lost experiments](batch-spacing.md) | The same |
-| `2083f8d` | Reservations and provisional values for RESP trades | Not tested with the shorter retries on a running cluster |
+| `1a2e18f` | Reservations and provisional values for RESP trades | Not tested with the shorter retries on a running cluster |
 
 `OverlappingWriteScenario.ContendersCommitNearlyAsOftenAsOneCallerAndNoneStarves` fails after changes that only shift
-the timing. With the first change the cause was a starved caller in `WriteCall`, a defect that the tree has too.
+the timing. With the first change [one caller starved](detector-experiments.md#why-they-were-not-merged), probably from a
+defect in `WriteCall` that the tree has too.
