@@ -10,8 +10,10 @@ namespace pairkv {
 inline constexpr uint32_t kOneRoundFormatVersion = 2;
 // The first version with log suffixes, and with the messages that release 0.2.0 added.
 inline constexpr uint32_t kVersion3FormatVersion = 3;
+// The first version with the entries and messages that release 0.2.1 added.
+inline constexpr uint32_t kVersion4FormatVersion = 4;
 // This program reads every version from 1 to this one.
-inline constexpr uint32_t kMaxFormatVersion = 3;
+inline constexpr uint32_t kMaxFormatVersion = 4;
 
 // A cluster's format rises in two steps, so that every data directory has its version marker before
 // any node sends an entry of that version. Neither field ever decreases.
