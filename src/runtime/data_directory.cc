@@ -50,6 +50,15 @@ absl::Status RenewFileTimes(const std::filesystem::path& path) {
 }
 
 // The ID is the change time (ctime) of an empty file: no copy can preserve that.
+absl::StatusOr<uint64_t> ReadFilesId(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / kOriginFileName;
+  struct statx origin {};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_CTIME, &origin) != 0) {
+    return MakeFileError("read the times of", path);
+  }
+  return static_cast<uint64_t>(ToNanoseconds(origin.stx_ctime));
+}
+
 absl::StatusOr<uint64_t> LoadFilesId(const std::filesystem::path& directory) {
   const std::filesystem::path path = directory / kOriginFileName;
   const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
@@ -61,12 +70,8 @@ absl::StatusOr<uint64_t> LoadFilesId(const std::filesystem::path& directory) {
   for (const std::filesystem::path& outdated_path : outdated_paths) {
     if (absl::Status status = RenewFileTimes(outdated_path); !status.ok()) return status;
   }
-  struct statx origin {};
-  if (statx(file.get(), "", AT_EMPTY_PATH, STATX_CTIME, &origin) != 0) {
-    return MakeFileError("read the times of", path);
-  }
   if (absl::Status status = SyncFileAndDirectory(file, path); !status.ok()) return status;
-  return static_cast<uint64_t>(ToNanoseconds(origin.stx_ctime));
+  return ReadFilesId(directory);
 }
 
 // A missing or torn file is no evidence. The final newline proves that the numbers are complete.
@@ -86,6 +91,11 @@ absl::StatusOr<DiskOrigin> LoadDiskOrigin(const std::string& directory) {
   const absl::StatusOr<uint64_t> files_id = LoadFilesId(directory);
   if (!files_id.ok()) return files_id.status();
   return DiskOrigin{*files_id, ReadCleanStop(directory)};
+}
+
+DiskOrigin InspectDiskOrigin(const std::string& directory) {
+  return {ListCopiedLogFiles(directory).empty() ? ReadFilesId(directory).value_or(0) : 0,
+          ReadCleanStop(directory)};
 }
 
 absl::Status RecordCleanStop(const std::string& directory, const LogEnd& end) {

@@ -24,6 +24,8 @@ bool IsCopiedFile(const FileTimes& times);
 absl::StatusOr<DiskOrigin> LoadDiskOrigin(const std::string& directory);
 // The node must acknowledge no record beyond `end` afterwards.
 absl::Status RecordCleanStop(const std::string& directory, const LogEnd& end);
+// As LoadDiskOrigin, but changes no file. `files_id` is 0 if that would create or renew it.
+DiskOrigin InspectDiskOrigin(const std::string& directory);
 
 }  // namespace pairkv
 
