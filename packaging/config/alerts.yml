@@ -7,7 +7,13 @@ groups:
         for: 10s
         labels: {severity: page}
         annotations:
-          summary: "{{ $value }} buckets have no reachable copy. Bring their nodes back."
+          summary: "{{ $value }} buckets have lost both copies."
+      - alert: PairkvBucketsWaiting
+        expr: max(pairkv_cluster_buckets{state="waiting"}) > 0
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} buckets wait for nodes that are down. Bring those nodes back."
       - alert: PairkvBucketsOnOneCopy
         expr: sum(pairkv_cluster_buckets{state=~"one_copy|copying"}) > 0
         for: 30s

@@ -1,5 +1,5 @@
 // `pairkv admin ...`: commands for the active controller.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "cli/admin_session.h"
 #include "cli/commands.h"
@@ -41,13 +41,20 @@ absl::Status RunUndrain(const AdminFlags& flags) {
 
 absl::Status RunRemove(const AdminFlags& flags) {
   PAIRKV_TRY_VALUE(session, AdminSession::Connect(flags.connection));
-  PAIRKV_TRY(session.Run(&AdminClient::RemoveNode, flags.node));
+  std::optional<LocalCluster> local_cluster;
+  bool is_running_locally = false;
   if (!flags.connection.directory.empty()) {
     PAIRKV_TRY_VALUE(cluster, LocalCluster::Open(flags.connection.directory));
     // The node may belong to another host's directory.
-    const absl::Status status = cluster.ForgetNode(flags.node);
-    if (!absl::IsNotFound(status)) PAIRKV_TRY(status);
+    if (const auto record = cluster.manifest().FindRecord(ProcessKind::kNode, flags.node);
+        record.ok()) {
+      is_running_locally = IsProcessRunning((*record)->identity);
+      local_cluster = std::move(cluster);
+    }
   }
+  PAIRKV_TRY(session.CheckDownNodeStopped(flags.node, is_running_locally));
+  PAIRKV_TRY(session.Run(&AdminClient::RemoveNode, flags.node));
+  if (local_cluster) PAIRKV_TRY(local_cluster->ForgetNode(flags.node));
   return PrintSuccess(flags, fmt::format("node {} is removed", flags.node));
 }
 
@@ -88,8 +95,17 @@ absl::Status RunRecoverBucket(const AdminFlags& flags) {
       PAIRKV_TRY(session.Run(&AdminClient::ForceRecoverBucket, bucket));
     }
   }
-  return PrintSuccess(
-      flags, fmt::format("{} buckets restart from their best copy, or empty", recovered.size()));
+  std::string message =
+      fmt::format("{} buckets restart from their best copy, or empty", recovered.size());
+  if (!flags.recover_all) return PrintSuccess(flags, message);
+  PAIRKV_TRY_VALUE(status, session.GetStatus());
+  if (status.waiting_bucket_count == 0) return PrintSuccess(flags, message);
+  const std::string refusal = fmt::format(
+      "{} buckets are not known to be lost, and were not recovered: they wait for node {}. Start "
+      "each such node, or remove it if it has stopped for good",
+      status.waiting_bucket_count, fmt::join(status.awaited_nodes, ", node "));
+  if (recovered.empty()) return absl::FailedPreconditionError(refusal);
+  return PrintSuccess(flags, fmt::format("{}. {}", message, refusal));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "absl/algorithm/container.h"
 #include "cluster/readiness.h"
 #include "cluster/status_macros.h"
 
@@ -43,6 +44,28 @@ absl::Status AdminSession::DrainNode(NodeId node, Duration timeout) {
     return summary->state == NodeState::kDraining ? absl::UnavailableError(message)
                                                   : absl::AbortedError(message);
   });
+}
+
+absl::Status AdminSession::CheckDownNodeStopped(NodeId node, bool is_running_locally) {
+  PAIRKV_TRY_VALUE(status, GetStatus());
+  const NodeSummary* summary = FindNodeSummary(status, node);
+  if (summary == nullptr || summary->state != NodeState::kDown ||
+      (summary->primary_count + summary->backup_count == 0 &&
+       !absl::c_linear_search(status.awaited_nodes, node))) {
+    return absl::OkStatus();
+  }
+  bool is_running = is_running_locally;
+  if (!is_running && !summary->address.empty()) {
+    const absl::StatusOr<NodeStatus> reply = probe_.FetchStatuses({summary->address})[0];
+    is_running = reply.ok() ? reply->member.node == node
+                            : absl::IsDeadlineExceeded(reply.status()) &&
+                                  AcceptsConnections(summary->address);
+  }
+  if (!is_running) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("node {} still runs, and its buckets have not failed over; let it reach the "
+                  "controller, or stop it first",
+                  node));
 }
 
 absl::Status AdminSession::CheckNodesUp(const ClusterStatus& status,

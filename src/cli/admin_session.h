@@ -22,6 +22,9 @@ class AdminSession {
 
   // Starts a drain, and waits until `node` holds no bucket. After a timeout the drain continues.
   absl::Status DrainNode(NodeId node, Duration timeout);
+  // Fails if the controller reports `node` as down, but it is a member of a bucket and its process
+  // exists: at its address, or on this machine if `is_running_locally`.
+  absl::Status CheckDownNodeStopped(NodeId node, bool is_running_locally);
   // Waits until all buckets serve, no move is left, and every node is up, apart from the drained,
   // the removed, and those for which `may_be_down` returns true.
   absl::Status WaitUntilBalanced(Duration timeout, absl::FunctionRef<bool(NodeId)> may_be_down);

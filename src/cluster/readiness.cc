@@ -3,12 +3,14 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <asio/connect.hpp>
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 #include <deque>
 #include <fstream>
 #include <thread>
 
+#include "cluster/security_options.h"
 #include "cluster/status_macros.h"
 
 namespace pairkv {
@@ -41,6 +43,19 @@ absl::Status CheckPortsFree(const std::string& host, const std::vector<uint16_t>
     }
   }
   return absl::OkStatus();
+}
+
+bool AcceptsConnections(const std::string& address) {
+  asio::io_context context;
+  asio::error_code error;
+  const auto endpoints = asio::ip::tcp::resolver(context).resolve(
+      std::string(GetAddressHost(address)), address.substr(address.rfind(':') + 1), error);
+  asio::ip::tcp::socket socket(context);
+  bool is_connected = false;
+  asio::async_connect(socket, endpoints,
+                      [&](const asio::error_code& result, const auto&) { is_connected = !result; });
+  context.run_for(std::chrono::seconds(1));
+  return is_connected;
 }
 
 absl::Status RetryUntilReady(Duration timeout, absl::FunctionRef<absl::Status()> check) {

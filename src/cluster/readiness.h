@@ -14,6 +14,10 @@ namespace pairkv {
 // Fails if one of `ports` cannot be bound on `host`. Ignores port 0.
 absl::Status CheckPortsFree(const std::string& host, const std::vector<uint16_t>& ports);
 
+// Returns true if a TCP connection to `address` succeeds within 1 s, as it does to a paused
+// process.
+bool AcceptsConnections(const std::string& address);
+
 // Repeats `check` until it returns anything but kUnavailable or kDeadlineExceeded. After
 // `timeout`, returns kDeadlineExceeded with its last message.
 absl::Status RetryUntilReady(Duration timeout, absl::FunctionRef<absl::Status()> check);

@@ -33,7 +33,9 @@ struct NodeSummary {
 // A bucket that does not serve and that the controller cannot repair now.
 struct BucketRefusal {
   BucketId bucket = 0;
-  bool is_lost = false;  // No reachable copy is known to hold every acknowledged write.
+  // Every node that may have a copy is up or removed, and no copy is known to hold every
+  // acknowledged write.
+  bool is_lost = false;
   std::string reason;
 };
 
@@ -52,11 +54,12 @@ struct ClusterStatus {
   ClusterId cluster_id = 0;
   MapVersion map_version = 0;
   uint32_t bucket_count = 0;
-  // Every bucket is in exactly one of these five counts.
+  // Every bucket is in exactly one of these six counts.
   uint32_t serving_bucket_count = 0;   // Active, with both members up.
   uint32_t log_only_bucket_count = 0;  // Of those, the ones whose backup awaits its image.
   uint32_t copying_bucket_count = 0;   // A new epoch is being copied.
   uint32_t one_copy_bucket_count = 0;  // One good copy, and no node to copy it to.
+  uint32_t waiting_bucket_count = 0;   // No source, unless a node that is down has one.
   uint32_t lost_bucket_count = 0;      // See BucketRefusal::is_lost.
   uint32_t unplaced_bucket_count = 0;  // Waiting for the initial nodes.
   uint32_t move_count = 0;             // Planned moves in progress.
@@ -67,7 +70,8 @@ struct ClusterStatus {
   std::string halt_reason;
   uint32_t format_version = 1;  // ClusterFormat::active_version.
   std::vector<NodeSummary> nodes;
-  std::vector<BucketRefusal> refusals;            // At most 1,000.
+  std::vector<BucketRefusal> refusals;            // At most 1,000; lost buckets first.
+  std::vector<NodeId> awaited_nodes;              // By the waiting buckets.
   std::vector<FailoverSummary> recent_failovers;  // Seen by this controller; oldest first.
 };
 
@@ -93,11 +97,12 @@ class AdminClient {
   // Starts moving every bucket off `node`, whose state becomes kDrained when none is left.
   virtual void DrainNode(NodeId node, CommandCallback done) = 0;
   virtual void UndrainNode(NodeId node, CommandCallback done) = 0;
-  // Retires `node` and its ID for good. It must be drained or down.
+  // Retires `node` and its ID for good. It must be drained, or down by all evidence.
   virtual void RemoveNode(NodeId node, CommandCallback done) = 0;
   // Succeeds if every bucket that `node` holds would fail over to other nodes when it stops.
   virtual void CheckSafeToStop(NodeId node, CommandCallback done) = 0;
-  // Restarts a lost bucket from its best reachable copy, or empty. Acknowledged writes may be lost.
+  // Restarts a lost bucket from its best copy, or empty. Acknowledged writes may be lost. It is
+  // refused while a node that may have a copy is neither up nor removed.
   virtual void ForceRecoverBucket(BucketId bucket, CommandCallback done) = 0;
 };
 

@@ -21,6 +21,7 @@ inline bool HasEnd(Link link, NodeId node) { return link.first == node || link.s
 struct NodeView {
   Incarnation incarnation = 0;
   Incarnation first_trusted_incarnation = 0;
+  MapVersion eviction_version = 0;  // See NodeRecord. 0 unless it is evicted.
   uint64_t host_hash = 0;
   bool is_usable = false;      // Up, with its incarnation durable: it may be a member.
   bool is_responsive = false;  // Connected, and not under suspicion.

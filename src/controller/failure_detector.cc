@@ -388,6 +388,13 @@ bool FailureDetector::IsUnreachable(NodeId node) const {
   return is_suspended_ && entry != nodes_.end() && !IsResponsive(entry->second);
 }
 
+bool FailureDetector::IsSuspectedByResponsiveNode(NodeId node) const {
+  return std::ranges::any_of(nodes_, [&](const auto& entry) {
+    return IsResponsive(entry.second) &&
+           std::ranges::count(entry.second.suspicions, node, &Suspicion::suspect) > 0;
+  });
+}
+
 std::string FailureDetector::DescribeSlowness(NodeId node) const {
   if (!nodes_.contains(node) || !scores_.GetNode(node).IsSlow()) return "";
   const NodeScores::Node& score = scores_.GetNode(node);

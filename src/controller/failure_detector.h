@@ -51,6 +51,8 @@ class FailureDetector {
   // Each `node` below was added.
   void SetConnected(NodeId node, bool is_connected);
   void RecordReport(NodeId node, const NodeReport& report);
+  bool IsConnected(NodeId node) const { return nodes_.at(node).is_connected; }
+  bool IsSuspectedByResponsiveNode(NodeId node) const;
   bool IsExcluded(NodeId node) const { return scores_.GetNode(node).is_excluded; }
   // Returns an empty string unless `node` is slow.
   std::string DescribeSlowness(NodeId node) const;

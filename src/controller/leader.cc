@@ -16,7 +16,7 @@ using control::AdminRequest;
 constexpr Duration kBatchInterval = 50ms;
 constexpr size_t kMaxCommandCount = 128;
 // A forced recovery compares inventories, which it requests and waits for unless they are recent.
-constexpr Duration kInventoryDelay = 300ms;
+constexpr Duration kInventoryTimeout = 2s;
 constexpr Duration kInventoryLifetime = 3s;
 
 }  // namespace
@@ -92,15 +92,16 @@ void Leader::AddCommand(SessionId session, const AdminRequest& request) {
     SendResult(session, absl::UnavailableError("too many commands are waiting"));
     return;
   }
-  Time start_time = runtime_.GetTime();
+  const Time now = runtime_.GetTime();
+  Time inventory_deadline = now;
   if (request.kind() == AdminRequest::FORCE_RECOVER_BUCKET) {
-    if (!inventory_request_time_ || start_time - *inventory_request_time_ > kInventoryLifetime) {
-      inventory_request_time_ = start_time;
+    if (!inventory_request_time_ || now - *inventory_request_time_ > kInventoryLifetime) {
+      inventory_request_time_ = now;
       membership_.RequestInventories();
     }
-    start_time = *inventory_request_time_ + kInventoryDelay;
+    inventory_deadline = *inventory_request_time_ + kInventoryTimeout;
   }
-  commands_.push_back({session, request, start_time});
+  commands_.push_back({session, request, inventory_deadline});
   batch_timer_.Defer();
 }
 
@@ -113,7 +114,8 @@ void Leader::SendResult(SessionId session, const absl::Status& result) {
 void Leader::RunCommands() {
   for (const Command& command : std::exchange(commands_, {})) {
     if (!sessions_.IsOpen(command.session)) continue;
-    if (command.start_time > runtime_.GetTime()) {
+    if (command.inventory_deadline > runtime_.GetTime() &&
+        !membership_.ListNodesOwingInventory().empty()) {
       commands_.push_back(command);
       continue;
     }
@@ -127,8 +129,11 @@ absl::Status Leader::RunCommand(const AdminRequest& request) {
   if (!membership_.halt_reason().empty()) {
     return absl::FailedPreconditionError("the controller is halted: " + membership_.halt_reason());
   }
-  const ClusterView view = membership_.BuildView(state_);
+  ClusterView view = membership_.BuildView(state_);
   if (request.kind() == AdminRequest::FORCE_RECOVER_BUCKET) {
+    for (const NodeId node : membership_.ListNodesOwingInventory()) {
+      view.nodes[node].inventory = nullptr;
+    }
     return planner_.ForceRecoverBucket(request.subject(), view, runtime_.GetTime());
   }
   const NodeId node = request.subject();
@@ -156,12 +161,32 @@ absl::Status Leader::RunCommand(const AdminRequest& request) {
   }
 }
 
+bool Leader::MayStillServe(NodeId node, const ClusterView& view) const {
+  const FailureDetector& detector = membership_.detector();
+  if (detector.IsSuspectedByResponsiveNode(node)) return false;
+  const auto has_responsive_partner = [&](const Route& route) {
+    return view.IsServing(route) && route.IsHolder(node) &&
+           (view.nodes[route.primary.node].is_responsive ||
+            view.nodes[route.backup.node].is_responsive);
+  };
+  const std::vector<Route>& routes = state_.map().routes();
+  return detector.IsConnected(node) ||
+         std::any_of(routes.begin(), routes.end(), has_responsive_partner);
+}
+
 absl::Status Leader::RemoveNode(NodeId node, const ClusterView& view) {
   const std::vector<Route>& routes = state_.map().routes();
-  if (view.nodes[node].is_usable && !membership_.detector().IsUnreachable(node) &&
-      (!view.nodes[node].is_draining ||
-       std::any_of(routes.begin(), routes.end(),
-                   [node](const Route& route) { return IsInvolved(route, node); }))) {
+  const bool is_involved = std::any_of(
+      routes.begin(), routes.end(), [node](const Route& route) { return IsInvolved(route, node); });
+  const NodeView& info = view.nodes[node];
+  if (membership_.detector().IsUnreachable(node)) {
+    if (is_involved && MayStillServe(node, view)) {
+      return absl::FailedPreconditionError(fmt::format(
+          "node {} may still serve: the controller reaches too few nodes to tell, and no other "
+          "node reports its failure. Repair the controller's network, or stop that node",
+          node));
+    }
+  } else if ((info.is_usable || info.is_responsive) && (!info.is_draining || is_involved)) {
     return absl::FailedPreconditionError(
         fmt::format("node {} is up; drain it and wait until it is drained", node));
   }

@@ -28,7 +28,7 @@ class Leader final : private Membership::Delegate {
   struct Command {
     SessionId session = 0;
     control::AdminRequest request;
-    Time start_time{};
+    Time inventory_deadline{};  // Until then it waits for the requested inventories.
   };
 
   void OnMembershipChange() override;
@@ -44,6 +44,8 @@ class Leader final : private Membership::Delegate {
   void RunBatch();
   void RunCommands();
   absl::Status RunCommand(const control::AdminRequest& request);
+  // For a node that is unreachable while evictions are suspended.
+  bool MayStillServe(NodeId node, const ClusterView& view) const;
   absl::Status RemoveNode(NodeId node, const ClusterView& view);
   void SendResult(SessionId session, const absl::Status& result);
 

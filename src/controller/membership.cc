@@ -45,6 +45,7 @@ ClusterView BuildStoredView(const ClusterState& state) {
     const NodeInfo& info = state.map().nodes()[node];
     view.nodes[node] = {.incarnation = info.incarnation,
                         .first_trusted_incarnation = record.first_trusted_incarnation(),
+                        .eviction_version = info.is_up ? 0 : record.eviction_version(),
                         .host_hash = std::hash<std::string>()(info.host),
                         .is_usable = info.is_up && record.durable_incarnation() == info.incarnation,
                         .is_draining = record.is_draining(),
@@ -99,7 +100,10 @@ void Membership::RecordReports(NodeId node, Registrant& registrant,
     registrant.disk = disk;
   }
   if (message.has_memory()) delegate_.OnMemoryReport(node, message.memory());
-  if (message.has_inventory()) registrant.inventory = DecodeInventory(message.inventory());
+  if (message.has_inventory()) {
+    registrant.inventory = DecodeInventory(message.inventory());
+    registrant.owes_inventory = false;
+  }
   const auto& unreachable_nodes = message.nodes_unreachable_by_clients();
   FailureDetector::NodeReport node_report{
       .is_pong = message.is_pong(),
@@ -140,7 +144,18 @@ void Membership::SendPing(NodeId node) {
 void Membership::RequestInventories() {
   control::FromController message;
   message.set_requests_inventory(true);
-  for (const auto& entry : session_nodes_) sessions_.Send(entry.first, message);
+  for (auto& [node, registrant] : registrants_) {
+    registrant.owes_inventory = true;
+    sessions_.Send(registrant.session, message);
+  }
+}
+
+std::vector<NodeId> Membership::ListNodesOwingInventory() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, registrant] : registrants_) {
+    if (registrant.owes_inventory && state_.map().nodes()[node].is_up) nodes.push_back(node);
+  }
+  return nodes;
 }
 
 void Membership::UpdateState() {
@@ -262,6 +277,11 @@ void Membership::UpdateNode(NodeId node) {
     if (info.is_up) {
       runtime_.counters().Increment("controller_evictions");
       delegate_.OnNodeFailure(node, down_reason);
+      if (state_.format().active_version >= kVersion4FormatVersion) {
+        control::NodeRecord record = *state_.FindRecord(node);
+        record.set_eviction_version(record.has_outdated_copies() ? 0 : state_.map().version());
+        state_.SetRecord(record);
+      }
     } else {
       spdlog::info("node {} is up again", node);
     }
@@ -344,6 +364,17 @@ void Membership::Register(SessionId session, const control::ToController& messag
   Attach(session, message);
 }
 
+void Membership::StoreOutdatedCopies(NodeId node, const CopyInventory& inventory) {
+  if (state_.format().active_version < kVersion4FormatVersion) return;
+  const bool has_outdated_copies = std::any_of(
+      inventory.begin(), inventory.end(),
+      [&](const auto& entry) { return !state_.map().GetRoute(entry.first).NeedsCopyOf(node); });
+  control::NodeRecord record = *state_.FindRecord(node);
+  if (record.has_outdated_copies() == has_outdated_copies) return;
+  record.set_has_outdated_copies(has_outdated_copies);
+  state_.SetRecord(record);
+}
+
 void Membership::Attach(SessionId session, const control::ToController& message) {
   const NodeId node = message.registration().node();
   Registrant& registrant = registrants_[node];
@@ -353,6 +384,8 @@ void Membership::Attach(SessionId session, const control::ToController& message)
   registrant.session = session;
   registrant.max_format_version = DecodeFormatVersion(message.registration().max_format_version());
   registrant.inventory = DecodeInventory(message.registration().inventory());
+  registrant.owes_inventory = false;
+  StoreOutdatedCopies(node, registrant.inventory);
   session_nodes_[session] = node;
   detector_.SetConnected(node, true);
   RecordReports(node, registrant, message);

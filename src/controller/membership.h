@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "controller/failure_detector.h"
 #include "controller/map_publisher.h"
@@ -47,6 +48,8 @@ class Membership final : private FailureDetector::Delegate {
   void RaiseFormat(uint32_t max_version);
 
   void RequestInventories();
+  // Returns the nodes that are up and have not answered the last RequestInventories.
+  std::vector<NodeId> ListNodesOwingInventory() const;
   ClusterView BuildView(const ClusterState& state) const;
   const FailureDetector& detector() const { return detector_; }
   // False while the stored state may be a copy whose addresses are those of another cluster's
@@ -62,6 +65,7 @@ class Membership final : private FailureDetector::Delegate {
     SessionId session = 0;
     uint32_t max_format_version = 1;
     CopyInventory inventory;
+    bool owes_inventory = false;
     control::DiskReport disk;
     int64_t persisted_interval = -1;  // When its log position was last stored.
   };
@@ -75,6 +79,7 @@ class Membership final : private FailureDetector::Delegate {
   // As CheckRegistration, but also refuses a process that belongs to a copy of this cluster.
   absl::Status CheckProcess(const control::Registration& registration) const;
   void Register(SessionId session, const control::ToController& message);
+  void StoreOutdatedCopies(NodeId node, const CopyInventory& inventory);
   void Attach(SessionId session, const control::ToController& message);
   void Reject(SessionId session, absl::Status reason);
   void RecordReports(NodeId node, Registrant& registrant, const control::ToController& message);

@@ -426,11 +426,17 @@ absl::Status Planner::ForceRecoverBucket(BucketId bucket, const ClusterView& vie
   if (activated_epoch == 0 || !ListSources(route, activated_epoch, view).empty()) {
     return absl::FailedPreconditionError(fmt::format("bucket {} is not lost", bucket));
   }
+  if (const std::optional<NodeId> node = FindAwaitedNode(route, view)) {
+    return absl::FailedPreconditionError(
+        fmt::format("bucket {} is not known to be lost: it waits for node {}, which may have a "
+                    "copy. Start that node, or remove it if it has stopped for good",
+                    bucket, *node));
+  }
   graph_.AddNodes(view.nodes.size());
   MeasureTransferLoads(view);
   BestNode<std::tuple<Epoch, LogIndex, uint32_t>> best;
   for (NodeId node = 0; node < view.GetNodeLimit(); ++node) {
-    if (!view.nodes[node].is_usable || !view.nodes[node].is_responsive) continue;
+    if (!view.nodes[node].is_usable) continue;
     const CopyPosition position = view.nodes[node].GetCopyPosition(bucket);
     best.Offer(node, {~position.marker_epoch, ~position.index, graph_.GetVertex(node).copy_count});
   }

@@ -182,6 +182,23 @@ SourceList ListSources(const Route& route, Epoch activated_epoch, const ClusterV
   return sources;
 }
 
+std::optional<NodeId> FindAwaitedNode(const Route& route, const ClusterView& view) {
+  const auto is_absent = [&](NodeId node) {
+    const NodeView& info = view.nodes[node];
+    return info.incarnation != 0 && !info.is_removed &&
+           (!info.is_usable || info.inventory == nullptr);
+  };
+  for (const Member& member : {route.first_holder, route.second_holder, route.early_backup,
+                               route.base.member, route.primary, route.backup, route.move_target}) {
+    if (member.node != kNoNode && is_absent(member.node)) return member.node;
+  }
+  // A node that has missed a change of the route may have a spare copy, or the last outdated one.
+  for (NodeId node = 0; node < view.GetNodeLimit(); ++node) {
+    if (is_absent(node) && view.nodes[node].eviction_version < route.version) return node;
+  }
+  return std::nullopt;
+}
+
 std::string DescribeMissingSource(const Route& route, Epoch activated_epoch,
                                   const ClusterView& view) {
   const auto describe = [&](const Member& holder) {

@@ -18,11 +18,16 @@ struct Source {
 };
 using SourceList = absl::InlinedVector<Source, 3>;
 
-// Returns the nodes from which the epoch after `route` may start; none if the bucket is lost.
+// Returns the nodes from which the epoch after `route` may start; none if the bucket is lost,
+// or waits for a node.
 SourceList ListSources(const Route& route, Epoch activated_epoch, const ClusterView& view);
 
 // Returns the source of the inactive `route`, unless it has become invalid.
 std::optional<Source> FindCurrentSource(const Route& route, const ClusterView& view);
+
+// For a bucket without a source, returns a node that may have a copy of it or still serve it, and
+// has neither reported its copies nor been removed. The bucket is lost only if there is none.
+std::optional<NodeId> FindAwaitedNode(const Route& route, const ClusterView& view);
 
 // Explains why ListSources is empty.
 std::string DescribeMissingSource(const Route& route, Epoch activated_epoch,

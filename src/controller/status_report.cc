@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <array>
 
 #include "agent/messages.h"
@@ -23,7 +24,7 @@ std::array<NodeId, 7> ListInvolvedNodes(const Route& route) {
 }
 
 void CountBucket(const Route& route, Epoch activated_epoch, const ClusterView& view,
-                 ClusterStatus& status) {
+                 ClusterStatus& status, absl::btree_set<NodeId>& awaited_nodes) {
   if (HasMove(route)) ++status.move_count;
   if (view.HasLiveMembers(route) && (route.is_active || FindCurrentSource(route, view))) {
     ++(route.is_active ? status.serving_bucket_count : status.copying_bucket_count);
@@ -35,14 +36,25 @@ void CountBucket(const Route& route, Epoch activated_epoch, const ClusterView& v
     return;
   }
   const SourceList sources = ListSources(route, activated_epoch, view);
-  ++(sources.empty() ? status.lost_bucket_count : status.one_copy_bucket_count);
-  if (status.refusals.size() == kMaxRefusalCount) return;
-  status.refusals.push_back(
-      {route.bucket, sources.empty(),
-       sources.empty() ? DescribeMissingSource(route, activated_epoch, view)
-                       : fmt::format("node {} has the only copy, and no node on another host is "
-                                     "available with memory for the second",
-                                     sources[0].node)});
+  const std::optional<NodeId> awaited_node =
+      sources.empty() ? FindAwaitedNode(route, view) : std::nullopt;
+  const bool is_lost = sources.empty() && !awaited_node;
+  if (awaited_node) {
+    ++status.waiting_bucket_count;
+    awaited_nodes.insert(*awaited_node);
+  } else {
+    ++(is_lost ? status.lost_bucket_count : status.one_copy_bucket_count);
+  }
+  // Other refusals must not hide the lost buckets, which `recover-bucket --all-lost` reads here.
+  if ((is_lost ? status.lost_bucket_count : status.refusals.size()) > kMaxRefusalCount) return;
+  std::string reason = sources.empty()
+                           ? DescribeMissingSource(route, activated_epoch, view)
+                           : fmt::format(
+                                 "node {} has the only copy, and no node on another host is "
+                                 "available with memory for the second",
+                                 sources[0].node);
+  if (awaited_node) reason = fmt::format("it waits for node {}; {}", *awaited_node, reason);
+  status.refusals.push_back({route.bucket, is_lost, std::move(reason)});
 }
 
 NodeState GetNodeState(const NodeView& node, bool is_involved) {
@@ -76,8 +88,9 @@ ClusterStatus SummarizeCluster(const ClusterState& state, const ClusterView& vie
                        .format_version = state.format().active_version};
   std::vector<NodeSummary> nodes(map.nodes().size());
   std::vector<bool> is_involved(nodes.size());
+  absl::btree_set<NodeId> awaited_nodes;
   for (const Route& route : map.routes()) {
-    CountBucket(route, state.GetActivatedEpoch(route.bucket), view, status);
+    CountBucket(route, state.GetActivatedEpoch(route.bucket), view, status, awaited_nodes);
     if (route.epoch == 0) continue;
     ++nodes[route.primary.node].primary_count;
     ++nodes[route.backup.node].backup_count;
@@ -85,6 +98,10 @@ ClusterStatus SummarizeCluster(const ClusterState& state, const ClusterView& vie
       if (node != kNoNode) is_involved[node] = true;
     }
   }
+  status.awaited_nodes.assign(awaited_nodes.begin(), awaited_nodes.end());
+  std::stable_partition(status.refusals.begin(), status.refusals.end(),
+                        [](const BucketRefusal& refusal) { return refusal.is_lost; });
+  status.refusals.resize(std::min(status.refusals.size(), kMaxRefusalCount));
   for (const NodeInfo& info : map.nodes()) {
     if (info.incarnation == 0) continue;
     NodeSummary& node = status.nodes.emplace_back(nodes[info.node]);
@@ -137,6 +154,8 @@ control::StatusReport EncodeStatus(const ClusterStatus& status) {
   report.set_log_only_bucket_count(status.log_only_bucket_count);
   report.set_copying_bucket_count(status.copying_bucket_count);
   report.set_one_copy_bucket_count(status.one_copy_bucket_count);
+  report.set_waiting_bucket_count(status.waiting_bucket_count);
+  report.mutable_awaited_nodes()->Add(status.awaited_nodes.begin(), status.awaited_nodes.end());
   report.set_lost_bucket_count(status.lost_bucket_count);
   report.set_unplaced_bucket_count(status.unplaced_bucket_count);
   report.set_move_count(status.move_count);
@@ -185,6 +204,7 @@ ClusterStatus DecodeStatus(const control::StatusReport& report) {
                        .log_only_bucket_count = report.log_only_bucket_count(),
                        .copying_bucket_count = report.copying_bucket_count(),
                        .one_copy_bucket_count = report.one_copy_bucket_count(),
+                       .waiting_bucket_count = report.waiting_bucket_count(),
                        .lost_bucket_count = report.lost_bucket_count(),
                        .unplaced_bucket_count = report.unplaced_bucket_count(),
                        .move_count = report.move_count(),
@@ -193,6 +213,7 @@ ClusterStatus DecodeStatus(const control::StatusReport& report) {
                        .failover_count = report.failover_count(),
                        .halt_reason = report.halt_reason(),
                        .format_version = DecodeFormatVersion(report.cluster_format_version())};
+  status.awaited_nodes.assign(report.awaited_nodes().begin(), report.awaited_nodes().end());
   for (const auto& node : report.nodes()) {
     status.nodes.push_back({node.node(), node.incarnation(), static_cast<NodeState>(node.state()),
                             node.address(), node.host(), node.primary_count(), node.backup_count(),

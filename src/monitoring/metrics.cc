@@ -119,6 +119,7 @@ void AddControllerMetrics(bool is_active, const ClusterStatus& status, MetricSet
   for (const auto& [state, count] : {std::pair{"serving", status.serving_bucket_count},
                                      {"copying", status.copying_bucket_count},
                                      {"one_copy", status.one_copy_bucket_count},
+                                     {"waiting", status.waiting_bucket_count},
                                      {"lost", status.lost_bucket_count},
                                      {"unplaced", status.unplaced_bucket_count}}) {
     metrics.Add("cluster_buckets", "Buckets by state", count, {{"state", state}});

@@ -67,6 +67,7 @@ Table BuildSummary(const StatusReport& report) {
                {"Awaiting an image", get("/buckets/log_only")},
                {"One-copy buckets", fmt::format("{} being copied, {} without a target node",
                                                 get("/buckets/copying"), get("/buckets/one_copy"))},
+               {"Awaiting a node", get("/buckets/waiting")},
                {"Lost buckets", get("/buckets/lost")},
                {"Planned moves", get("/moves")},
                {"Failovers", get("/failover_count")},

@@ -5,6 +5,7 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'pairkv_cluster_buckets{state="lost"}', values: 0x10 3x10}
+      - {series: 'pairkv_cluster_buckets{state="waiting"}', values: 0x10 3x10}
       - {series: 'pairkv_cluster_buckets{state="one_copy"}', values: 0x10 3x10}
       - {series: 'pairkv_cluster_nodes{state="down"}', values: 0x10 1x10}
       - {series: pairkv_cluster_eviction_suspended, values: 0x10 1x10}
@@ -22,4 +23,4 @@ tests:
       - {expr: ALERTS, eval_time: 10m, exp_samples: []}
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{labels: "{}", value: 13}]
+        exp_samples: [{labels: "{}", value: 14}]

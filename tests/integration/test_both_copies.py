@@ -74,6 +74,9 @@ def test_bucket_serves_the_last_write_or_refuses(
         shutil.copytree(directory, tmp_path / str(node_id))
     client.set(key, "new")
     time.sleep(POSITION_DELAY)
+    # A failover can finish between two kills, since it starts when the first one's sockets close.
+    for node_id in holders:
+        cluster.pause_node(node_id)
     for node_id in holders:
         cluster.signal_node(node_id, signal.SIGKILL)
     for node_id, state in holders.items():

@@ -18,6 +18,13 @@ class TwoNodeTest : public testing::Test {
     EXPECT_THAT(status.refusals[0].reason, HasSubstr(reason));
   }
 
+  void ExpectWaiting(std::string_view reason) {
+    cluster_.simulation.RunFor(5s);
+    const ClusterStatus status = cluster_.GetStatus();
+    ASSERT_EQ(status.waiting_bucket_count, 4);
+    EXPECT_THAT(status.refusals[0].reason, HasSubstr(reason));
+  }
+
   // Returns a snapshot of the disk of `node` that lacks a write whose position has been reported.
   ModelDisk TakeOldDisk(NodeId node) {
     ModelDisk disk = cluster_.nodes[node]->disk;
@@ -42,7 +49,7 @@ TEST_F(TwoNodeTest, WaitsForBothRestartedHolders) {
   const ModelDisk first_disk = cluster_.KillNode(0);
   const ModelDisk second_disk = cluster_.KillNode(1);
   cluster_.StartNode(0, first_disk);
-  ExpectLost("node 1 is down");
+  ExpectWaiting("node 1 is down");
   cluster_.StartNode(1, second_disk);
   cluster_.RunUntilBalanced();
 }
@@ -70,7 +77,7 @@ TEST_F(TwoNodeTest, UsesTrustedHolderWhenOtherIsRemoved) {
   cluster_.KillNode(0);
   cluster_.StartNode(1, cluster_.KillNode(1));
   cluster_.StartNode(2);
-  ExpectLost("node 0 is down");
+  ExpectWaiting("node 0 is down");
   EXPECT_TRUE(
       cluster_.RunCommand([](auto& admin, auto done) { admin.RemoveNode(0, std::move(done)); })
           .ok());
@@ -112,7 +119,7 @@ TEST(ViewChangeTest, RefusesFormerHolderAfterLaterPairFails) {
   cluster.StartNode(0, disk);
   cluster.StartNode(3);
   cluster.simulation.RunFor(10s);
-  EXPECT_EQ(cluster.GetStatus().lost_bucket_count, 6);
+  EXPECT_EQ(cluster.GetStatus().waiting_bucket_count, 6);
 }
 
 TEST(ViewChangeTest, RejectsCopyReadyAfterTargetRestarted) {
