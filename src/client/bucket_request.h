@@ -10,6 +10,16 @@
 
 namespace pairkv {
 
+// The epoch and the channel of a transmission. A restored cluster issues epochs and log indexes
+// again, so the indexes in two replies are comparable only if their sources are equal.
+struct ReplySource {
+  Epoch epoch = 0;
+  NodeId node = kNoNode;
+  uint64_t generation = 0;  // See NodeLink::generation.
+
+  bool operator==(const ReplySource&) const = default;
+};
+
 // Its owner may submit it again after the reply or Dispatcher::Cancel.
 class BucketRequest {
  public:
@@ -39,8 +49,11 @@ class BucketRequest {
       : handler_(handler), owner_bytes_(std::as_bytes(std::span(owner, 1))) {}
 
   bool is_in_flight() const { return state_ == State::kInFlight; }
-  // Identifies the latest transmission.
+  // These two identify the latest transmission.
   const ResolveBody& attempt() const { return attempt_; }
+  ReplySource GetSource() const { return {attempt_.epoch, GetTargetNode(), generation_}; }
+  // For the transmissions that are still to come.
+  void set_body(std::string_view body) { content_.body = body; }
 
  private:
   friend class Dispatcher;
@@ -48,6 +61,8 @@ class BucketRequest {
 
   // Each transition leads from or to kIdle, except that from kWaitingForLink to kInFlight.
   enum class State : uint8_t { kIdle, kWaitingForRoute, kWaitingForLink, kInFlight };
+
+  NodeId GetTargetNode() const { return content_.node == kNoNode ? primary_ : content_.node; }
 
   Handler& handler_;
   const std::span<const std::byte> owner_bytes_;

@@ -20,6 +20,7 @@ struct CallContext {
   // When an attempt across buckets was last aborted, by its home.
   absl::flat_hash_map<BucketId, Time> abort_times;
   SettledIndexCache settled_indexes;
+  uint64_t disconnection_count = 0;  // How often the client has lost its last channel.
   uint64_t last_one_round_sequence = 0;
   Time one_round_resume_time = Time::min();
 
@@ -50,6 +51,8 @@ class Call {
   virtual bool NeedsSuspectBucket() const { return false; }
   // Needs a map.
   virtual void Start() = 0;
+  // See VersionOrigin. It neither finishes the call nor submits a request.
+  virtual void InvalidateOutdatedVersions() {}
   // Finishes the call with what is known now. `error` is kNone for a timeout or overload.
   virtual void Abort(ErrorCode error) = 0;
   virtual void InvokeCallback() = 0;

@@ -65,6 +65,10 @@ void CallTable::AbortCalls(ErrorCode error) {
   unfinished_.ForEach([error](Call& call) { call.Abort(error); });
 }
 
+void CallTable::ReportDisconnection() {
+  unfinished_.ForEach([](Call& call) { call.InvalidateOutdatedVersions(); });
+}
+
 void CallTable::MarkFinished(Call& call) {
   Entry& entry = call.entry();
   PAIRKV_CHECK(!std::exchange(entry.is_finished, true), "a call has finished twice; age_ms={}",

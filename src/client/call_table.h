@@ -35,6 +35,7 @@ class CallTable {
   // Every call waits until this has been called for the first map.
   void SetNodeCount(size_t node_count);
   void AbortCalls(ErrorCode error);
+  void ReportDisconnection();
   // Moves `call` to the calls whose result is ready.
   void MarkFinished(Call& call);
   // As Runtime::Defer, but `callback` is dropped if the table is destroyed first.

@@ -67,6 +67,11 @@ class ClientCoreImpl final : public ClientCore, private Dispatcher::Observer {
 
   void OnMapChanged() override { calls_.SetNodeCount(GetMap().nodes().size()); }
 
+  void OnDisconnected() override {
+    ++context_.disconnection_count;
+    calls_.ReportDisconnection();
+  }
+
   void OnSeedFailed(const std::string& address, const absl::Status& reason) override {
     seed_error_ = absl::Status(reason.code(), absl::StrCat(address, ": ", reason.message()));
     if (absl::IsPermissionDenied(reason) && GetMap().bucket_count() == 0) {

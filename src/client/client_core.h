@@ -73,6 +73,14 @@ struct TokenBlock {
   size_t operation_count = 0;
 };
 
+// Shared by the calls that read versions and the later calls that start with checks of them. While
+// the client has no channel, its cluster may be restored from a copy, after which versions repeat.
+struct VersionOrigin {
+  std::optional<uint64_t> disconnection_count;  // Of the client, at the start of the first call.
+  // The client has since lost all channels. The first check then fails, with any Result::current.
+  bool is_outdated = false;
+};
+
 struct CallOptions {
   // If false, a lock conflict ends the call with Outcome::kConflict. Failovers are always retried.
   bool retry_conflicts = true;
@@ -108,6 +116,7 @@ struct CallOptions {
   // more. The client keeps asking for that as long as one of them exists.
   absl::InlinedVector<std::weak_ptr<size_t>, 1> pending_write_counts;
   std::shared_ptr<const UpdateStep> update;  // Only with a token.
+  std::shared_ptr<VersionOrigin> version_origin;
 };
 
 // Callbacks never run inside the call that takes them. The destructor drops pending callbacks,

@@ -12,14 +12,16 @@ Dispatcher::Dispatcher(Runtime& runtime, const ClientCoreOptions& options, Obser
       map_(options.shared_map->map),
       observer_(observer),
       links_(runtime, options, map_, *this),
-      routes_(runtime, tuning_, *options.shared_map, links_,
-              [this] {
-                rejection_round_count_ = 0;
-                absl::erase_if(served_epochs_,
-                               [this](const auto& entry) { return map_.IsActive(entry.first); });
-                RedriveRequests();
-                observer_.OnMapChanged();
-              }),
+      routes_(
+          runtime, tuning_, *options.shared_map, links_,
+          [this] {
+            rejection_round_count_ = 0;
+            absl::erase_if(served_epochs_,
+                           [this](const auto& entry) { return map_.IsActive(entry.first); });
+            RedriveRequests();
+            observer_.OnMapChanged();
+          },
+          [this] { observer_.OnDisconnected(); }),
       monitor_(runtime, tuning_, links_, routes_,
                [this](BucketRequest& request) {
                  CompleteRequest(request, {.code = ReplyCode::kUnavailable});
@@ -79,6 +81,7 @@ void Dispatcher::AddFrame(MessageType type, std::string_view payload) {
 }
 
 void Dispatcher::OnLinkReady(NodeLink& link) {
+  routes_.HandleOpenLink(link);
   link_queues_[link.node()].ForEach([&](BucketRequest& request) {
     if (link.PrepareToSend(request.content_.is_idempotent)) SendRequest(request);
   });
@@ -136,7 +139,7 @@ void Dispatcher::RouteRequest(BucketRequest& request) {
   request.attempt_.epoch = route.epoch;
   request.primary_ = route.primary.node;
   request.backup_ = route.backup.node;
-  const NodeId node = request.content_.node == kNoNode ? request.primary_ : request.content_.node;
+  const NodeId node = request.GetTargetNode();
   request.link_ = links_.GetLink(node);
   if (request.link_ == nullptr) [[unlikely]] {
     return WaitForRoute(request);

@@ -15,6 +15,8 @@ class Dispatcher final : private NodeLink::Handler {
    public:
     virtual ~Observer() = default;
     virtual void OnMapChanged() = 0;
+    // The last open link to a node has closed.
+    virtual void OnDisconnected() = 0;
     virtual void OnSeedFailed(const std::string& address, const absl::Status& reason) = 0;
   };
 
@@ -54,6 +56,7 @@ class Dispatcher final : private NodeLink::Handler {
   void OnLinkClosed(NodeLink& link, const absl::Status& reason) override;
   void OnReply(NodeLink& link, const Reply& reply) override;
   void OnMapReply(const MapReply& reply) override { routes_.ApplyReply(reply); }
+  MapVersion GetMapBaseVersion() const override { return routes_.GetBaseVersion(); }
 
   bool IsServing(const Route& route) const;
   static void ChangeState(BucketRequest& request, State expected_state, State new_state);

@@ -1,5 +1,7 @@
 #include "client/link_pool.h"
 
+#include <algorithm>
+
 namespace pairkv {
 namespace {
 
@@ -21,6 +23,11 @@ LinkPool::LinkPool(Runtime& runtime, const ClientCoreOptions& options, const Clu
                                                 GenerateClientId(runtime), handler));
     seeds_.back()->SetEndpoint(address, 0);
   }
+}
+
+bool LinkPool::HasOpenLink() const {
+  return std::ranges::any_of(links_,
+                             [](const auto& link) { return link != nullptr && link->is_open(); });
 }
 
 void LinkPool::UpdateEndpoints() {

@@ -18,6 +18,7 @@ class LinkPool {
 
   // Returns null if the map has no address for `node`. A link lives as long as the pool.
   NodeLink* GetLink(NodeId node) {
+    if (node >= map_.nodes().size()) return nullptr;
     NodeLink* link = FindLink(node);
     return link != nullptr ? link : CreateLink(node);
   }
@@ -26,6 +27,8 @@ class LinkPool {
     return node < links_.size() ? links_[node].get() : nullptr;
   }
   const std::vector<std::unique_ptr<NodeLink>>& seeds() const { return seeds_; }
+  // Ignores the seeds.
+  bool HasOpenLink() const;
 
   // Disconnects from nodes that have restarted or moved, and applies connect_eagerly.
   void UpdateEndpoints();

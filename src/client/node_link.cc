@@ -120,7 +120,7 @@ void NodeLink::RequestMap(bool wait_for_change) {
   is_awaiting_map_ = true;
   wait_for_change_ = wait_for_change;
   if (is_open()) {
-    channel_->Send(MapRequest{map_.version(), wait_for_change});
+    channel_->Send(MapRequest{handler_.GetMapBaseVersion(), wait_for_change});
   } else {
     Connect();
   }

@@ -21,6 +21,7 @@ class NodeLink final : private Channel::Handler {
     virtual void OnLinkClosed(NodeLink& link, const absl::Status& reason) = 0;
     virtual void OnReply(NodeLink& link, const Reply& reply) = 0;
     virtual void OnMapReply(const MapReply& reply) = 0;
+    virtual MapVersion GetMapBaseVersion() const = 0;
   };
 
   // `node` is kNoNode for a seed. The references outlive the link.
@@ -58,7 +59,7 @@ class NodeLink final : private Channel::Handler {
   // For a request that gets no reply, and whose loss the node recovers from by itself. If
   // `may_wait`, it is sent before the next other request, or after a short delay.
   void SendOneWay(const Request& request, bool may_wait);
-  // Asks for the changes after the map's version, connecting first if needed.
+  // Asks for the changes after Handler::GetMapBaseVersion, connecting first if needed.
   void RequestMap(bool wait_for_change);
   // Only connects if the link is not open; the caller repeats the report.
   void ReportUnreachablePrimary(BucketId bucket);

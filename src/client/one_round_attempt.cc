@@ -62,6 +62,10 @@ OneRoundAttempt::OneRoundAttempt(CallContext& context, BucketId home, OperationO
   }
 }
 
+bool OneRoundAttempt::HasLostEpoch() const {
+  return std::ranges::any_of(parts_, [](const Part& part) { return part.request->HasLostEpoch(); });
+}
+
 void OneRoundAttempt::CancelRequests() {
   for (Part& part : parts_) part.request->Cancel();
 }

@@ -32,6 +32,8 @@ class OneRoundAttempt {
   bool MayOwnLock(const ConflictBody& owner) const {
     return owner.owner_home == home_ && owner.owner_sequence == EncodeToString(sequence_);
   }
+  // See WriteRequest::HasLostEpoch.
+  bool HasLostEpoch() const;
   void CancelRequests();
 
  private:

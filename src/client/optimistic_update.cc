@@ -88,9 +88,8 @@ UpdateLoop::UpdateLoop(std::vector<std::string> keys, std::string token, Time st
     : state_(std::move(keys)),
       token_(std::move(token)),
       deadline_(start_time + timeout),
-      min_commit_timeout_(timeout / 16),
-      read_indexes_(state_.keys().size()) {
-  std::iota(read_indexes_.begin(), read_indexes_.end(), 0);
+      min_commit_timeout_(timeout / 16) {
+  RestartReads();
   if (token_.empty()) return;
   // The operations of another transaction start with their count, which is not this.
   const uint64_t digest = HashBytes(EncodeToString(kMaxOperationCount + 1, state_.keys()));
@@ -124,7 +123,10 @@ UpdateLoop::Calls UpdateLoop::BuildCalls(const Client::UpdateFunction& update, T
     commit.options.token = token_;
     commit.options.update = step_;
   }
-  for (CallRequest& call : calls) call.options.timeout = deadline_ - now;
+  for (CallRequest& call : calls) {
+    call.options.timeout = deadline_ - now;
+    call.options.version_origin = version_origin_;
+  }
   return calls;
 }
 
@@ -140,6 +142,7 @@ void UpdateLoop::RecordResult(size_t call_index, Result result) {
     read_indexes_.clear();
   } else if (const std::optional<size_t> changed_index = state_.RecordCommit(result)) {
     has_failed_check_ = true;
+    if (version_origin_->is_outdated) return RestartReads();
     if (state_.NeedsRead(*changed_index)) read_indexes_.push_back(*changed_index);
   } else {
     result_ = std::move(result);
@@ -147,6 +150,12 @@ void UpdateLoop::RecordResult(size_t call_index, Result result) {
 }
 
 Result UpdateLoop::TakeResult() { return std::exchange(result_, {}).value_or(Result{}); }
+
+void UpdateLoop::RestartReads() {
+  version_origin_ = std::make_shared<VersionOrigin>();
+  read_indexes_.resize(state_.keys().size());
+  std::iota(read_indexes_.begin(), read_indexes_.end(), 0);
+}
 
 // An earlier call with the token may have applied, and may have changed the key's type itself.
 void UpdateLoop::RecordReadFailure(Result result) {

@@ -68,13 +68,15 @@ class UpdateLoop {
   Result TakeResult();
 
  private:
+  void RestartReads();
   void RecordReadFailure(Result result);
 
   OptimisticUpdate state_;
   const std::string token_;
   const Time deadline_;
   const Duration min_commit_timeout_;
-  std::shared_ptr<UpdateStep> step_;             // Only with a token.
+  std::shared_ptr<UpdateStep> step_;  // Only with a token.
+  std::shared_ptr<VersionOrigin> version_origin_;
   absl::InlinedVector<size_t, 4> read_indexes_;  // Of the keys whose reads are due or running.
   size_t finished_read_count_ = 0;
   bool has_failed_check_ = false;

@@ -80,11 +80,13 @@ void ReadBatch::HandleReply(NodeRequest& request, const Reply& reply) {
   request.is_confirmed = reply.code == ReplyCode::kOk;
   if (request.is_confirmed) {
     Decoder decoder(reply.body);
+    ReplySource source = request.request.GetSource();
     for (const uint32_t index : request.read_indexes) {
       Read& read = reads_[index];
+      source.epoch = read.epoch;
       BatchedReadResult result{reply.settled_distance, reply.read_stamp, reply.body};
       read.is_answered = (reads_.size() == 1 || decoder.Read(result)) && !result.body.empty() &&
-                         handler_.OnBatchedReply(read.id, read.epoch,
+                         handler_.OnBatchedReply(read.id, source,
                                                  {.settled_distance = result.settled_distance,
                                                   .read_stamp = result.read_stamp,
                                                   .body = result.body});

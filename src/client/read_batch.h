@@ -24,7 +24,8 @@ class ReadBatch {
     virtual ~Handler() = default;
     // `reply` has the code kOk and a committed value, whose epoch may not be confirmed yet. Returns
     // false if it is malformed.
-    virtual bool OnBatchedReply(uint32_t read_id, Epoch epoch, const Reply& reply) = 0;
+    virtual bool OnBatchedReply(uint32_t read_id, const ReplySource& source,
+                                const Reply& reply) = 0;
     // The reads that are not in `failed_ids` were answered and confirmed. May destroy the batch.
     virtual void OnBatchEnded(std::span<const uint32_t> failed_ids) = 0;
   };

@@ -45,8 +45,8 @@ void ReadCall::Abort(ErrorCode error) {
                                        : MakeInvalidResult(error));
 }
 
-bool ReadCall::OnBatchedReply(uint32_t part_index, Epoch epoch, const Reply& reply) {
-  return StorePartResults(parts_[part_index], epoch, reply);
+bool ReadCall::OnBatchedReply(uint32_t part_index, const ReplySource& source, const Reply& reply) {
+  return StorePartResults(parts_[part_index], source, reply);
 }
 
 void ReadCall::OnBatchEnded(std::span<const uint32_t> failed_indexes) {
@@ -129,7 +129,7 @@ void ReadCall::SubmitPart(uint32_t part_index) {
 void ReadCall::HandlePartReply(uint32_t part_index, const Reply& reply) {
   Part& part = parts_[part_index];
   if (reply.code == ReplyCode::kOk) {
-    StorePartResults(part, part.own_request->request.attempt().epoch, reply);
+    StorePartResults(part, part.own_request->request.GetSource(), reply);
   } else if (IsDefiniteFailure(reply.code)) {
     const std::span<const uint32_t> indexes = GetOperationIndexes(part);
     const size_t index = indexes[std::min<size_t>(reply.failed_index, indexes.size() - 1)];
@@ -145,9 +145,9 @@ void ReadCall::HandlePartReply(uint32_t part_index, const Reply& reply) {
   EndPendingRequest();
 }
 
-bool ReadCall::StorePartResults(Part& part, Epoch epoch, const Reply& reply) {
-  // Stamps are compared only within one epoch, so that they need not survive a view change.
-  const bool has_changed = epoch != part.known.epoch || reply.read_stamp > part.known.index;
+bool ReadCall::StorePartResults(Part& part, const ReplySource& source, const Reply& reply) {
+  // Stamps are compared only for one source, so that they need not survive a view change.
+  const bool has_changed = source != part.known.source || reply.read_stamp > part.known.index;
   if (!part.omits_values) {
     Decoder decoder(reply.body);
     for (const uint32_t index : GetOperationIndexes(part)) {
@@ -156,8 +156,8 @@ bool ReadCall::StorePartResults(Part& part, Epoch epoch, const Reply& reply) {
     if (!decoder.empty()) return false;
     result_bytes_ += reply.body.size() - std::exchange(part.result_bytes, reply.body.size());
   }
-  if (pass_ <= kMaxPassCount) context().settled_indexes.RecordReply(part.bucket, epoch, reply);
-  part.known = {epoch, reply.read_stamp};
+  if (pass_ <= kMaxPassCount) context().settled_indexes.RecordReply(part.bucket, source, reply);
+  part.known = {source, reply.read_stamp};
   if (has_changed) part.effective_pass = pass_;
   part.confirmed_pass = part.omits_values && has_changed ? 0 : pass_;
   part.is_due = false;

@@ -47,14 +47,14 @@ class ReadCall final : public TransactionCall, private ReadBatch::Handler {
     bool is_due = true;             // The current pass lacks its answer.
     bool omits_values = false;      // The current pass asks only for the read stamp.
     std::string_view body;
-    // The latest epoch, with an index up to which every write had taken effect by the end of
+    // The latest source, with an index up to which every write had taken effect by the end of
     // `effective_pass`: the settled index at the start, and later the reply's stamp.
     SettledIndex known;
     size_t result_bytes = 0;
     std::unique_ptr<PartRequest> own_request;
   };
 
-  bool OnBatchedReply(uint32_t part_index, Epoch epoch, const Reply& reply) override;
+  bool OnBatchedReply(uint32_t part_index, const ReplySource& source, const Reply& reply) override;
   void OnBatchEnded(std::span<const uint32_t> failed_indexes) override;
   void CancelRequests() override;
   // Sends the parts that are due.
@@ -68,7 +68,7 @@ class ReadCall final : public TransactionCall, private ReadBatch::Handler {
   void SubmitPart(uint32_t part_index);
   void HandlePartReply(uint32_t part_index, const Reply& reply);
   // Returns false if `reply` is malformed.
-  bool StorePartResults(Part& part, Epoch epoch, const Reply& reply);
+  bool StorePartResults(Part& part, const ReplySource& source, const Reply& reply);
   void EndPendingRequest();
   // Returns a part with the greatest `effective_pass`.
   const Part& FindNewestPart() const;

@@ -11,21 +11,26 @@ namespace {
 
 constexpr Duration kLongPollDuration = std::chrono::seconds(1);  // See MapRequest.
 constexpr uint32_t kUnansweredRoundsBeforeSeeds = 8;
+// A client whose first link opens this soon after a seed's reply keeps the seed's map.
+constexpr Duration kMaxSeedMapAge = std::chrono::milliseconds(500);
 
 }  // namespace
 
 std::shared_ptr<SharedMap> CreateSharedMap() { return std::make_shared<SharedMap>(); }
 
 RouteTracker::RouteTracker(Runtime& runtime, const ClientTuning& tuning, SharedMap& shared,
-                           LinkPool& links, Callback on_change)
+                           LinkPool& links, Callback on_change, Callback on_disconnection)
     : runtime_(runtime),
       tuning_(tuning),
       shared_(shared),
       links_(links),
+      on_disconnection_(std::move(on_disconnection)),
       change_timer_(runtime,
                     [this, on_change = std::move(on_change)]() mutable {
                       for (const auto& seed : links_.seeds()) seed->Disconnect();
                       links_.UpdateEndpoints();
+                      DetectDisconnection();
+                      long_stall_round_count_ = 0;
                       on_change();
                     }),
       bootstrap_timer_(runtime, [this] { Bootstrap(); }),
@@ -45,9 +50,24 @@ RouteTracker::~RouteTracker() { std::erase(shared_.change_timers, &change_timer_
 
 void RouteTracker::ApplyReply(const MapReply& reply) {
   unanswered_round_count_ = 0;
-  if (has_map() && reply.version <= shared_.map.version()) return;
+  if (!NeedsWholeMap() && reply.version <= shared_.map.version()) return;
   const std::optional<MapDelta> delta = UnpackDelta(reply.packed_delta);
-  if (delta && shared_.map.Apply(*delta)) NotifyTrackers();
+  if (!delta) return;
+  if (NeedsWholeMap() && delta->base_version == 0) return ReplaceMap(*delta);
+  if (shared_.map.Apply(*delta)) NotifyTrackers();
+}
+
+void RouteTracker::ReplaceMap(const MapDelta& whole_map) {
+  ClusterMap map;
+  // An empty delta sets the cluster ID and the bucket count, which `whole_map` must then match.
+  if (has_map()) {
+    map.Apply({shared_.map.cluster_id(), static_cast<uint32_t>(shared_.map.bucket_count())});
+  }
+  if (!map.Apply(whole_map)) return;
+  shared_.map = std::move(map);
+  shared_.whole_map_time = runtime_.GetTime();
+  is_awaiting_whole_map_ = false;
+  NotifyTrackers();
 }
 
 void RouteTracker::LearnRoute(const Route& route) {
@@ -99,11 +119,31 @@ void RouteTracker::WatchForChange(BucketId bucket, Duration stall_duration) {
   if (!has_other) {
     if (NodeLink* primary = links_.GetLink(route.primary.node)) PollNode(*primary);
   }
-  if (++unanswered_round_count_ > kUnansweredRoundsBeforeSeeds || route.epoch == 0) PollNextSeed();
+  // The nodes that answer may be cut off from the controller, and the others have new addresses.
+  const bool may_have_stale_replies =
+      is_long_stall && ++long_stall_round_count_ % kUnansweredRoundsBeforeSeeds == 0;
+  if (++unanswered_round_count_ > kUnansweredRoundsBeforeSeeds || may_have_stale_replies ||
+      route.epoch == 0) {
+    PollNextSeed();
+  }
+}
+
+void RouteTracker::HandleOpenLink(NodeLink& link) {
+  if (link.node() == kNoNode || std::exchange(is_connected_, true)) return;
+  is_awaiting_whole_map_ = runtime_.GetTime() - shared_.whole_map_time > kMaxSeedMapAge;
+  if (is_awaiting_whole_map_ && !link.is_awaiting_map()) link.RequestMap(/*wait_for_change=*/false);
 }
 
 void RouteTracker::HandleClosedLink(const NodeLink& link) {
   if (link.node() == kNoNode && !has_map()) PollNextSeed();
+  DetectDisconnection();
+}
+
+void RouteTracker::DetectDisconnection() {
+  if (!is_connected_ || links_.HasOpenLink()) return;
+  is_connected_ = false;
+  shared_.whole_map_time = Time::min() / 2;
+  on_disconnection_();
 }
 
 void RouteTracker::Bootstrap() {

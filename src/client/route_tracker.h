@@ -12,13 +12,17 @@ struct SharedMap {
   ClusterMap map;
   std::vector<Timer*> change_timers;  // One for each RouteTracker.
   Time next_pull_time{};
+  Time whole_map_time = Time::min() / 2;  // When `map` was last replaced.
 };
 
+// While a client has no channel, its cluster may be restored from a copy, after which map versions
+// repeat. So the client then replaces its map with a whole one, as a new client would.
 class RouteTracker {
  public:
   // Starts fetching the first map. `on_change` runs deferred after any change of the map.
+  // `on_disconnection` runs when the last open link to a node has closed.
   RouteTracker(Runtime& runtime, const ClientTuning& tuning, SharedMap& shared, LinkPool& links,
-               Callback on_change);
+               Callback on_change, Callback on_disconnection);
   ~RouteTracker();
 
   void ApplyReply(const MapReply& reply);
@@ -31,9 +35,15 @@ class RouteTracker {
   }
   // Keeps long polls open on other nodes. Call it repeatedly while a request to `bucket` stalls.
   void WatchForChange(BucketId bucket, Duration stall_duration);
+  void HandleOpenLink(NodeLink& link);
   void HandleClosedLink(const NodeLink& link);
+  // Of the next MapRequest.
+  MapVersion GetBaseVersion() const { return NeedsWholeMap() ? 0 : shared_.map.version(); }
 
  private:
+  bool NeedsWholeMap() const { return !is_connected_ || is_awaiting_whole_map_; }
+  void ReplaceMap(const MapDelta& whole_map);
+  void DetectDisconnection();
   bool has_map() const { return shared_.map.bucket_count() != 0; }
   // Of map pulls, and of the first requests to the seeds.
   Duration GetRequestInterval() const { return tuning_.repeat_interval / 2; }
@@ -53,9 +63,12 @@ class RouteTracker {
   const ClientTuning& tuning_;
   SharedMap& shared_;
   LinkPool& links_;
+  Callback on_disconnection_;
   Timer change_timer_;
   Timer bootstrap_timer_;
   size_t next_seed_index_;
+  bool is_connected_ = false;  // A link to a node is open.
+  bool is_awaiting_whole_map_ = false;
 
   Timer pull_timer_;
   NodeId pull_node_ = kNoNode;
@@ -65,6 +78,7 @@ class RouteTracker {
   Time last_poll_time_ = Time::min() / 2;
   Time last_long_stall_time_ = Time::min() / 2;
   uint32_t unanswered_round_count_ = 0;
+  uint32_t long_stall_round_count_ = 0;  // Since the last change of the map.
 };
 
 }  // namespace pairkv

@@ -2,33 +2,31 @@
 #ifndef PAIRKV_CLIENT_SETTLED_INDEX_CACHE_H_
 #define PAIRKV_CLIENT_SETTLED_INDEX_CACHE_H_
 
-#include <algorithm>
-#include <compare>
 #include <vector>
 
+#include "client/bucket_request.h"
 #include "protocol/settled_index.h"
 
 namespace pairkv {
 
 struct SettledIndex {
-  Epoch epoch = 0;  // 0 if none is known.
+  ReplySource source;  // Its epoch is 0 if no index is known.
   LogIndex index = 0;
-
-  auto operator<=>(const SettledIndex&) const = default;
 };
 
-// Empty until the first multi-bucket read, so that other clients do not pay 16 bytes per bucket.
+// Empty until the first multi-bucket read, so that other clients do not pay 24 bytes per bucket.
 class SettledIndexCache {
  public:
   void Enable(size_t bucket_count) { entries_.resize(bucket_count); }
   // Needs Enable.
   const SettledIndex& GetEntry(BucketId bucket) const { return entries_[bucket]; }
 
-  // `reply` is the kOk answer to a read of `bucket` alone, in `epoch`.
-  void RecordReply(BucketId bucket, Epoch epoch, const Reply& reply) {
+  // `reply` is the kOk answer to a read of `bucket` alone.
+  void RecordReply(BucketId bucket, const ReplySource& source, const Reply& reply) {
     if (bucket >= entries_.size()) return;
     if (const std::optional<LogIndex> index = DecodeSettledIndex(reply)) {
-      entries_[bucket] = std::max(entries_[bucket], {epoch, *index});
+      SettledIndex& entry = entries_[bucket];
+      if (source != entry.source || *index > entry.index) entry = {source, *index};
     }
   }
 

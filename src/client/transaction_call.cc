@@ -21,6 +21,9 @@ bool TransactionCall::Validate() {
     return false;
   }
   for (Operation& operation : operations_) EscapeKey(operation.key);
+  if (options_.version_origin != nullptr && !options_.version_origin->disconnection_count) {
+    options_.version_origin->disconnection_count = context().disconnection_count;
+  }
   return true;
 }
 
@@ -28,6 +31,15 @@ bool TransactionCall::NeedsSuspectBucket() const {
   return std::ranges::any_of(operations_, [this](const Operation& operation) {
     return dispatcher().IsSuspect(ComputeKeyBucket(operation.key));
   });
+}
+
+bool TransactionCall::IsOutdatedCheck(size_t index) const {
+  VersionOrigin* origin = options_.version_origin.get();
+  if (origin == nullptr || origin->disconnection_count == context().disconnection_count) {
+    return false;
+  }
+  origin->is_outdated = true;
+  return index < operations_.size() && operations_[index].code == OpCode::kCheckVersion;
 }
 
 BucketId TransactionCall::ComputeKeyBucket(std::string_view key) const {

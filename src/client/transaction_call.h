@@ -26,6 +26,8 @@ class TransactionCall : public Call {
   const std::vector<Operation>& operations() const { return operations_; }
   const CallOptions& options() const { return options_; }
 
+  // Returns true if the operation at `index` checks a version whose VersionOrigin is outdated.
+  bool IsOutdatedCheck(size_t index) const;
   BucketId ComputeKeyBucket(std::string_view key) const;
   std::string EncodeOperations() const;
   // Reads the result of the operation at `index`. Returns false if it is malformed.

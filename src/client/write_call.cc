@@ -7,6 +7,7 @@
 #include "client/backoff.h"
 #include "client/operation_codec.h"
 #include "common/check.h"
+#include "protocol/operation_traits.h"
 #include "protocol/provisional_version.h"
 
 namespace pairkv {
@@ -28,7 +29,17 @@ void WriteCall::Start() {
     if (options().rereads_keys && each.code == OpCode::kCheckVersion)
       each.flags |= kRetryRereadsKeys;
   }
+  InvalidateOutdatedVersions();
   Retry();
+}
+
+// The cluster must still decide, because an earlier attempt or send may have applied.
+void WriteCall::InvalidateOutdatedVersions() {
+  if (!IsOutdatedCheck(guard_count_)) return;
+  operations()[guard_count_].number = kImpossibleVersion;
+  if (body_.empty()) return;
+  body_ = EncodeOperations();
+  write_.ReplaceBody(body_);
 }
 
 void WriteCall::Abort(ErrorCode error) {
@@ -49,7 +60,11 @@ bool WriteCall::HasPendingAttempt() const {
 void WriteCall::AbortAsUnknown(ErrorCode error) {
   if (!has_reported_unknown_) context().CountEvent("client_unknown_outcomes");
   const auto has_reader = [](const std::weak_ptr<size_t>& count) { return !count.expired(); };
-  if (!HasPendingAttempt() || std::ranges::none_of(options().pending_write_counts, has_reader)) {
+  const bool has_lost_epoch =
+      has_reported_unknown_ &&
+      (state_ == State::kOneRound ? one_round_->HasLostEpoch() : write_.HasLostEpoch());
+  if (!HasPendingAttempt() || has_lost_epoch ||
+      std::ranges::none_of(options().pending_write_counts, has_reader)) {
     if (has_reported_unknown_) ChangePendingCounts(-1);
     return FinishWith({.outcome = Outcome::kUnknown, .error = error});
   }

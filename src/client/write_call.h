@@ -21,6 +21,7 @@ class WriteCall : public TransactionCall, private BucketRequest::Handler {
 
   bool IsContinuation() const override;
   void Start() override;
+  void InvalidateOutdatedVersions() final;
   void Abort(ErrorCode error) override;
 
  protected:

@@ -6,6 +6,11 @@
 
 namespace pairkv {
 
+bool WriteRequest::HasLostEpoch() const {
+  return state_ == State::kResolving &&
+         context_.dispatcher.map().GetRoute(bucket_).epoch < resolved_epoch_;
+}
+
 void WriteRequest::Submit(BucketRequest::Content content) {
   PAIRKV_CHECK(state_ == State::kIdle, "the write to bucket={} is unresolved", bucket_);
   state_ = State::kSubmitted;
@@ -32,6 +37,7 @@ void WriteRequest::OnReply(const Reply& reply) {
   }
   context_.CountEvent(is_prepare_ ? "client_one_round_resolves" : "client_resolves");
   state_ = State::kResolving;
+  resolved_epoch_ = epoch();
   resolve_count_ = 0;
   resolve_body_ = EncodeToString(request_.attempt());
   SendResolve();

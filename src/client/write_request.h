@@ -20,6 +20,13 @@ class WriteRequest final : private BucketRequest::Handler {
   bool is_unresolved() const { return state_ == State::kResolving || request_.is_in_flight(); }
   // Of the latest transmission.
   Epoch epoch() const { return request_.attempt().epoch; }
+  // Returns true if the write is being resolved, and the map has gone back before its epoch. No
+  // node of a restored cluster answers for such a write.
+  bool HasLostEpoch() const;
+  // Does nothing unless the write is submitted and has no reply yet.
+  void ReplaceBody(std::string_view body) {
+    if (state_ == State::kSubmitted) request_.set_body(body);
+  }
 
   // Ignores `content.is_idempotent`.
   void Submit(BucketRequest::Content content);
@@ -39,6 +46,7 @@ class WriteRequest final : private BucketRequest::Handler {
   State state_ = State::kIdle;
   bool is_prepare_ = false;
   BucketId bucket_ = 0;
+  Epoch resolved_epoch_ = 0;
   uint32_t resolve_count_ = 0;
   std::string resolve_body_;
   Timer resolve_timer_{context_.runtime, [this] { SendResolve(); }};
