@@ -61,8 +61,6 @@ absl::StatusOr<std::optional<SegmentName>> ParseSegmentName(std::string_view fil
 }
 
 char* WriteRecordHeader(const LogRecord& record, size_t byte_count, char* output) {
-  PAIRKV_CHECK(byte_count <= kMaxRecordBytes, "bucket={} record_bytes={}", record.bucket,
-               byte_count);
   output = WriteVarint(output, static_cast<uint64_t>(record.type));
   return WriteVarint(WriteVarint(output, record.bucket), byte_count);
 }

@@ -14,7 +14,6 @@
 namespace pairkv {
 
 inline constexpr uint32_t kSegmentFormatVersion = 1;
-inline constexpr size_t kMaxRecordBytes = size_t{512} << 20U;
 
 constexpr size_t RoundUpToBlock(size_t byte_count) {
   return (byte_count + kDiskBlockBytes - 1) / kDiskBlockBytes * kDiskBlockBytes;

@@ -48,6 +48,20 @@ bool AreValidMutations(std::string_view mutations, const UploadSet& uploads = {}
 
 }  // namespace
 
+size_t PreparedWrite::CountResultRecords() const {
+  size_t record_count = 0;
+  VisitMutations(entry.mutations, {}, [&](const Mutation& mutation, UploadId /*id*/) {
+    record_count += mutation.type == MutationType::kPutWithResults ? 1 : 0;
+  });
+  return record_count;
+}
+
+size_t PreparedWrite::GetPendingBytes() const {
+  const size_t reserved_bytes = entry.attempt.GetReservedBytes();
+  return encoded_entry.size() +
+         (reserved_bytes > 0 && CountResultRecords() > 0 ? reserved_bytes : 0);
+}
+
 bool BucketState::Apply(std::string_view entry, ByteBuffer* undo_output) {
   Decoder decoder(entry);
   EntryType type{};
@@ -286,7 +300,7 @@ void BucketState::ErasePreparedWrite(PreparedWrites::iterator iterator) {
     locks_.erase(std::find_if(locks_.lower_bound(MakeLockKey(key)), locks_.end(),
                               [&](const auto& lock) { return lock.second == &prepared; }));
   }
-  pending_bytes_ -= prepared.encoded_entry.size();
+  pending_bytes_ -= prepared.GetPendingBytes();
   prepared_writes_.erase(iterator);
 }
 
@@ -307,7 +321,7 @@ const PreparedWrite* BucketState::AddPreparedWrite(std::string_view fields, LogI
     return nullptr;
   }
   for (const std::string_view key : entry.keys) locks_.emplace(MakeLockKey(key), &prepared);
-  pending_bytes_ += fields.size();
+  pending_bytes_ += prepared.GetPendingBytes();
   return &prepared;
 }
 

@@ -46,6 +46,10 @@ struct PreparedWrite {
   LockMode GetLockMode() const {
     return entry.mutations.empty() ? LockMode::kShared : LockMode::kExclusive;
   }
+  // Returns the number of its mutations of type kPutWithResults.
+  size_t CountResultRecords() const;
+  // Returns what it counts against the limits of its bucket and its node.
+  size_t GetPendingBytes() const;
 };
 
 // A commit decision that some participant may not have applied durably yet. Every bucket of a
@@ -108,6 +112,13 @@ class BucketState {
   size_t GetImageBytes() const { return GetDataBytes() + results_.byte_count(); }
   size_t GetMemoryBytes() const {
     return table_.memory_byte_count() + pending_bytes_ + results_.byte_count();
+  }
+
+  // Returns false if the bucket should accept no further results of other buckets until some
+  // transactions have ended.
+  bool HasRoomForResults() const {
+    return GetDataBytes() + prepared_writes_.size() * kUnreservedResultBytes <=
+           kMaxBucketBytes * 3 / 2;
   }
 
   // These two return null if the bucket has none for `attempt`.

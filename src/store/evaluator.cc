@@ -68,44 +68,7 @@ bool MayChangeExpiry(const OperationView& operation, uint64_t old_expiry_ms, int
          std::cmp_less(expiry_ms, old_expiry_ms);
 }
 
-ErrorCode ValidateOperation(const OperationView& operation) {
-  if (operation.code > kLastOpCode) return ErrorCode::kInvalidOperation;
-  if (operation.key == kRestoreStateKey) return ErrorCode::kInvalidOperation;
-  const bool is_token = IsTokenKey(operation.key);
-  if (StoresResults(operation.code) && !is_token) return ErrorCode::kInvalidOperation;
-  const size_t key_bytes =
-      is_token ? operation.key.size() - kTokenPrefix.size() : UnescapeKey(operation.key).size();
-  if (key_bytes > kMaxKeyBytes || operation.field.size() > kMaxKeyBytes) {
-    return ErrorCode::kKeyTooLarge;
-  }
-  // A token may store a failed check, whose current value has the full size.
-  const size_t max_value_bytes = kMaxValueBytes + (is_token ? kMaxKeyBytes : 0);
-  return operation.value.size() > max_value_bytes ? ErrorCode::kValueTooLarge : ErrorCode::kNone;
-}
-
 }  // namespace
-
-Verdict ValidateOperations(OperationSpan operations) {
-  size_t byte_count = 0;
-  size_t token_operation_count = 0;
-  for (uint32_t index = 0; index < operations.size(); ++index) {
-    const OperationView& operation = operations[index];
-    ErrorCode error = ValidateOperation(operation);
-    // The two operations that the client adds for a token do not count against the limits.
-    if (IsTokenKey(operation.key) && token_operation_count < 2) {
-      ++token_operation_count;
-    } else {
-      byte_count +=
-          UnescapeKey(operation.key).size() + operation.field.size() + operation.value.size();
-    }
-    if (error == ErrorCode::kNone && (byte_count > kMaxTransactionBytes ||
-                                      index >= kMaxOperationCount + token_operation_count)) {
-      error = ErrorCode::kTransactionTooLarge;
-    }
-    if (error != ErrorCode::kNone) return {ReplyCode::kInvalid, error, index};
-  }
-  return {};
-}
 
 Evaluation Evaluator::Evaluate(const BucketState& state, OperationSpan operations, uint64_t now_ms,
                                GrowthErrors node_errors) {
@@ -305,6 +268,8 @@ ErrorCode Evaluator::EvaluateSet(const OperationView& operation, StagedKey& key,
   if (operation.number < 0 || !expiry_ms) return ErrorCode::kInvalidOperation;
   if (HasFlag(operation, kReturnPrevious)) ReturnPrevious(key, result);
   if (HasFlag(operation, key.exists() ? kIfAbsent : kIfPresent)) return ErrorCode::kNone;
+  // The first record of a token is final.
+  if (key.exists() && IsTokenKey(operation.key)) return ErrorCode::kInvalidOperation;
   result.number = 1;
   if (*expiry_ms != 0 && static_cast<uint64_t>(*expiry_ms) <= now_ms_) {
     Emit(key, {MutationType::kDelete, operation.key});

@@ -44,9 +44,6 @@ struct Evaluation {
   ReadPoint GetReadPoint() const { return {read_stamp, settled_distance}; }
 };
 
-// Checks what does not depend on stored data: codes, sizes and counts.
-Verdict ValidateOperations(OperationSpan operations);
-
 class Evaluator {
  public:
   // `operations` are valid, and none of their keys is locked or expired. Written keys get the

@@ -44,8 +44,16 @@ struct Mutation {
   PAIRKV_FIELDS_IF(type >= MutationType::kPutAtVersion, version)
 };
 
+// A prepared token may receive results of this size without a reservation. It is also the unit of a
+// reservation.
+inline constexpr size_t kUnreservedResultBytes = size_t{64} << 10U;
+
 // One try at a two-phase commit.
 struct AttemptId {
+  // From format 4 on, these bits of a home's `sequence` are the size of a reservation.
+  static constexpr unsigned kReservationShift = 50;
+  static constexpr uint64_t kReservationMask = 0x3FF;
+
   BucketId home = 0;
   Epoch epoch = 0;  // Of the home, or 0 in a one-round commit.
   uint64_t sequence = 0;
@@ -54,6 +62,12 @@ struct AttemptId {
   PAIRKV_FIELDS_IF(is_one_round(), client_id)
 
   bool is_one_round() const { return epoch == 0; }
+  // The space that the bucket of the attempt's token reserves for the results.
+  size_t GetReservedBytes() const {
+    return is_one_round()
+               ? 0
+               : (sequence >> kReservationShift & kReservationMask) * kUnreservedResultBytes;
+  }
   auto operator<=>(const AttemptId&) const = default;
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const AttemptId& id) {

@@ -66,6 +66,7 @@ class Attempt {
   Time arrival_time{};
   LockWait lock_wait;
   uint32_t restart_count = 0;  // Rounds that ended in a conflict.
+  size_t result_bytes = 0;     // Of an earlier round whose token had reserved too little.
 
   std::optional<VoteRound> round;
   // `round` began before the current request did, so only its votes to commit are current. If it

@@ -5,6 +5,7 @@
 #include "protocol/keys.h"
 #include "protocol/node_key_count.h"
 #include "protocol/settled_index.h"
+#include "store/validation.h"
 
 namespace pairkv {
 namespace {
@@ -55,8 +56,9 @@ const PreparedWrite* BucketReader::ReadBucket(const Caller& caller, Bucket& buck
 void BucketReader::ReadBuckets(const Caller& caller, std::string_view body) {
   Verdict verdict;
   Decoder decoder(body);
-  for (BatchedReadItem item; verdict.ok() && !decoder.empty();) {
-    verdict = decoder.Read(item) ? HandleItem(item) : kMalformed;
+  BatchedReadItem item;
+  for (size_t count = 0; verdict.ok() && !decoder.empty(); ++count) {
+    verdict = count < kMaxOperationCount && decoder.Read(item) ? HandleItem(item) : kMalformed;
   }
   context_.Respond(caller, verdict, verdict.ok() ? results_.view() : "");
   results_.Reset(kMaxIdleBufferBytes);
@@ -96,7 +98,7 @@ Verdict BucketReader::HandleItem(const BatchedReadItem& item) {
   if (item.operations.empty()) return {};
   OperationList operations;
   if (!Decode(item.operations, operations) || operations.size() != 1 || HasWrites(operations) ||
-      !ValidateOperations(operations).ok() ||
+      !ValidateRequest(operations).ok() ||
       ComputeBucket(operations[0].key, context_.node.map.bucket_count()) != item.bucket) {
     return kMalformed;
   }

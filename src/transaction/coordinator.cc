@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/format_version.h"
 #include "common/planted_bug.h"
 #include "protocol/keys.h"
 
@@ -19,6 +20,17 @@ std::vector<uint64_t> HashKeys(OperationSpan operations) {
   std::vector<uint64_t> hashes;
   for (const OperationView& operation : operations) hashes.push_back(HashBytes(operation.key));
   return hashes;
+}
+
+// Returns the bits of AttemptId::sequence that reserve space for the results of `attempt`.
+uint64_t EncodeReservation(const Attempt& attempt) {
+  constexpr size_t kEmptyResultBytes = 24;
+  if (!attempt.transaction->results_bucket()) return 0;
+  // Values may grow between two rounds.
+  const size_t byte_count = std::max(attempt.result_bytes + attempt.result_bytes / 16,
+                                     attempt.transaction->operations().size() * kEmptyResultBytes);
+  return std::min(byte_count, kMaxResultBytes) / kUnreservedResultBytes
+         << AttemptId::kReservationShift;
 }
 
 }  // namespace
@@ -200,10 +212,7 @@ bool Coordinator::DecideAttempt(Attempt& attempt, Bucket& home) {
   }
   Evaluation evaluation = context_.evaluator.Evaluate(home, operations);
   Verdict& verdict = evaluation.verdict;
-  if (verdict.ok() && !failure) {
-    CommitAttempt(attempt, home, retries_.ApplyReservedVersion(attempt, home, evaluation));
-    return false;
-  }
+  if (verdict.ok() && !failure) return CommitIfResultsFit(attempt, home, evaluation);
   verdict.failed_index = transaction.GetRequestIndex(part, verdict.failed_index);
   if (!failure && IsRetried(attempt, verdict) &&
       retries_.TryEnqueue(attempt, home, verdict.failed_index)) {
@@ -239,6 +248,29 @@ bool Coordinator::WaitForLock(Attempt& attempt, Bucket& home, const LockConflict
       transaction.GetRequestIndex(transaction.home_part(), conflict.operation_index);
   return RefuseOrRestart(attempt, home, {code, ErrorCode::kNone, index},
                          context_.EncodeConflict(conflict, home_operations));
+}
+
+// The size of the results is unknown when the request is admitted, and when its token is prepared.
+bool Coordinator::CommitIfResultsFit(Attempt& attempt, Bucket& home, const Evaluation& evaluation) {
+  const size_t result_bytes = attempt.round->GetResultBytes() + evaluation.body.size();
+  if (result_bytes > kUnreservedResultBytes && result_bytes <= kMaxResultBytes) {
+    // The decision then has a copy of the results.
+    const bool has_results_bucket = attempt.transaction->results_bucket().has_value();
+    if (context_.replicator.IsOverloaded(home) ||
+        (has_results_bucket && !home.state.HasRoomForResults())) {
+      RefuseAttempt(attempt, {ReplyCode::kOverloaded});
+      return false;
+    }
+    if (has_results_bucket && context_.node.cluster_format_version >= kVersion4FormatVersion &&
+        result_bytes > attempt.round->id().GetReservedBytes() + kUnreservedResultBytes) {
+      context_.node.CountEvent("rounds_repeated_for_results");
+      attempt.result_bytes = result_bytes;
+      EndRound(attempt);
+      return true;
+    }
+  }
+  CommitAttempt(attempt, home, retries_.ApplyReservedVersion(attempt, home, evaluation));
+  return false;
 }
 
 void Coordinator::CommitAttempt(Attempt& attempt, Bucket& home, const Evaluation& evaluation) {
@@ -308,8 +340,11 @@ void Coordinator::StartRound(Attempt& attempt) {
       attempt.mode == ExecuteMode::kRetriesFailedCheck &&
       retries_.table().round_trip() >= tuning.min_partial_vote_round_trip &&
       attempts_.size() <= tuning.max_partial_vote_attempt_count;
-  const AttemptId id{attempt.home.bucket, attempt.home.epoch,
-                     ++last_sequence_ | (accepts_partial_votes ? kPartialVotesSequenceBit : 0)};
+  AttemptId id{attempt.home.bucket, attempt.home.epoch,
+               ++last_sequence_ | (accepts_partial_votes ? kPartialVotesSequenceBit : 0)};
+  if (context_.node.cluster_format_version >= kVersion4FormatVersion) {
+    id.sequence |= EncodeReservation(attempt);
+  }
   PAIRKV_CHECK(!attempt.round, "second vote round in bucket={} epoch={}", id.home, id.epoch);
   attempt.round.emplace(context_, id, *attempt.transaction);
   attempt.is_round_inherited = false;

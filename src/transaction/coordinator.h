@@ -48,12 +48,13 @@ class Coordinator {
   bool TakeStep(Attempt& attempt);
   // Returns true if the queues let `attempt` decide once it has its votes.
   bool PassQueues(Attempt& attempt, Bucket& home);
-  // These three return true if `attempt` can take another step.
+  // These four return true if `attempt` can take another step.
   bool RefuseOrRestart(Attempt& attempt, const Bucket& home, const Verdict& verdict,
                        std::string_view body);
   bool DecideAttempt(Attempt& attempt, Bucket& home);
   bool WaitForLock(Attempt& attempt, Bucket& home, const LockConflict& conflict,
                    OperationSpan home_operations);
+  bool CommitIfResultsFit(Attempt& attempt, Bucket& home, const Evaluation& evaluation);
   void CommitAttempt(Attempt& attempt, Bucket& home, const Evaluation& evaluation);
   void RefuseAttempt(Attempt& attempt, const Verdict& verdict, std::string_view body = {});
   void AbortAttempt(Attempt& attempt);

@@ -33,7 +33,7 @@ struct Vote {
   PAIRKV_FIELDS(attempt, bucket, verdict, body, read_epoch, read_stamp)
 };
 
-// AttemptId::sequence is a counter below these two flags.
+// AttemptId::sequence is a counter below its reservation and these two flags.
 inline constexpr uint64_t kPartialVotesSequenceBit = uint64_t{1} << 61U;
 // The bucket of an unlocked part may hold a locked part too, which needs an ID of its own.
 inline constexpr uint64_t kUnlockedSequenceBit = uint64_t{1} << 62U;

@@ -10,8 +10,9 @@ namespace pairkv {
 void OutcomeAnnouncer::AnnounceCommit(Bucket& home, const AttemptId& attempt) {
   const OutcomeRecord* outcome = home.state.FindOutcome(attempt);
   if (outcome == nullptr) return;
-  BucketList& buckets = unacknowledged_[attempt] = {};
+  BucketList& buckets = unacknowledged_[attempt].buckets = {};
   std::ranges::remove_copy(outcome->decision.participants, std::back_inserter(buckets), home.id);
+  std::ranges::sort(buckets);
   SendDecisions(*outcome, buckets);
   if (IsPlanted(PlantedBug::kDropOutcomeEarly) && attempt.epoch == home.primary_epoch) {
     context_.replicator.Append(home, ForgetEntry{attempt}, Urgency::kLazy);
@@ -39,8 +40,8 @@ void OutcomeAnnouncer::RepeatOverdueDecisions(Bucket& bucket) {
       context_.SendToPrimary(attempt.home, DecisionQuery{attempt, bucket.id});
     } else if (const auto entry = unacknowledged_.find(attempt); entry != unacknowledged_.end()) {
       context_.node.CountEvent("decisions_repeated");
-      SendDecisions(*outcome, entry->second);
-      for (const BucketId participant : entry->second) context_.ExpectResponse(participant);
+      SendDecisions(*outcome, entry->second.buckets);
+      for (const BucketId participant : entry->second.buckets) context_.ExpectResponse(participant);
     }
   }
   sample = {context_.GetTime()};
@@ -57,8 +58,10 @@ void OutcomeAnnouncer::AnswerQuery(NodeId participant, const DecisionQuery& quer
   const OutcomeRecord* outcome = home->state.FindOutcome(query.attempt);
   if (outcome != nullptr && IsAnnounced(query.attempt)) {
     context_.node.CountEvent("queries_answered_commit");
-    decision.code = DecisionCode::kCommit;
-    decision.results = outcome->results;
+    const std::optional<Decision> commit = BuildCommit(*outcome, query.bucket, participant);
+    if (!commit) return;
+    decision.code = commit->code;
+    decision.results = commit->results;
   } else if (outcome == nullptr && !is_running) {
     context_.node.CountEvent("queries_answered_abort");
     decision.code = DecisionCode::kAbort;
@@ -88,20 +91,39 @@ void OutcomeAnnouncer::OnDecisionAck(NodeId sender, const DecisionAck& ack) {
       !context_.IsRoutedPrimary(sender, ack.bucket)) {
     return;
   }
-  BucketList& buckets = entry->second;
-  buckets.erase(std::remove(buckets.begin(), buckets.end(), ack.bucket), buckets.end());
+  BucketList& buckets = entry->second.buckets;
+  const auto [first, last] = std::equal_range(buckets.begin(), buckets.end(), ack.bucket);
+  buckets.erase(first, last);
   if (!buckets.empty()) return;
   unacknowledged_.erase(entry);
   context_.replicator.Append(*home, ForgetEntry{ack.attempt}, Urgency::kLazy);
 }
 
+std::optional<Decision> OutcomeAnnouncer::BuildCommit(const OutcomeRecord& outcome, BucketId bucket,
+                                                      NodeId node) {
+  Decision decision{outcome.decision.attempt, bucket, DecisionCode::kCommit};
+  if (outcome.decision.results_bucket != bucket) return decision;
+  decision.results = outcome.results;
+  if (outcome.results.size() <= kUnreservedResultBytes) return decision;
+  Announcement& announcement = unacknowledged_.at(decision.attempt);
+  if (announcement.results_node == node && context_.GetTime() < announcement.results_deadline) {
+    return std::nullopt;
+  }
+  announcement.results_node = node;
+  announcement.results_deadline = context_.GetTime() + context_.tuning.query_timeout +
+                                  Duration(outcome.results.size() / kMinBytesPerMicrosecond);
+  return decision;
+}
+
 void OutcomeAnnouncer::SendDecisions(const OutcomeRecord& outcome, const BucketList& buckets) {
+  // The client has already unlocked the keys of a one-round commit.
+  const Urgency urgency =
+      outcome.decision.attempt.is_one_round() ? Urgency::kLazy : Urgency::kImmediate;
   for (const BucketId bucket : buckets) {
-    Decision decision{outcome.decision.attempt, bucket, DecisionCode::kCommit};
-    if (outcome.decision.results_bucket == bucket) decision.results = outcome.results;
-    // The client has already unlocked the keys of a one-round commit.
-    context_.SendToPrimary(bucket, decision,
-                           decision.attempt.is_one_round() ? Urgency::kLazy : Urgency::kImmediate);
+    if (const auto commit =
+            BuildCommit(outcome, bucket, context_.node.map.GetPrimaryNode(bucket))) {
+      context_.SendToPrimary(bucket, *commit, urgency);
+    }
   }
 }
 

@@ -36,11 +36,20 @@ class OutcomeAnnouncer {
     std::vector<AttemptId> attempts;
   };
 
+  struct Announcement {
+    BucketList buckets;  // The participants that may still need the decision, sorted.
+    // Large results were last sent to this node, and may be on their way until this time.
+    NodeId results_node = kNoNode;
+    Time results_deadline{};
+  };
+
+  // Returns nullopt if the decision has large results that `node` is probably still receiving.
+  std::optional<Decision> BuildCommit(const OutcomeRecord& outcome, BucketId bucket, NodeId node);
   void SendDecisions(const OutcomeRecord& outcome, const BucketList& buckets);
 
   TransactionContext& context_;
-  // For each durable decision of a home, the participants that may still need it.
-  absl::flat_hash_map<AttemptId, BucketList> unacknowledged_;
+  // For each durable decision of a home.
+  absl::flat_hash_map<AttemptId, Announcement> unacknowledged_;
   absl::flat_hash_map<BucketId, Sample> samples_;
 };
 

@@ -8,6 +8,7 @@
 #include "common/planted_bug.h"
 #include "protocol/keys.h"
 #include "protocol/operation_traits.h"
+#include "store/validation.h"
 
 namespace pairkv {
 namespace {
@@ -40,7 +41,7 @@ bool Participant::OnPrepare(NodeId coordinator, const Prepare& prepare) {
 void Participant::OnPrepareRequest(const Caller& caller, Bucket& bucket, const Request& request) {
   const size_t bucket_count = context_.node.map.bucket_count();
   const auto is_in_bucket = [&](const OperationView& operation) {
-    return !StoresResults(operation.code) && context_.IsCodeActive(operation.code) &&
+    return !IsTokenKey(operation.key) && context_.IsCodeActive(operation.code) &&
            ComputeBucket(operation.key, bucket_count) == bucket.id;
   };
   Decoder decoder(request.body);
@@ -97,6 +98,10 @@ void Participant::RunPrepare(const Job& job, Bucket& bucket, OperationSpan opera
     if (prepare.attempt.is_one_round() &&
         evaluation.body.size() > kMaxResultBytes / kMaxOneRoundBucketCount) {
       return SendRefusal(job, {ReplyCode::kNotApplied});
+    }
+    if (!bucket.state.HasRoomForResults() &&
+        std::ranges::any_of(operations, StoresResults, &OperationView::code)) {
+      return SendRefusal(job, {ReplyCode::kOverloaded});
     }
     AppendPrepare(job, bucket, operations, evaluation);
   }
@@ -224,8 +229,12 @@ void Participant::OnFinishRequest(const Caller& caller, const Request& request) 
   }
 }
 
-bool Participant::AppendResolve(Bucket& bucket, const ResolveEntry& entry) {
-  if (bucket.state.FindPreparedWrite(entry.attempt) == nullptr) return false;
+bool Participant::AppendResolve(Bucket& bucket, ResolveEntry entry) {
+  const PreparedWrite* prepared = bucket.state.FindPreparedWrite(entry.attempt);
+  if (prepared == nullptr) return false;
+  // A log may hold a prepared write that stores the results under any number of keys, although
+  // ValidateRequest refuses it. No memory suffices for that.
+  if (!entry.results.empty() && prepared->CountResultRecords() != 1) entry.results = {};
   lock_monitor_.RemoveLock(bucket.id, entry.attempt);
   // If this entry is lost, the next primary asks the home, which still has the outcome. A home that
   // has forgotten a commit tells a replaced primary to abort.

@@ -49,7 +49,7 @@ class Participant {
   void SendRefusal(const Job& job, const Verdict& verdict, std::string_view body = {});
   void RefuseRoute(const Job& job);
   // Returns false if the attempt is not prepared in `bucket`.
-  bool AppendResolve(Bucket& bucket, const ResolveEntry& entry);
+  bool AppendResolve(Bucket& bucket, ResolveEntry entry);
 
   TransactionContext& context_;
   LockWaiters& lock_waiters_;

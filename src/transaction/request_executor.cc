@@ -5,6 +5,7 @@
 
 #include "protocol/keys.h"
 #include "snapshot/restore_handler.h"
+#include "store/validation.h"
 
 namespace pairkv {
 namespace {
@@ -99,7 +100,7 @@ void RequestExecutor::RunOperations(const Call& call, Bucket& bucket) {
   if (!Decode(call.request.body, operations) || operations.empty()) {
     return context_.RefuseMalformed(call.caller);
   }
-  if (const Verdict verdict = ValidateOperations(operations); !verdict.ok()) {
+  if (const Verdict verdict = ValidateRequest(operations); !verdict.ok()) {
     return context_.Respond(call.caller, verdict);
   }
   absl::InlinedVector<BucketId, 8> buckets;

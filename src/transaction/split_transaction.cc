@@ -28,6 +28,11 @@ SplitTransaction::SplitTransaction(BucketId home, std::string_view body,
     : body_(body) {
   Decoder(body_).Read(operations_);
   is_read_only_ = !HasWrites(operations_);
+  for (size_t index = 0; index < buckets.size(); ++index) {
+    if (StoresResults(operations_[index].code) && buckets[index] != home) {
+      results_bucket_ = buckets[index];
+    }
+  }
   GroupByBucket(buckets, order_, parts_);
   if (unlocks_reads) SeparateUnlockedParts();
   const Part* home_part = FindLowerBound(home, /*is_unlocked=*/false);
@@ -61,15 +66,10 @@ bool SplitTransaction::HasSamePrepares(const SplitTransaction& earlier) const {
 }
 
 CommitDecision SplitTransaction::BuildDecision(const AttemptId& attempt) const {
-  CommitDecision decision{attempt};
+  CommitDecision decision{attempt, {}, results_bucket_};
   for (const Part& part : parts_) {
     if (&part == &home_part() || part.is_unlocked) continue;
     decision.participants.push_back(part.bucket);
-    for (uint32_t index = 0; index < part.size(); ++index) {
-      if (StoresResults(operations_[GetRequestIndex(part, index)].code)) {
-        decision.results_bucket = part.bucket;
-      }
-    }
   }
   return decision;
 }

@@ -34,6 +34,8 @@ class SplitTransaction {
 
   size_t byte_count() const { return body_.size(); }
   bool is_read_only() const { return is_read_only_; }
+  // The participant that stores the results for a token, if any.
+  std::optional<BucketId> results_bucket() const { return results_bucket_; }
   const OperationList& operations() const { return operations_; }
   const OperationOrder& order() const { return order_; }
   std::span<const Part> parts() const { return parts_; }  // Sorted by bucket.
@@ -60,6 +62,7 @@ class SplitTransaction {
   absl::InlinedVector<Part, 4> parts_;
   size_t home_part_index_ = 0;
   bool is_read_only_ = false;
+  std::optional<BucketId> results_bucket_;
 };
 
 }  // namespace pairkv

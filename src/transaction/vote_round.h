@@ -43,6 +43,11 @@ class VoteRound {
   void ReuseForRetry(const SplitTransaction& retry) { transaction_ = &retry; }
   // Tells each participant that may hold locks to abort.
   void AbortParticipants();
+  size_t GetResultBytes() const {
+    size_t byte_count = 0;
+    for (const Voter& voter : voters_) byte_count += voter.results.size();
+    return byte_count;
+  }
   // Joins the results of all parts. Returns false if they are malformed or too large.
   bool MergeResults(std::string_view home_results, ByteBuffer& output) const;
 

@@ -2,6 +2,7 @@
 #include "common/check.h"
 #include "store/evaluator.h"
 #include "store/key_page.h"
+#include "store/validation.h"
 #include "tests/fuzz/targets/fuzz_target.h"
 
 namespace pairkv::fuzz {

@@ -1,0 +1,139 @@
+#include "store/validation.h"
+
+#include <algorithm>
+
+#include "protocol/keys.h"
+#include "protocol/operation_traits.h"
+
+namespace pairkv {
+namespace {
+
+// SCAN and backups would list any other key under the name of a user key.
+bool IsUserKey(std::string_view stored_key) {
+  return !stored_key.starts_with(kKeyEscape) || UnescapeKey(stored_key).starts_with(kKeyEscape);
+}
+
+ErrorCode ValidateOperation(const OperationView& operation) {
+  if (operation.code > kLastOpCode) return ErrorCode::kInvalidOperation;
+  if (operation.key == kRestoreStateKey) return ErrorCode::kInvalidOperation;
+  const bool is_token = IsTokenKey(operation.key);
+  if (!is_token && (StoresResults(operation.code) || !IsUserKey(operation.key))) {
+    return ErrorCode::kInvalidOperation;
+  }
+  const size_t key_bytes =
+      is_token ? operation.key.size() - kTokenPrefix.size() : UnescapeKey(operation.key).size();
+  if (key_bytes > kMaxKeyBytes || operation.field.size() > kMaxKeyBytes) {
+    return ErrorCode::kKeyTooLarge;
+  }
+  // A token may store a failed check, whose current value has the full size.
+  const size_t max_value_bytes = kMaxValueBytes + (is_token ? kMaxKeyBytes : 0);
+  return operation.value.size() > max_value_bytes ? ErrorCode::kValueTooLarge : ErrorCode::kNone;
+}
+
+// The value of a token's key, without its digest.
+struct TokenRecord {
+  Outcome outcome = Outcome::kCommitted;
+  std::string_view details;
+};
+
+// Returns nullopt unless `operation` has `code` and `flags`, and stores a record that expires.
+std::optional<TokenRecord> DecodeTokenWrite(const OperationView& operation, OpCode code,
+                                            uint8_t flags = 0) {
+  Decoder decoder(operation.value);
+  uint64_t digest = 0;
+  Outcome outcome{};
+  if (operation.code != code || operation.flags != flags || !IsTokenKey(operation.key) ||
+      operation.number <= 0 || !decoder.Read(digest, outcome)) {
+    return std::nullopt;
+  }
+  return TokenRecord{outcome, decoder.remaining()};
+}
+
+bool ChecksUnusedToken(const OperationView& check, const OperationView& write) {
+  return check.code == OpCode::kCheckAbsent && check.flags == 0 && check.key == write.key;
+}
+
+bool StoresFailure(const OperationView& operation) {
+  const auto record = DecodeTokenWrite(operation, OpCode::kSet, kIfAbsent | kReturnPrevious);
+  return record &&
+         (record->outcome == Outcome::kConflict || record->outcome == Outcome::kCheckFailed ||
+          record->outcome == Outcome::kInvalid);
+}
+
+// The record of Client::Update lists the codes of the operations.
+bool StartsWithToken(OperationSpan operations) {
+  const auto record = DecodeTokenWrite(operations[1], OpCode::kStoreResults);
+  std::vector<OpCode> codes;
+  return record && record->outcome == Outcome::kCommitted &&
+         ChecksUnusedToken(operations[0], operations[1]) &&
+         (record->details.empty() ||
+          (Decode(record->details, codes) &&
+           std::ranges::equal(codes, operations.subspan(2), {}, {}, &OperationView::code)));
+}
+
+// See client/token_group_call.h.
+size_t CountGroupOperations(OperationSpan operations) {
+  const auto group =
+      std::ranges::find(operations, OpCode::kStoreSelectedResults, &OperationView::code);
+  if (group == operations.end() || group->flags != 0 || group->number <= 0 ||
+      !group->value.empty()) {
+    return 0;
+  }
+  const auto group_index = static_cast<size_t>(group - operations.begin());
+  for (size_t index = 0; index < group_index; index += 2) {
+    const auto record = DecodeTokenWrite(operations[index + 1], OpCode::kSet);
+    std::string_view group_key;
+    size_t first_result_index = 0;
+    if (!record || record->outcome != Outcome::kUnknown ||
+        !ChecksUnusedToken(operations[index], operations[index + 1]) ||
+        !Decode(record->details, group_key, first_result_index) || group_key != group->key) {
+      return 0;
+    }
+  }
+  return group_index + 1;
+}
+
+// Returns the number of leading operations that use tokens in one of the allowed ways.
+size_t CountTokenOperations(OperationSpan operations) {
+  if (operations.empty() || !IsTokenKey(operations[0].key)) return 0;
+  if (operations.size() == 1) {
+    return operations[0].code == OpCode::kGet || StoresFailure(operations[0]) ? 1 : 0;
+  }
+  return StartsWithToken(operations) ? 2 : CountGroupOperations(operations);
+}
+
+}  // namespace
+
+Verdict ValidateOperations(OperationSpan operations) {
+  size_t byte_count = 0;
+  size_t token_operation_count = 0;
+  for (uint32_t index = 0; index < operations.size(); ++index) {
+    const OperationView& operation = operations[index];
+    ErrorCode error = ValidateOperation(operation);
+    // The two operations that the client adds for a token do not count against the limits.
+    if (IsTokenKey(operation.key) && token_operation_count < 2) {
+      ++token_operation_count;
+    } else {
+      byte_count +=
+          UnescapeKey(operation.key).size() + operation.field.size() + operation.value.size();
+    }
+    if (error == ErrorCode::kNone && (byte_count > kMaxTransactionBytes ||
+                                      index >= kMaxOperationCount + token_operation_count)) {
+      error = ErrorCode::kTransactionTooLarge;
+    }
+    if (error != ErrorCode::kNone) return {ReplyCode::kInvalid, error, index};
+  }
+  return {};
+}
+
+Verdict ValidateRequest(OperationSpan operations) {
+  if (const Verdict verdict = ValidateOperations(operations); !verdict.ok()) return verdict;
+  for (size_t index = CountTokenOperations(operations); index < operations.size(); ++index) {
+    if (IsTokenKey(operations[index].key)) {
+      return {ReplyCode::kInvalid, ErrorCode::kInvalidOperation, static_cast<uint32_t>(index)};
+    }
+  }
+  return {};
+}
+
+}  // namespace pairkv
