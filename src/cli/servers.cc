@@ -23,6 +23,8 @@ namespace {
 
 // The buckets that a stopping node still has neither serve nor fail over during this time.
 constexpr Duration kNodeShutdownTimeout = std::chrono::milliseconds(500);
+// Only a RESP client that is still reading its replies delays a stop for this long.
+constexpr Duration kFrontEndShutdownTimeout = std::chrono::minutes(10);
 
 absl::StatusOr<std::unique_ptr<EventLoop>> StartProcess(const std::string& name,
                                                         const ServerFlags& flags) {
@@ -75,12 +77,11 @@ void ShutDownServer(EventLoop& loop, Server& server, Duration timeout) {
 struct FrontEnd {
   std::unique_ptr<ClientCore> client;
   std::unique_ptr<RespServer> server;  // Destroyed first.
-  Duration reply_timeout{};
   bool is_stopping = false;
 
   void ShutDown(EventLoop& loop) {
     is_stopping = true;
-    if (server != nullptr) ShutDownServer(loop, *server, 2 * reply_timeout);
+    if (server != nullptr) ShutDownServer(loop, *server, kFrontEndShutdownTimeout);
   }
 
   void AddMetrics(MetricSet& metrics) const {
@@ -101,7 +102,7 @@ absl::StatusOr<FrontEnd> StartFrontEnd(EventLoop& loop, const FrontEndFlags& fla
   RespOptions options = flags.resp;
   options.credentials = credentials;
   PAIRKV_TRY_VALUE(server, RespServer::Start(loop, *client, std::move(options)));
-  return FrontEnd{std::move(client), std::move(server), flags.resp.reply_timeout};
+  return FrontEnd{std::move(client), std::move(server)};
 }
 
 // Sets the node's memory limit, and keeps the largest buffers in proportion to it.

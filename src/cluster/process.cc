@@ -145,7 +145,7 @@ absl::Status StopProcesses(const std::vector<ProcessIdentity>& processes, int si
       SignalProcess(process, current_signal).IgnoreError();
       SignalProcess(process, SIGCONT).IgnoreError();
     }
-    WaitForExit(remaining, std::chrono::seconds(10));
+    WaitForExit(remaining, std::chrono::seconds(40));
     if (remaining.empty()) return absl::OkStatus();
   }
   return absl::DeadlineExceededError(

@@ -42,7 +42,7 @@ bool IsRunningInOtherDirectory(const ProcessIdentity& process,
 // Returns absl::StatusCode::kNotFound if the process is not running.
 absl::Status SignalProcess(const ProcessIdentity& process, int signal_number);
 
-// Sends `signal_number` and SIGCONT, then SIGKILL after 10 s, and waits until all have exited.
+// Sends `signal_number` and SIGCONT, then SIGKILL after 40 s, and waits until all have exited.
 absl::Status StopProcesses(const std::vector<ProcessIdentity>& processes, int signal_number);
 
 // Identifies the running kernel, which all containers of a machine share. Empty if it is

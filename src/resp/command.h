@@ -2,6 +2,7 @@
 #ifndef PAIRKV_RESP_COMMAND_H_
 #define PAIRKV_RESP_COMMAND_H_
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 #include <string>
@@ -36,6 +37,12 @@ struct SessionState {
   bool is_transaction_aborted = false;
   std::shared_ptr<WatchList> watch_list;
   bool is_quitting = false;
+
+  void EndTransaction() {
+    transaction.reset();
+    is_transaction_aborted = false;
+    watch_list.reset();
+  }
 };
 
 struct CommandContext;
@@ -98,6 +105,12 @@ struct ServerState {
   double scan_buckets_per_key = 0;  // In the latest SCAN.
   ByteBuffer scratch;               // For encoding one reply. Empty between uses.
 
+  bool IsUnderBufferPressure() const { return buffered_bytes > options.max_buffer_bytes / 4; }
+  bool IsOverBufferLimit() const { return buffered_bytes > options.max_buffer_bytes; }
+  // Returns each connection's equal share of options.max_buffer_bytes.
+  size_t GetBufferShare() const {
+    return options.max_buffer_bytes / std::max<size_t>(sessions.size(), 1);
+  }
   // Returns the content of `scratch`, and clears it.
   std::string TakeScratch();
 };

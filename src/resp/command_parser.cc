@@ -23,6 +23,8 @@ constexpr size_t kMaxUnauthenticatedBytes = size_t{16} << 10U;
 // Once this much of an argument has arrived, its whole length is allocated and counts as buffered.
 constexpr size_t kMinReservedBytes = size_t{32} << 10U;
 constexpr size_t kRetainedArgumentCapacity = 256;
+// Longer than the name of any command.
+constexpr size_t kMaxDiscardedNameBytes = 32;
 
 struct Header {
   bool is_complete = false;
@@ -89,7 +91,7 @@ CommandParser::Event CommandParser::Parse(std::string_view& input, bool is_authe
       if (arguments_.capacity() > kRetainedArgumentCapacity) arguments_ = Arguments();
       arguments_.clear();
       command_bytes_ = 0;
-      is_discarding_ = false;
+      is_discarding_ = has_name_ = false;
     }
     if (input.empty()) return Event::kIncomplete;
     switch (state_) {
@@ -109,6 +111,12 @@ CommandParser::Event CommandParser::Parse(std::string_view& input, bool is_authe
     }
   }
   return *event;
+}
+
+bool CommandParser::DiscardIncompleteCommand() {
+  if (!is_inside_command() || is_discarding_) return false;
+  Discard(kTransactionTooLargeError);
+  return true;
 }
 
 size_t CommandParser::GetBufferedBytes() const {
@@ -132,7 +140,9 @@ std::optional<CommandParser::Event> CommandParser::ParseArrayHeader(std::string_
   if (*header.length <= 0) return std::nullopt;
   remaining_argument_count_ = static_cast<size_t>(*header.length);
   state_ = State::kBulkHeader;
-  if (remaining_argument_count_ > kMaxArgumentCount) return Discard(kTransactionTooLargeError);
+  if (discards_all_ || remaining_argument_count_ > kMaxArgumentCount) {
+    return Discard(kTransactionTooLargeError);
+  }
   return std::nullopt;
 }
 
@@ -150,10 +160,10 @@ std::optional<CommandParser::Event> CommandParser::ParseBulkHeader(std::string_v
     return Fail("unauthenticated bulk length");
   }
   state_ = State::kBulkBody;
+  if (!is_discarding_ || !has_name_) arguments_.emplace_back();
   if (is_discarding_) return std::nullopt;
   if (remaining_bulk_bytes_ > kMaxValueBytes) return Discard(kValueTooLargeError);
   if (command_bytes_ > kMaxCommandBytes) return Discard(kTransactionTooLargeError);
-  arguments_.emplace_back();
   return std::nullopt;
 }
 
@@ -167,6 +177,8 @@ std::optional<CommandParser::Event> CommandParser::ParseBulkBody(std::string_vie
       argument.reserve(argument.size() + remaining_bulk_bytes_);
     }
     argument.append(bytes);
+  } else if (!has_name_) {
+    arguments_[0].append(bytes.substr(0, kMaxDiscardedNameBytes - arguments_[0].size()));
   }
   input.remove_prefix(bytes.size());
   remaining_bulk_bytes_ -= bytes.size();
@@ -178,6 +190,7 @@ std::optional<CommandParser::Event> CommandParser::ParseBulkEnd(std::string_view
   if (input == "\r") return Event::kIncomplete;
   if (!input.starts_with("\r\n")) return Fail("expected CRLF after an argument");
   input.remove_prefix(2);
+  if (!std::exchange(has_name_, true) && is_discarding_) on_discard_(arguments_[0]);
   const bool is_last = --remaining_argument_count_ == 0;
   state_ = is_last ? State::kCommandStart : State::kBulkHeader;
   if (is_last && !is_discarding_) return Event::kCommand;
@@ -201,12 +214,14 @@ std::optional<CommandParser::Event> CommandParser::ParseInline(std::string_view&
     }
   }
   if (arguments_.empty()) return std::nullopt;
-  return Event::kCommand;
+  has_name_ = true;
+  return discards_all_ ? Discard(kTransactionTooLargeError) : Event::kCommand;
 }
 
 CommandParser::Event CommandParser::Discard(std::string_view error) {
   is_discarding_ = true;
-  arguments_.clear();
+  if (!arguments_.empty()) arguments_ = Arguments{arguments_[0].substr(0, kMaxDiscardedNameBytes)};
+  if (has_name_) on_discard_(arguments_[0]);
   error_ = error;
   return Event::kOversized;
 }

@@ -6,7 +6,10 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
+
+#include "absl/functional/any_invocable.h"
 
 namespace pairkv::resp {
 
@@ -22,9 +25,22 @@ class CommandParser {
     kMalformed,   // See error(). The stream cannot be parsed any further.
   };
 
+  using DiscardCallback = absl::AnyInvocable<void(std::string_view command_name)>;
+
+  // `on_discard` runs for each discarded command as soon as its name is known, which may be before
+  // or after its kOversized.
+  explicit CommandParser(DiscardCallback on_discard = [](std::string_view /*command_name*/) {})
+      : on_discard_(std::move(on_discard)) {}
+
   // Removes from `input` what it has consumed. Unless `is_authenticated`, only short commands are
   // accepted, and a longer one is kMalformed.
   Event Parse(std::string_view& input, bool is_authenticated);
+
+  // While `discards_all` is set, every command is kOversized.
+  void set_discards_all(bool discards_all) { discards_all_ = discards_all; }
+  // Discards the command that has partly arrived. Returns false if there is none, or if it has been
+  // reported already.
+  bool DiscardIncompleteCommand();
 
   // Valid until the next Parse. The caller may move from the strings.
   Arguments& arguments() { return arguments_; }
@@ -44,7 +60,10 @@ class CommandParser {
   Event Discard(std::string_view error);
   Event Fail(std::string_view reason);
 
+  DiscardCallback on_discard_;
   State state_ = State::kCommandStart;
+  bool discards_all_ = false;
+  bool has_name_ = false;  // The first argument is complete.
   bool is_discarding_ = false;
   size_t remaining_argument_count_ = 0;
   size_t remaining_bulk_bytes_ = 0;

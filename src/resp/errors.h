@@ -17,6 +17,12 @@ inline constexpr std::string_view kTransactionTooLargeError =
 // It has no text: go-redis resends a whole pipeline, applied writes included, if its first reply
 // starts with "TRYAGAIN" and a space. See journal/stock-clients.md.
 inline constexpr std::string_view kTryAgainError = "TRYAGAIN";
+inline constexpr std::string_view kUnknownError =
+    "UNKNOWN the write may have been applied, or may still be";
+// Ends the output to a client that may be inside a pipeline. Libraries that resend a whole pipeline
+// after a closed connection reject it as malformed, and resend nothing. For those that resend only
+// unanswered commands it is an incomplete reply. See journal/bug-w4-close-repeats-writes.md.
+inline constexpr std::string_view kAbortedReply = "*2\r\n:the server closed the connection\r\n";
 
 }  // namespace pairkv::resp
 

@@ -46,6 +46,16 @@ void AddStep(CommandContext& context, size_t first_operation) {
   }
 }
 
+void AbortTransaction(SessionState& session) {
+  session.is_transaction_aborted = true;
+  session.transaction.emplace();
+}
+
+void FailWatch(SessionState& session) {
+  if (!session.watch_list) session.watch_list = std::make_shared<WatchList>();
+  session.watch_list->has_failed = true;
+}
+
 }  // namespace
 
 SessionState CreateSessionState(const ServerState& server, uint64_t id) {
@@ -57,13 +67,23 @@ SessionState CreateSessionState(const ServerState& server, uint64_t id) {
 }
 
 Task RejectCommand(ServerState& server, SessionState& session, std::string_view error) {
-  if (session.transaction) {
-    session.is_transaction_aborted = true;
-    session.transaction.emplace();
-  }
+  if (session.transaction) AbortTransaction(session);
   server.scratch.Clear();
   ReplyWriter(server.scratch, session.protocol).WriteError(error);
   return {.encoded_reply = server.TakeScratch()};
+}
+
+void SkipCommand(SessionState& session, std::string_view command_name) {
+  const auto is_command = [&](std::string_view name) {
+    return EqualsIgnoreCase(command_name, name);
+  };
+  if (session.transaction && (is_command("exec") || is_command("discard"))) {
+    session.EndTransaction();
+  } else if (session.transaction || is_command("multi")) {
+    AbortTransaction(session);
+  } else if (is_command("watch")) {
+    FailWatch(session);
+  }
 }
 
 Task InterpretCommand(ServerState& server, SessionState& session, Arguments& arguments) {
@@ -93,7 +113,10 @@ Task InterpretCommand(ServerState& server, SessionState& session, Arguments& arg
   if (server.options.requires_tokens && task.plan.has_writes && task.plan.token.empty()) {
     context.Fail("ERR this server accepts a write only in a MULTI block with TXN.ID");
   }
-  if (!context.error.empty()) return RejectCommand(server, session, context.error);
+  if (!context.error.empty()) {
+    if (spec->name == "watch") FailWatch(session);
+    return RejectCommand(server, session, context.error);
+  }
   if (is_queued) context.reply.WriteStatus("QUEUED");
   task.encoded_reply = server.TakeScratch();
   task.is_inside_block = session.transaction.has_value();

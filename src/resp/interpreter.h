@@ -17,6 +17,10 @@ Task InterpretCommand(ServerState& server, SessionState& session, Arguments& arg
 // Returns a task that replies with `error`, and aborts an open transaction.
 Task RejectCommand(ServerState& server, SessionState& session, std::string_view error);
 
+// For a command that gets an error without being interpreted. No block that depends on it applies:
+// after a MULTI its commands are still queued, and after a WATCH the next EXEC fails.
+void SkipCommand(SessionState& session, std::string_view command_name);
+
 }  // namespace pairkv::resp
 
 #endif  // PAIRKV_RESP_INTERPRETER_H_

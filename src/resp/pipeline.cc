@@ -7,12 +7,23 @@
 #include "protocol/operation_traits.h"
 
 namespace pairkv::resp {
+namespace {
+
+constexpr size_t kMaxReplyBytes = size_t{16} << 20U;
+constexpr size_t kMaxSmallReplyBytes = size_t{64} << 10U;
+
+}  // namespace
+
+size_t GetMaxReplyBytes(const ServerState& server) {
+  if (!server.IsUnderBufferPressure()) return kMaxReplyBytes;
+  return std::min(kMaxSmallReplyBytes, 1 + server.GetBufferShare() / 4);
+}
 
 Pipeline::Pipeline(ServerState& server, Connection& connection, Callback on_progress)
     : server_(server), connection_(connection), on_progress_(std::move(on_progress)) {}
 
 void Pipeline::AddTask(Task task) {
-  if (task.plan.operations.empty() && !task.query) {
+  if (!task.plan.NeedsCall() && !task.query) {
     if (!queue_.empty()) return queue_.AppendReply(task.encoded_reply);
     block_replies_ += task.encoded_reply;
     if (!task.is_inside_block) FlushBlockReplies();
@@ -42,11 +53,21 @@ void Pipeline::RestartDeadlines() {
   }
 }
 
+void Pipeline::RefuseTasks() {
+  for (QueuedTask& queued : queue_.tasks()) queued.is_refused = true;
+}
+
+bool Pipeline::IsFull() const {
+  const size_t available_bytes =
+      server_.IsUnderBufferPressure() ? server_.GetBufferShare() : server_.options.max_buffer_bytes;
+  return queue_.IsFull() || queue_.GetBufferedBytes() > available_bytes / 4;
+}
+
 void Pipeline::StartTasks() {
   if (budget_.is_waiting()) return;
   budget_timer_.Stop();
   while (!planner_.is_waiting() && !budget_.is_waiting()) {
-    QueuedTask* first = queue_.FindStartableTask();
+    QueuedTask* first = queue_.FindStartableTask(GetMaxReplyBytes(server_));
     if (first == nullptr) break;
     StartTask(*first);
   }
@@ -60,7 +81,10 @@ void Pipeline::StartTask(QueuedTask& first) {
     return FailTask(first, {.outcome = Outcome::kCheckFailed});
   }
   const Duration timeout = deadlines_.ComputeTimeout(first);
-  if (timeout == Duration() || server_.is_stopping) {
+  // The reply of a write cannot be refused afterwards.
+  const bool lacks_reply_space =
+      plan.has_writes && plan.value_count > 0 && server_.IsOverBufferLimit();
+  if (timeout == Duration() || server_.is_stopping || lacks_reply_space) {
     server_.runtime.counters().Increment("resp_refused_commands");
     // An earlier send of the same token may have applied.
     return FailTask(first,
@@ -128,7 +152,11 @@ void Pipeline::StartCall(GroupPlanner::RunGroup call) {
   queue_.BeginCall(call.batch);
   call.options.pending_write_counts = {unknown_writes_.pending_count()};
   size_t value_count = 0;
-  for (const QueuedTask* queued : call.batch) value_count += queued->task.plan.value_count;
+  for (const QueuedTask* queued : call.batch) {
+    const Plan& plan = queued->task.plan;
+    value_count += plan.value_count;
+    is_repeatable_ &= !plan.watch_list && (!plan.has_writes || !plan.token.empty());
+  }
   auto done = [weak_self = std::weak_ptr(self_), batch = std::move(call.batch), value_count,
                charge = budget_.BeginCall(value_count),
                is_speculative = call.options.single_attempt](const Result& result,
@@ -185,6 +213,10 @@ void Pipeline::HandleUnknownOutcome(const Batch& batch) {
 
 void Pipeline::CommitTask(QueuedTask& queued, Results results) {
   const Plan& plan = queued.task.plan;
+  if (MustRefuseLargeReplies() && !plan.has_writes && plan.token.empty() &&
+      CountValueBytes(results) > kMaxSmallReplyBytes) {
+    return FailTask(queued, {.outcome = Outcome::kUnavailable});
+  }
   if (plan.watch_list && !plan.is_multi) {
     for (size_t index = 0; index < results.size(); ++index) {
       plan.watch_list->versions[plan.watch_offset + index] = results[index].version;

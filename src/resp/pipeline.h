@@ -14,6 +14,9 @@
 
 namespace pairkv::resp {
 
+// Returns the bytes of unsent replies above which a connection starts no further command.
+size_t GetMaxReplyBytes(const ServerState& server);
+
 class Pipeline {
  public:
   // `on_progress` reports that FlushReplies or StartTasks may have work; it must not call them.
@@ -25,11 +28,16 @@ class Pipeline {
   void FlushReplies();
   // Gives the queued tasks their whole timeout again, after the client itself has delayed them.
   void RestartDeadlines();
+  // Lets no queued task start another call.
+  void RefuseTasks();
 
+  // True until a write without a token, or a WATCH, has started. Until then a client may repeat any
+  // of the commands on a new connection.
+  bool is_repeatable() const { return is_repeatable_; }
   UnknownWrites& unknown_writes() { return unknown_writes_; }
   bool empty() const { return queue_.empty(); }
   // The caller stops parsing while this holds.
-  bool IsFull() const { return queue_.IsFull(); }
+  bool IsFull() const;
   size_t GetBufferedBytes() const { return block_replies_.size() + queue_.GetBufferedBytes(); }
 
  private:
@@ -39,6 +47,8 @@ class Pipeline {
   void StartAlone(QueuedTask& queued, Duration timeout);
   void StartCall(GroupPlanner::RunGroup call);
   void HandleBudgetTimeout();
+  // Such a connection cannot be closed to free its output.
+  bool MustRefuseLargeReplies() const { return !is_repeatable_ && server_.IsOverBufferLimit(); }
   void FlushBlockReplies();
 
   // Unless `is_final`, the tasks of a call that did not apply run again.
@@ -59,6 +69,7 @@ class Pipeline {
   ReplyBudget::Account budget_{server_.reply_budget, [this] { on_progress_(); }};
   Timer budget_timer_{server_.runtime, [this] { HandleBudgetTimeout(); }};
   UnknownWrites unknown_writes_;
+  bool is_repeatable_ = true;
   std::shared_ptr<KeyspaceReader> keyspace_reader_;
   // Callbacks hold a weak pointer to it.
   std::shared_ptr<Pipeline*> self_ = std::make_shared<Pipeline*>(this);

@@ -21,6 +21,7 @@ class PipelineEndDetector {
 
   // Also to be called when reading resumes, because input may have waited in the socket.
   void RecordInput() { last_input_time_ = runtime_.GetTime(); }
+  Duration GetIdleTime() const { return runtime_.GetTime() - last_input_time_; }
 
   // The caller has consumed all input, which ends with a whole command.
   bool HasPipelineEnded(Time since, const Thresholds& thresholds) const {

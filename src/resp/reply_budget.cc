@@ -63,11 +63,7 @@ void ReplyBudget::Account::EndCall(Charge charge, size_t value_count, Results re
 }
 
 void ReplyBudget::Account::RecordSample(size_t value_count, Results results) {
-  size_t byte_count = 0;
-  for (const OperationResult& result : results) {
-    byte_count += result.value.size();
-    for (const std::string& item : result.items) byte_count += item.size();
-  }
+  const size_t byte_count = CountValueBytes(results);
   // One small value among large ones says little.
   const bool had_sample = std::exchange(has_sample_, true);
   value_bytes_ = std::max(1 + byte_count / value_count, had_sample ? value_bytes_ / 2 : 0);

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <functional>
 #include <map>
 #include <utility>
 #include <vector>
@@ -10,6 +12,8 @@
 
 namespace pairkv {
 namespace {
+
+constexpr Duration kBufferCheckInterval = std::chrono::milliseconds(10);
 
 class RespServerImpl final : public RespServer, private resp::Session::Owner {
  public:
@@ -55,10 +59,7 @@ class RespServerImpl final : public RespServer, private resp::Session::Owner {
 
   void OnBufferedBytesChanged(size_t old_byte_count, size_t new_byte_count) override {
     state_.buffered_bytes += new_byte_count - old_byte_count;
-    if (new_byte_count > old_byte_count &&
-        state_.buffered_bytes > state_.options.max_buffer_bytes) {
-      cleanup_timer_.Defer();
-    }
+    if (new_byte_count > old_byte_count && state_.IsOverBufferLimit()) cleanup_timer_.Defer();
   }
 
   void OnSessionEnded(uint64_t id) override {
@@ -68,18 +69,33 @@ class RespServerImpl final : public RespServer, private resp::Session::Owner {
 
   void CloseSessions() {
     for (const uint64_t id : std::exchange(ended_session_ids_, {})) sessions_.erase(id);
+    if (state_.IsOverBufferLimit()) EnforceBufferLimit();
     if (on_stopped_ && sessions_.empty()) std::exchange(on_stopped_, nullptr)();
-    while (state_.buffered_bytes > state_.options.max_buffer_bytes) {
-      // Sessions do not report output that has been sent since, so the total may be too high.
-      std::pair<size_t, uint64_t> largest;
-      for (const auto& [id, session] : sessions_) {
-        largest = std::max(largest, {session->UpdateBufferedBytes(), id});
+  }
+
+  void EnforceBufferLimit() {
+    // Sessions do not report output that has been sent since, so the total may be too high.
+    std::vector<std::pair<size_t, uint64_t>> sizes;
+    for (const auto& [id, session] : sessions_) {
+      const size_t byte_count = session->UpdateBufferedBytes();
+      if (byte_count > state_.GetBufferShare()) sizes.emplace_back(byte_count, id);
+    }
+    std::ranges::sort(sizes, std::greater());
+    for (const auto& [byte_count, id] : sizes) {
+      if (!state_.IsOverBufferLimit()) return;
+      if (resp::Session& session = *sessions_.at(id); !session.is_repeatable()) {
+        session.RefuseInput();
+        continue;
       }
-      if (state_.buffered_bytes <= state_.options.max_buffer_bytes) return;
       spdlog::warn("closing RESP connection {} with {} buffered bytes: all exceed the limit of {}",
-                   largest.second, largest.first, state_.options.max_buffer_bytes);
+                   id, byte_count, state_.options.max_buffer_bytes);
       state_.runtime.counters().Increment("resp_buffer_limit_closes");
-      sessions_.erase(largest.second);
+      sessions_.erase(id);
+    }
+    // Unread replies keep the total above the limit, and each check visits all sessions.
+    if (state_.IsOverBufferLimit()) {
+      cleanup_timer_.Stop();
+      cleanup_timer_.Start(kBufferCheckInterval);
     }
   }
 

@@ -17,7 +17,7 @@ struct RespOptions {
   Credentials credentials;
   size_t max_connection_count = 10'000;
   // Of all connections together: incomplete input, queued commands and unsent replies. Beyond it
-  // the connection that holds the most is closed.
+  // the connections that hold the most are closed, or their commands are refused.
   size_t max_buffer_bytes = size_t{1} << 30U;
   // From the arrival of a command to its reply during an outage. It is below the shortest default
   // timeout of a common client, Jedis's 2 s. See TaskDeadlines for the 450 ms that may follow.
@@ -50,7 +50,7 @@ class RespServer {
   virtual ~RespServer() = default;
 
   // Stops listening, and starts no further command. Calls `on_stopped` once every client has the
-  // replies of its started commands and is disconnected. A client that reads none prevents that.
+  // replies of its started commands and is disconnected, or CloseSequence has timed out.
   virtual void BeginShutdown(Callback on_stopped) = 0;
   virtual size_t GetConnectionCount() const = 0;
 };

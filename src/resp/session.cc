@@ -9,11 +9,10 @@
 namespace pairkv::resp {
 namespace {
 
-constexpr size_t kMaxUnsentBytes = size_t{16} << 20U;
-// Instead, while the buffers of all connections exceed a quarter of their limit.
-constexpr size_t kMaxUnsentBytesUnderPressure = size_t{64} << 10U;
+// A session with this much unsent output reports when it has been sent.
+constexpr size_t kMinTrackedUnsentBytes = size_t{64} << 10U;
 constexpr size_t kMaxBacklogBytes = size_t{64} << 20U;
-// A client with a full backlog is disconnected if it reads nothing for this many reply timeouts.
+// A full backlog is dropped if its client reads nothing for this many reply timeouts.
 constexpr int kDeadlockTimeoutFactor = 4;
 // Asking the runtime whether to yield reads the clock.
 constexpr size_t kCommandCountPerYieldCheck = 32;
@@ -61,8 +60,11 @@ size_t Session::UpdateBufferedBytes() {
 bool Session::IsOutputFull() const {
   const size_t unsent_bytes = connection_->GetUnsentBytes();
   if (state_.role == Role::kNone) return unsent_bytes >= kMaxUnauthenticatedUnsentBytes;
-  const bool is_under_pressure = server_.buffered_bytes > server_.options.max_buffer_bytes / 4;
-  return unsent_bytes >= (is_under_pressure ? kMaxUnsentBytesUnderPressure : kMaxUnsentBytes);
+  return unsent_bytes >= GetMaxReplyBytes(server_);
+}
+
+bool Session::IsInputHeld() const {
+  return close_sequence_ && close_sequence_->holds_input() && !refused_commands_;
 }
 
 bool Session::HasPipelineEnded(Time since,
@@ -81,7 +83,10 @@ size_t Session::OnData(std::string_view input) {
   end_detector_.RecordInput();
   progress_timer_.Defer();
   const size_t input_bytes = input.size();
-  const ParseEnd end = backlog_.empty() ? ParseCommands(input) : ParseEnd::kOutputFull;
+  if (is_input_finished_) return input_bytes;
+  const ParseEnd end =
+      backlog_.empty() && !IsInputHeld() ? ParseCommands(input) : ParseEnd::kOutputFull;
+  has_yielded_ = end == ParseEnd::kYield;
   if (end == ParseEnd::kOutputFull && state_.role != Role::kNone) {
     backlog_.Append(input);
     is_backlog_parsed_ = false;
@@ -100,16 +105,20 @@ size_t Session::OnData(std::string_view input) {
 Session::ParseEnd Session::ParseCommands(std::string_view& input) {
   has_unparsed_input_ = true;
   for (size_t count = 1; !is_input_finished_ && !input.empty(); ++count) {
-    if (IsOutputFull()) return ParseEnd::kOutputFull;
-    if (pipeline_.IsFull()) return ParseEnd::kPipelineFull;
+    if (!refused_commands_ && IsOutputFull()) return ParseEnd::kOutputFull;
+    if (!refused_commands_ && pipeline_.IsFull()) return ParseEnd::kPipelineFull;
     if (count % kCommandCountPerYieldCheck == 0 && server_.runtime.ShouldYield()) {
       return ParseEnd::kYield;
     }
     const CommandParser::Event event = parser_.Parse(input, state_.role != Role::kNone);
     if (event == CommandParser::Event::kIncomplete) break;
-    pipeline_.AddTask(event == CommandParser::Event::kCommand
-                          ? InterpretCommand(server_, state_, parser_.arguments())
-                          : RejectCommand(server_, state_, parser_.error()));
+    if (refused_commands_) {
+      refused_commands_->AddCommand();
+    } else if (event == CommandParser::Event::kCommand) {
+      pipeline_.AddTask(InterpretCommand(server_, state_, parser_.arguments()));
+    } else {
+      pipeline_.AddTask(RejectCommand(server_, state_, parser_.error()));
+    }
     has_protocol_error_ = event == CommandParser::Event::kMalformed;
     if (has_protocol_error_) server_.runtime.counters().Increment("resp_protocol_errors");
     is_input_finished_ = has_protocol_error_ || state_.is_quitting;
@@ -128,6 +137,41 @@ void Session::ParseBacklog() {
   if (end == ParseEnd::kYield) progress_timer_.Start(Duration::zero());
 }
 
+void Session::RefuseInput() {
+  if (refused_commands_) return;
+  spdlog::warn("refusing the commands of RESP connection {}, which has {} buffered bytes",
+               state_.id, buffered_bytes_);
+  server_.runtime.counters().Increment("resp_buffer_limit_refusals");
+  refused_commands_.emplace();
+  if (state_.transaction) {
+    if (!state_.transaction->token.empty()) refused_commands_->RecordToken();
+    SkipCommand(state_, "");
+  }
+  parser_.set_discards_all(true);
+  if (parser_.DiscardIncompleteCommand()) refused_commands_->AddCommand();
+  pipeline_.RefuseTasks();
+  UpdateBufferedBytes();
+  progress_timer_.Defer();
+}
+
+void Session::HandleDiscardedCommand(std::string_view command_name) {
+  if (refused_commands_ && EqualsIgnoreCase(command_name, "txn.id")) {
+    refused_commands_->RecordToken();
+  }
+  SkipCommand(state_, command_name);
+}
+
+void Session::AnswerRefusedCommands() {
+  if (!refused_commands_ || !pipeline_.empty() || IsOutputFull()) return;
+  if (!refused_commands_->empty()) {
+    refused_commands_->WriteNextReplies(connection_->GetOutput());
+    progress_timer_.Start(Duration::zero());
+  } else if (is_backlog_parsed_ && !parser_.is_inside_command() && !state_.transaction) {
+    refused_commands_.reset();
+    parser_.set_discards_all(false);
+  }
+}
+
 void Session::OnClosed(const absl::Status& reason) {
   has_input_ended_ = true;
   if (!absl::IsOutOfRange(reason)) return EndSession();
@@ -136,9 +180,10 @@ void Session::OnClosed(const absl::Status& reason) {
 
 void Session::ContinueWork() {
   pipeline_.FlushReplies();
-  if (!is_backlog_parsed_) ParseBacklog();
+  if (!is_backlog_parsed_ && !IsInputHeld()) ParseBacklog();
+  AnswerRefusedCommands();
   const bool is_output_full = IsOutputFull();
-  if (!is_output_full) {
+  if (!is_output_full || refused_commands_) {
     if (was_output_full_) pipeline_.RestartDeadlines();
     pipeline_.StartTasks();
   }
@@ -150,26 +195,25 @@ void Session::ContinueWork() {
     authentication_timer_.Stop();
   }
   UpdateBufferedBytes();
-  if (server_.is_stopping || pipeline_.unknown_writes().blocks_other_keys()) {
-    ContinueShutdown();
-  } else {
-    last_call_end_time_.reset();
-  }
+  ContinueClose();
 
   const size_t unsent_bytes = connection_->GetUnsentBytes();
-  const bool is_done =
-      (is_input_finished_ || (has_input_ended_ && is_backlog_parsed_)) && pipeline_.empty();
+  const bool awaits_input_end =
+      !is_input_finished_ || (close_sequence_ && close_sequence_->ignores_input());
+  const bool is_done = (!awaits_input_end || (has_input_ended_ && is_backlog_parsed_)) &&
+                       pipeline_.empty() && (!refused_commands_ || refused_commands_->empty());
   if (is_done && unsent_bytes == 0) {
     linger_timer_.Start(has_protocol_error_ ? kLingerTime : Duration());
-  } else if (is_done || is_output_full || unsent_bytes >= kMaxUnsentBytesUnderPressure) {
+  } else if (is_done || is_output_full || unsent_bytes >= kMinTrackedUnsentBytes) {
     connection_->NotifyWhenDrained();
   }
 }
 
 void Session::UpdateReading(bool is_output_full) {
   const bool is_backlog_full = backlog_.size() >= kMaxBacklogBytes;
-  const bool should_pause = is_output_full ? is_backlog_full || state_.role == Role::kNone
-                                           : pipeline_.IsFull() || !is_backlog_parsed_;
+  const bool fills_backlog = (is_output_full && !refused_commands_) || IsInputHeld();
+  const bool should_pause = fills_backlog ? is_backlog_full || state_.role == Role::kNone
+                                          : pipeline_.IsFull() || !is_backlog_parsed_;
   if (std::exchange(is_reading_paused_, should_pause) != should_pause) {
     connection_->SetReadingPaused(should_pause);
     end_detector_.RecordInput();
@@ -181,23 +225,32 @@ void Session::UpdateReading(bool is_output_full) {
 
 void Session::CheckForDeadlock() {
   if (connection_->GetUnsentBytes() != deadlock_unsent_bytes_) return ContinueWork();
+  if (!is_repeatable()) return RefuseInput();
   spdlog::warn("closing RESP connection {}: it has sent {} bytes of commands, and reads no reply",
                state_.id, backlog_.size());
   server_.runtime.counters().Increment("resp_backlog_limit_closes");
   EndSession();
 }
 
-// A client resends its whole pipeline if the connection closes before the last reply.
-void Session::ContinueShutdown() {
-  const Duration delay = server_.options.reply_timeout / 4;
-  shutdown_timer_.Start(delay / 16);
-  if (!last_call_end_time_) {
-    // The client needs time to read the last reply before a write of its own can fail.
-    if (!pipeline_.empty()) return end_detector_.RecordInput();
-    last_call_end_time_ = server_.runtime.GetTime();
+void Session::ContinueClose() {
+  if (!server_.is_stopping && !pipeline_.unknown_writes().blocks_other_keys() &&
+      !(close_sequence_ && close_sequence_->ignores_input())) {
+    if (close_sequence_) progress_timer_.Defer();  // For the input that it has held.
+    return close_sequence_.reset();
   }
-  is_input_finished_ |=
-      HasPipelineEnded(*last_call_end_time_, {.idle_time = delay, .reading_time = delay});
+  if (!close_sequence_) close_sequence_.emplace(server_, *connection_, end_detector_);
+  close_timer_.Start(server_.options.reply_timeout / 64);
+  close_sequence_->Advance(
+      {.is_repeatable = is_repeatable(),
+       .has_tasks = !pipeline_.empty() || (refused_commands_ && !refused_commands_->empty()),
+       .has_unparsed_input = is_reading_paused_ || !is_backlog_parsed_ || has_yielded_,
+       .is_inside_command = has_unparsed_input_ || parser_.is_inside_command(),
+       .is_inside_transaction =
+           state_.transaction || (state_.watch_list && !state_.watch_list->has_failed),
+       .has_input_ended = has_input_ended_,
+       .backlog_bytes = backlog_.size()});
+  is_input_finished_ |= close_sequence_->ignores_input();
+  if (close_sequence_->is_finished()) EndSession();
 }
 
 }  // namespace pairkv::resp

@@ -4,9 +4,11 @@
 
 #include <memory>
 
+#include "resp/close_sequence.h"
 #include "resp/command.h"
 #include "resp/pipeline.h"
 #include "resp/pipeline_end_detector.h"
+#include "resp/refused_commands.h"
 
 namespace pairkv::resp {
 
@@ -29,6 +31,11 @@ class Session final : private Connection::Handler {
   size_t UpdateBufferedBytes();
   // Ends the session once its client has no reason to resend a command that has applied.
   void BeginShutdown() { progress_timer_.Defer(); }
+  // If false, an abrupt close could make the client apply a write twice, or without its WATCH.
+  bool is_repeatable() const { return pipeline_.is_repeatable(); }
+  // Frees the commands that have not started. They get an error, and so do the following ones until
+  // the client reads its replies again.
+  void RefuseInput();
 
  private:
   enum class ParseEnd : uint8_t { kNeedsInput, kPipelineFull, kOutputFull, kYield };
@@ -40,20 +47,24 @@ class Session final : private Connection::Handler {
   // Interprets the commands in `input`, and removes them from it.
   ParseEnd ParseCommands(std::string_view& input);
   void ParseBacklog();
+  void HandleDiscardedCommand(std::string_view command_name);
+  void AnswerRefusedCommands();
   void ContinueWork();
   bool IsOutputFull() const;
+  bool IsInputHeld() const;
   void UpdateReading(bool is_output_full);
   void CheckForDeadlock();
   bool HasPipelineEnded(Time since, const PipelineEndDetector::Thresholds& thresholds) const;
-  void ContinueShutdown();
+  void ContinueClose();
   void EndSession() { owner_.OnSessionEnded(state_.id); }
 
   ServerState& server_;
   Owner& owner_;
   std::unique_ptr<Connection> connection_;
   SessionState state_;
-  CommandParser parser_;
+  CommandParser parser_{[this](std::string_view name) { HandleDiscardedCommand(name); }};
   Pipeline pipeline_;
+  std::optional<RefusedCommands> refused_commands_;  // They follow those of `pipeline_`.
   PipelineEndDetector end_detector_{server_.runtime, *connection_};
   // Some clients read no reply before they have sent a whole pipeline. So input is still accepted
   // while the output is full, and waits here.
@@ -62,13 +73,14 @@ class Session final : private Connection::Handler {
   Timer authentication_timer_;
   Timer linger_timer_{server_.runtime, [this] { EndSession(); }};
   Timer deadlock_timer_{server_.runtime, [this] { CheckForDeadlock(); }};
-  Timer shutdown_timer_{server_.runtime, [this] { ContinueWork(); }};
-  std::optional<Time> last_call_end_time_;  // Only while the session is about to end.
-  size_t deadlock_unsent_bytes_ = 0;        // When `deadlock_timer_` started.
+  Timer close_timer_{server_.runtime, [this] { ContinueWork(); }};
+  std::optional<CloseSequence> close_sequence_;  // Only while the session is about to end.
+  size_t deadlock_unsent_bytes_ = 0;             // When `deadlock_timer_` started.
   size_t buffered_bytes_ = 0;
   bool is_reading_paused_ = false;
   bool is_backlog_parsed_ = true;  // Apart from the start of a command.
   bool has_unparsed_input_ = false;
+  bool has_yielded_ = false;  // The connection will pass the rest of its input again.
   bool was_output_full_ = false;
   bool has_input_ended_ = false;
   bool is_input_finished_ = false;  // Further input is ignored; the replies are still sent.

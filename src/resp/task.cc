@@ -73,6 +73,15 @@ void WriteInvalidReply(const Plan& plan, const Result& result, ReplyWriter& writ
 
 }  // namespace
 
+size_t CountValueBytes(Results results) {
+  size_t byte_count = 0;
+  for (const OperationResult& result : results) {
+    byte_count += result.value.size();
+    for (const std::string& item : result.items) byte_count += item.size();
+  }
+  return byte_count;
+}
+
 void WriteCommittedReply(const Plan& plan, Results results, ReplyWriter& writer) {
   if (plan.is_multi) writer.WriteArrayHeader(plan.steps.size());
   results.remove_prefix(plan.GetWatchCheckCount());
@@ -98,7 +107,7 @@ void WriteFailedReply(const Plan& plan, const Result& result, ReplyWriter& write
     case Outcome::kUnavailable:
       return writer.WriteError(kTryAgainError);
     default:
-      return writer.WriteError("UNKNOWN the write may have been applied, or may still be");
+      return writer.WriteError(kUnknownError);
   }
 }
 

@@ -55,6 +55,8 @@ struct Plan {
   std::shared_ptr<WatchList> watch_list;
   size_t watch_offset = 0;
 
+  // A token is recorded even without operations.
+  bool NeedsCall() const { return !operations.empty() || !token.empty(); }
   // With those that the client adds for a token, at most.
   size_t GetCallOperationCount() const { return operations.size() + (token.empty() ? 0 : 3); }
   size_t GetWatchCheckCount() const { return is_multi && watch_list ? watch_list->keys.size() : 0; }
@@ -69,7 +71,7 @@ struct KeyspaceQuery {
   std::optional<ValueType> type;
 };
 
-// Without operations and without a query, `encoded_reply` is the reply.
+// Without a call and without a query, `encoded_reply` is the reply.
 struct Task {
   Plan plan;
   std::unique_ptr<KeyspaceQuery> query;
@@ -82,6 +84,8 @@ struct Task {
 inline bool HasFailedIndex(const Result& result) {
   return result.outcome == Outcome::kInvalid || result.outcome == Outcome::kCheckFailed;
 }
+
+size_t CountValueBytes(Results results);
 
 // Writes the reply of a plan that committed with `results`.
 void WriteCommittedReply(const Plan& plan, Results results, ReplyWriter& writer);

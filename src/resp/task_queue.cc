@@ -35,12 +35,14 @@ void TaskQueue::AppendReply(std::string_view encoded_reply) {
   tasks_.back().task.encoded_reply.append(encoded_reply);
   tasks_.back().byte_count += encoded_reply.size();
   byte_count_ += encoded_reply.size();
+  if (tasks_.back().state == State::kDone) reply_bytes_ += encoded_reply.size();
 }
 
 void TaskQueue::FlushReplies(absl::FunctionRef<ByteBuffer&()> get_output) {
   for (; !tasks_.empty() && tasks_.front().state == State::kDone; tasks_.pop_front()) {
     get_output().Append(tasks_.front().task.encoded_reply);
     byte_count_ -= tasks_.front().byte_count;
+    reply_bytes_ -= tasks_.front().byte_count;
     if (admitted_count_ > 0) --admitted_count_;
   }
 }
@@ -49,7 +51,7 @@ bool TaskQueue::IsFull() const {
   return tasks_.size() >= kMaxTaskCount || byte_count_ >= kMaxQueuedBytes;
 }
 
-QueuedTask* TaskQueue::FindStartableTask() {
+QueuedTask* TaskQueue::FindStartableTask(size_t max_reply_bytes) {
   if (is_exclusive_call_running_) return nullptr;
   for (; admitted_count_ < tasks_.size(); ++admitted_count_) {
     QueuedTask& next = tasks_[admitted_count_];
@@ -58,6 +60,11 @@ QueuedTask* TaskQueue::FindStartableTask() {
     AdmitByKey(next);
   }
   if (!ready_tasks_.empty()) {
+    if (reply_bytes_ > max_reply_bytes) {
+      const auto oldest = std::ranges::find(ready_tasks_, &tasks_.front());
+      if (oldest == ready_tasks_.end()) return nullptr;
+      std::rotate(ready_tasks_.begin(), oldest, oldest + 1);
+    }
     return running_call_count_ < kMaxRunningCallCount ? ready_tasks_.front() : nullptr;
   }
   const bool may_start = running_call_count_ == 0 && admitted_count_ < tasks_.size();
@@ -116,6 +123,7 @@ void TaskQueue::FinishTask(QueuedTask& queued, std::string encoded_reply) {
   encoded_reply.append(queued.task.encoded_reply);
   byte_count_ += encoded_reply.size() - queued.byte_count;
   queued.byte_count = encoded_reply.size();
+  reply_bytes_ += queued.byte_count;
   queued.task.encoded_reply = std::move(encoded_reply);
   if (queued.key_hashes.empty()) return;
 

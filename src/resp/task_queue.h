@@ -51,7 +51,8 @@ class TaskQueue {
   void FlushReplies(absl::FunctionRef<ByteBuffer&()> get_output);
 
   // Returns a task whose predecessors are done, or null. It is returned again until it starts.
-  QueuedTask* FindStartableTask();
+  // While more than `max_reply_bytes` of replies wait for the oldest task, only that one may start.
+  QueuedTask* FindStartableTask(size_t max_reply_bytes = SIZE_MAX);
   // Iterates over the tasks that may take effect directly after `first`, a startable task, in the
   // same call. `position` starts at 0.
   QueuedTask* FindNextInGroup(const QueuedTask& first, size_t& position);
@@ -78,6 +79,7 @@ class TaskQueue {
   absl::flat_hash_map<uint64_t, absl::InlinedVector<QueuedTask*, 1>> key_queues_;
   std::deque<QueuedTask*> ready_tasks_;  // Waiting, and first in all their key queues.
   size_t byte_count_ = 0;
+  size_t reply_bytes_ = 0;  // The part of `byte_count_` in tasks that are done.
 };
 
 }  // namespace pairkv::resp

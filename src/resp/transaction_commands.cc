@@ -11,14 +11,12 @@ namespace {
 
 constexpr size_t kMaxWatchedKeyCount = 10'000;
 
-void EndTransaction(SessionState& session) {
-  session.transaction.reset();
-  session.is_transaction_aborted = false;
-  session.watch_list.reset();
-}
-
 // The versions are filled in when the plan starts, after its WATCH commands have ended.
 void PrependWatchChecks(Plan& plan) {
+  // Every WATCH was refused. The block fails through a version check, so it needs one of any key.
+  if (plan.watch_list->keys.empty()) {
+    plan.watch_list->keys.push_back(plan.operations.empty() ? "" : plan.operations[0].key);
+  }
   std::vector<Operation> operations;
   for (const std::string& key : plan.watch_list->keys) {
     operations.push_back({.code = OpCode::kCheckVersion, .key = key});
@@ -36,7 +34,7 @@ void HandleMulti(CommandContext& context) {
 
 void HandleDiscard(CommandContext& context) {
   if (!context.session.transaction) return context.Fail("ERR DISCARD without MULTI");
-  EndTransaction(context.session);
+  context.session.EndTransaction();
   context.reply.WriteOk();
 }
 
@@ -50,9 +48,10 @@ void HandleExec(CommandContext& context) {
     plan = std::move(*session.transaction);
     plan.watch_list = session.watch_list;
     if (plan.watch_list) PrependWatchChecks(plan);
-    if (plan.operations.empty()) WriteCommittedReply(plan, {}, context.reply);
+    if (plan.operations.empty()) context.task.ordering = Ordering::kConnection;
+    if (!plan.NeedsCall()) WriteCommittedReply(plan, {}, context.reply);
   }
-  EndTransaction(session);
+  session.EndTransaction();
 }
 
 void HandleWatch(CommandContext& context) {
@@ -64,10 +63,7 @@ void HandleWatch(CommandContext& context) {
   if (watch_list.keys.size() + context.plan.operations.size() > kMaxWatchedKeyCount) {
     context.Fail("ERR too many watched keys: the limit is 10000");
   }
-  if (!context.error.empty()) {
-    watch_list.has_failed = true;
-    return;
-  }
+  if (!context.error.empty()) return;
   context.plan.reads_versions = true;
   context.plan.watch_list = session.watch_list;
   context.plan.watch_offset = watch_list.keys.size();

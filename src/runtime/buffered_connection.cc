@@ -13,6 +13,10 @@ constexpr size_t kMaxSmallFlushBytes = size_t{32} << 10U;
 constexpr size_t kLargeFlushBudgetBytes = 4 * kMaxFlushBytes;
 // A connection in the backlog stops reading above this.
 constexpr size_t kMaxBacklogInputBytes = size_t{256} << 10U;
+// Above this total of queued input, a connection reads only kMinInputAllowance bytes at a time, and
+// stops reading once it has queued that many.
+constexpr size_t kMaxTotalQueuedBytes = size_t{8} << 20U;
+constexpr size_t kMinInputAllowance = size_t{4} << 10U;
 
 }  // namespace
 
@@ -75,6 +79,7 @@ BufferedConnection::BufferedConnection(ConnectionContext& context)
 BufferedConnection::~BufferedConnection() {
   if (destroyed_flag_ != nullptr) *destroyed_flag_ = true;
   if (is_in_backlog_) context_.input_scheduler.RemoveFromBacklog(*this);
+  context_.input_scheduler.ChangeQueuedBytes(queued_input_bytes_, 0);
   if (is_flush_queued_) {
     std::vector<BufferedConnection*>& connections = context_.flush_queue.connections_;
     *std::find(connections.rbegin(), connections.rend(), this) = nullptr;
@@ -107,6 +112,20 @@ void BufferedConnection::YieldInput() {
   if (!std::exchange(is_in_backlog_, true)) context_.input_scheduler.AddToBacklog(*this);
 }
 
+size_t BufferedConnection::GetInputAllowance() const {
+  const bool is_limited =
+      !is_high_priority_ && context_.input_scheduler.queued_bytes() > kMaxTotalQueuedBytes;
+  return is_limited ? kMinInputAllowance : SIZE_MAX;
+}
+
+// An incomplete message that waits for more input is not counted, because the handler bounds it.
+void BufferedConnection::ReportQueuedInput() {
+  const size_t byte_count =
+      is_paused_ || is_in_backlog_ ? std::min(input_.capacity(), 4 * kMaxBacklogInputBytes) : 0;
+  context_.input_scheduler.ChangeQueuedBytes(std::exchange(queued_input_bytes_, byte_count),
+                                             byte_count);
+}
+
 void BufferedConnection::RequestFlush() {
   if (std::exchange(is_flush_queued_, true)) return;
   FlushQueue& queue = context_.flush_queue;
@@ -132,7 +151,9 @@ void BufferedConnection::DeliverInput(std::string_view bytes) {
 void BufferedConnection::QueueInput(std::string_view bytes) {
   input_.Append(bytes);
   is_input_pending_ = true;
-  if (!is_paused_ && !(is_in_backlog_ && input_.size() > kMaxBacklogInputBytes)) {
+  ReportQueuedInput();
+  if (!is_paused_ &&
+      !(is_in_backlog_ && input_.size() >= std::min(kMaxBacklogInputBytes, GetInputAllowance()))) {
     input_timer_.Defer();
   } else if (!std::exchange(is_input_blocked_, true)) {
     SetInputBlocked(true);
@@ -179,7 +200,10 @@ bool BufferedConnection::CallOnData(std::string_view bytes) {
   if (destroyed) return false;
   destroyed_flag_ = nullptr;
   PAIRKV_CHECK(consumed_bytes <= bytes.size(), "consumed {} of {}", consumed_bytes, bytes.size());
-  if (consumed_bytes == bytes.size()) return true;
+  if (consumed_bytes == bytes.size()) {
+    ReportQueuedInput();
+    return true;
+  }
   if (buffered.empty()) {
     buffered.Append(bytes.substr(consumed_bytes));
   } else {
@@ -187,6 +211,7 @@ bool BufferedConnection::CallOnData(std::string_view bytes) {
   }
   buffered.Append(input_.view());  // Input that was queued during the call.
   input_ = std::move(buffered);
+  ReportQueuedInput();
   return true;
 }
 

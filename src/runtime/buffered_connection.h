@@ -74,6 +74,8 @@ class BufferedConnection : public Connection, private InputScheduler::Task {
   ByteBuffer& output() { return output_; }
   bool is_input_blocked() const { return is_input_blocked_; }
   bool has_failed() const { return has_failed_; }
+  // Returns the most bytes that the transport should pass at once. The rest stays in the kernel.
+  size_t GetInputAllowance() const;
 
   void RequestFlush();
   // Removes `byte_count` sent bytes from output().
@@ -97,12 +99,14 @@ class BufferedConnection : public Connection, private InputScheduler::Task {
   // Returns false if the handler destroyed this connection.
   bool CallOnData(std::string_view bytes);
   void DeliverPendingInput();
+  void ReportQueuedInput();
   void ReportDrained();
 
   ConnectionContext& context_;
   Handler* handler_ = nullptr;
   ByteBuffer input_;
   ByteBuffer output_;
+  size_t queued_input_bytes_ = 0;  // As last reported to the InputScheduler.
   bool* destroyed_flag_ = nullptr;
   bool is_flush_queued_ = false;
   bool is_paused_ = false;

@@ -34,6 +34,12 @@ class InputScheduler {
   void AddToBacklog(Task& task);
   void RemoveFromBacklog(Task& task);
 
+  // The input that all connections hold while they are paused or wait for a slice.
+  size_t queued_bytes() const { return queued_bytes_; }
+  void ChangeQueuedBytes(size_t old_byte_count, size_t new_byte_count) {
+    queued_bytes_ += new_byte_count - old_byte_count;
+  }
+
  private:
   void RunBacklog();
 
@@ -42,6 +48,7 @@ class InputScheduler {
   Time budget_end_time_ = Time::max();
   Time slice_end_time_ = Time::max();
   std::deque<Task*> backlog_;
+  size_t queued_bytes_ = 0;
   uint64_t& postponed_count_ = runtime_.counters().Get("input_postponements");
   Timer backlog_timer_{runtime_, [this] { RunBacklog(); }};
 };

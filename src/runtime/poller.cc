@@ -89,7 +89,9 @@ int Poller::WaitOnce(Duration timeout) {
 }
 
 size_t Poller::ReceiveInput(int descriptor) {
-  const ssize_t result = recv(descriptor, buffer_.get(), kReceiveBufferBytes, 0);
+  const size_t max_bytes =
+      std::min(kReceiveBufferBytes, entries_[descriptor].watcher->GetMaxReceiveBytes());
+  const ssize_t result = recv(descriptor, buffer_.get(), max_bytes, 0);
   if (result < 0 && (errno == EAGAIN || errno == EINTR)) return 0;
   entries_[descriptor].watcher->OnReceived(result < 0 ? -errno : result, buffer_.get());
   return static_cast<size_t>(std::max<ssize_t>(result, 0));

@@ -21,6 +21,8 @@ class Poller {
     virtual ~Watcher() = default;
     // The descriptor is readable or writable, as requested, or has an error.
     virtual void OnReady() {}
+    // Limits the next OnReceived. Must not be 0.
+    virtual size_t GetMaxReceiveBytes() const { return SIZE_MAX; }
     // `result` is a byte count or a negated error number. `bytes` is valid only during the call.
     virtual void OnReceived(ssize_t /*result*/, const char* /*bytes*/) {}
   };

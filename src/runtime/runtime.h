@@ -46,6 +46,9 @@ class Connection {
   // GetUnsentBytes() plus the bytes that the peer's host has not acknowledged. Costs a system call.
   virtual size_t GetUnacknowledgedBytes() const { return GetUnsentBytes(); }
   virtual void NotifyWhenDrained() = 0;
+  // Sends the end of the stream, while input still arrives. GetUnsentBytes() must be 0, and nothing
+  // may be appended afterwards. Not for a connection that carries datagrams.
+  virtual void ShutDownOutput() {}
   // While paused, OnData is not called. Resuming passes any unconsumed input again.
   virtual void SetReadingPaused(bool paused) = 0;
   // Called in OnData, which then returns. Passes the unconsumed input again in a later loop

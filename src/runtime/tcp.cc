@@ -93,6 +93,10 @@ class TcpConnection final : public HybridConnection, private Poller::Watcher {
     return HybridConnection::GetUnacknowledgedBytes() + GetSendQueueBytes(socket_);
   }
 
+  void ShutDownOutput() override {
+    if (socket_.is_open()) shutdown(socket_.get(), SHUT_WR);
+  }
+
   bool IsNearDescriptorLimit() const override { return is_near_descriptor_limit_; }
 
   void SetDeadPeerTimeout(Duration timeout) override {
@@ -252,6 +256,8 @@ class TcpConnection final : public HybridConnection, private Poller::Watcher {
     UpdateInterest();
     RequestFlush();
   }
+
+  size_t GetMaxReceiveBytes() const override { return GetInputAllowance(); }
 
   void OnReceived(ssize_t result, const char* bytes) override {
     if (result > 0) return ReceiveFromStream({bytes, static_cast<size_t>(result)});

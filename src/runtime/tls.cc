@@ -90,6 +90,7 @@ class TlsConnection final : public BufferedConnection, private Connection::Handl
     return BufferedConnection::GetUnsentBytes() + transport_->GetUnacknowledgedBytes();
   }
   void SetDeadPeerTimeout(Duration timeout) override { transport_->SetDeadPeerTimeout(timeout); }
+  void ShutDownOutput() override { transport_->ShutDownOutput(); }
   bool IsNearDescriptorLimit() const override { return transport_->IsNearDescriptorLimit(); }
   void SetHighPriority() override {
     BufferedConnection::SetHighPriority();

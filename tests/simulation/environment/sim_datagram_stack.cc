@@ -79,6 +79,9 @@ class SimHybridConnection final : public HybridConnection, private Connection::H
     return HybridConnection::GetUnacknowledgedBytes() +
            (stream_ ? stream_->GetUnacknowledgedBytes() : 0);
   }
+  void ShutDownOutput() override {
+    if (stream_ != nullptr) stream_->ShutDownOutput();
+  }
   void SetDeadPeerTimeout(Duration timeout) override {
     if (stream_) stream_->SetDeadPeerTimeout(timeout);
   }

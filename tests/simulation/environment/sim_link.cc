@@ -38,6 +38,9 @@ class SimLink::SimConnection final : public SimStream {
     socket_.awaits_drain = true;
     link_->RequestFlush(socket_);
   }
+  void ShutDownOutput() override {
+    if (socket_.IsOpen()) link_->SendSegment(socket_, /*is_end=*/true);
+  }
   void SetReadingPaused(bool paused) override {
     if (std::exchange(socket_.is_reading_paused, paused) && !paused) {
       socket_.repeats_input = true;

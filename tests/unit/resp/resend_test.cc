@@ -1,4 +1,5 @@
 // What keeps a stock client's resends, and its unread replies, from causing a wrong result.
+#include "resp/errors.h"
 #include "tests/unit/resp/server_fixture.h"
 
 namespace pairkv::resp {
@@ -77,7 +78,8 @@ TEST_F(ResendTest, AWriteOfOtherKeysBehindAPendingWriteEndsTheConnection) {
   const std::shared_ptr<size_t> pending_count = TimeOutWithRequestInFlight();
   simulation_.RunFor(1min);
   EXPECT_EQ(Send("INCR b\r\n"), kTryAgain);
-  simulation_.RunFor(1s);
+  simulation_.RunFor(RespOptions().reply_timeout);
+  EXPECT_EQ(Receive(), kAbortedReply);
   EXPECT_TRUE(client_->is_closed);
   client_ = Connect();
   Send("INCR b\r\n");

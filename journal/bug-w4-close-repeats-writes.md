@@ -1,0 +1,84 @@
+# W4: a close by the server made stock clients apply writes twice
+
+**Found by** independent tests of the RESP front end and of the documented limits. Also 2.3, 5.3 and X21.
+
+## Symptoms and causes
+
+| Close | Symptom | Cause |
+| --- | --- | --- |
+| A planned stop | redis-py: 1,000 increments acknowledged, up to 1,126 applied | TCP acknowledgements were taken as proof that the client reads. Its kernel acknowledges 128 KiB by itself |
+| A planned stop | 100 applied, 47 replies delivered | The process exited after 3.4 s, with megabytes unsent |
+| After `-UNKNOWN` | ioredis: 96 of 90 applied; an `EXEC` without its `WATCH` | The same false proof. The client's next send failed, so it dropped its unread replies |
+| The buffer limit, or the backlog limit | All replies of a pipeline lost | The close ignored what had applied. With key ordering, replies behind a stalled command had no limit |
+
+Libraries resend in two ways. ioredis resends the commands without a reply, which is safe if it reads every reply
+that was sent. redis-py and go-redis resend a whole pipeline if one reply is missing.
+
+## Fix
+
+A connection is *repeatable* until it has started a `WATCH` or a write without a token. Those are closed as before. For the
+others, `CloseSequence` does this:
+
+1. **It never makes a send fail.** It ends its output with `shutdown`, and discards input until the client closes. Only a
+   stop also ends when the input has been idle and every byte is acknowledged.
+2. **It finds the end of a pipeline by holding input unanswered.** A client that waits for replies goes idle; one that is
+   sending a pipeline does not.
+3. **In doubt it ends with an incomplete, malformed reply.** redis-py raises an exception that it does not retry. ioredis and
+   node-redis wait for the rest, see the end of the stream, and reconnect. A close after `-UNKNOWN` always does this, so it
+   depends on no timing.
+4. It waits for the end of an open `WATCH` or `MULTI`, and for a client that still reads.
+
+At a buffer limit such a connection is not closed. Its commands are parsed, counted and dropped, and get their errors when
+the client reads, which takes constant memory. A dropped `MULTI` still opens a block, so that no part of one runs alone.
+With key ordering, only the oldest command starts while 16 MiB of replies wait for it.
+
+## Rejected
+
+| Option | Why not |
+| --- | --- |
+| Never close after `-UNKNOWN` | Exact, but one lost pair would stop all writes of every multiplexed connection until its repair |
+| Let other keys pass after a pause | An unknown write could then overtake a later one |
+| Only `shutdown` | redis-py reads the end of the stream in place of a reply, and resends everything |
+| Always the malformed reply | Every planned restart would raise `ValueError` in busy redis-py programs |
+| Infer reading from the TCP window | Small replies do not close it for thousands of commands |
+
+## What cannot be fixed
+
+**A resend without a token after a crash.** Take two histories. In one, a client sends `INCR a`, the gateway applies it and
+dies before its reply leaves, and the library sends it again. In the other, the reply leaves just before the crash, and the
+application sends its next `INCR a`. The cluster's state and every byte on the new connection are equal, and the right
+results differ. A record of sent replies does not help, because no record is atomic with the client's receipt. The
+libraries send no client identity or sequence number that could be used as a token. Refusing writes without a token is the only
+remedy. That is `--require-tokens`; as a default it would refuse every plain `SET`. The same argument holds for ioredis's `EXEC` on
+a new connection, which equals a block that never had a `WATCH`.
+
+**A stop while a client pauses inside a pipeline.** Between two commands, a paused client equals an idle pooled connection, which
+never closes. So a stop that ends in bounded time has a pause that defeats it; now 1.3 s, before none. A `WATCH` that stays
+open for more than 3 s is the same case.
+
+`tests/integration/test_known_issues_resp.py` shows both.
+
+## Cost
+
+- A stop under load without tokens takes about 1.8 s instead of 0.5 s, and each busy client waits 1.3 s for one `-TRYAGAIN`. A
+  client that neither reads nor finishes its command delays it by 27 s. So `cluster stop-node` sends SIGKILL after 40 s instead of 10.
+- After `-UNKNOWN`, writes of other keys are refused for up to 3 s instead of 0.4 s before the close.
+- A hand-written RESP parser must treat the malformed last reply as a closed connection.
+- Unread replies of connections that cannot be closed can keep the buffers full. Large reads and writes that return values are refused meanwhile.
+
+## The lead about increments behind an -UNKNOWN
+
+Not a bug. Refusals end once the unknown write has its outcome, so the tail of a slow pipeline may succeed, but never before that write.
+`test_no_write_succeeds_behind_an_unknown_one_before_its_outcome` checks the order with `APPEND`, and passes at 22c595e too.
+
+## Tests
+
+Seven cases of `tests/integration/test_resp_closes.py` fail at 22c595e; four use redis-py 7.4 or ioredis 6.2 with their defaults.
+`BufferLimitTest` covers the limits. go-redis was not run.
+
+| Script | Result |
+| --- | --- |
+| `resp/graceful_stop_cuts_pipeline` | 90 acknowledged, 90 applied; with redis-py 30 and 30 |
+| `leads/stop_drops_applied_replies` | 100 and 100 |
+| `resp/key_ordering_buffers_replies` | 2,002 of 2,002 replies |
+| `reports/known_2_3_stock_client_resends` | No repetition in the five cases with a paused node. Those that kill the gateway remain |

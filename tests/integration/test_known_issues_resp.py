@@ -1,0 +1,28 @@
+"""Open bugs of the RESP front end."""
+
+import signal
+
+import pytest
+from harness import LOOPBACK, PAIRKV, is_port_open, run_in_background, wait_until
+from resp_support import RespConnection, encode_command
+
+
+@pytest.mark.xfail(
+    reason="W4: a resend without a token applies twice after a crash, or after a stop while the"
+    " client pauses inside its pipeline",
+    strict=False,
+)
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
+def test_a_resent_pipeline_applies_once(shared_cluster, resp_port, base_port, signal_number):
+    key = signal_number.name
+    commands = [("INCR", key), ("PING",)]
+    flags = ["--seeds", shared_cluster.get_seeds(), f"--resp-address={LOOPBACK}:{base_port}"]
+    with run_in_background(PAIRKV, "gateway", *flags) as gateway:
+        wait_until(lambda: is_port_open(base_port))
+        with RespConnection(base_port) as connection:
+            connection.socket.sendall(encode_command(*commands[0]))
+            wait_until(lambda: shared_cluster.connect().get(key))
+            gateway.send_signal(signal_number)
+            gateway.wait(30)
+    with RespConnection(resp_port) as connection:
+        assert connection.run_pipeline(commands) == [1, "PONG"]
