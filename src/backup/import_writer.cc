@@ -20,6 +20,11 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
 
 absl::Status DescribeFailure(const std::vector<Operation>& operations, const Result& result) {
   const Operation& operation = operations[std::min(result.failed_index, operations.size() - 1)];
+  if (result.outcome == Outcome::kInvalid && result.error == ErrorCode::kBucketFull) {
+    return absl::ResourceExhaustedError(fmt::format(
+        "key {} does not fit: its bucket is full, or a node has reached its memory limit",
+        FormatJsonBytes(operation.key)));
+  }
   return absl::UnavailableError(
       fmt::format("the write of key {} ended as {}", FormatJsonBytes(operation.key),
                   result.outcome == Outcome::kInvalid ? GetErrorName(result.error)
@@ -33,7 +38,12 @@ void ImportWriter::WriteKeys(std::vector<ImportedKey> keys, DoneCallback done) {
   buckets_.clear();
   next_bucket_index_ = 0;
   absl::flat_hash_map<BucketId, size_t> bucket_indexes;
+  const int64_t now_ms = runtime_.GetUnixTimeMs();
   for (ImportedKey& key : keys) {
+    if (key.expiry_ms != 0 && std::cmp_less_equal(key.expiry_ms, now_ms)) {
+      expired_keys_.push_back(std::move(key.key));
+      continue;
+    }
     std::string stored_key = key.key;
     EscapeKey(stored_key);
     const auto [index, is_new] = bucket_indexes.try_emplace(
@@ -41,16 +51,19 @@ void ImportWriter::WriteKeys(std::vector<ImportedKey> keys, DoneCallback done) {
     if (is_new) buckets_.emplace_back();
     AddKey(std::move(key), buckets_[index->second]);
   }
+  if (buckets_.empty()) return std::exchange(done_, nullptr)(absl::OkStatus());
   running_count_ =
       std::min(buckets_.size(), kRunningCountPerNode * client_.GetMap().nodes().size());
   for (size_t count = running_count_; count > 0; --count) WriteNextBatch(nullptr);
 }
 
-// A key starts a new batch when the last one is large. It only continues in another batch if it
-// exceeds the limits of a transaction.
+// A key starts a new batch if it would make the last one large. It only continues in another batch
+// if it exceeds the limits of a transaction by itself.
 void ImportWriter::AddKey(ImportedKey key, BucketBatches& batches) {
+  static_assert(kBatchBytes + (kBatchOperationCount + 2) * kMaxKeyBytes + kMaxValueBytes <=
+                kMaxTransactionBytes);
   if (batches.empty() || batches.back().byte_count >= kBatchBytes ||
-      batches.back().operations.size() >= kBatchOperationCount) {
+      batches.back().operations.size() + key.fields.size() >= kBatchOperationCount) {
     batches.emplace_back();
   }
   const auto add_operation = [&](Operation operation) {

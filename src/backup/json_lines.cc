@@ -110,18 +110,40 @@ absl::StatusOr<ImportedKey> ParseKey(Json& json) {
   return key;
 }
 
+// The JSON library takes a NUL byte for the end of its input, and limits the depth only through a
+// callback, with which its time is quadratic.
+absl::Status CheckLineStructure(std::string_view line) {
+  if (const size_t offset = line.find('\0'); offset != std::string_view::npos) {
+    return absl::InvalidArgumentError(fmt::format(
+        "byte {} is NUL, so the file is damaged, or is UTF-16 instead of UTF-8", offset + 1));
+  }
+  int depth = 0;
+  bool is_in_string = false;
+  for (size_t index = 0; index < line.size(); ++index) {
+    const char character = line[index];
+    if (character == '"') {
+      is_in_string = !is_in_string;
+    } else if (is_in_string) {
+      index += character == '\\' ? 1 : 0;
+    } else if (character == ']' || character == '}') {
+      --depth;
+    } else if ((character == '[' || character == '{') && ++depth > kMaxJsonDepth) {
+      return absl::InvalidArgumentError("invalid JSON: it is nested too deeply");
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::Status ReadJsonLine(std::string_view line, ImportSpool& spool) {
   if (line.starts_with("\xFF\xFE") || line.starts_with("\xFE\xFF")) {
     return absl::InvalidArgumentError("the file is UTF-16; save it as UTF-8");
   }
   if (line.starts_with("\xEF\xBB\xBF")) line.remove_prefix(3);
   if (line.find_first_not_of(" \t\r") == std::string_view::npos) return absl::OkStatus();
+  PAIRKV_TRY(CheckLineStructure(line));
   Json json;
   try {
-    json = Json::parse(line, [](int depth, Json::parse_event_t /*event*/, Json& /*parsed*/) {
-      if (depth > kMaxJsonDepth) throw std::invalid_argument("it is nested too deeply");
-      return true;
-    });
+    json = Json::parse(line);
   } catch (const Json::parse_error& error) {
     return absl::InvalidArgumentError(fmt::format(
         "invalid JSON or UTF-8 at byte {}; expected one object on each line", error.byte));

@@ -16,7 +16,7 @@ RedisConnection::RedisConnection(EventLoop& loop, std::string address)
         OnClosed(absl::DeadlineExceededError("no reply within 30 s"));
       }) {}
 
-void RedisConnection::AddCommand(std::initializer_list<std::string_view> arguments) {
+void RedisConnection::AddCommand(absl::Span<const std::string_view> arguments) {
   resp::EncodeCommand(arguments, unsent_commands_);
 }
 
@@ -50,6 +50,10 @@ absl::StatusOr<resp::Value> RedisConnection::ReadReply(resp::Value::Type type,
 }
 
 size_t RedisConnection::OnData(std::string_view input) {
+  if (timeout_timer_.is_running()) {
+    timeout_timer_.Stop();
+    timeout_timer_.Start(kReplyTimeout);
+  }
   size_t offset = 0;
   while (true) {
     resp::Value reply;

@@ -3,7 +3,6 @@
 #define PAIRKV_BACKUP_REDIS_CONNECTION_H_
 
 #include <deque>
-#include <initializer_list>
 #include <memory>
 #include <string>
 
@@ -18,7 +17,7 @@ class RedisConnection final : private Connection::Handler {
   RedisConnection(EventLoop& loop, std::string address);
 
   // The command is sent by the next ReadReply.
-  void AddCommand(std::initializer_list<std::string_view> arguments);
+  void AddCommand(absl::Span<const std::string_view> arguments);
   // Returns the reply to the oldest command, which may be an error reply.
   absl::StatusOr<resp::Value> ReadReply();
   // As ReadReply, but fails unless the reply has `type`. `command` is for the message.

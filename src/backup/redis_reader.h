@@ -28,8 +28,8 @@ struct RedisReport {
 
 bool IsRedisUrl(std::string_view text);
 
-// Adds the keys to `spool`. Each key is read at one instant with its TTL, but different keys at
-// different instants.
+// Adds the keys to `spool`. The source must get no writes, because a key may take several
+// commands to read.
 absl::StatusOr<RedisReport> ReadRedisKeys(const RedisSource& source, ImportSpool& spool);
 
 }  // namespace pairkv

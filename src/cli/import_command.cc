@@ -45,6 +45,10 @@ absl::Status ReadFileSource(const std::string& path, ImportSpool& spool) {
   return file.is_open() ? ReadJsonLines(file, path, spool) : MakeFileError("open", path);
 }
 
+Json DescribeSkippedKey(std::string_view key, std::string_view reason) {
+  return {{"key", Json::parse(FormatJsonBytes(key))}, {"reason", reason}};
+}
+
 // Returns the keys that are skipped.
 absl::StatusOr<Json> ReadSource(const ImportFlags& flags, ImportSpool& spool) {
   Json skipped = Json::array();
@@ -58,7 +62,7 @@ absl::StatusOr<Json> ReadSource(const ImportFlags& flags, ImportSpool& spool) {
   for (const std::string& warning : report.warnings) fmt::print(stderr, "warning: {}\n", warning);
   for (const auto& [key, reason] : report.unsupported_keys) {
     fmt::print(stderr, "unsupported key {}: {}\n", FormatJsonBytes(key), reason);
-    skipped.push_back({{"key", Json::parse(FormatJsonBytes(key))}, {"reason", reason}});
+    skipped.push_back(DescribeSkippedKey(key, reason));
   }
   if (skipped.empty() || flags.skips_unsupported) return skipped;
   return absl::FailedPreconditionError(
@@ -77,7 +81,7 @@ absl::Status RunImport(const ImportFlags& flags) {
   PAIRKV_TRY_VALUE(spool, ImportSpool::Create([&](size_t key_count) {
                      printer.PrintLineIfDue("read and checked {} keys", key_count);
                    }));
-  const absl::StatusOr<Json> skipped = ReadSource(flags, spool);
+  absl::StatusOr<Json> skipped = ReadSource(flags, spool);
   if (!skipped.ok()) return AppendToMessage(skipped.status(), "nothing was written");
 
   const auto client = ClientCore::Create(
@@ -93,14 +97,19 @@ absl::Status RunImport(const ImportFlags& flags) {
     if (!status.ok()) return AppendToMessage(status, "other keys may be written, so import again");
     printer.PrintLineIfDue("wrote {} of {} keys", written_count, spool.key_count());
   }
+  for (const std::string& key : writer.expired_keys()) {
+    fmt::print(stderr, "skipped key {}: it has expired\n", FormatJsonBytes(key));
+    skipped->push_back(DescribeSkippedKey(key, "it has expired"));
+  }
+  const size_t key_count = spool.key_count() - writer.expired_keys().size();
   if (flags.connection.print_json) {
-    fmt::print("{}", FormatJson(Json{{"keys", spool.key_count()},
+    fmt::print("{}", FormatJson(Json{{"keys", key_count},
                                      {"replaced_keys", writer.replaced_key_count()},
                                      {"skipped_keys", *skipped},
                                      {"seconds", printer.GetElapsedSeconds()}}));
   } else {
     fmt::print("imported {} keys in {:.1f} s; {} replaced an existing key, and {} were skipped\n",
-               spool.key_count(), printer.GetElapsedSeconds(), writer.replaced_key_count(),
+               key_count, printer.GetElapsedSeconds(), writer.replaced_key_count(),
                skipped->size());
   }
   return absl::OkStatus();
