@@ -11,8 +11,6 @@
 namespace pairkv {
 namespace {
 
-constexpr uint64_t kReadBytes = uint64_t{1} << 20U;
-
 class CatalogChecker {
  public:
   CatalogChecker(BackupStorage& storage, const BackupStorage::FileSizes& files, CatalogCheck check,
@@ -43,16 +41,8 @@ class CatalogChecker {
   absl::Status CheckDataFile(const DataFileInfo& info) {
     PAIRKV_TRY(CheckDataFileSize(files_, info));
     if (check_ == CatalogCheck::kFileSizes) return absl::OkStatus();
-    const std::string name = FormatDataFileName(info.number);
-    FileChecksum checksum;
-    for (uint64_t offset = 0; offset < info.byte_count; offset += kReadBytes) {
-      PAIRKV_TRY_VALUE(
-          bytes, storage_.ReadBytes(name, offset, std::min(kReadBytes, info.byte_count - offset)));
-      checksum.AddBytes(bytes);
-      on_progress_(read_bytes_ += bytes.size());
-    }
-    if (checksum.GetValue() == info.checksum) return absl::OkStatus();
-    return absl::DataLossError(fmt::format("{} has a wrong checksum", name));
+    return CheckDataFileChecksum(
+        storage_, info, [this](uint64_t byte_count) { on_progress_(read_bytes_ += byte_count); });
   }
 
   BackupStorage& storage_;

@@ -11,6 +11,8 @@
 namespace pairkv {
 namespace {
 
+constexpr uint64_t kReadBytes = uint64_t{1} << 20U;
+
 absl::Status MakeSegmentError(BucketId bucket, const SegmentLocation& location,
                               std::string_view problem) {
   return absl::DataLossError(fmt::format("{}: the segment of bucket {} at offset {} {}",
@@ -91,6 +93,20 @@ absl::Status CheckDataFileSize(const BackupStorage::FileSizes& files, const Data
       fmt::format("{} has {} bytes instead of {}", name, file->second, info.byte_count));
 }
 
+absl::Status CheckDataFileChecksum(BackupStorage& storage, const DataFileInfo& info,
+                                   absl::FunctionRef<void(uint64_t)> on_read) {
+  const std::string name = FormatDataFileName(info.number);
+  FileChecksum checksum;
+  for (uint64_t offset = 0; offset < info.byte_count; offset += kReadBytes) {
+    PAIRKV_TRY_VALUE(
+        bytes, storage.ReadBytes(name, offset, std::min(kReadBytes, info.byte_count - offset)));
+    checksum.AddBytes(bytes);
+    on_read(bytes.size());
+  }
+  if (checksum.GetValue() == info.checksum) return absl::OkStatus();
+  return absl::DataLossError(fmt::format("{} has a wrong checksum", name));
+}
+
 absl::StatusOr<BackupReader> BackupReader::Open(BackupStorage& storage,
                                                 std::optional<BackupNumber> number) {
   PAIRKV_TRY_VALUE(files, storage.ListFiles());
@@ -147,6 +163,17 @@ absl::StatusOr<BucketRecords> BackupReader::ReadBucket(BucketId bucket) const {
     if (!record.is_tombstone()) result.records.push_back(record);
   }
   return std::move(result);
+}
+
+std::optional<BackupNumber> BackupReader::FindBackupNumber(uint64_t id) const {
+  const BackupStorage::FileSizes files = storage_->ListFiles().value_or(BackupStorage::FileSizes());
+  for (const auto& [name, byte_count] : files) {
+    const BackupNumber number = ParseBackupNumber(name).value_or(0);
+    if (name != FormatManifestFileName(number)) continue;
+    const absl::StatusOr<BackupManifest> manifest = ReadManifest(*storage_, files, number);
+    if (manifest.ok() && manifest->id == id) return number;
+  }
+  return std::nullopt;
 }
 
 }  // namespace pairkv

@@ -28,6 +28,9 @@ absl::StatusOr<BackupManifest> ReadManifest(BackupStorage& storage,
                                             BackupNumber number);
 // Checks that the data file exists with the size in `info`. It reads no data.
 absl::Status CheckDataFileSize(const BackupStorage::FileSizes& files, const DataFileInfo& info);
+// Reads the whole data file. `on_read` receives the size of each part.
+absl::Status CheckDataFileChecksum(BackupStorage& storage, const DataFileInfo& info,
+                                   absl::FunctionRef<void(uint64_t)> on_read);
 
 class BackupReader {
  public:
@@ -45,6 +48,8 @@ class BackupReader {
   // Returns the keys and tokens of `bucket`, with its overlay. The records borrow from the reader.
   // It is thread-safe if BackupStorage::ReadBytes is.
   absl::StatusOr<BucketRecords> ReadBucket(BucketId bucket) const;
+  // Searches the readable manifests of the directory for BackupManifest::id.
+  std::optional<BackupNumber> FindBackupNumber(uint64_t id) const;
 
  private:
   explicit BackupReader(BackupStorage& storage) : storage_(&storage) {}

@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kMaxRunningCount = 1024;
 constexpr size_t kMaxWindowNodeCount = 64;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
+// A node counts its buffers against its memory limit, so a refusal may end once they are free.
+constexpr Duration kMemoryLimitTimeout = std::chrono::seconds(3);
 
 }  // namespace
 
@@ -50,7 +52,7 @@ void BackupRestorer::QueueFirstRequests() {
 
 void BackupRestorer::QueueState(BucketId bucket) {
   RestoreState state = job_.GetState();
-  state.is_complete = phase_ > RestorePhase::kWrite;
+  if (phase_ > RestorePhase::kWrite) state.stage = RestoreStage::kComplete;
   queued_requests_.push_back({bucket, EncodeToString(RestoreRequest{state})});
 }
 
@@ -58,23 +60,34 @@ absl::Status BackupRestorer::QueueRecords(BucketId source_bucket) {
   PAIRKV_TRY_VALUE(content, reader_.ReadBucket(source_bucket));
   const RestoreState state = job_.GetState();
   SourceBucket& source = source_buckets_[source_bucket];
-  const auto queue_records = [&](BucketId bucket, std::string& records) {
+  const size_t bucket_count = client_->GetMap().bucket_count();
+  // With fewer buckets than the backup has, an overfull one is avoidable.
+  const bool allows_overfull_bucket = bucket_count >= reader_.manifest().bucket_count;
+  struct RecordBatch {
+    std::string records;
+    size_t entry_bytes = 0;
+  };
+  const auto queue_batch = [&](BucketId bucket, const RecordBatch& batch) {
     queued_requests_.push_back(
-        {bucket, EncodeToString(RestoreRequest{state, records}), source_bucket});
+        {bucket, EncodeToString(RestoreRequest{state, batch.records, allows_overfull_bucket}),
+         source_bucket, batch.entry_bytes});
     ++source.unfinished_request_count;
-    source.byte_count += records.size();
-    records.clear();
+    source.byte_count += batch.records.size();
   };
   // Buckets are ranges of hash values, so each of the backup overlaps few of the cluster.
-  std::map<BucketId, std::string> bucket_records;
+  std::map<BucketId, RecordBatch> batches;
   for (const EncodedRecord& record : content.records) {
-    const BucketId bucket = ComputeBucket(record.key, client_->GetMap().bucket_count());
-    std::string& records = bucket_records[bucket];
-    records.append(record.bytes);
-    if (records.size() >= options_.request_bytes) queue_records(bucket, records);
+    const BucketId bucket = ComputeBucket(record.key, bucket_count);
+    RecordBatch& batch = batches[bucket];
+    record.VisitParts(options_.request_bytes, [&](std::string_view part, size_t entry_bytes) {
+      batch.records.append(part);
+      batch.entry_bytes += entry_bytes;
+      if (batch.entry_bytes >= options_.request_bytes)
+        queue_batch(bucket, std::exchange(batch, {}));
+    });
   }
-  for (auto& [bucket, records] : bucket_records) {
-    if (!records.empty()) queue_records(bucket, records);
+  for (const auto& [bucket, batch] : batches) {
+    if (!batch.records.empty()) queue_batch(bucket, batch);
   }
   if (source.unfinished_request_count == 0) FinishSourceBucket(source_bucket);
   return absl::OkStatus();
@@ -100,7 +113,7 @@ void BackupRestorer::SendRequests() {
     BucketRequest request = std::move(queued_requests_.front());
     queued_requests_.pop_front();
     ++running_count_;
-    running_bytes_ += request.body.size();
+    running_bytes_ += request.entry_bytes;
     const BucketId bucket = request.bucket;
     std::string body = request.body;
     client_->QueryBucket(
@@ -114,19 +127,21 @@ void BackupRestorer::SendRequests() {
 
 void BackupRestorer::OnReply(BucketRequest request, const absl::StatusOr<std::string>& body) {
   --running_count_;
-  running_bytes_ -= request.body.size();
-  if (absl::IsUnavailable(body.status()) &&
-      runtime_.GetTime() - last_success_time_ < options_.timeout) {
+  running_bytes_ -= request.entry_bytes;
+  RestoreReply reply;
+  const bool is_decoded = body.ok() && Decode(*body, reply);
+  const Duration idle_duration = runtime_.GetTime() - last_success_time_;
+  if ((absl::IsUnavailable(body.status()) && idle_duration < options_.timeout) ||
+      (reply.code == RestoreCode::kMemoryLimit && idle_duration < kMemoryLimitTimeout)) {
     queued_requests_.push_front(std::move(request));
     return retry_timer_.Start(kRetryDelay);
   }
   if (absl::IsInvalidArgument(body.status())) {
     return FinishPhase(absl::InvalidArgumentError(fmt::format(
-        "{}; every node must run 0.2.0 or later", std::string(body.status().message()))));
+        "{}; every node must run 0.2.1 or later", std::string(body.status().message()))));
   }
   if (!body.ok()) return FinishPhase(body.status());
-  RestoreReply reply;
-  if (!Decode(*body, reply)) {
+  if (!is_decoded) {
     return FinishPhase(
         absl::InternalError(fmt::format("the reply of bucket {} is malformed", request.bucket)));
   }
@@ -143,13 +158,20 @@ void BackupRestorer::OnReply(BucketRequest request, const absl::StatusOr<std::st
 absl::Status BackupRestorer::CheckReply(BucketId bucket, const RestoreReply& reply) {
   switch (reply.code) {
     case RestoreCode::kOk:
+    case RestoreCode::kUnchanged:
       return phase_ == RestorePhase::kInspect ? CheckInspection(bucket, reply) : absl::OkStatus();
     case RestoreCode::kOldClusterFormat:
       return absl::FailedPreconditionError(
-          "the cluster has not activated format 3; upgrade all of its nodes and controllers");
+          "the cluster has not activated format 4; upgrade all of its nodes and controllers");
     case RestoreCode::kBucketFull:
+      return absl::ResourceExhaustedError(fmt::format(
+          "bucket {} is full; restore into a new cluster with more buckets (the backup has {})",
+          bucket, reader_.manifest().bucket_count));
+    case RestoreCode::kMemoryLimit:
       return absl::ResourceExhaustedError(
-          fmt::format("bucket {} is full; restore into a new cluster with more buckets", bucket));
+          fmt::format("a node of bucket {} has reached its memory limit; raise the limits and "
+                      "resume with --backup {}, or restore into a new cluster with more nodes",
+                      bucket, reader_.manifest().number));
     default:
       return absl::FailedPreconditionError(fmt::format(
           "a client or another restore has written to bucket {} during the restore", bucket));
@@ -157,21 +179,23 @@ absl::Status BackupRestorer::CheckReply(BucketId bucket, const RestoreReply& rep
 }
 
 absl::Status BackupRestorer::CheckInspection(BucketId bucket, const RestoreReply& reply) {
+  has_changed_bucket_ |= reply.code != RestoreCode::kUnchanged;
+  was_completed_ |= bucket == 0 && reply.state && reply.state->is_complete();
+  if (was_completed_ && has_changed_bucket_) {
+    return absl::AlreadyExistsError(
+        "the cluster has data: a restore has completed, and clients may have written since; "
+        "restore into a new cluster");
+  }
   if (reply.is_empty) return absl::OkStatus();
   if (!reply.state) {
     return absl::FailedPreconditionError(fmt::format(
         "the cluster has data (in bucket {}, for one); restore into a new cluster", bucket));
   }
   if (reply.state->backup_id != reader_.manifest().id) {
-    return absl::FailedPreconditionError(
-        "the cluster has data from the restore of another backup; restore into a new cluster, or "
-        "resume that restore with --backup");
-  }
-  if (bucket == 0 && reply.state->is_complete) {
-    return absl::AlreadyExistsError(
-        "the cluster has data: a restore of this backup has completed, and clients may have "
-        "written "
-        "since; restore into a new cluster");
+    const std::optional<BackupNumber> number = reader_.FindBackupNumber(reply.state->backup_id);
+    return absl::FailedPreconditionError(fmt::format(
+        "the cluster has data from the restore of another backup; restore into a new cluster{}",
+        number ? fmt::format(", or resume that restore with --backup {}", *number) : ""));
   }
   job_.ResumeRestore(*reply.state);
   return absl::OkStatus();

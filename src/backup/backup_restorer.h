@@ -49,6 +49,7 @@ class BackupRestorer {
     BucketId bucket = 0;
     std::string body;
     std::optional<BucketId> source_bucket;  // Of the backup, if `body` has records.
+    size_t entry_bytes = 0;  // The sum of their EncodedRecord::EstimateMutationBytes.
   };
   struct SourceBucket {
     size_t unfinished_request_count = 0;
@@ -75,6 +76,8 @@ class BackupRestorer {
   std::deque<BucketRequest> queued_requests_;
   size_t running_count_ = 0;
   size_t running_bytes_ = 0;
+  bool was_completed_ = false;       // These two are results of RestorePhase::kInspect.
+  bool has_changed_bucket_ = false;  // See RestoreCode::kUnchanged.
   Time last_success_time_{};
   Timer retry_timer_;
   std::unique_ptr<ClientCore> client_;

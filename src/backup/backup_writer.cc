@@ -58,6 +58,7 @@ absl::Status BackupWriter::OpenPreviousBackup(const BackupStorage::FileSizes& fi
   if (is_full) return absl::OkStatus();
   for (const DataFileInfo& info : previous.manifest().data_files) {
     PAIRKV_TRY(CheckDataFileSize(files, info));
+    PAIRKV_TRY(CheckDataFileChecksum(storage_, info, [](uint64_t /*byte_count*/) {}));
   }
   base_ = std::move(previous);
   return absl::OkStatus();

@@ -20,8 +20,8 @@ struct BackupResult {
 
 class BackupWriter {
  public:
-  // Removes the files of an interrupted backup. With `is_full`, or if the previous backup is
-  // visibly damaged, the new one uses no earlier file. `storage` outlives the writer.
+  // Removes the files of an interrupted backup. With `is_full`, or if a file of the previous backup
+  // is damaged, the new one uses no earlier file. `storage` outlives the writer.
   static absl::StatusOr<std::unique_ptr<BackupWriter>> Open(BackupStorage& storage, bool is_full);
 
   explicit BackupWriter(BackupStorage& storage) : storage_(storage) {}

@@ -24,6 +24,11 @@ struct EncodedRecord {
   void VisitFields(absl::FunctionRef<void(std::string_view, std::string_view)> visit) const;
   // Visits the mutations that replace any value of `key` with this record.
   void VisitMutations(absl::FunctionRef<void(const Mutation&)> visit) const;
+  // Their encoded size, in which each field of a hash repeats the key.
+  size_t EstimateMutationBytes() const;
+  // Visits records that together have the content of this one, each with its EstimateMutationBytes.
+  // A part of a hash ends with the field that reaches `max_bytes`.
+  void VisitParts(size_t max_bytes, absl::FunctionRef<void(std::string_view, size_t)> visit) const;
 };
 
 // Returns nullopt unless `records` is a concatenation of whole records.

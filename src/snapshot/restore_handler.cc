@@ -10,29 +10,66 @@
 namespace pairkv {
 namespace {
 
-RestoreReply InspectBucket(const NodeContext& context, const BucketState& state) {
-  RestoreReply reply;
-  if (context.cluster_format_version < kVersion3FormatVersion) {
-    reply.code = RestoreCode::kOldClusterFormat;
-  }
-  reply.is_empty = state.table().records().size() == 0 && state.prepared_writes().empty();
-  if (RestoreState stored; Decode(state.table().Find(kRestoreStateKey).value, stored)) {
-    reply.state = stored;
-  }
-  return reply;
+// The image of a bucket of this size is still copyable.
+constexpr size_t kMaxOverfullBucketBytes = kMaxBucketBytes / 4 * 7;
+constexpr size_t kMaxOverfullElementCount = 4 * kMaxBucketElementCount;
+constexpr size_t kMaxEntryBytes = 2 * kMaxResultBytes;
+
+std::optional<RestoreState> ReadRestoreState(const KeyTable& table) {
+  RestoreState state;
+  return Decode(table.Find(kRestoreStateKey).value, state) ? std::optional(state) : std::nullopt;
 }
 
-RestoreCode CheckWrite(const BucketState& state, const RestoreReply& current,
-                       const RestoreState& requested, std::span<const EncodedRecord> records) {
-  const bool is_same_restore = current.state && current.state->backup_id == requested.backup_id &&
-                               current.state->version_offset == requested.version_offset;
-  if (!current.is_empty && !is_same_restore) return RestoreCode::kOtherData;
-  const bool is_full = state.GetDataBytes() > kMaxBucketBytes ||
-                       state.table().element_count() > kMaxBucketElementCount;
+RestoreReply InspectBucket(const NodeContext& context, const BucketState& state) {
+  const KeyTable& table = state.table();
+  return {context.cluster_format_version < kVersion4FormatVersion ? RestoreCode::kOldClusterFormat
+                                                                  : RestoreCode::kOk,
+          table.records().size() == 0 && state.prepared_writes().empty(), ReadRestoreState(table)};
+}
+
+bool IsFull(const BucketState& state, bool allows_overfull) {
+  return state.GetDataBytes() > (allows_overfull ? kMaxOverfullBucketBytes : kMaxBucketBytes) ||
+         state.table().element_count() >
+             (allows_overfull ? kMaxOverfullElementCount : kMaxBucketElementCount);
+}
+
+// Appends the mutations for what `table` lacks of `record`. An earlier copy of the request may have
+// written the rest. Returns false if the key has another value.
+bool AppendMissingPart(const KeyTable& table, const EncodedRecord& record, ByteBuffer& mutations) {
+  Encoder encoder(mutations);
+  const RecordView stored = table.Find(record.key);
+  if (stored.type == ValueType::kNone) {
+    record.VisitMutations([&](const Mutation& mutation) { encoder.Write(mutation); });
+    return true;
+  }
+  if (stored.type != record.type || stored.expiry_ms != record.expiry_ms) return false;
+  if (record.type == ValueType::kString) return stored.value == record.value;
+  bool is_equal = true;
+  record.VisitFields([&](std::string_view field, std::string_view value) {
+    if (const std::optional<std::string_view> stored_value = stored.FindField(field)) {
+      is_equal &= *stored_value == value;
+    } else {
+      encoder.Write(Mutation{MutationType::kHashPut, record.key, field, value});
+    }
+  });
+  return is_equal;
+}
+
+RestoreCode AppendMissingRecords(const NodeContext& context, const Bucket& bucket,
+                                 const RestoreRequest& request,
+                                 std::span<const EncodedRecord> records, ByteBuffer& mutations) {
+  const bool is_full = IsFull(bucket.state, request.allows_overfull_bucket);
+  const GrowthErrors errors = context.memory.GetGrowthErrors(bucket);
+  const uint64_t now_ms = context.GetUnixTimeMs();
   for (const EncodedRecord& record : records) {
-    if (state.FindLock(record.key) != nullptr) return RestoreCode::kKeyLocked;
-    if (is_full && state.table().Find(record.key).type == ValueType::kNone) {
-      return RestoreCode::kBucketFull;
+    if (record.expiry_ms != 0 && record.expiry_ms <= now_ms) continue;
+    if (bucket.state.FindLock(record.key) != nullptr) return RestoreCode::kKeyLocked;
+    const size_t previous_bytes = mutations.size();
+    if (!AppendMissingPart(bucket.state.table(), record, mutations)) return RestoreCode::kOtherData;
+    if (mutations.size() == previous_bytes) continue;
+    if (is_full) return RestoreCode::kBucketFull;
+    if ((IsTokenKey(record.key) ? errors.tokens : errors.data) != ErrorCode::kNone) {
+      return RestoreCode::kMemoryLimit;
     }
   }
   return RestoreCode::kOk;
@@ -40,35 +77,52 @@ RestoreCode CheckWrite(const BucketState& state, const RestoreReply& current,
 
 }  // namespace
 
+bool IsLockedByRestore(const KeyTable& table) {
+  if (table.ToClientVersion(0) == 0) return false;  // Every restore sets a version offset.
+  const std::optional<RestoreState> state = ReadRestoreState(table);
+  return state && state->is_locked();
+}
+
 std::optional<RestoreReply> ExecuteRestoreRequest(NodeContext& context, Replicator& replicator,
                                                   Bucket& bucket, std::string_view body) {
   RestoreRequest request;
   if (!Decode(body, request)) return std::nullopt;
   const auto records = ParseRecords(request.records);
+  size_t entry_bytes = 0;
   if (!records || std::ranges::any_of(*records, [&](const EncodedRecord& record) {
-        return record.key == kRestoreStateKey ||
+        entry_bytes += record.EstimateMutationBytes();
+        return entry_bytes > kMaxEntryBytes || record.key == kRestoreStateKey ||
                ComputeBucket(record.key, context.map.bucket_count()) != bucket.id;
       })) {
     return std::nullopt;
   }
   RestoreReply reply = InspectBucket(context, bucket.state);
-  if (reply.code != RestoreCode::kOk || !request.state) return reply;
-  reply.code = CheckWrite(bucket.state, reply, *request.state, *records);
-  if (reply.code != RestoreCode::kOk || (reply.state && reply.state->is_complete)) return reply;
+  if (reply.code != RestoreCode::kOk) return reply;
+  const bool is_complete = reply.state && reply.state->is_complete();
+  if (!request.state) {
+    const KeyTable& table = bucket.state.table();
+    const uint64_t last_version = table.ToClientVersion(bucket.state.position().index);
+    if (is_complete && table.Find(kRestoreStateKey).version == last_version) {
+      reply.code = RestoreCode::kUnchanged;
+    }
+    return reply;
+  }
+  const RestoreState& requested = *request.state;
+  const bool is_same_restore = reply.state && reply.state->backup_id == requested.backup_id &&
+                               reply.state->version_offset == requested.version_offset;
+  if (!reply.is_empty && !is_same_restore) reply.code = RestoreCode::kOtherData;
+  if (reply.code != RestoreCode::kOk || is_complete) return reply;
 
   ByteBuffer mutations;
-  Encoder encoder(mutations);
-  if (!reply.state || request.state->is_complete ||
-      reply.state->restored_bucket_count < request.state->restored_bucket_count) {
-    encoder.Write(
-        Mutation{MutationType::kPut, kRestoreStateKey, {}, EncodeToString(*request.state)});
+  if (!reply.state || reply.state->stage != requested.stage ||
+      reply.state->restored_bucket_count < requested.restored_bucket_count) {
+    Encoder(mutations).Write(
+        Mutation{MutationType::kPut, kRestoreStateKey, {}, EncodeToString(requested)});
   }
-  for (const EncodedRecord& record : *records) {
-    // A key that exists was written by an earlier copy of this request, or later by a client.
-    if (bucket.state.table().Find(record.key).type != ValueType::kNone) continue;
-    record.VisitMutations([&](const Mutation& mutation) { encoder.Write(mutation); });
+  reply.code = AppendMissingRecords(context, bucket, request, *records, mutations);
+  if (reply.code == RestoreCode::kOk && !mutations.empty()) {
+    replicator.Append(bucket, WriteEntry{mutations.view()});
   }
-  if (!mutations.empty()) replicator.Append(bucket, WriteEntry{mutations.view()});
   return reply;
 }
 

@@ -15,6 +15,10 @@ namespace pairkv {
 std::optional<RestoreReply> ExecuteRestoreRequest(NodeContext& context, Replicator& replicator,
                                                   Bucket& bucket, std::string_view body);
 
+// Returns true from the first write of a restore to `table` until its last. Clients may not write
+// meanwhile, because either their values or the backup's would be lost.
+bool IsLockedByRestore(const KeyTable& table);
+
 }  // namespace pairkv
 
 #endif  // PAIRKV_SNAPSHOT_RESTORE_HANDLER_H_

@@ -9,6 +9,12 @@
 
 namespace pairkv {
 
+enum class RestoreStage : uint8_t {
+  kUnlocked,  // The restore is incomplete, but clients may write. Release 0.2.0 leaves this.
+  kComplete,  // The bucket ignores all further records.
+  kLocked,    // The restore is incomplete, and clients may not write. From format 4 on.
+};
+
 // The value of kRestoreStateKey, which every bucket of a restored cluster has.
 struct RestoreState {
   // See KeyTable::ToClientVersion. It stays the first field.
@@ -16,24 +22,33 @@ struct RestoreState {
   uint64_t backup_id = 0;
   // At least this many buckets of the backup, from the first, are wholly restored.
   uint64_t restored_bucket_count = 0;
-  bool is_complete = false;  // The bucket then ignores all further records.
-  PAIRKV_FIELDS(version_offset, backup_id, restored_bucket_count, is_complete)
+  RestoreStage stage = RestoreStage::kLocked;
+  PAIRKV_FIELDS(version_offset, backup_id, restored_bucket_count, stage)
+
+  bool is_complete() const { return stage == RestoreStage::kComplete; }
+  bool is_locked() const { return stage == RestoreStage::kLocked; }
 };
 
 // Without `state`, the request only reads. Otherwise it applies if the bucket is empty, or if its
 // RestoreState has the same `backup_id` and `version_offset`. A repetition has no further effect.
 struct RestoreRequest {
   std::optional<RestoreState> state;
-  std::string_view records;  // Concatenated; see EncodedRecord.
+  // Concatenated; see EncodedRecord. A hash may be one part, whose fields are added to the others.
+  std::string_view records;
+  // The bucket may exceed its limits by as much as tokens and the last transactions can.
+  bool allows_overfull_bucket = false;
   PAIRKV_FIELDS(state, records)
+  PAIRKV_FIELDS_IF(state.has_value() && state->is_locked(), allows_overfull_bucket)
 };
 
 enum class RestoreCode : uint8_t {
   kOk,
   kOldClusterFormat,
-  kOtherData,   // The bucket has data that this restore did not write.
-  kBucketFull,  // See kMaxBucketBytes.
-  kKeyLocked,   // A client is writing one of the keys.
+  kOtherData,    // The bucket has data that this restore did not write.
+  kBucketFull,   // See kMaxBucketBytes.
+  kKeyLocked,    // A client is writing one of the keys.
+  kMemoryLimit,  // A member of the bucket has reached its growth limit.
+  kUnchanged,    // As kOk, to a request that only reads: the last entry completed the restore.
 };
 
 struct RestoreReply {

@@ -5,6 +5,7 @@
 
 #include "common/planted_bug.h"
 #include "protocol/provisional_version.h"
+#include "snapshot/restore_handler.h"
 
 namespace pairkv {
 namespace {
@@ -44,6 +45,7 @@ std::optional<LockConflict> BucketEvaluator::FindLockConflict(const Bucket& buck
 Evaluation BucketEvaluator::Evaluate(Bucket& bucket, OperationSpan operations) {
   const uint64_t now_ms = node_.GetUnixTimeMs();
   const KeyTable& table = bucket.state.table();
+  if (IsLockedByRestore(table) && HasWrites(operations)) return {{ReplyCode::kUnavailable}};
   if (table.HasExpiredKeys(now_ms)) {
     // An expired key is only ever seen as absent through a replicated deletion, so that it cannot
     // return under a primary with a slower clock.

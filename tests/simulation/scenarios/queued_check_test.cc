@@ -32,7 +32,8 @@ TEST(QueuedCheckScenario, TradeWaitsForAPendingWriterWhoseValueCannotBeTold) {
   Scenario scenario(kTwoRounds);
   const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(3);
   const std::string& bank = keys[0];
-  const RestoreState state{.version_offset = ProvisionalVersion::kIndexLimit, .is_complete = true};
+  const RestoreState state{.version_offset = ProvisionalVersion::kIndexLimit,
+                           .stage = RestoreStage::kComplete};
   ASSERT_TRUE(SendRequest(scenario, RequestKind::kRestore, scenario.GetRoute(bank).bucket,
                           EncodeToString(RestoreRequest{state}))
                   .ok());
