@@ -41,6 +41,7 @@ class BucketRequest {
     // is overdue.
     NodeId node = kNoNode;
     ExecuteMode mode = ExecuteMode::kPlain;
+    Time deadline = Time::max();  // Of the call.
   };
 
   // `owner` is the object whose memory `handler` will access; it is prefetched.
@@ -57,6 +58,7 @@ class BucketRequest {
 
  private:
   friend class Dispatcher;
+  friend class LargeRequestQueue;
   friend class RequestMonitor;
 
   // Each transition leads from or to kIdle, except that from kWaitingForLink to kInFlight.

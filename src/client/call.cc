@@ -9,7 +9,17 @@
 namespace pairkv {
 namespace {
 constexpr size_t kMaxIdleEncodeBufferBytes = size_t{256} << 10U;
+constexpr Duration kMinStallLimit = std::chrono::seconds(2);
 }  // namespace
+
+Duration CallContext::GetMaxStall() const {
+  return std::max(options.token_retention / 10, kMinStallLimit);
+}
+
+int64_t CallContext::GetTokenTtlMs() const {
+  const Duration margin = std::min(GetMaxStall() + options.timeout, options.token_retention);
+  return std::max<int64_t>(ToMilliseconds(options.token_retention + margin), 1);
+}
 
 std::string CallContext::TakeEncodedBytes() {
   std::string bytes(encode_buffer.view());

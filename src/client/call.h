@@ -6,6 +6,7 @@
 #include "client/dispatcher.h"
 #include "client/home_selector.h"
 #include "client/settled_index_cache.h"
+#include "client/stall_detector.h"
 
 namespace pairkv {
 
@@ -23,10 +24,15 @@ struct CallContext {
   uint64_t disconnection_count = 0;  // How often the client has lost its last channel.
   uint64_t last_one_round_sequence = 0;
   Time one_round_resume_time = Time::min();
+  StallDetector stalls{runtime, GetMaxStall()};
 
   const ClientTuning& tuning() const { return options.tuning.client; }
   Time now() const { return runtime.GetTime(); }
   void CountEvent(std::string_view name) { runtime.counters().Increment(name); }
+  // After a longer stall, a call with a token may be too old for the token's record to exist.
+  Duration GetMaxStall() const;
+  // A record outlives the retention by the time that a call made at its end may take to execute.
+  int64_t GetTokenTtlMs() const;
   // Returns the content of `encode_buffer`, and clears that.
   std::string TakeEncodedBytes();
 };
@@ -47,6 +53,8 @@ class Call {
   // Returns true if delaying the call would waste earlier calls of the same operation, or keep
   // their locks.
   virtual bool IsContinuation() const { return false; }
+  // Returns null for a call that is admitted on its own.
+  virtual AdmissionGroup* GetAdmissionGroup() const { return nullptr; }
   // Needs a map. Returns true if the call would probably wait for a failover.
   virtual bool NeedsSuspectBucket() const { return false; }
   // Needs a map.
@@ -74,10 +82,9 @@ class Call {
   // Calls ScheduleRetry after the transient failure `code`. The first retry has no delay, unless a
   // node is overloaded.
   void RetryWithBackoff(ReplyCode code);
-
- private:
   void CancelRetry();
 
+ private:
   CallContext& context_;
   CallTable::Entry entry_{ListHook<Call>(this), ListHook<Call>(this)};
   const Time start_time_;

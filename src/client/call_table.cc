@@ -34,14 +34,15 @@ CallTable::~CallTable() {
 void CallTable::AddCall(std::unique_ptr<Call> owned_call) {
   Call& call = *owned_call.release();
   unfinished_.PushBack(call.entry().hook);
-  ++unfinished_count_;
+  AdmissionGroup* group = call.GetAdmissionGroup();
+  if (group == nullptr || group->unfinished_count++ == 0) ++unfinished_count_;
   WatchDeadline(call.deadline());
   is_starting_calls_ = true;
   if (call.Validate()) {
     AdvanceTime(call.start_time());
     const bool is_limited = limit_.size() == 0 || !call.IsContinuation();
     if (is_limited) limit_.RecordArrival();
-    if (!ReserveSpace(call)) {
+    if (!AdmitCall(call)) {
       DropCall(call, kRefusalCounter);
     } else if (!is_limited) {
       call.Start();
@@ -73,7 +74,8 @@ void CallTable::MarkFinished(Call& call) {
   Entry& entry = call.entry();
   PAIRKV_CHECK(!std::exchange(entry.is_finished, true), "a call has finished twice; age_ms={}",
                ToMilliseconds(runtime_.GetTime() - call.start_time()));
-  --unfinished_count_;
+  AdmissionGroup* group = call.GetAdmissionGroup();
+  if (group == nullptr || --group->unfinished_count == 0) --unfinished_count_;
   EndWait(call);
   limit_.ReleaseSlot(entry.slot);
   if (is_starting_calls_) [[unlikely]] {
@@ -107,16 +109,27 @@ void CallTable::AdvanceTime(Time now) {
       waiting_.empty() ? std::nullopt : std::optional(now - waiting_.front()->start_time()));
 }
 
-bool CallTable::ReserveSpace(const Call& call) {
+// The last eighth is kept for healthy pairs, since calls to a failed one leave only at a timeout.
+bool CallTable::WouldBlockHealthyCalls(const Call& call) const {
   const size_t max_count = options_.max_pending_calls;
-  if (unfinished_count_ <= max_count - max_count / 8) return true;
-  // The last eighth is kept for healthy pairs, since calls to a failed one leave only at a timeout.
-  if (limit_.size() != 0 && call.NeedsSuspectBucket()) return false;
-  if (unfinished_count_ <= max_count) return true;
+  return unfinished_count_ > max_count - max_count / 8 && limit_.size() != 0 &&
+         call.NeedsSuspectBucket();
+}
+
+bool CallTable::ReserveSpace(const Call& call) {
+  if (WouldBlockHealthyCalls(call)) return false;
+  if (unfinished_count_ <= options_.max_pending_calls) return true;
   if (!limit_.is_overloaded() || waiting_.empty()) return false;
   limit_.RecordLostCall();
   DropCall(*waiting_.front(), kRefusalCounter);
   return true;
+}
+
+bool CallTable::AdmitCall(const Call& call) {
+  AdmissionGroup* group = call.GetAdmissionGroup();
+  if (group == nullptr) return ReserveSpace(call);
+  if (!group->is_admitted) group->is_admitted = ReserveSpace(call);
+  return *group->is_admitted && !WouldBlockHealthyCalls(call);
 }
 
 void CallTable::StartCall(Call& call) {

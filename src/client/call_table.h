@@ -43,8 +43,11 @@ class CallTable {
 
  private:
   void AdvanceTime(Time now);
+  bool WouldBlockHealthyCalls(const Call& call) const;
   // Returns false if the table has no space for `call`.
   bool ReserveSpace(const Call& call);
+  // As ReserveSpace, but an AdmissionGroup needs space only once.
+  bool AdmitCall(const Call& call);
   void StartCall(Call& call);
   void StartWaitingCalls();
   // Does nothing unless `call` is in `waiting_`.
@@ -59,7 +62,7 @@ class CallTable {
   const ClientCoreOptions& options_;
   ConcurrencyLimit limit_;
   IntrusiveList<Call> unfinished_;
-  size_t unfinished_count_ = 0;
+  size_t unfinished_count_ = 0;  // An AdmissionGroup counts once.
   IntrusiveList<Call> waiting_;  // The unfinished calls that have not started, oldest first.
   size_t waiting_count_ = 0;
   bool is_starting_calls_ = false;

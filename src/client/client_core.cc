@@ -28,7 +28,7 @@ class ClientCoreImpl final : public ClientCore, private Dispatcher::Observer {
       call = CreateCall<TokenCall>(operations, options, done);
     } else if (!options.token_blocks.empty()) {
       call = CreateCall<TokenGroupCall>(operations, options, done);
-    } else if (std::ranges::any_of(operations, IsWrite, &Operation::code)) {
+    } else if (options.locks_keys || std::ranges::any_of(operations, IsWrite, &Operation::code)) {
       call = CreateCall<WriteCall>(operations, options, done);
     } else {
       call = CreateCall<ReadCall>(operations, options, done);

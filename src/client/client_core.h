@@ -63,7 +63,8 @@ struct ClientCoreOptions {
 struct UpdateStep {
   uint64_t digest = 0;   // Identifies the request in place of its operations, which vary.
   size_t key_count = 0;  // A failure of one of this many leading checks is not final for the token.
-  std::optional<Result> failure;  // If set, the call only stores it.
+  std::optional<Result> failure;  // If set, it is the result unless the token has one already.
+  bool stores_failure = true;
 };
 
 // Consecutive operations of a call that have their own token.
@@ -79,6 +80,12 @@ struct VersionOrigin {
   std::optional<uint64_t> disconnection_count;  // Of the client, at the start of the first call.
   // The client has since lost all channels. The first check then fails, with any Result::current.
   bool is_outdated = false;
+};
+
+// Calls that count as one against ClientCoreOptions::max_pending_calls.
+struct AdmissionGroup {
+  std::optional<bool> is_admitted;  // The first call decides for all.
+  size_t unfinished_count = 0;
 };
 
 struct CallOptions {
@@ -107,6 +114,9 @@ struct CallOptions {
   bool is_checked_later = false;
   // With `retries_failed_check`: the caller ignores the returned value, and reads its keys again.
   bool rereads_keys = false;
+  // A transaction without writes runs as one with writes. It then queues for a contended key, and
+  // its failure implies that the earlier checks held. It may end with kConflict or kUnknown.
+  bool locks_keys = false;
   // For a call with `single_attempt` and without `token`: each of these blocks applies at most
   // once, as if it had its own call. A used token fails the call at the block's first operation,
   // and no failure is stored, so the caller then sends the blocks separately. Needs cluster
@@ -117,6 +127,7 @@ struct CallOptions {
   absl::InlinedVector<std::weak_ptr<size_t>, 1> pending_write_counts;
   std::shared_ptr<const UpdateStep> update;  // Only with a token.
   std::shared_ptr<VersionOrigin> version_origin;
+  std::shared_ptr<AdmissionGroup> admission_group;
 };
 
 // Callbacks never run inside the call that takes them. The destructor drops pending callbacks,

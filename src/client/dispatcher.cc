@@ -5,6 +5,10 @@
 #include "common/prefetch.h"
 
 namespace pairkv {
+namespace {
+// No event reports that a link has sent its background frames.
+constexpr Duration kLargeRequestPollInterval = std::chrono::milliseconds(1);
+}  // namespace
 
 Dispatcher::Dispatcher(Runtime& runtime, const ClientCoreOptions& options, Observer& observer)
     : runtime_(runtime),
@@ -83,7 +87,7 @@ void Dispatcher::AddFrame(MessageType type, std::string_view payload) {
 void Dispatcher::OnLinkReady(NodeLink& link) {
   routes_.HandleOpenLink(link);
   link_queues_[link.node()].ForEach([&](BucketRequest& request) {
-    if (link.PrepareToSend(request.content_.is_idempotent)) SendRequest(request);
+    if (link.PrepareToSend(request.content_.is_idempotent)) SendOrQueueRequest(request);
   });
 }
 
@@ -118,7 +122,13 @@ void Dispatcher::OnReply(NodeLink& link, const Reply& reply) {
   if (reply.code == ReplyCode::kWrongRoute) [[unlikely]] {
     return HandleWrongRoute(request, reply);
   }
-  monitor_.RecordReply(request);
+  // The node only has too many unsent replies for this client, which are arriving.
+  if (reply.code == ReplyCode::kOverloaded && link.IsReceivingLargeReplies() &&
+      !request.content_.is_single_attempt) [[unlikely]] {
+    Cancel(request);
+    return WaitForRoute(request);
+  }
+  monitor_.RecordReply(request, reply.code);
   const BucketId bucket = request.content_.bucket;
   if (!map_.IsActive(bucket) && request.content_.node == kNoNode &&
       reply.code != ReplyCode::kOverloaded) [[unlikely]] {
@@ -146,7 +156,8 @@ void Dispatcher::RouteRequest(BucketRequest& request) {
   }
   ChangeState(request, State::kIdle, State::kWaitingForLink);
   monitor_.AddRequest(request);
-  if (request.link_->PrepareToSend(request.content_.is_idempotent)) return SendRequest(request);
+  if (request.link_->PrepareToSend(request.content_.is_idempotent))
+    return SendOrQueueRequest(request);
   link_queues_[node].PushBack(request.waiting_hook_);
   if (request.link_->has_failed()) monitor_.MarkOverdue(request);
 }
@@ -159,6 +170,29 @@ void Dispatcher::WaitForRoute(BucketRequest& request) {
   if (rejection_timer_.is_running()) return;
   rejection_timer_.Start(round_trip() + DrawBackoff(runtime_, round_trip(), rejection_round_count_,
                                                     tuning_.repeat_interval));
+}
+
+void Dispatcher::SendOrQueueRequest(BucketRequest& request) {
+  if (request.content_.kind != RequestKind::kExecute ||
+      request.content_.body.size() <= runtime_.GetTransportTuning().max_small_frame_bytes)
+      [[likely]] {
+    return SendRequest(request);
+  }
+  large_queues_[request.link_->node()].AddRequest(request);
+  SendLargeRequests();
+}
+
+void Dispatcher::SendLargeRequests() {
+  for (auto& [node, queue] : large_queues_) {
+    while (BucketRequest* request = queue.TakeRequest(runtime_.GetTime())) {
+      if (request->link_->PrepareToSend(request->content_.is_idempotent)) {
+        SendRequest(*request);
+      } else {
+        link_queues_[node].PushBack(request->waiting_hook_);
+      }
+    }
+    if (!queue.empty()) large_request_timer_.Start(kLargeRequestPollInterval);
+  }
 }
 
 void Dispatcher::SendRequest(BucketRequest& request) {

@@ -2,13 +2,16 @@
 #ifndef PAIRKV_CLIENT_DISPATCHER_H_
 #define PAIRKV_CLIENT_DISPATCHER_H_
 
+#include <map>
+
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/node_hash_map.h"
+#include "client/large_request_queue.h"
 #include "client/request_monitor.h"
 
 namespace pairkv {
 
-// A request waits here only for a route or for a link, and never for other requests.
+// A request waits here only for a route or for a link. Only a large one waits for other requests.
 class Dispatcher final : private NodeLink::Handler {
  public:
   class Observer {
@@ -63,6 +66,9 @@ class Dispatcher final : private NodeLink::Handler {
   // These two need an idle `request`.
   void RouteRequest(BucketRequest& request);
   void WaitForRoute(BucketRequest& request);
+  // For a `request` whose link is ready.
+  void SendOrQueueRequest(BucketRequest& request);
+  void SendLargeRequests();
   void SendRequest(BucketRequest& request);
   void RerouteRequest(BucketRequest& request);
   void CompleteRequest(BucketRequest& request, const Reply& reply);
@@ -78,12 +84,14 @@ class Dispatcher final : private NodeLink::Handler {
   RouteTracker routes_;
   RequestMonitor monitor_;
   absl::node_hash_map<NodeId, IntrusiveList<BucketRequest>> link_queues_;
+  std::map<NodeId, LargeRequestQueue> large_queues_;
   absl::flat_hash_map<uint64_t, InFlightRequest> in_flight_;
   // The epochs that the map has as inactive, but whose primary has since answered a request.
   absl::flat_hash_map<BucketId, Epoch> served_epochs_;
   uint64_t last_request_id_ = 0;
   uint32_t rejection_round_count_ = 0;  // Runs of `rejection_timer_` since the last map change.
   Timer redrive_timer_{runtime_, [this] { RedriveRequests(); }};
+  Timer large_request_timer_{runtime_, [this] { SendLargeRequests(); }};
   Timer rejection_timer_;
 };
 

@@ -72,6 +72,8 @@ bool NodeLink::PrepareToSend(bool is_idempotent) {
 bool NodeLink::CheckLiveness(Duration timeout) {
   const Time now = runtime_.GetTime();
   if (!is_open()) return false;
+  // A node with many unsent replies reads no ping.
+  if (!is_unresponsive_ && now - last_fragment_time_ < timeout) return true;
   if (now - last_receive_time_ >= timeout) StartPinging();
   is_unresponsive_ = ping_timer_.is_running() && now - first_ping_time_ >= timeout;
   return !is_unresponsive_;

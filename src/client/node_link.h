@@ -39,6 +39,10 @@ class NodeLink final : private Channel::Handler {
   // Identifies the current channel. Requests sent with an older value will get no reply.
   uint64_t generation() const { return hello_.generation; }
   uint64_t node_time_ms() const { return node_time_ms_; }
+  size_t GetUnsentBytes() const { return channel_ != nullptr ? channel_->GetUnsentBytes() : 0; }
+  bool IsReceivingLargeReplies() const {
+    return runtime_.GetTime() - last_fragment_time_ < tuning_.repeat_interval;
+  }
 
   // Until then the node is in no ReadBatch.
   Time batch_resume_time() const { return batch_resume_time_; }
@@ -68,6 +72,7 @@ class NodeLink final : private Channel::Handler {
   void OnOpen(Channel& channel) override;
   bool OnMessage(Channel& channel, MessageType type, std::string_view payload) override;
   void OnClose(Channel& channel, const absl::Status& reason) override;
+  void OnFragment(Channel& /*channel*/) override { last_fragment_time_ = runtime_.GetTime(); }
   void StartPinging();
   void SendPing();
   void FlushLazyOutput();
@@ -84,6 +89,7 @@ class NodeLink final : private Channel::Handler {
   std::unique_ptr<Channel> channel_;
   uint64_t node_time_ms_ = 0;
   Time last_receive_time_{};
+  Time last_fragment_time_ = Time::min() / 2;
   Time first_ping_time_{};
   Time batch_resume_time_ = Time::min();
   bool is_unresponsive_ = false;

@@ -62,6 +62,10 @@ OneRoundAttempt::OneRoundAttempt(CallContext& context, BucketId home, OperationO
   }
 }
 
+size_t OneRoundAttempt::CountRefusals() const {
+  return static_cast<size_t>(std::ranges::count(parts_, Vote::kRefused, &Part::vote));
+}
+
 bool OneRoundAttempt::HasLostEpoch() const {
   return std::ranges::any_of(parts_, [](const Part& part) { return part.request->HasLostEpoch(); });
 }

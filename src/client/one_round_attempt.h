@@ -32,6 +32,7 @@ class OneRoundAttempt {
   bool MayOwnLock(const ConflictBody& owner) const {
     return owner.owner_home == home_ && owner.owner_sequence == EncodeToString(sequence_);
   }
+  size_t CountRefusals() const;
   // See WriteRequest::HasLostEpoch.
   bool HasLostEpoch() const;
   void CancelRequests();

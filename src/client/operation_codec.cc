@@ -36,7 +36,7 @@ bool ConvertResult(OpCode code, const ResultView& view, OperationResult& result)
   result.items.clear();
   Decoder decoder(view.value);
   while (!decoder.empty()) decoder.Read(result.items.emplace_back());
-  return decoder.ok();
+  return decoder.ok() && result.items.size() % 2 == 0;
 }
 
 std::optional<Result> ConvertFailure(const Reply& reply, size_t failed_index) {

@@ -96,38 +96,53 @@ UpdateLoop::UpdateLoop(std::vector<std::string> keys, std::string token, Time st
   step_ = std::make_shared<UpdateStep>(UpdateStep{digest, state_.keys().size()});
 }
 
-UpdateLoop::Calls UpdateLoop::BuildCalls(const Client::UpdateFunction& update, Time now) {
-  // A commit that starts just before the deadline would end in kUnknown.
-  if (!result_ && deadline_ - now <= min_commit_timeout_) {
-    result_ = {.outcome = !token_.empty()     ? Outcome::kUnknown
-                          : has_failed_check_ ? Outcome::kConflict
-                                              : Outcome::kUnavailable};
-  }
+UpdateLoop::Calls UpdateLoop::BuildCalls(const Client::UpdateFunction& update,
+                                         absl::FunctionRef<Time()> get_time) {
+  if (HasEnded(get_time())) return {};
   Calls calls;
-  if (result_) return calls;
   for (const size_t index : read_indexes_) calls.push_back(state_.BuildRead(index));
-  if (calls.empty()) {
-    Transaction changes;
-    if (step_ == nullptr || !step_->failure) update(state_.values(), changes);
-    // The token must not depend on the values.
-    if (!changes.token().empty()) {
-      result_ = MakeInvalidResult(ErrorCode::kInvalidOperation);
-      return calls;
-    }
-    CallRequest& commit = calls.emplace_back(state_.BuildCommit(changes.TakeOperations()));
-    // The operations of a repeated call may exceed a limit, although the first call has applied.
-    if (step_ != nullptr && !step_->failure) {
-      step_->failure = FindViolation(commit.operations);
-      if (step_->failure) commit.operations.resize(step_->key_count);
-    }
-    commit.options.token = token_;
-    commit.options.update = step_;
-  }
+  if (calls.empty()) calls.push_back(BuildCommit(update));
+  const Time now = get_time();
+  if (HasEnded(now)) return {};
   for (CallRequest& call : calls) {
     call.options.timeout = deadline_ - now;
     call.options.version_origin = version_origin_;
+    call.options.admission_group = admission_group_;
   }
   return calls;
+}
+
+CallRequest UpdateLoop::BuildCommit(const Client::UpdateFunction& update) {
+  Transaction changes;
+  if (step_ == nullptr || !step_->failure) update(state_.values(), changes);
+  // The token must not depend on the values.
+  if (!changes.token().empty()) result_ = MakeInvalidResult(ErrorCode::kInvalidOperation);
+  CallRequest commit = state_.BuildCommit(changes.TakeOperations());
+  const size_t key_count = state_.keys().size();
+  violation_ = FindViolation(commit.operations);
+  if (violation_) {
+    commit.operations.resize(key_count);
+  } else {
+    commit.options.token = token_;
+    commit.options.update = step_;
+  }
+  may_commit_apply_ = !commit.options.token.empty() ||
+                      std::ranges::any_of(commit.operations, IsWrite, &Operation::code);
+  commit.options.locks_keys = commit.operations.size() > key_count || !changed_indexes_.empty();
+  commit.options.rereads_keys = commit.options.retries_failed_check && changed_indexes_.size() > 1;
+  return commit;
+}
+
+// A commit that starts just before the deadline would end in kUnknown.
+bool UpdateLoop::HasEnded(Time now) {
+  if (!result_ && deadline_ - now <= min_commit_timeout_)
+    result_ = {.outcome = GetTimeoutOutcome()};
+  return result_.has_value();
+}
+
+Outcome UpdateLoop::GetTimeoutOutcome() const {
+  if (!token_.empty()) return Outcome::kUnknown;
+  return changed_indexes_.empty() ? Outcome::kUnavailable : Outcome::kConflict;
 }
 
 void UpdateLoop::RecordResult(size_t call_index, Result result) {
@@ -139,13 +154,29 @@ void UpdateLoop::RecordResult(size_t call_index, Result result) {
     }
     if (++finished_read_count_ < read_indexes_.size()) return;
     finished_read_count_ = 0;
-    read_indexes_.clear();
-  } else if (const std::optional<size_t> changed_index = state_.RecordCommit(result)) {
-    has_failed_check_ = true;
-    if (version_origin_->is_outdated) return RestartReads();
-    if (state_.NeedsRead(*changed_index)) read_indexes_.push_back(*changed_index);
-  } else {
-    result_ = std::move(result);
+    return read_indexes_.clear();
+  }
+  if (violation_ && result.is_committed()) {
+    result = *std::exchange(violation_, std::nullopt);
+    if (step_ != nullptr) {
+      step_->failure = std::move(result);
+      step_->stores_failure = false;
+      return;
+    }
+  }
+  if (const std::optional<size_t> changed_index = state_.RecordCommit(result)) {
+    return RecordFailedCheck(*changed_index);
+  }
+  if (result.is_unknown() && !may_commit_apply_) result = {GetTimeoutOutcome()};
+  result_ = std::move(result);
+}
+
+// A failed check returns the value of one key. Other contended keys have probably changed too.
+void UpdateLoop::RecordFailedCheck(size_t key_index) {
+  changed_indexes_.insert(key_index);
+  if (version_origin_->is_outdated) return RestartReads();
+  for (const size_t index : changed_indexes_) {
+    if (index != key_index || state_.NeedsRead(index)) read_indexes_.push_back(index);
   }
 }
 

@@ -6,7 +6,9 @@
 #include <string>
 #include <vector>
 
+#include "absl/container/btree_set.h"
 #include "absl/container/inlined_vector.h"
+#include "absl/functional/function_ref.h"
 #include "client/client_core.h"
 #include "pairkv/client.h"
 
@@ -61,13 +63,23 @@ class UpdateLoop {
 
   // Returns the reads that are due, or else runs `update` and returns the commit. Calls that start
   // in one loop iteration are admitted together under overload.
-  Calls BuildCalls(const Client::UpdateFunction& update, Time now);
+  Calls BuildCalls(const Client::UpdateFunction& update, absl::FunctionRef<Time()> get_time);
+  // For an `update` that does not block.
+  Calls BuildCalls(const Client::UpdateFunction& update, Time now) {
+    return BuildCalls(update, [now] { return now; });
+  }
   // `call_index` is the index in the latest BuildCalls.
   void RecordResult(size_t call_index, Result result);
   // Valid once BuildCalls has returned nothing.
   Result TakeResult();
 
  private:
+  // Sets `result_` instead if `update` has set a token.
+  CallRequest BuildCommit(const Client::UpdateFunction& update);
+  // Returns true if `result_` is set, which it does itself near the deadline.
+  bool HasEnded(Time now);
+  Outcome GetTimeoutOutcome() const;
+  void RecordFailedCheck(size_t key_index);
   void RestartReads();
   void RecordReadFailure(Result result);
 
@@ -79,7 +91,11 @@ class UpdateLoop {
   std::shared_ptr<VersionOrigin> version_origin_;
   absl::InlinedVector<size_t, 4> read_indexes_;  // Of the keys whose reads are due or running.
   size_t finished_read_count_ = 0;
-  bool has_failed_check_ = false;
+  absl::btree_set<size_t> changed_indexes_;  // Of the keys whose checks have failed.
+  std::shared_ptr<AdmissionGroup> admission_group_ = std::make_shared<AdmissionGroup>();
+  bool may_commit_apply_ = false;  // The latest commit has a write or a token.
+  // The function's operations exceed a limit. That is final if the values that it saw are current.
+  std::optional<Result> violation_;
   std::optional<Result> result_;
 };
 

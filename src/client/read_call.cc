@@ -128,6 +128,7 @@ void ReadCall::SubmitPart(uint32_t part_index) {
 
 void ReadCall::HandlePartReply(uint32_t part_index, const Reply& reply) {
   Part& part = parts_[part_index];
+  part.has_failed = IsDefiniteFailure(reply.code);
   if (reply.code == ReplyCode::kOk) {
     StorePartResults(part, part.own_request->request.GetSource(), reply);
   } else if (IsDefiniteFailure(reply.code)) {
@@ -169,9 +170,17 @@ void ReadCall::EndPendingRequest() {
   if (result_bytes_ > kMaxResultBytes && parts_.size() > 1)
     return Abort(ErrorCode::kResultTooLarge);
   if (--pending_count_ > 0) return;
-  if (failure_ != nullptr) return FinishWith(std::move(*failure_));
+  if (IsOutdatedCheck(0)) return FinishWith({.outcome = Outcome::kCheckFailed});
+  if (failure_ != nullptr && IsFailureFirst()) return FinishWith(std::move(*failure_));
+  failure_.reset();
   if (retry_code_ != ReplyCode::kOk) return RetryAfterFailure(retry_code_);
   CompletePass();
+}
+
+bool ReadCall::IsFailureFirst() const {
+  return std::ranges::none_of(parts_, [this](const Part& part) {
+    return part.is_due && !part.has_failed && order_[part.begin] < failure_->failed_index;
+  });
 }
 
 const ReadCall::Part& ReadCall::FindNewestPart() const {

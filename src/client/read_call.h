@@ -45,6 +45,7 @@ class ReadCall final : public TransactionCall, private ReadBatch::Handler {
     PassNumber effective_pass = 0;
     PassNumber confirmed_pass = 0;  // The last that found the stored results current.
     bool is_due = true;             // The current pass lacks its answer.
+    bool has_failed = false;        // Its latest answer was a failed check or an error.
     bool omits_values = false;      // The current pass asks only for the read stamp.
     std::string_view body;
     // The latest source, with an index up to which every write had taken effect by the end of
@@ -70,6 +71,8 @@ class ReadCall final : public TransactionCall, private ReadBatch::Handler {
   // Returns false if `reply` is malformed.
   bool StorePartResults(Part& part, const ReplySource& source, const Reply& reply);
   void EndPendingRequest();
+  // Returns true if every operation before that of `failure_` has been evaluated.
+  bool IsFailureFirst() const;
   // Returns a part with the greatest `effective_pass`.
   const Part& FindNewestPart() const;
   // Sets `is_due` of each part that needs another pass, and returns false if there is none.

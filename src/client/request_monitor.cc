@@ -7,6 +7,12 @@ namespace {
 // A request that waited for a lock or a failover counts as this many round trips.
 constexpr int kMaxSampleFactor = 4;
 constexpr int kAveragedSampleCount = 16;
+
+// A primary sends the other replies on its own, so they do not show that its pair serves.
+bool IsConfirmedByBackup(ExecuteMode mode, ReplyCode code) {
+  if (code == ReplyCode::kOk) return mode != ExecuteMode::kUnconfirmed;
+  return IsDefiniteFailure(code) && mode != ExecuteMode::kRetriesFailedCheck;
+}
 }  // namespace
 
 RequestMonitor::RequestMonitor(Runtime& runtime, const ClientTuning& tuning, LinkPool& links,
@@ -42,13 +48,14 @@ void RequestMonitor::MarkOverdue(BucketRequest& request) {
   if (stalls_.size() == 1) ScheduleCheck(GetCheckInterval());
 }
 
-void RequestMonitor::RecordReply(const BucketRequest& request) {
+void RequestMonitor::RecordReply(const BucketRequest& request, ReplyCode code) {
   const Time now = runtime_.GetTime();
   const Duration sample = std::clamp(now - request.send_time_, Duration(kAveragedSampleCount),
                                      kMaxSampleFactor * round_trip_);
   round_trip_ += (sample - round_trip_) / kAveragedSampleCount;
   if (const auto stall = stalls_.find({request.primary_, request.backup_});
-      stall != stalls_.end() && request.content_.node == kNoNode) {
+      stall != stalls_.end() && request.content_.node == kNoNode &&
+      IsConfirmedByBackup(request.content_.mode, code)) {
     stall->second.last_reply_time = now;
   }
 }

@@ -28,7 +28,7 @@ class RequestMonitor {
   void AddRequest(BucketRequest& request);
   // For an added request that has met a failure. Does nothing the second time.
   void MarkOverdue(BucketRequest& request);
-  void RecordReply(const BucketRequest& request);
+  void RecordReply(const BucketRequest& request, ReplyCode code);
   void RemoveRequest(BucketRequest& request);
   // `visit` must not add, mark or remove a request.
   void ForEachRequest(absl::FunctionRef<void(BucketRequest&)> visit) {

@@ -19,6 +19,15 @@ namespace {
 // A thread that submits faster than the event loop starts calls waits at this queue length.
 constexpr size_t kMaxSubmissionCount = 4096;
 
+Duration MeasureElapsed(std::chrono::steady_clock::time_point start_time) {
+  return std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - start_time);
+}
+
+// Converting `duration` to the unit of `limit` could overflow.
+bool IsPositiveUpTo(std::chrono::milliseconds duration, Duration limit) {
+  return duration.count() > 0 && duration.count() <= ToMilliseconds(limit);
+}
+
 class ThreadedClient final : public Client {
  public:
   ThreadedClient(std::unique_ptr<EventLoop> loop, Duration timeout)
@@ -67,8 +76,7 @@ class ThreadedClient final : public Client {
     const Duration timeout = GetTimeout(options);
     UpdateLoop loop(keys, std::move(options.token), Time(), timeout);
     while (true) {
-      const auto elapsed = std::chrono::steady_clock::now() - start_time;
-      UpdateLoop::Calls calls = loop.BuildCalls(update, std::chrono::duration_cast<Time>(elapsed));
+      UpdateLoop::Calls calls = loop.BuildCalls(update, [&] { return MeasureElapsed(start_time); });
       if (calls.empty()) return loop.TakeResult();
       std::vector<std::future<Result>> results;
       std::vector<Submission> submissions;
@@ -99,12 +107,11 @@ class ThreadedClient final : public Client {
   struct Submission {
     std::variant<CallRequest, AsyncUpdate> request;
     ClientCore::ResultCallback done;
+    std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now();
   };
 
   static bool IsValid(const UpdateOptions& options) {
-    return options.timeout.count() >= 0 &&
-           options.timeout <=
-               std::chrono::duration_cast<std::chrono::milliseconds>(kMaxCallTimeout);
+    return options.timeout.count() == 0 || IsPositiveUpTo(options.timeout, kMaxCallTimeout);
   }
   Duration GetTimeout(const UpdateOptions& options) const {
     return options.timeout.count() == 0 ? timeout_ : options.timeout;
@@ -167,20 +174,31 @@ class ThreadedClient final : public Client {
       --pending_count_;
       StopIfIdle();
     };
+    const Duration queue_delay = MeasureElapsed(submission.start_time);
     if (auto* call = std::get_if<CallRequest>(&submission.request)) {
+      Duration& timeout = call->options.timeout;
+      timeout = (timeout == Duration::zero() ? timeout_ : timeout) - queue_delay;
+      if (timeout <= Duration::zero()) {
+        const bool has_token = !call->options.token.empty();
+        return PostResult(std::move(done), {has_token ? Outcome::kUnknown : Outcome::kUnavailable});
+      }
       return core_->Execute(std::move(call->operations), std::move(call->options), std::move(done));
     }
     auto& [keys, function, options] = std::get<AsyncUpdate>(submission.request);
     if (function == nullptr || !IsValid(options)) {
-      loop_->Post([done = std::move(done)]() mutable {
-        done(MakeInvalidResult(ErrorCode::kInvalidOperation));
-      });
-      return;
+      return PostResult(std::move(done), MakeInvalidResult(ErrorCode::kInvalidOperation));
     }
     const Duration timeout = GetTimeout(options);
     StartUpdate(*core_, *loop_,
-                UpdateLoop(std::move(keys), std::move(options.token), loop_->GetTime(), timeout),
+                UpdateLoop(std::move(keys), std::move(options.token),
+                           loop_->GetTime() - queue_delay, timeout),
                 std::move(function), std::move(done));
+  }
+
+  void PostResult(ClientCore::ResultCallback done, Result result) {
+    loop_->Post([done = std::move(done), result = std::move(result)]() mutable {
+      done(std::move(result));
+    });
   }
 
   void StopIfIdle() {
@@ -205,13 +223,13 @@ class ThreadedClient final : public Client {
 
 absl::Status ValidateOptions(const ClientOptions& options) {
   if (options.seed_addresses.empty()) return absl::InvalidArgumentError("seed_addresses is empty");
-  if (options.timeout.count() <= 0 || options.timeout > kMaxCallTimeout) {
+  if (!IsPositiveUpTo(options.timeout, kMaxCallTimeout)) {
     return absl::InvalidArgumentError("timeout must be between 1 ms and 24 hours");
   }
-  if (options.token_retention.count() <= 0 || options.token_retention > std::chrono::years(1)) {
+  if (!IsPositiveUpTo(options.token_retention, std::chrono::years(1))) {
     return absl::InvalidArgumentError("token_retention must be between 1 ms and 1 year");
   }
-  if (options.max_queue_delay.count() <= 0 || options.max_queue_delay > kMaxCallTimeout) {
+  if (!IsPositiveUpTo(options.max_queue_delay, kMaxCallTimeout)) {
     return absl::InvalidArgumentError("max_queue_delay must be between 1 ms and 24 hours");
   }
   if (options.max_pending_calls == 0) return absl::InvalidArgumentError("max_pending_calls is 0");

@@ -12,7 +12,17 @@
 
 namespace pairkv {
 namespace {
+
 constexpr size_t kGuardCount = 2;
+// A larger transaction is sent again only after a read has found its token unused and unlocked.
+constexpr size_t kMaxDirectRetryBytes = size_t{64} << 10U;
+
+bool IsStorableFailure(const Result& result) {
+  return (result.outcome == Outcome::kConflict || result.outcome == Outcome::kCheckFailed ||
+          result.outcome == Outcome::kInvalid) &&
+         result.error <= ErrorCode::kPermissionDenied;
+}
+
 }  // namespace
 
 bool TokenCall::Validate() {
@@ -21,6 +31,10 @@ bool TokenCall::Validate() {
     return false;
   }
   if (!WriteCall::Validate()) return false;
+  if (context().stalls.HasRecentStall()) {
+    Abort(ErrorCode::kNone);
+    return false;
+  }
   const UpdateStep* update = options().update.get();
   digest_ = update != nullptr ? update->digest : HashBytes(EncodeOperations());
   std::string header = EncodeToString(digest_, Outcome::kCommitted);
@@ -31,8 +45,7 @@ bool TokenCall::Validate() {
     header += EncodeToString(codes);
   }
   const std::string key = MakeTokenKey(options().token);
-  const int64_t retention_ms =
-      std::max<int64_t>(ToMilliseconds(context().options.token_retention), 1);
+  const int64_t retention_ms = context().GetTokenTtlMs();
   operations().insert(operations().begin(),
                       {{.code = OpCode::kCheckAbsent, .key = key},
                        {OpCode::kStoreResults, 0, key, {}, std::move(header), retention_ms}});
@@ -42,14 +55,22 @@ bool TokenCall::Validate() {
 
 void TokenCall::Start() {
   const UpdateStep* update = options().update.get();
-  if (update == nullptr || !update->failure) return WriteCall::Start();
-  StoreFailure(*update->failure);
+  if (update != nullptr && update->failure) {
+    return update->stores_failure ? StoreFailure(*update->failure) : ReplayOrFail(*update->failure);
+  }
+  poll_timer_.Start(2 * context().tuning().repeat_interval);
+  WriteCall::Start();
 }
 
 // Without a record, an earlier or concurrent call with the same token may have applied.
-void TokenCall::Abort(ErrorCode error) { AbortAsUnknown(error); }
+void TokenCall::Abort(ErrorCode error) {
+  StopPolling();
+  AbortAsUnknown(error);
+}
 
 void TokenCall::EndAttempts(Result result) {
+  StopPolling();
+  if (result.error == ErrorCode::kPermissionDenied) return FinishWith(std::move(result));
   if (result.is_unknown() || result.outcome == Outcome::kUnavailable) {
     return FinishWith({.outcome = Outcome::kUnknown, .error = result.error});
   }
@@ -72,13 +93,17 @@ void TokenCall::EndAttempts(Result result) {
 
 void TokenCall::CancelRequests() {
   WriteCall::CancelRequests();
+  StopPolling();
   if (record_request_ != nullptr) dispatcher().Cancel(record_request_->request);
   if (group_request_ != nullptr) dispatcher().Cancel(group_request_->request);
 }
 
 void TokenCall::Retry() {
   RecordRequest* latest = (group_request_ != nullptr ? group_request_ : record_request_).get();
-  if (latest == nullptr) return WriteCall::Retry();
+  if (latest == nullptr) {
+    is_retry_awaiting_poll_ = request_bytes() > kMaxDirectRetryBytes;
+    return is_retry_awaiting_poll_ ? PollRecord() : WriteCall::Retry();
+  }
   dispatcher().Submit(latest->request, {RequestKind::kExecute, latest->bucket, latest->body});
 }
 
@@ -95,6 +120,7 @@ TokenCall::RecordRequest::RecordRequest(TokenCall& call, const OperationView& op
       on_result(std::move(on_result)) {}
 
 void TokenCall::RecordRequest::OnReply(const Reply& reply) {
+  if (reply.code != ReplyCode::kOk && ignores_errors) return on_result({});
   if (reply.code == ReplyCode::kInvalid) return call.Abort(reply.error);
   if (reply.code != ReplyCode::kOk) return call.RetryWithBackoff(ReplyCode::kPending);
   ResultView previous;
@@ -120,6 +146,42 @@ void TokenCall::StoreFailure(const Result& failure) {
   Retry();
 }
 
+void TokenCall::ReplayOrFail(const Result& failure) {
+  record_request_ = std::make_unique<RecordRequest>(
+      *this, OperationView{.key = operations()[0].key}, [this, failure](const ResultView& record) {
+        record.found ? FinishFromRecord(record.value) : FinishWith(failure);
+      });
+  Retry();
+}
+
+void TokenCall::PollRecord() {
+  StopPolling();
+  if (poll_request_ == nullptr) {
+    poll_request_ = std::make_unique<RecordRequest>(
+        *this, OperationView{.key = operations()[0].key},
+        [this](const ResultView& record) { HandlePolledRecord(record); });
+    poll_request_->ignores_errors = true;
+  }
+  dispatcher().Submit(poll_request_->request,
+                      {RequestKind::kExecute, poll_request_->bucket, poll_request_->body});
+}
+
+void TokenCall::HandlePolledRecord(const ResultView& record) {
+  if (record.found) {
+    context().CountEvent("client_token_replays");
+    CancelRetry();
+    CancelRequests();
+    return FinishFromRecord(record.value);
+  }
+  poll_timer_.Start(2 * context().tuning().repeat_interval);
+  if (std::exchange(is_retry_awaiting_poll_, false)) WriteCall::Retry();
+}
+
+void TokenCall::StopPolling() {
+  poll_timer_.Stop();
+  if (poll_request_ != nullptr) dispatcher().Cancel(poll_request_->request);
+}
+
 void TokenCall::FinishFromRecord(std::string_view record) {
   Decoder decoder(record);
   uint64_t digest = 0;
@@ -141,6 +203,9 @@ void TokenCall::FinishFromRecord(std::string_view record) {
     OperationResult& current = result.current;
     decoder.Read(result.error, result.failed_index, current.found, current.version, current.number,
                  current.value);
+    const bool is_index_valid = options().update != nullptr || result.failed_index == 0 ||
+                                result.failed_index < operations().size() - kGuardCount;
+    if (!IsStorableFailure(result) || !is_index_valid) return Abort(ErrorCode::kNone);
   }
   if (!decoder.ok() || !decoder.empty()) return Abort(ErrorCode::kNone);
   FinishWith(std::move(result));
@@ -149,7 +214,8 @@ void TokenCall::FinishFromRecord(std::string_view record) {
 void TokenCall::ReadGroupRecord(std::string_view reference) {
   std::string_view group_key;
   size_t first_index = 0;
-  if (!Decode(reference, group_key, first_index)) return Abort(ErrorCode::kNone);
+  if (!Decode(reference, group_key, first_index) || !IsTokenKey(group_key))
+    return Abort(ErrorCode::kNone);
   context().CountEvent("client_token_group_reads");
   group_request_ = std::make_unique<RecordRequest>(
       *this, OperationView{.key = group_key}, [this, first_index](const ResultView& record) {

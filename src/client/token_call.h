@@ -34,6 +34,7 @@ class TokenCall final : public WriteCall {
     BucketId bucket;
     std::string body;
     ResultHandler on_result;
+    bool ignores_errors = false;  // An error then counts as an absent key.
     BucketRequest request{*this, this};
   };
 
@@ -44,6 +45,12 @@ class TokenCall final : public WriteCall {
 
   // Stores `failure` unless a record exists, and finishes with whichever record remains.
   void StoreFailure(const Result& failure);
+  // Finishes with the record, or with `failure` if there is none.
+  void ReplayOrFail(const Result& failure);
+  // Reads the record beside the attempts, so that a replay needs only the token's bucket.
+  void PollRecord();
+  void HandlePolledRecord(const ResultView& record);
+  void StopPolling();
   void FinishFromRecord(std::string_view record);
   // `reference` is the rest of a record that a TokenGroupCall has stored.
   void ReadGroupRecord(std::string_view reference);
@@ -55,6 +62,9 @@ class TokenCall final : public WriteCall {
   uint64_t digest_ = 0;
   std::unique_ptr<RecordRequest> record_request_;  // Null until the attempts have ended.
   std::unique_ptr<RecordRequest> group_request_;   // Null unless the record refers to a group's.
+  std::unique_ptr<RecordRequest> poll_request_;
+  Timer poll_timer_{context().runtime, [this] { PollRecord(); }};
+  bool is_retry_awaiting_poll_ = false;
 };
 
 }  // namespace pairkv

@@ -13,8 +13,11 @@ namespace pairkv {
 bool TokenGroupCall::Validate() {
   PAIRKV_CHECK(options().single_attempt, "blocks with tokens must be sent again separately");
   if (!WriteCall::Validate()) return false;
-  const int64_t retention_ms =
-      std::max<int64_t>(ToMilliseconds(context().options.token_retention), 1);
+  if (context().stalls.HasRecentStall()) {
+    Abort(ErrorCode::kNone);
+    return false;
+  }
+  const int64_t retention_ms = context().GetTokenTtlMs();
   const std::string group_key = MakeTokenKey(fmt::format(
       "{:016x}{:016x}", context().runtime.GenerateRandom(), context().runtime.GenerateRandom()));
   const size_t guard_count = GetGuardCount();

@@ -16,6 +16,7 @@ class TransactionCall : public Call {
 
   // Also converts the keys to their stored form.
   bool Validate() override;
+  AdmissionGroup* GetAdmissionGroup() const final { return options_.admission_group.get(); }
   bool NeedsSuspectBucket() const final;
   void InvokeCallback() final {
     if (done_) done_(std::move(result_));

@@ -81,6 +81,7 @@ void WriteCall::ChangePendingCounts(int change) const {
 }
 
 void WriteCall::CancelRequests() {
+  state_ = State::kIdle;
   write_.Cancel();
   if (wait_ != nullptr) dispatcher().Cancel(wait_->request);
   if (one_round_ != nullptr) one_round_->CancelRequests();
@@ -117,6 +118,10 @@ void WriteCall::OnReply(const Reply& reply) {
     return AbortAsUnknown(ErrorCode::kNone);
   }
   if (state == State::kWaitingForBucket) return HandleAwaitedRead(reply);
+  if (state == State::kConfirmingFailure) {
+    if (confirmation_->IsConfirmedBy(reply)) return EndAttempts(confirmation_->failure());
+    return ScheduleRetry(Duration::zero());
+  }
   HandleOutcome(reply, std::min<size_t>(reply.failed_index, operations().size() - 1));
 }
 
@@ -167,10 +172,12 @@ void WriteCall::ContinueAttempt() {
     if (TryOneRoundAttempt()) return;
     LeaveIdleState(State::kExecuting);
     if (body_.empty()) body_ = EncodeOperations();
+    submit_time_ = context().now();
     return write_.Submit({.bucket = home_,
                           .body = body_,
                           .is_single_attempt = options().single_attempt,
-                          .mode = ChooseExecuteMode()});
+                          .mode = ChooseExecuteMode(),
+                          .deadline = deadline()});
   }
   if (options().single_attempt) return StopRetrying();
   LeaveIdleState(State::kWaitingForBucket);
@@ -248,6 +255,11 @@ void WriteCall::HandleOutcome(const Reply& reply, size_t failed_index) {
     may_queue_ = false;  // The node has not been upgraded. A real error recurs.
     return ScheduleRetry(Duration::zero());
   }
+  if (queue_home_ && reply.code == ReplyCode::kOverloaded &&
+      context().now() - submit_time_ >= context().options.tuning.transaction.max_wait / 2) {
+    conflict_index_ = failed_index;  // The attempt has timed out behind others on its keys.
+    return ScheduleRetry(Duration::zero());
+  }
   switch (reply.code) {
     case ReplyCode::kOk:
       return HandleCommit(reply.body);
@@ -293,8 +305,42 @@ void WriteCall::HandleFailure(const Reply& reply, size_t failed_index) {
       context().homes.RecordReservation(operations()[failed_index].key);
     }
   }
-  EndAttempts(
-      ConvertFailure(reply, failed_index).value_or(Result{.outcome = Outcome::kUnavailable}));
+  std::optional<Result> failure = ConvertFailure(reply, failed_index);
+  if (failure && NeedsConfirmation(failed_index)) return ConfirmFailure(*std::move(failure));
+  EndAttempts(std::move(failure).value_or(Result{.outcome = Outcome::kUnavailable}));
+}
+
+bool WriteCall::NeedsConfirmation(size_t failed_index) const {
+  const bool is_one_round = body_.empty();
+  // The home evaluates its part while all others are locked. After a confirmation that has failed,
+  // each version had taken effect before this attempt.
+  if ((!is_one_round && buckets_[failed_index] == home_) || confirmation_ != nullptr) return false;
+  // The first refusal of a one-round attempt unlocks the other parts.
+  const bool was_unlocked = is_one_round && one_round_->CountRefusals() > 1;
+  const bool is_retried =
+      options().retries_failed_check && operations()[failed_index].code == OpCode::kCheckVersion;
+  for (size_t index = guard_count_; index < failed_index && !is_retried; ++index) {
+    const Operation& check = operations()[index];
+    if (check.code != OpCode::kCheckVersion) break;
+    if (buckets_[index] != buckets_[failed_index] &&
+        (was_unlocked || ProvisionalVersion::Decode(static_cast<uint64_t>(check.number)))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void WriteCall::ConfirmFailure(Result failure) {
+  context().CountEvent("client_failure_confirmations");
+  if (body_.empty()) return ScheduleRetry(Duration::zero());  // In two rounds.
+  const BucketId bucket = buckets_[failure.failed_index];
+  const size_t count = failure.failed_index + 1 - guard_count_;
+  confirmation_ = std::make_unique<FailureConfirmation>(
+      std::span(operations()).subspan(guard_count_, count),
+      std::span(buckets_).subspan(guard_count_, count), std::move(failure));
+  LeaveIdleState(State::kConfirmingFailure);
+  wait_.reset(new BucketWait{{*this, this}});
+  dispatcher().Submit(wait_->request, {.bucket = bucket, .body = confirmation_->body()});
 }
 
 void WriteCall::HandleConflict(const Reply& reply, size_t failed_index) {
@@ -331,8 +377,10 @@ void WriteCall::HandleConflict(const Reply& reply, size_t failed_index) {
     return ScheduleRetry(Duration::zero());
   }
   const Duration round_trip = dispatcher().round_trip();
-  ScheduleRetry(DrawBackoff(context().runtime, round_trip, conflict_count_++,
-                            round_trip * context().tuning().max_conflict_backoff_factor));
+  // The round trip includes the waits in the homes' queues, and can reach the timeout.
+  const Duration max_delay = std::min(round_trip * context().tuning().max_conflict_backoff_factor,
+                                      std::max(deadline() - context().now(), Duration::zero()) / 2);
+  ScheduleRetry(DrawBackoff(context().runtime, round_trip, conflict_count_++, max_delay));
 }
 
 // Contenders that share a home wait in its queue instead of aborting each other. Of two queues that

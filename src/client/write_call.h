@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "client/failure_confirmation.h"
 #include "client/one_round_attempt.h"
 #include "client/transaction_call.h"
 
@@ -35,6 +36,8 @@ class WriteCall : public TransactionCall, private BucketRequest::Handler {
   // The first `count` operations guard a token. A conflict on them is always retried, and they are
   // no home unless nothing else is.
   void set_guard_count(size_t count) { guard_count_ = count; }
+  // 0 until the home has been sent an attempt.
+  size_t request_bytes() const { return body_.size(); }
 
  private:
   // Each transition leads from or to kIdle.
@@ -43,6 +46,7 @@ class WriteCall : public TransactionCall, private BucketRequest::Handler {
     kWaitingForBucket,  // Reads a key, to wait for its bucket or its lock without holding locks.
     kOneRound,
     kExecuting,  // The home coordinates.
+    kConfirmingFailure,
   };
 
   void OnReply(const Reply& reply) override;
@@ -65,6 +69,9 @@ class WriteCall : public TransactionCall, private BucketRequest::Handler {
   void HandleOutcome(const Reply& reply, size_t failed_index);
   void HandleCommit(std::string_view body);
   void HandleFailure(const Reply& reply, size_t failed_index);
+  // Returns true if the failure may not have coincided with the version checks before it.
+  bool NeedsConfirmation(size_t failed_index) const;
+  void ConfirmFailure(Result failure);
   void HandleConflict(const Reply& reply, size_t failed_index);
   // Returns true if the next attempt goes to the home of `owner`.
   bool TryFollowOwner(const ConflictBody& owner, BucketId conflict_bucket);
@@ -84,6 +91,7 @@ class WriteCall : public TransactionCall, private BucketRequest::Handler {
   bool has_reported_unknown_ = false;  // The call only waits for its last request.
   BucketId home_ = 0;
   std::optional<BucketId> queue_home_;  // Orders this call and those that it has conflicted with.
+  Time submit_time_{};                  // Of the latest attempt that the home coordinates.
   size_t guard_count_ = 0;
   absl::InlinedVector<BucketId, 8> buckets_;  // Of each operation.
   std::string body_;                          // Encoded when it is first needed.
@@ -97,6 +105,7 @@ class WriteCall : public TransactionCall, private BucketRequest::Handler {
     std::optional<size_t> check_index;  // From FindRetriedCheck.
   };
   std::unique_ptr<BucketWait> wait_;
+  std::unique_ptr<FailureConfirmation> confirmation_;  // Its request is that of `wait_`.
   // The homes of lock owners that this call has been or has asked about. The value is true if an
   // attempt of this call failed there, so that its participants may keep their locks for a while.
   std::map<BucketId, bool> known_homes_;

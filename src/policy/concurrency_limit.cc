@@ -21,6 +21,7 @@ constexpr int kGrowthDivisor = 32;  // Slower growth than this fraction is none.
 
 void ConcurrencyLimit::RecordAnswer(Duration latency) {
   ++period_.answer_count;
+  if (overload_) overload_->probe.RecordAnswer();
   if (samples_.size() < kMaxSampleCount) samples_.emplace_back();
   samples_[sample_count_++ % kMaxSampleCount] = latency;
 }
@@ -52,6 +53,10 @@ void ConcurrencyLimit::EndRound(Time now, Time unix_time, std::optional<Duration
     min_latencies_[1] = std::min(min_latencies_[1], median_latency_);
     if (overload_) AdjustSize(now, unix_time, wait_duration.has_value());
     DetectOverload(now, median_latency_ + wait_duration.value_or(Duration::zero()));
+  }
+  if (overload_ && overload_->probe.DetectClosedLoop(now, overload_->is_sustained, tuning_)) {
+    overload_->is_backlog_growing = overload_->is_sustained = false;
+    period_ = {now, period_.start_delay};
   }
   round_end_time_ = now + std::clamp(median_latency_, tuning_.target_latency,
                                      tuning_.target_latency + tuning_.observation_period / 4);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "policy/client_tuning.h"
+#include "policy/closed_loop_probe.h"
 
 namespace pairkv {
 
@@ -24,7 +25,10 @@ class ConcurrencyLimit {
 
   // Returns true while the backlog grows, so that only the newest calls can be on time.
   bool is_overloaded() const { return overload_ && overload_->is_backlog_growing; }
-  bool is_overload_sustained() const { return overload_ && overload_->is_sustained; }
+  // Returns true if calls that have waited for long should be refused.
+  bool is_overload_sustained() const {
+    return overload_ && overload_->is_sustained && !overload_->probe.is_running();
+  }
   size_t size() const { return overload_ ? static_cast<size_t>(overload_->size) : max_size_; }
   bool is_full() const { return used_slot_count_ >= size(); }
   Time round_end_time() const { return round_end_time_; }
@@ -42,7 +46,10 @@ class ConcurrencyLimit {
   void RecordLostCall() {
     if (is_overloaded()) overload_->is_sustained = true;
   }
-  void RecordArrival() { ++period_.arrival_count; }
+  void RecordArrival() {
+    ++period_.arrival_count;
+    if (overload_) overload_->probe.RecordArrival();
+  }
   // `latency` excludes the wait for a slot.
   void RecordAnswer(Duration latency);
 
@@ -65,6 +72,7 @@ class ConcurrencyLimit {
     double min_size = 0;
     Time first_drain_end_time{};
     Time last_wait_time{};
+    ClosedLoopProbe probe;
   };
   static constexpr size_t kSlotRoundCount = 6;
 

@@ -58,6 +58,20 @@ Endpoints ParseAddress(const std::string& address) {
 
 Endpoints LookUpAddress(const std::string& address) { return ResolveAddress(address, 0); }
 
+// getaddrinfo cannot be interrupted, so another thread waits for it.
+Resolver::~Resolver() {
+  {
+    const std::lock_guard lock(mailbox_->mutex);
+    mailbox_->loop = nullptr;
+  }
+  const auto is_running = [](const auto& item) {
+    return item.second.lookup_start_time.has_value();
+  };
+  if (std::ranges::any_of(entries_, is_running)) {
+    std::thread([threads = std::move(threads_)]() mutable { threads.reset(); }).detach();
+  }
+}
+
 uint64_t Resolver::Resolve(const std::string& address, ResultCallback done) {
   Entry& entry = entries_[address];
   StartLookup(address, entry);
@@ -85,8 +99,11 @@ void Resolver::Prefetch(const std::string& address) {
 void Resolver::StartLookup(const std::string& address, Entry& entry) {
   if (entry.lookup_start_time) return;
   entry.lookup_start_time = loop_.GetTime();
-  threads_.Submit([this, address, &entry] {
-    loop_.Post([&entry, endpoints = look_up_(address)] { CompleteLookup(entry, endpoints); });
+  threads_->Submit([mailbox = mailbox_, look_up = look_up_, address, &entry] {
+    const Endpoints endpoints = look_up(address);
+    const std::lock_guard lock(mailbox->mutex);
+    if (mailbox->loop == nullptr) return;
+    mailbox->loop->Post([&entry, endpoints] { CompleteLookup(entry, endpoints); });
   });
 }
 

@@ -6,6 +6,8 @@
 
 #include <functional>
 #include <map>
+#include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -44,7 +46,11 @@ class Resolver {
 
   // A request for an address with an earlier result waits for at most `max_wait`.
   Resolver(EventLoop& loop, Duration max_wait, LookupFunction look_up = LookUpAddress)
-      : loop_(loop), max_wait_(max_wait), look_up_(std::move(look_up)) {}
+      : loop_(loop), max_wait_(max_wait), look_up_(std::move(look_up)) {
+    mailbox_->loop = &loop;
+  }
+  // Does not wait for running lookups.
+  ~Resolver();
 
   // Calls `done` on the event loop, unless the request is cancelled by the returned ID.
   uint64_t Resolve(const std::string& address, ResultCallback done);
@@ -63,6 +69,12 @@ class Resolver {
     std::optional<Timer> wait_timer;
   };
 
+  // Where the lookups post their results.
+  struct Mailbox {
+    std::mutex mutex;
+    EventLoop* loop = nullptr;  // Null once the resolver is destroyed.
+  };
+
   void StartLookup(const std::string& address, Entry& entry);
   static void CompleteLookup(Entry& entry, const Endpoints& endpoints);
   static void CompleteRequests(Entry& entry, const Endpoints& endpoints);
@@ -72,7 +84,8 @@ class Resolver {
   const LookupFunction look_up_;
   std::map<std::string, Entry> entries_;  // By address.
   uint64_t last_request_id_ = 0;
-  ThreadPool threads_{kMaxThreadCount};
+  const std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
+  std::unique_ptr<ThreadPool> threads_ = std::make_unique<ThreadPool>(kMaxThreadCount);
 };
 
 }  // namespace pairkv

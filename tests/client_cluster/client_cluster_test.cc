@@ -57,6 +57,28 @@ TEST(ClientConnectTest, RejectsInvalidOptions) {
   EXPECT_EQ(error, "seed_addresses is empty");
 }
 
+TEST(ClientConnectTest, RejectsDurationsThatOverflow) {
+  for (const auto option : {&ClientOptions::timeout, &ClientOptions::token_retention,
+                            &ClientOptions::max_queue_delay}) {
+    ClientOptions options{.seed_addresses = {"no port"}};
+    options.*option = std::chrono::milliseconds::max();
+    std::string error;
+    EXPECT_EQ(Client::Connect(options, error), nullptr);
+    EXPECT_NE(error.find("must be between"), std::string::npos) << error;
+  }
+}
+
+TEST_F(ClientClusterTest, UpdateSendsNoCommitAfterItsTimeout) {
+  static constexpr std::chrono::milliseconds kTimeout(300);
+  const auto write_late = [](const std::vector<OperationResult>&, Transaction& writes) {
+    std::this_thread::sleep_for(kTimeout);
+    writes.Set("late", "1");
+  };
+  EXPECT_EQ(client_->Update({"late"}, write_late, {.timeout = kTimeout}).outcome,
+            Outcome::kUnavailable);
+  EXPECT_EQ(ReadBalance("late"), 0);
+}
+
 TEST_F(ClientClusterTest, EachCheckPassesOrFailsByTheStoredValue) {
   const auto commit = [&](const Transaction& transaction) {
     return client_->Commit(transaction).outcome;

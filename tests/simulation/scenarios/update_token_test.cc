@@ -76,12 +76,13 @@ TEST_F(UpdateTokenScenario, OperationsBeyondALimitGoThroughTheToken) {
   ASSERT_TRUE(RunUpdate("committed", MakeAppender()).is_committed());
   EXPECT_TRUE(RunUpdate("committed", exceed_limit).is_committed());
 
-  for (const Result& result :
-       {RunUpdate("refused", exceed_limit), RunUpdate("refused", MakeAppender())}) {
-    EXPECT_EQ(result.error, ErrorCode::kKeyTooLarge);
-    EXPECT_EQ(result.failed_index, 1);
-  }
+  const Result refusal = RunUpdate("refused", exceed_limit);
+  EXPECT_EQ(refusal.error, ErrorCode::kKeyTooLarge);
+  EXPECT_EQ(refusal.failed_index, 1);
   EXPECT_EQ(scenario_.Read(keys_[0]), "+");
+  // An error before execution is not stored.
+  EXPECT_TRUE(RunUpdate("refused", MakeAppender()).is_committed());
+  EXPECT_EQ(scenario_.Read(keys_[0]), "++");
 }
 
 TEST_F(UpdateTokenScenario, FailuresAreFinal) {

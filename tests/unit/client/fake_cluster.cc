@@ -47,7 +47,9 @@ void FakeNode::SendReply(const ReceivedRequest& request, Reply reply) {
   reply.id = request.id;
   reply.map_version = map_.version();
   reply.node_time_ms = GetNodeTimeMs();
-  if (channels_.contains(request.channel_id)) channels_[request.channel_id]->Send(reply);
+  if (channels_.contains(request.channel_id)) {
+    channels_[request.channel_id]->Send(reply, FrameOrder::kBackgroundIfLarge);
+  }
 }
 
 void FakeNode::AnswerLongPolls() {

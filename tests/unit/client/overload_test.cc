@@ -34,6 +34,7 @@ class OverloadTest : public ClientTest {
     };
     const auto state = std::make_shared<State>(State{read_count});
     const Time start_time = process_.GetTime();
+    ++running_count_;
     if (client == nullptr)
       client = clients_.empty() ? client_.get()
                                 : clients_[process_.GenerateRandom() % clients_.size()].get();
@@ -71,6 +72,7 @@ class OverloadTest : public ClientTest {
   }
 
   std::vector<std::unique_ptr<ClientCore>> clients_;  // If not empty, used instead of `client_`.
+  size_t running_count_ = 0;  // Of operations.
   Duration reply_delay_{};
   uint64_t slow_reply_percent_ = 0;  // These take 150 ms longer, whatever the load.
   size_t capacity_ = kRequestsPerStep;
@@ -83,6 +85,7 @@ class OverloadTest : public ClientTest {
   std::string DrawKey() { return std::to_string(process_.GenerateRandom()); }
 
   void RecordOperation(ClientCore* client, Time start_time, bool is_committed) {
+    --running_count_;
     const Duration latency = process_.GetTime() - start_time;
     totals_.max_latency = std::max(totals_.max_latency, latency);
     ++(!is_committed ? totals_.failed_count
@@ -242,6 +245,24 @@ TEST_F(OverloadTest, NeverRefusesClosedLoop) {
   const Totals totals = RunOpenLoop(8s, 0);
   EXPECT_EQ(totals.failed_count, 0);
   EXPECT_GT(totals.late_count, 8000 * kRequestsPerStep * 9 / 10);
+}
+
+TEST_F(OverloadTest, ClosedLoopRecoversFromASlowdownInWhichCallsTimedOut) {
+  const auto start_calls = [this] {
+    while (running_count_ < 1500) StartOperation(1, false);
+  };
+  RunSteps(1s, start_calls);
+  int step = 0;
+  const auto serve_slowly = [&] {
+    capacity_ = ++step % 4 == 0 ? 1 : 0;
+    start_calls();
+  };
+  ASSERT_GT(RunSteps(12s, serve_slowly).failed_count, 0);
+  capacity_ = kRequestsPerStep;
+  RunSteps(4s, start_calls);
+  const Totals totals = RunSteps(2s, start_calls);
+  EXPECT_EQ(totals.failed_count, 0);
+  EXPECT_GT(totals.prompt_count + totals.late_count, 2000 * kRequestsPerStep * 8 / 10);
 }
 
 TEST_F(OverloadTest, NeverRefusesDuringFailoverThatHalvesCapacity) {

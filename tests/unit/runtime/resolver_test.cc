@@ -1,6 +1,7 @@
 #include "runtime/resolver.h"
 
 #include <atomic>
+#include <future>
 #include <mutex>
 
 #include "tests/unit/runtime/loop_fixture.h"
@@ -11,15 +12,15 @@ namespace {
 class ResolverTest : public LoopFixture {
  protected:
   void CreateResolver(Duration max_wait) {
-    resolver_.emplace(*loop_, max_wait, [this](const std::string& /*address*/) {
-      const std::lock_guard lock(name_server_mutex_);
-      return answer_;
+    resolver_.emplace(*loop_, max_wait, [server = name_server_](const std::string& /*address*/) {
+      const std::lock_guard lock(server->mutex);
+      return server->answer;
     });
   }
 
   void SetAnswer(Endpoints answer) {
-    const std::lock_guard lock(name_server_mutex_);
-    answer_ = std::move(answer);
+    const std::lock_guard lock(name_server_->mutex);
+    name_server_->answer = std::move(answer);
   }
 
   // Returns the port of the first endpoint, or 0 after an error.
@@ -31,15 +32,19 @@ class ResolverTest : public LoopFixture {
     return ntohs(reinterpret_cast<const sockaddr_in*>((*result)->front().address())->sin_port);
   }
 
-  std::mutex name_server_mutex_;  // While a test holds it, the name server does not answer.
-  Endpoints answer_ = ParseAddress("127.0.0.1:1");
+  struct NameServer {
+    std::mutex mutex;  // While a test holds it, the name server does not answer.
+    Endpoints answer = ParseAddress("127.0.0.1:1");
+  };
+  // A lookup may outlive the test.
+  const std::shared_ptr<NameServer> name_server_ = std::make_shared<NameServer>();
   std::optional<Resolver> resolver_;
 };
 
 TEST_F(ResolverTest, UsesTheLastResultWhileTheNameServerDoesNotAnswer) {
   CreateResolver(std::chrono::milliseconds(1));
   EXPECT_EQ(ResolvePort(), 1);
-  const std::lock_guard lock(name_server_mutex_);
+  const std::lock_guard lock(name_server_->mutex);
   EXPECT_EQ(ResolvePort(), 1);
   EXPECT_EQ(ResolvePort(), 1);
 }
@@ -58,7 +63,7 @@ TEST_F(ResolverTest, FollowsAChangeAndKeepsTheLastResultOnlyAfterATemporaryFailu
 TEST_F(ResolverTest, KeepsTheResultOfAPrefetch) {
   std::atomic<int> lookup_count = 0;
   resolver_.emplace(*loop_, std::chrono::minutes(1), [&](const std::string& /*address*/) {
-    return ++lookup_count == 1 ? answer_ : absl::UnavailableError("timeout");
+    return ++lookup_count == 1 ? name_server_->answer : absl::UnavailableError("timeout");
   });
   resolver_->Prefetch("127.0.0.1:1");
   resolver_->Prefetch("name:1");
@@ -66,6 +71,23 @@ TEST_F(ResolverTest, KeepsTheResultOfAPrefetch) {
   EXPECT_EQ(ResolvePort(), 1);
   EXPECT_EQ(ResolvePort(), 1);
   resolver_.reset();
+}
+
+TEST_F(ResolverTest, DestructorDoesNotWaitForALookup) {
+  std::promise<void> release;
+  const auto step = std::make_shared<std::atomic<int>>(0);
+  resolver_.emplace(*loop_, std::chrono::minutes(1),
+                    [step, released = release.get_future().share()](const std::string& address) {
+                      ++*step;
+                      released.wait_for(std::chrono::seconds(20));
+                      ++*step;
+                      return Endpoints(absl::UnavailableError(address));
+                    });
+  resolver_->Prefetch("name:1");
+  ASSERT_TRUE(RunUntil([&] { return *step == 1; }));
+  resolver_.reset();
+  EXPECT_EQ(*step, 1);
+  release.set_value();
 }
 
 }  // namespace

@@ -1,0 +1,151 @@
+// The results of Client::Update on contended keys, without any fault.
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "client/optimistic_update.h"
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace pairkv {
+namespace {
+
+using namespace std::chrono_literals;
+using Values = std::vector<OperationResult>;
+
+class UpdateOutcomeScenario : public testing::Test {
+ protected:
+  UpdateOutcomeScenario() {
+    for (size_t count = 0; count < 60; ++count) scenario_.Write(bank_, "1", count % 3);
+    for (size_t client = 0; client < 3; ++client) scenario_.Write(wallet_, "1", client);
+  }
+
+  void StartUpdateCall(size_t client_index, std::vector<std::string> keys,
+                       Client::UpdateFunction update, ClientCore::ResultCallback done,
+                       Duration timeout = 2500ms) {
+    SimProgram& program = scenario_.GetClient(client_index);
+    StartUpdate(*program.client, *program.process,
+                UpdateLoop(std::move(keys), "", program.process->GetTime(), timeout),
+                std::move(update), std::move(done));
+  }
+
+  // Starts `call_count` updates at once, and counts their outcomes.
+  std::map<Outcome, size_t> RunUpdates(size_t call_count, const std::vector<std::string>& keys,
+                                       const Client::UpdateFunction& update,
+                                       Duration timeout = 2500ms) {
+    std::map<Outcome, size_t> counts;
+    for (size_t index = 0; index < call_count; ++index) {
+      StartUpdateCall(
+          index % 3, keys, update, [&](const Result& result) { ++counts[result.outcome]; },
+          timeout);
+    }
+    scenario_.cluster().RunFor(timeout + 10ms);
+    return counts;
+  }
+
+  // A trade sets both keys from 1 to 2. An update sees its pending value of the bank, and adds what
+  // `add_operations` does. The wallet evaluates that update before the trade's prepare.
+  Result RunUpdateAcrossTrade(const Client::UpdateFunction& add_operations) {
+    Scenario::PendingResult trade;
+    StartUpdateCall(
+        0, keys_,
+        [&](const Values&, Transaction& writes) { writes.Set(bank_, "2").Set(wallet_, "2"); },
+        [&](Result result) { trade = std::move(result); });
+    scenario_.RunUntilFrame(MessageType::kPrepare, FrameAction::kHold);
+
+    // The update has another home, and its check of the bank is delayed.
+    Scenario::PendingResult update;
+    bool has_run = false;
+    const HostIndex bank_host = scenario_.GetPrimary(bank_).host;
+    const std::vector<HostIndex> hosts = {scenario_.GetClient(1).host,
+                                          scenario_.GetPrimary(home_).host};
+    StartUpdateCall(
+        1, keys_,
+        [&](const Values& values, Transaction& changes) {
+          add_operations(values, changes);
+          if (std::exchange(has_run, true)) return;
+          EXPECT_EQ(values[0].value + values[1].value, "21");
+          for (const HostIndex host : hosts) scenario_.network().BlockPath(host, bank_host);
+        },
+        [&](Result result) { update = std::move(result); });
+    scenario_.cluster().RunFor(8ms);
+    scenario_.network().ReleaseHeldFrames();
+    EXPECT_TRUE(scenario_.WaitForResult(trade).is_committed());
+    for (const HostIndex host : hosts) scenario_.network().UnblockPath(host, bank_host);
+    return scenario_.WaitForResult(update);
+  }
+
+  // Makes `home_` the hottest key that client 1 knows.
+  void WriteHomeKey() {
+    for (int count = 0; count < 2000; ++count) scenario_.StartCall(1, {MakeSet(home_, "1")});
+    scenario_.cluster().RunFor(50ms);
+  }
+
+  Scenario scenario_{kTwoRounds};
+  const std::vector<std::string> all_keys_ = scenario_.FindKeysOnSeparateNodes(3);
+  const std::string bank_ = all_keys_[0];
+  const std::string wallet_ = all_keys_[1];
+  const std::string home_ = all_keys_[2];
+  const std::vector<std::string> keys_ = {bank_, wallet_};
+};
+
+TEST_F(UpdateOutcomeScenario, CheckFromValuesThatNeverCoexistedIsNotFinalWithoutWrites) {
+  WriteHomeKey();
+  const Result result = RunUpdateAcrossTrade([&](const Values& values, Transaction& changes) {
+    changes.CheckEqual(wallet_, values[0].value).CheckExists(home_);
+  });
+  EXPECT_EQ(result.outcome, Outcome::kCommitted);
+}
+
+TEST_F(UpdateOutcomeScenario, CheckFromValuesThatNeverCoexistedIsNotFinalWithWrites) {
+  WriteHomeKey();
+  const Result result = RunUpdateAcrossTrade([&](const Values& values, Transaction& changes) {
+    changes.CheckEqual(wallet_, values[0].value).Set(home_, "audited");
+  });
+  EXPECT_EQ(result.outcome, Outcome::kCommitted);
+}
+
+TEST_F(UpdateOutcomeScenario, LimitErrorFromValuesThatNeverCoexistedIsNotFinal) {
+  const Result result = RunUpdateAcrossTrade([&](const Values& values, Transaction& changes) {
+    changes.Set(std::string(values[0].value == values[1].value ? 1 : kMaxKeyBytes + 1, 'k'), "v");
+  });
+  EXPECT_EQ(result.outcome, Outcome::kCommitted);
+}
+
+TEST_F(UpdateOutcomeScenario, TrueFailuresOnAHotKeyAreReported) {
+  size_t failure_count = 0;
+  for (size_t index = 0; index < 20; ++index) {
+    scenario_.cluster().driver().Schedule(index * 5ms, [&, index] {
+      StartUpdateCall(
+          index % 3, {bank_},
+          [index, this](const Values&, Transaction& changes) {
+            changes.CheckExists(fmt::format("{{{}}}{}", wallet_, index)).Set(bank_, "wrong");
+          },
+          [&](const Result& result) {
+            failure_count += result.outcome == Outcome::kCheckFailed ? 1 : 0;
+          });
+    });
+  }
+  RunUpdates(200, {bank_}, [&](const Values&, Transaction& writes) { writes.Set(bank_, "v"); });
+  EXPECT_EQ(failure_count, 20);
+}
+
+TEST_F(UpdateOutcomeScenario, FunctionsThatAddNothingDoNotStallAHotKey) {
+  size_t run_count = 0;
+  auto counts = RunUpdates(300, {bank_}, [&](const Values&, Transaction& writes) {
+    if (++run_count % 3 != 0) writes.Set(bank_, "v");
+  });
+  EXPECT_EQ(counts[Outcome::kCommitted], 300);
+}
+
+TEST_F(UpdateOutcomeScenario, UpdatesOfTwoHotKeysNeedFewAttempts) {
+  size_t run_count = 0;
+  auto counts = RunUpdates(100, keys_, [&](const Values&, Transaction& writes) {
+    ++run_count;
+    writes.Set(bank_, "v").Set(wallet_, "v");
+  });
+  EXPECT_EQ(counts[Outcome::kCommitted], 100);
+  EXPECT_LT(run_count, 100 * 6);
+}
+
+}  // namespace
+}  // namespace pairkv
