@@ -54,7 +54,8 @@ bool ContinueCopy(Bucket& bucket, SuffixView suffix) {
 }  // namespace
 
 absl::StatusOr<DiskRecovery::DiskSummary> DiskRecovery::ReadDisk(Disk& disk,
-                                                                 const std::string& name) {
+                                                                 const std::string& name,
+                                                                 DiskEvidence evidence) {
   LogReplay replay(runtime_);
   const absl::StatusOr<RecoveredLog> log = RecoverLog(disk, runtime_.counters(), replay);
   if (!log.ok()) {
@@ -76,6 +77,7 @@ absl::StatusOr<DiskRecovery::DiskSummary> DiskRecovery::ReadDisk(Disk& disk,
   for (const Bucket* bucket : buckets)
     PAIRKV_TRY(AddCopy(disk, *replay.buckets().Find(bucket->id)));
   disks_.push_back(&disk);
+  proof_.AddDisk(*log, std::move(evidence));
   return DiskSummary{identity.node, buckets.size()};
 }
 
@@ -132,9 +134,10 @@ absl::Status DiskRecovery::ApplySuffixes() {
   return absl::OkStatus();
 }
 
-// No disk stores the count, and the last buckets may have no copy.
+// No log stores the count, and the last buckets may have no copy.
 absl::StatusOr<uint32_t> DiskRecovery::InferBucketCount() const {
-  for (auto count = static_cast<uint32_t>(buckets_.size()); count <= kMaxBucketCount; ++count) {
+  const size_t min_count = std::max(buckets_.size(), proof_.newest_map().bucket_count());
+  for (auto count = static_cast<uint32_t>(min_count); count <= kMaxBucketCount; ++count) {
     const auto has_own_key = [&](const BucketCopies& copies) {
       return copies.sample_key.empty() ||
              &copies == buckets_.data() + ComputeBucket(copies.sample_key, count);
@@ -144,20 +147,12 @@ absl::StatusOr<uint32_t> DiskRecovery::InferBucketCount() const {
   return absl::DataLossError("the keys on the disks fit no number of buckets");
 }
 
-// An acknowledged write is on two disks. So with all disks, one of them may even be an old copy.
-// With one disk missing, no later epoch can have been active without a marker on another disk.
-std::string DiskRecovery::ExplainDoubt(const BucketCopies& copies, size_t missing_disk_count) {
+std::string DiskRecovery::ExplainDoubt(BucketId bucket) const {
+  const BucketCopies& copies = buckets_[bucket];
   if (copies.complete_disks.empty())
     return "no disk has a copy, so the backup has none of its keys";
   if (copies.HasUnusedSuffix()) return "its latest log entries continue a copy that no disk has";
-  const bool has_two_copies =
-      (missing_disk_count == 0 ? copies.copy_count : copies.latest_epoch_count) >= 2;
-  if (missing_disk_count < 2 || IsPlanted(PlantedBug::kRecoveryTrustsTwoCopies)) {
-    return has_two_copies ? ""
-                          : "only one disk has its latest epoch, and that could be an old copy";
-  }
-  return fmt::format("{} its latest known epoch, but two missing disks could have a later one",
-                     has_two_copies ? "two disks have" : "one disk has");
+  return proof_.ExplainDoubt(bucket, copies);
 }
 
 absl::StatusOr<BackupResult> DiskRecovery::FinishBackup(size_t node_count) {
@@ -166,10 +161,10 @@ absl::StatusOr<BackupResult> DiskRecovery::FinishBackup(size_t node_count) {
   PAIRKV_TRY_VALUE(bucket_count, InferBucketCount());
   buckets_.resize(bucket_count);
   PAIRKV_TRY(writer_.SetCluster(cluster_id_, bucket_count));
-  const size_t missing_disk_count = node_count - std::min(node_count, disk_names_.size());
+  proof_.FindDefects(node_count);
   std::vector<UnprovenBucket> unproven_buckets;
   for (BucketId bucket = 0; bucket < bucket_count; ++bucket) {
-    std::string reason = ExplainDoubt(buckets_[bucket], missing_disk_count);
+    std::string reason = ExplainDoubt(bucket);
     if (!reason.empty()) unproven_buckets.push_back({bucket, std::move(reason)});
   }
   return writer_.Finish(runtime_.GenerateRandom(), runtime_.GetUnixTimeMs(),

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "backup/backup_writer.h"
+#include "backup/recovery_proof.h"
 #include "replication/bucket.h"
 #include "runtime/disk.h"
 #include "runtime/runtime.h"
@@ -26,20 +27,18 @@ class DiskRecovery {
   DiskRecovery(Runtime& runtime, BackupWriter& writer) : runtime_(runtime), writer_(writer) {}
 
   // `disk` stays open until FinishBackup returns. `name` is for messages.
-  absl::StatusOr<DiskSummary> ReadDisk(Disk& disk, const std::string& name);
+  absl::StatusOr<DiskSummary> ReadDisk(Disk& disk, const std::string& name, DiskEvidence evidence);
   // `node_count` is the number of nodes that the cluster had, including those without a disk.
   absl::StatusOr<BackupResult> FinishBackup(size_t node_count);
+  const RecoveryProof& proof() const { return proof_; }
 
  private:
-  struct BucketCopies {
+  struct BucketCopies : CopyCounts {
     bool HasUnusedSuffix() const { return suffix != nullptr && suffix->end() > stored_position; }
 
     CopyPosition stored_position;       // Of the state in the backup.
     std::unique_ptr<LogSuffix> suffix;  // The log-only copy with the greatest position.
     std::vector<Disk*> complete_disks;  // Those with a complete copy.
-    Epoch latest_epoch = 0;
-    size_t copy_count = 0;
-    size_t latest_epoch_count = 0;  // Of the copies whose last marker is `latest_epoch`.
     std::string sample_key;
   };
 
@@ -48,8 +47,8 @@ class DiskRecovery {
   // Reads the disks again whose copies a log-only copy with a greater position may continue.
   absl::Status ApplySuffixes();
   absl::StatusOr<uint32_t> InferBucketCount() const;
-  // Returns "" if the best of `copies` has every acknowledged write.
-  static std::string ExplainDoubt(const BucketCopies& copies, size_t missing_disk_count);
+  // Returns "" if the stored state of `bucket` has every acknowledged write.
+  std::string ExplainDoubt(BucketId bucket) const;
 
   Runtime& runtime_;
   BackupWriter& writer_;
@@ -57,6 +56,7 @@ class DiskRecovery {
   std::map<NodeId, std::string> disk_names_;
   std::vector<Disk*> disks_;
   std::vector<BucketCopies> buckets_;
+  RecoveryProof proof_;
 };
 
 }  // namespace pairkv

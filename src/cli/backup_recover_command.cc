@@ -10,6 +10,7 @@
 #include "cli/commands.h"
 #include "cluster/manifest.h"
 #include "cluster/status_macros.h"
+#include "runtime/data_directory.h"
 
 namespace pairkv {
 namespace {
@@ -72,7 +73,8 @@ absl::Status RunRecover(const RecoverFlags& given_flags) {
   PAIRKV_TRY_VALUE(writer, BackupWriter::Open(*storage, /*is_full=*/true));
   DiskRecovery recovery(*loop, *writer);
   for (const auto& [directory, disk] : disks) {
-    PAIRKV_TRY_VALUE(summary, recovery.ReadDisk(*disk, directory));
+    DiskEvidence evidence{InspectDiskOrigin(directory), ReadStoredMap(directory)};
+    PAIRKV_TRY_VALUE(summary, recovery.ReadDisk(*disk, directory, std::move(evidence)));
     if (summary.node == kNoNode) {
       fmt::print(stderr, "warning: {} has no log, or a damaged one\n", directory);
     } else {
@@ -80,6 +82,9 @@ absl::Status RunRecover(const RecoverFlags& given_flags) {
     }
   }
   PAIRKV_TRY_VALUE(result, recovery.FinishBackup(flags.node_count));
+  for (const auto& [node, defect] : recovery.proof().defects()) {
+    fmt::print(stderr, "warning: the disk of node {} may lack writes: {}\n", node, defect);
+  }
   PrintNewBackup(result, printer, flags.prints_json, nlohmann::ordered_json::object());
   PrintUnprovenBuckets(result.manifest);
   if (result.manifest.unproven_buckets.empty()) return absl::OkStatus();

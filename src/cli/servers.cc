@@ -5,6 +5,7 @@
 
 #include <asio/ip/host_name.hpp>
 
+#include "backup/stored_map.h"
 #include "cli/heap.h"
 #include "cli/memory_holder.h"
 #include "cli/password_reloader.h"
@@ -160,6 +161,8 @@ absl::Status RunNode(const NodeFlags& flags) {
                                        fatal_error = reason;
                                        loop->Stop();
                                      }));
+  const StoredMapWriter map_writer(*loop, node->GetMap(), flags.data_directory,
+                                   disk_origin.files_id);
   PAIRKV_TRY_VALUE(front_end, StartFrontEnd(*loop, front_end_flags, credentials, {address}));
   HttpServer http(*loop, credentials);
   AddMonitoringRoutes(

@@ -197,6 +197,42 @@ TEST(RestoreScenario, RefusesAClusterWithOtherData) {
   EXPECT_FALSE(target.Execute({MakeGet("second")}).results.at(0).found);
 }
 
+TEST(RestoreScenario, PartlyRestoredBucketsRefuseWrites) {
+  RandomCluster source(/*seed=*/1);
+  std::vector<Operation> sets, reads, increments;
+  for (int index = 0; index < 3000; ++index) {
+    const std::string key = fmt::format("{{{}}}{}", index % 3, index);
+    sets.push_back(MakeSet(key, "1000"));
+    reads.push_back(MakeGet(key));
+    increments.push_back(MakeIncrement(key, 5));
+  }
+  ASSERT_TRUE(source.Execute(sets).is_committed());
+  MemoryBackupStorage storage;
+  BackupRun(source.cluster, storage).WaitForValues();
+  const BackupReader reader = BackupReader::Open(storage, std::nullopt).value();
+
+  RandomCluster target(/*seed=*/2);
+  std::vector<OperationResult> values;
+  const auto find_restored = [&] { return std::ranges::find_if(values, &OperationResult::found); };
+  for (Duration timeout{}; find_restored() == values.end();) {
+    ASSERT_FALSE(target.Restore(reader, timeout += milliseconds(1)).has_value());
+    values = target.Execute(reads).results;
+  }
+  const Operation& increment = increments[find_restored() - values.begin()];
+  // One bucket, one round and two rounds.
+  for (const auto& operations : {{increment}, {increment, MakeSet("other", "")}, increments}) {
+    EXPECT_EQ(target.Execute(operations).outcome, Outcome::kUnavailable);
+  }
+  ASSERT_TRUE(target.Restore(reader)->ok());
+  const Result result = target.Execute(increments);
+  EXPECT_EQ(std::ranges::count(result.results, 1005, &OperationResult::number), increments.size());
+}
+
+// A simulated disk has only the log.
+DiskEvidence MakeCompleteDiskEvidence() {
+  return {{.clean_stop = {.incarnation = std::numeric_limits<Incarnation>::max()}}};
+}
+
 // Kills all nodes of a cluster under faults, and omits `missing_disk_count` disks.
 void RunRecoveryFromDisks(uint64_t seed, size_t missing_disk_count, size_t& prepared_count) {
   SCOPED_TRACE(fmt::format("seed {}", seed));
@@ -223,7 +259,8 @@ void RunRecoveryFromDisks(uint64_t seed, size_t missing_disk_count, size_t& prep
   std::vector<std::unique_ptr<Disk>> disks;
   for (size_t index = missing_disk_count; index < nodes.size(); ++index) {
     disks.push_back(nodes[index]->storage->OpenDisk(source.cluster.driver()));
-    ASSERT_TRUE(recovery.ReadDisk(*disks.back(), nodes[index]->name).ok());
+    ASSERT_TRUE(
+        recovery.ReadDisk(*disks.back(), nodes[index]->name, MakeCompleteDiskEvidence()).ok());
   }
   const absl::StatusOr<BackupResult> result = recovery.FinishBackup(nodes.size());
   if (missing_disk_count >= 2) {
@@ -272,7 +309,7 @@ void RunRecoveryFromASuffix() {
     scenario.cluster().KillProgram(*node);
     if (node == &successor) continue;
     disks.push_back(node->storage->OpenDisk(scenario.cluster().driver()));
-    ASSERT_TRUE(recovery.ReadDisk(*disks.back(), node->name).ok());
+    ASSERT_TRUE(recovery.ReadDisk(*disks.back(), node->name, MakeCompleteDiskEvidence()).ok());
   }
   ASSERT_TRUE(recovery.FinishBackup(disks.size() + 1).ok());
   StoredValues values = ReadStoredValues(storage, 1).value();

@@ -1,0 +1,83 @@
+#include "backup/recovery_proof.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "common/planted_bug.h"
+
+namespace pairkv {
+
+void RecoveryProof::AddDisk(const RecoveredLog& log, DiskEvidence evidence) {
+  const LogIdentity& identity = log.identity;
+  log_incarnations_[identity.node] = identity.incarnation;
+  const StoredMap stored = std::move(evidence.stored_map).value_or(StoredMap());
+  const bool is_same_cluster = stored.map.cluster_id == identity.cluster_id;
+  if (is_same_cluster) newest_map_.Apply(stored.map);
+  const bool has_map =
+      is_same_cluster && std::ranges::any_of(stored.map.nodes, [&](const NodeInfo& info) {
+        return info.node == identity.node && info.incarnation == identity.incarnation;
+      });
+  has_map_of_every_disk_ &= has_map;
+  const LogEnd& clean_stop = evidence.origin.clean_stop;
+  if (clean_stop.incarnation >= identity.incarnation) {
+    if (log.end_position < clean_stop.position) {
+      defects_[identity.node] = "its log ends before its last clean stop";
+    }
+  } else if (!has_map || stored.files_id != evidence.origin.files_id) {
+    defects_[identity.node] = "it has no clean stop, and may be a copy of a running node's files";
+  }
+}
+
+void RecoveryProof::FindDefects(size_t node_count) {
+  size_t known_node_count = log_incarnations_.size();
+  for (const NodeInfo& info : newest_map_.nodes()) {
+    if (info.host.empty()) continue;  // The ID is unused, or its node was removed.
+    const auto log_incarnation = log_incarnations_.find(info.node);
+    if (log_incarnation == log_incarnations_.end()) {
+      ++known_node_count;
+      defects_[info.node] = "its log is missing or damaged";
+    } else if (log_incarnation->second < info.incarnation) {
+      defects_[info.node] = "its log ends before its last start";
+    }
+  }
+  defective_disk_count_ = defects_.size() + node_count - std::min(node_count, known_node_count);
+}
+
+// A node that has restarted may have done so with an old or empty disk.
+bool RecoveryProof::MayHaveLostWrites(const Member& member) const {
+  const NodeInfo* info = newest_map_.FindNode(member.node);
+  return defects_.contains(member.node) ||
+         (info != nullptr && info->incarnation > member.incarnation);
+}
+
+// The controller starts an epoch only from a copy that has every acknowledged write, so a marker
+// after the holders' epoch shows that the bucket has survived their restarts.
+bool RecoveryProof::MayBeLost(const Route& route, Epoch latest_epoch) const {
+  if (latest_epoch > route.epoch) return false;
+  if (latest_epoch < route.epoch && route.is_active) return true;
+  if (latest_epoch == route.epoch && !route.is_active && !route.has_early_backup()) return false;
+  return MayHaveLostWrites(route.first_holder) &&
+         (MayHaveLostWrites(route.second_holder) || MayHaveLostWrites(route.early_backup));
+}
+
+// An acknowledged write is on two disks, so one defective disk hides no epoch. A disk that was
+// emptied before its node's last start has no defect, but that node has stored the routes.
+std::string RecoveryProof::ExplainDoubt(BucketId bucket, const CopyCounts& counts) const {
+  const bool trusts_every_disk = defective_disk_count_ == 0 && has_map_of_every_disk_;
+  const bool has_two_copies =
+      (trusts_every_disk ? counts.copy_count : counts.latest_epoch_count) >= 2;
+  if (defective_disk_count_ >= 2 && !IsPlanted(PlantedBug::kRecoveryTrustsTwoCopies)) {
+    return fmt::format(
+        "{} its latest known epoch, but two missing or old disks could have later writes",
+        has_two_copies ? "two disks have" : "one disk has");
+  }
+  if (!has_two_copies) return "only one disk has its latest epoch, and that could be an old copy";
+  if (bucket < newest_map_.bucket_count() &&
+      MayBeLost(newest_map_.GetRoute(bucket), counts.latest_epoch)) {
+    return "both of its last holders may have lost their copies";
+  }
+  return "";
+}
+
+}  // namespace pairkv

@@ -1,0 +1,55 @@
+// Decides whether the disks of stopped nodes have every acknowledged write of a bucket.
+#ifndef PAIRKV_BACKUP_RECOVERY_PROOF_H_
+#define PAIRKV_BACKUP_RECOVERY_PROOF_H_
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "backup/stored_map.h"
+#include "common/disk_origin.h"
+#include "persistence/log_recovery.h"
+
+namespace pairkv {
+
+// What a data directory holds besides its log.
+struct DiskEvidence {
+  DiskOrigin origin;
+  std::optional<StoredMap> stored_map;
+};
+
+// The copies of one bucket on all disks.
+struct CopyCounts {
+  Epoch latest_epoch = 0;
+  size_t copy_count = 0;
+  size_t latest_epoch_count = 0;  // Of the copies whose last marker is `latest_epoch`.
+};
+
+class RecoveryProof {
+ public:
+  void AddDisk(const RecoveredLog& log, DiskEvidence evidence);
+  // It has no buckets if no disk has a StoredMap.
+  const ClusterMap& newest_map() const { return newest_map_; }
+  // Follows the last AddDisk, and precedes the methods below. `node_count` includes the nodes
+  // without a disk.
+  void FindDefects(size_t node_count);
+
+  // For each node whose disk may lack writes that it has acknowledged, the reason.
+  const std::map<NodeId, std::string_view>& defects() const { return defects_; }
+  // Returns "" if the copy of `bucket` with the greatest position has every acknowledged write.
+  std::string ExplainDoubt(BucketId bucket, const CopyCounts& counts) const;
+
+ private:
+  bool MayHaveLostWrites(const Member& member) const;
+  bool MayBeLost(const Route& route, Epoch latest_epoch) const;
+
+  std::map<NodeId, Incarnation> log_incarnations_;
+  std::map<NodeId, std::string_view> defects_;
+  size_t defective_disk_count_ = 0;  // Includes the missing disks of nodes that no map lists.
+  bool has_map_of_every_disk_ = true;
+  ClusterMap newest_map_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_BACKUP_RECOVERY_PROOF_H_

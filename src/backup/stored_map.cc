@@ -1,0 +1,83 @@
+#include "backup/stored_map.h"
+
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+#include <sstream>
+#include <utility>
+
+#include "cluster/status_macros.h"
+#include "protocol/keys.h"
+#include "runtime/file_operations.h"
+
+namespace pairkv {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(50);
+constexpr Duration kMinWriteInterval = std::chrono::seconds(1);
+
+std::string GetFilePath(const std::string& directory) { return directory + "/last-map"; }
+
+// Writes in place, because a torn file only makes a recovery prove less.
+absl::Status WriteMapFile(const std::string& directory, const StoredMap& stored) {
+  const std::string body = EncodeToString(stored);
+  const std::string bytes = EncodeToString(HashBytes(body), body);
+  const std::string path = GetFilePath(directory);
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  if (!file.is_open() || write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes)) {
+    return MakeFileError("write", path);
+  }
+  PAIRKV_TRY(CheckResult(fsync(file.get()), "sync", path));
+  return SyncDirectory(directory);
+}
+
+}  // namespace
+
+std::optional<StoredMap> ReadStoredMap(const std::string& directory) {
+  std::ostringstream bytes;
+  bytes << std::ifstream(GetFilePath(directory), std::ios::binary).rdbuf();
+  uint64_t checksum = 0;
+  std::string_view body;
+  StoredMap stored;
+  const bool is_valid =
+      Decode(bytes.view(), checksum, body) && checksum == HashBytes(body) && Decode(body, stored);
+  return is_valid ? std::optional(std::move(stored)) : std::nullopt;
+}
+
+StoredMapWriter::StoredMapWriter(Runtime& runtime, const ClusterMap& map, std::string directory,
+                                 uint64_t files_id)
+    : map_(map),
+      directory_(std::move(directory)),
+      files_id_(files_id),
+      poll_timer_(runtime, [this] { PollMap(); }) {
+  poll_timer_.Start(kPollInterval);
+}
+
+// The destructor of `running_write_` waits for the last write.
+StoredMapWriter::~StoredMapWriter() {
+  if (running_write_.valid()) running_write_.wait();
+  StartWrite();
+}
+
+void StoredMapWriter::PollMap() {
+  const bool is_idle = !running_write_.valid() ||
+                       running_write_.wait_for(Duration::zero()) == std::future_status::ready;
+  poll_timer_.Start(is_idle && StartWrite() ? kMinWriteInterval : kPollInterval);
+}
+
+bool StoredMapWriter::StartWrite() {
+  uint64_t incarnation_sum = 0;
+  for (const NodeInfo& node : map_.nodes()) incarnation_sum += node.incarnation;
+  if (std::exchange(written_incarnation_sum_, incarnation_sum) == incarnation_sum) return false;
+  const auto stored = std::make_shared<StoredMap>(StoredMap{files_id_, map_.BuildDelta(0)});
+  const auto write_file = [this, stored] {
+    if (const absl::Status status = WriteMapFile(directory_, *stored); !status.ok()) {
+      spdlog::warn("`backup recover` may not trust this directory: {}", status.ToString());
+    }
+  };
+  // If no thread can start, the default launch policy defers the write to the destructor.
+  running_write_ = std::async(write_file);
+  return true;
+}
+
+}  // namespace pairkv
