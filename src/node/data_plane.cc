@@ -35,13 +35,16 @@ void DataPlane::Adopt(std::unique_ptr<Channel> channel) {
     sessions_.Adopt(std::move(channel));
   } else if (hello.kind == ChannelKind::kSnapshot) {
     snapshot_server_.Adopt(std::move(channel));
-  } else if (hello.kind == ChannelKind::kPeer && is_other_node) {
-    peers_.Adopt(std::move(channel));
-  } else if (hello.kind == ChannelKind::kBulk && is_other_node) {
-    copy_receiver_.Adopt(std::move(channel));
-  } else {
+  } else if (hello.kind == ChannelKind::kControl || !is_other_node) {
     channel->SendRefusal(absl::InvalidArgumentError(
         "a node accepts only clients and the other nodes of its cluster"));
+  } else if (const absl::Status status = peers_.CheckIncarnations(hello); !status.ok()) {
+    context_.CountEvent("channels_of_replaced_processes");
+    channel->SendRefusal(status);
+  } else if (hello.kind == ChannelKind::kPeer) {
+    peers_.Adopt(std::move(channel));
+  } else {
+    copy_receiver_.Adopt(std::move(channel));
   }
 }
 

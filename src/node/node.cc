@@ -212,6 +212,7 @@ class NodeImpl final : public Node,
         std::make_unique<Channel>(runtime_, std::move(connection),
                                   Hello{.cluster_id = map_.cluster_id(),
                                         .node = options_.node,
+                                        .client_id = incarnation_,
                                         .node_time_ms = context_ ? context_->GetNodeTimeMs() : 0},
                                   options_.credentials, static_cast<Channel::Handler&>(*this));
     if (!data_plane_) {

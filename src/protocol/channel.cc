@@ -45,11 +45,11 @@ struct HelloReply {
   std::string_view unused_password;
   NodeId unused_target_node = kNoNode;
   NodeId node = kNoNode;
-  uint64_t unused_client_id = 0;
+  uint64_t incarnation = 0;
   uint64_t features = 0;  // A set of Feature bits.
   uint64_t node_time_ms = 0;
   PAIRKV_FIELDS(wire_version, unused_kind, cluster_id, unused_password, unused_target_node, node,
-                unused_client_id, features, node_time_ms)
+                incarnation, features, node_time_ms)
 };
 
 // The sender's last frame before Connection::UpgradeOutput. The acceptor answers with its own.
@@ -285,6 +285,7 @@ absl::Status Channel::HandleFrame(MessageType type, std::string_view payload) {
     is_upgrade_expected_ = carries_requests && connection_->ReserveDatagramToken() != 0;
     HelloReply reply{.cluster_id = local_.cluster_id,
                      .node = local_.node,
+                     .incarnation = local_.incarnation(),
                      .features = kPeerMergeFeature | kClientProtocol2Feature,
                      .node_time_ms = local_.node_time_ms};
     if (is_upgrade_expected_) reply.features |= kDatagramFeature;
@@ -324,6 +325,7 @@ bool Channel::DecodeRemoteHello(std::string_view payload) {
   remote_ = {.kind = local_.kind,
              .cluster_id = reply.cluster_id,
              .node = reply.node,
+             .client_id = reply.incarnation,
              .node_time_ms = reply.node_time_ms};
   remote_features_ = reply.features;
   has_legacy_acceptor_ = (reply.features & kClientProtocol2Feature) == 0;

@@ -37,6 +37,11 @@ struct Hello {
   uint64_t node_time_ms = 0;  // From a node; see Reply::node_time_ms.
   PAIRKV_FIELDS(wire_version, kind, cluster_id, password, target_node, node, client_id, generation,
                 node_time_ms)
+
+  // A node sends the incarnations of `node` and `target_node` in the two fields of a client. They
+  // are 0 before release 0.2.1.
+  Incarnation incarnation() const { return static_cast<Incarnation>(client_id); }
+  Incarnation target_incarnation() const { return static_cast<Incarnation>(generation); }
 };
 
 // Appends the header of a frame, and returns the offset to pass to EndFrame after the payload.

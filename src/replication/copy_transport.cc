@@ -93,10 +93,15 @@ void CopyTransport::RequestSend() {
 
 void CopyTransport::SendWithinWindows() {
   for (auto& [node, target] : targets_) {
+    const Incarnation incarnation = context_.GetRegisteredIncarnation(node);
+    if (target.channel != nullptr && target.incarnation != incarnation) {
+      CloseChannel(node, /*is_failure=*/false);
+    }
+    target.incarnation = incarnation;
     CollectAcknowledgements(target);
     if (target.has_work() && target.channel == nullptr &&
         context_.runtime.GetTime() >= target.next_dial_time) {
-      target.channel = context_.Dial(node, ChannelKind::kBulk, *this);
+      target.channel = context_.Dial({node, incarnation}, ChannelKind::kBulk, *this);
     }
   }
   RenewBurstBudget();

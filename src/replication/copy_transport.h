@@ -72,6 +72,7 @@ class CopyTransport final : private Channel::Handler {
   struct Target {
     std::set<CopyTicket> queue;
     std::unique_ptr<Channel> channel;
+    Incarnation incarnation = 0;  // Of the process that `channel` leads to.
     Time next_dial_time = Time::min();
     std::optional<Stream> stream;  // The image that is partly sent.
     FlightQueue unacknowledged;

@@ -35,16 +35,25 @@ struct NodeContext {
   uint64_t GetUnixTimeMs() const { return static_cast<uint64_t>(runtime.GetUnixTimeMs()); }
   void CountEvent(std::string_view name) const { runtime.counters().Increment(name); }
 
-  // Returns null if the address of `node` is not known.
-  std::unique_ptr<Channel> Dial(NodeId node, ChannelKind kind, Channel::Handler& handler) const {
+  // Returns 0 if the map lacks `node`.
+  Incarnation GetRegisteredIncarnation(NodeId node) const {
     const NodeInfo* info = map.FindNode(node);
+    return info != nullptr ? info->incarnation : 0;
+  }
+
+  // Returns null if the address of `target` is not known. No other process accepts the channel.
+  std::unique_ptr<Channel> Dial(const Member& target, ChannelKind kind,
+                                Channel::Handler& handler) const {
+    const NodeInfo* info = map.FindNode(target.node);
     if (info == nullptr) return nullptr;
     return std::make_unique<Channel>(runtime, info->address,
                                      Hello{.kind = kind,
                                            .cluster_id = map.cluster_id(),
                                            .password = cluster_password,
-                                           .target_node = node,
-                                           .node = self.node},
+                                           .target_node = target.node,
+                                           .node = self.node,
+                                           .client_id = self.incarnation,
+                                           .generation = target.incarnation},
                                      handler);
   }
 };

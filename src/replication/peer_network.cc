@@ -2,9 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "common/check.h"
+#include "common/format_version.h"
 
 namespace pairkv {
 namespace {
@@ -26,8 +28,27 @@ PeerNetwork::PeerNetwork(NodeContext& context, Handler& handler, FramePreviewer&
       local_timer_(context.runtime, [this] { DeliverLocalMessages(); }),
       lazy_timer_(context.runtime, [this] { FlushLazyOutput(); }) {}
 
+absl::Status PeerNetwork::CheckIncarnations(const Hello& hello) const {
+  const auto describe_replaced = [](NodeId node, Incarnation incarnation) {
+    return absl::FailedPreconditionError(
+        fmt::format("incarnation {} is not the current process of node {}", incarnation, node));
+  };
+  if (hello.incarnation() != 0 && hello.target_incarnation() != context_.self.incarnation) {
+    return describe_replaced(context_.self.node, hello.target_incarnation());
+  }
+  // An incarnation that the map does not confirm excludes others only while its channel exists.
+  const bool has_channel = hello.node < peers_.size() && peers_[hello.node].sender != nullptr &&
+                           peers_[hello.node].sender->is_open();
+  if (GetSenderIncarnation(hello) <
+      (has_channel ? GetIncarnation(hello.node) : context_.GetRegisteredIncarnation(hello.node))) {
+    return describe_replaced(hello.node, hello.incarnation());
+  }
+  return absl::OkStatus();
+}
+
 void PeerNetwork::Adopt(std::unique_ptr<Channel> channel) {
   const NodeId node = channel->remote().node;
+  SetIncarnation(node, GetSenderIncarnation(channel->remote()));
   // A peer dials again only after it has lost the earlier channel.
   if (GetPeer(node).accepted != nullptr) Reset(node);
   ResetIfStalled(node);
@@ -45,16 +66,21 @@ void PeerNetwork::OnMapChanged() {
   const NodeInfo* self = context_.map.FindNode(context_.self.node);
   const bool has_self_changed = self != nullptr && self->version > old_version;
   for (const NodeInfo& info : context_.map.nodes()) {
-    if (info.is_up && info.node < peers_.size() &&
-        (has_self_changed || info.version > old_version)) {
-      ResetIfStalled(info.node);
-    }
+    if (info.node >= peers_.size()) continue;
+    SetIncarnation(info.node, std::max(info.incarnation, peers_[info.node].incarnation));
+    if (info.is_up && (has_self_changed || info.version > old_version)) ResetIfStalled(info.node);
   }
 }
 
 void PeerNetwork::OnOpen(Channel& channel) {
+  const NodeId node = channel.peer_node();
+  if (const Incarnation incarnation = GetSenderIncarnation(channel.remote());
+      incarnation != peers_[node].incarnation) {
+    // The acceptor refuses this channel, and accepts the next one unless it has been replaced.
+    return SetIncarnation(node, incarnation);
+  }
   channel.set_previewer(previewer_);
-  StartMergeIfNeeded(channel.peer_node());
+  StartMergeIfNeeded(node);
 }
 
 bool PeerNetwork::OnMessage(Channel& channel, MessageType type, std::string_view payload) {
@@ -81,6 +107,24 @@ PeerNetwork::Peer& PeerNetwork::GetPeer(NodeId node) {
   return peers_[node];
 }
 
+Incarnation PeerNetwork::GetIncarnation(NodeId node) const {
+  return node == context_.self.node ? context_.self.incarnation : peers_[node].incarnation;
+}
+
+Incarnation PeerNetwork::GetSenderIncarnation(const Hello& hello) const {
+  // From format 4 on, a process that names no incarnation has been replaced.
+  return hello.incarnation() == 0 && context_.cluster_format_version < kVersion4FormatVersion
+             ? context_.GetRegisteredIncarnation(hello.node)
+             : hello.incarnation();
+}
+
+void PeerNetwork::SetIncarnation(NodeId node, Incarnation incarnation) {
+  Peer& peer = GetPeer(node);
+  if (std::exchange(peer.incarnation, incarnation) != incarnation && peer.sender != nullptr) {
+    Reset(node);
+  }
+}
+
 ByteBuffer* PeerNetwork::GetOutput(NodeId node) {
   Peer& peer = GetPeer(node);
   ByteBuffer* output = &local_output_;
@@ -88,7 +132,8 @@ ByteBuffer* PeerNetwork::GetOutput(NodeId node) {
     local_timer_.Defer();
   } else {
     if (peer.sender == nullptr && context_.runtime.GetTime() >= peer.next_dial_time) {
-      peer.dialed = context_.Dial(node, ChannelKind::kPeer, *this);
+      peer.incarnation = std::max(peer.incarnation, context_.GetRegisteredIncarnation(node));
+      peer.dialed = context_.Dial({node, peer.incarnation}, ChannelKind::kPeer, *this);
       peer.sender = peer.dialed.get();
       peer.last_input_time = context_.runtime.GetTime();
     }
@@ -150,7 +195,8 @@ void PeerNetwork::ResetIfStalled(NodeId node) {
 
 void PeerNetwork::Reset(NodeId node) {
   Peer& peer = GetPeer(node);
-  peer = Peer{.next_dial_time = context_.runtime.GetTime() + kRedialDelay};
+  peer = Peer{.incarnation = peer.incarnation,
+              .next_dial_time = context_.runtime.GetTime() + kRedialDelay};
   context_.CountEvent("peer_resets");
   handler_.OnPeerReset(node);
 }

@@ -14,6 +14,9 @@ namespace pairkv {
 // dial at once, the one with the higher ID moves its output to the other's channel. Messages to one
 // peer arrive in order, except that later ones may overtake a large prepare or vote. They are only
 // lost together with an OnPeerReset. A node may send to itself.
+//
+// A replaced process may still run beside its successor. Between two resets, all channels of a peer
+// lead to one process, so an answer that OnPeerReset discards never reaches another.
 class PeerNetwork final : private Channel::Handler {
  public:
   class Handler {
@@ -26,9 +29,16 @@ class PeerNetwork final : private Channel::Handler {
   PeerNetwork(NodeContext& context, Handler& handler, FramePreviewer& previewer,
               PeerMonitor& monitor);
 
-  // Takes over an accepted, open channel of ChannelKind::kPeer.
+  // Returns an error if the other node's `hello` is from, or for, a replaced process.
+  absl::Status CheckIncarnations(const Hello& hello) const;
+  // Takes over an accepted, open channel of ChannelKind::kPeer that has passed CheckIncarnations.
   void Adopt(std::unique_ptr<Channel> channel);
+  // Returns true if the current messages of `peer` come from the process `member`.
+  bool IsSender(NodeId peer, const Member& member) const {
+    return peer == member.node && GetIncarnation(peer) == member.incarnation;
+  }
 
+  // Closes the channels of replaced processes.
   // Replaces the stalled channels to the nodes that have returned, or to all nodes if this one has.
   // TCP would resume them only at its next retransmission, which may be seconds later.
   void OnMapChanged();
@@ -69,6 +79,8 @@ class PeerNetwork final : private Channel::Handler {
 
  private:
   struct Peer {
+    // Of the process on the channels. A handshake may raise it before the map does.
+    Incarnation incarnation = 0;
     Channel* sender = nullptr;  // One of the next two.
     std::unique_ptr<Channel> dialed;
     std::unique_ptr<Channel> accepted;
@@ -84,6 +96,10 @@ class PeerNetwork final : private Channel::Handler {
   void OnClose(Channel& channel, const absl::Status& reason) override;
 
   Peer& GetPeer(NodeId node);
+  Incarnation GetIncarnation(NodeId node) const;
+  Incarnation GetSenderIncarnation(const Hello& hello) const;
+  // Resets any channels to another process of `node`.
+  void SetIncarnation(NodeId node, Incarnation incarnation);
   ByteBuffer* GetOutput(NodeId node);
   // Asks `node` to confirm that it has handled all input from the dialed channel, if this node must
   // leave that channel. Output is held until FinishMerge.

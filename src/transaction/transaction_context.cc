@@ -78,7 +78,9 @@ std::string TransactionContext::EncodeConflict(const LockConflict& conflict,
 }
 
 bool TransactionContext::IsRoutedPrimary(NodeId peer, BucketId bucket) const {
-  if (bucket < node.map.bucket_count() && node.map.GetPrimaryNode(bucket) == peer) return true;
+  if (bucket < node.map.bucket_count() && peers.IsSender(peer, node.map.GetRoute(bucket).primary)) {
+    return true;
+  }
   node.CountEvent("messages_from_replaced_members");
   return false;
 }

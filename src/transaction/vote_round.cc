@@ -75,7 +75,7 @@ bool VoteRound::RecordPartialVote(NodeId sender, const PartialVote& vote) {
   if (!voter.is_awaited) return true;
   const Route& route = context_.node.map.GetRoute(vote.bucket);
   if (route.epoch != voter.epoch ||
-      sender != (vote.is_from_backup ? route.backup : route.primary).node) {
+      !context_.peers.IsSender(sender, vote.is_from_backup ? route.backup : route.primary)) {
     context_.node.CountEvent("messages_from_replaced_members");
     return true;
   }

@@ -92,7 +92,12 @@ void RunClientChannel(std::string_view input) {
 template <ChannelKind kKind>
 void RunNodeChannel(std::string_view input) {
   TargetCluster target;
-  const Hello hello{.kind = kKind, .cluster_id = target.cluster().GetMap().cluster_id(), .node = 1};
+  const ClusterMap& map = target.cluster().GetMap();
+  const Hello hello{.kind = kKind,
+                    .cluster_id = map.cluster_id(),
+                    .node = 1,
+                    .client_id = map.FindNode(1)->incarnation,
+                    .generation = map.FindNode(0)->incarnation};
   SendAndRun(target, TargetCluster::kNodeAddress, EncodeFrames(hello, input));
 }
 

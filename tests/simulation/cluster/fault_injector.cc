@@ -43,6 +43,7 @@ std::vector<WeightedKind> ListFaultKinds() {
       {{"drain_node", &Faults::DrainNode}, 2, true},
       {{"add_node", &Faults::AddNode}, 1, true},
       {{"retire_node", &Faults::RetireNode}, 1},
+      {{"replace_node", &Faults::ReplaceNode}, 4},
       {{"restart_behind_stale_node", RestartPeerOfStaleNode}, 8},
       {{"restart_with_lazy_entry", RestartBackupWithLazyEntry}, 8},
       {{"fault_after_failover", InjectFaultAfterFailover}, 10},

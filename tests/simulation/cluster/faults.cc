@@ -9,6 +9,8 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 constexpr size_t kMaxAddedNodeCount = 2;
+// One of the seed addresses of a running client must stay valid.
+constexpr size_t kMaxReplacedNodeCount = 2;
 // Draining or retiring a node must leave enough hosts for a pair and a failover.
 constexpr size_t kMinHostCountToShrink = 4;
 
@@ -389,6 +391,26 @@ Callback Faults::RetireNode(SimProgram& target) {
   target.is_retired = true;
   data_loss_ = {target.index, target.last_incarnation};
   return [this, &target] { RepeatCommand(&AdminClient::RemoveNode, target.index); };
+}
+
+Callback Faults::ReplaceNode(SimProgram& target) {
+  if (!target.is_node() || !target.is_running() || !IsDataLossRepaired() ||
+      replaced_node_count_ == kMaxReplacedNodeCount) {
+    return nullptr;
+  }
+  ++replaced_node_count_;
+  // The replaced process then has unacknowledged batches, which it resends after the partition.
+  if (random_.DrawBool(0.7)) Inject({"isolate_with_client", &Faults::IsolateWithClient}, target);
+  Callback undo_partition =
+      BlockPaths({target.host}, ListHosts(cluster_.controllers()), /*allows_one_way=*/false);
+  const NodeInfo* info = cluster_.GetMap().FindNode(target.index);
+  const Incarnation issued_incarnation = info != nullptr ? info->incarnation : 0;
+  data_loss_ = {target.index,
+                std::max(issued_incarnation, cluster_.ReplaceNode(target).last_incarnation)};
+  return [this, &target, undo_partition = std::move(undo_partition)]() mutable {
+    cluster_.KillProgram(target);
+    undo_partition();
+  };
 }
 
 }  // namespace pairkv

@@ -90,6 +90,8 @@ class Faults {
   Callback DrainNode(SimProgram& target);
   Callback AddNode(SimProgram& target);
   Callback RetireNode(SimProgram& target);
+  // Cuts `target` from the controllers, and starts a successor while its process still runs.
+  Callback ReplaceNode(SimProgram& target);
 
  private:
   struct DataLoss {
@@ -120,6 +122,7 @@ class Faults {
   std::map<NodeId, SimStorage::Files> old_disks_;
   std::optional<DataLoss> data_loss_;
   bool has_reduced_capacity_ = false;
+  size_t replaced_node_count_ = 0;
 };
 
 }  // namespace pairkv

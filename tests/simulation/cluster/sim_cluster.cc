@@ -85,6 +85,22 @@ SimProgram& SimCluster::AddNode() {
   return program;
 }
 
+SimProgram& SimCluster::ReplaceNode(SimProgram& node) {
+  SimProgram& successor = programs_.emplace_back();
+  successor.index = node.index;
+  successor.name = node.name + "+";
+  successor.host_name = fmt::format("replacement{}", programs_.size());
+  successor.host = network_.ResolveHost(successor.host_name);
+  successor.tuning = node.tuning;
+  successor.storage = std::make_unique<SimStorage>(simulation_, options_.storage);
+  successor.last_incarnation = std::max(
+      node.last_incarnation, node.node != nullptr ? node.node->GetStatus().member.incarnation : 0);
+  node.is_retired = true;
+  nodes_[node.index] = &successor;
+  StartProgram(successor);
+  return successor;
+}
+
 void SimCluster::AllowLatestFormat() {
   options_.max_format_version = kMaxFormatVersion;
   for (SimProgram* program : controllers_) {

@@ -103,6 +103,9 @@ class SimCluster {
   void StartProgram(SimProgram& program);
   void KillProgram(SimProgram& program);
   SimProgram& AddNode();
+  // Starts a program with the node ID of `node` on a new host with an empty disk, and returns it.
+  // It replaces `node` in nodes(). `node` is retired, but its process keeps running.
+  SimProgram& ReplaceNode(SimProgram& node);
   // Restarts the running controllers without options().max_format_version.
   void AllowLatestFormat();
   // These two also stop and start the programs of `host`.

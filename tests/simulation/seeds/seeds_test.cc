@@ -90,6 +90,7 @@ constexpr std::array kRarePathCounters = {
     "sim_disk_operations_lost",
     "sim_empty_disks",
     "sim_fault_flap",
+    "sim_fault_replace_node",
     "sim_fault_restore_pair",
     "sim_faults_after_failover",
     "sim_old_disks",
