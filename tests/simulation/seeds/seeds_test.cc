@@ -11,7 +11,7 @@
 namespace pairkv {
 namespace {
 
-constexpr uint64_t kQuickSeedCount = 300;
+constexpr uint64_t kQuickSeedCount = 1500;
 constexpr uint64_t kMaxSeedCountPerBug = 3000;
 
 // Each of these recovery paths and faults must occur in the quick seeds.
