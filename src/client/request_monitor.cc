@@ -52,7 +52,10 @@ void RequestMonitor::RecordReply(const BucketRequest& request, ReplyCode code) {
   const Time now = runtime_.GetTime();
   const Duration sample = std::clamp(now - request.send_time_, Duration(kAveragedSampleCount),
                                      kMaxSampleFactor * round_trip_);
-  round_trip_ += (sample - round_trip_) / kAveragedSampleCount;
+  // Backoff by the length of a home's queue would starve the callers that are not in it.
+  if (request.content_.mode != ExecuteMode::kFollowsConflict) {
+    round_trip_ += (sample - round_trip_) / kAveragedSampleCount;
+  }
   if (const auto stall = stalls_.find({request.primary_, request.backup_});
       stall != stalls_.end() && request.content_.node == kNoNode &&
       IsConfirmedByBackup(request.content_.mode, code)) {

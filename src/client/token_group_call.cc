@@ -4,11 +4,21 @@
 #include <iterator>
 #include <utility>
 
+#include "absl/container/flat_hash_map.h"
 #include "client/operation_codec.h"
 #include "common/check.h"
 #include "protocol/keys.h"
+#include "protocol/operation_traits.h"
 
 namespace pairkv {
+namespace {
+
+void SetBit(std::string& bitmap, size_t index) {
+  if (index / 8 >= bitmap.size()) bitmap.resize(index / 8 + 1);
+  bitmap[index / 8] = static_cast<char>(static_cast<uint8_t>(bitmap[index / 8]) | 1U << index % 8);
+}
+
+}  // namespace
 
 bool TokenGroupCall::Validate() {
   PAIRKV_CHECK(options().single_attempt, "blocks with tokens must be sent again separately");
@@ -24,7 +34,12 @@ bool TokenGroupCall::Validate() {
   std::vector<Operation> guarded;
   guarded.reserve(guard_count + operations().size());
   std::string bitmap((guard_count + operations().size() + 7) / 8, '\0');
-  size_t stored_count = 0;
+  absl::flat_hash_map<std::string_view, size_t> last_write_indexes;
+  for (size_t index = 0; index < operations().size(); ++index) {
+    if (IsWrite(operations()[index].code)) last_write_indexes[operations()[index].key] = index;
+  }
+  std::string overwritten_bitmap;
+  size_t stored_count = 1;  // The header.
   for (const TokenBlock& block : options().token_blocks) {
     const std::string key = MakeTokenKey(block.token);
     guarded.push_back({.code = OpCode::kCheckAbsent, .key = key});
@@ -34,16 +49,21 @@ bool TokenGroupCall::Validate() {
          .value = EncodeToString(ComputeDigest(block), kGroupReferenceTag, group_key, stored_count),
          .number = retention_ms});
     for (size_t offset = 0; offset < block.operation_count; ++offset) {
-      const size_t index = guard_count + block.first_index + offset;
-      bitmap[index / 8] =
-          static_cast<char>(static_cast<uint8_t>(bitmap[index / 8]) | 1U << index % 8);
+      const size_t index = block.first_index + offset;
+      SetBit(bitmap, guard_count + index);
+      if (last_write_indexes[operations()[index].key] >=
+          block.first_index + block.operation_count) {
+        SetBit(overwritten_bitmap, stored_count + offset);
+      }
     }
     stored_count += block.operation_count;
   }
   // It expires by another clock than the tokens. Without it, their replays get kUnknown.
   const int64_t group_retention_ms = retention_ms + std::max<int64_t>(retention_ms / 10, 1000);
   guarded.push_back(
-      {OpCode::kStoreSelectedResults, 0, group_key, std::move(bitmap), {}, group_retention_ms});
+      {OpCode::kStoreSelectedResults, 0, group_key, std::move(bitmap),
+       EncodeToString(ResultView{.version = kImpossibleVersion, .value = overwritten_bitmap}),
+       group_retention_ms});
   std::ranges::move(operations(), std::back_inserter(guarded));
   operations() = std::move(guarded);
   set_guard_count(guard_count);

@@ -2,6 +2,10 @@
 //
 // The results of all blocks are stored once, under a hidden key with a random name. The record of
 // each token is its digest, kGroupReferenceTag, that key, and the index of its first result there.
+//
+// A header precedes the results: a ResultView with kImpossibleVersion, whose value is a bitmap of
+// the results whose key was written again after their block. Their version belongs to another
+// value. Release 0.2.0 wrote no header.
 #ifndef PAIRKV_CLIENT_TOKEN_GROUP_CALL_H_
 #define PAIRKV_CLIENT_TOKEN_GROUP_CALL_H_
 

@@ -19,6 +19,17 @@ std::optional<StoredResult> PopFront(std::string_view& records) {
   return result;
 }
 
+// Removes the last record of `records`, which are valid and not empty.
+StoredResult PopBack(std::string_view& records) {
+  SizeField record_bytes = 0;
+  records.remove_suffix(sizeof(record_bytes));
+  std::memcpy(&record_bytes, records.data() + records.size(), sizeof(record_bytes));
+  StoredResult result;
+  Decoder(records.substr(records.size() - record_bytes)).Read(result);
+  records.remove_suffix(record_bytes);
+  return result;
+}
+
 }  // namespace
 
 void ResultLog::Append(const StoredResult& result) {
@@ -36,16 +47,16 @@ void ResultLog::Append(const StoredResult& result) {
 std::optional<std::string_view> ResultLog::Find(uint64_t client_id, uint64_t request_id,
                                                 ResultStamp earliest) const {
   for (std::string_view records = records_.view(); !records.empty();) {
-    SizeField record_bytes = 0;
-    records.remove_suffix(sizeof(record_bytes));
-    std::memcpy(&record_bytes, records.data() + records.size(), sizeof(record_bytes));
-    StoredResult result;
-    Decoder(records.substr(records.size() - record_bytes)).Read(result);
+    const StoredResult result = PopBack(records);
     if (result.client_id == client_id && result.request_id == request_id) return result.results;
     if (result.stamp < earliest) break;
-    records.remove_suffix(record_bytes);
   }
   return std::nullopt;
+}
+
+ResultStamp ResultLog::GetNewestStamp() const {
+  std::string_view records = records_.view();
+  return records.empty() ? horizon_ : PopBack(records).stamp;
 }
 
 size_t ResultLog::CountDroppable(uint64_t node_time_ms, uint64_t retention_ms, size_t max_bytes,

@@ -21,6 +21,8 @@ class ResultLog {
   // Searches the results stamped at or after `earliest`.
   std::optional<std::string_view> Find(uint64_t client_id, uint64_t request_id,
                                        ResultStamp earliest) const;
+  // Of the newest result, even if that has been dropped.
+  ResultStamp GetNewestStamp() const;
   // Returns true if no result stamped at or after `earliest` has been dropped.
   bool IsCompleteSince(ResultStamp earliest) const { return horizon_ < earliest; }
 

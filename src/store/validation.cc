@@ -75,8 +75,10 @@ bool StartsWithToken(OperationSpan operations) {
 size_t CountGroupOperations(OperationSpan operations) {
   const auto group =
       std::ranges::find(operations, OpCode::kStoreSelectedResults, &OperationView::code);
+  ResultView header;
   if (group == operations.end() || group->flags != 0 || group->number <= 0 ||
-      !group->value.empty()) {
+      (!group->value.empty() &&
+       (!Decode(group->value, header) || header.value.size() > group->field.size()))) {
     return 0;
   }
   const auto group_index = static_cast<size_t>(group - operations.begin());

@@ -53,7 +53,7 @@ Evaluation BucketEvaluator::Evaluate(Bucket& bucket, OperationSpan operations) {
     for (const OperationView& operation : operations) {
       const uint64_t expiry_ms = table.Find(operation.key).expiry_ms;
       if (expiry_ms != 0 && expiry_ms <= now_ms) {
-        Encoder(deletions).Write(Mutation{MutationType::kDelete, operation.key});
+        Encoder(deletions).Write(token_clock_.BuildExpiryMutation(bucket, operation.key));
       }
     }
     AppendDeletions(bucket, deletions);
@@ -83,7 +83,7 @@ size_t BucketEvaluator::DeleteExpiredKeys(Bucket& bucket, size_t max_count) {
   for (const auto& [expiry_ms, key] : bucket.state.table().expiries()) {
     if (expiry_ms > now_ms || key_count == max_count) break;
     if (bucket.state.FindLock(key) != nullptr) continue;
-    Encoder(deletions).Write(Mutation{MutationType::kDelete, key});
+    Encoder(deletions).Write(token_clock_.BuildExpiryMutation(bucket, key));
     ++key_count;
   }
   AppendDeletions(bucket, deletions);
@@ -115,11 +115,11 @@ void BucketEvaluator::LimitResultBytes(Bucket& bucket) {
 }
 
 void BucketEvaluator::TrimResults(Bucket& bucket) {
-  // Results of earlier epochs are at least as old as this one, whatever clock stamped them.
+  // Results of earlier epochs have another clock's stamps, and count as old as this epoch.
   const bool is_old_epoch = node_.runtime.GetTime() - bucket.primary_start_time > kResultRetention;
   const size_t result_count = bucket.state.results().CountDroppable(
-      node_.GetNodeTimeMs(), ToMilliseconds(kResultRetention), kMaxStoredResultBytes / 2,
-      is_old_epoch ? bucket.primary_epoch : 0);
+      node_.GetNodeTimeMs(), is_old_epoch ? ToMilliseconds(kResultRetention) : UINT64_MAX,
+      kMaxStoredResultBytes / 2, is_old_epoch ? bucket.primary_epoch : 0);
   if (result_count > 0) replicator_.Append(bucket, TrimResultsEntry{result_count}, Urgency::kLazy);
 }
 

@@ -8,6 +8,7 @@
 #include "store/evaluator.h"
 #include "transaction/reserved_versions.h"
 #include "transaction/responder.h"
+#include "transaction/token_clock.h"
 
 namespace pairkv {
 
@@ -53,6 +54,7 @@ class BucketEvaluator {
   WriteRateTracker& write_rate_tracker() { return evaluator_.write_rate_tracker(); }
   const WriteRateTracker& write_rate_tracker() const { return evaluator_.write_rate_tracker(); }
   ReservedVersions& reserved_versions() { return reserved_versions_; }
+  TokenClock& token_clock() { return token_clock_; }
 
  private:
   void AppendDeletions(Bucket& bucket, const ByteBuffer& deletions);
@@ -61,6 +63,7 @@ class BucketEvaluator {
   Replicator& replicator_;
   Evaluator evaluator_;
   ReservedVersions reserved_versions_{replicator_};
+  TokenClock token_clock_{node_, replicator_};
 };
 
 }  // namespace pairkv

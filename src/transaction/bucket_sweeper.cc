@@ -22,6 +22,7 @@ void BucketSweeper::SweepSlice() {
   for (; visited_count < bucket_count && primary_count < kMaxPrimariesPerSlice; ++visited_count) {
     if (Bucket* bucket = context_.node.buckets.FindPrimary(next_bucket_)) {
       ++primary_count;
+      context_.evaluator.token_clock().SampleBucket(*bucket);
       if (!context_.replicator.IsOverloaded(*bucket)) {
         context_.evaluator.TrimResults(*bucket);
         announcer_.RepeatOverdueDecisions(*bucket);

@@ -42,6 +42,13 @@ void Coordinator::StartAttempt(const Caller& caller, const Bucket& home, std::st
   }
   auto transaction = std::make_unique<SplitTransaction>(home.id, body, buckets,
                                                         mode == ExecuteMode::kUnlocksReads);
+  // Two sends of one token would conflict with each other, and could store that as its outcome.
+  // Callers that retry failed checks queue instead, and replace their attempt's transaction.
+  const std::string_view first_key = transaction->operations()[0].key;
+  if (IsTokenKey(first_key) && mode != ExecuteMode::kRetriesFailedCheck &&
+      !transactions_by_token_.emplace(first_key, transaction.get()).second) {
+    return context_.Respond(caller, {ReplyCode::kConflict});
+  }
   const Ticket holder = mode == ExecuteMode::kRetriesFailedCheck
                             ? retries_.ClaimReservation(caller, home, *transaction)
                             : 0;
@@ -131,6 +138,10 @@ void Coordinator::RunAttempt(Attempt& attempt) {
   }
   if (attempt.state() == kEnded) {
     retained_bytes_ -= attempt.transaction->byte_count() + kAttemptOverheadBytes;
+    const auto token = transactions_by_token_.find(attempt.transaction->operations()[0].key);
+    if (token != transactions_by_token_.end() && token->second == attempt.transaction.get()) {
+      transactions_by_token_.erase(token);
+    }
     attempts_.erase(Ticket{attempt.ticket});
   }
   ScheduleTimers();

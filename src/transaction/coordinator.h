@@ -75,8 +75,9 @@ class Coordinator {
   OverlapQueue overlap_queue_;
   absl::btree_map<Ticket, std::unique_ptr<Attempt>> attempts_;
   absl::flat_hash_map<uint64_t, Attempt*> attempts_by_round_;  // By AttemptId::sequence.
-  std::vector<Ticket> unblocked_tickets_;                      // From `overlap_queue_`.
-  uint64_t last_sequence_ = 0;                                 // Of tickets and rounds.
+  absl::flat_hash_map<std::string_view, const SplitTransaction*> transactions_by_token_;
+  std::vector<Ticket> unblocked_tickets_;  // From `overlap_queue_`.
+  uint64_t last_sequence_ = 0;             // Of tickets and rounds.
   size_t retained_bytes_ = 0;
   ByteBuffer results_;
   uint64_t& commit_counter_ = context_.node.runtime.counters().Get("two_phase_commits");

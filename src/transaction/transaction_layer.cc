@@ -66,6 +66,7 @@ void TransactionLayer::OnRoutesChanged(std::span<const BucketId> buckets) {
 }
 
 void TransactionLayer::OnPrimaryStarted(Bucket& bucket) {
+  context_.evaluator.token_clock().OnPrimaryStarted(bucket);
   lock_monitor_.OnPrimaryStarted(bucket);
   announcer_.OnPrimaryStarted(bucket);
 }
