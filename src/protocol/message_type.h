@@ -32,6 +32,7 @@ enum class MessageType : uint8_t {
   kCopyResult = 24,
   kLogOnlyCopy = 25,
   kBackupRestarted = 26,
+  kSuffixChunk = 27,
   // replication/peer_network.cc
   kMergeRequest = 28,
   kMergeReply = 29,

@@ -10,8 +10,6 @@ namespace {
 
 using Action = CopyInstaller::Action;
 
-constexpr size_t kMaxImageBytes = size_t{512} << 20U;
-
 // Passes the messages of `queue` whose log position is durable to `send`, and removes them.
 void SendDurableMessages(const WriteAheadLog& log, auto& queue, const auto& send) {
   for (; !queue.empty() && queue.front().log_position <= log.GetDurablePosition();
@@ -80,9 +78,16 @@ bool CopyReceiver::OnMessage(Channel& channel, MessageType type, std::string_vie
     return DecodeAndHandle<ImageChunk>(
         payload, [&](const ImageChunk& chunk) { return OnImageChunk(source, chunk); });
   }
+  if (type == MessageType::kSuffixChunk) {
+    return DecodeAndHandle<SuffixChunk>(
+        payload, [&](const SuffixChunk& chunk) { source.partial_entries += chunk.bytes; });
+  }
   if (source.partial_image != nullptr && !source.partial_image->IsComplete()) return false;
   std::optional<ReceivedCopy> copy = DecodeCopy(type, payload);
   if (!copy) return false;
+  if (!source.partial_entries.empty()) {
+    copy->entries = std::exchange(source.partial_entries, {}) + copy->entries;
+  }
   copy->image = std::move(source.partial_image);
   copy->lacks_memory = std::exchange(source.is_discarding_image, false) || !HasRoomForCopy(*copy);
   if (copy->lacks_memory) context_.CountEvent("images_refused_for_memory");
@@ -105,14 +110,12 @@ void CopyReceiver::OnClose(Channel& channel, const absl::Status& /*reason*/) {
 bool CopyReceiver::OnImageChunk(Source& source, const ImageChunk& chunk) {
   std::unique_ptr<ImageInstaller>& image = source.partial_image;
   if (source.is_discarding_image) return true;
-  if (image == nullptr && chunk.image_bytes <= kMaxImageBytes &&
-      !context_.memory.CanBufferImage(chunk.image_bytes)) {
+  if (image == nullptr && !context_.memory.CanBufferImage(chunk.image_bytes)) {
     source.is_discarding_image = true;
     return true;
   }
   if (image == nullptr) image = std::make_unique<ImageInstaller>(context_, chunk.image_bytes);
-  if (chunk.image_bytes > kMaxImageBytes ||
-      image->byte_count() + chunk.bytes.size() > chunk.image_bytes) {
+  if (image->byte_count() + chunk.bytes.size() > chunk.image_bytes) {
     return false;
   }
   image->AddChunk(chunk.bytes);

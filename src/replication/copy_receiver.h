@@ -35,6 +35,7 @@ class CopyReceiver final : private Channel::Handler {
     std::unique_ptr<Channel> channel;
     std::unique_ptr<ImageInstaller> partial_image;
     bool is_discarding_image = false;
+    std::string partial_entries;
     // The first one waits for the log to write its image if `is_staging`, and else for entries.
     std::deque<ReceivedCopy> copies;
     bool is_staging = false;

@@ -13,6 +13,8 @@ namespace {
 // The bits of a copy ID above these hold the incarnation, because the peer channel may deliver a
 // CopyResult that was meant for an earlier process of this node.
 constexpr unsigned kCopySequenceBits = 32;
+// The primary's suffix measures that of its log-only backup, so it must not be dropped.
+constexpr size_t kUnlimitedSuffixBytes = SIZE_MAX;
 
 }  // namespace
 
@@ -40,7 +42,7 @@ void CopySender::StartEpochCopy(Bucket& bucket, const Route& route) {
     if (copy.base) copy.start = copy.base->position;
   }
   CancelCopy(bucket.id);
-  BucketTable::RetainSuffix(bucket, kMaxSuffixBytes);
+  BucketTable::RetainSuffix(bucket, copy.base ? kUnlimitedSuffixBytes : kMaxSuffixBytes);
   context_.buckets.AppendLocal(bucket, MarkerEntry{route.epoch, route.origin == Origin::kForced});
   context_.log.RequestSync();
   copy.marker_position = context_.log.GetAppendedPosition();
@@ -125,7 +127,9 @@ void CopySender::TrimSuffix(Bucket& bucket, const Route& route) {
   if (bucket.is_log_only || bucket.suffix == nullptr) return;
   const bool is_for_base = route.has_base() && route.primary == context_.self &&
                            bucket.suffix->TrimEntries(route.base.position);
-  if (moves_.contains(bucket.id) || (is_for_base && route.has_log_only_holder())) {
+  if (is_for_base && route.has_log_only_holder()) {
+    bucket.max_suffix_bytes = kUnlimitedSuffixBytes;
+  } else if (moves_.contains(bucket.id)) {
     bucket.max_suffix_bytes = kMaxSuffixBytes;
   } else if (is_for_base) {
     const ReplicationTuning& tuning = context_.tuning.replication;

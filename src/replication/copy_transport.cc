@@ -33,8 +33,8 @@ constexpr int kStallPerPollInterval = 8;
 void CopyTransport::Load::Add(const Target& target) {
   unacknowledged_bytes += target.unacknowledged.byte_count();
   copy_count += target.unanswered.size() + (target.stream ? 1 : 0);
-  copy_bytes += target.unanswered.byte_count() +
-                (target.stream ? target.stream->content.image->image_bytes() : 0);
+  copy_bytes +=
+      target.unanswered.byte_count() + (target.stream ? target.stream->GetByteCount() : 0);
   is_awaiting_target |= !target.unacknowledged.empty() || !target.unanswered.empty();
 }
 
@@ -222,18 +222,24 @@ size_t CopyTransport::SendNextPart(Target& target) {
     const CopyTicket ticket = target.queue.extract(target.queue.begin()).value();
     target.stream = Stream{ticket, delegate_.StartCopy(ticket), now};
   }
-  const Content& content = target.stream->content;
+  Content& content = target.stream->content;
+  std::string_view& entries = content.end.entries;
+  std::string& chunked_entries = target.stream->chunked_entries;
+  if (entries.size() > kMaxSuffixBytes && chunked_entries.empty()) {
+    entries = chunked_entries.assign(entries);
+  }
   const Connection& connection = target.channel->connection();
   const size_t previous_bytes = connection.GetUnsentBytes();
   if (content.image != nullptr) {
     target.channel->Send(
         ImageChunk{content.image->image_bytes(), content.image->EncodeSlice(kChunkBytes)});
   }
-  if (content.image == nullptr || content.image->is_done()) {
+  if (!chunked_entries.empty() && entries.size() > kChunkBytes) {
+    target.channel->Send(SuffixChunk{entries.substr(0, kChunkBytes)});
+    entries.remove_prefix(kChunkBytes);
+  } else if (content.image == nullptr || content.image->is_done()) {
     content.VisitEnd([&](const auto& end) { target.channel->Send(end); });
-    target.unanswered.Add(kCopyOverheadBytes + (content.image ? content.image->image_bytes()
-                                                              : content.end.entries.size()),
-                          now);
+    target.unanswered.Add(kCopyOverheadBytes + target.stream->GetByteCount(), now);
     target.stream.reset();
   }
   const size_t byte_count = connection.GetUnsentBytes() - previous_bytes;

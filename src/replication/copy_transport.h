@@ -68,13 +68,19 @@ class CopyTransport final : private Channel::Handler {
     CopyTicket ticket;
     Content content;
     Time start_time{};
+    std::string chunked_entries;  // Owns `content.end.entries` if they are sent in chunks.
+
+    size_t GetByteCount() const {
+      return content.image ? content.image->image_bytes()
+                           : std::max(chunked_entries.size(), content.end.entries.size());
+    }
   };
   struct Target {
     std::set<CopyTicket> queue;
     std::unique_ptr<Channel> channel;
     Incarnation incarnation = 0;  // Of the process that `channel` leads to.
     Time next_dial_time = Time::min();
-    std::optional<Stream> stream;  // The image that is partly sent.
+    std::optional<Stream> stream;  // The copy that is partly sent.
     FlightQueue unacknowledged;
     FlightQueue unanswered;  // Copies that are completely sent.
 
@@ -106,7 +112,7 @@ class CopyTransport final : private Channel::Handler {
   CopyPriority ChoosePace(const Target& target) const;
   bool FitsWindows(const Load& total_load, const Target& target);
   void RenewBurstBudget();
-  // Sends a chunk of an image, the end of a copy, or both. Returns the number of bytes.
+  // Sends a chunk, the end of a copy, or both. Returns the number of bytes.
   size_t SendNextPart(Target& target);
   void CloseChannel(NodeId node, bool is_failure);
   void ScheduleNextAttempt(bool has_sent);

@@ -85,6 +85,13 @@ struct ImageChunk {
   PAIRKV_FIELDS(image_bytes, bytes)
 };
 
+// A piece of the entries that precede those of the next CopyEnd, for a suffix that no frame holds.
+struct SuffixChunk {
+  static constexpr MessageType kType = MessageType::kSuffixChunk;
+  std::string_view bytes;
+  PAIRKV_FIELDS(bytes)
+};
+
 // Ends a copy for `route`; CopyInstaller::Action lists its purposes. Without an image, `entries`
 // follow `start`, and continue the receiver's own copy, which may have some of them already.
 struct CopyEnd {

@@ -39,9 +39,13 @@ bool Replicator::IsCommitted(const Bucket& bucket) const {
   return bucket.last_batch_sequence < oldest.sequence;
 }
 
-bool Replicator::IsOverloaded(const Bucket& bucket) const {
+bool Replicator::IsLinkOverloaded(const Bucket& bucket) const {
   return GetLink(bucket).retained_bytes > kMaxLinkBytes ||
-         context_.log.GetUnsyncedBytes() > kMaxUnsyncedBytes ||
+         context_.log.GetUnsyncedBytes() > kMaxUnsyncedBytes;
+}
+
+bool Replicator::IsOverloaded(const Bucket& bucket) const {
+  return IsLinkOverloaded(bucket) ||
          (bucket.suffix != nullptr && bucket.suffix->byte_count() > kMaxLogOnlyBytes &&
           HasLogOnlyBackup(bucket));
 }

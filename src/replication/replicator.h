@@ -64,6 +64,8 @@ class Replicator {
   bool IsCommitted(const Bucket& bucket) const;
   // Returns true if new requests for `bucket` should be refused.
   bool IsOverloaded(const Bucket& bucket) const;
+  // As IsOverloaded, without the limit of a log-only backup's suffix.
+  bool IsLinkOverloaded(const Bucket& bucket) const;
   bool IsBackupSuspect(const Bucket& bucket) const;
 
   // HoldBatches keeps later entries and confirmations from every backup, so that none of them

@@ -119,9 +119,8 @@ void Participant::ResumePrepare(const Job& job, const LockWait& wait) {
 }
 
 ReplyCode Participant::CheckAdmission(const Job& job, const Bucket& bucket) {
-  if (!job.prepare.attempt.is_one_round()) {
-    return context_.replicator.IsOverloaded(bucket) ? ReplyCode::kOverloaded : ReplyCode::kOk;
-  }
+  if (context_.replicator.IsOverloaded(bucket)) return ReplyCode::kOverloaded;
+  if (!job.prepare.attempt.is_one_round()) return ReplyCode::kOk;
   if (!context_.responder.MayPrepare(job.caller, job.prepare.attempt) &&
       !IsPlanted(PlantedBug::kPrepareIgnoresFence)) {
     context_.node.CountEvent("prepares_fenced");
