@@ -21,6 +21,7 @@ from harness import (
 )
 
 MISSING_COMMIT_EXIT_CODE = 3  # Of scripts/build-previous-release.
+RELEASE_FORMAT_VERSIONS = {"0.1.3": 2, "0.2.0": 3}
 
 
 @pytest.hookimpl(hookwrapper=True, tryfirst=True)
@@ -83,17 +84,29 @@ def resp_port(shared_cluster):
     return shared_cluster.nodes[0]["resp_port"]
 
 
-@pytest.fixture(scope="session")
-def old_binary():
-    """The program of the last release: PAIRKV_OLD_BINARY, or else built from its commit."""
-    if path := os.environ.get("PAIRKV_OLD_BINARY"):
-        return Path(path).resolve()
+def build_release(version):
+    """Returns the program of an earlier release, which is built once from its commit."""
     script = REPOSITORY / "scripts/build-previous-release"
-    result = subprocess.run([script], capture_output=True, text=True)
+    result = subprocess.run([script, version], capture_output=True, text=True)
     if result.returncode == MISSING_COMMIT_EXIT_CODE:
         pytest.skip(result.stderr)
     assert result.returncode == 0, result.stderr
     return Path(result.stdout.strip()).resolve()
+
+
+@pytest.fixture(params=RELEASE_FORMAT_VERSIONS)
+def old_release(request):
+    return request.param
+
+
+@pytest.fixture
+def old_binary(old_release):
+    return build_release(old_release)
+
+
+@pytest.fixture
+def old_format_version(old_release):
+    return RELEASE_FORMAT_VERSIONS[old_release]
 
 
 @pytest.fixture(scope="session")

@@ -1,4 +1,4 @@
-"""A cluster at this release's format version excludes the programs of the last release."""
+"""A cluster at this release's format version excludes the programs of earlier releases."""
 
 import shutil
 import time
@@ -31,13 +31,13 @@ def test_old_node_is_refused(start_cluster, old_binary):
     cluster.run("cluster", "stop-node", 3)
     data_directory = Path(cluster.get_node(3)["data_dir"])
     files = read_files(data_directory)
-    assert "the log has format version 3, but this program reads only" in run_old_node(
+    assert "the log has format version 4, but this program reads only" in run_old_node(
         old_binary, cluster, 3
     )
     assert read_files(data_directory) == files
 
     shutil.rmtree(data_directory)
-    assert "the cluster has format version 3, but the program of node 3" in run_old_node(
+    assert "the cluster has format version 4, but the program of node 3" in run_old_node(
         old_binary, cluster, 3
     )
     cluster.start_node(3)
@@ -45,14 +45,14 @@ def test_old_node_is_refused(start_cluster, old_binary):
     expect_upgraded(cluster)
 
 
-def test_old_controller_stays_a_standby(start_cluster, old_binary, tmp_path):
+def test_old_controller_stays_a_standby(start_cluster, old_binary, old_format_version, tmp_path):
     cluster = start_cluster(bucket_count=16)
     for controller in cluster.read_manifest()["controllers"]:
         stop_controller(controller)
     log_file = tmp_path / "old-controller.log"
     command = (old_binary, "controller", "--config", cluster.directory / "controller-0.conf")
     with log_file.open("w") as log, run_in_background(*command, stdout=log, stderr=log):
-        expected_text = "log/head is not in a format version from 1 to 2"
+        expected_text = f"log/head is not in a format version from 1 to {old_format_version}"
         wait_until(lambda: expected_text in log_file.read_text())
         time.sleep(2)  # Twice the takeover timeout.
         assert cluster.run_json("status", check=False)["active_controller"] is None

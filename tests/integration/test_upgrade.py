@@ -1,4 +1,4 @@
-"""A rolling upgrade from the last release, with old and new clients under load."""
+"""A rolling upgrade from each of the last two releases, with old and new clients under load."""
 
 import contextlib
 import itertools
@@ -15,9 +15,9 @@ import pytest
 from harness import LOOPBACK, PAIRKV, Cluster, run_pairkv, wait_until
 from transfer_load import run_transfers
 
-OLD_FORMAT_VERSION = 2
+FORMAT_VERSION = 4
 ROUND_SECONDS = 3
-VERSION_MARKER = "v3.wal"
+VERSION_MARKER = f"v{FORMAT_VERSION}.wal"
 
 
 @contextlib.contextmanager
@@ -91,18 +91,18 @@ def expect_upgraded(cluster):
     manifest = cluster.read_manifest()
     assert set(map(read_executable, manifest["controllers"] + manifest["nodes"])) == {PAIRKV}
     assert cluster.get_status()["health"] == "ok"
-    wait_until(lambda: cluster.get_status()["format_version"] == 3)
+    wait_until(lambda: cluster.get_status()["format_version"] == FORMAT_VERSION)
     assert all((Path(node["data_dir"]) / VERSION_MARKER).exists() for node in cluster.nodes)
     cluster.run("verify")
 
 
 @pytest.mark.parametrize("has_old_gateway", [True, False], ids=["old-client", "new-client"])
 def test_rolling_upgrade_without_a_failed_request(
-    start_cluster, start_gateway, tmp_path, old_binary, has_old_gateway
+    start_cluster, start_gateway, tmp_path, old_binary, old_format_version, has_old_gateway
 ):
     old_cluster = start_cluster(bucket_count=64, binary=old_binary)
     cluster = Cluster(old_cluster.directory)
-    assert cluster.get_status()["format_version"] == OLD_FORMAT_VERSION
+    assert cluster.get_status()["format_version"] == old_format_version
     gateway_port = start_gateway(cluster, binary=old_binary if has_old_gateway else PAIRKV)
     with run_transfers(gateway_port), run_checked_load(cluster, tmp_path, old_binary):
         cluster.run("cluster", "restart", "--timeout", 60)
@@ -150,9 +150,11 @@ def test_failovers_between_old_and_new_nodes(
     assert cluster.connect().mget(values) == list(values.values())
 
 
-def test_held_cluster_rolls_back_and_is_upgraded_later(start_cluster, old_binary):
+def test_held_cluster_rolls_back_and_is_upgraded_later(
+    start_cluster, old_binary, old_format_version
+):
     cluster = start_cluster(
-        f"--controller-flag=--max-format-version={OLD_FORMAT_VERSION}", bucket_count=16
+        f"--controller-flag=--max-format-version={old_format_version}", bucket_count=16
     )
     values = {f"key:{index}": b"%d" % index for index in range(100)}
     cluster.connect().mset(values)
@@ -160,7 +162,7 @@ def test_held_cluster_rolls_back_and_is_upgraded_later(start_cluster, old_binary
     for node in cluster.nodes:
         assert not (Path(node["data_dir"]) / VERSION_MARKER).exists()
         restart_node(old_cluster, node["id"])
-    assert cluster.get_status()["format_version"] == OLD_FORMAT_VERSION
+    assert cluster.get_status()["format_version"] == old_format_version
     assert cluster.connect().mget(values) == list(values.values())
 
     cluster.stop()
@@ -176,7 +178,7 @@ def test_held_cluster_rolls_back_and_is_upgraded_later(start_cluster, old_binary
     assert cluster.connect().mget(values) == list(values.values())
 
 
-def test_new_cluster_starts_at_format_version_3(start_cluster):
+def test_new_cluster_starts_at_format_version_4(start_cluster):
     cluster = start_cluster(bucket_count=16)
-    assert cluster.get_status()["format_version"] == 3
-    assert re.search(r"Format version +3\n", cluster.run("status").stdout)
+    assert cluster.get_status()["format_version"] == FORMAT_VERSION
+    assert re.search(r"Format version +4\n", cluster.run("status").stdout)
