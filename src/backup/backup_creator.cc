@@ -9,6 +9,11 @@ namespace pairkv {
 namespace {
 constexpr Duration kPageTimeout = std::chrono::seconds(5);
 constexpr size_t kMaxCutCount = 50;
+// Each cut may add most of a node's data to the file.
+constexpr size_t kMaxStalledCutCount = 4;
+// A refused password fails the backup unless some node accepts it within this time. The address of
+// a stopped node may belong to another cluster.
+constexpr Duration kPasswordTimeout = std::chrono::seconds(3);
 }  // namespace
 
 BackupCreator::NodeRead::NodeRead(BackupCreator& creator, NodeId node)
@@ -27,6 +32,10 @@ BackupCreator::BackupCreator(Runtime& runtime, CreateOptions options, BackupWrit
       channels_(runtime, options_.seed_addresses, options_.password, *this),
       coordinator_(runtime, channels_, options_.max_hold,
                    [this](const ClusterCut& cut) { OnCut(cut); }),
+      password_timer_(runtime,
+                      [this] {
+                        if (channels_.cluster_id() == 0) FinishBackup(password_refusal_);
+                      }),
       cut_timeout_timer_(
           runtime,
           [this] {
@@ -60,7 +69,10 @@ bool BackupCreator::OnNodeMessage(NodeId node, MessageType type, std::string_vie
 }
 
 void BackupCreator::OnNodeClosed(NodeId node, const absl::Status& reason) {
-  if (absl::IsPermissionDenied(reason)) return FinishBackup(reason);
+  if (absl::IsPermissionDenied(reason)) {
+    password_refusal_ = reason;
+    password_timer_.Start(kPasswordTimeout);
+  }
   coordinator_.OnNodeClosed(
       node, absl::IsInvalidArgument(reason)
                 ? absl::InvalidArgumentError(fmt::format("{}; every node must run 0.2.0 or later",
@@ -109,12 +121,18 @@ bool BackupCreator::OnPage(NodeId node, NodeRead& read, const SnapshotPage& page
   progress_.received_bytes += page.chunks.size();
   for (Decoder decoder(page.chunks); !decoder.empty();) {
     SnapshotChunk chunk;
-    if (!decoder.Read(chunk) || read.finished_count == read.buckets.size() ||
+    if (!decoder.Read(chunk) || chunk.kind > ChunkKind::kLastSummaryPart ||
+        read.finished_count == read.buckets.size() ||
         chunk.bucket != read.buckets[read.finished_count]) {
       return false;
     }
-    read.records.append(chunk.records);
-    if (chunk.is_lost) {
+    (chunk.kind == ChunkKind::kRecords ? read.records : read.encoded_summary).append(chunk.records);
+    if (chunk.kind == ChunkKind::kLastSummaryPart &&
+        !Decode(read.encoded_summary, chunk.summary.emplace())) {
+      return false;
+    }
+    if (chunk.kind == ChunkKind::kLost) {
+      has_lost_snapshot_ = true;
       progress_.last_failure =
           fmt::format("node {} lost its snapshot of bucket {}", node, chunk.bucket);
     } else if (!chunk.summary) {
@@ -129,6 +147,7 @@ bool BackupCreator::OnPage(NodeId node, NodeRead& read, const SnapshotPage& page
     }
     ++read.finished_count;
     read.records.clear();
+    read.encoded_summary.clear();
   }
   if (page.chunks.empty()) {
     EndRead(node, "it dropped the cut");
@@ -156,8 +175,16 @@ void BackupCreator::EndRead(NodeId node, std::string_view failure) {
 void BackupCreator::FinishCut() {
   reads_.clear();
   if (!done_) return;
+  const bool is_stalled = std::exchange(has_lost_snapshot_, false) &&
+                          progress_.read_bucket_count <= max_read_bucket_count_;
+  stalled_cut_count_ = is_stalled ? stalled_cut_count_ + 1 : 0;
+  max_read_bucket_count_ = std::max(max_read_bucket_count_, progress_.read_bucket_count);
   if (progress_.read_bucket_count == progress_.bucket_count) {
     FinishBackup(writer_.Finish(runtime_.GenerateRandom(), cut_unix_time_ms_));
+  } else if (stalled_cut_count_ == kMaxStalledCutCount) {
+    FinishBackup(absl::ResourceExhaustedError(fmt::format(
+        "values are replaced faster than the backup reads them, so raise --node-rate-mb: {}",
+        progress_.last_failure)));
   } else if (progress_.cut_count < kMaxCutCount) {
     StartCut();
   } else {

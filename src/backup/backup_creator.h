@@ -53,7 +53,8 @@ class BackupCreator final : private SnapshotChannels::Handler {
 
     std::vector<BucketId> buckets;
     size_t finished_count = 0;
-    std::string records;  // Of buckets[finished_count].
+    std::string records;  // These two are of buckets[finished_count].
+    std::string encoded_summary;
     uint64_t request_id = 0;
     Time request_time{};
     bool is_running = true;
@@ -83,6 +84,11 @@ class BackupCreator final : private SnapshotChannels::Handler {
   int64_t cut_unix_time_ms_ = 0;
   std::map<NodeId, NodeRead> reads_;
   uint64_t next_request_id_ = 1;
+  bool has_lost_snapshot_ = false;  // In the latest cut.
+  size_t max_read_bucket_count_ = 0;
+  size_t stalled_cut_count_ = 0;  // Consecutive cuts that lost a snapshot and set no new maximum.
+  absl::Status password_refusal_;
+  Timer password_timer_;
   Timer cut_timeout_timer_;
   Timer finish_timer_;
 };

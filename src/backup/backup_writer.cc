@@ -155,7 +155,7 @@ void BackupWriter::FillEntries(BackupManifest& manifest) const {
 
 absl::StatusOr<BackupResult> BackupWriter::Finish(uint64_t id, int64_t unix_time_ms,
                                                   std::vector<UnprovenBucket> unproven_buckets) {
-  PAIRKV_TRY_VALUE(resolution, ResolveCut(summaries_));
+  PAIRKV_TRY_VALUE(resolution, ResolveCut(summaries_, storage_, entries_));
   BackupManifest manifest{.number = number_,
                           .id = id | 1U,
                           .cluster_id = cluster_id_,

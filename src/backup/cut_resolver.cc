@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <map>
 
+#include "absl/container/btree_set.h"
+#include "cluster/status_macros.h"
 #include "common/planted_bug.h"
 #include "snapshot/encoded_record.h"
 
@@ -38,10 +40,31 @@ CommittedAttempts FindCommittedAttempts(std::span<const SnapshotSummary> summari
   return committed;
 }
 
+// Returns the UndecidedWrite::records of `write`. `content` caches the sorted records of `entry`.
+absl::StatusOr<std::string> ReadMutatedRecords(const UndecidedWrite& write, BackupStorage& storage,
+                                               const BucketEntry& entry,
+                                               std::optional<BucketRecords>& content) {
+  if (!write.records.empty() || write.mutations.empty()) return write.records;
+  if (!content) {
+    PAIRKV_TRY_VALUE(chain, ReadSegmentChain(storage, entry));
+    std::ranges::sort(content.emplace(std::move(chain)).records, {}, &EncodedRecord::key);
+  }
+  absl::btree_set<std::string_view> keys;
+  Decoder decoder(write.mutations);
+  for (Mutation mutation; !decoder.empty() && decoder.Read(mutation);) keys.insert(mutation.key);
+  ByteBuffer records;
+  for (const std::string_view key : keys) {
+    const auto record = std::ranges::lower_bound(content->records, key, {}, &EncodedRecord::key);
+    const bool is_present = record != content->records.end() && record->key == key;
+    is_present ? records.Append(record->bytes) : AppendTombstone(key, records);
+  }
+  return std::string(records.view());
+}
+
 // Appends the records that `write` leaves. Returns false if it is malformed.
-bool ApplyWrite(const UndecidedWrite& write, std::string_view results, ByteBuffer& output,
-                int64_t& added_user_key_count) {
-  const auto records = ParseRecords(write.records);
+bool ApplyWrite(const UndecidedWrite& write, std::string_view previous_records,
+                std::string_view results, ByteBuffer& output, int64_t& added_user_key_count) {
+  const auto records = ParseRecords(previous_records);
   if (!records) return false;
   KeyTable table;
   for (const EncodedRecord& record : *records) {
@@ -60,20 +83,25 @@ bool ApplyWrite(const UndecidedWrite& write, std::string_view results, ByteBuffe
 
 }  // namespace
 
-absl::StatusOr<CutResolution> ResolveCut(std::span<const SnapshotSummary> summaries) {
+absl::StatusOr<CutResolution> ResolveCut(std::span<const SnapshotSummary> summaries,
+                                         BackupStorage& storage,
+                                         std::span<const BucketEntry> entries) {
   const CommittedAttempts committed = FindCommittedAttempts(summaries);
   CutResolution resolution;
   for (BucketId bucket = 0; bucket < summaries.size(); ++bucket) {
     ByteBuffer records;
+    std::optional<BucketRecords> content;
     for (const UndecidedWrite& write : summaries[bucket].undecided_writes) {
       const auto outcome = committed.find(write.attempt);
       if (outcome == committed.end()) {
         ++resolution.aborted_write_count;
-      } else if (ApplyWrite(write, outcome->second, records, resolution.added_user_key_count)) {
-        ++resolution.committed_write_count;
-      } else {
+        continue;
+      }
+      PAIRKV_TRY_VALUE(previous, ReadMutatedRecords(write, storage, entries[bucket], content));
+      if (!ApplyWrite(write, previous, outcome->second, records, resolution.added_user_key_count)) {
         return absl::InternalError(fmt::format("bucket {} has a malformed prepared write", bucket));
       }
+      ++resolution.committed_write_count;
     }
     if (!records.empty()) resolution.overlays.push_back({bucket, std::string(records.view())});
   }

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "backup/backup_format.h"
+#include "backup/backup_reader.h"
 
 namespace pairkv {
 
@@ -16,8 +16,10 @@ struct CutResolution {
   size_t aborted_write_count = 0;
 };
 
-// `summaries` is indexed by bucket.
-absl::StatusOr<CutResolution> ResolveCut(std::span<const SnapshotSummary> summaries);
+// `summaries` and `entries`, which locate the records in `storage`, are indexed by bucket.
+absl::StatusOr<CutResolution> ResolveCut(std::span<const SnapshotSummary> summaries,
+                                         BackupStorage& storage,
+                                         std::span<const BucketEntry> entries);
 
 }  // namespace pairkv
 

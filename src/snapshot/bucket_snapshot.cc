@@ -9,17 +9,7 @@
 namespace pairkv {
 namespace {
 
-constexpr size_t kMaxPreservedBytes = size_t{256} << 20U;
-
-std::string EncodeMutatedRecords(const KeyTable& table, std::string_view mutations) {
-  ByteBuffer records;
-  absl::flat_hash_set<std::string_view> keys;
-  Decoder decoder(mutations);
-  for (Mutation mutation; !decoder.empty() && decoder.Read(mutation);) {
-    if (keys.insert(mutation.key).second) AppendRecordOrTombstone(table, mutation.key, records);
-  }
-  return std::string(records.view());
-}
+constexpr size_t kMaxSmallSummaryBytes = size_t{4} << 20U;
 
 }  // namespace
 
@@ -30,9 +20,8 @@ SnapshotSummary SummarizeBucket(const BucketState& state) {
       table.ToClientVersion(state.position().index)};
   for (const auto& [attempt, prepared] : state.prepared_writes()) {
     const PrepareEntry& entry = prepared.entry;
-    summary.undecided_writes.push_back({attempt, entry.buckets, prepared.index,
-                                        std::string(entry.mutations),
-                                        EncodeMutatedRecords(table, entry.mutations)});
+    summary.undecided_writes.push_back(
+        {attempt, entry.buckets, prepared.index, std::string(entry.mutations)});
   }
   for (const auto& [attempt, outcome] : state.outcomes()) {
     summary.committed_attempts.push_back({attempt, outcome.results});
@@ -41,8 +30,8 @@ SnapshotSummary SummarizeBucket(const BucketState& state) {
 }
 
 std::shared_ptr<BucketSnapshot> BucketSnapshot::Create(BucketState& state, uint64_t new_tracker_id,
-                                                       size_t& preserved_bytes) {
-  auto snapshot = std::make_shared<BucketSnapshot>(preserved_bytes);
+                                                       SnapshotBudget& budget) {
+  auto snapshot = std::make_shared<BucketSnapshot>(budget);
   snapshot->summary_ = SummarizeBucket(state);
   snapshot->summary_.cursor =
       ChangeTracker::StartTracking(state, new_tracker_id).AttachSnapshot(snapshot);
@@ -60,6 +49,38 @@ void BucketSnapshot::StartReading(const BucketState& state, ChangeCursor base) {
   is_delta_ = keys.has_value();
   changed_keys_ = keys.value_or("");
   unread_changed_keys_ = changed_keys_;
+  has_small_summary_ = AddMutatedRecords(state.table());
+}
+
+bool BucketSnapshot::AddMutatedRecords(const KeyTable& table) {
+  size_t byte_count = 0;
+  for (const CommittedAttempt& attempt : summary_.committed_attempts) {
+    byte_count += sizeof(attempt) + attempt.results.size();
+  }
+  for (UndecidedWrite& write : summary_.undecided_writes) {
+    byte_count += sizeof(write) + write.mutations.size();
+    ByteBuffer records;
+    absl::flat_hash_set<std::string_view> keys;
+    Decoder decoder(write.mutations);
+    for (Mutation mutation; !decoder.empty() && decoder.Read(mutation);) {
+      if (byte_count + records.size() > kMaxSmallSummaryBytes) return false;
+      if (keys.insert(mutation.key).second) AppendRecord(table, mutation.key, records);
+    }
+    write.records = records.view();
+    byte_count += records.size();
+  }
+  return byte_count <= kMaxSmallSummaryBytes;
+}
+
+void BucketSnapshot::AppendRecord(const KeyTable& table, std::string_view key,
+                                  ByteBuffer& output) const {
+  if (const auto preserved = preserved_records_.find(key); preserved == preserved_records_.end()) {
+    AppendRecordOrTombstone(table, key, output);
+  } else if (preserved->second.empty()) {
+    AppendTombstone(key, output);
+  } else {
+    output.Append(preserved->second);
+  }
 }
 
 bool BucketSnapshot::ReadRecords(const KeyTable& table, size_t max_bytes, ByteBuffer& output) {
@@ -71,15 +92,7 @@ bool BucketSnapshot::ReadChangedRecords(const KeyTable& table, size_t max_bytes,
                                         ByteBuffer& output) {
   Decoder decoder(unread_changed_keys_);
   for (std::string_view key; output.size() < max_bytes && !decoder.empty() && decoder.Read(key);) {
-    if (!read_changed_keys_.insert(key).second) continue;
-    if (const auto preserved = preserved_records_.find(key);
-        preserved == preserved_records_.end()) {
-      AppendRecordOrTombstone(table, key, output);
-    } else if (preserved->second.empty()) {
-      AppendTombstone(key, output);
-    } else {
-      output.Append(preserved->second);
-    }
+    if (read_changed_keys_.insert(key).second) AppendRecord(table, key, output);
   }
   unread_changed_keys_ = decoder.remaining();
   return decoder.empty();
@@ -110,11 +123,11 @@ void BucketSnapshot::OnKeyChanging(const KeyTable& table, std::string_view key) 
   preserved_records_.emplace(key, encoded.view());
   const size_t byte_count = 2 * sizeof(std::string) + key.size() + encoded.size();
   preserved_bytes_ += byte_count;
-  node_preserved_bytes_ += byte_count;
-  if (node_preserved_bytes_ <= kMaxPreservedBytes) return;
+  budget_.used_bytes += byte_count;
+  if (budget_.used_bytes <= budget_.max_bytes) return;
   is_lost_ = true;
   preserved_records_.clear();
-  node_preserved_bytes_ -= std::exchange(preserved_bytes_, 0);
+  budget_.used_bytes -= std::exchange(preserved_bytes_, 0);
 }
 
 }  // namespace pairkv

@@ -13,16 +13,22 @@
 
 namespace pairkv {
 
+// The memory for the preserved records of all snapshots of a node.
+struct SnapshotBudget {
+  size_t max_bytes = size_t{256} << 20U;
+  size_t used_bytes = 0;
+};
+
 // Copy-on-write: a record that changes before it has been read is preserved.
 class BucketSnapshot final : public KeyObserver {
  public:
-  // `new_tracker_id` is random. `preserved_bytes` counts the preserved records of all snapshots of
-  // the node, and outlives them. A snapshot that would exceed the limit on it is lost.
+  // `new_tracker_id` is random. `budget` outlives the snapshot, which is lost if it would exceed
+  // that.
   static std::shared_ptr<BucketSnapshot> Create(BucketState& state, uint64_t new_tracker_id,
-                                                size_t& preserved_bytes);
+                                                SnapshotBudget& budget);
 
-  explicit BucketSnapshot(size_t& preserved_bytes) : node_preserved_bytes_(preserved_bytes) {}
-  ~BucketSnapshot() override { node_preserved_bytes_ -= preserved_bytes_; }
+  explicit BucketSnapshot(SnapshotBudget& budget) : budget_(budget) {}
+  ~BucketSnapshot() override { budget_.used_bytes -= preserved_bytes_; }
 
   // Returns true if the snapshot was taken of `state`, and is not lost. The other methods need it.
   bool IsReadable(const BucketState& state) const;
@@ -32,10 +38,16 @@ class BucketSnapshot final : public KeyObserver {
   // Appends records until `output` has `max_bytes`. Returns true once all have been appended.
   bool ReadRecords(const KeyTable& table, size_t max_bytes, ByteBuffer& output);
   const SnapshotSummary& summary() const { return summary_; }
+  // After StartReading: the summary fits into one chunk, and has every UndecidedWrite::records.
+  bool has_small_summary() const { return has_small_summary_; }
 
   void OnKeyChanging(const KeyTable& table, std::string_view key) override;
 
  private:
+  // Returns false, and stops, once the summary has become large.
+  bool AddMutatedRecords(const KeyTable& table);
+  // Appends the record that `key` has in the snapshot, or a tombstone.
+  void AppendRecord(const KeyTable& table, std::string_view key, ByteBuffer& output) const;
   bool ReadChangedRecords(const KeyTable& table, size_t max_bytes, ByteBuffer& output);
   bool ReadAllRecords(const KeyTable& table, size_t max_bytes, ByteBuffer& output);
 
@@ -43,10 +55,11 @@ class BucketSnapshot final : public KeyObserver {
   // The record that each changed key had in the snapshot, or "" if it was absent.
   absl::btree_map<std::string, std::string, std::less<>> preserved_records_;
   size_t preserved_bytes_ = 0;
-  size_t& node_preserved_bytes_;
+  SnapshotBudget& budget_;
   bool is_lost_ = false;
   bool has_started_ = false;
   bool is_delta_ = false;
+  bool has_small_summary_ = false;
   ScanCursor scan_cursor_;
   std::string changed_keys_;
   std::string_view unread_changed_keys_;

@@ -60,7 +60,9 @@ struct UndecidedWrite {
   BucketList buckets;  // As PrepareEntry::buckets.
   LogIndex version = 0;
   std::string mutations;
-  std::string records;  // Those of the mutated keys, before the write.
+  // Those of the mutated keys, before the write. If empty, they are only among the bucket's
+  // records.
+  std::string records;
   PAIRKV_FIELDS(attempt, buckets, version, mutations, records)
 };
 
@@ -103,13 +105,21 @@ struct PageRequest {
   PAIRKV_FIELDS(id, page_bytes, items)
 };
 
+enum class ChunkKind : uint8_t {
+  kRecords,
+  kLost,  // The node no longer has the snapshot. No chunk of it follows.
+  // A large summary follows the bucket's records, encoded and split over the `records` of these.
+  kSummaryPart,
+  kLastSummaryPart,
+};
+
 struct SnapshotChunk {
   BucketId bucket = 0;
-  bool is_lost = false;   // The node no longer has the snapshot. No chunk of it follows.
+  ChunkKind kind = ChunkKind::kRecords;
   bool is_delta = false;  // Only the keys that changed since Item::base, with tombstones.
   std::string_view records;
-  std::optional<SnapshotSummary> summary;  // In the bucket's last chunk.
-  PAIRKV_FIELDS(bucket, is_lost, is_delta, records, summary)
+  std::optional<SnapshotSummary> summary;  // In the bucket's last chunk, unless it is large.
+  PAIRKV_FIELDS(bucket, kind, is_delta, records, summary)
 };
 
 struct SnapshotPage {

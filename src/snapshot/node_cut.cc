@@ -3,10 +3,13 @@
 #include <algorithm>
 
 #include "common/planted_bug.h"
+#include "pairkv/operation.h"
 
 namespace pairkv {
 namespace {
 constexpr size_t kMaxPageBytes = size_t{4} << 20U;
+constexpr size_t kMinBudgetBytes = 2 * kMaxValueBytes;
+constexpr size_t kMemoryLimitDivisor = 16;
 }  // namespace
 
 NodeCut::NodeCut(NodeContext& context, Replicator& replicator, Duration hold_timeout)
@@ -15,14 +18,15 @@ NodeCut::NodeCut(NodeContext& context, Replicator& replicator, Duration hold_tim
         ReleaseCommits();
       }) {
   context.CountEvent("backup_holds");
+  budget_.max_bytes = std::clamp(context.memory.budget().limit_bytes() / kMemoryLimitDivisor,
+                                 kMinBudgetBytes, budget_.max_bytes);
   if (!IsPlanted(PlantedBug::kCutWithoutHold)) replicator.HoldBatches();
   hold_timer_.Start(hold_timeout);
   for (const Bucket* listed : context.buckets.ListBuckets()) {
     if (Bucket* bucket = context.buckets.FindPrimary(listed->id)) {
       buckets_[bucket->id] = {
           bucket->primary_epoch,
-          BucketSnapshot::Create(bucket->state, context.runtime.GenerateRandom() | 1U,
-                                 preserved_bytes_)};
+          BucketSnapshot::Create(bucket->state, context.runtime.GenerateRandom() | 1U, budget_)};
     }
   }
 }
@@ -78,17 +82,31 @@ bool NodeCut::AppendChunk(const PageRequest::Item& item, size_t max_record_bytes
       cut == buckets_.end() ? nullptr : FindState(item.bucket, *cut->second.snapshot);
   if (state == nullptr) {
     context_.CountEvent("backup_snapshots_lost");
-    Encoder(page).Write(SnapshotChunk{.bucket = item.bucket, .is_lost = true});
+    Encoder(page).Write(SnapshotChunk{.bucket = item.bucket, .kind = ChunkKind::kLost});
     return true;
   }
   BucketSnapshot& snapshot = *cut->second.snapshot;
   snapshot.StartReading(*state, item.base);
+  ByteBuffer& unsent_summary = cut->second.unsent_summary;
+  if (!unsent_summary.empty()) {
+    const std::string_view part = unsent_summary.view().substr(0, max_record_bytes);
+    const bool is_last = part.size() == unsent_summary.size();
+    Encoder(page).Write(
+        SnapshotChunk{item.bucket, is_last ? ChunkKind::kLastSummaryPart : ChunkKind::kSummaryPart,
+                      snapshot.is_delta(), part});
+    unsent_summary.Consume(part.size());
+    return is_last;
+  }
   records_.Reset(kMaxIdleBufferBytes);
-  const bool is_last = snapshot.ReadRecords(state->table(), max_record_bytes, records_);
-  SnapshotChunk chunk{item.bucket, false, snapshot.is_delta(), records_.view()};
-  if (is_last) chunk.summary = snapshot.summary();
+  const bool has_all_records = snapshot.ReadRecords(state->table(), max_record_bytes, records_);
+  SnapshotChunk chunk{item.bucket, ChunkKind::kRecords, snapshot.is_delta(), records_.view()};
+  if (has_all_records && snapshot.has_small_summary()) {
+    chunk.summary = snapshot.summary();
+  } else if (has_all_records) {
+    Encoder(unsent_summary).Write(snapshot.summary());
+  }
   Encoder(page).Write(chunk);
-  return is_last;
+  return chunk.summary.has_value();
 }
 
 }  // namespace pairkv

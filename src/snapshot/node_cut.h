@@ -30,6 +30,7 @@ class NodeCut {
   struct BucketCut {
     Epoch epoch = 0;
     std::shared_ptr<BucketSnapshot> snapshot;
+    ByteBuffer unsent_summary;  // Of a large summary, once all records have been read.
   };
 
   // Returns the state of which `snapshot` was taken, even if the node has since dropped or replaced
@@ -40,7 +41,7 @@ class NodeCut {
 
   NodeContext& context_;
   Replicator& replicator_;
-  size_t preserved_bytes_ = 0;
+  SnapshotBudget budget_;
   std::map<BucketId, BucketCut> buckets_;
   std::deque<PageRequest::Item> unread_items_;
   ByteBuffer records_;

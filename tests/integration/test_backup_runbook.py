@@ -7,9 +7,10 @@ import subprocess
 
 import pytest
 from backup_support import read_keys, run_redis
-from harness import PAIRKV, REPOSITORY, Cluster, wait_until
+from harness import PAIRKV, REPOSITORY, Cluster, run_pairkv, wait_until
 from test_etcd_loss import kill_control_plane
 
+DATE = "2001-02-03"
 WALLETS = {f"wallet:{index}": 100 for index in range(50)}
 
 
@@ -35,7 +36,8 @@ def new_cluster(exit_stack, tmp_path):
 def run_block(cluster, base_port, new_cluster, tmp_path):
     cluster.connect().mset(WALLETS)
 
-    def run(heading, index=0, **variables):
+    def run(heading, index=0, succeeds=True, **variables):
+        variables.setdefault("DATE", DATE)
         variables |= {
             "PATH": f"{PAIRKV.parent}:{os.environ['PATH']}",
             "CLUSTER": cluster.directory,
@@ -44,21 +46,26 @@ def run_block(cluster, base_port, new_cluster, tmp_path):
             "PORT": base_port,
         }
         result = subprocess.run(
-            ["bash", "-euo", "pipefail", "-c", read_procedures()[heading][index]],
+            [
+                "bash",
+                *(["-euo", "pipefail"] if succeeds else []),
+                "-c",
+                read_procedures()[heading][index],
+            ],
             env=os.environ | {name: str(value) for name, value in variables.items()},
             cwd=tmp_path,
             capture_output=True,
             text=True,
             timeout=300,
         )
-        assert result.returncode == 0, result.stdout + result.stderr
+        assert (result.returncode == 0) == succeeds, result.stdout + result.stderr
         return result.stdout
 
     return run
 
 
 def create_backup(cluster):
-    return cluster.run_json("backup", "create", "--to", cluster.directory.parent / "backups")
+    return cluster.run_json("backup", "create", "--to", cluster.directory.parent / "backups" / DATE)
 
 
 def test_every_block_has_a_test():
@@ -72,10 +79,27 @@ def test_back_up_every_minute(run_block, tmp_path):
     for number in (1, 2):
         assert f"backup {number} " in run_block("Back up every minute")
     assert not old_directory.exists()
-    assert "backup 3 " not in run_block("Back up every minute", 1)
     (data_file,) = (tmp_path / "backups").glob("*/backup-000001.data")
+    run_block("Back up every minute", 1, DATE=data_file.parent.name)
     data_file.write_bytes(data_file.read_bytes()[::-1])
-    assert "backup 3 " in run_block("Back up every minute", 1)
+    run_block("Back up every minute", 1, succeeds=False, DATE=data_file.parent.name)
+    assert "backup 3 " in run_block("Back up every minute")
+    run_pairkv("backup", "verify", data_file.parent, "--backup", 3)
+
+
+def test_failed_backup_deletes_no_old_one(run_block, cluster, tmp_path):
+    create_backup(cluster)
+    os.utime(tmp_path / "backups" / DATE, (0, 0))
+    cluster.stop()
+    run_block("Back up every minute", succeeds=False)
+    run_block("Back up every minute", 1)
+
+
+@pytest.mark.parametrize(
+    "heading", ["Undo a bad deploy", "Audit the economy", "Repair chosen accounts"]
+)
+def test_block_fails_without_its_backup(run_block, heading):
+    run_block(heading, succeeds=False, NUMBER=1)
 
 
 def test_undo_a_bad_deploy(run_block, cluster, new_cluster):

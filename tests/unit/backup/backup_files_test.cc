@@ -41,7 +41,7 @@ class BackupFilesTest : public testing::Test {
   BackupResult CreateBackup(size_t write_count = 0, bool is_full = false) {
     const auto writer = BackupWriter::Open(storage_, is_full).value();
     EXPECT_TRUE(writer->SetCluster(kClusterId, /*bucket_count=*/2).ok());
-    const auto snapshot = BucketSnapshot::Create(state_, random_() | 1U, preserved_bytes_);
+    const auto snapshot = BucketSnapshot::Create(state_, random_() | 1U, budget_);
     expected_values_.push_back(values_);
     WriteRandomKeys(write_count);
     snapshot->StartReading(state_, writer->GetDeltaBase(0));
@@ -73,7 +73,7 @@ class BackupFilesTest : public testing::Test {
   }
 
   std::mt19937_64 random_{1};
-  size_t preserved_bytes_ = 0;
+  SnapshotBudget budget_;
   BucketState state_;
   Values values_;
   std::vector<Values> expected_values_;  // By backup.
@@ -99,7 +99,7 @@ TEST_F(BackupFilesTest, EveryBackupOfALongSeriesHasTheStateAtItsSnapshot) {
   EXPECT_GT(delta_count_, 300);
   EXPECT_LT(delta_count_, 390);
   EXPECT_LE(max_delta_count, 128);
-  EXPECT_EQ(preserved_bytes_, 0);
+  EXPECT_EQ(budget_.used_bytes, 0);
 }
 
 TEST_F(BackupFilesTest, StoresOnlyChangesWithOrWithoutTheTracker) {
