@@ -43,6 +43,8 @@ class Agent final : public ControlAgent {
     }
   }
 
+  uint32_t GetIncarnationTag() const override { return incarnation_tag_; }
+
   void ReportCopyReady(BucketId bucket, Epoch epoch) override {
     AddReport(BucketReport::COPY_READY, bucket, epoch, {});
   }
@@ -84,6 +86,12 @@ class Agent final : public ControlAgent {
   }
 
   void ReportDiskHealth() override { flush_timer_.Defer(); }
+
+  void ConfirmLiveNodes(Callback done) override {
+    ++liveness_request_;
+    on_liveness_confirmed_ = std::move(done);
+    flush_timer_.Defer();
+  }
 
  private:
   struct Suspect {
@@ -145,6 +153,7 @@ class Agent final : public ControlAgent {
   bool HandleMessage(Link& link, const control::FromController& message) {
     if (message.has_announcement()) SendRegistration(link, message.announcement());
     if (message.has_rejection()) {
+      is_duplicate_ |= message.is_duplicate();
       HandleRejection(link, DecodeResult(message.rejection()));
       return true;
     }
@@ -158,11 +167,18 @@ class Agent final : public ControlAgent {
       if (!link.is_welcomed || !Decode(message.map_delta(), delta)) return false;
       delegate_.OnMapDelta(delta);
     }
+    if (const auto& confirmation = message.liveness_confirmation();
+        on_liveness_confirmed_ && confirmation.request() == liveness_request_ &&
+        confirmation.map_version() <= map_.version()) {
+      std::exchange(on_liveness_confirmed_, nullptr)();
+    }
     if (link.channel && (message.is_ping() || message.requests_inventory())) {
       control::ToController reply;
       reply.set_is_pong(message.is_ping());
       if (message.requests_inventory()) *reply.mutable_inventory() = BuildInventory();
-      if (runtime_.GetTime() >= link.next_repeat_time) RepeatReports(link, reply);
+      if (message.requests_inventory() || runtime_.GetTime() >= link.next_repeat_time) {
+        RepeatReports(link, reply);
+      }
       if (IsMemoryReportDue(link)) AddMemoryReport(link, reply);
       Send(link, std::move(reply));
     }
@@ -180,6 +196,8 @@ class Agent final : public ControlAgent {
     registration.set_machine_id(options_.machine_id);
     registration.set_cluster_id(cluster_id_);
     registration.set_disk_incarnation(options_.disk_incarnation);
+    registration.set_disk_incarnation_tag(options_.disk_incarnation_tag);
+    registration.set_is_duplicate(is_duplicate_);
     registration.set_disk_position(options_.disk_position);
     registration.set_files_id(options_.disk_origin.files_id);
     registration.set_clean_stop_incarnation(options_.disk_origin.clean_stop.incarnation);
@@ -206,6 +224,7 @@ class Agent final : public ControlAgent {
     if (incarnation_ == 0) {
       incarnation_ = welcome.incarnation();
       cluster_id_ = welcome.cluster_id();
+      incarnation_tag_ = welcome.incarnation_tag();
       delegate_.OnRegistered(cluster_id_, incarnation_);
     } else if (welcome.incarnation() != incarnation_ || welcome.cluster_id() != cluster_id_) {
       return false;
@@ -300,6 +319,7 @@ class Agent final : public ControlAgent {
 
   void RepeatReports(Link& link, control::ToController& message) {
     link.next_repeat_time = runtime_.GetTime() + kReportRepeatInterval;
+    message.set_version_offset(delegate_.GetVersionOffset());
     absl::erase_if(reports_, [this](const auto& entry) { return IsObsolete(entry.second); });
     for (const auto& entry : reports_) *message.add_bucket_reports() = entry.second;
   }
@@ -332,6 +352,7 @@ class Agent final : public ControlAgent {
     disk.set_stall_ms(ToSaturatedMilliseconds(health.stall_duration));
     disk.set_has_failed(health.has_failed);
     disk.set_marked_format_version(health.marked_format_version);
+    if (on_liveness_confirmed_) message.set_liveness_request(liveness_request_);
     SendControl(*link.channel, std::move(message));
   }
 
@@ -342,7 +363,11 @@ class Agent final : public ControlAgent {
   const uint64_t process_id_;
   ClusterId cluster_id_;
   Incarnation incarnation_ = 0;
+  uint32_t incarnation_tag_ = 0;
   bool is_rejected_ = false;
+  bool is_duplicate_ = false;
+  uint64_t liveness_request_ = 0;
+  Callback on_liveness_confirmed_;
   ClusterFormat format_;
   control::HistoryPoint history_;
   absl::btree_map<std::pair<BucketId, BucketReport::Kind>, BucketReport> reports_;

@@ -29,6 +29,7 @@ struct AgentOptions {
   DiskOrigin disk_origin;
   uint32_t max_format_version = kMaxFormatVersion;
   std::string machine_id;  // See Registration in control.proto.
+  uint32_t disk_incarnation_tag = 0;
 };
 
 struct DiskHealth {
@@ -67,11 +68,16 @@ class ControlAgent {
     virtual MemoryUsage GetMemoryUsage() const { return {}; }
     // Returns the memory bytes of each complete copy.
     virtual std::vector<std::pair<BucketId, size_t>> ListCopySizes() const { return {}; }
+    // Returns the highest version offset of any copy. It is 0 unless the cluster was restored.
+    virtual uint64_t GetVersionOffset() const { return 0; }
   };
 
   static std::unique_ptr<ControlAgent> Create(Runtime& runtime, AgentOptions options,
                                               const ClusterMap& map, Delegate& delegate);
   virtual ~ControlAgent() = default;
+
+  // From OnRegistered on, returns what the log must store with the incarnation.
+  virtual uint32_t GetIncarnationTag() const = 0;
 
   // The agent batches these five, and repeats them to each new controller until the map shows
   // that they are obsolete.
@@ -98,6 +104,10 @@ class ControlAgent {
   // Sends a heartbeat now, because durable_incarnation, has_failed or marked_format_version has
   // changed.
   virtual void ReportDiskHealth() = 0;
+
+  // Calls `done` once every node that the map shows as up has answered a controller since this
+  // call. Only one call may be pending. It needs format version 4.
+  virtual void ConfirmLiveNodes(Callback done) = 0;
 };
 
 }  // namespace pairkv

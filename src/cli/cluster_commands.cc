@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/maintenance.h"
+#include "cluster/cluster_probe.h"
 #include "cluster/status_macros.h"
 #include "protocol/cluster_map.h"
 
@@ -97,9 +98,20 @@ absl::Status RunStopNode(const ClusterFlags& flags) {
   return cluster.Stop(ProcessKind::kNode, flags.id);
 }
 
+// A new process with the ID of a node that is down would replace it.
+absl::Status CheckIdUnused(const LocalCluster& cluster, NodeId node) {
+  absl::StatusOr<ClusterProbe> probe = ClusterProbe::Connect({.directory = cluster.directory()});
+  const absl::StatusOr<ClusterMap> map = probe.ok() ? probe->FetchMap() : probe.status();
+  if (!map.ok()) return cluster.manifest().remote_seeds.empty() ? absl::OkStatus() : map.status();
+  if (map->FindNode(node) == nullptr) return absl::OkStatus();
+  return absl::AlreadyExistsError(
+      fmt::format("--id {} is taken; use at least {}", node, map->nodes().size()));
+}
+
 absl::Status RunAddNode(const ClusterFlags& flags) {
   PAIRKV_TRY_VALUE(cluster, LocalCluster::Open(flags.directory));
   const std::optional<NodeId> id = flags.id == kNoNode ? std::nullopt : std::optional(flags.id);
+  if (id) PAIRKV_TRY(CheckIdUnused(cluster, *id));
   PAIRKV_TRY_VALUE(node, cluster.AddNode(id, flags.host_label));
   PAIRKV_TRY(StartNode(cluster, node, flags.GetTimeout()));
   fmt::print("added node {}\n", node);

@@ -23,11 +23,36 @@ void PrintProgress(const std::string& message) {
   std::fflush(stdout);
 }
 
+httplib::Client CreateHttpClient(const ClusterManifest& manifest, const std::string& address) {
+  const std::string ca_file = manifest.GetNodeSetting("tls-ca-file");
+  httplib::Client client((ca_file.empty() ? "http://" : "https://") + address,
+                         manifest.GetNodeSetting("tls-certificate-file"),
+                         manifest.GetNodeSetting("tls-key-file"));
+  if (!ca_file.empty()) client.set_ca_cert_path(ca_file);
+  client.set_connection_timeout(1);
+  return client;
+}
+
+// The cluster looks healthy as long as one other controller reaches etcd.
+absl::Status WaitUntilControllerReady(const LocalCluster& cluster, uint32_t id, Duration timeout) {
+  const ClusterManifest& manifest = cluster.manifest();
+  PAIRKV_TRY_VALUE(record, manifest.FindRecord(ProcessKind::kController, id));
+  return RetryUntilReady(timeout, [&]() -> absl::Status {
+    PAIRKV_TRY(CheckStillRunning(cluster.directory(), {*record}));
+    const httplib::Result result =
+        CreateHttpClient(manifest, manifest.FormatAddress(record->http_port)).Get("/readyz");
+    if (result && result->status == 200) return absl::OkStatus();
+    return absl::UnavailableError(
+        fmt::format("controller {} has not read the cluster from etcd; see its log", id));
+  });
+}
+
 // `ignored_nodes` were down before the rolling restart. Any other node that is down stops it.
 absl::Status RestartController(LocalCluster& cluster, uint32_t id, const NodeSet& ignored_nodes,
                                Duration timeout) {
   PAIRKV_TRY(cluster.Stop(ProcessKind::kController, id));
   PAIRKV_TRY(cluster.Start(ProcessKind::kController, id));
+  PAIRKV_TRY(WaitUntilControllerReady(cluster, id, timeout));
   PAIRKV_TRY_VALUE(session, AdminSession::Connect({.directory = cluster.directory()}));
   // Every node is reported as up only once the active controller is in contact with it.
   PAIRKV_TRY(session.WaitUntilBalanced(timeout,
@@ -63,12 +88,7 @@ class EtcdGateway {
 
   absl::StatusOr<Json> CallOnce(const std::string& path, const Json& request) {
     const std::string& address = addresses_[call_count_++ % addresses_.size()];
-    const std::string ca_file = manifest_.GetNodeSetting("tls-ca-file");
-    httplib::Client client((ca_file.empty() ? "http://" : "https://") + address,
-                           manifest_.GetNodeSetting("tls-certificate-file"),
-                           manifest_.GetNodeSetting("tls-key-file"));
-    if (!ca_file.empty()) client.set_ca_cert_path(ca_file);
-    client.set_connection_timeout(1);
+    httplib::Client client = CreateHttpClient(manifest_, address);
     const httplib::Result result = client.Post(path, request.dump(), "application/json");
     if (result && result->status == 200) return Json::parse(result->body);
     return absl::UnavailableError(

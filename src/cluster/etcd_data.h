@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "absl/status/status.h"
+#include "cluster/manifest.h"
 
 namespace pairkv {
 
@@ -13,6 +14,13 @@ namespace pairkv {
 // stored peers whatever its configuration says, so such a copy would join the original's members.
 absl::Status CheckEtcdPeerAddress(const std::filesystem::path& data_directory,
                                   std::string_view peer_address);
+
+bool HasEtcdData(const std::filesystem::path& data_directory);
+
+// Returns true if the etcd `member` of the cluster `directory` has no data although it has had
+// some, or although a node has registered. Under its old ID it could elect a member that lags.
+bool HasLostEtcdData(const std::filesystem::path& directory, const ClusterManifest& manifest,
+                     const ProcessRecord& member);
 
 }  // namespace pairkv
 

@@ -192,6 +192,31 @@ absl::StatusOr<std::vector<HostSpec>> ReadHostsFile(const std::filesystem::path&
   return hosts;
 }
 
+absl::StatusOr<std::vector<std::string>> FindNodeArguments(const ClusterManifest& manifest) {
+  const auto matches_all_nodes = [&](const std::vector<std::string>& arguments) {
+    return std::ranges::all_of(manifest.nodes, [&](const ProcessRecord& node) {
+      return ExpandArguments(arguments, node.id) == node.extra_arguments;
+    });
+  };
+  if (manifest.node_arguments || manifest.nodes.empty()) {
+    return manifest.node_arguments.value_or(std::vector<std::string>());
+  }
+  for (const ProcessRecord& node : manifest.nodes) {
+    std::vector<std::string> arguments = node.extra_arguments;
+    for (std::string& argument : arguments) {
+      const bool is_shared = std::ranges::all_of(manifest.nodes, [&](const ProcessRecord& other) {
+        return std::ranges::count(other.extra_arguments, argument) > 0;
+      });
+      if (!is_shared) absl::StrReplaceAll({{std::to_string(node.id), "{id}"}}, &argument);
+    }
+    if (matches_all_nodes(arguments)) return arguments;
+  }
+  return absl::FailedPreconditionError(
+      fmt::format("the nodes in {} have different \"extra_arguments\"; add a list "
+                  "\"node_arguments\" with those of a new node",
+                  kManifestFileName));
+}
+
 absl::Status AppendNode(const std::filesystem::path& directory, const std::string& label,
                         const std::vector<std::string>& arguments, ClusterManifest& manifest) {
   if (manifest.next_port + kPortsPerNode - 1 > kMaxPort || manifest.next_node_id > kMaxNodeId) {
@@ -247,6 +272,7 @@ absl::Status WriteLayout(const std::vector<HostSpec>& hosts, const LayoutOptions
     const HostSpec& host = hosts[index];
     ClusterManifest& manifest = manifests[index];
     manifest.node_settings = node_settings;
+    manifest.node_arguments = options.node_arguments;
     manifest.remote_seeds = seeds;
     manifest.etcd_addresses = plane.etcd_addresses;
     std::error_code error;

@@ -44,6 +44,9 @@ absl::Status WriteLayout(const std::vector<HostSpec>& hosts, const LayoutOptions
 absl::Status AppendNode(const std::filesystem::path& directory, const std::string& label,
                         const std::vector<std::string>& arguments, ClusterManifest& manifest);
 
+// Returns the node_arguments of `manifest`, or else derives them from its nodes.
+absl::StatusOr<std::vector<std::string>> FindNodeArguments(const ClusterManifest& manifest);
+
 }  // namespace pairkv
 
 #endif  // PAIRKV_CLUSTER_LAYOUT_H_

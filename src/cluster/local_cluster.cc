@@ -1,13 +1,14 @@
 #include "cluster/local_cluster.h"
 
 #include <fcntl.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <sys/file.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <numeric>
+#include <set>
 
 #include "absl/cleanup/cleanup.h"
 #include "cluster/endpoints.h"
@@ -81,6 +82,9 @@ absl::Status LocalCluster::Update(absl::FunctionRef<absl::Status()> change) {
   }
   PAIRKV_TRY(Reload());
   absl::Status status = change();
+  for (ProcessRecord& member : manifest_.etcd_members) {
+    member.has_had_data |= HasEtcdData(directory_ / member.GetName());
+  }
   status.Update(SaveManifest(directory_, manifest_));
   return status;
 }
@@ -116,9 +120,29 @@ absl::Status LocalCluster::Spawn(ProcessRecord& record) {
 absl::Status LocalCluster::StartMissing(std::vector<ProcessRecord>& started) {
   return Update([&]() -> absl::Status {
     PAIRKV_TRY(CheckStoppedPortsFree(manifest_));
+    std::set<std::string> empty_members;
+    for (ProcessRecord& member : manifest_.etcd_members) {
+      if (IsProcessRunning(member.identity)) continue;
+      member.identity = {};
+      if (HasLostEtcdData(directory_, manifest_, member)) empty_members.insert(member.GetName());
+    }
+    // Without any old member they form a new store, whose cluster ID the nodes refuse.
+    if (empty_members.size() == kControlReplicaCount) empty_members.clear();
+    if (empty_members.size() > 1) {
+      return absl::FailedPreconditionError(
+          fmt::format("{} have lost their data; see \"etcd lost its data\" in docs/operations.md",
+                      fmt::join(empty_members, " and ")));
+    }
     for (const ProcessKind kind : kStartOrder) {
       for (ProcessRecord& record : manifest_.GetRecords(kind)) {
         if (IsProcessRunning(record.identity)) continue;
+        if (empty_members.contains(record.GetName())) {
+          fmt::print(stderr,
+                     "pairkv: {} has lost its data, and stays stopped. Once the other members run, "
+                     "use `pairkv cluster replace-etcd {}`\n",
+                     record.GetName(), record.id);
+          continue;
+        }
         PAIRKV_TRY(Spawn(record));
         started.push_back(record);
       }
@@ -157,7 +181,9 @@ absl::Status LocalCluster::Up(Duration timeout) {
   std::vector<ProcessRecord> started;
   absl::Status status = StartMissing(started);
   if (status.ok() && timeout > Duration::zero()) status = WaitUntilServing(timeout);
-  if (!status.ok()) StopRecords(started).IgnoreError();
+  // The update records which etcd members have data.
+  if (status.ok()) return Update(absl::OkStatus);
+  StopRecords(started).IgnoreError();
   return status;
 }
 
@@ -192,14 +218,20 @@ absl::Status LocalCluster::WaitForNode(NodeId node, Duration timeout) const {
 }
 
 absl::Status LocalCluster::Start(ProcessKind kind, uint32_t id) {
-  return UpdateRecord(kind, id, [&](ProcessRecord& record) -> absl::Status {
+  std::vector<ProcessIdentity> started;
+  absl::Status status = UpdateRecord(kind, id, [&](ProcessRecord& record) -> absl::Status {
     if (IsProcessRunning(record.identity)) {
       return absl::AlreadyExistsError(fmt::format("{} is already running as process {}",
                                                   record.GetName(), record.identity.pid));
     }
     PAIRKV_TRY(CheckStoppedPortsFree(manifest_));
-    return Spawn(record);
+    PAIRKV_TRY(Spawn(record));
+    started.push_back(record.identity);
+    return absl::OkStatus();
   });
+  // No later command could stop a process that cluster.json does not list.
+  if (!status.ok()) StopProcesses(started, SIGTERM).IgnoreError();
+  return status;
 }
 
 absl::Status LocalCluster::Stop(ProcessKind kind, uint32_t id, int signal_number) {
@@ -227,8 +259,9 @@ absl::StatusOr<NodeId> LocalCluster::AddNode(std::optional<NodeId> node, const s
           fmt::format("--id {} is taken; use at least {}", *node, manifest_.next_node_id));
     }
     PAIRKV_TRY(CheckStoppedPortsFree(manifest_));
+    PAIRKV_TRY_VALUE(arguments, FindNodeArguments(manifest_));
     manifest_.next_node_id = node.value_or(manifest_.next_node_id);
-    return AppendNode(directory_, label, {}, manifest_);
+    return AppendNode(directory_, label, arguments, manifest_);
   }));
   return manifest_.nodes.back().id;
 }

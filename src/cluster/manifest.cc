@@ -28,6 +28,7 @@ Json EncodeRecords(const std::filesystem::path& directory,
     item["log_file"] = directory / (record.GetName() + ".log");
     item["start_id"] = record.identity.start_id;
     item["extra_arguments"] = record.extra_arguments;
+    if (record.has_had_data) item["has_had_data"] = true;
     items.push_back(std::move(item));
   }
   return items;
@@ -45,7 +46,8 @@ std::vector<ProcessRecord> DecodeRecords(const std::filesystem::path& directory,
                        .resp_port = item.value("resp_port", uint16_t{0}),
                        .http_port = item.value("http_port", uint16_t{0}),
                        .peer_port = item.value("peer_port", uint16_t{0}),
-                       .extra_arguments = item.at("extra_arguments")});
+                       .extra_arguments = item.at("extra_arguments"),
+                       .has_had_data = item.value("has_had_data", false)});
     if (IsRunningInOtherDirectory(records.back().identity, directory)) records.back().identity = {};
   }
   return records;
@@ -103,7 +105,7 @@ absl::StatusOr<ClusterManifest> LoadManifest(const std::filesystem::path& direct
       return absl::InvalidArgumentError(fmt::format("{} has version {}; expected {}", path.string(),
                                                     json["version"].dump(), kManifestVersion));
     }
-    return ClusterManifest{
+    ClusterManifest manifest{
         .host = json.at("host"),
         .listen_host = json.at("listen_host"),
         .base_port = json.at("base_port"),
@@ -115,6 +117,10 @@ absl::StatusOr<ClusterManifest> LoadManifest(const std::filesystem::path& direct
         .etcd_members = DecodeRecords(directory, ProcessKind::kEtcd, json.at("etcd")),
         .controllers = DecodeRecords(directory, ProcessKind::kController, json.at("controllers")),
         .nodes = DecodeRecords(directory, ProcessKind::kNode, json.at("nodes"))};
+    if (json.contains("node_arguments")) {
+      manifest.node_arguments = json["node_arguments"].get<std::vector<std::string>>();
+    }
+    return manifest;
   } catch (const Json::exception& error) {
     return absl::InvalidArgumentError(
         fmt::format("{} is malformed: {}", path.string(), error.what()));
@@ -122,18 +128,19 @@ absl::StatusOr<ClusterManifest> LoadManifest(const std::filesystem::path& direct
 }
 
 absl::Status SaveManifest(const std::filesystem::path& directory, const ClusterManifest& manifest) {
-  const Json json = {{"version", kManifestVersion},
-                     {"host", manifest.host},
-                     {"listen_host", manifest.listen_host},
-                     {"base_port", manifest.base_port},
-                     {"remote_seeds", manifest.remote_seeds},
-                     {"etcd_addresses", manifest.etcd_addresses},
-                     {"node_settings", manifest.node_settings},
-                     {"next_node_id", manifest.next_node_id},
-                     {"next_port", manifest.next_port},
-                     {"etcd", EncodeRecords(directory, manifest.etcd_members)},
-                     {"controllers", EncodeRecords(directory, manifest.controllers)},
-                     {"nodes", EncodeRecords(directory, manifest.nodes)}};
+  Json json = {{"version", kManifestVersion},
+               {"host", manifest.host},
+               {"listen_host", manifest.listen_host},
+               {"base_port", manifest.base_port},
+               {"remote_seeds", manifest.remote_seeds},
+               {"etcd_addresses", manifest.etcd_addresses},
+               {"node_settings", manifest.node_settings},
+               {"next_node_id", manifest.next_node_id},
+               {"next_port", manifest.next_port},
+               {"etcd", EncodeRecords(directory, manifest.etcd_members)},
+               {"controllers", EncodeRecords(directory, manifest.controllers)},
+               {"nodes", EncodeRecords(directory, manifest.nodes)}};
+  if (manifest.node_arguments) json["node_arguments"] = *manifest.node_arguments;
   return WriteTextFile(directory / kManifestFileName,
                        json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n");
 }

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -26,6 +27,7 @@ struct ProcessRecord {
   uint16_t peer_port = 0;  // etcd only.
   // Appended to the command line, where they override the configuration file.
   std::vector<std::string> extra_arguments;
+  bool has_had_data = false;  // etcd only.
 
   // Such as "node-3". The cluster directory holds NAME.conf, NAME.log and the data in NAME/.
   std::string GetName() const;
@@ -42,6 +44,8 @@ struct ClusterManifest {
   std::vector<std::string> remote_seeds;
   std::vector<std::string> etcd_addresses;  // The client ports of all members, on any host.
   Settings node_settings;                   // What every node's configuration file starts from.
+  // Every node's extra_arguments, before "{id}" is expanded. Release 0.2.0 did not store them.
+  std::optional<std::vector<std::string>> node_arguments;
   uint32_t next_node_id = 0;
   uint32_t next_port = 0;
   std::vector<ProcessRecord> etcd_members;

@@ -9,10 +9,10 @@
 namespace pairkv {
 namespace {
 
-// A route takes at most 80 bytes, a NodeRecord 64 and a NodeInfo 540, so changes and one
+// A route takes at most 80 bytes, a NodeRecord 250 and a NodeInfo 540, so changes and one
 // checkpoint chunk together stay below the 1 MiB limit of a swap.
 constexpr size_t kMaxChangedRouteCount = 4096;
-constexpr size_t kMaxChangedRecordCount = 2048;
+constexpr size_t kMaxChangedRecordCount = 768;
 constexpr size_t kMaxChangedNodeInfoCount = 256;
 constexpr size_t kRoutesPerChunk = 2048;
 constexpr size_t kNodesPerChunk = 256;

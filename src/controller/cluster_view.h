@@ -50,6 +50,9 @@ struct NodeView {
 struct ClusterView {
   std::vector<NodeView> nodes;  // Indexed by node ID.
   absl::btree_set<Link> cut_links;
+  // The nodes that have not registered since the whole cluster restarted. Their disks may show that
+  // the store has gone backwards.
+  std::vector<NodeId> unverified_nodes;
 
   NodeId GetNodeLimit() const { return static_cast<NodeId>(nodes.size()); }
   Member GetMember(NodeId node) const { return {node, nodes[node].incarnation}; }

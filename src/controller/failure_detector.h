@@ -52,6 +52,8 @@ class FailureDetector {
   void SetConnected(NodeId node, bool is_connected);
   void RecordReport(NodeId node, const NodeReport& report);
   bool IsConnected(NodeId node) const { return nodes_.at(node).is_connected; }
+  // Since its pending ping, or else since it lost its connection or was added without one.
+  Duration GetSilenceDuration(NodeId node) const { return GetUnansweredDuration(nodes_.at(node)); }
   bool IsSuspectedByResponsiveNode(NodeId node) const;
   bool IsExcluded(NodeId node) const { return scores_.GetNode(node).is_excluded; }
   // Returns an empty string unless `node` is slow.

@@ -7,6 +7,7 @@
 
 #include "agent/control_agent.h"
 #include "controller/registration.h"
+#include "controller/status_report.h"
 
 namespace pairkv {
 namespace {
@@ -36,10 +37,32 @@ void RecordCompleteCopy(const Route& route, NodeId node, Epoch marker_epoch,
   }
 }
 
+bool HasOtherAddress(const NodeInfo& info, const control::Registration& registration) {
+  return !info.address.empty() && info.address != registration.address();
+}
+
+std::string DescribeConflict(const NodeInfo& info, const control::Registration& registration) {
+  return fmt::format(
+      "node {} of this cluster is {}; stop it and restart this process if the node has moved, or "
+      "correct --id, or --controllers if this process belongs to a copy of the cluster",
+      info.node,
+      HasOtherAddress(info, registration)
+          ? fmt::format("at {}, not at {}", info.address, registration.address())
+          : "another process");
+}
+
+std::vector<NodeId> ListUnverifiedNodes(const ClusterState& state) {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, record] : state.records()) {
+    if (!record.is_removed() && state.map().nodes()[node].address.empty()) nodes.push_back(node);
+  }
+  return nodes;
+}
+
 }  // namespace
 
 ClusterView BuildStoredView(const ClusterState& state) {
-  ClusterView view;
+  ClusterView view{.unverified_nodes = ListUnverifiedNodes(state)};
   view.nodes.resize(state.map().nodes().size());
   for (const auto& [node, record] : state.records()) {
     const NodeInfo& info = state.map().nodes()[node];
@@ -83,7 +106,7 @@ void Membership::OnMessage(SessionId session, control::ToController message) {
   const auto entry = session_nodes_.find(session);
   if (entry == session_nodes_.end()) {
     if (!message.has_registration()) return;
-    pending_registrations_[session] = std::move(message);
+    pending_registrations_[session] = {std::move(message)};
     delegate_.OnMembershipChange();
     return;
   }
@@ -99,6 +122,13 @@ void Membership::RecordReports(NodeId node, Registrant& registrant,
     }
     registrant.disk = disk;
   }
+  if (message.is_pong()) {
+    for (auto& [session, pending] : pending_registrations_) {
+      if (pending.message.registration().node() == node) ++pending.incumbent_pong_count;
+    }
+  }
+  confirmer_.RecordMessage(node, message);
+  registrant.version_offset = std::max(registrant.version_offset, message.version_offset());
   if (message.has_memory()) delegate_.OnMemoryReport(node, message.memory());
   if (message.has_inventory()) {
     registrant.inventory = DecodeInventory(message.inventory());
@@ -138,6 +168,7 @@ void Membership::OnSessionClose(SessionId session) {
 void Membership::SendPing(NodeId node) {
   control::FromController message;
   message.set_is_ping(true);
+  confirmer_.RecordPing(node);
   sessions_.Send(registrants_.at(node).session, std::move(message));
 }
 
@@ -158,20 +189,21 @@ std::vector<NodeId> Membership::ListNodesOwingInventory() const {
   return nodes;
 }
 
-void Membership::UpdateState() {
-  // A node that contradicts the store is looked for before anything is issued to the others.
-  for (const auto& [session, message] : pending_registrations_) {
+void Membership::CheckStoreAgainstRegistrations() {
+  for (const auto& [session, pending] : pending_registrations_) {
     if (!halt_reason_.empty()) break;
-    const control::Registration& registration = message.registration();
-    const absl::Status status = CheckProcess(registration);
-    if (absl::IsDataLoss(status)) {
-      halt_reason_ = std::string(status.message());
-    } else if (!absl::IsUnavailable(status) && !log_.ContainsHistoryPoint(registration.history())) {
+    const control::Registration& registration = pending.message.registration();
+    const std::optional<absl::Status> status = CheckProcess(pending);
+    if (!status) continue;
+    if (absl::IsDataLoss(*status)) {
+      halt_reason_ = std::string(status->message());
+    } else if (!absl::IsUnavailable(*status) &&
+               !log_.ContainsHistoryPoint(registration.history())) {
       halt_reason_ = fmt::format("node {} has seen swap {}, which the store lacks",
                                  registration.node(), registration.history().sequence());
     }
     if (halt_reason_.empty()) {
-      are_addresses_verified_ |= status.ok() && registration.incarnation() != 0;
+      are_addresses_verified_ |= status->ok() && registration.incarnation() != 0;
       continue;
     }
     // If this controller has merely been replaced, the swap fails and the callback never runs.
@@ -181,13 +213,31 @@ void Membership::UpdateState() {
                     halt_reason_);
     });
   }
+}
+
+void Membership::AdmitRegistrations() {
+  for (auto next = pending_registrations_.begin();
+       next != pending_registrations_.end() && state_.HasRoomForNode();) {
+    const auto current = next++;
+    const std::optional<absl::Status> status = CheckProcess(current->second);
+    if (!status || absl::IsDataLoss(*status)) continue;
+    const auto entry = pending_registrations_.extract(current);
+    if (status->ok()) {
+      Register(entry.key(), entry.mapped().message);
+    } else {
+      Reject(entry.key(), *status);
+    }
+  }
+}
+
+void Membership::UpdateState() {
+  // A node that contradicts the store is looked for before anything is issued to the others.
+  CheckStoreAgainstRegistrations();
   if (!halt_reason_.empty()) return;
 
+  confirmer_.SendConfirmations(state_.map());
   if (!are_addresses_verified_ && !pending_registrations_.empty()) EraseStoredAddresses();
-  while (are_addresses_verified_ && !pending_registrations_.empty() && state_.HasRoomForNode()) {
-    const auto entry = pending_registrations_.extract(pending_registrations_.begin());
-    Register(entry.key(), entry.mapped());
-  }
+  if (are_addresses_verified_) AdmitRegistrations();
   for (const NodeInfo& info : state_.map().nodes()) {
     if (!state_.HasRoomForNode()) break;
     if (info.incarnation != 0 && !state_.FindRecord(info.node)->is_removed()) UpdateNode(info.node);
@@ -212,22 +262,66 @@ void Membership::StoreAddress(NodeId node, const std::string& address) {
   if (std::exchange(info.address, address) != address) state_.SetNodeInfo(std::move(info));
 }
 
-absl::Status Membership::CheckProcess(const control::Registration& registration) const {
+std::optional<absl::Status> Membership::CheckProcess(const PendingRegistration& pending) const {
+  const control::Registration& registration = pending.message.registration();
   const NodeInfo* info = state_.map().FindNode(registration.node());
-  if (info != nullptr && !info->address.empty() && info->address != registration.address()) {
-    const auto registrant = registrants_.find(info->node);
-    const bool is_from_other_cluster =
-        registration.incarnation() != 0
-            ? !log_.ContainsHistoryPoint(registration.history())
-            : registrant != registrants_.end() && sessions_.IsOpen(registrant->second.session);
-    if (is_from_other_cluster) {
-      return absl::UnavailableError(fmt::format(
-          "node {} of this cluster is at {}, not at {}; stop it first if the node has moved, or "
-          "correct --controllers if this process belongs to a copy of the cluster",
-          info->node, info->address, registration.address()));
+  absl::Status status = CheckRegistration(state_, registration);
+  if (registration.incarnation() != 0) {
+    const bool is_from_other_cluster = info != nullptr && HasOtherAddress(*info, registration) &&
+                                       !log_.ContainsHistoryPoint(registration.history());
+    return is_from_other_cluster ? absl::UnavailableError(DescribeConflict(*info, registration))
+                                 : status;
+  }
+  if (absl::IsDataLoss(status)) return CheckDiskAhead(registration, status);
+  if (!status.ok() || info == nullptr ||
+      state_.FindRecord(info->node)->process_id() == registration.process_id()) {
+    return status;
+  }
+  return CheckReplacement(pending);
+}
+
+std::optional<absl::Status> Membership::CheckReplacement(const PendingRegistration& pending) const {
+  const control::Registration& registration = pending.message.registration();
+  const NodeId node = registration.node();
+  const NodeInfo& info = state_.map().nodes()[node];
+  const bool is_connected = detector_.IsConnected(node);
+  const auto involves_node = [node](const Route& route) { return IsInvolved(route, node); };
+  // A duplicate cannot have the node's current disk, which its admission would make an old one.
+  if (pending.incumbent_pong_count >= 2 ||
+      (registration.is_duplicate() &&
+       (is_connected || std::ranges::any_of(state_.map().routes(), involves_node)))) {
+    return absl::AlreadyExistsError(DescribeConflict(info, registration));
+  }
+  const bool is_silent = detector_.GetSilenceDuration(node) >= kRegistrationDelay;
+  const bool has_failed = is_connected ? is_silent && (!info.is_up || detector_.IsUnreachable(node))
+                                       : is_silent || (!info.is_up && registrants_.contains(node));
+  if (!has_failed) return std::nullopt;
+  // At the same address, the open connection is what a reboot of the machine leaves.
+  return is_connected && HasOtherAddress(info, registration)
+             ? absl::UnavailableError(DescribeConflict(info, registration))
+             : absl::OkStatus();
+}
+
+// Either the store has gone backwards, or the disk has run in a copy of the cluster. It is the
+// latter if most nodes agree with the store, and the node has registered since the whole cluster
+// restarted.
+std::optional<absl::Status> Membership::CheckDiskAhead(const control::Registration& registration,
+                                                       const absl::Status& contradiction) const {
+  if (!registration.is_duplicate()) {
+    if (runtime_.GetTime() - start_time_ < kRegistrationDelay) return std::nullopt;
+    const std::vector<NodeId> unverified_nodes = ListUnverifiedNodes(state_);
+    const bool is_verified = state_.FindRecord(registration.node()) == nullptr
+                                 ? unverified_nodes.empty()
+                                 : std::ranges::count(unverified_nodes, registration.node()) == 0;
+    const auto node_count = std::ranges::count_if(
+        state_.records(), [](const auto& entry) { return !entry.second.is_removed(); });
+    if (!is_verified || std::cmp_less_equal(2 * registrants_.size(), node_count)) {
+      return contradiction;
     }
   }
-  return CheckRegistration(state_, registration);
+  return absl::AlreadyExistsError(fmt::format(
+      "{}, so its data belongs to a copy of this cluster; correct --controllers or --data-dir",
+      std::string(contradiction.message())));
 }
 
 void Membership::RaiseFormat(uint32_t max_version) {
@@ -277,13 +371,14 @@ void Membership::UpdateNode(NodeId node) {
     if (info.is_up) {
       runtime_.counters().Increment("controller_evictions");
       delegate_.OnNodeFailure(node, down_reason);
-      if (state_.format().active_version >= kVersion4FormatVersion) {
-        control::NodeRecord record = *state_.FindRecord(node);
-        record.set_eviction_version(record.has_outdated_copies() ? 0 : state_.map().version());
-        state_.SetRecord(record);
-      }
     } else {
       spdlog::info("node {} is up again", node);
+    }
+    if (state_.format().active_version >= kVersion4FormatVersion) {
+      control::NodeRecord record = *state_.FindRecord(node);
+      if (!info.is_up) record.set_has_outdated_copies(true);
+      record.set_eviction_version(record.has_outdated_copies() ? 0 : state_.map().version());
+      state_.SetRecord(record);
     }
     NodeInfo changed_info = info;
     changed_info.is_up = down_reason.empty();
@@ -295,6 +390,12 @@ void Membership::UpdateNode(NodeId node) {
   const auto entry = registrants_.find(node);
   if (entry == registrants_.end() || entry->second.disk.durable_incarnation() != info.incarnation) {
     return;
+  }
+  if (entry->second.version_offset > state_.FindRecord(node)->version_offset() &&
+      state_.format().active_version >= kVersion4FormatVersion) {
+    control::NodeRecord record = *state_.FindRecord(node);
+    record.set_version_offset(entry->second.version_offset);
+    state_.SetRecord(record);
   }
   // All nodes share the interval boundaries, so that their positions go into one swap.
   const int64_t interval = runtime_.GetTime() / kPositionInterval;
@@ -333,10 +434,6 @@ void Membership::PersistPosition(NodeId node) {
 
 void Membership::Register(SessionId session, const control::ToController& message) {
   const control::Registration& registration = message.registration();
-  if (absl::Status status = CheckProcess(registration); !status.ok()) {
-    Reject(session, std::move(status));
-    return;
-  }
   const NodeId node = registration.node();
   const control::NodeRecord* record = state_.FindRecord(node);
   if (record == nullptr || record->process_id() != registration.process_id()) {
@@ -388,14 +485,18 @@ void Membership::Attach(SessionId session, const control::ToController& message)
   StoreOutdatedCopies(node, registrant.inventory);
   session_nodes_[session] = node;
   detector_.SetConnected(node, true);
+  confirmer_.SetSession(node, session);
   RecordReports(node, registrant, message);
   delegate_.OnMembershipChange();
 
+  const auto& tags = state_.FindRecord(node)->incarnation_tags();
   delegate_.RunWhenStored([this, node, session, incarnation = registrant.incarnation,
+                           tag = tags.empty() ? 0 : *tags.rbegin(),
                            version = message.registration().map_version()] {
     control::FromController reply;
     reply.mutable_welcome()->set_cluster_id(state_.map().cluster_id());
     reply.mutable_welcome()->set_incarnation(incarnation);
+    reply.mutable_welcome()->set_incarnation_tag(tag);
     *reply.mutable_cluster_format() = EncodeFormat(log_.state().format());
     sessions_.Send(session, std::move(reply));
     publisher_.Subscribe(node, session, version);
@@ -408,7 +509,10 @@ void Membership::Reject(SessionId session, absl::Status reason) {
     if (!sessions_.IsOpen(session)) return;
     runtime_.counters().Increment("controller_rejections");
     control::FromController reply;
-    *reply.mutable_rejection() = EncodeResult(reason);
+    // A duplicate keeps running, since a service manager would restart it as an unknown process.
+    reply.set_is_duplicate(absl::IsAlreadyExists(reason));
+    *reply.mutable_rejection() =
+        EncodeResult(reply.is_duplicate() ? absl::UnavailableError(reason.message()) : reason);
     sessions_.Send(session, std::move(reply));
     pending_registrations_.erase(session);
     sessions_.Close(session);

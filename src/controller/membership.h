@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "controller/failure_detector.h"
+#include "controller/liveness_confirmer.h"
 #include "controller/map_publisher.h"
 
 namespace pairkv {
@@ -68,6 +69,13 @@ class Membership final : private FailureDetector::Delegate {
     bool owes_inventory = false;
     control::DiskReport disk;
     int64_t persisted_interval = -1;  // When its log position was last stored.
+    uint64_t version_offset = 0;
+  };
+  struct PendingRegistration {
+    control::ToController message;
+    // The pongs of the node's current process since `message` arrived. The second one answers a
+    // later ping, and so proves that both processes run.
+    int incumbent_pong_count = 0;
   };
 
   void SendPing(NodeId node) override;
@@ -76,8 +84,16 @@ class Membership final : private FailureDetector::Delegate {
 
   void EraseStoredAddresses();
   void StoreAddress(NodeId node, const std::string& address);
-  // As CheckRegistration, but also refuses a process that belongs to a copy of this cluster.
-  absl::Status CheckProcess(const control::Registration& registration) const;
+  void CheckStoreAgainstRegistrations();
+  void AdmitRegistrations();
+  // As CheckRegistration, but also refuses a process that belongs to a copy of this cluster, or
+  // would replace a running one. kAlreadyExists marks it as a duplicate. Returns nullopt while the
+  // evidence is outstanding.
+  std::optional<absl::Status> CheckProcess(const PendingRegistration& pending) const;
+  std::optional<absl::Status> CheckReplacement(const PendingRegistration& pending) const;
+  // For a new process whose disk contradicts the store, as `contradiction` describes.
+  std::optional<absl::Status> CheckDiskAhead(const control::Registration& registration,
+                                             const absl::Status& contradiction) const;
   void Register(SessionId session, const control::ToController& message);
   void StoreOutdatedCopies(NodeId node, const CopyInventory& inventory);
   void Attach(SessionId session, const control::ToController& message);
@@ -94,9 +110,10 @@ class Membership final : private FailureDetector::Delegate {
   MapPublisher& publisher_;
   Delegate& delegate_;
   FailureDetector detector_;
+  LivenessConfirmer confirmer_{sessions_};
   const Time start_time_;
   bool are_addresses_verified_ = false;
-  std::map<SessionId, control::ToController> pending_registrations_;
+  std::map<SessionId, PendingRegistration> pending_registrations_;
   std::map<NodeId, Registrant> registrants_;
   absl::btree_map<SessionId, NodeId> session_nodes_;
   std::string halt_reason_;

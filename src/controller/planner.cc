@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "controller/route_transitions.h"
+#include "protocol/forced_epoch.h"
 
 namespace pairkv {
 namespace {
@@ -426,7 +427,7 @@ absl::Status Planner::ForceRecoverBucket(BucketId bucket, const ClusterView& vie
   if (activated_epoch == 0 || !ListSources(route, activated_epoch, view).empty()) {
     return absl::FailedPreconditionError(fmt::format("bucket {} is not lost", bucket));
   }
-  if (const std::optional<NodeId> node = FindAwaitedNode(route, view)) {
+  if (const std::optional<NodeId> node = FindAwaitedNode(route, activated_epoch, view)) {
     return absl::FailedPreconditionError(
         fmt::format("bucket {} is not known to be lost: it waits for node {}, which may have a "
                     "copy. Start that node, or remove it if it has stopped for good",
@@ -445,7 +446,15 @@ absl::Status Planner::ForceRecoverBucket(BucketId bucket, const ClusterView& vie
       source ? ChooseRepairTarget(view, route, *source, [](NodeId) { return true; }) : std::nullopt;
   if (!target) return absl::FailedPreconditionError("no two nodes on different hosts are up");
   counters_.Increment("controller_forced_recoveries");
-  StartEpoch({view, now}, route, {*source, Origin::kForced}, *target, *source, unsettled_[bucket]);
+  // The source may lack the version offset of a restore, so the epoch must cover that as well.
+  uint64_t version_offset = 0;
+  for (const auto& [node, record] : state_.records()) {
+    version_offset = std::max(version_offset, record.version_offset());
+  }
+  Route advanced_route = route;
+  if (version_offset != 0) advanced_route.epoch += (version_offset >> kForcedIndexShift) + 1;
+  StartEpoch({view, now}, advanced_route, {*source, Origin::kForced}, *target, *source,
+             unsettled_[bucket]);
   return absl::OkStatus();
 }
 

@@ -11,9 +11,26 @@
 namespace pairkv {
 namespace {
 
+constexpr int kMaxIncarnationTagCount = 32;
+
 Incarnation GetStoredIncarnation(const ClusterState& state, NodeId node) {
   const NodeInfo* info = state.map().FindNode(node);
   return info == nullptr ? 0 : info->incarnation;
+}
+
+// A copy of the cluster issues the same incarnations and epochs, for other writes.
+bool HasForeignIncarnation(const ClusterState& state, const control::Registration& registration) {
+  const control::NodeRecord* record = state.FindRecord(registration.node());
+  if (record == nullptr || registration.disk_incarnation() == 0) return false;
+  const int64_t index = int64_t{record->incarnation_tags_size()} - 1 +
+                        registration.disk_incarnation() -
+                        GetStoredIncarnation(state, registration.node());
+  if (index < 0) {
+    return record->incarnation_tags_size() < kMaxIncarnationTagCount &&
+           registration.disk_incarnation_tag() != 0;
+  }
+  return index < record->incarnation_tags_size() &&
+         record->incarnation_tags(static_cast<int>(index)) != registration.disk_incarnation_tag();
 }
 
 absl::Status CheckNotAhead(const ClusterState& state, const control::Registration& registration) {
@@ -71,6 +88,19 @@ std::string ChooseHostLabel(const ClusterState& state, const control::Registrati
         record->machine_id() == registration.machine_id())
       return info.host;
   }
+  // A container that has moved may have left its name to the machine that it came from.
+  const NodeInfo* old_info = state.map().FindNode(registration.node());
+  if (old_info == nullptr) return registration.host();
+  for (const NodeInfo& info : state.map().nodes()) {
+    if (info.node == old_info->node || !info.is_up || info.address.empty() ||
+        info.host != registration.host()) {
+      continue;
+    }
+    if (old_info->host != info.host || state.FindRecord(info.node)->machine_id() ==
+                                           state.FindRecord(old_info->node)->machine_id()) {
+      return fmt::format("{:.240}-{:.8}", registration.host(), registration.machine_id());
+    }
+  }
   return registration.host();
 }
 
@@ -93,6 +123,12 @@ absl::Status CheckRegistration(const ClusterState& state,
     return {is_running ? absl::StatusCode::kUnavailable : absl::StatusCode::kFailedPrecondition,
             fmt::format("the data of node {} belongs to cluster {:016x}, not to cluster {:016x}",
                         node, registration.cluster_id(), state.map().cluster_id())};
+  }
+  if (!is_running && HasForeignIncarnation(state, registration)) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the data of node {} belongs to a copy of this cluster, or to a history that a restore has "
+        "replaced (incarnation {} differs); start it with its own directory or an empty one",
+        node, registration.disk_incarnation()));
   }
   if (absl::Status status = CheckNotAhead(state, registration); !status.ok()) return status;
   const control::NodeRecord* record = state.FindRecord(node);
@@ -127,6 +163,11 @@ std::string_view IssueIncarnation(ClusterState& state, const control::Registrati
   record.set_machine_id(registration.machine_id());
   record.set_node(node);
   record.set_process_id(registration.process_id());
+  if (state.format().active_version >= kVersion4FormatVersion) {
+    auto& tags = *record.mutable_incarnation_tags();
+    if (tags.size() >= kMaxIncarnationTagCount) tags.erase(tags.begin());
+    tags.Add(static_cast<uint32_t>(registration.process_id()) | 1U);
+  }
   record.set_registered_version(state.map().version());
   state.SetRecord(record);
   return defect;

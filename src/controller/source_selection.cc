@@ -151,6 +151,25 @@ SourceList RequireEarlyWrites(SourceList sources, const Route& route, Epoch acti
   }
 }
 
+SourceList ListRestartedSources(const Route& route, Epoch activated_epoch,
+                                const ClusterView& view) {
+  SourceList sources;
+  const std::optional<NodeId> node = CompareRestartedHolders(route, activated_epoch, view);
+  if (!node) return sources;
+  AddSourcesOfHolder(*node, route, view, sources);
+  return RequireEarlyWrites(std::move(sources), route, activated_epoch, view);
+}
+
+// Returns true if the store may have lost a later epoch of `route` that no registered disk shows.
+bool MayHaveUnknownEpoch(const Route& route, Epoch activated_epoch, const ClusterView& view) {
+  if (view.unverified_nodes.empty()) return false;
+  for (const Member& holder : {route.first_holder, route.second_holder}) {
+    if (ClassifyHolder(holder, route, activated_epoch, view) != HolderState::kTrusted) return true;
+  }
+  // One of two complete holders would have been its source. Otherwise both of its members show it.
+  return (!route.is_active || route.has_log_only_holder()) && view.unverified_nodes.size() >= 2;
+}
+
 }  // namespace
 
 std::optional<Source> FindCurrentSource(const Route& route, const ClusterView& view) {
@@ -173,16 +192,19 @@ SourceList ListSources(const Route& route, Epoch activated_epoch, const ClusterV
       source && sources.empty()) {
     sources.push_back(*source);
   }
-  if (sources.empty() && activated_epoch != 0) {
-    if (const auto node = CompareRestartedHolders(route, activated_epoch, view)) {
-      AddSourcesOfHolder(*node, route, view, sources);
-      sources = RequireEarlyWrites(std::move(sources), route, activated_epoch, view);
-    }
+  if (sources.empty() && activated_epoch != 0 &&
+      !MayHaveUnknownEpoch(route, activated_epoch, view)) {
+    return ListRestartedSources(route, activated_epoch, view);
   }
   return sources;
 }
 
-std::optional<NodeId> FindAwaitedNode(const Route& route, const ClusterView& view) {
+std::optional<NodeId> FindAwaitedNode(const Route& route, Epoch activated_epoch,
+                                      const ClusterView& view) {
+  if (MayHaveUnknownEpoch(route, activated_epoch, view) &&
+      !ListRestartedSources(route, activated_epoch, view).empty()) {
+    return view.unverified_nodes.front();
+  }
   const auto is_absent = [&](NodeId node) {
     const NodeView& info = view.nodes[node];
     return info.incarnation != 0 && !info.is_removed &&

@@ -27,7 +27,8 @@ std::optional<Source> FindCurrentSource(const Route& route, const ClusterView& v
 
 // For a bucket without a source, returns a node that may have a copy of it or still serve it, and
 // has neither reported its copies nor been removed. The bucket is lost only if there is none.
-std::optional<NodeId> FindAwaitedNode(const Route& route, const ClusterView& view);
+std::optional<NodeId> FindAwaitedNode(const Route& route, Epoch activated_epoch,
+                                      const ClusterView& view);
 
 // Explains why ListSources is empty.
 std::string DescribeMissingSource(const Route& route, Epoch activated_epoch,

@@ -37,7 +37,7 @@ void CountBucket(const Route& route, Epoch activated_epoch, const ClusterView& v
   }
   const SourceList sources = ListSources(route, activated_epoch, view);
   const std::optional<NodeId> awaited_node =
-      sources.empty() ? FindAwaitedNode(route, view) : std::nullopt;
+      sources.empty() ? FindAwaitedNode(route, activated_epoch, view) : std::nullopt;
   const bool is_lost = sources.empty() && !awaited_node;
   if (awaited_node) {
     ++status.waiting_bucket_count;

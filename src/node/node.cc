@@ -46,7 +46,7 @@ class NodeImpl final : public Node,
          options_.advertise_address.empty() ? options_.listen_address : options_.advertise_address,
          options_.host, options_.controller_addresses, options_.credentials.cluster_password,
          identity.cluster_id, identity.incarnation, log_->GetDurablePosition(),
-         options_.disk_origin, kMaxFormatVersion, options_.machine_id},
+         options_.disk_origin, kMaxFormatVersion, options_.machine_id, identity.incarnation_tag},
         map_, *this);
     return absl::OkStatus();
   }
@@ -130,7 +130,8 @@ class NodeImpl final : public Node,
   void OnRegistered(ClusterId cluster_id, Incarnation incarnation) override {
     spdlog::info("node {} registered as incarnation {}", options_.node, incarnation);
     incarnation_ = incarnation;
-    identity_position_ = log_->AppendIdentity({cluster_id, options_.node, incarnation});
+    identity_position_ =
+        log_->AppendIdentity({cluster_id, options_.node, incarnation, agent_->GetIncarnationTag()});
     log_->RequestSync();
     log_->StartIdleProbes();
   }
@@ -165,6 +166,13 @@ class NodeImpl final : public Node,
       if (!bucket->is_log_only) sizes.emplace_back(bucket->id, bucket->state.GetMemoryBytes());
     }
     return sizes;
+  }
+  uint64_t GetVersionOffset() const override {
+    uint64_t version_offset = 0;
+    for (const Bucket* bucket : buckets_.ListBuckets()) {
+      version_offset = std::max(version_offset, bucket->state.table().ToClientVersion(0));
+    }
+    return version_offset;
   }
 
   // Channel::Handler, for channels that have not finished their handshake.

@@ -45,7 +45,8 @@ struct BatchHeader {
   ClusterId cluster_id = 0;
   NodeId node = 0;
   Incarnation incarnation = 0;
-  uint64_t payload_bytes = 0;
+  uint32_t payload_bytes = 0;
+  uint32_t incarnation_tag = 0;
 
   LogPosition GetEndPosition() const { return start_position + payload_bytes; }
   size_t GetPaddedBytes() const { return RoundUpToBlock(sizeof(BatchHeader) + payload_bytes); }

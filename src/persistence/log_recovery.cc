@@ -143,7 +143,7 @@ class LogRecovery {
 
   void AdoptLastBatch(const SegmentName& name, const BatchHeader& header) {
     log_.files.next_sequence = name.sequence + 1;
-    log_.identity = {header.cluster_id, header.node, header.incarnation};
+    log_.identity = {header.cluster_id, header.node, header.incarnation, header.incarnation_tag};
     log_.end_position = header.GetEndPosition();
     retained_position_ = header.retained_position;
   }

@@ -152,6 +152,7 @@ class SegmentedLog final : public WriteAheadLog {
     header.cluster_id = identity_.cluster_id;
     header.node = identity_.node;
     header.incarnation = identity_.incarnation;
+    header.incarnation_tag = identity_.incarnation_tag;
     sealed_batches_.push_back(std::move(batch));
   }
 

@@ -27,6 +27,7 @@ struct LogIdentity {
   ClusterId cluster_id = 0;  // 0 in a new log.
   NodeId node = kNoNode;
   Incarnation incarnation = 0;
+  uint32_t incarnation_tag = 0;  // Random. 0 for an incarnation from before cluster format 4.
 };
 
 class WriteAheadLog {

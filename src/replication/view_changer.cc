@@ -16,9 +16,25 @@ bool HasLiveMembers(const ClusterMap& map, const Route& route) {
 void ViewChanger::ApplyMapChange(std::span<const BucketId> changed_buckets) {
   for (const BucketId bucket : changed_buckets) {
     postponed_drops_.erase(bucket);
+    unconfirmed_drops_.erase(bucket);
+    requested_drops_.erase(bucket);
     ApplyRoute(bucket);
   }
   for (const BucketId bucket : std::exchange(postponed_drops_, {})) ApplyRoute(bucket);
+  RequestDropConfirmation();
+}
+
+void ViewChanger::RequestDropConfirmation() {
+  if (unconfirmed_drops_.empty() || std::exchange(is_confirmation_pending_, true)) return;
+  requested_drops_ = std::exchange(unconfirmed_drops_, {});
+  context_.agent.ConfirmLiveNodes([this] { ApplyConfirmedDrops(); });
+}
+
+void ViewChanger::ApplyConfirmedDrops() {
+  for (const BucketId bucket : requested_drops_) ApplyRoute(bucket);
+  requested_drops_.clear();
+  is_confirmation_pending_ = false;
+  RequestDropConfirmation();
 }
 
 void ViewChanger::ApplyRoute(BucketId bucket_id) {
@@ -124,8 +140,14 @@ void ViewChanger::ApplyRouteOfOtherPair(Bucket& bucket, const Route& route) {
                         route.IsSpareCopy(self, bucket.position().marker_epoch);
   if (!is_needed && !is_spare && route.move_target.node != self) {
     // Without both members the bucket may be lost, and a forced recovery takes any copy.
-    if (HasLiveMembers(context_.map, route)) return context_.buckets.Drop(route.bucket);
-    postponed_drops_.insert(route.bucket);
+    if (!HasLiveMembers(context_.map, route)) {
+      postponed_drops_.insert(route.bucket);
+    } else if (context_.cluster_format_version >= kVersion4FormatVersion &&
+               !requested_drops_.contains(route.bucket)) {
+      unconfirmed_drops_.insert(route.bucket);
+    } else {
+      return context_.buckets.Drop(route.bucket);
+    }
   }
   if (!bucket.is_log_only) bucket.suffix.reset();
 }

@@ -46,6 +46,8 @@ class ViewChanger {
   void ApplyInactiveRoute(Bucket* bucket, const Route& route);
   void ApplyActiveRoute(Bucket* bucket, const Route& route);
   void ApplyRouteOfOtherPair(Bucket& bucket, const Route& route);
+  void RequestDropConfirmation();
+  void ApplyConfirmedDrops();
 
   NodeContext& context_;
   Replicator& replicator_;
@@ -55,6 +57,10 @@ class ViewChanger {
   Observer& observer_;
   std::map<BucketId, Epoch> abandoned_epochs_;
   std::set<BucketId> postponed_drops_;  // Outdated copies of buckets with a member that is down.
+  // Outdated copies whose bucket's members are up in the map, but may have failed since.
+  std::set<BucketId> unconfirmed_drops_;
+  std::set<BucketId> requested_drops_;  // Those that the pending ConfirmLiveNodes covers.
+  bool is_confirmation_pending_ = false;
 };
 
 }  // namespace pairkv

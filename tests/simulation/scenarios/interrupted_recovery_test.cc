@@ -162,6 +162,8 @@ TEST_F(InterruptedRecoveryScenario, InterruptedForcedRecoveryRepeatsNoVersion) {
   cluster_.admin().ForceRecoverBucket(0, expect_ok);
   ASSERT_EQ(WaitForCheck(cluster_, CheckServing, kRecoveryTimeout), absl::OkStatus());
   cluster_.RunFor(100ms);
+  // The read also updates the client's route. A write to a lost epoch may end unknown.
+  EXPECT_GT(scenario_.Execute(1, {MakeGet(kKey)}).results.at(0).version, lost_version);
   scenario_.Write(kKey, "after");
   EXPECT_GT(scenario_.Execute(1, {MakeGet(kKey)}).results.at(0).version, lost_version);
 }

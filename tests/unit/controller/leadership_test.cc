@@ -7,15 +7,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-void CopyStore(ModelCluster& cluster, SimConfigService& destination) {
-  ConfigStore::Swap swap{"absent", ""};
-  for (const auto& [key, value] : cluster.store.state()) swap.puts.push_back({key, value});
-  bool is_done = false;
-  const auto store = destination.OpenStore(cluster.admin_process);
-  store->CompareAndSwap(swap, [&](auto result) { is_done = result.value(); });
-  cluster.RunUntil([&] { return is_done; });
-}
-
 TEST(LeadershipTest, StandbyFinishesFailoverOfKilledLeader) {
   ModelCluster cluster;
   cluster.KillNode(0);
@@ -126,7 +117,7 @@ TEST(LeadershipTest, CheckpointsBoundLogAndPreserveState) {
 TEST(LeadershipTest, StoreThatWentBackwardsHaltsController) {
   ModelCluster cluster;
   SimConfigService backup(cluster.network);
-  CopyStore(cluster, backup);
+  cluster.CopyStore(backup);
   const MapVersion backup_version = cluster.GetMap().version();
   cluster.KillNode(0);
   cluster.RunUntilBalanced();

@@ -35,7 +35,9 @@ ModelNode::ModelNode(ModelCluster& cluster, NodeId node, ModelDisk initial_disk,
                                 disk.incarnation,
                                 disk.position,
                                 {},
-                                cluster.node_format_version},
+                                cluster.node_format_version,
+                                /*machine_id=*/"",
+                                disk.incarnation_tag},
                                map, *this);
 }
 
@@ -48,6 +50,7 @@ void ModelNode::OnRegistered(ClusterId cluster_id, Incarnation incarnation) {
   EXPECT_EQ(incarnation_, 0);
   EXPECT_GT(incarnation, disk.incarnation);
   disk.cluster_id = cluster_id;
+  disk.incarnation_tag = agent->GetIncarnationTag();
   disk.incarnation = incarnation_ = incarnation;
   ++disk.position;
   agent->ReportDiskHealth();
@@ -200,6 +203,15 @@ void ModelCluster::RestartControllers(SimConfigService& service) {
     KillController(index);
     StartController(index, service);
   }
+}
+
+void ModelCluster::CopyStore(SimConfigService& destination) {
+  ConfigStore::Swap swap{"absent", ""};
+  for (const auto& [key, value] : store.state()) swap.puts.push_back({key, value});
+  bool is_done = false;
+  const auto client = destination.OpenStore(admin_process);
+  client->CompareAndSwap(swap, [&](auto result) { is_done = result.value(); });
+  RunUntil([&] { return is_done; });
 }
 
 std::optional<size_t> ModelCluster::FindActiveController() const {

@@ -24,6 +24,7 @@ struct ModelDisk {
   LogPosition position = 0;
   std::map<BucketId, CopyPosition> copies;
   uint32_t marked_format_version = 1;
+  uint32_t incarnation_tag = 0;
 };
 
 // Copies buckets after a delay, and monitors its partners as a node without requests does.
@@ -103,6 +104,7 @@ class ModelCluster {
   void StartController(size_t index, SimConfigService& service);
   void KillController(size_t index);
   void RestartControllers(SimConfigService& service);
+  void CopyStore(SimConfigService& destination);
   std::optional<size_t> FindActiveController() const;
   void StartNode(NodeId node, ModelDisk disk = {});
   ModelDisk KillNode(NodeId node);

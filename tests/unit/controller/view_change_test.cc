@@ -173,8 +173,11 @@ TEST(ViewChangeTest, WholeClusterRestartKeepsPairsAndRolesWithoutCopying) {
 TEST(RegistrationTest, RejectsReplacedProcess) {
   ModelCluster cluster;
   const std::unique_ptr<ModelNode> old_process = std::move(cluster.nodes[0]);
+  old_process->process.Pause();
   cluster.StartNode(0);
   cluster.RunUntilBalanced();
+  old_process->process.Resume();
+  cluster.simulation.RunFor(1s);
   EXPECT_THAT(old_process->rejection.value().ToString(), HasSubstr("replaced"));
   EXPECT_EQ(cluster.nodes[0]->GetMember().incarnation, 2);
 }

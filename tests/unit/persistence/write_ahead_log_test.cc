@@ -194,7 +194,7 @@ TEST_F(WriteAheadLogTest, OnlyASmallWritePastTheSegmentEndShortensTheNextSegment
 
 TEST_F(WriteAheadLogTest, CompactionBoundsTheSizeAndStopsWhenIdle) {
   ASSERT_TRUE(Reopen().ok());
-  log_->AppendIdentity({7, 3, 5});
+  log_->AppendIdentity({7, 3, 5, 9});
   for (BucketId bucket = 0; bucket < 100; ++bucket) {
     log_->AppendImage(bucket, buckets_[bucket] = std::string(5000, 'x'));
   }
@@ -216,7 +216,7 @@ TEST_F(WriteAheadLogTest, CompactionBoundsTheSizeAndStopsWhenIdle) {
   const Buckets expected = buckets_;
   ASSERT_TRUE(Reopen().ok());
   EXPECT_TRUE(buckets_ == expected);
-  EXPECT_THAT(log_->GetIdentity(), testing::FieldsAre(7, 3, 5));
+  EXPECT_THAT(log_->GetIdentity(), testing::FieldsAre(7, 3, 5, 9));
 }
 
 TEST_F(WriteAheadLogTest, LargeWritesDoNotStarveCompaction) {

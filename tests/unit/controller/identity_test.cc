@@ -1,0 +1,144 @@
+// A node ID, an incarnation or an epoch also occurs in a copy of the cluster or of its store.
+#include <gmock/gmock.h>
+
+#include "controller/registration.h"
+#include "tests/unit/controller/model_cluster.h"
+
+namespace pairkv {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+ModelDisk AdvanceIncarnation(ModelDisk disk) {
+  disk.incarnation += 5;
+  return disk;
+}
+
+TEST(DuplicateIdTest, TakeoversAdmitNoDuplicate) {
+  ModelCluster cluster;
+  std::vector<std::unique_ptr<ModelNode>> duplicates;
+  for (int round = 0; round < 5; ++round) {
+    cluster.RestartControllers(cluster.store);
+    for (const auto& [id, node] : cluster.nodes) {
+      duplicates.push_back(
+          std::make_unique<ModelNode>(cluster, id, ModelDisk(), fmt::format("copy{}-", round)));
+    }
+    cluster.simulation.RunFor(5s);
+  }
+  for (const auto& node : duplicates) EXPECT_EQ(node->GetMember().incarnation, 0);
+}
+
+TEST(DuplicateIdTest, DuplicateAtTheSameAddressIsRefused) {
+  ModelCluster cluster;
+  const ModelNode duplicate(cluster, 0, {});
+  cluster.simulation.RunFor(2s);
+  cluster.nodes[0]->process.Pause();
+  cluster.simulation.RunFor(5s);
+  EXPECT_EQ(duplicate.GetMember().incarnation, 0);
+}
+
+TEST(DuplicateIdTest, DuplicatesDoNotReplaceHoldersThatRestart) {
+  ModelCluster cluster({.node_count = 2, .bucket_count = 4});
+  const ModelNode first_duplicate(cluster, 0, {}, "copy");
+  const ModelNode second_duplicate(cluster, 1, {}, "copy");
+  cluster.simulation.RunFor(2s);
+  const std::vector<ModelDisk> disks = {cluster.KillNode(0), cluster.KillNode(1)};
+  cluster.RestartControllers(cluster.store);
+  cluster.simulation.RunFor(10s);
+  for (const NodeId node : {0, 1}) cluster.StartNode(node, disks[node]);
+  cluster.RunUntilBalanced();
+  EXPECT_EQ(cluster.GetControllerCounter("controller_untrusted_disks"), 0);
+}
+
+TEST(DuplicateIdTest, NodesOfACopyDoNotHaltTheController) {
+  ModelCluster cluster;
+  const ModelNode restarted_node(cluster, 0, AdvanceIncarnation(cluster.nodes[0]->disk), "copy");
+  const ModelNode added_node(cluster, 9, AdvanceIncarnation(cluster.nodes[0]->disk), "copy");
+  cluster.simulation.RunFor(2s);
+  cluster.KillNode(0);
+  cluster.simulation.RunFor(5s);
+  EXPECT_EQ(cluster.GetStatus().halt_reason, "");
+  cluster.RestartControllers(cluster.store);
+  cluster.simulation.RunFor(5s);
+  EXPECT_EQ(cluster.GetStatus().halt_reason, "");
+  EXPECT_EQ(restarted_node.GetMember().incarnation, 0);
+  EXPECT_EQ(added_node.GetMember().incarnation, 0);
+}
+
+TEST(IncarnationTagTest, DiskOfACopyIsRefusedAtAnEqualOrLowerIncarnation) {
+  ModelCluster cluster;
+  const ModelDisk own_disk = cluster.nodes[0]->disk;
+  ModelDisk foreign_disk = own_disk;
+  foreign_disk.incarnation_tag ^= 2U;
+  for (int round = 0; round < 3; ++round) {
+    cluster.KillNode(0);
+    cluster.StartNode(0, foreign_disk);
+    cluster.simulation.RunFor(2s);
+    EXPECT_THAT(cluster.nodes[0]->rejection.value_or(absl::OkStatus()).ToString(),
+                HasSubstr("belongs to a copy"));
+    cluster.KillNode(0);
+    cluster.StartNode(0, own_disk);
+    cluster.RunUntilBalanced();
+  }
+}
+
+// As on a full disk, no incarnation reaches the log.
+TEST(IncarnationTagTest, OwnDiskIsAcceptedAfterManyStarts) {
+  ModelCluster cluster({.node_count = 3, .bucket_count = 4});
+  const ModelDisk disk = cluster.nodes[0]->disk;
+  for (int round = 0; round < 40; ++round) {
+    cluster.KillNode(0);
+    cluster.StartNode(0, disk);
+    cluster.RunUntil([&] { return cluster.nodes[0]->GetMember().incarnation != 0; });
+  }
+}
+
+TEST(HostLabelTest, MovedContainerDoesNotGiveTwoMachinesOneLabel) {
+  ClusterState state(/*cluster_id=*/1, /*bucket_count=*/1);
+  const auto start_container = [&](NodeId node, const std::string& machine_id) {
+    control::Registration registration;
+    registration.set_node(node);
+    registration.set_address("address");
+    registration.set_host(fmt::format("container{}", node));
+    registration.set_machine_id(machine_id);
+    IssueIncarnation(state, registration);
+    return state.map().nodes()[node].host;
+  };
+  const std::string label = start_container(0, "first");
+  EXPECT_EQ(start_container(1, "first"), label);
+  EXPECT_NE(start_container(0, "second"), label);
+  EXPECT_NE(start_container(0, "third"), label);
+  EXPECT_EQ(start_container(0, "first"), label);
+}
+
+TEST(RestoredStoreTest, OldHolderWaitsForTheDisksThatMayShowALaterEpoch) {
+  ModelCluster cluster({.node_count = 5, .bucket_count = 1});
+  const Route route = cluster.GetMap().GetRoute(0);
+  SimConfigService snapshot(cluster.network);
+  cluster.CopyStore(snapshot);
+  std::map<NodeId, ModelDisk> disks;
+  for (const NodeId node : {route.primary.node, route.backup.node}) {
+    disks[node] = cluster.KillNode(node);
+    cluster.RunUntilBalanced();
+  }
+  cluster.WriteAllBuckets();
+  for (NodeId node = 0; node < 5; ++node) {
+    if (!route.IsHolder(node)) disks[node] = cluster.KillNode(node);
+  }
+  cluster.RestartControllers(snapshot);
+  cluster.StartNode(route.primary.node, disks[route.primary.node]);
+  cluster.StartNode(route.backup.node);
+  cluster.simulation.RunFor(10s);
+  EXPECT_EQ(cluster.GetStatus().waiting_bucket_count, 1);
+  for (NodeId node = 0; node < 5; ++node) {
+    if (!route.IsHolder(node)) cluster.StartNode(node, disks[node]);
+  }
+  cluster.simulation.RunFor(2s);
+  EXPECT_THAT(cluster.GetStatus().halt_reason, HasSubstr("the store has"));
+  EXPECT_EQ(cluster.GetMap().GetRoute(0), route);
+  cluster.RestartControllers(cluster.store);
+}
+
+}  // namespace
+}  // namespace pairkv
