@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kMaxRunningCount = 1024;
 constexpr size_t kMaxWindowNodeCount = 64;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
+constexpr Duration kTargetQueueDelay = std::chrono::milliseconds(100);
 // A node counts its buffers against its memory limit, so a refusal may end once they are free.
 constexpr Duration kMemoryLimitTimeout = std::chrono::seconds(3);
 
@@ -25,8 +26,10 @@ BackupRestorer::BackupRestorer(Runtime& runtime, ClientCoreOptions client_option
       options_(options),
       reader_(reader),
       job_(job),
-      retry_timer_(runtime, [this] { SendRequests(); }),
-      client_(ClientCore::Create(runtime, std::move(client_options))) {}
+      retry_timer_(runtime, [this] { SendRequests(); }) {
+  client_options.timeout = options.timeout;
+  client_ = ClientCore::Create(runtime, std::move(client_options));
+}
 
 void BackupRestorer::RunPhase(RestorePhase phase, DoneCallback done) {
   phase_ = phase;
@@ -94,10 +97,8 @@ absl::Status BackupRestorer::QueueRecords(BucketId source_bucket) {
 }
 
 void BackupRestorer::SendRequests() {
-  const size_t window_bytes =
-      options_.node_window_bytes * std::min(client_->GetMap().nodes().size(), kMaxWindowNodeCount);
   while (done_ && !retry_timer_.is_running() && running_count_ < kMaxRunningCount &&
-         running_bytes_ < window_bytes) {
+         running_bytes_ < window_bytes_) {
     if (queued_requests_.empty()) {
       const std::optional<BucketId> source_bucket =
           phase_ == RestorePhase::kWrite ? job_.TakeNextBucket() : std::nullopt;
@@ -112,6 +113,7 @@ void BackupRestorer::SendRequests() {
     }
     BucketRequest request = std::move(queued_requests_.front());
     queued_requests_.pop_front();
+    request.send_time = runtime_.GetTime();
     ++running_count_;
     running_bytes_ += request.entry_bytes;
     const BucketId bucket = request.bucket;
@@ -125,7 +127,18 @@ void BackupRestorer::SendRequests() {
   }
 }
 
+void BackupRestorer::AdjustWindow(const BucketRequest& request) {
+  const Duration round_trip = runtime_.GetTime() - request.send_time;
+  min_round_trip_ = std::min(min_round_trip_, round_trip);
+  const size_t max_bytes =
+      options_.node_window_bytes * std::min(client_->GetMap().nodes().size(), kMaxWindowNodeCount);
+  window_bytes_ = round_trip - min_round_trip_ < kTargetQueueDelay
+                      ? std::min(window_bytes_ + request.entry_bytes, max_bytes)
+                      : window_bytes_ - std::min(request.entry_bytes / 2, window_bytes_ - 1);
+}
+
 void BackupRestorer::OnReply(BucketRequest request, const absl::StatusOr<std::string>& body) {
+  AdjustWindow(request);
   --running_count_;
   running_bytes_ -= request.entry_bytes;
   RestoreReply reply;

@@ -30,7 +30,7 @@ struct RestoreOptions {
   // A phase fails after this time without a successful request.
   Duration timeout = std::chrono::seconds(60);
   size_t request_bytes = size_t{128} << 10U;
-  size_t node_window_bytes = size_t{1} << 20U;  // Unacknowledged, for each node of the cluster.
+  size_t node_window_bytes = size_t{1} << 20U;  // The most in flight, for each node.
 };
 
 class BackupRestorer {
@@ -50,6 +50,7 @@ class BackupRestorer {
     std::string body;
     std::optional<BucketId> source_bucket;  // Of the backup, if `body` has records.
     size_t entry_bytes = 0;  // The sum of their EncodedRecord::EstimateMutationBytes.
+    Time send_time{};
   };
   struct SourceBucket {
     size_t unfinished_request_count = 0;
@@ -60,6 +61,8 @@ class BackupRestorer {
   void QueueState(BucketId bucket);
   absl::Status QueueRecords(BucketId source_bucket);
   void SendRequests();
+  // Keeps the queues short, so that no request times out on a slow link.
+  void AdjustWindow(const BucketRequest& request);
   void OnReply(BucketRequest request, const absl::StatusOr<std::string>& body);
   absl::Status CheckReply(BucketId bucket, const RestoreReply& reply);
   absl::Status CheckInspection(BucketId bucket, const RestoreReply& reply);
@@ -76,6 +79,8 @@ class BackupRestorer {
   std::deque<BucketRequest> queued_requests_;
   size_t running_count_ = 0;
   size_t running_bytes_ = 0;
+  size_t window_bytes_ = 1;  // A request starts while `running_bytes_` is below this.
+  Duration min_round_trip_ = Duration::max();
   bool was_completed_ = false;       // These two are results of RestorePhase::kInspect.
   bool has_changed_bucket_ = false;  // See RestoreCode::kUnchanged.
   Time last_success_time_{};

@@ -1,5 +1,6 @@
 """What the tests of backups and imports share."""
 
+import concurrent.futures
 import contextlib
 import subprocess
 
@@ -38,3 +39,19 @@ def run_redis(program, port, *flags, password=None):
     with run_in_background(program, *arguments, stdout=subprocess.DEVNULL):
         wait_until(lambda: is_port_open(port))
         yield redis.Redis(LOOPBACK, port, password=password)
+
+
+def observe_hash_lengths(cluster, path, key):
+    """Imports `path` repeatedly, and returns every HLEN of `key` after the first import."""
+    cluster.run("import", path)
+    client = cluster.connect()
+    lengths = set()
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        imports = executor.submit(lambda: [cluster.run("import", path) for _ in range(3)])
+        while not imports.done():
+            try:
+                lengths.add(client.hlen(key))
+            except redis.ResponseError as error:
+                assert "TRYAGAIN" in str(error)
+        imports.result()
+    return lengths

@@ -1,13 +1,11 @@
 """`pairkv import` damages neither its source nor the cluster, and omits nothing silently."""
 
-import concurrent.futures
 import json
 import subprocess
 import time
 
 import pytest
-import redis
-from backup_support import run_redis
+from backup_support import observe_hash_lengths, run_redis
 from harness import LOOPBACK, PAIRKV, run_in_background
 
 MAX_INT64 = 2**63 - 1
@@ -149,22 +147,6 @@ def test_hash_with_many_binary_values(cluster, tmp_path):
     path = write_lines(tmp_path / "keys.jsonl", {"key": "hash", "type": "hash", "fields": fields})
     cluster.run("import", path, timeout=90)
     assert cluster.connect().hlen("hash") == len(fields)
-
-
-def observe_hash_lengths(cluster, path, key):
-    """Imports `path` repeatedly, and returns every HLEN of `key` after the first import."""
-    cluster.run("import", path)
-    client = cluster.connect()
-    lengths = set()
-    with concurrent.futures.ThreadPoolExecutor() as executor:
-        imports = executor.submit(lambda: [cluster.run("import", path) for _ in range(3)])
-        while not imports.done():
-            try:
-                lengths.add(client.hlen(key))
-            except redis.ResponseError as error:
-                assert "TRYAGAIN" in str(error)
-        imports.result()
-    return lengths
 
 
 def test_hash_after_other_keys_of_its_bucket_is_replaced_atomically(cluster, tmp_path):

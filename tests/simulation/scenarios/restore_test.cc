@@ -55,8 +55,7 @@ struct RandomCluster {
         restorers
             .emplace_back(cluster.driver(),
                           ClientCoreOptions{.seed_addresses = ListNativeAddresses(cluster.nodes())},
-                          RestoreOptions{.request_bytes = 300, .node_window_bytes = 300}, reader,
-                          job)
+                          restore_options, reader, job)
             .RunPhase(phase, [&](const absl::Status& result) {
               status.Update(result);
               --running_count;
@@ -75,6 +74,7 @@ struct RandomCluster {
   SimRandom& random = simulation.random();
   ScopedLogCapture log_capture;
   SimCluster cluster;
+  RestoreOptions restore_options{.request_bytes = 300, .node_window_bytes = 300};
   size_t resume_count = 0;
 };
 
@@ -226,6 +226,30 @@ TEST(RestoreScenario, PartlyRestoredBucketsRefuseWrites) {
   ASSERT_TRUE(target.Restore(reader)->ok());
   const Result result = target.Execute(increments);
   EXPECT_EQ(std::ranges::count(result.results, 1005, &OperationResult::number), increments.size());
+}
+
+TEST(RestoreScenario, SlowLinkCarriesEachRecordOnce) {
+  constexpr size_t kKeyCount = 1000;
+  constexpr size_t kValueBytes = 10'000;
+  RandomCluster source(/*seed=*/1);
+  for (size_t index = 0; index < kKeyCount; ++index) {
+    source.Execute({MakeSet(std::to_string(index), std::string(kValueBytes, 'v'))});
+  }
+  MemoryBackupStorage storage;
+  ASSERT_EQ(BackupRun(source.cluster, storage).WaitForValues().size(), kKeyCount);
+
+  RandomCluster target(/*seed=*/2);
+  target.restore_options = {};
+  target.cluster.network().options().host_bytes_per_second = 1'000'000;
+  size_t sent_bytes = 0;
+  target.cluster.set_frame_hook([&](const SimFrame& frame) {
+    if (frame.sender == target.cluster.driver().name()) sent_bytes += frame.payload.size();
+    return FrameAction::kDeliver;
+  });
+  EXPECT_EQ(target.Restore(BackupReader::Open(storage, std::nullopt).value()), absl::OkStatus());
+  target.cluster.set_frame_hook(nullptr);
+  EXPECT_GT(sent_bytes, kKeyCount * kValueBytes);
+  EXPECT_LT(sent_bytes, kKeyCount * kValueBytes * 5 / 4);
 }
 
 // A simulated disk has only the log.

@@ -1,0 +1,14 @@
+# A restore collapsed on a slow link
+
+Found by an independent test of the operator's tools. Over 16 Mbit/s, a restore of 40 MB sent 260 MB, got
+healthy nodes excluded, and failed after 130 s.
+
+Each of four threads kept 1 MiB for each node in flight, with a timeout of 2.5 s. A request that timed out
+was sent again while its first copy was still queued.
+
+The window now starts at one request. It grows while replies take less than 100 ms above the fastest, and
+shrinks otherwise. A request has the command's `--timeout`, since one value of 4 MiB may need longer than
+2.5 s. The cost is a few round trips at the start.
+
+`RestoreScenario.SlowLinkCarriesEachRecordOnce` fails without the change. The original reproduction now
+takes 21.4 s, sends 42.6 MB, and leaves the cluster healthy.
