@@ -31,12 +31,17 @@ struct NodeView {
   bool is_evacuating = false;  // Excluded as slow: its buckets fail over at once.
   bool is_removed = false;
   uint32_t cut_link_count = 0;
+  uint32_t cut_host_count = 0;  // The hosts at the other ends of those links.
   // Any two primaries may share a transaction, so one end of each cut link should not be one.
   bool is_demoted = false;
   Duration relative_delay{};  // See NodeScores::Node.
   // The copies of the current incarnation; null until it has reported to this controller.
   const CopyInventory* inventory = nullptr;
 
+  // Of the two ends of a cut link, the one with the greater result is probably at fault.
+  auto GetLinkFaultRank() const { return std::pair(cut_host_count, cut_link_count); }
+  // Returns true if its untried links are probably cut too.
+  bool IsIsolated() const { return is_demoted && cut_link_count >= 2; }
   // Returns position 0 without a copy. A log-only one counts only if `accepts_log_only`.
   CopyPosition GetCopyPosition(BucketId bucket, bool accepts_log_only = false) const {
     if (inventory == nullptr) return {};
@@ -48,13 +53,13 @@ struct NodeView {
 };
 
 struct ClusterView {
-  std::vector<NodeView> nodes;  // Indexed by node ID.
+  std::vector<NodeView> nodes;   // Indexed by node ID.
+  std::vector<NodeId> node_ids;  // The IDs in use, in ascending order. They may be sparse.
   absl::btree_set<Link> cut_links;
   // The nodes that have not registered since the whole cluster restarted. Their disks may show that
   // the store has gone backwards.
   std::vector<NodeId> unverified_nodes;
 
-  NodeId GetNodeLimit() const { return static_cast<NodeId>(nodes.size()); }
   Member GetMember(NodeId node) const { return {node, nodes[node].incarnation}; }
   bool IsCurrent(const Member& member) const {
     return member.node < nodes.size() && nodes[member.node].incarnation == member.incarnation;
@@ -74,6 +79,16 @@ struct ClusterView {
   }
   bool IsLinkCut(NodeId first, NodeId second) const {
     return !cut_links.empty() && cut_links.contains(MakeLink(first, second));
+  }
+  // Returns true if `route` cannot serve until a cut link heals.
+  bool NeedsCutLink(const Route& route) const {
+    return IsLinkCut(route.primary.node, route.backup.node) ||
+           IsLinkCut(route.source().node, route.suffix_holder.node);
+  }
+  // Returns true if `target` is fit to replace a member of a serving pair beside `source`.
+  bool IsMoveTarget(NodeId source, NodeId target) const {
+    const NodeView& node = nodes[target];
+    return node.is_stable && !node.is_draining && !node.IsIsolated() && !IsLinkCut(source, target);
   }
   // Returns the member of a serving `route` that must soon do without the other, or kNoNode.
   NodeId FindSurvivor(const Route& route) const {

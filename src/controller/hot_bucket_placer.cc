@@ -54,7 +54,7 @@ std::optional<Move> HotBucketPlacer::FindMove(const ClusterMap& map, const PairG
     BestNode<std::pair<uint32_t, Duration>> target;
     for (const auto& [partner, shared_buckets] : graph.GetVertex(source).partners) {
       const NodeView& info = view.nodes[partner];
-      if (info.is_stable && !info.is_draining && info.relative_delay <= kMaxTargetDelay &&
+      if (view.IsMoveTarget(source, partner) && info.relative_delay <= kMaxTargetDelay &&
           view.CanPair(source, partner)) {
         target.Offer(partner, {copy_counts[partner], info.relative_delay});
       }

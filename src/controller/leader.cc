@@ -153,8 +153,10 @@ absl::Status Leader::RunCommand(const AdminRequest& request) {
     }
     case AdminRequest::REMOVE_NODE:
       return record->is_removed() ? absl::OkStatus() : RemoveNode(node, view);
-    case AdminRequest::CHECK_SAFE_TO_STOP:
-      return CheckSafeToStop(state_.map(), view, node);
+    case AdminRequest::CHECK_SAFE_TO_STOP: {
+      const absl::Status status = CheckSafeToStop(state_.map(), view, node);
+      return status.ok() ? planner_.CheckFailoverTargets(node, std::move(view)) : status;
+    }
     default:
       return absl::InvalidArgumentError(
           fmt::format("command {} is unknown", static_cast<int>(request.kind())));
@@ -198,7 +200,7 @@ ClusterStatus Leader::GetStatus() const {
   const ClusterState& stored_state = log_.state();
   const FailureDetector& detector = membership_.detector();
   ClusterView view = membership_.BuildView(stored_state);
-  for (NodeId node = 0; node < view.GetNodeLimit(); ++node) {
+  for (const NodeId node : view.node_ids) {
     if (detector.IsUnreachable(node)) view.nodes[node].is_usable = false;
   }
   ClusterStatus status = SummarizeCluster(stored_state, view, planner_.graph());

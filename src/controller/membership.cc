@@ -66,6 +66,7 @@ ClusterView BuildStoredView(const ClusterState& state) {
   view.nodes.resize(state.map().nodes().size());
   for (const auto& [node, record] : state.records()) {
     const NodeInfo& info = state.map().nodes()[node];
+    view.node_ids.push_back(node);
     view.nodes[node] = {.incarnation = info.incarnation,
                         .first_trusted_incarnation = record.first_trusted_incarnation(),
                         .eviction_version = info.is_up ? 0 : record.eviction_version(),

@@ -9,7 +9,7 @@ namespace {
 std::optional<NodeId> ChooseNewPartner(const PairGraph& graph, const ClusterView& view,
                                        NodeId source, NodeFilter filter) {
   BestNode<std::tuple<size_t, uint32_t, uint64_t>> best;
-  for (NodeId node = 0; node < view.GetNodeLimit(); ++node) {
+  for (const NodeId node : view.node_ids) {
     if (!view.CanPair(source, node) || !filter(node) || graph.GetSharedCount(source, node) > 0) {
       continue;
     }
@@ -74,7 +74,7 @@ std::optional<std::pair<NodeId, NodeId>> ChooseInitialPair(const PairGraph& grap
     return view.nodes[node].is_usable && !view.nodes[node].is_draining;
   };
   BestNode<std::pair<uint32_t, uint32_t>> best;
-  for (NodeId node = 0; node < view.GetNodeLimit(); ++node) {
+  for (const NodeId node : view.node_ids) {
     const PairGraph::Vertex& vertex = graph.GetVertex(node);
     if (is_eligible(node)) best.Offer(node, {vertex.primary_count, vertex.copy_count});
   }

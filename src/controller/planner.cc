@@ -71,8 +71,7 @@ void Planner::Plan(const ClusterView& view, Time now) {
     for (const Route& route : state_.map().routes()) {
       if (route.has_base()) returns_.AddBucket(route, now);
       if (!view.IsServing(route) || HasMove(route) || route.has_log_only_holder() ||
-          view.nodes[route.primary.node].is_demoted ||
-          view.IsLinkCut(route.primary.node, route.backup.node) ||
+          view.nodes[route.primary.node].is_demoted || view.NeedsCutLink(route) ||
           view.FindSurvivor(route) != kNoNode) {
         unsettled_.try_emplace(route.bucket);
       }
@@ -149,7 +148,7 @@ bool Planner::ReconcileBucket(const Pass& pass, BucketId bucket, Progress& progr
                                                     ApplyBackoff(options_.tuning.broken_epoch_delay,
                                                                  progress.attempt_count));
   if (has_timed_out || is_broken || has_lost_source || !view.HasLiveMembers(route) ||
-      view.IsLinkCut(route.primary.node, route.backup.node)) {
+      view.NeedsCutLink(route)) {
     if (RepairBucket(pass, route, has_timed_out, progress)) return false;
     if (view.HasLiveMembers(route) && !has_lost_source && (has_timed_out || is_broken)) {
       // No other pair is possible, so the same one tries again.
@@ -198,15 +197,8 @@ bool Planner::RepairBucket(const Pass& pass, const Route& route, bool has_timed_
     StartEpoch(pass, route, {pair->first, Origin::kNew}, pair->second, pair->first, progress);
     return true;
   }
-  const NodeId old_source = route.is_active ? route.primary.node : route.source().node;
   const NodeId old_target = route.is_active ? route.backup.node : route.target().node;
-  const bool has_failed_copy = has_timed_out || (!route.is_active && progress.is_broken);
-  const auto rank = [&](const Source& source) {
-    const NodeView& node = view.nodes[source.node];
-    return std::tuple(!node.is_responsive, node.cut_link_count,
-                      (source.node == old_source) == has_failed_copy);
-  };
-  if (sources.size() == 2 && rank(sources[1]) < rank(sources[0])) std::swap(sources[0], sources[1]);
+  RankSources(route, view, has_timed_out || (!route.is_active && progress.is_broken), sources);
 
   // A pair with a dead member takes any target. Another one only changes for a reachable target.
   for (const bool is_last_resort : {false, true}) {
@@ -214,8 +206,6 @@ bool Planner::RepairBucket(const Pass& pass, const Route& route, bool has_timed_
         (route.is_active || FindCurrentSource(route, view)))
       break;
     for (const Source& source : sources) {
-      // A node that has not registered with this controller may only appear to be unchanged.
-      if (view.nodes[source.node].inventory == nullptr) continue;
       const auto target = ChooseRepairTarget(view, route, source.node, [&](NodeId node) {
         return is_last_resort ||
                (!view.IsLinkCut(source.node, node) && !(has_timed_out && node == old_target));
@@ -245,9 +235,8 @@ void Planner::ReplaceMember(const Pass& pass, const Route& route, NodeId survivo
                             Progress& progress) {
   const ClusterView& view = pass.view;
   if (!view.nodes[survivor].is_stable) return;
-  const std::optional<NodeId> target = ChooseRepairTarget(view, route, survivor, [&](NodeId node) {
-    return view.nodes[node].is_stable && !view.nodes[node].is_draining;
-  });
+  const std::optional<NodeId> target = ChooseRepairTarget(
+      view, route, survivor, [&](NodeId node) { return view.IsMoveTarget(survivor, node); });
   if (!target) return;
   ++transfer_loads_[*target].incoming_count;
   counters_.Increment("controller_evacuated_buckets");
@@ -259,7 +248,7 @@ std::optional<NodeId> Planner::ChooseRepairTarget(const ClusterView& view, const
   const auto filter = [&](NodeId node) { return is_allowed(node) && memory_.HasRoom(node, route); };
   const auto is_healthy = [&](NodeId node) {
     const NodeView& info = view.nodes[node];
-    return info.is_responsive && !info.is_draining && info.cut_link_count < 2 && filter(node);
+    return info.is_responsive && !info.is_draining && !info.IsIsolated() && filter(node);
   };
   const auto continues_copy = [&](const Member& member, CopyPosition position) {
     return member.node != kNoNode && view.CanPair(source, member.node) && is_healthy(member.node) &&
@@ -291,8 +280,10 @@ void Planner::AdvanceMove(const Pass& pass, const Route& route, Progress& progre
   const ClusterView& view = pass.view;
   const NodeId source = route.move_source;
   const NodeId target = route.move_target.node;
+  const bool has_timed_out = HasTimedOut(pass, route, progress);
+  if (has_timed_out) ++move_timeout_counts_[route.bucket];
   if (!view.IsLive(route.move_target) || view.IsLinkCut(source, target) ||
-      view.nodes[target].is_draining || HasTimedOut(pass, route, progress)) {
+      view.nodes[target].is_draining || has_timed_out) {
     CancelMove(route, progress);
   } else if (progress.is_ready && view.nodes[target].is_responsive &&
              view.nodes[source].is_responsive) {
@@ -300,6 +291,7 @@ void Planner::AdvanceMove(const Pass& pass, const Route& route, Progress& progre
         graph_.GetVertex(source).primary_count - (route.primary.node == source ? 1 : 0);
     const bool is_target_primary = view.nodes[source].is_draining ||
                                    graph_.GetVertex(target).primary_count < other_primary_count;
+    move_timeout_counts_.erase(route.bucket);
     StartEpoch(pass, route, {source}, target, is_target_primary ? target : source, progress);
     progress.is_planned = true;
   }
@@ -341,10 +333,14 @@ void Planner::Rebalance(const Pass& pass) {
     }
   }
   rebalancer.PlanMoves([&](const Move& move) { return TryStartMove(pass, move); });
-  is_balanced_ =
-      unsettled_.empty() && state_.HasRoomForRoute() &&
-      std::all_of(pass.view.nodes.begin(), pass.view.nodes.end(),
-                  [](const NodeView& node) { return node.is_stable || !node.is_usable; });
+  const auto is_settled = [&](NodeId node) {
+    const NodeView& info = pass.view.nodes[node];
+    const bool has_unfinished_drain =
+        info.is_draining && !info.is_evacuating && graph_.GetVertex(node).copy_count > 0;
+    return !info.is_usable || (info.is_stable && !has_unfinished_drain);
+  };
+  is_balanced_ = unsettled_.empty() && state_.HasRoomForRoute() &&
+                 std::ranges::all_of(pass.view.node_ids, is_settled);
 }
 
 bool Planner::TryStartMove(const Pass& pass, const Move& move) {
@@ -368,7 +364,8 @@ void Planner::StartMove(const Pass& pass, const Move& move, Progress& progress) 
   route.move_source = move.source;
   route.move_target = pass.view.GetMember(move.target);
   SetRoute(route);
-  progress = {.start_time = pass.now, .attempt_count = 2};  // A move has a lower priority.
+  // A move has a lower priority than a failover, so its first timeout is longer.
+  progress = {.start_time = pass.now, .attempt_count = 2 + move_timeout_counts_[move.bucket]};
 }
 
 void Planner::CancelMove(Route route, Progress& progress) {
@@ -417,6 +414,34 @@ void Planner::SetRoute(const Route& route) {
   state_.SetRoute(route);
 }
 
+absl::Status Planner::CheckFailoverTargets(NodeId node, ClusterView view) {
+  view.nodes[node].is_usable = false;
+  graph_.AddNodes(view.nodes.size());
+  MeasureTransferLoads(view);
+  for (const auto& entry : graph_.GetVertex(node).partners) {
+    transfer_loads_[entry.first].is_source = true;
+  }
+  MemoryLedger memory = memory_;
+  for (Route route : state_.map().routes()) {
+    if (!route.IsHolder(node)) continue;
+    const NodeId survivor = route.primary.node == node ? route.backup.node : route.primary.node;
+    const auto target = ChooseRepairTarget(view, route, survivor, [&](NodeId candidate) {
+      return view.nodes[candidate].is_responsive && !view.nodes[candidate].IsIsolated() &&
+             !view.IsLinkCut(survivor, candidate) && memory.HasRoom(candidate, route);
+    });
+    if (!target) {
+      return absl::FailedPreconditionError(fmt::format(
+          "no other node can take the buckets that node {} shares with node {}: bucket {} needs "
+          "one on another host, with enough memory and a working link to node {}",
+          node, survivor, route.bucket, survivor));
+    }
+    ++transfer_loads_[*target].incoming_count;
+    route.move_target = view.GetMember(*target);
+    memory.ChangeRoute(route);
+  }
+  return absl::OkStatus();
+}
+
 absl::Status Planner::ForceRecoverBucket(BucketId bucket, const ClusterView& view, Time now) {
   if (bucket >= state_.map().bucket_count()) {
     return absl::NotFoundError(
@@ -436,7 +461,7 @@ absl::Status Planner::ForceRecoverBucket(BucketId bucket, const ClusterView& vie
   graph_.AddNodes(view.nodes.size());
   MeasureTransferLoads(view);
   BestNode<std::tuple<Epoch, LogIndex, uint32_t>> best;
-  for (NodeId node = 0; node < view.GetNodeLimit(); ++node) {
+  for (const NodeId node : view.node_ids) {
     if (!view.nodes[node].is_usable) continue;
     const CopyPosition position = view.nodes[node].GetCopyPosition(bucket);
     best.Offer(node, {~position.marker_epoch, ~position.index, graph_.GetVertex(node).copy_count});

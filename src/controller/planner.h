@@ -36,6 +36,8 @@ class Planner {
   void RequestFullScan() { needs_full_scan_ = true; }
   // Changes as many routes as fit into one delta.
   void Plan(const ClusterView& view, Time now);
+  // Succeeds if a failover of `node`, whose buckets serve, would find a target for each of them.
+  absl::Status CheckFailoverTargets(NodeId node, ClusterView view);
   absl::Status ForceRecoverBucket(BucketId bucket, const ClusterView& view, Time now);
 
   const PairGraph& graph() const { return graph_; }
@@ -87,6 +89,7 @@ class Planner {
   HotBucketPlacer hot_buckets_;
   ReturnPlanner returns_{options_.tuning.base_retention};
   absl::btree_map<BucketId, Progress> unsettled_;
+  absl::btree_map<BucketId, uint32_t> move_timeout_counts_;  // Since the last finished move.
   std::vector<Time> last_copy_times_;         // When each node last finished a copy as the source.
   std::vector<TransferLoad> transfer_loads_;  // By node ID.
   bool needs_full_scan_ = true;

@@ -30,11 +30,11 @@ Rebalancer::Rebalancer(const ClusterMap& map, const PairGraph& graph, const Memo
       is_pinned_(is_pinned),
       used_slots_(view.nodes.size()) {
   size_t usable_count = 0;
-  for (NodeId node = 0; node < view.GetNodeLimit(); ++node) {
+  for (const NodeId node : view.node_ids) {
     const NodeView& info = view.nodes[node];
     if (!info.is_usable || info.is_draining) continue;
     ++usable_count;
-    if (info.is_stable && !info.is_slow) receivers_.push_back(node);
+    if (info.is_stable && !info.is_slow && !info.is_demoted) receivers_.push_back(node);
     max_copy_count_ = std::max(max_copy_count_, GetCopyCount(node));
     max_primary_count_ = std::max(max_primary_count_, graph.GetVertex(node).primary_count);
   }
@@ -60,7 +60,7 @@ void Rebalancer::PlanMoves(StartMove start_move) {
         return node.incarnation != 0 && !node.is_usable && !node.is_removed;
       });
   std::vector<NodeId> draining_nodes;
-  for (NodeId node = 0; node < view_.GetNodeLimit(); ++node) {
+  for (const NodeId node : view_.node_ids) {
     if (view_.nodes[node].is_draining) draining_nodes.push_back(node);
   }
   if (!StartMoves(&Rebalancer::FindDrainMove, draining_nodes, start_move) ||
@@ -93,8 +93,10 @@ bool Rebalancer::HasSlot(NodeId node) const {
   return info.is_stable && used_slots_[node] < slot_count_;
 }
 
+// Each cut link has a demoted end, so two nodes that pass this test have a working link.
 bool Rebalancer::CanReceive(NodeId node) const {
-  return HasSlot(node) && !view_.nodes[node].is_draining && !view_.nodes[node].is_slow;
+  const NodeView& info = view_.nodes[node];
+  return HasSlot(node) && !info.is_draining && !info.is_slow && !info.is_demoted;
 }
 
 bool Rebalancer::IsSurplusPair(NodeId first, NodeId second) const {
@@ -126,17 +128,16 @@ std::optional<Move> Rebalancer::FindDrainMove(NodeId node) const {
     if (!HasSlot(source)) continue;
     const std::optional<BucketId> bucket = FindIdleBucket(source, node);
     if (!bucket) continue;
+    const auto is_eligible = [&](NodeId candidate) {
+      return view_.IsMoveTarget(source, candidate) && !view_.nodes[candidate].is_slow &&
+             HasRoom(candidate, *bucket);
+    };
     // Waiting for the least loaded partner would send every copy to a node that is being refilled.
     std::optional<NodeId> target = ChoosePartner(graph_, view_, source, [&](NodeId candidate) {
-      return CanReceive(candidate) && HasRoom(candidate, *bucket);
+      return HasSlot(candidate) && is_eligible(candidate);
     });
     // This choice ignores slots: a busy partner is no reason to create a new pair.
-    if (!target) {
-      target = ChooseTarget(graph_, view_, source, [&](NodeId candidate) {
-        return HasRoom(candidate, *bucket) && view_.nodes[candidate].is_stable &&
-               !view_.nodes[candidate].is_draining && !view_.nodes[candidate].is_slow;
-      });
-    }
+    if (!target) target = ChooseTarget(graph_, view_, source, is_eligible);
     if (target && HasSlot(*target)) return Move{*bucket, source, *target};
   }
   return std::nullopt;
@@ -159,6 +160,7 @@ std::optional<Move> Rebalancer::FindPruneMove(NodeId node) const {
   // Between surplus pairs buckets only move towards the larger one, which rules out a cycle.
   const std::optional<NodeId> target = ChoosePartner(graph_, view_, source, [&](NodeId candidate) {
     return candidate != donor && CanReceive(candidate) && HasRoom(candidate, *bucket) &&
+           !view_.IsLinkCut(source, candidate) &&
            (!IsSurplusPair(source, candidate) ||
             graph_.GetSharedCount(source, candidate) >= shared_count);
   });

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <optional>
 #include <tuple>
 
@@ -91,11 +92,14 @@ void AddSourcesOfHolder(NodeId holder, const Route& route, const ClusterView& vi
   if (!route.has_log_only_holder() || holder != route.second_holder.node)
     return sources.push_back({holder});
   for (const Member& member : {route.first_holder, route.base.member}) {
+    // An unchanged first holder is listed already, and needs no suffix.
+    if (!sources.empty() && sources.front().node == member.node) continue;
     if (view.HasCopyAt(member, route.bucket, route.base.position)) {
       sources.push_back({member.node, Origin::kHolder, view.GetMember(holder)});
     }
   }
-  for (NodeId node = 0; node < view.GetNodeLimit() && sources.empty(); ++node) {
+  for (const NodeId node : view.node_ids) {
+    if (!sources.empty()) break;
     if (view.nodes[node].is_usable &&
         route.IsSpareCopy(node, view.nodes[node].GetCopyPosition(route.bucket).marker_epoch)) {
       sources.push_back({node, Origin::kHolder, view.GetMember(holder)});
@@ -106,8 +110,6 @@ void AddSourcesOfHolder(NodeId holder, const Route& route, const ClusterView& vi
 SourceList ListHolderSources(const Route& route, Epoch activated_epoch, const ClusterView& view) {
   SourceList sources;
   for (const Member& holder : {route.first_holder, route.second_holder}) {
-    // A complete holder needs no suffix from the other.
-    if (route.has_log_only_holder() && !sources.empty()) break;
     if (ClassifyHolder(holder, route, activated_epoch, view) == HolderState::kUnchanged) {
       AddSourcesOfHolder(holder.node, route, view, sources);
     }
@@ -129,7 +131,14 @@ SourceList RequireEarlyWrites(SourceList sources, const Route& route, Epoch acti
                               const ClusterView& view) {
   if (!route.has_early_backup() || IsPlanted(PlantedBug::kIgnoreEarlyBackup)) return sources;
   const HolderState first_state = ClassifyHolder(route.first_holder, route, activated_epoch, view);
-  if (first_state == HolderState::kUnchanged) return {{route.first_holder.node}};
+  if (first_state == HolderState::kUnchanged) {
+    sources = {{route.first_holder.node}};
+    // The first holder may be up and still reach no target.
+    if (view.IsLive(route.second_holder) && view.IsLive(route.early_backup)) {
+      sources.push_back({route.second_holder.node, Origin::kHolder, route.early_backup});
+    }
+    return sources;
+  }
   // The early backup may rightly have no copy, so no epoch is required of it.
   switch (ClassifyHolder(route.early_backup, route, /*activated_epoch=*/0, view)) {
     case HolderState::kTrusted:
@@ -199,6 +208,33 @@ SourceList ListSources(const Route& route, Epoch activated_epoch, const ClusterV
   return sources;
 }
 
+void RankSources(const Route& route, const ClusterView& view, bool has_failed_copy,
+                 SourceList& sources) {
+  // Such a source sends an image before the bucket serves.
+  const auto needs_suffix = [](const Source& source) {
+    return source.suffix_holder.node != kNoNode;
+  };
+  const auto is_unfit = [&](const Source& source) {
+    const NodeView& node = view.nodes[source.node];
+    // A node that has not registered with this controller may only appear to be unchanged.
+    if (node.inventory == nullptr || view.IsLinkCut(source.node, source.suffix_holder.node)) {
+      return true;
+    }
+    // A pair that has lost only this controller serves until its clients learn of a later epoch.
+    if (route.is_active && !node.is_responsive) return true;
+    return needs_suffix(source) && view.IsServing(route) && !view.NeedsCutLink(route);
+  };
+  sources.erase(std::remove_if(sources.begin(), sources.end(), is_unfit), sources.end());
+  const NodeId old_source = route.is_active ? route.primary.node : route.source().node;
+  std::ranges::stable_sort(sources, {}, [&](const Source& source) {
+    const NodeView& node = view.nodes[source.node];
+    const bool is_old_source = source.node == old_source;
+    return std::tuple(!node.is_responsive, is_old_source && has_failed_copy, node.IsIsolated(),
+                      needs_suffix(source), node.GetLinkFaultRank(), node.is_demoted,
+                      !is_old_source);
+  });
+}
+
 std::optional<NodeId> FindAwaitedNode(const Route& route, Epoch activated_epoch,
                                       const ClusterView& view) {
   if (MayHaveUnknownEpoch(route, activated_epoch, view) &&
@@ -215,7 +251,7 @@ std::optional<NodeId> FindAwaitedNode(const Route& route, Epoch activated_epoch,
     if (member.node != kNoNode && is_absent(member.node)) return member.node;
   }
   // A node that has missed a change of the route may have a spare copy, or the last outdated one.
-  for (NodeId node = 0; node < view.GetNodeLimit(); ++node) {
+  for (const NodeId node : view.node_ids) {
     if (is_absent(node) && view.nodes[node].eviction_version < route.version) return node;
   }
   return std::nullopt;

@@ -22,6 +22,10 @@ using SourceList = absl::InlinedVector<Source, 3>;
 // or waits for a node.
 SourceList ListSources(const Route& route, Epoch activated_epoch, const ClusterView& view);
 
+// Removes the `sources` that should not start an epoch now, and sorts the others, the best first.
+void RankSources(const Route& route, const ClusterView& view, bool has_failed_copy,
+                 SourceList& sources);
+
 // Returns the source of the inactive `route`, unless it has become invalid.
 std::optional<Source> FindCurrentSource(const Route& route, const ClusterView& view);
 

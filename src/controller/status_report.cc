@@ -131,15 +131,6 @@ absl::Status CheckSafeToStop(const ClusterMap& map, const ClusterView& view, Nod
       return absl::FailedPreconditionError(
           fmt::format("node {}, a partner of node {}, does not respond", partner, node));
     }
-    bool has_target = false;
-    for (NodeId target = 0; target < view.GetNodeLimit() && !has_target; ++target) {
-      has_target =
-          target != node && view.nodes[target].is_responsive && view.CanPair(partner, target);
-    }
-    if (!has_target) {
-      return absl::FailedPreconditionError(fmt::format(
-          "no other node can take the buckets that node {} shares with node {}", node, partner));
-    }
   }
   return absl::OkStatus();
 }

@@ -32,8 +32,11 @@ void LivenessReporter::OnRoutesChanged(std::span<const BucketId> buckets) {
 LivenessReporter::BucketPartners LivenessReporter::GetPartners(const Route& route) const {
   const Member& self = context_.self;
   if (route.primary != self && route.backup != self) return {kNoNode, kNoNode};
+  const NodeId suffix_holder = route.source() == self && route.suffix_holder.node != self.node
+                                   ? route.suffix_holder.node
+                                   : kNoNode;
   return {route.primary == self ? route.backup.node : route.primary.node,
-          route.move_source == self.node ? route.move_target.node : kNoNode};
+          route.move_source == self.node ? route.move_target.node : suffix_holder};
 }
 
 void LivenessReporter::AddSharedBuckets(const BucketPartners& partners, int count) {

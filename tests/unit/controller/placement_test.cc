@@ -36,6 +36,7 @@ class PlacementTest : public testing::TestWithParam<Shape> {
   }
 
   void SetUsable(NodeId node, bool is_usable) {
+    if (node >= view_.nodes.size()) view_.node_ids.push_back(node);
     view_.nodes.resize(std::max<size_t>(view_.nodes.size(), node + 1));
     view_.nodes[node] = {.incarnation = 1,
                          .host_hash = node / shape_.nodes_per_host,
@@ -85,7 +86,7 @@ class PlacementTest : public testing::TestWithParam<Shape> {
   void ExpectBalanced() {
     Spread copies, primaries, partners, shared;
     size_t usable_count = 0;
-    for (NodeId node = 0; node < view_.GetNodeLimit(); ++node) {
+    for (const NodeId node : view_.node_ids) {
       if (!view_.nodes[node].is_usable || view_.nodes[node].is_draining) continue;
       const PairGraph::Vertex& vertex = planner_.graph().GetVertex(node);
       ++usable_count;
