@@ -9,6 +9,7 @@
 #include "client/read_call.h"
 #include "client/token_call.h"
 #include "client/token_group_call.h"
+#include "protocol/keys.h"
 
 namespace pairkv {
 namespace {
@@ -54,6 +55,13 @@ class ClientCoreImpl final : public ClientCore, private Dispatcher::Observer {
 
   uint8_t GetKeyWriteRate(std::string_view key) const override {
     return context_.homes.GetLog2WriteRate(key, context_.now());
+  }
+
+  bool IsKeySuspect(std::string_view key) const override {
+    if (GetMap().bucket_count() == 0) return false;
+    std::string stored_key(key);
+    EscapeKey(stored_key);
+    return dispatcher_.IsSuspect(ComputeBucket(stored_key, GetMap().bucket_count()));
   }
 
  private:

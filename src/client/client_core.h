@@ -126,6 +126,9 @@ struct CallOptions {
   // more. The client keeps asking for that as long as one of them exists.
   absl::InlinedVector<std::weak_ptr<size_t>, 1> pending_write_counts;
   std::shared_ptr<const UpdateStep> update;  // Only with a token.
+  // With a token: applies nothing. Unless the token has an outcome already, it gets kCheckFailed,
+  // with kImpossibleVersion as the current version.
+  bool fails_unless_replayed = false;
   std::shared_ptr<VersionOrigin> version_origin;
   std::shared_ptr<AdmissionGroup> admission_group;
 };
@@ -160,6 +163,8 @@ class ClientCore {
   // Of the writes per second; 0 for a cold key. By default, the bucket of a write's hottest key is
   // its home.
   virtual uint8_t GetKeyWriteRate(std::string_view key) const = 0;
+  // Returns true if a call with `key` would probably wait for a failover.
+  virtual bool IsKeySuspect(std::string_view /*key*/) const { return false; }
 };
 
 }  // namespace pairkv

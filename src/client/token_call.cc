@@ -23,6 +23,19 @@ bool IsStorableFailure(const Result& result) {
          result.error <= ErrorCode::kPermissionDenied;
 }
 
+// The stamp of a watched absent key changes with other keys, so it does not identify the request.
+uint64_t ComputeDigest(const std::vector<Operation>& operations) {
+  ByteBuffer buffer;
+  Encoder encoder(buffer);
+  encoder.Write(operations.size());
+  for (const Operation& operation : operations) {
+    OperationView view = ToView(operation);
+    if (view.code == OpCode::kCheckVersion) view.value = {};
+    encoder.Write(view);
+  }
+  return HashBytes(buffer.view());
+}
+
 }  // namespace
 
 bool TokenCall::Validate() {
@@ -36,7 +49,7 @@ bool TokenCall::Validate() {
     return false;
   }
   const UpdateStep* update = options().update.get();
-  digest_ = update != nullptr ? update->digest : HashBytes(EncodeOperations());
+  digest_ = update != nullptr ? update->digest : ComputeDigest(operations());
   std::string header = EncodeToString(digest_, Outcome::kCommitted);
   if (update != nullptr) {
     // The function of a replay may add other operations than those of the stored results.
@@ -54,6 +67,10 @@ bool TokenCall::Validate() {
 }
 
 void TokenCall::Start() {
+  if (options().fails_unless_replayed) {
+    return StoreFailure(
+        {.outcome = Outcome::kCheckFailed, .current = {.version = kImpossibleVersion}});
+  }
   const UpdateStep* update = options().update.get();
   if (update != nullptr && update->failure) {
     return update->stores_failure ? StoreFailure(*update->failure) : ReplayOrFail(*update->failure);

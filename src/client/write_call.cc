@@ -161,10 +161,12 @@ void WriteCall::ChooseHome() {
 bool WriteCall::ChooseUnusedHome() {
   const absl::flat_hash_set<BucketId> buckets(buckets_.begin(), buckets_.end());
   const size_t bucket_count = dispatcher().map().bucket_count();
-  if (buckets.size() == bucket_count) return false;
-  home_ = static_cast<BucketId>(context().runtime.GenerateRandom() % bucket_count);
-  while (buckets.contains(home_)) home_ = static_cast<BucketId>((home_ + 1) % bucket_count);
-  return true;
+  const size_t first_bucket = context().runtime.GenerateRandom() % bucket_count;
+  for (size_t offset = 0; offset < bucket_count; ++offset) {
+    home_ = static_cast<BucketId>((first_bucket + offset) % bucket_count);
+    if (!buckets.contains(home_) && !dispatcher().IsSuspect(home_)) return true;
+  }
+  return false;
 }
 
 void WriteCall::ContinueAttempt() {

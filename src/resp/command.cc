@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/escaping.h"
@@ -40,6 +41,11 @@ const CommandSpec* CommandTable::FindCommand(std::string_view name) const {
   return iterator == commands_by_name_.end() ? nullptr : iterator->second;
 }
 
+bool ServerState::NeedsSuspectBucket(const Plan& plan) const {
+  return std::ranges::any_of(
+      plan.operations, [this](const Operation& each) { return client.IsKeySuspect(each.key); });
+}
+
 std::string ServerState::TakeScratch() {
   std::string content(scratch.view());
   scratch.Reset(kRetainedScratchBytes);
@@ -57,6 +63,16 @@ void CommandContext::FailArity() {
 void CommandContext::FailSubcommand() {
   Fail(fmt::format("ERR unknown subcommand or wrong number of arguments for {} of '{}'",
                    QuoteArgument(arguments[1]), spec.name));
+}
+
+void CommandContext::FailOnlyIfKeyExists(OpCode lookup_code) {
+  if (session.transaction) return;
+  formatter = [format_absent = std::move(formatter), message = std::exchange(error, "")](
+                  Results results, ReplyWriter& writer) {
+    results[0].found ? writer.WriteError(message) : format_absent(results, writer);
+  };
+  plan.operations.clear();
+  AddOperation(lookup_code);
 }
 
 Operation& CommandContext::AddOperation(OpCode code, size_t key_index) {

@@ -105,6 +105,7 @@ struct ServerState {
   double scan_buckets_per_key = 0;  // In the latest SCAN.
   ByteBuffer scratch;               // For encoding one reply. Empty between uses.
 
+  bool NeedsSuspectBucket(const Plan& plan) const;
   bool IsUnderBufferPressure() const { return buffered_bytes > options.max_buffer_bytes / 4; }
   bool IsOverBufferLimit() const { return buffered_bytes > options.max_buffer_bytes; }
   // Returns each connection's equal share of options.max_buffer_bytes.
@@ -131,6 +132,9 @@ struct CommandContext {
   void Fail(std::string_view message);
   void FailArity();
   void FailSubcommand();
+  // Outside MULTI, replaces the operations with a `lookup_code` of the key. If that is absent the
+  // reply comes from `formatter`, and otherwise it is `error`. Redis validates in that order.
+  void FailOnlyIfKeyExists(OpCode lookup_code);
   Operation& AddOperation(OpCode code, size_t key_index = 1);
   // Adds one operation for each argument after the name, and moves from those arguments.
   void AddOperationPerKey(OpCode code, uint8_t flags = 0);
@@ -144,8 +148,9 @@ struct CommandContext {
   int64_t ReadExpiryMs(size_t index, int64_t unit_ms, bool is_absolute, bool must_be_positive);
 };
 
-// Reads the cursor of SCAN or HSCAN and the options after it, or calls Fail.
-KeyspaceQuery ReadScanArguments(CommandContext& context, size_t cursor_index);
+// These read the cursor of SCAN or HSCAN and the options after it, or call Fail.
+uint64_t ReadScanCursor(CommandContext& context, size_t cursor_index);
+KeyspaceQuery ReadScanOptions(CommandContext& context, size_t cursor_index);
 
 // Formatters that several groups of commands use.
 void FormatOk(Results results, ReplyWriter& writer);

@@ -3,7 +3,7 @@
 #include <array>
 
 #include "resp/command.h"
-#include "resp/glob.h"
+#include "resp/errors.h"
 
 namespace pairkv::resp {
 namespace {
@@ -12,6 +12,18 @@ Operation& AddFieldOperation(CommandContext& context, OpCode code, size_t field_
   Operation& operation = context.AddOperation(code);
   operation.field = context.TakeArgument(field_index);
   return operation;
+}
+
+// Each operation has a copy of the key, so the limits are checked before any is built.
+bool TryReserveFieldOperations(CommandContext& context, size_t field_count) {
+  const size_t key_bytes = context.arguments[1].size();
+  if (key_bytes > kMaxKeyBytes) context.Fail(kKeyTooLargeError);
+  if (context.plan.operations.size() + field_count > kMaxOperationCount ||
+      context.plan.byte_count + field_count * key_bytes > kMaxTransactionBytes) {
+    context.Fail(kTransactionTooLargeError);
+  }
+  if (context.error.empty()) context.ReserveOperations(field_count);
+  return context.error.empty();
 }
 
 void FormatAddedCount(Results results, ReplyWriter& writer) {
@@ -44,7 +56,7 @@ void HandleWholeHash(CommandContext& context) {
 
 template <OpCode kCode, FormatFunction* kFormatter>
 void HandleEachField(CommandContext& context) {
-  context.ReserveOperations(context.arguments.size() - 2);
+  if (!TryReserveFieldOperations(context, context.arguments.size() - 2)) return;
   for (size_t index = 2; index < context.arguments.size(); ++index) {
     AddFieldOperation(context, kCode, index);
   }
@@ -54,7 +66,7 @@ void HandleEachField(CommandContext& context) {
 template <uint8_t kFlags, FormatFunction* kFormatter>
 void HandleHset(CommandContext& context) {
   if (context.arguments.size() % 2 != 0) return context.FailArity();
-  context.ReserveOperations(context.arguments.size() / 2 - 1);
+  if (!TryReserveFieldOperations(context, context.arguments.size() / 2 - 1)) return;
   for (size_t index = 2; index < context.arguments.size(); index += 2) {
     Operation& operation = AddFieldOperation(context, OpCode::kHashSet, index);
     operation.flags = kFlags;
@@ -71,22 +83,18 @@ void HandleHincrby(CommandContext& context) {
 // A hash is at most one value large, so one page has all its fields, whatever the cursor.
 void HandleHscan(CommandContext& context) {
   context.AddOperation(OpCode::kHashGetAll);
-  context.formatter = [pattern = ReadScanArguments(context, 2).pattern.value_or("*")](
-                          Results results, ReplyWriter& writer) {
-    const GlobPattern glob(pattern);
-    const std::vector<std::string>& items = results[0].items;
-    std::vector<size_t> field_indexes;
-    for (size_t index = 0; index < items.size(); index += 2) {
-      if (glob.Matches(items[index])) field_indexes.push_back(index);
-    }
+  ReadScanCursor(context, 2);
+  if (!context.error.empty()) return;
+  context.formatter = [](Results results, ReplyWriter& writer) {
     writer.WriteArrayHeader(2);
     writer.WriteString("0");
-    writer.WriteArrayHeader(2 * field_indexes.size());
-    for (const size_t index : field_indexes) {
-      writer.WriteString(items[index]);
-      writer.WriteString(items[index + 1]);
-    }
+    writer.WriteArrayHeader(results[0].items.size());
+    for (const std::string& item : results[0].items) writer.WriteString(item);
   };
+  std::string pattern = ReadScanOptions(context, 2).pattern.value_or("*");
+  if (!context.error.empty()) return context.FailOnlyIfKeyExists(OpCode::kHashLength);
+  if (pattern == "*") return;
+  context.plan.field_patterns.push_back({context.plan.operations.size() - 1, std::move(pattern)});
 }
 
 constexpr OpCode kGetAll = OpCode::kHashGetAll;

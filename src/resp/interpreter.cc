@@ -107,6 +107,11 @@ Task InterpretCommand(ServerState& server, SessionState& session, Arguments& arg
                          .plan = is_queued ? *session.transaction : task.plan,
                          .reply = ReplyWriter(server.scratch, session.protocol)};
   const size_t first_operation = context.plan.operations.size();
+  if (spec->name == "exec" && arguments.size() > 1) {
+    session.EndTransaction();
+    context.Fail(
+        "EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command");
+  }
   CheckPreconditions(context);
   if (context.error.empty()) spec->handler(context);
   if (is_queued || context.formatter != nullptr) AddStep(context, first_operation);

@@ -1,8 +1,10 @@
 // Commands on keys of any type, and on the whole key space.
 #include <algorithm>
 #include <array>
+#include <cerrno>
+#include <cstdlib>
 
-#include "common/integer_text.h"
+#include "absl/strings/ascii.h"
 #include "resp/command.h"
 #include "resp/errors.h"
 
@@ -87,7 +89,9 @@ ValueType ReadType(const CommandContext& context, size_t index) {
 }
 
 void HandleScan(CommandContext& context) {
-  context.task.query = std::make_unique<KeyspaceQuery>(ReadScanArguments(context, 1));
+  const uint64_t cursor = ReadScanCursor(context, 1);
+  context.task.query = std::make_unique<KeyspaceQuery>(ReadScanOptions(context, 1));
+  context.task.query->cursor = cursor;
 }
 
 void HandleDbsize(CommandContext& context) {
@@ -112,11 +116,20 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
 
 }  // namespace
 
-KeyspaceQuery ReadScanArguments(CommandContext& context, size_t cursor_index) {
-  const std::optional<int64_t> cursor = ParseInteger(context.arguments[cursor_index]);
-  if (!cursor || *cursor < 0) context.Fail("ERR invalid cursor");
-  if ((context.arguments.size() - cursor_index) % 2 == 0) context.Fail(kSyntaxError);
-  KeyspaceQuery query{.cursor = static_cast<uint64_t>(cursor.value_or(0))};
+// Redis accepts whatever strtoul does, apart from leading space.
+uint64_t ReadScanCursor(CommandContext& context, size_t cursor_index) {
+  const std::string& text = context.arguments[cursor_index];
+  char* end = nullptr;
+  errno = 0;
+  const uint64_t cursor = std::strtoull(text.c_str(), &end, 10);
+  if (absl::ascii_isspace(static_cast<unsigned char>(text[0])) || *end != '\0' || errno == ERANGE) {
+    context.Fail("ERR invalid cursor");
+  }
+  return cursor;
+}
+
+KeyspaceQuery ReadScanOptions(CommandContext& context, size_t cursor_index) {
+  KeyspaceQuery query;
   const bool has_key = cursor_index > 1;
   for (size_t index = cursor_index + 1; index + 1 < context.arguments.size(); index += 2) {
     if (context.IsArgument(index, "match")) {
@@ -131,6 +144,7 @@ KeyspaceQuery ReadScanArguments(CommandContext& context, size_t cursor_index) {
       context.Fail(kSyntaxError);
     }
   }
+  if ((context.arguments.size() - cursor_index) % 2 == 0) context.Fail(kSyntaxError);
   return query;
 }
 

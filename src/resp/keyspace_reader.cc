@@ -89,6 +89,7 @@ void KeyspaceReader::StartRound() {
   }
   if (ShouldCountKeys()) return CountKeys();
   bodies_.clear();
+  consumed_count_ = 0;
   for (size_t bucket = bucket_; bucket < bucket_count && bodies_.size() < round_bucket_count_;
        bucket = FindQueriedBucket(bucket + 1)) {
     const size_t index = pending_count_++;
@@ -106,9 +107,16 @@ void KeyspaceReader::StartRound() {
 }
 
 void KeyspaceReader::FinishRound() {
-  for (const absl::StatusOr<std::string>& body : bodies_) {
+  while (consumed_count_ < bodies_.size()) {
+    const absl::StatusOr<std::string>& body = bodies_[consumed_count_++];
     if (!body.ok() || !ConsumeBody(*body)) return Finish(/*is_available=*/false);
     if (min_hash_ != 0) break;  // This bucket has more pages, so the later bodies are premature.
+    if (server_.runtime.ShouldYield()) {
+      server_.runtime.Schedule(Duration::zero(), [weak_reader = weak_from_this()] {
+        if (const auto self = weak_reader.lock()) self->FinishRound();
+      });
+      return;
+    }
   }
   round_bucket_count_ =
       min_hash_ != 0 ? 1 : std::min(2 * round_bucket_count_, kMaxRoundBucketCount);

@@ -52,6 +52,7 @@ class KeyspaceReader : public std::enable_shared_from_this<KeyspaceReader> {
   size_t round_bucket_count_;
   size_t pending_count_ = 0;
   std::vector<absl::StatusOr<std::string>> bodies_;
+  size_t consumed_count_ = 0;  // Of `bodies_`.
   std::optional<std::vector<BucketId>> uncounted_buckets_;
   size_t examined_key_count_ = 0;
   std::vector<std::string> keys_;

@@ -64,14 +64,15 @@ bool Pipeline::IsFull() const {
 }
 
 void Pipeline::StartTasks() {
-  if (budget_.is_waiting()) return;
+  if (budget_.is_waiting() && !server_.is_stopping) return;
+  if (server_.is_stopping) budget_.CancelRequest();
   budget_timer_.Stop();
-  while (!planner_.is_waiting() && !budget_.is_waiting()) {
+  while (!planner_.is_waiting()) {
     QueuedTask* first = queue_.FindStartableTask(GetMaxReplyBytes(server_));
     if (first == nullptr) break;
     StartTask(*first);
+    if (budget_.is_waiting()) return budget_timer_.Start(deadlines_.ComputeMaxWait(*first));
   }
-  if (budget_.is_waiting()) return budget_timer_.Start(server_.options.reply_timeout);
   budget_.CancelRequest();
 }
 
@@ -91,6 +92,10 @@ void Pipeline::StartTask(QueuedTask& first) {
                     {.outcome = plan.token.empty() ? Outcome::kUnavailable : Outcome::kUnknown});
   }
   if (first.task.query) return StartQuery(first, timeout);
+  // Its predicted size is only a guess, and would keep the budget from reads that can be answered.
+  first.is_outside_budget =
+      !budget_.has_sample() && plan.value_count > 0 && server_.NeedsSuspectBucket(plan);
+  if (first.is_outside_budget) return StartAlone(first, timeout);
   if (!budget_.TryAdmit(plan.value_count)) return;
   GroupPlanner::Choice choice = planner_.PlanCall(first, timeout, budget_.GetMaxGroupValueCount());
   if (auto* group = std::get_if<GroupPlanner::RunGroup>(&choice)) {
@@ -103,8 +108,10 @@ void Pipeline::StartTask(QueuedTask& first) {
 void Pipeline::HandleBudgetTimeout() {
   server_.runtime.counters().Increment("resp_reply_budget_timeouts");
   budget_.CancelRequest();
-  deadlines_.RecordTimeout(queue_);
-  if (QueuedTask* first = queue_.FindStartableTask()) first->is_refused = true;
+  if (QueuedTask* first = queue_.FindStartableTask()) {
+    deadlines_.RecordTimeout(*first, queue_);
+    first->is_refused = true;
+  }
   on_progress_();
 }
 
@@ -114,7 +121,7 @@ void Pipeline::StartQuery(QueuedTask& queued, Duration timeout) {
       KeyspaceReader::Start(server_, std::move(*queued.task.query), timeout,
                             [this, &queued](std::string encoded_reply, bool has_timed_out) {
                               queue_.EndCall({&queued});
-                              if (has_timed_out) deadlines_.RecordTimeout(queue_);
+                              if (has_timed_out) deadlines_.RecordTimeout(queued, queue_);
                               queue_.FinishTask(queued, std::move(encoded_reply));
                               keyspace_reader_.reset();
                               on_progress_();
@@ -123,11 +130,17 @@ void Pipeline::StartQuery(QueuedTask& queued, Duration timeout) {
 
 void Pipeline::StartAlone(QueuedTask& queued, Duration timeout) {
   Plan& plan = queued.task.plan;
+  // Only the cluster knows whether the block is the replay of a token. The failed WATCH may be left
+  // from another user of a pooled connection, so it is no part of the token's request.
+  const bool follows_failed_watch = plan.GetWatchCheckCount() > 0 && plan.watch_list->has_failed;
+  if (follows_failed_watch) {
+    const auto begin = plan.operations.begin();
+    plan.operations.erase(begin, begin + static_cast<ptrdiff_t>(plan.GetWatchCheckCount()));
+    plan.watch_list.reset();
+  }
   for (size_t index = 0; index < plan.GetWatchCheckCount(); ++index) {
-    // With a token the cluster must decide, in case of a replay.
-    plan.operations[index].number = plan.watch_list->has_failed
-                                        ? kImpossibleVersion
-                                        : static_cast<int64_t>(plan.watch_list->versions[index]);
+    plan.operations[index].number = static_cast<int64_t>(plan.watch_list->versions[index]);
+    plan.operations[index].value = plan.watch_list->stamps[index];
   }
   for (const Operation& operation : plan.operations) {
     if (plan.has_writes) queued.moved_key_hashes.push_back(HashBytes(operation.key));
@@ -137,29 +150,40 @@ void Pipeline::StartAlone(QueuedTask& queued, Duration timeout) {
   const auto version_check_count = static_cast<size_t>(
       std::ranges::count(plan.operations, OpCode::kCheckVersion, &Operation::code));
   const bool queues_for_key = version_check_count > 0 && plan.has_writes && plan.retry_conflicts &&
-                              version_check_count == plan.GetWatchCheckCount() &&
-                              !plan.watch_list->has_failed;
+                              version_check_count == plan.GetWatchCheckCount();
   StartCall({{&queued},
              std::move(plan.operations),
              {.retry_conflicts = plan.retry_conflicts,
               .token = plan.token,
               .timeout = timeout,
               .retries_failed_check = queues_for_key,
-              .rereads_keys = queues_for_key}});
+              .rereads_keys = queues_for_key,
+              .fails_unless_replayed = follows_failed_watch}});
 }
 
 void Pipeline::StartCall(GroupPlanner::RunGroup call) {
   queue_.BeginCall(call.batch);
-  call.options.pending_write_counts = {unknown_writes_.pending_count()};
+  bool may_write = false;
   size_t value_count = 0;
   for (const QueuedTask* queued : call.batch) {
     const Plan& plan = queued->task.plan;
     value_count += plan.value_count;
     is_repeatable_ &= !plan.watch_list && (!plan.has_writes || !plan.token.empty());
+    may_write |= plan.has_writes || !plan.token.empty();
+    if (!plan.watch_list) continue;
+    // The lists of one call share the origin of the oldest.
+    if (!call.options.version_origin) call.options.version_origin = plan.watch_list->origin;
+    plan.watch_list->origin = call.options.version_origin;
   }
+  if (may_write) {
+    call.batch[0]->pending_write_count = std::make_shared<size_t>(0);
+    call.options.pending_write_counts = {call.batch[0]->pending_write_count};
+  }
+  call.batch[0]->call_time = server_.runtime.GetTime();
+  const size_t charged_value_count = call.batch[0]->is_outside_budget ? 0 : value_count;
   auto done = [weak_self = std::weak_ptr(self_), batch = std::move(call.batch), value_count,
-               charge = budget_.BeginCall(value_count),
-               is_speculative = call.options.single_attempt](const Result& result,
+               charge = budget_.BeginCall(charged_value_count),
+               is_speculative = call.options.single_attempt](Result result,
                                                              bool is_shared = false) {
     const auto self = weak_self.lock();
     if (!self) return;
@@ -167,6 +191,9 @@ void Pipeline::StartCall(GroupPlanner::RunGroup call) {
     // An operation's failure may depend on the other tasks of its transaction.
     const bool is_final =
         !is_speculative || (batch.size() == 1 && !is_shared && HasFailedIndex(result));
+    if (result.is_committed() && !batch[0]->task.plan.field_patterns.empty()) {
+      return (*self)->FilterFields(*batch[0], std::move(result));
+    }
     (*self)->HandleResult(batch, result, is_final);
   };
   if (call.keys) {
@@ -177,13 +204,23 @@ void Pipeline::StartCall(GroupPlanner::RunGroup call) {
   }
 }
 
+void Pipeline::FilterFields(QueuedTask& queued, Result result) {
+  queued.field_filter =
+      std::make_unique<FieldFilter>(server_.runtime, queued.task.plan, std::move(result),
+                                    [this, &queued](const Result& filtered) {
+                                      HandleResult({&queued}, filtered, /*is_final=*/true);
+                                    });
+}
+
 void Pipeline::HandleResult(const Batch& batch, const Result& result, bool is_final) {
   queue_.EndCall(batch);
   on_progress_();
   const bool is_conflict_retried = batch.size() == 1 && batch[0]->task.plan.retry_conflicts;
   const bool is_stalled = result.outcome == Outcome::kUnavailable || result.is_unknown() ||
                           (result.outcome == Outcome::kConflict && is_conflict_retried);
-  if (is_stalled && deadlines_.IsNearDeadline(*batch[0])) deadlines_.RecordTimeout(queue_);
+  if (is_stalled && deadlines_.HasTimedOut(*batch[0], is_final || result.is_unknown())) {
+    deadlines_.RecordTimeout(*batch[0], queue_);
+  }
 
   if (result.is_committed()) {
     Results results = result.results;
@@ -193,6 +230,7 @@ void Pipeline::HandleResult(const Batch& batch, const Result& result, bool is_fi
       results.remove_prefix(count);
     }
     planner_.RecordCommit(batch);
+    deadlines_.RecordCommit();
   } else if (result.is_unknown()) {
     HandleUnknownOutcome(batch);
   } else if (is_final) {
@@ -203,7 +241,7 @@ void Pipeline::HandleResult(const Batch& batch, const Result& result, bool is_fi
 }
 
 void Pipeline::HandleUnknownOutcome(const Batch& batch) {
-  unknown_writes_.AddWrites(batch, queue_, server_.runtime.GetTime());
+  unknown_writes_.AddWrites(batch, queue_);
   for (QueuedTask* queued : batch) {
     const Plan& plan = queued->task.plan;
     const bool may_apply = plan.has_writes || !plan.token.empty();
@@ -220,6 +258,7 @@ void Pipeline::CommitTask(QueuedTask& queued, Results results) {
   if (plan.watch_list && !plan.is_multi) {
     for (size_t index = 0; index < results.size(); ++index) {
       plan.watch_list->versions[plan.watch_offset + index] = results[index].version;
+      plan.watch_list->stamps[plan.watch_offset + index] = results[index].value;
     }
   }
   // The next reply in order skips the scratch buffer, which saves two copies and an allocation.

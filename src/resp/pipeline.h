@@ -51,6 +51,7 @@ class Pipeline {
   bool MustRefuseLargeReplies() const { return !is_repeatable_ && server_.IsOverBufferLimit(); }
   void FlushBlockReplies();
 
+  void FilterFields(QueuedTask& queued, Result result);
   // Unless `is_final`, the tasks of a call that did not apply run again.
   void HandleResult(const Batch& batch, const Result& result, bool is_final);
   void HandleUnknownOutcome(const Batch& batch);
@@ -64,11 +65,11 @@ class Pipeline {
   // them they wait for its reply, which saves a packet and a wakeup of the client.
   std::string block_replies_;
   TaskQueue queue_;
-  TaskDeadlines deadlines_{server_.runtime, server_.options};
+  TaskDeadlines deadlines_{server_};
   GroupPlanner planner_{server_, queue_, [this] { on_progress_(); }};
   ReplyBudget::Account budget_{server_.reply_budget, [this] { on_progress_(); }};
   Timer budget_timer_{server_.runtime, [this] { HandleBudgetTimeout(); }};
-  UnknownWrites unknown_writes_;
+  UnknownWrites unknown_writes_{server_.runtime, 2 * server_.options.reply_timeout};
   bool is_repeatable_ = true;
   std::shared_ptr<KeyspaceReader> keyspace_reader_;
   // Callbacks hold a weak pointer to it.

@@ -35,6 +35,7 @@ class ReplyBudget {
     // Ends a wait, or returns a grant that no call has used.
     void CancelRequest();
     bool is_waiting() const { return position_.has_value(); }
+    bool has_sample() const { return has_sample_; }
     // The most values that a merged call should read.
     size_t GetMaxGroupValueCount() const;
 

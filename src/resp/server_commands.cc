@@ -5,6 +5,7 @@
 #include <array>
 #include <utility>
 
+#include "absl/strings/ascii.h"
 #include "resp/command.h"
 #include "resp/glob.h"
 
@@ -63,20 +64,23 @@ void HandleConfig(CommandContext& context) {
       {"save", ""},
       {"timeout", "0"},
   };
-  std::vector<GlobPattern> patterns;
+  std::vector<NamedText> matches;
   size_t pattern_bytes = 0;
   for (const std::string& pattern : absl::MakeSpan(context.arguments).subspan(2)) {
     pattern_bytes += std::max<size_t>(pattern.size(), 1);
     if (pattern_bytes > kMaxKeyBytes) return context.Fail("ERR the patterns exceed 1 KiB in total");
-    patterns.emplace_back(pattern);
-  }
-  std::erase_if(parameters, [&](const NamedText& parameter) {
-    return std::none_of(patterns.begin(), patterns.end(), [&](const GlobPattern& pattern) {
-      return pattern.Matches(parameter.first);
+    const GlobPattern glob(absl::AsciiStrToLower(pattern));
+    std::erase_if(parameters, [&](const NamedText& parameter) {
+      const auto& [name, value] = parameter;
+      if (!glob.Matches(name)) return false;
+      // Redis spells an exact name as the client did.
+      matches.emplace_back(EqualsIgnoreCase(pattern, name) ? std::string_view(pattern) : name,
+                           value);
+      return true;
     });
-  });
-  context.reply.WriteMapHeader(parameters.size());
-  for (const auto& [name, value] : parameters) {
+  }
+  context.reply.WriteMapHeader(matches.size());
+  for (const auto& [name, value] : matches) {
     context.reply.WriteString(name);
     context.reply.WriteString(value);
   }

@@ -107,7 +107,10 @@ Session::ParseEnd Session::ParseCommands(std::string_view& input) {
   for (size_t count = 1; !is_input_finished_ && !input.empty(); ++count) {
     if (!refused_commands_ && IsOutputFull()) return ParseEnd::kOutputFull;
     if (!refused_commands_ && pipeline_.IsFull()) return ParseEnd::kPipelineFull;
-    if (count % kCommandCountPerYieldCheck == 0 && server_.runtime.ShouldYield()) {
+    const bool follows_long_command =
+        count > 1 && parser_.arguments().size() > kCommandCountPerYieldCheck;
+    if ((count % kCommandCountPerYieldCheck == 0 || follows_long_command) &&
+        server_.runtime.ShouldYield()) {
       return ParseEnd::kYield;
     }
     const CommandParser::Event event = parser_.Parse(input, state_.role != Role::kNone);

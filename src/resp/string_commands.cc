@@ -115,14 +115,19 @@ void HandleGetdel(CommandContext& context) {
 void HandleGetex(CommandContext& context) {
   context.AddOperation(OpCode::kGet);
   context.formatter = FormatValue;
-  const size_t argument_count = context.arguments.size();
   const ExpiryOption* expiry = FindExpiryOption(context, 2);
-  if (argument_count == 4 && expiry != nullptr) {
-    ApplyExpiry(context, *expiry, 3, context.AddOperation(OpCode::kExpire));
-  } else if (argument_count == 3 && context.IsArgument(2, "persist")) {
+  // The one option may be repeated, and its last time counts.
+  for (size_t index = 2; index < context.arguments.size(); ++index) {
+    const bool is_same_option = expiry != nullptr ? FindExpiryOption(context, index++) == expiry
+                                                  : context.IsArgument(index, "persist");
+    if (!is_same_option) return context.Fail(kSyntaxError);
+  }
+  if (expiry != nullptr) {
+    ApplyExpiry(context, *expiry, context.arguments.size() - 1,
+                context.AddOperation(OpCode::kExpire));
+    if (!context.error.empty()) context.FailOnlyIfKeyExists(OpCode::kGetLength);
+  } else if (context.arguments.size() > 2) {
     context.AddOperation(OpCode::kPersist);
-  } else if (argument_count != 2) {
-    context.Fail(kSyntaxError);
   }
 }
 

@@ -1,6 +1,7 @@
 #include "resp/task.h"
 
 #include "common/check.h"
+#include "protocol/operation_traits.h"
 #include "resp/errors.h"
 
 namespace pairkv::resp {
@@ -47,7 +48,9 @@ size_t FindStep(const Plan& plan, size_t operation_index) {
 void WriteCheckFailure(const Plan& plan, const Result& result, ReplyWriter& writer) {
   // Outside MULTI only MSETNX has checks.
   if (!plan.is_multi) return writer.WriteInteger(0);
-  if (result.failed_index < plan.GetWatchCheckCount() || plan.steps.empty()) {
+  const bool follows_failed_watch = result.current.version == kImpossibleVersion;
+  if (result.failed_index < plan.GetWatchCheckCount() || follows_failed_watch ||
+      plan.steps.empty()) {
     return writer.WriteNullArray();
   }
   const size_t step_index = FindStep(plan, result.failed_index);

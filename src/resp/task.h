@@ -11,7 +11,7 @@
 
 #include "absl/container/inlined_vector.h"
 #include "absl/types/span.h"
-#include "pairkv/operation.h"
+#include "client/client_core.h"
 #include "resp/reply_writer.h"
 
 namespace pairkv::resp {
@@ -35,16 +35,25 @@ struct Step {
 struct WatchList {
   std::vector<std::string> keys;
   std::vector<uint64_t> versions;
+  std::vector<std::string> stamps;  // Of absent keys; see KeyTable::WatchAbsentKey.
+  std::shared_ptr<VersionOrigin> origin = std::make_shared<VersionOrigin>();
   size_t key_bytes = 0;
   bool has_failed = false;
+};
+
+// The MATCH option of an HSCAN.
+struct FieldPattern {
+  size_t operation_index = 0;  // Among those of the steps.
+  std::string pattern;
 };
 
 // One atomic transaction: a single command, or the commands between MULTI and EXEC.
 struct Plan {
   std::vector<Operation> operations;
   absl::InlinedVector<Step, 1> steps;
-  size_t byte_count = 0;   // Of keys, fields, values and encoded replies.
-  size_t value_count = 0;  // Of the operations whose result has a stored value.
+  std::vector<FieldPattern> field_patterns;  // For a FieldFilter, before the formatters run.
+  size_t byte_count = 0;                     // Of keys, fields, values and encoded replies.
+  size_t value_count = 0;                    // Of the operations whose result has a stored value.
   bool has_writes = false;
   bool reads_versions = false;  // The client will rely on the versions in the results.
   bool is_multi = false;

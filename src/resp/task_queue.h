@@ -10,6 +10,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
 #include "common/types.h"
+#include "resp/field_filter.h"
 #include "resp/task.h"
 
 namespace pairkv::resp {
@@ -23,6 +24,8 @@ struct QueuedTask {
   Task task;
   State state = State::kWaiting;
   Time deadline{};
+  Time call_time{};                // The start of the latest call that it was first in.
+  bool is_outside_budget = false;  // That call is not charged to the ReplyBudget.
   bool must_run_alone = false;
   uint8_t conflict_count = 0;
   bool follows_timeout = false;  // A call of the connection timed out while this was queued.
@@ -34,6 +37,9 @@ struct QueuedTask {
   size_t blocked_key_count = 0;
   // The keys of a write whose operations were moved into its call.
   absl::InlinedVector<uint64_t, 2> moved_key_hashes;
+  // For CallOptions::pending_write_counts, in the first task of a call that may write.
+  std::shared_ptr<size_t> pending_write_count;
+  std::unique_ptr<FieldFilter> field_filter;
 };
 
 // The tasks of one call, in order.

@@ -59,7 +59,7 @@ void HandleWatch(CommandContext& context) {
   if (session.transaction) return context.Fail("ERR WATCH inside MULTI is not allowed");
   if (!session.watch_list) session.watch_list = std::make_shared<WatchList>();
   WatchList& watch_list = *session.watch_list;
-  context.AddOperationPerKey(OpCode::kGetType);
+  context.AddOperationPerKey(OpCode::kGetType, kIfAbsent);
   if (watch_list.keys.size() + context.plan.operations.size() > kMaxWatchedKeyCount) {
     context.Fail("ERR too many watched keys: the limit is 10000");
   }
@@ -72,6 +72,7 @@ void HandleWatch(CommandContext& context) {
     watch_list.key_bytes += operation.key.size();
   }
   watch_list.versions.resize(watch_list.keys.size());
+  watch_list.stamps.resize(watch_list.keys.size());
   context.formatter = FormatOk;
 }
 

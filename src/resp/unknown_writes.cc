@@ -2,45 +2,65 @@
 
 #include <algorithm>
 
+#include "absl/container/flat_hash_set.h"
 #include "protocol/keys.h"
 
 namespace pairkv::resp {
 
-void UnknownWrites::AddWrites(const Batch& batch, TaskQueue& queue, Time now) {
+void UnknownWrites::AddWrites(const Batch& batch, TaskQueue& queue) {
   const bool is_exclusive = batch[0]->task.ordering == Ordering::kConnection;
-  KeyHashes hashes;
+  absl::flat_hash_set<uint64_t> hashes;
   for (const QueuedTask* write : batch) {
     hashes.insert(write->moved_key_hashes.begin(), write->moved_key_hashes.end());
     for (const Operation& each : write->task.plan.operations) hashes.insert(HashBytes(each.key));
   }
+  const auto has_written_key = [&](const Operation& operation) {
+    return hashes.contains(HashBytes(operation.key));
+  };
   for (QueuedTask& queued : queue.tasks()) {
     queued.is_refused |= is_exclusive || queued.task.ordering == Ordering::kConnection ||
-                         HasAnyKey(queued.task, hashes);
+                         std::ranges::any_of(queued.task.plan.operations, has_written_key);
   }
   // A block with a token is also unknown if it was never sent.
-  if (*pending_count_ == 0 && !batch[0]->task.plan.token.empty()) return;
-  key_hashes_.merge(hashes);
+  const PendingCount pending_count = batch[0]->pending_write_count;
+  if (!pending_count || (*pending_count == 0 && !batch[0]->task.plan.token.empty())) return;
+  open_pipeline_time_ = runtime_.GetTime();
+  pending_counts_.push_back(pending_count);
+  for (const uint64_t hash : hashes) writes_[hash] = {pending_count, runtime_.GetTime()};
   has_exclusive_write_ |= is_exclusive;
-  open_pipeline_time_ = now;
 }
 
 bool UnknownWrites::RefuseTask(const Task& task) {
-  if (*pending_count_ == 0 && !open_pipeline_time_) {
-    if (!key_hashes_.empty()) key_hashes_.clear();
+  if (!HasPendingWrite() && !open_pipeline_time_) {
+    if (!writes_.empty()) writes_.clear();
     has_exclusive_write_ = blocks_other_keys_ = false;
     return false;
   }
-  if (HasAnyKey(task, key_hashes_)) return true;
+  if (std::ranges::any_of(task.plan.operations,
+                          [this](const Operation& each) { return IsKeyRefused(each); })) {
+    return true;
+  }
   if (!has_exclusive_write_ && task.ordering == Ordering::kKey) return false;
   if (open_pipeline_time_) return true;
   blocks_other_keys_ |= task.plan.has_writes;
   return task.plan.has_writes;
 }
 
-bool UnknownWrites::HasAnyKey(const Task& task, const KeyHashes& key_hashes) {
-  return std::ranges::any_of(task.plan.operations, [&](const Operation& operation) {
-    return key_hashes.contains(HashBytes(operation.key));
-  });
+bool UnknownWrites::HasPendingWrite() {
+  while (!pending_counts_.empty() && *pending_counts_.back() == 0) pending_counts_.pop_back();
+  return !pending_counts_.empty();
+}
+
+bool UnknownWrites::IsKeyRefused(const Operation& operation) {
+  const auto entry = writes_.find(HashBytes(operation.key));
+  if (entry == writes_.end()) return false;
+  const Write& write = entry->second;
+  if (*write.pending_count > 0 ||
+      (open_pipeline_time_ && runtime_.GetTime() - write.reply_time < max_pipeline_time_)) {
+    return true;
+  }
+  writes_.erase(entry);
+  return false;
 }
 
 }  // namespace pairkv::resp

@@ -4,8 +4,9 @@
 
 #include <memory>
 #include <optional>
+#include <vector>
 
-#include "absl/container/flat_hash_set.h"
+#include "absl/container/flat_hash_map.h"
 #include "resp/task_queue.h"
 
 namespace pairkv::resp {
@@ -15,11 +16,12 @@ namespace pairkv::resp {
 // its connection, and no read of its keys. See journal/stock-clients.md.
 class UnknownWrites {
  public:
-  // For CallOptions::pending_write_counts.
-  const std::shared_ptr<size_t>& pending_count() const { return pending_count_; }
+  // With key ordering, a pipeline counts as ended at most `max_pipeline_time` after such a reply.
+  UnknownWrites(const Runtime& runtime, Duration max_pipeline_time)
+      : runtime_(runtime), max_pipeline_time_(max_pipeline_time) {}
 
   // `batch` has ended with an unknown outcome. Refuses its successors in `queue`.
-  void AddWrites(const Batch& batch, TaskQueue& queue, Time now);
+  void AddWrites(const Batch& batch, TaskQueue& queue);
   // Returns true if `task`, which has just arrived, must be refused.
   bool RefuseTask(const Task& task);
 
@@ -28,15 +30,24 @@ class UnknownWrites {
   std::optional<Time> open_pipeline_time() const { return open_pipeline_time_; }
   void EndPipeline() { open_pipeline_time_.reset(); }
   // True if a write of other keys was refused after that. It could run on a new connection.
-  bool blocks_other_keys() const { return blocks_other_keys_ && *pending_count_ > 0; }
+  bool blocks_other_keys() { return blocks_other_keys_ && HasPendingWrite(); }
 
  private:
-  using KeyHashes = absl::flat_hash_set<uint64_t>;
+  using PendingCount = std::shared_ptr<const size_t>;
 
-  static bool HasAnyKey(const Task& task, const KeyHashes& key_hashes);
+  struct Write {
+    PendingCount pending_count;
+    Time reply_time{};
+  };
 
-  std::shared_ptr<size_t> pending_count_ = std::make_shared<size_t>(0);
-  KeyHashes key_hashes_;
+  bool HasPendingWrite();
+  bool IsKeyRefused(const Operation& operation);
+
+  const Runtime& runtime_;
+  const Duration max_pipeline_time_;
+  std::vector<PendingCount> pending_counts_;
+  // By key hash. A key has one at most, because it is refused while that is pending.
+  absl::flat_hash_map<uint64_t, Write> writes_;
   bool has_exclusive_write_ = false;  // One has Ordering::kConnection.
   bool blocks_other_keys_ = false;
   std::optional<Time> open_pipeline_time_;

@@ -40,3 +40,14 @@ def test_a_block_without_keys_uses_its_token(resp_port, ordering):
         for _ in range(2):
             assert connection.run_transaction(token_command, ("PING",)) == ["OK", "PONG"]
         assert connection.run_transaction(token_command, ("INCR", "counter")).prefix == "ERR"
+
+
+def test_a_failed_watch_hides_no_outcome_of_a_token(resp_port):
+    applied_block = [("TXN.ID", "applied"), ("INCRBY", "balance", 30)]
+    refused_block = [("TXN.ID", "refused"), ("INCRBY", "balance", 30)]
+    with RespConnection(resp_port) as connection:
+        assert connection.run_transaction(*applied_block) == ["OK", 30]
+        for block, expected_reply in [(applied_block, ["OK", 30]), (refused_block, None)]:
+            assert connection.run_command("WATCH", "k" * 1025).prefix == "ERR"
+            for _ in range(2):
+                assert connection.run_transaction(*block) == expected_reply

@@ -63,6 +63,7 @@ class MockClientCore final : public ClientCore {
   uint8_t GetKeyWriteRate(std::string_view key) const override {
     return key.starts_with('H') ? 5 : 0;
   }
+  bool IsKeySuspect(std::string_view key) const override { return key.starts_with("lost"); }
 
   std::deque<Call> calls;
   std::deque<Query> queries;
