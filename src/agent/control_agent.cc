@@ -87,6 +87,11 @@ class Agent final : public ControlAgent {
 
   void ReportDiskHealth() override { flush_timer_.Defer(); }
 
+  void ReportVersionOffset(uint64_t version_offset) override {
+    outbox_.set_version_offset(version_offset);
+    flush_timer_.Defer();
+  }
+
   void ConfirmLiveNodes(Callback done) override {
     ++liveness_request_;
     on_liveness_confirmed_ = std::move(done);

@@ -105,6 +105,9 @@ class ControlAgent {
   // changed.
   virtual void ReportDiskHealth() = 0;
 
+  // A restore has given a bucket `version_offset`, which must outlast the loss of all its copies.
+  virtual void ReportVersionOffset(uint64_t version_offset) = 0;
+
   // Calls `done` once every node that the map shows as up has answered a controller since this
   // call. Only one call may be pending. It needs format version 4.
   virtual void ConfirmLiveNodes(Callback done) = 0;

@@ -18,6 +18,15 @@ Incarnation GetStoredIncarnation(const ClusterState& state, NodeId node) {
   return info == nullptr ? 0 : info->incarnation;
 }
 
+bool HasContinuableCopy(const ClusterState& state, const control::Inventory& inventory) {
+  return std::any_of(inventory.copies().begin(), inventory.copies().end(), [&](const auto& copy) {
+    if (copy.bucket() >= state.map().bucket_count()) return false;
+    const Route& route = state.map().GetRoute(copy.bucket());
+    return copy.marker_epoch() >= (route.has_base() ? route.base.position.marker_epoch
+                                                    : state.GetActivatedEpoch(route.bucket));
+  });
+}
+
 // A copy of the cluster issues the same incarnations and epochs, for other writes.
 bool HasForeignIncarnation(const ClusterState& state, const control::Registration& registration) {
   const control::NodeRecord* record = state.FindRecord(registration.node());
@@ -26,8 +35,12 @@ bool HasForeignIncarnation(const ClusterState& state, const control::Registratio
                         registration.disk_incarnation() -
                         GetStoredIncarnation(state, registration.node());
   if (index < 0) {
-    return record->incarnation_tags_size() < kMaxIncarnationTagCount &&
-           registration.disk_incarnation_tag() != 0;
+    if (record->incarnation_tags_size() < kMaxIncarnationTagCount) {
+      return registration.disk_incarnation_tag() != 0;
+    }
+    // The tag is no longer stored, so an old disk is accepted only if it cannot affect an answer.
+    return registration.disk_incarnation() < record->durable_incarnation() &&
+           HasContinuableCopy(state, registration.inventory());
   }
   return index < record->incarnation_tags_size() &&
          record->incarnation_tags(static_cast<int>(index)) != registration.disk_incarnation_tag();
@@ -127,7 +140,7 @@ absl::Status CheckRegistration(const ClusterState& state,
   if (!is_running && HasForeignIncarnation(state, registration)) {
     return absl::FailedPreconditionError(fmt::format(
         "the data of node {} belongs to a copy of this cluster, or to a history that a restore has "
-        "replaced (incarnation {} differs); start it with its own directory or an empty one",
+        "replaced (incarnation {} is unknown); start it with its own directory or an empty one",
         node, registration.disk_incarnation()));
   }
   if (absl::Status status = CheckNotAhead(state, registration); !status.ok()) return status;

@@ -113,6 +113,7 @@ std::optional<RestoreReply> ExecuteRestoreRequest(NodeContext& context, Replicat
   if (!reply.is_empty && !is_same_restore) reply.code = RestoreCode::kOtherData;
   if (reply.code != RestoreCode::kOk || is_complete) return reply;
 
+  if (!reply.state) context.agent.ReportVersionOffset(requested.version_offset);
   ByteBuffer mutations;
   if (!reply.state || reply.state->stage != requested.stage ||
       reply.state->restored_bucket_count < requested.restored_bucket_count) {

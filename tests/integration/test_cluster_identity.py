@@ -129,9 +129,8 @@ def test_forced_recovery_of_a_restored_cluster_raises_the_versions(start_cluster
         return cluster.connect().execute_command("GETV", "key")[1]
 
     old_version = write_key()
-    # The refusal follows a report of each node, which otherwise comes once a second.
-    result = cluster.run("admin", "recover-bucket", 0, "--accept-data-loss", check=False)
-    assert "is not lost" in result.stderr
+    # A command returns once the controller has stored all earlier reports.
+    cluster.run("admin", "undrain", 0)
     cluster.stop()
     for node in cluster.nodes:
         shutil.rmtree(node["data_dir"])

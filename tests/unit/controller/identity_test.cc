@@ -83,15 +83,26 @@ TEST(IncarnationTagTest, DiskOfACopyIsRefusedAtAnEqualOrLowerIncarnation) {
   }
 }
 
-// As on a full disk, no incarnation reaches the log.
-TEST(IncarnationTagTest, OwnDiskIsAcceptedAfterManyStarts) {
-  ModelCluster cluster({.node_count = 3, .bucket_count = 4});
-  const ModelDisk disk = cluster.nodes[0]->disk;
-  for (int round = 0; round < 40; ++round) {
-    cluster.KillNode(0);
-    cluster.StartNode(0, disk);
-    cluster.RunUntil([&] { return cluster.nodes[0]->GetMember().incarnation != 0; });
-  }
+TEST(IncarnationTagTest, DiskWithAForgottenTagIsRefusedIfItIsOldAndCouldBeContinued) {
+  ClusterState state(/*cluster_id=*/1, /*bucket_count=*/1);
+  control::Registration registration;
+  registration.set_process_id(1);
+  registration.set_address("address");
+  for (int count = 0; count < 40; ++count) IssueIncarnation(state, registration);
+  control::NodeRecord record = *state.FindRecord(0);
+  record.mutable_incarnation_tags()->Resize(32, 1);
+  registration.set_disk_incarnation(1);
+  registration.set_disk_incarnation_tag(3);
+  registration.mutable_inventory()->add_copies();
+  const auto is_accepted = [&](Incarnation durable_incarnation) {
+    record.set_durable_incarnation(durable_incarnation);
+    state.SetRecord(record);
+    return CheckRegistration(state, registration).ok();
+  };
+  EXPECT_TRUE(is_accepted(1));  // As on a full disk, no later incarnation has reached the log.
+  EXPECT_FALSE(is_accepted(40));
+  registration.clear_inventory();
+  EXPECT_TRUE(is_accepted(40));
 }
 
 TEST(HostLabelTest, MovedContainerDoesNotGiveTwoMachinesOneLabel) {
