@@ -41,6 +41,7 @@ partition that hides them from the controllers and from the command. To the pair
 to an outage of the controllers and the other nodes, in which it promises to serve. To the controller it
 is identical to two destroyed machines, after which a recovery must be possible. So no rule can stop one
 side in this run alone. It now takes an explicit, false statement about each of the two nodes.
+`test_replaced_pair_serves_nothing_after_a_forced_recovery` shows it.
 
 ## Cost
 

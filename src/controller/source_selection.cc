@@ -179,6 +179,19 @@ bool MayHaveUnknownEpoch(const Route& route, Epoch activated_epoch, const Cluste
   return (!route.is_active || route.has_log_only_holder()) && view.unverified_nodes.size() >= 2;
 }
 
+// A holder that has lost its disk may have been the source of an epoch that the store has lost. The
+// nodes that would show it register, or are evicted, soon after a takeover.
+bool AwaitsFirstRegistrations(const Route& route, Epoch activated_epoch, const ClusterView& view) {
+  const auto has_lost_disk = [&](const Member& holder) {
+    const HolderState state = ClassifyHolder(holder, route, activated_epoch, view);
+    return state == HolderState::kNoCopy || state == HolderState::kUntrusted;
+  };
+  return (has_lost_disk(route.first_holder) || has_lost_disk(route.second_holder)) &&
+         std::ranges::any_of(view.nodes, [](const NodeView& node) {
+           return node.is_usable && node.inventory == nullptr;
+         });
+}
+
 }  // namespace
 
 std::optional<Source> FindCurrentSource(const Route& route, const ClusterView& view) {
@@ -192,6 +205,7 @@ std::optional<Source> FindCurrentSource(const Route& route, const ClusterView& v
 SourceList ListSources(const Route& route, Epoch activated_epoch, const ClusterView& view) {
   SourceList sources;
   if (activated_epoch != 0) {
+    if (AwaitsFirstRegistrations(route, activated_epoch, view)) return sources;
     sources = ListHolderSources(route, activated_epoch, view);
     if (!sources.empty())
       sources = RequireEarlyWrites(std::move(sources), route, activated_epoch, view);

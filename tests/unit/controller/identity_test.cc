@@ -151,5 +151,32 @@ TEST(RestoredStoreTest, OldHolderWaitsForTheDisksThatMayShowALaterEpoch) {
   cluster.RestartControllers(cluster.store);
 }
 
+TEST(RestoredStoreTest, HolderThatWasCutOffWaitsForTheOtherNodes) {
+  ModelCluster cluster({.node_count = 5, .bucket_count = 1});
+  const Route route = cluster.GetMap().GetRoute(0);
+  SimConfigService snapshot(cluster.network);
+  cluster.CopyStore(snapshot);
+  const auto set_blocked = [&](NodeId node, bool is_blocked) {
+    const HostIndex host = cluster.nodes[node]->process.host();
+    cluster.network.ResetConnections(host);
+    for (const auto& controller : cluster.controllers) {
+      (cluster.network.*(is_blocked ? &SimNetwork::BlockPath : &SimNetwork::UnblockPath))(
+          controller.process->host(), host);
+    }
+  };
+  set_blocked(route.primary.node, true);
+  cluster.RunUntilEvacuated(route.primary.node);
+  cluster.KillNode(route.backup.node);
+  cluster.RunUntilEvacuated(route.backup.node);
+  for (const auto& [id, node] : cluster.nodes) set_blocked(id, id != route.primary.node);
+  cluster.RestartControllers(snapshot);
+  cluster.StartNode(route.backup.node);
+  cluster.simulation.RunFor(30s);
+  EXPECT_EQ(cluster.GetStatus().halt_reason, "");
+  EXPECT_EQ(cluster.GetStatus().nodes[route.primary.node].state, NodeState::kUp);
+  EXPECT_FALSE(cluster.GetMap().GetRoute(0).is_active);
+  cluster.RestartControllers(cluster.store);
+}
+
 }  // namespace
 }  // namespace pairkv

@@ -1,0 +1,45 @@
+# W15: after etcd went backwards, an old pair served
+
+**Found by** the design of the store (1.4), and shown by an independent test of the operator's tools,
+which also found the second part.
+
+## An old holder served overwritten values
+
+etcd was restored from a snapshot, and everything restarted. One holder of the snapshot had been stopped
+since, and the other had an empty disk. They registered first, and served an overwritten value. The
+controller halted only when the other nodes came.
+
+Every epoch starts from a holder of the one before. If both holders are intact and show no later epoch,
+there was none. With one disk gone, the only evidence may be on any other node, and the controller did
+not wait for it.
+
+Such a bucket now waits until every node has registered since the restart, or is removed. The erased
+addresses already record who has not, so this survives a change of controller. A variant needs no
+restart: the stale holder was cut off and still runs. So after a takeover a bucket with an old or empty
+holder also waits until every node has registered or is evicted. Waiting for all nodes before any bucket
+serves was rejected: one dead machine would stop every restart.
+
+If all nodes that took part in the later history are evicted, removed or unknown to the snapshot, no
+evidence can reach the controller. The runbook still forbids the restore.
+
+**Cost:** after a restart of the whole cluster, a lost disk together with an unrelated dead node needs
+`admin remove` for the latter. `status` names it.
+
+## `cluster up` made etcd go backwards
+
+A member that had lost its disk started under its old ID and voted for a member that lagged. `cluster up`
+now leaves a member without data stopped if it has had data, or if a node of the directory has
+registered, and names `replace-etcd`. The first version refused every empty member, and broke two
+documented procedures. Three empty members may start, since they form a store with a new cluster ID. So
+may one whose configuration an operator has just set to `existing`.
+
+## Not fixable here: a copied member that is started by hand (2.8)
+
+etcd dials the peers that are stored in its data, whatever its configuration says. No code of pairkv runs
+between the copy and that start, and the copy has the original's certificates.
+`test_copied_etcd_member_does_not_know_the_original` shows it.
+
+## Tests
+
+Both cases of `RestoredStoreTest` and `test_etcd_member_without_its_data_stays_stopped_until_it_is_replaced`
+fail without the fixes. On real processes the old pair now answers `-TRYAGAIN`, before and after the halt.
