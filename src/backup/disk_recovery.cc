@@ -43,7 +43,7 @@ bool ContinueCopy(Bucket& bucket, SuffixView suffix) {
   std::optional<SuffixView> part = FindPartAfterFork(bucket, suffix);
   if (!part) return false;
   for (; bucket.position().index > part->start.index; bucket.undo_records.pop_back()) {
-    if (!bucket.state.Revert(bucket.undo_records.back())) return false;
+    if (!bucket.state.Revert(std::string(bucket.undo_records.back()))) return false;
   }
   while (const std::optional<std::string_view> entry = part->PopEntry()) {
     if (!bucket.state.Apply(*entry)) return false;

@@ -49,7 +49,7 @@ struct alignas(kCacheLineBytes) Bucket {
   size_t max_suffix_bytes = 0;
   WindowCursor cursor;
   // Of the last entries, oldest first, while `cursor` has no window.
-  std::vector<std::string> undo_records;
+  std::vector<absl::Cord> undo_records;
   std::optional<StablePoint> stable_point;  // As of the end of the last epoch.
   BucketState state;
 

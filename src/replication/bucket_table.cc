@@ -13,15 +13,20 @@
 namespace pairkv {
 namespace {
 
-std::string EncodeUndoRecords(LocalRecordType type, std::span<const std::string> undo_records) {
-  ByteBuffer record;
-  Encoder(record).Write(type);
-  for (const std::string& undo_record : undo_records) Encoder(record).Write(undo_record);
-  return std::string(record.view());
+std::string EncodeUndoRecords(LocalRecordType type, std::span<const absl::Cord> undo_records) {
+  std::string record = EncodeToString(type);
+  size_t max_bytes = record.size();
+  for (const absl::Cord& undo_record : undo_records) max_bytes += kMaxVarintBytes + undo_record.size();
+  record.reserve(max_bytes);
+  for (const absl::Cord& undo_record : undo_records) {
+    record += EncodeToString(undo_record.size());
+    for (const absl::string_view chunk : undo_record.Chunks()) record.append(chunk.data(), chunk.size());
+  }
+  return record;
 }
 
-std::optional<std::vector<std::string>> DecodeUndoRecords(std::string_view bytes) {
-  std::vector<std::string> undo_records;
+std::optional<std::vector<std::string_view>> DecodeUndoRecords(std::string_view bytes) {
+  std::vector<std::string_view> undo_records;
   for (Decoder decoder(bytes); !decoder.empty();) {
     if (!decoder.Read(undo_records.emplace_back()) || !DecodeUndoSteps(undo_records.back())) {
       return std::nullopt;
@@ -34,14 +39,15 @@ std::string EncodeSuffixRecord(const SuffixView& suffix) {
   return EncodeToString(LocalRecordType::kSuffix, suffix.start).append(suffix.entries);
 }
 
-void AddUndoRecord(std::vector<std::string>& undo_records, std::string_view undo_record) {
-  if (undo_record.empty()) return undo_records.clear();
-  undo_records.emplace_back(undo_record);
+void AddUndoRecord(std::vector<absl::Cord>& undo_records, absl::Cord prefix, std::string_view suffix = {}) {
+  prefix.Append(absl::string_view(suffix.data(), suffix.size()));
+  if (prefix.empty()) return undo_records.clear();
+  undo_records.push_back(std::move(prefix));
 }
 
-std::vector<std::string> ListUndoRecords(const Bucket& bucket) {
+std::vector<absl::Cord> ListUndoRecords(const Bucket& bucket) {
   if (bucket.cursor.last_offset == 0) return bucket.undo_records;
-  std::vector<std::string> undo_records;
+  std::vector<absl::Cord> undo_records;
   for (const auto& record : bucket.cursor.window->ListRecords(bucket.cursor.last_offset)) {
     AddUndoRecord(undo_records, record.undo_record);
   }
@@ -95,15 +101,16 @@ bool BucketTable::Replay(Bucket& bucket, std::string_view record) {
       size_t kept_count = 0;
       if (!decoder.Read(kept_count)) return false;
       if (IsPlanted(PlantedBug::kReplayForgetsUndo)) kept_count = 0;
-      std::vector<std::string>& records = bucket.undo_records;
+      std::vector<absl::Cord>& records = bucket.undo_records;
       records.erase(records.begin(),
                     records.end() - static_cast<ptrdiff_t>(std::min(kept_count, records.size())));
       return ApplyEntry(bucket, decoder.remaining(), !IsPlanted(PlantedBug::kReplayForgetsUndo));
     }
     case LocalRecordType::kUndoRecords: {
-      std::optional<std::vector<std::string>> records = DecodeUndoRecords(decoder.remaining());
+      auto records = DecodeUndoRecords(decoder.remaining());
       if (!records) return false;
-      bucket.undo_records = *std::move(records);
+      bucket.undo_records.clear();
+      for (const std::string_view bytes : *records) AddUndoRecord(bucket.undo_records, {}, bytes);
       return true;
     }
     case LocalRecordType::kRollback:
@@ -127,7 +134,7 @@ std::unique_ptr<ImageSource> BucketTable::StartImage(const Bucket& bucket) const
 
 std::string BucketTable::EncodeImageTrailer(const Bucket& bucket) {
   if (bucket.is_log_only) return EncodeSuffixRecord(bucket.suffix->view());
-  const std::vector<std::string> undo_records = ListUndoRecords(bucket);
+  const std::vector<absl::Cord> undo_records = ListUndoRecords(bucket);
   if (undo_records.empty() || IsPlanted(PlantedBug::kCompactionForgetsUndo)) return {};
   return EncodeUndoRecords(LocalRecordType::kUndoRecords, undo_records);
 }
@@ -156,13 +163,14 @@ std::string_view BucketTable::FinishLocalRecord(Bucket& bucket, size_t header_by
 }
 
 bool BucketTable::ApplyEntry(Bucket& bucket, std::string_view entry, bool is_revocable) {
-  undo_buffer_.Reset(kMaxIdleBufferBytes);
+  undo_buffer_.Clear();
+  absl::Cord undo_prefix;
   if (bucket.is_log_only) {
     if (!bucket.suffix->AppendEntry(entry)) return false;
   } else {
     const bool has_undo_record = is_revocable && !IsForcedMarker(entry);
     totals_.SubtractState(bucket.state);
-    const bool is_valid = bucket.state.Apply(entry, has_undo_record ? &undo_buffer_ : nullptr);
+    const bool is_valid = bucket.state.Apply(entry, has_undo_record ? &undo_buffer_ : nullptr, &undo_prefix);
     totals_.AddState(bucket.state);
     if (!is_valid) return false;
     if (bucket.suffix != nullptr && (!bucket.suffix->AppendEntry(entry) ||
@@ -172,9 +180,9 @@ bool BucketTable::ApplyEntry(Bucket& bucket, std::string_view entry, bool is_rev
   }
   WindowCursor& cursor = bucket.cursor;
   if (cursor.window == nullptr) {
-    AddUndoRecord(bucket.undo_records, undo_buffer_.view());
+    AddUndoRecord(bucket.undo_records, std::move(undo_prefix), undo_buffer_.view());
   } else {
-    cursor.last_offset = cursor.window->AddRecord(cursor.last_offset, entry, undo_buffer_);
+    cursor.last_offset = cursor.window->AddRecord(cursor.last_offset, entry, std::move(undo_prefix), undo_buffer_.view());
   }
   return true;
 }
@@ -187,14 +195,14 @@ void BucketTable::RollBack(Bucket& bucket, size_t entry_count) {
   // The record holds the undo records themselves, so its replay needs no earlier record.
   const std::string record =
       EncodeUndoRecords(LocalRecordType::kRollback,
-                        std::span<const std::string>(bucket.undo_records).last(entry_count));
+                        std::span<const absl::Cord>(bucket.undo_records).last(entry_count));
   PAIRKV_CHECK(Replay(bucket, record), "invalid undo record in bucket={} index={}", bucket.id,
                bucket.position().index);
   log_->AppendEntry(bucket.id, record);
 }
 
 bool BucketTable::RevertEntries(Bucket& bucket, std::string_view undo_records) {
-  std::optional<std::vector<std::string>> records = DecodeUndoRecords(undo_records);
+  auto records = DecodeUndoRecords(undo_records);
   if (!records || bucket.is_log_only) return false;
   bucket.suffix.reset();
   for (; !records->empty(); records->pop_back()) {

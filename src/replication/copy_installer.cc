@@ -15,7 +15,7 @@ CopyCode GetInstalledCode(const Bucket& bucket) {
 }  // namespace
 
 std::optional<SuffixView> FindPartAfterFork(const Bucket& bucket, SuffixView suffix) {
-  const std::vector<std::string>& undo_records = bucket.undo_records;
+  const std::vector<absl::Cord>& undo_records = bucket.undo_records;
   const CopyPosition& position = bucket.position();
   std::optional<SuffixView> part;
   while (suffix.start.index <= position.index) {

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "absl/strings/cord.h"
 #include "common/byte_buffer.h"
 
 namespace pairkv {
@@ -18,15 +19,15 @@ class EntryWindow {
   using Offset = uint64_t;  // Counts all bytes ever added, from 1. 0 refers to no record.
   struct Record {
     std::string_view entry;
-    std::string_view undo_record;  // Empty if the entry is not revocable.
+    absl::Cord undo_record;  // Empty if the entry is not revocable.
   };
 
   Offset end_offset() const { return start_offset_ + records_.size(); }
   bool Contains(Offset offset) const { return offset >= start_offset_; }
 
   // Returns the offset of the new record. `previous_offset` is that of its bucket's last one.
-  // Takes the storage of a large `undo_record`.
-  Offset AddRecord(Offset previous_offset, std::string_view entry, ByteBuffer& undo_record);
+  // The undo record is `undo_prefix` followed by `undo_suffix`.
+  Offset AddRecord(Offset previous_offset, std::string_view entry, absl::Cord undo_prefix, std::string_view undo_suffix);
   // Drops the records before `offset`, which was once end_offset(). Returns their size.
   size_t TrimRecords(Offset offset);
   // Returns the chain that ends at `last_offset`, oldest first. It is valid until the next change.
@@ -45,7 +46,7 @@ class EntryWindow {
   };
 
   ByteBuffer records_;
-  std::map<Offset, ByteBuffer> large_undo_records_;  // Their headers have no `undo_bytes`.
+  std::map<Offset, absl::Cord> undo_prefixes_;  // `undo_bytes` does not count them.
   Offset start_offset_ = 1;
   bool is_exact_ = false;
 };

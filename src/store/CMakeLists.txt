@@ -1,1 +1,1 @@
-pairkv_add_module(store pairkv_protocol)
+pairkv_add_module(store pairkv_protocol absl::cord)

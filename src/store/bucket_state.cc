@@ -17,8 +17,6 @@ constexpr unsigned kForcedIndexShift = 36;
 // A digest that falls this many changed keys behind was abandoned.
 constexpr size_t kMaxDigestChangedKeyCount = 100'000;
 
-BucketState::LockKey MakeLockKey(std::string_view key) { return {HashBytes(key), key}; }
-
 // Calls `visit` with each mutation of a key, and with the ID of the upload that gave its value, or
 // 0. Returns false if `mutations` are malformed, or use what is no complete upload of `uploads`.
 bool VisitMutations(std::string_view mutations, const UploadSet& uploads, const auto& visit) {
@@ -62,12 +60,12 @@ size_t PreparedWrite::GetPendingBytes() const {
          (reserved_bytes > 0 && CountResultRecords() > 0 ? reserved_bytes : 0);
 }
 
-bool BucketState::Apply(std::string_view entry, ByteBuffer* undo_output) {
+bool BucketState::Apply(std::string_view entry, ByteBuffer* undo_output, absl::Cord* undo_prefix) {
   Decoder decoder(entry);
   EntryType type{};
   if (!decoder.Read(type)) return false;
   const std::string_view fields = decoder.remaining();
-  undo_ = UndoWriter(undo_output);
+  undo_ = UndoWriter(undo_output, undo_prefix);
   undo_.AddStep(undo::RestoreCounters{position_, table_.last_delete_version(), results_.size()});
   bool is_valid = false;
   switch (type) {
@@ -125,11 +123,14 @@ const OutcomeRecord* BucketState::FindOutcome(const AttemptId& attempt) const {
 
 const PreparedWrite* BucketState::FindLock(std::string_view key, LockMode mode) const {
   if (locks_.empty()) return nullptr;
-  const auto iterator =
-      IsPlanted(PlantedBug::kBucketWideLocks) ? locks_.begin() : locks_.find(MakeLockKey(key));
-  if (iterator == locks_.end()) return nullptr;
-  const bool is_shared = mode == LockMode::kShared && iterator->second->GetLockMode() == mode;
-  return is_shared ? nullptr : iterator->second;
+  const bool is_bucket_wide = IsPlanted(PlantedBug::kBucketWideLocks);
+  const auto iterator = is_bucket_wide ? locks_.begin() : locks_.lower_bound({HashBytes(key), key, 0});
+  if (iterator == locks_.end() ||
+      (std::get<std::string_view>(iterator->first) != key && !is_bucket_wide)) {
+    return nullptr;
+  }
+  const KeyLock& lock = iterator->second;
+  return mode == LockMode::kShared && lock.mode == mode ? nullptr : lock.owner;
 }
 
 template <typename Entry>
@@ -250,7 +251,7 @@ bool BucketState::RunUndoStep(const undo::ApplyMutation& step) {
 bool BucketState::RunUndoStep(const undo::TruncateValue& step) {
   const RecordView view = table_.Find(step.key);
   if (view.type != ValueType::kString) return false;
-  const std::string prefix(view.value.substr(0, step.byte_count));
+  const std::string_view prefix = view.value.substr(0, step.byte_count);
   ApplyMutation({MutationType::kPut, step.key, {}, prefix, view.expiry_ms}, step.version, {});
   return true;
 }
@@ -296,10 +297,7 @@ bool BucketState::RunUndoStep(const undo::RestoreUploadFromKey& step) {
 
 void BucketState::ErasePreparedWrite(PreparedWrites::iterator iterator) {
   const PreparedWrite& prepared = iterator->second;
-  for (const std::string_view key : prepared.entry.keys) {
-    locks_.erase(std::find_if(locks_.lower_bound(MakeLockKey(key)), locks_.end(),
-                              [&](const auto& lock) { return lock.second == &prepared; }));
-  }
+  for (const Locks::iterator lock : prepared.locks) locks_.erase(lock);
   pending_bytes_ -= prepared.GetPendingBytes();
   prepared_writes_.erase(iterator);
 }
@@ -313,14 +311,26 @@ const PreparedWrite* BucketState::AddPreparedWrite(std::string_view fields, LogI
   prepared.index = index;
   prepared.encoded_entry = std::string(fields);
   const PrepareEntry& entry = prepared.entry;
-  if (!Decode(prepared.encoded_entry, prepared.entry) || !AreValidMutations(entry.mutations) ||
+  bool has_conflict = false;
+  const auto check_lock = [&](const Mutation& mutation, UploadId /*id*/) {
+    has_conflict |= FindLock(mutation.key) != nullptr;
+  };
+  if (!Decode(prepared.encoded_entry, prepared.entry) ||
+      !VisitMutations(entry.mutations, {}, check_lock) || has_conflict ||
       std::any_of(entry.keys.begin(), entry.keys.end(), [&](std::string_view key) {
-        return FindLock(key, prepared.GetLockMode()) != nullptr;
+        return FindLock(key, LockMode::kShared) != nullptr;
       })) {
     prepared_writes_.erase(iterator);
     return nullptr;
   }
-  for (const std::string_view key : entry.keys) locks_.emplace(MakeLockKey(key), &prepared);
+  const auto add_lock = [&](std::string_view key, LockMode mode) {
+    const auto [lock, is_added] = locks_.try_emplace({HashBytes(key), key, index}, KeyLock{&prepared, mode});
+    if (is_added) prepared.locks.push_back(lock);
+  };
+  VisitMutations(entry.mutations, {}, [&](const Mutation& mutation, UploadId /*id*/) {
+    add_lock(mutation.key, LockMode::kExclusive);
+  });
+  for (const std::string_view key : entry.keys) add_lock(key, LockMode::kShared);
   pending_bytes_ += prepared.GetPendingBytes();
   return &prepared;
 }

@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <tuple>
 
 #include "protocol/cluster_map.h"
 #include "store/key_table.h"
@@ -35,6 +36,17 @@ class ImageEncoder;
 
 enum class LockMode { kShared, kExclusive };
 
+struct PreparedWrite;
+
+// A key that a prepared write changes has an exclusive lock, and its other keys have shared ones.
+struct KeyLock {
+  const PreparedWrite* owner = nullptr;
+  LockMode mode = LockMode::kShared;
+};
+// The hash of a key, so that a search reads no other key's bytes; the key; the index of the owner.
+using LockKey = std::tuple<uint64_t, std::string_view, LogIndex>;
+using Locks = std::map<LockKey, KeyLock>;
+
 // A participant's part of an undecided transaction. It holds the locks on its keys.
 struct PreparedWrite {
   // Of the prepare entry. It becomes the version of the written keys, because the index of the
@@ -42,7 +54,9 @@ struct PreparedWrite {
   LogIndex index = 0;
   std::string encoded_entry;
   PrepareEntry entry;  // Refers to `encoded_entry`.
+  absl::InlinedVector<Locks::iterator, 2> locks;
 
+  // That of its strongest lock.
   LockMode GetLockMode() const {
     return entry.mutations.empty() ? LockMode::kShared : LockMode::kExclusive;
   }
@@ -73,9 +87,6 @@ class BucketState {
   // Not B-trees: most have one element, which is then one cache miss away instead of two.
   using PreparedWrites = std::map<AttemptId, PreparedWrite>;
   using Outcomes = std::map<AttemptId, OutcomeRecord>;
-  // A key after its hash, so that a search reads no other key's bytes.
-  using LockKey = std::pair<uint64_t, std::string_view>;
-  using Locks = std::multimap<LockKey, const PreparedWrite*>;
 
   // These two take one step, unlike ImageDecoder and ImageEncoder. Returns null if `image` is
   // malformed.
@@ -90,7 +101,8 @@ class BucketState {
 
   // Applies the next entry. Returns false, and changes nothing, if `entry` is malformed. Appends
   // the entry's undo record to `undo_output` unless that is null; a forced marker has no valid one.
-  [[nodiscard]] bool Apply(std::string_view entry, ByteBuffer* undo_output = nullptr);
+  // `undo_prefix` is as in UndoWriter.
+  [[nodiscard]] bool Apply(std::string_view entry, ByteBuffer* undo_output = nullptr, absl::Cord* undo_prefix = nullptr);
   // Takes back the last entry, whose undo record is `undo_record`. Returns false if that is
   // malformed, which may leave the state unusable.
   [[nodiscard]] bool Revert(std::string_view undo_record);

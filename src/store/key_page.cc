@@ -20,6 +20,8 @@ KeyPageBuilder::KeyPageBuilder(const KeyTable& table, uint32_t min_hash) : min_h
 }
 
 bool KeyPageBuilder::Advance(const KeyTable& table) {
+  // The keys of a bucket may have any distribution of hashes.
+  constexpr size_t kMaxPageBytes = size_t{8} << 20U;
   constexpr size_t kSliceRecordCount = 8192;
   for (size_t record_count = 0; record_count < kSliceRecordCount && !cursor_.is_at_end;) {
     table.records().Scan(cursor_, [&](const Record& record) {
@@ -27,11 +29,25 @@ bool KeyPageBuilder::Advance(const KeyTable& table) {
       const auto hash = static_cast<uint32_t>(HashBytes(key));
       if (hash >= min_hash_ && hash < end_hash_ && !IsTokenKey(key)) {
         page_.items.push_back({std::string(UnescapeKey(key)), record.GetView().type});
+        key_bytes_ += key.size();
+        while (key_bytes_ > kMaxPageBytes && end_hash_ > min_hash_ + 1) HalveRange();
       }
       return ++record_count < kSliceRecordCount;
     });
   }
   return cursor_.is_at_end;
+}
+
+void KeyPageBuilder::HalveRange() {
+  end_hash_ = (min_hash_ + end_hash_) / 2;
+  page_.next_hash = static_cast<uint32_t>(end_hash_);
+  std::erase_if(page_.items, [&](const KeyPage::Item& item) {
+    std::string key = item.key;
+    EscapeKey(key);
+    if (static_cast<uint32_t>(HashBytes(key)) < end_hash_) return false;
+    key_bytes_ -= key.size();
+    return true;
+  });
 }
 
 KeyPage BuildKeyPage(const KeyTable& table, uint32_t min_hash) {

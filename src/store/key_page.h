@@ -19,10 +19,13 @@ class KeyPageBuilder {
   const KeyPage& page() const { return page_; }
 
  private:
+  void HalveRange();
+
   uint64_t min_hash_;
   uint64_t end_hash_;
   ScanCursor cursor_;
   KeyPage page_;
+  size_t key_bytes_ = 0;  // Of `page_`.
 };
 
 // Builds a page in one step.

@@ -16,15 +16,31 @@ constexpr unsigned kIsHash = 1;
 constexpr unsigned kHasExpiry = 2;
 constexpr unsigned kIsPointer = 4;
 
+// A larger payload keeps its position when its version or its expiry time changes.
+constexpr size_t kMaxMovedPayloadBytes = 4096;
+
+char* WritePaddedVarint(char* output, uint64_t value) {
+  for (size_t index = 1; index < kMaxVarintBytes; ++index, value >>= 7U) {
+    *output++ = static_cast<char>(value | 0x80U);
+  }
+  return WriteVarint(output, value);
+}
+
 // The bytes between the key and the payload.
 class Header {
  public:
   Header(const RecordView& view, size_t payload_bytes) {
+    const bool is_padded = payload_bytes > kMaxMovedPayloadBytes;
+    const bool has_expiry = view.expiry_ms != 0 || is_padded;
     char* next = WriteVarint(bytes_.data(), (view.type == ValueType::kHash ? kIsHash : 0) |
                                                 (view.hash != nullptr ? kIsPointer : 0) |
-                                                (view.expiry_ms != 0 ? kHasExpiry : 0));
-    next = WriteVarint(next, view.version);
-    if (view.expiry_ms != 0) next = WriteVarint(next, view.expiry_ms);
+                                                (has_expiry ? kHasExpiry : 0));
+    if (is_padded) [[unlikely]] {
+      next = WritePaddedVarint(WritePaddedVarint(next, view.version), view.expiry_ms);
+    } else {
+      next = WriteVarint(next, view.version);
+      if (has_expiry) next = WriteVarint(next, view.expiry_ms);
+    }
     size_ = static_cast<size_t>(WriteVarint(next, payload_bytes) - bytes_.data());
   }
   std::string_view view() const { return {bytes_.data(), size_}; }

@@ -24,7 +24,16 @@ std::optional<std::string_view> StagedKey::FindField(std::string_view field) con
   return view_.FindField(field);
 }
 
-void StagedKey::EncodeFields(Encoder& encoder) const {
+void StagedKey::DropDeletedFields() {
+  view_.ForEachField(
+      [&](std::string_view field, std::string_view value) { changes_->fields.try_emplace(field, value); });
+  std::erase_if(changes_->fields, [](const auto& field) { return !field.second; });
+  view_ = {view_.type, view_.version, view_.expiry_ms};
+}
+
+void StagedKey::EncodeFields(Encoder& encoder) {
+  // The limit on results bounds only the time for the fields that exist.
+  if (changes_ != nullptr && changes_->fields.size() > 2 * field_count_) DropDeletedFields();
   static const Changes kNoChanges;
   const auto& changed_fields = (changes_ != nullptr ? *changes_ : kNoChanges).fields;
   auto changed = changed_fields.begin();

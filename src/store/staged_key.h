@@ -29,7 +29,7 @@ class StagedKey {
   std::string_view GetString();
   std::optional<std::string_view> FindField(std::string_view field) const;
   // Writes each field and its value, in the order of the fields.
-  void EncodeFields(Encoder& encoder) const;
+  void EncodeFields(Encoder& encoder);
 
   // Has the visible effect of KeyTable::Apply. The strings of `mutation` outlive this object.
   void Stage(const Mutation& mutation, LogIndex version);
@@ -43,6 +43,8 @@ class StagedKey {
   };
 
   Changes& GetChanges();
+  // Moves the stored fields into `changes_`, which then needs no element for a deleted field.
+  void DropDeletedFields();
   void Replace(const RecordView& view);
   void StageField(std::string_view field, std::optional<std::string_view> value);
 

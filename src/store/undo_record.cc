@@ -53,11 +53,16 @@ void UndoWriter::AddInverse(const KeyTable& table, const Mutation& mutation) con
     const std::optional<std::string_view> value = old.FindField(mutation.field);
     return add_mutation(value ? kHashPut : kHashDelete, mutation.field, value.value_or(""));
   }
-  Encoder(*output_).Write(kPutFieldsIndex, key, old.version, old.GetFieldCount());
+  WriteValues(kPutFieldsIndex, key, old.version, old.GetFieldCount());
   old.ForEachField([&](std::string_view field, std::string_view value) {
-    Encoder(*output_).Write(field, value);
+    WriteValues(field, value);
   });
   add_mutation(kDelete, {}, {});
+}
+
+void UndoWriter::MoveOutputToPrefix() const {
+  const absl::string_view bytes(output_->data(), output_->size());
+  prefix_->Append(absl::MakeCordFromExternal(bytes, [storage = std::exchange(*output_, {})] {}));
 }
 
 std::optional<std::vector<UndoStep>> DecodeUndoSteps(std::string_view record) {
@@ -82,6 +87,11 @@ std::optional<CopyPosition> DecodeUndoPosition(std::string_view record) {
       decoder.Read(step_index) ? ReadStep(decoder, step_index) : std::nullopt;
   const auto* counters = step ? std::get_if<undo::RestoreCounters>(&*step) : nullptr;
   return counters != nullptr ? std::optional(counters->position) : std::nullopt;
+}
+
+std::optional<CopyPosition> DecodeUndoPosition(const absl::Cord& record) {
+  constexpr size_t kMaxFirstStepBytes = 5 * kMaxVarintBytes;
+  return DecodeUndoPosition(std::string(record.Subcord(0, kMaxFirstStepBytes)));
 }
 
 }  // namespace pairkv

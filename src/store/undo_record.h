@@ -9,6 +9,7 @@
 #include <variant>
 #include <vector>
 
+#include "absl/strings/cord.h"
 #include "protocol/cluster_map.h"
 #include "store/key_table.h"
 
@@ -93,23 +94,36 @@ using UndoStep =
 // Appends steps to one record. Without an output it does nothing.
 class UndoWriter {
  public:
-  explicit UndoWriter(ByteBuffer* output = nullptr) : output_(output) {}
+  // With `prefix`, the record is `prefix` followed by `output`. Each large value then gets its own
+  // allocation, which can reuse the memory of the value that was deleted before it.
+  explicit UndoWriter(ByteBuffer* output = nullptr, absl::Cord* prefix = nullptr)
+      : output_(output), prefix_(prefix) {}
 
   template <typename Step>
   void AddStep(const Step& step) const {
-    if (output_ != nullptr) Encoder(*output_).Write(UndoStep(Step{}).index(), step);
+    if (output_ != nullptr) WriteValues(UndoStep(Step{}).index(), step);
   }
   // Adds the steps that revert `mutation`, which is about to be applied to `table`. Their size
   // follows what the mutation overwrites, not the size of the key's value.
   void AddInverse(const KeyTable& table, const Mutation& mutation) const;
 
  private:
+  static constexpr size_t kMaxOutputBytes = 2048;
+
+  void WriteValues(const auto&... values) const {
+    Encoder(*output_).Write(values...);
+    if (output_->size() > kMaxOutputBytes && prefix_ != nullptr) MoveOutputToPrefix();
+  }
+  void MoveOutputToPrefix() const;
+
   ByteBuffer* output_;
+  absl::Cord* prefix_;
 };
 
-// Both return nullopt if `record` is malformed. The steps refer to `record`.
+// These return nullopt if `record` is malformed. The steps refer to `record`.
 std::optional<std::vector<UndoStep>> DecodeUndoSteps(std::string_view record);
 std::optional<CopyPosition> DecodeUndoPosition(std::string_view record);
+std::optional<CopyPosition> DecodeUndoPosition(const absl::Cord& record);
 
 }  // namespace pairkv
 

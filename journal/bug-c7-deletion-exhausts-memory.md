@@ -1,0 +1,34 @@
+# C7: one large `DEL` exhausted the memory of its nodes
+
+Found by an independent test of disks and memory.
+
+## How it showed
+
+Five nodes with a limit of 512 MiB were filled with values of 65 kB. One `DEL` of all keys ended three or four of them with
+`bad_alloc`, and some again at the next start.
+
+## Cause
+
+The primary copies each old value into the entry's undo record, and that into its link's window. Both were single buffers that
+grew by doubling. So the peak was up to three times the deleted bytes, and no freed value could be reused for such a block.
+A replay and the end of an epoch copied the records once more.
+
+## Fix
+
+An undo record is an `absl::Cord`. Each step above 2 KiB gets its own allocation, usually of the size class of the value that was
+just freed. The window, a replay and a failover share those allocations.
+
+| Rejected | Why |
+| --- | --- |
+| Refuse a transaction that deletes more than 16 MiB | That is a new limit, on what the runbook recommends after `-OOM` |
+| No undo record for a large deletion | A former primary that cannot roll back is no base for a log-only backup |
+
+## What remains
+
+A rollback, or a compaction in the milliseconds before the entry is stable, writes the undo records of one bucket as one log record.
+That still needs about twice their size. It matters only if one bucket holds a large part of a node's memory. Not measured.
+
+## Tests and results
+
+Both cases of `test_large_deletions.py` failed before. In the reproduction, the resident size went from 283-291 MiB to a
+peak of 284-294 MiB, and no node ended, also after a restart (one run).

@@ -1,0 +1,40 @@
+"""One request deletes all data of nodes that have reached their memory limit."""
+
+import itertools
+
+import pytest
+import redis
+from harness import is_port_open, wait_until
+from test_memory_limit import start_limited_nodes
+
+VALUE = b"x" * 65_000
+
+
+@pytest.mark.parametrize("prefix", ["key", "{tag}"])
+def test_deletion_of_all_keys_ends_no_node(start_cluster, prefix):
+    cluster = start_cluster(node_count=2)
+    for node in cluster.nodes:
+        cluster.run("cluster", "stop-node", node["id"])
+    start_limited_nodes(cluster)
+    client = cluster.connect()
+    keys = []
+    for index in itertools.count():
+        keys.append(f"{prefix}{index}")
+        try:
+            client.set(keys[-1], VALUE)
+        except redis.ResponseError as error:
+            if "memory limit" in str(error):
+                break
+
+    def delete_keys():
+        try:
+            return client.delete(*keys) == 0
+        except redis.ResponseError:
+            return False
+
+    wait_until(delete_keys, timeout=20)
+    assert all(is_port_open(node["port"]) for node in cluster.nodes)
+    for node in cluster.nodes:
+        cluster.kill_node(node["id"])
+    start_limited_nodes(cluster)
+    assert cluster.connect().exists(*keys) == 0
