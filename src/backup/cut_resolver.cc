@@ -25,7 +25,8 @@ CommittedAttempts FindCommittedAttempts(std::span<const SnapshotSummary> summari
     for (const UndecidedWrite& write : summary.undecided_writes) ++prepared_counts[write.attempt];
     if (IsPlanted(PlantedBug::kCutIgnoresDecisions)) continue;
     for (const CommittedAttempt& outcome : summary.committed_attempts) {
-      committed.emplace(outcome.attempt, outcome.results);
+      // Only the decision of the home has the results.
+      if (committed[outcome.attempt].empty()) committed[outcome.attempt] = outcome.results;
     }
   }
   if (IsPlanted(PlantedBug::kCutIgnoresVotes)) return committed;

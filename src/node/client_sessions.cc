@@ -4,6 +4,7 @@
 
 #include "protocol/legacy_messages.h"
 #include "protocol/liveness_messages.h"
+#include "transaction/result_budget.h"
 
 namespace pairkv {
 namespace {
@@ -19,7 +20,10 @@ ClientSessions::Session::Session(ClientSessions& owner, uint64_t id,
 
 bool ClientSessions::Session::IsBacklogged() {
   Connection& connection = channel_->connection();
-  if (channel_->GetUnsentBytes() <= kMaxUnsentBytes) return false;
+  if (channel_->GetUnsentBytes() <=
+      std::min(kMaxUnsentBytes, ResultBudget::GetLimitBytes(owner_.context_))) {
+    return false;
+  }
   connection.SetReadingPaused(true);
   connection.NotifyWhenDrained();
   return true;
@@ -126,11 +130,37 @@ void ClientSessions::Respond(const Caller& caller, const Verdict& verdict, std::
                              const ReadPoint& read_point) {
   const auto iterator = sessions_.find(caller.session_id);
   if (iterator == sessions_.end()) return;
+  if (body.size() > kSmallResultBytes) [[unlikely]] {
+    // Only a page of keys that all have the same hash can be this large.
+    if (body.size() > kMaxFrameBytes / 2) {
+      return Respond(caller, {ReplyCode::kInvalid, ErrorCode::kResultTooLarge}, {}, {});
+    }
+    LimitUnsentBytes(caller.session_id);
+  }
   request_durations_.RecordDuration(context_.runtime.GetTime() - caller.arrival_time);
   iterator->second->SendReply(Reply{caller.request_id, verdict.code, verdict.error,
                                     verdict.failed_index, read_point.settled_distance,
                                     read_point.read_stamp, context_.map.version(),
                                     context_.GetNodeTimeMs(), body});
+}
+
+void ClientSessions::LimitUnsentBytes(uint64_t replying_session_id) {
+  const auto get_unsent_bytes = [this](uint64_t session_id) -> size_t {
+    const auto session = sessions_.find(session_id);
+    return session == sessions_.end() ? 0 : session->second->channel().GetUnsentBytes();
+  };
+  size_t byte_count = 0;
+  std::erase_if(backlogged_sessions_, [&](uint64_t session_id) {
+    byte_count += get_unsent_bytes(session_id);
+    return get_unsent_bytes(session_id) == 0 || session_id == replying_session_id;
+  });
+  while (byte_count > 4 * ResultBudget::GetLimitBytes(context_) && !backlogged_sessions_.empty()) {
+    context_.CountEvent("backlogged_clients_closed");
+    byte_count -= get_unsent_bytes(backlogged_sessions_.front());
+    Close(backlogged_sessions_.front());
+    backlogged_sessions_.pop_front();
+  }
+  backlogged_sessions_.push_back(replying_session_id);
 }
 
 // A client sends all prepares of an attempt at once on open channels, so no later session has one.

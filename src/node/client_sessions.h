@@ -3,6 +3,7 @@
 #define PAIRKV_NODE_CLIENT_SESSIONS_H_
 
 #include <algorithm>
+#include <deque>
 #include <memory>
 #include <span>
 
@@ -70,6 +71,8 @@ class ClientSessions final : public Responder {
     bool is_legacy_ = false;  // The client runs release 0.1.3.
   };
 
+  // Precedes a large reply. Closes other sessions while the unsent replies of all are too large.
+  void LimitUnsentBytes(uint64_t replying_session_id);
   void Close(uint64_t session_id);
   void ContinueShutdown();
 
@@ -77,6 +80,7 @@ class ClientSessions final : public Responder {
   Handler& handler_;
   absl::flat_hash_map<uint64_t, std::unique_ptr<Session>> sessions_;
   absl::flat_hash_map<uint64_t, uint64_t> session_by_client_;
+  std::deque<uint64_t> backlogged_sessions_;  // In the order of their last large replies.
   uint64_t next_session_id_ = 1;
   ClientMapPublisher map_publisher_;
   DurationHistogram& request_durations_ = context_.runtime.counters().GetHistogram("node_request");

@@ -30,6 +30,10 @@ struct OperationView {
 // again before it retries, so the home keeps no lock for it and does not tell it a pending value.
 inline constexpr uint8_t kRetryRereadsKeys = 1U << 0U;
 
+// In the flags of the last operation of a write that joins several independent calls. The loss of
+// the home then damages none of them that has no key there.
+inline constexpr uint8_t kEndsMergedCalls = 1U << 7U;
+
 // An OperationResult that borrows its value. For kHashGetAll, `value` is the items, each encoded
 // as a string, without a count.
 struct ResultView {

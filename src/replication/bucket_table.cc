@@ -16,11 +16,13 @@ namespace {
 std::string EncodeUndoRecords(LocalRecordType type, std::span<const absl::Cord> undo_records) {
   std::string record = EncodeToString(type);
   size_t max_bytes = record.size();
-  for (const absl::Cord& undo_record : undo_records) max_bytes += kMaxVarintBytes + undo_record.size();
+  for (const absl::Cord& undo_record : undo_records)
+    max_bytes += kMaxVarintBytes + undo_record.size();
   record.reserve(max_bytes);
   for (const absl::Cord& undo_record : undo_records) {
     record += EncodeToString(undo_record.size());
-    for (const absl::string_view chunk : undo_record.Chunks()) record.append(chunk.data(), chunk.size());
+    for (const absl::string_view chunk : undo_record.Chunks())
+      record.append(chunk.data(), chunk.size());
   }
   return record;
 }
@@ -39,7 +41,8 @@ std::string EncodeSuffixRecord(const SuffixView& suffix) {
   return EncodeToString(LocalRecordType::kSuffix, suffix.start).append(suffix.entries);
 }
 
-void AddUndoRecord(std::vector<absl::Cord>& undo_records, absl::Cord prefix, std::string_view suffix = {}) {
+void AddUndoRecord(std::vector<absl::Cord>& undo_records, absl::Cord prefix,
+                   std::string_view suffix = {}) {
   prefix.Append(absl::string_view(suffix.data(), suffix.size()));
   if (prefix.empty()) return undo_records.clear();
   undo_records.push_back(std::move(prefix));
@@ -170,7 +173,8 @@ bool BucketTable::ApplyEntry(Bucket& bucket, std::string_view entry, bool is_rev
   } else {
     const bool has_undo_record = is_revocable && !IsForcedMarker(entry);
     totals_.SubtractState(bucket.state);
-    const bool is_valid = bucket.state.Apply(entry, has_undo_record ? &undo_buffer_ : nullptr, &undo_prefix);
+    const bool is_valid =
+        bucket.state.Apply(entry, has_undo_record ? &undo_buffer_ : nullptr, &undo_prefix);
     totals_.AddState(bucket.state);
     if (!is_valid) return false;
     if (bucket.suffix != nullptr && (!bucket.suffix->AppendEntry(entry) ||
@@ -182,7 +186,8 @@ bool BucketTable::ApplyEntry(Bucket& bucket, std::string_view entry, bool is_rev
   if (cursor.window == nullptr) {
     AddUndoRecord(bucket.undo_records, std::move(undo_prefix), undo_buffer_.view());
   } else {
-    cursor.last_offset = cursor.window->AddRecord(cursor.last_offset, entry, std::move(undo_prefix), undo_buffer_.view());
+    cursor.last_offset = cursor.window->AddRecord(cursor.last_offset, entry, std::move(undo_prefix),
+                                                  undo_buffer_.view());
   }
   return true;
 }

@@ -27,7 +27,8 @@ class EntryWindow {
 
   // Returns the offset of the new record. `previous_offset` is that of its bucket's last one.
   // The undo record is `undo_prefix` followed by `undo_suffix`.
-  Offset AddRecord(Offset previous_offset, std::string_view entry, absl::Cord undo_prefix, std::string_view undo_suffix);
+  Offset AddRecord(Offset previous_offset, std::string_view entry, absl::Cord undo_prefix,
+                   std::string_view undo_suffix);
   // Drops the records before `offset`, which was once end_offset(). Returns their size.
   size_t TrimRecords(Offset offset);
   // Returns the chain that ends at `last_offset`, oldest first. It is valid until the next change.

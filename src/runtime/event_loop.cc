@@ -78,11 +78,9 @@ class LinuxEventLoop final : public EventLoop {
   Time GetTime() const override {
     return is_running_ ? cached_time_ : ReadClock<std::chrono::steady_clock>();
   }
+  // Not cached: after a pause within an iteration, a request would get a time before its own start.
   int64_t GetUnixTimeMs() const override {
-    if (!is_running_ || unix_time_ms_ == 0) {
-      unix_time_ms_ = ToMilliseconds(ReadClock<std::chrono::system_clock>());
-    }
-    return unix_time_ms_;
+    return ToMilliseconds(ReadClock<std::chrono::system_clock>());
   }
   Time ReadPreciseTime() const override { return ReadClock<std::chrono::steady_clock>(); }
   uint64_t GenerateRandom() override { return random_(); }
@@ -162,10 +160,7 @@ class LinuxEventLoop final : public EventLoop {
   }
 
  private:
-  Time UpdateTime() {
-    unix_time_ms_ = 0;
-    return cached_time_ = ReadClock<std::chrono::steady_clock>();
-  }
+  Time UpdateTime() { return cached_time_ = ReadClock<std::chrono::steady_clock>(); }
 
   void RunIteration() {
     const Time start_time = UpdateTime();
@@ -240,7 +235,6 @@ class LinuxEventLoop final : public EventLoop {
   std::mt19937_64 random_ = CreateRandomGenerator();
   bool is_running_ = false;
   Time cached_time_{};
-  mutable int64_t unix_time_ms_ = 0;  // 0 until it is read after UpdateTime.
   uint64_t& iteration_count_ = counters().Get("event_loop_iterations");
 
   std::atomic<bool> is_stop_requested_ = false;

@@ -5,6 +5,7 @@
 
 #include "common/planted_bug.h"
 #include "protocol/client_messages.h"
+#include "protocol/forced_epoch.h"
 #include "protocol/keys.h"
 #include "store/image_decoder.h"
 #include "store/image_encoder.h"
@@ -12,8 +13,6 @@
 namespace pairkv {
 namespace {
 
-// A forced epoch continues at index epoch << kForcedIndexShift, above any lost version.
-constexpr unsigned kForcedIndexShift = 36;
 // A digest that falls this many changed keys behind was abandoned.
 constexpr size_t kMaxDigestChangedKeyCount = 100'000;
 
@@ -111,6 +110,10 @@ bool BucketState::Revert(std::string_view undo_record) {
   });
 }
 
+Epoch BucketState::GetForcedEpoch() const {
+  return static_cast<Epoch>(position_.index >> kForcedIndexShift);
+}
+
 const PreparedWrite* BucketState::FindPreparedWrite(const AttemptId& attempt) const {
   const auto iterator = prepared_writes_.find(attempt);
   return iterator == prepared_writes_.end() ? nullptr : &iterator->second;
@@ -124,7 +127,8 @@ const OutcomeRecord* BucketState::FindOutcome(const AttemptId& attempt) const {
 const PreparedWrite* BucketState::FindLock(std::string_view key, LockMode mode) const {
   if (locks_.empty()) return nullptr;
   const bool is_bucket_wide = IsPlanted(PlantedBug::kBucketWideLocks);
-  const auto iterator = is_bucket_wide ? locks_.begin() : locks_.lower_bound({HashBytes(key), key, 0});
+  const auto iterator =
+      is_bucket_wide ? locks_.begin() : locks_.lower_bound({HashBytes(key), key, 0});
   if (iterator == locks_.end() ||
       (std::get<std::string_view>(iterator->first) != key && !is_bucket_wide)) {
     return nullptr;
@@ -171,7 +175,7 @@ bool BucketState::ApplyEntry(const ResolveEntry& entry) {
   if (iterator == prepared_writes_.end()) return true;
   const PreparedWrite& prepared = iterator->second;
   if (entry.is_commit) ApplyMutations(prepared.entry.mutations, prepared.index, entry.results);
-  if (entry.is_commit && entry.attempt.is_one_round()) {
+  if (entry.is_commit && (entry.attempt.is_one_round() || entry.attempt.is_recoverable())) {
     AddOutcome({entry.attempt, prepared.entry.buckets}, {});
   }
   undo_.AddStep(undo::RestorePreparedWrite{prepared.index, prepared.encoded_entry});
@@ -324,7 +328,8 @@ const PreparedWrite* BucketState::AddPreparedWrite(std::string_view fields, LogI
     return nullptr;
   }
   const auto add_lock = [&](std::string_view key, LockMode mode) {
-    const auto [lock, is_added] = locks_.try_emplace({HashBytes(key), key, index}, KeyLock{&prepared, mode});
+    const auto [lock, is_added] =
+        locks_.try_emplace({HashBytes(key), key, index}, KeyLock{&prepared, mode});
     if (is_added) prepared.locks.push_back(lock);
   };
   VisitMutations(entry.mutations, {}, [&](const Mutation& mutation, UploadId /*id*/) {

@@ -102,7 +102,8 @@ class BucketState {
   // Applies the next entry. Returns false, and changes nothing, if `entry` is malformed. Appends
   // the entry's undo record to `undo_output` unless that is null; a forced marker has no valid one.
   // `undo_prefix` is as in UndoWriter.
-  [[nodiscard]] bool Apply(std::string_view entry, ByteBuffer* undo_output = nullptr, absl::Cord* undo_prefix = nullptr);
+  [[nodiscard]] bool Apply(std::string_view entry, ByteBuffer* undo_output = nullptr,
+                           absl::Cord* undo_prefix = nullptr);
   // Takes back the last entry, whose undo record is `undo_record`. Returns false if that is
   // malformed, which may leave the state unusable.
   [[nodiscard]] bool Revert(std::string_view undo_record);
@@ -114,6 +115,8 @@ class BucketState {
   }
 
   const CopyPosition& position() const { return position_; }
+  // Returns the epoch of the last forced recovery, or 0.
+  Epoch GetForcedEpoch() const;
   const KeyTable& table() const { return table_; }
   const ResultLog& results() const { return results_; }
   const PreparedWrites& prepared_writes() const { return prepared_writes_; }

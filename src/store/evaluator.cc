@@ -10,6 +10,8 @@ namespace pairkv {
 namespace {
 
 constexpr size_t kMaxLinearSearchKeys = 8;
+// What a field and its value take in a RESP reply beyond their native encoding, at the least.
+constexpr size_t kReturnedFieldOverheadBytes = 10;
 
 bool HasFlag(const OperationView& operation, OpFlag flag) { return (operation.flags & flag) != 0; }
 
@@ -71,10 +73,11 @@ bool MayChangeExpiry(const OperationView& operation, uint64_t old_expiry_ms, int
 }  // namespace
 
 Evaluation Evaluator::Evaluate(const BucketState& state, OperationSpan operations, uint64_t now_ms,
-                               GrowthErrors node_errors) {
+                               GrowthErrors node_errors, size_t max_result_bytes) {
   state_ = &state;
   now_ms_ = now_ms;
   read_stamp_ = 0;
+  min_ttl_ms_ = 0;
   keys_.clear();
   if (!key_indexes_.empty()) key_indexes_.clear();
   sums_.clear();
@@ -83,6 +86,7 @@ Evaluation Evaluator::Evaluate(const BucketState& state, OperationSpan operation
   last_upload_id_ = 0;
 
   growth_errors_ = AddBucketLimits(state, node_errors);
+  size_t overhead_bytes = 0;
   for (uint32_t index = 0; index < operations.size(); ++index) {
     const OperationView& operation = operations[index];
     StagedKey& key = GetStagedKey(operation.key);
@@ -102,7 +106,12 @@ Evaluation Evaluator::Evaluate(const BucketState& state, OperationSpan operation
     } else {
       error = EvaluateRead(operation, key, result);
     }
-    if (results_.size() + result.value.size() > kMaxResultBytes) error = ErrorCode::kResultTooLarge;
+    if (operation.code == OpCode::kHashGetAll) {
+      overhead_bytes += key.field_count() * kReturnedFieldOverheadBytes;
+    }
+    if (results_.size() + result.value.size() + overhead_bytes > max_result_bytes) {
+      error = ErrorCode::kResultTooLarge;
+    }
     if (error != ErrorCode::kNone)
       return {{ReplyCode::kInvalid, error, index}, {}, {}, read_stamp_};
     if (!has_passed) results_.Clear();
@@ -111,7 +120,7 @@ Evaluation Evaluator::Evaluate(const BucketState& state, OperationSpan operation
       return {{ReplyCode::kCheckFailed, ErrorCode::kNone, index}, results_.view(), {}, read_stamp_};
     }
   }
-  return {{}, results_.view(), mutations_.view(), read_stamp_};
+  return {{}, results_.view(), mutations_.view(), read_stamp_, 0, min_ttl_ms_};
 }
 
 StagedKey& Evaluator::GetStagedKey(std::string_view key) {
@@ -131,6 +140,10 @@ StagedKey& Evaluator::GetStagedKey(std::string_view key) {
   StagedKey& staged = keys_.emplace_back(key, table.Find(key));
   read_stamp_ = std::max(read_stamp_, staged.exists() ? table.ToLogIndex(staged.version())
                                                       : table.last_delete_version());
+  if (staged.expiry_ms() > now_ms_ &&
+      (min_ttl_ms_ == 0 || staged.expiry_ms() - now_ms_ < min_ttl_ms_)) {
+    min_ttl_ms_ = staged.expiry_ms() - now_ms_;
+  }
   return staged;
 }
 

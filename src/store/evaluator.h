@@ -40,6 +40,7 @@ struct Evaluation {
   std::string_view mutations;
   uint64_t read_stamp = 0;
   uint32_t settled_distance = 0;
+  uint64_t min_ttl_ms = 0;  // Of the stored keys that it used. 0 if none of them expires.
 
   ReadPoint GetReadPoint() const { return {read_stamp, settled_distance}; }
 };
@@ -49,7 +50,7 @@ class Evaluator {
   // `operations` are valid, and none of their keys is locked or expired. Written keys get the
   // index of the bucket's next entry as their version. `node_errors` adds to the bucket's limits.
   Evaluation Evaluate(const BucketState& state, OperationSpan operations, uint64_t now_ms,
-                      GrowthErrors node_errors = {});
+                      GrowthErrors node_errors = {}, size_t max_result_bytes = kMaxResultBytes);
 
   WriteRateTracker& write_rate_tracker() { return write_rate_tracker_; }
   const WriteRateTracker& write_rate_tracker() const { return write_rate_tracker_; }
@@ -81,6 +82,7 @@ class Evaluator {
   uint64_t now_ms_ = 0;
   GrowthErrors growth_errors_;
   uint64_t read_stamp_ = 0;
+  uint64_t min_ttl_ms_ = 0;
   UploadId last_upload_id_ = 0;
   std::vector<StagedKey> keys_;
   absl::flat_hash_map<std::string_view, size_t> key_indexes_;  // Only filled for many keys.

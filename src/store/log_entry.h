@@ -53,6 +53,7 @@ struct AttemptId {
   // From format 4 on, these bits of a home's `sequence` are the size of a reservation.
   static constexpr unsigned kReservationShift = 50;
   static constexpr uint64_t kReservationMask = 0x3FF;
+  static constexpr uint64_t kRecoverableBit = uint64_t{1} << 60U;  // From format 4 on.
 
   BucketId home = 0;
   Epoch epoch = 0;  // Of the home, or 0 in a one-round commit.
@@ -62,6 +63,9 @@ struct AttemptId {
   PAIRKV_FIELDS_IF(is_one_round(), client_id)
 
   bool is_one_round() const { return epoch == 0; }
+  // Its outcome survives the loss of its home, because the participants keep a record of its
+  // commit.
+  bool is_recoverable() const { return !is_one_round() && (sequence & kRecoverableBit) != 0; }
   // The space that the bucket of the attempt's token reserves for the results.
   size_t GetReservedBytes() const {
     return is_one_round()
@@ -138,7 +142,8 @@ struct PrepareEntry {
   PAIRKV_FIELDS_IF(attempt.is_one_round(), result, buckets)
 };
 
-// Applies or discards a prepared write, and unlocks its keys. A one-round commit leaves a decision.
+// Applies or discards a prepared write, and unlocks its keys. A one-round or recoverable commit
+// leaves a decision.
 struct ResolveEntry {
   static constexpr EntryType kType = EntryType::kResolve;
   AttemptId attempt;

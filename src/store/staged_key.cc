@@ -25,8 +25,9 @@ std::optional<std::string_view> StagedKey::FindField(std::string_view field) con
 }
 
 void StagedKey::DropDeletedFields() {
-  view_.ForEachField(
-      [&](std::string_view field, std::string_view value) { changes_->fields.try_emplace(field, value); });
+  view_.ForEachField([&](std::string_view field, std::string_view value) {
+    changes_->fields.try_emplace(field, value);
+  });
   std::erase_if(changes_->fields, [](const auto& field) { return !field.second; });
   view_ = {view_.type, view_.version, view_.expiry_ms};
 }

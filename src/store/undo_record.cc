@@ -54,9 +54,8 @@ void UndoWriter::AddInverse(const KeyTable& table, const Mutation& mutation) con
     return add_mutation(value ? kHashPut : kHashDelete, mutation.field, value.value_or(""));
   }
   WriteValues(kPutFieldsIndex, key, old.version, old.GetFieldCount());
-  old.ForEachField([&](std::string_view field, std::string_view value) {
-    WriteValues(field, value);
-  });
+  old.ForEachField(
+      [&](std::string_view field, std::string_view value) { WriteValues(field, value); });
   add_mutation(kDelete, {}, {});
 }
 

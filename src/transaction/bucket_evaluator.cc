@@ -29,24 +29,38 @@ LogIndex ResolveCheckedVersion(const OperationView& check, const Bucket& bucket)
 std::optional<LockConflict> BucketEvaluator::FindLockConflict(const Bucket& bucket,
                                                               OperationSpan operations) const {
   if (bucket.state.prepared_writes().empty()) return std::nullopt;
-  // Reading an expired key deletes it.
-  const LockMode mode =
-      HasWrites(operations) || bucket.state.table().HasExpiredKeys(node_.GetUnixTimeMs())
-          ? LockMode::kExclusive
-          : LockMode::kShared;
+  // Before format 4, a backup may take every lock of a part that writes for exclusive.
+  const bool has_key_modes = node_.cluster_format_version >= kVersion4FormatVersion;
+  const bool is_part_exclusive = !has_key_modes && HasWrites(operations);
   for (uint32_t index = 0; index < operations.size(); ++index) {
-    if (const PreparedWrite* owner = bucket.state.FindLock(operations[index].key, mode)) {
+    const std::string_view key = operations[index].key;
+    const PreparedWrite* owner = bucket.state.FindLock(key);
+    if (owner == nullptr) continue;
+    if (has_key_modes ? bucket.state.FindLock(key, LockMode::kShared) != nullptr
+                      : owner->GetLockMode() == LockMode::kExclusive) {
       return LockConflict{owner, index};
+    }
+    // Reading an expired key deletes it.
+    const uint64_t expiry_ms = bucket.state.table().Find(key).expiry_ms;
+    if (IsWrite(operations[index].code) || is_part_exclusive ||
+        (expiry_ms != 0 && expiry_ms <= node_.GetUnixTimeMs())) {
+      return LockConflict{owner, index, key};
     }
   }
   return std::nullopt;
 }
 
 Evaluation BucketEvaluator::Evaluate(Bucket& bucket, OperationSpan operations) {
-  const uint64_t now_ms = node_.GetUnixTimeMs();
+  uint64_t now_ms = node_.GetUnixTimeMs();
   const KeyTable& table = bucket.state.table();
   if (IsLockedByRestore(table) && HasWrites(operations)) return {{ReplyCode::kUnavailable}};
   if (table.HasExpiredKeys(now_ms)) {
+    // A key with a shared lock had not expired yet in FindLockConflict.
+    for (const OperationView& operation : operations) {
+      if (bucket.state.FindLock(operation.key) == nullptr) continue;
+      const uint64_t expiry_ms = table.Find(operation.key).expiry_ms;
+      if (expiry_ms != 0) now_ms = std::min(now_ms, expiry_ms - 1);
+    }
     // An expired key is only ever seen as absent through a replicated deletion, so that it cannot
     // return under a primary with a slower clock.
     ByteBuffer deletions;
@@ -66,9 +80,16 @@ Evaluation BucketEvaluator::Evaluate(Bucket& bucket, OperationSpan operations) {
     if (resolved.empty()) resolved.assign(operations.begin(), operations.end());
     resolved[index].number = version;
   }
+  const bool is_exhausted = result_budget_.IsExhausted();
+  const size_t max_result_bytes =
+      is_exhausted ? kSmallResultBytes + operations.size() * sizeof(ResultView) : kMaxResultBytes;
   Evaluation evaluation =
       evaluator_.Evaluate(bucket.state, resolved.empty() ? operations : resolved, now_ms,
-                          node_.memory.GetGrowthErrors(bucket));
+                          node_.memory.GetGrowthErrors(bucket), max_result_bytes);
+  if (is_exhausted && evaluation.verdict.error == ErrorCode::kResultTooLarge) {
+    node_.CountEvent("large_results_refused");
+    evaluation.verdict = {ReplyCode::kOverloaded};
+  }
   if (operations.size() > 1) {
     evaluation.read_stamp =
         std::max(evaluation.read_stamp, reserved_versions_.GetMinReadStamp(bucket));

@@ -8,6 +8,7 @@
 #include "store/evaluator.h"
 #include "transaction/reserved_versions.h"
 #include "transaction/responder.h"
+#include "transaction/result_budget.h"
 #include "transaction/token_clock.h"
 
 namespace pairkv {
@@ -18,6 +19,7 @@ using OperationList = absl::InlinedVector<OperationView, 8>;
 struct LockConflict {
   const PreparedWrite* owner = nullptr;
   uint32_t operation_index = 0;
+  std::optional<std::string_view> shared_key;  // Its key, if the lock is shared.
 };
 
 bool HasWrites(OperationSpan operations);
@@ -55,6 +57,8 @@ class BucketEvaluator {
   const WriteRateTracker& write_rate_tracker() const { return evaluator_.write_rate_tracker(); }
   ReservedVersions& reserved_versions() { return reserved_versions_; }
   TokenClock& token_clock() { return token_clock_; }
+  // Of the results that wait for a commit. While it is exhausted, large ones are kOverloaded.
+  ResultBudget& result_budget() { return result_budget_; }
 
  private:
   void AppendDeletions(Bucket& bucket, const ByteBuffer& deletions);
@@ -62,6 +66,7 @@ class BucketEvaluator {
   NodeContext& node_;
   Replicator& replicator_;
   Evaluator evaluator_;
+  ResultBudget result_budget_{node_};
   ReservedVersions reserved_versions_{replicator_};
   TokenClock token_clock_{node_, replicator_};
 };

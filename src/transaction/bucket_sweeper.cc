@@ -23,7 +23,8 @@ void BucketSweeper::SweepSlice() {
     if (Bucket* bucket = context_.node.buckets.FindPrimary(next_bucket_)) {
       ++primary_count;
       context_.evaluator.token_clock().SampleBucket(*bucket);
-      if (!context_.replicator.IsOverloaded(*bucket)) {
+      // A bucket whose log-only backup has too many entries may stay so until it has shrunk.
+      if (!context_.replicator.IsLinkOverloaded(*bucket)) {
         context_.evaluator.TrimResults(*bucket);
         announcer_.RepeatOverdueDecisions(*bucket);
         expiry_budget -= context_.evaluator.DeleteExpiredKeys(*bucket, expiry_budget);

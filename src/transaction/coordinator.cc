@@ -33,6 +33,14 @@ uint64_t EncodeReservation(const Attempt& attempt) {
          << AttemptId::kReservationShift;
 }
 
+// Returns true if the loss of the home could damage a write that changes none of its keys.
+bool HasUnrelatedHome(const Attempt& attempt) {
+  const SplitTransaction& transaction = *attempt.transaction;
+  return !transaction.is_read_only() &&
+         ((transaction.operations().back().flags & kEndsMergedCalls) != 0 ||
+          !HasWrites(transaction.GetOperations(transaction.home_part())));
+}
+
 }  // namespace
 
 void Coordinator::StartAttempt(const Caller& caller, const Bucket& home, std::string_view body,
@@ -88,7 +96,8 @@ Attempt* Coordinator::FindAttempt(const AttemptId& id) const {
                                                                                    : nullptr;
 }
 
-bool Coordinator::IsRunning(uint64_t client_id, uint64_t request_id) const {
+bool Coordinator::IsRunning(const Bucket& home, uint64_t client_id, uint64_t request_id) const {
+  if (announcer_.MayDelayReport(home, client_id, request_id)) return true;
   return std::ranges::any_of(attempts_, [&](const auto& entry) {
     const Attempt& attempt = *entry.second;
     return attempt.caller.client_id == client_id && attempt.caller.request_id == request_id &&
@@ -223,6 +232,13 @@ bool Coordinator::DecideAttempt(Attempt& attempt, Bucket& home) {
   }
   Evaluation evaluation = context_.evaluator.Evaluate(home, operations);
   Verdict& verdict = evaluation.verdict;
+  if (verdict.ok() && !failure && attempt.round->MayHaveExpiredKey()) {
+    context_.node.CountEvent("rounds_repeated_for_expiry");
+    EndRound(attempt);
+    if (context_.GetTime() - attempt.arrival_time < context_.tuning.max_wait) return true;
+    RefuseAttempt(attempt, {ReplyCode::kUnavailable});
+    return false;
+  }
   if (verdict.ok() && !failure) return CommitIfResultsFit(attempt, home, evaluation);
   verdict.failed_index = transaction.GetRequestIndex(part, verdict.failed_index);
   if (!failure && IsRetried(attempt, verdict) &&
@@ -243,7 +259,7 @@ bool Coordinator::WaitForLock(Attempt& attempt, Bucket& home, const LockConflict
   const SplitTransaction& transaction = *attempt.transaction;
   retries_.RemoveAttempt(attempt);
   const ReplyCode code = lock_waiters_.TryWait(
-      home, *conflict.owner, attempt.lock_wait, {.is_read_only = transaction.is_read_only()},
+      home, conflict, attempt.lock_wait, {.is_read_only = transaction.is_read_only()},
       [this, ticket = attempt.ticket](const LockWait& wait) {
         const auto waiting = attempts_.find(ticket);
         if (waiting == attempts_.end()) return;
@@ -309,7 +325,7 @@ void Coordinator::CommitAttempt(Attempt& attempt, Bucket& home, const Evaluation
                                         context_.Respond(caller, {ReplyCode::kUnknown});
                                       } else {
                                         announcer_.AnnounceCommit(home, id);
-                                        context_.Respond(caller, {}, results);
+                                        announcer_.ReportCommit(id, caller, results);
                                       }
                                       // The next prepares follow the decisions on each link, and so
                                       // find the keys unlocked.
@@ -355,6 +371,7 @@ void Coordinator::StartRound(Attempt& attempt) {
                ++last_sequence_ | (accepts_partial_votes ? kPartialVotesSequenceBit : 0)};
   if (context_.node.cluster_format_version >= kVersion4FormatVersion) {
     id.sequence |= EncodeReservation(attempt);
+    if (HasUnrelatedHome(attempt)) id.sequence |= AttemptId::kRecoverableBit;
   }
   PAIRKV_CHECK(!attempt.round, "second vote round in bucket={} epoch={}", id.home, id.epoch);
   attempt.round.emplace(context_, id, *attempt.transaction);

@@ -30,8 +30,8 @@ class Coordinator {
 
   // Returns the attempt whose VoteRound has `id`, or null.
   Attempt* FindAttempt(const AttemptId& id) const;
-  // Returns true if the request may still append a decision.
-  bool IsRunning(uint64_t client_id, uint64_t request_id) const;
+  // Returns true if the request may still append a decision, or its commit may not be reported yet.
+  bool IsRunning(const Bucket& home, uint64_t client_id, uint64_t request_id) const;
 
   // These two return false if `vote` is malformed.
   bool OnVote(NodeId sender, const Vote& vote);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "absl/container/flat_hash_set.h"
 #include "common/check.h"
 #include "common/planted_bug.h"
 
@@ -41,7 +40,14 @@ void LockMonitor::OnPrimaryEnded(BucketId bucket) {
 
 void LockMonitor::OnRoutesChanged(std::span<const BucketId> buckets) {
   if (locks_.empty()) return;
-  const absl::flat_hash_set<BucketId> changed(buckets.begin(), buckets.end());
+  changed_buckets_.insert(buckets.begin(), buckets.end());
+  route_timer_.Defer();
+}
+
+// A failover changes thousands of routes one by one.
+void LockMonitor::HandleChangedRoutes() {
+  context_.node.CountEvent("lock_scans_after_route_changes");
+  const absl::flat_hash_set<BucketId> changed = std::exchange(changed_buckets_, {});
   QueryAffectedOutcomes([&](BucketId bucket) { return changed.contains(bucket); });
 }
 

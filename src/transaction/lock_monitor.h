@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "absl/container/btree_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "absl/functional/function_ref.h"
 #include "policy/query_schedule.h"
 #include "transaction/lock_waiters.h"
@@ -34,12 +35,15 @@ class LockMonitor {
 
   void QueryAffectedOutcomes(absl::FunctionRef<bool(BucketId)> is_affected);
   void QueryOverdueOutcomes();
+  void HandleChangedRoutes();
 
   TransactionContext& context_;
   const LockWaiters& lock_waiters_;
   QuerySchedule schedule_{context_.tuning};
   // Exactly the prepared writes of the buckets of which this node is the primary.
   absl::btree_map<LockId, QuerySchedule::Lock> locks_;
+  absl::flat_hash_set<BucketId> changed_buckets_;
+  Timer route_timer_{context_.node.runtime, [this] { HandleChangedRoutes(); }};
   Timer poll_timer_{context_.node.runtime, [this] { QueryOverdueOutcomes(); }};
   Timer failure_timer_{context_.node.runtime, [this] { QueryOverdueOutcomes(); }};
 };

@@ -8,9 +8,10 @@ constexpr size_t kWaiterOverheadBytes = 512;
 constexpr size_t kMaxRetainedBytes = size_t{128} << 20U;
 }  // namespace
 
-ReplyCode LockWaiters::TryWait(const Bucket& bucket, const PreparedWrite& owner,
+ReplyCode LockWaiters::TryWait(const Bucket& bucket, const LockConflict& conflict,
                                const LockWait& wait, const Options& options,
                                ResumeCallback resume) {
+  const PreparedWrite& owner = *conflict.owner;
   const AttemptId& attempt = owner.entry.attempt;
   if (wait.code != ReplyCode::kOk) return wait.code;
   if (retained_bytes_ > kMaxRetainedBytes || !context_.node.map.IsActive(attempt.home)) {
@@ -24,6 +25,10 @@ ReplyCode LockWaiters::TryWait(const Bucket& bucket, const PreparedWrite& owner,
     waiter.deadline = context_.GetTime() + context_.tuning.query_timeout;
     // A request could otherwise wait for one running owner after another.
     waiter.options.ignores_pending &= owner.index <= wait.arrival_index;
+    if (conflict.shared_key) {
+      waiter.priority = starved_writes_.RecordConflict(bucket, *conflict.shared_key);
+    }
+    waiter.options.ignores_pending |= waiter.priority != nullptr;
     waiter.query_id = ++last_query_id_;
     context_.SendToPrimary(
         attempt.home, DecisionQuery{attempt, bucket.id, waiter.query_id, /*has_waiters=*/true});

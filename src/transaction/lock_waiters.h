@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "transaction/messages.h"
+#include "transaction/starved_writes.h"
 #include "transaction/transaction_context.h"
 
 namespace pairkv {
@@ -22,6 +23,7 @@ struct LockWait {
 // A read waits for the lock's outcome. A write never does: it only asks the lock's home whether
 // the outcome is already decided, because the owner's caller may have been told before this
 // participant was. Without that question, a write could conflict with one that has returned.
+// The exception is a write that shared locks have starved, which waits for the present owners.
 class LockWaiters {
  public:
   // Runs the request again.
@@ -39,7 +41,7 @@ class LockWaiters {
 
   // For a write or a part of a transaction. Returns kOk if it will call `resume`, and otherwise the
   // code with which the request fails.
-  ReplyCode TryWait(const Bucket& bucket, const PreparedWrite& owner, const LockWait& wait,
+  ReplyCode TryWait(const Bucket& bucket, const LockConflict& conflict, const LockWait& wait,
                     const Options& options, ResumeCallback resume);
   // The same for a read that holds no lock, and so may wait until `deadline`.
   ReplyCode TryWaitForOutcome(const Bucket& bucket, const PreparedWrite& owner,
@@ -50,6 +52,7 @@ class LockWaiters {
   }
   // Returns true if the write request waits in `bucket`, and so may still apply.
   bool IsWaiting(BucketId bucket, uint64_t client_id, uint64_t request_id) const;
+  const StarvedWrites& starved_writes() const { return starved_writes_; }
 
   void OnUnlocked(BucketId bucket, const AttemptId& attempt);
   void OnStillPending(const Decision& decision);
@@ -62,6 +65,7 @@ class LockWaiters {
     uint64_t query_id = 0;  // 0 if it waits for the outcome.
     Time deadline{};
     ResumeCallback resume;
+    StarvedWrites::Priority priority;
   };
   using LockId = std::pair<BucketId, AttemptId>;
 
@@ -73,6 +77,7 @@ class LockWaiters {
 
   TransactionContext& context_;
   std::map<LockId, std::vector<Waiter>> waiters_;
+  StarvedWrites starved_writes_{context_};
   size_t retained_bytes_ = 0;
   uint64_t last_query_id_ = 0;
   Timer expiry_timer_{context_.node.runtime, [this] { ExpireWaiters(); }};

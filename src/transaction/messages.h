@@ -20,20 +20,22 @@ struct Prepare {
   PAIRKV_FIELDS(attempt, bucket, operations, is_read_only, is_unlocked)
 };
 
-// ReplyCode::kOk means that the prepare entry is committed.
+// ReplyCode::kOk means that the prepare entry is committed. From format 4 on, a large vote follows
+// one with ReplyCode::kPending, whose body is its size as a varint.
 struct Vote {
   static constexpr MessageType kType = MessageType::kVote;
   AttemptId attempt;
   BucketId bucket = 0;
   Verdict verdict;
   std::string_view body;  // As Reply::body.
-  // For an unlocked read, as Reply::read_stamp with its epoch. Otherwise 0.
+  // For an unlocked read, as Reply::read_stamp with its epoch. Otherwise 0, and
+  // Evaluation::min_ttl_ms.
   Epoch read_epoch = 0;
   uint64_t read_stamp = 0;
   PAIRKV_FIELDS(attempt, bucket, verdict, body, read_epoch, read_stamp)
 };
 
-// AttemptId::sequence is a counter below its reservation and these two flags.
+// AttemptId::sequence is a counter below the bits that AttemptId names and these two flags.
 inline constexpr uint64_t kPartialVotesSequenceBit = uint64_t{1} << 61U;
 // The bucket of an unlocked part may hold a locked part too, which needs an ID of its own.
 inline constexpr uint64_t kUnlockedSequenceBit = uint64_t{1} << 62U;

@@ -10,13 +10,36 @@ namespace pairkv {
 void OutcomeAnnouncer::AnnounceCommit(Bucket& home, const AttemptId& attempt) {
   const OutcomeRecord* outcome = home.state.FindOutcome(attempt);
   if (outcome == nullptr) return;
-  BucketList& buckets = unacknowledged_[attempt].buckets = {};
+  Announcement& announcement =
+      unacknowledged_[attempt] = {.delays_report = attempt.is_recoverable()};
+  BucketList& buckets = announcement.buckets;
   std::ranges::remove_copy(outcome->decision.participants, std::back_inserter(buckets), home.id);
   std::ranges::sort(buckets);
   SendDecisions(*outcome, buckets);
   if (IsPlanted(PlantedBug::kDropOutcomeEarly) && attempt.epoch == home.primary_epoch) {
     context_.replicator.Append(home, ForgetEntry{attempt}, Urgency::kLazy);
   }
+}
+
+void OutcomeAnnouncer::ReportCommit(const AttemptId& attempt, const Caller& caller,
+                                    std::string_view results) {
+  const auto entry =
+      attempt.is_recoverable() ? unacknowledged_.find(attempt) : unacknowledged_.end();
+  if (entry == unacknowledged_.end()) return context_.Respond(caller, {}, results);
+  entry->second.caller = caller;
+  entry->second.reply_body = results;
+  for (const BucketId participant : entry->second.buckets) context_.ExpectResponse(participant);
+}
+
+bool OutcomeAnnouncer::MayDelayReport(const Bucket& home, uint64_t client_id,
+                                      uint64_t request_id) const {
+  return std::ranges::any_of(home.state.outcomes(), [&](const auto& outcome) {
+    const auto entry = unacknowledged_.find(outcome.first);
+    if (outcome.first.home != home.id || entry == unacknowledged_.end()) return false;
+    const std::optional<Caller>& caller = entry->second.caller;
+    return entry->second.delays_report &&
+           (!caller || (caller->client_id == client_id && caller->request_id == request_id));
+  });
 }
 
 void OutcomeAnnouncer::AnnounceWhenCommitted(Bucket& home, const AttemptId& attempt) {
@@ -62,7 +85,8 @@ void OutcomeAnnouncer::AnswerQuery(NodeId participant, const DecisionQuery& quer
     if (!commit) return;
     decision.code = commit->code;
     decision.results = commit->results;
-  } else if (outcome == nullptr && !is_running) {
+  } else if (outcome == nullptr && !is_running &&
+             lost_decisions_.EnsureDecisions(*home, query.attempt)) {
     context_.node.CountEvent("queries_answered_abort");
     decision.code = DecisionCode::kAbort;
   }
@@ -79,8 +103,12 @@ void OutcomeAnnouncer::OnPrimaryStarted(Bucket& bucket) {
 
 void OutcomeAnnouncer::OnPrimaryEnded(const Bucket& bucket) {
   for (const auto& [attempt, outcome] : bucket.state.outcomes()) {
-    if (attempt.home == bucket.id) unacknowledged_.erase(attempt);
+    if (attempt.home != bucket.id) continue;
+    if (const auto entry = unacknowledged_.extract(attempt); entry && entry.mapped().caller) {
+      context_.Respond(*entry.mapped().caller, {ReplyCode::kUnknown});
+    }
   }
+  lost_decisions_.OnPrimaryEnded(bucket.id);
   samples_.erase(bucket.id);
 }
 
@@ -91,11 +119,28 @@ void OutcomeAnnouncer::OnDecisionAck(NodeId sender, const DecisionAck& ack) {
       !context_.IsRoutedPrimary(sender, ack.bucket)) {
     return;
   }
-  BucketList& buckets = entry->second.buckets;
+  Announcement& announcement = entry->second;
+  BucketList& buckets = announcement.buckets;
   const auto [first, last] = std::equal_range(buckets.begin(), buckets.end(), ack.bucket);
   buckets.erase(first, last);
+  if (announcement.delays_report) {
+    const Route& route = context_.node.map.GetRoute(ack.bucket);
+    announcement.delays_report = !buckets.empty() && route.IsHolder(context_.node.self.node) &&
+                                 route.IsHolder(home->backup_node);
+    if (!announcement.delays_report && announcement.caller) {
+      context_.Respond(*std::exchange(announcement.caller, std::nullopt), {},
+                       std::exchange(announcement.reply_body, {}));
+    }
+  }
   if (!buckets.empty()) return;
   unacknowledged_.erase(entry);
+  if (const OutcomeRecord* outcome =
+          ack.attempt.is_recoverable() ? home->state.FindOutcome(ack.attempt) : nullptr) {
+    for (const BucketId bucket : outcome->decision.participants) {
+      context_.SendToPrimary(bucket, Decision{ack.attempt, bucket, DecisionCode::kAbort},
+                             Urgency::kLazy);
+    }
+  }
   context_.replicator.Append(*home, ForgetEntry{ack.attempt}, Urgency::kLazy);
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "transaction/lost_decision_recovery.h"
 #include "transaction/messages.h"
 #include "transaction/transaction_context.h"
 
@@ -16,6 +17,11 @@ class OutcomeAnnouncer {
 
   // The decision for `attempt` is durable on both members of `home`.
   void AnnounceCommit(Bucket& home, const AttemptId& attempt);
+  // Follows AnnounceCommit. The reply for a recoverable attempt waits until a participant on
+  // another pair of nodes has its commit.
+  void ReportCommit(const AttemptId& attempt, const Caller& caller, std::string_view results);
+  // Returns true if the commit of the request may still be waiting for such a participant.
+  bool MayDelayReport(const Bucket& home, uint64_t client_id, uint64_t request_id) const;
   // `home` has lazily appended the commit entry of the one-round `attempt`.
   void AnnounceWhenCommitted(Bucket& home, const AttemptId& attempt);
   bool IsAnnounced(const AttemptId& attempt) const { return unacknowledged_.contains(attempt); }
@@ -29,6 +35,8 @@ class OutcomeAnnouncer {
   void OnPrimaryEnded(const Bucket& bucket);
   void OnDecisionAck(NodeId sender, const DecisionAck& ack);
 
+  LostDecisionRecovery& lost_decisions() { return lost_decisions_; }
+
  private:
   // The outcomes that a bucket had at `time`.
   struct Sample {
@@ -41,6 +49,9 @@ class OutcomeAnnouncer {
     // Large results were last sent to this node, and may be on their way until this time.
     NodeId results_node = kNoNode;
     Time results_deadline{};
+    bool delays_report = false;
+    std::optional<Caller> caller;  // Of a delayed reply. An inherited decision has none.
+    std::string reply_body;
   };
 
   // Returns nullopt if the decision has large results that `node` is probably still receiving.
@@ -51,6 +62,8 @@ class OutcomeAnnouncer {
   // For each durable decision of a home.
   absl::flat_hash_map<AttemptId, Announcement> unacknowledged_;
   absl::flat_hash_map<BucketId, Sample> samples_;
+  LostDecisionRecovery lost_decisions_{
+      context_, [this](Bucket& home, const AttemptId& attempt) { AnnounceCommit(home, attempt); }};
 };
 
 }  // namespace pairkv

@@ -76,7 +76,7 @@ void Participant::RunPrepare(const Job& job, Bucket& bucket, OperationSpan opera
   }
   if (const auto conflict = context_.evaluator.FindLockConflict(bucket, operations)) {
     const ReplyCode code = lock_waiters_.TryWait(
-        bucket, *conflict->owner, wait,
+        bucket, *conflict, wait,
         {prepare.is_read_only, /*ignores_pending=*/false, prepare.operations.size(), job.caller},
         [this, job = job, bytes = std::string(prepare.operations)](const LockWait& next) mutable {
           job.prepare.operations = bytes;
@@ -86,6 +86,10 @@ void Participant::RunPrepare(const Job& job, Bucket& bucket, OperationSpan opera
     return SendRefusal(job, {code, ErrorCode::kNone, conflict->operation_index},
                        context_.EncodeConflict(*conflict, operations));
   }
+  if (const auto index = lock_waiters_.starved_writes().FindBlockedOperation(bucket, operations);
+      index && !prepare.is_unlocked) {
+    return SendRefusal(job, {ReplyCode::kConflict, ErrorCode::kNone, *index});
+  }
   const Evaluation evaluation = context_.evaluator.Evaluate(bucket, operations);
   // The retry's check validates the value, so it needs no confirmation by the backup.
   if (job.retries_failed_check && evaluation.verdict.code == ReplyCode::kCheckFailed &&
@@ -94,9 +98,11 @@ void Participant::RunPrepare(const Job& job, Bucket& bucket, OperationSpan opera
     return context_.node.CountEvent("provisional_prepare_failures");
   }
   if (evaluation.verdict.ok() && !prepare.is_unlocked) {
-    // Nobody can refuse the joined results once every bucket has prepared.
+    // Once every bucket has prepared, nobody can refuse the joined results, or a key that has
+    // expired before the last evaluation.
     if (prepare.attempt.is_one_round() &&
-        evaluation.body.size() > kMaxResultBytes / kMaxOneRoundBucketCount) {
+        (evaluation.body.size() > kMaxResultBytes / kMaxOneRoundBucketCount ||
+         evaluation.min_ttl_ms != 0)) {
       return SendRefusal(job, {ReplyCode::kNotApplied});
     }
     if (!bucket.state.HasRoomForResults() &&
@@ -145,7 +151,9 @@ void Participant::AppendPrepare(const Job& job, Bucket& bucket, OperationSpan op
   context_.replicator.Append(bucket, entry);
   context_.evaluator.LimitResultBytes(bucket);
   lock_monitor_.AddLock(bucket.id, entry.attempt);
-  partial_voter_.VoteAsPrimary(entry.attempt, bucket.id, evaluation.body);
+  if (evaluation.min_ttl_ms == 0) {
+    partial_voter_.VoteAsPrimary(entry.attempt, bucket.id, evaluation.body);
+  }
 }
 
 void Participant::SendVoteWhenCommitted(const Job& job, Bucket& bucket,
@@ -157,10 +165,23 @@ void Participant::SendVoteWhenCommitted(const Job& job, Bucket& bucket,
   if (job.prepare.is_unlocked) {
     vote.read_epoch = bucket.primary_epoch;
     vote.read_stamp = evaluation.read_stamp;
+  } else {
+    vote.read_stamp = evaluation.min_ttl_ms;
   }
+  if (evaluation.verdict.ok() && evaluation.body.size() > kSmallResultBytes &&
+      context_.node.cluster_format_version >= kVersion4FormatVersion) {
+    context_.peers.Send(job.coordinator, Vote{vote.attempt,
+                                              vote.bucket,
+                                              {ReplyCode::kPending},
+                                              EncodeToString(evaluation.body.size())});
+  }
+  const size_t charged_bytes = ResultBudget::GetChargedBytes(evaluation);
+  context_.evaluator.result_budget().AddBytes(charged_bytes);
   context_.replicator.WhenCommitted(
       bucket, evaluation.body,
-      [this, coordinator = job.coordinator, vote](CommitStatus status, std::string_view body) {
+      [this, coordinator = job.coordinator, vote, charged_bytes](CommitStatus status,
+                                                                 std::string_view body) {
+        context_.evaluator.result_budget().RemoveBytes(charged_bytes);
         if (status == CommitStatus::kEpochEnded) {
           return RefuseRoute({{vote.attempt, vote.bucket}, coordinator});
         }
@@ -198,16 +219,22 @@ void Participant::OnDecision(NodeId sender, Bucket& bucket, const Decision& deci
   }
   const bool was_prepared =
       AppendResolve(bucket, {attempt, decision.code != DecisionCode::kAbort, decision.results});
-  // The home will not ask for the vote again.
-  if (decision.code != DecisionCode::kAllPrepared && attempt.is_one_round() &&
-      attempt.home != bucket.id && bucket.state.FindOutcome(attempt) != nullptr) {
+  // The home will not ask for the vote again. It calls a commit that it has forgotten an abort.
+  const bool is_finished = attempt.is_one_round() ? decision.code != DecisionCode::kAllPrepared
+                                                  : decision.code == DecisionCode::kAbort;
+  if (is_finished && attempt.home != bucket.id && bucket.state.FindOutcome(attempt) != nullptr) {
     context_.replicator.Append(bucket, ForgetEntry{attempt}, Urgency::kLazy);
   }
   const DecisionAck ack{attempt, bucket.id};
   if (IsPlanted(PlantedBug::kUnconfirmedDecisionAck) && !was_prepared) {
     context_.peers.Send(sender, ack);
   }
-  if (decision.code == DecisionCode::kCommit) {
+  if (decision.code == DecisionCode::kCommit && attempt.is_recoverable()) {
+    context_.replicator.WhenCommitted(
+        bucket, {}, [this, sender, ack](CommitStatus status, std::string_view /*payload*/) {
+          if (status != CommitStatus::kEpochEnded) context_.peers.Send(sender, ack);
+        });
+  } else if (decision.code == DecisionCode::kCommit) {
     context_.replicator.WhenCommittedLazily(
         bucket, [this, sender, ack](CommitStatus status, std::string_view /*payload*/) {
           if (status != CommitStatus::kEpochEnded) context_.peers.SendLazily(sender, ack);
@@ -238,8 +265,9 @@ bool Participant::AppendResolve(Bucket& bucket, ResolveEntry entry) {
   // If this entry is lost, the next primary asks the home, which still has the outcome. A home that
   // has forgotten a commit tells a replaced primary to abort.
   const bool delays_reads = !entry.is_commit && !IsPlanted(PlantedBug::kReadIgnoresAbortEntry);
-  context_.replicator.Append(bucket, entry,
-                             delays_reads ? Urgency::kLazyUntilRead : Urgency::kLazy);
+  Urgency urgency = delays_reads ? Urgency::kLazyUntilRead : Urgency::kLazy;
+  if (entry.is_commit && entry.attempt.is_recoverable()) urgency = Urgency::kImmediate;
+  context_.replicator.Append(bucket, entry, urgency);
   if (entry.is_commit && entry.attempt.home == bucket.id) {
     announcer_.AnnounceWhenCommitted(bucket, entry.attempt);
   }

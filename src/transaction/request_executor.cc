@@ -91,6 +91,9 @@ LockWaiters::ResumeCallback RequestExecutor::SaveCall(const Call& call) {
     call.lock_wait = wait;
     Bucket* bucket = context_.node.buckets.FindPrimary(call.request.bucket, call.request.epoch);
     if (bucket == nullptr) return context_.RefuseRoute(call.caller, call.request.bucket);
+    if (context_.replicator.IsOverloaded(*bucket)) {
+      return context_.Respond(call.caller, {ReplyCode::kOverloaded});
+    }
     RunCall(call, *bucket);
   };
 }
@@ -129,7 +132,7 @@ void RequestExecutor::RunOperations(const Call& call, Bucket& bucket) {
 void RequestExecutor::RunWrite(const Call& call, Bucket& bucket, OperationSpan operations) {
   if (const auto conflict = context_.evaluator.FindLockConflict(bucket, operations)) {
     const ReplyCode code = lock_waiters_.TryWait(
-        bucket, *conflict->owner, call.lock_wait,
+        bucket, *conflict, call.lock_wait,
         {.ignores_pending = call.request.mode == ExecuteMode::kFollowsConflict,
          .retained_bytes = call.request.body.size(),
          .caller = call.caller},
@@ -152,7 +155,7 @@ void RequestExecutor::ResolveRequest(const Call& call, Bucket& bucket) {
   if (!Decode(call.request.body, attempt)) return context_.RefuseMalformed(caller);
   if (attempt.epoch > call.request.epoch) return context_.RefuseRoute(caller, bucket.id);
   if (lock_waiters_.IsWaiting(bucket.id, caller.client_id, attempt.request_id) ||
-      coordinator_.IsRunning(caller.client_id, attempt.request_id)) {
+      coordinator_.IsRunning(bucket, caller.client_id, attempt.request_id)) {
     context_.node.CountEvent("resolves_pending");
     return context_.Respond(caller, {ReplyCode::kPending});
   }

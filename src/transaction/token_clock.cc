@@ -51,7 +51,7 @@ void TokenClock::SampleBucket(Bucket& bucket) {
     }
   }
   if (outage.duration_ms > kMaxSampleIntervalMs || history.is_awaiting_commit ||
-      replicator_.IsBackupSuspect(bucket)) {
+      replicator_.IsBackupSuspect(bucket) || replicator_.IsOverloaded(bucket)) {
     outage.last_index = index;
   }
   if (outage.last_index != 0) {

@@ -13,8 +13,12 @@ void TransactionContext::RefuseRoute(const Caller& caller, BucketId bucket) {
 
 auto TransactionContext::MakeResponder(const Bucket& bucket, const Caller& caller,
                                        const Evaluation& evaluation, bool has_written) {
-  return [this, caller, read_point = evaluation.GetReadPoint(), verdict = evaluation.verdict,
-          bucket_id = bucket.id, has_written](CommitStatus status, std::string_view body) {
+  const size_t charged_bytes = ResultBudget::GetChargedBytes(evaluation);
+  evaluator.result_budget().AddBytes(charged_bytes);
+  return [this, caller, charged_bytes, read_point = evaluation.GetReadPoint(),
+          verdict = evaluation.verdict, bucket_id = bucket.id,
+          has_written](CommitStatus status, std::string_view body) {
+    evaluator.result_budget().RemoveBytes(charged_bytes);
     if (status != CommitStatus::kEpochEnded) {
       responder.Respond(caller, verdict, body, read_point);
     } else if (has_written) {

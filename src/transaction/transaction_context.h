@@ -72,6 +72,7 @@ class TransactionContext {
   Replicator& replicator;
   Responder& responder;
   BucketEvaluator evaluator{node, replicator};
+  ResultBudget vote_budget{node};  // Of the results that a home has received.
 
  private:
   // Returns the CommitCallback that sends the reply.

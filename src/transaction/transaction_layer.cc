@@ -33,6 +33,9 @@ bool TransactionLayer::OnPeerMessage(NodeId peer, MessageType type, std::string_
           payload, [&](const Prepare& prepare) { return participant_.OnPrepare(peer, prepare); });
     case MessageType::kVote:
       return DecodeAndHandle<Vote>(payload, [&](const Vote& vote) {
+        if (LostDecisionRecovery::IsSearch(vote.attempt)) {
+          return announcer_.lost_decisions().OnVote(peer, vote);
+        }
         if (!vote.attempt.is_one_round()) return coordinator_.OnVote(peer, vote);
         recovery_.OnVote(peer, vote);
         return true;
@@ -88,6 +91,9 @@ void TransactionLayer::HandleMessage(NodeId peer, Bucket& home, const DecisionQu
 }
 
 void TransactionLayer::HandleMessage(NodeId peer, Bucket& bucket, const VoteQuery& query) {
+  if (LostDecisionRecovery::IsSearch(query.attempt)) {
+    return announcer_.lost_decisions().OnVoteQuery(peer, bucket, query);
+  }
   recovery_.OnVoteQuery(peer, bucket, query);
 }
 

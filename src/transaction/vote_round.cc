@@ -39,6 +39,12 @@ bool VoteRound::RecordVote(NodeId sender, const Vote& vote) {
   const Part& part = transaction_->parts()[*index];
   Voter& voter = voters_[*index];
   if (voter.node != sender || vote.verdict.failed_index >= part.size()) return false;
+  if (vote.verdict.code == ReplyCode::kPending) {
+    uint32_t byte_count = 0;
+    if (!Decode(vote.body, byte_count)) return false;
+    if (voter.is_awaited && state_ < State::kComplete) ExpectResults(*index, byte_count);
+    return true;
+  }
   // The primary's vote follows the partial ones.
   if (!std::exchange(voter.is_awaited, false)) return voter.has_backup_synced;
   const ReplyCode code = vote.verdict.code;
@@ -55,11 +61,22 @@ bool VoteRound::RecordVote(NodeId sender, const Vote& vote) {
     if (!failure_ || request_index < failure_->verdict.failed_index) {
       failure_ = {{code, vote.verdict.error, request_index}, std::string(vote.body)};
     }
+  } else if (code == ReplyCode::kOverloaded) {
+    overloaded_part_index_ = index;
   } else if (code != ReplyCode::kOk) {
     SetRefused(*index, vote.verdict, vote.body);
   } else if (state_ == State::kCollecting) {
     voter.read_stamp = read_stamp;
-    voter.results = vote.body;
+    if (!part.is_unlocked && vote.read_stamp != 0)
+      min_ttl_ms_ = std::min(min_ttl_ms_, vote.read_stamp);
+    if (vote.body.size() > kSmallResultBytes && context_.vote_budget.IsExhausted()) {
+      overloaded_part_index_ = index;
+    } else if (!overloaded_part_index_) {
+      voter.results = vote.body;
+      result_bytes_ += vote.body.size();
+      context_.vote_budget.AddBytes(vote.body.size());
+    }
+    if (voter.expected_bytes == 0) ExpectResults(*index, vote.body.size());
   } else if (read_stamp != voter.read_stamp) {
     context_.node.CountEvent("unlocked_reads_changed");
     SetRefused(*index, {ReplyCode::kConflict});
@@ -100,6 +117,13 @@ void VoteRound::CheckMissingVotes(NodeId reset_peer) {
   }
 }
 
+// It compares durations, so the clocks of the nodes may differ. Each rounds down to milliseconds.
+bool VoteRound::MayHaveExpiredKey() const {
+  if (min_ttl_ms_ == UINT64_MAX) return false;
+  const Duration age = context_.node.runtime.ReadPreciseTime() - start_time_;
+  return std::cmp_greater_equal(ToMilliseconds(age) + 1, min_ttl_ms_);
+}
+
 void VoteRound::AbortParticipants() {
   for (size_t index = 0; index < voters_.size(); ++index) {
     if (!voters_[index].may_hold_locks) continue;
@@ -138,13 +162,21 @@ void VoteRound::SendPrepares() {
   if (awaited_count_ == 0) state_ = State::kComplete;
 }
 
+void VoteRound::ExpectResults(size_t part_index, size_t byte_count) {
+  deadline_ += Duration(kTransferFactor * byte_count / kMinBytesPerMicrosecond);
+  expected_bytes_ += byte_count - std::exchange(voters_[part_index].expected_bytes, byte_count);
+  if (expected_bytes_ > kMaxResultBytes) {
+    SetRefused(part_index, {ReplyCode::kInvalid, ErrorCode::kResultTooLarge});
+  }
+}
+
 void VoteRound::SetRefused(size_t part_index, const Verdict& verdict, std::string_view body) {
   PAIRKV_CHECK(state_ < State::kComplete, "refusal in state={} of home={} sequence={}",
                static_cast<int>(state_), id_.home, id_.sequence);
   state_ = State::kRefused;
   const uint32_t request_index =
       transaction_->GetRequestIndex(transaction_->parts()[part_index], verdict.failed_index);
-  failure_ = {{verdict.code, ErrorCode::kNone, request_index}, std::string(body)};
+  failure_ = {{verdict.code, verdict.error, request_index}, std::string(body)};
 }
 
 // Once every written key is locked, the transaction can take effect if no unlocked key changes
@@ -152,6 +184,7 @@ void VoteRound::SetRefused(size_t part_index, const Verdict& verdict, std::strin
 void VoteRound::FinishState() {
   PAIRKV_CHECK(state_ < State::kComplete, "last vote in state={} of home={} sequence={}",
                static_cast<int>(state_), id_.home, id_.sequence);
+  if (overloaded_part_index_) return SetRefused(*overloaded_part_index_, {ReplyCode::kOverloaded});
   if (state_ == State::kValidating || failure_ ||
       std::ranges::none_of(transaction_->parts(), &Part::is_unlocked) ||
       IsPlanted(PlantedBug::kSkipUnlockedReadValidation)) {

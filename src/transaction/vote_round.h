@@ -28,6 +28,9 @@ class VoteRound {
 
   // Sends the prepares. `transaction` outlives the round, or until ReuseForRetry.
   VoteRound(TransactionContext& context, const AttemptId& id, const SplitTransaction& transaction);
+  VoteRound(const VoteRound&) = delete;
+  VoteRound& operator=(const VoteRound&) = delete;
+  ~VoteRound() { context_.vote_budget.RemoveBytes(result_bytes_); }
 
   const AttemptId& id() const { return id_; }
   State state() const { return state_; }
@@ -41,13 +44,11 @@ class VoteRound {
   void CheckMissingVotes(NodeId reset_peer);
   // `retry` has the same prepares as the round's transaction, and replaces it.
   void ReuseForRetry(const SplitTransaction& retry) { transaction_ = &retry; }
+  // A lock does not keep a key from expiring, which would make its vote outdated.
+  bool MayHaveExpiredKey() const;
   // Tells each participant that may hold locks to abort.
   void AbortParticipants();
-  size_t GetResultBytes() const {
-    size_t byte_count = 0;
-    for (const Voter& voter : voters_) byte_count += voter.results.size();
-    return byte_count;
-  }
+  size_t GetResultBytes() const { return result_bytes_; }
   // Joins the results of all parts. Returns false if they are malformed or too large.
   bool MergeResults(std::string_view home_results, ByteBuffer& output) const;
 
@@ -64,9 +65,12 @@ class VoteRound {
     // Of the first vote of an unlocked part, which the second must repeat.
     std::pair<Epoch, uint64_t> read_stamp;
     std::string results;
+    size_t expected_bytes = 0;  // Of `results`.
   };
 
   void SendPrepares();
+  // Allows the time for the transfer of a part's results, or refuses if all would be too large.
+  void ExpectResults(size_t part_index, size_t byte_count);
   void SetRefused(size_t part_index, const Verdict& verdict, std::string_view body = {});
   // Follows the last awaited vote.
   void FinishState();
@@ -74,9 +78,15 @@ class VoteRound {
   TransactionContext& context_;
   const AttemptId id_;
   const SplitTransaction* transaction_;
-  const Time deadline_;
+  Time deadline_;
+  const Time start_time_ = context_.GetTime();
+  uint64_t min_ttl_ms_ = UINT64_MAX;
   State state_ = State::kCollecting;
   size_t awaited_count_ = 0;
+  size_t expected_bytes_ = 0;
+  size_t result_bytes_ = 0;
+  // Its refusal waits for the other votes, which may show that no retry can succeed.
+  std::optional<size_t> overloaded_part_index_;
   std::optional<Failure> failure_;
   absl::InlinedVector<Voter, 4> voters_;  // Parallel to the parts of `transaction_`.
 };

@@ -14,7 +14,9 @@ TEST(EntryWindowTest, KeepsUndoRecordsOfAnySizeUntilTheyAreTrimmed) {
   std::vector<EntryWindow::Offset> offsets = {0};
   for (const std::string& undo_record : undo_records) {
     const size_t prefix_bytes = undo_record.size() / 2;
-    offsets.push_back(window.AddRecord(offsets.back(), "entry", absl::Cord(undo_record.substr(0, prefix_bytes)), undo_record.substr(prefix_bytes)));
+    offsets.push_back(window.AddRecord(offsets.back(), "entry",
+                                       absl::Cord(undo_record.substr(0, prefix_bytes)),
+                                       undo_record.substr(prefix_bytes)));
   }
   for (size_t first_index = 0; first_index < undo_records.size(); ++first_index) {
     window.TrimRecords(offsets[first_index + 1]);

@@ -17,7 +17,8 @@ bool ApplyEntry(BucketState& state, const Entry& entry, ByteBuffer* undo_record 
   return state.Apply(EncodeToString(Entry::kType, entry), undo_record);
 }
 
-bool ApplyMutation(BucketState& state, const Mutation& mutation, ByteBuffer* undo_record = nullptr) {
+bool ApplyMutation(BucketState& state, const Mutation& mutation,
+                   ByteBuffer* undo_record = nullptr) {
   return ApplyEntry(state, WriteEntry{EncodeToString(mutation)}, undo_record);
 }
 

@@ -1,0 +1,84 @@
+// The forced recovery of a home must not damage writes that changed none of its keys.
+#include <gtest/gtest.h>
+
+#include "tests/simulation/cluster/convergence.h"
+#include "tests/simulation/scenarios/raw_request.h"
+#include "transaction/messages.h"
+
+namespace pairkv {
+namespace {
+
+using namespace std::chrono_literals;
+
+class LostHomeScenario : public testing::Test {
+ protected:
+  // Keeps the home's decisions from the buckets of `keys`.
+  void DropDecisions(const std::vector<std::string>& keys) {
+    std::set<BucketId> buckets;
+    for (const std::string& key : keys) buckets.insert(scenario_.GetRoute(key).bucket);
+    cluster_.set_frame_hook([buckets](const SimFrame& frame) {
+      Decision decision;
+      return frame.type == Decision::kType && Decode(frame.payload, decision) &&
+                     buckets.contains(decision.bucket)
+                 ? FrameAction::kDrop
+                 : FrameAction::kDeliver;
+    });
+  }
+
+  void LoseAndRecoverHome() {
+    for (SimProgram* node : {&scenario_.GetPrimary(home_key_), &scenario_.GetBackup(home_key_)}) {
+      cluster_.KillProgram(*node);
+      node->storage->files().clear();
+    }
+    cluster_.set_frame_hook(nullptr);
+    scenario_.HealCluster();
+    cluster_.RunFor(5s);
+    for (BucketId bucket = 0; bucket < Scenario::kDefaultBucketCount; ++bucket) {
+      // The controller refuses the buckets that are not lost.
+      cluster_.admin().ForceRecoverBucket(bucket, [](const absl::Status& /*status*/) {});
+    }
+    ASSERT_EQ(WaitForCheck(cluster_, CheckConverged, kRecoveryTimeout), absl::OkStatus());
+  }
+
+  // Returns ReplyCode::kUnknown if the home has not replied soon after its commit.
+  ReplyCode SendTrade(ExecuteMode mode) {
+    RawSession session(scenario_, home_key_);
+    const uint64_t id =
+        session.SendRequest({{.code = OpCode::kIncrement, .key = trade_keys_[0], .number = 1},
+                             {.code = OpCode::kIncrement, .key = trade_keys_[1], .number = 1}},
+                            mode);
+    return session.WaitForReply(id, 30ms).code;
+  }
+
+  Scenario scenario_;
+  SimCluster& cluster_ = scenario_.cluster();
+  const std::vector<std::string> keys_ = scenario_.FindKeysOnSeparateNodes(3);
+  const std::string home_key_ = keys_[0];
+  const std::vector<std::string> trade_keys_ = {keys_[1], keys_[2]};
+};
+
+TEST_F(LostHomeScenario, TradeThatOneParticipantHasAppliedIsCompleted) {
+  DropDecisions({trade_keys_[1]});
+  ASSERT_EQ(SendTrade(ExecuteMode::kUnlocksReads), ReplyCode::kOk);
+  LoseAndRecoverHome();
+  ExpectAllOrNothing(scenario_, trade_keys_, Outcome::kCommitted);
+}
+
+TEST_F(LostHomeScenario, TradeThatOnlyTheHomeKnowsIsNotAcknowledged) {
+  DropDecisions(trade_keys_);
+  const ReplyCode code = SendTrade(ExecuteMode::kFollowsConflict);
+  LoseAndRecoverHome();
+  ExpectAllOrNothing(scenario_, trade_keys_,
+                     code == ReplyCode::kOk ? Outcome::kCommitted : Outcome::kUnknown);
+}
+
+TEST_F(LostHomeScenario, ParticipantsForgetTheCommitWithoutAFault) {
+  ASSERT_EQ(SendTrade(ExecuteMode::kUnlocksReads), ReplyCode::kOk);
+  cluster_.RunFor(1400ms);
+  for (const SimProgram* node : cluster_.nodes()) {
+    for (const CopySummary& copy : node->node->SummarizeCopies()) EXPECT_EQ(copy.outcome_count, 0);
+  }
+}
+
+}  // namespace
+}  // namespace pairkv
