@@ -198,10 +198,16 @@ void FailureDetector::EvaluateNodes() {
     const std::span<const Suspicion> reports(begin, end);
     SendPingIfDue(node, health, !reports.empty());
     if (!health.down_reason.empty() || is_suspended_) continue;
+    if (health.ping_time && !reports.empty() && !std::exchange(health.is_process_probed, true)) {
+      delegate_.ProbeProcess(node);
+    }
     if (health.ping_time && !reports.empty() && reports.size() >= GetQuorum(node)) {
       health.quorum_time = std::min(health.quorum_time, reports[GetQuorum(node) - 1].start_time);
     }
-    const Verdict verdict = PredictVerdict(node, reports);
+    Verdict verdict = PredictVerdict(node, reports);
+    if (health.ping_time && health.is_process_running) {
+      verdict.time = std::max(verdict.time, *health.ping_time + tuning_.running_process_timeout);
+    }
     if (verdict.time > now_) {
       next_evaluation_time_ = std::min(next_evaluation_time_, verdict.time);
       continue;
@@ -295,6 +301,7 @@ void FailureDetector::SendPingIfDue(NodeId node, NodeHealth& health, bool is_sus
   if (now_ - health.last_ping_time < interval) return;
   health.ping_time = health.last_ping_time = now_;
   health.quorum_time = Time::max();
+  health.is_process_probed = health.is_process_running = false;
   delegate_.SendPing(node);
 }
 

@@ -23,6 +23,8 @@ class FailureDetector {
     virtual ~Delegate() = default;
     // Only called for a connected node, and not again until its pong or its next connection.
     virtual void SendPing(NodeId node) = 0;
+    // Pings the StallResponder of `node`, if it has one.
+    virtual void ProbeProcess(NodeId /*node*/) {}
     virtual size_t CountPartners(NodeId node) const = 0;
     // GetDownReason, IsExcluded or another result of DescribeHealth has changed.
     virtual void OnHealthChange() = 0;
@@ -51,6 +53,7 @@ class FailureDetector {
   // Each `node` below was added.
   void SetConnected(NodeId node, bool is_connected);
   void RecordReport(NodeId node, const NodeReport& report);
+  void RecordProbeAnswer(NodeId node) { nodes_.at(node).is_process_running = true; }
   bool IsConnected(NodeId node) const { return nodes_.at(node).is_connected; }
   // Since its pending ping, or else since it lost its connection or was added without one.
   Duration GetSilenceDuration(NodeId node) const { return GetUnansweredDuration(nodes_.at(node)); }
@@ -86,7 +89,9 @@ class FailureDetector {
     Time connection_time{};         // When `is_connected` last changed.
     std::optional<Time> ping_time;  // Of the unanswered ping.
     Time last_ping_time{};
-    Time answered_ping_time{};  // When the last answered ping was sent.
+    bool is_process_probed = false;   // Since `last_ping_time`.
+    bool is_process_running = false;  // Since then, a probe was answered.
+    Time answered_ping_time{};        // When the last answered ping was sent.
     // Since when a quorum has suspected it, as seen while the current ping was unanswered.
     Time quorum_time = Time::max();
     Time responsive_time{};          // Since when its heartbeats have been within the timeout.

@@ -104,6 +104,7 @@ void Membership::Announce(SessionId session) {
 }
 
 void Membership::OnMessage(SessionId session, control::ToController message) {
+  if (message.has_stall_responder()) return RecordStallResponder(session, message);
   const auto entry = session_nodes_.find(session);
   if (entry == session_nodes_.end()) {
     if (!message.has_registration()) return;
@@ -171,6 +172,23 @@ void Membership::SendPing(NodeId node) {
   message.set_is_ping(true);
   confirmer_.RecordPing(node);
   sessions_.Send(registrants_.at(node).session, std::move(message));
+}
+
+void Membership::ProbeProcess(NodeId node) {
+  control::FromController message;
+  message.set_is_ping(true);
+  if (const auto entry = responder_sessions_.extract(node)) {
+    sessions_.Send(entry.mapped(), std::move(message));
+  }
+}
+
+void Membership::RecordStallResponder(SessionId session, const control::ToController& message) {
+  const auto node = static_cast<NodeId>(message.stall_responder().node());
+  responder_sessions_[node] = session;
+  if (message.is_pong() && registrants_.contains(node) && detector_.GetDownReason(node).empty() &&
+      state_.map().nodes()[node].address == message.stall_responder().address()) {
+    detector_.RecordProbeAnswer(node);
+  }
 }
 
 void Membership::RequestInventories() {

@@ -79,6 +79,7 @@ class Membership final : private FailureDetector::Delegate {
   };
 
   void SendPing(NodeId node) override;
+  void ProbeProcess(NodeId node) override;
   size_t CountPartners(NodeId node) const override { return delegate_.CountPartners(node); }
   void OnHealthChange() override { delegate_.OnMembershipChange(); }
 
@@ -98,6 +99,7 @@ class Membership final : private FailureDetector::Delegate {
   void StoreOutdatedCopies(NodeId node, const CopyInventory& inventory);
   void Attach(SessionId session, const control::ToController& message);
   void Reject(SessionId session, absl::Status reason);
+  void RecordStallResponder(SessionId session, const control::ToController& message);
   void RecordReports(NodeId node, Registrant& registrant, const control::ToController& message);
   void PersistPosition(NodeId node);
   void PersistExclusion(const NodeInfo& info);
@@ -116,6 +118,7 @@ class Membership final : private FailureDetector::Delegate {
   std::map<SessionId, PendingRegistration> pending_registrations_;
   std::map<NodeId, Registrant> registrants_;
   absl::btree_map<SessionId, NodeId> session_nodes_;
+  std::map<NodeId, SessionId> responder_sessions_;  // Those without a pending probe.
   std::string halt_reason_;
 };
 

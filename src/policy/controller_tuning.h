@@ -22,6 +22,9 @@ struct ControllerTuning {
   // FailureDetector. The round trip is the median node's heartbeat delay.
   Duration heartbeat_interval = Milliseconds(100);
   RoundTripMultiple failure_timeout{6, Milliseconds(30), Milliseconds(2000)};
+  // Instead, if that is shorter and another thread of the node answers. Its event loop then only
+  // waits for a CPU or a page, or runs a large request.
+  Duration running_process_timeout = Milliseconds(300);
   uint32_t max_report_quorum = 3;
   Duration heartbeat_timeout = Milliseconds(2500);  // Without any report.
   Duration disk_stall_timeout = Milliseconds(1000);
