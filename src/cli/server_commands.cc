@@ -117,7 +117,7 @@ void AddNodeCommand(CLI::App& app, int& exit_code) {
   AddByteCount(command, "--min-log-bytes", node.log.min_log_bytes,
                "The log is not compacted below this size");
   AddByteCount(command, "--max-segment-bytes", node.log.max_segment_bytes,
-               "The size of the largest log file");
+               "The size of the largest log file, unless a bucket's image is larger");
   command.add_option("--huge-pages", flags.use_huge_pages, "Ask for transparent huge pages");
   EventLoopOptions& loop = flags.server.loop;
   command

@@ -36,7 +36,7 @@ absl::Status VisitRecords(const BatchHeader& header, std::string_view payload,
 }
 
 absl::StatusOr<SegmentScan> ScanSegment(Disk& disk, const SegmentName& name, RecordVisitor visit) {
-  const absl::StatusOr<std::string> content = disk.ReadFile(name.ToString());
+  const absl::StatusOr<FileContent> content = disk.ReadFile(name.ToString());
   if (!content.ok()) return content.status();
   SegmentScan scan{.file_bytes = content->size()};
   size_t offset = 0;

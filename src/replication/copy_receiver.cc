@@ -100,7 +100,19 @@ bool CopyReceiver::OnMessage(Channel& channel, MessageType type, std::string_vie
 bool CopyReceiver::HasRoomForCopy(const ReceivedCopy& copy) const {
   const Bucket* bucket = context_.buckets.Find(copy.route.bucket);
   return copy.image == nullptr || (bucket != nullptr && !bucket->is_log_only) ||
-         context_.memory.HasRoomForImage(copy.image->byte_count());
+         context_.memory.HasRoomForImage(copy.image->byte_count(),
+                                         /*is_base_image=*/bucket != nullptr);
+}
+
+size_t CopyReceiver::CountPendingImageBytes() const {
+  size_t byte_count = 0;
+  for (const auto& [node, source] : sources_) {
+    if (source.partial_image != nullptr) byte_count += source.partial_image->announced_bytes();
+    for (const ReceivedCopy& copy : source.copies) {
+      if (copy.image != nullptr) byte_count += copy.image->announced_bytes();
+    }
+  }
+  return byte_count;
 }
 
 void CopyReceiver::OnClose(Channel& channel, const absl::Status& /*reason*/) {
@@ -110,7 +122,8 @@ void CopyReceiver::OnClose(Channel& channel, const absl::Status& /*reason*/) {
 bool CopyReceiver::OnImageChunk(Source& source, const ImageChunk& chunk) {
   std::unique_ptr<ImageInstaller>& image = source.partial_image;
   if (source.is_discarding_image) return true;
-  if (image == nullptr && !context_.memory.CanBufferImage(chunk.image_bytes)) {
+  if (image == nullptr &&
+      !context_.memory.CanBufferImage(chunk.image_bytes, CountPendingImageBytes())) {
     source.is_discarding_image = true;
     return true;
   }

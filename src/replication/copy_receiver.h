@@ -47,6 +47,7 @@ class CopyReceiver final : private Channel::Handler {
 
   bool OnImageChunk(Source& source, const ImageChunk& chunk);
   bool HasRoomForCopy(const ReceivedCopy& copy) const;
+  size_t CountPendingImageBytes() const;
   // Also adopts the copy's route. Returns nullopt if `payload` is malformed.
   std::optional<ReceivedCopy> DecodeCopy(MessageType type, std::string_view payload);
   // Stops at a copy that has to wait. Returns false if a copy is malformed.

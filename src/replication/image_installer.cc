@@ -7,7 +7,9 @@
 namespace pairkv {
 
 ImageInstaller::ImageInstaller(NodeContext& context, size_t image_bytes)
-    : context_(context), is_staged_(image_bytes > context.log.GetMaxUnstagedImageBytes()) {
+    : context_(context),
+      announced_bytes_(image_bytes),
+      is_staged_(image_bytes > context.log.GetMaxUnstagedImageBytes()) {
   blocks_.emplace_back().Reserve(kMaxVarintBytes + (is_staged_ ? 0 : image_bytes));
   Encoder(blocks_.back()).Write(LocalRecordType::kBaseImage);
 }

@@ -19,6 +19,7 @@ class ImageInstaller final : private ImageSource {
   ~ImageInstaller() override;
 
   size_t byte_count() const { return byte_count_; }
+  size_t announced_bytes() const { return announced_bytes_; }
   // Returns true if the chunks so far are exactly one valid image.
   bool IsComplete() const { return decoder_.is_complete(); }
 
@@ -44,6 +45,7 @@ class ImageInstaller final : private ImageSource {
   std::deque<ByteBuffer> blocks_;
   size_t byte_count_ = 0;
   BucketId bucket_ = 0;
+  const size_t announced_bytes_;
   const bool is_staged_;
 };
 

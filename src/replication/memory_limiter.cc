@@ -10,12 +10,16 @@ namespace {
 // A measurement visits every page of the heap, so a larger process measures less often.
 constexpr Duration kMeterInterval = std::chrono::milliseconds(100);
 constexpr size_t kBytesPerMeterInterval = size_t{512} << 20U;
+constexpr Duration kSuffixCountInterval = std::chrono::milliseconds(10);
+constexpr size_t kQueueLimitDivisor = 16;
+constexpr size_t kSmallImageDivisor = 32;
 
 }  // namespace
 
 MemoryLimiter::MemoryLimiter(Runtime& runtime, const BucketTable& buckets, const ClusterMap& map,
                              NodeId node, ProcessMemoryMeter meter)
-    : buckets_(buckets),
+    : runtime_(runtime),
+      buckets_(buckets),
       map_(map),
       node_(node),
       meter_(std::move(meter)),
@@ -96,15 +100,48 @@ GrowthErrors MemoryLimiter::GetGrowthErrors(const Bucket& bucket) const {
           .tokens = level >= GrowthLevel::kNone ? ErrorCode::kBucketFull : ErrorCode::kNone};
 }
 
-bool MemoryLimiter::CanBufferImage(size_t image_bytes) const {
-  constexpr size_t kSmallImageDivisor = 32;
-  return image_bytes <= budget_.limit_bytes() / kSmallImageDivisor || HasRoomForImage(image_bytes);
+bool MemoryLimiter::IsSmallImage(size_t image_bytes) const {
+  return image_bytes <= budget_.limit_bytes() / kSmallImageDivisor;
 }
 
-// Until it is in the log, an image is held both encoded and decoded.
-bool MemoryLimiter::HasRoomForImage(size_t image_bytes) const {
-  return buckets_.memory_bytes() + 2 * image_bytes <= budget_.GetReceiveLimitBytes() &&
+bool MemoryLimiter::CanBufferImage(size_t image_bytes, size_t pending_bytes) const {
+  if (IsSmallImage(image_bytes)) return true;
+  // Until it is in the log, an image is held both encoded and decoded.
+  return image_bytes <= budget_.limit_bytes() &&
+         buckets_.memory_bytes() + 2 * (pending_bytes + image_bytes) <=
+             budget_.GetReceiveLimitBytes() &&
          HasProcessRoom(2 * image_bytes);
+}
+
+// `overhead_bytes_` may include the image by now, and CanBufferImage found room for a large one.
+bool MemoryLimiter::HasRoomForImage(size_t image_bytes, bool is_base_image) const {
+  // Only a base image frees its suffix, so it may take the process up to its whole limit.
+  const bool has_process_room =
+      is_base_image
+          ? buckets_.memory_bytes() + overhead_bytes_ + image_bytes <= budget_.limit_bytes()
+          : HasProcessRoom(image_bytes);
+  return buckets_.memory_bytes() + image_bytes <= budget_.GetReceiveLimitBytes() &&
+         (!IsSmallImage(image_bytes) || has_process_room);
+}
+
+size_t MemoryLimiter::GetQueueLimitBytes() const {
+  return std::max(budget_.limit_bytes(), kMinProcessLimitBytes) / kQueueLimitDivisor;
+}
+
+bool MemoryLimiter::HasRoomForSuffixes() const {
+  if (runtime_.GetTime() >= suffix_count_time_) {
+    suffix_count_time_ = runtime_.GetTime() + kSuffixCountInterval;
+    suffix_bytes_ = 0;
+    for (const Bucket* bucket : buckets_.ListBuckets()) {
+      if (bucket->suffix != nullptr &&
+          (bucket->is_log_only || bucket->cursor.is_early ||
+           (bucket->primary_epoch != 0 && map_.GetRoute(bucket->id).has_log_only_holder()))) {
+        suffix_bytes_ += bucket->suffix->byte_count();
+      }
+    }
+  }
+  // A suffix allocates up to twice its size.
+  return 2 * suffix_bytes_ <= GetQueueLimitBytes();
 }
 
 }  // namespace pairkv

@@ -31,9 +31,16 @@ class MemoryLimiter {
   GrowthLevel GetGrowthLevel() const;
   // For a write to `bucket`, whose primary is this node.
   GrowthErrors GetGrowthErrors(const Bucket& bucket) const;
-  // An image that replaces a complete copy needs only the first, which holds for any small image.
-  bool CanBufferImage(size_t image_bytes) const;
-  bool HasRoomForImage(size_t image_bytes) const;
+  // Whether an image may start to arrive, beside others of `pending_bytes` that are not installed
+  // yet. That holds for any small image.
+  bool CanBufferImage(size_t image_bytes, size_t pending_bytes) const;
+  // Whether an image that has arrived may become a further copy.
+  bool HasRoomForImage(size_t image_bytes, bool is_base_image) const;
+
+  // The unit of the limits on queues of log entries.
+  size_t GetQueueLimitBytes() const;
+  // Whether the entries that are kept for all log-only copies are within their limit.
+  bool HasRoomForSuffixes() const;
 
  private:
   void UpdateBudget();
@@ -41,7 +48,9 @@ class MemoryLimiter {
   size_t GetDataGrowthLimitBytes() const;
   // Returns true if the process stays within its limit after it allocates `byte_count` more.
   bool HasProcessRoom(size_t byte_count) const;
+  bool IsSmallImage(size_t image_bytes) const;
 
+  Runtime& runtime_;
   const BucketTable& buckets_;
   const ClusterMap& map_;
   const NodeId node_;
@@ -49,6 +58,8 @@ class MemoryLimiter {
   Timer meter_timer_;
   // What the process holds beyond its buckets: buffers, and free blocks between live ones.
   size_t overhead_bytes_ = 0;
+  mutable size_t suffix_bytes_ = 0;  // Cached until `suffix_count_time_`.
+  mutable Time suffix_count_time_{};
   MemoryBudget budget_{kUnlimitedMemoryBytes};
   BucketShares shares_;
   size_t min_growth_limit_bytes_ = kUnlimitedMemoryBytes;  // For any number of copies.

@@ -40,14 +40,15 @@ bool Replicator::IsCommitted(const Bucket& bucket) const {
 }
 
 bool Replicator::IsLinkOverloaded(const Bucket& bucket) const {
-  return GetLink(bucket).retained_bytes > kMaxLinkBytes ||
-         context_.log.GetUnsyncedBytes() > kMaxUnsyncedBytes;
+  const size_t limit_bytes = context_.memory.GetQueueLimitBytes();
+  return GetLink(bucket).retained_bytes > std::min(kMaxLinkBytes, limit_bytes) ||
+         context_.log.GetUnsyncedBytes() > std::min(kMaxUnsyncedBytes, limit_bytes);
 }
 
 bool Replicator::IsOverloaded(const Bucket& bucket) const {
-  return IsLinkOverloaded(bucket) ||
-         (bucket.suffix != nullptr && bucket.suffix->byte_count() > kMaxLogOnlyBytes &&
-          HasLogOnlyBackup(bucket));
+  return IsLinkOverloaded(bucket) || (bucket.suffix != nullptr && HasLogOnlyBackup(bucket) &&
+                                      (bucket.suffix->byte_count() > kMaxLogOnlyBytes ||
+                                       !context_.memory.HasRoomForSuffixes()));
 }
 
 bool Replicator::HasLogOnlyBackup(const Bucket& bucket) const {

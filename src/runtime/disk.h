@@ -2,6 +2,7 @@
 #ifndef PAIRKV_RUNTIME_DISK_H_
 #define PAIRKV_RUNTIME_DISK_H_
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -19,6 +20,25 @@ inline constexpr size_t kBackgroundWriteBytes = size_t{256} << 10U;
 // Up to this size, a write that extends a file is much slower than one that overwrites.
 inline constexpr size_t kSmallWriteBytes = size_t{32} << 10U;
 
+// The bytes of a file. They are valid while this object exists and nothing changes the file.
+class FileContent {
+ public:
+  FileContent(std::shared_ptr<const char> data, size_t byte_count)
+      : data_(std::move(data)), byte_count_(byte_count) {}
+  FileContent(std::string bytes) : byte_count_(bytes.size()) {  // NOLINT(*-explicit-*)
+    const auto owner = std::make_shared<std::string>(std::move(bytes));
+    data_ = {owner, owner->data()};
+  }
+
+  size_t size() const { return byte_count_; }
+  operator std::string_view() const { return {data_.get(), byte_count_}; }  // NOLINT(*-explicit-*)
+  bool operator==(std::string_view bytes) const { return bytes.compare(*this) == 0; }
+
+ private:
+  std::shared_ptr<const char> data_;
+  size_t byte_count_;
+};
+
 // An asynchronous operation is durable when its callback runs on the event loop with an OK
 // status. After a crash, an unfinished one may have taken effect wholly, not at all or, for
 // CreateFile and Write, in any subset of its sectors. Operations may complete in any order.
@@ -31,7 +51,7 @@ class Disk {
 
   // These two block, and are only for start-up. They return only durable content.
   virtual absl::StatusOr<std::vector<std::string>> ListFiles() = 0;
-  virtual absl::StatusOr<std::string> ReadFile(const std::string& name) = 0;
+  virtual absl::StatusOr<FileContent> ReadFile(const std::string& name) = 0;
 
   // Creates or replaces `name` with `byte_count` zero bytes.
   virtual void CreateFile(const std::string& name, size_t byte_count, StatusCallback done) = 0;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <liburing.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -95,6 +96,29 @@ absl::Status CreateDirectoryDurably(const std::filesystem::path& path) {
   return SyncDirectory(parent);
 }
 
+// A segment can be as large as a bucket. Mapped, it takes only memory that the kernel can reclaim.
+absl::StatusOr<FileContent> MapFile(FileDescriptor file, size_t byte_count,
+                                    const std::string& path) {
+  if (byte_count == 0) return FileContent(std::string());
+  void* address = mmap(nullptr, byte_count, PROT_READ, MAP_SHARED, file.get(), 0);
+  if (address == MAP_FAILED) return MakeFileError("map", path);
+  const auto unmap = [address, byte_count,
+                      file = std::make_shared<FileDescriptor>(std::move(file))](const char*) {
+    munmap(address, byte_count);
+    // Nothing reads the file after recovery. Cached, it would be freed in bulk when it is reused,
+    // which froze virtual machines that return free memory to their host. See
+    // journal/tail-latency.md.
+    posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
+  };
+  FileContent content({static_cast<const char*>(address), unmap}, byte_count);
+  madvise(address, byte_count, MADV_SEQUENTIAL);
+  // EFAULT stands for the SIGBUS that an access to an unreadable page would raise.
+  if (madvise(address, byte_count, MADV_POPULATE_READ) != 0 && errno == EFAULT) {
+    return MakeSystemError(EIO, "read " + path);
+  }
+  return content;
+}
+
 class FileDisk final : public Disk {
  public:
   FileDisk(EventLoop& loop, Poller& poller, std::string directory, FileDescriptor lock,
@@ -135,9 +159,9 @@ class FileDisk final : public Disk {
     return names;
   }
 
-  absl::StatusOr<std::string> ReadFile(const std::string& name) override {
+  absl::StatusOr<FileContent> ReadFile(const std::string& name) override {
     const std::string path = GetPath(name);
-    const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
     if (!file.is_open()) return MakeFileError("open", path);
     open_files_.erase(name);
     while (ring_writes_.empty() && flock(file.get(), LOCK_EX) != 0 && errno == EINTR) {
@@ -146,28 +170,14 @@ class FileDisk final : public Disk {
     if (fdatasync(file.get()) != 0 || fstat(file.get(), &attributes) != 0) {
       return MakeFileError("sync", path);
     }
-    std::string content(static_cast<size_t>(attributes.st_size), '\0');
-    // The allocator aligns large blocks. A read through the page cache must also clear and copy it.
-    if ((reinterpret_cast<uintptr_t>(content.data()) | content.size()) % kDiskBlockBytes == 0) {
-      fcntl(file.get(), F_SETFL, O_DIRECT);
-    }
-    for (size_t offset = 0; offset < content.size();) {
-      const ssize_t result = read(file.get(), &content[offset], content.size() - offset);
-      if (result < 0 && errno != EINTR) return MakeFileError("read", path);
-      if (result == 0) content.resize(offset);
-      if (result > 0) offset += static_cast<size_t>(result);
-    }
-    // Nothing reads the file after recovery. Cached, it would be freed in bulk when it is reused,
-    // which froze virtual machines that return free memory to their host. See
-    // journal/tail-latency.md.
-    posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
-    return content;
+    return MapFile(std::move(file), static_cast<size_t>(attributes.st_size), path);
   }
 
   void CreateFile(const std::string& name, size_t byte_count, StatusCallback done) override {
     open_files_.erase(name);
     pacer_ = std::make_shared<ZeroFillPacer>(byte_count);
     RunMetadataOperation(
+        metadata_thread_,
         [this, path = GetPath(name), pacer = pacer_] {
           return CreateZeroFilledFile(path, *pacer, space_waiter_);
         },
@@ -196,6 +206,7 @@ class FileDisk final : public Disk {
     open_files_.erase(from);
     open_files_.erase(to);
     RunMetadataOperation(
+        metadata_thread_,
         [this, source = GetPath(from), target = GetPath(to)] {
           // A rename sets only the change time; see IsCopiedFile.
           utimensat(AT_FDCWD, source.c_str(), nullptr, 0);
@@ -208,6 +219,7 @@ class FileDisk final : public Disk {
   void RemoveFile(const std::string& name, StatusCallback done) override {
     open_files_.erase(name);
     RunMetadataOperation(
+        removal_thread_,
         [this, path = GetPath(name)] {
           // A symbolic or hard link leaves the content to its other names.
           FileDescriptor file(open(path.c_str(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC));
@@ -249,8 +261,9 @@ class FileDisk final : public Disk {
         });
   }
 
-  void RunMetadataOperation(absl::AnyInvocable<absl::Status()> change, StatusCallback done) {
-    metadata_thread_.Submit([this, change = std::move(change), done = std::move(done)]() mutable {
+  void RunMetadataOperation(ThreadPool& thread, absl::AnyInvocable<absl::Status()> change,
+                            StatusCallback done) {
+    thread.Submit([this, change = std::move(change), done = std::move(done)]() mutable {
       const absl::Status status = change();
       PostResult(status.ok() ? SyncDirectory(directory_) : status, std::move(done));
     });
@@ -338,8 +351,10 @@ class FileDisk final : public Disk {
   DurationHistogram& sync_durations_ = loop_.counters().GetHistogram("disk_sync");
   SpaceReclaimer reclaimer_;
   SpaceWaiter space_waiter_;
-  // Separate, so that a write never waits for zero-filling.
+  // Separate, so that a write never waits for zero-filling, nor a removal for an operation that
+  // waits for space.
   ThreadPool metadata_thread_{1};
+  ThreadPool removal_thread_{1};
   ThreadPool write_thread_{1};
 };
 

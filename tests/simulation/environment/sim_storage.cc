@@ -39,7 +39,7 @@ class SimStorage::SimDisk final : public Disk {
     return names;
   }
 
-  absl::StatusOr<std::string> ReadFile(const std::string& name) override {
+  absl::StatusOr<FileContent> ReadFile(const std::string& name) override {
     const auto file = files_.find(name);
     if (file == files_.end()) return absl::NotFoundError(fmt::format("no file {}", name));
     return file->second;

@@ -74,7 +74,7 @@ class MemoryDisk : public Disk {
     for (const auto& file : files_) names.push_back(file.first);
     return names;
   }
-  absl::StatusOr<std::string> ReadFile(const std::string& name) override { return files_.at(name); }
+  absl::StatusOr<FileContent> ReadFile(const std::string& name) override { return files_.at(name); }
 
   void CreateFile(const std::string& name, size_t byte_count, StatusCallback done) override {
     new_file_bytes_ = byte_count;
