@@ -27,6 +27,11 @@ void ApplyLine(CLI::App& command, const std::string& line, std::set<std::string>
   const std::string value = Unquote(line.substr(separator + 1));
   CLI::Option* option = command.get_option_no_throw("--" + name);
   if (option == nullptr || !option->get_configurable()) {
+    // A password may contain "=", but only a setting has a space before it.
+    if (separator == 0 || line[separator - 1] != ' ') {
+      throw CLI::ConfigError(
+          fmt::format("the name before \"=\" is not a setting of `pairkv {}`", command.get_name()));
+    }
     throw CLI::ConfigError(
         fmt::format("\"{}\" is not a setting of `pairkv {}`", name, command.get_name()));
   }

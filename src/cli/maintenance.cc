@@ -10,7 +10,9 @@
 #include "cluster/endpoints.h"
 #include "cluster/files.h"
 #include "cluster/readiness.h"
+#include "cluster/security_options.h"
 #include "cluster/status_macros.h"
+#include "runtime/tls.h"
 
 namespace pairkv {
 namespace {
@@ -29,6 +31,10 @@ httplib::Client CreateHttpClient(const ClusterManifest& manifest, const std::str
                          manifest.GetNodeSetting("tls-certificate-file"),
                          manifest.GetNodeSetting("tls-key-file"));
   if (!ca_file.empty()) client.set_ca_cert_path(ca_file);
+  if (SSL_CTX* context = client.ssl_context()) {
+    // It fails only for an empty host, to which no connection succeeds.
+    std::ignore = RequireCertificateHost(SSL_CTX_get0_param(context), GetAddressHost(address));
+  }
   client.set_connection_timeout(1);
   return client;
 }

@@ -34,9 +34,10 @@ absl::StatusOr<std::unique_ptr<EventLoop>> StartProcess(const std::string& name,
   SetCheckContext(name);
   EventLoopOptions options = flags.loop;
   options.tls = flags.security.tls;
-  PAIRKV_TRY_VALUE(loop, EventLoop::Create(options));
-  loop->StopOnSignals();
-  return std::move(loop);
+  absl::StatusOr<std::unique_ptr<EventLoop>> loop = EventLoop::Create(options);
+  if (absl::IsInvalidArgument(loop.status())) return MarkUsageError(loop.status());
+  if (loop.ok()) (*loop)->StopOnSignals();
+  return loop;
 }
 
 absl::Status ServeUntilStopped(EventLoop& loop, HttpServer& http, const ServerFlags& flags,
@@ -114,7 +115,7 @@ void ApplyMemoryLimit(const NodeFlags& flags, NodeOptions& node, RespOptions& re
   };
   node.measure_process_memory = MeasureProcessMemory;
   const size_t limit_bytes = std::max(node.get_memory_limit(ClusterMap()), kMinProcessLimitBytes);
-  // A restart holds one segment in memory, beside the data.
+  // A restart maps one segment into memory, beside the data.
   node.log.max_segment_bytes = std::min(node.log.max_segment_bytes, limit_bytes / 16);
   if (!flags.has_resp_buffer_limit)
     resp.max_buffer_bytes = std::min(resp.max_buffer_bytes, limit_bytes / 4);
@@ -127,12 +128,12 @@ absl::Status RunNode(const NodeFlags& flags) {
   const absl::Status holder_status = StartMemoryHolder();
   if (flags.use_huge_pages) EnableHugePages();
   NodeOptions options = flags.node;
-  PAIRKV_TRY_VALUE(credentials,
-                   LoadCredentials(flags.server.security,
-                                   {options.listen_address, flags.front_end.resp.listen_address,
-                                    flags.server.http_address}));
-  PAIRKV_TRY_VALUE(address,
-                   ChooseAdvertiseAddress(options.advertise_address, options.listen_address));
+  PAIRKV_TRY_VALUE(credentials, MarkUsageError(LoadCredentials(
+                                    flags.server.security,
+                                    {options.listen_address, flags.front_end.resp.listen_address,
+                                     flags.server.http_address})));
+  PAIRKV_TRY_VALUE(address, MarkUsageError(ChooseAdvertiseAddress(options.advertise_address,
+                                                                  options.listen_address)));
   options.credentials = credentials;
   options.advertise_address = address;
   if (options.host.empty()) {
@@ -189,18 +190,18 @@ absl::Status RunNode(const NodeFlags& flags) {
 absl::Status RunController(const ControllerFlags& flags) {
   PasswordReloader::BlockReloadSignal();
   ControllerOptions options = flags.controller;
-  PAIRKV_TRY_VALUE(
-      credentials,
-      LoadCredentials(flags.server.security, {options.listen_address, flags.server.http_address}));
-  PAIRKV_TRY_VALUE(address,
-                   ChooseAdvertiseAddress(options.advertise_address, options.listen_address));
+  PAIRKV_TRY_VALUE(credentials, MarkUsageError(LoadCredentials(
+                                    flags.server.security,
+                                    {options.listen_address, flags.server.http_address})));
+  PAIRKV_TRY_VALUE(address, MarkUsageError(ChooseAdvertiseAddress(options.advertise_address,
+                                                                  options.listen_address)));
   options.credentials = credentials;
   options.advertise_address = address;
   EtcdOptions etcd = flags.etcd;
   etcd.tls = flags.server.security.tls;
 
   PAIRKV_TRY_VALUE(loop, StartProcess("controller", flags.server));
-  PAIRKV_TRY_VALUE(store, CreateEtcdStore(*loop, std::move(etcd)));
+  PAIRKV_TRY_VALUE(store, MarkUsageError(CreateEtcdStore(*loop, std::move(etcd))));
   PAIRKV_TRY_VALUE(controller, Controller::Start(*loop, std::move(store), std::move(options)));
   HttpServer http(*loop, credentials);
   AddMonitoringRoutes(http, *loop, flags.server.security.tls,
@@ -229,9 +230,10 @@ absl::Status RunController(const ControllerFlags& flags) {
 absl::Status RunGateway(const GatewayFlags& flags) {
   PasswordReloader::BlockReloadSignal();
   const SecurityOptions& security = flags.server.security;
-  PAIRKV_TRY_VALUE(credentials,
-                   LoadGatewayCredentials(
-                       security, {flags.front_end.resp.listen_address, flags.server.http_address}));
+  PAIRKV_TRY_VALUE(
+      credentials,
+      MarkUsageError(LoadGatewayCredentials(
+          security, {flags.front_end.resp.listen_address, flags.server.http_address})));
   PAIRKV_TRY_VALUE(connection,
                    ResolveConnection({.directory = flags.cluster_directory, .seeds = flags.seeds}));
   if (connection.seed_addresses.empty()) {

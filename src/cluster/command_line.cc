@@ -13,8 +13,6 @@
 namespace pairkv {
 namespace {
 
-constexpr int kUsageExitCode = 2;
-
 // A node holds a socket for each client and peer, far more than the usual soft limit of 1,024.
 void RaiseOpenFileLimit() {
   rlimit limit{};

@@ -8,6 +8,11 @@
 #include "cluster/status_macros.h"
 
 namespace pairkv {
+namespace {
+
+constexpr char kUsageErrorPayload[] = "pairkv/usage-error";
+
+}  // namespace
 
 void AddConnectionOptions(CLI::App& command, ConnectionOptions& options) {
   CLI::Option* directory =
@@ -41,10 +46,15 @@ absl::StatusOr<ConnectionSettings> ResolveConnection(const ConnectionOptions& op
   return settings;
 }
 
+absl::Status MarkUsageError(absl::Status status) {
+  status.SetPayload(kUsageErrorPayload, absl::Cord());
+  return status;
+}
+
 int ReportStatus(const absl::Status& status) {
   if (status.ok()) return EXIT_SUCCESS;
   std::cerr << "pairkv: " << status.message() << '\n';
-  return EXIT_FAILURE;
+  return status.GetPayload(kUsageErrorPayload) ? kUsageExitCode : EXIT_FAILURE;
 }
 
 }  // namespace pairkv

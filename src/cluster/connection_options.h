@@ -41,6 +41,15 @@ absl::StatusOr<ConnectionSettings> ResolveConnection(const ConnectionOptions& op
 // Returns the exit code for `status`, after printing an error to stderr unless it is OK.
 int ReportStatus(const absl::Status& status);
 
+inline constexpr int kUsageExitCode = 2;
+// For an error in the flags, which a restart cannot repair. ReportStatus gives it kUsageExitCode.
+absl::Status MarkUsageError(absl::Status status);
+template <typename Value>
+absl::StatusOr<Value> MarkUsageError(absl::StatusOr<Value> result) {
+  if (result.ok()) return result;
+  return MarkUsageError(result.status());
+}
+
 }  // namespace pairkv
 
 #endif  // PAIRKV_CLUSTER_CONNECTION_OPTIONS_H_

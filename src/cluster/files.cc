@@ -5,7 +5,6 @@
 
 #include <cstdio>
 #include <fstream>
-#include <sstream>
 
 #include "absl/strings/str_replace.h"
 #include "absl/strings/str_split.h"
@@ -25,12 +24,11 @@ absl::Status ConvertFileError(const std::error_code& error, std::string_view act
 }
 
 absl::StatusOr<std::string> ReadTextFile(const std::filesystem::path& path) {
-  const std::ifstream input(path, std::ios::binary);
-  if (!input) return ConvertFileError(GetLastError(), "read", path);
-  std::ostringstream content;
-  content << input.rdbuf();
-  std::string text = content.str();
-  if (text.find('\0') != std::string::npos) {
+  std::ifstream input(path, std::ios::binary);
+  std::string text;
+  std::getline(input, text, '\0');
+  if (!input.is_open() || input.bad()) return ConvertFileError(GetLastError(), "read", path);
+  if (!input.eof()) {
     return absl::InvalidArgumentError(
         fmt::format("{} contains NUL bytes; save it as UTF-8 text", path.string()));
   }

@@ -17,7 +17,9 @@ class SessionServer::Session final : private Channel::Handler {
       : server_(server),
         id_(id),
         channel_(server.runtime_, std::move(connection), Hello{.kind = ChannelKind::kControl},
-                 server.credentials_, *this) {}
+                 server.credentials_, *this) {
+    channel_.connection().SetAwaitingAuthentication(true);
+  }
 
   Channel& channel() { return channel_; }
   bool IsNode() const {
@@ -26,6 +28,7 @@ class SessionServer::Session final : private Channel::Handler {
 
  private:
   void OnOpen(Channel& /*channel*/) override {
+    channel_.connection().SetAwaitingAuthentication(false);
     if (IsNode()) {
       server_.delegate_.OnNodeSessionOpen(id_);
     } else if (channel_.role() < Role::kAdmin) {

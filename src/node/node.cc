@@ -178,6 +178,7 @@ class NodeImpl final : public Node,
   // Channel::Handler, for channels that have not finished their handshake.
   void OnOpen(Channel& channel) override {
     auto entry = new_channels_.extract(&channel);
+    channel.connection().SetAwaitingAuthentication(false);
     // Other nodes are admitted past the limit, so that clients cannot block a repair.
     if (channel.remote().kind == ChannelKind::kClient &&
         (data_plane_->client_count() >= options_.max_connection_count ||
@@ -216,6 +217,7 @@ class NodeImpl final : public Node,
   }
 
   void AcceptConnection(std::unique_ptr<Connection> connection) {
+    connection->SetAwaitingAuthentication(true);
     auto channel =
         std::make_unique<Channel>(runtime_, std::move(connection),
                                   Hello{.cluster_id = map_.cluster_id(),
@@ -225,8 +227,6 @@ class NodeImpl final : public Node,
                                   options_.credentials, static_cast<Channel::Handler&>(*this));
     if (!data_plane_) {
       channel->SendRefusal(absl::UnavailableError("the node has not reached a controller yet"));
-    } else if (new_channels_.size() >= options_.max_connection_count + map_.nodes().size()) {
-      RefuseExcessConnection(*channel);
     } else {
       Channel* key = channel.get();
       new_channels_.emplace(key, std::move(channel));

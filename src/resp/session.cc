@@ -36,6 +36,7 @@ Session::Session(ServerState& server, Owner& owner, uint64_t id,
       }) {
   server_.sessions[id] = &state_;
   connection_->SetHandler(this);
+  connection_->SetAwaitingAuthentication(true);
   connection_->SetDeadPeerTimeout(kDeadPeerTimeout);
   ContinueWork();
 }
@@ -196,6 +197,7 @@ void Session::ContinueWork() {
     authentication_timer_.Start(server_.options.authentication_timeout);
   } else {
     authentication_timer_.Stop();
+    connection_->SetAwaitingAuthentication(false);
   }
   UpdateBufferedBytes();
   ContinueClose();

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "runtime/authentication_limiter.h"
 #include "runtime/input_scheduler.h"
 #include "runtime/runtime.h"
 
@@ -44,6 +45,7 @@ struct ConnectionContext {
   Runtime& runtime;
   InputScheduler& input_scheduler;
   FlushQueue flush_queue;
+  AuthenticationLimiter authentication_limiter{runtime};
 };
 
 class BufferedConnection : public Connection, private InputScheduler::Task {

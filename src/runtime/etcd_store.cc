@@ -17,6 +17,7 @@
 #include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/strip.h"
+#include "runtime/tls.h"
 
 namespace pairkv {
 namespace {
@@ -46,6 +47,10 @@ absl::StatusOr<Endpoint> CreateEndpoint(const std::string& name, const EtcdOptio
   const TlsOptions& tls = options.tls;
   const bool uses_tls = absl::ConsumePrefix(&address, "https://") ||
                         (!absl::ConsumePrefix(&address, "http://") && !tls.ca_file.empty());
+  if (!uses_tls && !tls.ca_file.empty()) {
+    return absl::InvalidArgumentError(
+        fmt::format("etcd endpoint '{}' is not encrypted, but a TLS CA file is set", name));
+  }
   absl::ConsumeSuffix(&address, "/");
   const size_t colon_index = address.rfind(':');
   int port = 0;
@@ -57,12 +62,17 @@ absl::StatusOr<Endpoint> CreateEndpoint(const std::string& name, const EtcdOptio
       absl::StripSuffix(absl::StripPrefix(address.substr(0, colon_index), "["), "]"));
   Endpoint endpoint{name};
   if (uses_tls) {
-    endpoint.client =
+    auto client =
         std::make_unique<httplib::SSLClient>(host, port, tls.certificate_file, tls.key_file);
-    if (!endpoint.client->is_valid()) {
+    if (!client->is_valid()) {
       return absl::InvalidArgumentError(fmt::format("cannot load certificate '{}' with key '{}'",
                                                     tls.certificate_file, tls.key_file));
     }
+    // The check of cpp-httplib alone accepts certificates for other hosts.
+    if (!RequireCertificateHost(SSL_CTX_get0_param(client->ssl_context()), host)) {
+      return absl::InvalidArgumentError(fmt::format("etcd endpoint '{}' has no valid host", name));
+    }
+    endpoint.client = std::move(client);
     if (!tls.ca_file.empty()) endpoint.client->set_ca_cert_path(tls.ca_file);
     endpoint.client->enable_server_certificate_verification(true);
   } else {

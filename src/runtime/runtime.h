@@ -61,6 +61,9 @@ class Connection {
   // Whether the process had few file descriptors left when it accepted this connection. The rest
   // are for the cluster's own connections and for files, so a client should then be refused.
   virtual bool IsNearDescriptorLimit() const { return false; }
+  // While true, an accepted connection reads little at a time, and may be failed to make room for a
+  // newer one.
+  virtual void SetAwaitingAuthentication(bool /*is_awaiting*/) {}
   // Fails the connection when connecting, or the peer's host acknowledging sent data or a
   // keepalive, takes longer than `timeout`. A paused process on a reachable host acknowledges
   // until its receive buffer is full.

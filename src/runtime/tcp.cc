@@ -1,5 +1,6 @@
 #include "runtime/tcp.h"
 
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
@@ -22,6 +23,12 @@ constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
 
 constexpr rlim_t kMaxFileReserveCount = 64;
 
+constexpr size_t kMaxUnauthenticatedCount = 8192;
+constexpr size_t kMaxUnauthenticatedReadBytes = 4096;
+// A connection has this long to authenticate before a newer one may evict it.
+constexpr Duration kMinEvictionAge = std::chrono::milliseconds(100);
+constexpr Duration kEvictionRetryDelay = std::chrono::milliseconds(1);
+
 enum class DescriptorRange : uint8_t { kCommon, kReservedForCluster, kReservedForFiles };
 
 // The kernel hands out the lowest free number. So if no socket keeps one of the highest numbers,
@@ -35,6 +42,17 @@ DescriptorRange GetDescriptorRange(const FileDescriptor& descriptor) {
   return number < limit.rlim_cur - std::min(reserve_count / 2, kMaxFileReserveCount)
              ? DescriptorRange::kReservedForCluster
              : DescriptorRange::kReservedForFiles;
+}
+
+// Returns how many unauthenticated connections there may be when `socket` is accepted. Near the
+// descriptor limit, that is an eighth of the reserved descriptors.
+size_t GetMaxUnauthenticatedCount(const FileDescriptor& socket) {
+  rlimit limit{};
+  if (GetDescriptorRange(socket) == DescriptorRange::kCommon ||
+      getrlimit(RLIMIT_NOFILE, &limit) != 0) {
+    return kMaxUnauthenticatedCount;
+  }
+  return std::clamp<size_t>(limit.rlim_cur / 32, 1, kMaxUnauthenticatedCount);
 }
 
 // On failure, errno holds the error.
@@ -59,7 +77,9 @@ void DelayFirstAcknowledgements(const FileDescriptor& socket) {
   SetSocketOption(socket, IPPROTO_TCP, TCP_QUICKACK, 0);
 }
 
-class TcpConnection final : public HybridConnection, private Poller::Watcher {
+class TcpConnection final : public HybridConnection,
+                            private Poller::Watcher,
+                            private AuthenticationLimiter::Entry {
  public:
   TcpConnection(const SocketContext& context, FileDescriptor socket, DescriptorRange range)
       : HybridConnection(context.connections, context.datagram_sockets),
@@ -98,6 +118,12 @@ class TcpConnection final : public HybridConnection, private Poller::Watcher {
   }
 
   bool IsNearDescriptorLimit() const override { return is_near_descriptor_limit_; }
+
+  void SetAwaitingAuthentication(bool is_awaiting) override {
+    if (std::exchange(is_awaiting_authentication_, is_awaiting) == is_awaiting) return;
+    if (!is_awaiting) return LeaveLimiter();
+    context_.connections.authentication_limiter.AddHolder(*this);
+  }
 
   void SetDeadPeerTimeout(Duration timeout) override {
     dead_peer_timeout_ = timeout;
@@ -257,7 +283,13 @@ class TcpConnection final : public HybridConnection, private Poller::Watcher {
     RequestFlush();
   }
 
-  size_t GetMaxReceiveBytes() const override { return GetInputAllowance(); }
+  void OnEvicted() override {
+    AbortConnection(absl::ResourceExhaustedError("too many connections have not authenticated"));
+  }
+
+  size_t GetMaxReceiveBytes() const override {
+    return is_awaiting_authentication_ ? kMaxUnauthenticatedReadBytes : GetInputAllowance();
+  }
 
   void OnReceived(ssize_t result, const char* bytes) override {
     if (result > 0) return ReceiveFromStream({bytes, static_cast<size_t>(result)});
@@ -276,6 +308,7 @@ class TcpConnection final : public HybridConnection, private Poller::Watcher {
   int send_error_ = 0;
   bool is_acceptor_ = false;
   bool is_near_descriptor_limit_ = false;
+  bool is_awaiting_authentication_ = false;
   bool is_send_blocked_ = false;
   bool has_input_ended_ = false;
 };
@@ -291,6 +324,7 @@ class TcpListener final : public Listener {
         retry_timer_(context.connections.runtime, [this] { StartAccepting(); }) {
     StartAccepting();
   }
+  ~TcpListener() override { context_.connections.runtime.Cancel(postponement_id_); }
 
  private:
   void StartAccepting() {
@@ -301,9 +335,13 @@ class TcpListener final : public Listener {
     // The callback may destroy this listener, which leaves this as the only reference.
     const std::shared_ptr<Runtime::AcceptCallback> on_accept = on_accept_;
     for (int count = 0; count < kMaxAcceptsPerIteration && on_accept.use_count() > 1; ++count) {
-      FileDescriptor socket(accept4(socket_.get(), nullptr, nullptr, kSocketFlags));
+      FileDescriptor socket =
+          postponed_socket_.is_open()
+              ? std::exchange(postponed_socket_, FileDescriptor())
+              : FileDescriptor(accept4(socket_.get(), nullptr, nullptr, kSocketFlags));
       if (socket.is_open()) {
         is_failing_ = false;
+        if (!EnforceUnauthenticatedLimit(socket)) return PostponeSocket(std::move(socket));
         if (const DescriptorRange range = GetDescriptorRange(socket);
             range != DescriptorRange::kReservedForFiles) {
           (*on_accept)(std::make_unique<TcpConnection>(context_, std::move(socket), range));
@@ -316,6 +354,33 @@ class TcpListener final : public Listener {
         return SuspendAccepting(MakeSystemError(errno, "accept"));
       }
     }
+  }
+
+  // Returns false if `socket` must wait until an older connection authenticates or may be evicted.
+  bool EnforceUnauthenticatedLimit(FileDescriptor& socket) {
+    AuthenticationLimiter& limiter = context_.connections.authentication_limiter;
+    if (limiter.holder_count() >= GetMaxUnauthenticatedCount(socket) &&
+        !limiter.EvictOldestHolder(kMinEvictionAge)) {
+      return false;
+    }
+    if (GetDescriptorRange(socket) != DescriptorRange::kCommon) {
+      // An eviction may have freed a number that a client is allowed to keep.
+      FileDescriptor copy(fcntl(socket.get(), F_DUPFD_CLOEXEC, 0));
+      if (copy.is_open() && copy.get() < socket.get()) socket = std::move(copy);
+    }
+    return true;
+  }
+
+  // Later connections wait in the kernel's queue meanwhile.
+  void PostponeSocket(FileDescriptor socket) {
+    postponed_socket_ = std::move(socket);
+    watcher_.SetEnabled(false);
+    Runtime& runtime = context_.connections.runtime;
+    runtime.Cancel(postponement_id_);
+    postponement_id_ = runtime.Schedule(kEvictionRetryDelay, [this] {
+      StartAccepting();
+      AcceptConnections();
+    });
   }
 
   // After an error such as EMFILE the socket stays readable, so retrying at once would spin.
@@ -331,6 +396,8 @@ class TcpListener final : public Listener {
   std::shared_ptr<Runtime::AcceptCallback> on_accept_;
   ReadWatcher watcher_;
   Timer retry_timer_;
+  FileDescriptor postponed_socket_;
+  Runtime::TimerId postponement_id_ = 0;
   bool is_failing_ = false;
 };
 

@@ -11,6 +11,22 @@ namespace {
 
 // Input waits for UpgradeInput only while the handler is paused or in the backlog.
 constexpr size_t kMaxUpgradedInputBytes = size_t{32} << 20U;
+// OpenSSL allocates the announced size of a ClientHello at once.
+constexpr size_t kMaxClientHelloBytes = size_t{16} << 10U;
+constexpr size_t kClientHelloPrefixBytes = SSL3_RT_HEADER_LENGTH + SSL3_HM_HEADER_LENGTH;
+// Each costs a key derivation and yields no plaintext. A peer needs one in millions of records.
+constexpr size_t kMaxKeyUpdatesPerRead = 16;
+
+// Returns the size that the first kClientHelloPrefixBytes of `input` announce, or 0 if they start
+// no handshake record.
+size_t ReadClientHelloBytes(std::string_view input) {
+  if (input.front() != SSL3_RT_HANDSHAKE) return 0;
+  size_t byte_count = 0;
+  for (size_t index = SSL3_RT_HEADER_LENGTH + 1; index < kClientHelloPrefixBytes; ++index) {
+    byte_count = byte_count << 8U | static_cast<uint8_t>(input[index]);
+  }
+  return byte_count;
+}
 
 std::string TakeOpenSslError() {
   const auto code = ERR_get_error();
@@ -55,25 +71,16 @@ class RecordScanner {
   uint16_t last_header_bytes_ = 0;  // A header ends with the big-endian size of its body.
 };
 
-class TlsConnection final : public BufferedConnection, private Connection::Handler {
+class TlsConnection final : public BufferedConnection,
+                            private Connection::Handler,
+                            private AuthenticationLimiter::Entry {
  public:
   // Acts as the server if `host` is null.
   TlsConnection(ConnectionContext& connections, SSL_CTX* context,
                 std::unique_ptr<Connection> transport, const std::string* host)
-      : BufferedConnection(connections),
-        transport_(std::move(transport)),
-        session_(SSL_new(context), &SSL_free) {
-    BIO* bio = BIO_new(GetBioMethod());
-    PAIRKV_CHECK(session_ != nullptr && bio != nullptr, "{}", TakeOpenSslError());
-    BIO_set_data(bio, this);
-    BIO_set_init(bio, 1);
-    SSL_set_bio(session_.get(), bio, bio);
+      : BufferedConnection(connections), transport_(std::move(transport)), ssl_context_(context) {
     transport_->SetHandler(this);
-    if (host == nullptr) {
-      SSL_set_accept_state(session_.get());
-    } else {
-      StartClientHandshake(*host);
-    }
+    if (host != nullptr && CreateSession()) StartClientHandshake(*host);
   }
 
   ~TlsConnection() override {
@@ -92,6 +99,12 @@ class TlsConnection final : public BufferedConnection, private Connection::Handl
   void SetDeadPeerTimeout(Duration timeout) override { transport_->SetDeadPeerTimeout(timeout); }
   void ShutDownOutput() override { transport_->ShutDownOutput(); }
   bool IsNearDescriptorLimit() const override { return transport_->IsNearDescriptorLimit(); }
+  void SetAwaitingAuthentication(bool is_awaiting) override {
+    is_awaiting_authentication_ = is_awaiting;
+    needs_admission_ |= is_awaiting;
+    EndAdmission();
+    transport_->SetAwaitingAuthentication(is_awaiting);
+  }
   void SetHighPriority() override {
     BufferedConnection::SetHighPriority();
     transport_->SetHighPriority();
@@ -147,16 +160,72 @@ class TlsConnection final : public BufferedConnection, private Connection::Handl
     return method;
   }
 
-  bool IsEstablished() const { return !has_failed() && SSL_is_init_finished(session_.get()) == 1; }
+  bool IsEstablished() const {
+    return !has_failed() && session_ != nullptr && SSL_is_init_finished(session_.get()) == 1;
+  }
+
+  // Fails the connection if it returns false.
+  bool CreateSession() {
+    session_.reset(SSL_new(ssl_context_));
+    BIO* bio = session_ != nullptr ? BIO_new(GetBioMethod()) : nullptr;
+    if (bio == nullptr) {
+      FailWithMessage(TakeOpenSslError());
+      return false;
+    }
+    BIO_set_data(bio, this);
+    BIO_set_init(bio, 1);
+    SSL_set_bio(session_.get(), bio, bio);
+    SSL_set_msg_callback(session_.get(), &CountKeyUpdate);
+    SSL_set_msg_callback_arg(session_.get(), this);
+    return true;
+  }
+
+  static void CountKeyUpdate(int is_sent, int /*version*/, int content_type, const void* message,
+                             size_t byte_count, SSL* /*session*/, void* connection) {
+    auto* self = static_cast<TlsConnection*>(connection);
+    if (is_sent == 0 && content_type == SSL3_RT_HANDSHAKE && byte_count > 0 &&
+        *static_cast<const uint8_t*>(message) == SSL3_MT_KEY_UPDATE &&
+        ++self->key_update_count_ > kMaxKeyUpdatesPerRead) {
+      self->ciphertext_ = {};
+      self->FailWithMessage(fmt::format("more than {} key updates at once", kMaxKeyUpdatesPerRead));
+    }
+  }
+
+  // Returns false if `input`, the first bytes of an accepted connection, cannot be handled now.
+  bool StartServerHandshake(std::string_view input) {
+    if (input.front() == SSL3_RT_HANDSHAKE && input.size() < kClientHelloPrefixBytes) return false;
+    if (const size_t hello_bytes = ReadClientHelloBytes(input);
+        hello_bytes > kMaxClientHelloBytes) {
+      FailWithMessage(fmt::format("a ClientHello of {} bytes exceeds the limit of {}", hello_bytes,
+                                  kMaxClientHelloBytes));
+      return false;
+    }
+    if (needs_admission_ && !context().authentication_limiter.TryAdmit(*this)) {
+      transport_->SetReadingPaused(true);
+      return false;
+    }
+    if (!CreateSession()) return false;
+    SSL_set_accept_state(session_.get());
+    return true;
+  }
+
+  void EndAdmission() {
+    if (!is_awaiting_authentication_ && IsEstablished()) LeaveLimiter();
+  }
+  void OnAdmitted() override { transport_->SetReadingPaused(false); }
+  void OnEvicted() override {
+    session_.reset();
+    FailWithMessage("too many connections have not authenticated");
+  }
 
   void StartClientHandshake(const std::string& host) {
     SSL* session = session_.get();
     SSL_set_connect_state(session);
     SSL_set_verify(session, SSL_VERIFY_PEER, nullptr);
-    const bool is_ip_address =
-        X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session), host.c_str()) == 1;
-    if (!is_ip_address && (host.empty() || SSL_set1_host(session, host.c_str()) != 1 ||
-                           SSL_set_tlsext_host_name(session, host.c_str()) != 1)) {
+    X509_VERIFY_PARAM* parameters = SSL_get0_param(session);
+    if (!RequireCertificateHost(parameters, host) ||
+        (X509_VERIFY_PARAM_get0_host(parameters, 0) != nullptr &&
+         SSL_set_tlsext_host_name(session, host.c_str()) != 1)) {
       return FailWithTlsError();
     }
     ERR_clear_error();
@@ -166,12 +235,16 @@ class TlsConnection final : public BufferedConnection, private Connection::Handl
   }
 
   void FailWithTlsError() {
-    std::string message = "TLS: " + TakeOpenSslError();
+    std::string message = TakeOpenSslError();
     if (const auto result = SSL_get_verify_result(session_.get()); result != X509_V_OK) {
       message += fmt::format(": {}", X509_verify_cert_error_string(result));
     }
+    FailWithMessage(message);
+  }
+
+  void FailWithMessage(const std::string& message) {
     context().runtime.counters().Increment("tls_failures");
-    Fail(absl::UnavailableError(message));
+    Fail(absl::UnavailableError("TLS: " + message));
   }
 
   void EncryptOutput(size_t byte_count) {
@@ -199,6 +272,8 @@ class TlsConnection final : public BufferedConnection, private Connection::Handl
 
   size_t OnData(std::string_view input) override {
     if (has_failed()) return input.size();
+    if (session_ == nullptr && !StartServerHandshake(input)) return 0;
+    key_update_count_ = 0;
     ciphertext_ = input.substr(0, HoldUpgradedInput(input));
     FlushQueue& flush_queue = context().flush_queue;  // The handler may destroy this connection.
     ByteBuffer plaintext;
@@ -211,6 +286,7 @@ class TlsConnection final : public BufferedConnection, private Connection::Handl
       plaintext.Commit(static_cast<size_t>(result));
     }
     ciphertext_ = {};
+    EndAdmission();
     const int error = SSL_get_error(session_.get(), result);
     if (error == SSL_ERROR_ZERO_RETURN && IsEstablished()) {
       EndInput();
@@ -246,16 +322,26 @@ class TlsConnection final : public BufferedConnection, private Connection::Handl
   void OnDrained() override { ConsumeOutput(0); }
 
   std::unique_ptr<Connection> transport_;
-  std::unique_ptr<SSL, decltype(&SSL_free)> session_;
+  SSL_CTX* ssl_context_;
+  // An accepted connection has none before its first input.
+  std::unique_ptr<SSL, decltype(&SSL_free)> session_{nullptr, &SSL_free};
   std::string_view ciphertext_;  // The input that OpenSSL has not read yet.
   RecordScanner record_scanner_;
   ByteBuffer upgraded_input_;
   size_t non_urgent_bytes_ = 0;  // Of output().
+  size_t key_update_count_ = 0;  // In the current OnData.
+  bool is_awaiting_authentication_ = false;
+  bool needs_admission_ = false;
   bool is_upgrade_expected_ = false;
   bool is_input_upgraded_ = false;
 };
 
 }  // namespace
+
+bool RequireCertificateHost(X509_VERIFY_PARAM* parameters, const std::string& host) {
+  return X509_VERIFY_PARAM_set1_ip_asc(parameters, host.c_str()) == 1 ||
+         (!host.empty() && X509_VERIFY_PARAM_set1_host(parameters, host.data(), host.size()) == 1);
+}
 
 absl::StatusOr<TlsLayer> TlsLayer::Create(const TlsOptions& options) {
   if (options.certificate_file.empty() != options.key_file.empty()) {

@@ -12,6 +12,10 @@
 
 namespace pairkv {
 
+// Makes a verification with `parameters` require a certificate for `host`, which is a name or an IP
+// address. Returns false if it is neither.
+[[nodiscard]] bool RequireCertificateHost(X509_VERIFY_PARAM* parameters, const std::string& host);
+
 class TlsLayer {
  public:
   static absl::StatusOr<TlsLayer> Create(const TlsOptions& options);

@@ -107,7 +107,7 @@ def test_passwords_are_in_no_log_or_command_line(secure_cluster):
 def test_listening_beyond_loopback_needs_passwords(tmp_path, base_port, flag):
     flags = ["--id", 0, "--data-dir", tmp_path, "--controllers", f"{LOOPBACK}:{base_port}"]
     result = run_pairkv("node", *flags, flag, f"0.0.0.0:{base_port + 1}", check=False, timeout=20)
-    assert result.returncode == 1
+    assert result.returncode == 2
     assert "without passwords" in result.stderr
 
 
