@@ -11,6 +11,10 @@ namespace {
 
 constexpr size_t kMaxSmallSummaryBytes = size_t{4} << 20U;
 
+const Record* FindRecord(const KeyTable& table, std::string_view key) {
+  return table.records().Find(key, table.records().HashKey(key));
+}
+
 }  // namespace
 
 SnapshotSummary SummarizeBucket(const BucketState& state) {
@@ -76,10 +80,8 @@ void BucketSnapshot::AppendRecord(const KeyTable& table, std::string_view key,
                                   ByteBuffer& output) const {
   if (const auto preserved = preserved_records_.find(key); preserved == preserved_records_.end()) {
     AppendRecordOrTombstone(table, key, output);
-  } else if (preserved->second.empty()) {
+  } else if (!preserved->second.AppendRecord(FindRecord(table, key), output)) {
     AppendTombstone(key, output);
-  } else {
-    output.Append(preserved->second);
   }
 }
 
@@ -101,29 +103,43 @@ bool BucketSnapshot::ReadChangedRecords(const KeyTable& table, size_t max_bytes,
 bool BucketSnapshot::ReadAllRecords(const KeyTable& table, size_t max_bytes, ByteBuffer& output) {
   while (output.size() < max_bytes && !scan_cursor_.is_at_end) {
     table.records().Scan(scan_cursor_, [&](const Record& record) {
-      if (!preserved_records_.contains(record.GetKey())) EncodeRecord(record, output);
+      // OnKeyChanging ignores a key that the scan has passed, so its difference would go stale.
+      if (const auto preserved = preserved_records_.find(record.GetKey());
+          preserved == preserved_records_.end()) {
+        EncodeRecord(record, output);
+      } else {
+        preserved->second.AppendRecord(&record, output);
+        preserved_records_.erase(preserved);
+      }
       return output.size() < max_bytes;
     });
   }
   while (output.size() < max_bytes && !preserved_records_.empty()) {
-    output.Append(preserved_records_.begin()->second);
+    const auto& [key, preserved] = *preserved_records_.begin();
+    preserved.AppendRecord(FindRecord(table, key), output);
     preserved_records_.erase(preserved_records_.begin());
   }
   return scan_cursor_.is_at_end && preserved_records_.empty();
 }
 
-void BucketSnapshot::OnKeyChanging(const KeyTable& table, std::string_view key) {
+void BucketSnapshot::OnKeyChanging(const KeyTable& table, const Mutation& mutation) {
+  const std::string_view key = mutation.key;
   const uint64_t hash = table.records().HashKey(key);
-  if (is_lost_ || scan_cursor_.HasPassed(hash) || preserved_records_.contains(key) ||
-      IsPlanted(PlantedBug::kSnapshotSeesLaterWrites)) {
+  if (is_lost_ || scan_cursor_.HasPassed(hash) || IsPlanted(PlantedBug::kSnapshotSeesLaterWrites)) {
     return;
   }
-  ByteBuffer encoded;
-  if (const Record* record = table.records().Find(key, hash)) EncodeRecord(*record, encoded);
-  preserved_records_.emplace(key, encoded.view());
-  const size_t byte_count = 2 * sizeof(std::string) + key.size() + encoded.size();
-  preserved_bytes_ += byte_count;
-  budget_.used_bytes += byte_count;
+  const Record* record = table.records().Find(key, hash);
+  budget_.used_bytes -= preserved_bytes_;
+  auto preserved = preserved_records_.find(key);
+  if (preserved == preserved_records_.end()) {
+    preserved = preserved_records_.emplace(key, PreservedRecord(record)).first;
+    preserved_bytes_ += sizeof(*preserved) + key.size();
+  } else {
+    preserved_bytes_ -= preserved->second.byte_count();
+  }
+  preserved->second.PrepareMutation(record, mutation);
+  preserved_bytes_ += preserved->second.byte_count();
+  budget_.used_bytes += preserved_bytes_;
   if (budget_.used_bytes <= budget_.max_bytes) return;
   is_lost_ = true;
   preserved_records_.clear();

@@ -9,6 +9,7 @@
 #include "absl/container/btree_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "snapshot/messages.h"
+#include "snapshot/preserved_record.h"
 #include "store/bucket_state.h"
 
 namespace pairkv {
@@ -41,7 +42,7 @@ class BucketSnapshot final : public KeyObserver {
   // After StartReading: the summary fits into one chunk, and has every UndecidedWrite::records.
   bool has_small_summary() const { return has_small_summary_; }
 
-  void OnKeyChanging(const KeyTable& table, std::string_view key) override;
+  void OnKeyChanging(const KeyTable& table, const Mutation& mutation) override;
 
  private:
   // Returns false, and stops, once the summary has become large.
@@ -52,8 +53,7 @@ class BucketSnapshot final : public KeyObserver {
   bool ReadAllRecords(const KeyTable& table, size_t max_bytes, ByteBuffer& output);
 
   SnapshotSummary summary_;
-  // The record that each changed key had in the snapshot, or "" if it was absent.
-  absl::btree_map<std::string, std::string, std::less<>> preserved_records_;
+  absl::btree_map<std::string, PreservedRecord, std::less<>> preserved_records_;
   size_t preserved_bytes_ = 0;
   SnapshotBudget& budget_;
   bool is_lost_ = false;

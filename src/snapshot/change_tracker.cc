@@ -41,12 +41,12 @@ std::optional<std::string_view> ChangeTracker::FindChangedKeys(ChangeCursor begi
   return keys_.view().substr(begin.offset - first_offset_, end.offset - begin.offset);
 }
 
-void ChangeTracker::OnKeyChanging(const KeyTable& table, std::string_view key) {
+void ChangeTracker::OnKeyChanging(const KeyTable& table, const Mutation& mutation) {
   if (const std::shared_ptr<KeyObserver> snapshot = snapshot_.lock()) {
-    snapshot->OnKeyChanging(table, key);
+    snapshot->OnKeyChanging(table, mutation);
   }
   if (!is_recording_) return;
-  Encoder(keys_).Write(key);
+  Encoder(keys_).Write(mutation.key);
   if (keys_.size() <= ComputeMaxKeyBytes(table)) return;
   keys_.Consume(last_snapshot_offset_ - std::exchange(first_offset_, last_snapshot_offset_));
   if (keys_.size() <= ComputeMaxKeyBytes(table)) return;

@@ -31,7 +31,7 @@ class ChangeTracker final : public KeyObserver {
   // if they are not known.
   std::optional<std::string_view> FindChangedKeys(ChangeCursor begin, ChangeCursor end) const;
 
-  void OnKeyChanging(const KeyTable& table, std::string_view key) override;
+  void OnKeyChanging(const KeyTable& table, const Mutation& mutation) override;
   bool IsStateNeeded() const override { return !snapshot_.expired(); }
 
  private:

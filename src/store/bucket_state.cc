@@ -370,7 +370,7 @@ void BucketState::ApplyMutation(const Mutation& mutation, LogIndex version,
   if (!encoders_.empty() || table_digest_ != nullptr) [[unlikely]] {
     NotifyScans(mutation.key);
   }
-  if (key_observer_ != nullptr) key_observer_->OnKeyChanging(table_, mutation.key);
+  if (key_observer_ != nullptr) key_observer_->OnKeyChanging(table_, mutation);
   table_.Apply(mutation, version, results);
 }
 

@@ -76,8 +76,8 @@ struct OutcomeRecord {
 class KeyObserver {
  public:
   virtual ~KeyObserver() = default;
-  // Called before each mutation of `key`, while `table` still has its previous record.
-  virtual void OnKeyChanging(const KeyTable& table, std::string_view key) = 0;
+  // Called before each `mutation`, while `table` still has the previous record of its key.
+  virtual void OnKeyChanging(const KeyTable& table, const Mutation& mutation) = 0;
   // While this returns true, a state that has been dropped or replaced is not freed.
   virtual bool IsStateNeeded() const { return false; }
 };

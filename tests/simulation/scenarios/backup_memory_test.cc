@@ -78,5 +78,19 @@ TEST(BackupMemoryScenario, BackupFailsSoonIfReplacedValuesExceedTheMemoryBudget)
   EXPECT_LE(backup.GetProgress().cut_count, 5);
 }
 
+TEST(BackupMemoryScenario, SmallChangesToLargeValuesNeedNoSecondCut) {
+  Scenario scenario;
+  LimitNodeMemory(scenario.cluster());
+  const std::vector<std::string> keys = WriteLargeValues(scenario, "tag");
+  MemoryBackupStorage storage;
+  BackupRun backup(scenario.cluster(), storage, {.node_bytes_per_second = 4 * kValueBytes});
+  while (!backup.is_done()) {
+    for (const std::string& key : keys) scenario.Execute(1, {{OpCode::kAppend, 0, key, "", "a"}});
+    scenario.cluster().RunFor(std::chrono::milliseconds(100));
+  }
+  EXPECT_TRUE(backup.WaitForResult().ok());
+  EXPECT_EQ(backup.GetProgress().cut_count, 1);
+}
+
 }  // namespace
 }  // namespace pairkv
