@@ -205,6 +205,7 @@ class Agent final : public ControlAgent {
     registration.set_is_duplicate(is_duplicate_);
     registration.set_disk_position(options_.disk_position);
     registration.set_files_id(options_.disk_origin.files_id);
+    registration.set_stopped_files_id(options_.disk_origin.stopped_files_id);
     registration.set_clean_stop_incarnation(options_.disk_origin.clean_stop.incarnation);
     registration.set_clean_stop_position(options_.disk_origin.clean_stop.position);
     registration.set_max_format_version(options_.max_format_version);

@@ -19,12 +19,14 @@ void RecoveryProof::AddDisk(const RecoveredLog& log, DiskEvidence evidence) {
         return info.node == identity.node && info.incarnation == identity.incarnation;
       });
   has_map_of_every_disk_ &= has_map;
+  evidence.origin.CompareWithLog({identity.incarnation, log.end_position});
   const LogEnd& clean_stop = evidence.origin.clean_stop;
   if (clean_stop.incarnation >= identity.incarnation) {
     if (log.end_position < clean_stop.position) {
-      defects_[identity.node] = "its log ends before its last clean stop";
+      defects_[identity.node] = "its log ends before its last clean stop or sync";
     }
-  } else if (!has_map || stored.files_id != evidence.origin.files_id) {
+  } else if (!has_map || (stored.files_id != evidence.origin.files_id &&
+                          stored.files_id != evidence.origin.stopped_files_id)) {
     defects_[identity.node] = "it has no clean stop, and may be a copy of a running node's files";
   }
 }

@@ -18,6 +18,7 @@
 #include "monitoring/stall_logger.h"
 #include "monitoring/status_page.h"
 #include "runtime/data_directory.h"
+#include "runtime/synced_end_file.h"
 
 namespace pairkv {
 namespace {
@@ -156,6 +157,12 @@ absl::Status RunNode(const NodeFlags& flags) {
   PAIRKV_TRY_VALUE(disk, loop->OpenDisk(flags.data_directory));
   PAIRKV_TRY_VALUE(disk_origin, LoadDiskOrigin(flags.data_directory));
   options.disk_origin = disk_origin;
+  SyncedEndFile synced_end;
+  if (const absl::Status status = synced_end.Open(flags.data_directory, disk_origin.files_id);
+      !status.ok()) {
+    spdlog::warn("a rollback of this node's disk may go undetected: {}", status.ToString());
+  }
+  options.on_synced = [&synced_end](const LogEnd& end) { synced_end.WriteEnd(end); };
   absl::Status fatal_error;
   PAIRKV_TRY_VALUE(node, Node::Start(*loop, std::move(disk), std::move(options),
                                      [&](const absl::Status& reason) {
@@ -180,9 +187,16 @@ absl::Status RunNode(const NodeFlags& flags) {
   // The front end goes first, because it is a client of this node.
   if (fatal_error.ok()) front_end.ShutDown(*loop);
   if (fatal_error.ok()) ShutDownServer(*loop, *node, kNodeShutdownTimeout);
-  if (const std::optional<LogEnd> log_end = node->GetLogEnd()) {
-    const absl::Status status = RecordCleanStop(flags.data_directory, *log_end);
-    if (!status.ok()) spdlog::warn("this stop will count as a crash: {}", status.ToString());
+  const bool is_registered = node->GetStatus().member.incarnation != 0;
+  if (!is_registered && !fatal_error.ok()) return fatal_error;
+  const absl::Status status =
+      is_registered ? RecordCleanStop(flags.data_directory, node->GetLogEnd())
+                    : RecordUnregisteredStop(flags.data_directory, disk_origin, node->GetLogEnd());
+  if (status.ok()) {
+    synced_end.RemoveFile();
+  } else {
+    fatal_error.Update(
+        {status.code(), fmt::format("this stop counts as a crash: {}", status.ToString())});
   }
   return fatal_error;
 }

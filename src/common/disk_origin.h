@@ -21,6 +21,19 @@ struct DiskOrigin {
   uint64_t files_id = 0;
   // From the last clean stop, if any: that incarnation acknowledged nothing beyond this position.
   LogEnd clean_stop;
+  // From a stop before any controller had judged the files: their ID then, or 0, and their end.
+  uint64_t stopped_files_id = 0;
+  LogEnd unregistered_stop;
+  // What the last process had synced, if this machine still knows it.
+  LogEnd synced_end;
+
+  // Keeps the evidence that applies to a log that ends at `log_end`.
+  void CompareWithLog(const LogEnd& log_end) {
+    if (synced_end.incarnation == log_end.incarnation && synced_end.position > log_end.position) {
+      clean_stop = synced_end;
+    }
+    if (unregistered_stop != log_end) stopped_files_id = 0;
+  }
 };
 
 }  // namespace pairkv

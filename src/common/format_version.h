@@ -2,7 +2,10 @@
 #ifndef PAIRKV_COMMON_FORMAT_VERSION_H_
 #define PAIRKV_COMMON_FORMAT_VERSION_H_
 
+#include <fmt/core.h>
+
 #include <cstdint>
+#include <string>
 
 namespace pairkv {
 
@@ -14,6 +17,12 @@ inline constexpr uint32_t kVersion3FormatVersion = 3;
 inline constexpr uint32_t kVersion4FormatVersion = 4;
 // This program reads every version from 1 to this one.
 inline constexpr uint32_t kMaxFormatVersion = 4;
+
+// Returns the name of the empty file that marks a log whose records may have format `version`.
+// Programs that do not read `version` take it for a segment of that version, and refuse to start.
+inline std::string GetVersionMarkerName(uint32_t version) {
+  return fmt::format("v{}.wal", version);
+}
 
 // A cluster's format rises in two steps, so that every data directory has its version marker before
 // any node sends an entry of that version. Neither field ever decreases.

@@ -81,12 +81,14 @@ std::string_view FindDiskDefect(const control::NodeRecord& record,
   }
   if (registration.clean_stop_incarnation() >= registration.disk_incarnation()) {
     return registration.disk_position() < registration.clean_stop_position()
-               ? "a log that ends before its last clean stop"
+               ? "a log that ends before its last clean stop or sync"
                : "";
   }
   // The stored position lags, so it cannot prove that a copy was made after the last write.
   if (record.files_id() != 0 && registration.files_id() != 0 &&
-      record.files_id() != registration.files_id() && !IsPlanted(PlantedBug::kTrustCopiedFiles)) {
+      record.files_id() != registration.files_id() &&
+      record.files_id() != registration.stopped_files_id() &&
+      !IsPlanted(PlantedBug::kTrustCopiedFiles)) {
     return "a copy of its files that was not made after a clean stop";
   }
   return "";

@@ -40,6 +40,7 @@ class NodeImpl final : public Node,
     if (!listener.ok()) return listener.status();
     listener_ = *std::move(listener);
     durable_incarnation_ = identity.incarnation;
+    options_.disk_origin.CompareWithLog(GetLogEnd());
     agent_ = ControlAgent::Create(
         runtime_,
         {options_.node,
@@ -76,9 +77,8 @@ class NodeImpl final : public Node,
   bool HasDiskFailed() const override { return has_disk_failed_; }
   const ClusterMap& GetMap() const override { return map_; }
 
-  std::optional<LogEnd> GetLogEnd() const override {
-    if (incarnation_ == 0 || durable_incarnation_ != incarnation_) return std::nullopt;
-    return LogEnd{incarnation_, log_->GetDurablePosition()};
+  LogEnd GetLogEnd() const override {
+    return {log_->GetIdentity().incarnation, log_->GetDurablePosition()};
   }
 
   std::vector<CopySummary> SummarizeCopies() const override {
@@ -108,6 +108,7 @@ class NodeImpl final : public Node,
   }
   size_t GetLiveBytes() const override { return buckets_.live_bytes(); }
   void OnDurable() override {
+    options_.on_synced(GetLogEnd());
     UpdateDurableIncarnation();
     if (data_plane_) data_plane_->OnDurable();
   }

@@ -27,6 +27,8 @@ struct NodeOptions {
   Credentials credentials;
   LogOptions log;
   DiskOrigin disk_origin;
+  // Called after each sync of the log, before the node acknowledges any of its records.
+  std::function<void(const LogEnd&)> on_synced = [](const LogEnd& /*end*/) {};
   size_t max_connection_count = 16'000;
   Tuning tuning;
   // Returns the memory limit of the process. It is called again whenever `map` has another node.
@@ -64,8 +66,8 @@ class Node {
   // Returns true after a disk error, from which only a restart recovers.
   virtual bool HasDiskFailed() const = 0;
   virtual const ClusterMap& GetMap() const = 0;
-  // Returns nullopt until this process has registered and synced its incarnation.
-  virtual std::optional<LogEnd> GetLogEnd() const = 0;
+  // Until this process has registered, the incarnation is that of the last one.
+  virtual LogEnd GetLogEnd() const = 0;
   virtual std::vector<CopySummary> SummarizeCopies() const = 0;
 };
 

@@ -36,10 +36,6 @@ std::string SegmentName::ToString() const {
                      kSegmentSuffix);
 }
 
-std::string GetVersionMarkerName(uint32_t version) {
-  return fmt::format("v{}{}", version, kSegmentSuffix);
-}
-
 absl::StatusOr<std::optional<SegmentName>> ParseSegmentName(std::string_view file_name) {
   if (!file_name.starts_with('v') || !file_name.ends_with(kSegmentSuffix)) return std::nullopt;
   const std::vector<std::string> fields = absl::StrSplit(

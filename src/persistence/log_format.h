@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "common/codec.h"
+#include "common/format_version.h"
 #include "persistence/write_ahead_log.h"
 
 namespace pairkv {
@@ -28,10 +29,6 @@ struct SegmentName {
   auto operator<=>(const SegmentName&) const = default;
   std::string ToString() const;
 };
-
-// Returns the name of the empty file that marks a log whose records may have format `version`.
-// Programs that do not read `version` take it for a segment of that version, and refuse to start.
-std::string GetVersionMarkerName(uint32_t version);
 
 // Returns nullopt for a file that is not a segment, and an error for an unknown format version.
 absl::StatusOr<std::optional<SegmentName>> ParseSegmentName(std::string_view file_name);

@@ -1,7 +1,8 @@
 #include "persistence/segment_set.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
-#include <array>
 #include <utility>
 
 namespace pairkv {
@@ -47,11 +48,17 @@ void SegmentSet::WriteBatch(BatchBuilder& batch, Disk::StatusCallback done) {
   PaceNextSpare(batch_bytes);
 }
 
-void SegmentSet::ClearNextBlock(Disk::StatusCallback done) {
-  alignas(kDiskBlockBytes) static constexpr std::array<char, kDiskBlockBytes> kZeros{};
+void SegmentSet::WriteEmptyBatch(Disk::StatusCallback done) {
+  BatchHeader header = last_header_;
+  header.start_position = header.GetEndPosition();
+  header.payload_bytes = 0;
+  header.payload_checksum = XXH3_64bits(empty_batch_.get(), 0);
+  std::fill_n(empty_batch_.get(), kDiskBlockBytes, 0);
+  WriteBatchHeader(header, files_.retained.back().name, write_offset_, empty_batch_.get());
   size_t& file_bytes = files_.retained.back().file_bytes;
-  file_bytes = std::max(file_bytes, write_offset_ + kZeros.size());
-  disk_.Write(active_file_name_, write_offset_, {kZeros.data(), kZeros.size()}, std::move(done));
+  file_bytes = std::max(file_bytes, write_offset_ + kDiskBlockBytes);
+  disk_.Write(active_file_name_, write_offset_, {empty_batch_.get(), kDiskBlockBytes},
+              std::move(done));
 }
 
 std::optional<SegmentName> SegmentSet::ReserveSpare(double stream_share) {
@@ -115,6 +122,7 @@ size_t SegmentSet::AllocateBatch(const BatchHeader& header) {
   const size_t offset = std::exchange(write_offset_, write_offset_ + header.GetPaddedBytes());
   segment.file_bytes = std::max(segment.file_bytes, write_offset_);
   segment.end_position = header.GetEndPosition();
+  last_header_ = header;
   return offset;
 }
 

@@ -37,9 +37,9 @@ class SegmentSet {
   bool is_writable() const { return has_active_segment_ || !spares_.empty(); }
   // Writes `batch` after the previous one, which must be durable. Requires is_writable().
   void WriteBatch(BatchBuilder& batch, Disk::StatusCallback done);
-  // Writes zeros where the next batch of the active segment goes. No batch may be written
-  // meanwhile.
-  void ClearNextBlock(Disk::StatusCallback done);
+  // Writes an empty batch where the next batch of the active segment goes. It shows recovery that
+  // the last one was durable, and so cannot be torn. No batch may be written meanwhile.
+  void WriteEmptyBatch(Disk::StatusCallback done);
 
   // Lends the next segment to a BatchStream, if it is ready. Until FinishStream or
   // CancelReservation, WriteBatch stays in the active segment. A later stream is expected to fill
@@ -101,6 +101,8 @@ class SegmentSet {
   size_t max_new_segment_bytes_;  // Doubles with each new file.
   // Disk::ShortenNewFile refers to the latest new file, so the marker takes turns with the spares.
   uint32_t requested_format_version_ = 1;
+  BatchHeader last_header_;
+  AlignedBytes empty_batch_ = AllocateAlignedBytes(kDiskBlockBytes);
   bool is_creating_marker_ = false;
   Callback on_marked_;
 };

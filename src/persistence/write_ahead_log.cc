@@ -111,7 +111,7 @@ class SegmentedLog final : public WriteAheadLog {
     if (IsAwaitingDisk() || is_writing_ || has_failed_ || !segments_.has_active_segment()) return;
     is_probing_ = true;
     progress_time_ = runtime_.GetTime();
-    segments_.ClearNextBlock([this](const absl::Status& status) {
+    segments_.WriteEmptyBatch([this](const absl::Status& status) {
       if (!status.ok()) return Fail(status);
       is_probing_ = false;
       progress_time_ = runtime_.GetTime();

@@ -3,11 +3,14 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
 #include <vector>
 
+#include "common/format_version.h"
 #include "runtime/file_operations.h"
+#include "runtime/synced_end_file.h"
 
 namespace pairkv {
 namespace {
@@ -24,8 +27,13 @@ absl::Status SyncFileAndDirectory(const FileDescriptor& file, const std::filesys
   return fsync(file.get()) == 0 ? SyncDirectory(path.parent_path()) : MakeFileError("sync", path);
 }
 
-std::vector<std::filesystem::path> ListCopiedLogFiles(const std::filesystem::path& directory) {
-  std::vector<std::filesystem::path> paths;
+struct CopiedFile {
+  std::filesystem::path path;
+  uint64_t birth_ns = 0;
+};
+
+std::vector<CopiedFile> ListCopiedLogFiles(const std::filesystem::path& directory) {
+  std::vector<CopiedFile> files;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
        entry.increment(error)) {
@@ -35,10 +43,10 @@ std::vector<std::filesystem::path> ListCopiedLogFiles(const std::filesystem::pat
         (file.stx_mask & STATX_BTIME) != 0 &&
         IsCopiedFile({ToNanoseconds(file.stx_btime), ToNanoseconds(file.stx_mtime),
                       ToNanoseconds(file.stx_ctime)})) {
-      paths.push_back(entry->path());
+      files.push_back({entry->path(), static_cast<uint64_t>(ToNanoseconds(file.stx_btime))});
     }
   }
-  return paths;
+  return files;
 }
 
 // Durably sets the modification time and the change time of `path` to the current time.
@@ -59,26 +67,60 @@ absl::StatusOr<uint64_t> ReadFilesId(const std::filesystem::path& directory) {
   return static_cast<uint64_t>(ToNanoseconds(origin.stx_ctime));
 }
 
+// Returns true if log files were copied into `directory` since its last start.
+bool HasNewCopies(const std::filesystem::path& directory, const std::vector<CopiedFile>& copies) {
+  // A program that does not read format version 3 renews only the origin file, not the copies.
+  uint64_t last_renewal_ns = ReadFilesId(directory).value_or(0);
+  for (uint32_t version = kVersion3FormatVersion; version <= kMaxFormatVersion; ++version) {
+    std::error_code error;
+    if (exists(directory / GetVersionMarkerName(version), error)) last_renewal_ns = 0;
+  }
+  return std::ranges::any_of(
+      copies, [&](const CopiedFile& copy) { return copy.birth_ns > last_renewal_ns; });
+}
+
 absl::StatusOr<uint64_t> LoadFilesId(const std::filesystem::path& directory) {
   const std::filesystem::path path = directory / kOriginFileName;
   const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   if (!file.is_open()) return MakeFileError("open", path);
   // A tool such as rsync replaces only the files that differ, which the origin file never does.
   // The ID changes first. Renewing the copies then keeps them from counting at the next start.
-  std::vector<std::filesystem::path> outdated_paths = ListCopiedLogFiles(directory);
-  if (!outdated_paths.empty()) outdated_paths.insert(outdated_paths.begin(), path);
-  for (const std::filesystem::path& outdated_path : outdated_paths) {
-    if (absl::Status status = RenewFileTimes(outdated_path); !status.ok()) return status;
+  std::vector<CopiedFile> outdated_files = ListCopiedLogFiles(directory);
+  if (HasNewCopies(directory, outdated_files))
+    outdated_files.insert(outdated_files.begin(), {path});
+  for (const CopiedFile& outdated_file : outdated_files) {
+    if (absl::Status status = RenewFileTimes(outdated_file.path); !status.ok()) return status;
   }
   if (absl::Status status = SyncFileAndDirectory(file, path); !status.ok()) return status;
   return ReadFilesId(directory);
 }
 
-// A missing or torn file is no evidence. The final newline proves that the numbers are complete.
-LogEnd ReadCleanStop(const std::filesystem::path& directory) {
+// A missing or torn file is no evidence. The first newline proves that the numbers are complete.
+DiskOrigin ReadDiskOrigin(const std::filesystem::path& directory, uint64_t files_id) {
+  DiskOrigin origin{.files_id = files_id,
+                    .synced_end = SyncedEndFile::ReadEnd(directory, files_id)};
   std::ifstream file(directory / kCleanStopFileName);
   LogEnd end;
-  return file >> end.incarnation >> end.position && file.get() == '\n' ? end : LogEnd{};
+  if (!(file >> end.incarnation >> end.position)) return origin;
+  if (file.peek() == '\n') {
+    origin.clean_stop = end;
+  } else if (uint64_t stopped_files_id = 0; file >> stopped_files_id && file.get() == '\n') {
+    origin.stopped_files_id = stopped_files_id;
+    origin.unregistered_stop = end;
+  }
+  return origin;
+}
+
+// Overwrites the start of the file, which needs no free block once the file has one.
+absl::Status WriteCleanStop(const std::filesystem::path& directory, std::string_view line) {
+  constexpr size_t kFileBytes = 64;
+  const std::filesystem::path path = directory / kCleanStopFileName;
+  const std::string text = fmt::format("{:\n<{}}", line, kFileBytes);
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  if (!file.is_open() || write(file.get(), text.data(), text.size()) != std::ssize(text)) {
+    return MakeFileError("write", path);
+  }
+  return SyncFileAndDirectory(file, path);
 }
 
 }  // namespace
@@ -90,22 +132,33 @@ bool IsCopiedFile(const FileTimes& times) {
 absl::StatusOr<DiskOrigin> LoadDiskOrigin(const std::string& directory) {
   const absl::StatusOr<uint64_t> files_id = LoadFilesId(directory);
   if (!files_id.ok()) return files_id.status();
-  return DiskOrigin{*files_id, ReadCleanStop(directory)};
+  std::error_code error;
+  if (file_size(std::filesystem::path(directory) / kCleanStopFileName, error) == 0 || error) {
+    // A node also starts on a full disk. Its stop then reports the error.
+    WriteCleanStop(directory, "").IgnoreError();
+  }
+  return ReadDiskOrigin(directory, *files_id);
 }
 
 DiskOrigin InspectDiskOrigin(const std::string& directory) {
-  return {ListCopiedLogFiles(directory).empty() ? ReadFilesId(directory).value_or(0) : 0,
-          ReadCleanStop(directory)};
+  const bool has_new_copies = HasNewCopies(directory, ListCopiedLogFiles(directory));
+  return ReadDiskOrigin(directory, has_new_copies ? 0 : ReadFilesId(directory).value_or(0));
 }
 
 absl::Status RecordCleanStop(const std::string& directory, const LogEnd& end) {
-  const std::filesystem::path path = std::filesystem::path(directory) / kCleanStopFileName;
-  const std::string text = fmt::format("{} {}\n", end.incarnation, end.position);
-  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
-  if (!file.is_open() || write(file.get(), text.data(), text.size()) != std::ssize(text)) {
-    return MakeFileError("write", path);
+  return WriteCleanStop(directory, fmt::format("{} {}", end.incarnation, end.position));
+}
+
+absl::Status RecordUnregisteredStop(const std::string& directory, DiskOrigin origin,
+                                    const LogEnd& end) {
+  origin.CompareWithLog(end);
+  if (origin.clean_stop.incarnation >= end.incarnation) {
+    return RecordCleanStop(directory, origin.clean_stop);
   }
-  return SyncFileAndDirectory(file, path);
+  const uint64_t files_id =
+      origin.stopped_files_id != 0 ? origin.stopped_files_id : origin.files_id;
+  return WriteCleanStop(directory,
+                        fmt::format("{} {} {}", end.incarnation, end.position, files_id));
 }
 
 }  // namespace pairkv

@@ -20,10 +20,14 @@ struct FileTimes {
 // and the change time together, so no clock step puts the birth of its own files between them.
 bool IsCopiedFile(const FileTimes& times);
 
-// Both block, so they are only for the start and the end of a process.
+// These block, so they are only for the start and the end of a process.
 absl::StatusOr<DiskOrigin> LoadDiskOrigin(const std::string& directory);
 // The node must acknowledge no record beyond `end` afterwards.
 absl::Status RecordCleanStop(const std::string& directory, const LogEnd& end);
+// As RecordCleanStop for a process that never registered, and so left its log at `end`. A copy of
+// the directory is then as trusted as the files that had `origin`.
+absl::Status RecordUnregisteredStop(const std::string& directory, DiskOrigin origin,
+                                    const LogEnd& end);
 // As LoadDiskOrigin, but changes no file. `files_id` is 0 if that would create or renew it.
 DiskOrigin InspectDiskOrigin(const std::string& directory);
 

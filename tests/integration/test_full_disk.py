@@ -18,7 +18,8 @@ def run_in_mount_namespace(function, *arguments):
     """Runs `function` of this module in a process that may mount file systems."""
     if subprocess.run(["unshare", "--map-root-user", "--mount", "true"]).returncode != 0:
         pytest.skip("mount namespaces are not available")
-    code = f"import sys, test_full_disk; test_full_disk.{function.__name__}(*sys.argv[1:])"
+    module = function.__module__
+    code = f"import sys, {module}; {module}.{function.__name__}(*sys.argv[1:])"
     command = ["unshare", "--map-root-user", "--mount", sys.executable, "-c", code, *arguments]
     subprocess.run(command, cwd=Path(__file__).parent, check=True)
 
@@ -77,7 +78,9 @@ def test_nodes_resume_when_their_disks_have_space(tmp_path):
 def test_failed_log_fails_the_liveness_probe(cluster):
     node = cluster.get_node(1)
     assert get_probe_codes(node) == [200, 200]
-    shutil.rmtree(node["data_dir"])
+    # The node may create a spare segment during the removal.
+    while Path(node["data_dir"]).exists():
+        shutil.rmtree(node["data_dir"], ignore_errors=True)
     client = cluster.connect()
 
     def has_failed():

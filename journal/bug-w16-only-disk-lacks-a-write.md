@@ -1,0 +1,54 @@
+# W16: the only surviving disk serves without an acknowledged write
+
+Fixed while the machine has not restarted. One case remains, and no fix for it is known.
+
+## Who found it, and how it showed
+
+The first audit saw the class, and an independent test of disks showed it on real processes. Both
+holders are killed, and one loses its disk. On the other, one byte of the last batch is inverted, or
+the block device is rolled back. The bucket served the older value, with health `ok`.
+
+## Cause
+
+A damaged last batch looks like a torn write, and a rolled-back disk like one that lost power earlier.
+The position in etcd lags by a second, or by a whole outage of the controllers.
+
+## Fix
+
+Two new pieces of evidence:
+
+1. **The synced position in shared memory.** After each sync, and before any acknowledgement, the node
+   writes 16 bytes to `/dev/shm`. A log of the same incarnation that ends earlier is reported like one
+   that ends before its clean stop, so controllers of 0.2.0 and `backup recover` refuse it too. This is
+   exact for every kind of damage and rollback, until the machine or container restarts.
+2. **An empty batch after the last one.** The idle probe wrote zeros there twice a second. It now writes
+   a valid header, which proves that the batch before it was durable. That survives a power loss, and
+   older programs read it as an ordinary batch.
+
+Only equal incarnations are compared. Otherwise a snapshot of a whole stopped cluster, which may be
+restored, would count as old.
+
+## What cannot be fixed
+
+[old-disks.md](old-disks.md) has the argument. After a restart of the machine, a disk that was rolled
+back to time t and a disk that lost power at t have the same bytes, and so has etcd if it stored nothing
+since. The second must serve. Likewise for a batch that is damaged and was the last write before a
+power loss. Telling them apart needs a third durable record before each acknowledgement.
+
+| Option, not built | Why not |
+| --- | --- |
+| Acknowledge only after a second write behind the batch | Two syncs in sequence for every commit, and it does nothing for a rollback |
+| Distrust every disk with a torn last batch | A power loss under load could then lose every bucket |
+| A memory-mapped file in the data directory | A rollback takes it along, and a store to it can block the event loop on a stalled disk |
+| Partners remember positions | It lags, and a power loss of the cluster erases it |
+
+## Cost
+
+One `pwrite` to memory for each sync. A node that is killed and never started again leaves one page in
+`/dev/shm`. Damage to an idle log's last batch now sets the whole log aside, as all other damage does.
+
+## Tests
+
+`test_only_disk_is_refused_without_its_last_write` in `tests/integration/test_disk_evidence.py`: with
+0.2.0 the bucket served in both cases. `tests/unit/persistence/last_batch_test.cc` covers the empty
+batch. `test_known_issues_disks.py` shows the remaining case.

@@ -1,0 +1,32 @@
+// The end of a node's synced log, in shared memory. It outlasts the process until the machine
+// restarts, and neither damage to the disk nor its rollback changes it.
+#ifndef PAIRKV_RUNTIME_SYNCED_END_FILE_H_
+#define PAIRKV_RUNTIME_SYNCED_END_FILE_H_
+
+#include <string>
+
+#include "absl/status/status.h"
+#include "common/disk_origin.h"
+#include "runtime/file_descriptor.h"
+
+namespace pairkv {
+
+// There is one for each data directory and DiskOrigin::files_id.
+class SyncedEndFile {
+ public:
+  // Returns {} if there is no file.
+  static LogEnd ReadEnd(const std::string& directory, uint64_t files_id);
+
+  // The other methods do nothing unless Open has succeeded.
+  absl::Status Open(const std::string& directory, uint64_t files_id);
+  void WriteEnd(const LogEnd& end) const;
+  void RemoveFile() const;
+
+ private:
+  std::string name_;
+  FileDescriptor file_;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_RUNTIME_SYNCED_END_FILE_H_
