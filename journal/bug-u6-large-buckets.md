@@ -1,0 +1,27 @@
+# U6: large buckets got no second copy
+
+**Found by** an independent test of disks and memory, and one of its leads.
+
+## An empty node refused the image (fixed)
+
+A node with 512 MiB received an image of 167 MiB, and refused it at its end, at every attempt. The check
+asked for twice the image, when the meter had already counted it twice.
+
+A large image is now checked against the process's memory only at its start, together with the other
+images that are arriving. At its end only the data must fit. In the original case no image is refused, and
+the bucket keeps serving. `QueueMemoryScenario.MeasuredImageIsNotCountedAgainAtItsEnd` shows it. The cost:
+of two large images that fit only one after the other, the second waits for the copy timeout.
+
+## The buckets fit on no survivor (open)
+
+Four nodes with a capacity of 345 MiB are filled to their growth limit with four buckets of 116 MiB. After
+one fails, eight copies need three nodes, so one node needs three: 349 MiB. No placement exists. The
+reserve assumes that a failed host's data can be divided evenly. A receiver also needs room for an image
+twice, so slightly smaller buckets stay log-only.
+
+Only an earlier `-OOM` can fix this, and a node cannot decide that alone. With one bucket of 233 MiB on
+nodes 0 and 1, a failure fits if nodes 2 and 3 are empty, and does not if they hold such a bucket too.
+The controller would have to send each node a reserve for the largest buckets of the others. There was no
+time for that, and nothing was built. A fixed lower limit on a bucket would refuse data that is safe today.
+
+`test_large_buckets_at_the_growth_limit_survive_a_failure` shows it, as an expected failure.
