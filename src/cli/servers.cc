@@ -9,6 +9,7 @@
 #include "cli/heap.h"
 #include "cli/memory_holder.h"
 #include "cli/password_reloader.h"
+#include "cli/stall_responder_thread.h"
 #include "cluster/command_line.h"
 #include "cluster/process.h"
 #include "cluster/status_macros.h"
@@ -163,6 +164,9 @@ absl::Status RunNode(const NodeFlags& flags) {
     spdlog::warn("a rollback of this node's disk may go undetected: {}", status.ToString());
   }
   options.on_synced = [&synced_end](const LogEnd& end) { synced_end.WriteEnd(end); };
+  const auto stall_responder =
+      StallResponderThread::Start(*loop, options, flags.server.loop, flags.server.security.tls);
+  PAIRKV_TRY(stall_responder.status());
   absl::Status fatal_error;
   PAIRKV_TRY_VALUE(node, Node::Start(*loop, std::move(disk), std::move(options),
                                      [&](const absl::Status& reason) {
