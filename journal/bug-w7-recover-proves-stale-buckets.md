@@ -60,3 +60,12 @@ start is enough to expose the others.
 `tests/integration/test_backup_proofs.py`: all seven cases of a stale input fail with 22c595e and pass
 now. Another test checks that a cluster whose disks were all replaced is still proven. The three original
 reproductions now get exit 1 with every bucket named.
+
+## Two bugs of the first fix
+
+An independent test of the fix found that it mishandled removed nodes.
+
+- A removal did not rewrite `last-map`, so two drained and removed nodes counted as missing disks, and
+  nothing was proven. It now does: `test_recover_does_not_miss_drained_and_removed_nodes`.
+- A removed holder had no defect and no restart, so it passed for intact, and the other holder's old copy
+  was proven. A holder whose log was not read now counts as lost: `RecoveryProofTest`.

@@ -46,11 +46,13 @@ void RecoveryProof::FindDefects(size_t node_count) {
   defective_disk_count_ = defects_.size() + node_count - std::min(node_count, known_node_count);
 }
 
-// A node that has restarted may have done so with an old or empty disk.
+// A node that has restarted may have done so with an old or empty disk, and a removed one may
+// have no disk.
 bool RecoveryProof::MayHaveLostWrites(const Member& member) const {
   const NodeInfo* info = newest_map_.FindNode(member.node);
   return defects_.contains(member.node) ||
-         (info != nullptr && info->incarnation > member.incarnation);
+         (info != nullptr &&
+          (info->incarnation > member.incarnation || !log_incarnations_.contains(member.node)));
 }
 
 // The controller starts an epoch only from a copy that has every acknowledged write, so a marker

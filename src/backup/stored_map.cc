@@ -66,9 +66,12 @@ void StoredMapWriter::PollMap() {
 }
 
 bool StoredMapWriter::StartWrite() {
-  uint64_t incarnation_sum = 0;
-  for (const NodeInfo& node : map_.nodes()) incarnation_sum += node.incarnation;
-  if (std::exchange(written_incarnation_sum_, incarnation_sum) == incarnation_sum) return false;
+  uint64_t node_event_count = 0;
+  for (const NodeInfo& node : map_.nodes()) {
+    const bool is_removed = node.incarnation != 0 && node.host.empty();
+    node_event_count += node.incarnation + (is_removed ? 1 : 0);
+  }
+  if (std::exchange(written_node_event_count_, node_event_count) == node_event_count) return false;
   const auto stored = std::make_shared<StoredMap>(StoredMap{files_id_, map_.BuildDelta(0)});
   const auto write_file = [this, stored] {
     if (const absl::Status status = WriteMapFile(directory_, *stored); !status.ok()) {

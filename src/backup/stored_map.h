@@ -20,7 +20,7 @@ struct StoredMap {
 // Returns nullopt if the file is missing or torn.
 std::optional<StoredMap> ReadStoredMap(const std::string& directory);
 
-// Rewrites the file whenever `map` has a new incarnation of any node, without blocking the loop.
+// Rewrites the file whenever a node of `map` starts or is removed, without blocking the loop.
 class StoredMapWriter {
  public:
   // `map` outlives the writer.
@@ -37,7 +37,7 @@ class StoredMapWriter {
   const ClusterMap& map_;
   const std::string directory_;
   const uint64_t files_id_;
-  uint64_t written_incarnation_sum_ = 0;
+  uint64_t written_node_event_count_ = 0;  // Starts and removals.
   std::future<void> running_write_;
   Timer poll_timer_;
 };

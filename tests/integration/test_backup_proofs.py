@@ -3,6 +3,7 @@
 import json
 import shutil
 import signal
+import time
 
 import pytest
 from harness import run_pairkv, wait_until
@@ -17,6 +18,10 @@ def write_keys(cluster, value, node_id):
 
 def get_data_directory(cluster, node_id):
     return cluster.directory / f"node-{node_id}"
+
+
+def remove_node(cluster, node_id):
+    wait_until(lambda: cluster.run("admin", "remove", node_id, check=False).returncode == 0, 15)
 
 
 def copy_paused_nodes(cluster, node_ids, output_directory):
@@ -139,6 +144,19 @@ def test_recover_proves_a_cluster_whose_disks_were_all_replaced(start_cluster, t
     cluster.signal_node(2, signal.SIGKILL)
     cluster.stop()
     assert cluster.run_json("backup", "recover", "--to", tmp_path / "backups")["keys"] == len(KEYS)
+
+
+def test_recover_does_not_miss_drained_and_removed_nodes(start_cluster, tmp_path):
+    cluster = start_cluster(bucket_count=8)
+    write_keys(cluster, "value", 0)
+    time.sleep(2)  # Every node has stored the map of the last start.
+    for node_id in (2, 3):
+        cluster.run("admin", "drain", node_id)
+        cluster.run("cluster", "stop-node", node_id)
+        remove_node(cluster, node_id)
+    cluster.stop()
+    directories = [get_data_directory(cluster, node_id) for node_id in (0, 1)]
+    run_pairkv("backup", "recover", "--to", tmp_path / "backups", "--nodes", 2, *directories)
 
 
 def test_create_does_not_build_on_a_damaged_file(cluster, tmp_path):
