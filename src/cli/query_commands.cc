@@ -34,11 +34,14 @@ absl::Status RunLocate(const QueryFlags& flags) {
   if (route.epoch == 0) {
     return absl::UnavailableError(fmt::format("bucket {} has not been placed yet", bucket));
   }
+  const bool is_serving =
+      IsBucketServing(map, route) &&
+      probe.ListUnavailableNodes(map, {route.primary.node, route.backup.node}).empty();
   const Json location = {{"bucket", bucket},
                          {"epoch", route.epoch},
                          {"primary", route.primary.node},
                          {"backup", route.backup.node},
-                         {"serving", IsBucketServing(map, route)}};
+                         {"serving", is_serving}};
   if (flags.connection.print_json) {
     fmt::print("{}", FormatJson(location));
   } else {

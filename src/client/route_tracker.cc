@@ -51,8 +51,9 @@ RouteTracker::~RouteTracker() { std::erase(shared_.change_timers, &change_timer_
 void RouteTracker::ApplyReply(const MapReply& reply) {
   unanswered_round_count_ = 0;
   if (!NeedsWholeMap() && reply.version <= shared_.map.version()) return;
-  const std::optional<MapDelta> delta = UnpackDelta(reply.packed_delta);
+  std::optional<MapDelta> delta = UnpackDelta(reply.packed_delta);
   if (!delta) return;
+  shared_.map.RestoreErasedAddresses(*delta);
   if (NeedsWholeMap() && delta->base_version == 0) return ReplaceMap(*delta);
   if (shared_.map.Apply(*delta)) NotifyTrackers();
 }

@@ -117,6 +117,21 @@ absl::StatusOr<ClusterMap> ClusterProbe::FetchMap() {
   return absl::UnavailableError("no node returned a map: " + std::string(error.message()));
 }
 
+std::vector<NodeId> ClusterProbe::ListUnavailableNodes(const ClusterMap& map,
+                                                       const std::vector<NodeId>& nodes) {
+  std::vector<std::string> addresses;
+  addresses.reserve(nodes.size());
+  for (const NodeId node : nodes) addresses.push_back(map.nodes()[node].address);
+  const auto replies = QueryAll<MapReply>(addresses, MapRequest{map.version()});
+  std::vector<NodeId> unavailable_nodes;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (!replies[index].ok() || replies[index]->version == 0) {
+      unavailable_nodes.push_back(nodes[index]);
+    }
+  }
+  return unavailable_nodes;
+}
+
 std::vector<absl::StatusOr<NodeStatus>> ClusterProbe::FetchStatuses(
     const std::vector<std::string>& addresses) {
   return QueryAll<NodeStatus>(addresses, StatusRequest{});

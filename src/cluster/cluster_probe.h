@@ -24,6 +24,8 @@ class ClusterProbe {
 
   // Returns the newest map among the first group of three seeds in which any has one.
   absl::StatusOr<ClusterMap> FetchMap();
+  // Returns those of `nodes` that do not answer, or that have had no map since they started.
+  std::vector<NodeId> ListUnavailableNodes(const ClusterMap& map, const std::vector<NodeId>& nodes);
   // Returns one result for each of `addresses`, in order. Needs Role::kAdmin.
   std::vector<absl::StatusOr<NodeStatus>> FetchStatuses(const std::vector<std::string>& addresses);
   // Returns those of the settings, or else asks the seeds. Needs Role::kAdmin.

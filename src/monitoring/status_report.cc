@@ -16,7 +16,16 @@ using Json = StatusReport;
 constexpr size_t kHotKeyCount = 10;
 constexpr Duration kControllerTimeout = std::chrono::seconds(2);
 
-ClusterStatus SummarizeMap(const ClusterMap& map) {
+// Without a controller, nothing marks a failed node as down in `map`.
+ClusterStatus SummarizeMap(const ClusterMap& map, ClusterProbe& probe) {
+  std::vector<NodeId> up_nodes;
+  for (const NodeInfo& info : map.nodes()) {
+    if (info.is_up) up_nodes.push_back(info.node);
+  }
+  const std::vector<NodeId> failed_nodes = probe.ListUnavailableNodes(map, up_nodes);
+  const auto has_failed = [&](NodeId node) {
+    return std::ranges::binary_search(failed_nodes, node);
+  };
   ClusterStatus status{.cluster_id = map.cluster_id(),
                        .map_version = map.version(),
                        .bucket_count = static_cast<uint32_t>(map.bucket_count())};
@@ -26,7 +35,11 @@ ClusterStatus SummarizeMap(const ClusterMap& map) {
       ++status.unplaced_bucket_count;
       continue;
     }
-    ++(IsBucketServing(map, route) ? status.serving_bucket_count : status.copying_bucket_count);
+    if (has_failed(route.primary.node) || has_failed(route.backup.node)) {
+      ++status.waiting_bucket_count;
+    } else {
+      ++(IsBucketServing(map, route) ? status.serving_bucket_count : status.copying_bucket_count);
+    }
     ++nodes[route.primary.node].primary_count;
     ++nodes[route.backup.node].backup_count;
   }
@@ -35,7 +48,7 @@ ClusterStatus SummarizeMap(const ClusterMap& map) {
     NodeSummary node = nodes[info.node];
     node.node = info.node;
     node.incarnation = info.incarnation;
-    node.state = info.is_up ? NodeState::kUp : NodeState::kDown;
+    node.state = info.is_up && !has_failed(info.node) ? NodeState::kUp : NodeState::kDown;
     node.address = info.address;
     node.host = info.host;
     status.nodes.push_back(std::move(node));
@@ -55,7 +68,7 @@ absl::StatusOr<ClusterStatus> FetchClusterStatus(ClusterProbe& probe) {
   const std::string problem(status.status().message());
   if (!map.ok())
     return absl::UnavailableError(problem + "; and " + std::string(map.status().message()));
-  status = SummarizeMap(*map);
+  status = SummarizeMap(*map, probe);
   status->controller_problem = problem;
   return status;
 }

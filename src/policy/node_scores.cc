@@ -7,6 +7,8 @@ namespace {
 
 constexpr int kMeanSampleCount = 4;
 constexpr int kRelativeDelaySampleCount = 64;
+constexpr Duration kObservationLifetime = std::chrono::seconds(1);
+constexpr Duration kPeakDecayDuration = std::chrono::seconds(8);
 
 double ToSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
@@ -26,16 +28,27 @@ void NodeScores::RecordHeartbeat(NodeId node, const Heartbeat& heartbeat, bool i
   const Duration elapsed = heartbeat.time - previous.time;
   state.min_round_trip = std::min(state.min_round_trip, heartbeat.round_trip);
   Duration delay = heartbeat.round_trip - state.min_round_trip + heartbeat.other_delay;
-  if (previous.time < state.client_report_end_time) {
-    delay = std::max(delay, tuning_.max_counted_delay);
+  if (delay > std::max(threshold_, tuning_.max_counted_delay / 2)) {
+    state.stall_end_time = heartbeat.time + kObservationLifetime;
   }
+  const bool is_reported = previous.time < state.client_report_end_time;
+  const bool is_unreachable = is_reported && heartbeat.time >= state.stall_end_time;
+  if (is_reported) delay = std::max(delay, tuning_.max_counted_delay);
   state.last_delay = delay;
   state.mean_delay +=
       (std::min(delay, tuning_.failure_timeout.max) - state.mean_delay) / kMeanSampleCount;
   const double log_growth =
       static_cast<double>(heartbeat.log_position) - static_cast<double>(previous.log_position);
-  if (!is_scored || log_growth > tuning_.busy_log_bytes_per_second * ToSeconds(elapsed)) return;
+  if (log_growth > 0) state.write_end_time = heartbeat.time + kObservationLifetime;
+  state.peak_other_delay =
+      std::clamp(heartbeat.other_delay, state.peak_other_delay, tuning_.max_counted_delay);
+  const bool is_busy = log_growth > tuning_.busy_log_bytes_per_second * ToSeconds(elapsed);
+  if (!is_scored || (is_busy && !is_unreachable)) return;
 
+  // Idle nodes have no pending sync however slow their disks are, and so lower `threshold_`.
+  if (!is_reported && sync_threshold_ > threshold_) {
+    delay -= std::min(heartbeat.other_delay, sync_threshold_ - threshold_);
+  }
   const Duration counted_delay = std::min(delay, tuning_.max_counted_delay);
   state.relative_delay +=
       (counted_delay - median_delay_ - state.relative_delay) / kRelativeDelaySampleCount;
@@ -44,6 +57,10 @@ void NodeScores::RecordHeartbeat(NodeId node, const Heartbeat& heartbeat, bool i
   const Duration duration = std::min({elapsed, delay, tuning_.heartbeat_interval});
   RaiseScore(node, ToSeconds(counted_delay - threshold_) / ToSeconds(tuning_.max_counted_delay) *
                        ToSeconds(duration) / ToSeconds(tuning_.score_rise_duration));
+  if (is_unreachable && state.IsSlow() && !std::exchange(state.is_unreachable_by_clients, true)) {
+    state.score = tuning_.exclusion_score;
+    has_changed_ = true;
+  }
 }
 
 bool NodeScores::NeedsMoreSamples(NodeId node) const {
@@ -75,17 +92,36 @@ bool NodeScores::ReserveExclusion(double score) {
   }
   if (free_count > 0) return true;
   if (lowest == nullptr || lowest->score + 1 > score) return false;
-  lowest->score = 0;
+  if (!lowest->is_unreachable_by_clients) lowest->score = 0;
   lowest->is_excluded = false;
   return true;
 }
 
+void NodeScores::UpdateSyncThreshold(Duration elapsed) {
+  std::vector<Duration> peaks;
+  for (auto& [node, state] : nodes_) {
+    state.peak_other_delay -= state.peak_other_delay *
+                              std::min(elapsed, kPeakDecayDuration).count() /
+                              kPeakDecayDuration.count();
+    if (state.last_heartbeat.time < state.write_end_time) peaks.push_back(state.peak_other_delay);
+  }
+  sync_threshold_ = {};
+  // Every write has two nodes, so the lower median is never that of a single slow disk.
+  if (peaks.size() < 2) return;
+  const auto median = peaks.begin() + (std::ssize(peaks) - 1) / 2;
+  std::nth_element(peaks.begin(), median, peaks.end());
+  // The mean age of a pending sync is half of its peak.
+  sync_threshold_ = tuning_.slow_delay.ToDuration(*median / 2);
+}
+
 void NodeScores::UpdateScores(Duration elapsed, std::vector<Duration> delays) {
+  UpdateSyncThreshold(elapsed);
   const double decrement = ToSeconds(elapsed) / ToSeconds(tuning_.score_decay_duration);
   for (auto& [node, state] : nodes_) {
     const bool was_slow = state.IsSlow();
     state.score = std::max(state.score - decrement, 0.0);
     state.is_excluded &= state.score > 0;
+    state.is_unreachable_by_clients &= state.score > 0;
     has_changed_ |= state.IsSlow() != was_slow;
   }
   if (delays.empty()) return;

@@ -28,15 +28,21 @@ class NodeScores {
   struct Node {
     double score = 0;
     bool is_excluded = false;
+    // Clients' reports have made it slow while its heartbeats were prompt. Lasts until score 0.
+    bool is_unreachable_by_clients = false;
     // A heartbeat's delay is its round trip above this one, plus its other_delay.
     Duration min_round_trip = Duration::max();
     Duration last_delay{};
     Duration mean_delay{};      // Of the last few heartbeats.
     Duration relative_delay{};  // Above the median node's, over several seconds.
     Heartbeat last_heartbeat;
+    Duration peak_other_delay{};  // Decays within seconds.
     Time client_report_end_time = Time::min();
+    // Each is set to a second after a heartbeat: one that was late, and one whose log had grown.
+    Time stall_end_time = Time::min();
+    Time write_end_time = Time::min();
 
-    bool IsSlow() const { return is_excluded || score >= 1; }
+    bool IsSlow() const { return is_excluded || is_unreachable_by_clients || score >= 1; }
   };
 
   // `tuning` outlives the scores. Unless `allows_exclusion`, a slow node keeps its buckets.
@@ -70,6 +76,7 @@ class NodeScores {
 
  private:
   void RaiseScore(NodeId node, double increment);
+  void UpdateSyncThreshold(Duration elapsed);
   // Returns false if the limit is reached, and every excluded node was slow too recently to make
   // room for one with `score`.
   bool ReserveExclusion(double score);
@@ -79,6 +86,7 @@ class NodeScores {
   absl::btree_map<NodeId, Node> nodes_;
   Duration median_delay_{};
   Duration threshold_ = Duration::max();
+  Duration sync_threshold_{};  // A pending sync of this age is normal among the nodes that write.
   bool has_changed_ = false;
 };
 

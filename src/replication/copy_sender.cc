@@ -240,6 +240,15 @@ void CopySender::OnCopyResult(const CopyResult& result) {
     copy.start.reset();
     if (copy.priority == CopyPriority::kShortSuffix) copy.priority = CopyPriority::kAwaited;
     EnqueueCopy(copy);
+  } else if (copy.purpose == Purpose::kBaseImage && result.code == CopyCode::kInstalled) {
+    // The route calls the backup log-only until a controller changes it. The suffix now serves only
+    // the base's return, so it is dropped before its size would refuse requests.
+    Bucket& bucket = *context_.buckets.Find(result.bucket);
+    bucket.max_suffix_bytes = kMaxLogOnlyBytes;
+    if (bucket.suffix != nullptr && bucket.suffix->byte_count() > kMaxLogOnlyBytes) {
+      bucket.suffix.reset();
+    }
+    copies_.erase(iterator);
   } else {
     // A target refuses if it has a newer route or incarnation, which this node will also learn.
     if (result.code == CopyCode::kRefused) context_.CountEvent("copies_refused");

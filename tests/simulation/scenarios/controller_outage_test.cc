@@ -1,0 +1,57 @@
+// Healthy pairs during and after an outage of the controllers. Every duration is simulated time.
+#include <set>
+
+#include "replication/copy_sender.h"
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace pairkv {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(ControllerOutageScenario, PairWhoseImageHasArrivedHasNoLimitOfEntries) {
+  constexpr size_t kValueBytes = size_t{1} << 20U;
+  Scenario scenario(/*bucket_count=*/1);
+  SimCluster& cluster = scenario.cluster();
+  cluster.KillProgram(scenario.GetPrimary("key"));
+  ASSERT_TRUE(cluster.RunUntil([&] { return scenario.GetRoute("key").has_log_only_holder(); }, 2s));
+  cluster.RunFor(30ms);
+  for (SimProgram* controller : cluster.controllers()) cluster.KillProgram(*controller);
+  cluster.RunFor(1s);
+  for (size_t index = 0; index < kMaxLogOnlyBytes / kValueBytes + 4; ++index) {
+    scenario.Write("key", std::to_string(index) + std::string(kValueBytes, 'x'));
+  }
+  scenario.Write("key", "last");
+  // Only the backup's copy is left, although the route still calls it log-only.
+  cluster.KillProgram(scenario.GetPrimary("key"));
+  cluster.StartProgram(*cluster.controllers()[0]);
+  cluster.RunFor(5s);
+  EXPECT_TRUE(scenario.Read("key") == "last");
+  scenario.FinishAndCheck();
+}
+
+TEST(ControllerOutageScenario, ClientKeepsTheAddressesThatANewControllerErases) {
+  Scenario scenario;
+  SimCluster& cluster = scenario.cluster();
+  SimProgram& restarted_node = *cluster.nodes()[0];
+  const std::string key = scenario.FindKey([](const Route& route) { return !route.IsHolder(0); });
+  const std::string unavailable_key =
+      scenario.FindKey([](const Route& route) { return route.primary.node == 0; });
+  scenario.Write(key, "before");
+  for (SimProgram* node : cluster.nodes()) {
+    if (node != &restarted_node) scenario.CutLinks(*node, cluster.controllers());
+  }
+  cluster.KillProgram(restarted_node);
+  cluster.KillProgram(*cluster.FindActiveController());
+  cluster.RunFor(2s);
+  cluster.StartProgram(restarted_node);
+  cluster.RunFor(2s);
+  ASSERT_EQ(cluster.GetMap().nodes()[1].address, "");
+  // The client asks other nodes for their maps during this call.
+  scenario.Execute(1, {MakeGet(unavailable_key)}, {.timeout = 10s});
+  EXPECT_EQ(scenario.Read(key), "before");
+  scenario.FinishAndCheck();
+}
+
+}  // namespace
+}  // namespace pairkv

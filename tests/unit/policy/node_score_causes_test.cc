@@ -1,0 +1,78 @@
+// The score distinguishes a slow node from a busy one, and from one that clients cannot reach.
+#include <gtest/gtest.h>
+
+#include <array>
+
+#include "policy/node_scores.h"
+
+namespace pairkv {
+namespace {
+
+using namespace std::chrono_literals;
+
+class NodeScoreCausesTest : public testing::Test {
+ protected:
+  static constexpr NodeId kNodeCount = 10;
+
+  struct Load {
+    Duration sync_duration{};
+    Duration round_trip{};
+    uint64_t log_bytes_per_step = 0;
+    bool is_reported_by_clients = false;
+  };
+
+  NodeScoreCausesTest() {
+    for (NodeId node = 0; node < kNodeCount; ++node) scores_.AddNode(node, /*excluded_score=*/0);
+    RunFor(2s);
+  }
+
+  void RunFor(Duration duration) {
+    constexpr Duration kStep = 11ms;
+    for (const Time end_time = now_ + duration; now_ < end_time; now_ += kStep) {
+      std::vector<Duration> delays;
+      for (NodeId node = 0; node < kNodeCount; ++node) {
+        const Load& load = loads_[node];
+        const NodeScores::Node& state = scores_.GetNode(node);
+        if (load.is_reported_by_clients) scores_.RecordClientReport(node, now_);
+        const Duration sync_age = load.sync_duration > 0ms ? now_ % load.sync_duration : 0ms;
+        const LogPosition position = state.last_heartbeat.log_position + load.log_bytes_per_step;
+        scores_.RecordHeartbeat(node, {now_, load.round_trip, sync_age, position},
+                                /*is_scored=*/true);
+        delays.push_back(state.mean_delay);
+      }
+      scores_.UpdateScores(kStep, std::move(delays));
+    }
+  }
+
+  const ControllerTuning tuning_;
+  NodeScores scores_{tuning_, /*allows_exclusion=*/true};
+  Time now_{};
+  std::array<Load, kNodeCount> loads_;
+};
+
+TEST_F(NodeScoreCausesTest, OnlyWritingPairIsNotSlowIfItsDisksAreEqual) {
+  loads_[0] = loads_[1] = {.sync_duration = 15ms, .log_bytes_per_step = 100};
+  RunFor(5min);
+  EXPECT_FALSE(scores_.GetNode(0).IsSlow());
+  EXPECT_FALSE(scores_.GetNode(1).IsSlow());
+  EXPECT_LT(scores_.GetNode(0).relative_delay, 1ms);
+}
+
+TEST_F(NodeScoreCausesTest, SlowerDiskOfTheOnlyWritingPairIsExcluded) {
+  loads_[0] = {.sync_duration = 30ms, .log_bytes_per_step = 100};
+  loads_[1] = {.sync_duration = 2ms, .log_bytes_per_step = 100};
+  RunFor(5s);
+  EXPECT_TRUE(scores_.GetNode(0).is_excluded);
+  EXPECT_FALSE(scores_.GetNode(1).IsSlow());
+}
+
+TEST_F(NodeScoreCausesTest, ClientReportsCountDuringABulkLoadUnlessItDelaysTheNode) {
+  loads_[0] = loads_[1] = {.log_bytes_per_step = 1'000'000, .is_reported_by_clients = true};
+  loads_[1].round_trip = 40ms;
+  RunFor(2s);
+  EXPECT_TRUE(scores_.GetNode(0).is_excluded);
+  EXPECT_FALSE(scores_.GetNode(1).IsSlow());
+}
+
+}  // namespace
+}  // namespace pairkv
