@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "client/backoff.h"
+#include "protocol/erased_addresses.h"
 #include "protocol/packed_delta.h"
 
 namespace pairkv {
@@ -53,7 +54,7 @@ void RouteTracker::ApplyReply(const MapReply& reply) {
   if (!NeedsWholeMap() && reply.version <= shared_.map.version()) return;
   std::optional<MapDelta> delta = UnpackDelta(reply.packed_delta);
   if (!delta) return;
-  shared_.map.RestoreErasedAddresses(*delta);
+  RestoreErasedAddresses(shared_.map, *delta);
   if (NeedsWholeMap() && delta->base_version == 0) return ReplaceMap(*delta);
   if (shared_.map.Apply(*delta)) NotifyTrackers();
 }

@@ -30,6 +30,7 @@ struct NodeView {
   bool is_draining = false;    // On an operator's request, or because it is slow.
   bool is_evacuating = false;  // Excluded as slow: its buckets fail over at once.
   bool is_removed = false;
+  bool is_unreachable_by_clients = false;  // It is demoted too.
   uint32_t cut_link_count = 0;
   uint32_t cut_host_count = 0;  // The hosts at the other ends of those links.
   // Any two primaries may share a transaction, so one end of each cut link should not be one.
@@ -88,7 +89,8 @@ struct ClusterView {
   // Returns true if `target` is fit to replace a member of a serving pair beside `source`.
   bool IsMoveTarget(NodeId source, NodeId target) const {
     const NodeView& node = nodes[target];
-    return node.is_stable && !node.is_draining && !node.IsIsolated() && !IsLinkCut(source, target);
+    return node.is_stable && !node.is_draining && !node.IsIsolated() &&
+           !node.is_unreachable_by_clients && !IsLinkCut(source, target);
   }
   // Returns the member of a serving `route` that must soon do without the other, or kNoNode.
   NodeId FindSurvivor(const Route& route) const {
@@ -96,7 +98,11 @@ struct ClusterView {
     const auto is_leaving = [this](const Member& member) {
       return nodes[member.node].is_evacuating;
     };
-    if (is_leaving(route.primary) == is_leaving(route.backup)) return kNoNode;
+    if (is_leaving(route.primary) == is_leaving(route.backup)) {
+      const bool has_no_reachable_member = nodes[route.primary.node].is_unreachable_by_clients &&
+                                           nodes[route.backup.node].is_unreachable_by_clients;
+      return has_no_reachable_member ? route.primary.node : kNoNode;
+    }
     if (is_leaving(route.backup)) return route.primary.node;
     return route.has_log_only_holder() ? kNoNode : route.backup.node;
   }

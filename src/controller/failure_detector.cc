@@ -6,6 +6,8 @@
 #include <cmath>
 #include <tuple>
 
+#include "absl/container/flat_hash_map.h"
+
 namespace pairkv {
 namespace {
 
@@ -136,7 +138,10 @@ void FailureDetector::RecordPong(NodeId node, NodeHealth& health, const NodeRepo
   const Duration max_backoff = tuning_.failure_timeout.max / 2;
   // A slow node's stalls say nothing about the cluster.
   const bool affects_backoff = !scores_.GetNode(node).IsSlow() && round_trip < max_backoff;
-  if (round_trip + report.sync_age > timeout_) health.responsive_time = now_;
+  health.min_round_trip = std::min(health.min_round_trip.value_or(round_trip), round_trip);
+  if (round_trip - *health.min_round_trip + report.sync_age > timeout_) {
+    health.responsive_time = now_;
+  }
   if (health.down_reason.empty()) {
     if (affects_backoff && round_trip > kLongStallFactor * base_timeout_ && round_trip < timeout_) {
       backoff_ = std::clamp(MultiplyDuration(round_trip, 1.5 / fault_count_) - base_timeout_,
@@ -240,16 +245,45 @@ std::vector<FailureDetector::Suspicion> FailureDetector::CollectSuspicions() con
   return suspicions;
 }
 
+std::vector<NodeId> FailureDetector::ListSampledNodes() const {
+  std::vector<NodeId> nodes;
+  absl::flat_hash_map<std::string_view, size_t> host_sizes;
+  for (const auto& [node, health] : nodes_) {
+    // Any number of nodes without buckets may be stopped together. One that has never registered
+    // may have buckets of which a restored store knows nothing.
+    const bool has_registered = health.is_connected || health.has_disconnected;
+    if (!health.down_reason.empty() || IsExcluded(node) ||
+        (has_registered && !IsResponsive(health) && delegate_.CountPartners(node) == 0)) {
+      continue;
+    }
+    nodes.push_back(node);
+    ++host_sizes[health.host];
+  }
+  // The failure of one host is one fault, so no host contributes more than half.
+  for (const auto& [host, size] : host_sizes) {
+    if (2 * size <= nodes.size() || size == nodes.size()) continue;
+    size_t quota = nodes.size() - size;
+    std::vector<NodeId> sample;
+    for (const NodeId node : nodes) {
+      const bool is_on_host = nodes_.at(node).host == host;
+      if (is_on_host && quota == 0) continue;
+      if (is_on_host) --quota;
+      sample.push_back(node);
+    }
+    return sample;
+  }
+  return nodes;
+}
+
 // The timeout grows with the median node's delay, with recent wrong verdicts, and with the number
 // of independent faults that the reports imply. Each of these is a sign of an overload.
 void FailureDetector::UpdateTimeout(Duration elapsed, const std::vector<Suspicion>& suspicions) {
   std::vector<Duration> delays;
   int64_t connected_margin = 0;
-  for (const auto& [node, health] : nodes_) {
+  for (const NodeId node : ListSampledNodes()) {
+    const NodeHealth& health = nodes_.at(node);
     const NodeScores::Node& score = scores_.GetNode(node);
-    if (!health.down_reason.empty()) continue;
     connected_margin += health.is_connected ? 1 : -1;
-    if (score.is_excluded) continue;
     const Duration unanswered_duration = GetUnansweredDuration(health);
     delays.push_back(
         std::max(score.mean_delay,
@@ -316,7 +350,7 @@ FailureDetector::Verdict FailureDetector::PredictVerdict(
   const Duration min_round_trip = scores_.GetNode(node).min_round_trip;
   const Time start_time = std::max(now_ - GetUnansweredDuration(health), suspension_end_time_) +
                           (min_round_trip == Duration::max() ? Duration::zero() : min_round_trip);
-  if (health.has_disconnected && delegate_.CountPartners(node) == 0) {
+  if (health.has_disconnected && suspicions.empty() && delegate_.CountPartners(node) == 0) {
     return {start_time + kSingleReportTimeoutFactor * timeout_,
             "its connection to the controller closed"};
   }
@@ -351,8 +385,12 @@ void FailureDetector::UpdateCutLinks(const std::vector<Suspicion>& suspicions) {
     const Link link = MakeLink(suspicion.reporter, suspicion.suspect);
     const NodeHealth& first = nodes_.at(link.first);
     const NodeHealth& second = nodes_.at(link.second);
-    const Time start_time = std::max({suspicion.start_time, first.responsive_time,
-                                      second.responsive_time, suspension_end_time_});
+    const Time earliest_time =
+        std::max({suspicion.start_time, first.state_time, second.state_time, first.connection_time,
+                  second.connection_time, suspension_end_time_});
+    // A late heartbeat restarts the timeout, but not without a limit.
+    const Time start_time = std::clamp(std::max(first.responsive_time, second.responsive_time),
+                                       earliest_time, earliest_time + tuning_.heartbeat_timeout);
     if (!cut_link_end_times_.contains(link)) {
       if (now_ - start_time < link_timeout || now_ - suspicion.report_time < link_timeout / 2 ||
           !IsResponsive(first) || !IsResponsive(second)) {
@@ -382,7 +420,8 @@ Duration FailureDetector::GetUnansweredDuration(const NodeHealth& health) const 
 
 bool FailureDetector::IsResponsive(const NodeHealth& health) const {
   return health.is_connected && health.down_reason.empty() && !health.stall_time &&
-         GetUnansweredDuration(health) < timeout_;
+         GetUnansweredDuration(health) <
+             timeout_ + health.min_round_trip.value_or(Duration::zero());
 }
 
 std::string_view FailureDetector::GetDownReason(NodeId node) const {
@@ -414,12 +453,17 @@ std::string FailureDetector::DescribeSlowness(NodeId node) const {
 }
 
 void FailureDetector::DescribeHealth(ClusterView& view) const {
+  absl::btree_set<std::pair<NodeId, std::string_view>> cut_hosts;
   for (const auto& [link, end_time] : cut_link_end_times_) {
     view.cut_links.insert(link);
-    ++view.nodes[link.first].cut_link_count;
-    ++view.nodes[link.second].cut_link_count;
+    for (const auto& [node, peer] : {link, Link(link.second, link.first)}) {
+      ++view.nodes[node].cut_link_count;
+      if (cut_hosts.emplace(node, nodes_.at(peer).host).second) ++view.nodes[node].cut_host_count;
+    }
   }
-  const auto rank = [&](NodeId node) { return std::pair(view.nodes[node].cut_link_count, node); };
+  const auto rank = [&](NodeId node) {
+    return std::pair(view.nodes[node].GetLinkFaultRank(), node);
+  };
   for (const auto& [first, second] : view.cut_links) {
     if (!view.nodes[first].is_usable || !view.nodes[second].is_usable) continue;
     view.nodes[std::max(rank(first), rank(second)).second].is_demoted = true;
@@ -428,13 +472,15 @@ void FailureDetector::DescribeHealth(ClusterView& view) const {
     NodeView& info = view.nodes[node];
     const NodeScores::Node& score = scores_.GetNode(node);
     info.is_responsive = IsResponsive(health);
-    info.is_stable = info.is_usable && info.is_responsive && info.cut_link_count == 0 &&
-                     !is_suspended_ && now_ - health.state_time >= tuning_.warm_up_duration;
+    info.is_stable = info.is_usable && info.is_responsive && !is_suspended_ &&
+                     now_ - health.state_time >= tuning_.warm_up_duration;
     // An excluded node that fails is reported as down, not as drained.
     info.is_evacuating = info.is_usable && score.is_excluded;
     info.is_draining |= info.is_evacuating;
     if (!drains_slow_nodes_) continue;
     info.is_slow = score.IsSlow();
+    info.is_unreachable_by_clients = info.is_usable && score.is_unreachable_by_clients;
+    info.is_demoted |= info.is_unreachable_by_clients;
     info.relative_delay = score.relative_delay;
   }
 }

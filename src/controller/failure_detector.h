@@ -91,7 +91,8 @@ class FailureDetector {
     Time last_ping_time{};
     bool is_process_probed = false;   // Since `last_ping_time`.
     bool is_process_running = false;  // Since then, a probe was answered.
-    Time answered_ping_time{};        // When the last answered ping was sent.
+    std::optional<Duration> min_round_trip;
+    Time answered_ping_time{};  // When the last answered ping was sent.
     // Since when a quorum has suspected it, as seen while the current ping was unanswered.
     Time quorum_time = Time::max();
     Time responsive_time{};          // Since when its heartbeats have been within the timeout.
@@ -111,6 +112,8 @@ class FailureDetector {
   void EvaluateNodes();
   // Returns the suspicions between nodes that are up, ordered by suspect and then by start time.
   std::vector<Suspicion> CollectSuspicions() const;
+  // Returns the nodes whose majority shows whether this controller's own network works.
+  std::vector<NodeId> ListSampledNodes() const;
   void UpdateTimeout(Duration elapsed, const std::vector<Suspicion>& suspicions);
   void SendPingIfDue(NodeId node, NodeHealth& health, bool is_suspected);
   size_t GetQuorum(NodeId node) const;

@@ -33,7 +33,8 @@ void NodeScores::RecordHeartbeat(NodeId node, const Heartbeat& heartbeat, bool i
   }
   const bool is_reported = previous.time < state.client_report_end_time;
   const bool is_unreachable = is_reported && heartbeat.time >= state.stall_end_time;
-  if (is_reported) delay = std::max(delay, tuning_.max_counted_delay);
+  // An unreachable node is no sign of an overload, so it must not raise the threshold.
+  if (is_reported && !is_unreachable) delay = std::max(delay, tuning_.max_counted_delay);
   state.last_delay = delay;
   state.mean_delay +=
       (std::min(delay, tuning_.failure_timeout.max) - state.mean_delay) / kMeanSampleCount;
@@ -45,8 +46,10 @@ void NodeScores::RecordHeartbeat(NodeId node, const Heartbeat& heartbeat, bool i
   const bool is_busy = log_growth > tuning_.busy_log_bytes_per_second * ToSeconds(elapsed);
   if (!is_scored || (is_busy && !is_unreachable)) return;
 
-  // Idle nodes have no pending sync however slow their disks are, and so lower `threshold_`.
-  if (!is_reported && sync_threshold_ > threshold_) {
+  if (is_reported) {
+    delay = tuning_.max_counted_delay;
+  } else if (sync_threshold_ > threshold_) {
+    // Idle nodes have no pending sync however slow their disks are, and so lower `threshold_`.
     delay -= std::min(heartbeat.other_delay, sync_threshold_ - threshold_);
   }
   const Duration counted_delay = std::min(delay, tuning_.max_counted_delay);

@@ -57,16 +57,6 @@ std::optional<std::vector<BucketId>> ClusterMap::Apply(const MapDelta& delta) {
   return changed_buckets;
 }
 
-void ClusterMap::RestoreErasedAddresses(MapDelta& delta) const {
-  if (delta.version < version_) return;
-  for (NodeInfo& info : delta.nodes) {
-    const NodeInfo* known = FindNode(info.node);
-    if (info.address.empty() && known != nullptr && known->incarnation == info.incarnation) {
-      info.address = known->address;
-    }
-  }
-}
-
 bool ClusterMap::LearnRoute(const Route& route) {
   if (!IsValidRoute(route, routes_.size()) || route.version <= routes_[route.bucket].version) {
     return false;

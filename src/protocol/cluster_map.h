@@ -160,9 +160,6 @@ class ClusterMap {
   // Returns the buckets whose route changed. Returns nullopt and changes nothing if `delta` is
   // malformed, belongs to another cluster, or starts after version().
   std::optional<std::vector<BucketId>> Apply(const MapDelta& delta);
-  // A controller erases the addresses of the nodes that it cannot verify. This puts the known
-  // address of each such process into `delta`, unless that is older than this map.
-  void RestoreErasedAddresses(MapDelta& delta) const;
   // Returns true if `route` is valid and newer than the stored one, which it then replaces.
   bool LearnRoute(const Route& route);
   MapDelta BuildDelta(MapVersion base_version) const;

@@ -20,6 +20,7 @@ TEST(SafeToStopScenario, RefusesIfTheBucketsFitSinglyButNotTogether) {
   SimCluster& cluster = scenario.cluster();
   for (NodeId node = 2; node < 7; ++node) cluster.admin().DrainNode(node, [](const auto&) {});
   cluster.RunFor(20s);
+  for (NodeId node = 2; node < 7; ++node) cluster.KillProgram(*cluster.nodes()[node]);
   for (size_t index = 0; index < 2000; ++index) {
     scenario.Write(std::to_string(index), std::string(1000, 'x'));
   }
