@@ -46,10 +46,12 @@ void MemoryLedger::ChangeRoute(const Route& new_route) {
   AssignBytes(new_route, byte_count);
 }
 
-bool MemoryLedger::HasRoom(NodeId node, const Route& route) const {
+bool MemoryLedger::HasRoom(NodeId node, const Route& route, double fill_ratio) const {
   if (node >= accounts_.size()) return true;
   const Account& account = accounts_[node];
-  const bool has_room = bucket_bytes_[route.bucket] <= account.GetFreeBytes() ||
+  const auto limit_bytes =
+      static_cast<int64_t>(static_cast<double>(account.capacity_bytes) * fill_ratio);
+  const bool has_room = account.assigned_bytes + bucket_bytes_[route.bucket] <= limit_bytes ||
                         absl::c_linear_search(ListNodesWithCopy(route), node);
   account.has_refused |= !has_room;
   return has_room;

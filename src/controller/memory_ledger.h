@@ -20,8 +20,9 @@ class MemoryLedger {
   // Call it before `new_route` replaces the route of its bucket in the map.
   void ChangeRoute(const Route& new_route);
 
-  // Returns true if `node` has a copy of the bucket of `route`, or the memory for one.
-  bool HasRoom(NodeId node, const Route& route) const;
+  // Returns true if `node` has a copy of the bucket of `route`, or the memory for one within
+  // `fill_ratio` of its capacity.
+  bool HasRoom(NodeId node, const Route& route, double fill_ratio = 1) const;
 
  private:
   struct Account {

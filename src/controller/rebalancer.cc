@@ -1,6 +1,7 @@
 #include "controller/rebalancer.h"
 
 #include <algorithm>
+#include <array>
 #include <queue>
 #include <tuple>
 
@@ -17,6 +18,9 @@ constexpr uint32_t kToleranceDivisor = 64;
 constexpr uint32_t kPartnerSlack = 2;
 // Finding a new partner examines every node, and a long pass would delay failure detection.
 constexpr uint32_t kMaxNewPairsPerPass = 256;
+// A node refuses growth at 90% of its capacity. Only a drain goes beyond the first of these ratios,
+// and to each further one only if no node has room within the one before.
+constexpr std::array kFillRatios = {0.85, 0.88, 1.0};
 
 }  // namespace
 
@@ -128,10 +132,15 @@ std::optional<Move> Rebalancer::FindDrainMove(NodeId node) const {
     if (!HasSlot(source)) continue;
     const std::optional<BucketId> bucket = FindIdleBucket(source, node);
     if (!bucket) continue;
+    size_t ratio_index = 0;
     const auto is_eligible = [&](NodeId candidate) {
       return view_.IsMoveTarget(source, candidate) && !view_.nodes[candidate].is_slow &&
-             HasRoom(candidate, *bucket);
+             HasRoom(candidate, *bucket, kFillRatios[ratio_index]);
     };
+    while (ratio_index + 1 < kFillRatios.size() &&
+           !ChooseTarget(graph_, view_, source, is_eligible)) {
+      ++ratio_index;
+    }
     // Waiting for the least loaded partner would send every copy to a node that is being refilled.
     std::optional<NodeId> target = ChoosePartner(graph_, view_, source, [&](NodeId candidate) {
       return HasSlot(candidate) && is_eligible(candidate);
@@ -159,8 +168,8 @@ std::optional<Move> Rebalancer::FindPruneMove(NodeId node) const {
   const size_t shared_count = graph_.GetSharedCount(source, donor);
   // Between surplus pairs buckets only move towards the larger one, which rules out a cycle.
   const std::optional<NodeId> target = ChoosePartner(graph_, view_, source, [&](NodeId candidate) {
-    return candidate != donor && CanReceive(candidate) && HasRoom(candidate, *bucket) &&
-           !view_.IsLinkCut(source, candidate) &&
+    return candidate != donor && CanReceive(candidate) &&
+           HasRoom(candidate, *bucket, kFillRatios[0]) && !view_.IsLinkCut(source, candidate) &&
            (!IsSurplusPair(source, candidate) ||
             graph_.GetSharedCount(source, candidate) >= shared_count);
   });
@@ -223,7 +232,7 @@ std::optional<Move> Rebalancer::FindCopyMoveFrom(NodeId source, NodeId receiver)
   }
   if (!donor.node()) return std::nullopt;
   const BucketId bucket = *FindIdleBucket(source, *donor.node());
-  if (!HasRoom(receiver, bucket)) return std::nullopt;
+  if (!HasRoom(receiver, bucket, kFillRatios[0])) return std::nullopt;
   return Move{bucket, source, receiver};
 }
 

@@ -51,8 +51,8 @@ class Rebalancer {
   bool IsSurplusPair(NodeId first, NodeId second) const;
   bool HasSlot(NodeId node) const;
   bool CanReceive(NodeId node) const;
-  bool HasRoom(NodeId node, BucketId bucket) const {
-    return memory_.HasRoom(node, map_.GetRoute(bucket));
+  bool HasRoom(NodeId node, BucketId bucket, double fill_ratio) const {
+    return memory_.HasRoom(node, map_.GetRoute(bucket), fill_ratio);
   }
   uint32_t GetCopyCount(NodeId node) const { return graph_.GetVertex(node).copy_count; }
 

@@ -187,8 +187,8 @@ bool AwaitsFirstRegistrations(const Route& route, Epoch activated_epoch, const C
     return state == HolderState::kNoCopy || state == HolderState::kUntrusted;
   };
   return (has_lost_disk(route.first_holder) || has_lost_disk(route.second_holder)) &&
-         std::ranges::any_of(view.nodes, [](const NodeView& node) {
-           return node.is_usable && node.inventory == nullptr;
+         std::ranges::any_of(view.node_ids, [&](NodeId node) {
+           return view.nodes[node].is_usable && view.nodes[node].inventory == nullptr;
          });
 }
 
