@@ -25,9 +25,10 @@ struct NodeSummary {
   std::string host;
   uint32_t primary_count = 0;
   uint32_t backup_count = 0;
-  uint32_t partner_count = 0;  // The nodes with which it shares a bucket.
-  std::string down_reason;     // Empty unless `state` is kDown.
-  std::string slow_reason;     // Empty unless the node is much slower than the others.
+  uint32_t partner_count = 0;     // The nodes with which it shares a bucket.
+  std::string down_reason;        // Empty unless `state` is kDown.
+  std::string slow_reason;        // Empty unless the node is much slower than the others.
+  std::vector<NodeId> cut_peers;  // The other ends of its cut links.
 };
 
 // A bucket that does not serve and that the controller cannot repair now.

@@ -26,7 +26,9 @@ std::array<NodeId, 7> ListInvolvedNodes(const Route& route) {
 void CountBucket(const Route& route, Epoch activated_epoch, const ClusterView& view,
                  ClusterStatus& status, absl::btree_set<NodeId>& awaited_nodes) {
   if (HasMove(route)) ++status.move_count;
-  if (view.HasLiveMembers(route) && (route.is_active || FindCurrentSource(route, view))) {
+  const bool needs_cut_link = view.NeedsCutLink(route);
+  if (view.HasLiveMembers(route) && !needs_cut_link &&
+      (route.is_active || FindCurrentSource(route, view))) {
     ++(route.is_active ? status.serving_bucket_count : status.copying_bucket_count);
     if (route.is_active && route.has_log_only_holder()) ++status.log_only_bucket_count;
     return;
@@ -53,6 +55,10 @@ void CountBucket(const Route& route, Epoch activated_epoch, const ClusterView& v
                                  "node {} has the only copy, and no node on another host is "
                                  "available with memory for the second",
                                  sources[0].node);
+  if (needs_cut_link && !sources.empty()) {
+    reason = fmt::format("a link of node {} is cut, and no other pair is available",
+                         route.source().node);
+  }
   if (awaited_node) reason = fmt::format("it waits for node {}; {}", *awaited_node, reason);
   status.refusals.push_back({route.bucket, is_lost, std::move(reason)});
 }
@@ -97,6 +103,11 @@ ClusterStatus SummarizeCluster(const ClusterState& state, const ClusterView& vie
     for (const NodeId node : ListInvolvedNodes(route)) {
       if (node != kNoNode) is_involved[node] = true;
     }
+  }
+  for (const auto& [first, second] : view.cut_links) {
+    if (!view.nodes[first].is_usable || !view.nodes[second].is_usable) continue;
+    nodes[first].cut_peers.push_back(second);
+    nodes[second].cut_peers.push_back(first);
   }
   status.awaited_nodes.assign(awaited_nodes.begin(), awaited_nodes.end());
   std::stable_partition(status.refusals.begin(), status.refusals.end(),
@@ -167,6 +178,7 @@ control::StatusReport EncodeStatus(const ClusterStatus& status) {
     entry.set_partner_count(node.partner_count);
     entry.set_down_reason(node.down_reason);
     entry.set_slow_reason(node.slow_reason);
+    entry.mutable_cut_peers()->Add(node.cut_peers.begin(), node.cut_peers.end());
   }
   for (const BucketRefusal& refusal : status.refusals) {
     control::StatusReport::Refusal& entry = *report.add_refusals();
@@ -206,9 +218,17 @@ ClusterStatus DecodeStatus(const control::StatusReport& report) {
                        .format_version = DecodeFormatVersion(report.cluster_format_version())};
   status.awaited_nodes.assign(report.awaited_nodes().begin(), report.awaited_nodes().end());
   for (const auto& node : report.nodes()) {
-    status.nodes.push_back({node.node(), node.incarnation(), static_cast<NodeState>(node.state()),
-                            node.address(), node.host(), node.primary_count(), node.backup_count(),
-                            node.partner_count(), node.down_reason(), node.slow_reason()});
+    status.nodes.push_back({node.node(),
+                            node.incarnation(),
+                            static_cast<NodeState>(node.state()),
+                            node.address(),
+                            node.host(),
+                            node.primary_count(),
+                            node.backup_count(),
+                            node.partner_count(),
+                            node.down_reason(),
+                            node.slow_reason(),
+                            {node.cut_peers().begin(), node.cut_peers().end()}});
   }
   for (const auto& refusal : report.refusals()) {
     status.refusals.push_back({refusal.bucket(), refusal.is_lost(), refusal.reason()});

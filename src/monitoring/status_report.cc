@@ -1,7 +1,7 @@
 #include "monitoring/status_report.h"
 
 #include <fmt/chrono.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
@@ -73,6 +73,12 @@ absl::StatusOr<ClusterStatus> FetchClusterStatus(ClusterProbe& probe) {
   return status;
 }
 
+std::string DescribeProblem(const NodeSummary& node) {
+  if (!node.down_reason.empty()) return node.down_reason;
+  if (node.cut_peers.empty()) return node.slow_reason;
+  return fmt::format("it has no working link to node {}", fmt::join(node.cut_peers, ", "));
+}
+
 Json DescribeNode(const NodeSummary& node, const absl::StatusOr<NodeStatus>& status) {
   Json item = {{"id", node.node},
                {"state", GetNodeStateName(node.state)},
@@ -83,7 +89,7 @@ Json DescribeNode(const NodeSummary& node, const absl::StatusOr<NodeStatus>& sta
                {"backup_buckets", node.backup_count},
                {"partners", node.partner_count},
                {"slow", !node.slow_reason.empty()},
-               {"problem", node.down_reason.empty() ? node.slow_reason : node.down_reason}};
+               {"problem", DescribeProblem(node)}};
   if (!status.ok()) {
     if (node.down_reason.empty()) item["problem"] = std::string(status.status().message());
     return item;
@@ -139,10 +145,10 @@ StatusReport BuildStatusReport(const ClusterStatus& cluster,
       cluster.bucket_count > 0 && cluster.serving_bucket_count == cluster.bucket_count;
   const bool do_all_answer = std::all_of(node_statuses.begin(), node_statuses.end(),
                                          [](const auto& status) { return status.ok(); });
-  const bool has_slow_node =
-      std::any_of(cluster.nodes.begin(), cluster.nodes.end(),
-                  [](const auto& node) { return !node.slow_reason.empty(); });
-  const char* health = has_controller && do_all_answer && !has_slow_node ? "ok" : "degraded";
+  const bool has_faulty_node = std::ranges::any_of(cluster.nodes, [](const NodeSummary& node) {
+    return node.state == NodeState::kDown || !DescribeProblem(node).empty();
+  });
+  const char* health = has_controller && do_all_answer && !has_faulty_node ? "ok" : "degraded";
   if (!do_all_serve) health = "unavailable";
   if (!cluster.halt_reason.empty()) health = "halted";
   Json report = {{"health", health},

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "controller/failure_detector.h"
+#include "controller/status_report.h"
 #include "tests/unit/controller/model_cluster.h"
 
 namespace pairkv {
@@ -131,6 +132,17 @@ TEST(PartialFailureTest, NodeIsNotSafeToStopIfTheRemainingLinkIsCut) {
   cluster.simulation.RunFor(3s);
   EXPECT_THAT(CheckSafeToStop(cluster, 2).ToString(), testing::HasSubstr("a working link"));
   EXPECT_TRUE(CheckSafeToStop(cluster, 1).ok());
+}
+
+TEST(PartialFailureTest, StatusShowsACutLinkAndTheBucketsThatNeedIt) {
+  ModelCluster cluster({.node_count = 2});
+  CutLink(cluster, 0, 1);
+  cluster.simulation.RunFor(3s);
+  const ClusterStatus status = DecodeStatus(EncodeStatus(cluster.GetStatus()));
+  EXPECT_EQ(status.serving_bucket_count, 0);
+  EXPECT_THAT(status.nodes[0].cut_peers, testing::ElementsAre(1));
+  ASSERT_FALSE(status.refusals.empty());
+  EXPECT_THAT(status.refusals[0].reason, testing::HasSubstr("is cut"));
 }
 
 TEST(PartialFailureTest, ClusterWithAnUnfinishedDrainIsNotBalanced) {

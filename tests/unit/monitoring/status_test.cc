@@ -45,6 +45,17 @@ TEST(StatusTest, HealthReflectsNodesControllersAndBuckets) {
               HasSubstr("has halted: the store is older"));
 }
 
+TEST(StatusTest, DownNodeOrCutLinkDegradesHealthAlthoughEveryNodeAnswers) {
+  ClusterStatus cluster = MakeClusterStatus();
+  cluster.nodes[0].state = NodeState::kDown;
+  EXPECT_EQ(BuildStatusReport(cluster, {NodeStatus{}, NodeStatus{}})["health"], "degraded");
+  cluster = MakeClusterStatus();
+  cluster.nodes[0].cut_peers = {1};
+  const StatusReport report = BuildStatusReport(cluster, {NodeStatus{}, NodeStatus{}});
+  EXPECT_EQ(report["health"], "degraded");
+  EXPECT_EQ(report["nodes"][0]["problem"], "it has no working link to node 1");
+}
+
 TEST(StatusTest, KeysAndLabelsStayText) {
   ClusterStatus cluster = MakeClusterStatus();
   cluster.nodes[0].host = "<i>\x1b[2J\xff";
