@@ -23,7 +23,8 @@ struct ClientOptions {
   // Every call, including Connect, completes within this time.
   std::chrono::milliseconds timeout{2500};
   std::chrono::milliseconds token_retention = std::chrono::minutes(10);
-  // Calls beyond this many unfinished ones fail at once with Outcome::kUnavailable.
+  // Calls beyond this many unfinished ones fail at once with Outcome::kUnavailable. An update
+  // counts once. Here and below, a call with a token gets Outcome::kUnknown instead.
   size_t max_pending_calls = 16'384;
   // Under sustained overload the newest calls start first, and a call that has not started after
   // this time fails with Outcome::kUnavailable. It fails sooner behind hundreds of newer calls.
@@ -65,17 +66,19 @@ class Client {
   [[nodiscard]] virtual Result Commit(Transaction transaction) = 0;
   virtual void CommitAsync(Transaction transaction, ResultCallback done) = 0;
 
-  // Tries once: on a lock conflict, is_committed() is false and the outcome is kConflict. Check
-  // is_unknown() before treating a result that is not committed as "did not apply".
+  // Does not retry a conflict with a running transaction: is_committed() is false and the outcome
+  // is kConflict. It does wait for a failover, and for the lock of a transaction that may have
+  // ended. Check is_unknown() before treating a result that is not committed as "did not apply".
   [[nodiscard]] virtual Result TryCommit(Transaction transaction) = 0;
   virtual void TryCommitAsync(Transaction transaction, ResultCallback done) = 0;
 
   // Reads the string `keys`, and commits what `update` adds if none of them has changed since.
   // Otherwise calls `update` again with the value that the failed check returned, and ends with
-  // kConflict at the timeout. Only the `values` of a call that commits are known to be current and
-  // consistent, so `update` must have no lasting side effects and must not keep their versions. It
-  // runs on the calling thread, and may not set a token. The result's indexes refer to the
-  // operations that `update` added. A key that holds a hash gives ErrorCode::kWrongType.
+  // kConflict at the timeout (kUnknown with a token). Only the `values` of a call that commits are
+  // known to be current and consistent, so `update` must have no lasting side effects and must not
+  // keep their versions. It runs on the calling thread, and may not set a token. The result's
+  // indexes refer to the operations that `update` added. A key that holds a hash gives
+  // ErrorCode::kWrongType.
   [[nodiscard]] virtual Result Update(const std::vector<std::string>& keys,
                                       const UpdateFunction& update, UpdateOptions options) = 0;
   [[nodiscard]] Result Update(const std::vector<std::string>& keys, const UpdateFunction& update) {

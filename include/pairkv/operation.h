@@ -87,7 +87,9 @@ struct Operation {
 
 struct OperationResult {
   bool found = false;
-  // The key's version after the operation; 0 if it is absent.
+  // The key's version after the operation; 0 if it is absent. The replay of a token that a RESP
+  // pipeline has committed gives INT64_MAX, which passes no check, for a key that a later command
+  // wrote in the same merged transaction.
   uint64_t version = 0;
   int64_t number = 0;
   std::string value;

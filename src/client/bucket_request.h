@@ -42,6 +42,7 @@ class BucketRequest {
     NodeId node = kNoNode;
     ExecuteMode mode = ExecuteMode::kPlain;
     Time deadline = Time::max();  // Of the call.
+    bool sends_deadline = false;  // See RequestDeadline.
   };
 
   // `owner` is the object whose memory `handler` will access; it is prefetched.
@@ -58,6 +59,7 @@ class BucketRequest {
 
  private:
   friend class Dispatcher;
+  friend class LargeReplyLimiter;
   friend class LargeRequestQueue;
   friend class RequestMonitor;
 
@@ -74,8 +76,9 @@ class BucketRequest {
   bool is_overdue_ = false;
   NodeId primary_ = kNoNode;  // These two are the pair to which it was last routed.
   NodeId backup_ = kNoNode;
-  NodeLink* link_ = nullptr;  // In kWaitingForLink and kInFlight.
-  uint64_t generation_ = 0;   // Of `link_`, in kInFlight.
+  NodeLink* link_ = nullptr;         // In kWaitingForLink and kInFlight.
+  uint64_t generation_ = 0;          // Of `link_`, in kInFlight.
+  size_t expected_reply_bytes_ = 0;  // That LargeReplyLimiter has counted.
   Time route_time_{};
   Time send_time_{};
   ListHook<BucketRequest> monitor_hook_{this};

@@ -43,6 +43,7 @@ void Dispatcher::Submit(BucketRequest& request, const BucketRequest::Content& co
 void Dispatcher::Cancel(BucketRequest& request) {
   if (request.state_ == State::kIdle) return;
   if (request.is_in_flight()) in_flight_.erase(request.attempt_.request_id);
+  if (reply_limiter_.ReleaseRequest(request)) large_read_timer_.Defer();
   request.state_ = State::kIdle;
   request.link_ = nullptr;
   request.waiting_hook_.Unlink();
@@ -128,6 +129,7 @@ void Dispatcher::OnReply(NodeLink& link, const Reply& reply) {
     Cancel(request);
     return WaitForRoute(request);
   }
+  if (reply.code == ReplyCode::kOk) reply_limiter_.RecordReply(request, reply.body.size());
   monitor_.RecordReply(request, reply.code);
   const BucketId bucket = request.content_.bucket;
   if (!map_.IsActive(bucket) && request.content_.node == kNoNode &&
@@ -156,9 +158,7 @@ void Dispatcher::RouteRequest(BucketRequest& request) {
   }
   ChangeState(request, State::kIdle, State::kWaitingForLink);
   monitor_.AddRequest(request);
-  if (request.link_->PrepareToSend(request.content_.is_idempotent))
-    return SendOrQueueRequest(request);
-  link_queues_[node].PushBack(request.waiting_hook_);
+  if (PrepareLink(request)) return SendOrQueueRequest(request);
   if (request.link_->has_failed()) monitor_.MarkOverdue(request);
 }
 
@@ -173,6 +173,7 @@ void Dispatcher::WaitForRoute(BucketRequest& request) {
 }
 
 void Dispatcher::SendOrQueueRequest(BucketRequest& request) {
+  if (!reply_limiter_.TryAdmit(request)) return;
   if (request.content_.kind != RequestKind::kExecute ||
       request.content_.body.size() <= runtime_.GetTransportTuning().max_small_frame_bytes)
       [[likely]] {
@@ -182,14 +183,22 @@ void Dispatcher::SendOrQueueRequest(BucketRequest& request) {
   SendLargeRequests();
 }
 
+void Dispatcher::ResumeLargeReads() {
+  while (BucketRequest* request = reply_limiter_.TakeRequest()) {
+    if (PrepareLink(*request)) SendOrQueueRequest(*request);
+  }
+}
+
+bool Dispatcher::PrepareLink(BucketRequest& request) {
+  if (request.link_->PrepareToSend(request.content_.is_idempotent)) return true;
+  link_queues_[request.link_->node()].PushBack(request.waiting_hook_);
+  return false;
+}
+
 void Dispatcher::SendLargeRequests() {
   for (auto& [node, queue] : large_queues_) {
     while (BucketRequest* request = queue.TakeRequest(runtime_.GetTime())) {
-      if (request->link_->PrepareToSend(request->content_.is_idempotent)) {
-        SendRequest(*request);
-      } else {
-        link_queues_[node].PushBack(request->waiting_hook_);
-      }
+      if (PrepareLink(*request)) SendRequest(*request);
     }
     if (!queue.empty()) large_request_timer_.Start(kLargeRequestPollInterval);
   }
@@ -205,6 +214,7 @@ void Dispatcher::SendRequest(BucketRequest& request) {
   request.send_time_ = runtime_.GetTime();
   in_flight_.emplace(last_request_id_, InFlightRequest{&request, request.owner_bytes_});
   const BucketRequest::Content& content = request.content_;
+  if (content.sends_deadline) link.SendDeadline(last_request_id_, content.deadline);
   link.Send({last_request_id_, content.kind, content.bucket, request.attempt_.epoch, content.body,
              content.mode});
 }

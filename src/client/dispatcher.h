@@ -6,12 +6,14 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/node_hash_map.h"
+#include "client/large_reply_limiter.h"
 #include "client/large_request_queue.h"
 #include "client/request_monitor.h"
 
 namespace pairkv {
 
-// A request waits here only for a route or for a link. Only a large one waits for other requests.
+// A request waits here only for a route or for a link. It waits for other requests only if
+// it is large, or expects a large reply.
 class Dispatcher final : private NodeLink::Handler {
  public:
   class Observer {
@@ -66,9 +68,12 @@ class Dispatcher final : private NodeLink::Handler {
   // These two need an idle `request`.
   void RouteRequest(BucketRequest& request);
   void WaitForRoute(BucketRequest& request);
+  // Returns false after queueing `request` until its link is ready.
+  bool PrepareLink(BucketRequest& request);
   // For a `request` whose link is ready.
   void SendOrQueueRequest(BucketRequest& request);
   void SendLargeRequests();
+  void ResumeLargeReads();
   void SendRequest(BucketRequest& request);
   void RerouteRequest(BucketRequest& request);
   void CompleteRequest(BucketRequest& request, const Reply& reply);
@@ -85,6 +90,7 @@ class Dispatcher final : private NodeLink::Handler {
   RequestMonitor monitor_;
   absl::node_hash_map<NodeId, IntrusiveList<BucketRequest>> link_queues_;
   std::map<NodeId, LargeRequestQueue> large_queues_;
+  LargeReplyLimiter reply_limiter_;
   absl::flat_hash_map<uint64_t, InFlightRequest> in_flight_;
   // The epochs that the map has as inactive, but whose primary has since answered a request.
   absl::flat_hash_map<BucketId, Epoch> served_epochs_;
@@ -92,6 +98,7 @@ class Dispatcher final : private NodeLink::Handler {
   uint32_t rejection_round_count_ = 0;  // Runs of `rejection_timer_` since the last map change.
   Timer redrive_timer_{runtime_, [this] { RedriveRequests(); }};
   Timer large_request_timer_{runtime_, [this] { SendLargeRequests(); }};
+  Timer large_read_timer_{runtime_, [this] { ResumeLargeReads(); }};
   Timer rejection_timer_;
 };
 

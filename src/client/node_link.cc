@@ -5,6 +5,7 @@
 #include "client/backoff.h"
 #include "protocol/legacy_messages.h"
 #include "protocol/liveness_messages.h"
+#include "protocol/request_deadline.h"
 
 namespace pairkv {
 namespace {
@@ -102,6 +103,14 @@ void NodeLink::Send(const Request& request) {
                                   : channel_->Send(request, order);
   // A versioned trade has this mode only if it is on a hot key, or cannot use one round.
   if (request.mode == ExecuteMode::kRetriesFailedCheck) channel_->connection().SkipPacketSpacing();
+}
+
+// The last reply was stamped before it arrived, so the result is never later than `deadline`.
+void NodeLink::SendDeadline(uint64_t request_id, Time deadline) {
+  if (!AcceptsDeadlines()) return;
+  const int64_t remaining_ms = ToMilliseconds(deadline - last_receive_time_);
+  channel_->Send(RequestDeadline{
+      request_id, remaining_ms > 0 ? node_time_ms_ + static_cast<uint64_t>(remaining_ms) : 0});
 }
 
 void NodeLink::SendOneWay(const Request& request, bool may_wait) {

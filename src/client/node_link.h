@@ -60,6 +60,9 @@ class NodeLink final : private Channel::Handler {
   // if that ping is older than `timeout`; requests then wait in the client until the node answers.
   bool CheckLiveness(Duration timeout);
   void Send(const Request& request);
+  bool AcceptsDeadlines() const { return is_open() && channel_->AcceptsDeadlines(); }
+  // Precedes Send. Does nothing unless AcceptsDeadlines.
+  void SendDeadline(uint64_t request_id, Time deadline);
   // For a request that gets no reply, and whose loss the node recovers from by itself. If
   // `may_wait`, it is sent before the next other request, or after a short delay.
   void SendOneWay(const Request& request, bool may_wait);

@@ -17,6 +17,13 @@ constexpr size_t kGuardCount = 2;
 // A larger transaction is sent again only after a read has found its token unused and unlocked.
 constexpr size_t kMaxDirectRetryBytes = size_t{64} << 10U;
 
+// `header` starts a group's record, which has a result at `index`.
+bool MayBeOverwritten(const ResultView& header, size_t index) {
+  if (header.version != kImpossibleVersion) return true;
+  return index / 8 < header.value.size() &&
+         (static_cast<uint8_t>(header.value[index / 8]) & 1U << index % 8) != 0;
+}
+
 bool IsStorableFailure(const Result& result) {
   return (result.outcome == Outcome::kConflict || result.outcome == Outcome::kCheckFailed ||
           result.outcome == Outcome::kInvalid) &&
@@ -237,12 +244,18 @@ void TokenCall::ReadGroupRecord(std::string_view reference) {
   group_request_ = std::make_unique<RecordRequest>(
       *this, OperationView{.key = group_key}, [this, first_index](const ResultView& record) {
         Decoder decoder(record.value);
+        ResultView header;
         ResultView skipped;
-        for (size_t index = 0; index < first_index && decoder.ok(); ++index) decoder.Read(skipped);
+        for (size_t index = 0; index < first_index && decoder.ok(); ++index) {
+          decoder.Read(index == 0 ? header : skipped);
+        }
         Result result{.outcome = Outcome::kCommitted};
         if (!DecodeStoredResults(decoder, ListUserCodes(), result)) return Abort(ErrorCode::kNone);
-        // A later block of the group may have written another value under the same version.
-        for (OperationResult& each : result.results) each.version = kImpossibleVersion;
+        for (size_t index = 0; index < result.results.size(); ++index) {
+          uint64_t& version = result.results[index].version;
+          if (version != 0 && MayBeOverwritten(header, first_index + index))
+            version = kImpossibleVersion;
+        }
         FinishWith(std::move(result));
       });
   Retry();

@@ -14,6 +14,7 @@ namespace pairkv {
 namespace {
 // The waits run one after another, so a large transaction awaits only some of its participants.
 constexpr size_t kMaxAwaitedBucketCount = 6;
+constexpr uint32_t kMaxConflictsInLowerQueue = 2;
 }  // namespace
 
 bool WriteCall::IsContinuation() const {
@@ -175,11 +176,13 @@ void WriteCall::ContinueAttempt() {
     LeaveIdleState(State::kExecuting);
     if (body_.empty()) body_ = EncodeOperations();
     submit_time_ = context().now();
-    return write_.Submit({.bucket = home_,
-                          .body = body_,
-                          .is_single_attempt = options().single_attempt,
-                          .mode = ChooseExecuteMode(),
-                          .deadline = deadline()});
+    return write_.Submit(
+        {.bucket = home_,
+         .body = body_,
+         .is_single_attempt = options().single_attempt,
+         .mode = ChooseExecuteMode(),
+         .deadline = deadline(),
+         .sends_deadline = guard_count_ > 0 || queue_home_ || options().retries_failed_check});
   }
   if (options().single_attempt) return StopRetrying();
   LeaveIdleState(State::kWaitingForBucket);
@@ -258,7 +261,8 @@ void WriteCall::HandleOutcome(const Reply& reply, size_t failed_index) {
     return ScheduleRetry(Duration::zero());
   }
   if (queue_home_ && reply.code == ReplyCode::kOverloaded &&
-      context().now() - submit_time_ >= context().options.tuning.transaction.max_wait / 2) {
+      context().now() - submit_time_ >=
+          std::min(context().options.tuning.transaction.max_wait, deadline() - submit_time_) / 4) {
     conflict_index_ = failed_index;  // The attempt has timed out behind others on its keys.
     return ScheduleRetry(Duration::zero());
   }
@@ -394,8 +398,11 @@ bool WriteCall::TryFollowOwner(const ConflictBody& owner, BucketId conflict_buck
   const bool is_hot = owner.log2_write_rate > 0;
   const bool expects_conflicts = queue_home_ || (has_hot_home_ ? is_hot && conflict_bucket != home_
                                                                : !is_hot && conflict_count_ > 0);
-  if (!is_two_phase_ || !expects_conflicts || (queue_home_ && *queue_home_ <= owner_home) ||
-      !MayQueueAt(owner_home)) {
+  // The calls of a busy queue hardly conflict, and so would never join that of this call.
+  const bool stays =
+      queue_home_ && (*queue_home_ == owner_home ||
+                      (*queue_home_ < owner_home && conflict_count_ < kMaxConflictsInLowerQueue));
+  if (!is_two_phase_ || !expects_conflicts || stays || !MayQueueAt(owner_home)) {
     return false;
   }
   context().CountEvent("client_queued_retries");
@@ -406,9 +413,14 @@ bool WriteCall::TryFollowOwner(const ConflictBody& owner, BucketId conflict_buck
 
 // The deadline must not pass during the node's wait, which would leave the outcome unknown.
 bool WriteCall::MayQueueAt(BucketId home) const {
-  const Duration max_wait = context().options.tuning.transaction.max_wait;
-  return may_queue_ && home < dispatcher().map().bucket_count() && !dispatcher().IsSuspect(home) &&
-         deadline() - context().now() > max_wait + context().tuning().repeat_interval;
+  if (!may_queue_ || home >= dispatcher().map().bucket_count() || dispatcher().IsSuspect(home)) {
+    return false;
+  }
+  const NodeLink* link = dispatcher().links().FindLink(dispatcher().map().GetPrimaryNode(home));
+  const Duration max_wait = link != nullptr && link->AcceptsDeadlines()
+                                ? Duration::zero()
+                                : context().options.tuning.transaction.max_wait;
+  return deadline() - context().now() > max_wait + context().tuning().repeat_interval;
 }
 
 bool WriteCall::MayOwnLock(const ConflictBody& owner) const {

@@ -9,6 +9,8 @@
 namespace pairkv {
 namespace {
 constexpr size_t kMaxUnsentBytes = size_t{64} << 20U;
+constexpr size_t kMaxDeadlineCount = 65'536;
+constexpr uint64_t kMaxRemainingMs = uint64_t{1} << 32U;
 constexpr Duration kShutdownPollInterval = std::chrono::milliseconds(1);
 }  // namespace
 
@@ -41,6 +43,9 @@ bool ClientSessions::Session::OnMessage(Channel& channel, MessageType type,
       OnRequest(request);
       return true;
     }
+    case MessageType::kRequestDeadline:
+      return DecodeAndHandle<RequestDeadline>(
+          payload, [&](const RequestDeadline& deadline) { return RecordDeadline(deadline); });
     case MessageType::kMapRequest:
       return !IsBacklogged() &&
              DecodeAndHandle<MapRequest>(payload, [&](const MapRequest& request) {
@@ -67,9 +72,18 @@ void ClientSessions::Session::OnClose(Channel& /*channel*/, const absl::Status& 
   owner_.Close(id_);
 }
 
+bool ClientSessions::Session::RecordDeadline(const RequestDeadline& deadline) {
+  const uint64_t now_ms = owner_.context_.GetNodeTimeMs();
+  const uint64_t remaining_ms =
+      std::clamp(deadline.node_time_ms, now_ms, now_ms + kMaxRemainingMs) - now_ms;
+  deadlines_[deadline.request_id] =
+      owner_.context_.runtime.GetTime() + std::chrono::milliseconds(remaining_ms);
+  return deadlines_.size() <= kMaxDeadlineCount;
+}
+
 void ClientSessions::Session::OnRequest(const Request& request) {
-  const Caller caller{id_, channel_->remote().client_id, request.id,
-                      owner_.context_.runtime.GetTime()};
+  Caller caller{id_, channel_->remote().client_id, request.id, owner_.context_.runtime.GetTime()};
+  if (const auto deadline = deadlines_.extract(request.id)) caller.deadline = deadline.mapped();
   owner_.context_.runtime.RecordRequest();
   if (request.kind != RequestKind::kFinish) ++open_request_count_;
   const bool continues_request =

@@ -9,6 +9,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "node/map_publisher.h"
+#include "protocol/request_deadline.h"
 #include "transaction/responder.h"
 
 namespace pairkv {
@@ -61,12 +62,16 @@ class ClientSessions final : public Responder {
     void OnDrained(Channel& channel) override { channel.connection().SetReadingPaused(false); }
 
    private:
+    // Returns false if too many deadlines await their requests.
+    bool RecordDeadline(const RequestDeadline& deadline);
     void OnRequest(const Request& request);
 
     ClientSessions& owner_;
     uint64_t id_;
     uint64_t fenced_sequence_ = 0;
     int64_t open_request_count_ = 0;
+    absl::flat_hash_map<uint64_t, Time>
+        deadlines_;  // By the ID of a request that is still to come.
     std::unique_ptr<Channel> channel_;
     bool is_legacy_ = false;  // The client runs release 0.1.3.
   };

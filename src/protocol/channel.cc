@@ -27,6 +27,7 @@ enum Feature : uint64_t {
   kPeerMergeFeature = 2,         // Always set. A dialer of release 0.1.3 tests it.
   kBackgroundFeature = 4,        // MessageType::kFragment.
   kClientProtocol2Feature = 16,  // Request, Reply and UnreachableReport.
+  kDeadlineFeature = 64,         // RequestDeadline.
 };
 
 // The dialer's answer to a HelloReply with kBackgroundFeature.
@@ -148,6 +149,8 @@ Channel::~Channel() {
   runtime_.Cancel(close_timer_);
   if (destroyed_flag_ != nullptr) *destroyed_flag_ = true;
 }
+
+bool Channel::AcceptsDeadlines() const { return (remote_features_ & kDeadlineFeature) != 0; }
 
 void Channel::SendPayload(MessageType type, std::string_view payload) {
   AppendPayloadFrame(connection_->GetOutput(), type, payload);
@@ -286,7 +289,7 @@ absl::Status Channel::HandleFrame(MessageType type, std::string_view payload) {
     HelloReply reply{.cluster_id = local_.cluster_id,
                      .node = local_.node,
                      .incarnation = local_.incarnation(),
-                     .features = kPeerMergeFeature | kClientProtocol2Feature,
+                     .features = kPeerMergeFeature | kClientProtocol2Feature | kDeadlineFeature,
                      .node_time_ms = local_.node_time_ms};
     if (is_upgrade_expected_) reply.features |= kDatagramFeature;
     if (carries_requests) reply.features |= kBackgroundFeature;

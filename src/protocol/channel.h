@@ -116,6 +116,8 @@ class Channel final : private Connection::Handler {
   const Hello& remote() const { return remote_; }
   // Returns true if the acceptor runs release 0.1.3. Valid on the dialing side, after OnOpen.
   bool has_legacy_acceptor() const { return has_legacy_acceptor_; }
+  // Returns true if the acceptor knows RequestDeadline. Valid on the dialing side, after OnOpen.
+  bool AcceptsDeadlines() const;
   // The node at the other end; on the dialing side also before OnOpen.
   NodeId peer_node() const { return credentials_ == nullptr ? local_.target_node : remote_.node; }
   Role role() const { return role_; }  // Of the dialer; valid on the accepting side.

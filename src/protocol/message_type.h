@@ -24,6 +24,8 @@ enum class MessageType : uint8_t {
   kStallReport = 16,
   kRequest = 17,
   kReply = 18,
+  // request_deadline.h
+  kRequestDeadline = 19,
   // replication/messages.h
   kBatch = 20,
   kBatchAck = 21,

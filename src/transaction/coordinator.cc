@@ -41,6 +41,15 @@ bool HasUnrelatedHome(const Attempt& attempt) {
           !HasWrites(transaction.GetOperations(transaction.home_part())));
 }
 
+// A reply after the caller's deadline would leave the outcome unknown.
+Duration GetMaxQueueWait(const Attempt& attempt, const TransactionTuning& tuning) {
+  const Duration timeout =
+      std::min(attempt.caller.deadline, attempt.arrival_time + 4 * tuning.max_wait) -
+      attempt.arrival_time;
+  const Duration margin = std::min(tuning.response_timeout, timeout / 2) + 2 * tuning.poll_interval;
+  return std::min(tuning.max_wait, timeout - margin);
+}
+
 }  // namespace
 
 void Coordinator::StartAttempt(const Caller& caller, const Bucket& home, std::string_view body,
@@ -220,6 +229,10 @@ bool Coordinator::DecideAttempt(Attempt& attempt, Bucket& home) {
   if (failure && (part.size() == 0 || IsRetried(attempt, failure->verdict) ||
                   failure->verdict.failed_index < transaction.GetRequestIndex(part))) {
     RefuseAttempt(attempt, failure->verdict, failure->body);
+    return false;
+  }
+  if (IsLateTokenUse(attempt.caller, transaction.operations(), context_.GetTime())) {
+    RefuseAttempt(attempt, {ReplyCode::kNotApplied});
     return false;
   }
   const OperationList operations = transaction.GetOperations(part);
@@ -426,7 +439,7 @@ void Coordinator::SuperviseAttempts(NodeId reset_peer) {
     const Ticket ticket = attempt.ticket;
     if (attempt.round) attempt.round->CheckMissingVotes(reset_peer);
     if (attempt.state() == kQueued &&
-        context_.GetTime() - attempt.arrival_time >= context_.tuning.max_wait) {
+        context_.GetTime() - attempt.arrival_time >= GetMaxQueueWait(attempt, context_.tuning)) {
       context_.node.CountEvent("queue_timeouts");
       if (attempt.mode == ExecuteMode::kFollowsConflict) {
         RefuseAttempt(attempt, {ReplyCode::kOverloaded});

@@ -130,6 +130,9 @@ void RequestExecutor::RunOperations(const Call& call, Bucket& bucket) {
 }
 
 void RequestExecutor::RunWrite(const Call& call, Bucket& bucket, OperationSpan operations) {
+  if (IsLateTokenUse(call.caller, operations, context_.GetTime())) {
+    return context_.Respond(call.caller, {ReplyCode::kNotApplied});
+  }
   if (const auto conflict = context_.evaluator.FindLockConflict(bucket, operations)) {
     const ReplyCode code = lock_waiters_.TryWait(
         bucket, *conflict, call.lock_wait,

@@ -2,6 +2,7 @@
 #ifndef PAIRKV_TRANSACTION_RESPONDER_H_
 #define PAIRKV_TRANSACTION_RESPONDER_H_
 
+#include "protocol/keys.h"
 #include "store/evaluator.h"
 
 namespace pairkv {
@@ -12,6 +13,7 @@ struct Caller {
   uint64_t client_id = 0;
   uint64_t request_id = 0;
   Time arrival_time{};
+  Time deadline = Time::max();  // See RequestDeadline.
 };
 
 class Responder {
@@ -25,6 +27,11 @@ class Responder {
   virtual void Fence(const AttemptId& attempt) = 0;
   virtual bool MayPrepare(const Caller& caller, const AttemptId& attempt) const = 0;
 };
+
+// Returns true if the record of an earlier send of the token in `operations` may have expired.
+inline bool IsLateTokenUse(const Caller& caller, OperationSpan operations, Time now) {
+  return now >= caller.deadline && IsTokenKey(operations[0].key);
+}
 
 inline AttemptId MakeOneRoundId(const Caller& caller, BucketId home, uint64_t sequence) {
   return {.home = home, .sequence = sequence, .client_id = caller.client_id};

@@ -1,6 +1,7 @@
 // A token keeps its one outcome through outages, pauses and concurrent sends.
 #include <gtest/gtest.h>
 
+#include "protocol/operation_traits.h"
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace pairkv {
@@ -82,6 +83,31 @@ TEST_F(TokenOutcomeScenario, RetentionStopsWhileTheClusterIsDown) {
   ExpectReplayAfterOutage();
   cluster_.RunFor(kOutageDuration);
   EXPECT_EQ(RunPayment(), 2) << "the token must still expire";
+}
+
+TEST_F(TokenOutcomeScenario, ResendThatWaitedInAPausedHomeDoesNotApply) {
+  ASSERT_EQ(RunPayment(), 1);
+  cluster_.RunFor(100ms);
+  PauseWithControllers(scenario_.GetPrimary(wallet_));
+  StartPayment();
+  cluster_.RunFor(kOutageDuration);
+  scenario_.GetPrimary(wallet_).process->Resume();
+  cluster_.RunFor(1s);
+  EXPECT_EQ(scenario_.Read(wallet_), "1");
+}
+
+TEST_F(TokenOutcomeScenario, ReplayOfAMergedBlockHasTheVersionsOfItsOwnValues) {
+  const std::string& bank = keys_[2];
+  for (const std::string& key : keys_) scenario_.Read(key, 0);
+  cluster_.RunFor(1s);  // For the current map.
+  const Result group = scenario_.Execute(
+      0, MakeTrade({wallet_, bank, keys_[1], bank}),
+      {.single_attempt = true, .token_blocks = {{"first", 0, 2}, {"second", 2, 2}}});
+  const Result first = scenario_.Execute(1, MakeTrade({wallet_, bank}), {.token = "first"});
+  EXPECT_EQ(first.results.at(0).version, group.results.at(0).version);
+  EXPECT_EQ(first.results.at(1).version, kImpossibleVersion);
+  const Result second = scenario_.Execute(1, MakeTrade({keys_[1], bank}), {.token = "second"});
+  EXPECT_EQ(second.results.at(1).version, group.results.at(3).version);
 }
 
 TEST_F(TokenOutcomeScenario, ReplayNeedsOnlyTheTokensBucket) {

@@ -137,6 +137,13 @@ TEST_F(UpdateOutcomeScenario, FunctionsThatAddNothingDoNotStallAHotKey) {
   EXPECT_EQ(counts[Outcome::kCommitted], 300);
 }
 
+TEST_F(UpdateOutcomeScenario, TimeoutInTheQueueOfAHotKeyIsAConflict) {
+  auto counts = RunUpdates(
+      1500, {bank_}, [&](const Values&, Transaction& writes) { writes.Set(bank_, "v"); }, 300ms);
+  EXPECT_GT(counts[Outcome::kConflict], 0);
+  EXPECT_EQ(counts[Outcome::kCommitted] + counts[Outcome::kConflict], 1500);
+}
+
 TEST_F(UpdateOutcomeScenario, UpdatesOfTwoHotKeysNeedFewAttempts) {
   size_t run_count = 0;
   auto counts = RunUpdates(100, keys_, [&](const Values&, Transaction& writes) {

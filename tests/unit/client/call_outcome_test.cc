@@ -26,6 +26,25 @@ TEST_F(CallOutcomeTest, RefusedPasswordIsNotStoredForTheToken) {
   EXPECT_EQ(AwaitResult(slot).error, ErrorCode::kPermissionDenied);
 }
 
+// A gateway cannot tell how long a command has waited in its socket.
+TEST_F(CallOutcomeTest, SendsNoTokenJustAfterAPauseBeyondItsRetention) {
+  ASSERT_TRUE(AwaitMap(GetClient()).ok());
+  process_.Pause();
+  simulation_.RunFor(options_.token_retention);
+  process_.Resume();
+  EXPECT_TRUE(AwaitResult(Execute({MakeIncrement(1)}, {.token = "old"})).is_unknown());
+  EXPECT_TRUE(CollectRequests(1s).empty());
+  Execute({MakeIncrement(1)}, {.token = "new"});
+  EXPECT_EQ(CollectRequests(10ms).size(), 1);
+}
+
+TEST_F(CallOutcomeTest, LargeTransactionWaitsForItsLockedTokenWithARead) {
+  Execute({{.code = OpCode::kSet, .key = MakeKey(1), .value = std::string(kMaxValueBytes, 'v')}},
+          {.token = "token"});
+  SendReply(AwaitRequest(), {.code = ReplyCode::kConflict});
+  EXPECT_EQ(AwaitRequest().DecodeOperations().size(), 1);
+}
+
 TEST_F(CallOutcomeTest, ReadReportsNoFailureBehindAnUnansweredCheck) {
   const ResultSlot slot = Execute({{.code = OpCode::kCheckExists, .key = MakeKey(1)},
                                    {.code = OpCode::kCheckExists, .key = MakeKey(2)}});
@@ -117,6 +136,21 @@ TEST_F(CallOutcomeTest, LargeWritesKeepCommittingOnASlowLink) {
     AnswerRequests(10ms);
   }
   EXPECT_GE(commit_count, 10);
+}
+
+TEST_F(CallOutcomeTest, SmallWriteOvertakesReadsThatExpectLargeReplies) {
+  const ResultSlot read = Execute({MakeGet(1)});
+  SendResults(AwaitRequest(), 1, {.value = std::string(kMaxValueBytes, 'v')});
+  ASSERT_TRUE(AwaitResult(read).is_committed());
+  std::vector<ResultSlot> slots(32);
+  for (ResultSlot& slot : slots) slot = Execute({MakeGet(1)});
+  slots.push_back(Execute({MakeIncrement(1)}));
+  const std::vector<ReceivedRequest> requests = CollectRequests();
+  ASSERT_EQ(requests.size(), 5);
+  EXPECT_EQ(requests.back().DecodeOperations().at(0).code, OpCode::kIncrement);
+  for (const ReceivedRequest& request : requests) SendResults(request, 1);
+  AnswerRequests(10ms);
+  for (const ResultSlot& slot : slots) EXPECT_TRUE(AwaitResult(slot).is_committed());
 }
 
 TEST_F(CallOutcomeTest, BacklogOfLargeRepliesIsNoOverload) {

@@ -1,0 +1,22 @@
+// When a client stops waiting for the reply to a request.
+#ifndef PAIRKV_PROTOCOL_REQUEST_DEADLINE_H_
+#define PAIRKV_PROTOCOL_REQUEST_DEADLINE_H_
+
+#include "common/codec.h"
+#include "protocol/message_type.h"
+
+namespace pairkv {
+
+// Precedes a RequestKind::kExecute, if Channel::AcceptsDeadlines. The home takes the request out of
+// a key's queue in time, and commits no token afterwards: an earlier send's record may have
+// expired.
+struct RequestDeadline {
+  static constexpr MessageType kType = MessageType::kRequestDeadline;
+  uint64_t request_id = 0;
+  uint64_t node_time_ms = 0;  // See Reply::node_time_ms.
+  PAIRKV_FIELDS(request_id, node_time_ms)
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_PROTOCOL_REQUEST_DEADLINE_H_
