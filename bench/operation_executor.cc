@@ -33,7 +33,6 @@ struct OperationExecutor::Task {
     // Of each key's read. That of a commit has index 0.
     std::array<Backend::ResultCallback, kMaxTradeKeyCount> callbacks;
     size_t read_count = 0;
-    size_t changed_index = 0;  // Of the key whose check failed last.
   };
 
   KeyId GetKey(size_t index) const { return planned.transfers[index].key; }
@@ -140,7 +139,11 @@ void OperationExecutor::SendUpdateCall(Task* task, CallRequest call, Backend::Re
     return SendTransaction(task, std::move(call), &OperationExecutor::HandleVersionedResult);
   }
   // A read is no promise by itself. The history has the commit's check of its version.
-  const size_t index = task->retry_count == 0 ? trade.read_count++ : trade.changed_index;
+  size_t index = task->retry_count == 0 ? trade.read_count++ : 0;
+  while (task->retry_count > 0 &&
+         format_.keys().FormatKey(task->GetKey(index)) != call.operations[0].key) {
+    ++index;
+  }
   trade.callbacks[index] = std::move(done);
   task->backend->ExecuteWithOptions(std::move(call), [task, index](Result result) {
     task->executor->HandleTradeRead(task, index, std::move(result));
@@ -149,9 +152,11 @@ void OperationExecutor::SendUpdateCall(Task* task, CallRequest call, Backend::Re
 
 void OperationExecutor::HandleTradeRead(Task* task, size_t index, Result result) {
   task->keys[index].min_version = 0;
+  const uint64_t previous_version = task->keys[index].read_version;
   if (const Outcome outcome = AcceptRead(*task, index, result); outcome != Outcome::kCommitted) {
     result = {outcome};
   }
+  if (task->keys[index].read_version != previous_version) task->trade->writes[index] = {};
   task->ResumeUpdate(std::move(result), index);
 }
 
@@ -245,7 +250,6 @@ void OperationExecutor::HandleGuardedResult(Task* task, Result& result) {
 
 void OperationExecutor::RetryVersionedTrade(Task* task, Result result) {
   const size_t index = result.failed_index;
-  task->trade->changed_index = index;
   task->trade->writes[index].key.clear();
   if (result.current.version == task->keys[index].read_version) {
     checker_.ReportViolation(task->GetKey(0),
