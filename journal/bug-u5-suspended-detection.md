@@ -13,7 +13,8 @@ suspend eviction, which it does not today.
 
 My first version left out every silent node without partners, and failed `RestoredStoreTest`: after etcd has gone
 backwards, such a node may hold a later epoch. So it must have registered with this controller. If most nodes are
-drained and stop together with the active controller, eviction is still suspended until they start or are removed.
+drained and stop together with the active controller, eviction is still suspended until they start or are removed
+(`test_known_issues_availability.py`).
 The large host needs no such rule, since every epoch has a member on another host.
 
 **Cost.** A controller that loses only the host with most nodes now evicts that host's nodes, after 2.5 s.

@@ -7,6 +7,7 @@
 
 #include "absl/container/btree_map.h"
 #include "agent/messages.h"
+#include "protocol/erased_addresses.h"
 
 namespace pairkv {
 namespace {
@@ -16,6 +17,7 @@ using control::BucketReport;
 
 constexpr Duration kMinReconnectDelay = 20ms;
 constexpr Duration kReportRepeatInterval = 1s;
+constexpr Duration kIdleProbeInterval = 500ms;
 constexpr Duration kWarningInterval = 10s;
 constexpr Duration kMaxMemoryReportAge = 10s;
 constexpr size_t kMemoryChangeDivisor = 64;
@@ -109,8 +111,18 @@ class Agent final : public ControlAgent {
     Link(Agent& owner, std::string controller_address)
         : agent(owner),
           address(std::move(controller_address)),
-          reconnect_timer(owner.runtime_, [this] { Connect(); }) {
+          reconnect_timer(owner.runtime_, [this] { Connect(); }),
+          probe_timer(owner.runtime_, [this] { ProbeIfIdle(); }) {
       reconnect_timer.Start({});
+      probe_timer.Start(kIdleProbeInterval);
+    }
+
+    // Only output reveals that the controller has closed its end during a partition.
+    void ProbeIfIdle() {
+      probe_timer.Start(kIdleProbeInterval);
+      if (std::exchange(has_traffic, false) || !channel || !channel->is_open()) return;
+      has_traffic = true;
+      agent.Send(*this, {});
     }
 
     void Connect() {
@@ -131,6 +143,7 @@ class Agent final : public ControlAgent {
     }
 
     bool OnMessage(Channel& /*channel*/, MessageType type, std::string_view payload) override {
+      has_traffic = true;
       control::FromController message;
       return type == MessageType::kControl && DecodeControl(payload, message) &&
              agent.HandleMessage(*this, message);
@@ -152,7 +165,9 @@ class Agent final : public ControlAgent {
     MemoryUsage reported_memory;
     Time memory_report_time{};
     Duration reconnect_delay = kMinReconnectDelay;
+    bool has_traffic = false;  // Input or a probe, since the previous ProbeIfIdle.
     Timer reconnect_timer;
+    Timer probe_timer;
   };
 
   bool HandleMessage(Link& link, const control::FromController& message) {
@@ -170,6 +185,7 @@ class Agent final : public ControlAgent {
     if (!message.map_delta().empty()) {
       MapDelta delta;
       if (!link.is_welcomed || !Decode(message.map_delta(), delta)) return false;
+      RestoreErasedAddresses(map_, delta);
       delegate_.OnMapDelta(delta);
     }
     if (const auto& confirmation = message.liveness_confirmation();

@@ -53,5 +53,24 @@ TEST(ControllerOutageScenario, ClientKeepsTheAddressesThatANewControllerErases) 
   scenario.FinishAndCheck();
 }
 
+TEST(ControllerOutageScenario, NodesReplaceHalfOpenControlConnections) {
+  Scenario scenario;
+  SimCluster& cluster = scenario.cluster();
+  std::set<std::pair<std::string, std::string>> connections;
+  cluster.set_frame_hook([&](const SimFrame& frame) {
+    if (frame.type == MessageType::kHello && frame.receiver.starts_with("controller")) {
+      connections.emplace(frame.sender, frame.receiver);
+    }
+    return FrameAction::kDeliver;
+  });
+  for (const SimProgram* controller : cluster.controllers()) cluster.CutPower(controller->host);
+  cluster.RunFor(10ms);
+  for (const SimProgram* controller : cluster.controllers()) cluster.RestorePower(controller->host);
+  cluster.RunFor(1600ms);
+  cluster.set_frame_hook(nullptr);
+  EXPECT_EQ(connections.size(), cluster.nodes().size() * cluster.controllers().size());
+  scenario.FinishAndCheck();
+}
+
 }  // namespace
 }  // namespace pairkv
