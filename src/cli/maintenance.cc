@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "absl/cleanup/cleanup.h"
 #include "cli/admin_session.h"
 #include "cluster/endpoints.h"
 #include "cluster/files.h"
@@ -74,12 +75,17 @@ absl::Status RestartNode(LocalCluster& cluster, NodeId node, const NodeSet& igno
   PAIRKV_TRY_VALUE(status, session.GetStatus());
   const NodeSummary* summary = FindNodeSummary(status, node);
   const bool was_in_service = summary != nullptr && summary->state == NodeState::kUp;
+  // A repeated restart would take a drain that a failure has left for the operator's own.
+  absl::Cleanup cancel_drain = [&] {
+    if (was_in_service) session.Run(&AdminClient::UndrainNode, node).IgnoreError();
+  };
   if (was_in_service) PAIRKV_TRY(session.DrainNode(node, timeout));
   PAIRKV_TRY(session.Run(&AdminClient::CheckSafeToStop, node));
   PAIRKV_TRY(cluster.Stop(ProcessKind::kNode, node));
   PAIRKV_TRY(cluster.Start(ProcessKind::kNode, node));
   PAIRKV_TRY(cluster.WaitForNode(node, timeout));
   if (was_in_service) PAIRKV_TRY(session.Run(&AdminClient::UndrainNode, node));
+  std::move(cancel_drain).Cancel();
   PAIRKV_TRY(session.WaitUntilBalanced(
       timeout, [&](NodeId other) { return other != node && ignored_nodes.contains(other); }));
   PrintProgress(fmt::format("node {} restarted", node));

@@ -68,6 +68,14 @@ def test_rolling_restart_stops_at_a_controller_that_cannot_reach_etcd(start_clus
     assert "controller 0 has not read the cluster from etcd" in result.stderr
 
 
+def test_failed_rolling_restart_leaves_no_node_draining(start_cluster):
+    cluster = start_cluster(node_count=2, bucket_count=4)
+    result = cluster.run("cluster", "restart", "--timeout", 10, check=False)
+    assert "node 0 is" in result.stderr
+    cluster.run("admin", "wait-balanced", "--timeout", 60)
+    assert cluster.get_status()["nodes"][0]["state"] != "draining"
+
+
 def test_node_is_stopped_if_its_start_cannot_be_recorded(start_cluster):
     cluster = start_cluster(node_count=3, bucket_count=4)
     cluster.run("cluster", "stop-node", 0)
