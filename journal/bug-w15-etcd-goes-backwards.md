@@ -19,10 +19,16 @@ restart: the stale holder was cut off and still runs. So after a takeover a buck
 holder also waits until every node has registered or is evicted. Waiting for all nodes before any bucket
 serves was rejected: one dead machine would stop every restart.
 
+The first version also waited for nodes that had failed long before. An independent test of the fix
+found 42 of 64 buckets refusing after a power loss with intact disks. Such a node can hold a later epoch
+only if it returned after the snapshot, which moves buckets on other nodes too. From format 4 on it is
+therefore awaited only if no node besides the holders has registered with data.
+`RestartDoesNotWaitForNodesThatHadFailedBefore` fails without that.
+
 If all nodes that took part in the later history are evicted, removed or unknown to the snapshot, no
 evidence can reach the controller. The runbook still forbids the restore.
 
-**Cost:** after a restart of the whole cluster, a lost disk together with an unrelated dead node needs
+**Cost:** after a restart of the whole cluster, a lost disk together with a node that fails in that restart needs
 `admin remove` for the latter. `status` names it.
 
 ## `cluster up` made etcd go backwards
@@ -41,5 +47,5 @@ between the copy and that start, and the copy has the original's certificates.
 
 ## Tests
 
-Both cases of `RestoredStoreTest` and `test_etcd_member_without_its_data_stays_stopped_until_it_is_replaced`
+The other two cases of `RestoredStoreTest` and `test_etcd_member_without_its_data_stays_stopped_until_it_is_replaced`
 fail without the fixes. On real processes the old pair now answers `-TRYAGAIN`, before and after the halt.

@@ -30,6 +30,7 @@ struct NodeView {
   bool is_draining = false;    // On an operator's request, or because it is slow.
   bool is_evacuating = false;  // Excluded as slow: its buckets fail over at once.
   bool is_removed = false;
+  bool was_down_at_restart = false;        // See NodeRecord.
   bool is_unreachable_by_clients = false;  // It is demoted too.
   uint32_t cut_link_count = 0;
   uint32_t cut_host_count = 0;  // The hosts at the other ends of those links.

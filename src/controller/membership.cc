@@ -73,7 +73,8 @@ ClusterView BuildStoredView(const ClusterState& state) {
                         .host_hash = std::hash<std::string>()(info.host),
                         .is_usable = info.is_up && record.durable_incarnation() == info.incarnation,
                         .is_draining = record.is_draining(),
-                        .is_removed = record.is_removed()};
+                        .is_removed = record.is_removed(),
+                        .was_down_at_restart = record.was_down_at_restart()};
   }
   return view;
 }
@@ -272,6 +273,11 @@ void Membership::EraseStoredAddresses() {
     if (info.address.empty()) continue;
     are_addresses_verified_ = false;  // Until the next call, when the change is stored.
     if (runtime_.GetTime() - start_time_ < kRegistrationDelay || !state_.HasRoomForNode()) return;
+    if (state_.format().active_version >= kVersion4FormatVersion) {
+      control::NodeRecord record = *state_.FindRecord(info.node);
+      record.set_was_down_at_restart(!info.is_up);
+      state_.SetRecord(record);
+    }
     StoreAddress(info.node, "");
   }
 }

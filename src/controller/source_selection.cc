@@ -172,11 +172,20 @@ SourceList ListRestartedSources(const Route& route, Epoch activated_epoch,
 // Returns true if the store may have lost a later epoch of `route` that no registered disk shows.
 bool MayHaveUnknownEpoch(const Route& route, Epoch activated_epoch, const ClusterView& view) {
   if (view.unverified_nodes.empty()) return false;
+  // A node that was down can have a later epoch only after a return, which other disks show too.
+  const auto missing_count = std::ranges::count_if(
+      view.unverified_nodes, [&](NodeId node) { return !view.nodes[node].was_down_at_restart; });
+  const auto is_witness = [&](NodeId node) {
+    const CopyInventory* inventory = view.nodes[node].inventory;
+    return !route.IsHolder(node) && inventory != nullptr && !inventory->empty();
+  };
   for (const Member& holder : {route.first_holder, route.second_holder}) {
-    if (ClassifyHolder(holder, route, activated_epoch, view) != HolderState::kTrusted) return true;
+    if (ClassifyHolder(holder, route, activated_epoch, view) != HolderState::kTrusted) {
+      return missing_count > 0 || std::ranges::none_of(view.node_ids, is_witness);
+    }
   }
   // One of two complete holders would have been its source. Otherwise both of its members show it.
-  return (!route.is_active || route.has_log_only_holder()) && view.unverified_nodes.size() >= 2;
+  return (!route.is_active || route.has_log_only_holder()) && missing_count >= 2;
 }
 
 // A holder that has lost its disk may have been the source of an epoch that the store has lost. The
@@ -253,7 +262,8 @@ std::optional<NodeId> FindAwaitedNode(const Route& route, Epoch activated_epoch,
                                       const ClusterView& view) {
   if (MayHaveUnknownEpoch(route, activated_epoch, view) &&
       !ListRestartedSources(route, activated_epoch, view).empty()) {
-    return view.unverified_nodes.front();
+    return std::ranges::min(view.unverified_nodes, {},
+                            [&](NodeId node) { return view.nodes[node].was_down_at_restart; });
   }
   const auto is_absent = [&](NodeId node) {
     const NodeView& info = view.nodes[node];
