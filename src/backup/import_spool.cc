@@ -4,6 +4,7 @@
 
 #include <cstdlib>
 #include <filesystem>
+#include <utility>
 
 #include "cluster/files.h"
 #include "cluster/status_macros.h"
@@ -32,9 +33,11 @@ absl::Status CheckLimits(const ImportedKey& key) {
 
 }  // namespace
 
-absl::StatusOr<ImportSpool> ImportSpool::Create(std::function<void(size_t)> on_progress) {
+absl::StatusOr<ImportSpool> ImportSpool::Create(std::function<void(size_t)> on_progress,
+                                                std::function<int64_t()> get_unix_time_ms) {
   ImportSpool spool;
   spool.on_progress_ = std::move(on_progress);
+  spool.get_unix_time_ms_ = std::move(get_unix_time_ms);
   std::error_code error;
   spool.directory_ = std::filesystem::temp_directory_path(error);
   PAIRKV_TRY(ConvertFileError(error, "use the directory in", "TMPDIR"));
@@ -47,6 +50,11 @@ absl::StatusOr<ImportSpool> ImportSpool::Create(std::function<void(size_t)> on_p
 
 absl::Status ImportSpool::AddKey(const ImportedKey& key) {
   PAIRKV_TRY(CheckLimits(key));
+  if (key.expiry_ms != 0 && std::cmp_less_equal(key.expiry_ms, get_unix_time_ms_())) {
+    expired_keys_.insert(key.key);
+    return absl::OkStatus();
+  }
+  expired_keys_.erase(key.key);
   const std::string bytes = EncodeToString(key);
   const size_t byte_count = bytes.size();
   if (std::fwrite(&byte_count, sizeof(byte_count), 1, file_.get()) != 1 ||
@@ -70,6 +78,10 @@ absl::StatusOr<std::vector<ImportedKey>> ImportSpool::ReadKeys(size_t max_bytes)
     if (!has_size || std::fread(bytes.data(), byte_count, 1, file_.get()) != 1 ||
         !Decode(bytes, keys.emplace_back())) {
       return MakeFileError("read a temporary file in", directory_);
+    }
+    if (expired_keys_.contains(keys.back().key)) {
+      keys.pop_back();
+      continue;
     }
     total_bytes += byte_count + sizeof(ImportedKey) + keys.back().fields.size() * sizeof(Operation);
   }

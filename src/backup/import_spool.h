@@ -5,6 +5,7 @@
 #include <cstdio>
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -28,10 +29,14 @@ struct ImportedKey {
 
 class ImportSpool {
  public:
-  // `on_progress` receives key_count() after each AddKey.
-  static absl::StatusOr<ImportSpool> Create(std::function<void(size_t)> on_progress);
+  // `on_progress` receives key_count() after each AddKey of an unexpired record.
+  static absl::StatusOr<ImportSpool> Create(std::function<void(size_t)> on_progress,
+                                            std::function<int64_t()> get_unix_time_ms);
 
   size_t key_count() const { return key_count_; }
+  // The keys whose last record had expired at its AddKey. ReadKeys omits all of their records: the
+  // last one would delete a live key, and the others are superseded.
+  const std::set<std::string>& expired_keys() const { return expired_keys_; }
 
   // Fails with absl::StatusCode::kOutOfRange if `key` exceeds a limit of the cluster.
   absl::Status AddKey(const ImportedKey& key);
@@ -45,6 +50,8 @@ class ImportSpool {
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_{nullptr, std::fclose};
   std::string directory_;
   std::function<void(size_t)> on_progress_;
+  std::function<int64_t()> get_unix_time_ms_;
+  std::set<std::string> expired_keys_;
   size_t key_count_ = 0;
   size_t read_count_ = 0;
 };

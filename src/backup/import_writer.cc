@@ -38,12 +38,7 @@ void ImportWriter::WriteKeys(std::vector<ImportedKey> keys, DoneCallback done) {
   buckets_.clear();
   next_bucket_index_ = 0;
   absl::flat_hash_map<BucketId, size_t> bucket_indexes;
-  const int64_t now_ms = runtime_.GetUnixTimeMs();
   for (ImportedKey& key : keys) {
-    if (key.expiry_ms != 0 && std::cmp_less_equal(key.expiry_ms, now_ms)) {
-      expired_keys_.push_back(std::move(key.key));
-      continue;
-    }
     std::string stored_key = key.key;
     EscapeKey(stored_key);
     const auto [index, is_new] = bucket_indexes.try_emplace(

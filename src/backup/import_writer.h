@@ -22,8 +22,6 @@ class ImportWriter {
   // After a failure it waits for the running transactions, and starts no others.
   void WriteKeys(std::vector<ImportedKey> keys, DoneCallback done);
   size_t replaced_key_count() const { return replaced_key_count_; }
-  // The keys that were skipped, because a write with a past expiry time would delete a live key.
-  const std::vector<std::string>& expired_keys() const { return expired_keys_; }
 
  private:
   struct Batch {
@@ -44,7 +42,6 @@ class ImportWriter {
   size_t next_bucket_index_ = 0;
   size_t running_count_ = 0;
   size_t replaced_key_count_ = 0;
-  std::vector<std::string> expired_keys_;
   absl::Status status_;
   DoneCallback done_;
 };

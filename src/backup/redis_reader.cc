@@ -28,6 +28,7 @@ constexpr size_t kMaxScanFieldCount = 5000;
 constexpr int64_t kNoTtl = -1;
 
 // Bounds the MEMORY USAGE of a hash of kMaxValueBytes, with twice the overhead that Redis has.
+// A hash that once had more fields can exceed it, because Redis may keep its table.
 constexpr size_t GetMaxHashMemoryBytes(size_t field_count) {
   return 4 * kMaxValueBytes + 512 * field_count;
 }
@@ -115,6 +116,7 @@ class RedisReader {
     size_t byte_count = 0;  // An estimate for a hash.
 
     bool IsScanned() const { return is_hash && byte_count > kWindowBytes; }
+    bool ExceedsMemoryBound() const { return byte_count > GetMaxHashMemoryBytes(length); }
   };
 
   // Returns the elements of a reply to SCAN or HSCAN, and advances `cursor`.
@@ -160,25 +162,49 @@ class RedisReader {
     return MeasureHashes(std::move(selected));
   }
 
-  // Returns `keys` without the hashes whose memory shows that they exceed the limit.
+  // Returns `keys` without the hashes whose measured fields exceed the limit.
   absl::StatusOr<std::vector<TypedKey>> MeasureHashes(std::vector<TypedKey> keys) {
     for (const TypedKey& key : keys) {
       if (key.is_hash) connection_.AddCommand({"MEMORY", "USAGE", key.key, "SAMPLES", "0"});
     }
-    std::vector<TypedKey> selected;
     for (TypedKey& key : keys) {
       if (key.is_hash) {
         PAIRKV_TRY_VALUE(usage, connection_.ReadReply());
         key.byte_count =
             usage.type == Type::kError ? kMaxValueBytes : static_cast<size_t>(usage.integer);
       }
-      if (key.byte_count <= GetMaxHashMemoryBytes(key.length)) {
-        selected.push_back(std::move(key));
-      } else {
-        ReportOversizedKey(std::move(key.key));
+    }
+    std::vector<TypedKey> selected;
+    for (TypedKey& key : keys) {
+      // ScanHash finds the size of a hash with more fields.
+      if (key.ExceedsMemoryBound() && key.length <= kMaxScanFieldCount) {
+        PAIRKV_TRY(CheckReplyFits(initial_state_, key.length * kMaxKeyBytes));
+        PAIRKV_TRY_VALUE(byte_count, MeasureFields(key.key));
+        key.byte_count = byte_count;
+        if (byte_count > kMaxValueBytes) {
+          ReportOversizedKey(std::move(key.key));
+          continue;
+        }
       }
+      selected.push_back(std::move(key));
     }
     return selected;
+  }
+
+  // Returns the size of the hash `key` without reading its values.
+  absl::StatusOr<size_t> MeasureFields(const std::string& key) {
+    connection_.AddCommand({"HKEYS", key});
+    PAIRKV_TRY_VALUE(names, connection_.ReadReply(Type::kArray, "HKEYS"));
+    for (const resp::Value& name : names.elements) {
+      connection_.AddCommand({"HSTRLEN", key, name.text});
+    }
+    size_t byte_count = 0;
+    for (const resp::Value& name : names.elements) {
+      PAIRKV_TRY_VALUE(length, connection_.ReadReply(Type::kInteger, "HSTRLEN"));
+      byte_count +=
+          HashValue::ComputeFieldBytes(name.text, "") + static_cast<size_t>(length.integer);
+    }
+    return byte_count;
   }
 
   // Adds the keys whose type has changed since SelectKeys to `changed_keys`.
@@ -189,7 +215,10 @@ class RedisReader {
       while (key_count < keys.size() && byte_count + keys[key_count].byte_count <= kWindowBytes) {
         byte_count += keys[key_count++].byte_count;
       }
-      PAIRKV_TRY(CheckReplyFits(initial_state_, std::min(byte_count, GetMaxHashMemoryBytes(0))));
+      if (!keys.front().ExceedsMemoryBound()) {
+        byte_count = std::min(byte_count, GetMaxHashMemoryBytes(0));
+      }
+      PAIRKV_TRY(CheckReplyFits(initial_state_, byte_count));
       PAIRKV_TRY(keys.front().IsScanned() ? ScanHash(keys.front())
                                           : ReadWholeValues(keys.first(key_count), changed_keys));
       PAIRKV_TRY(SpoolReadKeys(changed_keys));

@@ -78,9 +78,11 @@ absl::Status RunImport(const ImportFlags& flags) {
   ProgressPrinter printer(flags.is_quiet);
   PAIRKV_TRY_VALUE(probe, ClusterProbe::Connect(flags.connection));
   PAIRKV_TRY(probe.FetchMap().status());
-  PAIRKV_TRY_VALUE(spool, ImportSpool::Create([&](size_t key_count) {
-                     printer.PrintLineIfDue("read and checked {} keys", key_count);
-                   }));
+  PAIRKV_TRY_VALUE(spool, ImportSpool::Create(
+                              [&](size_t key_count) {
+                                printer.PrintLineIfDue("read and checked {} keys", key_count);
+                              },
+                              [&] { return probe.loop().GetUnixTimeMs(); }));
   absl::StatusOr<Json> skipped = ReadSource(flags, spool);
   if (!skipped.ok()) return AppendToMessage(skipped.status(), "nothing was written");
 
@@ -89,19 +91,20 @@ absl::Status RunImport(const ImportFlags& flags) {
       {.seed_addresses = probe.settings().seed_addresses, .password = probe.settings().password});
   PAIRKV_TRY(probe.Await<absl::Status>([&](auto done) { client->WaitForMap(std::move(done)); }));
   ImportWriter writer(probe.loop(), *client, std::chrono::seconds(flags.timeout_s));
-  for (size_t written_count = 0; written_count < spool.key_count();) {
+  size_t key_count = 0;
+  while (true) {
     PAIRKV_TRY_VALUE(keys, spool.ReadKeys(kChunkBytes));
-    written_count += keys.size();
+    if (keys.empty()) break;
+    key_count += keys.size();
     const auto status = probe.Await<absl::Status>(
         [&](auto done) { writer.WriteKeys(std::move(keys), std::move(done)); });
     if (!status.ok()) return AppendToMessage(status, "other keys may be written, so import again");
-    printer.PrintLineIfDue("wrote {} of {} keys", written_count, spool.key_count());
+    printer.PrintLineIfDue("wrote {} of {} keys", key_count, spool.key_count());
   }
-  for (const std::string& key : writer.expired_keys()) {
+  for (const std::string& key : spool.expired_keys()) {
     fmt::print(stderr, "skipped key {}: it has expired\n", FormatJsonBytes(key));
     skipped->push_back(DescribeSkippedKey(key, "it has expired"));
   }
-  const size_t key_count = spool.key_count() - writer.expired_keys().size();
   if (flags.connection.print_json) {
     fmt::print("{}", FormatJson(Json{{"keys", key_count},
                                      {"replaced_keys", writer.replaced_key_count()},

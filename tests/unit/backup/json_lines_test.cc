@@ -14,7 +14,8 @@ namespace {
 using testing::HasSubstr;
 
 absl::StatusOr<std::vector<ImportedKey>> ParseText(const std::string& text) {
-  ImportSpool spool = ImportSpool::Create([](size_t /*key_count*/) {}).value();
+  ImportSpool spool =
+      ImportSpool::Create([](size_t /*key_count*/) {}, [] { return int64_t{0}; }).value();
   std::istringstream input(text);
   if (absl::Status status = ReadJsonLines(input, "input", spool); !status.ok()) return status;
   return spool.ReadKeys(SIZE_MAX);
