@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "backup/backup_reader.h"
+
 namespace pairkv {
 namespace {
 constexpr Duration kPageTimeout = std::chrono::seconds(5);
@@ -137,6 +139,12 @@ bool BackupCreator::OnPage(NodeId node, NodeRead& read, const SnapshotPage& page
           fmt::format("node {} lost its snapshot of bucket {}", node, chunk.bucket);
     } else if (!chunk.summary) {
       continue;
+    } else if (const auto records = ParseRecords(read.records);
+               records && HasIncompleteRestore(*records)) {
+      FinishBackup(absl::FailedPreconditionError(fmt::format(
+          "the restore of bucket {} is incomplete; let `pairkv backup restore` finish first",
+          chunk.bucket)));
+      return true;
     } else if (absl::Status status = writer_.AddBucket(chunk.bucket, chunk.is_delta, read.records,
                                                        *std::move(chunk.summary));
                status.ok()) {

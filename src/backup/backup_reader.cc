@@ -7,6 +7,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "cluster/status_macros.h"
 #include "protocol/keys.h"
+#include "snapshot/restore_messages.h"
 
 namespace pairkv {
 namespace {
@@ -57,6 +58,12 @@ absl::StatusOr<BucketRecords> ReadSegmentChain(BackupStorage& storage, const Buc
                     entry.totals.byte_count));
   }
   return result;
+}
+
+bool HasIncompleteRestore(const std::vector<EncodedRecord>& records) {
+  const auto record = std::ranges::find(records, kRestoreStateKey, &EncodedRecord::key);
+  RestoreState state;
+  return record != records.end() && Decode(record->value, state) && state.is_locked();
 }
 
 BackupNumber FindNewestBackup(const BackupStorage::FileSizes& files) {
@@ -147,6 +154,10 @@ absl::StatusOr<BackupReader> BackupReader::Open(BackupStorage& storage,
 
 absl::StatusOr<BucketRecords> BackupReader::ReadBucket(BucketId bucket) const {
   PAIRKV_TRY_VALUE(result, ReadSegmentChain(*storage_, manifest_.entries[bucket]));
+  if (manifest_.unproven_buckets.empty() && HasIncompleteRestore(result.records)) {
+    return absl::DataLossError(fmt::format(
+        "backup {} was taken during an incomplete restore of bucket {}", manifest_.number, bucket));
+  }
   const auto overlay =
       std::ranges::lower_bound(manifest_.overlays, bucket, {}, &BucketOverlay::bucket);
   const bool has_overlay = overlay != manifest_.overlays.end() && overlay->bucket == bucket;

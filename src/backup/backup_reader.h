@@ -21,6 +21,9 @@ struct BucketRecords {
 // Merges the chain of `entry`, and checks it against the checksums and against `entry.totals`.
 absl::StatusOr<BucketRecords> ReadSegmentChain(BackupStorage& storage, const BucketEntry& entry);
 
+// Whether `records` are from a bucket with RestoreStage::kLocked, and so lack keys.
+bool HasIncompleteRestore(const std::vector<EncodedRecord>& records);
+
 // Returns the number of the newest manifest in `files`, or 0.
 BackupNumber FindNewestBackup(const BackupStorage::FileSizes& files);
 absl::StatusOr<BackupManifest> ReadManifest(BackupStorage& storage,

@@ -47,7 +47,8 @@ void BackupRestorer::QueueFirstRequests() {
   for (BucketId bucket = 0; bucket < client_->GetMap().bucket_count(); ++bucket) {
     if (phase_ == RestorePhase::kInspect) {
       queued_requests_.push_back({bucket, EncodeToString(RestoreRequest{})});
-    } else if (phase_ == RestorePhase::kCompleteOthers && bucket != 0) {
+    } else if ((phase_ == RestorePhase::kLockOthers || phase_ == RestorePhase::kCompleteOthers) &&
+               bucket != 0) {
       QueueState(bucket);
     }
   }
@@ -55,7 +56,7 @@ void BackupRestorer::QueueFirstRequests() {
 
 void BackupRestorer::QueueState(BucketId bucket) {
   RestoreState state = job_.GetState();
-  if (phase_ > RestorePhase::kWrite) state.stage = RestoreStage::kComplete;
+  if (phase_ > RestorePhase::kLockOthers) state.stage = RestoreStage::kCompleteIfStarted;
   queued_requests_.push_back({bucket, EncodeToString(RestoreRequest{state})});
 }
 
@@ -114,6 +115,7 @@ void BackupRestorer::SendRequests() {
     BucketRequest request = std::move(queued_requests_.front());
     queued_requests_.pop_front();
     request.send_time = runtime_.GetTime();
+    request.follows_write = job_.HasWritten(request.bucket);
     ++running_count_;
     running_bytes_ += request.entry_bytes;
     const BucketId bucket = request.bucket;
@@ -160,6 +162,12 @@ void BackupRestorer::OnReply(BucketRequest request, const absl::StatusOr<std::st
   }
   if (absl::Status status = CheckReply(request.bucket, reply); !status.ok()) {
     return FinishPhase(std::move(status));
+  }
+  if (phase_ != RestorePhase::kInspect && (!job_.RecordWrite(request.bucket, reply.is_empty) ||
+                                           (reply.is_empty && request.follows_write))) {
+    return FinishPhase(absl::DataLossError(
+        fmt::format("bucket {} lost its records during the restore; resume with --backup {}",
+                    request.bucket, reader_.manifest().number)));
   }
   last_success_time_ = runtime_.GetTime();
   if (request.source_bucket &&
@@ -211,6 +219,7 @@ absl::Status BackupRestorer::CheckInspection(BucketId bucket, const RestoreReply
         number ? fmt::format(", or resume that restore with --backup {}", *number) : ""));
   }
   job_.ResumeRestore(*reply.state);
+  if (was_completed_) job_.CancelRestore();  // An unchanged, complete restore lacks no record.
   return absl::OkStatus();
 }
 

@@ -19,12 +19,13 @@ enum class RestorePhase : uint8_t {
   kInspect,         // Every bucket is empty, or belongs to an interrupted restore of this backup.
   kClaim,           // Bucket 0 gets the RestoreState, which excludes a concurrent restore.
   kWrite,           // Several restorers may run it at once, and all of them must succeed.
+  kLockOthers,      // The buckets after 0 get the RestoreState, even if they have no record.
   kCompleteOthers,  // The buckets after 0 get their final RestoreState.
   kCompleteFirst,
 };
-inline constexpr std::array kRestorePhases = {RestorePhase::kInspect, RestorePhase::kClaim,
-                                              RestorePhase::kWrite, RestorePhase::kCompleteOthers,
-                                              RestorePhase::kCompleteFirst};
+inline constexpr std::array kRestorePhases = {
+    RestorePhase::kInspect,    RestorePhase::kClaim,          RestorePhase::kWrite,
+    RestorePhase::kLockOthers, RestorePhase::kCompleteOthers, RestorePhase::kCompleteFirst};
 
 struct RestoreOptions {
   // A phase fails after this time without a successful request.
@@ -51,6 +52,7 @@ class BackupRestorer {
     std::optional<BucketId> source_bucket;  // Of the backup, if `body` has records.
     size_t entry_bytes = 0;  // The sum of their EncodedRecord::EstimateMutationBytes.
     Time send_time{};
+    bool follows_write = false;  // RestoreJob::HasWritten at `send_time`.
   };
   struct SourceBucket {
     size_t unfinished_request_count = 0;

@@ -12,6 +12,7 @@
 #include "replication/bucket_table.h"
 #include "replication/copy_installer.h"
 #include "snapshot/bucket_snapshot.h"
+#include "snapshot/restore_handler.h"
 
 namespace pairkv {
 namespace {
@@ -106,6 +107,7 @@ absl::Status DiskRecovery::AddCopy(Disk& disk, Bucket& bucket) {
 absl::Status DiskRecovery::StoreState(BucketId bucket, const BucketState& state) {
   BucketCopies& copies = buckets_[bucket];
   copies.stored_position = state.position();
+  copies.has_incomplete_restore = IsLockedByRestore(state.table());
   ByteBuffer records;
   state.table().records().VisitAll([&](const Record& record) {
     if (record.GetKey() != kRestoreStateKey) copies.sample_key = record.GetKey();
@@ -152,6 +154,7 @@ std::string DiskRecovery::ExplainDoubt(BucketId bucket) const {
   if (copies.complete_disks.empty())
     return "no disk has a copy, so the backup has none of its keys";
   if (copies.HasUnusedSuffix()) return "its latest log entries continue a copy that no disk has";
+  if (copies.has_incomplete_restore) return "its restore is incomplete";
   return proof_.ExplainDoubt(bucket, copies);
 }
 

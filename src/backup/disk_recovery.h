@@ -40,6 +40,7 @@ class DiskRecovery {
     std::unique_ptr<LogSuffix> suffix;  // The log-only copy with the greatest position.
     std::vector<Disk*> complete_disks;  // Those with a complete copy.
     std::string sample_key;
+    bool has_incomplete_restore = false;
   };
 
   absl::Status AddCopy(Disk& disk, Bucket& bucket);

@@ -33,9 +33,18 @@ RestoreProgress RestoreJob::GetProgress() const {
 void RestoreJob::ResumeRestore(const RestoreState& state) {
   const std::lock_guard lock(mutex_);
   state_.version_offset = state.version_offset;
-  next_bucket_ = std::max(next_bucket_, static_cast<BucketId>(state.restored_bucket_count));
-  state_.restored_bucket_count = next_bucket_;
-  progress_ = {true, next_bucket_, next_bucket_};
+  progress_.is_resumed = true;
+  progress_.first_bucket = std::max<size_t>(progress_.first_bucket, state.restored_bucket_count);
+}
+
+bool RestoreJob::HasWritten(BucketId target_bucket) const {
+  const std::lock_guard lock(mutex_);
+  return empty_reply_counts_.contains(target_bucket);
+}
+
+bool RestoreJob::RecordWrite(BucketId target_bucket, bool was_empty) {
+  const std::lock_guard lock(mutex_);
+  return (empty_reply_counts_[target_bucket] += was_empty ? 1 : 0) <= 1;
 }
 
 std::optional<BucketId> RestoreJob::TakeNextBucket() {

@@ -2,6 +2,7 @@
 #ifndef PAIRKV_BACKUP_RESTORE_JOB_H_
 #define PAIRKV_BACKUP_RESTORE_JOB_H_
 
+#include <map>
 #include <mutex>
 #include <optional>
 #include <set>
@@ -13,7 +14,7 @@ namespace pairkv {
 
 struct RestoreProgress {
   bool is_resumed = false;
-  size_t first_bucket = 0;  // Of the backup. An earlier run has restored those before it.
+  size_t first_bucket = 0;  // Of the backup. The checkpoint of an earlier run.
   size_t restored_bucket_count = 0;
   uint64_t written_bytes = 0;
 };
@@ -28,8 +29,14 @@ class RestoreJob {
   RestoreState GetState() const;
   RestoreProgress GetProgress() const;
 
-  // Continues the interrupted restore that has left `state`. Precedes TakeNextBucket.
+  // Continues the interrupted restore that has left `state`. Precedes TakeNextBucket. No bucket is
+  // skipped, because the cluster may have lost records since the checkpoint.
   void ResumeRestore(const RestoreState& state);
+  // Whether `target_bucket`, of the cluster, has acknowledged a write of this run.
+  bool HasWritten(BucketId target_bucket) const;
+  // Records an acknowledged write. `was_empty` describes `target_bucket` before that write. Returns
+  // false if it was also empty before another one.
+  bool RecordWrite(BucketId target_bucket, bool was_empty);
   // Returns nullopt if there is none left, or after CancelRestore.
   std::optional<BucketId> TakeNextBucket();
   // All records of `bucket` are committed. Returns true if GetState should be stored as a
@@ -43,7 +50,8 @@ class RestoreJob {
   RestoreState state_;
   RestoreProgress progress_;
   BucketId next_bucket_ = 0;
-  std::set<BucketId> unfinished_buckets_;  // Before `next_bucket_`.
+  std::set<BucketId> unfinished_buckets_;          // Before `next_bucket_`.
+  std::map<BucketId, size_t> empty_reply_counts_;  // For each written bucket of the cluster.
   bool is_cancelled_ = false;
 };
 

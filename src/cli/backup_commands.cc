@@ -155,9 +155,10 @@ absl::Status RunRestore(const RestoreFlags& flags) {
                  {"seconds", printer.GetElapsedSeconds()}});
     fmt::print("{}", FormatJson(json));
   } else {
-    fmt::print(
-        "restored {} in {:.1f} s{}\n", DescribeBackup(manifest), printer.GetElapsedSeconds(),
-        progress.is_resumed ? fmt::format(", resumed at bucket {}", progress.first_bucket) : "");
+    fmt::print("restored {} in {:.1f} s{}\n", DescribeBackup(manifest), printer.GetElapsedSeconds(),
+               progress.is_resumed ? fmt::format(", resumed after an interruption at bucket {}",
+                                                 progress.first_bucket)
+                                   : "");
   }
   return absl::OkStatus();
 }

@@ -107,7 +107,11 @@ std::optional<RestoreReply> ExecuteRestoreRequest(NodeContext& context, Replicat
     }
     return reply;
   }
-  const RestoreState& requested = *request.state;
+  RestoreState& requested = *request.state;
+  if (requested.stage == RestoreStage::kCompleteIfStarted) {
+    if (reply.is_empty) return reply;
+    requested.stage = RestoreStage::kComplete;
+  }
   const bool is_same_restore = reply.state && reply.state->backup_id == requested.backup_id &&
                                reply.state->version_offset == requested.version_offset;
   if (!reply.is_empty && !is_same_restore) reply.code = RestoreCode::kOtherData;

@@ -13,6 +13,8 @@ enum class RestoreStage : uint8_t {
   kUnlocked,  // The restore is incomplete, but clients may write. Release 0.2.0 leaves this.
   kComplete,  // The bucket ignores all further records.
   kLocked,    // The restore is incomplete, and clients may not write. From format 4 on.
+  // Only in a request, from format 4 on. It stores kComplete, unless the bucket has lost its state.
+  kCompleteIfStarted,
 };
 
 // The value of kRestoreStateKey, which every bucket of a restored cluster has.
