@@ -27,7 +27,7 @@ Two simpler designs were rejected without being built:
 
 ## Cost and limits
 
-- While 256 handshakes stall, a new TLS connection waits up to 1 s, and longer if newer ones keep coming.
+- While 256 handshakes stall, a new TLS connection waits up to 4 s, and longer if newer ones keep coming.
   The native and RESP ports share that limit. HTTP is outside it.
 - A session costs tens of KiB, not a few. The bound is on their number. That bound also covers a
   ClientHello whose header is split between records, which the size check does not see.

@@ -4,8 +4,9 @@ namespace pairkv {
 namespace {
 
 constexpr size_t kMaxAdmittedCount = 256;
-// A waiter evicts only a holder of this age, so that a mass reconnect fails no handshake.
-constexpr Duration kMinAdmittedDuration = std::chrono::seconds(1);
+// A waiter evicts only a holder of this age, so that a mass reconnect fails no handshake. A client
+// that opens thousands of connections needs seconds to return to the first. A peer waits for 5 s.
+constexpr Duration kMinAdmittedDuration = std::chrono::seconds(4);
 constexpr Duration kEvictionInterval = std::chrono::milliseconds(20);
 
 }  // namespace

@@ -40,6 +40,7 @@ def test_replay_of_a_merged_block_needs_no_other_bucket(start_cluster):
 @pytest.mark.xfail(
     reason="P4: release 0.1.3 cannot read the record of a merged block", strict=False
 )
+@pytest.mark.parametrize("old_release", ["0.1.3"])
 def test_old_gateway_replays_a_merged_block(start_cluster, start_gateway, old_binary):
     cluster = start_cluster(bucket_count=16)
     blocks = [build_block("key", index) for index in range(10)]

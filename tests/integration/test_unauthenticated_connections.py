@@ -1,8 +1,10 @@
 """Connections without a password take few resources, and lock nobody out."""
 
+import contextlib
 import resource
 import socket
 import ssl
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -60,6 +62,29 @@ def test_mass_reconnect_with_tls_fails_no_connection(start_cluster, secrets, ope
     sockets = open_sockets(cluster.get_node(0)["resp_port"], 600)
     with ThreadPoolExecutor(32) as executor:
         assert set(executor.map(authenticate_socket, sockets)) == {b"+OK\r\n"}
+
+
+def test_busy_client_keeps_its_unfinished_tls_connections(start_cluster, secrets, open_sockets):
+    cluster = start_cluster(*secrets.password_flags, *secrets.tls_flags, node_count=2)
+    context = ssl.create_default_context(cafile=secrets.ca_file)
+    sessions = [
+        context.wrap_socket(connection, server_hostname=LOOPBACK, do_handshake_on_connect=False)
+        for connection in open_sockets(cluster.get_node(0)["resp_port"], 300)
+    ]
+    for session in sessions:
+        session.setblocking(False)
+        with contextlib.suppress(ssl.SSLWantReadError):
+            session.do_handshake()
+    time.sleep(1.2)
+
+    def authenticate_session(session):
+        with session:
+            session.settimeout(30)
+            session.sendall(f"AUTH {secrets.application_password}\r\n".encode())
+            return session.recv(100)
+
+    with ThreadPoolExecutor(64) as executor:
+        assert set(executor.map(authenticate_session, sessions)) == {b"+OK\r\n"}
 
 
 @pytest.mark.parametrize(
