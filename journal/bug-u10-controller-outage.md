@@ -4,10 +4,13 @@
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
-| A pair with two complete copies refused after 32 MiB of writes | Only a controller clears the route's log-only flag, which limits the suffix | Once the backup has synced its image, the primary drops the suffix at that size instead. The base then returns by an image |
+| A pair with two complete copies refused after 32 MiB of writes | Only a controller clears the route's log-only flag, which limits the suffix | If the route is unchanged 0.3 to 0.6 s after the backup has synced its image, the primary drops the suffix. The base then returns by an image |
 | A gateway lost pairs that it had just used | A new controller that hears only restarted nodes erases all addresses, in case it runs in a copy of the cluster | Clients and nodes keep a known address of the same incarnation. Those of a copy never had one |
 | Nodes reconnected 11 s after a partition of 4 s | The controller had closed its end. The node only answers, so it waited for TCP's keepalive | A node sends a message on each control connection that has been idle for up to 1 s, also to standbys |
 | With node IDs near 60,000, the controllers deposed each other for up to 40 s | Each search for a target visited every lower ID | The view lists the IDs in use |
+
+My first fix dropped the suffix only at 32 MiB. An independent test of the fixes found that the new limit for all
+suffixes of a node refused requests before that.
 
 **Cost.** One small message per second from each node to each standby.
 

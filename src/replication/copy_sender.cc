@@ -15,6 +15,7 @@ namespace {
 constexpr unsigned kCopySequenceBits = 32;
 // The primary's suffix measures that of its log-only backup, so it must not be dropped.
 constexpr size_t kUnlimitedSuffixBytes = SIZE_MAX;
+constexpr Duration kRouteChangeTimeout = std::chrono::milliseconds(300);
 
 }  // namespace
 
@@ -25,7 +26,8 @@ CopySender::CopySender(NodeContext& context, PeerNetwork& peers,
       on_suffix_synced_(std::move(on_suffix_synced)),
       next_copy_id_((uint64_t{context.self.incarnation} << kCopySequenceBits) + 1),
       transport_(context, *this),
-      image_timer_(context.runtime, [this] { StartDelayedImages(); }) {}
+      image_timer_(context.runtime, [this] { StartDelayedImages(); }),
+      suffix_timer_(context.runtime, [this] { DropSuffixesOfInstalledImages(); }) {}
 
 void CopySender::StartEpochCopy(Bucket& bucket, const Route& route) {
   // The base may have been the source of an epoch that this node missed. That epoch's marker is
@@ -206,6 +208,20 @@ void CopySender::StartDelayedImages() {
   }
 }
 
+// The route calls a backup log-only until a controller changes it, which ends the copy. Without a
+// controller, the suffix would grow until its size refused requests.
+void CopySender::DropSuffixesOfInstalledImages() {
+  for (const auto& [bucket, copy] : copies_) {
+    Bucket* primary = context_.buckets.FindPrimary(bucket, copy.route.epoch);
+    if (!copy.install_time || primary == nullptr) continue;
+    if (context_.runtime.GetTime() - *copy.install_time >= kRouteChangeTimeout) {
+      primary->suffix.reset();
+    } else {
+      suffix_timer_.Start(kRouteChangeTimeout);
+    }
+  }
+}
+
 CopyTransport::Content CopySender::StartCopy(const CopyTicket& ticket) {
   Copy& copy = copies_.at(ticket.bucket);
   Bucket& bucket = *context_.buckets.Find(ticket.bucket);
@@ -241,14 +257,9 @@ void CopySender::OnCopyResult(const CopyResult& result) {
     if (copy.priority == CopyPriority::kShortSuffix) copy.priority = CopyPriority::kAwaited;
     EnqueueCopy(copy);
   } else if (copy.purpose == Purpose::kBaseImage && result.code == CopyCode::kInstalled) {
-    // The route calls the backup log-only until a controller changes it. The suffix now serves only
-    // the base's return, so it is dropped before its size would refuse requests.
-    Bucket& bucket = *context_.buckets.Find(result.bucket);
-    bucket.max_suffix_bytes = kMaxLogOnlyBytes;
-    if (bucket.suffix != nullptr && bucket.suffix->byte_count() > kMaxLogOnlyBytes) {
-      bucket.suffix.reset();
-    }
-    copies_.erase(iterator);
+    copy.phase = Phase::kInstalled;
+    copy.install_time = context_.runtime.GetTime();
+    suffix_timer_.Start(kRouteChangeTimeout);
   } else {
     // A target refuses if it has a newer route or incarnation, which this node will also learn.
     if (result.code == CopyCode::kRefused) context_.CountEvent("copies_refused");

@@ -53,6 +53,7 @@ class CopySender final : private CopyTransport::Delegate {
     std::optional<CopyPosition> start;  // Of the entries to send; nullopt for an image.
     std::optional<StablePoint> base;    // Set if the target may be, or has become, log-only.
     LogPosition marker_position = 0;
+    std::optional<Time> install_time;  // Of a base image.
     Phase phase = Phase::kDelayed;
     uint64_t id = 0;  // New for each send; orders the queue.
 
@@ -79,6 +80,7 @@ class CopySender final : private CopyTransport::Delegate {
   void EnqueueCopy(Copy& copy);
   void ResendCopies(NodeId target, Phase phase);
   void StartDelayedImages();
+  void DropSuffixesOfInstalledImages();
   void ReportFinishedCopies();
 
   NodeContext& context_;
@@ -90,6 +92,7 @@ class CopySender final : private CopyTransport::Delegate {
   uint64_t next_copy_id_;
   CopyTransport transport_;
   Timer image_timer_;
+  Timer suffix_timer_;
 };
 
 }  // namespace pairkv

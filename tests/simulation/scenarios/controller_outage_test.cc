@@ -30,6 +30,27 @@ TEST(ControllerOutageScenario, PairWhoseImageHasArrivedHasNoLimitOfEntries) {
   scenario.FinishAndCheck();
 }
 
+TEST(ControllerOutageScenario, PairWhoseImageHasArrivedIgnoresTheMemoryLimitOfSuffixes) {
+  Scenario scenario(/*bucket_count=*/1);
+  SimCluster& cluster = scenario.cluster();
+  for (SimProgram* node : cluster.nodes()) {
+    node->memory_limit_bytes = size_t{256} << 20U;
+    cluster.KillProgram(*node);
+    cluster.StartProgram(*node);
+  }
+  cluster.RunFor(5s);
+  cluster.KillProgram(scenario.GetPrimary("key"));
+  ASSERT_TRUE(cluster.RunUntil([&] { return scenario.GetRoute("key").has_log_only_holder(); }, 2s));
+  cluster.RunFor(30ms);
+  for (SimProgram* controller : cluster.controllers()) cluster.KillProgram(*controller);
+  cluster.RunFor(2s);
+  for (size_t index = 0; index < 24; ++index) {
+    scenario.Write("key", std::to_string(index) + std::string(size_t{1} << 20U, 'x'));
+  }
+  scenario.Write("key", "last");
+  scenario.FinishAndCheck();
+}
+
 TEST(ControllerOutageScenario, ClientKeepsTheAddressesThatANewControllerErases) {
   Scenario scenario;
   SimCluster& cluster = scenario.cluster();
