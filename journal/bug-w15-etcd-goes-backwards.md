@@ -23,7 +23,8 @@ The first version also waited for nodes that had failed long before. An independ
 found 42 of 64 buckets refusing after a power loss with intact disks. Such a node can hold a later epoch
 only if it returned after the snapshot, which moves buckets on other nodes too. From format 4 on it is
 therefore awaited only if no node besides the holders has registered with data.
-`RestartDoesNotWaitForNodesThatHadFailedBefore` fails without that.
+`RestartDoesNotWaitForNodesThatHadFailedBefore` fails without that. A dead node also keeps an upgraded
+cluster at format 3, which does not store when it failed; there every evicted node is treated so.
 
 If all nodes that took part in the later history are evicted, removed or unknown to the snapshot, no
 evidence can reach the controller. The runbook still forbids the restore.

@@ -67,14 +67,18 @@ ClusterView BuildStoredView(const ClusterState& state) {
   for (const auto& [node, record] : state.records()) {
     const NodeInfo& info = state.map().nodes()[node];
     view.node_ids.push_back(node);
-    view.nodes[node] = {.incarnation = info.incarnation,
-                        .first_trusted_incarnation = record.first_trusted_incarnation(),
-                        .eviction_version = info.is_up ? 0 : record.eviction_version(),
-                        .host_hash = std::hash<std::string>()(info.host),
-                        .is_usable = info.is_up && record.durable_incarnation() == info.incarnation,
-                        .is_draining = record.is_draining(),
-                        .is_removed = record.is_removed(),
-                        .was_down_at_restart = record.was_down_at_restart()};
+    view.nodes[node] = {
+        .incarnation = info.incarnation,
+        .first_trusted_incarnation = record.first_trusted_incarnation(),
+        .eviction_version = info.is_up ? 0 : record.eviction_version(),
+        .host_hash = std::hash<std::string>()(info.host),
+        .is_usable = info.is_up && record.durable_incarnation() == info.incarnation,
+        .is_draining = record.is_draining(),
+        .is_removed = record.is_removed(),
+        // An earlier format does not store when a node went down.
+        .was_down_at_restart = state.format().active_version >= kVersion4FormatVersion
+                                   ? record.was_down_at_restart()
+                                   : !info.is_up};
   }
   return view;
 }

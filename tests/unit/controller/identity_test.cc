@@ -152,18 +152,20 @@ TEST(RestoredStoreTest, OldHolderWaitsForTheDisksThatMayShowALaterEpoch) {
 }
 
 TEST(RestoredStoreTest, RestartDoesNotWaitForNodesThatHadFailedBefore) {
-  ModelCluster cluster({.node_count = 5});
-  for (const NodeId node : {3, 4}) {
-    cluster.KillNode(node);
-    cluster.RunUntilBalanced();
+  for (const uint32_t format_version : {3, 4}) {
+    ModelCluster cluster({.node_count = 5, .max_format_version = format_version});
+    for (const NodeId node : {3, 4}) {
+      cluster.KillNode(node);
+      cluster.RunUntilBalanced();
+    }
+    const std::vector<ModelDisk> disks = {cluster.KillNode(0), cluster.KillNode(1)};
+    cluster.KillNode(2);
+    cluster.RestartControllers(cluster.store);
+    for (const NodeId node : {0, 1}) cluster.StartNode(node, disks[node]);
+    cluster.StartNode(2);
+    cluster.simulation.RunFor(10s);
+    EXPECT_EQ(cluster.GetStatus().serving_bucket_count, cluster.options.bucket_count);
   }
-  const std::vector<ModelDisk> disks = {cluster.KillNode(0), cluster.KillNode(1)};
-  cluster.KillNode(2);
-  cluster.RestartControllers(cluster.store);
-  for (const NodeId node : {0, 1}) cluster.StartNode(node, disks[node]);
-  cluster.StartNode(2);
-  cluster.simulation.RunFor(10s);
-  EXPECT_EQ(cluster.GetStatus().serving_bucket_count, cluster.options.bucket_count);
 }
 
 TEST(RestoredStoreTest, HolderThatWasCutOffWaitsForTheOtherNodes) {
