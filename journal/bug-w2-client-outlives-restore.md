@@ -41,9 +41,4 @@ across a restore is still its own responsibility.
 `tests/unit/client/restored_cluster_test.cc`: all 7 failed before. On real processes, the old client had 0 torn
 reads of 2,302, the gateway 0 of 39,253, and both served every key at their first try.
 
-## Still open
-
-An independent test of this fix found that a half-open channel counts as open. If the client does not see its nodes
-stop, and the restore ends before TCP keepalive does (15 to 45 s, plus the probes), it never has zero channels. It then
-keeps its old map, and a watched version can pass in the new history. There was no time for a fix, such as
-comparing the node's process in the handshake.
+A half-open channel defeated this fix; see [the follow-up](bug-w2-half-open-channel.md).

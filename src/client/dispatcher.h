@@ -38,6 +38,7 @@ class Dispatcher final : private NodeLink::Handler {
   void Cancel(BucketRequest& request);
   // Does nothing unless a channel to the primary of `bucket` is open.
   void SendWithoutReply(RequestKind kind, BucketId bucket, std::string_view body);
+  void RequireVerifiedLinks() { routes_.RequireVerification(); }
 
   bool HasLoad(size_t requests_per_node) const {
     return in_flight_.size() >= requests_per_node * map_.nodes().size();

@@ -25,9 +25,36 @@ LinkPool::LinkPool(Runtime& runtime, const ClientCoreOptions& options, const Clu
   }
 }
 
-bool LinkPool::HasOpenLink() const {
-  return std::ranges::any_of(links_,
-                             [](const auto& link) { return link != nullptr && link->is_open(); });
+void LinkPool::RequireVerification() {
+  requires_verification_ = true;
+  for (const auto& link : links_) {
+    if (link != nullptr) link->RequireVerification();
+  }
+}
+
+bool LinkPool::HasUnverifiedLink() const {
+  return std::ranges::any_of(links_, [](const auto& link) {
+    return link != nullptr && link->is_open() && !link->is_verified();
+  });
+}
+
+bool LinkPool::HasVerifiedLink(Time min_receive_time) const {
+  return std::ranges::any_of(links_, [&](const auto& link) {
+    return link != nullptr && link->is_verified() && link->last_receive_time() >= min_receive_time;
+  });
+}
+
+void LinkPool::PingVerifiedLinks() {
+  for (const auto& link : links_) {
+    if (link != nullptr && link->is_verified() && link->is_open()) link->StartPinging();
+  }
+}
+
+void LinkPool::MarkOpenLinksVerified() {
+  // The handler may add links, which invalidates iterators.
+  for (NodeId node = 0; node < links_.size(); ++node) {
+    if (NodeLink* link = FindLink(node)) link->MarkVerified();
+  }
 }
 
 void LinkPool::UpdateEndpoints() {
@@ -47,6 +74,7 @@ NodeLink* LinkPool::CreateLink(NodeId node) {
   if (node >= links_.size()) links_.resize(node + 1);
   links_[node] = std::make_unique<NodeLink>(runtime_, options_, map_, node, client_id_, handler_);
   links_[node]->SetEndpoint(info->address, info->incarnation);
+  if (requires_verification_) links_[node]->RequireVerification();
   return links_[node].get();
 }
 

@@ -27,8 +27,13 @@ class LinkPool {
     return node < links_.size() ? links_[node].get() : nullptr;
   }
   const std::vector<std::unique_ptr<NodeLink>>& seeds() const { return seeds_; }
-  // Ignores the seeds.
-  bool HasOpenLink() const;
+  // These ignore the seeds.
+  bool requires_verification() const { return requires_verification_; }
+  void RequireVerification();
+  bool HasUnverifiedLink() const;
+  bool HasVerifiedLink(Time min_receive_time = Time::min()) const;
+  void PingVerifiedLinks();
+  void MarkOpenLinksVerified();
 
   // Disconnects from nodes that have restarted or moved, and applies connect_eagerly.
   void UpdateEndpoints();
@@ -41,6 +46,7 @@ class LinkPool {
   const ClusterMap& map_;
   NodeLink::Handler& handler_;
   const uint64_t client_id_;
+  bool requires_verification_ = false;
   std::vector<std::unique_ptr<NodeLink>> links_;
   std::vector<std::unique_ptr<NodeLink>> seeds_;
 };

@@ -39,6 +39,7 @@ void NodeLink::Disconnect() {
   channel_.reset();
   connect_timer_.Stop();
   ++hello_.generation;
+  is_verified_ = false;
   ping_timer_.Stop();
   is_unresponsive_ = false;
   is_awaiting_map_ = false;
@@ -62,7 +63,7 @@ bool NodeLink::PrepareToSend(bool is_idempotent) {
     Connect();
     return false;
   }
-  if (is_unresponsive_) [[unlikely]] {
+  if (is_unresponsive_ || (requires_verification_ && !is_verified_)) [[unlikely]] {
     return false;
   }
   if (is_idempotent || runtime_.GetTime() - last_receive_time_ <= kMaxNodeTimeAge) return true;
@@ -78,6 +79,10 @@ bool NodeLink::CheckLiveness(Duration timeout) {
   if (now - last_receive_time_ >= timeout) StartPinging();
   is_unresponsive_ = ping_timer_.is_running() && now - first_ping_time_ >= timeout;
   return !is_unresponsive_;
+}
+
+void NodeLink::MarkVerified() {
+  if (is_open() && !std::exchange(is_verified_, true)) handler_.OnLinkReady(*this);
 }
 
 void NodeLink::StartPinging() {
@@ -131,7 +136,8 @@ void NodeLink::RequestMap(bool wait_for_change) {
   is_awaiting_map_ = true;
   wait_for_change_ = wait_for_change;
   if (is_open()) {
-    channel_->Send(MapRequest{handler_.GetMapBaseVersion(), wait_for_change});
+    map_base_version_ = handler_.GetMapBaseVersion();
+    channel_->Send(MapRequest{map_base_version_, wait_for_change});
   } else {
     Connect();
   }

@@ -31,11 +31,15 @@ class NodeLink final : private Channel::Handler {
   NodeId node() const { return hello_.target_node; }
   const std::string& address() const { return address_; }
   bool is_open() const { return channel_ != nullptr && channel_->is_open(); }
+  // True from MarkVerified until the channel ends.
+  bool is_verified() const { return is_verified_; }
+  Time last_receive_time() const { return last_receive_time_; }
   // True from the loss of a channel until the next one opens.
   bool has_failed() const { return has_failed_; }
   // True from the loss of a channel until the next reply or the next endpoint.
   bool has_failed_since_reply() const { return failure_count_ > 0; }
   bool is_awaiting_map() const { return is_awaiting_map_; }
+  bool is_awaiting_whole_map() const { return is_awaiting_map_ && map_base_version_ == 0; }
   // Identifies the current channel. Requests sent with an older value will get no reply.
   uint64_t generation() const { return hello_.generation; }
   uint64_t node_time_ms() const { return node_time_ms_; }
@@ -59,6 +63,12 @@ class NodeLink final : private Channel::Handler {
   // Pings the node if it has sent nothing for `timeout`. Returns false if the link is not open, or
   // if that ping is older than `timeout`; requests then wait in the client until the node answers.
   bool CheckLiveness(Duration timeout);
+  // OnLinkReady follows when the node answers.
+  void StartPinging();
+  // Calls OnLinkReady. Does nothing if the link is closed or already verified. See RouteTracker.
+  void MarkVerified();
+  // From now on, PrepareToSend allows no request on an unverified channel.
+  void RequireVerification() { requires_verification_ = true; }
   void Send(const Request& request);
   bool AcceptsDeadlines() const { return is_open() && channel_->AcceptsDeadlines(); }
   // Precedes Send. Does nothing unless AcceptsDeadlines.
@@ -76,7 +86,6 @@ class NodeLink final : private Channel::Handler {
   bool OnMessage(Channel& channel, MessageType type, std::string_view payload) override;
   void OnClose(Channel& channel, const absl::Status& reason) override;
   void OnFragment(Channel& /*channel*/) override { last_fragment_time_ = runtime_.GetTime(); }
-  void StartPinging();
   void SendPing();
   void FlushLazyOutput();
   void RecordNodeTime(uint64_t node_time_ms);
@@ -91,10 +100,13 @@ class NodeLink final : private Channel::Handler {
   Incarnation incarnation_ = 0;
   std::unique_ptr<Channel> channel_;
   uint64_t node_time_ms_ = 0;
+  MapVersion map_base_version_ = 0;  // Of the last MapRequest.
   Time last_receive_time_{};
   Time last_fragment_time_ = Time::min() / 2;
   Time first_ping_time_{};
   Time batch_resume_time_ = Time::min();
+  bool is_verified_ = false;
+  bool requires_verification_ = false;
   bool is_unresponsive_ = false;
   bool is_awaiting_map_ = false;
   bool wait_for_change_ = false;

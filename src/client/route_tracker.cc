@@ -14,6 +14,8 @@ constexpr Duration kLongPollDuration = std::chrono::seconds(1);  // See MapReque
 constexpr uint32_t kUnansweredRoundsBeforeSeeds = 8;
 // A client whose first link opens this soon after a seed's reply keeps the seed's map.
 constexpr Duration kMaxSeedMapAge = std::chrono::milliseconds(500);
+// A lower bound on the time to stop a cluster, restore its directories and start it.
+constexpr Duration kMinRestoreDuration = std::chrono::milliseconds(500);
 
 }  // namespace
 
@@ -109,7 +111,10 @@ void RouteTracker::WatchForChange(BucketId bucket, Duration stall_duration) {
   if (!is_long_stall && (has_open_poll || now - last_poll_time_ < tuning_.overdue_age.min / 4))
     return;
   last_poll_time_ = now;
-  if (is_long_stall) last_long_stall_time_ = now;
+  if (is_long_stall) {
+    last_long_stall_time_ = now;
+    StartVerification();
+  }
   if (!has_open_poll) polled_links_.clear();
 
   // A new round polls two nodes, since one may be paused too. The members come last: if one of
@@ -131,9 +136,35 @@ void RouteTracker::WatchForChange(BucketId bucket, Duration stall_duration) {
 }
 
 void RouteTracker::HandleOpenLink(NodeLink& link) {
-  if (link.node() == kNoNode || std::exchange(is_connected_, true)) return;
-  is_awaiting_whole_map_ = runtime_.GetTime() - shared_.whole_map_time > kMaxSeedMapAge;
-  if (is_awaiting_whole_map_ && !link.is_awaiting_map()) link.RequestMap(/*wait_for_change=*/false);
+  if (link.node() == kNoNode) return;
+  if (!std::exchange(is_connected_, true)) {
+    is_awaiting_whole_map_ = runtime_.GetTime() - shared_.whole_map_time > kMaxSeedMapAge;
+    if (is_awaiting_whole_map_ && !link.is_awaiting_whole_map()) {
+      link.RequestMap(/*wait_for_change=*/false);
+    }
+    FinishVerification();
+  } else if (links_.HasVerifiedLink(runtime_.GetTime() - kMinRestoreDuration)) {
+    FinishVerification();
+  } else if (links_.requires_verification()) {
+    StartVerification();
+  }
+}
+
+void RouteTracker::RequireVerification() {
+  if (links_.requires_verification()) return;
+  links_.RequireVerification();
+  StartVerification();
+}
+
+void RouteTracker::StartVerification() {
+  if (verification_timer_.is_running() || !links_.HasUnverifiedLink()) return;
+  links_.PingVerifiedLinks();
+  verification_timer_.Start(tuning_.repeat_interval);
+}
+
+void RouteTracker::FinishVerification() {
+  verification_timer_.Stop();
+  links_.MarkOpenLinksVerified();
 }
 
 void RouteTracker::HandleClosedLink(const NodeLink& link) {
@@ -142,10 +173,14 @@ void RouteTracker::HandleClosedLink(const NodeLink& link) {
 }
 
 void RouteTracker::DetectDisconnection() {
-  if (!is_connected_ || links_.HasOpenLink()) return;
+  if (is_connected_ && !links_.HasVerifiedLink()) HandleDisconnection();
+}
+
+void RouteTracker::HandleDisconnection() {
   is_connected_ = false;
   shared_.whole_map_time = Time::min() / 2;
   on_disconnection_();
+  FinishVerification();
 }
 
 void RouteTracker::Bootstrap() {

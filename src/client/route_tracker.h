@@ -17,10 +17,13 @@ struct SharedMap {
 
 // While a client has no channel, its cluster may be restored from a copy, after which map versions
 // repeat. So the client then replaces its map with a whole one, as a new client would.
+// A half-open channel must not hide a restore, so a new channel counts only once it is verified:
+// an older one has proved to be alive, or the client has counted a disconnection. The client pings
+// the older ones after a long stall, or at once after RequireVerification.
 class RouteTracker {
  public:
   // Starts fetching the first map. `on_change` runs deferred after any change of the map.
-  // `on_disconnection` runs when the last open link to a node has closed.
+  // `on_disconnection` runs when the last verified link has closed, or none answers a ping.
   RouteTracker(Runtime& runtime, const ClientTuning& tuning, SharedMap& shared, LinkPool& links,
                Callback on_change, Callback on_disconnection);
   ~RouteTracker();
@@ -35,6 +38,8 @@ class RouteTracker {
   }
   // Keeps long polls open on other nodes. Call it repeatedly while a request to `bucket` stalls.
   void WatchForChange(BucketId bucket, Duration stall_duration);
+  // For a client that checks versions: from now on, requests wait for a verified channel.
+  void RequireVerification();
   void HandleOpenLink(NodeLink& link);
   void HandleClosedLink(const NodeLink& link);
   // Of the next MapRequest.
@@ -44,6 +49,9 @@ class RouteTracker {
   bool NeedsWholeMap() const { return !is_connected_ || is_awaiting_whole_map_; }
   void ReplaceMap(const MapDelta& whole_map);
   void DetectDisconnection();
+  void HandleDisconnection();
+  void StartVerification();
+  void FinishVerification();
   bool has_map() const { return shared_.map.bucket_count() != 0; }
   // Of map pulls, and of the first requests to the seeds.
   Duration GetRequestInterval() const { return tuning_.repeat_interval / 2; }
@@ -66,8 +74,9 @@ class RouteTracker {
   Callback on_disconnection_;
   Timer change_timer_;
   Timer bootstrap_timer_;
+  Timer verification_timer_{runtime_, [this] { HandleDisconnection(); }};
   size_t next_seed_index_;
-  bool is_connected_ = false;  // A link to a node is open.
+  bool is_connected_ = false;  // A link to a node is verified.
   bool is_awaiting_whole_map_ = false;
 
   Timer pull_timer_;

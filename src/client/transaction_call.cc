@@ -23,6 +23,7 @@ bool TransactionCall::Validate() {
   for (Operation& operation : operations_) EscapeKey(operation.key);
   if (options_.version_origin != nullptr && !options_.version_origin->disconnection_count) {
     options_.version_origin->disconnection_count = context().disconnection_count;
+    dispatcher().RequireVerifiedLinks();
   }
   return true;
 }

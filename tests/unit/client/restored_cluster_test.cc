@@ -123,6 +123,55 @@ TEST_F(RestoredClusterTest, UpdateChecksNoVersionOfTheOtherHistory) {
     EXPECT_EQ(DecodeFirstOperation(read).code, OpCode::kGet);
 }
 
+class HalfOpenLinkTest : public RestoredClusterTest {
+ protected:
+  // Opens channels to nodes 1 and 3, and reads version 7 from node 1.
+  void SetUp() override {
+    ReadBucket(3);
+    const ResultSlot slot = Execute({MakeGet(1)}, {.version_origin = origin_});
+    SendResults(AwaitRequest(), 1, {.version = 7});
+    ASSERT_TRUE(AwaitResult(slot).is_committed());
+  }
+
+  void RestoreWithHalfOpenLink() {
+    nodes_[3]->process().Pause();
+    map_ = copied_map_;
+    for (NodeId node = 0; node < 3; ++node) nodes_[node]->CloseChannels();
+    simulation_.RunFor(1s);
+  }
+
+  // Returns the version that the node is asked to check.
+  int64_t SendVersionCheck() {
+    Execute({{.code = OpCode::kCheckVersion, .key = MakeKey(1), .number = 7}, MakeIncrement(1)},
+            {.version_origin = origin_});
+    return DecodeFirstOperation(AwaitRequest(1s)).number;
+  }
+
+  const std::shared_ptr<VersionOrigin> origin_ = std::make_shared<VersionOrigin>();
+};
+
+TEST_F(HalfOpenLinkTest, ChecksNoVersionOfTheOtherHistory) {
+  RestoreWithHalfOpenLink();
+  EXPECT_EQ(SendVersionCheck(), kImpossibleVersion);
+}
+
+TEST_F(HalfOpenLinkTest, AdoptsMapWithLowerVersion) {
+  MoveBucket(1, 2, 0);
+  const ResultSlot slot = Execute({MakeGet(1)});
+  ASSERT_TRUE(AwaitCorrectRoute());
+  AwaitResult(slot);
+  RestoreWithHalfOpenLink();
+  CollectRequests();
+  Execute({MakeGet(1)});
+  EXPECT_TRUE(AwaitCorrectRoute());
+}
+
+TEST_F(HalfOpenLinkTest, KeepsVersionsIfAnOlderChannelAnswers) {
+  nodes_[1]->CloseChannels();
+  simulation_.RunFor(1s);
+  EXPECT_EQ(SendVersionCheck(), 7);
+}
+
 using StaleNodesTest = ClientTest;
 
 TEST_F(StaleNodesTest, AsksSeedsAlthoughNodesWithAnOldMapAnswer) {
