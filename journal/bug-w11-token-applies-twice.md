@@ -44,3 +44,6 @@ small frame for each request with a token.
 `TokenOutcomeScenario`: the four `RetentionStops` cases, `ResendThatWaitedInAPausedHomeDoesNotApply` and
 `ReplayNeedsOnlyTheTokensBucket`; `CallOutcomeTest.SendsNoTokenJustAfterAPauseBeyondItsRetention`. All failed
 before. On real processes both cases now apply once.
+
+`tests/integration/test_known_issues_tokens.py` shows both limits as expected failures. A fix of the second needs
+the outages in the replicated state, for which there was no time.
