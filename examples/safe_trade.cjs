@@ -38,7 +38,8 @@ async function buySword(client, token) {
         console.log("check_failed");
         return 1;
       }
-      if (error instanceof Redis.ReplyError && !error.message.startsWith("UNKNOWN")) throw error;
+      // Any other error is about this send only; an earlier one may have applied.
+      console.error(error.message);
     }
   }
   console.log("unknown");

@@ -56,13 +56,12 @@ func main() {
 		case err == nil:
 			fmt.Printf("committed, balance %d\n", balance)
 			return
-		case !errors.As(err, &reply) || strings.HasPrefix(reply.Error(), "UNKNOWN"):
-			continue
-		case strings.HasPrefix(reply.Error(), "CHECKFAILED"):
+		case errors.As(err, &reply) && strings.HasPrefix(reply.Error(), "CHECKFAILED"):
 			fmt.Println("check_failed")
 			os.Exit(1)
 		default:
-			log.Fatal(err)
+			// Any other error is about this send only; an earlier one may have applied.
+			fmt.Fprintln(os.Stderr, err)
 		}
 	}
 	fmt.Println("unknown")

@@ -35,14 +35,12 @@ def main() -> int:
             time.sleep(0.1 * send_index)
         try:
             print(f"committed, balance {send_trade(client, sys.argv[2])}")
-        except (redis.ConnectionError, redis.TimeoutError):
-            continue
-        except redis.ResponseError as error:
+        except (redis.RedisError, ValueError) as error:
             if str(error).startswith("CHECKFAILED"):
                 print("check_failed")
                 return 1
-            if not str(error).startswith("UNKNOWN"):
-                raise
+            # Any other error is about this send only; an earlier one may have applied.
+            print(error, file=sys.stderr)
         else:
             return 0
     print("unknown")

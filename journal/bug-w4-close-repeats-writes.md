@@ -32,6 +32,9 @@ At a buffer limit such a connection is not closed. Its commands are parsed, coun
 the client reads, which takes constant memory. A dropped `MULTI` still opens a block, so that no part of one runs alone.
 With key ordering, only the oldest command starts while 16 MiB of replies wait for it.
 
+An independent test of this fix found that held commands got a whole timeout after the hold, so a reply took 3.3 s. Their
+deadline now counts from their arrival: `StopTest.HeldInputKeepsTheDeadlineOfItsArrival`.
+
 ## Rejected
 
 | Option | Why not |
@@ -60,7 +63,7 @@ open for more than 3 s is the same case.
 
 ## Cost
 
-- A stop under load without tokens takes about 1.8 s instead of 0.5 s, and each busy client waits 1.3 s for one `-TRYAGAIN`. A
+- A stop during a slow pipeline took 1.7 s and 5.2 s in the script's two variants, instead of 0.5 s. Without tokens, each busy client waits 1.3 s for one `-TRYAGAIN`. A
   client that neither reads nor finishes its command delays it by 27 s. So `cluster stop-node` sends SIGKILL after 40 s instead of 10.
 - After `-UNKNOWN`, writes of other keys are refused for up to 3 s instead of 0.4 s before the close.
 - A hand-written RESP parser must treat the malformed last reply as a closed connection.

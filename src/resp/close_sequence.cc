@@ -74,7 +74,8 @@ void CloseSequence::ContinueHolding(const SessionStatus& status) {
   if (!held_input_time_) held_input_time_ = GetTime();
   if (IsInputIdle() || status.has_input_ended) {
     phase_ = Phase::kAnsweringHeldInput;
-  } else if (GetTime() - *held_input_time_ >= timeout_ || status.backlog_bytes > kMaxHeldBytes) {
+  } else if (GetTime() - *held_input_time_ >= timeout_ * 7 / 8 ||
+             status.backlog_bytes > kMaxHeldBytes) {
     phase_ = Phase::kAnswering;
   }
 }
@@ -82,8 +83,10 @@ void CloseSequence::ContinueHolding(const SessionStatus& status) {
 void CloseSequence::AwaitIdleInput(const SessionStatus& status) {
   if (status.has_tasks && server_.is_stopping) return;
   const bool is_overdue = GetTime() - start_time_ >= timeout_ * 7 / 4;
-  // ioredis would send its EXEC on a new connection, without the WATCH.
-  if (status.is_inside_transaction && !(is_overdue && server_.is_stopping)) return;
+  // ioredis would send the rest of the transaction on a new connection, without its WATCH or MULTI.
+  const bool is_abandoned =
+      (is_overdue && IsInputIdle()) || GetTime() - start_time_ >= 4 * timeout_;
+  if (status.is_inside_transaction && !(is_abandoned && server_.is_stopping)) return;
   // The client has paused, and would not notice the end of the output.
   if (IsInputIdle() && status.is_inside_command) return;
   const bool is_pipeline_end = IsInputIdle();

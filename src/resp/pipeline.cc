@@ -22,7 +22,8 @@ size_t GetMaxReplyBytes(const ServerState& server) {
 Pipeline::Pipeline(ServerState& server, Connection& connection, Callback on_progress)
     : server_(server), connection_(connection), on_progress_(std::move(on_progress)) {}
 
-void Pipeline::AddTask(Task task) {
+void Pipeline::AddTask(Task task, Time arrival_time) {
+  is_inside_block_ = task.is_inside_block;
   if (!task.plan.NeedsCall() && !task.query) {
     if (!queue_.empty()) return queue_.AppendReply(task.encoded_reply);
     block_replies_ += task.encoded_reply;
@@ -31,7 +32,7 @@ void Pipeline::AddTask(Task task) {
   }
   QueuedTask& queued = queue_.AddTask(std::move(task));
   queued.is_refused = unknown_writes_.RefuseTask(queued.task);
-  deadlines_.SetDeadline(queued);
+  deadlines_.SetDeadline(queued, arrival_time);
 }
 
 void Pipeline::FlushBlockReplies() {
@@ -41,6 +42,8 @@ void Pipeline::FlushBlockReplies() {
 }
 
 void Pipeline::FlushReplies() {
+  // A client that has the reply to MULTI would resend the rest of the block as plain commands.
+  is_repeatable_ &= !is_inside_block_ || server_.options.requires_tokens;
   if (queue_.empty() || queue_.tasks().front().state == QueuedTask::State::kDone) {
     FlushBlockReplies();
   }
@@ -49,7 +52,9 @@ void Pipeline::FlushReplies() {
 
 void Pipeline::RestartDeadlines() {
   for (QueuedTask& queued : queue_.tasks()) {
-    if (queued.state == QueuedTask::State::kWaiting) deadlines_.SetDeadline(queued);
+    if (queued.state == QueuedTask::State::kWaiting) {
+      deadlines_.SetDeadline(queued, server_.runtime.GetTime());
+    }
   }
 }
 

@@ -22,7 +22,7 @@ class Pipeline {
   // `on_progress` reports that FlushReplies or StartTasks may have work; it must not call them.
   Pipeline(ServerState& server, Connection& connection, Callback on_progress);
 
-  void AddTask(Task task);
+  void AddTask(Task task, Time arrival_time);
   // Starts every task whose predecessors have ended.
   void StartTasks();
   void FlushReplies();
@@ -31,8 +31,8 @@ class Pipeline {
   // Lets no queued task start another call.
   void RefuseTasks();
 
-  // True until a write without a token, or a WATCH, has started. Until then a client may repeat any
-  // of the commands on a new connection.
+  // True until a write without a token, or a WATCH, has started, or a block is answered in parts.
+  // Until then a client may repeat any of the commands on a new connection.
   bool is_repeatable() const { return is_repeatable_; }
   UnknownWrites& unknown_writes() { return unknown_writes_; }
   bool empty() const { return queue_.empty(); }
@@ -71,6 +71,7 @@ class Pipeline {
   Timer budget_timer_{server_.runtime, [this] { HandleBudgetTimeout(); }};
   UnknownWrites unknown_writes_{server_.runtime, 2 * server_.options.reply_timeout};
   bool is_repeatable_ = true;
+  bool is_inside_block_ = false;  // Of the latest task.
   std::shared_ptr<KeyspaceReader> keyspace_reader_;
   // Callbacks hold a weak pointer to it.
   std::shared_ptr<Pipeline*> self_ = std::make_shared<Pipeline*>(this);

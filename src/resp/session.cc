@@ -89,6 +89,7 @@ size_t Session::OnData(std::string_view input) {
       backlog_.empty() && !IsInputHeld() ? ParseCommands(input) : ParseEnd::kOutputFull;
   has_yielded_ = end == ParseEnd::kYield;
   if (end == ParseEnd::kOutputFull && state_.role != Role::kNone) {
+    if (IsInputHeld() && !held_input_time_) held_input_time_ = server_.runtime.GetTime();
     backlog_.Append(input);
     is_backlog_parsed_ = false;
     has_unparsed_input_ = true;
@@ -104,6 +105,7 @@ size_t Session::OnData(std::string_view input) {
 }
 
 Session::ParseEnd Session::ParseCommands(std::string_view& input) {
+  const Time arrival_time = held_input_time_.value_or(server_.runtime.GetTime());
   has_unparsed_input_ = true;
   for (size_t count = 1; !is_input_finished_ && !input.empty(); ++count) {
     if (!refused_commands_ && IsOutputFull()) return ParseEnd::kOutputFull;
@@ -119,9 +121,9 @@ Session::ParseEnd Session::ParseCommands(std::string_view& input) {
     if (refused_commands_) {
       refused_commands_->AddCommand();
     } else if (event == CommandParser::Event::kCommand) {
-      pipeline_.AddTask(InterpretCommand(server_, state_, parser_.arguments()));
+      pipeline_.AddTask(InterpretCommand(server_, state_, parser_.arguments()), arrival_time);
     } else {
-      pipeline_.AddTask(RejectCommand(server_, state_, parser_.error()));
+      pipeline_.AddTask(RejectCommand(server_, state_, parser_.error()), arrival_time);
     }
     has_protocol_error_ = event == CommandParser::Event::kMalformed;
     if (has_protocol_error_) server_.runtime.counters().Increment("resp_protocol_errors");
@@ -138,6 +140,7 @@ void Session::ParseBacklog() {
   backlog_.Consume(backlog_.size() - input.size());
   if (backlog_.empty()) backlog_.Reset(0);
   is_backlog_parsed_ = end == ParseEnd::kNeedsInput;
+  if (is_backlog_parsed_) held_input_time_.reset();
   if (end == ParseEnd::kYield) progress_timer_.Start(Duration::zero());
 }
 

@@ -69,6 +69,7 @@ class Session final : private Connection::Handler {
   // Some clients read no reply before they have sent a whole pipeline. So input is still accepted
   // while the output is full, and waits here.
   ByteBuffer backlog_;
+  std::optional<Time> held_input_time_;  // When input first entered it for `close_sequence_`.
   Timer progress_timer_{server_.runtime, [this] { ContinueWork(); }};
   Timer authentication_timer_;
   Timer linger_timer_{server_.runtime, [this] { EndSession(); }};

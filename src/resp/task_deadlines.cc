@@ -6,9 +6,9 @@
 
 namespace pairkv::resp {
 
-void TaskDeadlines::SetDeadline(QueuedTask& queued) const {
+void TaskDeadlines::SetDeadline(QueuedTask& queued, Time arrival_time) const {
   const bool is_late = GetTime() < late_input_end_time_;
-  queued.deadline = is_late ? GetTime() : GetTime() + reply_timeout_;
+  queued.deadline = is_late ? GetTime() : arrival_time + reply_timeout_;
   queued.is_refused |= is_late && MayStall(queued);
 }
 

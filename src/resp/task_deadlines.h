@@ -15,7 +15,7 @@ class TaskDeadlines {
  public:
   explicit TaskDeadlines(const ServerState& server) : server_(server) {}
 
-  void SetDeadline(QueuedTask& queued) const;
+  void SetDeadline(QueuedTask& queued, Time arrival_time) const;
   // Returns 0 if `queued` is to be refused.
   Duration ComputeTimeout(const QueuedTask& queued) const;
   // Returns how long `queued` may wait for the ReplyBudget.

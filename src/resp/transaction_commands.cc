@@ -3,6 +3,7 @@
 #include <array>
 #include <iterator>
 
+#include "protocol/absence_stamp.h"
 #include "resp/command.h"
 #include "resp/errors.h"
 
@@ -59,7 +60,7 @@ void HandleWatch(CommandContext& context) {
   if (session.transaction) return context.Fail("ERR WATCH inside MULTI is not allowed");
   if (!session.watch_list) session.watch_list = std::make_shared<WatchList>();
   WatchList& watch_list = *session.watch_list;
-  context.AddOperationPerKey(OpCode::kGetType, kIfAbsent);
+  context.AddOperationPerKey(OpCode::kGetType, kReturnAbsenceStamp);
   if (watch_list.keys.size() + context.plan.operations.size() > kMaxWatchedKeyCount) {
     context.Fail("ERR too many watched keys: the limit is 10000");
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/integer_text.h"
+#include "protocol/absence_stamp.h"
 #include "protocol/keys.h"
 #include "protocol/operation_traits.h"
 
@@ -156,6 +157,11 @@ ErrorCode Evaluator::EvaluateRead(const OperationView& operation, StagedKey& key
       break;
     case OpCode::kGetType:
       result.number = static_cast<int64_t>(key.type());
+      if (!key.exists() && (operation.flags & kReturnAbsenceStamp) != 0) {
+        result_value_.Reset(kMaxIdleBufferBytes);
+        Encoder(result_value_).Write(state_->table().WatchAbsentKey(operation.key));
+        result.value = result_value_.view();
+      }
       break;
     case OpCode::kGetLength:
       result.number = static_cast<int64_t>(key.value_bytes());
@@ -198,7 +204,8 @@ ErrorCode Evaluator::EvaluateCheck(const OperationView& operation, StagedKey& ke
   }
   switch (operation.code) {
     case OpCode::kCheckVersion:
-      has_passed = result.version == static_cast<uint64_t>(operation.number);
+      has_passed = result.version == static_cast<uint64_t>(operation.number) &&
+                   !state_->table().MayHaveDeletedKey(operation.key, operation.value);
       break;
     case OpCode::kCheckEqual:
       has_passed = value == operation.value;

@@ -157,7 +157,20 @@ void KeyTable::Erase(const Record& record, uint64_t hash, LogIndex version) {
   if (key == kRestoreStateKey) version_offset_ = 0;  // Its entry is rolled back.
   UpdateExpiry(key, record.GetView().expiry_ms, 0);
   last_delete_version_ = std::max(last_delete_version_, version);
+  watched_keys_.RecordDeletion(hash);
   records_.Erase(record, hash);
+}
+
+LogIndex KeyTable::WatchAbsentKey(std::string_view key) const {
+  watched_keys_.AddKey(records_.HashKey(key), last_delete_version_);
+  return last_delete_version_;
+}
+
+bool KeyTable::MayHaveDeletedKey(std::string_view key, std::string_view encoded_stamp) const {
+  if (encoded_stamp.empty()) return false;
+  LogIndex stamp = 0;
+  return !Decode(encoded_stamp, stamp) ||
+         watched_keys_.GetDeleteBound(records_.HashKey(key), last_delete_version_) > stamp;
 }
 
 void KeyTable::UpdateExpiry(std::string_view key, uint64_t previous_ms, uint64_t expiry_ms) {

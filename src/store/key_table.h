@@ -10,6 +10,7 @@
 #include "absl/container/btree_set.h"
 #include "store/log_entry.h"
 #include "store/record_set.h"
+#include "store/watched_keys.h"
 
 namespace pairkv {
 
@@ -31,6 +32,10 @@ class KeyTable {
   // The highest version at which a key was deleted.
   LogIndex last_delete_version() const { return last_delete_version_; }
   void set_last_delete_version(LogIndex version) { last_delete_version_ = version; }
+  // Returns the stamp for kReturnAbsenceStamp.
+  LogIndex WatchAbsentKey(std::string_view key) const;
+  // Returns false if `encoded_stamp` is empty, or `key` has certainly not been deleted since.
+  bool MayHaveDeletedKey(std::string_view key, std::string_view encoded_stamp) const;
 
   // Returns a view of type ValueType::kNone if `key` is absent.
   RecordView Find(std::string_view key) const {
@@ -69,6 +74,7 @@ class KeyTable {
 
   RecordSet records_;
   Expiries expiries_;
+  mutable WatchedKeys watched_keys_;
   LogIndex min_version_ = 0;
   uint64_t version_offset_ = 0;
   LogIndex last_delete_version_ = 0;

@@ -10,6 +10,9 @@ namespace pairkv {
 namespace {
 
 constexpr size_t kMaxExpiredGrantCount = 4096;
+// That many stale retries in a row suspend a key's reservations for this many grant timeouts.
+constexpr size_t kMaxStaleRetryCount = 8;
+constexpr int kStaleRetryTimeoutFactor = 20;
 
 bool IsKeyVersionCheck(const OperationView& operation) {
   return operation.code == OpCode::kCheckVersion && (operation.flags & kOnField) == 0;
@@ -81,18 +84,31 @@ Ticket RetryScheduler::ClaimReservation(const Caller& caller, const Bucket& home
       continue;
     }
     const bool is_current = IsCurrent(check, home);
-    const bool is_retry =
-        holder.caller.client_id == caller.client_id &&
-        (entry.reported_version == static_cast<uint64_t>(check.number) || is_current) &&
-        HaveSameLeadingChecks(*holder.transaction, transaction);
+    const auto checked_version = static_cast<uint64_t>(check.number);
+    const bool follows_report =
+        RereadsKeys(holder) ? RemoveEpoch(checked_version) >= RemoveEpoch(entry.reported_version)
+                            : checked_version == entry.reported_version;
+    const bool is_retry = holder.caller.client_id == caller.client_id &&
+                          (follows_report || is_current) &&
+                          HaveSameLeadingChecks(*holder.transaction, transaction);
     // A WATCH caller has not promised to retry, so the key goes to the first one that is current.
     if (is_retry || (is_current && (check.flags & kRetryRereadsKeys) != 0 && RereadsKeys(holder))) {
+      if (RereadsKeys(holder)) CountRereadingRetry(check.key, is_current);
       entry = {&holder, index};
       table_.RecordRetry(ticket, context_.GetTime());
       return ticket;
     }
   }
   return 0;
+}
+
+void RetryScheduler::CountRereadingRetry(std::string_view key, bool is_current) {
+  if (stale_retries_.size() >= kMaxExpiredGrantCount) stale_retries_.clear();
+  StaleRetries& stale = stale_retries_[HashBytes(key)];
+  stale.count = is_current ? 0 : stale.count + 1;
+  if (stale.count < kMaxStaleRetryCount) return;
+  stale.no_grant_end_time =
+      context_.GetTime() + kStaleRetryTimeoutFactor * context_.tuning.grant_timeout;
 }
 
 bool RetryScheduler::TryEnqueue(const Attempt& attempt, const Bucket& home,
@@ -180,6 +196,7 @@ std::optional<ResultView> RetryScheduler::ReadPendingValue(Bucket& home, std::st
 bool RetryScheduler::IsCurrent(const OperationView& check, const Bucket& home) const {
   const KeyTable& table = home.state.table();
   const LogIndex version = ResolveCheckedVersion(check, home);
+  if (table.MayHaveDeletedKey(check.key, check.value)) return false;
   const Ticket writer = table_.FindLastWriter(check.key);
   if (writer == 0) return version == table.Find(check.key).version;
   const auto& reservation = entries_.at(writer).reservation;
@@ -206,7 +223,10 @@ bool RetryScheduler::ReportFailedCheck(Entry& entry, Bucket& home,
     entry.reported_version = version.value_or(home.state.table().Find(check.key).version);
   }
   entry.report_time = context_.GetTime();
-  if (expired_grant_times_.contains(caller.client_id)) {
+  const auto stale = stale_retries_.find(HashBytes(check.key));
+  const bool is_grant_useless = stale != stale_retries_.end() && RereadsKeys(*entry.attempt) &&
+                                entry.report_time < stale->second.no_grant_end_time;
+  if (is_grant_useless || expired_grant_times_.contains(caller.client_id)) {
     context_.node.CountEvent("grants_revoked");
     table_.RevokeGrant(entry.attempt->ticket);
   }

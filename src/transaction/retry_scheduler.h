@@ -57,6 +57,14 @@ class RetryScheduler {
     }
   };
 
+  // Retries of WATCH callers that failed through writes which ignore reservations. After several,
+  // such callers get no reservation of the key for a while, since it would only delay the queue.
+  struct StaleRetries {
+    size_t count = 0;  // Since the last retry that was current.
+    Time no_grant_end_time = Time::min();
+  };
+
+  void CountRereadingRetry(std::string_view key, bool is_current);
   // Returns true if `check` passes once the pending writers of its key have committed.
   bool IsCurrent(const OperationView& check, const Bucket& home) const;
   // Reports `pending_value`, or else the stored one. Returns false, without a reply, if the check
@@ -71,6 +79,7 @@ class RetryScheduler {
   // The clients whose last grant has expired, with its time. They are told the version without a
   // reservation until they retry within the timeout.
   absl::flat_hash_map<uint64_t, Time> expired_grant_times_;
+  absl::flat_hash_map<uint64_t, StaleRetries> stale_retries_;  // By key hash.
 };
 
 // Returns true if the caller of `attempt` answers `verdict` with a retry.

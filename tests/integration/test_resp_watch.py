@@ -1,5 +1,7 @@
 """EXEC commits only if every WATCH before it succeeded and missed no change."""
 
+import time
+
 import pytest
 from resp_support import RespConnection
 
@@ -51,3 +53,35 @@ def test_a_failed_watch_hides_no_outcome_of_a_token(resp_port):
             assert connection.run_command("WATCH", "k" * 1025).prefix == "ERR"
             for _ in range(2):
                 assert connection.run_transaction(*block) == expected_reply
+
+
+CREATIONS_AND_DELETIONS = {
+    "string": [("SET", "{tag}absent", 1), ("DEL", "{tag}absent")],
+    "hash": [("HSET", "{tag}absent", "field", 1), ("HDEL", "{tag}absent", "field")],
+    "expiry": [("SET", "{tag}absent", 1, "PX", 1)],
+    "one_block": [("MULTI",), ("SET", "{tag}absent", 1), ("DEL", "{tag}absent"), ("EXEC",)],
+}
+
+
+@pytest.mark.parametrize("command", [("INCR", "{tag}sum"), ("INCR", "sum"), ("EXISTS", "sum")])
+@pytest.mark.parametrize("case", CREATIONS_AND_DELETIONS)
+def test_exec_fails_only_if_the_absent_key_itself_was_created(resp_port, case, command):
+    other_keys = [f"{{tag}}other:{index}" for index in range(1000)]
+    with RespConnection(resp_port) as connection, RespConnection(resp_port) as writer:
+        assert connection.run_command("WATCH", "{tag}absent") == "OK"
+        for write in CREATIONS_AND_DELETIONS[case]:
+            writer.run_command(*write)
+        time.sleep(0.01)
+        assert writer.run_command("WATCH", "{tag}absent") == "OK"
+        assert connection.run_transaction(command) is None
+
+        connection.run_pipeline([*(("SET", key, 1) for key in other_keys), ("DEL", *other_keys)])
+        assert isinstance(writer.run_transaction(command), list)
+
+
+def test_a_token_with_a_watched_absent_key_replays_after_other_deletions(resp_port):
+    with RespConnection(resp_port) as connection:
+        for _ in range(2):
+            connection.run_pipeline([("SET", "{tag}other", 1), ("DEL", "{tag}other")])
+            assert connection.run_command("WATCH", "{tag}unused") == "OK"
+            assert connection.run_transaction(("TXN.ID", "absent"), ("INCR", "once")) == ["OK", 1]
