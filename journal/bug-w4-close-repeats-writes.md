@@ -67,7 +67,11 @@ open for more than 3 s is the same case.
   client that neither reads nor finishes its command delays it by 27 s. So `cluster stop-node` sends SIGKILL after 40 s instead of 10.
 - After `-UNKNOWN`, writes of other keys are refused for up to 3 s instead of 0.4 s before the close.
 - A hand-written RESP parser must treat the malformed last reply as a closed connection.
-- Unread replies of connections that cannot be closed can keep the buffers full. Large reads and writes that return values are refused meanwhile.
+- Unread replies of connections that cannot be closed can keep the buffers full. Large reads are refused meanwhile. At first so were all writes
+  that return a value, and an independent test showed that stalled readers then stopped everyone's trades. Those writes now have twice the limit, so the
+  buffers can reach that: `UnreadRepliesDoNotStopTheTradesOfOtherConnections`.
+- The same test reported the 27 s as a broken promise. It stays open, because an earlier exit makes that client resend applied writes.
+  `test_a_stalled_client_does_not_delay_a_stop` is expected to fail.
 
 ## The lead about increments behind an -UNKNOWN
 

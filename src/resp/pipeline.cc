@@ -87,9 +87,12 @@ void Pipeline::StartTask(QueuedTask& first) {
     return FailTask(first, {.outcome = Outcome::kCheckFailed});
   }
   const Duration timeout = deadlines_.ComputeTimeout(first);
-  // The reply of a write cannot be refused afterwards.
+  // The reply of a write cannot be refused afterwards. Clients that read theirs get more space, so
+  // that the unread replies of others do not stop them.
+  const size_t max_buffer_bytes = server_.options.max_buffer_bytes *
+                                  (connection_.GetUnsentBytes() < kMaxSmallReplyBytes ? 2 : 1);
   const bool lacks_reply_space =
-      plan.has_writes && plan.value_count > 0 && server_.IsOverBufferLimit();
+      plan.has_writes && plan.value_count > 0 && server_.buffered_bytes > max_buffer_bytes;
   if (timeout == Duration() || server_.is_stopping || lacks_reply_space) {
     server_.runtime.counters().Increment("resp_refused_commands");
     // An earlier send of the same token may have applied.

@@ -62,3 +62,15 @@ def test_versioned_trades_on_a_hot_key_need_few_attempts(resp_port):
     caller_count, attempt_count = 32, 30
     with ThreadPoolExecutor(caller_count) as pool:
         assert sum(pool.map(count_commits, range(caller_count))) > caller_count * attempt_count / 3
+
+
+@pytest.mark.xfail(reason="R16: a stop waits for a client inside a command", strict=False)
+def test_a_stalled_client_does_not_delay_a_stop(shared_cluster, base_port):
+    flags = ["--seeds", shared_cluster.get_seeds(), f"--resp-address={LOOPBACK}:{base_port}"]
+    with run_in_background(PAIRKV, "gateway", *flags) as gateway:
+        wait_until(lambda: is_port_open(base_port))
+        with RespConnection(base_port) as connection:
+            connection.socket.sendall(b"INCR stalled\r\n*2\r\n")
+            connection.read_reply()
+            gateway.terminate()
+            assert gateway.wait(5) == 0

@@ -59,5 +59,16 @@ TEST_F(BufferLimitTest, ABlockWithATokenThatOverflowsIsUnknown) {
   EXPECT_EQ(DescribeCalls(), "c");
 }
 
+TEST_F(BufferLimitTest, UnreadRepliesDoNotStopTheTradesOfOtherConnections) {
+  constexpr size_t kLimitBytes = size_t{12} << 20U;
+  StartServerAndWrite(kLimitBytes);
+  client_->connection->SetReadingPaused(true);
+  Send("GET large\r\n");
+  CommitCall({{.found = true, .value = std::string(kLimitBytes * 3 / 2, 'x')}});
+  const auto stalled_client = std::exchange(client_, Connect());
+  Send("GETSET b 1\r\n");
+  EXPECT_EQ(DescribeCalls(), "b");
+}
+
 }  // namespace
 }  // namespace pairkv::resp
