@@ -25,6 +25,9 @@ Two new pieces of evidence:
    a valid header, which proves that the batch before it was durable. That survives a power loss, and
    older programs read it as an ordinary batch.
 
+The first version removed the shared memory at a clean stop. An independent test of the fix then rolled the
+disk back after a SIGTERM, which also takes `clean-stop` back, and read the old value. The object now stays.
+
 Only equal incarnations are compared. Otherwise a snapshot of a whole stopped cluster, which may be
 restored, would count as old.
 
@@ -44,8 +47,8 @@ power loss. Telling them apart needs a third durable record before each acknowle
 
 ## Cost
 
-One `pwrite` to memory for each sync. A node that is killed and never started again leaves one page in
-`/dev/shm`. Damage to an idle log's last batch now sets the whole log aside, as all other damage does.
+One `pwrite` to memory for each sync. Each data directory leaves one page in
+`/dev/shm` until a reboot. Damage to an idle log's last batch now sets the whole log aside, as all other damage does.
 
 ## Tests
 

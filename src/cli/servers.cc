@@ -196,9 +196,7 @@ absl::Status RunNode(const NodeFlags& flags) {
   const absl::Status status =
       is_registered ? RecordCleanStop(flags.data_directory, node->GetLogEnd())
                     : RecordUnregisteredStop(flags.data_directory, disk_origin, node->GetLogEnd());
-  if (status.ok()) {
-    synced_end.RemoveFile();
-  } else {
+  if (!status.ok()) {
     fatal_error.Update(
         {status.code(), fmt::format("this stop counts as a crash: {}", status.ToString())});
   }

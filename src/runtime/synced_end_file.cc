@@ -35,19 +35,15 @@ LogEnd SyncedEndFile::ReadEnd(const std::string& directory, uint64_t files_id) {
 }
 
 absl::Status SyncedEndFile::Open(const std::string& directory, uint64_t files_id) {
-  name_ = GetFileName(directory, files_id);
-  file_ = FileDescriptor(shm_open(name_.c_str(), O_RDWR | O_CREAT, 0600));
-  return CheckResult(file_.get(), "open the shared memory object", name_);
+  const std::string name = GetFileName(directory, files_id);
+  file_ = FileDescriptor(shm_open(name.c_str(), O_RDWR | O_CREAT, 0600));
+  return CheckResult(file_.get(), "open the shared memory object", name);
 }
 
 void SyncedEndFile::WriteEnd(const LogEnd& end) const {
   const Content content{end.incarnation, end.position};
   // After a failure the file has an earlier end, which is still a lower bound.
   if (file_.is_open()) std::ignore = pwrite(file_.get(), content.data(), sizeof(content), 0);
-}
-
-void SyncedEndFile::RemoveFile() const {
-  if (file_.is_open()) shm_unlink(name_.c_str());
 }
 
 }  // namespace pairkv

@@ -17,13 +17,11 @@ class SyncedEndFile {
   // Returns {} if there is no file.
   static LogEnd ReadEnd(const std::string& directory, uint64_t files_id);
 
-  // The other methods do nothing unless Open has succeeded.
+  // WriteEnd does nothing unless Open has succeeded.
   absl::Status Open(const std::string& directory, uint64_t files_id);
   void WriteEnd(const LogEnd& end) const;
-  void RemoveFile() const;
 
  private:
-  std::string name_;
   FileDescriptor file_;
 };
 

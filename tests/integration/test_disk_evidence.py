@@ -40,16 +40,18 @@ def expect_value_after_start(cluster):
 
 
 @pytest.mark.parametrize("change_content", [damage_last_value, restore_earlier_content])
-def test_only_disk_is_refused_without_its_last_write(start_cluster, change_content):
+@pytest.mark.parametrize("stop_nodes", [kill_nodes, Cluster.stop])
+def test_only_disk_is_refused_without_its_last_write(start_cluster, change_content, stop_nodes):
     cluster = start_cluster(bucket_count=16)
     bucket = cluster.locate_key(KEY)["bucket"]
     changed_directory, empty_directory = list_holder_directories(cluster)
     client = cluster.connect()
     client.set(KEY, "old")
     kill_controllers(cluster)
-    earlier_contents = {path: path.read_bytes() for path in changed_directory.glob("*.wal")}
+    paths = [*changed_directory.glob("*.wal"), *changed_directory.glob("clean-stop")]
+    earlier_contents = {path: path.read_bytes() for path in paths}
     client.set(KEY, LAST_VALUE)
-    kill_nodes(cluster)
+    stop_nodes(cluster)
     shutil.rmtree(empty_directory)
     for path, earlier_content in earlier_contents.items():
         path.write_bytes(change_content(path.read_bytes(), earlier_content))
