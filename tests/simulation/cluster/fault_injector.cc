@@ -37,7 +37,7 @@ std::vector<WeightedKind> ListFaultKinds() {
       {{"degrade_disk", &Faults::DegradeDisk}, 3, true},
       {{"slow_disk", &Faults::SlowDisk}, 2},
       {{"destroy_data", &Faults::DestroyData}, 6, true},
-      {{"restore_pair", &Faults::RestorePair}, 6},
+      {{"restore_pair", &Faults::RestorePair}, 30},
       {{"config_outage", &Faults::StopConfigService}, 1},
       {{"degrade_config", &Faults::DegradeConfigService}, 2},
       {{"drain_node", &Faults::DrainNode}, 2, true},

@@ -72,7 +72,7 @@ class OverloadTest : public ClientTest {
   }
 
   std::vector<std::unique_ptr<ClientCore>> clients_;  // If not empty, used instead of `client_`.
-  size_t running_count_ = 0;  // Of operations.
+  size_t running_count_ = 0;                          // Of operations.
   Duration reply_delay_{};
   uint64_t slow_reply_percent_ = 0;  // These take 150 ms longer, whatever the load.
   size_t capacity_ = kRequestsPerStep;
