@@ -23,9 +23,13 @@ just freed. The window, a replay and a failover share those allocations.
 | Refuse a transaction that deletes more than 16 MiB | That is a new limit, on what the runbook recommends after `-OOM` |
 | No undo record for a large deletion | A former primary that cannot roll back is no base for a log-only backup |
 
+The first full test run then ended a node after its restart. A bucket without a later entry keeps its undo records, and
+compaction copied them three times. They now go to the log in slices. With a wait for that compaction, the test's case of one
+bucket did not finish in 6 of 6 runs before this change, and passed in 3 of 3 after it.
+
 ## What remains
 
-A rollback, or a compaction in the milliseconds before the entry is stable, writes the undo records of one bucket as one log record.
+A rollback writes the undo records of one bucket as one log record.
 That still needs about twice their size. It matters only if one bucket holds a large part of a node's memory. Not measured.
 
 ## Tests and results

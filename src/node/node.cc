@@ -103,7 +103,7 @@ class NodeImpl final : public Node,
   std::unique_ptr<ImageSource> StartImage(BucketId bucket) override {
     return buckets_.StartImage(*buckets_.Find(bucket));
   }
-  std::string EncodeImageTrailer(BucketId bucket) override {
+  absl::Cord EncodeImageTrailer(BucketId bucket) override {
     return BucketTable::EncodeImageTrailer(*buckets_.Find(bucket));
   }
   size_t GetLiveBytes() const override { return buckets_.live_bytes(); }

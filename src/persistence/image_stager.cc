@@ -127,9 +127,8 @@ void ImageStager::CompactBuckets() {
       compaction_source_ = log_.delegate.StartImage(pin.bucket);
       batch_->StartRecord({RecordType::kImage, pin.bucket}, *compaction_source_);
       batch_->StartMirroring(pin.bucket);
-      if (const std::string trailer = log_.delegate.EncodeImageTrailer(pin.bucket);
-          !trailer.empty()) {
-        batch_->MirrorRecord({RecordType::kEntry, pin.bucket, trailer});
+      if (absl::Cord trailer = log_.delegate.EncodeImageTrailer(pin.bucket); !trailer.empty()) {
+        batch_->AddTrailer(std::move(trailer));
       }
       log_.runtime.counters().Increment("log_compaction_images");
     }

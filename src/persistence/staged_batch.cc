@@ -1,6 +1,7 @@
 #include "persistence/staged_batch.h"
 
 #include <array>
+#include <utility>
 
 namespace pairkv {
 
@@ -30,9 +31,15 @@ void StagedBatch::MirrorRecord(const LogRecord& record) {
   if (source_ != nullptr && record.bucket == source_bucket_ && record.type != RecordType::kEntry) {
     return Abandon();  // The state that `source_` reads is gone.
   }
-  deferred_records_.push_back(EncodeToString(record));
+  deferred_records_.push_back(
+      {{record.type, record.bucket},
+       absl::Cord(absl::string_view(record.bytes.data(), record.bytes.size()))});
   // After the image the queue must shrink, however fast records arrive.
-  if (source_ == nullptr) AppendDeferredRecords(deferred_records_.back().size());
+  if (source_ == nullptr) AppendDeferredRecords(kMaxRecordHeaderBytes + record.bytes.size());
+}
+
+void StagedBatch::AddTrailer(absl::Cord entry) {
+  deferred_records_.push_back({{RecordType::kEntry, source_bucket_}, std::move(entry)});
 }
 
 void StagedBatch::Abandon() {
@@ -42,14 +49,18 @@ void StagedBatch::Abandon() {
 }
 
 size_t StagedBatch::AppendDeferredRecords(size_t min_bytes) {
-  size_t byte_count = 0;
-  for (; byte_count < min_bytes && !deferred_records_.empty(); deferred_records_.pop_front()) {
-    LogRecord record;
-    Decoder(deferred_records_.front()).Read(record);
-    AppendRecord(record);
-    byte_count += deferred_records_.front().size();
+  const size_t start_bytes = stream_.payload_bytes();
+  while (stream_.payload_bytes() - start_bytes < min_bytes && !deferred_records_.empty()) {
+    auto& [header, bytes, is_started] = deferred_records_.front();
+    if (!std::exchange(is_started, true)) AppendRecordHeader(header, bytes.size());
+    if (!bytes.empty()) {
+      const absl::string_view chunk = bytes.chunk_begin()->substr(0, kBackgroundWriteBytes);
+      stream_.Append({chunk.data(), chunk.size()});
+      bytes.RemovePrefix(chunk.size());
+    }
+    if (bytes.empty()) deferred_records_.pop_front();
   }
-  return byte_count;
+  return stream_.payload_bytes() - start_bytes;
 }
 
 void StagedBatch::AppendRecordHeader(const LogRecord& record, size_t byte_count) {

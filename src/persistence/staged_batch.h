@@ -3,9 +3,9 @@
 #define PAIRKV_PERSISTENCE_STAGED_BATCH_H_
 
 #include <deque>
-#include <string>
 #include <vector>
 
+#include "absl/strings/cord.h"
 #include "persistence/batch_stream.h"
 #include "persistence/bucket_pins.h"
 
@@ -35,10 +35,18 @@ class StagedBatch {
   // From now on, the log passes the records of `bucket` to MirrorRecord.
   void StartMirroring(BucketId bucket);
   void MirrorRecord(const LogRecord& record);
+  // Adds an entry of the bucket of StartRecord behind that record. It is copied in slices too.
+  void AddTrailer(absl::Cord entry);
   // The batch will never be part of the log.
   void Abandon();
 
  private:
+  struct DeferredRecord {
+    LogRecord header;
+    absl::Cord remaining_bytes;
+    bool is_started = false;
+  };
+
   void AppendRecordHeader(const LogRecord& record, size_t byte_count);
   void AppendRecord(const LogRecord& record);
   size_t AppendDeferredRecords(size_t min_bytes);
@@ -52,7 +60,7 @@ class StagedBatch {
   ImageSource* source_ = nullptr;
   BucketId source_bucket_ = 0;
   size_t remaining_bytes_ = 0;
-  std::deque<std::string> deferred_records_;  // Encoded.
+  std::deque<DeferredRecord> deferred_records_;
 };
 
 }  // namespace pairkv

@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 
+#include "absl/strings/cord.h"
 #include "common/image_source.h"
 #include "runtime/disk.h"
 #include "runtime/runtime.h"
@@ -44,7 +45,7 @@ class WriteAheadLog {
     virtual std::unique_ptr<ImageSource> StartImage(BucketId bucket) = 0;
     // Called right after StartImage. Returns an entry that follows the image atomically, with what
     // else the superseded records held, or an empty string.
-    virtual std::string EncodeImageTrailer(BucketId /*bucket*/) { return {}; }
+    virtual absl::Cord EncodeImageTrailer(BucketId /*bucket*/) { return {}; }
     // Estimates the total size of the images of all buckets, in constant time.
     virtual size_t GetLiveBytes() const = 0;
     // GetDurablePosition() has advanced.

@@ -13,16 +13,12 @@
 namespace pairkv {
 namespace {
 
-std::string EncodeUndoRecords(LocalRecordType type, std::span<const absl::Cord> undo_records) {
-  std::string record = EncodeToString(type);
-  size_t max_bytes = record.size();
-  for (const absl::Cord& undo_record : undo_records)
-    max_bytes += kMaxVarintBytes + undo_record.size();
-  record.reserve(max_bytes);
+// The result shares the memory of `undo_records`.
+absl::Cord EncodeUndoRecords(LocalRecordType type, std::span<const absl::Cord> undo_records) {
+  absl::Cord record(EncodeToString(type));
   for (const absl::Cord& undo_record : undo_records) {
-    record += EncodeToString(undo_record.size());
-    for (const absl::string_view chunk : undo_record.Chunks())
-      record.append(chunk.data(), chunk.size());
+    record.Append(EncodeToString(undo_record.size()));
+    record.Append(undo_record);
   }
   return record;
 }
@@ -135,8 +131,8 @@ std::unique_ptr<ImageSource> BucketTable::StartImage(const Bucket& bucket) const
   return std::make_unique<ImageEncoder>(bucket.is_log_only ? empty_state_ : bucket.state);
 }
 
-std::string BucketTable::EncodeImageTrailer(const Bucket& bucket) {
-  if (bucket.is_log_only) return EncodeSuffixRecord(bucket.suffix->view());
+absl::Cord BucketTable::EncodeImageTrailer(const Bucket& bucket) {
+  if (bucket.is_log_only) return absl::Cord(EncodeSuffixRecord(bucket.suffix->view()));
   const std::vector<absl::Cord> undo_records = ListUndoRecords(bucket);
   if (undo_records.empty() || IsPlanted(PlantedBug::kCompactionForgetsUndo)) return {};
   return EncodeUndoRecords(LocalRecordType::kUndoRecords, undo_records);
@@ -198,9 +194,9 @@ void BucketTable::RollBack(Bucket& bucket, size_t entry_count) {
                "bucket={} entry_count={} revocable_count={}", bucket.id, entry_count,
                bucket.undo_records.size());
   // The record holds the undo records themselves, so its replay needs no earlier record.
-  const std::string record =
+  const std::string record(
       EncodeUndoRecords(LocalRecordType::kRollback,
-                        std::span<const absl::Cord>(bucket.undo_records).last(entry_count));
+                        std::span<const absl::Cord>(bucket.undo_records).last(entry_count)));
   PAIRKV_CHECK(Replay(bucket, record), "invalid undo record in bucket={} index={}", bucket.id,
                bucket.position().index);
   log_->AppendEntry(bucket.id, record);

@@ -51,7 +51,7 @@ class BucketTable {
   [[nodiscard]] bool Replay(Bucket& bucket, std::string_view record);
   // These two implement the methods of WriteAheadLog::Delegate with the same names.
   std::unique_ptr<ImageSource> StartImage(const Bucket& bucket) const;
-  static std::string EncodeImageTrailer(const Bucket& bucket);
+  static absl::Cord EncodeImageTrailer(const Bucket& bucket);
 
   // Appends an entry of another node, which makes all earlier entries irrevocable. Returns false,
   // and changes nothing, if `entry` is malformed.

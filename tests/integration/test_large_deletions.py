@@ -1,6 +1,7 @@
 """One request deletes all data of nodes that have reached their memory limit."""
 
 import itertools
+import time
 
 import pytest
 import redis
@@ -37,4 +38,5 @@ def test_deletion_of_all_keys_ends_no_node(start_cluster, prefix):
     for node in cluster.nodes:
         cluster.kill_node(node["id"])
     start_limited_nodes(cluster)
+    time.sleep(2)  # Compaction copies the undo records of the deletion.
     assert cluster.connect().exists(*keys) == 0
