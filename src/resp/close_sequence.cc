@@ -90,7 +90,10 @@ void CloseSequence::AwaitIdleInput(const SessionStatus& status) {
   // The client has paused, and would not notice the end of the output.
   if (IsInputIdle() && status.is_inside_command) return;
   const bool is_pipeline_end = IsInputIdle();
-  if (is_pipeline_end || is_overdue) EndInput(is_pipeline_end);
+  // Outside a stop the aborted reply prevents a resend, so a shorter pause suffices.
+  const bool is_paused = !server_.is_stopping && !status.is_inside_command && !status.has_tasks &&
+                         detector_.GetIdleTime() >= timeout_ / 2;
+  if (is_pipeline_end || is_overdue || is_paused) EndInput(is_pipeline_end);
 }
 
 void CloseSequence::EndInput(bool is_pipeline_end) {

@@ -38,5 +38,6 @@ def test_deletion_of_all_keys_ends_no_node(start_cluster, prefix):
     for node in cluster.nodes:
         cluster.kill_node(node["id"])
     start_limited_nodes(cluster)
+    assert cluster.connect().exists(*keys) == 0
     time.sleep(2)  # Compaction copies the undo records of the deletion.
     assert cluster.connect().exists(*keys) == 0

@@ -125,7 +125,10 @@ TEST_F(KeyCountScenario, AReplacedPrimaryIsNotCounted) {
   scenario_.Write(keys_[1], "1", kWriter);
   // The idle client keeps the old map, and so asks the old primary too.
   EXPECT_EQ(CountKeys().uncounted_buckets.size(), kBucketCount);
-  // A count during one of the moves that follow the failover would rightly fall back too.
+  scenario_.cluster().RunFor(std::chrono::milliseconds(200));
+  // A count during one of the moves that follow the failover rightly falls back too.
+  const auto early_count = CountKeys();
+  EXPECT_TRUE(early_count.key_count == 2 || early_count.uncounted_buckets.size() == kBucketCount);
   scenario_.WaitForImages();
   scenario_.cluster().RunFor(std::chrono::milliseconds(200));
   EXPECT_EQ(CountKeys().key_count, 2);

@@ -78,7 +78,7 @@ TEST_F(ResendTest, AWriteOfOtherKeysBehindAPendingWriteEndsTheConnection) {
   const std::shared_ptr<size_t> pending_count = TimeOutWithRequestInFlight();
   simulation_.RunFor(1min);
   EXPECT_EQ(Send("INCR b\r\n"), kTryAgain);
-  simulation_.RunFor(RespOptions().reply_timeout);
+  simulation_.RunFor(1s);
   EXPECT_EQ(Receive(), kAbortedReply);
   EXPECT_TRUE(client_->is_closed);
   client_ = Connect();
