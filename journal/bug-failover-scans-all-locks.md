@@ -8,3 +8,5 @@ failover took over 4 s.
 Each bucket that started an epoch reported its route separately, and `LockMonitor` then visited all prepared writes of the node:
 5,461 buckets times thousands of locks. It now collects the changed buckets, and visits the locks once, at the end of the loop iteration. The queries were
 already deferred until then.
+
+`LockScanScenario` counts the visits. It had 1,079 before, against its limit of 204.

@@ -21,3 +21,6 @@ If a participant announces a vote and never sends it, the home waits up to 6.7 s
 ## Tests and results
 
 `LargeResultScenario.VoteMayTakeAsLongAsItsResultsNeed` failed before, and with the first change alone. The reproduction commits after 3.0 s, without a lost attempt (one run).
+
+`RestoreScenario.SlowLinkCarriesEachRecordOnce` failed with the pongs on one earlier commit: 13.5 MB against 12.5 MB. On a later one, where it passes, its trace still has wrong verdicts at 1 MB/s,
+so its resent bytes probably depend on the timing. That is not diagnosed further.

@@ -39,4 +39,5 @@ with a home without keys are covered.
 
 ## Tests and results
 
-Two tests of `LostHomeScenario` failed before: one with half a trade, one with an acknowledged trade that was lost whole.
+Two tests of `LostHomeScenario` failed before: one with half a trade, one with an acknowledged trade that was lost whole. A third has merged commands.
+The original reproduction now stops at its set-up, because `recover-bucket` refuses until both holders have registered again.

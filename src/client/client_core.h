@@ -100,6 +100,8 @@ struct CallOptions {
   // failed validation. An attempt without a reply is still resolved, and `retry_conflicts` still
   // applies.
   bool single_attempt = false;
+  // The operations are those of several independent calls. See kEndsMergedCalls.
+  bool is_merged = false;
   // The caller will answer a failed kCheckVersion at once with a new call that checks for the
   // returned version. The home then reserves the key for that call; see journal/reservations.md.
   // The returned value may be uncommitted, and is only valid as input to that call: its version is

@@ -26,6 +26,10 @@ void WriteCall::Start() {
   // The record of a token needs the joined results.
   may_use_one_round_ &= guard_count_ == 0;
   validates_reads_ &= options().token.empty();
+  if (options().is_merged) {
+    operations().back().flags |= kEndsMergedCalls;
+    may_use_one_round_ = false;
+  }
   for (Operation& each : operations()) {
     if (options().rereads_keys && each.code == OpCode::kCheckVersion)
       each.flags |= kRetryRereadsKeys;

@@ -195,6 +195,7 @@ size_t Channel::OnData(std::string_view input) {
   destroyed_flag_ = &destroyed;
   size_t offset = 0;
   size_t previewed_bytes = 0;
+  constexpr size_t kMinSlowFrameBytes = size_t{64} << 10U;
   // A short request can cause much work. Other frames cause work in proportion to their size.
   const bool may_yield = credentials_ != nullptr && remote_.kind == ChannelKind::kClient;
   absl::Status status;
@@ -211,7 +212,10 @@ size_t Channel::OnData(std::string_view input) {
                       payload_bytes, limit));
       break;
     }
-    if (input.size() - offset - kFrameHeaderBytes < payload_bytes) break;
+    if (input.size() - offset - kFrameHeaderBytes < payload_bytes) {
+      if (is_open_ && payload_bytes > kMinSlowFrameBytes) handler_->OnFragment(*this);
+      break;
+    }
     if (may_yield && offset > 0 && runtime_.ShouldYield()) {
       connection_->YieldInput();
       break;

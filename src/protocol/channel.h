@@ -100,7 +100,7 @@ class Channel final : private Connection::Handler {
     virtual bool OnMessage(Channel& channel, MessageType type, std::string_view payload) = 0;
     // The last callback. A refused password is absl::StatusCode::kPermissionDenied.
     virtual void OnClose(Channel& channel, const absl::Status& reason) = 0;
-    // A part of a background frame arrived, which shows that the remote process is running.
+    // A part of a large frame arrived, which shows that the remote process is running.
     virtual void OnFragment(Channel& /*channel*/) {}
     virtual void OnDrained(Channel& /*channel*/) {}
   };

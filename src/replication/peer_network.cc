@@ -7,6 +7,7 @@
 
 #include "common/check.h"
 #include "common/format_version.h"
+#include "protocol/liveness_messages.h"
 
 namespace pairkv {
 namespace {
@@ -85,13 +86,25 @@ void PeerNetwork::OnOpen(Channel& channel) {
 
 bool PeerNetwork::OnMessage(Channel& channel, MessageType type, std::string_view payload) {
   Peer& peer = peers_[channel.peer_node()];
-  OnFragment(channel);
+  RecordInput(channel);
   if (type == MessageType::kMergeRequest) return payload.empty() && AcceptMerge(peer, channel);
   if (type == MessageType::kMergeReply) return payload.empty() && FinishMerge(peer);
   return handler_.OnPeerMessage(channel.peer_node(), type, payload);
 }
 
+// The sender's pings may be queued behind its large frame, so it gets pongs without them.
 void PeerNetwork::OnFragment(Channel& channel) {
+  constexpr Duration kPongInterval = std::chrono::milliseconds(1);
+  RecordInput(channel);
+  Peer& peer = peers_[channel.peer_node()];
+  const Time now = context_.runtime.GetTime();
+  if (now < peer.next_pong_time || context_.cluster_format_version < kVersion3FormatVersion) return;
+  peer.next_pong_time = now + kPongInterval;
+  // A time in the future gives no sample of the round trip.
+  if (Channel* sender = FindChannel(channel.peer_node())) sender->Send(PeerPong{UINT64_MAX});
+}
+
+void PeerNetwork::RecordInput(Channel& channel) {
   peers_[channel.peer_node()].last_input_time = context_.runtime.GetTime();
   monitor_.RecordMessage(channel.peer_node());
 }

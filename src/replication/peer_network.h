@@ -87,6 +87,7 @@ class PeerNetwork final : private Channel::Handler {
     ByteBuffer lazy_output;
     std::optional<ByteBuffer> held_output;  // Set while a merge awaits its reply.
     Time next_dial_time = Time::min();
+    Time next_pong_time = Time::min();
     Time last_input_time{};  // Or that of the dial.
   };
 
@@ -95,6 +96,7 @@ class PeerNetwork final : private Channel::Handler {
   void OnFragment(Channel& channel) override;
   void OnClose(Channel& channel, const absl::Status& reason) override;
 
+  void RecordInput(Channel& channel);
   Peer& GetPeer(NodeId node);
   Incarnation GetIncarnation(NodeId node) const;
   Incarnation GetSenderIncarnation(const Hello& hello) const;

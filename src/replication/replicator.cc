@@ -41,7 +41,9 @@ bool Replicator::IsCommitted(const Bucket& bucket) const {
 
 bool Replicator::IsLinkOverloaded(const Bucket& bucket) const {
   const size_t limit_bytes = context_.memory.GetQueueLimitBytes();
-  return GetLink(bucket).retained_bytes > std::min(kMaxLinkBytes, limit_bytes) ||
+  // Results have their own budget, which refuses no small request.
+  const Link& link = GetLink(bucket);
+  return link.retained_bytes > kMaxLinkBytes || link.item_bytes > limit_bytes ||
          context_.log.GetUnsyncedBytes() > std::min(kMaxUnsyncedBytes, limit_bytes);
 }
 
@@ -159,6 +161,7 @@ std::unique_ptr<Replicator::PendingBatch> Replicator::OpenBatch(Link& link) {
   batch->sequence = link.next_sequence++;
   batch->needs_sync = false;
   batch->retained_bytes = 0;
+  batch->item_bytes = 0;
   link.last_item = {};
   return batch;
 }
@@ -205,6 +208,8 @@ void Replicator::AddItem(Bucket& bucket, BatchItemType type, std::string_view by
   Encoder(link.open->items).Write(BatchItem{type, bucket.id, bucket.primary_epoch, index, bytes});
   link.open->retained_bytes += bytes.size();
   link.retained_bytes += bytes.size();
+  link.open->item_bytes += bytes.size();
+  link.item_bytes += bytes.size();
   link.last_item = {bucket.id, bucket.primary_epoch};
 }
 
@@ -330,6 +335,7 @@ void Replicator::CompleteBatches(Link& link) {
     link.sealed.pop_front();
     --link.acked_count;
     link.retained_bytes -= batch->retained_bytes;
+    link.item_bytes -= batch->item_bytes;
     if (batch->needs_sync || IsPlanted(PlantedBug::kStableBeforeSync)) MarkStable(link, *batch);
     batch->waiters.Visit([&](const Waiter& waiter) {
       if (link.has_ended_epochs && HasEnded(waiter.bucket())) {

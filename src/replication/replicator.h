@@ -94,6 +94,7 @@ class Replicator {
     LogPosition log_position = 0;
     EntryWindow::Offset window_end = 0;  // After the entries of this batch and the earlier ones.
     size_t retained_bytes = 0;
+    size_t item_bytes = 0;  // `retained_bytes` without the waiters and their results.
     ByteBuffer items;
     CommitWaiters waiters;
     std::vector<BucketEpoch> mismatched;
@@ -112,6 +113,7 @@ class Replicator {
     std::deque<std::unique_ptr<PendingBatch>> sealed;
     size_t acked_count = 0;
     size_t retained_bytes = 0;
+    size_t item_bytes = 0;  // `retained_bytes` without the waiters and their results.
     uint64_t next_sequence = 1;
     CommitWaiters lazy_waiters;
     Time lazy_deadline = Time::max();

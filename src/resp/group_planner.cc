@@ -111,6 +111,7 @@ GroupPlanner::Choice GroupPlanner::PlanGroup(QueuedTask& first, ReadMode read_mo
   call.options = {.retry_conflicts = call.batch.size() == 1,
                   .timeout = limits.timeout,
                   .single_attempt = true,
+                  .is_merged = call.batch.size() > 1,
                   .validates_reads = group.validates_reads(),
                   .token_blocks = group.ListTokenBlocks()};
   return call;

@@ -33,6 +33,20 @@ uint64_t EncodeReservation(const Attempt& attempt) {
          << AttemptId::kReservationShift;
 }
 
+// Among many keys with TTLs, one may expire in every round. Unconditional sets and deletions have
+// the same effect either way, so they stop repeating.
+bool NeedsRoundAfterExpiry(Attempt& attempt) {
+  constexpr uint32_t kMaxUnconditionalRoundCount = 3;
+  const auto is_unconditional = [](const OperationView& operation) {
+    return IsTokenKey(operation.key) ||
+           ((operation.code == OpCode::kSet || operation.code == OpCode::kDelete) &&
+            (operation.flags & (kIfAbsent | kIfPresent | kKeepTtl | kReturnPrevious)) == 0);
+  };
+  return attempt.round->MayHaveExpiredKey() &&
+         (++attempt.expired_round_count < kMaxUnconditionalRoundCount ||
+          !std::ranges::all_of(attempt.transaction->operations(), is_unconditional));
+}
+
 // Returns true if the loss of the home could damage a write that changes none of its keys.
 bool HasUnrelatedHome(const Attempt& attempt) {
   const SplitTransaction& transaction = *attempt.transaction;
@@ -245,7 +259,7 @@ bool Coordinator::DecideAttempt(Attempt& attempt, Bucket& home) {
   }
   Evaluation evaluation = context_.evaluator.Evaluate(home, operations);
   Verdict& verdict = evaluation.verdict;
-  if (verdict.ok() && !failure && attempt.round->MayHaveExpiredKey()) {
+  if (verdict.ok() && !failure && NeedsRoundAfterExpiry(attempt)) {
     context_.node.CountEvent("rounds_repeated_for_expiry");
     EndRound(attempt);
     if (context_.GetTime() - attempt.arrival_time < context_.tuning.max_wait) return true;

@@ -46,6 +46,18 @@ TEST(ExpiryOrderScenario, TradeOnKeysThatExpireLaterCommitsWithoutRetryOfConflic
   EXPECT_TRUE(scenario.Execute(0, MakeTrade(keys), {.retry_conflicts = false}).is_committed());
 }
 
+TEST(ExpiryOrderScenario, DeletionCommitsWhileItsKeysKeepExpiring) {
+  Scenario scenario(kTwoRounds);
+  std::vector<Operation> sets;
+  std::vector<Operation> deletions;
+  for (int index = 1; index <= 5000; ++index) {
+    sets.push_back({.code = OpCode::kSet, .key = std::to_string(index), .number = index});
+    deletions.push_back({.code = OpCode::kDelete, .key = std::to_string(index)});
+  }
+  ASSERT_TRUE(scenario.Execute(0, sets).is_committed());
+  EXPECT_TRUE(scenario.Execute(0, deletions).is_committed());
+}
+
 TEST(ExpirySweepScenario, KeysExpireWhileTheLogOnlyBackupHasTooManyEntries) {
   Scenario scenario(/*bucket_count=*/1);
   SimCluster& cluster = scenario.cluster();

@@ -36,6 +36,16 @@ TEST(LargeResultScenario, HomeRefusesOversizedResultsBeforeItHasThem) {
   EXPECT_EQ(scenario.Read(keys[0]), "");
 }
 
+TEST(LargeResultScenario, VoteMayTakeAsLongAsItsResultsNeed) {
+  Scenario scenario(kTwoRounds);
+  const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
+  scenario.Write(keys[1], std::string(kValueBytes, 'v'));
+  std::vector<Operation> operations(20, MakeGet(keys[1]));
+  operations.push_back(MakeIncrement(keys[0]));
+  scenario.network().options().host_bytes_per_second = 50'000'000;
+  EXPECT_EQ(scenario.Execute(0, operations, {.timeout = 5s}).outcome, Outcome::kCommitted);
+}
+
 TEST(LargeResultScenario, NodeRefusesOnlyLargeResultsBeyondItsBudget) {
   Scenario scenario(/*bucket_count=*/1);
   RestartWithSmallMemoryLimit(scenario.cluster());

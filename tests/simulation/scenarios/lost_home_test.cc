@@ -50,7 +50,7 @@ class LostHomeScenario : public testing::Test {
     return session.WaitForReply(id, 30ms).code;
   }
 
-  Scenario scenario_;
+  Scenario scenario_{kTwoRounds};
   SimCluster& cluster_ = scenario_.cluster();
   const std::vector<std::string> keys_ = scenario_.FindKeysOnSeparateNodes(3);
   const std::string home_key_ = keys_[0];
@@ -70,6 +70,16 @@ TEST_F(LostHomeScenario, TradeThatOnlyTheHomeKnowsIsNotAcknowledged) {
   LoseAndRecoverHome();
   ExpectAllOrNothing(scenario_, trade_keys_,
                      code == ReplyCode::kOk ? Outcome::kCommitted : Outcome::kUnknown);
+}
+
+TEST_F(LostHomeScenario, TradeThatIsMergedWithAWriteOfTheHomeIsCompleted) {
+  // A single attempt does not wait for a connection.
+  for (const std::string& key : keys_) scenario_.Read(key, /*client_index=*/0);
+  DropDecisions({trade_keys_[1]});
+  ASSERT_TRUE(scenario_.Execute(0, MakeTrade(keys_), {.single_attempt = true, .is_merged = true})
+                  .is_committed());
+  LoseAndRecoverHome();
+  ExpectAllOrNothing(scenario_, trade_keys_, Outcome::kCommitted);
 }
 
 TEST_F(LostHomeScenario, ParticipantsForgetTheCommitWithoutAFault) {

@@ -17,7 +17,7 @@ TEST_F(UnixTimeTest, AdvancesWithinOneCallback) {
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
     elapsed_ms = loop_->GetUnixTimeMs() - start_ms;
   });
-  RunUntil([&] { return elapsed_ms.has_value(); });
+  ASSERT_TRUE(RunUntil([&] { return elapsed_ms.has_value(); }));
   EXPECT_GT(elapsed_ms, 0);
 }
 
