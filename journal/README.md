@@ -4,6 +4,11 @@ Each entry records one decision or one bug: the problem, the options with their 
 An entry describes the code of its time, so a later one may replace its result. [docs/](../docs) describes
 the present.
 
+## Bugs
+
+- [open-bugs](open-bugs.md): the state of every known bug, with a link to each one's entry
+- [changed-tests](changed-tests.md): a review of the existing tests that the fixes changed
+
 ## Replication and failover
 
 - [view-change](view-change.md): replacing a member when two copies give no majority
