@@ -19,6 +19,7 @@ names the tests.
 | 2.6 | A copied node at an address of the original | **open, fix left to try** for one address | `test_copied_node_at_the_originals_address_gets_no_write` | [2-6-copied-node-address](bug-2-6-copied-node-address.md) |
 | 2.8 | A copied etcd member that is started by hand | impossible | `test_copied_etcd_member_does_not_know_the_original` | [w15-etcd-goes-backwards](bug-w15-etcd-goes-backwards.md) |
 | 5.7 | `import` splits a very large hash | **open, fix left to try** | `test_import_replaces_any_hash_atomically` | [w8-import-loses-keys](bug-w8-import-loses-keys.md) |
+| new | A wide `DEL` counts keys at times one round apart | **open, fix left to try** | None yet | [expiry-between-evaluations](bug-expiry-between-evaluations.md) |
 | W20 | Versions decrease beside 0.1.3 nodes | open, not attempted | `test_version_in_a_recovered_bucket_does_not_decrease_during_an_upgrade` | [w20-versions-after-forced-recovery](bug-w20-versions-after-forced-recovery.md) |
 | C9, 3.5 | Large stored results stall their nodes | open, cause found | `test_large_results_cause_no_failover` | [c9-large-results-stall-nodes](bug-c9-large-results-stall-nodes.md) |
 | regression | A wide write repeats while its keys keep expiring (G19) | open, partly fixed | `test_wide_increment_commits_while_its_keys_expire` | [expiry-between-evaluations](bug-expiry-between-evaluations.md) |
