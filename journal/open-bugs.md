@@ -19,8 +19,10 @@ names the tests.
 | 2.6 | A copied node at an address of the original | **open, fix left to try** for one address | `test_copied_node_at_the_originals_address_gets_no_write` | [2-6-copied-node-address](bug-2-6-copied-node-address.md) |
 | 2.8 | A copied etcd member that is started by hand | impossible | `test_copied_etcd_member_does_not_know_the_original` | [w15-etcd-goes-backwards](bug-w15-etcd-goes-backwards.md) |
 | 5.7 | `import` splits a very large hash | **open, fix left to try** | `test_import_replaces_any_hash_atomically` | [w8-import-loses-keys](bug-w8-import-loses-keys.md) |
-| new | A wide `DEL` counts keys at times one round apart | **open, fix left to try** | None yet | [expiry-between-evaluations](bug-expiry-between-evaluations.md) |
+| new | A wide `DEL` counts keys at times one round apart | **open, fix left to try** | `test_deletion_counts_both_or_none_of_two_keys_with_one_expiry_time` | [wide-deletion-count](bug-wide-deletion-count.md) |
 | W20 | Versions decrease beside 0.1.3 nodes | open, not attempted | `test_version_in_a_recovered_bucket_does_not_decrease_during_an_upgrade` | [w20-versions-after-forced-recovery](bug-w20-versions-after-forced-recovery.md) |
+| new | Stored results end nodes | open, not attempted | `test_stored_results_stay_within_the_memory_limit` | [stored-results-exhaust-memory](bug-stored-results-exhaust-memory.md) |
+| new | Unread replies end a full node | open, not attempted | `test_unread_replies_stay_within_the_memory_limit` | [unread-replies-exhaust-memory](bug-unread-replies-exhaust-memory.md) |
 | C9, 3.5 | Large stored results stall their nodes | open, cause found | `test_large_results_cause_no_failover` | [c9-large-results-stall-nodes](bug-c9-large-results-stall-nodes.md) |
 | regression | A wide write repeats while its keys keep expiring (G19) | open, partly fixed | `test_wide_increment_commits_while_its_keys_expire` | [expiry-between-evaluations](bug-expiry-between-evaluations.md) |
 | U11, 3.11 | Keys stay locked while another bucket is down | open: needs another commit protocol | `test_key_of_running_pair_is_readable_while_the_home_is_down` | [u11-keys-locked-while-home-is-down](bug-u11-keys-locked-while-home-is-down.md) |
@@ -31,6 +33,7 @@ names the tests.
 | regression | An unreachable majority is evicted (O19) | open, not attempted | `test_controllers_evict_no_node_of_an_unreachable_majority` | [unreachable-majority-evicted](bug-unreachable-majority-evicted.md) |
 | lead | False reports exclude a node; the fix for U9 lets them demote more | open, not attempted | `test_false_unreachable_reports_exclude_no_node` | [false-unreachable-reports](bug-false-unreachable-reports.md) |
 | regression | Stalled readers get large reads refused | open, partly fixed | `test_stalled_readers_do_not_fail_a_large_read_of_another_client` | [stalled-readers-refuse-large-reads](bug-stalled-readers-refuse-large-reads.md) |
+| regression | An unrelated pause fails a `WATCH` | open, not attempted | `test_watch_commits_after_the_pause_of_an_unrelated_node` | [unrelated-pause-fails-watch](bug-unrelated-pause-fails-watch.md) |
 | 5.3 | Healthy writes are refused after `-UNKNOWN` | open | `test_write_of_a_healthy_key_succeeds_after_an_unknown_write` | [5-3-healthy-writes-after-unknown](bug-5-3-healthy-writes-after-unknown.md) |
 | P1 | The replay of a merged block needs another bucket | attempted without success | `test_replay_of_a_merged_block_needs_no_other_bucket` | [p1-merged-token-records](bug-p1-merged-token-records.md) |
 | P4 | That replay through a 0.1.3 gateway | attempted without success | `test_old_gateway_replays_a_merged_block` | [p1-merged-token-records](bug-p1-merged-token-records.md) |
