@@ -155,3 +155,4 @@ None of these has a reproduction on real processes of this release, or an expect
 - Seen once or twice, not traced: `-TRYAGAIN` in a rolling restart with 1 MB writes; failed calls in two upgrades under
   faults; an unknown `Update` 4.7 s after a partition; copies that restart on a slow disk; copied directories that
   counted as untrusted among mixed releases; half the throughput for pipelines on keys with TTLs.
+- Of seeds 1-20,000 at edc1892, seed 16495 exceeds the outage bound. It is not diagnosed; the others pass.
