@@ -1,14 +1,16 @@
-# S11: a refused data directory is changed (open)
+# S11: a refused data directory was changed
 
 **Found by** an independent test's reading of the code, and confirmed by the test below.
 
-**How it shows.** A node that starts with another cluster's directory exits, but the directory's file
-names differ afterwards.
+**How it showed.** A node that started with another cluster's directory exited, but the directory's file
+names differed afterwards.
 
-**Cause.** The constructor of `SegmentSet` creates or renames a spare segment before the node has
-registered. A spare holds no needed record, so no data is lost.
+**Cause.** The constructor of `SegmentSet` created or renamed a spare segment before the node had
+registered. A spare holds no needed record, so no data was lost.
 
-**Fix.** None; there was no time. For a log that has an identity, the first spare should wait for the
-first append.
+**Fix.** An existing log gets its first spare with its first record, which is the identity that the node
+appends once the controller has accepted it.
 
-**Test.** `test_refused_directory_keeps_its_file_names`, as an expected failure.
+**Cost.** The first sync after a start waits for that file of 1 MiB, whose creation used to overlap the registration.
+
+**Test.** `test_refused_directory_keeps_its_files`, which compares names and contents.

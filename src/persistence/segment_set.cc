@@ -24,7 +24,8 @@ SegmentSet::SegmentSet(Runtime& runtime, Disk& disk, const LogOptions& options,
       files_(std::move(inventory)),
       on_change_(std::move(on_change)),
       max_new_segment_bytes_(options.max_segment_bytes) {
-  PrepareSpare();
+  // An existing log may belong to another node, so it stays unchanged until the first write.
+  if (files_.retained.empty()) PrepareSpare();
 }
 
 void SegmentSet::WriteBatch(BatchBuilder& batch, Disk::StatusCallback done) {

@@ -35,6 +35,8 @@ class SegmentSet {
 
   bool has_active_segment() const { return has_active_segment_; }
   bool is_writable() const { return has_active_segment_ || !spares_.empty(); }
+  // Starts to create the next segment, unless it exists.
+  void PrepareSpare();
   // Writes `batch` after the previous one, which must be durable. Requires is_writable().
   void WriteBatch(BatchBuilder& batch, Disk::StatusCallback done);
   // Writes an empty batch where the next batch of the active segment goes. It shows recovery that
@@ -70,7 +72,6 @@ class SegmentSet {
   size_t GetPreferredSegmentBytes() const;
   void ActivateSpare();
   size_t AllocateBatch(const BatchHeader& header);
-  void PrepareSpare();
   void PaceNextSpare(size_t batch_bytes);
   void ShortenNextSpare();
   void CreateVersionMarker();

@@ -121,6 +121,7 @@ class SegmentedLog final : public WriteAheadLog {
 
   LogPosition AppendRecord(const LogRecord& record) {
     if (has_failed_) return ++appended_position_;
+    if (!segments_.is_writable()) segments_.PrepareSpare();
     pins_.AddRecord(record, appended_position_);
     appended_position_ += open_batch_.AppendRecord(record);
     stager_.OnRecord(record, appended_position_);
