@@ -24,6 +24,7 @@ class BucketTable {
   void set_log(WriteAheadLog& log) { log_ = &log; }
   size_t live_bytes() const { return totals_.image_bytes; }
   size_t memory_bytes() const { return totals_.memory_bytes; }  // An estimate.
+  size_t result_bytes() const { return totals_.result_bytes; }
   size_t copy_count() const { return copy_count_; }
   // Returns true if every node reads format version 3, and this node's log may hold it.
   bool WritesFormatVersion3() const;
@@ -94,14 +95,17 @@ class BucketTable {
   struct Totals {
     size_t image_bytes = 0;
     size_t memory_bytes = 0;
+    size_t result_bytes = 0;
 
     void AddState(const BucketState& state) {
       image_bytes += state.GetImageBytes();
       memory_bytes += state.GetMemoryBytes();
+      result_bytes += state.results().byte_count();
     }
     void SubtractState(const BucketState& state) {
       image_bytes -= state.GetImageBytes();
       memory_bytes -= state.GetMemoryBytes();
+      result_bytes -= state.results().byte_count();
     }
   };
 

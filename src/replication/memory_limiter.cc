@@ -13,6 +13,8 @@ constexpr size_t kBytesPerMeterInterval = size_t{512} << 20U;
 constexpr Duration kSuffixCountInterval = std::chrono::milliseconds(10);
 constexpr size_t kQueueLimitDivisor = 16;
 constexpr size_t kSmallImageDivisor = 32;
+// They are one buffer, which is copied when it grows, and into an undo record when it is trimmed.
+constexpr size_t kMaxStoredResultBytes = size_t{16} << 20U;
 
 }  // namespace
 
@@ -91,11 +93,13 @@ GrowthLevel MemoryLimiter::GetGrowthLevel() const {
   return has_token_room ? GrowthLevel::kOnlyTokens : GrowthLevel::kNone;
 }
 
+GrowthLevel MemoryLimiter::GetBackupLevel(const Bucket& bucket) const {
+  return bucket.backup_node < backup_levels_.size() ? backup_levels_[bucket.backup_node]
+                                                    : GrowthLevel::kAll;
+}
+
 GrowthErrors MemoryLimiter::GetGrowthErrors(const Bucket& bucket) const {
-  GrowthLevel level = GetGrowthLevel();
-  if (bucket.backup_node < backup_levels_.size()) {
-    level = std::max(level, backup_levels_[bucket.backup_node]);
-  }
+  const GrowthLevel level = std::max(GetGrowthLevel(), GetBackupLevel(bucket));
   return {.data = level >= GrowthLevel::kOnlyTokens ? ErrorCode::kBucketFull : ErrorCode::kNone,
           .tokens = level >= GrowthLevel::kNone ? ErrorCode::kBucketFull : ErrorCode::kNone};
 }
@@ -126,6 +130,15 @@ bool MemoryLimiter::HasRoomForImage(size_t image_bytes, bool is_base_image) cons
 
 size_t MemoryLimiter::GetQueueLimitBytes() const {
   return std::max(budget_.limit_bytes(), kMinProcessLimitBytes) / kQueueLimitDivisor;
+}
+
+size_t MemoryLimiter::GetResultLimitBytes(const Bucket& bucket) const {
+  if (buckets_.result_bytes() <= GetQueueLimitBytes() &&
+      GetBackupLevel(bucket) != GrowthLevel::kNone) {
+    return kMaxStoredResultBytes;
+  }
+  return std::min(kMaxStoredResultBytes,
+                  GetQueueLimitBytes() / std::max<size_t>(buckets_.copy_count(), 1));
 }
 
 bool MemoryLimiter::HasRoomForSuffixes() const {

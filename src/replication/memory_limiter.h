@@ -41,11 +41,15 @@ class MemoryLimiter {
   size_t GetQueueLimitBytes() const;
   // Whether the entries that are kept for all log-only copies are within their limit.
   bool HasRoomForSuffixes() const;
+  // The limit on the stored results of `bucket`, whose primary is this node. It falls to an equal
+  // share of the node's limit while that is exceeded, or while the backup has no memory left.
+  size_t GetResultLimitBytes(const Bucket& bucket) const;
 
  private:
   void UpdateBudget();
   void MeasureOverhead();
   size_t GetDataGrowthLimitBytes() const;
+  GrowthLevel GetBackupLevel(const Bucket& bucket) const;
   // Returns true if the process stays within its limit after it allocates `byte_count` more.
   bool HasProcessRoom(size_t byte_count) const;
   bool IsSmallImage(size_t image_bytes) const;

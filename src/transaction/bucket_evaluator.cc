@@ -8,10 +8,6 @@
 #include "snapshot/restore_handler.h"
 
 namespace pairkv {
-namespace {
-// They are one buffer, which is copied when it grows, and into an undo record when it is trimmed.
-constexpr size_t kMaxStoredResultBytes = size_t{16} << 20U;
-}  // namespace
 
 bool HasWrites(OperationSpan operations) {
   return std::ranges::any_of(operations, IsWrite, &OperationView::code);
@@ -132,7 +128,9 @@ StoredResult BucketEvaluator::MakeResult(const Bucket& bucket, const Caller& cal
 }
 
 void BucketEvaluator::LimitResultBytes(Bucket& bucket) {
-  if (bucket.state.results().byte_count() > kMaxStoredResultBytes) TrimResults(bucket);
+  if (bucket.state.results().byte_count() > node_.memory.GetResultLimitBytes(bucket)) {
+    TrimResults(bucket);
+  }
 }
 
 void BucketEvaluator::TrimResults(Bucket& bucket) {
@@ -140,7 +138,7 @@ void BucketEvaluator::TrimResults(Bucket& bucket) {
   const bool is_old_epoch = node_.runtime.GetTime() - bucket.primary_start_time > kResultRetention;
   const size_t result_count = bucket.state.results().CountDroppable(
       node_.GetNodeTimeMs(), is_old_epoch ? ToMilliseconds(kResultRetention) : UINT64_MAX,
-      kMaxStoredResultBytes / 2, is_old_epoch ? bucket.primary_epoch : 0);
+      node_.memory.GetResultLimitBytes(bucket) / 2, is_old_epoch ? bucket.primary_epoch : 0);
   if (result_count > 0) replicator_.Append(bucket, TrimResultsEntry{result_count}, Urgency::kLazy);
 }
 

@@ -11,18 +11,6 @@ LIMIT_MIB = 256
 LIMIT_FLAG = f"--node-flag=--max-memory-bytes={LIMIT_MIB}MB"
 
 
-@pytest.mark.xfail(reason="L9: a node has no limit on its stored results", strict=False)
-def test_stored_results_stay_within_the_memory_limit(start_cluster):
-    cluster = start_cluster(LIMIT_FLAG, node_count=2)
-    with RespConnection(cluster.get_node(0)["resp_port"]) as connection:
-        for tag in range(100):
-            connection.run_command("SET", f"{{{tag}}}items", b"x" * 100_000)
-        for index in range(3000):
-            tag = f"{{{index % 100}}}"
-            connection.run_transaction(("INCR", tag + "gold"), ("GET", tag + "items"))
-    assert read_peak_mib(cluster.get_node(0)["pid"]) <= LIMIT_MIB
-
-
 @pytest.mark.xfail(reason="L9: unread replies ignore the memory that data takes", strict=False)
 def test_unread_replies_stay_within_the_memory_limit(start_cluster, exit_stack):
     cluster = start_cluster(LIMIT_FLAG, node_count=2)
