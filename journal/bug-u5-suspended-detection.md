@@ -12,12 +12,15 @@ A median over hosts would also fix the second row, but the failure of two small 
 suspend eviction, which it does not today.
 
 My first version left out every silent node without partners, and failed `RestoredStoreTest`: after etcd has gone
-backwards, such a node may hold a later epoch. So it must have registered with this controller. If most nodes are
-drained and stop together with the active controller, eviction is still suspended until they start or are removed
-(`test_known_issues_availability.py`).
+backwards, such a node may hold a later epoch. So it must have registered with this controller.
 The large host needs no such rule, since every epoch has a member on another host.
 
-**Cost.** A controller that loses only the host with most nodes now evicts that host's nodes, after 2.5 s.
+That left eviction suspended if most nodes were drained and stopped together with the active controller. A node that the
+store shows as drained, without partners, is now left out even if it has never registered. Against a restored store, that
+equals a node that joined after the snapshot: most of the other nodes must still register and agree with the store.
+`DrainedMajorityTest` and `test_eviction_works_after_a_restart_without_the_drained_nodes` fail without it.
+
+The limit on a host caused a [regression](bug-unreachable-majority-evicted.md), which is fixed.
 
 **Found on the way.** A killed node whose last buckets were being moved counted as having no partner, so its verdict
 took three timeouts although a partner had reported it. A change of the simulator's timing made

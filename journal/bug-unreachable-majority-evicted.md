@@ -1,6 +1,4 @@
-# Controllers that lose the host with most nodes evict its healthy nodes
-
-**Open.** No fix was attempted, for lack of time.
+# Controllers that lost the host with most nodes evicted its healthy nodes
 
 **Found by** an independent test of the core, on real processes.
 
@@ -11,8 +9,13 @@ nodes. In 3 of 11 runs a 300-key `MSET` got `-TRYAGAIN`; those errors were not t
 **Cause.** The [fix for a large host's failure](bug-u5-suspended-detection.md) limits a host to half of the sample in
 `ListSampledNodes`. So eviction is not suspended, and the heartbeats time out.
 
-**Untried idea.** While most nodes are silent, require a partner's report for a verdict.
+**Fix.** The detector also counts the silent nodes without that limit. While they are a majority, it reports
+`eviction_suspended`, and a verdict needs a responsive node's suspicion that has lasted 300 ms. A large host that really
+fails is evicted as before, within about 40 ms, since its silence counts only after 333 ms. A node that is evicted during the
+silence stays in the count. Otherwise one real failure among three silent nodes would get the other two evicted.
 
-**Test.** `test_controllers_evict_no_node_of_an_unreachable_majority` in `test_known_issues_isolation.py` is expected to
-fail. Proxies drop what the controllers send to that host. It failed in 3 of 3 runs, and passes without the cut and at 22c595e.
-Its first version looked for the state `down`, and failed at 22c595e too. It now checks `failover_count`.
+**Cost.** A node that fails during such a partition is evicted after 300 ms instead of 40.
+
+**Tests.** `UnreachableMajorityTest`, and `test_controllers_evict_no_node_of_an_unreachable_majority` in
+`test_failure_detection.py`, which fails without the fix. The original reproduction passes with two and with three hosts,
+without a failed call.

@@ -21,6 +21,11 @@ constexpr int kLinkTimeoutFactor = 10;
 constexpr int kBackoffDivisor = 4;
 // A stall of this many base timeouts that ends before its verdict keeps the backoff from decaying.
 constexpr int kLongStallFactor = 4;
+// A stall is common if one node in this many has had it within the retention.
+constexpr size_t kNodesPerCommonStall = 20;
+constexpr Duration kStallRetention = std::chrono::seconds(8);
+// In a larger cluster, each fault after the first counts proportionally less.
+constexpr size_t kNodesPerFault = 64;
 
 Duration MultiplyDuration(Duration duration, double factor) {
   return std::chrono::duration_cast<Duration>(duration * factor);
@@ -138,6 +143,10 @@ void FailureDetector::RecordPong(NodeId node, NodeHealth& health, const NodeRepo
   const Duration max_backoff = tuning_.failure_timeout.max / 2;
   // A slow node's stalls say nothing about the cluster.
   const bool affects_backoff = !scores_.GetNode(node).IsSlow() && round_trip < max_backoff;
+  if (affects_backoff && round_trip >= health.longest_delay) {
+    health.longest_delay = round_trip;
+    health.longest_delay_time = now_;
+  }
   health.min_round_trip = std::min(health.min_round_trip.value_or(round_trip), round_trip);
   if (round_trip - *health.min_round_trip + report.sync_age > timeout_) {
     health.responsive_time = now_;
@@ -192,7 +201,12 @@ bool FailureDetector::IsReadyToReturn(const NodeHealth& health) const {
 void FailureDetector::EvaluateNodes() {
   AdvanceClock();
   const std::vector<Suspicion> suspicions = CollectSuspicions();
+  const bool was_suspended = is_eviction_suspended();
   UpdateTimeout(now_ - std::exchange(last_evaluation_time_, now_), suspicions);
+  UpdateMajoritySilence();
+  if (is_eviction_suspended() && !was_suspended) {
+    runtime_.counters().Increment("controller_eviction_suspensions");
+  }
   // The jitter keeps the heartbeats from always missing a node's periodic stalls.
   const Duration interval = tuning_.heartbeat_interval / kEvaluationsPerHeartbeat;
   next_evaluation_time_ =
@@ -210,9 +224,7 @@ void FailureDetector::EvaluateNodes() {
       health.quorum_time = std::min(health.quorum_time, reports[GetQuorum(node) - 1].start_time);
     }
     Verdict verdict = PredictVerdict(node, reports);
-    if (health.ping_time && health.is_process_running) {
-      verdict.time = std::max(verdict.time, *health.ping_time + tuning_.running_process_timeout);
-    }
+    verdict.time = std::max(verdict.time, GetEarliestVerdictTime(health, reports));
     if (verdict.time > now_) {
       next_evaluation_time_ = std::min(next_evaluation_time_, verdict.time);
       continue;
@@ -245,17 +257,19 @@ std::vector<FailureDetector::Suspicion> FailureDetector::CollectSuspicions() con
   return suspicions;
 }
 
+// Any number of nodes without buckets may be stopped together. One that has never registered may
+// have buckets of which a restored store knows nothing, so it counts unless it was drained.
+bool FailureDetector::IsSampled(NodeId node, const NodeHealth& health) const {
+  if (IsExcluded(node)) return false;
+  if (IsResponsive(health) || delegate_.CountPartners(node) > 0) return true;
+  return !health.is_connected && !health.has_disconnected && !delegate_.IsDraining(node);
+}
+
 std::vector<NodeId> FailureDetector::ListSampledNodes() const {
   std::vector<NodeId> nodes;
   absl::flat_hash_map<std::string_view, size_t> host_sizes;
   for (const auto& [node, health] : nodes_) {
-    // Any number of nodes without buckets may be stopped together. One that has never registered
-    // may have buckets of which a restored store knows nothing.
-    const bool has_registered = health.is_connected || health.has_disconnected;
-    if (!health.down_reason.empty() || IsExcluded(node) ||
-        (has_registered && !IsResponsive(health) && delegate_.CountPartners(node) == 0)) {
-      continue;
-    }
+    if (!health.down_reason.empty() || !IsSampled(node, health)) continue;
     nodes.push_back(node);
     ++host_sizes[health.host];
   }
@@ -312,15 +326,47 @@ void FailureDetector::UpdateTimeout(Duration elapsed, const std::vector<Suspicio
   }
   // Reports come and go, so the count falls only by 1 in each base timeout.
   fault_count_ = std::max({link_count, fault_count_ - 1.0 * elapsed / base_timeout_, 1.0});
-  timeout_ = std::min(MultiplyDuration(base_timeout_ + backoff_, fault_count_),
+  const double fault_weight = static_cast<double>(kNodesPerFault) /
+                              static_cast<double>(std::max(nodes_.size(), kNodesPerFault));
+  timeout_ = std::min(MultiplyDuration(base_timeout_ + std::min(backoff_, UpdateCommonStall()),
+                                       1 + (fault_count_ - 1) * fault_weight),
                       tuning_.failure_timeout.max);
 
   if (is_suspended_) suspension_end_time_ = now_;
-  const bool was_suspended =
-      std::exchange(is_suspended_, base_timeout_ >= tuning_.failure_timeout.max);
-  if (is_suspended_ && !was_suspended) {
-    runtime_.counters().Increment("controller_eviction_suspensions");
+  is_suspended_ = base_timeout_ >= tuning_.failure_timeout.max;
+}
+
+// A large cluster always has a few nodes that stall, which is no sign of an overload.
+Duration FailureDetector::UpdateCommonStall() {
+  const size_t rank = nodes_.size() / kNodesPerCommonStall;
+  if (rank < 2) return Duration::max();
+  std::vector<Duration> delays;
+  for (auto& [node, health] : nodes_) {
+    if (now_ - health.longest_delay_time > kStallRetention) health.longest_delay = {};
+    delays.push_back(health.longest_delay);
   }
+  const auto common_delay = delays.end() - static_cast<ptrdiff_t>(rank);
+  std::ranges::nth_element(delays, common_delay);
+  return *common_delay;
+}
+
+void FailureDetector::UpdateMajoritySilence() {
+  (is_majority_silent_ ? majority_silence_end_time_ : majority_silence_start_time_) = now_;
+  int64_t silent_margin = 0;
+  bool is_silent_node_up = false;
+  for (const auto& [node, health] : nodes_) {
+    // The eviction of one silent node must not turn the others into a minority.
+    const bool is_counted = health.down_reason.empty()
+                                ? IsSampled(node, health) || IsExcluded(node)
+                                : health.state_time > majority_silence_start_time_;
+    if (!is_counted) continue;
+    const bool is_silent = !IsResponsive(health) &&
+                           tuning_.failure_timeout.ToDuration(GetUnansweredDuration(health)) >=
+                               tuning_.failure_timeout.max;
+    silent_margin += is_silent ? 1 : -1;
+    is_silent_node_up |= is_silent && health.down_reason.empty();
+  }
+  is_majority_silent_ = silent_margin > 0 && is_silent_node_up;
 }
 
 void FailureDetector::SendPingIfDue(NodeId node, NodeHealth& health, bool is_suspected) {
@@ -377,6 +423,22 @@ FailureDetector::Verdict FailureDetector::PredictVerdict(
                             : single;
 }
 
+Time FailureDetector::GetEarliestVerdictTime(const NodeHealth& health,
+                                             std::span<const Suspicion> suspicions) const {
+  // Only a node that this controller reaches can show that one of a silent majority has failed.
+  Time time = majority_silence_end_time_ + tuning_.heartbeat_timeout;
+  for (const Suspicion& suspicion : suspicions) {
+    if (!IsResponsive(nodes_.at(suspicion.reporter))) continue;
+    time = std::min(time, suspicion.start_time + tuning_.running_process_timeout);
+  }
+  if (!is_majority_silent_ && now_ - GetUnansweredDuration(health) > majority_silence_end_time_) {
+    time = Time::min();
+  }
+  return health.ping_time && health.is_process_running
+             ? std::max(time, *health.ping_time + tuning_.running_process_timeout)
+             : time;
+}
+
 // A link is cut if one end keeps suspecting the other although both answer this controller.
 void FailureDetector::UpdateCutLinks(const std::vector<Suspicion>& suspicions) {
   const Duration link_timeout = std::min(kLinkTimeoutFactor * timeout_, tuning_.cut_link_retention);
@@ -431,7 +493,7 @@ std::string_view FailureDetector::GetDownReason(NodeId node) const {
 
 bool FailureDetector::IsUnreachable(NodeId node) const {
   const auto entry = nodes_.find(node);
-  return is_suspended_ && entry != nodes_.end() && !IsResponsive(entry->second);
+  return is_eviction_suspended() && entry != nodes_.end() && !IsResponsive(entry->second);
 }
 
 bool FailureDetector::IsSuspectedByResponsiveNode(NodeId node) const {
@@ -444,6 +506,7 @@ bool FailureDetector::IsSuspectedByResponsiveNode(NodeId node) const {
 std::string FailureDetector::DescribeSlowness(NodeId node) const {
   if (!nodes_.contains(node) || !scores_.GetNode(node).IsSlow()) return "";
   const NodeScores::Node& score = scores_.GetNode(node);
+  if (!score.HasHighScore()) return "it is slow: clients report that it does not answer them";
   const auto to_milliseconds = [](Duration duration) {
     return std::chrono::duration<double, std::milli>(duration).count();
   };
@@ -472,7 +535,7 @@ void FailureDetector::DescribeHealth(ClusterView& view) const {
     NodeView& info = view.nodes[node];
     const NodeScores::Node& score = scores_.GetNode(node);
     info.is_responsive = IsResponsive(health);
-    info.is_stable = info.is_usable && info.is_responsive && !is_suspended_ &&
+    info.is_stable = info.is_usable && info.is_responsive && !is_eviction_suspended() &&
                      now_ - health.state_time >= tuning_.warm_up_duration;
     // An excluded node that fails is reported as down, not as drained.
     info.is_evacuating = info.is_usable && score.is_excluded;

@@ -26,6 +26,7 @@ class FailureDetector {
     // Pings the StallResponder of `node`, if it has one.
     virtual void ProbeProcess(NodeId /*node*/) {}
     virtual size_t CountPartners(NodeId node) const = 0;
+    virtual bool IsDraining(NodeId /*node*/) const { return false; }
     // GetDownReason, IsExcluded or another result of DescribeHealth has changed.
     virtual void OnHealthChange() = 0;
   };
@@ -69,7 +70,7 @@ class FailureDetector {
   // Fills in the cut links and the health of each node.
   void DescribeHealth(ClusterView& view) const;
   // True while most nodes do not answer, which suggests a fault of this controller's network.
-  bool is_eviction_suspended() const { return is_suspended_; }
+  bool is_eviction_suspended() const { return is_suspended_ || is_majority_silent_; }
 
  private:
   // A node's suspicion of another.
@@ -97,6 +98,8 @@ class FailureDetector {
     Time quorum_time = Time::max();
     Time responsive_time{};          // Since when its heartbeats have been within the timeout.
     std::optional<Time> stall_time;  // When it first reported the current disk stall.
+    Duration longest_delay{};        // Of its recent heartbeats.
+    Time longest_delay_time{};
     bool has_disk_failed = false;
     std::vector<Suspicion> suspicions;  // Its own, of other nodes.
   };
@@ -112,12 +115,20 @@ class FailureDetector {
   void EvaluateNodes();
   // Returns the suspicions between nodes that are up, ordered by suspect and then by start time.
   std::vector<Suspicion> CollectSuspicions() const;
-  // Returns the nodes whose majority shows whether this controller's own network works.
+  // Returns false if the silence of `node` is no evidence about this controller's own network.
+  bool IsSampled(NodeId node, const NodeHealth& health) const;
+  // Returns the sampled nodes that are up, of which no host has more than half.
   std::vector<NodeId> ListSampledNodes() const;
+  void UpdateMajoritySilence();
+  // Forgets old stalls, and returns the limit that the others set for the backoff.
+  Duration UpdateCommonStall();
   void UpdateTimeout(Duration elapsed, const std::vector<Suspicion>& suspicions);
   void SendPingIfDue(NodeId node, NodeHealth& health, bool is_suspected);
   size_t GetQuorum(NodeId node) const;
   Verdict PredictVerdict(NodeId node, std::span<const Suspicion> suspicions) const;
+  // Returns the time before which a node that may still run gets no verdict.
+  Time GetEarliestVerdictTime(const NodeHealth& health,
+                              std::span<const Suspicion> suspicions) const;
   void UpdateCutLinks(const std::vector<Suspicion>& suspicions);
   void SetDownReason(NodeHealth& health, std::string_view reason);
   Duration GetUnansweredDuration(const NodeHealth& health) const;
@@ -138,10 +149,14 @@ class FailureDetector {
   Duration base_timeout_;  // From the median delay.
   Duration backoff_{};     // From wrong verdicts.
   double fault_count_ = 1;
-  Duration timeout_;  // (base_timeout_ + backoff_) * fault_count_.
+  Duration timeout_;  // (base_timeout_ + backoff_) * the weighted fault_count_.
   bool is_majority_connected_ = false;
   bool is_suspended_ = false;
   Time suspension_end_time_;  // No timeout starts earlier.
+  // Unless `is_suspended_`, most of the silent nodes share a host, which may have failed.
+  bool is_majority_silent_ = false;
+  Time majority_silence_start_time_{};
+  Time majority_silence_end_time_ = Time::min();
   Timer evaluation_timer_;
   Timer immediate_evaluation_timer_;
 };

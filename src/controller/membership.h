@@ -81,6 +81,7 @@ class Membership final : private FailureDetector::Delegate {
   void SendPing(NodeId node) override;
   void ProbeProcess(NodeId node) override;
   size_t CountPartners(NodeId node) const override { return delegate_.CountPartners(node); }
+  bool IsDraining(NodeId node) const override { return state_.FindRecord(node)->is_draining(); }
   void OnHealthChange() override { delegate_.OnMembershipChange(); }
 
   void EraseStoredAddresses();

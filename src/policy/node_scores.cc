@@ -31,10 +31,6 @@ void NodeScores::RecordHeartbeat(NodeId node, const Heartbeat& heartbeat, bool i
   if (delay > std::max(threshold_, tuning_.max_counted_delay / 2)) {
     state.stall_end_time = heartbeat.time + kObservationLifetime;
   }
-  const bool is_reported = previous.time < state.client_report_end_time;
-  const bool is_unreachable = is_reported && heartbeat.time >= state.stall_end_time;
-  // An unreachable node is no sign of an overload, so it must not raise the threshold.
-  if (is_reported && !is_unreachable) delay = std::max(delay, tuning_.max_counted_delay);
   state.last_delay = delay;
   state.mean_delay +=
       (std::min(delay, tuning_.failure_timeout.max) - state.mean_delay) / kMeanSampleCount;
@@ -44,26 +40,43 @@ void NodeScores::RecordHeartbeat(NodeId node, const Heartbeat& heartbeat, bool i
   state.peak_other_delay =
       std::clamp(heartbeat.other_delay, state.peak_other_delay, tuning_.max_counted_delay);
   const bool is_busy = log_growth > tuning_.busy_log_bytes_per_second * ToSeconds(elapsed);
-  if (!is_scored || (is_busy && !is_unreachable)) return;
+  if (!is_scored) return;
+  if (previous.time < state.client_report_end_time) RaiseClientReportScore(state, elapsed, is_busy);
+  if (is_busy) return;
 
-  if (is_reported) {
-    delay = tuning_.max_counted_delay;
-  } else if (sync_threshold_ > threshold_) {
+  if (sync_threshold_ > threshold_) {
     // Idle nodes have no pending sync however slow their disks are, and so lower `threshold_`.
     delay -= std::min(heartbeat.other_delay, sync_threshold_ - threshold_);
   }
   const Duration counted_delay = std::min(delay, tuning_.max_counted_delay);
   state.relative_delay +=
       (counted_delay - median_delay_ - state.relative_delay) / kRelativeDelaySampleCount;
-  if (counted_delay <= threshold_) return;
+  if (counted_delay > threshold_) RaiseScore(node, ComputeIncrement(delay, elapsed));
+}
+
+double NodeScores::ComputeIncrement(Duration delay, Duration elapsed) const {
+  const Duration counted_delay = std::min(delay, tuning_.max_counted_delay);
+  if (counted_delay <= threshold_) return 0;
   // A heartbeat is evidence only for the time that it waited. Further heartbeats follow at once.
   const Duration duration = std::min({elapsed, delay, tuning_.heartbeat_interval});
-  RaiseScore(node, ToSeconds(counted_delay - threshold_) / ToSeconds(tuning_.max_counted_delay) *
-                       ToSeconds(duration) / ToSeconds(tuning_.score_rise_duration));
-  if (is_unreachable && state.IsSlow() && !std::exchange(state.is_unreachable_by_clients, true)) {
-    state.score = tuning_.exclusion_score;
-    has_changed_ = true;
+  return ToSeconds(counted_delay - threshold_) / ToSeconds(tuning_.max_counted_delay) *
+         ToSeconds(duration) / ToSeconds(tuning_.score_rise_duration);
+}
+
+void NodeScores::RaiseClientReportScore(Node& state, Duration elapsed, bool is_busy) {
+  // A bulk load or an overload explains the reports of a node that stalls.
+  const auto is_unreachable = [](const auto& entry) {
+    return entry.second.is_unreachable_by_clients;
+  };
+  if (state.last_heartbeat.time < state.stall_end_time &&
+      (is_busy ||
+       std::count_if(nodes_.begin(), nodes_.end(), is_unreachable) >= GetExclusionLimit())) {
+    return;
   }
+  state.client_report_score += ComputeIncrement(tuning_.max_counted_delay, elapsed);
+  if (state.client_report_score < 1) return;
+  state.client_report_score = tuning_.exclusion_score;
+  has_changed_ |= !std::exchange(state.is_unreachable_by_clients, true);
 }
 
 bool NodeScores::NeedsMoreSamples(NodeId node) const {
@@ -71,7 +84,8 @@ bool NodeScores::NeedsMoreSamples(NodeId node) const {
   return !state.is_excluded && state.score < tuning_.exclusion_score - 0.1 &&
          (std::min(std::max(state.last_delay, state.mean_delay), tuning_.max_counted_delay) >
               threshold_ ||
-          state.last_heartbeat.time < state.client_report_end_time);
+          (!state.is_unreachable_by_clients &&
+           state.last_heartbeat.time < state.client_report_end_time));
 }
 
 void NodeScores::RaiseScore(NodeId node, double increment) {
@@ -79,7 +93,7 @@ void NodeScores::RaiseScore(NodeId node, double increment) {
   const bool was_slow = state.IsSlow();
   state.score = std::min(state.score + increment, tuning_.exclusion_score);
   has_changed_ |= state.IsSlow() != was_slow;
-  if (state.is_excluded || !state.IsSlow() || !ReserveExclusion(state.score)) return;
+  if (state.is_excluded || state.score < 1 || !ReserveExclusion(state.score)) return;
   state.score = tuning_.exclusion_score;
   state.is_excluded = has_changed_ = true;
 }
@@ -95,7 +109,7 @@ bool NodeScores::ReserveExclusion(double score) {
   }
   if (free_count > 0) return true;
   if (lowest == nullptr || lowest->score + 1 > score) return false;
-  if (!lowest->is_unreachable_by_clients) lowest->score = 0;
+  lowest->score = 0;
   lowest->is_excluded = false;
   return true;
 }
@@ -124,7 +138,8 @@ void NodeScores::UpdateScores(Duration elapsed, std::vector<Duration> delays) {
     const bool was_slow = state.IsSlow();
     state.score = std::max(state.score - decrement, 0.0);
     state.is_excluded &= state.score > 0;
-    state.is_unreachable_by_clients &= state.score > 0;
+    state.client_report_score = std::max(state.client_report_score - decrement, 0.0);
+    state.is_unreachable_by_clients &= state.client_report_score > 0;
     has_changed_ |= state.IsSlow() != was_slow;
   }
   if (delays.empty()) return;

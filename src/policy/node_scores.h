@@ -28,7 +28,9 @@ class NodeScores {
   struct Node {
     double score = 0;
     bool is_excluded = false;
-    // Clients' reports have made it slow while its heartbeats were prompt. Lasts until score 0.
+    // No server can verify a client's report, so reports have a score that excludes no node.
+    double client_report_score = 0;
+    // From a `client_report_score` of 1 until it is 0.
     bool is_unreachable_by_clients = false;
     // A heartbeat's delay is its round trip above this one, plus its other_delay.
     Duration min_round_trip = Duration::max();
@@ -42,7 +44,8 @@ class NodeScores {
     Time stall_end_time = Time::min();
     Time write_end_time = Time::min();
 
-    bool IsSlow() const { return is_excluded || is_unreachable_by_clients || score >= 1; }
+    bool HasHighScore() const { return is_excluded || score >= 1; }
+    bool IsSlow() const { return HasHighScore() || is_unreachable_by_clients; }
   };
 
   // `tuning` outlives the scores. Unless `allows_exclusion`, a slow node keeps its buckets.
@@ -59,7 +62,7 @@ class NodeScores {
   void RecordHeartbeat(NodeId node, const Heartbeat& heartbeat, bool is_scored);
   // The process of `node` answers again after it was evicted.
   void RecordReturn(NodeId node) { RaiseScore(node, tuning_.eviction_score); }
-  // Many clients cannot reach `node`, so its heartbeats of the next interval count as delayed.
+  // Many clients cannot reach `node`, so its next heartbeats raise its client_report_score.
   void RecordClientReport(NodeId node, Time now);
   // Returns true while more frequent heartbeats would sooner show whether `node` is slow.
   bool NeedsMoreSamples(NodeId node) const;
@@ -76,6 +79,9 @@ class NodeScores {
 
  private:
   void RaiseScore(NodeId node, double increment);
+  void RaiseClientReportScore(Node& state, Duration elapsed, bool is_busy);
+  // Returns the score that a heartbeat with `delay` adds, `elapsed` after the previous one.
+  double ComputeIncrement(Duration delay, Duration elapsed) const;
   void UpdateSyncThreshold(Duration elapsed);
   // Returns false if the limit is reached, and every excluded node was slow too recently to make
   // room for one with `score`.

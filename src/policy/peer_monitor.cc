@@ -50,6 +50,23 @@ void PeerMonitor::RecordRoundTrip(Duration round_trip) {
   const Duration sample = std::clamp(round_trip, Duration::zero(), 2 * timeout_);
   mean_round_trip_ += (sample - mean_round_trip_) / kAveragedSampleCount;
   timeout_ = tuning_.peer_timeout.ToDuration(mean_round_trip_);
+  // The other pings of a busy link measure only its stalls. A mean that is too high falls quickly.
+  sample_timer_.Stop();
+  sample_timer_.Start(2 * round_trip < mean_round_trip_ ? tuning_.peer_timeout.min
+                                                        : tuning_.heartbeat_interval);
+}
+
+void PeerMonitor::SampleRoundTrip() {
+  if (timeout_ <= tuning_.peer_timeout.min) return;
+  for (size_t count = 0; count < peers_.size(); ++count) {
+    sampled_index_ = (sampled_index_ + 1) % peers_.size();
+    const Peer& state = peers_[sampled_index_];
+    if (state.is_partner && state.incarnation != 0 && !state.is_suspected) {
+      delegate_.SendPing(static_cast<NodeId>(sampled_index_));
+      break;
+    }
+  }
+  sample_timer_.Start(tuning_.heartbeat_interval);
 }
 
 Time PeerMonitor::GetDeadline(const Peer& state) const {

@@ -71,6 +71,8 @@ class PeerMonitor {
   Time GetDeadline(const Peer& state) const;
   void ScheduleCheck(Time deadline);
   void CheckPeers();
+  // Pings the next partner that is not suspected, if the timeout is above its minimum.
+  void SampleRoundTrip();
 
   Runtime& runtime_;
   const ControllerTuning& tuning_;
@@ -81,6 +83,8 @@ class PeerMonitor {
   Duration timeout_;
   Time check_time_ = Time::max();
   Timer check_timer_;
+  size_t sampled_index_ = 0;  // In `peers_`.
+  Timer sample_timer_{runtime_, [this] { SampleRoundTrip(); }};
 };
 
 }  // namespace pairkv

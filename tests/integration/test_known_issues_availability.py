@@ -2,16 +2,10 @@
 
 import os
 import signal
-import time
 
 import pytest
 from harness import wait_until
-
-
-def find_active_controller(cluster):
-    controllers = cluster.read_manifest()["controllers"]
-    active_address = cluster.get_status()["active_controller"]
-    return next(each for each in controllers if active_address.endswith(f":{each['port']}"))
+from test_failure_detection import find_active_controller, send_false_reports
 
 
 @pytest.mark.xfail(
@@ -42,18 +36,10 @@ def test_new_client_reaches_a_pair_whose_addresses_were_erased(start_cluster):
     assert cluster.connect(restarted_node).get("key") == b"value"
 
 
-@pytest.mark.xfail(
-    reason="U5: a majority of drained nodes that a controller has never heard suspends eviction",
-    strict=False,
-)
-def test_eviction_works_after_a_restart_without_the_drained_nodes(start_cluster):
-    cluster = start_cluster(node_count=5, bucket_count=16)
-    drained_nodes = (2, 3, 4)
-    for node_id in drained_nodes:
-        cluster.run("admin", "drain", node_id)
-    os.kill(find_active_controller(cluster)["pid"], signal.SIGKILL)
-    for node_id in drained_nodes:
-        cluster.signal_node(node_id, signal.SIGKILL)
-    wait_until(lambda: cluster.get_status()["active_controller"], timeout=20)
-    time.sleep(3)
-    assert not cluster.get_status()["eviction_suspended"]
+@pytest.mark.xfail(reason="U9: no server can tell a false report from a true one", strict=False)
+def test_false_unreachable_reports_demote_no_node(start_cluster, exit_stack):
+    cluster = start_cluster("--controller-flag=--failure-timeout-ms=300", bucket_count=16)
+    cluster.wait_until_balanced()
+    location = cluster.locate_key("key")
+    send_false_reports(cluster, location, exit_stack, duration=2)
+    assert cluster.locate_key("key")["primary"] == location["primary"]

@@ -43,7 +43,7 @@ TEST(DetectionScenario, CutLinkMakesNeitherOfItsEndsSlow) {
   scenario.FinishAndCheck();
 }
 
-TEST(DetectionScenario, NodeThatNoClientReachesGivesUpItsBuckets) {
+TEST(DetectionScenario, NodeThatNoClientReachesGivesUpItsPrimaries) {
   Scenario scenario;
   scenario.Write("key", "before");
   SimProgram& node = scenario.GetPrimary("key");
@@ -54,7 +54,41 @@ TEST(DetectionScenario, NodeThatNoClientReachesGivesUpItsBuckets) {
   EXPECT_EQ(scenario.WaitForResult(read).outcome, Outcome::kCommitted);
   EXPECT_EQ(scenario.WaitForResult(other_read).outcome, Outcome::kCommitted);
   EXPECT_LT(scenario.now() - start_time, milliseconds(1500));
-  scenario.WaitForFailover(node);
+  for (const Route& route : scenario.cluster().GetMap().routes()) {
+    EXPECT_NE(route.primary.node, node.index);
+  }
+  // It is the primary again only until the next backup has an image.
+  ASSERT_EQ(&scenario.GetBackup("key"), &node);
+  scenario.cluster().KillProgram(scenario.GetPrimary("key"));
+  EXPECT_EQ(scenario.Read("key"), "before");
+  EXPECT_EQ(GetControllerCounter(scenario, "controller_exclusions"), 0);
+  scenario.FinishAndCheck();
+}
+
+// The pongs that a pause has delayed raise the partner's timeout above the interval of the pings
+// that the node keeps sending.
+TEST(DetectionScenario, NodeThatReceivesNothingIsDetectedSoonAfterEarlierPauses) {
+  Scenario scenario(/*bucket_count=*/1);
+  SimCluster& cluster = scenario.cluster();
+  SimProgram& node = scenario.GetBackup("key");
+  for (SimProgram* controller : cluster.controllers()) cluster.KillProgram(*controller);
+  for (int round = 0; round < 2; ++round) {
+    node.process->Pause();
+    cluster.RunFor(seconds(2));
+    node.process->Resume();
+    cluster.RunFor(milliseconds(10));
+  }
+  for (SimProgram* controller : cluster.controllers()) cluster.StartProgram(*controller);
+  cluster.RunFor(seconds(20));
+  ASSERT_TRUE(scenario.GetRoute("key").IsHolder(node.index));
+  for (const auto* group : {&cluster.controllers(), &cluster.nodes()}) {
+    for (const SimProgram* sender : *group) {
+      if (sender != &node) scenario.BlockPath(sender->host, node.host);
+    }
+  }
+  const Time start_time = scenario.now();
+  cluster.RunUntil([&] { return !cluster.GetMap().nodes()[node.index].is_up; }, seconds(5));
+  EXPECT_LE(ToMilliseconds(scenario.now() - start_time), 200);
   scenario.FinishAndCheck();
 }
 

@@ -7,7 +7,7 @@ namespace {
 using namespace std::chrono_literals;
 
 TEST(ManyUnreachableNodesScenario, EveryBucketServesAlthoughTheExclusionLimitIsReached) {
-  for (const size_t node_count : {2, 3}) {
+  for (const size_t node_count : {1, 2, 3}) {
     SCOPED_TRACE(node_count);
     Scenario scenario(/*bucket_count=*/64);
     SimCluster& cluster = scenario.cluster();
@@ -22,7 +22,7 @@ TEST(ManyUnreachableNodesScenario, EveryBucketServesAlthoughTheExclusionLimitIsR
     for (int round = 0; round < 20; ++round) {
       std::vector<const Scenario::PendingResult*> results;
       for (const std::string& key : keys) {
-        for (const size_t client_index : {0, 1}) {
+        for (const size_t client_index : {0, 1, 2}) {
           results.push_back(&scenario.StartCall(client_index, {MakeGet(key)}, {.timeout = 3s}));
         }
       }

@@ -72,16 +72,22 @@ TEST(SlowNodeTest, BucketsOfSeverelySlowNodeFailOverWithinASecond) {
   EXPECT_THAT(cluster.GetStatus().recent_failovers.back().reason, HasSubstr("it is slow"));
 }
 
-TEST(SlowNodeTest, NodeThatClientsCannotReachGivesUpItsBuckets) {
+TEST(SlowNodeTest, NodeThatClientsCannotReachGivesUpOnlyItsPrimaries) {
   ModelCluster cluster(MakeOptions(4));
   cluster.nodes[0]->agent->ReportUnreachableByClients(2);
   cluster.simulation.RunFor(1min);
   EXPECT_THAT(ListSlowNodes(cluster), IsEmpty());
+  const uint32_t copy_count = CountCopies(cluster, 2);
   for (int round = 0; round < 4; ++round) {
     cluster.nodes[0]->agent->ReportUnreachableByClients(2);
     cluster.simulation.RunFor(200ms);
   }
-  EXPECT_EQ(CountCopies(cluster, 2), 0);
+  EXPECT_EQ(cluster.GetStatus().nodes[2].primary_count, 0);
+  EXPECT_THAT(cluster.GetStatus().nodes[2].slow_reason, HasSubstr("clients report"));
+  StallRepeatedly(cluster, 2, 20ms, 1ms, 200ms);
+  cluster.simulation.RunFor(10s);
+  EXPECT_EQ(CountCopies(cluster, 2), copy_count);
+  EXPECT_EQ(cluster.GetControllerCounter("controller_exclusions"), 0);
 }
 
 TEST(SlowNodeTest, OccasionalPausesExcludeNoNode) {

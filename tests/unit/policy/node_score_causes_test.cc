@@ -70,7 +70,8 @@ TEST_F(NodeScoreCausesTest, ClientReportsCountDuringABulkLoadUnlessItDelaysTheNo
   loads_[0] = loads_[1] = {.log_bytes_per_step = 1'000'000, .is_reported_by_clients = true};
   loads_[1].round_trip = 40ms;
   RunFor(2s);
-  EXPECT_TRUE(scores_.GetNode(0).is_excluded);
+  EXPECT_TRUE(scores_.GetNode(0).is_unreachable_by_clients);
+  EXPECT_FALSE(scores_.GetNode(0).is_excluded);
   EXPECT_FALSE(scores_.GetNode(1).IsSlow());
 }
 

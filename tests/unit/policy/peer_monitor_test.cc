@@ -21,7 +21,11 @@ class PeerMonitorTest : public testing::Test, private PeerMonitor::Delegate {
 
   void SendPing(NodeId peer) override {
     ++ping_count_;
-    if (answers_pings_) process_.Schedule(1ms, [this, peer] { monitor_.RecordMessage(peer); });
+    if (!answers_pings_) return;
+    process_.Schedule(1ms, [this, peer] {
+      monitor_.RecordMessage(peer);
+      monitor_.RecordRoundTrip(1ms);
+    });
   }
   void OnSuspicionStart(NodeId /*peer*/, Duration /*unanswered_duration*/) override {
     ++start_count_;
@@ -88,6 +92,20 @@ TEST_F(PeerMonitorTest, TimeoutFollowsTheRoundTrip) {
   simulation_.RunFor(180ms);
   EXPECT_FALSE(monitor_.IsSuspected(1));
   simulation_.RunFor(30ms);
+  EXPECT_TRUE(monitor_.IsSuspected(1));
+}
+
+TEST_F(PeerMonitorTest, TimeoutOfABusyLinkFallsAgainAfterLatePongs) {
+  monitor_.SetPartner(1, true);
+  for (int sample = 0; sample < 15; ++sample) monitor_.RecordRoundTrip(3s - sample * 200ms);
+  for (int batch = 0; batch < 200; ++batch) {
+    monitor_.ExpectAnswer(1);
+    simulation_.RunFor(3ms);
+    monitor_.RecordMessage(1);
+  }
+  answers_pings_ = false;
+  monitor_.ExpectAnswer(1);
+  simulation_.RunFor(18ms);
   EXPECT_TRUE(monitor_.IsSuspected(1));
 }
 
