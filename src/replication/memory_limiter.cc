@@ -13,7 +13,7 @@ constexpr size_t kBytesPerMeterInterval = size_t{512} << 20U;
 constexpr Duration kSuffixCountInterval = std::chrono::milliseconds(10);
 constexpr size_t kQueueLimitDivisor = 16;
 constexpr size_t kSmallImageDivisor = 32;
-// They are one buffer, which is copied when it grows, and into an undo record when it is trimmed.
+// A trim copies them into an undo record, and into each image that is being encoded.
 constexpr size_t kMaxStoredResultBytes = size_t{16} << 20U;
 
 }  // namespace

@@ -194,8 +194,9 @@ bool BucketState::ApplyEntry(const ForgetEntry& entry) {
 
 bool BucketState::ApplyEntry(const TrimResultsEntry& entry) {
   for (ImageEncoder* encoder : encoders_) encoder->PreserveResults();
-  undo_.AddStep(
-      undo::RestoreOldestResults{results_.horizon(), results_.GetOldestBytes(entry.result_count)});
+  for (const std::string_view records : results_.GetOldestBytes(entry.result_count)) {
+    undo_.AddStep(undo::RestoreOldestResults{results_.horizon(), records});
+  }
   results_.DropOldest(entry.result_count);
   return true;
 }
@@ -426,7 +427,11 @@ uint64_t BucketState::ComputeDigest() const {
   ByteBuffer buffer;
   Encoder encoder(buffer);
   EncodeMetadata(encoder);
-  buffer.Append(GetImageResults().bytes());
+  const size_t metadata_bytes = buffer.size();
+  buffer.Reserve(GetImageResults().byte_count());
+  while (buffer.size() - metadata_bytes < GetImageResults().byte_count()) {
+    buffer.Append(GetImageResults().GetBytes(buffer.size() - metadata_bytes));
+  }
   encoder.Write(started != nullptr ? started->Finish(table_) : TableDigest().Finish(table_));
   return HashBytes(buffer.view());
 }

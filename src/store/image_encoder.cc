@@ -51,10 +51,14 @@ void ImageEncoder::Detach() {
 }
 
 void ImageEncoder::CopyResults(size_t byte_count) {
-  byte_count = std::min(byte_count, result_end_ - result_offset_);
-  if (byte_count == 0) return;
-  head_.Append(state_->results().bytes().substr(result_offset_, byte_count));
-  result_offset_ += byte_count;
+  const size_t end = result_offset_ + std::min(byte_count, result_end_ - result_offset_);
+  head_.Reserve(end - result_offset_);
+  while (result_offset_ < end) {
+    const std::string_view bytes =
+        state_->results().GetBytes(result_offset_).substr(0, end - result_offset_);
+    head_.Append(bytes);
+    result_offset_ += bytes.size();
+  }
 }
 
 void ImageEncoder::EncodeRecords(size_t max_bytes) {

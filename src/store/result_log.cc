@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <iterator>
 
 namespace pairkv {
 namespace {
@@ -9,6 +10,7 @@ namespace {
 using SizeField = uint32_t;
 // Of the numbers in a StoredResult, and the size field.
 constexpr size_t kMaxOverheadBytes = 5 * kMaxVarintBytes + sizeof(SizeField);
+constexpr size_t kBlockBytes = size_t{256} << 10U;  // A larger record has its own block.
 
 // Removes the first record of `records`. Returns nullopt if there is no valid one.
 std::optional<StoredResult> PopFront(std::string_view& records) {
@@ -33,80 +35,110 @@ StoredResult PopBack(std::string_view& records) {
 }  // namespace
 
 void ResultLog::Append(const StoredResult& result) {
-  const size_t offset = records_.size();
-  // The logs of all buckets grow together, so doubling would leave much of a node's memory unused.
   const size_t max_bytes = kMaxOverheadBytes + result.results.size();
-  if (records_.GetSpaceBytes() < max_bytes)
-    records_.Reallocate(offset + offset / 4 + max_bytes, allocate_short_lived_bytes);
-  Encoder(records_).Write(result);
-  const auto record_bytes = static_cast<SizeField>(records_.size() - offset);
-  records_.Append({reinterpret_cast<const char*>(&record_bytes), sizeof(record_bytes)});
+  if (blocks_.empty() || blocks_.back().size() + max_bytes > kBlockBytes) blocks_.emplace_back();
+  ByteBuffer& block = blocks_.back();
+  const size_t offset = block.size();
+  // The logs of all buckets grow together, so doubling would leave much of a node's memory unused.
+  if (block.GetSpaceBytes() < max_bytes)
+    block.Reallocate(offset + offset / 4 + max_bytes, allocate_short_lived_bytes);
+  Encoder(block).Write(result);
+  block.AppendObject(static_cast<SizeField>(block.size() - offset));
+  byte_count_ += block.size() - offset;
   ++result_count_;
 }
 
 std::optional<std::string_view> ResultLog::Find(uint64_t client_id, uint64_t request_id,
                                                 ResultStamp earliest) const {
-  for (std::string_view records = records_.view(); !records.empty();) {
-    const StoredResult result = PopBack(records);
-    if (result.client_id == client_id && result.request_id == request_id) return result.results;
-    if (result.stamp < earliest) break;
+  for (size_t index = blocks_.size(); index-- > 0;) {
+    for (std::string_view records = blocks_[index].view(); !records.empty();) {
+      const StoredResult result = PopBack(records);
+      if (result.client_id == client_id && result.request_id == request_id) return result.results;
+      if (result.stamp < earliest) return std::nullopt;
+    }
   }
   return std::nullopt;
 }
 
 ResultStamp ResultLog::GetNewestStamp() const {
-  std::string_view records = records_.view();
-  return records.empty() ? horizon_ : PopBack(records).stamp;
+  if (blocks_.empty()) return horizon_;
+  std::string_view records = blocks_.back().view();
+  return PopBack(records).stamp;
 }
 
 size_t ResultLog::CountDroppable(uint64_t node_time_ms, uint64_t retention_ms, size_t max_bytes,
                                  Epoch min_epoch) const {
-  std::string_view records = records_.view();
-  for (size_t result_count = 0;; ++result_count) {
-    const bool is_too_large = records.size() > max_bytes;
-    const std::optional<StoredResult> result = PopFront(records);
-    if (!result) return result_count;
-    // A stamp from an earlier primary's clock may lie in the future.
-    const auto [earlier, later] = std::minmax(result->stamp.node_time_ms, node_time_ms);
-    if (!is_too_large && later - earlier <= retention_ms && result->stamp.epoch >= min_epoch) {
-      return result_count;
+  size_t result_count = 0;
+  size_t later_block_bytes = byte_count_;
+  for (const ByteBuffer& block : blocks_) {
+    later_block_bytes -= block.size();
+    for (std::string_view records = block.view();; ++result_count) {
+      const bool is_too_large = records.size() + later_block_bytes > max_bytes;
+      const std::optional<StoredResult> result = PopFront(records);
+      if (!result) break;
+      // A stamp from an earlier primary's clock may lie in the future.
+      const auto [earlier, later] = std::minmax(result->stamp.node_time_ms, node_time_ms);
+      if (!is_too_large && later - earlier <= retention_ms && result->stamp.epoch >= min_epoch) {
+        return result_count;
+      }
+    }
+  }
+  return result_count;
+}
+
+void ResultLog::DropOldest(size_t result_count) {
+  while (result_count > 0 && !blocks_.empty()) {
+    ByteBuffer& block = blocks_.front();
+    std::string_view records = block.view();
+    for (; result_count > 0; --result_count, --result_count_) {
+      const std::optional<StoredResult> result = PopFront(records);
+      if (!result) break;
+      horizon_ = std::max(horizon_, result->stamp);
+    }
+    byte_count_ -= block.size() - records.size();
+    block.Consume(block.size() - records.size());
+    if (block.empty()) {
+      blocks_.erase(blocks_.begin());
+    } else if (block.size() < block.capacity() / 4) {
+      block.Reallocate(block.size(), allocate_short_lived_bytes);
     }
   }
 }
 
-void ResultLog::DropOldest(size_t result_count) {
-  std::string_view records = records_.view();
-  for (; result_count > 0; --result_count, --result_count_) {
-    const std::optional<StoredResult> result = PopFront(records);
-    if (!result) break;
-    horizon_ = std::max(horizon_, result->stamp);
-  }
-  records_.Consume(records_.size() - records.size());
-  if (records_.size() < records_.capacity() / 4)
-    records_.Reallocate(records_.size(), allocate_short_lived_bytes);
-}
-
 void ResultLog::DropNewest() {
-  SizeField record_bytes = 0;
-  std::memcpy(&record_bytes, records_.data() + records_.size() - sizeof(SizeField),
-              sizeof(SizeField));
-  records_.Truncate(records_.size() - sizeof(SizeField) - record_bytes);
+  std::string_view records = blocks_.back().view();
+  PopBack(records);
+  byte_count_ -= blocks_.back().size() - records.size();
+  blocks_.back().Truncate(records.size());
+  if (records.empty()) blocks_.pop_back();
   --result_count_;
 }
 
-std::string_view ResultLog::GetOldestBytes(size_t result_count) const {
-  std::string_view remainder = records_.view();
-  while (result_count > 0 && PopFront(remainder)) --result_count;
-  return records_.view().substr(0, records_.size() - remainder.size());
+std::vector<std::string_view> ResultLog::GetOldestBytes(size_t result_count) const {
+  std::vector<std::string_view> runs;
+  for (const ByteBuffer& block : blocks_) {
+    if (result_count == 0) break;
+    std::string_view remainder = block.view();
+    while (result_count > 0 && PopFront(remainder)) --result_count;
+    runs.push_back(block.view().substr(0, block.size() - remainder.size()));
+  }
+  return runs;
 }
 
 bool ResultLog::PrependEncoded(std::string_view records) {
   ResultLog older;
   while (const size_t byte_count = older.AppendEncoded(records)) records.remove_prefix(byte_count);
-  older.records_.Append(records_.view());
-  records_ = std::move(older.records_);
+  blocks_.insert(blocks_.begin(), std::make_move_iterator(older.blocks_.begin()),
+                 std::make_move_iterator(older.blocks_.end()));
+  byte_count_ += older.byte_count_;
   result_count_ += older.result_count_;
   return records.empty();
+}
+
+std::string_view ResultLog::GetBytes(size_t offset) const {
+  size_t index = 0;
+  while (offset >= blocks_.at(index).size()) offset -= blocks_[index++].size();
+  return blocks_[index].view().substr(offset);
 }
 
 size_t ResultLog::AppendEncoded(std::string_view records) {
