@@ -101,11 +101,15 @@ UpdateLoop::Calls UpdateLoop::BuildCalls(const Client::UpdateFunction& update,
   if (HasEnded(get_time())) return {};
   Calls calls;
   for (const size_t index : read_indexes_) calls.push_back(state_.BuildRead(index));
-  if (calls.empty()) calls.push_back(BuildCommit(update));
+  // The other half is for the replay.
+  const int timeout_divisor = !calls.empty() && replay_state_ == ReplayState::kNotTried ? 2 : 1;
+  if (calls.empty()) {
+    calls.push_back(replay_state_ == ReplayState::kRunning ? BuildReplay() : BuildCommit(update));
+  }
   const Time now = get_time();
   if (HasEnded(now)) return {};
   for (CallRequest& call : calls) {
-    call.options.timeout = deadline_ - now;
+    call.options.timeout = (deadline_ - now) / timeout_divisor;
     call.options.version_origin = version_origin_;
     call.options.admission_group = admission_group_;
   }
@@ -133,6 +137,13 @@ CallRequest UpdateLoop::BuildCommit(const Client::UpdateFunction& update) {
   return commit;
 }
 
+CallRequest UpdateLoop::BuildReplay() const {
+  UpdateStep step = *step_;
+  step.failure = {.outcome = Outcome::kUnknown};
+  step.stores_failure = false;
+  return {.options = {.token = token_, .update = std::make_shared<UpdateStep>(std::move(step))}};
+}
+
 // A commit that starts just before the deadline would end in kUnknown.
 bool UpdateLoop::HasEnded(Time now) {
   if (!result_ && deadline_ - now <= min_commit_timeout_)
@@ -155,6 +166,11 @@ void UpdateLoop::RecordResult(size_t call_index, Result result) {
     if (++finished_read_count_ < read_indexes_.size()) return;
     finished_read_count_ = 0;
     return read_indexes_.clear();
+  }
+  if (replay_state_ == ReplayState::kRunning) {
+    replay_state_ = ReplayState::kEnded;
+    violation_.reset();
+    if (result.is_unknown()) return RestartReads();
   }
   if (violation_ && result.is_committed()) {
     result = *std::exchange(violation_, std::nullopt);
@@ -192,6 +208,8 @@ void UpdateLoop::RestartReads() {
 void UpdateLoop::RecordReadFailure(Result result) {
   if (step_ != nullptr && result.error == ErrorCode::kWrongType) {
     step_->failure = MakeInvalidResult(result.error);
+  } else if (replay_state_ != ReplayState::kEnded && result.outcome != Outcome::kInvalid) {
+    replay_state_ = ReplayState::kRunning;
   } else if (step_ != nullptr && result.outcome != Outcome::kInvalid) {
     result_ = {.outcome = Outcome::kUnknown};
   } else {

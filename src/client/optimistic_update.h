@@ -74,8 +74,13 @@ class UpdateLoop {
   Result TakeResult();
 
  private:
+  // After the first failed read of a key, an update with a token reads the token's record.
+  enum class ReplayState : uint8_t { kNotTried, kRunning, kEnded };
+
   // Sets `result_` instead if `update` has set a token.
   CallRequest BuildCommit(const Client::UpdateFunction& update);
+  // Returns a call that applies nothing, and is unknown unless the token has an outcome.
+  CallRequest BuildReplay() const;
   // Returns true if `result_` is set, which it does itself near the deadline.
   bool HasEnded(Time now);
   Outcome GetTimeoutOutcome() const;
@@ -88,6 +93,7 @@ class UpdateLoop {
   const Time deadline_;
   const Duration min_commit_timeout_;
   std::shared_ptr<UpdateStep> step_;  // Only with a token.
+  ReplayState replay_state_ = token_.empty() ? ReplayState::kEnded : ReplayState::kNotTried;
   std::shared_ptr<VersionOrigin> version_origin_;
   absl::InlinedVector<size_t, 4> read_indexes_;  // Of the keys whose reads are due or running.
   size_t finished_read_count_ = 0;

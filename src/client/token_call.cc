@@ -82,7 +82,9 @@ void TokenCall::Start() {
   if (update != nullptr && update->failure) {
     return update->stores_failure ? StoreFailure(*update->failure) : ReplayOrFail(*update->failure);
   }
-  poll_timer_.Start(2 * context().tuning().repeat_interval);
+  poll_timer_.Start(NeedsSuspectBucket() ? Duration::zero()
+                                         : std::min(2 * context().tuning().repeat_interval,
+                                                    (deadline() - context().now()) / 4));
   WriteCall::Start();
 }
 

@@ -58,6 +58,10 @@ TEST(OptimisticUpdateTest, FailedReadWithATokenIsUnknown) {
   UpdateLoop loop({"a"}, "token", Time(), kTimeout);
   loop.BuildCalls(ConcatenateValues, Time());
   loop.RecordResult(0, {Outcome::kUnavailable});
+  EXPECT_TRUE(loop.BuildCalls(ConcatenateValues, Time()).at(0).operations.empty());
+  loop.RecordResult(0, {Outcome::kUnknown});  // The token has no record.
+  loop.BuildCalls(ConcatenateValues, Time());
+  loop.RecordResult(0, {Outcome::kUnavailable});
   EXPECT_TRUE(TakeFinalResult(loop).is_unknown());
 }
 
