@@ -1,15 +1,19 @@
-# Open: a restore drops a token that an outage would have extended
+# Bug: a restore dropped a token that an outage would have extended
 
 A lead from an independent test of backups.
 
-With a retention of 3 s, a cluster is stopped for 7 s. Restarted, it replays the token. Recovered and restored
-into another cluster, it applies the resend again. The primary keeps its outages in memory and adds them
-only when a token reaches its expiry time, so a backup has the original time.
+With a retention of 3 s, a cluster was stopped for 7 s. Restarted, it replayed the token. Recovered and restored
+into another cluster, it applied the resend again. The primary kept its outages in memory, so a backup had the
+original expiry time, and the restore compared that with the wall clock.
 
-A caller that stops resending one retention after its first send is not affected.
+A bucket now stores its [token time](bug-w11-token-applies-twice.md#second-fix-token-time) as a record. The restore
+sends each token's remaining TTL, and the new primary adds its own token time, so the bucket counts may differ.
+The clock stands still until the restore is complete. For a backup of format 1 the token time is the time of the backup.
 
-No fix was built, for lack of time. An exact one stores each bucket's outages and the time of its last
-result in the backup, which needs backup format 2. Adding an hour to every restored token was rejected: a
-restore promises the same expiry times, and a bucket that is full of tokens would stay full for that hour.
+Adding an hour to every restored token was rejected: a bucket that is full of tokens would stay full for that hour.
 
-`test_restore_keeps_a_token_that_an_outage_extends` is the expected failure.
+Cost: backup format 2, which 0.2.0 refuses. A backup that the program of 0.2.0 takes from a cluster of format 4 may have
+the new record, and then needs the new program for its restore. An old backup brings its tokens back for up to one retention.
+`backup recover` from disks of format 3 has no token time, and still counts the outage.
+
+`test_restore_keeps_a_token_that_an_outage_extends` failed before.

@@ -32,18 +32,40 @@ No log entry changes. The deadline is a new client message behind a feature bit.
 Records are kept 10% longer by default, and up to an hour longer after a failover of an idle bucket. One more
 small frame for each request with a token.
 
-## Limits
-
-- A caller that cannot reach a serving cluster for longer than the retention must stop resending. No finite
-  retention can cover that, nor input that a proxy delays on its way to a gateway.
-- The outages are kept in the primary's memory. A token that has not been extended when the primary changes
-  again keeps its retention from its first send.
-
-## Tests
+## Tests of the first fix
 
 `TokenOutcomeScenario`: the four `RetentionStops` cases, `ResendThatWaitedInAPausedHomeDoesNotApply` and
 `ReplayNeedsOnlyTheTokensBucket`; `CallOutcomeTest.SendsNoTokenJustAfterAPauseBeyondItsRetention`. All failed
 before. On real processes both cases now apply once.
 
-`tests/integration/test_known_issues_tokens.py` shows both limits as expected failures. A fix of the second needs
-the outages in the replicated state, for which there was no time.
+## Second fix: token time
+
+An independent test of recorded histories showed that the first fix kept the outages in one primary's memory. After
+an outage of 18 s, a retention of 20 s and a change of the backup, a resend paid again.
+
+Replicating the list of outages would have kept its merging rule and its limit of an hour. Instead each bucket has
+one number, its *token time*, and a token's expiry time is on that clock. It advances with the primary's monotonic
+clock while the bucket serves. So an outage needs no record, and a wall clock that is ahead has no effect.
+
+| Question | Answer |
+| --- | --- |
+| Where is it stored? | In a hidden key, so that logs, images, rollbacks, snapshots and `backup recover` carry it unchanged |
+| When? | Before a new token, if a sixteenth of the TTL has passed. Any old value is safe, since it only prolongs tokens |
+| Why no heartbeat? | A new primary repeats only time in which hardly any token was added, so repeated failovers cannot pile tokens up. An idle cluster writes nothing |
+| A token that stays prepared | Its commit is followed by an extension. Stopping the bucket's clock instead would let one lost home fill unrelated buckets. The stored value has a lower bound of the prepare times, for a successor |
+| While format 3 is active | Nothing is stored, because a node of 0.2.0 may become the primary. Tokens get Unix times, and the clock only delays their deletion, as in the first fix |
+
+Cost: one small entry for each bucket every 41 s while it gets tokens. After a failover a token may last one more
+retention. A token of the six bytes `FF FF 74 69 6D 65` is refused.
+
+Tests: `TokenRetentionScenario` and `tests/integration/test_token_retention.py`.
+
+## Resends that never read their token
+
+An independent test of recorded histories found two. `Update` reads its keys first, so with one of their pairs down it
+was unknown although its token's bucket served. A `Commit` with a timeout below 0.4 s ended before its direct read.
+Both were resent until the token had expired, and paid again.
+
+The first reads of an `Update` with a token now get half of its timeout, and after a failure it reads the token. The
+direct read starts within a quarter of the timeout, and at once if a bucket is suspect. Reading the token beside the keys
+was rejected, since every update would pay for it. Tests: `TokenReplayScenario`.

@@ -59,9 +59,9 @@ absl::StatusOr<BackupManifest> DecodeManifest(std::string_view bytes) {
   if (!bytes.starts_with(FormatManifestHeader(decoder.remaining())) || !decoder.Read(version)) {
     return absl::DataLossError("its checksum is wrong");
   }
-  if (version != kBackupFormatVersion) {
+  if (version == 0 || version > kBackupFormatVersion) {
     return absl::UnimplementedError(fmt::format(
-        "it has backup format {}, and this program reads {}", version, kBackupFormatVersion));
+        "it has backup format {}, and this program reads 1 to {}", version, kBackupFormatVersion));
   }
   BackupManifest manifest;
   if (!Decode(decoder.remaining(), manifest) || !HasValidBuckets(manifest) ||

@@ -12,7 +12,8 @@
 
 namespace pairkv {
 
-inline constexpr uint32_t kBackupFormatVersion = 1;
+// This program reads every version from 1 to this one.
+inline constexpr uint32_t kBackupFormatVersion = 2;
 
 using BackupNumber = uint32_t;  // Counts the backups of one directory, from 1.
 
@@ -77,7 +78,7 @@ struct BackupManifest {
   uint64_t parent_id = 0;
   ClusterId cluster_id = 0;
   uint32_t bucket_count = 0;
-  int64_t unix_time_ms = 0;  // Only for display.
+  int64_t unix_time_ms = 0;  // Also the token time of a bucket without a TokenTime.
   uint64_t user_key_count = 0;
   uint64_t record_bytes = 0;
   uint64_t max_version = 0;

@@ -8,6 +8,7 @@
 #include "cluster/status_macros.h"
 #include "protocol/keys.h"
 #include "snapshot/restore_messages.h"
+#include "store/token_time.h"
 
 namespace pairkv {
 namespace {
@@ -19,6 +20,13 @@ absl::Status MakeSegmentError(BucketId bucket, const SegmentLocation& location,
   return absl::DataLossError(fmt::format("{}: the segment of bucket {} at offset {} {}",
                                          FormatDataFileName(location.file), bucket, location.offset,
                                          problem));
+}
+
+// The retention of a token in an overlay has not run since its prepare.
+std::optional<uint64_t> FindTokenTimeMs(const std::vector<EncodedRecord>& records) {
+  const auto record = std::ranges::find(records, kTokenTimeKey, &EncodedRecord::key);
+  const auto time = record != records.end() ? DecodeTokenTime(record->value) : std::nullopt;
+  return time ? std::optional(time->min_prepare_time_ms) : std::nullopt;
 }
 
 }  // namespace
@@ -166,7 +174,9 @@ absl::StatusOr<BucketRecords> BackupReader::ReadBucket(BucketId bucket) const {
   if (!overlay_records) {
     return absl::DataLossError(fmt::format("the overlay of bucket {} is malformed", bucket));
   }
-  absl::flat_hash_set<std::string_view> removed_keys{kRestoreStateKey};
+  result.token_time_ms =
+      FindTokenTimeMs(result.records).value_or(static_cast<uint64_t>(manifest_.unix_time_ms));
+  absl::flat_hash_set<std::string_view> removed_keys{kRestoreStateKey, kTokenTimeKey};
   for (const EncodedRecord& record : *overlay_records) removed_keys.insert(record.key);
   std::erase_if(result.records,
                 [&](const EncodedRecord& record) { return removed_keys.contains(record.key); });

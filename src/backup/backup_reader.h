@@ -16,6 +16,8 @@ namespace pairkv {
 struct BucketRecords {
   std::deque<std::string> segments;    // What `records` borrow from.
   std::vector<EncodedRecord> records;  // One for each key, without tombstones.
+  // From BackupReader::ReadBucket: the time of the backup on the clock of the tokens' expiry times.
+  uint64_t token_time_ms = 0;
 };
 
 // Merges the chain of `entry`, and checks it against the checksums and against `entry.totals`.

@@ -18,6 +18,12 @@ constexpr Duration kTargetQueueDelay = std::chrono::milliseconds(100);
 // A node counts its buffers against its memory limit, so a refusal may end once they are free.
 constexpr Duration kMemoryLimitTimeout = std::chrono::seconds(3);
 
+// Returns `token` with its remaining TTL at `token_time_ms` instead of its expiry time.
+std::string EncodeTokenWithTtl(const EncodedRecord& token, uint64_t token_time_ms) {
+  const uint64_t ttl_ms = std::max(token.expiry_ms, token_time_ms + 1) - token_time_ms;
+  return EncodeToString(token.key, token.type, token.version, ttl_ms, token.value);
+}
+
 }  // namespace
 
 BackupRestorer::BackupRestorer(Runtime& runtime, ClientCoreOptions client_options,
@@ -80,7 +86,12 @@ absl::Status BackupRestorer::QueueRecords(BucketId source_bucket) {
   };
   // Buckets are ranges of hash values, so each of the backup overlaps few of the cluster.
   std::map<BucketId, RecordBatch> batches;
-  for (const EncodedRecord& record : content.records) {
+  for (EncodedRecord record : content.records) {
+    std::string token;
+    if (IsExpiringToken(record)) {
+      token = EncodeTokenWithTtl(record, content.token_time_ms);
+      record.bytes = token;
+    }
     const BucketId bucket = ComputeBucket(record.key, bucket_count);
     RecordBatch& batch = batches[bucket];
     record.VisitParts(options_.request_bytes, [&](std::string_view part, size_t entry_bytes) {

@@ -13,6 +13,7 @@
 #include "replication/copy_installer.h"
 #include "snapshot/bucket_snapshot.h"
 #include "snapshot/restore_handler.h"
+#include "store/token_time.h"
 
 namespace pairkv {
 namespace {
@@ -110,7 +111,8 @@ absl::Status DiskRecovery::StoreState(BucketId bucket, const BucketState& state)
   copies.has_incomplete_restore = IsLockedByRestore(state.table());
   ByteBuffer records;
   state.table().records().VisitAll([&](const Record& record) {
-    if (record.GetKey() != kRestoreStateKey) copies.sample_key = record.GetKey();
+    const std::string_view key = record.GetKey();
+    if (key != kRestoreStateKey && key != kTokenTimeKey) copies.sample_key = key;
     EncodeRecord(record, records);
   });
   PAIRKV_TRY(writer_.SetCluster(cluster_id_, static_cast<uint32_t>(buckets_.size())));

@@ -6,6 +6,7 @@
 #include "common/format_version.h"
 #include "protocol/keys.h"
 #include "snapshot/encoded_record.h"
+#include "store/token_time.h"
 
 namespace pairkv {
 namespace {
@@ -42,7 +43,8 @@ bool AppendMissingPart(const KeyTable& table, const EncodedRecord& record, ByteB
     record.VisitMutations([&](const Mutation& mutation) { encoder.Write(mutation); });
     return true;
   }
-  if (stored.type != record.type || stored.expiry_ms != record.expiry_ms) return false;
+  if (stored.type != record.type) return false;
+  if (stored.expiry_ms != record.expiry_ms && !IsExpiringToken(record)) return false;
   if (record.type == ValueType::kString) return stored.value == record.value;
   bool is_equal = true;
   record.VisitFields([&](std::string_view field, std::string_view value) {
@@ -57,12 +59,18 @@ bool AppendMissingPart(const KeyTable& table, const EncodedRecord& record, ByteB
 
 RestoreCode AppendMissingRecords(const NodeContext& context, const Bucket& bucket,
                                  const RestoreRequest& request,
-                                 std::span<const EncodedRecord> records, ByteBuffer& mutations) {
+                                 std::span<const EncodedRecord> records,
+                                 RetentionStarter start_retention, ByteBuffer& mutations) {
   const bool is_full = IsFull(bucket.state, request.allows_overfull_bucket);
   const GrowthErrors errors = context.memory.GetGrowthErrors(bucket);
   const uint64_t now_ms = context.GetUnixTimeMs();
-  for (const EncodedRecord& record : records) {
-    if (record.expiry_ms != 0 && record.expiry_ms <= now_ms) continue;
+  for (EncodedRecord record : records) {
+    const uint64_t base_ms = IsExpiringToken(record) && request.state->is_locked() ? 0 : now_ms;
+    if (record.expiry_ms != 0 && record.expiry_ms <= base_ms) continue;
+    if (IsExpiringToken(record)) {
+      const uint64_t ttl_ms = record.expiry_ms - base_ms;
+      record.expiry_ms = start_retention(ttl_ms) + ttl_ms;
+    }
     if (bucket.state.FindLock(record.key) != nullptr) return RestoreCode::kKeyLocked;
     const size_t previous_bytes = mutations.size();
     if (!AppendMissingPart(bucket.state.table(), record, mutations)) return RestoreCode::kOtherData;
@@ -84,7 +92,8 @@ bool IsLockedByRestore(const KeyTable& table) {
 }
 
 std::optional<RestoreReply> ExecuteRestoreRequest(NodeContext& context, Replicator& replicator,
-                                                  Bucket& bucket, std::string_view body) {
+                                                  Bucket& bucket, std::string_view body,
+                                                  RetentionStarter start_retention) {
   RestoreRequest request;
   if (!Decode(body, request)) return std::nullopt;
   const auto records = ParseRecords(request.records);
@@ -92,6 +101,7 @@ std::optional<RestoreReply> ExecuteRestoreRequest(NodeContext& context, Replicat
   if (!records || std::ranges::any_of(*records, [&](const EncodedRecord& record) {
         entry_bytes += record.EstimateMutationBytes();
         return entry_bytes > kMaxEntryBytes || record.key == kRestoreStateKey ||
+               record.key == kTokenTimeKey ||
                ComputeBucket(record.key, context.map.bucket_count()) != bucket.id;
       })) {
     return std::nullopt;
@@ -124,7 +134,7 @@ std::optional<RestoreReply> ExecuteRestoreRequest(NodeContext& context, Replicat
     Encoder(mutations).Write(
         Mutation{MutationType::kPut, kRestoreStateKey, {}, EncodeToString(requested)});
   }
-  reply.code = AppendMissingRecords(context, bucket, request, *records, mutations);
+  reply.code = AppendMissingRecords(context, bucket, request, *records, start_retention, mutations);
   if (reply.code == RestoreCode::kOk && !mutations.empty()) {
     replicator.Append(bucket, WriteEntry{mutations.view()});
   }

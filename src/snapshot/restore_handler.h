@@ -10,10 +10,14 @@
 
 namespace pairkv {
 
+// As TokenClock::StartRetention, for the bucket of a request.
+using RetentionStarter = absl::FunctionRef<uint64_t(uint64_t ttl_ms)>;
+
 // Returns the reply, which may be sent once `bucket` is committed. Returns nullopt if `body` is
 // malformed.
 std::optional<RestoreReply> ExecuteRestoreRequest(NodeContext& context, Replicator& replicator,
-                                                  Bucket& bucket, std::string_view body);
+                                                  Bucket& bucket, std::string_view body,
+                                                  RetentionStarter start_retention);
 
 // Returns true from the first write of a restore to `table` until its last. Clients may not write
 // meanwhile, because either their values or the backup's would be lost.

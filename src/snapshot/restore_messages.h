@@ -6,6 +6,8 @@
 #include <string_view>
 
 #include "common/codec.h"
+#include "protocol/keys.h"
+#include "snapshot/encoded_record.h"
 
 namespace pairkv {
 
@@ -31,11 +33,16 @@ struct RestoreState {
   bool is_locked() const { return stage == RestoreStage::kLocked; }
 };
 
+inline bool IsExpiringToken(const EncodedRecord& record) {
+  return IsTokenKey(record.key) && record.type == ValueType::kString && record.expiry_ms != 0;
+}
+
 // Without `state`, the request only reads. Otherwise it applies if the bucket is empty, or if its
 // RestoreState has the same `backup_id` and `version_offset`. A repetition has no further effect.
 struct RestoreRequest {
   std::optional<RestoreState> state;
   // Concatenated; see EncodedRecord. A hash may be one part, whose fields are added to the others.
+  // With RestoreStage::kLocked, `expiry_ms` is the remaining TTL if IsExpiringToken.
   std::string_view records;
   // The bucket may exceed its limits by as much as tokens and the last transactions can.
   bool allows_overfull_bucket = false;

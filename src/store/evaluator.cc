@@ -74,9 +74,11 @@ bool MayChangeExpiry(const OperationView& operation, uint64_t old_expiry_ms, int
 }  // namespace
 
 Evaluation Evaluator::Evaluate(const BucketState& state, OperationSpan operations, uint64_t now_ms,
-                               GrowthErrors node_errors, size_t max_result_bytes) {
+                               GrowthErrors node_errors, size_t max_result_bytes,
+                               std::optional<uint64_t> token_time_ms) {
   state_ = &state;
   now_ms_ = now_ms;
+  token_time_ms_ = token_time_ms.value_or(now_ms);
   read_stamp_ = 0;
   min_ttl_ms_ = 0;
   keys_.clear();
@@ -141,7 +143,7 @@ StagedKey& Evaluator::GetStagedKey(std::string_view key) {
   StagedKey& staged = keys_.emplace_back(key, table.Find(key));
   read_stamp_ = std::max(read_stamp_, staged.exists() ? table.ToLogIndex(staged.version())
                                                       : table.last_delete_version());
-  if (staged.expiry_ms() > now_ms_ &&
+  if (staged.expiry_ms() > now_ms_ && !IsTokenKey(key) &&
       (min_ttl_ms_ == 0 || staged.expiry_ms() - now_ms_ < min_ttl_ms_)) {
     min_ttl_ms_ = staged.expiry_ms() - now_ms_;
   }
@@ -291,7 +293,7 @@ ErrorCode Evaluator::EvaluateSet(const OperationView& operation, StagedKey& key,
   // The first record of a token is final.
   if (key.exists() && IsTokenKey(operation.key)) return ErrorCode::kInvalidOperation;
   result.number = 1;
-  if (*expiry_ms != 0 && static_cast<uint64_t>(*expiry_ms) <= now_ms_) {
+  if (*expiry_ms != 0 && static_cast<uint64_t>(*expiry_ms) <= GetTimeMs(operation.key)) {
     Emit(key, {MutationType::kDelete, operation.key});
   } else {
     Emit(key,
@@ -348,8 +350,13 @@ ErrorCode Evaluator::AddInteger(std::optional<std::string_view> text, int64_t ad
   return ErrorCode::kNone;
 }
 
+uint64_t Evaluator::GetTimeMs(std::string_view key) const {
+  return IsTokenKey(key) ? token_time_ms_ : now_ms_;
+}
+
 std::optional<int64_t> Evaluator::ComputeExpiry(const OperationView& operation) const {
-  const auto base_ms = static_cast<int64_t>(HasFlag(operation, kAbsoluteTime) ? 0 : now_ms_);
+  const auto base_ms =
+      static_cast<int64_t>(HasFlag(operation, kAbsoluteTime) ? 0 : GetTimeMs(operation.key));
   int64_t expiry_ms = 0;
   if (__builtin_add_overflow(base_ms, operation.number, &expiry_ms)) return std::nullopt;
   return expiry_ms;

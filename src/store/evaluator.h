@@ -49,8 +49,10 @@ class Evaluator {
  public:
   // `operations` are valid, and none of their keys is locked or expired. Written keys get the
   // index of the bucket's next entry as their version. `node_errors` adds to the bucket's limits.
+  // The TTL of a token starts at `token_time_ms`, by default at `now_ms`.
   Evaluation Evaluate(const BucketState& state, OperationSpan operations, uint64_t now_ms,
-                      GrowthErrors node_errors = {}, size_t max_result_bytes = kMaxResultBytes);
+                      GrowthErrors node_errors = {}, size_t max_result_bytes = kMaxResultBytes,
+                      std::optional<uint64_t> token_time_ms = {});
 
   WriteRateTracker& write_rate_tracker() { return write_rate_tracker_; }
   const WriteRateTracker& write_rate_tracker() const { return write_rate_tracker_; }
@@ -70,7 +72,9 @@ class Evaluator {
   // Sets `sum` and `sum_text` to `addend` plus the integer in `text`, where absent counts as 0.
   ErrorCode AddInteger(std::optional<std::string_view> text, int64_t addend, int64_t& sum,
                        std::string_view& sum_text);
-  // Returns the Unix time that `operation` names, or nullopt if that overflows.
+  // Returns the time on the clock by which `key` expires.
+  uint64_t GetTimeMs(std::string_view key) const;
+  // Returns the expiry time that `operation` names, or nullopt if that overflows.
   std::optional<int64_t> ComputeExpiry(const OperationView& operation) const;
   void ReturnPrevious(StagedKey& key, ResultView& result);
   void Emit(StagedKey& key, const Mutation& mutation);
@@ -80,6 +84,7 @@ class Evaluator {
   // The state of one evaluation; members so that their memory is reused.
   const BucketState* state_ = nullptr;
   uint64_t now_ms_ = 0;
+  uint64_t token_time_ms_ = 0;
   GrowthErrors growth_errors_;
   uint64_t read_stamp_ = 0;
   uint64_t min_ttl_ms_ = 0;

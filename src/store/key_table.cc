@@ -175,8 +175,9 @@ bool KeyTable::MayHaveDeletedKey(std::string_view key, std::string_view encoded_
 
 void KeyTable::UpdateExpiry(std::string_view key, uint64_t previous_ms, uint64_t expiry_ms) {
   if (previous_ms == expiry_ms) return;
-  if (previous_ms != 0) expiries_.erase({previous_ms, std::string(key)});
-  if (expiry_ms != 0) expiries_.emplace(expiry_ms, key);
+  Expiries& expiries = IsTokenKey(key) ? token_expiries_ : expiries_;
+  if (previous_ms != 0) expiries.erase({previous_ms, std::string(key)});
+  if (expiry_ms != 0) expiries.emplace(expiry_ms, key);
 }
 
 void KeyTable::StartRestore(LogIndex last_delete_version, size_t record_count) {
@@ -195,9 +196,10 @@ bool KeyTable::RestoreRecord(std::string_view key, const RecordView& view) {
 }
 
 bool KeyTable::FreeSlice(size_t element_count) {
-  if (expiries_.empty()) return records_.FreeSlice(element_count);
-  for (; element_count > 0 && !expiries_.empty(); --element_count) {
-    expiries_.erase(std::prev(expiries_.end()));
+  Expiries& expiries = expiries_.empty() ? token_expiries_ : expiries_;
+  if (expiries.empty()) return records_.FreeSlice(element_count);
+  for (; element_count > 0 && !expiries.empty(); --element_count) {
+    expiries.erase(std::prev(expiries.end()));
   }
   return false;
 }

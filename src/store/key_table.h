@@ -19,7 +19,9 @@ class KeyTable {
   using Expiries = absl::btree_set<std::pair<uint64_t, std::string>>;
 
   const RecordSet& records() const { return records_; }
+  // Those of user keys are Unix times. Those of tokens are not; see transaction/token_clock.h.
   const Expiries& expiries() const { return expiries_; }
+  const Expiries& token_expiries() const { return token_expiries_; }
   size_t user_key_count() const { return records_.size() - token_count_; }
   // Keys, tokens and hash fields.
   size_t element_count() const { return records_.size() + field_count_; }
@@ -74,6 +76,7 @@ class KeyTable {
 
   RecordSet records_;
   Expiries expiries_;
+  Expiries token_expiries_;
   mutable WatchedKeys watched_keys_;
   LogIndex min_version_ = 0;
   uint64_t version_offset_ = 0;

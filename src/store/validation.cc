@@ -4,6 +4,7 @@
 
 #include "protocol/keys.h"
 #include "protocol/operation_traits.h"
+#include "store/token_time.h"
 
 namespace pairkv {
 namespace {
@@ -15,7 +16,9 @@ bool IsUserKey(std::string_view stored_key) {
 
 ErrorCode ValidateOperation(const OperationView& operation) {
   if (operation.code > kLastOpCode) return ErrorCode::kInvalidOperation;
-  if (operation.key == kRestoreStateKey) return ErrorCode::kInvalidOperation;
+  if (operation.key == kRestoreStateKey || operation.key == kTokenTimeKey) {
+    return ErrorCode::kInvalidOperation;
+  }
   const bool is_token = IsTokenKey(operation.key);
   if (!is_token && (StoresResults(operation.code) || !IsUserKey(operation.key))) {
     return ErrorCode::kInvalidOperation;

@@ -62,11 +62,17 @@ Evaluation BucketEvaluator::Evaluate(Bucket& bucket, OperationSpan operations) {
     ByteBuffer deletions;
     for (const OperationView& operation : operations) {
       const uint64_t expiry_ms = table.Find(operation.key).expiry_ms;
-      if (expiry_ms != 0 && expiry_ms <= now_ms) {
-        Encoder(deletions).Write(token_clock_.BuildExpiryMutation(bucket, operation.key));
+      if (expiry_ms != 0 && expiry_ms <= now_ms && !IsTokenKey(operation.key)) {
+        Encoder(deletions).Write(Mutation{MutationType::kDelete, operation.key});
       }
     }
     AppendDeletions(bucket, deletions);
+  }
+  std::optional<uint64_t> token_time_ms;
+  for (const OperationView& operation : operations) {
+    if (!token_time_ms && IsWrite(operation.code) && IsTokenKey(operation.key)) {
+      token_time_ms = token_clock_.StartRetention(bucket, static_cast<uint64_t>(operation.number));
+    }
   }
   OperationList resolved;
   for (size_t index = 0; index < operations.size(); ++index) {
@@ -81,7 +87,7 @@ Evaluation BucketEvaluator::Evaluate(Bucket& bucket, OperationSpan operations) {
       is_exhausted ? kSmallResultBytes + operations.size() * sizeof(ResultView) : kMaxResultBytes;
   Evaluation evaluation =
       evaluator_.Evaluate(bucket.state, resolved.empty() ? operations : resolved, now_ms,
-                          node_.memory.GetGrowthErrors(bucket), max_result_bytes);
+                          node_.memory.GetGrowthErrors(bucket), max_result_bytes, token_time_ms);
   if (is_exhausted && evaluation.verdict.error == ErrorCode::kResultTooLarge) {
     node_.CountEvent("large_results_refused");
     evaluation.verdict = {ReplyCode::kOverloaded};
@@ -100,7 +106,7 @@ size_t BucketEvaluator::DeleteExpiredKeys(Bucket& bucket, size_t max_count) {
   for (const auto& [expiry_ms, key] : bucket.state.table().expiries()) {
     if (expiry_ms > now_ms || key_count == max_count) break;
     if (bucket.state.FindLock(key) != nullptr) continue;
-    Encoder(deletions).Write(token_clock_.BuildExpiryMutation(bucket, key));
+    Encoder(deletions).Write(Mutation{MutationType::kDelete, key});
     ++key_count;
   }
   AppendDeletions(bucket, deletions);

@@ -28,6 +28,8 @@ void BucketSweeper::SweepSlice() {
         context_.evaluator.TrimResults(*bucket);
         announcer_.RepeatOverdueDecisions(*bucket);
         expiry_budget -= context_.evaluator.DeleteExpiredKeys(*bucket, expiry_budget);
+        expiry_budget -=
+            context_.evaluator.token_clock().DeleteExpiredTokens(*bucket, expiry_budget);
         if (expiry_budget == 0) break;  // The next slice continues in this bucket.
       }
     }

@@ -267,7 +267,12 @@ bool Participant::AppendResolve(Bucket& bucket, ResolveEntry entry) {
   const bool delays_reads = !entry.is_commit && !IsPlanted(PlantedBug::kReadIgnoresAbortEntry);
   Urgency urgency = delays_reads ? Urgency::kLazyUntilRead : Urgency::kLazy;
   if (entry.is_commit && entry.attempt.is_recoverable()) urgency = Urgency::kImmediate;
+  ByteBuffer extensions;
+  if (entry.is_commit)
+    extensions = context_.evaluator.token_clock().BuildExtensions(bucket, *prepared);
   context_.replicator.Append(bucket, entry, urgency);
+  if (!extensions.empty())
+    context_.replicator.Append(bucket, WriteEntry{extensions.view()}, urgency);
   if (entry.is_commit && entry.attempt.home == bucket.id) {
     announcer_.AnnounceWhenCommitted(bucket, entry.attempt);
   }

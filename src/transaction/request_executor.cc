@@ -74,8 +74,10 @@ void RequestExecutor::RunCall(const Call& call, Bucket& bucket) {
     case RequestKind::kVerify:
       return VerifyCopies(call.caller, bucket);
     case RequestKind::kRestore:
-      if (const auto reply = ExecuteRestoreRequest(context_.node, context_.replicator, bucket,
-                                                   call.request.body)) {
+      if (const auto reply = ExecuteRestoreRequest(
+              context_.node, context_.replicator, bucket, call.request.body, [&](uint64_t ttl_ms) {
+                return context_.evaluator.token_clock().StartRetention(bucket, ttl_ms);
+              })) {
         return context_.RespondWhenCommitted(bucket, call.caller, {{}, EncodeToString(*reply)},
                                              /*has_written=*/false);
       }

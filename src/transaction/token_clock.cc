@@ -1,93 +1,152 @@
 #include "transaction/token_clock.h"
 
 #include <algorithm>
+#include <utility>
 
+#include "common/format_version.h"
 #include "protocol/keys.h"
+#include "snapshot/restore_handler.h"
+#include "store/token_time.h"
 
 namespace pairkv {
 namespace {
 
-// After a longer time without a sample, the process was paused or its clock has jumped.
-constexpr uint64_t kMaxSampleIntervalMs = 2000;
-constexpr uint64_t kMaxExtensionMs = 3'600'000;
-constexpr size_t kMaxOutageCount = 8;
+// After a longer time without a sample of any bucket, the process was paused.
+constexpr Duration kMaxSampleInterval = std::chrono::seconds(2);
+// Without a stored time, new tokens are kept longer by the lag of token time behind Unix time.
+constexpr uint64_t kMaxUnstoredLagMs = 3'600'000;
+// Under a steady load, a change of the primary prolongs tokens by at most this part of their TTL.
+constexpr uint64_t kStoreIntervalDivisor = 16;
 
-uint64_t ComputeElapsedMs(uint64_t start_ms, uint64_t now_ms) {
-  return now_ms - std::min(start_ms, now_ms);
+std::optional<TokenTime> ReadStoredTime(const Bucket& bucket) {
+  return DecodeTokenTime(bucket.state.table().Find(kTokenTimeKey).value);
+}
+
+uint64_t LimitUnstoredTime(uint64_t time_ms, uint64_t unix_time_ms) {
+  return std::clamp(time_ms, unix_time_ms - std::min(unix_time_ms, kMaxUnstoredLagMs),
+                    unix_time_ms);
 }
 
 }  // namespace
 
-void TokenClock::BucketHistory::AddOutage(const Outage& outage) {
-  outages.push_back(outage);
-  if (outages.size() <= kMaxOutageCount) return;
-  outages[1] = {std::max(outages[0].last_index, outages[1].last_index),
-                outages[0].duration_ms + outages[1].duration_ms};
-  outages.erase(outages.begin());
+void TokenClock::BucketClock::RecordPrepares(const BucketState& state,
+                                             uint64_t new_prepare_time_ms) {
+  const auto previous_times_ms = std::exchange(prepare_times_ms, {});
+  for (const auto& [attempt, prepared] : state.prepared_writes()) {
+    if (std::ranges::none_of(prepared.entry.keys, IsTokenKey)) continue;
+    const auto previous = previous_times_ms.find(prepared.index);
+    prepare_times_ms[prepared.index] =
+        previous != previous_times_ms.end() ? previous->second : new_prepare_time_ms;
+  }
 }
 
-// Only the stamp of a result shows when an earlier primary last served.
 void TokenClock::OnPrimaryStarted(const Bucket& bucket) {
-  const uint64_t now_ms = node_.GetUnixTimeMs();
-  const LogIndex index = bucket.state.position().index;
-  BucketHistory& history = histories_[bucket.id] = {now_ms, index};
-  const uint64_t idle_ms =
-      ComputeElapsedMs(bucket.state.results().GetNewestStamp().node_time_ms, now_ms);
-  if (idle_ms > kMaxSampleIntervalMs) history.AddOutage({index, idle_ms});
-  // Nothing shows the age of an inherited lock.
-  for (const auto& [attempt, prepared] : bucket.state.prepared_writes()) {
-    history.inherited_indexes.push_back(prepared.index);
+  // Without a stored time, only the stamp of a result shows when an earlier primary last served.
+  uint64_t time_ms = node_.GetUnixTimeMs();
+  if (!bucket.state.table().token_expiries().empty()) {
+    time_ms = LimitUnstoredTime(bucket.state.results().GetNewestStamp().node_time_ms, time_ms);
   }
+  const TokenTime time =
+      ReadStoredTime(bucket).value_or(TokenTime{time_ms, LimitUnstoredTime(0, time_ms)});
+  BucketClock& clock = clocks_[bucket.id] = {time.time_ms, MeasureRunningDuration()};
+  clock.RecordPrepares(bucket.state, time.min_prepare_time_ms);
 }
 
 void TokenClock::SampleBucket(Bucket& bucket) {
-  BucketHistory& history = histories_[bucket.id];
-  const uint64_t now_ms = node_.GetUnixTimeMs();
-  const LogIndex index = bucket.state.position().index;
-  Outage outage{0, ComputeElapsedMs(history.sample_time_ms, now_ms)};
-  for (const auto& [attempt, prepared] : bucket.state.prepared_writes()) {
-    if (prepared.index <= history.sample_index) {
-      outage.last_index = std::max(outage.last_index, prepared.index);
+  BucketClock& clock = clocks_[bucket.id];
+  const KeyTable& table = bucket.state.table();
+  clock.RecordPrepares(bucket.state, clock.time_ms);
+  const bool admits_requests = std::exchange(clock.has_new_token, false) ||
+                               (!replicator_.IsBackupSuspect(bucket) &&
+                                !replicator_.IsOverloaded(bucket) && !IsLockedByRestore(table));
+  if (admits_requests && !clock.is_awaiting_commit) clock.time_ms = MeasureTimeMs(clock);
+  clock.running_duration = MeasureRunningDuration();
+
+  const bool has_stored_time = ReadStoredTime(bucket).has_value();
+  if (table.token_expiries().empty() && clock.prepare_times_ms.empty()) {
+    clock.time_ms = node_.GetUnixTimeMs();
+    if (has_stored_time) {
+      const std::string deletion = EncodeToString(Mutation{MutationType::kDelete, kTokenTimeKey});
+      replicator_.Append(bucket, WriteEntry{deletion}, Urgency::kLazy);
     }
+  } else if (!has_stored_time) {
+    clock.time_ms = LimitUnstoredTime(clock.time_ms, node_.GetUnixTimeMs());
+    if (node_.cluster_format_version >= kVersion4FormatVersion) StoreTime(bucket, clock);
   }
-  if (outage.duration_ms > kMaxSampleIntervalMs || history.is_awaiting_commit ||
-      replicator_.IsBackupSuspect(bucket) || replicator_.IsOverloaded(bucket)) {
-    outage.last_index = index;
-  }
-  if (outage.last_index != 0) {
-    history.AddOutage(outage);
-    history.outage_time_ms = now_ms;
-  } else if (ComputeElapsedMs(history.outage_time_ms, now_ms) > kMaxExtensionMs) {
-    history.outages.clear();
-  }
-  history.sample_time_ms = now_ms;
-  history.sample_index = index;
-  if (history.is_awaiting_commit || replicator_.IsCommitted(bucket)) return;
-  history.is_awaiting_commit = true;
+
+  if (clock.is_awaiting_commit || replicator_.IsCommitted(bucket)) return;
+  clock.is_awaiting_commit = true;
   replicator_.WhenEntriesCommitted(
       bucket, {}, [this, id = bucket.id](CommitStatus /*status*/, std::string_view /*payload*/) {
-        histories_[id].is_awaiting_commit = false;
+        clocks_[id].is_awaiting_commit = false;
       });
 }
 
-Mutation TokenClock::BuildExpiryMutation(const Bucket& bucket, std::string_view key) {
-  if (!IsTokenKey(key)) return {MutationType::kDelete, key};
-  const BucketHistory& history = histories_[bucket.id];
-  const uint64_t now_ms = node_.GetUnixTimeMs();
-  const RecordView token = bucket.state.table().Find(key);
-  const LogIndex index = bucket.state.table().ToLogIndex(token.version);
-  uint64_t expiry_ms = token.expiry_ms;
-  for (const Outage& outage : history.outages) {
-    if (index <= outage.last_index) expiry_ms += outage.duration_ms;
+// The time is stored only with new tokens. A new primary repeats the time since, in which the
+// bucket has not grown.
+uint64_t TokenClock::StartRetention(Bucket& bucket, uint64_t ttl_ms) {
+  BucketClock& clock = clocks_[bucket.id];
+  clock.has_new_token = true;
+  if (node_.cluster_format_version < kVersion4FormatVersion) {
+    return std::max(MeasureTimeMs(clock), node_.GetUnixTimeMs());
   }
-  // After a pause, a request may come before the next sample.
-  const uint64_t unsampled_ms = ComputeElapsedMs(history.sample_time_ms, now_ms);
-  if (unsampled_ms > kMaxSampleIntervalMs) expiry_ms += unsampled_ms;
-  if (std::ranges::count(history.inherited_indexes, index) > 0) expiry_ms = UINT64_MAX;
-  if (expiry_ms <= now_ms) return {MutationType::kDelete, key};
-  return {.type = MutationType::kSetExpiry,
-          .key = key,
-          .expiry_ms = std::min(expiry_ms, now_ms + kMaxExtensionMs)};
+  const std::optional<TokenTime> stored = ReadStoredTime(bucket);
+  if (!stored || clock.time_ms - stored->time_ms > ttl_ms / kStoreIntervalDivisor) {
+    StoreTime(bucket, clock);
+  }
+  return MeasureTimeMs(clock);
+}
+
+ByteBuffer TokenClock::BuildExtensions(const Bucket& bucket, const PreparedWrite& prepared) {
+  ByteBuffer extensions;
+  const BucketClock& clock = clocks_[bucket.id];
+  const auto prepare_time = clock.prepare_times_ms.find(prepared.index);
+  if (prepare_time == clock.prepare_times_ms.end()) return extensions;
+  const uint64_t locked_ms =
+      std::max(MeasureTimeMs(clock), prepare_time->second) - prepare_time->second;
+  Decoder decoder(prepared.entry.mutations);
+  for (Mutation put; !decoder.empty() && decoder.Read(put);) {
+    if (!IsTokenKey(put.key) || put.expiry_ms == 0) continue;
+    Encoder(extensions)
+        .Write(Mutation{MutationType::kSetExpiry, put.key, {}, {}, put.expiry_ms + locked_ms});
+  }
+  return extensions;
+}
+
+size_t TokenClock::DeleteExpiredTokens(Bucket& bucket, size_t max_count) {
+  const uint64_t time_ms = clocks_[bucket.id].time_ms;
+  ByteBuffer deletions;
+  size_t token_count = 0;
+  for (const auto& [expiry_ms, key] : bucket.state.table().token_expiries()) {
+    if (expiry_ms > time_ms || token_count == max_count) break;
+    if (bucket.state.FindLock(key) != nullptr) continue;
+    Encoder(deletions).Write(Mutation{MutationType::kDelete, key});
+    ++token_count;
+  }
+  if (token_count > 0) replicator_.Append(bucket, WriteEntry{deletions.view()});
+  return token_count;
+}
+
+Duration TokenClock::MeasureRunningDuration() {
+  const Time now = node_.runtime.GetTime();
+  const Duration elapsed = now - std::exchange(measurement_time_, now);
+  if (elapsed <= kMaxSampleInterval) running_duration_ += elapsed;
+  return running_duration_;
+}
+
+uint64_t TokenClock::MeasureTimeMs(const BucketClock& clock) {
+  return clock.time_ms +
+         static_cast<uint64_t>(ToMilliseconds(MeasureRunningDuration() - clock.running_duration));
+}
+
+void TokenClock::StoreTime(Bucket& bucket, const BucketClock& clock) {
+  TokenTime time{clock.time_ms, clock.time_ms};
+  for (const auto& [index, prepare_time_ms] : clock.prepare_times_ms) {
+    time.min_prepare_time_ms = std::min(time.min_prepare_time_ms, prepare_time_ms);
+  }
+  const std::string put =
+      EncodeToString(Mutation{MutationType::kPut, kTokenTimeKey, {}, EncodeToString(time)});
+  replicator_.Append(bucket, WriteEntry{put}, Urgency::kLazy);
 }
 
 }  // namespace pairkv

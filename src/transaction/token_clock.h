@@ -2,44 +2,52 @@
 #ifndef PAIRKV_TRANSACTION_TOKEN_CLOCK_H_
 #define PAIRKV_TRANSACTION_TOKEN_CLOCK_H_
 
-#include <vector>
-
 #include "absl/container/flat_hash_map.h"
 #include "replication/replicator.h"
 
 namespace pairkv {
 
-// Measures the outages of each bucket of which this node is the primary. A token that reaches its
-// expiry time is extended by those since its last write. An overestimate costs only memory.
+// The expiry time of a token is in its bucket's token time, which advances with the primary's
+// monotonic clock while the bucket serves. A new primary continues from the stored TokenTime.
+// Before format 4 none is stored, so tokens get Unix times, and token time only delays deletions.
 class TokenClock {
  public:
   TokenClock(NodeContext& node, Replicator& replicator) : node_(node), replicator_(replicator) {}
 
   void OnPrimaryStarted(const Bucket& bucket);
-  // Call it about once a second.
+  // Advances the token time of `bucket`. Call it about once a second.
   void SampleBucket(Bucket& bucket);
-  // `key` has expired. Returns its deletion, or the extension of a token.
-  Mutation BuildExpiryMutation(const Bucket& bucket, std::string_view key);
+  // Returns the time to which a new token adds `ttl_ms`. It may append an entry.
+  uint64_t StartRetention(Bucket& bucket, uint64_t ttl_ms);
+  // Returns the mutations that must follow the commit of `prepared`, to extend its tokens by the
+  // time for which they were locked.
+  ByteBuffer BuildExtensions(const Bucket& bucket, const PreparedWrite& prepared);
+  // Deletes up to `max_count` tokens, and returns their number. Nothing else deletes a token.
+  size_t DeleteExpiredTokens(Bucket& bucket, size_t max_count);
 
  private:
-  struct Outage {
-    LogIndex last_index = 0;  // It affects the tokens that were written up to here.
-    uint64_t duration_ms = 0;
-  };
-  struct BucketHistory {
-    uint64_t sample_time_ms = 0;  // Unix time.
-    LogIndex sample_index = 0;
-    uint64_t outage_time_ms = sample_time_ms;  // The end of the last outage.
-    bool is_awaiting_commit = false;           // Of the entries at an earlier sample.
-    std::vector<Outage> outages;
-    std::vector<LogIndex> inherited_indexes;  // Of the writes that were prepared at the start.
+  struct BucketClock {
+    uint64_t time_ms = 0;             // The token time at the last sample.
+    Duration running_duration{};      // MeasureRunningDuration() at that sample.
+    bool is_awaiting_commit = false;  // Of the entries at an earlier sample.
+    bool has_new_token = false;       // Since the last sample.
+    // By PreparedWrite::index, for the tokens that were prepared at the last sample.
+    absl::flat_hash_map<LogIndex, uint64_t> prepare_times_ms;
 
-    void AddOutage(const Outage& outage);
+    void RecordPrepares(const BucketState& state, uint64_t new_prepare_time_ms);
   };
+
+  // Returns the total time for which the process has run, without its pauses.
+  Duration MeasureRunningDuration();
+  // Returns what the token time would be after a sample now, at most.
+  uint64_t MeasureTimeMs(const BucketClock& clock);
+  void StoreTime(Bucket& bucket, const BucketClock& clock);
 
   NodeContext& node_;
   Replicator& replicator_;
-  absl::flat_hash_map<BucketId, BucketHistory> histories_;
+  Time measurement_time_ = node_.runtime.GetTime();
+  Duration running_duration_{};
+  absl::flat_hash_map<BucketId, BucketClock> clocks_;
 };
 
 }  // namespace pairkv

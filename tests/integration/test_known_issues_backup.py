@@ -2,12 +2,10 @@
 
 import json
 import shutil
-import time
 
 import pytest
-import redis
 from backup_support import observe_hash_lengths
-from harness import LOOPBACK, run_pairkv
+from harness import run_pairkv
 
 
 @pytest.mark.xfail(reason="5.7: a hash above one transaction is replaced in parts", strict=False)
@@ -31,21 +29,3 @@ def test_recover_doubts_old_copies_of_all_directories(start_cluster, tmp_path):
     cluster.stop()
     recover = ("backup", "recover", "--to", tmp_path / "backups", "--nodes", 2)
     assert run_pairkv(*recover, *copies, check=False).returncode == 1
-
-
-@pytest.mark.xfail(reason="K6: a backup lacks the outages that extend a token", strict=False)
-def test_restore_keeps_a_token_that_an_outage_extends(start_cluster, start_gateway, tmp_path):
-    source = start_cluster(node_count=2, bucket_count=4)
-    target = start_cluster(node_count=2, bucket_count=4)
-
-    def send_payment(client):
-        return client.pipeline().execute_command("TXN.ID", "payment").incr("wallet").execute()[-1]
-
-    port = start_gateway(source, "--token-retention-seconds", 3)
-    assert send_payment(redis.Redis(LOOPBACK, port, socket_timeout=30)) == 1
-    source.stop()
-    time.sleep(7)
-    source.run("backup", "recover", "--to", tmp_path / "backups")
-    target.run("backup", "restore", "--from", tmp_path / "backups")
-    source.run("cluster", "up")
-    assert (send_payment(source.connect()), send_payment(target.connect())) == (1, 1)

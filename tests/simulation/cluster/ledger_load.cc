@@ -59,7 +59,10 @@ absl::StatusOr<StoredValues> ReadStoredValues(BackupStorage& storage, BackupNumb
   for (BucketId bucket = 0; bucket < reader.manifest().bucket_count; ++bucket) {
     PAIRKV_TRY_VALUE(content, reader.ReadBucket(bucket));
     for (const EncodedRecord& record : content.records) {
-      values[std::string(record.key)] = {record.type, std::string(record.value), record.expiry_ms};
+      // Each bucket has its own token time, so only a token's remaining TTL is comparable.
+      const uint64_t base_ms = IsTokenKey(record.key) ? content.token_time_ms : 0;
+      values[std::string(record.key)] = {record.type, std::string(record.value),
+                                         record.expiry_ms - base_ms};
       user_key_count += IsTokenKey(record.key) ? 0 : 1;
     }
   }

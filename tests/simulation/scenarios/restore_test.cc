@@ -105,7 +105,15 @@ TEST(RestoreScenario, InterruptedRestoreUnderFaultsEqualsTheBackup) {
     // The interruption may have come after the last write.
     ASSERT_TRUE(status->ok() || absl::IsAlreadyExists(*status)) << status->ToString();
     MemoryBackupStorage copy;
-    EXPECT_TRUE(BackupRun(target.cluster, copy).WaitForValues() == expected);
+    StoredValues restored = BackupRun(target.cluster, copy).WaitForValues();
+    for (auto& [key, value] : restored) {
+      if (!IsTokenKey(key)) continue;
+      // The bucket's stored token time is from the restore of its first token.
+      const uint64_t ttl_ms = std::exchange(value.expiry_ms, expected.at(key).expiry_ms);
+      ASSERT_GE(ttl_ms, value.expiry_ms);
+      ASSERT_LE(ttl_ms, value.expiry_ms + 5000);
+    }
+    EXPECT_TRUE(restored == expected);
     resume_count += target.resume_count;
   }
   EXPECT_GT(resume_count, 0);
