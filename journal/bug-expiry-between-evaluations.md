@@ -23,12 +23,11 @@ Rejected: one round for keys with a long TTL. A paused node may evaluate its par
 
 A transaction of several buckets that uses a key with a TTL always takes two rounds, after its attempts at one, and such a part sends no partial vote.
 
-## A regression, partly open
+## A regression
 
 An independent test of the change found that a `DEL` of 5,000 keys with spread TTLs never committed: some key expired in every round. A transaction of only unconditional sets and
-deletions now commits in its third such round. Its effect is right, but its counts may see its keys at times that are one round apart, as before.
-Any other wide transaction still fails for as long as its keys expire that often. Evaluating all parts at one time would fix both; there was no time for it.
-`DeletionCommitsWhileItsKeysKeepExpiring` covers the first case, and `test_known_issues_transactions.py` the second.
+deletions then committed in its third such round. Its effect was right, but its counts could see its keys at times that are one round apart, as before.
+Any other wide transaction still failed for as long as its keys expired that often. [A round at one fixed time](bug-wide-deletion-count.md) has since fixed both.
 
 ## Tests
 

@@ -36,3 +36,9 @@ copies a chunked suffix once.
 `tests/simulation/scenarios/large_suffix_test.cc`. Without the fix, one test aborts with
 `payload_bytes=101714035`, and in the other 50 MB reach the log-only backup. Both pass with it, as does
 the report's script.
+
+## The check before the decision was incomplete
+
+A review asked whether a write that waited for a lock checks the limit again. It does. But the home checked only if the
+*results* exceeded 64 KiB, so 48 admitted transactions with 1 MB of small values each still sent 51 MB to a log-only backup.
+The home now checks before every decision. `AdmittedLargeWritesDoNotExceedTheLimit` failed before.

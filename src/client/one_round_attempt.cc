@@ -5,6 +5,7 @@
 
 #include "client/operation_codec.h"
 #include "common/check.h"
+#include "protocol/relative_ttl.h"
 
 namespace pairkv {
 namespace {
@@ -22,7 +23,8 @@ std::unique_ptr<OneRoundAttempt> OneRoundAttempt::TryStart(CallContext& context,
   Dispatcher& dispatcher = context.dispatcher;
   if (context.now() < context.one_round_resume_time ||
       dispatcher.round_trip() > context.tuning().max_one_round_latency ||
-      dispatcher.HasLoad(context.options.one_round.max_load)) {
+      dispatcher.HasLoad(context.options.one_round.max_load) ||
+      NeedsCommonTtlStart(operations, buckets)) {
     return nullptr;
   }
   size_t value_bytes = 0;

@@ -22,8 +22,8 @@ LogIndex ResolveCheckedVersion(const OperationView& check, const Bucket& bucket)
              : version;
 }
 
-std::optional<LockConflict> BucketEvaluator::FindLockConflict(const Bucket& bucket,
-                                                              OperationSpan operations) const {
+std::optional<LockConflict> BucketEvaluator::FindLockConflict(
+    const Bucket& bucket, OperationSpan operations, std::optional<uint64_t> time_ms) const {
   if (bucket.state.prepared_writes().empty()) return std::nullopt;
   // Before format 4, a backup may take every lock of a part that writes for exclusive.
   const bool has_key_modes = node_.cluster_format_version >= kVersion4FormatVersion;
@@ -39,15 +39,16 @@ std::optional<LockConflict> BucketEvaluator::FindLockConflict(const Bucket& buck
     // Reading an expired key deletes it.
     const uint64_t expiry_ms = bucket.state.table().Find(key).expiry_ms;
     if (IsWrite(operations[index].code) || is_part_exclusive ||
-        (expiry_ms != 0 && expiry_ms <= node_.GetUnixTimeMs())) {
+        (expiry_ms != 0 && expiry_ms <= time_ms.value_or(node_.GetUnixTimeMs()))) {
       return LockConflict{owner, index, key};
     }
   }
   return std::nullopt;
 }
 
-Evaluation BucketEvaluator::Evaluate(Bucket& bucket, OperationSpan operations) {
-  uint64_t now_ms = node_.GetUnixTimeMs();
+Evaluation BucketEvaluator::Evaluate(Bucket& bucket, OperationSpan operations,
+                                     std::optional<uint64_t> time_ms) {
+  uint64_t now_ms = time_ms ? *time_ms : node_.GetUnixTimeMs();
   const KeyTable& table = bucket.state.table();
   if (IsLockedByRestore(table) && HasWrites(operations)) return {{ReplyCode::kUnavailable}};
   if (table.HasExpiredKeys(now_ms)) {

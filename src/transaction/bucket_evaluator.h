@@ -31,10 +31,12 @@ class BucketEvaluator {
   BucketEvaluator(NodeContext& node, Replicator& replicator)
       : node_(node), replicator_(replicator) {}
 
-  std::optional<LockConflict> FindLockConflict(const Bucket& bucket,
-                                               OperationSpan operations) const;
+  // In these two, `time_ms` replaces the present Unix time.
+  std::optional<LockConflict> FindLockConflict(const Bucket& bucket, OperationSpan operations,
+                                               std::optional<uint64_t> time_ms = {}) const;
   // Deletes those keys of `operations` that have expired, then evaluates. No lock conflicts.
-  Evaluation Evaluate(Bucket& bucket, OperationSpan operations);
+  Evaluation Evaluate(Bucket& bucket, OperationSpan operations,
+                      std::optional<uint64_t> time_ms = {});
   // Deletes up to `max_count` expired keys that are not locked, and returns their number.
   size_t DeleteExpiredKeys(Bucket& bucket, size_t max_count);
 

@@ -33,18 +33,11 @@ uint64_t EncodeReservation(const Attempt& attempt) {
          << AttemptId::kReservationShift;
 }
 
-// Among many keys with TTLs, one may expire in every round. Unconditional sets and deletions have
-// the same effect either way, so they stop repeating.
-bool NeedsRoundAfterExpiry(Attempt& attempt) {
-  constexpr uint32_t kMaxUnconditionalRoundCount = 3;
-  const auto is_unconditional = [](const OperationView& operation) {
-    return IsTokenKey(operation.key) ||
-           ((operation.code == OpCode::kSet || operation.code == OpCode::kDelete) &&
-            (operation.flags & (kIfAbsent | kIfPresent | kKeepTtl | kReturnPrevious)) == 0);
-  };
-  return attempt.round->MayHaveExpiredKey() &&
-         (++attempt.expired_round_count < kMaxUnconditionalRoundCount ||
-          !std::ranges::all_of(attempt.transaction->operations(), is_unconditional));
+// Returns true if the votes equal those of evaluations at the time of the home's.
+bool HasSimultaneousVotes(const Attempt& attempt, uint32_t format_version) {
+  return attempt.round->predecessor() ||
+         (!attempt.round->MayHaveExpiredKey() && (!attempt.transaction->needs_common_ttl_start() ||
+                                                  format_version < kVersion4FormatVersion));
 }
 
 // Returns true if the loss of the home could damage a write that changes none of its keys.
@@ -119,6 +112,12 @@ Attempt* Coordinator::FindAttempt(const AttemptId& id) const {
                                                                                    : nullptr;
 }
 
+bool Coordinator::NeedsLocks(const AttemptId& id) const {
+  const auto attempt = attempts_by_round_.find(id.sequence);
+  return attempt != attempts_by_round_.end() &&
+         attempt->second->home == BucketEpoch{id.home, id.epoch};
+}
+
 bool Coordinator::IsRunning(const Bucket& home, uint64_t client_id, uint64_t request_id) const {
   if (announcer_.MayDelayReport(home, client_id, request_id)) return true;
   return std::ranges::any_of(attempts_, [&](const auto& entry) {
@@ -142,7 +141,7 @@ bool Coordinator::OnVote(NodeId sender, const Vote& vote) {
   const Bucket* home = context_.node.buckets.FindPrimary(id.home);
   if (vote.verdict.ok() && (home == nullptr || home->state.FindOutcome(id) == nullptr)) {
     context_.node.CountEvent("late_votes");
-    announcer_.AnswerQuery(sender, {vote.attempt, vote.bucket}, /*is_running=*/false);
+    announcer_.AnswerQuery(sender, {vote.attempt, vote.bucket}, NeedsLocks(id));
   }
   return true;
 }
@@ -162,7 +161,7 @@ void Coordinator::OnDecisionQuery(NodeId sender, const DecisionQuery& query) {
     EndRound(*attempt);
     attempt->is_round_inherited = true;
   }
-  announcer_.AnswerQuery(sender, query, FindAttempt(query.attempt) != nullptr);
+  announcer_.AnswerQuery(sender, query, NeedsLocks(query.attempt));
 }
 
 void Coordinator::RunAttempt(Attempt& attempt) {
@@ -223,7 +222,8 @@ bool Coordinator::PassQueues(Attempt& attempt, Bucket& home) {
     return position != Position::kWriter;
   }
   attempt.SetState(kQueued);
-  if (is_blocked || position == Position::kBacklog || RereadsKeys(attempt)) {
+  if (is_blocked || position == Position::kBacklog || RereadsKeys(attempt) ||
+      (attempt.round && attempt.round->predecessor())) {
     EndRound(attempt);
   } else if (!attempt.round && !attempt.is_round_inherited) {
     StartRound(attempt);
@@ -250,25 +250,30 @@ bool Coordinator::DecideAttempt(Attempt& attempt, Bucket& home) {
     return false;
   }
   const OperationList operations = transaction.GetOperations(part);
-  if (const auto conflict = context_.evaluator.FindLockConflict(home, operations)) {
-    return WaitForLock(attempt, home, *conflict, operations);
+  const std::optional<VoteRound::Predecessor> predecessor = attempt.round->predecessor();
+  if (predecessor) participant_.UnlockHomeKeys(home, predecessor->id);
+  const uint64_t time_ms = predecessor ? predecessor->fixed_time_ms : context_.node.GetUnixTimeMs();
+  if (const auto conflict = context_.evaluator.FindLockConflict(home, operations, time_ms)) {
+    return predecessor ? RestartRound(attempt) : WaitForLock(attempt, home, *conflict, operations);
   }
-  if (!failure && retries_.table().GetPosition(attempt.ticket) == Position::kNone &&
+  if (!failure && !predecessor && retries_.table().GetPosition(attempt.ticket) == Position::kNone &&
       retries_.TryEnqueue(attempt, home)) {
     return true;
   }
-  Evaluation evaluation = context_.evaluator.Evaluate(home, operations);
+  Evaluation evaluation = context_.evaluator.Evaluate(home, operations, time_ms);
   Verdict& verdict = evaluation.verdict;
-  if (verdict.ok() && !failure && NeedsRoundAfterExpiry(attempt)) {
-    context_.node.CountEvent("rounds_repeated_for_expiry");
-    EndRound(attempt);
-    if (context_.GetTime() - attempt.arrival_time < context_.tuning.max_wait) return true;
-    RefuseAttempt(attempt, {ReplyCode::kUnavailable});
-    return false;
+  if (verdict.ok() && !failure) {
+    // Any number of attempts may have been admitted before the first of them appends its entry.
+    if (context_.replicator.IsOverloaded(home)) {
+      RefuseAttempt(attempt, {ReplyCode::kOverloaded});
+      return false;
+    }
+    return HasSimultaneousVotes(attempt, context_.node.cluster_format_version)
+               ? CommitIfResultsFit(attempt, home, evaluation)
+               : AlignEvaluationTimes(attempt, home, evaluation, time_ms);
   }
-  if (verdict.ok() && !failure) return CommitIfResultsFit(attempt, home, evaluation);
   verdict.failed_index = transaction.GetRequestIndex(part, verdict.failed_index);
-  if (!failure && IsRetried(attempt, verdict) &&
+  if (!failure && !predecessor && IsRetried(attempt, verdict) &&
       retries_.TryEnqueue(attempt, home, verdict.failed_index)) {
     return true;
   }
@@ -278,6 +283,34 @@ bool Coordinator::DecideAttempt(Attempt& attempt, Bucket& home) {
   context_.RespondWhenCommitted(home, attempt.caller, {verdict, evaluation.body},
                                 /*has_written=*/false);
   AbortAttempt(attempt);
+  return false;
+}
+
+// A new round is exact under any clock offset, so it comes first. But among many keys with TTLs,
+// one may expire in every round.
+bool Coordinator::AlignEvaluationTimes(Attempt& attempt, Bucket& home, const Evaluation& evaluation,
+                                       uint64_t now_ms) {
+  VoteRound& round = *attempt.round;
+  const bool is_restart_cheap =
+      context_.GetTime() - attempt.arrival_time < context_.tuning.response_timeout;
+  if (context_.node.cluster_format_version < kVersion4FormatVersion ||
+      (round.MayHaveExpiredKey() && attempt.expired_round_count++ == 0 && is_restart_cheap)) {
+    return RestartRound(attempt);
+  }
+  context_.node.CountEvent("rounds_repeated_at_fixed_time");
+  const OperationList operations =
+      attempt.transaction->GetOperations(attempt.transaction->home_part());
+  if (!operations.empty())
+    participant_.LockHomeKeys(home, round.id(), operations, evaluation, now_ms);
+  round.RepeatAtFixedTime(RegisterRound(attempt, /*accepts_partial_votes=*/false), now_ms);
+  return true;
+}
+
+bool Coordinator::RestartRound(Attempt& attempt) {
+  context_.node.CountEvent("rounds_repeated_for_expiry");
+  EndRound(attempt);
+  if (context_.GetTime() - attempt.arrival_time < context_.tuning.max_wait) return true;
+  RefuseAttempt(attempt, {ReplyCode::kUnavailable});
   return false;
 }
 
@@ -310,8 +343,7 @@ bool Coordinator::CommitIfResultsFit(Attempt& attempt, Bucket& home, const Evalu
   if (result_bytes > kUnreservedResultBytes && result_bytes <= kMaxResultBytes) {
     // The decision then has a copy of the results.
     const bool has_results_bucket = attempt.transaction->results_bucket().has_value();
-    if (context_.replicator.IsOverloaded(home) ||
-        (has_results_bucket && !home.state.HasRoomForResults())) {
+    if (has_results_bucket && !home.state.HasRoomForResults()) {
       RefuseAttempt(attempt, {ReplyCode::kOverloaded});
       return false;
     }
@@ -364,6 +396,8 @@ void Coordinator::CommitAttempt(Attempt& attempt, Bucket& home, const Evaluation
 // send the caller to the end of the queue.
 bool Coordinator::RefuseOrRestart(Attempt& attempt, const Bucket& home, const Verdict& verdict,
                                   std::string_view body) {
+  // A participant could not keep its locks for a FixedTime.
+  if (verdict.code == ReplyCode::kNotApplied) return RestartRound(attempt);
   if (attempt.mode != ExecuteMode::kFollowsConflict || verdict.code != ReplyCode::kConflict ||
       attempt.restart_count++ >= context_.tuning.max_restart_count) {
     RefuseAttempt(attempt, verdict, body);
@@ -394,21 +428,32 @@ void Coordinator::StartRound(Attempt& attempt) {
       attempt.mode == ExecuteMode::kRetriesFailedCheck &&
       retries_.table().round_trip() >= tuning.min_partial_vote_round_trip &&
       attempts_.size() <= tuning.max_partial_vote_attempt_count;
+  PAIRKV_CHECK(!attempt.round, "second vote round in bucket={} epoch={}", attempt.home.bucket,
+               attempt.home.epoch);
+  attempt.round.emplace(context_, RegisterRound(attempt, accepts_partial_votes),
+                        *attempt.transaction);
+}
+
+AttemptId Coordinator::RegisterRound(Attempt& attempt, bool accepts_partial_votes) {
   AttemptId id{attempt.home.bucket, attempt.home.epoch,
                ++last_sequence_ | (accepts_partial_votes ? kPartialVotesSequenceBit : 0)};
   if (context_.node.cluster_format_version >= kVersion4FormatVersion) {
     id.sequence |= EncodeReservation(attempt);
     if (HasUnrelatedHome(attempt)) id.sequence |= AttemptId::kRecoverableBit;
   }
-  PAIRKV_CHECK(!attempt.round, "second vote round in bucket={} epoch={}", id.home, id.epoch);
-  attempt.round.emplace(context_, id, *attempt.transaction);
   attempt.is_round_inherited = false;
   attempts_by_round_.emplace(id.sequence, &attempt);
+  return id;
 }
 
 void Coordinator::EndRound(Attempt& attempt, bool has_committed) {
   if (!attempt.round) return;
   if (!has_committed) attempt.round->AbortParticipants();
+  if (const auto& predecessor = attempt.round->predecessor()) {
+    const AttemptId& id = predecessor->id;
+    context_.SendToPrimary(id.home, Decision{id, id.home, DecisionCode::kAbort});
+    attempts_by_round_.erase(id.sequence);
+  }
   attempts_by_round_.erase(attempt.round->id().sequence);
   attempt.round.reset();
 }

@@ -9,20 +9,25 @@
 #include "absl/container/flat_hash_map.h"
 #include "policy/overlap_queue.h"
 #include "transaction/outcome_announcer.h"
+#include "transaction/participant.h"
 #include "transaction/retry_scheduler.h"
 
 namespace pairkv {
 
 // The home decides last: it touches its own keys only after every vote, in the entry that holds
-// the decision, so they are never locked.
+// the decision, so they are locked only while a round is repeated at a FixedTime.
 //
 // Each event updates one Attempt and then calls RunAttempt, which takes every step that has become
 // possible. No other method erases an attempt.
 class Coordinator {
  public:
   Coordinator(TransactionContext& context, LockWaiters& lock_waiters, OutcomeAnnouncer& announcer,
-              RetryScheduler& retries)
-      : context_(context), lock_waiters_(lock_waiters), announcer_(announcer), retries_(retries) {}
+              RetryScheduler& retries, Participant& participant)
+      : context_(context),
+        lock_waiters_(lock_waiters),
+        announcer_(announcer),
+        retries_(retries),
+        participant_(participant) {}
 
   // `body` is a valid sequence of operations, and `buckets` has the bucket of each.
   void StartAttempt(const Caller& caller, const Bucket& home, std::string_view body,
@@ -42,23 +47,30 @@ class Coordinator {
   void OnRoutesChanged() { route_timer_.Defer(); }
 
  private:
+  // Returns true if `id` is that of a VoteRound or of its predecessor, whose locks it takes over.
+  bool NeedsLocks(const AttemptId& id) const;
   // Erases `attempt` if it ends.
   void RunAttempt(Attempt& attempt);
   // Returns true if `attempt` can take another step.
   bool TakeStep(Attempt& attempt);
   // Returns true if the queues let `attempt` decide once it has its votes.
   bool PassQueues(Attempt& attempt, Bucket& home);
-  // These four return true if `attempt` can take another step.
+  // These six return true if `attempt` can take another step.
   bool RefuseOrRestart(Attempt& attempt, const Bucket& home, const Verdict& verdict,
                        std::string_view body);
   bool DecideAttempt(Attempt& attempt, Bucket& home);
   bool WaitForLock(Attempt& attempt, Bucket& home, const LockConflict& conflict,
                    OperationSpan home_operations);
+  // `evaluation` is that of the home's part at `now_ms`, and the votes are for other times.
+  bool AlignEvaluationTimes(Attempt& attempt, Bucket& home, const Evaluation& evaluation,
+                            uint64_t now_ms);
+  bool RestartRound(Attempt& attempt);
   bool CommitIfResultsFit(Attempt& attempt, Bucket& home, const Evaluation& evaluation);
   void CommitAttempt(Attempt& attempt, Bucket& home, const Evaluation& evaluation);
   void RefuseAttempt(Attempt& attempt, const Verdict& verdict, std::string_view body = {});
   void AbortAttempt(Attempt& attempt);
 
+  AttemptId RegisterRound(Attempt& attempt, bool accepts_partial_votes);
   void StartRound(Attempt& attempt);
   // Without `has_committed`, the participants abort.
   void EndRound(Attempt& attempt, bool has_committed = false);
@@ -72,6 +84,7 @@ class Coordinator {
   LockWaiters& lock_waiters_;
   OutcomeAnnouncer& announcer_;
   RetryScheduler& retries_;
+  Participant& participant_;
   OverlapQueue overlap_queue_;
   absl::btree_map<Ticket, std::unique_ptr<Attempt>> attempts_;
   absl::flat_hash_map<uint64_t, Attempt*> attempts_by_round_;  // By AttemptId::sequence.

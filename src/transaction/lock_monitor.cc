@@ -7,9 +7,15 @@
 
 namespace pairkv {
 
-void LockMonitor::AddLock(BucketId bucket, const AttemptId& attempt) {
-  locks_[{bucket, attempt}] = {context_.GetTime()};
+void LockMonitor::AddLock(BucketId bucket, const AttemptId& attempt, uint64_t evaluation_time_ms) {
+  locks_[{bucket, attempt}] = {{context_.GetTime()}, evaluation_time_ms};
   poll_timer_.Start(context_.tuning.query_timeout);
+}
+
+std::optional<uint64_t> LockMonitor::FindEvaluationTimeMs(BucketId bucket,
+                                                          const AttemptId& attempt) const {
+  const auto lock = locks_.find({bucket, attempt});
+  return lock == locks_.end() ? std::nullopt : lock->second.evaluation_time_ms;
 }
 
 void LockMonitor::RemoveLock(BucketId bucket, const AttemptId& attempt) {
@@ -29,7 +35,7 @@ Duration LockMonitor::GetOldestLockAge() const {
 void LockMonitor::OnPrimaryStarted(const Bucket& bucket) {
   for (const auto& [attempt, prepared] : bucket.state.prepared_writes()) {
     context_.node.CountEvent("prepared_writes_inherited");
-    QuerySchedule::RecordFailure(locks_[{bucket.id, attempt}] = {context_.GetTime()});
+    QuerySchedule::RecordFailure(locks_[{bucket.id, attempt}] = {{context_.GetTime()}});
     failure_timer_.Defer();
   }
 }

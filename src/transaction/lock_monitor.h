@@ -2,6 +2,7 @@
 #ifndef PAIRKV_TRANSACTION_LOCK_MONITOR_H_
 #define PAIRKV_TRANSACTION_LOCK_MONITOR_H_
 
+#include <optional>
 #include <span>
 #include <utility>
 
@@ -19,7 +20,10 @@ class LockMonitor {
   LockMonitor(TransactionContext& context, const LockWaiters& lock_waiters)
       : context_(context), lock_waiters_(lock_waiters) {}
 
-  void AddLock(BucketId bucket, const AttemptId& attempt);
+  // `evaluation_time_ms` is the Unix time at which the prepare was evaluated.
+  void AddLock(BucketId bucket, const AttemptId& attempt, uint64_t evaluation_time_ms);
+  // Returns nullopt unless `attempt` is prepared, and this primary has evaluated it.
+  std::optional<uint64_t> FindEvaluationTimeMs(BucketId bucket, const AttemptId& attempt) const;
   void RemoveLock(BucketId bucket, const AttemptId& attempt);
   Duration GetOldestLockAge() const;
 
@@ -32,6 +36,9 @@ class LockMonitor {
 
  private:
   using LockId = std::pair<BucketId, AttemptId>;
+  struct Lock : QuerySchedule::Lock {
+    std::optional<uint64_t> evaluation_time_ms;
+  };
 
   void QueryAffectedOutcomes(absl::FunctionRef<bool(BucketId)> is_affected);
   void QueryOverdueOutcomes();
@@ -41,7 +48,7 @@ class LockMonitor {
   const LockWaiters& lock_waiters_;
   QuerySchedule schedule_{context_.tuning};
   // Exactly the prepared writes of the buckets of which this node is the primary.
-  absl::btree_map<LockId, QuerySchedule::Lock> locks_;
+  absl::btree_map<LockId, Lock> locks_;
   absl::flat_hash_set<BucketId> changed_buckets_;
   Timer route_timer_{context_.node.runtime, [this] { HandleChangedRoutes(); }};
   Timer poll_timer_{context_.node.runtime, [this] { QueryOverdueOutcomes(); }};

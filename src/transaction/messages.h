@@ -9,6 +9,15 @@
 
 namespace pairkv {
 
+// From format 4 on. The prepare takes over the locks of the attempt with `previous_sequence`, which
+// aborts, and is evaluated at a time at which that attempt held the locks of all its parts.
+struct FixedTime {
+  uint64_t previous_sequence = 0;
+  uint64_t unix_time_ms = 0;  // On the clock of the home.
+  uint32_t max_delay_ms = 0;  // From the evaluation of the previous prepare to that time.
+  PAIRKV_FIELDS(previous_sequence, unix_time_ms, max_delay_ms)
+};
+
 // From the home, once for each participant of an attempt.
 struct Prepare {
   static constexpr MessageType kType = MessageType::kPrepare;
@@ -17,7 +26,9 @@ struct Prepare {
   std::string_view operations;  // A sequence of OperationView.
   bool is_read_only = false;    // The whole transaction, not only this part.
   bool is_unlocked = false;     // Only reads, and is sent a second time. See VoteRound.
+  std::string_view fixed_time;  // Empty, or a FixedTime.
   PAIRKV_FIELDS(attempt, bucket, operations, is_read_only, is_unlocked)
+  PAIRKV_TRAILING_BYTES(fixed_time)
 };
 
 // ReplyCode::kOk means that the prepare entry is committed. From format 4 on, a large vote follows

@@ -24,18 +24,45 @@ bool IsValidHeader(const PrepareHeader& header, BucketId bucket, size_t bucket_c
 
 bool Participant::OnPrepare(NodeId coordinator, const Prepare& prepare) {
   OperationList operations;
+  FixedTime fixed;
   if (std::max(prepare.attempt.home, prepare.bucket) >= context_.node.map.bucket_count() ||
       prepare.attempt.is_one_round() || !Decode(prepare.operations, operations) ||
-      !ValidateOperations(operations).ok()) {
+      !ValidateOperations(operations).ok() ||
+      (!prepare.fixed_time.empty() && !Decode(prepare.fixed_time, fixed))) {
     return false;
   }
   const Job job{prepare, coordinator};
-  if (Bucket* bucket = context_.node.buckets.FindPrimary(prepare.bucket)) {
+  Bucket* bucket = context_.node.buckets.FindPrimary(prepare.bucket);
+  if (bucket == nullptr) {
+    RefuseRoute(job);
+  } else if (prepare.fixed_time.empty()) {
     RunPrepare(job, *bucket, operations, {bucket->state.position().index});
   } else {
-    RefuseRoute(job);
+    ReplacePrepare(job, *bucket, operations, fixed);
   }
   return true;
+}
+
+// The previous locks have kept every key from changing, and from being read as expired.
+void Participant::ReplacePrepare(Job job, Bucket& bucket, OperationSpan operations,
+                                 const FixedTime& fixed) {
+  AttemptId previous = job.prepare.attempt;
+  previous.sequence = fixed.previous_sequence;
+  const std::optional<uint64_t> min_time_ms =
+      lock_monitor_.FindEvaluationTimeMs(bucket.id, previous);
+  if (!min_time_ms) return SendRefusal(job, {ReplyCode::kNotApplied});
+  // The bounds matter only if the clock of the home differs from this node's.
+  const uint64_t max_time_ms =
+      std::min(*min_time_ms + fixed.max_delay_ms, context_.node.GetUnixTimeMs());
+  job.fixed_time_ms = std::min(std::max(fixed.unix_time_ms, *min_time_ms), max_time_ms);
+  AppendResolve(bucket, {previous, false});
+  RunPrepare(job, bucket, operations, {});
+  lock_waiters_.OnUnlocked(bucket.id, previous);
+}
+
+void Participant::LockHomeKeys(Bucket& home, const AttemptId& attempt, OperationSpan operations,
+                               const Evaluation& evaluation, uint64_t time_ms) {
+  AppendPrepare({{attempt, home.id}}, home, operations, evaluation, time_ms);
 }
 
 void Participant::OnPrepareRequest(const Caller& caller, Bucket& bucket, const Request& request) {
@@ -74,7 +101,10 @@ void Participant::RunPrepare(const Job& job, Bucket& bucket, OperationSpan opera
   if (const ReplyCode code = CheckAdmission(job, bucket); code != ReplyCode::kOk) {
     return SendRefusal(job, {code});
   }
-  if (const auto conflict = context_.evaluator.FindLockConflict(bucket, operations)) {
+  const uint64_t time_ms = job.fixed_time_ms.value_or(context_.node.GetUnixTimeMs());
+  if (const auto conflict = context_.evaluator.FindLockConflict(bucket, operations, time_ms)) {
+    // The keys would be unlocked during a wait.
+    if (job.fixed_time_ms) return SendRefusal(job, {ReplyCode::kNotApplied});
     const ReplyCode code = lock_waiters_.TryWait(
         bucket, *conflict, wait,
         {prepare.is_read_only, /*ignores_pending=*/false, prepare.operations.size(), job.caller},
@@ -87,10 +117,10 @@ void Participant::RunPrepare(const Job& job, Bucket& bucket, OperationSpan opera
                        context_.EncodeConflict(*conflict, operations));
   }
   if (const auto index = lock_waiters_.starved_writes().FindBlockedOperation(bucket, operations);
-      index && !prepare.is_unlocked) {
+      index && !prepare.is_unlocked && !job.fixed_time_ms) {
     return SendRefusal(job, {ReplyCode::kConflict, ErrorCode::kNone, *index});
   }
-  const Evaluation evaluation = context_.evaluator.Evaluate(bucket, operations);
+  const Evaluation evaluation = context_.evaluator.Evaluate(bucket, operations, time_ms);
   // The retry's check validates the value, so it needs no confirmation by the backup.
   if (job.retries_failed_check && evaluation.verdict.code == ReplyCode::kCheckFailed &&
       operations[evaluation.verdict.failed_index].code == OpCode::kCheckVersion &&
@@ -109,7 +139,10 @@ void Participant::RunPrepare(const Job& job, Bucket& bucket, OperationSpan opera
         std::ranges::any_of(operations, StoresResults, &OperationView::code)) {
       return SendRefusal(job, {ReplyCode::kOverloaded});
     }
-    AppendPrepare(job, bucket, operations, evaluation);
+    AppendPrepare(job, bucket, operations, evaluation, time_ms);
+    if (evaluation.min_ttl_ms == 0) {
+      partial_voter_.VoteAsPrimary(prepare.attempt, bucket.id, evaluation.body);
+    }
   }
   SendVoteWhenCommitted(job, bucket, evaluation);
 }
@@ -137,7 +170,7 @@ ReplyCode Participant::CheckAdmission(const Job& job, const Bucket& bucket) {
 }
 
 void Participant::AppendPrepare(const Job& job, Bucket& bucket, OperationSpan operations,
-                                const Evaluation& evaluation) {
+                                const Evaluation& evaluation, uint64_t time_ms) {
   PrepareEntry entry{.attempt = job.prepare.attempt, .mutations = evaluation.mutations};
   for (const OperationView& operation : operations) {
     if (entry.keys.empty() || entry.keys.back() != operation.key) {
@@ -150,10 +183,7 @@ void Participant::AppendPrepare(const Job& job, Bucket& bucket, OperationSpan op
   }
   context_.replicator.Append(bucket, entry);
   context_.evaluator.LimitResultBytes(bucket);
-  lock_monitor_.AddLock(bucket.id, entry.attempt);
-  if (evaluation.min_ttl_ms == 0) {
-    partial_voter_.VoteAsPrimary(entry.attempt, bucket.id, evaluation.body);
-  }
+  lock_monitor_.AddLock(bucket.id, entry.attempt, time_ms);
 }
 
 void Participant::SendVoteWhenCommitted(const Job& job, Bucket& bucket,
@@ -240,7 +270,7 @@ void Participant::OnDecision(NodeId sender, Bucket& bucket, const Decision& deci
           if (status != CommitStatus::kEpochEnded) context_.peers.SendLazily(sender, ack);
         });
   }
-  if (was_prepared) lock_waiters_.OnUnlocked(bucket.id, attempt);
+  lock_waiters_.OnUnlocked(bucket.id, attempt);
 }
 
 void Participant::OnFinishRequest(const Caller& caller, const Request& request) {

@@ -26,6 +26,15 @@ class Participant {
   void OnDecision(NodeId sender, Bucket& bucket, const Decision& decision);
   void OnFinishRequest(const Caller& caller, const Request& request);
 
+  // Locks the keys of the home's own part, whose result at `time_ms` is `evaluation`. `attempt`
+  // never commits.
+  void LockHomeKeys(Bucket& home, const AttemptId& attempt, OperationSpan operations,
+                    const Evaluation& evaluation, uint64_t time_ms);
+  // The waiters of those locks resume only when the abort of `attempt` arrives.
+  void UnlockHomeKeys(Bucket& home, const AttemptId& attempt) {
+    AppendResolve(home, {attempt, false});
+  }
+
  private:
   // A prepare from a home or, in a one-round commit, from a client.
   struct Job {
@@ -36,15 +45,17 @@ class Participant {
     Epoch epoch = 0;
     BucketList buckets;
     bool retries_failed_check = false;
+    std::optional<uint64_t> fixed_time_ms;  // Of the evaluation, instead of the present time.
   };
 
   // Locks, evaluates, appends the prepare entry and votes. `operations` are those of `job`.
   void RunPrepare(const Job& job, Bucket& bucket, OperationSpan operations, const LockWait& wait);
+  void ReplacePrepare(Job job, Bucket& bucket, OperationSpan operations, const FixedTime& fixed);
   void ResumePrepare(const Job& job, const LockWait& wait);
   // Returns kOk if `job` may append its entry now, apart from locks.
   ReplyCode CheckAdmission(const Job& job, const Bucket& bucket);
   void AppendPrepare(const Job& job, Bucket& bucket, OperationSpan operations,
-                     const Evaluation& evaluation);
+                     const Evaluation& evaluation, uint64_t time_ms);
   void SendVoteWhenCommitted(const Job& job, Bucket& bucket, const Evaluation& evaluation);
   void SendRefusal(const Job& job, const Verdict& verdict, std::string_view body = {});
   void RefuseRoute(const Job& job);

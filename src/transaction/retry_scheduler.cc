@@ -123,7 +123,11 @@ bool RetryScheduler::TryEnqueue(const Attempt& attempt, const Bucket& home,
     const bool is_contended =
         failed_index ? index == *failed_index
                      : table_.IsContended(key) || context_.evaluator.GetWriteRate(key) != 0;
-    if (!is_contended || home.state.FindLock(key) != nullptr) continue;
+    // The first writer locks the key itself if it repeats its round at a FixedTime.
+    const PreparedWrite* owner = home.state.FindLock(key);
+    const bool has_foreign_lock = owner != nullptr && (owner->entry.attempt.home != home.id ||
+                                                       table_.FindLastWriter(key) == 0);
+    if (!is_contended || has_foreign_lock) continue;
     RemoveAttempt(attempt);
     if (const auto expired = expired_grant_times_.find(attempt.caller.client_id);
         expired != expired_grant_times_.end() &&

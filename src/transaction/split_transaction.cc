@@ -7,6 +7,7 @@
 #include "common/key_hash.h"
 #include "common/planted_bug.h"
 #include "protocol/operation_traits.h"
+#include "protocol/relative_ttl.h"
 
 namespace pairkv {
 namespace {
@@ -28,6 +29,7 @@ SplitTransaction::SplitTransaction(BucketId home, std::string_view body,
     : body_(body) {
   Decoder(body_).Read(operations_);
   is_read_only_ = !HasWrites(operations_);
+  needs_common_ttl_start_ = NeedsCommonTtlStart(operations_, buckets);
   for (size_t index = 0; index < buckets.size(); ++index) {
     if (StoresResults(operations_[index].code) && buckets[index] != home) {
       results_bucket_ = buckets[index];

@@ -58,7 +58,7 @@ class TransactionLayer {
   Participant participant_{context_, lock_waiters_, lock_monitor_, announcer_, partial_voter_};
   OneRoundRecovery recovery_{context_, announcer_};
   RetryScheduler retries_{context_};
-  Coordinator coordinator_{context_, lock_waiters_, announcer_, retries_};
+  Coordinator coordinator_{context_, lock_waiters_, announcer_, retries_, participant_};
   BucketReader reader_;
   RequestExecutor executor_{context_, parked_work_, lock_waiters_,
                             reader_,  participant_, coordinator_};

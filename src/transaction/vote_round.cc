@@ -14,8 +14,9 @@ constexpr size_t kPartOverheadBytes = 2000;
 // A part crosses two links in sequence, and the home's other transfers may take half of each.
 constexpr size_t kTransferFactor = 4;
 
-Duration ComputeTransferTime(const SplitTransaction& transaction) {
-  return Duration((kTransferFactor * transaction.byte_count() +
+Time ComputeVoteDeadline(const TransactionContext& context, const SplitTransaction& transaction) {
+  return context.GetTime() + context.tuning.vote_timeout +
+         Duration((kTransferFactor * transaction.byte_count() +
                    kPartOverheadBytes * transaction.parts().size()) /
                   kMinBytesPerMicrosecond);
 }
@@ -27,7 +28,7 @@ VoteRound::VoteRound(TransactionContext& context, const AttemptId& id,
     : context_(context),
       id_(id),
       transaction_(&transaction),
-      deadline_(context.GetTime() + context.tuning.vote_timeout + ComputeTransferTime(transaction)),
+      deadline_(ComputeVoteDeadline(context, transaction)),
       voters_(transaction.parts().size()) {
   SendPrepares();
 }
@@ -117,18 +118,44 @@ void VoteRound::CheckMissingVotes(NodeId reset_peer) {
   }
 }
 
-// It compares durations, so the clocks of the nodes may differ. Each rounds down to milliseconds.
+// Each node rounds its time down to milliseconds.
+uint32_t VoteRound::GetAgeMs() const {
+  return static_cast<uint32_t>(
+      ToMilliseconds(context_.node.runtime.ReadPreciseTime() - start_time_) + 1);
+}
+
+// It compares durations, so the clocks of the nodes may differ.
 bool VoteRound::MayHaveExpiredKey() const {
-  if (min_ttl_ms_ == UINT64_MAX) return false;
-  const Duration age = context_.node.runtime.ReadPreciseTime() - start_time_;
-  return std::cmp_greater_equal(ToMilliseconds(age) + 1, min_ttl_ms_);
+  return min_ttl_ms_ != UINT64_MAX && GetAgeMs() >= min_ttl_ms_;
+}
+
+// The results of the unlocked parts stay, since they were current when their validation began.
+void VoteRound::RepeatAtFixedTime(const AttemptId& id, uint64_t now_ms) {
+  PAIRKV_CHECK(state_ == State::kComplete && !failure_ && !predecessor_,
+               "repetition in state={} of home={} sequence={}", static_cast<int>(state_), id_.home,
+               id_.sequence);
+  const FixedTime fixed{id_.sequence, validation_time_ms_.value_or(now_ms), GetAgeMs()};
+  predecessor_ = {std::exchange(id_, id), fixed.unix_time_ms};
+  deadline_ = ComputeVoteDeadline(context_, *transaction_);
+  state_ = State::kCollecting;
+  for (size_t index = 0; index < voters_.size(); ++index) {
+    if (transaction_->parts()[index].is_unlocked) continue;
+    const Voter voter = std::exchange(voters_[index], {});
+    expected_bytes_ -= voter.expected_bytes;
+    result_bytes_ -= voter.results.size();
+    context_.vote_budget.RemoveBytes(voter.results.size());
+  }
+  SendPrepares(EncodeToString(fixed));
 }
 
 void VoteRound::AbortParticipants() {
   for (size_t index = 0; index < voters_.size(); ++index) {
-    if (!voters_[index].may_hold_locks) continue;
-    const BucketId bucket = transaction_->parts()[index].bucket;
-    context_.SendToPrimary(bucket, Decision{id_, bucket, DecisionCode::kAbort});
+    const Part& part = transaction_->parts()[index];
+    const auto send_abort = [&](const AttemptId& id) {
+      context_.SendToPrimary(part.bucket, Decision{id, part.bucket, DecisionCode::kAbort});
+    };
+    if (voters_[index].may_hold_locks) send_abort(id_);
+    if (predecessor_ && !part.is_unlocked && part.bucket != id_.home) send_abort(predecessor_->id);
   }
 }
 
@@ -141,16 +168,22 @@ bool VoteRound::MergeResults(std::string_view home_results, ByteBuffer& output) 
   return MergeGroupResults(transaction_->order(), parts, get_results, output);
 }
 
-void VoteRound::SendPrepares() {
+void VoteRound::SendPrepares(std::string_view fixed_time) {
   for (size_t index = 0; index < voters_.size(); ++index) {
     const Part& part = transaction_->parts()[index];
-    if (part.bucket == id_.home || (state_ == State::kValidating && !part.is_unlocked)) continue;
+    if (part.bucket == id_.home ||
+        (part.is_unlocked ? predecessor_.has_value() : state_ == State::kValidating)) {
+      continue;
+    }
     Voter& voter = voters_[index];
     voter.node = context_.node.map.GetPrimaryNode(part.bucket);
     if (AcceptsPartialVotes(id_)) voter.epoch = context_.node.map.GetRoute(part.bucket).epoch;
-    const Prepare prepare{SetUnlockedPart(id_, part.is_unlocked), part.bucket,
+    const Prepare prepare{SetUnlockedPart(id_, part.is_unlocked),
+                          part.bucket,
                           context_.EncodeTemporary(transaction_->GetOperations(part)),
-                          transaction_->is_read_only(), part.is_unlocked};
+                          transaction_->is_read_only(),
+                          part.is_unlocked,
+                          fixed_time};
     if (!context_.SendToPrimary(part.bucket, prepare)) {
       return SetRefused(index, {ReplyCode::kUnavailable});
     }

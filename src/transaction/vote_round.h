@@ -26,6 +26,12 @@ class VoteRound {
     kRefused,     // `failure` is a conflict or a missing vote, so no other vote matters.
   };
 
+  // See FixedTime.
+  struct Predecessor {
+    AttemptId id;
+    uint64_t fixed_time_ms = 0;
+  };
+
   // Sends the prepares. `transaction` outlives the round, or until ReuseForRetry.
   VoteRound(TransactionContext& context, const AttemptId& id, const SplitTransaction& transaction);
   VoteRound(const VoteRound&) = delete;
@@ -34,6 +40,8 @@ class VoteRound {
 
   const AttemptId& id() const { return id_; }
   State state() const { return state_; }
+  // Set by RepeatAtFixedTime.
+  const std::optional<Predecessor>& predecessor() const { return predecessor_; }
   // The failure with the lowest index so far, or the refusal.
   const std::optional<Failure>& failure() const { return failure_; }
 
@@ -46,6 +54,9 @@ class VoteRound {
   void ReuseForRetry(const SplitTransaction& retry) { transaction_ = &retry; }
   // A lock does not keep a key from expiring, which would make its vote outdated.
   bool MayHaveExpiredKey() const;
+  // Continues a complete round without a failure as `id`. Its locked parts keep their keys locked,
+  // and vote again for one time. That is `now_ms`, unless it has unlocked parts.
+  void RepeatAtFixedTime(const AttemptId& id, uint64_t now_ms);
   // Tells each participant that may hold locks to abort.
   void AbortParticipants();
   size_t GetResultBytes() const { return result_bytes_; }
@@ -68,7 +79,9 @@ class VoteRound {
     size_t expected_bytes = 0;  // Of `results`.
   };
 
-  void SendPrepares();
+  // Returns an upper bound of the time since any part was evaluated.
+  uint32_t GetAgeMs() const;
+  void SendPrepares(std::string_view fixed_time = {});
   // Allows the time for the transfer of a part's results, or refuses if all would be too large.
   void ExpectResults(size_t part_index, size_t byte_count);
   void SetRefused(size_t part_index, const Verdict& verdict, std::string_view body = {});
@@ -76,7 +89,9 @@ class VoteRound {
   void FinishState();
 
   TransactionContext& context_;
-  const AttemptId id_;
+  AttemptId id_;
+  std::optional<Predecessor> predecessor_;
+  std::optional<uint64_t> validation_time_ms_;  // The Unix time of entering kValidating.
   const SplitTransaction* transaction_;
   Time deadline_;
   const Time start_time_ = context_.GetTime();

@@ -33,17 +33,6 @@ def test_key_of_running_pair_is_readable_while_the_home_is_down(start_cluster):
     assert client.get(other_key) in (b"0", b"1")
 
 
-@pytest.mark.xfail(reason="G19: a wide write repeats while its keys keep expiring", strict=False)
-def test_wide_increment_commits_while_its_keys_expire(cluster):
-    client = cluster.connect()
-    sets, increments = client.pipeline(), client.pipeline()
-    for index in range(1, 5001):
-        sets.set(index, 0, px=2 * index)
-        increments.incr(index)
-    sets.execute()
-    assert increments.execute() == [1] * 5000
-
-
 @pytest.mark.xfail(reason="C9: large stored results stall their nodes", strict=False)
 def test_large_results_cause_no_failover(cluster):
     client = cluster.connect()

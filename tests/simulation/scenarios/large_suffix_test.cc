@@ -81,12 +81,12 @@ TEST(LargeSuffixScenario, BackupHandsOverASuffixAboveTheFrameLimit) {
   EXPECT_TRUE(scenario.Read(key) == value);
 }
 
-TEST(LargeSuffixScenario, AdmittedTransactionsDoNotExceedTheLimit) {
+// Each decision has kValueBytes, as the result or the value of an operation with `code`.
+void RunAdmittedTransactions(OpCode code) {
   constexpr size_t kTransactionCount = 48;
   Scenario scenario{kTwoRounds};
   SimCluster& cluster = scenario.cluster();
   const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
-  // Each decision stores this value as a result.
   const std::string large_key = "{" + keys[0] + "}large";
   scenario.Write(large_key, std::string(kValueBytes, 'x'));
   StartLogOnlyEpoch(scenario, keys[0]);
@@ -102,18 +102,32 @@ TEST(LargeSuffixScenario, AdmittedTransactionsDoNotExceedTheLimit) {
                                                            : FrameAction::kDeliver;
   });
   for (size_t index = 0; index < kTransactionCount; ++index) {
-    scenario.StartCall(
-        1, {MakeIncrement(fmt::format("{{{}}}{}", keys[0], index)),
-            MakeIncrement(fmt::format("{{{}}}{}", keys[1], index)), MakeGet(large_key)});
+    const std::string home_key = fmt::format("{{{}}}{}", keys[0], index);
+    std::vector<Operation> trade = MakeTrade({home_key, fmt::format("{{{}}}{}", keys[1], index)});
+    if (code == OpCode::kGet) {
+      trade.push_back(MakeGet(large_key));
+    } else {
+      // Small values are not uploaded ahead of the decision.
+      trade.insert(trade.end(), 256, MakeSet(home_key, std::string(kValueBytes / 256, 'x')));
+    }
+    scenario.StartCall(1, trade);
   }
   for (SimProgram* controller : cluster.controllers()) cluster.KillProgram(*controller);
-  cluster.RunFor(20ms);
+  cluster.RunFor(code == OpCode::kGet ? 20ms : 250ms);
   holds_votes = false;
   scenario.network().ReleaseHeldFrames();
   cluster.RunFor(1s);
   cluster.set_frame_hook(nullptr);
   EXPECT_GT(batch_bytes, kMaxLogOnlyBytes - 2 * kValueBytes);
   EXPECT_LT(batch_bytes, kMaxLogOnlyBytes + 2 * kValueBytes);
+}
+
+TEST(LargeSuffixScenario, AdmittedTransactionsDoNotExceedTheLimit) {
+  RunAdmittedTransactions(OpCode::kGet);
+}
+
+TEST(LargeSuffixScenario, AdmittedLargeWritesDoNotExceedTheLimit) {
+  RunAdmittedTransactions(OpCode::kSet);
 }
 
 }  // namespace

@@ -1,0 +1,41 @@
+"""A transaction sees all its keys at one time, and commits although they keep expiring."""
+
+import time
+
+KEYS = [f"offer:{index}" for index in range(800)]
+
+
+def test_deletion_counts_both_or_none_of_two_keys_with_one_expiry_time(cluster):
+    client = cluster.connect()
+    for _ in range(10):
+        first_expiry_ms = time.time_ns() // 10**6 + 200
+        transaction = client.pipeline()
+        for index, key in enumerate(KEYS):
+            transaction.set(key, 1, pxat=first_expiry_ms + index // 2)
+        transaction.execute()
+        time.sleep(0.2)
+        assert client.delete(*KEYS) % 2 == 0
+
+
+def test_wide_increment_commits_while_its_keys_expire(cluster):
+    client = cluster.connect()
+    sets, increments = client.pipeline(transaction=False), client.pipeline()
+    keys = range(1, 5001)
+    for key in keys:
+        sets.set(key, 0, px=2 * key)
+    increments.exists(*keys)
+    for key in keys[:999]:
+        increments.incr(key)
+    sets.execute()
+    assert increments.execute()[1:] == [1] * 999
+
+
+def test_equal_ttls_of_one_transaction_end_together(cluster):
+    client = cluster.connect()
+    for _ in range(10):
+        transaction = client.pipeline()
+        for key in KEYS:
+            transaction.set(key, 1, px=100)
+        transaction.execute()
+        while key_count := client.exists(*KEYS[:40]):
+            assert key_count == 40
