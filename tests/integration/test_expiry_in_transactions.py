@@ -20,9 +20,9 @@ def test_deletion_counts_both_or_none_of_two_keys_with_one_expiry_time(cluster):
 def test_wide_increment_commits_while_its_keys_expire(cluster):
     client = cluster.connect()
     sets, increments = client.pipeline(transaction=False), client.pipeline()
-    keys = range(1, 5001)
+    keys = range(1, 10_001)
     for key in keys:
-        sets.set(key, 0, px=2 * key)
+        sets.set(key, 0, px=key)
     increments.exists(*keys)
     for key in keys[:999]:
         increments.incr(key)
