@@ -1,16 +1,25 @@
-# Stalled readers get the large reads of other clients refused
-
-**Open** for reads. There was no time for a further attempt.
+# Stalled readers got the large reads of other clients refused
 
 **Found by** an independent test of the [fix for repeated writes](bug-w4-close-repeats-writes.md).
 
-**Symptom.** Clients that have written without a token request large replies and read nothing. While their replies
-keep a gateway's buffers above the limit, another client's read above 64 KiB gets `-TRYAGAIN`.
+**Symptom.** Clients that had written without a token requested large replies and read nothing. While their replies
+kept a gateway's buffers above the limit, another client's read above 64 KiB got `-TRYAGAIN`. Before 051deea, so did every write
+that returns a value.
 
-**Cause.** `EnforceBufferLimit` no longer closes such connections, because their libraries would resend applied writes.
-Nothing else frees their output, and `Pipeline::CommitTask` refuses large replies on every connection.
+**Cause.** `EnforceBufferLimit` no longer closed such connections, because their libraries would resend applied writes.
+Nothing else freed their output, and they could take all of the buffers.
 
-**Partial fix.** Writes that return a value were refused too. Since 051deea, that happens only above twice the limit.
+**Fix.** Both parts keep the stalled clients from taking the space.
 
-**Test.** `test_stalled_readers_do_not_fail_a_large_read_of_another_client` in `test_known_issues_isolation.py` is
-expected to fail. It failed in 3 of 3 runs. It passes at 22c595e, and with clients that write nothing and read their replies.
+- While the buffers are a quarter full, a connection starts no command until its client's host has acknowledged the earlier replies.
+  A stalled pipeline then leaves one reply in the kernel's send queue, and nothing in the buffers. On loopback that held for replies of 4 MB.
+- A reply is admitted only if it leaves as much space as it takes, up to a quarter of the limit. This is the dynamic threshold of
+  shared-memory switches. Any number of unread replies leaves room for those of half their size, up to an eighth of the limit.
+
+**What remains.** If unread replies that exceed the send queue fill the buffers, another read of a similar size waits, and gets `-TRYAGAIN`
+at its deadline. With the default limit that takes about a hundred stalled connections with 8 MB each. A partly sent reply can only be
+kept, or ended by a close, after which redis-py resends its whole pipeline. So with finite memory, some number of stalled
+writers must exclude a further one, and a client that will read looks the same until it has its reply.
+
+**Tests.** `test_stalled_readers_do_not_fail_a_large_read_of_another_client`, whose `MGET` case fails without the fix, and
+`ReplySpaceTest.AStalledReaderIsClosedOnlyIfItHasNotWritten`, which asserts the remaining refusal.

@@ -58,8 +58,9 @@ void AddFrontEndFlags(CLI::App& command, FrontEndFlags& flags) {
       .add_option("--max-resp-connections", flags.resp.max_connection_count,
                   "Further RESP connections are refused")
       ->check(CLI::PositiveNumber);
-  AddByteCount(command, "--max-resp-buffer-bytes", flags.resp.max_buffer_bytes,
-               "The limit on the buffers of all RESP connections");
+  AddByteCount(
+      command, "--max-resp-buffer-bytes", flags.resp.max_buffer_bytes,
+      "The limit on the buffers of all RESP connections; at most a quarter of the free memory");
   command.add_flag("--require-tokens", flags.resp.requires_tokens,
                    "Refuse every RESP write that is not in a MULTI block with TXN.ID");
   command
@@ -139,9 +140,6 @@ void AddNodeCommand(CLI::App& app, int& exit_code) {
   command.add_option("--io-uring-disk", loop.use_io_uring_for_disk,
                      "If false, a thread writes the log");
   AddFrontEndFlags(command, flags.front_end);
-  command.get_option("--max-resp-buffer-bytes")
-      ->default_str("1GB, or a quarter of the memory")
-      ->each([&flags](const std::string& /*value*/) { flags.has_resp_buffer_limit = true; });
   AddServerFlags(command, flags.server);
 }
 

@@ -32,8 +32,7 @@ struct NodeFlags {
   NodeOptions node;
   FrontEndFlags front_end;
   std::string data_directory;
-  size_t max_memory_bytes = 0;         // 0 for ReadDefaultMemoryLimit.
-  bool has_resp_buffer_limit = false;  // From the operator; else it follows the memory limit.
+  size_t max_memory_bytes = 0;  // 0 for ReadDefaultMemoryLimit.
   // They spare the targets of a failover most page faults. See journal/failover-time.md.
   bool use_huge_pages = true;
 };

@@ -43,6 +43,9 @@ struct ClientCoreOptions {
   Duration token_retention = std::chrono::minutes(10);
   // Calls beyond this many unfinished ones fail at once with Outcome::kUnavailable.
   size_t max_pending_calls = 16'384;
+  // Of the unfinished reads of several buckets together. A large read that exceeds it starts again,
+  // unless the others hold at most half of it.
+  size_t max_partial_result_bytes = SIZE_MAX;
   // With this many requests in flight for each node, a read of one key asks the backup for its
   // confirmation, instead of leaving that to the primary. See journal/read-confirmation.md.
   // A read of several buckets counts two requests for each, and then uses a ReadBatch.
@@ -77,7 +80,8 @@ struct TokenBlock {
 // Shared by the calls that read versions and the later calls that start with checks of them. While
 // the client has no channel, its cluster may be restored from a copy, after which versions repeat.
 struct VersionOrigin {
-  std::optional<uint64_t> disconnection_count;  // Of the client, at the start of the first call.
+  // Of the client, throughout the first read, or at the start of the first write.
+  std::optional<uint64_t> disconnection_count;
   // The client has since lost all channels. The first check then fails, with any Result::current.
   bool is_outdated = false;
 };

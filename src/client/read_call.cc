@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "client/backoff.h"
 #include "client/operation_codec.h"
 #include "common/check.h"
 #include "common/planted_bug.h"
@@ -14,6 +15,7 @@ namespace {
 constexpr uint32_t kMaxPassCount = 3;
 // Results of this size are validated without their values, at the price of a pass if they changed.
 constexpr size_t kMinOmittedBytes = 2048;
+constexpr size_t kMinChargedBytes = size_t{16} << 10U;
 
 }  // namespace
 
@@ -46,7 +48,9 @@ void ReadCall::Abort(ErrorCode error) {
 }
 
 bool ReadCall::OnBatchedReply(uint32_t part_index, const ReplySource& source, const Reply& reply) {
-  return StorePartResults(parts_[part_index], source, reply);
+  const bool is_charged = parts_.size() > 1 && result_bytes_ + reply.body.size() > kMinChargedBytes;
+  return (!is_charged || ChargePartialResults(result_bytes_ + reply.body.size())) &&
+         StorePartResults(parts_[part_index], source, reply);
 }
 
 void ReadCall::OnBatchEnded(std::span<const uint32_t> failed_indexes) {
@@ -59,9 +63,40 @@ void ReadCall::CancelRequests() {
     if (part.own_request != nullptr) dispatcher().Cancel(part.own_request->request);
   }
   if (batch_ != nullptr) batch_->Cancel();
+  context().partial_result_bytes -= std::exchange(charged_bytes_, 0);
+}
+
+void ReadCall::ScheduleRestart(Duration delay) {
+  context().CountEvent("client_restarted_reads");
+  CancelRequests();
+  results_.clear();
+  failure_.reset();
+  pending_count_ = result_bytes_ = 0;
+  pass_ = 1;
+  must_restart_ = true;  // One of `parts_` may be running its callback.
+  ScheduleRetry(delay);
+}
+
+bool ReadCall::ChargePartialResults(size_t byte_count) {
+  const size_t other_bytes = context().partial_result_bytes - charged_bytes_;
+  const size_t total_bytes = other_bytes + byte_count;
+  const size_t limit_bytes = context().options.max_partial_result_bytes;
+  if (total_bytes > limit_bytes && other_bytes > limit_bytes / 2) return false;
+  // The reads that wait for a failover must not keep the space from the others.
+  const auto is_stalled = [this](const Part& part) {
+    return part.is_due && dispatcher().IsSuspect(part.bucket);
+  };
+  if (total_bytes > limit_bytes / 2 && std::ranges::any_of(parts_, is_stalled)) return false;
+  context().partial_result_bytes = total_bytes;
+  charged_bytes_ = byte_count;
+  return true;
 }
 
 void ReadCall::Retry() {
+  if (std::exchange(must_restart_, false)) {
+    parts_.clear();
+    return Start();
+  }
   PAIRKV_CHECK(pending_count_ == 0, "pass={} pending_count={}", pass_, pending_count_);
   // After a transient failure the parts need requests that wait for their route.
   const bool is_batched =
@@ -169,6 +204,11 @@ void ReadCall::EndPendingRequest() {
   // A node limits the results of one part itself.
   if (result_bytes_ > kMaxResultBytes && parts_.size() > 1)
     return Abort(ErrorCode::kResultTooLarge);
+  if (result_bytes_ > kMinChargedBytes && pending_count_ > 1 &&
+      !ChargePartialResults(result_bytes_)) {
+    const Duration interval = context().tuning().repeat_interval;
+    return ScheduleRestart(DrawBackoff(context().runtime, interval, 0, interval));
+  }
   if (--pending_count_ > 0) return;
   if (IsOutdatedCheck(0)) return FinishWith({.outcome = Outcome::kCheckFailed});
   if (failure_ != nullptr && IsFailureFirst()) return FinishWith(std::move(*failure_));

@@ -64,6 +64,10 @@ class ReadCall final : public TransactionCall, private ReadBatch::Handler {
   std::span<const uint32_t> GetOperationIndexes(const Part& part) const {
     return {order_.data() + part.begin, part.end - part.begin};
   }
+  // Discards all results, and calls Start after `delay`.
+  void ScheduleRestart(Duration delay);
+  // Returns false if results of `byte_count` exceed ClientCoreOptions::max_partial_result_bytes.
+  bool ChargePartialResults(size_t byte_count);
   void EncodeParts();
   bool ShouldBatch() const;
   void SubmitPart(uint32_t part_index);
@@ -87,6 +91,8 @@ class ReadCall final : public TransactionCall, private ReadBatch::Handler {
   std::unique_ptr<Result> failure_;  // The one with the lowest index.
   size_t pending_count_ = 0;         // Of the parts with their own request, plus 1 for the batch.
   size_t result_bytes_ = 0;
+  size_t charged_bytes_ = 0;  // In CallContext::partial_result_bytes.
+  bool must_restart_ = false;
   ReplyCode retry_code_ = ReplyCode::kOk;
   PassNumber pass_ = 1;
 };

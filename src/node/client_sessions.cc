@@ -22,17 +22,39 @@ ClientSessions::Session::Session(ClientSessions& owner, uint64_t id,
 
 bool ClientSessions::Session::IsBacklogged() {
   Connection& connection = channel_->connection();
-  if (channel_->GetUnsentBytes() <=
-      std::min(kMaxUnsentBytes, ResultBudget::GetLimitBytes(owner_.context_))) {
+  const size_t unsent_bytes = channel_->GetUnsentBytes();
+  if (unsent_bytes <= kSmallResultBytes ||
+      unsent_bytes <= std::min(kMaxUnsentBytes, owner_.ComputeBufferLimitBytes() / 4)) {
     return false;
   }
+  awaits_drain_ = true;
   connection.SetReadingPaused(true);
   connection.NotifyWhenDrained();
   return true;
 }
 
+void ClientSessions::Session::OnDrained(Channel& channel) {
+  awaits_drain_ = false;
+  channel.connection().SetReadingPaused(is_input_paused_);
+}
+
+void ClientSessions::Session::SetInputPaused(bool is_paused) {
+  is_input_paused_ = is_paused;
+  channel_->connection().SetReadingPaused(is_paused || awaits_drain_);
+}
+
+void ClientSessions::Session::ReportPartialInput() {
+  const size_t byte_count = channel_->GetPartialInputBytes();
+  has_partial_input_ = byte_count > 0;
+  has_partial_input_ ? owner_.partial_requests_.RecordInput(id_, byte_count)
+                     : owner_.partial_requests_.RemoveSession(id_);
+}
+
 bool ClientSessions::Session::OnMessage(Channel& channel, MessageType type,
                                         std::string_view payload) {
+  if (has_partial_input_) [[unlikely]] {
+    ReportPartialInput();
+  }
   switch (type) {
     case MessageType::kRequest:
       return DecodeAndHandle<Request>(payload, [&](const Request& request) { OnRequest(request); });
@@ -168,13 +190,21 @@ void ClientSessions::LimitUnsentBytes(uint64_t replying_session_id) {
     byte_count += get_unsent_bytes(session_id);
     return get_unsent_bytes(session_id) == 0 || session_id == replying_session_id;
   });
-  while (byte_count > 4 * ResultBudget::GetLimitBytes(context_) && !backlogged_sessions_.empty()) {
+  backlog_bytes_ = byte_count;
+  const size_t limit_bytes = std::max(ComputeBufferLimitBytes(), kMaxResultBytes);
+  while (byte_count > limit_bytes && !backlogged_sessions_.empty()) {
     context_.CountEvent("backlogged_clients_closed");
     byte_count -= get_unsent_bytes(backlogged_sessions_.front());
     Close(backlogged_sessions_.front());
     backlogged_sessions_.pop_front();
   }
   backlogged_sessions_.push_back(replying_session_id);
+}
+
+size_t ClientSessions::ComputeBufferLimitBytes() {
+  return allowance_.ComputeLimitBytes(backlog_bytes_ + partial_requests_.byte_count(),
+                                      4 * ResultBudget::GetLimitBytes(context_),
+                                      context_.memory.budget().limit_bytes());
 }
 
 // A client sends all prepares of an attempt at once on open channels, so no later session has one.
@@ -201,6 +231,7 @@ void ClientSessions::ContinueShutdown() {
 }
 
 void ClientSessions::Close(uint64_t session_id) {
+  partial_requests_.RemoveSession(session_id);
   const auto session = sessions_.extract(session_id);
   session_by_client_.erase(session.mapped()->channel().remote().client_id);
   map_publisher_.CancelRequest(session_id);

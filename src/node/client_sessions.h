@@ -9,12 +9,14 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "node/map_publisher.h"
+#include "node/partial_request_limiter.h"
+#include "policy/buffer_allowance.h"
 #include "protocol/request_deadline.h"
 #include "transaction/responder.h"
 
 namespace pairkv {
 
-class ClientSessions final : public Responder {
+class ClientSessions final : public Responder, private PartialRequestLimiter::Handler {
  public:
   class Handler {
    public:
@@ -50,6 +52,7 @@ class ClientSessions final : public Responder {
     Channel& channel() { return *channel_; }
     // Stops reading while the client does not read its replies.
     bool IsBacklogged();
+    void SetInputPaused(bool is_paused);
     void SendReply(const Reply& reply);
     bool has_open_requests() const {
       return open_request_count_ > 0 || channel_->has_background_frames();
@@ -59,12 +62,14 @@ class ClientSessions final : public Responder {
 
     bool OnMessage(Channel& channel, MessageType type, std::string_view payload) override;
     void OnClose(Channel& channel, const absl::Status& reason) override;
-    void OnDrained(Channel& channel) override { channel.connection().SetReadingPaused(false); }
+    void OnFragment(Channel& /*channel*/) override { ReportPartialInput(); }
+    void OnDrained(Channel& channel) override;
 
    private:
     // Returns false if too many deadlines await their requests.
     bool RecordDeadline(const RequestDeadline& deadline);
     void OnRequest(const Request& request);
+    void ReportPartialInput();
 
     ClientSessions& owner_;
     uint64_t id_;
@@ -73,12 +78,21 @@ class ClientSessions final : public Responder {
     absl::flat_hash_map<uint64_t, Time>
         deadlines_;  // By the ID of a request that is still to come.
     std::unique_ptr<Channel> channel_;
+    bool has_partial_input_ = false;
+    bool is_input_paused_ = false;  // By the PartialRequestLimiter.
+    bool awaits_drain_ = false;
     bool is_legacy_ = false;  // The client runs release 0.1.3.
   };
 
   // Precedes a large reply. Closes other sessions while the unsent replies of all are too large.
   void LimitUnsentBytes(uint64_t replying_session_id);
-  void Close(uint64_t session_id);
+  // For the unsent replies of all sessions.
+  size_t ComputeBufferLimitBytes();
+  size_t ComputeInputLimitBytes() override { return ComputeBufferLimitBytes() / 2; }
+  void SetInputPaused(uint64_t session_id, bool is_paused) override {
+    sessions_.at(session_id)->SetInputPaused(is_paused);
+  }
+  void Close(uint64_t session_id) override;
   void ContinueShutdown();
 
   NodeContext& context_;
@@ -86,6 +100,9 @@ class ClientSessions final : public Responder {
   absl::flat_hash_map<uint64_t, std::unique_ptr<Session>> sessions_;
   absl::flat_hash_map<uint64_t, uint64_t> session_by_client_;
   std::deque<uint64_t> backlogged_sessions_;  // In the order of their last large replies.
+  size_t backlog_bytes_ = 0;                  // Their unsent bytes at the last large reply.
+  BufferAllowance allowance_{context_.runtime, context_.measure_process_memory};
+  PartialRequestLimiter partial_requests_{context_.runtime, *this};
   uint64_t next_session_id_ = 1;
   ClientMapPublisher map_publisher_;
   DurationHistogram& request_durations_ = context_.runtime.counters().GetHistogram("node_request");

@@ -250,6 +250,7 @@ class NodeImpl final : public Node,
         Member{options_.node, incarnation_}, options_.credentials.cluster_password, options_.tuning,
         std::chrono::milliseconds(runtime_.GetUnixTimeMs()) - runtime_.GetTime()});
     context_->cluster_format_version = format_.active_version;
+    context_->measure_process_memory = options_.measure_process_memory;
     data_plane_.emplace(*context_, [this] { return GetStatus(); });
   }
 

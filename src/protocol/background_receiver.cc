@@ -21,7 +21,7 @@ absl::StatusOr<ByteBuffer> BackgroundReceiver::AddFragment(std::string_view frag
                                                   received_bytes, header.payload_bytes));
   }
   if (received_bytes < header.payload_bytes) {
-    if (is_first) {
+    if (is_first && reserves_frames_) {
       partial_frame_.Reserve(std::min(header.payload_bytes - received_bytes, kMaxReservedBytes));
     }
     return ByteBuffer();

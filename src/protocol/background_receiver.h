@@ -11,10 +11,15 @@ namespace pairkv {
 
 class BackgroundReceiver {
  public:
+  // Unless `reserves_frames`, memory is allocated only for the bytes that have arrived.
+  explicit BackgroundReceiver(bool reserves_frames = true) : reserves_frames_(reserves_frames) {}
+
+  size_t partial_bytes() const { return partial_frame_.size(); }
   // Returns the frame, with its header, that `fragment` completes, or an empty buffer.
   absl::StatusOr<ByteBuffer> AddFragment(std::string_view fragment);
 
  private:
+  bool reserves_frames_;
   ByteBuffer partial_frame_;
 };
 

@@ -161,6 +161,11 @@ size_t Channel::GetUnsentBytes() const {
          (background_sender_ != nullptr ? background_sender_->queued_bytes() : 0);
 }
 
+size_t Channel::GetPartialInputBytes() const {
+  return partial_frame_bytes_ +
+         (background_receiver_ != nullptr ? background_receiver_->partial_bytes() : 0);
+}
+
 BackgroundSender* Channel::GetBackgroundSender() {
   if (background_sender_ == nullptr && (remote_features_ & kBackgroundFeature) != 0) {
     background_sender_ = std::make_unique<BackgroundSender>(runtime_, *connection_);
@@ -195,6 +200,7 @@ size_t Channel::OnData(std::string_view input) {
   destroyed_flag_ = &destroyed;
   size_t offset = 0;
   size_t previewed_bytes = 0;
+  partial_frame_bytes_ = 0;
   constexpr size_t kMinSlowFrameBytes = size_t{64} << 10U;
   // A short request can cause much work. Other frames cause work in proportion to their size.
   const bool may_yield = credentials_ != nullptr && remote_.kind == ChannelKind::kClient;
@@ -213,7 +219,10 @@ size_t Channel::OnData(std::string_view input) {
       break;
     }
     if (input.size() - offset - kFrameHeaderBytes < payload_bytes) {
-      if (is_open_ && payload_bytes > kMinSlowFrameBytes) handler_->OnFragment(*this);
+      if (is_open_ && payload_bytes > kMinSlowFrameBytes) {
+        partial_frame_bytes_ = input.size() - offset;
+        handler_->OnFragment(*this);
+      }
       break;
     }
     if (may_yield && offset > 0 && runtime_.ShouldYield()) {
@@ -247,8 +256,10 @@ void Channel::OnClosed(const absl::Status& reason) {
 }
 
 absl::Status Channel::HandleFragment(std::string_view payload) {
-  if (background_receiver_ == nullptr)
-    background_receiver_ = std::make_unique<BackgroundReceiver>();
+  if (background_receiver_ == nullptr) {
+    background_receiver_ = std::make_unique<BackgroundReceiver>(
+        /*reserves_frames=*/credentials_ == nullptr || remote_.kind != ChannelKind::kClient);
+  }
   const absl::StatusOr<ByteBuffer> frame = background_receiver_->AddFragment(payload);
   if (!frame.ok()) return frame.status();
   if (frame->empty()) {

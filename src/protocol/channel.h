@@ -139,6 +139,8 @@ class Channel final : private Connection::Handler {
   bool has_background_frames() const { return GetUnsentBytes() > connection_->GetUnsentBytes(); }
   // Includes the background frames.
   size_t GetUnsentBytes() const;
+  // Of the incomplete frames for which OnFragment was called.
+  size_t GetPartialInputBytes() const;
   // Tells the remote side why the caller is about to destroy the channel.
   void SendRefusal(const absl::Status& reason);
   // Delivers no more messages, and calls OnClose in the next loop iteration.
@@ -176,6 +178,7 @@ class Channel final : private Connection::Handler {
   Hello local_;
   Hello remote_;
   uint64_t remote_features_ = 0;
+  size_t partial_frame_bytes_ = 0;  // Of a large frame in the connection's input.
   Role role_ = Role::kNone;
   uint8_t frames_until_upgrade_ = 0;  // Not 0 while a dialer delays the upgrade.
   bool is_upgrade_expected_ = false;

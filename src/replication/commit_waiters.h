@@ -5,8 +5,11 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <memory>
+#include <string>
 #include <string_view>
 #include <type_traits>
+#include <vector>
 
 #include "common/byte_buffer.h"
 #include "common/prefetch.h"
@@ -33,40 +36,55 @@ class CommitWaiters {
   struct Header {
     BucketEpoch bucket;
     size_t body_bytes = 0;  // The body is the callback followed by the payload.
-    void (*call)(std::string_view body, CommitStatus status) = nullptr;
+    void (*call)(std::string_view body, const std::string* large_payload,
+                 CommitStatus status) = nullptr;
+    bool has_large_payload = false;  // It is the next of `large_payloads_`, and not in the body.
   };
+  // A buffer that grows by doubling would take three times the size of such payloads.
+  static constexpr size_t kMinLargePayloadBytes = size_t{64} << 10U;
 
  public:
   class Waiter {
    public:
     const BucketEpoch& bucket() const { return header_.bucket; }
-    void Call(CommitStatus status) const { header_.call(body_, status); }
+    void Call(CommitStatus status) const { header_.call(body_, large_payload_.get(), status); }
 
    private:
     friend class CommitWaiters;
     Header header_;
     std::string_view body_;
+    std::shared_ptr<const std::string> large_payload_;
   };
 
   bool empty() const { return records_.empty(); }
   size_t byte_count() const { return records_.size(); }
   // These two are as in ByteBuffer.
   void PrefetchSpace(size_t byte_count) const { records_.PrefetchSpace(byte_count); }
-  void Reset(size_t max_capacity) { records_.Reset(max_capacity); }
+  void Reset(size_t max_capacity) {
+    records_.Reset(max_capacity);
+    large_payloads_.clear();
+  }
 
   template <CommitCallback Done>
   void Add(const BucketEpoch& bucket, std::string_view payload, const Done& done) {
-    records_.AppendObject(Header{bucket, sizeof(done) + payload.size(), &CallBody<Done>});
+    const bool is_large = payload.size() >= kMinLargePayloadBytes;
+    if (is_large)
+      large_payloads_.push_back(std::make_shared<std::string>(std::exchange(payload, {})));
+    records_.AppendObject(Header{bucket, sizeof(done) + payload.size(), &CallBody<Done>, is_large});
     records_.AppendObject(done);
     records_.Append(payload);
   }
   void Add(const Waiter& waiter) {
     records_.AppendObject(waiter.header_);
     records_.Append(waiter.body_);
+    if (waiter.large_payload_) large_payloads_.push_back(waiter.large_payload_);
   }
   void TakeAll(CommitWaiters& other) {
     records_.Append(other.records_.view());
     other.records_.Clear();
+    large_payloads_.insert(large_payloads_.end(), other.large_payloads_.begin(),
+                           other.large_payloads_.end());
+    other.large_payloads_.clear();
   }
 
   // Calls `visit` with each Waiter in order. It must not change this queue.
@@ -74,10 +92,13 @@ class CommitWaiters {
   void Visit(const Visitor& visit) const {
     std::string_view records = records_.view();
     PrefetchString(records);
+    size_t large_index = 0;
     for (Waiter waiter; !records.empty();) {
       waiter.header_ = LoadObject<Header>(records);
       waiter.body_ = records.substr(sizeof(Header), waiter.header_.body_bytes);
       records.remove_prefix(sizeof(Header) + waiter.body_.size());
+      waiter.large_payload_ =
+          waiter.header_.has_large_payload ? large_payloads_[large_index++] : nullptr;
       visit(waiter);
     }
   }
@@ -90,11 +111,14 @@ class CommitWaiters {
     return std::bit_cast<T>(aligned_bytes);
   }
   template <typename Done>
-  static void CallBody(std::string_view body, CommitStatus status) {
-    LoadObject<Done>(body)(status, body.substr(sizeof(Done)));
+  static void CallBody(std::string_view body, const std::string* large_payload,
+                       CommitStatus status) {
+    LoadObject<Done>(body)(status, large_payload != nullptr ? std::string_view(*large_payload)
+                                                            : body.substr(sizeof(Done)));
   }
 
   ByteBuffer records_;
+  std::vector<std::shared_ptr<const std::string>> large_payloads_;
 };
 
 }  // namespace pairkv

@@ -27,6 +27,7 @@ struct NodeContext {
   Duration node_time_offset{};
   // Every node of the cluster reads this version of the log entries. It never decreases.
   uint32_t cluster_format_version = 1;
+  ProcessMemoryMeter measure_process_memory;  // Optional.
 
   // Monotonic, yet close to Unix time, so that stamps from different nodes are comparable.
   uint64_t GetNodeTimeMs() const {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "resp/buffer_pool.h"
 #include "resp/command_parser.h"
 #include "resp/group_scheduler.h"
 #include "resp/reply_budget.h"
@@ -99,18 +100,16 @@ struct ServerState {
   std::map<uint64_t, const SessionState*> sessions;
   GroupScheduler group_scheduler{runtime, client, options.tuning.stall_timeout};
   ReplyBudget reply_budget{runtime, options.tuning};
-  size_t buffered_bytes = 0;  // Of all connections.
+  BufferPool buffers{runtime, options};
   bool is_stopping = false;
   uint64_t command_count = 0;
   double scan_buckets_per_key = 0;  // In the latest SCAN.
   ByteBuffer scratch;               // For encoding one reply. Empty between uses.
 
   bool NeedsSuspectBucket(const Plan& plan) const;
-  bool IsUnderBufferPressure() const { return buffered_bytes > options.max_buffer_bytes / 4; }
-  bool IsOverBufferLimit() const { return buffered_bytes > options.max_buffer_bytes; }
-  // Returns each connection's equal share of options.max_buffer_bytes.
+  // Returns each connection's equal share of `buffers`.
   size_t GetBufferShare() const {
-    return options.max_buffer_bytes / std::max<size_t>(sessions.size(), 1);
+    return buffers.limit_bytes() / std::max<size_t>(sessions.size(), 1);
   }
   // Returns the content of `scratch`, and clears it.
   std::string TakeScratch();

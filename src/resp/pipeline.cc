@@ -5,22 +5,34 @@
 
 #include "protocol/keys.h"
 #include "protocol/operation_traits.h"
+#include "resp/output_monitor.h"
 
 namespace pairkv::resp {
 namespace {
 
-constexpr size_t kMaxReplyBytes = size_t{16} << 20U;
-constexpr size_t kMaxSmallReplyBytes = size_t{64} << 10U;
+constexpr Duration kSpacePollInterval = std::chrono::milliseconds(20);
+
+bool MayApply(const QueuedTask* queued) {
+  return queued->task.plan.has_writes || !queued->task.plan.token.empty();
+}
+
+// Omits the parts of a reply that are no larger than its command, which is already counted.
+size_t EstimateReplyBytes(Results results) {
+  constexpr size_t kItemHeaderBytes = 8;
+  size_t byte_count = CountValueBytes(results);
+  for (const OperationResult& result : results)
+    byte_count += kItemHeaderBytes * result.items.size();
+  return byte_count;
+}
 
 }  // namespace
 
-size_t GetMaxReplyBytes(const ServerState& server) {
-  if (!server.IsUnderBufferPressure()) return kMaxReplyBytes;
-  return std::min(kMaxSmallReplyBytes, 1 + server.GetBufferShare() / 4);
-}
-
-Pipeline::Pipeline(ServerState& server, Connection& connection, Callback on_progress)
-    : server_(server), connection_(connection), on_progress_(std::move(on_progress)) {}
+Pipeline::Pipeline(ServerState& server, Connection& connection, Callback on_progress,
+                   Callback on_large_reply)
+    : server_(server),
+      connection_(connection),
+      on_progress_(std::move(on_progress)),
+      on_large_reply_(std::move(on_large_reply)) {}
 
 void Pipeline::AddTask(Task task, Time arrival_time) {
   is_inside_block_ = task.is_inside_block;
@@ -64,7 +76,7 @@ void Pipeline::RefuseTasks() {
 
 bool Pipeline::IsFull() const {
   const size_t available_bytes =
-      server_.IsUnderBufferPressure() ? server_.GetBufferShare() : server_.options.max_buffer_bytes;
+      server_.buffers.IsUnderPressure() ? server_.GetBufferShare() : server_.buffers.limit_bytes();
   return queue_.IsFull() || queue_.GetBufferedBytes() > available_bytes / 4;
 }
 
@@ -72,7 +84,8 @@ void Pipeline::StartTasks() {
   if (budget_.is_waiting() && !server_.is_stopping) return;
   if (server_.is_stopping) budget_.CancelRequest();
   budget_timer_.Stop();
-  while (!planner_.is_waiting()) {
+  space_timer_.Stop();
+  while (!planner_.is_waiting() && !space_timer_.is_running()) {
     QueuedTask* first = queue_.FindStartableTask(GetMaxReplyBytes(server_));
     if (first == nullptr) break;
     StartTask(*first);
@@ -87,19 +100,17 @@ void Pipeline::StartTask(QueuedTask& first) {
     return FailTask(first, {.outcome = Outcome::kCheckFailed});
   }
   const Duration timeout = deadlines_.ComputeTimeout(first);
-  // The reply of a write cannot be refused afterwards. Clients that read theirs get more space, so
-  // that the unread replies of others do not stop them.
-  const size_t max_buffer_bytes = server_.options.max_buffer_bytes *
-                                  (connection_.GetUnsentBytes() < kMaxSmallReplyBytes ? 2 : 1);
-  const bool lacks_reply_space =
-      plan.has_writes && plan.value_count > 0 && server_.buffered_bytes > max_buffer_bytes;
-  if (timeout == Duration() || server_.is_stopping || lacks_reply_space) {
+  if (timeout == Duration() || server_.is_stopping) {
     server_.runtime.counters().Increment("resp_refused_commands");
     // An earlier send of the same token may have applied.
     return FailTask(first,
                     {.outcome = plan.token.empty() ? Outcome::kUnavailable : Outcome::kUnknown});
   }
   if (first.task.query) return StartQuery(first, timeout);
+  if (const size_t shortage_bytes = GetShortageBytes(first); shortage_bytes > 0) {
+    server_.buffers.RecordShortage(shortage_bytes);
+    return WaitForSpace(first, timeout);
+  }
   // Its predicted size is only a guess, and would keep the budget from reads that can be answered.
   first.is_outside_budget =
       !budget_.has_sample() && plan.value_count > 0 && server_.NeedsSuspectBucket(plan);
@@ -111,6 +122,34 @@ void Pipeline::StartTask(QueuedTask& first) {
   } else if (std::holds_alternative<GroupPlanner::RunAlone>(choice)) {
     StartAlone(first, timeout);
   }
+}
+
+size_t Pipeline::GetShortageBytes(const QueuedTask& queued) const {
+  const BufferPool& buffers = server_.buffers;
+  const size_t value_count = queued.task.plan.value_count;
+  if (!buffers.IsUnderPressure() || value_count == 0) return 0;
+  if (!MayApply(&queued)) {
+    return buffers.HasReadReplySpace(queued.dropped_reply_bytes) ? 0 : queued.dropped_reply_bytes;
+  }
+  if (write_reply_bytes_)
+    return buffers.CanStartWrite(*write_reply_bytes_) ? 0 : *write_reply_bytes_;
+  // A prediction from other commands delays a write, but does not refuse it.
+  const bool is_wait_over =
+      queued.space_deadline &&
+      server_.runtime.GetTime() + server_.options.reply_timeout * 3 / 4 >= *queued.space_deadline;
+  const size_t byte_count =
+      is_wait_over ? 0 : std::min(budget_.PredictBytes(value_count), kMaxValueBytes);
+  return buffers.HasWriteReplySpace(byte_count) ? 0 : byte_count;
+}
+
+void Pipeline::WaitForSpace(QueuedTask& queued, Duration timeout) {
+  const Time now = server_.runtime.GetTime();
+  if (!queued.space_deadline) queued.space_deadline = now + timeout;
+  if (now < *queued.space_deadline) return space_timer_.Start(kSpacePollInterval);
+  deadlines_.RecordTimeout(queued, queue_);
+  queued.is_refused = true;
+  // Otherwise one large reply would refuse all later writes of the connection.
+  if (MayApply(&queued)) write_reply_bytes_.reset();
 }
 
 void Pipeline::HandleBudgetTimeout() {
@@ -130,7 +169,13 @@ void Pipeline::StartQuery(QueuedTask& queued, Duration timeout) {
                             [this, &queued](std::string encoded_reply, bool has_timed_out) {
                               queue_.EndCall({&queued});
                               if (has_timed_out) deadlines_.RecordTimeout(queued, queue_);
-                              queue_.FinishTask(queued, std::move(encoded_reply));
+                              if (server_.buffers.HasReadReplySpace(encoded_reply.size())) {
+                                queue_.FinishTask(queued, std::move(encoded_reply));
+                                on_large_reply_();
+                              } else {
+                                server_.buffers.RecordShortage(encoded_reply.size());
+                                FailTask(queued, {.outcome = Outcome::kUnavailable});
+                              }
                               keyspace_reader_.reset();
                               on_progress_();
                             });
@@ -159,8 +204,11 @@ void Pipeline::StartAlone(QueuedTask& queued, Duration timeout) {
       std::ranges::count(plan.operations, OpCode::kCheckVersion, &Operation::code));
   const bool queues_for_key = version_check_count > 0 && plan.has_writes && plan.retry_conflicts &&
                               version_check_count == plan.GetWatchCheckCount();
+  // CommitBatch lets a read that has kept its operations run again.
+  const bool keeps_operations =
+      server_.buffers.IsUnderPressure() && !MayApply(&queued) && plan.value_count > 0;
   StartCall({{&queued},
-             std::move(plan.operations),
+             keeps_operations ? std::vector(plan.operations) : std::exchange(plan.operations, {}),
              {.retry_conflicts = plan.retry_conflicts,
               .token = plan.token,
               .timeout = timeout,
@@ -177,7 +225,7 @@ void Pipeline::StartCall(GroupPlanner::RunGroup call) {
     const Plan& plan = queued->task.plan;
     value_count += plan.value_count;
     is_repeatable_ &= !plan.watch_list && (!plan.has_writes || !plan.token.empty());
-    may_write |= plan.has_writes || !plan.token.empty();
+    may_write |= MayApply(queued);
     if (!plan.watch_list) continue;
     // The lists of one call share the origin of the oldest.
     if (!call.options.version_origin) call.options.version_origin = plan.watch_list->origin;
@@ -231,14 +279,8 @@ void Pipeline::HandleResult(const Batch& batch, const Result& result, bool is_fi
   }
 
   if (result.is_committed()) {
-    Results results = result.results;
-    for (QueuedTask* queued : batch) {
-      const size_t count = batch.size() == 1 ? results.size() : queued->task.plan.operations.size();
-      CommitTask(*queued, results.first(count));
-      results.remove_prefix(count);
-    }
+    CommitBatch(batch, result.results);
     planner_.RecordCommit(batch);
-    deadlines_.RecordCommit();
   } else if (result.is_unknown()) {
     HandleUnknownOutcome(batch);
   } else if (is_final) {
@@ -251,18 +293,40 @@ void Pipeline::HandleResult(const Batch& batch, const Result& result, bool is_fi
 void Pipeline::HandleUnknownOutcome(const Batch& batch) {
   unknown_writes_.AddWrites(batch, queue_);
   for (QueuedTask* queued : batch) {
+    FailTask(*queued, {.outcome = MayApply(queued) ? Outcome::kUnknown : Outcome::kUnavailable});
+  }
+}
+
+void Pipeline::CommitBatch(const Batch& batch, Results results) {
+  BufferPool& buffers = server_.buffers;
+  const bool is_read_only = std::ranges::none_of(batch, MayApply);
+  for (QueuedTask* queued : batch) {
     const Plan& plan = queued->task.plan;
-    const bool may_apply = plan.has_writes || !plan.token.empty();
-    FailTask(*queued, {.outcome = may_apply ? Outcome::kUnknown : Outcome::kUnavailable});
+    const Results own_results = batch.size() == 1 ? results : results.first(plan.operations.size());
+    results.remove_prefix(own_results.size());
+    const size_t reply_bytes = EstimateReplyBytes(own_results);
+    const bool is_write = MayApply(queued);
+    if (is_write && plan.value_count > 0) write_reply_bytes_ = reply_bytes;
+    if (is_write ? buffers.HasWriteReplySpace(reply_bytes)
+                 : buffers.HasReadReplySpace(reply_bytes)) {
+      CommitTask(*queued, own_results);
+      deadlines_.RecordCommit();
+      if (reply_bytes > kMaxUncheckedReplyBytes) on_large_reply_();
+      continue;
+    }
+    server_.runtime.counters().Increment("resp_dropped_results");
+    buffers.RecordShortage(reply_bytes);
+    if (is_read_only && !plan.operations.empty()) {
+      queued->dropped_reply_bytes = reply_bytes;
+      queued->must_run_alone = true;
+      return;
+    }
+    FailTask(*queued, {.outcome = is_write ? Outcome::kUnknown : Outcome::kUnavailable});
   }
 }
 
 void Pipeline::CommitTask(QueuedTask& queued, Results results) {
   const Plan& plan = queued.task.plan;
-  if (MustRefuseLargeReplies() && !plan.has_writes && plan.token.empty() &&
-      CountValueBytes(results) > kMaxSmallReplyBytes) {
-    return FailTask(queued, {.outcome = Outcome::kUnavailable});
-  }
   if (plan.watch_list && !plan.is_multi) {
     for (size_t index = 0; index < results.size(); ++index) {
       plan.watch_list->versions[plan.watch_offset + index] = results[index].version;

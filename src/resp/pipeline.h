@@ -14,13 +14,12 @@
 
 namespace pairkv::resp {
 
-// Returns the bytes of unsent replies above which a connection starts no further command.
-size_t GetMaxReplyBytes(const ServerState& server);
-
 class Pipeline {
  public:
   // `on_progress` reports that FlushReplies or StartTasks may have work; it must not call them.
-  Pipeline(ServerState& server, Connection& connection, Callback on_progress);
+  // `on_large_reply` must add the connection's new bytes to the BufferPool at once.
+  Pipeline(ServerState& server, Connection& connection, Callback on_progress,
+           Callback on_large_reply);
 
   void AddTask(Task task, Time arrival_time);
   // Starts every task whose predecessors have ended.
@@ -36,6 +35,7 @@ class Pipeline {
   bool is_repeatable() const { return is_repeatable_; }
   UnknownWrites& unknown_writes() { return unknown_writes_; }
   bool empty() const { return queue_.empty(); }
+  bool has_running_call() const { return queue_.has_running_call(); }
   // The caller stops parsing while this holds.
   bool IsFull() const;
   size_t GetBufferedBytes() const { return block_replies_.size() + queue_.GetBufferedBytes(); }
@@ -47,20 +47,23 @@ class Pipeline {
   void StartAlone(QueuedTask& queued, Duration timeout);
   void StartCall(GroupPlanner::RunGroup call);
   void HandleBudgetTimeout();
-  // Such a connection cannot be closed to free its output.
-  bool MustRefuseLargeReplies() const { return !is_repeatable_ && server_.IsOverBufferLimit(); }
+  // Returns the expected size of the reply if the BufferPool has no space for it, and otherwise 0.
+  size_t GetShortageBytes(const QueuedTask& queued) const;
+  void WaitForSpace(QueuedTask& queued, Duration timeout);
   void FlushBlockReplies();
 
   void FilterFields(QueuedTask& queued, Result result);
   // Unless `is_final`, the tasks of a call that did not apply run again.
   void HandleResult(const Batch& batch, const Result& result, bool is_final);
   void HandleUnknownOutcome(const Batch& batch);
+  void CommitBatch(const Batch& batch, Results results);
   void CommitTask(QueuedTask& queued, Results results);
   void FailTask(QueuedTask& queued, const Result& result);
 
   ServerState& server_;
   Connection& connection_;
   Callback on_progress_;
+  Callback on_large_reply_;
   // The replies to MULTI and the commands after it, which precede `queue_`. If EXEC arrives with
   // them they wait for its reply, which saves a packet and a wakeup of the client.
   std::string block_replies_;
@@ -69,6 +72,9 @@ class Pipeline {
   GroupPlanner planner_{server_, queue_, [this] { on_progress_(); }};
   ReplyBudget::Account budget_{server_.reply_budget, [this] { on_progress_(); }};
   Timer budget_timer_{server_.runtime, [this] { HandleBudgetTimeout(); }};
+  Timer space_timer_{server_.runtime, [this] { on_progress_(); }};
+  // The reply of the latest write with values predicts the next. Empty before the first.
+  std::optional<size_t> write_reply_bytes_;
   UnknownWrites unknown_writes_{server_.runtime, 2 * server_.options.reply_timeout};
   bool is_repeatable_ = true;
   bool is_inside_block_ = false;  // Of the latest task.

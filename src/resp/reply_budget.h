@@ -36,6 +36,7 @@ class ReplyBudget {
     void CancelRequest();
     bool is_waiting() const { return position_.has_value(); }
     bool has_sample() const { return has_sample_; }
+    size_t PredictBytes(size_t value_count) const;
     // The most values that a merged call should read.
     size_t GetMaxGroupValueCount() const;
 
@@ -47,7 +48,6 @@ class ReplyBudget {
     friend class ReplyBudget;
 
     size_t PredictValueBytes() const;
-    size_t PredictBytes(size_t value_count) const;
     void RecordSample(size_t value_count, Results results);
 
     ReplyBudget& budget_;

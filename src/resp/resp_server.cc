@@ -14,6 +14,7 @@ namespace pairkv {
 namespace {
 
 constexpr Duration kBufferCheckInterval = std::chrono::milliseconds(10);
+constexpr Duration kShortageCheckInterval = std::chrono::milliseconds(50);
 
 class RespServerImpl final : public RespServer, private resp::Session::Owner {
  public:
@@ -58,8 +59,9 @@ class RespServerImpl final : public RespServer, private resp::Session::Owner {
   }
 
   void OnBufferedBytesChanged(size_t old_byte_count, size_t new_byte_count) override {
-    state_.buffered_bytes += new_byte_count - old_byte_count;
-    if (new_byte_count > old_byte_count && state_.IsOverBufferLimit()) cleanup_timer_.Defer();
+    state_.buffers.ChangeBytes(old_byte_count, new_byte_count);
+    if (state_.buffers.has_shortage()) shortage_timer_.Start(kShortageCheckInterval);
+    if (new_byte_count > old_byte_count && state_.buffers.IsOverLimit()) cleanup_timer_.Defer();
   }
 
   void OnSessionEnded(uint64_t id) override {
@@ -69,11 +71,12 @@ class RespServerImpl final : public RespServer, private resp::Session::Owner {
 
   void CloseSessions() {
     for (const uint64_t id : std::exchange(ended_session_ids_, {})) sessions_.erase(id);
-    if (state_.IsOverBufferLimit()) EnforceBufferLimit();
+    if (state_.buffers.IsOverLimit()) EnforceBufferLimit();
     if (on_stopped_ && sessions_.empty()) std::exchange(on_stopped_, nullptr)();
   }
 
-  void EnforceBufferLimit() {
+  // Returns the bytes and IDs of the sessions above their share, the largest first.
+  std::vector<std::pair<size_t, uint64_t>> ListLargeSessions() {
     // Sessions do not report output that has been sent since, so the total may be too high.
     std::vector<std::pair<size_t, uint64_t>> sizes;
     for (const auto& [id, session] : sessions_) {
@@ -81,19 +84,41 @@ class RespServerImpl final : public RespServer, private resp::Session::Owner {
       if (byte_count > state_.GetBufferShare()) sizes.emplace_back(byte_count, id);
     }
     std::ranges::sort(sizes, std::greater());
-    for (const auto& [byte_count, id] : sizes) {
-      if (!state_.IsOverBufferLimit()) return;
-      if (resp::Session& session = *sessions_.at(id); !session.is_repeatable()) {
-        session.RefuseInput();
-        continue;
+    return sizes;
+  }
+
+  void CloseLargeSession(uint64_t id, size_t byte_count) {
+    spdlog::warn("closing RESP connection {} with {} buffered bytes: all reach the limit of {}", id,
+                 byte_count, state_.buffers.limit_bytes());
+    state_.runtime.counters().Increment("resp_buffer_limit_closes");
+    sessions_.erase(id);
+  }
+
+  // Makes space for the replies that wait for it.
+  void CloseSlowReaders() {
+    const size_t reply_bytes = state_.buffers.TakeShortageBytes();
+    for (const auto& [byte_count, id] : ListLargeSessions()) {
+      if (state_.buffers.CanStartWrite(reply_bytes)) return;
+      if (const resp::Session& session = *sessions_.at(id);
+          session.is_repeatable() &&
+          session.GetOutputHoldTime() > state_.options.reply_timeout / 2) {
+        CloseLargeSession(id, byte_count);
       }
-      spdlog::warn("closing RESP connection {} with {} buffered bytes: all exceed the limit of {}",
-                   id, byte_count, state_.options.max_buffer_bytes);
-      state_.runtime.counters().Increment("resp_buffer_limit_closes");
-      sessions_.erase(id);
+    }
+  }
+
+  void EnforceBufferLimit() {
+    for (const auto& [byte_count, id] : ListLargeSessions()) {
+      if (!state_.buffers.IsOverLimit()) return;
+      if (resp::Session& session = *sessions_.at(id);
+          !session.is_repeatable() || session.has_running_call()) {
+        session.RefuseInput();
+      } else {
+        CloseLargeSession(id, byte_count);
+      }
     }
     // Unread replies keep the total above the limit, and each check visits all sessions.
-    if (state_.IsOverBufferLimit()) {
+    if (state_.buffers.IsOverLimit()) {
       cleanup_timer_.Stop();
       cleanup_timer_.Start(kBufferCheckInterval);
     }
@@ -101,6 +126,7 @@ class RespServerImpl final : public RespServer, private resp::Session::Owner {
 
   resp::ServerState state_;
   Timer cleanup_timer_;
+  Timer shortage_timer_{state_.runtime, [this] { CloseSlowReaders(); }};
   Callback on_stopped_;
   uint64_t last_session_id_ = 0;
   std::vector<uint64_t> ended_session_ids_;

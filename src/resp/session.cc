@@ -9,8 +9,6 @@
 namespace pairkv::resp {
 namespace {
 
-// A session with this much unsent output reports when it has been sent.
-constexpr size_t kMinTrackedUnsentBytes = size_t{64} << 10U;
 constexpr size_t kMaxBacklogBytes = size_t{64} << 20U;
 // A full backlog is dropped if its client reads nothing for this many reply timeouts.
 constexpr int kDeadlockTimeoutFactor = 4;
@@ -29,7 +27,9 @@ Session::Session(ServerState& server, Owner& owner, uint64_t id,
       owner_(owner),
       connection_(std::move(connection)),
       state_(CreateSessionState(server, id)),
-      pipeline_(server, *connection_, [this] { progress_timer_.Defer(); }),
+      pipeline_(
+          server, *connection_, [this] { progress_timer_.Defer(); },
+          [this] { UpdateBufferedBytes(); }),
       authentication_timer_(server.runtime, [this] {
         server_.runtime.counters().Increment("resp_authentication_timeouts");
         EndSession();
@@ -48,7 +48,7 @@ Session::~Session() {
 
 size_t Session::UpdateBufferedBytes() {
   size_t byte_count = backlog_.size() + parser_.GetBufferedBytes() + pipeline_.GetBufferedBytes() +
-                      connection_->GetUnsentBytes();
+                      output_monitor_.UpdateHeldBytes();
   if (state_.transaction) {
     byte_count +=
         state_.transaction->byte_count + state_.transaction->operations.size() * sizeof(Operation);
@@ -59,9 +59,8 @@ size_t Session::UpdateBufferedBytes() {
 }
 
 bool Session::IsOutputFull() const {
-  const size_t unsent_bytes = connection_->GetUnsentBytes();
-  if (state_.role == Role::kNone) return unsent_bytes >= kMaxUnauthenticatedUnsentBytes;
-  return unsent_bytes >= GetMaxReplyBytes(server_);
+  if (state_.role != Role::kNone) return output_monitor_.IsFull();
+  return connection_->GetUnsentBytes() >= kMaxUnauthenticatedUnsentBytes;
 }
 
 bool Session::IsInputHeld() const {
@@ -187,6 +186,7 @@ void Session::OnClosed(const absl::Status& reason) {
 
 void Session::ContinueWork() {
   pipeline_.FlushReplies();
+  output_monitor_.UpdateState();
   if (!is_backlog_parsed_ && !IsInputHeld()) ParseBacklog();
   AnswerRefusedCommands();
   const bool is_output_full = IsOutputFull();
@@ -212,7 +212,8 @@ void Session::ContinueWork() {
                        pipeline_.empty() && (!refused_commands_ || refused_commands_->empty());
   if (is_done && unsent_bytes == 0) {
     linger_timer_.Start(has_protocol_error_ ? kLingerTime : Duration());
-  } else if (is_done || is_output_full || unsent_bytes >= kMinTrackedUnsentBytes) {
+  } else if (is_done || (is_output_full && unsent_bytes > 0) ||
+             unsent_bytes >= kMaxSmallReplyBytes) {
     connection_->NotifyWhenDrained();
   }
 }
@@ -227,12 +228,12 @@ void Session::UpdateReading(bool is_output_full) {
     end_detector_.RecordInput();
   }
   if (!is_output_full || !is_backlog_full) return deadlock_timer_.Stop();
-  if (!deadlock_timer_.is_running()) deadlock_unsent_bytes_ = connection_->GetUnsentBytes();
+  if (!deadlock_timer_.is_running()) deadlock_unsent_bytes_ = connection_->GetUnacknowledgedBytes();
   deadlock_timer_.Start(kDeadlockTimeoutFactor * server_.options.reply_timeout);
 }
 
 void Session::CheckForDeadlock() {
-  if (connection_->GetUnsentBytes() != deadlock_unsent_bytes_) return ContinueWork();
+  if (connection_->GetUnacknowledgedBytes() != deadlock_unsent_bytes_) return ContinueWork();
   if (!is_repeatable()) return RefuseInput();
   spdlog::warn("closing RESP connection {}: it has sent {} bytes of commands, and reads no reply",
                state_.id, backlog_.size());

@@ -6,6 +6,7 @@
 
 #include "resp/close_sequence.h"
 #include "resp/command.h"
+#include "resp/output_monitor.h"
 #include "resp/pipeline.h"
 #include "resp/pipeline_end_detector.h"
 #include "resp/refused_commands.h"
@@ -33,6 +34,9 @@ class Session final : private Connection::Handler {
   void BeginShutdown() { progress_timer_.Defer(); }
   // If false, an abrupt close could make the client apply a write twice, or without its WATCH.
   bool is_repeatable() const { return pipeline_.is_repeatable(); }
+  // A close does not free the operations of a running call.
+  bool has_running_call() const { return pipeline_.has_running_call(); }
+  Duration GetOutputHoldTime() const { return output_monitor_.GetHoldTime(); }
   // Frees the commands that have not started. They get an error, and so do the following ones until
   // the client reads its replies again.
   void RefuseInput();
@@ -66,6 +70,7 @@ class Session final : private Connection::Handler {
   Pipeline pipeline_;
   std::optional<RefusedCommands> refused_commands_;  // They follow those of `pipeline_`.
   PipelineEndDetector end_detector_{server_.runtime, *connection_};
+  OutputMonitor output_monitor_{server_, *connection_, [this] { progress_timer_.Defer(); }};
   // Some clients read no reply before they have sent a whole pipeline. So input is still accepted
   // while the output is full, and waits here.
   ByteBuffer backlog_;

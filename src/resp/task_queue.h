@@ -3,6 +3,7 @@
 #define PAIRKV_RESP_TASK_QUEUE_H_
 
 #include <deque>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -31,6 +32,8 @@ struct QueuedTask {
   bool follows_timeout = false;  // A call of the connection timed out while this was queued.
   bool is_refused = false;
   size_t byte_count = 0;
+  size_t dropped_reply_bytes = 0;      // Of a read whose result did not fit into the BufferPool.
+  std::optional<Time> space_deadline;  // Set when it first waits for the BufferPool.
   // With Ordering::kKey, once admitted: its distinct keys, and in how many of their queues it is
   // not yet first. A hash collision only adds a dependency.
   absl::InlinedVector<uint64_t, 2> key_hashes;
@@ -71,6 +74,7 @@ class TaskQueue {
 
   std::deque<QueuedTask>& tasks() { return tasks_; }
   bool empty() const { return tasks_.empty(); }
+  bool has_running_call() const { return running_call_count_ > 0; }
   bool IsFull() const;
   size_t GetBufferedBytes() const { return byte_count_ + tasks_.size() * sizeof(QueuedTask); }
 

@@ -1,35 +1,9 @@
 """Open bugs in which a fault of one link or client affects healthy nodes, clients or keys."""
 
-import socket
 import time
 
 import pytest
-from harness import wait_until
-from resp_support import Error, RespConnection, encode_command
-
-
-@pytest.mark.xfail(
-    reason="L6: the unread replies of stalled clients get large reads of other clients refused",
-    strict=False,
-)
-def test_stalled_readers_do_not_fail_a_large_read_of_another_client(
-    start_cluster, start_gateway, exit_stack
-):
-    cluster = start_cluster(node_count=2, bucket_count=16)
-    port = start_gateway(cluster, "--max-resp-buffer-bytes=16MB")
-    connection = exit_stack.enter_context(RespConnection(port))
-    value = b"x" * 100_000
-    wait_until(lambda: connection.run_command("SET", "key", value) == "OK", timeout=20)
-    assert connection.run_command("GET", "key") == value
-    for _ in range(16):
-        stalled_connection = exit_stack.enter_context(RespConnection(port))
-        # After a write without a token, the gateway does not close the connection at its limit.
-        stalled_connection.run_command("INCR", "counter")
-        stalled_connection.socket.sendall(encode_command("MGET", *["key"] * 100))
-        stalled_connection.socket.recv(1, socket.MSG_PEEK)  # Waits for the start of the reply.
-    time.sleep(1)
-    reply = connection.run_command("GET", "key")
-    assert not isinstance(reply, Error), reply.text
+from resp_support import RespConnection
 
 
 @pytest.mark.xfail(

@@ -1,0 +1,59 @@
+// The bytes that all connections of one server hold, and which further replies fit beside them.
+#ifndef PAIRKV_RESP_BUFFER_POOL_H_
+#define PAIRKV_RESP_BUFFER_POOL_H_
+
+#include <algorithm>
+#include <utility>
+
+#include "policy/buffer_allowance.h"
+#include "resp/resp_server.h"
+
+namespace pairkv::resp {
+
+// A reply up to this size always fits. The limits of each connection bound the sum of those.
+inline constexpr size_t kMaxUncheckedReplyBytes = size_t{1} << 10U;
+// A reply up to this size may exceed BufferPool::limit_bytes by a quarter.
+inline constexpr size_t kMaxSmallReplyBytes = size_t{64} << 10U;
+
+// A reply that is partly sent can be freed only by a close, after which its client may resend
+// applied writes. So the limit is enforced before a reply enters the output.
+class BufferPool {
+ public:
+  BufferPool(const Runtime& runtime, const RespOptions& options)
+      : options_(options), allowance_(runtime, options.measure_process_memory) {}
+
+  void ChangeBytes(size_t old_byte_count, size_t new_byte_count);
+
+  // RespOptions::max_buffer_bytes, or less if the process has little free memory.
+  size_t limit_bytes() const { return limit_bytes_; }
+  bool IsUnderPressure() const { return byte_count_ > limit_bytes_ / 4; }
+  bool IsOverLimit() const;
+
+  // For a reply that can be refused without a loss.
+  bool HasReadReplySpace(size_t reply_bytes) const { return HasSpace(reply_bytes, limit_bytes_); }
+  bool HasWriteReplySpace(size_t reply_bytes) const;
+  // Keeps a margin for wrong predictions, and for the replies that arrive during the write.
+  bool CanStartWrite(size_t predicted_reply_bytes) const;
+
+  // For a reply that does not fit.
+  void RecordShortage(size_t reply_bytes) {
+    shortage_bytes_ = std::max(shortage_bytes_, reply_bytes);
+  }
+  bool has_shortage() const { return shortage_bytes_ > 0; }
+  // Returns the largest `reply_bytes` of RecordShortage since the previous call.
+  size_t TakeShortageBytes() { return std::exchange(shortage_bytes_, 0); }
+
+ private:
+  bool HasSpace(size_t reply_bytes, size_t limit_bytes) const;
+  size_t GetExtendedLimitBytes() const;
+
+  const RespOptions& options_;
+  BufferAllowance allowance_;
+  size_t limit_bytes_ = options_.max_buffer_bytes;
+  size_t byte_count_ = 0;
+  size_t shortage_bytes_ = 0;
+};
+
+}  // namespace pairkv::resp
+
+#endif  // PAIRKV_RESP_BUFFER_POOL_H_
