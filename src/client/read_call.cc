@@ -26,6 +26,7 @@ bool ReadCall::Validate() {
 }
 
 void ReadCall::Start() {
+  disconnection_count_ = context().disconnection_count;
   absl::InlinedVector<BucketId, 32> buckets;
   for (const Operation& operation : operations()) {
     buckets.push_back(ComputeKeyBucket(operation.key));
@@ -210,7 +211,13 @@ void ReadCall::EndPendingRequest() {
     return ScheduleRestart(DrawBackoff(context().runtime, interval, 0, interval));
   }
   if (--pending_count_ > 0) return;
-  if (IsOutdatedCheck(0)) return FinishWith({.outcome = Outcome::kCheckFailed});
+  // The versions may be from both sides of a restore.
+  if (options().version_origin != nullptr &&
+      disconnection_count_ != context().disconnection_count) {
+    return ScheduleRestart(Duration::zero());
+  }
+  const bool has_result = retry_code_ == ReplyCode::kOk || failure_ != nullptr;
+  if (has_result && IsOutdatedCheck(0)) return FinishWith({.outcome = Outcome::kCheckFailed});
   if (failure_ != nullptr && IsFailureFirst()) return FinishWith(std::move(*failure_));
   failure_.reset();
   if (retry_code_ != ReplyCode::kOk) return RetryAfterFailure(retry_code_);

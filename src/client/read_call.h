@@ -91,7 +91,8 @@ class ReadCall final : public TransactionCall, private ReadBatch::Handler {
   std::unique_ptr<Result> failure_;  // The one with the lowest index.
   size_t pending_count_ = 0;         // Of the parts with their own request, plus 1 for the batch.
   size_t result_bytes_ = 0;
-  size_t charged_bytes_ = 0;  // In CallContext::partial_result_bytes.
+  size_t charged_bytes_ = 0;          // In CallContext::partial_result_bytes.
+  uint64_t disconnection_count_ = 0;  // Of the client, at Start.
   bool must_restart_ = false;
   ReplyCode retry_code_ = ReplyCode::kOk;
   PassNumber pass_ = 1;

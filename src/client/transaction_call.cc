@@ -21,10 +21,7 @@ bool TransactionCall::Validate() {
     return false;
   }
   for (Operation& operation : operations_) EscapeKey(operation.key);
-  if (options_.version_origin != nullptr && !options_.version_origin->disconnection_count) {
-    options_.version_origin->disconnection_count = context().disconnection_count;
-    dispatcher().RequireVerifiedLinks();
-  }
+  if (options_.version_origin != nullptr) dispatcher().RequireVerifiedLinks();
   return true;
 }
 
@@ -36,9 +33,9 @@ bool TransactionCall::NeedsSuspectBucket() const {
 
 bool TransactionCall::IsOutdatedCheck(size_t index) const {
   VersionOrigin* origin = options_.version_origin.get();
-  if (origin == nullptr || origin->disconnection_count == context().disconnection_count) {
-    return false;
-  }
+  if (origin == nullptr) return false;
+  if (!origin->disconnection_count) origin->disconnection_count = context().disconnection_count;
+  if (origin->disconnection_count == context().disconnection_count) return false;
   origin->is_outdated = true;
   return index < operations_.size() && operations_[index].code == OpCode::kCheckVersion;
 }

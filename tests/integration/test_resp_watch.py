@@ -85,3 +85,17 @@ def test_a_token_with_a_watched_absent_key_replays_after_other_deletions(resp_po
             connection.run_pipeline([("SET", "{tag}other", 1), ("DEL", "{tag}other")])
             assert connection.run_command("WATCH", "{tag}unused") == "OK"
             assert connection.run_transaction(("TXN.ID", "absent"), ("INCR", "once")) == ["OK", 1]
+
+
+def test_watch_commits_after_the_pause_of_an_unrelated_node(cluster, start_gateway):
+    node_id = cluster.locate_key("first")["primary"]
+    routes = ((key, cluster.locate_key(key)) for key in range(100))
+    key = next(key for key, route in routes if node_id not in (route["primary"], route["backup"]))
+    with RespConnection(start_gateway(cluster)) as connection:
+        connection.run_command("GET", "first")
+        cluster.pause_node(node_id)
+        time.sleep(3)
+        connection.run_command("WATCH", key)
+        reply = connection.run_transaction(("INCR", key))
+    cluster.resume_node(node_id)
+    assert reply == [1]

@@ -172,6 +172,22 @@ TEST_F(HalfOpenLinkTest, KeepsVersionsIfAnOlderChannelAnswers) {
   EXPECT_EQ(SendVersionCheck(), 7);
 }
 
+TEST_F(RestoredClusterTest, ReadOfVersionsStartsAgainAfterADisconnection) {
+  ReadBucket(3);
+  nodes_[3]->process().Pause();
+  simulation_.RunFor(1s);
+  const auto origin = std::make_shared<VersionOrigin>();
+  const ResultSlot slot = Execute({MakeGet(1)}, {.version_origin = origin});
+  SendResults(AwaitRequest(1s), 1, {.version = 6});
+  const std::vector<ReceivedRequest> reads = CollectRequests();
+  ASSERT_EQ(reads.size(), 1);
+  SendResults(reads[0], 1, {.version = 7});
+  EXPECT_EQ(AwaitResult(slot).results.at(0).version, 7);
+  Execute({{.code = OpCode::kCheckVersion, .key = MakeKey(1), .number = 7}, MakeIncrement(1)},
+          {.version_origin = origin});
+  EXPECT_EQ(DecodeFirstOperation(AwaitRequest()).number, 7);
+}
+
 using StaleNodesTest = ClientTest;
 
 TEST_F(StaleNodesTest, AsksSeedsAlthoughNodesWithAnOldMapAnswer) {
