@@ -56,10 +56,34 @@ remedy. That is `--require-tokens`; as a default it would refuse every plain `SE
 a new connection, which equals a block that never had a `WATCH`.
 
 **A stop while a client pauses inside a pipeline.** Between two commands, a paused client equals an idle pooled connection, which
-never closes. So a stop that ends in bounded time has a pause that defeats it; now 1.3 s, before none. A `WATCH` that stays
+never closes. So a stop that ends in bounded time has a pause that defeats it. A `WATCH` that stays
 open for more than 3 s is the same case.
 
 `tests/integration/test_known_issues_resp.py` shows both.
+
+## A second look at the paused client
+
+The two are equal only on the wire of an arbitrary client. redis-py and go-redis split a pipeline into chunks of at least 4 KiB, so only
+a connection whose latest input was that large can have paused in one. An exception is redis-py with hiredis, which also ends a chunk
+before a large command. A stop now keeps such a connection open for 3 s instead of 1.3 s, and ends it with the malformed reply, unless it has been idle for 27 s.
+redis-py 7.4, paused after its first chunk, with a restart of the gateway (one run each):
+
+| Client | Before | Now |
+| --- | --- | --- |
+| Pauses for 2.5 s, with 40 kB left to send | Applied twice | Once |
+| Pauses for 6 s before its last chunk | Applied twice | Once, and `ValueError` |
+| Pauses for 6 s, with 40 kB left to send | Applied twice | **Applied twice** |
+| Is idle in its pool after a pipeline of 6 kB | Reconnects | Reconnects; with `protocol=3`, one `ValueError` |
+
+The third row has no fix in the server. Once the process has exited, the kernel resets the connection at the next chunk, the send after that
+fails, and the library resends without having read a byte. Some process must keep the socket open for as long as the client pauses.
+
+That is also why a client that stalls inside a command, or reads nothing, delays a stop: the bound of 3.4 s (R16) and the absence of
+resends (R15) exclude each other for it, and a wrong answer is worse than a delay. Its 27 s now count from the start of a stall inside a command,
+so a client that stalled long before the stop delays it by 3.4 s. Handing the sockets to a child process would let the server exit in time. That was
+not built: a container's exit kills the child, which brings the resend back, and systemd waits for it as for the server.
+
+Tests: `StopTest.AClientThatPausesAfterAChunkGetsMoreTimeAndTheAbortedReply` and `AClientThatStalledLongBeforeDoesNotDelayAStop`.
 
 ## Cost
 

@@ -17,7 +17,8 @@ constexpr int kStopTimeoutFactor = 16;
 
 }  // namespace
 
-void CloseSequence::Advance(const SessionStatus& status) {
+void CloseSequence::Advance(SessionStatus status) {
+  status.may_be_inside_pipeline &= detector_.GetIdleTime() < timeout_ * kStopTimeoutFactor;
   if (HasStopTimedOut(status)) phase_ = Phase::kFinished;
   if (status.has_tasks || phase_ == Phase::kAnsweringHeldInput) reply_time_ = GetTime();
   const Phase old_phase = phase_;
@@ -39,7 +40,7 @@ void CloseSequence::RunPhase(const SessionStatus& status) {
       if (status.has_unparsed_input) return;
       phase_ = Phase::kAnswering;
       if (status.is_inside_command || status.is_inside_transaction) return;
-      return EndInput(/*is_pipeline_end=*/true);
+      return EndInput(status, /*is_pipeline_end=*/true);
     case Phase::kFinishingTasks:
       if (status.has_tasks) return;
       if (has_aborted_reply_) connection_.GetOutput().Append(kAbortedReply);
@@ -93,12 +94,14 @@ void CloseSequence::AwaitIdleInput(const SessionStatus& status) {
   // Outside a stop the aborted reply prevents a resend, so a shorter pause suffices.
   const bool is_paused = !server_.is_stopping && !status.is_inside_command && !status.has_tasks &&
                          detector_.GetIdleTime() >= timeout_ / 2;
-  if (is_pipeline_end || is_overdue || is_paused) EndInput(is_pipeline_end);
+  if ((is_pipeline_end && !status.may_be_inside_pipeline) || is_overdue || is_paused) {
+    EndInput(status, is_pipeline_end);
+  }
 }
 
-void CloseSequence::EndInput(bool is_pipeline_end) {
+void CloseSequence::EndInput(const SessionStatus& status, bool is_pipeline_end) {
   // Idle input may also be a paused client, but a stop cannot wait for every idle connection.
-  has_aborted_reply_ = !is_pipeline_end || !server_.is_stopping;
+  has_aborted_reply_ = !is_pipeline_end || status.may_be_inside_pipeline || !server_.is_stopping;
   is_pipeline_end_ = is_pipeline_end;
   phase_ = Phase::kFinishingTasks;
 }
@@ -113,8 +116,16 @@ bool CloseSequence::HasClientHadTimeToRead() const {
 
 bool CloseSequence::HasStopTimedOut(const SessionStatus& status) {
   if (!server_.is_stopping || is_finished()) return false;
-  if (!stop_time_) stop_time_ = acknowledgement_time_ = GetTime();
   const size_t byte_count = connection_.GetUnacknowledgedBytes();
+  if (!stop_time_) {
+    stop_time_ = acknowledgement_time_ = GetTime();
+    // A stall inside a command counts from its start.
+    if (!status.is_repeatable && status.is_inside_command && !status.has_unparsed_input &&
+        byte_count == 0) {
+      acknowledgement_time_ -= std::min(
+          detector_.GetIdleTime(), timeout_ * (kStopTimeoutFactor - kRepeatableStopTimeoutFactor));
+    }
+  }
   if (byte_count < std::exchange(unacknowledged_bytes_, byte_count) && !status.is_repeatable) {
     acknowledgement_time_ = GetTime();
   }

@@ -20,7 +20,8 @@ class CloseSequence {
     bool has_tasks = false;      // A parsed command has no reply yet.
     bool has_unparsed_input = false;
     bool is_inside_command = false;
-    bool is_inside_transaction = false;  // From WATCH or MULTI to EXEC.
+    bool is_inside_transaction = false;   // From WATCH or MULTI to EXEC.
+    bool may_be_inside_pipeline = false;  // The latest input has the size of a chunk of one.
     bool has_input_ended = false;
     size_t backlog_bytes = 0;
   };
@@ -29,7 +30,7 @@ class CloseSequence {
       : server_(server), connection_(connection), detector_(detector) {}
 
   // To be called after each change of `status`, and periodically.
-  void Advance(const SessionStatus& status);
+  void Advance(SessionStatus status);
 
   // The session buffers its input without parsing it. A client that waits for replies then stops
   // sending, which shows the end of its pipeline.
@@ -55,7 +56,7 @@ class CloseSequence {
   void ContinueHolding(const SessionStatus& status);
   // Calls EndInput if the client has stopped sending, or has had enough time for that.
   void AwaitIdleInput(const SessionStatus& status);
-  void EndInput(bool is_pipeline_end);
+  void EndInput(const SessionStatus& status, bool is_pipeline_end);
   bool HasClientHadTimeToRead() const;
   bool HasStopTimedOut(const SessionStatus& status);
   bool IsInputIdle() const { return detector_.GetIdleTime() >= timeout_ * 3 / 4; }

@@ -17,6 +17,8 @@ constexpr size_t kCommandCountPerYieldCheck = 32;
 constexpr size_t kMaxUnauthenticatedUnsentBytes = size_t{16} << 10U;
 // Closing a socket with unread input resets it, and the client may then lose the error reply.
 constexpr Duration kLingerTime = std::chrono::milliseconds(100);
+// Libraries send a long pipeline in chunks of at least this size.
+constexpr size_t kMinPipelineChunkBytes = 4096;
 constexpr Duration kDeadPeerTimeout = std::chrono::minutes(5);
 
 }  // namespace
@@ -84,6 +86,8 @@ size_t Session::OnData(std::string_view input) {
   progress_timer_.Defer();
   const size_t input_bytes = input.size();
   if (is_input_finished_) return input_bytes;
+  if (pipeline_.empty() && !has_unparsed_input_ && !parser_.is_inside_command()) burst_bytes_ = 0;
+  burst_bytes_ += input_bytes;
   const ParseEnd end =
       backlog_.empty() && !IsInputHeld() ? ParseCommands(input) : ParseEnd::kOutputFull;
   has_yielded_ = end == ParseEnd::kYield;
@@ -254,8 +258,8 @@ void Session::ContinueClose() {
        .has_tasks = !pipeline_.empty() || (refused_commands_ && !refused_commands_->empty()),
        .has_unparsed_input = is_reading_paused_ || !is_backlog_parsed_ || has_yielded_,
        .is_inside_command = has_unparsed_input_ || parser_.is_inside_command(),
-       .is_inside_transaction =
-           state_.transaction || (state_.watch_list && !state_.watch_list->has_failed),
+       .is_inside_transaction = state_.transaction || state_.watch_list,
+       .may_be_inside_pipeline = burst_bytes_ >= kMinPipelineChunkBytes,
        .has_input_ended = has_input_ended_,
        .backlog_bytes = backlog_.size()});
   is_input_finished_ |= close_sequence_->ignores_input();

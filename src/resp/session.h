@@ -83,6 +83,7 @@ class Session final : private Connection::Handler {
   std::optional<CloseSequence> close_sequence_;  // Only while the session is about to end.
   size_t deadlock_unsent_bytes_ = 0;             // When `deadlock_timer_` started.
   size_t buffered_bytes_ = 0;
+  size_t burst_bytes_ = 0;  // The input since every earlier command had its reply.
   bool is_reading_paused_ = false;
   bool is_backlog_parsed_ = true;  // Apart from the start of a command.
   bool has_unparsed_input_ = false;

@@ -1,3 +1,4 @@
+#include "resp/errors.h"
 #include "tests/unit/resp/server_fixture.h"
 
 namespace pairkv::resp {
@@ -31,6 +32,40 @@ TEST_F(StopTest, HeldInputKeepsTheDeadlineOfItsArrival) {
   while (core_.calls.empty() && !client_->is_closed) Receive();
   EXPECT_LT(simulation_.now() + core_.calls.at(0).options.timeout - arrival_time,
             reply_timeout + RespTuning().late_call_timeout);
+}
+
+TEST_F(StopTest, AWatchAfterARefusedOneKeepsTheConnectionOpen) {
+  Send("INCR a\r\nWATCH w\r\n");
+  const auto pending_count = core_.calls.at(0).options.pending_write_counts.at(0).lock();
+  ++*pending_count;
+  ASSERT_THAT(CompleteCall({.outcome = Outcome::kUnknown}), testing::EndsWith("-TRYAGAIN\r\n"));
+  simulation_.RunFor(RespOptions().reply_timeout);
+  ASSERT_EQ(Send("INCR b\r\n"), "-TRYAGAIN\r\n");
+  Send("WATCH w\r\n");
+  while (core_.calls.empty() && !client_->is_closed) Receive();
+  ASSERT_THAT(CommitCall(), testing::StartsWith("+OK\r\n"));
+  simulation_.RunFor(std::chrono::seconds(10));
+  EXPECT_FALSE(client_->is_closed);
+}
+
+TEST_F(StopTest, AClientThatPausesAfterAChunkGetsMoreTimeAndTheAbortedReply) {
+  Send("APPEND a " + std::string(6000, 'x') + "\r\n");
+  CommitCall();
+  server_process_.Schedule({}, [this] { server_->BeginShutdown([] {}); });
+  simulation_.RunFor(std::chrono::milliseconds(2800));
+  EXPECT_FALSE(client_->is_closed);
+  simulation_.RunFor(std::chrono::milliseconds(500));
+  EXPECT_EQ(Receive(), kAbortedReply);
+  EXPECT_EQ(server_->GetConnectionCount(), 0);
+}
+
+TEST_F(StopTest, AClientThatStalledLongBeforeDoesNotDelayAStop) {
+  Send("INCR a\r\n*2\r\n");
+  CommitCall();
+  simulation_.RunFor(std::chrono::seconds(30));
+  server_process_.Schedule({}, [this] { server_->BeginShutdown([] {}); });
+  simulation_.RunFor(std::chrono::milliseconds(3500));
+  EXPECT_EQ(server_->GetConnectionCount(), 0);
 }
 
 }  // namespace
