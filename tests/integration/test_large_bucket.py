@@ -21,8 +21,7 @@ def sum_counter(cluster, name):
 
 
 def test_large_bucket_is_compacted_verified_and_copied_without_an_eviction(start_cluster):
-    # With the default timeout, the scheduler of a busy test machine causes evictions.
-    cluster = start_cluster("--controller-flag=--failure-timeout-ms=150")
+    cluster = start_cluster()
     client = cluster.connect()
     for start in range(0, KEY_COUNT, KEYS_PER_COMMAND):
         write_keys(client, start, "a" * 100)
