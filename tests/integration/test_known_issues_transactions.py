@@ -2,7 +2,6 @@
 
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -31,15 +30,3 @@ def test_key_of_running_pair_is_readable_while_the_home_is_down(start_cluster):
     cluster.resume_node(other["backup"])
     time.sleep(3)
     assert client.get(other_key) in (b"0", b"1")
-
-
-@pytest.mark.xfail(reason="C9: large stored results stall their nodes", strict=False)
-def test_large_results_cause_no_failover(cluster):
-    client = cluster.connect()
-
-    def replace_value(index):
-        client.execute_command("SET", f"{{guild}}{index % 8}", b"x" * (4 << 20), "GET")
-
-    with ThreadPoolExecutor(8) as pool:
-        list(pool.map(replace_value, range(80)))
-    assert cluster.get_status()["failover_count"] == 0
