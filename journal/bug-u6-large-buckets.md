@@ -12,7 +12,7 @@ images that are arriving. At its end only the data must fit. In the original cas
 the bucket keeps serving. `QueueMemoryScenario.MeasuredImageIsNotCountedAgainAtItsEnd` shows it. The cost:
 of two large images that fit only one after the other, the second waits for the copy timeout.
 
-## The buckets fit on no survivor (open)
+## The buckets fit on no survivor (fixed)
 
 Four nodes with a capacity of 345 MiB are filled to their growth limit with four buckets of 116 MiB. After
 one fails, eight copies need three nodes, so one node needs three: 349 MiB. No placement exists. The
@@ -21,7 +21,19 @@ twice, so slightly smaller buckets stay log-only.
 
 Only an earlier `-OOM` can fix this, and a node cannot decide that alone. With one bucket of 233 MiB on
 nodes 0 and 1, a failure fits if nodes 2 and 3 are empty, and does not if they hold such a bucket too.
-The controller would have to send each node a reserve for the largest buckets of the others. There was no
-time for that, and nothing was built. A fixed lower limit on a bucket would refuse data that is safe today.
+A fixed lower limit on a bucket would refuse data that is safe today.
 
-`test_large_buckets_at_the_growth_limit_survive_a_failure` shows it, as an expected failure.
+So the controller now places the large buckets of each host on paper, as the failover will: each on the node with the most room
+for its image. It sends the holders a limit for the bucket, and the target a limit for its data, with each ping. They are byte
+counts and not flags, so they also hold between two reports and without a controller, and deletions end a refusal. A flag for
+the whole cluster would have refused writes on unrelated nodes. Buckets below a tenth of the capacity fit into what the even
+reserve leaves, so a cluster without larger ones gets no limits.
+
+**Cost.** In the original case, `-OOM` now starts at 198 MiB on each node instead of 233. The plan counts an image at the
+bucket's memory size, which overestimates one of many small keys.
+
+**What remains** (from the code). A bucket that becomes large while no controller is active has no such limit until one is.
+Planned moves do not consult the plan; if one uses up the room, growth stops, but a failure may not fit.
+
+`test_large_buckets_at_the_growth_limit_survive_a_failure` in `test_failover_reserve.py` fails without the fix. Both original
+reproductions pass; after the failure no image is refused.

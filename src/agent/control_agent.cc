@@ -46,6 +46,7 @@ class Agent final : public ControlAgent {
   }
 
   uint32_t GetIncarnationTag() const override { return incarnation_tag_; }
+  const GrowthLimits& GetGrowthLimits() const override { return growth_limits_; }
 
   void ReportCopyReady(BucketId bucket, Epoch epoch) override {
     AddReport(BucketReport::COPY_READY, bucket, epoch, {});
@@ -193,6 +194,7 @@ class Agent final : public ControlAgent {
         confirmation.map_version() <= map_.version()) {
       std::exchange(on_liveness_confirmed_, nullptr)();
     }
+    if (message.is_ping()) growth_limits_ = DecodeGrowthLimits(message);
     if (link.channel && (message.is_ping() || message.requests_inventory())) {
       control::ToController reply;
       reply.set_is_pong(message.is_ping());
@@ -391,6 +393,7 @@ class Agent final : public ControlAgent {
   uint64_t liveness_request_ = 0;
   Callback on_liveness_confirmed_;
   ClusterFormat format_;
+  GrowthLimits growth_limits_;
   control::HistoryPoint history_;
   absl::btree_map<std::pair<BucketId, BucketReport::Kind>, BucketReport> reports_;
   absl::btree_map<NodeId, Suspect> suspects_;

@@ -9,7 +9,7 @@
 
 #include "common/disk_origin.h"
 #include "common/format_version.h"
-#include "policy/memory_budget.h"
+#include "policy/growth_limits.h"
 #include "protocol/cluster_map.h"
 #include "protocol/credentials.h"
 #include "runtime/runtime.h"
@@ -78,6 +78,8 @@ class ControlAgent {
 
   // From OnRegistered on, returns what the log must store with the incarnation.
   virtual uint32_t GetIncarnationTag() const = 0;
+  // Each ping of a controller updates the returned object.
+  virtual const GrowthLimits& GetGrowthLimits() const = 0;
 
   // The agent batches these five, and repeats them to each new controller until the map shows
   // that they are obsolete.

@@ -8,6 +8,7 @@
 
 #include "agent/control.pb.h"
 #include "common/format_version.h"
+#include "policy/growth_limits.h"
 #include "protocol/channel.h"
 
 namespace pairkv {
@@ -56,6 +57,26 @@ inline uint32_t DecodeFormatVersion(uint32_t field) { return std::max(field, 1U)
 inline ClusterFormat DecodeFormat(const control::FormatVersions& versions) {
   return {DecodeFormatVersion(versions.required_version()),
           DecodeFormatVersion(versions.active_version())};
+}
+
+inline control::GrowthLimits EncodeGrowthLimits(const GrowthLimits& limits) {
+  control::GrowthLimits message;
+  message.set_node_bytes(limits.node_bytes);
+  for (const auto& [bucket, byte_count] : limits.bucket_bytes) {
+    control::GrowthLimits::Bucket& entry = *message.add_buckets();
+    entry.set_bucket(bucket);
+    entry.set_memory_bytes(byte_count);
+  }
+  return message;
+}
+
+inline GrowthLimits DecodeGrowthLimits(const control::FromController& ping) {
+  if (!ping.has_growth_limits()) return {};
+  GrowthLimits limits{ping.growth_limits().node_bytes()};
+  for (const control::GrowthLimits::Bucket& entry : ping.growth_limits().buckets()) {
+    limits.bucket_bytes[entry.bucket()] = entry.memory_bytes();
+  }
+  return limits;
 }
 
 }  // namespace pairkv

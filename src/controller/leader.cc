@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "controller/failover_reserve.h"
 #include "controller/status_report.h"
 
 namespace pairkv {
@@ -14,6 +15,7 @@ using namespace std::chrono_literals;
 using control::AdminRequest;
 
 constexpr Duration kBatchInterval = 50ms;
+constexpr size_t kBucketsPerLimitInterval = 2048;  // ComputeGrowthLimits visits every route.
 constexpr size_t kMaxCommandCount = 128;
 // A forced recovery compares inventories, which it requests and waits for unless they are recent.
 constexpr Duration kInventoryTimeout = 2s;
@@ -76,6 +78,12 @@ void Leader::RunBatch() {
   RunCommands();
   if (membership_.halt_reason().empty()) {
     planner_.Plan(membership_.BuildView(state_), runtime_.GetTime());
+  }
+  if (runtime_.GetTime() >= next_limit_time_ &&
+      state_.format().active_version >= kVersion4FormatVersion) {
+    next_limit_time_ = runtime_.GetTime() + kBatchInterval * (1 + state_.map().bucket_count() /
+                                                                      kBucketsPerLimitInterval);
+    membership_.SetGrowthLimits(ComputeGrowthLimits(state_.map(), planner_.memory()));
   }
   // A reply waits for a swap even without changes, which proves that the state was current.
   if (state_.HasChanges() || !stored_callbacks_.empty() || log_.IsRenewalDue()) log_.Append(state_);

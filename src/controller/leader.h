@@ -60,6 +60,7 @@ class Leader final : private Membership::Delegate {
   std::vector<Command> commands_;
   std::vector<Callback> stored_callbacks_;
   std::optional<Time> inventory_request_time_;
+  Time next_limit_time_{};  // Of the next ComputeGrowthLimits.
   Timer batch_timer_;
   Timer periodic_timer_;
   Membership membership_;

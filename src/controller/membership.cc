@@ -175,6 +175,9 @@ void Membership::OnSessionClose(SessionId session) {
 void Membership::SendPing(NodeId node) {
   control::FromController message;
   message.set_is_ping(true);
+  if (const auto limits = growth_limits_.find(node); limits != growth_limits_.end()) {
+    *message.mutable_growth_limits() = EncodeGrowthLimits(limits->second);
+  }
   confirmer_.RecordPing(node);
   sessions_.Send(registrants_.at(node).session, std::move(message));
 }

@@ -10,6 +10,7 @@
 #include "controller/failure_detector.h"
 #include "controller/liveness_confirmer.h"
 #include "controller/map_publisher.h"
+#include "policy/growth_limits.h"
 
 namespace pairkv {
 
@@ -48,6 +49,10 @@ class Membership final : private FailureDetector::Delegate {
   // Raises the cluster's format as far as every node allows, and at most to `max_version`.
   void RaiseFormat(uint32_t max_version);
 
+  // Each node gets its entry of `limits` with its pings.
+  void SetGrowthLimits(std::map<NodeId, GrowthLimits> limits) {
+    growth_limits_ = std::move(limits);
+  }
   void RequestInventories();
   // Returns the nodes that are up and have not answered the last RequestInventories.
   std::vector<NodeId> ListNodesOwingInventory() const;
@@ -120,6 +125,7 @@ class Membership final : private FailureDetector::Delegate {
   std::map<NodeId, Registrant> registrants_;
   absl::btree_map<SessionId, NodeId> session_nodes_;
   std::map<NodeId, SessionId> responder_sessions_;  // Those without a pending probe.
+  std::map<NodeId, GrowthLimits> growth_limits_;
   std::string halt_reason_;
 };
 

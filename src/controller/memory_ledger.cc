@@ -9,6 +9,8 @@
 namespace pairkv {
 namespace {
 
+constexpr int64_t kLargeBucketDivisor = 10;
+
 int64_t ClampBytes(uint64_t byte_count, uint64_t max_bytes) {
   return static_cast<int64_t>(std::min(byte_count, max_bytes));
 }
@@ -55,6 +57,22 @@ bool MemoryLedger::HasRoom(NodeId node, const Route& route, double fill_ratio) c
                         absl::c_linear_search(ListNodesWithCopy(route), node);
   account.has_refused |= !has_room;
   return has_room;
+}
+
+bool MemoryLedger::IsLarge(const Route& route) const {
+  return bucket_bytes_[route.bucket] >
+         std::min(GetCapacityBytes(route.primary.node), GetCapacityBytes(route.backup.node)) /
+             kLargeBucketDivisor;
+}
+
+int64_t MemoryLedger::GetFreeBytesWithImage(NodeId node, int64_t used_bytes,
+                                            BucketId bucket) const {
+  const int64_t capacity_bytes = GetCapacityBytes(node);
+  const auto receive_limit_bytes =
+      static_cast<int64_t>(MemoryBudget::CreateFromCapacity(capacity_bytes).GetReceiveLimitBytes());
+  // The receiver holds an image both encoded and decoded.
+  return std::min(capacity_bytes, receive_limit_bytes - bucket_bytes_[bucket]) -
+         bucket_bytes_[bucket] - used_bytes;
 }
 
 MemoryLedger::Account& MemoryLedger::GetAccount(NodeId node) {

@@ -24,6 +24,15 @@ class MemoryLedger {
   // `fill_ratio` of its capacity.
   bool HasRoom(NodeId node, const Route& route, double fill_ratio = 1) const;
 
+  int64_t GetBucketBytes(BucketId bucket) const { return bucket_bytes_[bucket]; }
+  int64_t GetCapacityBytes(NodeId node) const { return ReadAccount(node).capacity_bytes; }
+  int64_t GetAssignedBytes(NodeId node) const { return ReadAccount(node).assigned_bytes; }
+  // Returns true if the bucket of `route` exceeds the room that an even failover leaves on a node.
+  bool IsLarge(const Route& route) const;
+  // Returns the room that `node` with `used_bytes` has left while it receives the image of
+  // `bucket`.
+  int64_t GetFreeBytesWithImage(NodeId node, int64_t used_bytes, BucketId bucket) const;
+
  private:
   struct Account {
     int64_t capacity_bytes = kUnlimitedMemoryBytes;
@@ -34,6 +43,9 @@ class MemoryLedger {
   };
 
   Account& GetAccount(NodeId node);
+  Account ReadAccount(NodeId node) const {
+    return node < accounts_.size() ? accounts_[node] : Account();
+  }
   // Adds `byte_count`, which may be negative, to each node of `route`.
   void AssignBytes(const Route& route, int64_t byte_count);
 

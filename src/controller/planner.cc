@@ -269,6 +269,16 @@ std::optional<NodeId> Planner::ChooseRepairTarget(const ClusterView& view, const
   const auto accepts_suffix = [&](NodeId node) {
     return is_healthy(node) && !route.NeedsCopyOf(node);
   };
+  if (memory_.IsLarge(route)) {
+    // ComputeGrowthLimits has kept room for this choice.
+    BestNode<int64_t> best;
+    for (const NodeId node : view.node_ids) {
+      if (!view.CanPair(source, node) || !accepts_suffix(node)) continue;
+      best.Offer(
+          node, -memory_.GetFreeBytesWithImage(node, memory_.GetAssignedBytes(node), route.bucket));
+    }
+    if (best.node()) return best.node();
+  }
   std::optional<NodeId> target =
       ChooseLeastBusyPartner(graph_, view, transfer_loads_, source, accepts_suffix);
   if (!target) target = ChooseTarget(graph_, view, source, accepts_suffix);

@@ -41,6 +41,7 @@ class Planner {
   absl::Status ForceRecoverBucket(BucketId bucket, const ClusterView& view, Time now);
 
   const PairGraph& graph() const { return graph_; }
+  const MemoryLedger& memory() const { return memory_; }
   bool is_balanced() const { return is_balanced_; }
 
  private:

@@ -24,7 +24,9 @@ DataPlane::DataPlane(NodeContext& context, absl::AnyInvocable<NodeStatus()> get_
       copy_receiver_(context, peers_, backup_, copy_sender_),
       view_changer_(context, replicator_, backup_, copy_sender_, copy_receiver_, *this),
       sessions_(context, *this),
-      transactions_(context, peers_, replicator_, backup_, copy_sender_, sessions_) {}
+      transactions_(context, peers_, replicator_, backup_, copy_sender_, sessions_) {
+  context.memory.SetControllerLimits(context.agent.GetGrowthLimits());
+}
 
 void DataPlane::Adopt(std::unique_ptr<Channel> channel) {
   channel->set_previewer(prefetcher_);

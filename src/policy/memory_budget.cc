@@ -41,6 +41,11 @@ BucketShares ComputeBucketShares(std::span<const size_t> node_counts, size_t own
                            ComputeShare(own_count, others[0], other_count - others[1]))};
 }
 
+MemoryBudget MemoryBudget::CreateFromCapacity(size_t capacity_bytes) {
+  return MemoryBudget(std::min(4 * capacity_bytes, (capacity_bytes + kProcessOverheadBytes) *
+                                                       kOverheadDivisor / (kOverheadDivisor - 1)));
+}
+
 size_t MemoryBudget::GetCapacityBytes() const {
   const size_t overhead_bytes = kProcessOverheadBytes + limit_bytes_ / kOverheadDivisor;
   return limit_bytes_ - std::min(overhead_bytes, limit_bytes_ / 4 * 3);

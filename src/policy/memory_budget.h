@@ -26,10 +26,11 @@ struct BucketShares {
 // `node_counts` has the number of nodes of each host, and the node's own host is at `own_index`.
 BucketShares ComputeBucketShares(std::span<const size_t> node_counts, size_t own_index);
 
-// Every method but the first returns a limit on the estimated memory of the node's buckets.
+// Every Get method returns a limit on the estimated memory of the node's buckets.
 class MemoryBudget {
  public:
   explicit MemoryBudget(size_t limit_bytes) : limit_bytes_(limit_bytes) {}
+  static MemoryBudget CreateFromCapacity(size_t capacity_bytes);
 
   size_t limit_bytes() const { return limit_bytes_; }
   // The controller places no copy beyond this.

@@ -80,13 +80,15 @@ bool MemoryLimiter::HasProcessRoom(size_t byte_count) const {
 
 size_t MemoryLimiter::GetDataGrowthLimitBytes() const {
   const auto bucket_count = static_cast<double>(std::max<size_t>(map_.bucket_count(), 1));
-  return budget_.GetGrowthLimitBytes(shares_,
-                                     static_cast<double>(buckets_.copy_count()) / bucket_count);
+  return std::min(controller_limits_->node_bytes,
+                  budget_.GetGrowthLimitBytes(
+                      shares_, static_cast<double>(buckets_.copy_count()) / bucket_count));
 }
 
 GrowthLevel MemoryLimiter::GetGrowthLevel() const {
   const size_t used_bytes = buckets_.memory_bytes();
-  if (used_bytes <= min_growth_limit_bytes_) return GrowthLevel::kAll;
+  if (used_bytes <= std::min(min_growth_limit_bytes_, controller_limits_->node_bytes))
+    return GrowthLevel::kAll;
   if (used_bytes <= GetGrowthLimitBytes()) return GrowthLevel::kAll;
   const bool has_token_room =
       used_bytes <= budget_.GetTokenLimitBytes(GetDataGrowthLimitBytes()) && HasProcessRoom(0);
@@ -99,7 +101,12 @@ GrowthLevel MemoryLimiter::GetBackupLevel(const Bucket& bucket) const {
 }
 
 GrowthErrors MemoryLimiter::GetGrowthErrors(const Bucket& bucket) const {
-  const GrowthLevel level = std::max(GetGrowthLevel(), GetBackupLevel(bucket));
+  GrowthLevel level = std::max(GetGrowthLevel(), GetBackupLevel(bucket));
+  if (const auto limit = controller_limits_->bucket_bytes.find(bucket.id);
+      limit != controller_limits_->bucket_bytes.end() &&
+      bucket.state.GetMemoryBytes() > limit->second) {
+    level = std::max(level, GrowthLevel::kOnlyTokens);
+  }
   return {.data = level >= GrowthLevel::kOnlyTokens ? ErrorCode::kBucketFull : ErrorCode::kNone,
           .tokens = level >= GrowthLevel::kNone ? ErrorCode::kBucketFull : ErrorCode::kNone};
 }

@@ -5,7 +5,7 @@
 #include <functional>
 #include <vector>
 
-#include "policy/memory_budget.h"
+#include "policy/growth_limits.h"
 #include "replication/bucket_table.h"
 
 namespace pairkv {
@@ -23,6 +23,8 @@ class MemoryLimiter {
   void SetLimit(size_t limit_bytes);
   // Computes the reserve for a host's failure from the nodes of the map.
   void UpdateReserve();
+  // `limits` may change later, and outlives each use of this object.
+  void SetControllerLimits(const GrowthLimits& limits) { controller_limits_ = &limits; }
   // Records what `backup` has reported as its GetGrowthLevel().
   void SetBackupLevel(NodeId backup, GrowthLevel level);
 
@@ -66,6 +68,8 @@ class MemoryLimiter {
   mutable Time suffix_count_time_{};
   MemoryBudget budget_{kUnlimitedMemoryBytes};
   BucketShares shares_;
+  const GrowthLimits no_limits_;
+  const GrowthLimits* controller_limits_ = &no_limits_;
   size_t min_growth_limit_bytes_ = kUnlimitedMemoryBytes;  // For any number of copies.
   std::vector<GrowthLevel> backup_levels_;                 // By node ID.
 };

@@ -1,4 +1,4 @@
-"""Open bugs in the placement of large buckets."""
+"""Large buckets stop growing while a failed node's copies still fit on the others."""
 
 import itertools
 import time
@@ -8,7 +8,6 @@ import redis
 from harness import wait_until
 
 
-@pytest.mark.xfail(reason="U6: a failed node's large buckets fit on no survivor", strict=False)
 def test_large_buckets_at_the_growth_limit_survive_a_failure(start_cluster):
     cluster = start_cluster("--node-flag=--max-memory-bytes=64MB", bucket_count=64)
     tags_by_pair = {}
@@ -29,3 +28,13 @@ def test_large_buckets_at_the_growth_limit_survive_a_failure(start_cluster):
         return status["failover_count"] and buckets["serving"] == 64 and not buckets["log_only"]
 
     wait_until(is_repaired, timeout=10)
+
+    def is_write_accepted():
+        try:
+            return client.set(f"{{{tags[0]}}}new", "value")
+        except redis.ResponseError:
+            return False
+
+    for tag in tags:
+        client.delete(*(f"{{{tag}}}{index}" for index in range(300)))
+    wait_until(is_write_accepted, timeout=20)
