@@ -101,5 +101,14 @@ TEST_F(TokenRetentionScenario, WallClockThatIsAheadEndsNoToken) {
   ExpectReplayUntilExpiry(3s);
 }
 
+TEST_F(TokenRetentionScenario, FastWallClockEndsNoToken) {
+  ASSERT_EQ(RunPayment(), 1);
+  for (int count = 0; count < 95; ++count) {
+    scenario_.GetPrimary(token_).process->StepWallClock(80ms);
+    cluster_.RunFor(100ms);
+  }
+  ExpectReplayUntilExpiry(0s);
+}
+
 }  // namespace
 }  // namespace pairkv
