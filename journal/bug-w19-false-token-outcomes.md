@@ -24,3 +24,15 @@ and `ReplayOfAMergedBlockHasTheVersionsOfItsOwnValues`. `UpdateTokenScenario.Ope
 asserted that the size error is stored, and now asserts the opposite.
 
 On real processes: 0 conflicts in 10,000 tokens; the large sends wrote 74 MB of log, with a median of 97 ms and no eviction.
+
+## Two sends with different homes
+
+An independent test of the clients found that two sends of one `TXN.NORETRY` token still stored a conflict with each
+other, for 9-20 of 100 tokens. One gateway took a key for hot, so the sends had different homes, and no home saw both.
+
+Such a call now repeats a conflict at the home of the lock's owner, if that is another of its own buckets. That home
+either recognizes the token, or the conflict recurs and is stored. A fixed home for every such call was rejected: it
+would lock hot keys, and so make most of their trades conflict.
+
+Cost: up to two more attempts before a true conflict with a transaction that shares two buckets. After eight such
+conflicts in a row the last one is stored. Test: `SendsWithDifferentHomesDoNotConflictWithEachOther`.

@@ -15,6 +15,7 @@ namespace {
 // The waits run one after another, so a large transaction awaits only some of its participants.
 constexpr size_t kMaxAwaitedBucketCount = 6;
 constexpr uint32_t kMaxConflictsInLowerQueue = 2;
+constexpr uint32_t kMaxTokenHomeConflictCount = 8;
 }  // namespace
 
 bool WriteCall::IsContinuation() const {
@@ -139,6 +140,10 @@ void WriteCall::LeaveIdleState(State new_state) {
 void WriteCall::ChooseHome() {
   validates_reads_ = validates_reads_ && ChooseUnusedHome();
   if (validates_reads_) return;
+  if (token_home_) {
+    home_ = *token_home_;
+    return;
+  }
   if (queue_home_ && MayQueueAt(*queue_home_)) {
     home_ = *queue_home_;
     return;
@@ -375,6 +380,9 @@ void WriteCall::HandleConflict(const Reply& reply, size_t failed_index) {
     return RetryAfterFailure(reply.code);
   }
   conflict_index_ = failed_index;
+  if (has_owner && !options().retry_conflicts && TryJoinOtherSend(owner)) {
+    return RetryAfterFailure(reply.code);
+  }
   if (!should_retry) return StopRetrying();
   if (has_owner && TryFollowOwner(owner, buckets_[failed_index]))
     return ScheduleRetry(Duration::zero());
@@ -412,6 +420,19 @@ bool WriteCall::TryFollowOwner(const ConflictBody& owner, BucketId conflict_buck
   context().CountEvent("client_queued_retries");
   queue_home_ = owner_home;
   ++conflict_count_;
+  return true;
+}
+
+// Only a common home recognizes two sends of one token, and each client chooses the home by its own
+// write rates. At the first conflict only one of two sends moves, so that they do not swap homes.
+bool WriteCall::TryJoinOtherSend(const ConflictBody& owner) {
+  const auto owner_home = static_cast<BucketId>(owner.owner_home);
+  if (options().token.empty() || !owner.owner_sequence.empty() || owner_home == home_ ||
+      std::ranges::count(buckets_, owner_home) == 0 ||
+      conflict_count_ >= kMaxTokenHomeConflictCount) {
+    return false;
+  }
+  token_home_ = conflict_count_++ == 0 ? std::min(home_, owner_home) : owner_home;
   return true;
 }
 

@@ -75,6 +75,8 @@ class WriteCall : public TransactionCall, private BucketRequest::Handler {
   void HandleConflict(const Reply& reply, size_t failed_index);
   // Returns true if the next attempt goes to the home of `owner`.
   bool TryFollowOwner(const ConflictBody& owner, BucketId conflict_bucket);
+  // Returns true if `owner` may be another send of the token, so that a further attempt is needed.
+  bool TryJoinOtherSend(const ConflictBody& owner);
   bool MayQueueAt(BucketId home) const;
   bool MayOwnLock(const ConflictBody& owner) const;
   bool MayEarlierCallOwnLock(const ConflictBody& owner);
@@ -91,6 +93,7 @@ class WriteCall : public TransactionCall, private BucketRequest::Handler {
   bool has_reported_unknown_ = false;  // The call only waits for its last request.
   BucketId home_ = 0;
   std::optional<BucketId> queue_home_;  // Orders this call and those that it has conflicted with.
+  std::optional<BucketId> token_home_;  // From TryJoinOtherSend.
   Time submit_time_{};                  // Of the latest attempt that the home coordinates.
   size_t guard_count_ = 0;
   absl::InlinedVector<BucketId, 8> buckets_;  // Of each operation.

@@ -136,6 +136,27 @@ TEST_F(TokenOutcomeScenario, ConcurrentSendsWithoutRetriesDoNotConflictWithEachO
   EXPECT_EQ(scenario_.Read(wallet_), "1");
 }
 
+TEST_F(TokenOutcomeScenario, SendsWithDifferentHomesDoNotConflictWithEachOther) {
+  const std::string& bank = keys_[2];
+  for (int index = 0; index < 10; ++index) {
+    // Only client 0 learns that the bank is hot.
+    const auto other = ClientCore::Create(
+        cluster_.driver(),
+        {.seed_addresses = ListNativeAddresses(cluster_.nodes()), .connect_eagerly = true});
+    other->WaitForMap([](const absl::Status& /*status*/) {});
+    cluster_.RunFor(5s);
+    for (int count = 0; count < 100; ++count) scenario_.Execute(0, {MakeIncrement(bank)});
+    const CallOptions options{.retry_conflicts = false, .token = token_ + std::to_string(index)};
+    const auto& first = scenario_.StartCall(0, MakeTrade({wallet_, bank}), options);
+    Scenario::PendingResult second;
+    other->Execute(MakeTrade({wallet_, bank}), options,
+                   [&second](Result result) { second = std::move(result); });
+    EXPECT_EQ(scenario_.WaitForResult(first).outcome, Outcome::kCommitted);
+    EXPECT_EQ(scenario_.WaitForResult(second).outcome, Outcome::kCommitted);
+  }
+  EXPECT_EQ(scenario_.Read(wallet_), "10");
+}
+
 TEST(ClockOffsetScenario, NewPrimaryKeepsTheResultsOfALostReply) {
   Scenario scenario;
   SimCluster& cluster = scenario.cluster();
