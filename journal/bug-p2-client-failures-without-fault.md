@@ -24,3 +24,11 @@ are limited to about 16 MiB for each round trip.
 The code kept the safer rule in each case, and the header and the manual now state it: a refused call with a token
 is unknown; an `Update` with a token that times out is unknown, whereas lock conflicts until the timeout are stored;
 `TryCommit` waits for the lock of a transaction that may have ended, since that is no conflict.
+
+X22 and X23 were then checked in the code. Each refusal of a call with a token is unknown: in `TokenCall::Abort` and
+`EndAttempts`, the queue of `ThreadedClient`, `UpdateLoop`, `Pipeline::StartTask` and `RefusedCommands`. A merged group
+that is unavailable is split first. Each expired deadline is unknown too. A conflict is returned only before the deadline, and
+only after it is stored, so it is both final and safe to resend.
+
+Making that conflict unknown was built and withdrawn. It turns a proven outcome into an unknown one without any fault,
+which is the bug of seed 20058137, and `CallWithATokenStoresItsConflictBeforeItsDeadline` failed.

@@ -69,3 +69,31 @@ Both were resent until the token had expired, and paid again.
 The first reads of an `Update` with a token now get half of its timeout, and after a failure it reads the token. The
 direct read starts within a quarter of the timeout, and at once if a bucket is suspect. Reading the token beside the keys
 was rejected, since every update would pay for it. Tests: `TokenReplayScenario`.
+
+## A client that is cut off for the whole retention
+
+The documented loop, `while (result.is_unknown()) result = client->Commit(trade)`, paid twice if its first reply was
+lost and the client then could not reach the serving cluster until the record had expired. So did one resend whose timeout
+exceeded the retention.
+
+| Case | Fix |
+| --- | --- |
+| Repeated calls, through one client or gateway | `UnknownSends` remembers each request without an outcome. Once its record may have expired, a resend first asks that request's home. Only "not applied" lets it execute; otherwise it replays the record, or is unknown. A token is forgotten after a TTL without a resend |
+| One long call, or a long `Update` | It ends as unknown after the margin by which a record outlives the retention: 62.5 s by default |
+
+Cost: after such an outage, the loop may never end, even if nothing applied, because a busy home keeps results for
+only some seconds. The caller must then read its keys. Above 100,000 unknown requests, later ones are not remembered.
+
+Rejected: remembering every unknown call, including those that were never sent. After a long outage of the cluster, all
+trades that had been tried meanwhile would stay unknown. Tests: `TokenResendScenario`.
+
+## What cannot be fixed
+
+A caller may still resend after the retention through a process that knows nothing of the first send. Take two runs: in one the
+token applied and expired, and in the other it was never used. The cluster has finite memory and callers choose any
+tokens, so for some token the cluster's states are equal in both. The request has no time, so the requests are equal too. A first
+send must apply in the second run, so the resend applies in the first. Only the caller can tell them apart.
+
+The same holds for bytes that a proxy or the network delays before a gateway can read them. For a machine that is
+suspended and shows no jump on either clock, the two runs are equal as well.
+`test_caller_disconnected_for_the_whole_retention_pays_once` is the expected failure.

@@ -10,15 +10,20 @@ namespace pairkv {
 namespace {
 constexpr size_t kMaxIdleEncodeBufferBytes = size_t{256} << 10U;
 constexpr Duration kMinStallLimit = std::chrono::seconds(2);
+constexpr Duration kMinTokenTimeoutLimit = std::chrono::seconds(10);
 }  // namespace
 
 Duration CallContext::GetMaxStall() const {
   return std::max(options.token_retention / 10, kMinStallLimit);
 }
 
+Duration CallContext::GetMaxTokenDelay() const {
+  return GetMaxStall() +
+         std::min(options.timeout, std::max(options.token_retention, kMinTokenTimeoutLimit));
+}
+
 int64_t CallContext::GetTokenTtlMs() const {
-  const Duration margin = std::min(GetMaxStall() + options.timeout, options.token_retention);
-  return std::max<int64_t>(ToMilliseconds(options.token_retention + margin), 1);
+  return ToMilliseconds(options.token_retention + GetMaxTokenDelay());
 }
 
 std::string CallContext::TakeEncodedBytes() {

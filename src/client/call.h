@@ -7,6 +7,7 @@
 #include "client/home_selector.h"
 #include "client/settled_index_cache.h"
 #include "client/stall_detector.h"
+#include "client/unknown_sends.h"
 
 namespace pairkv {
 
@@ -26,13 +27,15 @@ struct CallContext {
   uint64_t last_one_round_sequence = 0;
   Time one_round_resume_time = Time::min();
   StallDetector stalls{runtime, GetMaxStall()};
+  UnknownSends unknown_sends{runtime, std::chrono::milliseconds(GetTokenTtlMs())};
 
   const ClientTuning& tuning() const { return options.tuning.client; }
   Time now() const { return runtime.GetTime(); }
   void CountEvent(std::string_view name) { runtime.counters().Increment(name); }
   // After a longer stall, a call with a token may be too old for the token's record to exist.
   Duration GetMaxStall() const;
-  // A record outlives the retention by the time that a call made at its end may take to execute.
+  // A request with a token executes within this time, by which a record outlives the retention.
+  Duration GetMaxTokenDelay() const;
   int64_t GetTokenTtlMs() const;
   // Returns the content of `encode_buffer`, and clears that.
   std::string TakeEncodedBytes();

@@ -24,6 +24,7 @@ class ClientCoreImpl final : public ClientCore, private Dispatcher::Observer {
 
   void Execute(std::vector<Operation> operations, CallOptions options,
                ResultCallback done) override {
+    if (!options.token.empty() || !options.token_blocks.empty()) LimitTokenTimeout(options);
     std::unique_ptr<Call> call;
     if (!options.token.empty()) {
       call = CreateCall<TokenCall>(operations, options, done);
@@ -65,6 +66,12 @@ class ClientCoreImpl final : public ClientCore, private Dispatcher::Observer {
   }
 
  private:
+  void LimitTokenTimeout(CallOptions& options) const {
+    const Duration max_timeout = context_.GetMaxTokenDelay() - options.age;
+    if (options.timeout == Duration::zero()) options.timeout = options_.timeout;
+    if (max_timeout > Duration::zero()) options.timeout = std::min(options.timeout, max_timeout);
+  }
+
   // Moves from each argument.
   template <typename CallType>
   std::unique_ptr<Call> CreateCall(std::vector<Operation>& operations, CallOptions& options,

@@ -87,6 +87,7 @@ UpdateLoop::UpdateLoop(std::vector<std::string> keys, std::string token, Time st
                        Duration timeout)
     : state_(std::move(keys)),
       token_(std::move(token)),
+      start_time_(start_time),
       deadline_(start_time + timeout),
       min_commit_timeout_(timeout / 16) {
   RestartReads();
@@ -110,6 +111,7 @@ UpdateLoop::Calls UpdateLoop::BuildCalls(const Client::UpdateFunction& update,
   if (HasEnded(now)) return {};
   for (CallRequest& call : calls) {
     call.options.timeout = (deadline_ - now) / timeout_divisor;
+    call.options.age = now - start_time_;
     call.options.version_origin = version_origin_;
     call.options.admission_group = admission_group_;
   }

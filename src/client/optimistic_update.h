@@ -90,6 +90,7 @@ class UpdateLoop {
 
   OptimisticUpdate state_;
   const std::string token_;
+  const Time start_time_;
   const Time deadline_;
   const Duration min_commit_timeout_;
   std::shared_ptr<UpdateStep> step_;  // Only with a token.

@@ -15,10 +15,10 @@ class StallDetector {
     SampleClocks();
   }
 
-  // Returns true if the process may still be reading input that has waited through a stall.
-  bool HasRecentStall() {
+  // Returns true if input that was read `age` ago may have waited through a stall.
+  bool HasRecentStall(Duration age) {
     SampleClocks();
-    return last_time_ - stall_end_time_ < kInputDrainDuration;
+    return last_time_ - age - stall_end_time_ < kInputDrainDuration;
   }
 
  private:

@@ -51,7 +51,7 @@ bool TokenCall::Validate() {
     return false;
   }
   if (!WriteCall::Validate()) return false;
-  if (context().stalls.HasRecentStall()) {
+  if (context().stalls.HasRecentStall(options().age)) {
     Abort(ErrorCode::kNone);
     return false;
   }
@@ -73,7 +73,21 @@ bool TokenCall::Validate() {
   return true;
 }
 
+void TokenCall::EarlierSend::OnReply(const Reply& reply) {
+  call.StopPolling();
+  if (reply.code != ReplyCode::kNotApplied) return call.ReplayOrFail({Outcome::kUnknown});
+  call.context().unknown_sends.RemoveSend(call.options().token, request.GetResolveBody());
+  call.Start();
+}
+
 void TokenCall::Start() {
+  // In these two cases an absent record does not show that the token is unused.
+  if (options().age >= context().GetMaxTokenDelay()) return ReplayOrFail({Outcome::kUnknown});
+  if (const auto* send = context().unknown_sends.FindExpiringSend(options().token, deadline())) {
+    if (earlier_send_ == nullptr) earlier_send_ = std::make_unique<EarlierSend>(*this);
+    earlier_send_->request.ResolveWrite(send->home, send->resolve_body);
+    return PollRecord();
+  }
   if (options().fails_unless_replayed) {
     return StoreFailure(
         {.outcome = Outcome::kCheckFailed, .current = {.version = kImpossibleVersion}});
@@ -101,6 +115,7 @@ void TokenCall::EndAttempts(Result result) {
     return FinishWith({.outcome = Outcome::kUnknown, .error = result.error});
   }
   if (result.is_committed()) {
+    context().unknown_sends.RemoveToken(options().token);
     result.results.erase(result.results.begin(), result.results.begin() + kGuardCount);
     return FinishWith(std::move(result));
   }
@@ -120,6 +135,7 @@ void TokenCall::EndAttempts(Result result) {
 void TokenCall::CancelRequests() {
   WriteCall::CancelRequests();
   StopPolling();
+  if (earlier_send_ != nullptr) earlier_send_->request.Cancel();
   if (record_request_ != nullptr) dispatcher().Cancel(record_request_->request);
   if (group_request_ != nullptr) dispatcher().Cancel(group_request_->request);
 }
@@ -234,6 +250,7 @@ void TokenCall::FinishFromRecord(std::string_view record) {
     if (!IsStorableFailure(result) || !is_index_valid) return Abort(ErrorCode::kNone);
   }
   if (!decoder.ok() || !decoder.empty()) return Abort(ErrorCode::kNone);
+  context().unknown_sends.RemoveToken(options().token);
   FinishWith(std::move(result));
 }
 
@@ -258,6 +275,7 @@ void TokenCall::ReadGroupRecord(std::string_view reference) {
           if (version != 0 && MayBeOverwritten(header, first_index + index))
             version = kImpossibleVersion;
         }
+        context().unknown_sends.RemoveToken(options().token);
         FinishWith(std::move(result));
       });
   Retry();

@@ -38,6 +38,15 @@ class TokenCall final : public WriteCall {
     BucketRequest request{*this, this};
   };
 
+  // Asks whether the request of an earlier call has applied.
+  struct EarlierSend final : BucketRequest::Handler {
+    explicit EarlierSend(TokenCall& call) : call(call) {}
+    void OnReply(const Reply& reply) override;
+
+    TokenCall& call;
+    WriteRequest request{call.context(), *this, this};
+  };
+
   void EndAttempts(Result result) override;
   void CancelRequests() override;
   void Retry() override;
@@ -63,6 +72,7 @@ class TokenCall final : public WriteCall {
   std::unique_ptr<RecordRequest> record_request_;  // Null until the attempts have ended.
   std::unique_ptr<RecordRequest> group_request_;   // Null unless the record refers to a group's.
   std::unique_ptr<RecordRequest> poll_request_;
+  std::unique_ptr<EarlierSend> earlier_send_;
   Timer poll_timer_{context().runtime, [this] { PollRecord(); }};
   bool is_retry_awaiting_poll_ = false;
 };

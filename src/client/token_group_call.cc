@@ -23,7 +23,12 @@ void SetBit(std::string& bitmap, size_t index) {
 bool TokenGroupCall::Validate() {
   PAIRKV_CHECK(options().single_attempt, "blocks with tokens must be sent again separately");
   if (!WriteCall::Validate()) return false;
-  if (context().stalls.HasRecentStall()) {
+  const auto has_expiring_send = [this](const TokenBlock& block) {
+    return context().unknown_sends.FindExpiringSend(block.token, deadline()) != nullptr;
+  };
+  if (context().stalls.HasRecentStall(options().age) ||
+      options().age >= context().GetMaxTokenDelay() ||
+      std::ranges::any_of(options().token_blocks, has_expiring_send)) {
     Abort(ErrorCode::kNone);
     return false;
   }
@@ -87,6 +92,7 @@ void TokenGroupCall::EndAttempts(Result result) {
   const std::vector<TokenBlock>& blocks = options().token_blocks;
   if (result.is_committed()) {
     context().CountEvent("client_token_groups");
+    for (const TokenBlock& block : blocks) context().unknown_sends.RemoveToken(block.token);
     result.results.erase(result.results.begin(),
                          result.results.begin() + static_cast<ptrdiff_t>(guard_count));
   } else if (result.failed_index >= guard_count) {

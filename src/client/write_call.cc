@@ -65,6 +65,7 @@ bool WriteCall::HasPendingAttempt() const {
 
 void WriteCall::AbortAsUnknown(ErrorCode error) {
   if (!has_reported_unknown_) context().CountEvent("client_unknown_outcomes");
+  if (!has_reported_unknown_ && write_.is_unresolved()) RecordUnknownSend();
   const auto has_reader = [](const std::weak_ptr<size_t>& count) { return !count.expired(); };
   const bool has_lost_epoch =
       has_reported_unknown_ &&
@@ -78,6 +79,15 @@ void WriteCall::AbortAsUnknown(ErrorCode error) {
   if (std::exchange(has_reported_unknown_, true)) return;
   ChangePendingCounts(1);
   ReportEarly({.outcome = Outcome::kUnknown, .error = error});
+}
+
+void WriteCall::RecordUnknownSend() {
+  if (guard_count_ == 0) return;
+  const UnknownSends::Send send{home_, write_.GetResolveBody(), submit_time_};
+  if (!options().token.empty()) context().unknown_sends.AddSend(options().token, send);
+  for (const TokenBlock& block : options().token_blocks) {
+    context().unknown_sends.AddSend(block.token, send);
+  }
 }
 
 void WriteCall::ChangePendingCounts(int change) const {
@@ -297,6 +307,7 @@ void WriteCall::HandleOutcome(const Reply& reply, size_t failed_index) {
       return RetryAfterFailure(reply.code);
     default:
       context().CountEvent("client_unknown_outcomes");
+      RecordUnknownSend();
       return EndAttempts({.outcome = Outcome::kUnknown, .error = reply.error});
   }
 }

@@ -14,12 +14,25 @@ bool WriteRequest::HasLostEpoch() const {
 void WriteRequest::Submit(BucketRequest::Content content) {
   PAIRKV_CHECK(state_ == State::kIdle, "the write to bucket={} is unresolved", bucket_);
   state_ = State::kSubmitted;
+  resolve_body_.clear();
   bucket_ = content.bucket;
   content.is_idempotent = false;
   context_.dispatcher.Submit(request_, content);
   is_prepare_ = content.kind == RequestKind::kPrepare;
   // The fence of a one-round commit covers only the channels that were open at its start.
   PAIRKV_CHECK(!is_prepare_ || request_.is_in_flight(), "a prepare waits for bucket={}", bucket_);
+}
+
+std::string WriteRequest::GetResolveBody() const {
+  return resolve_body_.empty() ? EncodeToString(request_.attempt()) : resolve_body_;
+}
+
+void WriteRequest::ResolveWrite(BucketId bucket, std::string resolve_body) {
+  PAIRKV_CHECK(state_ == State::kIdle, "the write to bucket={} is unresolved", bucket_);
+  state_ = State::kResolving;
+  bucket_ = bucket;
+  resolve_body_ = std::move(resolve_body);
+  SendResolve();
 }
 
 void WriteRequest::Cancel() {

@@ -30,6 +30,10 @@ class WriteRequest final : private BucketRequest::Handler {
 
   // Ignores `content.is_idempotent`.
   void Submit(BucketRequest::Content content);
+  // Identifies the latest transmission.
+  std::string GetResolveBody() const;
+  // Learns the outcome of the write that GetResolveBody of another WriteRequest has identified.
+  void ResolveWrite(BucketId bucket, std::string resolve_body);
   void Cancel();
 
  private:

@@ -13,6 +13,6 @@ def test_caller_disconnected_for_the_whole_retention_pays_once(start_cluster, st
     port = start_gateway(start_cluster(bucket_count=16), "--token-retention-seconds", 1)
     with RespConnection(port) as connection:
         replies = run_blocks(connection, [PAYMENT])
-    time.sleep(7)
+    time.sleep(9)
     with RespConnection(port) as connection:
         assert run_blocks(connection, [PAYMENT]) == replies
