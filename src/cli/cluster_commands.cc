@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/maintenance.h"
 #include "cluster/cluster_probe.h"
+#include "cluster/gateway_registry.h"
 #include "cluster/status_macros.h"
 #include "protocol/cluster_map.h"
 
@@ -132,9 +133,14 @@ absl::Status RunReload(const ClusterFlags& flags) {
                               manifest.GetNodeSetting("cluster-password-file")},
                              {})
                  .status());
+  std::vector<ProcessIdentity> processes;
   for (const ProcessRecord& record : manifest.ListAllRecords()) {
-    if (record.kind == ProcessKind::kEtcd) continue;
-    const absl::Status status = SignalProcess(record.identity, SIGHUP);
+    if (record.kind != ProcessKind::kEtcd) processes.push_back(record.identity);
+  }
+  PAIRKV_TRY_VALUE(gateways, ListGateways(flags.directory));
+  processes.insert(processes.end(), gateways.begin(), gateways.end());
+  for (const ProcessIdentity& process : processes) {
+    const absl::Status status = SignalProcess(process, SIGHUP);
     if (!absl::IsNotFound(status)) PAIRKV_TRY(status);
   }
   return absl::OkStatus();
@@ -213,7 +219,8 @@ void AddClusterCommands(CLI::App& app, int& exit_code) {
       add_command("restart", "Restart the controllers and nodes, one at a time", RunRestart);
   restart.flags.timeout_seconds = 3600;
   restart.AddTimeout("How long to wait for each step");
-  add_command("reload", "Make the controllers and nodes reread their password files", RunReload);
+  add_command("reload", "Make the controllers, nodes and gateways reread their password files",
+              RunReload);
   add_command("replace-etcd", "Replace an etcd member with an empty one", RunReplaceEtcd)
       .AddId("The member: 0, 1 or 2")
       .AddTimeout("How long to wait for each step");

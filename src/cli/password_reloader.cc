@@ -21,9 +21,7 @@ void ApplyCredentials(const absl::StatusOr<Credentials>& loaded, Credentials& cr
     spdlog::error("keeping the current passwords: {}", std::string(loaded.status().message()));
     return;
   }
-  credentials.application_password.ReplaceValues(loaded->application_password);
-  credentials.admin_password.ReplaceValues(loaded->admin_password);
-  credentials.cluster_password.ReplaceValues(loaded->cluster_password);
+  credentials.ReplacePasswords(*loaded);
   counters.Increment("password_reloads");
   spdlog::info("reloaded the password files");
 }

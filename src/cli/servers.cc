@@ -11,6 +11,7 @@
 #include "cli/password_reloader.h"
 #include "cli/stall_responder_thread.h"
 #include "cluster/command_line.h"
+#include "cluster/gateway_registry.h"
 #include "cluster/process.h"
 #include "cluster/status_macros.h"
 #include "cluster/system_memory.h"
@@ -26,8 +27,6 @@ namespace {
 
 // The buckets that a stopping node still has neither serve nor fail over during this time.
 constexpr Duration kNodeShutdownTimeout = std::chrono::milliseconds(500);
-// Only a RESP client that is still reading its replies delays a stop for this long.
-constexpr Duration kFrontEndShutdownTimeout = std::chrono::minutes(10);
 
 absl::StatusOr<std::unique_ptr<EventLoop>> StartProcess(const std::string& name,
                                                         const ServerFlags& flags) {
@@ -282,7 +281,14 @@ absl::Status RunGateway(const GatewayFlags& flags) {
       {.is_ready =
            [&] { return !front_end.is_stopping && front_end.client->GetMap().bucket_count() > 0; },
        .add_metrics = [&](MetricSet& metrics) { front_end.AddMetrics(metrics); }});
+  const bool is_registered = !flags.cluster_directory.empty() && !credentials.empty();
+  if (is_registered) {
+    if (const absl::Status status = RegisterGateway(flags.cluster_directory); !status.ok()) {
+      spdlog::warn("`cluster reload` will not reach this gateway: {}", status.ToString());
+    }
+  }
   PAIRKV_TRY(ServeUntilStopped(*loop, http, flags.server, credentials));
+  if (is_registered) UnregisterGateway(flags.cluster_directory);
   front_end.ShutDown(*loop);
   return fatal_error;
 }

@@ -43,6 +43,8 @@ absl::Status ReplaceDirectory(const fs::path& source, const fs::path& target) {
   return ConvertFileError(error, "replace", target);
 }
 
+constexpr auto kNodeStopTimeout = kFrontEndShutdownTimeout + std::chrono::minutes(1);
+
 }  // namespace
 
 absl::StatusOr<LocalCluster> LocalCluster::Create(const fs::path& directory, uint32_t node_count,
@@ -162,7 +164,7 @@ absl::Status LocalCluster::StopRecords(const std::vector<ProcessRecord>& records
     if (record.kind == ProcessKind::kEtcd) etcd_members.push_back(record.identity);
   }
   absl::Status status = StopProcesses(controllers, SIGTERM);
-  status.Update(StopProcesses(nodes, SIGTERM));
+  status.Update(StopProcesses(nodes, SIGTERM, kNodeStopTimeout));
   // One at a time: a leader that stops together with its followers waits seconds to hand over.
   for (const ProcessIdentity& member : etcd_members)
     status.Update(StopProcesses({member}, SIGTERM));
@@ -236,7 +238,9 @@ absl::Status LocalCluster::Start(ProcessKind kind, uint32_t id) {
 
 absl::Status LocalCluster::Stop(ProcessKind kind, uint32_t id, int signal_number) {
   return UpdateRecord(kind, id, [&](ProcessRecord& record) -> absl::Status {
-    PAIRKV_TRY(StopProcesses({record.identity}, signal_number));
+    PAIRKV_TRY(kind == ProcessKind::kNode && signal_number != SIGKILL
+                   ? StopProcesses({record.identity}, signal_number, kNodeStopTimeout)
+                   : StopProcesses({record.identity}, signal_number));
     record.identity = {};
     return absl::OkStatus();
   });
@@ -268,7 +272,7 @@ absl::StatusOr<NodeId> LocalCluster::AddNode(std::optional<NodeId> node, const s
 
 absl::Status LocalCluster::ForgetNode(NodeId node) {
   return UpdateRecord(ProcessKind::kNode, node, [&](ProcessRecord& record) -> absl::Status {
-    PAIRKV_TRY(StopProcesses({record.identity}, SIGTERM));
+    PAIRKV_TRY(StopProcesses({record.identity}, SIGTERM, kNodeStopTimeout));
     std::erase_if(manifest_.nodes, [&](const ProcessRecord& other) { return other.id == node; });
     return absl::OkStatus();
   });

@@ -116,6 +116,10 @@ std::optional<ProcessUsage> ReadProcessUsage(const ProcessIdentity& process) {
 
 ProcessUsage ReadOwnUsage() { return ReadProcessStat(getpid()).value_or(ProcessStat{}).usage; }
 
+ProcessIdentity ReadOwnIdentity() {
+  return {getpid(), ReadProcessStat(getpid()).value_or(ProcessStat{}).start_id};
+}
+
 bool IsRunningInOtherDirectory(const ProcessIdentity& process,
                                const std::filesystem::path& directory) {
   namespace fs = std::filesystem;
@@ -138,18 +142,26 @@ absl::Status SignalProcess(const ProcessIdentity& process, int signal_number) {
   return absl::ErrnoToStatus(errno, fmt::format("cannot signal process {}", process.pid));
 }
 
-absl::Status StopProcesses(const std::vector<ProcessIdentity>& processes, int signal_number) {
+absl::Status StopProcesses(const std::vector<ProcessIdentity>& processes, int signal_number,
+                           std::chrono::seconds timeout) {
   std::vector<ProcessIdentity> remaining = processes;
-  for (const int current_signal : {signal_number, SIGKILL}) {
+  const auto stop_remaining = [&](int current_signal) {
     for (const ProcessIdentity& process : remaining) {
       SignalProcess(process, current_signal).IgnoreError();
       SignalProcess(process, SIGCONT).IgnoreError();
     }
-    WaitForExit(remaining, std::chrono::seconds(40));
-    if (remaining.empty()) return absl::OkStatus();
-  }
+    WaitForExit(remaining, timeout);
+  };
+  stop_remaining(signal_number);
+  if (remaining.empty()) return absl::OkStatus();
+  const int pid = remaining.front().pid;
+  stop_remaining(SIGKILL);
   return absl::DeadlineExceededError(
-      fmt::format("process {} is still running after SIGKILL", remaining.front().pid));
+      remaining.empty()
+          ? fmt::format(
+                "process {} did not stop within {} s and was killed, which counts as a crash", pid,
+                timeout.count())
+          : fmt::format("process {} is still running after SIGKILL", remaining.front().pid));
 }
 
 const std::string& GetBootId() {

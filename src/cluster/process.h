@@ -2,6 +2,7 @@
 #ifndef PAIRKV_CLUSTER_PROCESS_H_
 #define PAIRKV_CLUSTER_PROCESS_H_
 
+#include <chrono>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -33,6 +34,7 @@ inline bool IsProcessRunning(const ProcessIdentity& process) {
   return ReadProcessUsage(process).has_value();
 }
 ProcessUsage ReadOwnUsage();
+ProcessIdentity ReadOwnIdentity();
 
 // Returns true if `process` is running, and SpawnProcess started it in a directory other than
 // `directory`. Renaming a directory does not change its identity.
@@ -42,8 +44,13 @@ bool IsRunningInOtherDirectory(const ProcessIdentity& process,
 // Returns absl::StatusCode::kNotFound if the process is not running.
 absl::Status SignalProcess(const ProcessIdentity& process, int signal_number);
 
-// Sends `signal_number` and SIGCONT, then SIGKILL after 40 s, and waits until all have exited.
-absl::Status StopProcesses(const std::vector<ProcessIdentity>& processes, int signal_number);
+// A stopping server waits this long for a RESP client that is still reading its replies.
+inline constexpr std::chrono::seconds kFrontEndShutdownTimeout = std::chrono::minutes(10);
+
+// Sends `signal_number` and SIGCONT, and waits until all have exited. After `timeout` it sends
+// SIGKILL, and returns an error.
+absl::Status StopProcesses(const std::vector<ProcessIdentity>& processes, int signal_number,
+                           std::chrono::seconds timeout = std::chrono::seconds(40));
 
 // Identifies the running kernel, which all containers of a machine share. Empty if it is
 // unreadable.

@@ -281,6 +281,9 @@ absl::Status Channel::HandleFrame(MessageType type, std::string_view payload) {
   if (is_open_) {
     if (frames_until_upgrade_ > 0 && --frames_until_upgrade_ == 0) SendUpgrade();
     if (type == MessageType::kFragment) return HandleFragment(payload);
+    if (type == MessageType::kPasswordRequest || type == MessageType::kPasswordReply) [[unlikely]] {
+      return HandlePasswordFrame(type, payload);
+    }
     if (DialerFeatures dialer; type == DialerFeatures::kType && Decode(payload, dialer)) {
       remote_features_ = dialer.features;
       return absl::OkStatus();
@@ -315,6 +318,40 @@ absl::Status Channel::HandleFrame(MessageType type, std::string_view payload) {
   }
   handler_->OnOpen(*this);
   return absl::OkStatus();
+}
+
+absl::Status Channel::Authenticate() {
+  role_ = credentials_->Authenticate(remote_.password.GetPresentedValue());
+  if (role_ >= GetRequiredRole(remote_.kind)) return absl::OkStatus();
+  return absl::PermissionDeniedError("the password is wrong or lacks the required role");
+}
+
+// A dialer of release 0.2.0 refuses the request, and dials again with its current password.
+void Channel::RecheckPassword() {
+  if (!is_open_ || is_closing_ || awaits_password_ ||
+      credentials_->Authenticate(remote_.password.GetPresentedValue()) >= role_) {
+    return;
+  }
+  awaits_password_ = true;
+  SendPayload(MessageType::kPasswordRequest, {});
+  close_timer_ = runtime_.Schedule(kHandshakeTimeout, [this] {
+    const absl::Status reason = absl::UnauthenticatedError("the channel's password was removed");
+    SendRefusal(reason);
+    OnClosed(reason);
+  });
+}
+
+absl::Status Channel::HandlePasswordFrame(MessageType type, std::string_view payload) {
+  if (type == MessageType::kPasswordRequest && credentials_ == nullptr) {
+    SendPayload(MessageType::kPasswordReply, local_.password.GetPresentedValue());
+    return absl::OkStatus();
+  }
+  if (type != MessageType::kPasswordReply || !std::exchange(awaits_password_, false)) {
+    return absl::InvalidArgumentError("unexpected password frame");
+  }
+  runtime_.Cancel(close_timer_);
+  remote_.password = std::string(payload.substr(0, kMaxHandshakeFrameBytes));
+  return Authenticate();
 }
 
 void Channel::SendUpgrade() {
@@ -361,10 +398,8 @@ absl::Status Channel::AcceptHello(std::string_view payload) {
     return absl::InvalidArgumentError("malformed Hello frame");
   }
   if (credentials_ != nullptr) {
-    role_ = credentials_->Authenticate(std::exchange(remote_.password, {}));
-    if (role_ < GetRequiredRole(remote_.kind)) {
-      return absl::PermissionDeniedError("the password is wrong or lacks the required role");
-    }
+    if (absl::Status status = Authenticate(); !status.ok()) return status;
+    credentials_listener_ = credentials_->AddListener([this] { RecheckPassword(); });
   }
   if (remote_.cluster_id != 0 && local_.cluster_id != 0 &&
       remote_.cluster_id != local_.cluster_id) {

@@ -27,7 +27,7 @@ struct Hello {
   uint32_t wire_version = kWireVersion;
   ChannelKind kind = ChannelKind::kClient;
   ClusterId cluster_id = 0;      // Refused if both sides know theirs and they differ.
-  std::string password;          // Sent by the dialer only.
+  Password password;             // Sent by the dialer only.
   NodeId target_node = kNoNode;  // If set, any other acceptor refuses.
   NodeId node = kNoNode;         // The sender, if it is a node.
   // A client's random ID. A node that accepts a client's channel first closes that client's
@@ -35,8 +35,8 @@ struct Hello {
   uint64_t client_id = 0;
   uint64_t generation = 0;
   uint64_t node_time_ms = 0;  // From a node; see Reply::node_time_ms.
-  PAIRKV_FIELDS(wire_version, kind, cluster_id, password, target_node, node, client_id, generation,
-                node_time_ms)
+  PAIRKV_FIELDS(wire_version, kind, cluster_id, password.GetPresentedValue(), target_node, node,
+                client_id, generation, node_time_ms)
 
   // A node sends the incarnations of `node` and `target_node` in the two fields of a client. They
   // are 0 before release 0.2.1.
@@ -163,6 +163,11 @@ class Channel final : private Connection::Handler {
   absl::Status HandleFrame(MessageType type, std::string_view payload);
   bool DecodeRemoteHello(std::string_view payload);
   absl::Status AcceptHello(std::string_view payload);
+  // Sets `role_` from the dialer's password.
+  absl::Status Authenticate();
+  // Asks the dialer for its current password if the accepted one has lost its role.
+  void RecheckPassword();
+  absl::Status HandlePasswordFrame(MessageType type, std::string_view payload);
   void SendUpgrade();
   absl::Status AcceptUpgrade(std::string_view payload, std::string_view remainder);
 
@@ -175,6 +180,7 @@ class Channel final : private Connection::Handler {
   Handler* handler_;
   FramePreviewer* previewer_ = nullptr;
   const Credentials* credentials_;  // Null on the dialing side.
+  std::shared_ptr<void> credentials_listener_;
   Hello local_;
   Hello remote_;
   uint64_t remote_features_ = 0;
@@ -183,6 +189,7 @@ class Channel final : private Connection::Handler {
   uint8_t frames_until_upgrade_ = 0;  // Not 0 while a dialer delays the upgrade.
   bool is_upgrade_expected_ = false;
   bool has_legacy_acceptor_ = false;
+  bool awaits_password_ = false;
   bool is_open_ = false;
   bool is_closing_ = false;
   bool is_closed_ = false;

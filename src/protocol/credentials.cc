@@ -20,4 +20,16 @@ Role Credentials::Authenticate(std::string_view password) const {
   return Role::kNone;
 }
 
+void Credentials::ReplacePasswords(const Credentials& other) {
+  application_password.ReplaceValues(other.application_password);
+  admin_password.ReplaceValues(other.admin_password);
+  cluster_password.ReplaceValues(other.cluster_password);
+  for (const auto& listener : *listeners) listener();
+}
+
+std::shared_ptr<void> Credentials::AddListener(std::function<void()> listener) const {
+  const auto position = listeners->insert(listeners->end(), std::move(listener));
+  return {nullptr, [list = listeners, position](void* /*pointer*/) { list->erase(position); }};
+}
+
 }  // namespace pairkv

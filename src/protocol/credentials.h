@@ -3,6 +3,8 @@
 #define PAIRKV_PROTOCOL_CREDENTIALS_H_
 
 #include <cstdint>
+#include <functional>
+#include <list>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -29,6 +31,7 @@ class Password {
 
   bool empty() const { return values_->front().empty(); }
   const std::vector<std::string>& values() const { return *values_; }
+  std::string& GetPresentedValue() const { return values_->front(); }
   bool MatchesValue(std::string_view candidate) const;
   void ReplaceValues(const Password& other) { *values_ = other.values(); }
 
@@ -40,6 +43,8 @@ struct Credentials {
   Password application_password;
   Password admin_password;
   Password cluster_password;
+  using Listeners = std::list<std::function<void()>>;
+  std::shared_ptr<Listeners> listeners = std::make_shared<Listeners>();  // Shared by all copies.
 
   bool empty() const {
     return application_password.empty() && admin_password.empty() && cluster_password.empty();
@@ -48,6 +53,11 @@ struct Credentials {
   // Returns the highest role that `password` grants. Without any password configured, everybody
   // has every role; otherwise an empty password grants nothing.
   Role Authenticate(std::string_view password) const;
+
+  // Changes all copies, and then calls their listeners.
+  void ReplacePasswords(const Credentials& other);
+  // `listener` stays registered while the result exists, and must not add or remove a listener.
+  [[nodiscard]] std::shared_ptr<void> AddListener(std::function<void()> listener) const;
 };
 
 }  // namespace pairkv

@@ -12,7 +12,9 @@ enum class MessageType : uint8_t {
   kRefusal = 2,
   kDatagramUpgrade = 3,
   kDialerFeatures = 4,
-  kFragment = 5,  // The next part of one background frame, which starts with its header.
+  kFragment = 5,         // The next part of one background frame, which starts with its header.
+  kPasswordRequest = 6,  // No payload.
+  kPasswordReply = 7,    // The payload is the password.
   // legacy_messages.h
   kLegacyRequest = 10,
   kLegacyReply = 11,

@@ -52,7 +52,7 @@ void CloseSequence::RunPhase(const SessionStatus& status) {
       phase_ = Phase::kHalfClosed;
       [[fallthrough]];
     case Phase::kHalfClosed:
-      if (status.is_repeatable || HasClientHadTimeToRead()) phase_ = Phase::kFinished;
+      if (status.is_repeatable || HasClientHadTimeToRead(status)) phase_ = Phase::kFinished;
       return;
     case Phase::kFinished:
       return;
@@ -82,17 +82,17 @@ void CloseSequence::ContinueHolding(const SessionStatus& status) {
 }
 
 void CloseSequence::AwaitIdleInput(const SessionStatus& status) {
-  if (status.has_tasks && server_.is_stopping) return;
+  if (status.has_tasks && status.is_stopping) return;
   const bool is_overdue = GetTime() - start_time_ >= timeout_ * 7 / 4;
   // ioredis would send the rest of the transaction on a new connection, without its WATCH or MULTI.
   const bool is_abandoned =
       (is_overdue && IsInputIdle()) || GetTime() - start_time_ >= 4 * timeout_;
-  if (status.is_inside_transaction && !(is_abandoned && server_.is_stopping)) return;
+  if (status.is_inside_transaction && !(is_abandoned && status.is_stopping)) return;
   // The client has paused, and would not notice the end of the output.
   if (IsInputIdle() && status.is_inside_command) return;
   const bool is_pipeline_end = IsInputIdle();
   // Outside a stop the aborted reply prevents a resend, so a shorter pause suffices.
-  const bool is_paused = !server_.is_stopping && !status.is_inside_command && !status.has_tasks &&
+  const bool is_paused = !status.is_stopping && !status.is_inside_command && !status.has_tasks &&
                          detector_.GetIdleTime() >= timeout_ / 2;
   if ((is_pipeline_end && !status.may_be_inside_pipeline) || is_overdue || is_paused) {
     EndInput(status, is_pipeline_end);
@@ -101,21 +101,21 @@ void CloseSequence::AwaitIdleInput(const SessionStatus& status) {
 
 void CloseSequence::EndInput(const SessionStatus& status, bool is_pipeline_end) {
   // Idle input may also be a paused client, but a stop cannot wait for every idle connection.
-  has_aborted_reply_ = !is_pipeline_end || status.may_be_inside_pipeline || !server_.is_stopping;
+  has_aborted_reply_ = !is_pipeline_end || status.may_be_inside_pipeline || !status.is_stopping;
   is_pipeline_end_ = is_pipeline_end;
   phase_ = Phase::kFinishingTasks;
 }
 
-bool CloseSequence::HasClientHadTimeToRead() const {
+bool CloseSequence::HasClientHadTimeToRead(const SessionStatus& status) const {
   // A client that was still sending may only have paused.
   const Duration idle_time = is_pipeline_end_ ? timeout_ / 4 : 2 * timeout_;
-  return server_.is_stopping &&
+  return status.is_stopping &&
          std::min(detector_.GetIdleTime(), GetTime() - reply_time_) >= idle_time &&
          connection_.GetUnacknowledgedBytes() == 0;
 }
 
 bool CloseSequence::HasStopTimedOut(const SessionStatus& status) {
-  if (!server_.is_stopping || is_finished()) return false;
+  if (!status.is_stopping || is_finished()) return false;
   const size_t byte_count = connection_.GetUnacknowledgedBytes();
   if (!stop_time_) {
     stop_time_ = acknowledgement_time_ = GetTime();

@@ -16,6 +16,7 @@ namespace pairkv::resp {
 class CloseSequence {
  public:
   struct SessionStatus {
+    bool is_stopping = false;    // The server stops, or the session's password is revoked.
     bool is_repeatable = false;  // See Pipeline::is_repeatable.
     bool has_tasks = false;      // A parsed command has no reply yet.
     bool has_unparsed_input = false;
@@ -57,7 +58,7 @@ class CloseSequence {
   // Calls EndInput if the client has stopped sending, or has had enough time for that.
   void AwaitIdleInput(const SessionStatus& status);
   void EndInput(const SessionStatus& status, bool is_pipeline_end);
-  bool HasClientHadTimeToRead() const;
+  bool HasClientHadTimeToRead(const SessionStatus& status) const;
   bool HasStopTimedOut(const SessionStatus& status);
   bool IsInputIdle() const { return detector_.GetIdleTime() >= timeout_ * 3 / 4; }
   Time GetTime() const { return server_.runtime.GetTime(); }

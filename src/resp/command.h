@@ -29,6 +29,8 @@ struct SessionState {
   Time start_time{};
   Time last_command_time{};
   Role role = Role::kNone;
+  std::string password;     // Of the last successful AUTH.
+  bool is_revoked = false;  // A reload has removed `password`.
   Protocol protocol = Protocol::kResp2;
   Ordering ordering = Ordering::kConnection;
   std::string name;

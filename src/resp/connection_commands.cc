@@ -23,6 +23,9 @@ bool Authenticate(CommandContext& context, size_t password_index) {
     return false;
   }
   context.session.role = role;
+  context.session.is_revoked = false;
+  if (!context.server.options.credentials.empty())
+    context.session.password = context.arguments[password_index];
   return true;
 }
 

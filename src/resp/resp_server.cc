@@ -132,6 +132,9 @@ class RespServerImpl final : public RespServer, private resp::Session::Owner {
   std::vector<uint64_t> ended_session_ids_;
   std::map<uint64_t, std::unique_ptr<resp::Session>> sessions_;
   std::unique_ptr<Listener> listener_;
+  std::shared_ptr<void> credentials_listener_ = state_.options.credentials.AddListener([this] {
+    for (const auto& [id, session] : sessions_) session->RecheckPassword();
+  });
 };
 
 }  // namespace

@@ -164,6 +164,15 @@ void Session::RefuseInput() {
   progress_timer_.Defer();
 }
 
+// -NOAUTH or an abrupt close would make redis-py resend the applied part of a pipeline.
+void Session::RecheckPassword() {
+  if (state_.role == Role::kNone) return;
+  const Role role = server_.options.credentials.Authenticate(state_.password);
+  state_.is_revoked = role == Role::kNone;
+  state_.role = std::max(role, Role::kApplication);
+  if (state_.is_revoked) progress_timer_.Defer();
+}
+
 void Session::HandleDiscardedCommand(std::string_view command_name) {
   if (refused_commands_ && EqualsIgnoreCase(command_name, "txn.id")) {
     refused_commands_->RecordToken();
@@ -196,6 +205,7 @@ void Session::ContinueWork() {
   const bool is_output_full = IsOutputFull();
   if (!is_output_full || refused_commands_) {
     if (was_output_full_) pipeline_.RestartDeadlines();
+    if (state_.is_revoked) pipeline_.RefuseTasks();
     pipeline_.StartTasks();
   }
   was_output_full_ = is_output_full;
@@ -246,7 +256,8 @@ void Session::CheckForDeadlock() {
 }
 
 void Session::ContinueClose() {
-  if (!server_.is_stopping && !pipeline_.unknown_writes().blocks_other_keys() &&
+  const bool is_stopping = server_.is_stopping || state_.is_revoked;
+  if (!is_stopping && !pipeline_.unknown_writes().blocks_other_keys() &&
       !(close_sequence_ && close_sequence_->ignores_input())) {
     if (close_sequence_) progress_timer_.Defer();  // For the input that it has held.
     return close_sequence_.reset();
@@ -254,7 +265,8 @@ void Session::ContinueClose() {
   if (!close_sequence_) close_sequence_.emplace(server_, *connection_, end_detector_);
   close_timer_.Start(server_.options.reply_timeout / 64);
   close_sequence_->Advance(
-      {.is_repeatable = is_repeatable(),
+      {.is_stopping = is_stopping,
+       .is_repeatable = is_repeatable(),
        .has_tasks = !pipeline_.empty() || (refused_commands_ && !refused_commands_->empty()),
        .has_unparsed_input = is_reading_paused_ || !is_backlog_parsed_ || has_yielded_,
        .is_inside_command = has_unparsed_input_ || parser_.is_inside_command(),

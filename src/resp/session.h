@@ -32,6 +32,8 @@ class Session final : private Connection::Handler {
   size_t UpdateBufferedBytes();
   // Ends the session once its client has no reason to resend a command that has applied.
   void BeginShutdown() { progress_timer_.Defer(); }
+  // If its password has been removed, the session ends as in a shutdown.
+  void RecheckPassword();
   // If false, an abrupt close could make the client apply a write twice, or without its WATCH.
   bool is_repeatable() const { return pipeline_.is_repeatable(); }
   // A close does not free the operations of a running call.

@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+import time
 
 import pytest
 import redis
@@ -35,7 +36,7 @@ def test_every_password_rotates_without_a_failed_request(
         f"--resp-address={LOOPBACK}:{base_port}",
         f"--http-address={LOOPBACK}:{base_port + 1}",
     ]
-    gateway = exit_stack.enter_context(
+    exit_stack.enter_context(
         run_in_background(
             PAIRKV, "gateway", "--dir", cluster.directory, *addresses, *secrets.password_flags[:4]
         )
@@ -47,19 +48,23 @@ def test_every_password_rotates_without_a_failed_request(
         *(item["http_port"] for item in manifest["controllers"] + manifest["nodes"]),
     ]
 
-    with run_transfers(base_port, password=secrets.application_password):
-        steps = ["{role}-secret\r\nnew-{role}", "new-{role}\n{role}-secret\n", "new-{role}\n"]
-        for number, text in enumerate(steps, 1):
+    steps = ["{role}-secret\r\nnew-{role}", "new-{role}\n{role}-secret\n", "new-{role}\n"]
+    for number, text in enumerate(steps, 1):
+        # The clients are updated after the second step.
+        password = secrets.application_password if number < 3 else "new-application"
+        with run_transfers(base_port, password=password):
             for role in ROLES:
                 secrets.get_password_file(role).write_text(text.format(role=role))
             cluster.run("cluster", "reload")
-            gateway.send_signal(signal.SIGHUP)
             for port in http_ports:
                 wait_until(
                     lambda port=port, number=number: (
                         count_events(port, "new-admin", "password_reloads") == number
                     )
                 )
+            if number == 3:
+                time.sleep(6)  # A channel that presents no valid password is closed after 5 s.
+    assert count_events(http_ports[0], "new-admin", "client_channel_failures") == 0
 
     # The processes that keep running must present the new passwords on each new connection.
     for controller in manifest["controllers"]:
