@@ -23,6 +23,8 @@ absl::StatusOr<ByteBuffer> BackgroundReceiver::AddFragment(std::string_view frag
   if (received_bytes < header.payload_bytes) {
     if (is_first && reserves_frames_) {
       partial_frame_.Reserve(std::min(header.payload_bytes - received_bytes, kMaxReservedBytes));
+    } else if (reserves_frames_ && received_bytes >= kMaxReservedBytes / 2) {
+      partial_frame_.Reserve(header.payload_bytes - received_bytes);
     }
     return ByteBuffer();
   }

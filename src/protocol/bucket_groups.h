@@ -45,6 +45,7 @@ bool MergeGroupResults(const OperationOrder& order, const auto& groups, const au
     }
   }
   if (byte_count > kMaxResultBytes) return false;
+  output.Reserve(byte_count);
   for (const ResultView& result : results) Encoder(output).Write(result);
   return true;
 }

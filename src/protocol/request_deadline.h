@@ -7,9 +7,9 @@
 
 namespace pairkv {
 
-// Precedes a RequestKind::kExecute, if Channel::AcceptsDeadlines. The home takes the request out of
-// a key's queue in time, and commits no token afterwards: an earlier send's record may have
-// expired.
+// Precedes a RequestKind::kExecute or kPrepare, if Channel::AcceptsDeadlines. The home takes the
+// request out of a key's queue in time. No node appends it afterwards: the record of its token may
+// have expired, or it could overtake the caller's next write.
 struct RequestDeadline {
   static constexpr MessageType kType = MessageType::kRequestDeadline;
   uint64_t request_id = 0;

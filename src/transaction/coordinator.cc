@@ -245,7 +245,7 @@ bool Coordinator::DecideAttempt(Attempt& attempt, Bucket& home) {
     RefuseAttempt(attempt, failure->verdict, failure->body);
     return false;
   }
-  if (IsLateTokenUse(attempt.caller, transaction.operations(), context_.GetTime())) {
+  if (IsPastDeadline(attempt.caller, context_.node.runtime)) {
     RefuseAttempt(attempt, {ReplyCode::kNotApplied});
     return false;
   }
@@ -390,6 +390,7 @@ void Coordinator::CommitAttempt(Attempt& attempt, Bucket& home, const Evaluation
                                       // find the keys unlocked.
                                       LeaveOverlapQueue(ticket);
                                     });
+  results_.Reset(kMaxIdleBufferBytes);
 }
 
 // The lock is probably that of a first attempt, which this one has made abort too. A refusal would

@@ -165,6 +165,7 @@ ReplyCode Participant::CheckAdmission(const Job& job, const Bucket& bucket) {
     context_.node.CountEvent("prepares_fenced");
     return ReplyCode::kNotApplied;
   }
+  if (IsPastDeadline(job.caller, context_.node.runtime)) return ReplyCode::kNotApplied;
   // A missing vote would keep the keys of the other buckets locked.
   return context_.replicator.IsBackupSuspect(bucket) ? ReplyCode::kUnavailable : ReplyCode::kOk;
 }

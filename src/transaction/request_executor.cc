@@ -132,7 +132,7 @@ void RequestExecutor::RunOperations(const Call& call, Bucket& bucket) {
 }
 
 void RequestExecutor::RunWrite(const Call& call, Bucket& bucket, OperationSpan operations) {
-  if (IsLateTokenUse(call.caller, operations, context_.GetTime())) {
+  if (IsPastDeadline(call.caller, context_.node.runtime)) {
     return context_.Respond(call.caller, {ReplyCode::kNotApplied});
   }
   if (const auto conflict = context_.evaluator.FindLockConflict(bucket, operations)) {

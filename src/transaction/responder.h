@@ -3,6 +3,7 @@
 #define PAIRKV_TRANSACTION_RESPONDER_H_
 
 #include "protocol/keys.h"
+#include "runtime/runtime.h"
 #include "store/evaluator.h"
 
 namespace pairkv {
@@ -28,9 +29,9 @@ class Responder {
   virtual bool MayPrepare(const Caller& caller, const AttemptId& attempt) const = 0;
 };
 
-// Returns true if the record of an earlier send of the token in `operations` may have expired.
-inline bool IsLateTokenUse(const Caller& caller, OperationSpan operations, Time now) {
-  return now >= caller.deadline && IsTokenKey(operations[0].key);
+// Ignores the cached time, which may be from before a pause of the process.
+inline bool IsPastDeadline(const Caller& caller, const Runtime& runtime) {
+  return caller.deadline != Time::max() && runtime.ReadPreciseTime() >= caller.deadline;
 }
 
 inline AttemptId MakeOneRoundId(const Caller& caller, BucketId home, uint64_t sequence) {
