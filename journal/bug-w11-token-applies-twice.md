@@ -87,6 +87,16 @@ only some seconds. The caller must then read its keys. Above 100,000 unknown req
 Rejected: remembering every unknown call, including those that were never sent. After a long outage of the cluster, all
 trades that had been tried meanwhile would stay unknown. Tests: `TokenResendScenario`.
 
+## Sends that wait in a gateway
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| A resend behind replies that its client does not read (from the code) | Its timeout starts again when the client reads | The session records when it received each part of its backlog. A send that is older than the record's margin is only replayed |
+| A send behind a long pipeline in a paused gateway (an independent test of the clients) | Only calls within 1 s of the pause were refused | The second counts from when the command was read. While a full queue keeps the session from reading, it counts from the start of that |
+
+Cost: a first send that waits a minute in a gateway is unknown. Counting the wait in a full socket as age, without any pause, was
+rejected: a bulk load keeps its socket full, and would become unknown after a minute. Tests: the last two of `test_token_retention.py`.
+
 ## What cannot be fixed
 
 A caller may still resend after the retention through a process that knows nothing of the first send. Take two runs: in one the
@@ -94,6 +104,6 @@ token applied and expired, and in the other it was never used. The cluster has f
 tokens, so for some token the cluster's states are equal in both. The request has no time, so the requests are equal too. A first
 send must apply in the second run, so the resend applies in the first. Only the caller can tell them apart.
 
-The same holds for bytes that a proxy or the network delays before a gateway can read them. For a machine that is
+The same holds for bytes that a proxy, the network or a full socket delays before a gateway can read them. For a machine that is
 suspended and shows no jump on either clock, the two runs are equal as well.
 `test_caller_disconnected_for_the_whole_retention_pays_once` is the expected failure.

@@ -101,6 +101,9 @@ struct CallOptions {
   Duration timeout{};  // 0 for ClientCoreOptions::timeout.
   // How long the request has waited before this call. An old one with a token is only replayed.
   Duration age{};
+  // How long it may have waited, if that is longer. It only counts if the process stalled
+  // meanwhile.
+  Duration max_age{};
   // For speculative batches, which the caller splits on failure; not for calls with a token. The
   // call ends with kUnavailable instead of waiting for a failover, and with kConflict after a
   // failed validation. An attempt without a reply is still resolved, and `retry_conflicts` still

@@ -10,6 +10,9 @@ namespace pairkv {
 
 class StallDetector {
  public:
+  // A socket that is read without a pause is empty after this time.
+  static constexpr Duration kInputDrainDuration = std::chrono::seconds(1);
+
   // Detects every stall longer than `max_stall`, and none shorter than half of that.
   StallDetector(Runtime& runtime, Duration max_stall) : runtime_(runtime), max_stall_(max_stall) {
     SampleClocks();
@@ -22,8 +25,6 @@ class StallDetector {
   }
 
  private:
-  static constexpr Duration kInputDrainDuration = std::chrono::seconds(1);
-
   // The monotonic clock may stand still in a suspended machine.
   void SampleClocks() {
     const Time now = runtime_.GetTime();

@@ -51,7 +51,7 @@ bool TokenCall::Validate() {
     return false;
   }
   if (!WriteCall::Validate()) return false;
-  if (context().stalls.HasRecentStall(options().age)) {
+  if (context().stalls.HasRecentStall(std::max(options().age, options().max_age))) {
     Abort(ErrorCode::kNone);
     return false;
   }

@@ -26,7 +26,7 @@ bool TokenGroupCall::Validate() {
   const auto has_expiring_send = [this](const TokenBlock& block) {
     return context().unknown_sends.FindExpiringSend(block.token, deadline()) != nullptr;
   };
-  if (context().stalls.HasRecentStall(options().age) ||
+  if (context().stalls.HasRecentStall(std::max(options().age, options().max_age)) ||
       options().age >= context().GetMaxTokenDelay() ||
       std::ranges::any_of(options().token_blocks, has_expiring_send)) {
     Abort(ErrorCode::kNone);

@@ -236,6 +236,8 @@ void Pipeline::StartCall(GroupPlanner::RunGroup call) {
     call.options.pending_write_counts = {call.batch[0]->pending_write_count};
   }
   call.batch[0]->call_time = server_.runtime.GetTime();
+  call.options.age = call.batch[0]->call_time - call.batch[0]->task.receive_time;
+  call.options.max_age = call.batch[0]->call_time - call.batch[0]->task.socket_time;
   const size_t charged_value_count = call.batch[0]->is_outside_budget ? 0 : value_count;
   auto done = [weak_self = std::weak_ptr(self_), batch = std::move(call.batch), value_count,
                charge = budget_.BeginCall(charged_value_count),

@@ -94,6 +94,7 @@ size_t Session::OnData(std::string_view input) {
   if (end == ParseEnd::kOutputFull && state_.role != Role::kNone) {
     if (IsInputHeld() && !held_input_time_) held_input_time_ = server_.runtime.GetTime();
     backlog_.Append(input);
+    input_times_.RecordBacklog(input.size(), server_.runtime.GetTime());
     is_backlog_parsed_ = false;
     has_unparsed_input_ = true;
     return input_bytes;
@@ -103,6 +104,7 @@ size_t Session::OnData(std::string_view input) {
   } else if (end != ParseEnd::kNeedsInput) {
     is_reading_paused_ = true;
     connection_->SetReadingPaused(true);
+    input_times_.RecordReadingPaused(true, server_.runtime.GetTime());
   }
   return input_bytes - input.size();
 }
@@ -124,7 +126,11 @@ Session::ParseEnd Session::ParseCommands(std::string_view& input) {
     if (refused_commands_) {
       refused_commands_->AddCommand();
     } else if (event == CommandParser::Event::kCommand) {
-      pipeline_.AddTask(InterpretCommand(server_, state_, parser_.arguments()), arrival_time);
+      Task task = InterpretCommand(server_, state_, parser_.arguments());
+      task.receive_time =
+          backlog_.empty() ? server_.runtime.GetTime() : input_times_.TakeReceiveTime(input.size());
+      task.socket_time = input_times_.GetSocketTime(server_.runtime.GetTime());
+      pipeline_.AddTask(std::move(task), arrival_time);
     } else {
       pipeline_.AddTask(RejectCommand(server_, state_, parser_.error()), arrival_time);
     }
@@ -239,6 +245,7 @@ void Session::UpdateReading(bool is_output_full) {
                                           : pipeline_.IsFull() || !is_backlog_parsed_;
   if (std::exchange(is_reading_paused_, should_pause) != should_pause) {
     connection_->SetReadingPaused(should_pause);
+    input_times_.RecordReadingPaused(should_pause, server_.runtime.GetTime());
     end_detector_.RecordInput();
   }
   if (!is_output_full || !is_backlog_full) return deadlock_timer_.Stop();

@@ -6,6 +6,7 @@
 
 #include "resp/close_sequence.h"
 #include "resp/command.h"
+#include "resp/input_times.h"
 #include "resp/output_monitor.h"
 #include "resp/pipeline.h"
 #include "resp/pipeline_end_detector.h"
@@ -76,6 +77,7 @@ class Session final : private Connection::Handler {
   // Some clients read no reply before they have sent a whole pipeline. So input is still accepted
   // while the output is full, and waits here.
   ByteBuffer backlog_;
+  InputTimes input_times_;
   std::optional<Time> held_input_time_;  // When input first entered it for `close_sequence_`.
   Timer progress_timer_{server_.runtime, [this] { ContinueWork(); }};
   Timer authentication_timer_;

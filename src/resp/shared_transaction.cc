@@ -84,6 +84,8 @@ void SharedTransaction::AddGroup(const GroupKeys& keys, std::vector<Operation> o
                     std::back_inserter(options_.pending_write_counts));
   std::ranges::move(operations, std::back_inserter(operations_));
   options_.timeout = std::min(options_.timeout, options.timeout);
+  options_.age = std::max(options_.age, options.age);
+  options_.max_age = std::max(options_.max_age, options.max_age);
   options_.retry_conflicts &= options.retry_conflicts;
   options_.validates_reads |= options.validates_reads;
 }

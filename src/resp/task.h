@@ -87,6 +87,8 @@ struct Task {
   std::string encoded_reply;
   Protocol protocol = Protocol::kResp2;
   Ordering ordering = Ordering::kConnection;
+  Time receive_time{};           // When the server read the command from its socket.
+  Time socket_time{};            // See InputTimes::GetSocketTime.
   bool is_inside_block = false;  // MULTI, or a command that it has queued.
 };
 
