@@ -1,13 +1,17 @@
 #include "runtime/synced_end_file.h"
 
+#include <sys/file.h>
 #include <sys/mman.h>
 
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include <algorithm>
 #include <array>
 #include <filesystem>
 #include <tuple>
+#include <utility>
+#include <vector>
 
 #include "runtime/file_operations.h"
 
@@ -15,12 +19,23 @@ namespace pairkv {
 namespace {
 
 using Content = std::array<uint64_t, 2>;  // The incarnation and the position.
+constexpr size_t kMaxFileCount = 4096;
+constexpr std::string_view kFileNamePrefix = "pairkv-";
+constexpr size_t kHashDigitCount = 16;
 
 // Directories that are created in one clock tick have the same `files_id`.
 std::string GetFileName(const std::string& directory, uint64_t files_id) {
   std::error_code error;
   const std::string path = std::filesystem::canonical(directory, error);
-  return fmt::format("/pairkv-{:016x}", XXH3_64bits_withSeed(path.data(), path.size(), files_id));
+  return fmt::format("/{}{:0{}x}", kFileNamePrefix,
+                     XXH3_64bits_withSeed(path.data(), path.size(), files_id), kHashDigitCount);
+}
+
+bool IsFileName(std::string_view name) {
+  return name.starts_with(kFileNamePrefix) &&
+         name.size() == kFileNamePrefix.size() + kHashDigitCount &&
+         name.find_first_not_of("0123456789abcdef", kFileNamePrefix.size()) ==
+             std::string_view::npos;
 }
 
 }  // namespace
@@ -34,10 +49,31 @@ LogEnd SyncedEndFile::ReadEnd(const std::string& directory, uint64_t files_id) {
   return {static_cast<Incarnation>(content[0]), content[1]};
 }
 
+void SyncedEndFile::RemoveOldestFiles(const std::string& directory, size_t max_count) {
+  std::vector<std::pair<std::filesystem::file_time_type, std::string>> files;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (!IsFileName(entry->path().filename().native())) continue;
+    files.emplace_back(entry->last_write_time(error), entry->path());
+  }
+  std::ranges::sort(files);
+  for (size_t index = 0; index + max_count < files.size(); ++index) {
+    const char* path = files[index].second.c_str();
+    const FileDescriptor file(open(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+    if (file.is_open() && flock(file.get(), LOCK_EX | LOCK_NB) == 0) unlink(path);
+  }
+}
+
 absl::Status SyncedEndFile::Open(const std::string& directory, uint64_t files_id) {
   const std::string name = GetFileName(directory, files_id);
   file_ = FileDescriptor(shm_open(name.c_str(), O_RDWR | O_CREAT, 0600));
-  return CheckResult(file_.get(), "open the shared memory object", name);
+  if (!file_.is_open()) return MakeFileError("open the shared memory object", name);
+  if (flock(file_.get(), LOCK_SH | LOCK_NB) != 0) {
+    return MakeFileError("lock the shared memory object", name);
+  }
+  RemoveOldestFiles("/dev/shm", kMaxFileCount);
+  return absl::OkStatus();
 }
 
 void SyncedEndFile::WriteEnd(const LogEnd& end) const {

@@ -17,6 +17,10 @@ class SyncedEndFile {
   // Returns {} if there is no file.
   static LogEnd ReadEnd(const std::string& directory, uint64_t files_id);
 
+  // Removes the least recently written files of `directory` beyond `max_count`, unless they are
+  // open.
+  static void RemoveOldestFiles(const std::string& directory, size_t max_count);
+
   // WriteEnd does nothing unless Open has succeeded.
   absl::Status Open(const std::string& directory, uint64_t files_id);
   void WriteEnd(const LogEnd& end) const;
