@@ -69,22 +69,38 @@ absl::Status RestartController(LocalCluster& cluster, uint32_t id, const NodeSet
   return absl::OkStatus();
 }
 
+// It exists while the drain of `node` belongs to a rolling restart. Without it, the next restart
+// would take that drain for the operator's own.
+std::filesystem::path GetDrainMarkerPath(const LocalCluster& cluster, NodeId node) {
+  return cluster.directory() / fmt::format("node-{}.restarting", node);
+}
+
+absl::Status CancelOwnDrain(const LocalCluster& cluster, AdminSession& session, NodeId node) {
+  const std::filesystem::path path = GetDrainMarkerPath(cluster, node);
+  std::error_code error;
+  if (exists(path, error)) {
+    PAIRKV_TRY(session.Run(&AdminClient::UndrainNode, node));
+    remove(path, error);
+  }
+  return ConvertFileError(error, "remove", path);
+}
+
 absl::Status RestartNode(LocalCluster& cluster, NodeId node, const NodeSet& ignored_nodes,
                          Duration timeout) {
   PAIRKV_TRY_VALUE(session, AdminSession::Connect({.directory = cluster.directory()}));
   PAIRKV_TRY_VALUE(status, session.GetStatus());
   const NodeSummary* summary = FindNodeSummary(status, node);
   const bool was_in_service = summary != nullptr && summary->state == NodeState::kUp;
-  // A repeated restart would take a drain that a failure has left for the operator's own.
-  absl::Cleanup cancel_drain = [&] {
-    if (was_in_service) session.Run(&AdminClient::UndrainNode, node).IgnoreError();
-  };
-  if (was_in_service) PAIRKV_TRY(session.DrainNode(node, timeout));
+  absl::Cleanup cancel_drain = [&] { CancelOwnDrain(cluster, session, node).IgnoreError(); };
+  if (was_in_service) {
+    PAIRKV_TRY(WriteTextFile(GetDrainMarkerPath(cluster, node), ""));
+    PAIRKV_TRY(session.DrainNode(node, timeout));
+  }
   PAIRKV_TRY(session.Run(&AdminClient::CheckSafeToStop, node));
   PAIRKV_TRY(cluster.Stop(ProcessKind::kNode, node));
   PAIRKV_TRY(cluster.Start(ProcessKind::kNode, node));
   PAIRKV_TRY(cluster.WaitForNode(node, timeout));
-  if (was_in_service) PAIRKV_TRY(session.Run(&AdminClient::UndrainNode, node));
+  PAIRKV_TRY(CancelOwnDrain(cluster, session, node));
   std::move(cancel_drain).Cancel();
   PAIRKV_TRY(session.WaitUntilBalanced(
       timeout, [&](NodeId other) { return other != node && ignored_nodes.contains(other); }));
@@ -159,6 +175,7 @@ absl::Status RestartRolling(LocalCluster& cluster, Duration timeout) {
   // Without an active controller, only this directory's stopped nodes are known.
   for (const NodeSummary& node : session.GetStatus().value_or(ClusterStatus{}).nodes) {
     if (node.state == NodeState::kDown) ignored_nodes.insert(node.node);
+    if (node.state != NodeState::kRemoved) PAIRKV_TRY(CancelOwnDrain(cluster, session, node.node));
   }
   for (const ProcessRecord& controller : manifest.controllers) {
     PAIRKV_TRY(RestartController(cluster, controller.id, ignored_nodes, timeout));

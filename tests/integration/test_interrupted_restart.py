@@ -1,0 +1,18 @@
+"""`pairkv cluster restart` is killed while it drains a node."""
+
+from harness import run_in_background, wait_until
+
+
+def test_repeated_restart_ends_only_its_own_drain(start_cluster):
+    cluster = start_cluster(node_count=3, bucket_count=8)
+    cluster.run("admin", "drain", 2)
+
+    def list_states():
+        return [node["state"] for node in cluster.run_json("status", check=False)["nodes"]]
+
+    # The drain of node 0 has no target, so it cannot finish.
+    with run_in_background(cluster.binary, "cluster", "restart", "--dir", cluster.directory):
+        wait_until(lambda: list_states()[0] == "draining")
+    cluster.run("cluster", "add-node")
+    cluster.run("cluster", "restart", "--timeout", 60)
+    assert list_states() == ["up", "up", "drained", "up"]
