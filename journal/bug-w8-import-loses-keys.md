@@ -21,17 +21,26 @@ Up to three more round trips for each page or MiB. Without `MULTI` (see
 [P5](bug-p5-import-hangs.md)), a value and its TTL are no longer read at one instant; the procedure already
 stops the source's writes.
 
-## Still open: a hash above one transaction (5.7)
-
-A hash with more than 99,998 fields, or whose key times its fields exceeds 16 MiB, is still replaced in
-several transactions. Readers see a part meanwhile, and an interrupted import, which exits with an error,
-leaves a part until it is repeated. I built no fix. One operation for the whole hash would apply up to
-838,860 fields in one loop iteration, eight times what a transaction may. The right design stages the
-fields under a hidden key and renames it, which needs a new operation, mutation and undo step, and there
-was no time for those. `test_import_replaces_any_hash_atomically` is the expected failure.
-
 ## Tests
 
 All 13 tests of `tests/integration/test_import_safety.py` fail with 22c595e and pass now, and so do the five
 original reproductions. Of 33 rewritten forms of a sample file, none was imported with a wrong number of
 keys, and each refusal named its line.
+
+## A hash above one transaction (5.7)
+
+A hash with more than 99,998 fields, or whose key times its fields exceeds 16 MiB, was replaced in several
+transactions. Readers saw 99,999 of 150,000 fields, and an import that reached the memory limit left 399,999 of 530,000
+in place of the old value. It was first left open: one operation for 838,860 fields looked too slow for one loop
+iteration, and staging under a hidden key needs a rename, its undo step, and a cleanup that backups and `SCAN` must know.
+
+But most of a transaction's time goes to each operation's key, staging, result and undo step, not to the field. One
+internal operation, `kHashReplace`, now carries the sorted fields. Its mutation appends them to a new B-tree, and has the
+undo step of a deletion. It must be alone in its transaction, so no operation reads its staged fields.
+
+Other writes are admitted while a node is below its growth limit. This one may add 85 MB, so it must fit whole.
+
+**Cost:** below cluster format 4, `import` refuses such a hash and keeps the old value.
+
+`tests/integration/test_import_large_hashes.py`: four of its five cases fail with 1bfedc5. The fifth checks that a hash at the size limit
+still imports. `HashReplacementTest` covers the rollback and malformed fields.

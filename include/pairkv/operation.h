@@ -56,6 +56,10 @@ enum class OpCode : uint8_t {
   kExpireIf,
   kExpireIfLater,  // As kExpireIf, if the new time is later. A key without one expires last.
   kExpireIfEarlier,
+
+  // Internal, for `pairkv import`. As kSet, for the hash that `value` encodes. It must be the only
+  // operation of its transaction, and needs cluster format 4.
+  kHashReplace,
 };
 
 // Bits of Operation::flags.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
@@ -25,10 +26,32 @@ absl::Status DescribeFailure(const std::vector<Operation>& operations, const Res
         "key {} does not fit: its bucket is full, or a node has reached its memory limit",
         FormatJsonBytes(operation.key)));
   }
+  if (result.error == ErrorCode::kInvalidOperation && operation.code == OpCode::kHashReplace) {
+    return absl::FailedPreconditionError(
+        fmt::format("hash {} exceeds the limits of a transaction, and needs cluster format 4; "
+                    "finish the upgrade",
+                    FormatJsonBytes(operation.key)));
+  }
   return absl::UnavailableError(
       fmt::format("the write of key {} ended as {}", FormatJsonBytes(operation.key),
                   result.outcome == Outcome::kInvalid ? GetErrorName(result.error)
                                                       : GetOutcomeName(result.outcome)));
+}
+
+// A hash takes a deletion, one operation for each field, and perhaps one for its expiry time.
+bool FitsTransaction(const ImportedKey& key) {
+  const size_t operation_count = key.fields.size() + (key.expiry_ms != 0 ? 2 : 1);
+  size_t byte_count = operation_count * key.key.size();
+  for (const auto& [name, value] : key.fields) byte_count += name.size() + value.size();
+  return operation_count <= kMaxOperationCount && byte_count <= kMaxTransactionBytes;
+}
+
+std::string EncodeHash(const ImportedKey& key) {
+  std::map<std::string_view, std::string_view> fields;
+  for (const auto& [name, value] : key.fields) fields[name] = value;
+  ByteBuffer encoded;
+  for (const auto& [name, value] : fields) Encoder(encoded).Write(name, value);
+  return std::string(encoded.view());
 }
 
 }  // namespace
@@ -52,8 +75,7 @@ void ImportWriter::WriteKeys(std::vector<ImportedKey> keys, DoneCallback done) {
   for (size_t count = running_count_; count > 0; --count) WriteNextBatch(nullptr);
 }
 
-// A key starts a new batch if it would make the last one large. It only continues in another batch
-// if it exceeds the limits of a transaction by itself.
+// A key starts a new batch if it would make the last one large.
 void ImportWriter::AddKey(ImportedKey key, BucketBatches& batches) {
   static_assert(kBatchBytes + (kBatchOperationCount + 2) * kMaxKeyBytes + kMaxValueBytes <=
                 kMaxTransactionBytes);
@@ -63,17 +85,16 @@ void ImportWriter::AddKey(ImportedKey key, BucketBatches& batches) {
   }
   const auto add_operation = [&](Operation operation) {
     operation.key = key.key;
-    const size_t byte_count = key.key.size() + operation.field.size() + operation.value.size();
-    if (batches.back().operations.size() == kMaxOperationCount ||
-        batches.back().byte_count + byte_count > kMaxTransactionBytes) {
-      batches.emplace_back();
-    }
-    batches.back().byte_count += byte_count;
+    batches.back().byte_count += key.key.size() + operation.field.size() + operation.value.size();
     batches.back().operations.push_back(std::move(operation));
   };
   const auto expiry_ms = static_cast<int64_t>(key.expiry_ms);
   if (key.fields.empty()) {
     return add_operation({OpCode::kSet, kAbsoluteTime, {}, {}, std::move(key.value), expiry_ms});
+  }
+  if (!FitsTransaction(key)) {
+    batches.back().byte_count = kBatchBytes;  // No other key may join this batch.
+    return add_operation({OpCode::kHashReplace, kAbsoluteTime, {}, {}, EncodeHash(key), expiry_ms});
   }
   add_operation({OpCode::kDelete});
   for (auto& [name, value] : key.fields) {
@@ -104,7 +125,7 @@ void ImportWriter::WriteBatch(BucketBatches& batches, Time deadline) {
                     if (!result.is_committed()) status_.Update(DescribeFailure(operations, result));
                     for (size_t index = 0; index < result.results.size(); ++index) {
                       const OpCode code = operations[index].code;
-                      if (code != OpCode::kSet && code != OpCode::kDelete) continue;
+                      if (code == OpCode::kHashSet || code == OpCode::kExpire) continue;
                       replaced_key_count_ += result.results[index].found ? 1 : 0;
                     }
                     batches.pop_front();

@@ -15,7 +15,7 @@ std::optional<Result> FindViolation(std::span<const Operation> operations) {
     if (operation.key.size() > kMaxKeyBytes || operation.field.size() > kMaxKeyBytes) {
       return MakeInvalidResult(ErrorCode::kKeyTooLarge, index);
     }
-    if (operation.value.size() > kMaxValueBytes) {
+    if (operation.value.size() > GetMaxValueBytes(operation.code)) {
       return MakeInvalidResult(ErrorCode::kValueTooLarge, index);
     }
     if (byte_count > kMaxTransactionBytes || index == kMaxOperationCount) {

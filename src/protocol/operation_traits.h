@@ -6,13 +6,18 @@
 
 namespace pairkv {
 
-inline constexpr OpCode kLastOpCode = OpCode::kExpireIfEarlier;
+inline constexpr OpCode kLastOpCode = OpCode::kHashReplace;
 
 // No key has this version.
 inline constexpr int64_t kImpossibleVersion = INT64_MAX;
 
 constexpr bool StoresResults(OpCode code) {
   return code == OpCode::kStoreResults || code == OpCode::kStoreSelectedResults;
+}
+
+// The lengths in an encoded hash may take more bytes than its fields count against kMaxValueBytes.
+constexpr size_t GetMaxValueBytes(OpCode code) {
+  return kMaxValueBytes + (code == OpCode::kHashReplace ? kMaxValueBytes / 64 : 0);
 }
 
 constexpr bool IsExpire(OpCode code) {

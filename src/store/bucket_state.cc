@@ -33,7 +33,8 @@ bool VisitMutations(std::string_view mutations, const UploadSet& uploads, const 
       previous_id = upload_id = upload->id;
       mutation.value = upload->bytes;
     }
-    if (mutation.type > MutationType::kPutAtVersion) return false;
+    if (mutation.type == MutationType::kUseUpload || mutation.type > MutationType::kPutHash)
+      return false;
     visit(mutation, upload_id);
   }
   return true;

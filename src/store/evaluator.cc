@@ -245,6 +245,7 @@ ErrorCode Evaluator::EvaluateWrite(const OperationView& operation, StagedKey& ke
                                    ResultView& result) {
   switch (operation.code) {
     case OpCode::kSet:
+    case OpCode::kHashReplace:
     case OpCode::kStoreResults:
     case OpCode::kStoreSelectedResults:
       return EvaluateSet(operation, key, result);
@@ -295,6 +296,12 @@ ErrorCode Evaluator::EvaluateSet(const OperationView& operation, StagedKey& key,
   result.number = 1;
   if (*expiry_ms != 0 && static_cast<uint64_t>(*expiry_ms) <= GetTimeMs(operation.key)) {
     Emit(key, {MutationType::kDelete, operation.key});
+  } else if (operation.code == OpCode::kHashReplace) {
+    Emit(key, {MutationType::kPutHash,
+               operation.key,
+               {},
+               operation.value,
+               static_cast<uint64_t>(*expiry_ms)});
   } else {
     Emit(key,
          {operation.code == OpCode::kSet ? MutationType::kPut : MutationType::kPutWithResults,

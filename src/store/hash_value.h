@@ -36,8 +36,14 @@ class HashValue {
     const auto [iterator, is_new] = fields_.try_emplace(std::string(field));
     if (!is_new) SubtractField(field, iterator->second);
     iterator->second = std::string(value);
-    byte_count_ += ComputeFieldBytes(field, value);
-    encoded_byte_count_ += GetStringBytes(field.size()) + GetStringBytes(value.size());
+    AddField(field, value);
+  }
+
+  // Ignores an existing `field`. Takes constant time if `field` follows all others.
+  void Append(std::string_view field, std::string_view value) {
+    const size_t field_count = fields_.size();
+    fields_.try_emplace(fields_.end(), std::string(field), value);
+    if (fields_.size() > field_count) AddField(field, value);
   }
 
   void Erase(std::string_view field) {
@@ -48,6 +54,10 @@ class HashValue {
   }
 
  private:
+  void AddField(std::string_view field, std::string_view value) {
+    byte_count_ += ComputeFieldBytes(field, value);
+    encoded_byte_count_ += GetStringBytes(field.size()) + GetStringBytes(value.size());
+  }
   void SubtractField(std::string_view field, std::string_view value) {
     byte_count_ -= ComputeFieldBytes(field, value);
     encoded_byte_count_ -= GetStringBytes(field.size()) + GetStringBytes(value.size());

@@ -6,6 +6,7 @@
 #include "common/size_class.h"
 #include "protocol/client_messages.h"
 #include "protocol/keys.h"
+#include "store/encoded_hash.h"
 
 namespace pairkv {
 namespace {
@@ -16,13 +17,13 @@ constexpr size_t kRecordOverheadBytes = 8;
 size_t EstimateMemoryBytes(std::string_view key, const RecordView& view) {
   constexpr size_t kSlotBytes = 12;
   constexpr size_t kExpiryEntryBytes = 56;
-  constexpr size_t kFieldEntryBytes = 96;
   size_t byte_count =
       kSlotBytes + GetSizeClass(kRecordOverheadBytes + key.size() + view.value.size()).block_bytes;
   if (view.expiry_ms != 0)
     byte_count += kExpiryEntryBytes + GetSizeClass(key.size() + 1).block_bytes;
   if (view.hash != nullptr) {
-    byte_count += view.hash->fields().size() * kFieldEntryBytes + view.hash->byte_count() / 8 * 9;
+    byte_count +=
+        HashSize{view.hash->fields().size(), view.hash->byte_count()}.EstimateMemoryBytes();
   }
   return byte_count;
 }
@@ -98,6 +99,11 @@ void KeyTable::Apply(const Mutation& mutation, LogIndex version, std::string_vie
     case MutationType::kPut:
     case MutationType::kPutAtVersion:
       view = {ValueType::kString, version, mutation.expiry_ms, mutation.value};
+      break;
+    case MutationType::kPutHash:
+      record->Assign({ValueType::kString});  // Frees the old hash before the new one is built.
+      view = {
+          ValueType::kHash, version, mutation.expiry_ms, {}, DecodeHash(mutation.value).release()};
       break;
     case MutationType::kAppend:
       ResetUnlessType(view, ValueType::kString);

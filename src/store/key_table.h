@@ -49,6 +49,10 @@ class KeyTable {
   }
   // Find reports `min_version` for every key that was last written at a lower version.
   void set_min_version(LogIndex min_version) { min_version_ = min_version; }
+  bool IsBelowMinVersion(std::string_view key) const {
+    const Record* record = records_.Find(key, records_.HashKey(key));
+    return record != nullptr && record->GetView().version < min_version_;
+  }
   // In a restored cluster, the version that Find reports is a log index plus an offset, so that it
   // differs from the versions of the original. The record of kRestoreStateKey starts with it.
   uint64_t ToClientVersion(LogIndex index) const { return index + version_offset_; }

@@ -27,6 +27,7 @@ enum class MutationType : uint8_t {
   // Changes no key. It consumes the upload whose ID is `version`, which becomes the value of the
   // next mutation. The IDs ascend within an entry. From format 3 on.
   kUseUpload,
+  kPutHash,  // value (see encoded_hash.h), expiry_ms. From format 4 on.
 };
 
 // The index of the first UploadEntry of a value.

@@ -1,5 +1,7 @@
 #include "store/staged_key.h"
 
+#include "store/encoded_hash.h"
+
 namespace pairkv {
 
 StagedKey::StagedKey(std::string_view key, const RecordView& stored) : key_(key) {
@@ -76,6 +78,13 @@ void StagedKey::Stage(const Mutation& mutation, LogIndex version) {
       StageField(mutation.field, std::nullopt);
       if (field_count_ == 0) Replace({});
       break;
+    case MutationType::kPutHash: {
+      Replace({ValueType::kHash, version, mutation.expiry_ms});
+      const HashSize size = MeasureEncodedHash(mutation.value).value_or(HashSize());
+      field_count_ = size.field_count;  // No later operation reads the fields.
+      value_bytes_ = size.value_bytes;
+      break;
+    }
     case MutationType::kUseUpload:
       break;
   }

@@ -4,6 +4,7 @@
 
 #include "protocol/keys.h"
 #include "protocol/operation_traits.h"
+#include "store/encoded_hash.h"
 #include "store/token_time.h"
 
 namespace pairkv {
@@ -29,8 +30,14 @@ ErrorCode ValidateOperation(const OperationView& operation) {
     return ErrorCode::kKeyTooLarge;
   }
   // A token may store a failed check, whose current value has the full size.
-  const size_t max_value_bytes = kMaxValueBytes + (is_token ? kMaxKeyBytes : 0);
+  const size_t max_value_bytes = GetMaxValueBytes(operation.code) + (is_token ? kMaxKeyBytes : 0);
   return operation.value.size() > max_value_bytes ? ErrorCode::kValueTooLarge : ErrorCode::kNone;
+}
+
+ErrorCode ValidateHashReplacement(const OperationView& operation, size_t operation_count) {
+  const std::optional<HashSize> size = MeasureEncodedHash(operation.value);
+  if (!size || operation_count != 1) return ErrorCode::kInvalidOperation;
+  return size->value_bytes > kMaxValueBytes ? ErrorCode::kValueTooLarge : ErrorCode::kNone;
 }
 
 // The value of a token's key, without its digest.
@@ -115,6 +122,9 @@ Verdict ValidateOperations(OperationSpan operations) {
   for (uint32_t index = 0; index < operations.size(); ++index) {
     const OperationView& operation = operations[index];
     ErrorCode error = ValidateOperation(operation);
+    if (error == ErrorCode::kNone && operation.code == OpCode::kHashReplace) [[unlikely]] {
+      error = ValidateHashReplacement(operation, operations.size());
+    }
     // The two operations that the client adds for a token do not count against the limits.
     if (IsTokenKey(operation.key) && token_operation_count < 2) {
       ++token_operation_count;

@@ -6,8 +6,37 @@
 #include "common/planted_bug.h"
 #include "protocol/provisional_version.h"
 #include "snapshot/restore_handler.h"
+#include "store/encoded_hash.h"
 
 namespace pairkv {
+namespace {
+
+// Release 0.1.3 reports the stored version of a key, and ignores the minimum of a forced recovery.
+// Returns the mutations that store a higher version, on which all releases agree.
+ByteBuffer BuildVersionUpdates(const KeyTable& table, OperationSpan operations) {
+  ByteBuffer mutations;
+  for (const OperationView& operation : operations) {
+    if (!table.IsBelowMinVersion(operation.key)) continue;
+    Encoder(mutations).Write(Mutation{.type = MutationType::kSetExpiry,
+                                      .key = operation.key,
+                                      .expiry_ms = table.Find(operation.key).expiry_ms});
+  }
+  return mutations;
+}
+
+// A whole hash may take far more memory than the limits allow for the last write that they admit.
+bool ExceedsGrowthLimit(const NodeContext& node, const KeyTable& table, OperationSpan operations) {
+  if (operations.empty() || operations[0].code != OpCode::kHashReplace) return false;
+  const RecordView stored = table.Find(operations[0].key);
+  const size_t old_bytes =
+      HashSize{stored.GetFieldCount(), stored.GetValueBytes()}.EstimateMemoryBytes();
+  const size_t new_bytes =
+      MeasureEncodedHash(operations[0].value).value_or(HashSize()).EstimateMemoryBytes();
+  return new_bytes > old_bytes &&
+         node.buckets.memory_bytes() + new_bytes - old_bytes > node.memory.GetGrowthLimitBytes();
+}
+
+}  // namespace
 
 bool HasWrites(OperationSpan operations) {
   return std::ranges::any_of(operations, IsWrite, &OperationView::code);
@@ -74,6 +103,14 @@ Evaluation BucketEvaluator::Evaluate(Bucket& bucket, OperationSpan operations,
     if (!token_time_ms && IsWrite(operation.code) && IsTokenKey(operation.key)) {
       token_time_ms = token_clock_.StartRetention(bucket, static_cast<uint64_t>(operation.number));
     }
+  }
+  if (node_.cluster_format_version < kVersion3FormatVersion && bucket.state.GetForcedEpoch() != 0)
+      [[unlikely]] {
+    const ByteBuffer mutations = BuildVersionUpdates(table, operations);
+    if (!mutations.empty()) replicator_.Append(bucket, WriteEntry{mutations.view()});
+  }
+  if (ExceedsGrowthLimit(node_, table, operations)) [[unlikely]] {
+    return {{ReplyCode::kInvalid, ErrorCode::kBucketFull}};
   }
   OperationList resolved;
   for (size_t index = 0; index < operations.size(); ++index) {

@@ -23,6 +23,7 @@ class TransactionContext {
   }
   void RefuseRoute(const Caller& caller, BucketId bucket);
   bool IsCodeActive(OpCode code) const {
+    if (code == OpCode::kHashReplace) return node.cluster_format_version >= kVersion4FormatVersion;
     return !NeedsFormat3(code) || node.cluster_format_version >= kVersion3FormatVersion;
   }
   void RefuseMalformed(const Caller& caller) {
