@@ -26,11 +26,24 @@ therefore awaited only if no node besides the holders has registered with data.
 `RestartDoesNotWaitForNodesThatHadFailedBefore` fails without that. A dead node also keeps an upgraded
 cluster at format 3, which does not store when it failed; there every evicted node is treated so.
 
-If all nodes that took part in the later history are evicted, removed or unknown to the snapshot, no
-evidence can reach the controller. The runbook still forbids the restore.
-
 **Cost:** after a restart of the whole cluster, a lost disk together with a node that fails in that restart needs
 `admin remove` for the latter. `status` names it.
+
+## Removing the later holders hid the restore
+
+This was first only reasoned. `test_restored_etcd_is_detected_without_the_later_holders` shows it with 1bfedc5: a
+primary fails, its bucket moves, and everything stops. etcd is restored, and the two current holders are removed. The
+failed primary then serves the overwritten value, although two running nodes had seen the failover.
+
+They had seen it only in memory. A node now records the store's term and sequence in the file `last-swap` after any
+change of a node, and presents them at its next start. A stale copy exists only after such a change, because a node
+that is up drops a copy that has moved. A map version would not do: the restored store overtakes it. The cost is one small write and two syncs on another thread, at most
+once a second.
+
+**What remains:** every node that registers was down, cut off or emptied from the first later failover on. The
+controller then gets, message for message, what it gets if etcd and all other nodes had failed at the time of the
+snapshot. In that run the surviving holder is current, and must serve once the others are evicted or removed. Refusing both
+runs would turn every failure of a node together with the controllers into a lost bucket. The runbook forbids the restore.
 
 ## `cluster up` made etcd go backwards
 
@@ -45,6 +58,17 @@ may one whose configuration an operator has just set to `existing`.
 etcd dials the peers that are stored in its data, whatever its configuration says. No code of pairkv runs
 between the copy and that start, and the copy has the original's certificates.
 `test_copied_etcd_member_does_not_know_the_original` shows it.
+
+A second review looked for anything that pairkv could put into the files beforehand. Whatever lets the original member
+restart from its files lets the copy start, and the peers see the same ID, certificate and log from both.
+
+| Idea | Why it fails |
+| --- | --- |
+| A wrapper or a setting in the configuration file | The operator of this case edits that file, and runs etcd directly |
+| Unix sockets with relative paths as peer addresses | Only for three members on one machine |
+| New member IDs or certificates at each `cluster up` | A member under a service manager never passes through it, and replacing members at each start risks the quorum |
+
+If the copy makes the store lose a swap, the controllers and nodes detect that as above.
 
 ## Tests
 

@@ -43,12 +43,20 @@ power loss. Telling them apart needs a third durable record before each acknowle
 | Acknowledge only after a second write behind the batch | Two syncs in sequence for every commit, and it does nothing for a rollback |
 | Distrust every disk with a torn last batch | A power loss under load could then lose every bucket |
 | A memory-mapped file in the data directory | A rollback takes it along, and a store to it can block the event loop on a stalled disk |
+| Distrust every crashed disk after a reboot, unless the other holder confirms it | See below |
 | Partners remember positions | It lags, and a power loss of the cluster erases it |
+
+A second review questioned "must serve", since a fix may cost availability. The two runs are equal, so any rule treats
+them alike, and the only alternative is to declare both lost. That is no delay: no further evidence can arrive, so the bucket
+stays lost until an operator accepts data loss, and then serves the same bytes. It would make a bucket with an intact
+copy lost, which is [W17](bug-w17-intact-disks-count-as-lost.md), in order to label one whose two copies were both
+destroyed. It would not even close the case. Two rolled-back disks confirm each other, so the rule would have to
+declare every bucket lost after every power loss.
 
 ## Cost
 
 One `pwrite` to memory for each sync. Each data directory leaves one page in
-`/dev/shm` until a reboot. Damage to an idle log's last batch now sets the whole log aside, as all other damage does.
+`/dev/shm`, [up to a limit](bug-shared-memory-files-accumulate.md). Damage to an idle log's last batch now sets the whole log aside, as all other damage does.
 
 ## Tests
 

@@ -23,3 +23,18 @@ overwrite when it is full; the exit code then says so.
 ## Tests
 
 `tests/integration/test_disk_evidence.py` has one test for each trigger. All three failed with 0.2.0.
+
+## Among mixed releases
+
+A test of the core once saw two directories count as untrusted that had been copied after SIGTERM, while
+processes of 0.2.0 and 0.2.1 ran at random. Three runs on real processes, with two nodes at format 3, isolate it:
+
+| 0.2.1 stops the nodes | The copies start with | Result |
+| --- | --- | --- |
+| After their registration | 0.2.0 | All buckets serve |
+| Before it | 0.2.1 | All buckets serve |
+| Before it | 0.2.0 | 4 of 4 buckets refuse |
+
+It is the second trigger above, in the release that lacks its fix, and no answer is wrong. An upgrade restarts the controllers
+first, so a new node never meets an old controller. A new node could claim its old ID to an old controller, but
+that controller would store it, and distrust the intact disk after the next crash. Nothing was changed.

@@ -30,10 +30,18 @@ A new channel counts only once it is verified: an older verified channel has rec
 One round trip on a new channel of an idle client. If all its older channels lead to silent nodes, 0.2 s, a
 whole map, and a failure of its open `WATCH`es.
 
-From the design, not reproduced: a restore stays hidden if the client reads a message of the old cluster
-within 0.5 s of opening a channel to the new one, as it might after a pause of its own.
-
 ## Tests
 
 `HalfOpenLinkTest`: two cases failed before, and the third guards against needless failures of `WATCH`. On real
 processes `EXEC` returns nil, and the gateway serves 24 of 24 keys.
+
+## A paused client still missed the restore
+
+The design suggested it, and `test_paused_gateway_detects_a_restore` then showed it with 1bfedc5. A gateway is
+paused with an unread reply on a channel that stays half open. After the restore it reads that reply, which verifies
+its new channels, and `EXEC` overwrites a write of the watched key.
+
+The time at which a message is read says nothing about when it was sent. From format 4 on, the verification no longer
+depends on that time: [the map names each process](bug-2-6-copied-node-address.md), and no process of the old history
+can name one of the new. So the client counts a disconnection before it uses any. A process ID alone had been
+rejected above; what distinguishes a restart is that a known process vouches for the new one.

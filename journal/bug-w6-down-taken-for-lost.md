@@ -43,6 +43,17 @@ is identical to two destroyed machines, after which a recovery must be possible.
 side in this run alone. It now takes an explicit, false statement about each of the two nodes.
 `test_replaced_pair_serves_nothing_after_a_forced_recovery` shows it.
 
+A second review noted a gap in that argument: a lease from other nodes would need no controller. Let a pair serve only while
+some set of other nodes renews its lease. A forced recovery is then safe only after it has reached one node of every such
+set, and waited for the lease's end.
+
+- If the operator cannot override that, the loss of one such set makes a recovery impossible for good, and it also stops every
+  healthy pair. Forced recovery exists for the loss of many machines.
+- If the operator can, by declaring those nodes stopped, the same false statement gives the same two pairs.
+
+So a lease only raises the number of false statements, and makes answers depend on clocks. Telling the old pair about the
+new epoch closes nothing either: in this run no message reaches it.
+
 ## Cost
 
 A recovery needs `admin remove`, or a restart, for each dead node first. Alert rules that watch only

@@ -47,13 +47,23 @@ One file write and two syncs on a second thread, at most once a second, after a 
 directory of a crashed node, and any directory of a crashed 22c595e node, now counts as defective even if it
 is whole. Two of those need `--accept-unproven`.
 
-## What cannot be fixed
+## Old copies of all directories
 
-Copies of all directories from an earlier clean stop equal, byte for byte, the correct input of a recovery
-right after that stop, which must be proven. The same holds for a rollback of the devices and a power
-loss. No function of the directories can tell them apart.
-`test_recover_doubts_old_copies_of_all_directories` is the expected failure. One directory from a later
-start is enough to expose the others.
+Copies of all directories from an earlier clean stop equal, byte for byte, the input of a recovery right after that
+stop. This was first recorded as impossible, on the premise that the latter must be proven. That premise is only a
+convenience, so the second review dropped it.
+
+A copy now counts only beside a directory in which a node has run, whose map shows any later start. Copies alone
+are defective, and need `--accept-unproven`. So the command should run on a node's machine, or mount one directory.
+`test_recover_doubts_old_copies_of_all_directories` exits with 0 with 1bfedc5.
+
+What remains is indistinguishable from the nodes' own current disks:
+
+- The devices were rolled back, or the old directories are the originals and the cluster went on from copies.
+- Every original in the input belongs to a node that has not run since the copies were made. Counting every copy as
+  defective would close this, but no recovery over several machines could then be proven without mounting all disks, and
+  a routine `--accept-unproven` would hide real defects.
+- Directories of 0.2.0 do not record whether they are copies.
 
 ## Tests
 
@@ -69,3 +79,12 @@ An independent test of the fix found that it mishandled removed nodes.
   nothing was proven. It now does: `test_recover_does_not_miss_drained_and_removed_nodes`.
 - A removed holder had no defect and no restart, so it passed for intact, and the other holder's old copy
   was proven. A holder whose log was not read now counts as lost: `RecoveryProofTest`.
+
+## A directory of another history
+
+An independent test of the operator's tools gave the command one directory that had run before a restore of all
+files. It exited with 0, and 249 of 500 keys had discarded values. Both histories issue the same incarnations and epochs,
+and only the controller compared their tags.
+
+`last-map` now keeps the tags of each node's last 32 incarnations, across restarts. If two directories disagree on one,
+no bucket is proven. `test_recover_doubts_a_directory_of_another_history` fails with 1bfedc5.

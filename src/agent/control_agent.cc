@@ -8,6 +8,7 @@
 #include "absl/container/btree_map.h"
 #include "agent/messages.h"
 #include "protocol/erased_addresses.h"
+#include "protocol/incarnation_tags.h"
 
 namespace pairkv {
 namespace {
@@ -186,6 +187,8 @@ class Agent final : public ControlAgent {
     if (!message.map_delta().empty()) {
       MapDelta delta;
       if (!link.is_welcomed || !Decode(message.map_delta(), delta)) return false;
+      DecodeIncarnationTags(message.incarnation_tags(), delta.nodes);
+      delta.swap = {cluster_id_, history_.term_id(), history_.sequence()};
       RestoreErasedAddresses(map_, delta);
       delegate_.OnMapDelta(delta);
     }
@@ -230,6 +233,11 @@ class Agent final : public ControlAgent {
     registration.set_announced_version(announcement.map_version());
     registration.set_map_version(map_.version());
     *registration.mutable_history() = history_;
+    if (const StoreSwap& swap = options_.disk_origin.last_swap;
+        swap.cluster_id != 0 && swap.cluster_id == options_.disk_cluster_id) {
+      registration.mutable_disk_history()->set_term_id(swap.term_id);
+      registration.mutable_disk_history()->set_sequence(swap.sequence);
+    }
     *registration.mutable_inventory() = BuildInventory();
     AddMemoryReport(link, message);
     Send(link, std::move(message));

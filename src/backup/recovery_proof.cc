@@ -13,13 +13,22 @@ void RecoveryProof::AddDisk(const RecoveredLog& log, DiskEvidence evidence) {
   log_incarnations_[identity.node] = identity.incarnation;
   const StoredMap stored = std::move(evidence.stored_map).value_or(StoredMap());
   const bool is_same_cluster = stored.map.cluster_id == identity.cluster_id;
-  if (is_same_cluster) newest_map_.Apply(stored.map);
+  AddProcess({{identity.node, identity.incarnation}, identity.incarnation_tag});
+  if (is_same_cluster) {
+    newest_map_.Apply(stored.map);
+    for (const TaggedMember& process : stored.processes) AddProcess(process);
+  }
   const bool has_map =
       is_same_cluster && std::ranges::any_of(stored.map.nodes, [&](const NodeInfo& info) {
         return info.node == identity.node && info.incarnation == identity.incarnation;
       });
   has_map_of_every_disk_ &= has_map;
   evidence.origin.CompareWithLog({identity.incarnation, log.end_position});
+  if (has_map && stored.files_id == evidence.origin.files_id) {
+    has_original_directory_ = true;
+  } else if (has_map) {
+    copied_nodes_.push_back(identity.node);
+  }
   const LogEnd& clean_stop = evidence.origin.clean_stop;
   if (clean_stop.incarnation >= identity.incarnation) {
     if (log.end_position < clean_stop.position) {
@@ -31,7 +40,19 @@ void RecoveryProof::AddDisk(const RecoveredLog& log, DiskEvidence evidence) {
   }
 }
 
+void RecoveryProof::AddProcess(const TaggedMember& process) {
+  const auto& [member, tag] = process;
+  if (tag == 0) return;
+  const auto entry = incarnation_tags_.try_emplace({member.node, member.incarnation}, tag).first;
+  has_several_histories_ |= entry->second != tag;
+}
+
 void RecoveryProof::FindDefects(size_t node_count) {
+  // Only the map in a node's own directory shows whether the cluster has started since the copies.
+  for (const NodeId node : copied_nodes_) {
+    if (has_original_directory_) break;
+    defects_.try_emplace(node, "it is a copy, and no original directory shows that it is current");
+  }
   size_t known_node_count = log_incarnations_.size();
   for (const NodeInfo& info : newest_map_.nodes()) {
     if (info.host.empty()) continue;  // The ID is unused, or its node was removed.
@@ -68,6 +89,9 @@ bool RecoveryProof::MayBeLost(const Route& route, Epoch latest_epoch) const {
 // An acknowledged write is on two disks, so one defective disk hides no epoch. A disk that was
 // emptied before its node's last start has no defect, but that node has stored the routes.
 std::string RecoveryProof::ExplainDoubt(BucketId bucket, const CopyCounts& counts) const {
+  if (has_several_histories_) {
+    return "some directories ran in a copy of the cluster, or before a restore of its files";
+  }
   const bool trusts_every_disk = defective_disk_count_ == 0 && has_map_of_every_disk_;
   const bool has_two_copies =
       (trusts_every_disk ? counts.copy_count : counts.latest_epoch_count) >= 2;

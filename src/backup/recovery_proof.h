@@ -5,6 +5,8 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "backup/stored_map.h"
 #include "common/disk_origin.h"
@@ -40,6 +42,7 @@ class RecoveryProof {
   std::string ExplainDoubt(BucketId bucket, const CopyCounts& counts) const;
 
  private:
+  void AddProcess(const TaggedMember& process);
   bool MayHaveLostWrites(const Member& member) const;
   bool MayBeLost(const Route& route, Epoch latest_epoch) const;
 
@@ -47,6 +50,10 @@ class RecoveryProof {
   std::map<NodeId, std::string_view> defects_;
   size_t defective_disk_count_ = 0;  // Includes the missing disks of nodes that no map lists.
   bool has_map_of_every_disk_ = true;
+  std::vector<NodeId> copied_nodes_;  // They have not run in their directories.
+  bool has_original_directory_ = false;
+  std::map<std::pair<NodeId, Incarnation>, uint32_t> incarnation_tags_;
+  bool has_several_histories_ = false;  // Two disks have different tags for one incarnation.
   ClusterMap newest_map_;
 };
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/incarnation_tags.h"
+
 namespace pairkv {
 namespace {
 constexpr Duration kResponseTimeout = std::chrono::seconds(3);
@@ -22,7 +24,11 @@ class SnapshotChannels::NodeChannel final : public Channel::Handler {
   void RecordRequest(Time now) { first_request_time_ = std::min(first_request_time_, now); }
   bool IsResponsive(Time now) const { return first_request_time_ > now - kResponseTimeout; }
 
-  bool OnMessage(Channel& /*channel*/, MessageType type, std::string_view payload) override {
+  bool OnMessage(Channel& channel, MessageType type, std::string_view payload) override {
+    if (!owner_.AdmitProcess(channel.remote())) {
+      channel.CloseLater(MakeUnknownProcessError(channel.remote()));
+      return true;
+    }
     first_request_time_ = Time::max();
     return owner_.handler_.OnNodeMessage(node_, type, payload);
   }
@@ -72,10 +78,28 @@ void SnapshotChannels::LearnNodes(NodeId node, const CutReply& reply) {
   if (reply.nodes.empty() || (cluster_id_ != 0 && cluster_id != cluster_id_)) return;
   cluster_id_ = cluster_id;
   map_version_ = std::max(map_version_, reply.map_version);
-  for (const NodeInfo& info : reply.nodes) {
+  std::vector<NodeInfo> infos = reply.nodes;
+  DecodeIncarnationTags(reply.incarnation_tags, infos);
+  for (const NodeInfo& info : infos) {
     if (info.node <= kMaxNodeId && info.version >= nodes_[info.node].version)
       nodes_[info.node] = info;
   }
+}
+
+// A process that no known one has listed may belong to a copy of the cluster. If no known process
+// answers any more, the whole cluster has restarted, and the nodes are learned from the seeds
+// again.
+bool SnapshotChannels::AdmitProcess(const Hello& hello) {
+  const auto entry = nodes_.find(hello.node);
+  if (nodes_.empty() || MatchesProcess(hello, entry != nodes_.end() ? &entry->second : nullptr)) {
+    last_admission_time_ = runtime_.GetTime();
+    return true;
+  }
+  if (runtime_.GetTime() - last_admission_time_ > kResponseTimeout) {
+    nodes_.clear();
+    map_version_ = 0;
+  }
+  return false;
 }
 
 void SnapshotChannels::CloseChannel(NodeId node) { channels_.erase(node); }
@@ -95,7 +119,8 @@ void SnapshotChannels::DialNode(NodeId node, const std::string& address) {
                                           .cluster_id = cluster_id_,
                                           .password = password_,
                                           .target_node = IsSeed(node) ? kNoNode : node,
-                                          .client_id = client_id_});
+                                          .client_id = client_id_,
+                                          .node_time_ms = kAcceptsIncarnationTags});
 }
 
 }  // namespace pairkv

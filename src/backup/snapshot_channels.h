@@ -47,6 +47,8 @@ class SnapshotChannels {
 
   // Returns null if `node` has no channel.
   Channel* StartRequest(NodeId node);
+  // Returns false if the messages of the node that sent `hello` must be ignored.
+  bool AdmitProcess(const Hello& hello);
   void DialNode(NodeId node, const std::string& address);
 
   Runtime& runtime_;
@@ -56,6 +58,7 @@ class SnapshotChannels {
   uint64_t client_id_;
   ClusterId cluster_id_ = 0;
   MapVersion map_version_ = 0;
+  Time last_admission_time_{};
   std::map<NodeId, NodeInfo> nodes_;
   std::map<NodeId, std::unique_ptr<NodeChannel>> channels_;
 };

@@ -2,12 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <fstream>
 #include <sstream>
 #include <utility>
 
 #include "cluster/status_macros.h"
 #include "protocol/keys.h"
+#include "runtime/data_directory.h"
 #include "runtime/file_operations.h"
 
 namespace pairkv {
@@ -15,11 +17,31 @@ namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kMinWriteInterval = std::chrono::seconds(1);
+constexpr Incarnation kMaxProcessCountPerNode = 32;
 
 std::string GetFilePath(const std::string& directory) { return directory + "/last-map"; }
 
+std::vector<TaggedMember> MergeProcesses(const StoredMap& previous, const MapDelta& map) {
+  std::vector<TaggedMember> processes;
+  for (const TaggedMember& process : previous.processes) {
+    const auto [node, incarnation] = process.member;
+    const auto info = std::ranges::lower_bound(map.nodes, node, {}, &NodeInfo::node);
+    if (previous.map.cluster_id == map.cluster_id && info != map.nodes.end() &&
+        info->node == node && incarnation < info->incarnation &&
+        info->incarnation - incarnation < kMaxProcessCountPerNode) {
+      processes.push_back(process);
+    }
+  }
+  for (const NodeInfo& info : map.nodes) {
+    if (info.incarnation_tag == 0) continue;
+    processes.push_back({{info.node, info.incarnation}, info.incarnation_tag});
+  }
+  return processes;
+}
+
 // Writes in place, because a torn file only makes a recovery prove less.
-absl::Status WriteMapFile(const std::string& directory, const StoredMap& stored) {
+absl::Status WriteMapFile(const std::string& directory, StoredMap stored) {
+  stored.processes = MergeProcesses(ReadStoredMap(directory).value_or(StoredMap()), stored.map);
   const std::string body = EncodeToString(stored);
   const std::string bytes = EncodeToString(HashBytes(body), body);
   const std::string path = GetFilePath(directory);
@@ -67,14 +89,23 @@ void StoredMapWriter::PollMap() {
 
 bool StoredMapWriter::StartWrite() {
   uint64_t node_event_count = 0;
+  MapVersion node_version = 0;
   for (const NodeInfo& node : map_.nodes()) {
+    node_version = std::max(node_version, node.version);
     const bool is_removed = node.incarnation != 0 && node.host.empty();
     node_event_count += node.incarnation + (is_removed ? 1 : 0);
   }
-  if (std::exchange(written_node_event_count_, node_event_count) == node_event_count) return false;
-  const auto stored = std::make_shared<StoredMap>(StoredMap{files_id_, map_.BuildDelta(0)});
-  const auto write_file = [this, stored] {
-    if (const absl::Status status = WriteMapFile(directory_, *stored); !status.ok()) {
+  if (std::exchange(written_node_version_, node_version) == node_version) return false;
+  std::shared_ptr<StoredMap> stored;
+  if (std::exchange(written_node_event_count_, node_event_count) != node_event_count) {
+    stored = std::make_shared<StoredMap>(StoredMap{files_id_, map_.BuildDelta(0)});
+  }
+  const auto write_file = [this, stored, swap = map_.last_swap()] {
+    if (const absl::Status status = RecordLastSwap(directory_, swap); !status.ok()) {
+      spdlog::warn("a restore of etcd may go undetected: {}", status.ToString());
+    }
+    if (stored == nullptr) return;
+    if (const absl::Status status = WriteMapFile(directory_, std::move(*stored)); !status.ok()) {
       spdlog::warn("`backup recover` may not trust this directory: {}", status.ToString());
     }
   };

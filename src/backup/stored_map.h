@@ -5,22 +5,31 @@
 #include <future>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "protocol/cluster_map.h"
 #include "runtime/runtime.h"
 
 namespace pairkv {
 
+struct TaggedMember {
+  Member member;
+  uint32_t incarnation_tag = 0;
+  PAIRKV_FIELDS(member, incarnation_tag)
+};
+
 struct StoredMap {
-  uint64_t files_id = 0;  // The DiskOrigin::files_id with which the node started.
-  MapDelta map;           // The whole map.
-  PAIRKV_FIELDS(files_id, map)
+  uint64_t files_id = 0;                // The DiskOrigin::files_id with which the node started.
+  MapDelta map;                         // The whole map.
+  std::vector<TaggedMember> processes;  // The latest of each node in this map and earlier ones.
+  PAIRKV_FIELDS(files_id, map, processes)
 };
 
 // Returns nullopt if the file is missing or torn.
 std::optional<StoredMap> ReadStoredMap(const std::string& directory);
 
 // Rewrites the file whenever a node of `map` starts or is removed, without blocking the loop.
+// After any change of a node, such as an eviction, it also records the swap of `map`.
 class StoredMapWriter {
  public:
   // `map` outlives the writer.
@@ -38,6 +47,7 @@ class StoredMapWriter {
   const std::string directory_;
   const uint64_t files_id_;
   uint64_t written_node_event_count_ = 0;  // Starts and removals.
+  MapVersion written_node_version_ = 0;    // The highest NodeInfo::version.
   std::future<void> running_write_;
   Timer poll_timer_;
 };

@@ -119,7 +119,7 @@ absl::Status RunRestorePhases(ClusterProbe& probe, const RestoreOptions& options
 absl::Status RunRestore(const RestoreFlags& flags) {
   ProgressPrinter printer(flags.is_quiet);
   PAIRKV_TRY_VALUE(storage, OpenStorageForReading(flags.selection.directory));
-  PAIRKV_TRY_VALUE(reader, BackupReader::Open(*storage, flags.selection.number));
+  PAIRKV_TRY_VALUE(reader, OpenSelectedBackup(*storage, flags.selection));
   const BackupManifest& manifest = reader.manifest();
   if (!manifest.unproven_buckets.empty() && !flags.accepts_unproven) {
     PrintUnprovenBuckets(manifest);

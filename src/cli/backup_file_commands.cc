@@ -171,7 +171,7 @@ absl::StatusOr<size_t> WriteJsonFile(const BackupReader& reader, const FileFlags
 absl::Status RunExport(const FileFlags& flags) {
   ProgressPrinter printer(flags.is_quiet);
   PAIRKV_TRY_VALUE(storage, OpenStorageForReading(flags.selection.directory));
-  PAIRKV_TRY_VALUE(reader, BackupReader::Open(*storage, flags.selection.number));
+  PAIRKV_TRY_VALUE(reader, OpenSelectedBackup(*storage, flags.selection));
   // A reader of a pipe would take the lines before a damaged bucket for the whole export.
   PAIRKV_TRY(VerifyBackup(reader, printer));
   PrintUnprovenBuckets(reader.manifest());
@@ -228,6 +228,23 @@ void AddBackupSelection(CLI::App& command, BackupSelection& selection) {
           "--backup", [&selection](BackupNumber number) { selection.number = number; },
           "The number from `pairkv backup list`; by default the newest")
       ->check(CLI::Range(1, 999'999'999));
+}
+
+std::string FormatRecoveryMarkerName(BackupNumber number) {
+  return fmt::format("unfinished-recovery-after-{}", number);
+}
+
+absl::StatusOr<BackupReader> OpenSelectedBackup(BackupStorage& storage,
+                                                const BackupSelection& selection) {
+  PAIRKV_TRY_VALUE(files, storage.ListFiles());
+  const BackupNumber newest = FindNewestBackup(files);
+  if (!selection.number && files.contains(FormatRecoveryMarkerName(newest))) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the last `backup recover` to {0} wrote no backup, and backup {1} is older; repeat that "
+        "command, or accept the older data with --backup {1}",
+        storage.GetPath(), newest));
+  }
+  return BackupReader::Open(storage, selection.number);
 }
 
 std::string DescribeBackup(const BackupManifest& manifest) {

@@ -21,6 +21,12 @@ void AddBackupFileCommands(CLI::App& backup, int& exit_code);  // list, verify, 
 void AddRecoverCommand(CLI::App& backup, int& exit_code);
 void AddBackupSelection(CLI::App& command, BackupSelection& selection);
 
+// While this file exists, backup `number` is older than a `backup recover` that has not finished.
+std::string FormatRecoveryMarkerName(BackupNumber number);
+// As BackupReader::Open, but a backup with a recovery marker must be selected by its number.
+absl::StatusOr<BackupReader> OpenSelectedBackup(BackupStorage& storage,
+                                                const BackupSelection& selection);
+
 std::string DescribeBackup(const BackupManifest& manifest);
 nlohmann::ordered_json ConvertBackupToJson(const BackupManifest& manifest);
 // `details` are added to the JSON form.

@@ -49,8 +49,22 @@ absl::Status ResolveDirectories(RecoverFlags& flags) {
       flags.data_directories.size()));
 }
 
+// Returns the name of the marker, or "" if `directory` has no backup that needs one.
+absl::StatusOr<std::string> CreateRecoveryMarker(const std::string& directory) {
+  if (std::error_code error; !std::filesystem::is_directory(directory, error)) return "";
+  PAIRKV_TRY_VALUE(storage, OpenStorageForWriting(directory));
+  PAIRKV_TRY_VALUE(files, storage->ListFiles());
+  const BackupNumber newest = FindNewestBackup(files);
+  if (newest == 0) return "";
+  std::string name = FormatRecoveryMarkerName(newest);
+  PAIRKV_TRY(storage->AppendBytes(name, ""));
+  PAIRKV_TRY(storage->SyncFile(name));
+  return name;
+}
+
 absl::Status RunRecover(const RecoverFlags& given_flags) {
   RecoverFlags flags = given_flags;
+  PAIRKV_TRY_VALUE(marker_name, CreateRecoveryMarker(flags.backup_directory));
   ProgressPrinter printer(flags.is_quiet);
   spdlog::set_level(spdlog::level::off);  // The log's messages describe what a node would do.
   PAIRKV_TRY(ResolveDirectories(flags));
@@ -82,6 +96,7 @@ absl::Status RunRecover(const RecoverFlags& given_flags) {
     }
   }
   PAIRKV_TRY_VALUE(result, recovery.FinishBackup(flags.node_count));
+  if (!marker_name.empty()) PAIRKV_TRY(storage->RemoveFile(marker_name));
   for (const auto& [node, defect] : recovery.proof().defects()) {
     fmt::print(stderr, "warning: the disk of node {} may lack writes: {}\n", node, defect);
   }

@@ -8,6 +8,7 @@ namespace pairkv {
 namespace {
 // No event reports that a link has sent its background frames.
 constexpr Duration kLargeRequestPollInterval = std::chrono::milliseconds(1);
+constexpr size_t kMaxLateRejectionCount = 16'384;
 }  // namespace
 
 Dispatcher::Dispatcher(Runtime& runtime, const ClientCoreOptions& options, Observer& observer)
@@ -118,6 +119,12 @@ void Dispatcher::OnLinkClosed(NodeLink& link, const absl::Status& reason) {
 void Dispatcher::OnReply(NodeLink& link, const Reply& reply) {
   routes_.RecordNodeVersion(link.node(), reply.map_version);
   const auto entry = in_flight_.find(reply.id);
+  if (entry == in_flight_.end() && reply.code == ReplyCode::kWrongRoute) [[unlikely]] {
+    late_rejections_.insert(reply.id);
+    if (late_rejections_.size() > kMaxLateRejectionCount) {
+      late_rejections_.erase(late_rejections_.begin());
+    }
+  }
   if (entry == in_flight_.end() || entry->second.request->link_ != &link) return;
   BucketRequest& request = *entry->second.request;
   if (reply.code == ReplyCode::kWrongRoute) [[unlikely]] {

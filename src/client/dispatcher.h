@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/node_hash_map.h"
 #include "client/large_reply_limiter.h"
@@ -38,6 +39,8 @@ class Dispatcher final : private NodeLink::Handler {
   void Cancel(BucketRequest& request);
   // Does nothing unless a channel to the primary of `bucket` is open.
   void SendWithoutReply(RequestKind kind, BucketId bucket, std::string_view body);
+  // Returns true if a node has rejected the route of `request_id` after its request was cancelled.
+  bool HasLateRejection(uint64_t request_id) const { return late_rejections_.contains(request_id); }
   void RequireVerifiedLinks() { routes_.RequireVerification(); }
 
   bool HasLoad(size_t requests_per_node) const {
@@ -61,7 +64,10 @@ class Dispatcher final : private NodeLink::Handler {
   void OnLinkReady(NodeLink& link) override;
   void OnLinkClosed(NodeLink& link, const absl::Status& reason) override;
   void OnReply(NodeLink& link, const Reply& reply) override;
-  void OnMapReply(const MapReply& reply) override { routes_.ApplyReply(reply); }
+  void OnMapReply(NodeLink& link, const MapReply& reply) override {
+    routes_.ApplyReply(link, reply);
+  }
+  bool OnUnknownProcess(NodeLink& link) override { return routes_.AdmitUnknownProcess(link); }
   MapVersion GetMapBaseVersion() const override { return routes_.GetBaseVersion(); }
 
   bool IsServing(const Route& route) const;
@@ -95,6 +101,7 @@ class Dispatcher final : private NodeLink::Handler {
   absl::flat_hash_map<uint64_t, InFlightRequest> in_flight_;
   // The epochs that the map has as inactive, but whose primary has since answered a request.
   absl::flat_hash_map<BucketId, Epoch> served_epochs_;
+  absl::btree_set<uint64_t> late_rejections_;  // The highest request IDs.
   uint64_t last_request_id_ = 0;
   uint32_t rejection_round_count_ = 0;  // Runs of `rejection_timer_` since the last map change.
   Timer redrive_timer_{runtime_, [this] { RedriveRequests(); }};

@@ -44,6 +44,14 @@ bool LinkPool::HasVerifiedLink(Time min_receive_time) const {
   });
 }
 
+std::vector<NodeLink*> LinkPool::ListOpenLinks() const {
+  std::vector<NodeLink*> open_links;
+  for (const auto& link : links_) {
+    if (link != nullptr && link->is_open()) open_links.push_back(link.get());
+  }
+  return open_links;
+}
+
 void LinkPool::PingVerifiedLinks() {
   for (const auto& link : links_) {
     if (link != nullptr && link->is_verified() && link->is_open()) link->StartPinging();

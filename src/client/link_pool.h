@@ -32,6 +32,7 @@ class LinkPool {
   void RequireVerification();
   bool HasUnverifiedLink() const;
   bool HasVerifiedLink(Time min_receive_time = Time::min()) const;
+  std::vector<NodeLink*> ListOpenLinks() const;
   void PingVerifiedLinks();
   void MarkOpenLinksVerified();
 

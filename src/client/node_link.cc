@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "client/backoff.h"
+#include "protocol/incarnation_tags.h"
 #include "protocol/legacy_messages.h"
 #include "protocol/liveness_messages.h"
 #include "protocol/request_deadline.h"
@@ -23,8 +24,12 @@ NodeLink::NodeLink(Runtime& runtime, const ClientCoreOptions& options, const Clu
       map_(map),
       handler_(handler),
       password_(options.password),
-      hello_{.target_node = node, .client_id = client_id},
+      hello_{.target_node = node, .client_id = client_id, .node_time_ms = kAcceptsIncarnationTags},
       connect_timer_(runtime, [this] { Connect(); }) {}
+
+bool NodeLink::MatchesMap(const ClusterMap& map) const {
+  return MatchesProcess(channel_->remote(), map.FindNode(channel_->remote().node));
+}
 
 void NodeLink::SetEndpoint(const std::string& address, Incarnation incarnation) {
   if (incarnation == incarnation_ && address == address_) return;
@@ -39,6 +44,7 @@ void NodeLink::Disconnect() {
   channel_.reset();
   connect_timer_.Stop();
   ++hello_.generation;
+  is_unknown_process_ = false;
   is_verified_ = false;
   ping_timer_.Stop();
   is_unresponsive_ = false;
@@ -56,6 +62,11 @@ void NodeLink::Connect() {
   channel_ =
       std::make_unique<Channel>(runtime_, address_, hello_, static_cast<Channel::Handler&>(*this));
   channel_->set_previewer(handler_);
+}
+
+void NodeLink::ConnectWithoutDelay() {
+  next_connect_time_ = {};
+  Connect();
 }
 
 bool NodeLink::PrepareToSend(bool is_idempotent) {
@@ -150,6 +161,11 @@ void NodeLink::ReportUnreachablePrimary(BucketId bucket) {
 }
 
 void NodeLink::OnOpen(Channel& channel) {
+  if (!MatchesMap(map_)) {
+    is_unknown_process_ = true;
+    if (handler_.OnUnknownProcess(*this)) return channel.Send(MapRequest{});
+    return OnClose(channel, MakeUnknownProcessError(channel.remote()));
+  }
   has_failed_ = false;
   node_time_ms_ = channel.remote().node_time_ms;
   last_receive_time_ = runtime_.GetTime();
@@ -157,7 +173,7 @@ void NodeLink::OnOpen(Channel& channel) {
   handler_.OnLinkReady(*this);
 }
 
-bool NodeLink::OnMessage(Channel& /*channel*/, MessageType type, std::string_view payload) {
+bool NodeLink::OnMessage(Channel& channel, MessageType type, std::string_view payload) {
   if (type == Reply::kType || type == LegacyReply::kType) {
     LegacyReply legacy;
     Reply& reply = legacy.reply;
@@ -171,7 +187,14 @@ bool NodeLink::OnMessage(Channel& /*channel*/, MessageType type, std::string_vie
   if (type != MapReply::kType || !Decode(payload, reply)) return false;
   is_awaiting_map_ = false;
   RecordNodeTime(reply.node_time_ms);
-  handler_.OnMapReply(reply);
+  handler_.OnMapReply(*this, reply);
+  if (!is_unknown_process_) return true;
+  if (MatchesMap(map_)) {
+    Disconnect();
+    if (node() != kNoNode) connect_timer_.Start(Duration::zero());
+  } else {
+    OnClose(channel, MakeUnknownProcessError(channel.remote()));
+  }
   return true;
 }
 

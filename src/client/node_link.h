@@ -20,7 +20,10 @@ class NodeLink final : private Channel::Handler {
     virtual void OnLinkReady(NodeLink& link) = 0;
     virtual void OnLinkClosed(NodeLink& link, const absl::Status& reason) = 0;
     virtual void OnReply(NodeLink& link, const Reply& reply) = 0;
-    virtual void OnMapReply(const MapReply& reply) = 0;
+    virtual void OnMapReply(NodeLink& link, const MapReply& reply) = 0;
+    // The map does not name the process that has answered, so its channel is closed. Returns true
+    // to get its whole map first.
+    virtual bool OnUnknownProcess(NodeLink& link) = 0;
     virtual MapVersion GetMapBaseVersion() const = 0;
   };
 
@@ -30,7 +33,11 @@ class NodeLink final : private Channel::Handler {
 
   NodeId node() const { return hello_.target_node; }
   const std::string& address() const { return address_; }
-  bool is_open() const { return channel_ != nullptr && channel_->is_open(); }
+  bool is_open() const {
+    return channel_ != nullptr && channel_->is_open() && !is_unknown_process_;
+  }
+  // Needs a handshake. Returns false if the link leads to a process that `map` does not name.
+  bool MatchesMap(const ClusterMap& map) const;
   // True from MarkVerified until the channel ends.
   bool is_verified() const { return is_verified_; }
   Time last_receive_time() const { return last_receive_time_; }
@@ -58,6 +65,7 @@ class NodeLink final : private Channel::Handler {
   void Disconnect();
   // Does nothing if a channel exists. After a failure the attempt is delayed.
   void Connect();
+  void ConnectWithoutDelay();
   // Returns true if Send is allowed. Otherwise OnLinkReady or OnLinkClosed follows.
   bool PrepareToSend(bool is_idempotent);
   // Pings the node if it has sent nothing for `timeout`. Returns false if the link is not open, or
@@ -105,6 +113,7 @@ class NodeLink final : private Channel::Handler {
   Time last_fragment_time_ = Time::min() / 2;
   Time first_ping_time_{};
   Time batch_resume_time_ = Time::min();
+  bool is_unknown_process_ = false;
   bool is_verified_ = false;
   bool requires_verification_ = false;
   bool is_unresponsive_ = false;

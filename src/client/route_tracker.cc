@@ -5,6 +5,7 @@
 
 #include "client/backoff.h"
 #include "protocol/erased_addresses.h"
+#include "protocol/incarnation_tags.h"
 #include "protocol/packed_delta.h"
 
 namespace pairkv {
@@ -31,6 +32,8 @@ RouteTracker::RouteTracker(Runtime& runtime, const ClientTuning& tuning, SharedM
       change_timer_(runtime,
                     [this, on_change = std::move(on_change)]() mutable {
                       for (const auto& seed : links_.seeds()) seed->Disconnect();
+                      probe_.Stop();
+                      DisconnectUnknownProcesses();
                       links_.UpdateEndpoints();
                       DetectDisconnection();
                       long_stall_round_count_ = 0;
@@ -51,14 +54,49 @@ RouteTracker::RouteTracker(Runtime& runtime, const ClientTuning& tuning, SharedM
 
 RouteTracker::~RouteTracker() { std::erase(shared_.change_timers, &change_timer_); }
 
-void RouteTracker::ApplyReply(const MapReply& reply) {
+void RouteTracker::ApplyReply(const NodeLink& link, const MapReply& reply) {
   unanswered_round_count_ = 0;
-  if (!NeedsWholeMap() && reply.version <= shared_.map.version()) return;
+  const bool needs_whole_map = NeedsWholeMap() || shared_.accepts_unknown_processes;
+  if (!needs_whole_map && reply.version <= shared_.map.version()) return;
   std::optional<MapDelta> delta = UnpackDelta(reply.packed_delta);
   if (!delta) return;
+  DecodeIncarnationTags(reply.incarnation_tags, delta->nodes);
+  if (!shared_.accepts_unknown_processes && !link.MatchesMap(shared_.map) &&
+      !MatchesOpenLinks(*delta)) {
+    return;
+  }
   RestoreErasedAddresses(shared_.map, *delta);
-  if (NeedsWholeMap() && delta->base_version == 0) return ReplaceMap(*delta);
+  if (needs_whole_map && delta->base_version == 0) return ReplaceMap(*delta);
   if (shared_.map.Apply(*delta)) NotifyTrackers();
+}
+
+bool RouteTracker::AdmitUnknownProcess(NodeLink& link) {
+  if (shared_.accepts_unknown_processes) return true;
+  unknown_link_ = &link;
+  probe_.Start();
+  // The known processes may all be cut off from the controller, so a seed may show its whole map.
+  return link.node() == kNoNode;
+}
+
+bool RouteTracker::MatchesOpenLinks(const MapDelta& whole_map) const {
+  const std::vector<NodeLink*> open_links = links_.ListOpenLinks();
+  ClusterMap map;
+  return !open_links.empty() && map.Apply(whole_map) &&
+         std::ranges::all_of(open_links,
+                             [&](const NodeLink* link) { return link->MatchesMap(map); });
+}
+
+void RouteTracker::DisconnectUnknownProcesses() {
+  if (shared_.accepts_unknown_processes) return;
+  for (NodeLink* link : links_.ListOpenLinks()) {
+    if (!link->MatchesMap(shared_.map)) link->Disconnect();
+  }
+}
+
+void RouteTracker::AcceptUnknownProcesses() {
+  shared_.accepts_unknown_processes = true;
+  HandleDisconnection();
+  unknown_link_->ConnectWithoutDelay();
 }
 
 void RouteTracker::ReplaceMap(const MapDelta& whole_map) {
@@ -70,6 +108,7 @@ void RouteTracker::ReplaceMap(const MapDelta& whole_map) {
   if (!map.Apply(whole_map)) return;
   shared_.map = std::move(map);
   shared_.whole_map_time = runtime_.GetTime();
+  shared_.accepts_unknown_processes = false;
   is_awaiting_whole_map_ = false;
   NotifyTrackers();
 }
@@ -137,6 +176,7 @@ void RouteTracker::WatchForChange(BucketId bucket, Duration stall_duration) {
 
 void RouteTracker::HandleOpenLink(NodeLink& link) {
   if (link.node() == kNoNode) return;
+  if (probe_.HandleReadyLink(link)) link.RequestMap(/*wait_for_change=*/false);
   if (!std::exchange(is_connected_, true)) {
     is_awaiting_whole_map_ = runtime_.GetTime() - shared_.whole_map_time > kMaxSeedMapAge;
     if (is_awaiting_whole_map_ && !link.is_awaiting_whole_map()) {
@@ -170,6 +210,7 @@ void RouteTracker::FinishVerification() {
 void RouteTracker::HandleClosedLink(const NodeLink& link) {
   if (link.node() == kNoNode && !has_map()) PollNextSeed();
   DetectDisconnection();
+  probe_.HandleClosedLink(link);
 }
 
 void RouteTracker::DetectDisconnection() {

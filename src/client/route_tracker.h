@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "client/known_process_probe.h"
 #include "client/link_pool.h"
 
 namespace pairkv {
@@ -13,6 +14,8 @@ struct SharedMap {
   std::vector<Timer*> change_timers;  // One for each RouteTracker.
   Time next_pull_time{};
   Time whole_map_time = Time::min() / 2;  // When `map` was last replaced.
+  // No process that `map` names has answered, so any process may replace it.
+  bool accepts_unknown_processes = true;
 };
 
 // While a client has no channel, its cluster may be restored from a copy, after which map versions
@@ -20,6 +23,9 @@ struct SharedMap {
 // A half-open channel must not hide a restore, so a new channel counts only once it is verified:
 // an older one has proved to be alive, or the client has counted a disconnection. The client pings
 // the older ones after a long stall, or at once after RequireVerification.
+//
+// A process that the map does not name may belong to a copy of the cluster. It gets no request
+// until a known process has named it, or until no known process answers any more.
 class RouteTracker {
  public:
   // Starts fetching the first map. `on_change` runs deferred after any change of the map.
@@ -28,7 +34,9 @@ class RouteTracker {
                Callback on_change, Callback on_disconnection);
   ~RouteTracker();
 
-  void ApplyReply(const MapReply& reply);
+  void ApplyReply(const NodeLink& link, const MapReply& reply);
+  // As NodeLink::Handler::OnUnknownProcess.
+  bool AdmitUnknownProcess(NodeLink& link);
   void LearnRoute(const Route& route);
   // Schedules a rate-limited pull from `node` if its map is newer.
   void RecordNodeVersion(NodeId node, MapVersion version) {
@@ -47,6 +55,10 @@ class RouteTracker {
 
  private:
   bool NeedsWholeMap() const { return !is_connected_ || is_awaiting_whole_map_; }
+  // Returns true if the client has open links, and `whole_map` names the process of each.
+  bool MatchesOpenLinks(const MapDelta& whole_map) const;
+  void DisconnectUnknownProcesses();
+  void AcceptUnknownProcesses();
   void ReplaceMap(const MapDelta& whole_map);
   void DetectDisconnection();
   void HandleDisconnection();
@@ -75,6 +87,8 @@ class RouteTracker {
   Timer change_timer_;
   Timer bootstrap_timer_;
   Timer verification_timer_{runtime_, [this] { HandleDisconnection(); }};
+  KnownProcessProbe probe_{runtime_, shared_.map, links_, [this] { AcceptUnknownProcesses(); }};
+  NodeLink* unknown_link_ = nullptr;  // The last one that led to an unknown process.
   size_t next_seed_index_;
   bool is_connected_ = false;  // A link to a node is verified.
   bool is_awaiting_whole_map_ = false;

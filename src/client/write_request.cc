@@ -51,6 +51,7 @@ void WriteRequest::OnReply(const Reply& reply) {
   context_.CountEvent(is_prepare_ ? "client_one_round_resolves" : "client_resolves");
   state_ = State::kResolving;
   resolved_epoch_ = epoch();
+  resolved_request_id_ = request_.attempt().request_id;
   resolve_count_ = 0;
   resolve_body_ = EncodeToString(request_.attempt());
   SendResolve();
@@ -66,6 +67,9 @@ void WriteRequest::HandleResolveReply(const Reply& reply) {
       return DeliverReply(reply);
     case ReplyCode::kUnknown:
     case ReplyCode::kInvalid:
+      if (context_.dispatcher.HasLateRejection(resolved_request_id_)) {
+        return DeliverReply({.code = ReplyCode::kNotApplied});
+      }
       return DeliverReply({.code = ReplyCode::kUnknown, .error = reply.error});
     default:
       resolve_timer_.Start(DrawBackoff(context_.runtime, context_.dispatcher.round_trip(),

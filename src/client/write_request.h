@@ -51,6 +51,7 @@ class WriteRequest final : private BucketRequest::Handler {
   bool is_prepare_ = false;
   BucketId bucket_ = 0;
   Epoch resolved_epoch_ = 0;
+  uint64_t resolved_request_id_ = 0;
   uint32_t resolve_count_ = 0;
   std::string resolve_body_;
   Timer resolve_timer_{context_.runtime, [this] { SendResolve(); }};

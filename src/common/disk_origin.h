@@ -15,6 +15,13 @@ struct LogEnd {
   bool operator==(const LogEnd&) const = default;
 };
 
+// One change of a cluster's configuration store; see HistoryPoint in agent/control.proto.
+struct StoreSwap {
+  ClusterId cluster_id = 0;
+  uint64_t term_id = 0;
+  uint64_t sequence = 0;
+};
+
 struct DiskOrigin {
   // Stays the same across crashes and power losses, and changes when the files are replaced by a
   // copy. 0 if it is not known.
@@ -26,6 +33,7 @@ struct DiskOrigin {
   LogEnd unregistered_stop;
   // What the last process had synced, if this machine still knows it.
   LogEnd synced_end;
+  StoreSwap last_swap;  // The latest that an earlier process has recorded.
 
   // Keeps the evidence that applies to a log that ends at `log_end`.
   void CompareWithLog(const LogEnd& log_end) {

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "protocol/incarnation_tags.h"
+
 namespace pairkv {
 namespace {
 
@@ -59,8 +61,14 @@ bool MapPublisher::SendDelta(Subscriber& subscriber) {
   }
   if (!payloads_.contains(subscriber.version)) {
     if (payloads_.size() >= kMaxCachedPayloadCount) payloads_.erase(payloads_.begin());
+    MapDelta delta = log_.state().map().BuildDelta(subscriber.version);
+    for (NodeInfo& info : delta.nodes) {
+      const auto& tags = log_.state().FindRecord(info.node)->incarnation_tags();
+      info.incarnation_tag = tags.empty() ? 0 : *tags.rbegin();
+    }
     control::FromController message;
-    message.set_map_delta(EncodeToString(log_.state().map().BuildDelta(subscriber.version)));
+    message.set_map_delta(EncodeToString(delta));
+    message.set_incarnation_tags(EncodeIncarnationTags(delta.nodes));
     *message.mutable_history() = log_.GetHistoryPoint();
     payloads_[subscriber.version] = EncodeControl(std::move(message));
   }

@@ -304,6 +304,11 @@ std::optional<absl::Status> Membership::CheckProcess(const PendingRegistration& 
     return is_from_other_cluster ? absl::UnavailableError(DescribeConflict(*info, registration))
                                  : status;
   }
+  if (status.ok() && !log_.ContainsHistoryPoint(registration.disk_history())) {
+    status = absl::DataLossError(fmt::format("node {} has recorded swap {}, which the store lacks",
+                                             registration.node(),
+                                             registration.disk_history().sequence()));
+  }
   if (absl::IsDataLoss(status)) return CheckDiskAhead(registration, status);
   if (!status.ok() || info == nullptr ||
       state_.FindRecord(info->node)->process_id() == registration.process_id()) {

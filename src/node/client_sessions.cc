@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "protocol/incarnation_tags.h"
 #include "protocol/legacy_messages.h"
 #include "protocol/liveness_messages.h"
 #include "transaction/result_budget.h"
@@ -138,7 +139,10 @@ ClientSessions::ClientSessions(NodeContext& context, Handler& handler)
     : context_(context),
       handler_(handler),
       map_publisher_(context, [this](uint64_t session_id, const MapReply& reply) {
-        sessions_.at(session_id)->channel().Send(reply);
+        Channel& channel = sessions_.at(session_id)->channel();
+        AcceptsIncarnationTags(channel.remote())
+            ? channel.Send(reply)
+            : channel.Send(MapReply{reply.node_time_ms, reply.version, reply.packed_delta});
       }) {}
 
 void ClientSessions::Adopt(std::unique_ptr<Channel> channel) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/incarnation_tags.h"
 #include "protocol/packed_delta.h"
 
 namespace pairkv {
@@ -85,12 +86,14 @@ void ClientMapPublisher::SendDueReplies() {
 
 MapReply& ClientMapPublisher::GetReply(MapVersion base_version) {
   if (const auto cached = cached_replies_.find(base_version); cached != cached_replies_.end()) {
-    return cached->second;
+    return cached->second.reply;
   }
   if (cached_replies_.size() == kMaxCachedReplyCount) cached_replies_.clear();
   context_.CountEvent("map_deltas_encoded");
-  return cached_replies_[base_version] = {0, context_.map.version(),
-                                          PackDelta(context_.map.BuildDelta(base_version))};
+  const MapDelta delta = context_.map.BuildDelta(base_version);
+  CachedReply& cached = cached_replies_[base_version];
+  cached.incarnation_tags = EncodeIncarnationTags(delta.nodes);
+  return cached.reply = {0, delta.version, PackDelta(delta), cached.incarnation_tags};
 }
 
 }  // namespace pairkv

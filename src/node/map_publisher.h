@@ -34,6 +34,11 @@ class ClientMapPublisher {
     bool is_due = false;
   };
 
+  struct CachedReply {
+    std::string incarnation_tags;  // The storage of `reply.incarnation_tags`.
+    MapReply reply;
+  };
+
   bool IsDue(const PendingRequest& request) const;
   void MarkDueRequests();
   void MarkDue(uint64_t session_id, PendingRequest& request);
@@ -44,7 +49,7 @@ class ClientMapPublisher {
   SendCallback send_;
   std::map<uint64_t, PendingRequest> requests_;  // By session ID.
   std::deque<uint64_t> due_session_ids_;
-  std::map<MapVersion, MapReply> cached_replies_;  // For the current map, by base version.
+  std::map<MapVersion, CachedReply> cached_replies_;  // For the current map, by base version.
   // The latest version that changed a node or started a failover. Only such a change ends a long
   // poll at once, because after any other the old primary redirects the client.
   MapVersion failure_version_ = 0;

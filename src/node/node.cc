@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "node/data_plane.h"
+#include "protocol/incarnation_tags.h"
 
 namespace pairkv {
 namespace {
@@ -219,13 +220,13 @@ class NodeImpl final : public Node,
 
   void AcceptConnection(std::unique_ptr<Connection> connection) {
     connection->SetAwaitingAuthentication(true);
-    auto channel =
-        std::make_unique<Channel>(runtime_, std::move(connection),
-                                  Hello{.cluster_id = map_.cluster_id(),
-                                        .node = options_.node,
-                                        .client_id = incarnation_,
-                                        .node_time_ms = context_ ? context_->GetNodeTimeMs() : 0},
-                                  options_.credentials, static_cast<Channel::Handler&>(*this));
+    auto channel = std::make_unique<Channel>(
+        runtime_, std::move(connection),
+        Hello{.cluster_id = map_.cluster_id(),
+              .node = options_.node,
+              .client_id = PackIncarnation(incarnation_, agent_->GetIncarnationTag()),
+              .node_time_ms = context_ ? context_->GetNodeTimeMs() : 0},
+        options_.credentials, static_cast<Channel::Handler&>(*this));
     if (!data_plane_) {
       channel->SendRefusal(absl::UnavailableError("the node has not reached a controller yet"));
     } else {

@@ -226,7 +226,9 @@ struct MapReply {
   uint64_t node_time_ms = 0;
   MapVersion version = 0;    // Of the delta, so that a client need not unpack one that it has.
   std::string packed_delta;  // See packed_delta.h.
+  std::string_view incarnation_tags;  // Of the delta's nodes; see incarnation_tags.h.
   PAIRKV_FIELDS(node_time_ms, version, packed_delta)
+  PAIRKV_TRAILING_BYTES(incarnation_tags)
 };
 
 // To the backup of a bucket whose primary leaves a request unanswered. It has no reply.

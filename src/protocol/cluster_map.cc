@@ -54,6 +54,7 @@ std::optional<std::vector<BucketId>> ClusterMap::Apply(const MapDelta& delta) {
     if (LearnRoute(route)) changed_buckets.push_back(route.bucket);
   }
   version_ = std::max(version_, delta.version);
+  last_swap_ = delta.swap;
   return changed_buckets;
 }
 

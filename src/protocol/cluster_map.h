@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/codec.h"
+#include "common/disk_origin.h"
 #include "common/prefetch.h"
 #include "common/types.h"
 
@@ -120,6 +121,7 @@ struct NodeInfo {
   bool is_up = false;   // False while the controller considers the node failed, or removed.
   std::string address;  // Of the native protocol.
   std::string host;     // The two members of a pair never share a host label. Empty once removed.
+  uint32_t incarnation_tag = 0;  // Encoded separately; see incarnation_tags.h.
   PAIRKV_FIELDS(node, version, incarnation, is_up, address, host)
   bool operator==(const NodeInfo&) const = default;
 };
@@ -132,6 +134,7 @@ struct MapDelta {
   MapVersion version = 0;
   std::vector<NodeInfo> nodes;
   std::vector<Route> routes;
+  StoreSwap swap;  // Known only to a node, and not encoded.
   PAIRKV_FIELDS(cluster_id, bucket_count, base_version, version, nodes, routes)
 };
 
@@ -141,7 +144,8 @@ class ClusterMap {
   ClusterId cluster_id() const { return cluster_id_; }
   // Every change up to this version has been applied; single records may be newer.
   MapVersion version() const { return version_; }
-  size_t bucket_count() const { return routes_.size(); }  // 0 before the first delta.
+  const StoreSwap& last_swap() const { return last_swap_; }  // Of the last delta.
+  size_t bucket_count() const { return routes_.size(); }     // 0 before the first delta.
   const std::vector<Route>& routes() const { return routes_; }
   const Route& GetRoute(BucketId bucket) const { return routes_[bucket]; }
   // As GetRoute(bucket).primary.node, from an array that is small enough to stay in the cache.
@@ -167,6 +171,7 @@ class ClusterMap {
  private:
   ClusterId cluster_id_ = 0;
   MapVersion version_ = 0;
+  StoreSwap last_swap_;
   std::vector<NodeInfo> nodes_;
   std::vector<Route> routes_;
   std::vector<uint16_t> primary_nodes_;

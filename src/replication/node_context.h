@@ -7,6 +7,7 @@
 #include "agent/control_agent.h"
 #include "policy/tuning.h"
 #include "protocol/channel.h"
+#include "protocol/incarnation_tags.h"
 #include "replication/bucket_table.h"
 #include "replication/memory_limiter.h"
 
@@ -47,15 +48,17 @@ struct NodeContext {
                                 Channel::Handler& handler) const {
     const NodeInfo* info = map.FindNode(target.node);
     if (info == nullptr) return nullptr;
-    return std::make_unique<Channel>(runtime, info->address,
-                                     Hello{.kind = kind,
-                                           .cluster_id = map.cluster_id(),
-                                           .password = cluster_password,
-                                           .target_node = target.node,
-                                           .node = self.node,
-                                           .client_id = self.incarnation,
-                                           .generation = target.incarnation},
-                                     handler);
+    const uint32_t target_tag = info->incarnation == target.incarnation ? info->incarnation_tag : 0;
+    return std::make_unique<Channel>(
+        runtime, info->address,
+        Hello{.kind = kind,
+              .cluster_id = map.cluster_id(),
+              .password = cluster_password,
+              .target_node = target.node,
+              .node = self.node,
+              .client_id = PackIncarnation(self.incarnation, agent.GetIncarnationTag()),
+              .generation = PackIncarnation(target.incarnation, target_tag)},
+        handler);
   }
 };
 

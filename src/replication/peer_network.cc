@@ -7,6 +7,7 @@
 
 #include "common/check.h"
 #include "common/format_version.h"
+#include "protocol/incarnation_tags.h"
 #include "protocol/liveness_messages.h"
 
 namespace pairkv {
@@ -36,6 +37,13 @@ absl::Status PeerNetwork::CheckIncarnations(const Hello& hello) const {
   };
   if (hello.incarnation() != 0 && hello.target_incarnation() != context_.self.incarnation) {
     return describe_replaced(context_.self.node, hello.target_incarnation());
+  }
+  const NodeInfo* sender = context_.map.FindNode(hello.node);
+  if (!AreTagsCompatible(UnpackTag(hello.generation), context_.agent.GetIncarnationTag()) ||
+      (sender != nullptr && sender->incarnation == hello.incarnation() &&
+       !MatchesProcess(hello, sender))) {
+    return absl::FailedPreconditionError(fmt::format(
+        "nodes {} and {} belong to different copies of a cluster", hello.node, context_.self.node));
   }
   // An incarnation that the map does not confirm excludes others only while its channel exists.
   const bool has_channel = hello.node < peers_.size() && peers_[hello.node].sender != nullptr &&

@@ -17,6 +17,7 @@ namespace {
 
 constexpr std::string_view kOriginFileName = "origin";
 constexpr std::string_view kCleanStopFileName = "clean-stop";
+constexpr std::string_view kLastSwapFileName = "last-swap";
 constexpr std::string_view kLogFileExtension = ".wal";
 
 int64_t ToNanoseconds(const statx_timestamp& time) {
@@ -95,10 +96,18 @@ absl::StatusOr<uint64_t> LoadFilesId(const std::filesystem::path& directory) {
   return ReadFilesId(directory);
 }
 
+StoreSwap ReadLastSwap(const std::filesystem::path& directory) {
+  std::ifstream file(directory / kLastSwapFileName);
+  StoreSwap swap;
+  file >> swap.cluster_id >> swap.term_id >> swap.sequence;
+  return file.get() == '\n' ? swap : StoreSwap();
+}
+
 // A missing or torn file is no evidence. The first newline proves that the numbers are complete.
 DiskOrigin ReadDiskOrigin(const std::filesystem::path& directory, uint64_t files_id) {
   DiskOrigin origin{.files_id = files_id,
-                    .synced_end = SyncedEndFile::ReadEnd(directory, files_id)};
+                    .synced_end = SyncedEndFile::ReadEnd(directory, files_id),
+                    .last_swap = ReadLastSwap(directory)};
   std::ifstream file(directory / kCleanStopFileName);
   LogEnd end;
   if (!(file >> end.incarnation >> end.position)) return origin;
@@ -112,9 +121,10 @@ DiskOrigin ReadDiskOrigin(const std::filesystem::path& directory, uint64_t files
 }
 
 // Overwrites the start of the file, which needs no free block once the file has one.
-absl::Status WriteCleanStop(const std::filesystem::path& directory, std::string_view line) {
+absl::Status OverwriteLine(const std::filesystem::path& directory, std::string_view file_name,
+                           std::string_view line) {
   constexpr size_t kFileBytes = 64;
-  const std::filesystem::path path = directory / kCleanStopFileName;
+  const std::filesystem::path path = directory / file_name;
   const std::string text = fmt::format("{:\n<{}}", line, kFileBytes);
   const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   if (!file.is_open() || write(file.get(), text.data(), text.size()) != std::ssize(text)) {
@@ -135,7 +145,7 @@ absl::StatusOr<DiskOrigin> LoadDiskOrigin(const std::string& directory) {
   std::error_code error;
   if (file_size(std::filesystem::path(directory) / kCleanStopFileName, error) == 0 || error) {
     // A node also starts on a full disk. Its stop then reports the error.
-    WriteCleanStop(directory, "").IgnoreError();
+    OverwriteLine(directory, kCleanStopFileName, "").IgnoreError();
   }
   return ReadDiskOrigin(directory, *files_id);
 }
@@ -146,7 +156,13 @@ DiskOrigin InspectDiskOrigin(const std::string& directory) {
 }
 
 absl::Status RecordCleanStop(const std::string& directory, const LogEnd& end) {
-  return WriteCleanStop(directory, fmt::format("{} {}", end.incarnation, end.position));
+  return OverwriteLine(directory, kCleanStopFileName,
+                       fmt::format("{} {}", end.incarnation, end.position));
+}
+
+absl::Status RecordLastSwap(const std::string& directory, const StoreSwap& swap) {
+  return OverwriteLine(directory, kLastSwapFileName,
+                       fmt::format("{} {} {}", swap.cluster_id, swap.term_id, swap.sequence));
 }
 
 absl::Status RecordUnregisteredStop(const std::string& directory, DiskOrigin origin,
@@ -157,8 +173,8 @@ absl::Status RecordUnregisteredStop(const std::string& directory, DiskOrigin ori
   }
   const uint64_t files_id =
       origin.stopped_files_id != 0 ? origin.stopped_files_id : origin.files_id;
-  return WriteCleanStop(directory,
-                        fmt::format("{} {} {}", end.incarnation, end.position, files_id));
+  return OverwriteLine(directory, kCleanStopFileName,
+                       fmt::format("{} {} {}", end.incarnation, end.position, files_id));
 }
 
 }  // namespace pairkv

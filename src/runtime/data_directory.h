@@ -31,6 +31,9 @@ absl::Status RecordUnregisteredStop(const std::string& directory, DiskOrigin ori
 // As LoadDiskOrigin, but changes no file. `files_id` is 0 if that would create or renew it.
 DiskOrigin InspectDiskOrigin(const std::string& directory);
 
+// Stores the next process's DiskOrigin::last_swap.
+absl::Status RecordLastSwap(const std::string& directory, const StoreSwap& swap);
+
 }  // namespace pairkv
 
 #endif  // PAIRKV_RUNTIME_DATA_DIRECTORY_H_

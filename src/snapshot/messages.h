@@ -43,7 +43,9 @@ struct CutReply {
   std::vector<BucketId> buckets;
   MapVersion map_version = 0;
   std::vector<NodeInfo> nodes;  // For kList: those that changed after CutRequest::map_version.
+  std::string_view incarnation_tags;  // Of `nodes`; see protocol/incarnation_tags.h.
   PAIRKV_FIELDS(id, is_busy, bucket_count, buckets, map_version, nodes)
+  PAIRKV_TRAILING_BYTES(incarnation_tags)
 };
 
 // A position in the ChangeTracker of one copy of a bucket.

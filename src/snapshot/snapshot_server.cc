@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/planted_bug.h"
+#include "protocol/incarnation_tags.h"
 
 namespace pairkv {
 namespace {
@@ -76,6 +77,8 @@ bool SnapshotServer::OnCutRequest(Channel& channel, const CutRequest& request) {
     cut_owner_ = &channel;
     idle_timer_.Start(kCutIdleTimeout);
   }
+  const std::string tags = EncodeIncarnationTags(reply.nodes);
+  if (AcceptsIncarnationTags(channel.remote())) reply.incarnation_tags = tags;
   channel.Send(reply);
   return true;
 }

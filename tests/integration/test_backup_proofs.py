@@ -121,7 +121,8 @@ def test_recover_counts_copies_from_an_earlier_clean_stop(start_cluster, tmp_pat
         shutil.copytree(get_data_directory(cluster, node_id), tmp_path / str(node_id))
         for node_id in range(3)
     ]
-    run_pairkv("backup", "recover", "--to", tmp_path / "current", "--nodes", 3, *copies)
+    directories = *copies[:2], get_data_directory(cluster, 2)
+    run_pairkv("backup", "recover", "--to", tmp_path / "current", "--nodes", 3, *directories)
     shutil.rmtree(copies[2])
     cluster.run("cluster", "up")
     write_keys(cluster, "new", 0)

@@ -162,13 +162,8 @@ TEST_F(InterruptedRecoveryScenario, InterruptedForcedRecoveryRepeatsNoVersion) {
   cluster_.admin().ForceRecoverBucket(0, expect_ok);
   ASSERT_EQ(WaitForCheck(cluster_, CheckServing, kRecoveryTimeout), absl::OkStatus());
   cluster_.RunFor(100ms);
-  const Outcome outcome = scenario_.Execute(1, {MakeSet(kKey, "after")}).outcome;
-  if (outcome == Outcome::kUnknown) scenario_.Write(kKey, "after");
+  EXPECT_EQ(scenario_.Execute(1, {MakeSet(kKey, "after")}).outcome, Outcome::kCommitted);
   EXPECT_GT(scenario_.Execute(1, {MakeGet(kKey)}).results.at(0).version, lost_version);
-  if (outcome == Outcome::kUnknown) {
-    GTEST_SKIP() << "expected failure: a write with the route of a lost epoch ends unknown";
-  }
-  EXPECT_EQ(outcome, Outcome::kCommitted);
 }
 
 }  // namespace

@@ -1,0 +1,61 @@
+// An incarnation's random tag distinguishes a node's process from those of a copied or restored
+// cluster, which issues the same incarnations. A tag of 0 means none. See docs/formats.md.
+#ifndef PAIRKV_PROTOCOL_INCARNATION_TAGS_H_
+#define PAIRKV_PROTOCOL_INCARNATION_TAGS_H_
+
+#include <fmt/core.h>
+
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "protocol/channel.h"
+#include "protocol/cluster_map.h"
+
+namespace pairkv {
+
+// The Hello::node_time_ms of a dialer that accepts tags at the end of a MapReply or a CutReply.
+inline constexpr uint64_t kAcceptsIncarnationTags = 1;
+
+inline bool AcceptsIncarnationTags(const Hello& dialer) {
+  return dialer.node_time_ms == kAcceptsIncarnationTags;
+}
+
+// A field of a Hello that holds an incarnation has the tag in its upper half.
+constexpr uint64_t PackIncarnation(Incarnation incarnation, uint32_t tag) {
+  return uint64_t{tag} << 32U | incarnation;
+}
+constexpr uint32_t UnpackTag(uint64_t field) { return static_cast<uint32_t>(field >> 32U); }
+
+constexpr bool AreTagsCompatible(uint32_t left, uint32_t right) {
+  return left == right || left == 0 || right == 0;
+}
+
+// Returns false if the node that sent `hello` is not the process of `info`, which may be null.
+inline bool MatchesProcess(const Hello& hello, const NodeInfo* info) {
+  const uint32_t tag = UnpackTag(hello.client_id);
+  return tag == 0 || (info != nullptr && AreTagsCompatible(tag, info->incarnation_tag));
+}
+
+inline absl::Status MakeUnknownProcessError(const Hello& hello) {
+  return absl::FailedPreconditionError(fmt::format(
+      "node {} has restarted, or its address leads to a copy of the cluster", hello.node));
+}
+
+inline std::string EncodeIncarnationTags(std::span<const NodeInfo> nodes) {
+  std::string tags;
+  for (const NodeInfo& info : nodes) tags += EncodeToString(info.incarnation_tag);
+  return tags;
+}
+
+// A node for which `tags` has no value keeps its tag.
+inline void DecodeIncarnationTags(std::string_view tags, std::span<NodeInfo> nodes) {
+  Decoder decoder(tags);
+  for (NodeInfo& info : nodes) {
+    if (uint32_t tag = 0; decoder.Read(tag)) info.incarnation_tag = tag;
+  }
+}
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_PROTOCOL_INCARNATION_TAGS_H_
