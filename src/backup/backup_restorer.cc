@@ -14,7 +14,8 @@ namespace {
 constexpr size_t kMaxRunningCount = 1024;
 constexpr size_t kMaxWindowNodeCount = 64;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
-constexpr Duration kTargetQueueDelay = std::chrono::milliseconds(100);
+// Heartbeats wait in the same queues, and a longer delay gets nodes evicted.
+constexpr Duration kTargetQueueDelay = std::chrono::milliseconds(25);
 // A node counts its buffers against its memory limit, so a refusal may end once they are free.
 constexpr Duration kMemoryLimitTimeout = std::chrono::seconds(3);
 

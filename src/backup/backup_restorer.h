@@ -30,7 +30,7 @@ inline constexpr std::array kRestorePhases = {
 struct RestoreOptions {
   // A phase fails after this time without a successful request.
   Duration timeout = std::chrono::seconds(60);
-  size_t request_bytes = size_t{128} << 10U;
+  size_t request_bytes = size_t{16} << 10U;
   size_t node_window_bytes = size_t{1} << 20U;  // The most in flight, for each node.
 };
 
