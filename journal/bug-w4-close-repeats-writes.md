@@ -35,6 +35,9 @@ With key ordering, only the oldest command starts while 16 MiB of replies wait f
 An independent test of this fix found that held commands got a whole timeout after the hold, so a reply took 3.3 s. Their
 deadline now counts from their arrival: `StopTest.HeldInputKeepsTheDeadlineOfItsArrival`.
 
+A test of the clients noted, from the code, that go-redis may accept the malformed line as a string of an `HGETALL` reply, and resend at the end of the
+stream. The reply is now a nested array, which no reader of strings accepts. go-redis was not available, so neither the bug nor this remedy was run with it.
+
 ## Rejected
 
 | Option | Why not |

@@ -46,6 +46,8 @@ class CommandParser {
   Arguments& arguments() { return arguments_; }
   const std::string& error() const { return error_; }
   size_t GetBufferedBytes() const;
+  // Whether the name of the current command has arrived.
+  bool has_name() const { return has_name_; }
   bool is_inside_command() const { return state_ != State::kCommandStart; }
 
  private:

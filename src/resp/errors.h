@@ -21,8 +21,10 @@ inline constexpr std::string_view kUnknownError =
     "UNKNOWN the write may have been applied, or may still be";
 // Ends the output to a client that may be inside a pipeline. Libraries that resend a whole pipeline
 // after a closed connection reject it as malformed, and resend nothing. For those that resend only
-// unanswered commands it is an incomplete reply. See journal/bug-w4-close-repeats-writes.md.
-inline constexpr std::string_view kAbortedReply = "*2\r\n:the server closed the connection\r\n";
+// unanswered commands it is an incomplete reply. It is nested because a reader of strings accepts
+// the last line. See journal/bug-w4-close-repeats-writes.md.
+inline constexpr std::string_view kAbortedReply =
+    "*2\r\n*2\r\n:the server closed the connection\r\n";
 
 }  // namespace pairkv::resp
 

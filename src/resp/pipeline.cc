@@ -233,6 +233,8 @@ void Pipeline::StartCall(GroupPlanner::RunGroup call) {
   }
   if (may_write) {
     call.batch[0]->pending_write_count = std::make_shared<size_t>(0);
+    call.batch[0]->has_write_expired = std::make_shared<bool>(false);
+    call.options.expiry_flags = {call.batch[0]->has_write_expired};
     call.options.pending_write_counts = {call.batch[0]->pending_write_count};
   }
   call.batch[0]->call_time = server_.runtime.GetTime();
@@ -339,7 +341,12 @@ void Pipeline::CommitTask(QueuedTask& queued, Results results) {
   FlushReplies();
   const bool is_next = &queued == &queue_.tasks().front();
   if (is_next) FlushBlockReplies();
-  ReplyWriter writer(is_next ? connection_.GetOutput() : server_.scratch, queued.task.protocol);
+  ByteBuffer& output = is_next ? connection_.GetOutput() : server_.scratch;
+  // Growth by doubling would take up to three times the reply's size.
+  if (const size_t byte_count = EstimateReplyBytes(results); byte_count > kMaxSmallReplyBytes) {
+    output.Reserve(byte_count + kMaxUncheckedReplyBytes);
+  }
+  ReplyWriter writer(output, queued.task.protocol);
   WriteCommittedReply(plan, results, writer);
   queue_.FinishTask(queued, server_.TakeScratch());
 }

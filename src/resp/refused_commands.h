@@ -2,34 +2,45 @@
 #ifndef PAIRKV_RESP_REFUSED_COMMANDS_H_
 #define PAIRKV_RESP_REFUSED_COMMANDS_H_
 
-#include "resp/errors.h"
-#include "resp/reply_writer.h"
+#include <cstdint>
+#include <deque>
+#include <string_view>
+
+#include "common/byte_buffer.h"
 
 namespace pairkv::resp {
 
-// Only counts them, so that a client can finish a pipeline of any length before it reads.
+// Only counts them, so that a client can finish a pipeline of any length before it reads. A block
+// gets its error from EXEC alone: libraries report a block's first error, and only the end of the
+// block shows whether it has a token, whose earlier send may have applied.
 class RefusedCommands {
  public:
-  bool empty() const { return try_again_count_ == 0 && unknown_count_ == 0; }
+  bool empty() const { return runs_.empty(); }
+  size_t GetBufferedBytes() const { return runs_.size() * sizeof(Run); }
 
-  void AddCommand() { ++(has_token_ ? unknown_count_ : try_again_count_); }
-  // An earlier send of the token may have applied, so the later commands get -UNKNOWN.
+  // RecordName has preceded it if `has_name`, and otherwise follows.
+  void AddCommand(bool has_name);
+  void RecordName(std::string_view command_name, bool is_inside_block);
+  void AddMalformedInput();
+  // For a block that was open before the first refusal.
   void RecordToken() { has_token_ = true; }
 
   // Answers a bounded number of the oldest commands.
-  void WriteNextReplies(ByteBuffer& output) {
-    constexpr size_t kMaxReplyCount = 4096;
-    ReplyWriter writer(output, Protocol::kResp2);  // An error is the same in RESP3.
-    for (size_t count = 0; count < kMaxReplyCount && !empty(); ++count) {
-      writer.WriteError(try_again_count_ > 0 ? kTryAgainError : kUnknownError);
-      --(try_again_count_ > 0 ? try_again_count_ : unknown_count_);
-    }
-  }
+  void WriteNextReplies(ByteBuffer& output);
 
  private:
-  size_t try_again_count_ = 0;
-  size_t unknown_count_ = 0;
-  bool has_token_ = false;
+  enum class Reply : uint8_t { kOk, kQueued, kTryAgain, kUnknown };
+  struct Run {
+    Reply reply{};
+    size_t count = 0;
+  };
+
+  void AddReply(Reply reply);
+
+  std::deque<Run> runs_;
+  Reply named_reply_ = Reply::kTryAgain;  // From the latest RecordName.
+  bool awaits_name_ = false;
+  bool has_token_ = false;  // The open block has one.
 };
 
 }  // namespace pairkv::resp

@@ -55,6 +55,7 @@ size_t Session::UpdateBufferedBytes() {
     byte_count +=
         state_.transaction->byte_count + state_.transaction->operations.size() * sizeof(Operation);
   }
+  if (refused_commands_) byte_count += refused_commands_->GetBufferedBytes();
   if (state_.watch_list) byte_count += state_.watch_list->key_bytes;
   owner_.OnBufferedBytesChanged(std::exchange(buffered_bytes_, byte_count), byte_count);
   return byte_count;
@@ -124,7 +125,8 @@ Session::ParseEnd Session::ParseCommands(std::string_view& input) {
     const CommandParser::Event event = parser_.Parse(input, state_.role != Role::kNone);
     if (event == CommandParser::Event::kIncomplete) break;
     if (refused_commands_) {
-      refused_commands_->AddCommand();
+      event == CommandParser::Event::kMalformed ? refused_commands_->AddMalformedInput()
+                                                : refused_commands_->AddCommand(parser_.has_name());
     } else if (event == CommandParser::Event::kCommand) {
       Task task = InterpretCommand(server_, state_, parser_.arguments());
       task.receive_time =
@@ -164,7 +166,7 @@ void Session::RefuseInput() {
     SkipCommand(state_, "");
   }
   parser_.set_discards_all(true);
-  if (parser_.DiscardIncompleteCommand()) refused_commands_->AddCommand();
+  if (parser_.DiscardIncompleteCommand()) refused_commands_->AddCommand(parser_.has_name());
   pipeline_.RefuseTasks();
   UpdateBufferedBytes();
   progress_timer_.Defer();
@@ -180,9 +182,8 @@ void Session::RecheckPassword() {
 }
 
 void Session::HandleDiscardedCommand(std::string_view command_name) {
-  if (refused_commands_ && EqualsIgnoreCase(command_name, "txn.id")) {
-    refused_commands_->RecordToken();
-  }
+  if (refused_commands_)
+    refused_commands_->RecordName(command_name, state_.transaction.has_value());
   SkipCommand(state_, command_name);
 }
 

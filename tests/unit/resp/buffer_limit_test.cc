@@ -59,6 +59,17 @@ TEST_F(BufferLimitTest, ABlockWithATokenThatOverflowsIsUnknown) {
   EXPECT_EQ(DescribeCalls(), "c");
 }
 
+TEST_F(BufferLimitTest, ARefusedBlockGetsItsErrorOnlyFromExec) {
+  StartServerAndWrite(10'000);
+  EXPECT_EQ(Send("*2\r\n$4\r\nECHO\r\n$20000\r\n" + std::string(20'000, 'x')), "-TRYAGAIN\r\n");
+  EXPECT_EQ(Send("\r\n*1\r\n$5\r\nMULTI\r\n"), "+OK\r\n");
+  const std::string replies = Send("INCR b\r\nTXN.ID t\r\nEXEC\r\nMULTI\r\nINCR b\r\nEXEC\r\n");
+  EXPECT_THAT(replies, testing::StartsWith("+QUEUED\r\n+QUEUED\r\n-UNKNOWN"));
+  EXPECT_THAT(replies, EndsWith("+OK\r\n+QUEUED\r\n-TRYAGAIN\r\n"));
+  Send("INCR c\r\n");
+  EXPECT_EQ(DescribeCalls(), "c");
+}
+
 TEST_F(BufferLimitTest, UnreadRepliesDoNotStopTheTradesOfOtherConnections) {
   constexpr size_t kLimitBytes = size_t{12} << 20U;
   StartServerAndWrite(kLimitBytes);
