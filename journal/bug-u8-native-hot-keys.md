@@ -37,3 +37,8 @@ Calls still time out if there are more callers than the keys can serve within th
 
 `OverlappingWriteScenario.ContendersCommitNearlyAsOftenAsOneCallerAndNoneStarves` began to fail when another fix shifted
 its timing, and passes unchanged with these.
+
+## One hot key listed twice
+
+A review predicted it. A failed check renewed only one of the key's two values, so the function saw both an old and a new one, and failed once more:
+50 updates took 148 attempts. All values of the key are now renewed. `FailedCheckScenario.UpdateSeesOneValueOfAKeyThatItListsTwice` failed before.

@@ -33,8 +33,14 @@ std::unique_ptr<OneRoundAttempt> OneRoundAttempt::TryStart(CallContext& context,
   Groups groups;
   GroupByBucket(buckets, order, groups);
   const auto is_ready = [&](const Group& group) { return dispatcher.CanSendNow(group.bucket); };
+  // A bucket that is recovered by force has lost its vote. That must not damage a transaction
+  // which only read its keys.
+  const auto has_write = [&](const Group& group) {
+    return std::any_of(order.begin() + group.begin, order.begin() + group.end,
+                       [&](uint32_t index) { return IsWrite(operations[index].code); });
+  };
   if (groups.size() > kMaxOneRoundBucketCount || value_bytes > kMaxValueBytesInAll ||
-      !std::ranges::all_of(groups, is_ready)) {
+      !std::ranges::all_of(groups, is_ready) || !std::ranges::all_of(groups, has_write)) {
     return nullptr;
   }
   std::unique_ptr<OneRoundAttempt> attempt(

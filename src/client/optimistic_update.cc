@@ -73,8 +73,14 @@ CallRequest OptimisticUpdate::BuildCommit(std::vector<Operation> changes) const 
 
 std::optional<size_t> OptimisticUpdate::RecordCommit(Result& result) {
   if (result.outcome == Outcome::kCheckFailed && result.failed_index < keys_.size()) {
-    RecordRead(result.failed_index, std::move(result.current));
-    return result.failed_index;
+    // The key may be listed more than once.
+    std::optional<size_t> first_index;
+    for (size_t index = 0; index < keys_.size(); ++index) {
+      if (keys_[index] != keys_[result.failed_index]) continue;
+      RecordRead(index, result.current);
+      if (!first_index) first_index = index;
+    }
+    return first_index;
   }
   if (result.is_committed()) {
     result.results.erase(result.results.begin(), result.results.begin() + std::ssize(keys_));

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "client/backoff.h"
+#include "client/failure_confirmation.h"
 #include "client/operation_codec.h"
 #include "common/check.h"
 #include "common/planted_bug.h"
@@ -218,7 +219,15 @@ void ReadCall::EndPendingRequest() {
   }
   const bool has_result = retry_code_ == ReplyCode::kOk || failure_ != nullptr;
   if (has_result && IsOutdatedCheck(0)) return FinishWith({.outcome = Outcome::kCheckFailed});
-  if (failure_ != nullptr && IsFailureFirst()) return FinishWith(std::move(*failure_));
+  if (failure_ != nullptr && IsFailureFirst()) {
+    const std::optional<BucketId> home = FindConfirmingHome();
+    if (!home) return FinishWith(std::move(*failure_));
+    context().CountEvent("client_failure_confirmations");
+    failure_.reset();
+    JoinParts(*home);
+    EncodeParts();
+    return Retry();
+  }
   failure_.reset();
   if (retry_code_ != ReplyCode::kOk) return RetryAfterFailure(retry_code_);
   CompletePass();
@@ -228,6 +237,28 @@ bool ReadCall::IsFailureFirst() const {
   return std::ranges::none_of(parts_, [this](const Part& part) {
     return part.is_due && !part.has_failed && order_[part.begin] < failure_->failed_index;
   });
+}
+
+std::optional<BucketId> ReadCall::FindConfirmingHome() const {
+  std::vector<BucketId> buckets;
+  for (size_t index = 0; index <= failure_->failed_index; ++index) {
+    buckets.push_back(ComputeKeyBucket(operations()[index].key));
+  }
+  const bool is_home = parts_.size() == 1 && parts_[0].bucket == buckets.back();
+  if (is_home || options().is_merged ||
+      !FollowsCheckOfOtherBucket(operations(), buckets, *failure_))
+    return std::nullopt;
+  return buckets.back();
+}
+
+void ReadCall::JoinParts(BucketId home) {
+  context().CountEvent("client_locking_reads");
+  pass_ = kMaxPassCount + 1;
+  std::ranges::sort(order_);
+  parts_.resize(1);
+  parts_[0] = {.bucket = home,
+               .end = static_cast<uint32_t>(order_.size()),
+               .own_request = std::move(parts_[0].own_request)};
 }
 
 const ReadCall::Part& ReadCall::FindNewestPart() const {
@@ -259,14 +290,9 @@ void ReadCall::CompletePass() {
   context().CountEvent(pass_ == 1 ? "client_second_pass_reads" : "client_read_validation_failures");
   if (pass_ > 1 && options().single_attempt) return FinishWith({.outcome = Outcome::kConflict});
   if (pass_++ == kMaxPassCount) {
-    context().CountEvent("client_locking_reads");
     const HomeSelector::Choice home = context().homes.FindHottestKey(
         operations(), GetOperationIndexes(FindNewestPart()).front(), context().now());
-    std::ranges::sort(order_);
-    parts_.resize(1);
-    parts_[0] = {.bucket = ComputeKeyBucket(operations()[home.operation_index].key),
-                 .end = static_cast<uint32_t>(order_.size()),
-                 .own_request = std::move(parts_[0].own_request)};
+    JoinParts(ComputeKeyBucket(operations()[home.operation_index].key));
   }
   bool has_changed_bodies = pass_ > kMaxPassCount;
   for (Part& part : parts_) {

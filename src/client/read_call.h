@@ -77,6 +77,10 @@ class ReadCall final : public TransactionCall, private ReadBatch::Handler {
   void EndPendingRequest();
   // Returns true if every operation before that of `failure_` has been evaluated.
   bool IsFailureFirst() const;
+  // Returns the bucket of `failure_`, if it must be repeated with that bucket as the home.
+  std::optional<BucketId> FindConfirmingHome() const;
+  // Makes all operations one part, which takes locks.
+  void JoinParts(BucketId home);
   // Returns a part with the greatest `effective_pass`.
   const Part& FindNewestPart() const;
   // Sets `is_due` of each part that needs another pass, and returns false if there is none.

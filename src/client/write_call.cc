@@ -148,12 +148,13 @@ void WriteCall::LeaveIdleState(State new_state) {
 }
 
 void WriteCall::ChooseHome() {
+  if (fixed_home_) {
+    home_ = *fixed_home_;
+    validates_reads_ = may_use_one_round_ = false;
+    return queue_home_.reset();
+  }
   validates_reads_ = validates_reads_ && ChooseUnusedHome();
   if (validates_reads_) return;
-  if (token_home_) {
-    home_ = *token_home_;
-    return;
-  }
   if (queue_home_ && MayQueueAt(*queue_home_)) {
     home_ = *queue_home_;
     return;
@@ -182,9 +183,21 @@ bool WriteCall::ChooseUnusedHome() {
   const absl::flat_hash_set<BucketId> buckets(buckets_.begin(), buckets_.end());
   const size_t bucket_count = dispatcher().map().bucket_count();
   const size_t first_bucket = context().runtime.GenerateRandom() % bucket_count;
-  for (size_t offset = 0; offset < bucket_count; ++offset) {
-    home_ = static_cast<BucketId>((first_bucket + offset) % bucket_count);
-    if (!buckets.contains(home_) && !dispatcher().IsSuspect(home_)) return true;
+  // The failure of a node without any of the keys would leave them locked.
+  absl::flat_hash_set<std::pair<NodeId, NodeId>> pairs;
+  const auto get_pair = [&](BucketId bucket) -> std::pair<NodeId, NodeId> {
+    const Route& route = dispatcher().map().GetRoute(bucket);
+    return std::minmax(route.primary.node, route.backup.node);
+  };
+  for (const BucketId bucket : buckets) pairs.insert(get_pair(bucket));
+  for (const bool needs_used_pair : {true, false}) {
+    for (size_t offset = 0; offset < bucket_count; ++offset) {
+      home_ = static_cast<BucketId>((first_bucket + offset) % bucket_count);
+      if ((!needs_used_pair || pairs.contains(get_pair(home_))) && !buckets.contains(home_) &&
+          !dispatcher().IsSuspect(home_)) {
+        return true;
+      }
+    }
   }
   return false;
 }
@@ -332,6 +345,14 @@ void WriteCall::HandleFailure(const Reply& reply, size_t failed_index) {
     }
   }
   std::optional<Result> failure = ConvertFailure(reply, failed_index);
+  if (failure && !options().is_merged && (body_.empty() || buckets_[failed_index] != home_) &&
+      !(options().retries_failed_check &&
+        operations()[failed_index].code == OpCode::kCheckVersion) &&
+      FollowsCheckOfOtherBucket(operations(), buckets_, *failure)) {
+    context().CountEvent("client_failure_confirmations");
+    fixed_home_ = buckets_[failed_index];
+    return ScheduleRetry(Duration::zero());
+  }
   if (failure && NeedsConfirmation(failed_index)) return ConfirmFailure(*std::move(failure));
   EndAttempts(std::move(failure).value_or(Result{.outcome = Outcome::kUnavailable}));
 }
@@ -443,7 +464,7 @@ bool WriteCall::TryJoinOtherSend(const ConflictBody& owner) {
       conflict_count_ >= kMaxTokenHomeConflictCount) {
     return false;
   }
-  token_home_ = conflict_count_++ == 0 ? std::min(home_, owner_home) : owner_home;
+  fixed_home_ = conflict_count_++ == 0 ? std::min(home_, owner_home) : owner_home;
   return true;
 }
 

@@ -94,8 +94,9 @@ class WriteCall : public TransactionCall, private BucketRequest::Handler {
   bool may_queue_ = options().retry_conflicts && !options().retries_failed_check;
   bool has_reported_unknown_ = false;  // The call only waits for its last request.
   BucketId home_ = 0;
+  std::optional<BucketId>
+      fixed_home_;  // Where an earlier failure or conflict must recur to be final.
   std::optional<BucketId> queue_home_;  // Orders this call and those that it has conflicted with.
-  std::optional<BucketId> token_home_;  // From TryJoinOtherSend.
   Time submit_time_{};                  // Of the latest attempt that the home coordinates.
   size_t guard_count_ = 0;
   absl::InlinedVector<BucketId, 8> buckets_;  // Of each operation.

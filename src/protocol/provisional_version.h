@@ -36,6 +36,9 @@ struct ProvisionalVersion {
   LogIndex index = 0;
 };
 
+// What a failed check reports after its transaction's own write. No key ever has this version.
+inline constexpr uint64_t kAbortedWriteVersion = ProvisionalVersion::kMarkerBit - 1;
+
 // Returns the index of a provisional `version`, and an ordinary one unchanged.
 constexpr uint64_t RemoveEpoch(uint64_t version) {
   const std::optional<ProvisionalVersion> provisional = ProvisionalVersion::Decode(version);

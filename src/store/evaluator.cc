@@ -6,6 +6,7 @@
 #include "protocol/absence_stamp.h"
 #include "protocol/keys.h"
 #include "protocol/operation_traits.h"
+#include "protocol/provisional_version.h"
 
 namespace pairkv {
 namespace {
@@ -223,7 +224,17 @@ ErrorCode Evaluator::EvaluateCheck(const OperationView& operation, StagedKey& ke
                                                        : *integer <= operation.number;
     }
   }
-  if (!has_passed && value) result.value = *value;
+  if (has_passed || !value) return ErrorCode::kNone;
+  result.value = *value;
+  if (key.type() == ValueType::kHash && !HasFlag(operation, kOnField)) {
+    result.number = static_cast<int64_t>(ValueType::kHash);
+  }
+  // The next entry of the bucket takes the version of the staged writes.
+  if (key.version() == state_->table().ToClientVersion(state_->position().index + 1)) {
+    // A failed check never reports the version that it expected.
+    result.version =
+        kAbortedWriteVersion - (std::cmp_equal(operation.number, kAbortedWriteVersion) ? 1 : 0);
+  }
   return ErrorCode::kNone;
 }
 
@@ -295,6 +306,8 @@ ErrorCode Evaluator::EvaluateSet(const OperationView& operation, StagedKey& key,
   if (key.exists() && IsTokenKey(operation.key)) return ErrorCode::kInvalidOperation;
   result.number = 1;
   if (*expiry_ms != 0 && static_cast<uint64_t>(*expiry_ms) <= GetTimeMs(operation.key)) {
+    // Only the deletion of an existing key fails a WATCH.
+    if (!key.exists()) Emit(key, {MutationType::kPut, operation.key});
     Emit(key, {MutationType::kDelete, operation.key});
   } else if (operation.code == OpCode::kHashReplace) {
     Emit(key, {MutationType::kPutHash,

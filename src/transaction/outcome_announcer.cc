@@ -10,12 +10,13 @@ namespace pairkv {
 void OutcomeAnnouncer::AnnounceCommit(Bucket& home, const AttemptId& attempt) {
   const OutcomeRecord* outcome = home.state.FindOutcome(attempt);
   if (outcome == nullptr) return;
-  Announcement& announcement =
-      unacknowledged_[attempt] = {.delays_report = attempt.is_recoverable()};
+  Announcement& announcement = unacknowledged_[attempt] = {
+      .delays_report = attempt.is_recoverable(), .start_time = context_.GetTime()};
   BucketList& buckets = announcement.buckets;
   std::ranges::remove_copy(outcome->decision.participants, std::back_inserter(buckets), home.id);
   std::ranges::sort(buckets);
   SendDecisions(*outcome, buckets);
+  if (announcement.delays_report) ScheduleRepetition();
   if (IsPlanted(PlantedBug::kDropOutcomeEarly) && attempt.epoch == home.primary_epoch) {
     context_.replicator.Append(home, ForgetEntry{attempt}, Urgency::kLazy);
   }
@@ -69,6 +70,36 @@ void OutcomeAnnouncer::RepeatOverdueDecisions(Bucket& bucket) {
   }
   sample = {context_.GetTime()};
   for (const auto& [attempt, outcome] : bucket.state.outcomes()) sample.attempts.push_back(attempt);
+}
+
+void OutcomeAnnouncer::StartRepeatingDecisions() {
+  repeat_end_time_ = context_.GetTime() + context_.tuning.max_wait;
+  ScheduleRepetition();
+}
+
+void OutcomeAnnouncer::ScheduleRepetition() {
+  if (unacknowledged_.empty() || context_.GetTime() >= repeat_end_time_) return;
+  repeat_timer_.Start(context_.tuning.query_timeout);
+}
+
+void OutcomeAnnouncer::RepeatDelayingDecisions() {
+  const Time now = context_.GetTime();
+  std::vector<AttemptId> attempts;
+  for (const auto& [attempt, announcement] : unacknowledged_) {
+    if (announcement.delays_report &&
+        now - announcement.start_time >= context_.tuning.query_timeout) {
+      attempts.push_back(attempt);
+    }
+  }
+  std::ranges::sort(attempts);  // For determinism.
+  for (const AttemptId& attempt : attempts) {
+    const Bucket* home = context_.node.buckets.FindPrimary(attempt.home);
+    const OutcomeRecord* outcome = home != nullptr ? home->state.FindOutcome(attempt) : nullptr;
+    if (outcome == nullptr) continue;
+    context_.node.CountEvent("decisions_repeated");
+    SendDecisions(*outcome, unacknowledged_.at(attempt).buckets);
+  }
+  ScheduleRepetition();
 }
 
 void OutcomeAnnouncer::AnswerQuery(NodeId participant, const DecisionQuery& query,

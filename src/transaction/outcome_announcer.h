@@ -31,6 +31,9 @@ class OutcomeAnnouncer {
   // `is_running` says whether this node's coordinator may still commit the attempt of `query`.
   void AnswerQuery(NodeId participant, const DecisionQuery& query, bool is_running);
 
+  // Follows a change of routes or a peer's reset, which may have lost the decision or the
+  // acknowledgement that a reply waits for.
+  void StartRepeatingDecisions();
   void OnPrimaryStarted(Bucket& bucket);
   void OnPrimaryEnded(const Bucket& bucket);
   void OnDecisionAck(NodeId sender, const DecisionAck& ack);
@@ -50,6 +53,7 @@ class OutcomeAnnouncer {
     NodeId results_node = kNoNode;
     Time results_deadline{};
     bool delays_report = false;
+    Time start_time{};
     std::optional<Caller> caller;  // Of a delayed reply. An inherited decision has none.
     std::string reply_body;
   };
@@ -57,11 +61,15 @@ class OutcomeAnnouncer {
   // Returns nullopt if the decision has large results that `node` is probably still receiving.
   std::optional<Decision> BuildCommit(const OutcomeRecord& outcome, BucketId bucket, NodeId node);
   void SendDecisions(const OutcomeRecord& outcome, const BucketList& buckets);
+  void ScheduleRepetition();
+  void RepeatDelayingDecisions();
 
   TransactionContext& context_;
   // For each durable decision of a home.
   absl::flat_hash_map<AttemptId, Announcement> unacknowledged_;
   absl::flat_hash_map<BucketId, Sample> samples_;
+  Time repeat_end_time_{};
+  Timer repeat_timer_{context_.node.runtime, [this] { RepeatDelayingDecisions(); }};
   LostDecisionRecovery lost_decisions_{
       context_, [this](Bucket& home, const AttemptId& attempt) { AnnounceCommit(home, attempt); }};
 };

@@ -60,12 +60,14 @@ bool TransactionLayer::OnPeerMessage(NodeId peer, MessageType type, std::string_
 void TransactionLayer::OnPeerReset(NodeId peer) {
   coordinator_.OnPeerReset(peer);
   lock_monitor_.OnPeerReset(peer);
+  announcer_.StartRepeatingDecisions();
 }
 
 void TransactionLayer::OnRoutesChanged(std::span<const BucketId> buckets) {
   for (const BucketId bucket : buckets) parked_work_.ResumeWork(bucket);
   coordinator_.OnRoutesChanged();
   lock_monitor_.OnRoutesChanged(buckets);
+  announcer_.StartRepeatingDecisions();
 }
 
 void TransactionLayer::OnPrimaryStarted(Bucket& bucket) {

@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 
 class LostHomeScenario : public testing::Test {
  protected:
+  explicit LostHomeScenario(OneRoundOptions one_round = kTwoRounds) : scenario_(one_round) {}
+
   // Keeps the home's decisions from the buckets of `keys`.
   void DropDecisions(const std::vector<std::string>& keys) {
     std::set<BucketId> buckets;
@@ -50,7 +52,7 @@ class LostHomeScenario : public testing::Test {
     return session.WaitForReply(id, 30ms).code;
   }
 
-  Scenario scenario_{kTwoRounds};
+  Scenario scenario_;
   SimCluster& cluster_ = scenario_.cluster();
   const std::vector<std::string> keys_ = scenario_.FindKeysOnSeparateNodes(3);
   const std::string home_key_ = keys_[0];
@@ -78,6 +80,27 @@ TEST_F(LostHomeScenario, TradeThatIsMergedWithAWriteOfTheHomeIsCompleted) {
   DropDecisions({trade_keys_[1]});
   ASSERT_TRUE(scenario_.Execute(0, MakeTrade(keys_), {.single_attempt = true, .is_merged = true})
                   .is_committed());
+  LoseAndRecoverHome();
+  ExpectAllOrNothing(scenario_, trade_keys_, Outcome::kCommitted);
+}
+
+class LostVoterScenario : public LostHomeScenario {
+ protected:
+  LostVoterScenario() : LostHomeScenario(OneRoundOptions{}) {}
+};
+
+TEST_F(LostVoterScenario, TradeThatOnlyChecksAKeyOfTheLostBucketStaysWhole) {
+  const BucketId first_bucket = scenario_.GetRoute(trade_keys_[0]).bucket;
+  cluster_.set_frame_hook([&](const SimFrame& frame) {
+    Request request;
+    return frame.type == Request::kType && Decode(frame.payload, request) &&
+                   request.kind == RequestKind::kFinish && request.bucket == first_bucket
+               ? FrameAction::kDrop
+               : FrameAction::kDeliver;
+  });
+  std::vector<Operation> trade = MakeTrade(trade_keys_);
+  trade.insert(trade.begin(), {.code = OpCode::kCheckAbsent, .key = home_key_});
+  ASSERT_TRUE(scenario_.Execute(0, trade).is_committed());
   LoseAndRecoverHome();
   ExpectAllOrNothing(scenario_, trade_keys_, Outcome::kCommitted);
 }
