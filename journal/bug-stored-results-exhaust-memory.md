@@ -24,3 +24,15 @@ gets a wrong outcome: the log's horizon records what was dropped.
 
 **Test.** `test_stored_results_stay_within_the_memory_limit`, with one and with two buckets.
 Both got `-OOM` before the fix. The finder's script passes (one run; on an overloaded machine it had 3 failovers).
+
+## Single results above the limit
+
+The work on unread replies showed that the first fix was incomplete. Results of 32 MB took both nodes of a full
+cluster to about 490 MiB, with a limit of 400. Each was logged, sent to the backup, stored, and copied into an undo record
+by the trim that followed at once. That trim also dropped every earlier result of the bucket.
+
+Results above the bucket's limit are now stored as empty, and a query for them is answered as unknown, as it was after the
+trim. An older node returns the empty results, which every client fails to decode, and reports as unknown too. A bucket's
+limit is at most a 64th of the memory limit.
+
+`test_results_above_the_limit_of_a_bucket_do_not_reach_its_backup` shows it.

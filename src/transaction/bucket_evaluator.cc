@@ -160,6 +160,8 @@ void BucketEvaluator::AppendDeletions(Bucket& bucket, const ByteBuffer& deletion
 void BucketEvaluator::AppendWrite(Bucket& bucket, const Caller& caller, std::string_view mutations,
                                   std::string_view results,
                                   std::optional<CommitDecision> decision) {
+  // These would be copied several times, only to be trimmed together with all earlier results.
+  if (results.size() > node_.memory.GetResultLimitBytes(bucket)) results = {};
   replicator_.Append(
       bucket, WriteEntry{mutations, MakeResult(bucket, caller, results), std::move(decision)});
   LimitResultBytes(bucket);
