@@ -596,6 +596,23 @@ end:
        start_epoch(base, target, nodes[second].incarnation)
 #endif
      }
+#if !defined(OLD_DISK_NODE) && defined(PROVEN_LOGS)
+  /* A holder whose log is proven complete needs no comparison with the other copy. */
+  :: d_step {
+       MAY_START && target != first && first != lost_node && HAS_ACTIVATED_COPY(first) ->
+       start_epoch(first, target, 0)
+     }
+  :: d_step {
+       MAY_START && target != second && second != lost_node && HAS_ACTIVATED_COPY(second) &&
+       !is_log_only && (early_backup == NO_NODE || early_backup != lost_node) ->
+       start_epoch(second, target, (early_backup == NO_NODE -> 0 : nodes[early_backup].incarnation))
+     }
+  :: d_step {
+       MAY_START && is_log_only && target != base && second != lost_node &&
+       HAS_ACTIVATED_COPY(second) && IS_DONOR(base) ->
+       start_epoch(base, target, nodes[second].incarnation)
+     }
+#endif
 #if NODE_COUNT == 4
   :: d_step {
        MAY_START && is_log_only && target != FOURTH_NODE && IS_SPARE(FOURTH_NODE) &&

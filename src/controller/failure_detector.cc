@@ -461,6 +461,8 @@ void FailureDetector::UpdateCutLinks(const std::vector<Suspicion>& suspicions) {
       has_changed = true;
       runtime_.counters().Increment("controller_cut_links");
       spdlog::info("the link between nodes {} and {} is cut", link.first, link.second);
+    } else if (now_ - suspicion.start_time < link_timeout / 2) {
+      continue;  // A working link has brief suspicions too.
     }
     cut_link_end_times_[link] = now_ + tuning_.cut_link_retention;
   }

@@ -161,6 +161,7 @@ bool Planner::ReconcileBucket(const Pass& pass, BucketId bucket, Progress& progr
     }
     return false;
   }
+  if (!route.is_active && progress.was_first_holder_down) RetargetToSurvivor(pass, route, progress);
   if (const NodeId survivor = view.FindSurvivor(route); survivor != kNoNode) {
     ReplaceMember(pass, route, survivor, progress);
   }
@@ -228,6 +229,21 @@ bool Planner::RepairBucket(const Pass& pass, const Route& route, bool has_timed_
     }
   }
   return false;
+}
+
+// After a wrong verdict on a failover's survivor, requests wait for the base's image. The survivor
+// needs none.
+void Planner::RetargetToSurvivor(const Pass& pass, const Route& route, Progress& progress) {
+  const ClusterView& view = pass.view;
+  const NodeId source = route.source().node;
+  const NodeId target = route.first_holder.node;
+  if (!route.has_suffix_holder() || !view.IsLive(route.first_holder) ||
+      target == route.target().node || !view.CanPair(source, target) ||
+      !view.nodes[target].is_responsive || view.nodes[target].IsIsolated() ||
+      view.IsLinkCut(source, target)) {
+    return;
+  }
+  StartEpoch(pass, route, *FindCurrentSource(route, view), target, source, progress);
 }
 
 // An evacuating member is replaced at once, because a paced move would take about a second.
@@ -388,7 +404,8 @@ void Planner::StartEpoch(const Pass& pass, const Route& route, Source source, No
                          NodeId primary, Progress& progress) {
   progress = {.start_time = pass.now,
               .attempt_count =
-                  route.is_active && !route.has_log_only_holder() ? 1 : progress.attempt_count + 1};
+                  route.is_active && !route.has_log_only_holder() ? 1 : progress.attempt_count + 1,
+              .was_first_holder_down = !pass.view.IsLive(route.first_holder)};
   // A target without a copy can be log-only, which a primary cannot.
   const bool has_target_copy =
       route.IsHolder(target) ? !route.has_log_only_holder() : target == route.move_target.node;

@@ -52,8 +52,9 @@ class Planner {
     bool is_planned = false;         // The inactive epoch ends a move; it is not a failover.
     bool is_ready = false;           // The source has finished the copy.
     bool is_broken = false;
-    bool has_image = false;    // The log-only holder has reported a complete copy.
-    std::optional<Base> base;  // With `is_ready`, if the target is log-only.
+    bool has_image = false;              // The log-only holder has reported a complete copy.
+    std::optional<Base> base;            // With `is_ready`, if the target is log-only.
+    bool was_first_holder_down = false;  // At the start of the inactive epoch.
   };
   struct Pass {
     const ClusterView& view;
@@ -67,6 +68,7 @@ class Planner {
   bool ReconcileBucket(const Pass& pass, BucketId bucket, Progress& progress);
   bool HasTimedOut(const Pass& pass, const Route& route, const Progress& progress) const;
   bool RepairBucket(const Pass& pass, const Route& route, bool has_timed_out, Progress& progress);
+  void RetargetToSurvivor(const Pass& pass, const Route& route, Progress& progress);
   void ReplaceMember(const Pass& pass, const Route& route, NodeId survivor, Progress& progress);
   std::optional<NodeId> ChooseRepairTarget(const ClusterView& view, const Route& route,
                                            NodeId source, NodeFilter is_allowed) const;

@@ -104,6 +104,9 @@ bool Backup::HandleItem(const BatchItem& item, BatchAck& ack) {
       // An entry that is already applied was sent again after a reset.
       if (item.number <= index) return true;
       if (!context_.buckets.Append(*bucket, item.bytes)) return false;
+      if (bucket->is_log_only) context_.memory.CountSuffixBytes();
+      if (bucket->suffix != nullptr && context_.memory.HasExcessMoveSuffix(*bucket))
+        bucket->suffix.reset();
       if (static_cast<EntryType>(item.bytes.front()) == EntryType::kPrepare)
         on_prepared_(item.bucket, item.bytes);
       return true;
@@ -126,7 +129,8 @@ bool Backup::HandleItem(const BatchItem& item, BatchAck& ack) {
 
 void Backup::SendDurableAcks(NodeId peer, std::deque<PendingAck>& acks) {
   while (!acks.empty() && acks.front().log_position <= context_.log.GetDurablePosition()) {
-    acks.front().ack.growth_level = static_cast<uint64_t>(context_.memory.GetGrowthLevel());
+    acks.front().ack.growth_level =
+        context_.memory.EncodeBackupState(context_.cluster_format_version);
     peers_.Send(peer, acks.front().ack);
     acks.pop_front();
   }

@@ -116,6 +116,11 @@ std::optional<CopyCode> CopyInstaller::MergeSuffix(Bucket& bucket, const Receive
           : CopyCode::kInstalled;
   if (code == CopyCode::kInstalled) {
     context_.CountEvent("suffixes_merged");
+    // A holder lacks the markers that this node has appended since an earlier merge.
+    if (bucket.suffix != nullptr &&
+        !(bucket.stable_point && bucket.FindSuffix(bucket.stable_point->position))) {
+      bucket.stable_point = {.position = bucket.suffix->view().start};
+    }
     copy_sender_.StartEpochCopy(bucket, route);
     if (route.is_backup_source) backup_.StartEpoch(bucket, route);
   } else {

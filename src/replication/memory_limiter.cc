@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <string_view>
+
+#include "common/format_version.h"
 
 namespace pairkv {
 namespace {
@@ -12,9 +15,20 @@ constexpr Duration kMeterInterval = std::chrono::milliseconds(100);
 constexpr size_t kBytesPerMeterInterval = size_t{512} << 20U;
 constexpr Duration kSuffixCountInterval = std::chrono::milliseconds(10);
 constexpr size_t kQueueLimitDivisor = 16;
+constexpr uint64_t kLargeSuffixesFlag = 4;
 constexpr size_t kSmallImageDivisor = 32;
 // A trim copies them into an undo record, and into each image that is being encoded.
 constexpr size_t kMaxStoredResultBytes = size_t{16} << 20U;
+
+size_t CountLogOnlyPrimaries(const ClusterMap& map, NodeId backup) {
+  std::set<NodeId> primaries;
+  for (const Route& route : map.routes()) {
+    if (route.backup.node == backup && (route.has_log_only_holder() || route.has_early_backup())) {
+      primaries.insert(route.primary.node);
+    }
+  }
+  return primaries.size();
+}
 
 }  // namespace
 
@@ -62,9 +76,16 @@ void MemoryLimiter::UpdateBudget() {
       overhead_bytes_ > 0 ? 0 : budget_.GetGrowthLimitBytes(shares_, /*current_share=*/0);
 }
 
-void MemoryLimiter::SetBackupLevel(NodeId backup, GrowthLevel level) {
-  if (backup >= backup_levels_.size()) backup_levels_.resize(backup + 1);
-  backup_levels_[backup] = level;
+uint64_t MemoryLimiter::EncodeBackupState(uint32_t format_version) const {
+  const bool has_large_suffixes =
+      format_version >= kVersion4FormatVersion && 2 * suffix_bytes_ > GetQueueLimitBytes();
+  if (has_large_suffixes) CountSuffixBytes();
+  return static_cast<uint64_t>(GetGrowthLevel()) | (has_large_suffixes ? kLargeSuffixesFlag : 0);
+}
+
+void MemoryLimiter::SetBackupState(NodeId backup, uint64_t state) {
+  if (backup >= backup_states_.size()) backup_states_.resize(backup + 1);
+  backup_states_[backup] = state;
 }
 
 size_t MemoryLimiter::GetGrowthLimitBytes() const {
@@ -96,8 +117,8 @@ GrowthLevel MemoryLimiter::GetGrowthLevel() const {
 }
 
 GrowthLevel MemoryLimiter::GetBackupLevel(const Bucket& bucket) const {
-  return bucket.backup_node < backup_levels_.size() ? backup_levels_[bucket.backup_node]
-                                                    : GrowthLevel::kAll;
+  return std::min(static_cast<GrowthLevel>(GetBackupState(bucket.backup_node) % kLargeSuffixesFlag),
+                  GrowthLevel::kNone);
 }
 
 GrowthErrors MemoryLimiter::GetGrowthErrors(const Bucket& bucket) const {
@@ -148,20 +169,51 @@ size_t MemoryLimiter::GetResultLimitBytes(const Bucket& bucket) const {
                   GetQueueLimitBytes() / std::max<size_t>(buckets_.copy_count(), 1));
 }
 
-bool MemoryLimiter::HasRoomForSuffixes() const {
-  if (runtime_.GetTime() >= suffix_count_time_) {
-    suffix_count_time_ = runtime_.GetTime() + kSuffixCountInterval;
-    suffix_bytes_ = 0;
-    for (const Bucket* bucket : buckets_.ListBuckets()) {
-      if (bucket->suffix != nullptr &&
-          (bucket->is_log_only || bucket->cursor.is_early ||
-           (bucket->primary_epoch != 0 && map_.GetRoute(bucket->id).has_log_only_holder()))) {
-        suffix_bytes_ += bucket->suffix->byte_count();
-      }
+// The entries for a returning base have their own limit.
+bool MemoryLimiter::HasMoveSuffix(const Bucket& bucket) const {
+  const Route& route = map_.GetRoute(bucket.id);
+  return route.move_source == node_ && !route.has_log_only_holder() &&
+         route.move_target.node != route.base.member.node;
+}
+
+void MemoryLimiter::CountSuffixBytes() const {
+  if (runtime_.GetTime() < suffix_count_time_) return;
+  suffix_count_time_ = runtime_.GetTime() + kSuffixCountInterval;
+  suffix_bytes_ = move_suffix_bytes_ = 0;
+  std::map<NodeId, size_t> bytes_by_backup;
+  for (const Bucket* bucket : buckets_.ListBuckets()) {
+    if (bucket->suffix == nullptr) continue;
+    const size_t byte_count = bucket->suffix->byte_count();
+    if (bucket->is_log_only) {
+      suffix_bytes_ += byte_count;
+    } else if (bucket->cursor.is_early ||
+               (bucket->primary_epoch != 0 && map_.GetRoute(bucket->id).has_log_only_holder())) {
+      suffix_bytes_ += byte_count;
+      bytes_by_backup[bucket->backup_node] += byte_count;
+    } else if (HasMoveSuffix(*bucket)) {
+      move_suffix_bytes_ += byte_count;
     }
   }
+  full_backups_.clear();
+  for (const auto& [backup, byte_count] : bytes_by_backup) {
+    if ((GetBackupState(backup) & kLargeSuffixesFlag) != 0 &&
+        byte_count * CountLogOnlyPrimaries(map_, backup) > GetQueueLimitBytes()) {
+      full_backups_.push_back(backup);
+    }
+  }
+}
+
+bool MemoryLimiter::HasRoomForSuffixes(NodeId backup) const {
+  CountSuffixBytes();
   // A suffix allocates up to twice its size.
-  return 2 * suffix_bytes_ <= GetQueueLimitBytes();
+  return 2 * suffix_bytes_ <= GetQueueLimitBytes() &&
+         std::ranges::count(full_backups_, backup) == 0;
+}
+
+bool MemoryLimiter::HasExcessMoveSuffix(const Bucket& bucket) const {
+  if (!HasMoveSuffix(bucket)) return false;
+  CountSuffixBytes();
+  return move_suffix_bytes_ > GetQueueLimitBytes();
 }
 
 }  // namespace pairkv

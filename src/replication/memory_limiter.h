@@ -25,8 +25,10 @@ class MemoryLimiter {
   void UpdateReserve();
   // `limits` may change later, and outlives each use of this object.
   void SetControllerLimits(const GrowthLimits& limits) { controller_limits_ = &limits; }
-  // Records what `backup` has reported as its GetGrowthLevel().
-  void SetBackupLevel(NodeId backup, GrowthLevel level);
+  // Returns BatchAck::growth_level: the GrowthLevel, and from format 4 on a flag for large
+  // suffixes.
+  uint64_t EncodeBackupState(uint32_t format_version) const;
+  void SetBackupState(NodeId backup, uint64_t state);
 
   const MemoryBudget& budget() const { return budget_; }
   size_t GetGrowthLimitBytes() const;
@@ -41,8 +43,14 @@ class MemoryLimiter {
 
   // The unit of the limits on queues of log entries.
   size_t GetQueueLimitBytes() const;
-  // Whether the entries that are kept for all log-only copies are within their limit.
-  bool HasRoomForSuffixes() const;
+  // Refreshes the sizes of the suffixes, unless they are recent.
+  void CountSuffixBytes() const;
+  // Whether the entries that are kept for all log-only copies are within their limit, and those on
+  // `backup` within this primary's share, which applies while that node has many.
+  bool HasRoomForSuffixes(NodeId backup) const;
+  // Whether `bucket` keeps entries for the target of a move, and all such entries exceed their
+  // limit.
+  bool HasExcessMoveSuffix(const Bucket& bucket) const;
   // The limit on the stored results of `bucket`, whose primary is this node. It falls to an equal
   // share of the node's limit while that is exceeded, or while the backup has no memory left.
   size_t GetResultLimitBytes(const Bucket& bucket) const;
@@ -50,6 +58,10 @@ class MemoryLimiter {
  private:
   void UpdateBudget();
   void MeasureOverhead();
+  bool HasMoveSuffix(const Bucket& bucket) const;
+  uint64_t GetBackupState(NodeId backup) const {
+    return backup < backup_states_.size() ? backup_states_[backup] : 0;
+  }
   size_t GetDataGrowthLimitBytes() const;
   GrowthLevel GetBackupLevel(const Bucket& bucket) const;
   // Returns true if the process stays within its limit after it allocates `byte_count` more.
@@ -64,14 +76,17 @@ class MemoryLimiter {
   Timer meter_timer_;
   // What the process holds beyond its buckets: buffers, and free blocks between live ones.
   size_t overhead_bytes_ = 0;
-  mutable size_t suffix_bytes_ = 0;  // Cached until `suffix_count_time_`.
+  // These three are cached until `suffix_count_time_`.
+  mutable size_t suffix_bytes_ = 0;
+  mutable size_t move_suffix_bytes_ = 0;
+  mutable std::vector<NodeId> full_backups_;
   mutable Time suffix_count_time_{};
   MemoryBudget budget_{kUnlimitedMemoryBytes};
   BucketShares shares_;
   const GrowthLimits no_limits_;
   const GrowthLimits* controller_limits_ = &no_limits_;
   size_t min_growth_limit_bytes_ = kUnlimitedMemoryBytes;  // For any number of copies.
-  std::vector<GrowthLevel> backup_levels_;                 // By node ID.
+  std::vector<uint64_t> backup_states_;                    // By node ID.
 };
 
 }  // namespace pairkv

@@ -50,7 +50,7 @@ bool Replicator::IsLinkOverloaded(const Bucket& bucket) const {
 bool Replicator::IsOverloaded(const Bucket& bucket) const {
   return IsLinkOverloaded(bucket) || (bucket.suffix != nullptr && HasLogOnlyBackup(bucket) &&
                                       (bucket.suffix->byte_count() > kMaxLogOnlyBytes ||
-                                       !context_.memory.HasRoomForSuffixes()));
+                                       !context_.memory.HasRoomForSuffixes(bucket.backup_node)));
 }
 
 bool Replicator::HasLogOnlyBackup(const Bucket& bucket) const {
@@ -129,9 +129,7 @@ bool Replicator::OnBatchAck(NodeId peer, const BatchAck& ack) {
   }
   batch.mismatched = ack.mismatched;
   if (context_.cluster_format_version >= kVersion3FormatVersion) {
-    context_.memory.SetBackupLevel(
-        peer, static_cast<GrowthLevel>(
-                  std::min(ack.growth_level, static_cast<uint64_t>(GrowthLevel::kNone))));
+    context_.memory.SetBackupState(peer, ack.growth_level);
   }
   ++link->acked_count;
   CompleteBatches(*link);
@@ -214,6 +212,8 @@ void Replicator::AddItem(Bucket& bucket, BatchItemType type, std::string_view by
 }
 
 void Replicator::SendEntry(Bucket& bucket, std::string_view entry, Urgency urgency) {
+  if (bucket.suffix != nullptr && context_.memory.HasExcessMoveSuffix(bucket))
+    bucket.suffix.reset();
   AddItem(bucket, BatchItemType::kEntry, entry);
   Link& link = GetLink(bucket);
   link.window_end = link.window->end_offset();

@@ -321,6 +321,30 @@ TEST(LogOnlyScenario, RestartedSurvivorServesWithoutTheBase) {
   failover.HealAndExpectValues("after");
 }
 
+// No image arrives, so the bucket serves only if the survivor's copy is used again.
+TEST(LogOnlyScenario, SurvivorThatReturnsAfterAWrongVerdictNeedsNoImage) {
+  for (const bool is_base_drained : {false, true}) {
+    SCOPED_TRACE(is_base_drained);
+    Failover failover;
+    failover.primary.process->Pause();
+    failover.WaitUntilServingWithout(failover.primary);
+    failover.scenario.Write(kKey, "after");
+    if (is_base_drained) {
+      failover.cluster.admin().DrainNode(
+          failover.primary.index, [](const absl::Status& status) { EXPECT_TRUE(status.ok()); });
+    }
+    failover.backup.process->Pause();
+    failover.primary.process->Resume();
+    failover.cluster.RunFor(500ms);
+    ASSERT_EQ(failover.GetRoute().source().node, failover.primary.index);
+    failover.backup.process->Resume();
+    const Time start_time = failover.scenario.now();
+    EXPECT_EQ(failover.scenario.Read(kKey), "after");
+    EXPECT_LT(ToMilliseconds(failover.scenario.now() - start_time), 300);
+    failover.HealAndExpectValues("after");
+  }
+}
+
 // The image exceeds the largest batch of the log, and is replayed after the entries that follow it.
 TEST(LogOnlyScenario, StagedImageSurvivesARestartOfTheNewcomer) {
   Failover failover(/*filler_bytes=*/size_t{256} << 10U);

@@ -65,6 +65,54 @@ TEST_F(QueueMemoryScenario, SuffixesOfAllLogOnlyCopiesShareOneLimit) {
   }
 }
 
+TEST_F(QueueMemoryScenario, PrimariesOfOneLogOnlyBackupShareItsLimit) {
+  scenario_.network().set_frame_hook([](const SimFrame& frame) {
+    return frame.type == MessageType::kImageChunk ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  cluster_.KillProgram(*cluster_.nodes()[3]);
+  scenario_.WaitForFailover(*cluster_.nodes()[3]);
+  std::map<NodeId, std::string> keys;
+  while (keys.size() < 4) {
+    const std::string key = scenario_.FindKey([&](const Route& route) {
+      return route.backup.node == 0 && route.has_log_only_holder() &&
+             !keys.contains(route.primary.node);
+    });
+    keys[scenario_.GetRoute(key).primary.node] = key;
+  }
+  const auto write_key = [&](const auto& entry) {
+    return scenario_.WaitForResult(StartWrite(entry.second)).is_committed();
+  };
+  size_t byte_count = 0;
+  while (byte_count < kLimitBytes / 4 && std::ranges::all_of(keys, write_key))
+    byte_count += keys.size() * kValueBytes;
+  EXPECT_GT(byte_count, kLimitBytes >> 5U);
+  EXPECT_LE(byte_count, kLimitBytes >> 4U);
+}
+
+// A source that has dropped the entries since a move's image sends another image.
+TEST_F(QueueMemoryScenario, MoveKeepsEntriesOnlyUpToTheQueueLimit) {
+  scenario_.network().set_frame_hook([](const SimFrame& frame) {
+    return frame.type == MessageType::kImageChunk ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  cluster_.admin().DrainNode(3, [](const absl::Status& status) { EXPECT_TRUE(status.ok()); });
+  cluster_.RunFor(std::chrono::milliseconds(500));
+  const std::string key =
+      scenario_.FindKey([](const Route& route) { return route.move_source != kNoNode; });
+  const Route route = scenario_.GetRoute(key);
+  Counters& counters = cluster_.nodes()[route.move_source]->process->counters();
+  const uint64_t image_count = counters.Get("epoch_images_sent");
+  for (size_t byte_count = 0; byte_count < kLimitBytes / 12; byte_count += kValueBytes) {
+    ASSERT_TRUE(scenario_.WaitForResult(StartWrite(key)).is_committed());
+  }
+  ASSERT_EQ(scenario_.GetRoute(key), route);
+  scenario_.network().set_frame_hook(nullptr);
+  scenario_.network().ReleaseHeldFrames();
+  cluster_.RunFor(seconds(1));
+  EXPECT_EQ(counters.Get("epoch_images_sent"), image_count + 1);
+  EXPECT_FALSE(scenario_.GetRoute(key).IsHolder(3));
+  EXPECT_TRUE(scenario_.WaitForResult(StartWrite(key)).is_committed());
+}
+
 TEST_F(QueueMemoryScenario, MeasuredImageIsNotCountedAgainAtItsEnd) {
   constexpr size_t kImageBytes = 167 * kMebibyte;
   Runtime& runtime = *cluster_.nodes()[0]->process;

@@ -62,6 +62,22 @@ TEST(DrainedMajorityTest, EvictionWorksAfterTheDrainedNodesStopWithTheController
   EXPECT_LT(cluster.RunUntilEvacuated(0), 200ms);
 }
 
+TEST(CutLinkTest, BriefSuspicionsDoNotKeepAHealedLinkCut) {
+  ModelCluster cluster({.node_count = 2});
+  const HostIndex first_host = cluster.nodes[0]->process.host();
+  const HostIndex second_host = cluster.nodes[1]->process.host();
+  cluster.network.BlockPath(first_host, second_host);
+  cluster.RunUntil([&] { return !cluster.GetStatus().nodes[0].cut_peers.empty(); });
+  cluster.network.UnblockPath(first_host, second_host);
+  for (int round = 0; round < 8; ++round) {
+    cluster.simulation.RunFor(1s);
+    cluster.nodes[0]->agent->AddSuspect(1, 8ms);
+    cluster.simulation.RunFor(5ms);
+    cluster.nodes[0]->agent->RemoveSuspect(1);
+  }
+  EXPECT_EQ(cluster.GetStatus().serving_bucket_count, cluster.options.bucket_count);
+}
+
 // Each node stalls once in 100 s, which in 200 nodes is twice a second.
 TEST(LargeClusterTest, RareStallsOfEveryNodeDelayNoFailover) {
   ModelCluster cluster({.node_count = 200, .bucket_count = 2048, .partner_count = 8});
