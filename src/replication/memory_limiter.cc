@@ -161,12 +161,12 @@ size_t MemoryLimiter::GetQueueLimitBytes() const {
 }
 
 size_t MemoryLimiter::GetResultLimitBytes(const Bucket& bucket) const {
+  const size_t max_bytes = std::min(kMaxStoredResultBytes, GetQueueLimitBytes() / 4);
   if (buckets_.result_bytes() <= GetQueueLimitBytes() &&
       GetBackupLevel(bucket) != GrowthLevel::kNone) {
-    return kMaxStoredResultBytes;
+    return max_bytes;
   }
-  return std::min(kMaxStoredResultBytes,
-                  GetQueueLimitBytes() / std::max<size_t>(buckets_.copy_count(), 1));
+  return std::min(max_bytes, GetQueueLimitBytes() / std::max<size_t>(buckets_.copy_count(), 1));
 }
 
 // The entries for a returning base have their own limit.
