@@ -67,6 +67,7 @@ bool CopyTransport::OnMessage(Channel& channel, MessageType type, std::string_vi
   return type == MessageType::kCopyResult && !target.unanswered.empty() &&
          DecodeAndHandle<CopyResult>(payload, [&](const CopyResult& result) {
            target.unanswered.CompleteOldest(copy_window_, context_.runtime.GetTime());
+           target.is_staged.pop_front();
            RequestSend();
            delegate_.OnCopyResult(result);
          });
@@ -147,7 +148,7 @@ CopyTransport::Target* CopyTransport::ChooseTarget() {
   Target* best_target = nullptr;
   std::tuple<bool, bool, CopyTicket> best_rank;
   for (auto& [node, target] : targets_) {
-    if (!target.has_work() || target.channel == nullptr) continue;
+    if (!target.has_work() || target.channel == nullptr || target.MayHavePausedReading()) continue;
     if (!target.stream && target.queue.begin()->priority == CopyPriority::kShortSuffix)
       return &target;
     const CopyPriority pace = ChoosePace(target);
@@ -240,6 +241,7 @@ size_t CopyTransport::SendNextPart(Target& target) {
   } else if (content.image == nullptr || content.image->is_done()) {
     content.VisitEnd([&](const auto& end) { target.channel->Send(end); });
     target.unanswered.Add(kCopyOverheadBytes + target.stream->GetByteCount(), now);
+    target.is_staged.push_back(content.image != nullptr && content.image->image_bytes() > context_.log.GetMaxUnstagedImageBytes());
     target.stream.reset();
   }
   const size_t byte_count = connection.GetUnsentBytes() - previous_bytes;

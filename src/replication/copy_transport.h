@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <compare>
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -83,8 +84,14 @@ class CopyTransport final : private Channel::Handler {
     std::optional<Stream> stream;  // The copy that is partly sent.
     FlightQueue unacknowledged;
     FlightQueue unanswered;  // Copies that are completely sent.
+    std::deque<bool> is_staged;  // For each of `unanswered`; see WriteAheadLog::StageImage.
 
     bool has_work() const { return stream || !queue.empty(); }
+    // A CopyReceiver stops reading while a complete copy waits behind a staged image. Further bytes
+    // would close TCP's window, and the dead peer timeout would then discard both copies.
+    bool MayHavePausedReading() const {
+      return is_staged.size() >= 2 && is_staged[is_staged.size() - 2];
+    }
     Duration GetStallDuration(Time now) const {
       return std::max(unacknowledged.GetStallDuration(now), unanswered.GetStallDuration(now));
     }
