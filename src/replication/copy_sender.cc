@@ -17,6 +17,16 @@ constexpr unsigned kCopySequenceBits = 32;
 constexpr size_t kUnlimitedSuffixBytes = SIZE_MAX;
 constexpr Duration kRouteChangeTimeout = std::chrono::milliseconds(300);
 
+// Returns the shortest prefix of the entries of `suffix` that has `min_bytes`, or all of them.
+std::string_view GetEntryPrefix(SuffixView suffix, size_t min_bytes) {
+  const std::string_view entries = suffix.entries;
+  size_t byte_count = 0;
+  while (byte_count < min_bytes && suffix.PopEntry()) {
+    byte_count = entries.size() - suffix.entries.size();
+  }
+  return entries.substr(0, byte_count);
+}
+
 }  // namespace
 
 CopySender::CopySender(NodeContext& context, PeerNetwork& peers,
@@ -124,6 +134,27 @@ void CopySender::StartMoveCopy(const Route& route) {
   EnqueueCopy(copy);
 }
 
+// The target keeps an undo record for each entry, and had room for the image twice. A suffix
+// allocates up to twice its size.
+size_t CopySender::GetMoveSuffixLimitBytes(const Bucket& bucket) const {
+  return std::max(kMaxSuffixBytes,
+                  std::min(bucket.state.GetImageBytes(), context_.memory.GetQueueLimitBytes() / 2));
+}
+
+// The suffix keeps the entries that were sent, so its limit ends a move that never catches up.
+bool CopySender::ContinueMove(Copy& copy) {
+  if (context_.cluster_format_version < kVersion3FormatVersion) return false;
+  const BucketId bucket = copy.route.bucket;
+  const std::optional<SuffixView> backlog =
+      context_.buckets.Find(bucket)->FindSuffix(moves_.at(bucket).position);
+  if (!backlog || backlog->entries.size() <= kMaxMoveBacklogBytes) return false;
+  copy.start = backlog->start;
+  copy.is_backlog = true;
+  copy.priority = CopyPriority::kNewEpoch;
+  EnqueueCopy(copy);
+  return true;
+}
+
 void CopySender::TrimSuffix(Bucket& bucket, const Route& route) {
   bucket.stable_point.reset();
   if (bucket.is_log_only || bucket.suffix == nullptr) return;
@@ -132,7 +163,7 @@ void CopySender::TrimSuffix(Bucket& bucket, const Route& route) {
   if (is_for_base && route.has_log_only_holder()) {
     bucket.max_suffix_bytes = kUnlimitedSuffixBytes;
   } else if (moves_.contains(bucket.id)) {
-    bucket.max_suffix_bytes = kMaxSuffixBytes;
+    bucket.max_suffix_bytes = GetMoveSuffixLimitBytes(bucket);
   } else if (is_for_base) {
     const ReplicationTuning& tuning = context_.tuning.replication;
     bucket.max_suffix_bytes =
@@ -227,10 +258,14 @@ CopyTransport::Content CopySender::StartCopy(const CopyTicket& ticket) {
   Bucket& bucket = *context_.buckets.Find(ticket.bucket);
   copy.phase = Phase::kInTransport;
   if (copy.purpose == Purpose::kMove) {
-    BucketTable::RetainSuffix(bucket, kMaxSuffixBytes);
+    BucketTable::RetainSuffix(bucket, GetMoveSuffixLimitBytes(bucket));
     moves_.at(bucket.id).position = bucket.position();
   }
-  if (const auto suffix = copy.start ? bucket.FindSuffix(*copy.start) : std::nullopt) {
+  if (auto suffix = copy.start ? bucket.FindSuffix(*copy.start) : std::nullopt) {
+    if (copy.is_backlog) {
+      suffix->entries = GetEntryPrefix(*suffix, kMaxMoveBacklogBytes);
+      moves_.at(bucket.id).position = suffix->ComputeEnd().value_or(CopyPosition());
+    }
     context_.CountEvent("copy_suffixes_sent");
     return {nullptr, {copy.id, copy.route, suffix->start, suffix->entries}, copy.base.has_value()};
   }
@@ -245,7 +280,10 @@ void CopySender::OnCopyResult(const CopyResult& result) {
   if (iterator == copies_.end() || iterator->second.id != result.copy_id) return;
   Copy& copy = iterator->second;
   const bool is_reported = copy.purpose == Purpose::kEpoch || copy.purpose == Purpose::kMove;
-  if (result.code == CopyCode::kInstalled) copy.base.reset();
+  if (result.code == CopyCode::kInstalled) {
+    copy.base.reset();
+    if (copy.purpose == Purpose::kMove && ContinueMove(copy)) return;
+  }
   if (is_reported && (result.code == CopyCode::kInstalled ||
                       (result.code == CopyCode::kInstalledLogOnly && copy.base))) {
     copy.phase = Phase::kInstalled;
@@ -279,7 +317,13 @@ void CopySender::ReportFinishedCopies() {
       continue;
     }
     if (copy.purpose == Purpose::kMove) {
-      moves_.at(bucket).is_installed = true;
+      Move& move = moves_.at(bucket);
+      move.is_installed = true;
+      // The new epoch would drop a suffix above kMaxSuffixBytes.
+      if (LogSuffix* suffix = context_.buckets.Find(bucket)->suffix.get();
+          copy.is_backlog && suffix != nullptr) {
+        suffix->TrimEntries(move.position);
+      }
       context_.agent.ReportMoveReady(bucket, copy.route.epoch, copy.target);
     } else if (copy.base) {
       log_only_buckets.push_back(bucket);

@@ -52,6 +52,7 @@ class CopySender final : private CopyTransport::Delegate {
     CopyPriority priority = CopyPriority::kNewEpoch;
     std::optional<CopyPosition> start;  // Of the entries to send; nullopt for an image.
     std::optional<StablePoint> base;    // Set if the target may be, or has become, log-only.
+    bool is_backlog = false;            // A move sends a part of the entries after its first copy.
     LogPosition marker_position = 0;
     std::optional<Time> install_time;  // Of a base image.
     Phase phase = Phase::kDelayed;
@@ -73,6 +74,9 @@ class CopySender final : private CopyTransport::Delegate {
   // Returns a position that the target of `route` probably has.
   std::optional<CopyPosition> GuessTargetPosition(const Bucket& bucket, const Route& route) const;
   void StartMoveCopy(const Route& route);
+  size_t GetMoveSuffixLimitBytes(const Bucket& bucket) const;
+  // Sends more entries after the installed `copy` of a move. Returns false if few enough are left.
+  bool ContinueMove(Copy& copy);
   void TrimSuffix(Bucket& bucket, const Route& route);
   bool HasCopy(const Route& route, Purpose purpose) const;
   // Sends `copy` of `bucket`, whose requests are waiting, ahead of all background copies.

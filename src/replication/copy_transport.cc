@@ -188,15 +188,21 @@ bool CopyTransport::IsStalled(const Target& target) const {
 }
 
 // An image inherits the priority of the copies that wait behind it for the same channel. The rest
-// of a large image is urgent, so that it ends before the controller's timeout.
+// of a large image is urgent, so that it ends before the controller's timeout. So is a move
+// whose bucket has had many writes since, so that it ends before their suffix is dropped.
 CopyPriority CopyTransport::ChoosePace(const Target& target) const {
   const CopyPriority queued_priority =
       target.queue.empty() ? CopyPriority::kMove : target.queue.begin()->priority;
   if (!target.stream) return queued_priority;
   const bool is_overdue = context_.runtime.GetTime() - target.stream->start_time >=
                           context_.tuning.planner.copy_timeout / 2;
+  const CopyTicket& ticket = target.stream->ticket;
+  const Bucket* bucket = context_.buckets.Find(ticket.bucket);
+  const bool has_backlog = ticket.priority == CopyPriority::kMove && bucket != nullptr &&
+                           bucket->suffix != nullptr &&
+                           bucket->suffix->byte_count() > kMaxMoveBacklogBytes;
   return std::min(queued_priority,
-                  is_overdue ? CopyPriority::kNewEpoch : target.stream->ticket.priority);
+                  is_overdue || has_backlog ? CopyPriority::kNewEpoch : ticket.priority);
 }
 
 bool CopyTransport::FitsWindows(const Load& total_load, const Target& target) {
@@ -241,7 +247,9 @@ size_t CopyTransport::SendNextPart(Target& target) {
   } else if (content.image == nullptr || content.image->is_done()) {
     content.VisitEnd([&](const auto& end) { target.channel->Send(end); });
     target.unanswered.Add(kCopyOverheadBytes + target.stream->GetByteCount(), now);
-    target.is_staged.push_back(content.image != nullptr && content.image->image_bytes() > context_.log.GetMaxUnstagedImageBytes());
+    target.is_staged.push_back(content.image != nullptr &&
+                               content.image->image_bytes() >
+                                   context_.log.GetMaxUnstagedImageBytes());
     target.stream.reset();
   }
   const size_t byte_count = connection.GetUnsentBytes() - previous_bytes;

@@ -18,6 +18,9 @@
 
 namespace pairkv {
 
+// The entries that a move may leave to its new epoch, which refuses requests until they are sent.
+inline constexpr size_t kMaxMoveBacklogBytes = size_t{4} << 20U;
+
 // kShortSuffix is exempt from the windows. Requests wait for all but the last two, which are paced.
 enum class CopyPriority { kShortSuffix, kAwaited, kNewEpoch, kBaseImage, kMove };
 
@@ -83,7 +86,7 @@ class CopyTransport final : private Channel::Handler {
     Time next_dial_time = Time::min();
     std::optional<Stream> stream;  // The copy that is partly sent.
     FlightQueue unacknowledged;
-    FlightQueue unanswered;  // Copies that are completely sent.
+    FlightQueue unanswered;      // Copies that are completely sent.
     std::deque<bool> is_staged;  // For each of `unanswered`; see WriteAheadLog::StageImage.
 
     bool has_work() const { return stream || !queue.empty(); }

@@ -39,7 +39,8 @@ TEST(StagedCopyScenario, SourceSendsOnlyOneCopyBehindAnUnansweredLargeImage) {
   cluster.KillProgram(partner);
   cluster.RunFor(std::chrono::seconds(3));
   size_t max_image_count = 0;
-  for (const auto& [target, count] : image_counts) max_image_count = std::max(max_image_count, count);
+  for (const auto& [target, count] : image_counts)
+    max_image_count = std::max(max_image_count, count);
   EXPECT_EQ(max_image_count, 2);
   cluster.set_frame_hook(nullptr);
   scenario.network().ReleaseHeldFrames();
