@@ -39,16 +39,17 @@ std::vector<TaggedMember> MergeProcesses(const StoredMap& previous, const MapDel
   return processes;
 }
 
-// Writes in place, because a torn file only makes a recovery prove less.
-absl::Status WriteMapFile(const std::string& directory, StoredMap stored) {
-  stored.processes = MergeProcesses(ReadStoredMap(directory).value_or(StoredMap()), stored.map);
+// Overwrites the file's blocks, which a full disk allows. A failure may tear the file, which makes
+// a recovery prove less, whereas an outdated file could make it prove too much.
+absl::Status WriteMapFile(const std::string& directory, const StoredMap& stored) {
   const std::string body = EncodeToString(stored);
   const std::string bytes = EncodeToString(HashBytes(body), body);
   const std::string path = GetFilePath(directory);
-  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   if (!file.is_open() || write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes)) {
     return MakeFileError("write", path);
   }
+  PAIRKV_TRY(CheckResult(ftruncate(file.get(), std::ssize(bytes)), "truncate", path));
   PAIRKV_TRY(CheckResult(fsync(file.get()), "sync", path));
   return SyncDirectory(directory);
 }
@@ -88,6 +89,10 @@ void StoredMapWriter::PollMap() {
 }
 
 bool StoredMapWriter::StartWrite() {
+  if (std::exchange(has_write_failed_, false)) {
+    written_node_event_count_ = 0;
+    written_node_version_ = 0;
+  }
   uint64_t node_event_count = 0;
   MapVersion node_version = 0;
   for (const NodeInfo& node : map_.nodes()) {
@@ -103,10 +108,15 @@ bool StoredMapWriter::StartWrite() {
   const auto write_file = [this, stored, swap = map_.last_swap()] {
     if (const absl::Status status = RecordLastSwap(directory_, swap); !status.ok()) {
       spdlog::warn("a restore of etcd may go undetected: {}", status.ToString());
+      has_write_failed_ = true;
     }
     if (stored == nullptr) return;
-    if (const absl::Status status = WriteMapFile(directory_, std::move(*stored)); !status.ok()) {
+    if (!previous_map_) previous_map_ = ReadStoredMap(directory_).value_or(StoredMap());
+    stored->processes = MergeProcesses(*previous_map_, stored->map);
+    previous_map_ = {.map = {.cluster_id = stored->map.cluster_id}, .processes = stored->processes};
+    if (const absl::Status status = WriteMapFile(directory_, *stored); !status.ok()) {
       spdlog::warn("`backup recover` may not trust this directory: {}", status.ToString());
+      has_write_failed_ = true;
     }
   };
   // If no thread can start, the default launch policy defers the write to the destructor.

@@ -29,7 +29,8 @@ struct StoredMap {
 std::optional<StoredMap> ReadStoredMap(const std::string& directory);
 
 // Rewrites the file whenever a node of `map` starts or is removed, without blocking the loop.
-// After any change of a node, such as an eviction, it also records the swap of `map`.
+// After any change of a node, such as an eviction, it also records the swap of `map`. It repeats a
+// write that fails.
 class StoredMapWriter {
  public:
   // `map` outlives the writer.
@@ -48,6 +49,9 @@ class StoredMapWriter {
   const uint64_t files_id_;
   uint64_t written_node_event_count_ = 0;  // Starts and removals.
   MapVersion written_node_version_ = 0;    // The highest NodeInfo::version.
+  // These two belong to `running_write_` until it ends.
+  bool has_write_failed_ = false;
+  std::optional<StoredMap> previous_map_;  // Its cluster ID and processes outlive a torn file.
   std::future<void> running_write_;
   Timer poll_timer_;
 };
