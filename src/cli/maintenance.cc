@@ -170,7 +170,10 @@ absl::Status RestartRolling(LocalCluster& cluster, Duration timeout) {
   const ClusterManifest manifest = cluster.manifest();
   NodeSet ignored_nodes;
   for (const ProcessRecord& node : manifest.nodes) {
-    if (!IsProcessRunning(node.identity)) ignored_nodes.insert(node.id);
+    if (IsProcessRunning(node.identity)) continue;
+    ignored_nodes.insert(node.id);
+    // Records the exit of a node that crashed, which would otherwise fail the first step.
+    PAIRKV_TRY(cluster.Stop(ProcessKind::kNode, node.id));
   }
   // Without an active controller, only this directory's stopped nodes are known.
   for (const NodeSummary& node : session.GetStatus().value_or(ClusterStatus{}).nodes) {

@@ -45,6 +45,31 @@ absl::Status ReplaceDirectory(const fs::path& source, const fs::path& target) {
 
 constexpr auto kNodeStopTimeout = kFrontEndShutdownTimeout + std::chrono::minutes(1);
 
+// `admin remove --seeds` leaves such a node in cluster.json. It exits whenever it registers.
+bool IsRemovedNode(const ClusterMap& map, const ProcessRecord& record) {
+  const NodeInfo* info = record.kind == ProcessKind::kNode ? map.FindNode(record.id) : nullptr;
+  return info != nullptr && info->incarnation != 0 && info->host.empty();
+}
+
+// Erases the removed nodes from `records`, and fails if another process has exited.
+absl::Status CheckRunningOrRemoved(const fs::path& directory, ClusterProbe& probe,
+                                   std::vector<ProcessRecord>& records) {
+  const auto has_node = [&](bool is_running) {
+    return std::ranges::any_of(records, [&](const ProcessRecord& record) {
+      return record.kind == ProcessKind::kNode && IsProcessRunning(record.identity) == is_running;
+    });
+  };
+  absl::Status status = CheckStillRunning(directory, records);
+  if (status.ok() || !has_node(/*is_running=*/false)) return status;
+  const absl::StatusOr<ClusterMap> map = probe.FetchMap();
+  const auto is_removed = [&](const ProcessRecord& record) { return IsRemovedNode(*map, record); };
+  // Without a map, the other nodes may still be reading their logs.
+  const bool may_succeed = map.ok()
+                               ? std::erase_if(records, is_removed) > 0
+                               : absl::IsUnavailable(map.status()) && has_node(/*is_running=*/true);
+  return may_succeed ? absl::UnavailableError(status.message()) : status;
+}
+
 }  // namespace
 
 absl::StatusOr<LocalCluster> LocalCluster::Create(const fs::path& directory, uint32_t node_count,
@@ -182,11 +207,27 @@ absl::Status LocalCluster::StopRecords(const std::vector<ProcessRecord>& records
 absl::Status LocalCluster::Up(Duration timeout) {
   std::vector<ProcessRecord> started;
   absl::Status status = StartMissing(started);
-  if (status.ok() && timeout > Duration::zero()) status = WaitUntilServing(timeout);
+  if (status.ok() && timeout > Duration::zero()) {
+    status = WaitUntilServing(timeout);
+    if (status.ok()) PAIRKV_TRY(ForgetRemovedNodes());
+  }
   // The update records which etcd members have data.
   if (status.ok()) return Update(absl::OkStatus);
   StopRecords(started).IgnoreError();
   return status;
+}
+
+absl::Status LocalCluster::ForgetRemovedNodes() {
+  absl::StatusOr<ClusterProbe> probe = ClusterProbe::Connect({.directory = directory_});
+  const absl::StatusOr<ClusterMap> map = probe.ok() ? probe->FetchMap() : probe.status();
+  if (!map.ok()) return absl::OkStatus();
+  for (const ProcessRecord& node : std::vector(manifest_.nodes)) {
+    if (!IsRemovedNode(*map, node)) continue;
+    PAIRKV_TRY(ForgetNode(node.id));
+    fmt::print(stderr, "pairkv: node {} was removed, so {} no longer lists it\n", node.id,
+               kManifestFileName);
+  }
+  return absl::OkStatus();
 }
 
 absl::Status LocalCluster::Down() {
@@ -197,14 +238,15 @@ absl::Status LocalCluster::Down() {
 absl::Status LocalCluster::WaitUntilServing(Duration timeout) const {
   std::vector<ProcessRecord> running = manifest_.ListAllRecords();
   std::erase_if(running, [](const ProcessRecord& record) { return record.identity.pid == 0; });
-  std::vector<std::string> addresses;
-  for (const ProcessRecord& node : manifest_.nodes) {
-    if (node.identity.pid != 0) addresses.push_back(manifest_.FormatAddress(node.port));
-  }
   absl::StatusOr<ClusterProbe> probe = ClusterProbe::Connect({.directory = directory_});
   return RetryUntilReady(timeout, [&]() -> absl::Status {
-    PAIRKV_TRY(CheckStillRunning(directory_, running));
     PAIRKV_TRY(probe.status());
+    PAIRKV_TRY(CheckRunningOrRemoved(directory_, *probe, running));
+    std::vector<std::string> addresses;
+    for (const ProcessRecord& record : running) {
+      if (record.kind == ProcessKind::kNode)
+        addresses.push_back(manifest_.FormatAddress(record.port));
+    }
     return CheckAllBucketsServe(*probe, addresses);
   });
 }

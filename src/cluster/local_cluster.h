@@ -69,6 +69,8 @@ class LocalCluster {
                             absl::FunctionRef<absl::Status(ProcessRecord&)> change);
   absl::Status Spawn(ProcessRecord& record);
   absl::Status StartMissing(std::vector<ProcessRecord>& started);
+  // Applies ForgetNode to the nodes that the cluster's map shows as removed, if a node has a map.
+  absl::Status ForgetRemovedNodes();
   absl::Status StopRecords(const std::vector<ProcessRecord>& records);
   // Returns the node's data directory, or an error if `must_be_stopped` and it runs.
   absl::StatusOr<std::filesystem::path> GetNodeDirectory(NodeId node, bool must_be_stopped);
