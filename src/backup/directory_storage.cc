@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "cluster/files.h"
+#include "cluster/readiness.h"
 #include "cluster/status_macros.h"
 #include "runtime/file_operations.h"
 
@@ -125,17 +126,20 @@ absl::StatusOr<std::unique_ptr<BackupStorage>> OpenStorageForReading(
 }
 
 absl::StatusOr<std::unique_ptr<BackupStorage>> OpenStorageForWriting(
-    const std::filesystem::path& directory) {
+    const std::filesystem::path& directory, Duration lock_timeout) {
   std::error_code error;
   std::filesystem::create_directories(directory, error);
   PAIRKV_TRY(ConvertFileError(error, "create the backup directory", directory));
   PAIRKV_TRY(SyncDirectory(directory / ".."));
   PAIRKV_TRY_VALUE(file, OpenDirectory(directory));
-  if (flock(file.get(), LOCK_EX | LOCK_NB) != 0) {
+  const auto try_lock = [&] {
+    if (flock(file.get(), LOCK_EX | LOCK_NB) == 0) return absl::OkStatus();
     if (errno != EWOULDBLOCK) return MakeFileError("lock", directory);
     return absl::UnavailableError(
         fmt::format("another process is writing a backup to {}", directory.string()));
-  }
+  };
+  PAIRKV_TRY(lock_timeout > Duration::zero() ? RetryUntilReady(lock_timeout, try_lock)
+                                             : try_lock());
   return std::make_unique<DirectoryStorage>(directory, std::move(file));
 }
 

@@ -6,15 +6,16 @@
 #include <memory>
 
 #include "backup/backup_storage.h"
+#include "runtime/clock.h"
 
 namespace pairkv {
 
 absl::StatusOr<std::unique_ptr<BackupStorage>> OpenStorageForReading(
     const std::filesystem::path& directory);
-// Creates `directory` if needed, and locks it against other writers. Only the owner can read the
-// files that it creates.
+// Creates `directory` if needed, and locks it against other writers, for which it waits up to
+// `lock_timeout`. Only the owner can read the files that it creates.
 absl::StatusOr<std::unique_ptr<BackupStorage>> OpenStorageForWriting(
-    const std::filesystem::path& directory);
+    const std::filesystem::path& directory, Duration lock_timeout = {});
 
 }  // namespace pairkv
 

@@ -65,7 +65,8 @@ absl::Status RunCreate(const CreateFlags& flags) {
   ProgressPrinter printer(flags.is_quiet);
   PAIRKV_TRY_VALUE(probe, ClusterProbe::Connect(flags.connection));
   PAIRKV_TRY(probe.FetchMap().status());
-  PAIRKV_TRY_VALUE(storage, OpenStorageForWriting(flags.directory));
+  PAIRKV_TRY_VALUE(storage,
+                   OpenStorageForWriting(flags.directory, std::chrono::seconds(flags.timeout_s)));
   PAIRKV_TRY_VALUE(writer, BackupWriter::Open(*storage, flags.is_full));
   if (!writer->base_status().ok()) {
     fmt::print(stderr, "warning: the previous backup is damaged, so this one is full: {}\n",

@@ -61,9 +61,11 @@ def test_backup_survives_a_kill_during_its_read(cluster, start_cluster, tmp_path
     command = (PAIRKV, "backup", "create", "--dir", cluster.directory, "--to", directory)
     data_file = directory / "backup-000001.data"
     with run_trades(cluster, "--duration", 600):
-        with run_in_background(*command, "--node-rate-mb", 1):
+        with run_in_background(*command, "--node-rate-mb", 1) as first:
             wait_until(lambda: data_file.exists() and data_file.stat().st_size > 0)
-            expect_failure(run_pairkv(*command[1:], check=False), "another process is writing")
+            first.send_signal(signal.SIGSTOP)
+            second = run_pairkv(*command[1:], "--timeout", 1, check=False)
+            expect_failure(second, "another process is writing")
         assert "incomplete" in run_pairkv("backup", "list", directory).stdout
         expect_failure(run_pairkv("backup", "verify", directory, check=False), "no complete backup")
         data_file.unlink()
