@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kConfirmationTimeout = std::chrono::seconds(2);
 // Epoch changes come in bursts, and each one fails a cut. So a backup first waits for a pause.
 constexpr Duration kStableMapTimeout = std::chrono::seconds(10);
+// Moves are paused only at the start of each period, so that they progress if no cut succeeds.
+constexpr Duration kMovePausePeriod = std::chrono::seconds(10);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(25);
 // After an attempt that has delayed commits, the delay is this many times the limit of a hold.
 constexpr int kHoldRetryFactor = 10;
@@ -29,6 +31,7 @@ CutCoordinator::CutCoordinator(Runtime& runtime, SnapshotChannels& channels, Dur
       retry_timer_(runtime, [this] { StartAttempt(); }) {}
 
 void CutCoordinator::StartCut() {
+  first_failure_time_.reset();
   stable_map_deadline_ = runtime_.GetTime() + kStableMapTimeout;
   StartAttempt();
 }
@@ -50,7 +53,9 @@ void CutCoordinator::StartStep(CutStep step, const std::vector<NodeId>& nodes, D
   listed_count_ = 0;
   is_any_node_busy_ = false;
   // A node waits for the slowest reply, and then for its own release.
-  const CutRequest request{++request_id_, step, static_cast<uint64_t>(2 * max_hold_.count()),
+  const Duration hold_timeout =
+      step == CutStep::kList && ShouldPauseMoves() ? kMovePauseDuration : 2 * max_hold_;
+  const CutRequest request{++request_id_, step, static_cast<uint64_t>(hold_timeout.count()),
                            channels_.map_version()};
   for (const NodeId node : nodes) channels_.SendRequest(node, request);
   step_timer_.Stop();
@@ -116,12 +121,19 @@ void CutCoordinator::AdvanceStep() {
 
 void CutCoordinator::FailAttempt() {
   last_failure_ = DescribeFailure();
+  first_failure_time_ = first_failure_time_.value_or(runtime_.GetTime());
+  if (is_any_node_busy_) first_failure_time_.reset();
   const bool has_held_commits = step_ != CutStep::kList;
   if (has_held_commits) AbortCuts(asked_nodes_);
   step_.reset();
   step_timer_.Stop();
   const Duration delay = has_held_commits ? kHoldRetryFactor * max_hold_ : kRetryDelay;
   retry_timer_.Start(delay / 2 + Duration(runtime_.GenerateRandom() % delay.count()));
+}
+
+bool CutCoordinator::ShouldPauseMoves() const {
+  return first_failure_time_ && (runtime_.GetTime() - *first_failure_time_) % kMovePausePeriod <
+                                    kMovePausePeriod / 2 - kMovePauseDuration;
 }
 
 std::string CutCoordinator::DescribeFailure() const {

@@ -43,6 +43,7 @@ class CutCoordinator {
   // Ends the holds and cuts of `nodes`. Their replies are ignored.
   void AbortCuts(const std::vector<NodeId>& nodes);
   std::vector<NodeId> ListPrimaries() const;
+  bool ShouldPauseMoves() const;
 
   Runtime& runtime_;
   SnapshotChannels& channels_;
@@ -62,6 +63,8 @@ class CutCoordinator {
   Time stable_map_deadline_{};
   std::optional<MapVersion> attempt_map_version_;  // Of the attempt's first reply.
   bool has_map_changed_ = false;
+  // Of the first attempt that failed since this cut started, or since another backup ran.
+  std::optional<Time> first_failure_time_;
   ClusterCut cut_;
   size_t hold_count_ = 0;
   std::string last_failure_ = "no node has answered";

@@ -59,7 +59,7 @@ class DataPlane final : private PeerNetwork::Handler,
   CopySender copy_sender_;
   CopyReceiver copy_receiver_;
   ViewChanger view_changer_;
-  SnapshotServer snapshot_server_{context_, replicator_};
+  SnapshotServer snapshot_server_{context_, replicator_, copy_sender_};
   ClientSessions sessions_;
   TransactionLayer transactions_;
   ValueUploader uploader_{context_, replicator_};

@@ -37,7 +37,8 @@ CopySender::CopySender(NodeContext& context, PeerNetwork& peers,
       next_copy_id_((uint64_t{context.self.incarnation} << kCopySequenceBits) + 1),
       transport_(context, *this),
       image_timer_(context.runtime, [this] { StartDelayedImages(); }),
-      suffix_timer_(context.runtime, [this] { DropSuffixesOfInstalledImages(); }) {}
+      suffix_timer_(context.runtime, [this] { DropSuffixesOfInstalledImages(); }),
+      move_pause_timer_(context.runtime, [this] { ResumeMoveReports(); }) {}
 
 void CopySender::StartEpochCopy(Bucket& bucket, const Route& route) {
   // The base may have been the source of an epoch that this node missed. That epoch's marker is
@@ -150,6 +151,7 @@ bool CopySender::ContinueMove(Copy& copy) {
   if (!backlog || backlog->entries.size() <= kMaxMoveBacklogBytes) return false;
   copy.start = backlog->start;
   copy.is_backlog = true;
+  moves_.at(bucket).is_installed = false;
   copy.priority = CopyPriority::kNewEpoch;
   EnqueueCopy(copy);
   return true;
@@ -217,6 +219,19 @@ void CopySender::Prioritize(BucketId bucket) {
   EnqueueCopy(copy);
 }
 
+void CopySender::PauseMoveReports(Duration duration) {
+  move_pause_timer_.Stop();
+  move_pause_timer_.Start(duration);
+}
+
+void CopySender::ResumeMoveReports() {
+  std::erase_if(installed_, [this](BucketId bucket) {
+    Copy& copy = copies_.at(bucket);
+    return copy.purpose == Purpose::kMove && ContinueMove(copy);
+  });
+  ReportFinishedCopies();
+}
+
 void CopySender::OnPeerReset(NodeId peer) { ResendCopies(peer, Phase::kOnPeerChannel); }
 
 void CopySender::ResendCopies(NodeId target, Phase phase) {
@@ -282,7 +297,10 @@ void CopySender::OnCopyResult(const CopyResult& result) {
   const bool is_reported = copy.purpose == Purpose::kEpoch || copy.purpose == Purpose::kMove;
   if (result.code == CopyCode::kInstalled) {
     copy.base.reset();
-    if (copy.purpose == Purpose::kMove && ContinueMove(copy)) return;
+    if (copy.purpose == Purpose::kMove) {
+      moves_.at(result.bucket).is_installed = true;
+      if (ContinueMove(copy)) return;
+    }
   }
   if (is_reported && (result.code == CopyCode::kInstalled ||
                       (result.code == CopyCode::kInstalledLogOnly && copy.base))) {
@@ -312,17 +330,16 @@ void CopySender::ReportFinishedCopies() {
   for (auto iterator = installed_.begin(); iterator != installed_.end();) {
     const BucketId bucket = *iterator;
     const Copy& copy = copies_.at(bucket);
-    if (copy.marker_position > context_.log.GetDurablePosition()) {
+    if (copy.marker_position > context_.log.GetDurablePosition() ||
+        (copy.purpose == Purpose::kMove && move_pause_timer_.is_running())) {
       ++iterator;
       continue;
     }
     if (copy.purpose == Purpose::kMove) {
-      Move& move = moves_.at(bucket);
-      move.is_installed = true;
       // The new epoch would drop a suffix above kMaxSuffixBytes.
       if (LogSuffix* suffix = context_.buckets.Find(bucket)->suffix.get();
           copy.is_backlog && suffix != nullptr) {
-        suffix->TrimEntries(move.position);
+        suffix->TrimEntries(moves_.at(bucket).position);
       }
       context_.agent.ReportMoveReady(bucket, copy.route.epoch, copy.target);
     } else if (copy.base) {

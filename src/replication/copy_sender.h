@@ -35,6 +35,8 @@ class CopySender final : private CopyTransport::Delegate {
   void CancelCopy(BucketId bucket);
   // Moves a queued copy ahead, because a request waits for `bucket`.
   void Prioritize(BucketId bucket);
+  // Reports no finished move for `duration`, so that none ends an epoch. Replaces an earlier pause.
+  void PauseMoveReports(Duration duration);
 
   void OnCopyResult(const CopyResult& result) override;
   void OnPeerReset(NodeId peer);
@@ -85,6 +87,7 @@ class CopySender final : private CopyTransport::Delegate {
   void ResendCopies(NodeId target, Phase phase);
   void StartDelayedImages();
   void DropSuffixesOfInstalledImages();
+  void ResumeMoveReports();
   void ReportFinishedCopies();
 
   NodeContext& context_;
@@ -97,6 +100,7 @@ class CopySender final : private CopyTransport::Delegate {
   CopyTransport transport_;
   Timer image_timer_;
   Timer suffix_timer_;
+  Timer move_pause_timer_;
 };
 
 }  // namespace pairkv

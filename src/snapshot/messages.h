@@ -14,6 +14,9 @@
 namespace pairkv {
 
 inline constexpr Duration kMaxHoldTimeout = std::chrono::seconds(1);
+// As the `hold_timeout_us` of a CutStep::kList, this asks the node to finish no planned move for
+// that time, or until its cut is read. Other values have no effect in that step.
+inline constexpr Duration kMovePauseDuration = std::chrono::seconds(2);
 
 enum class CutStep : uint8_t {
   // Ends the sender's previous cut. The reply lists the buckets whose primary the node is.

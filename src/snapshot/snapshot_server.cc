@@ -13,9 +13,11 @@ constexpr Duration kCutIdleTimeout = std::chrono::seconds(15);
 constexpr size_t kMaxUnsentBytes = size_t{64} << 20U;
 }  // namespace
 
-SnapshotServer::SnapshotServer(NodeContext& context, Replicator& replicator)
+SnapshotServer::SnapshotServer(NodeContext& context, Replicator& replicator,
+                               CopySender& copy_sender)
     : context_(context),
       replicator_(replicator),
+      copy_sender_(copy_sender),
       idle_timer_(context.runtime, [this] { EndCut(); }) {}
 
 void SnapshotServer::Adopt(std::unique_ptr<Channel> channel) {
@@ -37,6 +39,7 @@ bool SnapshotServer::OnMessage(Channel& channel, MessageType type, std::string_v
   }
   return type == MessageType::kPageRequest &&
          DecodeAndHandle<PageRequest>(payload, [&](const PageRequest& request) {
+           if (!request.items.empty()) copy_sender_.PauseMoveReports(Duration::zero());
            const ByteBuffer chunks =
                &channel == cut_owner_ ? cut_->ReadPage(request) : ByteBuffer();
            channel.Send(SnapshotPage{request.id, chunks.view()});
@@ -68,6 +71,9 @@ bool SnapshotServer::OnCutRequest(Channel& channel, const CutRequest& request) {
     }
   }
   if (request.step == CutStep::kList) {
+    if (Duration(request.hold_timeout_us) == kMovePauseDuration) {
+      copy_sender_.PauseMoveReports(kMovePauseDuration);
+    }
     for (const NodeInfo& node : map.nodes()) {
       if (node.version > request.map_version) reply.nodes.push_back(node);
     }

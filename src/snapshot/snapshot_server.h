@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "replication/copy_sender.h"
 #include "snapshot/node_cut.h"
 
 namespace pairkv {
@@ -13,7 +14,7 @@ namespace pairkv {
 // The node has at most one cut, which ends with the channel that requested it.
 class SnapshotServer final : private Channel::Handler {
  public:
-  SnapshotServer(NodeContext& context, Replicator& replicator);
+  SnapshotServer(NodeContext& context, Replicator& replicator, CopySender& copy_sender);
 
   // Takes over an accepted, open channel of ChannelKind::kSnapshot.
   void Adopt(std::unique_ptr<Channel> channel);
@@ -35,6 +36,7 @@ class SnapshotServer final : private Channel::Handler {
 
   NodeContext& context_;
   Replicator& replicator_;
+  CopySender& copy_sender_;
   std::map<Channel*, std::unique_ptr<Channel>> channels_;
   std::optional<NodeCut> cut_;
   Channel* cut_owner_ = nullptr;  // Null without `cut_`.

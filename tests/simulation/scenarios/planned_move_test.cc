@@ -1,5 +1,6 @@
 // Planned moves beside other work.
 #include "replication/messages.h"
+#include "tests/simulation/cluster/backup_run.h"
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace pairkv {
@@ -72,6 +73,41 @@ TEST_F(MoveCatchUpScenario, FailureOfTheSourceLosesNoWrite) {
   cluster_.KillProgram(
       *scenario_.RunUntilFrame(MessageType::kCopyEnd, FrameAction::kDeliver).sender);
   ExpectFinishedMove();
+}
+
+// Starts with a drain that takes many rounds of moves.
+class BackupDuringDrainScenario : public testing::Test {
+ protected:
+  static constexpr NodeId kDrainedNode = 0;
+
+  void SetUp() override {
+    scenario_.Write("key", "value");
+    cluster_.admin().DrainNode(kDrainedNode, ExpectOk);
+    cluster_.RunFor(std::chrono::milliseconds(50));
+  }
+
+  Scenario scenario_{/*bucket_count=*/1024};
+  SimCluster& cluster_ = scenario_.cluster();
+  MemoryBackupStorage storage_;
+};
+
+TEST_F(BackupDuringDrainScenario, CutIsFoundAlthoughMovesNeverEnd) {
+  BackupRun backup(cluster_, storage_, {.timeout = seconds(5)});
+  for (NodeId node = kDrainedNode; !backup.is_done();) {
+    cluster_.RunFor(std::chrono::milliseconds(100));
+    cluster_.admin().UndrainNode(node, ExpectOk);
+    node = (node + 1) % cluster_.nodes().size();
+    cluster_.admin().DrainNode(node, ExpectOk);
+  }
+  ASSERT_TRUE(backup.WaitForResult().ok()) << backup.WaitForResult().status();
+  EXPECT_EQ(backup.WaitForValues()["key"].value, "value");
+}
+
+TEST_F(BackupDuringDrainScenario, DrainEndsAlthoughNoCutIsFound) {
+  // No node answers within this `max_hold`.
+  BackupRun backup(cluster_, storage_, {.max_hold = Duration(10)});
+  EXPECT_TRUE(cluster_.PollUntil([&] { return IsDrained(cluster_, kDrainedNode); }, seconds(30)));
+  EXPECT_FALSE(backup.is_done());
 }
 
 }  // namespace
