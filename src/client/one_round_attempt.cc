@@ -15,11 +15,9 @@ constexpr size_t kMaxValueBytesInAll = size_t{256} << 10U;
 
 }  // namespace
 
-std::unique_ptr<OneRoundAttempt> OneRoundAttempt::TryStart(CallContext& context,
-                                                           std::span<const Operation> operations,
-                                                           std::span<const BucketId> buckets,
-                                                           BucketId home, bool retries_failed_check,
-                                                           BucketRequest::Handler& handler) {
+std::unique_ptr<OneRoundAttempt> OneRoundAttempt::TryStart(
+    CallContext& context, std::span<const Operation> operations, std::span<const BucketId> buckets,
+    BucketId home, bool retries_failed_check, Time node_deadline, BucketRequest::Handler& handler) {
   Dispatcher& dispatcher = context.dispatcher;
   if (context.now() < context.one_round_resume_time ||
       dispatcher.round_trip() > context.tuning().max_one_round_latency ||
@@ -51,7 +49,7 @@ std::unique_ptr<OneRoundAttempt> OneRoundAttempt::TryStart(CallContext& context,
                (operation.code == OpCode::kCheckVersion || operation.code == OpCode::kSet ||
                 operation.code == OpCode::kDelete);
       });
-  attempt->SendPrepares(operations);
+  attempt->SendPrepares(operations, node_deadline);
   return attempt;
 }
 
@@ -78,11 +76,16 @@ bool OneRoundAttempt::HasLostEpoch() const {
   return std::ranges::any_of(parts_, [](const Part& part) { return part.request->HasLostEpoch(); });
 }
 
+bool OneRoundAttempt::LacksDeadline() const {
+  return std::ranges::any_of(parts_,
+                             [](const Part& part) { return part.request->lacks_deadline(); });
+}
+
 void OneRoundAttempt::CancelRequests() {
   for (Part& part : parts_) part.request->Cancel();
 }
 
-void OneRoundAttempt::SendPrepares(std::span<const Operation> operations) {
+void OneRoundAttempt::SendPrepares(std::span<const Operation> operations, Time node_deadline) {
   ByteBuffer& buffer = context_.encode_buffer;
   for (Part& part : parts_) {
     PrepareHeader header{home_, sequence_};
@@ -99,7 +102,9 @@ void OneRoundAttempt::SendPrepares(std::span<const Operation> operations) {
          .bucket = part.bucket,
          .body = buffer.view(),
          .is_single_attempt = true,
-         .mode = retries_failed_check_ ? ExecuteMode::kRetriesFailedCheck : ExecuteMode::kPlain});
+         .mode = retries_failed_check_ ? ExecuteMode::kRetriesFailedCheck : ExecuteMode::kPlain,
+         .deadline = node_deadline,
+         .sends_deadline = node_deadline != Time::max()});
     buffer.Clear();
   }
 }

@@ -23,7 +23,7 @@ class OneRoundAttempt {
   static std::unique_ptr<OneRoundAttempt> TryStart(CallContext& context,
                                                    std::span<const Operation> operations,
                                                    std::span<const BucketId> buckets, BucketId home,
-                                                   bool retries_failed_check,
+                                                   bool retries_failed_check, Time node_deadline,
                                                    BucketRequest::Handler& handler);
 
   // Returns false once a bucket has refused.
@@ -35,6 +35,7 @@ class OneRoundAttempt {
   size_t CountRefusals() const;
   // See WriteRequest::HasLostEpoch.
   bool HasLostEpoch() const;
+  bool LacksDeadline() const;  // See WriteRequest::lacks_deadline.
   void CancelRequests();
 
  private:
@@ -59,7 +60,7 @@ class OneRoundAttempt {
   OneRoundAttempt(CallContext& context, BucketId home, OperationOrder order, const Groups& groups,
                   BucketRequest::Handler& handler);
 
-  void SendPrepares(std::span<const Operation> operations);
+  void SendPrepares(std::span<const Operation> operations, Time node_deadline);
   void RecordVote(Part& part, const Reply& reply);
   void RecordRefusal(Part& part, const Reply& reply);
   void SendOutcome(bool is_commit);

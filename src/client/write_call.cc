@@ -63,6 +63,12 @@ bool WriteCall::HasPendingAttempt() const {
   return write_.is_unresolved() || (state_ == State::kOneRound && one_round_->may_commit());
 }
 
+// The margin covers the call's early expiry, rounding, and the drift of the node's clock.
+Time WriteCall::ComputeNodeDeadline() const {
+  if (options().expiry_flags.empty()) return Time::max();
+  return deadline() - (deadline() - start_time()) / 16 - std::chrono::milliseconds(2);
+}
+
 void WriteCall::AbortAsUnknown(ErrorCode error) {
   if (!has_reported_unknown_) context().CountEvent("client_unknown_outcomes");
   if (!has_reported_unknown_ && write_.is_unresolved()) RecordUnknownSend();
@@ -74,6 +80,11 @@ void WriteCall::AbortAsUnknown(ErrorCode error) {
       std::ranges::none_of(options().pending_write_counts, has_reader)) {
     if (has_reported_unknown_) ChangePendingCounts(-1);
     return FinishWith({.outcome = Outcome::kUnknown, .error = error});
+  }
+  if (!has_reported_unknown_ && !options().expiry_flags.empty() &&
+      context().now() >= ComputeNodeDeadline() + (deadline() - ComputeNodeDeadline()) / 2 &&
+      !(state_ == State::kOneRound ? one_round_->LacksDeadline() : write_.lacks_deadline())) {
+    for (const std::shared_ptr<bool>& flag : options().expiry_flags) *flag = true;
   }
   ExtendDeadline();
   if (std::exchange(has_reported_unknown_, true)) return;
@@ -208,13 +219,13 @@ void WriteCall::ContinueAttempt() {
     LeaveIdleState(State::kExecuting);
     if (body_.empty()) body_ = EncodeOperations();
     submit_time_ = context().now();
-    return write_.Submit(
-        {.bucket = home_,
-         .body = body_,
-         .is_single_attempt = options().single_attempt,
-         .mode = ChooseExecuteMode(),
-         .deadline = deadline(),
-         .sends_deadline = guard_count_ > 0 || queue_home_ || options().retries_failed_check});
+    return write_.Submit({.bucket = home_,
+                          .body = body_,
+                          .is_single_attempt = options().single_attempt,
+                          .mode = ChooseExecuteMode(),
+                          .deadline = std::min(deadline(), ComputeNodeDeadline()),
+                          .sends_deadline = guard_count_ > 0 || !options().expiry_flags.empty() ||
+                                            queue_home_ || options().retries_failed_check});
   }
   if (options().single_attempt) return StopRetrying();
   LeaveIdleState(State::kWaitingForBucket);
@@ -268,9 +279,9 @@ bool WriteCall::TryOneRoundAttempt() {
       validates_reads_) {
     return false;
   }
-  one_round_ =
-      OneRoundAttempt::TryStart(context(), operations(), buckets_, home_,
-                                options().retries_failed_check && guard_count_ == 0, *this);
+  one_round_ = OneRoundAttempt::TryStart(context(), operations(), buckets_, home_,
+                                         options().retries_failed_check && guard_count_ == 0,
+                                         ComputeNodeDeadline(), *this);
   if (one_round_ != nullptr) LeaveIdleState(State::kOneRound);
   return one_round_ != nullptr;
 }

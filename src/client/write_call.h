@@ -51,6 +51,8 @@ class WriteCall : public TransactionCall, private BucketRequest::Handler {
 
   void OnReply(const Reply& reply) override;
   bool HasPendingAttempt() const;
+  // Returns Time::max() without CallOptions::expiry_flags.
+  Time ComputeNodeDeadline() const;
   // Adds the latest attempt to CallContext::unknown_sends, for each token of the call.
   void RecordUnknownSend();
   void ChangePendingCounts(int change) const;

@@ -35,11 +35,11 @@ def outage(start_cluster, exit_stack):
     for node_id in pair:
         cluster.pause_node(node_id)
         exit_stack.callback(cluster.resume_node, node_id)
-    return connection, healthy_key
+    return connection, healthy_key, lambda: list(map(cluster.resume_node, pair))
 
 
 def test_the_retry_rule_of_go_redis_applies_a_pipeline_once(outage):
-    connection, key = outage
+    connection, key, _ = outage
     for _ in range(GO_REDIS_MAX_SEND_COUNT):
         first, second = connection.run_pipeline([("GET", "stalled"), ("INCRBY", key, 100)])
         if not first.text.startswith(GO_REDIS_RETRIED_PREFIXES):
@@ -48,7 +48,7 @@ def test_the_retry_rule_of_go_redis_applies_a_pipeline_once(outage):
 
 
 def test_no_command_of_a_long_pipeline_applies_after_an_unknown_write(outage):
-    connection, key = outage
+    connection, key, _ = outage
     # TXN.NORETRY keeps the first write from being merged with the later ones.
     block = [("MULTI",), ("TXN.NORETRY",), ("SET", "stalled", 1), ("EXEC",)]
     unknown, *replies = connection.run_pipeline(block + [("INCR", key)] * 600_000)[3:]
@@ -97,10 +97,18 @@ def test_a_planned_restart_applies_no_write_twice(cluster, base_port, exit_stack
     assert int(observer.get("transfers")) == acknowledged_count
 
 
-def test_no_write_overtakes_however_long_a_pipeline_stalls(outage):
-    connection, key = outage
-    assert connection.run_command("SET", "stalled", 1).prefix == "UNKNOWN"
-    # To the server, this is a pipeline whose second command was delayed in the network.
-    assert connection.run_command("SET", key, 1).prefix == "TRYAGAIN"
-    with RespConnection(connection.socket.getpeername()[1]) as new_connection:
-        assert new_connection.run_command("INCR", key) == 1
+@pytest.mark.parametrize("has_second_bucket", [False, True])
+def test_write_of_a_healthy_key_succeeds_and_is_not_overtaken(outage, has_second_bucket):
+    connection, key, resume_pair = outage
+    second_write = [f"{{{key}}}second", 1] * has_second_bucket
+    assert connection.run_command("MSET", "stalled", 1, *second_write).prefix == "UNKNOWN"
+    # To the server, this is also a pipeline whose second command was delayed in the network.
+    assert connection.run_command("SET", key, 1) == "OK"
+    assert connection.run_command("SET", "stalled", 2) == Error("TRYAGAIN")
+    resume_pair()
+
+    def read_value():
+        reply = connection.run_command("GET", "stalled")
+        return not isinstance(reply, Error) and reply
+
+    assert wait_until(read_value) == b"0"
