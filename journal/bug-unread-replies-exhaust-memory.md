@@ -49,5 +49,6 @@ that has written without a token is closed for space.
 | 50 native clients with 48 MB of unread replies each | 400 | 498 | **436** |
 
 **What remains** is the last row. A node's budgets for waiting results and for unsent native replies are each at least one largest
-reply, 32 MiB. With the allocator's huge pages, that load took up to 160 MiB, which a full node has free only from a limit of
+reply, 32 MiB. With the allocator's huge pages, that load took about 160 MiB, which a full node has free only from a limit of
 768 MiB. A lower result budget would let the parts of one legal request refuse each other.
+`test_unread_native_replies_fit_a_small_full_node` is expected to fail.

@@ -1,0 +1,18 @@
+# A write with the largest legal reply aborted small nodes
+
+**Found by** a review of the seeded test of all limits, `test_commands_at_their_limits_abort_no_node_and_lose_no_key`.
+
+**What the test lacked.** It compared only ten keys after the restart. It had no case for `CHECK`, `HCHECK`, `ECHO`, inline commands, the 16 MiB of one
+command, growth by `APPEND`, the limits beside a token, or the reply of a write. It now has them, and requires a case for every command in
+`COMMAND` that has a limit. The keys must be exactly those that the accepted commands leave, with equal checksums after the restart.
+The limits of a bucket and of the buffers have their own tests.
+
+**How it showed.** `MULTI`, `SET`, an `MGET` of 32 MiB and `EXEC` aborted one or two of four nodes under `ulimit -d` of 400 MiB, in 3 of 3 runs.
+
+**Cause.** The home copied the results into a buffer that doubled and that it kept, and into its log entry, its batch and its stored results. The
+receiver's frame and the RESP output doubled too.
+
+**Fix.** Those buffers are allocated once at their final size, and the home frees its own at once. One run still aborted after the home's and the receiver's part of
+that. [Results that exceed their bucket's limit](bug-stored-results-exhaust-memory.md) are now also left out of the log.
+
+**Result.** 7 of 7 runs pass. After that command, the largest data segment had 309 MiB.
