@@ -46,7 +46,7 @@ struct HelloReply {
   std::string_view unused_password;
   NodeId unused_target_node = kNoNode;
   NodeId node = kNoNode;
-  uint64_t incarnation = 0;
+  uint64_t incarnation = 0;  // With its tag; see incarnation_tags.h.
   uint64_t features = 0;  // A set of Feature bits.
   uint64_t node_time_ms = 0;
   PAIRKV_FIELDS(wire_version, unused_kind, cluster_id, unused_password, unused_target_node, node,
@@ -306,7 +306,7 @@ absl::Status Channel::HandleFrame(MessageType type, std::string_view payload) {
     is_upgrade_expected_ = carries_requests && connection_->ReserveDatagramToken() != 0;
     HelloReply reply{.cluster_id = local_.cluster_id,
                      .node = local_.node,
-                     .incarnation = local_.incarnation(),
+                     .incarnation = local_.client_id,
                      .features = kPeerMergeFeature | kClientProtocol2Feature | kDeadlineFeature,
                      .node_time_ms = local_.node_time_ms};
     if (is_upgrade_expected_) reply.features |= kDatagramFeature;
