@@ -12,3 +12,12 @@ shrinks otherwise. A request has the command's `--timeout`, since one value of 4
 
 `RestoreScenario.SlowLinkCarriesEachRecordOnce` fails without the change. The original reproduction now
 takes 21.4 s, sends 42.6 MB, and leaves the cluster healthy.
+
+## The test had passed by chance
+
+An unrelated change shifted the scenario's random numbers, and it failed. With 16 seeds for the target, 8 exceeded its
+limit of 12.5 MB, by up to 11.7 MB. At 1 MB/s a request of 128 KiB keeps a node's heartbeats waiting for 130 ms,
+so healthy nodes were evicted, and their requests were repeated.
+
+Requests of 16 KiB alone left 2 of 24 seeds above the limit. The window now also aims at a delay of 25 ms instead of 100.
+With both, 24 of 24 seeds send at most 10.9 MB. The cost in restore time was not measured.

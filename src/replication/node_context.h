@@ -29,6 +29,8 @@ struct NodeContext {
   // Every node of the cluster reads this version of the log entries. It never decreases.
   uint32_t cluster_format_version = 1;
   ProcessMemoryMeter measure_process_memory;  // Optional.
+  // When the last cut of a backup released the commits; Time::max() while one holds them.
+  Time cut_release_time = Time::min();
 
   // Monotonic, yet close to Unix time, so that stamps from different nodes are comparable.
   uint64_t GetNodeTimeMs() const {

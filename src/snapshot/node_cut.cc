@@ -21,6 +21,7 @@ NodeCut::NodeCut(NodeContext& context, Replicator& replicator, Duration hold_tim
   budget_.max_bytes = std::clamp(context.memory.budget().limit_bytes() / kMemoryLimitDivisor,
                                  kMinBudgetBytes, budget_.max_bytes);
   if (!IsPlanted(PlantedBug::kCutWithoutHold)) replicator.HoldBatches();
+  context.cut_release_time = Time::max();
   hold_timer_.Start(hold_timeout);
   for (const Bucket* listed : context.buckets.ListBuckets()) {
     if (Bucket* bucket = context.buckets.FindPrimary(listed->id)) {
@@ -39,6 +40,7 @@ NodeCut::~NodeCut() {
 
 bool NodeCut::ReleaseCommits() {
   hold_timer_.Stop();
+  context_.cut_release_time = std::min(context_.cut_release_time, context_.runtime.GetTime());
   return replicator_.ReleaseBatches() || IsPlanted(PlantedBug::kCutWithoutHold) ||
          IsPlanted(PlantedBug::kCutIgnoresHoldTimeout);
 }

@@ -218,6 +218,13 @@ void VoteRound::FinishState() {
   PAIRKV_CHECK(state_ < State::kComplete, "last vote in state={} of home={} sequence={}",
                static_cast<int>(state_), id_.home, id_.sequence);
   if (overloaded_part_index_) return SetRefused(*overloaded_part_index_, {ReplyCode::kOverloaded});
+  // The backup lacks this round's decision, but a later snapshot of another node may include an
+  // overwrite of a key that the round has read without a lock.
+  if (state_ == State::kValidating && start_time_ <= context_.node.cut_release_time) {
+    const auto& parts = transaction_->parts();
+    const auto index = std::ranges::find_if(parts, &Part::is_unlocked) - parts.begin();
+    return SetRefused(static_cast<size_t>(index), {ReplyCode::kConflict});
+  }
   if (state_ == State::kValidating || failure_ ||
       std::ranges::none_of(transaction_->parts(), &Part::is_unlocked) ||
       IsPlanted(PlantedBug::kSkipUnlockedReadValidation)) {
