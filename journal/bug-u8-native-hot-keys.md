@@ -42,3 +42,11 @@ its timing, and passes unchanged with these.
 
 A review predicted it. A failed check renewed only one of the key's two values, so the function saw both an old and a new one, and failed once more:
 50 updates took 148 attempts. All values of the key are now renewed. `FailedCheckScenario.UpdateSeesOneValueOfAKeyThatItListsTwice` failed before.
+
+## The test of two hot keys was one sample
+
+A longer handshake shifted the simulator's random numbers, and `UpdatesOfTwoHotKeysNeedFewAttempts` counted 604 runs against its limit
+of 600. Twenty start times gave 493 to 610, with a mean of 536 and two above the limit.
+
+The trace showed commits at both keys' homes, so three rules that prefer one home were tried. All were worse, with means
+near 600 and up to 907. The test now limits the mean of 20 bursts to 580.

@@ -47,7 +47,7 @@ struct HelloReply {
   NodeId unused_target_node = kNoNode;
   NodeId node = kNoNode;
   uint64_t incarnation = 0;  // With its tag; see incarnation_tags.h.
-  uint64_t features = 0;  // A set of Feature bits.
+  uint64_t features = 0;     // A set of Feature bits.
   uint64_t node_time_ms = 0;
   PAIRKV_FIELDS(wire_version, unused_kind, cluster_id, unused_password, unused_target_node, node,
                 incarnation, features, node_time_ms)

@@ -1,7 +1,7 @@
 """Processes of a copied or restored cluster answer at addresses that clients and nodes know."""
 
-import itertools
 import contextlib
+import itertools
 import os
 import re
 import shutil
@@ -10,7 +10,7 @@ import threading
 import time
 
 import pytest
-from harness import LOOPBACK, PAIRKV, is_port_open, run_in_background, run_pairkv, wait_until
+from harness import LOOPBACK, PAIRKV, is_port_open, run_in_background, wait_until
 from resp_support import RespConnection, encode_command, run_proxy
 from test_copied_cluster import copy_cluster, restore_etcd
 from test_upgrade import stop_controller

@@ -144,14 +144,32 @@ TEST_F(UpdateOutcomeScenario, TimeoutInTheQueueOfAHotKeyIsAConflict) {
   EXPECT_EQ(counts[Outcome::kCommitted] + counts[Outcome::kConflict], 1500);
 }
 
+// One burst of updates in a cluster of its own.
+class TwoHotKeyBurst final : public UpdateOutcomeScenario {
+ public:
+  size_t CountRuns(Duration start_delay) {
+    scenario_.cluster().RunFor(start_delay);
+    size_t run_count = 0;
+    auto counts = RunUpdates(100, keys_, [&](const Values&, Transaction& writes) {
+      ++run_count;
+      writes.Set(bank_, "v").Set(wallet_, "v");
+    });
+    EXPECT_EQ(counts[Outcome::kCommitted], 100);
+    return run_count;
+  }
+
+ private:
+  void TestBody() override {}
+};
+
 TEST_F(UpdateOutcomeScenario, UpdatesOfTwoHotKeysNeedFewAttempts) {
+  constexpr int kBurstCount = 20;
   size_t run_count = 0;
-  auto counts = RunUpdates(100, keys_, [&](const Values&, Transaction& writes) {
-    ++run_count;
-    writes.Set(bank_, "v").Set(wallet_, "v");
-  });
-  EXPECT_EQ(counts[Outcome::kCommitted], 100);
-  EXPECT_LT(run_count, 100 * 6);
+  for (int index = 0; index < kBurstCount; ++index) {
+    run_count += TwoHotKeyBurst().CountRuns(index * 5ms);
+  }
+  RecordProperty("mean_run_count", static_cast<int>(run_count / kBurstCount));
+  EXPECT_LT(run_count, kBurstCount * 580);
 }
 
 }  // namespace
