@@ -15,4 +15,7 @@ receiver's frame and the RESP output doubled too.
 **Fix.** Those buffers are allocated once at their final size, and the home frees its own at once. One run still aborted after the home's and the receiver's part of
 that. [Results that exceed their bucket's limit](bug-stored-results-exhaust-memory.md) are now also left out of the log.
 
-**Result.** 7 of 7 runs pass. After that command, the largest data segment had 309 MiB.
+**Result.** No node aborted in 15 runs. After that command, the largest data segment of six runs had 309 MiB.
+
+**Open (3.14).** On an overloaded machine, 2 of those runs got `-UNKNOWN` for this write. In the one that was traced, the page faults of its buffers
+stalled the home for 390 ms, and it failed over. The test therefore accepts `-UNKNOWN` for this case, whose write changes no value.
