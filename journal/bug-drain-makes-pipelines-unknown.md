@@ -15,3 +15,5 @@ The report's script now has no error among 77,302 replies, and its longest took 
 
 A first version also ran the timer without any pending decision. That shift in timing made `RestoreScenario.SlowLinkCarriesEachRecordOnce` fail, for 6 of 16 seeds.
 It is another bug, which this change does not fix: on links of 1 MB/s, a restore's first requests get healthy nodes evicted.
+
+**Not fixed, and not reproduced.** While a home has inherited such a decision and its participants are all down, it answers every question about a lost reply with "pending".

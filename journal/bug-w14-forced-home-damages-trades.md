@@ -40,4 +40,5 @@ with a home without keys are covered.
 ## Tests and results
 
 Two tests of `LostHomeScenario` failed before: one with half a trade, one with an acknowledged trade that was lost whole. A third has merged commands.
+A review later found that single commands of several connections were joined without that mark; `SingleCommandsOfSeveralConnectionsCountAsMerged` failed before its fix.
 The original reproduction now stops at its set-up, because `recover-bucket` refuses until both holders have registered again.

@@ -1,14 +1,14 @@
 #include "client/operation_codec.h"
 
 #include "protocol/operation_traits.h"
+#include "protocol/transaction_size.h"
 
 namespace pairkv {
 
 std::optional<Result> FindViolation(std::span<const Operation> operations) {
-  size_t byte_count = 0;
+  TransactionSize size;
   for (size_t index = 0; index < operations.size(); ++index) {
     const Operation& operation = operations[index];
-    byte_count += operation.key.size() + operation.field.size() + operation.value.size();
     if (operation.code > kLastOpCode || StoresResults(operation.code)) {
       return MakeInvalidResult(ErrorCode::kInvalidOperation, index);
     }
@@ -18,7 +18,8 @@ std::optional<Result> FindViolation(std::span<const Operation> operations) {
     if (operation.value.size() > GetMaxValueBytes(operation.code)) {
       return MakeInvalidResult(ErrorCode::kValueTooLarge, index);
     }
-    if (byte_count > kMaxTransactionBytes || index == kMaxOperationCount) {
+    if (!size.AddOperation(operation.code, operation.key.size() + operation.field.size() +
+                                               operation.value.size())) {
       return MakeInvalidResult(ErrorCode::kTransactionTooLarge, index);
     }
   }

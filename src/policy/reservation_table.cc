@@ -8,6 +8,7 @@ namespace pairkv {
 namespace {
 constexpr int kAveragedGrantCount = 16;
 constexpr uint32_t kMaxTimeoutShift = 8;
+constexpr int kExtendedGrantFactor = 4;
 }  // namespace
 
 ReservationTable::Position ReservationTable::GetPosition(Ticket ticket) const {
@@ -47,6 +48,11 @@ void ReservationTable::AddWriter(Ticket ticket, bool has_known_value, Time now) 
 
 void ReservationTable::RevokeGrant(Ticket ticket) {
   SetDeadline(ticket, GetEntry(ticket).queue->second.grant_time);
+}
+
+void ReservationTable::ExtendGrant(Ticket ticket) {
+  SetDeadline(ticket, GetEntry(ticket).queue->second.grant_time +
+                          kExtendedGrantFactor * tuning_.grant_timeout);
 }
 
 void ReservationTable::RecordRetry(Ticket ticket, Time now) {

@@ -49,6 +49,8 @@ class ReservationTable {
   void AddWriter(Ticket ticket, bool has_known_value, Time now);
   // Ends the reservation of the holder `ticket` with the next RemoveOverdueTickets.
   void RevokeGrant(Ticket ticket);
+  // Gives the holder `ticket` several times the usual timeout.
+  void ExtendGrant(Ticket ticket);
   // The retry of the holder `ticket` has arrived.
   void RecordRetry(Ticket ticket, Time now);
   // Unless a writer `has_committed`, the writers after it become waiters.

@@ -36,12 +36,16 @@ void AddStep(CommandContext& context, size_t first_operation) {
   plan.byte_count += plan.steps.back().encoded_reply.size();
   for (const Operation& operation : absl::MakeSpan(plan.operations).subspan(first_operation)) {
     if (operation.field.size() > kMaxKeyBytes) context.Fail(kKeyTooLargeError);
-    plan.byte_count += operation.key.size() + operation.field.size() + operation.value.size();
+    const size_t byte_count =
+        operation.key.size() + operation.field.size() + operation.value.size();
+    plan.byte_count += byte_count;
+    if (!plan.size.AddOperation(operation.code, byte_count))
+      context.Fail(kTransactionTooLargeError);
     plan.value_count += ReturnsValue(operation) ? 1 : 0;
     plan.has_writes |= IsWrite(operation.code);
   }
-  if (plan.steps.size() > kMaxTransactionCommandCount || plan.byte_count > kMaxTransactionBytes ||
-      plan.operations.size() > kMaxOperationCount) {
+  if (plan.steps.size() > kMaxTransactionCommandCount ||
+      plan.byte_count - plan.size.absence_check_bytes() > kMaxTransactionBytes) {
     context.Fail(kTransactionTooLargeError);
   }
 }

@@ -42,6 +42,7 @@ void Pipeline::AddTask(Task task, Time arrival_time) {
     if (!task.is_inside_block) FlushBlockReplies();
     return;
   }
+  reservation_.OnTaskArrived(task.plan);
   QueuedTask& queued = queue_.AddTask(std::move(task));
   queued.is_refused = unknown_writes_.RefuseTask(queued.task);
   deadlines_.SetDeadline(queued, arrival_time);
@@ -85,7 +86,8 @@ void Pipeline::StartTasks() {
   if (server_.is_stopping) budget_.CancelRequest();
   budget_timer_.Stop();
   space_timer_.Stop();
-  while (!planner_.is_waiting() && !space_timer_.is_running()) {
+  if (server_.is_stopping) reservation_.StopWaiting();
+  while (!planner_.is_waiting() && !reservation_.is_waiting() && !space_timer_.is_running()) {
     QueuedTask* first = queue_.FindStartableTask(GetMaxReplyBytes(server_));
     if (first == nullptr) break;
     StartTask(*first);
@@ -107,6 +109,7 @@ void Pipeline::StartTask(QueuedTask& first) {
                     {.outcome = plan.token.empty() ? Outcome::kUnavailable : Outcome::kUnknown});
   }
   if (first.task.query) return StartQuery(first, timeout);
+  if (reservation_.TryWait(first, timeout)) return;
   if (const size_t shortage_bytes = GetShortageBytes(first); shortage_bytes > 0) {
     server_.buffers.RecordShortage(shortage_bytes);
     return WaitForSpace(first, timeout);
@@ -331,6 +334,7 @@ void Pipeline::CommitBatch(const Batch& batch, Results results) {
 
 void Pipeline::CommitTask(QueuedTask& queued, Results results) {
   const Plan& plan = queued.task.plan;
+  reservation_.OnTaskEnded(plan, Outcome::kCommitted);
   if (plan.watch_list && !plan.is_multi) {
     for (size_t index = 0; index < results.size(); ++index) {
       plan.watch_list->versions[plan.watch_offset + index] = results[index].version;
@@ -353,6 +357,7 @@ void Pipeline::CommitTask(QueuedTask& queued, Results results) {
 
 void Pipeline::FailTask(QueuedTask& queued, const Result& result) {
   const Plan& plan = queued.task.plan;
+  reservation_.OnTaskEnded(plan, result.outcome);
   if (plan.watch_list) plan.watch_list->has_failed = true;
   ReplyWriter writer(server_.scratch, queued.task.protocol);
   WriteFailedReply(plan, result, writer);

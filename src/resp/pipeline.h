@@ -9,6 +9,7 @@
 #include "resp/command.h"
 #include "resp/group_planner.h"
 #include "resp/keyspace_reader.h"
+#include "resp/read_reservation.h"
 #include "resp/task_deadlines.h"
 #include "resp/unknown_writes.h"
 
@@ -70,6 +71,7 @@ class Pipeline {
   TaskQueue queue_;
   TaskDeadlines deadlines_{server_};
   GroupPlanner planner_{server_, queue_, [this] { on_progress_(); }};
+  ReadReservation reservation_{server_, queue_, [this] { on_progress_(); }};
   ReplyBudget::Account budget_{server_.reply_budget, [this] { on_progress_(); }};
   Timer budget_timer_{server_.runtime, [this] { HandleBudgetTimeout(); }};
   Timer space_timer_{server_.runtime, [this] { on_progress_(); }};

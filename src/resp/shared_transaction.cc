@@ -89,6 +89,7 @@ void SharedTransaction::AddGroup(const GroupKeys& keys, std::vector<Operation> o
   options_.max_age = std::max(options_.max_age, options.max_age);
   options_.retry_conflicts &= options.retry_conflicts;
   options_.validates_reads |= options.validates_reads;
+  options_.is_merged = true;
 }
 
 void SharedTransaction::DistributeResult(Result result) {

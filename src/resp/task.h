@@ -12,6 +12,7 @@
 #include "absl/container/inlined_vector.h"
 #include "absl/types/span.h"
 #include "client/client_core.h"
+#include "protocol/transaction_size.h"
 #include "resp/reply_writer.h"
 
 namespace pairkv::resp {
@@ -54,6 +55,7 @@ struct Plan {
   std::vector<FieldPattern> field_patterns;  // For a FieldFilter, before the formatters run.
   size_t byte_count = 0;                     // Of keys, fields, values and encoded replies.
   size_t value_count = 0;                    // Of the operations whose result has a stored value.
+  TransactionSize size;
   bool has_writes = false;
   bool reads_versions = false;  // The client will rely on the versions in the results.
   bool is_multi = false;

@@ -4,6 +4,7 @@
 
 #include "protocol/keys.h"
 #include "protocol/operation_traits.h"
+#include "protocol/transaction_size.h"
 #include "store/encoded_hash.h"
 #include "store/token_time.h"
 
@@ -117,7 +118,7 @@ size_t CountTokenOperations(OperationSpan operations) {
 }  // namespace
 
 Verdict ValidateOperations(OperationSpan operations) {
-  size_t byte_count = 0;
+  TransactionSize size;
   size_t token_operation_count = 0;
   for (uint32_t index = 0; index < operations.size(); ++index) {
     const OperationView& operation = operations[index];
@@ -128,12 +129,10 @@ Verdict ValidateOperations(OperationSpan operations) {
     // The two operations that the client adds for a token do not count against the limits.
     if (IsTokenKey(operation.key) && token_operation_count < 2) {
       ++token_operation_count;
-    } else {
-      byte_count +=
-          UnescapeKey(operation.key).size() + operation.field.size() + operation.value.size();
-    }
-    if (error == ErrorCode::kNone && (byte_count > kMaxTransactionBytes ||
-                                      index >= kMaxOperationCount + token_operation_count)) {
+    } else if (error == ErrorCode::kNone &&
+               !size.AddOperation(operation.code, UnescapeKey(operation.key).size() +
+                                                      operation.field.size() +
+                                                      operation.value.size())) {
       error = ErrorCode::kTransactionTooLarge;
     }
     if (error != ErrorCode::kNone) return {ReplyCode::kInvalid, error, index};

@@ -5,6 +5,7 @@
 #include "common/format_version.h"
 #include "protocol/keys.h"
 #include "protocol/provisional_version.h"
+#include "protocol/read_reservation.h"
 
 namespace pairkv {
 namespace {
@@ -73,6 +74,11 @@ bool RereadsKeys(const Attempt& attempt) {
 // later one. Other calls of that client may have read the same version.
 Ticket RetryScheduler::ClaimReservation(const Caller& caller, const Bucket& home,
                                         const SplitTransaction& transaction) {
+  if (IsReadReservationRequest(transaction.operations())) {
+    const OperationView& request = transaction.operations()[0];
+    if ((request.flags & kRetryRereadsKeys) == 0) HandleReleaseRequest(caller, request);
+    return 0;
+  }
   for (auto [index, end] = GetLeadingChecks(transaction); index < end; ++index) {
     const OperationView& check = transaction.operations()[index];
     const Ticket ticket = table_.FindHolder(check.key);
@@ -88,7 +94,7 @@ Ticket RetryScheduler::ClaimReservation(const Caller& caller, const Bucket& home
     const bool follows_report =
         RereadsKeys(holder) ? RemoveEpoch(checked_version) >= RemoveEpoch(entry.reported_version)
                             : checked_version == entry.reported_version;
-    const bool is_retry = holder.caller.client_id == caller.client_id &&
+    const bool is_retry = !entry.awaits_release && holder.caller.client_id == caller.client_id &&
                           (follows_report || is_current) &&
                           HaveSameLeadingChecks(*holder.transaction, transaction);
     // A WATCH caller has not promised to retry, so the key goes to the first one that is current.
@@ -115,6 +121,8 @@ bool RetryScheduler::TryEnqueue(const Attempt& attempt, const Bucket& home,
                                 std::optional<uint32_t> failed_index) {
   if (attempt.mode != ExecuteMode::kRetriesFailedCheck) return false;
   const SplitTransaction& transaction = *attempt.transaction;
+  const bool precedes_read = IsReadReservationRequest(transaction.operations());
+  if (precedes_read && !RereadsKeys(attempt)) return false;
   const auto [begin, end] = GetLeadingChecks(transaction);
   for (uint32_t part_index = 0; part_index < transaction.home_part().size(); ++part_index) {
     const uint32_t index = transaction.GetRequestIndex(transaction.home_part(), part_index);
@@ -127,7 +135,7 @@ bool RetryScheduler::TryEnqueue(const Attempt& attempt, const Bucket& home,
     const PreparedWrite* owner = home.state.FindLock(key);
     const bool has_foreign_lock = owner != nullptr && (owner->entry.attempt.home != home.id ||
                                                        table_.FindLastWriter(key) == 0);
-    if (!is_contended || has_foreign_lock) continue;
+    if ((!is_contended || has_foreign_lock) && !precedes_read) continue;
     RemoveAttempt(attempt);
     if (const auto expired = expired_grant_times_.find(attempt.caller.client_id);
         expired != expired_grant_times_.end() &&
@@ -172,14 +180,40 @@ Evaluation RetryScheduler::ApplyReservedVersion(const Attempt& attempt, const Bu
 }
 
 void RetryScheduler::RemoveAttempt(const Attempt& attempt, bool has_committed) {
+  if (has_committed) ReleaseCheckedKeys(attempt.transaction->operations());
   const auto entry = entries_.extract(attempt.ticket);
   if (entry.empty()) return;
-  if (attempt.state() == AttemptState::kAwaitingRetry && !RereadsKeys(attempt) &&
+  if (attempt.state() == AttemptState::kAwaitingRetry &&
+      (!RereadsKeys(attempt) || entry.mapped().awaits_release) &&
       table_.GetPosition(attempt.ticket) == Position::kNone) {
     if (expired_grant_times_.size() >= kMaxExpiredGrantCount) expired_grant_times_.clear();
     expired_grant_times_[attempt.caller.client_id] = entry.mapped().report_time;
   }
   table_.RemoveTicket(attempt.ticket, has_committed, context_.GetTime());
+}
+
+void RetryScheduler::HandleReleaseRequest(const Caller& caller, const OperationView& request) {
+  expired_grant_times_.erase(caller.client_id);
+  Entry* entry = FindReadReservation(request.key);
+  if (entry != nullptr && entry->GetCheck().field == request.field) ReleaseReadReservation(*entry);
+}
+
+void RetryScheduler::ReleaseCheckedKeys(OperationSpan operations) {
+  if (entries_.empty()) return;
+  for (const OperationView& operation : operations) {
+    if (operation.code != OpCode::kCheckVersion) continue;
+    if (Entry* entry = FindReadReservation(operation.key)) ReleaseReadReservation(*entry);
+  }
+}
+
+RetryScheduler::Entry* RetryScheduler::FindReadReservation(std::string_view key) {
+  const auto entry = entries_.find(table_.FindHolder(key));
+  return entry != entries_.end() && entry->second.awaits_release ? &entry->second : nullptr;
+}
+
+void RetryScheduler::ReleaseReadReservation(Entry& entry) {
+  entry.awaits_release = false;
+  table_.RevokeGrant(entry.attempt->ticket);
 }
 
 std::optional<ResultView> RetryScheduler::ReadPendingValue(Bucket& home, std::string_view key) {
@@ -213,7 +247,12 @@ bool RetryScheduler::ReportFailedCheck(Entry& entry, Bucket& home,
   const OperationView& check = entry.GetCheck();
   const Caller& caller = entry.attempt->caller;
   const Verdict verdict{ReplyCode::kCheckFailed, ErrorCode::kNone, entry.check_index};
-  if (pending_value) {
+  if (IsReadReservationRequest(entry.attempt->transaction->operations())) {
+    entry.awaits_release = true;
+    table_.ExtendGrant(entry.attempt->ticket);
+    context_.Respond(caller, verdict,
+                     context_.EncodeTemporary(ResultView{.number = kReadReservationGranted}));
+  } else if (pending_value) {
     context_.node.CountEvent("speculative_grants");
     entry.reported_version = pending_value->version;
     context_.Respond(caller, verdict, context_.EncodeTemporary(*pending_value));

@@ -48,6 +48,7 @@ class RetryScheduler {
     uint32_t check_index = 0;       // In the request.
     uint64_t reported_version = 0;  // Of a holder.
     Time report_time{};
+    bool awaits_release = false;  // It has been granted a reservation for a read.
     // These two belong to a writer. The version is reserved when the value is first read.
     std::optional<std::string_view> value;
     std::optional<ReservedVersions::Reservation> reservation;
@@ -64,6 +65,13 @@ class RetryScheduler {
     Time no_grant_end_time = Time::min();
   };
 
+  // These two end a reservation that was taken before a read; see protocol/read_reservation.h.
+  void HandleReleaseRequest(const Caller& caller, const OperationView& request);
+  // `operations` are committing, so the next caller can read the keys that they check.
+  void ReleaseCheckedKeys(OperationSpan operations);
+  // Returns the entry that awaits the release of `key`, or null.
+  Entry* FindReadReservation(std::string_view key);
+  void ReleaseReadReservation(Entry& entry);
   void CountRereadingRetry(std::string_view key, bool is_current);
   // Returns true if `check` passes once the pending writers of its key have committed.
   bool IsCurrent(const OperationView& check, const Bucket& home) const;

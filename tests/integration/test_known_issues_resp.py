@@ -1,7 +1,6 @@
 """Open bugs of the RESP front end."""
 
 import signal
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import LOOPBACK, PAIRKV, is_port_open, run_in_background, wait_until
@@ -39,29 +38,6 @@ def test_the_rest_of_an_interrupted_block_does_not_apply(resp_port):
         connection.run_command("INCR", "seller")
         connection.run_command("EXEC")
         assert connection.run_command("GET", "seller") is None
-
-
-@pytest.mark.xfail(reason="L2: MSETNX counts each key twice against the limit", strict=False)
-def test_msetnx_accepts_as_many_keys_as_mset(resp_port):
-    arguments = [part for index in range(50_001) for part in (f"{{many}}{index}", 1)]
-    with RespConnection(resp_port) as connection:
-        assert connection.run_command("MSETNX", *arguments) == 1
-
-
-@pytest.mark.xfail(reason="U8: version checks through RESP race on a hot key", strict=False)
-def test_versioned_trades_on_a_hot_key_need_few_attempts(resp_port):
-    def count_commits(_):
-        commit_count = 0
-        with RespConnection(resp_port) as connection:
-            for _ in range(attempt_count):
-                value, version = connection.run_command("GETV", "bank")
-                check, write = ("CHECK", "bank", "VERSION", version), ("SET", "bank", value or 0)
-                commit_count += connection.run_transaction(check, write) == ["OK", "OK"]
-        return commit_count
-
-    caller_count, attempt_count = 32, 30
-    with ThreadPoolExecutor(caller_count) as pool:
-        assert sum(pool.map(count_commits, range(caller_count))) > caller_count * attempt_count / 3
 
 
 @pytest.mark.xfail(reason="R16: a stop waits for a client inside a command", strict=False)

@@ -47,6 +47,16 @@ TEST_F(GroupSchedulerTest, AWaiterGoesBeforeTheNextGroupOfTheHolder) {
   EXPECT_EQ(core_.calls.size(), 1);
 }
 
+TEST_F(GroupSchedulerTest, SingleCommandsOfSeveralConnectionsCountAsMerged) {
+  for (TestConnection* client : {second_.get(), third_.get()}) {
+    client->connection->GetOutput().Append("MSET x 1 y 1 b 1 c 1\r\n");
+    simulation_.RunFor(std::chrono::milliseconds(10));
+  }
+  CommitCall();
+  ASSERT_EQ(DescribeCalls(), "x y b c x y b c");
+  EXPECT_TRUE(core_.calls[0].options.is_merged);
+}
+
 TEST_F(GroupSchedulerTest, CommandsOnOtherKeysNeverWait) {
   SendIncrements(*second_, "bcdxy");
   SendIncrements(*third_, "efg");
