@@ -9,6 +9,7 @@
 #include "pairkv/client.h"
 #include "protocol/keys.h"
 #include "protocol/operation_traits.h"
+#include "protocol/token_group.h"
 
 namespace pairkv {
 namespace {
@@ -16,13 +17,6 @@ namespace {
 constexpr size_t kGuardCount = 2;
 // A larger transaction is sent again only after a read has found its token unused and unlocked.
 constexpr size_t kMaxDirectRetryBytes = size_t{64} << 10U;
-
-// `header` starts a group's record, which has a result at `index`.
-bool MayBeOverwritten(const ResultView& header, size_t index) {
-  if (header.version != kImpossibleVersion) return true;
-  return index / 8 < header.value.size() &&
-         (static_cast<uint8_t>(header.value[index / 8]) & 1U << index % 8) != 0;
-}
 
 bool IsStorableFailure(const Result& result) {
   return (result.outcome == Outcome::kConflict || result.outcome == Outcome::kCheckFailed ||

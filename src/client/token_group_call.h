@@ -6,6 +6,8 @@
 // A header precedes the results: a ResultView with kImpossibleVersion, whose value is a bitmap of
 // the results whose key was written again after their block. Their version belongs to another
 // value. Release 0.2.0 wrote no header.
+//
+// From format 4 on, the nodes replace the references; see transaction/token_records.h.
 #ifndef PAIRKV_CLIENT_TOKEN_GROUP_CALL_H_
 #define PAIRKV_CLIENT_TOKEN_GROUP_CALL_H_
 

@@ -5,7 +5,9 @@
 
 #include <compare>
 #include <optional>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "absl/container/inlined_vector.h"
 #include "common/codec.h"
@@ -54,7 +56,8 @@ struct AttemptId {
   // From format 4 on, these bits of a home's `sequence` are the size of a reservation.
   static constexpr unsigned kReservationShift = 50;
   static constexpr uint64_t kReservationMask = 0x3FF;
-  static constexpr uint64_t kRecoverableBit = uint64_t{1} << 60U;  // From format 4 on.
+  static constexpr uint64_t kRecoverableBit = uint64_t{1} << 60U;   // From format 4 on.
+  static constexpr uint64_t kTokenRecordsBit = uint64_t{1} << 49U;  // From format 4 on.
 
   BucketId home = 0;
   Epoch epoch = 0;  // Of the home, or 0 in a one-round commit.
@@ -67,6 +70,8 @@ struct AttemptId {
   // Its outcome survives the loss of its home, because the participants keep a record of its
   // commit.
   bool is_recoverable() const { return !is_one_round() && (sequence & kRecoverableBit) != 0; }
+  // See transaction/token_records.h.
+  bool has_token_records() const { return !is_one_round() && (sequence & kTokenRecordsBit) != 0; }
   // The space that the bucket of the attempt's token reserves for the results.
   size_t GetReservedBytes() const {
     return is_one_round()
@@ -97,13 +102,24 @@ struct StoredResult {
   PAIRKV_FIELDS(stamp, client_id, request_id, results)
 };
 
+// The complete record of one token of a merged transaction.
+struct TokenReplacement {
+  BucketId bucket = 0;
+  std::string key;
+  uint64_t reference_hash = 0;  // Of the only value that it may replace.
+  std::string value;
+  PAIRKV_FIELDS(bucket, key, reference_hash, value)
+};
+
 // The home's decision to commit.
 struct CommitDecision {
   AttemptId attempt;
   BucketList participants;
   // The participant with a MutationType::kPutWithResults, if any.
   std::optional<BucketId> results_bucket;
+  std::vector<TokenReplacement> token_records;  // Sorted by bucket.
   PAIRKV_FIELDS(attempt, participants, results_bucket)
+  PAIRKV_FIELDS_IF(attempt.has_token_records(), token_records)
 };
 
 enum class EntryType : uint8_t {

@@ -6,6 +6,7 @@
 #include "common/format_version.h"
 #include "common/planted_bug.h"
 #include "protocol/keys.h"
+#include "transaction/token_records.h"
 
 namespace pairkv {
 namespace {
@@ -367,10 +368,21 @@ void Coordinator::CommitAttempt(Attempt& attempt, Bucket& home, const Evaluation
     return RefuseAttempt(attempt, {ReplyCode::kInvalid, ErrorCode::kResultTooLarge});
   }
   const AttemptId id = attempt.round->id();
+  std::optional<std::vector<TokenReplacement>> token_records(std::in_place);
+  if (id.has_token_records()) {
+    token_records = BuildTokenRecords(attempt.transaction->operations(), results_.view(),
+                                      context_.node.map.bucket_count());
+    // The caller then merges fewer blocks.
+    if (!token_records)
+      return RefuseAttempt(attempt, {ReplyCode::kInvalid, ErrorCode::kResultTooLarge});
+  }
   std::optional<CommitDecision> decision;
   if (attempt.transaction->parts().size() > 1) decision = attempt.transaction->BuildDecision(id);
+  if (decision) decision->token_records = *token_records;
   context_.evaluator.AppendWrite(home, attempt.caller, evaluation.mutations, results_.view(),
                                  std::move(decision));
+  AppendTokenRecords(context_.replicator, home, FindTokenRecords(*token_records, home.id),
+                     Urgency::kImmediate);
   retries_.RemoveAttempt(attempt, /*has_committed=*/true);
   EndRound(attempt, /*has_committed=*/true);
   attempt.SetState(kEnded);
@@ -440,6 +452,8 @@ AttemptId Coordinator::RegisterRound(Attempt& attempt, bool accepts_partial_vote
                ++last_sequence_ | (accepts_partial_votes ? kPartialVotesSequenceBit : 0)};
   if (context_.node.cluster_format_version >= kVersion4FormatVersion) {
     id.sequence |= EncodeReservation(attempt);
+    if (HasTokenGroup(attempt.transaction->operations()))
+      id.sequence |= AttemptId::kTokenRecordsBit;
     if (HasUnrelatedHome(attempt)) id.sequence |= AttemptId::kRecoverableBit;
   }
   attempt.is_round_inherited = false;

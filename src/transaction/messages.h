@@ -100,7 +100,9 @@ struct Decision {
   DecisionCode code = DecisionCode::kPending;
   uint64_t query_id = 0;  // Of the DecisionQuery that this answers, if any.
   std::string_view results;
+  std::string_view token_records;  // Empty, or a sequence of TokenReplacement.
   PAIRKV_FIELDS(attempt, bucket, code, query_id, results)
+  PAIRKV_FIELDS_IF(attempt.has_token_records(), token_records)
 };
 
 // The participant's commit entry is durable on both of its members.

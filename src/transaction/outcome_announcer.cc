@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "common/planted_bug.h"
+#include "transaction/token_records.h"
 
 namespace pairkv {
 
@@ -116,6 +117,7 @@ void OutcomeAnnouncer::AnswerQuery(NodeId participant, const DecisionQuery& quer
     if (!commit) return;
     decision.code = commit->code;
     decision.results = commit->results;
+    decision.token_records = commit->token_records;
   } else if (outcome == nullptr && !is_running &&
              lost_decisions_.EnsureDecisions(*home, query.attempt)) {
     context_.node.CountEvent("queries_answered_abort");
@@ -178,6 +180,10 @@ void OutcomeAnnouncer::OnDecisionAck(NodeId sender, const DecisionAck& ack) {
 std::optional<Decision> OutcomeAnnouncer::BuildCommit(const OutcomeRecord& outcome, BucketId bucket,
                                                       NodeId node) {
   Decision decision{outcome.decision.attempt, bucket, DecisionCode::kCommit};
+  const auto records = FindTokenRecords(outcome.decision.token_records, bucket);
+  if (!records.empty()) {
+    decision.token_records = context_.EncodeTemporary(std::vector(records.begin(), records.end()));
+  }
   if (outcome.decision.results_bucket != bucket) return decision;
   decision.results = outcome.results;
   if (outcome.results.size() <= kUnreservedResultBytes) return decision;

@@ -9,6 +9,7 @@
 #include "protocol/keys.h"
 #include "protocol/operation_traits.h"
 #include "store/validation.h"
+#include "transaction/token_records.h"
 
 namespace pairkv {
 namespace {
@@ -250,6 +251,10 @@ void Participant::OnDecision(NodeId sender, Bucket& bucket, const Decision& deci
   }
   const bool was_prepared =
       AppendResolve(bucket, {attempt, decision.code != DecisionCode::kAbort, decision.results});
+  // A new primary may have the commit without these records, so every decision counts.
+  if (std::vector<TokenReplacement> records; Decode(decision.token_records, records)) {
+    AppendTokenRecords(context_.replicator, bucket, records, Urgency::kLazy);
+  }
   // The home will not ask for the vote again. It calls a commit that it has forgotten an abort.
   const bool is_finished = attempt.is_one_round() ? decision.code != DecisionCode::kAllPrepared
                                                   : decision.code == DecisionCode::kAbort;

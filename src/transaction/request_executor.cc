@@ -6,6 +6,7 @@
 #include "protocol/keys.h"
 #include "snapshot/restore_handler.h"
 #include "store/validation.h"
+#include "transaction/token_records.h"
 
 namespace pairkv {
 namespace {
@@ -121,7 +122,8 @@ void RequestExecutor::RunOperations(const Call& call, Bucket& bucket) {
           ? home_count == 0 && has_writes
           : home_count > 0 || (mode == ExecuteMode::kFollowsConflict && has_writes);
   if (!is_valid || mode > ExecuteMode::kMax) return context_.RefuseMalformed(call.caller);
-  if (home_count < buckets.size() || mode == ExecuteMode::kRetriesFailedCheck) {
+  if (home_count < buckets.size() || mode == ExecuteMode::kRetriesFailedCheck ||
+      HasTokenGroup(operations)) {
     return coordinator_.StartAttempt(call.caller, bucket, call.request.body, buckets, mode);
   }
   if (has_writes) return RunWrite(call, bucket, operations);

@@ -50,7 +50,8 @@ def test_each_block_has_its_own_result_and_replays_it_on_any_node(shared_cluster
         assert list(map(int, second.run_command("MGET", *balances))) == list(balances.values())
         reuse = run_blocks(second, [build_transfer("group-3", "x", "y")])[0]
         assert "already used" in reuse.text
-    assert count_events(shared_cluster, "client_token_group_reads") > 0
+    assert count_events(shared_cluster, "client_token_groups") > 0
+    assert count_events(shared_cluster, "client_token_group_reads") == 0
 
 
 def test_a_token_that_is_tagged_with_its_key_needs_one_phase(cluster):

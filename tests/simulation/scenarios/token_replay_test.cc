@@ -54,5 +54,56 @@ TEST_F(TokenReplayScenario, CommitWithAShortTimeoutReplaysWithoutItsKeys) {
   EXPECT_TRUE(scenario_.Execute(0, {MakeIncrement(wallet_)}, options).is_committed());
 }
 
+TEST_F(TokenReplayScenario, MergedBlocksReplayFromTheirOwnBucketAfterAFailoverOfTheHome) {
+  constexpr int kGroupCount = 8;
+  const auto get_token = [&](int number) { return token_ + std::to_string(number); };
+  for (const std::string& key : keys_) scenario_.Read(key, 0);
+  cluster_.RunFor(1s);  // For the current map.
+  for (int group = 1; group <= kGroupCount; ++group) {
+    if (group == kGroupCount) {
+      cluster_.set_frame_hook([](const SimFrame& frame) {
+        return frame.type == MessageType::kDecision ? FrameAction::kDrop : FrameAction::kDeliver;
+      });
+    }
+    const CallOptions options{
+        .single_attempt = true,
+        .token_blocks = {{get_token(2 * group - 1), 0, 1}, {get_token(2 * group), 1, 1}}};
+    ASSERT_TRUE(scenario_.Execute(0, MakeTrade({wallet_, wallet_}), options).is_committed());
+  }
+  SimProgram& home = scenario_.GetPrimary(wallet_);
+  cluster_.KillProgram(home);
+  ASSERT_GT(scenario_.CountLocks(), 0);
+  cluster_.set_frame_hook({});
+  scenario_.WaitForFailover(home);
+  cluster_.RunFor(1s);
+  scenario_.Read(token_, 0);
+
+  const Route route = scenario_.GetRoute(token_);
+  for (SimProgram* controller : cluster_.controllers()) controller->process->Pause();
+  for (SimProgram* node : cluster_.nodes()) {
+    if (node != &home && !route.IsHolder(node->index)) node->process->Pause();
+  }
+  for (int number = 1; number <= 2 * kGroupCount; ++number) {
+    const Result replay =
+        scenario_.Execute(0, {MakeIncrement(wallet_)}, {.token = get_token(number)});
+    ASSERT_TRUE(replay.is_committed()) << number;
+    EXPECT_EQ(replay.results.at(0).number, number);
+  }
+}
+
+// With one bucket, a group needs no prepare. Format 3 keeps its references.
+TEST(MergedTokenScenario, ReplayReadsTheGroupsRecordOnlyBeforeFormat4) {
+  for (const uint32_t version : {kVersion3FormatVersion, kVersion4FormatVersion}) {
+    Scenario scenario(/*bucket_count=*/1, kTwoRounds, version);
+    scenario.Read("key", 0);
+    scenario.cluster().RunFor(1s);
+    const CallOptions options{.single_attempt = true, .token_blocks = {{"a", 0, 1}, {"b", 1, 1}}};
+    ASSERT_TRUE(scenario.Execute(0, MakeTrade({"key", "key"}), options).is_committed());
+    EXPECT_EQ(scenario.Execute(0, MakeTrade({"key"}), {.token = "b"}).results.at(0).number, 2);
+    EXPECT_EQ(scenario.GetClient(0).process->counters().Get("client_token_group_reads"),
+              version == kVersion3FormatVersion ? 1 : 0);
+  }
+}
+
 }  // namespace
 }  // namespace pairkv

@@ -96,7 +96,7 @@ constexpr std::array kRarePathCounters = {
     "sim_old_disks",
     "sim_pipeline_unknown_writes",
     "client_late_outcomes",
-    "client_token_group_reads",
+    "client_token_groups",
     "sim_updates_of_hashes",
     "sim_verified_buckets",
     "speculative_grants",
