@@ -16,3 +16,6 @@ repeated command waited for its whole timeout.
 
 The command now creates the file `node-ID.restarting` before its drain, and the next run ends each drain that has one. A
 signal handler would have missed SIGKILL and a power loss. `test_repeated_restart_ends_only_its_own_drain` times out with 1bfedc5.
+
+A test of that fix interrupted the command while a node was stopping, and the node stayed down. The next run now also starts
+a marked node that is drained or down: `test_repeated_restart_starts_the_node_that_has_stopped`.

@@ -85,6 +85,29 @@ absl::Status CancelOwnDrain(const LocalCluster& cluster, AdminSession& session, 
   return ConvertFileError(error, "remove", path);
 }
 
+absl::Status ReplaceNodeProcess(LocalCluster& cluster, NodeId node, Duration timeout) {
+  PAIRKV_TRY(cluster.Stop(ProcessKind::kNode, node));
+  PAIRKV_TRY(cluster.Start(ProcessKind::kNode, node));
+  return cluster.WaitForNode(node, timeout);
+}
+
+// A node whose drain had finished may have been stopped, or may still be stopping.
+absl::Status FinishInterruptedRestarts(LocalCluster& cluster, AdminSession& session,
+                                       Duration timeout) {
+  for (const NodeSummary& node : session.GetStatus().value_or(ClusterStatus{}).nodes) {
+    std::error_code error;
+    if (node.state == NodeState::kRemoved ||
+        !exists(GetDrainMarkerPath(cluster, node.node), error)) {
+      continue;
+    }
+    if (node.state == NodeState::kDown || node.state == NodeState::kDrained) {
+      PAIRKV_TRY(ReplaceNodeProcess(cluster, node.node, timeout));
+    }
+    PAIRKV_TRY(CancelOwnDrain(cluster, session, node.node));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status RestartNode(LocalCluster& cluster, NodeId node, const NodeSet& ignored_nodes,
                          Duration timeout) {
   PAIRKV_TRY_VALUE(session, AdminSession::Connect({.directory = cluster.directory()}));
@@ -97,9 +120,7 @@ absl::Status RestartNode(LocalCluster& cluster, NodeId node, const NodeSet& igno
     PAIRKV_TRY(session.DrainNode(node, timeout));
   }
   PAIRKV_TRY(session.Run(&AdminClient::CheckSafeToStop, node));
-  PAIRKV_TRY(cluster.Stop(ProcessKind::kNode, node));
-  PAIRKV_TRY(cluster.Start(ProcessKind::kNode, node));
-  PAIRKV_TRY(cluster.WaitForNode(node, timeout));
+  PAIRKV_TRY(ReplaceNodeProcess(cluster, node, timeout));
   PAIRKV_TRY(CancelOwnDrain(cluster, session, node));
   std::move(cancel_drain).Cancel();
   PAIRKV_TRY(session.WaitUntilBalanced(
@@ -167,6 +188,7 @@ absl::Status SetAsideDirectory(const std::filesystem::path& directory) {
 
 absl::Status RestartRolling(LocalCluster& cluster, Duration timeout) {
   PAIRKV_TRY_VALUE(session, AdminSession::Connect({.directory = cluster.directory()}));
+  PAIRKV_TRY(FinishInterruptedRestarts(cluster, session, timeout));
   const ClusterManifest manifest = cluster.manifest();
   NodeSet ignored_nodes;
   for (const ProcessRecord& node : manifest.nodes) {
@@ -178,7 +200,6 @@ absl::Status RestartRolling(LocalCluster& cluster, Duration timeout) {
   // Without an active controller, only this directory's stopped nodes are known.
   for (const NodeSummary& node : session.GetStatus().value_or(ClusterStatus{}).nodes) {
     if (node.state == NodeState::kDown) ignored_nodes.insert(node.node);
-    if (node.state != NodeState::kRemoved) PAIRKV_TRY(CancelOwnDrain(cluster, session, node.node));
   }
   for (const ProcessRecord& controller : manifest.controllers) {
     PAIRKV_TRY(RestartController(cluster, controller.id, ignored_nodes, timeout));

@@ -1,6 +1,8 @@
-"""`pairkv cluster restart` is killed while it drains a node."""
+"""`pairkv cluster restart` is killed while it restarts a node."""
 
-from harness import run_in_background, wait_until
+import signal
+
+from harness import is_port_open, run_in_background, wait_until
 
 
 def test_repeated_restart_ends_only_its_own_drain(start_cluster):
@@ -16,3 +18,15 @@ def test_repeated_restart_ends_only_its_own_drain(start_cluster):
     cluster.run("cluster", "add-node")
     cluster.run("cluster", "restart", "--timeout", 60)
     assert list_states() == ["up", "up", "drained", "up"]
+
+
+def test_repeated_restart_starts_the_node_that_has_stopped(start_cluster):
+    cluster = start_cluster(node_count=2, bucket_count=8)
+    with run_in_background(cluster.binary, "cluster", "restart", "--dir", cluster.directory):
+        wait_until((cluster.directory / "node-0.restarting").exists)
+    cluster.run("cluster", "add-node")
+    cluster.run("admin", "drain", 0)
+    cluster.signal_node(0, signal.SIGTERM)
+    wait_until(lambda: not is_port_open(cluster.get_node(0)["port"]))
+    cluster.run("cluster", "restart", "--timeout", 60)
+    assert [node["state"] for node in cluster.get_status()["nodes"]] == ["up"] * 3
