@@ -20,4 +20,5 @@ limit of 12.5 MB, by up to 11.7 MB. At 1 MB/s a request of 128 KiB keeps a node'
 so healthy nodes were evicted, and their requests were repeated.
 
 Requests of 16 KiB alone left 2 of 24 seeds above the limit. The window now also aims at a delay of 25 ms instead of 100.
-With both, 24 of 24 seeds send at most 10.9 MB. The cost in restore time was not measured.
+With both, 24 of 24 seeds send at most 10.9 MB. On loopback, three alternating restores of 160 MB on a busy machine took
+0.67-0.91 s, against 0.86-0.95 s before.
