@@ -26,6 +26,9 @@ the epoch waited for the whole image again.
 **Still open.** If the bucket gets more writes than that limit during one move, its requests wait for a second
 image, and may time out. Dropping the entries that were sent would not lift the limit: the target keeps an
 undo record for each until the epoch starts, so its memory would have no bound. A whole fix must slow the
-bucket's writers. That was not attempted.
+bucket's writers. There was no time for that.
+Eight writers of 1 MiB values into a bucket of 230 MiB got `-UNKNOWN` in 3 of 3 drains with a memory limit of 2 GB,
+and no error in 6 drains with the much larger default limit of the test machine. The expected failure is
+`test_no_request_waits_for_an_image_in_a_drain_under_full_load`.
 
 **Tests.** `MoveCatchUpScenario`. Without the fix, 14 MiB were sent while the bucket refused requests.
