@@ -8,8 +8,9 @@
 **Cause.** The [close](bug-w4-close-repeats-writes.md) waits for an open `WATCH`, but ignored a list that had failed, and a list stays failed
 until `EXEC` or `UNWATCH`.
 
-**Fix.** It waits for every list. A failed one matters too, because only its connection knows that the next `EXEC` must return nil.
+**Fix.** It also waits for a failed list if one of its `WATCH` commands has succeeded, or while a command has no reply.
 
-**Cost.** A client that abandons a refused `WATCH` without `UNWATCH` delays a stop by up to 3 s.
+**A regression.** The first fix waited for every list. An independent test showed that redis-py returns a connection to its pool without
+`UNWATCH` after a refused `WATCH`. That connection was never closed, and refused writes of healthy keys for the whole outage.
 
-**Test.** `StopTest.AWatchAfterARefusedOneKeepsTheConnectionOpen`.
+**Tests.** `StopTest.AWatchAfterARefusedOneKeepsTheConnectionOpen` and `ARefusedWatchDoesNotPreventTheClose`.

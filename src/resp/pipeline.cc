@@ -336,6 +336,7 @@ void Pipeline::CommitTask(QueuedTask& queued, Results results) {
   const Plan& plan = queued.task.plan;
   reservation_.OnTaskEnded(plan, Outcome::kCommitted);
   if (plan.watch_list && !plan.is_multi) {
+    plan.watch_list->is_acknowledged = true;
     for (size_t index = 0; index < results.size(); ++index) {
       plan.watch_list->versions[plan.watch_offset + index] = results[index].version;
       plan.watch_list->stamps[plan.watch_offset + index] = results[index].value;

@@ -272,13 +272,17 @@ void Session::ContinueClose() {
   }
   if (!close_sequence_) close_sequence_.emplace(server_, *connection_, end_detector_);
   close_timer_.Start(server_.options.reply_timeout / 64);
+  const WatchList* watch_list = state_.watch_list.get();
+  const bool has_open_watch =
+      watch_list != nullptr &&
+      (!watch_list->has_failed || watch_list->is_acknowledged || !pipeline_.empty());
   close_sequence_->Advance(
       {.is_stopping = is_stopping,
        .is_repeatable = is_repeatable(),
        .has_tasks = !pipeline_.empty() || (refused_commands_ && !refused_commands_->empty()),
        .has_unparsed_input = is_reading_paused_ || !is_backlog_parsed_ || has_yielded_,
        .is_inside_command = has_unparsed_input_ || parser_.is_inside_command(),
-       .is_inside_transaction = state_.transaction || state_.watch_list,
+       .is_inside_transaction = state_.transaction || has_open_watch,
        .may_be_inside_pipeline = burst_bytes_ >= kMinPipelineChunkBytes,
        .has_input_ended = has_input_ended_,
        .backlog_bytes = backlog_.size()});

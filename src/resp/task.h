@@ -40,6 +40,7 @@ struct WatchList {
   std::shared_ptr<VersionOrigin> origin = std::make_shared<VersionOrigin>();
   size_t key_bytes = 0;
   bool has_failed = false;
+  bool is_acknowledged = false;  // One of its WATCH commands has succeeded.
 };
 
 // The MATCH option of an HSCAN.

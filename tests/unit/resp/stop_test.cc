@@ -48,6 +48,17 @@ TEST_F(StopTest, AWatchAfterARefusedOneKeepsTheConnectionOpen) {
   EXPECT_FALSE(client_->is_closed);
 }
 
+TEST_F(StopTest, ARefusedWatchDoesNotPreventTheClose) {
+  Send("INCR a\r\nWATCH w\r\n");
+  const auto pending_count = core_.calls.at(0).options.pending_write_counts.at(0).lock();
+  ++*pending_count;
+  CompleteCall({.outcome = Outcome::kUnknown});
+  simulation_.RunFor(RespOptions().reply_timeout);
+  ASSERT_EQ(Send("INCR b\r\n"), "-TRYAGAIN\r\n");
+  simulation_.RunFor(std::chrono::seconds(4));
+  EXPECT_TRUE(client_->is_closed);
+}
+
 TEST_F(StopTest, AClientThatPausesAfterAChunkGetsMoreTimeAndTheAbortedReply) {
   Send("APPEND a " + std::string(6000, 'x') + "\r\n");
   CommitCall();
