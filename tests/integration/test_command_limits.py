@@ -38,7 +38,7 @@ VALUE_TEMPLATES = [
 # The start of a command, and what follows each of its keys or fields.
 COUNT_TEMPLATES = [
     *((name, []) for name in ("MGET", "EXISTS", "DEL", "UNLINK", "HMGET new", "HDEL new")),
-    *((name, ["1"]) for name in ("MSET", "HSET new", "HMSET new")),
+    *((name, ["1"]) for name in ("MSET", "MSETNX", "HSET new", "HMSET new")),
 ]
 CREATING_COMMANDS = {
     *("SET", "SETNX", "SETEX", "PSETEX", "GETSET", "APPEND", "INCR", "DECR", "INCRBY", "DECRBY"),
@@ -177,7 +177,7 @@ def read_checksums(cluster):
 
 
 def test_commands_at_their_limits_abort_no_node_and_lose_no_key(start_cluster):
-    cluster = start_cluster()
+    cluster = start_cluster(node_count=6)  # Four reach their growth limit with this data.
     for node in cluster.nodes:
         cluster.run("cluster", "stop-node", node["id"])
     start_limited_nodes(cluster)
