@@ -1,29 +1,30 @@
-# After -UNKNOWN, a connection refused writes of healthy keys
+# After -UNKNOWN, a connection refuses writes of healthy keys
 
-Also X21 and R17. **Found by** the developers, as a cost of [ordering a pipeline's writes](stock-clients.md#the-end-of-a-pipeline).
+**Open:** the only fix depends on a clock. Also X21 and R17.
+
+**Found by** the developers, as a cost of [ordering a pipeline's writes](stock-clients.md#the-end-of-a-pipeline).
 
 **Symptom.** Both holders of a bucket are paused, and a write to it gets `-UNKNOWN`. A second later, a write to a healthy
-pair got `-TRYAGAIN` on that connection, and the server then closed it.
+pair gets `-TRYAGAIN` on that connection, and the server then [closes it](bug-w4-close-repeats-writes.md).
 
-**Cause.** The unknown write could still apply at any time, and must not overtake a later write of its connection.
+**Cause.** The unknown write may still apply, and must not overtake a later write of its connection. `CLIENT ORDERING KEY` limits that to the same keys.
 
-**Fix.** Every RESP write carries a `RequestDeadline`, a sixteenth of its timeout before the `-UNKNOWN`. The gateway derives it from the node's
-latest time stamp, so it needs no synchronized clocks. No node appends a write, a decision or a one-round prepare after it. At the time of
-the reply the write is therefore either in its primaries' logs, where every read of its keys waits for its outcome, or it never applies. In both cases
-it precedes later writes in every history, so writes of other keys run at once. Its own keys still wait for the outcome, and so does the rest of its pipeline until that ends.
+## The attempt
 
-The node reads its clock afresh for this check. The loop's cached time could be from before a pause.
+Every RESP write carries a `RequestDeadline`, a sixteenth of its timeout before the `-UNKNOWN`. The gateway derives it from the node's
+latest time stamp. No node appends a write, a decision or a one-round prepare after it, and the check ignores the loop's cached time. At the time of
+the reply the write is then either in its primaries' logs, where every read of its keys waits for it, or it never applies.
 
-**Rejected.** [Letting other keys pass after a pause](bug-w4-close-repeats-writes.md#rejected) breaks the order after any outage. No rule
-without a clock exists: a node that resumes with the request in its socket, and no link to the gateway, sees what it would see without the pause.
+So 1c3f4b4 let writes of other keys run at once. That passed the test below and 1,000 seeds, and was undone. If a virtual machine is frozen together with its
+monotonic clock, and its bucket does not fail over, the write still applies after the later one. That would buy availability with a wrong answer.
 
-**Cost.**
+No rule without a clock exists. A node that resumes with the request in its socket, and no link to the gateway, sees exactly what it
+would see without the pause, and there it must apply the write.
 
-- This order now depends on the primary's monotonic clock. If a virtual machine is frozen together with that clock, and its bucket does not fail
-  over, the write can apply after a later write of another key. That was not tested. Before, it could do so after any outage, once the client had reconnected.
-- One more small frame for each write, which was not measured. A write that reaches its node in the last 0.1 s of its timeout is refused.
-- A node of 0.2.0 ignores deadlines. An unknown write there still refuses the others, and closes the connection.
+## What was kept
 
-**Tests.** `test_write_of_a_healthy_key_succeeds_and_is_not_overtaken`, in one bucket and in two, failed before. It replaces
-`test_no_write_overtakes_however_long_a_pipeline_stalls`, which asserted the refusal, and checks instead that the unknown write does not apply after
-the pause. `ResendTest.AnExpiredWriteBlocksOnlyItsKeys` covers the front end, and the simulator's `PipelineCheck` is unchanged.
+The deadlines stay, and no promise rests on them. They keep an unknown write from overtaking the writes of a client that has reconnected, whenever the node's
+clock runs. They cost one small frame for each write, which was not measured, and a write that reaches its node in the last 0.1 s of its timeout is refused.
+
+**Tests.** `test_a_paused_node_applies_no_write_after_its_unknown_reply` covers the deadlines.
+`test_write_of_a_healthy_key_succeeds_after_an_unknown_write` in `test_known_issues_isolation.py` is expected to fail.

@@ -25,13 +25,13 @@ void UnknownWrites::AddWrites(const Batch& batch, TaskQueue& queue) {
   const PendingCount pending_count = batch[0]->pending_write_count;
   if (!pending_count || (*pending_count == 0 && !batch[0]->task.plan.token.empty())) return;
   open_pipeline_time_ = runtime_.GetTime();
-  (*batch[0]->has_write_expired ? expired_counts_ : pending_counts_).push_back(pending_count);
+  pending_counts_.push_back(pending_count);
   for (const uint64_t hash : hashes) writes_[hash] = {pending_count, runtime_.GetTime()};
   has_exclusive_write_ |= is_exclusive;
 }
 
 bool UnknownWrites::RefuseTask(const Task& task) {
-  if (!HasPendingWrite() && !HasPendingCount(expired_counts_) && !open_pipeline_time_) {
+  if (!HasPendingWrite() && !open_pipeline_time_) {
     if (!writes_.empty()) writes_.clear();
     has_exclusive_write_ = blocks_other_keys_ = false;
     return false;
@@ -42,14 +42,13 @@ bool UnknownWrites::RefuseTask(const Task& task) {
   }
   if (!has_exclusive_write_ && task.ordering == Ordering::kKey) return false;
   if (open_pipeline_time_) return true;
-  if (!HasPendingWrite()) return false;
   blocks_other_keys_ |= task.plan.has_writes;
   return task.plan.has_writes;
 }
 
-bool UnknownWrites::HasPendingCount(std::vector<PendingCount>& counts) {
-  while (!counts.empty() && *counts.back() == 0) counts.pop_back();
-  return !counts.empty();
+bool UnknownWrites::HasPendingWrite() {
+  while (!pending_counts_.empty() && *pending_counts_.back() == 0) pending_counts_.pop_back();
+  return !pending_counts_.empty();
 }
 
 bool UnknownWrites::IsKeyRefused(const Operation& operation) {

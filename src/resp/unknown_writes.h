@@ -13,8 +13,7 @@ namespace pairkv::resp {
 
 // Such a write would overtake the commands that its client sent without knowing of it, and RESP
 // does not show which those are. So while one is pending, no write that is ordered after it runs on
-// its connection, and no read of its keys. A write whose nodes enforce its deadline blocks only its
-// own keys. See journal/stock-clients.md.
+// its connection, and no read of its keys. See journal/stock-clients.md.
 class UnknownWrites {
  public:
   // With key ordering, a pipeline counts as ended at most `max_pipeline_time` after such a reply.
@@ -41,15 +40,12 @@ class UnknownWrites {
     Time reply_time{};
   };
 
-  // Ignores the writes that have expired.
-  bool HasPendingWrite() { return HasPendingCount(pending_counts_); }
-  static bool HasPendingCount(std::vector<PendingCount>& counts);
+  bool HasPendingWrite();
   bool IsKeyRefused(const Operation& operation);
 
   const Runtime& runtime_;
   const Duration max_pipeline_time_;
   std::vector<PendingCount> pending_counts_;
-  std::vector<PendingCount> expired_counts_;  // See CallOptions::expiry_flags.
   // By key hash. A key has one at most, because it is refused while that is pending.
   absl::flat_hash_map<uint64_t, Write> writes_;
   bool has_exclusive_write_ = false;  // One has Ordering::kConnection.

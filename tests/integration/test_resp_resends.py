@@ -97,14 +97,22 @@ def test_a_planned_restart_applies_no_write_twice(cluster, base_port, exit_stack
     assert int(observer.get("transfers")) == acknowledged_count
 
 
+def test_no_write_overtakes_however_long_a_pipeline_stalls(outage):
+    connection, key, _ = outage
+    assert connection.run_command("SET", "stalled", 1).prefix == "UNKNOWN"
+    # To the server, this is a pipeline whose second command was delayed in the network.
+    assert connection.run_command("SET", key, 1).prefix == "TRYAGAIN"
+    with RespConnection(connection.socket.getpeername()[1]) as new_connection:
+        assert new_connection.run_command("INCR", key) == 1
+
+
 @pytest.mark.parametrize("has_second_bucket", [False, True])
-def test_write_of_a_healthy_key_succeeds_and_is_not_overtaken(outage, has_second_bucket):
+def test_a_paused_node_applies_no_write_after_its_unknown_reply(outage, has_second_bucket):
     connection, key, resume_pair = outage
     second_write = [f"{{{key}}}second", 1] * has_second_bucket
     assert connection.run_command("MSET", "stalled", 1, *second_write).prefix == "UNKNOWN"
-    # To the server, this is also a pipeline whose second command was delayed in the network.
-    assert connection.run_command("SET", key, 1) == "OK"
-    assert connection.run_command("SET", "stalled", 2) == Error("TRYAGAIN")
+    with RespConnection(connection.socket.getpeername()[1]) as new_connection:
+        assert new_connection.run_command("INCR", key) == 1
     resume_pair()
 
     def read_value():

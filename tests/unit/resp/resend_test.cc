@@ -86,20 +86,6 @@ TEST_F(ResendTest, AWriteOfOtherKeysBehindAPendingWriteEndsTheConnection) {
   EXPECT_EQ(DescribeCalls(), "b");
 }
 
-TEST_F(ResendTest, AnExpiredWriteBlocksOnlyItsKeys) {
-  Send("INCR a\r\n");
-  simulation_.RunFor(core_.calls.at(0).options.timeout);
-  const auto pending_count = core_.calls[0].options.pending_write_counts.at(0).lock();
-  ++*pending_count;
-  *core_.calls[0].options.expiry_flags.at(0) = true;
-  CompleteCall({.outcome = Outcome::kUnknown});
-  Send("INCR b\r\n");
-  EXPECT_EQ(CommitCall(), ":1\r\n");
-  simulation_.RunFor(1min);
-  EXPECT_EQ(Send("INCR a\r\n"), kTryAgain);
-  EXPECT_FALSE(client_->is_closed);
-}
-
 TEST_F(ResendTest, ABusyClientThatReadsItsRepliesIsServedAgain) {
   Send("INCR a\r\n");
   TimeOutWhileSending();
