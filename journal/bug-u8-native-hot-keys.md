@@ -49,4 +49,5 @@ A longer handshake shifted the simulator's random numbers, and `UpdatesOfTwoHotK
 of 600. Twenty start times gave 493 to 610, with a mean of 536 and two above the limit.
 
 The trace showed commits at both keys' homes, so three rules that prefer one home were tried. All were worse, with means
-near 600 and up to 907. The test now limits the mean of 20 bursts to 580.
+near 600 and up to 907. A second test limits the mean of 20 bursts to 580, and each to 650. An independent review found that
+looser, so the original limit stays as an expected failure, and the bug counts as open.
