@@ -44,6 +44,13 @@ void CountBucket(const Route& route, Epoch activated_epoch, const ClusterView& v
   if (awaited_node) {
     ++status.waiting_bucket_count;
     awaited_nodes.insert(*awaited_node);
+    // Any of these may have the last copy.
+    for (const Member& member :
+         {route.first_holder, route.second_holder, route.early_backup, route.base.member}) {
+      if (member.node == kNoNode) continue;
+      const NodeView& node = view.nodes[member.node];
+      if (!node.is_usable && !node.is_removed) awaited_nodes.insert(member.node);
+    }
   } else {
     ++(is_lost ? status.lost_bucket_count : status.one_copy_bucket_count);
   }

@@ -30,9 +30,10 @@ def test_paused_holders_are_neither_recovered_nor_removed(start_cluster):
         assert result.returncode == 1
         assert any(f"for node {node_id}" in result.stderr for node_id in pair)
     for connection in (("--dir", cluster.directory), ("--seeds", cluster.get_seeds())):
-        result = run_pairkv("admin", "remove", pair[0], *connection, check=False)
-        assert result.returncode == 1
-        assert f"node {pair[0]} still runs" in result.stderr
+        for node_id in pair:
+            result = run_pairkv("admin", "remove", node_id, *connection, check=False)
+            assert result.returncode == 1
+            assert f"node {node_id} still runs" in result.stderr
 
     for node_id in pair:
         cluster.resume_node(node_id)

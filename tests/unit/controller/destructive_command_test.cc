@@ -52,6 +52,17 @@ TEST(DestructiveCommandTest, RecoveryKeepsBucketWhoseHoldersAreDown) {
   EXPECT_EQ(cluster.acknowledged_counts[0], 1);
 }
 
+// `admin remove` checks whether a node still runs only if the status shows that it is needed.
+TEST(DestructiveCommandTest, StatusAwaitsBothHoldersThatAreDown) {
+  ModelCluster cluster({.bucket_count = 1});
+  const Route route = cluster.GetMap().GetRoute(0);
+  cluster.KillNode(route.backup.node);
+  cluster.KillNode(route.primary.node);
+  cluster.simulation.RunFor(5s);
+  EXPECT_THAT(cluster.GetStatus().awaited_nodes,
+              testing::UnorderedElementsAre(route.primary.node, route.backup.node));
+}
+
 TEST(DestructiveCommandTest, RecoveryStartsNoSecondPairBesideCutOffHolders) {
   ModelCluster cluster({.bucket_count = 1});
   const Route route = cluster.GetMap().GetRoute(0);
