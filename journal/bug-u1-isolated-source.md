@@ -36,9 +36,8 @@ A bucket that went to the isolated node first pauses for one or two more link ti
 
 ## What remains
 
-From the code, not run: if the early backup restarts while X is isolated, X is again the only source. The
-restarted disk may be an old one, and only X's copy could show that. Stopping X does not help either; the bucket
-serves when a link of X works, or when X restarts.
+If the early or log-only backup restarts while X is isolated, its disk may be an old one, which only X's copy could show. It
+[replaces X](bug-x20-intact-copy-waits.md) if it can prove its log complete. Otherwise the bucket serves when a link of X works.
 
 ## Tests
 

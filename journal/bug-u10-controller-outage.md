@@ -14,13 +14,18 @@ suffixes of a node refused requests before that.
 
 **Cost.** One small message per second from each node to each standby.
 
-## What remains open
+## A new client lacked the erased addresses
 
-A client that gets its *first* map from the restarted node has no address for the others until they reach a
-controller. That includes the restarted node's own RESP port. The controller cannot keep the addresses: it cannot tell
-this case from a copy of the cluster, whose clients would write to the original. The client could ask its other seeds
-for the missing addresses; there was no time to build that, and the node's own client has no other seed.
-`test_known_issues_availability.py` shows it.
+A client that got its *first* map from the restarted node had no address for the others until they reached a
+controller. That included the restarted node's own RESP port, which has no other seed to ask.
+
+The controller erases addresses because its store may be a [copy](copied-cluster.md). From format 4 on it now keeps them if a
+registering node has its original files, address and list of controllers: a copy's node differs in the first two, and an
+original that is pointed at a copy in the third. The erased address also marked who had not registered since a restart, which
+[W15](bug-w15-etcd-goes-backwards.md) needs. A flag in the node's record does that now.
+
+They are still erased below format 4, or if the only restarted nodes have changed one of the three. That case cannot be told from
+a copy. `test_new_client_reaches_a_pair_that_the_controller_has_not_heard` fails without the fix.
 
 ## Tests
 

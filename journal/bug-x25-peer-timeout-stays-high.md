@@ -19,3 +19,8 @@ are below half of the mean. Discarding late samples would not have helped after 
 fix and 160 ms with it. That fault still takes longer than a pause, since the node's own pings end the first suspicions.
 `PeerMonitorTest.TimeoutOfABusyLinkFallsAgainAfterLatePongs` also fails without the fix. The seed passes, which alone proves
 little, because its schedule changed. The large clusters were not measured again.
+
+## The eviction of a node during its refill (not reproduced)
+
+X25's other half was tried on four real nodes with 600,000 values of 300 bytes, on a busy machine without clients' load. In three
+refills of an empty node, each of 3.4 s or less, no node was evicted or excluded. Nothing was changed for it.

@@ -596,7 +596,7 @@ end:
        start_epoch(base, target, nodes[second].incarnation)
 #endif
      }
-#if !defined(OLD_DISK_NODE) && defined(PROVEN_LOGS)
+#ifndef OLD_DISK_NODE
   /* A holder whose log is proven complete needs no comparison with the other copy. */
   :: d_step {
        MAY_START && target != first && first != lost_node && HAS_ACTIVATED_COPY(first) ->

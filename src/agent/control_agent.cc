@@ -229,6 +229,9 @@ class Agent final : public ControlAgent {
     registration.set_stopped_files_id(options_.disk_origin.stopped_files_id);
     registration.set_clean_stop_incarnation(options_.disk_origin.clean_stop.incarnation);
     registration.set_clean_stop_position(options_.disk_origin.clean_stop.position);
+    registration.set_has_complete_log(options_.disk_origin.has_complete_log);
+    registration.set_addresses_hash(std::hash<std::string>()(
+        fmt::format("{} {}", options_.address, fmt::join(options_.controller_addresses, " "))));
     registration.set_max_format_version(options_.max_format_version);
     registration.set_announced_version(announcement.map_version());
     registration.set_map_version(map_.version());

@@ -34,12 +34,19 @@ struct DiskOrigin {
   // What the last process had synced, if this machine still knows it.
   LogEnd synced_end;
   StoreSwap last_swap;  // The latest that an earlier process has recorded.
+  // Set by CompareWithLog: the log has all that its last incarnation acknowledged.
+  bool has_complete_log = false;
 
   // Keeps the evidence that applies to a log that ends at `log_end`.
   void CompareWithLog(const LogEnd& log_end) {
     if (synced_end.incarnation == log_end.incarnation && synced_end.position > log_end.position) {
       clean_stop = synced_end;
     }
+    const auto is_reached = [&](const LogEnd& end) {
+      return end.incarnation != 0 && end.incarnation == log_end.incarnation &&
+             end.position <= log_end.position;
+    };
+    has_complete_log = is_reached(synced_end) || is_reached(clean_stop);
     if (unregistered_stop != log_end) stopped_files_id = 0;
   }
 };

@@ -21,7 +21,8 @@ inline bool HasEnd(Link link, NodeId node) { return link.first == node || link.s
 struct NodeView {
   Incarnation incarnation = 0;
   Incarnation first_trusted_incarnation = 0;
-  MapVersion eviction_version = 0;  // See NodeRecord. 0 unless it is evicted.
+  Incarnation first_proven_incarnation = 0;  // See NodeRecord.
+  MapVersion eviction_version = 0;           // See NodeRecord. 0 unless it is evicted.
   uint64_t host_hash = 0;
   bool is_usable = false;      // Up, with its incarnation durable: it may be a member.
   bool is_responsive = false;  // Connected, and not under suspicion.
@@ -30,6 +31,7 @@ struct NodeView {
   bool is_draining = false;    // On an operator's request, or because it is slow.
   bool is_evacuating = false;  // Excluded as slow: its buckets fail over at once.
   bool is_removed = false;
+  bool has_waited_for_partners = false;    // Nodes that restart together with it are up by now.
   bool was_down_at_restart = false;        // See NodeRecord.
   bool is_unreachable_by_clients = false;  // It is demoted too.
   uint32_t cut_link_count = 0;

@@ -17,6 +17,8 @@ constexpr size_t kMaxHeartbeatsPerInterval = 200;
 // Multiples of the failure timeout.
 constexpr int kSingleReportTimeoutFactor = 3;
 constexpr int kLinkTimeoutFactor = 10;
+// A restarted node waits for its partners for this many heartbeat timeouts.
+constexpr int kPartnerWaitFactor = 4;
 // A wrong verdict doubles the backoff, and adds this fraction of the node's stall.
 constexpr int kBackoffDivisor = 4;
 // A stall of this many base timeouts that ends before its verdict keeps the backoff from decaying.
@@ -539,6 +541,8 @@ void FailureDetector::DescribeHealth(ClusterView& view) const {
     info.is_responsive = IsResponsive(health);
     info.is_stable = info.is_usable && info.is_responsive && !is_eviction_suspended() &&
                      now_ - health.state_time >= tuning_.warm_up_duration;
+    info.has_waited_for_partners =
+        now_ - health.state_time >= kPartnerWaitFactor * tuning_.heartbeat_timeout;
     // An excluded node that fails is reported as down, not as drained.
     info.is_evacuating = info.is_usable && score.is_excluded;
     info.is_draining |= info.is_evacuating;

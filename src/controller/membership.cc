@@ -54,7 +54,7 @@ std::string DescribeConflict(const NodeInfo& info, const control::Registration& 
 std::vector<NodeId> ListUnverifiedNodes(const ClusterState& state) {
   std::vector<NodeId> nodes;
   for (const auto& [node, record] : state.records()) {
-    if (!record.is_removed() && state.map().nodes()[node].address.empty()) nodes.push_back(node);
+    if (!record.is_removed() && IsUnverified(state, node)) nodes.push_back(node);
   }
   return nodes;
 }
@@ -70,6 +70,7 @@ ClusterView BuildStoredView(const ClusterState& state) {
     view.nodes[node] = {
         .incarnation = info.incarnation,
         .first_trusted_incarnation = record.first_trusted_incarnation(),
+        .first_proven_incarnation = record.first_proven_incarnation(),
         .eviction_version = info.is_up ? 0 : record.eviction_version(),
         .host_hash = std::hash<std::string>()(info.host),
         .is_usable = info.is_up && record.durable_incarnation() == info.incarnation,
@@ -275,17 +276,21 @@ void Membership::UpdateState() {
 // of it. In a copy, the stored addresses lead to the original's nodes, which have the same cluster
 // ID and may have the same epochs.
 void Membership::EraseStoredAddresses() {
+  const bool keeps_addresses = std::ranges::any_of(pending_registrations_, [&](const auto& entry) {
+    return IsRestartInPlace(state_, entry.second.message.registration());
+  });
   are_addresses_verified_ = true;
   for (const NodeInfo& info : state_.map().nodes()) {
-    if (info.address.empty()) continue;
+    if (info.address.empty() || (keeps_addresses && IsUnverified(state_, info.node))) continue;
     are_addresses_verified_ = false;  // Until the next call, when the change is stored.
     if (runtime_.GetTime() - start_time_ < kRegistrationDelay || !state_.HasRoomForNode()) return;
     if (state_.format().active_version >= kVersion4FormatVersion) {
       control::NodeRecord record = *state_.FindRecord(info.node);
-      record.set_was_down_at_restart(!info.is_up);
+      if (!record.is_unverified()) record.set_was_down_at_restart(!info.is_up);
+      record.set_is_unverified(true);
       state_.SetRecord(record);
     }
-    StoreAddress(info.node, "");
+    if (!keeps_addresses) StoreAddress(info.node, "");
   }
 }
 
@@ -494,6 +499,10 @@ void Membership::Register(SessionId session, const control::ToController& messag
     detector_.AddNode(state_.map().nodes()[node], /*is_excluded=*/false);
   }
   StoreAddress(node, registration.address());
+  if (control::NodeRecord verified = *state_.FindRecord(node); verified.is_unverified()) {
+    verified.set_is_unverified(false);
+    state_.SetRecord(verified);
+  }
   StoreFilesId(state_, registration);
   Attach(session, message);
 }

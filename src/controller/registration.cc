@@ -107,7 +107,7 @@ std::string ChooseHostLabel(const ClusterState& state, const control::Registrati
   const NodeInfo* old_info = state.map().FindNode(registration.node());
   if (old_info == nullptr) return registration.host();
   for (const NodeInfo& info : state.map().nodes()) {
-    if (info.node == old_info->node || !info.is_up || info.address.empty() ||
+    if (info.node == old_info->node || !info.is_up || IsUnverified(state, info.node) ||
         info.host != registration.host()) {
       continue;
     }
@@ -120,6 +120,18 @@ std::string ChooseHostLabel(const ClusterState& state, const control::Registrati
 }
 
 }  // namespace
+
+bool IsUnverified(const ClusterState& state, NodeId node) {
+  return state.map().nodes()[node].address.empty() || state.FindRecord(node)->is_unverified();
+}
+
+bool IsRestartInPlace(const ClusterState& state, const control::Registration& registration) {
+  if (!CheckRegistration(state, registration).ok()) return false;
+  const control::NodeRecord* record = state.FindRecord(registration.node());
+  return record != nullptr && record->files_id() != 0 &&
+         record->files_id() == registration.files_id() && record->addresses_hash() != 0 &&
+         record->addresses_hash() == registration.addresses_hash();
+}
 
 absl::Status CheckRegistration(const ClusterState& state,
                                const control::Registration& registration) {
@@ -182,6 +194,12 @@ std::string_view IssueIncarnation(ClusterState& state, const control::Registrati
     auto& tags = *record.mutable_incarnation_tags();
     if (tags.size() >= kMaxIncarnationTagCount) tags.erase(tags.begin());
     tags.Add(static_cast<uint32_t>(registration.process_id()) | 1U);
+    record.set_addresses_hash(registration.addresses_hash());
+    if (!defect.empty() || !registration.has_complete_log()) {
+      record.set_first_proven_incarnation(0);
+    } else if (record.first_proven_incarnation() == 0) {
+      record.set_first_proven_incarnation(registration.disk_incarnation());
+    }
   }
   record.set_registered_version(state.map().version());
   state.SetRecord(record);

@@ -24,6 +24,13 @@ std::string_view IssueIncarnation(ClusterState& state, const control::Registrati
 // incarnation without storing the ID.
 void StoreFilesId(ClusterState& state, const control::Registration& registration);
 
+// Returns true if `node` has not registered since the whole cluster appeared to restart.
+bool IsUnverified(const ClusterState& state, NodeId node);
+
+// Returns true if the node has its original files, address and list of controllers. The store that
+// it reaches is then not that of a copy of the cluster.
+bool IsRestartInPlace(const ClusterState& state, const control::Registration& registration);
+
 }  // namespace pairkv
 
 #endif  // PAIRKV_CONTROLLER_REGISTRATION_H_

@@ -188,6 +188,12 @@ bool MayHaveUnknownEpoch(const Route& route, Epoch activated_epoch, const Cluste
   return (!route.is_active || route.has_log_only_holder()) && missing_count >= 2;
 }
 
+bool HasUnregisteredNode(const ClusterView& view) {
+  return std::ranges::any_of(view.node_ids, [&](NodeId node) {
+    return view.nodes[node].is_usable && view.nodes[node].inventory == nullptr;
+  });
+}
+
 // A holder that has lost its disk may have been the source of an epoch that the store has lost. The
 // nodes that would show it register, or are evicted, soon after a takeover.
 bool AwaitsFirstRegistrations(const Route& route, Epoch activated_epoch, const ClusterView& view) {
@@ -196,9 +202,38 @@ bool AwaitsFirstRegistrations(const Route& route, Epoch activated_epoch, const C
     return state == HolderState::kNoCopy || state == HolderState::kUntrusted;
   };
   return (has_lost_disk(route.first_holder) || has_lost_disk(route.second_holder)) &&
-         std::ranges::any_of(view.node_ids, [&](NodeId node) {
-           return view.nodes[node].is_usable && view.nodes[node].inventory == nullptr;
-         });
+         HasUnregisteredNode(view);
+}
+
+// Returns true if `member` has restarted, and its copy of `min_epoch` needs no comparison.
+bool HasProvenCopy(const Member& member, const Route& route, Epoch min_epoch,
+                   const ClusterView& view) {
+  const NodeView& node = view.nodes[member.node];
+  return ClassifyHolder(member, route, min_epoch, view) == HolderState::kTrusted &&
+         node.first_proven_incarnation != 0 &&
+         node.first_proven_incarnation <= member.incarnation && node.has_waited_for_partners;
+}
+
+// Returns the sources that one restarted member provides while its partner is down or isolated.
+SourceList ListProvenSources(const Route& route, Epoch activated_epoch, const ClusterView& view) {
+  SourceList sources;
+  const Member& second = route.second_holder;
+  const bool is_second_proven = HasProvenCopy(second, route, activated_epoch, view);
+  if (HasProvenCopy(route.first_holder, route, activated_epoch, view)) {
+    sources.push_back({route.first_holder.node});
+  } else if (!route.has_early_backup()) {
+    if (is_second_proven) AddSourcesOfHolder(second.node, route, view, sources);
+  } else if (HasProvenCopy(route.early_backup, route, /*min_epoch=*/0, view)
+                 ? is_second_proven || view.IsLive(second)
+                 : is_second_proven && view.IsLive(route.early_backup)) {
+    sources.push_back({second.node, Origin::kHolder, view.GetMember(route.early_backup.node)});
+  }
+  // The partner may have been the source of an epoch that the store has lost.
+  if (!sources.empty() &&
+      (HasUnregisteredNode(view) || MayHaveUnknownEpoch(route, activated_epoch, view))) {
+    sources.clear();
+  }
+  return sources;
 }
 
 }  // namespace
@@ -226,7 +261,15 @@ SourceList ListSources(const Route& route, Epoch activated_epoch, const ClusterV
   }
   if (sources.empty() && activated_epoch != 0 &&
       !MayHaveUnknownEpoch(route, activated_epoch, view)) {
-    return ListRestartedSources(route, activated_epoch, view);
+    sources = ListRestartedSources(route, activated_epoch, view);
+  }
+  const auto is_cut_off = [&](const Source& source) {
+    return view.nodes[source.node].IsIsolated() ||
+           view.IsLinkCut(source.node, source.suffix_holder.node);
+  };
+  if (activated_epoch != 0 && std::ranges::all_of(sources, is_cut_off)) {
+    for (const Source& source : ListProvenSources(route, activated_epoch, view))
+      sources.push_back(source);
   }
   return sources;
 }

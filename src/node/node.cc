@@ -109,7 +109,8 @@ class NodeImpl final : public Node,
   }
   size_t GetLiveBytes() const override { return buckets_.live_bytes(); }
   void OnDurable() override {
-    options_.on_synced(GetLogEnd());
+    // Until it registers, this process would vouch for the log of an earlier incarnation.
+    if (incarnation_ != 0) options_.on_synced(GetLogEnd());
     UpdateDurableIncarnation();
     if (data_plane_) data_plane_->OnDurable();
   }

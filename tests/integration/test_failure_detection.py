@@ -95,3 +95,43 @@ def test_eviction_works_after_a_restart_without_the_drained_nodes(start_cluster)
     wait_until(lambda: cluster.get_status()["active_controller"], timeout=20)
     time.sleep(3)
     assert not cluster.get_status()["eviction_suspended"]
+
+
+def test_new_client_reaches_a_pair_that_the_controller_has_not_heard(start_cluster):
+    cluster = start_cluster(node_count=3, bucket_count=16)
+    cluster.wait_until_balanced()
+    cluster.connect().set("key", "value")
+    pair = set(map(cluster.locate_key("key").get, ("primary", "backup")))
+    (restarted_node,) = {0, 1, 2} - pair
+    controllers = cluster.read_manifest()["controllers"]
+    active = find_active_controller(cluster)
+    os.kill(active["pid"], signal.SIGKILL)
+    try:
+        for node_id in pair:
+            cluster.pause_node(node_id)
+        cluster.kill_node(restarted_node)
+        cluster.start_node(restarted_node)
+        wait_until(
+            lambda: cluster.get_status()["nodes"][restarted_node]["incarnation"] == 2, timeout=20
+        )
+        for controller in controllers:
+            if controller != active:
+                os.kill(controller["pid"], signal.SIGKILL)
+    finally:
+        for node_id in pair:
+            cluster.resume_node(node_id)
+    assert cluster.connect(restarted_node).get("key") == b"value"
+
+
+def test_restarted_holder_serves_while_its_partner_stays_down(start_cluster):
+    cluster = start_cluster(node_count=4, bucket_count=1)
+    cluster.connect().set("key", "value")
+    location = cluster.locate_key("key")
+    pair = location["primary"], location["backup"]
+    for node_id in pair:
+        cluster.pause_node(node_id)
+    for node_id in pair:
+        cluster.kill_node(node_id)
+    cluster.start_node(pair[1])
+    wait_until(lambda: cluster.get_status()["buckets"]["serving"] == 1, timeout=40)
+    assert cluster.connect(pair[1]).get("key") == b"value"

@@ -135,6 +135,10 @@ absl::Status RunCluster(Simulation& simulation) {
       options.bucket_count, options.network.max_latency.count(),
       options.storage.max_latency.count(), options.network.window_bytes);
   SimCluster cluster(simulation, options);
+  // The rollback of any other node's disk may go undetected.
+  for (SimProgram* node : cluster.nodes()) {
+    if (node->index % 2 == 1) node->synced_end.emplace();
+  }
   // A longer run with less load reaches the expiry of results and the controller's checkpoints.
   const int64_t time_scale = random.DrawBool(0.1) ? 10 : 1;
   WorkloadOptions workload_options = DrawWorkloadOptions(random, time_scale);

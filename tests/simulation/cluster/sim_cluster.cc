@@ -184,7 +184,12 @@ absl::Status SimCluster::CreateInstance(SimProgram& program) {
                            .host = program.host_name,
                            .controller_addresses = ListNativeAddresses(controllers_),
                            .log = options_.log,
-                           .disk_origin = {program.storage->files_id()},
+                           .disk_origin = {.files_id = program.storage->files_id(),
+                                           .synced_end = program.synced_end.value_or(LogEnd())},
+                           .on_synced =
+                               [&program](const LogEnd& end) {
+                                 if (program.synced_end) program.synced_end = end;
+                               },
                            .tuning = program.tuning,
                            .get_memory_limit = get_memory_limit},
                           std::move(on_fatal));
@@ -220,7 +225,9 @@ void SimCluster::KillProgram(SimProgram& program) {
 void SimCluster::CutPower(HostIndex host) {
   network_.SetPower(host, false);
   for (SimProgram& program : programs_) {
-    if (program.host == host) KillProgram(program);
+    if (program.host != host) continue;
+    KillProgram(program);
+    if (program.synced_end) program.synced_end.emplace();
   }
 }
 

@@ -60,6 +60,8 @@ struct SimProgram {
   bool is_retired = false;                            // Never starts again.
   Incarnation last_incarnation = 0;  // The highest that a node had when it stopped.
   absl::Status last_error;           // Why it last failed to start, or exited.
+  std::optional<LogEnd>
+      synced_end;  // If set, a node has a SyncedEndFile, which a power loss clears.
   std::unique_ptr<SimStorage> storage;
   std::unique_ptr<SimProcess> process;
   std::unique_ptr<Node> node;

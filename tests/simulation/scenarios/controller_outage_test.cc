@@ -52,7 +52,7 @@ TEST(ControllerOutageScenario, PairWhoseImageHasArrivedIgnoresTheMemoryLimitOfSu
 }
 
 TEST(ControllerOutageScenario, ClientKeepsTheAddressesThatANewControllerErases) {
-  Scenario scenario;
+  Scenario scenario(Scenario::kDefaultBucketCount, {}, /*max_format_version=*/3);
   SimCluster& cluster = scenario.cluster();
   SimProgram& restarted_node = *cluster.nodes()[0];
   const std::string key = scenario.FindKey([](const Route& route) { return !route.IsHolder(0); });

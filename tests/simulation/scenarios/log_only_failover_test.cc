@@ -321,6 +321,56 @@ TEST(LogOnlyScenario, RestartedSurvivorServesWithoutTheBase) {
   failover.HealAndExpectValues("after");
 }
 
+// The survivor and the newcomer both stop, and only one of them returns.
+TEST(LogOnlyScenario, EitherMemberServesAloneOnlyIfItsLogIsProvenComplete) {
+  for (int variant = 0; variant < 8; ++variant) {
+    SCOPED_TRACE(variant);
+    const bool is_early = variant % 2 == 0;
+    const bool returns_survivor = variant / 2 % 2 == 0;
+    const bool loses_power = variant >= 4;
+    Failover failover;
+    SimCluster& cluster = failover.cluster;
+    for (SimProgram* node : cluster.nodes()) node->synced_end.emplace();
+    failover.report_action = FrameAction::kDrop;
+    if (!is_early) cluster.KillProgram(failover.primary);
+    SimProgram& newcomer = is_early ? failover.WriteInAnEarlyEpoch(/*pauses_primary=*/true)
+                                    : failover.WaitUntilServingWithout(failover.primary);
+    failover.scenario.Write(kKey, "after");
+    cluster.KillProgram(failover.backup);
+    cluster.KillProgram(newcomer);
+    failover.WithholdReports(nullptr);
+    failover.AllowImages();
+    SimProgram& returning = returns_survivor ? failover.backup : newcomer;
+    if (loses_power) cluster.CutPower(returning.host);
+    cluster.RestorePower(returning.host);
+    is_early ? failover.primary.process->Resume() : cluster.StartProgram(failover.primary);
+    cluster.RunFor(1s);
+    // A later proof does not cover the time before the power loss.
+    failover.RestartNode(returning);
+    cluster.RunFor(12s);
+    ASSERT_EQ(CheckServing(cluster).ok(), !loses_power);
+    failover.HealAndExpectValues("after");
+  }
+}
+
+TEST(LogOnlyScenario, NewcomerThatRestartsReplacesAnIsolatedSurvivor) {
+  Failover failover;
+  SimCluster& cluster = failover.cluster;
+  for (SimProgram* node : cluster.nodes()) node->synced_end.emplace();
+  cluster.KillProgram(failover.primary);
+  SimProgram& newcomer = failover.WaitUntilServingWithout(failover.primary);
+  failover.scenario.Write(kKey, "after");
+  std::vector<SimProgram*> other_nodes = cluster.nodes();
+  std::erase(other_nodes, &failover.backup);
+  failover.scenario.CutLinks(failover.backup, other_nodes);
+  failover.RestartNode(newcomer);
+  cluster.StartProgram(failover.primary);
+  failover.AllowImages();
+  cluster.RunFor(15s);
+  EXPECT_EQ(failover.scenario.Read(kKey), "after");
+  failover.HealAndExpectValues("after");
+}
+
 // No image arrives, so the bucket serves only if the survivor's copy is used again.
 TEST(LogOnlyScenario, SurvivorThatReturnsAfterAWrongVerdictNeedsNoImage) {
   for (const bool is_base_drained : {false, true}) {

@@ -1,0 +1,36 @@
+// Open bugs of failure detection. Each test is skipped while its bug shows.
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace pairkv {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(KnownOutageScenario, NodeWithSlowAcknowledgementsAndPromptHeartbeatsIsReplaced) {
+  Scenario scenario;
+  const SimProgram& node = scenario.GetBackup("key");
+  scenario.cluster().set_frame_hook([&](const SimFrame& frame) {
+    const bool is_delayed = frame.sender == node.name && frame.type == MessageType::kBatchAck;
+    return is_delayed ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  for (Duration elapsed{}; elapsed < 30s; elapsed += 45ms) {
+    scenario.StartCall(0, {MakeIncrement("key")});
+    scenario.cluster().RunFor(45ms);
+    scenario.network().ReleaseHeldFrames();
+  }
+  scenario.cluster().set_frame_hook(nullptr);
+  const bool is_replaced = !scenario.GetRoute("key").IsHolder(node.index);
+  scenario.FinishAndCheck();
+  if (!is_replaced) GTEST_SKIP() << "expected failure, 3.6: the node keeps its buckets for 30 s";
+}
+
+TEST(KnownOutageScenario, OnlyClientThatCannotReachAPrimaryIsServed) {
+  Scenario scenario;
+  scenario.CutLinks(scenario.GetPrimary("key"), {&scenario.GetClient(0)});
+  const bool is_served = scenario.Execute(0, {MakeGet("key")}, {.timeout = 10s}).is_committed();
+  scenario.FinishAndCheck();
+  if (!is_served) GTEST_SKIP() << "expected failure, 3.17: one client's reports move no primary";
+}
+
+}  // namespace
+}  // namespace pairkv
