@@ -27,10 +27,16 @@ The first full test run then ended a node after its restart. A bucket without a 
 compaction copied them three times. They now go to the log in slices. With a wait for that compaction, the test's case of one
 bucket did not finish in 6 of 6 runs before this change, and passed in 3 of 3 after it.
 
+## The rollback
+
+A rollback copied the undo records into one string, and that into the log, while it restored the values. A node with a limit of 400 MiB
+that had to take back a deletion of 120 MB ended with `bad_alloc`. From format 4 on, a rollback above 4 MiB logs only the number of entries, and frees their
+undo records slice by slice. `test_large_rollback.py` failed before. With that threshold at 0, 250 seeds with 284 rollbacks passed.
+
 ## What remains
 
-A rollback writes the undo records of one bucket as one log record.
-That still needs about twice their size. It matters only if one bucket holds a large part of a node's memory. Not measured.
+With one bucket filled up to the memory limit, the same test still ends the node twice: under 400 writes and the deletion while its backup is paused,
+and again just after its restart. Neither allocation is traced.
 
 ## Tests and results
 

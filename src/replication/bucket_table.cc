@@ -114,6 +114,10 @@ bool BucketTable::Replay(Bucket& bucket, std::string_view record) {
     }
     case LocalRecordType::kRollback:
       return RevertEntries(bucket, decoder.remaining());
+    case LocalRecordType::kLargeRollback: {
+      size_t entry_count = 0;
+      return Decode(decoder.remaining(), entry_count) && RevertLastEntries(bucket, entry_count);
+    }
     case LocalRecordType::kSuffix: {
       CopyPosition start;
       return decoder.Read(start) && ReplaceBySuffix(bucket.id, {start, decoder.remaining()});
@@ -194,12 +198,31 @@ void BucketTable::RollBack(Bucket& bucket, size_t entry_count) {
                "bucket={} entry_count={} revocable_count={}", bucket.id, entry_count,
                bucket.undo_records.size());
   // The record holds the undo records themselves, so its replay needs no earlier record.
-  const std::string record(
-      EncodeUndoRecords(LocalRecordType::kRollback,
-                        std::span<const absl::Cord>(bucket.undo_records).last(entry_count)));
+  // Large ones would not fit in memory a second time.
+  constexpr size_t kMaxCopiedBytes = size_t{4} << 20U;
+  const auto undo_records = std::span<const absl::Cord>(bucket.undo_records).last(entry_count);
+  size_t byte_count = 0;
+  for (const absl::Cord& undo_record : undo_records) byte_count += undo_record.size();
+  const std::string record =
+      byte_count > kMaxCopiedBytes && log_->GetMarkedFormatVersion() >= kVersion4FormatVersion
+          ? EncodeToString(LocalRecordType::kLargeRollback, entry_count)
+          : std::string(EncodeUndoRecords(LocalRecordType::kRollback, undo_records));
   PAIRKV_CHECK(Replay(bucket, record), "invalid undo record in bucket={} index={}", bucket.id,
                bucket.position().index);
   log_->AppendEntry(bucket.id, record);
+}
+
+bool BucketTable::RevertLastEntries(Bucket& bucket, size_t entry_count) {
+  if (bucket.is_log_only || entry_count > bucket.undo_records.size()) return false;
+  bucket.suffix.reset();
+  for (; entry_count > 0; --entry_count) {
+    totals_.SubtractState(bucket.state);
+    const bool is_valid = bucket.state.RevertInSlices(std::move(bucket.undo_records.back()));
+    totals_.AddState(bucket.state);
+    bucket.undo_records.pop_back();
+    if (!is_valid) return false;
+  }
+  return true;
 }
 
 bool BucketTable::RevertEntries(Bucket& bucket, std::string_view undo_records) {

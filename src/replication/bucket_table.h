@@ -114,6 +114,7 @@ class BucketTable {
   std::string_view FinishLocalRecord(Bucket& bucket, size_t header_bytes);
   // Applies `entry` in memory. It is revocable if `is_revocable` and it is no forced marker.
   bool ApplyEntry(Bucket& bucket, std::string_view entry, bool is_revocable);
+  bool RevertLastEntries(Bucket& bucket, size_t entry_count);
   bool RevertEntries(Bucket& bucket, std::string_view undo_records);
   bool ReplaceBySuffix(BucketId id, SuffixView suffix);
   void FreeSlice();

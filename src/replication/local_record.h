@@ -20,6 +20,8 @@ enum class LocalRecordType : uint8_t {
   kSuffix = 67,
   // An image at a position of the suffix, which makes the copy complete.
   kBaseImage = 68,
+  // The number of revocable entries that are taken back. Since format version 4.
+  kLargeRollback = 69,
 };
 
 inline bool IsLocalRecord(std::string_view record) {

@@ -111,6 +111,15 @@ bool BucketState::Revert(std::string_view undo_record) {
   });
 }
 
+bool BucketState::RevertInSlices(absl::Cord undo_record) {
+  const std::optional<CopyPosition> position = DecodeUndoPosition(undo_record);
+  if (!position || position->index + 1 != position_.index) return false;
+  for (ImageEncoder* encoder : encoders_) encoder->PreserveResults();
+  return ConsumeUndoSteps(std::move(undo_record), [this](const UndoStep& step) {
+    return std::visit([this](const auto& fields) { return this->RunUndoStep(fields); }, step);
+  });
+}
+
 Epoch BucketState::GetForcedEpoch() const {
   return static_cast<Epoch>(position_.index >> kForcedIndexShift);
 }

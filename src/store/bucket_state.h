@@ -107,6 +107,8 @@ class BucketState {
   // Takes back the last entry, whose undo record is `undo_record`. Returns false if that is
   // malformed, which may leave the state unusable.
   [[nodiscard]] bool Revert(std::string_view undo_record);
+  // As Revert, but the restored values reuse the memory of `undo_record`.
+  [[nodiscard]] bool RevertInSlices(absl::Cord undo_record);
 
   // The observer is not replicated, and moves and ends with this object. It may be null.
   KeyObserver* key_observer() const { return key_observer_.get(); }

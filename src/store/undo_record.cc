@@ -1,5 +1,7 @@
 #include "store/undo_record.h"
 
+#include <algorithm>
+
 namespace pairkv {
 namespace {
 
@@ -28,6 +30,23 @@ std::optional<UndoStep> ReadStep(Decoder& decoder, size_t step_index) {
     std::variant_alternative_t<kIndex, UndoStep> step;
     return decoder.Read(step) ? std::optional<UndoStep>(std::move(step)) : std::nullopt;
   }
+}
+
+// Appends the complete steps at the start of `bytes` to `steps`, and returns their size.
+size_t ReadWholeSteps(std::string_view bytes, std::vector<UndoStep>& steps) {
+  for (Decoder decoder(bytes); !decoder.empty();) {
+    const size_t offset = bytes.size() - decoder.remaining().size();
+    const size_t step_count = steps.size();
+    size_t step_index = 0;
+    if (!decoder.Read(step_index)) return offset;
+    if (std::optional<UndoStep> step = ReadStep(decoder, step_index)) {
+      steps.push_back(*std::move(step));
+    } else if (step_index != kPutFieldsIndex || !ReadFieldSteps(decoder, steps)) {
+      steps.resize(step_count);
+      return offset;
+    }
+  }
+  return bytes.size();
 }
 
 }  // namespace
@@ -67,16 +86,32 @@ void UndoWriter::MoveOutputToPrefix() const {
 std::optional<std::vector<UndoStep>> DecodeUndoSteps(std::string_view record) {
   if (!DecodeUndoPosition(record)) return std::nullopt;
   std::vector<UndoStep> steps;
-  for (Decoder decoder(record); !decoder.empty();) {
-    size_t step_index = 0;
-    if (!decoder.Read(step_index)) return std::nullopt;
-    if (std::optional<UndoStep> step = ReadStep(decoder, step_index)) {
-      steps.push_back(*std::move(step));
-    } else if (step_index != kPutFieldsIndex || !ReadFieldSteps(decoder, steps)) {
-      return std::nullopt;
+  if (ReadWholeSteps(record, steps) != record.size()) return std::nullopt;
+  return steps;
+}
+
+bool ConsumeUndoSteps(absl::Cord record, absl::FunctionRef<bool(const UndoStep&)> run) {
+  std::vector<absl::Cord> slices;
+  std::vector<UndoStep> steps;
+  std::string bytes;
+  for (size_t window_bytes = size_t{1} << 20U; !record.empty(); steps.clear()) {
+    absl::CopyCordToString(record.Subcord(0, window_bytes), &bytes);
+    if (const size_t slice_bytes = ReadWholeSteps(bytes, steps); slice_bytes > 0) {
+      slices.push_back(record.Subcord(0, slice_bytes));
+      record.RemovePrefix(slice_bytes);
+    } else if (window_bytes >= record.size()) {
+      return false;
+    } else {
+      window_bytes *= 2;
     }
   }
-  return steps;
+  for (; !slices.empty(); steps.clear()) {
+    absl::CopyCordToString(slices.back(), &bytes);
+    slices.pop_back();
+    ReadWholeSteps(bytes, steps);
+    if (!std::all_of(steps.rbegin(), steps.rend(), run)) return false;
+  }
+  return true;
 }
 
 std::optional<CopyPosition> DecodeUndoPosition(std::string_view record) {

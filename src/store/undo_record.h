@@ -9,6 +9,7 @@
 #include <variant>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "absl/strings/cord.h"
 #include "protocol/cluster_map.h"
 #include "store/key_table.h"
@@ -124,6 +125,10 @@ class UndoWriter {
 std::optional<std::vector<UndoStep>> DecodeUndoSteps(std::string_view record);
 std::optional<CopyPosition> DecodeUndoPosition(std::string_view record);
 std::optional<CopyPosition> DecodeUndoPosition(const absl::Cord& record);
+
+// Calls `run` with each step, last one first, and frees `record` on the way. Returns false if it is
+// malformed, or `run` returns false.
+bool ConsumeUndoSteps(absl::Cord record, absl::FunctionRef<bool(const UndoStep&)> run);
 
 }  // namespace pairkv
 
