@@ -12,8 +12,11 @@ The clock stands still until the restore is complete. For a backup of format 1 t
 
 Adding an hour to every restored token was rejected: a bucket that is full of tokens would stay full for that hour.
 
-Cost: backup format 2, which 0.2.0 refuses. A backup that the program of 0.2.0 takes from a cluster of format 4 may have
-the new record, and then needs the new program for its restore. An old backup brings its tokens back for up to one retention.
+Cost: backup format 2, which 0.2.0 refuses. An old backup brings its tokens back for up to one retention.
 `backup recover` from disks of format 3 has no token time, and still counts the outage.
 
 `test_restore_keeps_a_token_that_an_outage_extends` failed before.
+
+At first a node refused the new record in a restore. An independent test showed that the program of 0.2.0 then verified a backup
+that it could not restore. The node now skips the record, and gives that program's tokens at least 700 s, since their token time is
+unknown. Test: `test_old_program_restores_the_tokens_of_a_new_cluster`.

@@ -51,7 +51,7 @@ clock while the bucket serves. So an outage needs no record, and a wall clock th
 | --- | --- |
 | Where is it stored? | In a hidden key, so that logs, images, rollbacks, snapshots and `backup recover` carry it unchanged |
 | When? | Before a new token, if a sixteenth of the TTL has passed. Any old value is safe, since it only prolongs tokens |
-| Why no heartbeat? | A new primary repeats only time in which hardly any token was added, so repeated failovers cannot pile tokens up. An idle cluster writes nothing |
+| Why no heartbeat? | A new primary repeats only time in which hardly any token was added, so repeated failovers cannot pile tokens up. An idle cluster logs nothing |
 | A token that stays prepared | Its commit is followed by an extension. Stopping the bucket's clock instead would let one lost home fill unrelated buckets. The stored value has a lower bound of the prepare times, for a successor |
 | While format 3 is active | Nothing is stored, because a node of 0.2.0 may become the primary. Tokens get Unix times, and the clock only delays their deletion, as in the first fix |
 
@@ -96,6 +96,14 @@ trades that had been tried meanwhile would stay unknown. Tests: `TokenResendScen
 
 Cost: a first send that waits a minute in a gateway is unknown. Counting the wait in a full socket as age, without any pause, was
 rejected: a bulk load keeps its socket full, and would become unknown after a minute. Tests: the last two of `test_token_retention.py`.
+
+## Gaps that independent tests of these fixes found
+
+| Case | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| With two nodes, tokens of quiet buckets expired while the backup was down | An evicted node is no longer suspect, so the clock ran | A bucket with tokens asks its backup for a confirmation at each sample, and its clock waits for that. It costs one item in a batch each second, without a sync | `test_retention_stops_while_an_evicted_backup_is_down` |
+| A gateway that was cut off paid twice for resends on one connection | The connection refused them itself, so the client took the token for idle | A pending call keeps its tokens remembered | `ResendAfterALongPendingCallAppliesNothing` |
+| Committed tokens replayed as unknown on a node above its result limit | The limit dropped the results from which the record is built | They stay in such an entry | `test_token_keeps_its_results_above_the_result_limit` |
 
 ## What cannot be fixed
 

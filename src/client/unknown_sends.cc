@@ -45,6 +45,11 @@ void UnknownSends::RemoveSend(std::string_view token, std::string_view resolve_b
   if (entry->second.sends.empty()) tokens_.erase(entry);
 }
 
+void UnknownSends::RefreshToken(std::string_view token) {
+  const auto entry = tokens_.find(HashBytes(token));
+  if (entry != tokens_.end()) entry->second.idle_tick_count = 0;
+}
+
 void UnknownSends::RemoveToken(std::string_view token) {
   if (const auto entry = tokens_.extract(HashBytes(token)))
     send_count_ -= entry.mapped().sends.size();

@@ -32,6 +32,8 @@ class UnknownSends {
   const Send* FindExpiringSend(std::string_view token, Time deadline);
   // The request that FindExpiringSend returned with `resolve_body` has not applied.
   void RemoveSend(std::string_view token, std::string_view resolve_body);
+  // Counts as a send of `token`.
+  void RefreshToken(std::string_view token);
   void RemoveToken(std::string_view token);
 
  private:

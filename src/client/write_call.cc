@@ -86,6 +86,11 @@ void WriteCall::AbortAsUnknown(ErrorCode error) {
       !(state_ == State::kOneRound ? one_round_->LacksDeadline() : write_.lacks_deadline())) {
     for (const std::shared_ptr<bool>& flag : options().expiry_flags) *flag = true;
   }
+  // A RESP connection refuses the resends of a pending call itself.
+  if (!options().token.empty()) context().unknown_sends.RefreshToken(options().token);
+  for (const TokenBlock& block : options().token_blocks) {
+    context().unknown_sends.RefreshToken(block.token);
+  }
   ExtendDeadline();
   if (std::exchange(has_reported_unknown_, true)) return;
   ChangePendingCounts(1);

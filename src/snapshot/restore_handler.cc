@@ -14,6 +14,9 @@ namespace {
 // The image of a bucket of this size is still copyable.
 constexpr size_t kMaxOverfullBucketBytes = kMaxBucketBytes / 4 * 7;
 constexpr size_t kMaxOverfullElementCount = 4 * kMaxBucketElementCount;
+// Release 0.2.0 sends the expiry time of a token without the token time, which may be behind Unix
+// time. This exceeds the default TTL.
+constexpr uint64_t kMinUnlockedTokenTtlMs = 700'000;
 constexpr size_t kMaxEntryBytes = 2 * kMaxResultBytes;
 
 std::optional<RestoreState> ReadRestoreState(const KeyTable& table) {
@@ -65,11 +68,15 @@ RestoreCode AppendMissingRecords(const NodeContext& context, const Bucket& bucke
   const GrowthErrors errors = context.memory.GetGrowthErrors(bucket);
   const uint64_t now_ms = context.GetUnixTimeMs();
   for (EncodedRecord record : records) {
-    const uint64_t base_ms = IsExpiringToken(record) && request.state->is_locked() ? 0 : now_ms;
-    if (record.expiry_ms != 0 && record.expiry_ms <= base_ms) continue;
+    if (record.key == kTokenTimeKey) continue;  // Release 0.2.0 takes it for a token.
     if (IsExpiringToken(record)) {
-      const uint64_t ttl_ms = record.expiry_ms - base_ms;
+      const uint64_t ttl_ms =
+          request.state->is_locked()
+              ? record.expiry_ms
+              : std::max(record.expiry_ms, now_ms + kMinUnlockedTokenTtlMs) - now_ms;
       record.expiry_ms = start_retention(ttl_ms) + ttl_ms;
+    } else if (record.expiry_ms != 0 && record.expiry_ms <= now_ms) {
+      continue;
     }
     if (bucket.state.FindLock(record.key) != nullptr) return RestoreCode::kKeyLocked;
     const size_t previous_bytes = mutations.size();
@@ -101,7 +108,7 @@ std::optional<RestoreReply> ExecuteRestoreRequest(NodeContext& context, Replicat
   if (!records || std::ranges::any_of(*records, [&](const EncodedRecord& record) {
         entry_bytes += record.EstimateMutationBytes();
         return entry_bytes > kMaxEntryBytes || record.key == kRestoreStateKey ||
-               record.key == kTokenTimeKey ||
+
                ComputeBucket(record.key, context.map.bucket_count()) != bucket.id;
       })) {
     return std::nullopt;

@@ -11,6 +11,14 @@
 namespace pairkv {
 namespace {
 
+bool HasPutWithResults(std::string_view mutations) {
+  Decoder decoder(mutations);
+  for (Mutation mutation; !decoder.empty() && decoder.Read(mutation);) {
+    if (mutation.type == MutationType::kPutWithResults) return true;
+  }
+  return false;
+}
+
 // Release 0.1.3 reports the stored version of a key, and ignores the minimum of a forced recovery.
 // Returns the mutations that store a higher version, on which all releases agree.
 ByteBuffer BuildVersionUpdates(const KeyTable& table, OperationSpan operations) {
@@ -161,7 +169,11 @@ void BucketEvaluator::AppendWrite(Bucket& bucket, const Caller& caller, std::str
                                   std::string_view results,
                                   std::optional<CommitDecision> decision) {
   // These would be copied several times, only to be trimmed together with all earlier results.
-  if (results.size() > node_.memory.GetResultLimitBytes(bucket)) results = {};
+  // A token's record is built from them, so they stay for that.
+  if (results.size() > node_.memory.GetResultLimitBytes(bucket) &&
+      !(decision && decision->results_bucket) && !HasPutWithResults(mutations)) {
+    results = {};
+  }
   replicator_.Append(
       bucket, WriteEntry{mutations, MakeResult(bucket, caller, results), std::move(decision)});
   LimitResultBytes(bucket);

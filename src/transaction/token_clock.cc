@@ -74,9 +74,10 @@ void TokenClock::SampleBucket(Bucket& bucket) {
     if (node_.cluster_format_version >= kVersion4FormatVersion) StoreTime(bucket, clock);
   }
 
-  if (clock.is_awaiting_commit || replicator_.IsCommitted(bucket)) return;
+  // Only a confirmation shows that a bucket without writes could answer a resend.
+  if (clock.is_awaiting_commit || table.token_expiries().empty()) return;
   clock.is_awaiting_commit = true;
-  replicator_.WhenEntriesCommitted(
+  replicator_.WhenCommitted(
       bucket, {}, [this, id = bucket.id](CommitStatus /*status*/, std::string_view /*payload*/) {
         clocks_[id].is_awaiting_commit = false;
       });

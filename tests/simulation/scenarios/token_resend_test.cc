@@ -64,6 +64,19 @@ TEST_F(TokenResendScenario, RepeatedCallsApplyOnce) {
   EXPECT_EQ(scenario_.Read(wallet_), "1");
 }
 
+// As in a RESP connection, which sends nothing while its earlier write is pending.
+TEST_F(TokenResendScenario, ResendAfterALongPendingCallAppliesNothing) {
+  ConnectClient(2s);
+  const auto pending_count = std::make_shared<size_t>(0);
+  client_->Execute({MakeIncrement(wallet_)},
+                   {.token = "{" + wallet_ + "}", .pending_write_counts = {pending_count}},
+                   [](const Result& /*result*/) {});
+  scenario_.RunUntilFrame(MessageType::kReply, FrameAction::kDrop);
+  process_.Schedule(kOutageDuration, [this] { StartPayment(); });
+  RunClientOutage();
+  EXPECT_EQ(scenario_.Read(wallet_), "1");
+}
+
 TEST_F(TokenResendScenario, OneLongResendAppliesNothing) {
   CreateClient(60s);
   StartPayment();
