@@ -13,6 +13,6 @@ Rejected: a failing participant takes locks. That adds a sync to every failed ch
 
 **Cost.** Such a failure takes one more attempt, with locks.
 
-**What remains.** If checks fail in two buckets, the one whose failure is not reported holds no lock, so its earlier checks may be from another time. So may the check of a key that expires before the failure.
+**What remains.** If checks fail in two buckets, the one whose failure is not reported holds no lock, so its earlier checks may be from another time.
 
 **Tests.** `FailedCheckScenario.ReadFailsInAStateThatExisted` and `WriteFailsInAStateThatExisted` failed before. The report had not seen the second. Its script now finds no such failure among 4,453 blocks.

@@ -33,6 +33,13 @@ The transaction holds all locks from before *t* to its commit, so it is serializ
 | A time in the future | It needs a guess of the round's duration, and a wait |
 | The home's keys stay unlocked | One of them may be written, or read as expired, between *t* and the decision |
 
+## A regression, and a gap
+
+An independent test of the change found blocks on a hot key 20 to 45 times slower if they gave TTLs to two other buckets, because the home locked that key for the repeated round.
+The home now locks only after a key may have expired. Otherwise *t* is just the start of the TTLs, and the decision checks again that no key has expired.
+The same test found that a failure at the home was not aligned in time; now it is.
+`HotKeyOfTheHomeIsNotLocked` and `FirstCheckOfTwoKeysWithOneExpiryTimeFails` failed before.
+
 ## Cost
 
 A transaction that gives relative TTLs to keys of several buckets takes one more round, and never the one-round commit. In one run each on a busy machine, blocks of two

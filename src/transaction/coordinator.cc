@@ -41,6 +41,10 @@ bool HasSimultaneousVotes(const Attempt& attempt, uint32_t format_version) {
                                                   format_version < kVersion4FormatVersion));
 }
 
+// While no key expires, the fixed time is only the start of new TTLs. The transaction then takes
+// effect at its decision, as any other does.
+bool LocksHomeKeys(const Attempt& attempt) { return attempt.expired_round_count > 0; }
+
 // Returns true if the loss of the home could damage a write that changes none of its keys.
 bool HasUnrelatedHome(const Attempt& attempt) {
   const SplitTransaction& transaction = *attempt.transaction;
@@ -263,6 +267,18 @@ bool Coordinator::DecideAttempt(Attempt& attempt, Bucket& home) {
   }
   Evaluation evaluation = context_.evaluator.Evaluate(home, operations, time_ms);
   Verdict& verdict = evaluation.verdict;
+  if (predecessor && !LocksHomeKeys(attempt) &&
+      (attempt.round->MayHaveExpiredKey() ||
+       (evaluation.min_ttl_ms != 0 &&
+        time_ms + evaluation.min_ttl_ms <= context_.node.GetUnixTimeMs()))) {
+    ++attempt.expired_round_count;
+    return RestartRound(attempt);
+  }
+  // An earlier check may have passed on a key that has since expired.
+  if (IsDefiniteFailure(verdict.code) && !failure && !predecessor &&
+      attempt.round->MayHaveExpiredKey() && !context_.replicator.IsOverloaded(home)) {
+    return AlignEvaluationTimes(attempt, home, evaluation, time_ms);
+  }
   if (verdict.ok() && !failure) {
     // Any number of attempts may have been admitted before the first of them appends its entry.
     if (context_.replicator.IsOverloaded(home)) {
@@ -301,7 +317,7 @@ bool Coordinator::AlignEvaluationTimes(Attempt& attempt, Bucket& home, const Eva
   context_.node.CountEvent("rounds_repeated_at_fixed_time");
   const OperationList operations =
       attempt.transaction->GetOperations(attempt.transaction->home_part());
-  if (!operations.empty())
+  if (LocksHomeKeys(attempt) && !operations.empty())
     participant_.LockHomeKeys(home, round.id(), operations, evaluation, now_ms);
   round.RepeatAtFixedTime(RegisterRound(attempt, /*accepts_partial_votes=*/false), now_ms);
   return true;

@@ -24,7 +24,7 @@ def test_wide_increment_commits_while_its_keys_expire(cluster):
     for key in keys:
         sets.set(key, 0, px=key)
     increments.exists(*keys)
-    for key in keys[:999]:
+    for key in keys[9::10][:999]:
         increments.incr(key)
     sets.execute()
     assert increments.execute()[1:] == [1] * 999

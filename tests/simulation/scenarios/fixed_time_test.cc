@@ -93,6 +93,31 @@ TEST(CommonTtlScenario, EqualTtlsOfOneTransactionEndTogether) {
   }
 }
 
+TEST(CommonTtlScenario, HotKeyOfTheHomeIsNotLocked) {
+  Scenario scenario(kTwoRounds);
+  std::vector<const Scenario::PendingResult*> results(50);
+  for (size_t index = 0; index < results.size(); ++index) {
+    auto trade = MakeSetsWithTtl({fmt::format("a{}", index), fmt::format("b{}", index)}, 60'000);
+    trade.insert(trade.begin(), MakeIncrement("bank"));
+    results[index] = &scenario.StartCall(0, trade, {.retry_conflicts = false});
+  }
+  for (const auto* result : results) ASSERT_TRUE(scenario.WaitForResult(*result).is_committed());
+}
+
+TEST(CommonTtlScenario, FirstCheckOfTwoKeysWithOneExpiryTimeFails) {
+  Scenario scenario(kTwoRounds);
+  const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
+  ASSERT_TRUE(scenario.Execute(0, MakeSetsWithTtl(keys, 15)).is_committed());
+  const auto& trade = scenario.StartCall(0, {{.code = OpCode::kCheckExists, .key = keys[0]},
+                                             {.code = OpCode::kCheckExists, .key = keys[1]},
+                                             MakeIncrement(keys[1])});
+  scenario.RunUntilFrame(MessageType::kVote, FrameAction::kHold);
+  scenario.cluster().RunFor(16ms);
+  scenario.network().ReleaseHeldFrames();
+  EXPECT_EQ(scenario.WaitForResult(trade).outcome, Outcome::kCheckFailed);
+  EXPECT_EQ(trade->failed_index, 0);
+}
+
 TEST(CommonTtlScenario, ClockOfTheHomeChangesNoTtlInAnotherBucket) {
   for (const Duration offset : {Duration(-1h), Duration(1h)}) {
     Scenario scenario(kTwoRounds);
@@ -121,7 +146,7 @@ TEST(CommonTtlScenario, FailureDuringTheRepeatedRoundLeavesAllOrNothing) {
           return frame.type == MessageType::kVote && ++vote_count == 2;
         },
         FrameAction::kHold);
-    EXPECT_EQ(scenario.CountLocks(), 4);  // On both members of both pairs.
+    EXPECT_EQ(scenario.CountLocks(), 2);  // On both members of the participant.
     SimProgram& failed_node = kills_home ? *vote.receiver : *vote.sender;
     scenario.cluster().KillProgram(failed_node);
     scenario.WaitForFailover(failed_node);
