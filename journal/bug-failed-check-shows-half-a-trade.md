@@ -7,7 +7,8 @@ Found by an independent test of the clients, without a fault. Release 0.2.0 has 
 **Cause.** A read validated only its success. A bucket that fails also takes no lock, so the earlier check could pass after a write had changed both keys.
 
 **Fix.** If a check in another bucket precedes the failed operation, the client repeats the call with the failed bucket as the home. A home evaluates
-while the other keys are locked, so only its failure is final. Checks of a version other than 0 need no repetition, since that version has been current since it was read.
+while the other keys are locked, so only its failure is final. In a write, checks of a version other than 0 need no repetition: that version has been current since it was read, and is locked.
+At first reads had that exception too, which an independent test showed to be wrong; `ReadFailsAtTheVersionThatChangedBeforeALaterCheck` covers it.
 
 Rejected: a failing participant takes locks. That adds a sync to every failed check, and needs a new format.
 

@@ -99,5 +99,26 @@ TEST(FailedCheckScenario, WriteFailsInAStateThatExisted) {
   ExpectOnlyFirstCheckToFail(kTwoRounds, 2);
 }
 
+TEST(FailedCheckScenario, ReadFailsAtTheVersionThatChangedBeforeALaterCheck) {
+  Scenario scenario;
+  const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
+  const auto version =
+      static_cast<int64_t>(scenario.Execute(0, MakeTrade(keys)).results.at(0).version);
+  scenario.cluster().RunFor(10ms);
+  const auto& read = scenario.StartCall(0, {{OpCode::kCheckVersion, 0, keys[0], {}, {}, version},
+                                            {OpCode::kCheckEqual, 0, keys[1], {}, "1"}});
+  scenario.RunUntilFrame(
+      [&](const SimFrame& frame) {
+        return frame.type == MessageType::kRequest &&
+               frame.receiver == scenario.GetPrimary(keys[1]).name;
+      },
+      FrameAction::kHold);
+  scenario.cluster().RunFor(2ms);
+  ASSERT_TRUE(scenario.Execute(1, MakeTrade(keys)).is_committed());
+  scenario.network().ReleaseHeldFrames();
+  EXPECT_EQ(scenario.WaitForResult(read).outcome, Outcome::kCheckFailed);
+  EXPECT_EQ(read->failed_index, 0);
+}
+
 }  // namespace
 }  // namespace pairkv
