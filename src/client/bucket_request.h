@@ -54,8 +54,6 @@ class BucketRequest {
   // These two identify the latest transmission.
   const ResolveBody& attempt() const { return attempt_; }
   ReplySource GetSource() const { return {attempt_.epoch, GetTargetNode(), generation_}; }
-  // Whether a RequestDeadline preceded the latest transmission.
-  bool has_sent_deadline() const { return has_sent_deadline_; }
   // For the transmissions that are still to come.
   void set_body(std::string_view body) { content_.body = body; }
 
@@ -76,7 +74,6 @@ class BucketRequest {
   ResolveBody attempt_;
   State state_ = State::kIdle;
   bool is_overdue_ = false;
-  bool has_sent_deadline_ = false;
   NodeId primary_ = kNoNode;  // These two are the pair to which it was last routed.
   NodeId backup_ = kNoNode;
   NodeLink* link_ = nullptr;         // In kWaitingForLink and kInFlight.

@@ -134,11 +134,9 @@ struct CallOptions {
   // format 3.
   std::vector<TokenBlock> token_blocks;
   // Each of these is one higher from a kUnknown result until no request of the call can apply any
-  // more. The client keeps asking for that as long as one of them exists.
+  // more. The client keeps asking for that as long as one of them exists. Each write request
+  // then carries a RequestDeadline.
   absl::InlinedVector<std::weak_ptr<size_t>, 1> pending_write_counts;
-  // With these, each write request carries a RequestDeadline. They are set before a kUnknown result
-  // if that has passed. No read can then show the write to take effect after a later call.
-  absl::InlinedVector<std::shared_ptr<bool>, 1> expiry_flags;
   std::shared_ptr<const UpdateStep> update;  // Only with a token.
   // With a token: applies nothing. Unless the token has an outcome already, it gets kCheckFailed,
   // with kImpossibleVersion as the current version.

@@ -221,7 +221,6 @@ void Dispatcher::SendRequest(BucketRequest& request) {
   request.send_time_ = runtime_.GetTime();
   in_flight_.emplace(last_request_id_, InFlightRequest{&request, request.owner_bytes_});
   const BucketRequest::Content& content = request.content_;
-  request.has_sent_deadline_ = content.sends_deadline && link.AcceptsDeadlines();
   if (content.sends_deadline) link.SendDeadline(last_request_id_, content.deadline);
   link.Send({last_request_id_, content.kind, content.bucket, request.attempt_.epoch, content.body,
              content.mode});

@@ -76,11 +76,6 @@ bool OneRoundAttempt::HasLostEpoch() const {
   return std::ranges::any_of(parts_, [](const Part& part) { return part.request->HasLostEpoch(); });
 }
 
-bool OneRoundAttempt::LacksDeadline() const {
-  return std::ranges::any_of(parts_,
-                             [](const Part& part) { return part.request->lacks_deadline(); });
-}
-
 void OneRoundAttempt::CancelRequests() {
   for (Part& part : parts_) part.request->Cancel();
 }

@@ -35,7 +35,6 @@ class OneRoundAttempt {
   size_t CountRefusals() const;
   // See WriteRequest::HasLostEpoch.
   bool HasLostEpoch() const;
-  bool LacksDeadline() const;  // See WriteRequest::lacks_deadline.
   void CancelRequests();
 
  private:

@@ -65,7 +65,7 @@ bool WriteCall::HasPendingAttempt() const {
 
 // The margin covers the call's early expiry, rounding, and the drift of the node's clock.
 Time WriteCall::ComputeNodeDeadline() const {
-  if (options().expiry_flags.empty()) return Time::max();
+  if (options().pending_write_counts.empty()) return Time::max();
   return deadline() - (deadline() - start_time()) / 16 - std::chrono::milliseconds(2);
 }
 
@@ -80,11 +80,6 @@ void WriteCall::AbortAsUnknown(ErrorCode error) {
       std::ranges::none_of(options().pending_write_counts, has_reader)) {
     if (has_reported_unknown_) ChangePendingCounts(-1);
     return FinishWith({.outcome = Outcome::kUnknown, .error = error});
-  }
-  if (!has_reported_unknown_ && !options().expiry_flags.empty() &&
-      context().now() >= ComputeNodeDeadline() + (deadline() - ComputeNodeDeadline()) / 2 &&
-      !(state_ == State::kOneRound ? one_round_->LacksDeadline() : write_.lacks_deadline())) {
-    for (const std::shared_ptr<bool>& flag : options().expiry_flags) *flag = true;
   }
   // A RESP connection refuses the resends of a pending call itself.
   if (!options().token.empty()) context().unknown_sends.RefreshToken(options().token);
@@ -229,7 +224,8 @@ void WriteCall::ContinueAttempt() {
                           .is_single_attempt = options().single_attempt,
                           .mode = ChooseExecuteMode(),
                           .deadline = std::min(deadline(), ComputeNodeDeadline()),
-                          .sends_deadline = guard_count_ > 0 || !options().expiry_flags.empty() ||
+                          .sends_deadline = guard_count_ > 0 ||
+                                            !options().pending_write_counts.empty() ||
                                             queue_home_ || options().retries_failed_check});
   }
   if (options().single_attempt) return StopRetrying();

@@ -51,7 +51,7 @@ class WriteCall : public TransactionCall, private BucketRequest::Handler {
 
   void OnReply(const Reply& reply) override;
   bool HasPendingAttempt() const;
-  // Returns Time::max() without CallOptions::expiry_flags.
+  // Returns Time::max() without CallOptions::pending_write_counts.
   Time ComputeNodeDeadline() const;
   // Adds the latest attempt to CallContext::unknown_sends, for each token of the call.
   void RecordUnknownSend();

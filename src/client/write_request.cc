@@ -51,7 +51,6 @@ void WriteRequest::OnReply(const Reply& reply) {
   context_.CountEvent(is_prepare_ ? "client_one_round_resolves" : "client_resolves");
   state_ = State::kResolving;
   resolved_epoch_ = epoch();
-  has_sent_deadline_ = request_.has_sent_deadline();
   resolved_request_id_ = request_.attempt().request_id;
   resolve_count_ = 0;
   resolve_body_ = EncodeToString(request_.attempt());

@@ -18,11 +18,6 @@ class WriteRequest final : private BucketRequest::Handler {
 
   // Returns true if a node may have received the write, and its outcome is still to come.
   bool is_unresolved() const { return state_ == State::kResolving || request_.is_in_flight(); }
-  // Returns true if the write is unresolved, and its node may append it at any time.
-  bool lacks_deadline() const {
-    return is_unresolved() &&
-           !(state_ == State::kResolving ? has_sent_deadline_ : request_.has_sent_deadline());
-  }
   // Of the latest transmission.
   Epoch epoch() const { return request_.attempt().epoch; }
   // Returns true if the write is being resolved, and the map has gone back before its epoch. No
@@ -54,7 +49,6 @@ class WriteRequest final : private BucketRequest::Handler {
   BucketRequest request_;
   State state_ = State::kIdle;
   bool is_prepare_ = false;
-  bool has_sent_deadline_ = false;  // For the write that is being resolved.
   BucketId bucket_ = 0;
   Epoch resolved_epoch_ = 0;
   uint64_t resolved_request_id_ = 0;

@@ -236,8 +236,6 @@ void Pipeline::StartCall(GroupPlanner::RunGroup call) {
   }
   if (may_write) {
     call.batch[0]->pending_write_count = std::make_shared<size_t>(0);
-    call.batch[0]->has_write_expired = std::make_shared<bool>(false);
-    call.options.expiry_flags = {call.batch[0]->has_write_expired};
     call.options.pending_write_counts = {call.batch[0]->pending_write_count};
   }
   call.batch[0]->call_time = server_.runtime.GetTime();

@@ -82,7 +82,6 @@ void SharedTransaction::AddGroup(const GroupKeys& keys, std::vector<Operation> o
   }
   std::ranges::move(options.pending_write_counts,
                     std::back_inserter(options_.pending_write_counts));
-  std::ranges::move(options.expiry_flags, std::back_inserter(options_.expiry_flags));
   std::ranges::move(operations, std::back_inserter(operations_));
   options_.timeout = std::min(options_.timeout, options.timeout);
   options_.age = std::max(options_.age, options.age);

@@ -42,7 +42,6 @@ struct QueuedTask {
   absl::InlinedVector<uint64_t, 2> moved_key_hashes;
   // For CallOptions::pending_write_counts, in the first task of a call that may write.
   std::shared_ptr<size_t> pending_write_count;
-  std::shared_ptr<bool> has_write_expired;  // The same for CallOptions::expiry_flags.
   std::unique_ptr<FieldFilter> field_filter;
 };
 
