@@ -12,7 +12,7 @@ images that are arriving. At its end only the data must fit. In the original cas
 the bucket keeps serving. `QueueMemoryScenario.MeasuredImageIsNotCountedAgainAtItsEnd` shows it. The cost:
 of two large images that fit only one after the other, the second waits for the copy timeout.
 
-## The buckets fit on no survivor (fixed)
+## The buckets fit on no survivor (fixed up to about a third of the capacity)
 
 Four nodes with a capacity of 345 MiB are filled to their growth limit with four buckets of 116 MiB. After
 one fails, eight copies need three nodes, so one node needs three: 349 MiB. No placement exists. The
@@ -32,7 +32,13 @@ reserve leaves, so a cluster without larger ones gets no limits.
 **Cost.** In the original case, `-OOM` now starts at 198 MiB on each node instead of 233. The plan counts an image at the
 bucket's memory size, which overestimates one of many small keys.
 
-**What remains** (from the code). A bucket that becomes large while no controller is active has no such limit until one is.
+An independent test of the fix found two regressions. One full tag took all of its target's room, so that empty node refused a third
+of all new keys. A target is now limited only above half of its capacity. And an older backup with a larger tag could not be
+restored. A restore now ignores the bucket's limit. `test_failover_reserve.py` has a test for each. The first reproduction still
+counts 9 to 17 refusals in 3,000 keys, against about 1,000. That matches the share of the full bucket itself, one in 256.
+
+**What remains** (from the code). A bucket above about a third of the capacity loses the room for its image if all other nodes
+grow afterwards, and a restored one may never have had it. A bucket that becomes large while no controller is active has no such limit until one is.
 Planned moves do not consult the plan; if one uses up the room, growth stops, but a failure may not fit.
 
 `test_large_buckets_at_the_growth_limit_survive_a_failure` in `test_failover_reserve.py` fails without the fix. Both original

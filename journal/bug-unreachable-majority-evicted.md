@@ -19,3 +19,7 @@ silence stays in the count. Otherwise one real failure among three silent nodes 
 **Tests.** `UnreachableMajorityTest`, and `test_controllers_evict_no_node_of_an_unreachable_majority` in
 `test_failure_detection.py`, which fails without the fix. The original reproduction passes with two and with three hosts,
 without a failed call.
+
+A lead of an independent test showed in the controller's model: the first version stayed suspended for good if the failed host had an excluded node, which no partner
+can report. The suspension now needs a silent node with partners. The test also found that `admin remove` called the last dead nodes
+of such a host up, for 2.5 s after the majority had ended. They now count as unreachable until their verdicts. `FailedMajorityTest` has both cases.

@@ -88,7 +88,9 @@ class ReservePlanner {
     }
     // Refusing the target's own writes would not make room for a bucket that is far too large.
     if (free_bytes < -margin_bytes) return;
-    lower_limit(limits_[target].node_bytes, memory_.GetAssignedBytes(target) + spare_bytes);
+    // One bucket must not stop the unrelated writes of a node that is nearly empty.
+    lower_limit(limits_[target].node_bytes, std::max(memory_.GetAssignedBytes(target) + spare_bytes,
+                                                     memory_.GetCapacityBytes(target) / 2));
   }
 
   const ClusterMap& map_;

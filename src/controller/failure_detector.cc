@@ -366,7 +366,8 @@ void FailureDetector::UpdateMajoritySilence() {
                            tuning_.failure_timeout.ToDuration(GetUnansweredDuration(health)) >=
                                tuning_.failure_timeout.max;
     silent_margin += is_silent ? 1 : -1;
-    is_silent_node_up |= is_silent && health.down_reason.empty();
+    is_silent_node_up |=
+        is_silent && health.down_reason.empty() && delegate_.CountPartners(node) > 0;
   }
   is_majority_silent_ = silent_margin > 0 && is_silent_node_up;
 }
@@ -497,7 +498,11 @@ std::string_view FailureDetector::GetDownReason(NodeId node) const {
 
 bool FailureDetector::IsUnreachable(NodeId node) const {
   const auto entry = nodes_.find(node);
-  return is_eviction_suspended() && entry != nodes_.end() && !IsResponsive(entry->second);
+  if (entry == nodes_.end() || IsResponsive(entry->second)) return false;
+  // The heartbeat timeout of a node of a silent majority starts only when that majority ends.
+  return is_eviction_suspended() ||
+         (entry->second.down_reason.empty() &&
+          now_ - GetUnansweredDuration(entry->second) < majority_silence_end_time_);
 }
 
 bool FailureDetector::IsSuspectedByResponsiveNode(NodeId node) const {

@@ -121,10 +121,10 @@ GrowthLevel MemoryLimiter::GetBackupLevel(const Bucket& bucket) const {
                   GrowthLevel::kNone);
 }
 
-GrowthErrors MemoryLimiter::GetGrowthErrors(const Bucket& bucket) const {
+GrowthErrors MemoryLimiter::GetGrowthErrors(const Bucket& bucket, bool is_restore) const {
   GrowthLevel level = std::max(GetGrowthLevel(), GetBackupLevel(bucket));
   if (const auto limit = controller_limits_->bucket_bytes.find(bucket.id);
-      limit != controller_limits_->bucket_bytes.end() &&
+      !is_restore && limit != controller_limits_->bucket_bytes.end() &&
       bucket.state.GetMemoryBytes() > limit->second) {
     level = std::max(level, GrowthLevel::kOnlyTokens);
   }

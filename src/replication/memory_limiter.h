@@ -34,7 +34,8 @@ class MemoryLimiter {
   size_t GetGrowthLimitBytes() const;
   GrowthLevel GetGrowthLevel() const;
   // For a write to `bucket`, whose primary is this node.
-  GrowthErrors GetGrowthErrors(const Bucket& bucket) const;
+  // A restore ignores the controller's limit for the bucket, which more nodes would not raise.
+  GrowthErrors GetGrowthErrors(const Bucket& bucket, bool is_restore = false) const;
   // Whether an image may start to arrive, beside others of `pending_bytes` that are not installed
   // yet. That holds for any small image.
   bool CanBufferImage(size_t image_bytes, size_t pending_bytes) const;

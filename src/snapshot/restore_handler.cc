@@ -65,7 +65,7 @@ RestoreCode AppendMissingRecords(const NodeContext& context, const Bucket& bucke
                                  std::span<const EncodedRecord> records,
                                  RetentionStarter start_retention, ByteBuffer& mutations) {
   const bool is_full = IsFull(bucket.state, request.allows_overfull_bucket);
-  const GrowthErrors errors = context.memory.GetGrowthErrors(bucket);
+  const GrowthErrors errors = context.memory.GetGrowthErrors(bucket, /*is_restore=*/true);
   const uint64_t now_ms = context.GetUnixTimeMs();
   for (EncodedRecord record : records) {
     if (record.key == kTokenTimeKey) continue;  // Release 0.2.0 takes it for a token.

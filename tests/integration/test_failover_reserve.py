@@ -38,3 +38,43 @@ def test_large_buckets_at_the_growth_limit_survive_a_failure(start_cluster):
     for tag in tags:
         client.delete(*(f"{{{tag}}}{index}" for index in range(300)))
     wait_until(is_write_accepted, timeout=20)
+
+
+def start_limited_cluster(start_cluster, memory_limit):
+    cluster = start_cluster(
+        f"--node-flag=--max-memory-bytes={memory_limit}",
+        "--controller-flag=--failure-timeout-ms=1000",
+        "--controller-flag=--drain-slow-nodes=false",
+        bucket_count=64,
+    )
+    cluster.wait_until_balanced()
+    return cluster
+
+
+def test_full_tag_leaves_room_for_keys_on_other_nodes(start_cluster):
+    cluster = start_limited_cluster(start_cluster, "512MB")
+    client = cluster.connect()
+    with pytest.raises(redis.ResponseError, match="memory limit"):
+        for index in range(3000):
+            client.set(f"{{guild}}{index}", b"x" * 100_000)
+    time.sleep(2)  # Until the nodes have the limits for the final size.
+
+    def get_holders(key):
+        return set(map(cluster.locate_key(key).get, ("primary", "backup")))
+
+    holders = get_holders("guild")
+    tag = next(tag for tag in range(200) if not get_holders(tag) & holders)
+    for index in range(100):
+        assert client.set(f"{{{tag}}}{index}", b"x" * 100_000)
+
+
+def test_restore_accepts_a_tag_above_its_growth_limit(start_cluster, tmp_path):
+    source = start_limited_cluster(start_cluster, "2GB")
+    client = source.connect()
+    for index in range(2000):
+        client.set(f"{{guild}}{index}", b"x" * 100_000)
+    source.run("backup", "create", "--to", tmp_path / "backups")
+    source.stop()
+    target = start_limited_cluster(start_cluster, "512MB")
+    target.run("backup", "restore", "--from", tmp_path / "backups")
+    assert target.connect().dbsize() == 2000

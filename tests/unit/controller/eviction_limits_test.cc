@@ -62,6 +62,35 @@ TEST(DrainedMajorityTest, EvictionWorksAfterTheDrainedNodesStopWithTheController
   EXPECT_LT(cluster.RunUntilEvacuated(0), 200ms);
 }
 
+TEST(FailedMajorityTest, ExcludedNodeOfTheFailedHostDoesNotKeepEvictionSuspended) {
+  ModelCluster cluster({.node_count = 9, .nodes_per_host = 5});
+  cluster.network.SetExtraLatency(cluster.nodes[4]->process.host(), 45ms);
+  cluster.simulation.RunFor(10s);
+  cluster.network.SetExtraLatency(cluster.nodes[4]->process.host(), 0ms);
+  cluster.simulation.RunFor(2s);
+  ASSERT_EQ(cluster.GetStatus().nodes[4].state, NodeState::kDrained);
+  for (NodeId node = 0; node < 5; ++node) SetControllerLinksBlocked(cluster, node, true);
+  cluster.simulation.RunFor(10s);
+  for (NodeId node = 0; node < 5; ++node) cluster.nodes[node]->process.Pause();
+  cluster.simulation.RunFor(10s);
+  EXPECT_FALSE(cluster.GetStatus().is_eviction_suspended);
+}
+
+TEST(FailedMajorityTest, EveryNodeOfAHostThatMissesARestartCanBeRemoved) {
+  ModelCluster cluster({.node_count = 9, .nodes_per_host = 5});
+  std::vector<ModelDisk> disks(9);
+  for (NodeId node = 0; node < 9; ++node) disks[node] = cluster.KillNode(node);
+  cluster.RestartControllers(cluster.store);
+  for (NodeId node = 5; node < 9; ++node) cluster.StartNode(node, disks[node]);
+  cluster.simulation.RunFor(10s);
+  for (NodeId node = 0; node < 5; ++node) {
+    const absl::Status status = cluster.RunCommand(
+        [&](AdminClient& admin, auto done) { admin.RemoveNode(node, std::move(done)); });
+    EXPECT_EQ(status, absl::OkStatus());
+    cluster.simulation.RunFor(100ms);
+  }
+}
+
 TEST(CutLinkTest, BriefSuspicionsDoNotKeepAHealedLinkCut) {
   ModelCluster cluster({.node_count = 2});
   const HostIndex first_host = cluster.nodes[0]->process.host();
