@@ -20,6 +20,8 @@ silence stays in the count. Otherwise one real failure among three silent nodes 
 `test_failure_detection.py`, which fails without the fix. The original reproduction passes with two and with three hosts,
 without a failed call.
 
-A lead of an independent test showed in the controller's model: the first version stayed suspended for good if the failed host had an excluded node, which no partner
-can report. The suspension now needs a silent node with partners. The test also found that `admin remove` called the last dead nodes
-of such a host up, for 2.5 s after the majority had ended. They now count as unreachable until their verdicts. `FailedMajorityTest` has both cases.
+An independent test of the fix found that `admin remove` called the last dead nodes of such a host up, for 2.5 s after the
+majority had ended. They now count as unreachable until their verdicts. `FailedMajorityTest.EveryNodeOfAHost…` fails without that.
+
+From the code, an excluded node of a failed host could have kept eviction suspended, since no partner reports it. The suspension
+now needs a silent node with partners. That case was not reproduced: `FailedMajorityTest.ExcludedNode…` passes without the change too.
