@@ -21,5 +21,5 @@ at its deadline. With the default limit that takes about a hundred stalled conne
 kept, or ended by a close, after which redis-py resends its whole pipeline. So with finite memory, some number of stalled
 writers must exclude a further one, and a client that will read looks the same until it has its reply.
 
-**Tests.** `test_stalled_readers_do_not_fail_a_large_read_of_another_client`, whose `MGET` case fails without the fix, and
+**Tests.** `test_stalled_readers_do_not_fail_a_large_read_of_another_client`, which failed before; `test_a_burst_of_stalled_readers_does_not_fail_a_large_read`; and
 `ReplySpaceTest.AStalledReaderIsClosedOnlyIfItHasNotWritten`, which asserts the remaining refusal.

@@ -18,4 +18,6 @@ that. [Results that exceed their bucket's limit](bug-stored-results-exhaust-memo
 **Result.** No node aborted in 15 runs. After that command, the largest data segment of six runs had 309 MiB.
 
 **Open (3.14).** On an overloaded machine, 2 of those runs got `-UNKNOWN` for this write. In the one that was traced, the page faults of its buffers
-stalled the home for 390 ms, and it failed over. The test therefore accepts `-UNKNOWN` for this case, whose write changes no value.
+stalled the home for 390 ms, and it failed over. The test therefore accepts `-UNKNOWN` for this case, and otherwise requires its value after the restart.
+`test_write_with_the_largest_reply_has_a_known_outcome` has the strict assertion, as an expected failure.
+It failed in 2 of 6 runs. In one, the client had asked for the outcome, whose results were too large to be stored; why it lost the reply was not traced.

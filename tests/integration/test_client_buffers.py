@@ -1,6 +1,7 @@
 """The buffers of all clients fit into the memory limit, and no client takes them from another."""
 
 import contextlib
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -131,7 +132,7 @@ def test_reads_that_wait_for_a_pair_do_not_exhaust_a_gateway(start_cluster, base
 @pytest.mark.parametrize(
     "commands", [[("MGET", *["key"] * 100)], [("GET", "key")] * 100], ids=["MGET", "pipeline"]
 )
-def test_stalled_readers_do_not_fail_a_large_read_of_another_client(
+def test_a_burst_of_stalled_readers_does_not_fail_a_large_read(
     start_cluster, start_gateway, exit_stack, commands
 ):
     cluster = start_cluster(node_count=2, bucket_count=16)
@@ -143,4 +144,24 @@ def test_stalled_readers_do_not_fail_a_large_read_of_another_client(
         # After a write without a token, the gateway does not close the connection at its limit.
         stall_resp_reader(exit_stack, port, [("INCR", "counter"), *commands])
     time.sleep(3)
-    assert read_value(connection, "key") == value
+    assert connection.run_command("GET", "key") == value
+
+
+def test_stalled_readers_do_not_fail_a_large_read_of_another_client(
+    start_cluster, start_gateway, exit_stack
+):
+    cluster = start_cluster(node_count=2, bucket_count=16)
+    port = start_gateway(cluster, "--max-resp-buffer-bytes=16MB")
+    connection = exit_stack.enter_context(RespConnection(port))
+    value = b"x" * 100_000
+    wait_until(lambda: connection.run_command("SET", "key", value) == "OK", timeout=20)
+    assert connection.run_command("GET", "key") == value
+    for _ in range(16):
+        stalled_connection = exit_stack.enter_context(RespConnection(port))
+        # After a write without a token, the gateway does not close the connection at its limit.
+        stalled_connection.run_command("INCR", "counter")
+        stalled_connection.socket.sendall(encode_command("MGET", *["key"] * 100))
+        stalled_connection.socket.recv(1, socket.MSG_PEEK)  # Waits for the start of the reply.
+    time.sleep(1)
+    reply = connection.run_command("GET", "key")
+    assert not isinstance(reply, Error), reply.text

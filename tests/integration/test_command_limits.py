@@ -123,7 +123,7 @@ def list_cases(generator):
         (
             "reply size of a write",
             lambda excess: build_transaction(
-                [["HSET", "hash", "field", 1], build_large_read(excess)]
+                [["HSET", "hash", "field", 2 + excess], build_large_read(excess)]
             ),
         ),
         (
@@ -191,6 +191,7 @@ def test_commands_at_their_limits_abort_no_node_and_lose_no_key(start_cluster):
     cluster.connect().hset("hash", "field", 1)
     expected_keys = {b"hash", *(key.encode() for key in values)}
     tested_names = set()
+    expected_field_values = {b"2"}
     for name, build_commands in cases:
         for excess in (0, 1):
             with RespConnection(generator.choice(cluster.nodes)["resp_port"]) as connection:
@@ -201,6 +202,8 @@ def test_commands_at_their_limits_abort_no_node_and_lose_no_key(start_cluster):
                 # Results of this size are not stored, so a failover leaves their write unknown.
                 if (name, excess, prefixes) != ("reply size of a write", 0, ["UNKNOWN"]):
                     assert prefixes == ["ERR"] * excess, (name, errors)
+                else:
+                    expected_field_values.add(b"1")
                 assert connection.run_command("PING") == "PONG"
             tested_names.update(command[0] for command in commands)
             if excess == 0:
@@ -224,4 +227,5 @@ def test_commands_at_their_limits_abort_no_node_and_lose_no_key(start_cluster):
     assert all(client.get(key) == value for key, value in values.items())
     assert int(client.get("counter")) == 1 + MAX_COMMAND_COUNT
     assert not read_checksums(cluster).items() ^ checksums.items()
+    assert client.hget("hash", "field") in expected_field_values
     cluster.run("verify")
