@@ -39,6 +39,7 @@ is also accepted if it names every process to which the client has a channel. A 
 A client that reaches no process of the original sees in the copy exactly what it sees after a
 [restore](bug-w2-client-outlives-restore.md), where it must serve again. A new client whose seed leads to the copy has
 been configured for the copy. Clients of 0.2.0, and processes that started before format 4, have no tags.
+In the expected failure `test_gateway_that_reaches_no_original_node_writes_nothing_to_a_copy`, the copy got the write in 5 of 5 runs.
 
 ## Cost
 

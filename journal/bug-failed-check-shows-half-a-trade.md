@@ -15,5 +15,7 @@ Rejected: a failing participant takes locks. That adds a sync to every failed ch
 **Cost.** Such a failure takes one more attempt, with locks.
 
 **What remains.** If checks fail in two buckets, the one whose failure is not reported holds no lock, so its earlier checks may be from another time.
+The expected failure `test_checks_that_fail_in_two_buckets_report_a_state_that_existed` showed that in 5 of 5 runs. Beside a continuous writer, 2 of 1,861 blocks
+over two buckets reported an impossible failure, and 37 of 770 with a passing check in a third bucket.
 
 **Tests.** `FailedCheckScenario.ReadFailsInAStateThatExisted` and `WriteFailsInAStateThatExisted` failed before. The report had not seen the second. Its script now finds no such failure among 4,453 blocks.

@@ -26,6 +26,7 @@ The speed was not measured.
 
 A reference stays if its group committed while format 3 was active, was only prepared in a backup's cut, or lost its home to a forced
 recovery. Until it expires, its replay needs the group's bucket as before.
+The expected failure `test_replay_of_a_merged_format_3_block_needs_no_other_bucket` shows the first case: `-UNKNOWN` in 5 of 5 runs.
 
 ## Tests
 

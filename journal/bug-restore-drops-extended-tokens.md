@@ -14,6 +14,7 @@ Adding an hour to every restored token was rejected: a bucket that is full of to
 
 Cost: backup format 2, which 0.2.0 refuses. An old backup brings its tokens back for up to one retention.
 `backup recover` from disks of format 3 has no token time, and still counts the outage.
+The expected failure `test_recover_from_format_3_keeps_a_token_that_an_outage_extends` paid twice in 5 of 5 runs.
 
 `test_restore_keeps_a_token_that_an_outage_extends` failed before.
 

@@ -20,6 +20,8 @@ Nothing else freed their output, and they could take all of the buffers.
 at its deadline. With the default limit that takes about a hundred stalled connections with 8 MB each. A partly sent reply can only be
 kept, or ended by a close, after which redis-py resends its whole pipeline. So with finite memory, some number of stalled
 writers must exclude a further one, and a client that will read looks the same until it has its reply.
+The expected failure `test_stalled_writers_do_not_fail_a_read_of_the_same_size` got `-TRYAGAIN` in 5 of 5 runs, with 40 connections and a limit of 64 MB.
+With the default limit, in one run each, the read succeeded beside 120 connections and was refused beside 160.
 
 **Tests.** `test_stalled_readers_do_not_fail_a_large_read_of_another_client`, which failed before; `test_a_burst_of_stalled_readers_does_not_fail_a_large_read`; and
 `ReplySpaceTest.AStalledReaderIsClosedOnlyIfItHasNotWritten`, which asserts the remaining refusal.

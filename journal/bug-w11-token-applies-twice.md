@@ -60,6 +60,9 @@ retention. A token of the six bytes `FF FF 74 69 6D 65` is refused.
 
 Tests: `TokenRetentionScenario` and `tests/integration/test_token_retention.py`.
 
+While format 3 is active, a failover still forgets an outage. The expected failure
+`test_outage_extends_a_format_3_token_across_a_failover` paid twice in 5 of 5 runs.
+
 ## Resends that never read their token
 
 An independent test of recorded histories found two. `Update` reads its keys first, so with one of their pairs down it

@@ -44,6 +44,7 @@ once a second.
 controller then gets, message for message, what it gets if etcd and all other nodes had failed at the time of the
 snapshot. In that run the surviving holder is current, and must serve once the others are evicted or removed. Refusing both
 runs would turn every failure of a node together with the controllers into a lost bucket. The runbook forbids the restore.
+In the expected failure `test_restored_etcd_is_detected_by_nodes_that_missed_the_later_history`, the stale holder served in 5 of 5 runs.
 
 ## `cluster up` made etcd go backwards
 

@@ -65,6 +65,10 @@ What remains is indistinguishable from the nodes' own current disks:
   a routine `--accept-unproven` would hide real defects.
 - Directories of 0.2.0 do not record whether they are copies.
 
+The expected failures `test_recover_doubts_directories_that_were_rolled_back_in_place` and
+`test_recover_doubts_an_old_copy_beside_a_stale_original` show the first two: exit 0 in 5 of 5 runs each. A rollback that
+also rewrites the unchanged files, among them `origin`, gets exit 1.
+
 ## Tests
 
 `tests/integration/test_backup_proofs.py`: all seven cases of a stale input fail with 22c595e and pass

@@ -19,6 +19,8 @@ comparison. It also replaces a source that is up but isolated.
 **What cannot be fixed.** After a power loss, an intact disk has the same bytes as one that was rolled back, and etcd may have stored
 nothing since. To serve from it alone would lose acknowledged writes in the second case, although the other holder has them. A
 changed `origin` on both holders is equally indistinguishable from copied files. The loss of etcd's data was not examined.
+The expected failure `test_rebooted_holder_serves_while_its_partner_stays_down` deletes the synced positions, as a reboot does, and got
+`-TRYAGAIN` in 5 of 5 runs.
 
 **Tests.** `LogOnlyScenario.EitherMemberServesAloneOnlyIfItsLogIsProvenComplete`, `NewcomerThatRestartsReplacesAnIsolatedSurvivor` and
 `test_restarted_holder_serves_while_its_partner_stays_down`, which fails without the fix. Half of the seeds' nodes now have the synced

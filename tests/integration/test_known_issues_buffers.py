@@ -1,5 +1,7 @@
 """Open bugs in the memory of client buffers."""
 
+import time
+
 import pytest
 import test_client_buffers
 from resp_support import Error, RespConnection
@@ -30,3 +32,22 @@ def test_write_with_the_largest_reply_has_a_known_outcome(cluster):
         for index in range(3):
             reply = connection.run_transaction(("SET", "e1", index), ("MGET", *keys))
             assert not isinstance(reply, Error), reply.text
+
+
+@pytest.mark.xfail(reason="Stalled writers: their unread replies fill the buffers", strict=False)
+def test_stalled_writers_do_not_fail_a_read_of_the_same_size(
+    start_cluster, start_gateway, exit_stack
+):
+    cluster = start_cluster(node_count=2, bucket_count=16)
+    cluster.connect().set("key", b"x" * 1_000_000)
+    # A quarter of the default limit, so that fewer connections fill the buffers.
+    port = start_gateway(cluster, "--max-resp-buffer-bytes=64MB")
+    large_read = ("MGET", *["key"] * 8)
+    connection = exit_stack.enter_context(RespConnection(port))
+    assert isinstance(connection.run_command(*large_read), list)
+    for _ in range(40):
+        test_client_buffers.stall_resp_reader(exit_stack, port, [("INCR", "counter"), large_read])
+        time.sleep(0.05)
+    time.sleep(3)  # The reads that wait for buffer space reach their timeout.
+    reply = connection.run_command(*large_read)
+    assert not isinstance(reply, Error), reply.text
