@@ -14,6 +14,7 @@
 #include "resp/command_parser.h"
 #include "resp/group_scheduler.h"
 #include "resp/reply_budget.h"
+#include "resp/reservation_credits.h"
 #include "resp/resp_server.h"
 #include "resp/task.h"
 
@@ -103,6 +104,7 @@ struct ServerState {
   GroupScheduler group_scheduler{runtime, client, options.tuning.stall_timeout};
   ReplyBudget reply_budget{runtime, options.tuning};
   BufferPool buffers{runtime, options};
+  ReservationCredits reservation_credits;
   bool is_stopping = false;
   uint64_t command_count = 0;
   double scan_buckets_per_key = 0;  // In the latest SCAN.

@@ -11,6 +11,7 @@ namespace {
 
 // A longer queue is not the read phase of one caller.
 constexpr size_t kMaxTaskCount = 64;
+constexpr size_t kMaxCheckedKeyCount = 8;
 
 bool IsGranted(const Result& result) { return result.current.number == kReadReservationGranted; }
 
@@ -42,6 +43,7 @@ bool ReadReservation::TryWait(const QueuedTask& first, Duration timeout) {
   const std::string* key = FindHotKey();
   if (key == nullptr) return false;
   server_.runtime.counters().Increment("resp_read_reservations");
+  server_.reservation_credits.ChargeReservation(*key);
   key_ = *key;
   id_ = EncodeToString(server_.runtime.GenerateRandom());
   state_ = State::kWaiting;
@@ -67,7 +69,8 @@ const std::string* ReadReservation::FindHotKey() const {
     for (const Operation& operation : plan.operations) {
       // Callers with the same hot keys must choose the same one.
       if ((hot_key == nullptr || operation.key < *hot_key) &&
-          server_.client.GetKeyWriteRate(operation.key) > 0) {
+          server_.client.GetKeyWriteRate(operation.key) > 0 &&
+          server_.reservation_credits.HasCredit(operation.key)) {
         hot_key = &operation.key;
       }
     }
@@ -102,6 +105,7 @@ void ReadReservation::OnTaskArrived(const Plan& plan) {
   if (plan.is_multi &&
       std::ranges::count(plan.operations, OpCode::kCheckVersion, &Operation::code) > 0) {
     unused_count_ = 0;
+    RecordCheckedKeys(plan);
     write_delay_ = server_.runtime.GetTime() - read_time_;
   }
   if (state_ >= State::kReading) state_ = State::kWriting;
@@ -112,6 +116,7 @@ void ReadReservation::OnTaskEnded(const Plan& plan, Outcome outcome) {
   if (plan.has_writes) {
     const bool has_failed = outcome == Outcome::kCheckFailed;
     failure_count_ = has_failed ? failure_count_ + 1 : 0;
+    UpdateCredits(has_failed);
     if (plan.GetWatchCheckCount() > 0) {
       // A failed WATCH has the reservation already.
       resume_time_ = has_failed ? server_.runtime.GetTime() + grant_timeout_ : Time::min();
@@ -125,6 +130,26 @@ void ReadReservation::OnTaskEnded(const Plan& plan, Outcome outcome) {
     return;
   }
   read_time_ = server_.runtime.GetTime();
+}
+
+void ReadReservation::RecordCheckedKeys(const Plan& plan) {
+  checked_hot_keys_.clear();
+  for (const Operation& operation : plan.operations) {
+    if (operation.code == OpCode::kCheckVersion && checked_hot_keys_.size() < kMaxCheckedKeyCount &&
+        server_.client.GetKeyWriteRate(operation.key) > 0) {
+      checked_hot_keys_.push_back(operation.key);
+    }
+  }
+}
+
+void ReadReservation::UpdateCredits(bool has_failed) {
+  for (const std::string& key : std::exchange(checked_hot_keys_, {})) {
+    if (state_ >= State::kReading && key == key_) {
+      server_.reservation_credits.RecordUsedReservation(key);
+    } else if (has_failed) {
+      server_.reservation_credits.RecordFailedCheck(key);
+    }
+  }
 }
 
 void ReadReservation::HandleWriteTimeout() {

@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "resp/command.h"
 #include "resp/task_queue.h"
@@ -49,6 +50,8 @@ class ReadReservation {
   const std::string* FindHotKey() const;
   Duration GetMaxWriteDelay() const;
   void HandleReply(const Result& result);
+  void RecordCheckedKeys(const Plan& plan);
+  void UpdateCredits(bool has_failed);
   void HandleWriteTimeout();
   void ReleaseKey();
 
@@ -60,8 +63,9 @@ class ReadReservation {
   bool has_request_ = false;
   std::string key_;
   std::string id_;
-  Time resume_time_ = Time::min();  // No reservation is requested before it.
-  Time read_time_{};                // The end of the read whose version the next write checks.
+  std::vector<std::string> checked_hot_keys_;  // By the latest write, until a write ends.
+  Time resume_time_ = Time::min();             // No reservation is requested before it.
+  Time read_time_{};  // The end of the read whose version the next write checks.
   Duration write_delay_ = grant_timeout_ / 8;    // From that read to the last such write.
   uint32_t unused_count_ = kMaxUnusedCount - 1;  // A new connection may only read.
   uint32_t failure_count_ = 0;                   // Consecutive writes with a failed check.

@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+from harness import fetch_path
 from resp_support import RespConnection
 
 
@@ -18,3 +19,17 @@ def test_versioned_trades_on_a_hot_key_need_few_attempts(resp_port):
     caller_count, attempt_count = 32, 30
     with ThreadPoolExecutor(caller_count) as pool:
         assert sum(pool.map(count_commits, range(caller_count))) > caller_count * attempt_count / 3
+
+
+def test_reads_do_not_reserve_a_key_that_nobody_checks(cluster, start_gateway):
+    port = start_gateway(cluster)
+    with RespConnection(port) as connection:
+        for index in range(300):
+            connection.run_command("INCR", "guild")
+            connection.run_command("GETV", "guild")
+            key = f"wallet:{index}"
+            check = "CHECK", key, "VERSION", connection.run_command("GETV", key)[1]
+            assert connection.run_transaction(check, ("SET", key, 1)) == ["OK", "OK"]
+    status, metrics = fetch_path(port + 1, "/metrics")
+    assert status == 200
+    assert "resp_read_reservations" not in metrics
