@@ -16,3 +16,5 @@ never had the problem, since their locks end only after the decision has committ
 **Cost:** the merged pipelines that overlap a hold are repeated, as after any failed validation.
 
 **Test:** `test_backup_has_every_pipeline_that_precedes_one_of_its_writes` fails with 1bfedc5.
+
+This fix missed [pipelines with two relative TTLs](bug-backup-with-ttls-is-no-serial-prefix.md).

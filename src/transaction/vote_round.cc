@@ -219,14 +219,15 @@ void VoteRound::FinishState() {
                static_cast<int>(state_), id_.home, id_.sequence);
   if (overloaded_part_index_) return SetRefused(*overloaded_part_index_, {ReplyCode::kOverloaded});
   // The backup lacks this round's decision, but a later snapshot of another node may include an
-  // overwrite of a key that the round has read without a lock.
-  if (state_ == State::kValidating && start_time_ <= context_.node.cut_release_time) {
-    const auto& parts = transaction_->parts();
-    const auto index = std::ranges::find_if(parts, &Part::is_unlocked) - parts.begin();
-    return SetRefused(static_cast<size_t>(index), {ReplyCode::kConflict});
+  // overwrite of a key that the round has read without a lock. The last vote before the decision
+  // is that of the validation, or of the repetition at a fixed time.
+  const std::span<const Part> parts = transaction_->parts();
+  const auto unlocked_part = std::ranges::find_if(parts, &Part::is_unlocked);
+  if (unlocked_part != parts.end() && (state_ == State::kValidating || predecessor_) &&
+      start_time_ <= context_.node.cut_release_time) {
+    return SetRefused(static_cast<size_t>(unlocked_part - parts.begin()), {ReplyCode::kConflict});
   }
-  if (state_ == State::kValidating || failure_ ||
-      std::ranges::none_of(transaction_->parts(), &Part::is_unlocked) ||
+  if (state_ == State::kValidating || failure_ || unlocked_part == parts.end() ||
       IsPlanted(PlantedBug::kSkipUnlockedReadValidation)) {
     state_ = State::kComplete;
     return;

@@ -4,6 +4,7 @@ import concurrent.futures
 import json
 import threading
 
+import pytest
 from harness import run_pairkv
 from resp_support import Error, RespConnection
 
@@ -11,15 +12,16 @@ BACKUP_COUNT = 120
 READER_COUNT = 3
 
 
-def run_reader(cluster, index, should_stop):
+def run_reader(cluster, index, ttl_count, should_stop):
     """Maps each value of the reader's counter to the value of `shared` that it read next."""
     observed = {}
     commands = [("INCR", f"counter{index}"), ("GET", "shared")] * 5
+    commands += [("SET", f"session{index}:{key}", 1, "EX", 600) for key in range(ttl_count)]
     with RespConnection(cluster.get_node(index)["resp_port"]) as connection:
         while not should_stop.is_set():
             replies = connection.run_pipeline(commands)
             if not any(isinstance(reply, Error) for reply in replies):
-                observed.update(zip(replies[::2], map(int, replies[1::2]), strict=True))
+                observed.update(zip(replies[:10:2], map(int, replies[1:10:2]), strict=True))
     return observed
 
 
@@ -29,7 +31,10 @@ def run_writer(cluster, should_stop):
             connection.run_command("INCR", "shared")
 
 
-def test_backup_has_every_pipeline_that_precedes_one_of_its_writes(start_cluster, tmp_path):
+@pytest.mark.parametrize("ttl_count", [0, 3])
+def test_backup_has_every_pipeline_that_precedes_one_of_its_writes(
+    start_cluster, tmp_path, ttl_count
+):
     cluster = start_cluster("--controller-flag=--failure-timeout-ms=1000", bucket_count=64)
     cluster.connect().set("shared", 0)
     directory = tmp_path / "backups"
@@ -37,7 +42,7 @@ def test_backup_has_every_pipeline_that_precedes_one_of_its_writes(start_cluster
     with concurrent.futures.ThreadPoolExecutor(READER_COUNT + 1) as executor:
         writer = executor.submit(run_writer, cluster, should_stop)
         readers = [
-            executor.submit(run_reader, cluster, index, should_stop)
+            executor.submit(run_reader, cluster, index, ttl_count, should_stop)
             for index in range(READER_COUNT)
         ]
         try:
