@@ -15,3 +15,6 @@ Rejected: the recovered bucket answers "unknown", and any record of the commit d
 **Cost.** Small transactions that only read or check a bucket take 8 hops and 2 syncs instead of 4 and 1. Clients and gateways of 0.2.0 keep the old choice, and the bug, until they are upgraded.
 
 **Test.** `LostVoterScenario.TradeThatOnlyChecksAKeyOfTheLostBucketStaysWhole` failed before.
+
+**Result on real processes.** The report's script found all 4,082 acknowledged trades whole after four forced recoveries.
+With 1bfedc5, its first recovery lost 1 of 631.
