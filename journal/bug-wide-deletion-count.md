@@ -39,6 +39,7 @@ An independent test of the change found blocks on a hot key 20 to 45 times slowe
 The home now locks only after a key may have expired. Otherwise *t* is just the start of the TTLs, and the decision checks again that no key has expired.
 The same test found that a failure at the home was not aligned in time; now it is.
 `HotKeyOfTheHomeIsNotLocked` and `FirstCheckOfTwoKeysWithOneExpiryTimeFails` failed before.
+The unlocked keys then caused [a regression of their own](bug-block-runs-before-the-write-it-sees.md).
 
 ## Cost
 

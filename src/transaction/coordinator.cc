@@ -16,6 +16,7 @@ using Position = RetryScheduler::Position;
 
 constexpr size_t kAttemptOverheadBytes = 2048;
 constexpr size_t kMaxRetainedBytes = size_t{128} << 20U;
+constexpr uint32_t kMaxStaleRoundCount = 3;
 
 std::vector<uint64_t> HashKeys(OperationSpan operations) {
   std::vector<uint64_t> hashes;
@@ -43,7 +44,9 @@ bool HasSimultaneousVotes(const Attempt& attempt, uint32_t format_version) {
 
 // While no key expires, the fixed time is only the start of new TTLs. The transaction then takes
 // effect at its decision, as any other does.
-bool LocksHomeKeys(const Attempt& attempt) { return attempt.expired_round_count > 0; }
+bool LocksHomeKeys(const Attempt& attempt) {
+  return attempt.expired_round_count > 0 || attempt.stale_round_count >= kMaxStaleRoundCount;
+}
 
 // Returns true if the loss of the home could damage a write that changes none of its keys.
 bool HasUnrelatedHome(const Attempt& attempt) {
@@ -254,10 +257,16 @@ bool Coordinator::DecideAttempt(Attempt& attempt, Bucket& home) {
     RefuseAttempt(attempt, {ReplyCode::kNotApplied});
     return false;
   }
+  if (ttl_queue_.IsBlocked(attempt.ticket)) return false;
   const OperationList operations = transaction.GetOperations(part);
   const std::optional<VoteRound::Predecessor> predecessor = attempt.round->predecessor();
   if (predecessor) participant_.UnlockHomeKeys(home, predecessor->id);
-  const uint64_t time_ms = predecessor ? predecessor->fixed_time_ms : context_.node.GetUnixTimeMs();
+  const uint64_t now_ms = context_.node.GetUnixTimeMs();
+  const uint64_t time_ms = predecessor ? predecessor->fixed_time_ms : now_ms;
+  if (ttl_queue_.RecordChanges(attempt.ticket, home.state.table(), now_ms) > time_ms) {
+    ++attempt.stale_round_count;
+    return RestartRound(attempt);
+  }
   if (const auto conflict = context_.evaluator.FindLockConflict(home, operations, time_ms)) {
     return predecessor ? RestartRound(attempt) : WaitForLock(attempt, home, *conflict, operations);
   }
@@ -317,8 +326,11 @@ bool Coordinator::AlignEvaluationTimes(Attempt& attempt, Bucket& home, const Eva
   context_.node.CountEvent("rounds_repeated_at_fixed_time");
   const OperationList operations =
       attempt.transaction->GetOperations(attempt.transaction->home_part());
-  if (LocksHomeKeys(attempt) && !operations.empty())
+  if (!LocksHomeKeys(attempt)) {
+    ttl_queue_.AddTicket(attempt.ticket, home.state.table(), operations, now_ms);
+  } else if (!operations.empty()) {
     participant_.LockHomeKeys(home, round.id(), operations, evaluation, now_ms);
+  }
   round.RepeatAtFixedTime(RegisterRound(attempt, /*accepts_partial_votes=*/false), now_ms);
   return true;
 }
@@ -399,6 +411,9 @@ void Coordinator::CommitAttempt(Attempt& attempt, Bucket& home, const Evaluation
                                  std::move(decision));
   AppendTokenRecords(context_.replicator, home, FindTokenRecords(*token_records, home.id),
                      Urgency::kImmediate);
+  if (const auto& predecessor = attempt.round->predecessor()) {
+    ttl_queue_.RecordChanges(attempt.ticket, home.state.table(), predecessor->fixed_time_ms);
+  }
   retries_.RemoveAttempt(attempt, /*has_committed=*/true);
   EndRound(attempt, /*has_committed=*/true);
   attempt.SetState(kEnded);
@@ -484,13 +499,18 @@ void Coordinator::EndRound(Attempt& attempt, bool has_committed) {
     const AttemptId& id = predecessor->id;
     context_.SendToPrimary(id.home, Decision{id, id.home, DecisionCode::kAbort});
     attempts_by_round_.erase(id.sequence);
+    ScheduleAttempts(ttl_queue_.RemoveTicket(attempt.ticket));
   }
   attempts_by_round_.erase(attempt.round->id().sequence);
   attempt.round.reset();
 }
 
 void Coordinator::LeaveOverlapQueue(Ticket ticket) {
-  for (const Ticket unblocked : overlap_queue_.RemoveTicket(ticket)) {
+  ScheduleAttempts(overlap_queue_.RemoveTicket(ticket));
+}
+
+void Coordinator::ScheduleAttempts(const std::vector<Ticket>& tickets) {
+  for (const Ticket unblocked : tickets) {
     unblocked_tickets_.push_back(unblocked);
     queue_timer_.Defer();
   }

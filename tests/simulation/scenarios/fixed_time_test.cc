@@ -104,6 +104,50 @@ TEST(CommonTtlScenario, HotKeyOfTheHomeIsNotLocked) {
   for (const auto* result : results) ASSERT_TRUE(scenario.WaitForResult(*result).is_committed());
 }
 
+// Reads the TTL of `keys[0]`, and then renews all `keys`.
+std::vector<Operation> MakeRenewal(const std::vector<std::string>& keys, int64_t ttl_ms) {
+  std::vector<Operation> operations = MakeSetsWithTtl(keys, ttl_ms);
+  operations.insert(operations.begin(), {.code = OpCode::kGetTtl, .key = keys[0]});
+  return operations;
+}
+
+TEST(CommonTtlScenario, HomeUsesNoTimeBeforeAPrecedingRenewal) {
+  Scenario scenario(kTwoRounds);
+  const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
+  const auto& result = scenario.StartCall(0, MakeRenewal(keys, 5'000));
+  int vote_count = 0;
+  scenario.RunUntilFrame(
+      [&](const SimFrame& frame) { return frame.type == MessageType::kVote && ++vote_count == 2; },
+      FrameAction::kHold);
+  scenario.cluster().RunFor(5ms);
+  ASSERT_TRUE(scenario.Execute(1, MakeSetsWithTtl({keys[0]}, 5'000)).is_committed());
+  scenario.network().ReleaseHeldFrames();
+  ASSERT_TRUE(scenario.WaitForResult(result).is_committed());
+  EXPECT_GT(result->results[0].number, 0);
+  EXPECT_LE(result->results[0].number, 5'000);
+}
+
+TEST(CommonTtlScenario, RenewalsOfAHotKeyCommitInTimeOrderWithoutLocks) {
+  Scenario scenario(kTwoRounds);
+  const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(3);
+  const auto& first =
+      scenario.StartCall(0, MakeRenewal({keys[0], keys[1]}, 5'000), {.retry_conflicts = false});
+  int vote_count = 0;
+  scenario.RunUntilFrame(
+      [&](const SimFrame& frame) { return frame.type == MessageType::kVote && ++vote_count == 2; },
+      FrameAction::kHold);
+  scenario.cluster().RunFor(5ms);
+  const auto& second =
+      scenario.StartCall(1, MakeRenewal({keys[0], keys[2]}, 5'000), {.retry_conflicts = false});
+  scenario.cluster().RunFor(15ms);
+  EXPECT_EQ(scenario.CountLocks(), 4);  // On both members of the two participants.
+  scenario.network().ReleaseHeldFrames();
+  ASSERT_TRUE(scenario.WaitForResult(first).is_committed());
+  ASSERT_TRUE(scenario.WaitForResult(second).is_committed());
+  EXPECT_FALSE(first->results[0].found);
+  EXPECT_LE(second->results[0].number, 5'000);
+}
+
 TEST(CommonTtlScenario, FirstCheckOfTwoKeysWithOneExpiryTimeFails) {
   Scenario scenario(kTwoRounds);
   const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
