@@ -53,6 +53,7 @@ So do those of a small transaction from a client of 0.2.0.
 
 Two `PTTL`s in one transaction report the time left at their own buckets' evaluations, so they may differ by a round. Each is true for a time within the call.
 Making them equal would need locks and two synced rounds for every pipeline of `TTL` commands.
+The expected failure `test_keys_with_one_expiry_time_have_one_pttl_in_a_transaction` found a difference of 1 ms in 5 of 5 runs.
 
 ## Tests and results
 
