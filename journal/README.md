@@ -9,6 +9,8 @@ the present.
 - [open-bugs](open-bugs.md): the state of every known bug, with a link to each one's entry
 - [cost-0.2.1](cost-0.2.1.md): the main job before and after those fixes
 - [changed-tests](changed-tests.md): a review of the existing tests that the fixes changed
+- [changed-tests-second-review](changed-tests-second-review.md): the same for the later fixes, and for the promises
+- [documented-limits](documented-limits.md): what became of the limits and contradictions that 0.2.0 documented
 
 ## Replication and failover
 

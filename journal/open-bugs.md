@@ -6,51 +6,58 @@ names the tests.
 
 ## Open
 
-| ID | Bug | State | Expected failure | Record |
+The README has the effect of each row.
+
+| ID | Trigger | State | Expected failure | Record |
 | --- | --- | --- | --- | --- |
-| W4, 2.3 | A tokenless resend after a crash, or a stop during a paused pipeline | impossible | `test_a_resent_pipeline_applies_once` | [w4-close-repeats-writes](bug-w4-close-repeats-writes.md) |
-| new | ioredis resends the rest of a block after a crash | impossible | `test_the_rest_of_an_interrupted_block_does_not_apply` | [block-resent-in-part](bug-block-resent-in-part.md) |
-| W11 | A failover forgets the outage that extended a token | **open, fix left to try:** replicate outages | `test_outage_extends_a_token_across_a_later_failover` | [w11-token-applies-twice](bug-w11-token-applies-twice.md) |
-| W11, 2.4 | A caller is cut off for the whole retention | open, not attempted | `test_caller_disconnected_for_the_whole_retention_pays_once` | [w11-token-applies-twice](bug-w11-token-applies-twice.md) |
-| new | A restore drops an extended token | **open, fix left to try:** backup format 2 | `test_restore_keeps_a_token_that_an_outage_extends` | [restore-drops-extended-tokens](bug-restore-drops-extended-tokens.md) |
-| W16, 1.3 | A rollback across a reboot | impossible | `test_only_disk_is_refused_after_a_rollback_and_a_reboot` | [w16-only-disk-lacks-a-write](bug-w16-only-disk-lacks-a-write.md) |
-| W6, 2.2 | A removed pair that is wholly cut off serves | impossible | `test_replaced_pair_serves_nothing_after_a_forced_recovery` | [w6-down-taken-for-lost](bug-w6-down-taken-for-lost.md) |
-| W7, 1.6 | `recover` trusts old copies of all directories | impossible | `test_recover_doubts_old_copies_of_all_directories` | [w7-recover-proves-stale-buckets](bug-w7-recover-proves-stale-buckets.md) |
-| 2.6 | A copied node at an address of the original | **open, fix left to try** for one address | `test_copied_node_at_the_originals_address_gets_no_write` | [2-6-copied-node-address](bug-2-6-copied-node-address.md) |
-| 2.8 | A copied etcd member that is started by hand | impossible | `test_copied_etcd_member_does_not_know_the_original` | [w15-etcd-goes-backwards](bug-w15-etcd-goes-backwards.md) |
-| 5.7 | `import` splits a very large hash | **open, fix left to try** | `test_import_replaces_any_hash_atomically` | [w8-import-loses-keys](bug-w8-import-loses-keys.md) |
-| new | A wide `DEL` counts keys at times one round apart | **open, fix left to try** | `test_deletion_counts_both_or_none_of_two_keys_with_one_expiry_time` | [wide-deletion-count](bug-wide-deletion-count.md) |
-| W20 | Versions decrease beside 0.1.3 nodes | open, not attempted | `test_version_in_a_recovered_bucket_does_not_decrease_during_an_upgrade` | [w20-versions-after-forced-recovery](bug-w20-versions-after-forced-recovery.md) |
-| new | Stored results end nodes | open, not attempted | `test_stored_results_stay_within_the_memory_limit` | [stored-results-exhaust-memory](bug-stored-results-exhaust-memory.md) |
-| new | Unread replies end a full node | open, not attempted | `test_unread_replies_stay_within_the_memory_limit` | [unread-replies-exhaust-memory](bug-unread-replies-exhaust-memory.md) |
-| C9, 3.5 | Large stored results stall their nodes | open, cause found | `test_large_results_cause_no_failover` | [c9-large-results-stall-nodes](bug-c9-large-results-stall-nodes.md) |
-| regression | A wide write repeats while its keys keep expiring (G19) | open, partly fixed | `test_wide_increment_commits_while_its_keys_expire` | [expiry-between-evaluations](bug-expiry-between-evaluations.md) |
-| U11, 3.11 | Keys stay locked while another bucket is down | open: needs another commit protocol | `test_key_of_running_pair_is_readable_while_the_home_is_down` | [u11-keys-locked-while-home-is-down](bug-u11-keys-locked-while-home-is-down.md) |
-| U8, 3.9 | Version checks through RESP collapse | open, not attempted | `test_versioned_trades_on_a_hot_key_need_few_attempts` | [u8-resp-hot-keys](bug-u8-resp-hot-keys.md) |
-| U6 | Large buckets fit on no survivor | open, not attempted | `test_large_buckets_at_the_growth_limit_survive_a_failure` | [u6-large-buckets](bug-u6-large-buckets.md) |
-| U5 | Drained nodes stop with the controller | attempted without success | `test_eviction_works_after_a_restart_without_the_drained_nodes` | [u5-suspended-detection](bug-u5-suspended-detection.md) |
-| U10 | A new client lacks erased addresses | open, not attempted | `test_new_client_reaches_a_pair_whose_addresses_were_erased` | [u10-controller-outage](bug-u10-controller-outage.md) |
-| regression | An unreachable majority is evicted (O19) | open, not attempted | `test_controllers_evict_no_node_of_an_unreachable_majority` | [unreachable-majority-evicted](bug-unreachable-majority-evicted.md) |
-| lead | False reports exclude a node; the fix for U9 lets them demote more | open, not attempted | `test_false_unreachable_reports_exclude_no_node` | [false-unreachable-reports](bug-false-unreachable-reports.md) |
-| regression | Stalled readers get large reads refused | open, partly fixed | `test_stalled_readers_do_not_fail_a_large_read_of_another_client` | [stalled-readers-refuse-large-reads](bug-stalled-readers-refuse-large-reads.md) |
-| regression | An unrelated pause fails a `WATCH` | open, not attempted | `test_watch_commits_after_the_pause_of_an_unrelated_node` | [unrelated-pause-fails-watch](bug-unrelated-pause-fails-watch.md) |
-| 5.3 | Healthy writes are refused after `-UNKNOWN` | open | `test_write_of_a_healthy_key_succeeds_after_an_unknown_write` | [5-3-healthy-writes-after-unknown](bug-5-3-healthy-writes-after-unknown.md) |
-| P1 | The replay of a merged block needs another bucket | attempted without success | `test_replay_of_a_merged_block_needs_no_other_bucket` | [p1-merged-token-records](bug-p1-merged-token-records.md) |
-| P4 | That replay through a 0.1.3 gateway | attempted without success | `test_old_gateway_replays_a_merged_block` | [p1-merged-token-records](bug-p1-merged-token-records.md) |
-| new | An unknown write after a forced recovery | open, not attempted | `InterruptedForcedRecoveryRepeatsNoVersion` | [unknown-write-after-forced-recovery](bug-unknown-write-after-forced-recovery.md) |
-| regression | A stalled client delays a stop (R16) | open: the price of R15 | `test_a_stalled_client_does_not_delay_a_stop` | [w4-close-repeats-writes](bug-w4-close-repeats-writes.md) |
-| new | `MSETNX` takes half the key limit | open, not attempted | `test_msetnx_accepts_as_many_keys_as_mset` | [msetnx-key-limit](bug-msetnx-key-limit.md) |
-| lead | A refused directory gets a segment (S11) | open, not attempted | `test_refused_directory_keeps_its_file_names` | [s11-refused-directory-gets-a-spare](bug-s11-refused-directory-gets-a-spare.md) |
+| | **Lost data and wrong answers** | | | |
+| W4, 2.3 | A server crashes under a write without a token, or stops while the client pauses for over 3 s in a pipeline | impossible | `test_a_resent_pipeline_applies_once`, `test_the_rest_of_an_interrupted_block_does_not_apply` | [w4-close-repeats-writes](bug-w4-close-repeats-writes.md), [block-resent-in-part](bug-block-resent-in-part.md) |
+| 1.5 | Both disks of a pair are lost, the second before the failover has copied the bucket | **open, fix left to try** | `test_write_after_a_failover_survives_the_loss_of_both_old_disks` | [1-5-two-lost-disks-in-a-failover](bug-1-5-two-lost-disks-in-a-failover.md) |
+| W11, 2.4 | A token is resent after its retention, through a client or gateway that does not know its first send | impossible | `test_caller_disconnected_for_the_whole_retention_pays_once` | [w11-token-applies-twice](bug-w11-token-applies-twice.md) |
+| W11 | Before format 4 is active, a long outage precedes a failover or `backup recover` | open in format 3, which cannot store the serving time; not attempted | `test_outage_extends_a_format_3_token_across_a_failover`, `test_recover_from_format_3_keeps_a_token_that_an_outage_extends` | [w11-token-applies-twice](bug-w11-token-applies-twice.md), [restore-drops-extended-tokens](bug-restore-drops-extended-tokens.md) |
+| W16, 1.3 | One holder's disk is lost, and the other's is [rolled back](../docs/guarantees.md#what-cannot-be-detected) across a reboot | impossible | `test_only_disk_is_refused_after_a_rollback_and_a_reboot` | [w16-only-disk-lacks-a-write](bug-w16-only-disk-lacks-a-write.md) |
+| W6, 2.2 | Both holders are removed while they run, cut off, and their bucket is recovered by force | impossible | `test_replaced_pair_serves_nothing_after_a_forced_recovery` | [w6-down-taken-for-lost](bug-w6-down-taken-for-lost.md) |
+| W7, 1.6 | `backup recover` gets only devices that were rolled back, or old copies beside a stale original | impossible | `test_recover_doubts_an_old_copy_beside_a_stale_original`, `test_recover_doubts_directories_that_were_rolled_back_in_place` | [w7-recover-proves-stale-buckets](bug-w7-recover-proves-stale-buckets.md) |
+| W15, 1.4 | etcd is restored, and only nodes that missed everything since its snapshot start | impossible | `test_restored_etcd_is_detected_by_nodes_that_missed_the_later_history` | [w15-etcd-goes-backwards](bug-w15-etcd-goes-backwards.md) |
+| 2.6, 2.8 | A client reaches only a copied node at an original address, or a copied etcd member is started by hand | impossible | `test_gateway_that_reaches_no_original_node_writes_nothing_to_a_copy`, `test_copied_etcd_member_does_not_know_the_original` | [2-6-copied-node-address](bug-2-6-copied-node-address.md), [w15-etcd-goes-backwards](bug-w15-etcd-goes-backwards.md) |
+| new | Checks of one transaction fail in two buckets | **open, fix left to try** | `test_checks_that_fail_in_two_buckets_report_a_state_that_existed` | [failed-check-shows-half-a-trade](bug-failed-check-shows-half-a-trade.md) |
+| new | One transaction reads `PTTL` in several buckets | **open, fix left to try** | `test_keys_with_one_expiry_time_have_one_pttl_in_a_transaction` | [wide-deletion-count](bug-wide-deletion-count.md) |
+| X19 | `DBSIZE` or `SCAN` runs beside a transaction | open; three designs rejected, none built | `test_dbsize_counts_no_part_of_a_transaction` | [x19-dbsize-is-no-snapshot](bug-x19-dbsize-is-no-snapshot.md) |
+| | **Crashes** | | | |
+| C7 | One bucket fills a node to its memory limit, and a failover takes back a `DEL` of all of it | **open, not traced** | `test_rollback_at_the_memory_limit_ends_no_node` | [c7-deletion-exhausts-memory](bug-c7-deletion-exhausts-memory.md) |
+| 3.13 | Many C++ clients leave large replies unread on a full node with a limit below 768 MiB | partly fixed | `test_unread_native_replies_fit_a_small_full_node` | [unread-replies-exhaust-memory](bug-unread-replies-exhaust-memory.md) |
+| | **Refusals and delays** | | | |
+| U11, 3.11 | A bucket cannot serve | impossible for a commit in doubt; three other cases not built | `test_key_of_running_pair_is_readable_while_the_home_is_down` | [u11-keys-locked-while-home-is-down](bug-u11-keys-locked-while-home-is-down.md) |
+| X20, 3.12 | A holder restarts after a power loss while its partner is down | impossible | `test_rebooted_holder_serves_while_its_partner_stays_down` | [x20-intact-copy-waits](bug-x20-intact-copy-waits.md) |
+| 3.6 | A node's data path is slow, but its heartbeats are prompt | open, not attempted | `NodeWithSlowAcknowledgementsAndPromptHeartbeatsIsReplaced` | [3-6-and-3-17-undetected-faults](bug-3-6-and-3-17-undetected-faults.md) |
+| 3.17 | Only one client cannot reach a primary | open, not attempted | `OnlyClientThatCannotReachAPrimaryIsServed` | [3-6-and-3-17-undetected-faults](bug-3-6-and-3-17-undetected-faults.md) |
+| new (O10) | A large bucket gets over 88 MiB of writes during its planned move | partly fixed; slowing its writers is left to try | `test_no_request_waits_for_an_image_in_a_drain_under_full_load` | [move-outrun-by-writes](bug-move-outrun-by-writes.md) |
+| C9, 3.14 | A write returns tens of megabytes on a busy machine | partly fixed | `test_write_with_the_largest_reply_has_a_known_outcome` | [write-with-the-largest-reply](bug-write-with-the-largest-reply.md) |
+| U8, 3.9 | About 40 or more versioned RESP trades per second on one key, or many `Update`s of two hot keys | partly fixed. The RESP part has no test, which would assert speed | `UpdatesOfTwoHotKeysNeedFewAttempts` | [u8-resp-hot-keys](bug-u8-resp-hot-keys.md), [u8-native-hot-keys](bug-u8-native-hot-keys.md) |
+| lead | Two application sessions falsely report a node as unreachable | impossible | `test_false_unreachable_reports_demote_no_node` | [false-unreachable-reports](bug-false-unreachable-reports.md) |
+| regression | Over 100 clients that have written leave megabytes unread | partly fixed; no further fix found | `test_stalled_writers_do_not_fail_a_read_of_the_same_size` | [stalled-readers-refuse-large-reads](bug-stalled-readers-refuse-large-reads.md) |
+| 5.3, X21 | A write ends with `-UNKNOWN` | attempted and undone: the fix needs a clock | `test_write_of_a_healthy_key_succeeds_after_an_unknown_write` | [5-3-healthy-writes-after-unknown](bug-5-3-healthy-writes-after-unknown.md) |
+| P1 | A pipelined `TXN.ID` block from before format 4, a restore or a forced recovery is resent while an unrelated bucket is down | partly fixed | `test_replay_of_a_merged_format_3_block_needs_no_other_bucket` | [p1-merged-token-records](bug-p1-merged-token-records.md) |
+| regression (R16) | A client that has written stalls inside a command | narrowed: the price of R15 | `test_a_stalled_client_does_not_delay_a_stop` | [w4-close-repeats-writes](bug-w4-close-repeats-writes.md) |
 
 ## Fixed
 
-Apart from the cases above: W1-W20, C1-C10, U1-U10 and P1-P6, with their entries 1.1, 1.2, 1.4, 1.8, 1.9, 2.1,
-2.5 (`WATCH`), 3.1 and 6.10.
+Apart from the cases above: W1-W20, C1-C10, U1-U10 and P1-P6; the entries 1.1, 1.2, 1.4, 1.6, 1.8, 1.9, 2.1, 2.4-2.6, 3.1, 3.3,
+3.4 (wrong verdicts), 3.5, 3.12, 4.2, 5.6, 5.7, 6.1 and 6.10; and X20, X22 and X25. 3.3, 3.4 and X25 were shown only in simulation.
 
+- [2.5: misleading results of failed checks](bug-2-5-failed-check-results.md)
+- [2.6: a copied node at the original's address answered for the original](bug-2-6-copied-node-address.md)
+- [3.3: the failure timeout grew with the cluster](bug-3-3-timeout-in-large-clusters.md)
+- [3.4: a wrong verdict on a survivor stopped its buckets for seconds](bug-3-4-wrong-verdict-on-a-survivor.md)
+- [4.2: a removed password kept its role](bug-4-2-removed-password.md)
+- [5.6: a backup held a state that never existed](bug-5-6-backup-is-no-serial-prefix.md)
 - [6.10: a healthy node on a busy machine was evicted](bug-6-10-busy-node-evicted.md)
+- [`backup create` found no cut while planned moves continued (K2)](bug-backup-during-planned-moves.md)
 - [A backup never finished while large hashes changed](bug-backup-hot-hashes.md)
 - [Every backup failed while a stopped node's address belonged to another cluster](bug-backup-reused-address.md)
+- [A backup beside pipelines with TTLs held a state that never existed](bug-backup-with-ttls-is-no-serial-prefix.md)
 - [The benchmark reported corrupt values after a change to `Update`](bug-benchmark-rereads.md)
+- [A block was evaluated for a time before a write that it saw](bug-block-runs-before-the-write-it-sees.md)
 - [C1: the input of many connections exhausted a node's memory](bug-c1-queued-input.md)
 - [C1: connections without a password exhaust a node](bug-c1-unauthenticated-connections.md)
 - [C2: the application role could write the records of tokens](bug-c2-forged-token-records.md)
@@ -65,18 +72,31 @@ Apart from the cases above: W1-W20, C1-C10, U1-U10 and P1-P6, with their entries
 - [C7: a restore ignored the memory limit](bug-c7-restore-ignores-memory-limit.md)
 - [Bug: timed-out large writes stayed queued in the client (C8)](bug-c8-large-write-backlog.md)
 - [C9: HSCAN with a long pattern got a node evicted](bug-c9-hscan-pattern.md)
+- [C9, 3.5: writes with results of 4 MiB stalled their nodes](bug-c9-large-results-stall-nodes.md)
 - [C9: legal transactions stalled nodes for seconds](bug-c9-superlinear-transactions.md)
 - [C10: `cluster add-node` dropped the `--node-flag` arguments](bug-c10-add-node-drops-flags.md)
 - [C10: etcd's certificate and the configuration failed open](bug-c10-guards-that-failed-open.md)
+- [A close followed a `WATCH` that had just been acknowledged](bug-close-drops-acknowledged-watch.md)
+- [`cluster down` killed nodes, and exited with 0](bug-cluster-down-kills-nodes.md)
 - [A controller that lost its links to two healthy nodes stopped their buckets](bug-controller-link-loss.md)
+- [A drain gave pipelined writes `-UNKNOWN`](bug-drain-makes-pipelines-unknown.md)
 - [A rolling restart gave writes `-OOM` below the growth limit](bug-drain-overfills-a-node.md)
 - [A key could expire between the evaluations of one transaction](bug-expiry-between-evaluations.md)
+- [A check failed in a state that never existed](bug-failed-check-shows-half-a-trade.md)
+- [After a failed `backup recover`, `restore` took an older backup](bug-failed-recover-restores-older-backup.md)
 - [A failed `cluster restart` left a node draining](bug-failed-restart-leaves-a-drain.md)
 - [A failed WATCH made the resend of an applied token get -ERR](bug-failed-watch-breaks-token-resend.md)
 - [A failover visited every lock once for each bucket](bug-failover-scans-all-locks.md)
+- [Two application sessions get a healthy node excluded](bug-false-unreachable-reports.md)
+- [A forced recovery halved trades that only checked a key of the lost bucket](bug-forced-voter-halves-a-trade.md)
+- [A full disk left `last-map` torn, and `backup recover` distrusted intact disks (K12, K13, L13)](bug-full-disk-erases-last-map.md)
+- [A healed link stayed cut, and its buckets never served](bug-healed-link-stays-cut.md)
 - [`import` wrote a superseded line, and refused a small hash](bug-import-skips-wrong-keys.md)
 - [An incomplete restore passed for a whole one](bug-incomplete-restore-taken-for-whole.md)
+- [A rolling restart failed large writes (O10)](bug-move-outrun-by-writes.md)
 - [A moved container gave two machines one host label](bug-moved-container-label.md)
+- [MSETNX accepted only half the documented number of keys](bug-msetnx-key-limit.md)
+- [Bug: the replay of a merged block was unknown, and then applied twice (parts of P1, P4 and W11)](bug-p1-merged-token-records.md)
 - [P1 and P2: the RESP front end refused commands on healthy keys](bug-p1-resp-healthy-keys.md)
 - [Bug: client calls failed without a fault, or because of an unrelated one (P2, P1)](bug-p2-client-failures-without-fault.md)
 - [P2: a write that read large values never committed on a slow network](bug-p2-vote-timeout-ignores-results.md)
@@ -84,8 +104,19 @@ Apart from the cases above: W1-W20, C1-C10, U1-U10 and P1-P6, with their entries
 - [Bug: a clock offset made a committed write unknown (P4)](bug-p4-clock-offset-drops-results.md)
 - [P5: `import` hung or failed on ordinary sources](bug-p5-import-hangs.md)
 - [P6: replies differed from Redis where no difference was listed](bug-p6-reply-differences.md)
+- [A `MULTI` that was refused at the buffer limit misled its client](bug-refused-multi.md)
+- [`admin remove` accepted a running holder of a waiting bucket](bug-remove-accepts-second-holder.md)
+- [`cluster up` and `cluster restart` failed on a removed node](bug-removed-node-stops-cluster-up.md)
 - [`cluster restart` restarted every controller although none could reach etcd](bug-restart-without-etcd.md)
+- [Bug: a restore dropped a token that an outage would have extended](bug-restore-drops-extended-tokens.md)
 - [A restore collapsed on a slow link](bug-restore-slow-link.md)
+- [S11: a refused data directory was changed](bug-s11-refused-directory-gets-a-spare.md)
+- [A second backup into the same directory failed at once (K2)](bug-second-backup-does-not-wait.md)
+- [The files `/dev/shm/pairkv-*` accumulated](bug-shared-memory-files-accumulate.md)
+- [Large copies restarted on a slow disk](bug-slow-disk-restarts-copies.md)
+- [Stalled readers got the large reads of other clients refused](bug-stalled-readers-refuse-large-reads.md)
+- [Stored results of ordinary writes ended nodes](bug-stored-results-exhaust-memory.md)
+- [Two kinds of suffix were outside the memory limit](bug-suffixes-outside-the-memory-limit.md)
 - [Keys did not expire in a bucket whose log-only backup had too many entries](bug-sweeper-skips-overloaded-buckets.md)
 - [A burst of TLS connections is closed before `AUTH`](bug-tls-connection-burst.md)
 - [A node that lost only its peers stayed the only source](bug-u1-isolated-source.md)
@@ -98,7 +129,12 @@ Apart from the cases above: W1-W20, C1-C10, U1-U10 and P1-P6, with their entries
 - [U8: versioned RESP trades on a hot key](bug-u8-resp-hot-keys.md)
 - [The score confused slow nodes with unreachable and with busy ones](bug-u9-score-causes.md)
 - [Healthy pairs stopped during or after an outage of the controllers](bug-u10-controller-outage.md)
+- [A write with a stale route ended unknown after a forced recovery](bug-unknown-write-after-forced-recovery.md)
+- [Controllers that lost the host with most nodes evicted its healthy nodes](bug-unreachable-majority-evicted.md)
+- [Unread replies ended a full node](bug-unread-replies-exhaust-memory.md)
+- [An unrelated node's pause failed a `WATCH`](bug-unrelated-pause-fails-watch.md)
 - [`cluster down` left a node running that was started on a full disk](bug-untracked-node-after-failed-start.md)
+- [Reads that no write followed reserved a hot key](bug-views-reserve-a-hot-key.md)
 - [W1: a successor commits on the acknowledgements of the process that it replaced](bug-w1-acknowledgements-of-a-replaced-process.md)
 - [Bug: a client that outlived a restore read half a trade, or never served again (W2, U4)](bug-w2-client-outlives-restore.md)
 - [Bug: a half-open channel hid a restore (W2, U4)](bug-w2-half-open-channel.md)
@@ -122,37 +158,49 @@ Apart from the cases above: W1-W20, C1-C10, U1-U10 and P1-P6, with their entries
 - [W18: WATCH of an absent key missed a creation and a deletion](bug-w18-watch-absent-key.md)
 - [Bug: tokens stored or replayed false outcomes (W19, part of C9)](bug-w19-false-token-outcomes.md)
 - [W20: versions decreased after a forced recovery](bug-w20-versions-after-forced-recovery.md)
+- [A wide `DEL` returned an impossible count](bug-wide-deletion-count.md)
+- [A write with the largest legal reply aborted small nodes](bug-write-with-the-largest-reply.md)
+- [X20, 3.12: a bucket with an intact copy refused until an operator acted](bug-x20-intact-copy-waits.md)
+- [X25: late pongs slowed a node's failure detection for good](bug-x25-peer-timeout-stays-high.md)
 
 ## Promises that a fix narrowed
 
-Each is a cost of a fix for lost data or a crash, and counts as open.
+Each counts as open. An [independent review](changed-tests-second-review.md) compared the documents with the promises.
 
 - G26, G30: after a whole restart, a bucket with one intact holder waits for the other nodes (W15).
 - G28: a bucket whose holders are down is `waiting` until they start or are removed (W6).
 - G22: a hung event loop fails over after 300 ms (6.10).
-- L5, L6, R17, X21: a buffer limit refuses instead of closing, and the close after `-UNKNOWN` stays (W4).
-- K12: `backup recover` proves nothing from a crashed cluster of 0.2.0 (W7).
+- G23: a node that clients cannot reach loses its primaries, not its copies (false reports).
+- G15, R6, C8: a resend after the retention can stay unknown, and a call with a token ends after 62.5 s (W11).
+- G19, L5, L6, L8, R17: a buffer limit refuses instead of closing, buffers follow the free memory, and a write whose
+  large reply does not fit is unknown (W4, unread replies).
+- G31: `/dev/shm` keeps the records of at most 4,096 unused directories.
+- K6: a restored token keeps its remaining retention, not its expiry time (W11).
+- K10: below format 4, `import` refuses a hash above one transaction's limits (5.7).
+- K12, K13: `backup recover` proves nothing from a crashed cluster of 0.2.0, or from copies alone (W7).
+- L3, L10: a bucket above a tenth of a node's capacity gets `-OOM` earlier (U6).
+- O4: a stop waits for up to 11 minutes for clients that read slowly (W4).
+- R8: `GETV` and `WATCH` of a contended key wait (U8).
 - S5: above 256 unauthenticated TLS sessions, one may be closed after 4 s (C1).
+- X19 and X26-X28 are settled [on the weaker side](documented-limits.md), and X23 and X24 in the documents only.
 
 ## Not reproduced
 
-- Increments that succeed behind an `-UNKNOWN`; the idle timeout of a backup on a slow disk.
-- 3.2, 3.8 and 3.15 did not show in the tests of 0.2.0, and were not tried again.
+- [1.7](bug-1-7-token-without-its-writes.md); the idle timeout of a backup on a slow disk; a dead excluded node that suspends moves.
+- 3.2 and 3.15 did not show in the tests of 0.2.0. Nor did 3.8, also in three later refills without load.
 
 ## Not settled
 
 None of these has a reproduction on real processes of this release, or an expected-failure test.
 
-- Not examined: 1.5, 1.7, 2.7, 3.3, 3.4, 3.6, 3.10, 3.12, 3.16, 3.17, 4.1-4.4, 5.1, 5.2, 5.4-5.6, 5.8, 6.1-6.9,
-  X19, X20 and X25-X28. X22-X24 are settled in the documents only. 3.7, 3.13 and 3.14 had some causes fixed.
-- Possible wrong answers, from the code: a paused client can miss a restore; a restored etcd is undetected if every
-  node with later evidence is evicted or removed; the runbook for a lost etcd may restore an older backup if
-  `recover` fails.
-- Memory, from the code: the rollback of a very large deletion; a log-only backup of several primaries; the suffixes
-  of planned moves.
-- Outages, from the code: a log-only backup that restarts while its source is isolated; `Update` with one hot key
-  listed twice.
-- Seen once or twice, not traced: `-TRYAGAIN` in a rolling restart with 1 MB writes; failed calls in two upgrades under
-  faults; an unknown `Update` 4.7 s after a partition; copies that restart on a slow disk; copied directories that
-  counted as untrusted among mixed releases; half the throughput for pipelines on keys with TTLs.
-- Of seeds 1-20,000 at edc1892, seed 16495 exceeds the outage bound. It is not diagnosed; the others pass.
+- Not tried on real processes: 3.7, 3.10, 3.16 and 5.2. [Unchanged limits](documented-limits.md): 4.1, 4.3, 4.4, 5.1, 5.4, 5.5,
+  5.8, 6.8 and 6.9.
+- Not restored: the tests of 6.2-6.5 and 6.7. Two of 6.2 still fail with their old limits.
+- Not run with go-redis, Jedis, Lettuce or StackExchange.Redis. go-redis may resend after the closing reply.
+- From the code: a bucket above a third of a node's capacity may still fit on no survivor, if it was restored or the other
+  nodes have grown (U6); the import of a large hash checks only its primary's memory; `MayDelayReport` keeps other clients' outcome
+  queries pending; stalled reads may block others in `LargeReplyLimiter`; the TCP timeout of 5 minutes closes a client that reads nothing.
+- Seen once or twice, not traced: 364 failed calls in the 2 s after an isolation, with a throttled and limited node; failed calls in two
+  upgrades under faults; an unknown `Update` 4.7 s after a partition; one repeated image on a slow disk.
+- Of seeds 1-100,000 at 1bfedc5, six failed, none with a loss or a wrong answer. The causes of 16495 and 91544 are fixed, and
+  23321 and 27120 resemble 16495. 20660 is a case of 3.7, and 89751 [converged late](bug-healed-link-stays-cut.md).
