@@ -21,9 +21,12 @@ void UnknownWrites::AddWrites(const Batch& batch, TaskQueue& queue) {
     queued.is_refused |= is_exclusive || queued.task.ordering == Ordering::kConnection ||
                          std::ranges::any_of(queued.task.plan.operations, has_written_key);
   }
-  // A block with a token is also unknown if it was never sent.
   const PendingCount pending_count = batch[0]->pending_write_count;
-  if (!pending_count || (*pending_count == 0 && !batch[0]->task.plan.token.empty())) return;
+  if (!pending_count) return;
+  if (writes_.size() > cleanup_size_) {
+    absl::erase_if(writes_, [this](const auto& entry) { return IsExpired(entry.second); });
+    cleanup_size_ = 2 * writes_.size();
+  }
   open_pipeline_time_ = runtime_.GetTime();
   pending_counts_.push_back(pending_count);
   for (const uint64_t hash : hashes) writes_[hash] = {pending_count, runtime_.GetTime()};
@@ -51,14 +54,15 @@ bool UnknownWrites::HasPendingWrite() {
   return !pending_counts_.empty();
 }
 
+bool UnknownWrites::IsExpired(const Write& write) const {
+  return *write.pending_count == 0 &&
+         (!open_pipeline_time_ || runtime_.GetTime() - write.reply_time >= max_pipeline_time_);
+}
+
 bool UnknownWrites::IsKeyRefused(const Operation& operation) {
   const auto entry = writes_.find(HashBytes(operation.key));
   if (entry == writes_.end()) return false;
-  const Write& write = entry->second;
-  if (*write.pending_count > 0 ||
-      (open_pipeline_time_ && runtime_.GetTime() - write.reply_time < max_pipeline_time_)) {
-    return true;
-  }
+  if (!IsExpired(entry->second)) return true;
   writes_.erase(entry);
   return false;
 }

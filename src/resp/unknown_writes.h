@@ -41,6 +41,7 @@ class UnknownWrites {
   };
 
   bool HasPendingWrite();
+  bool IsExpired(const Write& write) const;
   bool IsKeyRefused(const Operation& operation);
 
   const Runtime& runtime_;
@@ -48,6 +49,7 @@ class UnknownWrites {
   std::vector<PendingCount> pending_counts_;
   // By key hash. A key has one at most, because it is refused while that is pending.
   absl::flat_hash_map<uint64_t, Write> writes_;
+  size_t cleanup_size_ = 0;  // Above this size, the expired entries of `writes_` are removed.
   bool has_exclusive_write_ = false;  // One has Ordering::kConnection.
   bool blocks_other_keys_ = false;
   std::optional<Time> open_pipeline_time_;

@@ -151,5 +151,25 @@ TEST_F(ResendTest, AServerCanRequireTokens) {
   EXPECT_EQ(DescribeCalls(), "b");
 }
 
+TEST_F(ResendTest, TheRestOfAPipelineIsRefusedAfterATokenBlockWithoutAPendingRequest) {
+  Send("MULTI\r\nTXN.ID t\r\nINCR a\r\n");
+  Send("EXEC\r\n");
+  TimeOutWhileSending();
+  ASSERT_EQ(Send("INCR a\r\n"), kTryAgain);
+  ASSERT_EQ(Send("INCR b\r\n"), kTryAgain);
+  simulation_.RunFor(1s);
+  Send("MULTI\r\nTXN.ID t\r\nINCR a\r\nEXEC\r\n");
+  EXPECT_EQ(DescribeCalls(), "a");
+}
+
+TEST_F(ResendTest, AClientThatWaitedForTheUnknownReplyResendsItsTokenAtOnce) {
+  constexpr std::string_view kBlock = "MULTI\r\nTXN.ID t\r\nINCR a\r\nEXEC\r\n";
+  Send(kBlock);
+  simulation_.RunFor(core_.calls.at(0).options.timeout);
+  CompleteCall({.outcome = Outcome::kUnknown});
+  Send(kBlock);
+  EXPECT_EQ(DescribeCalls(), "a");
+}
+
 }  // namespace
 }  // namespace pairkv::resp
