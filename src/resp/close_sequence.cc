@@ -14,6 +14,8 @@ constexpr size_t kMaxHeldBytes = size_t{16} << 20U;
 // A stop waits for a client that makes no progress for this many reply timeouts.
 constexpr int kRepeatableStopTimeoutFactor = 2;
 constexpr int kStopTimeoutFactor = 16;
+// A stop waits for the open transaction of an active client for this many reply timeouts.
+constexpr int kTransactionTimeoutFactor = 4;
 
 }  // namespace
 
@@ -25,6 +27,10 @@ void CloseSequence::Advance(SessionStatus status) {
   RunPhase(status);
   // The end of the output shares a packet with the last reply, before the client can send again.
   if (phase_ == Phase::kFinishingTasks && phase_ != old_phase) RunPhase(status);
+}
+
+bool CloseSequence::HasTimeForCall() const {
+  return !stop_time_ || GetTime() - *stop_time_ < timeout_ * (kTransactionTimeoutFactor - 1);
 }
 
 void CloseSequence::RunPhase(const SessionStatus& status) {
@@ -85,8 +91,10 @@ void CloseSequence::AwaitIdleInput(const SessionStatus& status) {
   if (status.has_tasks && status.is_stopping) return;
   const bool is_overdue = GetTime() - start_time_ >= timeout_ * 7 / 4;
   // ioredis would send the rest of the transaction on a new connection, without its WATCH or MULTI.
+  const bool is_client_idle = IsInputIdle() && GetTime() - reply_time_ >= timeout_ * 3 / 4;
   const bool is_abandoned =
-      (is_overdue && IsInputIdle()) || GetTime() - start_time_ >= 4 * timeout_;
+      (is_overdue && is_client_idle) ||
+      (stop_time_ && GetTime() - *stop_time_ >= timeout_ * kTransactionTimeoutFactor);
   if (status.is_inside_transaction && !(is_abandoned && status.is_stopping)) return;
   // The client has paused, and would not notice the end of the output.
   if (IsInputIdle() && status.is_inside_command) return;

@@ -39,6 +39,8 @@ class CloseSequence {
   // The session discards its input. From then on the sequence must not be abandoned.
   bool ignores_input() const { return phase_ >= Phase::kFinishingTasks; }
   bool is_finished() const { return phase_ == Phase::kFinished; }
+  // True if a call that starts now ends before a stop abandons the open transaction.
+  bool HasTimeForCall() const;
 
  private:
   enum class Phase : uint8_t {

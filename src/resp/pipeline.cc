@@ -81,28 +81,30 @@ bool Pipeline::IsFull() const {
   return queue_.IsFull() || queue_.GetBufferedBytes() > available_bytes / 4;
 }
 
-void Pipeline::StartTasks() {
-  if (budget_.is_waiting() && !server_.is_stopping) return;
-  if (server_.is_stopping) budget_.CancelRequest();
+void Pipeline::StartTasks(bool is_stopping) {
+  if (budget_.is_waiting() && !is_stopping) return;
+  if (is_stopping) budget_.CancelRequest();
   budget_timer_.Stop();
   space_timer_.Stop();
-  if (server_.is_stopping) reservation_.StopWaiting();
+  if (is_stopping) reservation_.StopWaiting();
   while (!planner_.is_waiting() && !reservation_.is_waiting() && !space_timer_.is_running()) {
     QueuedTask* first = queue_.FindStartableTask(GetMaxReplyBytes(server_));
     if (first == nullptr) break;
-    StartTask(*first);
+    StartTask(*first, is_stopping);
     if (budget_.is_waiting()) return budget_timer_.Start(deadlines_.ComputeMaxWait(*first));
   }
   budget_.CancelRequest();
 }
 
-void Pipeline::StartTask(QueuedTask& first) {
+void Pipeline::StartTask(QueuedTask& first, bool is_stopping) {
   const Plan& plan = first.task.plan;
-  if (plan.GetWatchCheckCount() > 0 && plan.watch_list->has_failed && plan.token.empty()) {
+  // After -TRYAGAIN, unlike nil, a client could resend the block without its WATCH.
+  if (plan.GetWatchCheckCount() > 0 && plan.token.empty() &&
+      (plan.watch_list->has_failed || is_stopping)) {
     return FailTask(first, {.outcome = Outcome::kCheckFailed});
   }
   const Duration timeout = deadlines_.ComputeTimeout(first);
-  if (timeout == Duration() || server_.is_stopping) {
+  if (timeout == Duration() || is_stopping) {
     server_.runtime.counters().Increment("resp_refused_commands");
     // An earlier send of the same token may have applied.
     return FailTask(first,

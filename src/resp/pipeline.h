@@ -23,8 +23,8 @@ class Pipeline {
            Callback on_large_reply);
 
   void AddTask(Task task, Time arrival_time);
-  // Starts every task whose predecessors have ended.
-  void StartTasks();
+  // Starts every task whose predecessors have ended, or refuses it if `is_stopping`.
+  void StartTasks(bool is_stopping);
   void FlushReplies();
   // Gives the queued tasks their whole timeout again, after the client itself has delayed them.
   void RestartDeadlines();
@@ -43,7 +43,7 @@ class Pipeline {
 
  private:
   // Starts `first` with as many of the tasks after it as possible, refuses it, or begins to wait.
-  void StartTask(QueuedTask& first);
+  void StartTask(QueuedTask& first, bool is_stopping);
   void StartQuery(QueuedTask& queued, Duration timeout);
   void StartAlone(QueuedTask& queued, Duration timeout);
   void StartCall(GroupPlanner::RunGroup call);

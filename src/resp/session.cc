@@ -70,6 +70,11 @@ bool Session::IsInputHeld() const {
   return close_sequence_ && close_sequence_->holds_input() && !refused_commands_;
 }
 
+bool Session::ShouldStopTasks() const {
+  return server_.is_stopping && (!state_.watch_list || !state_.watch_list->is_acknowledged ||
+                                 (close_sequence_ && !close_sequence_->HasTimeForCall()));
+}
+
 bool Session::HasPipelineEnded(Time since,
                                const PipelineEndDetector::Thresholds& thresholds) const {
   return pipeline_.empty() && !is_reading_paused_ && !has_unparsed_input_ &&
@@ -213,7 +218,7 @@ void Session::ContinueWork() {
   if (!is_output_full || refused_commands_) {
     if (was_output_full_) pipeline_.RestartDeadlines();
     if (state_.is_revoked) pipeline_.RefuseTasks();
-    pipeline_.StartTasks();
+    pipeline_.StartTasks(ShouldStopTasks());
   }
   was_output_full_ = is_output_full;
   UpdateReading(is_output_full);

@@ -59,6 +59,8 @@ class Session final : private Connection::Handler {
   void ContinueWork();
   bool IsOutputFull() const;
   bool IsInputHeld() const;
+  // False while the client needs replies to end its WATCH, which a close would drop.
+  bool ShouldStopTasks() const;
   void UpdateReading(bool is_output_full);
   void CheckForDeadlock();
   bool HasPipelineEnded(Time since, const PipelineEndDetector::Thresholds& thresholds) const;

@@ -79,5 +79,52 @@ TEST_F(StopTest, AClientThatStalledLongBeforeDoesNotDelayAStop) {
   EXPECT_EQ(server_->GetConnectionCount(), 0);
 }
 
+class StopWithWatchTest : public ServerTest {
+ protected:
+  void SetUp() override {
+    ServerTest::SetUp();
+    Send("WATCH a\r\n");
+    ASSERT_EQ(CommitCall(), "+OK\r\n");
+    server_process_.Schedule({}, [this] { server_->BeginShutdown([] {}); });
+    RunUntilIdle();
+  }
+
+  // Commits the call of `command`, if it starts one, and returns the reply.
+  std::string RunCommand(std::string_view command) {
+    std::string reply = Send(command);
+    while (reply.empty() && !client_->is_closed) {
+      reply = core_.calls.empty() ? Receive() : CommitCall();
+    }
+    return reply;
+  }
+};
+
+TEST_F(StopWithWatchTest, CommandsRunUntilExecReturnsNil) {
+  EXPECT_EQ(RunCommand("WATCH b\r\n"), "+OK\r\n");
+  EXPECT_THAT(RunCommand("GET b\r\n"), testing::StartsWith("$"));
+  EXPECT_EQ(RunCommand("INCR c\r\n"), ":1\r\n");
+  EXPECT_EQ(RunCommand("MULTI\r\nINCR a\r\nEXEC\r\n"), "+OK\r\n+QUEUED\r\n*-1\r\n");
+  EXPECT_EQ(RunCommand("WATCH a\r\n"), "-TRYAGAIN\r\n");
+  EXPECT_EQ(RunCommand("GET a\r\n"), "-TRYAGAIN\r\n");
+}
+
+TEST_F(StopWithWatchTest, WaitingForAReplyIsNotIdleTime) {
+  simulation_.RunFor(std::chrono::seconds(2));
+  RunCommand("GET b\r\n");
+  simulation_.RunFor(std::chrono::milliseconds(200));
+  EXPECT_FALSE(client_->is_closed);
+}
+
+TEST_F(StopWithWatchTest, TheStopEndsAlthoughACallIsAlwaysRunning) {
+  const Time deadline = simulation_.now() + 5 * RespOptions().reply_timeout;
+  while (!client_->is_closed && simulation_.now() < deadline) {
+    Send("GET b\r\n");
+    if (core_.calls.empty()) continue;
+    Send("GET b\r\n");
+    CommitCall();
+  }
+  EXPECT_TRUE(client_->is_closed);
+}
+
 }  // namespace
 }  // namespace pairkv::resp
