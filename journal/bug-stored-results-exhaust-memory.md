@@ -36,3 +36,11 @@ trim. An older node returns the empty results, which every client fails to decod
 limit is at most a 64th of the memory limit.
 
 `test_results_above_the_limit_of_a_bucket_do_not_reach_its_backup` shows it.
+
+## Results of tokens (open)
+
+An independent test found that the second fix also emptied the results from which a token's record is built: 13-17 of 300 committed
+tokens answered every resend with `-UNKNOWN`. Writes with a token are now exempt (`test_token_keeps_its_results_above_the_result_limit`).
+
+So their copies remain. Token blocks that read 15 MB took full nodes of 300 MiB to 345-412 MiB. No fix was attempted; a refusal
+before the commit is left to try. The expected failure is `test_large_results_of_tokens_fit_a_small_full_node`.

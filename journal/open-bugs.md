@@ -11,7 +11,7 @@ The README has the effect of each row.
 | ID | Trigger | State | Expected failure | Record |
 | --- | --- | --- | --- | --- |
 | | **Lost data and wrong answers** | | | |
-| W4, 2.3 | A server crashes under a write without a token, or stops while the client pauses for over 3 s in a pipeline | impossible | `test_a_resent_pipeline_applies_once`, `test_the_rest_of_an_interrupted_block_does_not_apply` | [w4-close-repeats-writes](bug-w4-close-repeats-writes.md), [block-resent-in-part](bug-block-resent-in-part.md) |
+| W4, 2.3 | A server crashes under a write without a token, or stops while the client pauses for over 3 s in a pipeline or after `WATCH` | impossible | `test_a_resent_pipeline_applies_once`, `test_the_rest_of_an_interrupted_block_does_not_apply` | [w4-close-repeats-writes](bug-w4-close-repeats-writes.md), [block-resent-in-part](bug-block-resent-in-part.md) |
 | 1.5 | Both disks of a pair are lost, the second before the failover has copied the bucket | **open, fix left to try** | `test_write_after_a_failover_survives_the_loss_of_both_old_disks` | [1-5-two-lost-disks-in-a-failover](bug-1-5-two-lost-disks-in-a-failover.md) |
 | W11, 2.4 | A token is resent after its retention, through a client or gateway that does not know its first send | impossible | `test_caller_disconnected_for_the_whole_retention_pays_once` | [w11-token-applies-twice](bug-w11-token-applies-twice.md) |
 | W11 | Before format 4 is active, a long outage precedes a failover or `backup recover` | open in format 3, which cannot store the serving time; not attempted | `test_outage_extends_a_format_3_token_across_a_failover`, `test_recover_from_format_3_keeps_a_token_that_an_outage_extends` | [w11-token-applies-twice](bug-w11-token-applies-twice.md), [restore-drops-extended-tokens](bug-restore-drops-extended-tokens.md) |
@@ -26,6 +26,7 @@ The README has the effect of each row.
 | | **Crashes** | | | |
 | C7 | One bucket fills a node to its memory limit, and a failover takes back a `DEL` of all of it | **open, not traced** | `test_rollback_at_the_memory_limit_ends_no_node` | [c7-deletion-exhausts-memory](bug-c7-deletion-exhausts-memory.md) |
 | 3.13 | Many C++ clients leave large replies unread on a full node with a limit below 768 MiB | partly fixed | `test_unread_native_replies_fit_a_small_full_node` | [unread-replies-exhaust-memory](bug-unread-replies-exhaust-memory.md) |
+| new | A block with a token reads about 15 MB on a full node of a few hundred MiB | open, not attempted | `test_large_results_of_tokens_fit_a_small_full_node` | [stored-results-exhaust-memory](bug-stored-results-exhaust-memory.md) |
 | | **Refusals and delays** | | | |
 | U11, 3.11 | A bucket cannot serve | impossible for a commit in doubt; three other cases not built | `test_key_of_running_pair_is_readable_while_the_home_is_down` | [u11-keys-locked-while-home-is-down](bug-u11-keys-locked-while-home-is-down.md) |
 | X20, 3.12 | A holder restarts after a power loss while its partner is down | impossible | `test_rebooted_holder_serves_while_its_partner_stays_down` | [x20-intact-copy-waits](bug-x20-intact-copy-waits.md) |
@@ -104,6 +105,7 @@ Apart from the cases above: W1-W20, C1-C10, U1-U10 and P1-P6; the entries 1.1, 1
 - [Bug: a clock offset made a committed write unknown (P4)](bug-p4-clock-offset-drops-results.md)
 - [P5: `import` hung or failed on ordinary sources](bug-p5-import-hangs.md)
 - [P6: replies differed from Redis where no difference was listed](bug-p6-reply-differences.md)
+- [A pipeline continued behind the `-UNKNOWN` of a block with a token](bug-pipeline-continues-after-unknown-token-block.md)
 - [A `MULTI` that was refused at the buffer limit misled its client](bug-refused-multi.md)
 - [`admin remove` accepted a running holder of a waiting bucket](bug-remove-accepts-second-holder.md)
 - [`cluster up` and `cluster restart` failed on a removed node](bug-removed-node-stops-cluster-up.md)
@@ -115,6 +117,8 @@ Apart from the cases above: W1-W20, C1-C10, U1-U10 and P1-P6; the entries 1.1, 1
 - [The files `/dev/shm/pairkv-*` accumulated](bug-shared-memory-files-accumulate.md)
 - [Large copies restarted on a slow disk](bug-slow-disk-restarts-copies.md)
 - [Stalled readers got the large reads of other clients refused](bug-stalled-readers-refuse-large-reads.md)
+- [A trade with a failed pair kept a healthy hot key reserved](bug-stalled-trade-holds-a-hot-key.md)
+- [A stop dropped the `WATCH` of a client that resent after `-TRYAGAIN`](bug-stop-drops-watch-of-retrying-client.md)
 - [Stored results of ordinary writes ended nodes](bug-stored-results-exhaust-memory.md)
 - [Two kinds of suffix were outside the memory limit](bug-suffixes-outside-the-memory-limit.md)
 - [Keys did not expire in a bucket whose log-only backup had too many entries](bug-sweeper-skips-overloaded-buckets.md)

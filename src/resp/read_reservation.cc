@@ -108,6 +108,7 @@ void ReadReservation::OnTaskArrived(const Plan& plan) {
     RecordCheckedKeys(plan);
     write_delay_ = server_.runtime.GetTime() - read_time_;
   }
+  if (state_ >= State::kReading && server_.NeedsSuspectBucket(plan)) ReleaseKey();
   if (state_ >= State::kReading) state_ = State::kWriting;
   write_timer_.Stop();
 }

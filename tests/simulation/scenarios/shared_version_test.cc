@@ -5,27 +5,11 @@
 #include <array>
 #include <map>
 
-#include "resp/reply_parser.h"
+#include "tests/simulation/scenarios/resp_connection.h"
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace pairkv {
 namespace {
-
-struct RespConnection : Connection::Handler {
-  size_t OnData(std::string_view input) override {
-    for (size_t consumed_bytes = 0;;) {
-      resp::Value reply;
-      const size_t size = resp::ParseReply(input.substr(consumed_bytes), reply).value();
-      if (size == 0) return consumed_bytes;
-      consumed_bytes += size;
-      replies.push_back(std::move(reply));
-    }
-  }
-  void OnClosed(const absl::Status& reason) override { ADD_FAILURE() << reason.ToString(); }
-
-  std::unique_ptr<Connection> connection;
-  std::vector<resp::Value> replies;
-};
 
 TEST(SharedVersionScenario, EachVersionOfAKeyHasOneValue) {
   constexpr std::string_view kPipeline = "INCR x\r\nGETV k\r\nINCR k\r\nGET y\r\nINCR z\r\n";
