@@ -234,6 +234,7 @@ void VoteRound::FinishState() {
   }
   context_.node.CountEvent("unlocked_read_validations");
   state_ = State::kValidating;
+  validation_time_ms_ = context_.node.GetUnixTimeMs();
   SendPrepares();
 }
 

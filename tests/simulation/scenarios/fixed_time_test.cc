@@ -162,6 +162,22 @@ TEST(CommonTtlScenario, FirstCheckOfTwoKeysWithOneExpiryTimeFails) {
   EXPECT_EQ(trade->failed_index, 0);
 }
 
+TEST(CommonTtlScenario, UnlockedReadFindsNoKeyThatAnEarlierWriteSawExpire) {
+  Scenario scenario(kTwoRounds);
+  const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
+  ASSERT_TRUE(scenario.Execute(0, MakeSetsWithTtl(keys, 40)).is_committed());
+  const auto& pipeline = scenario.StartCall(
+      0, {{.code = OpCode::kDelete, .key = keys[0]}, MakeGet(keys[1])}, {.validates_reads = true});
+  int vote_count = 0;
+  scenario.RunUntilFrame(  // The third vote is that of the validation.
+      [&](const SimFrame& frame) { return frame.type == MessageType::kVote && ++vote_count == 3; },
+      FrameAction::kHold);
+  scenario.cluster().RunFor(110ms);
+  scenario.network().ReleaseHeldFrames();
+  ASSERT_TRUE(scenario.WaitForResult(pipeline).is_committed());
+  EXPECT_EQ(pipeline->results[0].found, pipeline->results[1].found);
+}
+
 TEST(CommonTtlScenario, ClockOfTheHomeChangesNoTtlInAnotherBucket) {
   for (const Duration offset : {Duration(-1h), Duration(1h)}) {
     Scenario scenario(kTwoRounds);
