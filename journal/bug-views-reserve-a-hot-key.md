@@ -16,4 +16,7 @@ check gives two. So a key that nobody checks is never reserved, and one that is 
 **Results.** The finder's script passes: 435 trades and 3,510 views, against about 70 and 1,060. With 32 callers on one key,
 894-923 of 960 attempts commit, against 852-951 without credits, in five runs each. The script for 3.9 still reports late trades.
 
-**Test.** `test_reads_do_not_reserve_a_key_that_nobody_checks` failed before.
+**The same kind.** The same test then found that purchases which only check a price's version ran one after another, at under a third
+of their rate. A check now earns credit only if its block also writes the key.
+
+**Test.** `test_reads_do_not_reserve_a_key_that_no_writer_checks`. Each of its cases failed before its fix.

@@ -39,6 +39,7 @@ The README has the effect of each row.
 | regression | Over 100 clients that have written leave megabytes unread | partly fixed; no further fix found | `test_stalled_writers_do_not_fail_a_read_of_the_same_size` | [stalled-readers-refuse-large-reads](bug-stalled-readers-refuse-large-reads.md) |
 | 5.3, X21 | A write ends with `-UNKNOWN` | attempted and undone: the fix needs a clock | `test_write_of_a_healthy_key_succeeds_after_an_unknown_write` | [5-3-healthy-writes-after-unknown](bug-5-3-healthy-writes-after-unknown.md) |
 | P1 | A pipelined `TXN.ID` block from before format 4, a restore or a forced recovery is resent while an unrelated bucket is down | partly fixed | `test_replay_of_a_merged_format_3_block_needs_no_other_bucket` | [p1-merged-token-records](bug-p1-merged-token-records.md) |
+| new (G9) | A token is replayed while a node of its keys is paused | open, not attempted | `test_returned_replay_causes_no_conflict` | [returned-replay-causes-conflict](bug-returned-replay-causes-conflict.md) |
 | regression (R16) | A client that has written stalls inside a command | narrowed: the price of R15 | `test_a_stalled_client_does_not_delay_a_stop` | [w4-close-repeats-writes](bug-w4-close-repeats-writes.md) |
 
 ## Fixed
@@ -134,6 +135,7 @@ Apart from the cases above: W1-W20, C1-C10, U1-U10 and P1-P6; the entries 1.1, 1
 - [The score confused slow nodes with unreachable and with busy ones](bug-u9-score-causes.md)
 - [Healthy pairs stopped during or after an outage of the controllers](bug-u10-controller-outage.md)
 - [A write with a stale route ended unknown after a forced recovery](bug-unknown-write-after-forced-recovery.md)
+- [A pipeline found a key after it had seen that key's expiry time pass](bug-unlocked-read-finds-expired-key.md)
 - [Controllers that lost the host with most nodes evicted its healthy nodes](bug-unreachable-majority-evicted.md)
 - [Unread replies ended a full node](bug-unread-replies-exhaust-memory.md)
 - [An unrelated node's pause failed a `WATCH`](bug-unrelated-pause-fails-watch.md)

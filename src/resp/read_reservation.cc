@@ -141,6 +141,12 @@ void ReadReservation::RecordCheckedKeys(const Plan& plan) {
       checked_hot_keys_.push_back(operation.key);
     }
   }
+  // Callers that only check a key do not make each other fail.
+  std::erase_if(checked_hot_keys_, [&](const std::string& key) {
+    return std::ranges::none_of(plan.operations, [&](const Operation& operation) {
+      return IsWrite(operation.code) && operation.key == key;
+    });
+  });
 }
 
 void ReadReservation::UpdateCredits(bool has_failed) {

@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from harness import fetch_path
 from resp_support import RespConnection
 
@@ -21,7 +22,8 @@ def test_versioned_trades_on_a_hot_key_need_few_attempts(resp_port):
         assert sum(pool.map(count_commits, range(caller_count))) > caller_count * attempt_count / 3
 
 
-def test_reads_do_not_reserve_a_key_that_nobody_checks(cluster, start_gateway):
+@pytest.mark.parametrize("checks_guild", [False, True])
+def test_reads_do_not_reserve_a_key_that_no_writer_checks(cluster, start_gateway, checks_guild):
     port = start_gateway(cluster)
     with RespConnection(port) as connection:
         for index in range(300):
@@ -30,6 +32,8 @@ def test_reads_do_not_reserve_a_key_that_nobody_checks(cluster, start_gateway):
             key = f"wallet:{index}"
             check = "CHECK", key, "VERSION", connection.run_command("GETV", key)[1]
             assert connection.run_transaction(check, ("SET", key, 1)) == ["OK", "OK"]
+            if checks_guild:
+                connection.run_transaction(("CHECK", "guild", "VERSION", 0), ("SET", key, 2))
     status, metrics = fetch_path(port + 1, "/metrics")
     assert status == 200
     assert "resp_read_reservations" not in metrics

@@ -1,0 +1,14 @@
+# A replay that has returned can cause a conflict (G9, open)
+
+**Found by** an independent test of tokens.
+
+**How it shows.** A committed trade is resent while its home's primary is paused. The replay returns from the token's record. After
+the node resumes, the same caller's `TXN.NORETRY` write of one of those keys gets nil: in 7 of 10 trials with a failure timeout of
+1 s, and in 1 of 10 with the default.
+
+**Cause, from the code.** The call ends while its request still waits at the home. The home then prepares all participants, and
+aborts only when the token's check has failed. Release 0.2.0 did not answer such a replay during the pause.
+
+**Fix.** None was attempted, for lack of time. A later write could wait for the lock of an attempt whose call has returned.
+
+**Test.** `test_returned_replay_causes_no_conflict`, as an expected failure.
