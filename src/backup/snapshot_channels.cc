@@ -25,6 +25,10 @@ class SnapshotChannels::NodeChannel final : public Channel::Handler {
   bool IsResponsive(Time now) const { return first_request_time_ > now - kResponseTimeout; }
 
   bool OnMessage(Channel& channel, MessageType type, std::string_view payload) override {
+    if (CutReply reply; type == CutReply::kType && !owner_.IsKnownProcess(channel.remote()) &&
+                        Decode(payload, reply) && owner_.MatchesOpenChannels(reply)) {
+      owner_.LearnNodes(node_, reply);
+    }
     if (!owner_.AdmitProcess(channel.remote())) {
       channel.CloseLater(MakeUnknownProcessError(channel.remote()));
       return true;
@@ -86,12 +90,33 @@ void SnapshotChannels::LearnNodes(NodeId node, const CutReply& reply) {
   }
 }
 
+bool SnapshotChannels::IsKnownProcess(const Hello& hello) const {
+  const auto entry = nodes_.find(hello.node);
+  return MatchesProcess(hello, entry != nodes_.end() ? &entry->second : nullptr);
+}
+
+// Known processes without a controller never hear of restarts. Their eviction has changed their
+// records, so a newer reply lists them. A copy of a stopped cluster has no running process's tag.
+bool SnapshotChannels::MatchesOpenChannels(const CutReply& reply) const {
+  std::vector<NodeInfo> infos = reply.nodes;
+  DecodeIncarnationTags(reply.incarnation_tags, infos);
+  bool has_match = false;
+  for (const auto& [node, node_channel] : channels_) {
+    const Channel& channel = node_channel->channel();
+    if (!channel.is_open() || !IsKnownProcess(channel.remote())) continue;
+    const uint32_t tag = UnpackTag(channel.remote().client_id);
+    const auto info = std::ranges::find(infos, channel.remote().node, &NodeInfo::node);
+    if (tag == 0 || info == infos.end() || info->incarnation_tag != tag) return false;
+    has_match = true;
+  }
+  return has_match;
+}
+
 // A process that no known one has listed may belong to a copy of the cluster. If no known process
 // answers any more, the whole cluster has restarted, and the nodes are learned from the seeds
 // again.
 bool SnapshotChannels::AdmitProcess(const Hello& hello) {
-  const auto entry = nodes_.find(hello.node);
-  if (nodes_.empty() || MatchesProcess(hello, entry != nodes_.end() ? &entry->second : nullptr)) {
+  if (nodes_.empty() || IsKnownProcess(hello)) {
     last_admission_time_ = runtime_.GetTime();
     return true;
   }

@@ -47,6 +47,9 @@ class SnapshotChannels {
 
   // Returns null if `node` has no channel.
   Channel* StartRequest(NodeId node);
+  bool IsKnownProcess(const Hello& hello) const;
+  // Returns true if channels to known processes are open, and `reply` lists the tag of each.
+  bool MatchesOpenChannels(const CutReply& reply) const;
   // Returns false if the messages of the node that sent `hello` must be ignored.
   bool AdmitProcess(const Hello& hello);
   void DialNode(NodeId node, const std::string& address);

@@ -75,7 +75,8 @@ bool RouteTracker::AdmitUnknownProcess(NodeLink& link) {
   unknown_link_ = &link;
   probe_.Start();
   // The known processes may all be cut off from the controller, so a seed may show its whole map.
-  return link.node() == kNoNode;
+  // So may any node during a long stall, since the only seed may be one of those processes.
+  return link.node() == kNoNode || long_stall_round_count_ > 0;
 }
 
 bool RouteTracker::MatchesOpenLinks(const MapDelta& whole_map) const {

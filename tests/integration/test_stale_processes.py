@@ -1,0 +1,72 @@
+"""Node 0 has lost the controllers, so its map names no process that has started since."""
+
+import json
+import re
+import threading
+
+import pytest
+from harness import LOOPBACK, run_pairkv, wait_until
+from resp_support import RespConnection, run_proxy
+
+KEYS = [f"key{index}" for index in range(100)]
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster("--controller-flag=--failure-timeout-ms=1000", bucket_count=16)
+
+
+@pytest.fixture
+def evict_node(cluster, exit_stack):
+    """A function that disconnects node 0 from the controllers, and waits for its eviction."""
+    is_disconnected = threading.Event()
+
+    def forward_replies(server, client):
+        while not is_disconnected.is_set() and (data := server.recv(65536)):
+            client.sendall(data)
+
+    addresses = ",".join(
+        f"{LOOPBACK}:{exit_stack.enter_context(run_proxy(controller['port'], forward_replies))}"
+        for controller in cluster.read_manifest()["controllers"]
+    )
+    exit_stack.callback(cluster.stop)
+    cluster.wait_until_balanced()
+    cluster.connect(1).mset(dict.fromkeys(KEYS, "value"))
+    config = cluster.directory / "node-0.conf"
+    original_text = config.read_text()
+    config.write_text(re.sub("controllers = .*", f"controllers = {addresses}", original_text))
+    restart_nodes(cluster, [0])
+    config.write_text(original_text)
+    cluster.wait_until_balanced()
+
+    def disconnect_controllers():
+        is_disconnected.set()
+        wait_until(lambda: cluster.get_status()["nodes"][0]["state"] == "down")
+
+    return disconnect_controllers
+
+
+def wait_until_readable(port, timeout=20):
+    with RespConnection(port) as connection:
+        wait_until(lambda: connection.run_command("MGET", *KEYS) == [b"value"] * len(KEYS), timeout)
+
+
+def restart_nodes(cluster, node_ids):
+    for node_id in node_ids:
+        cluster.run("cluster", "stop-node", node_id)
+        cluster.start_node(node_id)
+        wait_until_readable(cluster.get_node(node_id)["resp_port"])
+
+
+def test_backup_succeeds_with_a_stale_seed(cluster, evict_node, tmp_path):
+    evict_node()
+    restart_nodes(cluster, [1, 2, 3])
+    flags = [f"--seeds={LOOPBACK}:{cluster.get_node(0)['port']}", "--timeout=10", "--json"]
+    result = run_pairkv("backup", "create", "--to", tmp_path / "backups", *flags)
+    assert json.loads(result.stdout)["keys"] == len(KEYS)
+
+
+def test_resp_port_of_a_stale_node_follows_restarts(cluster, evict_node):
+    evict_node()
+    restart_nodes(cluster, [1, 2, 3])
+    wait_until_readable(cluster.get_node(0)["resp_port"])
