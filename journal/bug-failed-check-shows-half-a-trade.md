@@ -7,8 +7,13 @@ Found by an independent test of the clients, without a fault. Release 0.2.0 has 
 **Cause.** A read validated only its success. A bucket that fails also takes no lock, so the earlier check could pass after a write had changed both keys.
 
 **Fix.** If a check in another bucket precedes the failed operation, the client repeats the call with the failed bucket as the home. A home evaluates
-while the other keys are locked, so only its failure is final. In a write, checks of a version other than 0 need no repetition: that version has been current since it was read, and is locked.
-At first reads had that exception too, which an independent test showed to be wrong; `ReadFailsAtTheVersionThatChangedBeforeALaterCheck` covers it.
+while the other keys are locked, so only its failure is final.
+
+At first, checks of a version other than 0 needed no repetition, since that version has been current since it was read. Independent tests refuted
+this twice. A read takes no lock (`ReadFailsAtTheVersionThatChangedBeforeALaterCheck`). And a lock does not keep a key from expiring: 43 of 1,498
+blocks passed the version check of one key and failed on another with the same expiry time, and none of 2,985 without the exception
+(`test_version_check_fails_before_a_later_check_with_the_same_expiry_time`, which failed before). So a versioned trade whose later check fails now
+takes the extra attempt too; that cost was not measured. Retries of `Update` and `WATCH` are exempt.
 
 Rejected: a failing participant takes locks. That adds a sync to every failed check, and needs a new format.
 

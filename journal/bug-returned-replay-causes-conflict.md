@@ -11,4 +11,4 @@ aborts only when the token's check has failed. Release 0.2.0 did not answer such
 
 **Fix.** None was attempted, for lack of time. A later write could wait for the lock of an attempt whose call has returned.
 
-**Test.** `test_returned_replay_causes_no_conflict`, as an expected failure.
+**Test.** `test_returned_replay_causes_no_conflict`, as an expected failure. It shows the conflict in 2 of 5 runs.

@@ -10,16 +10,13 @@
 namespace pairkv {
 
 bool FollowsCheckOfOtherBucket(std::span<const Operation> operations,
-                               std::span<const BucketId> buckets, const Result& failure,
-                               bool locks_checked_keys) {
+                               std::span<const BucketId> buckets, const Result& failure) {
   // Other errors say nothing about a value.
   if (failure.error > ErrorCode::kOverflow) return false;
   for (size_t index = 0; index < failure.failed_index; ++index) {
     const Operation& operation = operations[index];
-    // A version that passes has been current since it was read, and a lock keeps it so.
-    const bool is_version = operation.code == OpCode::kCheckVersion && operation.number != 0;
-    if (IsCheck(operation.code) && !(is_version && locks_checked_keys) &&
-        !IsTokenKey(operation.key) && buckets[index] != buckets[failure.failed_index]) {
+    if (IsCheck(operation.code) && !IsTokenKey(operation.key) &&
+        buckets[index] != buckets[failure.failed_index]) {
       return true;
     }
   }

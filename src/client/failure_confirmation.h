@@ -18,8 +18,7 @@ namespace pairkv {
 // evaluates while the other keys are locked. `buckets` has the bucket of each operation up to the
 // failed one.
 bool FollowsCheckOfOtherBucket(std::span<const Operation> operations,
-                               std::span<const BucketId> buckets, const Result& failure,
-                               bool locks_checked_keys = true);
+                               std::span<const BucketId> buckets, const Result& failure);
 
 class FailureConfirmation {
  public:

@@ -246,7 +246,7 @@ std::optional<BucketId> ReadCall::FindConfirmingHome() const {
   }
   const bool is_home = parts_.size() == 1 && parts_[0].bucket == buckets.back();
   if (is_home || options().is_merged ||
-      !FollowsCheckOfOtherBucket(operations(), buckets, *failure_, /*locks_checked_keys=*/false))
+      !FollowsCheckOfOtherBucket(operations(), buckets, *failure_))
     return std::nullopt;
   return buckets.back();
 }

@@ -75,3 +75,18 @@ def test_keys_with_one_expiry_time_have_one_pttl_in_a_transaction(start_cluster)
     while time.monotonic() < deadline:
         first_ttl_ms, second_ttl_ms = client.pipeline().pttl(first_key).pttl(second_key).execute()
         assert first_ttl_ms == second_ttl_ms
+
+
+@pytest.mark.xfail(reason="G19: expiring keys restart a hot key's blocks", strict=False)
+def test_blocks_on_a_hot_key_commit_while_their_other_keys_expire(cluster, start_gateway):
+    ports = [start_gateway(cluster) for _ in range(2)]
+    deadline = time.monotonic() + 6
+
+    def renew_keys(index):
+        block = [("SET", f"cooldown:{index}", 1, "PX", 50), ("SET", f"session:{index}", 1, "EX", 600)]
+        with RespConnection(ports[index % 2]) as connection:
+            while time.monotonic() < deadline:
+                assert isinstance(connection.run_transaction(("INCR", "guild"), *block), list)
+
+    with ThreadPoolExecutor(600) as pool:
+        list(pool.map(renew_keys, range(600)))
