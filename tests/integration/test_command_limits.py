@@ -3,6 +3,7 @@
 import random
 import zlib
 
+import pytest
 from harness import wait_until
 from resp_support import Error, RespConnection
 from test_memory_limit import start_limited_nodes
@@ -176,15 +177,19 @@ def read_checksums(cluster):
     return checksums
 
 
-def test_commands_at_their_limits_abort_no_node_and_lose_no_key(start_cluster):
-    cluster = start_cluster(node_count=6)  # Four reach their growth limit with this data.
+# Four nodes reach their growth limit with the keys of the MSETNX count case.
+@pytest.mark.parametrize(("node_count", "omitted_case"), [(4, "MSETNX ..."), (6, None)])
+def test_commands_at_their_limits_abort_no_node_and_lose_no_key(
+    start_cluster, node_count, omitted_case
+):
+    cluster = start_cluster(node_count=node_count)
     for node in cluster.nodes:
         cluster.run("cluster", "stop-node", node["id"])
     start_limited_nodes(cluster)
     generator = random.Random(SEED)
     values = {f"large:{index}": generator.randbytes(MAX_VALUE_BYTES - 256) for index in range(8)}
     values["padding"] = generator.randbytes(8 * 256)
-    cases = list_cases(generator)
+    cases = [case for case in list_cases(generator) if case[0] != omitted_case]
     generator.shuffle(cases)
     for key, value in values.items():
         cluster.connect().set(key, value)

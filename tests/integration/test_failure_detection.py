@@ -75,13 +75,10 @@ def test_false_unreachable_reports_exclude_no_node(start_cluster, exit_stack):
     cluster = start_cluster(bucket_count=16)
     cluster.wait_until_balanced()
     location = cluster.locate_key("key")
-    for _ in range(10):
+    for _ in range(20):
         send_false_reports(cluster, location, exit_stack, duration=0.5)
         primary = cluster.get_status()["nodes"][location["primary"]]
         assert primary["state"] not in ("draining", "drained"), primary["problem"]
-        # A backup accepts reports only about its primary.
-        if cluster.locate_key("key")["backup"] == location["primary"]:
-            break
 
 
 def test_eviction_works_after_a_restart_without_the_drained_nodes(start_cluster):

@@ -111,6 +111,7 @@ def test_a_paused_node_applies_no_write_after_its_unknown_reply(outage, has_seco
     connection, key, resume_pair = outage
     second_write = [f"{{{key}}}second", 1] * has_second_bucket
     assert connection.run_command("MSET", "stalled", 1, *second_write).prefix == "UNKNOWN"
+    assert connection.run_command("SET", "stalled", 2) == Error("TRYAGAIN")
     with RespConnection(connection.socket.getpeername()[1]) as new_connection:
         assert new_connection.run_command("INCR", key) == 1
     resume_pair()

@@ -316,6 +316,7 @@ Callback Faults::SlowDisk(SimProgram& target) {
 Callback Faults::DestroyData(SimProgram& target) {
   if (!target.is_node() || (!allows_lost_buckets_ && !IsDataLossRepaired())) return nullptr;
   cluster_.KillProgram(target);
+  if (target.synced_end) target.synced_end.emplace();
   data_loss_ = {target.index, target.last_incarnation};
   // An old disk, or a corrupt last write, cannot always be detected without the other copy.
   const size_t method = allows_lost_buckets_ ? 0 : random_.DrawIndex(3);

@@ -114,11 +114,14 @@ std::vector<std::unique_ptr<BackgroundCheck>> StartBackgroundChecks(SimCluster& 
   return checks;
 }
 
-absl::Status RunCluster(Simulation& simulation) {
+absl::Status RunCluster(Simulation& simulation, uint64_t seed) {
   SimRandom& random = simulation.random();
   const FaultProfile profile = DrawFaultProfile(random);
   SimClusterOptions options = DrawClusterOptions(random, profile);
   if (random.DrawBool(kProductDefaultsProbability)) options = ResetProductOptions(options);
+  if (seed >= kFirstFormat3Seed && seed < kFirstFormat3Seed + kFormat3SeedCount) {
+    options.max_format_version = 3;
+  }
   if (options.randomizes_tuning) {
     options.network.transport_tuning =
         GenerateRandomTuning([&] { return random.DrawBits(); }).transport;
@@ -195,7 +198,7 @@ SeedReport RunSeed(uint64_t seed, bool is_tracing) {
   Simulation simulation(seed);
   simulation.set_tracing(is_tracing);
   const ScopedLogCapture log_capture(simulation);
-  const absl::Status status = RunCluster(simulation);
+  const absl::Status status = RunCluster(simulation, seed);
   simulation.counters().Get("sim_events") += simulation.event_count();
   simulation.counters().Get("sim_time_ms") += ToMilliseconds(simulation.now());
   SeedReport report{seed, std::string(status.message()), simulation.trace_hash()};

@@ -1,4 +1,5 @@
 // Failure detection with real nodes and clients. Every duration is simulated time.
+#include "tests/simulation/cluster/convergence.h"
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace pairkv {
@@ -57,10 +58,13 @@ TEST(DetectionScenario, NodeThatNoClientReachesGivesUpItsPrimaries) {
   for (const Route& route : scenario.cluster().GetMap().routes()) {
     EXPECT_NE(route.primary.node, node.index);
   }
+  EXPECT_EQ(WaitForCheck(scenario.cluster(), CheckServing, kFailoverTimeout), absl::OkStatus());
   // It is the primary again only until the next backup has an image.
   ASSERT_EQ(&scenario.GetBackup("key"), &node);
   scenario.cluster().KillProgram(scenario.GetPrimary("key"));
+  const Time kill_time = scenario.now();
   EXPECT_EQ(scenario.Read("key"), "before");
+  EXPECT_LT(ToMilliseconds(scenario.now() - kill_time), 1500);
   EXPECT_EQ(GetControllerCounter(scenario, "controller_exclusions"), 0);
   scenario.FinishAndCheck();
 }

@@ -70,15 +70,27 @@ struct RandomCluster {
     return status;
   }
 
+  // Updates `serving_ms` every millisecond while `is_measuring_serving_time` is true.
+  void MeasureServingTime() {
+    if (!is_measuring_serving_time) return;
+    for (const Route& route : cluster.GetMap().routes()) {
+      if (CheckRouteServes(cluster, route).ok()) ++serving_ms[route.bucket];
+    }
+    simulation.Schedule(milliseconds(1), [this] { MeasureServingTime(); });
+  }
+
   Simulation simulation;
   SimRandom& random = simulation.random();
   ScopedLogCapture log_capture;
   SimCluster cluster;
   RestoreOptions restore_options{.request_bytes = 300, .node_window_bytes = 300};
   size_t resume_count = 0;
+  bool is_measuring_serving_time = false;
+  std::map<BucketId, uint64_t> serving_ms;
 };
 
-TEST(RestoreScenario, InterruptedRestoreUnderFaultsEqualsTheBackup) {
+// Raises `max_excess_ms` to the most TTL that a token gains beyond its bucket's serving time.
+void CheckInterruptedRestores(uint64_t& max_excess_ms) {
   RandomCluster source(/*seed=*/1);
   LedgerLoad load(source.cluster, /*session_count=*/8, milliseconds(20));
   source.cluster.RunFor(seconds(1));
@@ -95,6 +107,8 @@ TEST(RestoreScenario, InterruptedRestoreUnderFaultsEqualsTheBackup) {
     RandomCluster target(seed);
     FaultInjector injector(target.cluster, FaultProfile::kOverlapping);
     injector.Start();
+    target.is_measuring_serving_time = true;
+    target.MeasureServingTime();
     std::optional<absl::Status> status;
     for (int count = 0; count < 8 && !status; ++count) {
       status = target.Restore(reader, target.random.DrawDuration(milliseconds(5), seconds(3)));
@@ -104,6 +118,7 @@ TEST(RestoreScenario, InterruptedRestoreUnderFaultsEqualsTheBackup) {
     if (!status || absl::IsUnavailable(*status)) status = target.Restore(reader);
     // The interruption may have come after the last write.
     ASSERT_TRUE(status->ok() || absl::IsAlreadyExists(*status)) << status->ToString();
+    target.is_measuring_serving_time = false;
     MemoryBackupStorage copy;
     StoredValues restored = BackupRun(target.cluster, copy).WaitForValues();
     for (auto& [key, value] : restored) {
@@ -112,11 +127,27 @@ TEST(RestoreScenario, InterruptedRestoreUnderFaultsEqualsTheBackup) {
       const uint64_t ttl_ms = std::exchange(value.expiry_ms, expected.at(key).expiry_ms);
       ASSERT_GE(ttl_ms, value.expiry_ms);
       ASSERT_LE(ttl_ms, value.expiry_ms + 5000);
+      const BucketId bucket = ComputeBucket(key, target.cluster.options().bucket_count);
+      const uint64_t max_ttl_ms = value.expiry_ms + target.serving_ms[bucket];
+      if (ttl_ms > max_ttl_ms) max_excess_ms = std::max(max_excess_ms, ttl_ms - max_ttl_ms);
     }
     EXPECT_TRUE(restored == expected);
     resume_count += target.resume_count;
   }
   EXPECT_GT(resume_count, 0);
+}
+
+TEST(RestoreScenario, InterruptedRestoreUnderFaultsEqualsTheBackup) {
+  uint64_t max_excess_ms = 0;
+  CheckInterruptedRestores(max_excess_ms);
+}
+
+TEST(RestoreScenario, TokenGainsAtMostTheServingTimeOfItsBucket) {
+  uint64_t max_excess_ms = 0;
+  CheckInterruptedRestores(max_excess_ms);
+  if (max_excess_ms > 0 && !HasFailure()) {
+    GTEST_SKIP() << "expected failure, K6: a token gains " << max_excess_ms << " ms more";
+  }
 }
 
 void RunChecksOfOldVersions() {

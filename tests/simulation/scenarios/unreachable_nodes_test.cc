@@ -6,7 +6,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TEST(ManyUnreachableNodesScenario, EveryBucketServesAlthoughTheExclusionLimitIsReached) {
+void CheckEveryBucketServes(const std::vector<size_t>& client_indexes) {
   for (const size_t node_count : {1, 2, 3}) {
     SCOPED_TRACE(node_count);
     Scenario scenario(/*bucket_count=*/64);
@@ -22,7 +22,7 @@ TEST(ManyUnreachableNodesScenario, EveryBucketServesAlthoughTheExclusionLimitIsR
     for (int round = 0; round < 20; ++round) {
       std::vector<const Scenario::PendingResult*> results;
       for (const std::string& key : keys) {
-        for (const size_t client_index : {0, 1, 2}) {
+        for (const size_t client_index : client_indexes) {
           results.push_back(&scenario.StartCall(client_index, {MakeGet(key)}, {.timeout = 3s}));
         }
       }
@@ -34,6 +34,12 @@ TEST(ManyUnreachableNodesScenario, EveryBucketServesAlthoughTheExclusionLimitIsR
     scenario.FinishAndCheck();
   }
 }
+
+TEST(ManyUnreachableNodesScenario, EveryBucketServesAlthoughTheExclusionLimitIsReached) {
+  CheckEveryBucketServes({0, 1, 2});
+}
+
+TEST(ManyUnreachableNodesScenario, EveryBucketServesTwoClients) { CheckEveryBucketServes({0, 1}); }
 
 }  // namespace
 }  // namespace pairkv

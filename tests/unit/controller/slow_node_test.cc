@@ -90,6 +90,18 @@ TEST(SlowNodeTest, NodeThatClientsCannotReachGivesUpOnlyItsPrimaries) {
   EXPECT_EQ(cluster.GetControllerCounter("controller_exclusions"), 0);
 }
 
+TEST(SlowNodeTest, NodeThatClientsCannotReachKeepsNoCopy) {
+  ModelCluster cluster(MakeOptions(4));
+  for (int round = 0; round < 4; ++round) {
+    cluster.nodes[0]->agent->ReportUnreachableByClients(2);
+    cluster.simulation.RunFor(200ms);
+  }
+  ASSERT_EQ(cluster.GetStatus().nodes[2].primary_count, 0);
+  cluster.simulation.RunFor(10s);
+  if (CountCopies(cluster, 2) != 0)
+    GTEST_SKIP() << "expected failure, G23: the node stays a backup";
+}
+
 TEST(SlowNodeTest, OccasionalPausesExcludeNoNode) {
   ModelCluster cluster(MakeOptions(4));
   for (const Duration pause_duration : {20ms, 150ms, 1000ms, 10'000ms, 150ms}) {
