@@ -62,3 +62,49 @@ The remaining edits only add tests or change formatting. No test has an `MSETNX`
 | R1, L3, O21, S9 | X19, X26, X27 and X28 are settled on the weaker side: `SCAN` and `DBSIZE` are exempt, fields count as keys, two lost etcd members need a restore, and `plan` accepts `--allow-insecure` |
 
 `include/` only gains an operation code. O6 now names two limits for clients of a copied cluster, but the old text already forbade that setup.
+
+## The repairs, and later changes
+
+A model that wrote none of these changes read the 13 looser tests at f67b249, and the diffs from 77029f6 to f67b249.
+It ran no test and no proposed repair. Of the 13, six are as strict again, two keep their old assertion as an expected
+failure, and five are unchanged. Four later changes are looser. The table omits added cases and moved test code.
+
+| Test | State or change | Verdict |
+| --- | --- | --- |
+| **Earlier findings** | | |
+| `InterruptedForcedRecoveryRepeatsNoVersion`, `AWriteOfOtherKeysBehindAPendingWriteEndsTheConnection`, `AReplacedPrimaryIsNotCounted`, `test_deletion_of_all_keys_ends_no_node` | Repaired as requested; all must pass | As strict |
+| `test_stalled_readers_do_not_fail_a_large_read_of_another_client` | The original is back, and the case of 64 readers reads once | Stricter |
+| `test_wide_increment_commits_while_its_keys_expire` | Increments every tenth key | As strict |
+| `test_commands_at_their_limits_abort_no_node_and_lose_no_key` | Checks the written value, but accepts `-UNKNOWN` | Expected failure: `test_write_with_the_largest_reply_has_a_known_outcome`, with a reply 2 KiB smaller |
+| `UpdatesOfTwoHotKeysNeedFewAttempts` | The limit of 600 is back; each of the 20 bursts must stay below 650 | Expected failure |
+| The three tests of G23 | Unchanged; no expected failure | **Looser.** Require `CheckServing` during the fault, limit the read after the kill to 1.5 s, and keep `CountCopies(cluster, 2) == 0` as an expected failure |
+| `test_false_unreachable_reports_exclude_no_node` | Unchanged | **Looser.** Run 20 rounds, without the `break` |
+| `EveryBucketServesAlthoughTheExclusionLimitIsReached` | Unchanged | **Looser.** Run with two clients and with three |
+| `InterruptedRestoreUnderFaultsEqualsTheBackup` | Unchanged | **Looser.** Also limit the extra TTL to the bucket's serving time during the restore |
+| `kRarePathCounters`, `PATH_COUNTERS` | Unchanged. No seed is limited to format 3 | **Less coverage.** Add seeds of format 3, and require `client_token_group_reads` |
+| **Later changes** | | |
+| `test_commands_at_their_limits_abort_no_node_and_lose_no_key` (164a3c4) | Adds `MSETNX`; six nodes, because four then gave `-OOM` | **Looser:** each node has more free memory. Also run four nodes without the new case |
+| `test_a_paused_node_applies_no_write_after_its_unknown_reply` (dd72cb1) | Renamed; drops the refusal of a second write of the same key | **Slightly looser:** that promise remains. Restore the assertion |
+| `ClientKeepsTheAddressesThatANewControllerErases` (bd51936) | Format 3 instead of 4 | **Slightly looser:** format 4 still erases addresses if the node's files changed. Add that case |
+| Simulator faults of old and corrupt disks (bd51936) | Nodes with an odd index keep their synced position until a power loss | **Slightly looser:** it covers proven logs, but fewer rollbacks need the other copy for detection. Clear the position in `DestroyData`, and keep it in an additional fault |
+| `test_new_client_reaches_a_pair_that_the_controller_has_not_heard` | Must pass; waits for the registration instead of the erased address | As strict: the erasure was the bug |
+| `test_no_write_overtakes_however_long_a_pipeline_stalls`, `AnExpiredWriteBlocksOnlyItsKeys` | The first is back; the second is deleted with its feature | Justified. The write of a healthy key is an expected failure again |
+| `FailureDuringTheRepeatedRoundLeavesAllOrNothing` | Two locks instead of four | As strict: the home takes none, and the atomicity check is unchanged |
+| `model/failover.pml` | Enables the start from one proven log | Stricter: more transitions, same properties |
+| **Promises** | | |
+| After `-UNKNOWN` (`commands.md`) | The connection refuses all writes, and may close | Weaker, and a known issue. In return, the order of writes needs no clock |
+| Survivor and log-only backup both down (`failover.md`) | Needs both, or a proven log and 10 s, instead of either | Weaker text, although the code improved: it always waited for both. Missing from the list of narrowed promises |
+| Moves and log-only entries (`failover.md`) | A bucket also waits if all moves exceed a 16th of the source's memory limit, and a backup limits its primaries' entries | Weaker; missing from that list |
+| `WATCH` during a stop (`redis-clients.md`) | Served for up to 5 s more; `EXEC` returns nil, or `-UNKNOWN` with a token | A longer stop, but safer |
+
+The proposed edits were then applied and run. These pass: `CheckServing` during the fault and the read within 1.5 s
+after the kill; 20 rounds of false reports; two clients as well as three; four nodes without the `MSETNX` count case
+(five runs of five, 15 to 23 s each); the refusal of a second write of the same key; erased addresses in format 4; the
+1,500 quick seeds and the 44 planted bugs' seed tests with the position cleared in `DestroyData`; and 200 additional
+seeds of format 3 that require `client_token_group_reads`. Two are expected failures:
+`NodeThatClientsCannotReachKeepsNoCopy` (G23), and `TokenGainsAtMostTheServingTimeOfItsBucket` (K6), where a token's
+extra TTL exceeds its bucket's serving time by up to 81 ms. The likely cause, from the code alone, is that the stored
+token time is that of the bucket's last sample, which may precede the restore. The exact lower bound and the limit of
+5 s must still pass. Not applied: an additional fault that keeps the synced position, so no seed's `DestroyData` now
+combines it with an old or corrupt disk; the audit's `PATH_COUNTERS`; and the two additions to the list of narrowed
+promises.
