@@ -83,7 +83,10 @@ def test_blocks_on_a_hot_key_commit_while_their_other_keys_expire(cluster, start
     deadline = time.monotonic() + 6
 
     def renew_keys(index):
-        block = [("SET", f"cooldown:{index}", 1, "PX", 50), ("SET", f"session:{index}", 1, "EX", 600)]
+        block = [
+            ("SET", f"cooldown:{index}", 1, "PX", 50),
+            ("SET", f"session:{index}", 1, "EX", 600),
+        ]
         with RespConnection(ports[index % 2]) as connection:
             while time.monotonic() < deadline:
                 assert isinstance(connection.run_transaction(("INCR", "guild"), *block), list)
