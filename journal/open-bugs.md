@@ -30,17 +30,22 @@ The README has the effect of each row.
 | | **Refusals and delays** | | | |
 | U11, 3.11 | A bucket cannot serve | impossible for a commit in doubt; three other cases not built | `test_key_of_running_pair_is_readable_while_the_home_is_down` | [u11-keys-locked-while-home-is-down](bug-u11-keys-locked-while-home-is-down.md) |
 | X20, 3.12 | A holder restarts after a power loss while its partner is down | impossible | `test_rebooted_holder_serves_while_its_partner_stays_down` | [x20-intact-copy-waits](bug-x20-intact-copy-waits.md) |
+| regression | A replaced node's old process runs without a controller, and all other nodes restart | open; tags of replaced processes in the map are left to try | `test_gateway_that_reaches_a_replaced_process_follows_restarts` | [stale-process-blocks-clients](bug-stale-process-blocks-clients.md) |
 | 3.6 | A node's data path is slow, but its heartbeats are prompt | open, not attempted | `NodeWithSlowAcknowledgementsAndPromptHeartbeatsIsReplaced` | [3-6-and-3-17-undetected-faults](bug-3-6-and-3-17-undetected-faults.md) |
 | 3.17 | Only one client cannot reach a primary | open, not attempted | `OnlyClientThatCannotReachAPrimaryIsServed` | [3-6-and-3-17-undetected-faults](bug-3-6-and-3-17-undetected-faults.md) |
 | new (O10) | A large bucket gets over 88 MiB of writes during its planned move | partly fixed; slowing its writers is left to try | `test_no_request_waits_for_an_image_in_a_drain_under_full_load` | [move-outrun-by-writes](bug-move-outrun-by-writes.md) |
+| regression | A node with little memory is drained under heavy writes, over a slow link | open, not attempted | `test_no_write_fails_in_a_drain_with_a_small_memory_limit` | [move-limit-fails-drain](bug-move-limit-fails-drain.md) |
+| new | A drain's copy saturates a slow link | open, not attempted | `test_drain_does_not_exclude_the_source_of_its_move` | [drain-excludes-source](bug-drain-excludes-source.md) |
 | C9, 3.14 | A write returns tens of megabytes on a busy machine | partly fixed | `test_write_with_the_largest_reply_has_a_known_outcome` | [write-with-the-largest-reply](bug-write-with-the-largest-reply.md) |
 | U8, 3.9 | About 40 or more versioned RESP trades per second on one key, or many `Update`s of two hot keys | partly fixed. The RESP part has no test, which would assert speed | `UpdatesOfTwoHotKeysNeedFewAttempts` | [u8-resp-hot-keys](bug-u8-resp-hot-keys.md), [u8-native-hot-keys](bug-u8-native-hot-keys.md) |
+| regression | Hundreds of callers write one hot key, and renew several keys whose TTLs are about to end | open, not attempted | `test_blocks_on_a_hot_key_commit_while_their_other_keys_expire` | [hot-key-with-short-ttls](bug-hot-key-with-short-ttls.md) |
 | lead | Two application sessions falsely report a node as unreachable | impossible | `test_false_unreachable_reports_demote_no_node` | [false-unreachable-reports](bug-false-unreachable-reports.md) |
 | regression | Over 100 clients that have written leave megabytes unread | partly fixed; no further fix found | `test_stalled_writers_do_not_fail_a_read_of_the_same_size` | [stalled-readers-refuse-large-reads](bug-stalled-readers-refuse-large-reads.md) |
 | 5.3, X21 | A write ends with `-UNKNOWN` | attempted and undone: the fix needs a clock | `test_write_of_a_healthy_key_succeeds_after_an_unknown_write` | [5-3-healthy-writes-after-unknown](bug-5-3-healthy-writes-after-unknown.md) |
 | P1 | A pipelined `TXN.ID` block from before format 4, a restore or a forced recovery is resent while an unrelated bucket is down | partly fixed | `test_replay_of_a_merged_format_3_block_needs_no_other_bucket` | [p1-merged-token-records](bug-p1-merged-token-records.md) |
 | new (G9) | A token is replayed while a node of its keys is paused | open, not attempted | `test_returned_replay_causes_no_conflict` | [returned-replay-causes-conflict](bug-returned-replay-causes-conflict.md) |
 | regression (R16) | A client that has written stalls inside a command | narrowed: the price of R15 | `test_a_stalled_client_does_not_delay_a_stop` | [w4-close-repeats-writes](bug-w4-close-repeats-writes.md) |
+| new | `cluster up` runs on a host whose only node was removed, before the other hosts | open, not attempted | `test_host_of_a_removed_node_starts_before_the_other_nodes` | [removed-node-blocks-host-start](bug-removed-node-blocks-host-start.md) |
 
 ## Fixed
 
@@ -117,6 +122,7 @@ Apart from the cases above: W1-W20, C1-C10, U1-U10 and P1-P6; the entries 1.1, 1
 - [A second backup into the same directory failed at once (K2)](bug-second-backup-does-not-wait.md)
 - [The files `/dev/shm/pairkv-*` accumulated](bug-shared-memory-files-accumulate.md)
 - [Large copies restarted on a slow disk](bug-slow-disk-restarts-copies.md)
+- [A process without a controller kept clients and backups from the restarted nodes](bug-stale-process-blocks-clients.md)
 - [Stalled readers got the large reads of other clients refused](bug-stalled-readers-refuse-large-reads.md)
 - [A trade with a failed pair kept a healthy hot key reserved](bug-stalled-trade-holds-a-hot-key.md)
 - [A stop dropped the `WATCH` of a client that resent after `-TRYAGAIN`](bug-stop-drops-watch-of-retrying-client.md)
@@ -181,6 +187,9 @@ Each counts as open. An [independent review](changed-tests-second-review.md) com
 - G19, L5, L6, L8, R17: a buffer limit refuses instead of closing, buffers follow the free memory, and a write whose
   large reply does not fit is unknown (W4, unread replies).
 - G31: `/dev/shm` keeps the records of at most 4,096 unused directories.
+- In `docs/failover.md`: a bucket whose B and C are down needs both or a proven log (X20), moves wait above a 16th of the memory, and a
+  backup limits its primaries' log-only entries.
+- R15: during a stop, an `EXEC` without a token returns nil after a `WATCH` (W4).
 - K6: a restored token keeps its remaining retention, not its expiry time (W11).
 - K10: below format 4, `import` refuses a hash above one transaction's limits (5.7).
 - K12, K13: `backup recover` proves nothing from a crashed cluster of 0.2.0, or from copies alone (W7).
@@ -206,7 +215,10 @@ None of these has a reproduction on real processes of this release, or an expect
 - From the code: a bucket above a third of a node's capacity may still fit on no survivor, if it was restored or the other
   nodes have grown (U6); the import of a large hash checks only its primary's memory; `MayDelayReport` keeps other clients' outcome
   queries pending; stalled reads may block others in `LargeReplyLimiter`; the TCP timeout of 5 minutes closes a client that reads nothing.
-- Seen once or twice, not traced: 364 failed calls in the 2 s after an isolation, with a throttled and limited node; failed calls in two
+- Possible wrong answers, from the code: a new TTL can start one round before its transaction's decision; a removed password can drop the
+  `WATCH` of a client that reconnects. Memory: `DecodeUndoSteps` on very many small fields.
+- Seen once or twice, not traced: 40 unknown writes after a failover during a drain at 100 Mbit/s;
+  364 failed calls in the 2 s after an isolation, with a throttled and limited node; failed calls in two
   upgrades under faults; an unknown `Update` 4.7 s after a partition; one repeated image on a slow disk.
 - Of seeds 1-100,000 at 1bfedc5, six failed, none with a loss or a wrong answer. The causes of 16495 and 91544 are fixed, and
   23321 and 27120 resemble 16495. 20660 is a case of 3.7, and 89751 [converged late](bug-healed-link-stays-cut.md).
