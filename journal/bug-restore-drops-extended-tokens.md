@@ -21,3 +21,6 @@ The expected failure `test_recover_from_format_3_keeps_a_token_that_an_outage_ex
 At first a node refused the new record in a restore. An independent test showed that the program of 0.2.0 then verified a backup
 that it could not restore. The node now skips the record, and gives that program's tokens at least 700 s, since their token time is
 unknown. Test: `test_old_program_restores_the_tokens_of_a_new_cluster`.
+
+A restored token can also last up to 81 ms longer than its bucket's serving time explains, probably because the stored time is from a
+sample before the restore. None lasts less. `RestoreScenario.TokenGainsAtMostTheServingTimeOfItsBucket` is the expected failure.

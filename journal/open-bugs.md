@@ -39,6 +39,7 @@ The README has the effect of each row.
 | C9, 3.14 | A write returns tens of megabytes on a busy machine | partly fixed | `test_write_with_the_largest_reply_has_a_known_outcome` | [write-with-the-largest-reply](bug-write-with-the-largest-reply.md) |
 | U8, 3.9 | About 40 or more versioned RESP trades per second on one key, or many `Update`s of two hot keys | partly fixed. The RESP part has no test, which would assert speed | `UpdatesOfTwoHotKeysNeedFewAttempts` | [u8-resp-hot-keys](bug-u8-resp-hot-keys.md), [u8-native-hot-keys](bug-u8-native-hot-keys.md) |
 | regression | Hundreds of callers write one hot key, and renew several keys whose TTLs are about to end | open, not attempted | `test_blocks_on_a_hot_key_commit_while_their_other_keys_expire` | [hot-key-with-short-ttls](bug-hot-key-with-short-ttls.md) |
+| G23 | Several clients cannot reach a node | the price of the fix for false reports | `NodeThatClientsCannotReachKeepsNoCopy` | [false-unreachable-reports](bug-false-unreachable-reports.md) |
 | lead | Two application sessions falsely report a node as unreachable | impossible | `test_false_unreachable_reports_demote_no_node` | [false-unreachable-reports](bug-false-unreachable-reports.md) |
 | regression | Over 100 clients that have written leave megabytes unread | partly fixed; no further fix found | `test_stalled_writers_do_not_fail_a_read_of_the_same_size` | [stalled-readers-refuse-large-reads](bug-stalled-readers-refuse-large-reads.md) |
 | 5.3, X21 | A write ends with `-UNKNOWN` | attempted and undone: the fix needs a clock | `test_write_of_a_healthy_key_succeeds_after_an_unknown_write` | [5-3-healthy-writes-after-unknown](bug-5-3-healthy-writes-after-unknown.md) |
@@ -46,6 +47,7 @@ The README has the effect of each row.
 | new (G9) | A token is replayed while a node of its keys is paused | open, not attempted | `test_returned_replay_causes_no_conflict` | [returned-replay-causes-conflict](bug-returned-replay-causes-conflict.md) |
 | regression (R16) | A client that has written stalls inside a command | narrowed: the price of R15 | `test_a_stalled_client_does_not_delay_a_stop` | [w4-close-repeats-writes](bug-w4-close-repeats-writes.md) |
 | new | `cluster up` runs on a host whose only node was removed, before the other hosts | open, not attempted | `test_host_of_a_removed_node_starts_before_the_other_nodes` | [removed-node-blocks-host-start](bug-removed-node-blocks-host-start.md) |
+| K6 | A backup is restored | open, not attempted | `TokenGainsAtMostTheServingTimeOfItsBucket` | [restore-drops-extended-tokens](bug-restore-drops-extended-tokens.md) |
 
 ## Fixed
 
