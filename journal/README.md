@@ -11,6 +11,7 @@ the present.
 - [changed-tests](changed-tests.md): a review of the existing tests that the fixes changed
 - [changed-tests-second-review](changed-tests-second-review.md): the same for the later fixes, and for the promises
 - [documented-limits](documented-limits.md): what became of the limits and contradictions that 0.2.0 documented
+- [reproduction-runs](reproduction-runs.md): the scripts that showed the bugs of 0.2.0, run against the fixes
 
 ## Replication and failover
 

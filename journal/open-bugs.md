@@ -38,7 +38,7 @@ The README has the effect of each row.
 | new | A drain's copy saturates a slow link | open, not attempted | `test_drain_does_not_exclude_the_source_of_its_move` | [drain-excludes-source](bug-drain-excludes-source.md) |
 | C9, 3.14 | A write returns tens of megabytes on a busy machine | partly fixed | `test_write_with_the_largest_reply_has_a_known_outcome` | [write-with-the-largest-reply](bug-write-with-the-largest-reply.md) |
 | U8, 3.9 | About 40 or more versioned RESP trades per second on one key, or many `Update`s of two hot keys | partly fixed. The RESP part has no test, which would assert speed | `UpdatesOfTwoHotKeysNeedFewAttempts` | [u8-resp-hot-keys](bug-u8-resp-hot-keys.md), [u8-native-hot-keys](bug-u8-native-hot-keys.md) |
-| regression | Hundreds of callers write one hot key, and renew several keys whose TTLs are about to end | open, not attempted | `test_blocks_on_a_hot_key_commit_while_their_other_keys_expire` | [hot-key-with-short-ttls](bug-hot-key-with-short-ttls.md) |
+| regression | Hundreds of callers write one hot key and set several relative TTLs, while those keys expire or others renew them | open, not attempted | `test_blocks_on_a_hot_key_commit_while_their_other_keys_expire`, `test_blocks_that_renew_a_hot_key_commit_beside_plain_renewals` | [hot-key-with-short-ttls](bug-hot-key-with-short-ttls.md) |
 | G23 | Several clients cannot reach a node | the price of the fix for false reports | `NodeThatClientsCannotReachKeepsNoCopy` | [false-unreachable-reports](bug-false-unreachable-reports.md) |
 | lead | Two application sessions falsely report a node as unreachable | impossible | `test_false_unreachable_reports_demote_no_node` | [false-unreachable-reports](bug-false-unreachable-reports.md) |
 | regression | Over 100 clients that have written leave megabytes unread | partly fixed; no further fix found | `test_stalled_writers_do_not_fail_a_read_of_the_same_size` | [stalled-readers-refuse-large-reads](bug-stalled-readers-refuse-large-reads.md) |
@@ -208,8 +208,9 @@ Each counts as open. An [independent review](changed-tests-second-review.md) com
 
 ## Not settled
 
-None of these has a reproduction on real processes of this release, or an expected-failure test.
+None of these has an expected-failure test, and only the first has been reproduced on real processes of this release.
 
+- After a link is cut on a network of 10 Mbit/s, a write [sometimes fails](reproduction-runs.md) over 2 s later.
 - Not tried on real processes: 3.7, 3.10, 3.16 and 5.2. [Unchanged limits](documented-limits.md): 4.1, 4.3, 4.4, 5.1, 5.4, 5.5,
   5.8, 6.8 and 6.9.
 - Not restored: the tests of 6.2-6.5 and 6.7. Two of 6.2 still fail with their old limits.

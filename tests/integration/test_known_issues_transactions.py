@@ -93,3 +93,22 @@ def test_blocks_on_a_hot_key_commit_while_their_other_keys_expire(cluster, start
 
     with ThreadPoolExecutor(600) as pool:
         list(pool.map(renew_keys, range(600)))
+
+
+@pytest.mark.xfail(reason="G19: plain renewals of a TTL restart a hot key's blocks", strict=False)
+def test_blocks_that_renew_a_hot_key_commit_beside_plain_renewals(cluster, start_gateway):
+    ports = [start_gateway(cluster) for _ in range(4)]
+    renewal = "EXPIRE", "guild", 600
+    deadline = time.monotonic() + 5
+
+    def renew_key(index):
+        block = [("INCR", "guild"), renewal, ("SET", f"session:{index}", 1, "EX", 600)]
+        with RespConnection(ports[index % 4]) as connection:
+            while time.monotonic() < deadline:
+                if index < 20:
+                    connection.run_command(*renewal)
+                else:
+                    assert isinstance(connection.run_transaction(*block), list)
+
+    with ThreadPoolExecutor(620) as pool:
+        list(pool.map(renew_key, range(620)))
