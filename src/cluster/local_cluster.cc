@@ -52,8 +52,8 @@ bool IsRemovedNode(const ClusterMap& map, const ProcessRecord& record) {
 }
 
 // Erases the removed nodes from `records`, and fails if another process has exited.
-absl::Status CheckRunningOrRemoved(const fs::path& directory, ClusterProbe& probe,
-                                   std::vector<ProcessRecord>& records) {
+absl::Status CheckRunningOrRemoved(const fs::path& directory, bool has_remote_nodes,
+                                   ClusterProbe& probe, std::vector<ProcessRecord>& records) {
   const auto has_node = [&](bool is_running) {
     return std::ranges::any_of(records, [&](const ProcessRecord& record) {
       return record.kind == ProcessKind::kNode && IsProcessRunning(record.identity) == is_running;
@@ -63,10 +63,10 @@ absl::Status CheckRunningOrRemoved(const fs::path& directory, ClusterProbe& prob
   if (status.ok() || !has_node(/*is_running=*/false)) return status;
   const absl::StatusOr<ClusterMap> map = probe.FetchMap();
   const auto is_removed = [&](const ProcessRecord& record) { return IsRemovedNode(*map, record); };
-  // Without a map, the other nodes may still be reading their logs.
-  const bool may_succeed = map.ok()
-                               ? std::erase_if(records, is_removed) > 0
-                               : absl::IsUnavailable(map.status()) && has_node(/*is_running=*/true);
+  // Without a map, the other nodes may still be reading their logs, or their hosts be starting.
+  const bool may_succeed = map.ok() ? std::erase_if(records, is_removed) > 0
+                                    : absl::IsUnavailable(map.status()) &&
+                                          (has_remote_nodes || has_node(/*is_running=*/true));
   return may_succeed ? absl::UnavailableError(status.message()) : status;
 }
 
@@ -241,7 +241,7 @@ absl::Status LocalCluster::WaitUntilServing(Duration timeout) const {
   absl::StatusOr<ClusterProbe> probe = ClusterProbe::Connect({.directory = directory_});
   return RetryUntilReady(timeout, [&]() -> absl::Status {
     PAIRKV_TRY(probe.status());
-    PAIRKV_TRY(CheckRunningOrRemoved(directory_, *probe, running));
+    PAIRKV_TRY(CheckRunningOrRemoved(directory_, !manifest_.remote_seeds.empty(), *probe, running));
     std::vector<std::string> addresses;
     for (const ProcessRecord& record : running) {
       if (record.kind == ProcessKind::kNode)
