@@ -1,7 +1,7 @@
 # A process without a controller kept clients and backups from the restarted nodes
 
 An independent test of the core found this regression of [2.6's fix](bug-2-6-copied-node-address.md). It is fixed for an
-evicted or removed node, and **open for a replaced node whose old process keeps running**. No answer was wrong.
+evicted, removed or replaced node, and **open if the whole cluster restarts before the replacement**. No answer was wrong.
 
 ## How it showed
 
@@ -11,7 +11,8 @@ Node 0 lost only the controllers, and was evicted. Then the other three nodes re
 | --- | --- | --- |
 | `backup create`, if node 0 is the first seed to answer | `no consistent cut` | Fixed |
 | Node 0's RESP port | `TRYAGAIN` indefinitely | Fixed |
-| Node 0 was also replaced at another address | Both effects, for a backup or any client that has its map from before the replacement and reaches the old process | Open |
+| Node 0 was also replaced at another address | Both effects, for a backup or any client that has its map from before the replacement and reaches the old process | Fixed |
+| The controllers and all other nodes restarted together, and then node 0 was replaced | The same, for a client that has its map from before that restart | Open |
 
 ## Cause
 
@@ -25,23 +26,26 @@ During a long stall, a client asks any unknown node for its map, and applies the
 A copy of a stopped cluster has no tag of a running process, so it is still refused. The cost is one whole map for each
 connection that a stalled client opens to an unknown process.
 
+## Replaced processes
+
+The map had one tag for each node, so after a replacement no current map named the old process. The controller now keeps
+the tags of a node's last four processes whose successor has another address or other files, and the map carries them.
+They count only in the check above, so no request goes to such a process. Each costs about six bytes of a map.
+
+| Rejected by reasoning | Why |
+| --- | --- |
+| Accept a map with a higher incarnation of that node at another address | A copy has other addresses, and a higher incarnation after two starts |
+| Do not count a known process that has no controller | 2.6 was reproduced with the original's controllers stopped |
+| Send the tags of all earlier processes | A copy of a running cluster would name every process of the original |
+
 ## The open case
 
-The map has one tag for each node, so after a replacement no current map names the old process.
-These options were examined by reasoning; none was built.
-
-| Option | Result |
-| --- | --- |
-| Accept a map with a higher incarnation of that node at another address | Unsafe: a copy has other addresses, and a higher incarnation after two starts |
-| Do not count a known process that has no controller | Unsafe: 2.6 was reproduced with the original's controllers stopped |
-| Derive a successor's tag from its predecessor's | Divides 32 random bits between two purposes |
-| The map also carries the tags of replaced processes | Appears safe. It changes the controller's state, the map and three messages, and there was no time to test that |
-
-Stopping the old process ends the outage: in one run, the gateway then served. In that run a backup succeeded with
-another node as its only seed, and failed with the old process as its seed.
+The tag is not kept for a node that has not registered since the whole cluster restarted. A copy of a running cluster
+gives its controller the same input: only new processes, at other addresses. There the old process belongs to the
+original, and its clients must refuse the new map. Stopping the old process ends the outage.
 
 ## Tests
 
-Both tests of `tests/integration/test_stale_processes.py` failed before the fix and pass with it. The tester's script for
-backups passes (one run), as did a backup after `admin remove 0`. The script for the replaced process still fails, and so does
-the expected failure in `tests/integration/test_known_issues_replaced_process.py`.
+Each test of `tests/integration/test_stale_processes.py` fails without its fix.
+`OnlyVerifiedProcessesThatMayStillRunCountAsReplaced` guards the rule for copies. The expected failure is
+`test_gateway_leaves_a_process_that_was_replaced_after_a_cluster_restart`.

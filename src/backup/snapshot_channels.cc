@@ -95,8 +95,9 @@ bool SnapshotChannels::IsKnownProcess(const Hello& hello) const {
   return MatchesProcess(hello, entry != nodes_.end() ? &entry->second : nullptr);
 }
 
-// Known processes without a controller never hear of restarts. Their eviction has changed their
-// records, so a newer reply lists them. A copy of a stopped cluster has no running process's tag.
+// Known processes without a controller never hear of restarts. Their eviction or replacement has
+// changed their records, so a newer reply lists them. A copy of a stopped cluster has no running
+// process's tag.
 bool SnapshotChannels::MatchesOpenChannels(const CutReply& reply) const {
   std::vector<NodeInfo> infos = reply.nodes;
   DecodeIncarnationTags(reply.incarnation_tags, infos);
@@ -106,7 +107,10 @@ bool SnapshotChannels::MatchesOpenChannels(const CutReply& reply) const {
     if (!channel.is_open() || !IsKnownProcess(channel.remote())) continue;
     const uint32_t tag = UnpackTag(channel.remote().client_id);
     const auto info = std::ranges::find(infos, channel.remote().node, &NodeInfo::node);
-    if (tag == 0 || info == infos.end() || info->incarnation_tag != tag) return false;
+    if (tag == 0 || info == infos.end() ||
+        (info->incarnation_tag != tag && !IsReplacedProcess(channel.remote(), &*info))) {
+      return false;
+    }
     has_match = true;
   }
   return has_match;

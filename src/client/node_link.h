@@ -36,6 +36,7 @@ class NodeLink final : private Channel::Handler {
   bool is_open() const {
     return channel_ != nullptr && channel_->is_open() && !is_unknown_process_;
   }
+  const Hello& remote() const { return channel_->remote(); }  // Needs a handshake.
   // Needs a handshake. Returns false if the link leads to a process that `map` does not name.
   bool MatchesMap(const ClusterMap& map) const;
   // True from MarkVerified until the channel ends.

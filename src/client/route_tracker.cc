@@ -83,8 +83,10 @@ bool RouteTracker::MatchesOpenLinks(const MapDelta& whole_map) const {
   const std::vector<NodeLink*> open_links = links_.ListOpenLinks();
   ClusterMap map;
   return !open_links.empty() && map.Apply(whole_map) &&
-         std::ranges::all_of(open_links,
-                             [&](const NodeLink* link) { return link->MatchesMap(map); });
+         std::ranges::all_of(open_links, [&](const NodeLink* link) {
+           return link->MatchesMap(map) ||
+                  IsReplacedProcess(link->remote(), map.FindNode(link->node()));
+         });
 }
 
 void RouteTracker::DisconnectUnknownProcesses() {

@@ -63,8 +63,10 @@ bool MapPublisher::SendDelta(Subscriber& subscriber) {
     if (payloads_.size() >= kMaxCachedPayloadCount) payloads_.erase(payloads_.begin());
     MapDelta delta = log_.state().map().BuildDelta(subscriber.version);
     for (NodeInfo& info : delta.nodes) {
-      const auto& tags = log_.state().FindRecord(info.node)->incarnation_tags();
+      const control::NodeRecord& record = *log_.state().FindRecord(info.node);
+      const auto& tags = record.incarnation_tags();
       info.incarnation_tag = tags.empty() ? 0 : *tags.rbegin();
+      info.replaced_tags.assign(record.replaced_tags().begin(), record.replaced_tags().end());
     }
     control::FromController message;
     message.set_map_delta(EncodeToString(delta));

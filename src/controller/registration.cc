@@ -12,6 +12,7 @@ namespace pairkv {
 namespace {
 
 constexpr int kMaxIncarnationTagCount = 32;
+constexpr int kMaxReplacedTagCount = 4;
 
 Incarnation GetStoredIncarnation(const ClusterState& state, NodeId node) {
   const NodeInfo* info = state.map().FindNode(node);
@@ -119,6 +120,21 @@ std::string ChooseHostLabel(const ClusterState& state, const control::Registrati
   return registration.host();
 }
 
+// Clients that reach only a replaced process accept a map that has its tag. An unverified node's
+// process gets no such entry: this cluster may be a copy, and that process serve the original.
+void RecordReplacedProcess(const ClusterState& state, const control::Registration& registration,
+                           control::NodeRecord& record) {
+  if (record.incarnation_tags().empty() || IsUnverified(state, record.node())) return;
+  // The previous process has then released its directory's lock and its port.
+  if (record.files_id() == registration.files_id() &&
+      state.map().nodes()[record.node()].address == registration.address()) {
+    return;
+  }
+  auto& tags = *record.mutable_replaced_tags();
+  if (tags.size() >= kMaxReplacedTagCount) tags.erase(tags.begin());
+  tags.Add(*record.incarnation_tags().rbegin());
+}
+
 }  // namespace
 
 bool IsUnverified(const ClusterState& state, NodeId node) {
@@ -185,6 +201,7 @@ std::string_view IssueIncarnation(ClusterState& state, const control::Registrati
   control::NodeRecord record = old_record == nullptr ? control::NodeRecord() : *old_record;
   const std::string_view defect = FindDiskDefect(record, registration);
   if (!defect.empty()) record.set_first_trusted_incarnation(incarnation);
+  RecordReplacedProcess(state, registration, record);
   state.SetNodeInfo(
       {node, 0, incarnation, true, registration.address(), ChooseHostLabel(state, registration)});
   record.set_machine_id(registration.machine_id());

@@ -121,7 +121,9 @@ struct NodeInfo {
   bool is_up = false;   // False while the controller considers the node failed, or removed.
   std::string address;  // Of the native protocol.
   std::string host;     // The two members of a pair never share a host label. Empty once removed.
-  uint32_t incarnation_tag = 0;  // Encoded separately; see incarnation_tags.h.
+  // These two are encoded separately; see incarnation_tags.h.
+  uint32_t incarnation_tag = 0;
+  std::vector<uint32_t> replaced_tags;  // Of earlier processes that may still run.
   PAIRKV_FIELDS(node, version, incarnation, is_up, address, host)
   bool operator==(const NodeInfo&) const = default;
 };

@@ -5,6 +5,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <span>
 #include <string>
 #include <string_view>
@@ -37,6 +38,11 @@ inline bool MatchesProcess(const Hello& hello, const NodeInfo* info) {
   return tag == 0 || (info != nullptr && AreTagsCompatible(tag, info->incarnation_tag));
 }
 
+// Returns true if the sender of `hello` is a process that the cluster of `info` has replaced.
+inline bool IsReplacedProcess(const Hello& hello, const NodeInfo* info) {
+  return info != nullptr && std::ranges::count(info->replaced_tags, UnpackTag(hello.client_id)) > 0;
+}
+
 inline absl::Status MakeUnknownProcessError(const Hello& hello) {
   return absl::FailedPreconditionError(fmt::format(
       "node {} has restarted, or its address leads to a copy of the cluster", hello.node));
@@ -45,14 +51,21 @@ inline absl::Status MakeUnknownProcessError(const Hello& hello) {
 inline std::string EncodeIncarnationTags(std::span<const NodeInfo> nodes) {
   std::string tags;
   for (const NodeInfo& info : nodes) tags += EncodeToString(info.incarnation_tag);
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    for (const uint32_t tag : nodes[index].replaced_tags) tags += EncodeToString(index, tag);
+  }
   return tags;
 }
 
 // A node for which `tags` has no value keeps its tag.
 inline void DecodeIncarnationTags(std::string_view tags, std::span<NodeInfo> nodes) {
   Decoder decoder(tags);
+  uint32_t tag = 0;
   for (NodeInfo& info : nodes) {
-    if (uint32_t tag = 0; decoder.Read(tag)) info.incarnation_tag = tag;
+    if (decoder.Read(tag)) info.incarnation_tag = tag;
+  }
+  for (size_t index = 0; decoder.Read(index, tag) && index < nodes.size();) {
+    nodes[index].replaced_tags.push_back(tag);
   }
 }
 

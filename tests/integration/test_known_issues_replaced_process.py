@@ -1,36 +1,30 @@
 """An open bug; see journal/bug-stale-process-blocks-clients.md."""
 
 import pytest
-from harness import LOOPBACK, PAIRKV, run_in_background, wait_until
+from harness import is_port_open, wait_until
 from test_stale_processes import (  # noqa: F401
     cluster,
     evict_node,
-    restart_nodes,
+    replace_node,
     wait_until_readable,
 )
+from test_unknown_processes import kill_nodes_without_failover
 
 
-@pytest.mark.xfail(reason="replaced-process: no current map names the old process", strict=False)
-def test_gateway_that_reaches_a_replaced_process_follows_restarts(
+@pytest.mark.xfail(reason="replaced-process: a restarted cluster may be a copy", strict=False)
+def test_gateway_leaves_a_process_that_was_replaced_after_a_cluster_restart(
     cluster,  # noqa: F811
     evict_node,  # noqa: F811
+    replace_node,  # noqa: F811
     start_gateway,
-    exit_stack,
-    base_port,
-    tmp_path,
 ):
     gateway_port = start_gateway(cluster)
     wait_until_readable(gateway_port)
     evict_node()
-    flags = [
-        f"--config={cluster.directory / 'node-0.conf'}",
-        f"--data-dir={tmp_path / 'replacement'}",
-        f"--listen-address={LOOPBACK}:{base_port}",
-        f"--advertise-address={LOOPBACK}:{base_port}",
-        f"--resp-address={LOOPBACK}:{base_port + 1}",
-        f"--http-address={LOOPBACK}:{base_port + 2}",
-    ]
-    exit_stack.enter_context(run_in_background(PAIRKV, "node", *flags))
-    wait_until(lambda: cluster.get_status()["nodes"][0]["state"] == "up")
-    restart_nodes(cluster, [1, 2, 3])
-    wait_until_readable(gateway_port, timeout=8)
+    wait_until_readable(cluster.get_node(1)["resp_port"])
+    kill_nodes_without_failover(cluster, [1, 2, 3])
+    cluster.run("cluster", "up", "--timeout", 0)
+    wait_until(lambda: is_port_open(cluster.get_node(1)["resp_port"]))
+    wait_until_readable(cluster.get_node(1)["resp_port"])
+    replace_node()
+    wait_until_readable(gateway_port, timeout=4)

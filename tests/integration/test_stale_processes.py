@@ -5,7 +5,7 @@ import re
 import threading
 
 import pytest
-from harness import LOOPBACK, run_pairkv, wait_until
+from harness import LOOPBACK, PAIRKV, run_in_background, run_pairkv, wait_until
 from resp_support import RespConnection, run_proxy
 
 KEYS = [f"key{index}" for index in range(100)]
@@ -46,6 +46,25 @@ def evict_node(cluster, exit_stack):
     return disconnect_controllers
 
 
+@pytest.fixture
+def replace_node(cluster, exit_stack, base_port, tmp_path):
+    """A function that starts a second process of node 0 at another address, and waits for it."""
+    flags = [
+        f"--config={cluster.directory / 'node-0.conf'}",
+        f"--data-dir={tmp_path / 'replacement'}",
+        f"--listen-address={LOOPBACK}:{base_port}",
+        f"--advertise-address={LOOPBACK}:{base_port}",
+        f"--resp-address={LOOPBACK}:{base_port + 1}",
+        f"--http-address={LOOPBACK}:{base_port + 2}",
+    ]
+
+    def start_replacement():
+        exit_stack.enter_context(run_in_background(PAIRKV, "node", *flags))
+        wait_until(lambda: cluster.get_status()["nodes"][0]["state"] == "up")
+
+    return start_replacement
+
+
 def wait_until_readable(port, timeout=20):
     with RespConnection(port) as connection:
         wait_until(lambda: connection.run_command("MGET", *KEYS) == [b"value"] * len(KEYS), timeout)
@@ -58,8 +77,13 @@ def restart_nodes(cluster, node_ids):
         wait_until_readable(cluster.get_node(node_id)["resp_port"])
 
 
-def test_backup_succeeds_with_a_stale_seed(cluster, evict_node, tmp_path):
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_backup_succeeds_with_a_stale_seed(
+    cluster, evict_node, replace_node, is_replaced, tmp_path
+):
     evict_node()
+    if is_replaced:
+        replace_node()
     restart_nodes(cluster, [1, 2, 3])
     flags = [f"--seeds={LOOPBACK}:{cluster.get_node(0)['port']}", "--timeout=10", "--json"]
     result = run_pairkv("backup", "create", "--to", tmp_path / "backups", *flags)
@@ -69,4 +93,16 @@ def test_backup_succeeds_with_a_stale_seed(cluster, evict_node, tmp_path):
 def test_resp_port_of_a_stale_node_follows_restarts(cluster, evict_node):
     evict_node()
     restart_nodes(cluster, [1, 2, 3])
+    wait_until_readable(cluster.get_node(0)["resp_port"])
+
+
+def test_gateway_that_reaches_a_replaced_process_follows_restarts(
+    cluster, evict_node, replace_node, start_gateway
+):
+    gateway_port = start_gateway(cluster)
+    wait_until_readable(gateway_port)
+    evict_node()
+    replace_node()
+    restart_nodes(cluster, [1, 2, 3])
+    wait_until_readable(gateway_port, timeout=8)
     wait_until_readable(cluster.get_node(0)["resp_port"])

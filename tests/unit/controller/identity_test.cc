@@ -105,6 +105,29 @@ TEST(IncarnationTagTest, DiskWithAForgottenTagIsRefusedIfItIsOldAndCouldBeContin
   EXPECT_TRUE(is_accepted(40));
 }
 
+TEST(IncarnationTagTest, OnlyVerifiedProcessesThatMayStillRunCountAsReplaced) {
+  ClusterState state(/*cluster_id=*/1, /*bucket_count=*/1);
+  state.SetFormat({kVersion4FormatVersion, kVersion4FormatVersion});
+  const auto start_process = [&](uint32_t tag, const std::string& address, uint64_t files_id) {
+    control::Registration registration;
+    registration.set_process_id(tag);
+    registration.set_address(address);
+    registration.set_files_id(files_id);
+    IssueIncarnation(state, registration);
+    StoreFilesId(state, registration);
+    return state.FindRecord(0)->replaced_tags();
+  };
+  start_process(1, "first", 1);
+  EXPECT_THAT(start_process(3, "first", 1), testing::IsEmpty());
+  EXPECT_THAT(start_process(5, "second", 1), testing::ElementsAre(3));
+  EXPECT_THAT(start_process(7, "second", 2), testing::ElementsAre(3, 5));
+
+  control::NodeRecord record = *state.FindRecord(0);
+  record.set_is_unverified(true);  // As in a copy of a running cluster.
+  state.SetRecord(record);
+  EXPECT_THAT(start_process(9, "copy", 3), testing::ElementsAre(3, 5));
+}
+
 TEST(HostLabelTest, MovedContainerDoesNotGiveTwoMachinesOneLabel) {
   ClusterState state(/*cluster_id=*/1, /*bucket_count=*/1);
   const auto start_container = [&](NodeId node, const std::string& machine_id) {
