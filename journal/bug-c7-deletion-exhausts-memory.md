@@ -33,10 +33,23 @@ A rollback copied the undo records into one string, and that into the log, while
 that had to take back a deletion of 120 MB ended with `bad_alloc`. From format 4 on, a rollback above 4 MiB logs only the number of entries, and frees their
 undo records slice by slice. `test_large_rollback.py` failed before. With that threshold at 0, 250 seeds with 284 rollbacks passed.
 
-## What remains
+## A bucket that fills its node
 
-With one bucket filled up to the memory limit, the same test still ends the node twice: under 400 writes and the deletion while its backup is paused,
-and again just after its restart. Neither allocation is traced.
+With 184 MiB in one bucket and `ulimit -d` at 400 MiB, the same test still ended the node, in 6 of 6 runs. A trace of the large
+allocations, and then the code, showed four causes.
+
+| When | Cause | Fix |
+| --- | --- | --- |
+| Under 400 overwrites beside a paused backup | The node was at 304 MiB, below its own limit of 336. But thread stacks of 8 MiB, and the allocator's first segment that it left unused, took about 80 MiB of address space | Where untouched memory counts, the node uses that segment, and stacks have 1 MiB |
+| After the restart | Compaction was copying the undo records, so the rollback could not free them | A large rollback cancels that compaction |
+| A deletion during a compaction | The image's encoder copied every deleted value into one doubling buffer, beside the undo record | Those copies are separate blocks. An entry that needs more than an eighth of the memory limit cancels the image, which starts again |
+| The rollback of a large hash | Each field was decoded into a step of about 100 bytes, all at once | Steps stay encoded until they run |
+
+The first fix alone moved the crash to the restart, in 4 of 4 runs. With all of them the test passed in 4 of 4, with a peak of
+306-322 MiB resident. A cancelled compaction costs the bytes that it had written.
+
+`test_rollback_at_the_memory_limit_ends_no_node`, `test_deletion_during_compaction_ends_no_node` and
+`StepsOfManySmallFieldsTakeMemoryInProportionToTheRecord` failed before.
 
 ## Tests and results
 

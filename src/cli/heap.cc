@@ -5,6 +5,7 @@
 #ifdef PAIRKV_MIMALLOC
 
 #include <mimalloc.h>
+#include <pthread.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -111,14 +112,23 @@ void ExhaustFirstSegment() {
 
 void pairkv::EnableHugePages() {
   mi_option_enable(mi_option_large_os_pages);
-  ExhaustFirstSegment();
   std::span<char> arena;
   if (!IsAddressSpaceLimited()) {
+    ExhaustFirstSegment();
     arena = CreateDefaultArena();
     CreateShortLivedHeap();
   }
   // Never destroyed, because the thread allocates until the process exits.
   prefaulter = new HugePagePrefaulter(arena);
+}
+
+void pairkv::LimitThreadStacks() {
+  constexpr size_t kStackBytes = size_t{1} << 20U;
+  pthread_attr_t attributes;
+  if (!IsAddressSpaceLimited() || pthread_attr_init(&attributes) != 0) return;
+  pthread_attr_setstacksize(&attributes, kStackBytes);
+  pthread_setattr_default_np(&attributes);
+  pthread_attr_destroy(&attributes);
 }
 
 size_t pairkv::MeasureProcessMemory(size_t min_resident_bytes) {
@@ -169,6 +179,7 @@ void operator delete[](void* block, size_t /*byte_count*/) noexcept { mi_free(bl
 #else
 
 void pairkv::EnableHugePages() {}
+void pairkv::LimitThreadStacks() {}
 size_t pairkv::MeasureProcessMemory(size_t /*min_resident_bytes*/) { return 0; }
 
 #endif  // PAIRKV_MIMALLOC

@@ -11,6 +11,10 @@ namespace pairkv {
 // Call it once. It does nothing in a build with a sanitizer.
 void EnableHugePages();
 
+// Gives later threads smaller stacks if untouched memory counts against a limit. It does nothing in
+// a build with a sanitizer.
+void LimitThreadStacks();
+
 // A ProcessMemoryMeter for the calling thread's heap. Returns 0 under a sanitizer.
 size_t MeasureProcessMemory(size_t min_resident_bytes);
 

@@ -132,6 +132,7 @@ void ApplyMemoryLimit(const NodeFlags& flags, NodeOptions& node, RespOptions& re
 absl::Status RunNode(const NodeFlags& flags) {
   PasswordReloader::BlockReloadSignal();
   const absl::Status holder_status = StartMemoryHolder();
+  LimitThreadStacks();
   if (flags.use_huge_pages) EnableHugePages();
   NodeOptions options = flags.node;
   PAIRKV_TRY_VALUE(credentials, MarkUsageError(LoadCredentials(

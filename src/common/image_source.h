@@ -12,6 +12,8 @@ class ImageSource {
   virtual ~ImageSource() = default;
 
   virtual size_t image_bytes() const = 0;
+  // A change of the bucket has ended the image, and EncodeSlice must not be called again.
+  virtual bool is_cancelled() const { return false; }
   // Returns the next 1 to `max_bytes` bytes, which the caller copies at once. Requires that some
   // of image_bytes() remain.
   virtual std::string_view EncodeSlice(size_t max_bytes) = 0;

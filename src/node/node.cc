@@ -102,7 +102,7 @@ class NodeImpl final : public Node,
     return buckets_.Find(bucket) != nullptr && buckets_.Replay(*buckets_.Find(bucket), entry);
   }
   std::unique_ptr<ImageSource> StartImage(BucketId bucket) override {
-    return buckets_.StartImage(*buckets_.Find(bucket));
+    return buckets_.StartImage(*buckets_.Find(bucket), memory_.budget().GetMaxPreservedBytes());
   }
   absl::Cord EncodeImageTrailer(BucketId bucket) override {
     return BucketTable::EncodeImageTrailer(*buckets_.Find(bucket));

@@ -59,6 +59,12 @@ void ImageStager::AppendStagedImage() {
   log_.append_batch(std::move(batch_));
 }
 
+void ImageStager::CancelCompaction(BucketId bucket) {
+  if (batch_ == nullptr || !batch_->IsMirrored(bucket)) return;
+  batch_->Abandon();
+  Resume();
+}
+
 void ImageStager::RunStep() {
   if (is_stopped_) return;
   if (batch_ != nullptr && batch_->is_abandoned()) {

@@ -53,6 +53,7 @@ class ImageStager {
   void StageRecord(const LogRecord& header, ImageSource& source, Callback on_staged);
   void CancelStagedImage(const ImageSource& source);
   void AppendStagedImage();
+  void CancelCompaction(BucketId bucket);
 
  private:
   struct Request {

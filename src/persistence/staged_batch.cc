@@ -28,7 +28,8 @@ void StagedBatch::StartMirroring(BucketId bucket) {
 
 void StagedBatch::MirrorRecord(const LogRecord& record) {
   if (!is_copying()) return AppendRecord(record);
-  if (source_ != nullptr && record.bucket == source_bucket_ && record.type != RecordType::kEntry) {
+  if (source_ != nullptr && record.bucket == source_bucket_ &&
+      (record.type != RecordType::kEntry || source_->is_cancelled())) {
     return Abandon();  // The state that `source_` reads is gone.
   }
   deferred_records_.push_back(
@@ -46,6 +47,7 @@ void StagedBatch::Abandon() {
   is_abandoned_ = true;
   source_ = nullptr;
   is_mirrored_.clear();
+  deferred_records_.clear();
 }
 
 size_t StagedBatch::AppendDeferredRecords(size_t min_bytes) {

@@ -59,6 +59,7 @@ class SegmentedLog final : public WriteAheadLog {
     stager_.AppendStagedImage();
     return appended_position_;
   }
+  void CancelCompaction(BucketId bucket) override { stager_.CancelCompaction(bucket); }
 
   void RequestSync() override {
     if (!IsAwaitingDisk()) progress_time_ = runtime_.GetTime();

@@ -81,6 +81,8 @@ class WriteAheadLog {
   virtual void CancelStagedImage(const ImageSource& source) = 0;
   // As AppendImage and RequestSync, in constant time.
   virtual LogPosition AppendStagedImage() = 0;
+  // Drops an unfinished compaction of `bucket`, and frees its trailer. It starts again later.
+  virtual void CancelCompaction(BucketId bucket) = 0;
 
   // Makes everything appended so far durable, in one write with whatever else is appended until
   // the end of this loop iteration or of the write in progress. Without it, records may stay

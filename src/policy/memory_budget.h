@@ -26,7 +26,7 @@ struct BucketShares {
 // `node_counts` has the number of nodes of each host, and the node's own host is at `own_index`.
 BucketShares ComputeBucketShares(std::span<const size_t> node_counts, size_t own_index);
 
-// Every Get method returns a limit on the estimated memory of the node's buckets.
+// The capacity and the limits apply to the estimated memory of the node's buckets.
 class MemoryBudget {
  public:
   explicit MemoryBudget(size_t limit_bytes) : limit_bytes_(limit_bytes) {}
@@ -42,6 +42,10 @@ class MemoryBudget {
   size_t GetGrowthLimitBytes(const BucketShares& shares, double current_share) const;
   // Tokens get more, so that a refused call with a token can store its refusal.
   size_t GetTokenLimitBytes(size_t growth_limit_bytes) const;
+  // Returns the `max_preserved_bytes` of an ImageEncoder.
+  size_t GetMaxPreservedBytes() const;
+  // Returns the memory that an empty process and buckets of `data_bytes` leave for buffers.
+  size_t GetBufferBytes(size_t data_bytes) const;
 
  private:
   size_t limit_bytes_;

@@ -26,7 +26,7 @@ absl::Cord EncodeUndoRecords(LocalRecordType type, std::span<const absl::Cord> u
 std::optional<std::vector<std::string_view>> DecodeUndoRecords(std::string_view bytes) {
   std::vector<std::string_view> undo_records;
   for (Decoder decoder(bytes); !decoder.empty();) {
-    if (!decoder.Read(undo_records.emplace_back()) || !DecodeUndoSteps(undo_records.back())) {
+    if (!decoder.Read(undo_records.emplace_back()) || !IsValidUndoRecord(undo_records.back())) {
       return std::nullopt;
     }
   }
@@ -130,9 +130,11 @@ bool BucketTable::Replay(Bucket& bucket, std::string_view record) {
   return false;
 }
 
-std::unique_ptr<ImageSource> BucketTable::StartImage(const Bucket& bucket) const {
+std::unique_ptr<ImageSource> BucketTable::StartImage(const Bucket& bucket,
+                                                     size_t max_preserved_bytes) const {
   // The state of a log-only bucket is replaced without a record that ends the image.
-  return std::make_unique<ImageEncoder>(bucket.is_log_only ? empty_state_ : bucket.state);
+  return std::make_unique<ImageEncoder>(bucket.is_log_only ? empty_state_ : bucket.state,
+                                        max_preserved_bytes);
 }
 
 absl::Cord BucketTable::EncodeImageTrailer(const Bucket& bucket) {
@@ -203,6 +205,8 @@ void BucketTable::RollBack(Bucket& bucket, size_t entry_count) {
   const auto undo_records = std::span<const absl::Cord>(bucket.undo_records).last(entry_count);
   size_t byte_count = 0;
   for (const absl::Cord& undo_record : undo_records) byte_count += undo_record.size();
+  // The trailer of an image would keep the undo records allocated beside the restored values.
+  if (byte_count > kMaxCopiedBytes) log_->CancelCompaction(bucket.id);
   const std::string record =
       byte_count > kMaxCopiedBytes && log_->GetMarkedFormatVersion() >= kVersion4FormatVersion
           ? EncodeToString(LocalRecordType::kLargeRollback, entry_count)

@@ -100,13 +100,10 @@ bool BucketState::Apply(std::string_view entry, ByteBuffer* undo_output, absl::C
 }
 
 bool BucketState::Revert(std::string_view undo_record) {
-  const std::optional<std::vector<UndoStep>> steps = DecodeUndoSteps(undo_record);
-  if (!steps ||
-      std::get<undo::RestoreCounters>(steps->front()).position.index + 1 != position_.index) {
-    return false;
-  }
+  const std::optional<CopyPosition> position = DecodeUndoPosition(undo_record);
+  if (!position || position->index + 1 != position_.index) return false;
   for (ImageEncoder* encoder : encoders_) encoder->PreserveResults();
-  return std::all_of(steps->rbegin(), steps->rend(), [this](const UndoStep& step) {
+  return VisitUndoSteps(undo_record, [this](const UndoStep& step) {
     return std::visit([this](const auto& fields) { return this->RunUndoStep(fields); }, step);
   });
 }
@@ -386,7 +383,8 @@ void BucketState::ApplyMutation(const Mutation& mutation, LogIndex version,
 }
 
 void BucketState::NotifyScans(std::string_view key) {
-  for (ImageEncoder* encoder : encoders_) encoder->PreserveRecord(key);
+  // An encoder may remove itself from the list.
+  for (auto next = encoders_.begin(); next != encoders_.end();) (*next++)->PreserveRecord(key);
   if (table_digest_ == nullptr) return;
   table_digest_->RemoveRecord(table_, key);
   if (table_digest_->changed_key_count() > kMaxDigestChangedKeyCount) table_digest_.reset();

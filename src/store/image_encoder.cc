@@ -1,13 +1,16 @@
 #include "store/image_encoder.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/check.h"
 
 namespace pairkv {
 
-ImageEncoder::ImageEncoder(const BucketState& state)
-    : state_(&state), result_end_(state.GetImageResults().byte_count()) {
+ImageEncoder::ImageEncoder(const BucketState& state, size_t max_preserved_bytes)
+    : state_(&state),
+      result_end_(state.GetImageResults().byte_count()),
+      max_preserved_bytes_(max_preserved_bytes) {
   Encoder encoder(head_);
   state.EncodeMetadata(encoder);
   const KeyTable& table = state.table();
@@ -41,7 +44,22 @@ void ImageEncoder::PreserveRecord(std::string_view key) {
   const RecordSet& records = state_->table().records();
   const uint64_t hash = records.HashKey(key);
   if (cursor_.HasPassed(hash) || !changed_keys_.emplace(key).second) return;
-  if (const Record* record = records.Find(key, hash)) EncodeRecord(*record, table_);
+  const Record* record = records.Find(key, hash);
+  if (record == nullptr) return;
+  const LogIndex index = state_->position().index;
+  if (std::exchange(preserved_index_, index) != index) preserved_bytes_ = 0;
+  const size_t record_bytes = ComputeEncodedBytes(key, record->GetView());
+  preserved_bytes_ += record_bytes;
+  if (preserved_bytes_ > max_preserved_bytes_) {
+    preserved_blocks_.clear();
+    return Detach();
+  }
+  constexpr size_t kMinBlockBytes = 4096;
+  const size_t space_bytes = record_bytes + 4 * kMaxVarintBytes;  // What an Encoder reserves.
+  if (preserved_blocks_.empty() || preserved_blocks_.back().GetSpaceBytes() < space_bytes) {
+    preserved_blocks_.emplace_back().Reallocate(std::max(space_bytes, kMinBlockBytes));
+  }
+  EncodeRecord(*record, preserved_blocks_.back());
 }
 
 void ImageEncoder::PreserveResults() { CopyResults(result_end_); }
@@ -63,6 +81,9 @@ void ImageEncoder::CopyResults(size_t byte_count) {
 
 void ImageEncoder::EncodeRecords(size_t max_bytes) {
   if (table_.size() < max_bytes) table_.Reserve(std::min(max_bytes, remaining_bytes_));
+  for (; table_.size() < max_bytes && !preserved_blocks_.empty(); preserved_blocks_.pop_front()) {
+    table_.Append(preserved_blocks_.front().view());
+  }
   while (table_.size() < max_bytes && !cursor_.is_at_end) {
     state_->table().records().Scan(cursor_, [&](const Record& record) {
       if (changed_keys_.empty() || changed_keys_.erase(record.GetKey()) == 0) {

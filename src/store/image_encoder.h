@@ -2,6 +2,7 @@
 #ifndef PAIRKV_STORE_IMAGE_ENCODER_H_
 #define PAIRKV_STORE_IMAGE_ENCODER_H_
 
+#include <deque>
 #include <functional>
 #include <string>
 #include <string_view>
@@ -16,15 +17,17 @@ namespace pairkv {
 // record that is about to change before the scan reaches it is encoded early, and then skipped.
 class ImageEncoder final : public ImageSource {
  public:
-  explicit ImageEncoder(const BucketState& state);
+  // An entry whose records to encode early exceed `max_preserved_bytes` cancels the encoder,
+  // because its undo record holds another copy of them.
+  explicit ImageEncoder(const BucketState& state, size_t max_preserved_bytes = SIZE_MAX);
   ImageEncoder(const ImageEncoder&) = delete;
   ImageEncoder& operator=(const ImageEncoder&) = delete;
   ~ImageEncoder() override { Detach(); }
 
   size_t image_bytes() const override { return image_bytes_; }
   bool is_done() const { return remaining_bytes_ == 0; }
-  // The state was destroyed or replaced before the encoder was done.
-  bool is_cancelled() const { return state_ == nullptr && !is_done(); }
+  // Also if the state was destroyed or replaced before the encoder was done.
+  bool is_cancelled() const override { return state_ == nullptr && !is_done(); }
 
   // Requires that the encoder is not cancelled. A change of the state invalidates the result.
   std::string_view EncodeSlice(size_t max_bytes) override;
@@ -32,7 +35,7 @@ class ImageEncoder final : public ImageSource {
  private:
   friend class BucketState;
 
-  // The state calls these before it changes.
+  // The state calls these before it changes. PreserveRecord may call Detach.
   void PreserveRecord(std::string_view key);
   void PreserveResults();
   void Detach();
@@ -48,6 +51,12 @@ class ImageEncoder final : public ImageSource {
   size_t result_offset_ = 0;
   size_t result_end_;
   ByteBuffer table_;
+  // The records that were encoded early, which follow `table_`. Small blocks can reuse the memory
+  // of the values that they replace.
+  std::deque<ByteBuffer> preserved_blocks_;
+  const size_t max_preserved_bytes_;
+  LogIndex preserved_index_ = 0;
+  size_t preserved_bytes_ = 0;  // Since the state reached `preserved_index_`.
   ScanCursor cursor_;
   absl::btree_set<std::string, std::less<>> changed_keys_;  // That `cursor_` has not passed.
 };

@@ -10,13 +10,12 @@ namespace {
 constexpr size_t kPutFieldsIndex = 64;
 static_assert(kPutFieldsIndex >= std::variant_size_v<UndoStep>);
 
-bool ReadFieldSteps(Decoder& decoder, std::vector<UndoStep>& steps) {
+bool VisitFieldSteps(Decoder& decoder, UndoStepVisitor visit) {
   undo::ApplyMutation step{{MutationType::kHashPut}};
   size_t field_count = 0;
   if (!decoder.Read(step.mutation.key, step.version, field_count)) return false;
   for (; field_count > 0; --field_count) {
-    if (!decoder.Read(step.mutation.field, step.mutation.value)) return false;
-    steps.emplace_back(step);
+    if (!decoder.Read(step.mutation.field, step.mutation.value) || !visit(step)) return false;
   }
   return true;
 }
@@ -32,21 +31,24 @@ std::optional<UndoStep> ReadStep(Decoder& decoder, size_t step_index) {
   }
 }
 
-// Appends the complete steps at the start of `bytes` to `steps`, and returns their size.
-size_t ReadWholeSteps(std::string_view bytes, std::vector<UndoStep>& steps) {
-  for (Decoder decoder(bytes); !decoder.empty();) {
-    const size_t offset = bytes.size() - decoder.remaining().size();
-    const size_t step_count = steps.size();
-    size_t step_index = 0;
-    if (!decoder.Read(step_index)) return offset;
-    if (std::optional<UndoStep> step = ReadStep(decoder, step_index)) {
-      steps.push_back(*std::move(step));
-    } else if (step_index != kPutFieldsIndex || !ReadFieldSteps(decoder, steps)) {
-      steps.resize(step_count);
-      return offset;
-    }
+// Reads one encoded step. The fields of a hash are distinct, so their order does not matter.
+bool VisitStep(Decoder& decoder, UndoStepVisitor visit) {
+  size_t step_index = 0;
+  if (!decoder.Read(step_index)) return false;
+  if (step_index == kPutFieldsIndex) return VisitFieldSteps(decoder, visit);
+  const std::optional<UndoStep> step = ReadStep(decoder, step_index);
+  return step && visit(*step);
+}
+
+// Returns the offset of each complete step at the start of `bytes`, and then the end of the last.
+// The steps stay encoded, because an UndoStep can be 20 times as large as a field of a hash.
+std::vector<size_t> ListStepOffsets(std::string_view bytes) {
+  std::vector<size_t> offsets = {0};
+  Decoder decoder(bytes);
+  while (!decoder.empty() && VisitStep(decoder, [](const UndoStep& /*step*/) { return true; })) {
+    offsets.push_back(bytes.size() - decoder.remaining().size());
   }
-  return bytes.size();
+  return offsets;
 }
 
 }  // namespace
@@ -83,20 +85,25 @@ void UndoWriter::MoveOutputToPrefix() const {
   prefix_->Append(absl::MakeCordFromExternal(bytes, [storage = std::exchange(*output_, {})] {}));
 }
 
-std::optional<std::vector<UndoStep>> DecodeUndoSteps(std::string_view record) {
-  if (!DecodeUndoPosition(record)) return std::nullopt;
-  std::vector<UndoStep> steps;
-  if (ReadWholeSteps(record, steps) != record.size()) return std::nullopt;
-  return steps;
+bool IsValidUndoRecord(std::string_view record) {
+  return DecodeUndoPosition(record) && ListStepOffsets(record).back() == record.size();
 }
 
-bool ConsumeUndoSteps(absl::Cord record, absl::FunctionRef<bool(const UndoStep&)> run) {
+bool VisitUndoSteps(std::string_view record, UndoStepVisitor visit) {
+  const std::vector<size_t> offsets = ListStepOffsets(record);
+  return offsets.back() == record.size() &&
+         std::all_of(offsets.rbegin() + 1, offsets.rend(), [&](size_t offset) {
+           Decoder decoder(record.substr(offset));
+           return VisitStep(decoder, visit);
+         });
+}
+
+bool ConsumeUndoSteps(absl::Cord record, UndoStepVisitor visit) {
   std::vector<absl::Cord> slices;
-  std::vector<UndoStep> steps;
   std::string bytes;
-  for (size_t window_bytes = size_t{1} << 20U; !record.empty(); steps.clear()) {
+  for (size_t window_bytes = size_t{1} << 20U; !record.empty();) {
     absl::CopyCordToString(record.Subcord(0, window_bytes), &bytes);
-    if (const size_t slice_bytes = ReadWholeSteps(bytes, steps); slice_bytes > 0) {
+    if (const size_t slice_bytes = ListStepOffsets(bytes).back(); slice_bytes > 0) {
       slices.push_back(record.Subcord(0, slice_bytes));
       record.RemovePrefix(slice_bytes);
     } else if (window_bytes >= record.size()) {
@@ -105,11 +112,10 @@ bool ConsumeUndoSteps(absl::Cord record, absl::FunctionRef<bool(const UndoStep&)
       window_bytes *= 2;
     }
   }
-  for (; !slices.empty(); steps.clear()) {
+  while (!slices.empty()) {
     absl::CopyCordToString(slices.back(), &bytes);
     slices.pop_back();
-    ReadWholeSteps(bytes, steps);
-    if (!std::all_of(steps.rbegin(), steps.rend(), run)) return false;
+    if (!VisitUndoSteps(bytes, visit)) return false;
   }
   return true;
 }

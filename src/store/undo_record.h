@@ -121,14 +121,18 @@ class UndoWriter {
   absl::Cord* prefix_;
 };
 
-// These return nullopt if `record` is malformed. The steps refer to `record`.
-std::optional<std::vector<UndoStep>> DecodeUndoSteps(std::string_view record);
+bool IsValidUndoRecord(std::string_view record);
+// These return nullopt if the first step of `record` is malformed.
 std::optional<CopyPosition> DecodeUndoPosition(std::string_view record);
 std::optional<CopyPosition> DecodeUndoPosition(const absl::Cord& record);
 
-// Calls `run` with each step, last one first, and frees `record` on the way. Returns false if it is
-// malformed, or `run` returns false.
-bool ConsumeUndoSteps(absl::Cord record, absl::FunctionRef<bool(const UndoStep&)> run);
+using UndoStepVisitor = absl::FunctionRef<bool(const UndoStep&)>;
+
+// Calls `visit` with each step, last one first. Returns false if `record` is malformed, or `visit`
+// returns false.
+bool VisitUndoSteps(std::string_view record, UndoStepVisitor visit);
+// As VisitUndoSteps, and frees `record` on the way.
+bool ConsumeUndoSteps(absl::Cord record, UndoStepVisitor visit);
 
 }  // namespace pairkv
 

@@ -53,3 +53,7 @@ def roll_back_deletion(start_cluster, max_key_count):
 
 def test_rollback_of_a_large_deletion_ends_no_node(start_cluster):
     roll_back_deletion(start_cluster, max_key_count=4000)
+
+
+def test_rollback_at_the_memory_limit_ends_no_node(start_cluster):
+    roll_back_deletion(start_cluster, max_key_count=20_000)

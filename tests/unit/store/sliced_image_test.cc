@@ -84,6 +84,27 @@ TEST_F(SlicedImageTest, EncoderIsCancelledWhenItsStateEnds) {
   EXPECT_FALSE(finished.is_cancelled());
 }
 
+TEST_F(SlicedImageTest, OnlyOneEntryAboveTheLimitCancelsAnEncoder) {
+  const auto apply_mutations = [&](MutationType type, int first_key, int key_count) {
+    std::string mutations;
+    for (int key = first_key; key < first_key + key_count; ++key) {
+      mutations += EncodeToString(Mutation{type, std::to_string(key), {}, std::string(1000, 'x')});
+    }
+    ASSERT_TRUE(state_.Apply(EncodeToString(EntryType::kWrite, WriteEntry{mutations})));
+  };
+  apply_mutations(MutationType::kPut, 0, 40);
+  const uint64_t expected_digest = state_.ComputeDigest();
+  ImageEncoder unlimited(state_);
+  ImageEncoder limited(state_, /*max_preserved_bytes=*/10'000);
+  for (int key = 0; key < 20; key += 5) apply_mutations(MutationType::kDelete, key, 5);
+  EXPECT_FALSE(limited.is_cancelled());
+  apply_mutations(MutationType::kDelete, 20, 20);
+  EXPECT_TRUE(limited.is_cancelled());
+  const auto copy = BucketState::DecodeImage(unlimited.EncodeSlice(unlimited.image_bytes()));
+  ASSERT_NE(copy, nullptr);
+  EXPECT_EQ(copy->ComputeDigest(), expected_digest);
+}
+
 TEST_F(SlicedImageTest, DecoderRejectsBytesAfterTheImage) {
   ApplyEntries(100, 100);
   ByteBuffer image;
