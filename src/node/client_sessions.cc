@@ -13,6 +13,7 @@ constexpr size_t kMaxUnsentBytes = size_t{64} << 20U;
 constexpr size_t kMaxDeadlineCount = 65'536;
 constexpr uint64_t kMaxRemainingMs = uint64_t{1} << 32U;
 constexpr Duration kShutdownPollInterval = std::chrono::milliseconds(1);
+constexpr Duration kStalledReaderTimeout = std::chrono::milliseconds(500);
 }  // namespace
 
 ClientSessions::Session::Session(ClientSessions& owner, uint64_t id,
@@ -127,8 +128,10 @@ void ClientSessions::Session::OnRequest(const Request& request) {
 
 void ClientSessions::Session::SendReply(const Reply& reply) {
   --open_request_count_;
+  reply_bytes_ -= channel_->GetUnsentBytes();
   is_legacy_ ? channel_->Send(LegacyReply{reply}, FrameOrder::kBackgroundIfLarge)
              : channel_->Send(reply, FrameOrder::kBackgroundIfLarge);
+  reply_bytes_ += channel_->GetUnsentBytes();
   if (reply.code != ReplyCode::kCheckFailed) return;
   // The other callers of a hot key wait until this caller's retry has arrived.
   channel_->connection().SkipPacketSpacing();
@@ -176,6 +179,7 @@ void ClientSessions::Respond(const Caller& caller, const Verdict& verdict, std::
       return Respond(caller, {ReplyCode::kInvalid, ErrorCode::kResultTooLarge}, {}, {});
     }
     LimitUnsentBytes(caller.session_id);
+    backlog_bytes_ += body.size();
   }
   request_durations_.RecordDuration(context_.runtime.GetTime() - caller.arrival_time);
   iterator->second->SendReply(Reply{caller.request_id, verdict.code, verdict.error,
@@ -184,21 +188,51 @@ void ClientSessions::Respond(const Caller& caller, const Verdict& verdict, std::
                                     context_.GetNodeTimeMs(), body});
 }
 
-void ClientSessions::LimitUnsentBytes(uint64_t replying_session_id) {
-  const auto get_unsent_bytes = [this](uint64_t session_id) -> size_t {
-    const auto session = sessions_.find(session_id);
-    return session == sessions_.end() ? 0 : session->second->channel().GetUnsentBytes();
-  };
-  size_t byte_count = 0;
-  std::erase_if(backlogged_sessions_, [&](uint64_t session_id) {
-    byte_count += get_unsent_bytes(session_id);
-    return get_unsent_bytes(session_id) == 0 || session_id == replying_session_id;
+size_t ClientSessions::GetUnsentBytes(uint64_t session_id) const {
+  const auto session = sessions_.find(session_id);
+  return session == sessions_.end() ? 0 : session->second->channel().GetUnsentBytes();
+}
+
+void ClientSessions::UpdateBacklog() {
+  backlog_bytes_ = 0;
+  std::erase_if(backlogged_sessions_, [this](uint64_t session_id) {
+    backlog_bytes_ += GetUnsentBytes(session_id);
+    return GetUnsentBytes(session_id) == 0;
   });
-  backlog_bytes_ = byte_count;
+}
+
+bool ClientSessions::HasRoomForResults(size_t pending_bytes) {
+  // A pending result is copied into an output, which allocates up to twice its size.
+  const size_t limit_bytes =
+      std::max(kMaxResultBytes,
+               context_.memory.budget().GetBufferBytes(context_.buckets.memory_bytes()) / 3);
+  if (backlog_bytes_ + pending_bytes > limit_bytes) UpdateBacklog();
+  if (backlog_bytes_ + pending_bytes <= limit_bytes) return true;
+  if (stall_timer_.is_running()) return false;
+  for (const uint64_t session_id : backlogged_sessions_) {
+    blocking_sessions_[session_id] = sessions_.at(session_id)->GetSendProgress();
+  }
+  stall_timer_.Start(kStalledReaderTimeout);
+  return false;
+}
+
+void ClientSessions::CloseStalledSessions() {
+  for (const auto& [session_id, progress] : std::exchange(blocking_sessions_, {})) {
+    if (GetUnsentBytes(session_id) > 0 && sessions_.at(session_id)->GetSendProgress() == progress) {
+      context_.CountEvent("backlogged_clients_closed");
+      Close(session_id);
+    }
+  }
+}
+
+void ClientSessions::LimitUnsentBytes(uint64_t replying_session_id) {
+  UpdateBacklog();
+  std::erase(backlogged_sessions_, replying_session_id);
+  size_t byte_count = backlog_bytes_;
   const size_t limit_bytes = std::max(ComputeBufferLimitBytes(), kMaxResultBytes);
   while (byte_count > limit_bytes && !backlogged_sessions_.empty()) {
     context_.CountEvent("backlogged_clients_closed");
-    byte_count -= get_unsent_bytes(backlogged_sessions_.front());
+    byte_count -= GetUnsentBytes(backlogged_sessions_.front());
     Close(backlogged_sessions_.front());
     backlogged_sessions_.pop_front();
   }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <memory>
 #include <span>
 
@@ -38,6 +39,7 @@ class ClientSessions final : public Responder, private PartialRequestLimiter::Ha
 
   void Respond(const Caller& caller, const Verdict& verdict, std::string_view body,
                const ReadPoint& read_point) override;
+  bool HasRoomForResults(size_t pending_bytes) override;
   bool IsConnected(const Caller& caller) const override {
     return sessions_.contains(caller.session_id);
   }
@@ -57,6 +59,8 @@ class ClientSessions final : public Responder, private PartialRequestLimiter::Ha
     bool has_open_requests() const {
       return open_request_count_ > 0 || channel_->has_background_frames();
     }
+    // Changes whenever the client has received bytes of a reply. It may wrap around.
+    size_t GetSendProgress() const { return reply_bytes_ - channel_->GetUnsentBytes(); }
     uint64_t fenced_sequence() const { return fenced_sequence_; }
     void Fence(uint64_t sequence) { fenced_sequence_ = std::max(fenced_sequence_, sequence); }
 
@@ -75,6 +79,7 @@ class ClientSessions final : public Responder, private PartialRequestLimiter::Ha
     uint64_t id_;
     uint64_t fenced_sequence_ = 0;
     int64_t open_request_count_ = 0;
+    size_t reply_bytes_ = 0;
     absl::flat_hash_map<uint64_t, Time>
         deadlines_;  // By the ID of a request that is still to come.
     std::unique_ptr<Channel> channel_;
@@ -84,6 +89,11 @@ class ClientSessions final : public Responder, private PartialRequestLimiter::Ha
     bool is_legacy_ = false;  // The client runs release 0.1.3.
   };
 
+  size_t GetUnsentBytes(uint64_t session_id) const;
+  // Refreshes `backlog_bytes_`, and removes the drained sessions from `backlogged_sessions_`.
+  void UpdateBacklog();
+  // Closes those of `blocking_sessions_` that have sent nothing since they were recorded.
+  void CloseStalledSessions();
   // Precedes a large reply. Closes other sessions while the unsent replies of all are too large.
   void LimitUnsentBytes(uint64_t replying_session_id);
   // For the unsent replies of all sessions.
@@ -101,6 +111,9 @@ class ClientSessions final : public Responder, private PartialRequestLimiter::Ha
   absl::flat_hash_map<uint64_t, uint64_t> session_by_client_;
   std::deque<uint64_t> backlogged_sessions_;  // In the order of their last large replies.
   size_t backlog_bytes_ = 0;                  // Their unsent bytes at the last large reply.
+  // GetSendProgress by session ID, from when their unsent replies got a result refused.
+  std::map<uint64_t, size_t> blocking_sessions_;
+  Timer stall_timer_{context_.runtime, [this] { CloseStalledSessions(); }};
   BufferAllowance allowance_{context_.runtime, context_.measure_process_memory};
   PartialRequestLimiter partial_requests_{context_.runtime, *this};
   uint64_t next_session_id_ = 1;

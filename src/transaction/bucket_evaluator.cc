@@ -128,7 +128,8 @@ Evaluation BucketEvaluator::Evaluate(Bucket& bucket, OperationSpan operations,
     if (resolved.empty()) resolved.assign(operations.begin(), operations.end());
     resolved[index].number = version;
   }
-  const bool is_exhausted = result_budget_.IsExhausted();
+  const bool is_exhausted =
+      result_budget_.IsExhausted() || !responder_.HasRoomForResults(result_budget_.byte_count());
   const size_t max_result_bytes =
       is_exhausted ? kSmallResultBytes + operations.size() * sizeof(ResultView) : kMaxResultBytes;
   Evaluation evaluation =

@@ -28,8 +28,8 @@ LogIndex ResolveCheckedVersion(const OperationView& check, const Bucket& bucket)
 
 class BucketEvaluator {
  public:
-  BucketEvaluator(NodeContext& node, Replicator& replicator)
-      : node_(node), replicator_(replicator) {}
+  BucketEvaluator(NodeContext& node, Replicator& replicator, Responder& responder)
+      : node_(node), replicator_(replicator), responder_(responder) {}
 
   // In these two, `time_ms` replaces the present Unix time.
   std::optional<LockConflict> FindLockConflict(const Bucket& bucket, OperationSpan operations,
@@ -67,6 +67,7 @@ class BucketEvaluator {
 
   NodeContext& node_;
   Replicator& replicator_;
+  Responder& responder_;
   Evaluator evaluator_;
   ResultBudget result_budget_{node_};
   ReservedVersions reserved_versions_{replicator_};

@@ -23,6 +23,9 @@ class Responder {
   // Does nothing if the caller's channel has closed.
   virtual void Respond(const Caller& caller, const Verdict& verdict, std::string_view body,
                        const ReadPoint& read_point) = 0;
+  // Returns false if unsent replies and results of `pending_bytes` that await a commit leave no
+  // memory for further large results. A channel closes only in a later callback.
+  virtual bool HasRoomForResults(size_t pending_bytes) = 0;
   virtual bool IsConnected(const Caller& caller) const = 0;
   // From now on, MayPrepare is false for the one-round `attempt` and its client's earlier ones.
   virtual void Fence(const AttemptId& attempt) = 0;

@@ -27,6 +27,7 @@ class ResultBudget {
                                                                   : evaluation.body.size();
   }
 
+  size_t byte_count() const { return byte_count_; }
   bool IsExhausted() const { return byte_count_ > GetLimitBytes(node_); }
   void AddBytes(size_t byte_count) { byte_count_ += byte_count; }
   void RemoveBytes(size_t byte_count) { byte_count_ -= byte_count; }

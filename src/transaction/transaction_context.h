@@ -72,7 +72,7 @@ class TransactionContext {
   PeerNetwork& peers;
   Replicator& replicator;
   Responder& responder;
-  BucketEvaluator evaluator{node, replicator};
+  BucketEvaluator evaluator{node, replicator, responder};
   ResultBudget vote_budget{node};  // Of the results that a home has received.
 
  private:

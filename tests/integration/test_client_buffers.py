@@ -73,7 +73,9 @@ def test_stalled_writers_stay_within_the_memory_limit_and_get_their_replies(
     assert 0 < outcomes.count("OK") <= applied_count <= len(outcomes) - outcomes.count("TRYAGAIN")
 
 
-@pytest.mark.parametrize(("stalled_direction", "limit_mib"), [("requests", 400), ("replies", 768)])
+@pytest.mark.parametrize(
+    ("stalled_direction", "limit_mib"), [("requests", 400), ("replies", 400), ("replies", 768)]
+)
 def test_stalled_native_clients_stay_within_the_memory_limit(
     start_cluster, exit_stack, stalled_direction, limit_mib
 ):

@@ -10,15 +10,6 @@ from test_unauthenticated_connections import read_peak_mib
 
 
 @pytest.mark.xfail(
-    reason="L9: a small node's minimum reply budgets exceed its free memory", strict=False
-)
-def test_unread_native_replies_fit_a_small_full_node(start_cluster, exit_stack):
-    test_client_buffers.test_stalled_native_clients_stay_within_the_memory_limit(
-        start_cluster, exit_stack, "replies", limit_mib=400
-    )
-
-
-@pytest.mark.xfail(
     reason="3.14: on a busy machine, a write with 32 MiB of results can end as -UNKNOWN",
     strict=False,
 )

@@ -78,6 +78,24 @@ TEST(LargeResultScenario, ClientsThatDoNotReadAreClosedOldestFirst) {
   EXPECT_TRUE(sessions.front().is_closed());
 }
 
+TEST(LargeResultScenario, UnsentRepliesAndPendingResultsShareOneLimit) {
+  Scenario scenario(/*bucket_count=*/1);
+  RestartWithSmallMemoryLimit(scenario.cluster());
+  scenario.Write("large", std::string(kValueBytes, 'v'));
+  RawSession stalled(scenario, "large");
+  stalled.WaitForReply(stalled.SendRequest({{.key = "small"}}));
+  stalled.channel().connection().SetReadingPaused(true);
+  const std::vector<OperationView> reads(30, {.key = "large"});
+  for (int index = 0; index < 2; ++index) stalled.SendRequest(reads);
+  scenario.cluster().RunFor(1s);
+
+  RawSession session(scenario, "large");
+  for (int index = 0; index < 2; ++index) session.SendRequest(reads);
+  EXPECT_EQ(session.WaitForReply(1).code, ReplyCode::kOk);
+  EXPECT_EQ(session.WaitForReply(2).code, ReplyCode::kOverloaded);
+  EXPECT_EQ(session.WaitForReply(session.SendRequest(reads)).code, ReplyCode::kOk);
+}
+
 TEST(LargeResultScenario, SmallHashFieldsCountWithTheirSizeInAReply) {
   Scenario scenario(/*bucket_count=*/1);
   std::vector<Operation> writes;
