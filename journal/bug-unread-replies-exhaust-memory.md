@@ -50,7 +50,7 @@ that has written without a token is closed for space.
 
 The last row first stayed at 388-436. A node's budgets for waiting results and for unsent native replies were each at least one
 largest reply, 32 MiB, and a lower one would let the parts of one legal request refuse each other. Their sum now has a limit too: a third of
-the memory that the data leaves, and at least 32 MiB. Above it, large results are refused for a retry, and a client that then receives
+the memory that the data leaves, and at least 32 MiB. Above it, large results are refused for a retry while over 1 MiB of others wait, and a client that then receives
 nothing for 0.5 s is closed. So on a small full node, one slow reader delays the large reads of others.
 
 | Limit | Peak with two budgets | With their sum limited |

@@ -10,6 +10,7 @@
 namespace pairkv {
 namespace {
 constexpr size_t kMaxUnsentBytes = size_t{64} << 20U;
+constexpr size_t kMinPendingLimitBytes = size_t{1} << 20U;
 constexpr size_t kMaxDeadlineCount = 65'536;
 constexpr uint64_t kMaxRemainingMs = uint64_t{1} << 32U;
 constexpr Duration kShutdownPollInterval = std::chrono::milliseconds(1);
@@ -206,6 +207,8 @@ bool ClientSessions::HasRoomForResults(size_t pending_bytes) {
   const size_t limit_bytes =
       std::max(kMaxResultBytes,
                context_.memory.budget().GetBufferBytes(context_.buckets.memory_bytes()) / 3);
+  // Unsent replies alone refuse nothing. The next large reply closes their sessions instead.
+  if (pending_bytes <= kMinPendingLimitBytes) return true;
   if (backlog_bytes_ + pending_bytes > limit_bytes) UpdateBacklog();
   if (backlog_bytes_ + pending_bytes <= limit_bytes) return true;
   if (stall_timer_.is_running()) return false;
