@@ -4,24 +4,9 @@
 #include <vector>
 
 #include "client/operation_codec.h"
-#include "protocol/keys.h"
 #include "protocol/operation_traits.h"
 
 namespace pairkv {
-
-bool FollowsCheckOfOtherBucket(std::span<const Operation> operations,
-                               std::span<const BucketId> buckets, const Result& failure) {
-  // Other errors say nothing about a value.
-  if (failure.error > ErrorCode::kOverflow) return false;
-  for (size_t index = 0; index < failure.failed_index; ++index) {
-    const Operation& operation = operations[index];
-    if (IsCheck(operation.code) && !IsTokenKey(operation.key) &&
-        buckets[index] != buckets[failure.failed_index]) {
-      return true;
-    }
-  }
-  return false;
-}
 
 FailureConfirmation::FailureConfirmation(std::span<const Operation> operations,
                                          std::span<const BucketId> buckets, Result failure)

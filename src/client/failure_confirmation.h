@@ -13,13 +13,6 @@
 
 namespace pairkv {
 
-// Returns true if a check in another bucket precedes the operation of `failure`, and may have
-// passed at another time. The failure then counts only with its own bucket as the home, which
-// evaluates while the other keys are locked. `buckets` has the bucket of each operation up to the
-// failed one.
-bool FollowsCheckOfOtherBucket(std::span<const Operation> operations,
-                               std::span<const BucketId> buckets, const Result& failure);
-
 class FailureConfirmation {
  public:
   // `operations` end with the one that has failed, and `buckets` has the bucket of each.

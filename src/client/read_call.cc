@@ -4,11 +4,11 @@
 #include <utility>
 
 #include "client/backoff.h"
-#include "client/failure_confirmation.h"
 #include "client/operation_codec.h"
 #include "common/check.h"
 #include "common/planted_bug.h"
 #include "common/prefetch.h"
+#include "protocol/failure_order.h"
 
 namespace pairkv {
 namespace {
@@ -240,15 +240,14 @@ bool ReadCall::IsFailureFirst() const {
 }
 
 std::optional<BucketId> ReadCall::FindConfirmingHome() const {
-  std::vector<BucketId> buckets;
-  for (size_t index = 0; index <= failure_->failed_index; ++index) {
-    buckets.push_back(ComputeKeyBucket(operations()[index].key));
-  }
-  const bool is_home = parts_.size() == 1 && parts_[0].bucket == buckets.back();
+  const BucketId bucket = ComputeKeyBucket(operations()[failure_->failed_index].key);
+  const bool is_home = parts_.size() == 1 && parts_[0].bucket == bucket;
   if (is_home || options().is_merged ||
-      !FollowsCheckOfOtherBucket(operations(), buckets, *failure_))
+      !DependsOnOtherBucket(operations(), failure_->failed_index, failure_->error,
+                            dispatcher().map().bucket_count())) {
     return std::nullopt;
-  return buckets.back();
+  }
+  return bucket;
 }
 
 void ReadCall::JoinParts(BucketId home) {

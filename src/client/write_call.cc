@@ -7,6 +7,7 @@
 #include "client/backoff.h"
 #include "client/operation_codec.h"
 #include "common/check.h"
+#include "protocol/failure_order.h"
 #include "protocol/operation_traits.h"
 #include "protocol/provisional_version.h"
 
@@ -360,7 +361,8 @@ void WriteCall::HandleFailure(const Reply& reply, size_t failed_index) {
   if (failure && !options().is_merged && (body_.empty() || buckets_[failed_index] != home_) &&
       !(options().retries_failed_check &&
         operations()[failed_index].code == OpCode::kCheckVersion) &&
-      FollowsCheckOfOtherBucket(operations(), buckets_, *failure)) {
+      DependsOnOtherBucket(operations(), failed_index, failure->error,
+                           dispatcher().map().bucket_count())) {
     context().CountEvent("client_failure_confirmations");
     fixed_home_ = buckets_[failed_index];
     return ScheduleRetry(Duration::zero());

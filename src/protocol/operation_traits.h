@@ -24,6 +24,35 @@ constexpr bool IsExpire(OpCode code) {
   return code == OpCode::kExpire || (code >= OpCode::kExpireIf && code <= OpCode::kExpireIfEarlier);
 }
 
+// Returns the type that an existing key must have for an operation, or kNone for any.
+constexpr ValueType GetRequiredType(OpCode code, uint8_t flags) {
+  if (IsCheck(code) && (flags & kOnField) != 0) return ValueType::kHash;
+  switch (code) {
+    case OpCode::kGet:
+      return (flags & kIgnoreWrongType) != 0 ? ValueType::kNone : ValueType::kString;
+    case OpCode::kSet:
+    case OpCode::kDelete:
+      return (flags & kReturnPrevious) != 0 ? ValueType::kString : ValueType::kNone;
+    case OpCode::kGetLength:
+    case OpCode::kCheckEqual:
+    case OpCode::kCheckMin:
+    case OpCode::kCheckMax:
+    case OpCode::kIncrement:
+    case OpCode::kAppend:
+      return ValueType::kString;
+    case OpCode::kHashGet:
+    case OpCode::kHashExists:
+    case OpCode::kHashGetAll:
+    case OpCode::kHashLength:
+    case OpCode::kHashSet:
+    case OpCode::kHashDelete:
+    case OpCode::kHashIncrement:
+      return ValueType::kHash;
+    default:
+      return ValueType::kNone;
+  }
+}
+
 // A node of an earlier format takes a prepare with such a code for a protocol error.
 constexpr bool NeedsFormat3(OpCode code) { return code > OpCode::kStoreResults; }
 

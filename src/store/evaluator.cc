@@ -17,35 +17,6 @@ constexpr size_t kReturnedFieldOverheadBytes = 10;
 
 bool HasFlag(const OperationView& operation, OpFlag flag) { return (operation.flags & flag) != 0; }
 
-// Returns the type that an existing key must have for `operation`, or kNone for any.
-ValueType GetRequiredType(const OperationView& operation) {
-  if (IsCheck(operation.code) && HasFlag(operation, kOnField)) return ValueType::kHash;
-  switch (operation.code) {
-    case OpCode::kGet:
-      return HasFlag(operation, kIgnoreWrongType) ? ValueType::kNone : ValueType::kString;
-    case OpCode::kSet:
-    case OpCode::kDelete:
-      return HasFlag(operation, kReturnPrevious) ? ValueType::kString : ValueType::kNone;
-    case OpCode::kGetLength:
-    case OpCode::kCheckEqual:
-    case OpCode::kCheckMin:
-    case OpCode::kCheckMax:
-    case OpCode::kIncrement:
-    case OpCode::kAppend:
-      return ValueType::kString;
-    case OpCode::kHashGet:
-    case OpCode::kHashExists:
-    case OpCode::kHashGetAll:
-    case OpCode::kHashLength:
-    case OpCode::kHashSet:
-    case OpCode::kHashDelete:
-    case OpCode::kHashIncrement:
-      return ValueType::kHash;
-    default:
-      return ValueType::kNone;
-  }
-}
-
 // Adds the limits of the bucket to those of its node. Tokens have a quarter more space, so that a
 // call with a token can store its refusal.
 GrowthErrors AddBucketLimits(const BucketState& state, GrowthErrors errors) {
@@ -97,7 +68,7 @@ Evaluation Evaluator::Evaluate(const BucketState& state, OperationSpan operation
     ResultView result{.found = key.exists(), .version = key.version()};
     result.log2_write_rate =
         write_rate_tracker_.Observe(operation.key, IsWrite(operation.code), now_ms);
-    const ValueType required_type = GetRequiredType(operation);
+    const ValueType required_type = GetRequiredType(operation.code, operation.flags);
     bool has_passed = true;
     ErrorCode error = ErrorCode::kNone;
     if (key.exists() && required_type != ValueType::kNone && required_type != key.type()) {

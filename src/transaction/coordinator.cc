@@ -5,6 +5,7 @@
 
 #include "common/format_version.h"
 #include "common/planted_bug.h"
+#include "protocol/failure_order.h"
 #include "protocol/keys.h"
 #include "transaction/token_records.h"
 
@@ -48,12 +49,20 @@ bool LocksHomeKeys(const Attempt& attempt) {
   return attempt.expired_round_count > 0 || attempt.stale_round_count >= kMaxStaleRoundCount;
 }
 
+// Returns true if the votes of `round` remain usable after a wait in the queue of a contended key.
+bool MayEnqueue(const VoteRound& round) {
+  return !round.failure() && !round.predecessor() && !round.end_index();
+}
+
+bool IsMerged(const SplitTransaction& transaction) {
+  return (transaction.operations().back().flags & kEndsMergedCalls) != 0;
+}
+
 // Returns true if the loss of the home could damage a write that changes none of its keys.
 bool HasUnrelatedHome(const Attempt& attempt) {
   const SplitTransaction& transaction = *attempt.transaction;
   return !transaction.is_read_only() &&
-         ((transaction.operations().back().flags & kEndsMergedCalls) != 0 ||
-          !HasWrites(transaction.GetOperations(transaction.home_part())));
+         (IsMerged(transaction) || !HasWrites(transaction.GetOperations(transaction.home_part())));
 }
 
 // A reply after the caller's deadline would leave the outcome unknown.
@@ -270,12 +279,13 @@ bool Coordinator::DecideAttempt(Attempt& attempt, Bucket& home) {
   if (const auto conflict = context_.evaluator.FindLockConflict(home, operations, time_ms)) {
     return predecessor ? RestartRound(attempt) : WaitForLock(attempt, home, *conflict, operations);
   }
-  if (!failure && !predecessor && retries_.table().GetPosition(attempt.ticket) == Position::kNone &&
+  if (MayEnqueue(*attempt.round) &&
+      retries_.table().GetPosition(attempt.ticket) == Position::kNone &&
       retries_.TryEnqueue(attempt, home)) {
     return true;
   }
-  Evaluation evaluation = context_.evaluator.Evaluate(home, operations, time_ms);
-  Verdict& verdict = evaluation.verdict;
+  const Evaluation evaluation = context_.evaluator.Evaluate(home, operations, time_ms);
+  const Verdict& verdict = evaluation.verdict;
   if (predecessor && !LocksHomeKeys(attempt) &&
       (attempt.round->MayHaveExpiredKey() ||
        (evaluation.min_ttl_ms != 0 &&
@@ -288,7 +298,7 @@ bool Coordinator::DecideAttempt(Attempt& attempt, Bucket& home) {
       attempt.round->MayHaveExpiredKey() && !context_.replicator.IsOverloaded(home)) {
     return AlignEvaluationTimes(attempt, home, evaluation, time_ms);
   }
-  if (verdict.ok() && !failure) {
+  if (verdict.ok() && !failure && !attempt.round->end_index()) {
     // Any number of attempts may have been admitted before the first of them appends its entry.
     if (context_.replicator.IsOverloaded(home)) {
       RefuseAttempt(attempt, {ReplyCode::kOverloaded});
@@ -298,13 +308,32 @@ bool Coordinator::DecideAttempt(Attempt& attempt, Bucket& home) {
                ? CommitIfResultsFit(attempt, home, evaluation)
                : AlignEvaluationTimes(attempt, home, evaluation, time_ms);
   }
-  verdict.failed_index = transaction.GetRequestIndex(part, verdict.failed_index);
-  if (!failure && !predecessor && IsRetried(attempt, verdict) &&
+  return ReportFailure(attempt, home, evaluation);
+}
+
+bool Coordinator::ReportFailure(Attempt& attempt, Bucket& home, Evaluation evaluation) {
+  const SplitTransaction& transaction = *attempt.transaction;
+  const std::optional<Failure>& failure = attempt.round->failure();
+  Verdict& verdict = evaluation.verdict;
+  verdict.failed_index = transaction.GetRequestIndex(transaction.home_part(), verdict.failed_index);
+  if (MayEnqueue(*attempt.round) && IsRetried(attempt, verdict) &&
       retries_.TryEnqueue(attempt, home, verdict.failed_index)) {
     return true;
   }
   if (failure && (verdict.ok() || failure->verdict.failed_index < verdict.failed_index)) {
     evaluation = {failure->verdict, failure->body};
+  } else if (verdict.ok() ||
+             verdict.failed_index > attempt.round->end_index().value_or(UINT32_MAX)) {
+    return RestartRound(attempt);  // The operation at the end index no longer fails.
+  } else if (failure && IsDefiniteFailure(verdict.code) && !IsRetried(attempt, verdict) &&
+             !IsMerged(transaction) &&
+             DependsOnOtherBucket(transaction.operations(), verdict.failed_index, verdict.error,
+                                  context_.node.map.bucket_count())) {
+    // A participant that has failed at a later operation holds no lock for its earlier ones.
+    context_.node.CountEvent("rounds_repeated_for_failure");
+    EndRound(attempt);
+    StartRound(attempt, verdict.failed_index);
+    return true;
   }
   context_.RespondWhenCommitted(home, attempt.caller, {verdict, evaluation.body},
                                 /*has_written=*/false);
@@ -389,7 +418,8 @@ bool Coordinator::CommitIfResultsFit(Attempt& attempt, Bucket& home, const Evalu
 }
 
 void Coordinator::CommitAttempt(Attempt& attempt, Bucket& home, const Evaluation& evaluation) {
-  PAIRKV_CHECK(attempt.state() == kVoting && attempt.HasAllVotes() && !attempt.round->failure(),
+  PAIRKV_CHECK(attempt.state() == kVoting && attempt.HasAllVotes() && !attempt.round->failure() &&
+                   !attempt.round->end_index(),
                "commit without votes in bucket={} epoch={}", home.id, home.primary_epoch);
   results_.Reset(kMaxIdleBufferBytes);
   if (!attempt.round->MergeResults(evaluation.body, results_)) {
@@ -466,7 +496,7 @@ void Coordinator::AbortAttempt(Attempt& attempt) {
   attempt.SetState(kEnded);
 }
 
-void Coordinator::StartRound(Attempt& attempt) {
+void Coordinator::StartRound(Attempt& attempt, std::optional<uint32_t> end_index) {
   const TransactionTuning& tuning = context_.tuning;
   const bool accepts_partial_votes =
       attempt.mode == ExecuteMode::kRetriesFailedCheck &&
@@ -475,7 +505,7 @@ void Coordinator::StartRound(Attempt& attempt) {
   PAIRKV_CHECK(!attempt.round, "second vote round in bucket={} epoch={}", attempt.home.bucket,
                attempt.home.epoch);
   attempt.round.emplace(context_, RegisterRound(attempt, accepts_partial_votes),
-                        *attempt.transaction);
+                        *attempt.transaction, end_index);
 }
 
 AttemptId Coordinator::RegisterRound(Attempt& attempt, bool accepts_partial_votes) {

@@ -56,10 +56,13 @@ class Coordinator {
   bool TakeStep(Attempt& attempt);
   // Returns true if the queues let `attempt` decide once it has its votes.
   bool PassQueues(Attempt& attempt, Bucket& home);
-  // These six return true if `attempt` can take another step.
+  // These seven return true if `attempt` can take another step.
   bool RefuseOrRestart(Attempt& attempt, const Bucket& home, const Verdict& verdict,
                        std::string_view body);
   bool DecideAttempt(Attempt& attempt, Bucket& home);
+  // `evaluation` is that of the home's part. It or a vote has failed, or the round has an end
+  // index.
+  bool ReportFailure(Attempt& attempt, Bucket& home, Evaluation evaluation);
   bool WaitForLock(Attempt& attempt, Bucket& home, const LockConflict& conflict,
                    OperationSpan home_operations);
   // `evaluation` is that of the home's part at `now_ms`, and the votes are for other times.
@@ -72,7 +75,8 @@ class Coordinator {
   void AbortAttempt(Attempt& attempt);
 
   AttemptId RegisterRound(Attempt& attempt, bool accepts_partial_votes);
-  void StartRound(Attempt& attempt);
+  // `end_index` is as in VoteRound.
+  void StartRound(Attempt& attempt, std::optional<uint32_t> end_index = {});
   // Without `has_committed`, the participants abort.
   void EndRound(Attempt& attempt, bool has_committed = false);
   void LeaveOverlapQueue(Ticket ticket);

@@ -48,9 +48,10 @@ std::optional<size_t> SplitTransaction::FindPartIndex(BucketId bucket, bool is_u
   return part - parts_.data();
 }
 
-OperationList SplitTransaction::GetOperations(const Part& part) const {
+OperationList SplitTransaction::GetOperations(const Part& part, uint32_t end_index) const {
   OperationList operations;
-  for (uint32_t index = 0; index < part.size(); ++index) {
+  for (uint32_t index = 0; index < part.size() && GetRequestIndex(part, index) < end_index;
+       ++index) {
     operations.push_back(operations_[GetRequestIndex(part, index)]);
   }
   return operations;

@@ -47,7 +47,8 @@ class SplitTransaction {
   uint32_t GetRequestIndex(const Part& part, uint32_t index = 0) const {
     return order_[part.begin + index];
   }
-  OperationList GetOperations(const Part& part) const;
+  // Omits the operations whose index in the request is `end_index` or higher.
+  OperationList GetOperations(const Part& part, uint32_t end_index = UINT32_MAX) const;
   // Returns true if the participants' prepares for `earlier` are valid for this transaction too.
   bool HasSamePrepares(const SplitTransaction& earlier) const;
   CommitDecision BuildDecision(const AttemptId& attempt) const;

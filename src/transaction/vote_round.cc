@@ -24,9 +24,10 @@ Time ComputeVoteDeadline(const TransactionContext& context, const SplitTransacti
 }  // namespace
 
 VoteRound::VoteRound(TransactionContext& context, const AttemptId& id,
-                     const SplitTransaction& transaction)
+                     const SplitTransaction& transaction, std::optional<uint32_t> end_index)
     : context_(context),
       id_(id),
+      end_index_(end_index),
       transaction_(&transaction),
       deadline_(ComputeVoteDeadline(context, transaction)),
       voters_(transaction.parts().size()) {
@@ -169,9 +170,10 @@ bool VoteRound::MergeResults(std::string_view home_results, ByteBuffer& output) 
 }
 
 void VoteRound::SendPrepares(std::string_view fixed_time) {
+  const uint32_t end_index = end_index_.value_or(UINT32_MAX);
   for (size_t index = 0; index < voters_.size(); ++index) {
     const Part& part = transaction_->parts()[index];
-    if (part.bucket == id_.home ||
+    if (part.bucket == id_.home || transaction_->GetRequestIndex(part) >= end_index ||
         (part.is_unlocked ? predecessor_.has_value() : state_ == State::kValidating)) {
       continue;
     }
@@ -180,7 +182,7 @@ void VoteRound::SendPrepares(std::string_view fixed_time) {
     if (AcceptsPartialVotes(id_)) voter.epoch = context_.node.map.GetRoute(part.bucket).epoch;
     const Prepare prepare{SetUnlockedPart(id_, part.is_unlocked),
                           part.bucket,
-                          context_.EncodeTemporary(transaction_->GetOperations(part)),
+                          context_.EncodeTemporary(transaction_->GetOperations(part, end_index)),
                           transaction_->is_read_only(),
                           part.is_unlocked,
                           fixed_time};

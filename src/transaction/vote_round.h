@@ -33,13 +33,16 @@ class VoteRound {
   };
 
   // Sends the prepares. `transaction` outlives the round, or until ReuseForRetry.
-  VoteRound(TransactionContext& context, const AttemptId& id, const SplitTransaction& transaction);
+  VoteRound(TransactionContext& context, const AttemptId& id, const SplitTransaction& transaction,
+            std::optional<uint32_t> end_index);
   VoteRound(const VoteRound&) = delete;
   VoteRound& operator=(const VoteRound&) = delete;
   ~VoteRound() { context_.vote_budget.RemoveBytes(result_bytes_); }
 
   const AttemptId& id() const { return id_; }
   State state() const { return state_; }
+  // If set, only the operations before this index are prepared, so the round must not commit.
+  std::optional<uint32_t> end_index() const { return end_index_; }
   // Set by RepeatAtFixedTime.
   const std::optional<Predecessor>& predecessor() const { return predecessor_; }
   // The failure with the lowest index so far, or the refusal.
@@ -90,6 +93,7 @@ class VoteRound {
 
   TransactionContext& context_;
   AttemptId id_;
+  const std::optional<uint32_t> end_index_;
   std::optional<Predecessor> predecessor_;
   std::optional<uint64_t> validation_time_ms_;  // The Unix time of entering kValidating.
   const SplitTransaction* transaction_;

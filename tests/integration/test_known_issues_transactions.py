@@ -39,30 +39,6 @@ def test_key_of_running_pair_is_readable_while_the_home_is_down(start_cluster):
     assert client.get(other_key) in (b"0", b"1")
 
 
-@pytest.mark.xfail(reason="Failed checks: a bucket with a failure holds no lock", strict=False)
-def test_checks_that_fail_in_two_buckets_report_a_state_that_existed(start_cluster):
-    cluster = start_cluster(bucket_count=16)
-    constant_key, first_key, second_key = find_keys_of_primaries(cluster, range(3))
-    zero_key = f"{{{first_key}}}zero"
-    writer = cluster.connect()
-    writer.mset({constant_key: 1, first_key: 0, second_key: 0, zero_key: 0})
-    # The vote of constant_key's bucket delays the home's evaluation, which widens the race.
-    checks = [("CHECK", key, "EQ", 1) for key in (constant_key, first_key, second_key, zero_key)]
-    deadline = time.monotonic() + 4
-
-    def write_equal_values():
-        while time.monotonic() < deadline:
-            for value in (1, 0):
-                writer.mset({first_key: value, second_key: value})
-
-    with ThreadPoolExecutor() as pool, RespConnection(cluster.get_node(1)["resp_port"]) as reader:
-        writes = pool.submit(write_equal_values)
-        while not writes.done():
-            # If the check of second_key is false, so is the earlier one of first_key.
-            assert "CHECKFAILED command 3 " not in str(reader.run_transaction(*checks))
-        writes.result()
-
-
 @pytest.mark.xfail(reason="PTTL: each bucket reports it at its own evaluation", strict=False)
 def test_keys_with_one_expiry_time_have_one_pttl_in_a_transaction(start_cluster):
     cluster = start_cluster(bucket_count=16)

@@ -99,6 +99,68 @@ TEST(FailedCheckScenario, WriteFailsInAStateThatExisted) {
   ExpectOnlyFirstCheckToFail(kTwoRounds, 2);
 }
 
+// Runs `block`, whose home has keys[1]. Both keys change from "1" to `new_value` after the vote of
+// keys[0], while the home awaits that of keys[2].
+Result ExecuteAcrossWrite(Scenario& scenario, const std::vector<std::string>& keys,
+                          std::vector<Operation> block, const std::string& new_value) {
+  const auto write_keys = [&](const std::string& value) {
+    EXPECT_TRUE(
+        scenario.Execute(1, {MakeSet(keys[0], value), MakeSet(keys[1], value)}).is_committed());
+  };
+  write_keys("1");
+  block.insert(block.end(), {MakeIncrement(keys[1]), MakeIncrement(keys[2])});
+  const auto& result = scenario.StartCall(0, block);
+  scenario.RunUntilFrame(
+      [&](const SimFrame& frame) {
+        return frame.type == MessageType::kVote &&
+               frame.sender == scenario.GetPrimary(keys[2]).name;
+      },
+      FrameAction::kHold);
+  write_keys(new_value);
+  scenario.network().ReleaseHeldFrames();
+  return scenario.WaitForResult(result);
+}
+
+TEST(FailedCheckScenario, OperationsThatFailInTwoBucketsReportAStateThatExisted) {
+  for (const OpCode first_code : {OpCode::kCheckEqual, OpCode::kIncrement}) {
+    Scenario scenario(kTwoRounds);
+    const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(3);
+    const Result result = ExecuteAcrossWrite(scenario, keys,
+                                             {{first_code, 0, keys[0], {}, "1"},
+                                              {OpCode::kCheckEqual, 0, keys[1], {}, "1"},
+                                              {OpCode::kCheckAbsent, 0, keys[0]}},
+                                             "text");
+    EXPECT_EQ(result.outcome, IsCheck(first_code) ? Outcome::kCheckFailed : Outcome::kInvalid);
+    EXPECT_EQ(result.failed_index, 0);
+    scenario.cluster().RunFor(1s);
+    EXPECT_EQ(scenario.CountLocks(), 0);
+  }
+}
+
+TEST(FailedCheckScenario, WholeTransactionCommitsIfItsFailureDoesNotRecur) {
+  Scenario scenario(kTwoRounds);
+  const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(3);
+  const auto& result = scenario.StartCall(0, {MakeIncrement(keys[0]),
+                                              MakeIncrement(keys[1]),
+                                              {OpCode::kCheckMin, 0, keys[0], {}, {}, 2},
+                                              {OpCode::kCheckExists, 0, keys[2]},
+                                              MakeIncrement(keys[2])});
+  int vote_count = 0;
+  scenario.RunUntilFrame(
+      [&](const SimFrame& frame) {
+        return frame.type == MessageType::kVote &&
+               frame.sender == scenario.GetPrimary(keys[1]).name && ++vote_count == 2;
+      },
+      FrameAction::kHold);
+  scenario.Write(keys[0], "1");
+  scenario.Write(keys[2], "1");
+  scenario.network().ReleaseHeldFrames();
+  ASSERT_TRUE(scenario.WaitForResult(result).is_committed());
+  EXPECT_EQ(scenario.Read(keys[0]), "2");
+  EXPECT_EQ(scenario.Read(keys[1]), "1");
+  EXPECT_EQ(scenario.Read(keys[2]), "2");
+}
+
 TEST(FailedCheckScenario, ReadFailsAtTheVersionThatChangedBeforeALaterCheck) {
   Scenario scenario;
   const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
