@@ -24,8 +24,7 @@ These are single runs of 2 s on a busy machine, with 200 connections that send t
 | Alone | 20,900 | 16,308 | 44 ms | 62 ms |
 | Beside a plain `EXPIRE guild` every 10 ms | 16,798 | 11,997 | 101 ms | 226 ms |
 
-**What remains.** A new TTL starts within its call, but up to one round before the decision. So it may start before a write that the block sees,
-if that write changed neither the existence nor the expiry time of a key whose TTL the block uses.
+**Replaced.** A new TTL could still start before a write that the block saw. The [fix of that](bug-ttl-starts-before-its-transaction.md) removed `TtlQueue` and its cost.
 
 **Tests and results.** `CommonTtlScenario.HomeUsesNoTimeBeforeAPrecedingRenewal` and `RenewalsOfAHotKeyCommitInTimeOrderWithoutLocks` failed before.
 The report's script found 0 of 3,761 blocks wrong. The earlier script for hot keys committed 27,888 blocks with TTLs and 33,667 without,

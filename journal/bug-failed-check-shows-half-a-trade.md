@@ -19,8 +19,12 @@ Rejected: a failing participant takes locks. That adds a sync to every failed ch
 
 **Cost.** Such a failure takes one more attempt, with locks.
 
-**What remains.** If checks fail in two buckets, the one whose failure is not reported holds no lock, so its earlier checks may be from another time.
-The expected failure `test_checks_that_fail_in_two_buckets_report_a_state_that_existed` showed that in 5 of 5 runs. Beside a continuous writer, 2 of 1,861 blocks
-over two buckets reported an impossible failure, and 37 of 770 with a passing check in a third bucket.
+**Failures in two buckets.** A participant that failed at a later operation held no lock, so its earlier checks could be from another time than the
+home's failure: 2 of 1,861 blocks over two buckets, and 37 of 770 over three. The home now repeats such a round with only the operations before its own
+failure. That round never commits; if the failure does not recur, the whole transaction starts again. It costs one round, and needs no new format.
+
+**Operations that are no checks.** An `INCR` or `GET` fails too, for some values. So every earlier operation that requires a type now counts as a check does.
+`DECRBY a`, `INCRBY b`, `CHECK a MIN 0` therefore takes the extra attempt when it fails. Neither cost was measured. Clients of 0.2.0 do not make the extra attempt.
 
 **Tests.** `FailedCheckScenario.ReadFailsInAStateThatExisted` and `WriteFailsInAStateThatExisted` failed before. The report had not seen the second. Its script now finds no such failure among 4,453 blocks.
+`OperationsThatFailInTwoBucketsReportAStateThatExisted` and `test_checks_that_fail_in_two_buckets_report_a_state_that_existed` failed before the last two fixes.

@@ -1,20 +1,22 @@
-# Blocks on a hot key are refused while their other keys expire (G19, open)
+# Blocks with TTLs on a hot key were refused (G19)
 
-**Found by** an independent test of the [common evaluation time](bug-wide-deletion-count.md), whose regression it is.
+**Found by** independent tests of the [common evaluation time](bug-wide-deletion-count.md), whose regression it is.
 
-**How it shows.** 600 connections increment one key, and renew private keys with TTLs of 50 ms and 10 minutes. They committed 36,000-38,000
-blocks in 6 s instead of 112,000, and a few got `-TRYAGAIN`.
+**How it showed.** 600 connections increment one key and set relative TTLs in two buckets. Throughput collapsed, and blocks got `-TRYAGAIN`,
+if a private key had a TTL of 50 ms, or if 20 connections sent a plain `EXPIRE` of the hot key.
 
-**Cause, from the code.** An attempt whose key may have expired locks the hot key for its repeated round. Each attempt that meets that lock
-restarts both of its rounds, and the longer rounds see more expiries.
+**Cause.** Every such block needed a second round at a fixed time. An expiry or three plain renewals made it lock the hot key for that round.
+Each attempt that met the lock restarted both of its rounds, and the longer rounds saw more expiries.
 
-**Fix.** None was attempted, for lack of time. The change stays, because the old bug was a wrong answer.
+**Fix.** TTLs now [start at the decision](bug-ttl-starts-before-its-transaction.md), so there is no second round for a renewal to outdate.
+After a possible expiry, a home with a hot key prepares again up to four times within 0.5 s before it locks, instead of once within 0.1 s.
 
-**Test.** `test_blocks_on_a_hot_key_commit_while_their_other_keys_expire`, as an expected failure (2 of 2 runs).
+| Commits and refusals in 5 s; two alternating runs on a busy machine | Before | After |
+| --- | --- | --- |
+| Short TTLs | 8,041 and 1,996; 21,945 and 18 | 57,809 and 0; 119,637 and 0 |
+| Plain renewals | 1,252 and 1,427; 2,292 and 1,100 | 71,533 and 0; 123,471 and 0 |
 
-## Plain renewals of the hot key
+**Cost.** A wide transaction with a hot key, whose other keys keep expiring, takes up to three more rounds.
 
-A later independent test found the same collapse after the fix that decides in time order. 600 connections renew the hot key and a private
-key in one block, and 20 others send a plain `EXPIRE` of the hot key. About 240 blocks in 5 s got `-TRYAGAIN`, and 22,000 committed instead
-of 51,000. By the code, each plain renewal makes the queued rounds stale, and after three an attempt locks the key. No fix was attempted.
-The expected failure is `test_blocks_that_renew_a_hot_key_commit_beside_plain_renewals` (3 of 3 runs).
+**Tests.** `PlainRenewalsDoNotMakeABlockLockItsHotKey` and `ExpiriesInTwoRoundsDoNotMakeABlockLockItsHotKey` failed before.
+`test_transaction_instant.py` has both workloads.

@@ -43,17 +43,23 @@ The unlocked keys then caused [a regression of their own](bug-block-runs-before-
 
 ## Cost
 
-A transaction that gives relative TTLs to keys of several buckets takes one more round, and never the one-round commit. In one run each on a busy machine, blocks of two
-`SET EX` fell from 925 to 723 keys per second, and pipelines of 100 stayed at 15,300, which was the client's limit.
+A transaction that gave relative TTLs to keys of several buckets took one more round, until the [commit time](bug-ttl-starts-before-its-transaction.md) replaced that round.
 
 Until format 4 is active, a wide transaction is refused while its keys keep expiring, deletions included, and equal TTLs still end up to a round apart.
-So do those of a small transaction from a client of 0.2.0.
 
-## What remains
+## Remaining times
 
-Two `PTTL`s in one transaction report the time left at their own buckets' evaluations, so they may differ by a round. Each is true for a time within the call.
-Making them equal would need locks and two synced rounds for every pipeline of `TTL` commands.
-The expected failure `test_keys_with_one_expiry_time_have_one_pttl_in_a_transaction` found a difference of 1 ms in 5 of 5 runs.
+Two `PTTL`s of one transaction reported the time left at their own buckets' evaluations, so equal expiry times differed by a round.
+A bucket now also returns the time of its evaluation, and the results are converted to one time at which the transaction is valid.
+
+- The home uses the commit time, before it stores the results for a token.
+- A read without locks uses the earliest of its buckets' last evaluations. Each bucket's results were current then, so this needs no further pass.
+  The buckets without a `PTTL` report their time too: otherwise a read could miss a write, and yet report a time after it.
+- A conversion is at most the duration of the call, so a clock that is far off changes no TTL of another bucket. A smaller offset shifts it by at most that offset.
+
+Locks for such reads were rejected, since pipelines of `TTL` would then conflict with writers. The cost is one more operation for each bucket without a `PTTL`,
+which then needs a request of its own, and two rounds for a write with a `PTTL`. A node of 0.2.0 reports no time, so its reads stay as they were.
+`EqualExpiryTimesHaveEqualTtls`, `ReadMeasuresNoTtlAfterAWriteThatItMisses` and `test_keys_with_one_expiry_time_have_one_pttl_in_a_transaction` failed before.
 
 ## Tests and results
 

@@ -13,8 +13,11 @@
 namespace pairkv {
 namespace {
 
-// Maps each committed attempt to its results.
-using CommittedAttempts = std::map<AttemptId, std::string_view>;
+struct CommitRecord {
+  std::string_view results;
+  CommitTime time;
+};
+using CommittedAttempts = std::map<AttemptId, CommitRecord>;
 
 // An attempt has committed if any bucket has its decision. One of a single round has also committed
 // if every bucket that its home lists has prepared.
@@ -26,7 +29,8 @@ CommittedAttempts FindCommittedAttempts(std::span<const SnapshotSummary> summari
     if (IsPlanted(PlantedBug::kCutIgnoresDecisions)) continue;
     for (const CommittedAttempt& outcome : summary.committed_attempts) {
       // Only the decision of the home has the results.
-      if (committed[outcome.attempt].empty()) committed[outcome.attempt] = outcome.results;
+      CommitRecord& commit = committed[outcome.attempt];
+      if (commit.results.empty()) commit = {outcome.results, outcome.time};
     }
   }
   if (IsPlanted(PlantedBug::kCutIgnoresVotes)) return committed;
@@ -34,7 +38,7 @@ CommittedAttempts FindCommittedAttempts(std::span<const SnapshotSummary> summari
     for (const UndecidedWrite& write : summary.undecided_writes) {
       if (write.buckets.size() == prepared_counts[write.attempt] ||
           (IsPlanted(PlantedBug::kCutAppliesPartialVotes) && !write.buckets.empty())) {
-        committed.emplace(write.attempt, std::string_view());
+        committed.emplace(write.attempt, CommitRecord());
       }
     }
   }
@@ -64,7 +68,7 @@ absl::StatusOr<std::string> ReadMutatedRecords(const UndecidedWrite& write, Back
 
 // Appends the records that `write` leaves. Returns false if it is malformed.
 bool ApplyWrite(const UndecidedWrite& write, std::string_view previous_records,
-                std::string_view results, ByteBuffer& output, int64_t& added_user_key_count) {
+                const CommitRecord& commit, ByteBuffer& output, int64_t& added_user_key_count) {
   const auto records = ParseRecords(previous_records);
   if (!records) return false;
   KeyTable table;
@@ -75,7 +79,7 @@ bool ApplyWrite(const UndecidedWrite& write, std::string_view previous_records,
   added_user_key_count -= static_cast<int64_t>(table.user_key_count());
   Decoder decoder(write.mutations);
   for (Mutation mutation; !decoder.empty() && decoder.Read(mutation);) {
-    table.Apply(mutation, write.version, results);
+    table.Apply(commit.time.ResolveExpiry(mutation), write.version, commit.results);
   }
   added_user_key_count += static_cast<int64_t>(table.user_key_count());
   for (const EncodedRecord& record : *records) AppendRecordOrTombstone(table, record.key, output);

@@ -22,7 +22,7 @@ std::unique_ptr<OneRoundAttempt> OneRoundAttempt::TryStart(
   if (context.now() < context.one_round_resume_time ||
       dispatcher.round_trip() > context.tuning().max_one_round_latency ||
       dispatcher.HasLoad(context.options.one_round.max_load) ||
-      NeedsCommonTtlStart(operations, buckets)) {
+      std::ranges::any_of(operations, DependsOnTime<Operation>)) {
     return nullptr;
   }
   size_t value_bytes = 0;
@@ -161,7 +161,10 @@ void OneRoundAttempt::ReplyIfDecided() {
     SendOutcome(/*is_commit=*/true);
     ByteBuffer& buffer = context_.encode_buffer;
     const auto get_results = [](const Part& part) { return std::string_view(part.results); };
-    if (!MergeGroupResults(order_, parts_, get_results, buffer)) reply_.code = ReplyCode::kUnknown;
+    const auto keep_result = [](uint32_t /*index*/, ResultView& /*result*/) {};
+    if (!MergeGroupResults(order_, parts_, get_results, keep_result, buffer)) {
+      reply_.code = ReplyCode::kUnknown;
+    }
     reply_.body = reply_body_ = context_.TakeEncodedBytes();
   } else if (!is_aborted_) {
     reply_.code = ReplyCode::kUnknown;

@@ -9,6 +9,7 @@
 #include "common/planted_bug.h"
 #include "common/prefetch.h"
 #include "protocol/failure_order.h"
+#include "protocol/relative_ttl.h"
 
 namespace pairkv {
 namespace {
@@ -17,6 +18,20 @@ constexpr uint32_t kMaxPassCount = 3;
 // Results of this size are validated without their values, at the price of a pass if they changed.
 constexpr size_t kMinOmittedBytes = 2048;
 constexpr size_t kMinChargedBytes = size_t{16} << 10U;
+
+OperationView MakeTimedTtlRead(std::string_view key) {
+  return {OpCode::kGetTtl, kReturnEvaluationTime, key};
+}
+
+// Returns the evaluation time in the last of `results`, or 0.
+uint64_t DecodeEvaluationTimeMs(std::string_view results) {
+  Decoder decoder(results);
+  ResultView result;
+  while (!decoder.empty() && decoder.Read(result)) {
+  }
+  uint64_t time_ms = 0;
+  return Decode(result.value, time_ms) ? time_ms : 0;
+}
 
 }  // namespace
 
@@ -32,6 +47,7 @@ void ReadCall::Start() {
   for (const Operation& operation : operations()) {
     buckets.push_back(ComputeKeyBucket(operation.key));
     PrefetchObject(&dispatcher().map().GetRoute(buckets.back()));
+    reads_ttl_ |= operation.code == OpCode::kGetTtl;
   }
   results_.resize(buckets.size());
   GroupByBucket(buckets, order_, parts_);
@@ -121,18 +137,28 @@ void ReadCall::Retry() {
                                        std::move(reads));
 }
 
+bool ReadCall::HasTimeProbe(const Part& part) const {
+  return NeedsTimes() && operations()[GetOperationIndexes(part).back()].code != OpCode::kGetTtl;
+}
+
 void ReadCall::EncodeParts() {
   ByteBuffer& buffer = context().encode_buffer;
   absl::InlinedVector<size_t, 32> end_offsets;
   for (const Part& part : parts_) {
     Encoder encoder(buffer);
-    encoder.Write(part.end - part.begin);
-    for (const uint32_t index : GetOperationIndexes(part)) {
+    const std::span<const uint32_t> indexes = GetOperationIndexes(part);
+    encoder.Write(indexes.size() + (HasTimeProbe(part) ? 1 : 0));
+    for (const uint32_t index : indexes) {
       const Operation& operation = operations()[index];
-      encoder.Write(part.omits_values
-                        ? OperationView{.code = OpCode::kGetType, .key = operation.key}
-                        : ToView(operation));
+      if (operation.code == OpCode::kGetTtl && NeedsTimes()) {
+        encoder.Write(MakeTimedTtlRead(operation.key));
+      } else {
+        encoder.Write(part.omits_values
+                          ? OperationView{.code = OpCode::kGetType, .key = operation.key}
+                          : ToView(operation));
+      }
     }
+    if (HasTimeProbe(part)) encoder.Write(MakeTimedTtlRead(operations()[indexes.back()].key));
     end_offsets.push_back(buffer.size());
   }
   bodies_ = context().TakeEncodedBytes();
@@ -186,11 +212,14 @@ void ReadCall::HandlePartReply(uint32_t part_index, const Reply& reply) {
 bool ReadCall::StorePartResults(Part& part, const ReplySource& source, const Reply& reply) {
   // Stamps are compared only for one source, so that they need not survive a view change.
   const bool has_changed = source != part.known.source || reply.read_stamp > part.known.index;
+  if (NeedsTimes()) part.confirmed_time_ms = DecodeEvaluationTimeMs(reply.body);
   if (!part.omits_values) {
+    part.result_time_ms = part.confirmed_time_ms;
     Decoder decoder(reply.body);
     for (const uint32_t index : GetOperationIndexes(part)) {
       if (!DecodeResult(decoder, index, results_[index])) return false;
     }
+    if (ResultView probe; HasTimeProbe(part) && !decoder.Read(probe)) return false;
     if (!decoder.empty()) return false;
     result_bytes_ += reply.body.size() - std::exchange(part.result_bytes, reply.body.size());
   }
@@ -281,8 +310,31 @@ bool ReadCall::MarkDueParts() {
   return has_due_parts;
 }
 
+// The intervals of MarkDueParts all contain the earliest of their ends.
+void ReadCall::AlignTtls() {
+  uint64_t common_time_ms = UINT64_MAX;
+  for (const Part& part : parts_) common_time_ms = std::min(common_time_ms, part.confirmed_time_ms);
+  // Each node rounds its time down to milliseconds.
+  const auto max_age_ms =
+      static_cast<uint64_t>(ToMilliseconds(context().runtime.ReadPreciseTime() - start_time()) + 1);
+  for (const Part& part : parts_) {
+    // A greater difference is a clock offset, and a key expires by the clock of its own primary.
+    const uint64_t time_ms = part.confirmed_time_ms - common_time_ms <= max_age_ms
+                                 ? common_time_ms
+                                 : part.result_time_ms;
+    for (const uint32_t index : GetOperationIndexes(part)) {
+      if (operations()[index].code != OpCode::kGetTtl) continue;
+      OperationResult& result = results_[index];
+      result.number =
+          AdvanceTtl(result.number, static_cast<int64_t>(time_ms - part.result_time_ms));
+      result.value.clear();
+    }
+  }
+}
+
 void ReadCall::CompletePass() {
   if (!MarkDueParts() || IsPlanted(PlantedBug::kSkipReadValidation)) {
+    if (NeedsTimes()) AlignTtls();
     return FinishWith({.outcome = Outcome::kCommitted, .results = std::move(results_)});
   }
   PAIRKV_CHECK(parts_.size() > 1 && pass_ <= kMaxPassCount, "pass={}", pass_);

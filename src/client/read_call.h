@@ -52,6 +52,10 @@ class ReadCall final : public TransactionCall, private ReadBatch::Handler {
     // `effective_pass`: the settled index at the start, and later the reply's stamp.
     SettledIndex known;
     size_t result_bytes = 0;
+    // With NeedsTimes, the Unix times of the stored results and of the latest reply, on the clock
+    // of the primary. 0 if it is a node of 0.2.0.
+    uint64_t result_time_ms = 0;
+    uint64_t confirmed_time_ms = 0;
     std::unique_ptr<PartRequest> own_request;
   };
 
@@ -68,6 +72,10 @@ class ReadCall final : public TransactionCall, private ReadBatch::Handler {
   void ScheduleRestart(Duration delay);
   // Returns false if results of `byte_count` exceed ClientCoreOptions::max_partial_result_bytes.
   bool ChargePartialResults(size_t byte_count);
+  // Returns true if each part reports the time of its evaluation, in its last result.
+  bool NeedsTimes() const { return reads_ttl_ && parts_.size() > 1; }
+  // Returns true if the request of `part` ends with an additional kGetTtl for that purpose.
+  bool HasTimeProbe(const Part& part) const;
   void EncodeParts();
   bool ShouldBatch() const;
   void SubmitPart(uint32_t part_index);
@@ -86,6 +94,8 @@ class ReadCall final : public TransactionCall, private ReadBatch::Handler {
   // Sets `is_due` of each part that needs another pass, and returns false if there is none.
   bool MarkDueParts();
   void CompletePass();
+  // Converts the results of kGetTtl to one time at which all parts were current.
+  void AlignTtls();
 
   OperationOrder order_;
   absl::InlinedVector<Part, 1> parts_;
@@ -98,6 +108,7 @@ class ReadCall final : public TransactionCall, private ReadBatch::Handler {
   size_t charged_bytes_ = 0;          // In CallContext::partial_result_bytes.
   uint64_t disconnection_count_ = 0;  // Of the client, at Start.
   bool must_restart_ = false;
+  bool reads_ttl_ = false;
   ReplyCode retry_code_ = ReplyCode::kOk;
   PassNumber pass_ = 1;
 };

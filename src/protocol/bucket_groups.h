@@ -31,10 +31,11 @@ void GroupByBucket(std::span<const BucketId> buckets, OperationOrder& order, aut
   }
 }
 
-// Appends the results of all operations to `output`; `get_results` returns those of one group.
-// Returns false if they are malformed or too large.
+// Appends the results of all operations to `output`; `get_results` returns those of one group, and
+// `adjust_result` may change that of one operation index. Returns false if they are malformed or
+// too large.
 bool MergeGroupResults(const OperationOrder& order, const auto& groups, const auto& get_results,
-                       ByteBuffer& output) {
+                       const auto& adjust_result, ByteBuffer& output) {
   absl::InlinedVector<ResultView, 8> results(order.size());
   size_t byte_count = 0;
   for (const auto& group : groups) {
@@ -42,6 +43,7 @@ bool MergeGroupResults(const OperationOrder& order, const auto& groups, const au
     byte_count += decoder.remaining().size();
     for (uint32_t position = group.begin; position < group.end; ++position) {
       if (!decoder.Read(results[order[position]])) return false;
+      adjust_result(order[position], results[order[position]]);
     }
   }
   if (byte_count > kMaxResultBytes) return false;

@@ -1,31 +1,33 @@
-// Writes whose effect depends on the time of their evaluation.
+// Operations whose effect or result depends on the time of their evaluation.
 #ifndef PAIRKV_PROTOCOL_RELATIVE_TTL_H_
 #define PAIRKV_PROTOCOL_RELATIVE_TTL_H_
 
-#include <optional>
-#include <span>
+#include <algorithm>
 
-#include "common/types.h"
 #include "protocol/keys.h"
 #include "protocol/operation_traits.h"
 
 namespace pairkv {
 
-// Returns true if `operations` give relative TTLs to user keys of several buckets, which must then
-// count from one time. `buckets` has the bucket of each operation.
-template <typename Operations>
-bool NeedsCommonTtlStart(const Operations& operations, std::span<const BucketId> buckets) {
-  std::optional<BucketId> first_bucket;
-  for (size_t index = 0; index < buckets.size(); ++index) {
-    const auto& operation = operations[index];
-    if ((operation.code != OpCode::kSet && !IsExpire(operation.code)) || operation.number <= 0 ||
-        (operation.flags & kAbsoluteTime) != 0 || IsTokenKey(operation.key)) {
-      continue;
-    }
-    if (first_bucket.value_or(buckets[index]) != buckets[index]) return true;
-    first_bucket = buckets[index];
-  }
-  return false;
+// In the flags of a kGetTtl. Its result then has the Unix time of the evaluation in milliseconds as
+// its value, a varint, unless the same transaction has set a relative TTL of the key.
+inline constexpr uint8_t kReturnEvaluationTime = 1U << 5U;
+
+// Returns the number of a kGetTtl that is evaluated `delay_ms` later than one with `ttl_ms`. The
+// key exists at both times or at neither.
+constexpr int64_t AdvanceTtl(int64_t ttl_ms, int64_t delay_ms) {
+  return ttl_ms <= 0 ? ttl_ms : std::max<int64_t>(ttl_ms - delay_ms, 1);
+}
+
+// Returns true if `operation` may give a user key a TTL that counts from its transaction.
+bool SetsRelativeTtl(const auto& operation) {
+  return (operation.code == OpCode::kSet || IsExpire(operation.code)) && operation.number > 0 &&
+         (operation.flags & kAbsoluteTime) == 0 && !IsTokenKey(operation.key);
+}
+
+bool DependsOnTime(const auto& operation) {
+  return IsExpire(operation.code) || operation.code == OpCode::kGetTtl ||
+         StoresResults(operation.code) || (operation.code == OpCode::kSet && operation.number != 0);
 }
 
 }  // namespace pairkv

@@ -28,7 +28,7 @@ SnapshotSummary SummarizeBucket(const BucketState& state) {
         {attempt, entry.buckets, prepared.index, std::string(entry.mutations)});
   }
   for (const auto& [attempt, outcome] : state.outcomes()) {
-    summary.committed_attempts.push_back({attempt, outcome.results});
+    summary.committed_attempts.push_back({attempt, outcome.results, outcome.decision.time});
   }
   return summary;
 }

@@ -74,7 +74,9 @@ struct UndecidedWrite {
 struct CommittedAttempt {
   AttemptId attempt;
   std::string results;  // As OutcomeRecord::results.
+  CommitTime time;
   PAIRKV_FIELDS(attempt, results)
+  PAIRKV_FIELDS_IF(attempt.has_commit_time(), time)
 };
 
 // The size of a set of records in their encoded form.

@@ -33,8 +33,10 @@ bool VisitMutations(std::string_view mutations, const UploadSet& uploads, const 
       previous_id = upload_id = upload->id;
       mutation.value = upload->bytes;
     }
-    if (mutation.type == MutationType::kUseUpload || mutation.type > MutationType::kPutHash)
+    if (mutation.type == MutationType::kUseUpload ||
+        mutation.type > MutationType::kSetRelativeExpiry) {
       return false;
+    }
     visit(mutation, upload_id);
   }
   return true;
@@ -181,9 +183,12 @@ bool BucketState::ApplyEntry(const ResolveEntry& entry) {
   const auto iterator = prepared_writes_.find(entry.attempt);
   if (iterator == prepared_writes_.end()) return true;
   const PreparedWrite& prepared = iterator->second;
-  if (entry.is_commit) ApplyMutations(prepared.entry.mutations, prepared.index, entry.results);
+  if (entry.is_commit) {
+    ApplyMutations(prepared.entry.mutations, prepared.index, entry.results, entry.time);
+  }
   if (entry.is_commit && (entry.attempt.is_one_round() || entry.attempt.is_recoverable())) {
-    AddOutcome({entry.attempt, prepared.entry.buckets}, {});
+    AddOutcome(
+        {.attempt = entry.attempt, .participants = prepared.entry.buckets, .time = entry.time}, {});
   }
   undo_.AddStep(undo::RestorePreparedWrite{prepared.index, prepared.encoded_entry});
   ErasePreparedWrite(iterator);
@@ -359,8 +364,9 @@ void BucketState::AddOutcome(const CommitDecision& decision, std::string_view re
 }
 
 void BucketState::ApplyMutations(std::string_view mutations, LogIndex version,
-                                 std::string_view results) {
-  VisitMutations(mutations, uploads_, [&](const Mutation& mutation, UploadId upload_id) {
+                                 std::string_view results, const CommitTime& time) {
+  VisitMutations(mutations, uploads_, [&](const Mutation& logged, UploadId upload_id) {
+    const Mutation mutation = time.ResolveExpiry(logged);
     undo_.AddInverse(table_, mutation);
     ApplyMutation(mutation, version, results);
     if (upload_id == 0) return;

@@ -200,7 +200,8 @@ class BucketState {
   const PreparedWrite* AddPreparedWrite(std::string_view fields, LogIndex index);
   void ErasePreparedWrite(PreparedWrites::iterator iterator);
   void AddOutcome(const CommitDecision& decision, std::string_view results);
-  void ApplyMutations(std::string_view mutations, LogIndex version, std::string_view results);
+  void ApplyMutations(std::string_view mutations, LogIndex version, std::string_view results,
+                      const CommitTime& time = {});
   void ApplyMutation(const Mutation& mutation, LogIndex version, std::string_view results);
   // Must be called before `key` changes.
   void NotifyScans(std::string_view key);

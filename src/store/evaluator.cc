@@ -7,6 +7,7 @@
 #include "protocol/keys.h"
 #include "protocol/operation_traits.h"
 #include "protocol/provisional_version.h"
+#include "protocol/relative_ttl.h"
 
 namespace pairkv {
 namespace {
@@ -95,7 +96,18 @@ Evaluation Evaluator::Evaluate(const BucketState& state, OperationSpan operation
       return {{ReplyCode::kCheckFailed, ErrorCode::kNone, index}, results_.view(), {}, read_stamp_};
     }
   }
-  return {{}, results_.view(), mutations_.view(), read_stamp_, 0, min_ttl_ms_};
+  const size_t mutation_bytes = mutations_.size();
+  for (const StagedKey& key : keys_) {
+    if (!key.has_relative_expiry()) continue;
+    Encoder(mutations_)
+        .Write(
+            Mutation{MutationType::kSetRelativeExpiry, key.key(), {}, {}, key.expiry_ms(), now_ms});
+  }
+  return {.body = results_.view(),
+          .mutations = mutations_.view().substr(0, mutation_bytes),
+          .read_stamp = read_stamp_,
+          .min_ttl_ms = min_ttl_ms_,
+          .relative_mutations = mutations_.view()};
 }
 
 StagedKey& Evaluator::GetStagedKey(std::string_view key) {
@@ -115,10 +127,7 @@ StagedKey& Evaluator::GetStagedKey(std::string_view key) {
   StagedKey& staged = keys_.emplace_back(key, table.Find(key));
   read_stamp_ = std::max(read_stamp_, staged.exists() ? table.ToLogIndex(staged.version())
                                                       : table.last_delete_version());
-  if (staged.expiry_ms() > now_ms_ && !IsTokenKey(key) &&
-      (min_ttl_ms_ == 0 || staged.expiry_ms() - now_ms_ < min_ttl_ms_)) {
-    min_ttl_ms_ = staged.expiry_ms() - now_ms_;
-  }
+  if (staged.expiry_ms() > now_ms_ && !IsTokenKey(key)) LimitMinTtl(staged.expiry_ms() - now_ms_);
   return staged;
 }
 
@@ -142,6 +151,11 @@ ErrorCode Evaluator::EvaluateRead(const OperationView& operation, StagedKey& key
       break;
     case OpCode::kGetTtl:
       result.number = key.expiry_ms() == 0 ? -1 : static_cast<int64_t>(key.expiry_ms() - now_ms_);
+      if ((operation.flags & kReturnEvaluationTime) != 0 && !key.has_relative_expiry()) {
+        result_value_.Reset(kMaxIdleBufferBytes);
+        Encoder(result_value_).Write(now_ms_);
+        result.value = result_value_.view();
+      }
       break;
     case OpCode::kHashGet:
     case OpCode::kHashExists: {
@@ -292,6 +306,7 @@ ErrorCode Evaluator::EvaluateSet(const OperationView& operation, StagedKey& key,
           operation.key, operation.code == OpCode::kStoreSelectedResults ? operation.field : "",
           operation.value, static_cast<uint64_t>(*expiry_ms)});
   }
+  if (operation.number != 0) RecordNewExpiry(operation, key);
   return ErrorCode::kNone;
 }
 
@@ -299,6 +314,14 @@ ErrorCode Evaluator::EvaluateExpire(const OperationView& operation, StagedKey& k
                                     ResultView& result) {
   const std::optional<int64_t> expiry_ms = ComputeExpiry(operation);
   if (!expiry_ms) return ErrorCode::kInvalidOperation;
+  // A relative expiry time grows with the time of the evaluation, and may pass an absolute one.
+  if (operation.code > OpCode::kExpireIf && key.expiry_ms() != 0 && *expiry_ms > 0 &&
+      key.has_relative_expiry() == HasFlag(operation, kAbsoluteTime)) {
+    auto relative_ms = static_cast<uint64_t>(*expiry_ms);
+    uint64_t absolute_ms = key.expiry_ms();
+    if (key.has_relative_expiry()) std::swap(relative_ms, absolute_ms);
+    if (relative_ms <= absolute_ms) LimitMinTtl(std::max<uint64_t>(absolute_ms - relative_ms, 1));
+  }
   if (!key.exists() || !MayChangeExpiry(operation, key.expiry_ms(), *expiry_ms)) {
     return ErrorCode::kNone;
   }
@@ -307,6 +330,7 @@ ErrorCode Evaluator::EvaluateExpire(const OperationView& operation, StagedKey& k
     Emit(key, {MutationType::kDelete, operation.key});
   } else {
     Emit(key, {MutationType::kSetExpiry, operation.key, {}, {}, static_cast<uint64_t>(*expiry_ms)});
+    RecordNewExpiry(operation, key);
   }
   return ErrorCode::kNone;
 }
@@ -351,6 +375,16 @@ std::optional<int64_t> Evaluator::ComputeExpiry(const OperationView& operation) 
   int64_t expiry_ms = 0;
   if (__builtin_add_overflow(base_ms, operation.number, &expiry_ms)) return std::nullopt;
   return expiry_ms;
+}
+
+void Evaluator::RecordNewExpiry(const OperationView& operation, StagedKey& key) {
+  if (IsTokenKey(operation.key) || key.expiry_ms() == 0) return;
+  key.set_has_relative_expiry(!HasFlag(operation, kAbsoluteTime));
+  if (!key.has_relative_expiry()) LimitMinTtl(key.expiry_ms() - now_ms_);
+}
+
+void Evaluator::LimitMinTtl(uint64_t ttl_ms) {
+  if (min_ttl_ms_ == 0 || ttl_ms < min_ttl_ms_) min_ttl_ms_ = ttl_ms;
 }
 
 // Copies the value, because staging the write may free it.

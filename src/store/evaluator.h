@@ -40,7 +40,10 @@ struct Evaluation {
   std::string_view mutations;
   uint64_t read_stamp = 0;
   uint32_t settled_distance = 0;
-  uint64_t min_ttl_ms = 0;  // Of the stored keys that it used. 0 if none of them expires.
+  // After this time a key expires, or a comparison of expiry times changes. 0 for never.
+  uint64_t min_ttl_ms = 0;
+  // `mutations`, followed by a kSetRelativeExpiry for each key that has received a relative TTL.
+  std::string_view relative_mutations;
 
   ReadPoint GetReadPoint() const { return {read_stamp, settled_distance}; }
 };
@@ -76,6 +79,9 @@ class Evaluator {
   uint64_t GetTimeMs(std::string_view key) const;
   // Returns the expiry time that `operation` names, or nullopt if that overflows.
   std::optional<int64_t> ComputeExpiry(const OperationView& operation) const;
+  // `operation` has given `key` its expiry time.
+  void RecordNewExpiry(const OperationView& operation, StagedKey& key);
+  void LimitMinTtl(uint64_t ttl_ms);
   void ReturnPrevious(StagedKey& key, ResultView& result);
   void Emit(StagedKey& key, const Mutation& mutation);
 

@@ -76,6 +76,7 @@ void KeyTable::Apply(const Mutation& mutation, LogIndex version, std::string_vie
   if (record == nullptr) {
     const bool creates_key = mutation.type != MutationType::kDelete &&
                              mutation.type != MutationType::kSetExpiry &&
+                             mutation.type != MutationType::kSetRelativeExpiry &&
                              mutation.type != MutationType::kHashDelete;
     if (!creates_key) return;
     if (mutation.type == MutationType::kPut) {
@@ -110,6 +111,7 @@ void KeyTable::Apply(const Mutation& mutation, LogIndex version, std::string_vie
       suffix = mutation.value;
       break;
     case MutationType::kSetExpiry:
+    case MutationType::kSetRelativeExpiry:
       view.expiry_ms = mutation.expiry_ms;
       break;
     case MutationType::kHashPut:

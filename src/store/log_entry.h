@@ -3,6 +3,7 @@
 #ifndef PAIRKV_STORE_LOG_ENTRY_H_
 #define PAIRKV_STORE_LOG_ENTRY_H_
 
+#include <algorithm>
 #include <compare>
 #include <optional>
 #include <string>
@@ -30,6 +31,9 @@ enum class MutationType : uint8_t {
   // next mutation. The IDs ascend within an entry. From format 3 on.
   kUseUpload,
   kPutHash,  // value (see encoded_hash.h), expiry_ms. From format 4 on.
+  // As kSetExpiry, for a TTL that counts from the Unix time in `version`. The CommitTime of a
+  // prepared write postpones it. From format 4 on.
+  kSetRelativeExpiry,
 };
 
 // The index of the first UploadEntry of a value.
@@ -47,6 +51,25 @@ struct Mutation {
   PAIRKV_FIELDS_IF(type >= MutationType::kPutAtVersion, version)
 };
 
+// The instant at which a two-phase commit takes effect.
+struct CommitTime {
+  uint64_t unix_time_ms = 0;  // On the clock of the home.
+  uint64_t max_delay_ms = 0;  // From any evaluation. It limits the effect of a clock offset.
+  PAIRKV_FIELDS(unix_time_ms, max_delay_ms)
+
+  uint64_t GetDelayMs(uint64_t evaluation_time_ms) const {
+    return std::min(unix_time_ms - std::min(unix_time_ms, evaluation_time_ms), max_delay_ms);
+  }
+  // Converts a kSetRelativeExpiry to a kSetExpiry, and returns any other `mutation` unchanged.
+  Mutation ResolveExpiry(const Mutation& mutation) const {
+    if (mutation.type != MutationType::kSetRelativeExpiry) return mutation;
+    return {.type = MutationType::kSetExpiry,
+            .key = mutation.key,
+            .expiry_ms =
+                std::min<uint64_t>(mutation.expiry_ms + GetDelayMs(mutation.version), INT64_MAX)};
+  }
+};
+
 // A prepared token may receive results of this size without a reservation. It is also the unit of a
 // reservation.
 inline constexpr size_t kUnreservedResultBytes = size_t{64} << 10U;
@@ -58,6 +81,7 @@ struct AttemptId {
   static constexpr uint64_t kReservationMask = 0x3FF;
   static constexpr uint64_t kRecoverableBit = uint64_t{1} << 60U;   // From format 4 on.
   static constexpr uint64_t kTokenRecordsBit = uint64_t{1} << 49U;  // From format 4 on.
+  static constexpr uint64_t kCommitTimeBit = uint64_t{1} << 48U;    // From format 4 on.
 
   BucketId home = 0;
   Epoch epoch = 0;  // Of the home, or 0 in a one-round commit.
@@ -72,6 +96,9 @@ struct AttemptId {
   bool is_recoverable() const { return !is_one_round() && (sequence & kRecoverableBit) != 0; }
   // See transaction/token_records.h.
   bool has_token_records() const { return !is_one_round() && (sequence & kTokenRecordsBit) != 0; }
+  // Its participants' relative TTLs count from the CommitTime in its decision.
+  bool has_commit_time() const { return !is_one_round() && (sequence & kCommitTimeBit) != 0; }
+  bool has_extended_decision() const { return has_token_records() || has_commit_time(); }
   // The space that the bucket of the attempt's token reserves for the results.
   size_t GetReservedBytes() const {
     return is_one_round()
@@ -118,8 +145,9 @@ struct CommitDecision {
   // The participant with a MutationType::kPutWithResults, if any.
   std::optional<BucketId> results_bucket;
   std::vector<TokenReplacement> token_records;  // Sorted by bucket.
+  CommitTime time;
   PAIRKV_FIELDS(attempt, participants, results_bucket)
-  PAIRKV_FIELDS_IF(attempt.has_token_records(), token_records)
+  PAIRKV_FIELDS_IF(attempt.has_extended_decision(), token_records, time)
 };
 
 enum class EntryType : uint8_t {
@@ -166,7 +194,9 @@ struct ResolveEntry {
   AttemptId attempt;
   bool is_commit = false;
   std::string_view results;
+  CommitTime time;
   PAIRKV_FIELDS(attempt, is_commit, results)
+  PAIRKV_FIELDS_IF(attempt.has_commit_time(), time)
 };
 
 // Drops a decision that every participant has applied durably.

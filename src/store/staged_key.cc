@@ -68,6 +68,7 @@ void StagedKey::Stage(const Mutation& mutation, LogIndex version) {
       value_bytes_ += mutation.value.size();
       break;
     case MutationType::kSetExpiry:
+    case MutationType::kSetRelativeExpiry:
       view_.expiry_ms = mutation.expiry_ms;
       break;
     case MutationType::kHashPut:

@@ -22,6 +22,9 @@ class StagedKey {
   ValueType type() const { return view_.type; }
   LogIndex version() const { return view_.version; }
   uint64_t expiry_ms() const { return view_.expiry_ms; }
+  // Returns true if the expiry time counts from the time of this evaluation.
+  bool has_relative_expiry() const { return has_relative_expiry_ && expiry_ms() != 0; }
+  void set_has_relative_expiry(bool is_relative) { has_relative_expiry_ = is_relative; }
   size_t value_bytes() const { return value_bytes_; }
   size_t field_count() const { return field_count_; }
 
@@ -50,6 +53,7 @@ class StagedKey {
 
   std::string_view key_;
   RecordView view_;
+  bool has_relative_expiry_ = false;
   size_t value_bytes_ = 0;
   size_t field_count_ = 0;
   std::unique_ptr<Changes> changes_;

@@ -68,7 +68,6 @@ class Attempt {
   uint32_t restart_count = 0;        // Rounds that ended in a conflict.
   size_t result_bytes = 0;           // Of an earlier round whose token had reserved too little.
   uint32_t expired_round_count = 0;  // Rounds during which a key may have expired.
-  uint32_t stale_round_count = 0;    // Rounds whose fixed time preceded a change of a TTL.
 
   std::optional<VoteRound> round;
   // `round` began before the current request did, so only its votes to commit are current. If it

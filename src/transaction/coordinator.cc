@@ -17,7 +17,7 @@ using Position = RetryScheduler::Position;
 
 constexpr size_t kAttemptOverheadBytes = 2048;
 constexpr size_t kMaxRetainedBytes = size_t{128} << 20U;
-constexpr uint32_t kMaxStaleRoundCount = 3;
+constexpr uint32_t kMaxHotKeyRestartCount = 4;
 
 std::vector<uint64_t> HashKeys(OperationSpan operations) {
   std::vector<uint64_t> hashes;
@@ -34,19 +34,6 @@ uint64_t EncodeReservation(const Attempt& attempt) {
                                      attempt.transaction->operations().size() * kEmptyResultBytes);
   return std::min(byte_count, kMaxResultBytes) / kUnreservedResultBytes
          << AttemptId::kReservationShift;
-}
-
-// Returns true if the votes equal those of evaluations at the time of the home's.
-bool HasSimultaneousVotes(const Attempt& attempt, uint32_t format_version) {
-  return attempt.round->predecessor() ||
-         (!attempt.round->MayHaveExpiredKey() && (!attempt.transaction->needs_common_ttl_start() ||
-                                                  format_version < kVersion4FormatVersion));
-}
-
-// While no key expires, the fixed time is only the start of new TTLs. The transaction then takes
-// effect at its decision, as any other does.
-bool LocksHomeKeys(const Attempt& attempt) {
-  return attempt.expired_round_count > 0 || attempt.stale_round_count >= kMaxStaleRoundCount;
 }
 
 // Returns true if the votes of `round` remain usable after a wait in the queue of a contended key.
@@ -266,16 +253,10 @@ bool Coordinator::DecideAttempt(Attempt& attempt, Bucket& home) {
     RefuseAttempt(attempt, {ReplyCode::kNotApplied});
     return false;
   }
-  if (ttl_queue_.IsBlocked(attempt.ticket)) return false;
   const OperationList operations = transaction.GetOperations(part);
   const std::optional<VoteRound::Predecessor> predecessor = attempt.round->predecessor();
   if (predecessor) participant_.UnlockHomeKeys(home, predecessor->id);
-  const uint64_t now_ms = context_.node.GetUnixTimeMs();
-  const uint64_t time_ms = predecessor ? predecessor->fixed_time_ms : now_ms;
-  if (ttl_queue_.RecordChanges(attempt.ticket, home.state.table(), now_ms) > time_ms) {
-    ++attempt.stale_round_count;
-    return RestartRound(attempt);
-  }
+  const uint64_t time_ms = predecessor ? predecessor->fixed_time_ms : context_.node.GetUnixTimeMs();
   if (const auto conflict = context_.evaluator.FindLockConflict(home, operations, time_ms)) {
     return predecessor ? RestartRound(attempt) : WaitForLock(attempt, home, *conflict, operations);
   }
@@ -286,13 +267,6 @@ bool Coordinator::DecideAttempt(Attempt& attempt, Bucket& home) {
   }
   const Evaluation evaluation = context_.evaluator.Evaluate(home, operations, time_ms);
   const Verdict& verdict = evaluation.verdict;
-  if (predecessor && !LocksHomeKeys(attempt) &&
-      (attempt.round->MayHaveExpiredKey() ||
-       (evaluation.min_ttl_ms != 0 &&
-        time_ms + evaluation.min_ttl_ms <= context_.node.GetUnixTimeMs()))) {
-    ++attempt.expired_round_count;
-    return RestartRound(attempt);
-  }
   // An earlier check may have passed on a key that has since expired.
   if (IsDefiniteFailure(verdict.code) && !failure && !predecessor &&
       attempt.round->MayHaveExpiredKey() && !context_.replicator.IsOverloaded(home)) {
@@ -304,8 +278,9 @@ bool Coordinator::DecideAttempt(Attempt& attempt, Bucket& home) {
       RefuseAttempt(attempt, {ReplyCode::kOverloaded});
       return false;
     }
-    return HasSimultaneousVotes(attempt, context_.node.cluster_format_version)
-               ? CommitIfResultsFit(attempt, home, evaluation)
+    return predecessor || !attempt.round->MayHaveExpiredKey()
+               ? CommitIfResultsFit(attempt, home, evaluation,
+                                    attempt.round->GetCommitTime(time_ms))
                : AlignEvaluationTimes(attempt, home, evaluation, time_ms);
   }
   return ReportFailure(attempt, home, evaluation);
@@ -346,18 +321,22 @@ bool Coordinator::ReportFailure(Attempt& attempt, Bucket& home, Evaluation evalu
 bool Coordinator::AlignEvaluationTimes(Attempt& attempt, Bucket& home, const Evaluation& evaluation,
                                        uint64_t now_ms) {
   VoteRound& round = *attempt.round;
-  const bool is_restart_cheap =
-      context_.GetTime() - attempt.arrival_time < context_.tuning.response_timeout;
-  if (context_.node.cluster_format_version < kVersion4FormatVersion ||
-      (round.MayHaveExpiredKey() && attempt.expired_round_count++ == 0 && is_restart_cheap)) {
+  const OperationList operations =
+      attempt.transaction->GetOperations(attempt.transaction->home_part());
+  // The lock of a hot key would abort all other attempts on that key.
+  const bool has_hot_key = std::ranges::any_of(operations, [this](const OperationView& operation) {
+    return context_.evaluator.GetWriteRate(operation.key) != 0;
+  });
+  const Duration age = context_.GetTime() - attempt.arrival_time;
+  const uint32_t restart_count = attempt.expired_round_count++;
+  const bool prefers_restart =
+      has_hot_key ? restart_count < kMaxHotKeyRestartCount && age < context_.tuning.max_wait / 2
+                  : restart_count == 0 && age < context_.tuning.response_timeout;
+  if (context_.node.cluster_format_version < kVersion4FormatVersion || prefers_restart) {
     return RestartRound(attempt);
   }
   context_.node.CountEvent("rounds_repeated_at_fixed_time");
-  const OperationList operations =
-      attempt.transaction->GetOperations(attempt.transaction->home_part());
-  if (!LocksHomeKeys(attempt)) {
-    ttl_queue_.AddTicket(attempt.ticket, home.state.table(), operations, now_ms);
-  } else if (!operations.empty()) {
+  if (!operations.empty()) {
     participant_.LockHomeKeys(home, round.id(), operations, evaluation, now_ms);
   }
   round.RepeatAtFixedTime(RegisterRound(attempt, /*accepts_partial_votes=*/false), now_ms);
@@ -396,7 +375,8 @@ bool Coordinator::WaitForLock(Attempt& attempt, Bucket& home, const LockConflict
 }
 
 // The size of the results is unknown when the request is admitted, and when its token is prepared.
-bool Coordinator::CommitIfResultsFit(Attempt& attempt, Bucket& home, const Evaluation& evaluation) {
+bool Coordinator::CommitIfResultsFit(Attempt& attempt, Bucket& home, const Evaluation& evaluation,
+                                     const CommitTime& time) {
   const size_t result_bytes = attempt.round->GetResultBytes() + evaluation.body.size();
   if (result_bytes > kUnreservedResultBytes && result_bytes <= kMaxResultBytes) {
     // The decision then has a copy of the results.
@@ -413,16 +393,17 @@ bool Coordinator::CommitIfResultsFit(Attempt& attempt, Bucket& home, const Evalu
       return true;
     }
   }
-  CommitAttempt(attempt, home, retries_.ApplyReservedVersion(attempt, home, evaluation));
+  CommitAttempt(attempt, home, retries_.ApplyReservedVersion(attempt, home, evaluation), time);
   return false;
 }
 
-void Coordinator::CommitAttempt(Attempt& attempt, Bucket& home, const Evaluation& evaluation) {
+void Coordinator::CommitAttempt(Attempt& attempt, Bucket& home, const Evaluation& evaluation,
+                                const CommitTime& time) {
   PAIRKV_CHECK(attempt.state() == kVoting && attempt.HasAllVotes() && !attempt.round->failure() &&
                    !attempt.round->end_index(),
                "commit without votes in bucket={} epoch={}", home.id, home.primary_epoch);
   results_.Reset(kMaxIdleBufferBytes);
-  if (!attempt.round->MergeResults(evaluation.body, results_)) {
+  if (!attempt.round->MergeResults(evaluation.body, time, results_)) {
     return RefuseAttempt(attempt, {ReplyCode::kInvalid, ErrorCode::kResultTooLarge});
   }
   const AttemptId id = attempt.round->id();
@@ -435,15 +416,15 @@ void Coordinator::CommitAttempt(Attempt& attempt, Bucket& home, const Evaluation
       return RefuseAttempt(attempt, {ReplyCode::kInvalid, ErrorCode::kResultTooLarge});
   }
   std::optional<CommitDecision> decision;
-  if (attempt.transaction->parts().size() > 1) decision = attempt.transaction->BuildDecision(id);
-  if (decision) decision->token_records = *token_records;
+  if (attempt.transaction->parts().size() > 1) {
+    decision = attempt.transaction->BuildDecision(id);
+    decision->token_records = *token_records;
+    decision->time = time;
+  }
   context_.evaluator.AppendWrite(home, attempt.caller, evaluation.mutations, results_.view(),
                                  std::move(decision));
   AppendTokenRecords(context_.replicator, home, FindTokenRecords(*token_records, home.id),
                      Urgency::kImmediate);
-  if (const auto& predecessor = attempt.round->predecessor()) {
-    ttl_queue_.RecordChanges(attempt.ticket, home.state.table(), predecessor->fixed_time_ms);
-  }
   retries_.RemoveAttempt(attempt, /*has_committed=*/true);
   EndRound(attempt, /*has_committed=*/true);
   attempt.SetState(kEnded);
@@ -515,6 +496,7 @@ AttemptId Coordinator::RegisterRound(Attempt& attempt, bool accepts_partial_vote
     id.sequence |= EncodeReservation(attempt);
     if (HasTokenGroup(attempt.transaction->operations()))
       id.sequence |= AttemptId::kTokenRecordsBit;
+    if (attempt.transaction->needs_commit_time()) id.sequence |= AttemptId::kCommitTimeBit;
     if (HasUnrelatedHome(attempt)) id.sequence |= AttemptId::kRecoverableBit;
   }
   attempt.is_round_inherited = false;
@@ -529,18 +511,13 @@ void Coordinator::EndRound(Attempt& attempt, bool has_committed) {
     const AttemptId& id = predecessor->id;
     context_.SendToPrimary(id.home, Decision{id, id.home, DecisionCode::kAbort});
     attempts_by_round_.erase(id.sequence);
-    ScheduleAttempts(ttl_queue_.RemoveTicket(attempt.ticket));
   }
   attempts_by_round_.erase(attempt.round->id().sequence);
   attempt.round.reset();
 }
 
 void Coordinator::LeaveOverlapQueue(Ticket ticket) {
-  ScheduleAttempts(overlap_queue_.RemoveTicket(ticket));
-}
-
-void Coordinator::ScheduleAttempts(const std::vector<Ticket>& tickets) {
-  for (const Ticket unblocked : tickets) {
+  for (const Ticket unblocked : overlap_queue_.RemoveTicket(ticket)) {
     unblocked_tickets_.push_back(unblocked);
     queue_timer_.Defer();
   }

@@ -11,7 +11,6 @@
 #include "transaction/outcome_announcer.h"
 #include "transaction/participant.h"
 #include "transaction/retry_scheduler.h"
-#include "transaction/ttl_queue.h"
 
 namespace pairkv {
 
@@ -69,8 +68,10 @@ class Coordinator {
   bool AlignEvaluationTimes(Attempt& attempt, Bucket& home, const Evaluation& evaluation,
                             uint64_t now_ms);
   bool RestartRound(Attempt& attempt);
-  bool CommitIfResultsFit(Attempt& attempt, Bucket& home, const Evaluation& evaluation);
-  void CommitAttempt(Attempt& attempt, Bucket& home, const Evaluation& evaluation);
+  bool CommitIfResultsFit(Attempt& attempt, Bucket& home, const Evaluation& evaluation,
+                          const CommitTime& time);
+  void CommitAttempt(Attempt& attempt, Bucket& home, const Evaluation& evaluation,
+                     const CommitTime& time);
   void RefuseAttempt(Attempt& attempt, const Verdict& verdict, std::string_view body = {});
   void AbortAttempt(Attempt& attempt);
 
@@ -80,7 +81,6 @@ class Coordinator {
   // Without `has_committed`, the participants abort.
   void EndRound(Attempt& attempt, bool has_committed = false);
   void LeaveOverlapQueue(Ticket ticket);
-  void ScheduleAttempts(const std::vector<Ticket>& tickets);
   void ScheduleTimers();
   void RunMovedAttempts();
   // `reset_peer` is kNoNode, or has lost the prepares that were sent to it.
@@ -92,11 +92,10 @@ class Coordinator {
   RetryScheduler& retries_;
   Participant& participant_;
   OverlapQueue overlap_queue_;
-  TtlQueue ttl_queue_;
   absl::btree_map<Ticket, std::unique_ptr<Attempt>> attempts_;
   absl::flat_hash_map<uint64_t, Attempt*> attempts_by_round_;  // By AttemptId::sequence.
   absl::flat_hash_map<std::string_view, const SplitTransaction*> transactions_by_token_;
-  std::vector<Ticket> unblocked_tickets_;  // From `overlap_queue_` and `ttl_queue_`.
+  std::vector<Ticket> unblocked_tickets_;  // From `overlap_queue_`.
   uint64_t last_sequence_ = 0;             // Of tickets and rounds.
   size_t retained_bytes_ = 0;
   ByteBuffer results_;

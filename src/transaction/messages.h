@@ -101,8 +101,9 @@ struct Decision {
   uint64_t query_id = 0;  // Of the DecisionQuery that this answers, if any.
   std::string_view results;
   std::string_view token_records;  // Empty, or a sequence of TokenReplacement.
+  CommitTime time;
   PAIRKV_FIELDS(attempt, bucket, code, query_id, results)
-  PAIRKV_FIELDS_IF(attempt.has_token_records(), token_records)
+  PAIRKV_FIELDS_IF(attempt.has_extended_decision(), token_records, time)
 };
 
 // The participant's commit entry is durable on both of its members.

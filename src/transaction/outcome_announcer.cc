@@ -118,6 +118,7 @@ void OutcomeAnnouncer::AnswerQuery(NodeId participant, const DecisionQuery& quer
     decision.code = commit->code;
     decision.results = commit->results;
     decision.token_records = commit->token_records;
+    decision.time = commit->time;
   } else if (outcome == nullptr && !is_running &&
              lost_decisions_.EnsureDecisions(*home, query.attempt)) {
     context_.node.CountEvent("queries_answered_abort");
@@ -180,6 +181,7 @@ void OutcomeAnnouncer::OnDecisionAck(NodeId sender, const DecisionAck& ack) {
 std::optional<Decision> OutcomeAnnouncer::BuildCommit(const OutcomeRecord& outcome, BucketId bucket,
                                                       NodeId node) {
   Decision decision{outcome.decision.attempt, bucket, DecisionCode::kCommit};
+  decision.time = outcome.decision.time;
   const auto records = FindTokenRecords(outcome.decision.token_records, bucket);
   if (!records.empty()) {
     decision.token_records = context_.EncodeTemporary(std::vector(records.begin(), records.end()));

@@ -130,10 +130,13 @@ void Participant::RunPrepare(const Job& job, Bucket& bucket, OperationSpan opera
   }
   if (evaluation.verdict.ok() && !prepare.is_unlocked) {
     // Once every bucket has prepared, nobody can refuse the joined results, or a key that has
-    // expired before the last evaluation.
+    // expired before the last evaluation. Nor does anybody choose a CommitTime.
+    const bool needs_commit_time =
+        context_.node.cluster_format_version >= kVersion4FormatVersion &&
+        evaluation.relative_mutations.size() > evaluation.mutations.size();
     if (prepare.attempt.is_one_round() &&
         (evaluation.body.size() > kMaxResultBytes / kMaxOneRoundBucketCount ||
-         evaluation.min_ttl_ms != 0)) {
+         evaluation.min_ttl_ms != 0 || needs_commit_time)) {
       return SendRefusal(job, {ReplyCode::kNotApplied});
     }
     if (!bucket.state.HasRoomForResults() &&
@@ -174,6 +177,7 @@ ReplyCode Participant::CheckAdmission(const Job& job, const Bucket& bucket) {
 void Participant::AppendPrepare(const Job& job, Bucket& bucket, OperationSpan operations,
                                 const Evaluation& evaluation, uint64_t time_ms) {
   PrepareEntry entry{.attempt = job.prepare.attempt, .mutations = evaluation.mutations};
+  if (entry.attempt.has_commit_time()) entry.mutations = evaluation.relative_mutations;
   for (const OperationView& operation : operations) {
     if (entry.keys.empty() || entry.keys.back() != operation.key) {
       entry.keys.push_back(operation.key);
@@ -249,8 +253,13 @@ void Participant::OnDecision(NodeId sender, Bucket& bucket, const Decision& deci
       !IsPlanted(PlantedBug::kUnlockOnTimer) && !context_.IsRoutedPrimary(sender, attempt.home)) {
     return;
   }
-  const bool was_prepared =
-      AppendResolve(bucket, {attempt, decision.code != DecisionCode::kAbort, decision.results});
+  // A clock of the home that is ahead must not start a TTL in this node's future.
+  CommitTime time = decision.time;
+  if (attempt.has_commit_time()) {
+    time.unix_time_ms = std::min(time.unix_time_ms, context_.node.GetUnixTimeMs());
+  }
+  const bool was_prepared = AppendResolve(
+      bucket, {attempt, decision.code != DecisionCode::kAbort, decision.results, time});
   // A new primary may have the commit without these records, so every decision counts.
   if (std::vector<TokenReplacement> records; Decode(decision.token_records, records)) {
     AppendTokenRecords(context_.replicator, bucket, records, Urgency::kLazy);

@@ -13,11 +13,6 @@ namespace pairkv {
 namespace {
 
 // A TTL counts from the evaluation, which must not be earlier than the request.
-bool DependsOnTime(const OperationView& operation) {
-  return IsExpire(operation.code) || operation.code == OpCode::kGetTtl ||
-         StoresResults(operation.code) || (operation.code == OpCode::kSet && operation.number != 0);
-}
-
 bool IsRepeatable(const OperationView& left, const OperationView& right) {
   return left.TieFields() == right.TieFields() && !DependsOnTime(left);
 }
@@ -29,11 +24,12 @@ SplitTransaction::SplitTransaction(BucketId home, std::string_view body,
     : body_(body) {
   Decoder(body_).Read(operations_);
   is_read_only_ = !HasWrites(operations_);
-  needs_common_ttl_start_ = NeedsCommonTtlStart(operations_, buckets);
   for (size_t index = 0; index < buckets.size(); ++index) {
-    if (StoresResults(operations_[index].code) && buckets[index] != home) {
-      results_bucket_ = buckets[index];
-    }
+    if (buckets[index] == home) continue;
+    OperationView& operation = operations_[index];
+    if (StoresResults(operation.code)) results_bucket_ = buckets[index];
+    if (operation.code == OpCode::kGetTtl) operation.flags |= kReturnEvaluationTime;
+    needs_commit_time_ |= SetsRelativeTtl(operation);
   }
   GroupByBucket(buckets, order_, parts_);
   if (unlocks_reads) SeparateUnlockedParts();

@@ -34,7 +34,8 @@ class SplitTransaction {
 
   size_t byte_count() const { return body_.size(); }
   bool is_read_only() const { return is_read_only_; }
-  bool needs_common_ttl_start() const { return needs_common_ttl_start_; }
+  // A participant sets a relative TTL.
+  bool needs_commit_time() const { return needs_commit_time_; }
   // The participant that stores the results for a token, if any.
   std::optional<BucketId> results_bucket() const { return results_bucket_; }
   const OperationList& operations() const { return operations_; }
@@ -64,7 +65,7 @@ class SplitTransaction {
   absl::InlinedVector<Part, 4> parts_;
   size_t home_part_index_ = 0;
   bool is_read_only_ = false;
-  bool needs_common_ttl_start_ = false;
+  bool needs_commit_time_ = false;
   std::optional<BucketId> results_bucket_;
 };
 

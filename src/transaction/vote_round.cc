@@ -5,6 +5,7 @@
 
 #include "common/check.h"
 #include "common/planted_bug.h"
+#include "protocol/relative_ttl.h"
 
 namespace pairkv {
 namespace {
@@ -160,13 +161,27 @@ void VoteRound::AbortParticipants() {
   }
 }
 
-bool VoteRound::MergeResults(std::string_view home_results, ByteBuffer& output) const {
+// The unlocked parts are only known to have been current when their validation began.
+CommitTime VoteRound::GetCommitTime(uint64_t home_time_ms) const {
+  return {validation_time_ms_.value_or(home_time_ms), GetAgeMs()};
+}
+
+bool VoteRound::MergeResults(std::string_view home_results, const CommitTime& time,
+                             ByteBuffer& output) const {
   const std::span<const Part> parts = transaction_->parts();
   const auto get_results = [&](const Part& part) -> std::string_view {
     if (part.bucket == id_.home) return home_results;
     return voters_[static_cast<size_t>(&part - parts.data())].results;
   };
-  return MergeGroupResults(transaction_->order(), parts, get_results, output);
+  const auto advance_ttl = [&](uint32_t index, ResultView& result) {
+    uint64_t evaluation_time_ms = 0;
+    if (transaction_->operations()[index].code == OpCode::kGetTtl &&
+        Decode(std::exchange(result.value, {}), evaluation_time_ms)) {
+      result.number =
+          AdvanceTtl(result.number, static_cast<int64_t>(time.GetDelayMs(evaluation_time_ms)));
+    }
+  };
+  return MergeGroupResults(transaction_->order(), parts, get_results, advance_ttl, output);
 }
 
 void VoteRound::SendPrepares(std::string_view fixed_time) {

@@ -63,8 +63,12 @@ class VoteRound {
   // Tells each participant that may hold locks to abort.
   void AbortParticipants();
   size_t GetResultBytes() const { return result_bytes_; }
-  // Joins the results of all parts. Returns false if they are malformed or too large.
-  bool MergeResults(std::string_view home_results, ByteBuffer& output) const;
+  // `home_time_ms` is the time for which the home has evaluated its part.
+  CommitTime GetCommitTime(uint64_t home_time_ms) const;
+  // Joins the results of all parts, with the TTLs that remain at `time`. Returns false if they are
+  // malformed or too large.
+  bool MergeResults(std::string_view home_results, const CommitTime& time,
+                    ByteBuffer& output) const;
 
  private:
   using Part = SplitTransaction::Part;

@@ -115,10 +115,7 @@ TEST(CommonTtlScenario, HomeUsesNoTimeBeforeAPrecedingRenewal) {
   Scenario scenario(kTwoRounds);
   const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
   const auto& result = scenario.StartCall(0, MakeRenewal(keys, 5'000));
-  int vote_count = 0;
-  scenario.RunUntilFrame(
-      [&](const SimFrame& frame) { return frame.type == MessageType::kVote && ++vote_count == 2; },
-      FrameAction::kHold);
+  scenario.RunUntilFrame(MessageType::kVote, FrameAction::kHold);
   scenario.cluster().RunFor(5ms);
   ASSERT_TRUE(scenario.Execute(1, MakeSetsWithTtl({keys[0]}, 5'000)).is_committed());
   scenario.network().ReleaseHeldFrames();
@@ -132,20 +129,17 @@ TEST(CommonTtlScenario, RenewalsOfAHotKeyCommitInTimeOrderWithoutLocks) {
   const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(3);
   const auto& first =
       scenario.StartCall(0, MakeRenewal({keys[0], keys[1]}, 5'000), {.retry_conflicts = false});
-  int vote_count = 0;
-  scenario.RunUntilFrame(
-      [&](const SimFrame& frame) { return frame.type == MessageType::kVote && ++vote_count == 2; },
-      FrameAction::kHold);
+  scenario.RunUntilFrame(MessageType::kVote, FrameAction::kHold);
   scenario.cluster().RunFor(5ms);
   const auto& second =
       scenario.StartCall(1, MakeRenewal({keys[0], keys[2]}, 5'000), {.retry_conflicts = false});
   scenario.cluster().RunFor(15ms);
-  EXPECT_EQ(scenario.CountLocks(), 4);  // On both members of the two participants.
+  ASSERT_TRUE(second && second->is_committed());  // A lock of keys[0] would be a conflict.
   scenario.network().ReleaseHeldFrames();
   ASSERT_TRUE(scenario.WaitForResult(first).is_committed());
-  ASSERT_TRUE(scenario.WaitForResult(second).is_committed());
-  EXPECT_FALSE(first->results[0].found);
-  EXPECT_LE(second->results[0].number, 5'000);
+  EXPECT_FALSE(second->results[0].found);
+  EXPECT_GT(first->results[0].number, 0);
+  EXPECT_LE(first->results[0].number, 5'000);
 }
 
 TEST(CommonTtlScenario, FirstCheckOfTwoKeysWithOneExpiryTimeFails) {
@@ -199,14 +193,20 @@ TEST(CommonTtlScenario, FailureDuringTheRepeatedRoundLeavesAllOrNothing) {
     const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
     std::vector<Operation> trade = MakeTrade(keys);
     for (const std::string& key : keys) trade.push_back({OpCode::kExpire, 0, key, {}, {}, 600'000});
+    // One key of the participant expires in each of the first two rounds.
+    for (const int64_t ttl_ms : {8, 18}) {
+      const std::string key = fmt::format("{{{}}}{}", keys[1], ttl_ms);
+      ASSERT_TRUE(scenario.Execute(0, MakeSetsWithTtl({key}, ttl_ms)).is_committed());
+      trade.push_back(MakeGet(key));
+    }
     const auto& result = scenario.StartCall(0, trade);
-    int vote_count = 0;
-    const auto vote = scenario.RunUntilFrame(
-        [&](const SimFrame& frame) {
-          return frame.type == MessageType::kVote && ++vote_count == 2;
-        },
-        FrameAction::kHold);
-    EXPECT_EQ(scenario.CountLocks(), 2);  // On both members of the participant.
+    for (int round = 0; round < 2; ++round) {
+      scenario.RunUntilFrame(MessageType::kVote, FrameAction::kHold);
+      scenario.cluster().RunFor(10ms);
+      scenario.network().ReleaseHeldFrames();
+    }
+    const auto vote = scenario.RunUntilFrame(MessageType::kVote, FrameAction::kHold);
+    EXPECT_EQ(scenario.CountLocks(), 4);  // On both members of the participant and of the home.
     SimProgram& failed_node = kills_home ? *vote.receiver : *vote.sender;
     scenario.cluster().KillProgram(failed_node);
     scenario.WaitForFailover(failed_node);

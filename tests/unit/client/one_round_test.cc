@@ -92,6 +92,10 @@ TEST_F(OneRoundTest, ReportsTheFirstFailureInTheOrderOfOperations) {
   EXPECT_TRUE(CollectRequests().empty());
   EXPECT_FALSE(slot_->has_value());
   SendResults(prepares.at(2), 1);
+  const ReceivedRequest confirmation = AwaitRequest();
+  EXPECT_EQ(confirmation.bucket, prepares.at(0).bucket);
+  SendReply(confirmation,
+            {.code = ReplyCode::kInvalid, .error = ErrorCode::kWrongType, .failed_index = 1});
   const Result result = AwaitResult(slot_);
   EXPECT_EQ(result.error, ErrorCode::kWrongType);
   EXPECT_EQ(result.failed_index, 1);

@@ -195,6 +195,9 @@ TEST_F(ReadCallTest, ReportsFailedCheckWithLowestIndex) {
   const std::string body = EncodeToString(ResultView{});
   SendReply(requests.at(0), {.code = ReplyCode::kCheckFailed, .failed_index = 1, .body = body});
   SendReply(requests.at(1), {.code = ReplyCode::kCheckFailed, .failed_index = 0, .body = body});
+  const ReceivedRequest confirmation = AwaitRequest();
+  EXPECT_EQ(confirmation.bucket, 2);
+  SendReply(confirmation, {.code = ReplyCode::kCheckFailed, .failed_index = 1, .body = body});
   EXPECT_EQ(AwaitResult(slot).failed_index, 1);
 }
 

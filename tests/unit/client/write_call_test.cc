@@ -160,6 +160,9 @@ TEST_F(WriteCallTest, ReturnsCurrentValueOfFailedCheck) {
   const ResultSlot slot = Execute({MakeIncrement(1), {OpCode::kCheckVersion, 0, MakeKey(2)}});
   const std::string body = EncodeToString(ResultView{.found = true, .version = 9, .value = "new"});
   SendReply(AwaitRequest(), {.code = ReplyCode::kCheckFailed, .failed_index = 1, .body = body});
+  const ReceivedRequest confirmation = AwaitRequest();
+  EXPECT_EQ(confirmation.bucket, 2);
+  SendReply(confirmation, {.code = ReplyCode::kCheckFailed, .failed_index = 1, .body = body});
   const Result result = AwaitResult(slot);
   EXPECT_EQ(result.outcome, Outcome::kCheckFailed);
   EXPECT_EQ(result.failed_index, 1);
