@@ -89,6 +89,10 @@ class Agent final : public ControlAgent {
     flush_timer_.Defer();
   }
 
+  void SetCopyQueueDelay(Duration delay) override {
+    copy_queue_end_time_ = runtime_.GetTime() + delay;
+  }
+
   void ReportDiskHealth() override { flush_timer_.Defer(); }
 
   void ReportVersionOffset(uint64_t version_offset) override {
@@ -387,6 +391,7 @@ class Agent final : public ControlAgent {
     disk.set_stall_ms(ToSaturatedMilliseconds(health.stall_duration));
     disk.set_has_failed(health.has_failed);
     disk.set_marked_format_version(health.marked_format_version);
+    message.set_copy_queue_ms(ToSaturatedMilliseconds(copy_queue_end_time_ - runtime_.GetTime()));
     if (on_liveness_confirmed_) message.set_liveness_request(liveness_request_);
     SendControl(*link.channel, std::move(message));
   }
@@ -410,6 +415,7 @@ class Agent final : public ControlAgent {
   absl::btree_map<NodeId, Suspect> suspects_;
   control::ToController outbox_;
   Time next_warning_time_{};
+  Time copy_queue_end_time_{};
   std::vector<std::unique_ptr<Link>> links_;
   Timer flush_timer_;
 };

@@ -103,6 +103,8 @@ class ControlAgent {
   virtual void RemoveSuspect(NodeId peer) = 0;
   // Several clients have just reported that `node` does not answer them.
   virtual void ReportUnreachableByClients(NodeId node) = 0;
+  // The bytes of this node's copies that are in flight may occupy its link for `delay` from now.
+  virtual void SetCopyQueueDelay(Duration delay) = 0;
   // Sends a heartbeat now, because durable_incarnation, has_failed or marked_format_version has
   // changed.
   virtual void ReportDiskHealth() = 0;

@@ -28,6 +28,9 @@ constexpr size_t kNodesPerCommonStall = 20;
 constexpr Duration kStallRetention = std::chrono::seconds(8);
 // In a larger cluster, each fault after the first counts proportionally less.
 constexpr size_t kNodesPerFault = 64;
+// A node only estimates the queue of its copies, and the queue may grow until its next report.
+constexpr int kCopyQueueFactor = 2;
+constexpr Duration kCopyQueueRetention = std::chrono::seconds(1);
 
 Duration MultiplyDuration(Duration duration, double factor) {
   return std::chrono::duration_cast<Duration>(duration * factor);
@@ -121,6 +124,12 @@ void FailureDetector::RecordReport(NodeId node, const NodeReport& report) {
     if (GetDownReason(other).empty()) scores_.RecordClientReport(other, now_);
   }
 
+  // A move is sent in bursts, and a report between two of them has no queue.
+  if (const Duration delay = kCopyQueueFactor * report.copy_queue_delay;
+      delay >= health.copy_queue_delay || now_ - health.copy_queue_time > kCopyQueueRetention) {
+    health.copy_queue_delay = delay;
+    health.copy_queue_time = now_;
+  }
   health.has_disk_failed = report.has_disk_failed;
   if (report.sync_age < tuning_.disk_stall_timeout / 2) {
     health.stall_time.reset();
@@ -168,8 +177,11 @@ void FailureDetector::RecordPong(NodeId node, NodeHealth& health, const NodeRepo
       missed_delay = GetQuorum(node) > 1 ? std::min(missed_delay, tuning_.max_counted_delay)
                                          : Duration::zero();
     }
-    scores_.RecordHeartbeat(
-        node, {now_, round_trip, report.sync_age + missed_delay, report.log_position}, is_scored);
+    missed_delay -= std::min(missed_delay, health.copy_queue_delay);
+    scores_.RecordHeartbeat(node,
+                            {now_, round_trip, report.sync_age + missed_delay, report.log_position,
+                             health.copy_queue_delay},
+                            is_scored);
   } else if (health.return_time) {
     if (IsReadyToReturn(health)) SetDownReason(health, "");
   } else {
@@ -437,9 +449,12 @@ Time FailureDetector::GetEarliestVerdictTime(const NodeHealth& health,
   if (!is_majority_silent_ && now_ - GetUnansweredDuration(health) > majority_silence_end_time_) {
     time = Time::min();
   }
-  return health.ping_time && health.is_process_running
-             ? std::max(time, *health.ping_time + tuning_.running_process_timeout)
-             : time;
+  if (!health.ping_time) return time;
+  // The pong may wait behind the node's copies.
+  const Duration min_wait = health.is_process_running ? tuning_.running_process_timeout
+                                                      : std::min(health.copy_queue_delay,
+                                                                 tuning_.running_process_timeout);
+  return std::max(time, *health.ping_time + min_wait);
 }
 
 // A link is cut if one end keeps suspecting the other although both answer this controller.

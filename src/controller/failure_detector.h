@@ -40,6 +40,8 @@ class FailureDetector {
     // Every node that the sender suspects, with the age of its first unanswered ping.
     std::vector<std::pair<NodeId, Duration>> suspects;
     std::vector<NodeId> nodes_unreachable_by_clients;
+    Duration
+        copy_queue_delay{};  // For which the report may have waited behind the sender's copies.
   };
 
   // `tuning` outlives the detector.
@@ -100,6 +102,8 @@ class FailureDetector {
     std::optional<Time> stall_time;  // When it first reported the current disk stall.
     Duration longest_delay{};        // Of its recent heartbeats.
     Time longest_delay_time{};
+    Duration copy_queue_delay{};  // The longest delay that its own copies explain.
+    Time copy_queue_time{};
     bool has_disk_failed = false;
     std::vector<Suspicion> suspicions;  // Its own, of other nodes.
   };

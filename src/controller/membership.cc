@@ -148,7 +148,8 @@ void Membership::RecordReports(NodeId node, Registrant& registrant,
       .sync_age = milliseconds(registrant.disk.stall_ms()),
       .has_disk_failed = registrant.disk.has_failed(),
       .log_position = registrant.disk.durable_position(),
-      .nodes_unreachable_by_clients = {unreachable_nodes.begin(), unreachable_nodes.end()}};
+      .nodes_unreachable_by_clients = {unreachable_nodes.begin(), unreachable_nodes.end()},
+      .copy_queue_delay = milliseconds(message.copy_queue_ms())};
   for (const control::SuspectReport& suspect : message.suspects()) {
     const NodeInfo* info = state_.map().FindNode(suspect.node());
     if (info != nullptr && info->incarnation == suspect.incarnation()) {

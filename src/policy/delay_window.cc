@@ -9,6 +9,7 @@ constexpr size_t kMaxWindowBytes = size_t{16} << 20U;
 // A longer delay is taken for a stall, and not for the latency of the path.
 constexpr Duration kMaxBaseDelay = std::chrono::milliseconds(100);
 constexpr Duration kIdleDuration = std::chrono::seconds(1);
+constexpr int kRateSampleCount = 16;
 
 }  // namespace
 
@@ -42,9 +43,21 @@ void FlightQueue::CompleteOldest(DelayWindow& window, Time now) {
 }
 
 void FlightQueue::CompleteAllBut(size_t remaining_bytes, DelayWindow& window, Time now) {
+  const size_t previous_bytes = byte_count_;
+  const Duration elapsed = GetStallDuration(now);
+  const Duration expected_duration = EstimateDrainDuration();
   while (!empty() && byte_count_ - flights_.front().byte_count >= remaining_bytes) {
     CompleteOldest(window, now);
   }
+  // After the last completion the path may have been idle, so its rate was at least this one.
+  if (byte_count_ == previous_bytes || (empty() && elapsed >= expected_duration)) return;
+  busy_bytes_ = busy_bytes_ - busy_bytes_ / kRateSampleCount + (previous_bytes - byte_count_);
+  busy_duration_ = busy_duration_ - busy_duration_ / kRateSampleCount + elapsed;
+}
+
+Duration FlightQueue::EstimateDrainDuration() const {
+  if (busy_bytes_ == 0) return {};
+  return busy_duration_ * static_cast<int64_t>(byte_count_) / static_cast<int64_t>(busy_bytes_);
 }
 
 }  // namespace pairkv

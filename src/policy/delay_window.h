@@ -18,6 +18,7 @@ class DelayWindow {
 
   void RecordCompletion(size_t byte_count, Time send_time, Time now);
   size_t GetLimit(Time now);
+  Duration min_delay() const { return min_delay_; }
 
  private:
   struct Completion {
@@ -49,6 +50,9 @@ class FlightQueue {
   Duration GetStallDuration(Time now) const {
     return empty() ? Duration::zero() : now - progress_time_;
   }
+  // Returns the time that `byte_count` bytes take at the recent rate of CompleteAllBut. It is 0 if
+  // each such call has emptied the queue, as on a path that is faster than its sender.
+  Duration EstimateDrainDuration() const;
 
  private:
   struct Flight {
@@ -59,6 +63,9 @@ class FlightQueue {
   std::deque<Flight> flights_;
   size_t byte_count_ = 0;
   Time progress_time_{};
+  // Decaying sums, whose ratio is the rate of the path.
+  size_t busy_bytes_ = 0;
+  Duration busy_duration_{};
 };
 
 }  // namespace pairkv

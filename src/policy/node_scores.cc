@@ -44,6 +44,7 @@ void NodeScores::RecordHeartbeat(NodeId node, const Heartbeat& heartbeat, bool i
   if (previous.time < state.client_report_end_time) RaiseClientReportScore(state, elapsed, is_busy);
   if (is_busy) return;
 
+  delay -= std::min(heartbeat.round_trip - state.min_round_trip, heartbeat.copy_queue_delay);
   if (sync_threshold_ > threshold_) {
     // Idle nodes have no pending sync however slow their disks are, and so lower `threshold_`.
     delay -= std::min(heartbeat.other_delay, sync_threshold_ - threshold_);

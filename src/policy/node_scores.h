@@ -18,6 +18,8 @@ struct Heartbeat {
   // The age of the node's pending log write, plus the time that its partners had already waited.
   Duration other_delay{};
   LogPosition log_position = 0;
+  // The node's own copies explain this much of `round_trip`, and would delay any node as much.
+  Duration copy_queue_delay{};
 };
 
 // A score is the integral of the node's delay above a threshold, and falls at a constant rate. At 1

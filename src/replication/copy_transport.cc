@@ -18,6 +18,9 @@ constexpr size_t kMinUrgentWindowBytes = size_t{1} << 20U;
 // One target cannot take this part of that window, so that neither a slow target nor the slow start
 // of a new connection stops the other copies. Nor can all background copies together.
 constexpr size_t kReservedWindowBytes = size_t{640} << 10U;
+// Above those round trips, so that only a slow link reduces the window of background copies.
+constexpr Duration kMaxBackgroundQueueDelay = std::chrono::milliseconds(25);
+constexpr int kQueueGrowthDivisor = 32;
 constexpr size_t kMinCopyWindowBytes = size_t{1} << 20U;
 // This many copies overlap, however large they are.
 constexpr size_t kMinCopyCount = 3;
@@ -32,6 +35,8 @@ constexpr int kStallPerPollInterval = 8;
 
 void CopyTransport::Load::Add(const Target& target) {
   unacknowledged_bytes += target.unacknowledged.byte_count();
+  // The targets share the queue of this node's link, so their bytes leave it in the same period.
+  drain_duration = std::max(drain_duration, target.unacknowledged.EstimateDrainDuration());
   copy_count += target.unanswered.size() + (target.stream ? 1 : 0);
   copy_bytes +=
       target.unanswered.byte_count() + (target.stream ? target.stream->GetByteCount() : 0);
@@ -119,6 +124,7 @@ void CopyTransport::SendWithinWindows() {
     }
     if (pace >= CopyPriority::kBaseImage && sent_bytes >= kChunkBytes) break;
   }
+  context_.agent.SetCopyQueueDelay(MeasureLoad().drain_duration);
   ScheduleNextAttempt(sent_bytes > 0);
 }
 
@@ -187,22 +193,39 @@ bool CopyTransport::IsStalled(const Target& target) const {
          context_.tuning.replication.stalled_target_delay;
 }
 
-// An image inherits the priority of the copies that wait behind it for the same channel. The rest
-// of a large image is urgent, so that it ends before the controller's timeout. So is a move
-// whose bucket has had many writes since, so that it ends before their suffix is dropped.
+// The rest of a large image is urgent, so that it ends before the controller's timeout.
 CopyPriority CopyTransport::ChoosePace(const Target& target) const {
+  const CopyPriority priority = GetPriority(target);
+  return GetOverdueDuration(target) ? std::min(priority, CopyPriority::kNewEpoch) : priority;
+}
+
+// An image inherits the priority of the copies that wait behind it for the same channel. A move
+// whose bucket has had many writes is urgent, so that it ends before their suffix is dropped.
+CopyPriority CopyTransport::GetPriority(const Target& target) const {
   const CopyPriority queued_priority =
       target.queue.empty() ? CopyPriority::kMove : target.queue.begin()->priority;
   if (!target.stream) return queued_priority;
-  const bool is_overdue = context_.runtime.GetTime() - target.stream->start_time >=
-                          context_.tuning.planner.copy_timeout / 2;
   const CopyTicket& ticket = target.stream->ticket;
   const Bucket* bucket = context_.buckets.Find(ticket.bucket);
   const bool has_backlog = ticket.priority == CopyPriority::kMove && bucket != nullptr &&
                            bucket->suffix != nullptr &&
                            bucket->suffix->byte_count() > kMaxMoveBacklogBytes;
-  return std::min(queued_priority,
-                  is_overdue || has_backlog ? CopyPriority::kNewEpoch : ticket.priority);
+  return std::min(queued_priority, has_backlog ? CopyPriority::kNewEpoch : ticket.priority);
+}
+
+std::optional<Duration> CopyTransport::GetOverdueDuration(const Target& target) const {
+  if (!target.stream) return std::nullopt;
+  const Duration duration = context_.runtime.GetTime() - target.stream->start_time -
+                            context_.tuning.planner.copy_timeout / 2;
+  return duration >= Duration::zero() ? std::optional(duration) : std::nullopt;
+}
+
+// On a slow link, even the smallest window delays requests until their votes time out. An overdue
+// image's queue grows gradually, because a sudden rise of the delay is taken for a failure.
+Duration CopyTransport::GetQueueDelayLimit(const Target& target) const {
+  if (GetPriority(target) < CopyPriority::kBaseImage) return Duration::max();
+  return network_window_.min_delay() + kMaxBackgroundQueueDelay +
+         GetOverdueDuration(target).value_or(Duration::zero()) / kQueueGrowthDivisor;
 }
 
 bool CopyTransport::FitsWindows(const Load& total_load, const Target& target) {
@@ -217,6 +240,11 @@ bool CopyTransport::FitsWindows(const Load& total_load, const Target& target) {
   if (load.unacknowledged_bytes >=
           (ChoosePace(target) < CopyPriority::kBaseImage ? urgent_limit : background_limit) ||
       target.unacknowledged.byte_count() >= urgent_limit - kReservedWindowBytes) {
+    return false;
+  }
+  // Two chunks keep any slow link busy.
+  if (load.unacknowledged_bytes >= 3 * kChunkBytes / 2 &&
+      load.drain_duration > GetQueueDelayLimit(target)) {
     return false;
   }
   return target.stream || load.copy_count < kMinCopyCount ||

@@ -101,7 +101,8 @@ class CopyTransport final : private Channel::Handler {
   };
   struct Load {
     size_t unacknowledged_bytes = 0;
-    size_t copy_count = 0;  // Started, and not answered.
+    Duration drain_duration{};  // Of those bytes.
+    size_t copy_count = 0;      // Started, and not answered.
     size_t copy_bytes = 0;
     bool is_awaiting_target = false;
     bool includes_stalled_targets = false;
@@ -120,6 +121,11 @@ class CopyTransport final : private Channel::Handler {
   bool IsStalled(const Target& target) const;
   // Returns the priority whose pace applies to `target`, which has work.
   CopyPriority ChoosePace(const Target& target) const;
+  // As ChoosePace, whatever the age of the current image.
+  CopyPriority GetPriority(const Target& target) const;
+  // Returns nullopt unless the image for `target` has taken half of the controller's timeout.
+  std::optional<Duration> GetOverdueDuration(const Target& target) const;
+  Duration GetQueueDelayLimit(const Target& target) const;
   bool FitsWindows(const Load& total_load, const Target& target);
   void RenewBurstBudget();
   // Sends a chunk, the end of a copy, or both. Returns the number of bytes.

@@ -76,5 +76,21 @@ TEST(FlightQueueTest, SilenceStartsAtTheFirstSendOrTheLastCompletion) {
   EXPECT_EQ(flights.GetStallDuration(milliseconds(50)), Duration::zero());
 }
 
+TEST(FlightQueueTest, DrainDurationFollowsThePathAndIgnoresStallsOfTheSender) {
+  DelayWindow window(kMinWindowBytes, kQueueDelay);
+  FlightQueue flights;
+  Time now{};
+  const auto estimate_after_polls = [&](Duration interval, size_t remaining_chunk_count) {
+    for (int count = 0; count < 100; ++count) {
+      flights.CompleteAllBut(remaining_chunk_count * kChunkBytes, window, now += interval);
+      while (flights.size() < 4) flights.Add(kChunkBytes, now);
+    }
+    return ToMilliseconds(flights.EstimateDrainDuration());
+  };
+  EXPECT_EQ(estimate_after_polls(milliseconds(50), 0), 0);
+  EXPECT_NEAR(estimate_after_polls(milliseconds(10), 3), 40, 1);
+  EXPECT_LE(estimate_after_polls(milliseconds(1), 0), 1);
+}
+
 }  // namespace
 }  // namespace pairkv

@@ -19,6 +19,7 @@ class NodeScoreCausesTest : public testing::Test {
     Duration round_trip{};
     uint64_t log_bytes_per_step = 0;
     bool is_reported_by_clients = false;
+    Duration copy_queue_delay{};
   };
 
   NodeScoreCausesTest() {
@@ -36,7 +37,8 @@ class NodeScoreCausesTest : public testing::Test {
         if (load.is_reported_by_clients) scores_.RecordClientReport(node, now_);
         const Duration sync_age = load.sync_duration > 0ms ? now_ % load.sync_duration : 0ms;
         const LogPosition position = state.last_heartbeat.log_position + load.log_bytes_per_step;
-        scores_.RecordHeartbeat(node, {now_, load.round_trip, sync_age, position},
+        scores_.RecordHeartbeat(node,
+                                {now_, load.round_trip, sync_age, position, load.copy_queue_delay},
                                 /*is_scored=*/true);
         delays.push_back(state.mean_delay);
       }
@@ -49,6 +51,16 @@ class NodeScoreCausesTest : public testing::Test {
   Time now_{};
   std::array<Load, kNodeCount> loads_;
 };
+
+TEST_F(NodeScoreCausesTest, OnlyTheDelayBeyondANodesOwnCopiesCounts) {
+  loads_[0] = {.round_trip = 20ms, .copy_queue_delay = 20ms};
+  loads_[1] = {.round_trip = 40ms, .copy_queue_delay = 20ms};
+  loads_[2] = {.sync_duration = 80ms, .copy_queue_delay = 100ms};
+  RunFor(10s);
+  EXPECT_FALSE(scores_.GetNode(0).IsSlow());
+  EXPECT_TRUE(scores_.GetNode(1).IsSlow());
+  EXPECT_TRUE(scores_.GetNode(2).IsSlow());
+}
 
 TEST_F(NodeScoreCausesTest, OnlyWritingPairIsNotSlowIfItsDisksAreEqual) {
   loads_[0] = loads_[1] = {.sync_duration = 15ms, .log_bytes_per_step = 100};
