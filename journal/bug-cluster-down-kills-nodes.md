@@ -14,5 +14,5 @@ node recorded no clean stop. The systemd units had their default of 90 s.
 
 **Cost.** A hung node delays those commands by 11 minutes.
 
-**Test.** `StopProcessesTest.ReportsAProcessThatNeededSigkill` covers the error. It needs the new timeout parameter, so it was not run on the old code.
+**Test.** `StopProcessesTest.ReportsAProcessThatNeededSigkill` covers the error, and fails if a stop by SIGKILL returns success as before.
 The longer wait takes minutes, and was checked only with the finder's script: `down` took 100 s, and all 64 buckets of the copy served.

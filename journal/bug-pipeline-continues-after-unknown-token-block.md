@@ -18,3 +18,4 @@ Neither does a write that has committed, but whose reply does not fit. Neither o
 
 **Tests.** `ResendTest.TheRestOfAPipelineIsRefusedAfterATokenBlockWithoutAPendingRequest` fails without the fix.
 `AClientThatWaitedForTheUnknownReplyResendsItsTokenAtOnce` checks that a plain resend is not delayed.
+`AnEndlessPipelineOfUnknownWritesKeepsOnlyRecentKeys` fails without the removal of expired keys.

@@ -13,4 +13,4 @@ unmounted for a rollback, which is when the file matters.
 
 **Cost:** a scan of `/dev/shm` at each start. A stopped node loses this evidence after 4,096 other directories have been used on its machine.
 
-**Test:** `SyncedEndFileTest.RemovesOnlyTheOldestUnusedFiles` covers the new function, so it has no failing run with the old code.
+**Test:** `SyncedEndFileTest.RemovesOnlyTheOldestUnusedFiles` fails if the removal is taken out.

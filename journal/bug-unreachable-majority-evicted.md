@@ -25,3 +25,5 @@ majority had ended. They now count as unreachable until their verdicts. `FailedM
 
 From the code, an excluded node of a failed host could have kept eviction suspended, since no partner reports it. The suspension
 now needs a silent node with partners. That case was not reproduced: `FailedMajorityTest.ExcludedNode…` passes without the change too.
+A second try left the excluded node running. With one node on each host, eviction resumes with and without the change. With two hosts it stays suspended
+either way, and rightly: five of nine nodes are silent, and the excluded one is the only possible target. So that condition has no failing run.

@@ -23,6 +23,6 @@ The expected failure `test_rebooted_holder_serves_while_its_partner_stays_down` 
 `-TRYAGAIN` in 5 of 5 runs.
 
 **Tests.** `LogOnlyScenario.EitherMemberServesAloneOnlyIfItsLogIsProvenComplete`, `NewcomerThatRestartsReplacesAnIsolatedSurvivor` and
-`test_restarted_holder_serves_while_its_partner_stays_down`, which fails without the fix. Half of the seeds' nodes now have the synced
+`test_restarted_holder_serves_while_its_partner_stays_down`, which fails without the fix. The second fails without the rule for an isolated source. Half of the seeds' nodes now have the synced
 position. 800 seeds pass, and so do 1,000 more with it on every node and without the wait.
 `model/failover.pml` has the new choices, without a violation in 3.2M states, or in 12.4M with two restarts.

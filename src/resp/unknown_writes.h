@@ -31,6 +31,7 @@ class UnknownWrites {
   void EndPipeline() { open_pipeline_time_.reset(); }
   // True if a write of other keys was refused after that. It could run on a new connection.
   bool blocks_other_keys() { return blocks_other_keys_ && HasPendingWrite(); }
+  size_t key_count() const { return writes_.size(); }
 
  private:
   using PendingCount = std::shared_ptr<const size_t>;

@@ -86,6 +86,7 @@ PATH_COUNTERS = (
     "speculative_values_committed",
     "client_queued_retries",
     "client_token_groups",
+    "client_token_group_reads",
     "client_token_replays",
     "client_late_outcomes",
     "overdue_outcome_queries",

@@ -59,6 +59,21 @@ INSTANTIATE_TEST_SUITE_P(Roles, FinishedOwnerScenario,
                                                           LockedKeyRole::kParticipant),
                                           testing::Values(0, 1)));
 
+TEST(RunningOwnerScenario, ConflictIsReportedWhileTheOwnersHomeIsDown) {
+  Scenario scenario(kTwoRounds);
+  const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
+  scenario.StartCall(0, MakeTrade(keys));
+  scenario.RunUntilFrame(MessageType::kVote, FrameAction::kHold);
+  scenario.GetPrimary(keys[0]).process->Pause();
+  scenario.GetBackup(keys[0]).process->Pause();
+  const Outcome outcome = scenario.Execute(1, {MakeIncrement(keys[1])}, kTryOnce).outcome;
+  EXPECT_NE(outcome, Outcome::kCommitted);
+  scenario.FinishAndCheck();
+  if (outcome != Outcome::kConflict) {
+    GTEST_SKIP() << "expected failure, 5.2: the write waits for the home until its timeout";
+  }
+}
+
 // The aborted write's prepare and the last write wait for the same lock, and the prepare is first.
 TEST(LatePrepareScenario, WriteDoesNotConflictWithAnAbortedWriteOfAnotherClient) {
   Scenario scenario(kTwoRounds);

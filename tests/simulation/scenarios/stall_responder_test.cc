@@ -41,6 +41,13 @@ TEST_F(StallResponderScenario, OnlyALongStallOfTheEventLoopCausesAVerdict) {
   scenario_.FinishAndCheck();
 }
 
+TEST_F(StallResponderScenario, HungEventLoopIsDetectedAsQuicklyAsAPause) {
+  node_.process->Pause();
+  const bool is_detected = WaitForVerdict(100ms);
+  scenario_.FinishAndCheck();
+  if (!is_detected) GTEST_SKIP() << "expected failure, G22: a hung event loop gets 300 ms";
+}
+
 TEST_F(StallResponderScenario, APauseOfTheWholeProcessAfterAStallIsDetectedAsQuickly) {
   node_.process->Pause();
   EXPECT_FALSE(WaitForVerdict(100ms));

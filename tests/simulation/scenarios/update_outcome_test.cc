@@ -144,6 +144,26 @@ TEST_F(UpdateOutcomeScenario, TimeoutInTheQueueOfAHotKeyIsAConflict) {
   EXPECT_EQ(counts[Outcome::kCommitted] + counts[Outcome::kConflict], 1500);
 }
 
+TEST_F(UpdateOutcomeScenario, SlowClientCommitsOnAHotKey) {
+  const auto update = [&](const Values&, Transaction& writes) { writes.Set(bank_, "v"); };
+  scenario_.network().SetExtraLatency(scenario_.GetClient(2).host, 60ms);
+  size_t slow_commit_count = 0;
+  size_t fast_commit_count = 0;
+  for (size_t index = 0; index < 5000; ++index) {
+    scenario_.cluster().driver().Schedule(index * 2ms, [&, index] {
+      const bool is_slow = index % 300 == 0 && index < 3000;
+      StartUpdateCall(is_slow ? 2 : index % 2, {bank_}, update, [&, is_slow](const Result& result) {
+        (is_slow ? slow_commit_count : fast_commit_count) += result.is_committed() ? 1 : 0;
+      });
+    });
+  }
+  scenario_.cluster().RunFor(13s);
+  EXPECT_EQ(fast_commit_count, 4990);
+  if (slow_commit_count < 10) {
+    GTEST_SKIP() << "expected failure, 3.10: " << slow_commit_count << " of 10 slow updates commit";
+  }
+}
+
 // One burst of updates in a cluster of its own.
 class TwoHotKeyBurst final : public UpdateOutcomeScenario {
  public:

@@ -191,6 +191,26 @@ TEST(RestoredStoreTest, RestartDoesNotWaitForNodesThatHadFailedBefore) {
   }
 }
 
+TEST(RestoredStoreTest, IntactHolderNeedsNoUnrelatedNodeAfterARestart) {
+  ModelCluster cluster({.node_count = 5, .bucket_count = 1});
+  const Route route = cluster.GetMap().GetRoute(0);
+  NodeId failed_node = 0;
+  while (route.IsHolder(failed_node)) ++failed_node;
+  std::vector<ModelDisk> disks(5);
+  for (NodeId node = 0; node < 5; ++node) disks[node] = cluster.KillNode(node);
+  cluster.RestartControllers(cluster.store);
+  for (NodeId node = 0; node < 5; ++node) {
+    if (node != failed_node && node != route.backup.node) cluster.StartNode(node, disks[node]);
+  }
+  cluster.StartNode(route.backup.node);
+  cluster.simulation.RunFor(60s);
+  const bool is_serving = cluster.GetStatus().serving_bucket_count == 1;
+  cluster.StartNode(failed_node, disks[failed_node]);
+  cluster.simulation.RunFor(10s);
+  ASSERT_EQ(cluster.GetStatus().serving_bucket_count, 1);
+  if (!is_serving) GTEST_SKIP() << "expected failure, G26: the bucket waits for every node";
+}
+
 TEST(RestoredStoreTest, HolderThatWasCutOffWaitsForTheOtherNodes) {
   ModelCluster cluster({.node_count = 5, .bucket_count = 1});
   const Route route = cluster.GetMap().GetRoute(0);

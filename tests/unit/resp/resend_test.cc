@@ -1,5 +1,6 @@
 // What keeps a stock client's resends, and its unread replies, from causing a wrong result.
 #include "resp/errors.h"
+#include "resp/unknown_writes.h"
 #include "tests/unit/resp/server_fixture.h"
 
 namespace pairkv::resp {
@@ -169,6 +170,20 @@ TEST_F(ResendTest, AClientThatWaitedForTheUnknownReplyResendsItsTokenAtOnce) {
   CompleteCall({.outcome = Outcome::kUnknown});
   Send(kBlock);
   EXPECT_EQ(DescribeCalls(), "a");
+}
+
+TEST_F(ResendTest, AnEndlessPipelineOfUnknownWritesKeepsOnlyRecentKeys) {
+  UnknownWrites writes(server_process_, /*max_pipeline_time=*/1s);
+  TaskQueue queue;
+  for (uint64_t key_hash = 0; key_hash < 1000; ++key_hash) {
+    QueuedTask write{Task{}};
+    write.moved_key_hashes.push_back(key_hash);
+    write.pending_write_count = std::make_shared<size_t>(0);
+    writes.AddWrites({&write}, queue);
+    simulation_.RunFor(100ms);
+  }
+  EXPECT_GE(writes.key_count(), 10);
+  EXPECT_LE(writes.key_count(), 25);
 }
 
 }  // namespace
