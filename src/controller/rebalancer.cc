@@ -67,7 +67,8 @@ void Rebalancer::PlanMoves(StartMove start_move) {
   for (const NodeId node : view_.node_ids) {
     if (view_.nodes[node].is_draining) draining_nodes.push_back(node);
   }
-  if (!StartMoves(&Rebalancer::FindDrainMove, draining_nodes, start_move) ||
+  if (!StartMoves(&Rebalancer::FindDemotedPairMove, view_.node_ids, start_move) ||
+      !StartMoves(&Rebalancer::FindDrainMove, draining_nodes, start_move) ||
       !StartMoves(&Rebalancer::FindCopyMove, receivers_, start_move) ||
       !StartMoves(&Rebalancer::FindPruneMove, receivers_, start_move)) {
     return;
@@ -112,18 +113,38 @@ bool Rebalancer::IsSurplusPair(NodeId first, NodeId second) const {
 
 std::optional<BucketId> Rebalancer::FindIdleBucket(NodeId first, NodeId second,
                                                    NodeId primary) const {
+  const bool must_move = view_.nodes[second].is_draining ||
+                         (view_.nodes[first].is_demoted && view_.nodes[second].is_demoted);
   std::optional<BucketId> bucket_with_base;
   for (const BucketId bucket : graph_.GetVertex(first).partners.at(second)) {
     const Route& route = map_.GetRoute(bucket);
     if (view_.IsServing(route) && !HasMove(route) && !route.has_log_only_holder() &&
         (primary == kNoNode || route.primary.node == primary) &&
-        (view_.nodes[second].is_draining || !is_pinned_(bucket))) {
+        (must_move || !is_pinned_(bucket))) {
       // A new epoch releases the base, which then needs an image to return.
       if (!route.has_base()) return bucket;
       bucket_with_base = bucket;
     }
   }
   return bucket_with_base;
+}
+
+// No role swap gives such a pair a primary that reaches all others. Unlike a failover, a move stops
+// no request if the link to its target turns out to be cut too.
+std::optional<Move> Rebalancer::FindDemotedPairMove(NodeId source) const {
+  const NodeView& info = view_.nodes[source];
+  if (!info.is_demoted || info.cut_link_count == 0 || !HasSlot(source)) return std::nullopt;
+  for (const auto& [partner, buckets] : graph_.GetVertex(source).partners) {
+    if (!view_.nodes[partner].is_demoted) continue;
+    const std::optional<BucketId> bucket = FindIdleBucket(source, partner);
+    if (!bucket) continue;
+    const std::optional<NodeId> target = ChooseTarget(graph_, view_, source, [&](NodeId candidate) {
+      return CanReceive(candidate) && !view_.IsLinkCut(source, candidate) &&
+             HasRoom(candidate, *bucket, kFillRatios[0]);
+    });
+    if (target) return Move{*bucket, source, *target};
+  }
+  return std::nullopt;
 }
 
 std::optional<Move> Rebalancer::FindDrainMove(NodeId node) const {

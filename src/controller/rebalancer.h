@@ -27,7 +27,7 @@ class Rebalancer {
 
   using BucketFilter = absl::FunctionRef<bool(BucketId)>;
 
-  // A bucket that `is_pinned` moves only off a draining node.
+  // A bucket that `is_pinned` moves only off a draining node, or off a pair of demoted nodes.
   Rebalancer(const ClusterMap& map, const PairGraph& graph, const MemoryLedger& memory,
              const ClusterView& view, uint32_t partner_count, BucketFilter is_pinned);
 
@@ -39,6 +39,7 @@ class Rebalancer {
   using MoveFinder = std::optional<Move> (Rebalancer::*)(NodeId node) const;
 
   bool StartMoves(MoveFinder finder, const std::vector<NodeId>& nodes, StartMove start_move);
+  std::optional<Move> FindDemotedPairMove(NodeId source) const;
   std::optional<Move> FindDrainMove(NodeId node) const;
   std::optional<Move> FindPruneMove(NodeId node) const;
   std::optional<Move> FindCopyMove(NodeId receiver) const;

@@ -85,10 +85,14 @@ TEST_F(TokenRetentionScenario, DelayOfAnInheritedPrepareCounts) {
     return frame.type == MessageType::kDecision ? FrameAction::kHold : FrameAction::kDeliver;
   });
   ASSERT_EQ(RunPayment(), 1);
+  // A controller would take the held frames for cut links, and could give both buckets one primary.
+  for (SimProgram* controller : cluster_.controllers()) controller->process->Pause();
   cluster_.RunFor(60s);
+  for (SimProgram* controller : cluster_.controllers()) controller->process->Resume();
   // This token stores a time that is past the expiry time of the prepared one.
   ASSERT_TRUE(scenario_.Execute(1, {MakeSet(token_, "")}, {.token = token_ + "2"}).is_committed());
   FailOverTokenBucket();
+  ASSERT_GT(scenario_.CountLocks(), 0) << "the new primary must inherit the prepare";
   cluster_.set_frame_hook({});
   scenario_.network().ReleaseHeldFrames();
   ExpectReplayUntilExpiry(8s);
