@@ -46,17 +46,18 @@ that has written without a token is closed for space.
 | The finder's script | 768 | Aborted | 584 |
 | 100 writers with unread replies of 8 MB | 400 | 641 | 371 |
 | 50 native clients that stop inside a 4 MB request | 400 | 631 | 324 |
-| 50 native clients with 48 MB of unread replies each | 400 | 498 | 355 |
+| 50 native clients with 48 MB of unread replies each | 400 | 498 | 369 |
 
 The last row first stayed at 388-436. A node's budgets for waiting results and for unsent native replies were each at least one
 largest reply, 32 MiB, and a lower one would let the parts of one legal request refuse each other. Their sum now has a limit too: a third of
 the memory that the data leaves, and at least 32 MiB. Above it, large results are refused for a retry while over 1 MiB of others wait, and a client that then receives
-nothing for 0.5 s is closed. So on a small full node, one slow reader delays the large reads of others.
+nothing for 0.5 s is closed. So on a small full node, one slow reader delays the large reads of others. A result is also freed
+as soon as it is in its reply, not at the end of its batch.
 
 | Limit | Peak with two budgets | With their sum limited |
 | --- | --- | --- |
-| 256 | 281, 291 | 251, 255 |
-| 320 | 321, 325 | 293, 313 |
-| 512 | 496, 515 | 453, 481 |
+| 256 | 281, 291 | 248, 249 |
+| 320 | 321, 325 | 288, 292 |
+| 512 | 496, 515 | 453, 458 |
 
 `UnsentRepliesAndPendingResultsShareOneLimit` and the case of 400 MiB of `test_stalled_native_clients_stay_within_the_memory_limit` failed before.

@@ -47,13 +47,17 @@ class CommitWaiters {
   class Waiter {
    public:
     const BucketEpoch& bucket() const { return header_.bucket; }
-    void Call(CommitStatus status) const { header_.call(body_, large_payload_.get(), status); }
+    // Frees a large payload afterwards, so that the reply of the next waiter can reuse its memory.
+    void Call(CommitStatus status) const {
+      header_.call(body_, large_payload_.get(), status);
+      if (large_payload_) std::string().swap(*large_payload_);
+    }
 
    private:
     friend class CommitWaiters;
     Header header_;
     std::string_view body_;
-    std::shared_ptr<const std::string> large_payload_;
+    std::shared_ptr<std::string> large_payload_;
   };
 
   bool empty() const { return records_.empty(); }
@@ -118,7 +122,7 @@ class CommitWaiters {
   }
 
   ByteBuffer records_;
-  std::vector<std::shared_ptr<const std::string>> large_payloads_;
+  std::vector<std::shared_ptr<std::string>> large_payloads_;
 };
 
 }  // namespace pairkv
