@@ -13,6 +13,10 @@ constexpr size_t kMaxReplySizeCount = 16'384;
 
 }  // namespace
 
+bool LargeReplyLimiter::NodeState::HasRoom(const PairState& pair) const {
+  return expected_bytes < kMaxExpectedBytes || pair.expected_bytes == 0;
+}
+
 bool LargeReplyLimiter::TryAdmit(BucketRequest& request) {
   if (reply_sizes_.empty() || !request.content_.is_idempotent ||
       request.expected_reply_bytes_ > 0) {
@@ -21,25 +25,29 @@ bool LargeReplyLimiter::TryAdmit(BucketRequest& request) {
   const auto size = reply_sizes_.find(HashBytes(request.content_.body));
   if (size == reply_sizes_.end()) return true;
   NodeState& node = nodes_[request.GetTargetNode()];
-  if (node.expected_bytes >= kMaxExpectedBytes) {
-    node.requests.PushBack(request.waiting_hook_);
+  PairState& pair = node.pairs[request.backup_];
+  if (!node.HasRoom(pair)) {
+    pair.requests.PushBack(request.waiting_hook_);
     return false;
   }
   request.expected_reply_bytes_ = size->second;
   node.expected_bytes += size->second;
+  pair.expected_bytes += size->second;
   return true;
 }
 
 bool LargeReplyLimiter::ReleaseRequest(BucketRequest& request) {
   if (request.expected_reply_bytes_ == 0) return false;
-  nodes_[request.GetTargetNode()].expected_bytes -= std::exchange(request.expected_reply_bytes_, 0);
+  NodeState& node = nodes_[request.GetTargetNode()];
+  node.pairs[request.backup_].expected_bytes -= request.expected_reply_bytes_;
+  node.expected_bytes -= std::exchange(request.expected_reply_bytes_, 0);
   return true;
 }
 
 BucketRequest* LargeReplyLimiter::TakeRequest() {
   for (auto& [id, node] : nodes_) {
-    if (node.expected_bytes < kMaxExpectedBytes && !node.requests.empty()) {
-      return node.requests.PopFront();
+    for (auto& [backup, pair] : node.pairs) {
+      if (node.HasRoom(pair) && !pair.requests.empty()) return pair.requests.PopFront();
     }
   }
   return nullptr;

@@ -22,9 +22,16 @@ class LargeReplyLimiter {
   void RecordReply(const BucketRequest& request, size_t reply_bytes);
 
  private:
-  struct NodeState {
+  struct PairState {
     size_t expected_bytes = 0;
     IntrusiveList<BucketRequest> requests;
+  };
+  struct NodeState {
+    // The reads that wait for a failed backup must not block those of the node's other pairs.
+    bool HasRoom(const PairState& pair) const;
+
+    size_t expected_bytes = 0;
+    std::map<NodeId, PairState> pairs;  // By backup.
   };
 
   absl::flat_hash_map<uint64_t, size_t> reply_sizes_;  // By the hash of the request's body.
