@@ -21,3 +21,17 @@ that. [Results that exceed their bucket's limit](bug-stored-results-exhaust-memo
 stalled the home for 390 ms, and it failed over. The test therefore accepts `-UNKNOWN` for this case, and otherwise requires its value after the restart.
 `test_write_with_the_largest_reply_has_a_known_outcome` has the strict assertion, as an expected failure.
 It failed in 2 of 6 runs. In one, the client had asked for the outcome, whose results were too large to be stored; why it lost the reply was not traced.
+
+## Results from the replaced home
+
+The client dropped a reply that was still arriving when the bucket changed its epoch, for example because the stalls had made its node count
+as slow. The new primary knew that the write had applied, but not its results. It now says so, and the client takes them from the old primary's late
+reply, for which it waits while that channel is open. A primary whose epoch ends before the commit adds such results to its "unknown". Older programs
+ignore both additions. The cost: if that node stays paused, the call ends as unknown at its timeout instead of at once.
+
+`ReplyThatOutlastsItsEpochGivesTheResults` and `HomeThatIsReplacedBeforeItsCommitGivesTheResults` failed before. With nodes paused for 150 ms in turn,
+1 of 65 applied writes was unknown before, and 0 of 77 after, of which one took this path.
+
+That did not help on a starved machine. With four clusters on two cores, 14 of 16 and 4 of 12 runs failed before, and 10 of 16 and 7 of 12 after.
+Single loop iterations there took up to 419 ms, so the calls probably reached their timeout of 2.5 s. The expected failure stays. Merging and sending
+the results in slices is left to try.

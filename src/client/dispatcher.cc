@@ -66,6 +66,11 @@ bool Dispatcher::IsSuspect(BucketId bucket) const {
          monitor_.IsUnresponsive(route);
 }
 
+bool Dispatcher::IsChannelOpen(const ReplySource& source) const {
+  const NodeLink* link = links_.FindLink(source.node);
+  return link != nullptr && link->is_open() && link->generation() == source.generation;
+}
+
 bool Dispatcher::IsServing(const Route& route) const {
   if (route.is_active) return true;
   const auto entry = served_epochs_.find(route.bucket);
@@ -124,6 +129,10 @@ void Dispatcher::OnReply(NodeLink& link, const Reply& reply) {
     if (late_rejections_.size() > kMaxLateRejectionCount) {
       late_rejections_.erase(late_rejections_.begin());
     }
+  }
+  if (entry == in_flight_.end() && late_results_.contains(reply.id)) [[unlikely]] {
+    const bool has_results = reply.code == ReplyCode::kOk || reply.code == ReplyCode::kUnknown;
+    late_results_[reply.id] = has_results ? reply.body : "";
   }
   if (entry == in_flight_.end() || entry->second.request->link_ != &link) return;
   BucketRequest& request = *entry->second.request;

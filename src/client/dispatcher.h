@@ -41,6 +41,11 @@ class Dispatcher final : private NodeLink::Handler {
   void SendWithoutReply(RequestKind kind, BucketId bucket, std::string_view body);
   // Returns true if a node has rejected the route of `request_id` after its request was cancelled.
   bool HasLateRejection(uint64_t request_id) const { return late_rejections_.contains(request_id); }
+  // By the IDs of writes that are being resolved. An entry gets the results of a late reply to its
+  // write, which are empty if that has none.
+  using LateResults = absl::flat_hash_map<uint64_t, std::optional<std::string>>;
+  LateResults& late_results() { return late_results_; }
+  bool IsChannelOpen(const ReplySource& source) const;
   void RequireVerifiedLinks() { routes_.RequireVerification(); }
 
   bool HasLoad(size_t requests_per_node) const {
@@ -102,6 +107,7 @@ class Dispatcher final : private NodeLink::Handler {
   // The epochs that the map has as inactive, but whose primary has since answered a request.
   absl::flat_hash_map<BucketId, Epoch> served_epochs_;
   absl::btree_set<uint64_t> late_rejections_;  // The highest request IDs.
+  LateResults late_results_;
   uint64_t last_request_id_ = 0;
   uint32_t rejection_round_count_ = 0;  // Runs of `rejection_timer_` since the last map change.
   Timer redrive_timer_{runtime_, [this] { RedriveRequests(); }};

@@ -36,6 +36,7 @@ void WriteRequest::ResolveWrite(BucketId bucket, std::string resolve_body) {
 }
 
 void WriteRequest::Cancel() {
+  if (state_ == State::kResolving) context_.dispatcher.late_results().erase(resolved_request_id_);
   state_ = State::kIdle;
   resolve_timer_.Stop();
   context_.dispatcher.Cancel(request_);
@@ -52,6 +53,10 @@ void WriteRequest::OnReply(const Reply& reply) {
   state_ = State::kResolving;
   resolved_epoch_ = epoch();
   resolved_request_id_ = request_.attempt().request_id;
+  resolved_source_ = request_.GetSource();
+  // A kUnknown of the dispatcher has no ID.
+  context_.dispatcher.late_results()[resolved_request_id_] =
+      reply.id == resolved_request_id_ ? std::optional<std::string>(reply.body) : std::nullopt;
   resolve_count_ = 0;
   resolve_body_ = EncodeToString(request_.attempt());
   SendResolve();
@@ -66,15 +71,32 @@ void WriteRequest::HandleResolveReply(const Reply& reply) {
       context_.CountEvent("client_resolved_not_applied");
       return DeliverReply(reply);
     case ReplyCode::kUnknown:
+      if (reply.body == kAppliedWithoutResults) {
+        if (TryDeliverLateResults()) return;
+        break;
+      }
+      [[fallthrough]];
     case ReplyCode::kInvalid:
       if (context_.dispatcher.HasLateRejection(resolved_request_id_)) {
         return DeliverReply({.code = ReplyCode::kNotApplied});
       }
       return DeliverReply({.code = ReplyCode::kUnknown, .error = reply.error});
     default:
-      resolve_timer_.Start(DrawBackoff(context_.runtime, context_.dispatcher.round_trip(),
-                                       resolve_count_++, context_.tuning().repeat_interval / 4));
+      break;
   }
+  resolve_timer_.Start(DrawBackoff(context_.runtime, context_.dispatcher.round_trip(),
+                                   resolve_count_++, context_.tuning().repeat_interval / 4));
+}
+
+bool WriteRequest::TryDeliverLateResults() {
+  Dispatcher::LateResults& late_results = context_.dispatcher.late_results();
+  std::string results;
+  if (const auto entry = late_results.find(resolved_request_id_); entry != late_results.end()) {
+    if (!entry->second && context_.dispatcher.IsChannelOpen(resolved_source_)) return false;
+    results = std::move(entry->second).value_or("");
+  }
+  DeliverReply({.code = results.empty() ? ReplyCode::kUnknown : ReplyCode::kOk, .body = results});
+  return true;
 }
 
 void WriteRequest::SendResolve() {
@@ -82,6 +104,7 @@ void WriteRequest::SendResolve() {
 }
 
 void WriteRequest::DeliverReply(const Reply& reply) {
+  if (state_ == State::kResolving) context_.dispatcher.late_results().erase(resolved_request_id_);
   state_ = State::kIdle;
   handler_.OnReply(reply);
 }

@@ -41,6 +41,8 @@ class WriteRequest final : private BucketRequest::Handler {
 
   void OnReply(const Reply& reply) override;
   void HandleResolveReply(const Reply& reply);
+  // For a write that applied without stored results. Returns false if they may still arrive.
+  bool TryDeliverLateResults();
   void SendResolve();
   void DeliverReply(const Reply& reply);
 
@@ -52,6 +54,7 @@ class WriteRequest final : private BucketRequest::Handler {
   BucketId bucket_ = 0;
   Epoch resolved_epoch_ = 0;
   uint64_t resolved_request_id_ = 0;
+  ReplySource resolved_source_;
   uint32_t resolve_count_ = 0;
   std::string resolve_body_;
   Timer resolve_timer_{context_.runtime, [this] { SendResolve(); }};

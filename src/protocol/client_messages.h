@@ -52,7 +52,11 @@ enum class RequestKind : uint8_t {
   // Reply body: one ResultView for each operation, concatenated without a count.
   kExecute,
   // Body: ResolveBody. Sent to the home's current primary after a write got no reply or kUnknown.
-  // Replies kOk with the original body, kNotApplied, kPending or kUnknown (expired).
+  // Replies kOk with the original body, kNotApplied, kPending or kUnknown (expired). A kUnknown
+  // with
+  // kAppliedWithoutResults as its body says that the write applied, but its results were too large
+  // to
+  // store. The reply to such a write has them as its body, even with kUnknown.
   kResolve,
   // One bucket's part of a one-round commit; see docs/architecture.md. Body: PrepareHeader and a
   // sequence of OperationView. Replies as kExecute does, where kOk is the vote to commit, or with
@@ -163,6 +167,8 @@ struct VerifyReport {
   uint64_t outcome_count = 0;
   PAIRKV_FIELDS(is_equal, key_count, prepared_count, outcome_count)
 };
+
+inline constexpr std::string_view kAppliedWithoutResults = "applied";
 
 // For kExecute, every code except kOk and kUnknown means that the attempt did not and will not
 // apply. For kResolve, only kNotApplied says so of the original attempt.

@@ -172,7 +172,7 @@ void RequestExecutor::ResolveRequest(const Call& call, Bucket& bucket) {
   if (const auto body = results.Find(caller.client_id, attempt.request_id, earliest)) {
     context_.node.CountEvent("resolves_applied");
     answer.body = *body;
-    if (body->empty()) answer.verdict.code = ReplyCode::kUnknown;  // Too large to be stored.
+    if (body->empty()) answer = {{ReplyCode::kUnknown}, kAppliedWithoutResults};
   } else if (results.IsCompleteSince(earliest)) {
     context_.node.CountEvent("resolves_not_applied");
     answer.verdict.code = ReplyCode::kNotApplied;

@@ -15,7 +15,8 @@ auto TransactionContext::MakeResponder(const Bucket& bucket, const Caller& calle
                                        const Evaluation& evaluation, bool has_written) {
   const size_t charged_bytes = ResultBudget::GetChargedBytes(evaluation);
   evaluator.result_budget().AddBytes(charged_bytes);
-  return [this, caller, charged_bytes, read_point = evaluation.GetReadPoint(),
+  const bool are_results_stored = !has_written || CanStoreResults(bucket, evaluation.body);
+  return [this, caller, charged_bytes, are_results_stored, read_point = evaluation.GetReadPoint(),
           verdict = evaluation.verdict, bucket_id = bucket.id,
           has_written](CommitStatus status, std::string_view body) {
     evaluator.result_budget().RemoveBytes(charged_bytes);
@@ -23,7 +24,7 @@ auto TransactionContext::MakeResponder(const Bucket& bucket, const Caller& calle
       responder.Respond(caller, verdict, body, read_point);
     } else if (has_written) {
       node.CountEvent("writes_left_unknown");
-      Respond(caller, {ReplyCode::kUnknown});
+      Respond(caller, {ReplyCode::kUnknown}, are_results_stored ? "" : body);
     } else {
       RefuseRoute(caller, bucket_id);
     }

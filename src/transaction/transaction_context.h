@@ -64,6 +64,10 @@ class TransactionContext {
   // acknowledgement or an outcome only in an epoch whose route names its incarnation.
   bool IsRoutedPrimary(NodeId peer, BucketId bucket) const;
 
+  // If not, the kUnknown of a write carries `results`; see RequestKind::kResolve.
+  bool CanStoreResults(const Bucket& bucket, std::string_view results) const {
+    return results.size() <= node.memory.GetResultLimitBytes(bucket);
+  }
   // Follows a repeated message that the primary of `bucket` answers, perhaps lazily.
   void ExpectResponse(BucketId bucket);
 

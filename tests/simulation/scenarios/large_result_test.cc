@@ -96,6 +96,77 @@ TEST(LargeResultScenario, UnsentRepliesAndPendingResultsShareOneLimit) {
   EXPECT_EQ(session.WaitForReply(session.SendRequest(reads)).code, ReplyCode::kOk);
 }
 
+// The home is paused once it has appended the write, whose results are too large to store.
+void ExpectResultsFromReplacedHome(size_t key_count, bool is_reply_started) {
+  Scenario scenario(kTwoRounds);
+  const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(key_count);
+  const std::string value(kValueBytes, 'v');
+  scenario.Write(keys[0], value);
+  std::vector<Operation> operations(20, MakeGet(keys[0]));
+  for (const std::string& key : keys) operations.push_back(MakeSet(key, "written by the block"));
+  auto& pending = scenario.StartCall(0, operations, {.timeout = 10s});
+  const auto has_write = [](const SimFrame& frame, MessageType type) {
+    return frame.type == type &&
+           frame.payload.find("written by the block") != std::string_view::npos;
+  };
+  SimProgram& home =
+      *scenario
+           .RunUntilFrame(
+               [&](const SimFrame& frame) { return has_write(frame, MessageType::kRequest); },
+               FrameAction::kDeliver)
+           .receiver;
+  scenario.RunUntilFrame(
+      [&](const SimFrame& frame) {
+        return frame.sender == home.name &&
+               (is_reply_started ? frame.type == MessageType::kFragment
+                                 : has_write(frame, MessageType::kBatch));
+      },
+      FrameAction::kDeliver);
+  if (!is_reply_started) {
+    // The home must not receive the acknowledgement of its backup.
+    for (const SimProgram* node : scenario.cluster().nodes()) {
+      if (node->host != home.host) scenario.BlockPath(node->host, home.host);
+    }
+  }
+  home.process->Pause();
+  scenario.WaitForFailover(home);
+  home.process->Resume();
+  scenario.cluster().RunFor(500ms);
+  scenario.HealCluster();
+  const Result result = scenario.WaitForResult(pending);
+  ASSERT_EQ(result.outcome, Outcome::kCommitted);
+  EXPECT_TRUE(result.results[19].value == value);
+  for (const std::string& key : keys) EXPECT_EQ(scenario.Read(key), "written by the block");
+}
+
+TEST(LargeResultScenario, ReplyThatOutlastsItsEpochGivesTheResults) {
+  for (const size_t key_count : {1, 2})
+    ExpectResultsFromReplacedHome(key_count, /*is_reply_started=*/true);
+}
+
+TEST(LargeResultScenario, HomeThatIsReplacedBeforeItsCommitGivesTheResults) {
+  ExpectResultsFromReplacedHome(/*key_count=*/1, /*is_reply_started=*/false);
+}
+
+TEST(LargeResultScenario, StalledLargeReadsDoNotBlockThoseOfAnotherBucket) {
+  Scenario scenario(/*bucket_count=*/112);
+  const std::string stalled_key = "stalled";
+  const Route stalled = scenario.GetRoute(stalled_key);
+  const std::string healthy_key = scenario.FindKey([&](const Route& route) {
+    return route.primary == stalled.primary && route.backup != stalled.backup;
+  });
+  for (const std::string& key : {stalled_key, healthy_key}) {
+    scenario.Write(key, std::string(kValueBytes, 'v'));
+    scenario.Read(key, /*client_index=*/0);
+  }
+  for (SimProgram* controller : scenario.cluster().controllers()) controller->process->Pause();
+  scenario.cluster().nodes()[stalled.backup.node]->process->Pause();
+  for (int index = 0; index < 100; ++index) {
+    scenario.StartCall(0, {MakeGet(stalled_key)}, {.timeout = 5s});
+  }
+  EXPECT_EQ(scenario.Execute(0, {MakeGet(healthy_key)}).outcome, Outcome::kCommitted);
+}
+
 TEST(LargeResultScenario, SmallHashFieldsCountWithTheirSizeInAReply) {
   Scenario scenario(/*bucket_count=*/1);
   std::vector<Operation> writes;
