@@ -38,6 +38,47 @@ class TokenReplayScenario : public testing::Test {
       cluster_.driver(), {.seed_addresses = ListNativeAddresses(cluster_.nodes())});
 };
 
+class PendingTokenScenario : public TokenReplayScenario {
+ protected:
+  // Sends the trade, whose home has keys_[2], and holds the vote of the token's bucket.
+  const Scenario::PendingResult& StartTradeWithLateTokenVote(Duration timeout) {
+    const auto& result = scenario_.StartCall(0, trade_, {.token = token_, .timeout = timeout});
+    scenario_.RunUntilFrame(
+        [this](const SimFrame& frame) {
+          return frame.type == MessageType::kVote &&
+                 frame.sender == scenario_.GetPrimary(keys_[1]).name;
+        },
+        FrameAction::kHold);
+    return result;
+  }
+
+  Outcome TryWalletWrite() {
+    const auto& write =
+        scenario_.StartCall(0, {MakeIncrement(wallet_)}, {.retry_conflicts = false});
+    cluster_.RunFor(3ms);
+    scenario_.network().ReleaseHeldFrames();
+    return scenario_.WaitForResult(write).outcome;
+  }
+
+  const std::vector<Operation> trade_ = MakeTrade({keys_[2], wallet_});
+};
+
+TEST_F(PendingTokenScenario, ReturnedReplayCausesNoConflict) {
+  ASSERT_TRUE(scenario_.Execute(1, trade_, {.token = token_}).is_committed());
+  cluster_.RunFor(100ms);
+  // The short timeout makes the call read the token's record early.
+  ASSERT_TRUE(scenario_.WaitForResult(StartTradeWithLateTokenVote(40ms)).is_committed());
+  EXPECT_EQ(TryWalletWrite(), Outcome::kCommitted);
+  EXPECT_EQ(scenario_.Read(wallet_), "2");
+}
+
+TEST_F(PendingTokenScenario, FirstSendCausesAConflictAfterTheVoteOfItsToken) {
+  const auto& trade = StartTradeWithLateTokenVote(2s);
+  cluster_.RunFor(3ms);
+  EXPECT_EQ(TryWalletWrite(), Outcome::kConflict);
+  EXPECT_TRUE(scenario_.WaitForResult(trade).is_committed());
+}
+
 TEST_F(TokenReplayScenario, UpdateReplaysWithoutItsKeys) {
   ASSERT_TRUE(RunUpdate().is_committed());
   StopWalletBucket();
