@@ -1,26 +1,42 @@
 # 1.5: two lost disks while a backup is log-only
 
-From the project's own records. A and B hold a bucket. A fails, and B serves with C, which has only the log's suffix until its
-image arrives. The question was whether a write can be lost with fewer than two lost copies of it.
+State: fixed, from cluster format 4 on.
 
-| Lost disks | A write before the failover, synced on A and B | A write since, synced on B and C |
-| --- | --- | --- |
-| Any one | Kept | Kept |
-| A and C | Kept, by B | Kept, by B |
-| B and C | The bucket is lost. A forced recovery takes the write from A | Lost, with both of its copies |
-| A and B | Lost, with both of its copies | **Lost, although C has its entry** |
+**Found in** the project's own records. An independent test of the operator's tools also found that
+`recover-bucket` ignored the entries of a log-only backup whose directory had been copied.
 
-So it can, in the last case. The brief promises that a write survives "any single-machine crash per pair". That case
-destroys both disks of the pair A and B, so the bucket is outside the promise, and it is reported as lost and answers nothing.
-But the write's own pair lost one machine. "On both replicas" holds for its log entry, not for the state that the entry
-changes. The manual's table of second failures says so. This stays open.
+**How it showed.** A and B hold a bucket. A fails, and B serves with C, which has only the log's suffix until its
+image arrives. If A and B then lost their disks, a write that B and C had acknowledged was lost, although its own
+pair had lost one machine.
 
-No fix was built, for lack of time. These were derived:
+**Cause.** A forced recovery ignored log-only copies. Their entries were also no use alone: an append, a change of
+a field or a TTL, and the commit of an earlier prepare all depend on older state.
 
-| Option | Result |
+**Fix.**
+
+- `PreimageTracker` on the primary wraps such an entry with the key's previous value, once per key. The wrapper
+  takes no index of its own, so versions are unchanged. A prepare carries the preimages, because its transaction
+  is acknowledged before the commit entry exists.
+- The first entry of the epoch repeats the prepared writes, and the values of keys whose writes were in flight.
+- A forced recovery uses the greatest log-only copy. It continues a complete copy exactly if it can. Otherwise
+  `ReplayAcrossGap` applies it to an older or empty copy, with tokens, decisions and locks. It drops a stale
+  prepared write of the older copy that would overwrite a later value. `backup recover` does the same.
+- That replay and the forced marker are one log record. A crash between two records would leave a copy that
+  looks complete.
+
+| Rejected without a build | Reason |
 | --- | --- |
-| Acknowledge no write before C has the image | Closes it. But writes then wait for the copy in every failover, 3 to 15 s or more, and the brief has some pair failing over almost all the time. That time grows with the data, so it is not bounded |
-| A forced recovery applies C's suffix to an empty bucket | Saves the strings that were set or incremented. An append cannot be saved, and a hash would keep only its changed fields. If any node has an older complete copy, the suffix must also be sent there across a gap |
+| Acknowledge no write before C has the image | Every failover would stop writes for a time that grows with the data |
+| Preimages as ordinary puts | They would change versions, and cannot express a prepared write |
 
-`LogOnlyScenario.LossOfBothOldDisksIsReportedAndAnswersNothing` shows the refusal, and the expected failure
-`test_write_after_a_failover_survives_the_loss_of_both_old_disks` the loss on real processes.
+**Cost.** While a backup is log-only, the first partial write of a key also sends its value, and the primary keeps
+a hash of each written key. A partial write whose preimages exceed 1 MiB waits for the image, and may time out.
+So does one above 4 KiB once half of the space for suffixes is used. A prepare with preimages gets no partial
+vote from the backup. Format 4 has a new entry type, local record and route origin.
+
+**Still lost, with both of its copies:** a write that only A and B had. The bucket is therefore reported as lost
+until an operator recovers it. A write that was prepared or in flight on A and B counts as theirs beyond the first
+1 MiB of such values in a bucket, even if its reply came after the failover.
+
+**Tests.** `test_log_only_recovery.py` on real processes; both tests failed before. `SuffixAfterGapScenario`,
+two cases of `LogOnlyScenario`, and `GapReplayTest`, which compares 2,000 random logs with their recovery.

@@ -11,6 +11,8 @@
 #include "protocol/keys.h"
 #include "replication/bucket_table.h"
 #include "replication/copy_installer.h"
+#include "replication/gap_replay.h"
+#include "replication/preimage_entry.h"
 #include "snapshot/bucket_snapshot.h"
 #include "snapshot/restore_handler.h"
 #include "store/token_time.h"
@@ -48,7 +50,7 @@ bool ContinueCopy(Bucket& bucket, SuffixView suffix) {
     if (!bucket.state.Revert(std::string(bucket.undo_records.back()))) return false;
   }
   while (const std::optional<std::string_view> entry = part->PopEntry()) {
-    if (!bucket.state.Apply(*entry)) return false;
+    if (!bucket.state.Apply(StripPreimages(*entry))) return false;
   }
   return true;
 }
@@ -119,7 +121,13 @@ absl::Status DiskRecovery::StoreState(BucketId bucket, const BucketState& state)
   return writer_.AddBucket(bucket, /*is_delta=*/false, records.view(), SummarizeBucket(state));
 }
 
-absl::Status DiskRecovery::ApplySuffixes() {
+absl::Status DiskRecovery::StoreStateWithGap(BucketId bucket, BucketState& state) {
+  buckets_[bucket].has_gap = true;
+  ReplayAcrossGap(buckets_[bucket].suffix->view(), state);
+  return StoreState(bucket, state);
+}
+
+absl::Status DiskRecovery::ApplySuffixes(bool allows_gap) {
   for (Disk* disk : disks_) {
     std::optional<LogReplay> replay;
     for (BucketId id = 0; id < buckets_.size(); ++id) {
@@ -130,10 +138,18 @@ absl::Status DiskRecovery::ApplySuffixes() {
         PAIRKV_TRY(RecoverLog(*disk, runtime_.counters(), replay.emplace(runtime_)).status());
       }
       Bucket* bucket = replay->buckets().Find(id);
-      if (bucket != nullptr && ContinueCopy(*bucket, copies.suffix->view())) {
+      if (bucket == nullptr) continue;
+      if (allows_gap && bucket->position() == copies.stored_position) {
+        PAIRKV_TRY(StoreStateWithGap(id, bucket->state));
+      } else if (!allows_gap && ContinueCopy(*bucket, copies.suffix->view())) {
         PAIRKV_TRY(StoreState(id, bucket->state));
       }
     }
+  }
+  for (BucketId id = 0; allows_gap && id < buckets_.size(); ++id) {
+    if (!buckets_[id].HasUnusedSuffix() || !buckets_[id].complete_disks.empty()) continue;
+    BucketState state;
+    PAIRKV_TRY(StoreStateWithGap(id, state));
   }
   return absl::OkStatus();
 }
@@ -153,16 +169,22 @@ absl::StatusOr<uint32_t> DiskRecovery::InferBucketCount() const {
 
 std::string DiskRecovery::ExplainDoubt(BucketId bucket) const {
   const BucketCopies& copies = buckets_[bucket];
+  if (copies.has_gap && copies.complete_disks.empty())
+    return "no disk has a complete copy, so the backup has only the keys written since a failover";
   if (copies.complete_disks.empty())
     return "no disk has a copy, so the backup has none of its keys";
-  if (copies.HasUnusedSuffix()) return "its latest log entries continue a copy that no disk has";
+  if (copies.has_gap || copies.HasUnusedSuffix())
+    return "its latest log entries continue a copy that no disk has";
   if (copies.has_incomplete_restore) return "its restore is incomplete";
   return proof_.ExplainDoubt(bucket, copies);
 }
 
 absl::StatusOr<BackupResult> DiskRecovery::FinishBackup(size_t node_count) {
   if (buckets_.empty()) return absl::NotFoundError("no disk has a copy of any bucket");
-  if (!IsPlanted(PlantedBug::kRecoveryIgnoresSuffix)) PAIRKV_TRY(ApplySuffixes());
+  if (!IsPlanted(PlantedBug::kRecoveryIgnoresSuffix)) {
+    PAIRKV_TRY(ApplySuffixes(/*allows_gap=*/false));
+    PAIRKV_TRY(ApplySuffixes(/*allows_gap=*/true));
+  }
   PAIRKV_TRY_VALUE(bucket_count, InferBucketCount());
   buckets_.resize(bucket_count);
   PAIRKV_TRY(writer_.SetCluster(cluster_id_, bucket_count));

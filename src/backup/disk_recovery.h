@@ -34,19 +34,24 @@ class DiskRecovery {
 
  private:
   struct BucketCopies : CopyCounts {
-    bool HasUnusedSuffix() const { return suffix != nullptr && suffix->end() > stored_position; }
+    bool HasUnusedSuffix() const {
+      return !has_gap && suffix != nullptr && suffix->end() > stored_position;
+    }
 
     CopyPosition stored_position;       // Of the state in the backup.
     std::unique_ptr<LogSuffix> suffix;  // The log-only copy with the greatest position.
     std::vector<Disk*> complete_disks;  // Those with a complete copy.
     std::string sample_key;
     bool has_incomplete_restore = false;
+    bool has_gap = false;  // The stored state has `suffix`, but lacks entries before it.
   };
 
   absl::Status AddCopy(Disk& disk, Bucket& bucket);
   absl::Status StoreState(BucketId bucket, const BucketState& state);
   // Reads the disks again whose copies a log-only copy with a greater position may continue.
-  absl::Status ApplySuffixes();
+  // With `allows_gap`, each suffix is applied to the greatest copy instead, or to an empty bucket.
+  absl::Status ApplySuffixes(bool allows_gap);
+  absl::Status StoreStateWithGap(BucketId bucket, BucketState& state);
   absl::StatusOr<uint32_t> InferBucketCount() const;
   // Returns "" if the stored state of `bucket` has every acknowledged write.
   std::string ExplainDoubt(BucketId bucket) const;

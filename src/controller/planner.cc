@@ -493,9 +493,15 @@ absl::Status Planner::ForceRecoverBucket(BucketId bucket, const ClusterView& vie
     const CopyPosition position = view.nodes[node].GetCopyPosition(bucket);
     best.Offer(node, {~position.marker_epoch, ~position.index, graph_.GetVertex(node).copy_count});
   }
-  const std::optional<NodeId> source = best.node();
+  std::optional<Source> source;
+  if (const std::optional<NodeId> node = best.node()) {
+    source = state_.format().active_version >= kVersion4FormatVersion
+                 ? ChooseForcedSource(bucket, *node, view)
+                 : Source{*node, Origin::kForced};
+  }
   const std::optional<NodeId> target =
-      source ? ChooseRepairTarget(view, route, *source, [](NodeId) { return true; }) : std::nullopt;
+      source ? ChooseRepairTarget(view, route, source->node, [](NodeId) { return true; })
+             : std::nullopt;
   if (!target) return absl::FailedPreconditionError("no two nodes on different hosts are up");
   counters_.Increment("controller_forced_recoveries");
   // The source may lack the version offset of a restore, so the epoch must cover that as well.
@@ -505,8 +511,7 @@ absl::Status Planner::ForceRecoverBucket(BucketId bucket, const ClusterView& vie
   }
   Route advanced_route = route;
   if (version_offset != 0) advanced_route.epoch += (version_offset >> kForcedIndexShift) + 1;
-  StartEpoch({view, now}, advanced_route, {*source, Origin::kForced}, *target, *source,
-             unsettled_[bucket]);
+  StartEpoch({view, now}, advanced_route, *source, *target, source->node, unsettled_[bucket]);
   return absl::OkStatus();
 }
 

@@ -46,7 +46,8 @@ Route MakeNextEpoch(Route route, const Source& source, NodeId target, bool is_ta
   route.origin =
       route.has_base() || route.has_early_backup() ? Origin::kHolderExtended : source.origin;
   route.suffix_holder = source.suffix_holder;
-  PAIRKV_CHECK(!route.has_suffix_holder() || route.origin == Origin::kHolderExtended,
+  if (route.is_forced() && route.has_suffix_holder()) route.origin = Origin::kForcedExtended;
+  PAIRKV_CHECK(!route.has_suffix_holder() || route.origin >= Origin::kHolderExtended,
                "bucket={} epoch={}", route.bucket, route.epoch);
   return RemoveMove(route);
 }

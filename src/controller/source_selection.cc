@@ -313,8 +313,9 @@ std::optional<NodeId> FindAwaitedNode(const Route& route, Epoch activated_epoch,
     return info.incarnation != 0 && !info.is_removed &&
            (!info.is_usable || info.inventory == nullptr);
   };
-  for (const Member& member : {route.first_holder, route.second_holder, route.early_backup,
-                               route.base.member, route.primary, route.backup, route.move_target}) {
+  for (const Member& member :
+       {route.first_holder, route.second_holder, route.early_backup, route.base.member,
+        route.primary, route.backup, route.move_target, route.suffix_holder}) {
     if (member.node != kNoNode && is_absent(member.node)) return member.node;
   }
   // A node that has missed a change of the route may have a spare copy, or the last outdated one.
@@ -322,6 +323,20 @@ std::optional<NodeId> FindAwaitedNode(const Route& route, Epoch activated_epoch,
     if (is_absent(node) && view.nodes[node].eviction_version < route.version) return node;
   }
   return std::nullopt;
+}
+
+Source ChooseForcedSource(BucketId bucket, NodeId node, const ClusterView& view) {
+  CopyPosition position = view.nodes[node].GetCopyPosition(bucket);
+  const bool has_complete_copy = position.marker_epoch != 0;
+  Source source{node, Origin::kForced};
+  for (const NodeId holder : view.node_ids) {
+    const CopyPosition end = view.nodes[holder].GetCopyPosition(bucket, /*accepts_log_only=*/true);
+    if (!view.nodes[holder].is_usable || end <= position) continue;
+    position = end;
+    source = has_complete_copy ? Source{node, Origin::kForced, view.GetMember(holder)}
+                               : Source{holder, Origin::kForced};
+  }
+  return source;
 }
 
 std::string DescribeMissingSource(const Route& route, Epoch activated_epoch,

@@ -12,7 +12,7 @@ namespace pairkv {
 
 struct Source {
   NodeId node = kNoNode;
-  Origin origin = Origin::kHolder;  // Never kHolderExtended.
+  Origin origin = Origin::kHolder;  // Never an extended one.
   Member suffix_holder;             // As in Route.
   bool operator==(const Source&) const = default;
 };
@@ -33,6 +33,10 @@ std::optional<Source> FindCurrentSource(const Route& route, const ClusterView& v
 // has neither reported its copies nor been removed. The bucket is lost only if there is none.
 std::optional<NodeId> FindAwaitedNode(const Route& route, Epoch activated_epoch,
                                       const ClusterView& view);
+
+// Returns the source of a forced epoch, with the greatest log-only copy of `bucket` if that is
+// ahead of the greatest complete copy. `node` has the latter, if there is one.
+Source ChooseForcedSource(BucketId bucket, NodeId node, const ClusterView& view);
 
 // Explains why ListSources is empty.
 std::string DescribeMissingSource(const Route& route, Epoch activated_epoch,

@@ -7,7 +7,7 @@ namespace {
 
 bool IsValidRoute(const Route& route, size_t bucket_count) {
   const auto is_valid_member = [](const Member& member) { return member.node <= kNoNode; };
-  return route.bucket < bucket_count && route.origin <= Origin::kHolderExtended &&
+  return route.bucket < bucket_count && route.origin <= Origin::kForcedExtended &&
          is_valid_member(route.primary) && is_valid_member(route.backup) &&
          is_valid_member(route.move_target) && is_valid_member(route.base.member) &&
          is_valid_member(route.early_backup) && is_valid_member(route.suffix_holder);

@@ -44,6 +44,7 @@ enum class Origin : uint8_t {
   kForced,  // Whatever copy it has, or none: an operator has accepted data loss.
   // As kHolder, in a route with the fields of format version 3. Never sent to a client.
   kHolderExtended,
+  kForcedExtended,  // Likewise for kForced, with a suffix holder. From format version 4 on.
 };
 
 // A former member that keeps its copy. The log suffix after `position` brings that copy up to date.
@@ -76,7 +77,7 @@ struct Route {
   // `move_target` ahead of the next epoch, in which they are the source and the target.
   NodeId move_source = kNoNode;
   Member move_target;
-  // The next three are empty unless `origin` is kHolderExtended.
+  // The next three are empty unless `origin` is an extended one.
   Base base;
   // With this log-only backup, the first holder serves before the activation is stored. Until one
   // is, any other source therefore needs this node's entries.
@@ -85,7 +86,7 @@ struct Route {
   Member suffix_holder;
   PAIRKV_FIELDS(bucket, version, epoch, is_active, primary, backup, is_backup_source, origin,
                 first_holder, second_holder, move_source, move_target)
-  PAIRKV_FIELDS_IF(origin == Origin::kHolderExtended, base, early_backup, suffix_holder)
+  PAIRKV_FIELDS_IF(origin >= Origin::kHolderExtended, base, early_backup, suffix_holder)
   bool operator==(const Route&) const = default;
 
   const Member& source() const { return is_backup_source ? backup : primary; }
@@ -93,6 +94,7 @@ struct Route {
   bool IsHolder(NodeId node) const {
     return first_holder.node == node || second_holder.node == node;
   }
+  bool is_forced() const { return origin == Origin::kForced || origin == Origin::kForcedExtended; }
   bool has_base() const { return base.member.node != kNoNode; }
   bool has_early_backup() const { return early_backup.node != kNoNode; }
   bool has_suffix_holder() const { return suffix_holder.node != kNoNode; }
@@ -108,6 +110,7 @@ struct Route {
   Route RemoveBase() const {
     Route route = *this;
     if (origin == Origin::kHolderExtended) route.origin = Origin::kHolder;
+    if (origin == Origin::kForcedExtended) route.origin = Origin::kForced;
     route.base = {};
     route.early_backup = route.suffix_holder = {};
     return route;

@@ -7,7 +7,9 @@
 #include "common/check.h"
 #include "common/format_version.h"
 #include "common/planted_bug.h"
+#include "replication/gap_replay.h"
 #include "replication/local_record.h"
+#include "replication/preimage_entry.h"
 #include "store/image_encoder.h"
 
 namespace pairkv {
@@ -122,6 +124,12 @@ bool BucketTable::Replay(Bucket& bucket, std::string_view record) {
       CopyPosition start;
       return decoder.Read(start) && ReplaceBySuffix(bucket.id, {start, decoder.remaining()});
     }
+    case LocalRecordType::kSuffixAfterGap: {
+      Epoch epoch = 0;
+      CopyPosition start;
+      return decoder.Read(epoch, start) &&
+             ApplySuffixAfterGap(bucket, {start, decoder.remaining()}, epoch);
+    }
     case LocalRecordType::kBaseImage: {
       const std::unique_ptr<BucketState> state = BucketState::DecodeImage(decoder.remaining());
       return state != nullptr && CompleteCopy(bucket, std::move(*state));
@@ -175,8 +183,8 @@ bool BucketTable::ApplyEntry(Bucket& bucket, std::string_view entry, bool is_rev
   } else {
     const bool has_undo_record = is_revocable && !IsForcedMarker(entry);
     totals_.SubtractState(bucket.state);
-    const bool is_valid =
-        bucket.state.Apply(entry, has_undo_record ? &undo_buffer_ : nullptr, &undo_prefix);
+    const bool is_valid = bucket.state.Apply(
+        StripPreimages(entry), has_undo_record ? &undo_buffer_ : nullptr, &undo_prefix);
     totals_.AddState(bucket.state);
     if (!is_valid) return false;
     if (bucket.suffix != nullptr && (!bucket.suffix->AppendEntry(entry) ||
@@ -300,6 +308,25 @@ bool BucketTable::ReplaceBySuffix(BucketId id, SuffixView suffix) {
   return suffix.entries.empty();
 }
 
+void BucketTable::AppendSuffixAfterGap(Bucket& bucket, const SuffixView& suffix, Epoch epoch) {
+  const std::string record =
+      EncodeToString(LocalRecordType::kSuffixAfterGap, epoch, suffix.start).append(suffix.entries);
+  PAIRKV_CHECK(Replay(bucket, record), "bucket={} epoch={}", bucket.id, epoch);
+  log_->AppendEntry(bucket.id, record);
+}
+
+bool BucketTable::ApplySuffixAfterGap(Bucket& bucket, SuffixView suffix, Epoch epoch) {
+  bucket.is_log_only = false;
+  bucket.suffix.reset();
+  bucket.stable_point.reset();
+  totals_.SubtractState(bucket.state);
+  ReplayAcrossGap(suffix, bucket.state);
+  totals_.AddState(bucket.state);
+  return ApplyEntry(bucket,
+                    EncodeToString(EntryType::kMarker, MarkerEntry{epoch, /*is_forced=*/true}),
+                    /*is_revocable=*/false);
+}
+
 void BucketTable::Drop(BucketId id) {
   totals_.SubtractState(buckets_[id]->state);
   --copy_count_;
@@ -334,7 +361,7 @@ bool BucketTable::CompleteCopy(Bucket& bucket, BucketState state) {
       bucket.is_log_only ? bucket.FindSuffix(state.position()) : std::nullopt;
   if (!part) return false;
   while (const std::optional<std::string_view> entry = part->PopEntry()) {
-    if (!state.Apply(*entry)) return false;
+    if (!state.Apply(StripPreimages(*entry))) return false;
   }
   totals_.AddState(state);
   bucket.state = std::move(state);

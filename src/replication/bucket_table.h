@@ -77,6 +77,9 @@ class BucketTable {
   Bucket& CreateEmpty(BucketId id);
   // Replaces any copy by a log-only one. `suffix` must be well-formed.
   Bucket& InstallSuffix(BucketId id, const SuffixView& suffix);
+  // Applies `suffix`, which does not continue `bucket`, and a forced marker of `epoch`. A log-only
+  // `bucket` counts as empty. Both are one record, because the state between them has no position.
+  void AppendSuffixAfterGap(Bucket& bucket, const SuffixView& suffix, Epoch epoch);
   void Drop(BucketId id);
   // The caller of Replace and CompleteCopy appends the image of `state` to the log. CompleteCopy
   // applies the later entries of the log-only `bucket` to `state`, and returns false, with the
@@ -117,6 +120,7 @@ class BucketTable {
   bool RevertLastEntries(Bucket& bucket, size_t entry_count);
   bool RevertEntries(Bucket& bucket, std::string_view undo_records);
   bool ReplaceBySuffix(BucketId id, SuffixView suffix);
+  bool ApplySuffixAfterGap(Bucket& bucket, SuffixView suffix, Epoch epoch);
   void FreeSlice();
 
   WriteAheadLog* log_ = nullptr;

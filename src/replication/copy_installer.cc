@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/check.h"
+#include "common/format_version.h"
 #include "common/planted_bug.h"
 
 namespace pairkv {
@@ -110,10 +111,15 @@ std::optional<CopyCode> CopyInstaller::MergeSuffix(Bucket& bucket, const Receive
   const CopyPosition position = copy.image != nullptr
                                     ? copy.image->position()
                                     : copy.suffix().ComputeEnd().value_or(CopyPosition());
-  const std::optional<CopyCode> code =
+  std::optional<CopyCode> code =
       position > bucket.position() && !IsPlanted(PlantedBug::kBaseIgnoresSuffix)
           ? ReplaceOrContinueCopy(copy, route)
           : CopyCode::kInstalled;
+  if (code == CopyCode::kNeedsImage && route.is_forced() &&
+      context_.log.GetMarkedFormatVersion() >= kVersion4FormatVersion) {
+    context_.buckets.AppendSuffixAfterGap(bucket, copy.suffix(), route.epoch);
+    code = CopyCode::kInstalled;
+  }
   if (code == CopyCode::kInstalled) {
     context_.CountEvent("suffixes_merged");
     // A holder lacks the markers that this node has appended since an earlier merge.

@@ -56,7 +56,7 @@ void CopySender::StartEpochCopy(Bucket& bucket, const Route& route) {
   }
   CancelCopy(bucket.id);
   BucketTable::RetainSuffix(bucket, copy.base ? kUnlimitedSuffixBytes : kMaxSuffixBytes);
-  context_.buckets.AppendLocal(bucket, MarkerEntry{route.epoch, route.origin == Origin::kForced});
+  context_.buckets.AppendLocal(bucket, MarkerEntry{route.epoch, route.is_forced()});
   context_.log.RequestSync();
   copy.marker_position = context_.log.GetAppendedPosition();
   SendUrgently(bucket, copy);
@@ -81,7 +81,7 @@ std::optional<CopyPosition> CopySender::GuessTargetPosition(const Bucket& bucket
 std::optional<StablePoint> CopySender::ChooseBase(const Bucket& bucket, const Route& route) const {
   const bool is_first_holder = route.first_holder == context_.self;
   if (context_.cluster_format_version < kVersion3FormatVersion || route.is_backup_source ||
-      route.origin == Origin::kForced || route.has_suffix_holder() ||
+      route.is_forced() || route.has_suffix_holder() ||
       (!is_first_holder && route.second_holder != context_.self)) {
     return std::nullopt;
   }

@@ -22,6 +22,9 @@ enum class LocalRecordType : uint8_t {
   kBaseImage = 68,
   // The number of revocable entries that are taken back. Since format version 4.
   kLargeRollback = 69,
+  // An epoch, and then as kSuffix. ReplayAcrossGap applies the entries to the copy, which becomes
+  // complete, and the forced marker of that epoch follows. Since format version 4.
+  kSuffixAfterGap = 70,
 };
 
 inline bool IsLocalRecord(std::string_view record) {

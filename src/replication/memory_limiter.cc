@@ -210,6 +210,11 @@ bool MemoryLimiter::HasRoomForSuffixes(NodeId backup) const {
          std::ranges::count(full_backups_, backup) == 0;
 }
 
+bool MemoryLimiter::HasRoomForPreimages() const {
+  CountSuffixBytes();
+  return 4 * suffix_bytes_ <= GetQueueLimitBytes();
+}
+
 bool MemoryLimiter::HasExcessMoveSuffix(const Bucket& bucket) const {
   if (!HasMoveSuffix(bucket)) return false;
   CountSuffixBytes();

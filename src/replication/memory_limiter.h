@@ -49,6 +49,8 @@ class MemoryLimiter {
   // Whether the entries that are kept for all log-only copies are within their limit, and those on
   // `backup` within this primary's share, which applies while that node has many.
   bool HasRoomForSuffixes(NodeId backup) const;
+  // Whether those entries are within half of their limit.
+  bool HasRoomForPreimages() const;
   // Whether `bucket` keeps entries for the target of a move, and all such entries exceed their
   // limit.
   bool HasExcessMoveSuffix(const Bucket& bucket) const;

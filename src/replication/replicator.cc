@@ -20,6 +20,10 @@ constexpr size_t kMaxLinkBytes = size_t{64} << 20U;
 constexpr size_t kMaxUnsyncedBytes = size_t{256} << 20U;
 constexpr size_t kWaiterOverheadBytes = 256;
 constexpr size_t kMaxFreeBatches = 64;
+// Of one entry. Larger preimages would delay the other buckets of their link.
+constexpr size_t kMaxPreimageBytes = size_t{1} << 20U;
+// Preimages up to this size are sent however full the link and the suffixes are.
+constexpr size_t kSmallPreimageBytes = size_t{4} << 10U;
 constexpr size_t kMaxIdleBatchBytes = size_t{128} << 10U;
 
 }  // namespace
@@ -55,6 +59,43 @@ bool Replicator::IsOverloaded(const Bucket& bucket) const {
 
 bool Replicator::HasLogOnlyBackup(const Bucket& bucket) const {
   return bucket.cursor.is_early || context_.map.GetRoute(bucket.id).has_log_only_holder();
+}
+
+// Large preimages get half of the space for suffixes, whose exhaustion refuses all requests.
+bool Replicator::HasExcessPreimages(const Bucket& bucket, std::string_view mutations) {
+  const PreimageTracker* tracker = FindPreimageTracker(bucket);
+  if (tracker == nullptr) return false;
+  const size_t byte_count = tracker->CountPreimageBytes(bucket.state.table(), mutations);
+  return byte_count > kSmallPreimageBytes &&
+         (byte_count + GetLink(bucket).item_bytes > kMaxPreimageBytes ||
+          bucket.suffix->byte_count() > kMaxLogOnlyBytes / 2 ||
+          !context_.memory.HasRoomForPreimages());
+}
+
+void Replicator::UpdatePreimageTracker(Bucket& bucket) {
+  if (bucket.primary_epoch == 0 || bucket.suffix == nullptr || !HasLogOnlyBackup(bucket) ||
+      context_.cluster_format_version < kVersion4FormatVersion) {
+    preimage_trackers_.erase(bucket.id);
+    return;
+  }
+  const auto [tracker, is_new] = preimage_trackers_.try_emplace(bucket.id);
+  if (!is_new) return;
+  // Until the activation, this node's suffix may start before that of the backup.
+  SuffixView suffix = bucket.suffix->view();
+  if (bucket.stable_point)
+    suffix = suffix.FindPartAfter(bucket.stable_point->position).value_or(suffix);
+  auto [mutations, prepared_writes] =
+      tracker->second.CoverSuffix(bucket.state, suffix, kMaxPreimageBytes);
+  if (mutations.empty() && prepared_writes.empty()) return;
+  AppendPreimages(bucket,
+                  {mutations.view(), std::move(prepared_writes),
+                   EncodeToString(EntryType::kWrite, WriteEntry{})},
+                  Urgency::kImmediate);
+}
+
+void Replicator::AppendPreimages(Bucket& bucket, const PreimageEntry& entry, Urgency urgency) {
+  context_.CountEvent("preimage_entries");
+  SendEntry(bucket, context_.buckets.AppendLocal(bucket, entry), urgency);
 }
 
 bool Replicator::IsBackupSuspect(const Bucket& bucket) const {
@@ -96,6 +137,7 @@ void Replicator::EndEpoch(Bucket& bucket) {
   --link.bucket_count;
   link.has_ended_epochs = true;
   bucket.primary_epoch = 0;
+  preimage_trackers_.erase(bucket.id);
   BucketTable::DetachWindow(bucket);
   ReleaseBatches();
   MarkDue(link);

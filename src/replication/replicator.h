@@ -3,6 +3,7 @@
 #define PAIRKV_REPLICATION_REPLICATOR_H_
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -10,6 +11,8 @@
 #include "replication/digest_queue.h"
 #include "replication/messages.h"
 #include "replication/peer_network.h"
+#include "replication/preimage_entry.h"
+#include "replication/preimage_tracker.h"
 
 namespace pairkv {
 
@@ -34,8 +37,21 @@ class Replicator {
   // Applies `entry` at once, and sends it to the backup. This node is the bucket's primary.
   template <typename Entry>
   void Append(Bucket& bucket, const Entry& entry, Urgency urgency = Urgency::kImmediate) {
+    if (PreimageTracker* tracker = FindPreimageTracker(bucket)) [[unlikely]] {
+      if (const ByteBuffer preimages = tracker->CoverEntry(bucket.state, entry);
+          !preimages.empty()) {
+        return AppendPreimages(bucket, {preimages.view(), {}, EncodeToString(Entry::kType, entry)},
+                               urgency);
+      }
+    }
     SendEntry(bucket, context_.buckets.AppendLocal(bucket, entry), urgency);
   }
+  // Returns true if a write with `mutations` must wait, because a log-only backup lacks the values
+  // that it changes, and they are too large to send now.
+  bool HasExcessPreimages(const Bucket& bucket, std::string_view mutations);
+  // Must be called when this node has become the primary of `bucket`, and after each later change
+  // of its active route.
+  void UpdatePreimageTracker(Bucket& bucket);
 
   // Calls `done` with a copy of `payload` once the bucket's immediate entries are durable on both
   // members, and the backup has confirmed the epoch in an exchange that starts after this call.
@@ -132,6 +148,13 @@ class Replicator {
   void RequestConfirmation(Bucket& bucket);
   void AddItem(Bucket& bucket, BatchItemType type, std::string_view bytes);
   void SendEntry(Bucket& bucket, std::string_view entry, Urgency urgency);
+  void AppendPreimages(Bucket& bucket, const PreimageEntry& entry, Urgency urgency);
+  // Returns null unless the backup is log-only.
+  PreimageTracker* FindPreimageTracker(const Bucket& bucket) {
+    if (bucket.suffix == nullptr) return nullptr;
+    const auto tracker = preimage_trackers_.find(bucket.id);
+    return tracker != preimage_trackers_.end() ? &tracker->second : nullptr;
+  }
   // Has the backup compute one slice of its digest.
   void SendDigestSlice(Bucket& bucket);
   void MarkDue(Link& link);
@@ -155,6 +178,7 @@ class Replicator {
   std::vector<Link*> all_links_;
   std::vector<Link*> due_links_;
   std::vector<std::unique_ptr<PendingBatch>> free_batches_;
+  std::map<BucketId, PreimageTracker> preimage_trackers_;
   bool are_batches_held_ = false;
   uint64_t& batch_counter_;
   Timer flush_timer_;

@@ -81,13 +81,19 @@ void ViewChanger::ApplyInactiveRoute(Bucket* bucket, const Route& route) {
     return;
   }
   if (bucket == nullptr || bucket->is_log_only) {
-    if (route.origin != Origin::kNew && route.origin != Origin::kForced) {
+    if (route.origin != Origin::kNew && !route.is_forced()) {
       return context_.agent.ReportBrokenEpoch(route.bucket, route.epoch);
     }
     copy_sender_.CancelCopy(route.bucket);
-    bucket = &context_.buckets.CreateEmpty(route.bucket);
+    if (bucket != nullptr && route.origin == Origin::kForced &&
+        context_.log.GetMarkedFormatVersion() >= kVersion4FormatVersion) {
+      context_.buckets.AppendSuffixAfterGap(*bucket, bucket->suffix->view(), route.epoch);
+    } else {
+      bucket = &context_.buckets.CreateEmpty(route.bucket);
+    }
+  } else if (bucket->position().marker_epoch == route.epoch) {
+    return;
   }
-  if (bucket->position().marker_epoch == route.epoch) return;
   // The CopyInstaller starts the epoch when the suffix arrives.
   if (route.has_suffix_holder()) return copy_sender_.CancelCopy(route.bucket);
   copy_sender_.StartEpochCopy(*bucket, route);
@@ -107,6 +113,7 @@ void ViewChanger::ApplyActiveRoute(Bucket* bucket, const Route& route) {
   if (route.primary == context_.self && bucket->primary_epoch == 0 && !StartPrimary(*bucket, route))
     return;
   bucket->cursor.is_activation_known = true;
+  replicator_.UpdatePreimageTracker(*bucket);
 }
 
 bool ViewChanger::TryStartEarly(Bucket& bucket) {
@@ -126,6 +133,7 @@ bool ViewChanger::StartPrimary(Bucket& bucket, const Route& route) {
     return false;
   }
   bucket.cursor.is_early = !route.is_active;
+  replicator_.UpdatePreimageTracker(bucket);
   observer_.OnPrimaryStarted(bucket);
   return true;
 }

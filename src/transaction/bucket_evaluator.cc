@@ -139,6 +139,10 @@ Evaluation BucketEvaluator::Evaluate(Bucket& bucket, OperationSpan operations,
     node_.CountEvent("large_results_refused");
     evaluation.verdict = {ReplyCode::kOverloaded};
   }
+  if (bucket.suffix != nullptr && replicator_.HasExcessPreimages(bucket, evaluation.mutations)) {
+    node_.CountEvent("writes_awaiting_image");
+    return {{ReplyCode::kUnavailable}};
+  }
   if (operations.size() > 1) {
     evaluation.read_stamp =
         std::max(evaluation.read_stamp, reserved_versions_.GetMinReadStamp(bucket));

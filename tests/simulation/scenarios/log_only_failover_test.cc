@@ -431,6 +431,81 @@ TEST(LogOnlyScenario, LossOfBothOldDisksIsReportedAndAnswersNothing) {
   EXPECT_EQ(WaitForCheck(failover.cluster, CheckServing, kRecoveryTimeout), absl::OkStatus());
 }
 
+Operation MakeAppend(const std::string& key, const std::string& value) {
+  return {.code = OpCode::kAppend, .key = key, .value = value};
+}
+
+void ForceRecovery(Failover& failover) {
+  failover.scenario.HealCluster();
+  failover.cluster.RunFor(2s);
+  failover.cluster.admin().ForceRecoverBucket(
+      0, [](const absl::Status& result) { EXPECT_TRUE(result.ok()) << result; });
+}
+
+// The parameter is true if the first member returns with a copy from before the suffix.
+class SuffixAfterGapScenario : public testing::TestWithParam<bool> {
+ protected:
+  void SetUp() override {
+    const auto older_files = failover_.primary.storage->files();
+    failover_.scenario.Write(kKey, "gap");
+    failover_.scenario.Write("lost", "gap");
+    failover_.cluster.RunFor(2s);
+    failover_.EraseDisk(failover_.primary);
+    if (GetParam()) failover_.primary.storage->files() = older_files;
+  }
+
+  void ExpectRecoveredValue(const std::string& value) {
+    ASSERT_EQ(WaitForCheck(failover_.cluster, CheckServing, kRecoveryTimeout), absl::OkStatus());
+    EXPECT_EQ(failover_.scenario.Read(kKey), value);
+    EXPECT_EQ(failover_.scenario.Read(kOtherKey), GetParam() ? "before" : "");
+  }
+
+  Failover failover_;
+};
+
+TEST_P(SuffixAfterGapScenario, AppendKeepsItsWholeValueAlsoAfterRestarts) {
+  failover_.WaitUntilServingWithout(failover_.primary);
+  ASSERT_TRUE(failover_.scenario.Execute(1, {MakeAppend(kKey, "+after")}).is_committed());
+  failover_.EraseDisk(failover_.backup);
+  failover_.AllowImages();
+  ForceRecovery(failover_);
+  ExpectRecoveredValue("gap+after");
+  for (SimProgram* node : failover_.cluster.nodes()) failover_.RestartNode(*node);
+  failover_.cluster.RunFor(2s);
+  ExpectRecoveredValue("gap+after");
+}
+
+INSTANTIATE_TEST_SUITE_P(OlderCopy, SuffixAfterGapScenario, testing::Bool());
+
+TEST(LogOnlyScenario, ForcedRecoveryKeepsTheWritesOfAnEarlyEpoch) {
+  Failover failover;
+  failover.report_action = FrameAction::kDrop;
+  failover.WriteInAnEarlyEpoch();
+  failover.EraseDisk(failover.backup);
+  failover.primary.storage->files().clear();
+  failover.AllowImages();
+  failover.WithholdReports(nullptr);
+  ForceRecovery(failover);
+  ASSERT_EQ(WaitForCheck(failover.cluster, CheckServing, kRecoveryTimeout), absl::OkStatus());
+  EXPECT_EQ(failover.scenario.Read(kKey), "early");
+}
+
+TEST(LogOnlyScenario, OnlyThePartialWriteOfALargeValueWaitsForTheImage) {
+  Failover failover;
+  const std::string value(size_t{2} << 20U, 'x');
+  failover.scenario.Write(kKey, value);
+  failover.cluster.RunFor(1s);
+  failover.cluster.KillProgram(failover.primary);
+  failover.WaitUntilServingWithout(failover.primary);
+  const auto& append = failover.scenario.StartCall(0, {MakeAppend(kKey, "y")});
+  failover.cluster.RunFor(200ms);
+  EXPECT_TRUE(failover.scenario.Execute(1, {MakeAppend(kOtherKey, "y")}).is_committed());
+  EXPECT_EQ(failover.scenario.Read(kKey).size(), value.size());
+  EXPECT_FALSE(append.has_value());
+  failover.AllowImages();
+  EXPECT_TRUE(failover.scenario.WaitForResult(append).is_committed());
+}
+
 // The base and its target are up, but the suffix that they wait for is gone.
 TEST(LogOnlyScenario, LossOfTheSuffixDuringARecoveryIsReported) {
   Failover failover;
