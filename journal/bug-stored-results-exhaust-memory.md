@@ -37,10 +37,28 @@ limit is at most a 64th of the memory limit.
 
 `test_results_above_the_limit_of_a_bucket_do_not_reach_its_backup` shows it.
 
-## Results of tokens (open)
+## Results of tokens
 
 An independent test found that the second fix also emptied the results from which a token's record is built: 13-17 of 300 committed
 tokens answered every resend with `-UNKNOWN`. Writes with a token are now exempt (`test_token_keeps_its_results_above_the_result_limit`).
 
-So their copies remain. Token blocks that read 15 MB took full nodes of 300 MiB to 345-412 MiB. No fix was attempted; a refusal
-before the commit is left to try. The expected failure is `test_large_results_of_tokens_fit_a_small_full_node`.
+So their copies remained, and token blocks that read 15 MB took full nodes of 256 MiB to 320-402 MiB. A trace showed about 12 copies at the peak:
+the vote, the merged results, two log entries with their windows, batches and sockets, the decision, the reply and the record.
+
+`TokenResultLimiter` now refuses such results with `-OOM` before the commit, unless 12 times their size is free. It admits that size once
+in 250 ms, and has further blocks retried. Results of up to 64 KiB are exempt. Single runs on two nodes, with peaks in MiB:
+
+| Limit | Data | Results | Connections | Before | After |
+| --- | --- | --- | --- | --- | --- |
+| 256 | Full | 15 MB | 1 | 348 | 226 |
+| 256 | Full | 2 MB | 16 | 281 | 245 |
+| 400 | Full | 8 MB | 16 | 520 | 359 |
+| 768 | Full | 15 MB | 4 | 986 | 628 |
+| 256 | None | 14 MB | 1 | 252 | 230, **279** |
+
+A first version ignored the free blocks between the data, and still reached 858 of 768 MiB. The last row shows that the factor is too low for repeated
+results just below the threshold. One of 16 would refuse the largest legal reply on an empty node of 512 MiB, where it fits.
+
+**Cost.** Some blocks that fitted are refused, such as one of 5 MB on a full node of 256 MiB.
+
+`test_large_results_of_tokens_fit_a_small_full_node` and `test_token_with_too_large_results_applies_nothing` failed before.

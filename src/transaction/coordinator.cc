@@ -416,6 +416,14 @@ bool Coordinator::CommitIfResultsFit(Attempt& attempt, Bucket& home, const Evalu
       EndRound(attempt);
       return true;
     }
+    if (std::ranges::any_of(attempt.transaction->operations(), StoresResults,
+                            &OperationView::code)) {
+      if (const Verdict verdict = context_.home_token_limiter.AdmitResults(home, result_bytes);
+          !verdict.ok()) {
+        RefuseAttempt(attempt, verdict);
+        return false;
+      }
+    }
   }
   CommitAttempt(attempt, home, retries_.ApplyReservedVersion(attempt, home, evaluation), time);
   return false;

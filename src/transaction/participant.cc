@@ -143,6 +143,13 @@ void Participant::RunPrepare(const Job& job, Bucket& bucket, OperationSpan opera
         std::ranges::any_of(operations, StoresResults, &OperationView::code)) {
       return SendRefusal(job, {ReplyCode::kOverloaded});
     }
+    // A prepare for a fixed time replaces one that was admitted.
+    if (const size_t result_bytes = prepare.attempt.GetReservedBytes();
+        result_bytes > 0 && !job.fixed_time_ms &&
+        std::ranges::any_of(operations, StoresResults, &OperationView::code)) {
+      const Verdict verdict = context_.participant_token_limiter.AdmitResults(bucket, result_bytes);
+      if (!verdict.ok()) return SendRefusal(job, verdict);
+    }
     AppendPrepare(job, bucket, operations, evaluation, time_ms);
     if (evaluation.min_ttl_ms == 0) {
       partial_voter_.VoteAsPrimary(prepare.attempt, bucket.id, evaluation.body);

@@ -150,6 +150,11 @@ void RequestExecutor::RunWrite(const Call& call, Bucket& bucket, OperationSpan o
   }
   const Evaluation evaluation = context_.evaluator.Evaluate(bucket, operations);
   const bool has_written = !evaluation.mutations.empty();
+  if (has_written && std::ranges::any_of(operations, StoresResults, &OperationView::code)) {
+    const Verdict verdict =
+        context_.home_token_limiter.AdmitResults(bucket, evaluation.body.size());
+    if (!verdict.ok()) return context_.Respond(call.caller, verdict);
+  }
   if (has_written) {
     context_.evaluator.AppendWrite(bucket, call.caller, evaluation.mutations, evaluation.body);
   }

@@ -7,6 +7,7 @@
 #include "common/format_version.h"
 #include "protocol/operation_traits.h"
 #include "transaction/bucket_evaluator.h"
+#include "transaction/token_result_limiter.h"
 
 namespace pairkv {
 
@@ -78,6 +79,9 @@ class TransactionContext {
   Responder& responder;
   BucketEvaluator evaluator{node, replicator, responder};
   ResultBudget vote_budget{node};  // Of the results that a home has received.
+  // One for each role, so that the parts of one transaction do not refuse each other.
+  TokenResultLimiter home_token_limiter{node};
+  TokenResultLimiter participant_token_limiter{node};
 
  private:
   // Returns the CommitCallback that sends the reply.

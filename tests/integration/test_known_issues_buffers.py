@@ -5,8 +5,7 @@ import time
 import pytest
 import test_client_buffers
 from resp_support import Error, RespConnection
-from test_memory_limit import start_limited_nodes, write_until_refused
-from test_unauthenticated_connections import read_peak_mib
+from test_memory_limit import start_limited_nodes
 
 
 @pytest.mark.xfail(
@@ -43,16 +42,3 @@ def test_stalled_writers_do_not_fail_a_read_of_the_same_size(
     time.sleep(3)  # The reads that wait for buffer space reach their timeout.
     reply = connection.run_command(*large_read)
     assert not isinstance(reply, Error), reply.text
-
-
-@pytest.mark.xfail(reason="L9: a token's large results are copied several times", strict=False)
-def test_large_results_of_tokens_fit_a_small_full_node(start_cluster, start_gateway):
-    cluster = start_cluster("--node-flag=--max-memory-bytes=256MB", node_count=2, bucket_count=64)
-    cluster.connect().mset({"items": b"x" * 1_000_000, "gold": 0})
-    write_until_refused(cluster.connect())
-    with RespConnection(start_gateway(cluster)) as connection:
-        for token in range(3):
-            connection.run_transaction(
-                ("TXN.ID", token), *[("GET", "items")] * 15, ("INCR", "gold")
-            )
-    assert max(read_peak_mib(node["pid"]) for node in cluster.nodes) <= 256
