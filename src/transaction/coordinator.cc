@@ -453,6 +453,7 @@ void Coordinator::CommitAttempt(Attempt& attempt, Bucket& home, const Evaluation
     decision->token_records = *token_records;
     decision->time = time;
   }
+  const bool are_results_stored = context_.CanStoreResults(home, results_.view());
   context_.evaluator.AppendWrite(home, attempt.caller, evaluation.mutations, results_.view(),
                                  std::move(decision));
   AppendTokenRecords(context_.replicator, home, FindTokenRecords(*token_records, home.id),
@@ -462,20 +463,21 @@ void Coordinator::CommitAttempt(Attempt& attempt, Bucket& home, const Evaluation
   attempt.SetState(kEnded);
   ++commit_counter_;
   if (IsPlanted(PlantedBug::kCommitBeforeDecisionSync)) announcer_.AnnounceCommit(home, id);
-  context_.replicator.WhenCommitted(home, results_.view(),
-                                    [this, id, caller = attempt.caller, ticket = attempt.ticket,
-                                     &home](CommitStatus status, std::string_view results) {
-                                      if (status == CommitStatus::kEpochEnded) {
-                                        context_.node.CountEvent("decisions_left_unknown");
-                                        context_.Respond(caller, {ReplyCode::kUnknown});
-                                      } else {
-                                        announcer_.AnnounceCommit(home, id);
-                                        announcer_.ReportCommit(id, caller, results);
-                                      }
-                                      // The next prepares follow the decisions on each link, and so
-                                      // find the keys unlocked.
-                                      LeaveOverlapQueue(ticket);
-                                    });
+  context_.replicator.WhenCommitted(
+      home, results_.view(),
+      [this, id, are_results_stored, caller = attempt.caller, ticket = attempt.ticket, &home](
+          CommitStatus status, std::string_view results) {
+        if (status == CommitStatus::kEpochEnded) {
+          context_.node.CountEvent("decisions_left_unknown");
+          context_.Respond(caller, {ReplyCode::kUnknown}, are_results_stored ? "" : results);
+        } else {
+          announcer_.AnnounceCommit(home, id);
+          announcer_.ReportCommit(id, caller, results);
+        }
+        // The next prepares follow the decisions on each link, and so
+        // find the keys unlocked.
+        LeaveOverlapQueue(ticket);
+      });
   results_.Reset(kMaxIdleBufferBytes);
 }
 

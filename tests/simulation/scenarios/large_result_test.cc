@@ -145,7 +145,8 @@ TEST(LargeResultScenario, ReplyThatOutlastsItsEpochGivesTheResults) {
 }
 
 TEST(LargeResultScenario, HomeThatIsReplacedBeforeItsCommitGivesTheResults) {
-  ExpectResultsFromReplacedHome(/*key_count=*/1, /*is_reply_started=*/false);
+  for (const size_t key_count : {1, 2})
+    ExpectResultsFromReplacedHome(key_count, /*is_reply_started=*/false);
 }
 
 TEST(LargeResultScenario, StalledLargeReadsDoNotBlockThoseOfAnotherBucket) {
