@@ -389,6 +389,7 @@ class Agent final : public ControlAgent {
     disk.set_durable_incarnation(health.durable_incarnation);
     disk.set_durable_position(health.durable_position);
     disk.set_stall_ms(ToSaturatedMilliseconds(health.stall_duration));
+    disk.set_pending_image_bytes(health.pending_image_bytes);
     disk.set_has_failed(health.has_failed);
     disk.set_marked_format_version(health.marked_format_version);
     message.set_copy_queue_ms(ToSaturatedMilliseconds(copy_queue_end_time_ - runtime_.GetTime()));

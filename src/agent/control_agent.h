@@ -40,6 +40,7 @@ struct DiskHealth {
   Duration stall_duration{};
   bool has_failed = false;
   uint32_t marked_format_version = 1;  // See WriteAheadLog::MarkFormatVersion.
+  size_t pending_image_bytes = 0;
 };
 
 struct MemoryUsage {

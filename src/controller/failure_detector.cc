@@ -180,7 +180,7 @@ void FailureDetector::RecordPong(NodeId node, NodeHealth& health, const NodeRepo
     missed_delay -= std::min(missed_delay, health.copy_queue_delay);
     scores_.RecordHeartbeat(node,
                             {now_, round_trip, report.sync_age + missed_delay, report.log_position,
-                             health.copy_queue_delay},
+                             health.copy_queue_delay, report.pending_image_bytes},
                             is_scored);
   } else if (health.return_time) {
     if (IsReadyToReturn(health)) SetDownReason(health, "");

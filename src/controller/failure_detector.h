@@ -42,6 +42,7 @@ class FailureDetector {
     std::vector<NodeId> nodes_unreachable_by_clients;
     Duration
         copy_queue_delay{};  // For which the report may have waited behind the sender's copies.
+    uint64_t pending_image_bytes = 0;
   };
 
   // `tuning` outlives the detector.

@@ -149,7 +149,8 @@ void Membership::RecordReports(NodeId node, Registrant& registrant,
       .has_disk_failed = registrant.disk.has_failed(),
       .log_position = registrant.disk.durable_position(),
       .nodes_unreachable_by_clients = {unreachable_nodes.begin(), unreachable_nodes.end()},
-      .copy_queue_delay = milliseconds(message.copy_queue_ms())};
+      .copy_queue_delay = milliseconds(message.copy_queue_ms()),
+      .pending_image_bytes = registrant.disk.pending_image_bytes()};
   for (const control::SuspectReport& suspect : message.suspects()) {
     const NodeInfo* info = state_.map().FindNode(suspect.node());
     if (info != nullptr && info->incarnation == suspect.incarnation()) {

@@ -150,8 +150,8 @@ class NodeImpl final : public Node,
     if (on_fatal_) std::exchange(on_fatal_, nullptr)(reason);
   }
   DiskHealth GetDiskHealth() const override {
-    return {durable_incarnation_, log_->GetDurablePosition(), log_->GetStallDuration(),
-            has_disk_failed_, log_->GetMarkedFormatVersion()};
+    return {durable_incarnation_, log_->GetDurablePosition(),     log_->GetStallDuration(),
+            has_disk_failed_,     log_->GetMarkedFormatVersion(), log_->GetPendingImageBytes()};
   }
   std::vector<InventoryItem> ListCopies() const override {
     std::vector<InventoryItem> copies;

@@ -44,6 +44,9 @@ class ImageStager {
   void Resume() { step_timer_.Start(Duration::zero()); }
   // Returns true if ordinary writes must wait, because the staged ones do not keep up with them.
   bool IsBacklogged() const;
+  bool IsStagingImage() const {
+    return !requests_.empty() && requests_.front().header.type == RecordType::kImage;
+  }
   // Returns the size at which compaction keeps the retained segments.
   size_t GetTargetBytes() const;
   // The log has failed.

@@ -36,7 +36,9 @@ class SegmentedLog final : public WriteAheadLog {
     return AppendRecord({RecordType::kEntry, bucket, entry});
   }
   LogPosition AppendImage(BucketId bucket, std::string_view image) override {
-    return AppendRecord({RecordType::kImage, bucket, image});
+    const LogPosition position = AppendRecord({RecordType::kImage, bucket, image});
+    if (!has_failed_) pending_images_.emplace_back(position, image.size());
+    return position;
   }
   LogPosition AppendDrop(BucketId bucket) override {
     return AppendRecord({RecordType::kDrop, bucket});
@@ -81,6 +83,11 @@ class SegmentedLog final : public WriteAheadLog {
   size_t GetTotalBytes() const override { return segments_.GetTotalBytes(); }
   Duration GetStallDuration() const override {
     return IsAwaitingDisk() ? runtime_.GetTime() - progress_time_ : Duration::zero();
+  }
+  size_t GetPendingImageBytes() const override {
+    size_t byte_count = stager_.IsStagingImage() ? GetMaxBatchBytes() : 0;
+    for (const auto& [end_position, image_bytes] : pending_images_) byte_count += image_bytes;
+    return byte_count;
   }
   void StartIdleProbes() override { probe_timer_.Start(kIdleProbeInterval); }
 
@@ -188,6 +195,8 @@ class SegmentedLog final : public WriteAheadLog {
     auto [builder, staged] = std::move(sealed_batches_.front());
     sealed_batches_.pop_front();
     durable_position_ = builder.header().GetEndPosition();
+    std::erase_if(pending_images_,
+                  [this](const auto& image) { return image.first <= durable_position_; });
     progress_time_ = runtime_.GetTime();
     // The first compaction after a load reaches this size in any case.
     const size_t max_total_bytes = stager_.GetTargetBytes() / 2 * 3;
@@ -236,6 +245,7 @@ class SegmentedLog final : public WriteAheadLog {
   BatchBuilder open_batch_;
   BatchBuilder spare_batch_;
   std::deque<SealedBatch> sealed_batches_;
+  std::vector<std::pair<LogPosition, size_t>> pending_images_;  // End positions and sizes.
   size_t staged_bytes_ = 0;  // Of `sealed_batches_`; they are mostly on the disk already.
 
   Disk::StatusCallback on_staged_write_ = [this](const absl::Status& status) {

@@ -101,6 +101,8 @@ class WriteAheadLog {
   virtual size_t GetTotalBytes() const = 0;
   // For how long a requested sync has made no progress; 0 if none is outstanding.
   virtual Duration GetStallDuration() const = 0;
+  // Returns the bytes of images for which a sync may have to wait. Compaction does not count.
+  virtual size_t GetPendingImageBytes() const = 0;
   // From now on, a log without writes syncs a block twice a second, so that a stall or a failure of
   // its disk is known before the next write. The log does not grow.
   virtual void StartIdleProbes() = 0;

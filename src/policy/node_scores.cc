@@ -45,10 +45,14 @@ void NodeScores::RecordHeartbeat(NodeId node, const Heartbeat& heartbeat, bool i
   if (is_busy) return;
 
   delay -= std::min(heartbeat.round_trip - state.min_round_trip, heartbeat.copy_queue_delay);
+  // An image counts as growth of the log only after the sync that it delays.
+  Duration normal_sync_age = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(
+      static_cast<double>(heartbeat.pending_image_bytes) / tuning_.busy_log_bytes_per_second));
   if (sync_threshold_ > threshold_) {
     // Idle nodes have no pending sync however slow their disks are, and so lower `threshold_`.
-    delay -= std::min(heartbeat.other_delay, sync_threshold_ - threshold_);
+    normal_sync_age += sync_threshold_ - threshold_;
   }
+  delay -= std::min(heartbeat.other_delay, normal_sync_age);
   const Duration counted_delay = std::min(delay, tuning_.max_counted_delay);
   state.relative_delay +=
       (counted_delay - median_delay_ - state.relative_delay) / kRelativeDelaySampleCount;

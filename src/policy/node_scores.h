@@ -20,6 +20,7 @@ struct Heartbeat {
   LogPosition log_position = 0;
   // The node's own copies explain this much of `round_trip`, and would delay any node as much.
   Duration copy_queue_delay{};
+  uint64_t pending_image_bytes = 0;  // For which its log write may wait.
 };
 
 // A score is the integral of the node's delay above a threshold, and falls at a constant rate. At 1

@@ -43,6 +43,15 @@ TEST_F(WriteAheadLogTest, EveryCrashRecoversAPrefixThatContainsAllDurableRecords
   }
 }
 
+TEST_F(WriteAheadLogTest, ImagesArePendingUntilTheyAreDurable) {
+  ASSERT_TRUE(Reopen().ok());
+  log_->AppendImage(0, buckets_[0] = std::string(4000, 'x'));
+  log_->AppendEntry(0, "entry");
+  EXPECT_EQ(log_->GetPendingImageBytes(), 4000);
+  Sync();
+  EXPECT_EQ(log_->GetPendingImageBytes(), 0);
+}
+
 // Images of several pieces, from compaction and from StageImage.
 TEST_F(WriteAheadLogTest, StagedImagesSurviveCrashesCancellationsAndRefusals) {
   max_slice_bytes_ = 100'000;

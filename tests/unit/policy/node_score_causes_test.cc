@@ -20,6 +20,7 @@ class NodeScoreCausesTest : public testing::Test {
     uint64_t log_bytes_per_step = 0;
     bool is_reported_by_clients = false;
     Duration copy_queue_delay{};
+    uint64_t pending_image_bytes = 0;
   };
 
   NodeScoreCausesTest() {
@@ -38,7 +39,8 @@ class NodeScoreCausesTest : public testing::Test {
         const Duration sync_age = load.sync_duration > 0ms ? now_ % load.sync_duration : 0ms;
         const LogPosition position = state.last_heartbeat.log_position + load.log_bytes_per_step;
         scores_.RecordHeartbeat(node,
-                                {now_, load.round_trip, sync_age, position, load.copy_queue_delay},
+                                {now_, load.round_trip, sync_age, position, load.copy_queue_delay,
+                                 load.pending_image_bytes},
                                 /*is_scored=*/true);
         delays.push_back(state.mean_delay);
       }
@@ -60,6 +62,14 @@ TEST_F(NodeScoreCausesTest, OnlyTheDelayBeyondANodesOwnCopiesCounts) {
   EXPECT_FALSE(scores_.GetNode(0).IsSlow());
   EXPECT_TRUE(scores_.GetNode(1).IsSlow());
   EXPECT_TRUE(scores_.GetNode(2).IsSlow());
+}
+
+TEST_F(NodeScoreCausesTest, OnlyTheSyncAgeBeyondPendingImagesCounts) {
+  loads_[0] = {.sync_duration = 80ms, .pending_image_bytes = 1'000'000};
+  loads_[1] = {.sync_duration = 80ms, .pending_image_bytes = 100'000};
+  RunFor(10s);
+  EXPECT_FALSE(scores_.GetNode(0).IsSlow());
+  EXPECT_TRUE(scores_.GetNode(1).IsSlow());
 }
 
 TEST_F(NodeScoreCausesTest, OnlyWritingPairIsNotSlowIfItsDisksAreEqual) {
