@@ -1,7 +1,7 @@
 # The common limit on move suffixes fails writes during a drain (O10, O14)
 
-State: open. No fix was attempted, for lack of time. It is a regression, and widens
-[the open bug of moves under heavy writes](bug-move-outrun-by-writes.md) to writes that do not outrun the move.
+State: fixed. It was a regression, and widened
+[the bug of moves under heavy writes](bug-move-outrun-by-writes.md) to writes that do not outrun the move.
 
 **Found by** an independent test of the core.
 
@@ -16,9 +16,8 @@ the memory limit: 32 MB here, and 88 MiB before. It also counts entries that the
 converging move loses its suffix after 4 or 5 backlog parts. `ContinueMove` treats a missing suffix like a short
 one and reports the move as ready. The new epoch then needs the whole image.
 
-**Fix idea.** Count only undelivered entries, and free the others at the source. The target's undo records for
-them then need a bound of their own. When a suffix is dropped, `ContinueMove` should restart the move while the
-old pair serves, and slow the bucket's writers so that the second attempt ends.
+**Fix.** The source frees each part that the target has installed. The target keeps no undo records for them, so
+its memory does not grow. The primary also [delays the bucket's writers](bug-move-outrun-by-writes.md) before the
+limit is reached, which is the cost.
 
-**Test.** The expected failure is `test_no_write_fails_in_a_drain_with_a_small_memory_limit`. It failed in 7 of 8
-runs, and passed its one run with 2 GB.
+**Test.** `test_no_write_fails_in_a_drain_with_a_small_memory_limit` failed in 8 of 9 runs before, and in 0 of 4 after.

@@ -1,6 +1,6 @@
 # A rolling restart failed large writes (O10)
 
-State: fixed while a bucket gets fewer bytes during its move than the limit below. Open beyond that.
+State: partly fixed. Open for writers that a delay of 750 ms does not slow enough.
 
 **Found by** an independent test of the operator's tools, once: 11 `-TRYAGAIN` in a rolling restart.
 
@@ -23,12 +23,19 @@ the epoch waited for the whole image again.
 
 **Cost.** Such a move competes with requests for the link, and both of its nodes may hold more entries.
 
-**Still open.** If the bucket gets more writes than that limit during one move, its requests wait for a second
-image, and may time out. Dropping the entries that were sent would not lift the limit: the target keeps an
-undo record for each until the epoch starts, so its memory would have no bound. A whole fix must slow the
-bucket's writers. There was no time for that.
-Eight writers of 1 MiB values into a bucket of 230 MiB got `-UNKNOWN` in 3 of 3 drains with a memory limit of 2 GB,
-and no error in 6 drains with the much larger default limit of the test machine. The expected failure is
-`test_no_request_waits_for_an_image_in_a_drain_under_full_load`.
+**Second fix.** Eight writers of 1 MiB values still outran the move of 230 MiB with a memory limit of 2 GB. Now the
+source frees delivered entries, and limits the backlog by the move's progress: from an eighth to half of its space
+during the image, and then 2 MiB less for each part of 4 MiB. Above that limit, `WriteThrottle` on the primary
+delays each write by up to 750 ms. A backup that is the source asks for this with a flag in its acknowledgements, from
+format 4 on. The limit expires after 8 s without progress.
 
-**Tests.** `MoveCatchUpScenario`. Without the fix, 14 MiB were sent while the bucket refused requests.
+A first build allowed three quarters of the space and delayed by 500 ms. It failed in 2 of 4 drains on a busy machine.
+In the one with counters, the backlog was dropped before the target had answered the image. The final build failed in 0 of 4.
+
+**Still open.** The delay is bounded so that it causes no timeout, and prepares are not delayed because other buckets
+hold locks for them. So very many writers, large prepares, or a target that stalls for several seconds can still fill
+the space. `test_no_request_waits_for_an_image_in_a_drain_under_full_load` depends on the target's disk in that way,
+and remains an expected failure.
+
+**Tests.** `MoveCatchUpScenario`: without the first fix, 14 MiB were sent while the bucket refused requests.
+`MoveThrottleScenario`: without the delay, both of its drains need a second image.

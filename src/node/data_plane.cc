@@ -114,7 +114,14 @@ bool DataPlane::OnLargePrepare(NodeId peer, std::string_view payload) {
 
 void DataPlane::OnRequest(const Caller& caller, const Request& request) {
   // The answer to kResolve must take every earlier request of the session into account.
-  if (request.kind == RequestKind::kResolve) uploader_.RunDelayedMessages(caller.session_id);
+  if (request.kind == RequestKind::kResolve) {
+    throttle_.RunDelayedRequests(caller.session_id);
+    uploader_.RunDelayedMessages(caller.session_id);
+  }
+  if (!throttle_.TryDelayRequest(caller, request)) RunRequest(caller, request);
+}
+
+void DataPlane::RunRequest(const Caller& caller, const Request& request) {
   if (!uploader_.IsLarge(request.body) || request.kind != RequestKind::kExecute) [[likely]] {
     return transactions_.OnRequest(caller, request);
   }

@@ -9,6 +9,7 @@
 #include "node/liveness_reporter.h"
 #include "node/prefetcher.h"
 #include "node/value_uploader.h"
+#include "node/write_throttle.h"
 #include "replication/backup.h"
 #include "replication/copy_receiver.h"
 #include "replication/view_changer.h"
@@ -47,6 +48,7 @@ class DataPlane final : private PeerNetwork::Handler,
   }
   NodeStatus GetStatus() override { return get_status_(); }
 
+  void RunRequest(const Caller& caller, const Request& request);
   bool OnLargePrepare(NodeId peer, std::string_view payload);
 
   NodeContext& context_;
@@ -63,6 +65,11 @@ class DataPlane final : private PeerNetwork::Handler,
   ClientSessions sessions_;
   TransactionLayer transactions_;
   ValueUploader uploader_{context_, replicator_};
+  WriteThrottle throttle_{context_, replicator_,
+                          [this](const Caller& caller, const Request& request) {
+                            // Closing a session fences its requests.
+                            if (sessions_.IsConnected(caller)) RunRequest(caller, request);
+                          }};
 };
 
 }  // namespace pairkv

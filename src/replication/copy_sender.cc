@@ -142,13 +142,37 @@ size_t CopySender::GetMoveSuffixLimitBytes(const Bucket& bucket) const {
                   std::min(bucket.state.GetImageBytes(), context_.memory.GetQueueLimitBytes() / 2));
 }
 
-// The suffix keeps the entries that were sent, so its limit ends a move that never catches up.
+// The backlog may grow from an eighth to half of its space during the image. The other half is for
+// the writes whose delay ends while the target installs the image.
+void CopySender::OnImageProgress(BucketId bucket, double sent_fraction) {
+  if (!moves_.contains(bucket)) return;
+  const Bucket& copy = *context_.buckets.Find(bucket);
+  const size_t space_bytes =
+      std::min(GetMoveSuffixLimitBytes(copy), context_.memory.GetQueueLimitBytes() / moves_.size());
+  LimitBacklog(copy,
+               static_cast<size_t>(static_cast<double>(space_bytes) * (1 + 3 * sent_fraction) / 8));
+}
+
+void CopySender::LimitBacklog(const Bucket& bucket, size_t max_bytes) {
+  // A second image of a small bucket takes no longer than the last part of a backlog.
+  if (bucket.state.GetImageBytes() <= kMaxMoveBacklogBytes) return;
+  max_bytes = std::max(max_bytes, kMaxMoveBacklogBytes / 2);
+  moves_.at(bucket.id).max_backlog_bytes = max_bytes;
+  context_.memory.SetBacklogLimit(bucket.id, max_bytes);
+}
+
 bool CopySender::ContinueMove(Copy& copy) {
+  context_.memory.ClearBacklogLimit(copy.route.bucket);
   if (context_.cluster_format_version < kVersion3FormatVersion) return false;
   const BucketId bucket = copy.route.bucket;
-  const std::optional<SuffixView> backlog =
-      context_.buckets.Find(bucket)->FindSuffix(moves_.at(bucket).position);
+  const Bucket& source = *context_.buckets.Find(bucket);
+  const std::optional<SuffixView> backlog = source.FindSuffix(moves_.at(bucket).position);
   if (!backlog || backlog->entries.size() <= kMaxMoveBacklogBytes) return false;
+  // Writes may add half of each part, so that the move ends.
+  const size_t max_bytes =
+      std::min(moves_.at(bucket).max_backlog_bytes, backlog->entries.size() + kMaxMoveBacklogBytes);
+  LimitBacklog(source, max_bytes - kMaxMoveBacklogBytes / 2);
+  source.suffix->TrimEntries(backlog->start);
   copy.start = backlog->start;
   copy.is_backlog = true;
   moves_.at(bucket).is_installed = false;
@@ -206,6 +230,7 @@ void CopySender::CancelCopy(BucketId bucket) {
     transport_.Cancel(entry.mapped().target.node, entry.mapped().GetTicket());
   }
   moves_.erase(bucket);
+  context_.memory.ClearBacklogLimit(bucket);
 }
 
 void CopySender::Prioritize(BucketId bucket) {

@@ -66,9 +66,11 @@ class CopySender final : private CopyTransport::Delegate {
     Member target;
     CopyPosition position;  // That the target has once `is_installed`.
     bool is_installed = false;
+    size_t max_backlog_bytes = SIZE_MAX;
   };
 
   CopyTransport::Content StartCopy(const CopyTicket& ticket) override;
+  void OnImageProgress(BucketId bucket, double sent_fraction) override;
   void OnChannelLost(NodeId target) override { ResendCopies(target, Phase::kInTransport); }
 
   // Returns the base that would complete the log-only target of `route`, if there is one.
@@ -77,6 +79,9 @@ class CopySender final : private CopyTransport::Delegate {
   std::optional<CopyPosition> GuessTargetPosition(const Bucket& bucket, const Route& route) const;
   void StartMoveCopy(const Route& route);
   size_t GetMoveSuffixLimitBytes(const Bucket& bucket) const;
+  // Delays the writes of the moving `bucket` while its target lacks more than `max_bytes` of
+  // entries.
+  void LimitBacklog(const Bucket& bucket, size_t max_bytes);
   // Sends more entries after the installed `copy` of a move. Returns false if few enough are left.
   bool ContinueMove(Copy& copy);
   void TrimSuffix(Bucket& bucket, const Route& route);

@@ -266,8 +266,12 @@ size_t CopyTransport::SendNextPart(Target& target) {
   const Connection& connection = target.channel->connection();
   const size_t previous_bytes = connection.GetUnsentBytes();
   if (content.image != nullptr) {
-    target.channel->Send(
-        ImageChunk{content.image->image_bytes(), content.image->EncodeSlice(kChunkBytes)});
+    const ImageChunk chunk{content.image->image_bytes(), content.image->EncodeSlice(kChunkBytes)};
+    target.channel->Send(chunk);
+    target.stream->sent_image_bytes += chunk.bytes.size();
+    delegate_.OnImageProgress(target.stream->ticket.bucket,
+                              static_cast<double>(target.stream->sent_image_bytes) /
+                                  static_cast<double>(chunk.image_bytes));
   }
   if (!chunked_entries.empty() && entries.size() > kChunkBytes) {
     target.channel->Send(SuffixChunk{entries.substr(0, kChunkBytes)});

@@ -53,6 +53,8 @@ class CopyTransport final : private Channel::Handler {
     virtual ~Delegate() = default;
     // The entries in the result only have to stay valid until the next event.
     virtual Content StartCopy(const CopyTicket& ticket) = 0;
+    // `sent_fraction` of the image of `bucket` has been sent.
+    virtual void OnImageProgress(BucketId bucket, double sent_fraction) = 0;
     virtual void OnCopyResult(const CopyResult& result) = 0;
     // The copies that were started for `target` get no result. Queued ones remain queued.
     virtual void OnChannelLost(NodeId target) = 0;
@@ -73,6 +75,7 @@ class CopyTransport final : private Channel::Handler {
     Content content;
     Time start_time{};
     std::string chunked_entries;  // Owns `content.end.entries` if they are sent in chunks.
+    size_t sent_image_bytes = 0;
 
     size_t GetByteCount() const {
       return content.image ? content.image->image_bytes()

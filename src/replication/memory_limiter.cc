@@ -16,6 +16,8 @@ constexpr size_t kBytesPerMeterInterval = size_t{512} << 20U;
 constexpr Duration kSuffixCountInterval = std::chrono::milliseconds(10);
 constexpr size_t kQueueLimitDivisor = 16;
 constexpr uint64_t kLargeSuffixesFlag = 4;
+constexpr uint64_t kMoveBehindFlag = 8;
+constexpr Duration kBacklogLimitTimeout = std::chrono::seconds(8);
 constexpr size_t kSmallImageDivisor = 32;
 // A trim copies them into an undo record, and into each image that is being encoded.
 constexpr size_t kMaxStoredResultBytes = size_t{16} << 20U;
@@ -80,7 +82,12 @@ uint64_t MemoryLimiter::EncodeBackupState(uint32_t format_version) const {
   const bool has_large_suffixes =
       format_version >= kVersion4FormatVersion && 2 * suffix_bytes_ > GetQueueLimitBytes();
   if (has_large_suffixes) CountSuffixBytes();
-  return static_cast<uint64_t>(GetGrowthLevel()) | (has_large_suffixes ? kLargeSuffixesFlag : 0);
+  const bool is_move_behind = format_version >= kVersion4FormatVersion &&
+                              std::ranges::any_of(backlog_limits_, [this](const auto& entry) {
+                                return ExceedsBacklogLimit(entry.first);
+                              });
+  return static_cast<uint64_t>(GetGrowthLevel()) | (is_move_behind ? kMoveBehindFlag : 0) |
+         (has_large_suffixes ? kLargeSuffixesFlag : 0);
 }
 
 void MemoryLimiter::SetBackupState(NodeId backup, uint64_t state) {
@@ -213,6 +220,25 @@ bool MemoryLimiter::HasRoomForSuffixes(NodeId backup) const {
 bool MemoryLimiter::HasRoomForPreimages() const {
   CountSuffixBytes();
   return 4 * suffix_bytes_ <= GetQueueLimitBytes();
+}
+
+void MemoryLimiter::SetBacklogLimit(BucketId bucket, size_t max_bytes) {
+  backlog_limits_[bucket] = {max_bytes, runtime_.GetTime() + kBacklogLimitTimeout};
+}
+
+bool MemoryLimiter::ExceedsBacklogLimit(BucketId bucket) const {
+  const auto limit = backlog_limits_.find(bucket);
+  if (limit == backlog_limits_.end() || runtime_.GetTime() >= limit->second.expiry_time)
+    return false;
+  const Bucket* copy = buckets_.Find(bucket);
+  return copy != nullptr && copy->suffix != nullptr &&
+         copy->suffix->byte_count() > limit->second.max_bytes;
+}
+
+bool MemoryLimiter::IsMoveBehind(const Bucket& bucket) const {
+  return ExceedsBacklogLimit(bucket.id) ||
+         ((GetBackupState(bucket.backup_node) & kMoveBehindFlag) != 0 &&
+          map_.GetRoute(bucket.id).move_source == bucket.backup_node);
 }
 
 bool MemoryLimiter::HasExcessMoveSuffix(const Bucket& bucket) const {

@@ -3,6 +3,7 @@
 #define PAIRKV_REPLICATION_MEMORY_LIMITER_H_
 
 #include <functional>
+#include <map>
 #include <vector>
 
 #include "policy/growth_limits.h"
@@ -25,8 +26,8 @@ class MemoryLimiter {
   void UpdateReserve();
   // `limits` may change later, and outlives each use of this object.
   void SetControllerLimits(const GrowthLimits& limits) { controller_limits_ = &limits; }
-  // Returns BatchAck::growth_level: the GrowthLevel, and from format 4 on a flag for large
-  // suffixes.
+  // Returns BatchAck::growth_level: the GrowthLevel, and from format 4 on flags for large
+  // suffixes and for a move that is behind.
   uint64_t EncodeBackupState(uint32_t format_version) const;
   void SetBackupState(NodeId backup, uint64_t state);
 
@@ -54,11 +55,23 @@ class MemoryLimiter {
   // Whether `bucket` keeps entries for the target of a move, and all such entries exceed their
   // limit.
   bool HasExcessMoveSuffix(const Bucket& bucket) const;
+  // This node's move of `bucket` is behind while its suffix exceeds `max_bytes`. The limit expires
+  // unless the move's progress renews it.
+  void SetBacklogLimit(BucketId bucket, size_t max_bytes);
+  void ClearBacklogLimit(BucketId bucket) { backlog_limits_.erase(bucket); }
+  // Whether the writes of `bucket`, whose primary is this node, should wait for its move.
+  bool IsMoveBehind(const Bucket& bucket) const;
   // The limit on the stored results of `bucket`, whose primary is this node. It falls to an equal
   // share of the node's limit while that is exceeded, or while the backup has no memory left.
   size_t GetResultLimitBytes(const Bucket& bucket) const;
 
  private:
+  struct BacklogLimit {
+    size_t max_bytes = 0;
+    Time expiry_time{};
+  };
+
+  bool ExceedsBacklogLimit(BucketId bucket) const;
   void UpdateBudget();
   void MeasureOverhead();
   bool HasMoveSuffix(const Bucket& bucket) const;
@@ -84,6 +97,7 @@ class MemoryLimiter {
   mutable size_t move_suffix_bytes_ = 0;
   mutable std::vector<NodeId> full_backups_;
   mutable Time suffix_count_time_{};
+  std::map<BucketId, BacklogLimit> backlog_limits_;
   MemoryBudget budget_{kUnlimitedMemoryBytes};
   BucketShares shares_;
   const GrowthLimits no_limits_;

@@ -13,7 +13,7 @@ def list_epoch_image_counts(cluster):
 
 
 @pytest.mark.xfail(
-    reason="O10: a bucket whose writes outrun its move refuses requests during a second image",
+    reason="O10: delayed writes outrun a move whose target installs the image slowly",
     strict=False,
 )
 def test_no_request_waits_for_an_image_in_a_drain_under_full_load(start_cluster):

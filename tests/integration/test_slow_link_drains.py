@@ -97,6 +97,19 @@ def test_drain_does_not_exclude_the_source_of_its_move(tmp_path):
     assert result["exit_code"] == 0
 
 
+def test_no_write_fails_in_a_drain_with_a_small_memory_limit(tmp_path):
+    result = run_drain_in_namespace(
+        tmp_path,
+        "--controller-flag=--failure-timeout-ms=300",
+        "--controller-flag=--drain-slow-nodes=false",
+        "--node-flag=--max-memory-bytes=512MB",
+        megabits_per_second=240,
+        value_bytes=len(VALUE),
+    )
+    assert result["errors"] == []
+    assert result["exit_code"] == 0
+
+
 def run_scenario(directory, megabits_per_second, value_bytes, *flags):
     """Runs in a private network namespace. SIGALRM raises, which stops the cluster."""
     signal.signal(signal.SIGALRM, signal.default_int_handler)
