@@ -38,6 +38,13 @@ They count only in the check above, so no request goes to such a process. Each c
 | Do not count a known process that has no controller | 2.6 was reproduced with the original's controllers stopped |
 | Send the tags of all earlier processes | A copy of a running cluster would name every process of the original |
 
+## Two evicted nodes
+
+An independent test of the operator's tools evicted two nodes in turn, restarted the others, and gave `backup create` the
+second as its seed. It found no cut. A reply lists only the nodes that changed after the requested version, and the seed's
+map already had the first eviction, so no reply named that process. This is open; asking for all nodes after a refusal is left to try.
+The expected failure is `test_backup_succeeds_with_two_stale_nodes`.
+
 ## The open case
 
 The tag is not kept for a node that has not registered since the whole cluster restarted. A copy of a running cluster

@@ -16,9 +16,8 @@ def cluster(start_cluster):
     return start_cluster("--controller-flag=--failure-timeout-ms=1000", bucket_count=16)
 
 
-@pytest.fixture
-def evict_node(cluster, exit_stack):
-    """A function that disconnects node 0 from the controllers, and waits for its eviction."""
+def prepare_eviction(cluster, exit_stack, node_id):
+    """Returns a function that disconnects `node_id` from the controllers, and so evicts it."""
     is_disconnected = threading.Event()
 
     def forward_replies(server, client):
@@ -32,18 +31,23 @@ def evict_node(cluster, exit_stack):
     exit_stack.callback(cluster.stop)
     cluster.wait_until_balanced()
     cluster.connect(1).mset(dict.fromkeys(KEYS, "value"))
-    config = cluster.directory / "node-0.conf"
+    config = cluster.directory / f"node-{node_id}.conf"
     original_text = config.read_text()
     config.write_text(re.sub("controllers = .*", f"controllers = {addresses}", original_text))
-    restart_nodes(cluster, [0])
+    restart_nodes(cluster, [node_id])
     config.write_text(original_text)
     cluster.wait_until_balanced()
 
     def disconnect_controllers():
         is_disconnected.set()
-        wait_until(lambda: cluster.get_status()["nodes"][0]["state"] == "down")
+        wait_until(lambda: cluster.get_status()["nodes"][node_id]["state"] == "down")
 
     return disconnect_controllers
+
+
+@pytest.fixture
+def evict_node(cluster, exit_stack):
+    return prepare_eviction(cluster, exit_stack, 0)
 
 
 @pytest.fixture
@@ -77,6 +81,12 @@ def restart_nodes(cluster, node_ids):
         wait_until_readable(cluster.get_node(node_id)["resp_port"])
 
 
+def count_backed_up_keys(cluster, seed_id, tmp_path):
+    flags = [f"--seeds={LOOPBACK}:{cluster.get_node(seed_id)['port']}", "--timeout=10", "--json"]
+    result = run_pairkv("backup", "create", "--to", tmp_path / "backups", *flags)
+    return json.loads(result.stdout)["keys"]
+
+
 @pytest.mark.parametrize("is_replaced", [False, True])
 def test_backup_succeeds_with_a_stale_seed(
     cluster, evict_node, replace_node, is_replaced, tmp_path
@@ -85,9 +95,18 @@ def test_backup_succeeds_with_a_stale_seed(
     if is_replaced:
         replace_node()
     restart_nodes(cluster, [1, 2, 3])
-    flags = [f"--seeds={LOOPBACK}:{cluster.get_node(0)['port']}", "--timeout=10", "--json"]
-    result = run_pairkv("backup", "create", "--to", tmp_path / "backups", *flags)
-    assert json.loads(result.stdout)["keys"] == len(KEYS)
+    assert count_backed_up_keys(cluster, 0, tmp_path) == len(KEYS)
+
+
+@pytest.mark.xfail(reason="K2: no reply lists the first evicted node again", strict=False)
+def test_backup_succeeds_with_two_stale_nodes(start_cluster, exit_stack, tmp_path):
+    cluster = start_cluster(
+        "--controller-flag=--failure-timeout-ms=1000", node_count=5, bucket_count=16
+    )
+    for evict_node in [prepare_eviction(cluster, exit_stack, node_id) for node_id in (0, 1)]:
+        evict_node()
+    restart_nodes(cluster, [2, 3, 4])
+    assert count_backed_up_keys(cluster, 1, tmp_path) == len(KEYS)
 
 
 def test_resp_port_of_a_stale_node_follows_restarts(cluster, evict_node):
