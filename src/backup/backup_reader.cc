@@ -8,7 +8,7 @@
 #include "cluster/status_macros.h"
 #include "protocol/keys.h"
 #include "snapshot/restore_messages.h"
-#include "store/token_time.h"
+#include "store/token_time_estimate.h"
 
 namespace pairkv {
 namespace {
@@ -174,8 +174,9 @@ absl::StatusOr<BucketRecords> BackupReader::ReadBucket(BucketId bucket) const {
   if (!overlay_records) {
     return absl::DataLossError(fmt::format("the overlay of bucket {} is malformed", bucket));
   }
-  result.token_time_ms =
-      FindTokenTimeMs(result.records).value_or(static_cast<uint64_t>(manifest_.unix_time_ms));
+  const std::optional<uint64_t> token_time_ms = FindTokenTimeMs(result.records);
+  result.token_time_ms = token_time_ms.value_or(static_cast<uint64_t>(manifest_.unix_time_ms));
+  if (!token_time_ms) result.min_token_ttl_ms = kMinAssumedTokenTtlMs;
   absl::flat_hash_set<std::string_view> removed_keys{kRestoreStateKey, kTokenTimeKey};
   for (const EncodedRecord& record : *overlay_records) removed_keys.insert(record.key);
   std::erase_if(result.records,

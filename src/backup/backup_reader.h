@@ -18,6 +18,7 @@ struct BucketRecords {
   std::vector<EncodedRecord> records;  // One for each key, without tombstones.
   // From BackupReader::ReadBucket: the time of the backup on the clock of the tokens' expiry times.
   uint64_t token_time_ms = 0;
+  uint64_t min_token_ttl_ms = 1;  // Higher if `token_time_ms` may include outages.
 };
 
 // Merges the chain of `entry`, and checks it against the checksums and against `entry.totals`.

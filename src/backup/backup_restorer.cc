@@ -19,9 +19,9 @@ constexpr Duration kTargetQueueDelay = std::chrono::milliseconds(25);
 // A node counts its buffers against its memory limit, so a refusal may end once they are free.
 constexpr Duration kMemoryLimitTimeout = std::chrono::seconds(3);
 
-// Returns `token` with its remaining TTL at `token_time_ms` instead of its expiry time.
-std::string EncodeTokenWithTtl(const EncodedRecord& token, uint64_t token_time_ms) {
-  const uint64_t ttl_ms = std::max(token.expiry_ms, token_time_ms + 1) - token_time_ms;
+// Returns `token` with its remaining TTL in `bucket` instead of its expiry time.
+std::string EncodeTokenWithTtl(const EncodedRecord& token, const BucketRecords& bucket) {
+  const uint64_t ttl_ms = std::max(token.expiry_ms, bucket.token_time_ms + bucket.min_token_ttl_ms) - bucket.token_time_ms;
   return EncodeToString(token.key, token.type, token.version, ttl_ms, token.value);
 }
 
@@ -90,7 +90,7 @@ absl::Status BackupRestorer::QueueRecords(BucketId source_bucket) {
   for (EncodedRecord record : content.records) {
     std::string token;
     if (IsExpiringToken(record)) {
-      token = EncodeTokenWithTtl(record, content.token_time_ms);
+      token = EncodeTokenWithTtl(record, content);
       record.bytes = token;
     }
     const BucketId bucket = ComputeBucket(record.key, bucket_count);

@@ -6,7 +6,7 @@
 #include "common/format_version.h"
 #include "protocol/keys.h"
 #include "snapshot/encoded_record.h"
-#include "store/token_time.h"
+#include "store/token_time_estimate.h"
 
 namespace pairkv {
 namespace {
@@ -14,9 +14,6 @@ namespace {
 // The image of a bucket of this size is still copyable.
 constexpr size_t kMaxOverfullBucketBytes = kMaxBucketBytes / 4 * 7;
 constexpr size_t kMaxOverfullElementCount = 4 * kMaxBucketElementCount;
-// Release 0.2.0 sends the expiry time of a token without the token time, which may be behind Unix
-// time. This exceeds the default TTL.
-constexpr uint64_t kMinUnlockedTokenTtlMs = 700'000;
 constexpr size_t kMaxEntryBytes = 2 * kMaxResultBytes;
 
 std::optional<RestoreState> ReadRestoreState(const KeyTable& table) {
@@ -70,10 +67,11 @@ RestoreCode AppendMissingRecords(const NodeContext& context, const Bucket& bucke
   for (EncodedRecord record : records) {
     if (record.key == kTokenTimeKey) continue;  // Release 0.2.0 takes it for a token.
     if (IsExpiringToken(record)) {
+      // Release 0.2.0 takes no lock, and sends the expiry time without the token time.
       const uint64_t ttl_ms =
           request.state->is_locked()
               ? record.expiry_ms
-              : std::max(record.expiry_ms, now_ms + kMinUnlockedTokenTtlMs) - now_ms;
+              : std::max(record.expiry_ms, now_ms + kMinAssumedTokenTtlMs) - now_ms;
       record.expiry_ms = start_retention(ttl_ms) + ttl_ms;
     } else if (record.expiry_ms != 0 && record.expiry_ms <= now_ms) {
       continue;

@@ -6,7 +6,7 @@
 #include "common/format_version.h"
 #include "protocol/keys.h"
 #include "snapshot/restore_handler.h"
-#include "store/token_time.h"
+#include "store/token_time_estimate.h"
 
 namespace pairkv {
 namespace {
@@ -50,6 +50,15 @@ void TokenClock::OnPrimaryStarted(const Bucket& bucket) {
       ReadStoredTime(bucket).value_or(TokenTime{time_ms, LimitUnstoredTime(0, time_ms)});
   BucketClock& clock = clocks_[bucket.id] = {time.time_ms, MeasureRunningDuration()};
   clock.RecordPrepares(bucket.state, time.min_prepare_time_ms);
+  if (!ReadStoredTime(bucket)) InheritTokens(bucket, clock);
+}
+
+void TokenClock::InheritTokens(const Bucket& bucket, BucketClock& clock) const {
+  const KeyTable::Expiries& expiries = bucket.state.table().token_expiries();
+  if (expiries.empty()) return;
+  const TokenTimeEstimate estimate = EstimateTokenTime(bucket.state, clock.time_ms, max_ttl_ms_);
+  clock.inherited = {expiries.rbegin()->first, clock.time_ms - estimate.time.time_ms,
+                     clock.time_ms + estimate.ttl_ms};
 }
 
 void TokenClock::SampleBucket(Bucket& bucket) {
@@ -61,6 +70,9 @@ void TokenClock::SampleBucket(Bucket& bucket) {
                                 !replicator_.IsOverloaded(bucket) && !IsLockedByRestore(table));
   if (admits_requests && !clock.is_awaiting_commit) clock.time_ms = MeasureTimeMs(clock);
   clock.running_duration = MeasureRunningDuration();
+  if (clock.time_ms >= clock.inherited.deadline_ms || table.token_expiries().empty()) {
+    clock.inherited = {};
+  }
 
   const bool has_stored_time = ReadStoredTime(bucket).has_value();
   if (table.token_expiries().empty() && clock.prepare_times_ms.empty()) {
@@ -70,7 +82,12 @@ void TokenClock::SampleBucket(Bucket& bucket) {
       replicator_.Append(bucket, WriteEntry{deletion}, Urgency::kLazy);
     }
   } else if (!has_stored_time) {
-    clock.time_ms = LimitUnstoredTime(clock.time_ms, node_.GetUnixTimeMs());
+    const uint64_t now_ms = node_.GetUnixTimeMs();
+    clock.time_ms = std::min(clock.time_ms, now_ms);
+    if (now_ms - clock.time_ms > kMaxUnstoredLagMs) {
+      clock.time_ms = now_ms;
+      InheritTokens(bucket, clock);
+    }
     if (node_.cluster_format_version >= kVersion4FormatVersion) StoreTime(bucket, clock);
   }
 
@@ -88,6 +105,7 @@ void TokenClock::SampleBucket(Bucket& bucket) {
 uint64_t TokenClock::StartRetention(Bucket& bucket, uint64_t ttl_ms) {
   BucketClock& clock = clocks_[bucket.id];
   clock.has_new_token = true;
+  max_ttl_ms_ = std::max(max_ttl_ms_, ttl_ms);
   if (node_.cluster_format_version < kVersion4FormatVersion) {
     return std::max(MeasureTimeMs(clock), node_.GetUnixTimeMs());
   }
@@ -115,15 +133,23 @@ ByteBuffer TokenClock::BuildExtensions(const Bucket& bucket, const PreparedWrite
 }
 
 size_t TokenClock::DeleteExpiredTokens(Bucket& bucket, size_t max_count) {
-  const uint64_t time_ms = clocks_[bucket.id].time_ms;
+  const BucketClock& clock = clocks_[bucket.id];
+  const InheritedTokens& inherited = clock.inherited;
+  const KeyTable::Expiries& expiries = bucket.state.table().token_expiries();
   ByteBuffer deletions;
   size_t token_count = 0;
-  for (const auto& [expiry_ms, key] : bucket.state.table().token_expiries()) {
-    if (expiry_ms > time_ms || token_count == max_count) break;
+  const auto delete_range = [&](uint64_t min_expiry_ms, uint64_t max_expiry_ms) {
+  for (auto token = expiries.lower_bound({min_expiry_ms, {}}); token != expiries.end(); ++token) {
+    const auto& [expiry_ms, key] = *token;
+    if (expiry_ms > max_expiry_ms || token_count == max_count) break;
     if (bucket.state.FindLock(key) != nullptr) continue;
     Encoder(deletions).Write(Mutation{MutationType::kDelete, key});
     ++token_count;
   }
+  };
+  const uint64_t delayed_time_ms = clock.time_ms - std::min(clock.time_ms, inherited.delay_ms);
+  delete_range(0, std::min(inherited.max_expiry_ms, delayed_time_ms));
+  delete_range(inherited.max_expiry_ms + 1, clock.time_ms);
   if (token_count > 0) replicator_.Append(bucket, WriteEntry{deletions.view()});
   return token_count;
 }
@@ -140,9 +166,13 @@ uint64_t TokenClock::MeasureTimeMs(const BucketClock& clock) {
          static_cast<uint64_t>(ToMilliseconds(MeasureRunningDuration() - clock.running_duration));
 }
 
-void TokenClock::StoreTime(Bucket& bucket, const BucketClock& clock) {
+void TokenClock::StoreTime(Bucket& bucket, BucketClock& clock) {
+  // New tokens start at the stored time, so setting it back prolongs only the existing ones.
+  const uint64_t delay_ms = std::exchange(clock.inherited, {}).delay_ms;
+  clock.time_ms -= std::min(clock.time_ms, delay_ms);
   TokenTime time{clock.time_ms, clock.time_ms};
-  for (const auto& [index, prepare_time_ms] : clock.prepare_times_ms) {
+  for (auto& [index, prepare_time_ms] : clock.prepare_times_ms) {
+    prepare_time_ms -= std::min(prepare_time_ms, delay_ms);
     time.min_prepare_time_ms = std::min(time.min_prepare_time_ms, prepare_time_ms);
   }
   const std::string put =

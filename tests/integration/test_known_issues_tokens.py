@@ -5,7 +5,6 @@ import time
 
 import pytest
 import test_merged_token_replay
-import test_token_retention
 from resp_support import RespConnection
 from test_resp_token_groups import run_blocks
 from test_token_retention import PAYMENT
@@ -24,24 +23,6 @@ def test_caller_disconnected_for_the_whole_retention_pays_once(start_cluster, st
 @pytest.fixture
 def start_format_3_cluster(start_cluster):
     return functools.partial(start_cluster, "--controller-flag=--max-format-version=3")
-
-
-@pytest.mark.xfail(reason="W11: format 3 does not replicate a bucket's token time", strict=False)
-def test_outage_extends_a_format_3_token_across_a_failover(start_format_3_cluster, start_gateway):
-    test_token_retention.test_outage_extends_a_token_across_a_later_failover(
-        start_format_3_cluster, start_gateway
-    )
-
-
-@pytest.mark.xfail(reason="W11: disks of format 3 have no token time to recover", strict=False)
-def test_recover_from_format_3_keeps_a_token_that_an_outage_extends(
-    start_cluster, start_format_3_cluster, start_gateway, tmp_path
-):
-    # Only the source, which starts first, has format 3.
-    start_functions = iter((start_format_3_cluster, start_cluster))
-    test_token_retention.test_restore_keeps_a_token_that_an_outage_extends(
-        lambda **options: next(start_functions)(**options), start_gateway, tmp_path
-    )
 
 
 @pytest.mark.xfail(reason="P1: a merged token of format 3 refers to its group", strict=False)
