@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "absl/strings/str_cat.h"
+#include "client/atomic_key_count_call.h"
 #include "client/key_count_call.h"
 #include "client/query_call.h"
 #include "client/read_call.h"
@@ -46,6 +47,10 @@ class ClientCoreImpl final : public ClientCore, private Dispatcher::Observer {
 
   void CountKeys(uint64_t max_bucket_key_count, KeyCountCallback done) override {
     calls_.AddCall(std::make_unique<KeyCountCall>(context_, max_bucket_key_count, std::move(done)));
+  }
+
+  void CountKeysAtomically(Duration timeout, TotalCallback done) override {
+    calls_.AddCall(std::make_unique<AtomicKeyCountCall>(context_, timeout, std::move(done)));
   }
 
   void WaitForMap(absl::AnyInvocable<void(absl::Status)> done) override {

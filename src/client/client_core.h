@@ -152,6 +152,7 @@ class ClientCore {
   using ResultCallback = absl::AnyInvocable<void(Result)>;
   using BodyCallback = absl::AnyInvocable<void(absl::StatusOr<std::string>)>;
   using KeyCountCallback = absl::AnyInvocable<void(KeyCount)>;
+  using TotalCallback = absl::AnyInvocable<void(absl::StatusOr<uint64_t>)>;
 
   // Returns at once; calls wait for the first map.
   static std::unique_ptr<ClientCore> Create(Runtime& runtime, ClientCoreOptions options);
@@ -168,6 +169,9 @@ class ClientCore {
   // Counts the buckets with at most `max_bucket_key_count` keys, each at some instant of the call.
   // The others come in ascending order, and are all buckets after a failure. Needs a map.
   virtual void CountKeys(uint64_t max_bucket_key_count, KeyCountCallback done) = 0;
+  // Counts the keys of all buckets at one instant of the call. Fails with kUnimplemented if a
+  // primary runs release 0.2.0.
+  virtual void CountKeysAtomically(Duration timeout, TotalCallback done) = 0;
 
   // Calls `done` once GetMap() has buckets, or with the reason after the timeout or a refusal.
   virtual void WaitForMap(absl::AnyInvocable<void(absl::Status)> done) = 0;

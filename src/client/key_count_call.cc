@@ -4,6 +4,8 @@
 #include <numeric>
 #include <utility>
 
+#include "protocol/key_count_pass.h"
+
 namespace pairkv {
 
 KeyCountCall::KeyCountCall(CallContext& context, uint64_t max_bucket_key_count,
@@ -51,11 +53,7 @@ void KeyCountCall::CancelRequests() {
 
 void KeyCountCall::FinishIfAnswered() {
   if (reply_count_ < requests_.size()) return;
-  const size_t bucket_count = dispatcher().map().bucket_count();
-  uint64_t expected_digest = 0;
-  for (BucketId bucket = 0; bucket < bucket_count; ++bucket) {
-    expected_digest += HashBucketEpoch(bucket, 0);
-  }
+  const uint64_t expected_digest = ComputeBucketDigest(dispatcher().map().bucket_count());
   if (total_.bucket_digest != expected_digest || total_.epoch_digest != 0) {
     return Abort(ErrorCode::kNone);
   }

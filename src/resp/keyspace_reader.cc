@@ -35,9 +35,11 @@ std::shared_ptr<KeyspaceReader> KeyspaceReader::Start(ServerState& server, Keysp
   reader->timeout_timer_ = server.runtime.Schedule(timeout, [weak_reader] {
     if (const auto self = weak_reader.lock()) self->Finish(/*is_available=*/false);
   });
-  server.client.WaitForMap([weak_reader](const absl::Status& status) {
+  server.client.WaitForMap([weak_reader, timeout](const absl::Status& status) {
     const auto self = weak_reader.lock();
-    if (self) status.ok() ? self->StartRound() : self->Finish(/*is_available=*/false);
+    if (!self) return;
+    if (!status.ok()) return self->Finish(/*is_available=*/false);
+    self->query_.is_count ? self->CountKeysAtomically(timeout) : self->StartRound();
   });
   return reader;
 }
@@ -52,6 +54,17 @@ KeyspaceReader::KeyspaceReader(ServerState& server, KeyspaceQuery query, ReplyCa
       min_hash_(static_cast<uint32_t>(query_.cursor)),
       round_bucket_count_(query_.is_count ? kMaxRoundBucketCount
                                           : EstimateBucketCount(server, query_)) {}
+
+void KeyspaceReader::CountKeysAtomically(Duration timeout) {
+  server_.client.CountKeysAtomically(
+      timeout, [weak_reader = weak_from_this()](const absl::StatusOr<uint64_t>& key_count) {
+        const auto self = weak_reader.lock();
+        if (!self) return;
+        if (absl::IsUnimplemented(key_count.status())) return self->StartRound();
+        self->examined_key_count_ = key_count.value_or(0);
+        self->Finish(key_count.ok());
+      });
+}
 
 bool KeyspaceReader::ShouldCountKeys() const {
   // The count costs one request for each node.

@@ -30,6 +30,8 @@ class KeyspaceReader : public std::enable_shared_from_this<KeyspaceReader> {
   ~KeyspaceReader() { server_.runtime.Cancel(timeout_timer_); }
 
  private:
+  // Falls back to a count of each bucket if a node is too old.
+  void CountKeysAtomically(Duration timeout);
   bool ShouldCountKeys() const;
   void CountKeys();
   // Returns the first bucket from `bucket` on that needs a query, or the bucket count.

@@ -6,6 +6,7 @@
 
 #include "replication/replicator.h"
 #include "store/evaluator.h"
+#include "transaction/key_count_monitor.h"
 #include "transaction/reserved_versions.h"
 #include "transaction/responder.h"
 #include "transaction/result_budget.h"
@@ -58,6 +59,7 @@ class BucketEvaluator {
   WriteRateTracker& write_rate_tracker() { return evaluator_.write_rate_tracker(); }
   const WriteRateTracker& write_rate_tracker() const { return evaluator_.write_rate_tracker(); }
   ReservedVersions& reserved_versions() { return reserved_versions_; }
+  KeyCountMonitor& key_count_monitor() { return key_count_monitor_; }
   TokenClock& token_clock() { return token_clock_; }
   // Of the results that wait for a commit. While it is exhausted, large ones are kOverloaded.
   ResultBudget& result_budget() { return result_budget_; }
@@ -71,6 +73,7 @@ class BucketEvaluator {
   Evaluator evaluator_;
   ResultBudget result_budget_{node_};
   ReservedVersions reserved_versions_{replicator_};
+  KeyCountMonitor key_count_monitor_{node_};
   TokenClock token_clock_{node_, replicator_};
 };
 

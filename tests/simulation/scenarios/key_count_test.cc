@@ -34,8 +34,24 @@ class KeyCountScenario : public testing::Test {
     return result.value_or(KeyCount());
   }
 
+  void StartAtomicCount() {
+    total_.reset();
+    SimProgram& program = scenario_.GetClient(kCounter);
+    program.process->PostEvent([this, &program] {
+      program.client->CountKeysAtomically(
+          Duration::zero(), [this](absl::StatusOr<uint64_t> total) { total_ = std::move(total); });
+    });
+  }
+
+  // Returns UINT64_MAX after a failure.
+  uint64_t WaitForAtomicCount() {
+    scenario_.cluster().RunUntil([&] { return total_.has_value(); }, kFailoverTimeout);
+    return total_ ? total_->value_or(UINT64_MAX) : UINT64_MAX;
+  }
+
   BucketId GetBucket(size_t key_index) { return scenario_.GetRoute(keys_[key_index]).bucket; }
 
+  std::optional<absl::StatusOr<uint64_t>> total_;
   Scenario scenario_{kBucketCount, kTwoRounds};
   const std::vector<std::string> keys_ = scenario_.FindKeysOnSeparateNodes(2);
 };
@@ -132,6 +148,29 @@ TEST_F(KeyCountScenario, AReplacedPrimaryIsNotCounted) {
   scenario_.WaitForImages();
   scenario_.cluster().RunFor(std::chrono::milliseconds(200));
   EXPECT_EQ(CountKeys().key_count, 2);
+}
+
+TEST_F(KeyCountScenario, AtomicCountWaitsForAReturnedWriteThatIsStillPrepared) {
+  const auto& trade = scenario_.StartCall(kWriter, MakeTrade(keys_));
+  scenario_.RunUntilFrame(MessageType::kDecision, FrameAction::kHold);
+  ASSERT_TRUE(scenario_.WaitForResult(trade).is_committed());
+  StartAtomicCount();
+  scenario_.cluster().RunFor(std::chrono::milliseconds(20));
+  scenario_.network().ReleaseHeldFrames();
+  EXPECT_EQ(WaitForAtomicCount(), 2);
+}
+
+TEST_F(KeyCountScenario, AtomicCountIgnoresAReplacedPrimary) {
+  scenario_.cluster().RunFor(std::chrono::seconds(2));  // Ends the client's long polls for the map.
+  SimProgram& primary = scenario_.GetPrimary(keys_[1]);
+  std::vector<SimProgram*> others = scenario_.cluster().nodes();
+  std::erase(others, &primary);
+  std::ranges::copy(scenario_.cluster().controllers(), std::back_inserter(others));
+  scenario_.CutLinks(primary, others);
+  scenario_.WaitForFailover(primary);
+  scenario_.Write(keys_[1], "1", kWriter);
+  StartAtomicCount();
+  EXPECT_EQ(WaitForAtomicCount(), 2);
 }
 
 }  // namespace

@@ -56,6 +56,10 @@ class MockClientCore final : public ClientCore {
     key_count_limits.push_back(max_bucket_key_count);
     runtime_.Defer([this, done = std::move(done)]() mutable { done(key_count); });
   }
+  // As with nodes of release 0.2.0.
+  void CountKeysAtomically(Duration /*timeout*/, TotalCallback done) override {
+    runtime_.Defer([done = std::move(done)]() mutable { done(absl::UnimplementedError("")); });
+  }
   void WaitForMap(absl::AnyInvocable<void(absl::Status)> done) override {
     runtime_.Defer([done = std::move(done)]() mutable { done(absl::OkStatus()); });
   }
