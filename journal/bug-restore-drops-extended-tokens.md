@@ -13,8 +13,9 @@ The clock stands still until the restore is complete. For a backup of format 1 t
 Adding an hour to every restored token was rejected: a bucket that is full of tokens would stay full for that hour.
 
 Cost: backup format 2, which 0.2.0 refuses. An old backup brings its tokens back for up to one retention.
-`backup recover` from disks of format 3 has no token time, and still counts the outage.
-The expected failure `test_recover_from_format_3_keeps_a_token_that_an_outage_extends` paid twice in 5 of 5 runs.
+
+Disks and backups of format 3 have no token time, so `test_recover_from_format_3_keeps_a_token_that_an_outage_extends` still paid twice, in 5 of 5 runs.
+A restore now gives the tokens of such a bucket at least 700 s.
 
 `test_restore_keeps_a_token_that_an_outage_extends` failed before.
 
@@ -22,5 +23,6 @@ At first a node refused the new record in a restore. An independent test showed 
 that it could not restore. The node now skips the record, and gives that program's tokens at least 700 s, since their token time is
 unknown. Test: `test_old_program_restores_the_tokens_of_a_new_cluster`.
 
-A restored token can also last up to 81 ms longer than its bucket's serving time explains, probably because the stored time is from a
-sample before the restore. None lasts less. `RestoreScenario.TokenGainsAtMostTheServingTimeOfItsBucket` is the expected failure.
+A restored token also lasted up to 81 ms longer than its bucket's serving time explains (K6). Each restored token counted as proof that the
+bucket served, so the clock did run during the restore. It now stands still until the first sample after it, and all restored tokens of a
+bucket start at one time. Test: `RestoreScenario.TokenGainsAtMostTheServingTimeOfItsBucket`.

@@ -60,8 +60,20 @@ retention. A token of the six bytes `FF FF 74 69 6D 65` is refused.
 
 Tests: `TokenRetentionScenario` and `tests/integration/test_token_retention.py`.
 
-While format 3 is active, a failover still forgets an outage. The expected failure
-`test_outage_extends_a_format_3_token_across_a_failover` paid twice in 5 of 5 runs.
+## Third fix: format 3
+
+While format 3 was active, a failover still forgot an outage: `test_outage_extends_a_format_3_token_across_a_failover` paid twice in 5 of 5 runs.
+
+A new primary without a stored time now gives each inherited token a whole TTL again, less the serving time that later tokens
+prove: a bucket served whenever it got one. Without that deduction, frequent failovers would keep every token forever.
+With it, a steady load keeps about one TTL of tokens, and a quiet bucket a few hundred. Tokens that expire after all inherited ones are
+not delayed. The same rule follows an outage above an hour, and the delay carries over into format 4.
+
+A record has no TTL. It is taken as the longest of 700 s, of those that the node has seen, and of the time from the bucket's last write to its last expiry.
+So a retention above the default can still be short on a node that has seen no token with it, by the time between the bucket's last such token and its last write.
+
+Cost: in format 3, inherited tokens last up to 700 s longer, even with a short retention.
+Further tests: `Format3TokenRetentionScenario` and `TokenTimeEstimateTest`.
 
 ## Resends that never read their token
 

@@ -50,6 +50,7 @@ void TokenClock::OnPrimaryStarted(const Bucket& bucket) {
       ReadStoredTime(bucket).value_or(TokenTime{time_ms, LimitUnstoredTime(0, time_ms)});
   BucketClock& clock = clocks_[bucket.id] = {time.time_ms, MeasureRunningDuration()};
   clock.RecordPrepares(bucket.state, time.min_prepare_time_ms);
+  clock.was_restoring = IsLockedByRestore(bucket.state.table());
   if (!ReadStoredTime(bucket)) InheritTokens(bucket, clock);
 }
 
@@ -67,8 +68,9 @@ void TokenClock::SampleBucket(Bucket& bucket) {
   clock.RecordPrepares(bucket.state, clock.time_ms);
   const bool admits_requests = std::exchange(clock.has_new_token, false) ||
                                (!replicator_.IsBackupSuspect(bucket) &&
-                                !replicator_.IsOverloaded(bucket) && !IsLockedByRestore(table));
-  if (admits_requests && !clock.is_awaiting_commit) clock.time_ms = MeasureTimeMs(clock);
+                                !replicator_.IsOverloaded(bucket));
+  const bool was_restoring = std::exchange(clock.was_restoring, IsLockedByRestore(table));
+  if (admits_requests && !was_restoring && !clock.was_restoring && !clock.is_awaiting_commit) clock.time_ms = MeasureTimeMs(clock);
   clock.running_duration = MeasureRunningDuration();
   if (clock.time_ms >= clock.inherited.deadline_ms || table.token_expiries().empty()) {
     clock.inherited = {};
@@ -113,7 +115,9 @@ uint64_t TokenClock::StartRetention(Bucket& bucket, uint64_t ttl_ms) {
   if (!stored || clock.time_ms - stored->time_ms > ttl_ms / kStoreIntervalDivisor) {
     StoreTime(bucket, clock);
   }
-  return MeasureTimeMs(clock);
+  if (!IsLockedByRestore(bucket.state.table())) return MeasureTimeMs(clock);
+  clock.was_restoring = true;
+  return clock.time_ms;
 }
 
 ByteBuffer TokenClock::BuildExtensions(const Bucket& bucket, const PreparedWrite& prepared) {

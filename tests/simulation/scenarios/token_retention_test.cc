@@ -13,6 +13,9 @@ constexpr Duration kOutageDuration = kRetention;
 
 class TokenRetentionScenario : public testing::Test {
  protected:
+  explicit TokenRetentionScenario(uint32_t max_format_version = kMaxFormatVersion)
+      : scenario_(kDefaultBucketCount, kTwoRounds, max_format_version) {}
+
   Scenario::PendingResult& StartPayment() {
     Scenario::PendingResult& pending = results_.emplace_back();
     client_->Execute({MakeIncrement(wallet_)}, {.token = token_},
@@ -53,7 +56,7 @@ class TokenRetentionScenario : public testing::Test {
     EXPECT_EQ(RunPayment(), 2) << "the token must still expire";
   }
 
-  Scenario scenario_{kTwoRounds};
+  Scenario scenario_;
   SimCluster& cluster_ = scenario_.cluster();
   const std::vector<std::string> keys_ = scenario_.FindKeysOnSeparateNodes(2);
   const std::string wallet_ = keys_[0];
@@ -112,6 +115,22 @@ TEST_F(TokenRetentionScenario, FastWallClockEndsNoToken) {
     cluster_.RunFor(100ms);
   }
   ExpectReplayUntilExpiry(0s);
+}
+
+class Format3TokenRetentionScenario : public TokenRetentionScenario {
+ protected:
+  Format3TokenRetentionScenario() : TokenRetentionScenario(/*max_format_version=*/3) {}
+};
+
+TEST_F(Format3TokenRetentionScenario, InheritedTokenOutlivesAnOutageAndThenExpires) {
+  ASSERT_EQ(RunPayment(), 1);
+  cluster_.RunFor(100ms);
+  RunOutage(scenario_.GetPrimary(token_));
+  FailOverTokenBucket();
+  cluster_.RunFor(6s);
+  EXPECT_EQ(RunPayment(), 1);
+  cluster_.RunFor(720s);
+  EXPECT_EQ(RunPayment(), 2);
 }
 
 }  // namespace
