@@ -17,8 +17,9 @@ until the connection closed after 6.8 s. ioredis reconnected, and its `EXEC` ove
 
 **Cost.** A stop waits up to 1.3 s longer for a client that gets a late reply and then leaves its transaction open.
 
-**What remains.** A stop must end, so it still drops a `WATCH` whose client is idle after 3 s, or has not finished after 5.1 s. A connection
-whose password was removed gets no further command served, so a client that keeps resending there, and has a new password for its reconnect, loses its `WATCH` too.
+**What remains.** A stop must end, so it still drops a `WATCH` whose client is idle after 3 s, or has not finished after 5.1 s. The next server cannot
+tell that client's block from one that never had a `WATCH`. The expected failure is `test_a_stop_drops_no_idle_watch`.
+A [removed password](bug-removed-password-drops-watch.md) had the same effect.
 
 **Tests.** `StopWithWatchTest.CommandsRunUntilExecReturnsNil` and `WaitingForAReplyIsNotIdleTime` fail without the fix.
 `TheStopEndsAlthoughACallIsAlwaysRunning` checks the bound. The original case had 104 refusals and a lost update; it now has no refusal and nil after 1.4 s.

@@ -95,7 +95,7 @@ void CloseSequence::AwaitIdleInput(const SessionStatus& status) {
   const bool is_abandoned =
       (is_overdue && is_client_idle) ||
       (stop_time_ && GetTime() - *stop_time_ >= timeout_ * kTransactionTimeoutFactor);
-  if (status.is_inside_transaction && !(is_abandoned && status.is_stopping)) return;
+  if (status.is_inside_transaction && !(is_abandoned && status.may_abandon_transaction)) return;
   // The client has paused, and would not notice the end of the output.
   if (IsInputIdle() && status.is_inside_command) return;
   const bool is_pipeline_end = IsInputIdle();
@@ -135,6 +135,9 @@ bool CloseSequence::HasStopTimedOut(const SessionStatus& status) {
     }
   }
   if (byte_count < std::exchange(unacknowledged_bytes_, byte_count) && !status.is_repeatable) {
+    acknowledgement_time_ = GetTime();
+  }
+  if (status.is_inside_transaction && !status.may_abandon_transaction) {
     acknowledgement_time_ = GetTime();
   }
   const Duration limit =

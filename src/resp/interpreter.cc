@@ -122,6 +122,11 @@ Task InterpretCommand(ServerState& server, SessionState& session, Arguments& arg
   if (server.options.requires_tokens && task.plan.has_writes && task.plan.token.empty()) {
     context.Fail("ERR this server accepts a write only in a MULTI block with TXN.ID");
   }
+  // The connection stays open until the WATCH ends, so a client would resend -TRYAGAIN forever.
+  if (session.is_revoked && session.watch_list && session.watch_list->is_acknowledged &&
+      (task.plan.NeedsCall() || task.query)) {
+    context.Fail("NOPERM the password of this connection was removed; send AUTH or UNWATCH");
+  }
   if (!context.error.empty()) {
     if (spec->name == "watch") FailWatch(session);
     return RejectCommand(server, session, context.error);

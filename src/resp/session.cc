@@ -71,6 +71,7 @@ bool Session::IsInputHeld() const {
 }
 
 bool Session::ShouldStopTasks() const {
+  if (state_.is_revoked) return true;
   return server_.is_stopping && (!state_.watch_list || !state_.watch_list->is_acknowledged ||
                                  (close_sequence_ && !close_sequence_->HasTimeForCall()));
 }
@@ -288,6 +289,7 @@ void Session::ContinueClose() {
        .has_unparsed_input = is_reading_paused_ || !is_backlog_parsed_ || has_yielded_,
        .is_inside_command = has_unparsed_input_ || parser_.is_inside_command(),
        .is_inside_transaction = state_.transaction || has_open_watch,
+       .may_abandon_transaction = server_.is_stopping,
        .may_be_inside_pipeline = burst_bytes_ >= kMinPipelineChunkBytes,
        .has_input_ended = has_input_ended_,
        .backlog_bytes = backlog_.size()});

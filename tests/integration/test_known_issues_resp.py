@@ -40,6 +40,22 @@ def test_the_rest_of_an_interrupted_block_does_not_apply(resp_port):
         assert connection.run_command("GET", "seller") is None
 
 
+@pytest.mark.xfail(reason="W4: a stop drops the WATCH of an idle client", strict=False)
+def test_a_stop_drops_no_idle_watch(shared_cluster, resp_port, base_port):
+    key, block = "idle-watch", [("SET", "idle-watch", "stale")]
+    flags = ["--seeds", shared_cluster.get_seeds(), f"--resp-address={LOOPBACK}:{base_port}"]
+    with run_in_background(PAIRKV, "gateway", *flags) as gateway:
+        wait_until(lambda: is_port_open(base_port))
+        with RespConnection(base_port) as connection:
+            assert connection.run_command("WATCH", key) == "OK"
+            shared_cluster.connect().set(key, "current")
+            gateway.terminate()
+            gateway.wait(30)
+    # ioredis reconnects without an error, and sends the block as if its WATCH still held.
+    with RespConnection(resp_port) as connection:
+        assert connection.run_transaction(*block) is None
+
+
 @pytest.mark.xfail(reason="R16: a stop waits for a client inside a command", strict=False)
 def test_a_stalled_client_does_not_delay_a_stop(shared_cluster, base_port):
     flags = ["--seeds", shared_cluster.get_seeds(), f"--resp-address={LOOPBACK}:{base_port}"]

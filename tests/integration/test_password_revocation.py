@@ -1,8 +1,11 @@
 """A password that a reload removes loses its role on the connections that are open."""
 
 import contextlib
+import subprocess
+import time
 
 import pytest
+import redis
 from harness import LOOPBACK, PAIRKV, Secrets, is_port_open, run_in_background, wait_until
 from native_protocol import (
     NO_NODE,
@@ -12,8 +15,10 @@ from native_protocol import (
     encode_fields,
     encode_frame,
 )
-from resp_support import Error, RespConnection
+from resp_support import NODE_PROJECT, Error, RespConnection
 from test_password_rotation import count_events
+
+IDLE_SECONDS = 5  # A stop abandons an idle WATCH after 3 s.
 
 
 @pytest.fixture
@@ -54,6 +59,39 @@ def test_resp_connection_loses_its_role(cluster, own_secrets, base_port, exit_st
             assert revoked.run_command("SET", "key", 2) == Error("TRYAGAIN")
             assert revoked.reader.read() == b""
         assert valid.run_command("GET", "key") == b"1"
+
+
+def increment_wallet(port):
+    with RespConnection(port) as connection:
+        connection.run_command("AUTH", "application-secret")
+        return connection.run_command("INCRBY", "wallet", 100)
+
+
+@pytest.mark.parametrize("behavior", ["idle", "resends_read", "resends_block"])
+def test_ioredis_keeps_its_watch(cluster, own_secrets, behavior):
+    port, http_port = map(cluster.get_node(0).get, ("resp_port", "http_port"))
+    increment_wallet(port)
+    program = ["node", NODE_PROJECT / "watching_client.cjs", port]
+    program += ["old-application", "application-secret"]
+    program += ["price"] if behavior == "resends_read" else []
+    with run_in_background(*program, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as client:
+        assert client.stdout.readline()
+        remove_old_passwords(cluster, own_secrets, http_port)
+        increment_wallet(port)
+        time.sleep(IDLE_SECONDS if behavior == "idle" else 0)
+        client.communicate(timeout=30)
+    assert increment_wallet(port) == 300
+
+
+def test_redis_py_keeps_its_watch(cluster, own_secrets):
+    port, http_port = map(cluster.get_node(0).get, ("resp_port", "http_port"))
+    trade = redis.Redis(LOOPBACK, port, password="old-application").pipeline()
+    trade.watch("wallet")
+    remove_old_passwords(cluster, own_secrets, http_port)
+    trade.multi()
+    with pytest.raises(redis.WatchError):
+        trade.set("wallet", 1).execute()
+    assert increment_wallet(port) == 100
 
 
 @pytest.mark.parametrize("password", [b"old-application", b"old-admin"])
