@@ -15,7 +15,8 @@ Adding an hour to every restored token was rejected: a bucket that is full of to
 Cost: backup format 2, which 0.2.0 refuses. An old backup brings its tokens back for up to one retention.
 
 Disks and backups of format 3 have no token time, so `test_recover_from_format_3_keeps_a_token_that_an_outage_extends` still paid twice, in 5 of 5 runs.
-A restore now gives the tokens of such a bucket at least 700 s.
+A restore now gives the tokens of such a bucket at least 700 s. For longer retentions, `backup recover` stores the
+[estimate of a new primary](bug-w11-token-applies-twice.md#third-fix-format-3).
 
 `test_restore_keeps_a_token_that_an_outage_extends` failed before.
 

@@ -15,7 +15,7 @@
 #include "replication/preimage_entry.h"
 #include "snapshot/bucket_snapshot.h"
 #include "snapshot/restore_handler.h"
-#include "store/token_time.h"
+#include "store/token_time_estimate.h"
 
 namespace pairkv {
 namespace {
@@ -53,6 +53,17 @@ bool ContinueCopy(Bucket& bucket, SuffixView suffix) {
     if (!bucket.state.Apply(StripPreimages(*entry))) return false;
   }
   return true;
+}
+
+// Adds a token time to `state`, in memory only, if it has tokens from before format 4.
+void AddMissingTokenTime(BucketState& state, uint64_t now_ms) {
+  const KeyTable& table = state.table();
+  if (table.token_expiries().empty() || table.Find(kTokenTimeKey).type != ValueType::kNone) return;
+  const TokenTime time = EstimateTokenTime(state, now_ms, /*known_ttl_ms=*/0).time;
+  const std::string put =
+      EncodeToString(Mutation{MutationType::kPut, kTokenTimeKey, {}, EncodeToString(time)});
+  PAIRKV_CHECK(state.Apply(EncodeToString(WriteEntry::kType, WriteEntry{put})),
+               "malformed entry for time_ms={}", time.time_ms);
 }
 
 }  // namespace
@@ -107,10 +118,11 @@ absl::Status DiskRecovery::AddCopy(Disk& disk, Bucket& bucket) {
   return is_better ? StoreState(bucket.id, bucket.state) : absl::OkStatus();
 }
 
-absl::Status DiskRecovery::StoreState(BucketId bucket, const BucketState& state) {
+absl::Status DiskRecovery::StoreState(BucketId bucket, BucketState& state) {
   BucketCopies& copies = buckets_[bucket];
   copies.stored_position = state.position();
   copies.has_incomplete_restore = IsLockedByRestore(state.table());
+  AddMissingTokenTime(state, static_cast<uint64_t>(runtime_.GetUnixTimeMs()));
   ByteBuffer records;
   state.table().records().VisitAll([&](const Record& record) {
     const std::string_view key = record.GetKey();

@@ -47,7 +47,7 @@ class DiskRecovery {
   };
 
   absl::Status AddCopy(Disk& disk, Bucket& bucket);
-  absl::Status StoreState(BucketId bucket, const BucketState& state);
+  absl::Status StoreState(BucketId bucket, BucketState& state);
   // Reads the disks again whose copies a log-only copy with a greater position may continue.
   // With `allows_gap`, each suffix is applied to the greatest copy instead, or to an empty bucket.
   absl::Status ApplySuffixes(bool allows_gap);
