@@ -1,23 +1,40 @@
-# X19: `DBSIZE` and `SCAN` can see a part of a transaction (open)
+# X19: `DBSIZE` and `SCAN` saw a part of a transaction
 
 **Found by** a comparison of the documents: the command reference called every command strictly serializable,
-and the guarantees exempted these two.
+and the guarantees exempted these two. `DBSIZE` is fixed, and `SCAN` is open.
 
-**How it shows.** While a transaction deletes one key and creates another in a different bucket, `DBSIZE`
+**How it showed.** While a transaction deleted one key and created another in a different bucket, `DBSIZE`
 returned 0, although exactly one key existed throughout.
 
-**Cause.** Each node counts its own buckets, at its own time.
+**Cause.** Each node counted its own buckets, at its own time.
 
-**What was considered.**
+## `DBSIZE`
 
-- `SCAN` cannot be a snapshot: its cursor has no state in a server, and the client may wait for any time between
-  two pages. Redis promises only that a key which exists throughout is returned, and that holds.
-- Counting twice, until no bucket has changed, is how reads of several keys work. With all buckets it never ends
-  while any client creates keys, so a `DBSIZE` that works today would fail.
-- Holding all commits, as a backup does, gives an exact count. Any application could then stop every unrelated
-  write, which the brief forbids.
-- A count at a common past time needs a commit order across buckets, which the design does not have.
+| Option | Verdict |
+| --- | --- |
+| Record each transaction's change, so that the client completes or omits it | No node knows that one client's `SET a` returned before its `DEL b` began, so the sum could hold only the second |
+| A count at a common past time | It needs a commit order across buckets, which the design does not have |
+| Hold all commits, as a backup does | Any application could stop every write |
+| Count until two passes enclose no change | Exact, but it never ends while any client creates keys |
+| **The same, with a short lock on creations and deletions once two passes have differed** | [Chosen](../docs/architecture.md#counting-keys) |
 
-None was built. The command reference now names the exception.
+Only the passes decide the result, so a node may end or refuse the lock at any time. Expiry needs no lock: a node remembers
+the times of its latest 4,096 expiries, and adds back those after the count's time. Without a recent count, a write tests one flag.
 
-**Test.** `test_dbsize_counts_no_part_of_a_transaction`, as an expected failure.
+**Cost.** A count takes at least two round trips, each with a confirmation of every bucket. A loop of `DBSIZE` can delay creations and
+deletions for up to a quarter of the time, and then waits for its own next lock. While a primary runs 0.2.0, the count is the old one.
+
+**Tests.** `test_dbsize.py`, of which three cases failed before; the `AtomicCount` cases of `KeyCountScenario`; `KeyCountLockTest`.
+
+## `SCAN`
+
+A key that exists throughout an iteration is returned, and every returned key existed during its call. That is Redis's promise.
+
+An iteration cannot be a snapshot. A client may wait for any time between two pages, and the server never learns that it has given up.
+Let it wait while all keys are replaced, and let that happen to any number of iterations. Each must then return keys that only its own snapshot
+has, and its cursor has 64 bits. So the cluster would need unbounded memory, or would have to refuse writes or old cursors.
+
+One page is not atomic either, if it covers several buckets. The passes above could enclose a page, but each page would then
+cost a count of the cluster and need every bucket to serve. That was not built.
+
+The expected failure is `test_scan_returns_no_part_of_a_transaction`.

@@ -7,6 +7,7 @@
 #include "client/backoff.h"
 #include "client/operation_codec.h"
 #include "common/check.h"
+#include "protocol/key_count_pass.h"
 #include "protocol/failure_order.h"
 #include "protocol/operation_traits.h"
 #include "protocol/provisional_version.h"
@@ -320,6 +321,11 @@ void WriteCall::HandleOutcome(const Reply& reply, size_t failed_index) {
     case ReplyCode::kInvalid:
       return HandleFailure(reply, failed_index);
     case ReplyCode::kUnavailable:
+      // Even a single attempt is repeated, because its caller would take the bucket for failed.
+      if (reply.body == kKeyCountLockedBody) {
+        RecordAbort(/*is_failure=*/true);
+        return RetryWithBackoff(reply.code);
+      }
       // `failed_index` names a participant that did not vote, or a lock whose home did not answer.
       awaited_indexes_.push_back(failed_index);
       [[fallthrough]];

@@ -6,6 +6,9 @@
 
 namespace pairkv {
 
+// The body of the ReplyCode::kUnavailable with which a count's lock refuses a write.
+inline constexpr std::string_view kKeyCountLockedBody = "count";
+
 // A second body of RequestKind::kCountNodeKeys. Release 0.2.0 refuses it as malformed.
 struct KeyCountPassRequest {
   uint64_t call_id = 0;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/planted_bug.h"
+#include "protocol/key_count_pass.h"
 #include "protocol/provisional_version.h"
 #include "snapshot/restore_handler.h"
 #include "store/encoded_hash.h"
@@ -143,6 +144,9 @@ Evaluation BucketEvaluator::Evaluate(Bucket& bucket, OperationSpan operations,
     node_.CountEvent("writes_awaiting_image");
     return {{ReplyCode::kUnavailable}};
   }
+  if (evaluation.verdict.ok() && !key_count_monitor_.AdmitMutations(table, evaluation.mutations)) {
+    return {{ReplyCode::kUnavailable}, kKeyCountLockedBody};
+  }
   if (operations.size() > 1) {
     evaluation.read_stamp =
         std::max(evaluation.read_stamp, reserved_versions_.GetMinReadStamp(bucket));
@@ -167,6 +171,7 @@ size_t BucketEvaluator::DeleteExpiredKeys(Bucket& bucket, size_t max_count) {
 void BucketEvaluator::AppendDeletions(Bucket& bucket, const ByteBuffer& deletions) {
   if (deletions.empty()) return;
   node_.CountEvent("expiry_entries");
+  key_count_monitor_.RecordExpiries(bucket.state.table(), deletions.view());
   replicator_.Append(bucket, WriteEntry{deletions.view()});
 }
 

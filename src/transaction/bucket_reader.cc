@@ -65,6 +65,7 @@ void BucketReader::ReadBuckets(const Caller& caller, std::string_view body) {
 }
 
 void BucketReader::CountNodeKeys(const Caller& caller, std::string_view body) {
+  if (KeyCountPassRequest pass; Decode(body, pass)) return key_counter_.HandleRequest(caller, pass);
   uint64_t max_bucket_key_count = 0;
   if (!Decode(body, max_bucket_key_count)) return context_.RefuseMalformed(caller);
   const uint64_t now_ms = context_.node.GetUnixTimeMs();

@@ -6,6 +6,7 @@
 
 #include "protocol/batched_read.h"
 #include "replication/backup.h"
+#include "transaction/key_counter.h"
 #include "transaction/retry_scheduler.h"
 
 namespace pairkv {
@@ -27,7 +28,7 @@ class BucketReader {
   const PreparedWrite* ReadBucket(const Caller& caller, Bucket& bucket, OperationSpan operations,
                                   Freshness freshness);
   // RequestKind::kReadBuckets and kCountNodeKeys are answered at once. A bucket that would have to
-  // wait is left to the caller.
+  // wait is left to the caller. Only a KeyCountPassRequest waits.
   void ReadBuckets(const Caller& caller, std::string_view body);
   void CountNodeKeys(const Caller& caller, std::string_view body);
 
@@ -39,6 +40,7 @@ class BucketReader {
   TransactionContext& context_;
   const Backup& backup_;
   RetryScheduler& retries_;
+  KeyCounter key_counter_{context_};
   ByteBuffer results_;
   uint64_t& batched_read_counter_ = context_.node.runtime.counters().Get("batched_reads");
 };
