@@ -14,7 +14,7 @@ constexpr Duration kOutageDuration = kRetention;
 class TokenRetentionScenario : public testing::Test {
  protected:
   explicit TokenRetentionScenario(uint32_t max_format_version = kMaxFormatVersion)
-      : scenario_(kDefaultBucketCount, kTwoRounds, max_format_version) {}
+      : scenario_(Scenario::kDefaultBucketCount, kTwoRounds, max_format_version) {}
 
   Scenario::PendingResult& StartPayment() {
     Scenario::PendingResult& pending = results_.emplace_back();
