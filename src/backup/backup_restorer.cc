@@ -21,7 +21,9 @@ constexpr Duration kMemoryLimitTimeout = std::chrono::seconds(3);
 
 // Returns `token` with its remaining TTL in `bucket` instead of its expiry time.
 std::string EncodeTokenWithTtl(const EncodedRecord& token, const BucketRecords& bucket) {
-  const uint64_t ttl_ms = std::max(token.expiry_ms, bucket.token_time_ms + bucket.min_token_ttl_ms) - bucket.token_time_ms;
+  const uint64_t ttl_ms =
+      std::max(token.expiry_ms, bucket.token_time_ms + bucket.min_token_ttl_ms) -
+      bucket.token_time_ms;
   return EncodeToString(token.key, token.type, token.version, ttl_ms, token.value);
 }
 

@@ -82,9 +82,9 @@ void AtomicKeyCountCall::FinishPass() {
   // All callers wait for the last node, so that their locks start together.
   UnlockNodes();
   context().CountEvent("client_key_count_locks");
-  lock_duration_ =
-      std::clamp(std::max(2 * lock_duration_, kPassesPerLock * (context().now() - pass_start_time_)),
-                 kMinLockDuration, KeyCountLock::kMaxDuration);
+  lock_duration_ = std::clamp(
+      std::max(2 * lock_duration_, kPassesPerLock * (context().now() - pass_start_time_)),
+      kMinLockDuration, KeyCountLock::kMaxDuration);
   request_.lock_ms = static_cast<uint32_t>(ToMilliseconds(lock_duration_));
   ScheduleRetry(std::chrono::milliseconds(total_.lock_delay_ms));
 }
@@ -98,7 +98,8 @@ void AtomicKeyCountCall::RestartAfterFailure(ReplyCode code) {
 
 void AtomicKeyCountCall::UnlockNodes() {
   if (std::exchange(request_.lock_ms, 0) == 0) return;
-  const std::string body = EncodeToString(KeyCountPassRequest{request_.call_id, /*is_unlock=*/true});
+  const std::string body =
+      EncodeToString(KeyCountPassRequest{request_.call_id, /*is_unlock=*/true});
   for (const auto& [node, bucket] : buckets_by_primary_) {
     dispatcher().SendWithoutReply(RequestKind::kCountNodeKeys, bucket, body);
   }

@@ -7,8 +7,8 @@
 #include "client/backoff.h"
 #include "client/operation_codec.h"
 #include "common/check.h"
-#include "protocol/key_count_pass.h"
 #include "protocol/failure_order.h"
+#include "protocol/key_count_pass.h"
 #include "protocol/operation_traits.h"
 #include "protocol/provisional_version.h"
 

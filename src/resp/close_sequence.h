@@ -21,9 +21,9 @@ class CloseSequence {
     bool has_tasks = false;      // A parsed command has no reply yet.
     bool has_unparsed_input = false;
     bool is_inside_command = false;
-    bool is_inside_transaction = false;   // From WATCH or MULTI to EXEC.
+    bool is_inside_transaction = false;    // From WATCH or MULTI to EXEC.
     bool may_abandon_transaction = false;  // The server cannot wait for its end.
-    bool may_be_inside_pipeline = false;  // The latest input has the size of a chunk of one.
+    bool may_be_inside_pipeline = false;   // The latest input has the size of a chunk of one.
     bool has_input_ended = false;
     size_t backlog_bytes = 0;
   };

@@ -57,7 +57,8 @@ TokenTimeEstimate EstimateTokenTime(const BucketState& state, uint64_t max_time_
     ttl_ms = std::max(ttl_ms, SubtractSaturating(expiries.rbegin()->first,
                                                  write_time_ms != 0 ? write_time_ms : max_time_ms));
   }
-  const uint64_t time_ms = std::min(max_time_ms, EstimateFromCommittedTokens(state.table(), ttl_ms));
+  const uint64_t time_ms =
+      std::min(max_time_ms, EstimateFromCommittedTokens(state.table(), ttl_ms));
   uint64_t prepare_time_ms = time_ms;
   for (const auto& [attempt, prepared] : state.prepared_writes()) {
     Decoder decoder(prepared.entry.mutations);

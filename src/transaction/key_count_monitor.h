@@ -34,8 +34,8 @@ class KeyCountMonitor {
  private:
   const NodeContext& node_;
   KeyCountLock lock_;
-  uint64_t change_count_ = node_.GetNodeTimeMs();  // Differs from that of an earlier process.
-  bool is_observed_ = false;                       // A count knows `change_count_`.
+  uint64_t change_count_ = node_.GetNodeTimeMs();      // Differs from that of an earlier process.
+  bool is_observed_ = false;                           // A count knows `change_count_`.
   absl::btree_map<uint64_t, uint64_t> expiry_counts_;  // By expiry time, while `is_observed_`.
   uint64_t forgotten_expiry_ms_ = 0;
 };

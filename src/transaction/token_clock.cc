@@ -66,11 +66,12 @@ void TokenClock::SampleBucket(Bucket& bucket) {
   BucketClock& clock = clocks_[bucket.id];
   const KeyTable& table = bucket.state.table();
   clock.RecordPrepares(bucket.state, clock.time_ms);
-  const bool admits_requests = std::exchange(clock.has_new_token, false) ||
-                               (!replicator_.IsBackupSuspect(bucket) &&
-                                !replicator_.IsOverloaded(bucket));
+  const bool admits_requests =
+      std::exchange(clock.has_new_token, false) ||
+      (!replicator_.IsBackupSuspect(bucket) && !replicator_.IsOverloaded(bucket));
   const bool was_restoring = std::exchange(clock.was_restoring, IsLockedByRestore(table));
-  if (admits_requests && !was_restoring && !clock.was_restoring && !clock.is_awaiting_commit) clock.time_ms = MeasureTimeMs(clock);
+  if (admits_requests && !was_restoring && !clock.was_restoring && !clock.is_awaiting_commit)
+    clock.time_ms = MeasureTimeMs(clock);
   clock.running_duration = MeasureRunningDuration();
   if (clock.time_ms >= clock.inherited.deadline_ms || table.token_expiries().empty()) {
     clock.inherited = {};
@@ -143,13 +144,13 @@ size_t TokenClock::DeleteExpiredTokens(Bucket& bucket, size_t max_count) {
   ByteBuffer deletions;
   size_t token_count = 0;
   const auto delete_range = [&](uint64_t min_expiry_ms, uint64_t max_expiry_ms) {
-  for (auto token = expiries.lower_bound({min_expiry_ms, {}}); token != expiries.end(); ++token) {
-    const auto& [expiry_ms, key] = *token;
-    if (expiry_ms > max_expiry_ms || token_count == max_count) break;
-    if (bucket.state.FindLock(key) != nullptr) continue;
-    Encoder(deletions).Write(Mutation{MutationType::kDelete, key});
-    ++token_count;
-  }
+    for (auto token = expiries.lower_bound({min_expiry_ms, {}}); token != expiries.end(); ++token) {
+      const auto& [expiry_ms, key] = *token;
+      if (expiry_ms > max_expiry_ms || token_count == max_count) break;
+      if (bucket.state.FindLock(key) != nullptr) continue;
+      Encoder(deletions).Write(Mutation{MutationType::kDelete, key});
+      ++token_count;
+    }
   };
   const uint64_t delayed_time_ms = clock.time_ms - std::min(clock.time_ms, inherited.delay_ms);
   delete_range(0, std::min(inherited.max_expiry_ms, delayed_time_ms));

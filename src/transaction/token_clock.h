@@ -39,7 +39,7 @@ class TokenClock {
     Duration running_duration{};      // MeasureRunningDuration() at that sample.
     bool is_awaiting_commit = false;  // Of the entries at an earlier sample.
     bool has_new_token = false;       // Since the last sample.
-    bool was_restoring = false;  // At any time since the last sample.
+    bool was_restoring = false;       // At any time since the last sample.
     // By PreparedWrite::index, for the tokens that were prepared at the last sample.
     absl::flat_hash_map<LogIndex, uint64_t> prepare_times_ms;
     InheritedTokens inherited;  // Only without a stored time.
