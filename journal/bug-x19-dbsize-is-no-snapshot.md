@@ -24,6 +24,10 @@ the times of its latest 4,096 expiries, and adds back those after the count's ti
 **Cost.** A count takes at least two round trips, each with a confirmation of every bucket. A loop of `DBSIZE` can delay creations and
 deletions for up to a quarter of the time, and then waits for its own next lock. While a primary runs 0.2.0, the count is the old one.
 
+At first a refusal made a connection stop merging its commands, and a pipeline of creations took 1.2 s instead of 33 ms beside a loop of
+`DBSIZE`. The client now repeats the merged call, and it takes 25 ms. A gateway of 0.2.0 does not. Beside six such loops and six writers on
+a busy machine, no call failed; the slowest write took 0.38 s and the slowest count 0.95 s.
+
 **Tests.** `test_dbsize.py`, of which three cases failed before; the `AtomicCount` cases of `KeyCountScenario`; `KeyCountLockTest`.
 
 ## `SCAN`
