@@ -26,3 +26,9 @@ backups stay valid.
 ## Tests
 
 The three cases of `tests/integration/test_incomplete_restore.py` failed before the fix.
+
+## A bucket that is recovered from an older copy
+
+A later independent test recovered a bucket by force from a former holder's partial copy. That bucket was not empty, so the restore exited with 0 with
+51-56% of the keys. A node now reports a locked bucket as empty until a request has stored its restore state again after the forced recovery. The restore
+fails as above, even if that copy was whole, and its repetition is complete. `test_restore_refills_a_bucket_recovered_from_an_older_copy` failed before.

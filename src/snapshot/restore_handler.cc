@@ -122,6 +122,11 @@ std::optional<RestoreReply> ExecuteRestoreRequest(NodeContext& context, Replicat
     }
     return reply;
   }
+  // A forced recovery may have taken an older copy, so such a bucket counts as empty once. An
+  // attempt to complete it changes nothing, and any other request stores the state again.
+  const bool has_data = !reply.is_empty;
+  reply.is_empty |= IsLockedByRestore(bucket.state.table()) &&
+                    bucket.state.table().IsBelowMinVersion(kRestoreStateKey);
   RestoreState& requested = *request.state;
   if (requested.stage == RestoreStage::kCompleteIfStarted) {
     if (reply.is_empty) return reply;
@@ -129,12 +134,12 @@ std::optional<RestoreReply> ExecuteRestoreRequest(NodeContext& context, Replicat
   }
   const bool is_same_restore = reply.state && reply.state->backup_id == requested.backup_id &&
                                reply.state->version_offset == requested.version_offset;
-  if (!reply.is_empty && !is_same_restore) reply.code = RestoreCode::kOtherData;
+  if (has_data && !is_same_restore) reply.code = RestoreCode::kOtherData;
   if (reply.code != RestoreCode::kOk || is_complete) return reply;
 
   if (!reply.state) context.agent.ReportVersionOffset(requested.version_offset);
   ByteBuffer mutations;
-  if (!reply.state || reply.state->stage != requested.stage ||
+  if (reply.is_empty || !reply.state || reply.state->stage != requested.stage ||
       reply.state->restored_bucket_count < requested.restored_bucket_count) {
     Encoder(mutations).Write(
         Mutation{MutationType::kPut, kRestoreStateKey, {}, EncodeToString(requested)});

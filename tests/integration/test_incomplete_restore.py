@@ -28,19 +28,23 @@ def target(start_cluster):
     return start_cluster(flag, node_count=4, bucket_count=16)
 
 
+def advance_restore(process, client, min_key_count):
+    """The restore runs only between the polls, so a slow poll cannot let it finish."""
+    while True:
+        process.send_signal(signal.SIGSTOP)
+        if client.dbsize() >= min_key_count:
+            break
+        process.send_signal(signal.SIGCONT)
+        with pytest.raises(subprocess.TimeoutExpired):
+            process.wait(0.002)
+
+
 @contextlib.contextmanager
 def pause_restore(target, backup_directory, min_key_count):
     client = target.connect()
     command = (PAIRKV, "backup", "restore", "--from", backup_directory, "--dir", target.directory)
     with run_in_background(*command, stderr=subprocess.PIPE, text=True) as process:
-        # The restore runs only between the polls, so a slow poll cannot let it finish.
-        while True:
-            process.send_signal(signal.SIGSTOP)
-            if client.dbsize() >= min_key_count:
-                break
-            process.send_signal(signal.SIGCONT)
-            with pytest.raises(subprocess.TimeoutExpired):
-                process.wait(0.002)
+        advance_restore(process, client, min_key_count)
         yield process
 
 
@@ -78,6 +82,32 @@ def test_restore_refills_a_lost_bucket(backup_directory, target, is_interrupted)
             assert "lost its records" in process.communicate()[1]
             assert process.returncode == 1
     assert target.run_json("backup", "restore", "--from", backup_directory)["resumed"]
+    assert target.connect().dbsize() == KEY_COUNT
+
+
+def test_restore_refills_a_bucket_recovered_from_an_older_copy(backup_directory, start_cluster):
+    flag = "--controller-flag=--failure-timeout-ms=1000"
+    target = start_cluster(flag, node_count=3, bucket_count=1)
+    former_holder = target.locate_key("key")["backup"]
+    holders = sorted({0, 1, 2} - {former_holder})
+    recovery = ("admin", "recover-bucket", 0, "--accept-data-loss")
+    with pause_restore(target, backup_directory, KEY_COUNT // 10) as process:
+        target.kill_node(former_holder)
+        wait_until(lambda: target.get_status()["failover_count"] > 0)
+        target.run("admin", "wait-balanced", "--allow-down-nodes")
+        advance_restore(process, target.connect(holders[0]), KEY_COUNT // 2)
+        for node in holders:
+            target.pause_node(node)
+        for node in holders:
+            target.kill_node(node)
+            shutil.rmtree(target.get_node(node)["data_dir"])
+        target.run("cluster", "up", "--timeout", 0)
+        wait_until(lambda: target.run(*recovery, check=False).returncode == 0)
+        wait_until(lambda: not target.get_status()["refused_buckets"])
+        assert 0 < target.connect().dbsize() < KEY_COUNT // 2
+        process.send_signal(signal.SIGCONT)
+        assert "lost its records" in process.communicate()[1]
+    target.run("backup", "restore", "--from", backup_directory)
     assert target.connect().dbsize() == KEY_COUNT
 
 
