@@ -26,4 +26,5 @@ unknown. Test: `test_old_program_restores_the_tokens_of_a_new_cluster`.
 
 A restored token also lasted up to 81 ms longer than its bucket's serving time explains (K6). Each restored token counted as proof that the
 bucket served, so the clock did run during the restore. It now stands still until the first sample after it, and all restored tokens of a
-bucket should start at one time. An excess of 56 ms remains. Expected failure: `RestoreScenario.TokenGainsAtMostTheServingTimeOfItsBucket`.
+bucket start at one time. Testing only the restore's lock left 56 ms, because the first records arrive with it.
+Test: `RestoreScenario.TokenGainsAtMostTheServingTimeOfItsBucket`.

@@ -77,7 +77,7 @@ void RequestExecutor::RunCall(const Call& call, Bucket& bucket) {
     case RequestKind::kRestore:
       if (const auto reply = ExecuteRestoreRequest(
               context_.node, context_.replicator, bucket, call.request.body, [&](uint64_t ttl_ms) {
-                return context_.evaluator.token_clock().StartRetention(bucket, ttl_ms);
+                return context_.evaluator.token_clock().StartRestoredRetention(bucket, ttl_ms);
               })) {
         return context_.RespondWhenCommitted(bucket, call.caller, {{}, EncodeToString(*reply)},
                                              /*has_written=*/false);

@@ -116,7 +116,12 @@ uint64_t TokenClock::StartRetention(Bucket& bucket, uint64_t ttl_ms) {
   if (!stored || clock.time_ms - stored->time_ms > ttl_ms / kStoreIntervalDivisor) {
     StoreTime(bucket, clock);
   }
-  if (!IsLockedByRestore(bucket.state.table())) return MeasureTimeMs(clock);
+  return MeasureTimeMs(clock);
+}
+
+uint64_t TokenClock::StartRestoredRetention(Bucket& bucket, uint64_t ttl_ms) {
+  StartRetention(bucket, ttl_ms);
+  BucketClock& clock = clocks_[bucket.id];
   clock.was_restoring = true;
   return clock.time_ms;
 }

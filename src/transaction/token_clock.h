@@ -20,6 +20,8 @@ class TokenClock {
   void SampleBucket(Bucket& bucket);
   // Returns the time to which a new token adds `ttl_ms`. It may append an entry.
   uint64_t StartRetention(Bucket& bucket, uint64_t ttl_ms);
+  // As StartRetention, but the clock stands still, so all tokens of a restore start at one time.
+  uint64_t StartRestoredRetention(Bucket& bucket, uint64_t ttl_ms);
   // Returns the mutations that must follow the commit of `prepared`, to extend its tokens by the
   // time for which they were locked.
   ByteBuffer BuildExtensions(const Bucket& bucket, const PreparedWrite& prepared);

@@ -145,9 +145,7 @@ TEST(RestoreScenario, InterruptedRestoreUnderFaultsEqualsTheBackup) {
 TEST(RestoreScenario, TokenGainsAtMostTheServingTimeOfItsBucket) {
   uint64_t max_excess_ms = 0;
   CheckInterruptedRestores(max_excess_ms);
-  if (max_excess_ms > 0 && !HasFailure()) {
-    GTEST_SKIP() << "expected failure, K6: a token gains " << max_excess_ms << " ms more";
-  }
+  EXPECT_EQ(max_excess_ms, 0);
 }
 
 void RunChecksOfOldVersions() {
