@@ -20,11 +20,10 @@ inline constexpr std::string_view kTryAgainError = "TRYAGAIN";
 inline constexpr std::string_view kUnknownError =
     "UNKNOWN the write may have been applied, or may still be";
 // Ends the output to a client that may be inside a pipeline. Libraries that resend a whole pipeline
-// after a closed connection reject it as malformed, and resend nothing. For those that resend only
-// unanswered commands it is an incomplete reply. It is nested because a reader of strings accepts
-// the last line. See journal/bug-w4-close-repeats-writes.md.
-inline constexpr std::string_view kAbortedReply =
-    "*2\r\n*2\r\n:the server closed the connection\r\n";
+// after a closed connection reject its length, and resend nothing. For other RESP3 parsers it is an
+// incomplete reply. RESP2 lacks its type, so no lenient parser of that version takes it for a
+// value. See journal/bug-closing-reply-read-as-value.md.
+inline constexpr std::string_view kAbortedReply = "=99EOF\r\n";
 
 }  // namespace pairkv::resp
 

@@ -31,7 +31,7 @@ class RespConnection:
 
     def read_reply(self) -> Reply:
         line = self.input.readline().decode("latin-1")
-        if not line.endswith("\r\n") or line == ":the server closed the connection\r\n":
+        if not line.endswith("\r\n") or line == "=99EOF\r\n":
             raise ConnectionError("the connection closed before the end of a reply")
         marker, text = line[0], line[1:-2]
         if marker == "+":
