@@ -98,14 +98,13 @@ void Pipeline::StartTasks(bool is_stopping) {
 
 void Pipeline::StartTask(QueuedTask& first, bool is_stopping) {
   const Plan& plan = first.task.plan;
-  // After -TRYAGAIN, unlike nil, a client could resend the block without its WATCH.
-  if (plan.GetWatchCheckCount() > 0 && plan.token.empty() &&
-      (plan.watch_list->has_failed || is_stopping)) {
+  if (plan.GetWatchCheckCount() > 0 && plan.token.empty() && plan.watch_list->has_failed) {
     return FailTask(first, {.outcome = Outcome::kCheckFailed});
   }
   const Duration timeout = deadlines_.ComputeTimeout(first);
   if (timeout == Duration() || is_stopping) {
     server_.runtime.counters().Increment("resp_refused_commands");
+    if (!plan.token.empty() && !is_stopping) RefuseSuccessors({&first}, queue_);
     // An earlier send of the same token may have applied.
     return FailTask(first,
                     {.outcome = plan.token.empty() ? Outcome::kUnavailable : Outcome::kUnknown});
@@ -359,9 +358,15 @@ void Pipeline::CommitTask(QueuedTask& queued, Results results) {
 void Pipeline::FailTask(QueuedTask& queued, const Result& result) {
   const Plan& plan = queued.task.plan;
   reservation_.OnTaskEnded(plan, result.outcome);
-  if (plan.watch_list) plan.watch_list->has_failed = true;
+  if (plan.watch_list && !plan.is_multi) plan.watch_list->has_failed = true;
   ReplyWriter writer(server_.scratch, queued.task.protocol);
-  WriteFailedReply(plan, result, writer);
+  // After -TRYAGAIN, unlike nil, a client could resend the block without its WATCH.
+  if (plan.GetWatchCheckCount() > 0 && plan.token.empty() &&
+      (result.outcome == Outcome::kUnavailable || result.outcome == Outcome::kConflict)) {
+    WriteFailedReply(plan, {.outcome = Outcome::kCheckFailed}, writer);
+  } else {
+    WriteFailedReply(plan, result, writer);
+  }
   queue_.FinishTask(queued, server_.TakeScratch());
   on_progress_();
 }

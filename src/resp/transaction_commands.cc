@@ -48,6 +48,12 @@ void HandleExec(CommandContext& context) {
     Plan& plan = context.task.plan;
     plan = std::move(*session.transaction);
     plan.watch_list = session.watch_list;
+    if (plan.watch_list && !plan.token.empty()) {
+      session.watched_token = plan.token;
+      session.token_watch_list = plan.watch_list;
+    } else if (!plan.watch_list && plan.token == session.watched_token) {
+      plan.watch_list = session.token_watch_list;
+    }
     if (plan.watch_list) PrependWatchChecks(plan);
     if (plan.operations.empty()) context.task.ordering = Ordering::kConnection;
     if (!plan.NeedsCall()) WriteCommittedReply(plan, {}, context.reply);

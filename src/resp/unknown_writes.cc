@@ -2,12 +2,11 @@
 
 #include <algorithm>
 
-#include "absl/container/flat_hash_set.h"
 #include "protocol/keys.h"
 
 namespace pairkv::resp {
 
-void UnknownWrites::AddWrites(const Batch& batch, TaskQueue& queue) {
+absl::flat_hash_set<uint64_t> RefuseSuccessors(const Batch& batch, TaskQueue& queue) {
   const bool is_exclusive = batch[0]->task.ordering == Ordering::kConnection;
   absl::flat_hash_set<uint64_t> hashes;
   for (const QueuedTask* write : batch) {
@@ -18,9 +17,15 @@ void UnknownWrites::AddWrites(const Batch& batch, TaskQueue& queue) {
     return hashes.contains(HashBytes(operation.key));
   };
   for (QueuedTask& queued : queue.tasks()) {
-    queued.is_refused |= is_exclusive || queued.task.ordering == Ordering::kConnection ||
-                         std::ranges::any_of(queued.task.plan.operations, has_written_key);
+    queued.is_refused = queued.is_refused || is_exclusive ||
+                        queued.task.ordering == Ordering::kConnection ||
+                        std::ranges::any_of(queued.task.plan.operations, has_written_key);
   }
+  return hashes;
+}
+
+void UnknownWrites::AddWrites(const Batch& batch, TaskQueue& queue) {
+  const absl::flat_hash_set<uint64_t> hashes = RefuseSuccessors(batch, queue);
   const PendingCount pending_count = batch[0]->pending_write_count;
   if (!pending_count) return;
   if (writes_.size() > cleanup_size_) {
@@ -30,7 +35,7 @@ void UnknownWrites::AddWrites(const Batch& batch, TaskQueue& queue) {
   open_pipeline_time_ = runtime_.GetTime();
   pending_counts_.push_back(pending_count);
   for (const uint64_t hash : hashes) writes_[hash] = {pending_count, runtime_.GetTime()};
-  has_exclusive_write_ |= is_exclusive;
+  has_exclusive_write_ |= batch[0]->task.ordering == Ordering::kConnection;
 }
 
 bool UnknownWrites::RefuseTask(const Task& task) {

@@ -7,9 +7,13 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "resp/task_queue.h"
 
 namespace pairkv::resp {
+
+// Refuses the tasks of `queue` that are ordered after `batch`. Returns the hashes of its keys.
+absl::flat_hash_set<uint64_t> RefuseSuccessors(const Batch& batch, TaskQueue& queue);
 
 // Such a write would overtake the commands that its client sent without knowing of it, and RESP
 // does not show which those are. So while one is pending, no write that is ordered after it runs on
