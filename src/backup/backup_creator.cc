@@ -70,6 +70,13 @@ bool BackupCreator::OnNodeMessage(NodeId node, MessageType type, std::string_vie
   return OnPage(node, read->second, page);
 }
 
+void BackupCreator::OnNodeFragment(NodeId node) {
+  const auto read = reads_.find(node);
+  if (read == reads_.end() || !read->second.is_running) return;
+  read->second.timeout_timer.Stop();
+  read->second.timeout_timer.Start(kPageTimeout);
+}
+
 void BackupCreator::OnNodeClosed(NodeId node, const absl::Status& reason) {
   if (absl::IsPermissionDenied(reason)) {
     password_refusal_ = reason;

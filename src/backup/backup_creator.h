@@ -63,6 +63,7 @@ class BackupCreator final : private SnapshotChannels::Handler {
   };
 
   bool OnNodeMessage(NodeId node, MessageType type, std::string_view payload) override;
+  void OnNodeFragment(NodeId node) override;
   void OnNodeClosed(NodeId node, const absl::Status& reason) override;
 
   void StartCut();

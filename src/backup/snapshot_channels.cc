@@ -36,6 +36,7 @@ class SnapshotChannels::NodeChannel final : public Channel::Handler {
     first_request_time_ = Time::max();
     return owner_.handler_.OnNodeMessage(node_, type, payload);
   }
+  void OnFragment(Channel& /*channel*/) override { owner_.handler_.OnNodeFragment(node_); }
   void OnClose(Channel& /*channel*/, const absl::Status& reason) override {
     const auto self = owner_.channels_.extract(node_);
     owner_.handler_.OnNodeClosed(

@@ -19,6 +19,8 @@ class SnapshotChannels {
     virtual ~Handler() = default;
     // Returns false if the message is malformed.
     virtual bool OnNodeMessage(NodeId node, MessageType type, std::string_view payload) = 0;
+    // A part of a large message has arrived.
+    virtual void OnNodeFragment(NodeId node) = 0;
     virtual void OnNodeClosed(NodeId node, const absl::Status& reason) = 0;
   };
 

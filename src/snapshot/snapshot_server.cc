@@ -18,7 +18,7 @@ SnapshotServer::SnapshotServer(NodeContext& context, Replicator& replicator,
     : context_(context),
       replicator_(replicator),
       copy_sender_(copy_sender),
-      idle_timer_(context.runtime, [this] { EndCut(); }) {}
+      idle_timer_(context.runtime, [this] { OnIdleTimeout(); }) {}
 
 void SnapshotServer::Adopt(std::unique_ptr<Channel> channel) {
   if (cut_ && cut_owner_->remote().client_id == channel->remote().client_id) EndCut();
@@ -30,6 +30,7 @@ void SnapshotServer::Adopt(std::unique_ptr<Channel> channel) {
 bool SnapshotServer::OnMessage(Channel& channel, MessageType type, std::string_view payload) {
   if (channel.connection().GetUnsentBytes() > kMaxUnsentBytes) return false;
   if (&channel == cut_owner_) {
+    undelivered_bytes_ = 0;
     idle_timer_.Stop();
     idle_timer_.Start(kCutIdleTimeout);
   }
@@ -116,7 +117,15 @@ void SnapshotServer::OnSnapshotCommitted(BucketId bucket, CommitStatus status) {
   confirmation_.reset();
 }
 
+void SnapshotServer::OnIdleTimeout() {
+  const size_t byte_count =
+      cut_owner_->GetUnsentBytes() + cut_owner_->connection().GetUnacknowledgedBytes();
+  if (std::exchange(undelivered_bytes_, byte_count) == byte_count) return EndCut();
+  idle_timer_.Start(kCutIdleTimeout);
+}
+
 void SnapshotServer::EndCut() {
+  undelivered_bytes_ = 0;
   cut_.reset();
   cut_owner_ = nullptr;
   ++cut_generation_;

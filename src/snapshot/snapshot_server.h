@@ -32,6 +32,8 @@ class SnapshotServer final : private Channel::Handler {
   bool OnCutRequest(Channel& channel, const CutRequest& request);
   void ConfirmSnapshots(CutReply reply);
   void OnSnapshotCommitted(BucketId bucket, CommitStatus status);
+  // Ends the cut, unless a page is still on its way to its owner.
+  void OnIdleTimeout();
   void EndCut();
 
   NodeContext& context_;
@@ -43,6 +45,7 @@ class SnapshotServer final : private Channel::Handler {
   uint64_t cut_generation_ = 0;   // Changes when a cut ends.
   std::optional<PendingConfirmation> confirmation_;
   Timer idle_timer_;
+  size_t undelivered_bytes_ = 0;  // At the last idle timeout since the owner's last message.
 };
 
 }  // namespace pairkv
