@@ -49,8 +49,10 @@ absl::Status AdminSession::DrainNode(NodeId node, Duration timeout) {
 absl::Status AdminSession::CheckDownNodeStopped(NodeId node, bool is_running_locally) {
   PAIRKV_TRY_VALUE(status, GetStatus());
   const NodeSummary* summary = FindNodeSummary(status, node);
+  // The node may be the base of a log-only backup.
+  const bool has_pending_copies = status.log_only_bucket_count + status.copying_bucket_count > 0;
   if (summary == nullptr || summary->state != NodeState::kDown ||
-      (summary->primary_count + summary->backup_count == 0 &&
+      (summary->primary_count + summary->backup_count == 0 && !has_pending_copies &&
        !absl::c_linear_search(status.awaited_nodes, node))) {
     return absl::OkStatus();
   }
@@ -63,7 +65,7 @@ absl::Status AdminSession::CheckDownNodeStopped(NodeId node, bool is_running_loc
   }
   if (!is_running) return absl::OkStatus();
   return absl::FailedPreconditionError(
-      fmt::format("node {} still runs, and its buckets have not failed over; let it reach the "
+      fmt::format("node {} still runs, and buckets may need its copies; let it reach the "
                   "controller, or stop it first",
                   node));
 }

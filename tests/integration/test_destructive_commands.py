@@ -1,8 +1,9 @@
 """`admin recover-bucket` and `admin remove` act only on what is proven lost."""
 
+import json
 import shutil
 
-from harness import run_pairkv, wait_until
+from harness import LOOPBACK, run_pairkv, wait_until
 
 KEYS = [f"key{index}" for index in range(200)]
 
@@ -15,6 +16,25 @@ def pause_pair(cluster, key):
         cluster.pause_node(node_id)
     wait_until(lambda: all(cluster.get_status()["nodes"][each]["state"] == "down" for each in pair))
     return pair
+
+
+def count_pending_copies(seed_flag):
+    status = json.loads(run_pairkv("status", "--json", seed_flag, check=False).stdout)
+    return status["buckets"]["log_only"]
+
+
+def test_paused_base_of_a_log_only_backup_is_not_removed(start_cluster):
+    flag = "--controller-flag=--failure-timeout-ms=1000"
+    cluster = start_cluster(flag, node_count=5, bucket_count=1)
+    route = cluster.locate_key("key")
+    client = cluster.connect(route["backup"])
+    for index in range(200):
+        client.set(index, b"x" * 1_000_000)
+    cluster.pause_node(route["primary"])
+    seed = f"--seeds={LOOPBACK}:{cluster.get_node(route['backup'])['port']}"
+    wait_until(lambda: count_pending_copies(seed))
+    result = run_pairkv("admin", "remove", route["primary"], seed, check=False)
+    assert "still runs" in result.stderr or not count_pending_copies(seed)
 
 
 def test_paused_holders_are_neither_recovered_nor_removed(start_cluster):
