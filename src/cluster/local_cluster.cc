@@ -213,6 +213,14 @@ absl::Status LocalCluster::Up(Duration timeout) {
   }
   // The update records which etcd members have data.
   if (status.ok()) return Update(absl::OkStatus);
+  if (absl::IsDeadlineExceeded(status)) {
+    absl::StatusOr<ClusterProbe> probe = ClusterProbe::Connect({.directory = directory_});
+    if (probe.ok() && CheckAllBucketsServe(*probe, {}).ok()) {
+      PAIRKV_TRY(Update(absl::OkStatus));
+      return absl::DeadlineExceededError(fmt::format(
+          "{}; all buckets serve, so the processes keep running", std::string(status.message())));
+    }
+  }
   StopRecords(started).IgnoreError();
   return status;
 }

@@ -95,7 +95,8 @@ absl::StatusOr<std::vector<NodeStatus>> CheckNodesReady(ClusterProbe& probe,
     if (!status.ok()) return absl::UnavailableError(status.status().message());
     if (!status->is_ready) {
       return absl::UnavailableError(
-          fmt::format("node {} has not registered with a controller", status->member.node));
+          fmt::format("node {} has not registered with a controller, or cannot write its log",
+                      status->member.node));
     }
     statuses.push_back(*std::move(status));
   }

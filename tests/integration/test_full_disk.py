@@ -75,6 +75,30 @@ def test_nodes_resume_when_their_disks_have_space(tmp_path):
     run_in_mount_namespace(check_cluster_resumes, tmp_path)
 
 
+def check_start_with_one_full_disk(directory):
+    mount_node_disks(directory, "size=256m")
+    with run_cluster(directory, node_count=NODE_COUNT, bucket_count=16) as cluster:
+        filler = Path(directory) / "node-1/filler"
+        subprocess.run(["dd", "if=/dev/zero", f"of={filler}", "bs=1M"], capture_output=True)
+
+        def has_failed():
+            with contextlib.suppress(redis.ResponseError):
+                cluster.connect().mset({f"key:{index}": VALUE for index in range(100)})
+            return get_probe_codes(cluster.get_node(1)) == [200, 503]
+
+        wait_until(has_failed)
+        wait_until(lambda: cluster.get_status()["nodes"][1]["state"] == "down")
+        cluster.wait_until_balanced()
+        cluster.stop()
+        result = cluster.run("cluster", "up", "--timeout", 20, check=False)
+        assert "node 1" in result.stderr and "keep running" in result.stderr
+        assert cluster.connect().set("key", "value")
+
+
+def test_cluster_up_keeps_a_serving_cluster_with_one_full_disk(tmp_path):
+    run_in_mount_namespace(check_start_with_one_full_disk, tmp_path)
+
+
 def test_failed_log_fails_the_liveness_probe(cluster):
     node = cluster.get_node(1)
     assert get_probe_codes(node) == [200, 200]
