@@ -3,6 +3,7 @@
 
 #include "cli/admin_session.h"
 #include "cli/commands.h"
+#include "cli/maintenance.h"
 #include "cluster/local_cluster.h"
 #include "cluster/status_macros.h"
 #include "monitoring/status_format.h"
@@ -36,6 +37,10 @@ absl::Status RunDrain(const AdminFlags& flags) {
 absl::Status RunUndrain(const AdminFlags& flags) {
   PAIRKV_TRY_VALUE(session, AdminSession::Connect(flags.connection));
   PAIRKV_TRY(session.Run(&AdminClient::UndrainNode, flags.node));
+  if (!flags.connection.directory.empty()) {
+    PAIRKV_TRY_VALUE(cluster, LocalCluster::Open(flags.connection.directory));
+    PAIRKV_TRY(RemoveDrainMarker(cluster, flags.node));
+  }
   return PrintSuccess(flags, fmt::format("node {} takes buckets again", flags.node));
 }
 

@@ -78,11 +78,9 @@ std::filesystem::path GetDrainMarkerPath(const LocalCluster& cluster, NodeId nod
 absl::Status CancelOwnDrain(const LocalCluster& cluster, AdminSession& session, NodeId node) {
   const std::filesystem::path path = GetDrainMarkerPath(cluster, node);
   std::error_code error;
-  if (exists(path, error)) {
-    PAIRKV_TRY(session.Run(&AdminClient::UndrainNode, node));
-    remove(path, error);
-  }
-  return ConvertFileError(error, "remove", path);
+  if (!exists(path, error)) return ConvertFileError(error, "read", path);
+  PAIRKV_TRY(session.Run(&AdminClient::UndrainNode, node));
+  return RemoveDrainMarker(cluster, node);
 }
 
 absl::Status ReplaceNodeProcess(LocalCluster& cluster, NodeId node, Duration timeout) {
@@ -185,6 +183,13 @@ absl::Status SetAsideDirectory(const std::filesystem::path& directory) {
 }
 
 }  // namespace
+
+absl::Status RemoveDrainMarker(const LocalCluster& cluster, NodeId node) {
+  const std::filesystem::path path = GetDrainMarkerPath(cluster, node);
+  std::error_code error;
+  remove(path, error);
+  return ConvertFileError(error, "remove", path);
+}
 
 absl::Status RestartRolling(LocalCluster& cluster, Duration timeout) {
   PAIRKV_TRY_VALUE(session, AdminSession::Connect({.directory = cluster.directory()}));

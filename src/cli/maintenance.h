@@ -10,6 +10,9 @@ namespace pairkv {
 // applies to each step. Prints its progress.
 absl::Status RestartRolling(LocalCluster& cluster, Duration timeout);
 
+// After this, no rolling restart takes a drain of `node` for its own.
+absl::Status RemoveDrainMarker(const LocalCluster& cluster, NodeId node);
+
 // Replaces the etcd member `id` with an empty one at the same address, which copies the state
 // from the others. They must have a quorum without it. Its old data directory is renamed.
 absl::Status ReplaceEtcdMember(LocalCluster& cluster, uint32_t id, Duration timeout);

@@ -30,3 +30,13 @@ def test_repeated_restart_starts_the_node_that_has_stopped(start_cluster):
     wait_until(lambda: not is_port_open(cluster.get_node(0)["port"]))
     cluster.run("cluster", "restart", "--timeout", 60)
     assert [node["state"] for node in cluster.get_status()["nodes"]] == ["up"] * 3
+
+
+def test_restart_keeps_a_drain_from_after_an_undrain(start_cluster):
+    cluster = start_cluster(bucket_count=8)
+    (cluster.directory / "node-0.restarting").touch()
+    for command in ("undrain", "drain"):
+        cluster.run("admin", command, 0)
+    cluster.run("cluster", "stop-node", 0)
+    cluster.run("cluster", "restart", "--timeout", 60)
+    assert cluster.get_status()["nodes"][0]["state"] == "drained"
