@@ -82,7 +82,10 @@ void SkipCommand(SessionState& session, std::string_view command_name) {
     return EqualsIgnoreCase(command_name, name);
   };
   if (session.transaction && (is_command("exec") || is_command("discard"))) {
+    // The client gets -TRYAGAIN, and may resend the block without its WATCH.
+    const bool keeps_guard = session.watch_list && is_command("exec");
     session.EndTransaction();
+    if (keeps_guard) FailWatch(session);
   } else if (session.transaction || is_command("multi")) {
     AbortTransaction(session);
   } else if (is_command("watch")) {
