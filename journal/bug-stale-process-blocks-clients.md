@@ -42,8 +42,8 @@ They count only in the check above, so no request goes to such a process. Each c
 
 An independent test of the operator's tools evicted two nodes in turn, restarted the others, and gave `backup create` the
 second as its seed. It found no cut. A reply lists only the nodes that changed after the requested version, and the seed's
-map already had the first eviction, so no reply named that process. This is open; asking for all nodes after a refusal is left to try.
-The expected failure is `test_backup_succeeds_with_two_stale_nodes`.
+map already had the first eviction, so no reply named that process. A backup now asks for all nodes for 3 s after it has
+refused a process, which only enlarges those replies.
 
 ## The open case
 

@@ -96,9 +96,13 @@ bool SnapshotChannels::IsKnownProcess(const Hello& hello) const {
   return MatchesProcess(hello, entry != nodes_.end() ? &entry->second : nullptr);
 }
 
-// Known processes without a controller never hear of restarts. Their eviction or replacement has
-// changed their records, so a newer reply lists them. A copy of a stopped cluster has no running
-// process's tag.
+// MatchesOpenChannels needs a reply that lists every node.
+MapVersion SnapshotChannels::map_version() const {
+  return runtime_.GetTime() - last_refusal_time_ < kResponseTimeout ? 0 : map_version_;
+}
+
+// Known processes without a controller never hear of restarts. A copy of a stopped cluster has no
+// running member's tag.
 bool SnapshotChannels::MatchesOpenChannels(const CutReply& reply) const {
   std::vector<NodeInfo> infos = reply.nodes;
   DecodeIncarnationTags(reply.incarnation_tags, infos);
@@ -125,6 +129,7 @@ bool SnapshotChannels::AdmitProcess(const Hello& hello) {
     last_admission_time_ = runtime_.GetTime();
     return true;
   }
+  last_refusal_time_ = runtime_.GetTime();
   if (runtime_.GetTime() - last_admission_time_ > kResponseTimeout) {
     nodes_.clear();
     map_version_ = 0;

@@ -33,7 +33,8 @@ class SnapshotChannels {
   std::vector<NodeId> ConnectNodes();
   // Learns the cluster from the `reply` of `node`.
   void LearnNodes(NodeId node, const CutReply& reply);
-  MapVersion map_version() const { return map_version_; }
+  // Replies need to list only the nodes that have changed after this version.
+  MapVersion map_version() const;
   ClusterId cluster_id() const { return cluster_id_; }
   static bool IsSeed(NodeId node) { return node > kNoNode; }
 
@@ -63,6 +64,7 @@ class SnapshotChannels {
   uint64_t client_id_;
   ClusterId cluster_id_ = 0;
   MapVersion map_version_ = 0;
+  Time last_refusal_time_ = Time::min() / 2;
   Time last_admission_time_{};
   std::map<NodeId, NodeInfo> nodes_;
   std::map<NodeId, std::unique_ptr<NodeChannel>> channels_;
