@@ -71,6 +71,7 @@ not delayed. The same rule follows an outage above an hour, and the delay carrie
 
 A record has no TTL. It is taken as the longest of 700 s, of those that the node has seen, and of the time from the bucket's last write to its last expiry.
 So a retention above the default can still be short on a node that has seen no token with it, by the time between the bucket's last such token and its last write.
+The expected failure is `LongTtlSurvivesAnOutageThatAWriteFollows`.
 
 Cost: in format 3, inherited tokens last up to 700 s longer, even with a short retention.
 Further tests: `Format3TokenRetentionScenario` and `TokenTimeEstimateTest`.

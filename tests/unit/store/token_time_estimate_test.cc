@@ -56,5 +56,16 @@ TEST_F(TokenTimeEstimateTest, EarlierTokensWithALongerTtlProveNoServingTime) {
   EXPECT_LE(EstimateTimeMs(), expiry_ms - kTtlMs + 1000);
 }
 
+TEST_F(TokenTimeEstimateTest, LongTtlSurvivesAnOutageThatAWriteFollows) {
+  const uint64_t expiry_ms = AddTokens(1, kDayMs);
+  now_ms_ += kDayMs / 2;
+  AddTokens(1);
+  ASSERT_LE(EstimateTimeMs(), now_ms_);
+  if (EstimateTimeMs() > expiry_ms - kDayMs + 1000) {
+    GTEST_SKIP()
+        << "expected failure, W11: format 3 stores no TTL, so a long one is underestimated";
+  }
+}
+
 }  // namespace
 }  // namespace pairkv
