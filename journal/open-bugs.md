@@ -11,48 +11,49 @@ The README has the effect of each row.
 | ID | Trigger | State | Expected failure | Record |
 | --- | --- | --- | --- | --- |
 | | **Lost data and wrong answers** | | | |
-| W4, 2.3 | A server crashes under a write without a token, or stops while the client pauses for over 3 s in a pipeline or after `WATCH` | impossible | `test_a_resent_pipeline_applies_once`, `test_the_rest_of_an_interrupted_block_does_not_apply` | [w4-close-repeats-writes](bug-w4-close-repeats-writes.md), [block-resent-in-part](bug-block-resent-in-part.md) |
-| 1.5 | Both disks of a pair are lost, the second before the failover has copied the bucket | **open, fix left to try** | `test_write_after_a_failover_survives_the_loss_of_both_old_disks` | [1-5-two-lost-disks-in-a-failover](bug-1-5-two-lost-disks-in-a-failover.md) |
+| W4, 2.3 | A server crashes under a write without a token, or stops while the client pauses for over 3 s in a pipeline or after `WATCH` | impossible | `test_a_resent_pipeline_applies_once`, `test_the_rest_of_an_interrupted_block_does_not_apply`, `test_a_stop_drops_no_idle_watch` | [w4-close-repeats-writes](bug-w4-close-repeats-writes.md), [block-resent-in-part](bug-block-resent-in-part.md) |
 | W11, 2.4 | A token is resent after its retention, through a client or gateway that does not know its first send | impossible | `test_caller_disconnected_for_the_whole_retention_pays_once` | [w11-token-applies-twice](bug-w11-token-applies-twice.md) |
-| W11 | Before format 4 is active, a long outage precedes a failover or `backup recover` | open in format 3, which cannot store the serving time; not attempted | `test_outage_extends_a_format_3_token_across_a_failover`, `test_recover_from_format_3_keeps_a_token_that_an_outage_extends` | [w11-token-applies-twice](bug-w11-token-applies-twice.md), [restore-drops-extended-tokens](bug-restore-drops-extended-tokens.md) |
+| W11 | Before format 4 is active, and with a retention above the default, a long outage precedes a failover or `backup recover` | fixed up to the default; format 3 stores no retention | `LongTtlSurvivesAnOutageThatAWriteFollows` | [w11-token-applies-twice](bug-w11-token-applies-twice.md), [restore-drops-extended-tokens](bug-restore-drops-extended-tokens.md) |
 | W16, 1.3 | One holder's disk is lost, and the other's is [rolled back](../docs/guarantees.md#what-cannot-be-detected) across a reboot | impossible | `test_only_disk_is_refused_after_a_rollback_and_a_reboot` | [w16-only-disk-lacks-a-write](bug-w16-only-disk-lacks-a-write.md) |
 | W6, 2.2 | Both holders are removed while they run, cut off, and their bucket is recovered by force | impossible | `test_replaced_pair_serves_nothing_after_a_forced_recovery` | [w6-down-taken-for-lost](bug-w6-down-taken-for-lost.md) |
 | W7, 1.6 | `backup recover` gets only devices that were rolled back, or old copies beside a stale original | impossible | `test_recover_doubts_an_old_copy_beside_a_stale_original`, `test_recover_doubts_directories_that_were_rolled_back_in_place` | [w7-recover-proves-stale-buckets](bug-w7-recover-proves-stale-buckets.md) |
 | W15, 1.4 | etcd is restored, and only nodes that missed everything since its snapshot start | impossible | `test_restored_etcd_is_detected_by_nodes_that_missed_the_later_history` | [w15-etcd-goes-backwards](bug-w15-etcd-goes-backwards.md) |
 | 2.6, 2.8 | A client reaches only a copied node at an original address, or a copied etcd member is started by hand | impossible | `test_gateway_that_reaches_no_original_node_writes_nothing_to_a_copy`, `test_copied_etcd_member_does_not_know_the_original` | [2-6-copied-node-address](bug-2-6-copied-node-address.md), [w15-etcd-goes-backwards](bug-w15-etcd-goes-backwards.md) |
-| new | Checks of one transaction fail in two buckets | **open, fix left to try** | `test_checks_that_fail_in_two_buckets_report_a_state_that_existed` | [failed-check-shows-half-a-trade](bug-failed-check-shows-half-a-trade.md) |
-| new | One transaction reads `PTTL` in several buckets | **open, fix left to try** | `test_keys_with_one_expiry_time_have_one_pttl_in_a_transaction` | [wide-deletion-count](bug-wide-deletion-count.md) |
-| X19 | `DBSIZE` or `SCAN` runs beside a transaction | open; three designs rejected, none built | `test_dbsize_counts_no_part_of_a_transaction` | [x19-dbsize-is-no-snapshot](bug-x19-dbsize-is-no-snapshot.md) |
+| X19 | `SCAN` runs beside a transaction; or `DBSIZE` does, with a node of 0.2.0 | impossible for a whole iteration; an atomic page is not built | `test_scan_returns_no_part_of_a_transaction` | [x19-dbsize-is-no-snapshot](bug-x19-dbsize-is-no-snapshot.md) |
+| regression | phpredis 5 reads a server's [closing reply](docs/redis-clients.md#when-a-server-closes-a-connection) in `rawCommand` | partly fixed; no reply that suits every library was found | `test_phpredis_reconnects_after_a_raw_command_reads_the_closing_reply` | [closing-reply-read-as-value](bug-closing-reply-read-as-value.md) |
 | | **Crashes** | | | |
-| C7 | One bucket fills a node to its memory limit, and a failover takes back a `DEL` of all of it | **open, not traced** | `test_rollback_at_the_memory_limit_ends_no_node` | [c7-deletion-exhausts-memory](bug-c7-deletion-exhausts-memory.md) |
-| 3.13 | Many C++ clients leave large replies unread on a full node with a limit below 768 MiB | partly fixed | `test_unread_native_replies_fit_a_small_full_node` | [unread-replies-exhaust-memory](bug-unread-replies-exhaust-memory.md) |
-| new | A block with a token reads about 15 MB on a full node of a few hundred MiB | open, not attempted | `test_large_results_of_tokens_fit_a_small_full_node` | [stored-results-exhaust-memory](bug-stored-results-exhaust-memory.md) |
+| new | A node of a few hundred MiB gets hundreds of large writes beside a paused backup, or many token results of over 10 MB | **open**; one attempt failed | `test_burst_of_overwrites_ends_no_full_node` | [burst-of-writes-exhausts-memory](bug-burst-of-writes-exhausts-memory.md), [stored-results-exhaust-memory](bug-stored-results-exhaust-memory.md) |
 | | **Refusals and delays** | | | |
 | U11, 3.11 | A bucket cannot serve | impossible for a commit in doubt; three other cases not built | `test_key_of_running_pair_is_readable_while_the_home_is_down` | [u11-keys-locked-while-home-is-down](bug-u11-keys-locked-while-home-is-down.md) |
 | X20, 3.12 | A holder restarts after a power loss while its partner is down | impossible | `test_rebooted_holder_serves_while_its_partner_stays_down` | [x20-intact-copy-waits](bug-x20-intact-copy-waits.md) |
-| regression | A replaced node's old process runs without a controller, and all other nodes restart | open; tags of replaced processes in the map are left to try | `test_gateway_that_reaches_a_replaced_process_follows_restarts` | [stale-process-blocks-clients](bug-stale-process-blocks-clients.md) |
-| 3.6 | A node's data path is slow, but its heartbeats are prompt | open, not attempted | `NodeWithSlowAcknowledgementsAndPromptHeartbeatsIsReplaced` | [3-6-and-3-17-undetected-faults](bug-3-6-and-3-17-undetected-faults.md) |
-| 3.17 | Only one client cannot reach a primary | open, not attempted | `OnlyClientThatCannotReachAPrimaryIsServed` | [3-6-and-3-17-undetected-faults](bug-3-6-and-3-17-undetected-faults.md) |
-| new (O10) | A large bucket gets over 88 MiB of writes during its planned move | partly fixed; slowing its writers is left to try | `test_no_request_waits_for_an_image_in_a_drain_under_full_load` | [move-outrun-by-writes](bug-move-outrun-by-writes.md) |
-| regression | A node with little memory is drained under heavy writes, over a slow link | open, not attempted | `test_no_write_fails_in_a_drain_with_a_small_memory_limit` | [move-limit-fails-drain](bug-move-limit-fails-drain.md) |
-| new | A drain's copy saturates a slow link | open, not attempted | `test_drain_does_not_exclude_the_source_of_its_move` | [drain-excludes-source](bug-drain-excludes-source.md) |
+| G26 | In a restart of the whole cluster, one disk is lost and another node stays down | the price of W15 | `IntactHolderNeedsNoUnrelatedNodeAfterARestart` | [w15-etcd-goes-backwards](bug-w15-etcd-goes-backwards.md) |
+| U6 | A restored bucket exceeds about half of a node's memory limit, and a holder fails | partly fixed | `test_restored_large_bucket_gets_a_second_copy` | [u6-large-buckets](bug-u6-large-buckets.md) |
+| regression | A cut-off process outlives a restart of all others, and is replaced only then | partly fixed; the rest equals a copied cluster | `test_gateway_leaves_a_process_that_was_replaced_after_a_cluster_restart` | [stale-process-blocks-clients](bug-stale-process-blocks-clients.md) |
+| new | A group of nodes reaches the controller, but no other node | partly fixed; a relay is not built | `PairThatReachesNoOtherNodeCommitsTrades` | [pair-of-demoted-nodes](bug-pair-of-demoted-nodes.md) |
+| 3.6 | A node's data path is slow, but its heartbeats are prompt | attempted: it excluded healthy nodes | `NodeWithSlowAcknowledgementsAndPromptHeartbeatsIsReplaced` | [3-6-and-3-17-undetected-faults](bug-3-6-and-3-17-undetected-faults.md) |
+| 3.17 | Only one client cannot reach a primary | attempted: one bad client moved every primary | `OnlyClientThatCannotReachAPrimaryIsServed` | [3-6-and-3-17-undetected-faults](bug-3-6-and-3-17-undetected-faults.md) |
+| new (O10) | Very many writers outrun the planned move of a large bucket, or its target stalls | partly fixed | `test_no_request_waits_for_an_image_in_a_drain_under_full_load` | [move-outrun-by-writes](bug-move-outrun-by-writes.md) |
+| new | A copy starts on a link of 20 Mbit/s or less | partly fixed | `SourceOfAMoveKeepsItsBucket` | [drain-excludes-source](bug-drain-excludes-source.md) |
 | C9, 3.14 | A write returns tens of megabytes on a busy machine | partly fixed | `test_write_with_the_largest_reply_has_a_known_outcome` | [write-with-the-largest-reply](bug-write-with-the-largest-reply.md) |
 | U8, 3.9 | About 40 or more versioned RESP trades per second on one key, or many `Update`s of two hot keys | partly fixed. The RESP part has no test, which would assert speed | `UpdatesOfTwoHotKeysNeedFewAttempts` | [u8-resp-hot-keys](bug-u8-resp-hot-keys.md), [u8-native-hot-keys](bug-u8-native-hot-keys.md) |
-| regression | Hundreds of callers write one hot key and set several relative TTLs, while those keys expire or others renew them | open, not attempted | `test_blocks_on_a_hot_key_commit_while_their_other_keys_expire`, `test_blocks_that_renew_a_hot_key_commit_beside_plain_renewals` | [hot-key-with-short-ttls](bug-hot-key-with-short-ttls.md) |
+| 3.10 | A client with a round trip above 50 ms updates a hot key | reduced; shown only in simulation | `SlowClientCommitsOnAHotKey` | [retry-hops](retry-hops.md) |
 | G23 | Several clients cannot reach a node | the price of the fix for false reports | `NodeThatClientsCannotReachKeepsNoCopy` | [false-unreachable-reports](bug-false-unreachable-reports.md) |
 | lead | Two application sessions falsely report a node as unreachable | impossible | `test_false_unreachable_reports_demote_no_node` | [false-unreachable-reports](bug-false-unreachable-reports.md) |
 | regression | Over 100 clients that have written leave megabytes unread | partly fixed; no further fix found | `test_stalled_writers_do_not_fail_a_read_of_the_same_size` | [stalled-readers-refuse-large-reads](bug-stalled-readers-refuse-large-reads.md) |
 | 5.3, X21 | A write ends with `-UNKNOWN` | attempted and undone: the fix needs a clock | `test_write_of_a_healthy_key_succeeds_after_an_unknown_write` | [5-3-healthy-writes-after-unknown](bug-5-3-healthy-writes-after-unknown.md) |
 | P1 | A pipelined `TXN.ID` block from before format 4, a restore or a forced recovery is resent while an unrelated bucket is down | partly fixed | `test_replay_of_a_merged_format_3_block_needs_no_other_bucket` | [p1-merged-token-records](bug-p1-merged-token-records.md) |
-| new (G9) | A token is replayed while a node of its keys is paused | open, not attempted | `test_returned_replay_causes_no_conflict` | [returned-replay-causes-conflict](bug-returned-replay-causes-conflict.md) |
 | regression (R16) | A client that has written stalls inside a command | narrowed: the price of R15 | `test_a_stalled_client_does_not_delay_a_stop` | [w4-close-repeats-writes](bug-w4-close-repeats-writes.md) |
-| new | `cluster up` runs on a host whose only node was removed, before the other hosts | open, not attempted | `test_host_of_a_removed_node_starts_before_the_other_nodes` | [removed-node-blocks-host-start](bug-removed-node-blocks-host-start.md) |
-| K6 | A backup is restored | open, not attempted | `TokenGainsAtMostTheServingTimeOfItsBucket` | [restore-drops-extended-tokens](bug-restore-drops-extended-tokens.md) |
+| new | `EXEC` gets an error in phpredis 5 | a defect of the library | `test_phpredis_reports_a_failed_check` | [exec-error-blocks-phpredis](bug-exec-error-blocks-phpredis.md) |
+| 5.2 | `TryCommit` meets a lock whose home is down | the price of G9: the owner may have returned | `ConflictIsReportedWhileTheOwnersHomeIsDown` | [finished-lock-owners](finished-lock-owners.md) |
+| G22 | A node's event loop hangs, but its process runs | the price of 6.10 | `HungEventLoopIsDetectedAsQuicklyAsAPause` | [6-10-busy-node-evicted](bug-6-10-busy-node-evicted.md) |
+| L3, L10 | One bucket exceeds a tenth of a node's capacity | the price of U6 | `test_one_tag_grows_to_200_mb_on_nodes_of_512_mb` | [u6-large-buckets](bug-u6-large-buckets.md) |
+| K10 | A hash above one transaction's limits is imported before format 4 is active | the price of 5.7 | `test_import_accepts_a_large_hash_in_format_3` | [w8-import-loses-keys](bug-w8-import-loses-keys.md) |
+| K13 | `backup recover` gets only copies, or the disks of a crashed cluster of 0.2.0 | the price of W7 | `test_recover_proves_current_copies_of_all_directories`, `test_recover_proves_a_crashed_cluster_of_the_previous_release` | [w7-recover-proves-stale-buckets](bug-w7-recover-proves-stale-buckets.md) |
 
 ## Fixed
 
-Apart from the cases above: W1-W20, C1-C10, U1-U10 and P1-P6; the entries 1.1, 1.2, 1.4, 1.6, 1.8, 1.9, 2.1, 2.4-2.6, 3.1, 3.3,
-3.4 (wrong verdicts), 3.5, 3.12, 4.2, 5.6, 5.7, 6.1 and 6.10; and X20, X22 and X25. 3.3, 3.4 and X25 were shown only in simulation.
+Apart from the cases above: W1-W20, C1-C10, U1-U10 and P1-P6; the entries 1.1, 1.2, 1.4-1.6, 1.8, 1.9, 2.1, 2.4-2.6, 3.1, 3.3,
+3.4 (wrong verdicts), 3.5, 3.12, 3.13, 4.2, 5.6, 5.7, 6.1 and 6.10; and X20, X22 and X25. 3.3, 3.4 and X25 were shown only in simulation.
 
 - [2.5: misleading results of failed checks](bug-2-5-failed-check-results.md)
 - [2.6: a copied node at the original's address answered for the original](bug-2-6-copied-node-address.md)
@@ -176,10 +177,25 @@ Apart from the cases above: W1-W20, C1-C10, U1-U10 and P1-P6; the entries 1.1, 1
 - [A write with the largest legal reply aborted small nodes](bug-write-with-the-largest-reply.md)
 - [X20, 3.12: a bucket with an intact copy refused until an operator acted](bug-x20-intact-copy-waits.md)
 - [X25: late pongs slowed a node's failure detection for good](bug-x25-peer-timeout-stays-high.md)
+- [1.5: two lost disks while a backup is log-only](bug-1-5-two-lost-disks-in-a-failover.md)
+- [`backup create` never finished on a slow link](bug-backup-slow-link.md)
+- [`cluster up` stopped a cluster whose buckets all served](bug-cluster-up-stops-serving-cluster.md)
+- [A drain got the healthy target of its moves excluded as slow (O10, O18)](bug-drain-excludes-target.md)
+- [Blocks with TTLs on a hot key were refused (G19)](bug-hot-key-with-short-ttls.md)
+- [The common limit on move suffixes fails writes during a drain (O10, O14)](bug-move-limit-fails-drain.md)
+- [An old marker made `cluster restart` undo an operator's drain](bug-old-restart-marker.md)
+- [`admin remove` accepted the running base of a log-only backup](bug-remove-accepts-running-base.md)
+- [`cluster up` failed on a host whose only node was removed (O3, O5)](bug-removed-node-blocks-host-start.md)
+- [A removed password dropped a client's `WATCH`](bug-removed-password-drops-watch.md)
+- [A resent block committed without its `WATCH`](bug-resent-block-loses-watch.md)
+- [A replay that has returned caused a conflict (G9)](bug-returned-replay-causes-conflict.md)
+- [Stalled large reads blocked a client's reads of other pairs](bug-stalled-reads-block-a-client.md)
+- [A new TTL started before a write that its transaction saw](bug-ttl-starts-before-its-transaction.md)
+- [A write passed a refused block with a token](bug-write-passes-refused-token-block.md)
 
 ## Promises that a fix narrowed
 
-Each counts as open. An [independent review](changed-tests-second-review.md) compared the documents with the promises.
+Each counts as open. G22, G26, K10, K13 and L3 are in the table above; the others have no expected failure of their own. An [independent review](changed-tests-second-review.md) compared the documents with the promises.
 
 - G26, G30: after a whole restart, a bucket with one intact holder waits for the other nodes (W15).
 - G28: a bucket whose holders are down is `waiting` until they start or are removed (W6).
@@ -191,7 +207,7 @@ Each counts as open. An [independent review](changed-tests-second-review.md) com
 - G31: `/dev/shm` keeps the records of at most 4,096 unused directories.
 - In `docs/failover.md`: a bucket whose B and C are down needs both or a proven log (X20), moves wait above a 16th of the memory, and a
   backup limits its primaries' log-only entries.
-- R15: during a stop, an `EXEC` without a token returns nil after a `WATCH` (W4).
+- R9, R15: an `EXEC` without a token returns nil instead of `-TRYAGAIN` after a `WATCH` (W4).
 - K6: a restored token keeps its remaining retention, not its expiry time (W11).
 - K10: below format 4, `import` refuses a hash above one transaction's limits (5.7).
 - K12, K13: `backup recover` proves nothing from a crashed cluster of 0.2.0, or from copies alone (W7).
@@ -199,27 +215,29 @@ Each counts as open. An [independent review](changed-tests-second-review.md) com
 - O4: a stop waits for up to 11 minutes for clients that read slowly (W4).
 - R8: `GETV` and `WATCH` of a contended key wait (U8).
 - S5: above 256 unauthenticated TLS sessions, one may be closed after 4 s (C1).
-- X19 and X26-X28 are settled [on the weaker side](documented-limits.md), and X23 and X24 in the documents only.
+- L1, G19: a token's results above 64 KiB get `-OOM` unless 12 times their size is free (stored results).
+- B7: `DBSIZE` may delay creations and deletions of keys by 0.4 s (X19), and a move its bucket's writes by 0.75 s (O10).
+- G22: a partial write of a value above 1 MiB waits for a log-only backup's image (1.5).
+- X26-X28 are settled [on the weaker side](documented-limits.md), and X23 and X24 in the documents only.
 
 ## Not reproduced
 
 - [1.7](bug-1-7-token-without-its-writes.md); the idle timeout of a backup on a slow disk; a dead excluded node that suspends moves.
+- The import of a large hash ended no backup with less memory than its primary.
 - 3.2 and 3.15 did not show in the tests of 0.2.0. Nor did 3.8, also in three later refills without load.
 
 ## Not settled
 
-None of these has an expected-failure test, and only the first has been reproduced on real processes of this release.
+None of these has an expected-failure test, or has been reproduced on real processes of this release.
 
-- After a link is cut on a network of 10 Mbit/s, a write [sometimes fails](reproduction-runs.md) over 2 s later.
-- Not tried on real processes: 3.7, 3.10, 3.16 and 5.2. [Unchanged limits](documented-limits.md): 4.1, 4.3, 4.4, 5.1, 5.4, 5.5,
+- Not tried on real processes: 3.7 and 3.16. [Unchanged limits](documented-limits.md): 4.1, 4.3, 4.4, 5.1, 5.4, 5.5,
   5.8, 6.8 and 6.9.
 - Not restored: the tests of 6.2-6.5 and 6.7. Two of 6.2 still fail with their old limits.
 - Not run with go-redis, Jedis, Lettuce or StackExchange.Redis. go-redis may resend after the closing reply.
-- From the code: a bucket above a third of a node's capacity may still fit on no survivor, if it was restored or the other
-  nodes have grown (U6); the import of a large hash checks only its primary's memory; `MayDelayReport` keeps other clients' outcome
-  queries pending; stalled reads may block others in `LargeReplyLimiter`; the TCP timeout of 5 minutes closes a client that reads nothing.
-- Possible wrong answers, from the code: a new TTL can start one round before its transaction's decision; a removed password can drop the
-  `WATCH` of a client that reconnects. Memory: `DecodeUndoSteps` on very many small fields.
+- From the code: `MayDelayReport` keeps other clients' outcome queries pending; the TCP timeout of 5 minutes closes a client that reads
+  nothing; `cluster restart` may wait its whole timeout for a node with a failed disk; after an upgrade, the fix of 2.6 needs another restart.
+- Possible wrong answers, from the code: a failed `CHECK VERSION` in a block with `WATCH`, or in an `Update`, is not confirmed against earlier
+  checks; a new TTL starts early before format 4 is active, or if a forced recovery has rebuilt its decision.
 - Seen once or twice, not traced: 40 unknown writes after a failover during a drain at 100 Mbit/s;
   364 failed calls in the 2 s after an isolation, with a throttled and limited node; failed calls in two
   upgrades under faults; an unknown `Update` 4.7 s after a partition; one repeated image on a slow disk.
