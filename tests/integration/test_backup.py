@@ -184,3 +184,12 @@ def test_backup_of_format_1_is_readable():
     fixture = REPOSITORY / "tests/compatibility/backup_version_1"
     run_pairkv("backup", "verify", fixture)
     assert run_pairkv("backup", "export", fixture).stdout == (fixture / "export.jsonl").read_text()
+
+
+def test_backup_of_format_2_restores_with_its_token(start_cluster):
+    fixture = REPOSITORY / "tests/compatibility/backup_version_2"
+    assert run_pairkv("backup", "export", fixture).stdout == (fixture / "export.jsonl").read_text()
+    target = start_cluster(node_count=2, bucket_count=4)
+    target.run("backup", "restore", fixture)
+    block = target.connect().pipeline().execute_command("TXN.ID", "deposit").incrby("wallet:1", 5)
+    assert block.execute() == [b"OK", 105]
