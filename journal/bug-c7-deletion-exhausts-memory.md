@@ -51,6 +51,9 @@ The first fix alone moved the crash to the restart, in 4 of 4 runs. With all of 
 `test_rollback_at_the_memory_limit_ends_no_node`, `test_deletion_during_compaction_ends_no_node` and
 `StepsOfManySmallFieldsTakeMemoryInProportionToTheRecord` failed before.
 
+An independent test then found that repeated small changes of many large hashes cancelled every compaction, so the log grew without a bound. Only deleted
+or replaced values count now, which must be written again before they can cancel another (`SmallChangesOfLargeRecordsCancelNoEncoder`).
+
 ## Tests and results
 
 Both cases of `test_large_deletions.py` failed before. In the reproduction, the resident size went from 283-291 MiB to a

@@ -382,17 +382,17 @@ void BucketState::ApplyMutations(std::string_view mutations, LogIndex version,
 void BucketState::ApplyMutation(const Mutation& mutation, LogIndex version,
                                 std::string_view results) {
   if (!encoders_.empty() || table_digest_ != nullptr) [[unlikely]] {
-    NotifyScans(mutation.key);
+    NotifyScans(mutation);
   }
   if (key_observer_ != nullptr) key_observer_->OnKeyChanging(table_, mutation);
   table_.Apply(mutation, version, results);
 }
 
-void BucketState::NotifyScans(std::string_view key) {
+void BucketState::NotifyScans(const Mutation& mutation) {
   // An encoder may remove itself from the list.
-  for (auto next = encoders_.begin(); next != encoders_.end();) (*next++)->PreserveRecord(key);
+  for (auto next = encoders_.begin(); next != encoders_.end();) (*next++)->PreserveRecord(mutation);
   if (table_digest_ == nullptr) return;
-  table_digest_->RemoveRecord(table_, key);
+  table_digest_->RemoveRecord(table_, mutation.key);
   if (table_digest_->changed_key_count() > kMaxDigestChangedKeyCount) table_digest_.reset();
 }
 

@@ -204,7 +204,7 @@ class BucketState {
                       const CommitTime& time = {});
   void ApplyMutation(const Mutation& mutation, LogIndex version, std::string_view results);
   // Must be called before `key` changes.
-  void NotifyScans(std::string_view key);
+  void NotifyScans(const Mutation& mutation);
   // Writes the part of an image before the bytes of GetImageResults().
   void EncodeMetadata(Encoder& encoder) const;
   const ResultLog& GetImageResults() const;

@@ -6,6 +6,14 @@
 #include "common/check.h"
 
 namespace pairkv {
+namespace {
+
+bool DiscardsValue(MutationType type) {
+  using enum MutationType;
+  return type == kDelete || type == kPut || type == kPutAtVersion || type == kPutHash;
+}
+
+}  // namespace
 
 ImageEncoder::ImageEncoder(const BucketState& state, size_t max_preserved_bytes)
     : state_(&state),
@@ -40,7 +48,8 @@ std::string_view ImageEncoder::EncodeSlice(size_t max_bytes) {
   return slice;
 }
 
-void ImageEncoder::PreserveRecord(std::string_view key) {
+void ImageEncoder::PreserveRecord(const Mutation& mutation) {
+  const std::string_view key = mutation.key;
   const RecordSet& records = state_->table().records();
   const uint64_t hash = records.HashKey(key);
   if (cursor_.HasPassed(hash) || !changed_keys_.emplace(key).second) return;
@@ -49,7 +58,7 @@ void ImageEncoder::PreserveRecord(std::string_view key) {
   const LogIndex index = state_->position().index;
   if (std::exchange(preserved_index_, index) != index) preserved_bytes_ = 0;
   const size_t record_bytes = ComputeEncodedBytes(key, record->GetView());
-  preserved_bytes_ += record_bytes;
+  if (DiscardsValue(mutation.type)) preserved_bytes_ += record_bytes;
   if (preserved_bytes_ > max_preserved_bytes_) {
     preserved_blocks_.clear();
     return Detach();

@@ -17,8 +17,8 @@ namespace pairkv {
 // record that is about to change before the scan reaches it is encoded early, and then skipped.
 class ImageEncoder final : public ImageSource {
  public:
-  // An entry whose records to encode early exceed `max_preserved_bytes` cancels the encoder,
-  // because its undo record holds another copy of them.
+  // An entry that deletes or replaces more than `max_preserved_bytes` of unencoded records cancels
+  // the encoder, because its undo record holds another copy of them.
   explicit ImageEncoder(const BucketState& state, size_t max_preserved_bytes = SIZE_MAX);
   ImageEncoder(const ImageEncoder&) = delete;
   ImageEncoder& operator=(const ImageEncoder&) = delete;
@@ -36,7 +36,7 @@ class ImageEncoder final : public ImageSource {
   friend class BucketState;
 
   // The state calls these before it changes. PreserveRecord may call Detach.
-  void PreserveRecord(std::string_view key);
+  void PreserveRecord(const Mutation& mutation);
   void PreserveResults();
   void Detach();
 

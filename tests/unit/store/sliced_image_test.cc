@@ -105,6 +105,24 @@ TEST_F(SlicedImageTest, OnlyOneEntryAboveTheLimitCancelsAnEncoder) {
   EXPECT_EQ(copy->ComputeDigest(), expected_digest);
 }
 
+TEST_F(SlicedImageTest, SmallChangesOfLargeRecordsCancelNoEncoder) {
+  using enum MutationType;
+  const auto apply_mutation = [&](const Mutation& mutation) {
+    ASSERT_TRUE(
+        state_.Apply(EncodeToString(EntryType::kWrite, WriteEntry{EncodeToString(mutation)})));
+  };
+  const std::string value(2000, 'x');
+  apply_mutation({kPut, "string", {}, value});
+  apply_mutation({kHashPut, "hash", "large", value});
+  for (const Mutation& mutation :
+       {Mutation{kHashPut, "hash", "small", "1"}, Mutation{kHashDelete, "hash", "small"},
+        Mutation{kAppend, "string", {}, "1"}, Mutation{kSetExpiry, "string", {}, {}, 999}}) {
+    ImageEncoder encoder(state_, /*max_preserved_bytes=*/1000);
+    apply_mutation(mutation);
+    EXPECT_FALSE(encoder.is_cancelled());
+  }
+}
+
 TEST_F(SlicedImageTest, DecoderRejectsBytesAfterTheImage) {
   ApplyEntries(100, 100);
   ByteBuffer image;
