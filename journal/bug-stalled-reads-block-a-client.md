@@ -15,3 +15,6 @@ fill the node's result budget.
 **Cost.** A client can await one more large reply for each partner of a node.
 
 **Test.** `StalledLargeReadsDoNotBlockThoseOfAnotherBucket` failed before.
+
+**Regression.** The first fix served the pairs in the order of their IDs, and an independent test saw 13-23% of the last one's reads time out. The oldest
+request now goes first (`LargeReadsOfTwoPairsAreAdmittedInOrder`).

@@ -28,6 +28,8 @@ The client dropped a reply that was still arriving when the bucket changed its e
 as slow. The new primary knew that the write had applied, but not its results. It now says so, and the client takes them from the old primary's late
 reply, for which it waits while that channel is open. A primary whose epoch ends before the commit adds such results to its "unknown". Older programs
 ignore both additions. The cost: if that node stays paused, the call ends as unknown at its timeout instead of at once.
+An independent test found that the wait continued after that, and kept a RESP connection refused for 11 s. It now ends with the call
+(`AppliedWriteWithoutResultsIsNotPendingAfterItsTimeout`).
 
 `ReplyThatOutlastsItsEpochGivesTheResults` and `HomeThatIsReplacedBeforeItsCommitGivesTheResults` failed before. With nodes paused for 150 ms in turn,
 1 of 65 applied writes was unknown before, and 0 of 77 after, of which one took this path.

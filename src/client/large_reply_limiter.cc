@@ -46,9 +46,15 @@ bool LargeReplyLimiter::ReleaseRequest(BucketRequest& request) {
 
 BucketRequest* LargeReplyLimiter::TakeRequest() {
   for (auto& [id, node] : nodes_) {
+    PairState* oldest = nullptr;
     for (auto& [backup, pair] : node.pairs) {
-      if (node.HasRoom(pair) && !pair.requests.empty()) return pair.requests.PopFront();
+      if (!node.HasRoom(pair) || pair.requests.empty()) continue;
+      if (oldest == nullptr ||
+          pair.requests.front()->route_time_ < oldest->requests.front()->route_time_) {
+        oldest = &pair;
+      }
     }
+    if (oldest != nullptr) return oldest->requests.PopFront();
   }
   return nullptr;
 }

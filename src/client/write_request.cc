@@ -16,6 +16,7 @@ void WriteRequest::Submit(BucketRequest::Content content) {
   state_ = State::kSubmitted;
   resolve_body_.clear();
   bucket_ = content.bucket;
+  deadline_ = content.deadline;
   content.is_idempotent = false;
   context_.dispatcher.Submit(request_, content);
   is_prepare_ = content.kind == RequestKind::kPrepare;
@@ -92,7 +93,9 @@ bool WriteRequest::TryDeliverLateResults() {
   Dispatcher::LateResults& late_results = context_.dispatcher.late_results();
   std::string results;
   if (const auto entry = late_results.find(resolved_request_id_); entry != late_results.end()) {
-    if (!entry->second && context_.dispatcher.IsChannelOpen(resolved_source_)) return false;
+    if (!entry->second && context_.now() < deadline_ &&
+        context_.dispatcher.IsChannelOpen(resolved_source_))
+      return false;
     results = std::move(entry->second).value_or("");
   }
   DeliverReply({.code = results.empty() ? ReplyCode::kUnknown : ReplyCode::kOk, .body = results});

@@ -55,6 +55,7 @@ class WriteRequest final : private BucketRequest::Handler {
   Epoch resolved_epoch_ = 0;
   uint64_t resolved_request_id_ = 0;
   ReplySource resolved_source_;
+  Time deadline_ = Time::max();
   uint32_t resolve_count_ = 0;
   std::string resolve_body_;
   Timer resolve_timer_{context_.runtime, [this] { SendResolve(); }};

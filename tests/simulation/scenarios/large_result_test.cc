@@ -168,6 +168,48 @@ TEST(LargeResultScenario, StalledLargeReadsDoNotBlockThoseOfAnotherBucket) {
   EXPECT_EQ(scenario.Execute(0, {MakeGet(healthy_key)}).outcome, Outcome::kCommitted);
 }
 
+TEST(LargeResultScenario, LargeReadsOfTwoPairsAreAdmittedInOrder) {
+  Scenario scenario(/*bucket_count=*/112);
+  const Route first = scenario.GetRoute("first");
+  const std::vector<std::string> keys = {"first", scenario.FindKey([&](const Route& route) {
+                                           return route.primary == first.primary &&
+                                                  route.backup != first.backup;
+                                         })};
+  for (const std::string& key : keys) {
+    scenario.Write(key, std::string(kValueBytes, 'v'));
+    scenario.Read(key, /*client_index=*/0);
+  }
+  std::vector<Scenario::PendingResult*> results(160);
+  for (size_t index = 0; index < results.size(); ++index) {
+    results[index] = &scenario.StartCall(0, {MakeGet(keys[index % 2])}, {.timeout = 10s});
+    scenario.cluster().RunFor(1us);
+  }
+  const auto count_results = [&](size_t key_index) {
+    size_t result_count = 0;
+    for (size_t index = key_index; index < results.size(); index += 2) {
+      result_count += results[index]->has_value() ? 1 : 0;
+    }
+    return result_count;
+  };
+  scenario.cluster().RunUntil([&] { return count_results(0) + count_results(1) >= 100; }, 10s);
+  EXPECT_GE(std::min(count_results(0), count_results(1)), 40);
+}
+
+TEST(LargeResultScenario, AppliedWriteWithoutResultsIsNotPendingAfterItsTimeout) {
+  Scenario scenario(kTwoRounds);
+  scenario.Write("key", std::string(kValueBytes, 'v'));
+  std::vector<Operation> operations(20, MakeGet("key"));
+  operations.push_back(MakeSet("key", "new"));
+  const auto pending_count = std::make_shared<size_t>(0);
+  CallOptions options{.timeout = 2s};
+  options.pending_write_counts.emplace_back(pending_count);
+  auto& result = scenario.StartCall(0, operations, options);
+  scenario.RunUntilFrame(MessageType::kFragment, FrameAction::kDeliver).sender->process->Pause();
+  EXPECT_EQ(scenario.WaitForResult(result).outcome, Outcome::kUnknown);
+  scenario.cluster().RunFor(200ms);
+  EXPECT_EQ(*pending_count, 0);
+}
+
 TEST(LargeResultScenario, SmallHashFieldsCountWithTheirSizeInAReply) {
   Scenario scenario(/*bucket_count=*/1);
   std::vector<Operation> writes;
