@@ -24,7 +24,8 @@ home's failure: 2 of 1,861 blocks over two buckets, and 37 of 770 over three. Th
 failure. That round never commits; if the failure does not recur, the whole transaction starts again. It costs one round, and needs no new format.
 
 **Operations that are no checks.** An `INCR` or `GET` fails too, for some values. So every earlier operation that requires a type now counts as a check does.
-`DECRBY a`, `INCRBY b`, `CHECK a MIN 0` therefore takes the extra attempt when it fails. Neither cost was measured. Clients of 0.2.0 do not make the extra attempt.
+`DECRBY a`, `INCRBY b`, `CHECK a MIN 0` therefore takes the extra attempt when it fails. Clients of 0.2.0 do not make the extra attempt.
+It [collapsed hot keys](bug-failed-trades-lock-hot-key.md), so from format 4 on the home confirms the failure itself.
 
 **Tests.** `FailedCheckScenario.ReadFailsInAStateThatExisted` and `WriteFailsInAStateThatExisted` failed before. The report had not seen the second. Its script now finds no such failure among 4,453 blocks.
 `OperationsThatFailInTwoBucketsReportAStateThatExisted` and `test_checks_that_fail_in_two_buckets_report_a_state_that_existed` failed before the last two fixes.

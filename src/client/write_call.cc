@@ -364,6 +364,8 @@ void WriteCall::HandleFailure(const Reply& reply, size_t failed_index) {
     }
   }
   std::optional<Result> failure = ConvertFailure(reply, failed_index);
+  if (failure && reply.read_stamp == kConfirmedFailureStamp)
+    return EndAttempts(*std::move(failure));
   if (failure && !options().is_merged && (body_.empty() || buckets_[failed_index] != home_) &&
       !(options().retries_failed_check &&
         operations()[failed_index].code == OpCode::kCheckVersion) &&

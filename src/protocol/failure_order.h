@@ -7,6 +7,9 @@
 
 namespace pairkv {
 
+// The Reply::read_stamp of a participant's failure that the home has seen with all parts locked.
+inline constexpr uint64_t kConfirmedFailureStamp = UINT64_MAX;
+
 // Returns true if an operation before `failed_index` is in another bucket, and passes only for some
 // values of its key. The failure is then final only at the home, while those keys are locked.
 // `error` is kNone for a failed check.

@@ -88,13 +88,16 @@ Evaluation Evaluator::Evaluate(const BucketState& state, OperationSpan operation
     if (results_.size() + result.value.size() + overhead_bytes > max_result_bytes) {
       error = ErrorCode::kResultTooLarge;
     }
-    if (error != ErrorCode::kNone)
-      return {{ReplyCode::kInvalid, error, index}, {}, {}, read_stamp_};
+    const auto make_failure = [&](ReplyCode code, std::string_view body) -> Evaluation {
+      return {.verdict = {code, error, index},
+              .body = body,
+              .read_stamp = read_stamp_,
+              .min_ttl_ms = min_ttl_ms_};
+    };
+    if (error != ErrorCode::kNone) return make_failure(ReplyCode::kInvalid, {});
     if (!has_passed) results_.Clear();
     Encoder(results_).Write(result);
-    if (!has_passed) {
-      return {{ReplyCode::kCheckFailed, ErrorCode::kNone, index}, results_.view(), {}, read_stamp_};
-    }
+    if (!has_passed) return make_failure(ReplyCode::kCheckFailed, results_.view());
   }
   const size_t mutation_bytes = mutations_.size();
   for (const StagedKey& key : keys_) {

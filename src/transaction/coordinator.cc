@@ -45,6 +45,18 @@ bool IsMerged(const SplitTransaction& transaction) {
   return (transaction.operations().back().flags & kEndsMergedCalls) != 0;
 }
 
+// Returns true if a round with kLockOnFailureSequenceBit should confirm a participant's failure.
+bool NeedsLockedRound(const Attempt& attempt, size_t bucket_count) {
+  const SplitTransaction& transaction = *attempt.transaction;
+  const VoteRound& round = *attempt.round;
+  const Verdict& verdict = round.failure()->verdict;
+  return !LocksOnFailure(round.id()) && !round.end_index() && !round.predecessor() &&
+         !transaction.is_read_only() && attempt.mode != ExecuteMode::kUnlocksReads &&
+         !IsRetried(attempt, verdict) && !IsMerged(transaction) &&
+         DependsOnOtherBucket(transaction.operations(), verdict.failed_index, verdict.error,
+                              bucket_count);
+}
+
 // Returns true if the loss of the home could damage a write that changes none of its keys.
 bool HasUnrelatedHome(const Attempt& attempt) {
   const SplitTransaction& transaction = *attempt.transaction;
@@ -157,7 +169,8 @@ bool Coordinator::OnVote(NodeId sender, const Vote& vote) {
   }
   // The abort may have overtaken a prepare that was waiting. A commit is announced anyway.
   const Bucket* home = context_.node.buckets.FindPrimary(id.home);
-  if (vote.verdict.ok() && (home == nullptr || home->state.FindOutcome(id) == nullptr)) {
+  if ((vote.verdict.ok() || LocksOnFailure(id)) &&
+      (home == nullptr || home->state.FindOutcome(id) == nullptr)) {
     context_.node.CountEvent("late_votes");
     announcer_.AnswerQuery(sender, {vote.attempt, vote.bucket}, NeedsLocks(id));
   }
@@ -270,8 +283,7 @@ bool Coordinator::DecideAttempt(Attempt& attempt, Bucket& home) {
   // A hot key of the home changes before every retry, so its failure must not hide a participant's.
   if (failure && (part.size() == 0 || IsRetried(attempt, failure->verdict) ||
                   failure->verdict.failed_index < transaction.GetRequestIndex(part))) {
-    RefuseAttempt(attempt, failure->verdict, failure->body);
-    return false;
+    return ReportParticipantFailure(attempt, home, /*has_evaluated_home=*/false);
   }
   if (IsPastDeadline(attempt.caller, context_.node.runtime)) {
     RefuseAttempt(attempt, {ReplyCode::kNotApplied});
@@ -320,14 +332,15 @@ bool Coordinator::ReportFailure(Attempt& attempt, Bucket& home, Evaluation evalu
     return true;
   }
   if (failure && (verdict.ok() || failure->verdict.failed_index < verdict.failed_index)) {
-    evaluation = {failure->verdict, failure->body};
-  } else if (verdict.ok() ||
-             verdict.failed_index > attempt.round->end_index().value_or(UINT32_MAX)) {
+    return ReportParticipantFailure(attempt, home, /*has_evaluated_home=*/true);
+  }
+  if (verdict.ok() || verdict.failed_index > attempt.round->end_index().value_or(UINT32_MAX)) {
     return RestartRound(attempt);  // The operation at the end index no longer fails.
-  } else if (failure && IsDefiniteFailure(verdict.code) && !IsRetried(attempt, verdict) &&
-             !IsMerged(transaction) &&
-             DependsOnOtherBucket(transaction.operations(), verdict.failed_index, verdict.error,
-                                  context_.node.map.bucket_count())) {
+  }
+  if (failure && IsDefiniteFailure(verdict.code) && !IsRetried(attempt, verdict) &&
+      !IsMerged(transaction) &&
+      DependsOnOtherBucket(transaction.operations(), verdict.failed_index, verdict.error,
+                           context_.node.map.bucket_count())) {
     // A participant that has failed at a later operation holds no lock for its earlier ones.
     context_.node.CountEvent("rounds_repeated_for_failure");
     EndRound(attempt);
@@ -335,6 +348,35 @@ bool Coordinator::ReportFailure(Attempt& attempt, Bucket& home, Evaluation evalu
     return true;
   }
   context_.RespondWhenCommitted(home, attempt.caller, {verdict, evaluation.body},
+                                /*has_written=*/false);
+  AbortAttempt(attempt);
+  return false;
+}
+
+// The caller would confirm the failure at another home, which would lock this home's hot key.
+bool Coordinator::ReportParticipantFailure(Attempt& attempt, Bucket& home,
+                                           bool has_evaluated_home) {
+  if (context_.node.cluster_format_version >= kVersion4FormatVersion &&
+      NeedsLockedRound(attempt, context_.node.map.bucket_count())) {
+    context_.node.CountEvent("rounds_repeated_for_failure");
+    EndRound(attempt);
+    attempt.round.emplace(context_, RegisterRound(attempt, kLockOnFailureSequenceBit),
+                          *attempt.transaction, std::nullopt);
+    return true;
+  }
+  const Failure& failure = *attempt.round->failure();
+  const bool is_confirmed = LocksOnFailure(attempt.round->id()) &&
+                            !IsRetried(attempt, failure.verdict) &&
+                            !attempt.round->MayHaveExpiredKey();
+  if (!is_confirmed && !has_evaluated_home) {
+    RefuseAttempt(attempt, failure.verdict, failure.body);
+    return false;
+  }
+  // A later primary of the home may have changed its keys, or released the locks.
+  context_.RespondWhenCommitted(home, attempt.caller,
+                                {.verdict = failure.verdict,
+                                 .body = failure.body,
+                                 .read_stamp = is_confirmed ? kConfirmedFailureStamp : 0},
                                 /*has_written=*/false);
   AbortAttempt(attempt);
   return false;
@@ -363,7 +405,7 @@ bool Coordinator::AlignEvaluationTimes(Attempt& attempt, Bucket& home, const Eva
   if (!operations.empty()) {
     participant_.LockHomeKeys(home, round.id(), operations, evaluation, now_ms);
   }
-  round.RepeatAtFixedTime(RegisterRound(attempt, /*accepts_partial_votes=*/false), now_ms);
+  round.RepeatAtFixedTime(RegisterRound(attempt, /*sequence_flags=*/0), now_ms);
   return true;
 }
 
@@ -519,13 +561,13 @@ void Coordinator::StartRound(Attempt& attempt, std::optional<uint32_t> end_index
       attempts_.size() <= tuning.max_partial_vote_attempt_count;
   PAIRKV_CHECK(!attempt.round, "second vote round in bucket={} epoch={}", attempt.home.bucket,
                attempt.home.epoch);
-  attempt.round.emplace(context_, RegisterRound(attempt, accepts_partial_votes),
-                        *attempt.transaction, end_index);
+  attempt.round.emplace(
+      context_, RegisterRound(attempt, accepts_partial_votes ? kPartialVotesSequenceBit : 0),
+      *attempt.transaction, end_index);
 }
 
-AttemptId Coordinator::RegisterRound(Attempt& attempt, bool accepts_partial_votes) {
-  AttemptId id{attempt.home.bucket, attempt.home.epoch,
-               ++last_sequence_ | (accepts_partial_votes ? kPartialVotesSequenceBit : 0)};
+AttemptId Coordinator::RegisterRound(Attempt& attempt, uint64_t sequence_flags) {
+  AttemptId id{attempt.home.bucket, attempt.home.epoch, ++last_sequence_ | sequence_flags};
   if (context_.node.cluster_format_version >= kVersion4FormatVersion) {
     id.sequence |= EncodeReservation(attempt);
     if (HasTokenGroup(attempt.transaction->operations()))

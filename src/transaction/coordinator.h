@@ -65,6 +65,7 @@ class Coordinator {
   // `evaluation` is that of the home's part. It or a vote has failed, or the round has an end
   // index.
   bool ReportFailure(Attempt& attempt, Bucket& home, Evaluation evaluation);
+  bool ReportParticipantFailure(Attempt& attempt, Bucket& home, bool has_evaluated_home);
   bool WaitForLock(Attempt& attempt, Bucket& home, const LockConflict& conflict,
                    OperationSpan home_operations);
   // `evaluation` is that of the home's part at `now_ms`, and the votes are for other times.
@@ -78,7 +79,7 @@ class Coordinator {
   void RefuseAttempt(Attempt& attempt, const Verdict& verdict, std::string_view body = {});
   void AbortAttempt(Attempt& attempt);
 
-  AttemptId RegisterRound(Attempt& attempt, bool accepts_partial_votes);
+  AttemptId RegisterRound(Attempt& attempt, uint64_t sequence_flags);
   // `end_index` is as in VoteRound.
   void StartRound(Attempt& attempt, std::optional<uint32_t> end_index = {});
   // Without `has_committed`, the participants abort.

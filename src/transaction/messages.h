@@ -46,13 +46,19 @@ struct Vote {
   PAIRKV_FIELDS(attempt, bucket, verdict, body, read_epoch, read_stamp)
 };
 
-// AttemptId::sequence is a counter below the bits that AttemptId names and these two flags.
+// AttemptId::sequence is a counter below the bits that AttemptId names and these three flags.
+// From format 4 on: a participant whose evaluation fails takes shared locks on its keys.
+inline constexpr uint64_t kLockOnFailureSequenceBit = uint64_t{1} << 47U;
 inline constexpr uint64_t kPartialVotesSequenceBit = uint64_t{1} << 61U;
 // The bucket of an unlocked part may hold a locked part too, which needs an ID of its own.
 inline constexpr uint64_t kUnlockedSequenceBit = uint64_t{1} << 62U;
 
 inline bool AcceptsPartialVotes(const AttemptId& attempt) {
   return !attempt.is_one_round() && (attempt.sequence & kPartialVotesSequenceBit) != 0;
+}
+
+inline bool LocksOnFailure(const AttemptId& attempt) {
+  return !attempt.is_one_round() && (attempt.sequence & kLockOnFailureSequenceBit) != 0;
 }
 
 inline bool IsUnlockedPart(const AttemptId& attempt) {

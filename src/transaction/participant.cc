@@ -154,6 +154,8 @@ void Participant::RunPrepare(const Job& job, Bucket& bucket, OperationSpan opera
     if (evaluation.min_ttl_ms == 0) {
       partial_voter_.VoteAsPrimary(prepare.attempt, bucket.id, evaluation.body);
     }
+  } else if (LocksOnFailure(prepare.attempt) && !prepare.is_unlocked) {
+    AppendPrepare(job, bucket, operations, evaluation, time_ms);
   }
   SendVoteWhenCommitted(job, bucket, evaluation);
 }

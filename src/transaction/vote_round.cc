@@ -57,8 +57,11 @@ bool VoteRound::RecordVote(NodeId sender, const Vote& vote) {
   if (!std::exchange(voter.is_awaited, false)) return voter.has_backup_synced;
   const ReplyCode code = vote.verdict.code;
   // After kWrongRoute the prepare entry may have survived into the next epoch.
-  voter.may_hold_locks &= code == ReplyCode::kOk || code == ReplyCode::kWrongRoute;
+  voter.may_hold_locks &= code == ReplyCode::kOk || code == ReplyCode::kWrongRoute ||
+                          (IsDefiniteFailure(code) && LocksOnFailure(id_));
   if (state_ == State::kRefused) return true;
+  if (!part.is_unlocked && vote.read_stamp != 0)
+    min_ttl_ms_ = std::min(min_ttl_ms_, vote.read_stamp);
 
   const std::pair read_stamp(vote.read_epoch, vote.read_stamp);
   if (code == ReplyCode::kWrongRoute) {
@@ -75,8 +78,6 @@ bool VoteRound::RecordVote(NodeId sender, const Vote& vote) {
     SetRefused(*index, vote.verdict, vote.body);
   } else if (state_ == State::kCollecting) {
     voter.read_stamp = read_stamp;
-    if (!part.is_unlocked && vote.read_stamp != 0)
-      min_ttl_ms_ = std::min(min_ttl_ms_, vote.read_stamp);
     if (vote.body.size() > kSmallResultBytes && context_.vote_budget.IsExhausted()) {
       overloaded_part_index_ = index;
     } else if (!overloaded_part_index_) {

@@ -137,6 +137,38 @@ TEST(FailedCheckScenario, OperationsThatFailInTwoBucketsReportAStateThatExisted)
   }
 }
 
+TEST(FailedCheckScenario, FailureOfAParticipantLocksNoKeyOfTheHome) {
+  Scenario scenario(kTwoRounds);
+  const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
+  for (const std::string& key : keys) scenario.Read(key, 0);
+  scenario.Read(keys[0], 1);
+  const auto& overdraft = scenario.StartCall(
+      0, {MakeIncrement(keys[0]), MakeIncrement(keys[1], -1), {OpCode::kCheckMin, 0, keys[1]}});
+  std::vector<const Scenario::PendingResult*> deposits;
+  while (!overdraft) {
+    deposits.push_back(
+        &scenario.StartCall(1, {MakeIncrement(keys[0])}, {.retry_conflicts = false}));
+    scenario.cluster().RunFor(100us);
+  }
+  EXPECT_EQ(overdraft->outcome, Outcome::kCheckFailed);
+  EXPECT_EQ(overdraft->failed_index, 2);
+  for (const auto* deposit : deposits) {
+    ASSERT_EQ(scenario.WaitForResult(*deposit).outcome, Outcome::kCommitted);
+  }
+  scenario.cluster().RunFor(1s);
+  EXPECT_EQ(scenario.CountLocks(), 0);
+}
+
+TEST(FailedCheckScenario, OutdatedFailureOfAParticipantIsNotReported) {
+  Scenario scenario(kTwoRounds);
+  const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(3);
+  const Result result = ExecuteAcrossWrite(
+      scenario, keys,
+      {{OpCode::kCheckEqual, 0, keys[1], {}, "2"}, {OpCode::kCheckEqual, 0, keys[0], {}, "2"}},
+      "2");
+  EXPECT_EQ(result.outcome, Outcome::kCommitted);
+}
+
 TEST(FailedCheckScenario, WholeTransactionCommitsIfItsFailureDoesNotRecur) {
   Scenario scenario(kTwoRounds);
   const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(3);
