@@ -2,10 +2,8 @@
 #ifndef PAIRKV_TRANSACTION_ATTEMPT_H_
 #define PAIRKV_TRANSACTION_ATTEMPT_H_
 
-#include <map>
 #include <memory>
 #include <optional>
-#include <utility>
 
 #include "common/check.h"
 #include "policy/ticket.h"
@@ -75,8 +73,6 @@ class Attempt {
   // `round` began before the current request did, so only its votes to commit are current. If it
   // has ended, no new one starts while the attempt is queued.
   bool is_round_inherited = false;
-  // The latest query of each bucket, with its sender, that awaits the check of the token.
-  std::map<BucketId, std::pair<NodeId, DecisionQuery>> deferred_queries;
 
  private:
   AttemptState state_ = AttemptState::kQueued;

@@ -134,20 +134,6 @@ bool Coordinator::NeedsLocks(const AttemptId& id) const {
          attempt->second->home == BucketEpoch{id.home, id.epoch};
 }
 
-bool Coordinator::MayBeReplay(const Attempt& attempt) const {
-  const OperationList& operations = attempt.transaction->operations();
-  if (!attempt.round || operations.size() < 2 || operations[1].code != OpCode::kStoreResults) {
-    return false;
-  }
-  const BucketId bucket = ComputeBucket(operations[0].key, context_.node.map.bucket_count());
-  if (bucket == attempt.home.bucket) {
-    const Bucket* home = context_.node.buckets.FindPrimary(bucket);
-    return home != nullptr && home->state.table().Find(operations[0].key).type != ValueType::kNone;
-  }
-  const std::optional<Failure>& failure = attempt.round->failure();
-  return attempt.round->AwaitsVote(bucket) || (failure && failure->verdict.failed_index == 0);
-}
-
 bool Coordinator::IsRunning(const Bucket& home, uint64_t client_id, uint64_t request_id) const {
   if (announcer_.MayDelayReport(home, client_id, request_id)) return true;
   return std::ranges::any_of(attempts_, [&](const auto& entry) {
@@ -186,27 +172,17 @@ bool Coordinator::OnPartialVote(NodeId sender, const PartialVote& vote) {
 }
 
 void Coordinator::OnDecisionQuery(NodeId sender, const DecisionQuery& query) {
-  Attempt* attempt = FindAttempt(query.attempt);
-  if (attempt != nullptr && query.has_waiters && attempt->state() <= kAwaitingRetry) {
-    // No request waits for the locks of an attempt that itself waits for a grant or for its caller.
+  // No request waits for the locks of an attempt that itself waits for a grant or for its caller.
+  if (Attempt* attempt = FindAttempt(query.attempt);
+      attempt != nullptr && query.has_waiters && attempt->state() <= kAwaitingRetry) {
     EndRound(*attempt);
     attempt->is_round_inherited = true;
-  } else if (attempt != nullptr && query.query_id != 0 && MayBeReplay(*attempt)) {
-    // DecisionCode::kPending would make a write conflict with a call that has returned.
-    attempt->deferred_queries[query.bucket] = {sender, query};
-    return;
   }
   announcer_.AnswerQuery(sender, query, NeedsLocks(query.attempt));
 }
 
 void Coordinator::RunAttempt(Attempt& attempt) {
   while (attempt.state() != kEnded && TakeStep(attempt)) {
-  }
-  if (!attempt.deferred_queries.empty() && !MayBeReplay(attempt)) {
-    for (const auto& [bucket, deferred] : std::exchange(attempt.deferred_queries, {})) {
-      const auto& [sender, query] = deferred;
-      announcer_.AnswerQuery(sender, query, NeedsLocks(query.attempt));
-    }
   }
   if (attempt.state() == kEnded) {
     retained_bytes_ -= attempt.transaction->byte_count() + kAttemptOverheadBytes;

@@ -49,9 +49,6 @@ class Coordinator {
  private:
   // Returns true if `id` is that of a VoteRound or of its predecessor, whose locks it takes over.
   bool NeedsLocks(const AttemptId& id) const;
-  // Returns true unless the round of `attempt` has no token, or has found it unused. The caller may
-  // then have read the token's record, and returned.
-  bool MayBeReplay(const Attempt& attempt) const;
   // Erases `attempt` if it ends.
   void RunAttempt(Attempt& attempt);
   // Returns true if `attempt` can take another step.

@@ -35,11 +35,6 @@ VoteRound::VoteRound(TransactionContext& context, const AttemptId& id,
   SendPrepares();
 }
 
-bool VoteRound::AwaitsVote(BucketId bucket) const {
-  const std::optional<size_t> index = transaction_->FindPartIndex(bucket, false);
-  return index && voters_[*index].is_awaited;
-}
-
 bool VoteRound::RecordVote(NodeId sender, const Vote& vote) {
   const std::optional<size_t> index =
       transaction_->FindPartIndex(vote.bucket, IsUnlockedPart(vote.attempt));

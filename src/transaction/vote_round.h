@@ -48,9 +48,6 @@ class VoteRound {
   // The failure with the lowest index so far, or the refusal.
   const std::optional<Failure>& failure() const { return failure_; }
 
-  // Returns true if the locked part in `bucket` has not voted yet.
-  bool AwaitsVote(BucketId bucket) const;
-
   // These two return false if `vote` is malformed.
   bool RecordVote(NodeId sender, const Vote& vote);
   bool RecordPartialVote(NodeId sender, const PartialVote& vote);

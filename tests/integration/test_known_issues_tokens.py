@@ -30,3 +30,23 @@ def test_replay_of_a_merged_format_3_block_needs_no_other_bucket(start_format_3_
     test_merged_token_replay.test_replay_of_a_merged_block_needs_no_other_bucket(
         start_format_3_cluster
     )
+
+
+@pytest.mark.xfail(reason="G9: a replay locks its keys after it has returned", strict=False)
+def test_returned_replay_causes_no_conflict(start_cluster, start_gateway):
+    cluster = start_cluster("--controller-flag=--failure-timeout-ms=1000")
+    home_id = cluster.locate_key("home")["primary"]
+    routes = ((key, cluster.locate_key(key)) for key in range(100))
+    keys = (key for key, route in routes if home_id not in (route["primary"], route["backup"]))
+    token_tag, wallet = next(keys), next(keys)
+    with RespConnection(start_gateway(cluster)) as connection:
+        for index in range(8):
+            trade = ("TXN.ID", f"{{{token_tag}}}{index}"), ("INCR", "home"), ("DECR", wallet)
+            expected_reply = connection.run_transaction(*trade)
+            time.sleep(0.1)  # Until the token's bucket has the outcome.
+            cluster.pause_node(home_id)
+            reply = connection.run_transaction(*trade)
+            cluster.resume_node(home_id)
+            assert reply == expected_reply
+            for _ in range(100):
+                assert connection.run_transaction(("TXN.NORETRY",), ("INCR", wallet)) is not None

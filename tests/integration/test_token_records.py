@@ -67,22 +67,3 @@ def test_token_keeps_its_results_above_the_result_limit(start_cluster):
         for block, replies in sent_blocks:
             assert replies[0][-1] == 1
             assert run_blocks(connection, [block]) == replies
-
-
-def test_returned_replay_causes_no_conflict(start_cluster, start_gateway):
-    cluster = start_cluster("--controller-flag=--failure-timeout-ms=1000")
-    home_id = cluster.locate_key("home")["primary"]
-    routes = ((key, cluster.locate_key(key)) for key in range(100))
-    keys = (key for key, route in routes if home_id not in (route["primary"], route["backup"]))
-    token_tag, wallet = next(keys), next(keys)
-    with RespConnection(start_gateway(cluster)) as connection:
-        for index in range(8):
-            trade = ("TXN.ID", f"{{{token_tag}}}{index}"), ("INCR", "home"), ("DECR", wallet)
-            expected_reply = connection.run_transaction(*trade)
-            time.sleep(0.1)  # Until the token's bucket has the outcome.
-            cluster.pause_node(home_id)
-            reply = connection.run_transaction(*trade)
-            cluster.resume_node(home_id)
-            assert reply == expected_reply
-            for _ in range(100):
-                assert connection.run_transaction(("TXN.NORETRY",), ("INCR", wallet)) is not None

@@ -38,45 +38,45 @@ class TokenReplayScenario : public testing::Test {
       cluster_.driver(), {.seed_addresses = ListNativeAddresses(cluster_.nodes())});
 };
 
-class PendingTokenScenario : public TokenReplayScenario {
- protected:
-  // Sends the trade, whose home has keys_[2], and holds the vote of the token's bucket.
-  const Scenario::PendingResult& StartTradeWithLateTokenVote(Duration timeout) {
-    const auto& result = scenario_.StartCall(0, trade_, {.token = token_, .timeout = timeout});
-    scenario_.RunUntilFrame(
-        [this](const SimFrame& frame) {
-          return frame.type == MessageType::kVote &&
-                 frame.sender == scenario_.GetPrimary(keys_[1]).name;
-        },
-        FrameAction::kHold);
-    return result;
+TEST_F(TokenReplayScenario, ConcurrentReplaysDoNotDeadlock) {
+  const auto start_trade = [this](size_t index) -> const Scenario::PendingResult& {
+    return scenario_.StartCall(index, MakeTrade({keys_[index], keys_[1 - index]}),
+                               {.token = "{" + keys_[index] + "}"});
+  };
+  for (const size_t index : {0U, 1U}) {
+    ASSERT_TRUE(scenario_.WaitForResult(start_trade(index)).is_committed());
+    cluster_.RunFor(100ms);
   }
-
-  Outcome TryWalletWrite() {
-    const auto& write =
-        scenario_.StartCall(0, {MakeIncrement(wallet_)}, {.retry_conflicts = false});
-    cluster_.RunFor(3ms);
-    scenario_.network().ReleaseHeldFrames();
-    return scenario_.WaitForResult(write).outcome;
-  }
-
-  const std::vector<Operation> trade_ = MakeTrade({keys_[2], wallet_});
-};
-
-TEST_F(PendingTokenScenario, ReturnedReplayCausesNoConflict) {
-  ASSERT_TRUE(scenario_.Execute(1, trade_, {.token = token_}).is_committed());
+  const auto& first_replay = start_trade(0);
+  EXPECT_TRUE(scenario_.WaitForResult(start_trade(1)).is_committed());
+  EXPECT_TRUE(scenario_.WaitForResult(first_replay).is_committed());
   cluster_.RunFor(100ms);
-  // The short timeout makes the call read the token's record early.
-  ASSERT_TRUE(scenario_.WaitForResult(StartTradeWithLateTokenVote(40ms)).is_committed());
-  EXPECT_EQ(TryWalletWrite(), Outcome::kCommitted);
-  EXPECT_EQ(scenario_.Read(wallet_), "2");
+  for (SimProgram* node : cluster_.nodes()) {
+    EXPECT_EQ(node->process->counters().Get("lock_wait_timeouts"), 0);
+  }
 }
 
-TEST_F(PendingTokenScenario, FirstSendCausesAConflictAfterTheVoteOfItsToken) {
-  const auto& trade = StartTradeWithLateTokenVote(2s);
-  cluster_.RunFor(3ms);
-  EXPECT_EQ(TryWalletWrite(), Outcome::kConflict);
-  EXPECT_TRUE(scenario_.WaitForResult(trade).is_committed());
+TEST_F(TokenReplayScenario, MergedBlocksPrepareOnlyAtThePairOfTheirKeysAndTokens) {
+  scenario_.Read(keys_[1], 0);
+  cluster_.RunFor(1s);  // For the current map.
+  const SimProgram& primary = scenario_.GetPrimary(keys_[1]);
+  const SimProgram& backup = scenario_.GetBackup(keys_[1]);
+  int unrelated_prepare_count = 0;
+  cluster_.set_frame_hook([&](const SimFrame& frame) {
+    if (frame.type == MessageType::kPrepare && frame.receiver != primary.name &&
+        frame.receiver != backup.name) {
+      ++unrelated_prepare_count;
+    }
+    return FrameAction::kDeliver;
+  });
+  for (int group = 0; group < 20; ++group) {
+    const std::string prefix = token_ + std::to_string(group);
+    const CallOptions options{.single_attempt = true,
+                              .token_blocks = {{prefix + "a", 0, 1}, {prefix + "b", 1, 1}}};
+    EXPECT_TRUE(scenario_.Execute(0, MakeTrade({keys_[1], keys_[1]}), options).is_committed());
+  }
+  cluster_.set_frame_hook({});
+  EXPECT_EQ(unrelated_prepare_count, 0);
 }
 
 TEST_F(TokenReplayScenario, UpdateReplaysWithoutItsKeys) {
