@@ -18,6 +18,27 @@ void SetBit(std::string& bitmap, size_t index) {
   bitmap[index / 8] = static_cast<char>(static_cast<uint8_t>(bitmap[index / 8]) | 1U << index % 8);
 }
 
+// Prefers the pair of `token`, so that the failure of an unrelated pair cannot affect the group.
+std::string GenerateGroupKey(CallContext& context, std::string_view token) {
+  constexpr uint64_t kMaxCandidateCount = 1024;
+  const auto& map = context.dispatcher.map();
+  const uint64_t prefix = context.runtime.GenerateRandom();
+  const uint64_t suffix = context.runtime.GenerateRandom();
+  const auto make_key = [&](uint64_t offset) {
+    return MakeTokenKey(fmt::format("{:016x}{:016x}", prefix, suffix + offset));
+  };
+  if (map.bucket_count() == 0) return make_key(0);
+  const auto get_pair = [&](std::string_view key) -> std::pair<NodeId, NodeId> {
+    const Route& route = map.GetRoute(ComputeBucket(key, map.bucket_count()));
+    return std::minmax(route.primary.node, route.backup.node);
+  };
+  const std::pair<NodeId, NodeId> token_pair = get_pair(MakeTokenKey(token));
+  for (uint64_t offset = 0; offset < kMaxCandidateCount; ++offset) {
+    if (std::string key = make_key(offset); get_pair(key) == token_pair) return key;
+  }
+  return make_key(0);
+}
+
 }  // namespace
 
 bool TokenGroupCall::Validate() {
@@ -33,8 +54,7 @@ bool TokenGroupCall::Validate() {
     return false;
   }
   const int64_t retention_ms = context().GetTokenTtlMs();
-  const std::string group_key = MakeTokenKey(fmt::format(
-      "{:016x}{:016x}", context().runtime.GenerateRandom(), context().runtime.GenerateRandom()));
+  const std::string group_key = GenerateGroupKey(context(), options().token_blocks.front().token);
   const size_t guard_count = GetGuardCount();
   std::vector<Operation> guarded;
   guarded.reserve(guard_count + operations().size());
