@@ -35,8 +35,8 @@ So does one above 4 KiB once half of the space for suffixes is used. A prepare w
 vote from the backup. Format 4 has a new entry type, local record and route origin.
 
 **Still lost, with both of its copies:** a write that only A and B had. The bucket is therefore reported as lost
-until an operator recovers it. A write that was prepared or in flight on A and B counts as theirs beyond the first
-1 MiB of such values in a bucket, even if its reply came after the failover.
+until an operator recovers it. That includes a write that A and B had committed, and whose reply is delivered or
+repeated after the failover. Writes that were still prepared or in flight [are kept](bug-recovery-invents-value.md).
 
 **Tests.** `test_log_only_recovery.py` on real processes; both tests failed before. `SuffixAfterGapScenario`,
 two cases of `LogOnlyScenario`, and `GapReplayTest`, which compares 2,000 random logs with their recovery.

@@ -6,6 +6,7 @@
 
 #include "common/format_version.h"
 #include "common/planted_bug.h"
+#include "replication/preimage_tracker.h"
 
 namespace pairkv {
 namespace {
@@ -93,7 +94,14 @@ std::optional<StablePoint> CopySender::ChooseBase(const Bucket& bucket, const Ro
     return std::nullopt;
   }
   const std::optional<SuffixView> suffix = bucket.FindSuffix(base->position);
-  return suffix && suffix->entries.size() <= kMaxLogOnlyBytes ? base : std::nullopt;
+  if (!suffix || suffix->entries.size() > kMaxLogOnlyBytes) return std::nullopt;
+  // The new epoch answers the writes that are prepared or in flight, so its backup needs them
+  // whole.
+  if (context_.cluster_format_version >= kVersion4FormatVersion &&
+      !PreimageTracker::CanCoverSuffix(bucket.state, *suffix)) {
+    return std::nullopt;
+  }
+  return base;
 }
 
 void CopySender::SendSuffixToSource(const Bucket& bucket, const Route& route) {

@@ -26,27 +26,42 @@ void AppendPreimage(const KeyTable& table, std::string_view key, ByteBuffer& out
 
 }  // namespace
 
+bool PreimageTracker::CanCoverSuffix(const BucketState& state, SuffixView suffix) {
+  PreimageTracker tracker;
+  tracker.CoverSuffix(state, suffix, kMaxInitialBytes);
+  return !tracker.has_omissions_;
+}
+
 PreimageTracker::Preimages PreimageTracker::CoverSuffix(const BucketState& state, SuffixView suffix,
                                                         size_t max_bytes) {
   marker_index_ = state.position().index;
   const KeyTable& table = state.table();
   const auto try_reserve_bytes = [&](size_t byte_count) {
-    if (byte_count > max_bytes) return false;
+    if (byte_count > max_bytes) {
+      has_omissions_ = true;
+      return false;
+    }
     max_bytes -= byte_count;
     return true;
   };
   Preimages preimages;
-  for (const std::string_view key : ScanSuffix(suffix)) {
-    if (!covered_key_hashes_.contains(HashBytes(key)) &&
-        try_reserve_bytes(key.size() + table.Find(key).GetValueBytes())) {
-      preimages.mutations.Append(CoverKeys(table, {key}).view());
-    }
-  }
+  KeySet uncovered_keys = ScanSuffix(suffix);
   for (const auto& [attempt, prepared] : state.prepared_writes()) {
     if (try_reserve_bytes(prepared.encoded_entry.size() +
                           CountPreimageBytes(table, prepared.entry.mutations))) {
       preimages.mutations.Append(CoverEntry(state, prepared.entry).view());
       preimages.prepared_writes.push_back(prepared.encoded_entry);
+      continue;
+    }
+    // A replay may skip the commit of an omitted write, which would leave these preimages stale.
+    for (const Mutation& mutation : DecodeMutations(prepared.entry.mutations)) {
+      uncovered_keys.erase(mutation.key);
+    }
+  }
+  for (const std::string_view key : uncovered_keys) {
+    if (!covered_key_hashes_.contains(HashBytes(key)) &&
+        try_reserve_bytes(key.size() + table.Find(key).GetValueBytes())) {
+      preimages.mutations.Append(CoverKeys(table, {key}).view());
     }
   }
   return preimages;

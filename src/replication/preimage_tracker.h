@@ -22,6 +22,12 @@ class PreimageTracker {
     std::vector<std::string_view> prepared_writes;
   };
 
+  // The `max_bytes` of CoverSuffix. Its result is one entry, which delays its link's other buckets.
+  static constexpr size_t kMaxInitialBytes = size_t{2} << 20U;
+
+  // Returns true if CoverSuffix omits nothing within kMaxInitialBytes.
+  static bool CanCoverSuffix(const BucketState& state, SuffixView suffix);
+
   // Must be called first, with the entries of earlier epochs that the backup has. They end at
   // `state`. Returns up to `max_bytes` of the prepared writes, and of the values that they lack.
   Preimages CoverSuffix(const BucketState& state, SuffixView suffix, size_t max_bytes);
@@ -47,6 +53,7 @@ class PreimageTracker {
 
   LogIndex marker_index_ = 0;  // The suffix may lack the values of an earlier prepared write.
   absl::flat_hash_set<uint64_t> covered_key_hashes_;
+  bool has_omissions_ = false;  // A value or a prepared write exceeded CoverSuffix's `max_bytes`.
 };
 
 }  // namespace pairkv

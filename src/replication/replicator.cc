@@ -85,7 +85,7 @@ void Replicator::UpdatePreimageTracker(Bucket& bucket) {
   if (bucket.stable_point)
     suffix = suffix.FindPartAfter(bucket.stable_point->position).value_or(suffix);
   auto [mutations, prepared_writes] =
-      tracker->second.CoverSuffix(bucket.state, suffix, kMaxPreimageBytes);
+      tracker->second.CoverSuffix(bucket.state, suffix, PreimageTracker::kMaxInitialBytes);
   if (mutations.empty() && prepared_writes.empty()) return;
   AppendPreimages(bucket,
                   {mutations.view(), std::move(prepared_writes),
@@ -259,6 +259,8 @@ void Replicator::SendEntry(Bucket& bucket, std::string_view entry, Urgency urgen
   AddItem(bucket, BatchItemType::kEntry, entry);
   Link& link = GetLink(bucket);
   link.window_end = link.window->end_offset();
+  if (entry.starts_with(static_cast<char>(EntryType::kUpload)))
+    link.upload_sequence = link.open->sequence;
   if (urgency != Urgency::kLazy) bucket.last_batch_sequence = link.open->sequence;
   if (urgency != Urgency::kImmediate) return MarkLazy(link);
   link.open->needs_sync = true;
@@ -356,6 +358,8 @@ void Replicator::ResendBatches(Link& link) {
 void Replicator::MarkStable(Link& link, const PendingBatch& batch) {
   link.unannounced_stable_bytes += link.window->TrimRecords(batch.window_end);
   link.window->set_is_exact(batch.has_extension);
+  // Until the backup knows that an uploaded value is stable, a failover must send it again.
+  if (link.stable_sequence < link.upload_sequence) MarkLazy(link);
   link.stable_sequence = batch.sequence;
   // On a link that then falls idle, one more batch lets the backup free these entries.
   if (link.unannounced_stable_bytes > kMaxIdleBatchBytes) MarkLazy(link);

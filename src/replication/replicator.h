@@ -122,6 +122,7 @@ class Replicator {
     std::shared_ptr<EntryWindow> window = std::make_shared<EntryWindow>();
     EntryWindow::Offset window_end = 0;  // After the entries of `open`.
     uint64_t stable_sequence = 0;
+    uint64_t upload_sequence = 0;         // Of the last batch with a part of an upload.
     size_t unannounced_stable_bytes = 0;  // That the backup still retains in its window.
     std::unique_ptr<PendingBatch> open;
     BucketEpoch last_item;  // Of `open`; a confirmation right after it would be redundant.

@@ -506,6 +506,39 @@ TEST(LogOnlyScenario, OnlyThePartialWriteOfALargeValueWaitsForTheImage) {
   EXPECT_TRUE(failover.scenario.WaitForResult(append).is_committed());
 }
 
+// The parameter is the size of the value to which a write appends when its primary fails.
+class InFlightAppendScenario : public testing::TestWithParam<size_t> {};
+
+TEST_P(InFlightAppendScenario, ReplyAfterTheFailoverSurvivesTheLossOfBothOldDisks) {
+  Failover failover;
+  failover.scenario.Write(kKey, std::string(GetParam(), 'x'));
+  failover.cluster.RunFor(1s);
+  bool is_replicated = false;
+  failover.cluster.set_frame_hook([&](const SimFrame& frame) {
+    if (frame.type == MessageType::kBatchAck && frame.sender == failover.backup.name) {
+      is_replicated = true;
+      return FrameAction::kDrop;
+    }
+    return frame.type == MessageType::kImageChunk ? failover.image_action : FrameAction::kDeliver;
+  });
+  const auto& append = failover.scenario.StartCall(0, {MakeAppend(kKey, "y")});
+  ASSERT_TRUE(failover.cluster.RunUntil([&] { return is_replicated; }, kFailoverTimeout));
+  failover.EraseDisk(failover.primary);
+  if (!failover.cluster.RunUntil([&] { return append.has_value(); }, 500ms)) failover.AllowImages();
+  ASSERT_TRUE(failover.scenario.WaitForResult(append).is_committed());
+  failover.EraseDisk(failover.backup);
+  failover.cluster.set_frame_hook([](const SimFrame& /*frame*/) { return FrameAction::kDeliver; });
+  failover.scenario.HealCluster();
+  failover.cluster.RunFor(2s);
+  if (!failover.GetRoute().is_active || failover.GetRoute().has_log_only_holder()) {
+    ForceRecovery(failover);
+  }
+  ASSERT_EQ(WaitForCheck(failover.cluster, CheckServing, kRecoveryTimeout), absl::OkStatus());
+  EXPECT_EQ(failover.scenario.Read(kKey).size(), GetParam() + 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(ValueBytes, InFlightAppendScenario, testing::Values(1'200'000, 3'000'000));
+
 // The base and its target are up, but the suffix that they wait for is gone.
 TEST(LogOnlyScenario, LossOfTheSuffixDuringARecoveryIsReported) {
   Failover failover;

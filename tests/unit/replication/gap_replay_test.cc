@@ -134,5 +134,27 @@ TEST(GapReplayTest, MissingPreimageGivesNoKeyAValueThatItNeverHad) {
   }
 }
 
+TEST(GapReplayTest, AppendAfterAnOmittedPreparedWriteGetsItsExactValue) {
+  using enum MutationType;
+  const std::string large_value(1000, 'x');
+  const AttemptId attempt{0, 1, 1};
+  RandomPrimary primary(/*seed=*/0);
+  primary.AppendEntry(WriteEntry{EncodeToString(Mutation{kPut, "a", {}, "1,"})});
+  const LogIndex upload_id = primary.state.position().index + 1;
+  primary.AppendEntry(UploadEntry{upload_id, large_value.size(), large_value});
+  primary.suffix.emplace(primary.state.position());
+  const std::string mutations =
+      EncodeToString(Mutation{.type = kUseUpload, .version = upload_id}, Mutation{kPut, "b"},
+                     Mutation{kAppend, "a", {}, "2,"});
+  primary.AppendEntry(PrepareEntry{attempt, {"a", "b"}, mutations});
+  primary.StartLogOnlyEpoch(/*max_preimage_bytes=*/large_value.size() / 2);
+  primary.AppendEntry(ResolveEntry{attempt, /*is_commit=*/true});
+  primary.AppendEntry(WriteEntry{EncodeToString(Mutation{kAppend, "a", {}, "3,"})});
+
+  BucketState recovered;
+  ReplayAcrossGap(primary.suffix->view(), recovered);
+  EXPECT_EQ(recovered.table().Find("a").value, "1,2,3,");
+}
+
 }  // namespace
 }  // namespace pairkv
