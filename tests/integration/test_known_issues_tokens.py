@@ -27,7 +27,7 @@ def start_format_3_cluster(start_cluster):
 
 @pytest.mark.xfail(reason="P1: a merged token of format 3 refers to its group", strict=False)
 def test_replay_of_a_merged_format_3_block_needs_no_other_bucket(start_format_3_cluster):
-    test_merged_token_replay.test_replay_of_a_merged_block_needs_no_other_bucket(
+    test_merged_token_replay.test_replay_of_a_merged_block_needs_no_bucket_of_the_first_block(
         start_format_3_cluster
     )
 

@@ -1,6 +1,7 @@
 """The replay of a block that was merged with others needs only the bucket of its token."""
 
 import itertools
+import time
 
 import pytest
 from resp_support import RespConnection
@@ -32,6 +33,19 @@ def test_replay_of_a_merged_block_needs_no_other_bucket(start_cluster):
         kill_node_without_failover(cluster, 3)
         for group, expected_replies in zip(groups, replies, strict=True):
             assert run_blocks(connection, group[:1]) == expected_replies[:1]
+
+
+def test_replay_of_a_merged_block_needs_no_bucket_of_the_first_block(start_cluster):
+    cluster = start_cluster(bucket_count=16)
+    first_key = find_key(cluster, lambda route: route["primary"] == 3)
+    key = find_key(cluster, lambda route: 3 not in (route["primary"], route["backup"]))
+    groups = [[build_block(first_key, index), build_block(key, index)] for index in range(20)]
+    with RespConnection(cluster.get_node(0)["resp_port"]) as connection:
+        replies = [run_blocks(connection, group) for group in groups]
+        time.sleep(0.5)  # Until every participant has its decision.
+        kill_node_without_failover(cluster, 3)
+        for group, expected_replies in zip(groups, replies, strict=True):
+            assert run_blocks(connection, group[1:]) == expected_replies[1:]
 
 
 @pytest.mark.parametrize("old_release", ["0.1.3"])
