@@ -31,7 +31,7 @@ a field or a TTL, and the commit of an earlier prepare all depend on older state
 
 **Cost.** While a backup is log-only, the first partial write of a key also sends its value, and the primary keeps
 a hash of each written key. A partial write whose preimages exceed 1 MiB waits for the image, and may time out.
-So does one above 4 KiB once half of the space for suffixes is used. A prepare with preimages gets no partial
+So does one above 128 bytes once half of the space for suffixes is used. A prepare with preimages gets no partial
 vote from the backup. Format 4 has a new entry type, local record and route origin.
 
 **Still lost, with both of its copies:** a write that only A and B had. The bucket is therefore reported as lost

@@ -23,7 +23,7 @@ constexpr size_t kMaxFreeBatches = 64;
 // Of one entry. Larger preimages would delay the other buckets of their link.
 constexpr size_t kMaxPreimageBytes = size_t{1} << 20U;
 // Preimages up to this size are sent however full the link and the suffixes are.
-constexpr size_t kSmallPreimageBytes = size_t{4} << 10U;
+constexpr size_t kSmallPreimageBytes = 128;
 constexpr size_t kMaxIdleBatchBytes = size_t{128} << 10U;
 
 }  // namespace
