@@ -11,3 +11,4 @@
 **Cost.** A backup that hangs during a page holds its snapshots for 30 s instead of 15.
 
 **Test.** `SlowBackupScenario.PageThatTakesTwentySecondsNeedsOneCut` fails without the fix.
+The finder's script passes.

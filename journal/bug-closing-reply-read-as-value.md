@@ -23,3 +23,4 @@ error. A pipeline blocks for its read timeout. After `rawCommand` has thrown, it
 `test_phpredis_reconnects_after_a_raw_command_reads_the_closing_reply` is expected to fail.
 
 **Tests.** `test_phpredis_does_not_return_the_closing_reply` and `test_node_library_continues_after_the_closing_reply[redis4]` failed before.
+The finder's script for node-redis 4 passes. That for phpredis gets no wrong value, but still fails, because one case does not catch the exception.

@@ -9,3 +9,4 @@
 **Fix.** After a timeout it leaves the processes running if all buckets serve. It still exits with 1, and names the node and both possible causes.
 
 **Test.** `test_cluster_up_keeps_a_serving_cluster_with_one_full_disk` failed before.
+The finder's script passes.

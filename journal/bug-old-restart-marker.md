@@ -9,3 +9,4 @@
 **Fix.** `admin undrain --dir` removes it too. With `--seeds` the command does not know the directory, so the marker stays.
 
 **Test.** `test_restart_keeps_a_drain_from_after_an_undrain` failed before.
+The finder's script passes.

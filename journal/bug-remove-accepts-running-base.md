@@ -11,3 +11,4 @@
 **Cost.** During any failover, a node that is evicted but still runs must be stopped first. Removing a stopped base stays the operator's decision.
 
 **Test.** `test_paused_base_of_a_log_only_backup_is_not_removed` failed before.
+The finder's script passes.

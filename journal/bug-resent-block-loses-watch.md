@@ -20,3 +20,4 @@ A failed `WATCH` after `-UNKNOWN` was rejected: the versions are part of the tok
 **What remains.** A resend on another connection has no `WATCH`, as in Redis. The manual advises `CHECK VERSION` with tokens.
 
 **Tests.** The first three cases of `ResentBlockTest` fail without the fix.
+The finder's script passes.

@@ -12,3 +12,4 @@ key succeeded, and the resend of the block overwrote it.
 **What remains.** Commands that the server reads after that reply run, since they may be the client's reaction to it.
 
 **Test.** `ResentBlockTest.NoWritePassesARefusedTokenBlockOnOneOfItsKeys` fails without the fix.
+The finder's script passes.
