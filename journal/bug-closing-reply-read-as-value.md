@@ -24,3 +24,7 @@ error. A pipeline blocks for its read timeout. After `rawCommand` has thrown, it
 
 **Tests.** `test_phpredis_does_not_return_the_closing_reply` and `test_node_library_continues_after_the_closing_reply[redis4]` failed before.
 The finder's script for node-redis 4 passes. That for phpredis gets no wrong value, but still fails, because one case does not catch the exception.
+
+An independent test of this fix found a worse rest: `scan()` and `hScan()` end empty without an exception, and leave the same dead socket
+(`test_phpredis_scan_is_not_empty_after_the_closing_reply`). Left to try: on an idle connection, send the reply only to libraries that
+have sent `CLIENT SETINFO`, as redis-py and go-redis 9 do.

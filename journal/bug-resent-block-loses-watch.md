@@ -10,14 +10,19 @@ committed, and overwrote another client's deposit.
 **Fix.**
 
 - Without a token, a watched block that has not applied returns nil instead of `-TRYAGAIN`, so its client starts again at `WATCH`.
-- The connection remembers the watched versions of its latest block with a token, and a resend of that token checks them again.
+- The connection remembers the watched versions of each block whose token is unknown, and a resend of that token checks them again.
 - An `EXEC` that is refused at the buffer limit leaves a failed `WATCH`.
 
 A failed `WATCH` after `-UNKNOWN` was rejected: the versions are part of the token's request, so the resend of an applied block would get an error.
 
+The first version kept the latest such block, whatever its outcome. An independent test lost an update after a second block, and aborted a node of 512 MiB with
+430 idle connections, whose lists nobody counted. A list is now kept only after `-UNKNOWN`, and counts as a buffer.
+
 **Cost.** A `WATCH` loop keeps retrying while an unwatched key of its block is unavailable.
 
-**What remains.** A resend on another connection has no `WATCH`, as in Redis. The manual advises `CHECK VERSION` with tokens.
+**What remains.** A resend on another connection has no `WATCH`, as in Redis. A stop and a removed password force such a resend;
+`test_token_keeps_its_watch_on_another_connection` is expected to fail. Left to try: storing nil as the token's outcome before those closes. From the code, a token's resend
+is also unguarded if its `WATCH` had failed and its call then timed out. The manual advises `CHECK VERSION` with tokens.
 
-**Tests.** The first three cases of `ResentBlockTest` fail without the fix.
+**Tests.** Three cases of `ResentBlockTest` fail without the fix, and `EachUnknownTokenKeepsItsWatchUntilItHasAnOutcome` with its first version.
 The finder's script passes.

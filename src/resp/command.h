@@ -40,9 +40,6 @@ struct SessionState {
   std::optional<Plan> transaction;  // Between MULTI and EXEC.
   bool is_transaction_aborted = false;
   std::shared_ptr<WatchList> watch_list;
-  // Of the latest block with both, whose resend has no WATCH of its own.
-  std::string watched_token;
-  std::shared_ptr<WatchList> token_watch_list;
   bool is_quitting = false;
 
   void EndTransaction() {

@@ -42,6 +42,7 @@ void Pipeline::AddTask(Task task, Time arrival_time) {
     if (!task.is_inside_block) FlushBlockReplies();
     return;
   }
+  token_watches_.RestoreWatch(task.plan);
   reservation_.OnTaskArrived(task.plan);
   QueuedTask& queued = queue_.AddTask(std::move(task));
   queued.is_refused = unknown_writes_.RefuseTask(queued.task);
@@ -359,6 +360,7 @@ void Pipeline::FailTask(QueuedTask& queued, const Result& result) {
   const Plan& plan = queued.task.plan;
   reservation_.OnTaskEnded(plan, result.outcome);
   if (plan.watch_list && !plan.is_multi) plan.watch_list->has_failed = true;
+  if (result.is_unknown()) token_watches_.SaveWatch(plan);
   ReplyWriter writer(server_.scratch, queued.task.protocol);
   // After -TRYAGAIN, unlike nil, a client could resend the block without its WATCH.
   if (plan.GetWatchCheckCount() > 0 && plan.token.empty() &&

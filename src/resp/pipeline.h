@@ -11,6 +11,7 @@
 #include "resp/keyspace_reader.h"
 #include "resp/read_reservation.h"
 #include "resp/task_deadlines.h"
+#include "resp/token_watches.h"
 #include "resp/unknown_writes.h"
 
 namespace pairkv::resp {
@@ -39,7 +40,9 @@ class Pipeline {
   bool has_running_call() const { return queue_.has_running_call(); }
   // The caller stops parsing while this holds.
   bool IsFull() const;
-  size_t GetBufferedBytes() const { return block_replies_.size() + queue_.GetBufferedBytes(); }
+  size_t GetBufferedBytes() const {
+    return block_replies_.size() + queue_.GetBufferedBytes() + token_watches_.byte_count();
+  }
 
  private:
   // Starts `first` with as many of the tasks after it as possible, refuses it, or begins to wait.
@@ -78,6 +81,7 @@ class Pipeline {
   // The reply of the latest write with values predicts the next. Empty before the first.
   std::optional<size_t> write_reply_bytes_;
   UnknownWrites unknown_writes_{server_.runtime, 2 * server_.options.reply_timeout};
+  TokenWatches token_watches_;
   bool is_repeatable_ = true;
   bool is_inside_block_ = false;  // Of the latest task.
   std::shared_ptr<KeyspaceReader> keyspace_reader_;

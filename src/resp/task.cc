@@ -76,6 +76,20 @@ void WriteInvalidReply(const Plan& plan, const Result& result, ReplyWriter& writ
 
 }  // namespace
 
+void PrependWatchChecks(Plan& plan) {
+  // Every WATCH was refused. The block fails through a version check, so it needs one of any key.
+  if (plan.watch_list->keys.empty()) {
+    plan.watch_list->keys.push_back(plan.operations.empty() ? "" : plan.operations[0].key);
+  }
+  std::vector<Operation> operations;
+  for (const std::string& key : plan.watch_list->keys) {
+    operations.push_back({.code = OpCode::kCheckVersion, .key = key});
+  }
+  std::move(plan.operations.begin(), plan.operations.end(), std::back_inserter(operations));
+  plan.operations = std::move(operations);
+  plan.byte_count += plan.watch_list->key_bytes;
+}
+
 size_t CountValueBytes(Results results) {
   size_t byte_count = 0;
   for (const OperationResult& result : results) {

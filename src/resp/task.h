@@ -99,6 +99,9 @@ inline bool HasFailedIndex(const Result& result) {
   return result.outcome == Outcome::kInvalid || result.outcome == Outcome::kCheckFailed;
 }
 
+// The versions are filled in when the plan starts, after its WATCH commands have ended.
+void PrependWatchChecks(Plan& plan);
+
 size_t CountValueBytes(Results results);
 
 // Writes the reply of a plan that committed with `results`.

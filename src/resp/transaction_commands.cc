@@ -1,7 +1,6 @@
 // MULTI, EXEC, WATCH, and the commands that guard or identify a transaction.
 #include <algorithm>
 #include <array>
-#include <iterator>
 
 #include "protocol/absence_stamp.h"
 #include "resp/command.h"
@@ -11,21 +10,6 @@ namespace pairkv::resp {
 namespace {
 
 constexpr size_t kMaxWatchedKeyCount = 10'000;
-
-// The versions are filled in when the plan starts, after its WATCH commands have ended.
-void PrependWatchChecks(Plan& plan) {
-  // Every WATCH was refused. The block fails through a version check, so it needs one of any key.
-  if (plan.watch_list->keys.empty()) {
-    plan.watch_list->keys.push_back(plan.operations.empty() ? "" : plan.operations[0].key);
-  }
-  std::vector<Operation> operations;
-  for (const std::string& key : plan.watch_list->keys) {
-    operations.push_back({.code = OpCode::kCheckVersion, .key = key});
-  }
-  std::move(plan.operations.begin(), plan.operations.end(), std::back_inserter(operations));
-  plan.operations = std::move(operations);
-  plan.byte_count += plan.watch_list->key_bytes;
-}
 
 void HandleMulti(CommandContext& context) {
   if (context.session.transaction) return context.Fail("ERR MULTI calls can not be nested");
@@ -48,12 +32,6 @@ void HandleExec(CommandContext& context) {
     Plan& plan = context.task.plan;
     plan = std::move(*session.transaction);
     plan.watch_list = session.watch_list;
-    if (plan.watch_list && !plan.token.empty()) {
-      session.watched_token = plan.token;
-      session.token_watch_list = plan.watch_list;
-    } else if (!plan.watch_list && plan.token == session.watched_token) {
-      plan.watch_list = session.token_watch_list;
-    }
     if (plan.watch_list) PrependWatchChecks(plan);
     if (plan.operations.empty()) context.task.ordering = Ordering::kConnection;
     if (!plan.NeedsCall()) WriteCommittedReply(plan, {}, context.reply);

@@ -66,3 +66,20 @@ def test_a_stalled_client_does_not_delay_a_stop(shared_cluster, base_port):
             connection.read_reply()
             gateway.terminate()
             assert gateway.wait(5) == 0
+
+
+@pytest.mark.xfail(reason="R8: a WATCH belongs to its connection", strict=False)
+def test_token_keeps_its_watch_on_another_connection(shared_cluster, resp_port, base_port):
+    key = "watched-token"
+    block = [("TXN.ID", key), ("SET", key, "stale")]
+    flags = ["--seeds", shared_cluster.get_seeds(), f"--resp-address={LOOPBACK}:{base_port}"]
+    with run_in_background(PAIRKV, "gateway", *flags) as gateway:
+        wait_until(lambda: is_port_open(base_port))
+        with RespConnection(base_port) as connection:
+            assert connection.run_command("WATCH", key) == "OK"
+            shared_cluster.connect().set(key, "current")
+            gateway.terminate()
+            wait_until(lambda: not is_port_open(base_port))
+            connection.run_transaction(*block)
+    with RespConnection(resp_port) as connection:
+        assert connection.run_transaction(*block) is None

@@ -55,6 +55,12 @@ def test_phpredis_reconnects_after_a_raw_command_reads_the_closing_reply(run_acr
     assert run_across_restart("php", "-r", PHP_CONNECT + PHP_CLIENT % call)[1:] == ["1000"] * 2
 
 
+@pytest.mark.xfail(reason="phpredis 5 takes the closing reply for the end of a scan", strict=False)
+def test_phpredis_scan_is_not_empty_after_the_closing_reply(run_across_restart):
+    call = "$redis->scan($cursors[$index], 'wallet', 1000)"
+    assert run_across_restart("php", "-r", PHP_CONNECT + PHP_CLIENT % call)[0] is not False
+
+
 @pytest.mark.xfail(reason="phpredis 5 reads any reply of EXEC as an array header", strict=False)
 def test_phpredis_reports_a_failed_check(resp_port):
     code = "$redis->multi()->rawCommand('CHECK', 'absent', 'EXISTS')->incr('counter')->exec();"

@@ -37,6 +37,24 @@ TEST_F(ResentBlockTest, ResentTokenChecksTheWatchedVersionAgain) {
   EXPECT_EQ(DescribeCalls(), "a");
 }
 
+TEST_F(ResentBlockTest, EachUnknownTokenKeepsItsWatchUntilItHasAnOutcome) {
+  const auto run_block = [&](const std::string& token, Outcome outcome) {
+    Send("MULTI\r\nTXN.ID " + token + "\r\nINCR a\r\nEXEC\r\n");
+    std::string keys = DescribeCalls();
+    simulation_.RunFor(core_.calls.at(0).options.timeout);
+    CompleteCall({.outcome = outcome});
+    return keys;
+  };
+  for (const char* token : {"first", "second"}) {
+    WatchKey();
+    run_block(token, Outcome::kUnknown);
+  }
+  for (const char* token : {"first", "second"}) {
+    EXPECT_EQ(run_block(token, Outcome::kCommitted), "w a");
+    EXPECT_EQ(run_block(token, Outcome::kCommitted), "a");
+  }
+}
+
 TEST_F(ResentBlockTest, ExecThatIsRefusedAtTheBufferLimitLeavesAFailedWatch) {
   SessionState session{.transaction = Plan(), .watch_list = std::make_shared<WatchList>()};
   SkipCommand(session, "EXEC");
