@@ -38,8 +38,15 @@ restored. A restore now ignores the bucket's limit. `test_failover_reserve.py` h
 counts 9 to 17 refusals in 3,000 keys, against about 1,000. That matches the share of the full bucket itself, one in 256.
 
 **What remains** (from the code). A bucket above about a third of the capacity loses the room for its image if all other nodes
-grow afterwards, and a restored one may never have had it. A bucket that becomes large while no controller is active has no such limit until one is.
+grow afterwards. A bucket that becomes large while no controller is active has no such limit until one is.
 Planned moves do not consult the plan; if one uses up the room, growth stops, but a failure may not fit.
 
 `test_large_buckets_at_the_growth_limit_survive_a_failure` in `test_failover_reserve.py` fails without the fix. Both original
 reproductions pass; after the failure no image is refused.
+
+## A restored bucket fitted on no empty node (fixed)
+
+A bucket of 228 MB was restored into nodes of 512 MiB. After its backup's failure it stayed log-only, because both empty nodes refused its image, which
+they would have held encoded and decoded. A receiver now keeps only the decoded state of a large image, and encodes it again for its log. It needs room for
+1.5 times the image instead of twice. The cost is that second encoding. `test_restored_large_bucket_gets_a_second_copy` failed before.
+Survivors that hold much data of their own can still lack that room.

@@ -10,12 +10,13 @@ ImageInstaller::ImageInstaller(NodeContext& context, size_t image_bytes)
     : context_(context),
       announced_bytes_(image_bytes),
       is_staged_(image_bytes > context.log.GetMaxUnstagedImageBytes()) {
-  blocks_.emplace_back().Reserve(kMaxVarintBytes + (is_staged_ ? 0 : image_bytes));
-  Encoder(blocks_.back()).Write(LocalRecordType::kBaseImage);
+  bytes_.Reserve(kMaxVarintBytes + (is_staged_ ? 0 : image_bytes));
+  Encoder(bytes_).Write(LocalRecordType::kBaseImage);
 }
 
 ImageInstaller::~ImageInstaller() {
   context_.log.CancelStagedImage(*this);
+  encoder_.reset();
   if (auto state = decoder_.TakeState()) context_.buckets.FreeLater(std::move(*state));
 }
 
@@ -23,18 +24,19 @@ void ImageInstaller::AddChunk(std::string_view bytes) {
   if (bytes.empty()) return;
   decoder_.DecodeSlice(bytes);
   byte_count_ += bytes.size();
-  if (blocks_.back().GetSpaceBytes() < bytes.size()) {
-    blocks_.emplace_back().Reserve(kBackgroundWriteBytes);
-  }
-  blocks_.back().Append(bytes);
+  if (!is_staged_) bytes_.Append(bytes);
 }
 
 bool ImageInstaller::Prepare(BucketId bucket, bool is_base_image, Callback on_ready) {
   bucket_ = bucket;
+  if (is_staged_) {
+    encoder_ = std::make_unique<ImageEncoder>(decoder_.state());
+    byte_count_ = encoder_->image_bytes();
+  }
   if (is_base_image) {
     byte_count_ += sizeof(LocalRecordType);
   } else {
-    blocks_.front().Consume(sizeof(LocalRecordType));
+    bytes_.Consume(sizeof(LocalRecordType));
   }
   if (is_staged_ && is_base_image) {
     context_.log.StageEntry(bucket, *this, std::move(on_ready));
@@ -49,7 +51,7 @@ Bucket& ImageInstaller::ReplaceCopy() {
   if (is_staged_) {
     context_.log.AppendStagedImage();
   } else {
-    context_.log.AppendImage(bucket_, blocks_.front().view());
+    context_.log.AppendImage(bucket_, bytes_.view());
   }
   return bucket;
 }
@@ -59,15 +61,15 @@ bool ImageInstaller::CompleteCopy(Bucket& bucket) {
   if (is_staged_) {
     context_.log.AppendStagedImage();
   } else {
-    context_.log.AppendEntry(bucket_, blocks_.front().view());
+    context_.log.AppendEntry(bucket_, bytes_.view());
   }
   return true;
 }
 
 std::string_view ImageInstaller::EncodeSlice(size_t max_bytes) {
-  if (blocks_.front().empty()) blocks_.pop_front();
-  const std::string_view slice = blocks_.front().view().substr(0, max_bytes);
-  blocks_.front().Consume(slice.size());
+  if (bytes_.empty()) return encoder_->EncodeSlice(max_bytes);
+  const std::string_view slice = bytes_.view().substr(0, max_bytes);
+  bytes_.Consume(slice.size());
   return slice;
 }
 

@@ -2,11 +2,12 @@
 #ifndef PAIRKV_REPLICATION_IMAGE_INSTALLER_H_
 #define PAIRKV_REPLICATION_IMAGE_INSTALLER_H_
 
-#include <deque>
+#include <memory>
 #include <string_view>
 
 #include "replication/node_context.h"
 #include "store/image_decoder.h"
+#include "store/image_encoder.h"
 
 namespace pairkv {
 
@@ -41,8 +42,10 @@ class ImageInstaller final : private ImageSource {
 
   NodeContext& context_;
   ImageDecoder decoder_;
-  // LocalRecordType::kBaseImage, which Prepare may remove, and the image. One unless `is_staged_`.
-  std::deque<ByteBuffer> blocks_;
+  // LocalRecordType::kBaseImage, which Prepare may remove, and unless `is_staged_` the image.
+  ByteBuffer bytes_;
+  // Encodes a staged image again, which is therefore in memory only once.
+  std::unique_ptr<ImageEncoder> encoder_;
   size_t byte_count_ = 0;
   BucketId bucket_ = 0;
   const size_t announced_bytes_;

@@ -145,11 +145,11 @@ bool MemoryLimiter::IsSmallImage(size_t image_bytes) const {
 
 bool MemoryLimiter::CanBufferImage(size_t image_bytes, size_t pending_bytes) const {
   if (IsSmallImage(image_bytes)) return true;
-  // Until it is in the log, an image is held both encoded and decoded.
+  // A decoded image is larger than the encoded one.
   return image_bytes <= budget_.limit_bytes() &&
-         buckets_.memory_bytes() + 2 * (pending_bytes + image_bytes) <=
+         buckets_.memory_bytes() + (pending_bytes + image_bytes) / 2 * 3 <=
              budget_.GetReceiveLimitBytes() &&
-         HasProcessRoom(2 * image_bytes);
+         HasProcessRoom(image_bytes / 2 * 3);
 }
 
 // `overhead_bytes_` may include the image by now, and CanBufferImage found room for a large one.

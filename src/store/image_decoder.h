@@ -17,6 +17,7 @@ class ImageDecoder {
   // Returns true if the slices so far are exactly one valid image.
   const CopyPosition& position() const { return state_->position(); }
   bool is_complete() const { return section_ == Section::kEnd && remainder_.empty(); }
+  const BucketState& state() const { return *state_; }
   // Ends the use of the decoder. Unless is_complete(), the result may only be freed.
   std::unique_ptr<BucketState> TakeState() { return std::move(state_); }
 

@@ -8,6 +8,15 @@ import redis
 from harness import wait_until
 
 
+def wait_until_repaired(cluster):
+    def is_repaired():
+        status = cluster.get_status()
+        buckets = status["buckets"]
+        return status["failover_count"] and buckets["serving"] == 64 and not buckets["log_only"]
+
+    wait_until(is_repaired, timeout=10)
+
+
 def test_large_buckets_at_the_growth_limit_survive_a_failure(start_cluster):
     cluster = start_cluster("--node-flag=--max-memory-bytes=64MB", bucket_count=64)
     tags_by_pair = {}
@@ -21,13 +30,7 @@ def test_large_buckets_at_the_growth_limit_survive_a_failure(start_cluster):
             client.set(f"{{{tag}}}{index}", b"x" * 10_000)
     time.sleep(3)  # Until the controller has the final sizes of the buckets.
     cluster.kill_node(0)
-
-    def is_repaired():
-        status = cluster.get_status()
-        buckets = status["buckets"]
-        return status["failover_count"] and buckets["serving"] == 64 and not buckets["log_only"]
-
-    wait_until(is_repaired, timeout=10)
+    wait_until_repaired(cluster)
 
     def is_write_accepted():
         try:
@@ -78,3 +81,16 @@ def test_restore_accepts_a_tag_above_its_growth_limit(start_cluster, tmp_path):
     target = start_limited_cluster(start_cluster, "512MB")
     target.run("backup", "restore", "--from", tmp_path / "backups")
     assert target.connect().dbsize() == 2000
+
+
+def test_restored_large_bucket_gets_a_second_copy(start_cluster, tmp_path):
+    source = start_limited_cluster(start_cluster, "2GB")
+    client = source.connect()
+    for index in range(228):
+        client.set(f"{{guild}}{index}", b"x" * 1_000_000)
+    source.run("backup", "create", "--to", tmp_path / "backups")
+    source.stop()
+    target = start_limited_cluster(start_cluster, "512MB")
+    target.run("backup", "restore", "--from", tmp_path / "backups")
+    target.kill_node(target.locate_key("guild")["backup"])
+    wait_until_repaired(target)
