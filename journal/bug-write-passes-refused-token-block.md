@@ -9,7 +9,9 @@ key succeeded, and the resend of the block overwrote it.
 
 **Fix.** Such a block also refuses the queued commands that are ordered after it. That starts no timer, so resends cannot extend the refusals.
 
-**What remains.** Commands that the server reads after that reply run, since they may be the client's reaction to it.
+**What remains.** Commands that the server reads after that reply run, since they may be the client's reaction to it. An independent test showed the bug
+again with 3,000 commands between the two. `NoUnreadWriteOfItsPipelinePassesARefusedTokenBlock` is expected to fail. Left to try: add the block's keys to the
+unknown write that refused it, with that write's time.
 
 **Test.** `ResentBlockTest.NoWritePassesARefusedTokenBlockOnOneOfItsKeys` fails without the fix.
 The finder's script passes.

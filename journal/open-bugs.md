@@ -20,14 +20,17 @@ The README has the effect of each row.
 | W15, 1.4 | etcd is restored, and only nodes that missed everything since its snapshot start | impossible | `test_restored_etcd_is_detected_by_nodes_that_missed_the_later_history` | [w15-etcd-goes-backwards](bug-w15-etcd-goes-backwards.md) |
 | 2.6, 2.8 | A client reaches only a copied node at an original address, or a copied etcd member is started by hand | impossible | `test_gateway_that_reaches_no_original_node_writes_nothing_to_a_copy`, `test_copied_etcd_member_does_not_know_the_original` | [2-6-copied-node-address](bug-2-6-copied-node-address.md), [w15-etcd-goes-backwards](bug-w15-etcd-goes-backwards.md) |
 | X19 | `SCAN` runs beside a transaction; or `DBSIZE` does, with a node of 0.2.0 | impossible for a whole iteration; an atomic page is not built | `test_scan_returns_no_part_of_a_transaction` | [x19-dbsize-is-no-snapshot](bug-x19-dbsize-is-no-snapshot.md) |
-| regression | phpredis 5 reads a server's [closing reply](docs/redis-clients.md#when-a-server-closes-a-connection) in `rawCommand` | partly fixed; no reply that suits every library was found | `test_phpredis_reconnects_after_a_raw_command_reads_the_closing_reply` | [closing-reply-read-as-value](bug-closing-reply-read-as-value.md) |
+| new | A block with `WATCH` and a token is resent on another connection | **open, fix left to try** | `test_token_keeps_its_watch_on_another_connection` | [resent-block-loses-watch](bug-resent-block-loses-watch.md) |
+| new | With key ordering, a write follows thousands of commands behind a refused block with a token | **partly fixed, fix left to try** | `NoUnreadWriteOfItsPipelinePassesARefusedTokenBlock` | [write-passes-refused-token-block](bug-write-passes-refused-token-block.md) |
+| regression | phpredis 5 reads a server's [closing reply](../docs/redis-clients.md#when-a-server-closes-a-connection) in `scan`, `ping` or `rawCommand` | **partly fixed, fix left to try** | `test_phpredis_scan_is_not_empty_after_the_closing_reply`, `test_phpredis_reconnects_after_a_raw_command_reads_the_closing_reply` | [closing-reply-read-as-value](bug-closing-reply-read-as-value.md) |
 | | **Crashes** | | | |
 | new | A node of a few hundred MiB gets hundreds of large writes beside a paused backup, or many token results of over 10 MB | **open**; one attempt failed | `test_burst_of_overwrites_ends_no_full_node` | [burst-of-writes-exhausts-memory](bug-burst-of-writes-exhausts-memory.md), [stored-results-exhaust-memory](bug-stored-results-exhaust-memory.md) |
+| new | Dozens of blocks with tokens fail the `CHECK` of a value of megabytes, on a small node | **open, not attempted** | `test_failed_checks_of_a_large_value_fit_a_small_node` | [failed-checks-exhaust-memory](bug-failed-checks-exhaust-memory.md) |
 | | **Refusals and delays** | | | |
 | U11, 3.11 | A bucket cannot serve | impossible for a commit in doubt; three other cases not built | `test_key_of_running_pair_is_readable_while_the_home_is_down` | [u11-keys-locked-while-home-is-down](bug-u11-keys-locked-while-home-is-down.md) |
+| regression (G22) | During a failover, a hash or string above 1 MiB is changed in part, or thousands of smaller ones are; or over 2 MiB of writes were in flight | the price of 1.5; two attempts failed | `PartialWriteWaitsForNoImage` | [preimages-fill-suffix](bug-preimages-fill-suffix.md), [recovery-invents-value](bug-recovery-invents-value.md) |
 | X20, 3.12 | A holder restarts after a power loss while its partner is down | impossible | `test_rebooted_holder_serves_while_its_partner_stays_down` | [x20-intact-copy-waits](bug-x20-intact-copy-waits.md) |
 | G26 | In a restart of the whole cluster, one disk is lost and another node stays down | the price of W15 | `IntactHolderNeedsNoUnrelatedNodeAfterARestart` | [w15-etcd-goes-backwards](bug-w15-etcd-goes-backwards.md) |
-| U6 | A restored bucket exceeds about half of a node's memory limit, and a holder fails | partly fixed | `test_restored_large_bucket_gets_a_second_copy` | [u6-large-buckets](bug-u6-large-buckets.md) |
 | regression | A cut-off process outlives a restart of all others, and is replaced only then | partly fixed; the rest equals a copied cluster | `test_gateway_leaves_a_process_that_was_replaced_after_a_cluster_restart` | [stale-process-blocks-clients](bug-stale-process-blocks-clients.md) |
 | new | A group of nodes reaches the controller, but no other node | partly fixed; a relay is not built | `PairThatReachesNoOtherNodeCommitsTrades` | [pair-of-demoted-nodes](bug-pair-of-demoted-nodes.md) |
 | 3.6 | A node's data path is slow, but its heartbeats are prompt | attempted: it excluded healthy nodes | `NodeWithSlowAcknowledgementsAndPromptHeartbeatsIsReplaced` | [3-6-and-3-17-undetected-faults](bug-3-6-and-3-17-undetected-faults.md) |
@@ -42,6 +45,7 @@ The README has the effect of each row.
 | regression | Over 100 clients that have written leave megabytes unread | partly fixed; no further fix found | `test_stalled_writers_do_not_fail_a_read_of_the_same_size` | [stalled-readers-refuse-large-reads](bug-stalled-readers-refuse-large-reads.md) |
 | 5.3, X21 | A write ends with `-UNKNOWN` | attempted and undone: the fix needs a clock | `test_write_of_a_healthy_key_succeeds_after_an_unknown_write` | [5-3-healthy-writes-after-unknown](bug-5-3-healthy-writes-after-unknown.md) |
 | P1 | A pipelined `TXN.ID` block from before format 4, a restore or a forced recovery is resent while an unrelated bucket is down | partly fixed | `test_replay_of_a_merged_format_3_block_needs_no_other_bucket` | [p1-merged-token-records](bug-p1-merged-token-records.md) |
+| new (G9) | A token is replayed while a node of its keys is paused | attempted and undone: replays deadlocked | `test_returned_replay_causes_no_conflict` | [returned-replay-causes-conflict](bug-returned-replay-causes-conflict.md) |
 | regression (R16) | A client that has written stalls inside a command | narrowed: the price of R15 | `test_a_stalled_client_does_not_delay_a_stop` | [w4-close-repeats-writes](bug-w4-close-repeats-writes.md) |
 | new | `EXEC` gets an error in phpredis 5 | a defect of the library | `test_phpredis_reports_a_failed_check` | [exec-error-blocks-phpredis](bug-exec-error-blocks-phpredis.md) |
 | 5.2 | `TryCommit` meets a lock whose home is down | the price of G9: the owner may have returned | `ConflictIsReportedWhileTheOwnersHomeIsDown` | [finished-lock-owners](finished-lock-owners.md) |
@@ -192,10 +196,14 @@ Apart from the cases above: W1-W20, C1-C10, U1-U10 and P1-P6; the entries 1.1, 1
 - [Stalled large reads blocked a client's reads of other pairs](bug-stalled-reads-block-a-client.md)
 - [A new TTL started before a write that its transaction saw](bug-ttl-starts-before-its-transaction.md)
 - [A write passed a refused block with a token](bug-write-passes-refused-token-block.md)
+- [Failed trades locked the hot key that they would have credited (B12, G19)](bug-failed-trades-lock-hot-key.md)
+- [A forced recovery gave keys values that they never had](bug-recovery-invents-value.md)
+- [Concurrent replays deadlocked until a timeout (B10)](bug-replays-deadlock.md)
+- [Merged blocks with tokens depended on a random pair (B7, G21)](bug-token-group-in-random-bucket.md)
 
 ## Promises that a fix narrowed
 
-Each counts as open. G22, G26, K10, K13 and L3 are in the table above; the others have no expected failure of their own. An [independent review](changed-tests-second-review.md) compared the documents with the promises.
+Each counts as open. G22, G26, K10, K13 and L3 are in the table above; the others have no expected failure of their own. An [independent review](changed-tests-second-review.md) compared the documents with the promises, and [a later one](changed-tests-fourth-review.md) lists further changes.
 
 - G26, G30: after a whole restart, a bucket with one intact holder waits for the other nodes (W15).
 - G28: a bucket whose holders are down is `waiting` until they start or are removed (W6).
@@ -228,7 +236,7 @@ Each counts as open. G22, G26, K10, K13 and L3 are in the table above; the other
 
 ## Not settled
 
-None of these has an expected-failure test, or has been reproduced on real processes of this release.
+None of these has an expected-failure test.
 
 - Not tried on real processes: 3.7 and 3.16. [Unchanged limits](documented-limits.md): 4.1, 4.3, 4.4, 5.1, 5.4, 5.5,
   5.8, 6.8 and 6.9.
@@ -238,6 +246,7 @@ None of these has an expected-failure test, or has been reproduced on real proce
   nothing; `cluster restart` may wait its whole timeout for a node with a failed disk; after an upgrade, the fix of 2.6 needs another restart.
 - Possible wrong answers, from the code: a failed `CHECK VERSION` in a block with `WATCH`, or in an `Update`, is not confirmed against earlier
   checks; a new TTL starts early before format 4 is active, or if a forced recovery has rebuilt its decision.
+- `test_large_results_cause_no_failover` gets `-TRYAGAIN` with about three runnable threads for each core, also at 157d5fb. That is not traced.
 - Seen once or twice, not traced: 40 unknown writes after a failover during a drain at 100 Mbit/s;
   364 failed calls in the 2 s after an isolation, with a throttled and limited node; failed calls in two
   upgrades under faults; an unknown `Update` 4.7 s after a partition; one repeated image on a slow disk.

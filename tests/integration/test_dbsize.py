@@ -5,9 +5,11 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 
-def collect_key_counts(cluster, write_step, writer_count=4):
-    """Returns the results of DBSIZE while each writer calls `write_step` at least 300 times."""
+
+def collect_key_counts(cluster, write_step, writer_count=4, min_step_count=300):
+    """Returns the results of DBSIZE while each writer runs at least `min_step_count` steps."""
     is_done = threading.Event()
     step_counts = [0] * writer_count
 
@@ -23,7 +25,7 @@ def collect_key_counts(cluster, write_step, writer_count=4):
     with ThreadPoolExecutor(writer_count) as pool:
         writers = [pool.submit(run_writer, writer) for writer in range(writer_count)]
         try:
-            while len(key_counts) < 50 or min(step_counts) < 300:
+            while len(key_counts) < 50 or min(step_counts) < min_step_count:
                 key_counts.append(client.dbsize())
                 if any(writer.done() for writer in writers):
                     break
@@ -34,11 +36,14 @@ def collect_key_counts(cluster, write_step, writer_count=4):
     return key_counts
 
 
-def test_dbsize_counts_no_part_of_a_transaction(cluster):
+@pytest.mark.parametrize(("writer_count", "min_step_count"), [(4, 300), (1, 2000)])
+def test_dbsize_counts_no_part_of_a_transaction(cluster, writer_count, min_step_count):
     def move_item(client, old_key, new_key):
         client.pipeline().delete(old_key).set(new_key, 1).execute()
 
-    assert set(collect_key_counts(cluster, move_item)) == {4}
+    assert set(collect_key_counts(cluster, move_item, writer_count, min_step_count)) == {
+        writer_count
+    }
 
 
 def test_dbsize_counts_no_deletion_without_the_creation_before_it(cluster):

@@ -25,6 +25,12 @@ def start_format_3_cluster(start_cluster):
     return functools.partial(start_cluster, "--controller-flag=--max-format-version=3")
 
 
+def test_merged_format_3_block_replays_after_an_immediate_failure(start_format_3_cluster):
+    test_merged_token_replay.test_replay_of_a_merged_block_needs_no_other_bucket(
+        start_format_3_cluster
+    )
+
+
 @pytest.mark.xfail(reason="P1: a merged token of format 3 refers to its group", strict=False)
 def test_replay_of_a_merged_format_3_block_needs_no_other_bucket(start_format_3_cluster):
     test_merged_token_replay.test_replay_of_a_merged_block_needs_no_bucket_of_the_first_block(

@@ -188,7 +188,8 @@ TEST(CommonTtlScenario, ClockOfTheHomeChangesNoTtlInAnotherBucket) {
 }
 
 TEST(CommonTtlScenario, FailureDuringTheRepeatedRoundLeavesAllOrNothing) {
-  for (const bool kills_home : {false, true}) {
+  for (const auto& [kills_home, delayed_round_count] :
+       std::vector<std::pair<bool, int>>{{false, 1}, {true, 1}, {false, 2}, {true, 2}}) {
     Scenario scenario(kTwoRounds);
     const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
     std::vector<Operation> trade = MakeTrade(keys);
@@ -200,13 +201,14 @@ TEST(CommonTtlScenario, FailureDuringTheRepeatedRoundLeavesAllOrNothing) {
       trade.push_back(MakeGet(key));
     }
     const auto& result = scenario.StartCall(0, trade);
-    for (int round = 0; round < 2; ++round) {
+    for (int round = 0; round < delayed_round_count; ++round) {
       scenario.RunUntilFrame(MessageType::kVote, FrameAction::kHold);
       scenario.cluster().RunFor(10ms);
       scenario.network().ReleaseHeldFrames();
     }
     const auto vote = scenario.RunUntilFrame(MessageType::kVote, FrameAction::kHold);
-    EXPECT_EQ(scenario.CountLocks(), 4);  // On both members of the participant and of the home.
+    // On both members of the participant, and in the third round also of the home.
+    EXPECT_EQ(scenario.CountLocks(), 2 * delayed_round_count);
     SimProgram& failed_node = kills_home ? *vote.receiver : *vote.sender;
     scenario.cluster().KillProgram(failed_node);
     scenario.WaitForFailover(failed_node);

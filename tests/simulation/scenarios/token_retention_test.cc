@@ -83,6 +83,21 @@ TEST_F(TokenRetentionScenario, DelayOfTheCommitCountsAfterAFailover) {
   ExpectReplayUntilExpiry(6s);
 }
 
+TEST_F(TokenRetentionScenario, DelayOfAPrepareCountsWhileTheControllersRun) {
+  cluster_.set_frame_hook([](const SimFrame& frame) {
+    return frame.type == MessageType::kDecision ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  ASSERT_EQ(RunPayment(), 1);
+  for (Duration elapsed{}; elapsed < 60s && scenario_.CountLocks() > 0; elapsed += 100ms) {
+    cluster_.RunFor(100ms);
+  }
+  ASSERT_TRUE(scenario_.Execute(1, {MakeSet(token_, "")}, {.token = token_ + "2"}).is_committed());
+  FailOverTokenBucket();
+  cluster_.set_frame_hook({});
+  scenario_.network().ReleaseHeldFrames();
+  ExpectReplayUntilExpiry(8s);
+}
+
 TEST_F(TokenRetentionScenario, DelayOfAnInheritedPrepareCounts) {
   cluster_.set_frame_hook([](const SimFrame& frame) {
     return frame.type == MessageType::kDecision ? FrameAction::kHold : FrameAction::kDeliver;

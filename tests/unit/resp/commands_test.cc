@@ -163,6 +163,12 @@ TEST_F(CommandsTest, SparseScanSkipsEmptyBuckets) {
   EXPECT_THAT(core_.key_count_limits, testing::ElementsAre(0));
 }
 
+TEST_F(CommandsTest, DbsizeDoesNotFallBackAfterATimeout) {
+  core_.atomic_count_error = absl::DeadlineExceededError("");
+  EXPECT_THAT(Send("DBSIZE\r\n"), StartsWith("-TRYAGAIN\r\n"));
+  EXPECT_TRUE(core_.queries.empty());
+}
+
 TEST_F(CommandsTest, DbsizeTimesOutRatherThanUndercounting) {
   Send("DBSIZE\r\n");
   core_.queries.at(0).done(EncodeToString(uint64_t{3}));

@@ -58,7 +58,7 @@ class MockClientCore final : public ClientCore {
   }
   // As with nodes of release 0.2.0.
   void CountKeysAtomically(Duration /*timeout*/, TotalCallback done) override {
-    runtime_.Defer([done = std::move(done)]() mutable { done(absl::UnimplementedError("")); });
+    runtime_.Defer([this, done = std::move(done)]() mutable { done(atomic_count_error); });
   }
   void WaitForMap(absl::AnyInvocable<void(absl::Status)> done) override {
     runtime_.Defer([done = std::move(done)]() mutable { done(absl::OkStatus()); });
@@ -72,6 +72,7 @@ class MockClientCore final : public ClientCore {
   std::deque<Call> calls;
   std::deque<Query> queries;
   KeyCount key_count;  // The result of CountKeys; at first that of a failure.
+  absl::Status atomic_count_error = absl::UnimplementedError("");
   std::vector<uint64_t> key_count_limits;
 
  private:
