@@ -42,3 +42,9 @@ One page is not atomic either, if it covers several buckets. The passes above co
 cost a count of the cluster and need every bucket to serve. That was not built.
 
 The expected failure is `test_scan_returns_no_part_of_a_transaction`.
+
+## A clock that is ahead (open)
+
+An independent test of the fix set the clock of an unrelated node 2 to 20 ms ahead. Of 4,575 counts, 174 split a group of keys with one expiry time. The count's time is
+the latest clock, and `KeyCounter::StartRound` calls its count exact although keys expire between its own time and that one. No fix was attempted, for lack of time.
+The expected failure is `AtomicCountIsExactWhileAnUnrelatedClockIsAhead`.

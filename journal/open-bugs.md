@@ -20,6 +20,7 @@ The README has the effect of each row.
 | W15, 1.4 | etcd is restored, and only nodes that missed everything since its snapshot start | impossible | `test_restored_etcd_is_detected_by_nodes_that_missed_the_later_history` | [w15-etcd-goes-backwards](bug-w15-etcd-goes-backwards.md) |
 | 2.6, 2.8 | A client reaches only a copied node at an original address, or a copied etcd member is started by hand | impossible | `test_gateway_that_reaches_no_original_node_writes_nothing_to_a_copy`, `test_copied_etcd_member_does_not_know_the_original` | [2-6-copied-node-address](bug-2-6-copied-node-address.md), [w15-etcd-goes-backwards](bug-w15-etcd-goes-backwards.md) |
 | X19 | `SCAN` runs beside a transaction; or `DBSIZE` does, with a node of 0.2.0 | impossible for a whole iteration; an atomic page is not built | `test_scan_returns_no_part_of_a_transaction` | [x19-dbsize-is-no-snapshot](bug-x19-dbsize-is-no-snapshot.md) |
+| X19 | `DBSIZE` runs while keys expire, and the nodes' clocks differ | **open, fix left to try** | `AtomicCountIsExactWhileAnUnrelatedClockIsAhead` | [x19-dbsize-is-no-snapshot](bug-x19-dbsize-is-no-snapshot.md) |
 | new | A block with `WATCH` and a token is resent on another connection | **open, fix left to try** | `test_token_keeps_its_watch_on_another_connection` | [resent-block-loses-watch](bug-resent-block-loses-watch.md) |
 | new | With key ordering, a write follows thousands of commands behind a refused block with a token | **partly fixed, fix left to try** | `NoUnreadWriteOfItsPipelinePassesARefusedTokenBlock` | [write-passes-refused-token-block](bug-write-passes-refused-token-block.md) |
 | regression | phpredis 5 reads a server's [closing reply](../docs/redis-clients.md#when-a-server-closes-a-connection) in `scan`, `ping` or `rawCommand` | **partly fixed, fix left to try** | `test_phpredis_scan_is_not_empty_after_the_closing_reply`, `test_phpredis_reconnects_after_a_raw_command_reads_the_closing_reply` | [closing-reply-read-as-value](bug-closing-reply-read-as-value.md) |
@@ -29,6 +30,7 @@ The README has the effect of each row.
 | | **Refusals and delays** | | | |
 | U11, 3.11 | A bucket cannot serve | impossible for a commit in doubt; three other cases not built | `test_key_of_running_pair_is_readable_while_the_home_is_down` | [u11-keys-locked-while-home-is-down](bug-u11-keys-locked-while-home-is-down.md) |
 | regression (G22) | During a failover, a hash or string above 1 MiB is changed in part, or thousands of smaller ones are; or over 2 MiB of writes were in flight | the price of 1.5; two attempts failed | `PartialWriteWaitsForNoImage` | [preimages-fill-suffix](bug-preimages-fill-suffix.md), [recovery-invents-value](bug-recovery-invents-value.md) |
+| regression | `backup create` of 0.2.0 runs on an upgraded cluster whose transactions set TTLs | **open, not attempted** | `test_previous_release_creates_backups_beside_writes_with_ttls` | [old-backup-tool-fails-with-ttls](bug-old-backup-tool-fails-with-ttls.md) |
 | X20, 3.12 | A holder restarts after a power loss while its partner is down | impossible | `test_rebooted_holder_serves_while_its_partner_stays_down` | [x20-intact-copy-waits](bug-x20-intact-copy-waits.md) |
 | G26 | In a restart of the whole cluster, one disk is lost and another node stays down | the price of W15 | `IntactHolderNeedsNoUnrelatedNodeAfterARestart` | [w15-etcd-goes-backwards](bug-w15-etcd-goes-backwards.md) |
 | regression | A cut-off process outlives a restart of all others, and is replaced only then | partly fixed; the rest equals a copied cluster | `test_gateway_leaves_a_process_that_was_replaced_after_a_cluster_restart` | [stale-process-blocks-clients](bug-stale-process-blocks-clients.md) |
@@ -247,6 +249,8 @@ None of these has an expected-failure test.
 - Possible wrong answers, from the code: a failed `CHECK VERSION` in a block with `WATCH`, or in an `Update`, is not confirmed against earlier
   checks; a new TTL starts early before format 4 is active, or if a forced recovery has rebuilt its decision.
 - `test_large_results_cause_no_failover` gets `-TRYAGAIN` with about three runnable threads for each core, also at 157d5fb. That is not traced.
+- Regressions of the latest fixes: one `TTL` in a read of 1,000 keys takes 976 requests instead of 26; in one run, 15 of 147 `DBSIZE` calls got
+  `-TRYAGAIN` during drains; a failed trade [still locks its hot key](bug-failed-trades-lock-hot-key.md) before format 4, after a one-round attempt, or if a key may have expired.
 - Seen once or twice, not traced: 40 unknown writes after a failover during a drain at 100 Mbit/s;
   364 failed calls in the 2 s after an isolation, with a throttled and limited node; failed calls in two
   upgrades under faults; an unknown `Update` 4.7 s after a partition; one repeated image on a slow disk.

@@ -1,5 +1,7 @@
 """Requests that release 0.2.0 accepted, and that the fix of a worse bug refuses."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from conftest import build_release
 from harness import run_pairkv
@@ -42,3 +44,23 @@ def test_one_tag_grows_to_200_mb_on_nodes_of_512_mb(start_cluster):
     client = start_limited_cluster(start_cluster, "512MB").connect()
     for index in range(2000):
         assert client.set(f"{{guild}}{index}", b"x" * 100_000)
+
+
+@pytest.mark.xfail(reason="0.2.0 cannot decode a prepared relative TTL", strict=False)
+def test_previous_release_creates_backups_beside_writes_with_ttls(cluster, tmp_path):
+    binary = build_release("0.2.0")
+
+    def create_backups():
+        for index in range(20):
+            flags = ["--seeds", cluster.get_seeds(), "--to", tmp_path / str(index)]
+            run_pairkv("backup", "create", *flags, binary=binary, timeout=15)
+
+    def write_sessions(writer):
+        client = cluster.connect()
+        while not backups.done():
+            client.pipeline().set(f"a{writer}", 1, ex=60).set(f"b{writer}", 1, ex=60).execute()
+
+    with ThreadPoolExecutor(9) as pool:
+        backups = pool.submit(create_backups)
+        list(pool.map(write_sessions, range(8)))
+        backups.result()

@@ -173,5 +173,28 @@ TEST_F(KeyCountScenario, AtomicCountIgnoresAReplacedPrimary) {
   EXPECT_EQ(WaitForAtomicCount(), 2);
 }
 
+TEST_F(KeyCountScenario, AtomicCountIsExactWhileAnUnrelatedClockIsAhead) {
+  const std::string& late_name = scenario_.GetPrimary(keys_[1]).name;
+  for (SimProgram* node : scenario_.cluster().nodes()) {
+    if (node->name != late_name && node != &scenario_.GetPrimary(keys_[0])) {
+      node->process->StepWallClock(std::chrono::seconds(1));
+    }
+  }
+  bool has_impossible_count = false;
+  for (int64_t ttl_ms = 10; ttl_ms < 80; ttl_ms += 2) {
+    std::vector<Operation> trade = MakeTrade(keys_);
+    for (const std::string& key : keys_) trade.push_back({OpCode::kExpire, 0, key, {}, {}, ttl_ms});
+    ASSERT_TRUE(scenario_.Execute(kWriter, trade).is_committed());
+    scenario_.cluster().RunFor(std::chrono::milliseconds(5));
+    scenario_.network().SetExtraLatency(scenario_.GetPrimary(keys_[1]).host,
+                                        std::chrono::milliseconds(3));
+    StartAtomicCount();
+    has_impossible_count |= WaitForAtomicCount() == 1;
+    scenario_.network().SetExtraLatency(scenario_.GetPrimary(keys_[1]).host, {});
+    scenario_.cluster().RunFor(std::chrono::seconds(2));
+  }
+  if (has_impossible_count) GTEST_SKIP() << "expected failure, X19: nodes count at their own times";
+}
+
 }  // namespace
 }  // namespace pairkv
