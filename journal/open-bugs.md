@@ -34,6 +34,7 @@ The README has the effect of each row.
 | X20, 3.12 | A holder restarts after a power loss while its partner is down | impossible | `test_rebooted_holder_serves_while_its_partner_stays_down` | [x20-intact-copy-waits](bug-x20-intact-copy-waits.md) |
 | G26 | In a restart of the whole cluster, one disk is lost and another node stays down | the price of W15 | `IntactHolderNeedsNoUnrelatedNodeAfterARestart` | [w15-etcd-goes-backwards](bug-w15-etcd-goes-backwards.md) |
 | regression | A cut-off process outlives a restart of all others, and is replaced only then | partly fixed; the rest equals a copied cluster | `test_gateway_leaves_a_process_that_was_replaced_after_a_cluster_restart` | [stale-process-blocks-clients](bug-stale-process-blocks-clients.md) |
+| new | Two evicted nodes still run, and one is the seed of `backup create` | **reopened**: the test of its fix failed once; not traced | `test_backup_succeeds_with_two_stale_nodes` | [stale-process-blocks-clients](bug-stale-process-blocks-clients.md) |
 | new | A group of nodes reaches the controller, but no other node | partly fixed; a relay is not built | `PairThatReachesNoOtherNodeCommitsTrades` | [pair-of-demoted-nodes](bug-pair-of-demoted-nodes.md) |
 | 3.6 | A node's data path is slow, but its heartbeats are prompt | attempted: it excluded healthy nodes | `NodeWithSlowAcknowledgementsAndPromptHeartbeatsIsReplaced` | [3-6-and-3-17-undetected-faults](bug-3-6-and-3-17-undetected-faults.md) |
 | 3.17 | Only one client cannot reach a primary | attempted: one bad client moved every primary | `OnlyClientThatCannotReachAPrimaryIsServed` | [3-6-and-3-17-undetected-faults](bug-3-6-and-3-17-undetected-faults.md) |
