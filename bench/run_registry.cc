@@ -11,7 +11,7 @@ namespace {
 
 constexpr const char* kRegistryKey = "benchmark:runs";
 constexpr Duration kExpiryMargin = std::chrono::minutes(1);
-constexpr Duration kRetryPeriod = std::chrono::seconds(30);
+constexpr Duration kRegistryRetryPeriod = std::chrono::seconds(30);
 
 // Repeats the idempotent `operations` until they commit.
 absl::StatusOr<Result> ExecuteWithRetries(WorkerPool& pool,
@@ -28,7 +28,8 @@ absl::StatusOr<Result> ExecuteWithRetries(WorkerPool& pool,
   };
   PAIRKV_TRY(pool.RunOnEach([&](Worker& worker, Backend::StatusCallback done) {
     RunTasks(
-        *worker.loop, {.task_count = worker.index == 0 ? 1U : 0U, .retry_period = kRetryPeriod},
+        *worker.loop,
+        {.task_count = worker.index == 0 ? 1U : 0U, .retry_period = kRegistryRetryPeriod},
         [&](size_t /*index*/, Backend::StatusCallback attempt_done) {
           start_attempt(*worker.backends.front(), std::move(attempt_done));
         },

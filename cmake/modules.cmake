@@ -11,9 +11,13 @@ target_include_directories(pairkv_options INTERFACE
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}>)
 target_compile_options(pairkv_options INTERFACE -Wall -Wextra -Wno-missing-field-initializers)
+# Keeps the checkout's path out of __FILE__, so that checkouts share ccache entries.
+target_compile_options(pairkv_options INTERFACE -fmacro-prefix-map=${PROJECT_SOURCE_DIR}/=)
 if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   # GCC 12 reports false positives for these inside libstdc++ (GCC bugs 105329 and 105562).
   target_compile_options(pairkv_options INTERFACE -Wno-restrict -Wno-maybe-uninitialized)
+  # A unity build includes each source file, and GCC then takes its anonymous namespace for a header's.
+  target_compile_options(pairkv_options INTERFACE -Wno-subobject-linkage)
 endif()
 if(PAIRKV_PLANTED_BUGS)
   target_compile_definitions(pairkv_options INTERFACE PAIRKV_PLANTED_BUGS)

@@ -15,7 +15,7 @@ constexpr Duration kConfirmationTimeout = std::chrono::seconds(2);
 constexpr Duration kStableMapTimeout = std::chrono::seconds(10);
 // Moves are paused only at the start of each period, so that they progress if no cut succeeds.
 constexpr Duration kMovePausePeriod = std::chrono::seconds(10);
-constexpr Duration kRetryDelay = std::chrono::milliseconds(25);
+constexpr Duration kCutRetryDelay = std::chrono::milliseconds(25);
 // After an attempt that has delayed commits, the delay is this many times the limit of a hold.
 constexpr int kHoldRetryFactor = 10;
 
@@ -127,7 +127,7 @@ void CutCoordinator::FailAttempt() {
   if (has_held_commits) AbortCuts(asked_nodes_);
   step_.reset();
   step_timer_.Stop();
-  const Duration delay = has_held_commits ? kHoldRetryFactor * max_hold_ : kRetryDelay;
+  const Duration delay = has_held_commits ? kHoldRetryFactor * max_hold_ : kCutRetryDelay;
   retry_timer_.Start(delay / 2 + Duration(runtime_.GenerateRandom() % delay.count()));
 }
 

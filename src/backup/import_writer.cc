@@ -17,7 +17,7 @@ namespace {
 constexpr size_t kBatchBytes = size_t{64} << 10U;
 constexpr size_t kBatchOperationCount = 500;
 constexpr size_t kRunningCountPerNode = 16;
-constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
+constexpr Duration kImportRetryDelay = std::chrono::milliseconds(50);
 
 absl::Status DescribeFailure(const std::vector<Operation>& operations, const Result& result) {
   const Operation& operation = operations[std::min(result.failed_index, operations.size() - 1)];
@@ -116,7 +116,7 @@ void ImportWriter::WriteBatch(BucketBatches& batches, Time deadline) {
   client_.Execute(batches.front().operations, {.timeout = timeout_},
                   [this, &batches, deadline](const Result& result) {
                     if (result.outcome == Outcome::kUnavailable && runtime_.GetTime() < deadline) {
-                      runtime_.Schedule(kRetryDelay, [this, &batches, deadline] {
+                      runtime_.Schedule(kImportRetryDelay, [this, &batches, deadline] {
                         WriteBatch(batches, deadline);
                       });
                       return;

@@ -132,7 +132,7 @@ void PrintVerification(const Json& result) {
   }
 }
 
-absl::Status RunVerify(const QueryFlags& flags) {
+absl::Status RunVerifyCopies(const QueryFlags& flags) {
   PAIRKV_TRY_VALUE(probe, ClusterProbe::Connect(flags.connection));
   const auto client =
       ClientCore::Create(probe.loop(), {.seed_addresses = probe.settings().seed_addresses,
@@ -164,7 +164,7 @@ void AddQueryCommands(CLI::App& app, int& exit_code) {
   AddConnectionOptions(locate, locate_flags.connection);
 
   CLI::App& verify = *app.add_subcommand("verify", "Check that every bucket has two equal copies");
-  AddConnectionOptions(verify, BindCommand(verify, exit_code, RunVerify).connection);
+  AddConnectionOptions(verify, BindCommand(verify, exit_code, RunVerifyCopies).connection);
 }
 
 }  // namespace pairkv

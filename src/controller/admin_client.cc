@@ -13,7 +13,7 @@ namespace {
 using control::AdminRequest;
 using ReplyCallback = absl::AnyInvocable<void(absl::Status, const control::StatusReport&)>;
 
-constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
+constexpr Duration kAdminRetryDelay = std::chrono::milliseconds(100);
 
 // Sends one request to one controller until it gets an answer other than kUnavailable.
 class Attempt final : private Channel::Handler {
@@ -63,7 +63,7 @@ class Attempt final : private Channel::Handler {
       return;
     }
     last_failure_ = std::string(result.message());
-    retry_timer_.Start(kRetryDelay);
+    retry_timer_.Start(kAdminRetryDelay);
   }
 
   Runtime& runtime_;

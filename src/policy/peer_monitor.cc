@@ -6,7 +6,7 @@
 namespace pairkv {
 namespace {
 
-constexpr int kAveragedSampleCount = 8;
+constexpr int kAveragedPongCount = 8;
 
 }  // namespace
 
@@ -48,7 +48,7 @@ void PeerMonitor::RecordConnectionLoss(NodeId peer) {
 void PeerMonitor::RecordRoundTrip(Duration round_trip) {
   // One paused peer must not delay the suspicion of the next.
   const Duration sample = std::clamp(round_trip, Duration::zero(), 2 * timeout_);
-  mean_round_trip_ += (sample - mean_round_trip_) / kAveragedSampleCount;
+  mean_round_trip_ += (sample - mean_round_trip_) / kAveragedPongCount;
   timeout_ = tuning_.peer_timeout.ToDuration(mean_round_trip_);
   // The other pings of a busy link measure only its stalls. A mean that is too high falls quickly.
   sample_timer_.Stop();

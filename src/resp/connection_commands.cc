@@ -177,7 +177,7 @@ void HandleReset(CommandContext& context) {
   context.reply.WriteStatus("RESET");
 }
 
-constexpr auto kCommands = std::to_array<CommandSpec>({
+constexpr auto kConnectionCommands = std::to_array<CommandSpec>({
     {"hello", HandleHello, -1, kAllowedBeforeAuth | kNotInMulti},
     {"auth", HandleAuth, -2, kAllowedBeforeAuth | kNotInMulti},
     {"ping", HandlePing, -1},
@@ -192,6 +192,6 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
 
 }  // namespace
 
-absl::Span<const CommandSpec> GetConnectionCommands() { return kCommands; }
+absl::Span<const CommandSpec> GetConnectionCommands() { return kConnectionCommands; }
 
 }  // namespace pairkv::resp

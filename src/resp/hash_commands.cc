@@ -99,7 +99,7 @@ void HandleHscan(CommandContext& context) {
 
 constexpr OpCode kGetAll = OpCode::kHashGetAll;
 
-constexpr auto kCommands = std::to_array<CommandSpec>({
+constexpr auto kHashCommands = std::to_array<CommandSpec>({
     {"hset", HandleHset<0, FormatAddedCount>, -4, kWriteCommand, 1, 1, 1},
     {"hmset", HandleHset<0, FormatOk>, -4, kWriteCommand, 1, 1, 1},
     {"hsetnx", HandleHset<kIfAbsent, FormatNumber>, 4, kWriteCommand, 1, 1, 1},
@@ -119,6 +119,6 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
 
 }  // namespace
 
-absl::Span<const CommandSpec> GetHashCommands() { return kCommands; }
+absl::Span<const CommandSpec> GetHashCommands() { return kHashCommands; }
 
 }  // namespace pairkv::resp

@@ -98,7 +98,7 @@ void HandleDbsize(CommandContext& context) {
   context.task.query = std::make_unique<KeyspaceQuery>(KeyspaceQuery{.is_count = true});
 }
 
-constexpr auto kCommands = std::to_array<CommandSpec>({
+constexpr auto kKeyCommands = std::to_array<CommandSpec>({
     {"del", HandleDel, -2, kWriteCommand, 1, -1, 1},
     {"unlink", HandleDel, -2, kWriteCommand, 1, -1, 1},
     {"exists", HandleExists, -2, kReadOnlyCommand, 1, -1, 1},
@@ -148,6 +148,6 @@ KeyspaceQuery ReadScanOptions(CommandContext& context, size_t cursor_index) {
   return query;
 }
 
-absl::Span<const CommandSpec> GetKeyCommands() { return kCommands; }
+absl::Span<const CommandSpec> GetKeyCommands() { return kKeyCommands; }
 
 }  // namespace pairkv::resp

@@ -10,7 +10,7 @@ namespace pairkv::resp {
 namespace {
 
 // A longer queue is not the read phase of one caller.
-constexpr size_t kMaxTaskCount = 64;
+constexpr size_t kMaxReservedTaskCount = 64;
 constexpr size_t kMaxCheckedKeyCount = 8;
 
 bool IsGranted(const Result& result) { return result.current.number == kReadReservationGranted; }
@@ -60,7 +60,7 @@ bool ReadReservation::TryWait(const QueuedTask& first, Duration timeout) {
 }
 
 const std::string* ReadReservation::FindHotKey() const {
-  if (queue_.tasks().size() > kMaxTaskCount) return nullptr;
+  if (queue_.tasks().size() > kMaxReservedTaskCount) return nullptr;
   const std::string* hot_key = nullptr;
   for (const QueuedTask& queued : queue_.tasks()) {
     const Plan& plan = queued.task.plan;

@@ -7,12 +7,12 @@ namespace pairkv::resp {
 namespace {
 
 constexpr std::string_view kLineEnd = "\r\n";
-constexpr size_t kMaxHeaderBytes = 24;
+constexpr size_t kMaxReplyHeaderBytes = 24;
 
 }  // namespace
 
 void ReplyWriter::WriteString(std::string_view bytes) {
-  output_.Reserve(kMaxHeaderBytes + bytes.size() + kLineEnd.size());
+  output_.Reserve(kMaxReplyHeaderBytes + bytes.size() + kLineEnd.size());
   WriteHeader('$', static_cast<int64_t>(bytes.size()));
   output_.Append(bytes);
   output_.Append(kLineEnd);
@@ -37,9 +37,9 @@ void ReplyWriter::WriteMapHeader(size_t pair_count) {
 }
 
 void ReplyWriter::WriteHeader(char marker, int64_t number) {
-  char* const start = output_.Reserve(kMaxHeaderBytes);
+  char* const start = output_.Reserve(kMaxReplyHeaderBytes);
   *start = marker;
-  char* end = std::to_chars(start + 1, start + kMaxHeaderBytes, number).ptr;
+  char* end = std::to_chars(start + 1, start + kMaxReplyHeaderBytes, number).ptr;
   end = std::copy(kLineEnd.begin(), kLineEnd.end(), end);
   output_.Commit(static_cast<size_t>(end - start));
 }

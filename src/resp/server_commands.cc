@@ -136,7 +136,7 @@ void HandleTime(CommandContext& context) {
   context.reply.WriteString(std::to_string(unix_time_ms % 1000 * 1000));
 }
 
-constexpr auto kCommands = std::to_array<CommandSpec>({
+constexpr auto kServerCommands = std::to_array<CommandSpec>({
     {"info", HandleInfo, -1},
     {"config", HandleConfig, -2},
     {"command", HandleCommand, -1},
@@ -145,6 +145,6 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
 
 }  // namespace
 
-absl::Span<const CommandSpec> GetServerCommands() { return kCommands; }
+absl::Span<const CommandSpec> GetServerCommands() { return kServerCommands; }
 
 }  // namespace pairkv::resp

@@ -173,7 +173,7 @@ void HandleMsetnx(CommandContext& context) {
   context.formatter = [](Results /*results*/, ReplyWriter& writer) { writer.WriteInteger(1); };
 }
 
-constexpr auto kCommands = std::to_array<CommandSpec>({
+constexpr auto kStringCommands = std::to_array<CommandSpec>({
     {"get", HandleGet, 2, kReadOnlyCommand, 1, 1, 1},
     {"getv", HandleGetv, 2, kReadOnlyCommand, 1, 1, 1},
     {"set", HandleSet, -3, kWriteCommand, 1, 1, 1},
@@ -196,6 +196,6 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
 
 }  // namespace
 
-absl::Span<const CommandSpec> GetStringCommands() { return kCommands; }
+absl::Span<const CommandSpec> GetStringCommands() { return kStringCommands; }
 
 }  // namespace pairkv::resp

@@ -119,7 +119,7 @@ void HandleTxnNoretry(CommandContext& context) {
   context.reply.WriteOk();
 }
 
-constexpr auto kCommands = std::to_array<CommandSpec>({
+constexpr auto kTransactionCommands = std::to_array<CommandSpec>({
     {"multi", HandleMulti, 1, kNeverQueued},
     {"exec", HandleExec, 1, kNeverQueued},
     {"discard", HandleDiscard, 1, kNeverQueued},
@@ -133,6 +133,6 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
 
 }  // namespace
 
-absl::Span<const CommandSpec> GetTransactionCommands() { return kCommands; }
+absl::Span<const CommandSpec> GetTransactionCommands() { return kTransactionCommands; }
 
 }  // namespace pairkv::resp

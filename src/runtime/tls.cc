@@ -36,7 +36,7 @@ std::string TakeOpenSslError() {
   return reason != nullptr ? reason : "unknown error";
 }
 
-absl::Status MakeFileError(std::string_view description, const std::string& path) {
+absl::Status MakeTlsFileError(std::string_view description, const std::string& path) {
   return absl::InvalidArgumentError(
       fmt::format("cannot use TLS {} \"{}\": {}", description, path, TakeOpenSslError()));
 }
@@ -361,15 +361,15 @@ absl::StatusOr<TlsLayer> TlsLayer::Create(const TlsOptions& options) {
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context, 0);
   if (layer.encrypts_outgoing_ && SSL_CTX_load_verify_file(context, options.ca_file.c_str()) != 1) {
-    return MakeFileError("CA file", options.ca_file);
+    return MakeTlsFileError("CA file", options.ca_file);
   }
   if (!layer.encrypts_accepted_) return layer;
   if (SSL_CTX_use_certificate_chain_file(context, options.certificate_file.c_str()) != 1) {
-    return MakeFileError("certificate file", options.certificate_file);
+    return MakeTlsFileError("certificate file", options.certificate_file);
   }
   if (SSL_CTX_use_PrivateKey_file(context, options.key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
       SSL_CTX_check_private_key(context) != 1) {
-    return MakeFileError("key file", options.key_file);
+    return MakeTlsFileError("key file", options.key_file);
   }
   return layer;
 }

@@ -5,7 +5,7 @@
 namespace pairkv {
 namespace {
 constexpr size_t kWaiterOverheadBytes = 512;
-constexpr size_t kMaxRetainedBytes = size_t{128} << 20U;
+constexpr size_t kMaxWaiterBytes = size_t{128} << 20U;
 }  // namespace
 
 ReplyCode LockWaiters::TryWait(const Bucket& bucket, const LockConflict& conflict,
@@ -14,7 +14,7 @@ ReplyCode LockWaiters::TryWait(const Bucket& bucket, const LockConflict& conflic
   const PreparedWrite& owner = *conflict.owner;
   const AttemptId& attempt = owner.entry.attempt;
   if (wait.code != ReplyCode::kOk) return wait.code;
-  if (retained_bytes_ > kMaxRetainedBytes || !context_.node.map.IsActive(attempt.home)) {
+  if (retained_bytes_ > kMaxWaiterBytes || !context_.node.map.IsActive(attempt.home)) {
     return ReplyCode::kUnavailable;
   }
   Waiter waiter{options, {wait.arrival_index, ReplyCode::kUnavailable}};
@@ -41,7 +41,7 @@ ReplyCode LockWaiters::TryWaitForOutcome(const Bucket& bucket, const PreparedWri
                                          const LockWait& wait, Time deadline, size_t retained_bytes,
                                          ResumeCallback resume) {
   if (context_.GetTime() >= deadline) return ReplyCode::kUnavailable;
-  if (retained_bytes_ > kMaxRetainedBytes) return ReplyCode::kOverloaded;
+  if (retained_bytes_ > kMaxWaiterBytes) return ReplyCode::kOverloaded;
   context_.node.CountEvent("reads_waited_for_lock");
   AddWaiter({bucket.id, owner.entry.attempt}, {.options = {.retained_bytes = retained_bytes},
                                                .wait = wait,

@@ -6,12 +6,12 @@
 namespace pairkv {
 namespace {
 constexpr size_t kItemOverheadBytes = 256;
-constexpr size_t kMaxRetainedBytes = size_t{64} << 20U;
+constexpr size_t kMaxParkedBytes = size_t{64} << 20U;
 }  // namespace
 
 bool ParkedWork::TryPark(BucketId bucket, Time deadline, size_t retained_bytes, Callback resume) {
   if (bucket >= context_.node.map.bucket_count() || context_.GetTime() >= deadline ||
-      retained_bytes_ > kMaxRetainedBytes) {
+      retained_bytes_ > kMaxParkedBytes) {
     return false;
   }
   copy_sender_.Prioritize(bucket);

@@ -5,7 +5,7 @@
 namespace pairkv {
 namespace {
 
-constexpr Duration kMaxInterval = std::chrono::milliseconds(300);
+constexpr Duration kMaxCopyCheckInterval = std::chrono::milliseconds(300);
 
 class CopyCheck final : public BackgroundCheck {
  public:
@@ -13,7 +13,7 @@ class CopyCheck final : public BackgroundCheck {
 
  private:
   void SendRequest() {
-    ScheduleStep(kMaxInterval, [this] { SendRequest(); });
+    ScheduleStep(kMaxCopyCheckInterval, [this] { SendRequest(); });
     SimProgram* client = random_.DrawElement(cluster_.clients());
     if (!client->is_running()) return;
     const auto bucket = static_cast<BucketId>(random_.DrawIndex(cluster_.options().bucket_count));

@@ -6,7 +6,7 @@
 namespace pairkv {
 namespace {
 
-constexpr Duration kMaxThinkTime = std::chrono::milliseconds(100);
+constexpr Duration kMaxTypeChangeInterval = std::chrono::milliseconds(100);
 
 class TypeChangeCheck final : public BackgroundCheck {
  public:
@@ -40,7 +40,7 @@ class TypeChangeCheck final : public BackgroundCheck {
           {.code = OpCode::kHashSet, .key = key, .field = "f", .value = MakeUniqueValue()});
     }
     DrawExecutor()(changes.TakeOperations(), {}, [this](const Result& /*result*/) {
-      ScheduleStep(kMaxThinkTime, [this] { ReplaceKey(); });
+      ScheduleStep(kMaxTypeChangeInterval, [this] { ReplaceKey(); });
     });
   }
 
@@ -56,7 +56,7 @@ class TypeChangeCheck final : public BackgroundCheck {
     session.execute(std::move(read.operations), read.options, [this, &session](Result result) {
       if (!result.is_committed()) return FinishUpdate(session, result);
       session.update->RecordRead(0, std::move(result.results.front()));
-      ScheduleStep(kMaxThinkTime, [this, &session] { CommitUpdate(session); });
+      ScheduleStep(kMaxTypeChangeInterval, [this, &session] { CommitUpdate(session); });
     });
   }
 
@@ -69,7 +69,8 @@ class TypeChangeCheck final : public BackgroundCheck {
     session.execute(std::move(commit.operations), commit.options, [this, &session](Result result) {
       if (session.update->RecordCommit(result)) {
         if (session.update->NeedsRead(0)) return ReadKey(session);
-        return ScheduleStep(kMaxThinkTime / 10, [this, &session] { CommitUpdate(session); });
+        return ScheduleStep(kMaxTypeChangeInterval / 10,
+                            [this, &session] { CommitUpdate(session); });
       }
       if (result.is_committed()) CheckReplacedValue(session, result);
       FinishUpdate(session, result);
@@ -89,7 +90,7 @@ class TypeChangeCheck final : public BackgroundCheck {
 
   void FinishUpdate(Session& session, const Result& result) {
     if (result.error == ErrorCode::kWrongType) CountEvent("sim_updates_of_hashes");
-    ScheduleStep(kMaxThinkTime, [this, &session] { StartUpdate(session); });
+    ScheduleStep(kMaxTypeChangeInterval, [this, &session] { StartUpdate(session); });
   }
 
   std::array<Session, 2> sessions_;

@@ -4,7 +4,7 @@
 #include "tests/simulation/cluster/convergence.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::availability_test {
 namespace {
 
 using std::chrono::milliseconds;
@@ -162,4 +162,4 @@ TEST(AvailabilityScenario, FirstPlacementDoesNotWaitForARemovedNode) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::availability_test

@@ -5,7 +5,7 @@
 #include "tests/simulation/cluster/convergence.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::backup_memory_test {
 namespace {
 
 constexpr size_t kValueBytes = 1'000'000;
@@ -93,4 +93,4 @@ TEST(BackupMemoryScenario, SmallChangesToLargeValuesNeedNoSecondCut) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::backup_memory_test

@@ -5,7 +5,7 @@
 #include "tests/simulation/scenarios/planted_failure.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::backup_test {
 namespace {
 
 using std::chrono::milliseconds;
@@ -174,4 +174,4 @@ TEST(BackupScenario, BucketWithoutAPairFailsTheBackupAndDelaysNoCommit) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::backup_test

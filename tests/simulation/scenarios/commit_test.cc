@@ -4,7 +4,7 @@
 #include "tests/simulation/scenarios/role_fault.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::commit_test {
 namespace {
 
 using std::chrono::milliseconds;
@@ -216,4 +216,4 @@ TEST(ResendScenario, RetryDoesNotConflictWithItsOwnLockAtAReplacedPrimary) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::commit_test

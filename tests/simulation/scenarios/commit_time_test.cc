@@ -4,7 +4,7 @@
 #include "tests/simulation/cluster/backup_run.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::commit_time_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -212,4 +212,4 @@ TEST(CommitTimeScenario, ExpiriesInTwoRoundsDoNotMakeABlockLockItsHotKey) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::commit_time_test

@@ -4,7 +4,7 @@
 #include "client/optimistic_update.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::contention_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -261,4 +261,4 @@ TEST(ContentionScenario, ContendedBucketLeavesASlowNodeAndKeepsEveryUpdate) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::contention_test

@@ -4,7 +4,7 @@
 #include "replication/copy_sender.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::controller_outage_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -99,4 +99,4 @@ TEST(ControllerOutageScenario, NodesReplaceHalfOpenControlConnections) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::controller_outage_test

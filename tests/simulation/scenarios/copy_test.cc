@@ -5,7 +5,7 @@
 #include "replication/messages.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::copy_test {
 namespace {
 
 using std::chrono::milliseconds;
@@ -305,4 +305,4 @@ TEST(MoveScenario, RefusedCopyIsRepeatedAfterAMissedCancellation) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::copy_test

@@ -3,7 +3,7 @@
 
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::delayed_report_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -35,4 +35,4 @@ TEST(DelayedReportScenario, ReplyFollowsAConnectionReset) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::delayed_report_test

@@ -2,7 +2,7 @@
 #include "tests/simulation/cluster/convergence.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::detection_test {
 namespace {
 
 using std::chrono::milliseconds;
@@ -108,4 +108,4 @@ TEST(DetectionScenario, OneClientWithABadNetworkMovesNoBucket) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::detection_test

@@ -3,7 +3,7 @@
 
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::expiry_order_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -83,4 +83,4 @@ TEST(ExpirySweepScenario, KeysExpireWhileTheLogOnlyBackupHasTooManyEntries) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::expiry_order_test

@@ -5,7 +5,7 @@
 #include "protocol/absence_stamp.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::failed_check_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -215,4 +215,4 @@ TEST(FailedCheckScenario, ReadFailsAtTheVersionThatChangedBeforeALaterCheck) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::failed_check_test

@@ -6,7 +6,7 @@
 #include "tests/simulation/cluster/convergence.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::failover_search_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -152,4 +152,4 @@ TEST(FailoverSearchScenario, LossOfOneDiskLosesNothing) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::failover_search_test

@@ -4,7 +4,7 @@
 #include "tests/simulation/scenarios/scenario.h"
 #include "transaction/messages.h"
 
-namespace pairkv {
+namespace pairkv::finished_owner_test {
 namespace {
 
 using std::chrono::milliseconds;
@@ -112,4 +112,4 @@ TEST(LatePrepareScenario, WriteDoesNotConflictWithAnAbortedWriteOfAnotherClient)
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::finished_owner_test

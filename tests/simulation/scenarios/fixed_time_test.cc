@@ -3,7 +3,7 @@
 
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::fixed_time_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -220,4 +220,4 @@ TEST(CommonTtlScenario, FailureDuringTheRepeatedRoundLeavesAllOrNothing) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::fixed_time_test

@@ -2,7 +2,7 @@
 #include "tests/simulation/cluster/convergence.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::format_upgrade_test {
 namespace {
 
 using std::chrono::milliseconds;
@@ -66,4 +66,4 @@ TEST(FormatUpgradeScenario, EmptyDirectoryIsMarkedBeforeItsNodeIsReady) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::format_upgrade_test

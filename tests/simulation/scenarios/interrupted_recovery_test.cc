@@ -3,7 +3,7 @@
 #include "tests/simulation/cluster/convergence.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::interrupted_recovery_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -167,4 +167,4 @@ TEST_F(InterruptedRecoveryScenario, InterruptedForcedRecoveryRepeatsNoVersion) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::interrupted_recovery_test

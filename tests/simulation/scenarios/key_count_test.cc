@@ -4,7 +4,7 @@
 
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::key_count_test {
 namespace {
 
 using testing::Contains;
@@ -197,4 +197,4 @@ TEST_F(KeyCountScenario, AtomicCountIsExactWhileAnUnrelatedClockIsAhead) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::key_count_test

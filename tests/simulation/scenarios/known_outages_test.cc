@@ -1,7 +1,7 @@
 // Open bugs of failure detection. Each test is skipped while its bug shows.
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::known_outages_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -33,4 +33,4 @@ TEST(KnownOutageScenario, OnlyClientThatCannotReachAPrimaryIsServed) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::known_outages_test

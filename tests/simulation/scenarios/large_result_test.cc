@@ -5,7 +5,7 @@
 #include "tests/simulation/scenarios/raw_request.h"
 #include "transaction/messages.h"
 
-namespace pairkv {
+namespace pairkv::large_result_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -228,4 +228,4 @@ TEST(LargeResultScenario, SmallHashFieldsCountWithTheirSizeInAReply) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::large_result_test

@@ -6,7 +6,7 @@
 #include "tests/simulation/cluster/convergence.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::large_suffix_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -131,4 +131,4 @@ TEST(LargeSuffixScenario, AdmittedLargeWritesDoNotExceedTheLimit) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::large_suffix_test

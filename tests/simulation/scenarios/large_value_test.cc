@@ -4,7 +4,7 @@
 #include "tests/simulation/scenarios/planted_failure.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::large_value_test {
 namespace {
 
 using std::chrono::milliseconds;
@@ -180,4 +180,4 @@ TEST(UploadScenario, OnlyFormatVersion3HasUploads) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::large_value_test

@@ -4,7 +4,7 @@
 #include "tests/simulation/cluster/convergence.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::last_copy_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -73,4 +73,4 @@ TEST_F(LastCopyScenario, FormerHolderResumesAndReadsOldMaps) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::last_copy_test

@@ -6,7 +6,7 @@
 
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::lock_release_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -86,4 +86,4 @@ TEST(LockReleaseScenario, TwoRoundTradeFreesItsKeysWhenTheFailoverEnds) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::lock_release_test

@@ -2,7 +2,7 @@
 
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::lock_scan_test {
 namespace {
 
 TEST(LockScanScenario, FailoverDoesNotVisitTheLocksOnceForEachBucket) {
@@ -24,4 +24,4 @@ TEST(LockScanScenario, FailoverDoesNotVisitTheLocksOnceForEachBucket) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::lock_scan_test

@@ -8,7 +8,7 @@
 #include "tests/simulation/scenarios/planted_failure.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::log_only_failover_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -749,4 +749,4 @@ TEST(LogOnlyScenario, FailsWithPlantedBugs) {
 #endif
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::log_only_failover_test

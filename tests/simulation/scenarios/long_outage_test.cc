@@ -3,7 +3,7 @@
 
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::long_outage_test {
 namespace {
 
 class LongOutageScenario : public testing::Test {
@@ -99,4 +99,4 @@ TEST_F(LongOutageScenario, LockOfASlowClientStartsNoRecoveryUntilARequestWaitsFo
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::long_outage_test

@@ -2,7 +2,7 @@
 #include "protocol/channel.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::long_poll_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -51,4 +51,4 @@ TEST(LongPollScenario, FailureEndsAPollAtOnceAndAPlannedMoveOnlyLater) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::long_poll_test

@@ -5,7 +5,7 @@
 #include "tests/simulation/scenarios/raw_request.h"
 #include "transaction/messages.h"
 
-namespace pairkv {
+namespace pairkv::lost_home_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -114,4 +114,4 @@ TEST_F(LostHomeScenario, ParticipantsForgetTheCommitWithoutAFault) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::lost_home_test

@@ -5,7 +5,7 @@
 #include "tests/simulation/cluster/convergence.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::memory_limit_test {
 namespace {
 
 using std::chrono::seconds;
@@ -145,4 +145,4 @@ TEST_F(MemoryLimitScenario, NodesRestartWithLessMemoryThanTheirData) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::memory_limit_test

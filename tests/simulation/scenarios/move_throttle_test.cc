@@ -1,7 +1,7 @@
 // A planned move of a bucket whose writers are as fast as its links.
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::move_throttle_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -60,4 +60,4 @@ TEST_P(MoveThrottleScenario, DrainNeedsOneImageAndFailsNoWrite) {
 INSTANTIATE_TEST_SUITE_P(DrainsPrimary, MoveThrottleScenario, testing::Bool());
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::move_throttle_test

@@ -1,7 +1,7 @@
 // Reads of several buckets. See journal/multi-key-reads.md.
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::multi_read_test {
 namespace {
 
 constexpr size_t kWriter = 0;
@@ -59,4 +59,4 @@ TEST(MultiReadScenario, APreparedWriteIsNotSettledByALaterEntry) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::multi_read_test

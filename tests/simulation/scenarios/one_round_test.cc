@@ -9,7 +9,7 @@
 #include "tests/simulation/scenarios/scenario.h"
 #include "transaction/messages.h"
 
-namespace pairkv {
+namespace pairkv::one_round_test {
 namespace {
 
 using std::chrono::milliseconds;
@@ -284,4 +284,4 @@ TEST(OneRoundFaultScenario, TradeCommitsOnceWhenEachRoleFailsAtEachStep) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::one_round_test

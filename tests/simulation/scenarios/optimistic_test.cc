@@ -4,7 +4,7 @@
 #include "protocol/provisional_version.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::optimistic_test {
 namespace {
 
 using std::chrono::milliseconds;
@@ -181,4 +181,4 @@ TEST(OptimisticScenario, EachOfManyContendersFailsItsCheckOnlyOnce) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::optimistic_test

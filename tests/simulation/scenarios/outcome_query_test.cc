@@ -3,7 +3,7 @@
 
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::outcome_query_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -48,4 +48,4 @@ TEST_F(OutcomeQueryScenario, LockEndsRightAfterALateFailoverOfItsHome) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::outcome_query_test

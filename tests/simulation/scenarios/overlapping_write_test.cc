@@ -7,7 +7,7 @@
 
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::overlapping_write_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -86,4 +86,4 @@ TEST(OverlappingWriteScenario, SingleHotKeyStaysTheHomeAfterAConflict) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::overlapping_write_test

@@ -3,7 +3,7 @@
 
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::parallel_confirmation_test {
 namespace {
 
 using std::chrono::milliseconds;
@@ -120,4 +120,4 @@ TEST_F(BatchedReadScenario, ReadWaitsForAnUncommittedWrite) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::parallel_confirmation_test

@@ -4,7 +4,7 @@
 
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::partial_partition_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -144,4 +144,4 @@ TEST(PartialPartitionScenario, PairThatLosesOnlyTheActiveControllerKeepsServing)
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::partial_partition_test

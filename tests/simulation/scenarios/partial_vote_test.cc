@@ -5,7 +5,7 @@
 #include "tests/simulation/scenarios/role_fault.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::partial_vote_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -117,4 +117,4 @@ TEST(PartialVoteScenario, TradeIsAtomicWhenEachRoleFailsAtEachStep) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::partial_vote_test

@@ -3,7 +3,7 @@
 #include "tests/simulation/cluster/backup_run.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::planned_move_test {
 namespace {
 
 using std::chrono::seconds;
@@ -111,4 +111,4 @@ TEST_F(BackupDuringDrainScenario, DrainEndsAlthoughNoCutIsFound) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::planned_move_test

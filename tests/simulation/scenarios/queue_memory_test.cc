@@ -6,7 +6,7 @@
 #include "replication/memory_limiter.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::queue_memory_test {
 namespace {
 
 using std::chrono::seconds;
@@ -130,4 +130,4 @@ TEST_F(QueueMemoryScenario, MeasuredImageIsNotCountedAgainAtItsEnd) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::queue_memory_test

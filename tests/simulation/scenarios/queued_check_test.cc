@@ -8,7 +8,7 @@
 #include "snapshot/restore_messages.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::queued_check_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -91,4 +91,4 @@ TEST(QueuedCheckScenario, CheckOfATokenThatTheRequestHasWrittenIsNotQueued) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::queued_check_test

@@ -6,7 +6,7 @@
 #include "tests/simulation/scenarios/resp_connection.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::read_reservation_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -49,4 +49,4 @@ TEST(ReadReservationScenario, TradeWithAFailedPairDelaysNoReadOfItsHotKey) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::read_reservation_test

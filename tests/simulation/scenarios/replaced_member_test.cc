@@ -3,7 +3,7 @@
 
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::replaced_member_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -34,4 +34,4 @@ TEST(ReplacedMemberScenario, HomeIgnoresTheAcknowledgementOfAReplacedParticipant
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::replaced_member_test

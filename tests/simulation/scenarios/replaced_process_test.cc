@@ -6,7 +6,7 @@
 #include "tests/simulation/cluster/convergence.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::replaced_process_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -121,4 +121,4 @@ TEST_P(RefillScenario, ReplacedProcessDisturbsNoChannelOfItsSuccessor) {
 INSTANTIATE_TEST_SUITE_P(IsPaused, RefillScenario, testing::Bool());
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::replaced_process_test

@@ -4,7 +4,7 @@
 #include "tests/simulation/cluster/convergence.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::replication_test {
 namespace {
 
 using std::chrono::milliseconds;
@@ -243,4 +243,4 @@ TEST(ViewChangeScenario, Row08CopyCompletionFromAWipedTargetIsRejected) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::replication_test

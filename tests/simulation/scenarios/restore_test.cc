@@ -10,7 +10,7 @@
 #include "tests/simulation/scenarios/planted_failure.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::restore_test {
 namespace {
 
 using std::chrono::milliseconds;
@@ -401,4 +401,4 @@ TEST(RestoreScenario, FailsWithPlantedBugs) {
 #endif
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::restore_test

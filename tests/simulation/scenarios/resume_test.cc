@@ -3,7 +3,7 @@
 
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::resume_test {
 namespace {
 
 using std::chrono::milliseconds;
@@ -92,4 +92,4 @@ TEST(StoppingNodeScenario, RefusedWriteFollowsTheNextRouteWithoutBackoff) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::resume_test

@@ -4,7 +4,7 @@
 #include "protocol/provisional_version.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::retry_latency_test {
 namespace {
 
 using std::chrono::milliseconds;
@@ -89,4 +89,4 @@ TEST(RetryLatencyScenario, ClientThatMissedItsGrantReservesNothingUntilItRetries
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::retry_latency_test

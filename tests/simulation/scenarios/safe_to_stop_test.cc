@@ -3,7 +3,7 @@
 
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::safe_to_stop_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -37,4 +37,4 @@ TEST(SafeToStopScenario, RefusesIfTheBucketsFitSinglyButNotTogether) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::safe_to_stop_test

@@ -3,7 +3,7 @@
 
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::shared_lock_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -79,4 +79,4 @@ TEST(StarvedWriteScenario, WriteCommitsAmongChecksWithAHotterHome) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::shared_lock_test

@@ -8,7 +8,7 @@
 #include "tests/simulation/scenarios/resp_connection.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::shared_version_test {
 namespace {
 
 TEST(SharedVersionScenario, EachVersionOfAKeyHasOneValue) {
@@ -36,4 +36,4 @@ TEST(SharedVersionScenario, EachVersionOfAKeyHasOneValue) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::shared_version_test

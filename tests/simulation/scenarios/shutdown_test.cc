@@ -3,7 +3,7 @@
 
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::shutdown_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -29,4 +29,4 @@ TEST(ShutdownScenario, NodeAnswersItsStartedTradeAndStartsNoOther) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::shutdown_test

@@ -2,7 +2,7 @@
 #include "tests/simulation/cluster/backup_run.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::slow_backup_test {
 namespace {
 
 TEST(SlowBackupScenario, PageThatTakesTwentySecondsNeedsOneCut) {
@@ -18,4 +18,4 @@ TEST(SlowBackupScenario, PageThatTakesTwentySecondsNeedsOneCut) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::slow_backup_test

@@ -1,7 +1,7 @@
 // An image occupies the slow link of a healthy source for seconds of simulated time.
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::slow_link_copy_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -67,4 +67,4 @@ INSTANTIATE_TEST_SUITE_P(Rates, SlowLinkCopyScenario,
                          testing::Values(kLowestBytesPerSecond, 2'500'000, 10'000'000));
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::slow_link_copy_test

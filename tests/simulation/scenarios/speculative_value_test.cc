@@ -6,7 +6,7 @@
 #include "tests/simulation/scenarios/planted_failure.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::speculative_value_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -142,4 +142,4 @@ TEST(SpeculativeValueScenario, FailsWithPlantedBugs) {
 #endif
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::speculative_value_test

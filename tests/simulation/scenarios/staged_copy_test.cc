@@ -5,7 +5,7 @@
 #include "replication/messages.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::staged_copy_test {
 namespace {
 
 // The target stops reading after the second copy. TCP's user timeout would end a connection that
@@ -49,4 +49,4 @@ TEST(StagedCopyScenario, SourceSendsOnlyOneCopyBehindAnUnansweredLargeImage) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::staged_copy_test

@@ -5,7 +5,7 @@
 
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::stall_responder_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -60,4 +60,4 @@ TEST_F(StallResponderScenario, APauseOfTheWholeProcessAfterAStallIsDetectedAsQui
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::stall_responder_test

@@ -3,7 +3,7 @@
 
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::starvation_test {
 namespace {
 
 TEST(StarvationScenario, ChangedHomeKeyDoesNotHideAChangedParticipantKey) {
@@ -49,4 +49,4 @@ TEST(StarvationScenario, CallWithATokenStoresItsConflictBeforeItsDeadline) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::starvation_test

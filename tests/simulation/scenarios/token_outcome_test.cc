@@ -4,7 +4,7 @@
 #include "protocol/operation_traits.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::token_outcome_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -178,4 +178,4 @@ TEST(ClockOffsetScenario, NewPrimaryKeepsTheResultsOfALostReply) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::token_outcome_test

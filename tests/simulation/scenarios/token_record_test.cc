@@ -5,7 +5,7 @@
 #include "tests/simulation/scenarios/raw_request.h"
 #include "transaction/messages.h"
 
-namespace pairkv {
+namespace pairkv::token_record_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -122,4 +122,4 @@ TEST(TokenRecordScenario, ConcurrentTokensStayWithinTheMemoryLimit) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::token_record_test

@@ -4,7 +4,7 @@
 #include "client/optimistic_update.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::token_replay_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -147,4 +147,4 @@ TEST(MergedTokenScenario, ReplayReadsTheGroupsRecordOnlyBeforeFormat4) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::token_replay_test

@@ -3,7 +3,7 @@
 
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::token_resend_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -103,4 +103,4 @@ TEST_F(TokenResendScenario, LostRequestAppliesAfterALongOutageOfTheCluster) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::token_resend_test

@@ -3,7 +3,7 @@
 
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::token_retention_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -149,4 +149,4 @@ TEST_F(Format3TokenRetentionScenario, InheritedTokenOutlivesAnOutageAndThenExpir
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::token_retention_test

@@ -1,7 +1,7 @@
 // Transactions that validate their reads instead of locking them. See journal/unlocked-reads.md.
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::unlocked_read_test {
 namespace {
 
 constexpr size_t kValidatingClient = 0;
@@ -73,4 +73,4 @@ TEST_F(UnlockedReadScenario, ARetriedWriteOfTheLockedKeyWaitsForItsRelease) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::unlocked_read_test

@@ -1,7 +1,7 @@
 // Nodes that no client reaches, in greater number than may be excluded.
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::unreachable_nodes_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -42,4 +42,4 @@ TEST(ManyUnreachableNodesScenario, EveryBucketServesAlthoughTheExclusionLimitIsR
 TEST(ManyUnreachableNodesScenario, EveryBucketServesTwoClients) { CheckEveryBucketServes({0, 1}); }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::unreachable_nodes_test

@@ -3,7 +3,7 @@
 
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::unrelated_home_test {
 namespace {
 
 TEST(UnrelatedHomeScenario, MergedPipelineSurvivesTheLossOfAllOtherNodes) {
@@ -29,4 +29,4 @@ TEST(UnrelatedHomeScenario, MergedPipelineSurvivesTheLossOfAllOtherNodes) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::unrelated_home_test

@@ -9,7 +9,7 @@
 #include "tests/simulation/cluster/fault_injector.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::update_fault_test {
 namespace {
 
 using std::chrono::milliseconds;
@@ -122,4 +122,4 @@ TEST(UpdateFaultScenario, EachTokenAppliesOnceAndItsSendersAgree) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::update_fault_test

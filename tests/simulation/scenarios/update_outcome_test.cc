@@ -6,7 +6,7 @@
 #include "client/optimistic_update.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::update_outcome_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -205,4 +205,4 @@ TEST_F(UpdateOutcomeScenario, UpdatesOfTwoHotKeysNeedFewAttemptsAtOtherStartTime
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::update_outcome_test

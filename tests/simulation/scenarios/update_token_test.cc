@@ -6,7 +6,7 @@
 #include "client/optimistic_update.h"
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::update_token_test {
 namespace {
 
 using std::chrono::milliseconds;
@@ -123,4 +123,4 @@ TEST_F(UpdateTokenScenario, ResendAfterItsOwnTimeoutAppliesOnce) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::update_token_test

@@ -1,7 +1,7 @@
 // WATCH trades on a hot key that also gets writes without a version check.
 #include "tests/simulation/scenarios/scenario.h"
 
-namespace pairkv {
+namespace pairkv::watch_retry_test {
 namespace {
 
 TEST(WatchRetryScenario, StaleRetriesWaitForNoReservation) {
@@ -24,4 +24,4 @@ TEST(WatchRetryScenario, StaleRetriesWaitForNoReservation) {
 }
 
 }  // namespace
-}  // namespace pairkv
+}  // namespace pairkv::watch_retry_test
