@@ -149,11 +149,11 @@ the present.
 - [copied-directories](copied-directories.md): commands on a copied directory stopped the original
 - [unsafe-defaults](unsafe-defaults.md): host labels, `wait-balanced`, a clock step, and the stale read of 0.1.0
 - [slow-etcd](slow-etcd.md): a large log, a slow etcd and its lost errors
-- [bugs-simulator](bugs-simulator.md): those that the simulator found
-- [bugs-chaos](bugs-chaos.md): those that `pairkv chaos` found
-- [bugs-transactions](bugs-transactions.md): those in the store and the transaction layer
-- [bugs-controller](bugs-controller.md): those in the controller
-- [bugs-resp](bugs-resp.md): those in the RESP front end
+- [bugs-simulator](bugs/bugs-simulator.md): those that the simulator found
+- [bugs-chaos](bugs/bugs-chaos.md): those that `pairkv chaos` found
+- [bugs-transactions](bugs/bugs-transactions.md): those in the store and the transaction layer
+- [bugs-controller](bugs/bugs-controller.md): those in the controller
+- [bugs-resp](bugs/bugs-resp.md): those in the RESP front end
 
 ## Removed paths
 

@@ -634,7 +634,7 @@ kept values, the deletion prober, the client's windows and policies, and the fal
 follows the new default. Three changes to the seeds followed failures that lay in their own random
 settings: a backup's hold above the calls' timeout, and twice fragments of a few bytes. A fourth
 made the injector wait longer between two disk losses (seed 1090262). It agreed with the documented
-outcome, but the product [could have kept that bucket](bugs-simulator.md), so it is reverted.
+outcome, but the product [could have kept that bucket](bugs/bugs-simulator.md), so it is reverted.
 
 ## Seventh audit
 

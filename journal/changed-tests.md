@@ -29,5 +29,5 @@ An independent review read every change to an existing test from 22c595e to b97b
 
 Three of the four are as strict as before again. For the close within 1 s the system changed: outside a
 stop it now follows half a reply timeout without input. `InterruptedForcedRecoveryRepeatsNoVersion` has its
-original sequence back, and reports [the unknown write](bug-unknown-write-after-forced-recovery.md) as an
+original sequence back, and reports [the unknown write](bugs/bug-unknown-write-after-forced-recovery.md) as an
 expected failure.

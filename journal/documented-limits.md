@@ -7,7 +7,7 @@ contradictions (X). Those that became fixes have their own files. This one recor
 
 | ID | The stronger statement | Result |
 | --- | --- | --- |
-| X19 | `SCAN` and `DBSIZE` are strictly serializable | False; see [its record](bug-x19-dbsize-is-no-snapshot.md) |
+| X19 | `SCAN` and `DBSIZE` are strictly serializable | False; see [its record](bugs/bug-x19-dbsize-is-no-snapshot.md) |
 | X26 | Counters change at the memory limit; a bucket takes 1,000,000 keys; buffers take 1 GiB | Counters do, and the deployment guide now says so. The README gave an upper bound, and now names fields too. 1 GiB of buffers on a node with less than 4 GiB would break the memory limit, which is the stronger promise |
 | X27 | Only the loss of all etcd members needs a restore | False, and cannot be made true. A change is confirmed by two of three members. If those two are lost, the third is an older snapshot, and may name a holder that lacks acknowledged writes. The README now says "two" |
 | X28 | `plan` refuses hosts beyond loopback without TLS | True by default. `--allow-insecure` is released and documented, and removing it would stop clusters on isolated networks. The security guide now names it |
@@ -28,6 +28,6 @@ contradictions (X). Those that became fixes have their own files. This one recor
 
 | ID | Entry | Result |
 | --- | --- | --- |
-| 6.1 | `test_large_bucket.py` used a failure timeout of 150 ms | It uses the default again. Since the [stall responder](bug-6-10-busy-node-evicted.md), 4 of 4 runs passed at twice as many runnable threads as cores |
+| 6.1 | `test_large_bucket.py` used a failure timeout of 150 ms | It uses the default again. Since the [stall responder](bugs/bug-6-10-busy-node-evicted.md), 4 of 4 runs passed at twice as many runnable threads as cores |
 | 6.8 | The history checker misses some anomalies | Unchanged. The independent tests use checkers of their own |
 | 6.9 | The models are unfinished | Unchanged |

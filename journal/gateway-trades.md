@@ -1,6 +1,6 @@
 # Versioned trades through gateways
 
-These designs were built and measured, but **none is in the product**. [A queue before the read](bug-u8-resp-hot-keys.md) later ended the collapse, but not the limit below.
+These designs were built and measured, but **none is in the product**. [A queue before the read](bugs/bug-u8-resp-hot-keys.md) later ended the collapse, but not the limit below.
 
 ## Problem
 

@@ -85,7 +85,7 @@ that it names, because a fence does not survive a failover.
 
 It assumes that a read is confirmed when it is evaluated. Parallel confirmation, which came later,
 broke that assumption, and the model was not changed with it. The result was a stale read in the
-two-round commit; see [bugs-simulator.md](bugs-simulator.md).
+two-round commit; see [bugs-simulator.md](bugs/bugs-simulator.md).
 
 ### Random seeds and scripted scenarios
 

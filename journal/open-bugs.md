@@ -11,198 +11,198 @@ The README has the effect of each row.
 | ID | Trigger | State | Expected failure | Record |
 | --- | --- | --- | --- | --- |
 | | **Lost data and wrong answers** | | | |
-| W4, 2.3 | A server crashes under a write without a token, or stops while the client pauses for over 3 s in a pipeline or after `WATCH` | impossible | `test_a_resent_pipeline_applies_once`, `test_the_rest_of_an_interrupted_block_does_not_apply`, `test_a_stop_drops_no_idle_watch` | [w4-close-repeats-writes](bug-w4-close-repeats-writes.md), [block-resent-in-part](bug-block-resent-in-part.md) |
-| W11, 2.4 | A token is resent after its retention, through a client or gateway that does not know its first send | impossible | `test_caller_disconnected_for_the_whole_retention_pays_once` | [w11-token-applies-twice](bug-w11-token-applies-twice.md) |
-| W11 | Before format 4 is active, and with a retention above the default, a long outage precedes a failover or `backup recover` | fixed up to the default; format 3 stores no retention | `LongTtlSurvivesAnOutageThatAWriteFollows` | [w11-token-applies-twice](bug-w11-token-applies-twice.md), [restore-drops-extended-tokens](bug-restore-drops-extended-tokens.md) |
-| W16, 1.3 | One holder's disk is lost, and the other's is [rolled back](../docs/guarantees.md#what-cannot-be-detected) across a reboot | impossible | `test_only_disk_is_refused_after_a_rollback_and_a_reboot` | [w16-only-disk-lacks-a-write](bug-w16-only-disk-lacks-a-write.md) |
-| W6, 2.2 | Both holders are removed while they run, cut off, and their bucket is recovered by force | impossible | `test_replaced_pair_serves_nothing_after_a_forced_recovery` | [w6-down-taken-for-lost](bug-w6-down-taken-for-lost.md) |
-| W7, 1.6 | `backup recover` gets only devices that were rolled back, or old copies beside a stale original | impossible | `test_recover_doubts_an_old_copy_beside_a_stale_original`, `test_recover_doubts_directories_that_were_rolled_back_in_place` | [w7-recover-proves-stale-buckets](bug-w7-recover-proves-stale-buckets.md) |
-| W15, 1.4 | etcd is restored, and only nodes that missed everything since its snapshot start | impossible | `test_restored_etcd_is_detected_by_nodes_that_missed_the_later_history` | [w15-etcd-goes-backwards](bug-w15-etcd-goes-backwards.md) |
-| 2.6, 2.8 | A client reaches only a copied node at an original address, or a copied etcd member is started by hand | impossible | `test_gateway_that_reaches_no_original_node_writes_nothing_to_a_copy`, `test_copied_etcd_member_does_not_know_the_original` | [2-6-copied-node-address](bug-2-6-copied-node-address.md), [w15-etcd-goes-backwards](bug-w15-etcd-goes-backwards.md) |
-| X19 | `SCAN` runs beside a transaction; or `DBSIZE` does, with a node of 0.2.0 | impossible for a whole iteration; an atomic page is not built | `test_scan_returns_no_part_of_a_transaction` | [x19-dbsize-is-no-snapshot](bug-x19-dbsize-is-no-snapshot.md) |
-| X19 | `DBSIZE` runs while keys expire, and the nodes' clocks differ | **open, fix left to try** | `AtomicCountIsExactWhileAnUnrelatedClockIsAhead` | [x19-dbsize-is-no-snapshot](bug-x19-dbsize-is-no-snapshot.md) |
-| new | A block with `WATCH` and a token is resent on another connection | **open, fix left to try** | `test_token_keeps_its_watch_on_another_connection` | [resent-block-loses-watch](bug-resent-block-loses-watch.md) |
-| new | With key ordering, a write follows thousands of commands behind a refused block with a token | **partly fixed, fix left to try** | `NoUnreadWriteOfItsPipelinePassesARefusedTokenBlock` | [write-passes-refused-token-block](bug-write-passes-refused-token-block.md) |
-| regression | phpredis 5 reads a server's [closing reply](../docs/redis-clients.md#when-a-server-closes-a-connection) in `scan`, `ping` or `rawCommand` | **partly fixed, fix left to try** | `test_phpredis_scan_is_not_empty_after_the_closing_reply`, `test_phpredis_reconnects_after_a_raw_command_reads_the_closing_reply` | [closing-reply-read-as-value](bug-closing-reply-read-as-value.md) |
+| W4, 2.3 | A server crashes under a write without a token, or stops while the client pauses for over 3 s in a pipeline or after `WATCH` | impossible | `test_a_resent_pipeline_applies_once`, `test_the_rest_of_an_interrupted_block_does_not_apply`, `test_a_stop_drops_no_idle_watch` | [w4-close-repeats-writes](bugs/bug-w4-close-repeats-writes.md), [block-resent-in-part](bugs/bug-block-resent-in-part.md) |
+| W11, 2.4 | A token is resent after its retention, through a client or gateway that does not know its first send | impossible | `test_caller_disconnected_for_the_whole_retention_pays_once` | [w11-token-applies-twice](bugs/bug-w11-token-applies-twice.md) |
+| W11 | Before format 4 is active, and with a retention above the default, a long outage precedes a failover or `backup recover` | fixed up to the default; format 3 stores no retention | `LongTtlSurvivesAnOutageThatAWriteFollows` | [w11-token-applies-twice](bugs/bug-w11-token-applies-twice.md), [restore-drops-extended-tokens](bugs/bug-restore-drops-extended-tokens.md) |
+| W16, 1.3 | One holder's disk is lost, and the other's is [rolled back](../docs/guarantees.md#what-cannot-be-detected) across a reboot | impossible | `test_only_disk_is_refused_after_a_rollback_and_a_reboot` | [w16-only-disk-lacks-a-write](bugs/bug-w16-only-disk-lacks-a-write.md) |
+| W6, 2.2 | Both holders are removed while they run, cut off, and their bucket is recovered by force | impossible | `test_replaced_pair_serves_nothing_after_a_forced_recovery` | [w6-down-taken-for-lost](bugs/bug-w6-down-taken-for-lost.md) |
+| W7, 1.6 | `backup recover` gets only devices that were rolled back, or old copies beside a stale original | impossible | `test_recover_doubts_an_old_copy_beside_a_stale_original`, `test_recover_doubts_directories_that_were_rolled_back_in_place` | [w7-recover-proves-stale-buckets](bugs/bug-w7-recover-proves-stale-buckets.md) |
+| W15, 1.4 | etcd is restored, and only nodes that missed everything since its snapshot start | impossible | `test_restored_etcd_is_detected_by_nodes_that_missed_the_later_history` | [w15-etcd-goes-backwards](bugs/bug-w15-etcd-goes-backwards.md) |
+| 2.6, 2.8 | A client reaches only a copied node at an original address, or a copied etcd member is started by hand | impossible | `test_gateway_that_reaches_no_original_node_writes_nothing_to_a_copy`, `test_copied_etcd_member_does_not_know_the_original` | [2-6-copied-node-address](bugs/bug-2-6-copied-node-address.md), [w15-etcd-goes-backwards](bugs/bug-w15-etcd-goes-backwards.md) |
+| X19 | `SCAN` runs beside a transaction; or `DBSIZE` does, with a node of 0.2.0 | impossible for a whole iteration; an atomic page is not built | `test_scan_returns_no_part_of_a_transaction` | [x19-dbsize-is-no-snapshot](bugs/bug-x19-dbsize-is-no-snapshot.md) |
+| X19 | `DBSIZE` runs while keys expire, and the nodes' clocks differ | **open, fix left to try** | `AtomicCountIsExactWhileAnUnrelatedClockIsAhead` | [x19-dbsize-is-no-snapshot](bugs/bug-x19-dbsize-is-no-snapshot.md) |
+| new | A block with `WATCH` and a token is resent on another connection | **open, fix left to try** | `test_token_keeps_its_watch_on_another_connection` | [resent-block-loses-watch](bugs/bug-resent-block-loses-watch.md) |
+| new | With key ordering, a write follows thousands of commands behind a refused block with a token | **partly fixed, fix left to try** | `NoUnreadWriteOfItsPipelinePassesARefusedTokenBlock` | [write-passes-refused-token-block](bugs/bug-write-passes-refused-token-block.md) |
+| regression | phpredis 5 reads a server's [closing reply](../docs/redis-clients.md#when-a-server-closes-a-connection) in `scan`, `ping` or `rawCommand` | **partly fixed, fix left to try** | `test_phpredis_scan_is_not_empty_after_the_closing_reply`, `test_phpredis_reconnects_after_a_raw_command_reads_the_closing_reply` | [closing-reply-read-as-value](bugs/bug-closing-reply-read-as-value.md) |
 | | **Crashes** | | | |
-| new | A node of a few hundred MiB gets hundreds of large writes beside a paused backup, or many token results of over 10 MB | **open**; one attempt failed | `test_burst_of_overwrites_ends_no_full_node` | [burst-of-writes-exhausts-memory](bug-burst-of-writes-exhausts-memory.md), [stored-results-exhaust-memory](bug-stored-results-exhaust-memory.md) |
-| new | Dozens of blocks with tokens fail the `CHECK` of a value of megabytes, on a small node | **open, not attempted** | `test_failed_checks_of_a_large_value_fit_a_small_node` | [failed-checks-exhaust-memory](bug-failed-checks-exhaust-memory.md) |
+| new | A node of a few hundred MiB gets hundreds of large writes beside a paused backup, or many token results of over 10 MB | **open**; one attempt failed | `test_burst_of_overwrites_ends_no_full_node` | [burst-of-writes-exhausts-memory](bugs/bug-burst-of-writes-exhausts-memory.md), [stored-results-exhaust-memory](bugs/bug-stored-results-exhaust-memory.md) |
+| new | Dozens of blocks with tokens fail the `CHECK` of a value of megabytes, on a small node | **open, not attempted** | `test_failed_checks_of_a_large_value_fit_a_small_node` | [failed-checks-exhaust-memory](bugs/bug-failed-checks-exhaust-memory.md) |
 | | **Refusals and delays** | | | |
-| U11, 3.11 | A bucket cannot serve | impossible for a commit in doubt; three other cases not built | `test_key_of_running_pair_is_readable_while_the_home_is_down` | [u11-keys-locked-while-home-is-down](bug-u11-keys-locked-while-home-is-down.md) |
-| regression (G22) | During a failover, a hash or string above 1 MiB is changed in part, or thousands of smaller ones are; or over 2 MiB of writes were in flight | the price of 1.5; two attempts failed | `PartialWriteWaitsForNoImage` | [preimages-fill-suffix](bug-preimages-fill-suffix.md), [recovery-invents-value](bug-recovery-invents-value.md) |
-| regression | `backup create` of 0.2.0 runs on an upgraded cluster whose transactions set TTLs | **open, not attempted** | `test_previous_release_creates_backups_beside_writes_with_ttls` | [old-backup-tool-fails-with-ttls](bug-old-backup-tool-fails-with-ttls.md) |
-| X20, 3.12 | A holder restarts after a power loss while its partner is down | impossible | `test_rebooted_holder_serves_while_its_partner_stays_down` | [x20-intact-copy-waits](bug-x20-intact-copy-waits.md) |
-| G26 | In a restart of the whole cluster, one disk is lost and another node stays down | the price of W15 | `IntactHolderNeedsNoUnrelatedNodeAfterARestart` | [w15-etcd-goes-backwards](bug-w15-etcd-goes-backwards.md) |
-| regression | A cut-off process outlives a restart of all others, and is replaced only then | partly fixed; the rest equals a copied cluster | `test_gateway_leaves_a_process_that_was_replaced_after_a_cluster_restart` | [stale-process-blocks-clients](bug-stale-process-blocks-clients.md) |
-| new | Two evicted nodes still run, and one is the seed of `backup create` | **reopened**: the test of its fix failed once; not traced | `test_backup_succeeds_with_two_stale_nodes` | [stale-process-blocks-clients](bug-stale-process-blocks-clients.md) |
-| new | A group of nodes reaches the controller, but no other node | partly fixed; a relay is not built | `PairThatReachesNoOtherNodeCommitsTrades` | [pair-of-demoted-nodes](bug-pair-of-demoted-nodes.md) |
-| 3.6 | A node's data path is slow, but its heartbeats are prompt | attempted: it excluded healthy nodes | `NodeWithSlowAcknowledgementsAndPromptHeartbeatsIsReplaced` | [3-6-and-3-17-undetected-faults](bug-3-6-and-3-17-undetected-faults.md) |
-| 3.17 | Only one client cannot reach a primary | attempted: one bad client moved every primary | `OnlyClientThatCannotReachAPrimaryIsServed` | [3-6-and-3-17-undetected-faults](bug-3-6-and-3-17-undetected-faults.md) |
-| new (O10) | Very many writers outrun the planned move of a large bucket, or its target stalls | partly fixed | `test_no_request_waits_for_an_image_in_a_drain_under_full_load` | [move-outrun-by-writes](bug-move-outrun-by-writes.md) |
-| new | A copy starts on a link of 20 Mbit/s or less | partly fixed | `SourceOfAMoveKeepsItsBucket` | [drain-excludes-source](bug-drain-excludes-source.md) |
-| C9, 3.14 | A write returns tens of megabytes on a busy machine | partly fixed | `test_write_with_the_largest_reply_has_a_known_outcome` | [write-with-the-largest-reply](bug-write-with-the-largest-reply.md) |
-| U8, 3.9 | About 40 or more versioned RESP trades per second on one key, or many `Update`s of two hot keys | partly fixed. The RESP part has no test, which would assert speed | `UpdatesOfTwoHotKeysNeedFewAttempts` | [u8-resp-hot-keys](bug-u8-resp-hot-keys.md), [u8-native-hot-keys](bug-u8-native-hot-keys.md) |
+| U11, 3.11 | A bucket cannot serve | impossible for a commit in doubt; three other cases not built | `test_key_of_running_pair_is_readable_while_the_home_is_down` | [u11-keys-locked-while-home-is-down](bugs/bug-u11-keys-locked-while-home-is-down.md) |
+| regression (G22) | During a failover, a hash or string above 1 MiB is changed in part, or thousands of smaller ones are; or over 2 MiB of writes were in flight | the price of 1.5; two attempts failed | `PartialWriteWaitsForNoImage` | [preimages-fill-suffix](bugs/bug-preimages-fill-suffix.md), [recovery-invents-value](bugs/bug-recovery-invents-value.md) |
+| regression | `backup create` of 0.2.0 runs on an upgraded cluster whose transactions set TTLs | **open, not attempted** | `test_previous_release_creates_backups_beside_writes_with_ttls` | [old-backup-tool-fails-with-ttls](bugs/bug-old-backup-tool-fails-with-ttls.md) |
+| X20, 3.12 | A holder restarts after a power loss while its partner is down | impossible | `test_rebooted_holder_serves_while_its_partner_stays_down` | [x20-intact-copy-waits](bugs/bug-x20-intact-copy-waits.md) |
+| G26 | In a restart of the whole cluster, one disk is lost and another node stays down | the price of W15 | `IntactHolderNeedsNoUnrelatedNodeAfterARestart` | [w15-etcd-goes-backwards](bugs/bug-w15-etcd-goes-backwards.md) |
+| regression | A cut-off process outlives a restart of all others, and is replaced only then | partly fixed; the rest equals a copied cluster | `test_gateway_leaves_a_process_that_was_replaced_after_a_cluster_restart` | [stale-process-blocks-clients](bugs/bug-stale-process-blocks-clients.md) |
+| new | Two evicted nodes still run, and one is the seed of `backup create` | **reopened**: the test of its fix failed once; not traced | `test_backup_succeeds_with_two_stale_nodes` | [stale-process-blocks-clients](bugs/bug-stale-process-blocks-clients.md) |
+| new | A group of nodes reaches the controller, but no other node | partly fixed; a relay is not built | `PairThatReachesNoOtherNodeCommitsTrades` | [pair-of-demoted-nodes](bugs/bug-pair-of-demoted-nodes.md) |
+| 3.6 | A node's data path is slow, but its heartbeats are prompt | attempted: it excluded healthy nodes | `NodeWithSlowAcknowledgementsAndPromptHeartbeatsIsReplaced` | [3-6-and-3-17-undetected-faults](bugs/bug-3-6-and-3-17-undetected-faults.md) |
+| 3.17 | Only one client cannot reach a primary | attempted: one bad client moved every primary | `OnlyClientThatCannotReachAPrimaryIsServed` | [3-6-and-3-17-undetected-faults](bugs/bug-3-6-and-3-17-undetected-faults.md) |
+| new (O10) | Very many writers outrun the planned move of a large bucket, or its target stalls | partly fixed | `test_no_request_waits_for_an_image_in_a_drain_under_full_load` | [move-outrun-by-writes](bugs/bug-move-outrun-by-writes.md) |
+| new | A copy starts on a link of 20 Mbit/s or less | partly fixed | `SourceOfAMoveKeepsItsBucket` | [drain-excludes-source](bugs/bug-drain-excludes-source.md) |
+| C9, 3.14 | A write returns tens of megabytes on a busy machine | partly fixed | `test_write_with_the_largest_reply_has_a_known_outcome` | [write-with-the-largest-reply](bugs/bug-write-with-the-largest-reply.md) |
+| U8, 3.9 | About 40 or more versioned RESP trades per second on one key, or many `Update`s of two hot keys | partly fixed. The RESP part has no test, which would assert speed | `UpdatesOfTwoHotKeysNeedFewAttempts` | [u8-resp-hot-keys](bugs/bug-u8-resp-hot-keys.md), [u8-native-hot-keys](bugs/bug-u8-native-hot-keys.md) |
 | 3.10 | A client with a round trip above 50 ms updates a hot key | reduced; shown only in simulation | `SlowClientCommitsOnAHotKey` | [retry-hops](retry-hops.md) |
-| G23 | Several clients cannot reach a node | the price of the fix for false reports | `NodeThatClientsCannotReachKeepsNoCopy` | [false-unreachable-reports](bug-false-unreachable-reports.md) |
-| lead | Two application sessions falsely report a node as unreachable | impossible | `test_false_unreachable_reports_demote_no_node` | [false-unreachable-reports](bug-false-unreachable-reports.md) |
-| regression | Over 100 clients that have written leave megabytes unread | partly fixed; no further fix found | `test_stalled_writers_do_not_fail_a_read_of_the_same_size` | [stalled-readers-refuse-large-reads](bug-stalled-readers-refuse-large-reads.md) |
-| 5.3, X21 | A write ends with `-UNKNOWN` | attempted and undone: the fix needs a clock | `test_write_of_a_healthy_key_succeeds_after_an_unknown_write` | [5-3-healthy-writes-after-unknown](bug-5-3-healthy-writes-after-unknown.md) |
-| P1 | A pipelined `TXN.ID` block from before format 4, a restore or a forced recovery is resent while an unrelated bucket is down | partly fixed | `test_replay_of_a_merged_format_3_block_needs_no_other_bucket` | [p1-merged-token-records](bug-p1-merged-token-records.md) |
-| new (G9) | A token is replayed while a node of its keys is paused | attempted and undone: replays deadlocked | `test_returned_replay_causes_no_conflict` | [returned-replay-causes-conflict](bug-returned-replay-causes-conflict.md) |
-| regression (R16) | A client that has written stalls inside a command | narrowed: the price of R15 | `test_a_stalled_client_does_not_delay_a_stop` | [w4-close-repeats-writes](bug-w4-close-repeats-writes.md) |
-| new | `EXEC` gets an error in phpredis 5 | a defect of the library | `test_phpredis_reports_a_failed_check` | [exec-error-blocks-phpredis](bug-exec-error-blocks-phpredis.md) |
+| G23 | Several clients cannot reach a node | the price of the fix for false reports | `NodeThatClientsCannotReachKeepsNoCopy` | [false-unreachable-reports](bugs/bug-false-unreachable-reports.md) |
+| lead | Two application sessions falsely report a node as unreachable | impossible | `test_false_unreachable_reports_demote_no_node` | [false-unreachable-reports](bugs/bug-false-unreachable-reports.md) |
+| regression | Over 100 clients that have written leave megabytes unread | partly fixed; no further fix found | `test_stalled_writers_do_not_fail_a_read_of_the_same_size` | [stalled-readers-refuse-large-reads](bugs/bug-stalled-readers-refuse-large-reads.md) |
+| 5.3, X21 | A write ends with `-UNKNOWN` | attempted and undone: the fix needs a clock | `test_write_of_a_healthy_key_succeeds_after_an_unknown_write` | [5-3-healthy-writes-after-unknown](bugs/bug-5-3-healthy-writes-after-unknown.md) |
+| P1 | A pipelined `TXN.ID` block from before format 4, a restore or a forced recovery is resent while an unrelated bucket is down | partly fixed | `test_replay_of_a_merged_format_3_block_needs_no_other_bucket` | [p1-merged-token-records](bugs/bug-p1-merged-token-records.md) |
+| new (G9) | A token is replayed while a node of its keys is paused | attempted and undone: replays deadlocked | `test_returned_replay_causes_no_conflict` | [returned-replay-causes-conflict](bugs/bug-returned-replay-causes-conflict.md) |
+| regression (R16) | A client that has written stalls inside a command | narrowed: the price of R15 | `test_a_stalled_client_does_not_delay_a_stop` | [w4-close-repeats-writes](bugs/bug-w4-close-repeats-writes.md) |
+| new | `EXEC` gets an error in phpredis 5 | a defect of the library | `test_phpredis_reports_a_failed_check` | [exec-error-blocks-phpredis](bugs/bug-exec-error-blocks-phpredis.md) |
 | 5.2 | `TryCommit` meets a lock whose home is down | the price of G9: the owner may have returned | `ConflictIsReportedWhileTheOwnersHomeIsDown` | [finished-lock-owners](finished-lock-owners.md) |
-| G22 | A node's event loop hangs, but its process runs | the price of 6.10 | `HungEventLoopIsDetectedAsQuicklyAsAPause` | [6-10-busy-node-evicted](bug-6-10-busy-node-evicted.md) |
-| L3, L10 | One bucket exceeds a tenth of a node's capacity | the price of U6 | `test_one_tag_grows_to_200_mb_on_nodes_of_512_mb` | [u6-large-buckets](bug-u6-large-buckets.md) |
-| K10 | A hash above one transaction's limits is imported before format 4 is active | the price of 5.7 | `test_import_accepts_a_large_hash_in_format_3` | [w8-import-loses-keys](bug-w8-import-loses-keys.md) |
-| K13 | `backup recover` gets only copies, or the disks of a crashed cluster of 0.2.0 | the price of W7 | `test_recover_proves_current_copies_of_all_directories`, `test_recover_proves_a_crashed_cluster_of_the_previous_release` | [w7-recover-proves-stale-buckets](bug-w7-recover-proves-stale-buckets.md) |
+| G22 | A node's event loop hangs, but its process runs | the price of 6.10 | `HungEventLoopIsDetectedAsQuicklyAsAPause` | [6-10-busy-node-evicted](bugs/bug-6-10-busy-node-evicted.md) |
+| L3, L10 | One bucket exceeds a tenth of a node's capacity | the price of U6 | `test_one_tag_grows_to_200_mb_on_nodes_of_512_mb` | [u6-large-buckets](bugs/bug-u6-large-buckets.md) |
+| K10 | A hash above one transaction's limits is imported before format 4 is active | the price of 5.7 | `test_import_accepts_a_large_hash_in_format_3` | [w8-import-loses-keys](bugs/bug-w8-import-loses-keys.md) |
+| K13 | `backup recover` gets only copies, or the disks of a crashed cluster of 0.2.0 | the price of W7 | `test_recover_proves_current_copies_of_all_directories`, `test_recover_proves_a_crashed_cluster_of_the_previous_release` | [w7-recover-proves-stale-buckets](bugs/bug-w7-recover-proves-stale-buckets.md) |
 
 ## Fixed
 
 Apart from the cases above: W1-W20, C1-C10, U1-U10 and P1-P6; the entries 1.1, 1.2, 1.4-1.6, 1.8, 1.9, 2.1, 2.4-2.6, 3.1, 3.3,
 3.4 (wrong verdicts), 3.5, 3.12, 3.13, 4.2, 5.6, 5.7, 6.1 and 6.10; and X20, X22 and X25. 3.3, 3.4 and X25 were shown only in simulation.
 
-- [2.5: misleading results of failed checks](bug-2-5-failed-check-results.md)
-- [2.6: a copied node at the original's address answered for the original](bug-2-6-copied-node-address.md)
-- [3.3: the failure timeout grew with the cluster](bug-3-3-timeout-in-large-clusters.md)
-- [3.4: a wrong verdict on a survivor stopped its buckets for seconds](bug-3-4-wrong-verdict-on-a-survivor.md)
-- [4.2: a removed password kept its role](bug-4-2-removed-password.md)
-- [5.6: a backup held a state that never existed](bug-5-6-backup-is-no-serial-prefix.md)
-- [6.10: a healthy node on a busy machine was evicted](bug-6-10-busy-node-evicted.md)
-- [`backup create` found no cut while planned moves continued (K2)](bug-backup-during-planned-moves.md)
-- [A backup never finished while large hashes changed](bug-backup-hot-hashes.md)
-- [Every backup failed while a stopped node's address belonged to another cluster](bug-backup-reused-address.md)
-- [A backup beside pipelines with TTLs held a state that never existed](bug-backup-with-ttls-is-no-serial-prefix.md)
-- [The benchmark reported corrupt values after a change to `Update`](bug-benchmark-rereads.md)
-- [A block was evaluated for a time before a write that it saw](bug-block-runs-before-the-write-it-sees.md)
-- [C1: the input of many connections exhausted a node's memory](bug-c1-queued-input.md)
-- [C1: connections without a password exhaust a node](bug-c1-unauthenticated-connections.md)
-- [C2: the application role could write the records of tokens](bug-c2-forged-token-records.md)
-- [C3: after a failover, every bucket of a transaction received its results](bug-c3-token-results-to-every-bucket.md)
-- [C4: the results of concurrent tokens overfilled a bucket](bug-c4-token-results-overfill-bucket.md)
-- [C5: `backup create` aborted serving nodes](bug-c5-backup-aborts-nodes.md)
-- [C6: an HMGET beyond the limits aborted a node](bug-c6-oversized-hash-command.md)
-- [C6: a request with too large a reply ended nodes](bug-c6-oversized-replies.md)
-- [C7: one large `DEL` exhausted the memory of its nodes](bug-c7-deletion-exhausts-memory.md)
-- [C7: a failover under overwrites ended the survivors](bug-c7-failover-exhausts-memory.md)
-- [C7: the holders of a large bucket could not start again](bug-c7-restart-reads-huge-segment.md)
-- [C7: a restore ignored the memory limit](bug-c7-restore-ignores-memory-limit.md)
-- [Bug: timed-out large writes stayed queued in the client (C8)](bug-c8-large-write-backlog.md)
-- [C9: HSCAN with a long pattern got a node evicted](bug-c9-hscan-pattern.md)
-- [C9, 3.5: writes with results of 4 MiB stalled their nodes](bug-c9-large-results-stall-nodes.md)
-- [C9: legal transactions stalled nodes for seconds](bug-c9-superlinear-transactions.md)
-- [C10: `cluster add-node` dropped the `--node-flag` arguments](bug-c10-add-node-drops-flags.md)
-- [C10: etcd's certificate and the configuration failed open](bug-c10-guards-that-failed-open.md)
-- [A close followed a `WATCH` that had just been acknowledged](bug-close-drops-acknowledged-watch.md)
-- [`cluster down` killed nodes, and exited with 0](bug-cluster-down-kills-nodes.md)
-- [A controller that lost its links to two healthy nodes stopped their buckets](bug-controller-link-loss.md)
-- [A drain gave pipelined writes `-UNKNOWN`](bug-drain-makes-pipelines-unknown.md)
-- [A rolling restart gave writes `-OOM` below the growth limit](bug-drain-overfills-a-node.md)
-- [A key could expire between the evaluations of one transaction](bug-expiry-between-evaluations.md)
-- [A check failed in a state that never existed](bug-failed-check-shows-half-a-trade.md)
-- [After a failed `backup recover`, `restore` took an older backup](bug-failed-recover-restores-older-backup.md)
-- [A failed `cluster restart` left a node draining](bug-failed-restart-leaves-a-drain.md)
-- [A failed WATCH made the resend of an applied token get -ERR](bug-failed-watch-breaks-token-resend.md)
-- [A failover visited every lock once for each bucket](bug-failover-scans-all-locks.md)
-- [Two application sessions get a healthy node excluded](bug-false-unreachable-reports.md)
-- [A forced recovery halved trades that only checked a key of the lost bucket](bug-forced-voter-halves-a-trade.md)
-- [A full disk left `last-map` torn, and `backup recover` distrusted intact disks (K12, K13, L13)](bug-full-disk-erases-last-map.md)
-- [A healed link stayed cut, and its buckets never served](bug-healed-link-stays-cut.md)
-- [`import` wrote a superseded line, and refused a small hash](bug-import-skips-wrong-keys.md)
-- [An incomplete restore passed for a whole one](bug-incomplete-restore-taken-for-whole.md)
-- [A rolling restart failed large writes (O10)](bug-move-outrun-by-writes.md)
-- [A moved container gave two machines one host label](bug-moved-container-label.md)
-- [MSETNX accepted only half the documented number of keys](bug-msetnx-key-limit.md)
-- [Bug: the replay of a merged block was unknown, and then applied twice (parts of P1, P4 and W11)](bug-p1-merged-token-records.md)
-- [P1 and P2: the RESP front end refused commands on healthy keys](bug-p1-resp-healthy-keys.md)
-- [Bug: client calls failed without a fault, or because of an unrelated one (P2, P1)](bug-p2-client-failures-without-fault.md)
-- [P2: a write that read large values never committed on a slow network](bug-p2-vote-timeout-ignores-results.md)
-- [Bug: Update and Connect outlasted their timeouts (P3)](bug-p3-calls-outlast-timeout.md)
-- [Bug: a clock offset made a committed write unknown (P4)](bug-p4-clock-offset-drops-results.md)
-- [P5: `import` hung or failed on ordinary sources](bug-p5-import-hangs.md)
-- [P6: replies differed from Redis where no difference was listed](bug-p6-reply-differences.md)
-- [A pipeline continued behind the `-UNKNOWN` of a block with a token](bug-pipeline-continues-after-unknown-token-block.md)
-- [A `MULTI` that was refused at the buffer limit misled its client](bug-refused-multi.md)
-- [`admin remove` accepted a running holder of a waiting bucket](bug-remove-accepts-second-holder.md)
-- [`cluster up` and `cluster restart` failed on a removed node](bug-removed-node-stops-cluster-up.md)
-- [`cluster restart` restarted every controller although none could reach etcd](bug-restart-without-etcd.md)
-- [Bug: a restore dropped a token that an outage would have extended](bug-restore-drops-extended-tokens.md)
-- [A restore collapsed on a slow link](bug-restore-slow-link.md)
-- [S11: a refused data directory was changed](bug-s11-refused-directory-gets-a-spare.md)
-- [A second backup into the same directory failed at once (K2)](bug-second-backup-does-not-wait.md)
-- [The files `/dev/shm/pairkv-*` accumulated](bug-shared-memory-files-accumulate.md)
-- [Large copies restarted on a slow disk](bug-slow-disk-restarts-copies.md)
-- [A process without a controller kept clients and backups from the restarted nodes](bug-stale-process-blocks-clients.md)
-- [Stalled readers got the large reads of other clients refused](bug-stalled-readers-refuse-large-reads.md)
-- [A trade with a failed pair kept a healthy hot key reserved](bug-stalled-trade-holds-a-hot-key.md)
-- [A stop dropped the `WATCH` of a client that resent after `-TRYAGAIN`](bug-stop-drops-watch-of-retrying-client.md)
-- [Stored results of ordinary writes ended nodes](bug-stored-results-exhaust-memory.md)
-- [Two kinds of suffix were outside the memory limit](bug-suffixes-outside-the-memory-limit.md)
-- [Keys did not expire in a bucket whose log-only backup had too many entries](bug-sweeper-skips-overloaded-buckets.md)
-- [A burst of TLS connections is closed before `AUTH`](bug-tls-connection-burst.md)
-- [A node that lost only its peers stayed the only source](bug-u1-isolated-source.md)
-- [U2: trades that only checked a key starved its writer, and conflicted with each other](bug-u2-shared-locks.md)
-- [Bug: a client stayed overloaded on a healthy cluster (U3)](bug-u3-closed-loop-refused.md)
-- [Ordinary events turned the failure detector off](bug-u5-suspended-detection.md)
-- [U6: large buckets got no second copy](bug-u6-large-buckets.md)
-- [`safe-to-stop` and `status` disagreed with what clients saw](bug-u7-status-and-safe-to-stop.md)
-- [Bug: three kinds of C++ calls collapsed or starved on hot keys (U8, 3.1)](bug-u8-native-hot-keys.md)
-- [U8: versioned RESP trades on a hot key](bug-u8-resp-hot-keys.md)
-- [The score confused slow nodes with unreachable and with busy ones](bug-u9-score-causes.md)
-- [Healthy pairs stopped during or after an outage of the controllers](bug-u10-controller-outage.md)
-- [A write with a stale route ended unknown after a forced recovery](bug-unknown-write-after-forced-recovery.md)
-- [A pipeline found a key after it had seen that key's expiry time pass](bug-unlocked-read-finds-expired-key.md)
-- [Controllers that lost the host with most nodes evicted its healthy nodes](bug-unreachable-majority-evicted.md)
-- [Unread replies ended a full node](bug-unread-replies-exhaust-memory.md)
-- [An unrelated node's pause failed a `WATCH`](bug-unrelated-pause-fails-watch.md)
-- [`cluster down` left a node running that was started on a full disk](bug-untracked-node-after-failed-start.md)
-- [Reads that no write followed reserved a hot key](bug-views-reserve-a-hot-key.md)
-- [W1: a successor commits on the acknowledgements of the process that it replaced](bug-w1-acknowledgements-of-a-replaced-process.md)
-- [Bug: a client that outlived a restore read half a trade, or never served again (W2, U4)](bug-w2-client-outlives-restore.md)
-- [Bug: a half-open channel hid a restore (W2, U4)](bug-w2-half-open-channel.md)
-- [W3: a log-only backup's suffix exceeds the frame limit](bug-w3-suffix-above-the-frame-limit.md)
-- [W4: a close by the server made stock clients apply writes twice](bug-w4-close-repeats-writes.md)
-- [W5: EXEC committed after a refused WATCH](bug-w5-exec-after-failed-watch.md)
-- [W6: destructive commands took a node that was down for lost](bug-w6-down-taken-for-lost.md)
-- [W7: `backup recover` called stale buckets proven](bug-w7-recover-proves-stale-buckets.md)
-- [W8: `import` lost or deleted keys, and exited with 0](bug-w8-import-loses-keys.md)
-- [W9: a backup that verified could not be restored](bug-w9-verified-backup-not-restorable.md)
-- [W10: a resumed restore dropped values, and backups were lost silently](bug-w10-resumed-restore-and-runbook.md)
-- [Bug: a token applied twice after an outage or a pause (W11, 2.4)](bug-w11-token-applies-twice.md)
-- [W12: a duplicate node ID replaced a healthy node, or halted the controller](bug-w12-duplicate-node-id.md)
-- [W13: a directory of a cluster's copy passed as intact](bug-w13-directory-of-a-copy.md)
-- [W14: the forced recovery of a home damaged trades in other buckets](bug-w14-forced-home-damages-trades.md)
-- [W14 (1.2): a former holder dropped the last copy of a bucket](bug-w14-last-copy-dropped.md)
-- [W15: after etcd went backwards, an old pair served](bug-w15-etcd-goes-backwards.md)
-- [W16: the only surviving disk serves without an acknowledged write](bug-w16-only-disk-lacks-a-write.md)
-- [W17: intact disks count as lost](bug-w17-intact-disks-count-as-lost.md)
-- [Bug: Update reported a failure of values that never coexisted (W18, 2.1)](bug-w18-update-stale-failure.md)
-- [W18: WATCH of an absent key missed a creation and a deletion](bug-w18-watch-absent-key.md)
-- [Bug: tokens stored or replayed false outcomes (W19, part of C9)](bug-w19-false-token-outcomes.md)
-- [W20: versions decreased after a forced recovery](bug-w20-versions-after-forced-recovery.md)
-- [A wide `DEL` returned an impossible count](bug-wide-deletion-count.md)
-- [A write with the largest legal reply aborted small nodes](bug-write-with-the-largest-reply.md)
-- [X20, 3.12: a bucket with an intact copy refused until an operator acted](bug-x20-intact-copy-waits.md)
-- [X25: late pongs slowed a node's failure detection for good](bug-x25-peer-timeout-stays-high.md)
-- [1.5: two lost disks while a backup is log-only](bug-1-5-two-lost-disks-in-a-failover.md)
-- [`backup create` never finished on a slow link](bug-backup-slow-link.md)
-- [`cluster up` stopped a cluster whose buckets all served](bug-cluster-up-stops-serving-cluster.md)
-- [A drain got the healthy target of its moves excluded as slow (O10, O18)](bug-drain-excludes-target.md)
-- [Blocks with TTLs on a hot key were refused (G19)](bug-hot-key-with-short-ttls.md)
-- [The common limit on move suffixes fails writes during a drain (O10, O14)](bug-move-limit-fails-drain.md)
-- [An old marker made `cluster restart` undo an operator's drain](bug-old-restart-marker.md)
-- [`admin remove` accepted the running base of a log-only backup](bug-remove-accepts-running-base.md)
-- [`cluster up` failed on a host whose only node was removed (O3, O5)](bug-removed-node-blocks-host-start.md)
-- [A removed password dropped a client's `WATCH`](bug-removed-password-drops-watch.md)
-- [A resent block committed without its `WATCH`](bug-resent-block-loses-watch.md)
-- [A replay that has returned caused a conflict (G9)](bug-returned-replay-causes-conflict.md)
-- [Stalled large reads blocked a client's reads of other pairs](bug-stalled-reads-block-a-client.md)
-- [A new TTL started before a write that its transaction saw](bug-ttl-starts-before-its-transaction.md)
-- [A write passed a refused block with a token](bug-write-passes-refused-token-block.md)
-- [Failed trades locked the hot key that they would have credited (B12, G19)](bug-failed-trades-lock-hot-key.md)
-- [A forced recovery gave keys values that they never had](bug-recovery-invents-value.md)
-- [Concurrent replays deadlocked until a timeout (B10)](bug-replays-deadlock.md)
-- [Merged blocks with tokens depended on a random pair (B7, G21)](bug-token-group-in-random-bucket.md)
+- [2.5: misleading results of failed checks](bugs/bug-2-5-failed-check-results.md)
+- [2.6: a copied node at the original's address answered for the original](bugs/bug-2-6-copied-node-address.md)
+- [3.3: the failure timeout grew with the cluster](bugs/bug-3-3-timeout-in-large-clusters.md)
+- [3.4: a wrong verdict on a survivor stopped its buckets for seconds](bugs/bug-3-4-wrong-verdict-on-a-survivor.md)
+- [4.2: a removed password kept its role](bugs/bug-4-2-removed-password.md)
+- [5.6: a backup held a state that never existed](bugs/bug-5-6-backup-is-no-serial-prefix.md)
+- [6.10: a healthy node on a busy machine was evicted](bugs/bug-6-10-busy-node-evicted.md)
+- [`backup create` found no cut while planned moves continued (K2)](bugs/bug-backup-during-planned-moves.md)
+- [A backup never finished while large hashes changed](bugs/bug-backup-hot-hashes.md)
+- [Every backup failed while a stopped node's address belonged to another cluster](bugs/bug-backup-reused-address.md)
+- [A backup beside pipelines with TTLs held a state that never existed](bugs/bug-backup-with-ttls-is-no-serial-prefix.md)
+- [The benchmark reported corrupt values after a change to `Update`](bugs/bug-benchmark-rereads.md)
+- [A block was evaluated for a time before a write that it saw](bugs/bug-block-runs-before-the-write-it-sees.md)
+- [C1: the input of many connections exhausted a node's memory](bugs/bug-c1-queued-input.md)
+- [C1: connections without a password exhaust a node](bugs/bug-c1-unauthenticated-connections.md)
+- [C2: the application role could write the records of tokens](bugs/bug-c2-forged-token-records.md)
+- [C3: after a failover, every bucket of a transaction received its results](bugs/bug-c3-token-results-to-every-bucket.md)
+- [C4: the results of concurrent tokens overfilled a bucket](bugs/bug-c4-token-results-overfill-bucket.md)
+- [C5: `backup create` aborted serving nodes](bugs/bug-c5-backup-aborts-nodes.md)
+- [C6: an HMGET beyond the limits aborted a node](bugs/bug-c6-oversized-hash-command.md)
+- [C6: a request with too large a reply ended nodes](bugs/bug-c6-oversized-replies.md)
+- [C7: one large `DEL` exhausted the memory of its nodes](bugs/bug-c7-deletion-exhausts-memory.md)
+- [C7: a failover under overwrites ended the survivors](bugs/bug-c7-failover-exhausts-memory.md)
+- [C7: the holders of a large bucket could not start again](bugs/bug-c7-restart-reads-huge-segment.md)
+- [C7: a restore ignored the memory limit](bugs/bug-c7-restore-ignores-memory-limit.md)
+- [Bug: timed-out large writes stayed queued in the client (C8)](bugs/bug-c8-large-write-backlog.md)
+- [C9: HSCAN with a long pattern got a node evicted](bugs/bug-c9-hscan-pattern.md)
+- [C9, 3.5: writes with results of 4 MiB stalled their nodes](bugs/bug-c9-large-results-stall-nodes.md)
+- [C9: legal transactions stalled nodes for seconds](bugs/bug-c9-superlinear-transactions.md)
+- [C10: `cluster add-node` dropped the `--node-flag` arguments](bugs/bug-c10-add-node-drops-flags.md)
+- [C10: etcd's certificate and the configuration failed open](bugs/bug-c10-guards-that-failed-open.md)
+- [A close followed a `WATCH` that had just been acknowledged](bugs/bug-close-drops-acknowledged-watch.md)
+- [`cluster down` killed nodes, and exited with 0](bugs/bug-cluster-down-kills-nodes.md)
+- [A controller that lost its links to two healthy nodes stopped their buckets](bugs/bug-controller-link-loss.md)
+- [A drain gave pipelined writes `-UNKNOWN`](bugs/bug-drain-makes-pipelines-unknown.md)
+- [A rolling restart gave writes `-OOM` below the growth limit](bugs/bug-drain-overfills-a-node.md)
+- [A key could expire between the evaluations of one transaction](bugs/bug-expiry-between-evaluations.md)
+- [A check failed in a state that never existed](bugs/bug-failed-check-shows-half-a-trade.md)
+- [After a failed `backup recover`, `restore` took an older backup](bugs/bug-failed-recover-restores-older-backup.md)
+- [A failed `cluster restart` left a node draining](bugs/bug-failed-restart-leaves-a-drain.md)
+- [A failed WATCH made the resend of an applied token get -ERR](bugs/bug-failed-watch-breaks-token-resend.md)
+- [A failover visited every lock once for each bucket](bugs/bug-failover-scans-all-locks.md)
+- [Two application sessions get a healthy node excluded](bugs/bug-false-unreachable-reports.md)
+- [A forced recovery halved trades that only checked a key of the lost bucket](bugs/bug-forced-voter-halves-a-trade.md)
+- [A full disk left `last-map` torn, and `backup recover` distrusted intact disks (K12, K13, L13)](bugs/bug-full-disk-erases-last-map.md)
+- [A healed link stayed cut, and its buckets never served](bugs/bug-healed-link-stays-cut.md)
+- [`import` wrote a superseded line, and refused a small hash](bugs/bug-import-skips-wrong-keys.md)
+- [An incomplete restore passed for a whole one](bugs/bug-incomplete-restore-taken-for-whole.md)
+- [A rolling restart failed large writes (O10)](bugs/bug-move-outrun-by-writes.md)
+- [A moved container gave two machines one host label](bugs/bug-moved-container-label.md)
+- [MSETNX accepted only half the documented number of keys](bugs/bug-msetnx-key-limit.md)
+- [Bug: the replay of a merged block was unknown, and then applied twice (parts of P1, P4 and W11)](bugs/bug-p1-merged-token-records.md)
+- [P1 and P2: the RESP front end refused commands on healthy keys](bugs/bug-p1-resp-healthy-keys.md)
+- [Bug: client calls failed without a fault, or because of an unrelated one (P2, P1)](bugs/bug-p2-client-failures-without-fault.md)
+- [P2: a write that read large values never committed on a slow network](bugs/bug-p2-vote-timeout-ignores-results.md)
+- [Bug: Update and Connect outlasted their timeouts (P3)](bugs/bug-p3-calls-outlast-timeout.md)
+- [Bug: a clock offset made a committed write unknown (P4)](bugs/bug-p4-clock-offset-drops-results.md)
+- [P5: `import` hung or failed on ordinary sources](bugs/bug-p5-import-hangs.md)
+- [P6: replies differed from Redis where no difference was listed](bugs/bug-p6-reply-differences.md)
+- [A pipeline continued behind the `-UNKNOWN` of a block with a token](bugs/bug-pipeline-continues-after-unknown-token-block.md)
+- [A `MULTI` that was refused at the buffer limit misled its client](bugs/bug-refused-multi.md)
+- [`admin remove` accepted a running holder of a waiting bucket](bugs/bug-remove-accepts-second-holder.md)
+- [`cluster up` and `cluster restart` failed on a removed node](bugs/bug-removed-node-stops-cluster-up.md)
+- [`cluster restart` restarted every controller although none could reach etcd](bugs/bug-restart-without-etcd.md)
+- [Bug: a restore dropped a token that an outage would have extended](bugs/bug-restore-drops-extended-tokens.md)
+- [A restore collapsed on a slow link](bugs/bug-restore-slow-link.md)
+- [S11: a refused data directory was changed](bugs/bug-s11-refused-directory-gets-a-spare.md)
+- [A second backup into the same directory failed at once (K2)](bugs/bug-second-backup-does-not-wait.md)
+- [The files `/dev/shm/pairkv-*` accumulated](bugs/bug-shared-memory-files-accumulate.md)
+- [Large copies restarted on a slow disk](bugs/bug-slow-disk-restarts-copies.md)
+- [A process without a controller kept clients and backups from the restarted nodes](bugs/bug-stale-process-blocks-clients.md)
+- [Stalled readers got the large reads of other clients refused](bugs/bug-stalled-readers-refuse-large-reads.md)
+- [A trade with a failed pair kept a healthy hot key reserved](bugs/bug-stalled-trade-holds-a-hot-key.md)
+- [A stop dropped the `WATCH` of a client that resent after `-TRYAGAIN`](bugs/bug-stop-drops-watch-of-retrying-client.md)
+- [Stored results of ordinary writes ended nodes](bugs/bug-stored-results-exhaust-memory.md)
+- [Two kinds of suffix were outside the memory limit](bugs/bug-suffixes-outside-the-memory-limit.md)
+- [Keys did not expire in a bucket whose log-only backup had too many entries](bugs/bug-sweeper-skips-overloaded-buckets.md)
+- [A burst of TLS connections is closed before `AUTH`](bugs/bug-tls-connection-burst.md)
+- [A node that lost only its peers stayed the only source](bugs/bug-u1-isolated-source.md)
+- [U2: trades that only checked a key starved its writer, and conflicted with each other](bugs/bug-u2-shared-locks.md)
+- [Bug: a client stayed overloaded on a healthy cluster (U3)](bugs/bug-u3-closed-loop-refused.md)
+- [Ordinary events turned the failure detector off](bugs/bug-u5-suspended-detection.md)
+- [U6: large buckets got no second copy](bugs/bug-u6-large-buckets.md)
+- [`safe-to-stop` and `status` disagreed with what clients saw](bugs/bug-u7-status-and-safe-to-stop.md)
+- [Bug: three kinds of C++ calls collapsed or starved on hot keys (U8, 3.1)](bugs/bug-u8-native-hot-keys.md)
+- [U8: versioned RESP trades on a hot key](bugs/bug-u8-resp-hot-keys.md)
+- [The score confused slow nodes with unreachable and with busy ones](bugs/bug-u9-score-causes.md)
+- [Healthy pairs stopped during or after an outage of the controllers](bugs/bug-u10-controller-outage.md)
+- [A write with a stale route ended unknown after a forced recovery](bugs/bug-unknown-write-after-forced-recovery.md)
+- [A pipeline found a key after it had seen that key's expiry time pass](bugs/bug-unlocked-read-finds-expired-key.md)
+- [Controllers that lost the host with most nodes evicted its healthy nodes](bugs/bug-unreachable-majority-evicted.md)
+- [Unread replies ended a full node](bugs/bug-unread-replies-exhaust-memory.md)
+- [An unrelated node's pause failed a `WATCH`](bugs/bug-unrelated-pause-fails-watch.md)
+- [`cluster down` left a node running that was started on a full disk](bugs/bug-untracked-node-after-failed-start.md)
+- [Reads that no write followed reserved a hot key](bugs/bug-views-reserve-a-hot-key.md)
+- [W1: a successor commits on the acknowledgements of the process that it replaced](bugs/bug-w1-acknowledgements-of-a-replaced-process.md)
+- [Bug: a client that outlived a restore read half a trade, or never served again (W2, U4)](bugs/bug-w2-client-outlives-restore.md)
+- [Bug: a half-open channel hid a restore (W2, U4)](bugs/bug-w2-half-open-channel.md)
+- [W3: a log-only backup's suffix exceeds the frame limit](bugs/bug-w3-suffix-above-the-frame-limit.md)
+- [W4: a close by the server made stock clients apply writes twice](bugs/bug-w4-close-repeats-writes.md)
+- [W5: EXEC committed after a refused WATCH](bugs/bug-w5-exec-after-failed-watch.md)
+- [W6: destructive commands took a node that was down for lost](bugs/bug-w6-down-taken-for-lost.md)
+- [W7: `backup recover` called stale buckets proven](bugs/bug-w7-recover-proves-stale-buckets.md)
+- [W8: `import` lost or deleted keys, and exited with 0](bugs/bug-w8-import-loses-keys.md)
+- [W9: a backup that verified could not be restored](bugs/bug-w9-verified-backup-not-restorable.md)
+- [W10: a resumed restore dropped values, and backups were lost silently](bugs/bug-w10-resumed-restore-and-runbook.md)
+- [Bug: a token applied twice after an outage or a pause (W11, 2.4)](bugs/bug-w11-token-applies-twice.md)
+- [W12: a duplicate node ID replaced a healthy node, or halted the controller](bugs/bug-w12-duplicate-node-id.md)
+- [W13: a directory of a cluster's copy passed as intact](bugs/bug-w13-directory-of-a-copy.md)
+- [W14: the forced recovery of a home damaged trades in other buckets](bugs/bug-w14-forced-home-damages-trades.md)
+- [W14 (1.2): a former holder dropped the last copy of a bucket](bugs/bug-w14-last-copy-dropped.md)
+- [W15: after etcd went backwards, an old pair served](bugs/bug-w15-etcd-goes-backwards.md)
+- [W16: the only surviving disk serves without an acknowledged write](bugs/bug-w16-only-disk-lacks-a-write.md)
+- [W17: intact disks count as lost](bugs/bug-w17-intact-disks-count-as-lost.md)
+- [Bug: Update reported a failure of values that never coexisted (W18, 2.1)](bugs/bug-w18-update-stale-failure.md)
+- [W18: WATCH of an absent key missed a creation and a deletion](bugs/bug-w18-watch-absent-key.md)
+- [Bug: tokens stored or replayed false outcomes (W19, part of C9)](bugs/bug-w19-false-token-outcomes.md)
+- [W20: versions decreased after a forced recovery](bugs/bug-w20-versions-after-forced-recovery.md)
+- [A wide `DEL` returned an impossible count](bugs/bug-wide-deletion-count.md)
+- [A write with the largest legal reply aborted small nodes](bugs/bug-write-with-the-largest-reply.md)
+- [X20, 3.12: a bucket with an intact copy refused until an operator acted](bugs/bug-x20-intact-copy-waits.md)
+- [X25: late pongs slowed a node's failure detection for good](bugs/bug-x25-peer-timeout-stays-high.md)
+- [1.5: two lost disks while a backup is log-only](bugs/bug-1-5-two-lost-disks-in-a-failover.md)
+- [`backup create` never finished on a slow link](bugs/bug-backup-slow-link.md)
+- [`cluster up` stopped a cluster whose buckets all served](bugs/bug-cluster-up-stops-serving-cluster.md)
+- [A drain got the healthy target of its moves excluded as slow (O10, O18)](bugs/bug-drain-excludes-target.md)
+- [Blocks with TTLs on a hot key were refused (G19)](bugs/bug-hot-key-with-short-ttls.md)
+- [The common limit on move suffixes fails writes during a drain (O10, O14)](bugs/bug-move-limit-fails-drain.md)
+- [An old marker made `cluster restart` undo an operator's drain](bugs/bug-old-restart-marker.md)
+- [`admin remove` accepted the running base of a log-only backup](bugs/bug-remove-accepts-running-base.md)
+- [`cluster up` failed on a host whose only node was removed (O3, O5)](bugs/bug-removed-node-blocks-host-start.md)
+- [A removed password dropped a client's `WATCH`](bugs/bug-removed-password-drops-watch.md)
+- [A resent block committed without its `WATCH`](bugs/bug-resent-block-loses-watch.md)
+- [A replay that has returned caused a conflict (G9)](bugs/bug-returned-replay-causes-conflict.md)
+- [Stalled large reads blocked a client's reads of other pairs](bugs/bug-stalled-reads-block-a-client.md)
+- [A new TTL started before a write that its transaction saw](bugs/bug-ttl-starts-before-its-transaction.md)
+- [A write passed a refused block with a token](bugs/bug-write-passes-refused-token-block.md)
+- [Failed trades locked the hot key that they would have credited (B12, G19)](bugs/bug-failed-trades-lock-hot-key.md)
+- [A forced recovery gave keys values that they never had](bugs/bug-recovery-invents-value.md)
+- [Concurrent replays deadlocked until a timeout (B10)](bugs/bug-replays-deadlock.md)
+- [Merged blocks with tokens depended on a random pair (B7, G21)](bugs/bug-token-group-in-random-bucket.md)
 
 ## Promises that a fix narrowed
 
@@ -233,7 +233,7 @@ Each counts as open. G22, G26, K10, K13 and L3 are in the table above; the other
 
 ## Not reproduced
 
-- [1.7](bug-1-7-token-without-its-writes.md); the idle timeout of a backup on a slow disk; a dead excluded node that suspends moves.
+- [1.7](bugs/bug-1-7-token-without-its-writes.md); the idle timeout of a backup on a slow disk; a dead excluded node that suspends moves.
 - The import of a large hash ended no backup with less memory than its primary.
 - 3.2 and 3.15 did not show in the tests of 0.2.0. Nor did 3.8, also in three later refills without load.
 
@@ -251,9 +251,9 @@ None of these has an expected-failure test.
   checks; a new TTL starts early before format 4 is active, or if a forced recovery has rebuilt its decision.
 - `test_large_results_cause_no_failover` gets `-TRYAGAIN` with about three runnable threads for each core, also at 157d5fb. That is not traced.
 - Regressions of the latest fixes: one `TTL` in a read of 1,000 keys takes 976 requests instead of 26; in one run, 15 of 147 `DBSIZE` calls got
-  `-TRYAGAIN` during drains; a failed trade [still locks its hot key](bug-failed-trades-lock-hot-key.md) before format 4, after a one-round attempt, or if a key may have expired.
+  `-TRYAGAIN` during drains; a failed trade [still locks its hot key](bugs/bug-failed-trades-lock-hot-key.md) before format 4, after a one-round attempt, or if a key may have expired.
 - Seen once or twice, not traced: 40 unknown writes after a failover during a drain at 100 Mbit/s;
   364 failed calls in the 2 s after an isolation, with a throttled and limited node; failed calls in two
   upgrades under faults; an unknown `Update` 4.7 s after a partition; one repeated image on a slow disk.
 - Of seeds 1-100,000 at 1bfedc5, six failed, none with a loss or a wrong answer. The causes of 16495 and 91544 are fixed, and
-  23321 and 27120 resemble 16495. 20660 is a case of 3.7, and 89751 [converged late](bug-healed-link-stays-cut.md).
+  23321 and 27120 resemble 16495. 20660 is a case of 3.7, and 89751 [converged late](bugs/bug-healed-link-stays-cut.md).

@@ -12,6 +12,6 @@ At 1bfedc5, on a busy machine and without their controls, 122 of 137 scripts pas
 
 Two more did not pass at 8ce31cd:
 
-- `restart_reads_huge_segment` gets `-OOM` in its set-up, from the [limit on large buckets](bug-u6-large-buckets.md). It passes with 3,000 keys.
+- `restart_reads_huge_segment` gets `-OOM` in its set-up, from the [limit on large buckets](bugs/bug-u6-large-buckets.md). It passes with 3,000 keys.
 - `demoted-node-stays-primary` failed one of its ten writes in 2 of 7 runs, and in 1 of 6 at 1bfedc5. In each of those runs the other end of
-  the cut link had also lost primaries. The cause was [the queue of its own images](bug-drain-excludes-source.md).
+  the cut link had also lost primaries. The cause was [the queue of its own images](bugs/bug-drain-excludes-source.md).

@@ -37,7 +37,7 @@ Connections open on first use. `connect_eagerly` saves two round trips on the fi
 node, and costs each node a socket for each client. Clients on one event loop may share one map.
 
 A client whose polls bring no news for 200 ms sends `StallReport` to the bucket's backup. See
-[bugs-simulator.md](bugs-simulator.md).
+[bugs-simulator.md](bugs/bugs-simulator.md).
 
 ## The cost of an update
 

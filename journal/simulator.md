@@ -3,7 +3,7 @@
 The problem: a half-applied trade needs several faults within one round trip of each other. Real
 processes reach such a state rarely and never twice. The simulator has to reach it often, replay
 it, and be able to fail. [docs/simulator.md](../docs/simulator.md) is the manual, and
-[bugs-simulator.md](bugs-simulator.md) lists what it found.
+[bugs-simulator.md](bugs/bugs-simulator.md) lists what it found.
 
 ## Decisions
 

@@ -39,7 +39,7 @@ times of the copies instead. The tests give the times as values, and do not step
 ## The stale read of 0.1.0
 
 The changelog said that 0.1.0 cannot serve the stale read of
-[bugs-simulator.md](bugs-simulator.md), since it has no parallel confirmation. But the client chooses
+[bugs-simulator.md](bugs/bugs-simulator.md), since it has no parallel confirmation. But the client chooses
 that, and the primary cannot tell: it receives `kExecuteUnconfirmed`, which 0.1.0 serves for
 `Client::Update`. The scenario was ported to 1dce86b, with such a read. The replaced primary aborted
 the committed trade and answered "absent". A backup of 0.1.1 or later confirms that read, so a 0.1.0

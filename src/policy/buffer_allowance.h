@@ -1,5 +1,5 @@
 // Limits a pool of client buffers to a share of the memory that the rest of the process leaves
-// free. See journal/bug-unread-replies-exhaust-memory.md.
+// free. See journal/bugs/bug-unread-replies-exhaust-memory.md.
 #ifndef PAIRKV_POLICY_BUFFER_ALLOWANCE_H_
 #define PAIRKV_POLICY_BUFFER_ALLOWANCE_H_
 

@@ -12,7 +12,7 @@ namespace pairkv::resp {
 // After a failed send, libraries drop their unread replies and resend those commands. So the output
 // ends first, and the input is discarded until the client has noticed that. Some libraries also
 // resend a whole pipeline if one reply is missing. So the output ends either at the end of a
-// pipeline, or with kAbortedReply. See journal/bug-w4-close-repeats-writes.md.
+// pipeline, or with kAbortedReply. See journal/bugs/bug-w4-close-repeats-writes.md.
 class CloseSequence {
  public:
   struct SessionStatus {

@@ -22,7 +22,7 @@ inline constexpr std::string_view kUnknownError =
 // Ends the output to a client that may be inside a pipeline. Libraries that resend a whole pipeline
 // after a closed connection reject its length, and resend nothing. For other RESP3 parsers it is an
 // incomplete reply. RESP2 lacks its type, so no lenient parser of that version takes it for a
-// value. See journal/bug-closing-reply-read-as-value.md.
+// value. See journal/bugs/bug-closing-reply-read-as-value.md.
 inline constexpr std::string_view kAbortedReply = "=99EOF\r\n";
 
 }  // namespace pairkv::resp

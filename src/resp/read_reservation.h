@@ -13,7 +13,7 @@ namespace pairkv::resp {
 
 // A connection's GETV or WATCH of a hot key first waits for the key's reservation, which lasts
 // until the connection's next write has ended. It only delays reads. See
-// journal/bug-u8-resp-hot-keys.md.
+// journal/bugs/bug-u8-resp-hot-keys.md.
 class ReadReservation {
  public:
   // `on_wake` runs when a reply has ended the wait.

@@ -1,5 +1,5 @@
 // Keeps the copies of large results of tokens within a node's memory.
-// See journal/bug-stored-results-exhaust-memory.md.
+// See journal/bugs/bug-stored-results-exhaust-memory.md.
 #ifndef PAIRKV_TRANSACTION_TOKEN_RESULT_LIMITER_H_
 #define PAIRKV_TRANSACTION_TOKEN_RESULT_LIMITER_H_
 

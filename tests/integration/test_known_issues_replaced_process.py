@@ -1,4 +1,4 @@
-"""An open bug; see journal/bug-stale-process-blocks-clients.md."""
+"""An open bug; see journal/bugs/bug-stale-process-blocks-clients.md."""
 
 import pytest
 from harness import is_port_open, wait_until

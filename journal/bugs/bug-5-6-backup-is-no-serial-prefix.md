@@ -1,12 +1,12 @@
 # 5.6: a backup held a state that never existed
 
-The [design notes](backup.md) had accepted it, because a power loss does the same. An independent test of the operator's
+The [design notes](../backup.md) had accepted it, because a power loss does the same. An independent test of the operator's
 tools then reproduced it without any fault, in 11 to 14 of 400 backups.
 
 A pipeline sent `INCR a`, `GET b` and more such pairs, while another client sent `INCR b`. One backup had `a` = 138 and
 `b` = 200, although the pipeline that set `a` to 139 then read 199. A power loss aborts that pipeline; the running cluster commits it.
 
-**Cause:** a merged pipeline [does not lock the keys that it reads](unlocked-reads.md). The home's node took its
+**Cause:** a merged pipeline [does not lock the keys that it reads](../unlocked-reads.md). The home's node took its
 snapshot, the home decided, `b` was overwritten, and only then did the node of `b` take its snapshot.
 
 **Fix:** the validation fails if the home's node has held its commits for a cut at any time since the round began. A round

@@ -1,6 +1,6 @@
 # 2.6: a copied node at the original's address answered for the original
 
-Known from [the work on copied clusters](copied-cluster.md), and first left open for lack of time. Fixed for every
+Known from [the work on copied clusters](../copied-cluster.md), and first left open for lack of time. Fixed for every
 client that still reaches a process of the original.
 
 ## How it showed

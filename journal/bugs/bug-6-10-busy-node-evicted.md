@@ -14,7 +14,7 @@ waited for a CPU or for a page. The controller could not tell that from a paused
 
 **Fix.** Each node has a thread with its own connection to each controller. The controller pings it only when a suspected node owes a
 heartbeat. A sleeping thread gets a CPU quickly, and a killed, paused or cut-off process cannot answer. After an answer the
-verdict waits until the heartbeat is 300 ms old. [loop-fairness.md](loop-fairness.md) rejected such a thread because it vouches for a loop that
+verdict waits until the heartbeat is 300 ms old. [loop-fairness.md](../loop-fairness.md) rejected such a thread because it vouches for a loop that
 serves nobody; the bound limits that. A controller of 0.2.0 ignores the connection.
 
 **Cost.** A hung event loop fails over after 300 ms instead of 30. Each node has one more thread, and each controller twice the connections.

@@ -16,7 +16,7 @@ returned 0, although exactly one key existed throughout.
 | A count at a common past time | It needs a commit order across buckets, which the design does not have |
 | Hold all commits, as a backup does | Any application could stop every write |
 | Count until two passes enclose no change | Exact, but it never ends while any client creates keys |
-| **The same, with a short lock on creations and deletions once two passes have differed** | [Chosen](../docs/architecture.md#counting-keys) |
+| **The same, with a short lock on creations and deletions once two passes have differed** | [Chosen](../../docs/architecture.md#counting-keys) |
 
 Only the passes decide the result, so a node may end or refuse the lock at any time. Expiry needs no lock: a node remembers
 the times of its latest 4,096 expiries, and adds back those after the count's time. Without a recent count, a write tests one flag.

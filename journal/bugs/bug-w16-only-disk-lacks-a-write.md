@@ -33,7 +33,7 @@ restored, would count as old.
 
 ## What cannot be fixed
 
-[old-disks.md](old-disks.md) has the argument. After a restart of the machine, a disk that was rolled
+[old-disks.md](../old-disks.md) has the argument. After a restart of the machine, a disk that was rolled
 back to time t and a disk that lost power at t have the same bytes, and so has etcd if it stored nothing
 since. The second must serve. Likewise for a batch that is damaged and was the last write before a
 power loss. Telling them apart needs a third durable record before each acknowledgement.

@@ -88,7 +88,7 @@ whether that hid a defect, these ran with the default bound of 2 s, on 4 nodes w
 ## A client never sent to a node again after a short partition
 
 - Symptom: `pairkv chaos`, seed 19688, ended with 165 calls that timed out long after any fault. No
-  answer was wrong. [The audit](audit.md) reproduced a cause that fits, though the logs cannot prove it.
+  answer was wrong. [The audit](../audit.md) reproduced a cause that fits, though the logs cannot prove it.
 - Cause: a node whose replies are lost for 3 s drops the connection without a reset. If TCP had already
   acknowledged the client's refresh, the client waited for its answer and sent nothing, until the
   keepalive. That took 11 s in both releases, and 41 s once datagrams had delayed the keepalive.

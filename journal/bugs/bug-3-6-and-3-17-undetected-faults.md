@@ -5,7 +5,7 @@ while they do.
 
 | Bug | How it shows | State |
 | --- | --- | --- |
-| 3.6: a node's data path is slow, and its heartbeats are prompt | A backup whose acknowledgements take up to 45 ms still has its buckets after 30 s | [Acknowledgement delays](node-score.md#acknowledgement-delays-were-reverted) and [peer round trips](detector-experiments.md#a-starved-node-stays) were built before, and both acted on healthy nodes |
+| 3.6: a node's data path is slow, and its heartbeats are prompt | A backup whose acknowledgements take up to 45 ms still has its buckets after 30 s | [Acknowledgement delays](../node-score.md#acknowledgement-delays-were-reverted) and [peer round trips](../detector-experiments.md#a-starved-node-stays) were built before, and both acted on healthy nodes |
 | 3.17: only one client cannot reach a primary | That client's read fails after 10 s | Acting on one report lets a client with a bad network [demote healthy nodes](bug-false-unreachable-reports.md). The other way is to forward requests through the backup, which is a new protocol |
 
 The other parts of 3.17, a paused backup and an overload after a failover, were not tried.

@@ -2,7 +2,7 @@
 
 **Open:** the only fix depends on a clock. Also X21 and R17.
 
-**Found by** the developers, as a cost of [ordering a pipeline's writes](stock-clients.md#the-end-of-a-pipeline).
+**Found by** the developers, as a cost of [ordering a pipeline's writes](../stock-clients.md#the-end-of-a-pipeline).
 
 **Symptom.** Both holders of a bucket are paused, and a write to it gets `-UNKNOWN`. A second later, a write to a healthy
 pair gets `-TRYAGAIN` on that connection, and the server then [closes it](bug-w4-close-repeats-writes.md).

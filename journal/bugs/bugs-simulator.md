@@ -92,7 +92,7 @@ scenarios passed on that same code: the random seeds found what the scripts did 
 
 - Symptom: `outage` in seed 951. A node lost power 12 ms before a role swap named it as the source.
 - Cause: only a node that awaits an answer reports its partner, and the target of a copy awaits none.
-- Fix: the controller probes such a source; see [view-change.md](view-change.md).
+- Fix: the controller probes such a source; see [view-change.md](../view-change.md).
 
 ## A call that timed out on its own lock reported a conflict (1 seed of 15,000)
 
@@ -110,7 +110,7 @@ scenarios passed on that same code: the random seeds found what the scripts did 
 - Cause: when the workload stopped, the callers in a hot key's queue no longer retried. Each still
   held its turn for 50 ms. A crashed client with many queued updates would have done the same.
 - Fix: a turn ends after five mean turns, and each overdue turn halves the next; see
-  [reservations.md](reservations.md#overdue-turns). Test: `CallersThatDoNotRetryMakeNoOtherCallTimeOut`.
+  [reservations.md](../reservations.md#overdue-turns). Test: `CallersThatDoNotRetryMakeNoOtherCallTimeOut`.
 
 ## A call with a token could not report its conflicts (1 seed of 100,000)
 
@@ -124,7 +124,7 @@ scenarios passed on that same code: the random seeds found what the scripts did 
 ## A replaced primary served a read after a wrong abort (scripted; no seed)
 
 - Symptom: `dependency_cycle` on 9612393. A trade had returned, and a later read of one of its keys
-  found the key absent. A 0.1.0 primary is affected only during an upgrade; see [unsafe-defaults.md](unsafe-defaults.md).
+  found the key absent. A 0.1.0 primary is affected only during an upgrade; see [unsafe-defaults.md](../unsafe-defaults.md).
 - Cause: a participant misses the decision. Its backup confirms a client's read, whose request to the
   primary is delayed. The bucket fails over, its next primary acknowledges the commit, and the home
   forgets. The replaced primary then asks the home, is told "abort", unlocks and serves the read.
@@ -164,7 +164,7 @@ None was a wrong answer. Each check had assumed something that a new mechanism n
 
 - The first looked like starvation in the lock queue, because the trace showed one outcome query per
   millisecond. The missing vote, and then the missing batch, led to the hold.
-- The second is the price of [log-only backups](../docs/failover.md#a-second-failure): for at least 200 ms
+- The second is the price of [log-only backups](../../docs/failover.md#a-second-failure): for at least 200 ms
   after a disk is lost, its buckets serve but cannot survive the absence of the other old member.
 - For the last two, a longer timeout is no fix. A minimum window of some kilobytes would, but the
   simulator's short frames would then never be overtaken, which is what small fragments are drawn for.
@@ -226,7 +226,7 @@ None was a wrong answer. Each check had assumed something that a new mechanism n
 - Cause: A lost its disk. B began an epoch with a second log-only backup D, and while that was inactive, the first
   one, C, completed its image. The activation then made B and D the holders, again with the base A, so C's copy
   no longer counted. B lost its disk 0.8 s later in the first seed, and 5 to 8 ms before the activation in the others.
-- [A and B lost their disks](../docs/failover.md#a-second-failure), so the outcome is the documented one. The injector had taken
+- [A and B lost their disks](../../docs/failover.md#a-second-failure), so the outcome is the documented one. The injector had taken
   the moment of C's completion for the repair of the first loss. Making it wait for the activation (`abb6da0`) hid
   the case, so that change is reverted. The loss was avoidable, since C had every write.
 - The epoch stayed inactive for 0.68 to 0.95 s in the last three seeds because the fault `freeze_map` had cut B from

@@ -6,7 +6,7 @@
 are more frequent in a larger cluster, although each node is as healthy.
 
 **Fix.** From 40 nodes on, the backoff counts only up to the stall that one node in 20 has had within 8 s. Above 64 nodes,
-each further fault counts as 64 / nodes. [An earlier experiment](detector-experiments.md) replaced the backoff instead,
+each further fault counts as 64 / nodes. [An earlier experiment](../detector-experiments.md) replaced the backoff instead,
 which would have left a small cluster without any until three of its nodes had stalled.
 
 **Cost.** A large cluster makes more wrong verdicts on nodes that stall alone.

@@ -19,7 +19,7 @@ suffixes of a node refused requests before that.
 A client that got its *first* map from the restarted node had no address for the others until they reached a
 controller. That included the restarted node's own RESP port, which has no other seed to ask.
 
-The controller erases addresses because its store may be a [copy](copied-cluster.md). From format 4 on it now keeps them if a
+The controller erases addresses because its store may be a [copy](../copied-cluster.md). From format 4 on it now keeps them if a
 registering node has its original files, address and list of controllers: a copy's node differs in the first two, and an
 original that is pointed at a copy in the third. The erased address also marked who had not registered since a restart, which
 [W15](bug-w15-etcd-goes-backwards.md) needs. A flag in the node's record does that now.

@@ -24,7 +24,7 @@ mostly lose to 400 deposits per second before and after, and now make 18,241 att
 
 **Cause.** All callers read one version, and all but one failed. Their prepares and stored failures kept the disks busy, which slowed the winner too.
 
-**Fix.** The designs in [gateway-trades.md](gateway-trades.md) queued a caller after its failure. Now the *read* queues: before a `GETV` or `WATCH` of a hot key, the
+**Fix.** The designs in [gateway-trades.md](../gateway-trades.md) queued a caller after its failure. Now the *read* queues: before a `GETV` or `WATCH` of a hot key, the
 server takes the key's reservation at its home, in the queue that `Update` uses. The commit releases it, and so does the server if the write fails or does not come.
 Reads and checks are evaluated as before, so no answer depends on it.
 

@@ -1,6 +1,6 @@
 # 4.2: a removed password kept its role
 
-**Found by** the developers, as a limit of [password rotation](password-rotation.md).
+**Found by** the developers, as a limit of [password rotation](../password-rotation.md).
 
 **How it showed.** After the last step of a rotation, a connection that had presented the old password could still read and write,
 until a restart. `cluster reload` did not reach gateways, which went on accepting that password.

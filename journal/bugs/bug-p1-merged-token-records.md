@@ -9,7 +9,7 @@ A later test showed worse: after an outage of either bucket above the retention,
 | Option | Verdict |
 | --- | --- |
 | After the commit, the client replaces each reference with a plain record | Written, and withdrawn before it ran. Nodes would have to let the application role overwrite a token's record, which the fix of C2 forbids. A crash before the replacement would also leave the bug |
-| Do not merge blocks with tokens | [It is 12 to 68 times slower](token-groups.md), so pipelines that work today would reach their timeout and be unknown without any fault |
+| Do not merge blocks with tokens | [It is 12 to 68 times slower](../token-groups.md), so pipelines that work today would reach their timeout and be unknown without any fault |
 | **The home sends each token's bucket its own results** | Chosen |
 
 The request is unchanged, so gateways of 0.2.0 gain too. The home builds a plain record for each token, and logs them with its
