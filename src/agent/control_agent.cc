@@ -183,6 +183,15 @@ class Agent final : public ControlAgent {
       HandleRejection(link, DecodeResult(message.rejection()));
       return true;
     }
+    if (const uint32_t version = DecodeFormat(message.cluster_format()).active_version;
+        message.has_welcome() && version < kMinWritableFormatVersion) {
+      HandleRejection(
+          link, absl::FailedPreconditionError(fmt::format(
+                    "the controller runs the cluster in format version {}, and this program writes "
+                    "version {} or later; stop every process, then upgrade the controllers first",
+                    version, kMinWritableFormatVersion)));
+      return true;
+    }
     if (message.has_cluster_format()) AdoptFormat(DecodeFormat(message.cluster_format()));
     if (message.has_welcome() && !HandleWelcome(link, message.welcome())) return false;
     if (link.is_welcomed && message.history().sequence() > history_.sequence()) {

@@ -82,11 +82,7 @@ void BackupCreator::OnNodeClosed(NodeId node, const absl::Status& reason) {
     password_refusal_ = reason;
     password_timer_.Start(kPasswordTimeout);
   }
-  coordinator_.OnNodeClosed(
-      node, absl::IsInvalidArgument(reason)
-                ? absl::InvalidArgumentError(fmt::format("{}; every node must run 0.2.0 or later",
-                                                         std::string(reason.message())))
-                : reason);
+  coordinator_.OnNodeClosed(node, reason);
   if (reads_.contains(node)) EndRead(node, std::string(reason.message()));
 }
 

@@ -165,10 +165,6 @@ void BackupRestorer::OnReply(BucketRequest request, const absl::StatusOr<std::st
     queued_requests_.push_front(std::move(request));
     return retry_timer_.Start(kRetryDelay);
   }
-  if (absl::IsInvalidArgument(body.status())) {
-    return FinishPhase(absl::InvalidArgumentError(fmt::format(
-        "{}; every node must run 0.2.1 or later", std::string(body.status().message()))));
-  }
   if (!body.ok()) return FinishPhase(body.status());
   if (!is_decoded) {
     return FinishPhase(
@@ -195,9 +191,6 @@ absl::Status BackupRestorer::CheckReply(BucketId bucket, const RestoreReply& rep
     case RestoreCode::kOk:
     case RestoreCode::kUnchanged:
       return phase_ == RestorePhase::kInspect ? CheckInspection(bucket, reply) : absl::OkStatus();
-    case RestoreCode::kOldClusterFormat:
-      return absl::FailedPreconditionError(
-          "the cluster has not activated format 4; upgrade all of its nodes and controllers");
     case RestoreCode::kBucketFull:
       return absl::ResourceExhaustedError(fmt::format(
           "bucket {} is full; restore into a new cluster with more buckets (the backup has {})",

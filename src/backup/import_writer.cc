@@ -26,12 +26,6 @@ absl::Status DescribeFailure(const std::vector<Operation>& operations, const Res
         "key {} does not fit: its bucket is full, or a node has reached its memory limit",
         FormatJsonBytes(operation.key)));
   }
-  if (result.error == ErrorCode::kInvalidOperation && operation.code == OpCode::kHashReplace) {
-    return absl::FailedPreconditionError(
-        fmt::format("hash {} exceeds the limits of a transaction, and needs cluster format 4; "
-                    "finish the upgrade",
-                    FormatJsonBytes(operation.key)));
-  }
   return absl::UnavailableError(
       fmt::format("the write of key {} ended as {}", FormatJsonBytes(operation.key),
                   result.outcome == Outcome::kInvalid ? GetErrorName(result.error)

@@ -177,7 +177,7 @@ void AddControllerCommand(CLI::App& app, int& exit_code) {
   command
       .add_option("--max-format-version", controller.max_format_version,
                   "The cluster's format is not raised above this version")
-      ->check(CLI::Range(uint32_t{1}, kMaxFormatVersion));
+      ->check(CLI::Range(kMinWritableFormatVersion, kMaxFormatVersion));
   AddServerFlags(command, flags.server);
 }
 

@@ -19,13 +19,10 @@ struct CallContext {
   CallTable& calls;
   HomeSelector homes;
   ByteBuffer encode_buffer;
-  // When an attempt across buckets was last aborted, by its home.
-  absl::flat_hash_map<BucketId, Time> abort_times;
   SettledIndexCache settled_indexes;
   uint64_t disconnection_count = 0;  // How often the client has lost its last channel.
   size_t partial_result_bytes = 0;   // See ClientCoreOptions::max_partial_result_bytes.
   uint64_t last_one_round_sequence = 0;
-  Time one_round_resume_time = Time::min();
   StallDetector stalls{runtime, GetMaxStall()};
   UnknownSends unknown_sends{runtime, std::chrono::milliseconds(GetTokenTtlMs())};
 

@@ -130,8 +130,7 @@ struct CallOptions {
   bool locks_keys = false;
   // For a call with `single_attempt` and without `token`: each of these blocks applies at most
   // once, as if it had its own call. A used token fails the call at the block's first operation,
-  // and no failure is stored, so the caller then sends the blocks separately. Needs cluster
-  // format 3.
+  // and no failure is stored, so the caller then sends the blocks separately.
   std::vector<TokenBlock> token_blocks;
   // Each of these is one higher from a kUnknown result until no request of the call can apply any
   // more. The client keeps asking for that as long as one of them exists. Each write request

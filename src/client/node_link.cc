@@ -4,7 +4,6 @@
 
 #include "client/backoff.h"
 #include "protocol/incarnation_tags.h"
-#include "protocol/legacy_messages.h"
 #include "protocol/liveness_messages.h"
 #include "protocol/request_deadline.h"
 
@@ -115,23 +114,20 @@ void NodeLink::Send(const Request& request) {
   FrameOrder order = FrameOrder::kForeground;
   if (request.kind == RequestKind::kExecute) order = FrameOrder::kBackgroundIfLarge;
   if (request.kind == RequestKind::kResolve) order = FrameOrder::kAfterBackground;
-  channel_->has_legacy_acceptor() ? channel_->Send(ConvertToLegacy(request), order)
-                                  : channel_->Send(request, order);
+  channel_->Send(request, order);
   // A versioned trade has this mode only if it is on a hot key, or cannot use one round.
   if (request.mode == ExecuteMode::kRetriesFailedCheck) channel_->connection().SkipPacketSpacing();
 }
 
 // The last reply was stamped before it arrived, so the result is never later than `deadline`.
 void NodeLink::SendDeadline(uint64_t request_id, Time deadline) {
-  if (!AcceptsDeadlines()) return;
   const int64_t remaining_ms = ToMilliseconds(deadline - last_receive_time_);
   channel_->Send(RequestDeadline{
       request_id, remaining_ms > 0 ? node_time_ms_ + static_cast<uint64_t>(remaining_ms) : 0});
 }
 
 void NodeLink::SendOneWay(const Request& request, bool may_wait) {
-  channel_->has_legacy_acceptor() ? AppendFrame(lazy_output_, ConvertToLegacy(request))
-                                  : AppendFrame(lazy_output_, request);
+  AppendFrame(lazy_output_, request);
   may_wait ? lazy_timer_.Start(tuning_.max_outcome_delay) : FlushLazyOutput();
 }
 
@@ -156,8 +152,7 @@ void NodeLink::RequestMap(bool wait_for_change) {
 
 void NodeLink::ReportUnreachablePrimary(BucketId bucket) {
   if (!is_open()) return Connect();
-  channel_->has_legacy_acceptor() ? channel_->Send(StallReport{bucket})
-                                  : channel_->Send(UnreachableReport{bucket});
+  channel_->Send(UnreachableReport{bucket});
 }
 
 void NodeLink::OnOpen(Channel& channel) {
@@ -174,11 +169,9 @@ void NodeLink::OnOpen(Channel& channel) {
 }
 
 bool NodeLink::OnMessage(Channel& channel, MessageType type, std::string_view payload) {
-  if (type == Reply::kType || type == LegacyReply::kType) {
-    LegacyReply legacy;
-    Reply& reply = legacy.reply;
-    const bool is_decoded = type == Reply::kType ? Decode(payload, reply) : Decode(payload, legacy);
-    if (!is_decoded || reply.code > ReplyCode::kNotApplied) return false;
+  if (type == Reply::kType) {
+    Reply reply;
+    if (!Decode(payload, reply) || reply.code > ReplyCode::kNotApplied) return false;
     RecordNodeTime(reply.node_time_ms);
     handler_.OnReply(*this, reply);
     return true;

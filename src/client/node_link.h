@@ -79,8 +79,7 @@ class NodeLink final : private Channel::Handler {
   // From now on, PrepareToSend allows no request on an unverified channel.
   void RequireVerification() { requires_verification_ = true; }
   void Send(const Request& request);
-  bool AcceptsDeadlines() const { return is_open() && channel_->AcceptsDeadlines(); }
-  // Precedes Send. Does nothing unless AcceptsDeadlines.
+  // Precedes Send.
   void SendDeadline(uint64_t request_id, Time deadline);
   // For a request that gets no reply, and whose loss the node recovers from by itself. If
   // `may_wait`, it is sent before the next other request, or after a short delay.

@@ -19,8 +19,7 @@ std::unique_ptr<OneRoundAttempt> OneRoundAttempt::TryStart(
     CallContext& context, std::span<const Operation> operations, std::span<const BucketId> buckets,
     BucketId home, bool retries_failed_check, Time node_deadline, BucketRequest::Handler& handler) {
   Dispatcher& dispatcher = context.dispatcher;
-  if (context.now() < context.one_round_resume_time ||
-      dispatcher.round_trip() > context.tuning().max_one_round_latency ||
+  if (dispatcher.round_trip() > context.tuning().max_one_round_latency ||
       dispatcher.HasLoad(context.options.one_round.max_load) ||
       std::ranges::any_of(operations, DependsOnTime<Operation>)) {
     return nullptr;
@@ -122,11 +121,6 @@ void OneRoundAttempt::RecordRefusal(Part& part, const Reply& reply) {
   Reply refusal = reply;
   refusal.failed_index =
       order_[part.begin + std::min(reply.failed_index, part.end - part.begin - 1)];
-  // A node refuses the request kind until its cluster has left format 1.
-  if (reply.code == ReplyCode::kInvalid && reply.error == ErrorCode::kInvalidOperation) {
-    context_.one_round_resume_time = context_.now() + context_.tuning().suspension_duration;
-    refusal.code = ReplyCode::kNotApplied;
-  }
   if (!is_aborted_ || refusal.failed_index < reply_.failed_index) {
     reply_ = refusal;
     reply_.body = reply_body_ = reply.body;

@@ -419,8 +419,6 @@ void WriteCall::HandleConflict(const Reply& reply, size_t failed_index) {
   const bool has_owner = has_body && owner.has_owner;
   if (has_body) RecordWriteRate(failed_index, {.log2_write_rate = owner.log2_write_rate});
   const bool is_own_lock = has_owner && MayOwnLock(owner);
-  const bool should_retry =
-      options().retry_conflicts || (has_owner && MayEarlierCallOwnLock(owner));
   // The retry after a failed validation has another home, and may meet this attempt's locks.
   RecordAbort(/*is_failure=*/validates_reads_);
   if (std::exchange(validates_reads_, false)) {
@@ -437,7 +435,7 @@ void WriteCall::HandleConflict(const Reply& reply, size_t failed_index) {
   if (has_owner && !options().retry_conflicts && TryJoinOtherSend(owner)) {
     return RetryAfterFailure(reply.code);
   }
-  if (!should_retry) return StopRetrying();
+  if (!options().retry_conflicts) return StopRetrying();
   if (has_owner && TryFollowOwner(owner, buckets_[failed_index]))
     return ScheduleRetry(Duration::zero());
   const bool is_rare = conflict_count_ == 0 && owner.log2_write_rate == 0;
@@ -495,11 +493,7 @@ bool WriteCall::MayQueueAt(BucketId home) const {
   if (!may_queue_ || home >= dispatcher().map().bucket_count() || dispatcher().IsSuspect(home)) {
     return false;
   }
-  const NodeLink* link = dispatcher().links().FindLink(dispatcher().map().GetPrimaryNode(home));
-  const Duration max_wait = link != nullptr && link->AcceptsDeadlines()
-                                ? Duration::zero()
-                                : context().options.tuning.transaction.max_wait;
-  return deadline() - context().now() > max_wait + context().tuning().repeat_interval;
+  return deadline() - context().now() > context().tuning().repeat_interval;
 }
 
 bool WriteCall::MayOwnLock(const ConflictBody& owner) const {
@@ -510,18 +504,8 @@ bool WriteCall::MayOwnLock(const ConflictBody& owner) const {
          (owner.owner_home == home_ && owner.owner_epoch < write_.epoch());
 }
 
-// A node of 0.1.3 does not ask the home about a lock that was taken after the request arrived. That
-// lock may be a late prepare of an earlier call, and the next attempt arrives after it.
-bool WriteCall::MayEarlierCallOwnLock(const ConflictBody& owner) {
-  const auto abort = context().abort_times.find(owner.owner_home);
-  return abort != context().abort_times.end() &&
-         abort->second > start_time() - context().options.timeout &&
-         known_homes_.emplace(abort->first, false).second;
-}
-
 void WriteCall::RecordAbort(bool is_failure) {
   if (!is_two_phase_) return;
-  context().abort_times[home_] = context().now();
   // The locks of a one-round attempt name it exactly.
   known_homes_[home_] |= is_failure && !body_.empty();
 }

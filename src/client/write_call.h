@@ -83,7 +83,6 @@ class WriteCall : public TransactionCall, private BucketRequest::Handler {
   bool TryJoinOtherSend(const ConflictBody& owner);
   bool MayQueueAt(BucketId home) const;
   bool MayOwnLock(const ConflictBody& owner) const;
-  bool MayEarlierCallOwnLock(const ConflictBody& owner);
   // `is_failure` is false if the attempt has only met a lock.
   void RecordAbort(bool is_failure);
 

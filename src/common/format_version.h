@@ -9,14 +9,13 @@
 
 namespace pairkv {
 
-// The first version with the prepare entries and the decisions of one-round commits.
-inline constexpr uint32_t kOneRoundFormatVersion = 2;
-// The first version with log suffixes, and with the messages that release 0.2.0 added.
-inline constexpr uint32_t kVersion3FormatVersion = 3;
-// The first version with the entries and messages that release 0.2.1 added.
-inline constexpr uint32_t kVersion4FormatVersion = 4;
+// The version of release 0.2.1, and the lowest that this program writes. A cluster of a lower
+// version rises to it when it starts after a full stop.
+inline constexpr uint32_t kMinWritableFormatVersion = 4;
+// A node sends or logs what release 0.2.1 cannot read only if this version is active.
+inline constexpr uint32_t kVersion5FormatVersion = 5;
 // This program reads every version from 1 to this one.
-inline constexpr uint32_t kMaxFormatVersion = 4;
+inline constexpr uint32_t kMaxFormatVersion = kVersion5FormatVersion;
 
 // Returns the name of the empty file that marks a log whose records may have format `version`.
 // Programs that do not read `version` take it for a segment of that version, and refuse to start.

@@ -107,9 +107,11 @@ absl::StatusOr<std::unique_ptr<Controller>> Controller::Start(Runtime& runtime,
     return absl::InvalidArgumentError(
         fmt::format("initial_node_count is {}; expected at least 2", options.initial_node_count));
   }
-  if (options.max_format_version == 0 || options.max_format_version > kMaxFormatVersion) {
-    return absl::InvalidArgumentError(fmt::format("max_format_version is {}; expected 1 to {}",
-                                                  options.max_format_version, kMaxFormatVersion));
+  if (options.max_format_version < kMinWritableFormatVersion ||
+      options.max_format_version > kMaxFormatVersion) {
+    return absl::InvalidArgumentError(fmt::format("max_format_version is {}; expected {} to {}",
+                                                  options.max_format_version,
+                                                  kMinWritableFormatVersion, kMaxFormatVersion));
   }
   if (options.advertise_address.empty()) options.advertise_address = options.listen_address;
   auto controller = std::make_unique<ControllerImpl>(runtime, std::move(store), std::move(options));

@@ -23,7 +23,7 @@ struct ControllerOptions {
   uint32_t bucket_count = 16'384;
   // Buckets are first placed once this many nodes are up, or 10 s after the last of a majority.
   uint32_t initial_node_count = 2;
-  uint32_t partner_count = 0;  // 0 for GetDefaultPartnerCount.
+  uint32_t partner_count = 0;  // 0 for kDefaultPartnerCount.
   // If false, a slow node keeps its buckets, and only the status names it.
   bool drains_slow_nodes = true;
   // The cluster's format is not raised above this, so that an upgrade can still be rolled back.

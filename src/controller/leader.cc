@@ -72,21 +72,24 @@ void Leader::RunWhenStored(Callback callback) { stored_callbacks_.push_back(std:
 void Leader::RunBatch() {
   periodic_timer_.Start(kBatchInterval);
   if (!log_.CanAppend()) return;
-  // First, so that a new cluster has its format before any node registers.
+  // First, so that a cluster has its format before any node registers.
   membership_.RaiseFormat(max_format_version_);
+  if (state_.format().active_version >= kMinWritableFormatVersion) UpdateState();
+  // A reply waits for a swap even without changes, which proves that the state was current.
+  if (state_.HasChanges() || !stored_callbacks_.empty() || log_.IsRenewalDue()) log_.Append(state_);
+}
+
+void Leader::UpdateState() {
   membership_.UpdateState();
   RunCommands();
   if (membership_.halt_reason().empty()) {
     planner_.Plan(membership_.BuildView(state_), runtime_.GetTime());
   }
-  if (runtime_.GetTime() >= next_limit_time_ &&
-      state_.format().active_version >= kVersion4FormatVersion) {
+  if (runtime_.GetTime() >= next_limit_time_) {
     next_limit_time_ = runtime_.GetTime() + kBatchInterval * (1 + state_.map().bucket_count() /
                                                                       kBucketsPerLimitInterval);
     membership_.SetGrowthLimits(ComputeGrowthLimits(state_.map(), planner_.memory()));
   }
-  // A reply waits for a swap even without changes, which proves that the state was current.
-  if (state_.HasChanges() || !stored_callbacks_.empty() || log_.IsRenewalDue()) log_.Append(state_);
 }
 
 void Leader::OnStored() {

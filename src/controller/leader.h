@@ -42,6 +42,7 @@ class Leader final : private Membership::Delegate {
   void RunWhenStored(Callback callback) override;
 
   void RunBatch();
+  void UpdateState();
   void RunCommands();
   absl::Status RunCommand(const control::AdminRequest& request);
   // For a node that is unreachable while evictions are suspended.

@@ -76,10 +76,8 @@ ClusterView BuildStoredView(const ClusterState& state) {
         .is_usable = info.is_up && record.durable_incarnation() == info.incarnation,
         .is_draining = record.is_draining(),
         .is_removed = record.is_removed(),
-        // An earlier format does not store when a node went down.
-        .was_down_at_restart = state.format().active_version >= kVersion4FormatVersion
-                                   ? record.was_down_at_restart()
-                                   : !info.is_up};
+        // Formats 1 to 3 mark an unverified node only by erasing its address.
+        .was_down_at_restart = record.is_unverified() ? record.was_down_at_restart() : !info.is_up};
   }
   return view;
 }
@@ -286,12 +284,10 @@ void Membership::EraseStoredAddresses() {
     if (info.address.empty() || (keeps_addresses && IsUnverified(state_, info.node))) continue;
     are_addresses_verified_ = false;  // Until the next call, when the change is stored.
     if (runtime_.GetTime() - start_time_ < kRegistrationDelay || !state_.HasRoomForNode()) return;
-    if (state_.format().active_version >= kVersion4FormatVersion) {
-      control::NodeRecord record = *state_.FindRecord(info.node);
-      if (!record.is_unverified()) record.set_was_down_at_restart(!info.is_up);
-      record.set_is_unverified(true);
-      state_.SetRecord(record);
-    }
+    control::NodeRecord record = *state_.FindRecord(info.node);
+    if (!record.is_unverified()) record.set_was_down_at_restart(!info.is_up);
+    record.set_is_unverified(true);
+    state_.SetRecord(record);
     if (!keeps_addresses) StoreAddress(info.node, "");
   }
 }
@@ -304,7 +300,9 @@ void Membership::StoreAddress(NodeId node, const std::string& address) {
 std::optional<absl::Status> Membership::CheckProcess(const PendingRegistration& pending) const {
   const control::Registration& registration = pending.message.registration();
   const NodeInfo* info = state_.map().FindNode(registration.node());
-  absl::Status status = CheckRegistration(state_, registration);
+  absl::Status status = CheckNodeFormat(state_.format(), registration);
+  if (!status.ok()) return status;
+  status = CheckRegistration(state_, registration);
   if (registration.incarnation() != 0) {
     const bool is_from_other_cluster = info != nullptr && HasOtherAddress(*info, registration) &&
                                        !log_.ContainsHistoryPoint(registration.history());
@@ -368,8 +366,32 @@ std::optional<absl::Status> Membership::CheckDiskAhead(const control::Registrati
       std::string(contradiction.message())));
 }
 
+// No node may register in a format that is not writable, so the rise cannot wait for version
+// markers. It need not: each node syncs its marker before it gets a bucket. Until a node of a later
+// release appears, the state stays unchanged, so that the earlier controllers can return.
+void Membership::RaiseToWritableFormat() {
+  bool has_accepted_node = false;
+  for (auto next = pending_registrations_.begin(); next != pending_registrations_.end();) {
+    const auto current = next++;
+    if (absl::Status status =
+            CheckNodeFormat(state_.format(), current->second.message.registration());
+        status.ok()) {
+      has_accepted_node = true;
+    } else {
+      spdlog::error("{}", std::string(status.message()));
+      Reject(pending_registrations_.extract(current).key(), std::move(status));
+    }
+  }
+  if (!has_accepted_node) return;
+  StoreFormat({std::max(state_.format().required_version, kMinWritableFormatVersion),
+               kMinWritableFormatVersion});
+}
+
 void Membership::RaiseFormat(uint32_t max_version) {
   const ClusterFormat old_format = state_.format();
+  if (old_format.active_version < kMinWritableFormatVersion && !state_.records().empty()) {
+    return RaiseToWritableFormat();
+  }
   if (old_format.active_version >= std::max(max_version, old_format.required_version) ||
       !halt_reason_.empty()) {
     return;
@@ -389,15 +411,11 @@ void Membership::RaiseFormat(uint32_t max_version) {
   ClusterFormat format{.required_version = std::max(old_format.required_version, readable_version)};
   format.active_version =
       std::clamp(marked_version, old_format.active_version, format.required_version);
-  // The marker of an epoch that started before its source wrote version 3 is not revocable.
-  const std::vector<Route>& routes = state_.map().routes();
-  if (std::any_of(routes.begin(), routes.end(),
-                  [](const Route& route) { return route.epoch != 0 && !route.is_active; })) {
-    format.active_version = old_format.active_version;
-  }
-  if (format == old_format) return;
+  if (format != old_format) StoreFormat(format);
+}
+
+void Membership::StoreFormat(const ClusterFormat& format) {
   state_.SetFormat(format);
-  delegate_.OnMembershipChange();  // The default partner count depends on the format.
   delegate_.RunWhenStored([this, format] {
     spdlog::info("the cluster requires format version {}, and writes version {}",
                  format.required_version, format.active_version);
@@ -418,12 +436,11 @@ void Membership::UpdateNode(NodeId node) {
     } else {
       spdlog::info("node {} is up again", node);
     }
-    if (state_.format().active_version >= kVersion4FormatVersion) {
-      control::NodeRecord record = *state_.FindRecord(node);
-      if (!info.is_up) record.set_has_outdated_copies(true);
-      record.set_eviction_version(record.has_outdated_copies() ? 0 : state_.map().version());
-      state_.SetRecord(record);
-    }
+    control::NodeRecord record = *state_.FindRecord(node);
+    // A registration in formats 1 to 3 got no tag, and stored nothing about outdated copies.
+    if (!info.is_up || record.incarnation_tags().empty()) record.set_has_outdated_copies(true);
+    record.set_eviction_version(record.has_outdated_copies() ? 0 : state_.map().version());
+    state_.SetRecord(record);
     NodeInfo changed_info = info;
     changed_info.is_up = down_reason.empty();
     state_.SetNodeInfo(std::move(changed_info));
@@ -435,8 +452,7 @@ void Membership::UpdateNode(NodeId node) {
   if (entry == registrants_.end() || entry->second.disk.durable_incarnation() != info.incarnation) {
     return;
   }
-  if (entry->second.version_offset > state_.FindRecord(node)->version_offset() &&
-      state_.format().active_version >= kVersion4FormatVersion) {
+  if (entry->second.version_offset > state_.FindRecord(node)->version_offset()) {
     control::NodeRecord record = *state_.FindRecord(node);
     record.set_version_offset(entry->second.version_offset);
     state_.SetRecord(record);
@@ -510,7 +526,6 @@ void Membership::Register(SessionId session, const control::ToController& messag
 }
 
 void Membership::StoreOutdatedCopies(NodeId node, const CopyInventory& inventory) {
-  if (state_.format().active_version < kVersion4FormatVersion) return;
   const bool has_outdated_copies = std::any_of(
       inventory.begin(), inventory.end(),
       [&](const auto& entry) { return !state_.map().GetRoute(entry.first).NeedsCopyOf(node); });

@@ -93,6 +93,8 @@ class Membership final : private FailureDetector::Delegate {
   void StoreAddress(NodeId node, const std::string& address);
   void CheckStoreAgainstRegistrations();
   void AdmitRegistrations();
+  void RaiseToWritableFormat();
+  void StoreFormat(const ClusterFormat& format);
   // As CheckRegistration, but also refuses a process that belongs to a copy of this cluster, or
   // would replace a running one. kAlreadyExists marks it as a duplicate. Returns nullopt while the
   // evidence is outstanding.

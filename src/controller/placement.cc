@@ -21,10 +21,6 @@ std::optional<NodeId> ChooseNewPartner(const PairGraph& graph, const ClusterView
 
 }  // namespace
 
-uint32_t GetDefaultPartnerCount(const ClusterFormat& format) {
-  return format.active_version >= kVersion3FormatVersion ? 8 : 64;
-}
-
 uint64_t HashNodes(NodeId first, NodeId second) {
   constexpr uint64_t kMultiplier = 0x9E3779B97F4A7C15;
   const uint64_t product = (uint64_t{first} << 32U | second) * kMultiplier;

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "absl/functional/function_ref.h"
-#include "common/format_version.h"
 #include "controller/cluster_view.h"
 #include "controller/pair_graph.h"
 
@@ -37,9 +36,8 @@ struct TransferLoad {
   bool is_source = false;
 };
 
-// Few partners fill the replication batches. Without log-only backups, many are needed to shorten a
-// failover. See journal/partner-count.md.
-uint32_t GetDefaultPartnerCount(const ClusterFormat& format);
+// Few partners fill the replication batches. See journal/partner-count.md.
+inline constexpr uint32_t kDefaultPartnerCount = 8;
 
 // Returns a pseudo-random number that breaks ties without favoring low node IDs.
 uint64_t HashNodes(NodeId first, NodeId second);

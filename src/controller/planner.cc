@@ -86,8 +86,7 @@ void Planner::Plan(const ClusterView& view, Time now) {
                                 (2 * arrived_count > options_.initial_node_count &&
                                  now - last_arrival_time_ >= options_.tuning.start_up_timeout);
   const Pass pass{view, now, has_enough_nodes || state_.map().GetRoute(0).epoch > 0,
-                  options_.partner_count != 0 ? options_.partner_count
-                                              : GetDefaultPartnerCount(state_.format())};
+                  options_.partner_count != 0 ? options_.partner_count : kDefaultPartnerCount};
   MeasureTransferLoads(view);
   if (!unsettled_.empty()) is_balanced_ = false;
   for (auto entry = unsettled_.begin(); entry != unsettled_.end();) {
@@ -411,8 +410,8 @@ void Planner::StartEpoch(const Pass& pass, const Route& route, Source source, No
       route.IsHolder(target) ? !route.has_log_only_holder() : target == route.move_target.node;
   if (pass.view.PrefersAsPrimary(source.node, target)) primary = source.node;
   if (pass.view.PrefersAsPrimary(target, source.node) && has_target_copy) primary = target;
-  SetRoute(MakeNextEpoch(route, source, target, /*is_target_primary=*/primary == target, pass.view,
-                         state_.format()));
+  SetRoute(
+      MakeNextEpoch(route, source, target, /*is_target_primary=*/primary == target, pass.view));
 }
 
 void Planner::Activate(const Pass& pass, Route route, Progress& progress) {
@@ -495,9 +494,7 @@ absl::Status Planner::ForceRecoverBucket(BucketId bucket, const ClusterView& vie
   }
   std::optional<Source> source;
   if (const std::optional<NodeId> node = best.node()) {
-    source = state_.format().active_version >= kVersion4FormatVersion
-                 ? ChooseForcedSource(bucket, *node, view)
-                 : Source{*node, Origin::kForced};
+    source = ChooseForcedSource(bucket, *node, view);
   }
   const std::optional<NodeId> target =
       source ? ChooseRepairTarget(view, route, source->node, [](NodeId) { return true; })

@@ -20,7 +20,7 @@ namespace pairkv {
 
 struct PlannerOptions {
   uint32_t initial_node_count = 2;
-  uint32_t partner_count = 0;  // 0 for GetDefaultPartnerCount.
+  uint32_t partner_count = 0;  // 0 for kDefaultPartnerCount.
   PlannerTuning tuning;
 };
 

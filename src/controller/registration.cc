@@ -179,19 +179,31 @@ absl::Status CheckRegistration(const ClusterState& state,
     return absl::FailedPreconditionError(
         fmt::format("node {} was removed; start it with a new ID and an empty directory", node));
   }
-  if (const uint32_t version = DecodeFormatVersion(registration.max_format_version());
-      version < state.format().required_version) {
-    return absl::FailedPreconditionError(
-        fmt::format("the cluster has format version {}, but the program of node {} reads only up "
-                    "to version {}; upgrade that program",
-                    state.format().required_version, node, version));
-  }
   if (is_running && record->process_id() != registration.process_id()) {
     return absl::FailedPreconditionError(
         fmt::format("incarnation {} of node {} was replaced by another process",
                     registration.incarnation(), node));
   }
   return absl::OkStatus();
+}
+
+absl::Status CheckNodeFormat(const ClusterFormat& format,
+                             const control::Registration& registration) {
+  const uint32_t readable_version = DecodeFormatVersion(registration.max_format_version());
+  if (registration.incarnation() != 0 &&
+      std::min(format.active_version, readable_version) < kMinWritableFormatVersion) {
+    // The node keeps serving, since the operator may still return to the earlier controllers.
+    return absl::UnavailableError(
+        fmt::format("node {} serves in a format version below {}, which allows no rolling upgrade; "
+                    "stop every process before starting this release",
+                    registration.node(), kMinWritableFormatVersion));
+  }
+  const uint32_t required_version = std::max(format.required_version, kMinWritableFormatVersion);
+  if (readable_version >= required_version) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("the cluster needs format version {}, but the program of node {} reads only up "
+                  "to version {}; upgrade that program",
+                  required_version, registration.node(), readable_version));
 }
 
 std::string_view IssueIncarnation(ClusterState& state, const control::Registration& registration) {
@@ -207,16 +219,14 @@ std::string_view IssueIncarnation(ClusterState& state, const control::Registrati
   record.set_machine_id(registration.machine_id());
   record.set_node(node);
   record.set_process_id(registration.process_id());
-  if (state.format().active_version >= kVersion4FormatVersion) {
-    auto& tags = *record.mutable_incarnation_tags();
-    if (tags.size() >= kMaxIncarnationTagCount) tags.erase(tags.begin());
-    tags.Add(static_cast<uint32_t>(registration.process_id()) | 1U);
-    record.set_addresses_hash(registration.addresses_hash());
-    if (!defect.empty() || !registration.has_complete_log()) {
-      record.set_first_proven_incarnation(0);
-    } else if (record.first_proven_incarnation() == 0) {
-      record.set_first_proven_incarnation(registration.disk_incarnation());
-    }
+  auto& tags = *record.mutable_incarnation_tags();
+  if (tags.size() >= kMaxIncarnationTagCount) tags.erase(tags.begin());
+  tags.Add(static_cast<uint32_t>(registration.process_id()) | 1U);
+  record.set_addresses_hash(registration.addresses_hash());
+  if (!defect.empty() || !registration.has_complete_log()) {
+    record.set_first_proven_incarnation(0);
+  } else if (record.first_proven_incarnation() == 0) {
+    record.set_first_proven_incarnation(registration.disk_incarnation());
   }
   record.set_registered_version(state.map().version());
   state.SetRecord(record);

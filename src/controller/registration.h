@@ -20,8 +20,11 @@ absl::Status CheckRegistration(const ClusterState& state,
 // Returns an empty string if its disk checks out, and otherwise what the disk is.
 std::string_view IssueIncarnation(ClusterState& state, const control::Registration& registration);
 
-// For every accepted registration, since a controller of version 0.1.0 may have issued its
-// incarnation without storing the ID.
+// Refuses a node whose program does not read `format`, or whose process serves in a format below
+// kMinWritableFormatVersion.
+absl::Status CheckNodeFormat(const ClusterFormat& format,
+                             const control::Registration& registration);
+
 void StoreFilesId(ClusterState& state, const control::Registration& registration);
 
 // Returns true if `node` has not registered since the whole cluster appeared to restart.

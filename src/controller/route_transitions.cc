@@ -23,7 +23,7 @@ Route RemoveMove(Route route) {
 }
 
 Route MakeNextEpoch(Route route, const Source& source, NodeId target, bool is_target_primary,
-                    const ClusterView& view, const ClusterFormat& format) {
+                    const ClusterView& view) {
   const Member source_member = view.GetMember(source.node);
   const Member target_member = view.GetMember(target);
   if (source.origin == Origin::kForced) {
@@ -33,8 +33,7 @@ Route MakeNextEpoch(Route route, const Source& source, NodeId target, bool is_ta
       route.second_holder = route.first_holder;
     }
     route = route.RemoveBase();
-  } else if (format.active_version >= kVersion3FormatVersion && !is_target_primary &&
-             MayServeEarly(route, source_member, target)) {
+  } else if (!is_target_primary && MayServeEarly(route, source_member, target)) {
     if (route.second_holder == source_member) std::swap(route.first_holder, route.second_holder);
     route.early_backup = target_member;
   }

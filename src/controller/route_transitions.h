@@ -4,7 +4,6 @@
 
 #include <optional>
 
-#include "common/format_version.h"
 #include "controller/source_selection.h"
 
 namespace pairkv {
@@ -13,7 +12,7 @@ Route RemoveMove(Route route);
 
 // Returns the inactive epoch that follows `route`. `source` is from ListSources, or forced.
 Route MakeNextEpoch(Route route, const Source& source, NodeId target, bool is_target_primary,
-                    const ClusterView& view, const ClusterFormat& format);
+                    const ClusterView& view);
 
 // Returns the inactive `route` as activated. `base` is set if its backup is log-only.
 Route MakeActivatedRoute(const Route& route, const std::optional<Base>& base);

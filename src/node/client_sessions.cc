@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "protocol/incarnation_tags.h"
-#include "protocol/legacy_messages.h"
 #include "protocol/liveness_messages.h"
 #include "transaction/result_budget.h"
 
@@ -61,25 +60,18 @@ bool ClientSessions::Session::OnMessage(Channel& channel, MessageType type,
   switch (type) {
     case MessageType::kRequest:
       return DecodeAndHandle<Request>(payload, [&](const Request& request) { OnRequest(request); });
-    case MessageType::kLegacyRequest: {
-      Request request;
-      if (!DecodeLegacyRequest(payload, request)) return false;
-      is_legacy_ = true;
-      OnRequest(request);
-      return true;
-    }
     case MessageType::kRequestDeadline:
       return DecodeAndHandle<RequestDeadline>(
           payload, [&](const RequestDeadline& deadline) { return RecordDeadline(deadline); });
     case MessageType::kMapRequest:
+      if (const absl::Status status = CheckAcceptsIncarnationTags(channel.remote()); !status.ok()) {
+        channel.SendRefusal(status);
+        return true;
+      }
       return !IsBacklogged() &&
              DecodeAndHandle<MapRequest>(payload, [&](const MapRequest& request) {
                owner_.map_publisher_.AddRequest(id_, request);
              });
-    case MessageType::kStallReport:
-      return DecodeAndHandle<StallReport>(payload, [&](const StallReport& report) {
-        owner_.handler_.OnStallReport(report.bucket);
-      });
     case MessageType::kUnreachableReport:
       return DecodeAndHandle<UnreachableReport>(payload, [&](const UnreachableReport& report) {
         owner_.handler_.OnUnreachableReport(report.bucket, id_);
@@ -130,8 +122,7 @@ void ClientSessions::Session::OnRequest(const Request& request) {
 void ClientSessions::Session::SendReply(const Reply& reply) {
   --open_request_count_;
   reply_bytes_ -= channel_->GetUnsentBytes();
-  is_legacy_ ? channel_->Send(LegacyReply{reply}, FrameOrder::kBackgroundIfLarge)
-             : channel_->Send(reply, FrameOrder::kBackgroundIfLarge);
+  channel_->Send(reply, FrameOrder::kBackgroundIfLarge);
   reply_bytes_ += channel_->GetUnsentBytes();
   if (reply.code != ReplyCode::kCheckFailed) return;
   // The other callers of a hot key wait until this caller's retry has arrived.
@@ -143,10 +134,7 @@ ClientSessions::ClientSessions(NodeContext& context, Handler& handler)
     : context_(context),
       handler_(handler),
       map_publisher_(context, [this](uint64_t session_id, const MapReply& reply) {
-        Channel& channel = sessions_.at(session_id)->channel();
-        AcceptsIncarnationTags(channel.remote())
-            ? channel.Send(reply)
-            : channel.Send(MapReply{reply.node_time_ms, reply.version, reply.packed_delta});
+        sessions_.at(session_id)->channel().Send(reply);
       }) {}
 
 void ClientSessions::Adopt(std::unique_ptr<Channel> channel) {

@@ -23,7 +23,6 @@ class ClientSessions final : public Responder, private PartialRequestLimiter::Ha
    public:
     virtual ~Handler() = default;
     virtual void OnRequest(const Caller& caller, const Request& request) = 0;
-    virtual void OnStallReport(BucketId bucket) = 0;
     virtual void OnUnreachableReport(BucketId bucket, uint64_t session_id) = 0;
     virtual NodeStatus GetStatus() = 0;
   };
@@ -86,7 +85,6 @@ class ClientSessions final : public Responder, private PartialRequestLimiter::Ha
     bool has_partial_input_ = false;
     bool is_input_paused_ = false;  // By the PartialRequestLimiter.
     bool awaits_drain_ = false;
-    bool is_legacy_ = false;  // The client runs release 0.1.3.
   };
 
   size_t GetUnsentBytes(uint64_t session_id) const;

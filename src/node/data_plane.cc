@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/incarnation_tags.h"
+
 namespace pairkv {
 
 DataPlane::DataPlane(NodeContext& context, absl::AnyInvocable<NodeStatus()> get_status)
@@ -36,7 +38,8 @@ void DataPlane::Adopt(std::unique_ptr<Channel> channel) {
   if (hello.kind == ChannelKind::kClient) {
     sessions_.Adopt(std::move(channel));
   } else if (hello.kind == ChannelKind::kSnapshot) {
-    snapshot_server_.Adopt(std::move(channel));
+    const absl::Status status = CheckAcceptsIncarnationTags(hello);
+    status.ok() ? snapshot_server_.Adopt(std::move(channel)) : channel->SendRefusal(status);
   } else if (hello.kind == ChannelKind::kControl || !is_other_node) {
     channel->SendRefusal(absl::InvalidArgumentError(
         "a node accepts only clients and the other nodes of its cluster"));

@@ -42,7 +42,6 @@ class DataPlane final : private PeerNetwork::Handler,
   void OnPrimaryStarted(Bucket& bucket) override { transactions_.OnPrimaryStarted(bucket); }
   void OnPrimaryEnded(BucketId bucket) override { transactions_.OnPrimaryEnded(bucket); }
   void OnRequest(const Caller& caller, const Request& request) override;
-  void OnStallReport(BucketId bucket) override { liveness_.OnStallReport(bucket); }
   void OnUnreachableReport(BucketId bucket, uint64_t session_id) override {
     liveness_.OnUnreachableReport(bucket, session_id, sessions_.size());
   }

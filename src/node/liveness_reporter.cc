@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "common/format_version.h"
 #include "replication/messages.h"
 
 namespace pairkv {
@@ -49,11 +48,7 @@ void LivenessReporter::AddSharedBuckets(const BucketPartners& partners, int coun
 
 void LivenessReporter::SendPing(NodeId peer) {
   context_.CountEvent("peer_pings");
-  if (context_.cluster_format_version >= kVersion3FormatVersion) {
-    peers_.Send(peer, PeerPing{static_cast<uint64_t>(context_.runtime.GetTime().count())});
-  } else {
-    peers_.Send(peer, Batch{});  // Every release acknowledges it, and no real one has sequence 0.
-  }
+  peers_.Send(peer, PeerPing{static_cast<uint64_t>(context_.runtime.GetTime().count())});
 }
 
 void LivenessReporter::OnPing(NodeId peer, const PeerPing& ping) {
@@ -74,16 +69,11 @@ void LivenessReporter::OnSuspicionStart(NodeId peer, Duration unanswered_duratio
 
 void LivenessReporter::OnSuspicionEnd(NodeId peer) { context_.agent.RemoveSuspect(peer); }
 
-void LivenessReporter::OnStallReport(BucketId bucket) {
+void LivenessReporter::OnUnreachableReport(BucketId bucket, uint64_t session_id,
+                                           size_t session_count) {
   if (bucket >= context_.map.bucket_count()) return;
   context_.CountEvent("stalled_primaries_reported");
   monitor_.ExpectAnswer(context_.map.GetPrimaryNode(bucket));
-}
-
-void LivenessReporter::OnUnreachableReport(BucketId bucket, uint64_t session_id,
-                                           size_t session_count) {
-  OnStallReport(bucket);
-  if (bucket >= context_.map.bucket_count()) return;
   const Route& route = context_.map.GetRoute(bucket);
   if (!route.is_active || route.backup != context_.self) return;
   const NodeId node = route.primary.node;

@@ -24,7 +24,6 @@ class LivenessReporter final : private PeerMonitor::Delegate {
   void OnRoutesChanged(std::span<const BucketId> buckets);
   void OnPing(NodeId peer, const PeerPing& ping);
   void OnPong(const PeerPong& pong);
-  void OnStallReport(BucketId bucket);
   // The client of `session_id`, one of `session_count`, gets no answer from `bucket`'s primary.
   void OnUnreachableReport(BucketId bucket, uint64_t session_id, size_t session_count);
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/format_version.h"
 #include "protocol/client_messages.h"
 #include "protocol/keys.h"
 
@@ -26,8 +25,7 @@ constexpr int kUploadLifetime = 10;
 void ValueUploader::RunAfterUpload(BucketId bucket, std::string_view operations,
                                    std::string_view message, uint64_t session_id, RunCallback run) {
   const Bucket* primary = context_.buckets.FindPrimary(bucket);
-  if (primary == nullptr || context_.cluster_format_version < kVersion3FormatVersion ||
-      delayed_bytes_ > kMaxDelayedBytes) {
+  if (primary == nullptr || delayed_bytes_ > kMaxDelayedBytes) {
     return run(message);
   }
   std::deque<std::string_view> values = ListLargeValues(bucket, operations);

@@ -24,10 +24,9 @@ constexpr uint8_t kUpgradeFrameCount = 8;
 
 enum Feature : uint64_t {
   kDatagramFeature = 1,
-  kPeerMergeFeature = 2,         // Always set. A dialer of release 0.1.3 tests it.
-  kBackgroundFeature = 4,        // MessageType::kFragment.
-  kClientProtocol2Feature = 16,  // Request, Reply and UnreachableReport.
-  kDeadlineFeature = 64,         // RequestDeadline.
+  kBackgroundFeature = 4,  // MessageType::kFragment.
+  // Every acceptor sets these three bits, which a dialer of release 0.2.1 tests.
+  kBaseFeatures = 2 | 16 | 64,
 };
 
 // The dialer's answer to a HelloReply with kBackgroundFeature.
@@ -149,8 +148,6 @@ Channel::~Channel() {
   runtime_.Cancel(close_timer_);
   if (destroyed_flag_ != nullptr) *destroyed_flag_ = true;
 }
-
-bool Channel::AcceptsDeadlines() const { return (remote_features_ & kDeadlineFeature) != 0; }
 
 void Channel::SendPayload(MessageType type, std::string_view payload) {
   AppendPayloadFrame(connection_->GetOutput(), type, payload);
@@ -307,7 +304,7 @@ absl::Status Channel::HandleFrame(MessageType type, std::string_view payload) {
     HelloReply reply{.cluster_id = local_.cluster_id,
                      .node = local_.node,
                      .incarnation = local_.client_id,
-                     .features = kPeerMergeFeature | kClientProtocol2Feature | kDeadlineFeature,
+                     .features = kBaseFeatures,
                      .node_time_ms = local_.node_time_ms};
     if (is_upgrade_expected_) reply.features |= kDatagramFeature;
     if (carries_requests) reply.features |= kBackgroundFeature;
@@ -326,7 +323,6 @@ absl::Status Channel::Authenticate() {
   return absl::PermissionDeniedError("the password is wrong or lacks the required role");
 }
 
-// A dialer of release 0.2.0 refuses the request, and dials again with its current password.
 void Channel::RecheckPassword() {
   if (!is_open_ || is_closing_ || awaits_password_ ||
       credentials_->Authenticate(remote_.password.GetPresentedValue()) >= role_) {
@@ -383,7 +379,6 @@ bool Channel::DecodeRemoteHello(std::string_view payload) {
              .client_id = reply.incarnation,
              .node_time_ms = reply.node_time_ms};
   remote_features_ = reply.features;
-  has_legacy_acceptor_ = (reply.features & kClientProtocol2Feature) == 0;
   return true;
 }
 
@@ -396,6 +391,9 @@ absl::Status Channel::AcceptHello(std::string_view payload) {
   if (!DecodeRemoteHello(payload) || remote_.kind > ChannelKind::kSnapshot ||
       remote_.node > kNoNode) {
     return absl::InvalidArgumentError("malformed Hello frame");
+  }
+  if (credentials_ == nullptr && (remote_features_ & kBaseFeatures) != kBaseFeatures) {
+    return absl::FailedPreconditionError("the server runs a release before 0.2.1; upgrade it");
   }
   if (credentials_ != nullptr) {
     if (absl::Status status = Authenticate(); !status.ok()) return status;

@@ -38,8 +38,7 @@ struct Hello {
   PAIRKV_FIELDS(wire_version, kind, cluster_id, password.GetPresentedValue(), target_node, node,
                 client_id, generation, node_time_ms)
 
-  // A node sends the incarnations of `node` and `target_node` in the two fields of a client. They
-  // are 0 before release 0.2.1.
+  // A node sends the incarnations of `node` and `target_node` in the two fields of a client.
   Incarnation incarnation() const { return static_cast<Incarnation>(client_id); }
   Incarnation target_incarnation() const { return static_cast<Incarnation>(generation); }
 };
@@ -114,10 +113,6 @@ class Channel final : private Connection::Handler {
 
   bool is_open() const { return is_open_; }
   const Hello& remote() const { return remote_; }
-  // Returns true if the acceptor runs release 0.1.3. Valid on the dialing side, after OnOpen.
-  bool has_legacy_acceptor() const { return has_legacy_acceptor_; }
-  // Returns true if the acceptor knows RequestDeadline. Valid on the dialing side, after OnOpen.
-  bool AcceptsDeadlines() const;
   // The node at the other end; on the dialing side also before OnOpen.
   NodeId peer_node() const { return credentials_ == nullptr ? local_.target_node : remote_.node; }
   Role role() const { return role_; }  // Of the dialer; valid on the accepting side.
@@ -188,7 +183,6 @@ class Channel final : private Connection::Handler {
   Role role_ = Role::kNone;
   uint8_t frames_until_upgrade_ = 0;  // Not 0 while a dialer delays the upgrade.
   bool is_upgrade_expected_ = false;
-  bool has_legacy_acceptor_ = false;
   bool awaits_password_ = false;
   bool is_open_ = false;
   bool is_closing_ = false;

@@ -237,13 +237,6 @@ struct MapReply {
   PAIRKV_TRAILING_BYTES(incarnation_tags)
 };
 
-// To the backup of a bucket whose primary leaves a request unanswered. It has no reply.
-struct StallReport {
-  static constexpr MessageType kType = MessageType::kStallReport;
-  BucketId bucket = 0;
-  PAIRKV_FIELDS(bucket)
-};
-
 // Needs Role::kAdmin.
 struct StatusRequest {
   static constexpr MessageType kType = MessageType::kStatusRequest;

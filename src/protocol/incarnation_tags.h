@@ -15,11 +15,13 @@
 
 namespace pairkv {
 
-// The Hello::node_time_ms of a dialer that accepts tags at the end of a MapReply or a CutReply.
+// The Hello::node_time_ms of a dialer that asks for a map or a cut, whose replies end with tags.
 inline constexpr uint64_t kAcceptsIncarnationTags = 1;
 
-inline bool AcceptsIncarnationTags(const Hello& dialer) {
-  return dialer.node_time_ms == kAcceptsIncarnationTags;
+// Refuses a dialer that could not tell the nodes from those of a copy of the cluster.
+inline absl::Status CheckAcceptsIncarnationTags(const Hello& dialer) {
+  if (dialer.node_time_ms == kAcceptsIncarnationTags) return absl::OkStatus();
+  return absl::FailedPreconditionError("this client is of a release before 0.2.1; upgrade it");
 }
 
 // A field of a Hello that holds an incarnation has the tag in its upper half.

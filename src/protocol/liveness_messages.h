@@ -8,7 +8,7 @@
 
 namespace pairkv {
 
-// Between nodes, from cluster format 3. The receiver answers at once.
+// Between nodes. The receiver answers at once.
 struct PeerPing {
   static constexpr MessageType kType = MessageType::kPeerPing;
   uint64_t send_time_us = 0;  // On the sender's monotonic clock.
@@ -21,8 +21,8 @@ struct PeerPong {
   PAIRKV_FIELDS(ping_send_time_us)
 };
 
-// From a client that receives nothing from the primary of `bucket`, to the backup, if its channel
-// accepts this. It has no answer. A StallReport of release 0.1.3 may also mean a wait for a lock.
+// From a client that receives nothing from the primary of `bucket`, to the backup. It has no
+// answer.
 struct UnreachableReport {
   static constexpr MessageType kType = MessageType::kUnreachableReport;
   BucketId bucket = 0;

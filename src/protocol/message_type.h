@@ -15,15 +15,12 @@ enum class MessageType : uint8_t {
   kFragment = 5,         // The next part of one background frame, which starts with its header.
   kPasswordRequest = 6,  // No payload.
   kPasswordReply = 7,    // The payload is the password.
-  // legacy_messages.h
-  kLegacyRequest = 10,
-  kLegacyReply = 11,
+  // Releases before 0.2.1 used 10, 11 and 16.
   // client_messages.h
   kMapRequest = 12,
   kMapReply = 13,
   kStatusRequest = 14,
   kStatusReply = 15,
-  kStallReport = 16,
   kRequest = 17,
   kReply = 18,
   // request_deadline.h

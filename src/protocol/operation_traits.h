@@ -53,9 +53,6 @@ constexpr ValueType GetRequiredType(OpCode code, uint8_t flags) {
   }
 }
 
-// A node of an earlier format takes a prepare with such a code for a protocol error.
-constexpr bool NeedsFormat3(OpCode code) { return code > OpCode::kStoreResults; }
-
 }  // namespace pairkv
 
 #endif  // PAIRKV_PROTOCOL_OPERATION_TRAITS_H_

@@ -7,7 +7,7 @@
 
 namespace pairkv {
 
-// Precedes a RequestKind::kExecute or kPrepare, if Channel::AcceptsDeadlines. The home takes the
+// Precedes a RequestKind::kExecute or kPrepare. The home takes the
 // request out of a key's queue in time. No node appends it afterwards: the record of its token may
 // have expired, or it could overtake the caller's next write.
 struct RequestDeadline {

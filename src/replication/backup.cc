@@ -4,7 +4,6 @@
 
 #include <utility>
 
-#include "common/format_version.h"
 #include "common/planted_bug.h"
 
 namespace pairkv {
@@ -19,8 +18,7 @@ void Backup::StartEpoch(Bucket& bucket, const Route& route) {
   const Link* link = FindLink(route.primary);
   BucketTable::AttachWindow(
       bucket, {.window = link != nullptr ? link->window : std::make_shared<EntryWindow>(),
-               .partner = route.primary,
-               .is_exact = context_.cluster_format_version >= kVersion3FormatVersion});
+               .partner = route.primary});
 }
 
 void Backup::EndEpoch(Bucket& bucket) {
@@ -36,18 +34,9 @@ Backup::Link* Backup::FindLink(const Member& primary) {
 }
 
 void Backup::TrimWindow(NodeId peer, const Batch& batch) {
-  if (!batch.has_extension()) {
-    if (batch.items.empty()) return;
-    Link& link = links_[peer];
-    link.window->TrimRecords(link.window->end_offset());
-    link.window->set_is_exact(false);
-    link.batch_ends.clear();
-    link.last_unextended_sequence = batch.sequence;
-    return;
-  }
-  Link* link = FindLink({peer, batch.extension.primary_incarnation});
+  Link* link = FindLink({peer, batch.primary_incarnation});
   if (link == nullptr) return;
-  const uint64_t stable_sequence = batch.extension.stable_sequence;
+  const uint64_t stable_sequence = batch.stable_sequence;
   auto& ends = link->batch_ends;
   for (; !ends.empty() && ends.front().first <= stable_sequence; ends.pop_front()) {
     link->window->TrimRecords(ends.front().second);
@@ -57,11 +46,10 @@ void Backup::TrimWindow(NodeId peer, const Batch& batch) {
       (ends.empty() || ends.back().second != end_offset)) {
     ends.emplace_back(batch.sequence, end_offset);
   }
-  link->window->set_is_exact(stable_sequence >= link->last_unextended_sequence);
 }
 
 bool Backup::OnBatch(NodeId peer, const Batch& batch) {
-  if (batch.has_extension() && batch.extension.backup_incarnation != context_.self.incarnation &&
+  if (batch.backup_incarnation != context_.self.incarnation &&
       !IsPlanted(PlantedBug::kUnconfirmedLazyCommit)) {
     peers_.Send(peer, BackupRestarted{context_.self.incarnation});
     return true;
@@ -129,8 +117,7 @@ bool Backup::HandleItem(const BatchItem& item, BatchAck& ack) {
 
 void Backup::SendDurableAcks(NodeId peer, std::deque<PendingAck>& acks) {
   while (!acks.empty() && acks.front().log_position <= context_.log.GetDurablePosition()) {
-    acks.front().ack.growth_level =
-        context_.memory.EncodeBackupState(context_.cluster_format_version);
+    acks.front().ack.growth_level = context_.memory.EncodeBackupState();
     peers_.Send(peer, acks.front().ack);
     acks.pop_front();
   }

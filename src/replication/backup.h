@@ -42,7 +42,6 @@ class Backup {
     Incarnation incarnation = 0;
     std::shared_ptr<EntryWindow> window = std::make_shared<EntryWindow>();
     std::deque<std::pair<uint64_t, EntryWindow::Offset>> batch_ends;  // With their sequences.
-    uint64_t last_unextended_sequence = 0;
   };
 
   // Returns null if a later process of that node is known.

@@ -31,7 +31,6 @@ struct WindowCursor {
   Member partner;
   bool is_activation_known = false;  // Otherwise `partner` may not have synced the marker.
   bool is_early = false;  // The primary serves before the activation, which may never come.
-  bool is_exact = false;  // As EntryWindow::is_exact, for this bucket's entries.
 };
 
 struct alignas(kCacheLineBytes) Bucket {

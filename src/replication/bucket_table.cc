@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "common/check.h"
-#include "common/format_version.h"
 #include "common/planted_bug.h"
 #include "replication/gap_replay.h"
 #include "replication/local_record.h"
@@ -76,10 +75,6 @@ LogIndex CountRevocableEntries(Bucket& bucket) {
 }
 
 }  // namespace
-
-bool BucketTable::WritesFormatVersion3() const {
-  return log_->GetMarkedFormatVersion() >= kVersion3FormatVersion;
-}
 
 std::vector<const Bucket*> BucketTable::ListBuckets() const {
   std::vector<const Bucket*> buckets;
@@ -160,15 +155,13 @@ bool BucketTable::Append(Bucket& bucket, std::string_view entry) {
 
 size_t BucketTable::StartLocalRecord(Bucket& bucket) {
   record_buffer_.Reset(kMaxIdleBufferBytes);
-  if (WritesFormatVersion3()) {
-    Encoder(record_buffer_).Write(LocalRecordType::kRevocableEntry, CountRevocableEntries(bucket));
-  }
+  Encoder(record_buffer_).Write(LocalRecordType::kRevocableEntry, CountRevocableEntries(bucket));
   return record_buffer_.size();
 }
 
 std::string_view BucketTable::FinishLocalRecord(Bucket& bucket, size_t header_bytes) {
   const std::string_view entry = record_buffer_.view().substr(header_bytes);
-  PAIRKV_CHECK(!bucket.is_log_only && ApplyEntry(bucket, entry, /*is_revocable=*/header_bytes > 0),
+  PAIRKV_CHECK(!bucket.is_log_only && ApplyEntry(bucket, entry, /*is_revocable=*/true),
                "invalid local entry in bucket={} epoch={} is_log_only={}", bucket.id,
                bucket.position().marker_epoch, bucket.is_log_only);
   log_->AppendEntry(bucket.id, record_buffer_.view());
@@ -216,7 +209,7 @@ void BucketTable::RollBack(Bucket& bucket, size_t entry_count) {
   // The trailer of an image would keep the undo records allocated beside the restored values.
   if (byte_count > kMaxCopiedBytes) log_->CancelCompaction(bucket.id);
   const std::string record =
-      byte_count > kMaxCopiedBytes && log_->GetMarkedFormatVersion() >= kVersion4FormatVersion
+      byte_count > kMaxCopiedBytes
           ? EncodeToString(LocalRecordType::kLargeRollback, entry_count)
           : std::string(EncodeUndoRecords(LocalRecordType::kRollback, undo_records));
   PAIRKV_CHECK(Replay(bucket, record), "invalid undo record in bucket={} index={}", bucket.id,
@@ -274,8 +267,6 @@ void BucketTable::DetachWindow(Bucket& bucket) {
   }
   RetainSuffix(bucket, kMaxSuffixBytes);
   bucket.stable_point = {cursor.partner, start};
-  // Without proof the position still serves a partner that turns out to have it, but not a base.
-  if (!cursor.is_exact && !cursor.window->is_exact()) bucket.stable_point->partner = {};
 }
 
 void BucketTable::RetainSuffix(Bucket& bucket, size_t max_bytes) {

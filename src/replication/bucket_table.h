@@ -26,8 +26,6 @@ class BucketTable {
   size_t memory_bytes() const { return totals_.memory_bytes; }  // An estimate.
   size_t result_bytes() const { return totals_.result_bytes; }
   size_t copy_count() const { return copy_count_; }
-  // Returns true if every node reads format version 3, and this node's log may hold it.
-  bool WritesFormatVersion3() const;
 
   // A Bucket stays at its address until it is dropped.
   Bucket* Find(BucketId id) const { return id < buckets_.size() ? buckets_[id].get() : nullptr; }

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "common/check.h"
-#include "common/format_version.h"
 #include "common/planted_bug.h"
 
 namespace pairkv {
@@ -115,8 +114,7 @@ std::optional<CopyCode> CopyInstaller::MergeSuffix(Bucket& bucket, const Receive
       position > bucket.position() && !IsPlanted(PlantedBug::kBaseIgnoresSuffix)
           ? ReplaceOrContinueCopy(copy, route)
           : CopyCode::kInstalled;
-  if (code == CopyCode::kNeedsImage && route.is_forced() &&
-      context_.log.GetMarkedFormatVersion() >= kVersion4FormatVersion) {
+  if (code == CopyCode::kNeedsImage && route.is_forced()) {
     context_.buckets.AppendSuffixAfterGap(bucket, copy.suffix(), route.epoch);
     code = CopyCode::kInstalled;
   }

@@ -4,7 +4,6 @@
 #include <utility>
 #include <vector>
 
-#include "common/format_version.h"
 #include "common/planted_bug.h"
 #include "replication/preimage_tracker.h"
 
@@ -81,8 +80,7 @@ std::optional<CopyPosition> CopySender::GuessTargetPosition(const Bucket& bucket
 // member then came from this process, so the base can roll back to the suffix or continue it.
 std::optional<StablePoint> CopySender::ChooseBase(const Bucket& bucket, const Route& route) const {
   const bool is_first_holder = route.first_holder == context_.self;
-  if (context_.cluster_format_version < kVersion3FormatVersion || route.is_backup_source ||
-      route.is_forced() || route.has_suffix_holder() ||
+  if (route.is_backup_source || route.is_forced() || route.has_suffix_holder() ||
       (!is_first_holder && route.second_holder != context_.self)) {
     return std::nullopt;
   }
@@ -97,8 +95,7 @@ std::optional<StablePoint> CopySender::ChooseBase(const Bucket& bucket, const Ro
   if (!suffix || suffix->entries.size() > kMaxLogOnlyBytes) return std::nullopt;
   // The new epoch answers the writes that are prepared or in flight, so its backup needs them
   // whole.
-  if (context_.cluster_format_version >= kVersion4FormatVersion &&
-      !PreimageTracker::CanCoverSuffix(bucket.state, *suffix)) {
+  if (!PreimageTracker::CanCoverSuffix(bucket.state, *suffix)) {
     return std::nullopt;
   }
   return base;
@@ -171,7 +168,6 @@ void CopySender::LimitBacklog(const Bucket& bucket, size_t max_bytes) {
 
 bool CopySender::ContinueMove(Copy& copy) {
   context_.memory.ClearBacklogLimit(copy.route.bucket);
-  if (context_.cluster_format_version < kVersion3FormatVersion) return false;
   const BucketId bucket = copy.route.bucket;
   const Bucket& source = *context_.buckets.Find(bucket);
   const std::optional<SuffixView> backlog = source.FindSuffix(moves_.at(bucket).position);
@@ -220,14 +216,12 @@ void CopySender::SendUrgently(const Bucket& bucket, const Copy& new_copy) {
       copy.start ? bucket.FindSuffix(*copy.start) : std::nullopt;
   if (suffix && suffix->entries.size() <= context_.tuning.replication.max_short_suffix_bytes) {
     copy.priority = CopyPriority::kShortSuffix;
-    if (context_.cluster_format_version >= kVersion3FormatVersion) {
-      copy.id = next_copy_id_++;
-      const CopyTransport::Content content = StartCopy(copy.GetTicket());
-      copy.phase = Phase::kOnPeerChannel;
-      peers_.ExpectAnswer(copy.target.node);
-      if (content.VisitEnd([&](const auto& end) { return peers_.Send(copy.target.node, end); }))
-        return;
-    }
+    copy.id = next_copy_id_++;
+    const CopyTransport::Content content = StartCopy(copy.GetTicket());
+    copy.phase = Phase::kOnPeerChannel;
+    peers_.ExpectAnswer(copy.target.node);
+    if (content.VisitEnd([&](const auto& end) { return peers_.Send(copy.target.node, end); }))
+      return;
   }
   EnqueueCopy(copy);
 }

@@ -34,11 +34,6 @@ class EntryWindow {
   // Returns the chain that ends at `last_offset`, oldest first. It is valid until the next change.
   std::vector<Record> ListRecords(Offset last_offset) const;
 
-  // False while the window may have been trimmed by the rules of format version 2, which do not
-  // prove that an entry is stable.
-  bool is_exact() const { return is_exact_; }
-  void set_is_exact(bool is_exact) { is_exact_ = is_exact; }
-
  private:
   struct Header {
     Offset previous_offset = 0;
@@ -49,7 +44,6 @@ class EntryWindow {
   ByteBuffer records_;
   std::map<Offset, absl::Cord> undo_prefixes_;  // `undo_bytes` does not count them.
   Offset start_offset_ = 1;
-  bool is_exact_ = false;
 };
 
 }  // namespace pairkv

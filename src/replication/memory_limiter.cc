@@ -5,8 +5,6 @@
 #include <set>
 #include <string_view>
 
-#include "common/format_version.h"
-
 namespace pairkv {
 namespace {
 
@@ -78,14 +76,11 @@ void MemoryLimiter::UpdateBudget() {
       overhead_bytes_ > 0 ? 0 : budget_.GetGrowthLimitBytes(shares_, /*current_share=*/0);
 }
 
-uint64_t MemoryLimiter::EncodeBackupState(uint32_t format_version) const {
-  const bool has_large_suffixes =
-      format_version >= kVersion4FormatVersion && 2 * suffix_bytes_ > GetQueueLimitBytes();
+uint64_t MemoryLimiter::EncodeBackupState() const {
+  const bool has_large_suffixes = 2 * suffix_bytes_ > GetQueueLimitBytes();
   if (has_large_suffixes) CountSuffixBytes();
-  const bool is_move_behind = format_version >= kVersion4FormatVersion &&
-                              std::ranges::any_of(backlog_limits_, [this](const auto& entry) {
-                                return ExceedsBacklogLimit(entry.first);
-                              });
+  const bool is_move_behind = std::ranges::any_of(
+      backlog_limits_, [this](const auto& entry) { return ExceedsBacklogLimit(entry.first); });
   return static_cast<uint64_t>(GetGrowthLevel()) | (is_move_behind ? kMoveBehindFlag : 0) |
          (has_large_suffixes ? kLargeSuffixesFlag : 0);
 }

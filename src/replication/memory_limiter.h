@@ -26,9 +26,9 @@ class MemoryLimiter {
   void UpdateReserve();
   // `limits` may change later, and outlives each use of this object.
   void SetControllerLimits(const GrowthLimits& limits) { controller_limits_ = &limits; }
-  // Returns BatchAck::growth_level: the GrowthLevel, and from format 4 on flags for large
+  // Returns BatchAck::growth_level: the GrowthLevel, and flags for large
   // suffixes and for a move that is behind.
-  uint64_t EncodeBackupState(uint32_t format_version) const;
+  uint64_t EncodeBackupState() const;
   void SetBackupState(NodeId backup, uint64_t state);
 
   const MemoryBudget& budget() const { return budget_; }

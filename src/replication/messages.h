@@ -27,29 +27,22 @@ struct BatchItem {
   PAIRKV_FIELDS(type, bucket, epoch, number, bytes)
 };
 
-// What a Batch also holds from format version 3 on.
-struct BatchExtension {
-  Incarnation primary_incarnation = 0;
-  Incarnation backup_incarnation = 0;  // Any other process answers with BackupRestarted.
-  uint64_t stable_sequence =
-      0;  // Both members have synced the entries of the batches up to this one.
-  PAIRKV_FIELDS(primary_incarnation, backup_incarnation, stable_sequence)
-};
-
 // From a primary to a backup, for all the buckets that they share in these roles.
 struct Batch {
   static constexpr MessageType kType = MessageType::kBatch;
   static constexpr uint8_t kNeedsSync = 1;
-  static constexpr uint8_t kHasExtension = 2;
+  // Always set: release 0.2.1 reads the fields after `items` only with this flag.
+  static constexpr uint8_t kHasIncarnations = 2;
   uint64_t sequence = 0;
-  uint8_t flags = 0;
+  uint8_t flags = kHasIncarnations;
   std::string_view items;  // Concatenated, without a count.
-  BatchExtension extension;
-  PAIRKV_FIELDS(sequence, flags, items)
-  PAIRKV_FIELDS_IF(has_extension(), extension)
+  Incarnation primary_incarnation = 0;
+  Incarnation backup_incarnation = 0;  // Any other process answers with BackupRestarted.
+  // Both members have synced the entries of the batches up to this one.
+  uint64_t stable_sequence = 0;
+  PAIRKV_FIELDS(sequence, flags, items, primary_incarnation, backup_incarnation, stable_sequence)
 
   bool needs_sync() const { return (flags & kNeedsSync) != 0; }
-  bool has_extension() const { return (flags & kHasExtension) != 0; }
 };
 
 // Replaces the acknowledgement of a Batch for an earlier incarnation.
@@ -72,7 +65,7 @@ struct BatchAck {
   uint64_t sequence = 0;
   std::vector<BucketEpoch> rejected;    // The sender is not their backup.
   std::vector<BucketEpoch> mismatched;  // Their BatchItemType::kDigest differed.
-  // The sender's GrowthLevel. Before format version 3 the field has another meaning.
+  // See MemoryLimiter::EncodeBackupState.
   uint64_t growth_level = 0;
   PAIRKV_FIELDS(sequence, rejected, mismatched, growth_level)
 };

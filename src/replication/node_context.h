@@ -5,6 +5,7 @@
 #include <string>
 
 #include "agent/control_agent.h"
+#include "common/format_version.h"
 #include "policy/tuning.h"
 #include "protocol/channel.h"
 #include "protocol/incarnation_tags.h"
@@ -27,7 +28,7 @@ struct NodeContext {
   const Tuning& tuning;
   Duration node_time_offset{};
   // Every node of the cluster reads this version of the log entries. It never decreases.
-  uint32_t cluster_format_version = 1;
+  uint32_t cluster_format_version = kMinWritableFormatVersion;
   ProcessMemoryMeter measure_process_memory;  // Optional.
   // When the last cut of a backup released the commits; Time::max() while one holds them.
   Time cut_release_time = Time::min();

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "common/check.h"
-#include "common/format_version.h"
 #include "protocol/incarnation_tags.h"
 #include "protocol/liveness_messages.h"
 
@@ -35,7 +34,7 @@ absl::Status PeerNetwork::CheckIncarnations(const Hello& hello) const {
     return absl::FailedPreconditionError(
         fmt::format("incarnation {} is not the current process of node {}", incarnation, node));
   };
-  if (hello.incarnation() != 0 && hello.target_incarnation() != context_.self.incarnation) {
+  if (hello.target_incarnation() != context_.self.incarnation) {
     return describe_replaced(context_.self.node, hello.target_incarnation());
   }
   const NodeInfo* sender = context_.map.FindNode(hello.node);
@@ -48,7 +47,7 @@ absl::Status PeerNetwork::CheckIncarnations(const Hello& hello) const {
   // An incarnation that the map does not confirm excludes others only while its channel exists.
   const bool has_channel = hello.node < peers_.size() && peers_[hello.node].sender != nullptr &&
                            peers_[hello.node].sender->is_open();
-  if (GetSenderIncarnation(hello) <
+  if (hello.incarnation() <
       (has_channel ? GetIncarnation(hello.node) : context_.GetRegisteredIncarnation(hello.node))) {
     return describe_replaced(hello.node, hello.incarnation());
   }
@@ -57,7 +56,7 @@ absl::Status PeerNetwork::CheckIncarnations(const Hello& hello) const {
 
 void PeerNetwork::Adopt(std::unique_ptr<Channel> channel) {
   const NodeId node = channel->remote().node;
-  SetIncarnation(node, GetSenderIncarnation(channel->remote()));
+  SetIncarnation(node, channel->remote().incarnation());
   // A peer dials again only after it has lost the earlier channel.
   if (GetPeer(node).accepted != nullptr) Reset(node);
   ResetIfStalled(node);
@@ -83,7 +82,7 @@ void PeerNetwork::OnMapChanged() {
 
 void PeerNetwork::OnOpen(Channel& channel) {
   const NodeId node = channel.peer_node();
-  if (const Incarnation incarnation = GetSenderIncarnation(channel.remote());
+  if (const Incarnation incarnation = channel.remote().incarnation();
       incarnation != peers_[node].incarnation) {
     // The acceptor refuses this channel, and accepts the next one unless it has been replaced.
     return SetIncarnation(node, incarnation);
@@ -106,7 +105,7 @@ void PeerNetwork::OnFragment(Channel& channel) {
   RecordInput(channel);
   Peer& peer = peers_[channel.peer_node()];
   const Time now = context_.runtime.GetTime();
-  if (now < peer.next_pong_time || context_.cluster_format_version < kVersion3FormatVersion) return;
+  if (now < peer.next_pong_time) return;
   peer.next_pong_time = now + kPongInterval;
   // A time in the future gives no sample of the round trip.
   if (Channel* sender = FindChannel(channel.peer_node())) sender->Send(PeerPong{UINT64_MAX});
@@ -130,13 +129,6 @@ PeerNetwork::Peer& PeerNetwork::GetPeer(NodeId node) {
 
 Incarnation PeerNetwork::GetIncarnation(NodeId node) const {
   return node == context_.self.node ? context_.self.incarnation : peers_[node].incarnation;
-}
-
-Incarnation PeerNetwork::GetSenderIncarnation(const Hello& hello) const {
-  // From format 4 on, a process that names no incarnation has been replaced.
-  return hello.incarnation() == 0 && context_.cluster_format_version < kVersion4FormatVersion
-             ? context_.GetRegisteredIncarnation(hello.node)
-             : hello.incarnation();
 }
 
 void PeerNetwork::SetIncarnation(NodeId node, Incarnation incarnation) {

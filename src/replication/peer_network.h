@@ -99,7 +99,6 @@ class PeerNetwork final : private Channel::Handler {
   void RecordInput(Channel& channel);
   Peer& GetPeer(NodeId node);
   Incarnation GetIncarnation(NodeId node) const;
-  Incarnation GetSenderIncarnation(const Hello& hello) const;
   // Resets any channels to another process of `node`.
   void SetIncarnation(NodeId node, Incarnation incarnation);
   ByteBuffer* GetOutput(NodeId node);

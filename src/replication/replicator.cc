@@ -5,7 +5,6 @@
 
 #include "absl/algorithm/container.h"
 #include "common/check.h"
-#include "common/format_version.h"
 #include "common/planted_bug.h"
 #include "replication/copy_sender.h"
 
@@ -73,8 +72,7 @@ bool Replicator::HasExcessPreimages(const Bucket& bucket, std::string_view mutat
 }
 
 void Replicator::UpdatePreimageTracker(Bucket& bucket) {
-  if (bucket.primary_epoch == 0 || bucket.suffix == nullptr || !HasLogOnlyBackup(bucket) ||
-      context_.cluster_format_version < kVersion4FormatVersion) {
+  if (bucket.primary_epoch == 0 || bucket.suffix == nullptr || !HasLogOnlyBackup(bucket)) {
     preimage_trackers_.erase(bucket.id);
     return;
   }
@@ -121,10 +119,7 @@ bool Replicator::StartEpoch(Bucket& bucket, const Route& route) {
   OnBackupRestarted(peer, route.backup.incarnation);
   if (route.backup.incarnation != link.incarnation) return false;
   ++link.bucket_count;
-  BucketTable::AttachWindow(
-      bucket, {.window = link.window,
-               .partner = route.backup,
-               .is_exact = context_.cluster_format_version >= kVersion3FormatVersion});
+  BucketTable::AttachWindow(bucket, {.window = link.window, .partner = route.backup});
   bucket.primary_epoch = route.epoch;
   bucket.backup_node = peer;
   bucket.primary_start_time = context_.runtime.GetTime();
@@ -170,9 +165,7 @@ bool Replicator::OnBatchAck(NodeId peer, const BatchAck& ack) {
     }
   }
   batch.mismatched = ack.mismatched;
-  if (context_.cluster_format_version >= kVersion3FormatVersion) {
-    context_.memory.SetBackupState(peer, ack.growth_level);
-  }
+  context_.memory.SetBackupState(peer, ack.growth_level);
   ++link->acked_count;
   CompleteBatches(*link);
   return true;
@@ -301,7 +294,6 @@ void Replicator::SealBatch(Link& link) {
   PAIRKV_CHECK(!are_batches_held_, "sealing a batch for peer={} during a hold", link.peer);
   PendingBatch& batch = *link.sealed.emplace_back(std::exchange(link.open, OpenBatch(link)));
   batch.log_position = 0;
-  batch.has_extension = context_.buckets.WritesFormatVersion3();
   batch.window_end = link.window_end;
   // The next batch is probably as large, and its buffers were last used milliseconds ago.
   link.open->items.PrefetchSpace(batch.items.size());
@@ -337,13 +329,11 @@ void Replicator::TakeLazyWaiters(Link& link, PendingBatch& batch) {
 void Replicator::SendBatch(Link& link, const PendingBatch& batch) {
   peers_.ExpectAnswer(link.peer);
   if (link.needs_resend) return;
-  const auto flags = static_cast<uint8_t>((batch.needs_sync ? Batch::kNeedsSync : 0) |
-                                          (batch.has_extension ? Batch::kHasExtension : 0));
+  const auto flags =
+      static_cast<uint8_t>((batch.needs_sync ? Batch::kNeedsSync : 0) | Batch::kHasIncarnations);
   link.needs_resend = !peers_.Send(
-      link.peer, Batch{batch.sequence,
-                       flags,
-                       batch.items.view(),
-                       {context_.self.incarnation, link.incarnation, link.stable_sequence}});
+      link.peer, Batch{batch.sequence, flags, batch.items.view(), context_.self.incarnation,
+                       link.incarnation, link.stable_sequence});
   link.unannounced_stable_bytes = 0;
 }
 
@@ -357,7 +347,6 @@ void Replicator::ResendBatches(Link& link) {
 
 void Replicator::MarkStable(Link& link, const PendingBatch& batch) {
   link.unannounced_stable_bytes += link.window->TrimRecords(batch.window_end);
-  link.window->set_is_exact(batch.has_extension);
   // Until the backup knows that an uploaded value is stable, a failover must send it again.
   if (link.stable_sequence < link.upload_sequence) MarkLazy(link);
   link.stable_sequence = batch.sequence;

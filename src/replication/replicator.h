@@ -106,7 +106,6 @@ class Replicator {
   struct PendingBatch {
     uint64_t sequence = 0;
     bool needs_sync = false;
-    bool has_extension = false;
     LogPosition log_position = 0;
     EntryWindow::Offset window_end = 0;  // After the entries of this batch and the earlier ones.
     size_t retained_bytes = 0;

@@ -85,8 +85,7 @@ void ViewChanger::ApplyInactiveRoute(Bucket* bucket, const Route& route) {
       return context_.agent.ReportBrokenEpoch(route.bucket, route.epoch);
     }
     copy_sender_.CancelCopy(route.bucket);
-    if (bucket != nullptr && route.origin == Origin::kForced &&
-        context_.log.GetMarkedFormatVersion() >= kVersion4FormatVersion) {
+    if (bucket != nullptr && route.origin == Origin::kForced) {
       context_.buckets.AppendSuffixAfterGap(*bucket, bucket->suffix->view(), route.epoch);
     } else {
       bucket = &context_.buckets.CreateEmpty(route.bucket);
@@ -150,8 +149,7 @@ void ViewChanger::ApplyRouteOfOtherPair(Bucket& bucket, const Route& route) {
     // Without both members the bucket may be lost, and a forced recovery takes any copy.
     if (!HasLiveMembers(context_.map, route)) {
       postponed_drops_.insert(route.bucket);
-    } else if (context_.cluster_format_version >= kVersion4FormatVersion &&
-               !requested_drops_.contains(route.bucket)) {
+    } else if (!requested_drops_.contains(route.bucket)) {
       unconfirmed_drops_.insert(route.bucket);
     } else {
       return context_.buckets.Drop(route.bucket);

@@ -85,10 +85,6 @@ Duration ReadReservation::GetMaxWriteDelay() const {
 
 void ReadReservation::HandleReply(const Result& result) {
   has_request_ = false;
-  // A node of 0.2.0 takes the request for a failed WATCH, and cannot release the key.
-  if (ProvisionalVersion::Decode(result.current.version)) {
-    resume_time_ = server_.runtime.GetTime() + 8 * server_.options.reply_timeout;
-  }
   if (state_ == State::kWaiting) {
     state_ = IsGranted(result) ? State::kReading : State::kBypassed;
     on_wake_();

@@ -70,9 +70,10 @@ absl::StatusOr<uint64_t> ReadFilesId(const std::filesystem::path& directory) {
 
 // Returns true if log files were copied into `directory` since its last start.
 bool HasNewCopies(const std::filesystem::path& directory, const std::vector<CopiedFile>& copies) {
-  // A program that does not read format version 3 renews only the origin file, not the copies.
+  // A program that does not read this version renews only the origin file, not the copies.
+  constexpr uint32_t kFirstRenewingVersion = 3;
   uint64_t last_renewal_ns = ReadFilesId(directory).value_or(0);
-  for (uint32_t version = kVersion3FormatVersion; version <= kMaxFormatVersion; ++version) {
+  for (uint32_t version = kFirstRenewingVersion; version <= kMaxFormatVersion; ++version) {
     std::error_code error;
     if (exists(directory / GetVersionMarkerName(version), error)) last_renewal_ns = 0;
   }

@@ -3,10 +3,9 @@
 #include <algorithm>
 #include <span>
 
-#include "common/format_version.h"
 #include "protocol/keys.h"
 #include "snapshot/encoded_record.h"
-#include "store/token_time_estimate.h"
+#include "store/token_time.h"
 
 namespace pairkv {
 namespace {
@@ -21,11 +20,10 @@ std::optional<RestoreState> ReadRestoreState(const KeyTable& table) {
   return Decode(table.Find(kRestoreStateKey).value, state) ? std::optional(state) : std::nullopt;
 }
 
-RestoreReply InspectBucket(const NodeContext& context, const BucketState& state) {
+RestoreReply InspectBucket(const BucketState& state) {
   const KeyTable& table = state.table();
-  return {context.cluster_format_version < kVersion4FormatVersion ? RestoreCode::kOldClusterFormat
-                                                                  : RestoreCode::kOk,
-          table.records().size() == 0 && state.prepared_writes().empty(), ReadRestoreState(table)};
+  return {RestoreCode::kOk, table.records().size() == 0 && state.prepared_writes().empty(),
+          ReadRestoreState(table)};
 }
 
 bool IsFull(const BucketState& state, bool allows_overfull) {
@@ -65,14 +63,9 @@ RestoreCode AppendMissingRecords(const NodeContext& context, const Bucket& bucke
   const GrowthErrors errors = context.memory.GetGrowthErrors(bucket, /*is_restore=*/true);
   const uint64_t now_ms = context.GetUnixTimeMs();
   for (EncodedRecord record : records) {
-    if (record.key == kTokenTimeKey) continue;  // Release 0.2.0 takes it for a token.
+    if (record.key == kTokenTimeKey) continue;  // The bucket keeps its own token time.
     if (IsExpiringToken(record)) {
-      // Release 0.2.0 takes no lock, and sends the expiry time without the token time.
-      const uint64_t ttl_ms =
-          request.state->is_locked()
-              ? record.expiry_ms
-              : std::max(record.expiry_ms, now_ms + kMinAssumedTokenTtlMs) - now_ms;
-      record.expiry_ms = start_retention(ttl_ms) + ttl_ms;
+      record.expiry_ms += start_retention(record.expiry_ms);  // The request has the remaining TTL.
     } else if (record.expiry_ms != 0 && record.expiry_ms <= now_ms) {
       continue;
     }
@@ -111,8 +104,7 @@ std::optional<RestoreReply> ExecuteRestoreRequest(NodeContext& context, Replicat
       })) {
     return std::nullopt;
   }
-  RestoreReply reply = InspectBucket(context, bucket.state);
-  if (reply.code != RestoreCode::kOk) return reply;
+  RestoreReply reply = InspectBucket(bucket.state);
   const bool is_complete = reply.state && reply.state->is_complete();
   if (!request.state) {
     const KeyTable& table = bucket.state.table();

@@ -14,8 +14,8 @@ namespace pairkv {
 enum class RestoreStage : uint8_t {
   kUnlocked,  // The restore is incomplete, but clients may write. Release 0.2.0 leaves this.
   kComplete,  // The bucket ignores all further records.
-  kLocked,    // The restore is incomplete, and clients may not write. From format 4 on.
-  // Only in a request, from format 4 on. It stores kComplete, unless the bucket has lost its state.
+  kLocked,    // The restore is incomplete, and clients may not write.
+  // Only in a request. It stores kComplete, unless the bucket has lost its state.
   kCompleteIfStarted,
 };
 
@@ -52,12 +52,11 @@ struct RestoreRequest {
 
 enum class RestoreCode : uint8_t {
   kOk,
-  kOldClusterFormat,
-  kOtherData,    // The bucket has data that this restore did not write.
-  kBucketFull,   // See kMaxBucketBytes.
-  kKeyLocked,    // A client is writing one of the keys.
-  kMemoryLimit,  // A member of the bucket has reached its growth limit.
-  kUnchanged,    // As kOk, to a request that only reads: the last entry completed the restore.
+  kOtherData = 2,  // The bucket has data that this restore did not write.
+  kBucketFull,     // See kMaxBucketBytes.
+  kKeyLocked,      // A client is writing one of the keys.
+  kMemoryLimit,    // A member of the bucket has reached its growth limit.
+  kUnchanged,      // As kOk, to a request that only reads: the last entry completed the restore.
 };
 
 struct RestoreReply {

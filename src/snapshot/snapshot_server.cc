@@ -85,7 +85,7 @@ bool SnapshotServer::OnCutRequest(Channel& channel, const CutRequest& request) {
     idle_timer_.Start(kCutIdleTimeout);
   }
   const std::string tags = EncodeIncarnationTags(reply.nodes);
-  if (AcceptsIncarnationTags(channel.remote())) reply.incarnation_tags = tags;
+  reply.incarnation_tags = tags;
   channel.Send(reply);
   return true;
 }

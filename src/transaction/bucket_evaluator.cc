@@ -20,19 +20,6 @@ bool HasPutWithResults(std::string_view mutations) {
   return false;
 }
 
-// Release 0.1.3 reports the stored version of a key, and ignores the minimum of a forced recovery.
-// Returns the mutations that store a higher version, on which all releases agree.
-ByteBuffer BuildVersionUpdates(const KeyTable& table, OperationSpan operations) {
-  ByteBuffer mutations;
-  for (const OperationView& operation : operations) {
-    if (!table.IsBelowMinVersion(operation.key)) continue;
-    Encoder(mutations).Write(Mutation{.type = MutationType::kSetExpiry,
-                                      .key = operation.key,
-                                      .expiry_ms = table.Find(operation.key).expiry_ms});
-  }
-  return mutations;
-}
-
 // A whole hash may take far more memory than the limits allow for the last write that they admit.
 bool ExceedsGrowthLimit(const NodeContext& node, const KeyTable& table, OperationSpan operations) {
   if (operations.empty() || operations[0].code != OpCode::kHashReplace) return false;
@@ -63,20 +50,16 @@ LogIndex ResolveCheckedVersion(const OperationView& check, const Bucket& bucket)
 std::optional<LockConflict> BucketEvaluator::FindLockConflict(
     const Bucket& bucket, OperationSpan operations, std::optional<uint64_t> time_ms) const {
   if (bucket.state.prepared_writes().empty()) return std::nullopt;
-  // Before format 4, a backup may take every lock of a part that writes for exclusive.
-  const bool has_key_modes = node_.cluster_format_version >= kVersion4FormatVersion;
-  const bool is_part_exclusive = !has_key_modes && HasWrites(operations);
   for (uint32_t index = 0; index < operations.size(); ++index) {
     const std::string_view key = operations[index].key;
     const PreparedWrite* owner = bucket.state.FindLock(key);
     if (owner == nullptr) continue;
-    if (has_key_modes ? bucket.state.FindLock(key, LockMode::kShared) != nullptr
-                      : owner->GetLockMode() == LockMode::kExclusive) {
+    if (bucket.state.FindLock(key, LockMode::kShared) != nullptr) {
       return LockConflict{owner, index};
     }
     // Reading an expired key deletes it.
     const uint64_t expiry_ms = bucket.state.table().Find(key).expiry_ms;
-    if (IsWrite(operations[index].code) || is_part_exclusive ||
+    if (IsWrite(operations[index].code) ||
         (expiry_ms != 0 && expiry_ms <= time_ms.value_or(node_.GetUnixTimeMs()))) {
       return LockConflict{owner, index, key};
     }
@@ -112,11 +95,6 @@ Evaluation BucketEvaluator::Evaluate(Bucket& bucket, OperationSpan operations,
     if (!token_time_ms && IsWrite(operation.code) && IsTokenKey(operation.key)) {
       token_time_ms = token_clock_.StartRetention(bucket, static_cast<uint64_t>(operation.number));
     }
-  }
-  if (node_.cluster_format_version < kVersion3FormatVersion && bucket.state.GetForcedEpoch() != 0)
-      [[unlikely]] {
-    const ByteBuffer mutations = BuildVersionUpdates(table, operations);
-    if (!mutations.empty()) replicator_.Append(bucket, WriteEntry{mutations.view()});
   }
   if (ExceedsGrowthLimit(node_, table, operations)) [[unlikely]] {
     return {{ReplyCode::kInvalid, ErrorCode::kBucketFull}};

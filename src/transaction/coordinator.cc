@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "common/format_version.h"
 #include "common/planted_bug.h"
 #include "protocol/failure_order.h"
 #include "protocol/keys.h"
@@ -332,8 +331,7 @@ bool Coordinator::ReportFailure(Attempt& attempt, Bucket& home, Evaluation evalu
 // The caller would confirm the failure at another home, which would lock this home's hot key.
 bool Coordinator::ReportParticipantFailure(Attempt& attempt, Bucket& home,
                                            bool has_evaluated_home) {
-  if (context_.node.cluster_format_version >= kVersion4FormatVersion &&
-      NeedsLockedRound(attempt, context_.node.map.bucket_count())) {
+  if (NeedsLockedRound(attempt, context_.node.map.bucket_count())) {
     context_.node.CountEvent("rounds_repeated_for_failure");
     EndRound(attempt);
     attempt.round.emplace(context_, RegisterRound(attempt, kLockOnFailureSequenceBit),
@@ -374,7 +372,7 @@ bool Coordinator::AlignEvaluationTimes(Attempt& attempt, Bucket& home, const Eva
   const bool prefers_restart =
       has_hot_key ? restart_count < kMaxHotKeyRestartCount && age < context_.tuning.max_wait / 2
                   : restart_count == 0 && age < context_.tuning.response_timeout;
-  if (context_.node.cluster_format_version < kVersion4FormatVersion || prefers_restart) {
+  if (prefers_restart) {
     return RestartRound(attempt);
   }
   context_.node.CountEvent("rounds_repeated_at_fixed_time");
@@ -427,7 +425,7 @@ bool Coordinator::CommitIfResultsFit(Attempt& attempt, Bucket& home, const Evalu
       RefuseAttempt(attempt, {ReplyCode::kOverloaded});
       return false;
     }
-    if (has_results_bucket && context_.node.cluster_format_version >= kVersion4FormatVersion &&
+    if (has_results_bucket &&
         result_bytes > attempt.round->id().GetReservedBytes() + kUnreservedResultBytes) {
       context_.node.CountEvent("rounds_repeated_for_results");
       attempt.result_bytes = result_bytes;
@@ -544,13 +542,10 @@ void Coordinator::StartRound(Attempt& attempt, std::optional<uint32_t> end_index
 
 AttemptId Coordinator::RegisterRound(Attempt& attempt, uint64_t sequence_flags) {
   AttemptId id{attempt.home.bucket, attempt.home.epoch, ++last_sequence_ | sequence_flags};
-  if (context_.node.cluster_format_version >= kVersion4FormatVersion) {
-    id.sequence |= EncodeReservation(attempt);
-    if (HasTokenGroup(attempt.transaction->operations()))
-      id.sequence |= AttemptId::kTokenRecordsBit;
-    if (attempt.transaction->needs_commit_time()) id.sequence |= AttemptId::kCommitTimeBit;
-    if (HasUnrelatedHome(attempt)) id.sequence |= AttemptId::kRecoverableBit;
-  }
+  id.sequence |= EncodeReservation(attempt);
+  if (HasTokenGroup(attempt.transaction->operations())) id.sequence |= AttemptId::kTokenRecordsBit;
+  if (attempt.transaction->needs_commit_time()) id.sequence |= AttemptId::kCommitTimeBit;
+  if (HasUnrelatedHome(attempt)) id.sequence |= AttemptId::kRecoverableBit;
   attempt.is_round_inherited = false;
   attempts_by_round_.emplace(id.sequence, &attempt);
   return id;

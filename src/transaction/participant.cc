@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "common/check.h"
-#include "common/format_version.h"
 #include "common/planted_bug.h"
 #include "protocol/keys.h"
 #include "protocol/operation_traits.h"
@@ -69,14 +68,12 @@ void Participant::LockHomeKeys(Bucket& home, const AttemptId& attempt, Operation
 void Participant::OnPrepareRequest(const Caller& caller, Bucket& bucket, const Request& request) {
   const size_t bucket_count = context_.node.map.bucket_count();
   const auto is_in_bucket = [&](const OperationView& operation) {
-    return !IsTokenKey(operation.key) && context_.IsCodeActive(operation.code) &&
-           ComputeBucket(operation.key, bucket_count) == bucket.id;
+    return !IsTokenKey(operation.key) && ComputeBucket(operation.key, bucket_count) == bucket.id;
   };
   Decoder decoder(request.body);
   PrepareHeader header;
   OperationList operations;
-  if (context_.node.cluster_format_version < kOneRoundFormatVersion || caller.client_id == 0 ||
-      !decoder.Read(header) || !Decode(decoder.remaining(), operations) ||
+  if (caller.client_id == 0 || !decoder.Read(header) || !Decode(decoder.remaining(), operations) ||
       !IsValidHeader(header, bucket.id, bucket_count) ||
       !std::ranges::all_of(operations, is_in_bucket)) {
     return context_.RefuseMalformed(caller);
@@ -132,7 +129,6 @@ void Participant::RunPrepare(const Job& job, Bucket& bucket, OperationSpan opera
     // Once every bucket has prepared, nobody can refuse the joined results, or a key that has
     // expired before the last evaluation. Nor does anybody choose a CommitTime.
     const bool needs_commit_time =
-        context_.node.cluster_format_version >= kVersion4FormatVersion &&
         evaluation.relative_mutations.size() > evaluation.mutations.size();
     if (prepare.attempt.is_one_round() &&
         (evaluation.body.size() > kMaxResultBytes / kMaxOneRoundBucketCount ||
@@ -213,8 +209,7 @@ void Participant::SendVoteWhenCommitted(const Job& job, Bucket& bucket,
   } else {
     vote.read_stamp = evaluation.min_ttl_ms;
   }
-  if (evaluation.verdict.ok() && evaluation.body.size() > kSmallResultBytes &&
-      context_.node.cluster_format_version >= kVersion4FormatVersion) {
+  if (evaluation.verdict.ok() && evaluation.body.size() > kSmallResultBytes) {
     context_.peers.Send(job.coordinator, Vote{vote.attempt,
                                               vote.bucket,
                                               {ReplyCode::kPending},

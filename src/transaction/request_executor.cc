@@ -111,7 +111,6 @@ void RequestExecutor::RunOperations(const Call& call, Bucket& bucket) {
   }
   absl::InlinedVector<BucketId, 8> buckets;
   for (const OperationView& operation : operations) {
-    if (!context_.IsCodeActive(operation.code)) return context_.RefuseMalformed(call.caller);
     buckets.push_back(ComputeBucket(operation.key, context_.node.map.bucket_count()));
   }
   const auto home_count = static_cast<size_t>(std::ranges::count(buckets, bucket.id));

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/format_version.h"
 #include "protocol/keys.h"
 #include "protocol/provisional_version.h"
 #include "protocol/read_reservation.h"
@@ -155,8 +154,7 @@ RetryScheduler::Position RetryScheduler::AdvancePosition(const Attempt& attempt,
     entry = {&attempt, entry.check_index};
     const std::optional<ResultView> pending_value = ReadPendingValue(home, entry.GetCheck().key);
     if (IsCurrent(entry.GetCheck(), home)) {
-      if (context_.node.cluster_format_version >= kVersion3FormatVersion &&
-          context_.tuning.max_pending_writer_count > 0 && entry.GetCheck().number != 0) {
+      if (context_.tuning.max_pending_writer_count > 0 && entry.GetCheck().number != 0) {
         entry.value = FindWrittenValue(*attempt.transaction, entry.GetCheck().key);
       }
       table_.AddWriter(attempt.ticket, entry.value.has_value(), context_.GetTime());

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "common/format_version.h"
 #include "protocol/keys.h"
 #include "snapshot/restore_handler.h"
 #include "store/token_time_estimate.h"
@@ -91,7 +90,7 @@ void TokenClock::SampleBucket(Bucket& bucket) {
       clock.time_ms = now_ms;
       InheritTokens(bucket, clock);
     }
-    if (node_.cluster_format_version >= kVersion4FormatVersion) StoreTime(bucket, clock);
+    StoreTime(bucket, clock);
   }
 
   // Only a confirmation shows that a bucket without writes could answer a resend.
@@ -109,9 +108,6 @@ uint64_t TokenClock::StartRetention(Bucket& bucket, uint64_t ttl_ms) {
   BucketClock& clock = clocks_[bucket.id];
   clock.has_new_token = true;
   max_ttl_ms_ = std::max(max_ttl_ms_, ttl_ms);
-  if (node_.cluster_format_version < kVersion4FormatVersion) {
-    return std::max(MeasureTimeMs(clock), node_.GetUnixTimeMs());
-  }
   const std::optional<TokenTime> stored = ReadStoredTime(bucket);
   if (!stored || clock.time_ms - stored->time_ms > ttl_ms / kStoreIntervalDivisor) {
     StoreTime(bucket, clock);

@@ -9,8 +9,7 @@ namespace pairkv {
 
 // The expiry time of a token is in its bucket's token time, which advances with the primary's
 // monotonic clock while the bucket serves. A new primary continues from the stored TokenTime.
-// Before format 4 none is stored, so tokens get Unix times, and token time only delays deletions.
-// A new primary then estimates how much of their retention its inherited tokens have left.
+// Formats 1 to 3 stored none, so a primary estimates the remaining retention of their tokens.
 class TokenClock {
  public:
   TokenClock(NodeContext& node, Replicator& replicator) : node_(node), replicator_(replicator) {}

@@ -4,7 +4,6 @@
 
 #include <string>
 
-#include "common/format_version.h"
 #include "protocol/operation_traits.h"
 #include "transaction/bucket_evaluator.h"
 #include "transaction/token_result_limiter.h"
@@ -23,10 +22,6 @@ class TransactionContext {
     responder.Respond(caller, verdict, body, {});
   }
   void RefuseRoute(const Caller& caller, BucketId bucket);
-  bool IsCodeActive(OpCode code) const {
-    if (code == OpCode::kHashReplace) return node.cluster_format_version >= kVersion4FormatVersion;
-    return !NeedsFormat3(code) || node.cluster_format_version >= kVersion3FormatVersion;
-  }
   void RefuseMalformed(const Caller& caller) {
     Respond(caller, {ReplyCode::kInvalid, ErrorCode::kInvalidOperation});
   }

@@ -17,10 +17,10 @@ FRAME_HEADER = struct.Struct("<IB")
 class MessageType(enum.IntEnum):
     HELLO = 1
     REFUSAL = 2
-    REQUEST = 10
-    REPLY = 11
     STATUS_REQUEST = 14
     STATUS_REPLY = 15
+    REQUEST = 17
+    REPLY = 18
     CONTROL = 40
 
 
@@ -82,7 +82,9 @@ def encode_operation(code: OpCode, key: str, value: bytes = b"", number: int = 0
 def encode_request(bucket: int, epoch: int, operations: list[bytes]) -> bytes:
     body = encode_fields(len(operations)) + b"".join(operations)
     request_id = 1 + secrets.randbits(62)
-    return encode_frame(MessageType.REQUEST, encode_fields(request_id, 0, bucket, epoch, body))
+    kind = mode = 0  # RequestKind::kExecute and ExecuteMode::kPlain.
+    header = encode_fields(request_id, kind, bucket, epoch, mode)
+    return encode_frame(MessageType.REQUEST, header + body)
 
 
 class NativeConnection:

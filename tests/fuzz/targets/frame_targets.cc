@@ -7,7 +7,8 @@
 
 #include "common/check.h"
 #include "protocol/channel.h"
-#include "protocol/legacy_messages.h"
+#include "protocol/incarnation_tags.h"
+#include "protocol/liveness_messages.h"
 #include "protocol/packed_delta.h"
 #include "tests/fuzz/targets/fuzz_target.h"
 #include "tests/fuzz/targets/target_cluster.h"
@@ -97,7 +98,8 @@ void RunNodeChannel(std::string_view input) {
                     .cluster_id = map.cluster_id(),
                     .node = 1,
                     .client_id = map.FindNode(1)->incarnation,
-                    .generation = map.FindNode(0)->incarnation};
+                    .generation = map.FindNode(0)->incarnation,
+                    .node_time_ms = kAcceptsIncarnationTags};
   SendAndRun(target, TargetCluster::kNodeAddress, EncodeFrames(hello, input));
 }
 
@@ -226,8 +228,8 @@ Inputs GenerateClientSeeds() {
     };
     Inputs parts = {make_request(RequestKind::kResolve, EncodeToString(ResolveBody{1, 1, 1})),
                     make_request(RequestKind::kScanKeys, EncodeToString(ListKeysBody{})),
-                    MakePart(ConvertToLegacy({1, RequestKind::kScanKeys, bucket, 1})),
-                    make_request(RequestKind::kVerify, ""), MakePart(StallReport{bucket})};
+
+                    make_request(RequestKind::kVerify, ""), MakePart(UnreachableReport{bucket})};
     for (const std::vector<Operation>& operations : ListSampleTransactions()) {
       parts.push_back(make_request(RequestKind::kExecute, EncodeRequestBody(operations)));
     }

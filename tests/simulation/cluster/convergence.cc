@@ -29,7 +29,7 @@ absl::Status CheckNodeIsCurrent(SimProgram& program, const ClusterMap& map) {
 absl::Status CheckFormatVersion(SimProgram& program, uint32_t expected_version) {
   const uint32_t version = GetFormatVersion(program);
   const bool has_marker = program.storage->files().contains(GetVersionMarkerName(version));
-  if (version == expected_version && has_marker == (version > 1)) return absl::OkStatus();
+  if (version == expected_version && has_marker) return absl::OkStatus();
   return MakeError("{} has format version {} and has_marker={}; expected version {}", program.name,
                    version, has_marker, expected_version);
 }

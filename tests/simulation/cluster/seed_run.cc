@@ -60,7 +60,7 @@ SimClusterOptions DrawClusterOptions(SimRandom& random, FaultProfile profile) {
   // Nearly every key of the workload is hot.
   options.one_round.max_log2_write_rate = random.DrawElement<uint8_t>({0, 0, 255});
   if (random.DrawBool(kOldFormatProbability)) {
-    options.max_format_version = random.DrawElement<uint32_t>({1, 2, 2});
+    options.max_format_version = kMinWritableFormatVersion;
   }
   options.resp.merge_reads_with_writes = random.DrawBool(0.25);
   options.resp.max_merged_command_count = random.DrawElement<size_t>({8, 1024, 1024});
@@ -114,14 +114,11 @@ std::vector<std::unique_ptr<BackgroundCheck>> StartBackgroundChecks(SimCluster& 
   return checks;
 }
 
-absl::Status RunCluster(Simulation& simulation, uint64_t seed) {
+absl::Status RunCluster(Simulation& simulation) {
   SimRandom& random = simulation.random();
   const FaultProfile profile = DrawFaultProfile(random);
   SimClusterOptions options = DrawClusterOptions(random, profile);
   if (random.DrawBool(kProductDefaultsProbability)) options = ResetProductOptions(options);
-  if (seed >= kFirstFormat3Seed && seed < kFirstFormat3Seed + kFormat3SeedCount) {
-    options.max_format_version = 3;
-  }
   if (options.randomizes_tuning) {
     options.network.transport_tuning =
         GenerateRandomTuning([&] { return random.DrawBits(); }).transport;
@@ -198,7 +195,7 @@ SeedReport RunSeed(uint64_t seed, bool is_tracing) {
   Simulation simulation(seed);
   simulation.set_tracing(is_tracing);
   const ScopedLogCapture log_capture(simulation);
-  const absl::Status status = RunCluster(simulation, seed);
+  const absl::Status status = RunCluster(simulation);
   simulation.counters().Get("sim_events") += simulation.event_count();
   simulation.counters().Get("sim_time_ms") += ToMilliseconds(simulation.now());
   SeedReport report{seed, std::string(status.message()), simulation.trace_hash()};

@@ -9,10 +9,6 @@
 
 namespace pairkv {
 
-// The clusters of these seeds start at format 3, which no other seed draws.
-inline constexpr uint64_t kFirstFormat3Seed = 3'000'000'000'000;
-inline constexpr uint64_t kFormat3SeedCount = 200;
-
 struct SeedReport {
   uint64_t seed = 0;
   std::string failure;  // Empty if every check passed. The first line is a summary.

@@ -40,7 +40,7 @@ struct SimClusterOptions {
   SimNetworkOptions network;
   SimStorageOptions storage;
   SimConfigOptions config;
-  uint32_t max_format_version = kMaxFormatVersion;  // 1 holds the cluster at format version 1.
+  uint32_t max_format_version = kMaxFormatVersion;
 };
 
 // One program on one host, across its restarts.

@@ -52,31 +52,28 @@ TEST(ControllerOutageScenario, PairWhoseImageHasArrivedIgnoresTheMemoryLimitOfSu
 }
 
 TEST(ControllerOutageScenario, ClientKeepsTheAddressesThatANewControllerErases) {
-  for (const uint32_t format_version : {3, 4}) {
-    SCOPED_TRACE(format_version);
-    Scenario scenario(Scenario::kDefaultBucketCount, {}, format_version);
-    SimCluster& cluster = scenario.cluster();
-    SimProgram& restarted_node = *cluster.nodes()[0];
-    const std::string key = scenario.FindKey([](const Route& route) { return !route.IsHolder(0); });
-    const std::string unavailable_key =
-        scenario.FindKey([](const Route& route) { return route.primary.node == 0; });
-    scenario.Write(key, "before");
-    for (SimProgram* node : cluster.nodes()) {
-      if (node != &restarted_node) scenario.CutLinks(*node, cluster.controllers());
-    }
-    cluster.KillProgram(restarted_node);
-    cluster.KillProgram(*cluster.FindActiveController());
-    cluster.RunFor(2s);
-    // Format 4 erases the addresses only if the node's files have changed.
-    if (format_version == 4) restarted_node.storage->RestoreFiles(restarted_node.storage->files());
-    cluster.StartProgram(restarted_node);
-    cluster.RunFor(2s);
-    ASSERT_EQ(cluster.GetMap().nodes()[1].address, "");
-    // The client asks other nodes for their maps during this call.
-    scenario.Execute(1, {MakeGet(unavailable_key)}, {.timeout = 10s});
-    EXPECT_EQ(scenario.Read(key), "before");
-    scenario.FinishAndCheck();
+  Scenario scenario;
+  SimCluster& cluster = scenario.cluster();
+  SimProgram& restarted_node = *cluster.nodes()[0];
+  const std::string key = scenario.FindKey([](const Route& route) { return !route.IsHolder(0); });
+  const std::string unavailable_key =
+      scenario.FindKey([](const Route& route) { return route.primary.node == 0; });
+  scenario.Write(key, "before");
+  for (SimProgram* node : cluster.nodes()) {
+    if (node != &restarted_node) scenario.CutLinks(*node, cluster.controllers());
   }
+  cluster.KillProgram(restarted_node);
+  cluster.KillProgram(*cluster.FindActiveController());
+  cluster.RunFor(2s);
+  // The addresses are erased only if the node's files have changed.
+  restarted_node.storage->RestoreFiles(restarted_node.storage->files());
+  cluster.StartProgram(restarted_node);
+  cluster.RunFor(2s);
+  ASSERT_EQ(cluster.GetMap().nodes()[1].address, "");
+  // The client asks other nodes for their maps during this call.
+  scenario.Execute(1, {MakeGet(unavailable_key)}, {.timeout = 10s});
+  EXPECT_EQ(scenario.Read(key), "before");
+  scenario.FinishAndCheck();
 }
 
 TEST(ControllerOutageScenario, NodesReplaceHalfOpenControlConnections) {

@@ -17,7 +17,8 @@ uint64_t GetControllerCounter(Scenario& scenario, std::string_view name) {
 }
 
 TEST(DetectionScenario, PausedIdleNodeIsDownWithinATenthOfASecondInEveryFormat) {
-  for (uint32_t format_version = 1; format_version <= kMaxFormatVersion; ++format_version) {
+  for (uint32_t format_version = kMinWritableFormatVersion; format_version <= kMaxFormatVersion;
+       ++format_version) {
     SCOPED_TRACE(format_version);
     Scenario scenario(/*bucket_count=*/128, {}, format_version);
     scenario.cluster().RunFor(seconds(2));

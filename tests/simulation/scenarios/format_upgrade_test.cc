@@ -12,7 +12,7 @@ bool HasVersionMarker(SimProgram& node) {
 }
 
 TEST(FormatUpgradeScenario, NoNodeWritesTheNewFormatBeforeEveryDirectoryIsMarked) {
-  Scenario scenario(/*bucket_count=*/28, OneRoundOptions(), /*max_format_version=*/1);
+  Scenario scenario(/*bucket_count=*/28, OneRoundOptions(), kMinWritableFormatVersion);
   SimCluster& cluster = scenario.cluster();
   SimProgram& stalled_node = *cluster.nodes().back();
   scenario.StartWorkload();
@@ -21,30 +21,11 @@ TEST(FormatUpgradeScenario, NoNodeWritesTheNewFormatBeforeEveryDirectoryIsMarked
   cluster.RunFor(kFailoverTimeout);
   for (SimProgram* node : cluster.nodes()) {
     EXPECT_EQ(HasVersionMarker(*node), node != &stalled_node) << node->name;
-    EXPECT_EQ(GetFormatVersion(*node), 1) << node->name;
+    EXPECT_EQ(GetFormatVersion(*node), kMinWritableFormatVersion) << node->name;
   }
   stalled_node.storage->SetHealth(SimStorage::Health::kHealthy);
   scenario.FinishAndCheck();
   EXPECT_EQ(GetFormatVersion(stalled_node), kMaxFormatVersion);
-}
-
-TEST(FormatUpgradeScenario, NewOperationCodesAreRefusedInTheOldFormat) {
-  Scenario scenario(/*bucket_count=*/28, OneRoundOptions(), /*max_format_version=*/2);
-  const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(2);
-  const auto execute = [&] {
-    const auto result = std::make_shared<std::optional<Result>>();
-    SimProgram& client = scenario.GetClient(0);
-    client.process->Schedule({}, [&] {
-      client.client->Execute(
-          {MakeIncrement(keys[0]), {.code = OpCode::kExpireIf, .key = keys[1], .number = 1}}, {},
-          [result](Result value) { *result = std::move(value); });
-    });
-    return scenario.WaitForResult(*result);
-  };
-  EXPECT_EQ(execute().error, ErrorCode::kInvalidOperation);
-  scenario.cluster().AllowLatestFormat();
-  scenario.cluster().RunFor(kFailoverTimeout);
-  EXPECT_TRUE(execute().is_committed());
 }
 
 TEST(FormatUpgradeScenario, EmptyDirectoryIsMarkedBeforeItsNodeIsReady) {

@@ -170,14 +170,5 @@ TEST(UploadScenario, FailsWithPlantedBugs) {
 }
 #endif
 
-TEST(UploadScenario, OnlyFormatVersion3HasUploads) {
-  for (const uint32_t version : {2, 3}) {
-    Scenario scenario(Scenario::kDefaultBucketCount, {}, version);
-    const std::string key = scenario.FindKeysOnSeparateNodes(1).front();
-    scenario.Write(key, std::string(300'000, 'v'));
-    EXPECT_EQ(scenario.GetPrimary(key).process->counters().Get("upload_parts") > 0, version == 3);
-  }
-}
-
 }  // namespace
 }  // namespace pairkv::large_value_test

@@ -132,18 +132,15 @@ TEST_F(TokenReplayScenario, MergedBlocksReplayFromTheirOwnBucketAfterAFailoverOf
   }
 }
 
-// With one bucket, a group needs no prepare. Format 3 keeps its references.
-TEST(MergedTokenScenario, ReplayReadsTheGroupsRecordOnlyBeforeFormat4) {
-  for (const uint32_t version : {kVersion3FormatVersion, kVersion4FormatVersion}) {
-    Scenario scenario(/*bucket_count=*/1, kTwoRounds, version);
-    scenario.Read("key", 0);
-    scenario.cluster().RunFor(1s);
-    const CallOptions options{.single_attempt = true, .token_blocks = {{"a", 0, 1}, {"b", 1, 1}}};
-    ASSERT_TRUE(scenario.Execute(0, MakeTrade({"key", "key"}), options).is_committed());
-    EXPECT_EQ(scenario.Execute(0, MakeTrade({"key"}), {.token = "b"}).results.at(0).number, 2);
-    EXPECT_EQ(scenario.GetClient(0).process->counters().Get("client_token_group_reads"),
-              version == kVersion3FormatVersion ? 1 : 0);
-  }
+// With one bucket, a group needs no prepare.
+TEST(MergedTokenScenario, ReplayDoesNotReadTheGroupsRecord) {
+  Scenario scenario(/*bucket_count=*/1, kTwoRounds);
+  scenario.Read("key", 0);
+  scenario.cluster().RunFor(1s);
+  const CallOptions options{.single_attempt = true, .token_blocks = {{"a", 0, 1}, {"b", 1, 1}}};
+  ASSERT_TRUE(scenario.Execute(0, MakeTrade({"key", "key"}), options).is_committed());
+  EXPECT_EQ(scenario.Execute(0, MakeTrade({"key"}), {.token = "b"}).results.at(0).number, 2);
+  EXPECT_EQ(scenario.GetClient(0).process->counters().Get("client_token_group_reads"), 0);
 }
 
 }  // namespace

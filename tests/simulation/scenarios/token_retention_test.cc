@@ -13,8 +13,7 @@ constexpr Duration kOutageDuration = kRetention;
 
 class TokenRetentionScenario : public testing::Test {
  protected:
-  explicit TokenRetentionScenario(uint32_t max_format_version = kMaxFormatVersion)
-      : scenario_(Scenario::kDefaultBucketCount, kTwoRounds, max_format_version) {}
+  TokenRetentionScenario() : scenario_(Scenario::kDefaultBucketCount, kTwoRounds) {}
 
   Scenario::PendingResult& StartPayment() {
     Scenario::PendingResult& pending = results_.emplace_back();
@@ -130,22 +129,6 @@ TEST_F(TokenRetentionScenario, FastWallClockEndsNoToken) {
     cluster_.RunFor(100ms);
   }
   ExpectReplayUntilExpiry(0s);
-}
-
-class Format3TokenRetentionScenario : public TokenRetentionScenario {
- protected:
-  Format3TokenRetentionScenario() : TokenRetentionScenario(/*max_format_version=*/3) {}
-};
-
-TEST_F(Format3TokenRetentionScenario, InheritedTokenOutlivesAnOutageAndThenExpires) {
-  ASSERT_EQ(RunPayment(), 1);
-  cluster_.RunFor(100ms);
-  RunOutage(scenario_.GetPrimary(token_));
-  FailOverTokenBucket();
-  cluster_.RunFor(6s);
-  EXPECT_EQ(RunPayment(), 1);
-  cluster_.RunFor(720s);
-  EXPECT_EQ(RunPayment(), 2);
 }
 
 }  // namespace

@@ -124,14 +124,6 @@ TEST(SeedsTest, QuickSeedsPassAndReachTheRarePaths) {
   for (const char* name : kRarePathCounters) EXPECT_GT(report.counters.Get(name), 0) << name;
 }
 
-TEST(SeedsTest, Format3SeedsPassAndReadTokenGroups) {
-  SeedPoolReport report = RunSeedPool({.first_seed = kFirstFormat3Seed,
-                                       .seed_count = kFormat3SeedCount,
-                                       .worker_count = GetWorkerCount()});
-  ExpectNoFailures(report);
-  EXPECT_GT(report.counters.Get("client_token_group_reads"), 0);
-}
-
 TEST(SeedsTest, SeedsReplayExactlyInOneProcessAndInAnother) {
   const SeedPoolReport report =
       RunSeedPool({.seed_count = 12, .worker_count = GetWorkerCount(), .checks_determinism = true});

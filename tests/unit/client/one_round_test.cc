@@ -158,21 +158,6 @@ TEST_F(OneRoundTest, PrepareIsNotSentAgainAfterAWrongRoute) {
   }
 }
 
-TEST_F(OneRoundTest, NodeThatRefusesTheRequestKindSuspendsIt) {
-  SendReply(StartTrade().at(0),
-            {.code = ReplyCode::kInvalid, .error = ErrorCode::kInvalidOperation});
-  const std::vector<ReceivedRequest> retries = ExpectOutcome(/*is_commit=*/false, {2, 3});
-  ASSERT_EQ(retries.size(), 1);
-  SendResults(retries[0], 3);
-  EXPECT_TRUE(AwaitResult(slot_).is_committed());
-
-  const std::vector<ReceivedRequest> suspended = StartTrade();
-  ASSERT_EQ(suspended.size(), 1);
-  SendResults(suspended[0], 3);
-  simulation_.RunFor(3s);
-  EXPECT_EQ(StartTrade().size(), 3);
-}
-
 TEST_F(OneRoundTest, RetryWaitsForItsOwnLockButNotForAnotherOfTheSameHome) {
   SendReply(StartTrade({.retry_conflicts = false}).at(0), {.code = ReplyCode::kNotApplied});
   const auto send_conflict = [&](const ReceivedRequest& request, uint64_t owner_sequence) {

@@ -97,29 +97,6 @@ TEST_F(WriteCallTest, ReturnsFirstConflictWithoutRetries) {
 }
 
 // The prepare of an aborted attempt may take its lock after a later write has arrived.
-TEST_F(WriteCallTest, AsksAgainAboutALockThatAnEarlierCallMayOwn) {
-  const ResultSlot earlier =
-      Execute({MakeIncrement(1), MakeIncrement(2), MakeIncrement(3)}, {.retry_conflicts = false});
-  SendReply(AwaitRequest(), {.code = ReplyCode::kConflict, .failed_index = 2});
-  ASSERT_EQ(AwaitResult(earlier).outcome, Outcome::kConflict);
-  const auto count_attempts = [&](BucketId owner_home) {
-    const std::string owner =
-        EncodeToString(ResultView{.found = true, .version = 1, .number = owner_home});
-    const ResultSlot slot = Execute({MakeIncrement(2)}, {.retry_conflicts = false});
-    size_t attempt_count = 0;
-    while (!slot->has_value()) {
-      for (const ReceivedRequest& request : CollectRequests()) {
-        SendReply(request, {.code = ReplyCode::kConflict, .body = owner});
-        ++attempt_count;
-      }
-    }
-    EXPECT_EQ((*slot)->outcome, Outcome::kConflict);
-    return attempt_count;
-  };
-  EXPECT_EQ(count_attempts(/*owner_home=*/1), 2);
-  EXPECT_EQ(count_attempts(/*owner_home=*/4), 1);
-}
-
 TEST_F(WriteCallTest, ReportsUnavailableWhenOnlyItsAbortedAttemptHoldsTheLock) {
   const ResultSlot slot = Execute({MakeIncrement(1), MakeIncrement(2)});
   const ReceivedRequest first = AwaitRequest();

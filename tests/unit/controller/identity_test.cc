@@ -107,7 +107,6 @@ TEST(IncarnationTagTest, DiskWithAForgottenTagIsRefusedIfItIsOldAndCouldBeContin
 
 TEST(IncarnationTagTest, OnlyVerifiedProcessesThatMayStillRunCountAsReplaced) {
   ClusterState state(/*cluster_id=*/1, /*bucket_count=*/1);
-  state.SetFormat({kVersion4FormatVersion, kVersion4FormatVersion});
   const auto start_process = [&](uint32_t tag, const std::string& address, uint64_t files_id) {
     control::Registration registration;
     registration.set_process_id(tag);
@@ -175,20 +174,18 @@ TEST(RestoredStoreTest, OldHolderWaitsForTheDisksThatMayShowALaterEpoch) {
 }
 
 TEST(RestoredStoreTest, RestartDoesNotWaitForNodesThatHadFailedBefore) {
-  for (const uint32_t format_version : {3, 4}) {
-    ModelCluster cluster({.node_count = 5, .max_format_version = format_version});
-    for (const NodeId node : {3, 4}) {
-      cluster.KillNode(node);
-      cluster.RunUntilBalanced();
-    }
-    const std::vector<ModelDisk> disks = {cluster.KillNode(0), cluster.KillNode(1)};
-    cluster.KillNode(2);
-    cluster.RestartControllers(cluster.store);
-    for (const NodeId node : {0, 1}) cluster.StartNode(node, disks[node]);
-    cluster.StartNode(2);
-    cluster.simulation.RunFor(10s);
-    EXPECT_EQ(cluster.GetStatus().serving_bucket_count, cluster.options.bucket_count);
+  ModelCluster cluster({.node_count = 5});
+  for (const NodeId node : {3, 4}) {
+    cluster.KillNode(node);
+    cluster.RunUntilBalanced();
   }
+  const std::vector<ModelDisk> disks = {cluster.KillNode(0), cluster.KillNode(1)};
+  cluster.KillNode(2);
+  cluster.RestartControllers(cluster.store);
+  for (const NodeId node : {0, 1}) cluster.StartNode(node, disks[node]);
+  cluster.StartNode(2);
+  cluster.simulation.RunFor(10s);
+  EXPECT_EQ(cluster.GetStatus().serving_bucket_count, cluster.options.bucket_count);
 }
 
 TEST(RestoredStoreTest, IntactHolderNeedsNoUnrelatedNodeAfterARestart) {

@@ -205,11 +205,6 @@ TEST_P(OverlappingFaultTest, CopiesSpreadOverSourcesAndTargets) {
   EXPECT_LE(sent.max, 3 * (copies_per_pair + 1));
 }
 
-TEST(DefaultPartnerCountTest, IsSmallOnlyOnceFailoversNeedNoImage) {
-  EXPECT_EQ(GetDefaultPartnerCount({.required_version = 3, .active_version = 2}), 64);
-  EXPECT_EQ(GetDefaultPartnerCount({.required_version = 3, .active_version = 3}), 8);
-}
-
 std::string FormatShape(const testing::TestParamInfo<Shape>& info) {
   return fmt::format("Nodes{}Buckets{}Partners{}", info.param.node_count, info.param.bucket_count,
                      info.param.partner_count);
