@@ -64,7 +64,9 @@ bool ClientSessions::Session::OnMessage(Channel& channel, MessageType type,
       return DecodeAndHandle<RequestDeadline>(
           payload, [&](const RequestDeadline& deadline) { return RecordDeadline(deadline); });
     case MessageType::kMapRequest:
-      if (const absl::Status status = CheckAcceptsIncarnationTags(channel.remote()); !status.ok()) {
+      // A ClusterProbe has generation 0. It announces no tags, and sends no Request.
+      if (const absl::Status status = CheckAcceptsIncarnationTags(channel.remote());
+          !status.ok() && channel.remote().generation != 0) {
         channel.SendRefusal(status);
         return true;
       }

@@ -1,6 +1,5 @@
 // Which map changes end a client's long poll. Times are simulated.
 #include "protocol/channel.h"
-#include "protocol/incarnation_tags.h"
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace pairkv::long_poll_test {
@@ -12,8 +11,7 @@ class LongPoll final : private Channel::Handler {
  public:
   LongPoll(SimCluster& cluster, NodeId node)
       : cluster_(cluster),
-        channel_(cluster.driver(), cluster.GetMap().nodes()[node].address,
-                 Hello{.node_time_ms = kAcceptsIncarnationTags}, *this) {
+        channel_(cluster.driver(), cluster.GetMap().nodes()[node].address, Hello{}, *this) {
     channel_.Send(MapRequest{cluster.GetMap().version(), /*wait_for_change=*/true});
   }
 
