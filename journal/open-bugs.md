@@ -19,8 +19,7 @@ The README has the effect of each row.
 | W7, 1.6 | `backup recover` gets only devices that were rolled back, or old copies beside a stale original | impossible | `test_recover_doubts_an_old_copy_beside_a_stale_original`, `test_recover_doubts_directories_that_were_rolled_back_in_place` | [w7-recover-proves-stale-buckets](bugs/bug-w7-recover-proves-stale-buckets.md) |
 | W15, 1.4 | etcd is restored, and only nodes that missed everything since its snapshot start | impossible | `test_restored_etcd_is_detected_by_nodes_that_missed_the_later_history` | [w15-etcd-goes-backwards](bugs/bug-w15-etcd-goes-backwards.md) |
 | 2.6, 2.8 | A client reaches only a copied node at an original address, or a copied etcd member is started by hand | impossible | `test_gateway_that_reaches_no_original_node_writes_nothing_to_a_copy`, `test_copied_etcd_member_does_not_know_the_original` | [2-6-copied-node-address](bugs/bug-2-6-copied-node-address.md), [w15-etcd-goes-backwards](bugs/bug-w15-etcd-goes-backwards.md) |
-| X19 | `SCAN` runs beside a transaction; or `DBSIZE` does, with a node of 0.2.0 | impossible for a whole iteration; an atomic page is not built | `test_scan_returns_no_part_of_a_transaction` | [x19-dbsize-is-no-snapshot](bugs/bug-x19-dbsize-is-no-snapshot.md) |
-| X19 | `DBSIZE` runs while keys expire, and the nodes' clocks differ | **open, fix left to try** | `AtomicCountIsExactWhileAnUnrelatedClockIsAhead` | [x19-dbsize-is-no-snapshot](bugs/bug-x19-dbsize-is-no-snapshot.md) |
+| X19 | `SCAN` runs beside a transaction | impossible for a whole iteration; an atomic page is not built | `test_scan_returns_no_part_of_a_transaction` | [x19-dbsize-is-no-snapshot](bugs/bug-x19-dbsize-is-no-snapshot.md) |
 | new | A block with `WATCH` and a token is resent on another connection | **open, fix left to try** | `test_token_keeps_its_watch_on_another_connection` | [resent-block-loses-watch](bugs/bug-resent-block-loses-watch.md) |
 | new | With key ordering, a write follows thousands of commands behind a refused block with a token | **partly fixed, fix left to try** | `NoUnreadWriteOfItsPipelinePassesARefusedTokenBlock` | [write-passes-refused-token-block](bugs/bug-write-passes-refused-token-block.md) |
 | regression | phpredis 5 reads a server's [closing reply](../docs/redis-clients.md#when-a-server-closes-a-connection) in `scan`, `ping` or `rawCommand` | **partly fixed, fix left to try** | `test_phpredis_scan_is_not_empty_after_the_closing_reply`, `test_phpredis_reconnects_after_a_raw_command_reads_the_closing_reply` | [closing-reply-read-as-value](bugs/bug-closing-reply-read-as-value.md) |

@@ -19,7 +19,6 @@ void AtomicKeyCountCall::Start() {
   for (const Route& route : dispatcher().map().routes()) {
     buckets_by_primary_.try_emplace(route.primary.node, route.bucket);
   }
-  request_.time_ms = previous_total_ ? previous_total_->time_ms : 0;
   body_ = EncodeToString(request_);
   total_ = {};
   reply_count_ = 0;
@@ -37,12 +36,7 @@ void AtomicKeyCountCall::Abort(ErrorCode /*error*/) {
 }
 
 void AtomicKeyCountCall::OnReply(const Reply& reply) {
-  if (reply.code == ReplyCode::kInvalid) {
-    if (reply.error == ErrorCode::kInvalidOperation) {
-      result_ = absl::UnimplementedError("a node does not know KeyCountPassRequest");
-    }
-    return Abort(reply.error);
-  }
+  if (reply.code == ReplyCode::kInvalid) return Abort(reply.error);
   KeyCountPassReply pass;
   if (reply.code != ReplyCode::kOk || !Decode(reply.body, pass)) {
     return RestartAfterFailure(reply.code);
@@ -67,11 +61,15 @@ void AtomicKeyCountCall::FinishPass() {
     return RestartAfterFailure(ReplyCode::kUnavailable);
   }
   const std::optional<KeyCountPassReply> previous = std::exchange(previous_total_, total_);
+  const uint64_t count_time_ms = std::exchange(request_.time_ms, total_.time_ms);
   if (!previous || previous->epoch_digest != total_.epoch_digest) {
     return ScheduleRetry(Duration::zero());
   }
   if (previous->change_count == total_.change_count) {
-    if (previous->has_prepared_change || total_.has_prepared_change || !total_.is_time_exact) {
+    const bool has_prepared_change = previous->has_prepared_change || total_.has_prepared_change;
+    if (has_prepared_change || !total_.is_time_exact) {
+      // A slow clock reaches a fixed time, but never one that advances with each pass.
+      if (!has_prepared_change) request_.time_ms = count_time_ms;
       return ScheduleRetry((context().now() - start_time()) / kPollIntervalDivisor);
     }
     result_ = total_.key_count;
@@ -93,6 +91,7 @@ void AtomicKeyCountCall::RestartAfterFailure(ReplyCode code) {
   CancelRequests();
   UnlockNodes();
   previous_total_.reset();
+  request_.time_ms = 0;
   RetryWithBackoff(code);
 }
 

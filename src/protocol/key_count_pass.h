@@ -9,12 +9,12 @@ namespace pairkv {
 // The body of the ReplyCode::kUnavailable with which a count's lock refuses a write.
 inline constexpr std::string_view kKeyCountLockedBody = "count";
 
-// A second body of RequestKind::kCountNodeKeys. Release 0.2.0 refuses it as malformed.
+// A second body of RequestKind::kCountNodeKeys.
 struct KeyCountPassRequest {
   uint64_t call_id = 0;
   bool is_unlock = false;  // Only ends the lock of `call_id`.
   uint32_t lock_ms = 0;    // Asks the node to keep its key count constant for this long.
-  uint64_t time_ms = 0;    // The highest of the previous pass. Keys that expire later are counted.
+  uint64_t time_ms = 0;    // The highest of an earlier pass. Keys that expire later are counted.
   PAIRKV_FIELDS(call_id, is_unlock, lock_ms, time_ms)
 };
 

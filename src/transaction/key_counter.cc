@@ -42,7 +42,8 @@ void KeyCounter::StartRound() {
     if (table.HasExpiredKeys(now_ms) && !context_.replicator.IsLinkOverloaded(*bucket)) {
       expiry_budget -= context_.evaluator.DeleteExpiredKeys(*bucket, expiry_budget);
     }
-    if (table.HasExpiredKeys(now_ms)) {
+    // The count's time is that of the fastest clock, which this node's may not have reached.
+    if (!table.expiries().empty()) {
       min_undeleted_expiry_ms = std::min(min_undeleted_expiry_ms, table.expiries().begin()->first);
     }
     for (const auto& [attempt, prepared] : bucket->state.prepared_writes()) {

@@ -180,7 +180,6 @@ TEST_F(KeyCountScenario, AtomicCountIsExactWhileAnUnrelatedClockIsAhead) {
       node->process->StepWallClock(std::chrono::seconds(1));
     }
   }
-  bool has_impossible_count = false;
   for (int64_t ttl_ms = 10; ttl_ms < 80; ttl_ms += 2) {
     std::vector<Operation> trade = MakeTrade(keys_);
     for (const std::string& key : keys_) trade.push_back({OpCode::kExpire, 0, key, {}, {}, ttl_ms});
@@ -189,11 +188,42 @@ TEST_F(KeyCountScenario, AtomicCountIsExactWhileAnUnrelatedClockIsAhead) {
     scenario_.network().SetExtraLatency(scenario_.GetPrimary(keys_[1]).host,
                                         std::chrono::milliseconds(3));
     StartAtomicCount();
-    has_impossible_count |= WaitForAtomicCount() == 1;
+    EXPECT_THAT(WaitForAtomicCount(), testing::AnyOf(0, 2)) << "ttl_ms=" << ttl_ms;
     scenario_.network().SetExtraLatency(scenario_.GetPrimary(keys_[1]).host, {});
     scenario_.cluster().RunFor(std::chrono::seconds(2));
   }
-  if (has_impossible_count) GTEST_SKIP() << "expected failure, X19: nodes count at their own times";
+}
+
+TEST_F(KeyCountScenario, AtomicCountWaitsForTheSlowerClockWhileKeysKeepExpiring) {
+  constexpr int kPairCount = 1000;
+  SimCluster& cluster = scenario_.cluster();
+  const SimProgram& fast_node = scenario_.GetPrimary(keys_[1]);
+  std::vector<Operation> sets;
+  for (int index = 0; index < kPairCount; ++index) {
+    for (const std::string& key : keys_) {
+      sets.push_back({.code = OpCode::kSet,
+                      .key = fmt::format("{{{}}}{}", key, index),
+                      .number = 500 + 2 * index});
+    }
+  }
+  std::optional<Result> result;
+  cluster.MakeExecutor(kWriter)(std::move(sets), {},
+                                [&](Result done) { result = std::move(done); });
+  ASSERT_TRUE(cluster.RunUntil([&] { return result.has_value(); }, kFailoverTimeout));
+  ASSERT_TRUE(result->is_committed());
+  fast_node.process->StepWallClock(std::chrono::milliseconds(51));
+  cluster.RunFor(std::chrono::milliseconds(600));
+  for (int round = 0; round < 5; ++round) {
+    StartAtomicCount();
+    const uint64_t expiring_count = WaitForAtomicCount() - 1;  // Without `keys_[0]`.
+    EXPECT_EQ(expiring_count % 2, 0) << expiring_count;
+    EXPECT_GT(expiring_count, kPairCount) << "the count has waited for most keys to expire";
+    EXPECT_LT(expiring_count, 2 * kPairCount);
+    // The slower node has deleted every key that the count omits.
+    const size_t last_omitted_index = kPairCount - expiring_count / 2 - 1;
+    const std::string key = fmt::format("{{{}}}{}", keys_[0], last_omitted_index);
+    EXPECT_FALSE(scenario_.Execute(kWriter, {MakeGet(key)}).results.at(0).found);
+  }
 }
 
 }  // namespace
