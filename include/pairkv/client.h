@@ -43,6 +43,7 @@ struct UpdateOptions {
   std::string token;
   // For all reads and attempts together, at most 24 hours. 0 for ClientOptions::timeout.
   std::chrono::milliseconds timeout{};
+  TokenOptions token_options;
 };
 
 // Thread-safe; one instance serves a whole process. Transactions are atomic and strictly
@@ -90,6 +91,16 @@ class Client {
   void UpdateAsync(std::vector<std::string> keys, UpdateFunction update, ResultCallback done) {
     UpdateAsync(std::move(keys), std::move(update), std::move(done), {});
   }
+
+  // Returns the final outcome of `token` without its `results`, and applies nothing. If it has
+  // none, the outcome is kUnknown, with ErrorCode::kTokenNotFound or kTokenExpired unless the call
+  // failed.
+  [[nodiscard]] virtual Result GetTokenResult(std::string token, TokenOptions options) = 0;
+  [[nodiscard]] Result GetTokenResult(std::string token) {
+    return GetTokenResult(std::move(token), {});
+  }
+  virtual void GetTokenResultAsync(std::string token, TokenOptions options,
+                                   ResultCallback done) = 0;
 
   // With kCommitted, results[0] has `found`, `value` and `version`.
   [[nodiscard]] Result Get(std::string key) {

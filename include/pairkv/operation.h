@@ -2,6 +2,7 @@
 #ifndef PAIRKV_OPERATION_H_
 #define PAIRKV_OPERATION_H_
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <string>
@@ -14,6 +15,16 @@ inline constexpr size_t kMaxValueBytes = size_t{4} << 20;         // A string, o
 inline constexpr size_t kMaxTransactionBytes = size_t{16} << 20;  // Keys, fields and values.
 inline constexpr size_t kMaxResultBytes = size_t{32} << 20;
 inline constexpr size_t kMaxOperationCount = 100'000;
+inline constexpr std::chrono::milliseconds kMaxTokenRetention = std::chrono::hours(30 * 24);
+
+// Every send and lookup of one token must have the same options.
+struct TokenOptions {
+  // The Unix time at which the token was created; 0 for none. With it, a resend after the retention
+  // ends with ErrorCode::kTokenExpired instead of applying again.
+  int64_t issue_time_ms = 0;
+  // At most kMaxTokenRetention. 0 for ClientOptions::token_retention.
+  std::chrono::milliseconds retention{};
+};
 
 // Each comment names the Operation fields that the code reads, then the OperationResult fields
 // that it sets. The numeric values are part of the wire format.
@@ -124,6 +135,10 @@ enum class ErrorCode : uint8_t {
   kInvalidOperation,
   kTokenReused,
   kPermissionDenied,
+  // These three come with Outcome::kUnknown.
+  kTokenExpired,       // Records as old as its issue time have been deleted. No resend applies.
+  kIssueTimeInFuture,  // By more than an hour, on the clock of the token's node.
+  kTokenNotFound,      // From a lookup. No send has ended so far, but one may still apply.
 };
 
 struct Result {

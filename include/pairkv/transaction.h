@@ -12,8 +12,8 @@
 
 namespace pairkv {
 
-// Every method but SetToken appends one operation. Operations run in order and see the earlier
-// ones; Result::results has the same order. operation.h lists what each one returns.
+// Every method but those for tokens appends one operation. Operations run in order and see the
+// earlier ones; Result::results has the same order. operation.h lists what each one returns.
 //
 //   Transaction trade;
 //   trade.CheckMin("wallet:1", 30).Increment("wallet:1", -30).Increment("wallet:2", 30);
@@ -75,16 +75,19 @@ class Transaction {
   }
 
   // Makes the transaction apply at most once among all calls with this `token`, from any client,
-  // for ClientOptions::token_retention. The first outcome other than kUnknown is final, even a
-  // failure, and later calls return it. Other operations under the same token fail with
-  // ErrorCode::kTokenReused.
-  Transaction& SetToken(std::string token) {
+  // during its retention. The first outcome other than kUnknown is final, even a failure, and later
+  // calls return it. Other operations under the same token fail with ErrorCode::kTokenReused.
+  Transaction& SetToken(std::string token, TokenOptions options = {}) {
     token_ = std::move(token);
+    token_options_ = options;
     return *this;
   }
+  // As SetToken, with a new random token that has the present time as its issue time.
+  Transaction& GenerateToken(std::chrono::milliseconds retention = {});
 
   const std::vector<Operation>& operations() const { return operations_; }
   const std::string& token() const { return token_; }
+  const TokenOptions& token_options() const { return token_options_; }
   std::vector<Operation> TakeOperations() { return std::exchange(operations_, {}); }
 
  private:
@@ -101,6 +104,7 @@ class Transaction {
 
   std::vector<Operation> operations_;
   std::string token_;
+  TokenOptions token_options_;
 };
 
 }  // namespace pairkv

@@ -7,6 +7,7 @@
 
 #include "cluster/status_macros.h"
 #include "protocol/keys.h"
+#include "store/token_horizon.h"
 
 namespace pairkv {
 namespace {
@@ -90,6 +91,14 @@ absl::Status BackupRestorer::QueueRecords(BucketId source_bucket) {
   // Buckets are ranges of hash values, so each of the backup overlaps few of the cluster.
   std::map<BucketId, RecordBatch> batches;
   for (EncodedRecord record : content.records) {
+    if (record.key == kTokenHorizonKey) {  // Every bucket that overlaps the source needs it.
+      const size_t source_count = reader_.manifest().bucket_count;
+      for (size_t bucket = source_bucket * bucket_count / source_count;
+           bucket * source_count < (source_bucket + size_t{1}) * bucket_count; ++bucket) {
+        batches[static_cast<BucketId>(bucket)].records.append(record.bytes);
+      }
+      continue;
+    }
     std::string token;
     if (IsExpiringToken(record)) {
       token = EncodeTokenWithTtl(record, content);

@@ -15,6 +15,7 @@
 #include "replication/preimage_entry.h"
 #include "snapshot/bucket_snapshot.h"
 #include "snapshot/restore_handler.h"
+#include "store/token_horizon.h"
 #include "store/token_time_estimate.h"
 
 namespace pairkv {
@@ -126,7 +127,9 @@ absl::Status DiskRecovery::StoreState(BucketId bucket, BucketState& state) {
   ByteBuffer records;
   state.table().records().VisitAll([&](const Record& record) {
     const std::string_view key = record.GetKey();
-    if (key != kRestoreStateKey && key != kTokenTimeKey) copies.sample_key = key;
+    if (key != kRestoreStateKey && key != kTokenTimeKey && key != kTokenHorizonKey) {
+      copies.sample_key = key;
+    }
     EncodeRecord(record, records);
   });
   PAIRKV_TRY(writer_.SetCluster(cluster_id_, static_cast<uint32_t>(buckets_.size())));

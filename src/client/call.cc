@@ -22,8 +22,10 @@ Duration CallContext::GetMaxTokenDelay() const {
          std::min(options.timeout, std::max(options.token_retention, kMinTokenTimeoutLimit));
 }
 
-int64_t CallContext::GetTokenTtlMs() const {
-  return ToMilliseconds(options.token_retention + GetMaxTokenDelay());
+int64_t CallContext::GetTokenTtlMs(const TokenOptions& token) const {
+  const Duration retention =
+      token.retention.count() != 0 ? token.retention : options.token_retention;
+  return ToMilliseconds(retention + GetMaxTokenDelay());
 }
 
 std::string CallContext::TakeEncodedBytes() {

@@ -33,7 +33,7 @@ struct CallContext {
   Duration GetMaxStall() const;
   // A request with a token executes within this time, by which a record outlives the retention.
   Duration GetMaxTokenDelay() const;
-  int64_t GetTokenTtlMs() const;
+  int64_t GetTokenTtlMs(const TokenOptions& token = {}) const;
   // Returns the content of `encode_buffer`, and clears that.
   std::string TakeEncodedBytes();
 };

@@ -27,7 +27,7 @@ class ClientCoreImpl final : public ClientCore, private Dispatcher::Observer {
                ResultCallback done) override {
     if (!options.token.empty() || !options.token_blocks.empty()) LimitTokenTimeout(options);
     std::unique_ptr<Call> call;
-    if (!options.token.empty()) {
+    if (!options.token.empty() || options.looks_up_token) {
       call = CreateCall<TokenCall>(operations, options, done);
     } else if (!options.token_blocks.empty()) {
       call = CreateCall<TokenGroupCall>(operations, options, done);

@@ -75,6 +75,7 @@ struct TokenBlock {
   std::string token;
   size_t first_index = 0;
   size_t operation_count = 0;
+  TokenOptions options;
 };
 
 // Shared by the calls that read versions and the later calls that start with checks of them. While
@@ -98,6 +99,9 @@ struct CallOptions {
   // If not empty, the transaction applies at most once for this token. Its first outcome other
   // than kUnknown is final, and a replay returns it.
   std::string token;
+  TokenOptions token_options;
+  // Ignores the operations, and returns what Client::GetTokenResult does.
+  bool looks_up_token = false;
   Duration timeout{};  // 0 for ClientCoreOptions::timeout.
   // How long the request has waited before this call. An old one with a token is only replayed.
   Duration age{};

@@ -90,9 +90,10 @@ std::optional<size_t> OptimisticUpdate::RecordCommit(Result& result) {
 }
 
 UpdateLoop::UpdateLoop(std::vector<std::string> keys, std::string token, Time start_time,
-                       Duration timeout)
+                       Duration timeout, TokenOptions token_options)
     : state_(std::move(keys)),
       token_(std::move(token)),
+      token_options_(token_options),
       start_time_(start_time),
       deadline_(start_time + timeout),
       min_commit_timeout_(timeout / 16) {
@@ -117,6 +118,7 @@ UpdateLoop::Calls UpdateLoop::BuildCalls(const Client::UpdateFunction& update,
   if (HasEnded(now)) return {};
   for (CallRequest& call : calls) {
     call.options.timeout = (deadline_ - now) / timeout_divisor;
+    call.options.token_options = token_options_;
     call.options.age = now - start_time_;
     call.options.version_origin = version_origin_;
     call.options.admission_group = admission_group_;

@@ -59,7 +59,8 @@ class UpdateLoop {
   using Calls = absl::InlinedVector<CallRequest, 4>;
 
   // `timeout` is positive, and counts from `start_time`. `token` may be empty.
-  UpdateLoop(std::vector<std::string> keys, std::string token, Time start_time, Duration timeout);
+  UpdateLoop(std::vector<std::string> keys, std::string token, Time start_time, Duration timeout,
+             TokenOptions token_options = {});
 
   // Returns the reads that are due, or else runs `update` and returns the commit. Calls that start
   // in one loop iteration are admitted together under overload.
@@ -90,6 +91,7 @@ class UpdateLoop {
 
   OptimisticUpdate state_;
   const std::string token_;
+  const TokenOptions token_options_;
   const Time start_time_;
   const Time deadline_;
   const Duration min_commit_timeout_;

@@ -22,10 +22,11 @@ std::string_view GetOutcomeName(Outcome outcome) {
 
 std::string_view GetErrorName(ErrorCode error) {
   static constexpr std::array kNames = {
-      "none",          "wrong_type",        "not_integer",           "overflow",
-      "key_too_large", "value_too_large",   "transaction_too_large", "result_too_large",
-      "bucket_full",   "invalid_operation", "token_reused",          "permission_denied"};
-  static_assert(kNames.size() == static_cast<size_t>(ErrorCode::kPermissionDenied) + 1);
+      "none",          "wrong_type",           "not_integer",           "overflow",
+      "key_too_large", "value_too_large",      "transaction_too_large", "result_too_large",
+      "bucket_full",   "invalid_operation",    "token_reused",          "permission_denied",
+      "token_expired", "issue_time_in_future", "token_not_found"};
+  static_assert(kNames.size() == static_cast<size_t>(ErrorCode::kTokenNotFound) + 1);
   return LookUpName(kNames, error);
 }
 

@@ -1,7 +1,10 @@
 // pairkv::Client: a ClientCore on its own event loop thread.
+#include <fmt/core.h>
+
 #include <condition_variable>
 #include <future>
 #include <mutex>
+#include <random>
 #include <span>
 #include <thread>
 #include <utility>
@@ -69,12 +72,19 @@ class ThreadedClient final : public Client {
             ToCoreCallback(std::move(done))});
   }
 
+  Result GetTokenResult(std::string token, TokenOptions options) override {
+    return SubmitForFuture(MakeLookup(std::move(token), options)).get();
+  }
+  void GetTokenResultAsync(std::string token, TokenOptions options, ResultCallback done) override {
+    Submit({MakeLookup(std::move(token), options), ToCoreCallback(std::move(done))});
+  }
+
   Result Update(const std::vector<std::string>& keys, const UpdateFunction& update,
                 UpdateOptions options) override {
     if (IsLoopThread() || !IsValid(options)) return MakeInvalidResult(ErrorCode::kInvalidOperation);
     const auto start_time = std::chrono::steady_clock::now();
     const Duration timeout = GetTimeout(options);
-    UpdateLoop loop(keys, std::move(options.token), Time(), timeout);
+    UpdateLoop loop(keys, std::move(options.token), Time(), timeout, options.token_options);
     while (true) {
       UpdateLoop::Calls calls = loop.BuildCalls(update, [&] { return MeasureElapsed(start_time); });
       if (calls.empty()) return loop.TakeResult();
@@ -123,7 +133,13 @@ class ThreadedClient final : public Client {
 
   static CallRequest MakeRequest(Transaction transaction, bool retry_conflicts) {
     return {transaction.TakeOperations(),
-            {.retry_conflicts = retry_conflicts, .token = transaction.token()}};
+            {.retry_conflicts = retry_conflicts,
+             .token = transaction.token(),
+             .token_options = transaction.token_options()}};
+  }
+  static CallRequest MakeLookup(std::string token, TokenOptions options) {
+    return {
+        .options = {.token = std::move(token), .token_options = options, .looks_up_token = true}};
   }
 
   template <typename T>
@@ -191,7 +207,7 @@ class ThreadedClient final : public Client {
     const Duration timeout = GetTimeout(options);
     StartUpdate(*core_, *loop_,
                 UpdateLoop(std::move(keys), std::move(options.token),
-                           loop_->GetTime() - queue_delay, timeout),
+                           loop_->GetTime() - queue_delay, timeout, options.token_options),
                 std::move(function), std::move(done));
   }
 
@@ -253,6 +269,15 @@ absl::StatusOr<std::unique_ptr<Client>> CreateClient(const ClientOptions& option
 }
 
 }  // namespace
+
+Transaction& Transaction::GenerateToken(std::chrono::milliseconds retention) {
+  thread_local std::random_device entropy;
+  const auto unix_time = std::chrono::duration_cast<std::chrono::milliseconds>(
+      std::chrono::system_clock::now().time_since_epoch());
+  return SetToken(
+      fmt::format("{:08x}{:08x}{:08x}{:08x}", entropy(), entropy(), entropy(), entropy()),
+      {unix_time.count(), retention});
+}
 
 std::unique_ptr<Client> Client::Connect(const ClientOptions& options, std::string& error) {
   absl::StatusOr<std::unique_ptr<Client>> client = CreateClient(options);

@@ -10,6 +10,7 @@
 #include "protocol/keys.h"
 #include "protocol/operation_traits.h"
 #include "protocol/token_group.h"
+#include "protocol/token_record.h"
 
 namespace pairkv {
 namespace {
@@ -44,6 +45,11 @@ bool TokenCall::Validate() {
     FinishWith(MakeInvalidResult(ErrorCode::kKeyTooLarge));
     return false;
   }
+  const TokenRequest request{TokenIssue::FromOptions(options().token_options)};
+  if (options().token.empty() || !request.issue.IsValid()) {
+    FinishWith(MakeInvalidResult(ErrorCode::kInvalidOperation));
+    return false;
+  }
   if (!WriteCall::Validate()) return false;
   if (context().stalls.HasRecentStall(std::max(options().age, options().max_age))) {
     Abort(ErrorCode::kNone);
@@ -59,10 +65,11 @@ bool TokenCall::Validate() {
     header += EncodeToString(codes);
   }
   const std::string key = MakeTokenKey(options().token);
-  const int64_t retention_ms = context().GetTokenTtlMs();
-  operations().insert(operations().begin(),
-                      {{.code = OpCode::kCheckAbsent, .key = key},
-                       {OpCode::kStoreResults, 0, key, {}, std::move(header), retention_ms}});
+  const int64_t retention_ms = context().GetTokenTtlMs(options().token_options);
+  operations().insert(
+      operations().begin(),
+      {{.code = OpCode::kCheckAbsent, .key = key},
+       {OpCode::kStoreResults, 0, key, EncodeToString(request), std::move(header), retention_ms}});
   set_guard_count(kGuardCount);
   return true;
 }
@@ -75,9 +82,13 @@ void TokenCall::EarlierSend::OnReply(const Reply& reply) {
 }
 
 void TokenCall::Start() {
+  if (options().looks_up_token) {
+    return ReplayOrFail({.outcome = Outcome::kUnknown, .error = ErrorCode::kTokenNotFound});
+  }
   // In these two cases an absent record does not show that the token is unused.
   if (options().age >= context().GetMaxTokenDelay()) return ReplayOrFail({Outcome::kUnknown});
-  if (const auto* send = context().unknown_sends.FindExpiringSend(options().token, deadline())) {
+  if (const auto* send = context().unknown_sends.FindExpiringSend(
+          options().token, operations()[1].number, deadline())) {
     if (earlier_send_ == nullptr) earlier_send_ = std::make_unique<EarlierSend>(*this);
     earlier_send_->request.ResolveWrite(send->home, send->resolve_body);
     return PollRecord();
@@ -105,7 +116,8 @@ void TokenCall::Abort(ErrorCode error) {
 void TokenCall::EndAttempts(Result result) {
   StopPolling();
   if (result.error == ErrorCode::kPermissionDenied) return FinishWith(std::move(result));
-  if (result.is_unknown() || result.outcome == Outcome::kUnavailable) {
+  if (result.is_unknown() || result.outcome == Outcome::kUnavailable ||
+      result.error == ErrorCode::kTokenExpired || result.error == ErrorCode::kIssueTimeInFuture) {
     return FinishWith({.outcome = Outcome::kUnknown, .error = result.error});
   }
   if (result.is_committed()) {
@@ -173,18 +185,20 @@ void TokenCall::StoreFailure(const Result& failure) {
       EncodeToString(digest_, failure.outcome, failure.error, failure.failed_index, current.found,
                      current.version, current.number, current.value);
   const Operation& guard = operations()[1];
-  record_request_ = std::make_unique<RecordRequest>(
-      *this,
-      OperationView{OpCode::kSet, kIfAbsent | kReturnPrevious, guard.key, {}, record, guard.number},
-      [this, record](const ResultView& previous) {
-        FinishFromRecord(previous.found ? previous.value : record);
-      });
+  record_request_ =
+      std::make_unique<RecordRequest>(*this,
+                                      OperationView{OpCode::kSet, kIfAbsent | kReturnPrevious,
+                                                    guard.key, guard.field, record, guard.number},
+                                      [this, record](const ResultView& previous) {
+                                        FinishFromRecord(previous.found ? previous.value : record);
+                                      });
   Retry();
 }
 
 void TokenCall::ReplayOrFail(const Result& failure) {
   record_request_ = std::make_unique<RecordRequest>(
-      *this, OperationView{.key = operations()[0].key}, [this, failure](const ResultView& record) {
+      *this, OperationView{.key = operations()[1].key, .field = operations()[1].field},
+      [this, failure](const ResultView& record) {
         record.found ? FinishFromRecord(record.value) : FinishWith(failure);
       });
   Retry();
@@ -218,13 +232,18 @@ void TokenCall::StopPolling() {
   if (poll_request_ != nullptr) dispatcher().Cancel(poll_request_->request);
 }
 
-void TokenCall::FinishFromRecord(std::string_view record) {
-  Decoder decoder(record);
-  uint64_t digest = 0;
-  Result result;
-  if (!decoder.Read(digest, result.outcome)) return Abort(ErrorCode::kNone);
-  if (digest != digest_) return FinishWith(MakeInvalidResult(ErrorCode::kTokenReused));
-  if (result.outcome == kGroupReferenceTag) return ReadGroupRecord(decoder.remaining());
+void TokenCall::FinishFromRecord(std::string_view value) {
+  const std::optional<TokenRecord> record = TokenRecord::Parse(value);
+  if (!record) return Abort(ErrorCode::kNone);
+  const bool is_lookup = options().looks_up_token;
+  if (record->digest != digest_ && !is_lookup) {
+    return FinishWith(MakeInvalidResult(ErrorCode::kTokenReused));
+  }
+  const bool is_reference = record->outcome == kGroupReferenceTag;
+  Result result{is_reference ? Outcome::kCommitted : record->outcome};
+  if (is_lookup && result.is_committed()) return FinishWith(std::move(result));
+  if (is_reference) return ReadGroupRecord(record->details);
+  Decoder decoder(record->details);
   if (result.is_committed()) {
     std::vector<OpCode> codes;
     if (options().update != nullptr) {
@@ -239,7 +258,8 @@ void TokenCall::FinishFromRecord(std::string_view record) {
     OperationResult& current = result.current;
     decoder.Read(result.error, result.failed_index, current.found, current.version, current.number,
                  current.value);
-    const bool is_index_valid = options().update != nullptr || result.failed_index == 0 ||
+    const bool is_index_valid = is_lookup || options().update != nullptr ||
+                                result.failed_index == 0 ||
                                 result.failed_index < operations().size() - kGuardCount;
     if (!IsStorableFailure(result) || !is_index_valid) return Abort(ErrorCode::kNone);
   }

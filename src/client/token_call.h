@@ -60,7 +60,7 @@ class TokenCall final : public WriteCall {
   void PollRecord();
   void HandlePolledRecord(const ResultView& record);
   void StopPolling();
-  void FinishFromRecord(std::string_view record);
+  void FinishFromRecord(std::string_view value);
   // `reference` is the rest of a record that a TokenGroupCall has stored.
   void ReadGroupRecord(std::string_view reference);
   // Reads one result for each of `codes`. Returns false if they are malformed.

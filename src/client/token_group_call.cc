@@ -9,6 +9,7 @@
 #include "common/check.h"
 #include "protocol/keys.h"
 #include "protocol/operation_traits.h"
+#include "protocol/token_record.h"
 
 namespace pairkv {
 namespace {
@@ -45,7 +46,9 @@ bool TokenGroupCall::Validate() {
   PAIRKV_CHECK(options().single_attempt, "blocks with tokens must be sent again separately");
   if (!WriteCall::Validate()) return false;
   const auto has_expiring_send = [this](const TokenBlock& block) {
-    return context().unknown_sends.FindExpiringSend(block.token, deadline()) != nullptr;
+    return !TokenIssue::FromOptions(block.options).IsValid() ||
+           context().unknown_sends.FindExpiringSend(
+               block.token, context().GetTokenTtlMs(block.options), deadline()) != nullptr;
   };
   if (context().stalls.HasRecentStall(std::max(options().age, options().max_age)) ||
       options().age >= context().GetMaxTokenDelay() ||
@@ -53,7 +56,7 @@ bool TokenGroupCall::Validate() {
     Abort(ErrorCode::kNone);
     return false;
   }
-  const int64_t retention_ms = context().GetTokenTtlMs();
+  int64_t retention_ms = 0;
   const std::string group_key = GenerateGroupKey(context(), options().token_blocks.front().token);
   const size_t guard_count = GetGuardCount();
   std::vector<Operation> guarded;
@@ -67,12 +70,14 @@ bool TokenGroupCall::Validate() {
   size_t stored_count = 1;  // The header.
   for (const TokenBlock& block : options().token_blocks) {
     const std::string key = MakeTokenKey(block.token);
+    retention_ms = std::max(retention_ms, context().GetTokenTtlMs(block.options));
     guarded.push_back({.code = OpCode::kCheckAbsent, .key = key});
     guarded.push_back(
         {.code = OpCode::kSet,
          .key = key,
+         .field = EncodeToString(TokenRequest{TokenIssue::FromOptions(block.options)}),
          .value = EncodeToString(ComputeDigest(block), kGroupReferenceTag, group_key, stored_count),
-         .number = retention_ms});
+         .number = context().GetTokenTtlMs(block.options)});
     for (size_t offset = 0; offset < block.operation_count; ++offset) {
       const size_t index = block.first_index + offset;
       SetBit(bitmap, guard_count + index);

@@ -25,7 +25,8 @@ void UnknownSends::AddSend(std::string_view token, Send send) {
   timer_.Start(token_ttl_ / kTickCountPerTtl);
 }
 
-const UnknownSends::Send* UnknownSends::FindExpiringSend(std::string_view token, Time deadline) {
+const UnknownSends::Send* UnknownSends::FindExpiringSend(std::string_view token, int64_t ttl_ms,
+                                                         Time deadline) {
   const auto entry = tokens_.find(HashBytes(token));
   if (entry == tokens_.end()) return nullptr;
   entry->second.idle_tick_count = 0;
@@ -34,7 +35,7 @@ const UnknownSends::Send* UnknownSends::FindExpiringSend(std::string_view token,
   // The monotonic clock may stand still in a suspended machine.
   const Duration age = std::max<Duration>(
       now - oldest.time, std::chrono::milliseconds(runtime_.GetUnixTimeMs()) - oldest.unix_time);
-  return age + (deadline - now) >= token_ttl_ ? &oldest : nullptr;
+  return age + (deadline - now) >= std::chrono::milliseconds(ttl_ms) ? &oldest : nullptr;
 }
 
 void UnknownSends::RemoveSend(std::string_view token, std::string_view resolve_body) {

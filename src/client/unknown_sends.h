@@ -22,14 +22,14 @@ class UnknownSends {
     Time unix_time{};
   };
 
-  // A record lasts at least `token_ttl`. A token is forgotten once it has not been sent for longer.
+  // A token is forgotten once it has not been sent for `token_ttl`.
   UnknownSends(Runtime& runtime, Duration token_ttl) : runtime_(runtime), token_ttl_(token_ttl) {}
 
   // Sets `send.unix_time` itself.
   void AddSend(std::string_view token, Send send);
-  // Counts as a send of `token`. Returns its oldest request, if a record that it has stored may
-  // expire before `deadline`, and otherwise null.
-  const Send* FindExpiringSend(std::string_view token, Time deadline);
+  // Counts as a send of `token`. Returns its oldest request, if a record that it has stored for
+  // `ttl_ms` may expire before `deadline`, and otherwise null.
+  const Send* FindExpiringSend(std::string_view token, int64_t ttl_ms, Time deadline);
   // The request that FindExpiringSend returned with `resolve_body` has not applied.
   void RemoveSend(std::string_view token, std::string_view resolve_body);
   // Counts as a send of `token`.

@@ -28,6 +28,12 @@
   auto TieConditionalFields() { return std::tie(__VA_ARGS__); } \
   auto TieConditionalFields() const { return std::tie(__VA_ARGS__); }
 
+// Fields that a later format has added. They are omitted if all are empty, and each is read only if
+// input remains, so the struct must end its input.
+#define PAIRKV_TRAILING_FIELDS(...)                          \
+  auto TieTrailingFields() { return std::tie(__VA_ARGS__); } \
+  auto TieTrailingFields() const { return std::tie(__VA_ARGS__); }
+
 // A std::string_view after all fields, without a length prefix. The struct must end its input.
 #define PAIRKV_TRAILING_BYTES(field)                     \
   std::string_view& GetTrailingBytes() { return field; } \
@@ -53,16 +59,34 @@ concept HasFields = requires(T value) {
 };
 
 template <typename T>
+concept HasTrailingFields = requires(T value) {
+  value.TieTrailingFields();
+};
+
+template <typename T>
 concept HasTrailingBytes = requires(T value) {
   value.GetTrailingBytes();
 };
 
-// Calls `visit` with the fields of `value`, and again with its conditional ones if it has them.
+// Calls `visit` with the fields of `value`, and again with its conditional ones if it has them. A
+// struct whose layout needs more than one condition visits the rest in VisitMoreFields.
 template <HasFields T>
 void VisitFields(T& value, const auto& visit) {
   std::apply(visit, value.TieFields());
   if constexpr (requires { value.HasConditionalFields(); }) {
     if (value.HasConditionalFields()) std::apply(visit, value.TieConditionalFields());
+  }
+  if constexpr (requires { T::VisitMoreFields(value, visit); }) T::VisitMoreFields(value, visit);
+}
+
+// As VisitFields, followed by the trailing fields unless they are omitted.
+template <HasFields T>
+void VisitEncodedFields(const T& value, const auto& visit) {
+  VisitFields(value, visit);
+  if constexpr (HasTrailingFields<T>) {
+    const auto are_empty = [](const auto&... fields) { return (fields.empty() && ...); };
+    if (!std::apply(are_empty, value.TieTrailingFields()))
+      std::apply(visit, value.TieTrailingFields());
   }
 }
 
@@ -96,7 +120,8 @@ class Encoder {
       return kMaxVarintBytes + std::string_view(value).size();
     } else if constexpr (HasFields<T>) {
       size_t byte_count = 0;
-      VisitFields(value, [&](const auto&... fields) { byte_count += GetMaxBytes(fields...); });
+      VisitEncodedFields(value,
+                         [&](const auto&... fields) { byte_count += GetMaxBytes(fields...); });
       if constexpr (HasTrailingBytes<T>) byte_count += value.GetTrailingBytes().size();
       return byte_count;
     } else if constexpr (kIsOptional<T>) {
@@ -127,7 +152,8 @@ class Encoder {
     } else if constexpr (std::convertible_to<T, std::string_view>) {
       return WriteString(output, value);
     } else if constexpr (HasFields<T>) {
-      VisitFields(value, [&](const auto&... fields) { output = WriteValues(output, fields...); });
+      VisitEncodedFields(value,
+                         [&](const auto&... fields) { output = WriteValues(output, fields...); });
       if constexpr (HasTrailingBytes<T>) {
         output = std::ranges::copy(value.GetTrailingBytes(), output).out;
       }
@@ -207,6 +233,13 @@ class Decoder {
       next_ += length;
     } else if constexpr (HasFields<T>) {
       VisitFields(value, [this](auto&... fields) { this->Read(fields...); });
+      if constexpr (HasTrailingFields<T>) {
+        std::apply(
+            [this](auto&... fields) {
+              ((empty() ? void(fields = {}) : this->ReadValue(fields)), ...);
+            },
+            value.TieTrailingFields());
+      }
       if constexpr (HasTrailingBytes<T>) {
         value.GetTrailingBytes() = remaining();
         next_ = end_;

@@ -67,6 +67,7 @@ enum class PlantedBug {
   kSettleReservedVersions,  // A settled index covers a version whose write is still pending.
   kStampIgnoresReservedVersion,  // A read stamp stays the same after a write at a reserved version.
   kOnePartialVote,               // The home takes the primary's partial vote for a whole one.
+  kTokenIgnoresHorizon,          // A token whose record has been deleted counts as unused.
 };
 
 #ifdef PAIRKV_PLANTED_BUGS

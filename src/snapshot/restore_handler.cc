@@ -5,6 +5,7 @@
 
 #include "protocol/keys.h"
 #include "snapshot/encoded_record.h"
+#include "store/token_horizon.h"
 #include "store/token_time.h"
 
 namespace pairkv {
@@ -32,8 +33,8 @@ bool IsFull(const BucketState& state, bool allows_overfull) {
              (allows_overfull ? kMaxOverfullElementCount : kMaxBucketElementCount);
 }
 
-// Appends the mutations for what `table` lacks of `record`. An earlier copy of the request may have
-// written the rest. Returns false if the key has another value.
+// Appends the mutations for what `table` lacks of `record`. An earlier copy of the request may
+// have written the rest. Returns false if the key has another value.
 bool AppendMissingPart(const KeyTable& table, const EncodedRecord& record, ByteBuffer& mutations) {
   Encoder encoder(mutations);
   const RecordView stored = table.Find(record.key);
@@ -64,6 +65,10 @@ RestoreCode AppendMissingRecords(const NodeContext& context, const Bucket& bucke
   const uint64_t now_ms = context.GetUnixTimeMs();
   for (EncodedRecord record : records) {
     if (record.key == kTokenTimeKey) continue;  // The bucket keeps its own token time.
+    if (record.key == kTokenHorizonKey) {
+      AppendHorizonMutation(bucket.state.table(), TokenHorizon::Parse(record.value), mutations);
+      continue;
+    }
     if (IsExpiringToken(record)) {
       record.expiry_ms += start_retention(record.expiry_ms);  // The request has the remaining TTL.
     } else if (record.expiry_ms != 0 && record.expiry_ms <= now_ms) {
@@ -99,8 +104,8 @@ std::optional<RestoreReply> ExecuteRestoreRequest(NodeContext& context, Replicat
   if (!records || std::ranges::any_of(*records, [&](const EncodedRecord& record) {
         entry_bytes += record.EstimateMutationBytes();
         return entry_bytes > kMaxEntryBytes || record.key == kRestoreStateKey ||
-
-               ComputeBucket(record.key, context.map.bucket_count()) != bucket.id;
+               (record.key != kTokenHorizonKey &&
+                ComputeBucket(record.key, context.map.bucket_count()) != bucket.id);
       })) {
     return std::nullopt;
   }

@@ -3,11 +3,13 @@
 #include <algorithm>
 
 #include "common/integer_text.h"
+#include "common/planted_bug.h"
 #include "protocol/absence_stamp.h"
 #include "protocol/keys.h"
 #include "protocol/operation_traits.h"
 #include "protocol/provisional_version.h"
 #include "protocol/relative_ttl.h"
+#include "store/token_horizon.h"
 
 namespace pairkv {
 namespace {
@@ -15,6 +17,8 @@ namespace {
 constexpr size_t kMaxLinearSearchKeys = 8;
 // What a field and its value take in a RESP reply beyond their native encoding, at the least.
 constexpr size_t kReturnedFieldOverheadBytes = 10;
+// A record is kept for its retention after its issue time too, so this limits its extension.
+constexpr uint64_t kMaxIssueTimeLeadMs = 3'600'000;
 
 bool HasFlag(const OperationView& operation, OpFlag flag) { return (operation.flags & flag) != 0; }
 
@@ -56,7 +60,7 @@ Evaluation Evaluator::Evaluate(const BucketState& state, OperationSpan operation
   min_ttl_ms_ = 0;
   keys_.clear();
   if (!key_indexes_.empty()) key_indexes_.clear();
-  sums_.clear();
+  new_values_.clear();
   results_.Reset(kMaxIdleBufferBytes);
   mutations_.Reset(kMaxIdleBufferBytes);
   last_upload_id_ = 0;
@@ -74,6 +78,9 @@ Evaluation Evaluator::Evaluate(const BucketState& state, OperationSpan operation
     ErrorCode error = ErrorCode::kNone;
     if (key.exists() && required_type != ValueType::kNone && required_type != key.type()) {
       error = ErrorCode::kWrongType;
+    } else if (IsTokenKey(operation.key) && !key.exists() && !IsCheck(operation.code) &&
+               operation.code != OpCode::kStoreSelectedResults) {
+      error = EvaluateUnusedToken(operation, key, result);
     } else if (IsWrite(operation.code)) {
       error = EvaluateLimitedWrite(operation, key, result);
       result.version = key.version();
@@ -132,6 +139,31 @@ StagedKey& Evaluator::GetStagedKey(std::string_view key) {
                                                       : table.last_delete_version());
   if (staged.expiry_ms() > now_ms_ && !IsTokenKey(key)) LimitMinTtl(staged.expiry_ms() - now_ms_);
   return staged;
+}
+
+ErrorCode Evaluator::EvaluateUnusedToken(const OperationView& operation, StagedKey& key,
+                                         ResultView& result) {
+  const TokenIssue issue = TokenRequest::Parse(operation.field).value_or(TokenRequest()).issue;
+  if (TokenHorizon::Parse(state_->table().Find(kTokenHorizonKey).value).Covers(issue) &&
+      !IsPlanted(PlantedBug::kTokenIgnoresHorizon)) {
+    return ErrorCode::kTokenExpired;
+  }
+  const uint64_t lead_ms = issue.time_ms - std::min(issue.time_ms, now_ms_);
+  if (lead_ms > kMaxIssueTimeLeadMs) return ErrorCode::kIssueTimeInFuture;
+  if (!IsWrite(operation.code)) return ErrorCode::kNone;
+  std::optional<TokenRecord> record = TokenRecord::Parse(operation.value);
+  if (!record) return ErrorCode::kInvalidOperation;
+  if (growth_errors_.tokens != ErrorCode::kNone) return growth_errors_.tokens;
+  record->issue = issue;
+  // An earlier deletion would raise the horizon above the issue times of callers with right clocks.
+  const uint64_t expiry_ms = token_time_ms_ + lead_ms + static_cast<uint64_t>(operation.number);
+  Emit(key, {operation.code == OpCode::kSet ? MutationType::kPut : MutationType::kPutWithResults,
+             operation.key,
+             {},
+             new_values_.emplace_front(record->Encode()),
+             expiry_ms});
+  result.version = key.version();
+  return ErrorCode::kNone;
 }
 
 ErrorCode Evaluator::EvaluateRead(const OperationView& operation, StagedKey& key,
@@ -364,7 +396,7 @@ ErrorCode Evaluator::AddInteger(std::optional<std::string_view> text, int64_t ad
   const std::optional<int64_t> integer = ParseInteger(text.value_or("0"));
   if (!integer) return ErrorCode::kNotInteger;
   if (__builtin_add_overflow(*integer, addend, &sum)) return ErrorCode::kOverflow;
-  sum_text = sums_.emplace_front(std::to_string(sum));
+  sum_text = new_values_.emplace_front(std::to_string(sum));
   return ErrorCode::kNone;
 }
 

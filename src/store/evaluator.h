@@ -62,6 +62,8 @@ class Evaluator {
 
  private:
   StagedKey& GetStagedKey(std::string_view key);
+  // `key` is that of a token without a record. A write stores one.
+  ErrorCode EvaluateUnusedToken(const OperationView& operation, StagedKey& key, ResultView& result);
   ErrorCode EvaluateRead(const OperationView& operation, StagedKey& key, ResultView& result);
   ErrorCode EvaluateCheck(const OperationView& operation, StagedKey& key, ResultView& result,
                           bool& has_passed);
@@ -97,7 +99,7 @@ class Evaluator {
   UploadId last_upload_id_ = 0;
   std::vector<StagedKey> keys_;
   absl::flat_hash_map<std::string_view, size_t> key_indexes_;  // Only filled for many keys.
-  std::forward_list<std::string> sums_;
+  std::forward_list<std::string> new_values_;                  // Those that no operation contains.
   ByteBuffer results_;
   ByteBuffer mutations_;
   ByteBuffer result_value_;

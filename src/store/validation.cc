@@ -6,6 +6,7 @@
 #include "protocol/operation_traits.h"
 #include "protocol/transaction_size.h"
 #include "store/encoded_hash.h"
+#include "store/token_horizon.h"
 #include "store/token_time.h"
 
 namespace pairkv {
@@ -18,11 +19,14 @@ bool IsUserKey(std::string_view stored_key) {
 
 ErrorCode ValidateOperation(const OperationView& operation) {
   if (operation.code > kLastOpCode) return ErrorCode::kInvalidOperation;
-  if (operation.key == kRestoreStateKey || operation.key == kTokenTimeKey) {
+  if (operation.key == kRestoreStateKey || operation.key == kTokenTimeKey ||
+      operation.key == kTokenHorizonKey) {
     return ErrorCode::kInvalidOperation;
   }
   const bool is_token = IsTokenKey(operation.key);
-  if (!is_token && (StoresResults(operation.code) || !IsUserKey(operation.key))) {
+  if (is_token
+          ? operation.code != OpCode::kStoreSelectedResults && !TokenRequest::Parse(operation.field)
+          : StoresResults(operation.code) || !IsUserKey(operation.key)) {
     return ErrorCode::kInvalidOperation;
   }
   const size_t key_bytes =
@@ -41,23 +45,15 @@ ErrorCode ValidateHashReplacement(const OperationView& operation, size_t operati
   return size->value_bytes > kMaxValueBytes ? ErrorCode::kValueTooLarge : ErrorCode::kNone;
 }
 
-// The value of a token's key, without its digest.
-struct TokenRecord {
-  Outcome outcome = Outcome::kCommitted;
-  std::string_view details;
-};
-
 // Returns nullopt unless `operation` has `code` and `flags`, and stores a record that expires.
 std::optional<TokenRecord> DecodeTokenWrite(const OperationView& operation, OpCode code,
                                             uint8_t flags = 0) {
-  Decoder decoder(operation.value);
-  uint64_t digest = 0;
-  Outcome outcome{};
+  const std::optional<TokenRecord> record = TokenRecord::Parse(operation.value);
   if (operation.code != code || operation.flags != flags || !IsTokenKey(operation.key) ||
-      operation.number <= 0 || !decoder.Read(digest, outcome)) {
+      operation.number <= 0 || !record || record->issue.time_ms != 0) {
     return std::nullopt;
   }
-  return TokenRecord{outcome, decoder.remaining()};
+  return record;
 }
 
 bool ChecksUnusedToken(const OperationView& check, const OperationView& write) {

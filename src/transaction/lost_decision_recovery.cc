@@ -3,6 +3,8 @@
 #include <utility>
 #include <vector>
 
+#include "common/format_version.h"
+
 namespace pairkv {
 
 bool LostDecisionRecovery::EnsureDecisions(const Bucket& home, const AttemptId& attempt) {
@@ -22,17 +24,17 @@ bool LostDecisionRecovery::EnsureDecisions(const Bucket& home, const AttemptId& 
 }
 
 void LostDecisionRecovery::OnVoteQuery(NodeId home_node, Bucket& bucket, const VoteQuery& query) {
-  std::vector<KnownAttempt> attempts;
-  const auto add_attempts = [&](const auto& records, bool has_committed) {
-    for (const auto& [id, record] : records) {
-      if (id.home == query.attempt.home && id.is_recoverable())
-        attempts.push_back({id, has_committed});
-    }
+  KnownAttempts known;
+  const auto add_attempt = [&](const AttemptId& id, bool has_committed, const CommitTime& time) {
+    if (id.home != query.attempt.home || !id.is_recoverable()) return;
+    known.attempts.push_back({id, has_committed});
+    if (context_.node.cluster_format_version >= kVersion5FormatVersion) known.times.push_back(time);
   };
-  add_attempts(bucket.state.prepared_writes(), false);
-  add_attempts(bucket.state.outcomes(), true);
+  for (const auto& [id, prepared] : bucket.state.prepared_writes()) add_attempt(id, false, {});
+  for (const auto& [id, outcome] : bucket.state.outcomes())
+    add_attempt(id, true, outcome.decision.time);
   context_.replicator.WhenCommitted(
-      bucket, EncodeToString(attempts),
+      bucket, EncodeToString(known),
       [this, home_node, query](CommitStatus status, std::string_view body) {
         if (status == CommitStatus::kEpochEnded) return;
         context_.peers.Send(home_node, Vote{query.attempt, query.bucket, {}, body});
@@ -40,8 +42,9 @@ void LostDecisionRecovery::OnVoteQuery(NodeId home_node, Bucket& bucket, const V
 }
 
 bool LostDecisionRecovery::OnVote(NodeId sender, const Vote& vote) {
-  std::vector<KnownAttempt> attempts;
-  if (!Decode(vote.body, attempts)) return false;
+  KnownAttempts known;
+  if (!Decode(vote.body, known)) return false;
+  known.times.resize(known.attempts.size());
   Bucket* home = context_.node.buckets.FindPrimary(vote.attempt.home, vote.attempt.epoch);
   const auto entry = searches_.find(vote.attempt.home);
   if (home == nullptr || entry == searches_.end() ||
@@ -50,9 +53,10 @@ bool LostDecisionRecovery::OnVote(NodeId sender, const Vote& vote) {
     return true;
   }
   Search& search = entry->second;
-  for (const KnownAttempt& attempt : attempts) {
-    search.participants[attempt.id].push_back(vote.bucket);
-    if (attempt.has_committed) search.committed_attempts.insert(attempt.id);
+  for (size_t index = 0; index < known.attempts.size(); ++index) {
+    const auto& [id, has_committed] = known.attempts[index];
+    search.participants[id].push_back(vote.bucket);
+    if (has_committed) search.committed_attempts.emplace(id, known.times[index]);
   }
   if (search.awaited_buckets.empty()) AppendDecisions(*home, std::exchange(search, {}));
   return true;
@@ -60,11 +64,15 @@ bool LostDecisionRecovery::OnVote(NodeId sender, const Vote& vote) {
 
 // The results are lost, so a token that has not received them will replay as unknown.
 void LostDecisionRecovery::AppendDecisions(Bucket& home, Search search) {
-  for (const AttemptId& id : search.committed_attempts) {
+  for (const auto& attempt : search.committed_attempts) {
+    const AttemptId& id = attempt.first;
     if (id.epoch >= home.state.GetForcedEpoch() || home.state.FindOutcome(id) != nullptr) continue;
     context_.node.CountEvent("lost_decisions_rebuilt");
     context_.replicator.Append(
-        home, WriteEntry{.decision = CommitDecision{id, std::move(search.participants[id])}});
+        home,
+        WriteEntry{.decision = CommitDecision{.attempt = id,
+                                              .participants = std::move(search.participants[id]),
+                                              .time = attempt.second}});
     context_.replicator.WhenCommitted(
         home, {}, [this, &home, id](CommitStatus status, std::string_view /*payload*/) {
           if (status != CommitStatus::kEpochEnded) on_commit_(home, id);

@@ -12,7 +12,7 @@ namespace pairkv {
 
 // The participants of a recoverable attempt keep its commit until all have applied it. The home no
 // longer knows them, so it asks every bucket: with a VoteQuery whose attempt has its current epoch
-// and the sequence 0. The body of the Vote is a sequence of KnownAttempt.
+// and the sequence 0. The body of the Vote is a KnownAttempts.
 class LostDecisionRecovery {
  public:
   // Follows the commit of a rebuilt decision.
@@ -38,11 +38,17 @@ class LostDecisionRecovery {
     bool has_committed = false;  // Otherwise it is prepared.
     PAIRKV_FIELDS(id, has_committed)
   };
+  struct KnownAttempts {
+    std::vector<KnownAttempt> attempts;
+    std::vector<CommitTime> times;  // Of each attempt. From format 5 on.
+    PAIRKV_FIELDS(attempts)
+    PAIRKV_TRAILING_FIELDS(times)
+  };
   struct Search {
     std::set<BucketId> awaited_buckets;
     Time next_query_time = Time::min();
     std::map<AttemptId, BucketList> participants;
-    std::set<AttemptId> committed_attempts;
+    std::map<AttemptId, CommitTime> committed_attempts;
   };
 
   void AppendDecisions(Bucket& home, Search search);

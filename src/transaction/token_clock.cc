@@ -5,6 +5,7 @@
 
 #include "protocol/keys.h"
 #include "snapshot/restore_handler.h"
+#include "store/token_horizon.h"
 #include "store/token_time_estimate.h"
 
 namespace pairkv {
@@ -144,6 +145,7 @@ size_t TokenClock::DeleteExpiredTokens(Bucket& bucket, size_t max_count) {
   const KeyTable::Expiries& expiries = bucket.state.table().token_expiries();
   ByteBuffer deletions;
   size_t token_count = 0;
+  TokenHorizon horizon;
   const auto delete_range = [&](uint64_t min_expiry_ms, uint64_t max_expiry_ms) {
     for (auto token = expiries.lower_bound({min_expiry_ms, {}}); token != expiries.end(); ++token) {
       const auto& [expiry_ms, key] = *token;
@@ -151,11 +153,15 @@ size_t TokenClock::DeleteExpiredTokens(Bucket& bucket, size_t max_count) {
       if (bucket.state.FindLock(key) != nullptr) continue;
       Encoder(deletions).Write(Mutation{MutationType::kDelete, key});
       ++token_count;
+      if (const auto record = TokenRecord::Parse(bucket.state.table().Find(key).value)) {
+        horizon = horizon.Merge(TokenHorizon::FromIssue(record->issue));
+      }
     }
   };
   const uint64_t delayed_time_ms = clock.time_ms - std::min(clock.time_ms, inherited.delay_ms);
   delete_range(0, std::min(inherited.max_expiry_ms, delayed_time_ms));
   delete_range(inherited.max_expiry_ms + 1, clock.time_ms);
+  if (horizon != TokenHorizon()) AppendHorizonMutation(bucket.state.table(), horizon, deletions);
   if (token_count > 0) replicator_.Append(bucket, WriteEntry{deletions.view()});
   return token_count;
 }

@@ -84,6 +84,26 @@ TEST_F(LostHomeScenario, TradeThatIsMergedWithAWriteOfTheHomeIsCompleted) {
   ExpectAllOrNothing(scenario_, trade_keys_, Outcome::kCommitted);
 }
 
+TEST_F(LostHomeScenario, RebuiltDecisionStartsEveryTtlAtItsCommitTime) {
+  std::vector<Operation> writes = {MakeIncrement(home_key_)};
+  std::vector<Operation> reads;
+  for (const std::string& key : keys_) scenario_.Read(key, /*client_index=*/0);
+  for (const std::string& key : trade_keys_) {
+    writes.push_back({.code = OpCode::kSet, .key = key, .number = 600'000});
+    reads.push_back({.code = OpCode::kGetTtl, .key = key});
+  }
+  const auto& write = scenario_.StartCall(0, writes, {.single_attempt = true, .is_merged = true});
+  scenario_.RunUntilFrame(MessageType::kVote, FrameAction::kHold);
+  cluster_.RunFor(20ms);
+  DropDecisions({trade_keys_[1]});
+  scenario_.network().ReleaseHeldFrames();
+  ASSERT_TRUE(scenario_.WaitForResult(write).is_committed());
+  LoseAndRecoverHome();
+  const Result ttls = scenario_.Execute(0, reads);
+  EXPECT_GT(ttls.results.at(0).number, 0);
+  EXPECT_NEAR(ttls.results.at(0).number, ttls.results.at(1).number, 2);
+}
+
 class LostVoterScenario : public LostHomeScenario {
  protected:
   LostVoterScenario() : LostHomeScenario(OneRoundOptions{}) {}

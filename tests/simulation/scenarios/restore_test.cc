@@ -188,6 +188,30 @@ void RunChecksOfOldVersions() {
 
 TEST(RestoreScenario, KeepsTokensAndRepeatsNoVersion) { RunChecksOfOldVersions(); }
 
+TEST(RestoreScenario, ExpiredTokensStayRefusedWithAnyBucketCount) {
+  constexpr int kTokenCount = 50;
+  RandomCluster source(/*seed=*/1);
+  const TokenOptions issued{source.cluster.driver().GetUnixTimeMs(), milliseconds(1)};
+  const auto pay = [&](RandomCluster& cluster, int number) {
+    return cluster.Execute({MakeIncrement("wallet")},
+                           {.token = std::to_string(number), .token_options = issued});
+  };
+  for (int number = 0; number < kTokenCount; ++number)
+    ASSERT_TRUE(pay(source, number).is_committed());
+  source.cluster.RunFor(seconds(70));
+  MemoryBackupStorage storage;
+  BackupRun(source.cluster, storage).WaitForValues();
+  std::set<uint32_t> bucket_counts;
+  for (uint64_t seed = 1; bucket_counts.size() < 3; ++seed) {
+    RandomCluster target(seed);
+    if (!bucket_counts.insert(target.cluster.options().bucket_count).second) continue;
+    ASSERT_TRUE(target.Restore(BackupReader::Open(storage, std::nullopt).value())->ok());
+    for (int number = 0; number < kTokenCount; ++number) {
+      EXPECT_EQ(pay(target, number).error, ErrorCode::kTokenExpired) << number;
+    }
+  }
+}
+
 // The blocks have returned, but the buckets other than their home are only prepared at the cut.
 TEST(RestoreScenario, MergedBlocksThatWerePreparedReplayTheirResults) {
   Scenario source(kTwoRounds);
