@@ -72,6 +72,7 @@ the present.
 - [resp-front-end](resp-front-end.md): pipelines that are ordered and still fast
 - [unlocked-reads](unlocked-reads.md): merging reads with writes without locking the reads
 - [pipelines-on-hot-keys](pipelines-on-hot-keys.md): pipelines and `WATCH` trades that share keys
+- [token-requests](token-requests.md): issue times, tokens in one round, and format 5
 - [token-groups](token-groups.md): many tokens in one transaction
 - [gateway-trades](gateway-trades.md): provisional values for RESP trades, not merged
 - [large-replies](large-replies.md): bounding large and unread replies

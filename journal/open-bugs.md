@@ -12,7 +12,7 @@ The README has the effect of each row.
 | --- | --- | --- | --- | --- |
 | | **Lost data and wrong answers** | | | |
 | W4, 2.3 | A server crashes under a write without a token, or stops while the client pauses for over 3 s in a pipeline or after `WATCH` | impossible | `test_a_resent_pipeline_applies_once`, `test_the_rest_of_an_interrupted_block_does_not_apply`, `test_a_stop_drops_no_idle_watch` | [w4-close-repeats-writes](bugs/bug-w4-close-repeats-writes.md), [block-resent-in-part](bugs/bug-block-resent-in-part.md) |
-| W11, 2.4 | A token is resent after its retention, through a client or gateway that does not know its first send | impossible | `test_caller_disconnected_for_the_whole_retention_pays_once` | [w11-token-applies-twice](bugs/bug-w11-token-applies-twice.md) |
+| W11, 2.4 | A token without an issue time is resent after its retention, through a client or gateway that does not know its first send | impossible; fixed with an issue time | `test_caller_disconnected_for_the_whole_retention_pays_once` | [w11-token-applies-twice](bugs/bug-w11-token-applies-twice.md) |
 | W11 | Before format 4 is active, and with a retention above the default, a long outage precedes a failover or `backup recover` | fixed up to the default; format 3 stores no retention | `LongTtlSurvivesAnOutageThatAWriteFollows` | [w11-token-applies-twice](bugs/bug-w11-token-applies-twice.md), [restore-drops-extended-tokens](bugs/bug-restore-drops-extended-tokens.md) |
 | W16, 1.3 | One holder's disk is lost, and the other's is [rolled back](../docs/guarantees.md#what-cannot-be-detected) across a reboot | impossible | `test_only_disk_is_refused_after_a_rollback_and_a_reboot` | [w16-only-disk-lacks-a-write](bugs/bug-w16-only-disk-lacks-a-write.md) |
 | W6, 2.2 | Both holders are removed while they run, cut off, and their bucket is recovered by force | impossible | `test_replaced_pair_serves_nothing_after_a_forced_recovery` | [w6-down-taken-for-lost](bugs/bug-w6-down-taken-for-lost.md) |

@@ -151,9 +151,9 @@ ErrorCode Evaluator::EvaluateUnusedToken(const OperationView& operation, StagedK
   const uint64_t lead_ms = issue.time_ms - std::min(issue.time_ms, now_ms_);
   if (lead_ms > kMaxIssueTimeLeadMs) return ErrorCode::kIssueTimeInFuture;
   if (!IsWrite(operation.code)) return ErrorCode::kNone;
+  if (growth_errors_.tokens != ErrorCode::kNone) return growth_errors_.tokens;
   std::optional<TokenRecord> record = TokenRecord::Parse(operation.value);
   if (!record) return ErrorCode::kInvalidOperation;
-  if (growth_errors_.tokens != ErrorCode::kNone) return growth_errors_.tokens;
   record->issue = issue;
   // An earlier deletion would raise the horizon above the issue times of callers with right clocks.
   const uint64_t expiry_ms = token_time_ms_ + lead_ms + static_cast<uint64_t>(operation.number);
