@@ -18,7 +18,9 @@ absl::StatusOr<std::vector<RateStep>> ParseRateSchedule(std::string_view text) {
     const std::vector<std::string> parts = absl::StrSplit(step_text, ':');
     double seconds = 0;
     double rate = 0;
-    const bool is_valid = parts.size() == 2 && absl::SimpleAtod(parts[0], &seconds) &&
+    // SimpleAtod also reads hexadecimal numbers.
+    const bool is_valid = parts.size() == 2 && step_text.find_first_of("xX") == std::string::npos &&
+                          absl::SimpleAtod(parts[0], &seconds) &&
                           absl::SimpleAtod(parts[1], &rate) && seconds >= 0.1 &&
                           seconds <= 86'400 && rate >= 1 && rate <= 1e9;
     if (!is_valid) {

@@ -68,6 +68,8 @@ void AddDataSetOptions(CLI::App& group, BenchOptions& options) {
   AddChoice(group, "--trade-style", workload.trade_style,
             {{"versioned", TradeStyle::kVersioned}, {"guarded", TradeStyle::kGuarded}},
             "Read, then check versions; or check and increment on the server");
+  group.add_flag("--overwrite", options.overwrites,
+                 "Use a cluster with other data, replacing keys of the same name");
 }
 
 void AddMixOptions(CLI::App& group, BenchOptions& options) {

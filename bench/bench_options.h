@@ -32,6 +32,7 @@ struct BenchOptions {
   WorkloadOptions workload;
   uint64_t accounts_per_node = 0;  // If not 0, it determines workload.account_count.
   uint64_t seed = 1;
+  bool overwrites = false;  // Accepts a cluster with other data.
 
   double rate = 10'000;
   double duration_seconds = 10;

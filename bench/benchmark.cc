@@ -7,6 +7,7 @@
 #include <atomic>
 
 #include "absl/strings/str_cat.h"
+#include "bench/data_guard.h"
 #include "bench/data_set.h"
 #include "bench/gateway_backend.h"
 #include "bench/pairkv_backend.h"
@@ -139,6 +140,7 @@ absl::StatusOr<BenchResult> RunBenchmark(BenchOptions options) {
     options.workload.account_count = options.accounts_per_node * server_count;
     PAIRKV_TRY(ValidateWorkload(options.workload));
   }
+  PAIRKV_TRY(CheckClusterHasNoOtherData(options));
   return ExecutePhases(options, *pool);
 }
 

@@ -9,7 +9,6 @@
 namespace pairkv::bench {
 namespace {
 
-constexpr const char* kRegistryKey = "benchmark:runs";
 constexpr Duration kExpiryMargin = std::chrono::minutes(1);
 constexpr Duration kRegistryRetryPeriod = std::chrono::seconds(30);
 

@@ -9,6 +9,8 @@
 
 namespace pairkv::bench {
 
+inline constexpr const char* kRegistryKey = "benchmark:runs";
+
 // Each function does nothing for Valkey. Only a run of several processes is registered.
 
 // The record expires some time after `max_duration`, in case this process is killed.

@@ -33,12 +33,18 @@ uint64_t ComputeChecksum(std::string_view record) {
   return HashBytes(record.substr(sizeof(RecordHeader::checksum)));
 }
 
-std::optional<Holding> ParseRecord(KeyId key, std::string_view record) {
+std::optional<RecordHeader> ParseRecordHeader(std::string_view record) {
   RecordHeader header;
   if (record.size() < sizeof(header)) return std::nullopt;
   std::memcpy(&header, record.data(), sizeof(header));
-  if (header.key != key || header.checksum != ComputeChecksum(record)) return std::nullopt;
-  return header.holding;
+  if (header.checksum != ComputeChecksum(record)) return std::nullopt;
+  return header;
+}
+
+std::optional<Holding> ParseRecord(KeyId key, std::string_view record) {
+  const std::optional<RecordHeader> header = ParseRecordHeader(record);
+  if (!header || header->key != key) return std::nullopt;
+  return header->holding;
 }
 
 std::optional<Holding> ParseDecimal(KeyId key, const std::string& text) {
@@ -59,6 +65,16 @@ std::optional<Holding> ParseHash(KeyId key, const std::vector<std::string>& item
 }
 
 }  // namespace
+
+bool IsBenchmarkValue(std::string_view name, const OperationResult& result) {
+  if (name.size() != KeySpace::kKeyBytes) return false;
+  if (int64_t number = 0; absl::SimpleAtoi(result.value, &number)) {
+    return (name.starts_with("wallet:") || KeySpace::IsBankName(name)) &&
+           std::abs(number / kTagCount - kInitialBalance) < kInitialBalance / 2;
+  }
+  const auto is_record = [](std::string_view text) { return ParseRecordHeader(text).has_value(); };
+  return is_record(result.value) || std::ranges::any_of(result.items, is_record);
+}
 
 ValueFormat::ValueFormat(const WorkloadOptions& options, uint64_t seed)
     : keys_(options.account_count, options.bank_count),

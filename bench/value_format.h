@@ -32,6 +32,9 @@ struct Holding {
   bool operator==(const Holding&) const = default;
 };
 
+// True if `result`, of a read of the key `name`, is a value that some data set has written.
+bool IsBenchmarkValue(std::string_view name, const OperationResult& result);
+
 class ValueFormat {
  public:
   ValueFormat(const WorkloadOptions& options, uint64_t seed);

@@ -10,6 +10,7 @@
 #include "bench/clock.h"
 #include "bench/network_floor/relay.h"
 #include "bench/results.h"
+#include "cluster/number_options.h"
 #include "cluster/status_macros.h"
 #include "runtime/event_loop.h"
 
@@ -144,6 +145,7 @@ int main(int argc, char** argv) try {
       ->check(CLI::Range(0.0, 3600.0));
   app.add_option("--clients", options.client_count, "Sets of connections to the servers")
       ->check(CLI::Range(1, 100'000));
+  pairkv::RequireDecimalNumbers(app);
   CLI11_PARSE(app, argc, argv);
   const absl::Status status = pairkv::bench::RunFloor(options);
   if (!status.ok()) fmt::print(stderr, "{}\n", status.ToString());

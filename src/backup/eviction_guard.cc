@@ -16,9 +16,17 @@ namespace {
 // Holds the commands and replies for a page of keys, apart from their values.
 constexpr size_t kConnectionBytes = size_t{2} << 20U;
 
-std::optional<int64_t> FindNumber(const RedisState& state, const std::string& name) {
+// A primary pings its replicas every 10 s by default, but they report a silent link as up for 60 s.
+constexpr int64_t kMaxPrimarySilenceSeconds = 20;
+
+// Returns "" for an absent field.
+std::string GetInfoField(const RedisState& state, const std::string& name) {
   const auto field = state.info.find(name);
-  return field == state.info.end() ? std::nullopt : ParseInteger(field->second);
+  return field == state.info.end() ? "" : field->second;
+}
+
+std::optional<int64_t> FindNumber(const RedisState& state, const std::string& name) {
+  return ParseInteger(GetInfoField(state, name));
 }
 
 }  // namespace
@@ -29,7 +37,14 @@ absl::StatusOr<RedisState> ReadRedisState(RedisConnection& connection) {
   PAIRKV_TRY_VALUE(info, connection.ReadReply());
   PAIRKV_TRY_VALUE(key_count, connection.ReadReply(resp::Value::Type::kInteger, "DBSIZE"));
   RedisState state{.key_count = key_count.integer};
-  if (info.type != resp::Value::Type::kString) return state;
+  if (info.type != resp::Value::Type::kString) {
+    connection.AddCommand({"HELLO", "2"});  // No ACL can forbid it.
+    PAIRKV_TRY_VALUE(hello, connection.ReadReply());
+    for (size_t index = 0; index + 1 < hello.elements.size(); index += 2) {
+      if (hello.elements[index].text == "role") state.info["role"] = hello.elements[index + 1].text;
+    }
+    return state;
+  }
   for (const std::string& line : std::vector<std::string>(absl::StrSplit(info.text, "\r\n"))) {
     const size_t colon = line.find(':');
     if (colon != std::string::npos) state.info[line.substr(0, colon)] = line.substr(colon + 1);
@@ -52,6 +67,31 @@ absl::Status CheckReplyFits(const RedisState& state, size_t reply_bytes) {
       "the source may evict keys to answer: it has {} bytes left below maxmemory, and its replies "
       "need {}; raise its maxmemory, or set its maxmemory-policy to noeviction",
       free_bytes, required_bytes));
+}
+
+absl::Status CheckSourceIsCurrent(const RedisState& before, const RedisState& after) {
+  if (GetInfoField(before, "role") == "master" && GetInfoField(after, "role") == "master") {
+    return absl::OkStatus();
+  }
+  const std::string link_status = GetInfoField(after, "master_link_status");
+  const int64_t silence_seconds = FindNumber(after, "master_last_io_seconds_ago").value_or(0);
+  std::string problem;
+  if (GetInfoField(before, "master_replid") != GetInfoField(after, "master_replid")) {
+    problem = "its master_replid changed while it was read";
+  } else if (link_status.empty()) {
+    problem = "it may be a replica, and the user may not run INFO to check its link";
+  } else if (link_status != "up") {
+    problem = "it is a replica whose master_link_status is " + link_status;
+  } else if (silence_seconds > kMaxPrimarySilenceSeconds) {
+    problem =
+        fmt::format("it is a replica whose primary has been silent for {} s", silence_seconds);
+  } else {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(fmt::format(
+      "the source may have old data or none: {}. Import from the primary, or run REPLICAOF NO ONE "
+      "on the source to accept its data",
+      problem));
 }
 
 absl::Status CheckNoEviction(const RedisState& before, const RedisState& after) {

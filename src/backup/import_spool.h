@@ -43,6 +43,8 @@ class ImportSpool {
   // Returns the next keys in the order of AddKey, about `max_bytes` of them, and none at the end.
   // No AddKey may follow.
   absl::StatusOr<std::vector<ImportedKey>> ReadKeys(size_t max_bytes);
+  // Makes ReadKeys start again at the first key.
+  void Rewind() { read_count_ = 0; }
 
  private:
   ImportSpool() = default;

@@ -51,7 +51,7 @@ absl::StatusOr<RedisUrl> ParseRedisUrl(const std::string& url) {
   }
   return RedisUrl{match.length(1) > 0, match[2],
                   fmt::format("{}:{}", match.str(3), match[4].matched ? match.str(4) : "6379"),
-                  match.length(5) > 0 ? match.str(5) : "0"};
+                  match.length(5) > 0 ? std::to_string(std::stoi(match.str(5))) : "0"};
 }
 
 class RedisReader {
@@ -71,6 +71,7 @@ class RedisReader {
     }
     PAIRKV_TRY_VALUE(state, ReadRedisState(connection_));
     initial_state_ = std::move(state);
+    PAIRKV_TRY(CheckSourceIsCurrent(initial_state_, initial_state_));
     for (const auto& [name, value] : initial_state_.info) {
       if (name == "cluster_enabled" && value == "1") {
         report_.warnings.emplace_back("the source is one node of a cluster; import each primary");
@@ -104,6 +105,7 @@ class RedisReader {
       }
     } while (cursor != "0");
     PAIRKV_TRY_VALUE(final_state, ReadRedisState(connection_));
+    PAIRKV_TRY(CheckSourceIsCurrent(initial_state_, final_state));
     PAIRKV_TRY(CheckNoEviction(initial_state_, final_state));
     return std::move(report_);
   }

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <iostream>
 
+#include "backup/import_guard.h"
 #include "backup/import_writer.h"
 #include "backup/json_lines.h"
 #include "backup/redis_reader.h"
@@ -28,6 +29,7 @@ struct ImportFlags {
   std::string source_password_file;
   std::string source_tls_ca_file;
   bool skips_unsupported = false;
+  bool overwrites = false;
   uint32_t timeout_s = 60;
   bool is_quiet = false;
 };
@@ -90,7 +92,12 @@ absl::Status RunImport(const ImportFlags& flags) {
       probe.loop(),
       {.seed_addresses = probe.settings().seed_addresses, .password = probe.settings().password});
   PAIRKV_TRY(probe.Await<absl::Status>([&](auto done) { client->WaitForMap(std::move(done)); }));
-  ImportWriter writer(probe.loop(), *client, std::chrono::seconds(flags.timeout_s));
+  const Duration timeout = std::chrono::seconds(flags.timeout_s);
+  if (!flags.overwrites) {
+    const absl::Status status = CheckClusterHasOnlySpooledKeys(probe, *client, spool, timeout);
+    if (!status.ok()) return AppendToMessage(status, "nothing was written");
+  }
+  ImportWriter writer(probe.loop(), *client, timeout);
   size_t key_count = 0;
   while (true) {
     PAIRKV_TRY_VALUE(keys, spool.ReadKeys(kChunkBytes));
@@ -121,8 +128,7 @@ absl::Status RunImport(const ImportFlags& flags) {
 }  // namespace
 
 void AddImportCommand(CLI::App& app, int& exit_code) {
-  CLI::App& command = *app.add_subcommand(
-      "import", "Write keys from JSON Lines, Redis or Valkey, replacing keys of the same name");
+  CLI::App& command = *app.add_subcommand("import", "Write keys from JSON Lines, Redis or Valkey");
   ImportFlags& flags = BindCommand(command, exit_code, RunImport);
   command
       .add_option("--from,SOURCE", flags.source,
@@ -135,6 +141,8 @@ void AddImportCommand(CLI::App& app, int& exit_code) {
                      "For rediss://, trust this PEM certificate authority");
   command.add_flag("--skip-unsupported", flags.skips_unsupported,
                    "Import the other keys if the server has some of another type or above a limit");
+  command.add_flag("--overwrite", flags.overwrites,
+                   "Import into a cluster with other data, replacing keys of the same name");
   command.add_option("--timeout", flags.timeout_s, "Seconds to wait for an unavailable bucket")
       ->check(CLI::Range(1, 86'400));
   command.add_flag("--quiet", flags.is_quiet, "Print no progress");

@@ -152,6 +152,9 @@ void AddControllerCommand(CLI::App& app, int& exit_code) {
   AddAddressList(command, "--etcd", flags.etcd.endpoints, "The client port of every etcd member")
       ->required();
   command.add_option("--etcd-prefix", flags.etcd.key_prefix, "The prefix of this cluster's keys");
+  command.add_option("--etcd-user", flags.etcd.user, "For an etcd with authentication enabled");
+  command.add_option("--etcd-password-file", flags.etcd_password_file, "That user's password")
+      ->type_name("FILE");
   AddNativeAddresses(command, controller.listen_address, controller.advertise_address);
   command
       .add_option("--initial-nodes", controller.initial_node_count,

@@ -11,6 +11,7 @@
 #include "cli/password_reloader.h"
 #include "cli/stall_responder_thread.h"
 #include "cluster/command_line.h"
+#include "cluster/files.h"
 #include "cluster/gateway_registry.h"
 #include "cluster/process.h"
 #include "cluster/status_macros.h"
@@ -150,6 +151,11 @@ absl::Status RunNode(const NodeFlags& flags) {
       return absl::FailedPreconditionError(
           "cannot read the kernel's boot ID, which identifies this machine; set --host-label");
     }
+    if (IsBootIdReplaced()) {
+      return MarkUsageError(absl::FailedPreconditionError(
+          "this container has a boot ID of its own, so its machine is unknown; set --host-label to "
+          "the name of the physical machine"));
+    }
   }
   FrontEndFlags front_end_flags = flags.front_end;
   ApplyMemoryLimit(flags, options, front_end_flags.resp);
@@ -220,9 +226,20 @@ absl::Status RunController(const ControllerFlags& flags) {
   options.advertise_address = address;
   EtcdOptions etcd = flags.etcd;
   etcd.tls = flags.server.security.tls;
+  if (etcd.user.empty() != flags.etcd_password_file.empty()) {
+    return MarkUsageError(
+        absl::InvalidArgumentError("--etcd-user and --etcd-password-file must be given together"));
+  }
+  PAIRKV_TRY_VALUE(etcd_password, MarkUsageError(ReadPasswordFile(flags.etcd_password_file)));
+  etcd.password = etcd_password;
 
   PAIRKV_TRY_VALUE(loop, StartProcess("controller", flags.server));
-  PAIRKV_TRY_VALUE(store, MarkUsageError(CreateEtcdStore(*loop, std::move(etcd))));
+  absl::Status fatal_error;
+  etcd.on_unsafe_version = [&](const absl::Status& reason) {
+    fatal_error = reason;
+    loop->Stop();
+  };
+  PAIRKV_TRY_VALUE(store, MarkUsageError(CreateEtcdStore(*loop, etcd)));
   PAIRKV_TRY_VALUE(controller, Controller::Start(*loop, std::move(store), std::move(options)));
   HttpServer http(*loop, credentials);
   AddMonitoringRoutes(http, *loop, flags.server.security.tls,
@@ -245,7 +262,8 @@ absl::Status RunController(const ControllerFlags& flags) {
     }
     page.Serve(std::move(settings), std::move(respond));
   });
-  return ServeUntilStopped(*loop, http, flags.server, credentials);
+  PAIRKV_TRY(ServeUntilStopped(*loop, http, flags.server, credentials));
+  return fatal_error;
 }
 
 absl::Status RunGateway(const GatewayFlags& flags) {

@@ -41,6 +41,7 @@ struct ControllerFlags {
   ServerFlags server;
   ControllerOptions controller;
   EtcdOptions etcd;
+  std::string etcd_password_file;
 };
 
 // A gateway runs beside a game server, so it needs no password but the application's.

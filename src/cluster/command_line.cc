@@ -9,6 +9,7 @@
 #include <csignal>
 
 #include "cluster/connection_options.h"
+#include "cluster/number_options.h"
 
 namespace pairkv {
 namespace {
@@ -40,6 +41,7 @@ int RunCommandLine(int argc, char** argv, absl::FunctionRef<void(CLI::App&, int&
   app.option_defaults()->always_capture_default();
   int exit_code = EXIT_SUCCESS;
   add_commands(app, exit_code);
+  RequireDecimalNumbers(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

@@ -13,6 +13,7 @@
 #include "absl/strings/str_split.h"
 #include "cluster/files.h"
 #include "cluster/status_macros.h"
+#include "common/label.h"
 
 namespace pairkv {
 namespace {
@@ -124,7 +125,7 @@ absl::Status ValidateLayout(const std::vector<HostSpec>& hosts, const LayoutOpti
                       options.base_port, port_count, host.node_count));
     }
     if (host.label.empty()) unlabelled_count += host.node_count;
-    if (!host.label.empty() && host.node_count > 0) labels.insert(host.label);
+    if (!host.label.empty() && host.node_count > 0) labels.insert(NormalizeLabel(host.label));
     if (std::filesystem::exists(host.directory / kManifestFileName)) {
       return absl::AlreadyExistsError(
           fmt::format("{} already holds a cluster", host.directory.string()));
@@ -183,7 +184,7 @@ absl::StatusOr<std::vector<HostSpec>> ReadHostsFile(const std::filesystem::path&
       return absl::InvalidArgumentError(fmt::format(
           R"({}: expected "HOST [NODE_COUNT [LABEL]]", found "{}")", line.location, line.text));
     }
-    if (!names.insert(absl::AsciiStrToLower(host.name)).second) {
+    if (!names.insert(NormalizeLabel(host.name)).second) {
       return absl::InvalidArgumentError(
           fmt::format("{}: host {} is listed twice", line.location, host.name));
     }

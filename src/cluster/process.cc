@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/magic.h>
 #include <spawn.h>
+#include <sys/vfs.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -16,6 +18,8 @@
 
 namespace pairkv {
 namespace {
+
+constexpr char kBootIdPath[] = "/proc/sys/kernel/random/boot_id";
 
 struct ProcessStat {
   bool has_exited = false;
@@ -165,8 +169,13 @@ absl::Status StopProcesses(const std::vector<ProcessIdentity>& processes, int si
 }
 
 const std::string& GetBootId() {
-  static const std::string kBootId = ReadFirstLine("/proc/sys/kernel/random/boot_id");
+  static const std::string kBootId = ReadFirstLine(kBootIdPath);
   return kBootId;
+}
+
+bool IsBootIdReplaced() {
+  struct statfs file_system {};
+  return statfs(kBootIdPath, &file_system) == 0 && file_system.f_type != PROC_SUPER_MAGIC;
 }
 
 std::filesystem::path GetExecutablePath() { return GetExecutablePathStorage(); }

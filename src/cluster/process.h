@@ -55,6 +55,9 @@ absl::Status StopProcesses(const std::vector<ProcessIdentity>& processes, int si
 // Identifies the running kernel, which all containers of a machine share. Empty if it is
 // unreadable.
 const std::string& GetBootId();
+// True if another file is mounted over the boot ID, as LXC and systemd-nspawn do for each
+// container.
+bool IsBootIdReplaced();
 
 // The environment variable in which the pairkv program passes its path to pairkv-tools.
 inline constexpr const char* kServerProgramVariable = "PAIRKV_SERVER_PROGRAM";

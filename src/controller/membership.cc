@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "agent/control_agent.h"
+#include "common/label.h"
 #include "controller/registration.h"
 #include "controller/status_report.h"
 
@@ -72,7 +73,7 @@ ClusterView BuildStoredView(const ClusterState& state) {
         .first_trusted_incarnation = record.first_trusted_incarnation(),
         .first_proven_incarnation = record.first_proven_incarnation(),
         .eviction_version = info.is_up ? 0 : record.eviction_version(),
-        .host_hash = std::hash<std::string>()(info.host),
+        .host_hash = std::hash<std::string>()(NormalizeLabel(info.host)),
         .is_usable = info.is_up && record.durable_incarnation() == info.incarnation,
         .is_draining = record.is_draining(),
         .is_removed = record.is_removed(),

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "agent/messages.h"
+#include "common/label.h"
 #include "common/planted_bug.h"
 
 namespace pairkv {
@@ -109,11 +110,12 @@ std::string ChooseHostLabel(const ClusterState& state, const control::Registrati
   if (old_info == nullptr) return registration.host();
   for (const NodeInfo& info : state.map().nodes()) {
     if (info.node == old_info->node || !info.is_up || IsUnverified(state, info.node) ||
-        info.host != registration.host()) {
+        !AreLabelsEqual(info.host, registration.host())) {
       continue;
     }
-    if (old_info->host != info.host || state.FindRecord(info.node)->machine_id() ==
-                                           state.FindRecord(old_info->node)->machine_id()) {
+    if (!AreLabelsEqual(old_info->host, info.host) ||
+        state.FindRecord(info.node)->machine_id() ==
+            state.FindRecord(old_info->node)->machine_id()) {
       return fmt::format("{:.240}-{:.8}", registration.host(), registration.machine_id());
     }
   }

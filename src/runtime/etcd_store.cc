@@ -17,6 +17,7 @@
 #include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/strip.h"
+#include "runtime/resolver.h"
 #include "runtime/tls.h"
 
 namespace pairkv {
@@ -25,6 +26,9 @@ namespace {
 using nlohmann::json;
 
 constexpr int kHttpOk = 200;
+constexpr int kHttpBadRequest = 400;
+constexpr int kHttpUnauthorized = 401;
+constexpr char kRangePath[] = "/v3/kv/range";
 constexpr size_t kMaxErrorBytes = 200;
 // The gateway of etcd 3.4.16 fails on a reply above 4 MiB, and a value has up to 1 MiB.
 constexpr int kKeysPerPage = 3;
@@ -37,12 +41,14 @@ Time ReadClock() {
   return std::chrono::duration_cast<Time>(std::chrono::steady_clock::now().time_since_epoch());
 }
 
-struct Endpoint {
+struct EtcdEndpoint {
   std::string name;
   std::unique_ptr<httplib::ClientImpl> client;
+  // The result of the version check. Any error resets it, because the member may have restarted.
+  std::optional<absl::Status> version_status;
 };
 
-absl::StatusOr<Endpoint> CreateEndpoint(const std::string& name, const EtcdOptions& options) {
+absl::StatusOr<EtcdEndpoint> CreateEndpoint(const std::string& name, const EtcdOptions& options) {
   absl::string_view address = name;
   const TlsOptions& tls = options.tls;
   const bool uses_tls = absl::ConsumePrefix(&address, "https://") ||
@@ -60,7 +66,8 @@ absl::StatusOr<Endpoint> CreateEndpoint(const std::string& name, const EtcdOptio
   }
   const std::string host(
       absl::StripSuffix(absl::StripPrefix(address.substr(0, colon_index), "["), "]"));
-  Endpoint endpoint{name};
+  if (absl::Status status = CheckHostIsDecimal(host); !status.ok()) return status;
+  EtcdEndpoint endpoint{name};
   if (uses_tls) {
     auto client =
         std::make_unique<httplib::SSLClient>(host, port, tls.certificate_file, tls.key_file);
@@ -90,17 +97,49 @@ bool DecodeBytesField(const json& object, const char* name, std::string& bytes) 
          (field->is_string() && absl::Base64Unescape(field->get_ref<const std::string&>(), &bytes));
 }
 
-// Returns kUnavailable if `request` was never sent, and kDeadlineExceeded if it has no reply.
-absl::StatusOr<json> PostToEndpoint(const Endpoint& endpoint, const char* path, const json& request,
-                                    Duration timeout) {
+void SetEndpointTimeout(const EtcdEndpoint& endpoint, Duration timeout) {
   endpoint.client->set_connection_timeout(timeout);
   endpoint.client->set_read_timeout(timeout);
   endpoint.client->set_write_timeout(timeout);
+}
+
+// Returns kUnavailable unless the member may be used. The path needs no authentication.
+absl::Status CheckEtcdVersion(EtcdEndpoint& endpoint, Duration timeout) {
+  if (endpoint.version_status && endpoint.version_status->ok()) return absl::OkStatus();
+  SetEndpointTimeout(endpoint, timeout);
+  const httplib::Result result = endpoint.client->Get("/version");
+  if (!result) {
+    return absl::UnavailableError(fmt::format("etcd at {}: HTTP error {} for /version",
+                                              endpoint.name, httplib::to_string(result.error())));
+  }
+  const json reply = json::parse(result->body, nullptr, /*allow_exceptions=*/false);
+  const json field = reply.is_object() ? reply.value("etcdserver", json()) : json();
+  const std::string version = field.is_string() ? field.get<std::string>() : "";
+  const std::string release = version.substr(0, version.find_first_of("-+"));
+  endpoint.version_status = absl::OkStatus();
+  if (release == "3.5.0" || release == "3.5.1" || release == "3.5.2") {
+    endpoint.version_status = absl::UnavailableError(
+        fmt::format("etcd at {} has version {}, which can lose committed transactions when it is "
+                    "killed; upgrade it to 3.5.3 or later",
+                    endpoint.name, release));
+  }
+  return *endpoint.version_status;
+}
+
+// Returns kUnavailable if `request` was never sent, kDeadlineExceeded if it has no reply, and
+// kUnauthenticated if etcd has refused `token`.
+absl::StatusOr<json> PostToEndpoint(const EtcdEndpoint& endpoint, const char* path,
+                                    const json& request, const std::string& token,
+                                    Duration timeout) {
+  SetEndpointTimeout(endpoint, timeout);
   // An error reply ends in an HTTP trailer, on which cpp-httplib fails and drops the response.
   int http_status = 0;
   std::string body;
-  httplib::Request post{.method = "POST", .path = path, .body = request.dump()};
+  httplib::Request post{.method = "POST",
+                        .path = path,
+                        .body = request.dump(-1, ' ', false, json::error_handler_t::replace)};
   post.set_header("Content-Type", "application/json");
+  if (!token.empty()) post.set_header("Authorization", token);
   post.response_handler = [&](const httplib::Response& response) {
     http_status = response.status;
     return true;
@@ -117,8 +156,15 @@ absl::StatusOr<json> PostToEndpoint(const Endpoint& endpoint, const char* path, 
   const std::string prefix = fmt::format("etcd at {}: ", endpoint.name);
   if (http_status != 0) {
     if (reply.is_object() && reply.value("error", json()).is_string()) body = reply["error"];
-    return absl::UnknownError(fmt::format("{}HTTP status {}: {}", prefix, http_status,
-                                          absl::CEscape(body.substr(0, kMaxErrorBytes))));
+    const bool needs_token =
+        http_status == kHttpUnauthorized ||
+        (http_status == kHttpBadRequest && absl::StrContains(body, "user name is empty")) ||
+        absl::StrContains(body, "revision of auth store is old") ||
+        absl::StrContains(body, "revision in header is old");
+    return absl::Status(
+        needs_token ? absl::StatusCode::kUnauthenticated : absl::StatusCode::kUnknown,
+        fmt::format("{}HTTP status {}: {}", prefix, http_status,
+                    absl::CEscape(body.substr(0, kMaxErrorBytes))));
   }
   if (error == httplib::Error::Read) {
     return absl::DeadlineExceededError(fmt::format(
@@ -132,7 +178,7 @@ absl::StatusOr<json> PostToEndpoint(const Endpoint& endpoint, const char* path, 
 // Blocking calls to etcd; only the worker thread uses it.
 class EtcdClient {
  public:
-  EtcdClient(std::vector<Endpoint> endpoints, EtcdOptions options)
+  EtcdClient(std::vector<EtcdEndpoint> endpoints, EtcdOptions options)
       : endpoints_(std::move(endpoints)), options_(std::move(options)) {}
 
   absl::StatusOr<std::vector<ConfigStore::Item>> ReadRange(const ConfigStore::KeyRange& range) {
@@ -140,7 +186,7 @@ class EtcdClient {
     request["limit"] = kKeysPerPage;
     std::vector<ConfigStore::Item> items;
     while (true) {
-      const absl::StatusOr<json> reply = Post("/v3/kv/range", request);
+      const absl::StatusOr<json> reply = Post(kRangePath, request);
       if (!reply.ok()) return reply.status();
       if (!reply->contains("kvs") || reply->at("kvs").empty()) return items;
       for (const json& entry : reply->at("kvs")) {
@@ -199,7 +245,7 @@ class EtcdClient {
     for (size_t offset = 0; offset < endpoints_.size(); ++offset) {
       const size_t index = (endpoint_index_ + offset) % endpoints_.size();
       const absl::StatusOr<json> reply =
-          PostToEndpoint(endpoints_[index], "/v3/maintenance/status", json::object(),
+          PostToEndpoint(endpoints_[index], "/v3/maintenance/status", json::object(), token_,
                          options_.request_timeout / kLeaderQueryTimeoutDivisor);
       if (reply.ok() && reply->contains("leader") &&
           reply->at("leader") == reply->at("header").value("member_id", json())) {
@@ -207,6 +253,15 @@ class EtcdClient {
         return;
       }
     }
+  }
+
+  // Returns OK unless every endpoint has an unsafe version, and no request has ever succeeded.
+  absl::Status GetStartupRefusal() const {
+    const auto is_unsafe = [](const EtcdEndpoint& endpoint) {
+      return endpoint.version_status && !endpoint.version_status->ok();
+    };
+    if (has_succeeded_ || !std::ranges::all_of(endpoints_, is_unsafe)) return absl::OkStatus();
+    return endpoints_.front().version_status.value_or(absl::OkStatus());
   }
 
  private:
@@ -218,15 +273,50 @@ class EtcdClient {
     return {{"key", EncodeKey(range.begin)}, {"range_end", EncodeKey(range.end)}};
   }
 
+  // A request that etcd refuses for its token has not applied, so it is resent with a new one.
+  absl::StatusOr<json> PostWithToken(const EtcdEndpoint& endpoint, const char* path,
+                                     const json& request) {
+    absl::StatusOr<json> reply = PostToEndpoint(endpoint, path, request, token_, timeout_);
+    if (!absl::IsUnauthenticated(reply.status())) return reply;
+    if (options_.user.empty()) {
+      return absl::UnauthenticatedError(fmt::format("{}; set --etcd-user and --etcd-password-file",
+                                                    std::string(reply.status().message())));
+    }
+    token_.clear();
+    reply = PostToEndpoint(endpoint, "/v3/auth/authenticate",
+                           {{"name", options_.user}, {"password", options_.password}}, token_,
+                           timeout_);
+    if (!reply.ok()) return reply;
+    if (const json token = reply->value("token", json()); token.is_string()) token_ = token;
+    return PostToEndpoint(endpoint, path, request, token_, timeout_);
+  }
+
+  // A member with an unsafe version gets no write, and its answer to a read is dropped.
+  absl::StatusOr<json> PostToSafeVersion(EtcdEndpoint& endpoint, const char* path,
+                                         const json& request) {
+    const bool is_read = std::string_view(path) == kRangePath;
+    absl::Status status = is_read ? absl::OkStatus() : CheckEtcdVersion(endpoint, timeout_);
+    if (!status.ok()) return status;
+    absl::StatusOr<json> reply = PostWithToken(endpoint, path, request);
+    if (reply.ok()) {
+      status = CheckEtcdVersion(endpoint, timeout_);
+    } else {
+      endpoint.version_status.reset();
+    }
+    if (!status.ok()) return status;
+    return reply;
+  }
+
   // Moves to the next endpoint after any error, but only resends a request that was never sent.
   absl::StatusOr<json> Post(const char* path, const json& request) {
     absl::StatusOr<json> reply;
     for (size_t attempt = 0; attempt < endpoints_.size(); ++attempt) {
       const Time start_time = ReadClock();
       if (start_time >= timeout_end_time_) timeout_ = options_.request_timeout;
-      reply = PostToEndpoint(endpoints_[endpoint_index_], path, request, timeout_);
+      reply = PostToSafeVersion(endpoints_[endpoint_index_], path, request);
       const Duration latency = ReadClock() - start_time;
       if (reply.ok()) {
+        has_succeeded_ = true;
         unanswered_count_ = 0;
         raft_term_ = reply->at("header").value("raft_term", json());
         ExtendTimeout(kTimeoutPerLatency * latency);
@@ -247,9 +337,11 @@ class EtcdClient {
     timeout_end_time_ = ReadClock() + kTimeoutRetention;
   }
 
-  std::vector<Endpoint> endpoints_;
+  std::vector<EtcdEndpoint> endpoints_;
   EtcdOptions options_;
   size_t endpoint_index_ = 0;
+  std::string token_;  // Of `options_.user`; valid on every member.
+  bool has_succeeded_ = false;
   Duration timeout_{};
   Time timeout_end_time_ = Time::min();
   size_t unanswered_count_ = 0;  // Consecutive requests that timed out.
@@ -262,8 +354,11 @@ class EtcdClient {
 
 class EtcdStore final : public ConfigStore {
  public:
-  EtcdStore(EventLoop& loop, EtcdClient client)
-      : loop_(loop), client_(std::move(client)), worker_([this] { RunWorker(); }) {}
+  EtcdStore(EventLoop& loop, std::vector<EtcdEndpoint> endpoints, const EtcdOptions& options)
+      : loop_(loop),
+        client_(std::move(endpoints), options),
+        on_unsafe_version_(options.on_unsafe_version),
+        worker_([this] { RunWorker(); }) {}
 
   // Waits for the request in progress.
   ~EtcdStore() override {
@@ -305,6 +400,11 @@ class EtcdStore final : public ConfigStore {
     pthread_sigmask(SIG_BLOCK, &signals, nullptr);
     while (Callback job = TakeJob()) {
       job();
+      if (absl::Status status = client_.GetStartupRefusal(); !status.ok() && on_unsafe_version_) {
+        loop_.Post([this, is_alive = is_alive_, status = std::move(status)] {
+          if (*is_alive) on_unsafe_version_(status);
+        });
+      }
       client_.CompactIfDue();
       client_.FindLeaderIfDue();
     }
@@ -321,6 +421,7 @@ class EtcdStore final : public ConfigStore {
 
   EventLoop& loop_;
   EtcdClient client_;
+  const std::function<void(const absl::Status&)> on_unsafe_version_;
   const std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);  // Read on the loop only.
   std::mutex mutex_;
   std::condition_variable has_work_;
@@ -331,15 +432,16 @@ class EtcdStore final : public ConfigStore {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<ConfigStore>> CreateEtcdStore(EventLoop& loop, EtcdOptions options) {
+absl::StatusOr<std::unique_ptr<ConfigStore>> CreateEtcdStore(EventLoop& loop,
+                                                             const EtcdOptions& options) {
   if (options.endpoints.empty()) return absl::InvalidArgumentError("no etcd endpoint is given");
-  std::vector<Endpoint> endpoints;
+  std::vector<EtcdEndpoint> endpoints;
   for (const std::string& name : options.endpoints) {
-    absl::StatusOr<Endpoint> endpoint = CreateEndpoint(name, options);
+    absl::StatusOr<EtcdEndpoint> endpoint = CreateEndpoint(name, options);
     if (!endpoint.ok()) return endpoint.status();
     endpoints.push_back(*std::move(endpoint));
   }
-  return std::make_unique<EtcdStore>(loop, EtcdClient(std::move(endpoints), std::move(options)));
+  return std::make_unique<EtcdStore>(loop, std::move(endpoints), options);
 }
 
 }  // namespace pairkv

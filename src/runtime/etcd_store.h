@@ -1,7 +1,8 @@
-// The ConfigStore on etcd's JSON gateway (etcd 3.4 or later).
+// The ConfigStore on etcd's JSON gateway (etcd 3.4 or later, except 3.5.0 to 3.5.2).
 #ifndef PAIRKV_RUNTIME_ETCD_STORE_H_
 #define PAIRKV_RUNTIME_ETCD_STORE_H_
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -22,10 +23,16 @@ struct EtcdOptions {
   // After this many swaps the store compacts etcd's history, of all keys, up to the revision of
   // its previous compaction. 0 leaves that to etcd's --auto-compaction-retention.
   uint32_t swaps_per_compaction = 1000;
+  // For etcd's own authentication. They are unused while that is disabled.
+  std::string user;
+  std::string password;
+  // Runs on the loop if every endpoint has an unsafe version before any request has succeeded.
+  std::function<void(const absl::Status&)> on_unsafe_version;
 };
 
 // `loop` outlives the store. No endpoint needs to be reachable yet.
-absl::StatusOr<std::unique_ptr<ConfigStore>> CreateEtcdStore(EventLoop& loop, EtcdOptions options);
+absl::StatusOr<std::unique_ptr<ConfigStore>> CreateEtcdStore(EventLoop& loop,
+                                                             const EtcdOptions& options);
 
 }  // namespace pairkv
 

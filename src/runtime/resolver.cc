@@ -1,5 +1,6 @@
 #include "runtime/resolver.h"
 
+#include <arpa/inet.h>
 #include <netdb.h>
 
 #include <algorithm>
@@ -22,6 +23,7 @@ Endpoints ResolveAddress(const std::string& address, int flags) {
     return absl::InvalidArgumentError(
         fmt::format("address \"{}\" is not of the form host:port", absl::CEscape(address)));
   }
+  if (absl::Status status = CheckHostIsDecimal(host); !status.ok()) return status;
   addrinfo hints{};
   hints.ai_socktype = SOCK_STREAM;
   hints.ai_flags = AI_NUMERICSERV | flags;
@@ -50,6 +52,16 @@ std::string GetHost(const std::string& address) {
   std::string host = address.substr(0, address.rfind(':'));
   if (host.starts_with('[') && host.ends_with(']')) return host.substr(1, host.size() - 2);
   return host;
+}
+
+absl::Status CheckHostIsDecimal(const std::string& host) {
+  in_addr address{};
+  if (inet_aton(host.c_str(), &address) == 0 || inet_pton(AF_INET, host.c_str(), &address) == 1) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(
+      fmt::format("IPv4 address \"{}\" must be four decimal numbers without leading zeros",
+                  absl::CEscape(host)));
 }
 
 Endpoints ParseAddress(const std::string& address) {

@@ -30,6 +30,9 @@ using Endpoints = absl::StatusOr<std::vector<Endpoint>>;
 // Returns the host part of `address`, without the brackets of an IPv6 literal.
 std::string GetHost(const std::string& address);
 
+// Refuses the legacy forms of an IPv4 address, in which getaddrinfo reads "10.0.0.010" as 10.0.0.8.
+absl::Status CheckHostIsDecimal(const std::string& host);
+
 // Returns kNotFound if `address` has a host name instead of a numeric host.
 Endpoints ParseAddress(const std::string& address);
 // Blocks while it looks up a host name. Returns kNotFound if a name server denies that the name

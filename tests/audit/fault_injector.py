@@ -388,7 +388,7 @@ class FaultInjector:
     def load_bench_accounts(self) -> Iterator[Cluster]:
         """Yields the cluster with one of its binaries, and then checks the ledger."""
         bench = Cluster(self.random.choice(self.cluster.binaries), self.cluster.directory)
-        bench.run_command(*BENCH_ARGUMENTS, "--phase=load")
+        self.cluster.run_command(*BENCH_ARGUMENTS, "--phase=load", "--overwrite")
         yield bench
         self.cluster.wait_for_repair("`bench`")
         bench.run_command(*BENCH_ARGUMENTS, "--phase=audit")

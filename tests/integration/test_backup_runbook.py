@@ -72,6 +72,13 @@ def test_every_block_has_a_test():
     assert list(map(len, read_procedures().values())) == [2, 1, 1, 1, 1, 2]
 
 
+def test_backup_block_is_a_crontab_command():
+    """cron ends a command at a newline or a percent sign, and runs it with sh."""
+    command = read_procedures()["Back up every minute"][0].strip()
+    assert not {"%", "\n"} & set(command)
+    subprocess.run(["sh", "-n", "-c", command], check=True)
+
+
 def test_back_up_every_minute(run_block, tmp_path):
     old_directory = tmp_path / "backups/2001-01-01"
     old_directory.mkdir(parents=True)
@@ -121,6 +128,7 @@ def test_audit_and_repair_accounts(run_block, cluster):
 
 
 def test_move_from_redis(run_block, cluster, base_port):
+    cluster.connect().delete(*WALLETS)
     with run_redis("redis-server", base_port) as source:
         source.hset("inventory:1", "sword", 1)
         run_block("Move from Redis or Valkey", REDIS=f"redis://127.0.0.1:{base_port}/0")

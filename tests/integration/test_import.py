@@ -17,7 +17,7 @@ def test_export_and_import_keep_every_byte(cluster, start_cluster, tmp_path):
     target = start_cluster(node_count=2, bucket_count=7)
     target.connect().set("hash", "a string")
     target.connect().hset("binary names", "stale field", 1)
-    assert target.run_json("import", tmp_path / "keys.jsonl")["replaced_keys"] == 2
+    assert target.run_json("import", tmp_path / "keys.jsonl", "--overwrite")["replaced_keys"] == 2
     assert read_keys(target.connect()) == read_keys(source)
     lines = run_pairkv("backup", "export", tmp_path / "backups", "--prefix", "large").stdout
     assert sorted(json.loads(line)["key"] for line in lines.splitlines()) == ["large", "large hash"]

@@ -35,7 +35,8 @@ def test_hash_at_the_size_limit_survives_a_restart_and_an_export(start_cluster, 
     large = {"key": "k" * 1024, "type": "hash", "fields": fields, "expires_at_ms": 2**62}
     records = [build_hash("before", 2), large, {"key": "later", "type": "string", "value": "v"}]
     cluster.connect().set(large["key"], "replaced")
-    assert cluster.run_json("import", write_records(tmp_path, *records))["replaced_keys"] == 1
+    report = cluster.run_json("import", write_records(tmp_path, *records), "--overwrite")
+    assert report["replaced_keys"] == 1
     cluster.stop()
     cluster.run("cluster", "up")
     cluster.run("verify")
@@ -49,7 +50,7 @@ def test_hash_above_the_memory_limit_keeps_the_old_value(start_cluster, tmp_path
     cluster = start_cluster(TIMEOUT_FLAG, flag, node_count=2, bucket_count=1)
     cluster.connect().hset("hash", "old", "value")
     path = write_records(tmp_path, build_hash("hash", 530_000, ""))
-    assert "does not fit" in cluster.run("import", path, check=False).stderr
+    assert "does not fit" in cluster.run("import", path, "--overwrite", check=False).stderr
     assert cluster.connect().hlen("hash") == 1
 
 
@@ -58,5 +59,7 @@ def test_earlier_format_refuses_the_hash_whole(start_cluster, tmp_path):
     cluster = start_cluster(flag, node_count=2, bucket_count=1)
     cluster.connect().hset("hash", "old", "value")
     path = write_records(tmp_path, build_hash("hash", 100_000))
-    assert "needs cluster format 4" in cluster.run("import", path, check=False).stderr
+    assert (
+        "needs cluster format 4" in cluster.run("import", path, "--overwrite", check=False).stderr
+    )
     assert cluster.connect().hlen("hash") == 1

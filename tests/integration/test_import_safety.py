@@ -128,7 +128,7 @@ def test_expired_line_leaves_the_live_key(cluster, tmp_path):
         {"key": "string", "type": "string", "value": "old"} | expiry,
         {"key": "hash", "type": "hash", "fields": {"field": "old"}} | expiry,
     )
-    report = cluster.run_json("import", path)
+    report = cluster.run_json("import", path, "--overwrite")
     assert client.mget("string", "hash") == [b"live", b"live"]
     assert (report["keys"], list_skipped_keys(report)) == (0, ["hash", "string"])
 

@@ -18,7 +18,7 @@ def test_last_line_of_a_key_decides_whether_it_is_skipped(start_cluster, tmp_pat
     ]
     path = tmp_path / "keys.jsonl"
     path.write_text("\n".join(json.dumps(record | {"type": "string"}) for record in records))
-    report = cluster.run_json("import", path)
+    report = cluster.run_json("import", path, "--overwrite")
     assert client.mget("skipped", "imported") == [b"live", b"last"]
     assert report["keys"] == 1
     assert [item["key"] for item in report["skipped_keys"]] == ["skipped"]

@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <map>
 
+#include "cluster/number_options.h"
 #include "tests/simulation/cluster/seed_pool.h"
 
 namespace pairkv {
@@ -64,6 +65,7 @@ int main(int argc, char** argv) {
   app.add_flag("--trace", is_tracing, "Print every event of one seed")->excludes(count);
   app.add_option("--bug", bug_name, "A bug to plant; needs the `planted` preset")
       ->check(CLI::IsMember(bugs));
+  pairkv::RequireDecimalNumbers(app);
   CLI11_PARSE(app, argc, argv);
 
   if (!bug_name.empty()) pairkv::PlantBug(bugs.at(bug_name));
