@@ -1,7 +1,8 @@
 """Times one RESP port, and prints commands or transactions per second for each workload.
 
 Usage: resp_benchmark.py PORT[,PORT ...] [WORKLOAD_NAME_PREFIX ...]
-Point it at a scratch cluster: it overwrites keys named key:*. The read workloads expect the keys
+Point it at a scratch cluster with --require-tokens=false: it overwrites keys named key:*.
+The read workloads expect the keys
 of "bulk load". The "hot key p99" workloads print a latency instead. The "spread" workloads use
 every PORT, and the others only the first.
 See journal/resp-front-end.md.

@@ -80,7 +80,8 @@ def start_pairkv(options: argparse.Namespace) -> Iterator[Target]:
     with tempfile.TemporaryDirectory(dir=options.data_directory) as parent:
         location = ["--dir", str(Path(parent) / "cluster")]
         layout = [f"--nodes={options.nodes}", f"--base-port={options.base_port}"]
-        layout += options.cluster_flag
+        # The loads that use RESP directly send plain writes, and never resend.
+        layout += ["--node-flag=--require-tokens=false", *options.cluster_flag]
         cluster = [str(options.binary), "cluster"]
         subprocess.run([*cluster, "up", *location, *layout], check=True, stdout=subprocess.DEVNULL)
         try:

@@ -35,7 +35,7 @@ def main() -> int:
             time.sleep(0.1 * send_index)
         try:
             print(f"committed, balance {send_trade(client, sys.argv[2])}")
-        except (redis.RedisError, ValueError) as error:
+        except redis.RedisError as error:
             if str(error).startswith("CHECKFAILED"):
                 print("check_failed")
                 return 1

@@ -77,6 +77,7 @@ the present.
 - [token-groups](token-groups.md): many tokens in one transaction
 - [gateway-trades](gateway-trades.md): provisional values for RESP trades, not merged
 - [large-replies](large-replies.md): bounding large and unread replies
+- [tokens-by-default](tokens-by-default.md): refusing what a resend can repeat, instead of predicting resends
 - [stock-clients](stock-clients.md): libraries that resend by themselves
 
 ## Network and event loop

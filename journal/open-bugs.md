@@ -11,7 +11,6 @@ The README has the effect of each row.
 | ID | Trigger | State | Expected failure | Record |
 | --- | --- | --- | --- | --- |
 | | **Lost data and wrong answers** | | | |
-| W4, 2.3 | A server crashes under a write without a token, or stops while the client pauses for over 3 s in a pipeline or after `WATCH` | impossible | `test_a_resent_pipeline_applies_once`, `test_the_rest_of_an_interrupted_block_does_not_apply`, `test_a_stop_drops_no_idle_watch` | [w4-close-repeats-writes](bugs/bug-w4-close-repeats-writes.md), [block-resent-in-part](bugs/bug-block-resent-in-part.md) |
 | W11, 2.4 | A token without an issue time is resent after its retention, through a client or gateway that does not know its first send | impossible; fixed with an issue time | `test_caller_disconnected_for_the_whole_retention_pays_once` | [w11-token-applies-twice](bugs/bug-w11-token-applies-twice.md) |
 | W11 | Before format 4 is active, and with a retention above the default, a long outage precedes a failover or `backup recover` | fixed up to the default; format 3 stores no retention | `LongTtlSurvivesAnOutageThatAWriteFollows` | [w11-token-applies-twice](bugs/bug-w11-token-applies-twice.md), [restore-drops-extended-tokens](bugs/bug-restore-drops-extended-tokens.md) |
 | W16, 1.3 | One holder's disk is lost, and the other's is [rolled back](../docs/guarantees.md#what-cannot-be-detected) across a reboot | impossible | `test_only_disk_is_refused_after_a_rollback_and_a_reboot` | [w16-only-disk-lacks-a-write](bugs/bug-w16-only-disk-lacks-a-write.md) |
@@ -20,9 +19,6 @@ The README has the effect of each row.
 | W15, 1.4 | etcd is restored, and only nodes that missed everything since its snapshot start | impossible | `test_restored_etcd_is_detected_by_nodes_that_missed_the_later_history` | [w15-etcd-goes-backwards](bugs/bug-w15-etcd-goes-backwards.md) |
 | 2.6, 2.8 | A client reaches only a copied node at an original address, or a copied etcd member is started by hand | impossible | `test_gateway_that_reaches_no_original_node_writes_nothing_to_a_copy`, `test_copied_etcd_member_does_not_know_the_original` | [2-6-copied-node-address](bugs/bug-2-6-copied-node-address.md), [w15-etcd-goes-backwards](bugs/bug-w15-etcd-goes-backwards.md) |
 | X19 | `SCAN` runs beside a transaction | impossible for a whole iteration; an atomic page is not built | `test_scan_returns_no_part_of_a_transaction` | [x19-dbsize-is-no-snapshot](bugs/bug-x19-dbsize-is-no-snapshot.md) |
-| new | A block with `WATCH` and a token is resent on another connection | **open, fix left to try** | `test_token_keeps_its_watch_on_another_connection` | [resent-block-loses-watch](bugs/bug-resent-block-loses-watch.md) |
-| new | With key ordering, a write follows thousands of commands behind a refused block with a token | **partly fixed, fix left to try** | `NoUnreadWriteOfItsPipelinePassesARefusedTokenBlock` | [write-passes-refused-token-block](bugs/bug-write-passes-refused-token-block.md) |
-| regression | phpredis 5 reads a server's [closing reply](../docs/redis-clients.md#when-a-server-closes-a-connection) in `scan`, `ping` or `rawCommand` | **partly fixed, fix left to try** | `test_phpredis_scan_is_not_empty_after_the_closing_reply`, `test_phpredis_reconnects_after_a_raw_command_reads_the_closing_reply` | [closing-reply-read-as-value](bugs/bug-closing-reply-read-as-value.md) |
 | | **Crashes** | | | |
 | new | A node of a few hundred MiB gets hundreds of large writes beside a paused backup, or many token results of over 10 MB | **open**; one attempt failed | `test_burst_of_overwrites_ends_no_full_node` | [burst-of-writes-exhausts-memory](bugs/bug-burst-of-writes-exhausts-memory.md), [stored-results-exhaust-memory](bugs/bug-stored-results-exhaust-memory.md) |
 | new | Dozens of blocks with tokens fail the `CHECK` of a value of megabytes, on a small node | **open, not attempted** | `test_failed_checks_of_a_large_value_fit_a_small_node` | [failed-checks-exhaust-memory](bugs/bug-failed-checks-exhaust-memory.md) |
@@ -48,7 +44,6 @@ The README has the effect of each row.
 | 5.3, X21 | A write ends with `-UNKNOWN` | attempted and undone: the fix needs a clock | `test_write_of_a_healthy_key_succeeds_after_an_unknown_write` | [5-3-healthy-writes-after-unknown](bugs/bug-5-3-healthy-writes-after-unknown.md) |
 | P1 | A pipelined `TXN.ID` block from before format 4, a restore or a forced recovery is resent while an unrelated bucket is down | partly fixed | `test_replay_of_a_merged_format_3_block_needs_no_other_bucket` | [p1-merged-token-records](bugs/bug-p1-merged-token-records.md) |
 | new (G9) | A token is replayed while a node of its keys is paused | attempted and undone: replays deadlocked | `test_returned_replay_causes_no_conflict` | [returned-replay-causes-conflict](bugs/bug-returned-replay-causes-conflict.md) |
-| regression (R16) | A client that has written stalls inside a command | narrowed: the price of R15 | `test_a_stalled_client_does_not_delay_a_stop` | [w4-close-repeats-writes](bugs/bug-w4-close-repeats-writes.md) |
 | new | `EXEC` gets an error in phpredis 5 | a defect of the library | `test_phpredis_reports_a_failed_check` | [exec-error-blocks-phpredis](bugs/bug-exec-error-blocks-phpredis.md) |
 | 5.2 | `TryCommit` meets a lock whose home is down | the price of G9: the owner may have returned | `ConflictIsReportedWhileTheOwnersHomeIsDown` | [finished-lock-owners](finished-lock-owners.md) |
 | G22 | A node's event loop hangs, but its process runs | the price of 6.10 | `HungEventLoopIsDetectedAsQuicklyAsAPause` | [6-10-busy-node-evicted](bugs/bug-6-10-busy-node-evicted.md) |
@@ -222,7 +217,6 @@ Each counts as open. G22, G26, K10, K13 and L3 are in the table above; the other
 - K10: below format 4, `import` refuses a hash above one transaction's limits (5.7).
 - K12, K13: `backup recover` proves nothing from a crashed cluster of 0.2.0, or from copies alone (W7).
 - L3, L10: a bucket above a tenth of a node's capacity gets `-OOM` earlier (U6).
-- O4: a stop waits for up to 11 minutes for clients that read slowly (W4).
 - R8: `GETV` and `WATCH` of a contended key wait (U8).
 - S5: above 256 unauthenticated TLS sessions, one may be closed after 4 s (C1).
 - L1, G19: a token's results above 64 KiB get `-OOM` unless 12 times their size is free (stored results).

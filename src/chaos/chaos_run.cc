@@ -119,6 +119,8 @@ absl::Status RunChaos(const ChaosOptions& options, ChaosReport& report) {
         "{} exists; chaos destroys data, so --dir must name a new directory", directory.string()));
   }
   LayoutOptions layout = options.layout;
+  // The workload has writes with and without tokens, and resends only the former.
+  layout.node_arguments.emplace_back("--require-tokens=false");
   const bool has_partitions = std::any_of(options.fault_names.begin(), options.fault_names.end(),
                                           FaultInjector::NeedsNetworkNamespace);
   if (has_partitions) {

@@ -1,4 +1,5 @@
-// Configuration files: lines of "name = value", where a name is a long flag without its dashes.
+// Settings outside the command line: environment variables, and files with lines of "name = value",
+// where a name is a long flag without its dashes.
 #ifndef PAIRKV_CLI_CONFIG_FILE_H_
 #define PAIRKV_CLI_CONFIG_FILE_H_
 
@@ -6,8 +7,9 @@
 
 namespace pairkv {
 
-// Adds --config to `command`. It must be the first option, so that the file is read before the
-// others are converted and checked. A flag on the command line overrides the file.
+// Adds --config to `command`, and reads each flag from PAIRKV_<FLAG> too. It must be the first
+// option, so that both are read before the others are converted and checked. The command line
+// overrides the environment, which overrides the file.
 void AddConfigFileOption(CLI::App& command);
 
 }  // namespace pairkv

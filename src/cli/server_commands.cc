@@ -62,7 +62,17 @@ void AddFrontEndFlags(CLI::App& command, FrontEndFlags& flags) {
       command, "--max-resp-buffer-bytes", flags.resp.max_buffer_bytes,
       "The limit on the buffers of all RESP connections; at most a quarter of the free memory");
   command.add_flag("--require-tokens", flags.resp.requires_tokens,
-                   "Refuse every RESP write that is not in a MULTI block with TXN.ID");
+                   "Refuse a RESP write without a token, and WATCH; on unless set to false");
+  command
+      .add_option("--tokenless-prefix", flags.resp.tokenless_prefixes,
+                  "Keys with this prefix need no token, and a resent write of one may apply twice; "
+                  "repeatable")
+      ->check([](const std::string& prefix) {
+        return prefix.empty() ? "the prefix is empty; use --require-tokens=false for all keys" : "";
+      })
+      ->allow_extra_args(false)
+      ->default_str("")
+      ->type_name("PREFIX");
   command
       .add_option_function<uint32_t>(
           "--reply-timeout-ms",

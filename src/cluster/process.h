@@ -45,7 +45,7 @@ bool IsRunningInOtherDirectory(const ProcessIdentity& process,
 absl::Status SignalProcess(const ProcessIdentity& process, int signal_number);
 
 // A stopping server waits this long for a RESP client that is still reading its replies.
-inline constexpr std::chrono::seconds kFrontEndShutdownTimeout = std::chrono::minutes(10);
+inline constexpr std::chrono::seconds kFrontEndShutdownTimeout{20};
 
 // Sends `signal_number` and SIGCONT, and waits until all have exited. After `timeout` it sends
 // SIGKILL, and returns an error.

@@ -57,12 +57,19 @@ void CommandContext::Fail(std::string_view message) {
 }
 
 void CommandContext::FailArity() {
-  Fail(fmt::format("ERR wrong number of arguments for '{}' command", spec.name));
+  Fail(fmt::format("ERR wrong number of arguments for '{}' command", spec->name));
 }
 
 void CommandContext::FailSubcommand() {
   Fail(fmt::format("ERR unknown subcommand or wrong number of arguments for {} of '{}'",
-                   QuoteArgument(arguments[1]), spec.name));
+                   QuoteArgument(arguments[1]), spec->name));
+}
+
+void CommandContext::FailWithServerFlags(std::string_view problem) {
+  Fail(fmt::format(
+      "ERR {}. Or start the server with --tokenless-prefix PREFIX or --require-tokens=false, which "
+      "allow it but let a reconnecting client repeat a write or lose a WATCH",
+      problem));
 }
 
 void CommandContext::FailOnlyIfKeyExists(OpCode lookup_code) {
@@ -118,7 +125,7 @@ int64_t CommandContext::ReadExpiryMs(size_t index, int64_t unit_ms, bool is_abso
   if (__builtin_mul_overflow(ReadInteger(index), unit_ms, &expiry_ms) ||
       __builtin_add_overflow(expiry_ms, base_ms, &unix_time_ms) ||
       (must_be_positive && expiry_ms <= 0)) {
-    Fail(fmt::format("ERR invalid expire time in '{}' command", spec.name));
+    Fail(fmt::format("ERR invalid expire time in '{}' command", spec->name));
   }
   return expiry_ms;
 }

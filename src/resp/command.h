@@ -41,6 +41,9 @@ struct SessionState {
   bool is_transaction_aborted = false;
   std::shared_ptr<WatchList> watch_list;
   bool is_quitting = false;
+  // Until its first MULTI, the connection may carry the rest of a block that began on a broken one.
+  bool has_seen_multi = false;
+  bool is_inside_block_remainder = false;  // From a command that shows this, to EXEC or DISCARD.
 
   void EndTransaction() {
     transaction.reset();
@@ -123,7 +126,7 @@ struct ServerState {
 struct CommandContext {
   ServerState& server;
   SessionState& session;
-  const CommandSpec& spec;
+  const CommandSpec* spec;  // TXN.RUN replaces it with that of its inner command.
   Arguments& arguments;
   Task& task;
   Plan& plan;  // The open transaction's if the command is queued, else task.plan.
@@ -135,6 +138,8 @@ struct CommandContext {
   void Fail(std::string_view message);
   void FailArity();
   void FailSubcommand();
+  // `problem` says what is refused, and how a client does without it.
+  void FailWithServerFlags(std::string_view problem);
   // Outside MULTI, replaces the operations with a `lookup_code` of the key. If that is absent the
   // reply comes from `formatter`, and otherwise it is `error`. Redis validates in that order.
   void FailOnlyIfKeyExists(OpCode lookup_code);

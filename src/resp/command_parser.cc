@@ -12,9 +12,9 @@ namespace {
 
 constexpr size_t kMaxHeaderBytes = 32;
 constexpr size_t kMaxInlineBytes = size_t{64} << 10U;
-constexpr size_t kMaxArgumentCount = 2 * kMaxOperationCount + 2;
-// Leaves room for the name and the options, which do not count as transaction bytes.
-constexpr size_t kMaxCommandBytes = kMaxTransactionBytes + 1024;
+// These two leave room for the name, the options and a TXN.RUN, which do not count as operations.
+constexpr size_t kMaxArgumentCount = 2 * kMaxOperationCount + 8;
+constexpr size_t kMaxCommandBytes = kMaxTransactionBytes + kMaxKeyBytes + 1024;
 // A header beyond these two is taken for garbage rather than for an oversized command.
 constexpr int64_t kMaxDiscardedBulkBytes = int64_t{512} << 20U;
 constexpr int64_t kMaxDiscardedArgumentCount = int64_t{1} << 24U;

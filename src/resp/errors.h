@@ -19,11 +19,9 @@ inline constexpr std::string_view kTransactionTooLargeError =
 inline constexpr std::string_view kTryAgainError = "TRYAGAIN";
 inline constexpr std::string_view kUnknownError =
     "UNKNOWN the write may have been applied, or may still be";
-// Ends the output to a client that may be inside a pipeline. Libraries that resend a whole pipeline
-// after a closed connection reject its length, and resend nothing. For other RESP3 parsers it is an
-// incomplete reply. RESP2 lacks its type, so no lenient parser of that version takes it for a
-// value. See journal/bugs/bug-closing-reply-read-as-value.md.
-inline constexpr std::string_view kAbortedReply = "=99EOF\r\n";
+inline constexpr std::string_view kBlockRemainderError =
+    "UNKNOWN part of a block without MULTI; if it was sent on a broken connection before, it may "
+    "have been applied";
 
 }  // namespace pairkv::resp
 

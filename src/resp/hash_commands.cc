@@ -75,6 +75,19 @@ void HandleHset(CommandContext& context) {
   context.formatter = kFormatter;
 }
 
+// The version is the key's, for CHECK key VERSION n, also if a field is absent.
+template <void (*kHandler)(CommandContext&)>
+void HandleWithVersion(CommandContext& context) {
+  kHandler(context);
+  context.plan.reads_versions = true;
+  context.formatter = [format_value = std::move(context.formatter)](Results results,
+                                                                    ReplyWriter& writer) {
+    writer.WriteArrayHeader(2);
+    format_value(results, writer);
+    writer.WriteInteger(static_cast<int64_t>(results[0].version));
+  };
+}
+
 void HandleHincrby(CommandContext& context) {
   AddFieldOperation(context, OpCode::kHashIncrement, 2).number = context.ReadInteger(3);
   context.formatter = FormatNumber;
@@ -112,6 +125,10 @@ constexpr auto kHashCommands = std::to_array<CommandSpec>({
      1},
     {"hlen", HandleWholeHash<OpCode::kHashLength, FormatNumber>, 2, kReadOnlyCommand, 1, 1, 1},
     {"hgetall", HandleWholeHash<kGetAll, FormatItemMap>, 2, kReadOnlyCommand, 1, 1, 1},
+    {"hgetv", HandleWithVersion<HandleEachField<OpCode::kHashGet, FormatValue>>, 3,
+     kReadOnlyCommand, 1, 1, 1},
+    {"hgetallv", HandleWithVersion<HandleWholeHash<kGetAll, FormatItemMap>>, 2, kReadOnlyCommand, 1,
+     1, 1},
     {"hscan", HandleHscan, -3, kReadOnlyCommand, 1, 1, 1},
     {"hkeys", HandleWholeHash<kGetAll, FormatAlternateItems<0>>, 2, kReadOnlyCommand, 1, 1, 1},
     {"hvals", HandleWholeHash<kGetAll, FormatAlternateItems<1>>, 2, kReadOnlyCommand, 1, 1, 1},

@@ -8,7 +8,7 @@ namespace pairkv::resp {
 namespace {
 
 void CheckPreconditions(CommandContext& context) {
-  const CommandSpec& spec = context.spec;
+  const CommandSpec& spec = *context.spec;
   const auto argument_count = static_cast<int>(context.arguments.size());
   const bool is_in_multi = context.session.transaction.has_value();
   if (spec.arity >= 0 ? argument_count != spec.arity : argument_count < -spec.arity) {
@@ -29,7 +29,7 @@ bool ReturnsValue(const Operation& operation) {
 // Adds a step for the operations from `first_operation` on, and checks the plan's limits.
 void AddStep(CommandContext& context, size_t first_operation) {
   Plan& plan = context.plan;
-  plan.steps.push_back({.command_name = context.spec.name,
+  plan.steps.push_back({.command_name = context.spec->name,
                         .operation_count = plan.operations.size() - first_operation,
                         .formatter = context.formatter,
                         .encoded_reply = context.server.TakeScratch()});
@@ -47,6 +47,27 @@ void AddStep(CommandContext& context, size_t first_operation) {
   if (plan.steps.size() > kMaxTransactionCommandCount ||
       plan.byte_count - plan.size.absence_check_bytes() > kMaxTransactionBytes) {
     context.Fail(kTransactionTooLargeError);
+  }
+}
+
+// Returns true if `spec` shows that the client resends the rest of a block, without its MULTI.
+bool DetectBlockRemainder(SessionState& session, const CommandSpec& spec) {
+  if (session.has_seen_multi || session.transaction) return false;
+  const bool is_block_end = spec.name == "exec" || spec.name == "discard";
+  if (!is_block_end && (spec.flags & kOnlyInMulti) == 0) return false;
+  session.is_inside_block_remainder = !is_block_end;
+  return true;
+}
+
+void CheckTokenlessWrites(CommandContext& context) {
+  const Plan& plan = context.task.plan;
+  if (!plan.has_writes || !plan.token.empty()) return;
+  if (context.session.is_inside_block_remainder) return context.Fail(kBlockRemainderError);
+  for (const Operation& operation : plan.operations) {
+    if (!IsWrite(operation.code) || context.server.options.IsTokenlessKey(operation.key)) continue;
+    return context.FailWithServerFlags(fmt::format(
+        "a write of {} needs a token: send TXN.RUN token COMMAND ..., or TXN.ID token inside MULTI",
+        QuoteArgument(operation.key)));
   }
 }
 
@@ -108,7 +129,7 @@ Task InterpretCommand(ServerState& server, SessionState& session, Arguments& arg
   const bool is_queued = session.transaction && (spec->flags & kNeverQueued) == 0;
   CommandContext context{.server = server,
                          .session = session,
-                         .spec = *spec,
+                         .spec = spec,
                          .arguments = arguments,
                          .task = task,
                          .plan = is_queued ? *session.transaction : task.plan,
@@ -119,12 +140,14 @@ Task InterpretCommand(ServerState& server, SessionState& session, Arguments& arg
     context.Fail(
         "EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command");
   }
-  CheckPreconditions(context);
-  if (context.error.empty()) spec->handler(context);
-  if (is_queued || context.formatter != nullptr) AddStep(context, first_operation);
-  if (server.options.requires_tokens && task.plan.has_writes && task.plan.token.empty()) {
-    context.Fail("ERR this server accepts a write only in a MULTI block with TXN.ID");
+  const bool is_block_remainder = DetectBlockRemainder(session, *spec);
+  for (const CommandSpec* previous = nullptr; context.spec != previous;) {
+    previous = context.spec;
+    CheckPreconditions(context);
+    if (context.error.empty()) context.spec->handler(context);
   }
+  if (is_queued || context.formatter != nullptr) AddStep(context, first_operation);
+  CheckTokenlessWrites(context);
   // The connection stays open until the WATCH ends, so a client would resend -TRYAGAIN forever.
   if (session.is_revoked && session.watch_list && session.watch_list->is_acknowledged &&
       (task.plan.NeedsCall() || task.query)) {
@@ -132,7 +155,9 @@ Task InterpretCommand(ServerState& server, SessionState& session, Arguments& arg
   }
   if (!context.error.empty()) {
     if (spec->name == "watch") FailWatch(session);
-    return RejectCommand(server, session, context.error);
+    Task rejection = RejectCommand(server, session, context.error);
+    rejection.is_block_remainder = is_block_remainder;
+    return rejection;
   }
   if (is_queued) context.reply.WriteStatus("QUEUED");
   task.encoded_reply = server.TakeScratch();

@@ -1,6 +1,7 @@
 #include "resp/pipeline.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "protocol/keys.h"
@@ -36,17 +37,26 @@ Pipeline::Pipeline(ServerState& server, Connection& connection, Callback on_prog
 
 void Pipeline::AddTask(Task task, Time arrival_time) {
   is_inside_block_ = task.is_inside_block;
+  if (task.is_block_remainder) RefuseBlockRemainder();
   if (!task.plan.NeedsCall() && !task.query) {
     if (!queue_.empty()) return queue_.AppendReply(task.encoded_reply);
     block_replies_ += task.encoded_reply;
     if (!task.is_inside_block) FlushBlockReplies();
     return;
   }
-  token_watches_.RestoreWatch(task.plan);
   reservation_.OnTaskArrived(task.plan);
   QueuedTask& queued = queue_.AddTask(std::move(task));
-  queued.is_refused = unknown_writes_.RefuseTask(queued.task);
+  unknown_writes_.OnTaskArrived(queued);
   deadlines_.SetDeadline(queued, arrival_time);
+}
+
+void Pipeline::RefuseBlockRemainder() {
+  for (QueuedTask& queued : std::views::reverse(queue_.tasks())) {
+    if (std::exchange(queued.task.is_block_remainder, true)) return;
+    const Plan& plan = queued.task.plan;
+    if (plan.has_writes && plan.token.empty())
+      queued.is_refused = queued.follows_unknown_write = true;
+  }
 }
 
 void Pipeline::FlushBlockReplies() {
@@ -57,7 +67,7 @@ void Pipeline::FlushBlockReplies() {
 
 void Pipeline::FlushReplies() {
   // A client that has the reply to MULTI would resend the rest of the block as plain commands.
-  is_repeatable_ &= !is_inside_block_ || server_.options.requires_tokens;
+  is_repeatable_ &= !is_inside_block_ || !server_.options.HasTokenlessKeys();
   if (queue_.empty() || queue_.tasks().front().state == QueuedTask::State::kDone) {
     FlushBlockReplies();
   }
@@ -74,6 +84,10 @@ void Pipeline::RestartDeadlines() {
 
 void Pipeline::RefuseTasks() {
   for (QueuedTask& queued : queue_.tasks()) queued.is_refused = true;
+}
+
+void Pipeline::RefuseWrites() {
+  for (QueuedTask& queued : queue_.tasks()) queued.is_refused |= queued.task.plan.has_writes;
 }
 
 bool Pipeline::IsFull() const {
@@ -105,10 +119,10 @@ void Pipeline::StartTask(QueuedTask& first, bool is_stopping) {
   const Duration timeout = deadlines_.ComputeTimeout(first);
   if (timeout == Duration() || is_stopping) {
     server_.runtime.counters().Increment("resp_refused_commands");
-    if (!plan.token.empty() && !is_stopping) RefuseSuccessors({&first}, queue_);
-    // An earlier send of the same token may have applied.
-    return FailTask(first,
-                    {.outcome = plan.token.empty() ? Outcome::kUnavailable : Outcome::kUnknown});
+    // An earlier send of the same token or block may have applied.
+    const bool is_unknown =
+        !plan.token.empty() || (plan.has_writes && first.task.is_block_remainder);
+    return FailTask(first, {.outcome = is_unknown ? Outcome::kUnknown : Outcome::kUnavailable});
   }
   if (first.task.query) return StartQuery(first, timeout);
   if (reservation_.TryWait(first, timeout)) return;
@@ -298,8 +312,9 @@ void Pipeline::HandleResult(const Batch& batch, const Result& result, bool is_fi
 }
 
 void Pipeline::HandleUnknownOutcome(const Batch& batch) {
-  unknown_writes_.AddWrites(batch, queue_);
+  const std::shared_ptr<size_t> pending_count = batch[0]->pending_write_count;
   for (QueuedTask* queued : batch) {
+    queued->pending_write_count = pending_count;
     FailTask(*queued, {.outcome = MayApply(queued) ? Outcome::kUnknown : Outcome::kUnavailable});
   }
 }
@@ -328,7 +343,8 @@ void Pipeline::CommitBatch(const Batch& batch, Results results) {
       queued->must_run_alone = true;
       return;
     }
-    FailTask(*queued, {.outcome = is_write ? Outcome::kUnknown : Outcome::kUnavailable});
+    FailTask(*queued, {.outcome = is_write ? Outcome::kUnknown : Outcome::kUnavailable,
+                       .error = ErrorCode::kResultTooLarge});
   }
 }
 
@@ -360,7 +376,9 @@ void Pipeline::FailTask(QueuedTask& queued, const Result& result) {
   const Plan& plan = queued.task.plan;
   reservation_.OnTaskEnded(plan, result.outcome);
   if (plan.watch_list && !plan.is_multi) plan.watch_list->has_failed = true;
-  if (result.is_unknown()) token_watches_.SaveWatch(plan);
+  // A write whose results were dropped has applied, so nothing can pass it.
+  if (result.is_unknown() && result.error != ErrorCode::kResultTooLarge)
+    unknown_writes_.AddWrite(queued, queue_);
   ReplyWriter writer(server_.scratch, queued.task.protocol);
   // After -TRYAGAIN, unlike nil, a client could resend the block without its WATCH.
   if (plan.GetWatchCheckCount() > 0 && plan.token.empty() &&

@@ -11,7 +11,6 @@
 #include "resp/keyspace_reader.h"
 #include "resp/read_reservation.h"
 #include "resp/task_deadlines.h"
-#include "resp/token_watches.h"
 #include "resp/unknown_writes.h"
 
 namespace pairkv::resp {
@@ -31,6 +30,7 @@ class Pipeline {
   void RestartDeadlines();
   // Lets no queued task start another call.
   void RefuseTasks();
+  void RefuseWrites();
 
   // True until a write without a token, or a WATCH, has started, or a block is answered in parts.
   // Until then a client may repeat any of the commands on a new connection.
@@ -41,7 +41,7 @@ class Pipeline {
   // The caller stops parsing while this holds.
   bool IsFull() const;
   size_t GetBufferedBytes() const {
-    return block_replies_.size() + queue_.GetBufferedBytes() + token_watches_.byte_count();
+    return block_replies_.size() + queue_.GetBufferedBytes() + unknown_writes_.GetBufferedBytes();
   }
 
  private:
@@ -55,6 +55,8 @@ class Pipeline {
   size_t GetShortageBytes(const QueuedTask& queued) const;
   void WaitForSpace(QueuedTask& queued, Duration timeout);
   void FlushBlockReplies();
+  // Refuses the queued writes that turn out to be commands of a block whose start was lost.
+  void RefuseBlockRemainder();
 
   void FilterFields(QueuedTask& queued, Result result);
   // Unless `is_final`, the tasks of a call that did not apply run again.
@@ -81,7 +83,6 @@ class Pipeline {
   // The reply of the latest write with values predicts the next. Empty before the first.
   std::optional<size_t> write_reply_bytes_;
   UnknownWrites unknown_writes_{server_.runtime, 2 * server_.options.reply_timeout};
-  TokenWatches token_watches_;
   bool is_repeatable_ = true;
   bool is_inside_block_ = false;  // Of the latest task.
   std::shared_ptr<KeyspaceReader> keyspace_reader_;

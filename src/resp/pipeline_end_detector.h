@@ -11,23 +11,16 @@ namespace pairkv::resp {
 // carries separate requests if its client keeps reading the replies. See journal/stock-clients.md.
 class PipelineEndDetector {
  public:
-  struct Thresholds {
-    Duration idle_time;
-    Duration reading_time;
-  };
-
-  PipelineEndDetector(const Runtime& runtime, const Connection& connection)
-      : runtime_(runtime), connection_(connection) {}
+  PipelineEndDetector(const Runtime& runtime, const Connection& connection, Duration reply_timeout)
+      : runtime_(runtime), connection_(connection), reply_timeout_(reply_timeout) {}
 
   // Also to be called when reading resumes, because input may have waited in the socket.
   void RecordInput() { last_input_time_ = runtime_.GetTime(); }
-  Duration GetIdleTime() const { return runtime_.GetTime() - last_input_time_; }
 
   // The caller has consumed all input, which ends with a whole command.
-  bool HasPipelineEnded(Time since, const Thresholds& thresholds) const {
+  bool HasPipelineEnded(Time since) const {
     const Time now = runtime_.GetTime();
-    return (now - last_input_time_ >= thresholds.idle_time ||
-            now - since >= thresholds.reading_time) &&
+    return (now - last_input_time_ >= reply_timeout_ / 2 || now - since >= 2 * reply_timeout_) &&
            connection_.GetUnacknowledgedBytes() <= kMaxInFlightBytes;
   }
 
@@ -37,6 +30,7 @@ class PipelineEndDetector {
 
   const Runtime& runtime_;
   const Connection& connection_;
+  const Duration reply_timeout_;
   Time last_input_time_ = runtime_.GetTime();
 };
 

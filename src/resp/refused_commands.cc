@@ -17,6 +17,7 @@ void RefusedCommands::RecordName(std::string_view command_name, bool is_inside_b
   if (!is_inside_block) {
     has_token_ = false;
     named_reply_ = is_command("multi") ? Reply::kOk : Reply::kTryAgain;
+    if (is_command("txn.run") || is_command("exec")) named_reply_ = Reply::kUnknown;
   } else if (is_command("exec")) {
     named_reply_ = has_token_ ? Reply::kUnknown : Reply::kTryAgain;
   } else {

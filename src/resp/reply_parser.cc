@@ -1,7 +1,6 @@
 #include "resp/reply_parser.h"
 
 #include "absl/strings/numbers.h"
-#include "resp/errors.h"
 #include "resp/reply_writer.h"
 
 namespace pairkv::resp {
@@ -63,7 +62,6 @@ void EncodeCommand(absl::Span<const std::string_view> arguments, ByteBuffer& out
 }
 
 absl::StatusOr<size_t> ParseReply(std::string_view input, Value& reply) {
-  if (input == kAbortedReply) return 0;
   return ParseValue(input, 0, reply);
 }
 

@@ -2,9 +2,11 @@
 #ifndef PAIRKV_RESP_RESP_SERVER_H_
 #define PAIRKV_RESP_RESP_SERVER_H_
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "client/client_core.h"
 #include "protocol/credentials.h"
@@ -26,10 +28,11 @@ struct RespOptions {
   // From the arrival of a command to its reply during an outage. It is below the shortest default
   // timeout of a common client, Jedis's 2 s. See TaskDeadlines for the 450 ms that may follow.
   Duration reply_timeout = std::chrono::milliseconds(1700);
-  // Refuses every write that is not in a MULTI block with TXN.ID, so that no resend can apply
-  // twice. Off because Redis programs send plain writes; turn it on once all writers use tokens.
-  // See journal/stock-clients.md.
-  bool requires_tokens = false;
+  // Refuses a write without a token, which applies twice if its library resends it, and WATCH,
+  // which a reconnect drops. See journal/tokens-by-default.md.
+  bool requires_tokens = true;
+  // Keys with one of these prefixes are exempt, and behave as in Redis.
+  std::vector<std::string> tokenless_prefixes;
   // A connection that has not authenticated within this time is closed.
   Duration authentication_timeout = std::chrono::seconds(10);
   // Starts every connection as if it had sent CLIENT ORDERING KEY, so that commands on different
@@ -44,6 +47,13 @@ struct RespOptions {
   // journal/unlocked-reads.md.
   bool merge_reads_with_writes = false;
   RespTuning tuning;
+
+  bool HasTokenlessKeys() const { return !requires_tokens || !tokenless_prefixes.empty(); }
+  bool IsTokenlessKey(std::string_view key) const {
+    return !requires_tokens || std::ranges::any_of(tokenless_prefixes, [key](const auto& prefix) {
+      return key.starts_with(prefix);
+    });
+  }
 };
 
 class RespServer {
@@ -54,7 +64,7 @@ class RespServer {
   virtual ~RespServer() = default;
 
   // Stops listening, and starts no further command. Calls `on_stopped` once every client has the
-  // replies of its started commands and is disconnected, or CloseSequence has timed out.
+  // replies of its started commands and is disconnected, which one that reads nothing prevents.
   virtual void BeginShutdown(Callback on_stopped) = 0;
   virtual size_t GetConnectionCount() const = 0;
 };

@@ -15,10 +15,8 @@ constexpr int kDeadlockTimeoutFactor = 4;
 // Asking the runtime whether to yield reads the clock.
 constexpr size_t kCommandCountPerYieldCheck = 32;
 constexpr size_t kMaxUnauthenticatedUnsentBytes = size_t{16} << 10U;
-// Closing a socket with unread input resets it, and the client may then lose the error reply.
+// Closing a socket with unread input resets it, and the client may then lose its last replies.
 constexpr Duration kLingerTime = std::chrono::milliseconds(100);
-// Libraries send a long pipeline in chunks of at least this size.
-constexpr size_t kMinPipelineChunkBytes = 4096;
 constexpr Duration kDeadPeerTimeout = std::chrono::minutes(5);
 
 }  // namespace
@@ -66,40 +64,22 @@ bool Session::IsOutputFull() const {
   return connection_->GetUnsentBytes() >= kMaxUnauthenticatedUnsentBytes;
 }
 
-bool Session::IsInputHeld() const {
-  return close_sequence_ && close_sequence_->holds_input() && !refused_commands_;
-}
-
-bool Session::ShouldStopTasks() const {
-  if (state_.is_revoked) return true;
-  return server_.is_stopping && (!state_.watch_list || !state_.watch_list->is_acknowledged ||
-                                 (close_sequence_ && !close_sequence_->HasTimeForCall()));
-}
-
-bool Session::HasPipelineEnded(Time since,
-                               const PipelineEndDetector::Thresholds& thresholds) const {
+bool Session::IsIdle() const {
   return pipeline_.empty() && !is_reading_paused_ && !has_unparsed_input_ &&
-         !parser_.is_inside_command() && end_detector_.HasPipelineEnded(since, thresholds);
+         !parser_.is_inside_command();
 }
 
 size_t Session::OnData(std::string_view input) {
-  const Duration timeout = server_.options.reply_timeout;
   if (const std::optional<Time> since = pipeline_.unknown_writes().open_pipeline_time();
-      since && !state_.transaction &&
-      HasPipelineEnded(*since, {.idle_time = timeout / 2, .reading_time = 2 * timeout})) {
+      since && !state_.transaction && IsIdle() && end_detector_.HasPipelineEnded(*since)) {
     pipeline_.unknown_writes().EndPipeline();
   }
   end_detector_.RecordInput();
   progress_timer_.Defer();
   const size_t input_bytes = input.size();
   if (is_input_finished_) return input_bytes;
-  if (pipeline_.empty() && !has_unparsed_input_ && !parser_.is_inside_command()) burst_bytes_ = 0;
-  burst_bytes_ += input_bytes;
-  const ParseEnd end =
-      backlog_.empty() && !IsInputHeld() ? ParseCommands(input) : ParseEnd::kOutputFull;
-  has_yielded_ = end == ParseEnd::kYield;
+  const ParseEnd end = backlog_.empty() ? ParseCommands(input) : ParseEnd::kOutputFull;
   if (end == ParseEnd::kOutputFull && state_.role != Role::kNone) {
-    if (IsInputHeld() && !held_input_time_) held_input_time_ = server_.runtime.GetTime();
     backlog_.Append(input);
     input_times_.RecordBacklog(input.size(), server_.runtime.GetTime());
     is_backlog_parsed_ = false;
@@ -117,7 +97,7 @@ size_t Session::OnData(std::string_view input) {
 }
 
 Session::ParseEnd Session::ParseCommands(std::string_view& input) {
-  const Time arrival_time = held_input_time_.value_or(server_.runtime.GetTime());
+  const Time arrival_time = server_.runtime.GetTime();
   has_unparsed_input_ = true;
   for (size_t count = 1; !is_input_finished_ && !input.empty(); ++count) {
     if (!refused_commands_ && IsOutputFull()) return ParseEnd::kOutputFull;
@@ -142,9 +122,9 @@ Session::ParseEnd Session::ParseCommands(std::string_view& input) {
     } else {
       pipeline_.AddTask(RejectCommand(server_, state_, parser_.error()), arrival_time);
     }
-    has_protocol_error_ = event == CommandParser::Event::kMalformed;
-    if (has_protocol_error_) server_.runtime.counters().Increment("resp_protocol_errors");
-    is_input_finished_ = has_protocol_error_ || state_.is_quitting;
+    const bool is_malformed = event == CommandParser::Event::kMalformed;
+    if (is_malformed) server_.runtime.counters().Increment("resp_protocol_errors");
+    is_input_finished_ = is_malformed || state_.is_quitting;
   }
   if (is_input_finished_) input = {};
   has_unparsed_input_ = !input.empty();
@@ -157,22 +137,28 @@ void Session::ParseBacklog() {
   backlog_.Consume(backlog_.size() - input.size());
   if (backlog_.empty()) backlog_.Reset(0);
   is_backlog_parsed_ = end == ParseEnd::kNeedsInput;
-  if (is_backlog_parsed_) held_input_time_.reset();
   if (end == ParseEnd::kYield) progress_timer_.Start(Duration::zero());
 }
 
 void Session::RefuseInput() {
-  if (refused_commands_) return;
+  if (refused_commands_ || is_input_finished_) return pipeline_.RefuseTasks();
   spdlog::warn("refusing the commands of RESP connection {}, which has {} buffered bytes",
                state_.id, buffered_bytes_);
   server_.runtime.counters().Increment("resp_buffer_limit_refusals");
-  refused_commands_.emplace();
-  if (state_.transaction) {
-    if (!state_.transaction->token.empty()) refused_commands_->RecordToken();
-    SkipCommand(state_, "");
+  if (is_repeatable()) {
+    is_input_finished_ = true;
+    state_.EndTransaction();
+    parser_.DiscardIncompleteCommand();
+    backlog_.Reset(0);
+  } else {
+    refused_commands_.emplace();
+    if (state_.transaction) {
+      if (!state_.transaction->token.empty()) refused_commands_->RecordToken();
+      SkipCommand(state_, "");
+    }
+    parser_.set_discards_all(true);
+    if (parser_.DiscardIncompleteCommand()) refused_commands_->AddCommand(parser_.has_name());
   }
-  parser_.set_discards_all(true);
-  if (parser_.DiscardIncompleteCommand()) refused_commands_->AddCommand(parser_.has_name());
   pipeline_.RefuseTasks();
   UpdateBufferedBytes();
   progress_timer_.Defer();
@@ -213,13 +199,15 @@ void Session::OnClosed(const absl::Status& reason) {
 void Session::ContinueWork() {
   pipeline_.FlushReplies();
   output_monitor_.UpdateState();
-  if (!is_backlog_parsed_ && !IsInputHeld()) ParseBacklog();
+  if (!is_backlog_parsed_) ParseBacklog();
   AnswerRefusedCommands();
   const bool is_output_full = IsOutputFull();
   if (!is_output_full || refused_commands_) {
     if (was_output_full_) pipeline_.RestartDeadlines();
     if (state_.is_revoked) pipeline_.RefuseTasks();
-    pipeline_.StartTasks(ShouldStopTasks());
+    // The client may have given up on them, and sent them again or later ones on a new connection.
+    if (has_input_ended_ || connection_->HasPeerClosed()) pipeline_.RefuseWrites();
+    pipeline_.StartTasks(IsStopping());
   }
   was_output_full_ = is_output_full;
   UpdateReading(is_output_full);
@@ -230,24 +218,12 @@ void Session::ContinueWork() {
     connection_->SetAwaitingAuthentication(false);
   }
   UpdateBufferedBytes();
-  ContinueClose();
-
-  const size_t unsent_bytes = connection_->GetUnsentBytes();
-  const bool awaits_input_end =
-      !is_input_finished_ || (close_sequence_ && close_sequence_->ignores_input());
-  const bool is_done = (!awaits_input_end || (has_input_ended_ && is_backlog_parsed_)) &&
-                       pipeline_.empty() && (!refused_commands_ || refused_commands_->empty());
-  if (is_done && unsent_bytes == 0) {
-    linger_timer_.Start(has_protocol_error_ ? kLingerTime : Duration());
-  } else if (is_done || (is_output_full && unsent_bytes > 0) ||
-             unsent_bytes >= kMaxSmallReplyBytes) {
-    connection_->NotifyWhenDrained();
-  }
+  ContinueClose(is_output_full);
 }
 
 void Session::UpdateReading(bool is_output_full) {
   const bool is_backlog_full = backlog_.size() >= kMaxBacklogBytes;
-  const bool fills_backlog = (is_output_full && !refused_commands_) || IsInputHeld();
+  const bool fills_backlog = is_output_full && !refused_commands_;
   const bool should_pause = fills_backlog ? is_backlog_full || state_.role == Role::kNone
                                           : pipeline_.IsFull() || !is_backlog_parsed_;
   if (std::exchange(is_reading_paused_, should_pause) != should_pause) {
@@ -269,32 +245,37 @@ void Session::CheckForDeadlock() {
   EndSession();
 }
 
-void Session::ContinueClose() {
-  const bool is_stopping = server_.is_stopping || state_.is_revoked;
-  if (!is_stopping && !pipeline_.unknown_writes().blocks_other_keys() &&
-      !(close_sequence_ && close_sequence_->ignores_input())) {
-    if (close_sequence_) progress_timer_.Defer();  // For the input that it has held.
-    return close_sequence_.reset();
+bool Session::ShouldFinishInput() {
+  if (!IsStopping() && !pipeline_.unknown_writes().IsConnectionBlocked()) {
+    close_time_.reset();
+    return false;
   }
-  if (!close_sequence_) close_sequence_.emplace(server_, *connection_, end_detector_);
-  close_timer_.Start(server_.options.reply_timeout / 64);
-  const WatchList* watch_list = state_.watch_list.get();
-  const bool has_open_watch =
-      watch_list != nullptr &&
-      (!watch_list->has_failed || watch_list->is_acknowledged || !pipeline_.empty());
-  close_sequence_->Advance(
-      {.is_stopping = is_stopping,
-       .is_repeatable = is_repeatable(),
-       .has_tasks = !pipeline_.empty() || (refused_commands_ && !refused_commands_->empty()),
-       .has_unparsed_input = is_reading_paused_ || !is_backlog_parsed_ || has_yielded_,
-       .is_inside_command = has_unparsed_input_ || parser_.is_inside_command(),
-       .is_inside_transaction = state_.transaction || has_open_watch,
-       .may_abandon_transaction = server_.is_stopping,
-       .may_be_inside_pipeline = burst_bytes_ >= kMinPipelineChunkBytes,
-       .has_input_ended = has_input_ended_,
-       .backlog_bytes = backlog_.size()});
-  is_input_finished_ |= close_sequence_->ignores_input();
-  if (close_sequence_->is_finished()) EndSession();
+  const Time now = server_.runtime.GetTime();
+  if (!close_time_) close_time_ = now;
+  close_timer_.Start(server_.options.reply_timeout / 16);
+  if (server_.is_stopping && now - *close_time_ >= server_.options.reply_timeout) return true;
+  // A new connection would have neither the start of the block nor the WATCH.
+  if (state_.transaction || (state_.watch_list && state_.watch_list->is_acknowledged)) return false;
+  return IsIdle() && (IsStopping() || end_detector_.HasPipelineEnded(*close_time_));
+}
+
+void Session::ContinueClose(bool is_output_full) {
+  is_input_finished_ = is_input_finished_ || ShouldFinishInput();
+  const size_t unsent_bytes = connection_->GetUnsentBytes();
+  const bool is_done = (is_input_finished_ || (has_input_ended_ && is_backlog_parsed_)) &&
+                       pipeline_.empty() && (!refused_commands_ || refused_commands_->empty());
+  if (is_done && unsent_bytes == 0) {
+    if (has_input_ended_ || state_.is_quitting) return EndSession();
+    if (!std::exchange(has_output_ended_, true)) connection_->ShutDownOutput();
+    linger_timer_.Start(kLingerTime);
+  } else if (is_done || (is_output_full && unsent_bytes > 0) ||
+             unsent_bytes >= kMaxSmallReplyBytes) {
+    connection_->NotifyWhenDrained();
+  }
+}
+
+void Session::EndLinger() {
+  connection_->GetUnacknowledgedBytes() == 0 ? EndSession() : linger_timer_.Start(kLingerTime);
 }
 
 }  // namespace pairkv::resp

@@ -4,7 +4,6 @@
 
 #include <memory>
 
-#include "resp/close_sequence.h"
 #include "resp/command.h"
 #include "resp/input_times.h"
 #include "resp/output_monitor.h"
@@ -31,7 +30,7 @@ class Session final : private Connection::Handler {
 
   // Reports any change to the owner, and returns the bytes that this connection holds.
   size_t UpdateBufferedBytes();
-  // Ends the session once its client has no reason to resend a command that has applied.
+  // Ends the session once its client has the replies of the commands that have been read.
   void BeginShutdown() { progress_timer_.Defer(); }
   // If its password has been removed, the session ends as in a shutdown.
   void RecheckPassword();
@@ -41,7 +40,7 @@ class Session final : private Connection::Handler {
   bool has_running_call() const { return pipeline_.has_running_call(); }
   Duration GetOutputHoldTime() const { return output_monitor_.GetHoldTime(); }
   // Frees the commands that have not started. They get an error, and so do the following ones until
-  // the client reads its replies again.
+  // the client reads its replies again, unless the session is repeatable. Then it ends.
   void RefuseInput();
 
  private:
@@ -58,13 +57,14 @@ class Session final : private Connection::Handler {
   void AnswerRefusedCommands();
   void ContinueWork();
   bool IsOutputFull() const;
-  bool IsInputHeld() const;
-  // False while the client needs replies to end its WATCH, which a close would drop.
-  bool ShouldStopTasks() const;
   void UpdateReading(bool is_output_full);
   void CheckForDeadlock();
-  bool HasPipelineEnded(Time since, const PipelineEndDetector::Thresholds& thresholds) const;
-  void ContinueClose();
+  // True if every command that has arrived is complete, and has its reply.
+  bool IsIdle() const;
+  bool IsStopping() const { return server_.is_stopping || state_.is_revoked; }
+  bool ShouldFinishInput();
+  void ContinueClose(bool is_output_full);
+  void EndLinger();
   void EndSession() { owner_.OnSessionEnded(state_.id); }
 
   ServerState& server_;
@@ -74,30 +74,27 @@ class Session final : private Connection::Handler {
   CommandParser parser_{[this](std::string_view name) { HandleDiscardedCommand(name); }};
   Pipeline pipeline_;
   std::optional<RefusedCommands> refused_commands_;  // They follow those of `pipeline_`.
-  PipelineEndDetector end_detector_{server_.runtime, *connection_};
+  PipelineEndDetector end_detector_{server_.runtime, *connection_, server_.options.reply_timeout};
   OutputMonitor output_monitor_{server_, *connection_, [this] { progress_timer_.Defer(); }};
   // Some clients read no reply before they have sent a whole pipeline. So input is still accepted
   // while the output is full, and waits here.
   ByteBuffer backlog_;
   InputTimes input_times_;
-  std::optional<Time> held_input_time_;  // When input first entered it for `close_sequence_`.
   Timer progress_timer_{server_.runtime, [this] { ContinueWork(); }};
   Timer authentication_timer_;
-  Timer linger_timer_{server_.runtime, [this] { EndSession(); }};
+  Timer linger_timer_{server_.runtime, [this] { EndLinger(); }};
   Timer deadlock_timer_{server_.runtime, [this] { CheckForDeadlock(); }};
   Timer close_timer_{server_.runtime, [this] { ContinueWork(); }};
-  std::optional<CloseSequence> close_sequence_;  // Only while the session is about to end.
-  size_t deadlock_unsent_bytes_ = 0;             // When `deadlock_timer_` started.
+  std::optional<Time> close_time_;    // Since when the server has a reason to end the session.
+  size_t deadlock_unsent_bytes_ = 0;  // When `deadlock_timer_` started.
   size_t buffered_bytes_ = 0;
-  size_t burst_bytes_ = 0;  // The input since every earlier command had its reply.
   bool is_reading_paused_ = false;
   bool is_backlog_parsed_ = true;  // Apart from the start of a command.
   bool has_unparsed_input_ = false;
-  bool has_yielded_ = false;  // The connection will pass the rest of its input again.
   bool was_output_full_ = false;
   bool has_input_ended_ = false;
   bool is_input_finished_ = false;  // Further input is ignored; the replies are still sent.
-  bool has_protocol_error_ = false;
+  bool has_output_ended_ = false;   // Implies `is_input_finished_`.
 };
 
 }  // namespace pairkv::resp

@@ -93,6 +93,8 @@ struct Task {
   Time receive_time{};           // When the server read the command from its socket.
   Time socket_time{};            // See InputTimes::GetSocketTime.
   bool is_inside_block = false;  // MULTI, or a command that it has queued.
+  // The command belongs to a block whose MULTI was sent on an earlier connection.
+  bool is_block_remainder = false;
 };
 
 inline bool HasFailedIndex(const Result& result) {

@@ -31,6 +31,8 @@ struct QueuedTask {
   uint8_t conflict_count = 0;
   bool follows_timeout = false;  // A call of the connection timed out while this was queued.
   bool is_refused = false;
+  bool follows_unknown_write = false;  // Implies `is_refused`.
+  bool is_resend = false;              // Its token has got -UNKNOWN on this connection.
   size_t byte_count = 0;
   size_t dropped_reply_bytes = 0;      // Of a read whose result did not fit into the BufferPool.
   std::optional<Time> space_deadline;  // Set when it first waits for the BufferPool.
@@ -40,7 +42,8 @@ struct QueuedTask {
   size_t blocked_key_count = 0;
   // The keys of a write whose operations were moved into its call.
   absl::InlinedVector<uint64_t, 2> moved_key_hashes;
-  // For CallOptions::pending_write_counts, in the first task of a call that may write.
+  // For CallOptions::pending_write_counts, in the first task of a call that may write, and in
+  // all of them after an unknown outcome.
   std::shared_ptr<size_t> pending_write_count;
   std::unique_ptr<FieldFilter> field_filter;
 };

@@ -10,10 +10,15 @@ namespace pairkv::resp {
 namespace {
 
 constexpr size_t kMaxWatchedKeyCount = 10'000;
+constexpr std::string_view kStrayExecError =
+    "UNKNOWN EXEC without MULTI; a block that was sent on a broken connection may have been "
+    "applied";
 
 void HandleMulti(CommandContext& context) {
   if (context.session.transaction) return context.Fail("ERR MULTI calls can not be nested");
   context.session.transaction.emplace().is_multi = true;
+  context.session.has_seen_multi = true;
+  context.session.is_inside_block_remainder = false;
   context.reply.WriteOk();
 }
 
@@ -25,9 +30,20 @@ void HandleDiscard(CommandContext& context) {
 
 void HandleExec(CommandContext& context) {
   SessionState& session = context.session;
-  if (!session.transaction) return context.Fail("ERR EXEC without MULTI");
+  if (!session.transaction) {
+    return context.Fail(session.has_seen_multi ? "ERR EXEC without MULTI" : kStrayExecError);
+  }
+  // A WATCH that has failed may be left from another user of a pooled connection. The block then
+  // applies nothing either, but still returns the outcome of an earlier send.
+  const WatchList* watch_list = session.watch_list.get();
+  const bool has_watch =
+      watch_list != nullptr && (watch_list->is_acknowledged || !watch_list->has_failed);
   if (session.is_transaction_aborted) {
     context.Fail("EXECABORT Transaction discarded because of previous errors.");
+  } else if (has_watch && !session.transaction->token.empty()) {
+    context.Fail(
+        "EXECABORT Transaction discarded because WATCH cannot be combined with TXN.ID: a resend "
+        "would lose it. Use GETV or HGETV, and CHECK key VERSION n");
   } else {
     Plan& plan = context.task.plan;
     plan = std::move(*session.transaction);
@@ -47,6 +63,12 @@ void HandleWatch(CommandContext& context) {
   context.AddOperationPerKey(OpCode::kGetType, kReturnAbsenceStamp);
   if (watch_list.keys.size() + context.plan.operations.size() > kMaxWatchedKeyCount) {
     context.Fail("ERR too many watched keys: the limit is 10000");
+  }
+  for (const Operation& operation : context.plan.operations) {
+    if (context.server.options.IsTokenlessKey(operation.key)) continue;
+    return context.FailWithServerFlags(fmt::format(
+        "WATCH of {}, whose writes need a token: use GETV or HGETV, and CHECK key VERSION n",
+        QuoteArgument(operation.key)));
   }
   if (!context.error.empty()) return;
   context.plan.reads_versions = true;
@@ -106,12 +128,29 @@ void HandleCheck(CommandContext& context) {
   context.formatter = FormatOk;
 }
 
-void HandleTxnId(CommandContext& context) {
+void ReadToken(CommandContext& context) {
   if (!context.plan.token.empty()) return context.Fail("ERR the transaction already has a TXN.ID");
-  if (context.arguments[1].empty()) return context.Fail("ERR the TXN.ID token is empty");
+  if (context.arguments[1].empty()) return context.Fail("ERR the token is empty");
   if (context.arguments[1].size() > kMaxKeyBytes) return context.Fail(kKeyTooLargeError);
   context.plan.token = context.TakeArgument(1);
+}
+
+void HandleTxnId(CommandContext& context) {
+  ReadToken(context);
   context.reply.WriteOk();
+}
+
+void HandleTxnRun(CommandContext& context) {
+  ReadToken(context);
+  Arguments& arguments = context.arguments;
+  arguments.erase(arguments.begin(), arguments.begin() + 2);
+  const CommandSpec* spec = context.server.table.FindCommand(arguments[0]);
+  if (spec == nullptr || spec->first_key == 0 ||
+      (spec->flags & (kReadOnlyCommand | kWriteCommand)) == 0) {
+    return context.Fail("ERR TXN.RUN needs a command that reads or writes keys, not " +
+                        QuoteArgument(arguments[0]));
+  }
+  context.spec = spec;
 }
 
 void HandleTxnNoretry(CommandContext& context) {
@@ -128,6 +167,7 @@ constexpr auto kTransactionCommands = std::to_array<CommandSpec>({
     {"check", HandleCheck<false>, -3, kReadOnlyCommand | kOnlyInMulti, 1, 1, 1},
     {"hcheck", HandleCheck<true>, -4, kReadOnlyCommand | kOnlyInMulti, 1, 1, 1},
     {"txn.id", HandleTxnId, 2, kOnlyInMulti},
+    {"txn.run", HandleTxnRun, -3, kWriteCommand | kNotInMulti},
     {"txn.noretry", HandleTxnNoretry, 1, kOnlyInMulti},
 });
 

@@ -45,11 +45,13 @@ size_t Poller::DispatchEvents() {
     const auto descriptor = static_cast<int>(token & UINT32_MAX);
     if (GetToken(descriptor) != token) continue;
     if (entries_[descriptor].interest.receive && (flags & ~uint32_t{EPOLLOUT}) != 0) {
+      if ((flags & EPOLLRDHUP) != 0) entries_[descriptor].watcher->OnPeerClosed();
       max_input_bytes = std::max(max_input_bytes, ReceiveInput(descriptor));
       if (GetToken(descriptor) != token) continue;
     }
     const Entry& entry = entries_[descriptor];
-    if (entry.interest.readable || (entry.interest.writable && flags != EPOLLIN)) {
+    if (entry.interest.readable ||
+        (entry.interest.writable && (flags & ~uint32_t{EPOLLRDHUP}) != EPOLLIN)) {
       entry.watcher->OnReady();
     }
   }
@@ -66,6 +68,7 @@ int Poller::SetInterest(int descriptor, Interest interest) {
   if (interest == current) return 0;
   epoll_event event{};
   if (interest.readable || interest.receive) event.events |= EPOLLIN;
+  if (interest.receive) event.events |= EPOLLRDHUP;
   if (interest.writable) event.events |= EPOLLOUT;
   event.data.u64 = GetToken(descriptor);
   // An empty interest removes the descriptor, because epoll reports errors unconditionally.

@@ -23,6 +23,8 @@ class Poller {
     virtual void OnReady() {}
     // Limits the next OnReceived. Must not be 0.
     virtual size_t GetMaxReceiveBytes() const { return SIZE_MAX; }
+    // Precedes OnReceived if the socket also holds the end of its input.
+    virtual void OnPeerClosed() {}
     // `result` is a byte count or a negated error number. `bytes` is valid only during the call.
     virtual void OnReceived(ssize_t /*result*/, const char* /*bytes*/) {}
   };

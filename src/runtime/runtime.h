@@ -49,6 +49,8 @@ class Connection {
   // Sends the end of the stream, while input still arrives. GetUnsentBytes() must be 0, and nothing
   // may be appended afterwards. Not for a connection that carries datagrams.
   virtual void ShutDownOutput() {}
+  // True if the end of input is known to follow, although OnClosed has not reported it yet.
+  virtual bool HasPeerClosed() const { return false; }
   // While paused, OnData is not called. Resuming passes any unconsumed input again.
   virtual void SetReadingPaused(bool paused) = 0;
   // Called in OnData, which then returns. Passes the unconsumed input again in a later loop

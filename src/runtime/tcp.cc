@@ -117,6 +117,7 @@ class TcpConnection final : public HybridConnection,
     if (socket_.is_open()) shutdown(socket_.get(), SHUT_WR);
   }
 
+  bool HasPeerClosed() const override { return has_peer_closed_; }
   bool IsNearDescriptorLimit() const override { return is_near_descriptor_limit_; }
 
   void SetAwaitingAuthentication(bool is_awaiting) override {
@@ -291,6 +292,8 @@ class TcpConnection final : public HybridConnection,
     return is_awaiting_authentication_ ? kMaxUnauthenticatedReadBytes : GetInputAllowance();
   }
 
+  void OnPeerClosed() override { has_peer_closed_ = true; }
+
   void OnReceived(ssize_t result, const char* bytes) override {
     if (result > 0) return ReceiveFromStream({bytes, static_cast<size_t>(result)});
     if (send_error_ != 0) return AbortConnection(MakeSystemError(send_error_, "send"));
@@ -310,6 +313,7 @@ class TcpConnection final : public HybridConnection,
   bool is_near_descriptor_limit_ = false;
   bool is_awaiting_authentication_ = false;
   bool is_send_blocked_ = false;
+  bool has_peer_closed_ = false;
   bool has_input_ended_ = false;
 };
 

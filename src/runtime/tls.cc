@@ -98,6 +98,7 @@ class TlsConnection final : public BufferedConnection,
   }
   void SetDeadPeerTimeout(Duration timeout) override { transport_->SetDeadPeerTimeout(timeout); }
   void ShutDownOutput() override { transport_->ShutDownOutput(); }
+  bool HasPeerClosed() const override { return transport_->HasPeerClosed(); }
   bool IsNearDescriptorLimit() const override { return transport_->IsNearDescriptorLimit(); }
   void SetAwaitingAuthentication(bool is_awaiting) override {
     is_awaiting_authentication_ = is_awaiting;

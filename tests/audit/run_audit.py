@@ -347,6 +347,7 @@ def run_audit(arguments: argparse.Namespace) -> list[Violation]:
         initial_cluster.run_command(
             *("cluster", "up", "--nodes", arguments.nodes, "--buckets", arguments.buckets),
             *("--base-port", arguments.base_port),
+            "--node-flag=--require-tokens=false",  # The audit also covers writes without one.
             *(f"--node-flag={flag}" for flag in arguments.node_flag),
         )
         if arguments.partitions:

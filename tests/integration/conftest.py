@@ -51,6 +51,12 @@ def exit_stack():
 
 
 @pytest.fixture
+def default_settings(monkeypatch):
+    """Servers that start after this fixture require tokens, as they do for users."""
+    monkeypatch.delenv("PAIRKV_REQUIRE_TOKENS")
+
+
+@pytest.fixture
 def base_port(exit_stack):
     """The first of 100 free ports."""
     return exit_stack.enter_context(reserve_port_block())
@@ -113,6 +119,21 @@ def old_format_version(old_release):
 def secrets(tmp_path_factory):
     """Pass its password_flags and tls_flags to start_cluster or start_gateway."""
     return Secrets(tmp_path_factory.mktemp("secrets"))
+
+
+@pytest.fixture
+def start_gateway_process(exit_stack, base_port):
+    """A function that starts a gateway on base_port, and returns its process."""
+
+    def start(cluster, *flags):
+        address_flags = ["--seeds", cluster.get_seeds(), f"--resp-address={LOOPBACK}:{base_port}"]
+        process = exit_stack.enter_context(
+            run_in_background(PAIRKV, "gateway", *address_flags, *flags)
+        )
+        wait_until(lambda: is_port_open(base_port))
+        return process
+
+    return start
 
 
 @pytest.fixture

@@ -24,6 +24,8 @@ LOOPBACK = "127.0.0.1"
 # Below Linux's ephemeral range, so that no outgoing connection can take a reserved port.
 PORT_BLOCK_SIZE = 100
 PORT_BLOCKS = range(24_000, 32_000, PORT_BLOCK_SIZE)
+# Most tests write without tokens. The fixture default_settings removes this again.
+os.environ["PAIRKV_REQUIRE_TOKENS"] = "false"
 
 
 def run_pairkv(*arguments, check=True, timeout=300, binary=PAIRKV):

@@ -7,6 +7,7 @@ Each counter takes 0.1 s to send. It prints "unknown" if the pipeline ends with 
 
 import sys
 import time
+import uuid
 from collections.abc import Iterable, Iterator
 
 import redis
@@ -28,10 +29,11 @@ def main():
     client.connection_pool.connection_class = SlowConnection
     pipeline = client.pipeline(transaction=False)
     for index in range(int(sys.argv[2])):
-        pipeline.incr(f"counter:{index}").set("padding", "x" * 5000)
+        pipeline.execute_command("TXN.RUN", str(uuid.uuid4()), "INCRBY", f"counter:{index}", 1)
+        pipeline.echo("x" * 5000)
     try:
         print(sum(type(reply) is int for reply in pipeline.execute(raise_on_error=False)))
-    except (ValueError, redis.InvalidResponse):
+    except redis.ConnectionError:
         print("unknown")
 
 

@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import LOOPBACK, PAIRKV, is_port_open, run_in_background, wait_until
+from harness import run_in_background, wait_until
 from resp_support import NODE_PROJECT, RECENT_PYTHON, Error, RespConnection, encode_command
 
 TRY_AGAIN = Error("TRYAGAIN")
@@ -14,23 +14,8 @@ TRY_AGAIN = Error("TRYAGAIN")
 SHORT_TIMEOUT_FLAG = "--reply-timeout-ms=500"
 
 
-@pytest.fixture
-def start_process(exit_stack, base_port):
-    """A function that starts a gateway on base_port, and returns its process."""
-
-    def start(cluster, *flags):
-        address_flags = ["--seeds", cluster.get_seeds(), f"--resp-address={LOOPBACK}:{base_port}"]
-        process = exit_stack.enter_context(
-            run_in_background(PAIRKV, "gateway", *address_flags, *flags)
-        )
-        wait_until(lambda: is_port_open(base_port))
-        return process
-
-    return start
-
-
 @pytest.fixture(params=["redis-py", "ioredis"])
-def start_slow_client(request, exit_stack, base_port):
+def start_slow_client(request, exit_stack, base_port, default_settings):
     """A function that starts a client, and returns it once its first increment has applied."""
     if request.param == "ioredis":
         program = ("node", NODE_PROJECT / "slow_pipeline_client.cjs")
@@ -41,7 +26,7 @@ def start_slow_client(request, exit_stack, base_port):
 
     def start(cluster, counter_count):
         observer = cluster.connect()
-        observer.delete(*list_counters(counter_count))
+        observer.execute_command("TXN.RUN", request.node.name, "DEL", *list_counters(counter_count))
         client = exit_stack.enter_context(
             run_in_background(*program, base_port, counter_count, stdout=subprocess.PIPE)
         )
@@ -65,22 +50,22 @@ def read_counters(cluster, counter_count):
 
 
 def test_a_restart_during_a_slow_pipeline_repeats_no_write(
-    shared_cluster, start_process, start_slow_client
+    shared_cluster, start_gateway_process, start_slow_client
 ):
-    gateway = start_process(shared_cluster, SHORT_TIMEOUT_FLAG)
+    gateway = start_gateway_process(shared_cluster, SHORT_TIMEOUT_FLAG)
     client = start_slow_client(shared_cluster, 25)
     gateway.terminate()
     assert gateway.wait() == 0
-    start_process(shared_cluster)
+    start_gateway_process(shared_cluster)
     assert client.wait(60) == 0
     assert max(read_counters(shared_cluster, 25)) == 1
 
 
 def test_an_outage_during_a_slow_pipeline_repeats_no_write(
-    start_cluster, start_process, start_slow_client
+    start_cluster, start_gateway_process, start_slow_client
 ):
     cluster = start_cluster(node_count=2, bucket_count=16)
-    start_process(cluster, SHORT_TIMEOUT_FLAG)
+    start_gateway_process(cluster, SHORT_TIMEOUT_FLAG)
     client = start_slow_client(cluster, 45)
     cluster.pause_node(1)
     time.sleep(3.5)
@@ -89,8 +74,10 @@ def test_an_outage_during_a_slow_pipeline_repeats_no_write(
     assert max(read_counters(cluster, 45)) == 1
 
 
-def test_a_stop_waits_for_a_client_that_reads_late(shared_cluster, start_process, base_port):
-    gateway = start_process(shared_cluster, SHORT_TIMEOUT_FLAG)
+def test_a_stop_waits_for_a_client_that_reads_late(
+    shared_cluster, start_gateway_process, base_port
+):
+    gateway = start_gateway_process(shared_cluster, SHORT_TIMEOUT_FLAG)
     observer = shared_cluster.connect()
     observer.mset({"large": "x" * 2**20, "late": 0})
     with RespConnection(base_port) as connection:
@@ -105,9 +92,9 @@ def test_a_stop_waits_for_a_client_that_reads_late(shared_cluster, start_process
 
 @pytest.mark.parametrize("flag", ["--max-resp-buffer-bytes=32MB", SHORT_TIMEOUT_FLAG])
 def test_a_pipeline_beyond_the_buffers_gets_all_its_replies(
-    shared_cluster, start_process, base_port, flag
+    shared_cluster, start_gateway_process, base_port, flag
 ):
-    start_process(shared_cluster, flag)
+    start_gateway_process(shared_cluster, flag)
     block = [("MULTI",), ("INCR", "first"), ("ECHO", "x" * 2**20), ("INCR", "second"), ("EXEC",)]
     with RespConnection(base_port) as connection:
         assert connection.run_command("MSET", "first", 0, "second", 0) == "OK"

@@ -141,8 +141,13 @@ def test_malformed_input_gets_an_error_and_applies_nothing(resp_port, connection
         assert other.run_command("EXISTS", "malformed") == 0
 
 
-def test_a_half_closed_connection_gets_its_replies(connection):
+def test_a_half_closed_connection_gets_its_replies(connection, resp_port):
     connection.socket.sendall(b"INCR half\r\n" * 3000 + b"*2\r\n$4\r\nINCR\r\n$4\r\nha")
     connection.socket.shutdown(socket.SHUT_WR)
-    assert [connection.read_reply() for _ in range(3000)] == list(range(1, 3001))
+    replies = [connection.read_reply() for _ in range(3000)]
+    refused_count = replies.count(Error("TRYAGAIN"))
+    applied_count = 3000 - refused_count
+    assert replies == [*range(1, applied_count + 1), *[Error("TRYAGAIN")] * refused_count]
     assert connection.reader.read() == b""
+    with RespConnection(resp_port) as other:
+        assert other.run_command("INCR", "half") == applied_count + 1

@@ -101,6 +101,7 @@ def test_replies_match_redis(resp_port, redis_port, protocol, ordering):
         assert pairkv.run_command("CLIENT", "ORDERING", ordering) == "OK"
         for connection in (pairkv, reference):
             connection.run_command("HELLO", protocol)
+            connection.run_transaction()  # Before the first MULTI, a stray EXEC gets -UNKNOWN.
         for _ in range(300):
             commands = generate_pipeline(generator, keys)
             replies = pairkv.run_pipeline(commands), reference.run_pipeline(commands)

@@ -24,7 +24,8 @@ def test_exec_fails_after_a_refused_watch(request, resp_port, case, follows_vali
         if follows_valid_watch:
             assert connection.run_command("WATCH", "other") == "OK"
         assert connection.run_command("WATCH", *REFUSED_WATCH_ARGUMENTS[case]).prefix == "ERR"
-        assert connection.run_transaction(*token_commands, ("SET", "wallet", 70)) is None
+        reply = connection.run_transaction(*token_commands, ("SET", "wallet", 70))
+        assert reply.prefix == "EXECABORT" if has_token and follows_valid_watch else reply is None
         assert connection.run_transaction(("GET", "wallet")) == [b"100"]
 
 
@@ -77,14 +78,6 @@ def test_exec_fails_only_if_the_absent_key_itself_was_created(resp_port, case, c
 
         connection.run_pipeline([*(("SET", key, 1) for key in other_keys), ("DEL", *other_keys)])
         assert isinstance(writer.run_transaction(command), list)
-
-
-def test_a_token_with_a_watched_absent_key_replays_after_other_deletions(resp_port):
-    with RespConnection(resp_port) as connection:
-        for _ in range(2):
-            connection.run_pipeline([("SET", "{tag}other", 1), ("DEL", "{tag}other")])
-            assert connection.run_command("WATCH", "{tag}unused") == "OK"
-            assert connection.run_transaction(("TXN.ID", "absent"), ("INCR", "once")) == ["OK", 1]
 
 
 def test_watch_commits_after_the_pause_of_an_unrelated_node(cluster, start_gateway):

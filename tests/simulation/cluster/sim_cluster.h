@@ -32,7 +32,7 @@ struct SimClusterOptions {
   Duration client_timeout = ClientCoreOptions().timeout;
   OneRoundOptions one_round;
   bool confirms_all_reads_in_parallel = false;  // As kParallelConfirmationClient does.
-  RespOptions resp;                             // Without the listen_address.
+  RespOptions resp{.requires_tokens = false};   // Without the listen_address.
   Tuning tuning;
   bool randomizes_tuning = false;  // Each program draws its own Tuning instead.
   LogOptions log{

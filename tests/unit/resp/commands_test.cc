@@ -26,7 +26,7 @@ TEST_F(CommandsTest, InvalidArgumentsNeverReachTheCluster) {
                                     "SELECT 1",       "SCAN x",
                                     "SCAN 0 COUNT 0", "HSCAN h x",
                                     "SCAN 0 MATCH",   "CHECK k EXISTS",
-                                    "TXN.ID t",       "EXEC",
+                                    "TXN.ID t",       "TXN.RUN t",
                                     "DISCARD",        "CLIENT SETNAME \"a b\""}) {
     EXPECT_THAT(Send(command + "\r\n"), StartsWith("-ERR ")) << command;
   }

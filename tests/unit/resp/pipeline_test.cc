@@ -119,7 +119,8 @@ TEST_F(PipelineTest, MergesBlocksWithTokensAndSendsAFailedOneAlone) {
   Send("MULTI\r\nTXN.ID t\r\nINCR a\r\nEXEC\r\nINCR b\r\nMULTI\r\nTXN.ID u\r\nINCR c\r\nEXEC\r\n");
   ASSERT_EQ(DescribeCalls(), "a b c");
   EXPECT_THAT(core_.calls[0].options.token_blocks,
-              testing::ElementsAre(testing::FieldsAre("t", 0, 1), testing::FieldsAre("u", 2, 1)));
+              testing::ElementsAre(testing::FieldsAre("t", 0, 1, testing::_),
+                                   testing::FieldsAre("u", 2, 1, testing::_)));
   EXPECT_EQ(CompleteCall({.outcome = Outcome::kCheckFailed}), "");
   EXPECT_EQ(DescribeCalls(), "a");
   EXPECT_EQ(core_.calls[0].options.token, "t");

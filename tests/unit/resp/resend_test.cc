@@ -1,5 +1,4 @@
 // What keeps a stock client's resends, and its unread replies, from causing a wrong result.
-#include "resp/errors.h"
 #include "resp/unknown_writes.h"
 #include "tests/unit/resp/server_fixture.h"
 
@@ -7,8 +6,6 @@ namespace pairkv::resp {
 namespace {
 
 using namespace std::chrono_literals;
-using testing::EndsWith;
-using testing::HasSubstr;
 using testing::StartsWith;
 
 constexpr std::string_view kTryAgain = "-TRYAGAIN\r\n";
@@ -80,7 +77,7 @@ TEST_F(ResendTest, AWriteOfOtherKeysBehindAPendingWriteEndsTheConnection) {
   simulation_.RunFor(1min);
   EXPECT_EQ(Send("INCR b\r\n"), kTryAgain);
   simulation_.RunFor(1s);
-  EXPECT_EQ(Receive(), kAbortedReply);
+  EXPECT_EQ(Receive(), "");
   EXPECT_TRUE(client_->is_closed);
   client_ = Connect();
   Send("INCR b\r\n");
@@ -136,20 +133,10 @@ TEST_F(ResendTest, AShutdownAnswersThePartOfAPipelineThatArrivesLater) {
 TEST_F(ResendTest, AShutdownEndsAlthoughAClientKeepsSending) {
   BeginShutdown();
   for (int index = 0; index < 50 && !client_->is_closed; ++index) Send("INCR a\r\n");
+  for (int index = 0; index < 10; ++index) Send("INCR a\r\n");
   EXPECT_TRUE(has_stopped_);
   EXPECT_TRUE(core_.calls.empty());
   EXPECT_TRUE(Connect()->is_closed);
-}
-
-TEST_F(ResendTest, AServerCanRequireTokens) {
-  StartServer({.requires_tokens = true});
-  for (const char* commands : {"INCR a\r\n", "GETEX a PERSIST\r\n", "MULTI\r\nDEL a\r\nEXEC\r\n"}) {
-    EXPECT_THAT(Send(commands), EndsWith("in a MULTI block with TXN.ID\r\n")) << commands;
-  }
-  EXPECT_TRUE(core_.calls.empty());
-  Send("MULTI\r\nINCR a\r\nTXN.ID t\r\nEXEC\r\nGET b\r\n");
-  EXPECT_THAT(CommitCall(), HasSubstr(":1\r\n"));
-  EXPECT_EQ(DescribeCalls(), "b");
 }
 
 TEST_F(ResendTest, TheRestOfAPipelineIsRefusedAfterATokenBlockWithoutAPendingRequest) {
@@ -179,7 +166,7 @@ TEST_F(ResendTest, AnEndlessPipelineOfUnknownWritesKeepsOnlyRecentKeys) {
     QueuedTask write{Task{}};
     write.moved_key_hashes.push_back(key_hash);
     write.pending_write_count = std::make_shared<size_t>(0);
-    writes.AddWrites({&write}, queue);
+    writes.AddWrite(write, queue);
     simulation_.RunFor(100ms);
   }
   EXPECT_GE(writes.key_count(), 10);

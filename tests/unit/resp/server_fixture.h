@@ -96,7 +96,13 @@ class ServerTest : public testing::Test {
  protected:
   void SetUp() override { StartServer({}); }
 
+  // Most tests write without tokens.
   void StartServer(RespOptions options) {
+    options.requires_tokens = false;
+    StartServerWithTokens(std::move(options));
+  }
+
+  void StartServerWithTokens(RespOptions options = {}) {
     server_.reset();
     options.listen_address = "server:1";
     options.tuning.initial_value_bytes = initial_value_bytes_;

@@ -1,0 +1,128 @@
+"""With default settings, no resend of a Redis library applies a write twice or in part."""
+
+import signal
+import time
+
+import pytest
+from harness import run_pairkv, wait_until
+from resp_support import RespConnection, encode_command
+
+pytestmark = pytest.mark.usefixtures("default_settings")
+
+
+def is_write_accepted(port, key):
+    with RespConnection(port) as connection:
+        reply = connection.run_command("SET", key, 1)
+    assert reply == "OK" or "needs a token" in reply.text
+    return reply == "OK"
+
+
+def test_nodes_and_gateways_require_tokens(start_cluster, start_gateway):
+    cluster = start_cluster(node_count=2, bucket_count=4)
+    for port in (cluster.nodes[0]["resp_port"], start_gateway(cluster)):
+        assert not is_write_accepted(port, "key")
+        with RespConnection(port) as connection:
+            assert connection.run_command("WATCH", "key").prefix == "ERR"
+            assert connection.run_command("TXN.RUN", "first", "INCRBY", "key", 5) == 5
+            assert "different" in connection.run_command("TXN.RUN", "first", "DEL", "key").text
+            assert connection.run_command("GET", "key") == b"5"
+
+
+@pytest.mark.parametrize(
+    ("flags", "variables", "file_text", "expected_keys"),
+    [
+        (["--require-tokens"], {}, "", ""),
+        (["--require-tokens=false"], {}, "", "abc"),
+        (["--tokenless-prefix", "a", "--tokenless-prefix=b"], {}, "", "ab"),
+        ([], {"REQUIRE_TOKENS": "false"}, "", "abc"),
+        ([], {"TOKENLESS_PREFIX": "a, b"}, "", "ab"),
+        ([], {}, "tokenless-prefix = a\ntokenless_prefix = c\n", "ac"),
+        ([], {}, "require-tokens = false\n", "abc"),
+        ([], {"REQUIRE_TOKENS": ""}, "require-tokens = false\n", "abc"),
+        ([], {"REQUIRE_TOKENS": "true"}, "require-tokens = false\n", ""),
+        (["--tokenless-prefix=a"], {"TOKENLESS_PREFIX": "b"}, "tokenless-prefix = c\n", "a"),
+        ([], {"DIR": "/overridden/by/seeds"}, "", ""),
+    ],
+)
+def test_settings_select_the_tokenless_keys(
+    shared_cluster, start_gateway, monkeypatch, tmp_path, flags, variables, file_text, expected_keys
+):
+    (tmp_path / "gateway.conf").write_text(file_text)
+    for name, value in {**variables, "CONFIG": tmp_path / "gateway.conf"}.items():
+        monkeypatch.setenv(f"PAIRKV_{name}", str(value))
+    port = start_gateway(shared_cluster, *flags)
+    assert "".join(key for key in "abc" if is_write_accepted(port, key)) == expected_keys
+
+
+@pytest.mark.parametrize(
+    ("command", "name", "value"),
+    [
+        ("gateway", "PAIRKV_REQUIRE_TOKENS", "maybe"),
+        ("gateway", "PAIRKV_TOKENLESS_PREFIX", "a,"),
+        ("node", "PAIRKV_ID", "first"),
+        ("controller", "PAIRKV_BUCKETS", "0"),
+    ],
+)
+def test_an_invalid_variable_is_named(monkeypatch, command, name, value):
+    monkeypatch.setenv(name, value)
+    result = run_pairkv(command, check=False, timeout=10)
+    assert (result.returncode, name in result.stderr) == (2, True), result.stderr
+
+
+def test_the_version_of_a_hash_guards_its_update(shared_cluster, start_gateway):
+    def run_update(token, version):
+        check = ("CHECK", "bag", "VERSION", version)
+        return connection.run_transaction(("TXN.ID", token), check, ("HINCRBY", "bag", "axe", 1))
+
+    with RespConnection(start_gateway(shared_cluster)) as connection:
+        assert connection.run_command("HGETALLV", "bag") == [[], 0]
+        assert run_update("create", 0) == ["OK", "OK", 1]
+        items, version = connection.run_command("HGETALLV", "bag")
+        assert items == [b"axe", b"1"]
+        assert connection.run_command("HGETV", "bag", "axe") == [b"1", version]
+        assert connection.run_command("HGETV", "bag", "bow") == [None, version]
+        assert run_update("current", version) == ["OK", "OK", 2]
+        assert run_update("outdated", version).prefix == "CHECKFAILED"
+
+
+@pytest.mark.parametrize("flags", [[], ["--require-tokens=false"]])
+@pytest.mark.parametrize("answered_count", [1, 2, 3, 4])
+def test_the_rest_of_a_committed_block_is_unknown(
+    request, shared_cluster, start_gateway, flags, answered_count
+):
+    name = request.node.name
+    keys = f"{name}:buyer", f"{name}:seller"
+    block = [("MULTI",), ("TXN.ID", name), ("DECR", keys[0]), ("INCR", keys[1]), ("EXEC",)]
+    port = start_gateway(shared_cluster, *flags)
+    with RespConnection(port) as connection:
+        assert connection.run_pipeline(block)[-1] == ["OK", -1, 1]
+    with RespConnection(port) as connection:
+        assert connection.run_pipeline(block[answered_count:])[-1].prefix == "UNKNOWN"
+        assert connection.run_pipeline(block)[-1] == ["OK", -1, 1]
+        assert connection.run_command("MGET", *keys) == [b"-1", b"1"]
+
+
+def test_input_of_a_closed_connection_is_not_started(
+    shared_cluster, start_gateway_process, base_port
+):
+    gateway = start_gateway_process(shared_cluster, "--require-tokens=false")
+    with RespConnection(base_port) as connection:
+        assert connection.run_command("INCR", "abandoned") == 1
+        gateway.send_signal(signal.SIGSTOP)
+        time.sleep(0.1)
+        connection.socket.sendall(encode_command("INCR", "abandoned"))
+    gateway.send_signal(signal.SIGCONT)
+    with RespConnection(base_port) as connection:
+        wait_until(lambda: b"connected_clients:1\r" in connection.run_command("INFO"))
+        time.sleep(0.3)  # A started write would outlive its connection.
+        assert connection.run_command("GET", "abandoned") == b"1"
+
+
+def test_a_stalled_client_does_not_delay_a_stop(shared_cluster, start_gateway_process, base_port):
+    gateway = start_gateway_process(shared_cluster, "--require-tokens=false")
+    with RespConnection(base_port) as connection:
+        connection.socket.sendall(b"INCR stalled\r\n*2\r\n")
+        assert connection.read_reply() == 1
+        gateway.terminate()
+        assert gateway.wait(5) == 0
+        assert connection.reader.read() == b""
