@@ -32,6 +32,8 @@ the present.
 ## Transactions
 
 - [locks-and-commit](locks-and-commit.md): the commit in which the home decides last
+- [script-protocol](script-protocol.md): a model of scripts across buckets, and the cheaper options that it refutes
+- [feed-protocol](feed-protocol.md): a model of commit timestamps and watermarks
 - [one-round-commit](one-round-commit.md): a commit in four hops, and its recovery
 - [attempt-state-machine](attempt-state-machine.md): five asserted states instead of phases and flags
 - [commit-packets](commit-packets.md): which packets of the commit protocol can be saved

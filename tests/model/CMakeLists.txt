@@ -9,10 +9,12 @@ add_test(NAME model_update COMMAND ${model_directory}/check update.pml)
 add_test(NAME model_pending_writer COMMAND ${model_directory}/check update.pml -DHAS_PENDING_WRITER)
 add_test(NAME model_one_round COMMAND ${model_directory}/check one_round.pml)
 add_test(NAME model_failover COMMAND ${model_directory}/check failover.pml)
+add_test(NAME model_script COMMAND ${model_directory}/check script.pml)
+add_test(NAME model_feed COMMAND ${model_directory}/check feed.pml)
 # The longest test starts first.
 set_tests_properties(model PROPERTIES COST 100)
 
-foreach(model commit.pml update.pml one_round.pml failover.pml)
+foreach(model commit.pml update.pml one_round.pml failover.pml script.pml feed.pml)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${model_directory}/${model})
   file(READ ${model_directory}/${model} model_text)
   string(REGEX MATCHALL "MUTATION_[A-Z_]+" mutations "${model_text}")
