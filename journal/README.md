@@ -8,6 +8,7 @@ the present.
 
 - [open-bugs](open-bugs.md): the state of every known bug, with a link to each one's entry
 - [unchecked-inputs](bugs/bug-unchecked-inputs.md): octal numbers, host labels, overwritten data, unsafe etcd versions and the cron line
+- [unsafe-deployment-defaults](bugs/bug-unsafe-deployment-defaults.md): password files, TLS, the metrics password, CPU limits and alerts
 - [cost-0.2.1](cost-0.2.1.md): the main job before and after those fixes
 - [changed-tests](changed-tests.md): a review of the existing tests that the fixes changed
 - [changed-tests-second-review](changed-tests-second-review.md): the same for the later fixes, and for the promises

@@ -1,38 +1,41 @@
-# Prometheus alert rules, for a scrape job named "pairkv". See monitoring.md.
+# Prometheus alert rules, for a scrape job named "pairkv". With several clusters, give each target
+# the label "cluster". See monitoring.md.
 groups:
   - name: pairkv
     rules:
       - alert: PairkvBucketsLost
-        expr: max(pairkv_cluster_buckets{state="lost"}) > 0
+        expr: max by (cluster) (pairkv_cluster_buckets{state="lost"}) > 0
         for: 10s
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} buckets have lost both copies."
       - alert: PairkvBucketsWaiting
-        expr: max(pairkv_cluster_buckets{state="waiting"}) > 0
+        expr: max by (cluster) (pairkv_cluster_buckets{state="waiting"}) > 0
         for: 10s
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} buckets wait for nodes that are down. Bring those nodes back."
       - alert: PairkvBucketsOnOneCopy
-        expr: sum(pairkv_cluster_buckets{state=~"one_copy|copying"}) > 0
+        expr: sum by (cluster) (pairkv_cluster_buckets{state=~"one_copy|copying"}) > 0
         for: 30s
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} buckets have one copy and do not serve. Start or add a node."
       - alert: PairkvNoActiveController
-        expr: absent(pairkv_controller_active == 1)
+        expr: >-
+          (count by (cluster) (up{job="pairkv"}) unless on (cluster) pairkv_controller_active == 1)
+          or on () absent(pairkv_controller_active == 1)
         for: 30s
         labels: {severity: page}
         annotations:
           summary: "No controller is active, so no failure will be repaired. Check etcd."
       - alert: PairkvControllerHalted
-        expr: max(pairkv_controller_halted) > 0
+        expr: max by (cluster) (pairkv_controller_halted) > 0
         labels: {severity: page}
         annotations:
           summary: "etcd has lost confirmed changes, so the controller repairs nothing."
       - alert: PairkvEvictionSuspended
-        expr: max(pairkv_cluster_eviction_suspended) > 0
+        expr: max by (cluster) (pairkv_cluster_eviction_suspended) > 0
         for: 1m
         labels: {severity: page}
         annotations:
@@ -69,7 +72,7 @@ groups:
         annotations:
           summary: "The {{ $labels.file }} file of {{ $labels.instance }} expires within 14 days."
       - alert: PairkvNodeDown
-        expr: max(pairkv_cluster_nodes{state="down"}) > 0
+        expr: max by (cluster) (pairkv_cluster_nodes{state="down"}) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -81,7 +84,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is unreachable or not ready."
       - alert: PairkvFrequentFailovers
-        expr: increase(max(pairkv_cluster_failovers_total)[15m:30s]) > 5
+        expr: increase(max by (cluster) (pairkv_cluster_failovers_total)[15m:30s]) > 5
         labels: {severity: ticket}
         annotations:
           summary: "More than 5 failovers in 15 minutes. `pairkv status` lists their reasons."

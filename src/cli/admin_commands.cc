@@ -28,8 +28,14 @@ absl::Status PrintSuccess(const AdminFlags& flags, const std::string& message) {
   return absl::OkStatus();
 }
 
+absl::Status DetachDrainFromRestart(const AdminFlags& flags) {
+  const std::string& directory = flags.connection.directory;
+  return directory.empty() ? absl::OkStatus() : RemoveDrainMarker(directory, flags.node);
+}
+
 absl::Status RunDrain(const AdminFlags& flags) {
   PAIRKV_TRY_VALUE(session, AdminSession::Connect(flags.connection));
+  PAIRKV_TRY(DetachDrainFromRestart(flags));
   PAIRKV_TRY(session.DrainNode(flags.node, flags.GetTimeout()));
   return PrintSuccess(flags, fmt::format("node {} is drained", flags.node));
 }
@@ -37,10 +43,7 @@ absl::Status RunDrain(const AdminFlags& flags) {
 absl::Status RunUndrain(const AdminFlags& flags) {
   PAIRKV_TRY_VALUE(session, AdminSession::Connect(flags.connection));
   PAIRKV_TRY(session.Run(&AdminClient::UndrainNode, flags.node));
-  if (!flags.connection.directory.empty()) {
-    PAIRKV_TRY_VALUE(cluster, LocalCluster::Open(flags.connection.directory));
-    PAIRKV_TRY(RemoveDrainMarker(cluster, flags.node));
-  }
+  PAIRKV_TRY(DetachDrainFromRestart(flags));
   return PrintSuccess(flags, fmt::format("node {} takes buckets again", flags.node));
 }
 

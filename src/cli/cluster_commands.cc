@@ -130,7 +130,8 @@ absl::Status RunReload(const ClusterFlags& flags) {
   // A process only logs an invalid file, so this command checks them first.
   PAIRKV_TRY(LoadCredentials({manifest.GetNodeSetting("application-password-file"),
                               manifest.GetNodeSetting("admin-password-file"),
-                              manifest.GetNodeSetting("cluster-password-file")},
+                              manifest.GetNodeSetting("cluster-password-file"),
+                              manifest.GetNodeSetting("metrics-password-file")},
                              {})
                  .status());
   std::vector<ProcessIdentity> processes;

@@ -71,16 +71,16 @@ absl::Status RestartController(LocalCluster& cluster, uint32_t id, const NodeSet
 
 // It exists while the drain of `node` belongs to a rolling restart. Without it, the next restart
 // would take that drain for the operator's own.
-std::filesystem::path GetDrainMarkerPath(const LocalCluster& cluster, NodeId node) {
-  return cluster.directory() / fmt::format("node-{}.restarting", node);
+std::filesystem::path GetDrainMarkerPath(const std::filesystem::path& directory, NodeId node) {
+  return directory / fmt::format("node-{}.restarting", node);
 }
 
 absl::Status CancelOwnDrain(const LocalCluster& cluster, AdminSession& session, NodeId node) {
-  const std::filesystem::path path = GetDrainMarkerPath(cluster, node);
+  const std::filesystem::path path = GetDrainMarkerPath(cluster.directory(), node);
   std::error_code error;
   if (!exists(path, error)) return ConvertFileError(error, "read", path);
   PAIRKV_TRY(session.Run(&AdminClient::UndrainNode, node));
-  return RemoveDrainMarker(cluster, node);
+  return RemoveDrainMarker(cluster.directory(), node);
 }
 
 absl::Status ReplaceNodeProcess(LocalCluster& cluster, NodeId node, Duration timeout) {
@@ -95,7 +95,7 @@ absl::Status FinishInterruptedRestarts(LocalCluster& cluster, AdminSession& sess
   for (const NodeSummary& node : session.GetStatus().value_or(ClusterStatus{}).nodes) {
     std::error_code error;
     if (node.state == NodeState::kRemoved ||
-        !exists(GetDrainMarkerPath(cluster, node.node), error)) {
+        !exists(GetDrainMarkerPath(cluster.directory(), node.node), error)) {
       continue;
     }
     if (node.state == NodeState::kDown || node.state == NodeState::kDrained) {
@@ -114,7 +114,7 @@ absl::Status RestartNode(LocalCluster& cluster, NodeId node, const NodeSet& igno
   const bool was_in_service = summary != nullptr && summary->state == NodeState::kUp;
   absl::Cleanup cancel_drain = [&] { CancelOwnDrain(cluster, session, node).IgnoreError(); };
   if (was_in_service) {
-    PAIRKV_TRY(WriteTextFile(GetDrainMarkerPath(cluster, node), ""));
+    PAIRKV_TRY(WriteTextFile(GetDrainMarkerPath(cluster.directory(), node), ""));
     PAIRKV_TRY(session.DrainNode(node, timeout));
   }
   PAIRKV_TRY(session.Run(&AdminClient::CheckSafeToStop, node));
@@ -184,8 +184,8 @@ absl::Status SetAsideDirectory(const std::filesystem::path& directory) {
 
 }  // namespace
 
-absl::Status RemoveDrainMarker(const LocalCluster& cluster, NodeId node) {
-  const std::filesystem::path path = GetDrainMarkerPath(cluster, node);
+absl::Status RemoveDrainMarker(const std::filesystem::path& directory, NodeId node) {
+  const std::filesystem::path path = GetDrainMarkerPath(directory, node);
   std::error_code error;
   remove(path, error);
   return ConvertFileError(error, "remove", path);

@@ -11,7 +11,7 @@ namespace pairkv {
 absl::Status RestartRolling(LocalCluster& cluster, Duration timeout);
 
 // After this, no rolling restart takes a drain of `node` for its own.
-absl::Status RemoveDrainMarker(const LocalCluster& cluster, NodeId node);
+absl::Status RemoveDrainMarker(const std::filesystem::path& directory, NodeId node);
 
 // Replaces the etcd member `id` with an empty one at the same address, which copies the state
 // from the others. They must have a quorum without it. Its old data directory is renamed.

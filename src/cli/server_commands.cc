@@ -219,12 +219,13 @@ void AddSecurityOptions(CLI::App& command, SecurityOptions& options) {
            "Also grants status, metrics and admin commands");
   add_file("--cluster-password-file", options.cluster_password_file,
            "Used between nodes and controllers");
+  add_file("--metrics-password-file", options.metrics_password_file, "Grants only /metrics");
   add_file("--tls-ca-file", options.tls.ca_file, "Connect with TLS, and trust this authority");
   add_file("--tls-certificate-file", options.tls.certificate_file, "Require TLS on every port");
   add_file("--tls-key-file", options.tls.key_file, "The certificate's private key");
   command
       .add_flag("--allow-insecure", options.allow_insecure,
-                "Listen beyond loopback without credentials; only for an isolated network")
+                "Go beyond loopback without passwords or TLS; only for an isolated network")
       ->group("Security");
 }
 

@@ -11,6 +11,7 @@
 #include "cli/password_reloader.h"
 #include "cli/stall_responder_thread.h"
 #include "cluster/command_line.h"
+#include "cluster/cpu_limit.h"
 #include "cluster/files.h"
 #include "cluster/gateway_registry.h"
 #include "cluster/process.h"
@@ -166,6 +167,11 @@ absl::Status RunNode(const NodeFlags& flags) {
   if (!holder_status.ok()) {
     spdlog::warn("a crash of this node will be detected later: {}", holder_status.ToString());
   }
+  if (const std::optional<double> core_count = FindThrottlingCpuLimit()) {
+    loop->counters().Increment(kCpuLimitCounter);
+    spdlog::warn("a CPU limit of {} cores can pause this node long enough for a failover",
+                 *core_count);
+  }
   PAIRKV_TRY_VALUE(disk, loop->OpenDisk(flags.data_directory));
   PAIRKV_TRY_VALUE(disk_origin, LoadDiskOrigin(flags.data_directory));
   options.disk_origin = disk_origin;
@@ -226,6 +232,7 @@ absl::Status RunController(const ControllerFlags& flags) {
   options.advertise_address = address;
   EtcdOptions etcd = flags.etcd;
   etcd.tls = flags.server.security.tls;
+  PAIRKV_TRY(MarkUsageError(CheckEtcdIsEncrypted(flags.server.security, etcd.endpoints)));
   if (etcd.user.empty() != flags.etcd_password_file.empty()) {
     return MarkUsageError(
         absl::InvalidArgumentError("--etcd-user and --etcd-password-file must be given together"));

@@ -96,8 +96,7 @@ std::vector<absl::StatusOr<Response>> ClusterProbe::QueryAll(
   return results;
 }
 
-absl::StatusOr<ClusterMap> ClusterProbe::FetchMap() {
-  const std::vector<std::string>& seeds = settings_.seed_addresses;
+absl::StatusOr<ClusterMap> ClusterProbe::FetchMap(const std::vector<std::string>& seeds) {
   absl::Status error = absl::UnavailableError("there is no seed address");
   for (size_t begin = 0; begin < seeds.size(); begin += kSeedGroupSize) {
     std::vector<std::string> group;

@@ -23,7 +23,8 @@ class ClusterProbe {
   const ConnectionSettings& settings() const { return settings_; }
 
   // Returns the newest map among the first group of three seeds in which any has one.
-  absl::StatusOr<ClusterMap> FetchMap();
+  absl::StatusOr<ClusterMap> FetchMap() { return FetchMap(settings_.seed_addresses); }
+  absl::StatusOr<ClusterMap> FetchMap(const std::vector<std::string>& seeds);
   // Returns those of `nodes` that do not answer, or that have had no map since they started.
   std::vector<NodeId> ListUnavailableNodes(const ClusterMap& map, const std::vector<NodeId>& nodes);
   // Returns one result for each of `addresses`, in order. Needs Role::kAdmin.

@@ -3,17 +3,38 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <fstream>
 
+#include "absl/strings/match.h"
 #include "absl/strings/str_replace.h"
 #include "absl/strings/str_split.h"
+#include "absl/strings/strip.h"
 #include "cluster/status_macros.h"
 
 namespace pairkv {
 namespace {
 
+constexpr absl::string_view kByteOrderMark = "\uFEFF";
+constexpr absl::string_view kNoBreakSpace = "\u00A0";
+
 std::error_code GetLastError() { return {errno, std::generic_category()}; }
+
+// Files that were concatenated have a byte order mark at the start of a later line.
+absl::string_view StripBlanks(absl::string_view line) {
+  do {
+    line = absl::StripAsciiWhitespace(line);
+  } while (absl::ConsumePrefix(&line, kByteOrderMark) ||
+           absl::ConsumePrefix(&line, kNoBreakSpace) || absl::ConsumeSuffix(&line, kNoBreakSpace));
+  return line;
+}
+
+// Only "#" needs no space after it: a generated password can start with "//".
+bool IsCommentLine(absl::string_view line) {
+  const absl::string_view first_word = line.substr(0, line.find_first_of(" \t"));
+  return line.front() == '#' || first_word == ";" || first_word == "//";
+}
 
 }  // namespace
 
@@ -32,8 +53,7 @@ absl::StatusOr<std::string> ReadTextFile(const std::filesystem::path& path) {
     return absl::InvalidArgumentError(
         fmt::format("{} contains NUL bytes; save it as UTF-8 text", path.string()));
   }
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
+  if (absl::StartsWith(text, kByteOrderMark)) text.erase(0, kByteOrderMark.size());
   return text;
 }
 
@@ -68,17 +88,21 @@ absl::StatusOr<std::vector<ContentLine>> ReadContentLines(const std::filesystem:
 absl::StatusOr<Password> ReadPasswordFile(const std::string& path) {
   if (path.empty()) return Password();
   PAIRKV_TRY_VALUE(text, ReadTextFile(path));
-  std::vector<std::string> values =
-      absl::StrSplit(text, absl::ByAnyChar("\r\n"), absl::SkipWhitespace());
   constexpr size_t kMaxPasswordBytes = 256;
-  bool is_valid = values.size() == 1 || values.size() == 2;
-  for (std::string& value : values) {
-    absl::StripAsciiWhitespace(&value);
-    is_valid &= value.size() <= kMaxPasswordBytes;
+  std::vector<std::string> values;
+  for (absl::string_view line : absl::StrSplit(text, absl::ByAnyChar("\r\n"))) {
+    line = StripBlanks(line);
+    if (line.empty() || IsCommentLine(line)) continue;
+    if (absl::StartsWith(line, "\\#")) line.remove_prefix(1);
+    values.emplace_back(line);
   }
-  if (is_valid) return Password(std::move(values));
+  const auto fits = [](const std::string& value) { return value.size() <= kMaxPasswordBytes; };
+  if ((values.size() == 1 || values.size() == 2) && std::ranges::all_of(values, fits)) {
+    return Password(std::move(values));
+  }
   return absl::InvalidArgumentError(
-      fmt::format("password file {} must hold one line of 1 to {} bytes, or two during a rotation",
+      fmt::format("password file {} must hold one line of 1 to {} bytes, or two during a rotation. "
+                  "A line that starts with # is a comment; write \\# for a password that does",
                   path, kMaxPasswordBytes));
 }
 

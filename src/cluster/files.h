@@ -27,8 +27,8 @@ struct ContentLine {
 // white space starts a comment.
 absl::StatusOr<std::vector<ContentLine>> ReadContentLines(const std::filesystem::path& path);
 
-// Returns the one or two lines of `path` without surrounding white space. An empty `path` gives an
-// empty password.
+// Returns the one or two lines of `path` that are neither blank nor a comment, without surrounding
+// white space. An empty `path` gives an empty password.
 absl::StatusOr<Password> ReadPasswordFile(const std::string& path);
 
 // Returns OK if `error` is clear, else a status that names `action` and `path`.

@@ -43,6 +43,7 @@ Settings BuildSecuritySettings(const SecurityOptions& security) {
       {"application-password-file", MakeAbsolute(security.application_password_file)},
       {"admin-password-file", MakeAbsolute(security.admin_password_file)},
       {"cluster-password-file", MakeAbsolute(security.cluster_password_file)},
+      {"metrics-password-file", MakeAbsolute(security.metrics_password_file)},
       {"tls-ca-file", MakeAbsolute(security.tls.ca_file)},
       {"tls-certificate-file", MakeAbsolute(security.tls.certificate_file)},
       {"tls-key-file", MakeAbsolute(security.tls.key_file)},

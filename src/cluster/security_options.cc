@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <asio/ip/address.hpp>
 
+#include "absl/strings/strip.h"
 #include "cluster/files.h"
 #include "cluster/status_macros.h"
 
@@ -16,9 +17,14 @@ bool AreAllOrNoneEmpty(const std::string& first, const std::string& second,
   return first.empty() == second.empty() && second.empty() == third.empty();
 }
 
-bool HaveCommonValue(const Password& first, const Password& second) {
-  return std::ranges::any_of(first.values(),
-                             [&](const auto& value) { return second.MatchesValue(value); });
+bool HaveCommonValue(const std::vector<Password>& passwords) {
+  for (auto first = passwords.begin(); first != passwords.end(); ++first) {
+    for (const std::string& value : first->values()) {
+      const auto matches = [&](const Password& other) { return other.MatchesValue(value); };
+      if (std::any_of(first + 1, passwords.end(), matches)) return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -55,29 +61,42 @@ absl::StatusOr<Credentials> LoadGatewayCredentials(
   PAIRKV_TRY_VALUE(application, ReadPasswordFile(options.application_password_file));
   PAIRKV_TRY_VALUE(admin, ReadPasswordFile(options.admin_password_file));
   PAIRKV_TRY_VALUE(cluster, ReadPasswordFile(options.cluster_password_file));
-  const Credentials credentials{application, admin, cluster};
-  if (!credentials.empty()) {
-    if (application.empty())
-      return absl::InvalidArgumentError(
-          "--application-password-file is required with any other password");
-    if (!HaveCommonValue(application, admin) && !HaveCommonValue(application, cluster) &&
-        !HaveCommonValue(admin, cluster)) {
-      return credentials;
-    }
+  PAIRKV_TRY_VALUE(metrics, ReadPasswordFile(options.metrics_password_file));
+  const Credentials credentials{application, admin, cluster, metrics};
+  if (application.empty() && !(credentials.empty() && metrics.empty())) {
     return absl::InvalidArgumentError(
-        "the application, admin and cluster passwords must differ, because a password grants the "
-        "highest role that it matches");
+        "--application-password-file is required with any other password");
   }
+  if (HaveCommonValue({application, admin, cluster, metrics})) {
+    return absl::InvalidArgumentError(
+        "the application, admin, cluster and metrics passwords must differ, because a password "
+        "grants the highest role that it matches");
+  }
+  const bool is_secure = !credentials.empty() && !options.tls.certificate_file.empty();
+  if (is_secure || options.allow_insecure) return credentials;
   for (const std::string& address : listen_addresses) {
-    if (options.allow_insecure || address.empty() || IsLoopbackHost(GetAddressHost(address))) {
-      continue;
-    }
-    return absl::FailedPreconditionError(
-        fmt::format("refusing to listen on {} without passwords: it is not a loopback address. "
-                    "Give the password files, or --allow-insecure on an isolated network",
-                    address));
+    if (address.empty() || IsLoopbackHost(GetAddressHost(address))) continue;
+    return absl::FailedPreconditionError(fmt::format(
+        "refusing to listen on {} without {}: it is not a loopback address. Give the password "
+        "files and the TLS files, or --allow-insecure on an isolated network",
+        address, credentials.empty() ? "passwords" : "TLS"));
   }
   return credentials;
+}
+
+absl::Status CheckEtcdIsEncrypted(const SecurityOptions& options,
+                                  const std::vector<std::string>& endpoints) {
+  // With a CA file, CreateEtcdStore refuses "http://".
+  if (options.allow_insecure || !options.tls.ca_file.empty()) return absl::OkStatus();
+  for (const std::string& endpoint : endpoints) {
+    const std::string address(absl::StripPrefix(endpoint, "http://"));
+    if (endpoint.starts_with("https://") || IsLoopbackHost(GetAddressHost(address))) continue;
+    return absl::FailedPreconditionError(
+        fmt::format("refusing to use etcd at {} without TLS: it is not a loopback address. Give "
+                    "the TLS files, or --allow-insecure on an isolated network",
+                    endpoint));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace pairkv

@@ -15,20 +15,25 @@ struct SecurityOptions {
   std::string application_password_file;
   std::string admin_password_file;
   std::string cluster_password_file;
+  std::string metrics_password_file;  // Optional.
   TlsOptions tls;
-  // Allows listening beyond loopback without credentials. It saves distributing secrets, and is
-  // off because anybody who can reach a port then has every role. Turn it on only for a test on an
-  // isolated network. See journal/operations.md.
+  // Allows listening beyond loopback without passwords or TLS, and a remote etcd without TLS. It
+  // saves distributing secrets, and is off because anybody who can reach a port or read the traffic
+  // then has every role. Turn it on only on an isolated network. See journal/operations.md.
   bool allow_insecure = false;
 };
 
 // Reads the password files. Fails unless all three or none are given, or if the TLS files are
-// incomplete, or if there are no passwords and one of `listen_addresses` is not on loopback.
+// incomplete, or if one of `listen_addresses` is not on loopback and lacks passwords or TLS.
 absl::StatusOr<Credentials> LoadCredentials(const SecurityOptions& options,
                                             const std::vector<std::string>& listen_addresses);
 // The same for a gateway, which needs only the application's password, and no certificate.
 absl::StatusOr<Credentials> LoadGatewayCredentials(
     const SecurityOptions& options, const std::vector<std::string>& listen_addresses);
+
+// Fails if a controller would reach one of `endpoints` beyond loopback without TLS.
+absl::Status CheckEtcdIsEncrypted(const SecurityOptions& options,
+                                  const std::vector<std::string>& endpoints);
 
 // Returns the host of "host:port", without the brackets of an IPv6 address.
 std::string GetAddressHost(const std::string& address);

@@ -144,8 +144,8 @@ absl::Status HttpServer::Listen(const std::string& address) {
   return absl::OkStatus();
 }
 
-void HttpServer::AddRoute(std::string path, Role role, Handler handler) {
-  routes_[std::move(path)] = {role, std::move(handler)};
+void HttpServer::AddRoute(std::string path, Role role, Handler handler, Password route_password) {
+  routes_[std::move(path)] = {role, std::move(handler), std::move(route_password)};
 }
 
 void HttpServer::Dispatch(const std::string& path, std::string_view authorization,
@@ -153,8 +153,11 @@ void HttpServer::Dispatch(const std::string& path, std::string_view authorizatio
   const auto route = routes_.find(path);
   if (route == routes_.end()) {
     respond({404, "no such path\n"});
-  } else if (credentials_.Authenticate(ExtractPassword(authorization)) < route->second.role) {
-    respond({401, "this path needs the admin password\n"});
+  } else if (const std::string password = ExtractPassword(authorization);
+             credentials_.Authenticate(password) < route->second.role &&
+             !route->second.password.MatchesValue(password)) {
+    respond({401, fmt::format("this path needs the {} password\n",
+                              route->second.password.empty() ? "admin" : "metrics or admin")});
   } else {
     route->second.handler(std::move(respond));
   }

@@ -34,14 +34,17 @@ class HttpServer {
   ~HttpServer();
 
   absl::Status Listen(const std::string& address);
-  // Serves GET and HEAD of `path` to requests whose Basic or Bearer password grants `role`.
-  void AddRoute(std::string path, Role role, Handler handler);
+  // Serves GET and HEAD of `path` to requests whose Basic or Bearer password grants `role`, or
+  // matches `route_password`.
+  void AddRoute(std::string path, Role role, Handler handler, Password route_password = {});
+  const Credentials& credentials() const { return credentials_; }
 
  private:
   class Session;
   struct Route {
     Role role = Role::kAdmin;
     Handler handler;
+    Password password;
   };
 
   void Dispatch(const std::string& path, std::string_view authorization, Responder respond);

@@ -172,7 +172,8 @@ void AddMonitoringRoutes(HttpServer& server, Runtime& runtime, const TlsOptions&
         process.add_metrics(metrics);
         AddProcessMetrics(runtime.counters(), metrics);
         respond({200, metrics.Serialize(), "text/plain; version=0.0.4"});
-      });
+      },
+      server.credentials().metrics_password);
 }
 
 }  // namespace pairkv

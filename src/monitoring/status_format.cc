@@ -92,6 +92,10 @@ std::vector<Table> BuildTables(const StatusReport& report) {
       BuildTable("Nodes", report["nodes"],
                  {"id", "state", "address", "host", "primary_buckets", "backup_buckets", "keys",
                   "data_bytes", "problem"})};
+  Table& warnings = *tables.insert(tables.begin() + 1, {.title = "Warnings"});
+  for (const StatusReport& warning : report.value("warnings", StatusReport::array())) {
+    warnings.rows.push_back({FormatCell(warning)});
+  }
   std::erase_if(tables, [](const Table& table) { return table.rows.empty(); });
   return tables;
 }

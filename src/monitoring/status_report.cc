@@ -7,6 +7,7 @@
 
 #include "absl/strings/escaping.h"
 #include "cluster/status_macros.h"
+#include "monitoring/status_warnings.h"
 
 namespace pairkv {
 namespace {
@@ -71,6 +72,16 @@ absl::StatusOr<ClusterStatus> FetchClusterStatus(ClusterProbe& probe) {
   status = SummarizeMap(*map, probe);
   status->controller_problem = problem;
   return status;
+}
+
+// Asks only a node that has just answered, so that a paused one adds no further delay.
+ClusterMap FetchAnyMap(ClusterProbe& probe, const std::vector<std::string>& addresses,
+                       const std::vector<absl::StatusOr<NodeStatus>>& node_statuses) {
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    if (!node_statuses[index].ok() || !node_statuses[index]->is_ready) continue;
+    return probe.FetchMap({addresses[index]}).value_or(ClusterMap());
+  }
+  return {};
 }
 
 std::string DescribeProblem(const NodeSummary& node) {
@@ -201,7 +212,11 @@ absl::StatusOr<StatusReport> CollectStatusReport(ClusterProbe& probe) {
   std::vector<std::string> addresses;
   addresses.reserve(cluster.nodes.size());
   for (const NodeSummary& node : cluster.nodes) addresses.push_back(node.address);
-  return BuildStatusReport(cluster, probe.FetchStatuses(addresses));
+  const std::vector<absl::StatusOr<NodeStatus>> node_statuses = probe.FetchStatuses(addresses);
+  StatusReport report = BuildStatusReport(cluster, node_statuses);
+  report["warnings"] =
+      ListStatusWarnings(FetchAnyMap(probe, addresses, node_statuses), node_statuses);
+  return report;
 }
 
 }  // namespace pairkv

@@ -24,6 +24,7 @@ void Credentials::ReplacePasswords(const Credentials& other) {
   application_password.ReplaceValues(other.application_password);
   admin_password.ReplaceValues(other.admin_password);
   cluster_password.ReplaceValues(other.cluster_password);
+  metrics_password.ReplaceValues(other.metrics_password);
   for (const auto& listener : *listeners) listener();
 }
 

@@ -43,6 +43,7 @@ struct Credentials {
   Password application_password;
   Password admin_password;
   Password cluster_password;
+  Password metrics_password;  // Grants no Role, so only the route /metrics accepts it.
   using Listeners = std::list<std::function<void()>>;
   std::shared_ptr<Listeners> listeners = std::make_shared<Listeners>();  // Shared by all copies.
 

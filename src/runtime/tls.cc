@@ -97,7 +97,14 @@ class TlsConnection final : public BufferedConnection,
     return BufferedConnection::GetUnsentBytes() + transport_->GetUnacknowledgedBytes();
   }
   void SetDeadPeerTimeout(Duration timeout) override { transport_->SetDeadPeerTimeout(timeout); }
-  void ShutDownOutput() override { transport_->ShutDownOutput(); }
+  // The transport ends its stream once it has sent the alert close_notify.
+  void ShutDownOutput() override {
+    if (!IsEstablished()) return transport_->ShutDownOutput();
+    SSL_shutdown(session_.get());
+    ERR_clear_error();
+    is_sending_close_notify_ = true;
+    transport_->NotifyWhenDrained();
+  }
   bool HasPeerClosed() const override { return transport_->HasPeerClosed(); }
   bool IsNearDescriptorLimit() const override { return transport_->IsNearDescriptorLimit(); }
   void SetAwaitingAuthentication(bool is_awaiting) override {
@@ -320,7 +327,10 @@ class TlsConnection final : public BufferedConnection,
     Fail(absl::UnavailableError("TLS: the peer closed the connection during the handshake"));
   }
 
-  void OnDrained() override { ConsumeOutput(0); }
+  void OnDrained() override {
+    if (std::exchange(is_sending_close_notify_, false)) transport_->ShutDownOutput();
+    ConsumeOutput(0);
+  }
 
   std::unique_ptr<Connection> transport_;
   SSL_CTX* ssl_context_;
@@ -333,6 +343,7 @@ class TlsConnection final : public BufferedConnection,
   size_t key_update_count_ = 0;  // In the current OnData.
   bool is_awaiting_authentication_ = false;
   bool needs_admission_ = false;
+  bool is_sending_close_notify_ = false;
   bool is_upgrade_expected_ = false;
   bool is_input_upgraded_ = false;
 };

@@ -24,3 +24,16 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
         exp_samples: [{labels: "{}", value: 14}]
+  # A healthy cluster does not hide another, and each alert names its cluster.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="pairkv", cluster="a"}', values: 1x5}
+      - {series: 'up{job="pairkv", cluster="b"}', values: 1x5}
+      - {series: 'pairkv_controller_active{cluster="a"}', values: 1x5}
+      - {series: 'pairkv_cluster_buckets{cluster="a", state="lost"}', values: 1x5}
+    promql_expr_test:
+      - expr: count by (alertname, cluster) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="PairkvBucketsLost", cluster="a"}', value: 1}
+          - {labels: '{alertname="PairkvNoActiveController", cluster="b"}', value: 1}

@@ -68,5 +68,5 @@ def test_leading_zeros_are_decimal(start_cluster):
 def test_address_that_is_not_decimal_is_refused(base_port, host):
     address = f"{host}:{base_port}"
     controller = ("controller", "--etcd", address, f"--listen-address={LOOPBACK}:{base_port + 1}")
-    for arguments in (controller, ("locate", "key", "--seeds", address)):
+    for arguments in ((*controller, "--allow-insecure"), ("locate", "key", "--seeds", address)):
         assert "four decimal numbers" in run_pairkv(*arguments, check=False, timeout=20).stderr

@@ -26,6 +26,7 @@ def test_repeated_restart_starts_the_node_that_has_stopped(start_cluster):
         wait_until((cluster.directory / "node-0.restarting").exists)
     cluster.run("cluster", "add-node")
     cluster.run("admin", "drain", 0)
+    (cluster.directory / "node-0.restarting").touch()  # The drain stands for the restart's own.
     cluster.signal_node(0, signal.SIGTERM)
     wait_until(lambda: not is_port_open(cluster.get_node(0)["port"]))
     cluster.run("cluster", "restart", "--timeout", 60)
@@ -38,5 +39,16 @@ def test_restart_keeps_a_drain_from_after_an_undrain(start_cluster):
     for command in ("undrain", "drain"):
         cluster.run("admin", command, 0)
     cluster.run("cluster", "stop-node", 0)
+    cluster.run("cluster", "restart", "--timeout", 60)
+    assert cluster.get_status()["nodes"][0]["state"] == "drained"
+
+
+def test_restart_keeps_a_drain_from_after_its_interruption(start_cluster):
+    cluster = start_cluster(node_count=2, bucket_count=8)
+    with run_in_background(cluster.binary, "cluster", "restart", "--dir", cluster.directory):
+        wait_until((cluster.directory / "node-0.restarting").exists)
+    for _ in range(2):
+        cluster.run("cluster", "add-node")
+    cluster.run("admin", "drain", 0)
     cluster.run("cluster", "restart", "--timeout", 60)
     assert cluster.get_status()["nodes"][0]["state"] == "drained"

@@ -109,7 +109,7 @@ TEST_F(ClusterTest, PlanHasUniqueIdsAndPorts) {
   EXPECT_TRUE(absl::IsAlreadyExists(WritePlan("a\nb\n", {.security = {.allow_insecure = true}})));
 }
 
-TEST_F(ClusterTest, ListeningBeyondLoopbackNeedsPasswords) {
+TEST_F(ClusterTest, ListeningBeyondLoopbackNeedsPasswordsAndTls) {
   EXPECT_TRUE(LoadCredentials({}, {"127.0.0.2:1", "localhost:1", "[::1]:1", ""}).ok());
   for (const std::string address : {"0.0.0.0:1", "[::]:1", ":1", "127.0.0.1.example.com:1"}) {
     EXPECT_TRUE(absl::IsFailedPrecondition(LoadCredentials({}, {address}).status())) << address;
@@ -117,6 +117,8 @@ TEST_F(ClusterTest, ListeningBeyondLoopbackNeedsPasswords) {
   }
   SecurityOptions options{CreateFile("1", "\xEF\xBB\xBFone\r\n"), CreateFile("2", "two"),
                           CreateFile("3", "three\n")};
+  EXPECT_TRUE(absl::IsFailedPrecondition(LoadCredentials(options, {"0.0.0.0:1"}).status()));
+  options.tls = {"ca.pem", "server.pem", "server.key"};
   const auto credentials = LoadCredentials(options, {"0.0.0.0:1"});
   ASSERT_TRUE(credentials.ok());
   EXPECT_EQ(credentials->Authenticate("one"), Role::kApplication);
