@@ -49,6 +49,7 @@ void CutCoordinator::StartStep(CutStep step, const std::vector<NodeId>& nodes, D
   asked_nodes_ = nodes;
   awaited_nodes_ = {nodes.begin(), nodes.end()};
   node_buckets_.clear();
+  evicted_node_buckets_.clear();
   is_listed_.assign(is_listed_.size(), false);
   listed_count_ = 0;
   is_any_node_busy_ = false;
@@ -66,7 +67,8 @@ void CutCoordinator::OnReply(NodeId node, const CutReply& reply) {
   channels_.LearnNodes(node, reply);
   if (!step_ || reply.id != request_id_ || awaited_nodes_.erase(node) == 0) return;
   is_any_node_busy_ |= reply.is_busy;
-  if (step_ != CutStep::kRelease && !reply.buckets.empty() &&
+  const bool is_evicted = channels_.IsEvicted(node);
+  if (step_ != CutStep::kRelease && !reply.buckets.empty() && !is_evicted &&
       runtime_.GetTime() < stable_map_deadline_) {
     has_map_changed_ = attempt_map_version_.value_or(reply.map_version) != reply.map_version;
     attempt_map_version_ = reply.map_version;
@@ -74,17 +76,34 @@ void CutCoordinator::OnReply(NodeId node, const CutReply& reply) {
   }
   if (!SnapshotChannels::IsSeed(node) && reply.bucket_count <= kMaxBucketCount) {
     if (is_listed_.empty()) is_listed_.resize(reply.bucket_count);
-    for (const BucketId bucket : reply.buckets) {
-      if (bucket >= is_listed_.size()) continue;
+    if (is_evicted) {
+      evicted_node_buckets_[node] = reply.buckets;
+    } else {
       // A replaced primary may list a bucket too, but cannot confirm it.
-      if (is_listed_[bucket] && step_ == CutStep::kRelease) continue;
-      node_buckets_[node].push_back(bucket);
-      listed_count_ += is_listed_[bucket] ? 0 : 1;
-      is_listed_[bucket] = true;
+      AddListedBuckets(node, reply.buckets, /*allows_duplicates=*/step_ != CutStep::kRelease);
     }
   }
   if (step_ == CutStep::kHold && IsPlanted(PlantedBug::kCutReleasedEarly)) {
     return StartStep(CutStep::kRelease, std::vector(asked_nodes_), kConfirmationTimeout);
+  }
+  FinishStepIfDecided();
+}
+
+void CutCoordinator::AddListedBuckets(NodeId node, const std::vector<BucketId>& buckets,
+                                      bool allows_duplicates) {
+  for (const BucketId bucket : buckets) {
+    if (bucket >= is_listed_.size() || (is_listed_[bucket] && !allows_duplicates)) continue;
+    node_buckets_[node].push_back(bucket);
+    listed_count_ += is_listed_[bucket] ? 0 : 1;
+    is_listed_[bucket] = true;
+  }
+}
+
+void CutCoordinator::FinishStepIfDecided() {
+  if (std::ranges::all_of(awaited_nodes_, [&](NodeId node) { return channels_.IsEvicted(node); })) {
+    for (const auto& [node, buckets] : std::exchange(evicted_node_buckets_, {})) {
+      AddListedBuckets(node, buckets, /*allows_duplicates=*/false);
+    }
   }
   if (listed_count_ > 0 && listed_count_ == is_listed_.size()) return AdvanceStep();
   if (awaited_nodes_.empty()) FailAttempt();
@@ -95,7 +114,8 @@ void CutCoordinator::OnNodeClosed(NodeId node, const absl::Status& reason) {
   if (!step_) return;
   // Its snapshots are gone, and the other nodes should not wait for a timeout.
   const bool was_needed = step_ != CutStep::kList && std::ranges::count(asked_nodes_, node) > 0;
-  if (was_needed || (awaited_nodes_.erase(node) > 0 && awaited_nodes_.empty())) FailAttempt();
+  if (was_needed) return FailAttempt();
+  if (awaited_nodes_.erase(node) > 0) FinishStepIfDecided();
 }
 
 void CutCoordinator::AdvanceStep() {

@@ -37,6 +37,8 @@ class CutCoordinator {
  private:
   void StartAttempt();
   void StartStep(CutStep step, const std::vector<NodeId>& nodes, Duration timeout);
+  void AddListedBuckets(NodeId node, const std::vector<BucketId>& buckets, bool allows_duplicates);
+  void FinishStepIfDecided();
   void AdvanceStep();
   void FailAttempt();
   std::string DescribeFailure() const;
@@ -56,6 +58,9 @@ class CutCoordinator {
   std::set<NodeId> awaited_nodes_;
   // What the replies to the current step have listed.
   std::map<NodeId, std::vector<BucketId>> node_buckets_;
+  // An evicted node may keep an outdated map for ever, so its version is no sign of a change. Its
+  // buckets count only if no other node lists them.
+  std::map<NodeId, std::vector<BucketId>> evicted_node_buckets_;
   std::vector<bool> is_listed_;
   size_t listed_count_ = 0;
   bool is_any_node_busy_ = false;

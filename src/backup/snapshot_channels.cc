@@ -91,6 +91,11 @@ void SnapshotChannels::LearnNodes(NodeId node, const CutReply& reply) {
   }
 }
 
+bool SnapshotChannels::IsEvicted(NodeId node) const {
+  const auto entry = nodes_.find(node);
+  return entry != nodes_.end() && !entry->second.is_up;
+}
+
 bool SnapshotChannels::IsKnownProcess(const Hello& hello) const {
   const auto entry = nodes_.find(hello.node);
   return MatchesProcess(hello, entry != nodes_.end() ? &entry->second : nullptr);

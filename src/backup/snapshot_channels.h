@@ -36,6 +36,8 @@ class SnapshotChannels {
   // Replies need to list only the nodes that have changed after this version.
   MapVersion map_version() const;
   ClusterId cluster_id() const { return cluster_id_; }
+  // Returns true if the latest map that any node has sent marks `node` as down.
+  bool IsEvicted(NodeId node) const;
   static bool IsSeed(NodeId node) { return node > kNoNode; }
 
   // Does nothing if `node` has no channel.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "common/format_version.h"
 #include "protocol/keys.h"
 #include "snapshot/encoded_record.h"
 #include "store/token_horizon.h"
@@ -21,10 +22,34 @@ std::optional<RestoreState> ReadRestoreState(const KeyTable& table) {
   return Decode(table.Find(kRestoreStateKey).value, state) ? std::optional(state) : std::nullopt;
 }
 
+Mutation MakeStatePut(std::string_view encoded_state) {
+  return {MutationType::kPut, kRestoreStateKey, {}, encoded_state};
+}
+
+bool HasLockFromRecoveredCopy(const KeyTable& table) {
+  return IsLockedByRestore(table) && table.IsBelowMinVersion(kRestoreStateKey);
+}
+
+bool HasWriteAfterRestoreState(const KeyTable& table) {
+  const LogIndex state_index = table.ToLogIndex(table.Find(kRestoreStateKey).version);
+  bool has_write = false;
+  table.records().VisitAll([&](const Record& record) {
+    has_write |= record.GetView().version > state_index && record.GetKey() != kTokenTimeKey;
+  });
+  return has_write;
+}
+
 RestoreReply InspectBucket(const BucketState& state) {
   const KeyTable& table = state.table();
-  return {RestoreCode::kOk, table.records().size() == 0 && state.prepared_writes().empty(),
-          ReadRestoreState(table)};
+  RestoreReply reply{RestoreCode::kOk,
+                     table.records().size() == 0 && state.prepared_writes().empty(),
+                     ReadRestoreState(table)};
+  // A resumed restore would lock the bucket again, and could not finish beside a client's value.
+  if (reply.state && reply.state->stage == RestoreStage::kRecovered &&
+      (!state.prepared_writes().empty() || HasWriteAfterRestoreState(table))) {
+    reply.state.reset();
+  }
+  return reply;
 }
 
 bool IsFull(const BucketState& state, bool allows_overfull) {
@@ -94,6 +119,16 @@ bool IsLockedByRestore(const KeyTable& table) {
   return state && state->is_locked();
 }
 
+void ReleaseRecoveredRestoreLock(const NodeContext& context, Replicator& replicator,
+                                 Bucket& bucket) {
+  const KeyTable& table = bucket.state.table();
+  if (context.cluster_format_version < kVersion5FormatVersion || !HasLockFromRecoveredCopy(table))
+    return;
+  RestoreState state = ReadRestoreState(table).value_or(RestoreState());
+  state.stage = RestoreStage::kRecovered;
+  replicator.Append(bucket, WriteEntry{EncodeToString(MakeStatePut(EncodeToString(state)))});
+}
+
 std::optional<RestoreReply> ExecuteRestoreRequest(NodeContext& context, Replicator& replicator,
                                                   Bucket& bucket, std::string_view body,
                                                   RetentionStarter start_retention) {
@@ -122,8 +157,8 @@ std::optional<RestoreReply> ExecuteRestoreRequest(NodeContext& context, Replicat
   // A forced recovery may have taken an older copy, so such a bucket counts as empty once. An
   // attempt to complete it changes nothing, and any other request stores the state again.
   const bool has_data = !reply.is_empty;
-  reply.is_empty |= IsLockedByRestore(bucket.state.table()) &&
-                    bucket.state.table().IsBelowMinVersion(kRestoreStateKey);
+  reply.is_empty |= HasLockFromRecoveredCopy(bucket.state.table()) ||
+                    (reply.state && reply.state->stage == RestoreStage::kRecovered);
   RestoreState& requested = *request.state;
   if (requested.stage == RestoreStage::kCompleteIfStarted) {
     if (reply.is_empty) return reply;
@@ -138,8 +173,7 @@ std::optional<RestoreReply> ExecuteRestoreRequest(NodeContext& context, Replicat
   ByteBuffer mutations;
   if (reply.is_empty || !reply.state || reply.state->stage != requested.stage ||
       reply.state->restored_bucket_count < requested.restored_bucket_count) {
-    Encoder(mutations).Write(
-        Mutation{MutationType::kPut, kRestoreStateKey, {}, EncodeToString(requested)});
+    Encoder(mutations).Write(MakeStatePut(EncodeToString(requested)));
   }
   reply.code = AppendMissingRecords(context, bucket, request, *records, start_retention, mutations);
   if (reply.code == RestoreCode::kOk && !mutations.empty()) {

@@ -23,6 +23,10 @@ std::optional<RestoreReply> ExecuteRestoreRequest(NodeContext& context, Replicat
 // meanwhile, because either their values or the backup's would be lost.
 bool IsLockedByRestore(const KeyTable& table);
 
+// Appends RestoreStage::kRecovered to the primary `bucket` if its lock precedes a forced recovery.
+void ReleaseRecoveredRestoreLock(const NodeContext& context, Replicator& replicator,
+                                 Bucket& bucket);
+
 }  // namespace pairkv
 
 #endif  // PAIRKV_SNAPSHOT_RESTORE_HANDLER_H_

@@ -17,6 +17,9 @@ enum class RestoreStage : uint8_t {
   kLocked,    // The restore is incomplete, and clients may not write.
   // Only in a request. It stores kComplete, unless the bucket has lost its state.
   kCompleteIfStarted,
+  // A forced recovery has taken a copy in stage kLocked, and the restore may have ended long ago.
+  // Clients may write; until one has, the restore may resume. From format 5 on.
+  kRecovered,
 };
 
 // The value of kRestoreStateKey, which every bucket of a restored cluster has.

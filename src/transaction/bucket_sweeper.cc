@@ -1,5 +1,7 @@
 #include "transaction/bucket_sweeper.h"
 
+#include "snapshot/restore_handler.h"
+
 namespace pairkv {
 namespace {
 constexpr Duration kSweepPeriod = std::chrono::seconds(1);
@@ -25,6 +27,7 @@ void BucketSweeper::SweepSlice() {
       context_.evaluator.token_clock().SampleBucket(*bucket);
       // A bucket whose log-only backup has too many entries may stay so until it has shrunk.
       if (!context_.replicator.IsLinkOverloaded(*bucket)) {
+        ReleaseRecoveredRestoreLock(context_.node, context_.replicator, *bucket);
         context_.evaluator.TrimResults(*bucket);
         announcer_.RepeatOverdueDecisions(*bucket);
         expiry_budget -= context_.evaluator.DeleteExpiredKeys(*bucket, expiry_budget);

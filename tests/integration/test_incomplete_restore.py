@@ -4,9 +4,10 @@ import contextlib
 import shutil
 import signal
 import subprocess
+import time
 
 import pytest
-from harness import PAIRKV, run_in_background, wait_until
+from harness import PAIRKV, run_in_background, run_pairkv, wait_until
 
 KEY_COUNT = 6000
 
@@ -85,30 +86,65 @@ def test_restore_refills_a_lost_bucket(backup_directory, target, is_interrupted)
     assert target.connect().dbsize() == KEY_COUNT
 
 
-def test_restore_refills_a_bucket_recovered_from_an_older_copy(backup_directory, start_cluster):
+@pytest.fixture
+def single_bucket_target(start_cluster):
     flag = "--controller-flag=--failure-timeout-ms=1000"
-    target = start_cluster(flag, node_count=3, bucket_count=1)
+    return start_cluster(flag, node_count=3, bucket_count=1)
+
+
+def kill_backup_of_only_bucket(target):
+    """Returns the IDs of the bucket's next holders."""
     former_holder = target.locate_key("key")["backup"]
-    holders = sorted({0, 1, 2} - {former_holder})
+    target.kill_node(former_holder)
+    wait_until(lambda: target.get_status()["failover_count"] > 0)
+    target.run("admin", "wait-balanced", "--allow-down-nodes")
+    return sorted({0, 1, 2} - {former_holder})
+
+
+def recover_from_former_holder(target, holders):
+    for node in holders:
+        target.pause_node(node)
+    for node in holders:
+        target.kill_node(node)
+        shutil.rmtree(target.get_node(node)["data_dir"])
+    target.run("cluster", "up", "--timeout", 0)
     recovery = ("admin", "recover-bucket", 0, "--accept-data-loss")
-    with pause_restore(target, backup_directory, KEY_COUNT // 10) as process:
-        target.kill_node(former_holder)
-        wait_until(lambda: target.get_status()["failover_count"] > 0)
-        target.run("admin", "wait-balanced", "--allow-down-nodes")
-        advance_restore(process, target.connect(holders[0]), KEY_COUNT // 2)
-        for node in holders:
-            target.pause_node(node)
-        for node in holders:
-            target.kill_node(node)
-            shutil.rmtree(target.get_node(node)["data_dir"])
-        target.run("cluster", "up", "--timeout", 0)
-        wait_until(lambda: target.run(*recovery, check=False).returncode == 0)
-        wait_until(lambda: not target.get_status()["refused_buckets"])
-        assert 0 < target.connect().dbsize() < KEY_COUNT // 2
+    wait_until(lambda: target.run(*recovery, check=False).returncode == 0)
+    wait_until(lambda: not target.get_status()["refused_buckets"])
+    assert 0 < target.connect().dbsize() < KEY_COUNT // 2
+
+
+@pytest.mark.parametrize("delay_seconds", [0, 3], ids=["locked", "unlocked"])
+def test_restore_refills_a_bucket_recovered_from_an_older_copy(
+    backup_directory, single_bucket_target, delay_seconds
+):
+    with pause_restore(single_bucket_target, backup_directory, KEY_COUNT // 10) as process:
+        holders = kill_backup_of_only_bucket(single_bucket_target)
+        advance_restore(process, single_bucket_target.connect(holders[0]), KEY_COUNT // 2)
+        recover_from_former_holder(single_bucket_target, holders)
+        time.sleep(delay_seconds)
         process.send_signal(signal.SIGCONT)
         assert "lost its records" in process.communicate()[1]
-    target.run("backup", "restore", "--from", backup_directory)
-    assert target.connect().dbsize() == KEY_COUNT
+    single_bucket_target.run("backup", "restore", "--from", backup_directory)
+    assert single_bucket_target.connect().dbsize() == KEY_COUNT
+
+
+def test_copy_from_a_finished_restore_does_not_lock_its_bucket(
+    backup_directory, single_bucket_target, tmp_path
+):
+    with pause_restore(single_bucket_target, backup_directory, KEY_COUNT // 10) as process:
+        holders = kill_backup_of_only_bucket(single_bucket_target)
+        process.send_signal(signal.SIGCONT)
+        assert process.wait() == 0
+    recover_from_former_holder(single_bucket_target, holders)
+    client = single_bucket_target.connect()
+    assert client.set(0, "after the recovery")
+    backup = single_bucket_target.run_json("backup", "create", "--to", tmp_path / "later")
+    assert backup["keys"] == client.dbsize()
+    run_pairkv("backup", "verify", "--from", tmp_path / "later")
+    result = single_bucket_target.run("backup", "restore", "--from", backup_directory, check=False)
+    assert result.returncode == 1 and "the cluster has data" in result.stderr
+    assert client.set(0, "after the refused restore")
 
 
 def test_partly_restored_cluster_gives_no_whole_backup(backup_directory, target, tmp_path):

@@ -98,7 +98,6 @@ def test_backup_succeeds_with_a_stale_seed(
     assert count_backed_up_keys(cluster, 0, tmp_path) == len(KEYS)
 
 
-@pytest.mark.xfail(reason="K2: beside two evicted nodes, a backup sometimes fails", strict=False)
 def test_backup_succeeds_with_two_stale_nodes(start_cluster, exit_stack, tmp_path):
     cluster = start_cluster(
         "--controller-flag=--failure-timeout-ms=1000", node_count=5, bucket_count=16

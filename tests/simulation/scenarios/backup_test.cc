@@ -160,6 +160,28 @@ TEST(BackupScenario, ConcurrentBackupsBothFinish) {
   EXPECT_EQ(second.WaitForValues().size(), 1);
 }
 
+TEST(BackupScenario, EvictedNodeThatAnswersFirstDelaysNoCut) {
+  Scenario scenario;
+  SimCluster& cluster = scenario.cluster();
+  scenario.Write("key", "old");
+  SimProgram& evicted_node = scenario.GetPrimary("key");
+  std::vector<SimProgram*> others = cluster.nodes();
+  std::erase(others, &evicted_node);
+  scenario.CutLinks(evicted_node, others);
+  scenario.CutLinks(evicted_node, cluster.controllers());
+  scenario.WaitForFailover(evicted_node);
+  scenario.Write("key", "new");
+  cluster.RunFor(std::chrono::seconds(5));  // For the moves that follow the failover.
+  for (const SimProgram* node : others) {
+    scenario.network().SetExtraLatency(node->host, milliseconds(2));
+  }
+  MemoryBackupStorage storage;
+  BackupRun backup(cluster, storage, {.timeout = std::chrono::seconds(1)});
+  ASSERT_EQ(backup.WaitForResult().status(), absl::OkStatus());
+  EXPECT_EQ(backup.WaitForValues()["key"].value, "new");
+  EXPECT_EQ(backup.GetProgress().hold_count, 1);
+}
+
 TEST(BackupScenario, BucketWithoutAPairFailsTheBackupAndDelaysNoCommit) {
   Scenario scenario;
   SimProgram& primary = scenario.GetPrimary("key");
