@@ -6,7 +6,9 @@
 #include <set>
 
 #include "absl/strings/str_split.h"
+#include "protocol/keys.h"
 #include "tests/compatibility/fixtures/fixtures.h"
+#include "tests/simulation/cluster/convergence.h"
 
 namespace pairkv {
 namespace {
@@ -82,6 +84,52 @@ TEST_P(FixtureClusterTest, PreparedWritesFollowTheStoredDecision) {
   fixture_.cluster().RunFor(std::chrono::seconds(10));
   EXPECT_EQ(SumOverCopies(&CopySummary::prepared_count), 0);
   EXPECT_EQ(SumOverCopies(&CopySummary::outcome_count), 0);
+}
+
+TEST_P(FixtureClusterTest, NoLogIsWrittenBeforeItsVersionMarkerWhileANodeIsDown) {
+  SimCluster& cluster = fixture_.cluster();
+  SimProgram& absent_node = *cluster.nodes().front();
+  cluster.KillProgram(absent_node);
+  cluster.set_frame_hook([&](const SimFrame& frame) {
+    if (frame.type == MessageType::kBatch || frame.type == MessageType::kCopyEnd) {
+      for (const SimProgram* node : cluster.nodes()) {
+        if (node->name != frame.sender && node->name != frame.receiver) continue;
+        EXPECT_TRUE(
+            node->storage->files().contains(GetVersionMarkerName(kMinWritableFormatVersion)));
+      }
+    }
+    return FrameAction::kDeliver;
+  });
+  cluster.RunFor(std::chrono::seconds(30));
+  cluster.set_frame_hook(nullptr);
+  EXPECT_EQ(GetFormatVersion(*cluster.nodes().back()), kMinWritableFormatVersion);
+  cluster.StartProgram(absent_node);
+  EXPECT_EQ(Execute({kGet, 0, "string"}).value, "text+suffix");
+  EXPECT_EQ(Execute({kIncrement, 0, "counter", "", "", 7}, "token").number, 7);
+  EXPECT_EQ(WaitForCheck(cluster, CheckServing, std::chrono::seconds(30)), absl::OkStatus());
+  cluster.RunFor(std::chrono::seconds(1));
+  for (SimProgram* node : cluster.nodes()) EXPECT_EQ(GetFormatVersion(*node), kMaxFormatVersion);
+  for (const char* key : {"a", "b", "c", "d", "e", "f"}) {
+    EXPECT_EQ(Execute({kGet, 0, key}).value, "committed") << key;
+  }
+}
+
+TEST_P(FixtureTest, TokenOutlivesALongOutageAndAFailoverAndThenExpires) {
+  FixtureCluster fixture;
+  SimCluster& cluster = fixture.cluster();
+  fixture.Load(directory_, /*outage_duration=*/std::chrono::hours(24));
+  const auto resend_increment = [&] {
+    return fixture.Execute({{kIncrement, 0, "counter", "", "", 7}}, {.token = "token"})
+        .results.at(0)
+        .number;
+  };
+  cluster.RunFor(std::chrono::seconds(60));
+  const BucketId bucket = ComputeBucket(MakeTokenKey("token"), cluster.GetMap().bucket_count());
+  cluster.KillProgram(*cluster.nodes()[cluster.GetMap().GetPrimaryNode(bucket)]);
+  cluster.RunFor(std::chrono::seconds(60));
+  EXPECT_EQ(resend_increment(), 7);
+  cluster.RunFor(std::chrono::minutes(15));
+  EXPECT_EQ(resend_increment(), 14);
 }
 
 // A version gets its fixture when it is released.

@@ -21,7 +21,10 @@ from harness import (
 )
 
 MISSING_COMMIT_EXIT_CODE = 3  # Of scripts/build-previous-release.
-RELEASE_FORMAT_VERSIONS = {"0.1.3": 2, "0.2.0": 3}
+RELEASE_FORMAT_VERSIONS = {"0.1.0": 1, "0.1.3": 2, "0.2.0": 3, "0.2.1": 4}
+PREVIOUS_RELEASE = "0.2.1"  # The only one that allows a rolling upgrade.
+# Each release costs a build. tests/compatibility has stored data of all their formats.
+RETIRED_RELEASES = os.environ.get("PAIRKV_RETIRED_RELEASES", "0.2.0").split()
 
 
 @pytest.hookimpl(hookwrapper=True, tryfirst=True)
@@ -100,9 +103,10 @@ def build_release(version):
     return Path(result.stdout.strip()).resolve()
 
 
-@pytest.fixture(params=RELEASE_FORMAT_VERSIONS)
-def old_release(request):
-    return request.param
+@pytest.fixture
+def old_release():
+    """A test chooses others by parametrizing this name."""
+    return PREVIOUS_RELEASE
 
 
 @pytest.fixture

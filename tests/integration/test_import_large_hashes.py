@@ -52,14 +52,3 @@ def test_hash_above_the_memory_limit_keeps_the_old_value(start_cluster, tmp_path
     path = write_records(tmp_path, build_hash("hash", 530_000, ""))
     assert "does not fit" in cluster.run("import", path, "--overwrite", check=False).stderr
     assert cluster.connect().hlen("hash") == 1
-
-
-def test_earlier_format_refuses_the_hash_whole(start_cluster, tmp_path):
-    flag = "--controller-flag=--max-format-version=3"
-    cluster = start_cluster(flag, node_count=2, bucket_count=1)
-    cluster.connect().hset("hash", "old", "value")
-    path = write_records(tmp_path, build_hash("hash", 100_000))
-    assert (
-        "needs cluster format 4" in cluster.run("import", path, "--overwrite", check=False).stderr
-    )
-    assert cluster.connect().hlen("hash") == 1

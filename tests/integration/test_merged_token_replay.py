@@ -3,7 +3,6 @@
 import itertools
 import time
 
-import pytest
 from resp_support import RespConnection
 from test_resp_token_groups import run_blocks
 from test_upgrade import stop_controller
@@ -48,7 +47,6 @@ def test_replay_of_a_merged_block_needs_no_bucket_of_the_first_block(start_clust
             assert run_blocks(connection, group[1:]) == expected_replies[1:]
 
 
-@pytest.mark.parametrize("old_release", ["0.1.3"])
 def test_old_gateway_replays_a_merged_block(start_cluster, start_gateway, old_binary):
     cluster = start_cluster(bucket_count=16)
     blocks = [build_block("key", index) for index in range(10)]

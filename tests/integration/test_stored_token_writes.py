@@ -1,8 +1,9 @@
-"""A log of the last release may hold a transaction that no node has the memory to apply."""
+"""A log of release 0.2.0 may hold a transaction that no node has the memory to apply."""
 
 import struct
 import subprocess
 
+import pytest
 from harness import PAIRKV, is_port_open, wait_until
 from native_protocol import NativeConnection, OpCode, encode_fields, encode_operation
 
@@ -12,6 +13,7 @@ VALUE = b"x" * (1 << 20)
 RECORD_COUNT = 600
 
 
+@pytest.mark.parametrize("old_release", ["0.2.0"])
 def test_prepared_write_with_many_result_records_opens(start_cluster, old_binary):
     cluster = start_cluster(node_count=2, bucket_count=16, binary=old_binary)
     accounts = {f"account:{index}": b"%d" % index for index in range(100)}
@@ -21,7 +23,7 @@ def test_prepared_write_with_many_result_records_opens(start_cluster, old_binary
     for node_id in range(2):
         start = [old_binary, "cluster", "start-node", str(node_id), "--dir", cluster.directory]
         subprocess.run(["prlimit", f"--data={LIMIT_BYTES}", "--core=0", *start], check=True)
-    cluster.wait_until_balanced()
+    cluster.run("admin", "wait-balanced")
     home_bucket = cluster.locate_key("value")["bucket"]
     tag = next(key for key in accounts if cluster.locate_key(key)["bucket"] != home_bucket)
     operations = [encode_operation(OpCode.GET, "value")] + [

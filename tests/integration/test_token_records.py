@@ -3,7 +3,6 @@
 import random
 import time
 
-import pytest
 from harness import run_pairkv, wait_until
 from resp_support import Error, RespConnection
 from test_resp_token_groups import run_blocks
@@ -31,7 +30,6 @@ def test_retention_stops_while_an_evicted_backup_is_down(start_cluster, start_ga
     assert wait_until(resend_payments) == replies
 
 
-@pytest.mark.parametrize("old_release", ["0.2.0"])
 def test_old_program_restores_the_tokens_of_a_new_cluster(start_cluster, old_binary, tmp_path):
     source, target = (start_cluster(node_count=2, bucket_count=4) for _ in range(2))
     with RespConnection(source.get_node(0)["resp_port"]) as connection:

@@ -1,7 +1,6 @@
 """An outage uses none of a token's retention, whatever follows it."""
 
 import contextlib
-import functools
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +11,6 @@ from resp_support import RespConnection
 from test_resp_token_groups import run_blocks
 
 PAYMENT = [("MULTI",), ("TXN.ID", "{wallet}payment"), ("INCR", "wallet"), ("EXEC",)]
-FORMAT_3_FLAG = "--controller-flag=--max-format-version=3"
 
 
 def test_outage_extends_a_token_across_a_later_failover(start_cluster, start_gateway):
@@ -50,22 +48,6 @@ def test_restore_keeps_a_token_that_an_outage_extends(start_cluster, start_gatew
     target.run("backup", "restore", "--from", tmp_path / "backups")
     source.run("cluster", "up")
     assert (send_payment(source.connect()), send_payment(target.connect())) == (1, 1)
-
-
-def test_outage_extends_a_format_3_token_across_a_failover(start_cluster, start_gateway):
-    test_outage_extends_a_token_across_a_later_failover(
-        functools.partial(start_cluster, FORMAT_3_FLAG), start_gateway
-    )
-
-
-def test_recover_from_format_3_keeps_a_token_that_an_outage_extends(
-    start_cluster, start_gateway, tmp_path
-):
-    # Only the source, which starts first, has format 3.
-    flags = iter(([FORMAT_3_FLAG], []))
-    test_restore_keeps_a_token_that_an_outage_extends(
-        lambda **options: start_cluster(*next(flags), **options), start_gateway, tmp_path
-    )
 
 
 def test_resend_behind_unread_replies_pays_once(start_cluster, start_gateway):

@@ -1,9 +1,10 @@
-"""A rolling upgrade from each of the last two releases, with old and new clients under load."""
+"""A rolling upgrade from the previous release, with old and new clients under load."""
 
 import contextlib
 import itertools
 import json
 import os
+import random
 import re
 import signal
 import threading
@@ -13,10 +14,13 @@ from pathlib import Path
 
 import pytest
 from harness import LOOPBACK, PAIRKV, Cluster, run_pairkv, wait_until
+from resp_support import RespConnection
+from test_resp_token_groups import run_blocks
 from transfer_load import run_transfers
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 ROUND_SECONDS = 3
+WALLET_COUNT = 16
 VERSION_MARKER = f"v{FORMAT_VERSION}.wal"
 
 
@@ -56,6 +60,47 @@ def run_checked_load(cluster, directory, old_binary):
         committed_count = rounds.result()
     print(f"checked {committed_count} committed calls")
     assert committed_count > 100
+
+
+def build_payment(index):
+    increments = [("INCR", f"payer:{index % WALLET_COUNT}"), ("INCR", "payment-count")]
+    return [("MULTI",), ("TXN.ID", f"payment:{index}"), *increments, ("EXEC",)]
+
+
+def build_payment_reply(index):
+    return ["OK", index // WALLET_COUNT + 1, index + 1]
+
+
+@contextlib.contextmanager
+def run_resent_payments(port):
+    """Pipelines blocks with tokens, resends earlier ones, and finally resends all."""
+    stop_event = threading.Event()
+
+    def expect_replies(connection, indexes):
+        replies = run_blocks(connection, list(map(build_payment, indexes)))
+        assert replies == list(map(build_payment_reply, indexes))
+
+    def send_payments():
+        generator = random.Random(1)
+        payment_count = 0
+        with RespConnection(port) as connection:
+            while not stop_event.wait(0.02):
+                indexes = range(payment_count, payment_count + generator.choice((1, 4)))
+                expect_replies(connection, indexes)
+                payment_count = indexes.stop
+                expect_replies(connection, [generator.randrange(payment_count)])
+            for index in range(payment_count):
+                expect_replies(connection, [index])
+            assert int(connection.run_command("GET", "payment-count")) == payment_count
+        return payment_count
+
+    with ThreadPoolExecutor(1) as pool:
+        payments = pool.submit(send_payments)
+        try:
+            yield
+        finally:
+            stop_event.set()
+        assert payments.result() > 100
 
 
 def read_executable(process):
@@ -104,7 +149,11 @@ def test_rolling_upgrade_without_a_failed_request(
     cluster = Cluster(old_cluster.directory)
     assert cluster.get_status()["format_version"] == old_format_version
     gateway_port = start_gateway(cluster, binary=old_binary if has_old_gateway else PAIRKV)
-    with run_transfers(gateway_port), run_checked_load(cluster, tmp_path, old_binary):
+    with (
+        run_transfers(gateway_port),
+        run_resent_payments(gateway_port),
+        run_checked_load(cluster, tmp_path, old_binary),
+    ):
         cluster.run("cluster", "restart", "--timeout", 60)
         expect_upgraded(cluster)
         # The load goes on at the new format version.
@@ -178,7 +227,7 @@ def test_held_cluster_rolls_back_and_is_upgraded_later(
     assert cluster.connect().mget(values) == list(values.values())
 
 
-def test_new_cluster_starts_at_format_version_4(start_cluster):
+def test_new_cluster_starts_at_the_latest_format_version(start_cluster):
     cluster = start_cluster(bucket_count=16)
     assert cluster.get_status()["format_version"] == FORMAT_VERSION
-    assert re.search(r"Format version +4\n", cluster.run("status").stdout)
+    assert re.search(rf"Format version +{FORMAT_VERSION}\n", cluster.run("status").stdout)
