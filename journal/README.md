@@ -132,6 +132,7 @@ the present.
 - [full-disk](full-disk.md): treating a full disk as a stall
 - [password-rotation](password-rotation.md): changing a password without a stop
 - [build-layers](build-layers.md): enforcing the layers in the build
+- [retired-formats](retired-formats.md): deleting the write paths of formats 1 to 3, and how such a cluster rises
 - [wire-format](wire-format.md): nine request kinds, and the adapter for 0.1.3
 - [timing-constants](timing-constants.md): their count, source sizes and an unmerged reduction
 

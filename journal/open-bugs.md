@@ -12,7 +12,7 @@ The README has the effect of each row.
 | --- | --- | --- | --- | --- |
 | | **Lost data and wrong answers** | | | |
 | W11, 2.4 | A token without an issue time is resent after its retention, through a client or gateway that does not know its first send | impossible; fixed with an issue time | `test_caller_disconnected_for_the_whole_retention_pays_once` | [w11-token-applies-twice](bugs/bug-w11-token-applies-twice.md) |
-| W11 | Before format 4 is active, and with a retention above the default, a long outage precedes a failover or `backup recover` | fixed up to the default; format 3 stores no retention | `LongTtlSurvivesAnOutageThatAWriteFollows` | [w11-token-applies-twice](bugs/bug-w11-token-applies-twice.md), [restore-drops-extended-tokens](bugs/bug-restore-drops-extended-tokens.md) |
+| W11 | Release 0.2.0 or earlier stored a token with a retention above the default, and a long outage precedes the upgrade or `backup recover` | fixed up to the default; format 3 stores no retention | `LongTtlSurvivesAnOutageThatAWriteFollows` | [w11-token-applies-twice](bugs/bug-w11-token-applies-twice.md), [restore-drops-extended-tokens](bugs/bug-restore-drops-extended-tokens.md) |
 | W16, 1.3 | One holder's disk is lost, and the other's is [rolled back](../docs/guarantees.md#what-cannot-be-detected) across a reboot | impossible | `test_only_disk_is_refused_after_a_rollback_and_a_reboot` | [w16-only-disk-lacks-a-write](bugs/bug-w16-only-disk-lacks-a-write.md) |
 | W6, 2.2 | Both holders are removed while they run, cut off, and their bucket is recovered by force | impossible | `test_replaced_pair_serves_nothing_after_a_forced_recovery` | [w6-down-taken-for-lost](bugs/bug-w6-down-taken-for-lost.md) |
 | W7, 1.6 | `backup recover` gets only devices that were rolled back, or old copies beside a stale original | impossible | `test_recover_doubts_an_old_copy_beside_a_stale_original`, `test_recover_doubts_directories_that_were_rolled_back_in_place` | [w7-recover-proves-stale-buckets](bugs/bug-w7-recover-proves-stale-buckets.md) |
@@ -26,11 +26,9 @@ The README has the effect of each row.
 | R3 | After an interrupted `cluster restart`, its node is drained without that host's `--dir` | **partly fixed, fix left to try** | None | [unsafe-deployment-defaults](bugs/bug-unsafe-deployment-defaults.md) |
 | U11, 3.11 | A bucket cannot serve | impossible for a commit in doubt; three other cases not built | `test_key_of_running_pair_is_readable_while_the_home_is_down` | [u11-keys-locked-while-home-is-down](bugs/bug-u11-keys-locked-while-home-is-down.md) |
 | regression (G22) | During a failover, a hash or string above 1 MiB is changed in part, or thousands of smaller ones are; or over 2 MiB of writes were in flight | the price of 1.5; two attempts failed | `PartialWriteWaitsForNoImage` | [preimages-fill-suffix](bugs/bug-preimages-fill-suffix.md), [recovery-invents-value](bugs/bug-recovery-invents-value.md) |
-| regression | `backup create` of 0.2.0 runs on an upgraded cluster whose transactions set TTLs | **open, not attempted** | `test_previous_release_creates_backups_beside_writes_with_ttls` | [old-backup-tool-fails-with-ttls](bugs/bug-old-backup-tool-fails-with-ttls.md) |
 | X20, 3.12 | A holder restarts after a power loss while its partner is down | impossible | `test_rebooted_holder_serves_while_its_partner_stays_down` | [x20-intact-copy-waits](bugs/bug-x20-intact-copy-waits.md) |
 | G26 | In a restart of the whole cluster, one disk is lost and another node stays down | the price of W15 | `IntactHolderNeedsNoUnrelatedNodeAfterARestart` | [w15-etcd-goes-backwards](bugs/bug-w15-etcd-goes-backwards.md) |
 | regression | A cut-off process outlives a restart of all others, and is replaced only then | partly fixed; the rest equals a copied cluster | `test_gateway_leaves_a_process_that_was_replaced_after_a_cluster_restart` | [stale-process-blocks-clients](bugs/bug-stale-process-blocks-clients.md) |
-| new | Two evicted nodes still run, and one is the seed of `backup create` | **reopened**: the test of its fix failed once; not traced | `test_backup_succeeds_with_two_stale_nodes` | [stale-process-blocks-clients](bugs/bug-stale-process-blocks-clients.md) |
 | new | A group of nodes reaches the controller, but no other node | partly fixed; a relay is not built | `PairThatReachesNoOtherNodeCommitsTrades` | [pair-of-demoted-nodes](bugs/bug-pair-of-demoted-nodes.md) |
 | 3.6 | A node's data path is slow, but its heartbeats are prompt | attempted: it excluded healthy nodes | `NodeWithSlowAcknowledgementsAndPromptHeartbeatsIsReplaced` | [3-6-and-3-17-undetected-faults](bugs/bug-3-6-and-3-17-undetected-faults.md) |
 | 3.17 | Only one client cannot reach a primary | attempted: one bad client moved every primary | `OnlyClientThatCannotReachAPrimaryIsServed` | [3-6-and-3-17-undetected-faults](bugs/bug-3-6-and-3-17-undetected-faults.md) |
@@ -43,14 +41,13 @@ The README has the effect of each row.
 | lead | Two application sessions falsely report a node as unreachable | impossible | `test_false_unreachable_reports_demote_no_node` | [false-unreachable-reports](bugs/bug-false-unreachable-reports.md) |
 | regression | Over 100 clients that have written leave megabytes unread | partly fixed; no further fix found | `test_stalled_writers_do_not_fail_a_read_of_the_same_size` | [stalled-readers-refuse-large-reads](bugs/bug-stalled-readers-refuse-large-reads.md) |
 | 5.3, X21 | A write ends with `-UNKNOWN` | attempted and undone: the fix needs a clock | `test_write_of_a_healthy_key_succeeds_after_an_unknown_write` | [5-3-healthy-writes-after-unknown](bugs/bug-5-3-healthy-writes-after-unknown.md) |
-| P1 | A pipelined `TXN.ID` block from before format 4, a restore or a forced recovery is resent while an unrelated bucket is down | partly fixed | `test_replay_of_a_merged_format_3_block_needs_no_other_bucket` | [p1-merged-token-records](bugs/bug-p1-merged-token-records.md) |
+| P1 | A pipelined `TXN.ID` block from release 0.2.0, a restore or a forced recovery is resent while an unrelated bucket is down | partly fixed | None: no release writes it any more | [p1-merged-token-records](bugs/bug-p1-merged-token-records.md) |
 | new (G9) | A token is replayed while a node of its keys is paused | attempted and undone: replays deadlocked | `test_returned_replay_causes_no_conflict` | [returned-replay-causes-conflict](bugs/bug-returned-replay-causes-conflict.md) |
 | new | `EXEC` gets an error in phpredis 5 | a defect of the library | `test_phpredis_reports_a_failed_check` | [exec-error-blocks-phpredis](bugs/bug-exec-error-blocks-phpredis.md) |
 | 5.2 | `TryCommit` meets a lock whose home is down | the price of G9: the owner may have returned | `ConflictIsReportedWhileTheOwnersHomeIsDown` | [finished-lock-owners](finished-lock-owners.md) |
 | G22 | A node's event loop hangs, but its process runs | the price of 6.10 | `HungEventLoopIsDetectedAsQuicklyAsAPause` | [6-10-busy-node-evicted](bugs/bug-6-10-busy-node-evicted.md) |
 | L3, L10 | One bucket exceeds a tenth of a node's capacity | the price of U6 | `test_one_tag_grows_to_200_mb_on_nodes_of_512_mb` | [u6-large-buckets](bugs/bug-u6-large-buckets.md) |
-| K10 | A hash above one transaction's limits is imported before format 4 is active | the price of 5.7 | `test_import_accepts_a_large_hash_in_format_3` | [w8-import-loses-keys](bugs/bug-w8-import-loses-keys.md) |
-| K13 | `backup recover` gets only copies, or the disks of a crashed cluster of 0.2.0 | the price of W7 | `test_recover_proves_current_copies_of_all_directories`, `test_recover_proves_a_crashed_cluster_of_the_previous_release` | [w7-recover-proves-stale-buckets](bugs/bug-w7-recover-proves-stale-buckets.md) |
+| K13 | `backup recover` gets only copies, or the disks of a crashed cluster of 0.2.0 | the price of W7 | `test_recover_proves_current_copies_of_all_directories`, `test_recover_proves_a_crashed_cluster_of_format_3` | [w7-recover-proves-stale-buckets](bugs/bug-w7-recover-proves-stale-buckets.md) |
 
 ## Fixed
 
@@ -64,6 +61,9 @@ Apart from the cases above: W1-W20, C1-C10, U1-U10 and P1-P6; the entries 1.1, 1
 - [4.2: a removed password kept its role](bugs/bug-4-2-removed-password.md)
 - [5.6: a backup held a state that never existed](bugs/bug-5-6-backup-is-no-serial-prefix.md)
 - [6.10: a healthy node on a busy machine was evicted](bugs/bug-6-10-busy-node-evicted.md)
+- [`backup create` failed at random beside an evicted node](bugs/bug-evicted-node-fails-backup.md)
+- [A forced recovery brought back the lock of a finished restore (R1)](bugs/bug-recovered-restore-lock.md)
+- [`backup create` of 0.2.0 failed beside TTLs; that release is now refused](bugs/bug-old-backup-tool-fails-with-ttls.md)
 - [`backup create` found no cut while planned moves continued (K2)](bugs/bug-backup-during-planned-moves.md)
 - [A backup never finished while large hashes changed](bugs/bug-backup-hot-hashes.md)
 - [Every backup failed while a stopped node's address belonged to another cluster](bugs/bug-backup-reused-address.md)
@@ -201,7 +201,7 @@ Apart from the cases above: W1-W20, C1-C10, U1-U10 and P1-P6; the entries 1.1, 1
 
 ## Promises that a fix narrowed
 
-Each counts as open. G22, G26, K10, K13 and L3 are in the table above; the others have no expected failure of their own. An [independent review](changed-tests-second-review.md) compared the documents with the promises, and [a later one](changed-tests-fourth-review.md) lists further changes.
+Each counts as open. G22, G26, K13 and L3 are in the table above; the others have no expected failure of their own. An [independent review](changed-tests-second-review.md) compared the documents with the promises, and [a later one](changed-tests-fourth-review.md) lists further changes.
 
 - G26, G30: after a whole restart, a bucket with one intact holder waits for the other nodes (W15).
 - G28: a bucket whose holders are down is `waiting` until they start or are removed (W6).
@@ -215,7 +215,6 @@ Each counts as open. G22, G26, K10, K13 and L3 are in the table above; the other
   backup limits its primaries' log-only entries.
 - R9, R15: an `EXEC` without a token returns nil instead of `-TRYAGAIN` after a `WATCH` (W4).
 - K6: a restored token keeps its remaining retention, not its expiry time (W11).
-- K10: below format 4, `import` refuses a hash above one transaction's limits (5.7).
 - K12, K13: `backup recover` proves nothing from a crashed cluster of 0.2.0, or from copies alone (W7).
 - L3, L10: a bucket above a tenth of a node's capacity gets `-OOM` earlier (U6).
 - R8: `GETV` and `WATCH` of a contended key wait (U8).
@@ -242,10 +241,10 @@ None of these has an expected-failure test.
 - From the code: `MayDelayReport` keeps other clients' outcome queries pending; the TCP timeout of 5 minutes closes a client that reads
   nothing; `cluster restart` may wait its whole timeout for a node with a failed disk; after an upgrade, the fix of 2.6 needs another restart.
 - Possible wrong answers, from the code: a failed `CHECK VERSION` in a block with `WATCH`, or in an `Update`, is not confirmed against earlier
-  checks; a new TTL starts early before format 4 is active, or if a forced recovery has rebuilt its decision.
+  checks.
 - `test_large_results_cause_no_failover` gets `-TRYAGAIN` with about three runnable threads for each core, also at 157d5fb. That is not traced.
 - Regressions of the latest fixes: one `TTL` in a read of 1,000 keys takes 976 requests instead of 26; in one run, 15 of 147 `DBSIZE` calls got
-  `-TRYAGAIN` during drains; a failed trade [still locks its hot key](bugs/bug-failed-trades-lock-hot-key.md) before format 4, after a one-round attempt, or if a key may have expired.
+  `-TRYAGAIN` during drains; a failed trade [still locks its hot key](bugs/bug-failed-trades-lock-hot-key.md) after a one-round attempt, or if a key may have expired.
 - Seen once or twice, not traced: 40 unknown writes after a failover during a drain at 100 Mbit/s;
   364 failed calls in the 2 s after an isolation, with a throttled and limited node; failed calls in two
   upgrades under faults; an unknown `Update` 4.7 s after a partition; one repeated image on a slow disk.

@@ -1,5 +1,5 @@
-// What a node writes to its log among a bucket's entries, and never sends to another node. Since
-// format version 3. See docs/formats.md.
+// What a node writes to its log among a bucket's entries, and never sends to another node.
+// See docs/formats.md.
 #ifndef PAIRKV_REPLICATION_LOCAL_RECORD_H_
 #define PAIRKV_REPLICATION_LOCAL_RECORD_H_
 
@@ -20,10 +20,10 @@ enum class LocalRecordType : uint8_t {
   kSuffix = 67,
   // An image at a position of the suffix, which makes the copy complete.
   kBaseImage = 68,
-  // The number of revocable entries that are taken back. Since format version 4.
+  // The number of revocable entries that are taken back.
   kLargeRollback = 69,
   // An epoch, and then as kSuffix. ReplayAcrossGap applies the entries to the copy, which becomes
-  // complete, and the forced marker of that epoch follows. Since format version 4.
+  // complete, and the forced marker of that epoch follows.
   kSuffixAfterGap = 70,
 };
 

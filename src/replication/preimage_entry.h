@@ -9,7 +9,7 @@
 
 namespace pairkv {
 
-// A complete copy applies only `entry`. From format 4 on.
+// A complete copy applies only `entry`.
 struct PreimageEntry {
   static constexpr auto kType = static_cast<EntryType>(63);  // Below every LocalRecordType.
   std::string_view mutations;  // Each writes the whole value that its key has before `entry`.

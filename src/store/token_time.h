@@ -9,7 +9,7 @@
 
 namespace pairkv {
 
-// The key of a token that no transaction may use. From format 4 on, every bucket with tokens has
+// The key of a token that no transaction may use. Every bucket with tokens has
 // it.
 inline constexpr std::string_view kTokenTimeKey = "\xFFt\xFF\xFFtime";
 
