@@ -2,15 +2,15 @@
 
 import time
 
-import pytest
 import test_client_buffers
+from known_issues import mark_known_issue, raise_on_symptom
 from resp_support import Error, RespConnection
 from test_memory_limit import start_limited_nodes
 
 
-@pytest.mark.xfail(
-    reason="3.14: on a busy machine, a write with 32 MiB of results can end as -UNKNOWN",
-    strict=False,
+@mark_known_issue(
+    "3.14: on a busy machine, a write with 32 MiB of results can end as -UNKNOWN",
+    is_deterministic=False,
 )
 def test_write_with_the_largest_reply_has_a_known_outcome(cluster):
     for node in cluster.nodes:
@@ -22,10 +22,11 @@ def test_write_with_the_largest_reply_has_a_known_outcome(cluster):
     with RespConnection(cluster.get_node(0)["resp_port"]) as connection:
         for index in range(3):
             reply = connection.run_transaction(("SET", "e1", index), ("MGET", *keys))
+            raise_on_symptom(isinstance(reply, Error) and reply.prefix == "UNKNOWN", "-UNKNOWN")
             assert not isinstance(reply, Error), reply.text
 
 
-@pytest.mark.xfail(reason="Stalled writers: their unread replies fill the buffers", strict=False)
+@mark_known_issue("Stalled writers: their unread replies fill the buffers")
 def test_stalled_writers_do_not_fail_a_read_of_the_same_size(
     start_cluster, start_gateway, exit_stack
 ):
@@ -41,4 +42,5 @@ def test_stalled_writers_do_not_fail_a_read_of_the_same_size(
         time.sleep(0.05)
     time.sleep(3)  # The reads that wait for buffer space reach their timeout.
     reply = connection.run_command(*large_read)
+    raise_on_symptom(reply == Error("TRYAGAIN"), "-TRYAGAIN")
     assert not isinstance(reply, Error), reply.text

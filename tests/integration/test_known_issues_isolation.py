@@ -2,13 +2,11 @@
 
 import time
 
-import pytest
-from resp_support import RespConnection
+from known_issues import mark_known_issue, raise_on_symptom
+from resp_support import Error, RespConnection
 
 
-@pytest.mark.xfail(
-    reason="5.3: after -UNKNOWN, a connection refuses writes of healthy keys", strict=False
-)
+@mark_known_issue("5.3: after -UNKNOWN, a connection refuses writes of healthy keys")
 def test_write_of_a_healthy_key_succeeds_after_an_unknown_write(start_cluster, exit_stack):
     cluster = start_cluster(node_count=5, bucket_count=64)
     cluster.wait_until_balanced()
@@ -27,4 +25,6 @@ def test_write_of_a_healthy_key_succeeds_after_an_unknown_write(start_cluster, e
         assert connection.run_command("SET", "unavailable", 2).prefix == "UNKNOWN"
         assert other_connection.run_command("SET", healthy_key, 1) == "OK"
         time.sleep(1)  # The next command must not count as part of the same pipeline.
-        assert connection.run_command("SET", healthy_key, 2) == "OK"
+        reply = connection.run_command("SET", healthy_key, 2)
+        raise_on_symptom(reply == Error("TRYAGAIN"), reply)
+        assert reply == "OK"

@@ -1,9 +1,9 @@
 """Open bugs of the commands that read all buckets. README.md lists them under "Known issues"."""
 
-import pytest
+from known_issues import mark_known_issue, raise_on_symptom
 
 
-@pytest.mark.xfail(reason="X19: the pages of a SCAN are no snapshot", strict=False)
+@mark_known_issue("X19: the pages of a SCAN are no snapshot")
 def test_scan_returns_no_part_of_a_transaction(cluster):
     client = cluster.connect()
     client.mset({f"old:{index}": 1 for index in range(1000)})
@@ -14,4 +14,6 @@ def test_scan_returns_no_part_of_a_transaction(cluster):
     while cursor != 0:
         cursor, page = client.scan(cursor)
         keys += page
-    assert len({key[:3] for key in keys}) == 1
+    prefixes = {key[:3] for key in keys}
+    raise_on_symptom(prefixes == {b"old", b"new"}, prefixes)
+    assert len(prefixes) == 1

@@ -3,8 +3,8 @@
 import concurrent.futures
 import threading
 
-import pytest
 from harness import fetch_path
+from known_issues import mark_known_issue, raise_on_symptom
 
 
 def list_epoch_image_counts(cluster):
@@ -12,9 +12,9 @@ def list_epoch_image_counts(cluster):
     return [line for page in pages for line in page.splitlines() if "epoch_images_sent" in line]
 
 
-@pytest.mark.xfail(
-    reason="O10: delayed writes outrun a move whose target installs the image slowly",
-    strict=False,
+@mark_known_issue(
+    "O10: delayed writes outrun a move whose target installs the image slowly",
+    is_deterministic=False,
 )
 def test_no_request_waits_for_an_image_in_a_drain_under_full_load(start_cluster):
     cluster = start_cluster(
@@ -43,4 +43,5 @@ def test_no_request_waits_for_an_image_in_a_drain_under_full_load(start_cluster)
             stop_event.set()
     for writer in writers:
         writer.result()
-    assert list_epoch_image_counts(cluster) == image_counts
+    later_counts = list_epoch_image_counts(cluster)
+    raise_on_symptom(later_counts != image_counts, later_counts)

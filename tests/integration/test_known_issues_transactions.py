@@ -3,10 +3,11 @@
 import signal
 import time
 
-import pytest
+from known_issues import mark_known_issue, raise_on_symptom
+from resp_support import Error, RespConnection
 
 
-@pytest.mark.xfail(reason="U11: keys stay locked while their trade's home is down", strict=False)
+@mark_known_issue("U11: keys stay locked while their trade's home is down")
 def test_key_of_running_pair_is_readable_while_the_home_is_down(start_cluster):
     cluster = start_cluster(
         "--partners", 1, "--controller-flag=--failure-timeout-ms=1000", bucket_count=2
@@ -29,4 +30,8 @@ def test_key_of_running_pair_is_readable_while_the_home_is_down(start_cluster):
         cluster.signal_node(home[role], signal.SIGKILL)
     cluster.resume_node(other["backup"])
     time.sleep(3)
-    assert client.get(other_key) in (b"0", b"1")
+    with RespConnection(cluster.get_node(other["primary"])["resp_port"]) as reader:
+        assert reader.run_command("GET", f"{{{other_key}}}unlocked") is None
+        reply = reader.run_command("GET", other_key)
+    raise_on_symptom(reply == Error("TRYAGAIN"), reply)
+    assert reply in (b"0", b"1")
