@@ -53,6 +53,10 @@ bit was_vote_query_sent;
 byte yes_votes;
 bit was_no_vote_sent;
 bit was_all_prepared_sent; /* Also the client's commit. */
+/* The home holds a token, whose record needs the results of all buckets. */
+bit was_vote_without_results_sent;
+bit was_home_told_with_results;
+bit was_home_told_without_results;
 bit was_commit_sent;
 bit was_abort_sent;
 byte acknowledgements = 1 << HOME;
@@ -204,7 +208,13 @@ end:
      }
 
   :: d_step { HAS_RECORD -> was_query_sent = true }
-  :: d_step { was_vote_query_sent && MAY_VOTE_YES -> yes_votes = yes_votes | BUCKET_BIT }
+  :: d_step {
+       was_vote_query_sent && MAY_VOTE_YES ->
+#ifdef MUTATION_OUTCOME_OMITS_RESULTS
+       was_vote_without_results_sent = was_vote_without_results_sent || SELF.entry == COMMITTED;
+#endif
+       yes_votes = yes_votes | BUCKET_BIT
+     }
   :: d_step {
        was_vote_query_sent && MAY_VOTE_NO ->
 #ifndef MUTATION_NO_VOTE_WITHOUT_FENCE
@@ -213,7 +223,10 @@ end:
        was_no_vote_sent = true
      }
   :: d_step {
-       SELF.entry == PREPARED && (was_all_prepared_sent || was_commit_sent) ->
+       SELF.entry == PREPARED &&
+       (bucket == HOME -> (was_home_told_with_results || was_home_told_without_results)
+                        : (was_all_prepared_sent || was_commit_sent)) ->
+       assert(bucket != HOME || !was_home_told_without_results); /* A replay has its results. */
 #ifdef MUTATION_LAZY_COMMIT_BY_RESTARTED_BACKUP /* Nothing else reads this bit. */
        SELF.is_lazy_entry_acknowledged = IS_PREPARE_COMMITTED;
 #endif
@@ -249,8 +262,17 @@ end:
   do
   :: d_step { was_query_sent && SELF.entry == PREPARED -> was_vote_query_sent = true }
   :: d_step {
-       (was_query_sent && SELF.entry == COMMITTED) ||
-       (SELF.entry == PREPARED && yes_votes == ALL_BUCKETS) -> was_all_prepared_sent = true
+       was_query_sent && SELF.entry == COMMITTED ->
+#ifdef MUTATION_HOME_ANSWERS_ITSELF
+       was_home_told_without_results = true;
+#endif
+       was_all_prepared_sent = true
+     }
+  :: d_step {
+       SELF.entry == PREPARED && yes_votes == ALL_BUCKETS ->
+       was_home_told_with_results = was_home_told_with_results || !was_vote_without_results_sent;
+       was_home_told_without_results = was_home_told_without_results || was_vote_without_results_sent;
+       was_all_prepared_sent = true
      }
   :: d_step {
        SELF.entry == PREPARED && was_no_vote_sent && MAY_DECIDE_ABORT -> was_abort_sent = true
@@ -300,6 +322,7 @@ end:
   :: d_step {
        client_votes == ALL_BUCKETS ->
        observe_commit();
+       was_home_told_with_results = true;
        was_all_prepared_sent = true
      }
 #ifdef MUTATION_ABORT_ON_TIMEOUT

@@ -60,9 +60,7 @@ enum class OpCode : uint8_t {
   kHashIncrement,  // field, number -> number (the sum).
   kStoreResults,   // Internal, for tokens: kSet of `value` followed by the transaction's results.
 
-  // The codes from here on need cluster format 3.
-  // Internal. As kStoreResults, for the results whose bits are set in `field`, lowest bit first.
-  kStoreSelectedResults,
+  kRetired,  // Refused. Release 0.2.1 used this number.
   // As kExpire -> number (1 if applied). kIfAbsent and kIfPresent refer to the old expiry time.
   kExpireIf,
   kExpireIfLater,  // As kExpireIf, if the new time is later. A key without one expires last.
@@ -71,6 +69,8 @@ enum class OpCode : uint8_t {
   // Internal, for `pairkv import`. As kSet, for the hash that `value` encodes. It must be the only
   // operation of its transaction, and needs cluster format 4.
   kHashReplace,
+  // Internal. As kStoreResults, for one of several tokens of a request. It needs cluster format 5.
+  kStoreResultRange,
 };
 
 // Bits of Operation::flags.

@@ -132,8 +132,11 @@ bool BackupCreator::OnPage(NodeId node, NodeRead& read, const SnapshotPage& page
       return false;
     }
     (chunk.kind == ChunkKind::kRecords ? read.records : read.encoded_summary).append(chunk.records);
-    if (chunk.kind == ChunkKind::kLastSummaryPart &&
-        !Decode(read.encoded_summary, chunk.summary.emplace())) {
+    LargeSummary large;
+    const bool has_large_summary = chunk.kind == ChunkKind::kLastSummaryPart;
+    const bool is_malformed = has_large_summary && !Decode(read.encoded_summary, large);
+    if (has_large_summary) chunk.summary = std::move(large.summary);
+    if (is_malformed) {
       return false;
     }
     if (chunk.kind == ChunkKind::kLost) {

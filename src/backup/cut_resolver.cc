@@ -8,6 +8,7 @@
 #include "absl/container/btree_set.h"
 #include "cluster/status_macros.h"
 #include "common/planted_bug.h"
+#include "protocol/bucket_groups.h"
 #include "snapshot/encoded_record.h"
 
 namespace pairkv {
@@ -16,6 +17,7 @@ namespace {
 struct CommitRecord {
   std::string_view results;
   CommitTime time;
+  std::string_view deferred_mutations;
 };
 using CommittedAttempts = std::map<AttemptId, CommitRecord>;
 
@@ -43,6 +45,33 @@ CommittedAttempts FindCommittedAttempts(std::span<const SnapshotSummary> summari
     }
   }
   return committed;
+}
+
+using SharedResultsByBucket = std::map<std::pair<AttemptId, BucketId>, const SharedResults*>;
+
+SharedResultsByBucket IndexSharedResults(std::span<const SnapshotSummary> summaries) {
+  SharedResultsByBucket index;
+  for (BucketId bucket = 0; bucket < summaries.size(); ++bucket) {
+    for (const SharedResults& shared : summaries[bucket].shared_results)
+      index[{shared.attempt, bucket}] = &shared;
+  }
+  return index;
+}
+
+// Adds to `commit` what `write` of `bucket` gets from other buckets. It may refer to `buffer`.
+CommitRecord AddSharedResults(CommitRecord commit, const UndecidedWrite& write, BucketId bucket,
+                              const SharedResultsByBucket& shared, std::string& buffer) {
+  const auto home = shared.find({write.attempt, write.attempt.home});
+  if (home == shared.end()) return commit;
+  commit.deferred_mutations = FindDeferredMutations(home->second->deferred_writes, bucket);
+  if (write.buckets.empty()) return commit;
+  std::vector<Decoder> bucket_results;
+  for (const BucketId other : write.buckets) {
+    const auto part = shared.find({write.attempt, other});
+    bucket_results.emplace_back(part != shared.end() ? part->second->results : std::string_view());
+  }
+  commit.results = buffer = JoinResults(home->second->result_sources, std::move(bucket_results));
+  return commit;
 }
 
 // Returns the UndecidedWrite::records of `write`. `content` caches the sorted records of `entry`.
@@ -77,7 +106,8 @@ bool ApplyWrite(const UndecidedWrite& write, std::string_view previous_records,
         [&](const Mutation& mutation) { table.Apply(mutation, record.version, {}); });
   }
   added_user_key_count -= static_cast<int64_t>(table.user_key_count());
-  Decoder decoder(write.mutations);
+  const std::string mutations = write.mutations + std::string(commit.deferred_mutations);
+  Decoder decoder(mutations);
   for (Mutation mutation; !decoder.empty() && decoder.Read(mutation);) {
     table.Apply(commit.time.ResolveExpiry(mutation), write.version, commit.results);
   }
@@ -92,6 +122,7 @@ absl::StatusOr<CutResolution> ResolveCut(std::span<const SnapshotSummary> summar
                                          BackupStorage& storage,
                                          std::span<const BucketEntry> entries) {
   const CommittedAttempts committed = FindCommittedAttempts(summaries);
+  const SharedResultsByBucket shared = IndexSharedResults(summaries);
   CutResolution resolution;
   for (BucketId bucket = 0; bucket < summaries.size(); ++bucket) {
     ByteBuffer records;
@@ -103,7 +134,9 @@ absl::StatusOr<CutResolution> ResolveCut(std::span<const SnapshotSummary> summar
         continue;
       }
       PAIRKV_TRY_VALUE(previous, ReadMutatedRecords(write, storage, entries[bucket], content));
-      if (!ApplyWrite(write, previous, outcome->second, records, resolution.added_user_key_count)) {
+      std::string results;
+      const CommitRecord commit = AddSharedResults(outcome->second, write, bucket, shared, results);
+      if (!ApplyWrite(write, previous, commit, records, resolution.added_user_key_count)) {
         return absl::InternalError(fmt::format("bucket {} has a malformed prepared write", bucket));
       }
       ++resolution.committed_write_count;

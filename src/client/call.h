@@ -23,6 +23,7 @@ struct CallContext {
   uint64_t disconnection_count = 0;  // How often the client has lost its last channel.
   size_t partial_result_bytes = 0;   // See ClientCoreOptions::max_partial_result_bytes.
   uint64_t last_one_round_sequence = 0;
+  Time one_round_token_time = Time::min();  // Until then, a call with a token takes two rounds.
   StallDetector stalls{runtime, GetMaxStall()};
   UnknownSends unknown_sends{runtime, std::chrono::milliseconds(GetTokenTtlMs())};
 

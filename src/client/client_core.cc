@@ -9,7 +9,6 @@
 #include "client/query_call.h"
 #include "client/read_call.h"
 #include "client/token_call.h"
-#include "client/token_group_call.h"
 #include "protocol/keys.h"
 
 namespace pairkv {
@@ -30,7 +29,7 @@ class ClientCoreImpl final : public ClientCore, private Dispatcher::Observer {
     if (!options.token.empty() || options.looks_up_token) {
       call = CreateCall<TokenCall>(operations, options, done);
     } else if (!options.token_blocks.empty()) {
-      call = CreateCall<TokenGroupCall>(operations, options, done);
+      call = CreateCall<MultiTokenCall>(operations, options, done);
     } else if (options.locks_keys || std::ranges::any_of(operations, IsWrite, &Operation::code)) {
       call = CreateCall<WriteCall>(operations, options, done);
     } else {

@@ -19,7 +19,9 @@ std::unique_ptr<OneRoundAttempt> OneRoundAttempt::TryStart(
     CallContext& context, std::span<const Operation> operations, std::span<const BucketId> buckets,
     BucketId home, bool retries_failed_check, Time node_deadline, BucketRequest::Handler& handler) {
   Dispatcher& dispatcher = context.dispatcher;
-  if (dispatcher.round_trip() > context.tuning().max_one_round_latency ||
+  const bool has_token = IsTokenKey(operations[0].key);
+  if ((has_token && context.now() < context.one_round_token_time) ||
+      dispatcher.round_trip() > context.tuning().max_one_round_latency ||
       dispatcher.HasLoad(context.options.one_round.max_load) ||
       std::ranges::any_of(operations, DependsOnTime<Operation>)) {
     return nullptr;
@@ -48,6 +50,12 @@ std::unique_ptr<OneRoundAttempt> OneRoundAttempt::TryStart(
                (operation.code == OpCode::kCheckVersion || operation.code == OpCode::kSet ||
                 operation.code == OpCode::kDelete);
       });
+  if (has_token) {
+    for (const BucketId bucket : buckets) {
+      attempt->result_sources_ +=
+          static_cast<char>(std::ranges::find(groups, bucket, &Group::bucket) - groups.begin());
+    }
+  }
   attempt->SendPrepares(operations, node_deadline);
   return attempt;
 }
@@ -71,6 +79,11 @@ size_t OneRoundAttempt::CountRefusals() const {
   return static_cast<size_t>(std::ranges::count(parts_, Vote::kRefused, &Part::vote));
 }
 
+UnknownSends::Send OneRoundAttempt::DescribeSend() const {
+  const Part& part = *std::ranges::find(parts_, home_, &Part::bucket);
+  return {home_, part.request->GetResolveBody(), start_time_};
+}
+
 bool OneRoundAttempt::HasLostEpoch() const {
   return std::ranges::any_of(parts_, [](const Part& part) { return part.request->HasLostEpoch(); });
 }
@@ -91,6 +104,7 @@ void OneRoundAttempt::SendPrepares(std::span<const Operation> operations, Time n
     for (uint32_t position = part.begin; position < part.end; ++position) {
       encoder.Write(ToView(operations[order_[position]]));
     }
+    if (!result_sources_.empty()) encoder.Write(result_sources_);
     part.request->Submit(
         {.kind = RequestKind::kPrepare,
          .bucket = part.bucket,
@@ -121,6 +135,11 @@ void OneRoundAttempt::RecordRefusal(Part& part, const Reply& reply) {
   Reply refusal = reply;
   refusal.failed_index =
       order_[part.begin + std::min(reply.failed_index, part.end - part.begin - 1)];
+  // A node refuses the request until cluster format 5 is active. Any other cause recurs.
+  if (!result_sources_.empty() && reply.error == ErrorCode::kInvalidOperation) {
+    context_.one_round_token_time = context_.now() + context_.tuning().suspension_duration;
+    refusal.code = ReplyCode::kNotApplied;
+  }
   if (!is_aborted_ || refusal.failed_index < reply_.failed_index) {
     reply_ = refusal;
     reply_.body = reply_body_ = reply.body;
@@ -128,14 +147,15 @@ void OneRoundAttempt::RecordRefusal(Part& part, const Reply& reply) {
   if (!std::exchange(is_aborted_, true)) SendOutcome(/*is_commit=*/false);
 }
 
-void OneRoundAttempt::SendOutcome(bool is_commit) {
+void OneRoundAttempt::SendOutcome(bool is_commit, std::string_view results) {
   ByteBuffer& buffer = context_.encode_buffer;
-  Encoder(buffer).Write(FinishBody{home_, sequence_, is_commit});
   for (const Part& part : parts_) {
     if (part.vote == Vote::kRefused) continue;
+    const bool has_token = part.bucket == home_ && !result_sources_.empty();
+    Encoder(buffer).Write(FinishBody{home_, sequence_, is_commit, has_token ? results : ""});
     context_.dispatcher.SendWithoutReply(RequestKind::kFinish, part.bucket, buffer.view());
+    buffer.Clear();
   }
-  buffer.Clear();
 }
 
 void OneRoundAttempt::ReplyIfDecided() {
@@ -152,7 +172,6 @@ void OneRoundAttempt::ReplyIfDecided() {
   const auto is_prepared = [](const Part& part) { return part.vote == Vote::kPrepared; };
   if (std::ranges::all_of(parts_, is_prepared)) {
     context_.CountEvent("client_one_round_commits");
-    SendOutcome(/*is_commit=*/true);
     ByteBuffer& buffer = context_.encode_buffer;
     const auto get_results = [](const Part& part) { return std::string_view(part.results); };
     const auto keep_result = [](uint32_t /*index*/, ResultView& /*result*/) {};
@@ -160,6 +179,7 @@ void OneRoundAttempt::ReplyIfDecided() {
       reply_.code = ReplyCode::kUnknown;
     }
     reply_.body = reply_body_ = context_.TakeEncodedBytes();
+    SendOutcome(/*is_commit=*/true, reply_body_);
   } else if (!is_aborted_) {
     reply_.code = ReplyCode::kUnknown;
   }

@@ -19,7 +19,7 @@ class OneRoundAttempt {
  public:
   // Sends the prepares. Returns null, having sent nothing, if the transaction does not qualify or
   // one of its nodes is not ready. `handler` gets one reply, as from a WriteRequest. `buckets` has
-  // the bucket of each operation, and contains `home`.
+  // the bucket of each operation, and contains `home`. The bucket of a token must be `home`.
   static std::unique_ptr<OneRoundAttempt> TryStart(CallContext& context,
                                                    std::span<const Operation> operations,
                                                    std::span<const BucketId> buckets, BucketId home,
@@ -33,6 +33,8 @@ class OneRoundAttempt {
     return owner.owner_home == home_ && owner.owner_sequence == EncodeToString(sequence_);
   }
   size_t CountRefusals() const;
+  // Identifies the prepare of the home, without which the attempt cannot commit.
+  UnknownSends::Send DescribeSend() const;
   // See WriteRequest::HasLostEpoch.
   bool HasLostEpoch() const;
   void CancelRequests();
@@ -62,7 +64,7 @@ class OneRoundAttempt {
   void SendPrepares(std::span<const Operation> operations, Time node_deadline);
   void RecordVote(Part& part, const Reply& reply);
   void RecordRefusal(Part& part, const Reply& reply);
-  void SendOutcome(bool is_commit);
+  void SendOutcome(bool is_commit, std::string_view results = {});
   void ReplyIfDecided();
 
   CallContext& context_;
@@ -71,6 +73,8 @@ class OneRoundAttempt {
   const uint64_t sequence_;
   const OperationOrder order_;
   absl::FixedArray<Part, 3> parts_;
+  const Time start_time_ = context_.now();
+  std::string result_sources_;         // See PrepareOperations.
   bool retries_failed_check_ = false;  // The caller retries after any kCheckFailed.
   bool is_aborted_ = false;
   Reply reply_;  // The refusal to report, with the index in the whole transaction.

@@ -9,7 +9,8 @@ std::optional<Result> FindViolation(std::span<const Operation> operations) {
   TransactionSize size;
   for (size_t index = 0; index < operations.size(); ++index) {
     const Operation& operation = operations[index];
-    if (operation.code > kLastOpCode || StoresResults(operation.code)) {
+    if (operation.code > kLastOpCode || operation.code == OpCode::kRetired ||
+        StoresResults(operation.code)) {
       return MakeInvalidResult(ErrorCode::kInvalidOperation, index);
     }
     if (operation.key.size() > kMaxKeyBytes || operation.field.size() > kMaxKeyBytes) {

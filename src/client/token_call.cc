@@ -1,21 +1,21 @@
 #include "client/token_call.h"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "client/operation_codec.h"
-#include "client/token_group_call.h"
 #include "common/check.h"
 #include "pairkv/client.h"
 #include "protocol/keys.h"
 #include "protocol/operation_traits.h"
-#include "protocol/token_group.h"
 #include "protocol/token_record.h"
 
 namespace pairkv {
 namespace {
 
 constexpr size_t kGuardCount = 2;
+constexpr Outcome kGroupReferenceTag = Outcome::kUnknown;
 // A larger transaction is sent again only after a read has found its token unused and unlocked.
 constexpr size_t kMaxDirectRetryBytes = size_t{64} << 10U;
 
@@ -26,8 +26,7 @@ bool IsStorableFailure(const Result& result) {
 }
 
 // The stamp of a watched absent key changes with other keys, so it does not identify the request.
-uint64_t ComputeDigest(const std::vector<Operation>& operations) {
-  ByteBuffer buffer;
+uint64_t ComputeDigest(std::span<const Operation> operations, ByteBuffer& buffer) {
   Encoder encoder(buffer);
   encoder.Write(operations.size());
   for (const Operation& operation : operations) {
@@ -35,7 +34,17 @@ uint64_t ComputeDigest(const std::vector<Operation>& operations) {
     if (view.code == OpCode::kCheckVersion) view.value = {};
     encoder.Write(view);
   }
-  return HashBytes(buffer.view());
+  const uint64_t digest = HashBytes(buffer.view());
+  buffer.Reset(kMaxIdleBufferBytes);
+  return digest;
+}
+
+// `header` starts the record of a group. Its value is a bitmap of the results whose key was written
+// again after their block. Release 0.2.0 wrote no header.
+bool MayBeOverwritten(const ResultView& header, size_t index) {
+  return header.version != kImpossibleVersion ||
+         (index / 8 < header.value.size() &&
+          (static_cast<uint8_t>(header.value[index / 8]) & 1U << index % 8) != 0);
 }
 
 }  // namespace
@@ -56,7 +65,8 @@ bool TokenCall::Validate() {
     return false;
   }
   const UpdateStep* update = options().update.get();
-  digest_ = update != nullptr ? update->digest : ComputeDigest(operations());
+  digest_ =
+      update != nullptr ? update->digest : ComputeDigest(operations(), context().encode_buffer);
   std::string header = EncodeToString(digest_, Outcome::kCommitted);
   if (update != nullptr) {
     // The function of a replay may add other operations than those of the stored results.
@@ -309,6 +319,51 @@ std::vector<OpCode> TokenCall::ListUserCodes() const {
     codes.push_back(operations()[index].code);
   }
   return codes;
+}
+
+bool MultiTokenCall::Validate() {
+  PAIRKV_CHECK(options().single_attempt, "blocks with tokens must be sent again separately");
+  if (!WriteCall::Validate()) return false;
+  const std::vector<TokenBlock>& blocks = options().token_blocks;
+  bool may_send = !context().stalls.HasRecentStall(std::max(options().age, options().max_age)) &&
+                  options().age < context().GetMaxTokenDelay();
+  std::vector<Operation> guarded;
+  guarded.reserve(blocks.size() + operations().size());
+  for (const TokenBlock& block : blocks) {
+    const TokenRequest request{TokenIssue::FromOptions(block.options),
+                               static_cast<uint32_t>(blocks.size() + block.first_index),
+                               static_cast<uint32_t>(block.operation_count)};
+    const int64_t ttl_ms = request.issue.IsValid() ? context().GetTokenTtlMs(block.options) : 0;
+    may_send &=
+        context().unknown_sends.FindExpiringSend(block.token, ttl_ms, deadline()) == nullptr;
+    const uint64_t digest =
+        ComputeDigest(std::span(operations()).subspan(block.first_index, block.operation_count),
+                      context().encode_buffer);
+    guarded.push_back({OpCode::kStoreResultRange, 0, MakeTokenKey(block.token),
+                       EncodeToString(request), TokenRecord{digest}.Encode(), ttl_ms});
+  }
+  if (!may_send) {
+    Abort(ErrorCode::kNone);
+    return false;
+  }
+  std::ranges::move(operations(), std::back_inserter(guarded));
+  operations() = std::move(guarded);
+  set_guard_count(blocks.size());
+  return true;
+}
+
+void MultiTokenCall::EndAttempts(Result result) {
+  const std::vector<TokenBlock>& blocks = options().token_blocks;
+  if (result.is_committed()) {
+    context().CountEvent("client_token_groups");
+    for (const TokenBlock& block : blocks) context().unknown_sends.RemoveToken(block.token);
+    result.results.erase(result.results.begin(), result.results.begin() + std::ssize(blocks));
+  } else if (result.failed_index >= blocks.size()) {
+    result.failed_index -= blocks.size();
+  } else {
+    result.failed_index = blocks[result.failed_index].first_index;
+  }
+  FinishWith(std::move(result));
 }
 
 }  // namespace pairkv

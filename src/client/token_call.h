@@ -1,8 +1,7 @@
-// A transaction that applies at most once for its token. See journal/at-most-once.md.
+// Transactions that apply at most once for their tokens. See journal/token-requests.md.
 //
-// The token's record is the value of a hidden key: a digest of the request, an Outcome, and then
-// either the results, which the server appends, or the failure, which the client stores. See
-// token_group_call.h for a third form.
+// The details of a committed TokenRecord are the operation codes for an update, two results that
+// the caller does not see, and then its own. Those of any other record are the failure.
 #ifndef PAIRKV_CLIENT_TOKEN_CALL_H_
 #define PAIRKV_CLIENT_TOKEN_CALL_H_
 
@@ -61,7 +60,7 @@ class TokenCall final : public WriteCall {
   void HandlePolledRecord(const ResultView& record);
   void StopPolling();
   void FinishFromRecord(std::string_view value);
-  // `reference` is the rest of a record that a TokenGroupCall has stored.
+  // Cluster formats 3 and 4 may have stored a `reference` to the results of several tokens.
   void ReadGroupRecord(std::string_view reference);
   // Reads one result for each of `codes`. Returns false if they are malformed.
   static bool DecodeStoredResults(Decoder& decoder, const std::vector<OpCode>& codes,
@@ -75,6 +74,18 @@ class TokenCall final : public WriteCall {
   std::unique_ptr<EarlierSend> earlier_send_;
   Timer poll_timer_{context().runtime, [this] { PollRecord(); }};
   bool is_retry_awaiting_poll_ = false;
+};
+
+// One transaction for CallOptions::token_blocks. Puts one operation for each token before the
+// user's.
+class MultiTokenCall final : public WriteCall {
+ public:
+  using WriteCall::WriteCall;
+
+  bool Validate() override;
+
+ private:
+  void EndAttempts(Result result) override;
 };
 
 }  // namespace pairkv

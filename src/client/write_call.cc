@@ -26,8 +26,9 @@ bool WriteCall::IsContinuation() const {
 
 void WriteCall::Start() {
   for (const Operation& each : operations()) buckets_.push_back(ComputeKeyBucket(each.key));
-  // The record of a token needs the joined results.
-  may_use_one_round_ &= guard_count_ == 0;
+  // Only a common home tells two sends of one token from a conflict, which would be final.
+  may_use_one_round_ &=
+      guard_count_ == 0 || (options().retry_conflicts && options().token_blocks.empty());
   validates_reads_ &= options().token.empty();
   if (options().is_merged) {
     operations().back().flags |= kEndsMergedCalls;
@@ -73,7 +74,7 @@ Time WriteCall::ComputeNodeDeadline() const {
 
 void WriteCall::AbortAsUnknown(ErrorCode error) {
   if (!has_reported_unknown_) context().CountEvent("client_unknown_outcomes");
-  if (!has_reported_unknown_ && write_.is_unresolved()) RecordUnknownSend();
+  if (!has_reported_unknown_ && HasPendingAttempt()) RecordUnknownSend();
   const auto has_reader = [](const std::weak_ptr<size_t>& count) { return !count.expired(); };
   const bool has_lost_epoch =
       has_reported_unknown_ &&
@@ -96,7 +97,9 @@ void WriteCall::AbortAsUnknown(ErrorCode error) {
 
 void WriteCall::RecordUnknownSend() {
   if (guard_count_ == 0) return;
-  const UnknownSends::Send send{home_, write_.GetResolveBody(), submit_time_};
+  const UnknownSends::Send send =
+      body_.empty() ? one_round_->DescribeSend()
+                    : UnknownSends::Send{home_, write_.GetResolveBody(), submit_time_};
   if (!options().token.empty()) context().unknown_sends.AddSend(options().token, send);
   for (const TokenBlock& block : options().token_blocks) {
     context().unknown_sends.AddSend(block.token, send);
@@ -282,9 +285,11 @@ bool WriteCall::TryOneRoundAttempt() {
       validates_reads_) {
     return false;
   }
-  one_round_ = OneRoundAttempt::TryStart(context(), operations(), buckets_, home_,
-                                         options().retries_failed_check && guard_count_ == 0,
-                                         ComputeNodeDeadline(), *this);
+  const bool has_token = guard_count_ > 0;
+  one_round_ = OneRoundAttempt::TryStart(
+      context(), operations(), buckets_, has_token ? buckets_[0] : home_,
+      options().retries_failed_check,
+      std::min(has_token ? deadline() : Time::max(), ComputeNodeDeadline()), *this);
   if (one_round_ != nullptr) LeaveIdleState(State::kOneRound);
   return one_round_ != nullptr;
 }
@@ -362,6 +367,12 @@ void WriteCall::HandleFailure(const Reply& reply, size_t failed_index) {
         operations()[failed_index].code == OpCode::kCheckVersion) {
       context().homes.RecordReservation(operations()[failed_index].key);
     }
+  }
+  // See kMaxDeferredResultBytes.
+  if (reply.error == ErrorCode::kResultTooLarge && !options().token.empty() &&
+      home_ != buckets_[0]) {
+    fixed_home_ = buckets_[0];
+    return ScheduleRetry(Duration::zero());
   }
   std::optional<Result> failure = ConvertFailure(reply, failed_index);
   if (failure && reply.read_stamp == kConfirmedFailureStamp)

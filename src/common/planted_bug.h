@@ -68,6 +68,7 @@ enum class PlantedBug {
   kStampIgnoresReservedVersion,  // A read stamp stays the same after a write at a reserved version.
   kOnePartialVote,               // The home takes the primary's partial vote for a whole one.
   kTokenIgnoresHorizon,          // A token whose record has been deleted counts as unused.
+  kOutcomeOmitsResults,  // A bucket that has committed votes without the results for a token.
 };
 
 #ifdef PAIRKV_PLANTED_BUGS

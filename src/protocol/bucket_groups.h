@@ -52,6 +52,20 @@ bool MergeGroupResults(const OperationOrder& order, const auto& groups, const au
   return true;
 }
 
+// Returns the results of a transaction, or none if `bucket_results` do not match `result_sources`.
+// See PrepareOperations.
+inline std::string JoinResults(std::string_view result_sources,
+                               std::vector<Decoder> bucket_results) {
+  ByteBuffer output;
+  for (const char source : result_sources) {
+    const auto index = static_cast<uint8_t>(source);
+    ResultView result;
+    if (index >= bucket_results.size() || !bucket_results[index].Read(result)) return {};
+    Encoder(output).Write(result);
+  }
+  return std::string(output.view());
+}
+
 }  // namespace pairkv
 
 #endif  // PAIRKV_PROTOCOL_BUCKET_GROUPS_H_

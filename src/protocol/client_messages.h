@@ -58,8 +58,8 @@ enum class RequestKind : uint8_t {
   // to
   // store. The reply to such a write has them as its body, even with kUnknown.
   kResolve,
-  // One bucket's part of a one-round commit; see docs/architecture.md. Body: PrepareHeader and a
-  // sequence of OperationView. Replies as kExecute does, where kOk is the vote to commit, or with
+  // One bucket's part of a one-round commit; see docs/architecture.md. Body: PrepareHeader and
+  // PrepareOperations. Replies as kExecute does, where kOk is the vote to commit, or with
   // kNotApplied. A node that cannot take it replies kInvalid with ErrorCode::kInvalidOperation.
   // With ExecuteMode::kRetriesFailedCheck, a failed kCheckVersion may report a ProvisionalVersion.
   kPrepare,
@@ -137,11 +137,22 @@ struct PrepareHeader {
   PAIRKV_FIELDS(home, sequence, buckets)
 };
 
+struct PrepareOperations {
+  absl::InlinedVector<OperationView, 8> operations;
+  // Only if the attempt has a token, whose bucket is then the home: for each operation of the whole
+  // transaction, the index of its bucket in the home's PrepareHeader::buckets.
+  std::string_view result_sources;
+  PAIRKV_FIELDS(operations)
+  PAIRKV_TRAILING_FIELDS(result_sources)  // From format 5 on.
+};
+
 struct FinishBody {
   BucketId home = 0;
   uint64_t sequence = 0;
   bool is_commit = false;
+  std::string_view results;  // Of the transaction, for a home with a token.
   PAIRKV_FIELDS(home, sequence, is_commit)
+  PAIRKV_TRAILING_FIELDS(results)  // From format 5 on.
 };
 
 struct ListKeysBody {

@@ -6,13 +6,13 @@
 
 namespace pairkv {
 
-inline constexpr OpCode kLastOpCode = OpCode::kHashReplace;
+inline constexpr OpCode kLastOpCode = OpCode::kStoreResultRange;
 
 // No key has this version.
 inline constexpr int64_t kImpossibleVersion = INT64_MAX;
 
 constexpr bool StoresResults(OpCode code) {
-  return code == OpCode::kStoreResults || code == OpCode::kStoreSelectedResults;
+  return code == OpCode::kStoreResults || code == OpCode::kStoreResultRange;
 }
 
 // The lengths in an encoded hash may take more bytes than its fields count against kMaxValueBytes.

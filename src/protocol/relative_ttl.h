@@ -27,7 +27,7 @@ bool SetsRelativeTtl(const auto& operation) {
 
 bool DependsOnTime(const auto& operation) {
   return IsExpire(operation.code) || operation.code == OpCode::kGetTtl ||
-         StoresResults(operation.code) || (operation.code == OpCode::kSet && operation.number != 0);
+         (operation.code == OpCode::kSet && operation.number != 0);
 }
 
 }  // namespace pairkv

@@ -11,6 +11,10 @@
 
 namespace pairkv {
 
+// The most results that a bucket records for a token which it has prepared. It cannot refuse them
+// any more, so the home of a request with larger ones must be the token's bucket.
+inline constexpr size_t kMaxDeferredResultBytes = size_t{64} << 10U;
+
 // What the caller has said of a token's age. It is equal in all sends of the token.
 struct TokenIssue {
   uint64_t time_ms = 0;       // A Unix time, or 0 for none.
@@ -30,7 +34,10 @@ struct TokenIssue {
 // The `field` of an operation on a token's key. An empty one stands for the defaults.
 struct TokenRequest {
   TokenIssue issue;
-  PAIRKV_FIELDS(issue)
+  // Only with OpCode::kStoreResultRange: the operations of the request that the token stands for.
+  uint32_t first_index = 0;
+  uint32_t operation_count = 0;
+  PAIRKV_FIELDS(issue, first_index, operation_count)
 
   static std::optional<TokenRequest> Parse(std::string_view field) {
     TokenRequest request;

@@ -88,7 +88,7 @@ class GapReplay {
     const MutationList list = DecodeMutations(mutations);
     for (Mutation mutation : list) {
       if (mutation.type == MutationType::kUseUpload) {
-        upload = state_.uploads().Find(mutation.version);
+        upload = state_.uploads().Find(mutation.upload_id);
         has_all_values &= upload && upload->is_complete();
         continue;
       }

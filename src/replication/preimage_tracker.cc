@@ -70,7 +70,7 @@ PreimageTracker::Preimages PreimageTracker::CoverSuffix(const BucketState& state
 PreimageTracker::KeySet PreimageTracker::ScanSuffix(SuffixView suffix) {
   KeySet uncovered_keys;
   const auto uses_earlier_upload = [start_index = suffix.start.index](const Mutation& mutation) {
-    return mutation.type == MutationType::kUseUpload && mutation.version <= start_index;
+    return mutation.type == MutationType::kUseUpload && mutation.upload_id <= start_index;
   };
   while (std::optional<std::string_view> entry = suffix.PopEntry()) {
     if (const auto preimage = DecodeEntry<PreimageEntry>(*entry)) {

@@ -26,9 +26,17 @@ SnapshotSummary SummarizeBucket(const BucketState& state) {
     const PrepareEntry& entry = prepared.entry;
     summary.undecided_writes.push_back(
         {attempt, entry.buckets, prepared.index, std::string(entry.mutations)});
+    if (entry.result_sources.empty()) continue;
+    summary.shared_results.push_back(
+        {attempt, std::string(entry.result.results), std::string(entry.result_sources)});
   }
   for (const auto& [attempt, outcome] : state.outcomes()) {
-    summary.committed_attempts.push_back({attempt, outcome.results, outcome.decision.time});
+    const CommitDecision& decision = outcome.decision;
+    const std::string part_results = attempt.is_one_round() ? outcome.results : "";
+    summary.committed_attempts.push_back(
+        {attempt, attempt.is_one_round() ? "" : outcome.results, decision.time});
+    if (part_results.empty() && decision.deferred_writes.empty()) continue;
+    summary.shared_results.push_back({attempt, part_results, {}, decision.deferred_writes});
   }
   return summary;
 }
@@ -53,7 +61,7 @@ void BucketSnapshot::StartReading(const BucketState& state, ChangeCursor base) {
   is_delta_ = keys.has_value();
   changed_keys_ = keys.value_or("");
   unread_changed_keys_ = changed_keys_;
-  has_small_summary_ = AddMutatedRecords(state.table());
+  has_small_summary_ = AddMutatedRecords(state.table()) && summary_.shared_results.empty();
 }
 
 bool BucketSnapshot::AddMutatedRecords(const KeyTable& table) {

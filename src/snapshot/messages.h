@@ -76,7 +76,7 @@ struct CommittedAttempt {
   std::string results;  // As OutcomeRecord::results.
   CommitTime time;
   PAIRKV_FIELDS(attempt, results)
-  PAIRKV_FIELDS_IF(attempt.has_commit_time(), time)
+  PAIRKV_FIELDS_IF(attempt.has_commit_time, time)
 };
 
 // The size of a set of records in their encoded form.
@@ -88,6 +88,15 @@ struct RecordTotals {
   bool operator==(const RecordTotals&) const = default;
 };
 
+// What completes a prepared write of another bucket, or needs the results of other buckets.
+struct SharedResults {
+  AttemptId attempt;
+  std::string results;         // Of this bucket's part of a one-round commit with a token.
+  std::string result_sources;  // As in PrepareEntry.
+  std::vector<DeferredWrite> deferred_writes;
+  PAIRKV_FIELDS(attempt, results, result_sources, deferred_writes)
+};
+
 // Everything in the snapshot of a bucket except its records.
 struct SnapshotSummary {
   RecordTotals totals;
@@ -95,7 +104,15 @@ struct SnapshotSummary {
   ChangeCursor cursor;
   std::vector<UndecidedWrite> undecided_writes;
   std::vector<CommittedAttempt> committed_attempts;
+  std::vector<SharedResults> shared_results;  // Only a LargeSummary encodes them.
   PAIRKV_FIELDS(totals, max_version, cursor, undecided_writes, committed_attempts)
+};
+
+// See ChunkKind::kSummaryPart.
+struct LargeSummary {
+  SnapshotSummary summary;
+  PAIRKV_FIELDS(summary)
+  PAIRKV_TRAILING_FIELDS(summary.shared_results)  // From format 5 on.
 };
 
 // Asks for the next SnapshotPage of the cut.

@@ -105,7 +105,7 @@ bool NodeCut::AppendChunk(const PageRequest::Item& item, size_t max_record_bytes
   if (has_all_records && snapshot.has_small_summary()) {
     chunk.summary = snapshot.summary();
   } else if (has_all_records) {
-    Encoder(unsent_summary).Write(snapshot.summary());
+    Encoder(unsent_summary).Write(LargeSummary{snapshot.summary()});
   }
   Encoder(page).Write(chunk);
   return chunk.summary.has_value();

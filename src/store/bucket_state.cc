@@ -25,7 +25,7 @@ bool VisitMutations(std::string_view mutations, const UploadSet& uploads, const 
     if (!decoder.Read(mutation)) return false;
     UploadId upload_id = 0;
     if (mutation.type == MutationType::kUseUpload) [[unlikely]] {
-      const std::optional<UploadEntry> upload = uploads.Find(mutation.version);
+      const std::optional<UploadEntry> upload = uploads.Find(mutation.upload_id);
       if (!upload || !upload->is_complete() || upload->id <= previous_id ||
           !decoder.Read(mutation)) {
         return false;
@@ -56,10 +56,10 @@ size_t PreparedWrite::CountResultRecords() const {
   return record_count;
 }
 
-size_t PreparedWrite::GetPendingBytes() const {
-  const size_t reserved_bytes = entry.attempt.GetReservedBytes();
-  return encoded_entry.size() +
-         (reserved_bytes > 0 && CountResultRecords() > 0 ? reserved_bytes : 0);
+size_t OutcomeRecord::CountBytes() const {
+  size_t byte_count = results.size();
+  for (const DeferredWrite& write : decision.deferred_writes) byte_count += write.mutations.size();
+  return byte_count;
 }
 
 bool BucketState::Apply(std::string_view entry, ByteBuffer* undo_output, absl::Cord* undo_prefix) {
@@ -175,7 +175,7 @@ bool BucketState::ApplyEntry(const WriteEntry& entry) {
   const std::string_view results = entry.result ? entry.result->results : std::string_view();
   ApplyMutations(entry.mutations, position_.index + 1, results);
   if (entry.result) results_.Append(*entry.result);
-  if (entry.decision) AddOutcome(*entry.decision, results);
+  if (entry.decision) AddOutcome(*entry.decision, entry.decision->results_bucket ? results : "");
   return true;
 }
 
@@ -183,12 +183,15 @@ bool BucketState::ApplyEntry(const ResolveEntry& entry) {
   const auto iterator = prepared_writes_.find(entry.attempt);
   if (iterator == prepared_writes_.end()) return true;
   const PreparedWrite& prepared = iterator->second;
+  if (!AreValidMutations(entry.deferred_mutations)) return false;
   if (entry.is_commit) {
     ApplyMutations(prepared.entry.mutations, prepared.index, entry.results, entry.time);
+    ApplyMutations(entry.deferred_mutations, prepared.index, {});
   }
-  if (entry.is_commit && (entry.attempt.is_one_round() || entry.attempt.is_recoverable())) {
+  if (entry.is_commit && (entry.attempt.is_one_round() || entry.attempt.is_recoverable)) {
     AddOutcome(
-        {.attempt = entry.attempt, .participants = prepared.entry.buckets, .time = entry.time}, {});
+        {.attempt = entry.attempt, .participants = prepared.entry.buckets, .time = entry.time},
+        prepared.entry.result_sources.empty() ? "" : prepared.entry.result.results);
   }
   undo_.AddStep(undo::RestorePreparedWrite{prepared.index, prepared.encoded_entry});
   ErasePreparedWrite(iterator);
@@ -198,7 +201,7 @@ bool BucketState::ApplyEntry(const ResolveEntry& entry) {
 bool BucketState::ApplyEntry(const ForgetEntry& entry) {
   if (const auto iterator = outcomes_.find(entry.attempt); iterator != outcomes_.end()) {
     undo_.AddStep(undo::RestoreOutcome{iterator->second.decision, iterator->second.results});
-    pending_bytes_ -= iterator->second.results.size();
+    pending_bytes_ -= iterator->second.CountBytes();
     outcomes_.erase(iterator);
   }
   return true;
@@ -315,7 +318,7 @@ bool BucketState::RunUndoStep(const undo::RestoreUploadFromKey& step) {
 void BucketState::ErasePreparedWrite(PreparedWrites::iterator iterator) {
   const PreparedWrite& prepared = iterator->second;
   for (const Locks::iterator lock : prepared.locks) locks_.erase(lock);
-  pending_bytes_ -= prepared.GetPendingBytes();
+  pending_bytes_ -= prepared.encoded_entry.size();
   prepared_writes_.erase(iterator);
 }
 
@@ -349,7 +352,7 @@ const PreparedWrite* BucketState::AddPreparedWrite(std::string_view fields, LogI
     add_lock(mutation.key, LockMode::kExclusive);
   });
   for (const std::string_view key : entry.keys) add_lock(key, LockMode::kShared);
-  pending_bytes_ += prepared.GetPendingBytes();
+  pending_bytes_ += prepared.encoded_entry.size();
   return &prepared;
 }
 
@@ -359,8 +362,8 @@ void BucketState::AddOutcome(const CommitDecision& decision, std::string_view re
   undo_.AddStep(undo::DropOutcome{decision.attempt});
   OutcomeRecord& outcome = iterator->second;
   outcome.decision = decision;
-  if (decision.results_bucket) outcome.results = results;
-  pending_bytes_ += outcome.results.size();
+  outcome.results = results;
+  pending_bytes_ += outcome.CountBytes();
 }
 
 void BucketState::ApplyMutations(std::string_view mutations, LogIndex version,

@@ -10,6 +10,7 @@
 #include <tuple>
 
 #include "protocol/cluster_map.h"
+#include "protocol/token_record.h"
 #include "store/key_table.h"
 #include "store/log_entry.h"
 #include "store/result_log.h"
@@ -62,15 +63,17 @@ struct PreparedWrite {
   }
   // Returns the number of its mutations of type kPutWithResults.
   size_t CountResultRecords() const;
-  // Returns what it counts against the limits of its bucket and its node.
-  size_t GetPendingBytes() const;
 };
 
 // A commit decision that some participant may not have applied durably yet. Every bucket of a
 // one-round commit has one, because the home may still ask for its vote.
 struct OutcomeRecord {
   CommitDecision decision;
-  std::string results;  // Only with CommitDecision::results_bucket.
+  // Those of the transaction with CommitDecision::results_bucket, and those of this bucket with
+  // PrepareEntry::result_sources. Otherwise empty.
+  std::string results;
+
+  size_t CountBytes() const;
 };
 
 class KeyObserver {
@@ -134,7 +137,7 @@ class BucketState {
   // Returns false if the bucket should accept no further results of other buckets until some
   // transactions have ended.
   bool HasRoomForResults() const {
-    return GetDataBytes() + prepared_writes_.size() * kUnreservedResultBytes <=
+    return GetDataBytes() + prepared_writes_.size() * kMaxDeferredResultBytes <=
            kMaxBucketBytes * 3 / 2;
   }
 

@@ -78,9 +78,8 @@ Evaluation Evaluator::Evaluate(const BucketState& state, OperationSpan operation
     ErrorCode error = ErrorCode::kNone;
     if (key.exists() && required_type != ValueType::kNone && required_type != key.type()) {
       error = ErrorCode::kWrongType;
-    } else if (IsTokenKey(operation.key) && !key.exists() && !IsCheck(operation.code) &&
-               operation.code != OpCode::kStoreSelectedResults) {
-      error = EvaluateUnusedToken(operation, key, result);
+    } else if (IsTokenKey(operation.key) && !IsCheck(operation.code)) {
+      error = EvaluateToken(operation, key, result);
     } else if (IsWrite(operation.code)) {
       error = EvaluateLimitedWrite(operation, key, result);
       result.version = key.version();
@@ -110,8 +109,10 @@ Evaluation Evaluator::Evaluate(const BucketState& state, OperationSpan operation
   for (const StagedKey& key : keys_) {
     if (!key.has_relative_expiry()) continue;
     Encoder(mutations_)
-        .Write(
-            Mutation{MutationType::kSetRelativeExpiry, key.key(), {}, {}, key.expiry_ms(), now_ms});
+        .Write(Mutation{.type = MutationType::kSetRelativeExpiry,
+                        .key = key.key(),
+                        .expiry_ms = key.expiry_ms(),
+                        .evaluation_time_ms = now_ms});
   }
   return {.body = results_.view(),
           .mutations = mutations_.view().substr(0, mutation_bytes),
@@ -141,9 +142,15 @@ StagedKey& Evaluator::GetStagedKey(std::string_view key) {
   return staged;
 }
 
-ErrorCode Evaluator::EvaluateUnusedToken(const OperationView& operation, StagedKey& key,
-                                         ResultView& result) {
-  const TokenIssue issue = TokenRequest::Parse(operation.field).value_or(TokenRequest()).issue;
+ErrorCode Evaluator::EvaluateToken(const OperationView& operation, StagedKey& key,
+                                   ResultView& result) {
+  const std::optional<TokenRequest> request = TokenRequest::Parse(operation.field);
+  if (!request || operation.code == OpCode::kRetired) return ErrorCode::kInvalidOperation;
+  if (key.exists()) {  // The first record of a token is final.
+    result.value = key.GetString();
+    return StoresResults(operation.code) ? ErrorCode::kInvalidOperation : ErrorCode::kNone;
+  }
+  const TokenIssue& issue = request->issue;
   if (TokenHorizon::Parse(state_->table().Find(kTokenHorizonKey).value).Covers(issue) &&
       !IsPlanted(PlantedBug::kTokenIgnoresHorizon)) {
     return ErrorCode::kTokenExpired;
@@ -157,7 +164,8 @@ ErrorCode Evaluator::EvaluateUnusedToken(const OperationView& operation, StagedK
   record->issue = issue;
   // An earlier deletion would raise the horizon above the issue times of callers with right clocks.
   const uint64_t expiry_ms = token_time_ms_ + lead_ms + static_cast<uint64_t>(operation.number);
-  Emit(key, {operation.code == OpCode::kSet ? MutationType::kPut : MutationType::kPutWithResults,
+  Emit(key, {operation.code == OpCode::kStoreResults ? MutationType::kPutWithResults
+                                                     : MutationType::kPut,
              operation.key,
              {},
              new_values_.emplace_front(record->Encode()),
@@ -268,8 +276,7 @@ ErrorCode Evaluator::EvaluateLimitedWrite(const OperationView& operation, Staged
       operation.code == OpCode::kIncrement || operation.code == OpCode::kHashIncrement;
   const bool has_grown = CountElements(key) > old_element_count ||
                          (key.value_bytes() > old_value_bytes && !is_increment);
-  if (error != ErrorCode::kNone || !has_grown) return error;
-  return IsTokenKey(operation.key) ? growth_errors_.tokens : growth_errors_.data;
+  return error != ErrorCode::kNone || !has_grown ? error : growth_errors_.data;
 }
 
 ErrorCode Evaluator::EvaluateWrite(const OperationView& operation, StagedKey& key,
@@ -277,8 +284,6 @@ ErrorCode Evaluator::EvaluateWrite(const OperationView& operation, StagedKey& ke
   switch (operation.code) {
     case OpCode::kSet:
     case OpCode::kHashReplace:
-    case OpCode::kStoreResults:
-    case OpCode::kStoreSelectedResults:
       return EvaluateSet(operation, key, result);
     case OpCode::kDelete:
       if (HasFlag(operation, kReturnPrevious)) ReturnPrevious(key, result);
@@ -322,10 +327,8 @@ ErrorCode Evaluator::EvaluateSet(const OperationView& operation, StagedKey& key,
   if (operation.number < 0 || !expiry_ms) return ErrorCode::kInvalidOperation;
   if (HasFlag(operation, kReturnPrevious)) ReturnPrevious(key, result);
   if (HasFlag(operation, key.exists() ? kIfAbsent : kIfPresent)) return ErrorCode::kNone;
-  // The first record of a token is final.
-  if (key.exists() && IsTokenKey(operation.key)) return ErrorCode::kInvalidOperation;
   result.number = 1;
-  if (*expiry_ms != 0 && static_cast<uint64_t>(*expiry_ms) <= GetTimeMs(operation.key)) {
+  if (*expiry_ms != 0 && static_cast<uint64_t>(*expiry_ms) <= now_ms_) {
     // Only the deletion of an existing key fails a WATCH.
     if (!key.exists()) Emit(key, {MutationType::kPut, operation.key});
     Emit(key, {MutationType::kDelete, operation.key});
@@ -336,10 +339,11 @@ ErrorCode Evaluator::EvaluateSet(const OperationView& operation, StagedKey& key,
                operation.value,
                static_cast<uint64_t>(*expiry_ms)});
   } else {
-    Emit(key,
-         {operation.code == OpCode::kSet ? MutationType::kPut : MutationType::kPutWithResults,
-          operation.key, operation.code == OpCode::kStoreSelectedResults ? operation.field : "",
-          operation.value, static_cast<uint64_t>(*expiry_ms)});
+    Emit(key, {MutationType::kPut,
+               operation.key,
+               {},
+               operation.value,
+               static_cast<uint64_t>(*expiry_ms)});
   }
   if (operation.number != 0) RecordNewExpiry(operation, key);
   return ErrorCode::kNone;
@@ -400,20 +404,15 @@ ErrorCode Evaluator::AddInteger(std::optional<std::string_view> text, int64_t ad
   return ErrorCode::kNone;
 }
 
-uint64_t Evaluator::GetTimeMs(std::string_view key) const {
-  return IsTokenKey(key) ? token_time_ms_ : now_ms_;
-}
-
 std::optional<int64_t> Evaluator::ComputeExpiry(const OperationView& operation) const {
-  const auto base_ms =
-      static_cast<int64_t>(HasFlag(operation, kAbsoluteTime) ? 0 : GetTimeMs(operation.key));
+  const auto base_ms = static_cast<int64_t>(HasFlag(operation, kAbsoluteTime) ? 0 : now_ms_);
   int64_t expiry_ms = 0;
   if (__builtin_add_overflow(base_ms, operation.number, &expiry_ms)) return std::nullopt;
   return expiry_ms;
 }
 
 void Evaluator::RecordNewExpiry(const OperationView& operation, StagedKey& key) {
-  if (IsTokenKey(operation.key) || key.expiry_ms() == 0) return;
+  if (key.expiry_ms() == 0) return;
   key.set_has_relative_expiry(!HasFlag(operation, kAbsoluteTime));
   if (!key.has_relative_expiry()) LimitMinTtl(key.expiry_ms() - now_ms_);
 }
@@ -433,7 +432,7 @@ void Evaluator::Emit(StagedKey& key, const Mutation& mutation) {
   Mutation logged = mutation;
   if (const auto upload_id = state_->uploads().FindValue(mutation.value, last_upload_id_)) {
     last_upload_id_ = *upload_id;
-    Encoder(mutations_).Write(Mutation{.type = MutationType::kUseUpload, .version = *upload_id});
+    Encoder(mutations_).Write(Mutation{.type = MutationType::kUseUpload, .upload_id = *upload_id});
     logged.value = {};
   }
   Encoder(mutations_).Write(logged);

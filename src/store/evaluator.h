@@ -62,8 +62,8 @@ class Evaluator {
 
  private:
   StagedKey& GetStagedKey(std::string_view key);
-  // `key` is that of a token without a record. A write stores one.
-  ErrorCode EvaluateUnusedToken(const OperationView& operation, StagedKey& key, ResultView& result);
+  // Returns the record of the token of `key`. If it has none, a write stores one.
+  ErrorCode EvaluateToken(const OperationView& operation, StagedKey& key, ResultView& result);
   ErrorCode EvaluateRead(const OperationView& operation, StagedKey& key, ResultView& result);
   ErrorCode EvaluateCheck(const OperationView& operation, StagedKey& key, ResultView& result,
                           bool& has_passed);
@@ -77,8 +77,6 @@ class Evaluator {
   // Sets `sum` and `sum_text` to `addend` plus the integer in `text`, where absent counts as 0.
   ErrorCode AddInteger(std::optional<std::string_view> text, int64_t addend, int64_t& sum,
                        std::string_view& sum_text);
-  // Returns the time on the clock by which `key` expires.
-  uint64_t GetTimeMs(std::string_view key) const;
   // Returns the expiry time that `operation` names, or nullopt if that overflows.
   std::optional<int64_t> ComputeExpiry(const OperationView& operation) const;
   // `operation` has given `key` its expiry time.

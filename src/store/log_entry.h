@@ -4,10 +4,12 @@
 #define PAIRKV_STORE_LOG_ENTRY_H_
 
 #include <algorithm>
+#include <array>
 #include <compare>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "absl/container/inlined_vector.h"
@@ -18,8 +20,8 @@ namespace pairkv {
 
 enum class MutationType : uint8_t {
   kPut,  // value, expiry_ms.
-  // As kPut, with the transaction's results appended to the value. From format 3 on, a `field` that
-  // is not empty selects them, as for OpCode::kStoreSelectedResults.
+  // As kPut, with the transaction's results appended to the value. Formats 3 and 4 may have stored
+  // a `field`, which is a bitmap that selects them.
   kPutWithResults,
   kDelete,
   kAppend,        // value.
@@ -27,11 +29,11 @@ enum class MutationType : uint8_t {
   kHashPut,       // field, value.
   kHashDelete,    // field. Deleting the last field deletes the key.
   kPutAtVersion,  // As kPut, with `version`. From format 3 on.
-  // Changes no key. It consumes the upload whose ID is `version`, which becomes the value of the
+  // Changes no key. It consumes the upload with `upload_id`, which becomes the value of the
   // next mutation. The IDs ascend within an entry. From format 3 on.
   kUseUpload,
   kPutHash,  // value (see encoded_hash.h), expiry_ms. From format 4 on.
-  // As kSetExpiry, for a TTL that counts from the Unix time in `version`. The CommitTime of a
+  // As kSetExpiry, for a TTL that counts from `evaluation_time_ms`. The CommitTime of a
   // prepared write postpones it. From format 4 on.
   kSetRelativeExpiry,
 };
@@ -47,8 +49,13 @@ struct Mutation {
   std::string_view value;
   uint64_t expiry_ms = 0;
   LogIndex version = 0;  // The index of an earlier, empty entry.
+  UploadId upload_id = 0;
+  uint64_t evaluation_time_ms = 0;  // A Unix time.
   PAIRKV_FIELDS(type, key, field, value, expiry_ms)
-  PAIRKV_FIELDS_IF(type >= MutationType::kPutAtVersion, version)
+  PAIRKV_FIELDS_IF(type >= MutationType::kPutAtVersion, type == MutationType::kUseUpload ? upload_id
+                                                        : type == MutationType::kSetRelativeExpiry
+                                                            ? evaluation_time_ms
+                                                            : version)
 };
 
 // The instant at which a two-phase commit takes effect.
@@ -65,47 +72,70 @@ struct CommitTime {
     if (mutation.type != MutationType::kSetRelativeExpiry) return mutation;
     return {.type = MutationType::kSetExpiry,
             .key = mutation.key,
-            .expiry_ms =
-                std::min<uint64_t>(mutation.expiry_ms + GetDelayMs(mutation.version), INT64_MAX)};
+            .expiry_ms = std::min<uint64_t>(
+                mutation.expiry_ms + GetDelayMs(mutation.evaluation_time_ms), INT64_MAX)};
   }
 };
 
-// A prepared token may receive results of this size without a reservation. It is also the unit of a
-// reservation.
-inline constexpr size_t kUnreservedResultBytes = size_t{64} << 10U;
-
 // One try at a two-phase commit.
 struct AttemptId {
-  // From format 4 on, these bits of a home's `sequence` are the size of a reservation.
-  static constexpr unsigned kReservationShift = 50;
-  static constexpr uint64_t kReservationMask = 0x3FF;
-  static constexpr uint64_t kRecoverableBit = uint64_t{1} << 60U;   // From format 4 on.
-  static constexpr uint64_t kTokenRecordsBit = uint64_t{1} << 49U;  // From format 4 on.
-  static constexpr uint64_t kCommitTimeBit = uint64_t{1} << 48U;    // From format 4 on.
-
   BucketId home = 0;
   Epoch epoch = 0;  // Of the home, or 0 in a one-round commit.
   uint64_t sequence = 0;
-  uint64_t client_id = 0;  // Whose `sequence` it is.
-  PAIRKV_FIELDS(home, epoch, sequence)
-  PAIRKV_FIELDS_IF(is_one_round(), client_id)
+  uint64_t client_id = 0;  // Whose `sequence` it is. Only in a one-round commit.
+
+  // The rest is false in a one-round commit.
+  // The participants keep a record of the commit, so the outcome survives the loss of the home.
+  bool is_recoverable = false;
+  bool has_commit_time = false;   // Its relative TTLs count from the CommitTime in its decision.
+  bool locks_on_failure = false;  // A participant whose evaluation fails takes shared locks.
+  bool accepts_partial_votes = false;
+  bool is_unlocked_part = false;   // Its bucket may hold a locked part too, under another ID.
+  bool has_token_records = false;  // Only from release 0.2.1.
+
+  PAIRKV_FIELDS(home, epoch)
+  template <typename Self>
+  static void VisitMoreFields(Self& id, const auto& visit) {
+    uint64_t packed = id.PackSequence();
+    visit(packed);
+    if constexpr (!std::is_const_v<Self>) id.UnpackSequence(packed);
+    if (id.is_one_round()) visit(id.client_id);
+  }
+
+  // Format 4 encodes the booleans in the upper bits of `sequence`. An attempt may outlive that
+  // format, so format 5 does the same, and adds its properties to the entries instead.
+  static constexpr std::array<std::pair<bool AttemptId::*, unsigned>, 6> ListPackedBits() {
+    return {{{&AttemptId::locks_on_failure, 47},
+             {&AttemptId::has_commit_time, 48},
+             {&AttemptId::has_token_records, 49},
+             {&AttemptId::is_recoverable, 60},
+             {&AttemptId::accepts_partial_votes, 61},
+             {&AttemptId::is_unlocked_part, 62}}};
+  }
+  uint64_t PackSequence() const {
+    static constexpr auto kBits = ListPackedBits();
+    uint64_t packed = sequence;
+    for (const auto& [member, bit] : kBits) packed |= uint64_t{this->*member} << bit;
+    return packed;
+  }
+  void UnpackSequence(uint64_t packed) {
+    static constexpr auto kBits = ListPackedBits();
+    sequence = packed;
+    for (const auto& [member, bit] : kBits) {
+      this->*member = !is_one_round() && (packed >> bit & 1U) != 0;
+      sequence &= ~(uint64_t{this->*member} << bit);
+    }
+  }
 
   bool is_one_round() const { return epoch == 0; }
-  // Its outcome survives the loss of its home, because the participants keep a record of its
-  // commit.
-  bool is_recoverable() const { return !is_one_round() && (sequence & kRecoverableBit) != 0; }
-  // See transaction/token_records.h.
-  bool has_token_records() const { return !is_one_round() && (sequence & kTokenRecordsBit) != 0; }
-  // Its participants' relative TTLs count from the CommitTime in its decision.
-  bool has_commit_time() const { return !is_one_round() && (sequence & kCommitTimeBit) != 0; }
-  bool has_extended_decision() const { return has_token_records() || has_commit_time(); }
-  // The space that the bucket of the attempt's token reserves for the results.
-  size_t GetReservedBytes() const {
-    return is_one_round()
-               ? 0
-               : (sequence >> kReservationShift & kReservationMask) * kUnreservedResultBytes;
+  bool has_extended_decision() const { return has_token_records || has_commit_time; }
+  bool operator==(const AttemptId&) const = default;
+  // Images list attempts in this order, so it is part of the format.
+  std::strong_ordering operator<=>(const AttemptId& other) const {
+    if (const auto order = TieFields() <=> other.TieFields(); order != 0) return order;
+    return std::pair(PackSequence(), client_id) <=>
+           std::pair(other.PackSequence(), other.client_id);
   }
-  auto operator<=>(const AttemptId&) const = default;
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const AttemptId& id) {
     return Hash::combine(std::move(hash), id.home, id.sequence, id.client_id);
@@ -129,25 +159,57 @@ struct StoredResult {
   PAIRKV_FIELDS(stamp, client_id, request_id, results)
 };
 
-// The complete record of one token of a merged transaction.
+// Release 0.2.1 stored these in decisions. They are only decoded and encoded again.
 struct TokenReplacement {
   BucketId bucket = 0;
   std::string key;
-  uint64_t reference_hash = 0;  // Of the only value that it may replace.
+  uint64_t reference_hash = 0;
   std::string value;
   PAIRKV_FIELDS(bucket, key, reference_hash, value)
 };
 
+// Mutations that the home computes after the votes. `bucket` has prepared a write of their keys.
+struct DeferredWrite {
+  BucketId bucket = 0;
+  std::string mutations;
+  PAIRKV_FIELDS(bucket, mutations)
+};
+
+// `writes` are sorted by bucket. Returns no mutations if none is for `bucket`.
+inline std::string_view FindDeferredMutations(const std::vector<DeferredWrite>& writes,
+                                              BucketId bucket) {
+  const auto write = std::ranges::lower_bound(writes, bucket, {}, &DeferredWrite::bucket);
+  return write != writes.end() && write->bucket == bucket ? write->mutations : std::string_view();
+}
+
 // The home's decision to commit.
 struct CommitDecision {
+  // Format 4 has only the first two, as the tag of `results_bucket`.
+  enum class Layout : uint8_t { kPlain, kResultsBucket, kFormat5 };
+
   AttemptId attempt;
   BucketList participants;
   // The participant with a MutationType::kPutWithResults, if any.
   std::optional<BucketId> results_bucket;
-  std::vector<TokenReplacement> token_records;  // Sorted by bucket.
+  std::vector<TokenReplacement> token_records;
   CommitTime time;
-  PAIRKV_FIELDS(attempt, participants, results_bucket)
-  PAIRKV_FIELDS_IF(attempt.has_extended_decision(), token_records, time)
+  std::vector<DeferredWrite> deferred_writes;  // Sorted by bucket. From format 5 on.
+
+  PAIRKV_FIELDS(attempt, participants)
+  template <typename Self>
+  static void VisitMoreFields(Self& decision, const auto& visit) {
+    Layout layout = decision.results_bucket ? Layout::kResultsBucket : Layout::kPlain;
+    if (!decision.deferred_writes.empty()) layout = Layout::kFormat5;
+    visit(layout);
+    if (layout == Layout::kResultsBucket) {
+      BucketId bucket = decision.results_bucket.value_or(0);
+      visit(bucket);
+      if constexpr (!std::is_const_v<Self>) decision.results_bucket = bucket;
+    } else if (layout != Layout::kPlain) {
+      visit(decision.results_bucket, decision.deferred_writes);
+    }
+    if (decision.attempt.has_extended_decision()) visit(decision.token_records, decision.time);
+  }
 };
 
 enum class EntryType : uint8_t {
@@ -183,8 +245,11 @@ struct PrepareEntry {
   std::string_view mutations;
   StoredResult result;
   BucketList buckets;  // At the home, all buckets of the attempt. Elsewhere empty.
+  // As PrepareOperations::result_sources. If it is not empty, the outcome keeps `result`.
+  std::string_view result_sources;
   PAIRKV_FIELDS(attempt, keys, mutations)
   PAIRKV_FIELDS_IF(attempt.is_one_round(), result, buckets)
+  PAIRKV_TRAILING_FIELDS(result_sources)  // From format 5 on.
 };
 
 // Applies or discards a prepared write, and unlocks its keys. A one-round or recoverable commit
@@ -195,8 +260,10 @@ struct ResolveEntry {
   bool is_commit = false;
   std::string_view results;
   CommitTime time;
+  std::string_view deferred_mutations;  // They follow the prepared ones, with the same version.
   PAIRKV_FIELDS(attempt, is_commit, results)
-  PAIRKV_FIELDS_IF(attempt.has_commit_time(), time)
+  PAIRKV_FIELDS_IF(attempt.has_commit_time, time)
+  PAIRKV_TRAILING_FIELDS(deferred_mutations)  // From format 5 on.
 };
 
 // Drops a decision that every participant has applied durably.

@@ -24,9 +24,8 @@ ErrorCode ValidateOperation(const OperationView& operation) {
     return ErrorCode::kInvalidOperation;
   }
   const bool is_token = IsTokenKey(operation.key);
-  if (is_token
-          ? operation.code != OpCode::kStoreSelectedResults && !TokenRequest::Parse(operation.field)
-          : StoresResults(operation.code) || !IsUserKey(operation.key)) {
+  if (!is_token && (StoresResults(operation.code) || operation.code == OpCode::kRetired ||
+                    !IsUserKey(operation.key))) {
     return ErrorCode::kInvalidOperation;
   }
   const size_t key_bytes =
@@ -56,10 +55,6 @@ std::optional<TokenRecord> DecodeTokenWrite(const OperationView& operation, OpCo
   return record;
 }
 
-bool ChecksUnusedToken(const OperationView& check, const OperationView& write) {
-  return check.code == OpCode::kCheckAbsent && check.flags == 0 && check.key == write.key;
-}
-
 bool StoresFailure(const OperationView& operation) {
   const auto record = DecodeTokenWrite(operation, OpCode::kSet, kIfAbsent | kReturnPrevious);
   return record &&
@@ -68,38 +63,28 @@ bool StoresFailure(const OperationView& operation) {
 }
 
 // The record of Client::Update lists the codes of the operations.
-bool StartsWithToken(OperationSpan operations) {
-  const auto record = DecodeTokenWrite(operations[1], OpCode::kStoreResults);
+bool GuardsToken(const OperationView& check, const OperationView& write) {
+  const auto record = DecodeTokenWrite(write, OpCode::kStoreResults);
   std::vector<OpCode> codes;
-  return record && record->outcome == Outcome::kCommitted &&
-         ChecksUnusedToken(operations[0], operations[1]) &&
-         (record->details.empty() ||
-          (Decode(record->details, codes) &&
-           std::ranges::equal(codes, operations.subspan(2), {}, {}, &OperationView::code)));
+  return record && record->outcome == Outcome::kCommitted && check.code == OpCode::kCheckAbsent &&
+         check.flags == 0 && check.key == write.key &&
+         (record->details.empty() || Decode(record->details, codes));
 }
 
-// See client/token_group_call.h.
-size_t CountGroupOperations(OperationSpan operations) {
-  const auto group =
-      std::ranges::find(operations, OpCode::kStoreSelectedResults, &OperationView::code);
-  ResultView header;
-  if (group == operations.end() || group->flags != 0 || group->number <= 0 ||
-      (!group->value.empty() &&
-       (!Decode(group->value, header) || header.value.size() > group->field.size()))) {
-    return 0;
-  }
-  const auto group_index = static_cast<size_t>(group - operations.begin());
-  for (size_t index = 0; index < group_index; index += 2) {
-    const auto record = DecodeTokenWrite(operations[index + 1], OpCode::kSet);
-    std::string_view group_key;
-    size_t first_result_index = 0;
-    if (!record || record->outcome != Outcome::kUnknown ||
-        !ChecksUnusedToken(operations[index], operations[index + 1]) ||
-        !Decode(record->details, group_key, first_result_index) || group_key != group->key) {
-      return 0;
+size_t CountRangeTokens(OperationSpan operations) {
+  size_t token_count = 0;
+  size_t end_index = 0;
+  for (const OperationView& operation : operations) {
+    const auto record = DecodeTokenWrite(operation, OpCode::kStoreResultRange);
+    const auto request = record ? TokenRequest::Parse(operation.field) : std::nullopt;
+    if (!request || record->outcome != Outcome::kCommitted || !record->details.empty() ||
+        request->first_index < end_index) {
+      break;
     }
+    end_index = size_t{request->first_index} + request->operation_count;
+    ++token_count;
   }
-  return group_index + 1;
+  return end_index <= operations.size() ? token_count : 0;
 }
 
 // Returns the number of leading operations that use tokens in one of the allowed ways.
@@ -108,7 +93,7 @@ size_t CountTokenOperations(OperationSpan operations) {
   if (operations.size() == 1) {
     return operations[0].code == OpCode::kGet || StoresFailure(operations[0]) ? 1 : 0;
   }
-  return StartsWithToken(operations) ? 2 : CountGroupOperations(operations);
+  return GuardsToken(operations[0], operations[1]) ? 2 : CountRangeTokens(operations);
 }
 
 }  // namespace

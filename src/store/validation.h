@@ -13,8 +13,8 @@ Verdict ValidateOperations(OperationSpan operations);
 // - a kGet alone;
 // - a kSet alone, which stores a failure unless the token has a record;
 // - before all other operations, a kCheckAbsent and a kStoreResults of one token;
-// - before all other operations, a kCheckAbsent and a kSet of each of several tokens, which refers
-//   to the key of the kStoreSelectedResults that follows them.
+// - before all other operations, a kStoreResultRange of each of several tokens, whose ranges ascend
+//   and do not overlap.
 // So only the transaction itself supplies the results of a commit, and every record expires.
 Verdict ValidateRequest(OperationSpan operations);
 

@@ -66,7 +66,6 @@ class Attempt {
   Time arrival_time{};
   LockWait lock_wait;
   uint32_t restart_count = 0;        // Rounds that ended in a conflict.
-  size_t result_bytes = 0;           // Of an earlier round whose token had reserved too little.
   uint32_t expired_round_count = 0;  // Rounds during which a key may have expired.
 
   std::optional<VoteRound> round;

@@ -6,7 +6,7 @@
 #include "common/planted_bug.h"
 #include "protocol/failure_order.h"
 #include "protocol/keys.h"
-#include "transaction/token_records.h"
+#include "transaction/token_results.h"
 
 namespace pairkv {
 namespace {
@@ -24,17 +24,6 @@ std::vector<uint64_t> HashKeys(OperationSpan operations) {
   return hashes;
 }
 
-// Returns the bits of AttemptId::sequence that reserve space for the results of `attempt`.
-uint64_t EncodeReservation(const Attempt& attempt) {
-  constexpr size_t kEmptyResultBytes = 24;
-  if (!attempt.transaction->results_bucket()) return 0;
-  // Values may grow between two rounds.
-  const size_t byte_count = std::max(attempt.result_bytes + attempt.result_bytes / 16,
-                                     attempt.transaction->operations().size() * kEmptyResultBytes);
-  return std::min(byte_count, kMaxResultBytes) / kUnreservedResultBytes
-         << AttemptId::kReservationShift;
-}
-
 // Returns true if the votes of `round` remain usable after a wait in the queue of a contended key.
 bool MayEnqueue(const VoteRound& round) {
   return !round.failure() && !round.predecessor() && !round.end_index();
@@ -44,12 +33,12 @@ bool IsMerged(const SplitTransaction& transaction) {
   return (transaction.operations().back().flags & kEndsMergedCalls) != 0;
 }
 
-// Returns true if a round with kLockOnFailureSequenceBit should confirm a participant's failure.
+// Returns true if a round with AttemptId::locks_on_failure should confirm a participant's failure.
 bool NeedsLockedRound(const Attempt& attempt, size_t bucket_count) {
   const SplitTransaction& transaction = *attempt.transaction;
   const VoteRound& round = *attempt.round;
   const Verdict& verdict = round.failure()->verdict;
-  return !LocksOnFailure(round.id()) && !round.end_index() && !round.predecessor() &&
+  return !round.id().locks_on_failure && !round.end_index() && !round.predecessor() &&
          !transaction.is_read_only() && attempt.mode != ExecuteMode::kUnlocksReads &&
          !IsRetried(attempt, verdict) && !IsMerged(transaction) &&
          DependsOnOtherBucket(transaction.operations(), verdict.failed_index, verdict.error,
@@ -59,8 +48,13 @@ bool NeedsLockedRound(const Attempt& attempt, size_t bucket_count) {
 // Returns true if the loss of the home could damage a write that changes none of its keys.
 bool HasUnrelatedHome(const Attempt& attempt) {
   const SplitTransaction& transaction = *attempt.transaction;
-  return !transaction.is_read_only() &&
-         (IsMerged(transaction) || !HasWrites(transaction.GetOperations(transaction.home_part())));
+  const auto writes_key = [](const OperationView& operation) {
+    return IsWrite(operation.code) && !IsTokenKey(operation.key);
+  };
+  const OperationList& operations = transaction.operations();
+  return std::ranges::any_of(operations, writes_key) &&
+         (IsMerged(transaction) ||
+          std::ranges::none_of(transaction.GetOperations(transaction.home_part()), writes_key));
 }
 
 // A reply after the caller's deadline would leave the outcome unknown.
@@ -146,7 +140,8 @@ bool Coordinator::OnVote(NodeId sender, const Vote& vote) {
   if (Route route; vote.verdict.code == ReplyCode::kWrongRoute && Decode(vote.body, route)) {
     context_.node.learn_route(route);
   }
-  const AttemptId id = SetUnlockedPart(vote.attempt, false);
+  AttemptId id = vote.attempt;
+  id.is_unlocked_part = false;
   if (Attempt* attempt = FindAttempt(id)) {
     if (!attempt->round->RecordVote(sender, vote)) return false;
     RunAttempt(*attempt);
@@ -154,7 +149,7 @@ bool Coordinator::OnVote(NodeId sender, const Vote& vote) {
   }
   // The abort may have overtaken a prepare that was waiting. A commit is announced anyway.
   const Bucket* home = context_.node.buckets.FindPrimary(id.home);
-  if ((vote.verdict.ok() || LocksOnFailure(id)) &&
+  if ((vote.verdict.ok() || id.locks_on_failure) &&
       (home == nullptr || home->state.FindOutcome(id) == nullptr)) {
     context_.node.CountEvent("late_votes");
     announcer_.AnswerQuery(sender, {vote.attempt, vote.bucket}, NeedsLocks(id));
@@ -334,12 +329,13 @@ bool Coordinator::ReportParticipantFailure(Attempt& attempt, Bucket& home,
   if (NeedsLockedRound(attempt, context_.node.map.bucket_count())) {
     context_.node.CountEvent("rounds_repeated_for_failure");
     EndRound(attempt);
-    attempt.round.emplace(context_, RegisterRound(attempt, kLockOnFailureSequenceBit),
-                          *attempt.transaction, std::nullopt);
+    AttemptId id = RegisterRound(attempt);
+    id.locks_on_failure = true;
+    attempt.round.emplace(context_, id, *attempt.transaction, std::nullopt);
     return true;
   }
   const Failure& failure = *attempt.round->failure();
-  const bool is_confirmed = LocksOnFailure(attempt.round->id()) &&
+  const bool is_confirmed = attempt.round->id().locks_on_failure &&
                             !IsRetried(attempt, failure.verdict) &&
                             !attempt.round->MayHaveExpiredKey();
   if (!is_confirmed && !has_evaluated_home) {
@@ -379,7 +375,7 @@ bool Coordinator::AlignEvaluationTimes(Attempt& attempt, Bucket& home, const Eva
   if (!operations.empty()) {
     participant_.LockHomeKeys(home, round.id(), operations, evaluation, now_ms);
   }
-  round.RepeatAtFixedTime(RegisterRound(attempt, /*sequence_flags=*/0), now_ms);
+  round.RepeatAtFixedTime(RegisterRound(attempt), now_ms);
   return true;
 }
 
@@ -418,27 +414,16 @@ bool Coordinator::WaitForLock(Attempt& attempt, Bucket& home, const LockConflict
 bool Coordinator::CommitIfResultsFit(Attempt& attempt, Bucket& home, const Evaluation& evaluation,
                                      const CommitTime& time) {
   const size_t result_bytes = attempt.round->GetResultBytes() + evaluation.body.size();
-  if (result_bytes > kUnreservedResultBytes && result_bytes <= kMaxResultBytes) {
-    // The decision then has a copy of the results.
-    const bool has_results_bucket = attempt.transaction->results_bucket().has_value();
-    if (has_results_bucket && !home.state.HasRoomForResults()) {
-      RefuseAttempt(attempt, {ReplyCode::kOverloaded});
+  if (result_bytes > kMaxDeferredResultBytes && result_bytes <= kMaxResultBytes &&
+      std::ranges::count(attempt.transaction->operations(), OpCode::kStoreResults,
+                         &OperationView::code) > 0) {
+    // After the first refusal, the caller makes the token's bucket the home.
+    const Verdict verdict = attempt.transaction->results_bucket()
+                                ? Verdict{ReplyCode::kInvalid, ErrorCode::kResultTooLarge}
+                                : context_.token_limiter.AdmitResults(home, result_bytes);
+    if (!verdict.ok()) {
+      RefuseAttempt(attempt, verdict);
       return false;
-    }
-    if (has_results_bucket &&
-        result_bytes > attempt.round->id().GetReservedBytes() + kUnreservedResultBytes) {
-      context_.node.CountEvent("rounds_repeated_for_results");
-      attempt.result_bytes = result_bytes;
-      EndRound(attempt);
-      return true;
-    }
-    if (std::ranges::any_of(attempt.transaction->operations(), StoresResults,
-                            &OperationView::code)) {
-      if (const Verdict verdict = context_.home_token_limiter.AdmitResults(home, result_bytes);
-          !verdict.ok()) {
-        RefuseAttempt(attempt, verdict);
-        return false;
-      }
     }
   }
   CommitAttempt(attempt, home, retries_.ApplyReservedVersion(attempt, home, evaluation), time);
@@ -455,25 +440,22 @@ void Coordinator::CommitAttempt(Attempt& attempt, Bucket& home, const Evaluation
     return RefuseAttempt(attempt, {ReplyCode::kInvalid, ErrorCode::kResultTooLarge});
   }
   const AttemptId id = attempt.round->id();
-  std::optional<std::vector<TokenReplacement>> token_records(std::in_place);
-  if (id.has_token_records()) {
-    token_records = BuildTokenRecords(attempt.transaction->operations(), results_.view(),
-                                      context_.node.map.bucket_count());
+  CommitDecision decision = attempt.transaction->BuildDecision(id);
+  decision.time = time;
+  std::string_view mutations = evaluation.mutations;
+  std::string joined_mutations;
+  if (const OperationList& operations = attempt.transaction->operations();
+      HasRangeTokens(operations)) {
+    auto writes = BuildResultWrites(operations, results_.view(), context_.node.map.bucket_count());
     // The caller then merges fewer blocks.
-    if (!token_records)
-      return RefuseAttempt(attempt, {ReplyCode::kInvalid, ErrorCode::kResultTooLarge});
-  }
-  std::optional<CommitDecision> decision;
-  if (attempt.transaction->parts().size() > 1) {
-    decision = attempt.transaction->BuildDecision(id);
-    decision->token_records = *token_records;
-    decision->time = time;
+    if (!writes) return RefuseAttempt(attempt, {ReplyCode::kInvalid, ErrorCode::kResultTooLarge});
+    mutations = joined_mutations.append(mutations).append(FindDeferredMutations(*writes, home.id));
+    decision.deferred_writes = *std::move(writes);
   }
   const bool are_results_stored = context_.CanStoreResults(home, results_.view());
-  context_.evaluator.AppendWrite(home, attempt.caller, evaluation.mutations, results_.view(),
-                                 std::move(decision));
-  AppendTokenRecords(context_.replicator, home, FindTokenRecords(*token_records, home.id),
-                     Urgency::kImmediate);
+  context_.evaluator.AppendWrite(
+      home, attempt.caller, mutations, results_.view(),
+      attempt.transaction->parts().size() > 1 ? std::optional(std::move(decision)) : std::nullopt);
   retries_.RemoveAttempt(attempt, /*has_committed=*/true);
   EndRound(attempt, /*has_committed=*/true);
   attempt.SetState(kEnded);
@@ -535,17 +517,17 @@ void Coordinator::StartRound(Attempt& attempt, std::optional<uint32_t> end_index
       attempts_.size() <= tuning.max_partial_vote_attempt_count;
   PAIRKV_CHECK(!attempt.round, "second vote round in bucket={} epoch={}", attempt.home.bucket,
                attempt.home.epoch);
-  attempt.round.emplace(
-      context_, RegisterRound(attempt, accepts_partial_votes ? kPartialVotesSequenceBit : 0),
-      *attempt.transaction, end_index);
+  AttemptId id = RegisterRound(attempt);
+  id.accepts_partial_votes = accepts_partial_votes;
+  attempt.round.emplace(context_, id, *attempt.transaction, end_index);
 }
 
-AttemptId Coordinator::RegisterRound(Attempt& attempt, uint64_t sequence_flags) {
-  AttemptId id{attempt.home.bucket, attempt.home.epoch, ++last_sequence_ | sequence_flags};
-  id.sequence |= EncodeReservation(attempt);
-  if (HasTokenGroup(attempt.transaction->operations())) id.sequence |= AttemptId::kTokenRecordsBit;
-  if (attempt.transaction->needs_commit_time()) id.sequence |= AttemptId::kCommitTimeBit;
-  if (HasUnrelatedHome(attempt)) id.sequence |= AttemptId::kRecoverableBit;
+AttemptId Coordinator::RegisterRound(Attempt& attempt) {
+  const AttemptId id{.home = attempt.home.bucket,
+                     .epoch = attempt.home.epoch,
+                     .sequence = ++last_sequence_,
+                     .is_recoverable = HasUnrelatedHome(attempt),
+                     .has_commit_time = attempt.transaction->needs_commit_time()};
   attempt.is_round_inherited = false;
   attempts_by_round_.emplace(id.sequence, &attempt);
   return id;

@@ -76,7 +76,7 @@ class Coordinator {
   void RefuseAttempt(Attempt& attempt, const Verdict& verdict, std::string_view body = {});
   void AbortAttempt(Attempt& attempt);
 
-  AttemptId RegisterRound(Attempt& attempt, uint64_t sequence_flags);
+  AttemptId RegisterRound(Attempt& attempt);
   // `end_index` is as in VoteRound.
   void StartRound(Attempt& attempt, std::optional<uint32_t> end_index = {});
   // Without `has_committed`, the participants abort.

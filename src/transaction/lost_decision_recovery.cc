@@ -8,7 +8,7 @@
 namespace pairkv {
 
 bool LostDecisionRecovery::EnsureDecisions(const Bucket& home, const AttemptId& attempt) {
-  if (!attempt.is_recoverable() || attempt.epoch >= home.state.GetForcedEpoch()) return true;
+  if (!attempt.is_recoverable || attempt.epoch >= home.state.GetForcedEpoch()) return true;
   const auto [entry, is_new] = searches_.try_emplace(home.id);
   Search& search = entry->second;
   for (BucketId bucket = 0; is_new && bucket < context_.node.map.bucket_count(); ++bucket) {
@@ -26,7 +26,7 @@ bool LostDecisionRecovery::EnsureDecisions(const Bucket& home, const AttemptId& 
 void LostDecisionRecovery::OnVoteQuery(NodeId home_node, Bucket& bucket, const VoteQuery& query) {
   KnownAttempts known;
   const auto add_attempt = [&](const AttemptId& id, bool has_committed, const CommitTime& time) {
-    if (id.home != query.attempt.home || !id.is_recoverable()) return;
+    if (id.home != query.attempt.home || !id.is_recoverable) return;
     known.attempts.push_back({id, has_committed});
     if (context_.node.cluster_format_version >= kVersion5FormatVersion) known.times.push_back(time);
   };

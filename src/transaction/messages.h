@@ -12,9 +12,9 @@ namespace pairkv {
 // From format 4 on. The prepare takes over the locks of the attempt with `previous_sequence`, which
 // aborts, and is evaluated at a time at which that attempt held the locks of all its parts.
 struct FixedTime {
-  uint64_t previous_sequence = 0;
-  uint64_t unix_time_ms = 0;  // On the clock of the home.
-  uint32_t max_delay_ms = 0;  // From the evaluation of the previous prepare to that time.
+  uint64_t previous_sequence = 0;  // From AttemptId::PackSequence.
+  uint64_t unix_time_ms = 0;       // On the clock of the home.
+  uint32_t max_delay_ms = 0;       // From the evaluation of the previous prepare to that time.
   PAIRKV_FIELDS(previous_sequence, unix_time_ms, max_delay_ms)
 };
 
@@ -39,37 +39,13 @@ struct Vote {
   BucketId bucket = 0;
   Verdict verdict;
   std::string_view body;  // As Reply::body.
-  // For an unlocked read, as Reply::read_stamp with its epoch. Otherwise 0, and
-  // Evaluation::min_ttl_ms.
+  // These two are as Reply::read_stamp with its epoch for an unlocked read, and otherwise 0.
   Epoch read_epoch = 0;
   uint64_t read_stamp = 0;
-  PAIRKV_FIELDS(attempt, bucket, verdict, body, read_epoch, read_stamp)
+  uint64_t min_ttl_ms = 0;  // Of a part with locks. See Evaluation.
+  PAIRKV_FIELDS(attempt, bucket, verdict, body, read_epoch)
+  PAIRKV_FIELDS_IF(true, attempt.is_unlocked_part ? read_stamp : min_ttl_ms)
 };
-
-// AttemptId::sequence is a counter below the bits that AttemptId names and these three flags.
-// From format 4 on: a participant whose evaluation fails takes shared locks on its keys.
-inline constexpr uint64_t kLockOnFailureSequenceBit = uint64_t{1} << 47U;
-inline constexpr uint64_t kPartialVotesSequenceBit = uint64_t{1} << 61U;
-// The bucket of an unlocked part may hold a locked part too, which needs an ID of its own.
-inline constexpr uint64_t kUnlockedSequenceBit = uint64_t{1} << 62U;
-
-inline bool AcceptsPartialVotes(const AttemptId& attempt) {
-  return !attempt.is_one_round() && (attempt.sequence & kPartialVotesSequenceBit) != 0;
-}
-
-inline bool LocksOnFailure(const AttemptId& attempt) {
-  return !attempt.is_one_round() && (attempt.sequence & kLockOnFailureSequenceBit) != 0;
-}
-
-inline bool IsUnlockedPart(const AttemptId& attempt) {
-  return (attempt.sequence & kUnlockedSequenceBit) != 0;
-}
-
-inline AttemptId SetUnlockedPart(AttemptId attempt, bool is_unlocked) {
-  attempt.sequence &= ~kUnlockedSequenceBit;
-  if (is_unlocked) attempt.sequence |= kUnlockedSequenceBit;
-  return attempt;
-}
 
 // The sender has synced the prepare entry. One from each member equals a Vote to commit, which the
 // primary still sends afterwards.
@@ -83,7 +59,7 @@ struct PartialVote {
 };
 
 // From the home of a one-round commit whose client is late. The answer is a Vote, and a bucket that
-// has not prepared never will.
+// has not prepared never will. The vote has its bucket's results if the attempt has a token.
 struct VoteQuery {
   static constexpr MessageType kType = MessageType::kVoteQuery;
   AttemptId attempt;
@@ -106,10 +82,12 @@ struct Decision {
   DecisionCode code = DecisionCode::kPending;
   uint64_t query_id = 0;  // Of the DecisionQuery that this answers, if any.
   std::string_view results;
-  std::string_view token_records;  // Empty, or a sequence of TokenReplacement.
+  std::string_view token_records;  // From release 0.2.1, and ignored.
   CommitTime time;
+  std::string_view deferred_mutations;
   PAIRKV_FIELDS(attempt, bucket, code, query_id, results)
   PAIRKV_FIELDS_IF(attempt.has_extended_decision(), token_records, time)
+  PAIRKV_TRAILING_FIELDS(deferred_mutations)  // From format 5 on.
 };
 
 // The participant's commit entry is durable on both of its members.

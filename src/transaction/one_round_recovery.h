@@ -24,16 +24,16 @@ class OneRoundRecovery {
  private:
   // Returns the prepared write of `attempt` at its home, if this node is that primary.
   const PreparedWrite* FindHomeWrite(const AttemptId& attempt) const;
-  // Sends `message` once what it says of `bucket` is committed and the epoch is confirmed.
-  template <typename Message>
-  void SendWhenCommitted(Bucket& bucket, NodeId peer, const Message& message);
-  void SendDecisions(const AttemptId& attempt, DecisionCode code);
+  // Calls `send` with `payload` once `bucket` has committed its entries and confirmed its epoch.
+  void SendWhenCommitted(Bucket& bucket, std::string_view payload, auto send);
+  // `results` are for the token of the home.
+  void SendDecisions(const AttemptId& attempt, DecisionCode code, std::string_view results = {});
   void EraseResolvedAttempts();
 
   TransactionContext& context_;
   const OutcomeAnnouncer& announcer_;
-  // The buckets that have voted to commit, for each attempt that this home has asked about.
-  std::map<AttemptId, BucketList> voters_;
+  // For each attempt that this home has asked about: the body of each bucket's vote to commit.
+  std::map<AttemptId, std::map<BucketId, std::string>> voters_;
   Timer cleanup_timer_{context_.node.runtime, [this] { EraseResolvedAttempts(); }};
 };
 

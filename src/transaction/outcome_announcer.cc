@@ -4,15 +4,27 @@
 #include <iterator>
 
 #include "common/planted_bug.h"
-#include "transaction/token_records.h"
 
 namespace pairkv {
+namespace {
+
+Decision BuildCommit(const OutcomeRecord& outcome, BucketId bucket) {
+  const CommitDecision& commit = outcome.decision;
+  return {.attempt = commit.attempt,
+          .bucket = bucket,
+          .code = DecisionCode::kCommit,
+          .results = commit.results_bucket == bucket ? outcome.results : std::string_view(),
+          .time = commit.time,
+          .deferred_mutations = FindDeferredMutations(commit.deferred_writes, bucket)};
+}
+
+}  // namespace
 
 void OutcomeAnnouncer::AnnounceCommit(Bucket& home, const AttemptId& attempt) {
   const OutcomeRecord* outcome = home.state.FindOutcome(attempt);
   if (outcome == nullptr) return;
-  Announcement& announcement = unacknowledged_[attempt] = {
-      .delays_report = attempt.is_recoverable(), .start_time = context_.GetTime()};
+  Announcement& announcement = unacknowledged_[attempt] = {.delays_report = attempt.is_recoverable,
+                                                           .start_time = context_.GetTime()};
   BucketList& buckets = announcement.buckets;
   std::ranges::remove_copy(outcome->decision.participants, std::back_inserter(buckets), home.id);
   std::ranges::sort(buckets);
@@ -25,8 +37,7 @@ void OutcomeAnnouncer::AnnounceCommit(Bucket& home, const AttemptId& attempt) {
 
 void OutcomeAnnouncer::ReportCommit(const AttemptId& attempt, const Caller& caller,
                                     std::string_view results) {
-  const auto entry =
-      attempt.is_recoverable() ? unacknowledged_.find(attempt) : unacknowledged_.end();
+  const auto entry = attempt.is_recoverable ? unacknowledged_.find(attempt) : unacknowledged_.end();
   if (entry == unacknowledged_.end()) return context_.Respond(caller, {}, results);
   entry->second.caller = caller;
   entry->second.reply_body = results;
@@ -113,12 +124,8 @@ void OutcomeAnnouncer::AnswerQuery(NodeId participant, const DecisionQuery& quer
   const OutcomeRecord* outcome = home->state.FindOutcome(query.attempt);
   if (outcome != nullptr && IsAnnounced(query.attempt)) {
     context_.node.CountEvent("queries_answered_commit");
-    const std::optional<Decision> commit = BuildCommit(*outcome, query.bucket, participant);
-    if (!commit) return;
-    decision.code = commit->code;
-    decision.results = commit->results;
-    decision.token_records = commit->token_records;
-    decision.time = commit->time;
+    decision = BuildCommit(*outcome, query.bucket);
+    decision.query_id = query.query_id;
   } else if (outcome == nullptr && !is_running &&
              lost_decisions_.EnsureDecisions(*home, query.attempt)) {
     context_.node.CountEvent("queries_answered_abort");
@@ -169,7 +176,7 @@ void OutcomeAnnouncer::OnDecisionAck(NodeId sender, const DecisionAck& ack) {
   if (!buckets.empty()) return;
   unacknowledged_.erase(entry);
   if (const OutcomeRecord* outcome =
-          ack.attempt.is_recoverable() ? home->state.FindOutcome(ack.attempt) : nullptr) {
+          ack.attempt.is_recoverable ? home->state.FindOutcome(ack.attempt) : nullptr) {
     for (const BucketId bucket : outcome->decision.participants) {
       context_.SendToPrimary(bucket, Decision{ack.attempt, bucket, DecisionCode::kAbort},
                              Urgency::kLazy);
@@ -178,36 +185,12 @@ void OutcomeAnnouncer::OnDecisionAck(NodeId sender, const DecisionAck& ack) {
   context_.replicator.Append(*home, ForgetEntry{ack.attempt}, Urgency::kLazy);
 }
 
-std::optional<Decision> OutcomeAnnouncer::BuildCommit(const OutcomeRecord& outcome, BucketId bucket,
-                                                      NodeId node) {
-  Decision decision{outcome.decision.attempt, bucket, DecisionCode::kCommit};
-  decision.time = outcome.decision.time;
-  const auto records = FindTokenRecords(outcome.decision.token_records, bucket);
-  if (!records.empty()) {
-    decision.token_records = context_.EncodeTemporary(std::vector(records.begin(), records.end()));
-  }
-  if (outcome.decision.results_bucket != bucket) return decision;
-  decision.results = outcome.results;
-  if (outcome.results.size() <= kUnreservedResultBytes) return decision;
-  Announcement& announcement = unacknowledged_.at(decision.attempt);
-  if (announcement.results_node == node && context_.GetTime() < announcement.results_deadline) {
-    return std::nullopt;
-  }
-  announcement.results_node = node;
-  announcement.results_deadline = context_.GetTime() + context_.tuning.query_timeout +
-                                  Duration(outcome.results.size() / kMinBytesPerMicrosecond);
-  return decision;
-}
-
 void OutcomeAnnouncer::SendDecisions(const OutcomeRecord& outcome, const BucketList& buckets) {
   // The client has already unlocked the keys of a one-round commit.
   const Urgency urgency =
       outcome.decision.attempt.is_one_round() ? Urgency::kLazy : Urgency::kImmediate;
   for (const BucketId bucket : buckets) {
-    if (const auto commit =
-            BuildCommit(outcome, bucket, context_.node.map.GetPrimaryNode(bucket))) {
-      context_.SendToPrimary(bucket, *commit, urgency);
-    }
+    context_.SendToPrimary(bucket, BuildCommit(outcome, bucket), urgency);
   }
 }
 

@@ -49,17 +49,12 @@ class OutcomeAnnouncer {
 
   struct Announcement {
     BucketList buckets;  // The participants that may still need the decision, sorted.
-    // Large results were last sent to this node, and may be on their way until this time.
-    NodeId results_node = kNoNode;
-    Time results_deadline{};
     bool delays_report = false;
     Time start_time{};
     std::optional<Caller> caller;  // Of a delayed reply. An inherited decision has none.
     std::string reply_body;
   };
 
-  // Returns nullopt if the decision has large results that `node` is probably still receiving.
-  std::optional<Decision> BuildCommit(const OutcomeRecord& outcome, BucketId bucket, NodeId node);
   void SendDecisions(const OutcomeRecord& outcome, const BucketList& buckets);
   void ScheduleRepetition();
   void RepeatDelayingDecisions();

@@ -14,7 +14,7 @@ void PartialVoter::VoteAsBackup(BucketId bucket, std::string_view entry) {
 }
 
 void PartialVoter::SendWhenDurable(const PartialVote& vote, std::string_view results) {
-  if (!AcceptsPartialVotes(vote.attempt)) return;
+  if (!vote.attempt.accepts_partial_votes) return;
   pending_votes_.push_back({context_.node.log.GetAppendedPosition(), vote, std::string(results)});
 }
 

@@ -4,11 +4,11 @@
 #include <utility>
 
 #include "common/check.h"
+#include "common/format_version.h"
 #include "common/planted_bug.h"
 #include "protocol/keys.h"
 #include "protocol/operation_traits.h"
 #include "store/validation.h"
-#include "transaction/token_records.h"
 
 namespace pairkv {
 namespace {
@@ -47,7 +47,7 @@ bool Participant::OnPrepare(NodeId coordinator, const Prepare& prepare) {
 void Participant::ReplacePrepare(Job job, Bucket& bucket, OperationSpan operations,
                                  const FixedTime& fixed) {
   AttemptId previous = job.prepare.attempt;
-  previous.sequence = fixed.previous_sequence;
+  previous.UnpackSequence(fixed.previous_sequence);
   const std::optional<uint64_t> min_time_ms =
       lock_monitor_.FindEvaluationTimeMs(bucket.id, previous);
   if (!min_time_ms) return SendRefusal(job, {ReplyCode::kNotApplied});
@@ -67,18 +67,26 @@ void Participant::LockHomeKeys(Bucket& home, const AttemptId& attempt, Operation
 
 void Participant::OnPrepareRequest(const Caller& caller, Bucket& bucket, const Request& request) {
   const size_t bucket_count = context_.node.map.bucket_count();
-  const auto is_in_bucket = [&](const OperationView& operation) {
-    return !IsTokenKey(operation.key) && ComputeBucket(operation.key, bucket_count) == bucket.id;
-  };
   Decoder decoder(request.body);
   PrepareHeader header;
-  OperationList operations;
-  if (caller.client_id == 0 || !decoder.Read(header) || !Decode(decoder.remaining(), operations) ||
-      !IsValidHeader(header, bucket.id, bucket_count) ||
-      !std::ranges::all_of(operations, is_in_bucket)) {
+  PrepareOperations part;
+  if (caller.client_id == 0 || !decoder.Read(header) || !Decode(decoder.remaining(), part) ||
+      !IsValidHeader(header, bucket.id, bucket_count)) {
     return context_.RefuseMalformed(caller);
   }
-  if (const Verdict verdict = ValidateOperations(operations); !verdict.ok()) {
+  const OperationList& operations = part.operations;
+  const bool has_token = !part.result_sources.empty();
+  const auto is_allowed = [&](const OperationView& operation) {
+    return ComputeBucket(operation.key, bucket_count) == bucket.id &&
+           (!IsTokenKey(operation.key) ||
+            (has_token && header.home == bucket.id && operation.code != OpCode::kStoreResultRange));
+  };
+  if (!std::ranges::all_of(operations, is_allowed) ||
+      part.result_sources.size() > kMaxOperationCount + 2 ||
+      (has_token && context_.node.cluster_format_version < kVersion5FormatVersion)) {
+    return context_.RefuseMalformed(caller);
+  }
+  if (const Verdict verdict = ValidateRequest(operations); !verdict.ok()) {
     return context_.Respond(caller, verdict);
   }
   RunPrepare({.prepare = {MakeOneRoundId(caller, header.home, header.sequence), bucket.id,
@@ -86,6 +94,7 @@ void Participant::OnPrepareRequest(const Caller& caller, Bucket& bucket, const R
               .caller = caller,
               .epoch = bucket.primary_epoch,
               .buckets = std::move(header.buckets),
+              .result_sources = std::string(part.result_sources),
               .retries_failed_check = request.mode == ExecuteMode::kRetriesFailedCheck},
              bucket, operations, {bucket.state.position().index});
 }
@@ -130,8 +139,10 @@ void Participant::RunPrepare(const Job& job, Bucket& bucket, OperationSpan opera
     // expired before the last evaluation. Nor does anybody choose a CommitTime.
     const bool needs_commit_time =
         evaluation.relative_mutations.size() > evaluation.mutations.size();
+    const size_t max_result_bytes =
+        job.result_sources.empty() ? kMaxResultBytes : kMaxDeferredResultBytes;
     if (prepare.attempt.is_one_round() &&
-        (evaluation.body.size() > kMaxResultBytes / kMaxOneRoundBucketCount ||
+        (evaluation.body.size() > max_result_bytes / kMaxOneRoundBucketCount ||
          evaluation.min_ttl_ms != 0 || needs_commit_time)) {
       return SendRefusal(job, {ReplyCode::kNotApplied});
     }
@@ -139,18 +150,11 @@ void Participant::RunPrepare(const Job& job, Bucket& bucket, OperationSpan opera
         std::ranges::any_of(operations, StoresResults, &OperationView::code)) {
       return SendRefusal(job, {ReplyCode::kOverloaded});
     }
-    // A prepare for a fixed time replaces one that was admitted.
-    if (const size_t result_bytes = prepare.attempt.GetReservedBytes();
-        result_bytes > 0 && !job.fixed_time_ms &&
-        std::ranges::any_of(operations, StoresResults, &OperationView::code)) {
-      const Verdict verdict = context_.participant_token_limiter.AdmitResults(bucket, result_bytes);
-      if (!verdict.ok()) return SendRefusal(job, verdict);
-    }
     AppendPrepare(job, bucket, operations, evaluation, time_ms);
     if (evaluation.min_ttl_ms == 0) {
       partial_voter_.VoteAsPrimary(prepare.attempt, bucket.id, evaluation.body);
     }
-  } else if (LocksOnFailure(prepare.attempt) && !prepare.is_unlocked) {
+  } else if (prepare.attempt.locks_on_failure && !prepare.is_unlocked) {
     AppendPrepare(job, bucket, operations, evaluation, time_ms);
   }
   SendVoteWhenCommitted(job, bucket, evaluation);
@@ -162,7 +166,7 @@ void Participant::ResumePrepare(const Job& job, const LockWait& wait) {
     return RefuseRoute(job);
   }
   OperationList operations;
-  PAIRKV_CHECK(Decode(job.prepare.operations, operations), "bucket={}", bucket->id);
+  PAIRKV_CHECK(Decoder(job.prepare.operations).Read(operations), "bucket={}", bucket->id);
   RunPrepare(job, *bucket, operations, wait);
 }
 
@@ -182,7 +186,7 @@ ReplyCode Participant::CheckAdmission(const Job& job, const Bucket& bucket) {
 void Participant::AppendPrepare(const Job& job, Bucket& bucket, OperationSpan operations,
                                 const Evaluation& evaluation, uint64_t time_ms) {
   PrepareEntry entry{.attempt = job.prepare.attempt, .mutations = evaluation.mutations};
-  if (entry.attempt.has_commit_time()) entry.mutations = evaluation.relative_mutations;
+  if (entry.attempt.has_commit_time) entry.mutations = evaluation.relative_mutations;
   for (const OperationView& operation : operations) {
     if (entry.keys.empty() || entry.keys.back() != operation.key) {
       entry.keys.push_back(operation.key);
@@ -191,6 +195,7 @@ void Participant::AppendPrepare(const Job& job, Bucket& bucket, OperationSpan op
   if (entry.attempt.is_one_round()) {
     entry.result = context_.evaluator.MakeResult(bucket, job.caller, evaluation.body);
     entry.buckets = job.buckets;
+    entry.result_sources = job.result_sources;
   }
   context_.replicator.Append(bucket, entry);
   context_.evaluator.LimitResultBytes(bucket);
@@ -207,7 +212,7 @@ void Participant::SendVoteWhenCommitted(const Job& job, Bucket& bucket,
     vote.read_epoch = bucket.primary_epoch;
     vote.read_stamp = evaluation.read_stamp;
   } else {
-    vote.read_stamp = evaluation.min_ttl_ms;
+    vote.min_ttl_ms = evaluation.min_ttl_ms;
   }
   if (evaluation.verdict.ok() && evaluation.body.size() > kSmallResultBytes) {
     context_.peers.Send(job.coordinator, Vote{vote.attempt,
@@ -259,15 +264,12 @@ void Participant::OnDecision(NodeId sender, Bucket& bucket, const Decision& deci
   }
   // A clock of the home that is ahead must not start a TTL in this node's future.
   CommitTime time = decision.time;
-  if (attempt.has_commit_time()) {
+  if (attempt.has_commit_time) {
     time.unix_time_ms = std::min(time.unix_time_ms, context_.node.GetUnixTimeMs());
   }
-  const bool was_prepared = AppendResolve(
-      bucket, {attempt, decision.code != DecisionCode::kAbort, decision.results, time});
-  // A new primary may have the commit without these records, so every decision counts.
-  if (std::vector<TokenReplacement> records; Decode(decision.token_records, records)) {
-    AppendTokenRecords(context_.replicator, bucket, records, Urgency::kLazy);
-  }
+  const bool was_prepared =
+      AppendResolve(bucket, {attempt, decision.code != DecisionCode::kAbort, decision.results, time,
+                             decision.deferred_mutations});
   // The home will not ask for the vote again. It calls a commit that it has forgotten an abort.
   const bool is_finished = attempt.is_one_round() ? decision.code != DecisionCode::kAllPrepared
                                                   : decision.code == DecisionCode::kAbort;
@@ -278,7 +280,7 @@ void Participant::OnDecision(NodeId sender, Bucket& bucket, const Decision& deci
   if (IsPlanted(PlantedBug::kUnconfirmedDecisionAck) && !was_prepared) {
     context_.peers.Send(sender, ack);
   }
-  if (decision.code == DecisionCode::kCommit && attempt.is_recoverable()) {
+  if (decision.code == DecisionCode::kCommit && attempt.is_recoverable) {
     context_.replicator.WhenCommitted(
         bucket, {}, [this, sender, ack](CommitStatus status, std::string_view /*payload*/) {
           if (status != CommitStatus::kEpochEnded) context_.peers.Send(sender, ack);
@@ -295,9 +297,12 @@ void Participant::OnDecision(NodeId sender, Bucket& bucket, const Decision& deci
 void Participant::OnFinishRequest(const Caller& caller, const Request& request) {
   Bucket* bucket = context_.node.buckets.FindPrimary(request.bucket);
   FinishBody finish;
-  if (bucket == nullptr || !Decode(request.body, finish)) return;
+  if (bucket == nullptr || !Decode(request.body, finish) ||
+      finish.results.size() > kMaxDeferredResultBytes) {
+    return;
+  }
   const AttemptId attempt = MakeOneRoundId(caller, finish.home, finish.sequence);
-  if (AppendResolve(*bucket, {attempt, finish.is_commit})) {
+  if (AppendResolve(*bucket, {attempt, finish.is_commit, finish.results})) {
     lock_waiters_.OnUnlocked(bucket->id, attempt);
   } else if (!finish.is_commit) {
     context_.responder.Fence(attempt);  // The prepare may be waiting for another lock.
@@ -315,7 +320,7 @@ bool Participant::AppendResolve(Bucket& bucket, ResolveEntry entry) {
   // has forgotten a commit tells a replaced primary to abort.
   const bool delays_reads = !entry.is_commit && !IsPlanted(PlantedBug::kReadIgnoresAbortEntry);
   Urgency urgency = delays_reads ? Urgency::kLazyUntilRead : Urgency::kLazy;
-  if (entry.is_commit && entry.attempt.is_recoverable()) urgency = Urgency::kImmediate;
+  if (entry.is_commit && entry.attempt.is_recoverable) urgency = Urgency::kImmediate;
   ByteBuffer extensions;
   if (entry.is_commit)
     extensions = context_.evaluator.token_clock().BuildExtensions(bucket, *prepared);

@@ -40,10 +40,11 @@ class Participant {
   struct Job {
     Prepare prepare;
     NodeId coordinator = kNoNode;
-    // These three are only set in a one-round commit.
+    // These five are only set in a one-round commit.
     Caller caller;
     Epoch epoch = 0;
     BucketList buckets;
+    std::string result_sources;
     bool retries_failed_check = false;
     std::optional<uint64_t> fixed_time_ms;  // Of the evaluation, instead of the present time.
   };

@@ -3,10 +3,11 @@
 #include <algorithm>
 #include <string>
 
+#include "common/format_version.h"
 #include "protocol/keys.h"
 #include "snapshot/restore_handler.h"
 #include "store/validation.h"
-#include "transaction/token_records.h"
+#include "transaction/token_results.h"
 
 namespace pairkv {
 namespace {
@@ -109,6 +110,9 @@ void RequestExecutor::RunOperations(const Call& call, Bucket& bucket) {
   if (const Verdict verdict = ValidateRequest(operations); !verdict.ok()) {
     return context_.Respond(call.caller, verdict);
   }
+  if (HasRangeTokens(operations) && context_.node.cluster_format_version < kVersion5FormatVersion) {
+    return context_.RefuseMalformed(call.caller);
+  }
   absl::InlinedVector<BucketId, 8> buckets;
   for (const OperationView& operation : operations) {
     buckets.push_back(ComputeBucket(operation.key, context_.node.map.bucket_count()));
@@ -122,7 +126,7 @@ void RequestExecutor::RunOperations(const Call& call, Bucket& bucket) {
           : home_count > 0 || (mode == ExecuteMode::kFollowsConflict && has_writes);
   if (!is_valid || mode > ExecuteMode::kMax) return context_.RefuseMalformed(call.caller);
   if (home_count < buckets.size() || mode == ExecuteMode::kRetriesFailedCheck ||
-      HasTokenGroup(operations)) {
+      HasRangeTokens(operations)) {
     return coordinator_.StartAttempt(call.caller, bucket, call.request.body, buckets, mode);
   }
   if (has_writes) return RunWrite(call, bucket, operations);
@@ -150,8 +154,7 @@ void RequestExecutor::RunWrite(const Call& call, Bucket& bucket, OperationSpan o
   const Evaluation evaluation = context_.evaluator.Evaluate(bucket, operations);
   const bool has_written = !evaluation.mutations.empty();
   if (has_written && std::ranges::any_of(operations, StoresResults, &OperationView::code)) {
-    const Verdict verdict =
-        context_.home_token_limiter.AdmitResults(bucket, evaluation.body.size());
+    const Verdict verdict = context_.token_limiter.AdmitResults(bucket, evaluation.body.size());
     if (!verdict.ok()) return context_.Respond(call.caller, verdict);
   }
   if (has_written) {

@@ -27,7 +27,7 @@ SplitTransaction::SplitTransaction(BucketId home, std::string_view body,
   for (size_t index = 0; index < buckets.size(); ++index) {
     if (buckets[index] == home) continue;
     OperationView& operation = operations_[index];
-    if (StoresResults(operation.code)) results_bucket_ = buckets[index];
+    if (operation.code == OpCode::kStoreResults) results_bucket_ = buckets[index];
     if (operation.code == OpCode::kGetTtl) operation.flags |= kReturnEvaluationTime;
     needs_commit_time_ |= SetsRelativeTtl(operation);
   }

@@ -14,7 +14,7 @@ constexpr Duration kAdmissionInterval = std::chrono::milliseconds(250);
 }  // namespace
 
 Verdict TokenResultLimiter::AdmitResults(const Bucket& bucket, size_t result_bytes) {
-  if (result_bytes <= kUnreservedResultBytes) return {};
+  if (result_bytes <= kMaxDeferredResultBytes) return {};
   const MemoryLimiter& memory = node_.memory;
   size_t data_bytes = node_.buckets.memory_bytes();
   // A backup reports only whether it has reached its growth limit.

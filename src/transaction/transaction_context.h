@@ -74,9 +74,7 @@ class TransactionContext {
   Responder& responder;
   BucketEvaluator evaluator{node, replicator, responder};
   ResultBudget vote_budget{node};  // Of the results that a home has received.
-  // One for each role, so that the parts of one transaction do not refuse each other.
-  TokenResultLimiter home_token_limiter{node};
-  TokenResultLimiter participant_token_limiter{node};
+  TokenResultLimiter token_limiter{node};
 
  private:
   // Returns the CommitCallback that sends the reply.

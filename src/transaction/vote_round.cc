@@ -37,7 +37,7 @@ VoteRound::VoteRound(TransactionContext& context, const AttemptId& id,
 
 bool VoteRound::RecordVote(NodeId sender, const Vote& vote) {
   const std::optional<size_t> index =
-      transaction_->FindPartIndex(vote.bucket, IsUnlockedPart(vote.attempt));
+      transaction_->FindPartIndex(vote.bucket, vote.attempt.is_unlocked_part);
   if (!index) return false;
   const Part& part = transaction_->parts()[*index];
   Voter& voter = voters_[*index];
@@ -53,10 +53,9 @@ bool VoteRound::RecordVote(NodeId sender, const Vote& vote) {
   const ReplyCode code = vote.verdict.code;
   // After kWrongRoute the prepare entry may have survived into the next epoch.
   voter.may_hold_locks &= code == ReplyCode::kOk || code == ReplyCode::kWrongRoute ||
-                          (IsDefiniteFailure(code) && LocksOnFailure(id_));
+                          (IsDefiniteFailure(code) && id_.locks_on_failure);
   if (state_ == State::kRefused) return true;
-  if (!part.is_unlocked && vote.read_stamp != 0)
-    min_ttl_ms_ = std::min(min_ttl_ms_, vote.read_stamp);
+  if (vote.min_ttl_ms != 0) min_ttl_ms_ = std::min(min_ttl_ms_, vote.min_ttl_ms);
 
   const std::pair read_stamp(vote.read_epoch, vote.read_stamp);
   if (code == ReplyCode::kWrongRoute) {
@@ -137,7 +136,7 @@ void VoteRound::RepeatAtFixedTime(const AttemptId& id, uint64_t now_ms) {
   PAIRKV_CHECK(state_ == State::kComplete && !failure_ && !predecessor_,
                "repetition in state={} of home={} sequence={}", static_cast<int>(state_), id_.home,
                id_.sequence);
-  const FixedTime fixed{id_.sequence, validation_time_ms_.value_or(now_ms), GetAgeMs()};
+  const FixedTime fixed{id_.PackSequence(), validation_time_ms_.value_or(now_ms), GetAgeMs()};
   predecessor_ = {std::exchange(id_, id), fixed.unix_time_ms};
   deadline_ = ComputeVoteDeadline(context_, *transaction_);
   state_ = State::kCollecting;
@@ -195,8 +194,10 @@ void VoteRound::SendPrepares(std::string_view fixed_time) {
     }
     Voter& voter = voters_[index];
     voter.node = context_.node.map.GetPrimaryNode(part.bucket);
-    if (AcceptsPartialVotes(id_)) voter.epoch = context_.node.map.GetRoute(part.bucket).epoch;
-    const Prepare prepare{SetUnlockedPart(id_, part.is_unlocked),
+    if (id_.accepts_partial_votes) voter.epoch = context_.node.map.GetRoute(part.bucket).epoch;
+    AttemptId part_id = id_;
+    part_id.is_unlocked_part = part.is_unlocked;
+    const Prepare prepare{part_id,
                           part.bucket,
                           context_.EncodeTemporary(transaction_->GetOperations(part, end_index)),
                           transaction_->is_read_only(),

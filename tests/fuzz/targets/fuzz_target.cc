@@ -94,11 +94,11 @@ Inputs ListSampleEntries() {
       EncodeEntry(UploadEntry{12, 1, "x"}),
       EncodeEntry(UploadEntry{13, 2, "y"}),
       EncodeEntry(WriteEntry{
-          EncodeToString(Mutation{.type = kUseUpload, .version = 10}, Mutation{kPut, "u"})}),
+          EncodeToString(Mutation{.type = kUseUpload, .upload_id = 10}, Mutation{kPut, "u"})}),
       EncodeEntry(PrepareEntry{
           other_attempt,
           {"u"},
-          EncodeToString(Mutation{.type = kUseUpload, .version = 12}, Mutation{kAppend, "u"})}),
+          EncodeToString(Mutation{.type = kUseUpload, .upload_id = 12}, Mutation{kAppend, "u"})}),
       EncodeEntry(ResolveEntry{other_attempt, true}),
       EncodeEntry(DropUploadEntry{13}),
       EncodeEntry(MarkerEntry{2, true}),

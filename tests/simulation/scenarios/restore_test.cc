@@ -238,6 +238,34 @@ TEST(RestoreScenario, MergedBlocksThatWerePreparedReplayTheirResults) {
   }
 }
 
+// The token's bucket and one other are only prepared at the cut, and the third has committed.
+TEST(RestoreScenario, OneRoundTokenThatWasPreparedReplaysItsResults) {
+  Scenario source;
+  const std::vector<std::string> keys = source.FindKeysOnSeparateNodes(3);
+  const BucketId committed_bucket = source.GetRoute(keys[2]).bucket;
+  source.cluster().set_frame_hook([&](const SimFrame& frame) {
+    Request request;
+    const bool is_outcome = frame.type == Request::kType && Decode(frame.payload, request) &&
+                            request.kind == RequestKind::kFinish &&
+                            request.bucket != committed_bucket;
+    return is_outcome || frame.type == MessageType::kDecisionQuery ||
+                   frame.type == MessageType::kVoteQuery
+               ? FrameAction::kDrop
+               : FrameAction::kDeliver;
+  });
+  const std::vector<Operation> trade = {MakeIncrement(keys[2], 5), MakeIncrement(keys[1], 7)};
+  const CallOptions options{.token = "{" + keys[0] + "}"};
+  ASSERT_TRUE(source.Execute(0, trade, options).is_committed());
+  MemoryBackupStorage storage;
+  ASSERT_EQ(BackupRun(source.cluster(), storage).WaitForResult()->committed_write_count, 2);
+
+  RandomCluster target(/*seed=*/1);
+  ASSERT_TRUE(target.Restore(BackupReader::Open(storage, std::nullopt).value())->ok());
+  const Result replay = target.Execute(trade, options);
+  EXPECT_EQ(replay.results.at(0).number, 5);
+  EXPECT_EQ(replay.results.at(1).number, 7);
+}
+
 TEST(RestoreScenario, RefusesAClusterWithOtherData) {
   RandomCluster source(/*seed=*/1);
   MemoryBackupStorage storage;

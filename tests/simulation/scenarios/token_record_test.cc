@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/keys.h"
+#include "store/token_horizon.h"
 #include "tests/simulation/scenarios/raw_request.h"
 #include "transaction/messages.h"
 
@@ -24,6 +25,8 @@ TEST(TokenRecordScenario, NodeRefusesWhatTheClientLibraryNeverSends) {
   const std::string failure = EncodeToString(uint64_t{1}, Outcome::kConflict);
   const std::string reference =
       EncodeToString(uint64_t{1}, Outcome::kUnknown, std::string("gold"), size_t{0});
+  const std::string range = EncodeToString(TokenRequest{{}, 1, 1});
+  const std::string long_range = EncodeToString(TokenRequest{{}, 1, 2});
   constexpr uint8_t kSealFlags = kIfAbsent | kReturnPrevious;
   const OperationView check{kCheckAbsent, 0, first};
   const OperationView store{kStoreResults, 0, first, {}, commit, kRetentionMs};
@@ -43,8 +46,16 @@ TEST(TokenRecordScenario, NodeRefusesWhatTheClientLibraryNeverSends) {
       {check, store, {kStoreResults, 0, second, {}, commit, kRetentionMs}, write},
       {check,
        {kSet, 0, first, {}, reference, kRetentionMs},
-       {kStoreSelectedResults, 0, second, "\x01", {}, kRetentionMs},
+       {kRetired, 0, second, "\x01", {}, kRetentionMs},
        write},
+      {{kStoreResultRange, 0, used, range, commit, kRetentionMs}, write},
+      {{kStoreResultRange, 0, first, range, forged_commit, kRetentionMs}, write},
+      {{kStoreResultRange, 0, first, long_range, commit, kRetentionMs}, write},
+      {{kStoreResultRange, 0, first, range, commit, kRetentionMs},
+       {kStoreResultRange, 0, second, range, commit, kRetentionMs},
+       write},
+      {check, {kStoreResults, 0, first, "\x01", commit, kRetentionMs}, write},
+      {{kSet, kSealFlags, kTokenHorizonKey, {}, failure, kRetentionMs}},
       {{kSet, 0, "\xFFgold"}}};
   RawSession session(scenario, "gold");
   for (size_t index = 0; index < requests.size(); ++index) {
@@ -60,7 +71,7 @@ TEST(TokenRecordScenario, NodeRefusesWhatTheClientLibraryNeverSends) {
 
 TEST(TokenRecordScenario, OnlyTheBucketOfTheTokenReceivesTheResultsAfterAFailover) {
   Scenario scenario(kTwoRounds);
-  const std::string value(size_t{256} << 10U, 'v');
+  const std::string value(kMaxDeferredResultBytes / 2, 'v');
   const std::string home_key = "large";
   scenario.Write(home_key, value);
   std::vector<Operation> operations = {MakeGet(home_key), MakeIncrement("{large}count")};

@@ -13,6 +13,8 @@ using std::chrono::milliseconds;
 
 class UpdateTokenScenario : public testing::Test {
  protected:
+  explicit UpdateTokenScenario(OneRoundOptions one_round = {}) : scenario_(one_round) {}
+
   const Scenario::PendingResult& StartUpdateCall(size_t client_index, std::vector<std::string> keys,
                                                  std::string token, Client::UpdateFunction update,
                                                  Duration timeout = milliseconds(2500)) {
@@ -31,6 +33,18 @@ class UpdateTokenScenario : public testing::Test {
     return [this](const std::vector<OperationResult>& values, Transaction& changes) {
       changes.Set(keys_[0], values[0].value + "+").Set(keys_[1], values[1].value + "+");
     };
+  }
+
+  void RunResendAfterTimeout(MessageType last_frame) {
+    const auto& first = StartUpdateCall(0, keys_, "token", MakeAppender(), milliseconds(30));
+    scenario_.RunUntilFrame(last_frame, FrameAction::kDeliver);
+    scenario_.CutLinks(scenario_.GetClient(0), scenario_.cluster().nodes());
+    const Time start_time = scenario_.now();
+    EXPECT_TRUE(scenario_.WaitForResult(first).is_unknown());
+    EXPECT_LT(scenario_.now() - start_time, milliseconds(31));
+    scenario_.HealCluster();
+    EXPECT_TRUE(RunUpdate("token", MakeAppender()).is_committed());
+    EXPECT_EQ(scenario_.Read(keys_[1]), "+");
   }
 
   Scenario scenario_;
@@ -111,15 +125,16 @@ TEST_F(UpdateTokenScenario, OtherKeysOrATransactionCannotReuseTheToken) {
 }
 
 TEST_F(UpdateTokenScenario, ResendAfterItsOwnTimeoutAppliesOnce) {
-  const auto& first = StartUpdateCall(0, keys_, "token", MakeAppender(), milliseconds(30));
-  scenario_.RunUntilFrame(MessageType::kVote, FrameAction::kDeliver);
-  scenario_.CutLinks(scenario_.GetClient(0), scenario_.cluster().nodes());
-  const Time start_time = scenario_.now();
-  EXPECT_TRUE(scenario_.WaitForResult(first).is_unknown());
-  EXPECT_LT(scenario_.now() - start_time, milliseconds(31));
-  scenario_.HealCluster();
-  EXPECT_TRUE(RunUpdate("token", MakeAppender()).is_committed());
-  EXPECT_EQ(scenario_.Read(keys_[1]), "+");
+  RunResendAfterTimeout(MessageType::kBatchAck);
+}
+
+class TwoRoundUpdateTokenScenario : public UpdateTokenScenario {
+ protected:
+  TwoRoundUpdateTokenScenario() : UpdateTokenScenario(kTwoRounds) {}
+};
+
+TEST_F(TwoRoundUpdateTokenScenario, ResendAfterItsOwnTimeoutAppliesOnce) {
+  RunResendAfterTimeout(MessageType::kVote);
 }
 
 }  // namespace

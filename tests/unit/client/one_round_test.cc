@@ -208,8 +208,9 @@ TEST_F(OneRoundTest, ReplyOfANewPrimaryEndsTheWaitForItsBucket) {
   EXPECT_EQ(prepares[0].kind, RequestKind::kPrepare);
 }
 
-TEST_F(OneRoundTest, HotKeyTokenOrInactiveRouteLeavesTheCommitToTheHome) {
-  EXPECT_EQ(StartTrade({.token = "token"}).at(0).kind, RequestKind::kExecute);
+TEST_F(OneRoundTest, HotKeyTokenWithoutRetriesOrInactiveRouteLeavesTheCommitToTheHome) {
+  EXPECT_EQ(StartTrade({.retry_conflicts = false, .token = "token"}).at(0).kind,
+            RequestKind::kExecute);
 
   const ResultSlot read = Execute({MakeGet(1)});
   SendResults(AwaitRequest(), 1, {.log2_write_rate = 3});

@@ -74,7 +74,7 @@ class RandomPrimary {
     std::string mutations = MakeMutation(key, value);
     if (const auto uploads = state.uploads().ListUploads(); !uploads.empty()) {
       mutations +=
-          EncodeToString(Mutation{.type = MutationType::kUseUpload, .version = uploads[0].id});
+          EncodeToString(Mutation{.type = MutationType::kUseUpload, .upload_id = uploads[0].id});
     }
     mutations += MakeMutation(key, value);
     if (choice <= 4) return AppendEntry(PrepareEntry{{0, 1, index}, {key}, mutations});
@@ -144,7 +144,7 @@ TEST(GapReplayTest, AppendAfterAnOmittedPreparedWriteGetsItsExactValue) {
   primary.AppendEntry(UploadEntry{upload_id, large_value.size(), large_value});
   primary.suffix.emplace(primary.state.position());
   const std::string mutations =
-      EncodeToString(Mutation{.type = kUseUpload, .version = upload_id}, Mutation{kPut, "b"},
+      EncodeToString(Mutation{.type = kUseUpload, .upload_id = upload_id}, Mutation{kPut, "b"},
                      Mutation{kAppend, "a", {}, "2,"});
   primary.AppendEntry(PrepareEntry{attempt, {"a", "b"}, mutations});
   primary.StartLogOnlyEpoch(/*max_preimage_bytes=*/large_value.size() / 2);

@@ -76,16 +76,17 @@ OperationView DrawOperation(std::mt19937& random) {
   return operation;
 }
 
+// Formats 3 and 4 logged such entries.
 TEST_F(BucketStateTest, ARecordKeepsOnlyTheSelectedResults) {
   const std::string token = MakeTokenKey("group");
   const Evaluation evaluation = evaluator_.Evaluate(
       state_,
       std::vector<OperationView>{{.code = OpCode::kIncrement, .key = "a", .number = 5},
                                  {.code = OpCode::kGet, .key = "a"},
-                                 {.code = OpCode::kIncrement, .key = "a", .number = 2},
-                                 {OpCode::kStoreSelectedResults, 0, token, "\x05"}},
+                                 {.code = OpCode::kIncrement, .key = "a", .number = 2}},
       kNowMs);
-  Apply(WriteEntry{evaluation.mutations, StoredResult{{1, 0}, 1, 1, evaluation.body}});
+  Apply(WriteEntry{EncodeToString(Mutation{MutationType::kPutWithResults, token, "\x05"}),
+                   StoredResult{{1, 0}, 1, 1, evaluation.body}});
   ResultView first;
   ResultView second;
   ASSERT_TRUE(Decode(ExecuteOne({.key = token}).value, first, second));
@@ -221,7 +222,7 @@ TEST_F(BucketStateTest, RejectsInvalidPartsAndReferences) {
   }
   const Mutation put{MutationType::kPut, "key"};
   const auto use_upload = [](UploadId id) {
-    return Mutation{.type = MutationType::kUseUpload, .version = id};
+    return Mutation{.type = MutationType::kUseUpload, .upload_id = id};
   };
   for (const std::string& mutations :
        {EncodeToString(use_upload(1)), EncodeToString(use_upload(2), put),
