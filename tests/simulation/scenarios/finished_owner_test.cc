@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/simulation/scenarios/scenario.h"
+#include "tests/unit/known_issue.h"
 #include "transaction/messages.h"
 
 namespace pairkv::finished_owner_test {
@@ -69,9 +70,8 @@ TEST(RunningOwnerScenario, ConflictIsReportedWhileTheOwnersHomeIsDown) {
   const Outcome outcome = scenario.Execute(1, {MakeIncrement(keys[1])}, kTryOnce).outcome;
   EXPECT_NE(outcome, Outcome::kCommitted);
   scenario.FinishAndCheck();
-  if (outcome != Outcome::kConflict) {
-    GTEST_SKIP() << "expected failure, 5.2: the write waits for the home until its timeout";
-  }
+  ExpectKnownIssue(outcome != Outcome::kConflict,
+                   "5.2: the write waits for the home until its timeout");
 }
 
 // The aborted write's prepare and the last write wait for the same lock, and the prepare is first.

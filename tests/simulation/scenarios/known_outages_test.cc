@@ -1,5 +1,6 @@
 // Open bugs of failure detection. Each test is skipped while its bug shows.
 #include "tests/simulation/scenarios/scenario.h"
+#include "tests/unit/known_issue.h"
 
 namespace pairkv::known_outages_test {
 namespace {
@@ -21,7 +22,7 @@ TEST(KnownOutageScenario, NodeWithSlowAcknowledgementsAndPromptHeartbeatsIsRepla
   scenario.cluster().set_frame_hook(nullptr);
   const bool is_replaced = !scenario.GetRoute("key").IsHolder(node.index);
   scenario.FinishAndCheck();
-  if (!is_replaced) GTEST_SKIP() << "expected failure, 3.6: the node keeps its buckets for 30 s";
+  ExpectKnownIssue(!is_replaced, "3.6: the node keeps its buckets for 30 s");
 }
 
 TEST(KnownOutageScenario, OnlyClientThatCannotReachAPrimaryIsServed) {
@@ -29,7 +30,7 @@ TEST(KnownOutageScenario, OnlyClientThatCannotReachAPrimaryIsServed) {
   scenario.CutLinks(scenario.GetPrimary("key"), {&scenario.GetClient(0)});
   const bool is_served = scenario.Execute(0, {MakeGet("key")}, {.timeout = 10s}).is_committed();
   scenario.FinishAndCheck();
-  if (!is_served) GTEST_SKIP() << "expected failure, 3.17: one client's reports move no primary";
+  ExpectKnownIssue(!is_served, "3.17: one client's reports move no primary");
 }
 
 }  // namespace

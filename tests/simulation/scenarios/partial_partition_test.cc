@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "tests/simulation/scenarios/scenario.h"
+#include "tests/unit/known_issue.h"
 
 namespace pairkv::partial_partition_test {
 namespace {
@@ -112,7 +113,7 @@ TEST(PartialPartitionScenario, PairThatReachesNoOtherNodeCommitsTrades) {
   scenario.cluster().RunFor(5s);
   const bool commits_trades = CommitsTrades(scenario, "key", keys);
   scenario.FinishAndCheck();
-  if (!commits_trades) GTEST_SKIP() << "expected failure: no copy or prepare crosses the partition";
+  ExpectKnownIssue(!commits_trades, "no copy or prepare crosses the partition");
 }
 
 TEST(PartialPartitionScenario, DemotedEndOfACutLinkIsNotTheSource) {

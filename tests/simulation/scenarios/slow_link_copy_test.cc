@@ -1,5 +1,6 @@
 // An image occupies the slow link of a healthy source for seconds of simulated time.
 #include "tests/simulation/scenarios/scenario.h"
+#include "tests/unit/known_issue.h"
 
 namespace pairkv::slow_link_copy_test {
 namespace {
@@ -32,8 +33,9 @@ class SlowLinkCopyScenario : public testing::TestWithParam<size_t> {
                                 scenario_.GetRoute("key").epoch == old_route_.epoch + 1;
     scenario_.network().options().host_bytes_per_second = 0;
     scenario_.FinishAndCheck();
-    if (GetParam() == kLowestBytesPerSecond && !is_source_kept) {
-      GTEST_SKIP() << "expected failure: the first window of a copy outlasts the failure timeout";
+    if (GetParam() == kLowestBytesPerSecond) {
+      return ExpectKnownIssue(!is_source_kept,
+                              "the first window of a copy outlasts the failure timeout");
     }
     EXPECT_TRUE(is_source_kept);
   }

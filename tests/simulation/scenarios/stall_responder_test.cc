@@ -4,6 +4,7 @@
 #include <list>
 
 #include "tests/simulation/scenarios/scenario.h"
+#include "tests/unit/known_issue.h"
 
 namespace pairkv::stall_responder_test {
 namespace {
@@ -45,7 +46,7 @@ TEST_F(StallResponderScenario, HungEventLoopIsDetectedAsQuicklyAsAPause) {
   node_.process->Pause();
   const bool is_detected = WaitForVerdict(100ms);
   scenario_.FinishAndCheck();
-  if (!is_detected) GTEST_SKIP() << "expected failure, G22: a hung event loop gets 300 ms";
+  ExpectKnownIssue(!is_detected, "G22: a hung event loop gets 300 ms");
 }
 
 TEST_F(StallResponderScenario, APauseOfTheWholeProcessAfterAStallIsDetectedAsQuickly) {

@@ -5,6 +5,7 @@
 
 #include "client/optimistic_update.h"
 #include "tests/simulation/scenarios/scenario.h"
+#include "tests/unit/known_issue.h"
 
 namespace pairkv::update_outcome_test {
 namespace {
@@ -159,9 +160,7 @@ TEST_F(UpdateOutcomeScenario, SlowClientCommitsOnAHotKey) {
   }
   scenario_.cluster().RunFor(13s);
   EXPECT_EQ(fast_commit_count, 4990);
-  if (slow_commit_count < 10) {
-    GTEST_SKIP() << "expected failure, 3.10: " << slow_commit_count << " of 10 slow updates commit";
-  }
+  ExpectKnownIssue(slow_commit_count < 10, "3.10: not all slow updates commit");
 }
 
 // One burst of updates in a cluster of its own.
@@ -189,7 +188,7 @@ TEST_F(UpdateOutcomeScenario, UpdatesOfTwoHotKeysNeedFewAttempts) {
     writes.Set(bank_, "v").Set(wallet_, "v");
   });
   EXPECT_EQ(counts[Outcome::kCommitted], 100);
-  if (run_count >= 600) GTEST_SKIP() << "expected failure (U8): run_count=" << run_count;
+  ExpectKnownIssue(run_count >= 600, "U8: each update runs six times or more");
 }
 
 TEST_F(UpdateOutcomeScenario, UpdatesOfTwoHotKeysNeedFewAttemptsAtOtherStartTimes) {

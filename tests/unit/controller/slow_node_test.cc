@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/unit/controller/model_cluster.h"
+#include "tests/unit/known_issue.h"
 
 namespace pairkv {
 namespace {
@@ -98,8 +99,7 @@ TEST(SlowNodeTest, NodeThatClientsCannotReachKeepsNoCopy) {
   }
   ASSERT_EQ(cluster.GetStatus().nodes[2].primary_count, 0);
   cluster.simulation.RunFor(10s);
-  if (CountCopies(cluster, 2) != 0)
-    GTEST_SKIP() << "expected failure, G23: the node stays a backup";
+  ExpectKnownIssue(CountCopies(cluster, 2) != 0, "G23: the node stays a backup");
 }
 
 TEST(SlowNodeTest, OccasionalPausesExcludeNoNode) {

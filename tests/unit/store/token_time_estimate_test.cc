@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/keys.h"
+#include "tests/unit/known_issue.h"
 
 namespace pairkv {
 namespace {
@@ -61,10 +62,8 @@ TEST_F(TokenTimeEstimateTest, LongTtlSurvivesAnOutageThatAWriteFollows) {
   now_ms_ += kDayMs / 2;
   AddTokens(1);
   ASSERT_LE(EstimateTimeMs(), now_ms_);
-  if (EstimateTimeMs() > expiry_ms - kDayMs + 1000) {
-    GTEST_SKIP()
-        << "expected failure, W11: format 3 stores no TTL, so a long one is underestimated";
-  }
+  ExpectKnownIssue(EstimateTimeMs() > expiry_ms - kDayMs + 1000,
+                   "W11: format 3 stores no TTL, so a long one is underestimated");
 }
 
 }  // namespace
