@@ -22,6 +22,7 @@
 #include "monitoring/stall_logger.h"
 #include "monitoring/status_page.h"
 #include "runtime/data_directory.h"
+#include "runtime/hedged_etcd_store.h"
 #include "runtime/synced_end_file.h"
 
 namespace pairkv {
@@ -246,7 +247,7 @@ absl::Status RunController(const ControllerFlags& flags) {
     fatal_error = reason;
     loop->Stop();
   };
-  PAIRKV_TRY_VALUE(store, MarkUsageError(CreateEtcdStore(*loop, etcd)));
+  PAIRKV_TRY_VALUE(store, MarkUsageError(CreateHedgedEtcdStore(*loop, etcd)));
   PAIRKV_TRY_VALUE(controller, Controller::Start(*loop, std::move(store), std::move(options)));
   HttpServer http(*loop, credentials);
   AddMonitoringRoutes(http, *loop, flags.server.security.tls,
