@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "absl/container/btree_map.h"
+#include "agent/controller_monitor.h"
 #include "agent/messages.h"
 #include "protocol/erased_addresses.h"
 #include "protocol/incarnation_tags.h"
@@ -31,9 +32,10 @@ uint32_t ToSaturatedMilliseconds(Duration duration) {
 
 // The agent stays connected to every controller, and serves each one that announces itself. That
 // is safe because a controller only sends what is stored, and it makes a takeover immediate.
-class Agent final : public ControlAgent {
+class Agent final : public ControlAgent, private ControllerMonitor::Delegate {
  public:
-  Agent(Runtime& runtime, AgentOptions options, const ClusterMap& map, Delegate& delegate)
+  Agent(Runtime& runtime, AgentOptions options, const ClusterMap& map,
+        ControlAgent::Delegate& delegate)
       : runtime_(runtime),
         options_(std::move(options)),
         map_(map),
@@ -143,6 +145,7 @@ class Agent final : public ControlAgent {
     void Disconnect() {
       channel.reset();
       is_welcomed = false;
+      if (agent.announcing_link_ == this) agent.controller_monitor_.RecordDisconnect();
       const Duration jitter(agent.runtime_.GenerateRandom() % reconnect_delay.count());
       reconnect_timer.Start((reconnect_delay + jitter) / 2);
       reconnect_delay = std::min(2 * reconnect_delay, kMaxReconnectDelay);
@@ -176,8 +179,25 @@ class Agent final : public ControlAgent {
     Timer probe_timer;
   };
 
+  bool HasSuspects() const override { return !suspects_.empty(); }
+  void OnControllerLossChange() override { loss_timer_.Defer(); }
+
+  // Unlike the other reports, this one is for the standbys.
+  void ReportControllerLoss() {
+    for (const auto& link : links_) {
+      if (link->channel && link->channel->is_open() && !link->is_welcomed) Send(*link, {});
+    }
+  }
+
   bool HandleMessage(Link& link, const control::FromController& message) {
-    if (message.has_announcement()) SendRegistration(link, message.announcement());
+    if (message.has_announcement()) {
+      announcing_link_ = &link;
+      controller_monitor_.RecordAnnouncement();
+      SendRegistration(link, message.announcement());
+    }
+    if (message.is_ping()) {
+      controller_monitor_.RecordPing(std::chrono::milliseconds(message.ping_interval_ms()));
+    }
     if (message.has_rejection()) {
       is_duplicate_ |= message.is_duplicate();
       HandleRejection(link, DecodeResult(message.rejection()));
@@ -199,7 +219,8 @@ class Agent final : public ControlAgent {
     }
     if (!message.map_delta().empty()) {
       MapDelta delta;
-      if (!link.is_welcomed || !Decode(message.map_delta(), delta)) return false;
+      if (!link.is_welcomed || !Decode(message.map_delta(), delta) || !DecodeZones(message, delta))
+        return false;
       DecodeIncarnationTags(message.incarnation_tags(), delta.nodes);
       delta.swap = {cluster_id_, history_.term_id(), history_.sequence()};
       RestoreErasedAddresses(map_, delta);
@@ -232,6 +253,7 @@ class Agent final : public ControlAgent {
     registration.set_incarnation(incarnation_);
     registration.set_address(options_.address);
     registration.set_host(options_.host);
+    registration.set_zone(options_.zone);
     registration.set_machine_id(options_.machine_id);
     registration.set_cluster_id(cluster_id_);
     registration.set_disk_incarnation(options_.disk_incarnation);
@@ -402,6 +424,8 @@ class Agent final : public ControlAgent {
     disk.set_has_failed(health.has_failed);
     disk.set_marked_format_version(health.marked_format_version);
     message.set_copy_queue_ms(ToSaturatedMilliseconds(copy_queue_end_time_ - runtime_.GetTime()));
+    message.set_has_lost_controller(controller_monitor_.has_lost_controller());
+    message.set_request_count(delegate_.GetRequestCount());
     if (on_liveness_confirmed_) message.set_liveness_request(liveness_request_);
     SendControl(*link.channel, std::move(message));
   }
@@ -409,7 +433,7 @@ class Agent final : public ControlAgent {
   Runtime& runtime_;
   const AgentOptions options_;
   const ClusterMap& map_;
-  Delegate& delegate_;
+  ControlAgent::Delegate& delegate_;
   const uint64_t process_id_;
   ClusterId cluster_id_;
   Incarnation incarnation_ = 0;
@@ -428,6 +452,9 @@ class Agent final : public ControlAgent {
   Time copy_queue_end_time_{};
   std::vector<std::unique_ptr<Link>> links_;
   Timer flush_timer_;
+  const Link* announcing_link_ = nullptr;  // Of the last announcement.
+  ControllerMonitor controller_monitor_{runtime_, *this};
+  Timer loss_timer_{runtime_, [this] { ReportControllerLoss(); }};
 };
 
 }  // namespace

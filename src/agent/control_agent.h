@@ -30,6 +30,7 @@ struct AgentOptions {
   uint32_t max_format_version = kMaxFormatVersion;
   std::string machine_id;  // See Registration in control.proto.
   uint32_t disk_incarnation_tag = 0;
+  std::string zone;
 };
 
 struct DiskHealth {
@@ -67,6 +68,8 @@ class ControlAgent {
     virtual DiskHealth GetDiskHealth() const = 0;
     virtual std::vector<InventoryItem> ListCopies() const = 0;
     virtual MemoryUsage GetMemoryUsage() const { return {}; }
+    // Returns the number of clients' requests that the node has run since its start.
+    virtual uint64_t GetRequestCount() const { return 0; }
     // Returns the memory bytes of each complete copy.
     virtual std::vector<std::pair<BucketId, size_t>> ListCopySizes() const { return {}; }
     // Returns the highest version offset of any copy. It is 0 unless the cluster was restored.

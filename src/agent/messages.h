@@ -10,6 +10,7 @@
 #include "common/format_version.h"
 #include "policy/growth_limits.h"
 #include "protocol/channel.h"
+#include "protocol/cluster_map.h"
 
 namespace pairkv {
 
@@ -57,6 +58,23 @@ inline uint32_t DecodeFormatVersion(uint32_t field) { return std::max(field, 1U)
 inline ClusterFormat DecodeFormat(const control::FormatVersions& versions) {
   return {DecodeFormatVersion(versions.required_version()),
           DecodeFormatVersion(versions.active_version())};
+}
+
+// The encoding of a MapDelta, which clients also read, has no zones. The message that contains it
+// has them in its field `zones`.
+template <typename Message>
+void EncodeZones(const MapDelta& delta, Message& message) {
+  if (std::ranges::all_of(delta.nodes, &std::string::empty, &NodeInfo::zone)) return;
+  for (const NodeInfo& info : delta.nodes) message.add_zones(info.zone);
+}
+
+template <typename Message>
+[[nodiscard]] bool DecodeZones(const Message& message, MapDelta& delta) {
+  if (message.zones().empty()) return true;
+  if (message.zones_size() != std::ssize(delta.nodes)) return false;
+  int index = 0;
+  for (NodeInfo& info : delta.nodes) info.zone = message.zones(index++);
+  return true;
 }
 
 inline control::GrowthLimits EncodeGrowthLimits(const GrowthLimits& limits) {

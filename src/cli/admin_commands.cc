@@ -14,6 +14,7 @@ namespace {
 struct AdminFlags {
   ConnectionOptions connection;
   NodeId node = kNoNode;
+  std::string zone;
   std::vector<BucketId> buckets;
   bool recover_all = false;
   bool allow_down_nodes = false;
@@ -67,7 +68,14 @@ absl::Status RunRemove(const AdminFlags& flags) {
 }
 
 absl::Status RunSafeToStop(const AdminFlags& flags) {
+  if ((flags.node == kNoNode) == flags.zone.empty()) {
+    return absl::InvalidArgumentError("expected either ID or --zone");
+  }
   PAIRKV_TRY_VALUE(session, AdminSession::Connect(flags.connection));
+  if (!flags.zone.empty()) {
+    PAIRKV_TRY(session.CheckZoneSafeToStop(flags.zone));
+    return PrintSuccess(flags, fmt::format("zone {} is safe to stop", flags.zone));
+  }
   PAIRKV_TRY(session.Run(&AdminClient::CheckSafeToStop, flags.node));
   return PrintSuccess(flags, fmt::format("node {} is safe to stop", flags.node));
 }
@@ -133,11 +141,14 @@ void AddAdminCommands(CLI::App& app, int& exit_code) {
   for (const auto& [command, flags] :
        {add_command("drain", "Move every bucket off a node, and wait for that", RunDrain),
         add_command("undrain", "Let a drained node take buckets again", RunUndrain),
-        add_command("remove", "Retire a drained or failed node and its ID", RunRemove),
-        add_command("safe-to-stop", "Exit with 0 if the node's buckets can fail over",
-                    RunSafeToStop)}) {
+        add_command("remove", "Retire a drained or failed node and its ID", RunRemove)}) {
     command->add_option("ID", flags->node, "The node")->required()->default_str("");
   }
+  const auto [check, check_flags] =
+      add_command("safe-to-stop", "Exit with 0 if the buckets of a node or a zone can fail over",
+                  RunSafeToStop);
+  check->add_option("ID", check_flags->node, "The node")->default_str("");
+  check->add_option("--zone", check_flags->zone, "All nodes of this zone at once");
   const auto [wait, wait_flags] = add_command(
       "wait-balanced", "Wait until every node is up, all buckets serve and no move is left",
       RunWaitBalanced);

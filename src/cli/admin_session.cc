@@ -5,6 +5,7 @@
 #include "absl/algorithm/container.h"
 #include "cluster/readiness.h"
 #include "cluster/status_macros.h"
+#include "common/label.h"
 
 namespace pairkv {
 
@@ -29,6 +30,20 @@ absl::StatusOr<ClusterStatus> AdminSession::GetStatus() {
 
 absl::Status AdminSession::Run(Command command, uint32_t id) {
   return probe_.Await<absl::Status>([&](auto done) { (*admin_.*command)(id, std::move(done)); });
+}
+
+absl::Status AdminSession::CheckZoneSafeToStop(const std::string& zone) {
+  PAIRKV_TRY_VALUE(status, GetStatus());
+  if (!status.halt_reason.empty()) {
+    return absl::FailedPreconditionError("the controller is halted: " + status.halt_reason);
+  }
+  for (const ZoneSummary& summary : status.zones) {
+    if (!AreLabelsEqual(summary.name, zone)) continue;
+    if (summary.loss_problem.empty()) return absl::OkStatus();
+    return absl::FailedPreconditionError(
+        fmt::format("zone {} is not safe to stop: {}", zone, summary.loss_problem));
+  }
+  return absl::NotFoundError(fmt::format("no node is in zone {}", zone));
 }
 
 absl::Status AdminSession::DrainNode(NodeId node, Duration timeout) {

@@ -20,6 +20,9 @@ class AdminSession {
   // Runs `command` on the node or bucket `id`.
   absl::Status Run(Command command, uint32_t id);
 
+  // Succeeds if every bucket would serve without the nodes of `zone`.
+  absl::Status CheckZoneSafeToStop(const std::string& zone);
+
   // Starts a drain, and waits until `node` holds no bucket. After a timeout the drain continues.
   absl::Status DrainNode(NodeId node, Duration timeout);
   // Fails if the controller reports `node` as down, but it is a member of a bucket and its process

@@ -204,6 +204,9 @@ void AddClusterCommands(CLI::App& app, int& exit_code) {
       "up", "Create or reopen a cluster directory, and start what is not running", RunUp);
   up.app.add_option("--nodes", up.flags.node_count, "The node count of a new cluster")
       ->check(CLI::Range(NodeId{2}, kNoNode));
+  up.app.add_option("--zones", up.flags.layout.zone_count, "Spread the nodes over this many zones")
+      ->default_str("none")
+      ->check(CLI::Range(NodeId{2}, kNoNode));
   up.AddTimeout("How long to wait until all buckets serve; 0 returns at once").AddLayoutOptions();
   add_command("down", "Stop every process and keep the data", RunDown);
   add_command("start-node", "Start a stopped node", RunStartNode)
@@ -228,7 +231,8 @@ void AddClusterCommands(CLI::App& app, int& exit_code) {
 
   const Subcommand plan =
       add_command("plan", "Write a cluster directory DIR/HOST for each of several hosts", RunPlan);
-  plan.app.add_option("--hosts", plan.flags.hosts_file, "Lines of HOST [NODE_COUNT [LABEL]]")
+  plan.app
+      .add_option("--hosts", plan.flags.hosts_file, "Lines of HOST [NODE_COUNT [LABEL [ZONE]]]")
       ->required();
   plan.AddLayoutOptions();
 }

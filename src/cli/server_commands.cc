@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/config_file.h"
 #include "cli/servers.h"
+#include "protocol/failure_domain.h"
 
 namespace pairkv {
 namespace {
@@ -117,6 +118,19 @@ void AddNodeCommand(CLI::App& app, int& exit_code) {
       ->required();
   command.add_option("--host-label", node.host,
                      "The copies of a bucket never share a label; by default one for each machine");
+  command
+      .add_option(
+          "--zone", node.zone,
+          "Hosts that may fail together; a bucket's copies are in different zones where possible")
+      ->check([](const std::string& zone) {
+        const auto is_valid = [](char c) {
+          return absl::ascii_isalnum(c) || c == '.' || c == '-' || c == '_';
+        };
+        return !zone.empty() && zone.size() <= kMaxZoneBytes && std::ranges::all_of(zone, is_valid)
+                   ? std::string()
+                   : fmt::format("expected 1 to {} letters, digits, '.', '-' or '_'",
+                                 kMaxZoneBytes);
+      });
   AddNativeAddresses(command, node.listen_address, node.advertise_address);
   command
       .add_option("--max-connections", node.max_connection_count,

@@ -180,10 +180,13 @@ absl::StatusOr<std::vector<HostSpec>> ReadHostsFile(const std::filesystem::path&
   for (const ContentLine& line : lines) {
     const std::vector<std::string> fields = absl::StrSplit(line.text, ' ', absl::SkipEmpty());
     HostSpec host{.name = fields[0], .label = fields.size() > 2 ? fields[2] : fields[0]};
-    if (fields.size() > 3 || !IsValidName(host.name) || !IsValidName(host.label) ||
+    if (fields.size() > 3) host.zone = fields[3];
+    if (fields.size() > 4 || !IsValidName(host.name) || !IsValidName(host.label) ||
+        (!host.zone.empty() && !IsValidName(host.zone)) ||
         (fields.size() > 1 && !absl::SimpleAtoi(fields[1], &host.node_count))) {
-      return absl::InvalidArgumentError(fmt::format(
-          R"({}: expected "HOST [NODE_COUNT [LABEL]]", found "{}")", line.location, line.text));
+      return absl::InvalidArgumentError(
+          fmt::format(R"({}: expected "HOST [NODE_COUNT [LABEL [ZONE]]]", found "{}")",
+                      line.location, line.text));
     }
     if (!names.insert(NormalizeLabel(host.name)).second) {
       return absl::InvalidArgumentError(
@@ -236,6 +239,7 @@ absl::Status AppendNode(const std::filesystem::path& directory, const std::strin
   settings["id"] = std::to_string(id);
   settings["data-dir"] = record.GetName();
   settings["host-label"] = label.empty() ? fmt::format("host-{}", id) : label;
+  if (manifest.zone_count > 0) settings["zone"] = fmt::format("zone-{}", id % manifest.zone_count);
   settings["resp-address"] = manifest.FormatListenAddress(record.resp_port);
   return WriteServerConfig(directory, manifest, record, std::move(settings));
 }
@@ -274,6 +278,8 @@ absl::Status WriteLayout(const std::vector<HostSpec>& hosts, const LayoutOptions
     const HostSpec& host = hosts[index];
     ClusterManifest& manifest = manifests[index];
     manifest.node_settings = node_settings;
+    if (!host.zone.empty()) manifest.node_settings["zone"] = host.zone;
+    manifest.zone_count = options.zone_count;
     manifest.node_arguments = options.node_arguments;
     manifest.remote_seeds = seeds;
     manifest.etcd_addresses = plane.etcd_addresses;

@@ -20,6 +20,7 @@ struct LayoutOptions {
   uint16_t base_port = 7400;
   uint32_t bucket_count = 0;   // 0 for the controller's default.
   uint32_t partner_count = 0;  // 0 for the controller's default.
+  uint32_t zone_count = 0;     // See ClusterManifest.
   SecurityOptions security;
   // Extra flags for every node and controller. "{id}" stands for the ID of the process.
   std::vector<std::string> node_arguments;
@@ -31,9 +32,10 @@ struct HostSpec {
   uint32_t node_count = 1;
   std::string label;  // Of all its nodes. If empty, each node gets a label of its own.
   std::filesystem::path directory;
+  std::string zone;  // Of all its nodes. Optional.
 };
 
-// Parses lines of the form "HOST [NODE_COUNT [LABEL]]". The label defaults to HOST.
+// Parses lines of the form "HOST [NODE_COUNT [LABEL [ZONE]]]". The label defaults to HOST.
 absl::StatusOr<std::vector<HostSpec>> ReadHostsFile(const std::filesystem::path& path);
 
 // Writes cluster.json and one configuration file per process into each host's directory, which

@@ -112,6 +112,7 @@ absl::StatusOr<ClusterManifest> LoadManifest(const std::filesystem::path& direct
         .remote_seeds = json.at("remote_seeds"),
         .etcd_addresses = json.at("etcd_addresses"),
         .node_settings = json.at("node_settings"),
+        .zone_count = json.value("zone_count", 0U),
         .next_node_id = json.at("next_node_id"),
         .next_port = json.at("next_port"),
         .etcd_members = DecodeRecords(directory, ProcessKind::kEtcd, json.at("etcd")),
@@ -140,6 +141,7 @@ absl::Status SaveManifest(const std::filesystem::path& directory, const ClusterM
                {"etcd", EncodeRecords(directory, manifest.etcd_members)},
                {"controllers", EncodeRecords(directory, manifest.controllers)},
                {"nodes", EncodeRecords(directory, manifest.nodes)}};
+  if (manifest.zone_count > 0) json["zone_count"] = manifest.zone_count;
   if (manifest.node_arguments) json["node_arguments"] = *manifest.node_arguments;
   return WriteTextFile(directory / kManifestFileName,
                        json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n");

@@ -46,6 +46,7 @@ struct ClusterManifest {
   Settings node_settings;                   // What every node's configuration file starts from.
   // Every node's extra_arguments, before "{id}" is expanded. Release 0.2.0 did not store them.
   std::optional<std::vector<std::string>> node_arguments;
+  uint32_t zone_count = 0;  // Unless 0, node N is in "zone-" + N % zone_count.
   uint32_t next_node_id = 0;
   uint32_t next_port = 0;
   std::vector<ProcessRecord> etcd_members;

@@ -29,6 +29,15 @@ struct NodeSummary {
   std::string down_reason;        // Empty unless `state` is kDown.
   std::string slow_reason;        // Empty unless the node is much slower than the others.
   std::vector<NodeId> cut_peers;  // The other ends of its cut links.
+  std::string zone;
+};
+
+struct ZoneSummary {
+  std::string name;
+  uint32_t node_count = 0;  // Without the removed ones.
+  uint32_t up_node_count = 0;
+  std::string loss_problem;  // Empty if every bucket would serve again after the loss of the zone.
+  std::string problem;       // Empty unless the zone is slow, or cut off from another.
 };
 
 // A bucket that does not serve and that the controller cannot repair now.
@@ -71,6 +80,7 @@ struct ClusterStatus {
   std::string halt_reason;
   uint32_t format_version = 1;  // ClusterFormat::active_version.
   std::vector<NodeSummary> nodes;
+  std::vector<ZoneSummary> zones;                 // Only from the active controller.
   std::vector<BucketRefusal> refusals;            // At most 1,000; lost buckets first.
   std::vector<NodeId> awaited_nodes;              // By the waiting buckets.
   std::vector<FailoverSummary> recent_failovers;  // Seen by this controller; oldest first.

@@ -9,11 +9,11 @@
 namespace pairkv {
 namespace {
 
-// A route takes at most 80 bytes, a NodeRecord 250 and a NodeInfo 540, so changes and one
+// A route takes at most 80 bytes, a NodeRecord 250 and a NodeInfo 605, so changes and one
 // checkpoint chunk together stay below the 1 MiB limit of a swap.
 constexpr size_t kMaxChangedRouteCount = 4096;
 constexpr size_t kMaxChangedRecordCount = 768;
-constexpr size_t kMaxChangedNodeInfoCount = 256;
+constexpr size_t kMaxChangedNodeInfoCount = 192;
 constexpr size_t kRoutesPerChunk = 2048;
 constexpr size_t kNodesPerChunk = 256;
 
@@ -94,6 +94,7 @@ control::StateDelta ClusterState::TakeDelta() {
     *delta.add_nodes() = records_.at(node);
   }
   delta.set_map_delta(EncodeToString(map_delta));
+  EncodeZones(map_delta, delta);
   delta.set_failover_count(failover_count_);
   *delta.mutable_cluster_format() = EncodeFormat(format_);
   has_format_changed_ = false;
@@ -120,7 +121,7 @@ void ClusterState::AddCheckpointChunk(size_t chunk_index) {
 
 bool ClusterState::Apply(const control::StateDelta& delta) {
   MapDelta map_delta;
-  if (!Decode(delta.map_delta(), map_delta) ||
+  if (!Decode(delta.map_delta(), map_delta) || !DecodeZones(delta, map_delta) ||
       std::cmp_not_equal(map_delta.routes.size(), delta.activated_epochs_size()) ||
       !HasRecordForEachNode(delta, map_delta) || !map_.Apply(map_delta)) {
     return false;

@@ -13,10 +13,14 @@
 namespace pairkv {
 
 using CopyInventory = absl::btree_map<BucketId, InventoryItem>;
-using Link = std::pair<NodeId, NodeId>;  // The lower ID first.
+using Link = std::pair<NodeId, NodeId>;          // The lower ID first.
+using ZoneLink = std::pair<uint64_t, uint64_t>;  // Of NodeView::domain_hash, the lower first.
 
 inline Link MakeLink(NodeId first, NodeId second) { return std::minmax(first, second); }
 inline bool HasEnd(Link link, NodeId node) { return link.first == node || link.second == node; }
+
+// The smallest failure that takes both of two nodes, in ascending order of safety.
+enum class Separation : uint8_t { kSameHost, kSameZone, kIndependent };
 
 struct NodeView {
   Incarnation incarnation = 0;
@@ -24,6 +28,8 @@ struct NodeView {
   Incarnation first_proven_incarnation = 0;  // See NodeRecord.
   MapVersion eviction_version = 0;           // See NodeRecord. 0 unless it is evicted.
   uint64_t host_hash = 0;
+  uint64_t domain_hash = host_hash;  // Of GetFailureDomain.
+  bool has_zone = false;
   bool is_usable = false;      // Up, with its incarnation durable: it may be a member.
   bool is_responsive = false;  // Connected, and not under suspicion.
   bool is_stable = false;      // Healthy for long enough to take part in planned moves.
@@ -60,10 +66,31 @@ struct ClusterView {
   std::vector<NodeView> nodes;   // Indexed by node ID.
   std::vector<NodeId> node_ids;  // The IDs in use, in ascending order. They may be sparse.
   absl::btree_set<Link> cut_links;
+  absl::btree_set<ZoneLink> cut_zone_links;  // Each cuts every link between its two zones.
   // The nodes that have not registered since the whole cluster restarted. Their disks may show that
   // the store has gone backwards.
   std::vector<NodeId> unverified_nodes;
+  // False if the nodes that may receive buckets are all in one failure domain.
+  bool has_several_domains = true;
 
+  void UpdateDomainCount() {
+    absl::btree_set<uint64_t> domains;
+    for (const NodeId node : node_ids) {
+      if (nodes[node].is_usable && !nodes[node].is_draining)
+        domains.insert(nodes[node].domain_hash);
+      if (domains.size() > 1) break;
+    }
+    has_several_domains = domains.size() > 1;
+  }
+  Separation GetSeparation(NodeId first, NodeId second) const {
+    if (nodes[first].host_hash == nodes[second].host_hash) return Separation::kSameHost;
+    return nodes[first].domain_hash == nodes[second].domain_hash ? Separation::kSameZone
+                                                                 : Separation::kIndependent;
+  }
+  // Returns true if `target` is at least as separate from `source` as `replaced` is.
+  bool KeepsSeparation(NodeId source, NodeId replaced, NodeId target) const {
+    return GetSeparation(source, target) >= GetSeparation(source, replaced);
+  }
   Member GetMember(NodeId node) const { return {node, nodes[node].incarnation}; }
   bool IsCurrent(const Member& member) const {
     return member.node < nodes.size() && nodes[member.node].incarnation == member.incarnation;
@@ -82,6 +109,11 @@ struct ClusterView {
     return node.is_usable && (IsCurrent(member) || node.GetCopyPosition(bucket) >= position);
   }
   bool IsLinkCut(NodeId first, NodeId second) const {
+    if (!cut_zone_links.empty() && std::max(first, second) < nodes.size() &&
+        cut_zone_links.contains(
+            ZoneLink(std::minmax(nodes[first].domain_hash, nodes[second].domain_hash)))) {
+      return true;
+    }
     return !cut_links.empty() && cut_links.contains(MakeLink(first, second));
   }
   // Returns true if `route` cannot serve until a cut link heals.

@@ -65,10 +65,12 @@ class ControllerImpl final : public Controller,
   }
 
   void OnNodeMessage(SessionId session, control::ToController message) override {
-    if (leader_) leader_->membership().OnMessage(session, std::move(message));
+    if (leader_) return leader_->membership().OnMessage(session, std::move(message));
+    log_.RecordControllerLoss(session, message.has_lost_controller());
   }
 
   void OnSessionClose(SessionId session) override {
+    log_.RecordControllerLoss(session, false);
     if (leader_) leader_->membership().OnSessionClose(session);
   }
 

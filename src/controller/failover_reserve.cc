@@ -1,10 +1,13 @@
 #include "controller/failover_reserve.h"
 
 #include <algorithm>
+#include <set>
+#include <string>
 #include <string_view>
 #include <vector>
 
 #include "controller/placement.h"
+#include "protocol/failure_domain.h"
 
 namespace pairkv {
 namespace {
@@ -12,27 +15,42 @@ namespace {
 // This fraction of a target's capacity absorbs the growth between two reports.
 constexpr int64_t kMarginDivisor = 10;
 
-struct HostLoad {
+struct DomainLoad {
   std::vector<BucketId> large_buckets;
   int64_t small_bucket_bytes = 0;
   int64_t node_count = 0;
 };
 
+// Returns, by node ID, the labels of the groups whose failure the reserve covers. Those are the
+// zones if a failover has a third one to go to, and otherwise the hosts.
+std::vector<std::string> ListReserveLabels(const ClusterMap& map) {
+  std::set<std::string> domains;
+  for (const NodeInfo& info : map.nodes()) {
+    if (!info.host.empty()) domains.insert(GetFailureDomain(info));
+  }
+  std::vector<std::string> labels;
+  for (const NodeInfo& info : map.nodes()) {
+    labels.push_back(domains.size() > 2 ? GetFailureDomain(info) : NormalizeLabel(info.host));
+  }
+  return labels;
+}
+
 class ReservePlanner {
  public:
   // A node that is down counts too, because the reserve is in use for its data.
-  ReservePlanner(const ClusterMap& map, const MemoryLedger& memory) : map_(map), memory_(memory) {
+  ReservePlanner(const ClusterMap& map, const MemoryLedger& memory)
+      : map_(map), memory_(memory), labels_(ListReserveLabels(map)) {
     for (const NodeInfo& info : map.nodes()) {
       if (info.host.empty()) continue;
       used_bytes_[info.node] = 0;
-      ++hosts_[info.host].node_count;
+      ++domains_[GetLabel(info.node)].node_count;
     }
     for (const Route& route : map.routes()) {
       for (const NodeId node : {route.primary.node, route.backup.node}) {
         const auto entry = used_bytes_.find(node);
         if (entry == used_bytes_.end()) continue;
         entry->second += memory.GetBucketBytes(route.bucket);
-        HostLoad& load = hosts_[GetHost(node)];
+        DomainLoad& load = domains_[GetLabel(node)];
         if (memory.IsLarge(route)) {
           load.large_buckets.push_back(route.bucket);
         } else {
@@ -43,17 +61,17 @@ class ReservePlanner {
   }
 
   std::map<NodeId, GrowthLimits> ComputeLimits() {
-    for (const auto& [host, load] : hosts_) {
+    for (const auto& [label, load] : domains_) {
       // With two hosts, a failure moves nothing.
-      if (hosts_.size() > 2 && !load.large_buckets.empty()) PlanFailure(load);
+      if (domains_.size() > 2 && !load.large_buckets.empty()) PlanFailure(load);
     }
     return std::move(limits_);
   }
 
  private:
-  std::string_view GetHost(NodeId node) const { return map_.nodes()[node].host; }
+  std::string_view GetLabel(NodeId node) const { return labels_[node]; }
 
-  void PlanFailure(const HostLoad& load) {
+  void PlanFailure(const DomainLoad& load) {
     const int64_t share_bytes =
         load.small_bucket_bytes / (std::ssize(used_bytes_) - load.node_count);
     std::map<NodeId, int64_t> used_bytes = used_bytes_;
@@ -64,8 +82,8 @@ class ReservePlanner {
       };
       BestNode<int64_t> best;
       for (const auto& [node, byte_count] : used_bytes) {
-        if (GetHost(node) != GetHost(route.primary.node) &&
-            GetHost(node) != GetHost(route.backup.node)) {
+        if (GetLabel(node) != GetLabel(route.primary.node) &&
+            GetLabel(node) != GetLabel(route.backup.node)) {
           best.Offer(node, -get_free_bytes(node));
         }
       }
@@ -95,8 +113,9 @@ class ReservePlanner {
 
   const ClusterMap& map_;
   const MemoryLedger& memory_;
+  const std::vector<std::string> labels_;
   std::map<NodeId, int64_t> used_bytes_;
-  std::map<std::string_view, HostLoad> hosts_;
+  std::map<std::string_view, DomainLoad> domains_;
   std::map<NodeId, GrowthLimits> limits_;
 };
 

@@ -10,8 +10,8 @@
 
 namespace pairkv {
 
-// Places the large buckets of each host as its failover would, and returns the limits within which
-// they still fit. A node that neither holds nor would receive one has no entry.
+// Places the large buckets of each zone or host as its failover would, and returns the limits
+// within which they still fit. A node that neither holds nor would receive one has no entry.
 std::map<NodeId, GrowthLimits> ComputeGrowthLimits(const ClusterMap& map,
                                                    const MemoryLedger& memory);
 

@@ -3,10 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <cmath>
-#include <tuple>
 
 #include "absl/container/flat_hash_map.h"
+#include "protocol/failure_domain.h"
 
 namespace pairkv {
 namespace {
@@ -14,27 +13,12 @@ namespace {
 constexpr int kEvaluationsPerHeartbeat = 5;
 // In a larger cluster the heartbeat interval grows, which bounds the controller's packet rate.
 constexpr size_t kMaxHeartbeatsPerInterval = 200;
-// Multiples of the failure timeout.
-constexpr int kSingleReportTimeoutFactor = 3;
-constexpr int kLinkTimeoutFactor = 10;
+constexpr int kSingleReportTimeoutFactor = 3;  // Of the failure timeout.
 // A restarted node waits for its partners for this many heartbeat timeouts.
 constexpr int kPartnerWaitFactor = 4;
-// A wrong verdict doubles the backoff, and adds this fraction of the node's stall.
-constexpr int kBackoffDivisor = 4;
-// A stall of this many base timeouts that ends before its verdict keeps the backoff from decaying.
-constexpr int kLongStallFactor = 4;
-// A stall is common if one node in this many has had it within the retention.
-constexpr size_t kNodesPerCommonStall = 20;
-constexpr Duration kStallRetention = std::chrono::seconds(8);
-// In a larger cluster, each fault after the first counts proportionally less.
-constexpr size_t kNodesPerFault = 64;
 // A node only estimates the queue of its copies, and the queue may grow until its next report.
 constexpr int kCopyQueueFactor = 2;
 constexpr Duration kCopyQueueRetention = std::chrono::seconds(1);
-
-Duration MultiplyDuration(Duration duration, double factor) {
-  return std::chrono::duration_cast<Duration>(duration * factor);
-}
 
 }  // namespace
 
@@ -48,8 +32,6 @@ FailureDetector::FailureDetector(Runtime& runtime, const ControllerTuning& tunin
       now_(runtime.GetTime()),
       last_evaluation_time_(now_),
       next_evaluation_time_(now_),
-      base_timeout_(tuning.failure_timeout.min),
-      timeout_(base_timeout_),
       suspension_end_time_(now_),
       evaluation_timer_(runtime, [this] { EvaluateNodes(); }),
       immediate_evaluation_timer_(runtime, [this] { EvaluateNodes(); }) {
@@ -73,22 +55,30 @@ void FailureDetector::AddNode(const NodeInfo& info, bool is_excluded) {
   AdvanceClock();
   const auto old = nodes_.find(info.node);
   // A restart does not make a slow machine faster.
-  const bool keeps_score = old != nodes_.end() && old->second.host == info.host;
+  const bool keeps_score = old != nodes_.end() && old->second.host == HashHost(info);
   double score = is_excluded ? tuning_.exclusion_score : 0;
   if (keeps_score && IsExcluded(info.node)) score = scores_.GetNode(info.node).score;
   RemoveNode(info.node);
   scores_.AddNode(info.node, score);
   NodeHealth& health = nodes_[info.node];
-  health.host = info.host;
+  SetLabels(info);
   if (!info.is_up) health.down_reason = "it was down when this controller took over";
-  health.state_time = health.connection_time = health.responsive_time = now_;
+  health.state_time = health.connection_time = health.silence_time = health.responsive_time = now_;
+}
+
+void FailureDetector::SetLabels(const NodeInfo& info) {
+  NodeHealth& health = nodes_.at(info.node);
+  health.host = HashHost(info);
+  health.domain = HashFailureDomain(info);
+  health.has_zone = !info.zone.empty();
+  scores_.SetDomain(info.node, health.domain, health.has_zone);
 }
 
 void FailureDetector::RemoveNode(NodeId node) {
   if (nodes_.erase(node) == 0) return;
   scores_.RemoveNode(node);
-  absl::erase_if(cut_link_end_times_,
-                 [node](const auto& link) { return HasEnd(link.first, node); });
+  reachability_.RemoveNode(node);
+  timeout_.RemoveNode(node);
   for (auto& [reporter, health] : nodes_) {
     std::erase_if(health.suspicions, [node](const auto& entry) { return entry.suspect == node; });
   }
@@ -97,6 +87,8 @@ void FailureDetector::RemoveNode(NodeId node) {
 void FailureDetector::SetConnected(NodeId node, bool is_connected) {
   AdvanceClock();
   NodeHealth& health = nodes_.at(node);
+  // A connection that times out in a partition must not make its node look less silent.
+  health.silence_time = health.ping_time.value_or(now_);
   health.is_connected = is_connected;
   health.has_disconnected = !is_connected;
   health.connection_time = health.responsive_time = now_;
@@ -114,12 +106,13 @@ void FailureDetector::RecordReport(NodeId node, const NodeReport& report) {
   const std::vector<Suspicion> old_suspicions = std::exchange(health.suspicions, {});
   for (const auto& [suspect, unanswered_duration] : report.suspects) {
     if (suspect == node || !nodes_.contains(suspect)) continue;
-    const auto old = std::ranges::find(old_suspicions, suspect, &Suspicion::suspect);
-    const bool is_new = old == old_suspicions.end();
+    const auto old = std::ranges::lower_bound(old_suspicions, suspect, {}, &Suspicion::suspect);
+    const bool is_new = old == old_suspicions.end() || old->suspect != suspect;
     health.suspicions.push_back(is_new ? Suspicion{node, suspect, now_ - unanswered_duration, now_}
                                        : *old);
     if (is_new) immediate_evaluation_timer_.Defer();
   }
+  std::ranges::sort(health.suspicions, {}, &Suspicion::suspect);
   for (const NodeId other : report.nodes_unreachable_by_clients) {
     if (GetDownReason(other).empty()) scores_.RecordClientReport(other, now_);
   }
@@ -137,51 +130,29 @@ void FailureDetector::RecordReport(NodeId node, const NodeReport& report) {
     health.stall_time = now_;
   }
   if (report.is_pong && health.ping_time) RecordPong(node, health, report);
-  if (!health.down_reason.empty()) return;
+  if (!health.is_up()) return;
   // A node that was paused reports one long stall; a real one is reported for longer.
   const Time stall_time = std::max(health.stall_time.value_or(now_), suspension_end_time_);
   if (health.has_disk_failed) {
     SetDownReason(health, "its disk failed");
-  } else if (now_ - stall_time >= std::max(tuning_.disk_stall_timeout / 2, timeout_)) {
+  } else if (now_ - stall_time >= std::max(tuning_.disk_stall_timeout / 2, timeout_.value())) {
     SetDownReason(health, "its disk stalled");
   }
 }
 
 void FailureDetector::RecordPong(NodeId node, NodeHealth& health, const NodeReport& report) {
   const Time ping_time = *std::exchange(health.ping_time, std::nullopt);
-  const Time previous_ping_time = std::exchange(health.answered_ping_time, ping_time);
   const Duration round_trip = now_ - ping_time;
-  const Duration max_backoff = tuning_.failure_timeout.max / 2;
   // A slow node's stalls say nothing about the cluster.
-  const bool affects_backoff = !scores_.GetNode(node).IsSlow() && round_trip < max_backoff;
-  if (affects_backoff && round_trip >= health.longest_delay) {
-    health.longest_delay = round_trip;
-    health.longest_delay_time = now_;
-  }
+  const bool affects_backoff = !scores_.GetNode(node).IsSlow() && round_trip < timeout_.max_stall();
+  if (affects_backoff) timeout_.RecordStall(node, round_trip, now_);
   health.min_round_trip = std::min(health.min_round_trip.value_or(round_trip), round_trip);
-  if (round_trip - *health.min_round_trip + report.sync_age > timeout_) {
+  if (round_trip - *health.min_round_trip + report.sync_age > timeout_.value()) {
     health.responsive_time = now_;
   }
-  if (health.down_reason.empty()) {
-    if (affects_backoff && round_trip > kLongStallFactor * base_timeout_ && round_trip < timeout_) {
-      backoff_ = std::clamp(MultiplyDuration(round_trip, 1.5 / fault_count_) - base_timeout_,
-                            backoff_, max_backoff);
-    }
-    // Exclusions cannot repair more faults than their limit, and would add to an overload.
-    const bool is_scored = ping_time - health.state_time >= tuning_.warm_up_duration &&
-                           fault_count_ <= static_cast<double>(scores_.GetExclusionLimit());
-    // A ping that a report triggered has missed the start of the stall.
-    Duration missed_delay = ping_time - std::min(ping_time, health.quorum_time);
-    if (health.quorum_time <= previous_ping_time) {
-      // The node has answered since, so the fault is in its links, or in those of a lone reporter.
-      missed_delay = GetQuorum(node) > 1 ? std::min(missed_delay, tuning_.max_counted_delay)
-                                         : Duration::zero();
-    }
-    missed_delay -= std::min(missed_delay, health.copy_queue_delay);
-    scores_.RecordHeartbeat(node,
-                            {now_, round_trip, report.sync_age + missed_delay, report.log_position,
-                             health.copy_queue_delay, report.pending_image_bytes},
-                            is_scored);
+  if (health.is_up()) {
+    if (affects_backoff) timeout_.RecordAnswerBeforeVerdict(round_trip);
+    ScoreHeartbeat(node, health, report, ping_time);
   } else if (health.return_time) {
     if (IsReadyToReturn(health)) SetDownReason(health, "");
   } else {
@@ -195,12 +166,39 @@ void FailureDetector::RecordPong(NodeId node, NodeHealth& health, const NodeRepo
                    ToMilliseconds(now_ - health.state_time));
       if (affects_backoff) {
         runtime_.counters().Increment("controller_wrong_verdicts");
-        backoff_ = std::min(2 * backoff_ + round_trip / kBackoffDivisor, max_backoff);
+        timeout_.RecordWrongVerdict(round_trip);
       }
       scores_.RecordReturn(node);
     }
   }
+  health.answered_ping_time = ping_time;
   if (scores_.TakeChange()) delegate_.OnHealthChange();
+}
+
+void FailureDetector::ScoreHeartbeat(NodeId node, const NodeHealth& health,
+                                     const NodeReport& report, Time ping_time) {
+  const Duration round_trip = now_ - ping_time;
+  // Its partners would have noticed so long a stall, so a packet of this heartbeat was lost.
+  const bool was_retransmitted = round_trip >= tuning_.min_retransmission_delay &&
+                                 health.quorum_time == Time::max() &&
+                                 delegate_.CountPartners(node) > 0;
+  // Exclusions cannot repair more faults than their limit, and would add to an overload.
+  const bool is_scored = !was_retransmitted &&
+                         ping_time - health.state_time >= tuning_.warm_up_duration &&
+                         timeout_.fault_count() <= static_cast<double>(scores_.GetExclusionLimit());
+  // A ping that a report triggered has missed the start of the stall.
+  Duration missed_delay = ping_time - std::min(ping_time, health.quorum_time);
+  if (health.quorum_time <= health.answered_ping_time) {
+    // The node has answered since, so the fault is in its links, or in those of a lone reporter.
+    missed_delay =
+        GetQuorum(node) > 1 ? std::min(missed_delay, tuning_.max_counted_delay) : Duration::zero();
+  }
+  missed_delay -= std::min(missed_delay, health.copy_queue_delay);
+  scores_.RecordHeartbeat(
+      node,
+      {now_, round_trip, report.sync_age + missed_delay, report.log_position,
+       health.copy_queue_delay, report.pending_image_bytes, missed_delay, report.request_count},
+      is_scored);
 }
 
 // After a partition, a node's links to its peers may recover later than that to the controller.
@@ -214,9 +212,8 @@ bool FailureDetector::IsReadyToReturn(const NodeHealth& health) const {
 
 void FailureDetector::EvaluateNodes() {
   AdvanceClock();
-  const std::vector<Suspicion> suspicions = CollectSuspicions();
   const bool was_suspended = is_eviction_suspended();
-  UpdateTimeout(now_ - std::exchange(last_evaluation_time_, now_), suspicions);
+  UpdateTimeout(now_ - std::exchange(last_evaluation_time_, now_));
   UpdateMajoritySilence();
   if (is_eviction_suspended() && !was_suspended) {
     runtime_.counters().Increment("controller_eviction_suspensions");
@@ -226,11 +223,9 @@ void FailureDetector::EvaluateNodes() {
   next_evaluation_time_ =
       now_ + interval / 2 + Duration(runtime_.GenerateRandom() % interval.count());
   for (auto& [node, health] : nodes_) {
-    const auto begin = std::ranges::lower_bound(suspicions, node, {}, &Suspicion::suspect);
-    const auto end = std::ranges::upper_bound(suspicions, node, {}, &Suspicion::suspect);
-    const std::span<const Suspicion> reports(begin, end);
+    const std::span<const Suspicion> reports = reachability_.ListSuspicions(node);
     SendPingIfDue(node, health, !reports.empty());
-    if (!health.down_reason.empty() || is_suspended_) continue;
+    if (!health.is_up() || is_suspended_) continue;
     if (health.ping_time && !reports.empty() && !std::exchange(health.is_process_probed, true)) {
       delegate_.ProbeProcess(node);
     }
@@ -248,27 +243,14 @@ void FailureDetector::EvaluateNodes() {
         "verdict on node {}: {} reports; first unanswered ping {} ms ago, reported {} ms ago; "
         "timeout {} ms",
         node, reports.size(), ToMilliseconds(now_ - first.start_time),
-        ToMilliseconds(now_ - first.report_time), ToMilliseconds(timeout_));
+        ToMilliseconds(now_ - first.report_time), ToMilliseconds(timeout_.value()));
     SetDownReason(health, verdict.reason);
   }
-  UpdateCutLinks(suspicions);
-  if (scores_.TakeChange()) delegate_.OnHealthChange();
+  const bool have_links_changed =
+      reachability_.UpdateCutLinks(now_, timeout_.value(), suspension_end_time_);
+  if (scores_.TakeChange() || have_links_changed) delegate_.OnHealthChange();
   evaluation_timer_.Stop();
   evaluation_timer_.Start(next_evaluation_time_ - now_);
-}
-
-std::vector<FailureDetector::Suspicion> FailureDetector::CollectSuspicions() const {
-  std::vector<Suspicion> suspicions;
-  for (const auto& [node, health] : nodes_) {
-    if (!health.down_reason.empty()) continue;
-    for (const Suspicion& suspicion : health.suspicions) {
-      if (GetDownReason(suspicion.suspect).empty()) suspicions.push_back(suspicion);
-    }
-  }
-  std::ranges::sort(suspicions, {}, [](const Suspicion& entry) {
-    return std::tuple(entry.suspect, entry.start_time, entry.reporter);
-  });
-  return suspicions;
 }
 
 // Any number of nodes without buckets may be stopped together. One that has never registered may
@@ -281,87 +263,51 @@ bool FailureDetector::IsSampled(NodeId node, const NodeHealth& health) const {
 
 std::vector<NodeId> FailureDetector::ListSampledNodes() const {
   std::vector<NodeId> nodes;
-  absl::flat_hash_map<std::string_view, size_t> host_sizes;
   for (const auto& [node, health] : nodes_) {
-    if (!health.down_reason.empty() || !IsSampled(node, health)) continue;
-    nodes.push_back(node);
-    ++host_sizes[health.host];
+    if (health.is_up() && IsSampled(node, health)) nodes.push_back(node);
   }
-  // The failure of one host is one fault, so no host contributes more than half.
-  for (const auto& [host, size] : host_sizes) {
-    if (2 * size <= nodes.size() || size == nodes.size()) continue;
-    size_t quota = nodes.size() - size;
-    std::vector<NodeId> sample;
-    for (const NodeId node : nodes) {
-      const bool is_on_host = nodes_.at(node).host == host;
-      if (is_on_host && quota == 0) continue;
-      if (is_on_host) --quota;
-      sample.push_back(node);
+  // The failure of one zone or host is one fault, so none contributes more than half.
+  for (const auto label : {&NodeHealth::domain, &NodeHealth::host}) {
+    absl::flat_hash_map<uint64_t, size_t> sizes;
+    for (const NodeId node : nodes) ++sizes[nodes_.at(node).*label];
+    for (const auto& [group, size] : sizes) {
+      if (2 * size <= nodes.size() || size == nodes.size()) continue;
+      size_t quota = nodes.size() - size;
+      std::vector<NodeId> sample;
+      for (const NodeId node : nodes) {
+        const bool is_in_group = nodes_.at(node).*label == group;
+        if (is_in_group && quota == 0) continue;
+        if (is_in_group) --quota;
+        sample.push_back(node);
+      }
+      return sample;
     }
-    return sample;
   }
   return nodes;
 }
 
-// The timeout grows with the median node's delay, with recent wrong verdicts, and with the number
-// of independent faults that the reports imply. Each of these is a sign of an overload.
-void FailureDetector::UpdateTimeout(Duration elapsed, const std::vector<Suspicion>& suspicions) {
+void FailureDetector::UpdateTimeout(Duration elapsed) {
+  const std::vector<NodeId> sampled_nodes = ListSampledNodes();
   std::vector<Duration> delays;
   int64_t connected_margin = 0;
-  for (const NodeId node : ListSampledNodes()) {
+  for (const NodeId node : sampled_nodes) {
     const NodeHealth& health = nodes_.at(node);
     const NodeScores::Node& score = scores_.GetNode(node);
     connected_margin += health.is_connected ? 1 : -1;
-    const Duration unanswered_duration = GetUnansweredDuration(health);
-    delays.push_back(
-        std::max(score.mean_delay,
-                 unanswered_duration - (health.is_connected
-                                            ? std::min(score.min_round_trip, unanswered_duration)
-                                            : Duration::zero())));
+    Duration delay = health.GetUnansweredDuration(now_);
+    if (health.is_connected) delay -= std::min(score.min_round_trip, delay);
+    delays.push_back(std::max(score.mean_delay, delay));
   }
   is_majority_connected_ = connected_margin >= 0;
+  scores_.UpdateZoneThresholds(sampled_nodes, delays);
   scores_.UpdateScores(elapsed, std::move(delays));
-  backoff_ = MultiplyDuration(backoff_, std::exp2(-1.0 * elapsed / tuning_.backoff_half_life));
-  base_timeout_ = tuning_.failure_timeout.ToDuration(scores_.median_delay());
-
-  // A maximal matching of the hosts: one bad host adds 1, however many nodes and links it has.
-  absl::btree_set<std::string_view> hosts;
-  double link_count = 0;
-  for (const Suspicion& suspicion : suspicions) {
-    const std::string_view first = nodes_.at(suspicion.reporter).host;
-    const std::string_view second = nodes_.at(suspicion.suspect).host;
-    if (now_ - suspicion.start_time < base_timeout_ / 2 || hosts.contains(first) ||
-        hosts.contains(second) ||
-        cut_link_end_times_.contains(MakeLink(suspicion.reporter, suspicion.suspect))) {
-      continue;
-    }
-    hosts.insert({first, second});
-    ++link_count;
-  }
-  // Reports come and go, so the count falls only by 1 in each base timeout.
-  fault_count_ = std::max({link_count, fault_count_ - 1.0 * elapsed / base_timeout_, 1.0});
-  const double fault_weight = static_cast<double>(kNodesPerFault) /
-                              static_cast<double>(std::max(nodes_.size(), kNodesPerFault));
-  timeout_ = std::min(MultiplyDuration(base_timeout_ + std::min(backoff_, UpdateCommonStall()),
-                                       1 + (fault_count_ - 1) * fault_weight),
-                      tuning_.failure_timeout.max);
-
+  timeout_.SetMedianDelay(scores_.median_delay());
+  reachability_.AttributeFaults(now_, timeout_.base() / 2,
+                                [this](NodeId node) { return delegate_.ListPartners(node); });
+  timeout_.Update({now_, elapsed, nodes_.size(), reachability_.fault_count(),
+                   reachability_.has_new_zone_fault()});
   if (is_suspended_) suspension_end_time_ = now_;
-  is_suspended_ = base_timeout_ >= tuning_.failure_timeout.max;
-}
-
-// A large cluster always has a few nodes that stall, which is no sign of an overload.
-Duration FailureDetector::UpdateCommonStall() {
-  const size_t rank = nodes_.size() / kNodesPerCommonStall;
-  if (rank < 2) return Duration::max();
-  std::vector<Duration> delays;
-  for (auto& [node, health] : nodes_) {
-    if (now_ - health.longest_delay_time > kStallRetention) health.longest_delay = {};
-    delays.push_back(health.longest_delay);
-  }
-  const auto common_delay = delays.end() - static_cast<ptrdiff_t>(rank);
-  std::ranges::nth_element(delays, common_delay);
-  return *common_delay;
+  is_suspended_ = timeout_.base() >= tuning_.failure_timeout.max;
 }
 
 void FailureDetector::UpdateMajoritySilence() {
@@ -370,30 +316,31 @@ void FailureDetector::UpdateMajoritySilence() {
   bool is_silent_node_up = false;
   for (const auto& [node, health] : nodes_) {
     // The eviction of one silent node must not turn the others into a minority.
-    const bool is_counted = health.down_reason.empty()
-                                ? IsSampled(node, health) || IsExcluded(node)
-                                : health.state_time > majority_silence_start_time_;
+    const bool is_counted = health.is_up() ? IsSampled(node, health) || IsExcluded(node)
+                                           : health.state_time > majority_silence_start_time_;
     if (!is_counted) continue;
     const bool is_silent = !IsResponsive(health) &&
-                           tuning_.failure_timeout.ToDuration(GetUnansweredDuration(health)) >=
+                           tuning_.failure_timeout.ToDuration(health.GetUnansweredDuration(now_)) >=
                                tuning_.failure_timeout.max;
     silent_margin += is_silent ? 1 : -1;
-    is_silent_node_up |=
-        is_silent && health.down_reason.empty() && delegate_.CountPartners(node) > 0;
+    is_silent_node_up |= is_silent && health.is_up() && delegate_.CountPartners(node) > 0;
   }
   is_majority_silent_ = silent_margin > 0 && is_silent_node_up;
 }
 
+Duration FailureDetector::GetPingInterval() const {
+  return tuning_.heartbeat_interval * std::max(nodes_.size(), kMaxHeartbeatsPerInterval) /
+         kMaxHeartbeatsPerInterval;
+}
+
 void FailureDetector::SendPingIfDue(NodeId node, NodeHealth& health, bool is_suspected) {
   if (!health.is_connected || health.ping_time) return;
-  Duration interval = tuning_.heartbeat_interval *
-                      std::max(nodes_.size(), kMaxHeartbeatsPerInterval) /
-                      kMaxHeartbeatsPerInterval;
+  Duration interval = GetPingInterval();
   // The timeout is long in an overload, in which many more pings would congest the controller.
   if (is_suspected || (health.return_time && !health.suspicions.empty()) ||
       scores_.NeedsMoreSamples(node))
-    interval = std::min(interval, timeout_ / 4);
-  if (now_ - health.last_ping_time < interval) return;
+    interval = std::min(interval, timeout_.value() / 4);
+  if (now_ - health.last_ping_time < interval && !reachability_.NeedsPing(health, now_)) return;
   health.ping_time = health.last_ping_time = now_;
   health.quorum_time = Time::max();
   health.is_process_probed = health.is_process_running = false;
@@ -409,14 +356,15 @@ FailureDetector::Verdict FailureDetector::PredictVerdict(
   const NodeHealth& health = nodes_.at(node);
   if (health.is_connected && !health.ping_time) return {};
   const Duration min_round_trip = scores_.GetNode(node).min_round_trip;
-  const Time start_time = std::max(now_ - GetUnansweredDuration(health), suspension_end_time_) +
-                          (min_round_trip == Duration::max() ? Duration::zero() : min_round_trip);
+  const Time start_time =
+      std::max(now_ - health.GetUnansweredDuration(now_), suspension_end_time_) +
+      (min_round_trip == Duration::max() ? Duration::zero() : min_round_trip);
   if (health.has_disconnected && suspicions.empty() && delegate_.CountPartners(node) == 0) {
-    return {start_time + kSingleReportTimeoutFactor * timeout_,
+    return {start_time + kSingleReportTimeoutFactor * timeout_.value(),
             "its connection to the controller closed"};
   }
   if (suspicions.empty()) {
-    return {start_time + tuning_.heartbeat_timeout + timeout_, "its heartbeat timed out"};
+    return {start_time + tuning_.heartbeat_timeout + timeout_.value(), "its heartbeat timed out"};
   }
   const size_t quorum = GetQuorum(node);
   // A reporter that has lost its own connection too has probably seen a reset in the network.
@@ -429,11 +377,12 @@ FailureDetector::Verdict FailureDetector::PredictVerdict(
   }
   // A node that receives nothing still sends pings, each of which restarts its peers' suspicions.
   const Time suspicion_time = std::min(suspicions.front().start_time, health.quorum_time);
-  const Verdict single{std::max(start_time, suspicion_time) + kSingleReportTimeoutFactor * timeout_,
-                       "it answered neither a peer nor the controller"};
+  const Verdict single{
+      std::max(start_time, suspicion_time) + kSingleReportTimeoutFactor * timeout_.value(),
+      "it answered neither a peer nor the controller"};
   if (suspicions.size() < quorum) return single;
-  const Time time =
-      std::max(start_time + timeout_ / 2, suspicions[quorum - 1].start_time + timeout_);
+  const Time time = std::max(start_time + timeout_.value() / 2,
+                             suspicions[quorum - 1].start_time + timeout_.value());
   return time < single.time ? Verdict{time, "it answered neither its partners nor the controller"}
                             : single;
 }
@@ -446,8 +395,12 @@ Time FailureDetector::GetEarliestVerdictTime(const NodeHealth& health,
     if (!IsResponsive(nodes_.at(suspicion.reporter))) continue;
     time = std::min(time, suspicion.start_time + tuning_.running_process_timeout);
   }
-  if (!is_majority_silent_ && now_ - GetUnansweredDuration(health) > majority_silence_end_time_) {
-    time = Time::min();
+  if (!is_majority_silent_ &&
+      now_ - health.GetUnansweredDuration(now_) > majority_silence_end_time_) {
+    // A standby that reaches the largest zone takes over in this time.
+    time = reachability_.is_largest_zone_silent()
+               ? now_ - health.GetUnansweredDuration(now_) + tuning_.running_process_timeout
+               : Time::min();
   }
   if (!health.ping_time) return time;
   // The pong may wait behind the node's copies.
@@ -457,38 +410,6 @@ Time FailureDetector::GetEarliestVerdictTime(const NodeHealth& health,
   return std::max(time, *health.ping_time + min_wait);
 }
 
-// A link is cut if one end keeps suspecting the other although both answer this controller.
-void FailureDetector::UpdateCutLinks(const std::vector<Suspicion>& suspicions) {
-  const Duration link_timeout = std::min(kLinkTimeoutFactor * timeout_, tuning_.cut_link_retention);
-  bool has_changed = false;
-  for (const Suspicion& suspicion : suspicions) {
-    const Link link = MakeLink(suspicion.reporter, suspicion.suspect);
-    const NodeHealth& first = nodes_.at(link.first);
-    const NodeHealth& second = nodes_.at(link.second);
-    const Time earliest_time =
-        std::max({suspicion.start_time, first.state_time, second.state_time, first.connection_time,
-                  second.connection_time, suspension_end_time_});
-    // A late heartbeat restarts the timeout, but not without a limit.
-    const Time start_time = std::clamp(std::max(first.responsive_time, second.responsive_time),
-                                       earliest_time, earliest_time + tuning_.heartbeat_timeout);
-    if (!cut_link_end_times_.contains(link)) {
-      if (now_ - start_time < link_timeout || now_ - suspicion.report_time < link_timeout / 2 ||
-          !IsResponsive(first) || !IsResponsive(second)) {
-        continue;
-      }
-      has_changed = true;
-      runtime_.counters().Increment("controller_cut_links");
-      spdlog::info("the link between nodes {} and {} is cut", link.first, link.second);
-    } else if (now_ - suspicion.start_time < link_timeout / 2) {
-      continue;  // A working link has brief suspicions too.
-    }
-    cut_link_end_times_[link] = now_ + tuning_.cut_link_retention;
-  }
-  has_changed |= absl::erase_if(cut_link_end_times_,
-                                [this](const auto& link) { return link.second <= now_; }) > 0;
-  if (has_changed) delegate_.OnHealthChange();
-}
-
 void FailureDetector::SetDownReason(NodeHealth& health, std::string_view reason) {
   health.down_reason = reason;
   health.return_time.reset();
@@ -496,14 +417,9 @@ void FailureDetector::SetDownReason(NodeHealth& health, std::string_view reason)
   delegate_.OnHealthChange();
 }
 
-Duration FailureDetector::GetUnansweredDuration(const NodeHealth& health) const {
-  return now_ - (health.is_connected ? health.ping_time.value_or(now_) : health.connection_time);
-}
-
-bool FailureDetector::IsResponsive(const NodeHealth& health) const {
-  return health.is_connected && health.down_reason.empty() && !health.stall_time &&
-         GetUnansweredDuration(health) <
-             timeout_ + health.min_round_trip.value_or(Duration::zero());
+Duration FailureDetector::GetSilenceDuration(NodeId node) const {
+  const NodeHealth& health = nodes_.at(node);
+  return health.is_connected ? health.GetUnansweredDuration(now_) : now_ - health.connection_time;
 }
 
 std::string_view FailureDetector::GetDownReason(NodeId node) const {
@@ -516,8 +432,8 @@ bool FailureDetector::IsUnreachable(NodeId node) const {
   if (entry == nodes_.end() || IsResponsive(entry->second)) return false;
   // The heartbeat timeout of a node of a silent majority starts only when that majority ends.
   return is_eviction_suspended() ||
-         (entry->second.down_reason.empty() &&
-          now_ - GetUnansweredDuration(entry->second) < majority_silence_end_time_);
+         (entry->second.is_up() &&
+          now_ - entry->second.GetUnansweredDuration(now_) < majority_silence_end_time_);
 }
 
 bool FailureDetector::IsSuspectedByResponsiveNode(NodeId node) const {
@@ -528,33 +444,11 @@ bool FailureDetector::IsSuspectedByResponsiveNode(NodeId node) const {
 }
 
 std::string FailureDetector::DescribeSlowness(NodeId node) const {
-  if (!nodes_.contains(node) || !scores_.GetNode(node).IsSlow()) return "";
-  const NodeScores::Node& score = scores_.GetNode(node);
-  if (!score.HasHighScore()) return "it is slow: clients report that it does not answer them";
-  const auto to_milliseconds = [](Duration duration) {
-    return std::chrono::duration<double, std::milli>(duration).count();
-  };
-  return fmt::format("it is slow: score {:.1f}; its delay is {:.1f} ms, and the median's {:.1f} ms",
-                     score.score, to_milliseconds(score.mean_delay),
-                     to_milliseconds(scores_.median_delay()));
+  return nodes_.contains(node) ? scores_.DescribeSlowness(node) : "";
 }
 
 void FailureDetector::DescribeHealth(ClusterView& view) const {
-  absl::btree_set<std::pair<NodeId, std::string_view>> cut_hosts;
-  for (const auto& [link, end_time] : cut_link_end_times_) {
-    view.cut_links.insert(link);
-    for (const auto& [node, peer] : {link, Link(link.second, link.first)}) {
-      ++view.nodes[node].cut_link_count;
-      if (cut_hosts.emplace(node, nodes_.at(peer).host).second) ++view.nodes[node].cut_host_count;
-    }
-  }
-  const auto rank = [&](NodeId node) {
-    return std::pair(view.nodes[node].GetLinkFaultRank(), node);
-  };
-  for (const auto& [first, second] : view.cut_links) {
-    if (!view.nodes[first].is_usable || !view.nodes[second].is_usable) continue;
-    view.nodes[std::max(rank(first), rank(second)).second].is_demoted = true;
-  }
+  reachability_.DescribeLinks(view);
   for (const auto& [node, health] : nodes_) {
     NodeView& info = view.nodes[node];
     const NodeScores::Node& score = scores_.GetNode(node);

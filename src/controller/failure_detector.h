@@ -1,15 +1,14 @@
-// Decides which nodes are down and which links are cut. See journal/quorum-detection.md.
+// Pings the nodes, and decides which are down. See journal/quorum-detection.md.
 #ifndef PAIRKV_CONTROLLER_FAILURE_DETECTOR_H_
 #define PAIRKV_CONTROLLER_FAILURE_DETECTOR_H_
 
-#include <map>
-#include <optional>
 #include <span>
 #include <string>
 #include <utility>
 #include <vector>
 
-#include "controller/cluster_view.h"
+#include "controller/failure_timeout.h"
+#include "controller/reachability.h"
 #include "policy/node_scores.h"
 #include "runtime/runtime.h"
 
@@ -26,6 +25,7 @@ class FailureDetector {
     // Pings the StallResponder of `node`, if it has one.
     virtual void ProbeProcess(NodeId /*node*/) {}
     virtual size_t CountPartners(NodeId node) const = 0;
+    virtual std::vector<NodeId> ListPartners(NodeId /*node*/) const { return {}; }
     virtual bool IsDraining(NodeId /*node*/) const { return false; }
     // GetDownReason, IsExcluded or another result of DescribeHealth has changed.
     virtual void OnHealthChange() = 0;
@@ -43,6 +43,7 @@ class FailureDetector {
     Duration
         copy_queue_delay{};  // For which the report may have waited behind the sender's copies.
     uint64_t pending_image_bytes = 0;
+    uint64_t request_count = 0;  // Since the sender started.
   };
 
   // `tuning` outlives the detector.
@@ -55,12 +56,13 @@ class FailureDetector {
   void RemoveNode(NodeId node);
 
   // Each `node` below was added.
+  void SetLabels(const NodeInfo& info);
   void SetConnected(NodeId node, bool is_connected);
   void RecordReport(NodeId node, const NodeReport& report);
   void RecordProbeAnswer(NodeId node) { nodes_.at(node).is_process_running = true; }
   bool IsConnected(NodeId node) const { return nodes_.at(node).is_connected; }
   // Since its pending ping, or else since it lost its connection or was added without one.
-  Duration GetSilenceDuration(NodeId node) const { return GetUnansweredDuration(nodes_.at(node)); }
+  Duration GetSilenceDuration(NodeId node) const;
   bool IsSuspectedByResponsiveNode(NodeId node) const;
   bool IsExcluded(NodeId node) const { return scores_.GetNode(node).is_excluded; }
   // Returns an empty string unless `node` is slow.
@@ -72,42 +74,12 @@ class FailureDetector {
   bool IsUnreachable(NodeId node) const;
   // Fills in the cut links and the health of each node.
   void DescribeHealth(ClusterView& view) const;
+  // In which each node that answers gets another ping.
+  Duration GetPingInterval() const;
   // True while most nodes do not answer, which suggests a fault of this controller's network.
   bool is_eviction_suspended() const { return is_suspended_ || is_majority_silent_; }
 
  private:
-  // A node's suspicion of another.
-  struct Suspicion {
-    NodeId reporter = kNoNode;
-    NodeId suspect = kNoNode;
-    Time start_time{};   // Of the first unanswered ping.
-    Time report_time{};  // When this controller learned of it.
-  };
-  struct NodeHealth {
-    std::string host;
-    std::string_view down_reason;
-    Time state_time{};                // When it last went up or down.
-    std::optional<Time> return_time;  // Of its first pong while down.
-    bool is_connected = false;
-    bool has_disconnected = false;
-    Time connection_time{};         // When `is_connected` last changed.
-    std::optional<Time> ping_time;  // Of the unanswered ping.
-    Time last_ping_time{};
-    bool is_process_probed = false;   // Since `last_ping_time`.
-    bool is_process_running = false;  // Since then, a probe was answered.
-    std::optional<Duration> min_round_trip;
-    Time answered_ping_time{};  // When the last answered ping was sent.
-    // Since when a quorum has suspected it, as seen while the current ping was unanswered.
-    Time quorum_time = Time::max();
-    Time responsive_time{};          // Since when its heartbeats have been within the timeout.
-    std::optional<Time> stall_time;  // When it first reported the current disk stall.
-    Duration longest_delay{};        // Of its recent heartbeats.
-    Time longest_delay_time{};
-    Duration copy_queue_delay{};  // The longest delay that its own copies explain.
-    Time copy_queue_time{};
-    bool has_disk_failed = false;
-    std::vector<Suspicion> suspicions;  // Its own, of other nodes.
-  };
   // When a node is down unless it answers first.
   struct Verdict {
     Time time = Time::max();
@@ -116,49 +88,44 @@ class FailureDetector {
 
   void AdvanceClock();
   void RecordPong(NodeId node, NodeHealth& health, const NodeReport& report);
+  void ScoreHeartbeat(NodeId node, const NodeHealth& health, const NodeReport& report,
+                      Time ping_time);
   bool IsReadyToReturn(const NodeHealth& health) const;
   void EvaluateNodes();
-  // Returns the suspicions between nodes that are up, ordered by suspect and then by start time.
-  std::vector<Suspicion> CollectSuspicions() const;
   // Returns false if the silence of `node` is no evidence about this controller's own network.
   bool IsSampled(NodeId node, const NodeHealth& health) const;
-  // Returns the sampled nodes that are up, of which no host has more than half.
+  // Returns the sampled nodes that are up, of which no zone or host has more than half.
   std::vector<NodeId> ListSampledNodes() const;
   void UpdateMajoritySilence();
-  // Forgets old stalls, and returns the limit that the others set for the backoff.
-  Duration UpdateCommonStall();
-  void UpdateTimeout(Duration elapsed, const std::vector<Suspicion>& suspicions);
+  void UpdateTimeout(Duration elapsed);
   void SendPingIfDue(NodeId node, NodeHealth& health, bool is_suspected);
   size_t GetQuorum(NodeId node) const;
   Verdict PredictVerdict(NodeId node, std::span<const Suspicion> suspicions) const;
   // Returns the time before which a node that may still run gets no verdict.
   Time GetEarliestVerdictTime(const NodeHealth& health,
                               std::span<const Suspicion> suspicions) const;
-  void UpdateCutLinks(const std::vector<Suspicion>& suspicions);
   void SetDownReason(NodeHealth& health, std::string_view reason);
-  Duration GetUnansweredDuration(const NodeHealth& health) const;
-  bool IsResponsive(const NodeHealth& health) const;
+  bool IsResponsive(const NodeHealth& health) const {
+    return health.IsResponsive(now_, timeout_.value());
+  }
 
   Runtime& runtime_;
   const ControllerTuning& tuning_;
   const bool drains_slow_nodes_;
   Delegate& delegate_;
   NodeScores scores_;
-  std::map<NodeId, NodeHealth> nodes_;
-  absl::btree_map<Link, Time> cut_link_end_times_;
+  HealthTable nodes_;
+  Reachability reachability_{nodes_, tuning_, runtime_.counters()};
+  FailureTimeout timeout_{tuning_};
   // Every time in this class is on a clock that omits the stalls of this process.
   Time now_;
   Duration own_stall_duration_{};
   Time last_evaluation_time_;
   Time next_evaluation_time_;
-  Duration base_timeout_;  // From the median delay.
-  Duration backoff_{};     // From wrong verdicts.
-  double fault_count_ = 1;
-  Duration timeout_;  // (base_timeout_ + backoff_) * the weighted fault_count_.
   bool is_majority_connected_ = false;
   bool is_suspended_ = false;
   Time suspension_end_time_;  // No timeout starts earlier.
-  // Unless `is_suspended_`, most of the silent nodes share a host, which may have failed.
+  // Unless `is_suspended_`, most of the silent nodes share a zone or host, which may have failed.
   bool is_majority_silent_ = false;
   Time majority_silence_start_time_{};
   Time majority_silence_end_time_ = Time::min();

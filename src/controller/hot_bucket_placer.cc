@@ -55,7 +55,7 @@ std::optional<Move> HotBucketPlacer::FindMove(const ClusterMap& map, const PairG
     for (const auto& [partner, shared_buckets] : graph.GetVertex(source).partners) {
       const NodeView& info = view.nodes[partner];
       if (view.IsMoveTarget(source, partner) && info.relative_delay <= kMaxTargetDelay &&
-          view.CanPair(source, partner)) {
+          view.CanPair(source, partner) && view.KeepsSeparation(source, slower_member, partner)) {
         target.Offer(partner, {copy_counts[partner], info.relative_delay});
       }
     }

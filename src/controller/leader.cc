@@ -7,6 +7,7 @@
 
 #include "controller/failover_reserve.h"
 #include "controller/status_report.h"
+#include "controller/zone_report.h"
 
 namespace pairkv {
 namespace {
@@ -60,6 +61,14 @@ void Leader::OnNodeExclusion(NodeId node, std::string_view reason) {
 
 size_t Leader::CountPartners(NodeId node) const {
   return planner_.graph().HasVertex(node) ? planner_.graph().GetDegree(node) : 0;
+}
+
+std::vector<NodeId> Leader::ListPartners(NodeId node) const {
+  std::vector<NodeId> partners;
+  if (!planner_.graph().HasVertex(node)) return partners;
+  for (const auto& entry : planner_.graph().GetVertex(node).partners)
+    partners.push_back(entry.first);
+  return partners;
 }
 
 void Leader::OnBucketReport(const Member& sender, const control::BucketReport& report) {
@@ -224,6 +233,7 @@ ClusterStatus Leader::GetStatus() const {
                            ? "it is unreachable, and evictions are suspended"
                            : "it is starting";
   }
+  status.zones = SummarizeZones(stored_state.map(), view, planner_.memory(), status.nodes);
   status.is_balanced = planner_.is_balanced() && status.serving_bucket_count == status.bucket_count;
   status.is_eviction_suspended = detector.is_eviction_suspended();
   status.halt_reason = membership_.halt_reason();

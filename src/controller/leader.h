@@ -35,6 +35,7 @@ class Leader final : private Membership::Delegate {
   void OnNodeFailure(NodeId node, std::string_view reason) override;
   void OnNodeExclusion(NodeId node, std::string_view reason) override;
   size_t CountPartners(NodeId node) const override;
+  std::vector<NodeId> ListPartners(NodeId node) const override;
   void OnBucketReport(const Member& sender, const control::BucketReport& report) override;
   void OnMemoryReport(NodeId sender, const control::MemoryReport& report) override {
     planner_.AddMemoryReport(sender, report);

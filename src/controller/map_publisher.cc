@@ -71,6 +71,7 @@ bool MapPublisher::SendDelta(Subscriber& subscriber) {
     control::FromController message;
     message.set_map_delta(EncodeToString(delta));
     message.set_incarnation_tags(EncodeIncarnationTags(delta.nodes));
+    EncodeZones(delta, message);
     *message.mutable_history() = log_.GetHistoryPoint();
     payloads_[subscriber.version] = EncodeControl(std::move(message));
   }

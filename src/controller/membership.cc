@@ -6,9 +6,9 @@
 #include <utility>
 
 #include "agent/control_agent.h"
-#include "common/label.h"
 #include "controller/registration.h"
 #include "controller/status_report.h"
+#include "protocol/failure_domain.h"
 
 namespace pairkv {
 namespace {
@@ -73,13 +73,16 @@ ClusterView BuildStoredView(const ClusterState& state) {
         .first_trusted_incarnation = record.first_trusted_incarnation(),
         .first_proven_incarnation = record.first_proven_incarnation(),
         .eviction_version = info.is_up ? 0 : record.eviction_version(),
-        .host_hash = std::hash<std::string>()(NormalizeLabel(info.host)),
+        .host_hash = HashHost(info),
+        .domain_hash = HashFailureDomain(info),
+        .has_zone = !info.zone.empty(),
         .is_usable = info.is_up && record.durable_incarnation() == info.incarnation,
         .is_draining = record.is_draining(),
         .is_removed = record.is_removed(),
         // Formats 1 to 3 mark an unverified node only by erasing its address.
         .was_down_at_restart = record.is_unverified() ? record.was_down_at_restart() : !info.is_up};
   }
+  view.UpdateDomainCount();
   return view;
 }
 
@@ -149,7 +152,8 @@ void Membership::RecordReports(NodeId node, Registrant& registrant,
       .log_position = registrant.disk.durable_position(),
       .nodes_unreachable_by_clients = {unreachable_nodes.begin(), unreachable_nodes.end()},
       .copy_queue_delay = milliseconds(message.copy_queue_ms()),
-      .pending_image_bytes = registrant.disk.pending_image_bytes()};
+      .pending_image_bytes = registrant.disk.pending_image_bytes(),
+      .request_count = message.request_count()};
   for (const control::SuspectReport& suspect : message.suspects()) {
     const NodeInfo* info = state_.map().FindNode(suspect.node());
     if (info != nullptr && info->incarnation == suspect.incarnation()) {
@@ -177,6 +181,7 @@ void Membership::OnSessionClose(SessionId session) {
 void Membership::SendPing(NodeId node) {
   control::FromController message;
   message.set_is_ping(true);
+  message.set_ping_interval_ms(static_cast<uint32_t>(ToMilliseconds(detector_.GetPingInterval())));
   if (const auto limits = growth_limits_.find(node); limits != growth_limits_.end()) {
     *message.mutable_growth_limits() = EncodeGrowthLimits(limits->second);
   }
@@ -518,6 +523,12 @@ void Membership::Register(SessionId session, const control::ToController& messag
     detector_.AddNode(state_.map().nodes()[node], /*is_excluded=*/false);
   }
   StoreAddress(node, registration.address());
+  // A controller of an earlier release stores no zone.
+  if (NodeInfo info = state_.map().nodes()[node]; info.zone != registration.zone()) {
+    info.zone = registration.zone();
+    state_.SetNodeInfo(info);
+    detector_.SetLabels(info);
+  }
   if (control::NodeRecord verified = *state_.FindRecord(node); verified.is_unverified()) {
     verified.set_is_unverified(false);
     state_.SetRecord(verified);
@@ -590,6 +601,7 @@ void Membership::RemoveNode(NodeId node) {
   NodeInfo info = state_.map().nodes()[node];
   info.is_up = false;
   info.host.clear();
+  info.zone.clear();
   state_.SetNodeInfo(std::move(info));
   detector_.RemoveNode(node);
   if (const auto old = registrants_.extract(node)) {

@@ -31,6 +31,7 @@ class Membership final : private FailureDetector::Delegate {
     virtual void OnBucketReport(const Member& sender, const control::BucketReport& report) = 0;
     virtual void OnMemoryReport(NodeId sender, const control::MemoryReport& report) = 0;
     virtual size_t CountPartners(NodeId node) const = 0;
+    virtual std::vector<NodeId> ListPartners(NodeId node) const = 0;
     // Runs `callback` once the current working state is stored.
     virtual void RunWhenStored(Callback callback) = 0;
   };
@@ -86,6 +87,9 @@ class Membership final : private FailureDetector::Delegate {
   void SendPing(NodeId node) override;
   void ProbeProcess(NodeId node) override;
   size_t CountPartners(NodeId node) const override { return delegate_.CountPartners(node); }
+  std::vector<NodeId> ListPartners(NodeId node) const override {
+    return delegate_.ListPartners(node);
+  }
   bool IsDraining(NodeId node) const override { return state_.FindRecord(node)->is_draining(); }
   void OnHealthChange() override { delegate_.OnMembershipChange(); }
 

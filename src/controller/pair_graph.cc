@@ -27,7 +27,8 @@ void PairGraph::AddRoute(const Route& route) {
   if (route.epoch == 0) return;
   ++vertices_[route.primary.node].primary_count;
   for (const auto& [node, partner] : ListDirections(route)) {
-    ++vertices_[node].copy_count;
+    ++copy_count_;
+    if (++vertices_[node].copy_count == 1) ++holder_count_;
     vertices_[node].partners[partner].insert(route.bucket);
   }
 }
@@ -37,7 +38,8 @@ void PairGraph::RemoveRoute(const Route& route) {
   --vertices_[route.primary.node].primary_count;
   for (const auto& [node, partner] : ListDirections(route)) {
     Vertex& vertex = vertices_[node];
-    --vertex.copy_count;
+    --copy_count_;
+    if (--vertex.copy_count == 0) --holder_count_;
     const auto iterator = vertex.partners.find(partner);
     iterator->second.erase(route.bucket);
     if (iterator->second.empty()) vertex.partners.erase(iterator);

@@ -32,9 +32,15 @@ class PairGraph {
   const Vertex& GetVertex(NodeId node) const { return vertices_[node]; }
   size_t GetDegree(NodeId node) const { return vertices_[node].partners.size(); }
   size_t GetSharedCount(NodeId first, NodeId second) const;
+  // Of the nodes that have a copy, rounded up.
+  size_t GetMeanCopyCount() const {
+    return holder_count_ == 0 ? 0 : (copy_count_ + holder_count_ - 1) / holder_count_;
+  }
 
  private:
   std::vector<Vertex> vertices_;
+  size_t copy_count_ = 0;    // Of all vertices.
+  size_t holder_count_ = 0;  // The vertices with a copy.
 };
 
 }  // namespace pairkv

@@ -6,6 +6,9 @@
 namespace pairkv {
 namespace {
 
+// A node of a small zone holds at most this multiple of the mean copy count to separate pairs.
+constexpr size_t kMaxZoneLoadFactor = 2;
+
 std::optional<NodeId> ChooseNewPartner(const PairGraph& graph, const ClusterView& view,
                                        NodeId source, NodeFilter filter) {
   BestNode<std::tuple<size_t, uint32_t, uint64_t>> best;
@@ -25,6 +28,15 @@ uint64_t HashNodes(NodeId first, NodeId second) {
   constexpr uint64_t kMultiplier = 0x9E3779B97F4A7C15;
   const uint64_t product = (uint64_t{first} << 32U | second) * kMultiplier;
   return (product ^ (product >> 29U)) * kMultiplier;
+}
+
+bool IsPreferredZone(const PairGraph& graph, const ClusterView& view, NodeId source,
+                     NodeId target) {
+  const NodeView& info = view.nodes[target];
+  if (!view.has_several_domains) return true;
+  return view.nodes[source].domain_hash != info.domain_hash &&
+         (!info.has_zone ||
+          graph.GetVertex(target).copy_count <= kMaxZoneLoadFactor * graph.GetMeanCopyCount());
 }
 
 std::optional<NodeId> ChoosePartner(const PairGraph& graph, const ClusterView& view, NodeId source,
@@ -59,8 +71,14 @@ std::optional<NodeId> ChooseLeastBusyPartner(const PairGraph& graph, const Clust
 
 std::optional<NodeId> ChooseTarget(const PairGraph& graph, const ClusterView& view, NodeId source,
                                    NodeFilter filter) {
-  const std::optional<NodeId> partner = ChoosePartner(graph, view, source, filter);
-  return partner ? partner : ChooseNewPartner(graph, view, source, filter);
+  const auto is_preferred = [&](NodeId node) {
+    return IsPreferredZone(graph, view, source, node) && filter(node);
+  };
+  for (const NodeFilter current_filter : {NodeFilter(is_preferred), filter}) {
+    if (const auto node = ChoosePartner(graph, view, source, current_filter)) return node;
+    if (const auto node = ChooseNewPartner(graph, view, source, current_filter)) return node;
+  }
+  return std::nullopt;
 }
 
 std::optional<std::pair<NodeId, NodeId>> ChooseInitialPair(const PairGraph& graph,
@@ -79,7 +97,8 @@ std::optional<std::pair<NodeId, NodeId>> ChooseInitialPair(const PairGraph& grap
   std::optional<NodeId> backup;
   if (graph.GetDegree(primary) < partner_count) {
     backup = ChooseNewPartner(graph, view, primary, [&](NodeId node) {
-      return is_eligible(node) && graph.GetDegree(node) < partner_count;
+      return is_eligible(node) && graph.GetDegree(node) < partner_count &&
+             IsPreferredZone(graph, view, primary, node);
     });
   }
   if (!backup) backup = ChooseTarget(graph, view, primary, is_eligible);

@@ -42,6 +42,10 @@ inline constexpr uint32_t kDefaultPartnerCount = 8;
 // Returns a pseudo-random number that breaks ties without favoring low node IDs.
 uint64_t HashNodes(NodeId first, NodeId second);
 
+// Returns false if the pair of `source` and `target` should be a last resort: they share a zone, or
+// that of `target` is so small that it cannot carry a copy of every bucket.
+bool IsPreferredZone(const PairGraph& graph, const ClusterView& view, NodeId source, NodeId target);
+
 // Returns the partner of `source` with the fewest copies among those that pass `filter`.
 std::optional<NodeId> ChoosePartner(const PairGraph& graph, const ClusterView& view, NodeId source,
                                     NodeFilter filter);
@@ -52,7 +56,8 @@ std::optional<NodeId> ChooseLeastBusyPartner(const PairGraph& graph, const Clust
                                              std::span<const TransferLoad> loads, NodeId source,
                                              NodeFilter filter);
 
-// Returns a node that passes `filter` to pair with `source`; an existing partner if there is one.
+// Returns a node that passes `filter` to pair with `source`. It prefers another zone, and then an
+// existing partner.
 std::optional<NodeId> ChooseTarget(const PairGraph& graph, const ClusterView& view, NodeId source,
                                    NodeFilter filter);
 

@@ -94,14 +94,15 @@ void Planner::Plan(const ClusterView& view, Time now) {
     const bool is_settled = ReconcileBucket(pass, entry->first, entry->second);
     entry = is_settled ? unsettled_.erase(entry) : std::next(entry);
   }
-  PlanReturns(pass);
+  const bool have_returns_started = PlanReturns(pass);
   // A role swap in this pass could fence a repaired bucket again before it has served.
   if (std::exchange(has_repaired_bucket_, false)) return;
   if (const std::optional<Move> move = hot_buckets_.PlanMove(state_.map(), graph_, view, now);
       move && TryStartMove(pass, *move)) {
     counters_.Increment("controller_hot_bucket_moves");
   }
-  if (!is_balanced_ && pass.can_place) Rebalance(pass);
+  // The rebalancer would fill a returning node with images of other buckets.
+  if (!is_balanced_ && pass.can_place && have_returns_started) Rebalance(pass);
 }
 
 void Planner::MeasureTransferLoads(const ClusterView& view) {
@@ -295,7 +296,9 @@ std::optional<NodeId> Planner::ChooseRepairTarget(const ClusterView& view, const
     if (best.node()) return best.node();
   }
   std::optional<NodeId> target =
-      ChooseLeastBusyPartner(graph_, view, transfer_loads_, source, accepts_suffix);
+      ChooseLeastBusyPartner(graph_, view, transfer_loads_, source, [&](NodeId node) {
+        return IsPreferredZone(graph_, view, source, node) && accepts_suffix(node);
+      });
   if (!target) target = ChooseTarget(graph_, view, source, accepts_suffix);
   if (!target) target = ChooseTarget(graph_, view, source, is_healthy);
   return target ? target : ChooseTarget(graph_, view, source, filter);
@@ -322,20 +325,39 @@ void Planner::AdvanceMove(const Pass& pass, const Route& route, Progress& progre
   }
 }
 
-void Planner::PlanReturns(const Pass& pass) {
+bool Planner::PlanReturns(const Pass& pass) {
+  using Outcome = ReturnPlanner::Outcome;
+  std::vector<uint32_t> move_counts(pass.view.nodes.size());
+  for (const auto& [bucket, progress] : unsettled_) {
+    const Route& route = state_.map().GetRoute(bucket);
+    if (!HasMove(route) && !progress.is_planned) continue;
+    ++move_counts[HasMove(route) ? route.move_source : route.primary.node];
+    ++move_counts[HasMove(route) ? route.move_target.node : route.backup.node];
+  }
+  const uint32_t slot_count = Rebalancer::GetSlotCount(graph_.GetMeanCopyCount());
+  bool have_all_started = true;
   returns_.PlanReturns(
       state_.map(), pass.view, pass.now, [&](const Route& route, ReturnPlanner::Action action) {
-        if (!state_.HasRoomForRoute()) return false;
+        if (!state_.HasRoomForRoute()) return Outcome::kStopped;
+        is_balanced_ = false;
         if (action == ReturnPlanner::Action::kReleaseBase) {
           SetRoute(route.RemoveBase());
-        } else {
-          counters_.Increment("controller_returns");
-          StartMove(pass, {route.bucket, route.primary.node, route.base.member.node},
-                    unsettled_[route.bucket]);
+          return Outcome::kDone;
         }
-        is_balanced_ = false;
-        return true;
+        const Move move{route.bucket, route.primary.node, route.base.member.node};
+        // While the backup is log-only, a return is the quickest way to a second complete copy.
+        if (!route.has_log_only_holder() &&
+            std::max(move_counts[move.source], move_counts[move.target]) >= slot_count) {
+          have_all_started = false;
+          return Outcome::kPostponed;
+        }
+        ++move_counts[move.source];
+        ++move_counts[move.target];
+        counters_.Increment("controller_returns");
+        StartMove(pass, move, unsettled_[route.bucket]);
+        return Outcome::kDone;
       });
+  return have_all_started;
 }
 
 void Planner::Rebalance(const Pass& pass) {

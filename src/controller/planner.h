@@ -73,7 +73,8 @@ class Planner {
   std::optional<NodeId> ChooseRepairTarget(const ClusterView& view, const Route& route,
                                            NodeId source, NodeFilter is_allowed) const;
   void AdvanceMove(const Pass& pass, const Route& route, Progress& progress);
-  void PlanReturns(const Pass& pass);
+  // Returns false if a return waits for others to finish.
+  bool PlanReturns(const Pass& pass);
   void Rebalance(const Pass& pass);
   // Returns false if the delta is full, the backup is log-only, or the target lacks the memory.
   bool TryStartMove(const Pass& pass, const Move& move);

@@ -47,9 +47,14 @@ Rebalancer::Rebalancer(const ClusterMap& map, const PairGraph& graph, const Memo
   });
   mean_copy_count_ =
       static_cast<uint32_t>(2 * map.bucket_count() / std::max<size_t>(usable_count, 1));
-  slot_count_ = std::clamp(mean_copy_count_ / kCopiesPerSlot, kMinSlotCount, kMaxSlotCount);
+  slot_count_ = GetSlotCount(mean_copy_count_);
   copy_threshold_ = 2 + mean_copy_count_ / kToleranceDivisor;
   primary_threshold_ = 2 + mean_copy_count_ / 2 / kToleranceDivisor;
+}
+
+uint32_t Rebalancer::GetSlotCount(size_t mean_copy_count) {
+  return std::clamp(static_cast<uint32_t>(mean_copy_count / kCopiesPerSlot), kMinSlotCount,
+                    kMaxSlotCount);
 }
 
 void Rebalancer::ReserveSlots(NodeId source, NodeId target) {
@@ -69,6 +74,7 @@ void Rebalancer::PlanMoves(StartMove start_move) {
   }
   if (!StartMoves(&Rebalancer::FindDemotedPairMove, view_.node_ids, start_move) ||
       !StartMoves(&Rebalancer::FindDrainMove, draining_nodes, start_move) ||
+      !StartMoves(&Rebalancer::FindSeparatingMove, receivers_, start_move) ||
       !StartMoves(&Rebalancer::FindCopyMove, receivers_, start_move) ||
       !StartMoves(&Rebalancer::FindPruneMove, receivers_, start_move)) {
     return;
@@ -114,6 +120,8 @@ bool Rebalancer::IsSurplusPair(NodeId first, NodeId second) const {
 std::optional<BucketId> Rebalancer::FindIdleBucket(NodeId first, NodeId second,
                                                    NodeId primary) const {
   const bool must_move = view_.nodes[second].is_draining ||
+                         (view_.has_several_domains &&
+                          view_.GetSeparation(first, second) != Separation::kIndependent) ||
                          (view_.nodes[first].is_demoted && view_.nodes[second].is_demoted);
   std::optional<BucketId> bucket_with_base;
   for (const BucketId bucket : graph_.GetVertex(first).partners.at(second)) {
@@ -164,10 +172,37 @@ std::optional<Move> Rebalancer::FindDrainMove(NodeId node) const {
     }
     // Waiting for the least loaded partner would send every copy to a node that is being refilled.
     std::optional<NodeId> target = ChoosePartner(graph_, view_, source, [&](NodeId candidate) {
-      return HasSlot(candidate) && is_eligible(candidate);
+      return HasSlot(candidate) && IsPreferredZone(graph_, view_, source, candidate) &&
+             is_eligible(candidate);
     });
     // This choice ignores slots: a busy partner is no reason to create a new pair.
     if (!target) target = ChooseTarget(graph_, view_, source, is_eligible);
+    if (target && HasSlot(*target)) return Move{*bucket, source, *target};
+  }
+  return std::nullopt;
+}
+
+// A pair shares a zone after a failover without another choice, and a host after a change of
+// labels.
+std::optional<Move> Rebalancer::FindSeparatingMove(NodeId source) const {
+  if (!HasSlot(source)) return std::nullopt;
+  for (const auto& entry : graph_.GetVertex(source).partners) {
+    const NodeId partner = entry.first;
+    const Separation separation = view_.GetSeparation(source, partner);
+    if (separation == Separation::kIndependent ||
+        (separation == Separation::kSameZone && !view_.has_several_domains)) {
+      continue;
+    }
+    const std::optional<BucketId> bucket = FindIdleBucket(source, partner);
+    if (!bucket) continue;
+    const auto is_eligible = [&](NodeId candidate) {
+      const NodeView& info = view_.nodes[candidate];
+      return view_.IsMoveTarget(source, candidate) && !info.is_slow && !info.is_demoted &&
+             (separation == Separation::kSameHost ||
+              IsPreferredZone(graph_, view_, source, candidate)) &&
+             HasRoom(candidate, *bucket, kFillRatios[0]);
+    };
+    const std::optional<NodeId> target = ChooseTarget(graph_, view_, source, is_eligible);
     if (target && HasSlot(*target)) return Move{*bucket, source, *target};
   }
   return std::nullopt;
@@ -190,6 +225,7 @@ std::optional<Move> Rebalancer::FindPruneMove(NodeId node) const {
   // Between surplus pairs buckets only move towards the larger one, which rules out a cycle.
   const std::optional<NodeId> target = ChoosePartner(graph_, view_, source, [&](NodeId candidate) {
     return candidate != donor && CanReceive(candidate) &&
+           view_.KeepsSeparation(source, donor, candidate) &&
            HasRoom(candidate, *bucket, kFillRatios[0]) && !view_.IsLinkCut(source, candidate) &&
            (!IsSurplusPair(source, candidate) ||
             graph_.GetSharedCount(source, candidate) >= shared_count);
@@ -247,7 +283,7 @@ std::optional<Move> Rebalancer::FindCopyMoveFrom(NodeId source, NodeId receiver)
   BestNode<std::pair<int64_t, int64_t>> donor;
   for (const auto& [partner, buckets] : graph_.GetVertex(source).partners) {
     if (GetCopyCount(partner) >= GetCopyCount(receiver) + copy_threshold_ &&
-        FindIdleBucket(source, partner)) {
+        view_.KeepsSeparation(source, partner, receiver) && FindIdleBucket(source, partner)) {
       donor.Offer(partner, {-int64_t{GetCopyCount(partner)}, -std::ssize(buckets)});
     }
   }

@@ -1,5 +1,5 @@
-// Finds planned moves that drain nodes, bound partner sets, and even out copies and primaries.
-// See journal/placement.md.
+// Finds planned moves that drain nodes, separate pairs, bound partner sets, and even out copies and
+// primaries. See journal/placement.md.
 #ifndef PAIRKV_CONTROLLER_REBALANCER_H_
 #define PAIRKV_CONTROLLER_REBALANCER_H_
 
@@ -27,9 +27,13 @@ class Rebalancer {
 
   using BucketFilter = absl::FunctionRef<bool(BucketId)>;
 
-  // A bucket that `is_pinned` moves only off a draining node, or off a pair of demoted nodes.
+  // A bucket that `is_pinned` moves only off a draining node, or off a pair that is demoted or in
+  // one zone.
   Rebalancer(const ClusterMap& map, const PairGraph& graph, const MemoryLedger& memory,
              const ClusterView& view, uint32_t partner_count, BucketFilter is_pinned);
+
+  // Returns the number of moves in which one node may take part at a time.
+  static uint32_t GetSlotCount(size_t mean_copy_count);
 
   // Counts a copy that is in progress against the limits of both nodes.
   void ReserveSlots(NodeId source, NodeId target);
@@ -41,6 +45,7 @@ class Rebalancer {
   bool StartMoves(MoveFinder finder, const std::vector<NodeId>& nodes, StartMove start_move);
   std::optional<Move> FindDemotedPairMove(NodeId source) const;
   std::optional<Move> FindDrainMove(NodeId node) const;
+  std::optional<Move> FindSeparatingMove(NodeId source) const;
   std::optional<Move> FindPruneMove(NodeId node) const;
   std::optional<Move> FindCopyMove(NodeId receiver) const;
   std::optional<Move> FindNewPairMove(NodeId receiver) const;

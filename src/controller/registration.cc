@@ -8,6 +8,7 @@
 #include "agent/messages.h"
 #include "common/label.h"
 #include "common/planted_bug.h"
+#include "protocol/failure_domain.h"
 
 namespace pairkv {
 namespace {
@@ -162,6 +163,10 @@ absl::Status CheckRegistration(const ClusterState& state,
                     "of at most {} bytes",
                     kMaxNodeId, kMaxLabelBytes));
   }
+  if (registration.zone().size() > kMaxZoneBytes) {
+    return absl::InvalidArgumentError(fmt::format("the zone has {} bytes; expected at most {}",
+                                                  registration.zone().size(), kMaxZoneBytes));
+  }
   const bool is_running = registration.incarnation() != 0;
   if (registration.cluster_id() != 0 && registration.cluster_id() != state.map().cluster_id()) {
     // A running node keeps serving: it is the store that has been wiped or exchanged.
@@ -216,8 +221,12 @@ std::string_view IssueIncarnation(ClusterState& state, const control::Registrati
   const std::string_view defect = FindDiskDefect(record, registration);
   if (!defect.empty()) record.set_first_trusted_incarnation(incarnation);
   RecordReplacedProcess(state, registration, record);
-  state.SetNodeInfo(
-      {node, 0, incarnation, true, registration.address(), ChooseHostLabel(state, registration)});
+  state.SetNodeInfo({.node = node,
+                     .incarnation = incarnation,
+                     .is_up = true,
+                     .address = registration.address(),
+                     .host = ChooseHostLabel(state, registration),
+                     .zone = registration.zone()});
   record.set_machine_id(registration.machine_id());
   record.set_node(node);
   record.set_process_id(registration.process_id());

@@ -17,7 +17,9 @@ void ReturnPlanner::PlanReturns(const ClusterMap& map, const ClusterView& view, 
     const Route& route = map.GetRoute(bucket);
     const std::optional<Action> action = ChooseAction(route, candidate, view, now);
     if (!action) continue;
-    if (!handler(route, *action)) return;
+    const Outcome outcome = handler(route, *action);
+    if (outcome == Outcome::kStopped) return;
+    if (outcome == Outcome::kPostponed) continue;
     (route.has_log_only_holder() ? candidate.has_moved_early : candidate.has_moved_late) = true;
   }
 }
@@ -35,7 +37,9 @@ std::optional<ReturnPlanner::Action> ReturnPlanner::ChooseAction(const Route& ro
       node.is_removed || node.is_draining || node.is_slow ||
       now - candidate.start_time >= base_retention_ ||
       (route.has_log_only_holder() ? candidate.has_moved_early : candidate.has_moved_late) ||
-      (node.is_usable && node.inventory != nullptr && (!has_copy || !view.CanPair(primary, base)));
+      (node.is_usable && node.inventory != nullptr &&
+       (!has_copy || !view.CanPair(primary, base))) ||
+      (!route.has_log_only_holder() && !view.KeepsSeparation(primary, route.backup.node, base));
   if (is_useless)
     return route.has_log_only_holder() ? std::nullopt : std::optional(Action::kReleaseBase);
   const bool is_healthy = node.is_responsive && node.cut_link_count == 0;

@@ -13,8 +13,9 @@ namespace pairkv {
 class ReturnPlanner {
  public:
   enum class Action { kMoveToBase, kReleaseBase };
-  // Returns false if it could not act, and no further action is possible in this pass.
-  using ActionHandler = absl::FunctionRef<bool(const Route&, Action)>;
+  // kPostponed leaves one bucket to a later pass, and kStopped all that remain.
+  enum class Outcome { kDone, kPostponed, kStopped };
+  using ActionHandler = absl::FunctionRef<Outcome(const Route&, Action)>;
 
   explicit ReturnPlanner(Duration base_retention) : base_retention_(base_retention) {}
 

@@ -84,6 +84,22 @@ std::string StateLog::DescribeInactivity() const {
 
 bool StateLog::IsRenewalDue() const { return runtime_.GetTime() - head_time_ >= kRenewalInterval; }
 
+void StateLog::RecordControllerLoss(SessionId session, bool has_lost_controller) {
+  if (!has_lost_controller) {
+    leaderless_sessions_.erase(session);
+  } else if (leaderless_sessions_.insert(session).second && poll_timer_.is_running() &&
+             HaveMostNodesLostLeader()) {
+    poll_timer_.Stop();
+    poll_timer_.Start({});
+  }
+}
+
+bool StateLog::HaveMostNodesLostLeader() const {
+  const auto node_count = std::ranges::count_if(
+      state_.records(), [](const auto& entry) { return !entry.second.is_removed(); });
+  return node_count > 0 && 2 * std::ssize(leaderless_sessions_) > node_count;
+}
+
 void StateLog::Poll() {
   store_->ReadRange({GetEntryKey(head_.next_entry()), std::string(kEndKey)},
                     [this](const auto& items) { OnRead(items); });
@@ -148,6 +164,7 @@ absl::Status StateLog::Follow(const std::vector<ConfigStore::Item>& items) {
 bool StateLog::ShouldTakeOver() const {
   // A leader at this controller's own address is an earlier process, or an ambiguous takeover.
   return head_value_.empty() || head_.leader_address() == options_.advertise_address ||
+         HaveMostNodesLostLeader() ||
          runtime_.GetTime() - unchanged_start_ >= takeover_timeout_ + GetStoreDelay() ||
          runtime_.GetTime() - isolation_start_ >= 2 * takeover_timeout_ + GetStoreDelay();
 }
@@ -189,7 +206,10 @@ void StateLog::AdoptHead(control::Head head, std::string value) {
   // A standby takes the store's speed from each new head.
   if (head.leader_address() != options_.advertise_address) swap_duration_ = {};
   has_live_leader_ |= !head_value_.empty();
+  const uint64_t old_term = GetHistoryPoint().term_id();
   head_ = std::move(head);
+  // A node that has not heard of the new leader either repeats its report within a second.
+  if (GetHistoryPoint().term_id() != old_term) leaderless_sessions_.clear();
   head_value_ = std::move(value);
   head_time_ = unchanged_start_ = runtime_.GetTime();
 }

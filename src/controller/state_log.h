@@ -10,6 +10,7 @@
 
 #include "controller/cluster_state.h"
 #include "controller/controller.h"
+#include "controller/session_server.h"
 
 namespace pairkv {
 
@@ -41,6 +42,8 @@ class StateLog {
   bool HasRecentLeadership() const;
   // True once this process has written a head, or has seen another one write.
   bool HasLiveLeader() const { return has_live_leader_; }
+  // A standby takes over once most nodes report that they have lost the leader.
+  void RecordControllerLoss(SessionId session, bool has_lost_controller);
   // Returns why HasRecentLeadership is false.
   std::string DescribeInactivity() const;
   bool CanAppend() const { return is_leader_ && !pending_; }
@@ -64,6 +67,7 @@ class StateLog {
   void Poll();
   void OnRead(const absl::StatusOr<std::vector<ConfigStore::Item>>& items);
   absl::Status Follow(const std::vector<ConfigStore::Item>& items);
+  bool HaveMostNodesLostLeader() const;
   bool ShouldTakeOver() const;
   void TakeOver();
   void AdoptHead(control::Head head, std::string value);
@@ -84,6 +88,7 @@ class StateLog {
   Time head_time_{};        // When head_ last changed.
   Time unchanged_start_{};  // Since when reads have succeeded and returned no newer head.
   Time isolation_start_{};  // Since when the leader has had under half of this standby's sessions.
+  absl::btree_set<SessionId> leaderless_sessions_;  // By their reports in the current term.
   Duration takeover_timeout_;
   Duration last_swap_duration_{};  // Of the last own swap that got an answer.
   Duration swap_duration_{};   // The shorter of the last two, since one may have included a pause.

@@ -128,6 +128,7 @@ ClusterStatus SummarizeCluster(const ClusterState& state, const ClusterView& vie
     node.state = GetNodeState(view.nodes[info.node], is_involved[info.node]);
     node.address = info.address;
     node.host = info.host;
+    node.zone = info.zone;
     node.partner_count = static_cast<uint32_t>(graph.GetDegree(info.node));
   }
   return status;
@@ -180,12 +181,21 @@ control::StatusReport EncodeStatus(const ClusterStatus& status) {
     entry.set_state(static_cast<uint32_t>(node.state));
     entry.set_address(node.address);
     entry.set_host(node.host);
+    entry.set_zone(node.zone);
     entry.set_primary_count(node.primary_count);
     entry.set_backup_count(node.backup_count);
     entry.set_partner_count(node.partner_count);
     entry.set_down_reason(node.down_reason);
     entry.set_slow_reason(node.slow_reason);
     entry.mutable_cut_peers()->Add(node.cut_peers.begin(), node.cut_peers.end());
+  }
+  for (const ZoneSummary& zone : status.zones) {
+    control::StatusReport::Zone& entry = *report.add_zones();
+    entry.set_name(zone.name);
+    entry.set_node_count(zone.node_count);
+    entry.set_up_node_count(zone.up_node_count);
+    entry.set_loss_problem(zone.loss_problem);
+    entry.set_problem(zone.problem);
   }
   for (const BucketRefusal& refusal : status.refusals) {
     control::StatusReport::Refusal& entry = *report.add_refusals();
@@ -235,7 +245,12 @@ ClusterStatus DecodeStatus(const control::StatusReport& report) {
                             node.partner_count(),
                             node.down_reason(),
                             node.slow_reason(),
-                            {node.cut_peers().begin(), node.cut_peers().end()}});
+                            {node.cut_peers().begin(), node.cut_peers().end()},
+                            node.zone()});
+  }
+  for (const auto& zone : report.zones()) {
+    status.zones.push_back({zone.name(), zone.node_count(), zone.up_node_count(),
+                            zone.loss_problem(), zone.problem()});
   }
   for (const auto& refusal : report.refusals()) {
     status.refusals.push_back({refusal.bucket(), refusal.is_lost(), refusal.reason()});

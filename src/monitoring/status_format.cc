@@ -87,11 +87,15 @@ std::vector<Table> BuildTables(const StatusReport& report) {
   std::reverse(failovers.rows.begin(), failovers.rows.end());
   failovers.rows.resize(std::min(failovers.rows.size(), kMaxListedFailoverCount));
   std::vector<Table> tables = {
-      BuildSummary(report), refusals, failovers,
+      BuildSummary(report),
+      refusals,
+      failovers,
       BuildTable("Hot keys", report["hot_keys"], {"writes_per_second", "node", "key"}),
+      BuildTable("Zones", report["zones"],
+                 {"name", "nodes", "up_nodes", "survives_loss", "loss_problem", "problem"}),
       BuildTable("Nodes", report["nodes"],
-                 {"id", "state", "address", "host", "primary_buckets", "backup_buckets", "keys",
-                  "data_bytes", "problem"})};
+                 {"id", "state", "address", "host", "zone", "primary_buckets", "backup_buckets",
+                  "keys", "data_bytes", "problem"})};
   Table& warnings = *tables.insert(tables.begin() + 1, {.title = "Warnings"});
   for (const StatusReport& warning : report.value("warnings", StatusReport::array())) {
     warnings.rows.push_back({FormatCell(warning)});

@@ -95,6 +95,7 @@ Json DescribeNode(const NodeSummary& node, const absl::StatusOr<NodeStatus>& sta
                {"state", GetNodeStateName(node.state)},
                {"address", node.address},
                {"host", node.host},
+               {"zone", node.zone.empty() ? Json() : Json(node.zone)},
                {"incarnation", node.incarnation},
                {"primary_buckets", node.primary_count},
                {"backup_buckets", node.backup_count},
@@ -156,9 +157,12 @@ StatusReport BuildStatusReport(const ClusterStatus& cluster,
       cluster.bucket_count > 0 && cluster.serving_bucket_count == cluster.bucket_count;
   const bool do_all_answer = std::all_of(node_statuses.begin(), node_statuses.end(),
                                          [](const auto& status) { return status.ok(); });
-  const bool has_faulty_node = std::ranges::any_of(cluster.nodes, [](const NodeSummary& node) {
-    return node.state == NodeState::kDown || !DescribeProblem(node).empty();
-  });
+  const bool has_faulty_node =
+      std::ranges::any_of(cluster.nodes,
+                          [](const NodeSummary& node) {
+                            return node.state == NodeState::kDown || !DescribeProblem(node).empty();
+                          }) ||
+      !std::ranges::all_of(cluster.zones, &std::string::empty, &ZoneSummary::problem);
   const char* health = has_controller && do_all_answer && !has_faulty_node ? "ok" : "degraded";
   if (!do_all_serve) health = "unavailable";
   if (!cluster.halt_reason.empty()) health = "halted";
@@ -186,7 +190,16 @@ StatusReport BuildStatusReport(const ClusterStatus& cluster,
                  {"hot_keys", ListHotKeys(node_statuses)},
                  {"recent_failovers", Json::array()},
                  {"refused_buckets", Json::array()},
+                 {"zones", Json::array()},
                  {"nodes", Json::array()}};
+  for (const ZoneSummary& zone : cluster.zones) {
+    report["zones"].push_back({{"name", zone.name},
+                               {"nodes", zone.node_count},
+                               {"up_nodes", zone.up_node_count},
+                               {"survives_loss", zone.loss_problem.empty()},
+                               {"loss_problem", zone.loss_problem},
+                               {"problem", zone.problem}});
+  }
   for (const FailoverSummary& failover : cluster.recent_failovers) {
     const std::tm start_time = fmt::gmtime(failover.start_unix_time_ms / 1000);
     report["recent_failovers"].push_back({{"time", fmt::format("{:%FT%TZ}", start_time)},

@@ -48,7 +48,8 @@ class NodeImpl final : public Node,
          options_.advertise_address.empty() ? options_.listen_address : options_.advertise_address,
          options_.host, options_.controller_addresses, options_.credentials.cluster_password,
          identity.cluster_id, identity.incarnation, log_->GetDurablePosition(),
-         options_.disk_origin, kMaxFormatVersion, options_.machine_id, identity.incarnation_tag},
+         options_.disk_origin, kMaxFormatVersion, options_.machine_id, identity.incarnation_tag,
+         options_.zone},
         map_, *this);
     return absl::OkStatus();
   }
@@ -159,6 +160,9 @@ class NodeImpl final : public Node,
       copies.push_back({bucket->id, bucket->position(), bucket->is_log_only});
     }
     return copies;
+  }
+  uint64_t GetRequestCount() const override {
+    return runtime_.counters().Get("requests") + runtime_.counters().Get("batched_reads");
   }
   MemoryUsage GetMemoryUsage() const override {
     return {memory_.budget().GetCapacityBytes(), buckets_.memory_bytes()};

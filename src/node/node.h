@@ -22,6 +22,7 @@ struct NodeOptions {
   std::string listen_address;
   std::string advertise_address;
   std::string host;
+  std::string zone;        // Optional.
   std::string machine_id;  // See Registration in agent/control.proto.
   std::vector<std::string> controller_addresses;
   Credentials credentials;

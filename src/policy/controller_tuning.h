@@ -33,9 +33,17 @@ struct ControllerTuning {
   // A node that comes up gets no planned move, and its delays do not count, for this long.
   Duration warm_up_duration = Milliseconds(500);
   Duration cut_link_retention = Milliseconds(4000);  // After the last report of the link.
+  // Most nodes of a zone have heard nothing from another for this long. It exceeds the time in
+  // which a lost datagram is repaired.
+  Duration zone_link_timeout = Milliseconds(160);
+  // A heartbeat that is this late, although the node's partners hear it, has lost a packet.
+  Duration min_retransmission_delay = Milliseconds(100);
 
   // NodeScores. The round trip is the 75th percentile of the nodes' heartbeat delays.
   RoundTripMultiple slow_delay{3, Milliseconds(5)};
+  // Instead, if that is lower, for a node of a large zone. The round trip is that of the other
+  // zones.
+  RoundTripMultiple slow_zone_delay{3, Milliseconds(15)};
   // A longer delay counts as this one, which makes most trades through the node late.
   Duration max_counted_delay = Milliseconds(45);
   // A delay of `max_counted_delay` above `slow_delay` adds 1 to the score in this time.
@@ -46,13 +54,17 @@ struct ControllerTuning {
   uint32_t nodes_per_exclusion = 5;
   // A node whose log grows faster has a bulk load or a copy, which would delay any node.
   double busy_log_bytes_per_second = 8e6;
+  // A node with more requests, and with 1.5 times those of the median node, is overloaded, not
+  // slow.
+  double busy_requests_per_second = 20'000;
 
   void RandomizeParameters(TuningRandomizer& randomizer) {
-    randomizer.ScaleParameters(
-        peer_timeout, idle_ping_interval, clients_per_report, heartbeat_interval, failure_timeout,
-        max_report_quorum, heartbeat_timeout, disk_stall_timeout, backoff_half_life,
-        warm_up_duration, cut_link_retention, slow_delay, max_counted_delay, score_rise_duration,
-        score_decay_duration, eviction_score, busy_log_bytes_per_second);
+    randomizer.ScaleParameters(peer_timeout, idle_ping_interval, clients_per_report,
+                               heartbeat_interval, failure_timeout, max_report_quorum,
+                               heartbeat_timeout, disk_stall_timeout, backoff_half_life,
+                               warm_up_duration, cut_link_retention, slow_delay, max_counted_delay,
+                               score_rise_duration, score_decay_duration, eviction_score,
+                               busy_log_bytes_per_second, zone_link_timeout, slow_zone_delay);
     randomizer.DrawParameter(exclusion_score, 1.0, 10.0);
     randomizer.DrawParameter(nodes_per_exclusion, 3, 20);
   }

@@ -1,6 +1,10 @@
 #include "policy/node_scores.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
+
+#include "absl/container/btree_set.h"
 
 namespace pairkv {
 namespace {
@@ -8,7 +12,9 @@ namespace {
 constexpr int kMeanSampleCount = 4;
 constexpr int kRelativeDelaySampleCount = 64;
 constexpr Duration kObservationLifetime = std::chrono::seconds(1);
+constexpr Duration kRequestRateDuration = std::chrono::milliseconds(250);
 constexpr Duration kPeakDecayDuration = std::chrono::seconds(8);
+constexpr double kOverloadRequestFactor = 1.5;  // Of the median node's rate.
 
 double ToSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
@@ -16,6 +22,27 @@ double ToSeconds(Duration duration) { return std::chrono::duration<double>(durat
 
 void NodeScores::AddNode(NodeId node, double excluded_score) {
   nodes_[node] = excluded_score > 0 && allows_exclusion_ ? Node{excluded_score, true} : Node{};
+}
+
+void NodeScores::SetDomain(NodeId node, uint64_t domain, bool has_zone) {
+  nodes_.at(node).domain = domain;
+  nodes_.at(node).has_zone = has_zone;
+}
+
+std::string NodeScores::DescribeSlowness(NodeId node) const {
+  const Node& state = nodes_.at(node);
+  if (!state.IsSlow()) return "";
+  if (!state.HasHighScore()) return "it is slow: clients report that it does not answer them";
+  const Duration delay = std::max(state.slow_delay, state.mean_delay);
+  return fmt::format(
+      "it is slow: its {} took {:.1f} ms, and the median delay is {:.1f} ms; score {:.1f}",
+      state.is_disk_slow ? "log writes" : "answers", 1000 * ToSeconds(delay),
+      1000 * ToSeconds(median_delay_), state.score);
+}
+
+Duration NodeScores::GetThreshold(const Node& state) const {
+  const auto zone = large_zones_.find(state.domain);
+  return zone == large_zones_.end() ? threshold_ : std::min(threshold_, zone->second.threshold);
 }
 
 void NodeScores::RecordClientReport(NodeId node, Time now) {
@@ -28,12 +55,25 @@ void NodeScores::RecordHeartbeat(NodeId node, const Heartbeat& heartbeat, bool i
   const Duration elapsed = heartbeat.time - previous.time;
   state.min_round_trip = std::min(state.min_round_trip, heartbeat.round_trip);
   Duration delay = heartbeat.round_trip - state.min_round_trip + heartbeat.other_delay;
-  if (delay > std::max(threshold_, tuning_.max_counted_delay / 2)) {
+  const Duration threshold = GetThreshold(state);
+  if (delay > std::max(threshold, tuning_.max_counted_delay / 2)) {
     state.stall_end_time = heartbeat.time + kObservationLifetime;
   }
   state.last_delay = delay;
   state.mean_delay +=
       (std::min(delay, tuning_.failure_timeout.max) - state.mean_delay) / kMeanSampleCount;
+  const Duration sync_age = heartbeat.other_delay - heartbeat.missed_delay;
+  state.mean_sync_age +=
+      (std::min(sync_age, tuning_.failure_timeout.max) - state.mean_sync_age) / kMeanSampleCount;
+  if (previous.request_count != 0 && heartbeat.request_count >= previous.request_count) {
+    const auto request_count =
+        static_cast<double>(heartbeat.request_count - previous.request_count);
+    state.requests_per_second += (request_count - state.requests_per_second * ToSeconds(elapsed)) /
+                                 ToSeconds(std::max(elapsed, kRequestRateDuration));
+  }
+  const bool is_overloaded =
+      state.requests_per_second > std::max(tuning_.busy_requests_per_second,
+                                           kOverloadRequestFactor * median_requests_per_second_);
   const double log_growth =
       static_cast<double>(heartbeat.log_position) - static_cast<double>(previous.log_position);
   if (log_growth > 0) state.write_end_time = heartbeat.time + kObservationLifetime;
@@ -41,30 +81,35 @@ void NodeScores::RecordHeartbeat(NodeId node, const Heartbeat& heartbeat, bool i
       std::clamp(heartbeat.other_delay, state.peak_other_delay, tuning_.max_counted_delay);
   const bool is_busy = log_growth > tuning_.busy_log_bytes_per_second * ToSeconds(elapsed);
   if (!is_scored) return;
-  if (previous.time < state.client_report_end_time) RaiseClientReportScore(state, elapsed, is_busy);
+  if (previous.time < state.client_report_end_time)
+    RaiseClientReportScore(state, elapsed, is_busy || is_overloaded);
   if (is_busy) return;
 
   delay -= std::min(heartbeat.round_trip - state.min_round_trip, heartbeat.copy_queue_delay);
+  if (is_overloaded) delay = sync_age;  // Its requests explain the rest.
   // An image counts as growth of the log only after the sync that it delays.
   Duration normal_sync_age = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(
       static_cast<double>(heartbeat.pending_image_bytes) / tuning_.busy_log_bytes_per_second));
-  if (sync_threshold_ > threshold_) {
+  if (sync_threshold_ > threshold) {
     // Idle nodes have no pending sync however slow their disks are, and so lower `threshold_`.
-    normal_sync_age += sync_threshold_ - threshold_;
+    normal_sync_age += sync_threshold_ - threshold;
   }
-  delay -= std::min(heartbeat.other_delay, normal_sync_age);
+  delay -= std::min({delay, heartbeat.other_delay, normal_sync_age});
   const Duration counted_delay = std::min(delay, tuning_.max_counted_delay);
   state.relative_delay +=
       (counted_delay - median_delay_ - state.relative_delay) / kRelativeDelaySampleCount;
-  if (counted_delay > threshold_) RaiseScore(node, ComputeIncrement(delay, elapsed));
+  if (counted_delay <= threshold) return;
+  state.slow_delay = state.mean_delay;
+  state.is_disk_slow = 2 * state.mean_sync_age > state.mean_delay;
+  RaiseScore(node, ComputeIncrement(delay, threshold, elapsed));
 }
 
-double NodeScores::ComputeIncrement(Duration delay, Duration elapsed) const {
+double NodeScores::ComputeIncrement(Duration delay, Duration threshold, Duration elapsed) const {
   const Duration counted_delay = std::min(delay, tuning_.max_counted_delay);
-  if (counted_delay <= threshold_) return 0;
+  if (counted_delay <= threshold) return 0;
   // A heartbeat is evidence only for the time that it waited. Further heartbeats follow at once.
   const Duration duration = std::min({elapsed, delay, tuning_.heartbeat_interval});
-  return ToSeconds(counted_delay - threshold_) / ToSeconds(tuning_.max_counted_delay) *
+  return ToSeconds(counted_delay - threshold) / ToSeconds(tuning_.max_counted_delay) *
          ToSeconds(duration) / ToSeconds(tuning_.score_rise_duration);
 }
 
@@ -78,7 +123,7 @@ void NodeScores::RaiseClientReportScore(Node& state, Duration elapsed, bool is_b
        std::count_if(nodes_.begin(), nodes_.end(), is_unreachable) >= GetExclusionLimit())) {
     return;
   }
-  state.client_report_score += ComputeIncrement(tuning_.max_counted_delay, elapsed);
+  state.client_report_score += ComputeIncrement(tuning_.max_counted_delay, threshold_, elapsed);
   if (state.client_report_score < 1) return;
   state.client_report_score = tuning_.exclusion_score;
   has_changed_ |= !std::exchange(state.is_unreachable_by_clients, true);
@@ -88,7 +133,7 @@ bool NodeScores::NeedsMoreSamples(NodeId node) const {
   const Node& state = nodes_.at(node);
   return !state.is_excluded && state.score < tuning_.exclusion_score - 0.1 &&
          (std::min(std::max(state.last_delay, state.mean_delay), tuning_.max_counted_delay) >
-              threshold_ ||
+              GetThreshold(state) ||
           (!state.is_unreachable_by_clients &&
            state.last_heartbeat.time < state.client_report_end_time));
 }
@@ -98,13 +143,24 @@ void NodeScores::RaiseScore(NodeId node, double increment) {
   const bool was_slow = state.IsSlow();
   state.score = std::min(state.score + increment, tuning_.exclusion_score);
   has_changed_ |= state.IsSlow() != was_slow;
-  if (state.is_excluded || state.score < 1 || !ReserveExclusion(state.score)) return;
+  if (!allows_exclusion_ || state.is_excluded || state.score < 1) return;
+  if (!IsInSlowZone(state) && !ReserveExclusion(state.score)) return;
   state.score = tuning_.exclusion_score;
   state.is_excluded = has_changed_ = true;
 }
 
+bool NodeScores::IsInSlowZone(const Node& state) const {
+  const auto zone = large_zones_.find(state.domain);
+  if (zone == large_zones_.end() || !zone->second.is_dispensable) return false;
+  int64_t slow_margin = 0;
+  for (const auto& [node, other] : nodes_) {
+    if (other.domain == state.domain) slow_margin += other.HasHighScore() ? 1 : -1;
+  }
+  return slow_margin > 0;
+}
+
 bool NodeScores::ReserveExclusion(double score) {
-  if (!allows_exclusion_ || nodes_.size() <= 2) return false;
+  if (nodes_.size() <= 2) return false;
   int64_t free_count = GetExclusionLimit();
   Node* lowest = nullptr;
   for (auto& [node, state] : nodes_) {
@@ -136,7 +192,44 @@ void NodeScores::UpdateSyncThreshold(Duration elapsed) {
   sync_threshold_ = tuning_.slow_delay.ToDuration(*median / 2);
 }
 
+void NodeScores::UpdateZoneThresholds(std::span<const NodeId> nodes,
+                                      std::span<const Duration> delays) {
+  absl::btree_map<uint64_t, int64_t> zone_sizes;
+  for (const auto& [node, state] : nodes_) {
+    if (state.has_zone) ++zone_sizes[state.domain];
+  }
+  large_zones_.clear();
+  for (const auto& [zone, size] : zone_sizes) {
+    if (size <= GetExclusionLimit()) continue;
+    std::vector<Duration> other_delays;
+    absl::btree_set<uint64_t> other_domains;
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      const uint64_t domain = nodes_.at(nodes[index]).domain;
+      if (domain == zone) continue;
+      other_delays.push_back(delays[index]);
+      other_domains.insert(domain);
+    }
+    if (other_delays.empty()) continue;
+    const auto upper_quartile = other_delays.begin() + (std::ssize(other_delays) - 1) * 3 / 4;
+    std::ranges::nth_element(other_delays, upper_quartile);
+    large_zones_[zone] = {tuning_.slow_zone_delay.ToDuration(*upper_quartile),
+                          other_domains.size() >= 2 && 2 * other_delays.size() > nodes_.size()};
+  }
+}
+
+void NodeScores::UpdateMedianRequestRate() {
+  std::vector<double> rates;
+  for (const auto& [node, state] : nodes_) {
+    if (!state.is_excluded) rates.push_back(state.requests_per_second);
+  }
+  if (rates.empty()) return;
+  const auto median = rates.begin() + (std::ssize(rates) - 1) / 2;
+  std::ranges::nth_element(rates, median);
+  median_requests_per_second_ = *median;
+}
+
 void NodeScores::UpdateScores(Duration elapsed, std::vector<Duration> delays) {
+  UpdateMedianRequestRate();
   UpdateSyncThreshold(elapsed);
   const double decrement = ToSeconds(elapsed) / ToSeconds(tuning_.score_decay_duration);
   for (auto& [node, state] : nodes_) {

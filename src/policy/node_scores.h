@@ -4,6 +4,8 @@
 #define PAIRKV_POLICY_NODE_SCORES_H_
 
 #include <algorithm>
+#include <span>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -21,6 +23,8 @@ struct Heartbeat {
   // The node's own copies explain this much of `round_trip`, and would delay any node as much.
   Duration copy_queue_delay{};
   uint64_t pending_image_bytes = 0;  // For which its log write may wait.
+  Duration missed_delay{};           // The partners' part of `other_delay`.
+  uint64_t request_count = 0;        // Since the node started.
 };
 
 // A score is the integral of the node's delay above a threshold, and falls at a constant rate. At 1
@@ -31,6 +35,8 @@ class NodeScores {
   struct Node {
     double score = 0;
     bool is_excluded = false;
+    uint64_t domain = 0;  // Identifies its zone, or else its host.
+    bool has_zone = false;
     // No server can verify a client's report, so reports have a score that excludes no node.
     double client_report_score = 0;
     // From a `client_report_score` of 1 until it is 0.
@@ -38,8 +44,13 @@ class NodeScores {
     // A heartbeat's delay is its round trip above this one, plus its other_delay.
     Duration min_round_trip = Duration::max();
     Duration last_delay{};
-    Duration mean_delay{};      // Of the last few heartbeats.
-    Duration relative_delay{};  // Above the median node's, over several seconds.
+    Duration mean_delay{};     // Of the last few heartbeats.
+    Duration mean_sync_age{};  // The part of `mean_delay` for which its log writes were pending.
+    // From the last heartbeat that raised the score. An excluded node may have no delay.
+    Duration slow_delay{};
+    bool is_disk_slow = false;
+    double requests_per_second = 0;  // Of the last few heartbeats.
+    Duration relative_delay{};       // Above the median node's, over several seconds.
     Heartbeat last_heartbeat;
     Duration peak_other_delay{};  // Decays within seconds.
     Time client_report_end_time = Time::min();
@@ -61,6 +72,9 @@ class NodeScores {
 
   // Each `node` below was added.
   const Node& GetNode(NodeId node) const { return nodes_.at(node); }
+  void SetDomain(NodeId node, uint64_t domain, bool has_zone);
+  // Returns an empty string unless `node` is slow.
+  std::string DescribeSlowness(NodeId node) const;
   // Unless `is_scored`, `heartbeat` only updates the node's delays.
   void RecordHeartbeat(NodeId node, const Heartbeat& heartbeat, bool is_scored);
   // The process of `node` answers again after it was evicted.
@@ -73,6 +87,9 @@ class NodeScores {
   // Lowers the scores by `elapsed`, and sets the threshold from the current `delays` of the nodes
   // that hold buckets.
   void UpdateScores(Duration elapsed, std::vector<Duration> delays);
+  // A large zone would set that threshold itself, so it is also compared with the other zones.
+  // `delays` has one value for each of `nodes`.
+  void UpdateZoneThresholds(std::span<const NodeId> nodes, std::span<const Duration> delays);
   int64_t GetExclusionLimit() const {
     return std::max<int64_t>(std::ssize(nodes_) / tuning_.nodes_per_exclusion, 1);
   }
@@ -81,10 +98,19 @@ class NodeScores {
   bool TakeChange() { return std::exchange(has_changed_, false); }
 
  private:
+  struct Zone {
+    Duration threshold{};
+    bool is_dispensable = false;  // Most nodes are outside it, in at least two other domains.
+  };
+
+  Duration GetThreshold(const Node& state) const;
+  // Returns true if `state` is in a dispensable zone of which most nodes have a high score.
+  bool IsInSlowZone(const Node& state) const;
+  void UpdateMedianRequestRate();
   void RaiseScore(NodeId node, double increment);
   void RaiseClientReportScore(Node& state, Duration elapsed, bool is_busy);
   // Returns the score that a heartbeat with `delay` adds, `elapsed` after the previous one.
-  double ComputeIncrement(Duration delay, Duration elapsed) const;
+  double ComputeIncrement(Duration delay, Duration threshold, Duration elapsed) const;
   void UpdateSyncThreshold(Duration elapsed);
   // Returns false if the limit is reached, and every excluded node was slow too recently to make
   // room for one with `score`.
@@ -93,6 +119,8 @@ class NodeScores {
   const ControllerTuning& tuning_;
   const bool allows_exclusion_;
   absl::btree_map<NodeId, Node> nodes_;
+  absl::btree_map<uint64_t, Zone> large_zones_;  // Those with more nodes than the exclusion limit.
+  double median_requests_per_second_ = 0;
   Duration median_delay_{};
   Duration threshold_ = Duration::max();
   Duration sync_threshold_{};  // A pending sync of this age is normal among the nodes that write.

@@ -5,6 +5,8 @@
 #include <set>
 #include <string_view>
 
+#include "replication/reserve_shares.h"
+
 namespace pairkv {
 namespace {
 
@@ -59,15 +61,7 @@ void MemoryLimiter::MeasureOverhead() {
 void MemoryLimiter::UpdateReserve() {
   const NodeInfo* self = map_.FindNode(node_);
   if (self == nullptr) return;
-  // A node that is down counts too, because the reserve is for its data. A removed one has no host.
-  std::map<std::string_view, size_t> counts_by_host;
-  for (const NodeInfo& info : map_.nodes()) {
-    if (!info.host.empty() && info.host != self->host) ++counts_by_host[info.host];
-  }
-  std::vector<size_t> node_counts = {
-      static_cast<size_t>(std::ranges::count(map_.nodes(), self->host, &NodeInfo::host))};
-  for (const auto& [host, count] : counts_by_host) node_counts.push_back(count);
-  shares_ = ComputeBucketShares(node_counts, /*own_index=*/0);
+  shares_ = ComputeReserveShares(map_.nodes(), *self);
   UpdateBudget();
 }
 

@@ -1,6 +1,7 @@
 #include "tests/simulation/cluster/faults.h"
 
 #include <algorithm>
+#include <set>
 
 namespace pairkv {
 namespace {
@@ -261,6 +262,45 @@ Callback Faults::SplitNetwork(SimProgram& /*target*/) {
   random_.Shuffle(side);
   side.resize(random_.DrawInteger(1, side.size() / 2));
   return BlockPaths(side, ListOtherHosts(side), /*allows_one_way=*/true);
+}
+
+std::vector<HostIndex> Faults::ListZoneHosts(const std::string& zone) {
+  std::set<HostIndex> hosts;
+  for (const auto* group : {&cluster_.nodes(), &cluster_.controllers()}) {
+    for (const SimProgram* program : *group) {
+      if (program->zone == zone) hosts.insert(program->host);
+    }
+  }
+  return {hosts.begin(), hosts.end()};
+}
+
+Callback Faults::CutZonePower(SimProgram& target) {
+  return target.zone.empty() ? nullptr : CutPowerOfHosts(ListZoneHosts(target.zone));
+}
+
+Callback Faults::IsolateZone(SimProgram& target) {
+  if (target.zone.empty()) return nullptr;
+  const std::vector<HostIndex> side = ListZoneHosts(target.zone);
+  std::vector<HostIndex> others = ListOtherHosts(side);
+  if (random_.DrawBool(0.5)) std::erase(others, cluster_.config().host());
+  return BlockPaths(side, others, /*allows_one_way=*/true);
+}
+
+Callback Faults::CutZoneLink(SimProgram& target) {
+  const std::string& other_zone = random_.DrawElement(cluster_.nodes())->zone;
+  if (target.zone.empty() || other_zone == target.zone) return nullptr;
+  return BlockPaths(ListZoneHosts(target.zone), ListZoneHosts(other_zone), /*allows_one_way=*/true);
+}
+
+Callback Faults::SlowZoneDisks(SimProgram& target) {
+  if (target.zone.empty()) return nullptr;
+  std::vector<Callback> undos;
+  for (SimProgram* node : cluster_.nodes()) {
+    if (node->zone == target.zone) undos.push_back(SlowDisk(*node));
+  }
+  return [undos = std::move(undos)]() mutable {
+    for (Callback& undo : undos) undo();
+  };
 }
 
 Callback Faults::ResetConnections(SimProgram& target) {

@@ -77,6 +77,12 @@ class Faults {
   // A partition that is not transitive, so that its processes keep different maps.
   Callback CutRandomLinks(SimProgram& target);
   Callback SplitNetwork(SimProgram& target);
+  // These four affect the zone of `target`, with its controller.
+  Callback CutZonePower(SimProgram& target);
+  // The zone's controller may still reach the configuration store.
+  Callback IsolateZone(SimProgram& target);
+  Callback CutZoneLink(SimProgram& target);
+  Callback SlowZoneDisks(SimProgram& target);
   Callback ResetConnections(SimProgram& target);
   Callback DelayNetwork(SimProgram& target);
   Callback DisturbDatagrams(SimProgram& target);
@@ -106,6 +112,7 @@ class Faults {
                       bool allows_one_way);
   Callback CutPowerOfHosts(std::vector<HostIndex> hosts);
   std::vector<HostIndex> ListOtherHosts(const std::vector<HostIndex>& hosts);
+  std::vector<HostIndex> ListZoneHosts(const std::string& zone);
   void RepeatCommand(void (AdminClient::*command)(NodeId, AdminClient::CommandCallback),
                      NodeId node);
 

@@ -37,6 +37,7 @@ SimClusterOptions DrawClusterOptions(SimRandom& random, FaultProfile profile) {
   const bool shares_hosts = profile != FaultProfile::kSingle && random.DrawBool(0.25);
   options.host_count =
       shares_hosts ? random.DrawInteger(3, options.node_count) : options.node_count;
+  options.zone_count = random.DrawElement<size_t>({0, 0, 0, 2, 3, 3});
   options.controller_count = random.DrawInteger(1, 3);
   options.client_count = random.DrawInteger(2, 4);
   options.bucket_count = random.DrawElement<uint32_t>({2, 4, 8, 16, 32});
@@ -74,6 +75,7 @@ SimClusterOptions DrawClusterOptions(SimRandom& random, FaultProfile profile) {
 SimClusterOptions ResetProductOptions(const SimClusterOptions& drawn) {
   return {.node_count = drawn.node_count,
           .host_count = drawn.host_count,
+          .zone_count = drawn.zone_count,
           .controller_count = drawn.controller_count,
           .client_count = drawn.client_count,
           .bucket_count = drawn.bucket_count,

@@ -71,6 +71,9 @@ SimProgram& SimCluster::AddProgram(SimProgram::Kind kind, std::optional<size_t> 
   program.host_name =
       is_node ? fmt::format("host{}", node_host.value_or(program.index)) : program.name;
   program.host = network_.ResolveHost(program.host_name);
+  if (!is_client && options_.zone_count > 0) {
+    program.zone = fmt::format("zone{}", node_host.value_or(program.index) % options_.zone_count);
+  }
   program.tuning = options_.randomizes_tuning
                        ? GenerateRandomTuning([this] { return simulation_.random().DrawBits(); })
                        : options_.tuning;
@@ -91,6 +94,7 @@ SimProgram& SimCluster::ReplaceNode(SimProgram& node) {
   successor.name = node.name + "+";
   successor.host_name = fmt::format("replacement{}", programs_.size());
   successor.host = network_.ResolveHost(successor.host_name);
+  successor.zone = node.zone;
   successor.tuning = node.tuning;
   successor.storage = std::make_unique<SimStorage>(simulation_, options_.storage);
   successor.last_incarnation = std::max(
@@ -182,6 +186,7 @@ absl::Status SimCluster::CreateInstance(SimProgram& program) {
                            .listen_address = address,
                            .advertise_address = address,
                            .host = program.host_name,
+                           .zone = program.zone,
                            .controller_addresses = ListNativeAddresses(controllers_),
                            .log = options_.log,
                            .disk_origin = {.files_id = program.storage->files_id(),

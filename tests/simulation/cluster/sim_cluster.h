@@ -25,6 +25,7 @@ inline constexpr size_t kParallelConfirmationClient = 2;
 struct SimClusterOptions {
   size_t node_count = 5;
   size_t host_count = 5;  // For the initial nodes. Every other process has a host of its own.
+  size_t zone_count = 0;  // Unless 0, the hosts of nodes and of controllers take turns.
   size_t controller_count = 3;
   size_t client_count = 3;
   uint32_t bucket_count = 16;
@@ -54,6 +55,7 @@ struct SimProgram {
   uint32_t index = 0;  // The node ID of a node.
   std::string name;
   std::string host_name;
+  std::string zone;  // Empty for a client, and without zones.
   HostIndex host = 0;
   Tuning tuning;
   size_t memory_limit_bytes = kUnlimitedMemoryBytes;  // Of a node, from its next start.

@@ -163,8 +163,11 @@ TEST(CommonTtlScenario, UnlockedReadFindsNoKeyThatAnEarlierWriteSawExpire) {
   const auto& pipeline = scenario.StartCall(
       0, {{.code = OpCode::kDelete, .key = keys[0]}, MakeGet(keys[1])}, {.validates_reads = true});
   int vote_count = 0;
-  scenario.RunUntilFrame(  // The third vote is that of the validation.
-      [&](const SimFrame& frame) { return frame.type == MessageType::kVote && ++vote_count == 3; },
+  const std::string reader = scenario.GetPrimary(keys[1]).name;
+  scenario.RunUntilFrame(  // The second vote of the read is that of the validation.
+      [&](const SimFrame& frame) {
+        return frame.type == MessageType::kVote && frame.sender == reader && ++vote_count == 2;
+      },
       FrameAction::kHold);
   scenario.cluster().RunFor(110ms);
   scenario.network().ReleaseHeldFrames();

@@ -45,17 +45,20 @@ std::vector<Operation> MakeTrade(const std::vector<std::string>& keys) {
 }
 
 Scenario::Scenario(uint32_t bucket_count, OneRoundOptions one_round, uint32_t max_format_version)
+    : Scenario(SimClusterOptions{.node_count = kNodeCount,
+                                 .host_count = kNodeCount,
+                                 .bucket_count = bucket_count,
+                                 .one_round = one_round,
+                                 .max_format_version = max_format_version}) {}
+
+Scenario::Scenario(const SimClusterOptions& options)
     : simulation_(MakeSimulation()),
       log_capture_(simulation_),
-      cluster_(simulation_, {.node_count = kNodeCount,
-                             .host_count = kNodeCount,
-                             .bucket_count = bucket_count,
-                             .one_round = one_round,
-                             .max_format_version = max_format_version}),
+      cluster_(simulation_, options),
       workload_(cluster_, {}) {
   const absl::Status status = WaitForCheck(cluster_, CheckConverged, kRecoveryTimeout);
   PAIRKV_CHECK(status.ok(), "{}", status.ToString());
-  if (one_round.max_load > 0) ConnectClients();
+  if (options.one_round.max_load > 0) ConnectClients();
   // Lets the clients fetch the map, and the controller leave its start-up phase.
   cluster_.RunFor(std::chrono::seconds(2));
 }

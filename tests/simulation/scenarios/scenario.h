@@ -43,6 +43,7 @@ class Scenario {
   // Unless `one_round` is kTwoRounds, the clients are connected to every primary.
   explicit Scenario(uint32_t bucket_count = kDefaultBucketCount, OneRoundOptions one_round = {},
                     uint32_t max_format_version = kMaxFormatVersion);
+  explicit Scenario(const SimClusterOptions& options);
   explicit Scenario(OneRoundOptions one_round) : Scenario(kDefaultBucketCount, one_round) {}
 
   SimCluster& cluster() { return cluster_; }

@@ -37,7 +37,8 @@ ModelNode::ModelNode(ModelCluster& cluster, NodeId node, ModelDisk initial_disk,
                                 {},
                                 cluster.node_format_version,
                                 /*machine_id=*/"",
-                                disk.incarnation_tag},
+                                disk.incarnation_tag,
+                                cluster.GetZone(node)},
                                map, *this);
 }
 
@@ -317,6 +318,10 @@ Duration ModelCluster::RunUntilEvacuated(NodeId node) {
       return !IsInvolved(route, node);
     });
   });
+}
+
+std::string ModelCluster::GetZone(NodeId node) const {
+  return zone_count == 0 ? "" : fmt::format("zone{}", node / options.nodes_per_host % zone_count);
 }
 
 uint64_t ModelCluster::GetControllerCounter(std::string_view name) {

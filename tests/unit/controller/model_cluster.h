@@ -81,6 +81,7 @@ struct ModelOptions {
   uint32_t bucket_count = 64;
   uint32_t partner_count = 16;
   uint32_t nodes_per_host = 1;
+  uint32_t zone_count = 0;  // Unless 0, host N is in "zone" + N % zone_count.
   bool monitors_peers = true;
   bool drains_slow_nodes = true;
   uint64_t seed = 1;
@@ -121,6 +122,8 @@ class ModelCluster {
   Duration RunUntilBalanced();
   Duration RunUntilEvacuated(NodeId node);
   uint64_t GetControllerCounter(std::string_view name);
+  // Returns an empty string without zones.
+  std::string GetZone(NodeId node) const;
 
   const ModelOptions options;
   const ControllerTuning tuning;
@@ -128,6 +131,7 @@ class ModelCluster {
   uint32_t controller_format_version = options.max_format_version;
   uint32_t node_format_version = options.max_format_version;
   bool drains_slow_nodes = options.drains_slow_nodes;
+  uint32_t zone_count = options.zone_count;
   Simulation simulation;
   SimNetwork network;
   SimConfigService store;

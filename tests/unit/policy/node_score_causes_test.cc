@@ -21,6 +21,7 @@ class NodeScoreCausesTest : public testing::Test {
     bool is_reported_by_clients = false;
     Duration copy_queue_delay{};
     uint64_t pending_image_bytes = 0;
+    uint64_t requests_per_step = 0;
   };
 
   NodeScoreCausesTest() {
@@ -40,7 +41,8 @@ class NodeScoreCausesTest : public testing::Test {
         const LogPosition position = state.last_heartbeat.log_position + load.log_bytes_per_step;
         scores_.RecordHeartbeat(node,
                                 {now_, load.round_trip, sync_age, position, load.copy_queue_delay,
-                                 load.pending_image_bytes},
+                                 load.pending_image_bytes, /*missed_delay=*/{},
+                                 state.last_heartbeat.request_count + load.requests_per_step},
                                 /*is_scored=*/true);
         delays.push_back(state.mean_delay);
       }
@@ -53,6 +55,18 @@ class NodeScoreCausesTest : public testing::Test {
   Time now_{};
   std::array<Load, kNodeCount> loads_;
 };
+
+TEST_F(NodeScoreCausesTest, NodeWithFarMoreRequestsIsSlowOnlyByItsDisk) {
+  for (Load& load : loads_) load.requests_per_step = 1000;
+  loads_[0].requests_per_step = loads_[1].requests_per_step = 5000;
+  RunFor(1s);
+  loads_[0].round_trip = loads_[2].round_trip = 40ms;
+  loads_[1].sync_duration = 80ms;
+  RunFor(5s);
+  EXPECT_FALSE(scores_.GetNode(0).IsSlow());
+  EXPECT_TRUE(scores_.GetNode(1).IsSlow());
+  EXPECT_TRUE(scores_.GetNode(2).IsSlow());
+}
 
 TEST_F(NodeScoreCausesTest, OnlyTheDelayBeyondANodesOwnCopiesCounts) {
   loads_[0] = {.round_trip = 20ms, .copy_queue_delay = 20ms};
