@@ -220,8 +220,9 @@ TEST(RestoreScenario, MergedBlocksThatWerePreparedReplayTheirResults) {
   source.Read(keys[0]);
   source.cluster().RunFor(seconds(1));
   const std::vector<Operation> blocks = {MakeIncrement(keys[0], 5), MakeIncrement(keys[1], 7)};
+  // A held frame would also hold the batches behind it, for which the backup waits.
   source.cluster().set_frame_hook([](const SimFrame& frame) {
-    return frame.type == MessageType::kDecision ? FrameAction::kHold : FrameAction::kDeliver;
+    return frame.type == MessageType::kDecision ? FrameAction::kDrop : FrameAction::kDeliver;
   });
   const std::vector<TokenBlock> token_blocks = {{"first", 0, 1}, {"second", 1, 1}};
   const CallOptions options{.single_attempt = true, .token_blocks = token_blocks};
