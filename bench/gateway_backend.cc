@@ -17,6 +17,9 @@ namespace {
 constexpr size_t kMaxConnectionCount = 64;
 // The commands of a block before its operations: TXN.ID.
 constexpr size_t kPrefixCommandCount = 1;
+// A write with an unknown outcome is resent, as an application would.
+constexpr int kMaxSendCount = 4;
+constexpr Duration kResendInterval = std::chrono::milliseconds(100);
 
 using Type = resp::Value::Type;
 
@@ -134,12 +137,8 @@ class GatewayBackend final : public Backend {
     }
     const std::string token = fmt::format("{{{}}}{:x}-{:x}", ChooseTokenTag(request.operations),
                                           token_prefix_, ++token_count_);
-    pipeline.Send({"MULTI"}, true, IgnoreReply);
-    pipeline.Send({"TXN.ID", token}, true, IgnoreReply);
-    for (const Operation& operation : request.operations) QueueOperation(operation, pipeline);
-    pipeline.Send({"EXEC"}, true, [done = std::move(done)](const resp::Value& reply) mutable {
-      done(ConvertExecReply(reply));
-    });
+    SendWrite({&pipeline, std::move(request.operations), token, runtime_.GetUnixTimeMs(),
+               std::move(done)});
   }
 
   size_t GetPartitionCount() const override { return native_->GetPartitionCount(); }
@@ -152,16 +151,57 @@ class GatewayBackend final : public Backend {
   }
 
  private:
+  struct Write {
+    RespPipeline* pipeline = nullptr;
+    std::vector<Operation> operations;
+    std::string token;
+    int64_t issue_time_ms = 0;
+    ResultCallback done;
+    int send_count = 0;
+  };
+
+  void SendWrite(Write write) {
+    RespPipeline& pipeline = *write.pipeline;
+    pipeline.Send({"MULTI"}, true, IgnoreReply);
+    pipeline.Send({"TXN.ID", write.token, "ISSUED", std::to_string(write.issue_time_ms)}, true,
+                  IgnoreReply);
+    for (const Operation& operation : write.operations) QueueOperation(operation, pipeline);
+    pipeline.Send({"EXEC"}, true,
+                  [this, write = std::move(write)](const resp::Value& reply) mutable {
+                    Result result = ConvertExecReply(reply);
+                    if (!result.is_unknown() || ++write.send_count == kMaxSendCount)
+                      return write.done(std::move(result));
+                    unknown_writes_.push_back(std::move(write));
+                    resend_timer_.Start(kResendInterval);
+                  });
+  }
+
+  void ResendWrites() {
+    for (Write& write : std::exchange(unknown_writes_, {})) {
+      RestoreConnection(*write.pipeline);
+      SendWrite(std::move(write));
+    }
+  }
+
+  RespPipeline& RestoreConnection(RespPipeline& pipeline) {
+    if (pipeline.Reconnect()) Authenticate(pipeline);
+    return pipeline;
+  }
+
+  void Authenticate(RespPipeline& pipeline) {
+    if (!password_.empty()) pipeline.Send({"AUTH", password_}, false, IgnoreReply);
+  }
+
   RespPipeline& ChooseConnection() {
     const auto idle = std::find_if(pool_.begin(), pool_.end(),
                                    [](const auto& pipeline) { return pipeline->IsIdle(); });
-    if (idle != pool_.end()) return **idle;
+    if (idle != pool_.end()) return RestoreConnection(**idle);
     if (pool_.size() == kMaxConnectionCount) {
       return *pool_[runtime_.GenerateRandom() % pool_.size()];
     }
     RespPipeline& pipeline =
         *pool_.emplace_back(std::make_unique<RespPipeline>(runtime_, "gateway", address_, false));
-    if (!password_.empty()) pipeline.Send({"AUTH", password_}, false, IgnoreReply);
+    Authenticate(pipeline);
     return pipeline;
   }
 
@@ -172,6 +212,8 @@ class GatewayBackend final : public Backend {
   const uint64_t token_prefix_;
   uint64_t token_count_ = 0;
   std::vector<std::unique_ptr<RespPipeline>> pool_;
+  std::vector<Write> unknown_writes_;
+  Timer resend_timer_{runtime_, [this] { ResendWrites(); }};
 };
 
 }  // namespace

@@ -11,13 +11,24 @@ constexpr Duration kStallTimeout = std::chrono::seconds(10);
 
 RespPipeline::RespPipeline(Runtime& runtime, std::string_view server_name,
                            const std::string& address, bool is_synced)
-    : description_(fmt::format("{} at {}", server_name, address)),
+    : runtime_(runtime),
+      address_(address),
+      description_(fmt::format("{} at {}", server_name, address)),
       is_synced_(is_synced),
-      connection_(runtime.Connect(address)),
       batch_timer_(runtime, [this] { connection_ ? SendBatch() : FailCommands(); }),
       progress_timer_(runtime, [this] { CheckProgress(); }) {
+  Reconnect();
+}
+
+bool RespPipeline::Reconnect() {
+  if (connection_ != nullptr || !IsIdle()) return false;
+  connection_ = runtime_.Connect(address_);
   connection_->SetHandler(this);
+  batch_.Clear();
+  sent_count_ = 0;
+  has_progressed_ = true;
   progress_timer_.Start(kStallTimeout);
+  return true;
 }
 
 void RespPipeline::Send(absl::Span<const std::string_view> command, bool is_write,

@@ -1,4 +1,4 @@
-// One pipelined connection to a Valkey server or a gateway. It does not reconnect.
+// One pipelined connection to a Valkey server or a gateway.
 #ifndef PAIRKV_BENCH_RESP_PIPELINE_H_
 #define PAIRKV_BENCH_RESP_PIPELINE_H_
 
@@ -27,8 +27,9 @@ class RespPipeline final : private Connection::Handler {
                bool is_synced);
 
   void Send(absl::Span<const std::string_view> command, bool is_write, ReplyCallback done);
-  // Returns true if the connection is open, and no command awaits a reply.
-  bool IsIdle() const { return connection_ != nullptr && commands_.empty(); }
+  bool IsIdle() const { return commands_.empty(); }
+  // Returns false, and does nothing, unless the connection has failed and all commands have ended.
+  bool Reconnect();
 
  private:
   struct Command {
@@ -47,6 +48,8 @@ class RespPipeline final : private Connection::Handler {
   void CheckProgress();
   void FailCommands();
 
+  Runtime& runtime_;
+  const std::string address_;
   std::string description_;
   bool is_synced_;
   std::unique_ptr<Connection> connection_;  // Null after a failure.

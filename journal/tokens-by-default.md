@@ -73,3 +73,16 @@ A paused gateway found a connection's commands and its end together, and ran the
 had long sent again. The poller now reports `EPOLLRDHUP` with the input, and no write starts after it. A half-close
 looks the same, so `nc -N` can get `-TRYAGAIN` for a write; reads still run. Telling the two apart by the age of the
 input would be another guess about timeouts.
+
+## A failed check and go-redis
+
+go-redis 9.24 discards its connection after any error of `EXEC` but `-EXECABORT`, and a failed check is an everyday result.
+
+| Option | Verdict |
+| --- | --- |
+| `-EXECABORT CHECKFAILED` for all | Breaks every program that follows the docs, for one library's gain |
+| An array of errors | ioredis does not throw for it, so a program would take the trade for committed |
+| A command that opts in | go-redis stays slow by default |
+| **The prefix for connections that announce go-redis 9.24 or later** | Chosen. The library sends `CLIENT SETINFO` by itself, and either reply is true |
+
+go-redis itself was not run: the test sends its handshake.

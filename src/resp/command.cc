@@ -8,6 +8,7 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/escaping.h"
+#include "absl/strings/str_split.h"
 #include "common/integer_text.h"
 #include "resp/errors.h"
 
@@ -39,6 +40,13 @@ const CommandSpec* CommandTable::FindCommand(std::string_view name) const {
   std::transform(name.begin(), name.end(), lower_name.begin(), ToLower);
   const auto iterator = commands_by_name_.find(std::string_view(lower_name.data(), name.size()));
   return iterator == commands_by_name_.end() ? nullptr : iterator->second;
+}
+
+bool SessionState::NeedsExecAbort() const {
+  if (!library_name.starts_with("go-redis")) return false;
+  const std::pair<std::string, std::string> numbers = absl::StrSplit(library_version, '.');
+  return std::pair(ParseInteger(numbers.first).value_or(0),
+                   ParseInteger(numbers.second).value_or(0)) >= std::pair<int64_t, int64_t>(9, 24);
 }
 
 bool ServerState::NeedsSuspectBucket(const Plan& plan) const {

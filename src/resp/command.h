@@ -45,6 +45,8 @@ struct SessionState {
   bool has_seen_multi = false;
   bool is_inside_block_remainder = false;  // From a command that shows this, to EXEC or DISCARD.
 
+  // From release 9.24, go-redis discards its connection after any error of EXEC but -EXECABORT.
+  bool NeedsExecAbort() const;
   void EndTransaction() {
     transaction.reset();
     is_transaction_aborted = false;

@@ -43,6 +43,10 @@ void AddStep(CommandContext& context, size_t first_operation) {
       context.Fail(kTransactionTooLargeError);
     plan.value_count += ReturnsValue(operation) ? 1 : 0;
     plan.has_writes |= IsWrite(operation.code);
+    if (!plan.is_multi || !IsCheck(operation.code)) continue;
+    CheckTarget& target = plan.check_targets.emplace_back(
+        CheckTarget{static_cast<size_t>(&operation - plan.operations.data()), operation.key});
+    if ((operation.flags & kOnField) != 0) target.field = operation.field;
   }
   if (plan.steps.size() > kMaxTransactionCommandCount ||
       plan.byte_count - plan.size.absence_check_bytes() > kMaxTransactionBytes) {

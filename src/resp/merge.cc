@@ -76,7 +76,8 @@ std::vector<TokenBlock> MergeGroup::ListTokenBlocks() const {
   std::vector<TokenBlock> blocks;
   size_t index = 0;
   for (const Plan* plan : plans_) {
-    if (!plan->token.empty()) blocks.push_back({plan->token, index, plan->operations.size()});
+    if (!plan->token.empty())
+      blocks.push_back({plan->token, index, plan->operations.size(), plan->token_options});
     index += plan->operations.size();
   }
   return blocks;

@@ -14,7 +14,8 @@ namespace {
 constexpr Duration kSpacePollInterval = std::chrono::milliseconds(20);
 
 bool MayApply(const QueuedTask* queued) {
-  return queued->task.plan.has_writes || !queued->task.plan.token.empty();
+  const Plan& plan = queued->task.plan;
+  return plan.has_writes || (!plan.token.empty() && !plan.looks_up_token);
 }
 
 // Omits the parts of a reply that are no larger than its command, which is already counted.
@@ -230,6 +231,8 @@ void Pipeline::StartAlone(QueuedTask& queued, Duration timeout) {
              keeps_operations ? std::vector(plan.operations) : std::exchange(plan.operations, {}),
              {.retry_conflicts = plan.retry_conflicts,
               .token = plan.token,
+              .token_options = plan.token_options,
+              .looks_up_token = plan.looks_up_token,
               .timeout = timeout,
               .retries_failed_check = queues_for_key,
               .rereads_keys = queues_for_key,
@@ -292,6 +295,7 @@ void Pipeline::FilterFields(QueuedTask& queued, Result result) {
 void Pipeline::HandleResult(const Batch& batch, const Result& result, bool is_final) {
   queue_.EndCall(batch);
   on_progress_();
+  if (batch[0]->task.plan.looks_up_token) return FailTask(*batch[0], result);
   const bool is_conflict_retried = batch.size() == 1 && batch[0]->task.plan.retry_conflicts;
   const bool is_stalled = result.outcome == Outcome::kUnavailable || result.is_unknown() ||
                           (result.outcome == Outcome::kConflict && is_conflict_retried);
@@ -303,7 +307,7 @@ void Pipeline::HandleResult(const Batch& batch, const Result& result, bool is_fi
     CommitBatch(batch, result.results);
     planner_.RecordCommit(batch);
   } else if (result.is_unknown()) {
-    HandleUnknownOutcome(batch);
+    HandleUnknownOutcome(batch, result.error);
   } else if (is_final) {
     FailTask(*batch[0], result);
   } else {
@@ -311,11 +315,12 @@ void Pipeline::HandleResult(const Batch& batch, const Result& result, bool is_fi
   }
 }
 
-void Pipeline::HandleUnknownOutcome(const Batch& batch) {
+void Pipeline::HandleUnknownOutcome(const Batch& batch, ErrorCode error) {
   const std::shared_ptr<size_t> pending_count = batch[0]->pending_write_count;
   for (QueuedTask* queued : batch) {
     queued->pending_write_count = pending_count;
-    FailTask(*queued, {.outcome = MayApply(queued) ? Outcome::kUnknown : Outcome::kUnavailable});
+    FailTask(*queued, {.outcome = MayApply(queued) ? Outcome::kUnknown : Outcome::kUnavailable,
+                       .error = batch.size() == 1 ? error : ErrorCode::kNone});
   }
 }
 
@@ -377,7 +382,7 @@ void Pipeline::FailTask(QueuedTask& queued, const Result& result) {
   reservation_.OnTaskEnded(plan, result.outcome);
   if (plan.watch_list && !plan.is_multi) plan.watch_list->has_failed = true;
   // A write whose results were dropped has applied, so nothing can pass it.
-  if (result.is_unknown() && result.error != ErrorCode::kResultTooLarge)
+  if (result.is_unknown() && MayApply(&queued) && result.error != ErrorCode::kResultTooLarge)
     unknown_writes_.AddWrite(queued, queue_);
   ReplyWriter writer(server_.scratch, queued.task.protocol);
   // After -TRYAGAIN, unlike nil, a client could resend the block without its WATCH.

@@ -61,7 +61,7 @@ class Pipeline {
   void FilterFields(QueuedTask& queued, Result result);
   // Unless `is_final`, the tasks of a call that did not apply run again.
   void HandleResult(const Batch& batch, const Result& result, bool is_final);
-  void HandleUnknownOutcome(const Batch& batch);
+  void HandleUnknownOutcome(const Batch& batch, ErrorCode error);
   void CommitBatch(const Batch& batch, Results results);
   void CommitTask(QueuedTask& queued, Results results);
   void FailTask(QueuedTask& queued, const Result& result);

@@ -1,5 +1,6 @@
 #include "resp/task.h"
 
+#include "absl/strings/escaping.h"
 #include "common/check.h"
 #include "protocol/operation_traits.h"
 #include "resp/errors.h"
@@ -54,9 +55,47 @@ void WriteCheckFailure(const Plan& plan, const Result& result, ReplyWriter& writ
     return writer.WriteNullArray();
   }
   const size_t step_index = FindStep(plan, result.failed_index);
+  const auto target =
+      std::ranges::find(plan.check_targets, result.failed_index - plan.GetWatchCheckCount(),
+                        &CheckTarget::operation_index);
+  std::string names;
+  if (target != plan.check_targets.end()) {
+    names = fmt::format(
+        " (key '{}'{})", absl::CHexEscape(target->key),
+        target->field ? fmt::format(", field '{}'", absl::CHexEscape(*target->field)) : "");
+  }
   writer.WriteError(
-      fmt::format("CHECKFAILED command {} ({}) did not hold at version {}; nothing was applied",
-                  step_index + 1, plan.steps[step_index].command_name, result.current.version));
+      fmt::format("{}CHECKFAILED command {} ({}) did not hold at version {}; nothing was applied{}",
+                  plan.prefixes_check_failure ? "EXECABORT " : "", step_index + 1,
+                  plan.steps[step_index].command_name, result.current.version, names));
+}
+
+std::string_view DescribeUnknownOutcome(ErrorCode error) {
+  if (error == ErrorCode::kTokenExpired) {
+    return "UNKNOWN the token was issued before its retention began; it may have been applied, and "
+           "no resend will apply it";
+  }
+  if (error == ErrorCode::kIssueTimeInFuture) {
+    return "UNKNOWN the token's ISSUED time is more than an hour ahead of the server's clock; "
+           "expected Unix time in milliseconds";
+  }
+  return kUnknownError;
+}
+
+void WriteTokenResult(const Result& result, ReplyWriter& writer) {
+  if (result.is_committed()) return writer.WriteStatus("COMMITTED");
+  switch (result.error) {
+    case ErrorCode::kTokenNotFound:
+      return writer.WriteStatus("NOTFOUND");
+    case ErrorCode::kTokenExpired:
+    case ErrorCode::kIssueTimeInFuture:
+      return writer.WriteError(DescribeUnknownOutcome(result.error));
+    case ErrorCode::kPermissionDenied:
+      return writer.WriteError(DescribeError(result.error, ""));
+    default:
+      const bool has_record = !result.is_unknown() && result.outcome != Outcome::kUnavailable;
+      return has_record ? writer.WriteStatus("FAILED") : writer.WriteError(kTryAgainError);
+  }
 }
 
 void WriteInvalidReply(const Plan& plan, const Result& result, ReplyWriter& writer) {
@@ -113,6 +152,7 @@ void WriteCommittedReply(const Plan& plan, Results results, ReplyWriter& writer)
 }
 
 void WriteFailedReply(const Plan& plan, const Result& result, ReplyWriter& writer) {
+  if (plan.looks_up_token) return WriteTokenResult(result, writer);
   switch (result.outcome) {
     case Outcome::kCheckFailed:
       return WriteCheckFailure(plan, result, writer);
@@ -124,7 +164,7 @@ void WriteFailedReply(const Plan& plan, const Result& result, ReplyWriter& write
     case Outcome::kUnavailable:
       return writer.WriteError(kTryAgainError);
     default:
-      return writer.WriteError(kUnknownError);
+      return writer.WriteError(DescribeUnknownOutcome(result.error));
   }
 }
 

@@ -49,11 +49,19 @@ struct FieldPattern {
   std::string pattern;
 };
 
+// What a check of a block tests, for the error that names it.
+struct CheckTarget {
+  size_t operation_index = 0;  // Among those of the steps.
+  std::string key;
+  std::optional<std::string> field;
+};
+
 // One atomic transaction: a single command, or the commands between MULTI and EXEC.
 struct Plan {
   std::vector<Operation> operations;
   absl::InlinedVector<Step, 1> steps;
   std::vector<FieldPattern> field_patterns;  // For a FieldFilter, before the formatters run.
+  std::vector<CheckTarget> check_targets;    // `operations` may have been moved into the call.
   size_t byte_count = 0;                     // Of keys, fields, values and encoded replies.
   size_t value_count = 0;                    // Of the operations whose result has a stored value.
   TransactionSize size;
@@ -61,7 +69,10 @@ struct Plan {
   bool reads_versions = false;  // The client will rely on the versions in the results.
   bool is_multi = false;
   bool retry_conflicts = true;
+  bool prefixes_check_failure = false;  // With EXECABORT; see SessionState::NeedsExecAbort.
+  bool looks_up_token = false;          // TXN.RESULT, which has no operations and applies nothing.
   std::string token;
+  TokenOptions token_options;
   // WATCH stores its results in watch_list->versions, from `watch_offset`. The operations of an
   // EXEC start with one kCheckVersion for each key of `watch_list`, which belongs to no step.
   std::shared_ptr<WatchList> watch_list;
@@ -108,7 +119,7 @@ size_t CountValueBytes(Results results);
 
 // Writes the reply of a plan that committed with `results`.
 void WriteCommittedReply(const Plan& plan, Results results, ReplyWriter& writer);
-// Writes the reply of a plan whose outcome is not kCommitted.
+// Writes the reply of a plan whose outcome is not kCommitted, or of a token's lookup.
 void WriteFailedReply(const Plan& plan, const Result& result, ReplyWriter& writer);
 
 }  // namespace pairkv::resp

@@ -10,6 +10,8 @@ namespace pairkv::resp {
 namespace {
 
 constexpr size_t kMaxWatchedKeyCount = 10'000;
+constexpr auto kMaxRetention = std::chrono::duration_cast<std::chrono::seconds>(kMaxTokenRetention);
+constexpr int64_t kMinIssueTimeMs = 100'000'000'000;  // In 1973. A lower one is a time in seconds.
 constexpr std::string_view kStrayExecError =
     "UNKNOWN EXEC without MULTI; a block that was sent on a broken connection may have been "
     "applied";
@@ -47,6 +49,7 @@ void HandleExec(CommandContext& context) {
   } else {
     Plan& plan = context.task.plan;
     plan = std::move(*session.transaction);
+    plan.prefixes_check_failure = session.NeedsExecAbort();
     plan.watch_list = session.watch_list;
     if (plan.watch_list) PrependWatchChecks(plan);
     if (plan.operations.empty()) context.task.ordering = Ordering::kConnection;
@@ -128,22 +131,55 @@ void HandleCheck(CommandContext& context) {
   context.formatter = FormatOk;
 }
 
-void ReadToken(CommandContext& context) {
-  if (!context.plan.token.empty()) return context.Fail("ERR the transaction already has a TXN.ID");
-  if (context.arguments[1].empty()) return context.Fail("ERR the token is empty");
-  if (context.arguments[1].size() > kMaxKeyBytes) return context.Fail(kKeyTooLargeError);
-  context.plan.token = context.TakeArgument(1);
+// Reads `token [ISSUED unix-ms] [RETAIN seconds]`. Returns the index of the next argument.
+size_t ReadToken(CommandContext& context) {
+  Plan& plan = context.plan;
+  if (!plan.token.empty()) context.Fail("ERR the transaction already has a TXN.ID");
+  if (context.arguments[1].empty()) context.Fail("ERR the token is empty");
+  if (context.arguments[1].size() > kMaxKeyBytes) context.Fail(kKeyTooLargeError);
+  plan.token = context.TakeArgument(1);
+  TokenOptions& options = plan.token_options;
+  size_t index = 2;
+  for (; index + 1 < context.arguments.size(); index += 2) {
+    if (context.IsArgument(index, "issued") && options.issue_time_ms == 0) {
+      options.issue_time_ms = context.ReadInteger(index + 1);
+      if (options.issue_time_ms < kMinIssueTimeMs)
+        context.Fail("ERR ISSUED must be a Unix time in milliseconds");
+    } else if (context.IsArgument(index, "retain") && options.retention.count() == 0) {
+      const std::chrono::seconds retention(context.ReadInteger(index + 1));
+      if (retention.count() > 0 && retention <= kMaxRetention) {
+        options.retention = retention;
+      } else {
+        context.Fail(fmt::format("ERR RETAIN must be from 1 to {} seconds", kMaxRetention.count()));
+      }
+    } else {
+      break;
+    }
+  }
+  return index;
+}
+
+void ReadFinalToken(CommandContext& context) {
+  if (ReadToken(context) == context.arguments.size()) return;
+  context.Fail("ERR syntax error: expected token [ISSUED unix-ms] [RETAIN seconds]");
 }
 
 void HandleTxnId(CommandContext& context) {
-  ReadToken(context);
+  ReadFinalToken(context);
   context.reply.WriteOk();
 }
 
+void HandleTxnResult(CommandContext& context) {
+  ReadFinalToken(context);
+  context.plan.looks_up_token = true;
+  context.task.ordering = Ordering::kConnection;  // It has no key.
+}
+
 void HandleTxnRun(CommandContext& context) {
-  ReadToken(context);
   Arguments& arguments = context.arguments;
-  arguments.erase(arguments.begin(), arguments.begin() + 2);
+  const size_t name_index = ReadToken(context);
+  if (name_index == arguments.size()) return context.FailArity();
+  arguments.erase(arguments.begin(), arguments.begin() + static_cast<ptrdiff_t>(name_index));
   const CommandSpec* spec = context.server.table.FindCommand(arguments[0]);
   if (spec == nullptr || spec->first_key == 0 ||
       (spec->flags & (kReadOnlyCommand | kWriteCommand)) == 0) {
@@ -166,7 +202,8 @@ constexpr auto kTransactionCommands = std::to_array<CommandSpec>({
     {"unwatch", HandleUnwatch, 1},
     {"check", HandleCheck<false>, -3, kReadOnlyCommand | kOnlyInMulti, 1, 1, 1},
     {"hcheck", HandleCheck<true>, -4, kReadOnlyCommand | kOnlyInMulti, 1, 1, 1},
-    {"txn.id", HandleTxnId, 2, kOnlyInMulti},
+    {"txn.id", HandleTxnId, -2, kOnlyInMulti},
+    {"txn.result", HandleTxnResult, -2, kReadOnlyCommand | kNotInMulti},
     {"txn.run", HandleTxnRun, -3, kWriteCommand | kNotInMulti},
     {"txn.noretry", HandleTxnNoretry, 1, kOnlyInMulti},
 });

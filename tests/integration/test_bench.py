@@ -46,8 +46,8 @@ def test_one_key_in_every_trade_conserves_assets(shared_cluster, style):
 
 
 @pytest.mark.parametrize("style", ["versioned", "guarded"])
-def test_main_job_passes_through_gateways(shared_cluster, start_gateway, style):
-    ports = [start_gateway(shared_cluster, "--require-tokens") for _ in range(2)]
+def test_main_job_passes_through_gateways(default_settings, shared_cluster, start_gateway, style):
+    ports = [start_gateway(shared_cluster) for _ in range(2)]
     report = shared_cluster.run_json(
         *("bench", *SMALL_DATA_SET, "--concurrency", 16, "--duration", 1, "--warm-up", 0),
         *("--clients", 4, "--hot-keys", 2, "--hot-fraction", 0.2, "--trade-style", style),
@@ -101,6 +101,23 @@ def test_every_check_holds_under_faults(cluster):
         *("--faults", ",".join(kinds), "--fault-interval", 6, "--fault-start", 1),
     )
     assert report["ok"]
+    assert [fault["kind"] for fault in report["run"]["faults"]] == kinds
+    assert sum(report["run"]["timeline"]["committed_count"][-10:]) > 0
+
+
+@pytest.mark.parametrize("style", ["versioned", "guarded"])
+def test_audit_is_exact_under_faults_through_default_gateways(
+    default_settings, cluster, start_gateway, style
+):
+    kinds = ["kill", "pause", "empty-disk"]
+    addresses = [f"{LOOPBACK}:{start_gateway(cluster)}" for _ in range(2)]
+    report = cluster.run_json(
+        *("bench", *SMALL_DATA_SET, "--rate", 1000, "--duration", 6 * len(kinds), "--clients", 8),
+        *("--faults", ",".join(kinds), "--fault-interval", 6, "--fault-start", 1),
+        *("--gateways", ",".join(addresses), "--trade-style", style),
+    )
+    assert report["ok"]
+    assert report["audit"]["key_count"] == KEY_COUNT
     assert [fault["kind"] for fault in report["run"]["faults"]] == kinds
     assert sum(report["run"]["timeline"]["committed_count"][-10:]) > 0
 

@@ -22,7 +22,7 @@ KEY_TEMPLATES = [
     *(f"{name} ?" for name in ("GET", "GETV", "GETDEL", "GETEX", "INCR", "DECR", "STRLEN", "MGET")),
     *(f"{name} ?" for name in ("HGETALL", "HKEYS", "HVALS", "HLEN", "DEL", "UNLINK", "EXISTS")),
     *(f"{name} ?" for name in ("TYPE", "TTL", "PTTL", "PERSIST", "WATCH", "HGETALLV")),
-    *("HGETV ? 1", "HGETV new ?", "TXN.RUN ? INCR counter"),
+    *("HGETV ? 1", "HGETV new ?", "TXN.RUN ? INCR counter", "TXN.RESULT ?"),
     *(f"{name} ? 1" for name in ("SET", "SETNX", "GETSET", "INCRBY", "DECRBY", "APPEND", "MSET")),
     *(f"{name} ? 1" for name in ("MSETNX", "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT")),
     *(f"{name} ? 1" for name in ("HGET", "HMGET", "HDEL", "HEXISTS", "HSTRLEN")),

@@ -69,6 +69,44 @@ def test_an_invalid_variable_is_named(monkeypatch, command, name, value):
     assert (result.returncode, name in result.stderr) == (2, True), result.stderr
 
 
+def test_a_lookup_tells_whether_an_order_was_paid(shared_cluster, start_gateway):
+    def pay(order):
+        charge = ("CHECK", "coins", "MIN", 30), ("DECRBY", "coins", 30)
+        return connection.run_transaction(("TXN.ID", order, *options), *charge)
+
+    options = ("ISSUED", time.time_ns() // 10**6, "RETAIN", 30 * 86_400)
+    with RespConnection(start_gateway(shared_cluster)) as connection:
+        assert connection.run_command("TXN.RUN", "deposit", *options, "SET", "coins", 40) == "OK"
+        assert connection.run_command("TXN.RESULT", "paid", *options) == "NOTFOUND"
+        assert pay("paid") == ["OK", "OK", 10]
+        assert pay("unpaid").text.endswith("(key 'coins')")
+    with RespConnection(shared_cluster.nodes[0]["resp_port"]) as connection:
+        lookups = [("TXN.RESULT", order, *options) for order in ("deposit", "paid", "unpaid")]
+        assert connection.run_pipeline(lookups) == ["COMMITTED", "COMMITTED", "FAILED"]
+        assert connection.run_command("TXN.RESULT", "paid") == "COMMITTED"
+
+
+@pytest.mark.parametrize("token_count", [1, 3])
+def test_a_resend_after_the_retention_is_unknown(start_cluster, start_gateway, token_count):
+    cluster = start_cluster(node_count=2, bucket_count=4)
+    issue_time = ("ISSUED", time.time_ns() // 10**6)
+    tokens = [(index, *issue_time, "RETAIN", 1) for index in range(token_count)]
+    writes = [("TXN.RUN", *token, "INCR", "count") for token in tokens]
+    kept_write = ("TXN.RUN", "kept", *issue_time, "RETAIN", 3600, "INCR", "other")
+    with RespConnection(start_gateway(cluster, "--token-retention-seconds=1")) as connection:
+        assert connection.run_pipeline([*writes, kept_write]) == [*range(1, token_count + 1), 1]
+        for token in tokens:
+            lookup = ("TXN.RESULT", *token)
+            wait_until(lambda lookup=lookup: connection.run_command(*lookup) != "COMMITTED")
+            assert connection.run_command(*lookup).prefix == "UNKNOWN"
+    with RespConnection(start_gateway(cluster)) as connection:
+        assert connection.run_command(*kept_write) == 1
+        replies = connection.run_pipeline(writes)
+    assert [reply.prefix for reply in replies] == ["UNKNOWN"] * token_count
+    assert "no resend will apply" in replies[0].text
+    assert int(cluster.connect().get("count")) == token_count
+
+
 def test_the_version_of_a_hash_guards_its_update(shared_cluster, start_gateway):
     def run_update(token, version):
         check = ("CHECK", "bag", "VERSION", version)

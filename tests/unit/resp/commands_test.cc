@@ -84,6 +84,33 @@ TEST_F(CommandsTest, OutcomesHaveTheirPrefixes) {
   EXPECT_THAT(execute("PING", {.outcome = Outcome::kUnknown}), StartsWith("-UNKNOWN "));
 }
 
+TEST_F(CommandsTest, AFailedCheckNamesItsKeyAndField) {
+  const auto fail_operation = [&](size_t index) {
+    Send(
+        "WATCH w\r\nMULTI\r\nCHECK \"a\\r\\n'\" EXISTS\r\nHCHECK bag sword MIN 1\r\nMSETNX b 1 c "
+        "1\r\nEXEC\r\n");
+    CommitCall();
+    return CompleteCall({.outcome = Outcome::kCheckFailed, .failed_index = index});
+  };
+  EXPECT_THAT(fail_operation(1), EndsWith(" (key 'a\\r\\n\\'')\r\n"));
+  EXPECT_EQ(fail_operation(2),
+            "-CHECKFAILED command 2 (hcheck) did not hold at version 0; nothing was applied (key "
+            "'bag', field 'sword')\r\n");
+  EXPECT_THAT(fail_operation(4), EndsWith(" (key 'c')\r\n"));
+}
+
+TEST_F(CommandsTest, OnlyRecentGoRedisGetsAFailedCheckAsExecAbort) {
+  const auto fail_check = [&](const std::string& name, const std::string& version) {
+    Send("CLIENT SETINFO LIB-NAME " + name + "\r\nCLIENT SETINFO LIB-VER " + version + "\r\n");
+    Send("MULTI\r\nCHECK a EXISTS\r\nEXEC\r\n");
+    return SkipBlockReplies(CompleteCall({.outcome = Outcome::kCheckFailed}), 1);
+  };
+  EXPECT_THAT(fail_check("go-redis(,go1.25)", "9.24.0"), StartsWith("-EXECABORT CHECKFAILED "));
+  EXPECT_THAT(fail_check("go-redis(,go1.25)", "10.0.0"), StartsWith("-EXECABORT CHECKFAILED "));
+  EXPECT_THAT(fail_check("go-redis(,go1.25)", "9.7.3"), StartsWith("-CHECKFAILED "));
+  EXPECT_THAT(fail_check("redis-py", "9.24.0"), StartsWith("-CHECKFAILED "));
+}
+
 TEST_F(CommandsTest, PipelinedWatchGuardsExec) {
   Send("WATCH a\r\nMULTI\r\nSET b 1\r\nEXEC\r\n");
   CommitCall({{.found = true, .version = 42}});

@@ -71,6 +71,52 @@ TEST_F(TokenPolicyTest, TxnRunTakesOnlyADataCommand) {
   EXPECT_TRUE(core_.calls.empty());
 }
 
+TEST_F(TokenPolicyTest, EachFormOfATokenTakesItsOptions) {
+  const std::string token = "t RETAIN 60 issued 1700000000000";
+  const auto expected_options = testing::FieldsAre(1'700'000'000'000, std::chrono::seconds(60));
+  const std::string run = "TXN.RUN " + token + " INCR a\r\n";
+  for (const std::string& commands : {run, "TXN.RESULT " + token + "\r\n",
+                                      "MULTI\r\nTXN.ID " + token + "\r\nINCR a\r\nEXEC\r\n"}) {
+    Send(commands);
+    EXPECT_THAT(core_.calls.at(0).options.token_options, expected_options) << commands;
+    CommitCall();
+  }
+  Send("TXN.RUN u INCR b\r\n" + run);
+  EXPECT_THAT(core_.calls.at(0).options.token_blocks.at(1).options, expected_options);
+}
+
+TEST_F(TokenPolicyTest, InvalidOptionsAreRefused) {
+  for (const std::string options :
+       {"ISSUED", "ISSUED x", "ISSUED 1700000000", "RETAIN 0", "RETAIN 2592001",
+        "RETAIN 9223372036854775807", "RETAIN 1 RETAIN 1", "NOPE 1"}) {
+    EXPECT_THAT(Send("TXN.RUN t " + options + " INCR a\r\n"), StartsWith("-ERR ")) << options;
+    EXPECT_THAT(Send("TXN.RESULT t " + options + "\r\n"), StartsWith("-ERR ")) << options;
+    EXPECT_THAT(Send("MULTI\r\nTXN.ID t " + options + "\r\nEXEC\r\n"), HasSubstr("-EXECABORT"))
+        << options;
+  }
+  EXPECT_THAT(Send("TXN.RUN t RETAIN 1\r\n"), StartsWith("-ERR wrong number"));
+  EXPECT_TRUE(core_.calls.empty());
+}
+
+TEST_F(TokenPolicyTest, ALookupReportsEachOutcomeAndBlocksNoWrite) {
+  const auto look_up = [this](Outcome outcome, ErrorCode error = ErrorCode::kNone) {
+    Send("TXN.RESULT t\r\nTXN.RUN u INCR a\r\n");
+    EXPECT_TRUE(core_.calls.at(0).options.looks_up_token);
+    std::string reply = CompleteCall({.outcome = outcome, .error = error});
+    EXPECT_EQ(CommitCall(), ":1\r\n");
+    return reply;
+  };
+  Send("CLIENT ORDERING KEY\r\n");
+  EXPECT_EQ(look_up(Outcome::kCommitted), "+COMMITTED\r\n");
+  EXPECT_EQ(look_up(Outcome::kCheckFailed), "+FAILED\r\n");
+  EXPECT_EQ(look_up(Outcome::kConflict), "+FAILED\r\n");
+  EXPECT_EQ(look_up(Outcome::kInvalid, ErrorCode::kWrongType), "+FAILED\r\n");
+  EXPECT_THAT(look_up(Outcome::kInvalid, ErrorCode::kPermissionDenied), StartsWith("-NOPERM "));
+  EXPECT_EQ(look_up(Outcome::kUnknown, ErrorCode::kTokenNotFound), "+NOTFOUND\r\n");
+  EXPECT_THAT(look_up(Outcome::kUnknown, ErrorCode::kTokenExpired), StartsWith("-UNKNOWN "));
+  EXPECT_EQ(look_up(Outcome::kUnknown), "-TRYAGAIN\r\n");
+}
+
 TEST_F(TokenPolicyTest, AConnectionThatOverflowsEndsAfterItsRunningCall) {
   StartServerWithTokens({.max_buffer_bytes = 10'000});
   Send("TXN.RUN t INCR a\r\n");
