@@ -10,10 +10,11 @@
 #include <vector>
 
 #include "absl/functional/any_invocable.h"
+#include "commands/command.h"
 
 namespace pairkv::resp {
 
-using Arguments = std::vector<std::string>;  // The command's name comes first.
+using commands::Arguments;
 
 // Keeps its state between calls, so that a large command is scanned once.
 class CommandParser {

@@ -4,16 +4,17 @@
 
 #include <string_view>
 
+#include "commands/errors.h"
+
 namespace pairkv::resp {
 
-inline constexpr std::string_view kSyntaxError = "ERR syntax error";
-inline constexpr std::string_view kNotIntegerError = "ERR value is not an integer or out of range";
-inline constexpr std::string_view kKeyTooLargeError =
-    "ERR key, field or token is too large: the limit is 1024 bytes";
-inline constexpr std::string_view kValueTooLargeError =
-    "ERR value is too large: the limit is 4 MiB";
-inline constexpr std::string_view kTransactionTooLargeError =
-    "ERR transaction is too large: the limits are 1000 commands, 100000 keys or fields and 16 MiB";
+using commands::DescribeError;
+using commands::kKeyTooLargeError;
+using commands::kSyntaxError;
+using commands::kTransactionTooLargeError;
+using commands::kValueTooLargeError;
+using commands::QuoteArgument;
+
 // It has no text: go-redis resends a whole pipeline, applied writes included, if its first reply
 // starts with "TRYAGAIN" and a space. See journal/stock-clients.md.
 inline constexpr std::string_view kTryAgainError = "TRYAGAIN";

@@ -25,7 +25,7 @@ void FieldFilter::RunSlice() {
   slice_timer_.Start(Duration::zero());
 }
 
-bool FieldFilter::FilterItems(std::vector<std::string>& items, const GlobPattern& glob) {
+bool FieldFilter::FilterItems(std::vector<std::string>& items, const commands::GlobPattern& glob) {
   while (item_index_ + 1 < items.size()) {
     if (glob.Matches(items[item_index_])) {
       items[kept_item_count_++].swap(items[item_index_]);

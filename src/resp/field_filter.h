@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "resp/glob.h"
+#include "commands/glob.h"
 #include "resp/task.h"
 #include "runtime/runtime.h"
 
@@ -21,14 +21,14 @@ class FieldFilter {
  private:
   void RunSlice();
   // Continues with the current pattern. Returns false if the time slice ends first.
-  bool FilterItems(std::vector<std::string>& items, const GlobPattern& glob);
+  bool FilterItems(std::vector<std::string>& items, const commands::GlobPattern& glob);
 
   Runtime& runtime_;
   const Plan& plan_;
   Result result_;
   ResultCallback done_;
   size_t pattern_index_ = 0;
-  std::optional<GlobPattern> glob_;  // Of that pattern.
+  std::optional<commands::GlobPattern> glob_;  // Of that pattern.
   size_t item_index_ = 0;
   size_t kept_item_count_ = 0;
   Timer slice_timer_{runtime_, [this] { RunSlice(); }};

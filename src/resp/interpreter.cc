@@ -7,18 +7,20 @@
 namespace pairkv::resp {
 namespace {
 
-void CheckPreconditions(CommandContext& context) {
+void RunHandler(CommandContext& context) {
   const CommandSpec& spec = *context.spec;
-  const auto argument_count = static_cast<int>(context.arguments.size());
   const bool is_in_multi = context.session.transaction.has_value();
-  if (spec.arity >= 0 ? argument_count != spec.arity : argument_count < -spec.arity) {
-    context.FailArity();
-  } else if (context.session.role == Role::kNone && (spec.flags & kAllowedBeforeAuth) == 0) {
+  context.name = spec.name;
+  context.CheckArity(spec.arity);
+  if (context.session.role == Role::kNone && (spec.flags & kAllowedBeforeAuth) == 0) {
     context.Fail("NOAUTH Authentication required.");
   } else if ((spec.flags & (is_in_multi ? kNotInMulti : kOnlyInMulti)) != 0) {
     context.Fail(fmt::format("ERR '{}' is not allowed {} MULTI", spec.name,
                              is_in_multi ? "inside" : "outside"));
   }
+  if (!context.error.empty()) return;
+  spec.handler != nullptr ? spec.handler(context) : spec.data_handler(context);
+  if (context.spec != &spec) RunHandler(context);
 }
 
 bool ReturnsValue(const Operation& operation) {
@@ -29,13 +31,16 @@ bool ReturnsValue(const Operation& operation) {
 // Adds a step for the operations from `first_operation` on, and checks the plan's limits.
 void AddStep(CommandContext& context, size_t first_operation) {
   Plan& plan = context.plan;
-  plan.steps.push_back({.command_name = context.spec->name,
+  plan.steps.push_back({.command_name = context.name,
                         .operation_count = plan.operations.size() - first_operation,
                         .formatter = context.formatter,
                         .encoded_reply = context.server.TakeScratch()});
+  plan.reads_versions |= context.reads_versions;
+  if (context.field_pattern) {
+    plan.field_patterns.push_back({plan.operations.size() - 1, std::move(*context.field_pattern)});
+  }
   plan.byte_count += plan.steps.back().encoded_reply.size();
   for (const Operation& operation : absl::MakeSpan(plan.operations).subspan(first_operation)) {
-    if (operation.field.size() > kMaxKeyBytes) context.Fail(kKeyTooLargeError);
     const size_t byte_count =
         operation.key.size() + operation.field.size() + operation.value.size();
     plan.byte_count += byte_count;
@@ -131,13 +136,17 @@ Task InterpretCommand(ServerState& server, SessionState& session, Arguments& arg
 
   Task task{.protocol = session.protocol, .ordering = session.ordering};
   const bool is_queued = session.transaction && (spec->flags & kNeverQueued) == 0;
-  CommandContext context{.server = server,
-                         .session = session,
-                         .spec = spec,
-                         .arguments = arguments,
-                         .task = task,
-                         .plan = is_queued ? *session.transaction : task.plan,
-                         .reply = ReplyWriter(server.scratch, session.protocol)};
+  Plan& plan = is_queued ? *session.transaction : task.plan;
+  // Reads save the cost of the clock.
+  const int64_t unix_time_ms =
+      (spec->flags & kWriteCommand) != 0 ? server.runtime.GetUnixTimeMs() : 0;
+  CommandContext context{{spec->name, arguments, plan.operations, unix_time_ms, is_queued},
+                         server,
+                         session,
+                         spec,
+                         task,
+                         plan,
+                         ReplyWriter(server.scratch, session.protocol)};
   const size_t first_operation = context.plan.operations.size();
   if (spec->name == "exec" && arguments.size() > 1) {
     session.EndTransaction();
@@ -145,11 +154,7 @@ Task InterpretCommand(ServerState& server, SessionState& session, Arguments& arg
         "EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command");
   }
   const bool is_block_remainder = DetectBlockRemainder(session, *spec);
-  for (const CommandSpec* previous = nullptr; context.spec != previous;) {
-    previous = context.spec;
-    CheckPreconditions(context);
-    if (context.error.empty()) context.spec->handler(context);
-  }
+  RunHandler(context);
   if (is_queued || context.formatter != nullptr) AddStep(context, first_operation);
   CheckTokenlessWrites(context);
   // The connection stays open until the WATCH ends, so a client would resend -TRYAGAIN forever.

@@ -20,7 +20,8 @@ constexpr size_t kMinSparseBucketsPerKey = 8;
 // Returns the size of the first round of a SCAN. It errs high, because a round takes four hops.
 size_t EstimateBucketCount(const ServerState& server, const KeyspaceQuery& query) {
   const bool is_inside_bucket = static_cast<uint32_t>(query.cursor) != 0;
-  const double expected_count = server.scan_buckets_per_key * static_cast<double>(query.count_hint);
+  const double expected_count =
+      server.scan_buckets_per_key * static_cast<double>(query.options.count_hint);
   return is_inside_bucket
              ? 1
              : static_cast<size_t>(std::min(1 + 1.5 * expected_count, kMaxFirstRoundBucketCount));
@@ -47,7 +48,7 @@ std::shared_ptr<KeyspaceReader> KeyspaceReader::Start(ServerState& server, Keysp
 KeyspaceReader::KeyspaceReader(ServerState& server, KeyspaceQuery query, ReplyCallback done)
     : server_(server),
       query_(std::move(query)),
-      pattern_(query_.pattern),
+      pattern_(query_.options.pattern),
       done_(std::move(done)),
       start_time_(server.runtime.GetTime()),
       first_bucket_(query_.cursor >> kCursorBucketShift),
@@ -95,7 +96,7 @@ size_t KeyspaceReader::FindQueriedBucket(size_t bucket) const {
 void KeyspaceReader::StartRound() {
   const size_t bucket_count = server_.client.GetMap().bucket_count();
   const bool is_page_full =
-      !query_.is_count && (examined_key_count_ >= query_.count_hint ||
+      !query_.is_count && (examined_key_count_ >= query_.options.count_hint ||
                            server_.runtime.GetTime() - start_time_ > kMaxScanTime);
   if (bucket_ >= bucket_count || (is_page_full && !bodies_.empty())) {
     return Finish(/*is_available=*/true);
@@ -142,7 +143,7 @@ bool KeyspaceReader::ConsumeBody(std::string_view body) {
   if (!(query_.is_count ? Decode(body, key_count) : Decode(body, page))) return false;
   examined_key_count_ += key_count + page.items.size();
   for (KeyPage::Item& item : page.items) {
-    if (query_.type.value_or(item.type) == item.type &&
+    if (query_.options.type.value_or(item.type) == item.type &&
         (!pattern_ || pattern_->Matches(item.key))) {
       keys_.push_back(std::move(item.key));
     }

@@ -8,8 +8,8 @@
 #include <string_view>
 #include <vector>
 
+#include "commands/glob.h"
 #include "resp/command.h"
-#include "resp/glob.h"
 
 namespace pairkv::resp {
 
@@ -44,7 +44,7 @@ class KeyspaceReader : public std::enable_shared_from_this<KeyspaceReader> {
 
   ServerState& server_;
   KeyspaceQuery query_;
-  std::optional<GlobPattern> pattern_;
+  std::optional<commands::GlobPattern> pattern_;
   ReplyCallback done_;
   Time start_time_;
   Runtime::TimerId timeout_timer_ = 0;

@@ -1,4 +1,4 @@
-// Commands that describe the server, in the form that Redis clients expect.
+// Commands that describe the server or its whole key space, in the form that Redis clients expect.
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -6,8 +6,8 @@
 #include <utility>
 
 #include "absl/strings/ascii.h"
+#include "commands/glob.h"
 #include "resp/command.h"
-#include "resp/glob.h"
 
 namespace pairkv::resp {
 namespace {
@@ -69,7 +69,7 @@ void HandleConfig(CommandContext& context) {
   for (const std::string& pattern : absl::MakeSpan(context.arguments).subspan(2)) {
     pattern_bytes += std::max<size_t>(pattern.size(), 1);
     if (pattern_bytes > kMaxKeyBytes) return context.Fail("ERR the patterns exceed 1 KiB in total");
-    const GlobPattern glob(absl::AsciiStrToLower(pattern));
+    const commands::GlobPattern glob(absl::AsciiStrToLower(pattern));
     std::erase_if(parameters, [&](const NamedText& parameter) {
       const auto& [name, value] = parameter;
       if (!glob.Matches(name)) return false;
@@ -106,12 +106,12 @@ void WriteCommandInfo(const CommandSpec* spec, ReplyWriter& reply) {
 }
 
 void HandleCommand(CommandContext& context) {
-  const CommandTable& table = context.server.table;
+  const auto& table = context.server.table;
   const size_t argument_count = context.arguments.size();
   ReplyWriter& reply = context.reply;
   if (argument_count == 1 || (argument_count == 2 && context.IsArgument(1, "info"))) {
     reply.WriteArrayHeader(table.commands().size());
-    for (const CommandSpec* spec : table.commands()) WriteCommandInfo(spec, reply);
+    for (const CommandSpec& spec : table.commands()) WriteCommandInfo(&spec, reply);
   } else if (context.IsArgument(1, "info")) {
     reply.WriteArrayHeader(argument_count - 2);
     for (size_t index = 2; index < argument_count; ++index) {
@@ -121,7 +121,7 @@ void HandleCommand(CommandContext& context) {
     reply.WriteInteger(static_cast<int64_t>(table.commands().size()));
   } else if (argument_count == 2 && context.IsArgument(1, "list")) {
     reply.WriteArrayHeader(table.commands().size());
-    for (const CommandSpec* spec : table.commands()) reply.WriteString(spec->name);
+    for (const CommandSpec& spec : table.commands()) reply.WriteString(spec.name);
   } else if (context.IsArgument(1, "docs")) {
     reply.WriteMapHeader(0);
   } else {
@@ -136,11 +136,23 @@ void HandleTime(CommandContext& context) {
   context.reply.WriteString(std::to_string(unix_time_ms % 1000 * 1000));
 }
 
+void HandleScan(CommandContext& context) {
+  const uint64_t cursor = ReadScanCursor(context, 1);
+  context.task.query = std::make_unique<KeyspaceQuery>(
+      KeyspaceQuery{.cursor = cursor, .options = ReadScanOptions(context, 1)});
+}
+
+void HandleDbsize(CommandContext& context) {
+  context.task.query = std::make_unique<KeyspaceQuery>(KeyspaceQuery{.is_count = true});
+}
+
 constexpr auto kServerCommands = std::to_array<CommandSpec>({
     {"info", HandleInfo, -1},
     {"config", HandleConfig, -2},
     {"command", HandleCommand, -1},
     {"time", HandleTime, 1},
+    {"scan", HandleScan, -2, kReadOnlyCommand | kNotInMulti},
+    {"dbsize", HandleDbsize, 1, kReadOnlyCommand | kNotInMulti},
 });
 
 }  // namespace

@@ -8,33 +8,6 @@
 namespace pairkv::resp {
 namespace {
 
-std::string_view DescribeError(ErrorCode error, std::string_view command_name) {
-  switch (error) {
-    case ErrorCode::kWrongType:
-      return "WRONGTYPE Operation against a key holding the wrong kind of value";
-    case ErrorCode::kNotInteger:
-      return command_name.starts_with('h') ? "ERR hash value is not an integer" : kNotIntegerError;
-    case ErrorCode::kOverflow:
-      return "ERR increment or decrement would overflow";
-    case ErrorCode::kKeyTooLarge:
-      return kKeyTooLargeError;
-    case ErrorCode::kValueTooLarge:
-      return kValueTooLargeError;
-    case ErrorCode::kTransactionTooLarge:
-      return kTransactionTooLargeError;
-    case ErrorCode::kResultTooLarge:
-      return "ERR reply is too large: the limit is 32 MiB";
-    case ErrorCode::kBucketFull:
-      return "OOM the key's bucket is full, or one of its nodes is at its memory limit";
-    case ErrorCode::kTokenReused:
-      return "ERR the TXN.ID token was already used by a different transaction";
-    case ErrorCode::kPermissionDenied:
-      return "NOPERM the cluster refused this server's password";
-    default:
-      return "ERR invalid operation; during an upgrade, some nodes may not support it yet";
-  }
-}
-
 // Returns the index of the step that owns operation `operation_index`, or else of the last step.
 size_t FindStep(const Plan& plan, size_t operation_index) {
   size_t operation_end = plan.GetWatchCheckCount();
@@ -47,8 +20,6 @@ size_t FindStep(const Plan& plan, size_t operation_index) {
 }
 
 void WriteCheckFailure(const Plan& plan, const Result& result, ReplyWriter& writer) {
-  // Outside MULTI only MSETNX has checks.
-  if (!plan.is_multi) return writer.WriteInteger(0);
   const bool follows_failed_watch = result.current.version == kImpossibleVersion;
   if (result.failed_index < plan.GetWatchCheckCount() || follows_failed_watch ||
       plan.steps.empty()) {
@@ -108,7 +79,6 @@ void WriteInvalidReply(const Plan& plan, const Result& result, ReplyWriter& writ
   const size_t step_index = FindStep(plan, result.failed_index);
   const std::string_view command_name = plan.steps[step_index].command_name;
   const std::string_view description = DescribeError(result.error, command_name);
-  if (!plan.is_multi) return writer.WriteError(description);
   writer.WriteError(fmt::format("EXECABORT Transaction discarded because of command {} ({}): {}",
                                 step_index + 1, command_name, description));
 }
@@ -153,6 +123,9 @@ void WriteCommittedReply(const Plan& plan, Results results, ReplyWriter& writer)
 
 void WriteFailedReply(const Plan& plan, const Result& result, ReplyWriter& writer) {
   if (plan.looks_up_token) return WriteTokenResult(result, writer);
+  if (!plan.is_multi && HasFailedIndex(result)) {
+    return commands::FormatFailure(plan.steps[0].command_name, result, writer);
+  }
   switch (result.outcome) {
     case Outcome::kCheckFailed:
       return WriteCheckFailure(plan, result, writer);

@@ -2,7 +2,6 @@
 #ifndef PAIRKV_RESP_TASK_H_
 #define PAIRKV_RESP_TASK_H_
 
-#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -10,16 +9,15 @@
 #include <vector>
 
 #include "absl/container/inlined_vector.h"
-#include "absl/types/span.h"
 #include "client/client_core.h"
+#include "commands/command.h"
 #include "protocol/transaction_size.h"
 #include "resp/reply_writer.h"
 
 namespace pairkv::resp {
 
-using Results = absl::Span<const OperationResult>;
-using FormatFunction = void(Results results, ReplyWriter& writer);
-using ReplyFormatter = std::function<FormatFunction>;
+using commands::ReplyFormatter;
+using commands::Results;
 
 // Which earlier commands of its connection a command takes effect after.
 enum class Ordering : uint8_t { kConnection, kKey };
@@ -89,9 +87,7 @@ struct Plan {
 struct KeyspaceQuery {
   bool is_count = false;
   uint64_t cursor = 0;
-  size_t count_hint = 10;
-  std::optional<std::string> pattern;
-  std::optional<ValueType> type;
+  commands::ScanOptions options;
 };
 
 // Without a call and without a query, `encoded_reply` is the reply.

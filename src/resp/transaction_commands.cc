@@ -1,5 +1,4 @@
-// MULTI, EXEC, WATCH, and the commands that guard or identify a transaction.
-#include <algorithm>
+// MULTI, EXEC, WATCH, and the commands that identify a transaction.
 #include <array>
 
 #include "protocol/absence_stamp.h"
@@ -74,7 +73,7 @@ void HandleWatch(CommandContext& context) {
         QuoteArgument(operation.key)));
   }
   if (!context.error.empty()) return;
-  context.plan.reads_versions = true;
+  context.reads_versions = true;
   context.plan.watch_list = session.watch_list;
   context.plan.watch_offset = watch_list.keys.size();
   for (const Operation& operation : context.plan.operations) {
@@ -83,52 +82,13 @@ void HandleWatch(CommandContext& context) {
   }
   watch_list.versions.resize(watch_list.keys.size());
   watch_list.stamps.resize(watch_list.keys.size());
-  context.formatter = FormatOk;
+  context.formatter = commands::FormatOk;
 }
 
 void HandleUnwatch(CommandContext& context) {
   // A queued UNWATCH would run after the checks of EXEC, so it has no effect.
   if (!context.session.transaction) context.session.watch_list.reset();
   context.reply.WriteOk();
-}
-
-template <bool kIsOnField>
-void HandleCheck(CommandContext& context) {
-  struct Condition {
-    std::string_view keyword;
-    OpCode code;
-    size_t operand_count;
-  };
-  static constexpr std::array<Condition, 6> kConditions = {{{"version", OpCode::kCheckVersion, 1},
-                                                            {"eq", OpCode::kCheckEqual, 1},
-                                                            {"exists", OpCode::kCheckExists, 0},
-                                                            {"absent", OpCode::kCheckAbsent, 0},
-                                                            {"min", OpCode::kCheckMin, 1},
-                                                            {"max", OpCode::kCheckMax, 1}}};
-  constexpr size_t kKeywordIndex = kIsOnField ? 3 : 2;
-  const auto* condition =
-      std::find_if(kConditions.begin(), kConditions.end(), [&](const Condition& candidate) {
-        return context.IsArgument(kKeywordIndex, candidate.keyword) &&
-               context.arguments.size() == kKeywordIndex + 1 + candidate.operand_count;
-      });
-  if (condition == kConditions.end()) {
-    return context.Fail(
-        "ERR syntax error: expected VERSION n, EQ v, EXISTS, ABSENT, MIN n or MAX n");
-  }
-  Operation& operation = context.AddOperation(condition->code);
-  if (kIsOnField) {
-    operation.flags = kOnField;
-    operation.field = context.TakeArgument(2);
-  }
-  if (condition->code == OpCode::kCheckEqual) {
-    operation.value = context.TakeArgument(kKeywordIndex + 1);
-  } else if (condition->operand_count == 1) {
-    operation.number = context.ReadInteger(kKeywordIndex + 1);
-  }
-  if (condition->code == OpCode::kCheckVersion && operation.number < 0) {
-    context.Fail(kNotIntegerError);
-  }
-  context.formatter = FormatOk;
 }
 
 // Reads `token [ISSUED unix-ms] [RETAIN seconds]`. Returns the index of the next argument.
@@ -181,8 +141,7 @@ void HandleTxnRun(CommandContext& context) {
   if (name_index == arguments.size()) return context.FailArity();
   arguments.erase(arguments.begin(), arguments.begin() + static_cast<ptrdiff_t>(name_index));
   const CommandSpec* spec = context.server.table.FindCommand(arguments[0]);
-  if (spec == nullptr || spec->first_key == 0 ||
-      (spec->flags & (kReadOnlyCommand | kWriteCommand)) == 0) {
+  if (spec == nullptr || spec->data_handler == nullptr) {
     return context.Fail("ERR TXN.RUN needs a command that reads or writes keys, not " +
                         QuoteArgument(arguments[0]));
   }
@@ -200,8 +159,6 @@ constexpr auto kTransactionCommands = std::to_array<CommandSpec>({
     {"discard", HandleDiscard, 1, kNeverQueued},
     {"watch", HandleWatch, -2, kNeverQueued, 1, -1, 1},
     {"unwatch", HandleUnwatch, 1},
-    {"check", HandleCheck<false>, -3, kReadOnlyCommand | kOnlyInMulti, 1, 1, 1},
-    {"hcheck", HandleCheck<true>, -4, kReadOnlyCommand | kOnlyInMulti, 1, 1, 1},
     {"txn.id", HandleTxnId, -2, kOnlyInMulti},
     {"txn.result", HandleTxnResult, -2, kReadOnlyCommand | kNotInMulti},
     {"txn.run", HandleTxnRun, -3, kWriteCommand | kNotInMulti},

@@ -1,14 +1,14 @@
-// Commands on keys of any type, and on the whole key space.
+// Commands on keys of any type.
 #include <algorithm>
 #include <array>
 #include <cerrno>
 #include <cstdlib>
 
 #include "absl/strings/ascii.h"
-#include "resp/command.h"
-#include "resp/errors.h"
+#include "commands/command.h"
+#include "commands/errors.h"
 
-namespace pairkv::resp {
+namespace pairkv::commands {
 namespace {
 
 constexpr std::array<std::string_view, 3> kTypeNames = {"none", "string", "hash"};  // By ValueType.
@@ -26,9 +26,9 @@ void HandleExists(CommandContext& context) {
 
 void HandleType(CommandContext& context) {
   context.AddOperation(OpCode::kGetType);
-  context.formatter = [](Results results, ReplyWriter& writer) {
+  context.formatter = [](Results results, ReplyBuilder& reply) {
     const auto type = static_cast<size_t>(results[0].number);
-    writer.WriteStatus(kTypeNames[type < kTypeNames.size() ? type : 0]);
+    reply.WriteStatus(kTypeNames[type < kTypeNames.size() ? type : 0]);
   };
 }
 
@@ -69,9 +69,9 @@ void HandleExpire(CommandContext& context) {
 template <int64_t kUnitMs>
 void HandleTtl(CommandContext& context) {
   context.AddOperation(OpCode::kGetTtl);
-  context.formatter = [](Results results, ReplyWriter& writer) {
+  context.formatter = [](Results results, ReplyBuilder& reply) {
     const int64_t remaining_ms = results[0].found ? results[0].number : -2;
-    writer.WriteInteger(remaining_ms < 0 ? remaining_ms : (remaining_ms + kUnitMs / 2) / kUnitMs);
+    reply.WriteInteger(remaining_ms < 0 ? remaining_ms : (remaining_ms + kUnitMs / 2) / kUnitMs);
   };
 }
 
@@ -88,16 +88,6 @@ ValueType ReadType(const CommandContext& context, size_t index) {
   return ValueType::kNone;
 }
 
-void HandleScan(CommandContext& context) {
-  const uint64_t cursor = ReadScanCursor(context, 1);
-  context.task.query = std::make_unique<KeyspaceQuery>(ReadScanOptions(context, 1));
-  context.task.query->cursor = cursor;
-}
-
-void HandleDbsize(CommandContext& context) {
-  context.task.query = std::make_unique<KeyspaceQuery>(KeyspaceQuery{.is_count = true});
-}
-
 constexpr auto kKeyCommands = std::to_array<CommandSpec>({
     {"del", HandleDel, -2, kWriteCommand, 1, -1, 1},
     {"unlink", HandleDel, -2, kWriteCommand, 1, -1, 1},
@@ -110,8 +100,6 @@ constexpr auto kKeyCommands = std::to_array<CommandSpec>({
     {"ttl", HandleTtl<1000>, 2, kReadOnlyCommand, 1, 1, 1},
     {"pttl", HandleTtl<1>, 2, kReadOnlyCommand, 1, 1, 1},
     {"persist", HandlePersist, 2, kWriteCommand, 1, 1, 1},
-    {"scan", HandleScan, -2, kReadOnlyCommand | kNotInMulti},
-    {"dbsize", HandleDbsize, 1, kReadOnlyCommand | kNotInMulti},
 });
 
 }  // namespace
@@ -128,8 +116,8 @@ uint64_t ReadScanCursor(CommandContext& context, size_t cursor_index) {
   return cursor;
 }
 
-KeyspaceQuery ReadScanOptions(CommandContext& context, size_t cursor_index) {
-  KeyspaceQuery query;
+ScanOptions ReadScanOptions(CommandContext& context, size_t cursor_index) {
+  ScanOptions query;
   const bool has_key = cursor_index > 1;
   for (size_t index = cursor_index + 1; index + 1 < context.arguments.size(); index += 2) {
     if (context.IsArgument(index, "match")) {
@@ -150,4 +138,4 @@ KeyspaceQuery ReadScanOptions(CommandContext& context, size_t cursor_index) {
 
 absl::Span<const CommandSpec> GetKeyCommands() { return kKeyCommands; }
 
-}  // namespace pairkv::resp
+}  // namespace pairkv::commands

@@ -1,12 +1,12 @@
 // Redis's glob patterns. fnmatch(3) does not fit, because keys may contain NUL bytes.
-#ifndef PAIRKV_RESP_GLOB_H_
-#define PAIRKV_RESP_GLOB_H_
+#ifndef PAIRKV_COMMANDS_GLOB_H_
+#define PAIRKV_COMMANDS_GLOB_H_
 
 #include <cstdint>
 #include <string_view>
 #include <vector>
 
-namespace pairkv::resp {
+namespace pairkv::commands {
 
 // Supports *, ?, [abc], [^a-c] and \x. It is a bit-parallel automaton, because backtracking takes
 // pattern.size() * text.size() steps, which stalls the event loop for a page of long keys.
@@ -25,6 +25,6 @@ class GlobPattern {
   std::vector<uint64_t> entered_states_;  // For each byte, the states that it may enter.
 };
 
-}  // namespace pairkv::resp
+}  // namespace pairkv::commands
 
-#endif  // PAIRKV_RESP_GLOB_H_
+#endif  // PAIRKV_COMMANDS_GLOB_H_

@@ -2,10 +2,10 @@
 #include <array>
 #include <limits>
 
-#include "resp/command.h"
-#include "resp/errors.h"
+#include "commands/command.h"
+#include "commands/errors.h"
 
-namespace pairkv::resp {
+namespace pairkv::commands {
 namespace {
 
 struct ExpiryOption {
@@ -39,15 +39,9 @@ Operation& AddSet(CommandContext& context, size_t key_index, size_t value_index)
   return operation;
 }
 
-void FormatOkIfSet(Results results, ReplyWriter& writer) {
-  if (results[0].number == 0) return writer.WriteNull();
-  writer.WriteOk();
-}
-
-void FormatValueAndVersion(Results results, ReplyWriter& writer) {
-  writer.WriteArrayHeader(2);
-  FormatValue(results, writer);
-  writer.WriteInteger(static_cast<int64_t>(results[0].version));
+void FormatOkIfSet(Results results, ReplyBuilder& reply) {
+  if (results[0].number == 0) return reply.WriteNull();
+  reply.WriteStatus("OK");
 }
 
 void HandleGet(CommandContext& context) {
@@ -57,8 +51,8 @@ void HandleGet(CommandContext& context) {
 
 void HandleGetv(CommandContext& context) {
   context.AddOperation(OpCode::kGet);
-  context.plan.reads_versions = true;
-  context.formatter = FormatValueAndVersion;
+  context.reads_versions = true;
+  context.formatter = FormatWithVersion<FormatValue>;
 }
 
 void HandleSet(CommandContext& context) {
@@ -113,6 +107,7 @@ void HandleGetdel(CommandContext& context) {
 }
 
 void HandleGetex(CommandContext& context) {
+  const size_t first_index = context.operations.size();
   context.AddOperation(OpCode::kGet);
   context.formatter = FormatValue;
   const ExpiryOption* expiry = FindExpiryOption(context, 2);
@@ -125,7 +120,7 @@ void HandleGetex(CommandContext& context) {
   if (expiry != nullptr) {
     ApplyExpiry(context, *expiry, context.arguments.size() - 1,
                 context.AddOperation(OpCode::kExpire));
-    if (!context.error.empty()) context.FailOnlyIfKeyExists(OpCode::kGetLength);
+    if (!context.error.empty()) context.FailOnlyIfKeyExists(OpCode::kGetLength, first_index);
   } else if (context.arguments.size() > 2) {
     context.AddOperation(OpCode::kPersist);
   }
@@ -170,7 +165,7 @@ void HandleMsetnx(CommandContext& context) {
     context.AddOperation(OpCode::kCheckAbsent, index);
   }
   HandleMset(context);
-  context.formatter = [](Results /*results*/, ReplyWriter& writer) { writer.WriteInteger(1); };
+  context.formatter = [](Results /*results*/, ReplyBuilder& reply) { reply.WriteInteger(1); };
 }
 
 constexpr auto kStringCommands = std::to_array<CommandSpec>({
@@ -198,4 +193,4 @@ constexpr auto kStringCommands = std::to_array<CommandSpec>({
 
 absl::Span<const CommandSpec> GetStringCommands() { return kStringCommands; }
 
-}  // namespace pairkv::resp
+}  // namespace pairkv::commands

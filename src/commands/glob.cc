@@ -1,4 +1,4 @@
-#include "resp/glob.h"
+#include "commands/glob.h"
 
 #include <algorithm>
 #include <bitset>
@@ -6,7 +6,7 @@
 
 #include "absl/container/inlined_vector.h"
 
-namespace pairkv::resp {
+namespace pairkv::commands {
 namespace {
 
 constexpr size_t kWordBits = 64;
@@ -84,4 +84,4 @@ bool GlobPattern::Matches(std::string_view text) const {
   return (states.back() & GetStateBit(final_state_)) != 0;
 }
 
-}  // namespace pairkv::resp
+}  // namespace pairkv::commands

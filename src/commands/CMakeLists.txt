@@ -1,0 +1,1 @@
+pairkv_add_module(commands pairkv_common)
