@@ -22,7 +22,7 @@ KEY_TEMPLATES = [
     *(f"{name} ?" for name in ("GET", "GETV", "GETDEL", "GETEX", "INCR", "DECR", "STRLEN", "MGET")),
     *(f"{name} ?" for name in ("HGETALL", "HKEYS", "HVALS", "HLEN", "DEL", "UNLINK", "EXISTS")),
     *(f"{name} ?" for name in ("TYPE", "TTL", "PTTL", "PERSIST", "WATCH", "HGETALLV")),
-    *("HGETV ? 1", "HGETV new ?", "TXN.RUN ? INCR counter", "TXN.RESULT ?"),
+    *("HGETV ? 1", "HGETV new ?", "TXN.RUN ? DEL new", "TXN.RESULT ?"),
     *(f"{name} ? 1" for name in ("SET", "SETNX", "GETSET", "INCRBY", "DECRBY", "APPEND", "MSET")),
     *(f"{name} ? 1" for name in ("MSETNX", "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT")),
     *(f"{name} ? 1" for name in ("HGET", "HMGET", "HDEL", "HEXISTS", "HSTRLEN")),
@@ -96,6 +96,7 @@ def list_cases(generator):
         *(size_case(template, MAX_VALUE_BYTES) for template in VALUE_TEMPLATES),
         *(count_case(*template, MAX_ELEMENT_COUNT) for template in COUNT_TEMPLATES),
         count_case("WATCH", [], MAX_WATCH_COUNT),
+        count_case("TXN.RUN new RETAIN 600 HDEL new", [], MAX_ELEMENT_COUNT),
         (
             "token size",
             lambda excess: build_transaction(
