@@ -23,9 +23,7 @@ bool WriteCall::IsContinuation() const {
 
 void WriteCall::Start() {
   for (const Operation& each : operations()) buckets_.push_back(ComputeKeyBucket(each.key));
-  // Only a common home tells two sends of one token from a conflict, which would be final.
-  may_use_one_round_ &=
-      guard_count_ == 0 || (options().retry_conflicts && options().token_blocks.empty());
+  may_use_one_round_ &= options().token_blocks.empty();
   coordinated_.SetTransaction(operations(), buckets_, guard_count_);
   if (options().is_merged) {
     operations().back().flags |= kEndsMergedCalls;
@@ -352,8 +350,10 @@ void WriteCall::HandleConflict(const Reply& reply, size_t failed_index) {
     if (options().single_attempt) conflict_index_ = failed_index;
     return RetryAfterFailure(reply.code);
   }
-  // A lock on a token belongs to another send of this call, whose outcome is the one to report.
-  if (is_own_lock || failed_index < guard_count_) {
+  // A lock on a token belongs to another send of this call, whose outcome is the one to report. Any
+  // other lock may too, and only a common home tells that from a conflict, which would be final.
+  if (is_own_lock || failed_index < guard_count_ ||
+      (guard_count_ > 0 && form_ == CommitForm::kOneRound && !options().retry_conflicts)) {
     if (is_own_lock) context().CountEvent("client_own_lock_waits");
     return RetryAfterFailure(reply.code);
   }

@@ -163,7 +163,8 @@ ErrorCode Evaluator::EvaluateToken(const OperationView& operation, StagedKey& ke
   if (!record) return ErrorCode::kInvalidOperation;
   record->issue = issue;
   // An earlier deletion would raise the horizon above the issue times of callers with right clocks.
-  const uint64_t expiry_ms = token_time_ms_ + lead_ms + static_cast<uint64_t>(operation.number);
+  const uint64_t expiry_ms = token_time_ms_ + lead_ms +
+                             std::max(static_cast<uint64_t>(operation.number), issue.retention_ms);
   Emit(key, {operation.code == OpCode::kStoreResults ? MutationType::kPutWithResults
                                                      : MutationType::kPut,
              operation.key,

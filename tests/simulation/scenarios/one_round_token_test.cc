@@ -20,7 +20,9 @@ struct Trade {
   }
 
   const Scenario::PendingResult& Start(size_t client_index = 0) {
-    return scenario.StartCall(client_index, operations, {.token = token, .timeout = 20s});
+    return scenario.StartCall(
+        client_index, operations,
+        {.retry_conflicts = retries_conflicts, .token = token, .timeout = 20s});
   }
   void DropOutcomes(const std::vector<std::string>& dropped_keys) {
     std::set<BucketId> buckets;
@@ -53,6 +55,7 @@ struct Trade {
   SimCluster& cluster = scenario.cluster();
   const std::vector<std::string> keys = scenario.FindKeysOnSeparateNodes(3);
   const std::string token = "{" + keys[0] + "}";
+  bool retries_conflicts = true;
   std::vector<Operation> operations = {MakeIncrement(keys[1], 5), MakeIncrement(keys[2], 7),
                                        MakeIncrement(keys[1], 11)};
 };
@@ -97,12 +100,23 @@ TEST(OneRoundTokenScenario, ReplayHasTheResultsWhenEachRoleFailsAtEachStep) {
   });
 }
 
-TEST(OneRoundTokenScenario, ConcurrentSendsApplyOnce) {
-  Trade trade;
-  for (const std::string& key : trade.keys) trade.scenario.Read(key, 2);
-  const auto& first = trade.Start();
-  trade.ExpectOneCommit(trade.Start(2));
-  trade.ExpectOneCommit(first);
+// In the second case client 2 has learned that a key is hot, and takes two rounds.
+TEST(OneRoundTokenScenario, ConcurrentSendsDoNotConflictWithEachOther) {
+  for (const int write_count : {0, 100}) {
+    for (Duration delay = -1ms; delay <= 1ms; delay += 50us) {
+      Trade trade;
+      trade.retries_conflicts = false;
+      const std::string bank = "{" + trade.keys[1] + "}bank";
+      trade.operations.push_back(MakeIncrement(bank));
+      for (const std::string& key : trade.keys) trade.scenario.Read(key, 2);
+      for (int count = 0; count < write_count; ++count)
+        trade.scenario.Execute(2, {MakeIncrement(bank)});
+      const auto& first = trade.Start(delay < 0ms ? 2 : 0);
+      trade.cluster.RunFor(std::chrono::abs(delay));
+      trade.ExpectOneCommit(trade.Start(delay < 0ms ? 0 : 2));
+      trade.ExpectOneCommit(first);
+    }
+  }
 }
 
 TEST(OneRoundTokenScenario, LargeResultsAreRecordedByTheirOwnHome) {

@@ -81,6 +81,20 @@ TEST(TokenIssueScenario, FailsWithPlantedBugs) {
 }
 #endif
 
+TEST(TokenIssueScenario, MergedBlocksKeepTheirIssueTimes) {
+  Shop shop;
+  const TokenOptions issued = shop.Issue();
+  const CallOptions merged{
+      .single_attempt = true,
+      .token_blocks = {{shop.tag + "a", 0, 1, issued}, {shop.tag + "b", 1, 1, issued}}};
+  ASSERT_TRUE(shop.Execute(MakeTrade({shop.wallet, shop.wallet}), merged).is_committed());
+  EXPECT_EQ(shop.Pay("b", issued).results.at(0).number, 2);
+  shop.cluster.RunFor(kExpiryDuration);
+  EXPECT_FALSE(shop.Execute(MakeTrade({shop.wallet, shop.wallet}), merged).is_committed());
+  ExpectUnknown(shop.Pay("b", issued), ErrorCode::kTokenExpired);
+  EXPECT_EQ(shop.scenario.Read(shop.wallet), "2");
+}
+
 TEST(TokenIssueScenario, ExpiredTokenNeitherGetsNorLosesAFailure) {
   Shop shop;
   const std::vector<Operation> claim = {{.code = OpCode::kCheckAbsent, .key = shop.wallet},

@@ -208,10 +208,7 @@ TEST_F(OneRoundTest, ReplyOfANewPrimaryEndsTheWaitForItsBucket) {
   EXPECT_EQ(prepares[0].kind, RequestKind::kPrepare);
 }
 
-TEST_F(OneRoundTest, HotKeyTokenWithoutRetriesOrInactiveRouteLeavesTheCommitToTheHome) {
-  EXPECT_EQ(StartTrade({.retry_conflicts = false, .token = "token"}).at(0).kind,
-            RequestKind::kExecute);
-
+TEST_F(OneRoundTest, HotKeyOrInactiveRouteLeavesTheCommitToTheHome) {
   const ResultSlot read = Execute({MakeGet(1)});
   SendResults(AwaitRequest(), 1, {.log2_write_rate = 3});
   AwaitResult(read);

@@ -1,5 +1,6 @@
 // Transactions with a token.
 #include "protocol/keys.h"
+#include "protocol/operation_traits.h"
 #include "tests/unit/client/fake_cluster.h"
 
 namespace pairkv {
@@ -38,6 +39,24 @@ TEST_F(TokenTest, ReplaysFirstResultAndRejectsOtherPayload) {
   const ResultSlot reuse = ExecuteWithToken(2);
   RejectWithRecord(AwaitRequest(), record);
   EXPECT_EQ(AwaitResult(reuse).error, ErrorCode::kTokenReused);
+}
+
+// Cluster formats 3 and 4 stored such records for merged blocks.
+TEST_F(TokenTest, ReplaysAReferenceToTheRecordOfAGroup) {
+  const ResultSlot replay = ExecuteWithToken();
+  const ReceivedRequest request = AwaitRequest();
+  uint64_t digest = 0;
+  ASSERT_TRUE(Decoder(request.DecodeOperations().at(1).value).Read(digest));
+  const std::string group_key = MakeTokenKey("group");
+  RejectWithRecord(request, EncodeToString(digest, Outcome::kUnknown, group_key, size_t{2}));
+  const ReceivedRequest read = AwaitRequest();
+  EXPECT_EQ(read.DecodeOperations().at(0).key, group_key);
+  const std::string group =
+      EncodeToString(ResultView{.version = kImpossibleVersion, .value = "\x02"},
+                     ResultView{.version = 9, .number = 4}, ResultView{.version = 9, .number = 5});
+  SendResults(read, 1, {.found = true, .value = group});
+  EXPECT_EQ(AwaitResult(replay).results.at(0).number, 5);
+  EXPECT_EQ(AwaitResult(replay).results.at(0).version, 9);
 }
 
 TEST_F(TokenTest, SealsFailureAndReplaysIt) {
