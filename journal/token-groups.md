@@ -1,5 +1,7 @@
 # Many tokens in one transaction
 
+Format 5 has replaced this design; see [token-requests](token-requests.md).
+
 ## Problem
 
 A multiplexing client sends unrelated trades over one connection, and Redis's ordering lets only one call

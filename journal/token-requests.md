@@ -31,3 +31,71 @@ where 0.2.1 paid once. A node of 0.2.1 ignores issue times, so the guarantee cov
 
 A lookup returns the outcome and the failure, not the results. They need the operation codes, which would enlarge every record, and a
 RESP reply needs the commands. A resend has both.
+
+## A token in the request
+
+The plan was a new field of the request, which the node alone would interpret. A rolling upgrade speaks against it. Gateways of 0.2.1 run
+until after the last node, and upgraded nodes serve RESP beside old ones. So nodes must accept the two leading operations of 0.2.1 (check that
+the token is absent, store it) and clients must send them, or all writes with tokens stop for the whole upgrade. A field would be a second
+form of the same thing in the client, the home and the participant.
+
+So the two operations stay as the encoding. What is new is a `TokenRequest` in their `field`, which 0.2.1 ignores, and the node
+builds the record from it (`Evaluator::EvaluateToken`). A record without an issue time has the bytes of 0.2.1, so old and new gateways replay each other's.
+
+## One round
+
+The token's bucket is one more bucket that prepares, at the same time as the others. The difficulty is only the results.
+
+| Option | Verdict |
+| --- | --- |
+| The client stores them after the commit | A gateway that dies in between loses them, and that is the case that tokens exist for |
+| Each bucket keeps its own results under the token | A hidden key in every bucket for ten minutes, and a replay needs all of them |
+| Recovery reads them from the buckets' result logs | Those are trimmed by age and size |
+| **The outcome carries them, and recovery collects them with the votes** | Chosen |
+
+The token's bucket is the home of the attempt. A one-round prepare already holds its bucket's results, and a bucket that has committed
+already keeps a record until the home's commit is durable. That record now keeps the results too. So whenever the home is still prepared,
+every part exists, for recovery and for a backup's cut. Each part is limited to 8 KiB; a larger one takes two rounds.
+
+Extending `model/one_round.pml` showed one more path. A home that has committed answers a query with "all prepared", without results. If that query
+came from another primary of the home itself, which had lost the lazy commit entry, the token would commit empty. The home no longer
+answers itself (`MUTATION_HOME_ANSWERS_ITSELF`). The model has 1,077,965 states and no counterexample.
+
+A conflict is final for a call without retries, and may come from a second send of the same token. Only a common home can tell. At first
+such calls always took two rounds. Now they try one, and repeat a conflict at a home.
+
+Costs: the token's bucket is now a voter, so the loss of both of its disks during a commit can leave that trade partly applied, as for a bucket of its keys.
+A single key with an untagged token is locked for a round trip. A single *hot* key is not, so its untagged token takes two rounds; its `{tag}` avoids that.
+
+## Failures
+
+The plan had the node write a failure's record in the same round. Across buckets that cannot save a sync: the failure is known only after
+the votes, and must be durable before it is reported, or a delayed send could still apply. An abort in recovery cannot stand in for it, since
+it must leave the token usable. In one bucket it would save a round trip without a sync, but only the client knows whether a failure is final: `Update`
+retries its leading checks, and a participant's failure may need confirming. So the client still asks the token's bucket to store a failure.
+
+## Several tokens in one request
+
+Each token is one operation with the range of operations that it stands for. Its bucket prepares the record's header. After the votes the home cuts
+the results, and puts an append for each token into its decision, as a *deferred write*. The participant applies that in its commit entry. Group
+records, references, their replacement in a second entry and the bitmap are gone, except for the 25 lines that replay a stored reference.
+
+A node refuses the groups of an old gateway, which then sends its blocks singly. Keeping them would have kept their validation and second record form.
+
+## Large results
+
+A prepared bucket cannot refuse, so 0.2.1 reserved space for the results in the attempt's ID, and prepared again if they were larger. Now a home refuses results above
+64 KiB for another bucket's token, and the client makes that bucket the home. It sees the real size before it appends anything. This takes the same two attempts, but locks a hot key
+in the second.
+
+## Format 5
+
+Nodes must write format 4 until the last one is upgraded, and an attempt can outlive that moment. New entry types would therefore double every
+writer. Instead, format 5 is format 4 with named trailing fields (`PAIRKV_TRAILING_FIELDS`), which stay empty until it is active. A decision is nested in images, so it has a layout tag instead.
+
+`AttemptId` has named booleans, `Mutation` has `upload_id` and `evaluation_time_ms`, and `Vote` has `min_ttl_ms`. Only their codecs know that format 4 packs them. No new property goes into an ID.
+
+| Later feature | What exists | What it adds, within format 5 |
+| --- | --- | --- |
+| Scripts | Deferred writes in the decision, its message, the commit entry, images, undo records and a backup's cut | `PrepareEntry::exclusive_keys` and reserved bytes as trailing fields. Gap replay and preimages must look at deferred mutations: today each follows a put of its key in the same prepare, so they need not |
+| Commit timestamps | The trailing fields | A `timestamp` at the end of `WriteEntry`, `PrepareEntry`, `ResolveEntry`, `Vote`, `Decision` and `FinishBody`, and in the decision's layout `kFormat5`. The codec must then treat 0 as empty. The bucket's clock can be a hidden key, like the horizon |

@@ -8,6 +8,8 @@ namespace {
 
 class TokenTest : public ClientTest {
  protected:
+  TokenTest() { options_.one_round.max_load = 0; }
+
   ResultSlot ExecuteWithToken(BucketId bucket = 1) {
     return Execute({MakeIncrement(bucket)}, {.retry_conflicts = false, .token = "trade-1"});
   }
