@@ -1,0 +1,82 @@
+// Checks each outcome, then trades until its input ends. Prints how many trades of each kind.
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pairkv"
+)
+
+const workerCount = 4
+
+type command = pairkv.Command
+
+func expectText(expected string, actual ...any) {
+	if text := strings.TrimSpace(fmt.Sprintln(actual...)); !strings.Contains(text, expected) {
+		log.Panicf("expected %q, got %q", expected, text)
+	}
+}
+
+func checkOutcomes(ctx context.Context, client *pairkv.Client) {
+	token := pairkv.Token{ID: "go:order", IssueTime: time.Now(), Retention: time.Hour}
+	outcome, err := client.GetOutcome(ctx, token)
+	expectText("NOTFOUND <nil>", outcome, err)
+	for sendIndex := 0; sendIndex < 2; sendIndex++ {
+		result, err := client.CommitWithToken(ctx, token, command{"INCRBY", "go:}\xff", 5})
+		expectText("committed [5] <nil>", result.Outcome, result.Replies, err)
+	}
+	outcome, err = client.GetOutcome(ctx, token)
+	expectText("COMMITTED <nil>", outcome, err)
+	failure, err := client.Commit(ctx, command{"CHECK", "go:absent", "EXISTS"}, command{"DEL", "go:}\xff"})
+	expectText("check_failed <nil>", failure.Outcome, err)
+	outcome, err = client.GetOutcome(ctx, failure.Token)
+	expectText("FAILED <nil>", outcome, err)
+	replies, err := client.Read(ctx, command{"GET", "go:}\xff"}, command{"GET", "go:absent"})
+	expectText("[[53] <nil>] <nil>", replies, err)
+	_, err = client.Commit(ctx, command{"INCRBY", "go:absent"})
+	expectText("wrong number of arguments", err)
+}
+
+func moveCoin(values [][]byte) (map[string][]byte, error) {
+	payer, _ := strconv.Atoi(string(values[0]))
+	payee, _ := strconv.Atoi(string(values[1]))
+	return map[string][]byte{
+		"go:payer": []byte(strconv.Itoa(payer - 1)),
+		"go:payee": []byte(strconv.Itoa(payee + 1)),
+	}, nil
+}
+
+func main() {
+	client := pairkv.NewClient(os.Args[1])
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
+	defer cancel()
+	checkOutcomes(ctx, client)
+	var isDone atomic.Bool
+	var commitCount atomic.Int64
+	var workers sync.WaitGroup
+	for index := 0; index < workerCount; index++ {
+		workers.Add(1)
+		go func() {
+			defer workers.Done()
+			for ; !isDone.Load(); commitCount.Add(1) {
+				trade, err := client.Commit(ctx, command{"DECR", "go:buyer"}, command{"INCR", "go:seller"})
+				expectText("committed <nil>", trade.Outcome, err)
+				update, err := client.Update(ctx, []string{"go:payer", "go:payee"}, moveCoin)
+				expectText("committed <nil>", update.Outcome, err)
+			}
+		}()
+	}
+	_, _ = io.Copy(io.Discard, os.Stdin)
+	isDone.Store(true)
+	workers.Wait()
+	fmt.Println(commitCount.Load())
+}

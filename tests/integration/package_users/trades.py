@@ -1,0 +1,49 @@
+"""Checks each outcome, then trades until its input ends. Prints how many trades of each kind."""
+
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pairkv
+from pairkv import Outcome, TokenOutcome
+
+WORKER_COUNT = 4
+client = pairkv.Client(sys.argv[1], timeout_seconds=60)
+is_done = threading.Event()
+
+token = pairkv.Token("python:order", pairkv.create_token().issue_time_ms, 3600)
+assert client.get_outcome(token) is TokenOutcome.NOT_FOUND
+for _ in range(2):
+    assert client.commit(("INCRBY", b"python:}\xff", 5), token=token).replies == [5]
+assert client.get_outcome(token) is TokenOutcome.COMMITTED
+failure = client.commit(("CHECK", "python:absent", "EXISTS"), ("DEL", b"python:}\xff"))
+assert failure.outcome is Outcome.CHECK_FAILED
+assert client.get_outcome(failure.token) is TokenOutcome.FAILED
+assert client.read(("GET", b"python:}\xff"), ("GET", "python:absent")) == [b"5", None]
+try:
+    client.commit(("INCRBY", "python:absent"))
+    sys.exit("a command without its argument was accepted")
+except pairkv.CommandError as error:
+    assert "wrong number of arguments" in str(error)
+
+
+def move_coin(values):
+    payer, payee = (int(value or 0) for value in values)
+    return {"python:payer": payer - 1, "python:payee": payee + 1}
+
+
+def run_worker(_):
+    commit_count = 0
+    while not is_done.is_set():
+        trade = client.commit(("DECR", "python:buyer"), ("INCR", "python:seller"))
+        update = client.update(["python:payer", "python:payee"], move_coin)
+        assert trade.outcome is update.outcome is Outcome.COMMITTED, (trade, update)
+        commit_count += 1
+    return commit_count
+
+
+with ThreadPoolExecutor(WORKER_COUNT) as executor:
+    counts = executor.map(run_worker, range(WORKER_COUNT))
+    sys.stdin.read()
+    is_done.set()
+    print(sum(counts))

@@ -1,0 +1,44 @@
+// Checks each outcome, then trades until its input ends. Prints how many trades of each kind.
+import assert from "node:assert/strict";
+import { Client, CommandError } from "pairkv";
+
+const WORKER_COUNT = 4;
+const client = new Client(process.argv[2], { timeoutMs: 60000 });
+let isDone = false;
+process.stdin.on("end", () => (isDone = true)).resume();
+
+async function checkOutcomes() {
+  const token = { id: "node:order", issueTimeMs: Date.now(), retentionSeconds: 3600 };
+  assert.equal(await client.getOutcome(token), "NOTFOUND");
+  for (let sendIndex = 0; sendIndex < 2; sendIndex++) {
+    const result = await client.commit([["INCRBY", "node:}é", 5]], token);
+    assert.deepEqual(result.outcome === "committed" && result.replies, [5]);
+  }
+  assert.equal(await client.getOutcome(token), "COMMITTED");
+  const failure = await client.commit([["CHECK", "node:absent", "EXISTS"], ["DEL", "node:}é"]]);
+  assert.equal(failure.outcome, "check_failed");
+  assert.equal(await client.getOutcome(failure.token), "FAILED");
+  assert.deepEqual(await client.read([["GET", "node:}é"], ["GET", "node:absent"]]), ["5", null]);
+  await assert.rejects(client.commit([["INCRBY", "node:absent"]]), /wrong number of arguments/);
+  await assert.rejects(client.commit([["SET", "node:absent", NaN]]), CommandError);
+}
+
+async function runWorker() {
+  let commitCount = 0;
+  for (; !isDone; commitCount++) {
+    const trade = await client.commit([["DECR", "node:buyer"], ["INCR", "node:seller"]]);
+    assert.equal(trade.outcome, "committed");
+    const update = await client.update(["node:payer", "node:payee"], ([payer, payee]) => [
+      ["node:payer", Number(payer) - 1],
+      ["node:payee", Number(payee) + 1],
+    ]);
+    assert.equal(update.outcome, "committed");
+  }
+  return commitCount;
+}
+
+checkOutcomes().then(async () => {
+  const counts = await Promise.all(Array.from({ length: WORKER_COUNT }, runWorker));
+  console.log(counts.reduce((sum, count) => sum + count));
+  client.close();
+});
