@@ -88,6 +88,12 @@ A prepared bucket cannot refuse, so 0.2.1 reserved space for the results in the 
 64 KiB for another bucket's token, and the client makes that bucket the home. It sees the real size before it appends anything. This takes the same two attempts, but locks a hot key
 in the second.
 
+## Tokens of formats 1 to 3
+
+They have no token time. A primary used to estimate how long each had been served, and delayed only their deletion, because under format 3 every failover repeated
+the estimate. Now the first primary stores a token time at once, so the estimate runs once. It simply gives the oldest token a whole retention, and the newest about two.
+That removed the sampling and the second kind of expiry in `TokenClock`.
+
 ## Format 5
 
 Nodes must write format 4 until the last one is upgraded, and an attempt can outlive that moment. New entry types would therefore double every

@@ -60,7 +60,7 @@ bool ContinueCopy(Bucket& bucket, SuffixView suffix) {
 void AddMissingTokenTime(BucketState& state, uint64_t now_ms) {
   const KeyTable& table = state.table();
   if (table.token_expiries().empty() || table.Find(kTokenTimeKey).type != ValueType::kNone) return;
-  const TokenTime time = EstimateTokenTime(state, now_ms, /*known_ttl_ms=*/0).time;
+  const TokenTime time = EstimateTokenTime(state, now_ms);
   const std::string put =
       EncodeToString(Mutation{MutationType::kPut, kTokenTimeKey, {}, EncodeToString(time)});
   PAIRKV_CHECK(state.Apply(EncodeToString(WriteEntry::kType, WriteEntry{put})),

@@ -13,18 +13,11 @@ namespace {
 
 // After a longer time without a sample of any bucket, the process was paused.
 constexpr Duration kMaxSampleInterval = std::chrono::seconds(2);
-// Without a stored time, new tokens are kept longer by the lag of token time behind Unix time.
-constexpr uint64_t kMaxUnstoredLagMs = 3'600'000;
 // Under a steady load, a change of the primary prolongs tokens by at most this part of their TTL.
 constexpr uint64_t kStoreIntervalDivisor = 16;
 
 std::optional<TokenTime> ReadStoredTime(const Bucket& bucket) {
   return DecodeTokenTime(bucket.state.table().Find(kTokenTimeKey).value);
-}
-
-uint64_t LimitUnstoredTime(uint64_t time_ms, uint64_t unix_time_ms) {
-  return std::clamp(time_ms, unix_time_ms - std::min(unix_time_ms, kMaxUnstoredLagMs),
-                    unix_time_ms);
 }
 
 }  // namespace
@@ -41,25 +34,11 @@ void TokenClock::BucketClock::RecordPrepares(const BucketState& state,
 }
 
 void TokenClock::OnPrimaryStarted(const Bucket& bucket) {
-  // Without a stored time, only the stamp of a result shows when an earlier primary last served.
-  uint64_t time_ms = node_.GetUnixTimeMs();
-  if (!bucket.state.table().token_expiries().empty()) {
-    time_ms = LimitUnstoredTime(bucket.state.results().GetNewestStamp().node_time_ms, time_ms);
-  }
-  const TokenTime time =
-      ReadStoredTime(bucket).value_or(TokenTime{time_ms, LimitUnstoredTime(0, time_ms)});
+  const std::optional<TokenTime> stored = ReadStoredTime(bucket);
+  const TokenTime time = stored ? *stored : EstimateTokenTime(bucket.state, node_.GetUnixTimeMs());
   BucketClock& clock = clocks_[bucket.id] = {time.time_ms, MeasureRunningDuration()};
   clock.RecordPrepares(bucket.state, time.min_prepare_time_ms);
   clock.was_restoring = IsLockedByRestore(bucket.state.table());
-  if (!ReadStoredTime(bucket)) InheritTokens(bucket, clock);
-}
-
-void TokenClock::InheritTokens(const Bucket& bucket, BucketClock& clock) const {
-  const KeyTable::Expiries& expiries = bucket.state.table().token_expiries();
-  if (expiries.empty()) return;
-  const TokenTimeEstimate estimate = EstimateTokenTime(bucket.state, clock.time_ms, max_ttl_ms_);
-  clock.inherited = {expiries.rbegin()->first, clock.time_ms - estimate.time.time_ms,
-                     clock.time_ms + estimate.ttl_ms};
 }
 
 void TokenClock::SampleBucket(Bucket& bucket) {
@@ -73,9 +52,6 @@ void TokenClock::SampleBucket(Bucket& bucket) {
   if (admits_requests && !was_restoring && !clock.was_restoring && !clock.is_awaiting_commit)
     clock.time_ms = MeasureTimeMs(clock);
   clock.running_duration = MeasureRunningDuration();
-  if (clock.time_ms >= clock.inherited.deadline_ms || table.token_expiries().empty()) {
-    clock.inherited = {};
-  }
 
   const bool has_stored_time = ReadStoredTime(bucket).has_value();
   if (table.token_expiries().empty() && clock.prepare_times_ms.empty()) {
@@ -85,12 +61,6 @@ void TokenClock::SampleBucket(Bucket& bucket) {
       replicator_.Append(bucket, WriteEntry{deletion}, Urgency::kLazy);
     }
   } else if (!has_stored_time) {
-    const uint64_t now_ms = node_.GetUnixTimeMs();
-    clock.time_ms = std::min(clock.time_ms, now_ms);
-    if (now_ms - clock.time_ms > kMaxUnstoredLagMs) {
-      clock.time_ms = now_ms;
-      InheritTokens(bucket, clock);
-    }
     StoreTime(bucket, clock);
   }
 
@@ -108,7 +78,6 @@ void TokenClock::SampleBucket(Bucket& bucket) {
 uint64_t TokenClock::StartRetention(Bucket& bucket, uint64_t ttl_ms) {
   BucketClock& clock = clocks_[bucket.id];
   clock.has_new_token = true;
-  max_ttl_ms_ = std::max(max_ttl_ms_, ttl_ms);
   const std::optional<TokenTime> stored = ReadStoredTime(bucket);
   if (!stored || clock.time_ms - stored->time_ms > ttl_ms / kStoreIntervalDivisor) {
     StoreTime(bucket, clock);
@@ -140,27 +109,19 @@ ByteBuffer TokenClock::BuildExtensions(const Bucket& bucket, const PreparedWrite
 }
 
 size_t TokenClock::DeleteExpiredTokens(Bucket& bucket, size_t max_count) {
-  const BucketClock& clock = clocks_[bucket.id];
-  const InheritedTokens& inherited = clock.inherited;
-  const KeyTable::Expiries& expiries = bucket.state.table().token_expiries();
+  const uint64_t time_ms = clocks_[bucket.id].time_ms;
   ByteBuffer deletions;
   size_t token_count = 0;
   TokenHorizon horizon;
-  const auto delete_range = [&](uint64_t min_expiry_ms, uint64_t max_expiry_ms) {
-    for (auto token = expiries.lower_bound({min_expiry_ms, {}}); token != expiries.end(); ++token) {
-      const auto& [expiry_ms, key] = *token;
-      if (expiry_ms > max_expiry_ms || token_count == max_count) break;
-      if (bucket.state.FindLock(key) != nullptr) continue;
-      Encoder(deletions).Write(Mutation{MutationType::kDelete, key});
-      ++token_count;
-      if (const auto record = TokenRecord::Parse(bucket.state.table().Find(key).value)) {
-        horizon = horizon.Merge(TokenHorizon::FromIssue(record->issue));
-      }
+  for (const auto& [expiry_ms, key] : bucket.state.table().token_expiries()) {
+    if (expiry_ms > time_ms || token_count == max_count) break;
+    if (bucket.state.FindLock(key) != nullptr) continue;
+    Encoder(deletions).Write(Mutation{MutationType::kDelete, key});
+    ++token_count;
+    if (const auto record = TokenRecord::Parse(bucket.state.table().Find(key).value)) {
+      horizon = horizon.Merge(TokenHorizon::FromIssue(record->issue));
     }
-  };
-  const uint64_t delayed_time_ms = clock.time_ms - std::min(clock.time_ms, inherited.delay_ms);
-  delete_range(0, std::min(inherited.max_expiry_ms, delayed_time_ms));
-  delete_range(inherited.max_expiry_ms + 1, clock.time_ms);
+  }
   if (horizon != TokenHorizon()) AppendHorizonMutation(bucket.state.table(), horizon, deletions);
   if (token_count > 0) replicator_.Append(bucket, WriteEntry{deletions.view()});
   return token_count;
@@ -178,13 +139,9 @@ uint64_t TokenClock::MeasureTimeMs(const BucketClock& clock) {
          static_cast<uint64_t>(ToMilliseconds(MeasureRunningDuration() - clock.running_duration));
 }
 
-void TokenClock::StoreTime(Bucket& bucket, BucketClock& clock) {
-  // New tokens start at the stored time, so setting it back prolongs only the existing ones.
-  const uint64_t delay_ms = std::exchange(clock.inherited, {}).delay_ms;
-  clock.time_ms -= std::min(clock.time_ms, delay_ms);
+void TokenClock::StoreTime(Bucket& bucket, const BucketClock& clock) {
   TokenTime time{clock.time_ms, clock.time_ms};
-  for (auto& [index, prepare_time_ms] : clock.prepare_times_ms) {
-    prepare_time_ms -= std::min(prepare_time_ms, delay_ms);
+  for (const auto& [index, prepare_time_ms] : clock.prepare_times_ms) {
     time.min_prepare_time_ms = std::min(time.min_prepare_time_ms, prepare_time_ms);
   }
   const std::string put =

@@ -9,7 +9,7 @@ namespace pairkv {
 
 // The expiry time of a token is in its bucket's token time, which advances with the primary's
 // monotonic clock while the bucket serves. A new primary continues from the stored TokenTime.
-// Formats 1 to 3 stored none, so a primary estimates the remaining retention of their tokens.
+// Formats 1 to 3 stored none, so their tokens start a whole retention again.
 class TokenClock {
  public:
   TokenClock(NodeContext& node, Replicator& replicator) : node_(node), replicator_(replicator) {}
@@ -28,13 +28,6 @@ class TokenClock {
   size_t DeleteExpiredTokens(Bucket& bucket, size_t max_count);
 
  private:
-  // The tokens whose past serving time is only estimated.
-  struct InheritedTokens {
-    uint64_t max_expiry_ms = 0;
-    uint64_t delay_ms = 0;     // They expire this much later,
-    uint64_t deadline_ms = 0;  // but no later than at this token time.
-  };
-
   struct BucketClock {
     uint64_t time_ms = 0;             // The token time at the last sample.
     Duration running_duration{};      // MeasureRunningDuration() at that sample.
@@ -43,7 +36,6 @@ class TokenClock {
     bool was_restoring = false;       // At any time since the last sample.
     // By PreparedWrite::index, for the tokens that were prepared at the last sample.
     absl::flat_hash_map<LogIndex, uint64_t> prepare_times_ms;
-    InheritedTokens inherited;  // Only without a stored time.
 
     void RecordPrepares(const BucketState& state, uint64_t new_prepare_time_ms);
   };
@@ -52,14 +44,12 @@ class TokenClock {
   Duration MeasureRunningDuration();
   // Returns what the token time would be after a sample now, at most.
   uint64_t MeasureTimeMs(const BucketClock& clock);
-  void InheritTokens(const Bucket& bucket, BucketClock& clock) const;
-  void StoreTime(Bucket& bucket, BucketClock& clock);
+  void StoreTime(Bucket& bucket, const BucketClock& clock);
 
   NodeContext& node_;
   Replicator& replicator_;
   Time measurement_time_ = node_.runtime.GetTime();
   Duration running_duration_{};
-  uint64_t max_ttl_ms_ = 0;  // Of all calls of StartRetention.
   absl::flat_hash_map<BucketId, BucketClock> clocks_;
 };
 

@@ -25,7 +25,7 @@ class TokenTimeEstimateTest : public testing::Test {
     return now_ms_ + ttl_ms;
   }
 
-  uint64_t EstimateTimeMs() const { return EstimateTokenTime(state_, now_ms_, 0).time.time_ms; }
+  uint64_t EstimateTimeMs() const { return EstimateTokenTime(state_, now_ms_).time_ms; }
 
   BucketState state_;
   uint64_t now_ms_ = 1000 * kDayMs;
@@ -38,9 +38,9 @@ TEST_F(TokenTimeEstimateTest, OutageBetweenTokensUsesNoRetention) {
   EXPECT_LE(EstimateTimeMs(), expiry_ms - kTtlMs + 100'000);
 }
 
-TEST_F(TokenTimeEstimateTest, SteadyLoadKeepsAboutOneTtlOfTokens) {
-  AddTokens(5000);
-  EXPECT_GE(EstimateTimeMs(), now_ms_ - kTtlMs / 10);
+TEST_F(TokenTimeEstimateTest, NewestTokenOfASteadyLoadLastsAboutTwoTtls) {
+  const uint64_t expiry_ms = AddTokens(kTtlMs / 1000);
+  EXPECT_LE(expiry_ms - EstimateTimeMs(), kTtlMs + kMinAssumedTokenTtlMs);
 }
 
 TEST_F(TokenTimeEstimateTest, LongTtlSurvivesAnOutage) {
