@@ -12,8 +12,6 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-import redis
-
 Report = dict[str, Any]
 
 SYSTEMS = ["pairkv", "valkey-synced", "valkey-synced-writes", "valkey-async"]
@@ -117,6 +115,8 @@ def build_valkey_command(program: str, directory: Path, port: int, mode: str) ->
 
 def is_valkey_ready(port: int, pid: int) -> bool:
     """Returns whether process `pid` serves `port`, and has finished its initial replication."""
+    import redis  # Only the comparison with Valkey needs this package.
+
     try:
         with redis.Redis("127.0.0.1", port, socket_timeout=1) as client:
             info = client.info()
