@@ -85,7 +85,14 @@ void LoadGenerator::SendAttributedOperation(Duration intended_time, Duration now
                               .placements = LocateKeys(backend, format_.keys(), planned)};
   auto done = [this, &backend, operation = std::move(operation)](Outcome outcome,
                                                                  uint32_t retry_count) mutable {
-    if (FindBin(operation.intended_time) != nullptr) {
+    if (TimelineBin* bin = FindBin(operation.intended_time)) {
+      if (outcome == Outcome::kUnavailable || outcome == Outcome::kUnknown) {
+        const Duration latency =
+            GetTimeSince(options_.origin) - operation.intended_time - operation.generator_lag;
+        result_.refusal_latency.Record(latency);
+        ++bin->refusal_count;
+        bin->slow_refusal_count += latency > kSlowRefusalThreshold ? 1 : 0;
+      }
       operation.latency =
           ComputeLatency(operation.intended_time, GetTimeSince(options_.origin), outcome);
       operation.is_late = IsLate(operation.latency, outcome);

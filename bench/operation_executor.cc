@@ -251,7 +251,8 @@ void OperationExecutor::HandleGuardedResult(Task* task, Result& result) {
 void OperationExecutor::RetryVersionedTrade(Task* task, Result result) {
   const size_t index = result.failed_index;
   task->trade->writes[index].key.clear();
-  if (result.current.version == task->keys[index].read_version) {
+  if (result.current.version == task->keys[index].read_version &&
+      result.error != ErrorCode::kVersionsOutdated) {
     checker_.ReportViolation(task->GetKey(0),
                              fmt::format("operation {} of a trade failed without cause", index));
     return task->ResumeUpdate({Outcome::kInvalid});

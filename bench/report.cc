@@ -143,6 +143,8 @@ Json DescribeTimeline(const std::vector<TimelineBin>& timeline) {
     columns["late_trade_count"].push_back(bin.late_trade_count);
     columns["max_latency_ms"].push_back(Divide(bin.max_latency_us, 1000));
     columns["max_single_key_latency_ms"].push_back(Divide(bin.max_single_key_latency_us, 1000));
+    columns["refusal_count"].push_back(bin.refusal_count);
+    columns["slow_refusal_count"].push_back(bin.slow_refusal_count);
     columns["committed_count"].push_back(bin.committed_count);
   }
   return columns;
@@ -166,6 +168,7 @@ Json DescribeRun(const RunResult& run) {
                  {"trade_retry_count", run.trade_retry_count},
                  {"generator_lag", DescribeHistogram(run.generator_lag)},
                  {"round_trip", DescribeHistogram(run.round_trip)},
+                 {"refusal_latency", DescribeHistogram(run.refusal_latency)},
                  {"late", DescribeAttribution(run.attribution)},
                  {"client_cores", Divide(run.client_cpu_us, run.duration_us)}};
   if (run.server_cpu_us > 0) {

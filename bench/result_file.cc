@@ -13,7 +13,7 @@ namespace pairkv::bench {
 namespace {
 
 // It is followed by a checksum and the encoded BenchResult, as a string.
-constexpr std::string_view kFileHeader = "pairkv-bench-result-2\n";
+constexpr std::string_view kFileHeader = "pairkv-bench-result-3\n";
 
 absl::StatusOr<BenchResult> ReadResultFile(const std::string& path) {
   std::ifstream file(path, std::ios::binary);

@@ -66,6 +66,8 @@ void TimelineBin::Merge(const TimelineBin& other) {
   late_trade_count += other.late_trade_count;
   max_latency_us = std::max(max_latency_us, other.max_latency_us);
   max_single_key_latency_us = std::max(max_single_key_latency_us, other.max_single_key_latency_us);
+  refusal_count += other.refusal_count;
+  slow_refusal_count += other.slow_refusal_count;
   committed_count += other.committed_count;
 }
 
@@ -129,6 +131,7 @@ void RunResult::Merge(const RunResult& other) {
   ledger.unknown_write_count += other.ledger.unknown_write_count;
   generator_lag.Merge(other.generator_lag);
   round_trip.Merge(other.round_trip);
+  refusal_latency.Merge(other.refusal_latency);
   attribution.Merge(other.attribution);
   MergeElements(other.timeline, timeline);
   faults.insert(faults.end(), other.faults.begin(), other.faults.end());

@@ -17,6 +17,7 @@
 namespace pairkv::bench {
 
 inline constexpr Duration kLateThreshold = std::chrono::milliseconds(100);
+inline constexpr Duration kSlowRefusalThreshold = std::chrono::milliseconds(20);
 inline constexpr Duration kTimelineBinWidth = std::chrono::milliseconds(100);
 inline constexpr size_t kOutcomeCount = static_cast<size_t>(Outcome::kInvalid) + 1;
 
@@ -49,10 +50,13 @@ struct TimelineBin {
   uint64_t late_trade_count = 0;
   uint64_t max_latency_us = 0;
   uint64_t max_single_key_latency_us = 0;  // Unlike trades, these never wait for contention.
+  uint64_t refusal_count = 0;              // See RunResult::refusal_latency.
+  uint64_t slow_refusal_count = 0;
   // By completion time.
   uint64_t committed_count = 0;
   PAIRKV_FIELDS(operation_count, late_operation_count, trade_count, late_trade_count,
-                max_latency_us, max_single_key_latency_us, committed_count)
+                max_latency_us, max_single_key_latency_us, refusal_count, slow_refusal_count,
+                committed_count)
 
   void Merge(const TimelineBin& other);
 };
@@ -129,6 +133,9 @@ struct RunResult {
   TradeLedger ledger;
   Histogram generator_lag;  // From the intended to the actual send time.
   Histogram round_trip;     // Of a read that only its primary answers.
+  // From the actual send time, of the operations of an open loop that end as unavailable or
+  // unknown.
+  Histogram refusal_latency;
   Attribution attribution;
   std::vector<TimelineBin> timeline;
   std::vector<FaultRecord> faults;
@@ -138,8 +145,8 @@ struct RunResult {
   uint64_t server_cpu_us = 0;
   uint64_t server_rss_bytes = 0;
   PAIRKV_FIELDS(start_unix_ms, duration_us, kinds, outcome_counts, refused_count, trade_retry_count,
-                ledger, generator_lag, round_trip, attribution, timeline, faults, client_counters,
-                client_cpu_us, server_cpu_us, server_rss_bytes)
+                ledger, generator_lag, round_trip, refusal_latency, attribution, timeline, faults,
+                client_counters, client_cpu_us, server_cpu_us, server_rss_bytes)
 
   void AddClientCounter(const NamedCount& counter);
   void Merge(const RunResult& other);

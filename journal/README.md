@@ -66,6 +66,7 @@ the present.
 ## C++ client
 
 - [route-discovery](route-discovery.md): learning a new route quickly, and the former window for each pair
+- [admission](admission.md): credits from the nodes, which replaced the next two
 - [overload](overload.md): admission control that keeps the goodput
 - [concurrency-limit](concurrency-limit.md): one limit instead of six mechanisms
 - [update-tokens](update-tokens.md): a token and an asynchronous form for `Update`
@@ -186,6 +187,7 @@ Variants that an entry calls temporary or not committed have no commit.
 | No backoff; exponential backoff; waiting for the unlock | `17568be` | Goodput of 263,000, 308,000 and 336,000, against 361,000 | [conflict-backoff](conflict-backoff.md) |
 | Oldest call first, or no limit, in an overload | `17568be` | No goodput at three times the capacity | [overload](overload.md) |
 | The admission window, the window for each pair, the retry budget, eviction of calls | `17568be` | Replaced by one limit | [concurrency-limit](concurrency-limit.md) |
+| The client's concurrency limit, with its base latency and its closed-loop probe | `8d9099d` | No trade on time at 1.5 times the capacity, with 1,000 clients | [admission](admission.md) |
 | The client's fallbacks for nodes of 0.1.0 and 0.1.1 | `17568be` | None with nodes of 0.1.3 | [concurrency-limit](concurrency-limit.md) |
 
 ### Experiments that lost

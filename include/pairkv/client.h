@@ -26,9 +26,8 @@ struct ClientOptions {
   // Calls beyond this many unfinished ones fail at once with Outcome::kUnavailable. An update
   // counts once. Here and below, a call with a token gets Outcome::kUnknown instead.
   size_t max_pending_calls = 16'384;
-  // Under sustained overload the newest calls start first, and a call that has not started after
-  // this time fails with Outcome::kUnavailable. It fails sooner behind hundreds of newer calls.
-  // Calls that take less than this time are never taken for an overload.
+  // A call waits for the credit of an overloaded node. Once calls have waited for longer than this
+  // and their number keeps growing, those without credit fail with Outcome::kUnavailable.
   std::chrono::milliseconds max_queue_delay{250};
   // Connects to every node at the start, which saves the first request to each a handshake. It is
   // off because an idle client would hold a socket on every node. Turn it on if the client uses all

@@ -139,6 +139,9 @@ enum class ErrorCode : uint8_t {
   kTokenExpired,       // Records as old as its issue time have been deleted. No resend applies.
   kIssueTimeInFuture,  // By more than an hour, on the clock of the token's node.
   kTokenNotFound,      // From a lookup. No send has ended so far, but one may still apply.
+  // With kCheckFailed. The client lost all its connections after it had read the checked versions.
+  // The cluster may have been restored meanwhile, so the check fails even if the version is equal.
+  kVersionsOutdated,
 };
 
 struct Result {

@@ -74,6 +74,9 @@ void Call::RetryWithBackoff(ReplyCode code) {
 }
 
 void Call::CancelRetry() {
+  if (entry_.pending_hook.is_linked() || entry_.credit_hook.is_linked()) {
+    context_.calls.EndWait(*this);
+  }
   if (retry_timer_ != 0) context_.runtime.Cancel(std::exchange(retry_timer_, 0));
 }
 

@@ -42,6 +42,8 @@ struct CallContext {
 // A finished call no longer refers to its context, and may outlive it.
 class Call {
  public:
+  using NodeList = absl::InlinedVector<NodeId, 8>;
+
   // A `timeout` of 0 means the client's.
   Call(CallContext& context, Duration timeout);
   virtual ~Call() { CancelRetry(); }
@@ -59,8 +61,11 @@ class Call {
   virtual AdmissionGroup* GetAdmissionGroup() const { return nullptr; }
   // Needs a map. Returns true if the call would probably wait for a failover.
   virtual bool NeedsSuspectBucket() const { return false; }
+  // Needs a map. Returns the distinct nodes whose credit the call uses.
+  virtual NodeList ListPrimaries() const { return {}; }
   // Needs a map.
   virtual void Start() = 0;
+  virtual void Retry() {}
   // See VersionOrigin. It neither finishes the call nor submits a request.
   virtual void InvalidateOutdatedVersions() {}
   // Finishes the call with what is known now. `error` is kNone for a timeout or overload.
@@ -72,7 +77,6 @@ class Call {
   Dispatcher& dispatcher() const { return context_.dispatcher; }
 
   virtual void CancelRequests() {}
-  virtual void Retry() {}
   // Called instead of Retry if no further attempt is allowed. Some time remains until the deadline.
   virtual void StopRetrying() { Abort(ErrorCode::kNone); }
 
@@ -88,7 +92,7 @@ class Call {
 
  private:
   CallContext& context_;
-  CallTable::Entry entry_{ListHook<Call>(this), ListHook<Call>(this)};
+  CallTable::Entry entry_{ListHook<Call>(this), ListHook<Call>(this), ListHook<Call>(this)};
   const Time start_time_;
   Time deadline_;
   Runtime::TimerId retry_timer_ = 0;

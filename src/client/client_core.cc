@@ -20,7 +20,7 @@ class ClientCoreImpl final : public ClientCore, private Dispatcher::Observer {
       : options_(std::move(options)),
         dispatcher_(runtime, options_, *this),
         context_{runtime, options_, dispatcher_, calls_},
-        calls_(runtime, options_) {}
+        calls_(runtime, options_, dispatcher_.links()) {}
 
   void Execute(std::vector<Operation> operations, CallOptions options,
                ResultCallback done) override {
@@ -85,6 +85,10 @@ class ClientCoreImpl final : public ClientCore, private Dispatcher::Observer {
   }
 
   void OnMapChanged() override { calls_.SetNodeCount(GetMap().nodes().size()); }
+
+  void OnCredit(NodeId node, uint32_t calls_per_second) override {
+    calls_.SetCredit(node, calls_per_second);
+  }
 
   void OnDisconnected() override {
     ++context_.disconnection_count;

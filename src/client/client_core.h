@@ -51,8 +51,7 @@ struct ClientCoreOptions {
   // A read of several buckets counts two requests for each, and then uses a ReadBatch.
   size_t min_load_for_parallel_confirmation = 2;
   OneRoundOptions one_round;
-  // Calls that queue for longer may be an overload. In a lasting one, a call that has not started
-  // after this time is refused.
+  // A call may wait this long for the credit of an overloaded node. See BacklogMonitor.
   Duration max_queue_delay = std::chrono::milliseconds(250);
   // Connects to every node as soon as the map names it, instead of on first use. It saves each
   // first request a handshake, and is off because an idle client would hold a socket on every
@@ -87,9 +86,11 @@ struct VersionOrigin {
   bool is_outdated = false;
 };
 
-// Calls that count as one against ClientCoreOptions::max_pending_calls.
+// Calls that count as one against ClientCoreOptions::max_pending_calls, and that get the credit of
+// overloaded nodes all or not at all.
 struct AdmissionGroup {
   std::optional<bool> is_admitted;  // The first call decides for all.
+  std::optional<bool> has_credit;   // The first call that meets a limit decides for all.
   size_t unfinished_count = 0;
 };
 

@@ -45,6 +45,14 @@ class IntrusiveList {
     sentinel_.previous_ = &hook;
   }
 
+  void PushFront(ListHook<T>& hook) {
+    hook.Unlink();
+    hook.previous_ = &sentinel_;
+    hook.next_ = sentinel_.next_;
+    sentinel_.next_->previous_ = &hook;
+    sentinel_.next_ = &hook;
+  }
+
   // Returns null if the list is empty.
   T* PopFront() {
     ListHook<T>* hook = sentinel_.next_;

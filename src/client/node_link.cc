@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "client/backoff.h"
+#include "protocol/credit.h"
 #include "protocol/incarnation_tags.h"
 #include "protocol/liveness_messages.h"
 #include "protocol/request_deadline.h"
@@ -48,6 +49,7 @@ void NodeLink::Disconnect() {
   ping_timer_.Stop();
   is_unresponsive_ = false;
   is_awaiting_map_ = false;
+  has_credit_ = false;
 }
 
 void NodeLink::Connect() {
@@ -172,8 +174,14 @@ bool NodeLink::OnMessage(Channel& channel, MessageType type, std::string_view pa
   if (type == Reply::kType) {
     Reply reply;
     if (!Decode(payload, reply) || reply.code > ReplyCode::kNotApplied) return false;
+    if (!std::exchange(has_credit_, true)) handler_.OnCredit(*this, 0);
     RecordNodeTime(reply.node_time_ms);
     handler_.OnReply(*this, reply);
+    return true;
+  }
+  if (Credit credit; type == Credit::kType && Decode(payload, credit)) {
+    has_credit_ = true;
+    handler_.OnCredit(*this, credit.calls_per_second);
     return true;
   }
   MapReply reply;

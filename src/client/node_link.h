@@ -20,6 +20,8 @@ class NodeLink final : private Channel::Handler {
     virtual void OnLinkReady(NodeLink& link) = 0;
     virtual void OnLinkClosed(NodeLink& link, const absl::Status& reason) = 0;
     virtual void OnReply(NodeLink& link, const Reply& reply) = 0;
+    // See Credit. It is called before the first reply of each channel, too.
+    virtual void OnCredit(NodeLink& link, uint32_t calls_per_second) = 0;
     virtual void OnMapReply(NodeLink& link, const MapReply& reply) = 0;
     // The map does not name the process that has answered, so its channel is closed. Returns true
     // to get its whole map first.
@@ -120,6 +122,7 @@ class NodeLink final : private Channel::Handler {
   bool is_awaiting_map_ = false;
   bool wait_for_change_ = false;
   bool has_failed_ = false;
+  bool has_credit_ = false;  // OnCredit has been called for this channel.
   uint32_t failure_count_ = 0;
   Time next_connect_time_{};
   ByteBuffer lazy_output_;

@@ -204,7 +204,9 @@ void ReadCall::HandlePartReply(uint32_t part_index, const Reply& reply) {
   }
   if (part.is_due) {
     retry_code_ = reply.code == ReplyCode::kOverloaded ? reply.code : ReplyCode::kUnavailable;
-    if (options().single_attempt && failure_ == nullptr) return Abort(ErrorCode::kNone);
+    if (options().single_attempt && failure_ == nullptr && retry_code_ != ReplyCode::kOverloaded) {
+      return Abort(ErrorCode::kNone);
+    }
   }
   EndPendingRequest();
 }

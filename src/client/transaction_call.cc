@@ -31,6 +31,15 @@ bool TransactionCall::NeedsSuspectBucket() const {
   });
 }
 
+Call::NodeList TransactionCall::ListPrimaries() const {
+  NodeList nodes;
+  for (const Operation& operation : operations_) {
+    const NodeId node = dispatcher().map().GetPrimaryNode(ComputeKeyBucket(operation.key));
+    if (std::ranges::find(nodes, node) == nodes.end()) nodes.push_back(node);
+  }
+  return nodes;
+}
+
 bool TransactionCall::IsOutdatedCheck(size_t index) const {
   VersionOrigin* origin = options_.version_origin.get();
   if (origin == nullptr) return false;
@@ -65,10 +74,15 @@ void TransactionCall::RecordWriteRate(size_t index, const ResultView& view) cons
 }
 
 void TransactionCall::RetryAfterFailure(ReplyCode code) {
+  if (code == ReplyCode::kOverloaded && context().calls.TryRequeueCall(*this)) return;
   options_.single_attempt ? StopRetrying() : RetryWithBackoff(code);
 }
 
 void TransactionCall::FinishWith(Result result) {
+  if (result.outcome == Outcome::kCheckFailed && result.failed_index == 0 &&
+      options_.version_origin != nullptr && options_.version_origin->is_outdated) {
+    result.error = ErrorCode::kVersionsOutdated;
+  }
   result_ = std::move(result);
   Finish();
 }

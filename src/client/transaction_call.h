@@ -18,6 +18,7 @@ class TransactionCall : public Call {
   bool Validate() override;
   AdmissionGroup* GetAdmissionGroup() const final { return options_.admission_group.get(); }
   bool NeedsSuspectBucket() const final;
+  NodeList ListPrimaries() const final;
   void InvokeCallback() final {
     if (done_) done_(std::move(result_));
   }
@@ -35,7 +36,8 @@ class TransactionCall : public Call {
   bool DecodeResult(Decoder& decoder, size_t index, OperationResult& result) const;
   // Records the write rate in `view`, which describes the key of the operation at `index`.
   void RecordWriteRate(size_t index, const ResultView& view) const;
-  // As RetryWithBackoff, but ends a call with CallOptions::single_attempt.
+  // As RetryWithBackoff, but ends a call with CallOptions::single_attempt. Any call that a node has
+  // refused for lack of credit waits for that.
   void RetryAfterFailure(ReplyCode code);
   void FinishWith(Result result);
   // Gives the caller `result` although the call continues.

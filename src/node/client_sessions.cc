@@ -2,8 +2,10 @@
 
 #include <utility>
 
+#include "protocol/credit.h"
 #include "protocol/incarnation_tags.h"
 #include "protocol/liveness_messages.h"
+#include "transaction/bucket_evaluator.h"
 #include "transaction/result_budget.h"
 
 namespace pairkv {
@@ -14,6 +16,15 @@ constexpr size_t kMaxDeadlineCount = 65'536;
 constexpr uint64_t kMaxRemainingMs = uint64_t{1} << 32U;
 constexpr Duration kShutdownPollInterval = std::chrono::milliseconds(1);
 constexpr Duration kStalledReaderTimeout = std::chrono::milliseconds(500);
+
+// Refusing any other request would waste the work of earlier ones, or keep their locks for longer.
+bool StartsNewWork(const Request& request) {
+  OperationList operations;
+  return request.kind == RequestKind::kExecute &&
+         request.mode != ExecuteMode::kRetriesFailedCheck &&
+         request.mode != ExecuteMode::kFollowsConflict && Decode(request.body, operations) &&
+         std::ranges::count(operations, OpCode::kCheckVersion, &OperationView::code) == 0;
+}
 }  // namespace
 
 ClientSessions::Session::Session(ClientSessions& owner, uint64_t id,
@@ -114,14 +125,41 @@ void ClientSessions::Session::OnRequest(const Request& request) {
   } else if (owner_.is_stopping_ && !continues_request) {
     // The client then watches for the next route, whereas it would back off from an overload.
     owner_.Respond(caller, {ReplyCode::kWrongRoute}, {}, {});
-  } else if (IsBacklogged()) {
+  } else if (!AdmitByQueueDelay(request) || IsBacklogged()) {
     owner_.Respond(caller, {ReplyCode::kOverloaded}, {}, {});
   } else {
     owner_.handler_.OnRequest(caller, request);
   }
 }
 
+bool ClientSessions::Session::AdmitByQueueDelay(const Request& request) {
+  if (request.kind == RequestKind::kFinish) return true;
+  Runtime& runtime = owner_.context_.runtime;
+  const Duration queue_delay = runtime.GetInputDelay();
+  owner_.admission_.RecordRequest(runtime.GetTime(), queue_delay, id_);
+  if (owner_.admission_.rate() == 0) [[likely]] {
+    return true;
+  }
+  owner_.context_.CountEvent("requests_in_overload");
+  // A client without credits could not tell when to retry, and limits itself.
+  if (!owner_.admission_.ShouldRefuse(queue_delay) || !channel_->AcceptsCredits() ||
+      !StartsNewWork(request)) {
+    return true;
+  }
+  owner_.context_.CountEvent("requests_refused_by_queue_delay");
+  return false;
+}
+
+void ClientSessions::Session::UpdateCredit() {
+  const AdmissionController& admission = owner_.admission_;
+  if (std::exchange(credit_revision_, admission.revision()) != admission.revision() &&
+      channel_->AcceptsCredits()) [[unlikely]] {
+    channel_->Send(Credit{admission.rate()});
+  }
+}
+
 void ClientSessions::Session::SendReply(const Reply& reply) {
+  UpdateCredit();
   --open_request_count_;
   reply_bytes_ -= channel_->GetUnsentBytes();
   channel_->Send(reply, FrameOrder::kBackgroundIfLarge);

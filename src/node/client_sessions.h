@@ -11,6 +11,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "node/map_publisher.h"
 #include "node/partial_request_limiter.h"
+#include "policy/admission_controller.h"
 #include "policy/buffer_allowance.h"
 #include "protocol/request_deadline.h"
 #include "transaction/responder.h"
@@ -72,11 +73,16 @@ class ClientSessions final : public Responder, private PartialRequestLimiter::Ha
     // Returns false if too many deadlines await their requests.
     bool RecordDeadline(const RequestDeadline& deadline);
     void OnRequest(const Request& request);
+    // Records the queue delay of `request`, and returns false if that is too long for new work.
+    bool AdmitByQueueDelay(const Request& request);
+    // Sends the node's credit if the client has an older one.
+    void UpdateCredit();
     void ReportPartialInput();
 
     ClientSessions& owner_;
     uint64_t id_;
     uint64_t fenced_sequence_ = 0;
+    uint64_t credit_revision_ = 0;  // See AdmissionController::revision.
     int64_t open_request_count_ = 0;
     size_t reply_bytes_ = 0;
     absl::flat_hash_map<uint64_t, Time>
@@ -114,6 +120,7 @@ class ClientSessions final : public Responder, private PartialRequestLimiter::Ha
   Timer stall_timer_{context_.runtime, [this] { CloseStalledSessions(); }};
   BufferAllowance allowance_{context_.runtime, context_.measure_process_memory};
   PartialRequestLimiter partial_requests_{context_.runtime, *this};
+  AdmissionController admission_{context_.tuning.admission};
   uint64_t next_session_id_ = 1;
   ClientMapPublisher map_publisher_;
   DurationHistogram& request_durations_ = context_.runtime.counters().GetHistogram("node_request");

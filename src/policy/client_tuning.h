@@ -6,20 +6,21 @@
 
 namespace pairkv {
 
-// See ConcurrencyLimit.
-struct ConcurrencyTuning {
-  // The limit without overload, for each node of the cluster.
-  size_t max_calls_per_node = 384;
-  // The median latency of a call under overload. A trade takes up to ten times as long as that.
-  Duration target_latency = std::chrono::milliseconds(10);
-  // The shortest time over which arrivals and answers are compared.
-  Duration observation_period = std::chrono::milliseconds(300);
-  // Overloaded clients measure the base latency at each multiple of this in Unix time.
-  Duration drain_interval = std::chrono::seconds(3);
+// See CreditTable and BacklogMonitor.
+struct CreditTuning {
+  // The credit of a new client at each node, until the node's first reply.
+  uint32_t initial_call_count = 16;
+  uint32_t initial_rate = 500;
+  // A node renews its limit with its replies. One that has failed, or is not asked, does not.
+  Duration lifetime = std::chrono::milliseconds(500);
+  // How long a client refuses calls before it confirms that its backlog would still grow.
+  Duration refusal_duration = std::chrono::seconds(4);
+  // The longest delay of a refusal's callback, which is the backoff of callers that repeat at once.
+  Duration refusal_delay = std::chrono::milliseconds(4);
 };
 
 struct ClientTuning {
-  ConcurrencyTuning concurrency;
+  CreditTuning credit;
   // A request that is older starts long polls for a new route.
   RoundTripMultiple overdue_age{4, std::chrono::milliseconds(10), std::chrono::milliseconds(40)};
   // A pair or a node that has answered nothing for this long is suspected of having failed.
@@ -37,11 +38,11 @@ struct ClientTuning {
   Duration max_outcome_delay = std::chrono::milliseconds(1);
 
   void RandomizeParameters(TuningRandomizer& randomizer) {
-    randomizer.ScaleParameters(concurrency.target_latency, concurrency.observation_period,
-                               concurrency.drain_interval, overdue_age, response_timeout,
-                               repeat_interval, max_conflict_backoff_factor, suspension_duration,
+    randomizer.ScaleParameters(credit.lifetime, credit.refusal_duration, credit.refusal_delay,
+                               overdue_age, response_timeout, repeat_interval,
+                               max_conflict_backoff_factor, suspension_duration,
                                max_one_round_latency, max_outcome_delay);
-    randomizer.DrawParameter(concurrency.max_calls_per_node, 1, 8);
+    randomizer.DrawParameter(credit.initial_call_count, 1, 8);
   }
 };
 

@@ -12,6 +12,7 @@ Tuning GenerateRandomTuning(absl::FunctionRef<uint64_t()> generate_random) {
   tuning.resp.RandomizeParameters(randomizer);
   tuning.transaction.RandomizeParameters(randomizer);
   tuning.transport.RandomizeParameters(randomizer);
+  tuning.admission.RandomizeParameters(randomizer);
   return tuning;
 }
 

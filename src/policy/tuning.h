@@ -5,6 +5,7 @@
 #ifndef PAIRKV_POLICY_TUNING_H_
 #define PAIRKV_POLICY_TUNING_H_
 
+#include "policy/admission_tuning.h"
 #include "policy/client_tuning.h"
 #include "policy/controller_tuning.h"
 #include "policy/planner_tuning.h"
@@ -16,6 +17,7 @@
 namespace pairkv {
 
 struct Tuning {
+  AdmissionTuning admission;
   ClientTuning client;
   ControllerTuning controller;
   PlannerTuning planner;

@@ -27,6 +27,7 @@ enum Feature : uint64_t {
   kBackgroundFeature = 4,  // MessageType::kFragment.
   // Every acceptor sets these three bits, which a dialer of release 0.2.1 tests.
   kBaseFeatures = 2 | 16 | 64,
+  kCreditFeature = 1024,  // Credit. Only a dialer sets it.
 };
 
 // The dialer's answer to a HelloReply with kBackgroundFeature.
@@ -148,6 +149,8 @@ Channel::~Channel() {
   runtime_.Cancel(close_timer_);
   if (destroyed_flag_ != nullptr) *destroyed_flag_ = true;
 }
+
+bool Channel::AcceptsCredits() const { return (remote_features_ & kCreditFeature) != 0; }
 
 void Channel::SendPayload(MessageType type, std::string_view payload) {
   AppendPayloadFrame(connection_->GetOutput(), type, payload);
@@ -311,7 +314,8 @@ absl::Status Channel::HandleFrame(MessageType type, std::string_view payload) {
     Send(reply);
   } else {
     if ((remote_features_ & kDatagramFeature) != 0) frames_until_upgrade_ = kUpgradeFrameCount;
-    if ((remote_features_ & kBackgroundFeature) != 0) Send(DialerFeatures{kBackgroundFeature});
+    if ((remote_features_ & kBackgroundFeature) != 0)
+      Send(DialerFeatures{kBackgroundFeature | kCreditFeature});
   }
   handler_->OnOpen(*this);
   return absl::OkStatus();

@@ -49,6 +49,8 @@ enum class MessageType : uint8_t {
   kPeerPing = 70,
   kPeerPong = 71,
   kUnreachableReport = 72,
+  // credit.h
+  kCredit = 80,
   // agent/: the payload is a Protobuf message.
   kControl = 40,
   // snapshot/messages.h

@@ -101,6 +101,8 @@ void BufferedConnection::NotifyWhenDrained() {
 
 void BufferedConnection::SetReadingPaused(bool paused) {
   if (std::exchange(is_paused_, paused) == paused || paused) return;
+  // The input has waited for the handler, not for the loop.
+  first_arrival_time_ = last_arrival_time_ = context_.runtime.GetTime();
   if (destroyed_flag_ != nullptr || !input_.empty() || !close_reason_.ok() || is_input_blocked_) {
     is_input_pending_ = true;
     input_timer_.Defer();
@@ -141,6 +143,7 @@ void BufferedConnection::ConsumeOutput(size_t byte_count) {
 }
 
 void BufferedConnection::DeliverInput(std::string_view bytes) {
+  RecordArrival();
   if (is_paused_ || is_in_backlog_ || !TryStartSlice()) {
     QueueInput(bytes);
   } else if (!is_close_reported_) {
@@ -148,7 +151,13 @@ void BufferedConnection::DeliverInput(std::string_view bytes) {
   }
 }
 
+void BufferedConnection::RecordArrival() {
+  last_arrival_time_ = context_.input_scheduler.arrival_time();
+  if (!is_input_pending_ || input_.empty()) first_arrival_time_ = last_arrival_time_;
+}
+
 void BufferedConnection::QueueInput(std::string_view bytes) {
+  RecordArrival();
   input_.Append(bytes);
   is_input_pending_ = true;
   ReportQueuedInput();
@@ -215,9 +224,25 @@ bool BufferedConnection::CallOnData(std::string_view bytes) {
   return true;
 }
 
+bool BufferedConnection::CallOnQueuedData() {
+  InputScheduler& scheduler = context_.input_scheduler;
+  const Time poll_arrival_time = scheduler.arrival_time();
+  const size_t byte_count = input_.size();
+  scheduler.set_arrival_time(first_arrival_time_);
+  const bool is_alive = CallOnData({});
+  scheduler.set_arrival_time(poll_arrival_time);
+  if (is_alive && input_.size() < byte_count) {
+    // The bytes are assumed to have arrived at a constant rate.
+    first_arrival_time_ += (last_arrival_time_ - first_arrival_time_) *
+                           static_cast<int64_t>(byte_count - input_.size()) /
+                           static_cast<int64_t>(byte_count);
+  }
+  return is_alive;
+}
+
 void BufferedConnection::DeliverPendingInput() {
   if (is_close_reported_) return;
-  if (is_input_pending_ && !is_paused_ && !CallOnData({})) return;
+  if (is_input_pending_ && !is_paused_ && !CallOnQueuedData()) return;
   if (is_in_backlog_) return;
   if (!has_failed_) {
     if (is_paused_ || is_input_pending_) return;

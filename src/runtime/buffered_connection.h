@@ -98,8 +98,12 @@ class BufferedConnection : public Connection, private InputScheduler::Task {
   // Returns true if the handler may run now, and otherwise joins the backlog.
   bool TryStartSlice();
   void RunSlice() final;
+  // Precedes the addition of input.
+  void RecordArrival();
   // Returns false if the handler destroyed this connection.
   bool CallOnData(std::string_view bytes);
+  // As CallOnData, for the queued input.
+  bool CallOnQueuedData();
   void DeliverPendingInput();
   void ReportQueuedInput();
   void ReportDrained();
@@ -107,6 +111,9 @@ class BufferedConnection : public Connection, private InputScheduler::Task {
   ConnectionContext& context_;
   Handler* handler_ = nullptr;
   ByteBuffer input_;
+  // Of the oldest and of the newest bytes of `input_`, while `is_input_pending_`.
+  Time first_arrival_time_{};
+  Time last_arrival_time_{};
   ByteBuffer output_;
   size_t queued_input_bytes_ = 0;  // As last reported to the InputScheduler.
   bool* destroyed_flag_ = nullptr;

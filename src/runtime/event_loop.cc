@@ -85,6 +85,7 @@ class LinuxEventLoop final : public EventLoop {
   Time ReadPreciseTime() const override { return ReadClock<std::chrono::steady_clock>(); }
   uint64_t GenerateRandom() override { return random_(); }
   bool ShouldYield() override { return input_scheduler_.IsSliceOver(); }
+  Duration GetInputDelay() const override { return input_scheduler_.GetInputDelay(); }
 
   TimerId Schedule(Duration delay, Callback callback) override {
     return timers_.Schedule(GetTime() + std::clamp(delay, Duration::zero(), kMaxTimerDelay),
@@ -130,6 +131,8 @@ class LinuxEventLoop final : public EventLoop {
     PAIRKV_CHECK(!is_running_, "Run was called from a callback");
     is_running_ = true;
     UpdateTime();
+    last_wake_time_ = cached_time_;
+    input_scheduler_.set_arrival_time(cached_time_);
     input_scheduler_.StartBudget();
     FinishIteration();
     while (!is_stop_requested_.load(std::memory_order_acquire)) RunIteration();
@@ -172,6 +175,11 @@ class LinuxEventLoop final : public EventLoop {
     poller_->WaitForEvents(std::max(timeout - delay, Duration::zero()));
     ++iteration_count_;
     const Time wake_time = UpdateTime();
+    // Unless the poll has waited, its input has arrived at any time since the previous one.
+    const Duration busy_duration = start_time - std::exchange(last_wake_time_, wake_time);
+    const bool has_waited =
+        timeout > Duration::zero() && wake_time - start_time > busy_duration / 8;
+    input_scheduler_.set_arrival_time(has_waited ? wake_time : wake_time - busy_duration / 2);
     input_scheduler_.StartBudget();
     if (poll_pacer_.is_enabled()) poll_pacer_.RecordPoll(wake_time, GetUnixTimeMs());
     if (poller_->DispatchEvents() > kMaxPacedInputBytes) poll_pacer_.Suspend(wake_time);
@@ -235,6 +243,7 @@ class LinuxEventLoop final : public EventLoop {
   std::mt19937_64 random_ = CreateRandomGenerator();
   bool is_running_ = false;
   Time cached_time_{};
+  Time last_wake_time_{};
   uint64_t& iteration_count_ = counters().Get("event_loop_iterations");
 
   std::atomic<bool> is_stop_requested_ = false;

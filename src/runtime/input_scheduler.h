@@ -2,6 +2,7 @@
 #ifndef PAIRKV_RUNTIME_INPUT_SCHEDULER_H_
 #define PAIRKV_RUNTIME_INPUT_SCHEDULER_H_
 
+#include <algorithm>
 #include <deque>
 
 #include "policy/transport_tuning.h"
@@ -30,6 +31,14 @@ class InputScheduler {
   bool TryStartSlice();
   bool IsSliceOver() const { return runtime_.ReadPreciseTime() >= slice_end_time_; }
 
+  // The mean time at which the input that is being passed on reached the host. The loop sets it
+  // after each poll, and a connection while it passes input that it has queued.
+  Time arrival_time() const { return arrival_time_; }
+  void set_arrival_time(Time time) { arrival_time_ = time; }
+  Duration GetInputDelay() const {
+    return std::max(slice_end_time_ - tuning_.input_slice - arrival_time_, Duration::zero());
+  }
+
   // `task` is not in the backlog.
   void AddToBacklog(Task& task);
   void RemoveFromBacklog(Task& task);
@@ -47,6 +56,7 @@ class InputScheduler {
   const TransportTuning& tuning_;
   Time budget_end_time_ = Time::max();
   Time slice_end_time_ = Time::max();
+  Time arrival_time_{};
   std::deque<Task*> backlog_;
   size_t queued_bytes_ = 0;
   uint64_t& postponed_count_ = runtime_.counters().Get("input_postponements");

@@ -110,6 +110,9 @@ class Runtime {
   // Whether the running callback has used up its time slice. It should then make some progress, and
   // leave the remaining work to a later loop iteration. Reads the clock.
   virtual bool ShouldYield() { return false; }
+  // Valid in Connection::Handler::OnData. Estimates how long that input has waited for this loop
+  // since it reached the host, in the kernel's socket buffers and in the process.
+  virtual Duration GetInputDelay() const { return Duration::zero(); }
 
   // A `delay` of 0 runs `callback` in the next loop iteration, after polling for input.
   virtual TimerId Schedule(Duration delay, Callback callback) = 0;

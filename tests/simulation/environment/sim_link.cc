@@ -51,6 +51,7 @@ class SimLink::SimConnection final : public SimStream {
     socket_.repeats_input = true;
     link_->RequestPoll(socket_);
   }
+  void SetHighPriority() override { socket_.is_high_priority = true; }
   Endpoints GetEndpoints() const override {
     uint32_t port = 0;
     PAIRKV_CHECK(absl::SimpleAtoi(link_->address_.substr(link_->address_.rfind(':') + 1), &port),
@@ -303,6 +304,8 @@ void SimLink::Deliver(Socket& sender) {
     return ScheduleCall(backlog + network_.DrawLatency(), &SimLink::ReceiveReset, sender);
   }
   stream.delivered = std::max(stream.delivered, std::min(limit, stream.drop_offset));
+  if (stream.delivered > stream.read)
+    stream.arrivals.emplace_back(stream.delivered, simulation_.now());
   if (limit > stream.drop_offset && sender.state != Socket::State::kFailed) return Reset();
   if (stream.has_end_arrived && stream.delivered == stream.accepted && receiver.close_reason.ok()) {
     receiver.close_reason = absl::OutOfRangeError("end of input");
@@ -315,10 +318,13 @@ void SimLink::RequestPoll(Socket& socket) {
       std::exchange(socket.is_poll_pending, true)) {
     return;
   }
-  (*socket.process)->PostEvent([self = shared_from_this(), &socket] {
-    socket.is_poll_pending = false;
-    self->Poll(socket);
-  });
+  (*socket.process)
+      ->PostEvent(
+          [self = shared_from_this(), &socket] {
+            socket.is_poll_pending = false;
+            self->Poll(socket);
+          },
+          /*may_wait=*/!socket.is_high_priority);
 }
 
 void SimLink::Poll(Socket& socket) {
@@ -326,11 +332,20 @@ void SimLink::Poll(Socket& socket) {
   Socket& peer = GetPeer(socket);
   Stream& stream = peer.outgoing;
   if (!socket.is_reading_paused && !socket.is_close_reported) {
-    const size_t byte_count = stream.delivered - stream.read;
+    SimProcess& process = **socket.process;
+    size_t byte_count = stream.delivered - stream.read;
+    if (!socket.is_high_priority && byte_count > process.GetSliceBytes()) {
+      byte_count = process.GetSliceBytes();
+      RequestPoll(socket);
+    }
     if (byte_count > 0) {
+      process.set_arrival_time(stream.arrivals.front().second);
       socket.input.Append(stream.bytes.view().substr(0, byte_count));
       stream.bytes.Consume(byte_count);
-      stream.read = stream.delivered;
+      stream.read += byte_count;
+      while (!stream.arrivals.empty() && stream.arrivals.front().first <= stream.read) {
+        stream.arrivals.pop_front();
+      }
       if (peer.IsOpen() && stream.accepted < stream.written) RequestFlush(peer);
     }
     const bool repeats_input = std::exchange(socket.repeats_input, false);
@@ -339,8 +354,10 @@ void SimLink::Poll(Socket& socket) {
       if (socket.is_destroyed) return;
       PAIRKV_CHECK(consumed_bytes <= socket.input.size(), "consumed_bytes={}", consumed_bytes);
       socket.input.Consume(consumed_bytes);
+      process.ChargeInput(consumed_bytes);
     }
-    if (!socket.close_reason.ok() && !socket.is_reading_paused && !socket.repeats_input) {
+    if (!socket.close_reason.ok() && !socket.is_reading_paused && !socket.repeats_input &&
+        stream.read == stream.delivered) {
       socket.is_close_reported = true;
       socket.handler->OnClosed(socket.close_reason);
       if (socket.is_destroyed) return;

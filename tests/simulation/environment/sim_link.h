@@ -2,6 +2,7 @@
 #ifndef PAIRKV_TESTS_SIMULATION_ENVIRONMENT_SIM_LINK_H_
 #define PAIRKV_TESTS_SIMULATION_ENVIRONMENT_SIM_LINK_H_
 
+#include <deque>
 #include <limits>
 #include <memory>
 #include <string>
@@ -41,6 +42,8 @@ class SimLink : public std::enable_shared_from_this<SimLink> {
     uint64_t drop_offset = kNoOffset;
     Time last_arrival_time{};
     bool has_end_arrived = false;
+    // Each value of `delivered` above `read`, with its time.
+    std::deque<std::pair<uint64_t, Time>> arrivals;
   };
 
   struct Socket {
@@ -65,6 +68,7 @@ class SimLink : public std::enable_shared_from_this<SimLink> {
     bool repeats_input = false;
     bool awaits_drain = false;
     bool is_poll_pending = false;
+    bool is_high_priority = false;
     bool is_flush_pending = false;
   };
 

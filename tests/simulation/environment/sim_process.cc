@@ -91,8 +91,8 @@ void SimProcess::Crash() {
   network_.CloseOrphanedSockets();
 }
 
-void SimProcess::PostEvent(Callback callback) {
-  events_.push_back(std::move(callback));
+void SimProcess::PostEvent(Callback callback, bool may_wait) {
+  events_.push_back({std::move(callback), simulation_.now(), may_wait});
   RequestIteration();
 }
 
@@ -128,10 +128,7 @@ void SimProcess::RunIteration() {
   if (std::exchange(skips_next_poll_, false)) {
     RequestIteration();
   } else {
-    running_events_.swap(events_);
-    simulation_.random().Shuffle(running_events_);
-    for (Callback& event : running_events_) event();
-    running_events_.clear();
+    RunEvents();
   }
   while (!timer_heap_.empty() && timer_heap_.front().deadline <= GetTime() &&
          timer_heap_.front().id < first_new_id) {
@@ -142,14 +139,37 @@ void SimProcess::RunIteration() {
   deferred_ids_.clear();
   if (datagram_stack_ != nullptr && datagram_stack_->FlushOutput()) RequestIteration();
   running_process = nullptr;
-  running_events_.swap(flushes_);
-  for (Callback& flush : running_events_) flush();
-  running_events_.clear();
+  running_flushes_.swap(flushes_);
+  for (Callback& flush : running_flushes_) flush();
+  running_flushes_.clear();
   ArmTimer();
   // As in the real loop, a process with remaining work does not sleep.
   if (timer_heap_.empty() || timer_heap_.front().deadline > GetTime()) {
     next_poll_time_ = simulation_.now() + poll_pacer_.GetPollDelay(GetTime());
   }
+  next_poll_time_ =
+      std::max(next_poll_time_, simulation_.now() + std::exchange(busy_duration_, {}));
+}
+
+void SimProcess::RunEvents() {
+  running_events_.swap(events_);
+  if (input_byte_cost_.count() == 0) simulation_.random().Shuffle(running_events_);
+  // As in InputScheduler, new input and the backlog each have a budget.
+  const Duration budget = 2 * GetTransportTuning().input_budget;
+  std::vector<Event> postponed_events;
+  for (Event& event : running_events_) {
+    if (event.may_wait && busy_duration_ > budget) {
+      postponed_events.push_back(std::move(event));
+    } else {
+      event_time_ = event.time;
+      event.callback();
+    }
+  }
+  running_events_.clear();
+  if (postponed_events.empty()) return;
+  events_.insert(events_.begin(), std::make_move_iterator(postponed_events.begin()),
+                 std::make_move_iterator(postponed_events.end()));
+  RequestIteration();
 }
 
 void SimProcess::RunCallback(TimerId id) {

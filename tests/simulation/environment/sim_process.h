@@ -40,6 +40,9 @@ class SimProcess final : public Runtime {
   int64_t GetUnixTimeMs() const override { return ToMilliseconds(GetTime() + wall_offset_); }
   uint64_t GenerateRandom() override { return simulation_.random().DrawBits(); }
   bool ShouldYield() override;
+  Duration GetInputDelay() const override {
+    return simulation_.now() + busy_duration_ - event_time_;
+  }
   TimerId Schedule(Duration delay, Callback callback) override;
   TimerId Defer(Callback callback) override;
   void Cancel(TimerId id) override;
@@ -62,6 +65,22 @@ class SimProcess final : public Runtime {
   void Crash();
   void StepWallClock(Duration step) { wall_offset_ += step; }
 
+  // By default a process is infinitely fast. With this, each byte of stream input keeps it busy for
+  // `duration`, and an iteration leaves ordinary input beyond its budget to the next one.
+  void set_input_byte_cost(std::chrono::nanoseconds duration) { input_byte_cost_ = duration; }
+  // Returns the most input that an ordinary connection passes to its handler at a time.
+  size_t GetSliceBytes() const {
+    return input_byte_cost_.count() == 0
+               ? SIZE_MAX
+               : static_cast<size_t>(GetTransportTuning().input_slice / input_byte_cost_);
+  }
+  // For the running event, in simulation time. By default it is the time of PostEvent.
+  void set_arrival_time(Time time) { event_time_ = time; }
+  void ChargeInput(size_t byte_count) {
+    busy_duration_ +=
+        std::chrono::ceil<Duration>(input_byte_cost_ * static_cast<int64_t>(byte_count));
+  }
+
   bool is_paused() const { return is_paused_; }
   bool is_alive() const { return *handle_ != nullptr; }
   const std::string& name() const { return name_; }
@@ -74,7 +93,7 @@ class SimProcess final : public Runtime {
   static const SimProcess* GetRunningProcess();
 
   // For simulated devices. Posted callbacks of one iteration run in random order.
-  void PostEvent(Callback callback);
+  void PostEvent(Callback callback, bool may_wait = false);
   void PostFlush(Callback callback);
 
  private:
@@ -84,6 +103,13 @@ class SimProcess final : public Runtime {
     auto operator<=>(const PendingTimer&) const = default;
   };
 
+  struct Event {
+    Callback callback;
+    Time time{};  // In simulation time.
+    bool may_wait = false;
+  };
+
+  void RunEvents();
   void RequestIteration();
   void ScheduleIteration(Duration delay);
   void RunIteration();
@@ -103,9 +129,13 @@ class SimProcess final : public Runtime {
   absl::flat_hash_map<TimerId, Callback> callbacks_;
   std::vector<PendingTimer> timer_heap_;
   std::vector<TimerId> deferred_ids_;
-  std::vector<Callback> events_;
-  std::vector<Callback> running_events_;
+  std::vector<Event> events_;
+  std::vector<Event> running_events_;
   std::vector<Callback> flushes_;
+  std::vector<Callback> running_flushes_;
+  std::chrono::nanoseconds input_byte_cost_{};
+  Duration busy_duration_{};  // Of the running iteration.
+  Time event_time_{};         // Of the running event.
 
   Time armed_time_ = Time::max();  // In simulation time.
   bool is_iteration_pending_ = false;

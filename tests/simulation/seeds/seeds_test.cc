@@ -78,6 +78,7 @@ constexpr std::array kRarePathCounters = {
     "provisional_reads",
     "queries_answered_abort",
     "queries_answered_commit",
+    "requests_refused_by_queue_delay",
     "queue_waits",
     "reservations_unused",
     "resolves_pending",

@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "protocol/batched_read.h"
+#include "protocol/credit.h"
 #include "protocol/keys.h"
 #include "protocol/packed_delta.h"
 
@@ -50,6 +51,10 @@ void FakeNode::SendReply(const ReceivedRequest& request, Reply reply) {
   if (channels_.contains(request.channel_id)) {
     channels_[request.channel_id]->Send(reply, FrameOrder::kBackgroundIfLarge);
   }
+}
+
+void FakeNode::SendCredit(const ReceivedRequest& request, uint32_t calls_per_second) {
+  channels_.at(request.channel_id)->Send(Credit{calls_per_second});
 }
 
 void FakeNode::AnswerLongPolls() {

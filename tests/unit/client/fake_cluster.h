@@ -49,6 +49,8 @@ class FakeNode final : private Channel::Handler {
   uint64_t GetNodeTimeMs() const { return ToMilliseconds(process_.GetTime()); }
 
   void SendReply(const ReceivedRequest& request, Reply reply);
+  // On the channel of `request`.
+  void SendCredit(const ReceivedRequest& request, uint32_t calls_per_second);
   void AnswerLongPolls();
   void CloseChannels();
 

@@ -5,7 +5,16 @@
 namespace pairkv {
 namespace {
 
-using LimitsTest = ClientTest;
+class LimitsTest : public ClientTest {
+ protected:
+  void LimitNode(NodeId node, uint32_t calls_per_second) {
+    const ResultSlot slot = Execute({MakeIncrement(node)});
+    const ReceivedRequest request = AwaitRequest();
+    nodes_[node]->SendCredit(request, calls_per_second);
+    SendResults(request, 1);
+    AwaitResult(slot);
+  }
+};
 
 TEST_F(LimitsTest, RejectsInvalidTransactionsWithoutCluster) {
   nodes_[0]->process().Crash();
@@ -25,13 +34,42 @@ TEST_F(LimitsTest, RejectsInvalidTransactionsWithoutCluster) {
   EXPECT_TRUE(AwaitResult(Execute({})).is_committed());
 }
 
-TEST_F(LimitsTest, LimitsTheCallsInFlight) {
-  options_.tuning.client.concurrency.max_calls_per_node = 2;
-  for (int index = 0; index < 20; ++index) Execute({MakeIncrement(1), MakeIncrement(2)});
+TEST_F(LimitsTest, NewClientHasASmallCreditUntilTheNodeReplies) {
+  options_.tuning.client.credit = {.initial_call_count = 2, .initial_rate = 1};
+  ASSERT_TRUE(AwaitMap(GetClient()).ok());
+  for (int index = 0; index < 20; ++index) Execute({MakeIncrement(1)});
   const std::vector<ReceivedRequest> requests = CollectRequests();
-  ASSERT_EQ(requests.size(), 2 * kNodeCount);
-  SendResults(requests[0], 2);
-  EXPECT_EQ(CollectRequests().size(), 1);
+  ASSERT_EQ(requests.size(), 2);
+  SendResults(requests[0], 1);
+  EXPECT_EQ(CollectRequests().size(), 18);
+}
+
+TEST_F(LimitsTest, CreditOfANodeLimitsOnlyItsCallsAndExpires) {
+  LimitNode(2, /*calls_per_second=*/0);
+  LimitNode(1, /*calls_per_second=*/100);
+  for (int index = 0; index < 100; ++index) Execute({MakeIncrement(1)});
+  EXPECT_NEAR(static_cast<double>(CollectRequests(200ms).size()), 20, 3);
+  for (int index = 0; index < 100; ++index) Execute({MakeIncrement(2)});
+  EXPECT_GE(CollectRequests().size(), 100);
+  EXPECT_NEAR(static_cast<double>(CollectRequests(400ms).size()), 80, 4);
+}
+
+TEST_F(LimitsTest, CallThatANodeRefusesIsRepeatedWithinItsCredit) {
+  const ResultSlot slot = Execute({MakeIncrement(1)}, {.single_attempt = true});
+  const ReceivedRequest request = AwaitRequest();
+  nodes_[request.node]->SendCredit(request, /*calls_per_second=*/100);
+  SendReply(request, {.code = ReplyCode::kOverloaded});
+  SendResults(AwaitRequest(/*timeout=*/12ms), 1);
+  EXPECT_TRUE(AwaitResult(slot).is_committed());
+}
+
+TEST_F(LimitsTest, CallsOfAGroupShareOneDecision) {
+  LimitNode(1, /*calls_per_second=*/10);
+  LimitNode(2, /*calls_per_second=*/1);
+  const CallOptions options{.admission_group = std::make_shared<AdmissionGroup>()};
+  for (const BucketId bucket : {1, 2, 2}) Execute({MakeIncrement(bucket)}, options);
+  AwaitRequest(/*timeout=*/110ms);
+  EXPECT_EQ(CollectRequests().size(), 2);
 }
 
 // The home of the trades is healthy, and awaits the vote of a failed participant.
@@ -49,7 +87,7 @@ TEST_F(LimitsTest, TradesThatWaitForAFailedPairDelayNoDisjointWrite) {
 
 // The home keeps the locks of a failed attempt for its retry.
 TEST_F(LimitsTest, CommitWithAVersionCheckNeverWaitsInTheClient) {
-  options_.tuning.client.concurrency.max_calls_per_node = 2;
+  LimitNode(1, /*calls_per_second=*/1);
   const auto start_commit = [this] {
     Execute({{.code = OpCode::kCheckVersion, .key = MakeKey(1)}, MakeIncrement(1)},
             {.retries_failed_check = true});

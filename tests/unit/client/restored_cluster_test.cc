@@ -155,6 +155,22 @@ TEST_F(HalfOpenLinkTest, ChecksNoVersionOfTheOtherHistory) {
   EXPECT_EQ(SendVersionCheck(), kImpossibleVersion);
 }
 
+TEST_F(HalfOpenLinkTest, FailedCheckOfAnOutdatedVersionHasItsOwnError) {
+  const std::string current = EncodeToString(ResultView{.found = true, .version = 7});
+  const auto get_error = [&] {
+    const ResultSlot slot =
+        Execute({{.code = OpCode::kCheckVersion, .key = MakeKey(1), .number = 7}, MakeIncrement(1)},
+                {.version_origin = origin_});
+    SendReply(AwaitRequest(1s), {.code = ReplyCode::kCheckFailed, .body = current});
+    const Result result = AwaitResult(slot);
+    EXPECT_EQ(result.outcome, Outcome::kCheckFailed);
+    return result.error;
+  };
+  EXPECT_EQ(get_error(), ErrorCode::kNone);
+  RestoreWithHalfOpenLink();
+  EXPECT_EQ(get_error(), ErrorCode::kVersionsOutdated);
+}
+
 TEST_F(HalfOpenLinkTest, AdoptsMapWithLowerVersion) {
   MoveBucket(1, 2, 0);
   const ResultSlot slot = Execute({MakeGet(1)});

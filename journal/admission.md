@@ -1,0 +1,62 @@
+# Credits from the nodes
+
+## Problem
+
+On the reference run, 200,000 offered operations per second gave a goodput of 197,000-200,000, and 300,000
+gave 4,000-51,000. Each of 1,000 clients could have 384 calls in flight at each node, and needed a median
+latency of 310 ms to notice an overload ([concurrency-limit](concurrency-limit.md)). By then votes had missed their
+timeout, and nearly every attempt aborted.
+
+Two facts shape the answer. With many clients a request costs a node mostly its packets, so refusing
+a read costs as much as serving it: the clients must not send the excess. And at capacity each client sends each
+node 25 operations per second, so it has a tenth of a request in flight there.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A limit on the attempts of a coordinator | Restored over 90% of the goodput in an experiment, but 87-97% of the trades were late |
+| Nodes refuse by queue delay, and tell nothing | Not built alone: at 3x the refusals take the whole node |
+| A window for each client | Not built. A window of one is ten times too much |
+| An admission probability | Not built. A client that offers more gets more, and a caller that repeats its refused call defeats it |
+| **A rate for each client, from each node** | Chosen. It does not depend on the offered load, and a client below it is not limited |
+
+## The node
+
+The *queue delay* of a request is the time from its arrival at the host until its handling. The loop reads
+every socket in each iteration, so input that a busy poll finds has waited half the previous iteration on average.
+A connection in the input backlog keeps the times of its oldest and newest bytes, and interpolates. That needs no kernel
+timestamps, and no further clock reads. A node that sleeps between its polls has no delay, whatever its disk does.
+
+`AdmissionController` starts a limit when the mean delay has been above 10 ms for three intervals without falling,
+and then holds it at 3 ms. Below 2,000 requests per second it does nothing, since so few are not the cause.
+A new request that has waited for 20 ms is refused during a limit. That only clears the queue of the onset.
+One-round prepares, requests with a version check, retries and the messages of other nodes are never refused.
+
+| What I tried | Result |
+| --- | --- |
+| The first rate is half of the requests that the congested node has handled | Three times too high: 130 against 38 calls per second. Requests arrive in batches then, and their work comes later. It took 1.2 s to come down. The first rate is now the load before the congestion, within 20-50% of the handled requests |
+| The mean delay of single intervals | It alternated between 10 and 60 ms, because the backlog is handled in bursts, and the overload was found about 200 ms late. It is now averaged over 20 ms |
+| A gain that grows as soon as the delay is below its target | The delay is 0.5 ms at 80% of the capacity, so the rate overshot by half, and the delay reached 50 ms. The gain now grows after 200 ms |
+| A target of 6, 4 and 2.5 ms; one run each on 32 cores | At 3x, trades kept 84-87%, 79-97% and 90-93% of 220,000 operations per second from the second second on. I had expected the larger batches of a longer delay to win |
+
+## The client
+
+A client has a token bucket for each node that limits it. One node decides on a call, or on all calls of an `Update`,
+and all its nodes are charged. Needing a token of each would admit a trade far less often than a read.
+
+What to do with a call that has no token was the hard part, again. An open loop wants a refusal at once. A closed
+loop or a bulk must wait, and in its first moments looks the same. `BacklogMonitor` therefore holds the
+excess until its growth is significant in two periods, and the backlog is 0.75 s long or 1.25 s old. **Those first
+calls get their refusal late.** A closed loop that grows for a second, which an earlier test protects, cannot be told apart any sooner.
+
+| What I tried | Result |
+| --- | --- |
+| Oldest first until growth is significant | On 32 cores loads of 1.1-1.25x had 70-81% of the goodput, and a backlog that drained at 70% load kept trades late for 1.4-2.4 s. New calls now go first unless the backlog is provably constant |
+| Growth of twice the noise | One of 200 clients of a closed loop with switching callers began to refuse, and its callers then overloaded the others. It is four times now |
+| Equal rates for all waiting calls | The callers of a closed loop gather in a few of the 8,000 queues, and timed out there: 210 in 4 s on 32 cores. A call now costs less from 35% of its timeout on |
+| That discount as a step, which ended at 75% of the timeout | A queue that had passed the end never recovered |
+| The reads of an admitted trade are repeated at once after a node's refusal | A livelock: 15,000 of a bulk of 16,000 calls failed. They now wait for credit again |
+
+I wanted to delete the closed-loop probe. Its class is gone, but two states remain: callers that repeat their refused calls after a
+real overload would be refused for ever, so every 4 s a client holds its excess until it has seen growth again.

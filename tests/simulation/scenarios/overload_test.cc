@@ -1,0 +1,331 @@
+// Admission control, on nodes whose CPU time limits the cluster's rate.
+#include <gtest/gtest.h>
+
+#include "client/optimistic_update.h"
+#include "protocol/keys.h"
+#include "tests/simulation/cluster/convergence.h"
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace pairkv::overload_test {
+namespace {
+
+using std::chrono_literals::operator""ms;
+using std::chrono_literals::operator""s;
+
+constexpr size_t kNodeCount = 4;
+constexpr std::chrono::nanoseconds kInputByteCost{1800};
+// Operations per second. `ServesItsCapacityWithoutRefusals` and `CapacityIsTight` bound it.
+constexpr double kCapacity = 14'000;
+constexpr double kTradeShare = 0.2;
+constexpr uint64_t kKeyCount = 1'000'000;
+
+// Of the operations that started in one interval.
+struct Totals {
+  double GetReadShare() const { return read_count / (seconds * kCapacity * (1 - kTradeShare)); }
+  double GetTradeShare() const { return trade_count / (seconds * kCapacity * kTradeShare); }
+
+  double seconds = 0;
+  double read_count = 0;  // These two have committed within 100 ms.
+  double trade_count = 0;
+  double late_count = 0;  // Committed later.
+  double failed_count = 0;
+  double slow_failure_count = 0;  // After more than 20 ms.
+};
+
+class OverloadScenario : public testing::Test {
+ protected:
+  OverloadScenario() {
+    EXPECT_TRUE(WaitForCheck(cluster_, CheckConverged, kRecoveryTimeout).ok());
+    cluster_.RunFor(2s);
+    for (SimProgram* node : cluster_.nodes()) node->process->set_input_byte_cost(kInputByteCost);
+  }
+
+  void AddClients(size_t count) {
+    for (size_t index = 0; index < count; ++index) {
+      clients_.push_back(
+          ClientCore::Create(process_, {.seed_addresses = ListNativeAddresses(cluster_.nodes()),
+                                        .connect_eagerly = true,
+                                        .shared_map = map_}));
+    }
+  }
+  void ConnectClients(size_t count) {
+    AddClients(count);
+    RunLoad(500ms, 0.3);
+  }
+
+  // Offers `load` times the capacity. The totals are complete after Drain.
+  Totals& RunLoad(Duration duration, double load, const std::function<void()>& on_step = nullptr) {
+    totals_.push_back({.seconds = std::chrono::duration<double>(duration).count()});
+    double due_count = 0;
+    for (Duration elapsed{}; elapsed < duration; elapsed += 1ms) {
+      for (due_count += load * kCapacity / 1000; due_count >= 1; --due_count) {
+        StartOperation(DrawClient(), totals_.back());
+      }
+      if (on_step) on_step();
+      simulation_.RunFor(1ms);
+    }
+    return totals_.back();
+  }
+  void Drain() {
+    caller_count_ = 0;
+    ASSERT_TRUE(cluster_.RunUntil([this] { return running_count_ == 0; }, 3s));
+  }
+  void ExpectNoFailover() { EXPECT_EQ(cluster_.FetchStatus()->failover_count, 0); }
+
+  ClientCore& DrawClient() { return *clients_[process_.GenerateRandom() % clients_.size()]; }
+  std::string DrawKey() { return std::to_string(process_.GenerateRandom() % kKeyCount); }
+
+  void StartOperation(ClientCore& client, Totals& totals) {
+    if (!simulation_.random().DrawBool(kTradeShare)) return StartRead(client, DrawKey(), totals);
+    const std::vector<std::string> keys = {DrawKey(), DrawKey(), DrawKey()};
+    StartUpdate(
+        client, process_, UpdateLoop(keys, "", process_.GetTime(), ClientCoreOptions().timeout),
+        [keys](const std::vector<OperationResult>& /*values*/, Transaction& changes) {
+          for (const std::string& key : keys) changes.Set(key, "value");
+        },
+        TrackOperation(client, totals, totals.trade_count));
+  }
+  void StartRead(ClientCore& client, const std::string& key, Totals& totals) {
+    client.Execute({MakeGet(key)}, {}, TrackOperation(client, totals, totals.read_count));
+  }
+  // Each caller starts its next operation as soon as the previous one has any result.
+  void AddCallers(size_t count) {
+    caller_count_ += count;
+    while (running_count_ < caller_count_) StartOperation(DrawClient(), totals_.back());
+  }
+
+  Simulation simulation_{/*seed=*/1};
+  ScopedLogCapture log_capture_{simulation_};
+  SimCluster cluster_{simulation_,
+                      {.node_count = kNodeCount,
+                       .host_count = kNodeCount,
+                       .client_count = 1,
+                       .bucket_count = 48,
+                       .log = {.min_segment_bytes = 1 << 20, .max_segment_bytes = 1 << 20}}};
+  SimProcess process_{cluster_.network(), "load"};
+  std::shared_ptr<SharedMap> map_ = CreateSharedMap();
+  std::deque<Totals> totals_;
+  std::vector<std::unique_ptr<ClientCore>> clients_;
+  bool switches_clients_ = false;  // After each operation of a caller.
+
+ private:
+  ClientCore::ResultCallback TrackOperation(ClientCore& client, Totals& totals,
+                                            double& prompt_count) {
+    ++running_count_;
+    return [&, this, start_time = process_.GetTime()](const Result& result) {
+      const Duration latency = process_.GetTime() - start_time;
+      if (result.is_committed()) {
+        ++(latency > 100ms ? totals.late_count : prompt_count);
+      } else {
+        ++totals.failed_count;
+        totals.slow_failure_count += latency > 20ms ? 1 : 0;
+      }
+      if (--running_count_ < caller_count_) {
+        StartOperation(switches_clients_ ? DrawClient() : client, totals_.back());
+      }
+    };
+  }
+
+  size_t running_count_ = 0;
+  size_t caller_count_ = 0;
+};
+
+TEST_F(OverloadScenario, ServesItsCapacityWithoutRefusals) {
+  ConnectClients(100);
+  const Totals& totals = RunLoad(2s, 0.95);
+  Drain();
+  EXPECT_EQ(totals.failed_count + totals.late_count, 0);
+}
+
+TEST_F(OverloadScenario, CapacityIsTight) {
+  ConnectClients(100);
+  const Totals& totals = RunLoad(3s, 1.1);
+  Drain();
+  EXPECT_GT(totals.failed_count + totals.late_count, 0.02 * totals.seconds * kCapacity);
+}
+
+struct Overload {
+  size_t client_count = 0;
+  double load = 0;
+};
+
+class OpenLoopScenario : public OverloadScenario, public testing::WithParamInterface<Overload> {};
+
+TEST_P(OpenLoopScenario, KeepsGoodputRefusesQuicklyAndRecovers) {
+  ConnectClients(GetParam().client_count);
+  const Totals& onset = RunLoad(1s, GetParam().load);
+  const Totals& early = RunLoad(2s, GetParam().load);
+  const Totals& steady = RunLoad(1s, GetParam().load);
+  RunLoad(1s, 0.6);
+  const Totals& recovered = RunLoad(500ms, 0.6);
+  Drain();
+  EXPECT_GT(onset.GetTradeShare(), 0.5);
+  for (const Totals* totals : {&early, &steady}) {
+    EXPECT_GT(totals->GetReadShare(), 0.9);
+    EXPECT_GT(totals->GetTradeShare(), 0.9);
+  }
+  EXPECT_LT(steady.slow_failure_count, 0.02 * steady.failed_count);
+  EXPECT_EQ(recovered.failed_count + recovered.late_count, 0);
+  ExpectNoFailover();
+}
+
+INSTANTIATE_TEST_SUITE_P(Loads, OpenLoopScenario,
+                         testing::Values(Overload{1, 3}, Overload{60, 1.5}, Overload{60, 3},
+                                         Overload{60, 10}, Overload{200, 3}));
+
+TEST_F(OverloadScenario, KeepsGoodputInALongMildOverload) {
+  ConnectClients(60);
+  RunLoad(8s, 1.2);
+  const Totals& totals = RunLoad(4s, 1.2);
+  Drain();
+  EXPECT_GT(totals.GetTradeShare(), 0.8);
+}
+
+TEST_F(OverloadScenario, KeepsGoodputAfterANodeIsKilled) {
+  ConnectClients(60);
+  RunLoad(1s, 3);
+  cluster_.KillProgram(*cluster_.nodes()[1]);
+  RunLoad(2s, 3);
+  const Totals& totals = RunLoad(1s, 3);
+  Drain();
+  EXPECT_GT(totals.GetTradeShare(), 0.9 * (kNodeCount - 1) / kNodeCount);
+  EXPECT_EQ(cluster_.FetchStatus()->failover_count, 1);
+}
+
+TEST_F(OverloadScenario, KeepsThroughputOnASlowNetwork) {
+  ConnectClients(20);
+  cluster_.network().options().min_latency = 4ms;
+  cluster_.network().options().max_latency = 5ms;
+  RunLoad(2s, 3);
+  const Totals& totals = RunLoad(2s, 3);
+  Drain();
+  EXPECT_GT(totals.GetReadShare(), 0.9);
+}
+
+TEST_F(OverloadScenario, ClientThatSendsTooMuchDelaysNoOther) {
+  ConnectClients(20);
+  const std::unique_ptr<ClientCore> greedy_client = std::move(clients_.back());
+  clients_.pop_back();
+  Totals greedy_totals;
+  const auto start_operations = [&] {
+    for (int index = 0; index < 40; ++index) StartOperation(*greedy_client, greedy_totals);
+  };
+  RunLoad(1s, 0.4, start_operations);
+  const Totals& totals = RunLoad(2s, 0.4, start_operations);
+  Drain();
+  EXPECT_EQ(totals.failed_count + totals.late_count, 0);
+  EXPECT_GT(greedy_totals.failed_count, 0);
+}
+
+TEST_F(OverloadScenario, OverloadedNodeDelaysNoReadOfOtherPairs) {
+  ConnectClients(20);
+  const ClusterMap& map = cluster_.GetMap();
+  const auto get_route = [&](const std::string& key) {
+    return map.GetRoute(ComputeBucket(key, map.bucket_count()));
+  };
+  const auto is_hot = [hot = get_route("hot")](const Member& member) {
+    return member == hot.primary || member == hot.backup;
+  };
+  std::string cold_key = DrawKey();
+  while (is_hot(get_route(cold_key).primary) || is_hot(get_route(cold_key).backup)) {
+    cold_key = DrawKey();
+  }
+  Totals hot_totals;
+  Totals cold_totals;
+  RunLoad(2s, 0, [&] {
+    for (int index = 0; index < 100; ++index) StartRead(DrawClient(), "hot", hot_totals);
+    StartRead(DrawClient(), cold_key, cold_totals);
+  });
+  Drain();
+  EXPECT_GT(hot_totals.failed_count, 0);
+  EXPECT_EQ(cold_totals.read_count, 2000);
+  ExpectNoFailover();
+}
+
+TEST_F(OverloadScenario, ColdStartDelaysTradesOnlyBriefly) {
+  AddClients(200);
+  const Totals& start = RunLoad(500ms, 0.7);
+  const Totals& later = RunLoad(1s, 0.7);
+  Drain();
+  EXPECT_EQ(start.failed_count + later.failed_count + later.late_count, 0);
+}
+
+struct ClosedLoop {
+  size_t client_count = 0;
+  bool switches_clients = false;
+};
+
+class ClosedLoopScenario : public OverloadScenario,
+                           public testing::WithParamInterface<ClosedLoop> {};
+
+// The callers queue for 200 ms. If they switch clients, each client sees an open loop.
+TEST_P(ClosedLoopScenario, IsNeverRefused) {
+  ConnectClients(GetParam().client_count);
+  switches_clients_ = GetParam().switches_clients;
+  const Totals& totals = RunLoad(6s, 0, [this, step = 0]() mutable {
+    if (step++ < 10) AddCallers(static_cast<size_t>(kCapacity) / 50);
+  });
+  Drain();
+  EXPECT_EQ(totals.failed_count, 0);
+  EXPECT_GT(totals.read_count + totals.trade_count + totals.late_count,
+            0.9 * totals.seconds * kCapacity);
+}
+
+INSTANTIATE_TEST_SUITE_P(Clients, ClosedLoopScenario,
+                         testing::Values(ClosedLoop{1}, ClosedLoop{60}, ClosedLoop{4, true},
+                                         ClosedLoop{16, true}, ClosedLoop{60, true},
+                                         ClosedLoop{200, true}));
+
+// For a second it looks like an overload of 50%.
+TEST_F(OverloadScenario, ClosedLoopThatGrowsGraduallyIsNeverRefused) {
+  ConnectClients(1);
+  const Totals& ramp =
+      RunLoad(1s, 0, [this] { AddCallers(static_cast<size_t>(kCapacity) / 2000); });
+  const Totals& later = RunLoad(4s, 0);
+  Drain();
+  EXPECT_EQ(ramp.failed_count + later.failed_count, 0);
+}
+
+TEST_F(OverloadScenario, ClosedLoopIsNoLongerRefusedAfterAnOverload) {
+  ConnectClients(4);
+  const Totals& overload = RunLoad(1500ms, 3);
+  AddCallers(2000);
+  RunLoad(4s, 0);
+  const Totals& totals = RunLoad(2s, 0);
+  Drain();
+  EXPECT_GT(overload.failed_count, 0);
+  EXPECT_EQ(totals.failed_count, 0);
+}
+
+TEST_F(OverloadScenario, BulkOfCallsIsNeverRefused) {
+  AddClients(1);
+  Totals totals;
+  for (int index = 0; index < 16'000; ++index) StartOperation(DrawClient(), totals);
+  Drain();
+  EXPECT_EQ(totals.failed_count, 0);
+}
+
+TEST_F(OverloadScenario, SlowDisksCauseNoRefusal) {
+  ConnectClients(20);
+  for (SimProgram* node : cluster_.nodes()) {
+    node->storage->options().min_latency = 50ms;
+    node->storage->options().max_latency = 60ms;
+  }
+  const Totals& totals = RunLoad(4s, 0.5);
+  Drain();
+  EXPECT_GT(totals.late_count, 0);
+  EXPECT_EQ(totals.failed_count, 0);
+}
+
+TEST_F(OverloadScenario, FailoverCausesNoRefusal) {
+  ConnectClients(20);
+  cluster_.nodes()[1]->process->Pause();
+  const Totals& paused = RunLoad(1200ms, 0.65);
+  cluster_.nodes()[1]->process->Resume();
+  const Totals& resumed = RunLoad(3s, 0.65);
+  Drain();
+  EXPECT_EQ(paused.failed_count + resumed.failed_count, 0);
+}
+
+}  // namespace
+}  // namespace pairkv::overload_test
