@@ -209,6 +209,10 @@ def run_contended_mset(connection: redis.Connection, generator: random.Random) -
     return 1
 
 
+def build_token_set(generator: random.Random, index: int) -> str:
+    return f"TXN.RUN {time.time_ns()}:{index} SET key:{generator.randrange(KEY_COUNT)} 1\r\n"
+
+
 def build_token_transfer(generator: random.Random, index: int) -> str:
     token_command = f"MULTI\r\nTXN.ID {time.time_ns()}:{index}\r\n"
     return build_transfer(0.0, generator, index).replace("MULTI\r\n", token_command)
@@ -290,6 +294,7 @@ RANDOM_WRITER = BENCHMARK_OPTIONS["set, 50 x 1"]
 WORKLOADS: dict[str, Callable[[str], float]] = {
     "bulk load": partial(run_pipes, partial(build_get_or_set, 0.0), 1, KEY_COUNT),
     "mixed pipe": partial(run_pipes, partial(build_get_or_set, 0.5), 1, 10_000),
+    "set pipe, tokens": partial(run_pipes, build_token_set, 1, 10_000),
     "multi pipe, 1": partial(run_pipes, partial(build_transfer, 0.0), 1, 2_000),
     "multi pipe, 1, tokens": partial(run_pipes, build_token_transfer, 1, 2_000),
     "mset of 10 in 20 keys, 48 x 1": partial(run_clients, 48, run_contended_mset),
