@@ -1,7 +1,6 @@
 #include "resp/pipeline.h"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "protocol/keys.h"
@@ -52,7 +51,8 @@ void Pipeline::AddTask(Task task, Time arrival_time) {
 }
 
 void Pipeline::RefuseBlockRemainder() {
-  for (QueuedTask& queued : std::views::reverse(queue_.tasks())) {
+  for (size_t index = queue_.tasks().size(); index > 0; --index) {
+    QueuedTask& queued = queue_.tasks()[index - 1];
     if (std::exchange(queued.task.is_block_remainder, true)) return;
     const Plan& plan = queued.task.plan;
     if (plan.has_writes && plan.token.empty())
