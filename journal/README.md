@@ -92,6 +92,7 @@ the present.
 - [large-values](large-values.md): fragments, and values committed in parts
 - [rounds](rounds.md): phases and held output, which saved packets but no CPU time
 - [datagrams](datagrams.md): small writes over UDP
+- [loss-repair](loss-repair.md): resending datagrams early, only while the network loses some
 - [coalescing](coalescing.md): spacing packets under congestion
 - [batch-spacing](batch-spacing.md): packets by kind, and two lost attempts on packets and latency
 

@@ -79,7 +79,11 @@ void DatagramPath::OnDatagram(const SocketAddress& source, std::string_view segm
 }
 
 void DatagramPath::SendDatagram(const SegmentHeader& header, std::string_view payload) {
-  if (payload.empty() && header.flags == 0) runtime_.counters().Increment("datagram_acks_sent");
+  if ((header.flags & SegmentHeader::kResent) != 0) [[unlikely]] {
+    runtime_.counters().Increment("datagrams_resent");
+  } else if (payload.empty() && (header.flags & ~SegmentHeader::kLossSeen) == 0) {
+    runtime_.counters().Increment("datagram_acks_sent");
+  }
   socket_.QueueSegment(remote_, remote_token_, header, payload,
                        DatagramSocket::kSegmentOverheadBytes + stream_.max_payload_bytes());
 }

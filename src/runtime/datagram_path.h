@@ -60,6 +60,8 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
   bool CanReachRemote() const override { return remote_token_ != 0 && remote_.GetPort() != 0; }
   size_t GetMaxPayloadBytes() const override;
   void OnLoss() override { runtime_.counters().Increment("datagram_fallbacks"); }
+  void RecordMissedDatagram(Time now) override { sockets_.RecordMissedDatagram(now); }
+  Time GetLastMissTime() const override { return sockets_.last_miss_time(); }
   PacketPacer& GetPacer() override { return *pacer_; }
   int64_t GetSharingStreamCount() const override { return pacer_.use_count(); }
 

@@ -119,12 +119,20 @@ class DatagramSocketSet {
   std::shared_ptr<PacketPacer> GetPacer(const SocketAddress& local, const SocketAddress& remote);
   void SendQueuedDatagrams();
 
+  // See HybridStream::Delegate.
+  void RecordMissedDatagram(Time now) {
+    counters_.Increment("datagrams_missed");
+    last_miss_time_ = now;
+  }
+  Time last_miss_time() const { return last_miss_time_; }
+
  private:
   class RegisteredPacer;  // Removes itself from pacers_.
 
   SocketFactory open_socket_;
   Counters& counters_;
   std::vector<std::unique_ptr<DatagramSocket>> sockets_;
+  Time last_miss_time_ = Time::min();
   SpacingController network_controller_;
   SpacingController loopback_controller_;
   absl::flat_hash_map<SocketAddress, std::weak_ptr<PacketPacer>> pacers_;  // By remote address.

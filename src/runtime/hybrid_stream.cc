@@ -22,13 +22,21 @@ SegmentHeader CreateProbeHeader(SegmentHeader::Flag flag) {
   return std::bit_cast<SegmentHeader>(ProbeHeader{.flags = flag});
 }
 
+ResendTimer::AckKind GetAckKind(const SegmentHeader& header) {
+  if ((header.flags & SegmentHeader::kResent) != 0) return ResendTimer::AckKind::kAnswerToResend;
+  return header.payload_bytes > 0 ? ResendTimer::AckKind::kWithPayload
+                                  : ResendTimer::AckKind::kDelayed;
+}
+
 }  // namespace
 
 size_t HybridStream::Flush(std::string_view bytes, bool is_urgent, Time now,
                            ByteBuffer& tcp_output) {
   if ((bytes.empty() && !is_flush_due()) || HoldOutput(bytes.size(), now)) return 0;
   if (CanSendDatagrams(bytes.size(), now)) {
-    SendDatagrams(bytes, is_urgent || is_ack_due_, now);
+    const bool is_only_resend = is_resend_due_ && bytes.empty();
+    if (is_resend_due_) ResendDatagrams(now);
+    if (!is_only_resend) SendDatagrams(bytes, is_urgent || is_ack_due_ || IsLossy(now), now);
   } else {
     // A busy stream reaches the limit before its timeout, and this record then repairs any loss.
     if (!is_record_due_ && bytes.size() < unacknowledged_.size() &&
@@ -58,6 +66,8 @@ std::string_view HybridStream::ReceiveDatagram(std::string_view segment, Time no
   if (header.payload_bytes != payload.size() || header.ack_offset > sent_offset_) return {};
   if (header.flags == SegmentHeader::kProbe || header.flags == SegmentHeader::kProbeReply) {
     is_paced_ = delegate_.GetPacer().is_enabled();
+    remote_accepts_resends_ =
+        (std::bit_cast<ProbeHeader>(header).features & ProbeHeader::kResendFeature) != 0;
   }
   if (header.flags == SegmentHeader::kProbe) {
     delegate_.SendDatagram(CreateProbeHeader(SegmentHeader::kProbeReply), {});
@@ -68,9 +78,15 @@ std::string_view HybridStream::ReceiveDatagram(std::string_view segment, Time no
       consecutive_loss_count_ = 0;
     }
   } else if (header.offset > received_offset_) {
-    RequestRepair(now);
-  } else if (header.flags <= SegmentHeader::kAckRequest) {
+    HandleGap(now);
+  } else if ((header.flags & ~SegmentHeader::kDataDatagramFlags) == 0) {
+    has_remote_seen_loss_ = (header.flags & SegmentHeader::kLossSeen) != 0;
     payload = AcceptPayload(header.offset, payload, now);
+    if ((header.flags & SegmentHeader::kResent) != 0 && !payload.empty()) {
+      delegate_.RecordMissedDatagram(now);
+      next_gap_request_time_ = Time::min();
+    }
+    if ((header.flags & SegmentHeader::kRepairRequest) != 0) is_resend_due_ = true;
     CompleteSegment(header, now);
     return payload;
   }
@@ -95,10 +111,13 @@ std::optional<std::string_view> HybridStream::ReceiveRecord(std::string_view& in
   input.remove_prefix(payload.size());
   record_received_bytes_ += payload.size();
   payload = AcceptPayload(record_.offset + payload_index, payload, now);
+  const bool requests_repair = (record_.flags & SegmentHeader::kRepairRequest) != 0;
+  if (requests_repair && !payload.empty()) delegate_.RecordMissedDatagram(now);
   if (record_received_bytes_ == sizeof(record_) + record_.payload_bytes) {
     record_received_bytes_ = 0;
     last_record_time_ = now;
     CompleteSegment(record_, now);
+    if (requests_repair) HandleLoss(now);
   }
   return payload;
 }
@@ -109,6 +128,10 @@ void HybridStream::HandleDeadline(Time now) {
     is_ack_due_ = true;
   }
   if (now >= ack_receive_deadline_) RequestRepair(now);
+  if (now >= resend_timer_.deadline()) {
+    resend_timer_.BackOff(now);
+    if (CanResend()) is_resend_due_ = is_resend_request_due_ = true;
+  }
   if (now >= hold_deadline_) ExpireHold();
 }
 
@@ -125,7 +148,7 @@ bool HybridStream::HoldOutput(size_t byte_count, Time now) {
   if (!is_paced_) return false;
   PacketPacer& pacer = delegate_.GetPacer();
   // Neither a repair nor a full packet waits.
-  if (!is_hold_expired && !is_record_due_ && byte_count < max_payload_bytes_) {
+  if (!is_hold_expired && !is_record_due_ && !is_resend_due_ && byte_count < max_payload_bytes_) {
     Time send_time = pacer.GetSendTime(now);
     // A record shares no packet, so each stream gets only its part of the packet rate. That also
     // lets the last record be acknowledged, which ends the records.
@@ -170,7 +193,7 @@ Duration HybridStream::GetPathSpacing() const {
 bool HybridStream::CanSendDatagrams(size_t byte_count, Time now) const {
   return is_path_validated_ && !is_record_due_ && acked_offset_ >= record_end_offset_ &&
          now < last_record_time_ + kTcpRefreshInterval &&
-         byte_count <= kMaxDatagramsPerFlush * max_payload_bytes_ &&
+         (byte_count <= kMaxDatagramsPerFlush * max_payload_bytes_ || IsLossy(now)) &&
          IsWithinUnacknowledgedLimit(byte_count);
 }
 
@@ -180,30 +203,62 @@ bool HybridStream::IsWithinUnacknowledgedLimit(size_t byte_count) const {
 
 void HybridStream::SendDatagrams(std::string_view bytes, bool is_urgent, Time now) {
   unacknowledged_.append(bytes);
-  SegmentHeader header = CreateHeader(now);
-  const auto send = [&](std::string_view payload, uint64_t ack_offset, uint8_t flags) {
-    header.offset = sent_offset_;
-    header.ack_offset = ack_offset;
-    header.payload_bytes = static_cast<uint32_t>(payload.size());
-    header.flags = flags;
-    delegate_.SendDatagram(header, payload);
-    sent_offset_ += payload.size();
-  };
-  // Only the last datagram carries the new acknowledgement.
-  for (; bytes.size() > max_payload_bytes_; bytes.remove_prefix(max_payload_bytes_)) {
-    send(bytes.substr(0, max_payload_bytes_), sent_ack_offset_, 0);
-  }
+  sent_offset_ += bytes.size();
   // A datagram that first carries a requested acknowledgement needs none itself: if it is lost, the
   // remote timer expires, or a later datagram shows the gap.
-  if (is_ack_requested_ || unacknowledged_.empty()) return send(bytes, TakeAckOffset(), 0);
+  if (is_ack_requested_ || unacknowledged_.empty()) return TransmitBytes(bytes, 0, 0, now);
   if (!is_urgent) {
     const Time request_deadline = std::min(ack_send_deadline_, now + kLateAckRequestDelay);
-    send(bytes, TakeAckOffset(), 0);
+    TransmitBytes(bytes, 0, 0, now);
     ack_send_deadline_ = request_deadline;
     return;
   }
-  send(bytes, TakeAckOffset(), SegmentHeader::kAckRequest);
+  TransmitBytes(bytes, 0, SegmentHeader::kAckRequest, now);
+  resend_timer_.RecordAckRequest(sent_offset_, now);
   AwaitAck(now);
+}
+
+void HybridStream::ResendDatagrams(Time now) {
+  is_resend_due_ = false;
+  timed_sends_ = {};  // Their acknowledgements would measure the repair.
+  uint8_t last_flags =
+      std::exchange(is_resend_request_due_, false) ? SegmentHeader::kRepairRequest : 0;
+  // The remote timer may not cover these bytes, and a late request may be pending for them.
+  const bool requests_ack = !unacknowledged_.empty();
+  if (requests_ack) last_flags |= SegmentHeader::kAckRequest;
+  TransmitBytes(unacknowledged_, SegmentHeader::kResent, last_flags, now);
+  if (requests_ack) AwaitAck(now);
+}
+
+void HybridStream::TransmitBytes(std::string_view bytes, uint8_t flags, uint8_t last_flags,
+                                 Time now) {
+  SegmentHeader header = CreateHeader(now);
+  header.offset = sent_offset_ - bytes.size();
+  header.flags = flags;
+  if (remote_accepts_resends_ && HasSeenLoss(now)) header.flags |= SegmentHeader::kLossSeen;
+  // An acknowledgement would stop the remote timer, which also covers the later datagrams.
+  header.payload_bytes = static_cast<uint32_t>(max_payload_bytes_);
+  for (; bytes.size() > max_payload_bytes_; bytes.remove_prefix(max_payload_bytes_)) {
+    delegate_.SendDatagram(header, bytes.substr(0, max_payload_bytes_));
+    header.offset += max_payload_bytes_;
+  }
+  header.ack_offset = TakeAckOffset();
+  header.payload_bytes = static_cast<uint32_t>(bytes.size());
+  header.flags |= last_flags;
+  delegate_.SendDatagram(header, bytes);
+}
+
+bool HybridStream::CanResend() const {
+  return is_path_validated_ && remote_accepts_resends_ && GetPathSpacing() == Duration::zero();
+}
+
+// A timer at one of the ends covers the missing bytes, and so also the loss of this request.
+void HybridStream::HandleGap(Time now) {
+  delegate_.RecordMissedDatagram(now);
+  if (!CanResend() || !CanSendDatagrams(0, now)) return RequestRepair(now);
+  if (now < next_gap_request_time_) return;
+  next_gap_request_time_ = now + resend_timer_.GetTimeout();
+  is_resend_due_ = is_resend_request_due_ = true;
 }
 
 void HybridStream::AwaitAck(Time now) {
@@ -211,6 +266,7 @@ void HybridStream::AwaitAck(Time now) {
   // The remote delay and the round trip each get the allowance.
   ack_timeout_ = kAckTimeout + 2 * kSpacingAllowanceFactor * GetPathSpacing();
   ack_receive_deadline_ = std::min(ack_receive_deadline_, now + ack_timeout_);
+  if (IsLossy(now)) resend_timer_.Start(now);
 }
 
 void HybridStream::SendProbeIfDue(Time now) {
@@ -236,7 +292,7 @@ void HybridStream::AppendRecord(std::string_view bytes, Time now, ByteBuffer& tc
     header.flags = SegmentHeader::kAckRequest;
     AwaitAck(now);
   }
-  is_record_due_ = false;
+  is_record_due_ = is_resend_due_ = is_resend_request_due_ = false;
   tcp_output.Reserve(sizeof(header) + header.payload_bytes);
   tcp_output.AppendObject(header);
   tcp_output.Append(unacknowledged_);
@@ -255,6 +311,7 @@ void HybridStream::RequestRepair(Time now) {
   HandleLoss(now);
   is_repair_request_due_ = true;
   ack_receive_deadline_ = Time::max();
+  resend_timer_.Stop();
 }
 
 // Under congestion a full queue explains the loss, and records would only add packets to it.
@@ -290,16 +347,17 @@ void HybridStream::CompleteSegment(const SegmentHeader& header, Time now) {
       DiscardUnacknowledged(unacknowledged_.size() - remaining_bytes);
       consecutive_loss_count_ = 0;
     }
-    if (ack_receive_deadline_ != Time::max()) {
-      ack_receive_deadline_ =
-          acked_offset_ < awaited_ack_offset_ ? now + ack_timeout_ : Time::max();
+    resend_timer_.RecordAck(acked_offset_, GetAckKind(header), now);
+    resend_timer_.Stop();
+    if (std::exchange(ack_receive_deadline_, Time::max()) != Time::max() &&
+        acked_offset_ < awaited_ack_offset_) {
+      ack_receive_deadline_ = now + ack_timeout_;
+      if (IsLossy(now)) resend_timer_.Start(now);
     }
   }
-  if ((header.flags & SegmentHeader::kRepairRequest) != 0) {
-    HandleLoss(now);
-  } else if ((header.flags & SegmentHeader::kAckRequest) != 0 &&
-             header.offset + header.payload_bytes > sent_ack_offset_ &&
-             !std::exchange(is_ack_requested_, true)) {
+  if ((header.flags & SegmentHeader::kAckRequest) != 0 &&
+      header.offset + header.payload_bytes > sent_ack_offset_ &&
+      !std::exchange(is_ack_requested_, true)) {
     const Duration allowance =
         kSpacingAllowanceFactor * header.path_spacing * SegmentHeader::kTimeUnit;
     ack_send_deadline_ = std::min(ack_send_deadline_, now + kAckDelay + allowance);

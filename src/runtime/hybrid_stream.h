@@ -1,6 +1,6 @@
 // One end of an ordered byte stream that sends small writes as datagrams, and everything else,
-// including every retransmission, as records of a TCP connection. It performs no I/O.
-// docs/datagrams.md describes the protocol.
+// including what resent datagrams fail to repair, as records of a TCP connection. It performs no
+// I/O. docs/datagrams.md describes the protocol.
 #ifndef PAIRKV_RUNTIME_HYBRID_STREAM_H_
 #define PAIRKV_RUNTIME_HYBRID_STREAM_H_
 
@@ -12,6 +12,7 @@
 
 #include "common/byte_buffer.h"
 #include "runtime/packet_pacer.h"
+#include "runtime/resend_timer.h"
 #include "runtime/segment_header.h"
 
 namespace pairkv {
@@ -25,6 +26,9 @@ class HybridStream {
   // Otherwise late replies would cause bare acknowledgements and needless retransmissions.
   static constexpr int kSpacingAllowanceFactor = 6;
   static constexpr Duration kLateAckRequestDelay = std::chrono::seconds(4);
+  // Streams resend early for this long after their process, or the remote one, missed a datagram.
+  // Otherwise they do not, because a write without a reply then takes four packets instead of two.
+  static constexpr Duration kLossLifetime = std::chrono::seconds(10);
   static constexpr Duration kMinProbeInterval = std::chrono::milliseconds(500);
   static constexpr Duration kMaxProbeInterval = std::chrono::seconds(16);
   // The next write after this time without a record is a record. That keeps the state in a NAT, and
@@ -42,8 +46,12 @@ class HybridStream {
     virtual bool CanReachRemote() const = 0;
     // Called for each probe, because the path's MTU may change.
     virtual size_t GetMaxPayloadBytes() const = 0;
-    // A timeout or a gap at this end started a repair.
+    // A timeout or a gap at this end started a repair over TCP.
     virtual void OnLoss() = 0;
+    // A datagram to this end was lost or overtaken. Unlike a timeout, a stall does not cause that.
+    virtual void RecordMissedDatagram(Time now) = 0;
+    // The last argument of RecordMissedDatagram for any stream of this process, or Time::min().
+    virtual Time GetLastMissTime() const = 0;
     // Only called after a datagram has arrived.
     virtual PacketPacer& GetPacer() = 0;
     // The number of streams, including this one, that have the same pacer.
@@ -58,7 +66,8 @@ class HybridStream {
   size_t Flush(std::string_view bytes, bool is_urgent, Time now, ByteBuffer& tcp_output);
   // Whether Flush has something to send even without new bytes.
   bool is_flush_due() const {
-    return is_record_due_ || is_hold_expired_ || (is_ack_due_ && hold_deadline_ == Time::max());
+    return is_record_due_ || is_resend_due_ || is_hold_expired_ ||
+           (is_ack_due_ && hold_deadline_ == Time::max());
   }
   // The next Flush does not wait for the pacer.
   void ExpireHold();
@@ -76,7 +85,8 @@ class HybridStream {
 
   // Time::max() if no timer is running.
   Time GetDeadline() const {
-    return std::min({ack_send_deadline_, ack_receive_deadline_, hold_deadline_});
+    return std::min(
+        {ack_send_deadline_, ack_receive_deadline_, hold_deadline_, resend_timer_.deadline()});
   }
   void HandleDeadline(Time now);
   // Sends only records until a later probe succeeds, starting with the unacknowledged bytes.
@@ -99,6 +109,18 @@ class HybridStream {
   bool CanSendDatagrams(size_t byte_count, Time now) const;
   bool IsWithinUnacknowledgedLimit(size_t byte_count) const;
   void SendDatagrams(std::string_view bytes, bool is_urgent, Time now);
+  void ResendDatagrams(Time now);
+  // Sends `bytes`, which end at `sent_offset_`. Only the last datagram has `last_flags` and the new
+  // acknowledgement.
+  void TransmitBytes(std::string_view bytes, uint8_t flags, uint8_t last_flags, Time now);
+  // Whether a loss is repaired with datagrams first. Under congestion they would lengthen the
+  // queue.
+  bool CanResend() const;
+  bool HasSeenLoss(Time now) const { return now < delegate_.GetLastMissTime() + kLossLifetime; }
+  bool IsLossy(Time now) const {
+    return (has_remote_seen_loss_ || HasSeenLoss(now)) && CanResend();
+  }
+  void HandleGap(Time now);
   // Follows a segment with kAckRequest.
   void AwaitAck(Time now);
   void SendProbeIfDue(Time now);
@@ -125,6 +147,7 @@ class HybridStream {
   std::array<TimedSend, 2> timed_sends_;  // An older unacknowledged one, and the last.
   Time hold_deadline_ = Time::max();
   bool is_hold_expired_ = false;
+  ResendTimer resend_timer_;  // Runs only while ack_receive_deadline_ is set.
 
   uint64_t received_offset_ = 0;
   Time last_receive_time_{};  // When received_offset_ last grew.
@@ -134,6 +157,11 @@ class HybridStream {
   bool is_ack_due_ = false;
   bool is_record_due_ = false;
   bool is_repair_request_due_ = false;
+  bool is_resend_due_ = false;
+  bool is_resend_request_due_ = false;  // Implies is_resend_due_.
+  bool has_remote_seen_loss_ = false;
+  bool remote_accepts_resends_ = false;
+  Time next_gap_request_time_ = Time::min();  // Earlier gaps are those that a request has covered.
 
   bool is_path_validated_ = false;
   bool is_paced_ = false;

@@ -16,12 +16,18 @@ struct SegmentHeader {
   enum Flag : uint8_t {
     // The sender runs its acknowledgement timer until this segment is acknowledged.
     kAckRequest = 1,
-    // Records only. The receiver must resend its unacknowledged datagram bytes in a record.
+    // The receiver must answer at once, with its unacknowledged datagram bytes. The answer to a
+    // record is a record.
     kRepairRequest = 2,
     // Datagrams only; see ProbeHeader.
     kProbe = 4,
     kProbeReply = 8,
+    // Datagrams only. The payload, if any, has been sent before.
+    kResent = 16,
+    // Datagrams only. The sender's process has recently missed a datagram.
+    kLossSeen = 32,
   };
+  static constexpr uint8_t kDataDatagramFlags = kAckRequest | kRepairRequest | kResent | kLossSeen;
 
   static constexpr Duration kTimeUnit = std::chrono::microseconds(250);
 
@@ -39,8 +45,10 @@ struct SegmentHeader {
 struct ProbeHeader {
   // Release 0.1.3 shares datagrams and spaces packets only toward a process that announces this.
   static constexpr uint64_t kCoalescingFeature = 1;
+  // The sender accepts datagrams with kRepairRequest, kResent and kLossSeen.
+  static constexpr uint64_t kResendFeature = 2;
 
-  uint64_t features = kCoalescingFeature;
+  uint64_t features = kCoalescingFeature | kResendFeature;
   std::array<uint8_t, 12> padding{};
   uint8_t flags = 0;  // SegmentHeader::kProbe or SegmentHeader::kProbeReply.
   std::array<uint8_t, 3> trailing_padding{};

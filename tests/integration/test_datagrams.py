@@ -77,6 +77,9 @@ def test_load_passes_every_check(tmp_path, network):
         assert sum_counter("datagrams_received") > 1000
     elif network == "blocked":
         assert sum_counter("datagrams_received") == sum_counter("datagram_fallbacks") == 0
+    elif network == "lossy":
+        assert sum_counter("datagrams_missed") > 0
+        assert sum_counter("datagrams_resent") > 0
     else:
         assert sum_counter("datagram_fallbacks") > 0
 

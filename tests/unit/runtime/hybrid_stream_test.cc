@@ -112,14 +112,28 @@ TEST(HybridStreamTest, LostReplyIsRepairedByTheTimerOfItsRequest) {
   EXPECT_TRUE(pair.IsEverythingDelivered());
 }
 
-TEST(HybridStreamTest, GapIsRepairedWithoutATimeoutAndDatagramsResumeLater) {
-  StreamPair pair;
-  pair.ValidatePath();
+void LoseDatagramBeforeAnother(StreamPair& pair) {
   for (const size_t loss_percent : {100, 0}) {
     pair.loss_percent[1] = loss_percent;
     pair.Write(0, 10);
     pair.RunFor(milliseconds(5));
   }
+}
+
+TEST(HybridStreamTest, GapIsRepairedByDatagramsWithoutATimeout) {
+  StreamPair pair;
+  pair.ValidatePath();
+  LoseDatagramBeforeAnother(pair);
+  EXPECT_TRUE(pair.IsEverythingDelivered());
+  pair.RunFor(seconds(1));
+  EXPECT_EQ(pair.ends[0].record_count + pair.ends[1].record_count, 0);
+}
+
+TEST(HybridStreamTest, GapAtAPeerThatCannotResendIsRepairedByTcpAndDatagramsResumeLater) {
+  StreamPair pair;
+  pair.probe_features = ProbeHeader::kCoalescingFeature;
+  pair.ValidatePath();
+  LoseDatagramBeforeAnother(pair);
   EXPECT_TRUE(pair.IsEverythingDelivered());
   const size_t datagram_bytes = pair.ends[0].datagram_bytes;
   pair.ExchangeRequestAndReply();
@@ -128,6 +142,65 @@ TEST(HybridStreamTest, GapIsRepairedWithoutATimeoutAndDatagramsResumeLater) {
   pair.ValidatePath();
   pair.ExchangeRequestAndReply();
   EXPECT_EQ(pair.ends[0].datagram_bytes, 10);
+}
+
+TEST(HybridStreamTest, LostRequestOrReplyIsResentEarlyIfEitherProcessHasMissedADatagram) {
+  for (const size_t missing_end : {0, 1}) {
+    for (const size_t sender : {0, 1}) {
+      StreamPair pair;
+      pair.ValidatePath();
+      pair.ends[missing_end].RecordMissedDatagram(pair.now);
+      pair.ExchangeRequestAndReply();
+      for (const size_t end_index : {0, 1}) {
+        pair.loss_percent[1 - end_index] = end_index == sender ? 100 : 0;
+        pair.Write(end_index, 2 * kMaxPayloadBytes);
+        pair.RunFor(milliseconds(2));
+        pair.loss_percent = {};
+        if (end_index != sender) continue;
+        pair.RunFor(milliseconds(10));
+        EXPECT_TRUE(pair.IsEverythingDelivered()) << missing_end << " " << sender;
+      }
+      pair.RunFor(seconds(1));
+      EXPECT_EQ(pair.ends[0].record_count + pair.ends[1].record_count, 0);
+    }
+  }
+}
+
+TEST(HybridStreamTest, ResendsBackOffAndThenFallBackToTcp) {
+  StreamPair pair;
+  pair.ValidatePath();
+  pair.ends[0].RecordMissedDatagram(pair.now);
+  pair.loss_percent = {100, 100};
+  pair.Write(0, 10);
+  pair.RunFor(HybridStream::kAckTimeout + milliseconds(2));
+  EXPECT_TRUE(pair.IsEverythingDelivered());
+  EXPECT_EQ(pair.ends[0].datagram_count, 5);
+}
+
+TEST(HybridStreamTest, SlowRepliesStopCausingResends) {
+  StreamPair pair;
+  pair.ValidatePath();
+  pair.min_datagram_delay_ms = 20;
+  for (int count = 0; count < 40; ++count) {
+    if (count == 20) pair.ends[0].datagram_count = 0;
+    pair.ends[0].RecordMissedDatagram(pair.now);
+    for (const size_t end_index : {0, 1}) {
+      pair.Write(end_index, 10);
+      pair.RunFor(milliseconds(21));
+    }
+    pair.RunFor(milliseconds(200));
+  }
+  EXPECT_EQ(pair.ends[0].datagram_count, 20);
+}
+
+TEST(HybridStreamTest, EarlyResendsEndAfterTheLastMiss) {
+  StreamPair pair;
+  pair.ValidatePath();
+  pair.ends[0].RecordMissedDatagram(pair.now);
+  pair.RunFor(HybridStream::kLossLifetime);
+  pair.Write(0, 10);
+  pair.RunFor(seconds(1));
+  EXPECT_EQ(pair.ends[0].datagram_count, 1);
 }
 
 TEST(HybridStreamTest, SendsOnlyRareProbesWhileOneDirectionIsBlocked) {
@@ -283,7 +356,7 @@ TEST(HybridStreamTest, QueueingDelayExcludesTheTimeThatAReplyTook) {
 TEST(HybridStreamTest, IgnoresMalformedDatagramsAndRejectsMalformedRecords) {
   for (const SegmentHeader& header : {SegmentHeader{.offset = UINT64_MAX, .payload_bytes = 1},
                                       SegmentHeader{.ack_offset = 1, .payload_bytes = 1},
-                                      SegmentHeader{.payload_bytes = 1, .flags = 16}}) {
+                                      SegmentHeader{.payload_bytes = 1, .flags = 64}}) {
     StreamPair pair;
     HybridStream& stream = pair.ends[0].stream;
     const std::string segment = EncodeSegment(header, "x");

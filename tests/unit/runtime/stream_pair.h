@@ -29,11 +29,18 @@ class StreamPair {
       EXPECT_LE(payload.size(), kMaxPayloadBytes);
       ++datagram_count;
       datagram_bytes += payload.size();
-      pair.TransmitDatagram(pair.ends[1 - index], EncodeSegment(header, payload));
+      SegmentHeader sent_header = header;
+      if (header.flags == SegmentHeader::kProbe || header.flags == SegmentHeader::kProbeReply) {
+        sent_header = std::bit_cast<SegmentHeader>(
+            ProbeHeader{.features = pair.probe_features, .flags = header.flags});
+      }
+      pair.TransmitDatagram(pair.ends[1 - index], EncodeSegment(sent_header, payload));
     }
     bool CanReachRemote() const override { return true; }
     size_t GetMaxPayloadBytes() const override { return kMaxPayloadBytes; }
     void OnLoss() override { ++loss_count; }
+    void RecordMissedDatagram(Time time) override { last_miss_time = time; }
+    Time GetLastMissTime() const override { return last_miss_time; }
     PacketPacer& GetPacer() override { return pacer; }
     int64_t GetSharingStreamCount() const override { return pair.sharing_stream_count; }
 
@@ -60,6 +67,7 @@ class StreamPair {
     size_t datagram_bytes = 0;
     size_t record_count = 0;
     size_t loss_count = 0;
+    Time last_miss_time = Time::min();
   };
 
   explicit StreamPair(uint64_t seed = 1) : random_(seed) {}
@@ -113,6 +121,7 @@ class StreamPair {
   Time now{};
   std::array<size_t, 2> loss_percent{};  // By the index of the receiver.
   int64_t sharing_stream_count = 4;
+  uint64_t probe_features = ProbeHeader().features;
   size_t duplicate_percent = 0;
   size_t min_datagram_delay_ms = 1;
   size_t max_datagram_delay_ms = 1;
