@@ -21,7 +21,7 @@ namespace fs = std::filesystem;
 struct MemoryCgroup {
   fs::path mount_directory;
   fs::path relative_path;
-  const char* limit_file_name;
+  std::vector<const char*> limit_file_names;
 };
 
 // A controller of cgroup version 1 takes precedence over the unified hierarchy.
@@ -33,9 +33,10 @@ std::optional<MemoryCgroup> FindMemoryCgroup(const fs::path& root) {
     if (fields.size() != 3) continue;
     const fs::path path = fs::path(fields[2]).relative_path();
     if (absl::StrContains(fields[1], "memory")) {
-      return MemoryCgroup{root / "sys/fs/cgroup/memory", path, "memory.limit_in_bytes"};
+      return MemoryCgroup{root / "sys/fs/cgroup/memory", path, {"memory.limit_in_bytes"}};
     }
-    if (fields[1].empty()) cgroup = {root / "sys/fs/cgroup", path, "memory.max"};
+    // Above memory.high the kernel stalls the process, which its partners take for a failure.
+    if (fields[1].empty()) cgroup = {root / "sys/fs/cgroup", path, {"memory.max", "memory.high"}};
   }
   return cgroup;
 }
@@ -57,21 +58,29 @@ bool HasOtherNode(const fs::path& root, const fs::path& directory) {
   return false;
 }
 
-// Returns the limit of the innermost cgroup that has one below `machine_bytes`.
-size_t ReadCgroupLimit(const fs::path& root, size_t machine_bytes, size_t machine_node_count) {
+// Returns this node's part of the tightest limit of its cgroups, if one is below `machine_bytes`.
+std::optional<size_t> ReadCgroupLimit(const fs::path& root, size_t machine_bytes,
+                                      size_t machine_node_count) {
   const std::optional<MemoryCgroup> cgroup = FindMemoryCgroup(root);
-  if (!cgroup) return machine_bytes;
+  if (!cgroup) return std::nullopt;
+  size_t tightest_bytes = machine_bytes;
+  std::optional<size_t> share_bytes;
   bool is_leaf = true;
   for (fs::path path = cgroup->relative_path;; path = path.parent_path()) {
     // A container may see its own cgroup at the mount point, without the path that leads to it.
     const fs::path directory = cgroup->mount_directory / path;
-    std::ifstream file(directory / cgroup->limit_file_name);
-    if (size_t limit_bytes = 0; file >> limit_bytes && limit_bytes < machine_bytes) {
+    for (const char* file_name : cgroup->limit_file_names) {
+      size_t limit_bytes = 0;
+      if (!(std::ifstream(directory / file_name) >> limit_bytes) || limit_bytes >= tightest_bytes) {
+        continue;
+      }
+      tightest_bytes = limit_bytes;
       const bool is_shared = machine_node_count > 1 && (!is_leaf || HasOtherNode(root, directory));
-      return is_shared ? limit_bytes / machine_node_count : limit_bytes;
+      share_bytes = std::min(share_bytes.value_or(machine_bytes),
+                             is_shared ? limit_bytes / machine_node_count : limit_bytes);
     }
-    is_leaf &= !file.is_open();
-    if (path.empty()) return machine_bytes;
+    is_leaf &= !std::ifstream(directory / cgroup->limit_file_names.front()).is_open();
+    if (path.empty()) return share_bytes;
   }
 }
 
@@ -79,9 +88,9 @@ size_t ReadCgroupLimit(const fs::path& root, size_t machine_bytes, size_t machin
 
 size_t ReadDefaultMemoryLimit(size_t machine_node_count, const fs::path& root) {
   const auto machine_bytes = static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
-  size_t limit_bytes = ReadCgroupLimit(root, machine_bytes, machine_node_count);
   // A node with a cgroup of its own has been given its share.
-  if (limit_bytes == machine_bytes) limit_bytes /= machine_node_count;
+  size_t limit_bytes = ReadCgroupLimit(root, machine_bytes, machine_node_count)
+                           .value_or(machine_bytes / machine_node_count);
   for (const auto resource : {RLIMIT_AS, RLIMIT_DATA}) {
     if (rlimit limit{}; getrlimit(resource, &limit) == 0) {
       // These limits also count untouched stacks, and the unused part of the allocator's segments.

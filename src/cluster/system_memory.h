@@ -11,7 +11,7 @@ namespace pairkv {
 // The process name of the child that shares a node's memory and command line.
 inline constexpr char kMemoryHolderName[] = "pairkv-memory";
 
-// Returns the least of the process's address space and data limits, the limit of its cgroup, and
+// Returns the least of the process's address space and data limits, the limits of its cgroups, and
 // the machine's memory. The last is divided by `machine_node_count`, and so is the limit of a
 // cgroup that may hold other nodes. Reads /proc and /sys below `root`.
 size_t ReadDefaultMemoryLimit(size_t machine_node_count, const std::filesystem::path& root = "/");

@@ -53,6 +53,28 @@ TEST_F(SystemMemoryTest, OnlyASharedCgroupIsDivided) {
   EXPECT_EQ(ReadDefaultMemoryLimit(4, root_), 3000);
 }
 
+TEST_F(SystemMemoryTest, TheTightestLimitOfAllAncestorsApplies) {
+  CreateFile("proc/self/cgroup", "0::/outer/slice/node\n");
+  CreateFile("sys/fs/cgroup/outer/memory.max", "4000\n");
+  CreateFile("sys/fs/cgroup/outer/slice/memory.max", "9000\n");
+  CreateFile("sys/fs/cgroup/outer/slice/node/memory.max", "8000\n");
+  EXPECT_EQ(ReadDefaultMemoryLimit(1, root_), 4000);
+  EXPECT_EQ(ReadDefaultMemoryLimit(4, root_), 1000);
+}
+
+TEST_F(SystemMemoryTest, TheThrottlingThresholdIsALimit) {
+  CreateFile("proc/self/cgroup", "0::/slice/node\n");
+  CreateFile("sys/fs/cgroup/slice/node/memory.max", "max\n");
+  CreateFile("sys/fs/cgroup/slice/node/memory.high", "6000\n");
+  EXPECT_EQ(ReadDefaultMemoryLimit(4, root_), 6000);
+
+  CreateFile("sys/fs/cgroup/slice/node/memory.max", "5000\n");
+  EXPECT_EQ(ReadDefaultMemoryLimit(4, root_), 5000);
+
+  CreateFile("sys/fs/cgroup/slice/memory.high", "3000\n");
+  EXPECT_EQ(ReadDefaultMemoryLimit(1, root_), 3000);
+}
+
 TEST_F(SystemMemoryTest, ReadsAContainerOfCgroupVersion1) {
   CreateFile("proc/self/cgroup", "5:memory:/docker/id\n0::/\n");
   CreateFile("sys/fs/cgroup/memory/memory.limit_in_bytes", "4000\n");
