@@ -8,8 +8,7 @@
 namespace pairkv {
 namespace {
 
-// An empty process, and a fifth of the limit for buffers and for the allocator's free blocks.
-constexpr size_t kProcessOverheadBytes = size_t{64} << 20U;
+// A fifth of the limit is for the MemoryPool and for the allocator's free blocks.
 constexpr size_t kOverheadDivisor = 5;
 // Buckets differ in size, so a failover cannot fill every node to its capacity.
 constexpr double kMaxFillRatio = 0.9;

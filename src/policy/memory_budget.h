@@ -7,12 +7,9 @@
 #include <cstdint>
 #include <span>
 
+#include "common/memory_pool.h"
+
 namespace pairkv {
-
-inline constexpr size_t kUnlimitedMemoryBytes = size_t{1} << 50U;
-
-// A lower limit applies only to the data, because an empty process takes a good part of it.
-inline constexpr size_t kMinProcessLimitBytes = size_t{256} << 20U;
 
 // Which writes may make the data larger. Each level refuses more than the one before it.
 enum class GrowthLevel : uint8_t { kAll, kOnlyTokens, kNone };

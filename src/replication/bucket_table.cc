@@ -136,7 +136,7 @@ bool BucketTable::Replay(Bucket& bucket, std::string_view record) {
 std::unique_ptr<ImageSource> BucketTable::StartImage(const Bucket& bucket,
                                                      size_t max_preserved_bytes) const {
   // The state of a log-only bucket is replaced without a record that ends the image.
-  return std::make_unique<ImageEncoder>(bucket.is_log_only ? empty_state_ : bucket.state,
+  return std::make_unique<ImageEncoder>(bucket.is_log_only ? empty_state_ : bucket.state, pool_,
                                         max_preserved_bytes);
 }
 

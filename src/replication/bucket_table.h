@@ -18,7 +18,8 @@ inline constexpr size_t kMaxSuffixBytes = size_t{88} << 20U;
 
 class BucketTable {
  public:
-  explicit BucketTable(Runtime& runtime) : free_timer_(runtime, [this] { FreeSlice(); }) {}
+  explicit BucketTable(Runtime& runtime)
+      : pool_(runtime.memory_pool()), free_timer_(runtime, [this] { FreeSlice(); }) {}
 
   // `log` may be set after the replay, which only uses Restore and Replay.
   void set_log(WriteAheadLog& log) { log_ = &log; }
@@ -121,6 +122,7 @@ class BucketTable {
   bool ApplySuffixAfterGap(Bucket& bucket, SuffixView suffix, Epoch epoch);
   void FreeSlice();
 
+  MemoryPool& pool_;
   WriteAheadLog* log_ = nullptr;
   std::vector<std::unique_ptr<Bucket>> buckets_;
   Totals totals_;

@@ -314,7 +314,9 @@ CopyTransport::Content CopySender::StartCopy(const CopyTicket& ticket) {
   context_.CountEvent(copy.purpose == Purpose::kMove        ? "move_images_sent"
                       : copy.purpose == Purpose::kBaseImage ? "base_images_sent"
                                                             : "epoch_images_sent");
-  return {std::make_unique<ImageEncoder>(bucket.state), {copy.id, copy.route}};
+  return {std::make_unique<ImageEncoder>(bucket.state, context_.runtime.memory_pool(),
+                                         context_.memory.budget().GetMaxPreservedBytes()),
+          {copy.id, copy.route}};
 }
 
 void CopySender::OnCopyResult(const CopyResult& result) {

@@ -100,7 +100,9 @@ void CopyTransport::RequestSend() {
 void CopyTransport::SendWithinWindows() {
   for (auto& [node, target] : targets_) {
     const Incarnation incarnation = context_.GetRegisteredIncarnation(node);
-    if (target.channel != nullptr && target.incarnation != incarnation) {
+    const bool is_image_cancelled = target.stream && target.stream->content.image != nullptr &&
+                                    target.stream->content.image->is_cancelled();
+    if (is_image_cancelled || (target.channel != nullptr && target.incarnation != incarnation)) {
       CloseChannel(node, /*is_failure=*/false);
     }
     target.incarnation = incarnation;

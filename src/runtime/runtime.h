@@ -12,6 +12,7 @@
 #include "absl/status/statusor.h"
 #include "common/byte_buffer.h"
 #include "common/counters.h"
+#include "common/memory_pool.h"
 #include "common/types.h"
 
 namespace pairkv {
@@ -136,9 +137,11 @@ class Runtime {
 
   virtual const TransportTuning& GetTransportTuning() const = 0;
   Counters& counters() { return counters_; }
+  MemoryPool& memory_pool() { return memory_pool_; }
 
  private:
   Counters counters_;
+  MemoryPool memory_pool_;
 };
 
 // A restartable one-shot callback that is cancelled by its destructor. The callback may restart

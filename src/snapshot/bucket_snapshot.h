@@ -9,8 +9,8 @@
 #include "absl/container/btree_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "snapshot/messages.h"
-#include "snapshot/preserved_record.h"
 #include "store/bucket_state.h"
+#include "store/preserved_record.h"
 
 namespace pairkv {
 

@@ -2,27 +2,42 @@
 #ifndef PAIRKV_STORE_IMAGE_ENCODER_H_
 #define PAIRKV_STORE_IMAGE_ENCODER_H_
 
+#include <algorithm>
 #include <deque>
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 
-#include "absl/container/btree_set.h"
+#include "absl/container/btree_map.h"
 #include "common/image_source.h"
+#include "common/memory_pool.h"
 #include "store/bucket_state.h"
+#include "store/preserved_record.h"
 
 namespace pairkv {
 
 // The image is that of the state at construction. The order of its records has no meaning, so a
 // record that is about to change before the scan reaches it is encoded early, and then skipped.
+// Of a large record that changes only in part, the encoder keeps the difference instead.
 class ImageEncoder final : public ImageSource {
  public:
-  // An entry that deletes or replaces more than `max_preserved_bytes` of unencoded records cancels
-  // the encoder, because its undo record holds another copy of them.
-  explicit ImageEncoder(const BucketState& state, size_t max_preserved_bytes = SIZE_MAX);
+  explicit ImageEncoder(const BucketState& state);
+  // Charges the preserved bytes to `pool`. An entry that deletes or replaces more than
+  // `max_preserved_bytes` of unencoded values cancels the encoder, because its undo record holds
+  // another copy of them.
+  ImageEncoder(const BucketState& state, MemoryPool& pool, size_t max_preserved_bytes);
   ImageEncoder(const ImageEncoder&) = delete;
   ImageEncoder& operator=(const ImageEncoder&) = delete;
   ~ImageEncoder() override { Detach(); }
+
+  // Returns true if an encoder of `state` holds more than its share of its pool, so that writes
+  // should wait for it.
+  static bool IsAnyAboveShare(const BucketState& state) {
+    return std::ranges::any_of(state.encoders_, [](const ImageEncoder* encoder) {
+      return encoder->account_ && encoder->account_->ExceedsShare();
+    });
+  }
 
   size_t image_bytes() const override { return image_bytes_; }
   bool is_done() const { return remaining_bytes_ == 0; }
@@ -40,6 +55,9 @@ class ImageEncoder final : public ImageSource {
   void PreserveResults();
   void Detach();
 
+  // Appends the record that `preserved` stands for to `preserved_blocks_`, and returns its size.
+  size_t EncodeEarly(const Record& current, const PreservedRecord& preserved);
+  void ChangeCharge(size_t old_bytes, size_t new_bytes);
   void CopyResults(size_t byte_count);
   void EncodeRecords(size_t max_bytes);
 
@@ -54,11 +72,14 @@ class ImageEncoder final : public ImageSource {
   // The records that were encoded early, which follow `table_`. Small blocks can reuse the memory
   // of the values that they replace.
   std::deque<ByteBuffer> preserved_blocks_;
-  const size_t max_preserved_bytes_;
+  std::optional<MemoryAccount> account_;  // Of `preserved_blocks_` and the differences.
+  size_t max_preserved_bytes_ = SIZE_MAX;
   LogIndex preserved_index_ = 0;
   size_t preserved_bytes_ = 0;  // Since the state reached `preserved_index_`.
   ScanCursor cursor_;
-  absl::btree_set<std::string, std::less<>> changed_keys_;  // That `cursor_` has not passed.
+  // The changed keys that `cursor_` has not passed. One that was absent or is encoded already has
+  // no value, and any other has its difference.
+  absl::btree_map<std::string, std::optional<PreservedRecord>, std::less<>> changed_keys_;
 };
 
 }  // namespace pairkv

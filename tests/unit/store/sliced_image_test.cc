@@ -33,6 +33,7 @@ class SlicedImageTest : public testing::Test {
   }
 
   std::mt19937 random_{1};
+  MemoryPool pool_;
   BucketState state_;
   BucketState twin_;
 };
@@ -95,7 +96,7 @@ TEST_F(SlicedImageTest, OnlyOneEntryAboveTheLimitCancelsAnEncoder) {
   apply_mutations(MutationType::kPut, 0, 40);
   const uint64_t expected_digest = state_.ComputeDigest();
   ImageEncoder unlimited(state_);
-  ImageEncoder limited(state_, /*max_preserved_bytes=*/10'000);
+  ImageEncoder limited(state_, pool_, /*max_preserved_bytes=*/10'000);
   for (int key = 0; key < 20; key += 5) apply_mutations(MutationType::kDelete, key, 5);
   EXPECT_FALSE(limited.is_cancelled());
   apply_mutations(MutationType::kDelete, 20, 20);
@@ -117,9 +118,66 @@ TEST_F(SlicedImageTest, SmallChangesOfLargeRecordsCancelNoEncoder) {
   for (const Mutation& mutation :
        {Mutation{kHashPut, "hash", "small", "1"}, Mutation{kHashDelete, "hash", "small"},
         Mutation{kAppend, "string", {}, "1"}, Mutation{kSetExpiry, "string", {}, {}, 999}}) {
-    ImageEncoder encoder(state_, /*max_preserved_bytes=*/1000);
+    ImageEncoder encoder(state_, pool_, /*max_preserved_bytes=*/1000);
     apply_mutation(mutation);
     EXPECT_FALSE(encoder.is_cancelled());
+  }
+}
+
+TEST_F(SlicedImageTest, SmallChangesOfLargeHashesPreserveOnlyTheDifference) {
+  const auto change_hashes = [&](MutationType type, std::string_view field, size_t value_bytes) {
+    std::string mutations;
+    for (int key = 0; key < 100; ++key) {
+      mutations +=
+          EncodeToString(Mutation{type, std::to_string(key), field, std::string(value_bytes, 'x')});
+    }
+    ASSERT_TRUE(state_.Apply(EncodeToString(EntryType::kWrite, WriteEntry{mutations})));
+  };
+  change_hashes(MutationType::kHashPut, "data", 50'000);
+  change_hashes(MutationType::kHashPut, "count", 1);
+  const uint64_t expected_digest = state_.ComputeDigest();
+  ImageEncoder limited(state_, pool_, /*max_preserved_bytes=*/100'000);
+  ImageEncoder unlimited(state_, pool_, SIZE_MAX);
+  change_hashes(MutationType::kHashPut, "count", 2);
+  EXPECT_FALSE(limited.is_cancelled());
+  EXPECT_LT(pool_.charged_bytes(), 100'000);
+
+  change_hashes(MutationType::kHashDelete, "data", 0);
+  EXPECT_TRUE(limited.is_cancelled());
+  EXPECT_GT(pool_.charged_bytes(), 100 * 50'000);
+  const auto copy = BucketState::DecodeImage(unlimited.EncodeSlice(unlimited.image_bytes()));
+  ASSERT_NE(copy, nullptr);
+  EXPECT_EQ(copy->ComputeDigest(), expected_digest);
+  EXPECT_EQ(pool_.charged_bytes(), 0);
+}
+
+TEST_F(SlicedImageTest, RandomChangesOfLargeValuesLeaveTheImageUnchanged) {
+  using enum MutationType;
+  const auto apply_mutations = [&](size_t count) {
+    for (; count > 0; --count) {
+      const bool is_hash = random_() % 2 == 0;
+      MutationType type = !is_hash ? kAppend : random_() % 4 == 0 ? kHashDelete : kHashPut;
+      if (random_() % 8 == 0)
+        type = std::array{kSetExpiry, kSetExpiry, kPut, kDelete}[random_() % 4];
+      const std::string mutation = EncodeToString(Mutation{
+          type, std::to_string(random_() % 20 * 2 + (is_hash ? 1 : 0)),
+          std::to_string(random_() % 30),
+          std::string(random_() % 400, static_cast<char>(random_())), random_() % 2 * 999});
+      ASSERT_TRUE(state_.Apply(EncodeToString(EntryType::kWrite, WriteEntry{mutation})));
+    }
+  };
+  for (int round = 0; round < 100; ++round) {
+    apply_mutations(200);
+    const uint64_t expected_digest = state_.ComputeDigest();
+    ImageEncoder encoder(state_, pool_, SIZE_MAX);
+    ImageDecoder decoder;
+    while (!encoder.is_done()) {
+      apply_mutations(random_() % 20);
+      decoder.DecodeSlice(encoder.EncodeSlice(1 + random_() % 5000));
+    }
+    ASSERT_TRUE(decoder.is_complete());
+    ASSERT_EQ(decoder.TakeState()->ComputeDigest(), expected_digest) << round;
+    ASSERT_EQ(pool_.charged_bytes(), 0) << round;
   }
 }
 

@@ -1,4 +1,4 @@
-#include "snapshot/preserved_record.h"
+#include "store/preserved_record.h"
 
 namespace pairkv {
 namespace {
@@ -33,20 +33,26 @@ PreservedRecord::PreservedRecord(const Record* current) {
 }
 
 void PreservedRecord::PrepareMutation(const Record* current, const Mutation& mutation) {
-  if (difference_ == nullptr) return;
-  const RecordView view = current->GetView();
+  if (difference_ == nullptr || TryRecordDifference(*current, mutation)) return;
+  ByteBuffer encoded;
+  AppendRecord(current, encoded);
+  encoded_ = encoded.view();
+  difference_.reset();
+}
+
+bool PreservedRecord::TryRecordDifference(const Record& current, const Mutation& mutation) {
+  const RecordView view = current.GetView();
   if (!IsPartialChange(view, mutation) ||
       view.GetValueBytes() <= kMaxCopiedValueBytes + difference_->byte_count) {
-    ByteBuffer encoded;
-    AppendRecord(current, encoded);
-    encoded_ = encoded.view();
-    difference_.reset();
-  } else if (view.type == ValueType::kHash && mutation.type != MutationType::kSetExpiry &&
-             !difference_->fields.contains(mutation.field)) {
+    return false;
+  }
+  if (view.type == ValueType::kHash && mutation.type != MutationType::kSetExpiry &&
+      !difference_->fields.contains(mutation.field)) {
     const std::optional<std::string_view> value = view.FindField(mutation.field);
     difference_->fields.emplace(mutation.field, value);
     difference_->byte_count += kFieldEntryBytes + mutation.field.size() + value.value_or("").size();
   }
+  return true;
 }
 
 bool PreservedRecord::AppendRecord(const Record* current, ByteBuffer& output) const {

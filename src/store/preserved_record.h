@@ -1,6 +1,6 @@
-// The record that one key had in a snapshot, kept while the key changes.
-#ifndef PAIRKV_SNAPSHOT_PRESERVED_RECORD_H_
-#define PAIRKV_SNAPSHOT_PRESERVED_RECORD_H_
+// The record that one key had in a snapshot or an image, kept while the key changes.
+#ifndef PAIRKV_STORE_PRESERVED_RECORD_H_
+#define PAIRKV_STORE_PRESERVED_RECORD_H_
 
 #include <functional>
 #include <map>
@@ -20,6 +20,9 @@ class PreservedRecord {
 
   // Precedes each mutation of the key, including the first.
   void PrepareMutation(const Record* current, const Mutation& mutation);
+  // As PrepareMutation, for a key that existed and has had only small changes. Returns false, and
+  // changes nothing, if the whole record must be copied before `mutation`.
+  bool TryRecordDifference(const Record& current, const Mutation& mutation);
   // Appends the record of the snapshot. Returns false if the key was absent.
   bool AppendRecord(const Record* current, ByteBuffer& output) const;
   size_t byte_count() const { return difference_ ? difference_->byte_count : encoded_.size(); }
@@ -40,4 +43,4 @@ class PreservedRecord {
 
 }  // namespace pairkv
 
-#endif  // PAIRKV_SNAPSHOT_PRESERVED_RECORD_H_
+#endif  // PAIRKV_STORE_PRESERVED_RECORD_H_
