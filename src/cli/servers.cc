@@ -104,26 +104,19 @@ absl::StatusOr<FrontEnd> StartFrontEnd(EventLoop& loop, const FrontEndFlags& fla
   auto client = ClientCore::Create(
       loop, {.seed_addresses = std::move(seeds),
              .password = credentials.application_password,
-             .token_retention = std::chrono::seconds(flags.token_retention_seconds),
-             .max_partial_result_bytes = flags.resp.get_memory_limit() / 32});
+             .token_retention = std::chrono::seconds(flags.token_retention_seconds)});
   RespOptions options = flags.resp;
   options.credentials = credentials;
-  options.measure_process_memory = MeasureProcessMemory;
   PAIRKV_TRY_VALUE(server, RespServer::Start(loop, *client, std::move(options)));
   return FrontEnd{std::move(client), std::move(server)};
 }
 
 // Sets the node's memory limit, and keeps the largest buffers in proportion to it.
-void ApplyMemoryLimit(const NodeFlags& flags, NodeOptions& node, RespOptions& resp) {
-  const auto latest_limit_bytes = std::make_shared<size_t>(flags.max_memory_bytes);
-  node.get_memory_limit = [&flags, latest_limit_bytes](const ClusterMap& map) {
-    if (flags.max_memory_bytes == 0) {
-      *latest_limit_bytes =
-          ReadDefaultMemoryLimit(CountMachineNodes(map, flags.node.node, flags.node.host.empty()));
-    }
-    return *latest_limit_bytes;
+void ApplyMemoryLimit(const NodeFlags& flags, NodeOptions& node) {
+  node.get_memory_limit = [&flags](const ClusterMap& map) {
+    if (flags.max_memory_bytes != 0) return flags.max_memory_bytes;
+    return ReadDefaultMemoryLimit(CountMachineNodes(map, flags.node.node, flags.node.host.empty()));
   };
-  resp.get_memory_limit = [latest_limit_bytes] { return *latest_limit_bytes; };
   node.measure_process_memory = MeasureProcessMemory;
   const size_t limit_bytes = std::max(node.get_memory_limit(ClusterMap()), kMinProcessLimitBytes);
   // A restart maps one segment into memory, beside the data.
@@ -159,8 +152,7 @@ absl::Status RunNode(const NodeFlags& flags) {
           "the name of the physical machine"));
     }
   }
-  FrontEndFlags front_end_flags = flags.front_end;
-  ApplyMemoryLimit(flags, options, front_end_flags.resp);
+  ApplyMemoryLimit(flags, options);
   options.log.min_segment_bytes =
       std::min(options.log.min_segment_bytes, options.log.max_segment_bytes);
 
@@ -193,7 +185,7 @@ absl::Status RunNode(const NodeFlags& flags) {
                                      }));
   const StoredMapWriter map_writer(*loop, node->GetMap(), flags.data_directory,
                                    disk_origin.files_id);
-  PAIRKV_TRY_VALUE(front_end, StartFrontEnd(*loop, front_end_flags, credentials, {address}));
+  PAIRKV_TRY_VALUE(front_end, StartFrontEnd(*loop, flags.front_end, credentials, {address}));
   HttpServer http(*loop, credentials);
   AddMonitoringRoutes(
       http, *loop, flags.server.security.tls,
@@ -288,11 +280,15 @@ absl::Status RunGateway(const GatewayFlags& flags) {
         fmt::format("no node runs from {}", flags.cluster_directory));
   }
   PAIRKV_TRY_VALUE(loop, StartProcess("gateway", flags.server));
-  FrontEndFlags front_end_flags = flags.front_end;
-  front_end_flags.resp.get_memory_limit =
-      [limit_bytes = ReadDefaultMemoryLimit(/*machine_node_count=*/1)] { return limit_bytes; };
+  MemoryPool& pool = loop->memory_pool();
+  pool.set_limit_bytes(ReadDefaultMemoryLimit(/*machine_node_count=*/1));
+  Timer memory_timer(*loop, [&] {
+    pool.RecordProcessBytes(MeasureProcessMemory(pool.limit_bytes() / 2));
+    memory_timer.Start(ComputeMeasurementInterval(pool.limit_bytes()));
+  });
+  memory_timer.Defer();
   PAIRKV_TRY_VALUE(front_end,
-                   StartFrontEnd(*loop, front_end_flags, credentials, connection.seed_addresses));
+                   StartFrontEnd(*loop, flags.front_end, credentials, connection.seed_addresses));
   // Without this a wrong password would only show as failing commands.
   absl::Status fatal_error;
   front_end.client->WaitForMap([&](const absl::Status& status) {

@@ -21,7 +21,8 @@ struct CallContext {
   ByteBuffer encode_buffer;
   SettledIndexCache settled_indexes;
   uint64_t disconnection_count = 0;  // How often the client has lost its last channel.
-  size_t partial_result_bytes = 0;   // See ClientCoreOptions::max_partial_result_bytes.
+  // Of the results that reads of several buckets hold while they wait for their other parts.
+  MemoryAccount partial_results{runtime.memory_pool()};
   uint64_t last_one_round_sequence = 0;
   Time one_round_token_time = Time::min();  // Until then, a call with a token takes two rounds.
   StallDetector stalls{runtime, GetMaxStall()};

@@ -43,9 +43,6 @@ struct ClientCoreOptions {
   Duration token_retention = std::chrono::minutes(10);
   // Calls beyond this many unfinished ones fail at once with Outcome::kUnavailable.
   size_t max_pending_calls = 16'384;
-  // Of the unfinished reads of several buckets together. A large read that exceeds it starts again,
-  // unless the others hold at most half of it.
-  size_t max_partial_result_bytes = SIZE_MAX;
   // With this many requests in flight for each node, a read of one key asks the backup for its
   // confirmation, instead of leaving that to the primary. See journal/read-confirmation.md.
   // A read of several buckets counts two requests for each, and then uses a ReadBatch.

@@ -8,6 +8,8 @@ namespace pairkv {
 namespace {
 // No event reports that a link has sent its background frames.
 constexpr Duration kLargeRequestPollInterval = std::chrono::milliseconds(1);
+// A larger request waits while its link is busy, instead of being copied into the link's buffer.
+constexpr size_t kMaxUnqueuedRequestBytes = size_t{4} << 10U;
 constexpr size_t kMaxLateRejectionCount = 16'384;
 }  // namespace
 
@@ -190,9 +192,11 @@ void Dispatcher::WaitForRoute(BucketRequest& request) {
 
 void Dispatcher::SendOrQueueRequest(BucketRequest& request) {
   if (!reply_limiter_.TryAdmit(request)) return;
+  const size_t body_bytes = request.content_.body.size();
   if (request.content_.kind != RequestKind::kExecute ||
-      request.content_.body.size() <= runtime_.GetTransportTuning().max_small_frame_bytes)
-      [[likely]] {
+      (body_bytes <= runtime_.GetTransportTuning().max_small_frame_bytes &&
+       (body_bytes <= kMaxUnqueuedRequestBytes ||
+        request.link_->GetUnsentBytes() <= LargeRequestQueue::kMaxUnsentBytes))) [[likely]] {
     return SendRequest(request);
   }
   large_queues_[request.link_->node()].AddRequest(request);

@@ -3,7 +3,6 @@
 namespace pairkv {
 namespace {
 
-constexpr size_t kMaxUnsentBytes = size_t{1} << 20U;
 // After its transfer, a value must also be replicated.
 constexpr double kTransferTimeFactor = 2;
 

@@ -10,6 +10,9 @@ namespace pairkv {
 // request has no copy of its body, and leaves when it is cancelled.
 class LargeRequestQueue {
  public:
+  // Above this, a link is busy.
+  static constexpr size_t kMaxUnsentBytes = size_t{1} << 20U;
+
   bool empty() const { return requests_.empty(); }
 
   void AddRequest(BucketRequest& request) { requests_.PushBack(request.waiting_hook_); }

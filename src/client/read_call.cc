@@ -81,7 +81,7 @@ void ReadCall::CancelRequests() {
     if (part.own_request != nullptr) dispatcher().Cancel(part.own_request->request);
   }
   if (batch_ != nullptr) batch_->Cancel();
-  context().partial_result_bytes -= std::exchange(charged_bytes_, 0);
+  context().partial_results.RemoveBytes(std::exchange(charged_bytes_, 0));
 }
 
 void ReadCall::ScheduleRestart(Duration delay) {
@@ -96,16 +96,19 @@ void ReadCall::ScheduleRestart(Duration delay) {
 }
 
 bool ReadCall::ChargePartialResults(size_t byte_count) {
-  const size_t other_bytes = context().partial_result_bytes - charged_bytes_;
+  constexpr size_t kFreeMemoryDivisor = 16;
+  MemoryAccount& account = context().partial_results;
+  const size_t other_bytes = account.byte_count() - charged_bytes_;
   const size_t total_bytes = other_bytes + byte_count;
-  const size_t limit_bytes = context().options.max_partial_result_bytes;
+  const size_t limit_bytes =
+      (account.pool().GetFreeBytes() + account.byte_count()) / kFreeMemoryDivisor;
   if (total_bytes > limit_bytes && other_bytes > limit_bytes / 2) return false;
   // The reads that wait for a failover must not keep the space from the others.
   const auto is_stalled = [this](const Part& part) {
     return part.is_due && dispatcher().IsSuspect(part.bucket);
   };
   if (total_bytes > limit_bytes / 2 && std::ranges::any_of(parts_, is_stalled)) return false;
-  context().partial_result_bytes = total_bytes;
+  account.SetBytes(total_bytes);
   charged_bytes_ = byte_count;
   return true;
 }

@@ -70,7 +70,7 @@ class ReadCall final : public TransactionCall, private ReadBatch::Handler {
   }
   // Discards all results, and calls Start after `delay`.
   void ScheduleRestart(Duration delay);
-  // Returns false if results of `byte_count` exceed ClientCoreOptions::max_partial_result_bytes.
+  // Returns false if results of `byte_count` exceed their share of the MemoryPool.
   bool ChargePartialResults(size_t byte_count);
   // Returns true if each part reports the time of its evaluation, in its last result.
   bool NeedsTimes() const { return reads_ttl_ && parts_.size() > 1; }
@@ -105,7 +105,7 @@ class ReadCall final : public TransactionCall, private ReadBatch::Handler {
   std::unique_ptr<Result> failure_;  // The one with the lowest index.
   size_t pending_count_ = 0;         // Of the parts with their own request, plus 1 for the batch.
   size_t result_bytes_ = 0;
-  size_t charged_bytes_ = 0;          // In CallContext::partial_result_bytes.
+  size_t charged_bytes_ = 0;          // In CallContext::partial_results.
   uint64_t disconnection_count_ = 0;  // Of the client, at Start.
   bool must_restart_ = false;
   bool reads_ttl_ = false;

@@ -6,16 +6,13 @@
 #include "protocol/incarnation_tags.h"
 #include "protocol/liveness_messages.h"
 #include "transaction/bucket_evaluator.h"
-#include "transaction/result_budget.h"
 
 namespace pairkv {
 namespace {
 constexpr size_t kMaxUnsentBytes = size_t{64} << 20U;
-constexpr size_t kMinPendingLimitBytes = size_t{1} << 20U;
 constexpr size_t kMaxDeadlineCount = 65'536;
 constexpr uint64_t kMaxRemainingMs = uint64_t{1} << 32U;
 constexpr Duration kShutdownPollInterval = std::chrono::milliseconds(1);
-constexpr Duration kStalledReaderTimeout = std::chrono::milliseconds(500);
 
 // Refusing any other request would waste the work of earlier ones, or keep their locks for longer.
 bool StartsNewWork(const Request& request) {
@@ -36,10 +33,13 @@ ClientSessions::Session::Session(ClientSessions& owner, uint64_t id,
 bool ClientSessions::Session::IsBacklogged() {
   Connection& connection = channel_->connection();
   const size_t unsent_bytes = channel_->GetUnsentBytes();
-  if (unsent_bytes <= kSmallResultBytes ||
-      unsent_bytes <= std::min(kMaxUnsentBytes, owner_.ComputeBufferLimitBytes() / 4)) {
+  if (unsent_bytes <= kSmallMessageBytes) return false;
+  // The connection's buffer grows by doubling.
+  if (unsent_bytes <= kMaxUnsentBytes &&
+      !owner_.context_.runtime.memory_pool().ExceedsShare(2 * unsent_bytes, 0)) {
     return false;
   }
+  owner_.buffers_.RecordShortage();
   awaits_drain_ = true;
   connection.SetReadingPaused(true);
   connection.NotifyWhenDrained();
@@ -57,10 +57,15 @@ void ClientSessions::Session::SetInputPaused(bool is_paused) {
 }
 
 void ClientSessions::Session::ReportPartialInput() {
-  const size_t byte_count = channel_->GetPartialInputBytes();
-  has_partial_input_ = byte_count > 0;
-  has_partial_input_ ? owner_.partial_requests_.RecordInput(id_, byte_count)
-                     : owner_.partial_requests_.RemoveSession(id_);
+  has_partial_input_ = channel_->GetPartialInputBytes() > 0;
+  owner_.buffers_.TrackSession(id_);
+}
+
+SessionBuffers::Usage ClientSessions::Session::GetUsage() {
+  tracked_bytes_ = channel_->GetUnsentBytes();
+  return {.input_bytes = channel_->GetPartialInputBytes(),
+          .output_bytes = tracked_bytes_,
+          .sent_bytes = reply_bytes_ - tracked_bytes_};
 }
 
 bool ClientSessions::Session::OnMessage(Channel& channel, MessageType type,
@@ -163,7 +168,9 @@ void ClientSessions::Session::SendReply(const Reply& reply) {
   --open_request_count_;
   reply_bytes_ -= channel_->GetUnsentBytes();
   channel_->Send(reply, FrameOrder::kBackgroundIfLarge);
-  reply_bytes_ += channel_->GetUnsentBytes();
+  const size_t unsent_bytes = channel_->GetUnsentBytes();
+  reply_bytes_ += unsent_bytes;
+  if (unsent_bytes >= tracked_bytes_ + kSmallMessageBytes) owner_.buffers_.TrackSession(id_);
   if (reply.code != ReplyCode::kCheckFailed) return;
   // The other callers of a hot key wait until this caller's retry has arrived.
   channel_->connection().SkipPacketSpacing();
@@ -202,78 +209,18 @@ void ClientSessions::Respond(const Caller& caller, const Verdict& verdict, std::
                              const ReadPoint& read_point) {
   const auto iterator = sessions_.find(caller.session_id);
   if (iterator == sessions_.end()) return;
-  if (body.size() > kSmallResultBytes) [[unlikely]] {
+  if (body.size() > kSmallMessageBytes) [[unlikely]] {
     // Only a page of keys that all have the same hash can be this large.
     if (body.size() > kMaxFrameBytes / 2) {
       return Respond(caller, {ReplyCode::kInvalid, ErrorCode::kResultTooLarge}, {}, {});
     }
-    LimitUnsentBytes(caller.session_id);
-    backlog_bytes_ += body.size();
+    buffers_.MakeRoomForReply(caller.session_id, body.size());
   }
   request_durations_.RecordDuration(context_.runtime.GetTime() - caller.arrival_time);
   iterator->second->SendReply(Reply{caller.request_id, verdict.code, verdict.error,
                                     verdict.failed_index, read_point.settled_distance,
                                     read_point.read_stamp, context_.map.version(),
                                     context_.GetNodeTimeMs(), body});
-}
-
-size_t ClientSessions::GetUnsentBytes(uint64_t session_id) const {
-  const auto session = sessions_.find(session_id);
-  return session == sessions_.end() ? 0 : session->second->channel().GetUnsentBytes();
-}
-
-void ClientSessions::UpdateBacklog() {
-  backlog_bytes_ = 0;
-  std::erase_if(backlogged_sessions_, [this](uint64_t session_id) {
-    backlog_bytes_ += GetUnsentBytes(session_id);
-    return GetUnsentBytes(session_id) == 0;
-  });
-}
-
-bool ClientSessions::HasRoomForResults(size_t pending_bytes) {
-  // A pending result is copied into an output, which allocates up to twice its size.
-  const size_t limit_bytes =
-      std::max(kMaxResultBytes,
-               context_.memory.budget().GetBufferBytes(context_.buckets.memory_bytes()) / 3);
-  // Unsent replies alone refuse nothing. The next large reply closes their sessions instead.
-  if (pending_bytes <= kMinPendingLimitBytes) return true;
-  if (backlog_bytes_ + pending_bytes > limit_bytes) UpdateBacklog();
-  if (backlog_bytes_ + pending_bytes <= limit_bytes) return true;
-  if (stall_timer_.is_running()) return false;
-  for (const uint64_t session_id : backlogged_sessions_) {
-    blocking_sessions_[session_id] = sessions_.at(session_id)->GetSendProgress();
-  }
-  stall_timer_.Start(kStalledReaderTimeout);
-  return false;
-}
-
-void ClientSessions::CloseStalledSessions() {
-  for (const auto& [session_id, progress] : std::exchange(blocking_sessions_, {})) {
-    if (GetUnsentBytes(session_id) > 0 && sessions_.at(session_id)->GetSendProgress() == progress) {
-      context_.CountEvent("backlogged_clients_closed");
-      Close(session_id);
-    }
-  }
-}
-
-void ClientSessions::LimitUnsentBytes(uint64_t replying_session_id) {
-  UpdateBacklog();
-  std::erase(backlogged_sessions_, replying_session_id);
-  size_t byte_count = backlog_bytes_;
-  const size_t limit_bytes = std::max(ComputeBufferLimitBytes(), kMaxResultBytes);
-  while (byte_count > limit_bytes && !backlogged_sessions_.empty()) {
-    context_.CountEvent("backlogged_clients_closed");
-    byte_count -= GetUnsentBytes(backlogged_sessions_.front());
-    Close(backlogged_sessions_.front());
-    backlogged_sessions_.pop_front();
-  }
-  backlogged_sessions_.push_back(replying_session_id);
-}
-
-size_t ClientSessions::ComputeBufferLimitBytes() {
-  return allowance_.ComputeLimitBytes(backlog_bytes_ + partial_requests_.byte_count(),
-                                      4 * ResultBudget::GetLimitBytes(context_),
-                                      context_.memory.budget().limit_bytes());
 }
 
 // A client sends all prepares of an attempt at once on open channels, so no later session has one.
@@ -300,7 +247,7 @@ void ClientSessions::ContinueShutdown() {
 }
 
 void ClientSessions::Close(uint64_t session_id) {
-  partial_requests_.RemoveSession(session_id);
+  buffers_.RemoveSession(session_id);
   const auto session = sessions_.extract(session_id);
   session_by_client_.erase(session.mapped()->channel().remote().client_id);
   map_publisher_.CancelRequest(session_id);

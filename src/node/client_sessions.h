@@ -3,22 +3,19 @@
 #define PAIRKV_NODE_CLIENT_SESSIONS_H_
 
 #include <algorithm>
-#include <deque>
-#include <map>
 #include <memory>
 #include <span>
 
 #include "absl/container/flat_hash_map.h"
 #include "node/map_publisher.h"
-#include "node/partial_request_limiter.h"
+#include "node/session_buffers.h"
 #include "policy/admission_controller.h"
-#include "policy/buffer_allowance.h"
 #include "protocol/request_deadline.h"
 #include "transaction/responder.h"
 
 namespace pairkv {
 
-class ClientSessions final : public Responder, private PartialRequestLimiter::Handler {
+class ClientSessions final : public Responder, private SessionBuffers::Handler {
  public:
   class Handler {
    public:
@@ -39,7 +36,8 @@ class ClientSessions final : public Responder, private PartialRequestLimiter::Ha
 
   void Respond(const Caller& caller, const Verdict& verdict, std::string_view body,
                const ReadPoint& read_point) override;
-  bool HasRoomForResults(size_t pending_bytes) override;
+  size_t GetUnsentReplyBytes() const override { return buffers_.output_bytes(); }
+  void RecordMemoryShortage() override { buffers_.RecordShortage(); }
   bool IsConnected(const Caller& caller) const override {
     return sessions_.contains(caller.session_id);
   }
@@ -59,8 +57,7 @@ class ClientSessions final : public Responder, private PartialRequestLimiter::Ha
     bool has_open_requests() const {
       return open_request_count_ > 0 || channel_->has_background_frames();
     }
-    // Changes whenever the client has received bytes of a reply. It may wrap around.
-    size_t GetSendProgress() const { return reply_bytes_ - channel_->GetUnsentBytes(); }
+    SessionBuffers::Usage GetUsage();
     uint64_t fenced_sequence() const { return fenced_sequence_; }
     void Fence(uint64_t sequence) { fenced_sequence_ = std::max(fenced_sequence_, sequence); }
 
@@ -85,24 +82,18 @@ class ClientSessions final : public Responder, private PartialRequestLimiter::Ha
     uint64_t credit_revision_ = 0;  // See AdmissionController::revision.
     int64_t open_request_count_ = 0;
     size_t reply_bytes_ = 0;
+    size_t tracked_bytes_ = 0;  // The unsent bytes at the last GetUsage.
     absl::flat_hash_map<uint64_t, Time>
         deadlines_;  // By the ID of a request that is still to come.
     std::unique_ptr<Channel> channel_;
     bool has_partial_input_ = false;
-    bool is_input_paused_ = false;  // By the PartialRequestLimiter.
+    bool is_input_paused_ = false;  // By the SessionBuffers.
     bool awaits_drain_ = false;
   };
 
-  size_t GetUnsentBytes(uint64_t session_id) const;
-  // Refreshes `backlog_bytes_`, and removes the drained sessions from `backlogged_sessions_`.
-  void UpdateBacklog();
-  // Closes those of `blocking_sessions_` that have sent nothing since they were recorded.
-  void CloseStalledSessions();
-  // Precedes a large reply. Closes other sessions while the unsent replies of all are too large.
-  void LimitUnsentBytes(uint64_t replying_session_id);
-  // For the unsent replies of all sessions.
-  size_t ComputeBufferLimitBytes();
-  size_t ComputeInputLimitBytes() override { return ComputeBufferLimitBytes() / 2; }
+  SessionBuffers::Usage GetUsage(uint64_t session_id) override {
+    return sessions_.at(session_id)->GetUsage();
+  }
   void SetInputPaused(uint64_t session_id, bool is_paused) override {
     sessions_.at(session_id)->SetInputPaused(is_paused);
   }
@@ -113,14 +104,8 @@ class ClientSessions final : public Responder, private PartialRequestLimiter::Ha
   Handler& handler_;
   absl::flat_hash_map<uint64_t, std::unique_ptr<Session>> sessions_;
   absl::flat_hash_map<uint64_t, uint64_t> session_by_client_;
-  std::deque<uint64_t> backlogged_sessions_;  // In the order of their last large replies.
-  size_t backlog_bytes_ = 0;                  // Their unsent bytes at the last large reply.
-  // GetSendProgress by session ID, from when their unsent replies got a result refused.
-  std::map<uint64_t, size_t> blocking_sessions_;
-  Timer stall_timer_{context_.runtime, [this] { CloseStalledSessions(); }};
-  BufferAllowance allowance_{context_.runtime, context_.measure_process_memory};
-  PartialRequestLimiter partial_requests_{context_.runtime, *this};
   AdmissionController admission_{context_.tuning.admission};
+  SessionBuffers buffers_{context_.runtime, *this};
   uint64_t next_session_id_ = 1;
   ClientMapPublisher map_publisher_;
   DurationHistogram& request_durations_ = context_.runtime.counters().GetHistogram("node_request");

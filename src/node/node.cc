@@ -256,7 +256,6 @@ class NodeImpl final : public Node,
         Member{options_.node, incarnation_}, options_.credentials.cluster_password, options_.tuning,
         std::chrono::milliseconds(runtime_.GetUnixTimeMs()) - runtime_.GetTime()});
     context_->cluster_format_version = format_.active_version;
-    context_->measure_process_memory = options_.measure_process_memory;
     data_plane_.emplace(*context_, [this] { return GetStatus(); });
   }
 
@@ -269,6 +268,8 @@ class NodeImpl final : public Node,
         {"memory_growth_limit_bytes", memory_.GetGrowthLimitBytes()},
         {"memory_capacity_bytes", memory_.budget().GetCapacityBytes()},
         {"memory_limit_bytes", memory_.budget().limit_bytes()},
+        {"memory_pool_capacity_bytes", runtime_.memory_pool().GetCapacityBytes()},
+        {"memory_pool_charged_bytes", runtime_.memory_pool().charged_bytes()},
         {"log_bytes", log_->GetTotalBytes()},
         {"format_version", format_.active_version},
         {"map_version", map_.version()}};

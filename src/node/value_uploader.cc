@@ -8,8 +8,8 @@
 namespace pairkv {
 namespace {
 
-// Further messages run at once, and the limit of their link then refuses the excess.
-constexpr size_t kMaxDelayedBytes = size_t{128} << 20U;
+// A delayed message, its upload, and the undo record of the values that it replaces.
+constexpr size_t kUploadCopyCount = 3;
 constexpr size_t kMaxUnusedBytes = size_t{64} << 20U;
 // A shorter value than this part of the limit on small frames stays in the entry of its write.
 constexpr size_t kValueBytesDivisor = 32;
@@ -24,8 +24,12 @@ constexpr int kUploadLifetime = 10;
 
 void ValueUploader::RunAfterUpload(BucketId bucket, std::string_view operations,
                                    std::string_view message, uint64_t session_id, RunCallback run) {
+  // A message that does not fit runs at once, and the admission of its entry then refuses it.
+  const bool has_memory =
+      message.size() <=
+      GetAdmissibleBytes(account_.pool(), account_.byte_count(), kUploadCopyCount);
   const Bucket* primary = context_.buckets.FindPrimary(bucket);
-  if (primary == nullptr || delayed_bytes_ > kMaxDelayedBytes) {
+  if (primary == nullptr || !has_memory) {
     return run(message);
   }
   std::deque<std::string_view> values = ListLargeValues(bucket, operations);
@@ -37,7 +41,7 @@ void ValueUploader::RunAfterUpload(BucketId bucket, std::string_view operations,
     value_bytes += value.size();
     value = {bytes.data() + (value.data() - message.data()), value.size()};
   }
-  delayed_bytes_ += message.size();
+  account_.AddBytes(message.size());
   links_[primary->backup_node].messages.push_back(
       {{bucket, primary->primary_epoch},
        session_id,
@@ -132,7 +136,7 @@ size_t ValueUploader::AppendPart(Bucket& bucket, DelayedMessage& message, size_t
 
 void ValueUploader::RunMessage(DelayedMessage message) {
   if (message.uploaded_bytes > 0) EndUpload(message);
-  delayed_bytes_ -= message.bytes.size();
+  account_.RemoveBytes(message.bytes.size());
   message.run(message.bytes.view());
   DropUnusedUploads();
 }

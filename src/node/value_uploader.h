@@ -72,7 +72,7 @@ class ValueUploader {
   Replicator& replicator_;
   const size_t max_small_bytes_ = context_.runtime.GetTransportTuning().max_small_frame_bytes;
   std::map<NodeId, Link> links_;
-  size_t delayed_bytes_ = 0;
+  MemoryAccount account_{context_.runtime.memory_pool()};
   std::deque<EndedUpload> ended_uploads_;  // Oldest first.
   Timer round_timer_{context_.runtime, [this] { StartRounds(); }};
   Timer expiry_timer_{context_.runtime, [this] { DropUnusedUploads(); }};

@@ -153,7 +153,8 @@ bool ImageStager::OpenBatch() {
   const std::optional<SegmentName> segment =
       log_.segments.ReserveSpare(std::min(0.9 * ratio / (1 + ratio), 0.7));
   if (!segment) return false;
-  batch_ = std::make_unique<StagedBatch>(log_.disk, *segment, log_.on_written);
+  batch_ = std::make_unique<StagedBatch>(log_.disk, *segment, log_.on_written,
+                                         log_.runtime.memory_pool());
   next_pin_position_ = 0;
   return true;
 }

@@ -32,6 +32,7 @@ void StagedBatch::MirrorRecord(const LogRecord& record) {
       (record.type != RecordType::kEntry || source_->is_cancelled())) {
     return Abandon();  // The state that `source_` reads is gone.
   }
+  account_.AddBytes(record.bytes.size());
   deferred_records_.push_back(
       {{record.type, record.bucket},
        absl::Cord(absl::string_view(record.bytes.data(), record.bytes.size()))});
@@ -40,6 +41,7 @@ void StagedBatch::MirrorRecord(const LogRecord& record) {
 }
 
 void StagedBatch::AddTrailer(absl::Cord entry) {
+  account_.AddBytes(entry.size());
   deferred_records_.push_back({{RecordType::kEntry, source_bucket_}, std::move(entry)});
 }
 
@@ -48,6 +50,7 @@ void StagedBatch::Abandon() {
   source_ = nullptr;
   is_mirrored_.clear();
   deferred_records_.clear();
+  account_.SetBytes(0);
 }
 
 size_t StagedBatch::AppendDeferredRecords(size_t min_bytes) {
@@ -58,6 +61,7 @@ size_t StagedBatch::AppendDeferredRecords(size_t min_bytes) {
     if (!bytes.empty()) {
       const absl::string_view chunk = bytes.chunk_begin()->substr(0, kBackgroundWriteBytes);
       stream_.Append({chunk.data(), chunk.size()});
+      account_.RemoveBytes(chunk.size());
       bytes.RemovePrefix(chunk.size());
     }
     if (bytes.empty()) deferred_records_.pop_front();

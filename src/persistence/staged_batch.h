@@ -15,8 +15,9 @@ namespace pairkv {
 // that their buckets have gained meanwhile, so it repeats those records after the images.
 class StagedBatch {
  public:
-  StagedBatch(Disk& disk, const SegmentName& segment, Disk::StatusCallback& on_written)
-      : stream_(disk, segment, on_written) {}
+  StagedBatch(Disk& disk, const SegmentName& segment, Disk::StatusCallback& on_written,
+              MemoryPool& pool)
+      : stream_(disk, segment, on_written), account_(pool) {}
 
   BatchStream& stream() { return stream_; }
   // By offset in the payload.
@@ -61,6 +62,7 @@ class StagedBatch {
   BucketId source_bucket_ = 0;
   size_t remaining_bytes_ = 0;
   std::deque<DeferredRecord> deferred_records_;
+  MemoryAccount account_;  // Of `deferred_records_`.
 };
 
 }  // namespace pairkv

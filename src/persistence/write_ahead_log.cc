@@ -132,6 +132,7 @@ class SegmentedLog final : public WriteAheadLog {
     if (!segments_.is_writable()) segments_.PrepareSpare();
     pins_.AddRecord(record, appended_position_);
     appended_position_ += open_batch_.AppendRecord(record);
+    account_.SetBytes(GetUnsyncedBytes());
     stager_.OnRecord(record, appended_position_);
     if (open_batch_.header().payload_bytes >= GetMaxBatchBytes()) {
       SealOpenBatch();
@@ -207,6 +208,7 @@ class SegmentedLog final : public WriteAheadLog {
       builder.header() = {};
       spare_batch_ = std::move(builder);
     }
+    account_.SetBytes(GetUnsyncedBytes());
     defer_timer_.Defer();
     delegate_.OnDurable();
   }
@@ -247,6 +249,7 @@ class SegmentedLog final : public WriteAheadLog {
   std::deque<SealedBatch> sealed_batches_;
   std::vector<std::pair<LogPosition, size_t>> pending_images_;  // End positions and sizes.
   size_t staged_bytes_ = 0;  // Of `sealed_batches_`; they are mostly on the disk already.
+  MemoryAccount account_{runtime_.memory_pool()};  // Of the unsynced records.
 
   Disk::StatusCallback on_staged_write_ = [this](const absl::Status& status) {
     OnBackgroundProgress(status);

@@ -40,6 +40,12 @@ BucketShares ComputeBucketShares(std::span<const size_t> node_counts, size_t own
                            ComputeShare(own_count, others[0], other_count - others[1]))};
 }
 
+// A measurement visits every page of the heap, so a larger process measures less often.
+Duration ComputeMeasurementInterval(size_t limit_bytes) {
+  constexpr size_t kBytesPerInterval = size_t{512} << 20U;
+  return std::chrono::milliseconds(100 * (1 + limit_bytes / kBytesPerInterval));
+}
+
 MemoryBudget MemoryBudget::CreateFromCapacity(size_t capacity_bytes) {
   return MemoryBudget(std::min(4 * capacity_bytes, (capacity_bytes + kProcessOverheadBytes) *
                                                        kOverheadDivisor / (kOverheadDivisor - 1)));

@@ -8,8 +8,29 @@
 #include <span>
 
 #include "common/memory_pool.h"
+#include "common/types.h"
 
 namespace pairkv {
+
+// The copies of a large message that can exist at once. A result is in the evaluator's buffer,
+// which grows by doubling, and awaits its commit. An entry is also in its record, the log's batch,
+// the link's window and the connection, and its undo record may be as large.
+inline constexpr size_t kResultCopyCount = 3;
+inline constexpr size_t kEntryCopyCount = 5;
+
+// Returns the largest message that an owner of `owned_bytes` is admitted now.
+inline size_t GetAdmissibleBytes(const MemoryPool& pool, size_t owned_bytes, size_t copy_count) {
+  return std::max(pool.GetAvailableBytes(owned_bytes) / copy_count,
+                  SubtractSaturating(MemoryAccount::kGuaranteedBytes, owned_bytes));
+}
+// Returns the largest message that is ever admitted beside the present data. One further copy is
+// the margin for other work, without which a message just below the limit would never run.
+inline size_t GetMaxMessageBytes(const MemoryPool& pool, size_t copy_count) {
+  return pool.GetMaxCapacityBytes() / (copy_count + 1);
+}
+
+// Returns the time between two measurements of a process with a limit of `limit_bytes`.
+Duration ComputeMeasurementInterval(size_t limit_bytes);
 
 // Which writes may make the data larger. Each level refuses more than the one before it.
 enum class GrowthLevel : uint8_t { kAll, kOnlyTokens, kNone };

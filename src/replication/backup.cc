@@ -16,9 +16,8 @@ Bucket* Backup::FindBucket(BucketId bucket, Epoch epoch) const {
 void Backup::StartEpoch(Bucket& bucket, const Route& route) {
   bucket.backup_epoch = route.epoch;
   const Link* link = FindLink(route.primary);
-  BucketTable::AttachWindow(
-      bucket, {.window = link != nullptr ? link->window : std::make_shared<EntryWindow>(),
-               .partner = route.primary});
+  BucketTable::AttachWindow(bucket, {.window = link != nullptr ? link->window : CreateWindow(),
+                                     .partner = route.primary});
 }
 
 void Backup::EndEpoch(Bucket& bucket) {
@@ -29,8 +28,13 @@ void Backup::EndEpoch(Bucket& bucket) {
 // The buckets of a primary's earlier process keep their window, which its successor must not trim.
 Backup::Link* Backup::FindLink(const Member& primary) {
   Link& link = links_[primary.node];
-  if (primary.incarnation > link.incarnation) link = {primary.incarnation};
+  if (link.window == nullptr || primary.incarnation > link.incarnation)
+    link = {primary.incarnation, CreateWindow()};
   return link.incarnation == primary.incarnation ? &link : nullptr;
+}
+
+std::shared_ptr<EntryWindow> Backup::CreateWindow() const {
+  return std::make_shared<EntryWindow>(context_.runtime.memory_pool());
 }
 
 void Backup::TrimWindow(NodeId peer, const Batch& batch) {
@@ -44,6 +48,7 @@ void Backup::TrimWindow(NodeId peer, const Batch& batch) {
   const EntryWindow::Offset end_offset = link->window->end_offset();
   if (link->window->Contains(end_offset - 1) &&
       (ends.empty() || ends.back().second != end_offset)) {
+    link->window->ReleaseBlock(link->window->SealBlock());
     ends.emplace_back(batch.sequence, end_offset);
   }
 }

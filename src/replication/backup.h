@@ -40,12 +40,13 @@ class Backup {
   // The entries from one process of a primary.
   struct Link {
     Incarnation incarnation = 0;
-    std::shared_ptr<EntryWindow> window = std::make_shared<EntryWindow>();
+    std::shared_ptr<EntryWindow> window;
     std::deque<std::pair<uint64_t, EntryWindow::Offset>> batch_ends;  // With their sequences.
   };
 
   // Returns null if a later process of that node is known.
   Link* FindLink(const Member& primary);
+  std::shared_ptr<EntryWindow> CreateWindow() const;
   void TrimWindow(NodeId peer, const Batch& batch);
   bool HandleItem(const BatchItem& item, BatchAck& ack);
   void SendDurableAcks(NodeId peer, std::deque<PendingAck>& acks);

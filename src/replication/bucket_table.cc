@@ -189,7 +189,9 @@ bool BucketTable::ApplyEntry(Bucket& bucket, std::string_view entry, bool is_rev
   if (cursor.window == nullptr) {
     AddUndoRecord(bucket.undo_records, std::move(undo_prefix), undo_buffer_.view());
   } else {
-    cursor.last_offset = cursor.window->AddRecord(cursor.last_offset, entry, std::move(undo_prefix),
+    const BatchItem item{BatchItemType::kEntry, bucket.id, bucket.primary_epoch,
+                         bucket.position().index, entry};
+    cursor.last_offset = cursor.window->AddRecord(cursor.last_offset, item, std::move(undo_prefix),
                                                   undo_buffer_.view());
   }
   return true;

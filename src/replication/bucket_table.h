@@ -66,7 +66,8 @@ class BucketTable {
   // Takes back the last `entry_count` entries, which is at most the size of `bucket.undo_records`.
   void RollBack(Bucket& bucket, size_t entry_count);
 
-  // From AttachWindow until DetachWindow, the entries of `bucket` also go to `cursor.window`.
+  // From AttachWindow until DetachWindow, the entries of `bucket` also go to `cursor.window`,
+  // which on a primary puts them into the next batch.
   // DetachWindow moves those that remain there to its suffix and its undo records.
   static void AttachWindow(Bucket& bucket, WindowCursor cursor);
   static void DetachWindow(Bucket& bucket);
@@ -95,6 +96,7 @@ class BucketTable {
  private:
   // Sums over the states of all buckets. A state is subtracted before it changes.
   struct Totals {
+    MemoryPool& pool;
     size_t image_bytes = 0;
     size_t memory_bytes = 0;
     size_t result_bytes = 0;
@@ -103,11 +105,13 @@ class BucketTable {
       image_bytes += state.GetImageBytes();
       memory_bytes += state.GetMemoryBytes();
       result_bytes += state.results().byte_count();
+      pool.set_data_bytes(memory_bytes);
     }
     void SubtractState(const BucketState& state) {
       image_bytes -= state.GetImageBytes();
       memory_bytes -= state.GetMemoryBytes();
       result_bytes -= state.results().byte_count();
+      pool.set_data_bytes(memory_bytes);
     }
   };
 
@@ -125,7 +129,7 @@ class BucketTable {
   MemoryPool& pool_;
   WriteAheadLog* log_ = nullptr;
   std::vector<std::unique_ptr<Bucket>> buckets_;
-  Totals totals_;
+  Totals totals_{pool_};
   size_t copy_count_ = 0;
   const BucketState empty_state_;
   ByteBuffer record_buffer_;

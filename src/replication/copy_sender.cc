@@ -56,6 +56,7 @@ void CopySender::StartEpochCopy(Bucket& bucket, const Route& route) {
   }
   CancelCopy(bucket.id);
   BucketTable::RetainSuffix(bucket, copy.base ? kUnlimitedSuffixBytes : kMaxSuffixBytes);
+  PAIRKV_CHECK(bucket.primary_epoch == 0, "the marker of bucket={} would join a batch", bucket.id);
   context_.buckets.AppendLocal(bucket, MarkerEntry{route.epoch, route.is_forced()});
   context_.log.RequestSync();
   copy.marker_position = context_.log.GetAppendedPosition();

@@ -10,9 +10,6 @@
 namespace pairkv {
 namespace {
 
-// A measurement visits every page of the heap, so a larger process measures less often.
-constexpr Duration kMeterInterval = std::chrono::milliseconds(100);
-constexpr size_t kBytesPerMeterInterval = size_t{512} << 20U;
 constexpr Duration kSuffixCountInterval = std::chrono::milliseconds(10);
 constexpr size_t kQueueLimitDivisor = 16;
 constexpr uint64_t kLargeSuffixesFlag = 4;
@@ -45,6 +42,7 @@ MemoryLimiter::MemoryLimiter(Runtime& runtime, const BucketTable& buckets, const
 
 void MemoryLimiter::SetLimit(size_t limit_bytes) {
   budget_ = MemoryBudget(limit_bytes);
+  runtime_.memory_pool().set_limit_bytes(limit_bytes);
   MeasureOverhead();
 }
 
@@ -52,8 +50,9 @@ void MemoryLimiter::MeasureOverhead() {
   overhead_bytes_ = 0;
   if (meter_ && budget_.limit_bytes() >= kMinProcessLimitBytes) {
     const size_t process_bytes = meter_(budget_.GetCapacityBytes());
+    runtime_.memory_pool().RecordProcessBytes(process_bytes);
     overhead_bytes_ = process_bytes - std::min(process_bytes, buckets_.memory_bytes());
-    meter_timer_.Start(kMeterInterval * (1 + budget_.limit_bytes() / kBytesPerMeterInterval));
+    meter_timer_.Start(ComputeMeasurementInterval(budget_.limit_bytes()));
   }
   UpdateBudget();
 }

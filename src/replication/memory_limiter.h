@@ -43,7 +43,7 @@ class MemoryLimiter {
   // Whether an image that has arrived may become a further copy.
   bool HasRoomForImage(size_t image_bytes, bool is_base_image) const;
 
-  // The unit of the limits on queues of log entries.
+  // The unit of the limits on suffixes and stored results.
   size_t GetQueueLimitBytes() const;
   // Refreshes the sizes of the suffixes, unless they are recent.
   void CountSuffixBytes() const;

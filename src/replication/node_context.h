@@ -29,7 +29,6 @@ struct NodeContext {
   Duration node_time_offset{};
   // Every node of the cluster reads this version of the log entries. It never decreases.
   uint32_t cluster_format_version = kMinWritableFormatVersion;
-  ProcessMemoryMeter measure_process_memory;  // Optional.
   // When the last cut of a backup released the commits; Time::max() while one holds them.
   Time cut_release_time = Time::min();
 

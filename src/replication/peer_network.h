@@ -54,6 +54,12 @@ class PeerNetwork final : private Channel::Handler {
     ByteBuffer* output = GetOutput(peer);
     if (output == nullptr) return false;
     if (Channel* channel = FindChannel(peer)) {
+      // The prepares for a stalled peer stay in the channel after their attempts have aborted.
+      if (Message::kType == MessageType::kPrepare &&
+          context_.runtime.memory_pool().ExceedsShare(channel->GetUnsentBytes(),
+                                                      kMaxTransactionBytes)) {
+        return false;
+      }
       constexpr bool kMayBeOvertaken =
           Message::kType == MessageType::kPrepare || Message::kType == MessageType::kVote;
       channel->Send(message,

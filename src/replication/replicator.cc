@@ -17,6 +17,10 @@ constexpr size_t kMaxBatchBytes = size_t{1} << 20U;
 constexpr size_t kMaxHeldBatchBytes = size_t{16} << 20U;
 constexpr size_t kMaxLinkBytes = size_t{64} << 20U;
 constexpr size_t kMaxUnsyncedBytes = size_t{256} << 20U;
+// The unacknowledged batches of all links take at most this part of the MemoryPool. That bounds
+// their copies in the connections, and in the memory of backups that have as many links.
+constexpr size_t kSendWindowDivisor = 16;
+constexpr size_t kMinSendWindowBytes = size_t{2} << 20U;
 constexpr size_t kWaiterOverheadBytes = 256;
 constexpr size_t kMaxFreeBatches = 64;
 // Of one entry. Larger preimages would delay the other buckets of their link.
@@ -43,11 +47,27 @@ bool Replicator::IsCommitted(const Bucket& bucket) const {
 }
 
 bool Replicator::IsLinkOverloaded(const Bucket& bucket) const {
-  const size_t limit_bytes = context_.memory.GetQueueLimitBytes();
-  // Results have their own budget, which refuses no small request.
-  const Link& link = GetLink(bucket);
-  return link.retained_bytes > kMaxLinkBytes || link.item_bytes > limit_bytes ||
-         context_.log.GetUnsyncedBytes() > std::min(kMaxUnsyncedBytes, limit_bytes);
+  const size_t pending_bytes = GetPendingBytes(bucket);
+  const size_t unsynced_bytes = context_.log.GetUnsyncedBytes();
+  return pending_bytes > kMaxLinkBytes || unsynced_bytes > kMaxUnsyncedBytes ||
+         account_.pool().ExceedsShare(std::max(pending_bytes, unsynced_bytes),
+                                      MemoryAccount::kGuaranteedBytes);
+}
+
+Verdict Replicator::AdmitLargeEntry(const Bucket& bucket, size_t byte_count) const {
+  const MemoryPool& pool = account_.pool();
+  if (byte_count > GetMaxMessageBytes(pool, kEntryCopyCount)) {
+    return {ReplyCode::kInvalid, ErrorCode::kBucketFull};
+  }
+  if (byte_count <= GetAdmissibleBytes(pool, GetPendingBytes(bucket), kEntryCopyCount)) return {};
+  context_.CountEvent("large_entries_refused");
+  return {ReplyCode::kOverloaded};
+}
+
+void Replicator::AddPendingBytes(Bucket& bucket, size_t byte_count) {
+  RequestCommit(bucket, byte_count)
+      .Add({bucket.id, bucket.primary_epoch}, {},
+           [](CommitStatus /*status*/, std::string_view /*payload*/) {});
 }
 
 bool Replicator::IsOverloaded(const Bucket& bucket) const {
@@ -93,7 +113,7 @@ void Replicator::UpdatePreimageTracker(Bucket& bucket) {
 
 void Replicator::AppendPreimages(Bucket& bucket, const PreimageEntry& entry, Urgency urgency) {
   context_.CountEvent("preimage_entries");
-  SendEntry(bucket, context_.buckets.AppendLocal(bucket, entry), urgency);
+  AppendToBatch(bucket, entry, urgency);
 }
 
 bool Replicator::IsBackupSuspect(const Bucket& bucket) const {
@@ -112,7 +132,7 @@ bool Replicator::StartEpoch(Bucket& bucket, const Route& route) {
   if (links_[peer] == nullptr) {
     links_[peer] = std::make_unique<Link>();
     links_[peer]->peer = peer;
-    links_[peer]->open = OpenBatch(*links_[peer]);
+    ResetLink(*links_[peer]);
     all_links_.push_back(links_[peer].get());
   }
   Link& link = *links_[peer];
@@ -166,7 +186,14 @@ bool Replicator::OnBatchAck(NodeId peer, const BatchAck& ack) {
   }
   batch.mismatched = ack.mismatched;
   context_.memory.SetBackupState(peer, ack.growth_level);
+  // An earlier send of the batch may have arrived, although the latest one has failed.
+  if (link->sent_count == link->acked_count) {
+    ++link->sent_count;
+  } else {
+    SetUnackedBytes(*link, link->unacked_bytes - batch.block->items().size());
+  }
   ++link->acked_count;
+  SendBatches(*link);
   CompleteBatches(*link);
   return true;
 }
@@ -181,6 +208,15 @@ void Replicator::OnPeerReset(NodeId peer) {
 void Replicator::OnDurable() {
   // A callback may start an epoch and so add a link, which invalidates iterators.
   for (size_t index = 0; index < all_links_.size(); ++index) CompleteBatches(*all_links_[index]);
+}
+
+void Replicator::ResetLink(Link& link) {
+  account_.RemoveBytes(link.retained_bytes - link.item_bytes + link.unacked_bytes);
+  link = Link{.peer = link.peer,
+              .incarnation = link.incarnation,
+              .window = std::make_shared<EntryWindow>(account_.pool()),
+              .next_sequence = link.next_sequence};
+  link.open = OpenBatch(link);
 }
 
 std::unique_ptr<Replicator::PendingBatch> Replicator::OpenBatch(Link& link) {
@@ -202,20 +238,24 @@ std::unique_ptr<Replicator::PendingBatch> Replicator::OpenBatch(Link& link) {
 CommitWaiters& Replicator::RequestCommit(Bucket& bucket, size_t payload_bytes) {
   RequestConfirmation(bucket);
   Link& link = GetLink(bucket);
-  link.open->retained_bytes += payload_bytes + kWaiterOverheadBytes;
-  link.retained_bytes += payload_bytes + kWaiterOverheadBytes;
   MarkDue(link);
-  return link.open->waiters;
+  return RetainWaiter(link, *link.open, payload_bytes);
+}
+
+CommitWaiters& Replicator::RetainWaiter(Link& link, PendingBatch& batch, size_t payload_bytes) {
+  const size_t byte_count = payload_bytes + kWaiterOverheadBytes;
+  batch.retained_bytes += byte_count;
+  link.retained_bytes += byte_count;
+  account_.AddBytes(byte_count);
+  return batch.waiters;
 }
 
 CommitWaiters& Replicator::JoinLastBatch(const Bucket& bucket, size_t payload_bytes) {
   Link& link = GetLink(bucket);
   const size_t age = link.open->sequence - bucket.last_batch_sequence;
   PendingBatch& batch = age == 0 ? *link.open : *link.sealed.at(link.sealed.size() - age);
-  batch.retained_bytes += payload_bytes + kWaiterOverheadBytes;
-  link.retained_bytes += payload_bytes + kWaiterOverheadBytes;
   if (age == 0) MarkDue(link);
-  return batch.waiters;
+  return RetainWaiter(link, batch, payload_bytes);
 }
 
 CommitWaiters& Replicator::RequestLazyCommit(Bucket& bucket) {
@@ -233,25 +273,26 @@ void Replicator::RequestConfirmation(Bucket& bucket) {
 
 void Replicator::AddItem(Bucket& bucket, BatchItemType type, std::string_view bytes) {
   Link& link = GetLink(bucket);
-  if (link.open->items.size() > (are_batches_held_ ? kMaxHeldBatchBytes : kMaxBatchBytes)) {
-    ReleaseBatches();
-    SealBatch(link);
-  }
+  SealFullBatch(link);
   const LogIndex index = type == BatchItemType::kConfirm ? 0 : bucket.state.position().index;
-  Encoder(link.open->items).Write(BatchItem{type, bucket.id, bucket.primary_epoch, index, bytes});
-  link.open->retained_bytes += bytes.size();
-  link.retained_bytes += bytes.size();
-  link.open->item_bytes += bytes.size();
-  link.item_bytes += bytes.size();
+  link.window->AddItem({type, bucket.id, bucket.primary_epoch, index, bytes});
+  RecordItem(bucket, bytes.size());
+}
+
+void Replicator::RecordItem(const Bucket& bucket, size_t byte_count) {
+  Link& link = GetLink(bucket);
+  link.open->retained_bytes += byte_count;
+  link.retained_bytes += byte_count;
+  link.open->item_bytes += byte_count;
+  link.item_bytes += byte_count;
   link.last_item = {bucket.id, bucket.primary_epoch};
 }
 
-void Replicator::SendEntry(Bucket& bucket, std::string_view entry, Urgency urgency) {
+void Replicator::RecordEntry(Bucket& bucket, std::string_view entry, Urgency urgency) {
   if (bucket.suffix != nullptr && context_.memory.HasExcessMoveSuffix(bucket))
     bucket.suffix.reset();
-  AddItem(bucket, BatchItemType::kEntry, entry);
+  RecordItem(bucket, entry.size());
   Link& link = GetLink(bucket);
-  link.window_end = link.window->end_offset();
   if (entry.starts_with(static_cast<char>(EntryType::kUpload)))
     link.upload_sequence = link.open->sequence;
   if (urgency != Urgency::kLazy) bucket.last_batch_sequence = link.open->sequence;
@@ -290,13 +331,19 @@ void Replicator::FlushDueLinks() {
   }
 }
 
+void Replicator::SealFullBatch(Link& link) {
+  if (link.window->open_item_bytes() <= (are_batches_held_ ? kMaxHeldBatchBytes : kMaxBatchBytes)) {
+    return;
+  }
+  ReleaseBatches();
+  SealBatch(link);
+}
+
 void Replicator::SealBatch(Link& link) {
   PAIRKV_CHECK(!are_batches_held_, "sealing a batch for peer={} during a hold", link.peer);
   PendingBatch& batch = *link.sealed.emplace_back(std::exchange(link.open, OpenBatch(link)));
   batch.log_position = 0;
-  batch.window_end = link.window_end;
   // The next batch is probably as large, and its buffers were last used milliseconds ago.
-  link.open->items.PrefetchSpace(batch.items.size());
   link.open->waiters.PrefetchSpace(batch.waiters.byte_count());
   if (batch.needs_sync) {
     TakeLazyWaiters(link, batch);
@@ -306,8 +353,10 @@ void Replicator::SealBatch(Link& link) {
       batch.log_position = context_.log.GetAppendedPosition();
     }
   }
+  batch.block = link.window->SealBlock();
   ++batch_counter_;
-  SendBatch(link, batch);
+  peers_.ExpectAnswer(link.peer);
+  SendBatches(link);
   supervision_timer_.Start(context_.tuning.replication.retry_interval);
 }
 
@@ -320,33 +369,49 @@ void Replicator::TakeLazyWaiters(Link& link, PendingBatch& batch) {
     const BucketEpoch& epoch = waiter.bucket();
     if (std::exchange(last_epoch, epoch) != epoch &&
         !IsPlanted(PlantedBug::kUnconfirmedLazyCommit)) {
-      Encoder(batch.items).Write(BatchItem{BatchItemType::kConfirm, epoch.bucket, epoch.epoch});
+      link.window->AddItem({BatchItemType::kConfirm, epoch.bucket, epoch.epoch});
     }
   });
   batch.waiters.TakeAll(link.lazy_waiters);
 }
 
-void Replicator::SendBatch(Link& link, const PendingBatch& batch) {
-  peers_.ExpectAnswer(link.peer);
-  if (link.needs_resend) return;
-  const auto flags =
-      static_cast<uint8_t>((batch.needs_sync ? Batch::kNeedsSync : 0) | Batch::kHasIncarnations);
-  link.needs_resend = !peers_.Send(
-      link.peer, Batch{batch.sequence, flags, batch.items.view(), context_.self.incarnation,
-                       link.incarnation, link.stable_sequence});
-  link.unannounced_stable_bytes = 0;
+void Replicator::SendBatches(Link& link) {
+  for (; !link.needs_resend && link.sent_count < link.sealed.size(); ++link.sent_count) {
+    if (link.unacked_bytes > kMinSendWindowBytes &&
+        link.unacked_bytes * kSendWindowDivisor * all_links_.size() >
+            account_.pool().GetCapacityBytes()) {
+      return;
+    }
+    const PendingBatch& batch = *link.sealed[link.sent_count];
+    const std::string_view items = batch.block->items();
+    const auto flags =
+        static_cast<uint8_t>((batch.needs_sync ? Batch::kNeedsSync : 0) | Batch::kHasIncarnations);
+    link.needs_resend =
+        !peers_.Send(link.peer, Batch{batch.sequence, flags, items, context_.self.incarnation,
+                                      link.incarnation, link.stable_sequence});
+    link.unannounced_stable_bytes = 0;
+    if (link.needs_resend) return;
+    SetUnackedBytes(link, link.unacked_bytes + items.size());
+  }
+}
+
+void Replicator::SetUnackedBytes(Link& link, size_t byte_count) {
+  account_.RemoveBytes(std::exchange(link.unacked_bytes, byte_count));
+  account_.AddBytes(byte_count);
 }
 
 void Replicator::ResendBatches(Link& link) {
   link.needs_resend = false;
-  for (size_t index = link.acked_count; index < link.sealed.size(); ++index) {
-    context_.CountEvent("batches_resent");
-    SendBatch(link, *link.sealed[index]);
-  }
+  link.sent_count = link.acked_count;
+  SetUnackedBytes(link, 0);
+  if (link.acked_count == link.sealed.size()) return;
+  context_.runtime.counters().Get("batches_resent") += link.sealed.size() - link.acked_count;
+  peers_.ExpectAnswer(link.peer);
+  SendBatches(link);
 }
 
 void Replicator::MarkStable(Link& link, const PendingBatch& batch) {
-  link.unannounced_stable_bytes += link.window->TrimRecords(batch.window_end);
+  link.unannounced_stable_bytes += link.window->TrimRecords(batch.block->end_offset());
   // Until the backup knows that an uploaded value is stable, a failover must send it again.
   if (link.stable_sequence < link.upload_sequence) MarkLazy(link);
   link.stable_sequence = batch.sequence;
@@ -369,9 +434,12 @@ void Replicator::CompleteBatches(Link& link) {
     std::unique_ptr<PendingBatch> batch = std::move(link.sealed.front());
     link.sealed.pop_front();
     --link.acked_count;
+    --link.sent_count;
+    account_.RemoveBytes(batch->retained_bytes - batch->item_bytes);
     link.retained_bytes -= batch->retained_bytes;
     link.item_bytes -= batch->item_bytes;
     if (batch->needs_sync || IsPlanted(PlantedBug::kStableBeforeSync)) MarkStable(link, *batch);
+    link.window->ReleaseBlock(std::move(batch->block));
     batch->waiters.Visit([&](const Waiter& waiter) {
       if (link.has_ended_epochs && HasEnded(waiter.bucket())) {
         waiter.Call(CommitStatus::kEpochEnded);
@@ -382,7 +450,6 @@ void Replicator::CompleteBatches(Link& link) {
       }
     });
     batch->waiters.Reset(kMaxIdleBatchBytes);
-    batch->items.Reset(kMaxIdleBatchBytes);
     if (free_batches_.size() < kMaxFreeBatches) free_batches_.push_back(std::move(batch));
   }
 }
@@ -402,11 +469,7 @@ void Replicator::FailEndedWaiters(Link& link) {
   for (const auto& batch : link.sealed) extract_ended(batch->waiters);
   extract_ended(link.open->waiters);
   extract_ended(link.lazy_waiters);
-  if (link.bucket_count == 0) {
-    link = Link{
-        .peer = link.peer, .incarnation = link.incarnation, .next_sequence = link.next_sequence};
-    link.open = OpenBatch(link);
-  }
+  if (link.bucket_count == 0) ResetLink(link);
   ended.Visit([](const Waiter& waiter) { waiter.Call(CommitStatus::kEpochEnded); });
 }
 

@@ -13,6 +13,7 @@
 #include "replication/peer_network.h"
 #include "replication/preimage_entry.h"
 #include "replication/preimage_tracker.h"
+#include "store/evaluator.h"
 
 namespace pairkv {
 
@@ -44,8 +45,17 @@ class Replicator {
                                urgency);
       }
     }
-    SendEntry(bucket, context_.buckets.AppendLocal(bucket, entry), urgency);
+    AppendToBatch(bucket, entry, urgency);
   }
+  // Precedes the first entry of new work, if that has `byte_count` bytes. Refuses with kOverloaded
+  // if its copies do not fit into the MemoryPool now, and with kBucketFull if they never do.
+  Verdict AdmitEntry(const Bucket& bucket, size_t byte_count) const {
+    return byte_count <= kSmallMessageBytes ? Verdict() : AdmitLargeEntry(bucket, byte_count);
+  }
+  // Returns the size of the entries and results that wait for a commit on the link of `bucket`.
+  size_t GetPendingBytes(const Bucket& bucket) const { return GetLink(bucket).retained_bytes; }
+  // Counts `byte_count` as pending until the next commit of `bucket`.
+  void AddPendingBytes(Bucket& bucket, size_t byte_count);
   // Returns true if a write with `mutations` must wait, because a log-only backup lacks the values
   // that it changes, and they are too large to send now.
   bool HasExcessPreimages(const Bucket& bucket, std::string_view mutations);
@@ -107,10 +117,9 @@ class Replicator {
     uint64_t sequence = 0;
     bool needs_sync = false;
     LogPosition log_position = 0;
-    EntryWindow::Offset window_end = 0;  // After the entries of this batch and the earlier ones.
     size_t retained_bytes = 0;
     size_t item_bytes = 0;  // `retained_bytes` without the waiters and their results.
-    ByteBuffer items;
+    std::shared_ptr<EntryWindow::Block> block;  // Null until the batch is sealed.
     CommitWaiters waiters;
     std::vector<BucketEpoch> mismatched;
   };
@@ -118,8 +127,7 @@ class Replicator {
     NodeId peer = kNoNode;
     Incarnation incarnation = 0;  // Of the backup in the epochs of all `bucket_count` buckets.
     size_t bucket_count = 0;
-    std::shared_ptr<EntryWindow> window = std::make_shared<EntryWindow>();
-    EntryWindow::Offset window_end = 0;  // After the entries of `open`.
+    std::shared_ptr<EntryWindow> window;  // Its open block has the items of `open`.
     uint64_t stable_sequence = 0;
     uint64_t upload_sequence = 0;         // Of the last batch with a part of an upload.
     size_t unannounced_stable_bytes = 0;  // That the backup still retains in its window.
@@ -128,6 +136,8 @@ class Replicator {
     // Sealed, in order. The first `acked_count` only wait for the local disk.
     std::deque<std::unique_ptr<PendingBatch>> sealed;
     size_t acked_count = 0;
+    size_t sent_count = 0;     // At least `acked_count`. The others wait for the send window.
+    size_t unacked_bytes = 0;  // Of the items of the batches between these two counts.
     size_t retained_bytes = 0;
     size_t item_bytes = 0;  // `retained_bytes` without the waiters and their results.
     uint64_t next_sequence = 1;
@@ -140,6 +150,10 @@ class Replicator {
 
   Link& GetLink(const Bucket& bucket) const { return *links_[bucket.backup_node]; }
   Link* FindLink(NodeId peer) const { return peer < links_.size() ? links_[peer].get() : nullptr; }
+  // Drops all batches and entries of `link`.
+  void ResetLink(Link& link);
+  Verdict AdmitLargeEntry(const Bucket& bucket, size_t byte_count) const;
+  CommitWaiters& RetainWaiter(Link& link, PendingBatch& batch, size_t payload_bytes);
   std::unique_ptr<PendingBatch> OpenBatch(Link& link);
   // These three return the queue for a new waiter.
   CommitWaiters& RequestCommit(Bucket& bucket, size_t payload_bytes);
@@ -147,7 +161,13 @@ class Replicator {
   CommitWaiters& RequestLazyCommit(Bucket& bucket);
   void RequestConfirmation(Bucket& bucket);
   void AddItem(Bucket& bucket, BatchItemType type, std::string_view bytes);
-  void SendEntry(Bucket& bucket, std::string_view entry, Urgency urgency);
+  void AppendToBatch(Bucket& bucket, const auto& entry, Urgency urgency) {
+    SealFullBatch(GetLink(bucket));
+    RecordEntry(bucket, context_.buckets.AppendLocal(bucket, entry), urgency);
+  }
+  // These two follow an addition to the window.
+  void RecordEntry(Bucket& bucket, std::string_view entry, Urgency urgency);
+  void RecordItem(const Bucket& bucket, size_t byte_count);
   void AppendPreimages(Bucket& bucket, const PreimageEntry& entry, Urgency urgency);
   // Returns null unless the backup is log-only.
   PreimageTracker* FindPreimageTracker(const Bucket& bucket) {
@@ -160,9 +180,12 @@ class Replicator {
   void MarkDue(Link& link);
   void MarkLazy(Link& link);
   void FlushDueLinks();
+  void SealFullBatch(Link& link);
   void SealBatch(Link& link);
   static void TakeLazyWaiters(Link& link, PendingBatch& batch);
-  void SendBatch(Link& link, const PendingBatch& batch);
+  // Sends the sealed batches that fit into the link's send window.
+  void SendBatches(Link& link);
+  void SetUnackedBytes(Link& link, size_t byte_count);
   void ResendBatches(Link& link);
   void CompleteBatches(Link& link);
   void MarkStable(Link& link, const PendingBatch& batch);
@@ -173,6 +196,8 @@ class Replicator {
 
   NodeContext& context_;
   PeerNetwork& peers_;
+  // The waiters of all links, and their unacknowledged batches, which a connection may still hold.
+  MemoryAccount account_{context_.runtime.memory_pool()};
   absl::AnyInvocable<void(Bucket&)> on_rejected_;
   std::vector<std::unique_ptr<Link>> links_;  // By node ID.
   std::vector<Link*> all_links_;

@@ -1,12 +1,21 @@
 #include "resp/buffer_pool.h"
 
 namespace pairkv::resp {
+namespace {
+
+// Spare capacity and the calls in flight take about as much as the counted bytes. The other half
+// of the MemoryPool stays free for the replies of those calls, and for the rest of a node.
+constexpr size_t kFreeMemoryDivisor = 4;
+constexpr size_t kMinLimitBytes = size_t{16} << 20U;
+
+}  // namespace
 
 void BufferPool::ChangeBytes(size_t old_byte_count, size_t new_byte_count) {
-  byte_count_ += new_byte_count - old_byte_count;
-  if (!options_.get_memory_limit) return;
-  limit_bytes_ = allowance_.ComputeLimitBytes(byte_count_, options_.max_buffer_bytes,
-                                              options_.get_memory_limit());
+  account_.RemoveBytes(old_byte_count);
+  account_.AddBytes(new_byte_count);
+  const size_t share_bytes =
+      (account_.pool().GetFreeBytes() + account_.byte_count()) / kFreeMemoryDivisor;
+  limit_bytes_ = std::min(std::max(share_bytes, kMinLimitBytes), options_.max_buffer_bytes);
 }
 
 // It has room for the largest command or reply, however little memory is free.
@@ -16,7 +25,7 @@ size_t BufferPool::GetExtendedLimitBytes() const {
 }
 
 bool BufferPool::IsOverLimit() const {
-  return byte_count_ > std::min(options_.max_buffer_bytes, GetExtendedLimitBytes());
+  return account_.byte_count() > std::min(options_.max_buffer_bytes, GetExtendedLimitBytes());
 }
 
 bool BufferPool::HasWriteReplySpace(size_t reply_bytes) const {
@@ -26,7 +35,7 @@ bool BufferPool::HasWriteReplySpace(size_t reply_bytes) const {
 bool BufferPool::CanStartWrite(size_t predicted_reply_bytes) const {
   if (predicted_reply_bytes <= kMaxUncheckedReplyBytes) return true;
   if (predicted_reply_bytes <= kMaxSmallReplyBytes) {
-    return byte_count_ <= GetExtendedLimitBytes() / 10 * 9;
+    return account_.byte_count() <= GetExtendedLimitBytes() / 10 * 9;
   }
   return HasReadReplySpace(predicted_reply_bytes + limit_bytes_ / 8);
 }
@@ -35,8 +44,9 @@ bool BufferPool::CanStartWrite(size_t predicted_reply_bytes) const {
 // size.
 bool BufferPool::HasSpace(size_t reply_bytes, size_t limit_bytes) const {
   return reply_bytes <= kMaxUncheckedReplyBytes || !IsUnderPressure() ||
-         (reply_bytes <= kMaxSmallReplyBytes && byte_count_ <= GetExtendedLimitBytes()) ||
-         byte_count_ + reply_bytes + std::min(reply_bytes, limit_bytes / 4) <= limit_bytes;
+         (reply_bytes <= kMaxSmallReplyBytes && account_.byte_count() <= GetExtendedLimitBytes()) ||
+         account_.byte_count() + reply_bytes + std::min(reply_bytes, limit_bytes / 4) <=
+             limit_bytes;
 }
 
 }  // namespace pairkv::resp

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "policy/buffer_allowance.h"
 #include "resp/resp_server.h"
 
 namespace pairkv::resp {
@@ -19,14 +18,14 @@ inline constexpr size_t kMaxSmallReplyBytes = size_t{64} << 10U;
 // applied writes. So the limit is enforced before a reply enters the output.
 class BufferPool {
  public:
-  BufferPool(const Runtime& runtime, const RespOptions& options)
-      : options_(options), allowance_(runtime, options.measure_process_memory) {}
+  BufferPool(Runtime& runtime, const RespOptions& options)
+      : options_(options), account_(runtime.memory_pool()) {}
 
   void ChangeBytes(size_t old_byte_count, size_t new_byte_count);
 
-  // RespOptions::max_buffer_bytes, or less if the process has little free memory.
+  // RespOptions::max_buffer_bytes, or less if the MemoryPool has little free memory.
   size_t limit_bytes() const { return limit_bytes_; }
-  bool IsUnderPressure() const { return byte_count_ > limit_bytes_ / 4; }
+  bool IsUnderPressure() const { return account_.byte_count() > limit_bytes_ / 4; }
   bool IsOverLimit() const;
 
   // For a reply that can be refused without a loss.
@@ -48,9 +47,8 @@ class BufferPool {
   size_t GetExtendedLimitBytes() const;
 
   const RespOptions& options_;
-  BufferAllowance allowance_;
+  MemoryAccount account_;
   size_t limit_bytes_ = options_.max_buffer_bytes;
-  size_t byte_count_ = 0;
   size_t shortage_bytes_ = 0;
 };
 

@@ -22,9 +22,6 @@ struct RespOptions {
   // Of all connections together: incomplete input, queued commands and unsent replies. Beyond it
   // the connections that hold the most are closed, or their commands are refused.
   size_t max_buffer_bytes = size_t{1} << 30U;
-  // Optional: the process's limit and its ProcessMemoryMeter, for a BufferAllowance.
-  std::function<size_t()> get_memory_limit;
-  std::function<size_t(size_t)> measure_process_memory;
   // From the arrival of a command to its reply during an outage. It is below the shortest default
   // timeout of a common client, Jedis's 2 s. See TaskDeadlines for the 450 ms that may follow.
   Duration reply_timeout = std::chrono::milliseconds(1700);

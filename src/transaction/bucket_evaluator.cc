@@ -8,6 +8,7 @@
 #include "protocol/provisional_version.h"
 #include "snapshot/restore_handler.h"
 #include "store/encoded_hash.h"
+#include "store/image_encoder.h"
 
 namespace pairkv {
 namespace {
@@ -107,16 +108,17 @@ Evaluation BucketEvaluator::Evaluate(Bucket& bucket, OperationSpan operations,
     if (resolved.empty()) resolved.assign(operations.begin(), operations.end());
     resolved[index].number = version;
   }
-  const bool is_exhausted =
-      result_budget_.IsExhausted() || !responder_.HasRoomForResults(result_budget_.byte_count());
-  const size_t max_result_bytes =
-      is_exhausted ? kSmallResultBytes + operations.size() * sizeof(ResultView) : kMaxResultBytes;
+  const size_t max_result_bytes = std::max(
+      GetAdmissibleResultBytes(bucket),
+      std::min(kSmallMessageBytes + operations.size() * sizeof(ResultView), kMaxResultBytes));
   Evaluation evaluation =
       evaluator_.Evaluate(bucket.state, resolved.empty() ? operations : resolved, now_ms,
                           node_.memory.GetGrowthErrors(bucket), max_result_bytes, token_time_ms);
-  if (is_exhausted && evaluation.verdict.error == ErrorCode::kResultTooLarge) {
-    node_.CountEvent("large_results_refused");
-    evaluation.verdict = {ReplyCode::kOverloaded};
+  if (const Verdict verdict = AdmitEvaluation(bucket, evaluation, max_result_bytes);
+      verdict.code != evaluation.verdict.code || verdict.error != evaluation.verdict.error)
+      [[unlikely]] {
+    if (verdict.code == ReplyCode::kOverloaded) responder_.RecordMemoryShortage();
+    return {verdict};
   }
   if (bucket.suffix != nullptr && replicator_.HasExcessPreimages(bucket, evaluation.mutations)) {
     node_.CountEvent("writes_awaiting_image");
@@ -130,6 +132,36 @@ Evaluation BucketEvaluator::Evaluate(Bucket& bucket, OperationSpan operations,
         std::max(evaluation.read_stamp, reserved_versions_.GetMinReadStamp(bucket));
   }
   return evaluation;
+}
+
+size_t BucketEvaluator::GetAdmissibleResultBytes(const Bucket& bucket) const {
+  size_t owned_bytes = replicator_.GetPendingBytes(bucket);
+  // The parts of one legal request stay below this, and the link then still admits small requests.
+  if (owned_bytes > kMaxResultBytes) return 0;
+  // Unsent replies alone refuse little. The next large reply closes their sessions instead.
+  if (owned_bytes > MemoryAccount::kGuaranteedBytes)
+    owned_bytes += responder_.GetUnsentReplyBytes();
+  const MemoryPool& pool = node_.runtime.memory_pool();
+  return std::min({kMaxResultBytes, GetMaxMessageBytes(pool, kResultCopyCount),
+                   GetAdmissibleBytes(pool, owned_bytes, kResultCopyCount)});
+}
+
+Verdict BucketEvaluator::AdmitEvaluation(Bucket& bucket, const Evaluation& evaluation,
+                                         size_t max_result_bytes) {
+  if (evaluation.verdict.error == ErrorCode::kResultTooLarge) [[unlikely]] {
+    if (max_result_bytes < kMaxResultBytes &&
+        max_result_bytes < GetMaxMessageBytes(node_.runtime.memory_pool(), kResultCopyCount)) {
+      node_.CountEvent("large_results_refused");
+      return {ReplyCode::kOverloaded};
+    }
+    // This bounds the time that a node spends on such evaluations.
+    replicator_.AddPendingBytes(bucket, max_result_bytes);
+    if (max_result_bytes == kMaxResultBytes) return evaluation.verdict;
+    return {ReplyCode::kInvalid, ErrorCode::kBucketFull, evaluation.verdict.failed_index};
+  }
+  if (evaluation.mutations.empty()) return evaluation.verdict;
+  if (ImageEncoder::IsAnyAboveShare(bucket.state)) return {ReplyCode::kOverloaded};
+  return replicator_.AdmitEntry(bucket, evaluation.mutations.size());
 }
 
 size_t BucketEvaluator::DeleteExpiredKeys(Bucket& bucket, size_t max_count) {

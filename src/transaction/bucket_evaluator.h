@@ -9,7 +9,6 @@
 #include "transaction/key_count_monitor.h"
 #include "transaction/reserved_versions.h"
 #include "transaction/responder.h"
-#include "transaction/result_budget.h"
 #include "transaction/token_clock.h"
 
 namespace pairkv {
@@ -61,17 +60,19 @@ class BucketEvaluator {
   ReservedVersions& reserved_versions() { return reserved_versions_; }
   KeyCountMonitor& key_count_monitor() { return key_count_monitor_; }
   TokenClock& token_clock() { return token_clock_; }
-  // Of the results that wait for a commit. While it is exhausted, large ones are kOverloaded.
-  ResultBudget& result_budget() { return result_budget_; }
 
  private:
+  // Returns the size of the results that the MemoryPool admits for `bucket` now.
+  size_t GetAdmissibleResultBytes(const Bucket& bucket) const;
+  // Returns a refusal if the MemoryPool has no room for `evaluation`, whose results were limited to
+  // `max_result_bytes`, and otherwise its own verdict.
+  Verdict AdmitEvaluation(Bucket& bucket, const Evaluation& evaluation, size_t max_result_bytes);
   void AppendDeletions(Bucket& bucket, const ByteBuffer& deletions);
 
   NodeContext& node_;
   Replicator& replicator_;
   Responder& responder_;
   Evaluator evaluator_;
-  ResultBudget result_budget_{node_};
   ReservedVersions reserved_versions_{replicator_};
   KeyCountMonitor key_count_monitor_{node_};
   TokenClock token_clock_{node_, replicator_};

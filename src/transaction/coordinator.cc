@@ -15,7 +15,6 @@ using enum AttemptState;
 using Position = RetryScheduler::Position;
 
 constexpr size_t kAttemptOverheadBytes = 2048;
-constexpr size_t kMaxRetainedBytes = size_t{128} << 20U;
 constexpr uint32_t kMaxHotKeyRestartCount = 4;
 
 std::vector<uint64_t> HashKeys(OperationSpan operations) {
@@ -70,7 +69,7 @@ Duration GetMaxQueueWait(const Attempt& attempt, const TransactionTuning& tuning
 
 void Coordinator::StartAttempt(const Caller& caller, const Bucket& home, std::string_view body,
                                std::span<const BucketId> buckets, ExecuteMode mode) {
-  if (retained_bytes_ > kMaxRetainedBytes) {
+  if (account_.ExceedsShare()) {
     return context_.Respond(caller, {ReplyCode::kOverloaded});
   }
   auto transaction = std::make_unique<SplitTransaction>(home.id, body, buckets,
@@ -89,15 +88,15 @@ void Coordinator::StartAttempt(const Caller& caller, const Bucket& home, std::st
   std::unique_ptr<Attempt>& attempt = attempts_[ticket];
   if (holder == 0) {
     attempt = std::make_unique<Attempt>(ticket, BucketEpoch{home.id, home.primary_epoch}, mode);
-    retained_bytes_ += kAttemptOverheadBytes;
+    account_.AddBytes(kAttemptOverheadBytes);
   } else {
     const bool reuses_votes = attempt->round && transaction->HasSamePrepares(*attempt->transaction);
     context_.node.CountEvent(reuses_votes ? "votes_reused" : "votes_not_reused");
     reuses_votes ? attempt->round->ReuseForRetry(*transaction) : EndRound(*attempt);
-    retained_bytes_ -= attempt->transaction->byte_count();
+    account_.RemoveBytes(attempt->transaction->byte_count());
     attempt->SetState(kQueued);
   }
-  retained_bytes_ += body.size();
+  account_.AddBytes(body.size());
   attempt->caller = caller;
   attempt->transaction = std::move(transaction);
   attempt->arrival_time = context_.GetTime();
@@ -179,7 +178,7 @@ void Coordinator::RunAttempt(Attempt& attempt) {
   while (attempt.state() != kEnded && TakeStep(attempt)) {
   }
   if (attempt.state() == kEnded) {
-    retained_bytes_ -= attempt.transaction->byte_count() + kAttemptOverheadBytes;
+    account_.RemoveBytes(attempt.transaction->byte_count() + kAttemptOverheadBytes);
     const auto token = transactions_by_token_.find(attempt.transaction->operations()[0].key);
     if (token != transactions_by_token_.end() && token->second == attempt.transaction.get()) {
       transactions_by_token_.erase(token);

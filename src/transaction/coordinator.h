@@ -98,7 +98,7 @@ class Coordinator {
   absl::flat_hash_map<std::string_view, const SplitTransaction*> transactions_by_token_;
   std::vector<Ticket> unblocked_tickets_;  // From `overlap_queue_`.
   uint64_t last_sequence_ = 0;             // Of tickets and rounds.
-  size_t retained_bytes_ = 0;
+  MemoryAccount account_{context_.node.runtime.memory_pool()};
   ByteBuffer results_;
   uint64_t& commit_counter_ = context_.node.runtime.counters().Get("two_phase_commits");
   Timer route_timer_{context_.node.runtime, [this] { SuperviseAttempts(); }};

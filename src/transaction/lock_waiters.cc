@@ -5,7 +5,6 @@
 namespace pairkv {
 namespace {
 constexpr size_t kWaiterOverheadBytes = 512;
-constexpr size_t kMaxWaiterBytes = size_t{128} << 20U;
 }  // namespace
 
 ReplyCode LockWaiters::TryWait(const Bucket& bucket, const LockConflict& conflict,
@@ -14,7 +13,7 @@ ReplyCode LockWaiters::TryWait(const Bucket& bucket, const LockConflict& conflic
   const PreparedWrite& owner = *conflict.owner;
   const AttemptId& attempt = owner.entry.attempt;
   if (wait.code != ReplyCode::kOk) return wait.code;
-  if (retained_bytes_ > kMaxWaiterBytes || !context_.node.map.IsActive(attempt.home)) {
+  if (account_.ExceedsShare() || !context_.node.map.IsActive(attempt.home)) {
     return ReplyCode::kUnavailable;
   }
   Waiter waiter{options, {wait.arrival_index, ReplyCode::kUnavailable}};
@@ -41,7 +40,7 @@ ReplyCode LockWaiters::TryWaitForOutcome(const Bucket& bucket, const PreparedWri
                                          const LockWait& wait, Time deadline, size_t retained_bytes,
                                          ResumeCallback resume) {
   if (context_.GetTime() >= deadline) return ReplyCode::kUnavailable;
-  if (retained_bytes_ > kMaxWaiterBytes) return ReplyCode::kOverloaded;
+  if (account_.ExceedsShare()) return ReplyCode::kOverloaded;
   context_.node.CountEvent("reads_waited_for_lock");
   AddWaiter({bucket.id, owner.entry.attempt}, {.options = {.retained_bytes = retained_bytes},
                                                .wait = wait,
@@ -89,7 +88,7 @@ void LockWaiters::OnPrimaryEnded(BucketId bucket) {
 }
 
 void LockWaiters::AddWaiter(const LockId& lock, Waiter waiter) {
-  retained_bytes_ += waiter.options.retained_bytes + kWaiterOverheadBytes;
+  account_.AddBytes(waiter.options.retained_bytes + kWaiterOverheadBytes);
   waiters_[lock].push_back(std::move(waiter));
   expiry_timer_.Start(context_.tuning.poll_interval);
 }
@@ -105,7 +104,7 @@ void LockWaiters::ResumeWaiters(const LockId& lock, const Predicate& predicate) 
   std::erase_if(iterator->second, [](const Waiter& waiter) { return waiter.resume == nullptr; });
   if (iterator->second.empty()) waiters_.erase(iterator);
   for (Waiter& waiter : resumed) {
-    retained_bytes_ -= waiter.options.retained_bytes + kWaiterOverheadBytes;
+    account_.RemoveBytes(waiter.options.retained_bytes + kWaiterOverheadBytes);
     if (waiter.wait.code == ReplyCode::kUnavailable) context_.node.CountEvent("lock_wait_timeouts");
     waiter.resume(waiter.wait);
   }

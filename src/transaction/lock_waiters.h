@@ -78,7 +78,7 @@ class LockWaiters {
   TransactionContext& context_;
   std::map<LockId, std::vector<Waiter>> waiters_;
   StarvedWrites starved_writes_{context_};
-  size_t retained_bytes_ = 0;
+  MemoryAccount account_{context_.node.runtime.memory_pool()};
   uint64_t last_query_id_ = 0;
   Timer expiry_timer_{context_.node.runtime, [this] { ExpireWaiters(); }};
 };

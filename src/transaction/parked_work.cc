@@ -6,17 +6,16 @@
 namespace pairkv {
 namespace {
 constexpr size_t kItemOverheadBytes = 256;
-constexpr size_t kMaxParkedBytes = size_t{64} << 20U;
 }  // namespace
 
 bool ParkedWork::TryPark(BucketId bucket, Time deadline, size_t retained_bytes, Callback resume) {
   if (bucket >= context_.node.map.bucket_count() || context_.GetTime() >= deadline ||
-      retained_bytes_ > kMaxParkedBytes) {
+      account_.ExceedsShare()) {
     return false;
   }
   copy_sender_.Prioritize(bucket);
   items_[bucket].push_back({deadline, retained_bytes + kItemOverheadBytes, std::move(resume)});
-  retained_bytes_ += retained_bytes + kItemOverheadBytes;
+  account_.AddBytes(retained_bytes + kItemOverheadBytes);
   timer_.Start(context_.tuning.response_timeout);
   return true;
 }
@@ -25,7 +24,7 @@ void ParkedWork::ResumeWork(BucketId bucket) {
   const auto items = items_.extract(bucket);
   if (items.empty()) return;
   for (Item& item : items.mapped()) {
-    retained_bytes_ -= item.retained_bytes;
+    account_.RemoveBytes(item.retained_bytes);
     item.resume();
   }
 }

@@ -36,7 +36,7 @@ class ParkedWork {
   TransactionContext& context_;
   CopySender& copy_sender_;
   std::map<BucketId, std::deque<Item>> items_;
-  size_t retained_bytes_ = 0;
+  MemoryAccount account_{context_.node.runtime.memory_pool()};
   Timer timer_{context_.node.runtime, [this] { ResumeOverdueWork(); }};
 };
 

@@ -214,19 +214,15 @@ void Participant::SendVoteWhenCommitted(const Job& job, Bucket& bucket,
   } else {
     vote.min_ttl_ms = evaluation.min_ttl_ms;
   }
-  if (evaluation.verdict.ok() && evaluation.body.size() > kSmallResultBytes) {
+  if (evaluation.verdict.ok() && evaluation.body.size() > kSmallMessageBytes) {
     context_.peers.Send(job.coordinator, Vote{vote.attempt,
                                               vote.bucket,
                                               {ReplyCode::kPending},
                                               EncodeToString(evaluation.body.size())});
   }
-  const size_t charged_bytes = ResultBudget::GetChargedBytes(evaluation);
-  context_.evaluator.result_budget().AddBytes(charged_bytes);
   context_.replicator.WhenCommitted(
       bucket, evaluation.body,
-      [this, coordinator = job.coordinator, vote, charged_bytes](CommitStatus status,
-                                                                 std::string_view body) {
-        context_.evaluator.result_budget().RemoveBytes(charged_bytes);
+      [this, coordinator = job.coordinator, vote](CommitStatus status, std::string_view body) {
         if (status == CommitStatus::kEpochEnded) {
           return RefuseRoute({{vote.attempt, vote.bucket}, coordinator});
         }

@@ -23,9 +23,10 @@ class Responder {
   // Does nothing if the caller's channel has closed.
   virtual void Respond(const Caller& caller, const Verdict& verdict, std::string_view body,
                        const ReadPoint& read_point) = 0;
-  // Returns false if unsent replies and results of `pending_bytes` that await a commit leave no
-  // memory for further large results. A channel closes only in a later callback.
-  virtual bool HasRoomForResults(size_t pending_bytes) = 0;
+  // Returns the size of the large replies that all clients have yet to receive.
+  virtual size_t GetUnsentReplyBytes() const = 0;
+  // Follows a refusal for lack of memory. The channels of stalled clients close in later callbacks.
+  virtual void RecordMemoryShortage() = 0;
   virtual bool IsConnected(const Caller& caller) const = 0;
   // From now on, MayPrepare is false for the one-round `attempt` and its client's earlier ones.
   virtual void Fence(const AttemptId& attempt) = 0;

@@ -13,13 +13,10 @@ void TransactionContext::RefuseRoute(const Caller& caller, BucketId bucket) {
 
 auto TransactionContext::MakeResponder(const Bucket& bucket, const Caller& caller,
                                        const Evaluation& evaluation, bool has_written) {
-  const size_t charged_bytes = ResultBudget::GetChargedBytes(evaluation);
-  evaluator.result_budget().AddBytes(charged_bytes);
   const bool are_results_stored = !has_written || CanStoreResults(bucket, evaluation.body);
-  return [this, caller, charged_bytes, are_results_stored, read_point = evaluation.GetReadPoint(),
+  return [this, caller, are_results_stored, read_point = evaluation.GetReadPoint(),
           verdict = evaluation.verdict, bucket_id = bucket.id,
           has_written](CommitStatus status, std::string_view body) {
-    evaluator.result_budget().RemoveBytes(charged_bytes);
     if (status != CommitStatus::kEpochEnded) {
       responder.Respond(caller, verdict, body, read_point);
     } else if (has_written) {

@@ -73,7 +73,7 @@ class TransactionContext {
   Replicator& replicator;
   Responder& responder;
   BucketEvaluator evaluator{node, replicator, responder};
-  ResultBudget vote_budget{node};  // Of the results that a home has received.
+  MemoryAccount vote_memory{node.runtime.memory_pool()};  // Of the results that homes hold.
   TokenResultLimiter token_limiter{node};
 
  private:

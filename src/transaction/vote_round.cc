@@ -72,12 +72,12 @@ bool VoteRound::RecordVote(NodeId sender, const Vote& vote) {
     SetRefused(*index, vote.verdict, vote.body);
   } else if (state_ == State::kCollecting) {
     voter.read_stamp = read_stamp;
-    if (vote.body.size() > kSmallResultBytes && context_.vote_budget.IsExhausted()) {
+    if (vote.body.size() > kSmallMessageBytes && !HasMemoryForResults(vote.body.size())) {
       overloaded_part_index_ = index;
     } else if (!overloaded_part_index_) {
       voter.results = vote.body;
       result_bytes_ += vote.body.size();
-      context_.vote_budget.AddBytes(vote.body.size());
+      context_.vote_memory.AddBytes(vote.body.size());
     }
     if (voter.expected_bytes == 0) ExpectResults(*index, vote.body.size());
   } else if (read_stamp != voter.read_stamp) {
@@ -145,7 +145,7 @@ void VoteRound::RepeatAtFixedTime(const AttemptId& id, uint64_t now_ms) {
     const Voter voter = std::exchange(voters_[index], {});
     expected_bytes_ -= voter.expected_bytes;
     result_bytes_ -= voter.results.size();
-    context_.vote_budget.RemoveBytes(voter.results.size());
+    context_.vote_memory.RemoveBytes(voter.results.size());
   }
   SendPrepares(EncodeToString(fixed));
 }
@@ -214,11 +214,20 @@ void VoteRound::SendPrepares(std::string_view fixed_time) {
   if (awaited_count_ == 0) state_ = State::kComplete;
 }
 
+// The results are merged, and then await the commit. Those that it has are charged already.
+bool VoteRound::HasMemoryForResults(size_t byte_count) const {
+  const MemoryAccount& account = context_.vote_memory;
+  return kResultCopyCount * (result_bytes_ + byte_count) <=
+         account.pool().GetAvailableBytes(account.byte_count() - result_bytes_) + result_bytes_;
+}
+
 void VoteRound::ExpectResults(size_t part_index, size_t byte_count) {
   deadline_ += Duration(kTransferFactor * byte_count / kMinBytesPerMicrosecond);
   expected_bytes_ += byte_count - std::exchange(voters_[part_index].expected_bytes, byte_count);
   if (expected_bytes_ > kMaxResultBytes) {
     SetRefused(part_index, {ReplyCode::kInvalid, ErrorCode::kResultTooLarge});
+  } else if (expected_bytes_ > GetMaxMessageBytes(context_.vote_memory.pool(), kResultCopyCount)) {
+    SetRefused(part_index, {ReplyCode::kInvalid, ErrorCode::kBucketFull});
   }
 }
 

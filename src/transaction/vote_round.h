@@ -37,7 +37,7 @@ class VoteRound {
             std::optional<uint32_t> end_index);
   VoteRound(const VoteRound&) = delete;
   VoteRound& operator=(const VoteRound&) = delete;
-  ~VoteRound() { context_.vote_budget.RemoveBytes(result_bytes_); }
+  ~VoteRound() { context_.vote_memory.RemoveBytes(result_bytes_); }
 
   const AttemptId& id() const { return id_; }
   State state() const { return state_; }
@@ -90,6 +90,7 @@ class VoteRound {
   uint32_t GetAgeMs() const;
   void SendPrepares(std::string_view fixed_time = {});
   // Allows the time for the transfer of a part's results, or refuses if all would be too large.
+  bool HasMemoryForResults(size_t byte_count) const;
   void ExpectResults(size_t part_index, size_t byte_count);
   void SetRefused(size_t part_index, const Verdict& verdict, std::string_view body = {});
   // Follows the last awaited vote.

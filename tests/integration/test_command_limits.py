@@ -3,6 +3,7 @@
 import random
 import zlib
 
+import memory_inputs
 import pytest
 from harness import wait_until
 from resp_support import Error, RespConnection
@@ -236,3 +237,17 @@ def test_commands_at_their_limits_abort_no_node_and_lose_no_key(
     assert not read_checksums(cluster).items() ^ checksums.items()
     assert client.hget("hash", "field") in expected_field_values
     cluster.run("verify")
+
+
+def test_loads_that_exceed_the_memory_abort_no_node_and_lose_no_key(start_cluster):
+    full = memory_inputs.start_full_cluster(start_cluster, SEED, hash_ratio=0.5)
+    for run_load in full.generator.sample(list(memory_inputs.LOADS), len(memory_inputs.LOADS)):
+        run_load(full)
+        full.check_service()
+    for node in full.cluster.nodes:
+        full.cluster.kill_node(node["id"])
+    start_limited_nodes(full.cluster)
+    full.check_service()
+    keys = full.string_keys + full.hash_keys
+    assert full.run_until_answered("EXISTS", *keys) == len(keys)
+    full.cluster.run("verify")
