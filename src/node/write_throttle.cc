@@ -11,6 +11,11 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::milliseconds(5);
 // Per bucket and interval. A backup reports the effect of these bytes only a round trip later.
 constexpr size_t kMaxReleasedBytes = size_t{1} << 20U;
+// Small writes hardly slow a move, and conflict with each other if they are released in bursts. So
+// a node runs this many bytes of them in each interval without a delay.
+constexpr size_t kMaxSmallWriteBytes = size_t{4} << 10U;
+constexpr size_t kMaxExemptBytes = size_t{128} << 10U;
+constexpr Duration kExemptionInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -22,8 +27,8 @@ bool WriteThrottle::TryDelayRequest(const Caller& caller, const Request& request
     return false;
   }
   OperationList operations;
-  if (delayed_bytes_ > context_.memory.GetQueueLimitBytes() / 2 ||
-      !Decode(request.body, operations) || !HasWrites(operations)) {
+  if (account_.ExceedsShare() || !Decode(request.body, operations) || !HasWrites(operations) ||
+      TryExemptWrite(request)) {
     return false;
   }
   const Time now = context_.runtime.GetTime();
@@ -31,9 +36,26 @@ bool WriteThrottle::TryDelayRequest(const Caller& caller, const Request& request
       std::min(now + context_.tuning.transaction.max_wait, caller.deadline) - now;
   queues_[bucket->id].push_back(
       {caller, request, std::string(request.body), now + timeout * 3 / 4});
-  delayed_bytes_ += sizeof(DelayedRequest) + request.body.size();
+  account_.AddBytes(sizeof(DelayedRequest) + request.body.size());
   context_.CountEvent("writes_delayed_for_move");
   timer_.Start(kPollInterval);
+  return true;
+}
+
+bool WriteThrottle::TryExemptWrite(const Request& request) {
+  // Its first attempt has passed the throttle, and has written nothing.
+  if (request.mode == ExecuteMode::kFollowsConflict) return true;
+  // A delay would outdate the versions that a caller with kRetriesFailedCheck has read.
+  if (request.body.size() > kMaxSmallWriteBytes &&
+      request.mode != ExecuteMode::kRetriesFailedCheck) {
+    return false;
+  }
+  if (const Time now = context_.runtime.GetTime(); now >= exemption_end_time_) {
+    exemption_end_time_ = now + kExemptionInterval;
+    exempt_bytes_ = 0;
+  }
+  if (exempt_bytes_ + request.body.size() > kMaxExemptBytes) return false;
+  exempt_bytes_ += request.body.size();
   return true;
 }
 
@@ -72,7 +94,7 @@ void WriteThrottle::RunDueRequests() {
 }
 
 void WriteThrottle::RunRequest(DelayedRequest delayed) {
-  delayed_bytes_ -= sizeof(DelayedRequest) + delayed.body.size();
+  account_.RemoveBytes(sizeof(DelayedRequest) + delayed.body.size());
   delayed.request.body = delayed.body;
   run_(delayed.caller, delayed.request);
 }

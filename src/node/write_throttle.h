@@ -32,6 +32,8 @@ class WriteThrottle {
     Time deadline{};
   };
 
+  // Returns true if the write `request` runs although its bucket's move is behind.
+  bool TryExemptWrite(const Request& request);
   void RunDueRequests();
   void RunRequest(DelayedRequest delayed);
 
@@ -39,7 +41,9 @@ class WriteThrottle {
   Replicator& replicator_;
   RunCallback run_;
   std::map<BucketId, std::deque<DelayedRequest>> queues_;
-  size_t delayed_bytes_ = 0;
+  MemoryAccount account_{context_.runtime.memory_pool()};
+  size_t exempt_bytes_ = 0;  // In the interval that ends at `exemption_end_time_`.
+  Time exemption_end_time_ = Time::min();
   Timer timer_{context_.runtime, [this] { RunDueRequests(); }};
 };
 
