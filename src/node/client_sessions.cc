@@ -64,7 +64,7 @@ void ClientSessions::Session::ReportPartialInput() {
 SessionBuffers::Usage ClientSessions::Session::GetUsage() {
   tracked_bytes_ = channel_->GetUnsentBytes();
   return {.input_bytes = channel_->GetPartialInputBytes(),
-          .output_bytes = tracked_bytes_,
+          .output_bytes = channel_->GetHeldOutputBytes(),
           .sent_bytes = reply_bytes_ - tracked_bytes_};
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "pairkv/operation.h"
+#include "policy/memory_budget.h"
 
 namespace pairkv {
 namespace {
@@ -47,8 +48,10 @@ void SessionBuffers::UpdateEntry(uint64_t session_id, Entry& entry) {
 
 void SessionBuffers::MakeRoomForReply(uint64_t session_id, size_t reply_bytes) {
   // One largest reply may always be unsent beside the new one.
+  const size_t guaranteed_bytes =
+      std::min(kMaxResultBytes, GetMaxMessageBytes(output_.pool(), kResultCopyCount));
   const auto exceeds_share = [&] {
-    return output_bytes() > kMaxResultBytes &&
+    return output_bytes() > guaranteed_bytes &&
            kAllocationFactor * (output_bytes() + reply_bytes) + reply_bytes >
                output_.pool().GetFreeBytes();
   };

@@ -16,6 +16,8 @@ class BackgroundSender {
   BackgroundSender(Runtime& runtime, Connection& connection);
 
   size_t queued_bytes() const { return queued_bytes_; }
+  // A frame stays in memory until its last fragment is sent.
+  size_t GetHeldBytes() const { return queued_bytes_ + sent_bytes_; }
 
   // `frame` includes its header.
   void QueueFrame(ByteBuffer frame);

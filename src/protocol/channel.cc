@@ -161,6 +161,11 @@ size_t Channel::GetUnsentBytes() const {
          (background_sender_ != nullptr ? background_sender_->queued_bytes() : 0);
 }
 
+size_t Channel::GetHeldOutputBytes() const {
+  return connection_->GetUnsentBytes() +
+         (background_sender_ != nullptr ? background_sender_->GetHeldBytes() : 0);
+}
+
 size_t Channel::GetPartialInputBytes() const {
   return partial_frame_bytes_ +
          (background_receiver_ != nullptr ? background_receiver_->partial_bytes() : 0);
