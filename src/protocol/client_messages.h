@@ -65,8 +65,7 @@ enum class RequestKind : uint8_t {
   kPrepare,
   // The outcome of a one-round commit. Body: FinishBody. It has no reply.
   kFinish,
-  // Scans the user keys. With a ListKeysBody, the reply body is a KeyPage. Without a body, it is
-  // their number, as a varint.
+  // Scans the user keys. Body: ListKeysBody. Reply body: KeyPage.
   kScanKeys,
   // No body; needs Role::kAdmin. Compares the two copies at one log index. Reply: VerifyReport.
   kVerify,
@@ -97,7 +96,7 @@ enum class ExecuteMode : uint8_t {
   kUnlocksReads,
   // The retry of a write after a conflict. In one bucket it waits briefly for a lock that it meets.
   // Across buckets the home runs such requests with common keys one after another, and needs none
-  // of the keys; a node of 0.1.3 then replies ErrorCode::kInvalidOperation.
+  // of the keys.
   kFollowsConflict,
   // Reads in one bucket, whose epoch the caller confirms or whose versions a later commit checks.
   // The values are committed, but a replaced primary may return stale ones. A single kGet with

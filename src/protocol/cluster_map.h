@@ -42,9 +42,9 @@ enum class Origin : uint8_t {
   kHolder,  // Its own copy, which has every acknowledged write.
   kNew,     // Nowhere: the bucket has never been active, and starts empty.
   kForced,  // Whatever copy it has, or none: an operator has accepted data loss.
-  // As kHolder, in a route with the fields of format version 3. Never sent to a client.
+  // As kHolder, in a route with a base or an early backup. Never sent to a client.
   kHolderExtended,
-  kForcedExtended,  // Likewise for kForced, with a suffix holder. From format version 4 on.
+  kForcedExtended,  // Likewise for kForced, with a suffix holder.
 };
 
 // A former member that keeps its copy. The log suffix after `position` brings that copy up to date.

@@ -53,15 +53,13 @@ KeyspaceReader::KeyspaceReader(ServerState& server, KeyspaceQuery query, ReplyCa
       start_time_(server.runtime.GetTime()),
       first_bucket_(query_.cursor >> kCursorBucketShift),
       min_hash_(static_cast<uint32_t>(query_.cursor)),
-      round_bucket_count_(query_.is_count ? kMaxRoundBucketCount
-                                          : EstimateBucketCount(server, query_)) {}
+      round_bucket_count_(EstimateBucketCount(server, query_)) {}
 
 void KeyspaceReader::CountKeysAtomically(Duration timeout) {
   server_.client.CountKeysAtomically(
       timeout, [weak_reader = weak_from_this()](const absl::StatusOr<uint64_t>& key_count) {
         const auto self = weak_reader.lock();
         if (!self) return;
-        if (absl::IsUnimplemented(key_count.status())) return self->StartRound();
         self->examined_key_count_ = key_count.value_or(0);
         self->Finish(key_count.ok());
       });
@@ -71,16 +69,14 @@ bool KeyspaceReader::ShouldCountKeys() const {
   // The count costs one request for each node.
   const size_t min_bucket_count =
       kMinSparseBucketsPerKey * (examined_key_count_ + 1) + server_.client.GetMap().nodes().size();
-  return !uncounted_buckets_ &&
-         (query_.is_count || (min_hash_ == 0 && bucket_ - first_bucket_ >= min_bucket_count));
+  return !uncounted_buckets_ && min_hash_ == 0 && bucket_ - first_bucket_ >= min_bucket_count;
 }
 
 void KeyspaceReader::CountKeys() {
-  server_.client.CountKeys(query_.is_count ? UINT64_MAX : 0,
+  server_.client.CountKeys(/*max_bucket_key_count=*/0,
                            [weak_reader = weak_from_this()](KeyCount count) {
                              const auto self = weak_reader.lock();
                              if (!self) return;
-                             self->examined_key_count_ += count.key_count;
                              self->uncounted_buckets_ = std::move(count.uncounted_buckets);
                              self->bucket_ = self->FindQueriedBucket(self->bucket_);
                              self->StartRound();
@@ -95,9 +91,8 @@ size_t KeyspaceReader::FindQueriedBucket(size_t bucket) const {
 
 void KeyspaceReader::StartRound() {
   const size_t bucket_count = server_.client.GetMap().bucket_count();
-  const bool is_page_full =
-      !query_.is_count && (examined_key_count_ >= query_.options.count_hint ||
-                           server_.runtime.GetTime() - start_time_ > kMaxScanTime);
+  const bool is_page_full = examined_key_count_ >= query_.options.count_hint ||
+                            server_.runtime.GetTime() - start_time_ > kMaxScanTime;
   if (bucket_ >= bucket_count || (is_page_full && !bodies_.empty())) {
     return Finish(/*is_available=*/true);
   }
@@ -110,7 +105,7 @@ void KeyspaceReader::StartRound() {
     bodies_.emplace_back();
     server_.client.QueryBucket(
         RequestKind::kScanKeys, static_cast<BucketId>(bucket),
-        query_.is_count ? "" : EncodeToString(ListKeysBody{.min_hash = index == 0 ? min_hash_ : 0}),
+        EncodeToString(ListKeysBody{.min_hash = index == 0 ? min_hash_ : 0}),
         [weak_reader = weak_from_this(), index](absl::StatusOr<std::string> body) {
           const auto self = weak_reader.lock();
           if (!self) return;
@@ -139,9 +134,8 @@ void KeyspaceReader::FinishRound() {
 
 bool KeyspaceReader::ConsumeBody(std::string_view body) {
   KeyPage page;
-  uint64_t key_count = 0;
-  if (!(query_.is_count ? Decode(body, key_count) : Decode(body, page))) return false;
-  examined_key_count_ += key_count + page.items.size();
+  if (!Decode(body, page)) return false;
+  examined_key_count_ += page.items.size();
   for (KeyPage::Item& item : page.items) {
     if (query_.options.type.value_or(item.type) == item.type &&
         (!pattern_ || pattern_->Matches(item.key))) {

@@ -13,8 +13,8 @@
 
 namespace pairkv::resp {
 
-// Queries buckets in ascending order, in parallel rounds. DBSIZE, and a SCAN that finds few keys,
-// skip the buckets that ClientCore::CountKeys has counted. A SCAN cursor is (bucket << 32) | key
+// Queries buckets in ascending order, in parallel rounds. A SCAN that finds few keys
+// skips the buckets that ClientCore::CountKeys finds empty. A SCAN cursor is (bucket << 32) | key
 // hash, so it stays valid on every node and across failovers.
 class KeyspaceReader : public std::enable_shared_from_this<KeyspaceReader> {
  public:
@@ -30,7 +30,6 @@ class KeyspaceReader : public std::enable_shared_from_this<KeyspaceReader> {
   ~KeyspaceReader() { server_.runtime.Cancel(timeout_timer_); }
 
  private:
-  // Falls back to a count of each bucket if a node is too old.
   void CountKeysAtomically(Duration timeout);
   bool ShouldCountKeys() const;
   void CountKeys();

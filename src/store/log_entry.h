@@ -28,13 +28,13 @@ enum class MutationType : uint8_t {
   kSetExpiry,     // expiry_ms.
   kHashPut,       // field, value.
   kHashDelete,    // field. Deleting the last field deletes the key.
-  kPutAtVersion,  // As kPut, with `version`. From format 3 on.
+  kPutAtVersion,  // As kPut, with `version`.
   // Changes no key. It consumes the upload with `upload_id`, which becomes the value of the
-  // next mutation. The IDs ascend within an entry. From format 3 on.
+  // next mutation. The IDs ascend within an entry.
   kUseUpload,
-  kPutHash,  // value (see encoded_hash.h), expiry_ms. From format 4 on.
+  kPutHash,  // value (see encoded_hash.h), expiry_ms.
   // As kSetExpiry, for a TTL that counts from `evaluation_time_ms`. The CommitTime of a
-  // prepared write postpones it. From format 4 on.
+  // prepared write postpones it.
   kSetRelativeExpiry,
 };
 
@@ -280,7 +280,7 @@ struct TrimResultsEntry {
   PAIRKV_FIELDS(result_count)
 };
 
-// Adds the next part to a value that a later entry of the epoch may use. From format 3 on.
+// Adds the next part to a value that a later entry of the epoch may use.
 struct UploadEntry {
   static constexpr EntryType kType = EntryType::kUpload;
   UploadId id = 0;

@@ -7,8 +7,7 @@ namespace {
 constexpr size_t kMaxJobCount = 256;
 }  // namespace
 
-void KeyScanner::StartScan(const Caller& caller, const Bucket& bucket,
-                           std::optional<uint32_t> min_hash) {
+void KeyScanner::StartScan(const Caller& caller, const Bucket& bucket, uint32_t min_hash) {
   if (jobs_.size() >= kMaxJobCount) return context_.Respond(caller, {ReplyCode::kOverloaded});
   Job job{caller, {bucket.id, bucket.primary_epoch}, min_hash};
   if (!AdvanceJob(job)) jobs_.push_back(std::move(job));
@@ -30,10 +29,9 @@ bool KeyScanner::AdvanceJob(Job& job) {
     expiry_budget_ -= context_.evaluator.DeleteExpiredKeys(*bucket, expiry_budget_);
     if (expiry_budget_ == 0) return false;
   }
-  if (job.min_hash && !job.builder) job.builder.emplace(table, *job.min_hash);
-  if (job.builder && !job.builder->Advance(table)) return false;
-  const std::string body =
-      job.builder ? EncodeToString(job.builder->page()) : EncodeToString(table.user_key_count());
+  if (!job.builder) job.builder.emplace(table, job.min_hash);
+  if (!job.builder->Advance(table)) return false;
+  const std::string body = EncodeToString(job.builder->page());
   context_.RespondWhenCommitted(*bucket, job.caller, {{}, body}, /*has_written=*/false);
   return true;
 }

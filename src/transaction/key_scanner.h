@@ -15,8 +15,8 @@ class KeyScanner {
  public:
   explicit KeyScanner(TransactionContext& context) : context_(context) {}
 
-  // Lists the keys of `bucket` from `min_hash`, or counts them if that is nullopt.
-  void StartScan(const Caller& caller, const Bucket& bucket, std::optional<uint32_t> min_hash);
+  // Lists the keys of `bucket` from `min_hash`.
+  void StartScan(const Caller& caller, const Bucket& bucket, uint32_t min_hash);
 
  private:
   static constexpr size_t kExpiredKeysPerSlice = 2000;
@@ -24,7 +24,7 @@ class KeyScanner {
   struct Job {
     Caller caller;
     BucketEpoch bucket;
-    std::optional<uint32_t> min_hash;
+    uint32_t min_hash = 0;
     std::optional<KeyPageBuilder> builder;  // Set once the expired keys are deleted.
   };
 

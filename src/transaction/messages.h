@@ -9,7 +9,7 @@
 
 namespace pairkv {
 
-// From format 4 on. The prepare takes over the locks of the attempt with `previous_sequence`, which
+// The prepare takes over the locks of the attempt with `previous_sequence`, which
 // aborts, and is evaluated at a time at which that attempt held the locks of all its parts.
 struct FixedTime {
   uint64_t previous_sequence = 0;  // From AttemptId::PackSequence.
@@ -31,7 +31,7 @@ struct Prepare {
   PAIRKV_TRAILING_BYTES(fixed_time)
 };
 
-// ReplyCode::kOk means that the prepare entry is committed. From format 4 on, a large vote follows
+// ReplyCode::kOk means that the prepare entry is committed. A large vote follows
 // one with ReplyCode::kPending, whose body is its size as a varint.
 struct Vote {
   static constexpr MessageType kType = MessageType::kVote;

@@ -197,7 +197,6 @@ void RequestExecutor::ScanKeys(const Call& call, Bucket& bucket) {
       return WaitForOutcome(call, bucket, prepared);
     }
   }
-  if (call.request.body.empty()) return key_scanner_.StartScan(call.caller, bucket, std::nullopt);
   ListKeysBody page;
   if (!Decode(call.request.body, page)) return context_.RefuseMalformed(call.caller);
   key_scanner_.StartScan(call.caller, bucket, page.min_hash);

@@ -1,4 +1,4 @@
-// ClientCore::CountKeys, which DBSIZE and SCAN use.
+// ClientCore::CountKeys and CountKeysAtomically, which SCAN and DBSIZE use.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
@@ -109,16 +109,16 @@ TEST_F(KeyCountScenario, ManyExpiredKeysAreDeletedOverSeveralIterations) {
     if (frame.type == MessageType::kBatch && frame.sender == primary.name) ++batch_count;
     return FrameAction::kDeliver;
   });
-  std::optional<uint64_t> key_count;
+  std::optional<KeyPage> page;
   SimProgram& counter = scenario_.GetClient(kCounter);
   counter.process->PostEvent([&] {
-    counter.client->QueryBucket(RequestKind::kScanKeys, GetBucket(1), "", [&](const auto& body) {
-      EXPECT_TRUE(body.ok() && Decode(*body, key_count.emplace()));
-    });
+    counter.client->QueryBucket(
+        RequestKind::kScanKeys, GetBucket(1), EncodeToString(ListKeysBody{}),
+        [&](const auto& body) { EXPECT_TRUE(body.ok() && Decode(*body, page.emplace())); });
   });
-  ASSERT_TRUE(cluster.RunUntil([&] { return key_count.has_value(); }, kFailoverTimeout));
+  ASSERT_TRUE(cluster.RunUntil([&] { return page.has_value(); }, kFailoverTimeout));
   cluster.set_frame_hook(nullptr);
-  EXPECT_EQ(key_count, 0);
+  EXPECT_THAT(page->items, IsEmpty());
   EXPECT_GE(batch_count, 8);
 }
 

@@ -163,14 +163,10 @@ TEST_F(CommandsTest, ScanSizesItsFirstRoundByThePreviousScan) {
   EXPECT_EQ(core_.queries.size(), 5);
 }
 
-TEST_F(CommandsTest, DbsizeQueriesOnlyTheUncountedBuckets) {
-  core_.key_count = {.key_count = 100, .uncounted_buckets = {5, 900}};
-  Send("DBSIZE\r\n");
-  ASSERT_EQ(core_.queries.size(), 2);
-  EXPECT_EQ(core_.queries[0].bucket, 5);
-  EXPECT_EQ(core_.queries[1].bucket, 900);
-  for (MockClientCore::Query& query : core_.queries) query.done(EncodeToString(uint64_t{3}));
-  EXPECT_EQ(Receive(), ":106\r\n");
+TEST_F(CommandsTest, DbsizeIsTheAtomicCount) {
+  core_.atomic_count = 106;
+  EXPECT_EQ(Send("DBSIZE\r\n"), ":106\r\n");
+  EXPECT_TRUE(core_.queries.empty());
 }
 
 TEST_F(CommandsTest, SparseScanSkipsEmptyBuckets) {
@@ -191,14 +187,14 @@ TEST_F(CommandsTest, SparseScanSkipsEmptyBuckets) {
 }
 
 TEST_F(CommandsTest, DbsizeDoesNotFallBackAfterATimeout) {
-  core_.atomic_count_error = absl::DeadlineExceededError("");
+  core_.atomic_count = absl::DeadlineExceededError("");
   EXPECT_THAT(Send("DBSIZE\r\n"), StartsWith("-TRYAGAIN\r\n"));
   EXPECT_TRUE(core_.queries.empty());
 }
 
-TEST_F(CommandsTest, DbsizeTimesOutRatherThanUndercounting) {
-  Send("DBSIZE\r\n");
-  core_.queries.at(0).done(EncodeToString(uint64_t{3}));
+TEST_F(CommandsTest, ScanTimesOutRatherThanSkippingABucket) {
+  Send("SCAN 0\r\n");
+  core_.queries.at(0).done(EncodeToString(KeyPage{}));
   simulation_.RunFor(std::chrono::milliseconds(2800));
   EXPECT_THAT(Receive(), StartsWith("-TRYAGAIN\r\n"));
 }

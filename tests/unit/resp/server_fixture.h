@@ -56,9 +56,8 @@ class MockClientCore final : public ClientCore {
     key_count_limits.push_back(max_bucket_key_count);
     runtime_.Defer([this, done = std::move(done)]() mutable { done(key_count); });
   }
-  // As with nodes of release 0.2.0.
   void CountKeysAtomically(Duration /*timeout*/, TotalCallback done) override {
-    runtime_.Defer([this, done = std::move(done)]() mutable { done(atomic_count_error); });
+    runtime_.Defer([this, done = std::move(done)]() mutable { done(atomic_count); });
   }
   void WaitForMap(absl::AnyInvocable<void(absl::Status)> done) override {
     runtime_.Defer([done = std::move(done)]() mutable { done(absl::OkStatus()); });
@@ -72,7 +71,7 @@ class MockClientCore final : public ClientCore {
   std::deque<Call> calls;
   std::deque<Query> queries;
   KeyCount key_count;  // The result of CountKeys; at first that of a failure.
-  absl::Status atomic_count_error = absl::UnimplementedError("");
+  absl::StatusOr<uint64_t> atomic_count = 0;
   std::vector<uint64_t> key_count_limits;
 
  private:
