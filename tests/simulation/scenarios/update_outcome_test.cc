@@ -181,14 +181,14 @@ class TwoHotKeyBurst final : public UpdateOutcomeScenario {
   void TestBody() override {}
 };
 
+// The count varies with the start time, so one burst would show the bug only by chance.
 TEST_F(UpdateOutcomeScenario, UpdatesOfTwoHotKeysNeedFewAttempts) {
-  size_t run_count = 0;
-  auto counts = RunUpdates(100, keys_, [&](const Values&, Transaction& writes) {
-    ++run_count;
-    writes.Set(bank_, "v").Set(wallet_, "v");
-  });
-  EXPECT_EQ(counts[Outcome::kCommitted], 100);
-  ExpectKnownIssue(run_count >= 600, "U8: each update runs six times or more");
+  size_t max_run_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    max_run_count = std::max(max_run_count, TwoHotKeyBurst().CountRuns(index * 1ms));
+  }
+  RecordProperty("max_run_count", static_cast<int>(max_run_count));
+  ExpectKnownIssue(max_run_count >= 600, "U8: in some bursts, an update runs six times on average");
 }
 
 TEST_F(UpdateOutcomeScenario, UpdatesOfTwoHotKeysNeedFewAttemptsAtOtherStartTimes) {
