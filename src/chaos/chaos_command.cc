@@ -132,6 +132,9 @@ void AddChaosCommand(CLI::App& app, int& exit_code) {
   chaos.require_subcommand(0, 1);
   chaos.add_option("--dir", options.directory, "A new directory; by default a temporary one");
   chaos.add_option("--nodes", options.node_count, "Number of nodes")->check(CLI::Range(3, 250));
+  chaos.add_option("--zones", options.layout.zone_count, "Number of zones")
+      ->default_str("none")
+      ->check(CLI::Range(3, 250));
   chaos.add_option("--buckets", options.layout.bucket_count, "Number of buckets");
   chaos.add_option("--base-port", options.layout.base_port, "First port of the cluster");
   chaos.add_option("--faults", options.fault_names, "The kinds of fault to inject")

@@ -32,10 +32,12 @@ std::vector<FaultInjector::Fault> FaultInjector::GetFaults() {
           {"kill-several", &FaultInjector::KillSeveralNodes},
           {"controller", &FaultInjector::FailControllers},
           {"etcd", &FaultInjector::FailEtcdMembers},
+          {"zone", &FaultInjector::FailZone},
           {"partition", &FaultInjector::IsolateNode},
           {"partition-servers", &FaultInjector::IsolateNodeFromServers},
           {"partition-one-way", &FaultInjector::IsolateNodeOneWay},
           {"partition-link", &FaultInjector::CutLink},
+          {"partition-zone", &FaultInjector::CutZoneLinks},
           {"partition-controller", &FaultInjector::IsolateControllers}};
 }
 
@@ -144,6 +146,26 @@ absl::Status FaultInjector::FailEtcdMembers() {
   return FailControlPlane(cluster_.manifest().etcd_members);
 }
 
+absl::Status FaultInjector::FailZone() {
+  const auto fail = random_() % 2 == 0 ? &FaultInjector::Kill : &FaultInjector::Pause;
+  return (this->*fail)(ListZoneServers(random_() % CountZones()), [this] { return Sleep(); });
+}
+
+// etcd's members dial from one address, so no filter separates them.
+absl::Status FaultInjector::CutZoneLinks() {
+  const uint32_t zone = random_() % CountZones();
+  const uint32_t other_zone_count = random_() % 2 == 0 ? 1 : CountZones() - 1;
+  Processes first = ListZoneServers(zone);
+  Processes second;
+  for (uint32_t offset = 1; offset <= other_zone_count; ++offset) {
+    std::ranges::copy(ListZoneServers((zone + offset) % CountZones()), std::back_inserter(second));
+  }
+  for (Processes* side : {&first, &second}) {
+    std::erase_if(*side, [](const auto& process) { return process.kind == ProcessKind::kEtcd; });
+  }
+  return Cut(first, second, /*is_one_way=*/false, [this] { return Sleep(); });
+}
+
 absl::Status FaultInjector::FailControlPlane(const Processes& members) {
   const Processes faulty_processes = DrawProcesses(members, 1 + random_() % members.size());
   const auto fail = random_() % 2 == 0 ? &FaultInjector::Kill : &FaultInjector::Pause;
@@ -234,6 +256,18 @@ FaultInjector::Processes FaultInjector::DrawProcesses(Processes candidates, size
   std::shuffle(candidates.begin(), candidates.end(), random_);
   candidates.resize(count);
   return candidates;
+}
+
+uint32_t FaultInjector::CountZones() const {
+  const uint32_t zone_count = cluster_.manifest().zone_count;
+  const auto node_count = static_cast<uint32_t>(cluster_.nodes().size());
+  return zone_count == 0 ? node_count : std::min(zone_count, node_count);
+}
+
+FaultInjector::Processes FaultInjector::ListZoneServers(uint32_t zone) const {
+  Processes servers = GetServersExcept({});
+  std::erase_if(servers, [&](const auto& server) { return server.id % CountZones() != zone; });
+  return servers;
 }
 
 FaultInjector::Processes FaultInjector::GetServersExcept(const Processes& excluded) const {

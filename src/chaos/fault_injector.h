@@ -50,6 +50,8 @@ class FaultInjector {
   absl::Status IsolateControllers();
   absl::Status FailControllers();
   absl::Status FailEtcdMembers();
+  absl::Status FailZone();
+  absl::Status CutZoneLinks();
 
   // Each of these holds its fault while `during` runs, then repairs it.
   absl::Status Kill(const Processes& processes, Action during);
@@ -67,6 +69,10 @@ class FaultInjector {
   absl::Status Sleep();
   Processes DrawProcesses(Processes candidates, size_t count);
   Processes DrawNode() { return DrawProcesses(cluster_.nodes(), 1); }
+  // Without zones, each node counts as one.
+  uint32_t CountZones() const;
+  // Controllers and etcd members take turns over the zones, as nodes do.
+  Processes ListZoneServers(uint32_t zone) const;
   Processes GetServersExcept(const Processes& excluded) const;
 
   LocalCluster& cluster_;

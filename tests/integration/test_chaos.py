@@ -11,10 +11,10 @@ PROCESS_FAULTS = ["kill", "pause", "empty-disk", "old-disk", "kill-several", "co
 PARTITIONS = ["partition", "partition-servers", "partition-one-way", "partition-link"]
 
 
-def run_chaos(directory, base_port, faults):
+def run_chaos(directory, base_port, faults, layout=("--nodes", 4)):
     # Each round has at least one fault, and the faults come in permutations, so each kind runs.
     result = run_pairkv(
-        *("chaos", "--json", "--dir", directory, "--base-port", base_port, "--nodes", 4),
+        *("chaos", "--json", "--dir", directory, "--base-port", base_port, *layout),
         *("--faults", ",".join(faults), "--max-fault-duration", 3),
         *("--duration", len(faults) / 8, "--round-duration", 1 / 8, "--sessions", 16),
     )
@@ -35,6 +35,13 @@ def test_partitions_keep_the_promises(tmp_path, base_port, faults):
     if subprocess.run(["unshare", "-rn", "true"], check=False).returncode != 0:
         pytest.skip("this machine does not allow network namespaces")
     run_chaos(tmp_path / "chaos", base_port, faults)
+
+
+def test_zone_faults_keep_the_promises(tmp_path, base_port):
+    if subprocess.run(["unshare", "-rn", "true"], check=False).returncode != 0:
+        pytest.skip("this machine does not allow network namespaces")
+    faults = ["zone", "partition-zone"] * 2
+    run_chaos(tmp_path / "chaos", base_port, faults, layout=("--nodes", 6, "--zones", 3))
 
 
 def test_chaos_refuses_an_existing_directory(tmp_path):
