@@ -13,6 +13,7 @@ constexpr int kMeanSampleCount = 4;
 constexpr int kRelativeDelaySampleCount = 64;
 constexpr Duration kObservationLifetime = std::chrono::seconds(1);
 constexpr Duration kRequestRateDuration = std::chrono::milliseconds(250);
+constexpr Duration kClientReportDecayDuration = std::chrono::seconds(2);  // Subtracts 1.
 constexpr Duration kPeakDecayDuration = std::chrono::seconds(8);
 constexpr double kOverloadRequestFactor = 1.5;  // Of the median node's rate.
 
@@ -236,7 +237,12 @@ void NodeScores::UpdateScores(Duration elapsed, std::vector<Duration> delays) {
     const bool was_slow = state.IsSlow();
     state.score = std::max(state.score - decrement, 0.0);
     state.is_excluded &= state.score > 0;
-    state.client_report_score = std::max(state.client_report_score - decrement, 0.0);
+    // Lost packets cause reports too, but unlike a cut path they do not cause them without a break.
+    const double report_decrement =
+        state.is_unreachable_by_clients
+            ? decrement
+            : ToSeconds(elapsed) / ToSeconds(kClientReportDecayDuration);
+    state.client_report_score = std::max(state.client_report_score - report_decrement, 0.0);
     state.is_unreachable_by_clients &= state.client_report_score > 0;
     has_changed_ |= state.IsSlow() != was_slow;
   }

@@ -111,5 +111,14 @@ TEST(PacketLossTest, RetransmittedHeartbeatsExcludeNobody) {
   EXPECT_EQ(cluster.GetControllerCounter("controller_exclusions"), 0);
 }
 
+TEST(PacketLossTest, OccasionalReportsOfClientsDemoteNobody) {
+  ModelCluster cluster;
+  for (int round = 0; round < 20; ++round) {
+    cluster.nodes[0]->agent->ReportUnreachableByClients(2);
+    cluster.simulation.RunFor(1500ms);
+  }
+  EXPECT_EQ(cluster.GetControllerCounter("controller_demotions"), 0);
+}
+
 }  // namespace
 }  // namespace pairkv::zone_fault_test
