@@ -23,7 +23,9 @@ def test_key_of_running_pair_is_readable_while_the_home_is_down(start_cluster):
     # The vote waits for the paused backup until both holders of the home are down.
     cluster.pause_node(other["backup"])
     connection = client.connection_pool.get_connection("MULTI")
-    for command in ("MULTI", "TXN.ID trade", f"INCR {home_key}", f"INCR {other_key}", "EXEC"):
+    # With a relative TTL the home decides. In a one-round commit, the client would have its vote.
+    writes = f"INCR {home_key}", f"EXPIRE {home_key} 600", f"INCR {other_key}"
+    for command in ("MULTI", f"TXN.ID {{{home_key}}}trade", *writes, "EXEC"):
         connection.send_command(*command.split())
     time.sleep(0.05)
     for role in ("backup", "primary"):
