@@ -1,11 +1,13 @@
 #include "client/one_round_attempt.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "client/operation_codec.h"
 #include "common/check.h"
 #include "protocol/relative_ttl.h"
+#include "protocol/token_record.h"
 
 namespace pairkv {
 namespace {
@@ -20,10 +22,15 @@ std::unique_ptr<OneRoundAttempt> OneRoundAttempt::TryStart(
     BucketId home, bool retries_failed_check, Time node_deadline, BucketRequest::Handler& handler) {
   Dispatcher& dispatcher = context.dispatcher;
   const bool has_token = IsTokenKey(operations[0].key);
+  // Expiry needs one time for all keys, which a single bucket has by itself.
+  const auto key_buckets = buckets.subspan(has_token ? kTokenOperationCount : 0);
+  const bool has_one_key_bucket =
+      std::ranges::adjacent_find(key_buckets, std::not_equal_to()) == key_buckets.end();
+  const auto key_operations = operations.last(key_buckets.size());
   if ((has_token && context.now() < context.one_round_token_time) ||
       dispatcher.round_trip() > context.tuning().max_one_round_latency ||
       dispatcher.HasLoad(context.options.one_round.max_load) ||
-      std::ranges::any_of(operations, DependsOnTime<Operation>)) {
+      (!has_one_key_bucket && std::ranges::any_of(key_operations, DependsOnTime<Operation>))) {
     return nullptr;
   }
   size_t value_bytes = 0;

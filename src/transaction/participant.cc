@@ -82,7 +82,7 @@ void Participant::OnPrepareRequest(const Caller& caller, Bucket& bucket, const R
             (has_token && header.home == bucket.id && operation.code != OpCode::kStoreResultRange));
   };
   if (!std::ranges::all_of(operations, is_allowed) ||
-      part.result_sources.size() > kMaxOperationCount + 2 ||
+      part.result_sources.size() > kMaxOperationCount + kTokenOperationCount ||
       (has_token && context_.node.cluster_format_version < kVersion5FormatVersion)) {
     return context_.RefuseMalformed(caller);
   }
@@ -135,15 +135,7 @@ void Participant::RunPrepare(const Job& job, Bucket& bucket, OperationSpan opera
     return context_.node.CountEvent("provisional_prepare_failures");
   }
   if (evaluation.verdict.ok() && !prepare.is_unlocked) {
-    // Once every bucket has prepared, nobody can refuse the joined results, or a key that has
-    // expired before the last evaluation. Nor does anybody choose a CommitTime.
-    const bool needs_commit_time =
-        evaluation.relative_mutations.size() > evaluation.mutations.size();
-    const size_t max_result_bytes =
-        job.result_sources.empty() ? kMaxResultBytes : kMaxDeferredResultBytes;
-    if (prepare.attempt.is_one_round() &&
-        (evaluation.body.size() > max_result_bytes / kMaxOneRoundBucketCount ||
-         evaluation.min_ttl_ms != 0 || needs_commit_time)) {
+    if (prepare.attempt.is_one_round() && !FitsOneRound(job, operations, evaluation)) {
       return SendRefusal(job, {ReplyCode::kNotApplied});
     }
     if (!bucket.state.HasRoomForResults() &&
@@ -158,6 +150,21 @@ void Participant::RunPrepare(const Job& job, Bucket& bucket, OperationSpan opera
     AppendPrepare(job, bucket, operations, evaluation, time_ms);
   }
   SendVoteWhenCommitted(job, bucket, evaluation);
+}
+
+// Once every bucket has prepared, nobody can refuse the joined results, or a key that has expired
+// before the last evaluation. Nor does anybody choose a CommitTime.
+bool Participant::FitsOneRound(const Job& job, OperationSpan operations,
+                               const Evaluation& evaluation) {
+  const size_t max_result_bytes =
+      job.result_sources.empty() ? kMaxResultBytes : kMaxDeferredResultBytes;
+  // If the other bucket has only the token, this evaluation is the time of the transaction.
+  const bool has_all_keys = job.prepare.attempt.home != job.prepare.bucket &&
+                            operations.size() + kTokenOperationCount == job.result_sources.size();
+  const bool depends_on_time = evaluation.min_ttl_ms != 0 ||
+                               evaluation.relative_mutations.size() > evaluation.mutations.size();
+  return evaluation.body.size() <= max_result_bytes / kMaxOneRoundBucketCount &&
+         (has_all_keys || !depends_on_time);
 }
 
 void Participant::ResumePrepare(const Job& job, const LockWait& wait) {

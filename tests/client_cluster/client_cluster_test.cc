@@ -157,6 +157,25 @@ TEST_F(ClientClusterTest, TokenKeepsFirstFailure) {
   EXPECT_EQ(ReadBalance("buyer"), 1);
 }
 
+TEST_F(ClientClusterTest, GeneratedTokenHasAnIssueTimeAndAResult) {
+  Transaction refund;
+  refund.Increment("refund", 5).GenerateToken(std::chrono::hours(24));
+  EXPECT_GT(refund.token_options().issue_time_ms, 0);
+  EXPECT_NE(refund.token(), Transaction().GenerateToken().token());
+  EXPECT_EQ(client_->GetTokenResult(refund.token()).error, ErrorCode::kTokenNotFound);
+  for (int count = 0; count < 2; ++count)
+    EXPECT_EQ(client_->Commit(refund).results.at(0).number, 5);
+  EXPECT_TRUE(client_->GetTokenResult(refund.token(), refund.token_options()).is_committed());
+  EXPECT_EQ(client_->GetTokenResult("").error, ErrorCode::kInvalidOperation);
+
+  const auto write = [](const std::vector<OperationResult>& /*values*/, Transaction& writes) {
+    writes.Set("refund", "0");
+  };
+  const UpdateOptions options{.token = "future", .token_options = {.issue_time_ms = INT64_MAX}};
+  EXPECT_EQ(client_->Update({"refund"}, write, options).error, ErrorCode::kIssueTimeInFuture);
+  EXPECT_EQ(ReadBalance("refund"), 5);
+}
+
 TEST_F(ClientClusterTest, UpdateLosesNoChange) {
   constexpr int kUpdateCount = 25;
   const auto move_coin = [](const std::vector<OperationResult>& values, Transaction& writes) {

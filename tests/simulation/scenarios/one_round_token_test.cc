@@ -68,6 +68,23 @@ TEST(OneRoundTokenScenario, TakesOneRoundFromFormat5On) {
   }
 }
 
+TEST(OneRoundTokenScenario, TtlsAllowOneRoundOnlyIfOneBucketHasAllKeys) {
+  Trade trade;
+  const auto execute = [&](std::vector<Operation> operations, const std::string& name) {
+    return trade.scenario.Execute(0, std::move(operations), {.token = trade.token + name});
+  };
+  const Operation lease{.code = OpCode::kSet, .key = trade.keys[1], .value = "1", .number = 900};
+  ASSERT_TRUE(execute({lease}, "a").is_committed());
+  ASSERT_TRUE(execute({MakeIncrement(trade.keys[1])}, "b").is_committed());
+  EXPECT_EQ(trade.CountOneRoundCommits(), 2);
+  ASSERT_TRUE(execute(MakeTrade({trade.keys[1], trade.keys[2]}), "c").is_committed());
+  ASSERT_TRUE(execute(MakeTrade({trade.keys[1], trade.keys[0]}), "d").is_committed());
+  EXPECT_EQ(trade.CountOneRoundCommits(), 2);
+  EXPECT_EQ(trade.scenario.Read(trade.keys[1]), "4");
+  trade.cluster.RunFor(1s);
+  EXPECT_EQ(trade.scenario.Read(trade.keys[1]), "");
+}
+
 // One bucket has committed and the other is prepared when the home asks for their votes.
 void RunRecoveryOfResults() {
   Trade trade;
