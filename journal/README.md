@@ -29,6 +29,7 @@ the present.
 - [large-nodes](large-nodes.md): stalls, process exit and image pace with 1-2M accounts per node
 - [read-confirmation](read-confirmation.md): keeping a replaced primary from answering, and why leases went
 - [old-disks](old-disks.md): recognizing a data directory that was restored from a copy
+- [operator-confirmation](operator-confirmation.md): lone disks, cold starts, copies and forks that wait for one command
 
 ## Transactions
 

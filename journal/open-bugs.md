@@ -13,11 +13,6 @@ The README has the effect of each row.
 | | **Lost data and wrong answers** | | | |
 | W11, 2.4 | A token without an issue time is resent after its retention, through a client or gateway that does not know its first send | impossible; fixed with an issue time | `test_caller_disconnected_for_the_whole_retention_pays_once` | [w11-token-applies-twice](bugs/bug-w11-token-applies-twice.md) |
 | W11 | Release 0.2.0 or earlier stored a token with a retention above the default, and a long outage precedes the upgrade or `backup recover` | fixed up to the default; format 3 stores no retention | `LongTtlSurvivesAnOutageThatAWriteFollows` | [w11-token-applies-twice](bugs/bug-w11-token-applies-twice.md), [restore-drops-extended-tokens](bugs/bug-restore-drops-extended-tokens.md) |
-| W16, 1.3 | One holder's disk is lost, and the other's is [rolled back](../docs/guarantees.md#what-cannot-be-detected) across a reboot | impossible | `test_only_disk_is_refused_after_a_rollback_and_a_reboot` | [w16-only-disk-lacks-a-write](bugs/bug-w16-only-disk-lacks-a-write.md) |
-| W6, 2.2 | Both holders are removed while they run, cut off, and their bucket is recovered by force | impossible | `test_replaced_pair_serves_nothing_after_a_forced_recovery` | [w6-down-taken-for-lost](bugs/bug-w6-down-taken-for-lost.md) |
-| W7, 1.6 | `backup recover` gets only devices that were rolled back, or old copies beside a stale original | impossible | `test_recover_doubts_an_old_copy_beside_a_stale_original`, `test_recover_doubts_directories_that_were_rolled_back_in_place` | [w7-recover-proves-stale-buckets](bugs/bug-w7-recover-proves-stale-buckets.md) |
-| W15, 1.4 | etcd is restored, and only nodes that missed everything since its snapshot start | impossible | `test_restored_etcd_is_detected_by_nodes_that_missed_the_later_history` | [w15-etcd-goes-backwards](bugs/bug-w15-etcd-goes-backwards.md) |
-| 2.6, 2.8 | A client reaches only a copied node at an original address, or a copied etcd member is started by hand | impossible | `test_gateway_that_reaches_no_original_node_writes_nothing_to_a_copy`, `test_copied_etcd_member_does_not_know_the_original` | [2-6-copied-node-address](bugs/bug-2-6-copied-node-address.md), [w15-etcd-goes-backwards](bugs/bug-w15-etcd-goes-backwards.md) |
 | X19 | `SCAN` runs beside a transaction | impossible for a whole iteration; an atomic page is not built | `test_scan_returns_no_part_of_a_transaction` | [x19-dbsize-is-no-snapshot](bugs/bug-x19-dbsize-is-no-snapshot.md) |
 | | **Crashes** | | | |
 | new | A node of a few hundred MiB gets hundreds of large writes beside a paused backup, or many token results of over 10 MB | **open**; one attempt failed | `test_burst_of_overwrites_ends_no_full_node` | [burst-of-writes-exhausts-memory](bugs/bug-burst-of-writes-exhausts-memory.md), [stored-results-exhaust-memory](bugs/bug-stored-results-exhaust-memory.md) |
@@ -26,8 +21,7 @@ The README has the effect of each row.
 | R3 | After an interrupted `cluster restart`, its node is drained without that host's `--dir` | **partly fixed, fix left to try** | None | [unsafe-deployment-defaults](bugs/bug-unsafe-deployment-defaults.md) |
 | U11, 3.11 | A bucket cannot serve | impossible for a commit in doubt; three other cases not built | `test_key_of_running_pair_is_readable_while_the_home_is_down` | [u11-keys-locked-while-home-is-down](bugs/bug-u11-keys-locked-while-home-is-down.md) |
 | regression (G22) | During a failover, a hash or string above 1 MiB is changed in part, or thousands of smaller ones are; or over 2 MiB of writes were in flight | the price of 1.5; two attempts failed | `PartialWriteWaitsForNoImage` | [preimages-fill-suffix](bugs/bug-preimages-fill-suffix.md), [recovery-invents-value](bugs/bug-recovery-invents-value.md) |
-| X20, 3.12 | A holder restarts after a power loss while its partner is down | impossible | `test_rebooted_holder_serves_while_its_partner_stays_down` | [x20-intact-copy-waits](bugs/bug-x20-intact-copy-waits.md) |
-| G26 | In a restart of the whole cluster, one disk is lost and another node stays down | the price of W15 | `IntactHolderNeedsNoUnrelatedNodeAfterARestart` | [w15-etcd-goes-backwards](bugs/bug-w15-etcd-goes-backwards.md) |
+| X20, 3.12, G26 | After a power loss, a node stays down or has lost its disk | by design: one command ends the wait | None | [operator-confirmation](operator-confirmation.md) |
 | regression | A cut-off process outlives a restart of all others, and is replaced only then | partly fixed; the rest equals a copied cluster | `test_gateway_leaves_a_process_that_was_replaced_after_a_cluster_restart` | [stale-process-blocks-clients](bugs/bug-stale-process-blocks-clients.md) |
 | new | A group of nodes reaches the controller, but no other node | partly fixed; a relay is not built | `PairThatReachesNoOtherNodeCommitsTrades` | [pair-of-demoted-nodes](bugs/bug-pair-of-demoted-nodes.md) |
 | 3.6 | A node's data path is slow, but its heartbeats are prompt | attempted: it excluded healthy nodes | `NodeWithSlowAcknowledgementsAndPromptHeartbeatsIsReplaced` | [3-6-and-3-17-undetected-faults](bugs/bug-3-6-and-3-17-undetected-faults.md) |
@@ -50,6 +44,9 @@ The README has the effect of each row.
 | K13 | `backup recover` gets only copies, or the disks of a crashed cluster of 0.2.0 | the price of W7 | `test_recover_proves_current_copies_of_all_directories`, `test_recover_proves_a_crashed_cluster_of_format_3` | [w7-recover-proves-stale-buckets](bugs/bug-w7-recover-proves-stale-buckets.md) |
 
 ## Fixed
+
+The last cases of W6, W7, W15, W16 and 2.6 now [wait for the operator](operator-confirmation.md), or report their time. 2.8, a copied
+etcd member that is started by hand, is [outside the failure model](../docs/guarantees.md#outside-the-failure-model).
 
 Apart from the cases above: W1-W20, C1-C10, U1-U10 and P1-P6; the entries 1.1, 1.2, 1.4-1.6, 1.8, 1.9, 2.1, 2.4-2.6, 3.1, 3.3,
 3.4 (wrong verdicts), 3.5, 3.12, 3.13, 4.2, 5.6, 5.7, 6.1 and 6.10; and X20, X22 and X25. 3.3, 3.4 and X25 were shown only in simulation.

@@ -1,5 +1,7 @@
 # 2.6: a copied node at the original's address answered for the original
 
+[A later design](../operator-confirmation.md) replaces what this entry says of the remaining cases, and their expected failures.
+
 Known from [the work on copied clusters](../copied-cluster.md), and first left open for lack of time. Fixed for every
 client that still reaches a process of the original.
 

@@ -1,5 +1,7 @@
 # W15: after etcd went backwards, an old pair served
 
+[A later design](../operator-confirmation.md) replaces what this entry says of the remaining cases, and their expected failures.
+
 **Found by** the design of the store (1.4), and shown by an independent test of the operator's tools,
 which also found the second part.
 

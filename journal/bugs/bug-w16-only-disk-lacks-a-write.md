@@ -1,5 +1,7 @@
 # W16: the only surviving disk serves without an acknowledged write
 
+[A later design](../operator-confirmation.md) replaces what this entry says of the remaining cases, and their expected failures.
+
 Fixed while the machine has not restarted. One case remains, and no fix for it is known.
 
 ## Who found it, and how it showed

@@ -1,5 +1,7 @@
 # W6: destructive commands took a node that was down for lost
 
+[A later design](../operator-confirmation.md) replaces what this entry says of the remaining cases, and their expected failures.
+
 **Found by** an independent test of the operator's tools, and a test of its leads. Case 2 was a
 documented limit (2.2).
 

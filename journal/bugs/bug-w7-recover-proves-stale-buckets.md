@@ -1,5 +1,7 @@
 # W7: `backup recover` called stale buckets proven
 
+[A later design](../operator-confirmation.md) replaces what this entry says of the remaining cases, and their expected failures.
+
 Found by an independent test of backups. The project's own records had two of the cases (1.6, 1.9).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # X20, 3.12: a bucket with an intact copy refused until an operator acted
 
+[A later design](../operator-confirmation.md) replaces what this entry says of the remaining cases, and their expected failures.
+
 **Fixed** unless the holder's machine has restarted without a clean stop. That case has no safe fix.
 
 **Found by** a comparison of the documents. One said that with B and C down the bucket serves when either returns. The other, like

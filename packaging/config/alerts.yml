@@ -15,6 +15,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} buckets wait for nodes that are down. Bring those nodes back."
+      - alert: PairkvConfirmationNeeded
+        expr: max by (cluster) (pairkv_cluster_pending_confirmations) > 0
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "The cluster waits for an operator. `pairkv status` names the command."
       - alert: PairkvBucketsOnOneCopy
         expr: sum by (cluster) (pairkv_cluster_buckets{state=~"one_copy|copying"}) > 0
         for: 30s

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <optional>
 
 #include "absl/container/btree_map.h"
 #include "agent/controller_monitor.h"
@@ -18,6 +19,8 @@ using namespace std::chrono_literals;
 using control::BucketReport;
 
 constexpr Duration kMinReconnectDelay = 20ms;
+// Every link to a running controller has connected after this long.
+constexpr Duration kConnectTimeout = ControlAgent::kMaxReconnectDelay + 100ms;
 constexpr Duration kReportRepeatInterval = 1s;
 constexpr Duration kIdleProbeInterval = 500ms;
 constexpr Duration kWarningInterval = 10s;
@@ -42,7 +45,11 @@ class Agent final : public ControlAgent, private ControllerMonitor::Delegate {
         delegate_(delegate),
         process_id_(runtime.GenerateRandom() | 1U),
         cluster_id_(options_.disk_cluster_id),
-        flush_timer_(runtime, [this] { Flush(); }) {
+        flush_timer_(runtime, [this] { Flush(); }),
+        join_timer_(runtime, [this] {
+          has_join_timed_out_ = true;
+          JoinCluster();
+        }) {
     for (const std::string& address : options_.controller_addresses) {
       links_.push_back(std::make_unique<Link>(*this, address));
     }
@@ -128,10 +135,14 @@ class Agent final : public ControlAgent, private ControllerMonitor::Delegate {
     // Only output reveals that the controller has closed its end during a partition.
     void ProbeIfIdle() {
       probe_timer.Start(kIdleProbeInterval);
-      if (std::exchange(has_traffic, false) || !channel || !channel->is_open()) return;
+      if (std::exchange(has_traffic, false) || !IsOpen()) return;
       has_traffic = true;
       agent.Send(*this, {});
     }
+
+    bool IsOpen() const { return channel && channel->is_open(); }
+    // A handshake has none before the controller has read the store, and none in release 0.2.1.
+    ClusterId GetClusterId() const { return IsOpen() ? channel->remote().cluster_id : 0; }
 
     void Connect() {
       if (agent.is_rejected_) return;
@@ -146,10 +157,13 @@ class Agent final : public ControlAgent, private ControllerMonitor::Delegate {
       channel.reset();
       is_welcomed = false;
       if (agent.announcing_link_ == this) agent.controller_monitor_.RecordDisconnect();
+      announcement.reset();
       const Duration jitter(agent.runtime_.GenerateRandom() % reconnect_delay.count());
       reconnect_timer.Start((reconnect_delay + jitter) / 2);
       reconnect_delay = std::min(2 * reconnect_delay, kMaxReconnectDelay);
     }
+
+    void OnOpen(Channel& /*channel*/) override { agent.JoinClusterOrWait(); }
 
     bool OnMessage(Channel& /*channel*/, MessageType type, std::string_view payload) override {
       has_traffic = true;
@@ -170,6 +184,7 @@ class Agent final : public ControlAgent, private ControllerMonitor::Delegate {
     std::string address;
     std::unique_ptr<Channel> channel;
     bool is_welcomed = false;
+    std::optional<control::Announcement> announcement;  // Until a registration answers it.
     Time next_repeat_time{};
     MemoryUsage reported_memory;
     Time memory_report_time{};
@@ -193,11 +208,12 @@ class Agent final : public ControlAgent, private ControllerMonitor::Delegate {
     if (message.has_announcement()) {
       announcing_link_ = &link;
       controller_monitor_.RecordAnnouncement();
-      SendRegistration(link, message.announcement());
+      HandleAnnouncement(link, message.announcement());
     }
     if (message.is_ping()) {
       controller_monitor_.RecordPing(std::chrono::milliseconds(message.ping_interval_ms()));
     }
+    if (!message.wait_reason().empty()) spdlog::warn("{}", message.wait_reason());
     if (message.has_rejection()) {
       is_duplicate_ |= message.is_duplicate();
       HandleRejection(link, DecodeResult(message.rejection()));
@@ -243,6 +259,58 @@ class Agent final : public ControlAgent, private ControllerMonitor::Delegate {
       Send(link, std::move(reply));
     }
     return true;
+  }
+
+  // A node without data would join any cluster, so it first compares the IDs of all controllers.
+  void HandleAnnouncement(Link& link, const control::Announcement& announcement) {
+    link.announcement = announcement;
+    JoinClusterOrWait();
+  }
+
+  void JoinClusterOrWait() {
+    const auto has_announcement = [](const auto& link) { return link->announcement.has_value(); };
+    if (!join_timer_.is_running() && std::ranges::none_of(links_, has_announcement)) return;
+    if (cluster_id_ != 0 || !options_.waits_for_all_controllers || has_join_timed_out_ ||
+        std::ranges::all_of(links_, &Link::GetClusterId)) {
+      return JoinCluster();
+    }
+    join_timer_.Start(kConnectTimeout);
+    for (const auto& link : links_) {
+      if (!link->IsOpen() || link->GetClusterId() != 0) continue;
+      link->reconnect_delay = kMinReconnectDelay;
+      link->Disconnect();  // The next handshake may have the ID.
+    }
+  }
+
+  void JoinCluster() {
+    join_timer_.Stop();
+    if (cluster_id_ == 0 && !DoControllersAgree()) {
+      has_join_timed_out_ = false;
+      for (const auto& link : links_) link->Disconnect();
+      return;
+    }
+    for (const auto& link : links_) {
+      if (const auto announcement = std::exchange(link->announcement, std::nullopt)) {
+        SendRegistration(*link, *announcement);
+      }
+    }
+  }
+
+  bool DoControllersAgree() {
+    absl::btree_map<ClusterId, std::string> addresses;
+    for (const auto& link : links_) {
+      if (link->GetClusterId() != 0) addresses[link->GetClusterId()] = link->address;
+    }
+    if (addresses.size() <= 1) return true;
+    if (IsWarningDue()) {
+      const auto& [first_id, first_address] = *addresses.begin();
+      const auto& [second_id, second_address] = *addresses.rbegin();
+      spdlog::error(
+          "node {} joins no cluster, because controller {} has cluster ID {:016x}, and controller "
+          "{} has {:016x}; give all controllers the same --etcd and --etcd-prefix",
+          options_.node, first_address, first_id, second_address, second_id);
+    }
+    return false;
   }
 
   void SendRegistration(Link& link, const control::Announcement& announcement) {
@@ -318,9 +386,14 @@ class Agent final : public ControlAgent, private ControllerMonitor::Delegate {
     delegate_.OnRejected(reason);
   }
 
-  void LogRefusal(const std::string& address, const absl::Status& reason) {
-    if (runtime_.GetTime() < next_warning_time_) return;
+  bool IsWarningDue() {
+    if (runtime_.GetTime() < next_warning_time_) return false;
     next_warning_time_ = runtime_.GetTime() + kWarningInterval;
+    return true;
+  }
+
+  void LogRefusal(const std::string& address, const absl::Status& reason) {
+    if (!IsWarningDue()) return;
     spdlog::warn("controller {} refused node {}: {}", address, options_.node, reason.ToString());
   }
 
@@ -440,6 +513,7 @@ class Agent final : public ControlAgent, private ControllerMonitor::Delegate {
   uint32_t incarnation_tag_ = 0;
   bool is_rejected_ = false;
   bool is_duplicate_ = false;
+  bool has_join_timed_out_ = false;
   uint64_t liveness_request_ = 0;
   Callback on_liveness_confirmed_;
   ClusterFormat format_;
@@ -452,6 +526,7 @@ class Agent final : public ControlAgent, private ControllerMonitor::Delegate {
   Time copy_queue_end_time_{};
   std::vector<std::unique_ptr<Link>> links_;
   Timer flush_timer_;
+  Timer join_timer_;
   const Link* announcing_link_ = nullptr;  // Of the last announcement.
   ControllerMonitor controller_monitor_{runtime_, *this};
   Timer loss_timer_{runtime_, [this] { ReportControllerLoss(); }};

@@ -31,6 +31,9 @@ struct AgentOptions {
   std::string machine_id;  // See Registration in control.proto.
   uint32_t disk_incarnation_tag = 0;
   std::string zone;
+  // Whether a node without data waits briefly for the controllers that it has not reached, to
+  // compare their cluster IDs. Only a simulation with one configuration store turns it off.
+  bool waits_for_all_controllers = true;
 };
 
 struct DiskHealth {

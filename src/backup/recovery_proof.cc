@@ -30,7 +30,15 @@ void RecoveryProof::AddDisk(const RecoveredLog& log, DiskEvidence evidence) {
     copied_nodes_.push_back(identity.node);
   }
   const LogEnd& clean_stop = evidence.origin.clean_stop;
+  // A copy may have the time at which it was made as its modification time.
+  int64_t& end_time_ms = end_unix_times_ms_[identity.node];
+  if (has_map && stored.files_id == evidence.origin.files_id) {
+    end_time_ms = evidence.log_modification_unix_time_ms;
+  }
   if (clean_stop.incarnation >= identity.incarnation) {
+    if (evidence.origin.clean_stop_unix_time_ms != 0) {
+      end_time_ms = evidence.origin.clean_stop_unix_time_ms;
+    }
     if (log.end_position < clean_stop.position) {
       defects_[identity.node] = "its log ends before its last clean stop or sync";
     }
@@ -65,6 +73,16 @@ void RecoveryProof::FindDefects(size_t node_count) {
     }
   }
   defective_disk_count_ = defects_.size() + node_count - std::min(node_count, known_node_count);
+}
+
+// A write is missing only if both of its disks end before it, so the second earliest end counts.
+int64_t RecoveryProof::GetCompleteUnixTimeMs() const {
+  std::vector<int64_t> times_ms(defective_disk_count_);
+  for (const auto& [node, time_ms] : end_unix_times_ms_) {
+    if (!defects_.contains(node)) times_ms.push_back(time_ms);
+  }
+  std::ranges::sort(times_ms);
+  return times_ms.size() < 2 ? 0 : times_ms[1];
 }
 
 // A node that has restarted may have done so with an old or empty disk, and a removed one may

@@ -18,6 +18,7 @@ namespace pairkv {
 struct DiskEvidence {
   DiskOrigin origin;
   std::optional<StoredMap> stored_map;
+  int64_t log_modification_unix_time_ms = 0;
 };
 
 // The copies of one bucket on all disks.
@@ -40,6 +41,9 @@ class RecoveryProof {
   const std::map<NodeId, std::string_view>& defects() const { return defects_; }
   // Returns "" if the copy of `bucket` with the greatest position has every acknowledged write.
   std::string ExplainDoubt(BucketId bucket, const CopyCounts& counts) const;
+  // Returns the time up to which the buckets without a doubt have every acknowledged write, by the
+  // nodes' clocks, or 0 if it is not known. No disk shows whether the cluster has run since.
+  int64_t GetCompleteUnixTimeMs() const;
 
  private:
   void AddProcess(const TaggedMember& process);
@@ -48,6 +52,7 @@ class RecoveryProof {
 
   std::map<NodeId, Incarnation> log_incarnations_;
   std::map<NodeId, std::string_view> defects_;
+  std::map<NodeId, int64_t> end_unix_times_ms_;  // When each disk was last in use; 0 if unknown.
   size_t defective_disk_count_ = 0;  // Includes the missing disks of nodes that no map lists.
   bool has_map_of_every_disk_ = true;
   std::vector<NodeId> copied_nodes_;  // They have not run in their directories.

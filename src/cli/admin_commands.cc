@@ -116,10 +116,14 @@ absl::Status RunRecoverBucket(const AdminFlags& flags) {
   if (!flags.recover_all) return PrintSuccess(flags, message);
   PAIRKV_TRY_VALUE(status, session.GetStatus());
   if (status.waiting_bucket_count == 0) return PrintSuccess(flags, message);
-  const std::string refusal = fmt::format(
-      "{} buckets are not known to be lost, and were not recovered: they wait for node {}. Start "
-      "each such node, or remove it if it has stopped for good",
-      status.waiting_bucket_count, fmt::join(status.awaited_nodes, ", node "));
+  std::string refusal = fmt::format("{} buckets are not known to be lost, and were not recovered",
+                                    status.waiting_bucket_count);
+  if (!status.awaited_nodes.empty()) {
+    refusal += fmt::format(
+        ": they wait for node {}. Start each such node, or remove it if it has stopped for good",
+        fmt::join(status.awaited_nodes, ", node "));
+  }
+  if (!status.confirmations.empty()) refusal += "; " + FormatConfirmations(status.confirmations);
   if (recovered.empty()) return absl::FailedPreconditionError(refusal);
   return PrintSuccess(flags, fmt::format("{}. {}", message, refusal));
 }
@@ -129,6 +133,7 @@ absl::Status RunRecoverBucket(const AdminFlags& flags) {
 void AddAdminCommands(CLI::App& app, int& exit_code) {
   CLI::App& admin = *app.add_subcommand("admin", "Change the membership of a running cluster");
   admin.require_subcommand(1);
+  AddConfirmCommands(admin, exit_code);
   const auto add_command = [&](const char* name, const char* help, auto run) {
     CLI::App& command = *admin.add_subcommand(name, help);
     AdminFlags& flags = BindCommand<AdminFlags>(command, exit_code, run);

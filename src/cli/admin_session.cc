@@ -16,10 +16,26 @@ const NodeSummary* FindNodeSummary(const ClusterStatus& status, NodeId node) {
   return nullptr;
 }
 
-absl::StatusOr<AdminSession> AdminSession::Connect(const ConnectionOptions& options) {
+absl::Status CheckNoConfirmationPending(const std::string& directory) {
+  constexpr Duration kStatusTimeout = std::chrono::milliseconds(200);
+  absl::StatusOr<AdminSession> session =
+      AdminSession::Connect({.directory = directory}, kStatusTimeout);
+  const absl::StatusOr<ClusterStatus> status =
+      session.ok() ? session->GetStatus() : session.status();
+  if (!status.ok() || status->confirmations.empty()) return absl::OkStatus();
+  const bool is_final =
+      status->awaited_nodes.empty() || status->confirmations.back().kind >= Confirmation::kMove;
+  return {is_final ? absl::StatusCode::kCancelled : absl::StatusCode::kUnavailable,
+          FormatConfirmations(status->confirmations)};
+}
+
+absl::StatusOr<AdminSession> AdminSession::Connect(const ConnectionOptions& options,
+                                                   Duration timeout) {
   PAIRKV_TRY_VALUE(probe, ClusterProbe::Connect(options));
   PAIRKV_TRY_VALUE(controllers, probe.FindControllers());
-  AdminOptions admin{.controller_addresses = controllers, .password = probe.settings().password};
+  AdminOptions admin{.controller_addresses = controllers,
+                     .password = probe.settings().password,
+                     .timeout = timeout};
   return AdminSession(std::move(probe), std::move(admin));
 }
 
@@ -44,6 +60,10 @@ absl::Status AdminSession::CheckZoneSafeToStop(const std::string& zone) {
         fmt::format("zone {} is not safe to stop: {}", zone, summary.loss_problem));
   }
   return absl::NotFoundError(fmt::format("no node is in zone {}", zone));
+}
+
+absl::Status AdminSession::Confirm(Confirmation kind) {
+  return probe_.Await<absl::Status>([&](auto done) { admin_->Confirm(kind, std::move(done)); });
 }
 
 absl::Status AdminSession::DrainNode(NodeId node, Duration timeout) {

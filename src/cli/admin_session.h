@@ -14,7 +14,8 @@ class AdminSession {
  public:
   using Command = void (AdminClient::*)(uint32_t, AdminClient::CommandCallback);
 
-  static absl::StatusOr<AdminSession> Connect(const ConnectionOptions& options);
+  static absl::StatusOr<AdminSession> Connect(const ConnectionOptions& options,
+                                              Duration timeout = AdminOptions().timeout);
 
   absl::StatusOr<ClusterStatus> GetStatus();
   // Runs `command` on the node or bucket `id`.
@@ -22,6 +23,7 @@ class AdminSession {
 
   // Succeeds if every bucket would serve without the nodes of `zone`.
   absl::Status CheckZoneSafeToStop(const std::string& zone);
+  absl::Status Confirm(Confirmation kind);
 
   // Starts a drain, and waits until `node` holds no bucket. After a timeout the drain continues.
   absl::Status DrainNode(NodeId node, Duration timeout);
@@ -42,6 +44,9 @@ class AdminSession {
   ClusterProbe probe_;
   std::unique_ptr<AdminClient> admin_;
 };
+
+// The LocalCluster::OperatorCheck of the cluster directory `directory`.
+absl::Status CheckNoConfirmationPending(const std::string& directory);
 
 // Returns null if `status` has no such node.
 const NodeSummary* FindNodeSummary(const ClusterStatus& status, NodeId node);

@@ -33,10 +33,6 @@ struct FileFlags {
   std::string output_file;  // export
 };
 
-std::string FormatTime(int64_t unix_time_ms) {
-  return fmt::format("{:%Y-%m-%dT%H:%M:%SZ}", fmt::gmtime(unix_time_ms / 1000));
-}
-
 std::string_view GetStateName(BackupState state) {
   if (state == BackupState::kComplete) return "complete";
   return state == BackupState::kIncomplete ? "incomplete" : "damaged";
@@ -245,6 +241,10 @@ absl::StatusOr<BackupReader> OpenSelectedBackup(BackupStorage& storage,
         storage.GetPath(), newest));
   }
   return BackupReader::Open(storage, selection.number);
+}
+
+std::string FormatTime(int64_t unix_time_ms) {
+  return fmt::format("{:%Y-%m-%dT%H:%M:%SZ}", fmt::gmtime(unix_time_ms / 1000));
 }
 
 std::string DescribeBackup(const BackupManifest& manifest) {

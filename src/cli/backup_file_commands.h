@@ -27,6 +27,7 @@ std::string FormatRecoveryMarkerName(BackupNumber number);
 absl::StatusOr<BackupReader> OpenSelectedBackup(BackupStorage& storage,
                                                 const BackupSelection& selection);
 
+std::string FormatTime(int64_t unix_time_ms);
 std::string DescribeBackup(const BackupManifest& manifest);
 nlohmann::ordered_json ConvertBackupToJson(const BackupManifest& manifest);
 // `details` are added to the JSON form.

@@ -62,6 +62,21 @@ absl::StatusOr<std::string> CreateRecoveryMarker(const std::string& directory) {
   return name;
 }
 
+void PrintRecoveredBackup(const BackupResult& result, int64_t complete_unix_time_ms,
+                          const ProgressPrinter& printer, bool prints_json) {
+  nlohmann::ordered_json time;
+  if (complete_unix_time_ms != 0) time = FormatTime(complete_unix_time_ms);
+  PrintNewBackup(result, printer, prints_json, {{"complete_until", time}});
+  if (prints_json) return;
+  if (time.is_null())
+    return fmt::print("The disks do not show up to which time it has all writes\n");
+  fmt::print(
+      "Its buckets{} are complete up to {}. If the cluster ran after that time, check that "
+      "the directories are the current ones\n",
+      result.manifest.unproven_buckets.empty() ? "" : ", apart from those named below,",
+      time.get<std::string>());
+}
+
 absl::Status RunRecover(const RecoverFlags& given_flags) {
   RecoverFlags flags = given_flags;
   PAIRKV_TRY_VALUE(marker_name, CreateRecoveryMarker(flags.backup_directory));
@@ -87,7 +102,8 @@ absl::Status RunRecover(const RecoverFlags& given_flags) {
   PAIRKV_TRY_VALUE(writer, BackupWriter::Open(*storage, /*is_full=*/true));
   DiskRecovery recovery(*loop, *writer);
   for (const auto& [directory, disk] : disks) {
-    DiskEvidence evidence{InspectDiskOrigin(directory), ReadStoredMap(directory)};
+    DiskEvidence evidence{InspectDiskOrigin(directory), ReadStoredMap(directory),
+                          ReadLogModificationTimeMs(directory)};
     PAIRKV_TRY_VALUE(summary, recovery.ReadDisk(*disk, directory, std::move(evidence)));
     if (summary.node == kNoNode) {
       fmt::print(stderr, "warning: {} has no log, or a damaged one\n", directory);
@@ -100,7 +116,8 @@ absl::Status RunRecover(const RecoverFlags& given_flags) {
   for (const auto& [node, defect] : recovery.proof().defects()) {
     fmt::print(stderr, "warning: the disk of node {} may lack writes: {}\n", node, defect);
   }
-  PrintNewBackup(result, printer, flags.prints_json, nlohmann::ordered_json::object());
+  PrintRecoveredBackup(result, recovery.proof().GetCompleteUnixTimeMs(), printer,
+                       flags.prints_json);
   PrintUnprovenBuckets(result.manifest);
   if (result.manifest.unproven_buckets.empty()) return absl::OkStatus();
   return absl::DataLossError(fmt::format(

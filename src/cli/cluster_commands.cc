@@ -1,6 +1,7 @@
 // `pairkv cluster ...`: commands for the processes of one cluster directory.
 #include <fmt/format.h>
 
+#include "cli/admin_session.h"
 #include "cli/commands.h"
 #include "cli/maintenance.h"
 #include "cluster/cluster_probe.h"
@@ -52,7 +53,9 @@ absl::Status RunUp(const ClusterFlags& flags) {
                           : LocalCluster::Create(flags.directory, flags.node_count, flags.layout));
   const ClusterManifest& manifest = cluster.manifest();
   if (exists) PAIRKV_TRY(CheckReopenFlags(flags, manifest));
-  PAIRKV_TRY(cluster.Up(flags.GetTimeout()));
+  PAIRKV_TRY(cluster.Up(flags.GetTimeout(), [&] {
+    return exists ? CheckNoConfirmationPending(flags.directory) : absl::OkStatus();
+  }));
   fmt::print("{} nodes {} in {}\n", manifest.nodes.size(),
              flags.timeout_seconds > 0 ? "serve" : "are starting", cluster.directory().string());
   if (!manifest.nodes.empty()) {

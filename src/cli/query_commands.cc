@@ -156,7 +156,9 @@ absl::Status RunVerifyCopies(const QueryFlags& flags) {
 
 void AddQueryCommands(CLI::App& app, int& exit_code) {
   CLI::App& status = *app.add_subcommand("status", "Show the state of the cluster");
-  AddConnectionOptions(status, BindCommand(status, exit_code, RunStatus).connection);
+  QueryFlags& status_flags = BindCommand(status, exit_code, RunStatus);
+  AddConnectionOptions(status, status_flags.connection);
+  AddControllersOption(status, status_flags.connection);
 
   CLI::App& locate = *app.add_subcommand("locate", "Show the bucket and the nodes of a key");
   QueryFlags& locate_flags = BindCommand(locate, exit_code, RunLocate);

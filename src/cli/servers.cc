@@ -168,7 +168,7 @@ absl::Status RunNode(const NodeFlags& flags) {
   PAIRKV_TRY_VALUE(disk, loop->OpenDisk(flags.data_directory));
   PAIRKV_TRY_VALUE(disk_origin, LoadDiskOrigin(flags.data_directory));
   options.disk_origin = disk_origin;
-  SyncedEndFile synced_end;
+  SyncedEndFile synced_end(*loop);
   if (const absl::Status status = synced_end.Open(flags.data_directory, disk_origin.files_id);
       !status.ok()) {
     spdlog::warn("a rollback of this node's disk may go undetected: {}", status.ToString());
@@ -204,8 +204,9 @@ absl::Status RunNode(const NodeFlags& flags) {
   const bool is_registered = node->GetStatus().member.incarnation != 0;
   if (!is_registered && !fatal_error.ok()) return fatal_error;
   const absl::Status status =
-      is_registered ? RecordCleanStop(flags.data_directory, node->GetLogEnd())
-                    : RecordUnregisteredStop(flags.data_directory, disk_origin, node->GetLogEnd());
+      is_registered
+          ? RecordCleanStop(flags.data_directory, node->GetLogEnd(), loop->GetUnixTimeMs())
+          : RecordUnregisteredStop(flags.data_directory, disk_origin, node->GetLogEnd());
   if (!status.ok()) {
     fatal_error.Update(
         {status.code(), fmt::format("this stop counts as a crash: {}", status.ToString())});

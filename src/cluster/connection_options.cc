@@ -28,8 +28,18 @@ void AddConnectionOptions(CLI::App& command, ConnectionOptions& options) {
   command.add_flag("--json", options.print_json, "Print the result as JSON");
 }
 
+void AddControllersOption(CLI::App& command, ConnectionOptions& options) {
+  command
+      .add_option("--controllers", options.controllers,
+                  "HOST:PORT of the controllers, comma-separated; for when no node has registered")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->excludes("--dir");
+}
+
 absl::StatusOr<ConnectionSettings> ResolveConnection(const ConnectionOptions& options) {
   ConnectionSettings settings{.seed_addresses = options.seeds, .tls = options.tls};
+  settings.controller_addresses = options.controllers;
   std::string password_file = options.password_file;
   if (!options.directory.empty()) {
     PAIRKV_TRY_VALUE(manifest, LoadManifest(options.directory));
@@ -38,7 +48,7 @@ absl::StatusOr<ConnectionSettings> ResolveConnection(const ConnectionOptions& op
     settings.controller_addresses = std::move(endpoints.controller_addresses);
     if (password_file.empty()) password_file = manifest.GetNodeSetting("admin-password-file");
     if (settings.tls.ca_file.empty()) settings.tls.ca_file = manifest.GetNodeSetting("tls-ca-file");
-  } else if (settings.seed_addresses.empty()) {
+  } else if (settings.seed_addresses.empty() && settings.controller_addresses.empty()) {
     return absl::InvalidArgumentError("--dir or --seeds is required");
   }
   PAIRKV_TRY_VALUE(password, ReadPasswordFile(password_file));

@@ -16,11 +16,12 @@ namespace pairkv {
 
 // As typed by the user.
 struct ConnectionOptions {
-  std::string directory;           // --dir; empty if --seeds was given.
-  std::vector<std::string> seeds;  // --seeds
-  std::string password_file;       // --password-file
-  TlsOptions tls;                  // --tls-ca-file
-  bool print_json = false;         // --json
+  std::string directory;                 // --dir; empty if --seeds was given.
+  std::vector<std::string> seeds;        // --seeds
+  std::string password_file;             // --password-file
+  TlsOptions tls;                        // --tls-ca-file
+  bool print_json = false;               // --json
+  std::vector<std::string> controllers;  // --controllers
 };
 
 // For EventLoopOptions and ClientCoreOptions.
@@ -28,11 +29,13 @@ struct ConnectionSettings {
   std::vector<std::string> seed_addresses;
   std::string password;
   TlsOptions tls;
-  std::vector<std::string> controller_addresses;  // Only known with a directory.
+  std::vector<std::string> controller_addresses;  // Only known with --dir or --controllers.
 };
 
 // `options` must outlive `command`.
 void AddConnectionOptions(CLI::App& command, ConnectionOptions& options);
+// Follows AddConnectionOptions, for a command that needs no node.
+void AddControllersOption(CLI::App& command, ConnectionOptions& options);
 
 // Reads the password file. With a directory, ListEndpoints supplies the addresses, and
 // cluster.json the defaults for the password file (the admin's) and the CA file.

@@ -204,15 +204,25 @@ absl::Status LocalCluster::StopRecords(const std::vector<ProcessRecord>& records
   return status;
 }
 
-absl::Status LocalCluster::Up(Duration timeout) {
+absl::Status LocalCluster::Up(Duration timeout, const OperatorCheck& check_operator) {
   std::vector<ProcessRecord> started;
   absl::Status status = StartMissing(started);
   if (status.ok() && timeout > Duration::zero()) {
-    status = WaitUntilServing(timeout);
+    status = WaitUntilServing(timeout, check_operator);
     if (status.ok()) PAIRKV_TRY(ForgetRemovedNodes());
   }
   // The update records which etcd members have data.
   if (status.ok()) return Update(absl::OkStatus);
+  if (check_operator && absl::IsDeadlineExceeded(status)) {
+    if (const absl::Status wait = check_operator(); !wait.ok()) {
+      status = absl::CancelledError(wait.message());
+    }
+  }
+  if (absl::IsCancelled(status)) {
+    PAIRKV_TRY(Update(absl::OkStatus));
+    return absl::CancelledError(
+        fmt::format("the processes keep running: {}", std::string(status.message())));
+  }
   if (absl::IsDeadlineExceeded(status)) {
     absl::StatusOr<ClusterProbe> probe = ClusterProbe::Connect({.directory = directory_});
     if (probe.ok() && CheckAllBucketsServe(*probe, {}).ok()) {
@@ -243,7 +253,8 @@ absl::Status LocalCluster::Down() {
   return StopRecords(manifest_.ListAllRecords());
 }
 
-absl::Status LocalCluster::WaitUntilServing(Duration timeout) const {
+absl::Status LocalCluster::WaitUntilServing(Duration timeout,
+                                            const OperatorCheck& check_operator) const {
   std::vector<ProcessRecord> running = manifest_.ListAllRecords();
   std::erase_if(running, [](const ProcessRecord& record) { return record.identity.pid == 0; });
   absl::StatusOr<ClusterProbe> probe = ClusterProbe::Connect({.directory = directory_});
@@ -255,7 +266,10 @@ absl::Status LocalCluster::WaitUntilServing(Duration timeout) const {
       if (record.kind == ProcessKind::kNode)
         addresses.push_back(manifest_.FormatAddress(record.port));
     }
-    return CheckAllBucketsServe(*probe, addresses);
+    absl::Status status = CheckAllBucketsServe(*probe, addresses);
+    if (status.ok() || !check_operator) return status;
+    absl::Status wait = check_operator();
+    return absl::IsCancelled(wait) ? wait : status;
   });
 }
 

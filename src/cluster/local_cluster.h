@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -19,6 +20,10 @@ namespace pairkv {
 // Its destructor stops nothing.
 class LocalCluster {
  public:
+  // Fails if the cluster waits for a confirmation: with kUnavailable while the start of a node may
+  // still end that wait, and otherwise with kCancelled.
+  using OperatorCheck = std::function<absl::Status()>;
+
   static constexpr Duration kDefaultTimeout = std::chrono::seconds(120);
 
   // Writes the layout of a loopback cluster in which each node has its own host label, after
@@ -34,11 +39,13 @@ class LocalCluster {
   absl::Status Reload();
 
   // Starts every process that is not running and waits until all buckets serve. After a failure
-  // it stops the processes that it started. With a `timeout` of 0 it only starts them.
-  absl::Status Up(Duration timeout = kDefaultTimeout);
+  // it stops the processes that it started, unless they wait for the operator. With a `timeout` of
+  // 0 it only starts them.
+  absl::Status Up(Duration timeout = kDefaultTimeout, const OperatorCheck& check_operator = {});
   absl::Status Down();
   // Waits until every running node of this directory has a map in which all buckets serve.
-  absl::Status WaitUntilServing(Duration timeout = kDefaultTimeout) const;
+  absl::Status WaitUntilServing(Duration timeout = kDefaultTimeout,
+                                const OperatorCheck& check_operator = {}) const;
   // Waits until the node has registered with a controller. Fails early if it exits.
   absl::Status WaitForNode(NodeId node, Duration timeout = kDefaultTimeout) const;
 

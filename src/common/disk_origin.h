@@ -28,6 +28,7 @@ struct DiskOrigin {
   uint64_t files_id = 0;
   // From the last clean stop, if any: that incarnation acknowledged nothing beyond this position.
   LogEnd clean_stop;
+  int64_t clean_stop_unix_time_ms = 0;  // 0 if it is not known.
   // From a stop before any controller had judged the files: their ID then, or 0, and their end.
   uint64_t stopped_files_id = 0;
   LogEnd unregistered_stop;

@@ -29,38 +29,39 @@ enum class PlantedBug {
   kUnconfirmedUncommittedRead,  // An unconfirmed read returns a value that is not committed.
   kUnconfirmedFailure,          // An unconfirmed read also reports a failure without confirmation.
   kTrustCopiedFiles,            // The controller judges a restarted node by its log position alone.
-  kSettlePreparedWrites,        // A bucket reports a settled index that covers a prepared write.
-  kReadIgnoresAbortEntry,       // An unconfirmed read does not wait for an abort entry.
-  kPrepareIgnoresFence,         // A one-round prepare runs after its bucket has voted no.
-  kVoteIgnoresOutcome,          // A bucket that has committed votes no.
-  kAbortOnLostReply,            // The client takes a lost reply to a prepare for a refusal.
-  kAnnounceUnsyncedOutcome,     // The home lets a bucket forget before its own entry is durable.
-  kUnconfirmedRecoveryAnswer,   // A primary votes or answers "abort" without its backup.
-  kUnconfirmedAbortDecision,    // The home aborts on a no vote without confirming its epoch.
-  kUnconfirmedDecisionAck,      // A primary with nothing to resolve acknowledges at once.
-  kForcedEpochKeepsVersions,    // Keys keep their versions in a forced recovery.
-  kUnconfirmedLazyCommit,       // A lazy entry counts as synced by any run of the backup's process.
-  kCutWithoutHold,              // A node commits writes while others have not taken their snapshot.
-  kCutIgnoresHoldTimeout,       // A snapshot counts although its hold had timed out.
-  kCutReleasedEarly,            // A backup releases a node before every bucket has a snapshot.
-  kUnconfirmedSnapshot,         // A snapshot counts without being committed in its epoch.
-  kSnapshotSeesLaterWrites,     // A snapshot does not preserve a record that changes.
-  kDeltaIgnoresTrackerId,       // A node takes another copy's change cursor for its own.
-  kCutIgnoresDecisions,         // A backup leaves out a prepared write that has a commit decision.
-  kCutIgnoresVotes,             // A backup leaves out a one-round commit that is only prepared.
-  kCutAppliesPartialVotes,      // A backup includes a one-round commit that lacks a prepare.
-  kRecoveryTakesFirstCopy,      // A backup from disks does not compare the copies of a bucket.
-  kRecoveryTrustsTwoCopies,     // It takes two copies as proof, however many disks are missing.
-  kRecoveryIgnoresSuffix,       // It leaves out the entries of a log-only copy.
-  kRestoreKeepsVersions,        // A restored cluster has no version offset.
-  kSuffixStartsAtOwnPosition,   // A survivor omits the entries that its partner may lack.
-  kStableBeforeSync,            // An entry counts as stable once the backup has it in memory.
-  kBaseDropsItsCopy,            // The base deletes its copy while the backup is log-only.
-  kDropSpareCopy,               // So does a replaced backup whose image is complete.
-  kLogOnlyHolderAsBase,         // A second failover names the log-only backup as its base.
-  kReportLogOnlyAsComplete,     // A backup reports its image before it has one.
-  kBaseIgnoresSuffix,           // The base starts an epoch without the log-only holder's entries.
-  kServeEarlyWithAnyBackup,     // A source serves with a backup that the route does not record.
+  kTrustLoneDisk,              // A disk without a proven log serves although the other one is lost.
+  kSettlePreparedWrites,       // A bucket reports a settled index that covers a prepared write.
+  kReadIgnoresAbortEntry,      // An unconfirmed read does not wait for an abort entry.
+  kPrepareIgnoresFence,        // A one-round prepare runs after its bucket has voted no.
+  kVoteIgnoresOutcome,         // A bucket that has committed votes no.
+  kAbortOnLostReply,           // The client takes a lost reply to a prepare for a refusal.
+  kAnnounceUnsyncedOutcome,    // The home lets a bucket forget before its own entry is durable.
+  kUnconfirmedRecoveryAnswer,  // A primary votes or answers "abort" without its backup.
+  kUnconfirmedAbortDecision,   // The home aborts on a no vote without confirming its epoch.
+  kUnconfirmedDecisionAck,     // A primary with nothing to resolve acknowledges at once.
+  kForcedEpochKeepsVersions,   // Keys keep their versions in a forced recovery.
+  kUnconfirmedLazyCommit,      // A lazy entry counts as synced by any run of the backup's process.
+  kCutWithoutHold,             // A node commits writes while others have not taken their snapshot.
+  kCutIgnoresHoldTimeout,      // A snapshot counts although its hold had timed out.
+  kCutReleasedEarly,           // A backup releases a node before every bucket has a snapshot.
+  kUnconfirmedSnapshot,        // A snapshot counts without being committed in its epoch.
+  kSnapshotSeesLaterWrites,    // A snapshot does not preserve a record that changes.
+  kDeltaIgnoresTrackerId,      // A node takes another copy's change cursor for its own.
+  kCutIgnoresDecisions,        // A backup leaves out a prepared write that has a commit decision.
+  kCutIgnoresVotes,            // A backup leaves out a one-round commit that is only prepared.
+  kCutAppliesPartialVotes,     // A backup includes a one-round commit that lacks a prepare.
+  kRecoveryTakesFirstCopy,     // A backup from disks does not compare the copies of a bucket.
+  kRecoveryTrustsTwoCopies,    // It takes two copies as proof, however many disks are missing.
+  kRecoveryIgnoresSuffix,      // It leaves out the entries of a log-only copy.
+  kRestoreKeepsVersions,       // A restored cluster has no version offset.
+  kSuffixStartsAtOwnPosition,  // A survivor omits the entries that its partner may lack.
+  kStableBeforeSync,           // An entry counts as stable once the backup has it in memory.
+  kBaseDropsItsCopy,           // The base deletes its copy while the backup is log-only.
+  kDropSpareCopy,              // So does a replaced backup whose image is complete.
+  kLogOnlyHolderAsBase,        // A second failover names the log-only backup as its base.
+  kReportLogOnlyAsComplete,    // A backup reports its image before it has one.
+  kBaseIgnoresSuffix,          // The base starts an epoch without the log-only holder's entries.
+  kServeEarlyWithAnyBackup,    // A source serves with a backup that the route does not record.
   kIgnoreEarlyBackup,       // The old partner starts an epoch without the early backup's entries.
   kReplayForgetsUndo,       // A restarted primary cannot take back its last entries.
   kCompactionForgetsUndo,   // Nor can one whose log was compacted.

@@ -58,6 +58,25 @@ struct FailoverSummary {
   Duration duration{};                // Until the last bucket served, or until now.
 };
 
+// A fact that the controller cannot check, and that the operator states. The values are sent.
+enum class Confirmation : uint8_t {
+  kDisks,    // Neither the store nor the disk of a registered node was rolled back.
+  kStopped,  // The processes of the removed and the replaced nodes have ended.
+  kMove,     // The originals of the copied nodes never run again.
+  kFork,     // The copied nodes and the store are a second cluster, which gets a new ID.
+};
+
+struct PendingConfirmation {
+  Confirmation kind = Confirmation::kDisks;
+  std::string condition;  // What waits, and an if-clause under which the confirmation is true.
+};
+
+// Returns "disks", "stopped", "move" or "fork".
+std::string_view GetConfirmationName(Confirmation kind);
+std::string FormatConfirmationCommand(Confirmation kind);
+// Returns each condition with its command, on one line.
+std::string FormatConfirmations(const std::vector<PendingConfirmation>& confirmations);
+
 struct ClusterStatus {
   std::string active_controller;   // Its advertised address.
   std::string controller_problem;  // Set by a caller that has found no active controller.
@@ -69,7 +88,7 @@ struct ClusterStatus {
   uint32_t log_only_bucket_count = 0;  // Of those, the ones whose backup awaits its image.
   uint32_t copying_bucket_count = 0;   // A new epoch is being copied.
   uint32_t one_copy_bucket_count = 0;  // One good copy, and no node to copy it to.
-  uint32_t waiting_bucket_count = 0;   // No source, unless a node that is down has one.
+  uint32_t waiting_bucket_count = 0;   // No source before a node's start or a confirmation.
   uint32_t lost_bucket_count = 0;      // See BucketRefusal::is_lost.
   uint32_t unplaced_bucket_count = 0;  // Waiting for the initial nodes.
   uint32_t move_count = 0;             // Planned moves in progress.
@@ -84,6 +103,7 @@ struct ClusterStatus {
   std::vector<BucketRefusal> refusals;            // At most 1,000; lost buckets first.
   std::vector<NodeId> awaited_nodes;              // By the waiting buckets.
   std::vector<FailoverSummary> recent_failovers;  // Seen by this controller; oldest first.
+  std::vector<PendingConfirmation> confirmations;
 };
 
 struct AdminOptions {
@@ -115,6 +135,8 @@ class AdminClient {
   // Restarts a lost bucket from its best copy, or empty. Acknowledged writes may be lost. It is
   // refused while a node that may have a copy is neither up nor removed.
   virtual void ForceRecoverBucket(BucketId bucket, CommandCallback done) = 0;
+  // Refused unless ClusterStatus::confirmations has `kind`.
+  virtual void Confirm(Confirmation kind, CommandCallback done) = 0;
 };
 
 }  // namespace pairkv

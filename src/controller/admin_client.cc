@@ -109,6 +109,9 @@ class AdminClientImpl final : public AdminClient {
   void ForceRecoverBucket(BucketId bucket, CommandCallback done) override {
     StartCommand(AdminRequest::FORCE_RECOVER_BUCKET, bucket, std::move(done));
   }
+  void Confirm(Confirmation kind, CommandCallback done) override {
+    StartCommand(AdminRequest::CONFIRM, static_cast<uint32_t>(kind), std::move(done));
+  }
 
  private:
   struct Call {

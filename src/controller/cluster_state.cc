@@ -68,7 +68,19 @@ void ClusterState::SetRecord(const control::NodeRecord& record) {
 }
 
 void ClusterState::SetFormat(const ClusterFormat& format) {
-  if (std::exchange(format_, format) != format) has_format_changed_ = true;
+  if (std::exchange(format_, format) != format) has_cluster_changed_ = true;
+}
+
+void ClusterState::SetClusterRecord(const control::ClusterRecord& record) {
+  cluster_record_ = record;
+  has_cluster_changed_ = true;
+}
+
+void ClusterState::SetClusterId(ClusterId cluster_id) {
+  if (cluster_id == map_.cluster_id()) return;
+  MapDelta whole_map = std::exchange(map_, {}).BuildDelta(0);
+  whole_map.cluster_id = cluster_id;
+  PAIRKV_CHECK(map_.Apply(whole_map), "cluster_id={:016x}", cluster_id);
 }
 
 bool ClusterState::HasRoomForRoute() const {
@@ -97,7 +109,8 @@ control::StateDelta ClusterState::TakeDelta() {
   EncodeZones(map_delta, delta);
   delta.set_failover_count(failover_count_);
   *delta.mutable_cluster_format() = EncodeFormat(format_);
-  has_format_changed_ = false;
+  *delta.mutable_cluster() = cluster_record_;
+  has_cluster_changed_ = false;
   return delta;
 }
 
@@ -123,15 +136,18 @@ bool ClusterState::Apply(const control::StateDelta& delta) {
   MapDelta map_delta;
   if (!Decode(delta.map_delta(), map_delta) || !DecodeZones(delta, map_delta) ||
       std::cmp_not_equal(map_delta.routes.size(), delta.activated_epochs_size()) ||
-      !HasRecordForEachNode(delta, map_delta) || !map_.Apply(map_delta)) {
+      !HasRecordForEachNode(delta, map_delta)) {
     return false;
   }
+  map_delta.cluster_id = map_.cluster_id();  // The entries before a fork have the parent's.
+  if (!map_.Apply(map_delta)) return false;
   int index = 0;
   for (const Route& route : map_delta.routes) {
     activated_epochs_[route.bucket] = delta.activated_epochs(index++);
   }
   for (const control::NodeRecord& record : delta.nodes()) records_[record.node()] = record;
   failover_count_ = delta.failover_count();
+  cluster_record_ = delta.cluster();
   format_ = DecodeFormat(delta.cluster_format());
   return true;
 }

@@ -24,6 +24,7 @@ class ClusterState {
   Epoch GetActivatedEpoch(BucketId bucket) const { return activated_epochs_[bucket]; }
   uint64_t failover_count() const { return failover_count_; }
   const ClusterFormat& format() const { return format_; }
+  const control::ClusterRecord& cluster_record() const { return cluster_record_; }
 
   // These record a change for the next TakeDelta. The first two assign a new map version.
   void SetRoute(Route route);
@@ -31,9 +32,12 @@ class ClusterState {
   void SetRecord(const control::NodeRecord& record);
   void IncrementFailoverCount() { ++failover_count_; }
   void SetFormat(const ClusterFormat& format);
+  void SetClusterRecord(const control::ClusterRecord& record);
+  // The store has the ID in its head, not in a delta.
+  void SetClusterId(ClusterId cluster_id);
 
   bool HasChanges() const {
-    return !changed_buckets_.empty() || !changed_nodes_.empty() || has_format_changed_;
+    return !changed_buckets_.empty() || !changed_nodes_.empty() || has_cluster_changed_;
   }
   // These tell when to stop making changes, so that the delta fits into one swap.
   bool HasRoomForRoute() const;
@@ -55,7 +59,8 @@ class ClusterState {
   std::vector<Epoch> activated_epochs_;
   uint64_t failover_count_ = 0;
   ClusterFormat format_;
-  bool has_format_changed_ = false;
+  control::ClusterRecord cluster_record_;
+  bool has_cluster_changed_ = false;  // `format_` or `cluster_record_`.
   absl::btree_set<BucketId> changed_buckets_;
   absl::btree_set<NodeId> changed_nodes_;
   absl::btree_set<NodeId> changed_node_infos_;  // A subset of changed_nodes_.

@@ -37,6 +37,7 @@ struct NodeView {
   bool is_draining = false;    // On an operator's request, or because it is slow.
   bool is_evacuating = false;  // Excluded as slow: its buckets fail over at once.
   bool is_removed = false;
+  bool is_removed_unverified = false;  // It was up before a cold start, and never registered since.
   bool has_waited_for_partners = false;    // Nodes that restart together with it are up by now.
   bool was_down_at_restart = false;        // See NodeRecord.
   bool is_unreachable_by_clients = false;  // It is demoted too.
@@ -72,6 +73,7 @@ struct ClusterView {
   std::vector<NodeId> unverified_nodes;
   // False if the nodes that may receive buckets are all in one failure domain.
   bool has_several_domains = true;
+  bool awaits_majority = false;  // See ClusterRecord.cold_start_node_count.
 
   void UpdateDomainCount() {
     absl::btree_set<uint64_t> domains;

@@ -32,6 +32,7 @@ class ControllerImpl final : public Controller,
     } else {
       status = SummarizeCluster(log_.state(), BuildStoredView(log_.state()), PairGraph(GetMap()));
       status.refusals.clear();
+      status.confirmations.clear();
     }
     // Callers connect to these addresses, which in a copy of the store are the original's.
     if (log_.HasLiveLeader()) status.active_controller = log_.head().leader_address();
@@ -58,6 +59,8 @@ class ControllerImpl final : public Controller,
   uint32_t CountNodeSessions() const override {
     return static_cast<uint32_t>(sessions_.ListNodeSessions().size());
   }
+
+  ClusterId GetClusterId() const override { return GetMap().cluster_id(); }
 
   // A standby keeps the sessions of the nodes idle, so that it can announce itself at once.
   void OnNodeSessionOpen(SessionId session) override {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "controller/confirmations.h"
 #include "controller/failover_reserve.h"
 #include "controller/status_report.h"
 #include "controller/zone_report.h"
@@ -149,10 +150,15 @@ absl::Status Leader::RunCommand(const AdminRequest& request) {
   if (!membership_.halt_reason().empty()) {
     return absl::FailedPreconditionError("the controller is halted: " + membership_.halt_reason());
   }
+  if (request.kind() == AdminRequest::CONFIRM) return Confirm(request.subject());
   ClusterView view = membership_.BuildView(state_);
   if (request.kind() == AdminRequest::FORCE_RECOVER_BUCKET) {
     for (const NodeId node : membership_.ListNodesOwingInventory()) {
       view.nodes[node].inventory = nullptr;
+    }
+    if (absl::Status status = CheckBucketNeedsNoConfirmation(state_, request.subject(), view);
+        !status.ok()) {
+      return status;
     }
     return planner_.ForceRecoverBucket(request.subject(), view, runtime_.GetTime());
   }
@@ -181,6 +187,26 @@ absl::Status Leader::RunCommand(const AdminRequest& request) {
       return absl::InvalidArgumentError(
           fmt::format("command {} is unknown", static_cast<int>(request.kind())));
   }
+}
+
+absl::Status Leader::Confirm(uint32_t kind_number) {
+  const std::vector<PendingConfirmation> pending = SummarizeState(state_).confirmations;
+  const auto match = std::ranges::find(pending, kind_number, [](const PendingConfirmation& item) {
+    return static_cast<uint32_t>(item.kind);
+  });
+  if (match == pending.end()) {
+    return absl::FailedPreconditionError(
+        "nothing waits for this confirmation" +
+        (pending.empty() ? "" : "; " + FormatConfirmations(pending)));
+  }
+  spdlog::warn("the operator has confirmed \"{}\"", GetConfirmationName(match->kind));
+  runtime_.counters().Increment("controller_confirmations");
+  StoreConfirmation(state_, match->kind, runtime_.GenerateRandom() | 1U);
+  if (match->kind == Confirmation::kMove || match->kind == Confirmation::kFork) {
+    membership_.AdmitWaitingCopies();
+  }
+  OnMembershipChange();
+  return absl::OkStatus();
 }
 
 bool Leader::MayStillServe(NodeId node, const ClusterView& view) const {
@@ -216,14 +242,16 @@ absl::Status Leader::RemoveNode(NodeId node, const ClusterView& view) {
   return absl::OkStatus();
 }
 
-ClusterStatus Leader::GetStatus() const {
-  const ClusterState& stored_state = log_.state();
+ClusterStatus Leader::SummarizeState(const ClusterState& state) const {
   const FailureDetector& detector = membership_.detector();
-  ClusterView view = membership_.BuildView(stored_state);
+  ClusterView view = membership_.BuildView(state);
   for (const NodeId node : view.node_ids) {
     if (detector.IsUnreachable(node)) view.nodes[node].is_usable = false;
   }
-  ClusterStatus status = SummarizeCluster(stored_state, view, planner_.graph());
+  ClusterStatus status = SummarizeCluster(state, view, planner_.graph());
+  std::ranges::move(ListCopyConfirmations(state, membership_.ListWaitingCopies()),
+                    std::back_inserter(status.confirmations));
+  if (!membership_.halt_reason().empty()) status.confirmations.clear();
   for (NodeSummary& node : status.nodes) {
     if (node.state != NodeState::kRemoved) node.slow_reason = detector.DescribeSlowness(node.node);
     if (node.state != NodeState::kDown) continue;
@@ -233,7 +261,7 @@ ClusterStatus Leader::GetStatus() const {
                            ? "it is unreachable, and evictions are suspended"
                            : "it is starting";
   }
-  status.zones = SummarizeZones(stored_state.map(), view, planner_.memory(), status.nodes);
+  status.zones = SummarizeZones(state.map(), view, planner_.memory(), status.nodes);
   status.is_balanced = planner_.is_balanced() && status.serving_bucket_count == status.bucket_count;
   status.is_eviction_suspended = detector.is_eviction_suspended();
   status.halt_reason = membership_.halt_reason();

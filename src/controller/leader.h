@@ -22,7 +22,7 @@ class Leader final : private Membership::Delegate {
   void OnStored();
   // Takes every request except GET_STATUS.
   void AddCommand(SessionId session, const control::AdminRequest& request);
-  ClusterStatus GetStatus() const;
+  ClusterStatus GetStatus() const { return SummarizeState(log_.state()); }
 
  private:
   struct Command {
@@ -42,10 +42,12 @@ class Leader final : private Membership::Delegate {
   }
   void RunWhenStored(Callback callback) override;
 
+  ClusterStatus SummarizeState(const ClusterState& state) const;
   void RunBatch();
   void UpdateState();
   void RunCommands();
   absl::Status RunCommand(const control::AdminRequest& request);
+  absl::Status Confirm(uint32_t kind_number);
   // For a node that is unreachable while evictions are suspended.
   bool MayStillServe(NodeId node, const ClusterView& view) const;
   absl::Status RemoveNode(NodeId node, const ClusterView& view);

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "agent/control_agent.h"
+#include "controller/confirmations.h"
 #include "controller/registration.h"
 #include "controller/status_report.h"
 #include "protocol/failure_domain.h"
@@ -63,7 +64,9 @@ std::vector<NodeId> ListUnverifiedNodes(const ClusterState& state) {
 }  // namespace
 
 ClusterView BuildStoredView(const ClusterState& state) {
-  ClusterView view{.unverified_nodes = ListUnverifiedNodes(state)};
+  const MapVersion confirmed_version = state.cluster_record().disks_confirmation_version();
+  ClusterView view{.awaits_majority = state.cluster_record().cold_start_node_count() != 0};
+  if (confirmed_version == 0) view.unverified_nodes = ListUnverifiedNodes(state);
   view.nodes.resize(state.map().nodes().size());
   for (const auto& [node, record] : state.records()) {
     const NodeInfo& info = state.map().nodes()[node];
@@ -71,7 +74,9 @@ ClusterView BuildStoredView(const ClusterState& state) {
     view.nodes[node] = {
         .incarnation = info.incarnation,
         .first_trusted_incarnation = record.first_trusted_incarnation(),
-        .first_proven_incarnation = record.first_proven_incarnation(),
+        .first_proven_incarnation = record.registered_version() <= confirmed_version
+                                        ? 1
+                                        : record.first_proven_incarnation(),
         .eviction_version = info.is_up ? 0 : record.eviction_version(),
         .host_hash = HashHost(info),
         .domain_hash = HashFailureDomain(info),
@@ -79,6 +84,8 @@ ClusterView BuildStoredView(const ClusterState& state) {
         .is_usable = info.is_up && record.durable_incarnation() == info.incarnation,
         .is_draining = record.is_draining(),
         .is_removed = record.is_removed(),
+        .is_removed_unverified = record.is_removed() && record.is_unverified() &&
+                                 !record.was_down_at_restart() && confirmed_version == 0,
         // Formats 1 to 3 mark an unverified node only by erasing its address.
         .was_down_at_restart = record.is_unverified() ? record.was_down_at_restart() : !info.is_up};
   }
@@ -254,13 +261,42 @@ void Membership::AdmitRegistrations() {
        next != pending_registrations_.end() && state_.HasRoomForNode();) {
     const auto current = next++;
     const std::optional<absl::Status> status = CheckProcess(current->second);
-    if (!status || absl::IsDataLoss(*status)) continue;
+    if (!status || absl::IsDataLoss(*status) ||
+        (status->ok() && HoldCopy(current->first, current->second))) {
+      continue;
+    }
     const auto entry = pending_registrations_.extract(current);
     if (status->ok()) {
       Register(entry.key(), entry.mapped().message);
     } else {
       Reject(entry.key(), *status);
     }
+  }
+}
+
+bool Membership::HoldCopy(SessionId session, PendingRegistration& pending) {
+  const control::Registration& registration = pending.message.registration();
+  if (pending.is_confirmed_copy || !IsUnconfirmedCopy(state_, registration)) return false;
+  if (std::exchange(pending.is_waiting_copy, true)) return true;
+  control::FromController message;
+  message.set_wait_reason(
+      FormatConfirmations(ListCopyConfirmations(state_, {registration.node()})));
+  spdlog::warn("{}", message.wait_reason());
+  sessions_.Send(session, std::move(message));
+  return true;
+}
+
+std::vector<NodeId> Membership::ListWaitingCopies() const {
+  absl::btree_set<NodeId> nodes;
+  for (const auto& [session, pending] : pending_registrations_) {
+    if (pending.is_waiting_copy) nodes.insert(pending.message.registration().node());
+  }
+  return {nodes.begin(), nodes.end()};
+}
+
+void Membership::AdmitWaitingCopies() {
+  for (auto& [session, pending] : pending_registrations_) {
+    pending.is_confirmed_copy |= std::exchange(pending.is_waiting_copy, false);
   }
 }
 
@@ -272,6 +308,7 @@ void Membership::UpdateState() {
   confirmer_.SendConfirmations(state_.map());
   if (!are_addresses_verified_ && !pending_registrations_.empty()) EraseStoredAddresses();
   if (are_addresses_verified_) AdmitRegistrations();
+  if (FinishColdStart(state_)) delegate_.OnMembershipChange();
   for (const NodeInfo& info : state_.map().nodes()) {
     if (!state_.HasRoomForNode()) break;
     if (info.incarnation != 0 && !state_.FindRecord(info.node)->is_removed()) UpdateNode(info.node);
@@ -291,11 +328,15 @@ void Membership::EraseStoredAddresses() {
     are_addresses_verified_ = false;  // Until the next call, when the change is stored.
     if (runtime_.GetTime() - start_time_ < kRegistrationDelay || !state_.HasRoomForNode()) return;
     control::NodeRecord record = *state_.FindRecord(info.node);
-    if (!record.is_unverified()) record.set_was_down_at_restart(!info.is_up);
+    // A node that has registered since an unfinished cold start knows no more than it did then.
+    if (!record.is_unverified() && state_.cluster_record().cold_start_node_count() == 0) {
+      record.set_was_down_at_restart(!info.is_up);
+    }
     record.set_is_unverified(true);
     state_.SetRecord(record);
     if (!keeps_addresses) StoreAddress(info.node, "");
   }
+  if (!are_addresses_verified_) BeginColdStart(state_);
 }
 
 void Membership::StoreAddress(NodeId node, const std::string& address) {

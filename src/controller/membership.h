@@ -50,6 +50,10 @@ class Membership final : private FailureDetector::Delegate {
   // Raises the cluster's format as far as every node allows, and at most to `max_version`.
   void RaiseFormat(uint32_t max_version);
 
+  // Returns the nodes that have a process which waits for Confirmation::kMove or kFork.
+  std::vector<NodeId> ListWaitingCopies() const;
+  void AdmitWaitingCopies();
+
   // Each node gets its entry of `limits` with its pings.
   void SetGrowthLimits(std::map<NodeId, GrowthLimits> limits) {
     growth_limits_ = std::move(limits);
@@ -82,6 +86,8 @@ class Membership final : private FailureDetector::Delegate {
     // The pongs of the node's current process since `message` arrived. The second one answers a
     // later ping, and so proves that both processes run.
     int incumbent_pong_count = 0;
+    bool is_waiting_copy = false;  // It has passed every check but IsUnconfirmedCopy.
+    bool is_confirmed_copy = false;
   };
 
   void SendPing(NodeId node) override;
@@ -97,6 +103,8 @@ class Membership final : private FailureDetector::Delegate {
   void StoreAddress(NodeId node, const std::string& address);
   void CheckStoreAgainstRegistrations();
   void AdmitRegistrations();
+  // Returns true if `pending`, which has passed CheckProcess, must wait for the operator.
+  bool HoldCopy(SessionId session, PendingRegistration& pending);
   void RaiseToWritableFormat();
   void StoreFormat(const ClusterFormat& format);
   // As CheckRegistration, but also refuses a process that belongs to a copy of this cluster, or

@@ -144,6 +144,16 @@ bool IsUnverified(const ClusterState& state, NodeId node) {
   return state.map().nodes()[node].address.empty() || state.FindRecord(node)->is_unverified();
 }
 
+bool IsUnconfirmedCopy(const ClusterState& state, const control::Registration& registration) {
+  const control::NodeRecord* record = state.FindRecord(registration.node());
+  if (record == nullptr || registration.disk_incarnation() == 0 ||
+      (state.cluster_record().are_copies_confirmed() && IsUnverified(state, record->node()))) {
+    return false;
+  }
+  return record->files_id() != 0 && record->files_id() != registration.files_id() &&
+         record->addresses_hash() != 0 && record->addresses_hash() != registration.addresses_hash();
+}
+
 bool IsRestartInPlace(const ClusterState& state, const control::Registration& registration) {
   if (!CheckRegistration(state, registration).ok()) return false;
   const control::NodeRecord* record = state.FindRecord(registration.node());
@@ -168,7 +178,12 @@ absl::Status CheckRegistration(const ClusterState& state,
                                                   registration.zone().size(), kMaxZoneBytes));
   }
   const bool is_running = registration.incarnation() != 0;
-  if (registration.cluster_id() != 0 && registration.cluster_id() != state.map().cluster_id()) {
+  // A disk keeps the parent's ID until its first start in a fork. Its tag is checked below.
+  const bool is_from_before_fork =
+      !is_running && registration.cluster_id() == state.cluster_record().parent_cluster_id() &&
+      registration.disk_incarnation() <= GetStoredIncarnation(state, node);
+  if (registration.cluster_id() != 0 && registration.cluster_id() != state.map().cluster_id() &&
+      !is_from_before_fork) {
     // A running node keeps serving: it is the store that has been wiped or exchanged.
     return {is_running ? absl::StatusCode::kUnavailable : absl::StatusCode::kFailedPrecondition,
             fmt::format("the data of node {} belongs to cluster {:016x}, not to cluster {:016x}",
@@ -233,6 +248,11 @@ std::string_view IssueIncarnation(ClusterState& state, const control::Registrati
   auto& tags = *record.mutable_incarnation_tags();
   if (tags.size() >= kMaxIncarnationTagCount) tags.erase(tags.begin());
   tags.Add(static_cast<uint32_t>(registration.process_id()) | 1U);
+  if (old_record == nullptr) {
+    record.set_was_down_at_restart(true);
+  } else if (record.addresses_hash() != registration.addresses_hash()) {
+    record.set_relocated_incarnation(incarnation);
+  }
   record.set_addresses_hash(registration.addresses_hash());
   if (!defect.empty() || !registration.has_complete_log()) {
     record.set_first_proven_incarnation(0);

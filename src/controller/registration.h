@@ -30,6 +30,10 @@ void StoreFilesId(ClusterState& state, const control::Registration& registration
 // Returns true if `node` has not registered since the whole cluster appeared to restart.
 bool IsUnverified(const ClusterState& state, NodeId node);
 
+// Returns true for a new process with copied data files, and with another address or list of
+// controllers than the node's last one. It may be meant to run beside its original.
+bool IsUnconfirmedCopy(const ClusterState& state, const control::Registration& registration);
+
 // Returns true if the node has its original files, address and list of controllers. The store that
 // it reaches is then not that of a copy of the cluster.
 bool IsRestartInPlace(const ClusterState& state, const control::Registration& registration);

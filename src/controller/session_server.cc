@@ -16,8 +16,10 @@ class SessionServer::Session final : private Channel::Handler {
   Session(SessionServer& server, SessionId id, std::unique_ptr<Connection> connection)
       : server_(server),
         id_(id),
-        channel_(server.runtime_, std::move(connection), Hello{.kind = ChannelKind::kControl},
-                 server.credentials_, *this) {
+        channel_(
+            server.runtime_, std::move(connection),
+            Hello{.kind = ChannelKind::kControl, .cluster_id = server.delegate_.GetClusterId()},
+            server.credentials_, *this) {
     channel_.connection().SetAwaitingAuthentication(true);
   }
 

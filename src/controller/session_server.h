@@ -18,6 +18,7 @@ class SessionServer {
   class Delegate {
    public:
     virtual ~Delegate() = default;
+    virtual ClusterId GetClusterId() const = 0;  // 0 before the first read of the store.
     virtual void OnNodeSessionOpen(SessionId session) = 0;
     virtual void OnNodeMessage(SessionId session, control::ToController message) = 0;
     virtual void OnAdminRequest(SessionId session, const control::AdminRequest& request) = 0;

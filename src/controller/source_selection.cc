@@ -80,7 +80,7 @@ std::string_view DescribeHolderState(HolderState state) {
       return "restarted with a disk older than the one it last reported, or with copied files "
              "that may lack its last writes";
     case HolderState::kTrusted:
-      return "restarted with a copy that must be compared with the other";
+      return "restarted with a copy that checks out";
   }
   return "";
 }
@@ -169,8 +169,37 @@ SourceList ListRestartedSources(const Route& route, Epoch activated_epoch,
   return RequireEarlyWrites(std::move(sources), route, activated_epoch, view);
 }
 
+// Returns true if each start of the node since `member` has proved that its log is complete.
+bool HasProvenLog(const Member& member, const ClusterView& view) {
+  const Incarnation first_incarnation = view.nodes[member.node].first_proven_incarnation;
+  return first_incarnation != 0 && first_incarnation <= member.incarnation;
+}
+
+// Returns true if the last writes of a pair of `route` are only on a disk without a proven log.
+// After an unclean reboot, a disk that was rolled back has the same bytes as an intact one.
+bool DependsOnUnprovenDisk(const Route& route, Epoch activated_epoch, const ClusterView& view) {
+  if (IsPlanted(PlantedBug::kTrustLoneDisk)) return false;
+  const auto is_intact = [](HolderState state) {
+    return state == HolderState::kTrusted || state == HolderState::kUnchanged;
+  };
+  const HolderState first_state = ClassifyHolder(route.first_holder, route, activated_epoch, view);
+  const auto has_lone_disk = [&](const Member& partner, Epoch min_epoch) {
+    const HolderState partner_state = ClassifyHolder(partner, route, min_epoch, view);
+    if (is_intact(first_state) == is_intact(partner_state)) return false;
+    return (first_state == HolderState::kTrusted && !HasProvenLog(route.first_holder, view)) ||
+           (partner_state == HolderState::kTrusted && !HasProvenLog(partner, view));
+  };
+  return has_lone_disk(route.second_holder, activated_epoch) ||
+         (route.has_early_backup() && has_lone_disk(route.early_backup, /*min_epoch=*/0));
+}
+
 // Returns true if the store may have lost a later epoch of `route` that no registered disk shows.
 bool MayHaveUnknownEpoch(const Route& route, Epoch activated_epoch, const ClusterView& view) {
+  // A removal does not show whether that holder was the source of such an epoch.
+  if (view.awaits_majority || view.nodes[route.first_holder.node].is_removed_unverified ||
+      view.nodes[route.second_holder.node].is_removed_unverified) {
+    return true;
+  }
   if (view.unverified_nodes.empty()) return false;
   // A node that was down can have a later epoch only after a return, which other disks show too.
   const auto missing_count = std::ranges::count_if(
@@ -208,10 +237,8 @@ bool AwaitsFirstRegistrations(const Route& route, Epoch activated_epoch, const C
 // Returns true if `member` has restarted, and its copy of `min_epoch` needs no comparison.
 bool HasProvenCopy(const Member& member, const Route& route, Epoch min_epoch,
                    const ClusterView& view) {
-  const NodeView& node = view.nodes[member.node];
   return ClassifyHolder(member, route, min_epoch, view) == HolderState::kTrusted &&
-         node.first_proven_incarnation != 0 &&
-         node.first_proven_incarnation <= member.incarnation && node.has_waited_for_partners;
+         HasProvenLog(member, view) && view.nodes[member.node].has_waited_for_partners;
 }
 
 // Returns the sources that one restarted member provides while its partner is down or isolated.
@@ -248,9 +275,11 @@ std::optional<Source> FindCurrentSource(const Route& route, const ClusterView& v
 
 SourceList ListSources(const Route& route, Epoch activated_epoch, const ClusterView& view) {
   SourceList sources;
+  bool has_unproven_disk = false;
   if (activated_epoch != 0) {
     if (AwaitsFirstRegistrations(route, activated_epoch, view)) return sources;
-    sources = ListHolderSources(route, activated_epoch, view);
+    has_unproven_disk = DependsOnUnprovenDisk(route, activated_epoch, view);
+    if (!has_unproven_disk) sources = ListHolderSources(route, activated_epoch, view);
     if (!sources.empty())
       sources = RequireEarlyWrites(std::move(sources), route, activated_epoch, view);
   }
@@ -259,7 +288,7 @@ SourceList ListSources(const Route& route, Epoch activated_epoch, const ClusterV
       source && sources.empty()) {
     sources.push_back(*source);
   }
-  if (sources.empty() && activated_epoch != 0 &&
+  if (sources.empty() && activated_epoch != 0 && !has_unproven_disk &&
       !MayHaveUnknownEpoch(route, activated_epoch, view)) {
     sources = ListRestartedSources(route, activated_epoch, view);
   }
@@ -303,7 +332,7 @@ void RankSources(const Route& route, const ClusterView& view, bool has_failed_co
 
 std::optional<NodeId> FindAwaitedNode(const Route& route, Epoch activated_epoch,
                                       const ClusterView& view) {
-  if (MayHaveUnknownEpoch(route, activated_epoch, view) &&
+  if (!view.unverified_nodes.empty() && MayHaveUnknownEpoch(route, activated_epoch, view) &&
       !ListRestartedSources(route, activated_epoch, view).empty()) {
     return std::ranges::min(view.unverified_nodes, {},
                             [&](NodeId node) { return view.nodes[node].was_down_at_restart; });

@@ -140,7 +140,9 @@ absl::Status StateLog::Follow(const std::vector<ConfigStore::Item>& items) {
   if (!has_head || items.back().value == head_value_) return absl::OkStatus();
   if (head_value_.empty()) {
     state_ = ClusterState(head.cluster_id(), head.bucket_count());
-  } else if (head.cluster_id() != head_.cluster_id() || !IsInHistory(head, GetHistoryPoint())) {
+  } else if ((head.cluster_id() != head_.cluster_id() &&
+              head.parent_cluster_id() != head_.cluster_id()) ||
+             !IsInHistory(head, GetHistoryPoint())) {
     return absl::DataLossError("the store was wiped or restored while this controller was running");
   }
 
@@ -203,6 +205,7 @@ void StateLog::TakeOver() {
 void StateLog::AdoptHead(control::Head head, std::string value) {
   if (head.first_entry() != head_.first_entry()) log_bytes_ = 0;
   last_problem_ = absl::OkStatus();
+  state_.SetClusterId(head.cluster_id());
   // A standby takes the store's speed from each new head.
   if (head.leader_address() != options_.advertise_address) swap_duration_ = {};
   has_live_leader_ |= !head_value_.empty();
@@ -236,6 +239,8 @@ void StateLog::Append(ClusterState& working_state) {
   pending.head.set_leader_session_count(delegate_.CountNodeSessions());
   pending.head.set_swap_duration_ms(static_cast<uint32_t>(ToMilliseconds(swap_duration_)));
   pending.head.set_format_version(working_state.format().required_version);
+  pending.head.set_cluster_id(working_state.map().cluster_id());
+  pending.head.set_parent_cluster_id(working_state.cluster_record().parent_cluster_id());
   AdvanceCheckpoint(working_state, pending.head);
   if (working_state.HasChanges()) {
     pending.delta = working_state.TakeDelta();

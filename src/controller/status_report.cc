@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
 #include "agent/messages.h"
+#include "controller/confirmations.h"
 #include "controller/source_selection.h"
 
 namespace pairkv {
@@ -23,8 +25,15 @@ std::array<NodeId, 7> ListInvolvedNodes(const Route& route) {
           route.has_log_only_holder() ? route.base.member.node : kNoNode};
 }
 
-void CountBucket(const Route& route, Epoch activated_epoch, const ClusterView& view,
-                 ClusterStatus& status, absl::btree_set<NodeId>& awaited_nodes) {
+// What the buckets without a source wait for.
+struct BucketWaits {
+  absl::btree_set<NodeId> nodes;
+  std::map<Confirmation, size_t> bucket_counts;
+};
+
+void CountBucket(const ClusterState& state, const Route& route, const ClusterView& view,
+                 const ClusterView& confirmed_view, ClusterStatus& status, BucketWaits& waits) {
+  const Epoch activated_epoch = state.GetActivatedEpoch(route.bucket);
   if (HasMove(route)) ++status.move_count;
   const bool needs_cut_link = view.NeedsCutLink(route);
   if (view.HasLiveMembers(route) && !needs_cut_link &&
@@ -40,16 +49,20 @@ void CountBucket(const Route& route, Epoch activated_epoch, const ClusterView& v
   const SourceList sources = ListSources(route, activated_epoch, view);
   const std::optional<NodeId> awaited_node =
       sources.empty() ? FindAwaitedNode(route, activated_epoch, view) : std::nullopt;
-  const bool is_lost = sources.empty() && !awaited_node;
-  if (awaited_node) {
+  const std::optional<Confirmation> confirmation =
+      sources.empty() ? FindBucketConfirmation(state, route, view, confirmed_view) : std::nullopt;
+  if (confirmation) ++waits.bucket_counts[*confirmation];
+  const bool is_waiting = awaited_node || confirmation == Confirmation::kDisks;
+  const bool is_lost = sources.empty() && !is_waiting;
+  if (is_waiting) {
     ++status.waiting_bucket_count;
-    awaited_nodes.insert(*awaited_node);
+    if (awaited_node) waits.nodes.insert(*awaited_node);
     // Any of these may have the last copy.
     for (const Member& member :
          {route.first_holder, route.second_holder, route.early_backup, route.base.member}) {
       if (member.node == kNoNode) continue;
       const NodeView& node = view.nodes[member.node];
-      if (!node.is_usable && !node.is_removed) awaited_nodes.insert(member.node);
+      if (!node.is_usable && !node.is_removed) waits.nodes.insert(member.node);
     }
   } else {
     ++(is_lost ? status.lost_bucket_count : status.one_copy_bucket_count);
@@ -67,6 +80,7 @@ void CountBucket(const Route& route, Epoch activated_epoch, const ClusterView& v
                          route.source().node);
   }
   if (awaited_node) reason = fmt::format("it waits for node {}; {}", *awaited_node, reason);
+  if (confirmation) reason += fmt::format("; see `{}`", FormatConfirmationCommand(*confirmation));
   status.refusals.push_back({route.bucket, is_lost, std::move(reason)});
 }
 
@@ -101,9 +115,10 @@ ClusterStatus SummarizeCluster(const ClusterState& state, const ClusterView& vie
                        .format_version = state.format().active_version};
   std::vector<NodeSummary> nodes(map.nodes().size());
   std::vector<bool> is_involved(nodes.size());
-  absl::btree_set<NodeId> awaited_nodes;
+  const ClusterView confirmed_view = AssumeCurrentDisks(view);
+  BucketWaits waits;
   for (const Route& route : map.routes()) {
-    CountBucket(route, state.GetActivatedEpoch(route.bucket), view, status, awaited_nodes);
+    CountBucket(state, route, view, confirmed_view, status, waits);
     if (route.epoch == 0) continue;
     ++nodes[route.primary.node].primary_count;
     ++nodes[route.backup.node].backup_count;
@@ -116,7 +131,10 @@ ClusterStatus SummarizeCluster(const ClusterState& state, const ClusterView& vie
     nodes[first].cut_peers.push_back(second);
     nodes[second].cut_peers.push_back(first);
   }
-  status.awaited_nodes.assign(awaited_nodes.begin(), awaited_nodes.end());
+  status.awaited_nodes.assign(waits.nodes.begin(), waits.nodes.end());
+  for (const auto& [kind, bucket_count] : waits.bucket_counts) {
+    status.confirmations.push_back(DescribeBucketConfirmation(kind, bucket_count, view));
+  }
   std::stable_partition(status.refusals.begin(), status.refusals.end(),
                         [](const BucketRefusal& refusal) { return refusal.is_lost; });
   status.refusals.resize(std::min(status.refusals.size(), kMaxRefusalCount));
@@ -212,6 +230,11 @@ control::StatusReport EncodeStatus(const ClusterStatus& status) {
     entry.set_pending_bucket_count(failover.pending_bucket_count);
     entry.set_duration_us(failover.duration.count());
   }
+  for (const auto& [kind, condition] : status.confirmations) {
+    control::StatusReport::Confirmation& entry = *report.add_confirmations();
+    entry.set_kind(static_cast<uint32_t>(kind));
+    entry.set_condition(condition);
+  }
   return report;
 }
 
@@ -251,6 +274,9 @@ ClusterStatus DecodeStatus(const control::StatusReport& report) {
   for (const auto& zone : report.zones()) {
     status.zones.push_back({zone.name(), zone.node_count(), zone.up_node_count(),
                             zone.loss_problem(), zone.problem()});
+  }
+  for (const auto& entry : report.confirmations()) {
+    status.confirmations.push_back({static_cast<Confirmation>(entry.kind()), entry.condition()});
   }
   for (const auto& refusal : report.refusals()) {
     status.refusals.push_back({refusal.bucket(), refusal.is_lost(), refusal.reason()});

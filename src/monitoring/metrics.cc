@@ -137,6 +137,8 @@ void AddControllerMetrics(bool is_active, const ClusterStatus& status, MetricSet
     metrics.Add("cluster_survives_zone_loss", "1 if every bucket would serve without the zone",
                 zone.loss_problem.empty() ? 1 : 0, {{"zone", zone.name}});
   }
+  metrics.Add("cluster_pending_confirmations", "The confirmations that `pairkv status` lists",
+              static_cast<double>(status.confirmations.size()));
   metrics.Add("cluster_moves", "Planned moves in progress", status.move_count);
   metrics.Add("cluster_map_version", "The version of the map",
               static_cast<double>(status.map_version));

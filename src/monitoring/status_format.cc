@@ -88,6 +88,7 @@ std::vector<Table> BuildTables(const StatusReport& report) {
   failovers.rows.resize(std::min(failovers.rows.size(), kMaxListedFailoverCount));
   std::vector<Table> tables = {
       BuildSummary(report),
+      BuildTable("Waiting for the operator", report["confirmations"], {"command", "condition"}),
       refusals,
       failovers,
       BuildTable("Hot keys", report["hot_keys"], {"writes_per_second", "node", "key"}),

@@ -163,7 +163,10 @@ StatusReport BuildStatusReport(const ClusterStatus& cluster,
                             return node.state == NodeState::kDown || !DescribeProblem(node).empty();
                           }) ||
       !std::ranges::all_of(cluster.zones, &std::string::empty, &ZoneSummary::problem);
-  const char* health = has_controller && do_all_answer && !has_faulty_node ? "ok" : "degraded";
+  const char* health =
+      has_controller && do_all_answer && !has_faulty_node && cluster.confirmations.empty()
+          ? "ok"
+          : "degraded";
   if (!do_all_serve) health = "unavailable";
   if (!cluster.halt_reason.empty()) health = "halted";
   Json report = {{"health", health},
@@ -189,6 +192,7 @@ StatusReport BuildStatusReport(const ClusterStatus& cluster,
                  {"undecided_transactions", SummarizeUndecided(node_statuses)},
                  {"hot_keys", ListHotKeys(node_statuses)},
                  {"recent_failovers", Json::array()},
+                 {"confirmations", Json::array()},
                  {"refused_buckets", Json::array()},
                  {"zones", Json::array()},
                  {"nodes", Json::array()}};
@@ -208,6 +212,10 @@ StatusReport BuildStatusReport(const ClusterStatus& cluster,
                                           {"buckets", failover.bucket_count},
                                           {"pending_buckets", failover.pending_bucket_count},
                                           {"duration_ms", ToMilliseconds(failover.duration)}});
+  }
+  for (const auto& [kind, condition] : cluster.confirmations) {
+    report["confirmations"].push_back(
+        {{"command", FormatConfirmationCommand(kind)}, {"condition", condition}});
   }
   for (const BucketRefusal& refusal : cluster.refusals) {
     report["refused_buckets"].push_back(

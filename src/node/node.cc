@@ -49,7 +49,7 @@ class NodeImpl final : public Node,
          options_.host, options_.controller_addresses, options_.credentials.cluster_password,
          identity.cluster_id, identity.incarnation, log_->GetDurablePosition(),
          options_.disk_origin, kMaxFormatVersion, options_.machine_id, identity.incarnation_tag,
-         options_.zone},
+         options_.zone, options_.waits_for_all_controllers},
         map_, *this);
     return absl::OkStatus();
   }

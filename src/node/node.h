@@ -31,6 +31,7 @@ struct NodeOptions {
   // Called after each sync of the log, before the node acknowledges any of its records.
   std::function<void(const LogEnd&)> on_synced = [](const LogEnd& /*end*/) {};
   size_t max_connection_count = 16'000;
+  bool waits_for_all_controllers = true;  // See AgentOptions.
   Tuning tuning;
   // Returns the memory limit of the process. It is called again whenever `map` has another node.
   std::function<size_t(const ClusterMap& map)> get_memory_limit = [](const ClusterMap& /*map*/) {

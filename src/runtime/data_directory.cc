@@ -33,18 +33,25 @@ struct CopiedFile {
   uint64_t birth_ns = 0;
 };
 
-std::vector<CopiedFile> ListCopiedLogFiles(const std::filesystem::path& directory) {
-  std::vector<CopiedFile> files;
+std::vector<std::filesystem::path> ListLogFiles(const std::filesystem::path& directory) {
+  std::vector<std::filesystem::path> paths;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
        entry.increment(error)) {
+    if (entry->path().extension() == kLogFileExtension) paths.push_back(entry->path());
+  }
+  return paths;
+}
+
+std::vector<CopiedFile> ListCopiedLogFiles(const std::filesystem::path& directory) {
+  std::vector<CopiedFile> files;
+  for (const std::filesystem::path& path : ListLogFiles(directory)) {
     struct statx file {};
-    if (entry->path().extension() == kLogFileExtension &&
-        statx(AT_FDCWD, entry->path().c_str(), 0, STATX_BASIC_STATS | STATX_BTIME, &file) == 0 &&
+    if (statx(AT_FDCWD, path.c_str(), 0, STATX_BASIC_STATS | STATX_BTIME, &file) == 0 &&
         (file.stx_mask & STATX_BTIME) != 0 &&
         IsCopiedFile({ToNanoseconds(file.stx_btime), ToNanoseconds(file.stx_mtime),
                       ToNanoseconds(file.stx_ctime)})) {
-      files.push_back({entry->path(), static_cast<uint64_t>(ToNanoseconds(file.stx_btime))});
+      files.push_back({path, static_cast<uint64_t>(ToNanoseconds(file.stx_btime))});
     }
   }
   return files;
@@ -114,6 +121,7 @@ DiskOrigin ReadDiskOrigin(const std::filesystem::path& directory, uint64_t files
   if (!(file >> end.incarnation >> end.position)) return origin;
   if (file.peek() == '\n') {
     origin.clean_stop = end;
+    file >> origin.clean_stop_unix_time_ms;
   } else if (uint64_t stopped_files_id = 0; file >> stopped_files_id && file.get() == '\n') {
     origin.stopped_files_id = stopped_files_id;
     origin.unregistered_stop = end;
@@ -156,9 +164,20 @@ DiskOrigin InspectDiskOrigin(const std::string& directory) {
   return ReadDiskOrigin(directory, has_new_copies ? 0 : ReadFilesId(directory).value_or(0));
 }
 
-absl::Status RecordCleanStop(const std::string& directory, const LogEnd& end) {
+int64_t ReadLogModificationTimeMs(const std::string& directory) {
+  int64_t time_ns = 0;
+  for (const std::filesystem::path& path : ListLogFiles(directory)) {
+    struct statx file {};
+    if (statx(AT_FDCWD, path.c_str(), 0, STATX_MTIME, &file) != 0) continue;
+    time_ns = std::max(time_ns, ToNanoseconds(file.stx_mtime));
+  }
+  return time_ns / 1'000'000;
+}
+
+absl::Status RecordCleanStop(const std::string& directory, const LogEnd& end,
+                             int64_t unix_time_ms) {
   return OverwriteLine(directory, kCleanStopFileName,
-                       fmt::format("{} {}", end.incarnation, end.position));
+                       fmt::format("{} {}\n{}", end.incarnation, end.position, unix_time_ms));
 }
 
 absl::Status RecordLastSwap(const std::string& directory, const StoreSwap& swap) {
@@ -170,7 +189,7 @@ absl::Status RecordUnregisteredStop(const std::string& directory, DiskOrigin ori
                                     const LogEnd& end) {
   origin.CompareWithLog(end);
   if (origin.clean_stop.incarnation >= end.incarnation) {
-    return RecordCleanStop(directory, origin.clean_stop);
+    return RecordCleanStop(directory, origin.clean_stop, origin.clean_stop_unix_time_ms);
   }
   const uint64_t files_id =
       origin.stopped_files_id != 0 ? origin.stopped_files_id : origin.files_id;

@@ -2,6 +2,7 @@
 
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #define XXH_INLINE_ALL
 #include <xxhash.h>
@@ -20,6 +21,7 @@ namespace {
 
 using Content = std::array<uint64_t, 2>;  // The incarnation and the position.
 constexpr size_t kMaxFileCount = 4096;
+constexpr Duration kRemovalCheckInterval = std::chrono::milliseconds(100);
 constexpr std::string_view kFileNamePrefix = "pairkv-";
 constexpr size_t kHashDigitCount = 16;
 
@@ -66,14 +68,32 @@ void SyncedEndFile::RemoveOldestFiles(const std::string& directory, size_t max_c
 }
 
 absl::Status SyncedEndFile::Open(const std::string& directory, uint64_t files_id) {
-  const std::string name = GetFileName(directory, files_id);
-  file_ = FileDescriptor(shm_open(name.c_str(), O_RDWR | O_CREAT, 0600));
-  if (!file_.is_open()) return MakeFileError("open the shared memory object", name);
-  if (flock(file_.get(), LOCK_SH | LOCK_NB) != 0) {
-    return MakeFileError("lock the shared memory object", name);
+  name_ = GetFileName(directory, files_id);
+  check_timer_.Start(kRemovalCheckInterval);
+  absl::Status status = CreateFile();
+  if (status.ok()) RemoveOldestFiles("/dev/shm", kMaxFileCount);
+  return status;
+}
+
+absl::Status SyncedEndFile::CreateFile() {
+  FileDescriptor file(shm_open(name_.c_str(), O_RDWR | O_CREAT, 0600));
+  if (!file.is_open()) return MakeFileError("open the shared memory object", name_);
+  Content content{};
+  if (file_.is_open() &&
+      pread(file_.get(), content.data(), sizeof(content), 0) == sizeof(content)) {
+    std::ignore = pwrite(file.get(), content.data(), sizeof(content), 0);
   }
-  RemoveOldestFiles("/dev/shm", kMaxFileCount);
-  return absl::OkStatus();
+  file_ = std::move(file);
+  return flock(file_.get(), LOCK_SH | LOCK_NB) == 0
+             ? absl::OkStatus()
+             : MakeFileError("lock the shared memory object", name_);
+}
+
+// A crash before the next check leaves no file, so the log then counts as unproven.
+void SyncedEndFile::CheckFile() {
+  check_timer_.Start(kRemovalCheckInterval);
+  struct stat status {};
+  if (fstat(file_.get(), &status) != 0 || status.st_nlink == 0) CreateFile().IgnoreError();
 }
 
 void SyncedEndFile::WriteEnd(const LogEnd& end) const {

@@ -8,6 +8,7 @@
 #include "absl/status/status.h"
 #include "common/disk_origin.h"
 #include "runtime/file_descriptor.h"
+#include "runtime/runtime.h"
 
 namespace pairkv {
 
@@ -21,12 +22,20 @@ class SyncedEndFile {
   // open.
   static void RemoveOldestFiles(const std::string& directory, size_t max_count);
 
-  // WriteEnd does nothing unless Open has succeeded.
+  explicit SyncedEndFile(Runtime& runtime) : check_timer_(runtime, [this] { CheckFile(); }) {}
+
+  // WriteEnd does nothing until the file is open. If Open fails, or another program removes the
+  // file, as logind does at a logout, it is created again within 100 ms.
   absl::Status Open(const std::string& directory, uint64_t files_id);
   void WriteEnd(const LogEnd& end) const;
 
  private:
+  absl::Status CreateFile();
+  void CheckFile();
+
+  std::string name_;
   FileDescriptor file_;
+  Timer check_timer_;
 };
 
 }  // namespace pairkv

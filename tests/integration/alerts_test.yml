@@ -9,6 +9,7 @@ tests:
       - {series: 'pairkv_cluster_buckets{state="one_copy"}', values: 0x10 3x10}
       - {series: 'pairkv_cluster_nodes{state="down"}', values: 0x10 1x10}
       - {series: pairkv_cluster_eviction_suspended, values: 0x10 1x10}
+      - {series: pairkv_cluster_pending_confirmations, values: 0x10 1x10}
       - {series: pairkv_cluster_failovers_total, values: 7x10 8+1x10}
       - {series: pairkv_controller_active, values: 1x10 0x10}
       - {series: pairkv_controller_halted, values: 0x10 1x10}
@@ -23,7 +24,7 @@ tests:
       - {expr: ALERTS, eval_time: 10m, exp_samples: []}
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{labels: "{}", value: 14}]
+        exp_samples: [{labels: "{}", value: 15}]
   # A healthy cluster does not hide another, and each alert names its cluster.
   - interval: 1m
     input_series:

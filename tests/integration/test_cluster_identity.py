@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 import redis
 from harness import LOOPBACK, run_in_background, wait_until
-from test_copied_cluster import copy_cluster, restore_etcd
+from test_copied_cluster import copy_cluster, restore_etcd, start_copy
 
 KEYS = [f"key{index}" for index in range(100)]
 
@@ -25,6 +25,7 @@ def test_node_exits_with_the_directory_of_a_copied_cluster(
     exit_stack.callback(shutil.rmtree, copy.directory)
     exit_stack.callback(copy.stop)
     restore_etcd(copy.directory)
+    start_copy(copy, "move")  # It keeps the cluster ID, so only the tags differ.
     for each, values in ((cluster, ["original"]), (copy, ["copy"] * 3)):
         each.run("cluster", "up")
         for value in values:

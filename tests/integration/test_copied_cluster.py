@@ -59,6 +59,12 @@ def copy(cluster, tmp_path, base_port, exit_stack):
     return result
 
 
+def start_copy(copy, confirmation):
+    assert f"admin confirm {confirmation}" in copy.run("cluster", "up", check=False).stderr
+    copy.run("admin", "confirm", confirmation)
+    copy.run("cluster", "up")
+
+
 def start_by_hand(exit_stack, copy, name):
     program = ["etcd", "--config-file"]
     if not name.startswith("etcd"):
@@ -75,6 +81,10 @@ def test_copy_with_a_missing_node_never_reaches_the_original(cluster, copy, exit
         for index in range(MISSING_NODE):
             start_by_hand(exit_stack, copy, f"{kind}-{index}")
     wait_until(lambda: is_port_open(copy.get_node(0)["resp_port"]))
+    # A move keeps the cluster ID, so only the erased addresses separate the two clusters.
+    controllers = copy.read_manifest()["node_settings"]["controllers"]
+    confirm = "admin", "confirm", "move", "--controllers", controllers
+    wait_until(lambda: run_pairkv(*confirm, check=False).returncode == 0)
 
     def write_key(key):
         try:
@@ -113,7 +123,7 @@ def test_cluster_up_refuses_copied_etcd_data_until_it_is_restored(cluster, copy)
     assert "belongs to an etcd member at another address" in result.stderr
 
     restore_etcd(copy.directory)
-    copy.run("cluster", "up")
+    start_copy(copy, "fork")
     copy.connect().set(KEYS[0], "copy")
     cluster.connect().set(KEYS[1], "original")
     assert copy.connect().mget(KEYS[:2]) == [b"copy", b"before"]

@@ -66,6 +66,8 @@ def test_debian_package(tmp_path):
     run_program("make", "-C", REPOSITORY, "package", f"DIST={tmp_path}")
     (package,) = tmp_path.glob("pairkv_*.deb")
     assert "libmimalloc" in run_program("dpkg-deb", "--field", package, "Depends")
+    # Debian starts a one-member etcd wherever apt installs it.
+    assert "etcd" not in run_program("dpkg-deb", "--field", package, "Depends", "Recommends")
     run_program("dpkg-deb", "--extract", package, tmp_path / "root")
     prefix = tmp_path / "root/usr"
     units = sorted(path.name for path in (prefix / "lib/systemd/system").iterdir())

@@ -3,6 +3,8 @@
 import json
 import shutil
 import subprocess
+import time
+from datetime import datetime
 
 import pytest
 import redis
@@ -46,6 +48,55 @@ def test_recover_doubts_a_directory_of_another_history(start_cluster, tmp_path, 
     result = run_pairkv(*recover, cluster.directory / "node-0", foreign_directory, check=False)
     assert result.returncode == 1
     assert "a copy of the cluster" in result.stderr
+
+
+def read_complete_time(directories, output_directory):
+    arguments = "--to", output_directory, "--nodes", len(directories), *directories
+    result = json.loads(run_pairkv("backup", "recover", "--json", *arguments).stdout)
+    return datetime.strptime(result["complete_until"], "%Y-%m-%dT%H:%M:%S%z").timestamp()
+
+
+@pytest.mark.parametrize("is_rolled_back_in_place", [True, False])
+def test_recover_reports_the_time_of_outdated_directories(
+    start_cluster, tmp_path, is_rolled_back_in_place
+):
+    cluster = start_cluster(node_count=2, bucket_count=4)
+    start_time = int(time.time())
+    write_and_stop(cluster, "old")
+    stop_time = time.time()
+    time.sleep(1.1)  # The reported time has whole seconds.
+    if is_rolled_back_in_place:
+        earlier_contents = {path: path.read_bytes() for path in cluster.directory.glob("node-?/*")}
+        write_and_stop(cluster, "new")
+        for path in set(cluster.directory.glob("node-?/*")) - set(earlier_contents):
+            path.unlink()
+        for path, content in earlier_contents.items():
+            # The rollback of a device preserves the ctime of an unchanged file, such as `origin`.
+            if not path.exists() or path.read_bytes() != content:
+                path.write_bytes(content)
+        directories = [cluster.directory / name for name in ("node-0", "node-1")]
+    else:
+        directories = [(cluster.directory / "node-0").rename(tmp_path / "node-0")]
+        directories.append(
+            shutil.copytree(
+                cluster.directory / "node-1", tmp_path / "node-1", copy_function=shutil.copy
+            )
+        )
+        write_and_stop(cluster, "new")
+    assert start_time <= read_complete_time(directories, tmp_path / "backups") <= stop_time
+
+
+def test_recover_reports_the_time_of_a_crash(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2, bucket_count=4)
+    time.sleep(2)  # Each node stores its map within about a second.
+    write_time = int(time.time() - 0.02)  # File times lag by up to one clock tick.
+    cluster.connect().set("key", "value")
+    for node_id in range(2):
+        cluster.kill_node(node_id)
+    crash_time = time.time()
+    time.sleep(1.1)
+    directories = [cluster.directory / name for name in ("node-0", "node-1")]
+    assert write_time <= read_complete_time(directories, tmp_path / "backups") <= crash_time
 
 
 def test_failed_recover_does_not_select_an_older_backup(start_cluster, tmp_path):
@@ -95,13 +146,14 @@ def test_restored_etcd_is_detected_without_the_later_holders(start_cluster, exit
         logs = cluster.directory.glob("controller-*.log")
         return any("store went backwards" in path.read_text() for path in logs)
 
-    def serves_after_removals():
+    def is_decided_after_removals():
         for node_id in holder_ids:
             run_pairkv("admin", "remove", node_id, *flags, check=False)
         status = json.loads(run_pairkv("status", "--json", *flags, check=False).stdout or "{}")
-        return status.get("buckets", {}).get("serving")
+        is_removed = len(status.get("nodes", [])) == 3
+        return is_removed and (status["buckets"]["serving"] or status["confirmations"])
 
-    wait_until(lambda: has_halted() or serves_after_removals())
+    wait_until(lambda: has_halted() or is_decided_after_removals())
     wait_until(lambda: is_port_open(cluster.get_node(old_route["primary"])["resp_port"]))
     with pytest.raises(redis.ResponseError, match="^TRYAGAIN"):
         cluster.connect(old_route["primary"]).get("key")

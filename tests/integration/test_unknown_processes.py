@@ -12,7 +12,7 @@ import time
 import pytest
 from harness import LOOPBACK, PAIRKV, is_port_open, run_in_background, wait_until
 from resp_support import RespConnection, encode_command, run_proxy
-from test_copied_cluster import copy_cluster, restore_etcd
+from test_copied_cluster import copy_cluster, restore_etcd, start_copy
 from test_upgrade import stop_controller
 
 
@@ -52,7 +52,7 @@ def kill_nodes_without_failover(cluster, node_ids):
 
 def replace_node_with_copy(original, copy):
     kill_nodes_without_failover(original, [0])
-    copy.run("cluster", "up")
+    start_copy(copy, "move")  # It keeps the cluster ID, so only the tags differ.
     copy.wait_until_balanced()
 
 
@@ -83,7 +83,7 @@ def test_backup_takes_no_bucket_from_a_copied_node(original, copy, tmp_path):
     original.run("admin", "drain", 0)
     original.kill_node(0)
     original.connect(1).mset(dict.fromkeys(range(200), "for the original"))
-    copy.run("cluster", "up")
+    start_copy(copy, "move")
     assert original.run_json("backup", "create", "--to", tmp_path / "backups")["keys"] == 200
 
 
@@ -113,6 +113,8 @@ def test_paused_gateway_detects_a_restore(original, base_port, exit_stack, tmp_p
     config = original.directory / "node-3.conf"
     setting = f"advertise-address = {LOOPBACK}:{proxy_port}"
     config.write_text(re.sub("advertise-address = .*", setting, config.read_text()))
+    original.run("cluster", "up")  # A copy with a new address would wait for a confirmation.
+    original.stop()
     saved_directory = shutil.copytree(original.directory, tmp_path / "saved")
     original.run("cluster", "up")
     original.wait_until_balanced()

@@ -98,6 +98,12 @@ absl::Status CheckedWorkload::RecoverLostBuckets() {
   cluster_.simulation().counters().Increment("sim_runs_with_lost_buckets");
   const absl::StatusOr<ClusterStatus> reported = cluster_.FetchStatus();
   if (!reported.ok()) return AddPrefix("no controller", reported.status());
+  if (!reported->confirmations.empty()) {
+    bool has_result = false;
+    cluster_.admin().Confirm(Confirmation::kStopped,
+                             [&](const absl::Status&) { has_result = true; });
+    cluster_.RunUntil([&] { return has_result; }, 2 * AdminOptions().timeout);
+  }
   std::set<BucketId> forced_buckets;
   for (const BucketRefusal& refusal : reported->refusals) {
     forced_buckets.insert(refusal.bucket);

@@ -87,6 +87,14 @@ void FaultInjector::Start() {
   ScheduleNextFault();
 }
 
+void FaultInjector::HealCluster() {
+  faults_.HealCluster();
+  // Any other run must recover without an operator.
+  if (faults_.has_lost_disk() || profile_ == FaultProfile::kDataLoss) {
+    cluster_.StartDiskConfirmations();
+  }
+}
+
 void FaultInjector::ScheduleNextFault() {
   const Duration delay(random_.DrawInteger(0, 2 * static_cast<uint64_t>(mean_interval_.count())));
   faults_.ScheduleStep(delay, [this] {

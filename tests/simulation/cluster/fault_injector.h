@@ -25,7 +25,7 @@ class FaultInjector {
   FaultInjector(SimCluster& cluster, FaultProfile profile);
 
   void Start();
-  void HealCluster() { faults_.HealCluster(); }
+  void HealCluster();
   const std::vector<checker::FaultPeriod>& periods() const { return faults_.periods(); }
 
  private:

@@ -41,6 +41,7 @@ class Faults {
 
   SimCluster& cluster() { return cluster_; }
   SimRandom& random() { return random_; }
+  bool has_lost_disk() const { return data_loss_.has_value(); }
   bool has_active_fault() const { return !undos_.empty(); }
   // Returns false while a bucket counts on a copy that the last data loss has destroyed.
   bool IsDataLossRepaired();

@@ -136,10 +136,11 @@ absl::Status RunCluster(Simulation& simulation) {
       static_cast<int>(profile), options.node_count, options.host_count, options.controller_count,
       options.bucket_count, options.network.max_latency.count(),
       options.storage.max_latency.count(), options.network.window_bytes);
+  options.waits_for_all_controllers = true;
   SimCluster cluster(simulation, options);
-  // The rollback of any other node's disk may go undetected.
+  // For these nodes, every restart is like one of their machine.
   for (SimProgram* node : cluster.nodes()) {
-    if (node->index % 2 == 1) node->synced_end.emplace();
+    if (node->index % 2 == 0) node->synced_end.reset();
   }
   // A longer run with less load reaches the expiry of results and the controller's checkpoints.
   const int64_t time_scale = random.DrawBool(0.1) ? 10 : 1;

@@ -195,6 +195,7 @@ absl::Status SimCluster::CreateInstance(SimProgram& program) {
                                [&program](const LogEnd& end) {
                                  if (program.synced_end) program.synced_end = end;
                                },
+                           .waits_for_all_controllers = options_.waits_for_all_controllers,
                            .tuning = program.tuning,
                            .get_memory_limit = get_memory_limit},
                           std::move(on_fatal));
@@ -307,6 +308,18 @@ bool SimCluster::PollUntil(absl::FunctionRef<bool()> condition, Duration timeout
     RunFor(kPollInterval);
   }
   return true;
+}
+
+void SimCluster::StartDiskConfirmations() {
+  admin_->GetStatus([this](const absl::StatusOr<ClusterStatus>& status) {
+    driver_.Schedule(std::chrono::seconds(1), [this] { StartDiskConfirmations(); });
+    if (!status.ok() || !status->awaited_nodes.empty() || status->confirmations.empty() ||
+        status->confirmations[0].kind != Confirmation::kDisks) {
+      return;
+    }
+    simulation_.Trace("== confirm disks");
+    admin_->Confirm(Confirmation::kDisks, [](const absl::Status& /*result*/) {});
+  });
 }
 
 absl::StatusOr<ClusterStatus> SimCluster::FetchStatus() {

@@ -35,7 +35,8 @@ struct SimClusterOptions {
   bool confirms_all_reads_in_parallel = false;  // As kParallelConfirmationClient does.
   RespOptions resp{.requires_tokens = false};   // Without the listen_address.
   Tuning tuning;
-  bool randomizes_tuning = false;  // Each program draws its own Tuning instead.
+  bool randomizes_tuning = false;          // Each program draws its own Tuning instead.
+  bool waits_for_all_controllers = false;  // See AgentOptions. The random seeds set it.
   LogOptions log{
       .min_segment_bytes = 16 << 10, .max_segment_bytes = 64 << 10, .min_log_bytes = 128 << 10};
   SimNetworkOptions network;
@@ -62,8 +63,8 @@ struct SimProgram {
   bool is_retired = false;                            // Never starts again.
   Incarnation last_incarnation = 0;  // The highest that a node had when it stopped.
   absl::Status last_error;           // Why it last failed to start, or exited.
-  std::optional<LogEnd>
-      synced_end;  // If set, a node has a SyncedEndFile, which a power loss clears.
+  // If set, a node has a SyncedEndFile, which a power loss clears.
+  std::optional<LogEnd> synced_end = LogEnd();
   std::unique_ptr<SimStorage> storage;
   std::unique_ptr<SimProcess> process;
   std::unique_ptr<Node> node;
@@ -129,6 +130,8 @@ class SimCluster {
   // Like RunUntil, for a condition that is too expensive to test after every event.
   bool PollUntil(absl::FunctionRef<bool()> condition, Duration timeout);
   absl::StatusOr<ClusterStatus> FetchStatus();
+  // From now on, confirms the disks whenever the status asks for that although every node is up.
+  void StartDiskConfirmations();
 
  private:
   SimProgram& AddProgram(SimProgram::Kind kind, std::optional<size_t> node_host = std::nullopt);

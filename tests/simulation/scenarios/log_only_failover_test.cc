@@ -331,7 +331,6 @@ TEST(LogOnlyScenario, EitherMemberServesAloneOnlyIfItsLogIsProvenComplete) {
     const bool loses_power = variant >= 4;
     Failover failover;
     SimCluster& cluster = failover.cluster;
-    for (SimProgram* node : cluster.nodes()) node->synced_end.emplace();
     failover.report_action = FrameAction::kDrop;
     if (!is_early) cluster.KillProgram(failover.primary);
     SimProgram& newcomer = is_early ? failover.WriteInAnEarlyEpoch(/*pauses_primary=*/true)
@@ -357,7 +356,6 @@ TEST(LogOnlyScenario, EitherMemberServesAloneOnlyIfItsLogIsProvenComplete) {
 TEST(LogOnlyScenario, NewcomerThatRestartsReplacesAnIsolatedSurvivor) {
   Failover failover;
   SimCluster& cluster = failover.cluster;
-  for (SimProgram* node : cluster.nodes()) node->synced_end.emplace();
   cluster.KillProgram(failover.primary);
   SimProgram& newcomer = failover.WaitUntilServingWithout(failover.primary);
   failover.scenario.Write(kKey, "after");

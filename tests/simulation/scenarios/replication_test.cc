@@ -173,6 +173,7 @@ TEST(DiskScenario, Row07PowerLossKeepsEveryWriteInEachRestartOrder) {
         for (const SimProgram* program : cluster.controllers()) cluster.RestorePower(program->host);
         cluster.RestorePower(first.host);
         ExpectNotStale(scenario.Execute(1, {MakeGet(kKey)}));
+        if (corrupts_first) cluster.StartDiskConfirmations();
         scenario.FinishAndCheck();
         EXPECT_EQ(scenario.Read(kKey), "new");
       }

@@ -39,7 +39,8 @@ void EraseHolders(ModelCluster& cluster) {
 TEST(DestructiveCommandTest, RecoveryKeepsBucketWhoseHoldersAreDown) {
   ModelCluster cluster({.bucket_count = 1});
   const Route route = cluster.GetMap().GetRoute(0);
-  const ModelDisk disk = cluster.KillNode(route.backup.node);
+  ModelDisk disk = cluster.KillNode(route.backup.node);
+  disk.origin.has_complete_log = true;
   cluster.KillNode(route.primary.node);
   cluster.simulation.RunFor(5s);
   EXPECT_EQ(cluster.GetStatus().lost_bucket_count, 0);

@@ -179,7 +179,8 @@ TEST(RestoredStoreTest, RestartDoesNotWaitForNodesThatHadFailedBefore) {
     cluster.KillNode(node);
     cluster.RunUntilBalanced();
   }
-  const std::vector<ModelDisk> disks = {cluster.KillNode(0), cluster.KillNode(1)};
+  std::vector<ModelDisk> disks = {cluster.KillNode(0), cluster.KillNode(1)};
+  for (ModelDisk& disk : disks) disk.origin.has_complete_log = true;
   cluster.KillNode(2);
   cluster.RestartControllers(cluster.store);
   for (const NodeId node : {0, 1}) cluster.StartNode(node, disks[node]);
@@ -188,7 +189,7 @@ TEST(RestoredStoreTest, RestartDoesNotWaitForNodesThatHadFailedBefore) {
   EXPECT_EQ(cluster.GetStatus().serving_bucket_count, cluster.options.bucket_count);
 }
 
-TEST(RestoredStoreTest, IntactHolderNeedsNoUnrelatedNodeAfterARestart) {
+TEST(RestoredStoreTest, ConfirmationEndsTheWaitOfALoneHolderForAnUnrelatedNode) {
   ModelCluster cluster({.node_count = 5, .bucket_count = 1});
   const Route route = cluster.GetMap().GetRoute(0);
   NodeId failed_node = 0;
@@ -201,11 +202,9 @@ TEST(RestoredStoreTest, IntactHolderNeedsNoUnrelatedNodeAfterARestart) {
   }
   cluster.StartNode(route.backup.node);
   cluster.simulation.RunFor(60s);
-  const bool is_serving = cluster.GetStatus().serving_bucket_count == 1;
-  cluster.StartNode(failed_node, disks[failed_node]);
-  cluster.simulation.RunFor(10s);
-  ASSERT_EQ(cluster.GetStatus().serving_bucket_count, 1);
-  if (!is_serving) GTEST_SKIP() << "expected failure, G26: the bucket waits for every node";
+  EXPECT_EQ(cluster.GetStatus().waiting_bucket_count, 1);
+  ASSERT_EQ(cluster.Confirm(Confirmation::kDisks), absl::OkStatus());
+  cluster.RunUntilBalanced();
 }
 
 TEST(RestoredStoreTest, HolderThatWasCutOffWaitsForTheOtherNodes) {

@@ -25,21 +25,14 @@ ModelNode::ModelNode(ModelCluster& cluster, NodeId node, ModelDisk initial_disk,
       copy_timer_(process, [this] { FinishCopies(); }) {
   const std::string address = fmt::format("{}{}:1", host_prefix, node);
   listener_ = process.Listen(address, [](auto) {}).value_or(nullptr);
-  agent = ControlAgent::Create(process,
-                               {node,
-                                address,
-                                fmt::format("host{}", node / cluster.options.nodes_per_host),
-                                cluster.controller_addresses,
-                                cluster.options.credentials.cluster_password,
-                                disk.cluster_id,
-                                disk.incarnation,
-                                disk.position,
-                                {},
-                                cluster.node_format_version,
-                                /*machine_id=*/"",
-                                disk.incarnation_tag,
-                                cluster.GetZone(node)},
-                               map, *this);
+  agent = ControlAgent::Create(
+      process,
+      {node, address, fmt::format("host{}", node / cluster.options.nodes_per_host),
+       cluster.controller_addresses, cluster.options.credentials.cluster_password, disk.cluster_id,
+       disk.incarnation, disk.position, disk.origin, cluster.node_format_version,
+       /*machine_id=*/"", disk.incarnation_tag, cluster.GetZone(node),
+       cluster.waits_for_all_controllers},
+      map, *this);
 }
 
 void ModelNode::OnFormatRaised(const ClusterFormat& new_format) {
@@ -274,6 +267,10 @@ absl::Status ModelCluster::RunCommand(Command command) {
   command(*admin, [&](absl::Status status) { result = std::move(status); });
   RunUntil([&] { return result.has_value(); });
   return result.value();
+}
+
+absl::Status ModelCluster::Confirm(Confirmation kind) {
+  return RunCommand([&](AdminClient& client, auto done) { client.Confirm(kind, std::move(done)); });
 }
 
 Duration ModelCluster::RunUntil(absl::FunctionRef<bool()> condition, Duration step) {

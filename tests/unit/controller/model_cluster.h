@@ -25,6 +25,7 @@ struct ModelDisk {
   std::map<BucketId, CopyPosition> copies;
   uint32_t marked_format_version = 1;
   uint32_t incarnation_tag = 0;
+  DiskOrigin origin;  // By default a restart proves nothing, as after a power loss.
 };
 
 // Copies buckets after a delay, and monitors its partners as a node without requests does.
@@ -116,6 +117,7 @@ class ModelCluster {
   ClusterStatus GetStatus() const;
   const ClusterMap& GetMap() const;
   absl::Status RunCommand(Command command);
+  absl::Status Confirm(Confirmation kind);
 
   // Each returns the time that it took, and fails the test after a minute.
   Duration RunUntil(absl::FunctionRef<bool()> condition, Duration step = Duration(5000));
@@ -129,6 +131,7 @@ class ModelCluster {
   const ControllerTuning tuning;
   // For the processes that start from now on.
   uint32_t controller_format_version = options.max_format_version;
+  bool waits_for_all_controllers = false;
   uint32_t node_format_version = options.max_format_version;
   bool drains_slow_nodes = options.drains_slow_nodes;
   uint32_t zone_count = options.zone_count;

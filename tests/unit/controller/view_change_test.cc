@@ -69,6 +69,8 @@ TEST_F(TwoNodeTest, UsesTrustedHolderWhenOtherIsEmpty) {
   cluster_.KillNode(0);
   cluster_.StartNode(1, cluster_.KillNode(1));
   cluster_.StartNode(0);
+  ExpectWaiting("admin confirm disks");
+  ASSERT_EQ(cluster_.Confirm(Confirmation::kDisks), absl::OkStatus());
   cluster_.RunUntilBalanced();
   EXPECT_EQ(cluster_.nodes[0]->disk.copies[0].index, 1);
 }
@@ -81,6 +83,8 @@ TEST_F(TwoNodeTest, UsesTrustedHolderWhenOtherIsRemoved) {
   EXPECT_TRUE(
       cluster_.RunCommand([](auto& admin, auto done) { admin.RemoveNode(0, std::move(done)); })
           .ok());
+  ExpectWaiting("admin confirm disks");
+  ASSERT_EQ(cluster_.Confirm(Confirmation::kDisks), absl::OkStatus());
   cluster_.RunUntilBalanced();
 }
 
