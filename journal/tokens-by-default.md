@@ -27,6 +27,32 @@ in ways that make no library resend. Each of three rounds of that fixed one libr
 
 `CloseSequence`, `TokenWatches` and the malformed reply are deleted. A stop now answers what it has read, and
 closes a connection as soon as that has no unfinished command, block or `WATCH`, or after one reply timeout.
+With that rule alone, a stop cut redis-py's pipeline of 2,000 exempt writes between two chunks, and 24 applied twice. So a
+connection that has written without a token must also have been silent for 100 ms. That narrows the case, and promises nothing.
+
+## Measurements
+
+All on four cores of a busy machine, with the nodes, the gateways and the load together.
+
+The main job through two default gateways, on four nodes with 100,000 accounts, at 5,000 operations/s for 48 s, with two
+kills, a pause and an empty disk. One run each:
+
+| Trades | Committed operations | Unknown or failed | Late trades | Audit |
+| --- | --- | --- | --- | --- |
+| Guarded | 240,298 | 0 | 244 of 47,986 | Exact |
+| Versioned | 240,298 | 0 | 244 of 47,986 | Exact |
+
+One pipelined connection to a gateway of three nodes: medians and ranges of seven alternating runs. The second column
+includes every other change since 0.2.1, among them the extraction of `src/commands`.
+
+| Load | 0.2.1 | Now |
+| --- | --- | --- |
+| Transfers with tokens, per second | 21,600 (18,700-32,100) | 19,900 (18,100-29,300) |
+| The gateway's CPU time for each, us | 6.2 (5.5-7.1) | 5.9 (5.2-6.5) |
+| `GET`s per second, 256 in flight | 307,000 (247,000-395,000) | 299,000 (259,000-363,000) |
+| The gateway's CPU time for each, us | 1.54 (1.34-1.84) | 1.69 (1.51-1.91) |
+
+In three further runs, pipelined `TXN.RUN ... SET` ran at 0.94 to 1.05 times the rate of the same write in a block.
 
 ## `WATCH` with a token
 

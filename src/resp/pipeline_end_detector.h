@@ -16,11 +16,12 @@ class PipelineEndDetector {
 
   // Also to be called when reading resumes, because input may have waited in the socket.
   void RecordInput() { last_input_time_ = runtime_.GetTime(); }
+  Duration GetIdleTime() const { return runtime_.GetTime() - last_input_time_; }
 
   // The caller has consumed all input, which ends with a whole command.
   bool HasPipelineEnded(Time since) const {
-    const Time now = runtime_.GetTime();
-    return (now - last_input_time_ >= reply_timeout_ / 2 || now - since >= 2 * reply_timeout_) &&
+    return (GetIdleTime() >= reply_timeout_ / 2 ||
+            runtime_.GetTime() - since >= 2 * reply_timeout_) &&
            connection_.GetUnacknowledgedBytes() <= kMaxInFlightBytes;
   }
 

@@ -256,7 +256,11 @@ bool Session::ShouldFinishInput() {
   if (server_.is_stopping && now - *close_time_ >= server_.options.reply_timeout) return true;
   // A new connection would have neither the start of the block nor the WATCH.
   if (state_.transaction || (state_.watch_list && state_.watch_list->is_acknowledged)) return false;
-  return IsIdle() && (IsStopping() || end_detector_.HasPipelineEnded(*close_time_));
+  if (!IsIdle()) return false;
+  if (!IsStopping()) return end_detector_.HasPipelineEnded(*close_time_);
+  // Input that is still arriving gets its refusals, unless sending all of it again is harmless.
+  return is_repeatable() || end_detector_.GetIdleTime() >= kLingerTime ||
+         now - *close_time_ >= server_.options.reply_timeout;
 }
 
 void Session::ContinueClose(bool is_output_full) {

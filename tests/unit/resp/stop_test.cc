@@ -46,11 +46,22 @@ TEST_F(StopTest, ARefusedWatchDoesNotPreventTheClose) {
 TEST_F(StopTest, AnIdleConnectionEndsAtOnceWithoutAnotherReply) {
   Send("APPEND a " + std::string(6000, 'x') + "\r\n");
   CommitCall();
+  simulation_.RunFor(std::chrono::milliseconds(100));
   server_process_.Schedule({}, [this] { server_->BeginShutdown([] {}); });
   EXPECT_EQ(Receive(), "");
   EXPECT_TRUE(client_->is_closed);
   simulation_.RunFor(std::chrono::milliseconds(200));
   EXPECT_EQ(server_->GetConnectionCount(), 0);
+}
+
+TEST_F(StopTest, TheRestOfAPipelineWithoutTokensIsRefusedForOneReplyTimeout) {
+  Send("INCR a\r\n");
+  CommitCall();
+  server_process_.Schedule({}, [this] { server_->BeginShutdown([] {}); });
+  for (int index = 0; index < 80; ++index)
+    ASSERT_EQ(Send("INCR a\r\n"), "-TRYAGAIN\r\n");  // 1.6 s.
+  for (int index = 0; index < 10; ++index) Send("INCR a\r\n");
+  EXPECT_TRUE(client_->is_closed);
 }
 
 TEST_F(StopTest, ARefusalIsNotDelayed) {
