@@ -28,7 +28,7 @@ every socket in each iteration, so input that a busy poll finds has waited half 
 A connection in the input backlog keeps the times of its oldest and newest bytes, and interpolates. That needs no kernel
 timestamps, and no further clock reads. A node that sleeps between its polls has no delay, whatever its disk does.
 
-`AdmissionController` starts a limit when the mean delay has been above 10 ms for three intervals without falling,
+`AdmissionController` starts a limit when the mean delay has been above 16 ms for four intervals without falling,
 and then holds it at 3 ms. Below 2,000 requests per second it does nothing, since so few are not the cause.
 A new request that has waited for 20 ms is refused during a limit. That only clears the queue of the onset.
 One-round prepares, requests with a version check, retries and the messages of other nodes are never refused.

@@ -22,6 +22,9 @@ constexpr double kPromptRateAveragingSeconds = 0.2;
 // in large batches and most of their work comes later. These bound the share that it keeps.
 constexpr double kMinRetainedShare = 0.2;
 constexpr double kMaxRetainedShare = 0.5;
+// An overload is a congestion of this many intervals, whose delay is still near its peak.
+constexpr int64_t kOverloadIntervalCount = 4;
+constexpr double kMinPeakShare = 0.9;
 constexpr double kMinDrainFactor = 0.4;
 constexpr double kMinCreditRate = 1;
 
@@ -43,35 +46,39 @@ void AdmissionController::EndInterval(Time now) {
   UpdateAverage(mean_total_rate_, total_rate, seconds / kDelayAveragingSeconds);
   UpdateAverage(mean_delay_rate_, delay_rate, seconds / kDelayAveragingSeconds);
   const bool has_load = mean_total_rate_ >= static_cast<double>(tuning_.min_requests_per_second);
-  const double previous_delay =
-      std::exchange(mean_delay_seconds_, has_load ? mean_delay_rate_ / mean_total_rate_ : 0);
-  DetectOverload(now);
-  if (!is_congested_) {
+  mean_delay_seconds_ = has_load ? mean_delay_rate_ / mean_total_rate_ : 0;
+  const double error = ComputeError(has_load && total_rate > 0 ? delay_rate / total_rate : 0);
+  DetectOverload(now, error);
+  if (congested_interval_count_ == 0) {
     UpdateAverage(prompt_rate_, total_rate, seconds / kPromptRateAveragingSeconds);
   }
-  // A long queue reflects the rate of long ago. If it keeps growing, DetectOverload lowers the
-  // rate.
-  const bool is_draining =
-      is_congested_ && (mean_delay_seconds_ < previous_delay ||
-                        mean_delay_seconds_ > ConvertToSeconds(tuning_.refusal_delay));
-  if (base_rate_ != 0) AdjustRate(elapsed, is_draining);
+  if (base_rate_ != 0) AdjustRate(elapsed, error);
 }
 
-void AdmissionController::DetectOverload(Time now) {
-  const bool was_congested =
-      std::exchange(is_congested_, mean_delay_seconds_ > ConvertToSeconds(tuning_.overload_delay));
-  if (was_congested && is_congested_) {
-    const Duration duration = now - congestion_start_time_;
-    if (duration < 2 * tuning_.interval) return;
-    // The queue that a stall has left behind shrinks without a limit.
-    if (mean_delay_seconds_ >= congestion_start_delay_seconds_) {
-      const double fair_rate = std::max(ComputeFairRate(duration), kMinCreditRate);
-      base_rate_ = base_rate_ == 0 ? fair_rate : std::min(base_rate_, fair_rate);
-    }
+double AdmissionController::ComputeError(double delay_seconds) const {
+  const double ratio = delay_seconds / ConvertToSeconds(tuning_.target_delay);
+  return std::log(std::clamp(ratio, std::exp(-kMaxError), std::exp(kMaxError)));
+}
+
+// A stall of the process leaves a long queue too, but that shrinks within a few intervals.
+void AdmissionController::DetectOverload(Time now, double error) {
+  if (mean_delay_seconds_ <= ConvertToSeconds(tuning_.overload_delay) || error <= 0) {
+    if (std::exchange(congested_interval_count_, 0) > 0) congestion_request_counts_.clear();
+    return;
   }
-  congestion_start_time_ = now;
-  congestion_start_delay_seconds_ = mean_delay_seconds_;
-  if (was_congested) congestion_request_counts_.clear();
+  if (congested_interval_count_++ == 0) {
+    count_start_time_ = now;
+    peak_delay_seconds_ = 0;
+  }
+  peak_delay_seconds_ = std::max(peak_delay_seconds_, mean_delay_seconds_);
+  if (congested_interval_count_ % kOverloadIntervalCount != 0) return;
+  if (mean_delay_seconds_ >= kMinPeakShare * peak_delay_seconds_) {
+    const double fair_rate = std::max(ComputeFairRate(now - count_start_time_), kMinCreditRate);
+    base_rate_ = base_rate_ == 0 ? fair_rate : std::min(base_rate_, fair_rate);
+  }
+  count_start_time_ = now;
+  peak_delay_seconds_ = mean_delay_seconds_;
+  congestion_request_counts_.clear();
 }
 
 double AdmissionController::ComputeFairRate(Duration duration) const {
@@ -95,23 +102,29 @@ double AdmissionController::ComputeFairRate(Duration duration) const {
   return share / ConvertToSeconds(duration);
 }
 
-void AdmissionController::AdjustRate(Duration elapsed, bool is_draining) {
-  const double ratio = mean_delay_seconds_ / ConvertToSeconds(tuning_.target_delay);
-  const double error = std::log(std::clamp(ratio, std::exp(-kMaxError), std::exp(kMaxError)));
-  below_target_duration_ = error < 0 ? below_target_duration_ + elapsed : Duration::zero();
-  const double gain =
-      kIntegralGainPerSecond +
-      kGainGrowthPerSecond *
-          std::max(ConvertToSeconds(below_target_duration_ - kGainGrowthDelay), 0.0);
-  if (!is_draining) base_rate_ *= std::exp(-gain * error * ConvertToSeconds(elapsed));
+void AdmissionController::AdjustRate(Duration elapsed, double error) {
+  below_target_duration_ =
+      error < 0 ? below_target_duration_ + elapsed : below_target_duration_ / 2;
+  const double overtime_seconds = ConvertToSeconds(below_target_duration_ - kGainGrowthDelay);
+  const double gain = kIntegralGainPerSecond +
+                      (error < 0 ? kGainGrowthPerSecond * std::max(overtime_seconds, 0.0) : 0);
+  // A long queue reflects the rate of long ago. If it keeps growing, DetectOverload lowers the
+  // rate.
+  const bool is_congested = congested_interval_count_ >= kOverloadIntervalCount;
+  if (!is_congested || mean_delay_seconds_ <= ConvertToSeconds(tuning_.refusal_delay)) {
+    // A stall counts as one interval, since no rate would have prevented it.
+    const Duration weight = error < 0 ? elapsed : tuning_.interval;
+    base_rate_ *= std::exp(-gain * error * ConvertToSeconds(std::min(weight, kGainGrowthDelay)));
+  }
   base_rate_ = std::max(base_rate_, kMinCreditRate);
   // No client is near a rate that exceeds the requests of all.
   if (error < 0 && base_rate_ > 2 * mean_total_rate_) base_rate_ = 0;
   // A long queue is drained first, since every trade that meets it is late.
   const double drain_factor =
-      is_congested_ ? ConvertToSeconds(tuning_.overload_delay) / mean_delay_seconds_ : 1;
-  rate_ = static_cast<uint32_t>(std::ceil(base_rate_ * std::exp(-kProportionalGain * error) *
-                                          std::max(drain_factor, kMinDrainFactor)));
+      is_congested ? ConvertToSeconds(tuning_.overload_delay) / mean_delay_seconds_ : 1;
+  const double factor = std::exp(-kProportionalGain * ComputeError(mean_delay_seconds_)) *
+                        std::max(drain_factor, kMinDrainFactor);
+  rate_ = static_cast<uint32_t>(std::ceil(base_rate_ * factor));
   ++revision_;
 }
 

@@ -24,7 +24,7 @@ class AdmissionController {
     }
     ++request_count_;
     delay_sum_ += queue_delay;
-    if (is_congested_) [[unlikely]] {
+    if (congested_interval_count_ > 0) [[unlikely]] {
       ++congestion_request_counts_[session_id];
     }
   }
@@ -39,12 +39,14 @@ class AdmissionController {
 
  private:
   void EndInterval(Time now);
-  // Starts the limit, or lowers it at once.
-  void DetectOverload(Time now);
+  // Returns the bounded logarithm of the ratio of `delay_seconds` to the target.
+  double ComputeError(double delay_seconds) const;
+  // Starts the limit, or lowers it at once. Here and below, `error` is of the last interval.
+  void DetectOverload(Time now, double error);
   // Returns the rate that would have cut `congestion_request_counts_` to what the node can finish.
   double ComputeFairRate(Duration duration) const;
   // A proportional-integral controller of the logarithms of the rate and the delay.
-  void AdjustRate(Duration elapsed, bool is_draining);
+  void AdjustRate(Duration elapsed, double error);
 
   const AdmissionTuning& tuning_;
   Time interval_start_time_{};
@@ -56,10 +58,10 @@ class AdmissionController {
   double mean_delay_seconds_ = 0;
   double prompt_rate_ = 0;  // The requests per second while the node was not congested.
 
-  // The delay has been above `overload_delay` since `congestion_start_time_`.
-  bool is_congested_ = false;
-  Time congestion_start_time_{};
-  double congestion_start_delay_seconds_ = 0;
+  // The consecutive intervals with a mean delay above `overload_delay`.
+  int64_t congested_interval_count_ = 0;
+  Time count_start_time_{};  // The next two are of the time since then.
+  double peak_delay_seconds_ = 0;
   absl::flat_hash_map<uint64_t, uint32_t> congestion_request_counts_;  // By session ID.
 
   double base_rate_ = 0;  // The integral term of `rate_`. It is 0 if and only if that is.

@@ -12,8 +12,8 @@ struct AdmissionTuning {
   Duration interval = std::chrono::milliseconds(10);
   // The mean queue delay of a node that limits its clients. A longer one makes larger batches.
   Duration target_delay = std::chrono::milliseconds(3);
-  // A mean queue delay above this that does not fall for three intervals is an overload.
-  Duration overload_delay = std::chrono::milliseconds(10);
+  // A mean queue delay above this that does not fall for four intervals is an overload.
+  Duration overload_delay = std::chrono::milliseconds(16);
   // In an overload, a new request that has waited for longer is refused.
   Duration refusal_delay = std::chrono::milliseconds(20);
   // Fewer requests are not the cause of a queue, so a limit on them would not shorten it.

@@ -317,6 +317,36 @@ TEST_F(OverloadScenario, SlowDisksCauseNoRefusal) {
   EXPECT_EQ(totals.failed_count, 0);
 }
 
+// The host takes each node's CPU away for a fifth of the time, which no rate would prevent.
+class StalledNodesScenario : public OverloadScenario {
+ protected:
+  Totals& RunStalledLoad(Duration duration, double load) {
+    return RunLoad(duration, load, [this, step = size_t{0}]() mutable {
+      SimProcess& process = *cluster_.nodes()[step / 30 % kNodeCount]->process;
+      if (step % 30 == 0) process.Pause();
+      if (step++ % 30 == 24) process.Resume();
+    });
+  }
+};
+
+TEST_F(StalledNodesScenario, StartNoLimit) {
+  ConnectClients(60);
+  const Totals& totals = RunStalledLoad(3s, 0.5);
+  Drain();
+  EXPECT_EQ(totals.failed_count, 0);
+  for (SimProgram* node : cluster_.nodes()) {
+    EXPECT_EQ(node->process->counters().Get("requests_in_overload"), 0);
+  }
+}
+
+TEST_F(StalledNodesScenario, KeepMostOfTheThroughputInAnOverload) {
+  ConnectClients(60);
+  RunStalledLoad(3s, 3);
+  const Totals& totals = RunStalledLoad(3s, 3);
+  Drain();
+  EXPECT_GT(totals.GetReadShare(), 0.7 * 0.8);
+}
+
 TEST_F(OverloadScenario, FailoverCausesNoRefusal) {
   ConnectClients(20);
   cluster_.nodes()[1]->process->Pause();
