@@ -36,8 +36,8 @@ The README has the effect of each row.
 | lead | Two application sessions falsely report a node as unreachable | impossible | `test_false_unreachable_reports_demote_no_node` | [false-unreachable-reports](bugs/bug-false-unreachable-reports.md) |
 | regression | Over 100 clients that have written leave megabytes unread | partly fixed; no further fix found | `test_stalled_writers_do_not_fail_a_read_of_the_same_size` | [stalled-readers-refuse-large-reads](bugs/bug-stalled-readers-refuse-large-reads.md) |
 | 5.3, X21 | A write ends with `-UNKNOWN` | attempted and undone: the fix needs a clock | `test_write_of_a_healthy_key_succeeds_after_an_unknown_write` | [5-3-healthy-writes-after-unknown](bugs/bug-5-3-healthy-writes-after-unknown.md) |
-| P1 | A pipelined `TXN.ID` block from release 0.2.0, a restore or a forced recovery is resent while an unrelated bucket is down | partly fixed | None: no release writes it any more | [p1-merged-token-records](bugs/bug-p1-merged-token-records.md) |
-| new (G9) | A token is replayed while a node of its keys is paused | attempted and undone: replays deadlocked | `test_returned_replay_causes_no_conflict` | [returned-replay-causes-conflict](bugs/bug-returned-replay-causes-conflict.md) |
+| P1 | A pipelined `TXN.ID` block from release 0.2.0, or from a backup of 0.2.1, is resent while an unrelated bucket is down | partly fixed | None: no release writes it any more | [p1-merged-token-records](bugs/bug-p1-merged-token-records.md) |
+| new (G9) | A token that takes two rounds is replayed while a node of its keys is paused | attempted and undone: replays deadlocked | `test_returned_replay_causes_no_conflict` | [returned-replay-causes-conflict](bugs/bug-returned-replay-causes-conflict.md) |
 | new | `EXEC` gets an error in phpredis 5 | a defect of the library | `test_phpredis_reports_a_failed_check` | [exec-error-blocks-phpredis](bugs/bug-exec-error-blocks-phpredis.md) |
 | 5.2 | `TryCommit` meets a lock whose home is down | the price of G9: the owner may have returned | `ConflictIsReportedWhileTheOwnersHomeIsDown` | [finished-lock-owners](finished-lock-owners.md) |
 | G22 | A node's event loop hangs, but its process runs | the price of 6.10 | `HungEventLoopIsDetectedAsQuicklyAsAPause` | [6-10-busy-node-evicted](bugs/bug-6-10-busy-node-evicted.md) |

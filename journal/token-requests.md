@@ -70,6 +70,21 @@ But if one bucket has all keys, its evaluation is the time of the transaction, s
 Costs: the token's bucket is now a voter, so the loss of both of its disks during a commit can leave that trade partly applied, as for a bucket of its keys.
 A single key with an untagged token is locked for a round trip. A single *hot* key is not, so its untagged token takes two rounds; its `{tag}` avoids that.
 
+### Measurements
+
+Three nodes and a gateway on four cores of a busy machine, one caller, three alternating runs of each program. Medians in ms. The guarded trade is that of
+`pairkv bench --trade-style guarded --concurrency 1`, whose tokens are tagged; the block is two increments from a Python socket. The new program also has that day's other changes.
+
+| | 0.2.1, shared disk | New, shared disk | 0.2.1, logs in memory | New, logs in memory |
+| --- | --- | --- | --- | --- |
+| Guarded trade, native, no token | 2.8, 3.8, 3.5 | 2.9, 4.3, 3.1 | 0.38, 0.39, 0.38 | 0.42, 0.36, 0.41 |
+| Through the gateway, with a token | 6.2, 6.3, 7.9 | 2.7, 5.4, 3.6 | 0.85, 1.10, 0.86 | 0.58, 0.52, 0.48 |
+| Block without a token | 2.5, 2.7, 2.9 | 2.9, 4.0, 2.8 | 0.46, 0.54, 0.45 | 0.57, 0.49, 0.40 |
+| Block with an untagged token | 6.4, 7.0, 6.6 | 2.6, 4.5, 3.5 | 0.87, 0.97, 0.72 | 0.60, 0.54, 0.43 |
+| 500 such blocks in a pipeline, thousands a second | 13.7, 11.7, 12.9 | 15.6, 11.0, 13.0 | 22.5, 21.9, 26.4 | 22.2, 22.4, 26.6 |
+
+Other builds used the same disk, so its runs differ by more than the remaining gap. The pipeline neither gained nor lost; it is still a third to a half of one without tokens.
+
 ## Failures
 
 The plan had the node write a failure's record in the same round. Across buckets that cannot save a sync: the failure is known only after

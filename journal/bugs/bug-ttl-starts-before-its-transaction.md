@@ -9,7 +9,8 @@ The lease expired 6 ms before the marker, which no serial order allows.
 
 **Fix.** The decision carries a `CommitTime`. A prepare lists the keys whose expiry time is relative, and the commit postpones them by the time since their evaluation.
 That delay is at most the age of the round, and ends at the participant's present time, so a wrong clock at the home does little.
-The time is part of the logged decision, so failovers and backups apply the same one. A decision that is rebuilt after a forced recovery has none, and leaves the TTLs as prepared.
+The time is part of the logged decision, so failovers and backups apply the same one. A decision that is rebuilt after a forced recovery had none at first, so two equal TTLs of one block ended 150 ms apart.
+From format 5 on, the participants that have committed report it with their votes (`RebuiltDecisionStartsEveryTtlAtItsCommitTime`, which fails in format 4).
 
 `EXPIRE GT` and `LT` may compare differently at the later time. A vote therefore says for how long its comparisons hold, as it does for expiring keys.
 

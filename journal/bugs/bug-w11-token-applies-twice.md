@@ -126,7 +126,7 @@ rejected: a bulk load keeps its socket full, and would become unknown after a mi
 A caller may still resend after the retention through a process that knows nothing of the first send. Take two runs: in one the
 token applied and expired, and in the other it was never used. The cluster has finite memory and callers choose any
 tokens, so for some token the cluster's states are equal in both. The request has no time, so the requests are equal too. A first
-send must apply in the second run, so the resend applies in the first. Only the caller can tell them apart.
+send must apply in the second run, so the resend applies in the first. Only the caller can tell them apart, which it now does with an [issue time](../token-requests.md).
 
 The same holds for bytes that a proxy, the network or a full socket delays before a gateway can read them. For a machine that is
 suspended and shows no jump on either clock, the two runs are equal as well.

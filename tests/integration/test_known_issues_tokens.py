@@ -29,7 +29,9 @@ def test_returned_replay_causes_no_conflict(start_cluster, start_gateway):
     token_tag, wallet = next(keys), next(keys)
     with RespConnection(start_gateway(cluster)) as connection:
         for index in range(8):
-            trade = ("TXN.ID", f"{{{token_tag}}}{index}"), ("INCR", "home"), ("DECR", wallet)
+            token = ("TXN.ID", f"{{{token_tag}}}{index}")
+            # With a TTL, the home coordinates the commit.
+            trade = token, ("INCR", "home"), ("EXPIRE", "home", 600), ("DECR", wallet)
             expected_reply = connection.run_transaction(*trade)
             time.sleep(0.1)  # Until the token's bucket has the outcome.
             cluster.pause_node(home_id)
