@@ -15,3 +15,6 @@ but [concurrent replays deadlocked](bug-replays-deadlock.md) without any fault.
 Rejected: preparing the token before the other keys, which adds a synced round to every trade with a token.
 
 **Test.** `test_returned_replay_causes_no_conflict`, as an expected failure. It shows the conflict in 2 of 5 runs.
+
+A one-round commit sends its own abort, so the test now sets a TTL. In that form 0.2.1 showed the conflict in 2 of 3 runs, and format 5 in none of 4.
+The home's part is unchanged and the reason is unknown, so the bug stays open.
