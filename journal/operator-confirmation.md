@@ -60,7 +60,7 @@ admitted if its incarnation and tag are in the store, and its next batch header 
 
 Debian starts a one-member etcd wherever apt installs it, the package recommended it, and `controller.conf` named
 `127.0.0.1:2379`. Three hosts then made three clusters, and each empty node joined the first that answered. Confirmed with
-0.2.1: a node that lists the controllers of two clusters joins one. The package now only suggests etcd, the file has no default,
+0.2.1: a node that lists the controllers of two clusters registers with both. The package now only suggests etcd, the file has no default,
 and each controller's handshake has its cluster ID. An empty node registers once all IDs agree. It waits up to 0.6 s for
 a controller without one, which covers a parallel start of all hosts.
 
