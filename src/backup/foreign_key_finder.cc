@@ -98,7 +98,9 @@ class ForeignKeyFinder {
               foreign_key_ = item.key;
             }
           } else if (result.error == ErrorCode::kWrongType) {
-            foreign_key_ = item.key;  // Another client has replaced it since it was listed.
+            // It was replaced since it was listed, perhaps by another process of the same load.
+            unread_keys_.push_front(
+                {item.key, item.type == ValueType::kHash ? ValueType::kString : ValueType::kHash});
           } else {
             return RetryOrFail(
                 deadline,
