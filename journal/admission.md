@@ -38,6 +38,7 @@ One-round prepares, requests with a version check, retries and the messages of o
 | The first rate is half of the requests that the congested node has handled | Three times too high: 130 against 38 calls per second. Requests arrive in batches then, and their work comes later. It took 1.2 s to come down. The first rate is now the load before the congestion, within 20-50% of the handled requests |
 | The mean delay of single intervals | It alternated between 10 and 60 ms, because the backlog is handled in bursts, and the overload was found about 200 ms late. It is now averaged over 20 ms |
 | A gain that grows as soon as the delay is below its target | The delay is 0.5 ms at 80% of the capacity, so the rate overshot by half, and the delay reached 50 ms. The gain now grows after 200 ms |
+| An overload is 20 ms of congestion above 10 ms, and the integral uses the averaged delay | On a host that withheld a fifth of the CPU time, each stall started or lowered a limit: 90,000 of 150,000 operations per second were on time. A random burst at 95% load started one too. It now takes four intervals, a stall counts as one, and the integral uses each interval's own delay |
 | A target of 6, 4 and 2.5 ms; one run each on 32 cores | At 3x, trades kept 84-87%, 79-97% and 90-93% of 220,000 operations per second from the second second on. I had expected the larger batches of a longer delay to win |
 
 ## The client
@@ -60,3 +61,13 @@ calls get their refusal late.** A closed loop that grows for a second, which an 
 
 I wanted to delete the closed-loop probe. Its class is gone, but two states remain: callers that repeat their refused calls after a
 real overload would be refused for ever, so every 4 s a client holds its excess until it has seen growth again.
+
+## Results
+
+`tests/simulation/scenarios/overload_test.cc` charges four nodes for each byte of input. With 60 clients, trades on time from the
+second to the fourth second, as a share of the capacity:
+
+| Load | The client of 8d9099d | Credits |
+| --- | --- | --- |
+| 1.5x | 0% | Over 90% |
+| 3x | 27-68% | Over 90% |

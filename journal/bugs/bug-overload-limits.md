@@ -1,0 +1,10 @@
+# Overloads that credits do not cover
+
+[admission](../admission.md) has the design and the runs. No test asserts these, since each is a speed.
+
+| Case | Measured | Cause | What to try |
+| --- | --- | --- | --- |
+| A gateway's own core is the limit | One gateway with a capacity of 21,000 operations per second: a goodput of 6,000 at 24,000, and 0 from 26,000 on | Its calls wait in the sockets and pipelines of its connections, where no credit applies. Its nodes have room | Refuse new commands by `Runtime::GetInputDelay`, with a `BacklogMonitor` that spares deep pipelines. The separate `GETV`s of one trade also get separate decisions |
+| All connections are reset | Trades are late for over a second | About 0.5 s passes in handshakes and whole maps, and the nodes' credits then hold back a part of the new calls until the backlog has drained | Send a digest of the map instead of the map; upgrade to datagrams sooner |
+| The first refusals of an overload | Up to 1.5 s late | Until then the backlog may be a closed loop's | Let the nodes add up their clients' growth, which is significant within milliseconds |
+| A closed loop with switching callers on 1,000 clients | A p99 of about a second, and some timeouts | Each client queues separately for each node, and cannot tell soon that its backlog is constant | The same |
