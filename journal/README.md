@@ -62,6 +62,7 @@ the present.
 - [failure-detection](failure-detection.md): the first detector, with timers and probes
 - [quorum-detection](quorum-detection.md): its replacement, a quorum of partners
 - [node-score](node-score.md): one score instead of several rules for slow nodes
+- [zones](zones.md): placement across zones, one explanation for many suspicions, and takeover on reports
 - [detector-experiments](detector-experiments.md): four unmerged changes to failure detection
 
 ## C++ client
