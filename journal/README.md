@@ -13,6 +13,7 @@ the present.
 - [changed-tests](changed-tests.md): a review of the existing tests that the fixes changed
 - [changed-tests-second-review](changed-tests-second-review.md): the same for the later fixes, and for the promises
 - [changed-tests-fourth-review](changed-tests-fourth-review.md): the same for the fixes of bug 1.5, TTLs and `DBSIZE`
+- [changed-tests-0.3](changed-tests-0.3.md): a model-labelled review of the tests and promises that changed after 0.2.1
 - [documented-limits](documented-limits.md): what became of the limits and contradictions that 0.2.0 documented
 - [reproduction-runs](reproduction-runs.md): the scripts that showed the bugs of 0.2.0, run against the fixes
 

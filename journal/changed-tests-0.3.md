@@ -1,0 +1,67 @@
+# Review of changed tests, 8d9099d to b55440b
+
+This review is model-labelled. A model that wrote none of the changes read them. It built and ran nothing, so the
+stricter forms are untested. The rule: a fault test's limits, timing, workload, seed and assertions may not be loosened,
+and a wrong test may be replaced only by one as strict. A change is *planned* if the plan for 0.3 changed or deleted the
+behaviour that the test asserted. New tests are not listed.
+
+## Looser, and not planned
+
+| Test | Commit | Change | Stricter form |
+| --- | --- | --- | --- |
+| `WriteSurvivesAnOldDiskOfTheNewcomerAndARestartOfTheSurvivor`, `Row06QuicklyRestartedPrimaryCatchesUpFirst`, `SuffixAfterGapScenario` | 6d7bf61 | `SimProgram::synced_end` is set by default, and a rollback keeps it. It now exposes the old disk, although the first test needs one that passes for current | Call `synced_end.reset()` on the rolled-back node before its restart |
+| Random seeds | 6d7bf61 | `HealCluster` confirms the disks in every run that has lost, retired or replaced a node, also with single faults. Only a lone disk after an unclean reboot should wait | Never confirm in `FaultProfile::kSingle`, and elsewhere only after a restart without `synced_end` |
+| `ClosedLoopRecoversFromASlowdownInWhichCallsTimedOut` (the test of [U3](bugs/bug-u3-closed-loop-refused.md)), three cases of `SlowMinorityTest`, `LimitsNormalLoadOnlyAfterLastingLossOfCapacity` | f4def06 | Deleted with the client's limiter. Their behaviour is still promised, and `OverloadScenario` has no such load | Port them, with their durations and no failed call |
+| `NeverRefusesDuringFailoverThatHalvesCapacity`, now `FailoverCausesNoRefusal` | f4def06 | The load is 0.87 times the remaining capacity instead of 1.4 | A load of 0.7, with the capacity halved for 1.2 s |
+| `LatencyDoesNotCreepUpInALongOverload`, now `KeepsGoodputInALongMildOverload` | f4def06 | 12 s at 1.2 times the capacity, instead of 30 s at twice | Add the earlier load |
+| `BacklogFromBeforeTheDetectionDelaysNoLaterCall` and `RefusesCallsEarlyThatNewerOnesKeepOvertaking`, now `OpenLoopScenario` | f4def06 | 50% goodput in the first second, instead of 80% from 0.7 s on. 2% of the refusals may take any time; before, every call ended within 125 ms | Add both bounds |
+| `test_directories_that_were_moved_before_the_upgrade_serve` | 81adc25 | Runs 0.2.0 by default. [Its bug](bugs/bug-w17-intact-disks-count-as-lost.md) needs a directory of 0.1.3, which must still open. `test_prepared_write_with_many_result_records_opens` also lost 0.1.3 | Parametrize both with 0.1.3 again |
+| `OnlyTheBucketOfTheTokenReceivesTheResultsAfterAFailover` | b1d384b | 32 KiB of results instead of 256 KiB. The test of the new path for large results has no fault | Add 256 KiB, kill the token's primary, and expect no other receiver and a whole replay |
+| `AShutdownEndsAlthoughAClientKeepsSending` | a71c7d5 | Ten more sends, or 200 ms, before the stop must have ended | Send until `has_stopped_`, at most 50 times in all |
+
+## Promises and open bugs
+
+| Subject | Change | Verdict |
+| --- | --- | --- |
+| Forced recovery (8d90147) | It may halve a trade that only stored its token in the lost bucket. That [was fixed](bugs/bug-forced-voter-halves-a-trade.md) for a checked key, and RESP writes now have a token by default | **Weaker, and not planned.** [token-requests](token-requests.md#one-round) names it as a cost of one round; the known issues omit it. Keep the trade whole in a case of `LostVoterScenario`, or list it as open |
+| A lone disk after an unclean reboot, and a cold start without a majority | They wait for a confirmation | Planned |
+| "Outside the failure model" | Replaces "What cannot be detected" | Planned |
+| 2.8, a copied etcd member | Left the open bugs without a fix, and its test is deleted | Planned: the guarantees state it |
+| W7, old devices in `backup recover` | It reports a time instead of refusing | Planned |
+| K10, and `backup create` of 0.2.0 | Left with the write path of format 3 | Planned |
+| The other rows that left the open bugs | Each has a fix and a test | Fixed |
+| `test_failed_checks_of_a_large_value_fit_a_small_node`, `PartialWriteWaitsForNoImage` | Unchanged | They lack the strict form of the other expected failures |
+
+## Planned
+
+| Tests | Change |
+| --- | --- |
+| The harness, the audit, `pairkv chaos`, `ServerTest` and `SimClusterOptions` | They turn required tokens off, so their tokenless writes still run. Other tests have the default |
+| Both slow pipelines of `test_resp_closes.py`; three expected failures of W4 | The pipelines send tokens, and the expected failures are deleted: exempt keys now behave as in Redis |
+| `StopTest`, `StopWithWatchTest`, `test_resp_closing_reply.py` | `=99EOF`, held input and delayed refusals are deleted. The new stop has its own cases |
+| `ResentBlockTest`, `test_resp_watch.py`, `test_resp_differential.py` | `WATCH` with a token is refused, and a stray `EXEC` is unknown |
+| `test_a_half_closed_connection_gets_its_replies` | Writes after the close may be refused. It asserts that exactly the answered ones applied |
+| 200 seeds of format 3; the cases of formats 1-3 in scenarios, tokens, imports and placement; `test_recovered_bucket_upgrade.py`; two client tests of old nodes; four transcript lines; the fallback of `DBSIZE` | Those write paths and messages are deleted. Fixtures of formats 1-4 still open, with two more cases |
+| `TokenTimeEstimateTest` | A token of format 3 may last two retentions instead of one, since the estimate runs once |
+| `TwoNodeTest`, `RestoredStoreTest`, `DestructiveCommandTest`, `Row07PowerLossKeepsEveryWriteInEachRestartOrder`, the tests of copied clusters and restored etcd, forced recovery in the seeds | They confirm, or start with a proven log. Their assertions on data are unchanged |
+| Imports, the audit's `bench`, the runbook, `ClusterTest` | They pass `--overwrite`, use an empty cluster, or need TLS |
+| `LimitsTest`, and the other cases of `OverloadTest` | Credits replace the client's limiter. `OverloadScenario` has the same kinds of load |
+| The lossy case of `test_datagrams.py`, `HybridStreamTest` | They expect resends by datagram. The fallback to TCP keeps its own cases |
+| `TokenTest`, `OneRoundTest` | A token may commit in one round, which has its own scenarios |
+
+## As strict or stricter
+
+| Tests | Change |
+| --- | --- |
+| The other expected failures | Each accepts only its symptom, and most fail if it disappears |
+| The expected failures of W6, W15, W16, X19, X20, 2.6, K2, R14, R16, phpredis's reconnect and the burst of overwrites | Now assertions, some in other files |
+| `UpdatesOfTwoHotKeysNeedFewAttempts` | The same threshold over 100 start times, which include the earlier one. The bounds of its companion test are unchanged |
+| The tests of U11 and G9 | A TTL keeps them on the path on which the home decides |
+| `ResendAfterItsOwnTimeoutAppliesOnce` | Runs with one round and with two |
+| `MergedBlocksThatWerePreparedReplayTheirResults` | Drops the decisions instead of holding them, and still asserts prepared writes at the cut |
+| `UnlockedReadFindsNoKeyThatAnEarlierWriteSawExpire` | Holds the same vote, selected by its sender |
+| `test_repeated_restart_starts_the_node_that_has_stopped` | Restores the marker that a drain now deletes |
+| `MoveThrottleScenario`, `GlobTest`, `test_incomplete_restore.py`, `test_upgrade.py` | Moved or extended, with the same limits |
+| `one_round.pml` | One more assertion, and two mutations |
+| The simulator's and `pairkv chaos`'s faults | Zone faults are added. The simulator's CPU cost is off unless a test sets it |
+| `src/checker` | Unchanged |
