@@ -35,6 +35,9 @@ Four nodes on two cores, 30 clients, 4,000 ops/s for 12 s, 1% loss of all packet
 I expected the first step to suffice. The last two changes were not measured separately. Resends and their answers are 0.5 of
 a node's 4.0 datagrams per operation, and most repair nothing.
 
+With one event loop for each client, alternately, two runs of 10 s each: 6.7% and 6.1% late before, and 0.38% and none after.
+The 0.38% was not diagnosed; other work on the machine had tripled that run's median.
+
 ## What remains on TCP
 
 A connection's first eight replies, one write in 30 s, writes above 16 KiB, and heartbeats. A lost one still costs 200 ms if no other follows.
