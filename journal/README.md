@@ -92,6 +92,7 @@ the present.
 
 - [event-loop](event-loop.md): epoll against io_uring, and timers
 - [poll-pacing](poll-pacing.md): fewer wakeups in an open loop, without slowing a closed one
+- [backlog-batching](backlog-batching.md): no poll timer, and which packets wait in a busy loop
 - [loop-fairness](loop-fairness.md): bounding what one client takes of a loop iteration
 - [large-values](large-values.md): fragments, and values committed in parts
 - [rounds](rounds.md): phases and held output, which saved packets but no CPU time

@@ -1,5 +1,7 @@
 # Poll pacing
 
+Removed after 0.2.1 in favor of [batching by backlog](backlog-batching.md).
+
 ## Problem
 
 At the main job's 1,500 ops/s a node spent 250 us on an operation, and 30 us in a closed loop.

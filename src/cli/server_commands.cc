@@ -145,13 +145,6 @@ void AddNodeCommand(CLI::App& app, int& exit_code) {
                "The size of the largest log file, unless a bucket's image is larger");
   command.add_option("--huge-pages", flags.use_huge_pages, "Ask for transparent huge pages");
   EventLoopOptions& loop = flags.server.loop;
-  command
-      .add_option_function<uint32_t>(
-          "--poll-interval-us", [&loop](uint32_t count) { loop.poll_interval = Duration(count); },
-          "Under a heavy load of independent requests, poll at most this often; 0 for the least "
-          "latency")
-      ->check(CLI::Range(0, 5000))
-      ->default_str(std::to_string(loop.poll_interval.count()));
   command.add_option("--datagrams", loop.use_datagrams,
                      "If false, the node opens no UDP port and sends everything over TCP");
   command

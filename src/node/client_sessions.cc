@@ -119,7 +119,6 @@ bool ClientSessions::Session::RecordDeadline(const RequestDeadline& deadline) {
 void ClientSessions::Session::OnRequest(const Request& request) {
   Caller caller{id_, channel_->remote().client_id, request.id, owner_.context_.runtime.GetTime()};
   if (const auto deadline = deadlines_.extract(request.id)) caller.deadline = deadline.mapped();
-  owner_.context_.runtime.RecordRequest();
   if (request.kind != RequestKind::kFinish) ++open_request_count_;
   const bool continues_request =
       request.kind == RequestKind::kFinish || request.kind == RequestKind::kResolve;
@@ -174,7 +173,6 @@ void ClientSessions::Session::SendReply(const Reply& reply) {
   if (reply.code != ReplyCode::kCheckFailed) return;
   // The other callers of a hot key wait until this caller's retry has arrived.
   channel_->connection().SkipPacketSpacing();
-  owner_.context_.runtime.SuspendPollPacing(Duration::zero());
 }
 
 ClientSessions::ClientSessions(NodeContext& context, Handler& handler)

@@ -56,10 +56,6 @@ void DataPlane::Adopt(std::unique_ptr<Channel> channel) {
 void DataPlane::OnRoutesChanged(std::span<const BucketId> buckets) {
   liveness_.OnRoutesChanged(buckets);
   peers_.OnMapChanged();
-  if (!std::ranges::all_of(buckets,
-                           [&](BucketId bucket) { return context_.map.IsActive(bucket); })) {
-    context_.runtime.SuspendPollPacing(context_.tuning.transport.unpaced_failover_duration);
-  }
   view_changer_.ApplyMapChange(buckets);
   transactions_.OnRoutesChanged(buckets);
   sessions_.OnMapChanged(buckets);

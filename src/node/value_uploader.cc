@@ -103,7 +103,6 @@ void ValueUploader::StartRound(Link& link, Bucket& bucket) {
     byte_count += AppendPart(bucket, message, max_bytes - byte_count);
   }
   link.is_committing = true;
-  context_.runtime.SuspendPollPacing(Duration::zero());
   // The duration of the last round includes the write itself.
   const size_t measured_bytes = message.values.empty() ? 0 : byte_count;
   replicator_.WhenEntriesCommitted(

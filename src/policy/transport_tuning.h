@@ -17,12 +17,6 @@ struct TransportTuning {
   // than `min_spaced_packets_per_second`, and so is not the cause of the queue.
   Duration tolerated_queueing_delay = std::chrono::milliseconds(8);
   int64_t min_spaced_packets_per_second = 2000;
-  // A node paces its polls only if each then handles this many requests, and if that lowers the
-  // request rate by less than the share `tolerated_pacing_slowdown`.
-  double min_requests_per_paced_poll = 2;
-  double tolerated_pacing_slowdown = 0.1;
-  // It does not pace them for this long after a failover has started.
-  Duration unpaced_failover_duration = std::chrono::milliseconds(100);
   // A larger frame may go in the background, in fragments of `fragment_bytes`. Their window lets
   // them delay other frames by about `background_queueing_delay`.
   size_t max_small_frame_bytes = size_t{128} << 10U;
@@ -37,8 +31,6 @@ struct TransportTuning {
     // The frames of the simulator's workload are short.
     randomizer.DrawParameter(max_small_frame_bytes, 16, 400);
     randomizer.DrawParameter(fragment_bytes, 64, 4096);
-    randomizer.DrawParameter(min_requests_per_paced_poll, 0, min_requests_per_paced_poll);
-    randomizer.DrawParameter(tolerated_pacing_slowdown, 0, 1);
     randomizer.DrawParameter(tolerated_queueing_delay, Duration::zero(), tolerated_queueing_delay);
     randomizer.DrawParameter(min_spaced_packets_per_second, 0, min_spaced_packets_per_second);
   }

@@ -7,9 +7,7 @@
 #include <csignal>
 #include <mutex>
 #include <random>
-#include <thread>
 
-#include "policy/poll_pacer.h"
 #include "runtime/clock.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/file_disk.h"
@@ -26,8 +24,6 @@ constexpr Duration kMaxWaitTimeout = std::chrono::hours(1);
 constexpr Duration kMaxTimerDelay = std::chrono::hours(24 * 365 * 100);
 // A wait that returns this much too late indicates that the process was paused.
 constexpr Duration kPauseThreshold = std::chrono::milliseconds(10);
-// More input than this from one connection is part of a transfer, which a sleep would slow.
-constexpr size_t kMaxPacedInputBytes = size_t{64} << 10U;
 // Bounds how long two in-process connections can answer each other without a poll.
 constexpr int kMaxInProcessRoundCount = 4;
 
@@ -43,13 +39,6 @@ std::mt19937_64 CreateRandomGenerator() {
   std::random_device device("/dev/urandom");
   std::seed_seq seed{device(), device(), device(), device(), device(), device()};
   return std::mt19937_64(seed);
-}
-
-// The wait for a paced poll lengthens a round trip, but is no congestion.
-TransportTuning AllowForPollInterval(const EventLoopOptions& options) {
-  TransportTuning tuning = options.tuning;
-  tuning.tolerated_queueing_delay += options.poll_interval;
-  return tuning;
 }
 
 class LinuxEventLoop final : public EventLoop {
@@ -93,11 +82,6 @@ class LinuxEventLoop final : public EventLoop {
   }
   TimerId Defer(Callback callback) override { return timers_.Defer(std::move(callback)); }
   void Cancel(TimerId id) override { timers_.Cancel(id); }
-
-  void RecordRequest() override { poll_pacer_.RecordRequest(); }
-  void SuspendPollPacing(Duration min_duration) override {
-    poll_pacer_.Suspend(GetTime(), min_duration);
-  }
 
   absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
                                                    AcceptCallback on_accept) override {
@@ -169,10 +153,7 @@ class LinuxEventLoop final : public EventLoop {
     const Time start_time = UpdateTime();
     const Duration timeout = GetWaitTimeout();
     const uint64_t sequence_limit = timers_.next_sequence();
-    const Duration delay =
-        timeout > Duration::zero() ? poll_pacer_.GetPollDelay(start_time) : Duration::zero();
-    if (delay > Duration::zero()) std::this_thread::sleep_for(delay);
-    poller_->WaitForEvents(std::max(timeout - delay, Duration::zero()));
+    poller_->WaitForEvents(timeout);
     ++iteration_count_;
     const Time wake_time = UpdateTime();
     // Unless the poll has waited, its input has arrived at any time since the previous one.
@@ -181,13 +162,12 @@ class LinuxEventLoop final : public EventLoop {
         timeout > Duration::zero() && wake_time - start_time > busy_duration / 8;
     input_scheduler_.set_arrival_time(has_waited ? wake_time : wake_time - busy_duration / 2);
     input_scheduler_.StartBudget();
-    if (poll_pacer_.is_enabled()) poll_pacer_.RecordPoll(wake_time, GetUnixTimeMs());
-    if (poller_->DispatchEvents() > kMaxPacedInputBytes) poll_pacer_.Suspend(wake_time);
+    poller_->DispatchEvents();
     UpdateTime();
     input_scheduler_.StartBudget();
     // Input that arrived during a pause may have missed this poll. The timers that expired
     // during the pause wait for the next one, so that a timeout never overtakes its reply.
-    const bool was_paused = wake_time > start_time + std::max(timeout, delay) + kPauseThreshold;
+    const bool was_paused = wake_time > start_time + timeout + kPauseThreshold;
     timers_.RunExpired(was_paused ? start_time : wake_time, sequence_limit);
     FinishIteration();
   }
@@ -232,14 +212,13 @@ class LinuxEventLoop final : public EventLoop {
   ReadWatcher wakeup_watcher_;
   DatagramSocketSet datagram_sockets_{
       [this](const SocketAddress& address) { return OpenUdpSocket(*poller_, counters(), address); },
-      counters(), options_.max_packet_spacing, AllowForPollInterval(options_)};
+      counters(), options_.max_packet_spacing, options_.tuning};
   TimerQueue timers_;
   InputScheduler input_scheduler_{*this, options_.tuning};
   ConnectionContext in_process_connections_{*this, input_scheduler_};
   ConnectionContext tls_connections_{*this, input_scheduler_};
   ConnectionContext socket_connections_{*this, input_scheduler_};
   std::map<std::string, std::weak_ptr<AcceptCallback>> local_listeners_;
-  PollPacer poll_pacer_{options_.poll_interval, options_.tuning, counters()};
   std::mt19937_64 random_ = CreateRandomGenerator();
   bool is_running_ = false;
   Time cached_time_{};

@@ -24,9 +24,6 @@ struct EventLoopOptions {
   TlsOptions tls;
   // If false, or if the system refuses io_uring, a thread performs Disk::Write.
   bool use_io_uring_for_disk = true;
-  // While many independent requests arrive, the loop polls at most once in this time. 0 disables
-  // that. See PollPacer.
-  Duration poll_interval = std::chrono::milliseconds(2);
   // Lets connections send small writes over UDP. See docs/datagrams.md.
   bool use_datagrams = true;
   // While round trips show a queue, packets to one remote process are at least an adaptive time

@@ -37,8 +37,7 @@ void Poller::WaitForEvents(Duration timeout) {
   ready_count_ = static_cast<size_t>(result);
 }
 
-size_t Poller::DispatchEvents() {
-  size_t max_input_bytes = 0;
+void Poller::DispatchEvents() {
   for (size_t index = 0; index < ready_count_; ++index) {
     const uint64_t token = events_[index].data.u64;
     const uint32_t flags = events_[index].events;
@@ -46,7 +45,7 @@ size_t Poller::DispatchEvents() {
     if (GetToken(descriptor) != token) continue;
     if (entries_[descriptor].interest.receive && (flags & ~uint32_t{EPOLLOUT}) != 0) {
       if ((flags & EPOLLRDHUP) != 0) entries_[descriptor].watcher->OnPeerClosed();
-      max_input_bytes = std::max(max_input_bytes, ReceiveInput(descriptor));
+      ReceiveInput(descriptor);
       if (GetToken(descriptor) != token) continue;
     }
     const Entry& entry = entries_[descriptor];
@@ -56,7 +55,6 @@ size_t Poller::DispatchEvents() {
     }
   }
   ready_count_ = 0;
-  return max_input_bytes;
 }
 
 uint64_t Poller::GetToken(int descriptor) const {
@@ -91,13 +89,12 @@ int Poller::WaitOnce(Duration timeout) {
   return epoll_wait(epoll_.get(), events_.data(), capacity, static_cast<int>(timeout_ms));
 }
 
-size_t Poller::ReceiveInput(int descriptor) {
+void Poller::ReceiveInput(int descriptor) {
   const size_t max_bytes =
       std::min(kReceiveBufferBytes, entries_[descriptor].watcher->GetMaxReceiveBytes());
   const ssize_t result = recv(descriptor, buffer_.get(), max_bytes, 0);
-  if (result < 0 && (errno == EAGAIN || errno == EINTR)) return 0;
+  if (result < 0 && (errno == EAGAIN || errno == EINTR)) return;
   entries_[descriptor].watcher->OnReceived(result < 0 ? -errno : result, buffer_.get());
-  return static_cast<size_t>(std::max<ssize_t>(result, 0));
 }
 
 }  // namespace pairkv

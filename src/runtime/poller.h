@@ -47,8 +47,8 @@ class Poller {
 
   // Collects ready events, blocking for at most `timeout`.
   void WaitForEvents(Duration timeout);
-  // Passes the collected events to their watchers. Returns the size of the largest input.
-  size_t DispatchEvents();
+  // Passes the collected events to their watchers.
+  void DispatchEvents();
 
  private:
   // Also the most input that one connection passes to its handler in one iteration.
@@ -64,8 +64,7 @@ class Poller {
   int SetInterest(int descriptor, Interest interest);
   // Returns the result of epoll_wait.
   int WaitOnce(Duration timeout);
-  // Returns the number of received bytes.
-  size_t ReceiveInput(int descriptor);
+  void ReceiveInput(int descriptor);
 
   FileDescriptor epoll_;
   std::vector<Entry> entries_;  // Indexed by descriptor.

@@ -123,11 +123,6 @@ class Runtime {
   // Ignores an `id` that has run or was cancelled.
   virtual void Cancel(TimerId id) = 0;
 
-  // A loop that serves many requests may wait between its polls; see PollPacer. The first method
-  // counts a client's request. The second announces input that others wait for.
-  virtual void RecordRequest() {}
-  virtual void SuspendPollPacing(Duration /*min_duration*/) {}
-
   // An address is "host:port".
   virtual absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
                                                            AcceptCallback on_accept) = 0;

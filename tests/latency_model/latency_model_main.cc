@@ -41,7 +41,6 @@ struct ModelOptions {
   std::string fault = "none";
   uint32_t fault_interval_s = 4;
   uint32_t config_latency_ms = 5;
-  uint32_t poll_interval_us = 2000;
   uint32_t backup_interval_s = 0;
   bool prints_counters = false;
 };
@@ -56,8 +55,7 @@ SimClusterOptions BuildClusterOptions(const ModelOptions& options) {
                       .max_latency = Duration(2900),
                       .delay_probability = 0.02,
                       .max_delay = milliseconds(30),
-                      .split_probability = 0,
-                      .poll_interval = Duration(options.poll_interval_us)},
+                      .split_probability = 0},
           .storage = {.min_latency = Duration(500), .max_latency = Duration(3000)}};
 }
 
@@ -202,7 +200,6 @@ int main(int argc, char** argv) {
   app.add_option("--config-latency-ms", options.config_latency_ms,
                  "The latency of etcd; raise it for longer outages")
       ->check(CLI::Range(1, 400));
-  app.add_option("--poll-interval-us", options.poll_interval_us, "As for `pairkv node`");
   app.add_option("--backup-interval", options.backup_interval_s,
                  "Seconds between backups; 0 for none");
   app.add_flag("--counters", options.prints_counters, "Print the counters of all processes");

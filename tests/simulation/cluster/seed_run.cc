@@ -52,7 +52,7 @@ SimClusterOptions DrawClusterOptions(SimRandom& random, FaultProfile profile) {
   options.network.window_bytes = random.DrawElement<size_t>({512, 8 << 10, 256 << 10});
   options.network.max_scheduling_delay = random.DrawDuration(Duration(10), milliseconds(1));
   options.network.yield_probability = random.DrawElement<double>({0, 0, 0.02, 0.3});
-  options.network.poll_interval =
+  options.network.late_poll_delay =
       random.DrawElement<Duration>({{}, milliseconds(2), milliseconds(5)});
   options.network.uses_datagrams = random.DrawBool(0.75);
   options.network.max_segment_bytes = random.DrawElement<size_t>({200, 1448, 8192});

@@ -36,8 +36,9 @@ struct SimNetworkOptions {
   Duration max_scheduling_delay{50};
   // The share of the calls to Runtime::ShouldYield that return true.
   double yield_probability = 0;
-  // See EventLoopOptions. These two apply to the processes that start from now on.
-  Duration poll_interval{};
+  // Some loop iterations are followed by this long a time without a poll, as on a starved CPU.
+  Duration late_poll_delay{};
+  // Applies to the processes that start from now on.
   TransportTuning transport_tuning;
 
   // Whether the processes that start from now on run the product's datagram transport.

@@ -9,6 +9,7 @@
 namespace pairkv {
 namespace {
 constexpr Duration kUnixTimeAtStart = std::chrono::seconds(1'800'000'000);
+constexpr double kLatePollProbability = 0.05;
 thread_local const SimProcess* running_process = nullptr;
 }  // namespace
 
@@ -22,8 +23,7 @@ SimProcess::SimProcess(SimNetwork& network, const std::string& host, const std::
       clock_offset_(
           simulation_.random().DrawDuration(std::chrono::seconds(1), std::chrono::hours(1000)) -
           simulation_.now()),
-      wall_offset_(kUnixTimeAtStart - clock_offset_),
-      poll_pacer_(network.options().poll_interval, network.options().transport_tuning, counters()) {
+      wall_offset_(kUnixTimeAtStart - clock_offset_) {
   if (network.options().uses_datagrams) datagram_stack_ = std::make_unique<SimDatagramStack>(*this);
 }
 
@@ -122,7 +122,6 @@ void SimProcess::RunIteration() {
     return ScheduleIteration(next_poll_time_ - simulation_.now());
   }
   running_process = this;
-  if (poll_pacer_.is_enabled()) poll_pacer_.RecordPoll(GetTime(), GetUnixTimeMs());
   const TimerId first_new_id = next_id_;
   if (datagram_stack_ != nullptr) datagram_stack_->StartIteration();
   if (std::exchange(skips_next_poll_, false)) {
@@ -144,8 +143,11 @@ void SimProcess::RunIteration() {
   running_flushes_.clear();
   ArmTimer();
   // As in the real loop, a process with remaining work does not sleep.
-  if (timer_heap_.empty() || timer_heap_.front().deadline > GetTime()) {
-    next_poll_time_ = simulation_.now() + poll_pacer_.GetPollDelay(GetTime());
+  if (const Duration delay = network_.options().late_poll_delay;
+      delay > Duration::zero() &&
+      (timer_heap_.empty() || timer_heap_.front().deadline > GetTime()) &&
+      simulation_.random().DrawBool(kLatePollProbability)) {
+    next_poll_time_ = simulation_.now() + delay;
   }
   next_poll_time_ =
       std::max(next_poll_time_, simulation_.now() + std::exchange(busy_duration_, {}));

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
-#include "policy/poll_pacer.h"
 #include "runtime/runtime.h"
 #include "tests/simulation/environment/sim_network.h"
 
@@ -48,10 +47,6 @@ class SimProcess final : public Runtime {
   void Cancel(TimerId id) override;
   const TransportTuning& GetTransportTuning() const override {
     return network_.options().transport_tuning;
-  }
-  void RecordRequest() override { poll_pacer_.RecordRequest(); }
-  void SuspendPollPacing(Duration min_duration) override {
-    poll_pacer_.Suspend(GetTime(), min_duration);
   }
   absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
                                                    AcceptCallback on_accept) override;
@@ -143,7 +138,6 @@ class SimProcess final : public Runtime {
   bool is_clock_frozen_ = false;
   bool skips_next_poll_ = false;
   Time pause_time_{};
-  PollPacer poll_pacer_;
   Time next_poll_time_ = Time::min();  // In simulation time.
   std::unique_ptr<SimDatagramStack> datagram_stack_;
 };

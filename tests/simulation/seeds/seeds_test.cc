@@ -69,7 +69,6 @@ constexpr std::array kRarePathCounters = {
     "one_round_recovered_aborts",
     "one_round_recovered_commits",
     "outcomes_inherited",
-    "paced_polls",
     "peer_channel_merges",
     "upload_parts",
     "uploads_dropped",
