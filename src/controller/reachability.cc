@@ -167,8 +167,8 @@ void Reachability::CountFaults(Time now, Duration min_age) {
 }
 
 std::span<const Suspicion> Reachability::ListSuspicions(NodeId suspect) const {
-  const auto range = std::ranges::equal_range(suspicions_, suspect, {}, &Suspicion::suspect);
-  return {range.begin(), range.end()};
+  return {std::ranges::lower_bound(suspicions_, suspect, {}, &Suspicion::suspect),
+          std::ranges::upper_bound(suspicions_, suspect, {}, &Suspicion::suspect)};
 }
 
 bool Reachability::NeedsPing(const NodeHealth& health, Time now) const {
