@@ -111,7 +111,7 @@ bool CreditQueue::PrefersNewCalls(const Queue& queue) const {
 }
 
 bool CreditQueue::IsGrowing(const Queue& queue) const {
-  return backlog_.is_growing() || runtime_.GetTime() < queue.growth_end_time;
+  return backlog_.IsProbablyGrowing() || runtime_.GetTime() < queue.growth_end_time;
 }
 
 double CreditQueue::ComputeTokenCount(const Queue& queue) const {

@@ -26,6 +26,13 @@ constexpr int kMaxWaitFactor = 5;
 
 }  // namespace
 
+bool BacklogMonitor::IsProbablyGrowing() const {
+  return state_ >= State::kGrowing ||
+         (state_ == State::kUndecided &&
+          static_cast<double>(arrival_count_ - completion_count_) >
+              kConfirmationNoiseFactor * std::sqrt(static_cast<double>(arrival_count_)));
+}
+
 void BacklogMonitor::UpdateState(Time now, size_t waiting_count, Duration oldest_wait) {
   if (now - std::exchange(update_time_, now) > kMaxUpdateInterval ||
       (state_ < State::kRefusing && waiting_count == 0)) {

@@ -16,7 +16,8 @@ class BacklogMonitor {
       : tuning_(tuning), max_queue_delay_(max_queue_delay) {}
 
   bool is_constant() const { return state_ == State::kConstant; }
-  bool is_growing() const { return state_ >= State::kGrowing; }
+  // Also true before the growth is conclusive.
+  bool IsProbablyGrowing() const;
   bool is_refusing() const { return state_ == State::kRefusing; }
 
   void RecordArrival() { ++arrival_count_; }
