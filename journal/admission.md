@@ -57,6 +57,7 @@ calls get their refusal late.** A closed loop that grows for a second, which an 
 | Growth of twice the noise | One of 200 clients of a closed loop with switching callers began to refuse, and its callers then overloaded the others. It is four times now |
 | Equal rates for all waiting calls | The callers of a closed loop gather in a few of the 8,000 queues, and timed out there: 210 in 4 s on 32 cores. A call now costs less from 35% of its timeout on |
 | That discount as a step, which ended at 75% of the timeout | A queue that had passed the end never recovered |
+| That discount until the growth is conclusive | In a mild overload of small clients the oldest calls took all the credit: 15,000 of 53,000 operations per second were on time, against 34,000-40,000 once twice the noise ends the discount |
 | The reads of an admitted trade are repeated at once after a node's refusal | A livelock: 15,000 of a bulk of 16,000 calls failed. They now wait for credit again |
 
 I wanted to delete the closed-loop probe. Its class is gone, but two states remain: callers that repeat their refused calls after a
@@ -71,3 +72,22 @@ second to the fourth second, as a share of the capacity:
 | --- | --- | --- |
 | 1.5x | 0% | Over 90% |
 | 3x | 27-68% | Over 90% |
+
+`bench/overload.py`, without poll pacing. Each cell is the trades on time, as a share of the peak's: in the first second;
+then in each later one. No overload started a failover, and every audit was exact.
+
+| Setup | Program | 1.5x | 3x | Trades are late afterwards for |
+| --- | --- | --- | --- | --- |
+| Two nodes on one core of a busy machine, 600 clients, three alternating runs | 8d9099d | | 1-7%; 0% | 2.3-2.5 s |
+| | Credits, with peaks of 38,000-47,000 | 48-65%; 72-97% | 22-69%; 58-121% | 0.2-0.5 s |
+| Eight nodes on 32 quiet cores, 1,000 clients | 8d9099d, three runs | 8-17%; 0% | | 1.9-3 s |
+| | An early controller, one run, a peak of 189,000 | 77%; 90-98% | 85%; 92-113% | 0.3 s |
+| | That with a target of 2.5 ms, against 220,000 | 75%; 80-101% | 82%; 90-93% | 0.4 s |
+| | That, with a node killed in the third second | | 90%; 90, 51, 71, 71% | 1.8 s |
+| The same on a host that withheld a fifth of the CPU time | 8d9099d, three runs | | 0-1%; 0% | 3 s or more |
+| | Before the change for stalls, one run, a peak of 138,000 | 73%; 76-96% | 59%; 51-102% | 1.8-3 s |
+
+**The goal of 90% from the first second on is missed, and the final controller has not run on 32 cores.** In the small setup, at 3x, 2-7% of
+the refusals from the third second on took over 20 ms, and at 1.5x 2-52%: its clients make only 100 calls per second, and need seconds to be sure.
+Trades were late for 0.7-1.7 s after a cold start, and for 0.8-2.4 s after a reset; the goal is 0.5 s. Its closed loop had no failure. At 10x the
+load generator lagged by 1.7 s, so only the simulator shows that case. [overload-limits](bugs/bug-overload-limits.md) lists what to try next.

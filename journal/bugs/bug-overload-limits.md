@@ -5,6 +5,6 @@
 | Case | Measured | Cause | What to try |
 | --- | --- | --- | --- |
 | A gateway's own core is the limit | One gateway with a capacity of 21,000 operations per second: a goodput of 6,000 at 24,000, and 0 from 26,000 on | Its calls wait in the sockets and pipelines of its connections, where no credit applies. Its nodes have room | Refuse new commands by `Runtime::GetInputDelay`, with a `BacklogMonitor` that spares deep pipelines. The separate `GETV`s of one trade also get separate decisions |
-| All connections are reset | Trades are late for over a second | About 0.5 s passes in handshakes and whole maps, and the nodes' credits then hold back a part of the new calls until the backlog has drained | Send a digest of the map instead of the map; upgrade to datagrams sooner |
-| The first refusals of an overload | Up to 1.5 s late | Until then the backlog may be a closed loop's | Let the nodes add up their clients' growth, which is significant within milliseconds |
-| A closed loop with switching callers on 1,000 clients | A p99 of about a second, and some timeouts | Each client queues separately for each node, and cannot tell soon that its backlog is constant | The same |
+| A cold start, or a reset of all connections, at 70% load | Trades are late for 0.7-2.4 s | After a reset, about 0.5 s passes, probably in handshakes and whole maps, and the nodes' credits then hold back a part of the new calls until the backlog has drained | Send a digest of the map instead of the map; upgrade to datagrams sooner |
+| The first refusals of an overload | Up to 2.2 s late | Until then the backlog may be a closed loop's | Let the nodes add up their clients' growth, which is significant within milliseconds |
+| A closed loop with switching callers on 1,000 clients | A p99 of about a second. On a starved host, 461 of 255,000 operations failed | Each client queues separately for each node, and cannot tell soon that its backlog is constant | The same |
