@@ -19,6 +19,7 @@ The README has the effect of each row.
 | new | A node of a few hundred MiB gets hundreds of large writes beside a paused backup, or many token results of over 10 MB | **open**; one attempt failed | `test_burst_of_overwrites_ends_no_full_node` | [burst-of-writes-exhausts-memory](bugs/bug-burst-of-writes-exhausts-memory.md), [stored-results-exhaust-memory](bugs/bug-stored-results-exhaust-memory.md) |
 | new | Dozens of blocks with tokens fail the `CHECK` of a value of megabytes, on a small node | **open, not attempted** | `test_failed_checks_of_a_large_value_fit_a_small_node` | [failed-checks-exhaust-memory](bugs/bug-failed-checks-exhaust-memory.md) |
 | | **Refusals and delays** | | | |
+| regression (C13) | Disks stall repeatedly at 80% load, or the capacity is below the load for 1-3 s | **open** | `RecoversFromAColdStartAtFullLoad`, `LossOfCapacityForThreeSecondsCausesNoRefusal` | [overload-limits](bugs/bug-overload-limits.md) |
 | new | An overload exceeds the CPU time of a gateway; all connections are reset; an overload has just begun | **open** | None | [overload-limits](bugs/bug-overload-limits.md) |
 | R3 | After an interrupted `cluster restart`, its node is drained without that host's `--dir` | **partly fixed, fix left to try** | None | [unsafe-deployment-defaults](bugs/bug-unsafe-deployment-defaults.md) |
 | U11, 3.11 | A bucket cannot serve | impossible for a commit in doubt; three other cases not built | `test_key_of_running_pair_is_readable_while_the_home_is_down` | [u11-keys-locked-while-home-is-down](bugs/bug-u11-keys-locked-while-home-is-down.md) |

@@ -5,6 +5,7 @@
 #include "protocol/keys.h"
 #include "tests/simulation/cluster/convergence.h"
 #include "tests/simulation/scenarios/scenario.h"
+#include "tests/unit/known_issue.h"
 
 namespace pairkv::overload_test {
 namespace {
@@ -37,7 +38,13 @@ class OverloadScenario : public testing::Test {
   OverloadScenario() {
     EXPECT_TRUE(WaitForCheck(cluster_, CheckConverged, kRecoveryTimeout).ok());
     cluster_.RunFor(2s);
-    for (SimProgram* node : cluster_.nodes()) node->process->set_input_byte_cost(kInputByteCost);
+    DivideCapacity(1);
+  }
+
+  void DivideCapacity(int divisor) {
+    for (SimProgram* node : cluster_.nodes()) {
+      node->process->set_input_byte_cost(kInputByteCost * divisor);
+    }
   }
 
   void AddClients(size_t count) {
@@ -296,6 +303,100 @@ TEST_F(OverloadScenario, ClosedLoopIsNoLongerRefusedAfterAnOverload) {
   EXPECT_GT(overload.failed_count, 0);
   EXPECT_EQ(totals.failed_count, 0);
 }
+
+TEST_F(OverloadScenario, ClosedLoopRecoversFromASlowdownInWhichCallsTimedOut) {
+  ConnectClients(1);
+  AddCallers(1500);
+  RunLoad(1s, 0);
+  DivideCapacity(40);
+  const Totals& slowed = RunLoad(12s, 0);
+  DivideCapacity(1);
+  RunLoad(4s, 0);
+  const Totals& totals = RunLoad(2s, 0);
+  Drain();
+  EXPECT_GT(slowed.failed_count, 0);
+  EXPECT_EQ(totals.failed_count, 0);
+  EXPECT_GT(totals.read_count + totals.trade_count + totals.late_count,
+            0.8 * totals.seconds * kCapacity);
+}
+
+TEST_F(OverloadScenario, KeepsGoodputAfterALastingLossOfCapacity) {
+  ConnectClients(1);
+  RunLoad(1s, 0.7);
+  DivideCapacity(2);
+  RunLoad(16s, 0.7);
+  const Totals& totals = RunLoad(3s, 0.7);
+  Drain();
+  EXPECT_GT(totals.GetReadShare(), 0.8 / 2);
+  EXPECT_GT(totals.GetTradeShare(), 0.8 / 2);
+}
+
+TEST_F(OverloadScenario, LossOfCapacityForThreeSecondsCausesNoRefusal) {
+  ConnectClients(1);
+  RunLoad(1s, 0.7);
+  DivideCapacity(2);
+  const Totals& totals = RunLoad(3s, 0.7);
+  const double failed_count = totals.failed_count;
+  Drain();
+  ExpectKnownIssue(failed_count > 0, "overload-limits: refusals start within 3 s");
+}
+
+// A round trip takes 10 ms. In each half second one disk stalls for 150 ms, which delays half of
+// the buckets, and so 15% of the replies, whatever the load.
+class SlowMinorityScenario : public OverloadScenario, public testing::WithParamInterface<size_t> {
+ protected:
+  Totals& RunSlowLoad(Duration duration, double load) {
+    cluster_.network().options().min_latency = 4ms;
+    cluster_.network().options().max_latency = 5ms;
+    return RunLoad(duration, load, [this] {
+      SimStorage& storage = *cluster_.nodes()[step_ / 500 % kNodeCount]->storage;
+      if (step_ % 500 == 0) storage.SetHealth(SimStorage::Health::kStalled);
+      if (step_++ % 500 == 150) storage.SetHealth(SimStorage::Health::kHealthy);
+    });
+  }
+
+ private:
+  size_t step_ = 0;
+};
+
+TEST_P(SlowMinorityScenario, StopsRefusingAfterAnOverload) {
+  ConnectClients(GetParam());
+  RunSlowLoad(3s, 3);
+  const Totals& overload = RunSlowLoad(2s, 3);
+  RunSlowLoad(3s, 0.6);
+  const Totals& totals = RunSlowLoad(5s, 0.6);
+  Drain();
+  EXPECT_GT(overload.GetReadShare(), 0.7);
+  EXPECT_EQ(totals.failed_count, 0);
+}
+
+TEST_P(SlowMinorityScenario, EarlierFastRepliesCauseNoRefusals) {
+  ConnectClients(GetParam());
+  RunLoad(1s, 0.1);
+  RunLoad(20s, 0);
+  RunSlowLoad(5s, 3);
+  RunSlowLoad(3s, 0.6);
+  const Totals& totals = RunSlowLoad(5s, 0.6);
+  Drain();
+  EXPECT_EQ(totals.failed_count, 0);
+}
+
+TEST_P(SlowMinorityScenario, RecoversFromAColdStartAtFullLoad) {
+  AddClients(GetParam());
+  DivideCapacity(5);
+  RunSlowLoad(1s, 0.8);
+  DivideCapacity(1);
+  RunSlowLoad(7s, 0.8);
+  const Totals& totals = RunSlowLoad(3s, 0.8);
+  Drain();
+  const bool is_limited = totals.failed_count > 0 || totals.GetReadShare() <= 0.8 * 0.8;
+  // With several clients the symptom depends on the seed.
+  if (is_limited || GetParam() == 1) {
+    ExpectKnownIssue(is_limited, "overload-limits: the burst after a disk stall starts a limit");
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(ClientCounts, SlowMinorityScenario, testing::Values(1, 10, 60));
 
 TEST_F(OverloadScenario, BulkOfCallsIsNeverRefused) {
   AddClients(1);
