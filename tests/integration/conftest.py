@@ -24,7 +24,7 @@ MISSING_COMMIT_EXIT_CODE = 3  # Of scripts/build-previous-release.
 RELEASE_FORMAT_VERSIONS = {"0.1.0": 1, "0.1.3": 2, "0.2.0": 3, "0.2.1": 4}
 PREVIOUS_RELEASE = "0.2.1"  # The only one that allows a rolling upgrade.
 # Each release costs a build. tests/compatibility has stored data of all their formats.
-RETIRED_RELEASES = os.environ.get("PAIRKV_RETIRED_RELEASES", "0.2.0").split()
+RETIRED_RELEASES = os.environ.get("PAIRKV_RETIRED_RELEASES", "0.1.3 0.2.0").split()
 
 
 @pytest.hookimpl(hookwrapper=True, tryfirst=True)

@@ -5,7 +5,6 @@ import shutil
 from pathlib import Path
 
 import pytest
-from conftest import RETIRED_RELEASES
 from harness import Cluster, is_port_open, run_cluster, wait_until
 from test_full_disk import NODE_COUNT, mount_node_disks, run_in_mount_namespace
 from test_restored_files import (
@@ -60,7 +59,7 @@ def test_only_disk_is_refused_without_its_last_write(start_cluster, change_conte
     expect_refusal_until_recovery(cluster, bucket)
 
 
-@pytest.mark.parametrize("old_release", RETIRED_RELEASES)
+@pytest.mark.parametrize("old_release", ["0.1.3"])
 def test_directories_that_were_moved_before_the_upgrade_serve(start_cluster, old_binary, tmp_path):
     old_cluster = start_cluster(bucket_count=16, binary=old_binary)
     old_cluster.connect().set(KEY, LAST_VALUE)

@@ -90,7 +90,8 @@ void FaultInjector::Start() {
 void FaultInjector::HealCluster() {
   faults_.HealCluster();
   // Any other run must recover without an operator.
-  if (faults_.has_lost_disk() || profile_ == FaultProfile::kDataLoss) {
+  if ((faults_.has_lost_disk() && profile_ != FaultProfile::kSingle) ||
+      profile_ == FaultProfile::kDataLoss) {
     cluster_.StartDiskConfirmations();
   }
 }

@@ -7,6 +7,7 @@
 #include "tests/simulation/cluster/convergence.h"
 #include "tests/simulation/scenarios/planted_failure.h"
 #include "tests/simulation/scenarios/scenario.h"
+#include "tests/unit/known_issue.h"
 
 namespace pairkv::log_only_failover_test {
 namespace {
@@ -451,6 +452,7 @@ class SuffixAfterGapScenario : public testing::TestWithParam<bool> {
     failover_.cluster.RunFor(2s);
     failover_.EraseDisk(failover_.primary);
     if (GetParam()) failover_.primary.storage->files() = older_files;
+    failover_.primary.synced_end.reset();  // It would reveal the rollback.
   }
 
   void ExpectRecoveredValue(const std::string& value) {
@@ -536,7 +538,7 @@ TEST(LogOnlyScenario, PartialWriteWaitsForNoImage) {
   const bool is_answered = failover.cluster.RunUntil([&] { return append.has_value(); }, 1s);
   failover.AllowImages();
   EXPECT_TRUE(failover.scenario.WaitForResult(append).is_committed());
-  if (!is_answered) GTEST_SKIP() << "expected failure: a preimage above 1 MiB is never sent";
+  ExpectKnownIssue(!is_answered, "a preimage above 1 MiB is never sent");
 }
 
 // The parameter is the size of the value to which a write appends when its primary fails.
@@ -637,6 +639,7 @@ TEST(EarlyEpochScenario, WriteSurvivesAnOldDiskOfTheNewcomerAndARestartOfTheSurv
       failover.cluster.KillProgram(failover.backup);
       failover.cluster.KillProgram(newcomer);
       newcomer.storage->files() = old_disks[&newcomer];
+      newcomer.synced_end.reset();  // It would reveal the rollback.
       failover.AllowImages();
       failover.cluster.StartProgram(newcomer);
       failover.cluster.RunFor(200ms);

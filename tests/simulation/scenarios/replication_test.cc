@@ -133,6 +133,7 @@ TEST(DiskScenario, Row06QuicklyRestartedPrimaryCatchesUpFirst) {
     scenario.Write(kKey, "new");
     scenario.cluster().KillProgram(primary);
     primary.storage->files() = old_files;
+    primary.synced_end.reset();  // It would reveal the rollback.
     scenario.cluster().RunFor(milliseconds(1));
     scenario.cluster().StartProgram(primary);
     EXPECT_EQ(scenario.Read(kKey), "new");

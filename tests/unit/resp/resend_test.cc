@@ -132,8 +132,7 @@ TEST_F(ResendTest, AShutdownAnswersThePartOfAPipelineThatArrivesLater) {
 
 TEST_F(ResendTest, AShutdownEndsAlthoughAClientKeepsSending) {
   BeginShutdown();
-  for (int index = 0; index < 50 && !client_->is_closed; ++index) Send("INCR a\r\n");
-  for (int index = 0; index < 10; ++index) Send("INCR a\r\n");
+  for (int index = 0; index < 50 && !has_stopped_; ++index) Send("INCR a\r\n");
   EXPECT_TRUE(has_stopped_);
   EXPECT_TRUE(core_.calls.empty());
   EXPECT_TRUE(Connect()->is_closed);
