@@ -30,7 +30,7 @@ and a delayed `pwrite`. The figure is the longest latency in the stall, with the
 | A zone's log writes take 100 ms | 95% late throughout; `ok` | Late trades for 0.6, 0.6, 0.7 s (330, 296, 410); `degraded` | 2 s |
 | 1% packet loss | 1.9% late; 2 nodes excluded | **1.5%, 1.3%, 1.0% late**; none excluded | 0.05% |
 | The lost zone returns | No late trade | No late trade | None |
-| A rolling restart of six nodes | Not repeated; 185 s with more data | 4.0 s, **60 late trades** of 15,070; one run | 20 s, none |
+| A rolling restart of six nodes | Not repeated; 185 s with more data | Reverted; see [below](#a-restart-without-a-drain) | 20 s, none |
 
 The election of etcd's leader takes 0.5 to 1 s with the settings of `cluster up`, which bounds the third
 row. A lower election timeout was not tried. The late trades under packet loss come from the transport's
@@ -110,3 +110,10 @@ cluster of which most nodes are down.
 - Controllers and etcd members have no zone, so `survives_loss` covers only the buckets.
 - A node's readiness does not wait for `safe-to-stop`.
 - Placement ignores load. `pairkv chaos` has no slow zone.
+
+## A restart without a drain
+`cluster restart` briefly stopped a whole zone at once, without a drain. That took 4.0 s for six nodes, with 60 late
+trades of 15,070 in one run. An independent test then showed that it fails requests: with 1.2-1.4 GB on six nodes, an
+`HSET` or `APPEND` of a value above 1 MiB waited for its log-only backup's image, and 8, 20 and 22 sends ended
+`-UNKNOWN` in three runs. With drains, none of 37,591 failed. A planned restart must fail no request, so the change is
+reverted. Left to try: move only the zone's primaries first, and let large partial writes pass a log-only backup.

@@ -1,9 +1,8 @@
 #include "cli/maintenance.h"
 
-#include <fmt/format.h>
+#include <fmt/core.h>
 #include <httplib.h>
 
-#include <map>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -14,7 +13,6 @@
 #include "cluster/readiness.h"
 #include "cluster/security_options.h"
 #include "cluster/status_macros.h"
-#include "common/label.h"
 #include "runtime/tls.h"
 
 namespace pairkv {
@@ -129,39 +127,6 @@ absl::Status RestartNode(LocalCluster& cluster, NodeId node, const NodeSet& igno
   return absl::OkStatus();
 }
 
-// The buckets fail over, and return with only the writes that they have missed.
-absl::Status RestartZone(LocalCluster& cluster, const std::string& zone, const NodeSet& nodes,
-                         const NodeSet& ignored_nodes, Duration timeout) {
-  for (const NodeId node : nodes) PAIRKV_TRY(cluster.Stop(ProcessKind::kNode, node));
-  for (const NodeId node : nodes) PAIRKV_TRY(cluster.Start(ProcessKind::kNode, node));
-  for (const NodeId node : nodes) PAIRKV_TRY(cluster.WaitForNode(node, timeout));
-  PAIRKV_TRY_VALUE(session, AdminSession::Connect({.directory = cluster.directory()}));
-  PAIRKV_TRY(session.WaitUntilBalanced(
-      timeout, [&](NodeId node) { return !nodes.contains(node) && ignored_nodes.contains(node); }));
-  PrintProgress(fmt::format("zone {} restarted: node {}", zone, fmt::join(nodes, ", ")));
-  return absl::OkStatus();
-}
-
-// Restarts `nodes` a zone at a time. Where that is not safe, it drains one node at a time.
-absl::Status RestartNodes(LocalCluster& cluster, AdminSession& session, const NodeSet& nodes,
-                          const NodeSet& ignored_nodes, Duration timeout) {
-  PAIRKV_TRY_VALUE(status, session.GetStatus());
-  std::map<std::string, NodeSet> zones;
-  for (const NodeId node : nodes) {
-    const NodeSummary* summary = FindNodeSummary(status, node);
-    zones[summary == nullptr ? "" : NormalizeLabel(summary->zone)].insert(node);
-  }
-  for (const auto& [zone, zone_nodes] : zones) {
-    if (!zone.empty() && session.CheckZoneSafeToStop(zone).ok()) {
-      PAIRKV_TRY(RestartZone(cluster, zone, zone_nodes, ignored_nodes, timeout));
-      continue;
-    }
-    for (const NodeId node : zone_nodes)
-      PAIRKV_TRY(RestartNode(cluster, node, ignored_nodes, timeout));
-  }
-  return absl::OkStatus();
-}
-
 // etcd's JSON gateway, with retries across members.
 class EtcdGateway {
  public:
@@ -244,13 +209,11 @@ absl::Status RestartRolling(LocalCluster& cluster, Duration timeout) {
   for (const ProcessRecord& controller : manifest.controllers) {
     PAIRKV_TRY(RestartController(cluster, controller.id, ignored_nodes, timeout));
   }
-  NodeSet running_nodes;
   for (const ProcessRecord& node : manifest.nodes) {
-    if (IsProcessRunning(node.identity)) running_nodes.insert(node.id);
+    if (!IsProcessRunning(node.identity)) continue;
+    PAIRKV_TRY(RestartNode(cluster, node.id, ignored_nodes, timeout));
   }
-  return running_nodes.empty()
-             ? absl::OkStatus()
-             : RestartNodes(cluster, session, running_nodes, ignored_nodes, timeout);
+  return absl::OkStatus();
 }
 
 absl::Status ReplaceEtcdMember(LocalCluster& cluster, uint32_t id, Duration timeout) {

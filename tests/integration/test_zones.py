@@ -50,15 +50,3 @@ def test_node_refuses_a_malformed_zone(tmp_path):
         result = run_pairkv("node", *flags, f"--zone={zone}", check=False)
         assert result.returncode == 2
         assert "--zone: expected 1 to 63" in result.stderr
-
-
-def test_rolling_restart_takes_a_zone_at_a_time_without_a_drain(start_cluster):
-    cluster = start_cluster("--zones=3", node_count=6, bucket_count=64)
-    keys = [f"key-{index}" for index in range(200)]
-    cluster.connect().mset({key: key for key in keys})
-    output = cluster.run("cluster", "restart").stdout
-    assert [line for line in output.splitlines() if not line.startswith("controller")] == [
-        f"zone zone-{index} restarted: node {index}, {index + 3}" for index in range(3)
-    ]
-    assert [node["incarnation"] for node in cluster.get_status()["nodes"]] == [2] * 6
-    assert cluster.connect().mget(keys) == [key.encode() for key in keys]
