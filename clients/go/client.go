@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/gomodule/redigo/redis"
@@ -18,6 +19,7 @@ const (
 	minBackoff             = 2 * time.Millisecond
 	maxBackoff             = 250 * time.Millisecond
 	maxIdleConnectionCount = 64
+	issueTimeErrorPrefix   = "UNKNOWN the token" // Too old, or in the future. No resend helps.
 )
 
 // Command is a command's name and its arguments.
@@ -58,6 +60,8 @@ type Result struct {
 // starts after the end of its context, or after 10 s if that has no deadline.
 type Client struct {
 	pool *redis.Pool
+	// When a connection last broke. Those that were idle then have probably broken too.
+	failureTime atomic.Pointer[time.Time]
 }
 
 // NewClient connects to url, such as "redis://127.0.0.1:7379", on first use.
@@ -68,7 +72,14 @@ func NewClient(url string, options ...redis.DialOption) *Client {
 		redis.DialWriteTimeout(socketTimeout),
 	}, options...)
 	dial := func() (redis.Conn, error) { return redis.DialURL(url, options...) }
-	return &Client{&redis.Pool{MaxIdle: maxIdleConnectionCount, Dial: dial}}
+	client := &Client{pool: &redis.Pool{MaxIdle: maxIdleConnectionCount, Dial: dial}}
+	client.pool.TestOnBorrow = func(_ redis.Conn, idleSince time.Time) error {
+		if failureTime := client.failureTime.Load(); failureTime != nil && failureTime.After(idleSince) {
+			return ErrUnavailable
+		}
+		return nil
+	}
+	return client
 }
 
 // Close closes the connections.
@@ -83,7 +94,7 @@ func (client *Client) Read(ctx context.Context, commands ...Command) ([]any, err
 func (client *Client) GetOutcome(ctx context.Context, token Token) (TokenOutcome, error) {
 	return repeatRead(ctx, func() (TokenOutcome, error) {
 		connection := client.pool.Get()
-		defer connection.Close()
+		defer client.releaseConnection(connection)
 		reply, err := redis.String(connection.Do("TXN.RESULT", token.listArguments()...))
 		return TokenOutcome(reply), err
 	})
@@ -116,7 +127,7 @@ func (client *Client) CommitWithToken(
 		default:
 			result = Result{Outcome: outcome, Token: token, Message: sendErr.Error()}
 		}
-		return outcome != Unknown
+		return outcome != Unknown || strings.HasPrefix(result.Message, issueTimeErrorPrefix)
 	})
 	return result, err
 }
@@ -168,9 +179,17 @@ func (client *Client) attemptUpdate(
 	return client.Commit(ctx, commands...)
 }
 
+func (client *Client) releaseConnection(connection redis.Conn) {
+	if connection.Err() != nil {
+		now := time.Now()
+		client.failureTime.Store(&now)
+	}
+	connection.Close()
+}
+
 func (client *Client) sendBlock(commands []Command) ([]any, error) {
 	connection := client.pool.Get()
-	defer connection.Close()
+	defer client.releaseConnection(connection)
 	// Do reports the errors of Send.
 	_ = connection.Send("MULTI")
 	for _, command := range commands {
@@ -218,7 +237,8 @@ func findFirstKey(commands []Command) string {
 func repeatRead[Reply any](ctx context.Context, send func() (Reply, error)) (reply Reply, err error) {
 	repeatSends(ctx, func(context.Context, int) bool {
 		reply, err = send()
-		if outcome := classifyError(err); outcome != Unknown && outcome != Conflict {
+		outcome := classifyError(err)
+		if (outcome != Unknown && outcome != Conflict) || strings.HasPrefix(err.Error(), issueTimeErrorPrefix) {
 			return true
 		}
 		err = fmt.Errorf("%w: %v", ErrUnavailable, err)

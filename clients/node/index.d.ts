@@ -1,8 +1,9 @@
 import type { RedisOptions } from "ioredis";
 
-export type Argument = string | number | Buffer;
+export type Argument = string | number | bigint | Buffer;
 export type Command = readonly [string, ...Argument[]];
-export type Reply = string | number | Buffer | null | Reply[];
+/** An integer is a bigint if a number cannot hold it. */
+export type Reply = string | number | bigint | Buffer | null | Reply[];
 
 /** Every send of one write must have equal fields. */
 export interface Token {

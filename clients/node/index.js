@@ -9,6 +9,7 @@ const SOCKET_TIMEOUT_MS = 5000; // Above the server's reply timeout.
 const MIN_BACKOFF_MS = 2;
 const MAX_BACKOFF_MS = 250;
 const MAX_TAG_BYTES = 960; // A token has at most 1,024 bytes.
+const ISSUE_TIME_ERROR_PREFIX = "UNKNOWN the token"; // Too old, or in the future. No resend helps.
 
 class CommandError extends Error {
   name = "CommandError";
@@ -58,7 +59,8 @@ async function repeatRead(send, deadline) {
       return await send();
     } catch (error) {
       if (error instanceof CommandError) throw error;
-      if (!["unknown", "conflict"].includes(classifyError(error))) {
+      const isFinal = error.message.startsWith(ISSUE_TIME_ERROR_PREFIX);
+      if (isFinal || !["unknown", "conflict"].includes(classifyError(error))) {
         throw new CommandError(error.message, { cause: error });
       }
       lastError = error;
@@ -67,9 +69,10 @@ async function repeatRead(send, deadline) {
   throw new UnavailableError(lastError.message, { cause: lastError });
 }
 
-function decodeReply(reply) {
-  if (Array.isArray(reply)) return reply.map(decodeReply);
-  return Buffer.isBuffer(reply) ? reply.toString() : reply;
+function decodeReply(reply, returnsBuffers) {
+  if (Array.isArray(reply)) return reply.map((item) => decodeReply(item, returnsBuffers));
+  if (typeof reply === "string") return Number.isSafeInteger(+reply) ? +reply : BigInt(reply);
+  return Buffer.isBuffer(reply) && !returnsBuffers ? reply.toString() : reply;
 }
 
 class Client {
@@ -87,7 +90,13 @@ class Client {
       // Rejects every open command when the connection closes. A hidden resend could make the
       // refusal of one send pass for that of all.
       maxRetriesPerRequest: 0,
+      stringNumbers: true, // A number cannot hold every integer.
     });
+    // ioredis would add it to the keys of SET, but not to those of GETV or CHECK.
+    if (this.#redis.options.keyPrefix) {
+      this.close();
+      throw new TypeError("keyPrefix is not supported; pass whole keys");
+    }
     this.#redis.on("error", () => {}); // The calls report it.
     // Concurrent calls are unordered, so a stalled key need not delay the others.
     this.#redis.on("ready", () => this.#redis.call("CLIENT", "ORDERING", "KEY").catch(() => {}));
@@ -134,14 +143,14 @@ class Client {
   async #sendBlock(commands) {
     // ioredis would send undefined and null as empty strings, and an object as "[object Object]".
     for (const argument of commands.flat()) {
-      if (typeof argument === "string" || Number.isFinite(argument)) continue;
+      if (["string", "bigint"].includes(typeof argument) || Number.isFinite(argument)) continue;
       if (!Buffer.isBuffer(argument)) throw new CommandError(`invalid argument: ${argument}`);
     }
     const pipeline = this.#redis.pipeline();
     for (const command of [["MULTI"], ...commands, ["EXEC"]]) pipeline.callBuffer(...command);
     const results = await pipeline.exec();
     const [error, replies] = results.at(-1);
-    if (!error) return this.#returnsBuffers ? replies : decodeReply(replies);
+    if (!error) return decodeReply(replies, this.#returnsBuffers);
     // Only the reply of EXEC is an outcome. An earlier error explains it.
     const [firstError] = results.find(([eachError]) => eachError);
     if (firstError === error || classifyError(error)) throw error;
@@ -174,7 +183,7 @@ class Client {
         if (!outcome && sendIndex === 0) throw new CommandError(error.message, { cause: error });
         // The refusal of a resend says nothing about the earlier sends.
         result = { outcome: outcome ?? "unknown", token, message: error.message };
-        if (outcome !== "unknown") break;
+        if (outcome !== "unknown" || error.message.startsWith(ISSUE_TIME_ERROR_PREFIX)) break;
       }
     }
     return result;

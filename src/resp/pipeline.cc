@@ -381,8 +381,11 @@ void Pipeline::FailTask(QueuedTask& queued, const Result& result) {
   const Plan& plan = queued.task.plan;
   reservation_.OnTaskEnded(plan, result.outcome);
   if (plan.watch_list && !plan.is_multi) plan.watch_list->has_failed = true;
-  // A write whose results were dropped has applied, so nothing can pass it.
-  if (result.is_unknown() && MayApply(&queued) && result.error != ErrorCode::kResultTooLarge)
+  const bool is_pending = queued.pending_write_count && *queued.pending_write_count > 0;
+  // Nothing can pass a write whose results were dropped, which has applied, or an expired token.
+  const bool is_final = result.error == ErrorCode::kResultTooLarge ||
+                        (result.error == ErrorCode::kTokenExpired && !is_pending);
+  if (result.is_unknown() && MayApply(&queued) && !is_final)
     unknown_writes_.AddWrite(queued, queue_);
   ReplyWriter writer(server_.scratch, queued.task.protocol);
   // After -TRYAGAIN, unlike nil, a client could resend the block without its WATCH.

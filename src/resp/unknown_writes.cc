@@ -36,7 +36,9 @@ void UnknownWrites::AddWrite(const QueuedTask& write, TaskQueue& queue) {
 }
 
 void UnknownWrites::OnTaskArrived(QueuedTask& queued) {
-  if (!open_tokens_.empty() && !queued.task.plan.token.empty()) RecordResend(queued);
+  const Plan& plan = queued.task.plan;
+  // A lookup leaves its token open, because a resend may follow it.
+  if (!open_tokens_.empty() && !plan.token.empty() && !plan.looks_up_token) RecordResend(queued);
   RefuseIfSuccessor(queued);
 }
 

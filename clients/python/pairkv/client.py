@@ -17,6 +17,7 @@ Command = Sequence[Argument]
 SOCKET_TIMEOUT_SECONDS = 5  # Above the server's reply timeout.
 MIN_BACKOFF_SECONDS = 0.002
 MAX_BACKOFF_SECONDS = 0.25
+ISSUE_TIME_ERROR_PREFIX = "UNKNOWN the token"  # Too old, or in the future. No resend helps.
 
 
 class Outcome(enum.Enum):
@@ -74,7 +75,8 @@ def _repeat_read(send: Callable[[], Any], deadline: float) -> Any:
         try:
             return send()
         except redis.RedisError as error:
-            if _classify_error(error) in (None, Outcome.CHECK_FAILED):
+            is_final = str(error).startswith(ISSUE_TIME_ERROR_PREFIX)
+            if is_final or _classify_error(error) in (None, Outcome.CHECK_FAILED):
                 raise CommandError(str(error)) from error
             last_error = error
     raise UnavailableError(str(last_error)) from last_error
@@ -90,6 +92,9 @@ class Client:
         redis_options["retry"] = Retry(NoBackoff(), 0)
         self._redis = redis.Redis.from_url(url, **redis_options)
         self._redis.response_callbacks.clear()
+        # A reply that is not text would raise an exception after its write has applied.
+        if self._redis.connection_pool.connection_kwargs.get("decode_responses"):
+            raise ValueError("decode_responses is not supported; replies are bytes")
         self._timeout_seconds = timeout_seconds
 
     def __enter__(self) -> "Client":
@@ -139,7 +144,7 @@ class Client:
         """Says how the write of `token` has ended, without sending it."""
         command = ("TXN.RESULT", *token.list_arguments())
         reply = _repeat_read(lambda: self._redis.execute_command(*command), self._get_deadline())
-        return TokenOutcome(reply if isinstance(reply, str) else reply.decode())
+        return TokenOutcome(reply.decode())
 
     def _get_deadline(self) -> float:
         return time.monotonic() + self._timeout_seconds
@@ -183,6 +188,6 @@ class Client:
                     raise CommandError(str(error)) from error
                 # The refusal of a resend says nothing about the earlier sends.
                 result = Result(outcome or Outcome.UNKNOWN, token, message=str(error))
-                if outcome is not Outcome.UNKNOWN:
+                if outcome is not Outcome.UNKNOWN or str(error).startswith(ISSUE_TIME_ERROR_PREFIX):
                     break
         return result

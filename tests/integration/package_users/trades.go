@@ -44,6 +44,9 @@ func checkOutcomes(ctx context.Context, client *pairkv.Client) {
 	expectText("[[53] <nil>] <nil>", replies, err)
 	_, err = client.Commit(ctx, command{"INCRBY", "go:absent"})
 	expectText("wrong number of arguments", err)
+	futureToken := pairkv.Token{ID: "go:future", IssueTime: time.UnixMilli(4e12)}
+	failure, err = client.CommitWithToken(ctx, futureToken, command{"DEL", "go:absent"})
+	expectText("unknown UNKNOWN the token's ISSUED time", failure.Outcome, failure.Message, err)
 }
 
 func moveCoin(values [][]byte) (map[string][]byte, error) {

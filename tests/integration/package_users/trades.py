@@ -25,6 +25,15 @@ try:
     sys.exit("a command without its argument was accepted")
 except pairkv.CommandError as error:
     assert "wrong number of arguments" in str(error)
+refusal = client.commit(
+    ("DEL", "python:absent"), token=pairkv.Token("python:future", 4_000_000_000_000)
+)
+assert refusal.outcome is Outcome.UNKNOWN and "ahead" in refusal.message
+try:
+    pairkv.Client(f"{sys.argv[1]}?decode_responses=True")
+    sys.exit("decode_responses was accepted")
+except ValueError as error:
+    assert "decode_responses" in str(error)
 
 
 def move_coin(values):

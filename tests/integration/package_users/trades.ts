@@ -21,6 +21,11 @@ async function checkOutcomes() {
   assert.deepEqual(await client.read([["GET", "node:}é"], ["GET", "node:absent"]]), ["5", null]);
   await assert.rejects(client.commit([["INCRBY", "node:absent"]]), /wrong number of arguments/);
   await assert.rejects(client.commit([["SET", "node:absent", NaN]]), CommandError);
+  const large = await client.commit([["INCRBY", "node:large", 2n ** 60n + 1n]]);
+  assert.deepEqual(large.outcome === "committed" && large.replies, [2n ** 60n + 1n]);
+  const refusal = await client.commit([["DEL", "node:absent"]], { id: "future", issueTimeMs: 4e12 });
+  assert.match(refusal.outcome === "unknown" ? refusal.message : "", /ahead/);
+  assert.throws(() => new Client(process.argv[2], { redisOptions: { keyPrefix: "a" } }), TypeError);
 }
 
 async function runWorker() {

@@ -140,6 +140,23 @@ TEST_F(ResentBlockTest, TheResendOfAnEarlierTokenDoesNotReleaseALaterOne) {
   EXPECT_EQ(CommitCall(), "+OK\r\n+OK\r\n");
 }
 
+TEST_F(ResentBlockTest, ALookupIsNoResend) {
+  RefuseToken();
+  simulation_.RunFor(1min);
+  Send("TXN.RESULT t\r\n");
+  EXPECT_EQ(CompleteCall({.outcome = Outcome::kUnknown, .error = ErrorCode::kTokenNotFound}),
+            "+NOTFOUND\r\n");
+  EXPECT_EQ(Send("SET owner second\r\n"), "-TRYAGAIN\r\n");
+}
+
+TEST_F(ResentBlockTest, AnExpiredTokenBlocksNoOtherWrite) {
+  Send("TXN.RUN t ISSUED 1600000000000 SET owner first\r\n");
+  EXPECT_THAT(CompleteCall({.outcome = Outcome::kUnknown, .error = ErrorCode::kTokenExpired}),
+              StartsWith("-UNKNOWN the token"));
+  Send("TXN.RUN u SET owner second\r\n");
+  EXPECT_EQ(DescribeCalls(), "owner");
+}
+
 TEST_F(ResentBlockTest, AClientThatNeverResendsContinuesOnANewConnection) {
   RefuseToken();
   simulation_.RunFor(1min);
