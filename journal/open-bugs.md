@@ -29,7 +29,7 @@ The README has the effect of each row.
 | new | A group of nodes reaches the controller, but no other node | partly fixed; a relay is not built | `PairThatReachesNoOtherNodeCommitsTrades` | [pair-of-demoted-nodes](bugs/bug-pair-of-demoted-nodes.md) |
 | 3.6 | A node's data path is slow, but its heartbeats are prompt | attempted: it excluded healthy nodes | `NodeWithSlowAcknowledgementsAndPromptHeartbeatsIsReplaced` | [3-6-and-3-17-undetected-faults](bugs/bug-3-6-and-3-17-undetected-faults.md) |
 | 3.17 | Only one client cannot reach a primary | attempted: one bad client moved every primary | `OnlyClientThatCannotReachAPrimaryIsServed` | [3-6-and-3-17-undetected-faults](bugs/bug-3-6-and-3-17-undetected-faults.md) |
-| new | A bulk load fills a node that has much less memory than the others before its copies have moved | partly fixed | None | [zones](zones.md) |
+| new | One node has much less memory than the others | attempted and undone: the moves used the failover reserve | None | [zones](zones.md) |
 | new (O10) | Very many writers outrun the planned move of a large bucket, or its target stalls | partly fixed | `test_no_request_waits_for_an_image_in_a_drain_under_full_load` | [move-outrun-by-writes](bugs/bug-move-outrun-by-writes.md) |
 | new | A copy starts on a link of 20 Mbit/s or less | partly fixed | `SourceOfAMoveKeepsItsBucket` | [drain-excludes-source](bugs/bug-drain-excludes-source.md) |
 | C9, 3.14 | A write returns tens of megabytes on a busy machine | partly fixed | `test_write_with_the_largest_reply_has_a_known_outcome` | [write-with-the-largest-reply](bugs/bug-write-with-the-largest-reply.md) |

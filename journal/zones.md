@@ -111,6 +111,11 @@ cluster of which most nodes are down.
 - A node's readiness does not wait for `safe-to-stop`.
 - Placement ignores load. `pairkv chaos` has no slow zone.
 
+**The moves by memory are reverted.** The growth limit assumes equal shares of the copies, so the moves let a cluster
+accept more than fits after a failure. With nodes of 400, 800 and 800 MB filled to the first `-OOM`, the kill of a large
+one left 340-351 of 1,024 buckets unavailable in three runs; without the moves, none. The next attempt must first derive
+each node's reserve from the bytes that it would really take over.
+
 ## A restart without a drain
 `cluster restart` briefly stopped a whole zone at once, without a drain. That took 4.0 s for six nodes, with 60 late
 trades of 15,070 in one run. An independent test then showed that it fails requests: with 1.2-1.4 GB on six nodes, an

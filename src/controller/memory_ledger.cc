@@ -38,9 +38,7 @@ bool MemoryLedger::AddReport(NodeId sender, const control::MemoryReport& report)
     const int64_t byte_count = ClampBytes(copy.memory_bytes(), UINT32_MAX);
     AssignBytes(route, byte_count - std::exchange(bucket_bytes_[copy.bucket()], byte_count));
   }
-  const int64_t freed_bytes = accounts_[sender].GetFreeBytes() - old_account.GetFreeBytes();
-  return (old_account.has_refused && freed_bytes > 0) ||
-         GetFillRatio(sender) > kMinLevelledFillRatio;
+  return old_account.has_refused && accounts_[sender].GetFreeBytes() > old_account.GetFreeBytes();
 }
 
 void MemoryLedger::ChangeRoute(const Route& new_route) {

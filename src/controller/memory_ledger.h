@@ -2,7 +2,6 @@
 #ifndef PAIRKV_CONTROLLER_MEMORY_LEDGER_H_
 #define PAIRKV_CONTROLLER_MEMORY_LEDGER_H_
 
-#include <algorithm>
 #include <vector>
 
 #include "agent/control.pb.h"
@@ -11,16 +10,12 @@
 
 namespace pairkv {
 
-// While no node is fuller than this, placement ignores bytes. The lowest growth limit, that of two
-// zones, is 45%.
-inline constexpr double kMinLevelledFillRatio = 0.35;
-
 // A bucket without a reported size is empty, and a node without a report is unlimited.
 class MemoryLedger {
  public:
   explicit MemoryLedger(const ClusterMap& map) : map_(map), bucket_bytes_(map.bucket_count()) {}
 
-  // Returns true if a node may now have room that it lacked, or if `sender` may have too little.
+  // Returns true if a node may now have room that it lacked.
   bool AddReport(NodeId sender, const control::MemoryReport& report);
   // Call it before `new_route` replaces the route of its bucket in the map.
   void ChangeRoute(const Route& new_route);
@@ -32,10 +27,6 @@ class MemoryLedger {
   int64_t GetBucketBytes(BucketId bucket) const { return bucket_bytes_[bucket]; }
   int64_t GetCapacityBytes(NodeId node) const { return ReadAccount(node).capacity_bytes; }
   int64_t GetAssignedBytes(NodeId node) const { return ReadAccount(node).assigned_bytes; }
-  double GetFillRatio(NodeId node) const {
-    return static_cast<double>(GetAssignedBytes(node)) /
-           static_cast<double>(std::max<int64_t>(GetCapacityBytes(node), 1));
-  }
   // Returns true if the bucket of `route` exceeds the room that an even failover leaves on a node.
   bool IsLarge(const Route& route) const;
   // Returns the room that `node` with `used_bytes` has left while it receives the image of

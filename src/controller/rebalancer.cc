@@ -21,8 +21,6 @@ constexpr uint32_t kMaxNewPairsPerPass = 256;
 // A node refuses growth at 90% of its capacity. Only a drain goes beyond the first of these ratios,
 // and to each further one only if no node has room within the one before.
 constexpr std::array kFillRatios = {0.85, 0.88, 1.0};
-// Above the fill ratio of all nodes together, and again above that level.
-constexpr double kFillRatioMargin = 0.025;
 
 }  // namespace
 
@@ -36,14 +34,10 @@ Rebalancer::Rebalancer(const ClusterMap& map, const PairGraph& graph, const Memo
       is_pinned_(is_pinned),
       used_slots_(view.nodes.size()) {
   size_t usable_count = 0;
-  double assigned_bytes = 0;
-  double capacity_bytes = 1;
   for (const NodeId node : view.node_ids) {
     const NodeView& info = view.nodes[node];
     if (!info.is_usable || info.is_draining) continue;
     ++usable_count;
-    assigned_bytes += static_cast<double>(memory.GetAssignedBytes(node));
-    capacity_bytes += static_cast<double>(memory.GetCapacityBytes(node));
     if (info.is_stable && !info.is_slow && !info.is_demoted) receivers_.push_back(node);
     max_copy_count_ = std::max(max_copy_count_, GetCopyCount(node));
     max_primary_count_ = std::max(max_primary_count_, graph.GetVertex(node).primary_count);
@@ -53,11 +47,6 @@ Rebalancer::Rebalancer(const ClusterMap& map, const PairGraph& graph, const Memo
   });
   mean_copy_count_ =
       static_cast<uint32_t>(2 * map.bucket_count() / std::max<size_t>(usable_count, 1));
-  // Without the capacity of every node, the cluster's fill ratio is unknown.
-  level_ratio_ = capacity_bytes >= static_cast<double>(kUnlimitedMemoryBytes) / 2
-                     ? kFillRatios[0]
-                     : std::clamp(assigned_bytes / capacity_bytes + kFillRatioMargin,
-                                  kMinLevelledFillRatio, kFillRatios[0]);
   slot_count_ = GetSlotCount(mean_copy_count_);
   copy_threshold_ = 2 + mean_copy_count_ / kToleranceDivisor;
   primary_threshold_ = 2 + mean_copy_count_ / 2 / kToleranceDivisor;
@@ -86,7 +75,6 @@ void Rebalancer::PlanMoves(StartMove start_move) {
   if (!StartMoves(&Rebalancer::FindDemotedPairMove, view_.node_ids, start_move) ||
       !StartMoves(&Rebalancer::FindDrainMove, draining_nodes, start_move) ||
       !StartMoves(&Rebalancer::FindSeparatingMove, receivers_, start_move) ||
-      !StartMoves(&Rebalancer::FindMemoryMove, receivers_, start_move) ||
       !StartMoves(&Rebalancer::FindCopyMove, receivers_, start_move) ||
       !StartMoves(&Rebalancer::FindPruneMove, receivers_, start_move)) {
     return;
@@ -220,36 +208,6 @@ std::optional<Move> Rebalancer::FindSeparatingMove(NodeId source) const {
   return std::nullopt;
 }
 
-// Without it, the node with the least memory or the largest buckets would refuse growth for all.
-std::optional<Move> Rebalancer::FindMemoryMove(NodeId donor) const {
-  const PairGraph::Vertex& vertex = graph_.GetVertex(donor);
-  if (memory_.GetFillRatio(donor) <= level_ratio_ + kFillRatioMargin) return std::nullopt;
-  // The ledger still counts the copies that are leaving, and the graph does not.
-  int64_t byte_count = 0;
-  for (const auto& [partner, buckets] : vertex.partners) {
-    for (const BucketId bucket : buckets) byte_count += memory_.GetBucketBytes(bucket);
-  }
-  if (static_cast<double>(byte_count) <=
-      (level_ratio_ + kFillRatioMargin) * static_cast<double>(memory_.GetCapacityBytes(donor))) {
-    return std::nullopt;
-  }
-  for (const auto& entry : vertex.partners) {
-    const NodeId source = entry.first;
-    if (!HasSlot(source)) continue;
-    const std::optional<BucketId> bucket = FindIdleBucket(source, donor);
-    if (!bucket || memory_.GetBucketBytes(*bucket) == 0) continue;
-    const std::optional<NodeId> target =
-        ChoosePartner(graph_, view_, source, [&](NodeId candidate) {
-          return candidate != donor && CanReceive(candidate) &&
-                 !view_.IsLinkCut(source, candidate) &&
-                 view_.KeepsSeparation(source, donor, candidate) &&
-                 HasRoom(candidate, *bucket, level_ratio_);
-        });
-    if (target) return Move{*bucket, source, *target};
-  }
-  return std::nullopt;
-}
-
 // Empties the smallest surplus pair of `node`.
 std::optional<Move> Rebalancer::FindPruneMove(NodeId node) const {
   if (graph_.GetDegree(node) <= partner_count_) return std::nullopt;
@@ -268,7 +226,7 @@ std::optional<Move> Rebalancer::FindPruneMove(NodeId node) const {
   const std::optional<NodeId> target = ChoosePartner(graph_, view_, source, [&](NodeId candidate) {
     return candidate != donor && CanReceive(candidate) &&
            view_.KeepsSeparation(source, donor, candidate) &&
-           HasRoom(candidate, *bucket, level_ratio_) && !view_.IsLinkCut(source, candidate) &&
+           HasRoom(candidate, *bucket, kFillRatios[0]) && !view_.IsLinkCut(source, candidate) &&
            (!IsSurplusPair(source, candidate) ||
             graph_.GetSharedCount(source, candidate) >= shared_count);
   });
@@ -331,7 +289,7 @@ std::optional<Move> Rebalancer::FindCopyMoveFrom(NodeId source, NodeId receiver)
   }
   if (!donor.node()) return std::nullopt;
   const BucketId bucket = *FindIdleBucket(source, *donor.node());
-  if (!HasRoom(receiver, bucket, level_ratio_)) return std::nullopt;
+  if (!HasRoom(receiver, bucket, kFillRatios[0])) return std::nullopt;
   return Move{bucket, source, receiver};
 }
 

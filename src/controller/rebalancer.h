@@ -1,5 +1,5 @@
-// Finds planned moves that drain nodes, separate pairs, bound partner sets, and even out memory,
-// copies and primaries. See journal/placement.md.
+// Finds planned moves that drain nodes, separate pairs, bound partner sets, and even out copies and
+// primaries. See journal/placement.md.
 #ifndef PAIRKV_CONTROLLER_REBALANCER_H_
 #define PAIRKV_CONTROLLER_REBALANCER_H_
 
@@ -46,7 +46,6 @@ class Rebalancer {
   std::optional<Move> FindDemotedPairMove(NodeId source) const;
   std::optional<Move> FindDrainMove(NodeId node) const;
   std::optional<Move> FindSeparatingMove(NodeId source) const;
-  std::optional<Move> FindMemoryMove(NodeId donor) const;
   std::optional<Move> FindPruneMove(NodeId node) const;
   std::optional<Move> FindCopyMove(NodeId receiver) const;
   std::optional<Move> FindNewPairMove(NodeId receiver) const;
@@ -73,9 +72,6 @@ class Rebalancer {
   std::vector<uint32_t> used_slots_;
   bool is_idle_ = true;               // No slot is in use.
   bool allows_any_new_pair_ = false;  // The pass began with no slot in use and no node down.
-  // A node above this fill ratio plus a margin gives up copies, and only a necessary move fills one
-  // beyond it.
-  double level_ratio_ = 0;
   uint32_t new_pair_count_ = 0;
   uint32_t slot_count_ = 0;
   uint32_t mean_copy_count_ = 0;
