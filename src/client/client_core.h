@@ -127,6 +127,9 @@ struct CallOptions {
   bool is_checked_later = false;
   // With `retries_failed_check`: the caller ignores the returned value, and reads its keys again.
   bool rereads_keys = false;
+  // With a token: the caller ignores the value of a failed check. The token's record then omits a
+  // large one, and a replay has ErrorCode::kResultTooLarge in its place.
+  bool ignores_failed_value = false;
   // A transaction without writes runs as one with writes. It then queues for a contended key, and
   // its failure implies that the earlier checks held. It may end with kConflict or kUnknown.
   bool locks_keys = false;

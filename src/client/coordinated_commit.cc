@@ -77,6 +77,7 @@ bool CoordinatedCommit::ChooseUnusedHome() {
 
 void CoordinatedCommit::SetBody(std::string body) {
   body_ = std::move(body);
+  body_account_.SetBytes(body_.size());
   request_.ReplaceBody(body_);
 }
 

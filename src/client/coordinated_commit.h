@@ -87,6 +87,7 @@ class CoordinatedCommit {
   std::set<BucketId> failed_homes_;     // See RecordFailure.
 
   std::string body_;
+  MemoryAccount body_account_{context_.runtime.memory_pool()};
   Time submit_time_{};
   WriteRequest request_;
 };

@@ -144,6 +144,11 @@ void TokenCall::EndAttempts(Result result) {
   if (is_failed_check && update != nullptr && result.failed_index < update->key_count) {
     return FinishWith(std::move(result));
   }
+  if (is_failed_check && options().ignores_failed_value &&
+      result.current.value.size() > kSmallMessageBytes) {
+    result.current.value.clear();
+    result.error = ErrorCode::kResultTooLarge;
+  }
   StoreFailure(result);
 }
 

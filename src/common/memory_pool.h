@@ -36,20 +36,22 @@ class MemoryPool {
   void set_data_bytes(size_t bytes) { data_bytes_ = bytes; }
   // Takes the measured memory of the whole process, or 0 if it is far below the limit.
   void RecordProcessBytes(size_t process_bytes) {
-    overhead_bytes_ = std::max(SubtractSaturating(process_bytes, data_bytes_ + charged_bytes_),
+    overhead_bytes_ = std::max(SubtractSaturating(process_bytes, data_bytes_ + GetUsedBytes()),
                                kProcessOverheadBytes);
   }
 
   size_t limit_bytes() const { return limit_bytes_; }
-  // It exceeds the capacity if admitted work has grown, or the capacity has fallen.
   size_t charged_bytes() const { return charged_bytes_; }
+  // Buffers that come and go leave about half their size in free blocks that the allocator keeps.
+  // The result exceeds the capacity if admitted work has grown, or the capacity has fallen.
+  size_t GetUsedBytes() const { return charged_bytes_ + charged_bytes_ / 2; }
   size_t GetCapacityBytes() const { return ComputeCapacityBytes(overhead_bytes_); }
   // Work that needs more than this cannot run until data is deleted.
   size_t GetMaxCapacityBytes() const { return ComputeCapacityBytes(kProcessOverheadBytes); }
-  size_t GetFreeBytes() const { return SubtractSaturating(GetCapacityBytes(), charged_bytes_); }
+  size_t GetFreeBytes() const { return SubtractSaturating(GetCapacityBytes(), GetUsedBytes()); }
 
   // Returns how much more an owner of `owned_bytes` may be admitted. No owner grows beyond what
-  // stays free, so N stalled owners leave at least 1 / (N + 1) of the capacity to the others.
+  // stays free, so N stalled owners leave at least 2 / (3N + 2) of the capacity to the others.
   size_t GetAvailableBytes(size_t owned_bytes) const {
     return SubtractSaturating(GetFreeBytes(), owned_bytes);
   }
@@ -69,7 +71,7 @@ class MemoryPool {
 
   size_t limit_bytes_ = kUnlimitedMemoryBytes;
   size_t data_bytes_ = 0;
-  size_t overhead_bytes_ = kProcessOverheadBytes;  // What is neither data nor charged.
+  size_t overhead_bytes_ = kProcessOverheadBytes;  // What is neither data nor used by the pool.
   size_t charged_bytes_ = 0;                       // The sum over all accounts.
 };
 

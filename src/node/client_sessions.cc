@@ -34,7 +34,7 @@ bool ClientSessions::Session::IsBacklogged() {
   Connection& connection = channel_->connection();
   const size_t unsent_bytes = channel_->GetUnsentBytes();
   if (unsent_bytes <= kSmallMessageBytes) return false;
-  // The connection's buffer grows by doubling.
+  // The replies to the requests that are running will follow.
   if (unsent_bytes <= kMaxUnsentBytes &&
       !owner_.context_.runtime.memory_pool().ExceedsShare(2 * unsent_bytes, 0)) {
     return false;
@@ -63,8 +63,10 @@ void ClientSessions::Session::ReportPartialInput() {
 
 SessionBuffers::Usage ClientSessions::Session::GetUsage() {
   tracked_bytes_ = channel_->GetUnsentBytes();
+  // The connection's buffer grows by doubling.
   return {.input_bytes = channel_->GetPartialInputBytes(),
-          .output_bytes = channel_->GetHeldOutputBytes(),
+          .output_bytes =
+              channel_->GetHeldBackgroundBytes() + 2 * channel_->connection().GetUnsentBytes(),
           .sent_bytes = reply_bytes_ - tracked_bytes_};
 }
 

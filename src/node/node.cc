@@ -269,7 +269,7 @@ class NodeImpl final : public Node,
         {"memory_capacity_bytes", memory_.budget().GetCapacityBytes()},
         {"memory_limit_bytes", memory_.budget().limit_bytes()},
         {"memory_pool_capacity_bytes", runtime_.memory_pool().GetCapacityBytes()},
-        {"memory_pool_charged_bytes", runtime_.memory_pool().charged_bytes()},
+        {"memory_pool_used_bytes", runtime_.memory_pool().GetUsedBytes()},
         {"log_bytes", log_->GetTotalBytes()},
         {"format_version", format_.active_version},
         {"map_version", map_.version()}};

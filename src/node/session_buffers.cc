@@ -4,7 +4,6 @@
 #include <utility>
 #include <vector>
 
-#include "pairkv/operation.h"
 #include "policy/memory_budget.h"
 
 namespace pairkv {
@@ -48,10 +47,8 @@ void SessionBuffers::UpdateEntry(uint64_t session_id, Entry& entry) {
 
 void SessionBuffers::MakeRoomForReply(uint64_t session_id, size_t reply_bytes) {
   // One largest reply may always be unsent beside the new one.
-  const size_t guaranteed_bytes =
-      std::min(kMaxResultBytes, GetMaxMessageBytes(output_.pool(), kResultCopyCount));
   const auto exceeds_share = [&] {
-    return output_bytes() > guaranteed_bytes &&
+    return output_bytes() > GetMaxResultBytes(output_.pool()) &&
            kAllocationFactor * (output_bytes() + reply_bytes) + reply_bytes >
                output_.pool().GetFreeBytes();
   };

@@ -25,6 +25,8 @@ constexpr size_t kMaxCompactionPieceCount = 1;
 constexpr size_t kMaxRequestPieceCount = 3;
 // Ordinary writes wait while this many pieces are unwritten.
 constexpr size_t kMaxBacklogPieceCount = 32;
+// An image is written at full speed once the entries behind it take this part of the MemoryPool.
+constexpr size_t kDeferredMemoryDivisor = 16;
 
 }  // namespace
 
@@ -107,14 +109,18 @@ void ImageStager::ServeRequest() {
 
 void ImageStager::CompactBuckets() {
   // An urgent step turns all credit into pieces, whose backlog then slows the ordinary writes.
-  const size_t max_piece_count =
-      is_urgent_ && credit_bytes_ > 0 ? kMaxBacklogPieceCount : kMaxCompactionPieceCount;
+  const bool is_short_of_memory = IsShortOfMemory();
+  const size_t max_piece_count = (is_urgent_ && credit_bytes_ > 0) || is_short_of_memory
+                                     ? kMaxBacklogPieceCount
+                                     : kMaxCompactionPieceCount;
   if (batch_ != nullptr && batch_->stream().GetPendingPieceCount() >= max_piece_count &&
       (batch_->is_copying() || !ShouldEndBatch())) {
     return;
   }
-  for (int64_t step_bytes =
-           std::clamp(credit_bytes_, kMinStepBytes, is_urgent_ ? kMaxCreditBytes : kMaxStepBytes);
+  for (int64_t step_bytes = is_short_of_memory
+                                ? kMaxCreditBytes
+                                : std::clamp(credit_bytes_, kMinStepBytes,
+                                             is_urgent_ ? kMaxCreditBytes : kMaxStepBytes);
        step_bytes > 0;) {
     // A started image needs no credit, because it holds the next segment.
     if (batch_ == nullptr || !batch_->is_copying()) {
@@ -145,6 +151,13 @@ void ImageStager::CompactBuckets() {
     credit_bytes_ -= slice_bytes;
   }
   Resume();
+}
+
+// A backup cannot refuse the entries that wait in memory for the end of an image, and at the usual
+// pace they can reach several times the image's size.
+bool ImageStager::IsShortOfMemory() const {
+  return batch_ != nullptr && batch_->GetDeferredBytes() * kDeferredMemoryDivisor >
+                                  log_.runtime.memory_pool().GetCapacityBytes();
 }
 
 bool ImageStager::OpenBatch() {

@@ -68,6 +68,7 @@ class ImageStager {
   void RunStep();
   void ServeRequest();
   void CompactBuckets();
+  bool IsShortOfMemory() const;
   bool OpenBatch();
   // Returns the oldest pin that `batch_` does not replace, if rewriting its bucket is useful.
   std::optional<BucketPins::Pin> FindNextPin() const;

@@ -41,8 +41,8 @@ void StagedBatch::MirrorRecord(const LogRecord& record) {
 }
 
 void StagedBatch::AddTrailer(absl::Cord entry) {
-  account_.AddBytes(entry.size());
-  deferred_records_.push_back({{RecordType::kEntry, source_bucket_}, std::move(entry)});
+  deferred_records_.push_back(
+      {{RecordType::kEntry, source_bucket_}, std::move(entry), /*is_trailer=*/true});
 }
 
 void StagedBatch::Abandon() {
@@ -56,12 +56,12 @@ void StagedBatch::Abandon() {
 size_t StagedBatch::AppendDeferredRecords(size_t min_bytes) {
   const size_t start_bytes = stream_.payload_bytes();
   while (stream_.payload_bytes() - start_bytes < min_bytes && !deferred_records_.empty()) {
-    auto& [header, bytes, is_started] = deferred_records_.front();
+    auto& [header, bytes, is_trailer, is_started] = deferred_records_.front();
     if (!std::exchange(is_started, true)) AppendRecordHeader(header, bytes.size());
     if (!bytes.empty()) {
       const absl::string_view chunk = bytes.chunk_begin()->substr(0, kBackgroundWriteBytes);
       stream_.Append({chunk.data(), chunk.size()});
-      account_.RemoveBytes(chunk.size());
+      if (!is_trailer) account_.RemoveBytes(chunk.size());
       bytes.RemovePrefix(chunk.size());
     }
     if (bytes.empty()) deferred_records_.pop_front();

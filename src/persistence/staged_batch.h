@@ -23,6 +23,8 @@ class StagedBatch {
   // By offset in the payload.
   const BucketPins& pins() const { return pins_; }
   bool is_copying() const { return source_ != nullptr || !deferred_records_.empty(); }
+  // Of the records that wait for the end of an image, without its trailer.
+  size_t GetDeferredBytes() const { return account_.byte_count(); }
   bool is_abandoned() const { return is_abandoned_; }
   bool IsMirrored(BucketId bucket) const {
     return bucket < is_mirrored_.size() && is_mirrored_[bucket];
@@ -45,6 +47,7 @@ class StagedBatch {
   struct DeferredRecord {
     LogRecord header;
     absl::Cord remaining_bytes;
+    bool is_trailer = false;  // It shares the memory of undo records.
     bool is_started = false;
   };
 
@@ -62,7 +65,7 @@ class StagedBatch {
   BucketId source_bucket_ = 0;
   size_t remaining_bytes_ = 0;
   std::deque<DeferredRecord> deferred_records_;
-  MemoryAccount account_;  // Of `deferred_records_`.
+  MemoryAccount account_;  // Of the mirrored ones among `deferred_records_`.
 };
 
 }  // namespace pairkv

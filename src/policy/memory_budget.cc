@@ -67,11 +67,6 @@ size_t MemoryBudget::GetMaxPreservedBytes() const {
   return std::max(limit_bytes_, kMinProcessLimitBytes) / 8;
 }
 
-size_t MemoryBudget::GetBufferBytes(size_t data_bytes) const {
-  const size_t usable_bytes = std::max(limit_bytes_, kMinProcessLimitBytes) - kProcessOverheadBytes;
-  return usable_bytes - std::min(data_bytes, usable_bytes);
-}
-
 size_t MemoryBudget::GetTokenLimitBytes(size_t growth_limit_bytes) const {
   return (growth_limit_bytes + GetReceiveLimitBytes()) / 2;
 }

@@ -9,6 +9,7 @@
 
 #include "common/memory_pool.h"
 #include "common/types.h"
+#include "pairkv/operation.h"
 
 namespace pairkv {
 
@@ -27,6 +28,9 @@ inline size_t GetAdmissibleBytes(const MemoryPool& pool, size_t owned_bytes, siz
 // the margin for other work, without which a message just below the limit would never run.
 inline size_t GetMaxMessageBytes(const MemoryPool& pool, size_t copy_count) {
   return pool.GetMaxCapacityBytes() / (copy_count + 1);
+}
+inline size_t GetMaxResultBytes(const MemoryPool& pool) {
+  return std::min(kMaxResultBytes, GetMaxMessageBytes(pool, kResultCopyCount));
 }
 
 // Returns the time between two measurements of a process with a limit of `limit_bytes`.
@@ -62,8 +66,6 @@ class MemoryBudget {
   size_t GetTokenLimitBytes(size_t growth_limit_bytes) const;
   // Returns the `max_preserved_bytes` of an ImageEncoder.
   size_t GetMaxPreservedBytes() const;
-  // Returns the memory that an empty process and buckets of `data_bytes` leave for buffers.
-  size_t GetBufferBytes(size_t data_bytes) const;
 
  private:
   size_t limit_bytes_;

@@ -161,9 +161,8 @@ size_t Channel::GetUnsentBytes() const {
          (background_sender_ != nullptr ? background_sender_->queued_bytes() : 0);
 }
 
-size_t Channel::GetHeldOutputBytes() const {
-  return connection_->GetUnsentBytes() +
-         (background_sender_ != nullptr ? background_sender_->GetHeldBytes() : 0);
+size_t Channel::GetHeldBackgroundBytes() const {
+  return background_sender_ != nullptr ? background_sender_->GetHeldBytes() : 0;
 }
 
 size_t Channel::GetPartialInputBytes() const {

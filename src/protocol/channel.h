@@ -136,8 +136,8 @@ class Channel final : private Connection::Handler {
   bool has_background_frames() const { return GetUnsentBytes() > connection_->GetUnsentBytes(); }
   // Includes the background frames.
   size_t GetUnsentBytes() const;
-  // GetUnsentBytes, and the sent part of a background frame, which is still in memory.
-  size_t GetHeldOutputBytes() const;
+  // The memory of the background frames. A frame is freed after its last fragment.
+  size_t GetHeldBackgroundBytes() const;
   // Of the incomplete frames for which OnFragment was called.
   size_t GetPartialInputBytes() const;
   // Tells the remote side why the caller is about to destroy the channel.

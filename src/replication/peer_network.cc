@@ -214,6 +214,16 @@ void PeerNetwork::Reset(NodeId node) {
   handler_.OnPeerReset(node);
 }
 
+void PeerNetwork::ChargeBackgroundFrames() {
+  constexpr Duration kChargeInterval = std::chrono::milliseconds(2);
+  size_t byte_count = 0;
+  for (const Peer& peer : peers_) {
+    if (peer.sender != nullptr) byte_count += peer.sender->GetHeldBackgroundBytes();
+  }
+  background_account_.SetBytes(byte_count);
+  if (byte_count > 0) charge_timer_.Start(kChargeInterval);
+}
+
 void PeerNetwork::DeliverLocalMessages() {
   std::swap(local_input_, local_output_);
   for (std::string_view input = local_input_.view(); !input.empty();) {

@@ -64,11 +64,15 @@ class PeerNetwork final : private Channel::Handler {
           Message::kType == MessageType::kPrepare || Message::kType == MessageType::kVote;
       channel->Send(message,
                     kMayBeOvertaken ? FrameOrder::kBackgroundIfLarge : FrameOrder::kForeground);
+      if (kMayBeOvertaken && channel->has_background_frames()) ChargeBackgroundFrames();
     } else {
       AppendFrame(*output, message);
     }
     return true;
   }
+
+  // Returns the memory of the large prepares and votes that wait in the channels of all peers.
+  size_t background_bytes() const { return background_account_.byte_count(); }
 
   // Sends `message` with the next other message to `peer`, or within kMaxLazyDelay.
   template <typename Message>
@@ -117,6 +121,8 @@ class PeerNetwork final : private Channel::Handler {
   // Resets the channels to `node` if nothing has arrived for a while, although something is due.
   void ResetIfStalled(NodeId node);
   void Reset(NodeId node);
+  // Updates `background_account_` now, and repeatedly until no channel has a background frame.
+  void ChargeBackgroundFrames();
   void DeliverLocalMessages();
   void FlushLazyOutput();
 
@@ -130,6 +136,8 @@ class PeerNetwork final : private Channel::Handler {
   ByteBuffer local_input_;
   Timer local_timer_;
   Timer lazy_timer_;
+  MemoryAccount background_account_{context_.runtime.memory_pool()};
+  Timer charge_timer_{context_.runtime, [this] { ChargeBackgroundFrames(); }};
 };
 
 }  // namespace pairkv

@@ -1,5 +1,7 @@
 #include "resp/buffer_pool.h"
 
+#include "policy/memory_budget.h"
+
 namespace pairkv::resp {
 namespace {
 
@@ -18,9 +20,13 @@ void BufferPool::ChangeBytes(size_t old_byte_count, size_t new_byte_count) {
   limit_bytes_ = std::min(std::max(share_bytes, kMinLimitBytes), options_.max_buffer_bytes);
 }
 
-// It has room for the largest command or reply, however little memory is free.
+// It has room for the largest command, and for the largest reply that fits into the process.
+size_t BufferPool::GetWriteLimitBytes() const {
+  return std::max({limit_bytes_, kMaxTransactionBytes, GetMaxResultBytes(account_.pool())});
+}
+
 size_t BufferPool::GetExtendedLimitBytes() const {
-  const size_t byte_count = std::clamp(limit_bytes_, kMaxResultBytes, SIZE_MAX / 2);
+  const size_t byte_count = std::min(GetWriteLimitBytes(), SIZE_MAX / 2);
   return byte_count + byte_count / 4;
 }
 
@@ -29,7 +35,7 @@ bool BufferPool::IsOverLimit() const {
 }
 
 bool BufferPool::HasWriteReplySpace(size_t reply_bytes) const {
-  return HasSpace(reply_bytes, std::max(limit_bytes_, kMaxResultBytes));
+  return HasSpace(reply_bytes, GetWriteLimitBytes());
 }
 
 bool BufferPool::CanStartWrite(size_t predicted_reply_bytes) const {

@@ -9,8 +9,9 @@
 
 namespace pairkv::resp {
 
-// A reply up to this size always fits. The limits of each connection bound the sum of those.
+// Messages up to these sizes always fit. The limits of each connection bound the sum of those.
 inline constexpr size_t kMaxUncheckedReplyBytes = size_t{1} << 10U;
+inline constexpr size_t kMaxUncheckedRequestBytes = size_t{4} << 10U;
 // A reply up to this size may exceed BufferPool::limit_bytes by a quarter.
 inline constexpr size_t kMaxSmallReplyBytes = size_t{64} << 10U;
 
@@ -28,6 +29,10 @@ class BufferPool {
   bool IsUnderPressure() const { return account_.byte_count() > limit_bytes_ / 4; }
   bool IsOverLimit() const;
 
+  // For a write that is about to start. Its call copies it, and nothing can free it until it ends.
+  bool HasRequestSpace(size_t request_bytes) const {
+    return request_bytes <= kMaxUncheckedRequestBytes || !IsOverLimit();
+  }
   // For a reply that can be refused without a loss.
   bool HasReadReplySpace(size_t reply_bytes) const { return HasSpace(reply_bytes, limit_bytes_); }
   bool HasWriteReplySpace(size_t reply_bytes) const;
@@ -44,6 +49,7 @@ class BufferPool {
 
  private:
   bool HasSpace(size_t reply_bytes, size_t limit_bytes) const;
+  size_t GetWriteLimitBytes() const;
   size_t GetExtendedLimitBytes() const;
 
   const RespOptions& options_;

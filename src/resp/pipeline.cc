@@ -118,7 +118,8 @@ void Pipeline::StartTask(QueuedTask& first, bool is_stopping) {
     return FailTask(first, {.outcome = Outcome::kCheckFailed});
   }
   const Duration timeout = deadlines_.ComputeTimeout(first);
-  if (timeout == Duration() || is_stopping) {
+  if (timeout == Duration() || is_stopping ||
+      (plan.has_writes && !server_.buffers.HasRequestSpace(first.byte_count))) {
     server_.runtime.counters().Increment("resp_refused_commands");
     // An earlier send of the same token or block may have applied.
     const bool is_unknown =
@@ -236,6 +237,7 @@ void Pipeline::StartAlone(QueuedTask& queued, Duration timeout) {
               .timeout = timeout,
               .retries_failed_check = queues_for_key,
               .rereads_keys = queues_for_key,
+              .ignores_failed_value = true,
               .fails_unless_replayed = follows_failed_watch}});
 }
 

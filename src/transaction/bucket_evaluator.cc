@@ -138,19 +138,18 @@ size_t BucketEvaluator::GetAdmissibleResultBytes(const Bucket& bucket) const {
   size_t owned_bytes = replicator_.GetPendingBytes(bucket);
   // The parts of one legal request stay below this, and the link then still admits small requests.
   if (owned_bytes > kMaxResultBytes) return 0;
+  owned_bytes += peers_.background_bytes();
   // Unsent replies alone refuse little. The next large reply closes their sessions instead.
   if (owned_bytes > MemoryAccount::kGuaranteedBytes)
     owned_bytes += responder_.GetUnsentReplyBytes();
   const MemoryPool& pool = node_.runtime.memory_pool();
-  return std::min({kMaxResultBytes, GetMaxMessageBytes(pool, kResultCopyCount),
-                   GetAdmissibleBytes(pool, owned_bytes, kResultCopyCount)});
+  return std::min(GetMaxResultBytes(pool), GetAdmissibleBytes(pool, owned_bytes, kResultCopyCount));
 }
 
 Verdict BucketEvaluator::AdmitEvaluation(Bucket& bucket, const Evaluation& evaluation,
                                          size_t max_result_bytes) {
   if (evaluation.verdict.error == ErrorCode::kResultTooLarge) [[unlikely]] {
-    if (max_result_bytes < kMaxResultBytes &&
-        max_result_bytes < GetMaxMessageBytes(node_.runtime.memory_pool(), kResultCopyCount)) {
+    if (max_result_bytes < GetMaxResultBytes(node_.runtime.memory_pool())) {
       node_.CountEvent("large_results_refused");
       return {ReplyCode::kOverloaded};
     }

@@ -28,8 +28,9 @@ LogIndex ResolveCheckedVersion(const OperationView& check, const Bucket& bucket)
 
 class BucketEvaluator {
  public:
-  BucketEvaluator(NodeContext& node, Replicator& replicator, Responder& responder)
-      : node_(node), replicator_(replicator), responder_(responder) {}
+  BucketEvaluator(NodeContext& node, const PeerNetwork& peers, Replicator& replicator,
+                  Responder& responder)
+      : node_(node), peers_(peers), replicator_(replicator), responder_(responder) {}
 
   // In these two, `time_ms` replaces the present Unix time.
   std::optional<LockConflict> FindLockConflict(const Bucket& bucket, OperationSpan operations,
@@ -70,6 +71,7 @@ class BucketEvaluator {
   void AppendDeletions(Bucket& bucket, const ByteBuffer& deletions);
 
   NodeContext& node_;
+  const PeerNetwork& peers_;
   Replicator& replicator_;
   Responder& responder_;
   Evaluator evaluator_;

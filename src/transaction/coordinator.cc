@@ -419,7 +419,7 @@ bool Coordinator::CommitIfResultsFit(Attempt& attempt, Bucket& home, const Evalu
     // After the first refusal, the caller makes the token's bucket the home.
     const Verdict verdict = attempt.transaction->results_bucket()
                                 ? Verdict{ReplyCode::kInvalid, ErrorCode::kResultTooLarge}
-                                : context_.token_limiter.AdmitResults(home, result_bytes);
+                                : context_.AdmitTokenResults(home, result_bytes);
     if (!verdict.ok()) {
       RefuseAttempt(attempt, verdict);
       return false;

@@ -13,6 +13,8 @@
 namespace pairkv {
 namespace {
 
+constexpr size_t kMaxOneRoundFailureBytes = size_t{128} << 10U;
+
 bool IsValidHeader(const PrepareHeader& header, BucketId bucket, size_t bucket_count) {
   const BucketList& buckets = header.buckets;
   if (header.home != bucket) return header.home < bucket_count && buckets.empty();
@@ -133,6 +135,12 @@ void Participant::RunPrepare(const Job& job, Bucket& bucket, OperationSpan opera
       operations[evaluation.verdict.failed_index].code == OpCode::kCheckVersion &&
       context_.RespondProvisionally(bucket, job.caller, evaluation)) {
     return context_.node.CountEvent("provisional_prepare_failures");
+  }
+  // The client would hold the value until it has all votes, outside any admission. A home can
+  // refuse.
+  if (prepare.attempt.is_one_round() && !evaluation.verdict.ok() &&
+      evaluation.body.size() > kMaxOneRoundFailureBytes) {
+    return SendRefusal(job, {ReplyCode::kNotApplied});
   }
   if (evaluation.verdict.ok() && !prepare.is_unlocked) {
     if (prepare.attempt.is_one_round() && !FitsOneRound(job, operations, evaluation)) {

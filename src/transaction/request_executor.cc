@@ -154,7 +154,7 @@ void RequestExecutor::RunWrite(const Call& call, Bucket& bucket, OperationSpan o
   const Evaluation evaluation = context_.evaluator.Evaluate(bucket, operations);
   const bool has_written = !evaluation.mutations.empty();
   if (has_written && std::ranges::any_of(operations, StoresResults, &OperationView::code)) {
-    const Verdict verdict = context_.token_limiter.AdmitResults(bucket, evaluation.body.size());
+    const Verdict verdict = context_.AdmitTokenResults(bucket, evaluation.body.size());
     if (!verdict.ok()) return context_.Respond(call.caller, verdict);
   }
   if (has_written) {

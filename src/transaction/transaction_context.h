@@ -6,7 +6,6 @@
 
 #include "protocol/operation_traits.h"
 #include "transaction/bucket_evaluator.h"
-#include "transaction/token_result_limiter.h"
 
 namespace pairkv {
 
@@ -64,6 +63,11 @@ class TransactionContext {
   bool CanStoreResults(const Bucket& bucket, std::string_view results) const {
     return results.size() <= node.memory.GetResultLimitBytes(bucket);
   }
+  // Precedes an entry of `bucket` with a token's results. The bucket keeps them twice: in the
+  // token's record, and among its stored results.
+  Verdict AdmitTokenResults(const Bucket& bucket, size_t result_bytes) const {
+    return replicator.AdmitEntry(bucket, 2 * result_bytes);
+  }
   // Follows a repeated message that the primary of `bucket` answers, perhaps lazily.
   void ExpectResponse(BucketId bucket);
 
@@ -72,9 +76,8 @@ class TransactionContext {
   PeerNetwork& peers;
   Replicator& replicator;
   Responder& responder;
-  BucketEvaluator evaluator{node, replicator, responder};
+  BucketEvaluator evaluator{node, peers, replicator, responder};
   MemoryAccount vote_memory{node.runtime.memory_pool()};  // Of the results that homes hold.
-  TokenResultLimiter token_limiter{node};
 
  private:
   // Returns the CommitCallback that sends the reply.

@@ -60,19 +60,22 @@ bool VoteRound::RecordVote(NodeId sender, const Vote& vote) {
   const std::pair read_stamp(vote.read_epoch, vote.read_stamp);
   if (code == ReplyCode::kWrongRoute) {
     SetRefused(*index, {ReplyCode::kUnavailable});
+  } else if (code == ReplyCode::kOverloaded ||
+             (IsDefiniteFailure(code) && !HasMemoryForResults(vote.body.size()))) {
+    overloaded_part_index_ = index;
   } else if (IsDefiniteFailure(code)) {
     // The other votes are still awaited, so that the first failure in request order is reported.
     const uint32_t request_index = transaction_->GetRequestIndex(part, vote.verdict.failed_index);
     if (!failure_ || request_index < failure_->verdict.failed_index) {
       failure_ = {{code, vote.verdict.error, request_index}, std::string(vote.body)};
+      context_.vote_memory.RemoveBytes(std::exchange(failure_bytes_, vote.body.size()));
+      context_.vote_memory.AddBytes(failure_bytes_);
     }
-  } else if (code == ReplyCode::kOverloaded) {
-    overloaded_part_index_ = index;
   } else if (code != ReplyCode::kOk) {
     SetRefused(*index, vote.verdict, vote.body);
   } else if (state_ == State::kCollecting) {
     voter.read_stamp = read_stamp;
-    if (vote.body.size() > kSmallMessageBytes && !HasMemoryForResults(vote.body.size())) {
+    if (!HasMemoryForResults(vote.body.size())) {
       overloaded_part_index_ = index;
     } else if (!overloaded_part_index_) {
       voter.results = vote.body;
@@ -216,6 +219,7 @@ void VoteRound::SendPrepares(std::string_view fixed_time) {
 
 // The results are merged, and then await the commit. Those that it has are charged already.
 bool VoteRound::HasMemoryForResults(size_t byte_count) const {
+  if (byte_count <= kSmallMessageBytes) return true;
   const MemoryAccount& account = context_.vote_memory;
   return kResultCopyCount * (result_bytes_ + byte_count) <=
          account.pool().GetAvailableBytes(account.byte_count() - result_bytes_) + result_bytes_;
@@ -226,7 +230,7 @@ void VoteRound::ExpectResults(size_t part_index, size_t byte_count) {
   expected_bytes_ += byte_count - std::exchange(voters_[part_index].expected_bytes, byte_count);
   if (expected_bytes_ > kMaxResultBytes) {
     SetRefused(part_index, {ReplyCode::kInvalid, ErrorCode::kResultTooLarge});
-  } else if (expected_bytes_ > GetMaxMessageBytes(context_.vote_memory.pool(), kResultCopyCount)) {
+  } else if (expected_bytes_ > GetMaxResultBytes(context_.vote_memory.pool())) {
     SetRefused(part_index, {ReplyCode::kInvalid, ErrorCode::kBucketFull});
   }
 }

@@ -37,7 +37,7 @@ class VoteRound {
             std::optional<uint32_t> end_index);
   VoteRound(const VoteRound&) = delete;
   VoteRound& operator=(const VoteRound&) = delete;
-  ~VoteRound() { context_.vote_memory.RemoveBytes(result_bytes_); }
+  ~VoteRound() { context_.vote_memory.RemoveBytes(result_bytes_ + failure_bytes_); }
 
   const AttemptId& id() const { return id_; }
   State state() const { return state_; }
@@ -109,6 +109,7 @@ class VoteRound {
   size_t awaited_count_ = 0;
   size_t expected_bytes_ = 0;
   size_t result_bytes_ = 0;
+  size_t failure_bytes_ = 0;  // Of a failed check's value. It is charged like the results.
   // Its refusal waits for the other votes, which may show that no retry can succeed.
   std::optional<size_t> overloaded_part_index_;
   std::optional<Failure> failure_;

@@ -140,6 +140,11 @@ def return_large_results_with_tokens(full):
     full.send_burst([build_token_block(full, *commands) * 2 for _ in range(16)])
 
 
+def fail_checks_of_large_value_with_tokens(full):
+    commands = [("CHECK", LARGE_KEY, "VERSION", 999_999_999), ("INCR", "gold")]
+    full.send_burst([build_token_block(full, *commands) for _ in range(64)])
+
+
 def read_beside_stalled_clients(full):
     route, node = full.cluster.locate_key(LARGE_KEY), full.get_holder()
     read = encode_request(
@@ -160,5 +165,6 @@ LOADS = {
     overwrite_strings_beside_paused_backup: 0,
     overwrite_large_value_beside_paused_backup: 0,
     return_large_results_with_tokens: 0,
+    fail_checks_of_large_value_with_tokens: 0,
     read_beside_stalled_clients: 0,
 }

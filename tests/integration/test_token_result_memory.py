@@ -39,3 +39,18 @@ def test_token_with_too_large_results_applies_nothing(start_cluster, bucket_coun
         reply = run_block(token, read_count=18)
         assert (reply.prefix if isinstance(reply, Error) else "OK") == "OOM"
     assert run_block("small", read_count=1)[-8:] == [1] * 8
+
+
+def test_failed_checks_of_a_large_value_fit_a_small_node(start_cluster, exit_stack):
+    cluster = start_cluster("--node-flag=--max-memory-bytes=256MB", node_count=2, bucket_count=64)
+    cluster.connect().set("items", b"x" * 4_000_000)
+    node = cluster.get_node(0)
+    connections = [exit_stack.enter_context(RespConnection(node["resp_port"])) for _ in range(32)]
+    for index, connection in enumerate(connections):
+        block = f"MULTI\nTXN.ID {index}\nCHECK items VERSION 999999\nINCR gold{index}\nEXEC\n"
+        connection.socket.sendall(block.encode())
+    replies = [connection.read_reply() for connection in connections * 5][-len(connections) :]
+    assert read_peak_mib(node["pid"]) <= 256
+    assert {reply.prefix for reply in replies} == {"CHECKFAILED"}
+    replay = [("TXN.ID", 0), ("CHECK", "items", "VERSION", 999999), ("INCR", "gold0")]
+    assert connections[0].run_transaction(*replay) == replies[0]

@@ -17,8 +17,8 @@ TEST(MemoryPoolTest, CapacityIsWhatTheDataAndTheMeasuredOverheadLeave) {
   {
     MemoryAccount account(pool);
     account.AddBytes(100 * kMebibyte);
-    pool.RecordProcessBytes(800 * kMebibyte);
-    EXPECT_EQ(pool.GetFreeBytes(), 200 * kMebibyte);
+    pool.RecordProcessBytes(850 * kMebibyte);
+    EXPECT_EQ(pool.GetFreeBytes(), 150 * kMebibyte);
   }
   EXPECT_EQ(pool.GetFreeBytes(), 300 * kMebibyte);
   EXPECT_EQ(pool.GetMaxCapacityBytes(), 436 * kMebibyte);
@@ -39,7 +39,8 @@ TEST(MemoryPoolTest, StalledOwnersLeaveAShareToTheOthers) {
         has_grown = true;
       }
     }
-    EXPECT_GE(pool.GetAvailableBytes(0) + kMebibyte, pool.GetCapacityBytes() / (owner_count + 1));
+    EXPECT_GE(pool.GetAvailableBytes(0) + kMebibyte,
+              2 * pool.GetCapacityBytes() / (3 * owner_count + 2));
   }
 }
 
