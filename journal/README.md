@@ -136,6 +136,7 @@ the present.
 - [backup](backup.md): a consistent cut of a serving cluster
 - [format-upgrades](format-upgrades.md): raising the format during a rolling restart
 - [memory-limit](memory-limit.md): refusing growth, with room for a failover
+- [memory-pool](memory-pool.md): one pool for all buffers, and one copy of each entry
 - [full-disk](full-disk.md): treating a full disk as a stall
 - [password-rotation](password-rotation.md): changing a password without a stop
 - [build-layers](build-layers.md): enforcing the layers in the build

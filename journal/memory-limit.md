@@ -78,6 +78,6 @@ restart with less memory than their data could not repair a bucket, and so not d
 
 ## Limits
 
-The balance is by count, so a much smaller node or a very large bucket refuses growth early. Buffers have
-their own limits, whose sum can exceed a small node's remainder. The random seeds run without a limit,
+The balance is by count, so a much smaller node or a very large bucket refuses growth early. Buffers share
+the remainder through the [memory pool](memory-pool.md). The random seeds run without a limit,
 because the history checker has no model of a refused write; four scenarios cover it.

@@ -16,8 +16,7 @@ The README has the effect of each row.
 | W11 | Release 0.2.0 or earlier stored a token with a retention above the default, and a long outage precedes the upgrade or `backup recover` | fixed up to the default; format 3 stores no retention | `LongTtlSurvivesAnOutageThatAWriteFollows` | [w11-token-applies-twice](bugs/bug-w11-token-applies-twice.md), [restore-drops-extended-tokens](bugs/bug-restore-drops-extended-tokens.md) |
 | X19 | `SCAN` runs beside a transaction | impossible for a whole iteration; an atomic page is not built | `test_scan_returns_no_part_of_a_transaction` | [x19-dbsize-is-no-snapshot](bugs/bug-x19-dbsize-is-no-snapshot.md) |
 | | **Crashes** | | | |
-| new | A node of a few hundred MiB gets hundreds of large writes beside a paused backup, or many token results of over 10 MB | **open**; one attempt failed | `test_burst_of_overwrites_ends_no_full_node` | [burst-of-writes-exhausts-memory](bugs/bug-burst-of-writes-exhausts-memory.md), [stored-results-exhaust-memory](bugs/bug-stored-results-exhaust-memory.md) |
-| new | Dozens of blocks with tokens fail the `CHECK` of a value of megabytes, on a small node | **open, not attempted** | `test_failed_checks_of_a_large_value_fit_a_small_node` | [failed-checks-exhaust-memory](bugs/bug-failed-checks-exhaust-memory.md) |
+| M2 | A node has much less memory than its partners, and they send it large writes faster than its disk syncs them | **open**; from the code, not reproduced. A send window assumes equal nodes | None | [memory-pool](memory-pool.md) |
 | | **Refusals and delays** | | | |
 | regression (C13) | Disks stall repeatedly at 80% load, or the capacity is below the load for 1-3 s | **open** | `RecoversFromAColdStartAtFullLoad`, `LossOfCapacityForThreeSecondsCausesNoRefusal` | [overload-limits](bugs/bug-overload-limits.md) |
 | new | An overload exceeds the CPU time of a gateway; all connections are reset; an overload has just begun | **open** | None | [overload-limits](bugs/bug-overload-limits.md) |
@@ -149,6 +148,10 @@ Apart from the cases above: W1-W20, C1-C10, U1-U10 and P1-P6; the entries 1.1, 1
 - [A write with a stale route ended unknown after a forced recovery](bugs/bug-unknown-write-after-forced-recovery.md)
 - [A pipeline found a key after it had seen that key's expiry time pass](bugs/bug-unlocked-read-finds-expired-key.md)
 - [Controllers that lost the host with most nodes evicted its healthy nodes](bugs/bug-unreachable-majority-evicted.md)
+- [A burst of overwrites ended a small full node](bugs/bug-burst-of-writes-exhausts-memory.md)
+- [Failed checks of a large value ended a small node](bugs/bug-failed-checks-exhaust-memory.md)
+- [One `MULTI` during a compaction ended a node (M1)](bugs/bug-image-copies-changed-hashes.md)
+- [The default memory limit ignored outer cgroups and `memory.high` (M3)](bugs/bug-outer-cgroup-limit.md)
 - [Unread replies ended a full node](bugs/bug-unread-replies-exhaust-memory.md)
 - [An unrelated node's pause failed a `WATCH`](bugs/bug-unrelated-pause-fails-watch.md)
 - [`cluster down` left a node running that was started on a full disk](bugs/bug-untracked-node-after-failed-start.md)

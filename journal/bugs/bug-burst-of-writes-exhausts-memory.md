@@ -1,4 +1,4 @@
-# A burst of overwrites ends a small full node (open)
+# A burst of overwrites ended a small full node
 
 **Found by** a search for other bugs like [the rollback's](bug-c7-deletion-exhausts-memory.md).
 
@@ -10,6 +10,6 @@ admits a 16th of the memory limit, whatever is free, and holds each entry in a w
 
 **Tried.** Queueing requests from 4 KiB on, like large ones: the node still ended in 3 of 3 runs.
 
-**Left to try.** That together with a limit for the link that follows the free memory.
+**Fix.** That queue, and the [memory pool](../memory-pool.md), which holds an entry once and admits it by the free memory.
 
-**Test.** `test_burst_of_overwrites_ends_no_full_node` is expected to fail.
+**Test.** `overwrite_strings_beside_paused_backup` in `test_memory_pool.py`.

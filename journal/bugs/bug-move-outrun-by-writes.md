@@ -39,3 +39,10 @@ and remains an expected failure.
 
 **Tests.** `MoveCatchUpScenario`: without the first fix, 14 MiB were sent while the bucket refused requests.
 `MoveThrottleScenario`: without the delay, both of its drains need a second image.
+
+## The throttle timed out contended trades (R2)
+
+The throttle released its writes in bursts, so trades on one key conflicted, and it delayed each retry again. A retry after a conflict now passes. So do writes of up to 4 KiB
+and those that check versions just read, up to 128 KiB in 100 ms for a node. A delay in proportion to the size was rejected: even 30 ms outdates the version of a hot key.
+
+In `ThrottledTradeScenario` the slowest of 64 traders' calls took 885 and 1,679 ms before, and now takes less than one delay.

@@ -62,3 +62,5 @@ results just below the threshold. One of 16 would refuse the largest legal reply
 **Cost.** Some blocks that fitted are refused, such as one of 5 MB on a full node of 256 MiB.
 
 `test_large_results_of_tokens_fit_a_small_full_node` and `test_token_with_too_large_results_applies_nothing` failed before.
+
+The [memory pool](../memory-pool.md) has since replaced `TokenResultLimiter`.

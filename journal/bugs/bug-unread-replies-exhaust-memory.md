@@ -61,3 +61,5 @@ as soon as it is in its reply, not at the end of its batch.
 | 512 | 496, 515 | 453, 458 |
 
 `UnsentRepliesAndPendingResultsShareOneLimit` and the case of 400 MiB of `test_stalled_native_clients_stay_within_the_memory_limit` failed before.
+
+The [memory pool](../memory-pool.md) has since replaced `BufferAllowance` and these budgets.
