@@ -34,6 +34,8 @@ enum class MessageType : uint8_t {
   kLogOnlyCopy = 25,
   kBackupRestarted = 26,
   kSuffixChunk = 27,
+  kReceiptRequest = 50,
+  kReceipt = 51,
   // replication/peer_network.cc
   kMergeRequest = 28,
   kMergeReply = 29,
