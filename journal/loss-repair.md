@@ -38,6 +38,9 @@ a node's 4.0 datagrams per operation, and most repair nothing.
 With one event loop for each client, alternately, two runs of 10 s each: 6.7% and 6.1% late before, and 0.38% and none after.
 The 0.38% was not diagnosed; other work on the machine had tripled that run's median.
 
+The first version also counted a repair record with new bytes as a miss. On a starved host, one overloaded run without packet loss then resent
+107,000 datagrams in 2 s. I suspect that rule, because a record can overtake a queued datagram, and removed it.
+
 ## What remains on TCP
 
 A connection's first eight replies, one write in 30 s, writes above 16 KiB, and heartbeats. A lost one still costs 200 ms if no other follows.

@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/config_file.h"
 #include "cli/servers.h"
+#include "cluster/cpu_limit.h"
 #include "protocol/failure_domain.h"
 
 namespace pairkv {
@@ -145,6 +146,14 @@ void AddNodeCommand(CLI::App& app, int& exit_code) {
                "The size of the largest log file, unless a bucket's image is larger");
   command.add_option("--huge-pages", flags.use_huge_pages, "Ask for transparent huge pages");
   EventLoopOptions& loop = flags.server.loop;
+  // Spinning would use up a CPU quota.
+  loop.max_spin_duration = FindThrottlingCpuLimit() ? Duration::zero() : Duration(200);
+  command
+      .add_option_function<uint32_t>(
+          "--spin-us", [&loop](uint32_t count) { loop.max_spin_duration = Duration(count); },
+          "A busy node that is pinned to a core of its own polls this long before it sleeps")
+      ->check(CLI::Range(0, 1000))
+      ->default_str(std::to_string(loop.max_spin_duration.count()));
   command.add_option("--datagrams", loop.use_datagrams,
                      "If false, the node opens no UDP port and sends everything over TCP");
   command

@@ -20,31 +20,39 @@ constexpr size_t kMinInputAllowance = size_t{4} << 10U;
 
 }  // namespace
 
-void FlushQueue::FlushConnections() {
+void FlushQueue::FlushConnections(absl::FunctionRef<void()> after_high_priority) {
   const size_t count = connections_.size();
+  for (size_t index = 0; index < count; ++index) {
+    if (connections_[index] != nullptr && connections_[index]->is_high_priority_) {
+      FlushConnection(*std::exchange(connections_[index], nullptr));
+    }
+  }
+  after_high_priority();
   size_t postponed_count = 0;
   size_t large_flush_bytes = 0;
   for (size_t index = 0; index < count; ++index) {
     BufferedConnection* connection = std::exchange(connections_[index], nullptr);
     if (connection == nullptr) continue;
-    if (const size_t byte_count = connection->output_.size();
-        byte_count > kMaxSmallFlushBytes && !connection->is_high_priority_) {
+    if (const size_t byte_count = connection->output_.size(); byte_count > kMaxSmallFlushBytes) {
       if (large_flush_bytes >= kLargeFlushBudgetBytes) {
         connections_[postponed_count++] = connection;
         continue;
       }
       large_flush_bytes += std::min(byte_count, kMaxFlushBytes);
     }
-    connection->is_flush_queued_ = false;
-    if (connection->has_failed_ ||
-        (connection->output_.empty() && !connection->HasTransportOutput())) {
-      connection->ConsumeOutput(connection->output_.size());
-    } else {
-      connection->Flush();
-    }
+    FlushConnection(*connection);
   }
   connections_.erase(connections_.begin() + static_cast<ptrdiff_t>(postponed_count),
                      connections_.begin() + static_cast<ptrdiff_t>(count));
+}
+
+void FlushQueue::FlushConnection(BufferedConnection& connection) {
+  connection.is_flush_queued_ = false;
+  if (connection.has_failed_ || (connection.output_.empty() && !connection.HasTransportOutput())) {
+    connection.ConsumeOutput(connection.output_.size());
+  } else {
+    connection.Flush();
+  }
 }
 
 void FlushQueue::LendStorage(ByteBuffer& buffer) {

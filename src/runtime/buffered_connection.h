@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "runtime/authentication_limiter.h"
 #include "runtime/input_scheduler.h"
 #include "runtime/runtime.h"
@@ -22,7 +23,8 @@ class FlushQueue {
   bool empty() const { return connections_.empty(); }
   // Flushes the queued connections, but only the first few of those with much output. The others
   // stay queued, ahead of those that are queued meanwhile.
-  void FlushConnections();
+  // Those with a high priority come first, and `after_high_priority` is called between the groups.
+  void FlushConnections(absl::FunctionRef<void()> after_high_priority = [] {});
   // For an owner that does not call FlushConnections in every loop iteration.
   void set_on_queued(Callback on_queued) { on_queued_ = std::move(on_queued); }
 
@@ -33,6 +35,8 @@ class FlushQueue {
 
  private:
   friend class BufferedConnection;
+
+  static void FlushConnection(BufferedConnection& connection);
 
   std::vector<BufferedConnection*> connections_;  // Null for a destroyed connection.
   Callback on_queued_;
@@ -75,6 +79,7 @@ class BufferedConnection : public Connection, private InputScheduler::Task {
   ConnectionContext& context() { return context_; }
   ByteBuffer& output() { return output_; }
   bool is_input_blocked() const { return is_input_blocked_; }
+  bool is_high_priority() const { return is_high_priority_; }
   bool has_failed() const { return has_failed_; }
   // Returns the most bytes that the transport should pass at once. The rest stays in the kernel.
   size_t GetInputAllowance() const;

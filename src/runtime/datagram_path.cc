@@ -17,6 +17,7 @@ DatagramPath::DatagramPath(Runtime& runtime, DatagramSocketSet& sockets, Datagra
       sockets_(sockets),
       socket_(socket),
       owner_(owner),
+      priority_(owner.GetDatagramPriority()),
       remote_(remote),
       held_flush_count_(runtime.counters().Get("held_flushes")),
       local_token_(socket.RegisterReceiver(*this)),
@@ -35,7 +36,10 @@ void DatagramPath::SetReceiveEnabled(bool enabled) {
 }
 
 size_t DatagramPath::Flush(std::string_view bytes, ByteBuffer& tcp_output) {
-  if (!bytes.empty() && std::exchange(skips_packet_spacing_, false)) stream_.ExpireHold();
+  if (!bytes.empty() && std::exchange(skips_packet_spacing_, false)) {
+    stream_.ExpireHold();
+    socket_.ExpireBacklog();
+  }
   const bool is_urgent = non_urgent_bytes_ != bytes.size();
   const size_t sent_bytes = stream_.Flush(bytes, is_urgent, runtime_.GetTime(), tcp_output);
   if (sent_bytes > 0) {
@@ -85,7 +89,8 @@ void DatagramPath::SendDatagram(const SegmentHeader& header, std::string_view pa
     runtime_.counters().Increment("datagram_acks_sent");
   }
   socket_.QueueSegment(remote_, remote_token_, header, payload,
-                       DatagramSocket::kSegmentOverheadBytes + stream_.max_payload_bytes());
+                       DatagramSocket::kSegmentOverheadBytes + stream_.max_payload_bytes(),
+                       priority_);
 }
 
 // A datagram of the size of a TCP segment fits the path's MTU.

@@ -21,6 +21,8 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
     virtual void OnFlushDue() = 0;
     // The most bytes that one packet of the reliable stream carries.
     virtual size_t GetMaxSegmentBytes() const = 0;
+    // Called once, by the constructor.
+    virtual DatagramSocket::Priority GetDatagramPriority() const = 0;
   };
 
   // An acceptor receives datagrams on the port of its listener, and learns the remote port from
@@ -73,6 +75,7 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
   DatagramSocketSet& sockets_;
   DatagramSocket& socket_;
   Owner& owner_;
+  const DatagramSocket::Priority priority_;
   SocketAddress remote_;  // An acceptor learns the port from datagrams; it is 0 before.
   std::shared_ptr<PacketPacer> pacer_;  // Of remote_. Null before the first datagram.
   uint64_t& held_flush_count_;

@@ -8,6 +8,7 @@ namespace pairkv {
 namespace {
 
 constexpr size_t kMaxSocketCount = 16;
+constexpr size_t kMaxSpareDatagramCount = 256;
 
 }  // namespace
 
@@ -27,7 +28,8 @@ DatagramSocket::DatagramSocket(Counters& counters, const SocketAddress& address)
     : address_(address),
       sent_count_(counters.Get("datagrams_sent")),
       received_count_(counters.Get("datagrams_received")),
-      shared_segment_count_(counters.Get("datagram_segments_shared")) {}
+      shared_segment_count_(counters.Get("datagram_segments_shared")),
+      postponed_count_(counters.Get("datagrams_postponed")) {}
 
 uint64_t DatagramSocket::RegisterReceiver(Receiver& receiver) {
   uint64_t token = 0;
@@ -37,31 +39,67 @@ uint64_t DatagramSocket::RegisterReceiver(Receiver& receiver) {
 
 void DatagramSocket::QueueSegment(const SocketAddress& destination, uint64_t token,
                                   const SegmentHeader& header, std::string_view payload,
-                                  size_t max_shared_bytes) {
+                                  size_t max_shared_bytes, Priority priority) {
   const size_t byte_count = kSegmentOverheadBytes + payload.size();
   PAIRKV_CHECK(std::max(byte_count, max_shared_bytes) <= kMaxDatagramBytes,
                "byte_count={} max_shared_bytes={}", byte_count, max_shared_bytes);
-  size_t end_index = queued_count_;
-  while (end_index > 0 && queued_[end_index - 1].remote != destination) --end_index;
-  if (end_index > 0 && queued_[end_index - 1].byte_count + byte_count <= max_shared_bytes) {
+  SendQueue& queue = priority == Priority::kHigh ? high_priority_queue_ : backlog_;
+  Datagram*& datagram = queue.last_by_destination[destination];
+  if (datagram != nullptr && datagram->bytes.size() + byte_count <= max_shared_bytes) {
     ++shared_segment_count_;
   } else {
-    if (queued_count_ == kBatchSize) SendQueuedDatagrams();
-    queued_[queued_count_].remote = destination;
-    queued_[queued_count_].byte_count = 0;
-    end_index = ++queued_count_;
+    datagram = &queue.datagrams.emplace_back().datagram;
+    datagram->remote = destination;
+    if (!spare_buffers_.empty()) {
+      datagram->bytes = std::move(spare_buffers_.back());
+      spare_buffers_.pop_back();
+    }
   }
-  Datagram& datagram = queued_[end_index - 1];
-  char* output = &datagram.bytes[datagram.byte_count];
-  std::memcpy(output, &token, sizeof(token));
-  std::memcpy(output + sizeof(token), &header, sizeof(header));
-  payload.copy(output + kSegmentOverheadBytes, payload.size());
-  datagram.byte_count += byte_count;
+  datagram->bytes.append(reinterpret_cast<const char*>(&token), sizeof(token))
+      .append(reinterpret_cast<const char*>(&header), sizeof(header))
+      .append(payload);
+}
+
+void DatagramSocket::SendHighPriorityDatagrams() {
+  SendOldestDatagrams(high_priority_queue_, high_priority_queue_.datagrams.size());
+}
+
+bool DatagramSocket::SendDueDatagrams(Time now, size_t min_count) {
+  if (std::exchange(is_backlog_expired_, false)) SendQueuedDatagrams();
+  SendHighPriorityDatagrams();
+  std::deque<QueuedDatagram>& datagrams = backlog_.datagrams;
+  size_t count = std::min(datagrams.size(), min_count);
+  while (count < datagrams.size() && datagrams[count].deadline <= now) ++count;
+  SendOldestDatagrams(backlog_, count);
+  for (auto queued = datagrams.rbegin();
+       queued != datagrams.rend() && queued->deadline == Time::max(); ++queued) {
+    queued->deadline = now + kMaxBacklogDelay;
+    ++postponed_count_;
+  }
+  return !datagrams.empty();
 }
 
 void DatagramSocket::SendQueuedDatagrams() {
-  if (queued_count_ > 0) TransmitDatagrams({queued_.get(), queued_count_});
-  sent_count_ += std::exchange(queued_count_, 0);
+  SendHighPriorityDatagrams();
+  SendOldestDatagrams(backlog_, backlog_.datagrams.size());
+}
+
+void DatagramSocket::SendOldestDatagrams(SendQueue& queue, size_t count) {
+  sent_count_ += count;
+  while (count > 0) {
+    for (; count > 0 && batch_.size() < kBatchSize; --count, queue.datagrams.pop_front()) {
+      Datagram& datagram = queue.datagrams.front().datagram;
+      const auto last = queue.last_by_destination.find(datagram.remote);
+      if (last->second == &datagram) queue.last_by_destination.erase(last);
+      batch_.push_back(std::move(datagram));
+    }
+    TransmitDatagrams(batch_);
+    for (Datagram& datagram : batch_) {
+      if (spare_buffers_.size() == kMaxSpareDatagramCount) break;
+      spare_buffers_.emplace_back(std::move(datagram.bytes)).clear();
+    }
+    batch_.clear();
+  }
 }
 
 void DatagramSocket::DispatchDatagram(const SocketAddress& source, std::string_view datagram) {
@@ -115,6 +153,16 @@ std::shared_ptr<PacketPacer> DatagramSocketSet::GetPacer(const SocketAddress& lo
       is_same_host ? loopback_controller_ : network_controller_, *this, remote);
   entry = pacer;
   return pacer;
+}
+
+void DatagramSocketSet::SendHighPriorityDatagrams() {
+  for (const auto& socket : sockets_) socket->SendHighPriorityDatagrams();
+}
+
+bool DatagramSocketSet::SendDueDatagrams(Time now, size_t min_count) {
+  bool has_backlog = false;
+  for (const auto& socket : sockets_) has_backlog |= socket->SendDueDatagrams(now, min_count);
+  return has_backlog;
 }
 
 void DatagramSocketSet::SendQueuedDatagrams() {

@@ -6,9 +6,10 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
-#include <array>
+#include <deque>
 #include <memory>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -49,6 +50,11 @@ class DatagramSocket {
  public:
   static constexpr size_t kMaxDatagramBytes = 8192;
   static constexpr size_t kSegmentOverheadBytes = sizeof(uint64_t) + sizeof(SegmentHeader);
+  // A loop sends this many datagrams between clients and nodes before it polls again. The others
+  // collect further segments meanwhile, for up to kMaxBacklogDelay. See
+  // journal/backlog-batching.md.
+  static constexpr size_t kDatagramsPerIteration = 24;
+  static constexpr Duration kMaxBacklogDelay = std::chrono::milliseconds(2);
 
   class Receiver {
    public:
@@ -67,19 +73,29 @@ class DatagramSocket {
   uint64_t RegisterReceiver(Receiver& receiver);
   void UnregisterReceiver(uint64_t token) { receivers_.erase(token); }
 
+  // Whether a datagram may wait for further segments while the loop is busy. All segments of one
+  // stream must have the same value.
+  enum class Priority : uint8_t { kHigh, kNormal };
+
   // Appends a segment to the last queued datagram to `destination` if that then has at most
   // `max_shared_bytes`, and otherwise starts a datagram. An error loses the datagram.
   void QueueSegment(const SocketAddress& destination, uint64_t token, const SegmentHeader& header,
-                    std::string_view payload, size_t max_shared_bytes);
+                    std::string_view payload, size_t max_shared_bytes,
+                    Priority priority = Priority::kNormal);
+  void SendHighPriorityDatagrams();
+  // Ends a loop iteration. Of the normal datagrams, sends the oldest `min_count` and those that are
+  // overdue. Returns true if others remain.
+  bool SendDueDatagrams(Time now, size_t min_count);
   void SendQueuedDatagrams();
+  // The next SendDueDatagrams sends everything.
+  void ExpireBacklog() { is_backlog_expired_ = true; }
 
  protected:
   static constexpr size_t kBatchSize = 32;
 
   struct Datagram {
     SocketAddress remote;
-    size_t byte_count = 0;
-    std::array<char, kMaxDatagramBytes> bytes;
+    std::string bytes;
   };
 
   // Returns an unpredictable number.
@@ -90,14 +106,28 @@ class DatagramSocket {
   void DispatchDatagram(const SocketAddress& source, std::string_view datagram);
 
  private:
+  struct QueuedDatagram {
+    Datagram datagram;
+    Time deadline = Time::max();  // Set at the end of the iteration that queued it.
+  };
+  struct SendQueue {
+    std::deque<QueuedDatagram> datagrams;
+    absl::flat_hash_map<SocketAddress, Datagram*> last_by_destination;  // Into `datagrams`.
+  };
+
+  void SendOldestDatagrams(SendQueue& queue, size_t count);
+
   const SocketAddress address_;
   absl::flat_hash_map<uint64_t, Receiver*> receivers_;
   uint64_t& sent_count_;
   uint64_t& received_count_;
   uint64_t& shared_segment_count_;
-  size_t queued_count_ = 0;
-  const std::unique_ptr<Datagram[]> queued_ =
-      std::make_unique_for_overwrite<Datagram[]>(kBatchSize);
+  uint64_t& postponed_count_;
+  SendQueue high_priority_queue_;
+  SendQueue backlog_;
+  bool is_backlog_expired_ = false;
+  std::vector<Datagram> batch_;  // Empty between calls.
+  std::vector<std::string> spare_buffers_;
 };
 
 // At most one socket for each local address, opened on demand and kept until the loop ends.
@@ -117,6 +147,9 @@ class DatagramSocketSet {
   DatagramSocket* GetSocket(const SocketAddress& address);
   // Packets within one host are never spaced, because they pass no network queue.
   std::shared_ptr<PacketPacer> GetPacer(const SocketAddress& local, const SocketAddress& remote);
+  // See DatagramSocket.
+  void SendHighPriorityDatagrams();
+  bool SendDueDatagrams(Time now, size_t min_count = DatagramSocket::kDatagramsPerIteration);
   void SendQueuedDatagrams();
 
   // See HybridStream::Delegate.

@@ -1,10 +1,12 @@
 #include "runtime/event_loop.h"
 
+#include <sched.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
 #include <atomic>
 #include <csignal>
+#include <fstream>
 #include <mutex>
 #include <random>
 
@@ -12,6 +14,7 @@
 #include "runtime/file_descriptor.h"
 #include "runtime/file_disk.h"
 #include "runtime/in_process_connection.h"
+#include "runtime/spin_policy.h"
 #include "runtime/tcp.h"
 #include "runtime/timer_queue.h"
 #include "runtime/tls.h"
@@ -39,6 +42,20 @@ std::mt19937_64 CreateRandomGenerator() {
   std::random_device device("/dev/urandom");
   std::seed_seq seed{device(), device(), device(), device(), device(), device()};
   return std::mt19937_64(seed);
+}
+
+bool IsThreadPinned() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 && CPU_COUNT(&cores) == 1;
+}
+
+// Returns the total time that this thread has been runnable without a core.
+std::optional<Duration> ReadRunQueueTime() {
+  int64_t cpu_ns = 0;
+  int64_t run_queue_ns = 0;
+  if (std::ifstream file("/proc/thread-self/schedstat"); !(file >> cpu_ns >> run_queue_ns))
+    return std::nullopt;
+  return std::chrono::duration_cast<Duration>(std::chrono::nanoseconds(run_queue_ns));
 }
 
 class LinuxEventLoop final : public EventLoop {
@@ -120,6 +137,7 @@ class LinuxEventLoop final : public EventLoop {
     input_scheduler_.StartBudget();
     FinishIteration();
     while (!is_stop_requested_.load(std::memory_order_acquire)) RunIteration();
+    datagram_sockets_.SendQueuedDatagrams();
     is_stop_requested_ = false;
     is_running_ = false;
   }
@@ -153,7 +171,7 @@ class LinuxEventLoop final : public EventLoop {
     const Time start_time = UpdateTime();
     const Duration timeout = GetWaitTimeout();
     const uint64_t sequence_limit = timers_.next_sequence();
-    poller_->WaitForEvents(timeout);
+    WaitForEvents(start_time, timeout);
     ++iteration_count_;
     const Time wake_time = UpdateTime();
     // Unless the poll has waited, its input has arrived at any time since the previous one.
@@ -172,9 +190,27 @@ class LinuxEventLoop final : public EventLoop {
     FinishIteration();
   }
 
+  void WaitForEvents(Time start_time, Duration timeout) {
+    if (spin_policy_.IsReviewDue(start_time)) {
+      const std::optional<Duration> run_queue_time =
+          IsThreadPinned() ? ReadRunQueueTime() : std::nullopt;
+      spin_policy_.ReviewCore(start_time, run_queue_time.value_or(Duration::zero()),
+                              run_queue_time.has_value());
+    }
+    const Duration spin_duration = std::min(timeout, spin_policy_.GetSpinDuration());
+    Time now = start_time;
+    for (; now < start_time + spin_duration; now = ReadPreciseTime()) {
+      poller_->WaitForEvents(Duration::zero());
+      if (poller_->has_events()) return;
+    }
+    poller_->WaitForEvents(timeout - spin_duration);
+    spin_policy_.RecordSleep(ReadPreciseTime() - now);
+  }
+
   Duration GetWaitTimeout() const {
-    if (timers_.has_deferred() || !in_process_connections_.flush_queue.empty() ||
-        !tls_connections_.flush_queue.empty() || !socket_connections_.flush_queue.empty()) {
+    if (timers_.has_deferred() || has_datagram_backlog_ ||
+        !in_process_connections_.flush_queue.empty() || !tls_connections_.flush_queue.empty() ||
+        !socket_connections_.flush_queue.empty()) {
       return Duration::zero();
     }
     const std::optional<Time> deadline = timers_.GetNextDeadline();
@@ -190,8 +226,10 @@ class LinuxEventLoop final : public EventLoop {
       timers_.RunDeferred();
     }
     tls_connections_.flush_queue.FlushConnections();
-    socket_connections_.flush_queue.FlushConnections();
-    datagram_sockets_.SendQueuedDatagrams();
+    // Other nodes work on their messages while this one answers its clients.
+    socket_connections_.flush_queue.FlushConnections(
+        [this] { datagram_sockets_.SendHighPriorityDatagrams(); });
+    has_datagram_backlog_ = datagram_sockets_.SendDueDatagrams(cached_time_);
   }
 
   std::vector<Callback> TakePosted() {
@@ -220,7 +258,9 @@ class LinuxEventLoop final : public EventLoop {
   ConnectionContext socket_connections_{*this, input_scheduler_};
   std::map<std::string, std::weak_ptr<AcceptCallback>> local_listeners_;
   std::mt19937_64 random_ = CreateRandomGenerator();
+  SpinPolicy spin_policy_{options_.max_spin_duration};
   bool is_running_ = false;
+  bool has_datagram_backlog_ = false;
   Time cached_time_{};
   Time last_wake_time_{};
   uint64_t& iteration_count_ = counters().Get("event_loop_iterations");

@@ -24,6 +24,8 @@ struct EventLoopOptions {
   TlsOptions tls;
   // If false, or if the system refuses io_uring, a thread performs Disk::Write.
   bool use_io_uring_for_disk = true;
+  // A busy loop that has a core to itself polls for this long before it sleeps. See SpinPolicy.
+  Duration max_spin_duration{};
   // Lets connections send small writes over UDP. See docs/datagrams.md.
   bool use_datagrams = true;
   // While round trips show a queue, packets to one remote process are at least an adaptive time

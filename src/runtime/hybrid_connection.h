@@ -51,6 +51,9 @@ class HybridConnection : public BufferedConnection, private DatagramPath::Owner 
  private:
   void OnDatagramInput(std::string_view bytes) final { DeliverInput(bytes); }
   void OnFlushDue() final { RequestFlush(); }
+  DatagramSocket::Priority GetDatagramPriority() const final {
+    return is_high_priority() ? DatagramSocket::Priority::kHigh : DatagramSocket::Priority::kNormal;
+  }
 
   ByteBuffer& GetStreamOutput() { return is_output_upgraded_ ? records_ : output(); }
   // Returns the new bytes in the records of `input`, as a view of `input` or of `storage`.

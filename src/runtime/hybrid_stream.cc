@@ -111,13 +111,11 @@ std::optional<std::string_view> HybridStream::ReceiveRecord(std::string_view& in
   input.remove_prefix(payload.size());
   record_received_bytes_ += payload.size();
   payload = AcceptPayload(record_.offset + payload_index, payload, now);
-  const bool requests_repair = (record_.flags & SegmentHeader::kRepairRequest) != 0;
-  if (requests_repair && !payload.empty()) delegate_.RecordMissedDatagram(now);
   if (record_received_bytes_ == sizeof(record_) + record_.payload_bytes) {
     record_received_bytes_ = 0;
     last_record_time_ = now;
     CompleteSegment(record_, now);
-    if (requests_repair) HandleLoss(now);
+    if ((record_.flags & SegmentHeader::kRepairRequest) != 0) HandleLoss(now);
   }
   return payload;
 }

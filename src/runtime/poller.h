@@ -47,6 +47,7 @@ class Poller {
 
   // Collects ready events, blocking for at most `timeout`.
   void WaitForEvents(Duration timeout);
+  bool has_events() const { return ready_count_ > 0; }
   // Passes the collected events to their watchers.
   void DispatchEvents();
 

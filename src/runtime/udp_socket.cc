@@ -2,6 +2,8 @@
 
 #include <sys/random.h>
 
+#include <array>
+
 #include "runtime/file_descriptor.h"
 
 namespace pairkv {
@@ -19,7 +21,7 @@ class UdpSocket final : public DatagramSocket {
         socket_(std::move(socket)),
         watcher_(poller, socket_.get(), [this] { ReceiveDatagrams(); }) {
     for (size_t index = 0; index < kBatchSize; ++index) {
-      receive_batch_.SetMessage(index, received_[index], kMaxDatagramBytes);
+      receive_batch_.SetMessage(index, received_[index].remote, received_[index].bytes);
     }
   }
 
@@ -27,11 +29,16 @@ class UdpSocket final : public DatagramSocket {
   int StartReceiving() { return watcher_.SetEnabled(true); }
 
  private:
+  struct ReceiveBuffer {
+    SocketAddress remote;
+    std::array<char, kMaxDatagramBytes> bytes;
+  };
+
   // The arguments of sendmmsg or recvmmsg.
   struct MessageBatch {
-    void SetMessage(size_t index, Datagram& datagram, size_t byte_count) {
-      vectors[index] = {datagram.bytes.data(), byte_count};
-      messages[index].msg_hdr = {.msg_name = &datagram.remote,
+    void SetMessage(size_t index, SocketAddress& remote, std::span<char> bytes) {
+      vectors[index] = {bytes.data(), bytes.size()};
+      messages[index].msg_hdr = {.msg_name = &remote,
                                  .msg_namelen = sizeof(SocketAddress),
                                  .msg_iov = &vectors[index],
                                  .msg_iovlen = 1};
@@ -51,7 +58,7 @@ class UdpSocket final : public DatagramSocket {
 
   void TransmitDatagrams(std::span<Datagram> datagrams) override {
     for (size_t index = 0; index < datagrams.size(); ++index) {
-      send_batch_.SetMessage(index, datagrams[index], datagrams[index].byte_count);
+      send_batch_.SetMessage(index, datagrams[index].remote, datagrams[index].bytes);
     }
     for (size_t index = 0; index < datagrams.size();) {
       const int result = sendmmsg(socket_.get(), &send_batch_.messages[index],
@@ -75,8 +82,8 @@ class UdpSocket final : public DatagramSocket {
 
   const FileDescriptor socket_;
   ReadWatcher watcher_;
-  const std::unique_ptr<Datagram[]> received_ =
-      std::make_unique_for_overwrite<Datagram[]>(kBatchSize);
+  const std::unique_ptr<ReceiveBuffer[]> received_ =
+      std::make_unique_for_overwrite<ReceiveBuffer[]>(kBatchSize);
   MessageBatch send_batch_;
   MessageBatch receive_batch_;
 };

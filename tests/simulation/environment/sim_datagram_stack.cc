@@ -41,7 +41,7 @@ class SimDatagramSocket final : public DatagramSocket {
   void TransmitDatagrams(std::span<Datagram> datagrams) override {
     if (!process_.is_alive()) return;
     for (const Datagram& datagram : datagrams) {
-      const std::string_view bytes(datagram.bytes.data(), datagram.byte_count);
+      const std::string_view bytes = datagram.bytes;
       process_.network().simulation().MixIntoHash(HashBytes(bytes));
       process_.network().SendDatagram(port_, GetPort(datagram.remote), bytes);
     }
@@ -180,8 +180,10 @@ void SimDatagramStack::StartIteration() {
 
 bool SimDatagramStack::FlushOutput() {
   connections_.flush_queue.FlushConnections();
-  sockets_.SendQueuedDatagrams();
-  return !connections_.flush_queue.empty();
+  // The simulated load is too light for a backlog at the real count.
+  const size_t min_count = process_.ShouldYield() ? 1 : DatagramSocket::kDatagramsPerIteration;
+  return sockets_.SendDueDatagrams(process_.GetTime(), min_count) ||
+         !connections_.flush_queue.empty();
 }
 
 }  // namespace pairkv

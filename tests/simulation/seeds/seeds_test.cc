@@ -45,6 +45,7 @@ constexpr std::array kRarePathCounters = {
     "copies_repeated",
     "datagram_acks_sent",
     "datagram_fallbacks",
+    "datagrams_postponed",
     "datagrams_resent",
     "copies_rolled_back",
     "copy_suffixes_refused",

@@ -76,6 +76,72 @@ TEST_F(DatagramSocketTest, KeepsTheOrderAndTheSizeLimitAcrossBatches) {
   EXPECT_EQ(first_.payloads, expected);
 }
 
+// Records the last byte of each segment, with one string for each datagram.
+class RecordingSocket final : public DatagramSocket {
+ public:
+  explicit RecordingSocket(Counters& counters) : DatagramSocket(counters, {}) {}
+
+  void QueueByte(int port, char byte, Priority priority = Priority::kNormal) {
+    QueueSegment(MakeAddress(INADDR_LOOPBACK, port), 1, {.payload_bytes = 1}, {&byte, 1}, 1400,
+                 priority);
+  }
+  std::vector<std::string> TakePayloads() { return std::exchange(payloads_, {}); }
+
+ private:
+  uint64_t GenerateToken() override { return 1; }
+  void TransmitDatagrams(std::span<Datagram> datagrams) override {
+    for (const Datagram& datagram : datagrams) {
+      std::string& payload = payloads_.emplace_back();
+      for (size_t index = kSegmentOverheadBytes; index < datagram.bytes.size();
+           index += kSegmentOverheadBytes + 1) {
+        payload += datagram.bytes[index];
+      }
+    }
+  }
+
+  std::vector<std::string> payloads_;
+};
+
+class DatagramBacklogTest : public testing::Test {
+ protected:
+  using Payloads = std::vector<std::string>;
+
+  Counters counters_;
+  RecordingSocket socket_{counters_};
+};
+
+TEST_F(DatagramBacklogTest, SegmentsToOneDestinationShareADatagramHoweverManyLieBetween) {
+  for (const char byte : {'a', 'b'}) {
+    for (int port = 1; port <= 100; ++port) socket_.QueueByte(port, byte);
+  }
+  socket_.SendQueuedDatagrams();
+  EXPECT_EQ(socket_.TakePayloads(), Payloads(100, "ab"));
+}
+
+TEST_F(DatagramBacklogTest, HighPriorityGoesFirstAndAWaitingDatagramCollectsLaterSegments) {
+  socket_.QueueByte(1, 'a');
+  socket_.QueueByte(2, 'b');
+  for (const int port : {3, 4}) socket_.QueueByte(port, 'h', DatagramSocket::Priority::kHigh);
+  EXPECT_TRUE(socket_.SendDueDatagrams({}, 1));
+  EXPECT_EQ(socket_.TakePayloads(), (Payloads{"h", "h", "a"}));
+  socket_.QueueByte(1, 'c');
+  socket_.QueueByte(2, 'd');
+  EXPECT_TRUE(socket_.SendDueDatagrams({}, 1));
+  EXPECT_FALSE(socket_.SendDueDatagrams({}, 1));
+  EXPECT_EQ(socket_.TakePayloads(), (Payloads{"bd", "c"}));
+}
+
+TEST_F(DatagramBacklogTest, OverdueOrExpiredBacklogIsSentAtOnce) {
+  for (int port = 1; port <= 50; ++port) socket_.QueueByte(port, 'a');
+  EXPECT_TRUE(socket_.SendDueDatagrams({}, 1));
+  for (int port = 51; port <= 60; ++port) socket_.QueueByte(port, 'b');
+  EXPECT_TRUE(socket_.SendDueDatagrams(DatagramSocket::kMaxBacklogDelay, 1));
+  EXPECT_EQ(socket_.TakePayloads(), Payloads(50, "a"));
+  socket_.ExpireBacklog();
+  EXPECT_FALSE(socket_.SendDueDatagrams(DatagramSocket::kMaxBacklogDelay, 1));
+  EXPECT_EQ(socket_.TakePayloads(), Payloads(10, "b"));
+}
+
 TEST_F(DatagramSocketTest, OneRemoteSocketHasOnePacerAndTheOwnHostIsNeverSpaced) {
   const SocketAddress local = MakeAddress(0xC0000201, 1);
   const SocketAddress remote = MakeAddress(0xC0000202, 1);
