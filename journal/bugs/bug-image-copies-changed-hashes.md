@@ -11,3 +11,4 @@ because [counting all of them](bug-c7-deletion-exhausts-memory.md) had cancelled
 - What several entries preserve is charged to the [pool](../memory-pool.md), and the bucket's writes are refused while it exceeds its share.
 
 **Tests.** `SmallChangesOfLargeHashesPreserveOnlyTheDifference`, `RandomChangesOfLargeValuesLeaveTheImageUnchanged` and `change_hashes_during_compaction`.
+The last one passed in one run on 0.2.1, as the original script had in a second trial. The first fails if the encoder copies whole records.
