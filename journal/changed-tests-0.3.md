@@ -16,14 +16,14 @@ behaviour that the test asserted. New tests are not listed.
 | `LatencyDoesNotCreepUpInALongOverload`, now `KeepsGoodputInALongMildOverload` | f4def06 | 12 s at 1.2 times the capacity, instead of 30 s at twice | Add the earlier load |
 | `BacklogFromBeforeTheDetectionDelaysNoLaterCall` and `RefusesCallsEarlyThatNewerOnesKeepOvertaking`, now `OpenLoopScenario` | f4def06 | 50% goodput in the first second, instead of 80% from 0.7 s on. 2% of the refusals may take any time; before, every call ended within 125 ms | Add both bounds |
 | `test_directories_that_were_moved_before_the_upgrade_serve` | 81adc25 | Runs 0.2.0 by default. [Its bug](bugs/bug-w17-intact-disks-count-as-lost.md) needs a directory of 0.1.3, which must still open. `test_prepared_write_with_many_result_records_opens` also lost 0.1.3 | Parametrize both with 0.1.3 again |
-| `OnlyTheBucketOfTheTokenReceivesTheResultsAfterAFailover` | b1d384b | 32 KiB of results instead of 256 KiB. The test of the new path for large results has no fault | Add 256 KiB, kill the token's primary, and expect no other receiver and a whole replay |
+| `OnlyTheBucketOfTheTokenReceivesTheResultsAfterAFailover` | b1d384b | 32 KiB of results instead of 256 KiB. The test of the new path for large results has no fault | Done: `NoOtherBucketReceivesLargeResultsAfterAFailoverOfTheToken` has 256 KiB |
 | `AShutdownEndsAlthoughAClientKeepsSending` | a71c7d5 | Ten more sends, or 200 ms, before the stop must have ended | Send until `has_stopped_`, at most 50 times in all |
 
 ## Promises and open bugs
 
 | Subject | Change | Verdict |
 | --- | --- | --- |
-| Forced recovery (8d90147) | It may halve a trade that only stored its token in the lost bucket. That [was fixed](bugs/bug-forced-voter-halves-a-trade.md) for a checked key, and RESP writes now have a token by default | **Weaker, and not planned.** [token-requests](token-requests.md#one-round) names it as a cost of one round; the known issues omit it. Keep the trade whole in a case of `LostVoterScenario`, or list it as open |
+| Forced recovery (8d90147) | It may halve a trade that only stored its token in the lost bucket. That [was fixed](bugs/bug-forced-voter-halves-a-trade.md) for a checked key, and RESP writes now have a token by default | **Weaker, and not planned.** [token-requests](token-requests.md#one-round) names it as a cost of one round; the known issues omit it. [Since then](bugs/bug-forced-token-bucket-halves-a-trade.md) the trade stays whole, and the loss of all of it is listed as open |
 | A lone disk after an unclean reboot, and a cold start without a majority | They wait for a confirmation | Planned |
 | "Outside the failure model" | Replaces "What cannot be detected" | Planned |
 | 2.8, a copied etcd member | Left the open bugs without a fix, and its test is deleted | Planned: the guarantees state it |

@@ -67,7 +67,7 @@ such calls always took two rounds. Now they try one, and repeat a conflict at a 
 TTLs rule out one round, because buckets evaluate at different times. That would have made `SET key value EX 60` with an untagged token take two.
 But if one bucket has all keys, its evaluation is the time of the transaction, so that case is allowed.
 
-Costs: the token's bucket is now a voter, so the loss of both of its disks during a commit can leave that trade partly applied, as for a bucket of its keys.
+Costs: the token's bucket is now a voter, so the loss of both of its disks during a commit can lose that trade. At first it could also [halve it](bugs/bug-forced-token-bucket-halves-a-trade.md).
 A single key with an untagged token is locked for a round trip. A single *hot* key is not, so its untagged token takes two rounds; its `{tag}` avoids that.
 
 ### Measurements

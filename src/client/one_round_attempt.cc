@@ -40,7 +40,7 @@ std::unique_ptr<OneRoundAttempt> OneRoundAttempt::TryStart(
   GroupByBucket(buckets, order, groups);
   const auto is_ready = [&](const Group& group) { return dispatcher.CanSendNow(group.bucket); };
   // A bucket that is recovered by force has lost its vote. That must not damage a transaction
-  // which only read its keys.
+  // which only read its keys. LostDecisionRecovery covers a home with only the token.
   const auto has_write = [&](const Group& group) {
     return std::any_of(order.begin() + group.begin, order.begin() + group.end,
                        [&](uint32_t index) { return IsWrite(operations[index].code); });
@@ -129,6 +129,11 @@ void OneRoundAttempt::RecordVote(Part& part, const Reply& reply) {
   if (reply.code == ReplyCode::kOk) {
     part.vote = Vote::kPrepared;
     part.results = reply.body;
+    // A single bucket with keys cannot disagree with another.
+    if (part.bucket == home_ && !result_sources_.empty() && parts_.size() > 2 &&
+        part.end - part.begin == kTokenOperationCount) {
+      home_epoch_ = EncodeToString(part.request->epoch());
+    }
   } else if (reply.code == ReplyCode::kUnknown) {
     part.vote = Vote::kUnknown;
   } else {
@@ -159,7 +164,9 @@ void OneRoundAttempt::SendOutcome(bool is_commit, std::string_view results) {
   for (const Part& part : parts_) {
     if (part.vote == Vote::kRefused) continue;
     const bool has_token = part.bucket == home_ && !result_sources_.empty();
-    Encoder(buffer).Write(FinishBody{home_, sequence_, is_commit, has_token ? results : ""});
+    FinishBody finish{home_, sequence_, is_commit, has_token ? results : ""};
+    if (is_commit && part.bucket != home_) finish.home_epoch = home_epoch_;
+    Encoder(buffer).Write(finish);
     context_.dispatcher.SendWithoutReply(RequestKind::kFinish, part.bucket, buffer.view());
     buffer.Clear();
   }

@@ -262,7 +262,7 @@ void Participant::RefuseRoute(const Job& job) {
 }
 
 void Participant::OnDecision(NodeId sender, Bucket& bucket, const Decision& decision) {
-  if (decision.code == DecisionCode::kPending || decision.code > DecisionCode::kAllPrepared) {
+  if (decision.code == DecisionCode::kPending || decision.code > DecisionCode::kRecoverableCommit) {
     return lock_waiters_.OnStillPending(decision);
   }
   const AttemptId& attempt = decision.attempt;
@@ -282,8 +282,8 @@ void Participant::OnDecision(NodeId sender, Bucket& bucket, const Decision& deci
       AppendResolve(bucket, {attempt, decision.code != DecisionCode::kAbort, decision.results, time,
                              decision.deferred_mutations});
   // The home will not ask for the vote again. It calls a commit that it has forgotten an abort.
-  const bool is_finished = attempt.is_one_round() ? decision.code != DecisionCode::kAllPrepared
-                                                  : decision.code == DecisionCode::kAbort;
+  const bool is_finished = decision.code == DecisionCode::kAbort ||
+                           (attempt.is_one_round() && decision.code == DecisionCode::kCommit);
   if (is_finished && attempt.home != bucket.id && bucket.state.FindOutcome(attempt) != nullptr) {
     context_.replicator.Append(bucket, ForgetEntry{attempt}, Urgency::kLazy);
   }
@@ -296,7 +296,8 @@ void Participant::OnDecision(NodeId sender, Bucket& bucket, const Decision& deci
         bucket, {}, [this, sender, ack](CommitStatus status, std::string_view /*payload*/) {
           if (status != CommitStatus::kEpochEnded) context_.peers.Send(sender, ack);
         });
-  } else if (decision.code == DecisionCode::kCommit) {
+  } else if (decision.code == DecisionCode::kCommit ||
+             decision.code == DecisionCode::kRecoverableCommit) {
     context_.replicator.WhenCommittedLazily(
         bucket, [this, sender, ack](CommitStatus status, std::string_view /*payload*/) {
           if (status != CommitStatus::kEpochEnded) context_.peers.SendLazily(sender, ack);
@@ -313,6 +314,11 @@ void Participant::OnFinishRequest(const Caller& caller, const Request& request) 
     return;
   }
   const AttemptId attempt = MakeOneRoundId(caller, finish.home, finish.sequence);
+  if (Epoch home_epoch = 0; !finish.home_epoch.empty() && (!Decode(finish.home_epoch, home_epoch) ||
+                                                           announcer_.lost_decisions().MayHomeAbort(
+                                                               *bucket, attempt, home_epoch))) {
+    return;  // The home decides.
+  }
   if (AppendResolve(*bucket, {attempt, finish.is_commit, finish.results})) {
     lock_waiters_.OnUnlocked(bucket->id, attempt);
   } else if (!finish.is_commit) {

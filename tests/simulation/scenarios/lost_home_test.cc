@@ -3,6 +3,7 @@
 
 #include "tests/simulation/cluster/convergence.h"
 #include "tests/simulation/scenarios/raw_request.h"
+#include "tests/unit/known_issue.h"
 #include "transaction/messages.h"
 
 namespace pairkv::lost_home_test {
@@ -28,18 +29,30 @@ class LostHomeScenario : public testing::Test {
   }
 
   void LoseAndRecoverHome() {
+    LoseHome();
+    RecoverHome();
+  }
+
+  void LoseHome() {
     for (SimProgram* node : {&scenario_.GetPrimary(home_key_), &scenario_.GetBackup(home_key_)}) {
       cluster_.KillProgram(*node);
       node->storage->files().clear();
     }
     cluster_.set_frame_hook(nullptr);
+  }
+
+  void RecoverHome() {
+    StartRecovery();
+    ASSERT_EQ(WaitForCheck(cluster_, CheckConverged, kRecoveryTimeout), absl::OkStatus());
+  }
+
+  void StartRecovery() {
     scenario_.HealCluster();
     cluster_.RunFor(5s);
     for (BucketId bucket = 0; bucket < Scenario::kDefaultBucketCount; ++bucket) {
       // The controller refuses the buckets that are not lost.
       cluster_.admin().ForceRecoverBucket(bucket, [](const absl::Status& /*status*/) {});
     }
-    ASSERT_EQ(WaitForCheck(cluster_, CheckConverged, kRecoveryTimeout), absl::OkStatus());
   }
 
   // Returns ReplyCode::kUnknown if the home has not replied soon after its commit.
@@ -107,6 +120,41 @@ TEST_F(LostHomeScenario, RebuiltDecisionStartsEveryTtlAtItsCommitTime) {
 class LostVoterScenario : public LostHomeScenario {
  protected:
   LostVoterScenario() : LostHomeScenario(OneRoundOptions{}) {}
+
+  // The lost bucket has only the token, and is the home. The call ends before the recovery.
+  const Scenario::PendingResult& StartTokenTrade() {
+    for (const std::string& key : keys_) scenario_.Read(key, /*client_index=*/0);
+    cluster_.RunFor(200ms);
+    return scenario_.StartCall(0, MakeTrade(trade_keys_),
+                               {.token = "{" + home_key_ + "}", .timeout = 1s});
+  }
+
+  // Drops the client's outcomes and the home's decisions for the buckets of `keys`.
+  void DropOutcomes(const std::vector<std::string>& keys) {
+    std::set<BucketId> buckets;
+    for (const std::string& key : keys) buckets.insert(scenario_.GetRoute(key).bucket);
+    cluster_.set_frame_hook([buckets](const SimFrame& frame) {
+      if (Request request; frame.type == Request::kType && Decode(frame.payload, request) &&
+                           request.kind == RequestKind::kFinish &&
+                           buckets.contains(request.bucket)) {
+        return FrameAction::kDrop;
+      }
+      Decision decision;
+      return frame.type == Decision::kType && Decode(frame.payload, decision) &&
+                     buckets.contains(decision.bucket)
+                 ? FrameAction::kDrop
+                 : FrameAction::kDeliver;
+    });
+  }
+
+  void ExpectNoTransactionState() {
+    cluster_.RunFor(5s);
+    EXPECT_EQ(scenario_.CountLocks(), 0);
+    for (const SimProgram* node : cluster_.nodes()) {
+      for (const CopySummary& copy : node->node->SummarizeCopies())
+        EXPECT_EQ(copy.outcome_count, 0);
+    }
+  }
 };
 
 TEST_F(LostVoterScenario, TradeThatOnlyChecksAKeyOfTheLostBucketStaysWhole) {
@@ -123,6 +171,70 @@ TEST_F(LostVoterScenario, TradeThatOnlyChecksAKeyOfTheLostBucketStaysWhole) {
   ASSERT_TRUE(scenario_.Execute(0, trade).is_committed());
   LoseAndRecoverHome();
   ExpectAllOrNothing(scenario_, trade_keys_, Outcome::kCommitted);
+}
+
+// The parameter is the time from the start of the trade to the loss of the token's bucket.
+class LostTokenVoterScenario : public LostVoterScenario,
+                               public testing::WithParamInterface<Duration> {};
+
+TEST_P(LostTokenVoterScenario, TradeThatOneKeyBucketHasNotCommittedStaysWhole) {
+  const auto& result = StartTokenTrade();
+  DropOutcomes({trade_keys_[1]});
+  cluster_.RunFor(GetParam());
+  LoseHome();
+  const Outcome outcome = scenario_.WaitForResult(result).outcome;
+  RecoverHome();
+  ExpectAllOrNothing(scenario_, trade_keys_, outcome);
+  ExpectNoTransactionState();
+}
+
+// From before the prepares until the other key bucket has acknowledged the home's decision.
+INSTANTIATE_TEST_SUITE_P(AtEachStep, LostTokenVoterScenario,
+                         testing::Values(0us, 100us, 200us, 400us, 700us, 1ms, 1500us, 2ms, 3ms,
+                                         5ms, 10ms, 30ms, 100ms, 300ms, 900ms));
+
+TEST_F(LostVoterScenario, LateOutcomeOfTheClientDoesNotOvertakeTheAbortOfTheRecoveredHome) {
+  const auto& result = StartTokenTrade();
+  const BucketId late_bucket = scenario_.GetRoute(trade_keys_[0]).bucket;
+  cluster_.set_frame_hook([&](const SimFrame& frame) {
+    Request request;
+    if (frame.type != Request::kType || !Decode(frame.payload, request) ||
+        request.kind != RequestKind::kFinish) {
+      return FrameAction::kDeliver;
+    }
+    return request.bucket == late_bucket ? FrameAction::kHold : FrameAction::kDrop;
+  });
+  ASSERT_TRUE(scenario_.WaitForResult(result).is_committed());
+  LoseHome();
+  bool has_reported_prepare = false;
+  cluster_.set_frame_hook([&](const SimFrame& frame) {
+    Vote vote;
+    has_reported_prepare |=
+        frame.type == Vote::kType && Decode(frame.payload, vote) && vote.bucket == late_bucket;
+    return FrameAction::kDeliver;
+  });
+  StartRecovery();
+  ASSERT_TRUE(cluster_.RunUntil([&] { return has_reported_prepare; }, kRecoveryTimeout));
+  cluster_.set_frame_hook(nullptr);
+  scenario_.network().ReleaseHeldFrames();
+  ASSERT_EQ(WaitForCheck(cluster_, CheckConverged, kRecoveryTimeout), absl::OkStatus());
+  ExpectAllOrNothing(scenario_, trade_keys_, Outcome::kUnknown);
+}
+
+TEST_F(LostVoterScenario, AcknowledgedTradeThatNoKeyBucketHasCommittedSurvivesItsTokenBucket) {
+  const auto& result = StartTokenTrade();
+  DropOutcomes(trade_keys_);
+  ASSERT_TRUE(scenario_.WaitForResult(result).is_committed());
+  LoseAndRecoverHome();
+  ExpectAllOrNothing(scenario_, trade_keys_, Outcome::kUnknown);
+  ExpectKnownIssue(scenario_.Read(trade_keys_[0]).empty(),
+                   "journal/bugs/bug-forced-token-bucket-halves-a-trade.md");
+}
+
+TEST_F(LostVoterScenario, KeyBucketsForgetTheCommitOfATokenWithoutAFault) {
+  ASSERT_TRUE(scenario_.WaitForResult(StartTokenTrade()).is_committed());
+  EXPECT_EQ(scenario_.GetClient(0).process->counters().Get("client_one_round_commits"), 1);
+  ExpectNoTransactionState();
 }
 
 TEST_F(LostHomeScenario, ParticipantsForgetTheCommitWithoutAFault) {
