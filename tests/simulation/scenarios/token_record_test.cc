@@ -69,9 +69,11 @@ TEST(TokenRecordScenario, NodeRefusesWhatTheClientLibraryNeverSends) {
   EXPECT_EQ(scenario.Read("gold"), "1");
 }
 
-TEST(TokenRecordScenario, OnlyTheBucketOfTheTokenReceivesTheResultsAfterAFailover) {
-  Scenario scenario(kTwoRounds);
-  const std::string value(kMaxDeferredResultBytes / 2, 'v');
+// Reads `value_bytes` with a token, and kills the primary of `failed_key` at the first decision.
+// Returns in `receivers` the buckets to which a later decision carries results.
+void RunFailoverAtDecision(Scenario& scenario, size_t value_bytes, const std::string& failed_key,
+                           std::set<BucketId>& receivers) {
+  const std::string value(value_bytes, 'v');
   const std::string home_key = "large";
   scenario.Write(home_key, value);
   std::vector<Operation> operations = {MakeGet(home_key), MakeIncrement("{large}count")};
@@ -86,8 +88,7 @@ TEST(TokenRecordScenario, OnlyTheBucketOfTheTokenReceivesTheResultsAfterAFailove
                decision.code == DecisionCode::kCommit;
       },
       FrameAction::kHold);
-  scenario.cluster().KillProgram(scenario.GetPrimary(home_key));
-  std::set<BucketId> receivers;
+  scenario.cluster().KillProgram(scenario.GetPrimary(failed_key));
   scenario.cluster().set_frame_hook([&](const SimFrame& frame) {
     if (Decision decision; frame.type == Decision::kType && Decode(frame.payload, decision) &&
                            !decision.results.empty()) {
@@ -98,8 +99,31 @@ TEST(TokenRecordScenario, OnlyTheBucketOfTheTokenReceivesTheResultsAfterAFailove
   EXPECT_TRUE(scenario.WaitForResult(result).is_committed());
   EXPECT_TRUE(scenario.cluster().PollUntil([&] { return scenario.CountLocks() == 0; }, 5s));
   scenario.cluster().set_frame_hook(nullptr);
+  const Result replay = scenario.Execute(1, operations, {.token = "token"});
+  ASSERT_EQ(replay.results.size(), operations.size());
+  EXPECT_EQ(replay.results[0].value, value);
+  for (size_t index = 1; index < operations.size(); ++index) {
+    EXPECT_EQ(replay.results[index].number, 1) << "index=" << index;
+    EXPECT_EQ(scenario.Read(operations[index].key), "1") << "index=" << index;
+  }
+}
+
+TEST(TokenRecordScenario, OnlyTheBucketOfTheTokenReceivesTheResultsAfterAFailover) {
+  Scenario scenario(kTwoRounds);
+  std::set<BucketId> receivers;
+  RunFailoverAtDecision(scenario, kMaxDeferredResultBytes / 2, "large", receivers);
   EXPECT_EQ(receivers, std::set{scenario.GetRoute(MakeTokenKey("token")).bucket});
-  EXPECT_EQ(scenario.Execute(1, operations, {.token = "token"}).results.at(0).value, value);
+}
+
+// Above kMaxDeferredResultBytes the token's bucket is the home, so it needs no decision.
+TEST(TokenRecordScenario, NoOtherBucketReceivesLargeResultsAfterAFailoverOfTheToken) {
+  Scenario scenario(kTwoRounds);
+  const std::string token_key = MakeTokenKey("token");
+  ASSERT_NE(scenario.GetRoute(token_key).bucket, scenario.GetRoute("large").bucket);
+  std::set<BucketId> receivers;
+  RunFailoverAtDecision(scenario, size_t{256} << 10U, token_key, receivers);
+  receivers.erase(scenario.GetRoute(token_key).bucket);
+  EXPECT_EQ(receivers, std::set<BucketId>());
 }
 
 TEST(TokenRecordScenario, ConcurrentTokensStayWithinTheMemoryLimit) {
