@@ -42,12 +42,12 @@ class LostHomeScenario : public testing::Test {
   }
 
   void RecoverHome() {
+    scenario_.HealCluster();
     StartRecovery();
     ASSERT_EQ(WaitForCheck(cluster_, CheckConverged, kRecoveryTimeout), absl::OkStatus());
   }
 
   void StartRecovery() {
-    scenario_.HealCluster();
     cluster_.RunFor(5s);
     for (BucketId bucket = 0; bucket < Scenario::kDefaultBucketCount; ++bucket) {
       // The controller refuses the buckets that are not lost.
@@ -205,18 +205,17 @@ TEST_F(LostVoterScenario, LateOutcomeOfTheClientDoesNotOvertakeTheAbortOfTheReco
     return request.bucket == late_bucket ? FrameAction::kHold : FrameAction::kDrop;
   });
   ASSERT_TRUE(scenario_.WaitForResult(result).is_committed());
+  cluster_.RunFor(200us);  // The outcomes are sent.
   LoseHome();
-  bool has_reported_prepare = false;
-  cluster_.set_frame_hook([&](const SimFrame& frame) {
-    Vote vote;
-    has_reported_prepare |=
-        frame.type == Vote::kType && Decode(frame.payload, vote) && vote.bucket == late_bucket;
-    return FrameAction::kDeliver;
-  });
+  DropDecisions({trade_keys_[0]});
+  // HealCluster would release the held outcome.
+  for (const SimProgram* node : cluster_.nodes()) cluster_.RestorePower(node->host);
   StartRecovery();
-  ASSERT_TRUE(cluster_.RunUntil([&] { return has_reported_prepare; }, kRecoveryTimeout));
-  cluster_.set_frame_hook(nullptr);
+  // Only the two copies of `late_bucket` are still prepared.
+  ASSERT_TRUE(cluster_.PollUntil([&] { return scenario_.CountLocks() == 2; }, kRecoveryTimeout));
   scenario_.network().ReleaseHeldFrames();
+  cluster_.RunFor(10ms);
+  cluster_.set_frame_hook(nullptr);
   ASSERT_EQ(WaitForCheck(cluster_, CheckConverged, kRecoveryTimeout), absl::OkStatus());
   ExpectAllOrNothing(scenario_, trade_keys_, Outcome::kUnknown);
 }
