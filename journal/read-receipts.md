@@ -64,3 +64,16 @@ machine; three alternating runs. This build still sent receipts with other packe
   no receipts. "Busy" is a moving average of more than 2.5 waiters for each flush. That threshold is an estimate, and the final
   build has not had a reference run.
 - Both builds collapsed at 200,000 ops/s on this machine, with half of the trades late, at 44-48 us/op.
+
+## A marginal overload test
+
+`SlowMinorityScenario.StopsRefusingAfterAnOverload` requires a read share above 0.7. With 60 clients it failed at the commit that added receipts.
+
+| Build | 1 client | 10 clients | 60 clients |
+| --- | --- | --- | --- |
+| Without the second queue | 0.756 | 0.779 | 0.703 |
+| With it | 0.735 | 0.784 | 0.693 |
+| With it only while the loop is not busy; dropped | 0.787 | 0.804 | 0.697 |
+
+These are single runs of one seed, and the differences have both signs. The share with 60 clients is at the limit in
+every build, so any change of timing can decide the test. Its bound is unchanged; admission needs a margin there.
