@@ -71,7 +71,18 @@ func NewClient(url string, options ...redis.DialOption) *Client {
 		redis.DialReadTimeout(socketTimeout),
 		redis.DialWriteTimeout(socketTimeout),
 	}, options...)
-	dial := func() (redis.Conn, error) { return redis.DialURL(url, options...) }
+	dial := func() (redis.Conn, error) {
+		connection, err := redis.DialURL(url, options...)
+		if err != nil {
+			return nil, err
+		}
+		// Otherwise one call's unknown write would delay the next user's writes of other keys.
+		if _, err := connection.Do("CLIENT", "ORDERING", "KEY"); err != nil {
+			connection.Close()
+			return nil, err
+		}
+		return connection, nil
+	}
 	client := &Client{pool: &redis.Pool{MaxIdle: maxIdleConnectionCount, Dial: dial}}
 	client.pool.TestOnBorrow = func(_ redis.Conn, idleSince time.Time) error {
 		if failureTime := client.failureTime.Load(); failureTime != nil && failureTime.After(idleSince) {
@@ -190,6 +201,10 @@ func (client *Client) releaseConnection(connection redis.Conn) {
 func (client *Client) sendBlock(commands []Command) ([]any, error) {
 	connection := client.pool.Get()
 	defer client.releaseConnection(connection)
+	// A -TRYAGAIN while connecting must not pass for the outcome of a token.
+	if err := connection.Err(); classifyError(err) == Conflict {
+		return nil, fmt.Errorf("connecting: %v", err)
+	}
 	// Do reports the errors of Send.
 	_ = connection.Send("MULTI")
 	for _, command := range commands {

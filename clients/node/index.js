@@ -151,6 +151,10 @@ class Client {
     const results = await pipeline.exec();
     const [error, replies] = results.at(-1);
     if (!error) return decodeReply(replies, this.#returnsBuffers);
+    // A -TRYAGAIN while connecting must not pass for the outcome of a token.
+    if (classifyError(error) === "conflict" && error.command?.name.toUpperCase() !== "EXEC") {
+      throw new Error(`connecting: ${error.message}`);
+    }
     // Only the reply of EXEC is an outcome. An earlier error explains it.
     const [firstError] = results.find(([eachError]) => eachError);
     if (firstError === error || classifyError(error)) throw error;

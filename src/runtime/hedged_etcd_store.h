@@ -17,7 +17,7 @@ inline absl::StatusOr<std::unique_ptr<ConfigStore>> CreateHedgedEtcdStore(EventL
   if (!primary.ok() || options.endpoints.size() == 1) return primary;
   options.request_timeout /= 10;
   options.swaps_per_compaction = 0;
-  std::ranges::rotate(options.endpoints, options.endpoints.begin() + 1);
+  std::rotate(options.endpoints.begin(), options.endpoints.begin() + 1, options.endpoints.end());
   auto hedge = CreateEtcdStore(loop, options);
   if (!hedge.ok()) return hedge;
   return CreateHedgedStore(loop, *std::move(primary), *std::move(hedge), options.request_timeout);

@@ -19,6 +19,7 @@ from harness import (
     run_in_background,
     wait_until,
 )
+from known_issues import KnownSymptomError
 
 MISSING_COMMIT_EXIT_CODE = 3  # Of scripts/build-previous-release.
 RELEASE_FORMAT_VERSIONS = {"0.1.0": 1, "0.1.3": 2, "0.2.0": 3, "0.2.1": 4}
@@ -28,9 +29,15 @@ RETIRED_RELEASES = os.environ.get("PAIRKV_RETIRED_RELEASES", "0.1.3 0.2.0").spli
 
 
 @pytest.hookimpl(hookwrapper=True, tryfirst=True)
-def pytest_runtest_makereport():
-    """Fails a skipped test if CI is set, so that a missing tool cannot disable a check."""
+def pytest_runtest_makereport(call):
+    """Fails a skipped test if CI is set, so that a missing tool cannot disable a check.
+
+    Also fails an expected failure with any exception other than its known symptom.
+    """
     report = (yield).get_result()
+    if hasattr(report, "wasxfail") and call.excinfo and call.excinfo.type is not KnownSymptomError:
+        report.outcome = "failed"
+        del report.wasxfail
     if report.skipped and os.environ.get("CI") and not hasattr(report, "wasxfail"):
         report.outcome = "failed"
         report.longrepr = f"no test may be skipped when CI is set: {report.longrepr}"

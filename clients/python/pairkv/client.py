@@ -82,6 +82,17 @@ def _repeat_read(send: Callable[[], Any], deadline: float) -> Any:
     raise UnavailableError(str(last_error)) from last_error
 
 
+def _set_up_connection(connection: Any) -> None:
+    try:
+        connection.on_connect()
+        # Otherwise one call's unknown write would delay the next user's writes of other keys.
+        connection.send_command("CLIENT", "ORDERING", "KEY")
+        connection.read_response()
+    except redis.ResponseError as error:
+        # A -TRYAGAIN here must not pass for the outcome of a token.
+        raise redis.ConnectionError(f"connecting: {error}") from error
+
+
 class Client:
     """A pool of connections to a gateway or a node. Threads may share it."""
 
@@ -90,6 +101,7 @@ class Client:
         redis_options.setdefault("socket_timeout", SOCKET_TIMEOUT_SECONDS)
         # A hidden resend could make the refusal of one send pass for that of all.
         redis_options["retry"] = Retry(NoBackoff(), 0)
+        redis_options["redis_connect_func"] = _set_up_connection
         self._redis = redis.Redis.from_url(url, **redis_options)
         self._redis.response_callbacks.clear()
         # A reply that is not text would raise an exception after its write has applied.
