@@ -69,3 +69,13 @@ That experiment always spun. The product does so only in a node that is pinned t
 at most 1 ms, and has not, within 10 s, waited an eighth of its time in the run queue while spinning. An unpinned node cannot know whose core it takes.
 My first test for a shared core compared CPU time with the time awake, and missed two nodes on one core: each slept before it was
 preempted, and the other's wait counted as sleep. They used the whole core, at a read p50 of 3.5 ms.
+
+With those conditions, at `c572518`, alternately, with 1,000,000 accounts and runs of 3 s:
+
+| | `--spin-us 0` | Default |
+| --- | --- | --- |
+| 30,000 ops/s: read p50, ms | 0.44, 0.43, 0.42 | 0.30, 0.29, 0.29 |
+| Trade p50, ms | 1.74, 1.54, 1.57 | 1.44, 1.39, 1.45 |
+| 100,000 ops/s: trade p99, ms | 13.0, 8.1, 13.1 | 9.6, 7.6, 7.5 |
+
+Two nodes on one core now take 184 us for an operation, against 185 with `--spin-us 0`.
