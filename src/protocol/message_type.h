@@ -34,8 +34,6 @@ enum class MessageType : uint8_t {
   kLogOnlyCopy = 25,
   kBackupRestarted = 26,
   kSuffixChunk = 27,
-  kReceiptRequest = 50,
-  kReceipt = 51,
   // replication/peer_network.cc
   kMergeRequest = 28,
   kMergeReply = 29,

@@ -72,18 +72,9 @@ bool Backup::OnBatch(NodeId peer, const Batch& batch) {
     }
   }
   std::deque<PendingAck>& acks = pending_acks_[peer];
-  pending.has_rejection =
-      !pending.ack.rejected.empty() || (!acks.empty() && acks.back().has_rejection);
   acks.push_back(std::move(pending));
   SendDurableAcks(peer, acks);
   return true;
-}
-
-void Backup::OnReceiptRequest(NodeId peer, const ReceiptRequest& request) {
-  const std::deque<PendingAck>& acks = pending_acks_[peer];
-  if (acks.empty() || acks.back().ack.sequence != request.sequence) return;
-  if (acks.back().has_rejection && !IsPlanted(PlantedBug::kReceiptIgnoresRejection)) return;
-  peers_.Send(peer, Receipt{request.sequence});
 }
 
 void Backup::OnDurable() {

@@ -27,7 +27,6 @@ class Backup {
   static void EndEpoch(Bucket& bucket);
   // Returns false if `batch` is malformed.
   bool OnBatch(NodeId peer, const Batch& batch);
-  void OnReceiptRequest(NodeId peer, const ReceiptRequest& request);
   // The primary sends its unacknowledged batches again.
   void OnPeerReset(NodeId peer) { pending_acks_.erase(peer); }
   void OnDurable();
@@ -36,7 +35,6 @@ class Backup {
   struct PendingAck {
     LogPosition log_position = 0;
     BatchAck ack;
-    bool has_rejection = false;  // In `ack`, or in one that was pending when it was queued.
   };
 
   // The entries from one process of a primary.

@@ -70,21 +70,6 @@ struct BatchAck {
   PAIRKV_FIELDS(sequence, rejected, mismatched, growth_level)
 };
 
-// Follows a Batch with reads whose BatchAck may wait for a sync. Since format version 5.
-struct ReceiptRequest {
-  static constexpr MessageType kType = MessageType::kReceiptRequest;
-  uint64_t sequence = 0;
-  PAIRKV_FIELDS(sequence)
-};
-
-// The backup has rejected no item of this batch, or of an earlier one whose BatchAck is pending.
-// It says nothing about durability. If it is not sent or is lost, the BatchAck replaces it.
-struct Receipt {
-  static constexpr MessageType kType = MessageType::kReceipt;
-  uint64_t sequence = 0;
-  PAIRKV_FIELDS(sequence)
-};
-
 // A piece of the image that the next CopyEnd installs.
 struct ImageChunk {
   static constexpr MessageType kType = MessageType::kImageChunk;

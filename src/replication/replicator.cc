@@ -28,9 +28,6 @@ constexpr size_t kMaxPreimageBytes = size_t{1} << 20U;
 // Preimages up to this size are sent however full the link and the suffixes are.
 constexpr size_t kSmallPreimageBytes = 128;
 constexpr size_t kMaxIdleBatchBytes = size_t{128} << 10U;
-// Above this mean number of waiters for each flush, the event loop is too busy for Receipts.
-constexpr double kMaxIdleWaiterCount = 2.5;
-constexpr double kWaiterCountWeight = 1.0 / 16;
 
 }  // namespace
 
@@ -40,7 +37,6 @@ Replicator::Replicator(NodeContext& context, PeerNetwork& peers,
       peers_(peers),
       on_rejected_(std::move(on_rejected)),
       batch_counter_(context.runtime.counters().Get("replication_batches")),
-      receipt_counter_(context.runtime.counters().Get("replication_receipts")),
       flush_timer_(context.runtime, [this] { FlushDueLinks(); }),
       supervision_timer_(context.runtime, [this] { SuperviseLinks(); }) {}
 
@@ -198,18 +194,8 @@ bool Replicator::OnBatchAck(NodeId peer, const BatchAck& ack) {
   }
   ++link->acked_count;
   SendBatches(*link);
-  CompleteReads(*link, batch);
   CompleteBatches(*link);
   return true;
-}
-
-void Replicator::OnReceipt(NodeId peer, const Receipt& receipt) {
-  const Link* link = FindLink(peer);
-  if (link == nullptr || link->sealed.empty()) return;
-  const uint64_t index = receipt.sequence - link->sealed.front()->sequence;
-  if (index >= link->sealed.size()) return;
-  ++receipt_counter_;
-  CompleteReads(*link, *link->sealed[index]);
 }
 
 void Replicator::OnPeerReset(NodeId peer) {
@@ -256,15 +242,7 @@ CommitWaiters& Replicator::RequestCommit(Bucket& bucket, size_t payload_bytes) {
   return RetainWaiter(link, *link.open, payload_bytes);
 }
 
-CommitWaiters& Replicator::RequestReadConfirmation(Bucket& bucket, size_t payload_bytes) {
-  CommitWaiters& waiters = RequestCommit(bucket, payload_bytes);
-  return IsCommitted(bucket) || IsPlanted(PlantedBug::kReceiptCommitsEntries)
-             ? GetLink(bucket).open->read_waiters
-             : waiters;
-}
-
 CommitWaiters& Replicator::RetainWaiter(Link& link, PendingBatch& batch, size_t payload_bytes) {
-  ++new_waiter_count_;
   const size_t byte_count = payload_bytes + kWaiterOverheadBytes;
   batch.retained_bytes += byte_count;
   link.retained_bytes += byte_count;
@@ -343,15 +321,12 @@ void Replicator::MarkLazy(Link& link) {
 }
 
 void Replicator::FlushDueLinks() {
-  const auto waiter_count = static_cast<double>(std::exchange(new_waiter_count_, 0));
-  mean_waiter_count_ += kWaiterCountWeight * (waiter_count - mean_waiter_count_);
   while (!are_batches_held_ && !due_links_.empty()) {
     Link& link = *due_links_.back();
     due_links_.pop_back();
     link.is_due = false;
     if (link.has_ended_epochs) FailEndedWaiters(link);
-    const PendingBatch& open = *link.open;
-    if (open.needs_sync || !open.waiters.empty() || !open.read_waiters.empty()) SealBatch(link);
+    if (link.open->needs_sync || !link.open->waiters.empty()) SealBatch(link);
     if (IsPlanted(PlantedBug::kAcknowledgeOneCopy)) CompleteBatches(link);
   }
 }
@@ -370,9 +345,7 @@ void Replicator::SealBatch(Link& link) {
   batch.log_position = 0;
   // The next batch is probably as large, and its buffers were last used milliseconds ago.
   link.open->waiters.PrefetchSpace(batch.waiters.byte_count());
-  link.open->read_waiters.PrefetchSpace(batch.read_waiters.byte_count());
   if (batch.needs_sync) {
-    link.sync_sequence = batch.sequence;
     TakeLazyWaiters(link, batch);
     link.lazy_deadline = Time::max();
     context_.log.RequestSync();
@@ -419,18 +392,7 @@ void Replicator::SendBatches(Link& link) {
     link.unannounced_stable_bytes = 0;
     if (link.needs_resend) return;
     SetUnackedBytes(link, link.unacked_bytes + items.size());
-    RequestReceipt(link, batch);
   }
-}
-
-// Unless an unacknowledged batch needs a sync, the backup sends the BatchAck at once.
-void Replicator::RequestReceipt(const Link& link, const PendingBatch& batch) {
-  if (batch.read_waiters.empty() || link.sync_sequence < link.sealed[link.acked_count]->sequence ||
-      mean_waiter_count_ > kMaxIdleWaiterCount ||
-      context_.cluster_format_version < kVersion5FormatVersion) {
-    return;
-  }
-  peers_.Send(link.peer, ReceiptRequest{batch.sequence});
 }
 
 void Replicator::SetUnackedBytes(Link& link, size_t byte_count) {
@@ -455,14 +417,6 @@ void Replicator::MarkStable(Link& link, const PendingBatch& batch) {
   link.stable_sequence = batch.sequence;
   // On a link that then falls idle, one more batch lets the backup free these entries.
   if (link.unannounced_stable_bytes > kMaxIdleBatchBytes) MarkLazy(link);
-}
-
-void Replicator::CompleteReads(const Link& link, PendingBatch& batch) {
-  batch.read_waiters.Visit([&](const Waiter& waiter) {
-    const bool has_ended = link.has_ended_epochs && HasEnded(waiter.bucket());
-    waiter.Call(has_ended ? CommitStatus::kEpochEnded : CommitStatus::kCommitted);
-  });
-  batch.read_waiters.Reset(kMaxIdleBatchBytes);
 }
 
 void Replicator::CompleteBatches(Link& link) {
@@ -512,11 +466,7 @@ void Replicator::FailEndedWaiters(Link& link) {
       (HasEnded(waiter.bucket()) ? ended : waiters).Add(waiter);
     });
   };
-  for (const auto& batch : link.sealed) {
-    extract_ended(batch->read_waiters);
-    extract_ended(batch->waiters);
-  }
-  extract_ended(link.open->read_waiters);
+  for (const auto& batch : link.sealed) extract_ended(batch->waiters);
   extract_ended(link.open->waiters);
   extract_ended(link.lazy_waiters);
   if (link.bucket_count == 0) ResetLink(link);

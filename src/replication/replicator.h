@@ -68,13 +68,6 @@ class Replicator {
   void WhenCommitted(Bucket& bucket, std::string_view payload, const CommitCallback auto& done) {
     RequestCommit(bucket, payload.size()).Add({bucket.id, bucket.primary_epoch}, payload, done);
   }
-  // As WhenCommitted, but if IsCommitted is true, it waits for no sync, and may therefore overtake
-  // earlier callbacks. See journal/read-receipts.md.
-  void WhenReadConfirmed(Bucket& bucket, std::string_view payload,
-                         const CommitCallback auto& done) {
-    RequestReadConfirmation(bucket, payload.size())
-        .Add({bucket.id, bucket.primary_epoch}, payload, done);
-  }
   // As WhenCommitted without the confirmation, so it needs no further batch. IsCommitted is false.
   void WhenEntriesCommitted(Bucket& bucket, std::string_view payload,
                             const CommitCallback auto& done) {
@@ -115,7 +108,6 @@ class Replicator {
 
   // Returns false if `ack` skips a batch.
   bool OnBatchAck(NodeId peer, const BatchAck& ack);
-  void OnReceipt(NodeId peer, const Receipt& receipt);
   void OnBackupRestarted(NodeId peer, Incarnation incarnation);
   void OnPeerReset(NodeId peer);
   void OnDurable();
@@ -129,7 +121,6 @@ class Replicator {
     size_t item_bytes = 0;  // `retained_bytes` without the waiters and their results.
     std::shared_ptr<EntryWindow::Block> block;  // Null until the batch is sealed.
     CommitWaiters waiters;
-    CommitWaiters read_waiters;  // They need only the Receipt or the BatchAck.
     std::vector<BucketEpoch> mismatched;
   };
   struct Link {
@@ -138,7 +129,6 @@ class Replicator {
     size_t bucket_count = 0;
     std::shared_ptr<EntryWindow> window;  // Its open block has the items of `open`.
     uint64_t stable_sequence = 0;
-    uint64_t sync_sequence = 0;           // Of the last sealed batch that needs a sync.
     uint64_t upload_sequence = 0;         // Of the last batch with a part of an upload.
     size_t unannounced_stable_bytes = 0;  // That the backup still retains in its window.
     std::unique_ptr<PendingBatch> open;
@@ -165,8 +155,7 @@ class Replicator {
   Verdict AdmitLargeEntry(const Bucket& bucket, size_t byte_count) const;
   CommitWaiters& RetainWaiter(Link& link, PendingBatch& batch, size_t payload_bytes);
   std::unique_ptr<PendingBatch> OpenBatch(Link& link);
-  // These four return the queue for a new waiter.
-  CommitWaiters& RequestReadConfirmation(Bucket& bucket, size_t payload_bytes);
+  // These three return the queue for a new waiter.
   CommitWaiters& RequestCommit(Bucket& bucket, size_t payload_bytes);
   CommitWaiters& JoinLastBatch(const Bucket& bucket, size_t payload_bytes);
   CommitWaiters& RequestLazyCommit(Bucket& bucket);
@@ -198,8 +187,6 @@ class Replicator {
   void SendBatches(Link& link);
   void SetUnackedBytes(Link& link, size_t byte_count);
   void ResendBatches(Link& link);
-  void RequestReceipt(const Link& link, const PendingBatch& batch);
-  void CompleteReads(const Link& link, PendingBatch& batch);
   void CompleteBatches(Link& link);
   void MarkStable(Link& link, const PendingBatch& batch);
   bool HasLogOnlyBackup(const Bucket& bucket) const;
@@ -218,10 +205,7 @@ class Replicator {
   std::vector<std::unique_ptr<PendingBatch>> free_batches_;
   std::map<BucketId, PreimageTracker> preimage_trackers_;
   bool are_batches_held_ = false;
-  size_t new_waiter_count_ = 0;   // Since the last flush.
-  double mean_waiter_count_ = 0;  // For each flush; it measures how busy the event loop is.
   uint64_t& batch_counter_;
-  uint64_t& receipt_counter_;
   Timer flush_timer_;
   Timer supervision_timer_;
   DigestQueue digests_{context_, [this](Bucket& bucket) { SendDigestSlice(bucket); }};
