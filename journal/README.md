@@ -29,7 +29,7 @@ the present.
 - [large-buckets](large-buckets.md): copying, compacting and scanning a bucket in slices
 - [large-nodes](large-nodes.md): stalls, process exit and image pace with 1-2M accounts per node
 - [read-confirmation](read-confirmation.md): keeping a replaced primary from answering, and why leases went
-- [read-receipts](read-receipts.md): confirming a read before the syncs of other buckets
+- [read-receipts](read-receipts.md): confirming a read before the syncs of other buckets; built, measured and reverted
 - [node-profile](node-profile.md): where a saturated node's time goes, and a proposal for passes over a batch
 - [old-disks](old-disks.md): recognizing a data directory that was restored from a copy
 - [operator-confirmation](operator-confirmation.md): lone disks, cold starts, copies and forks that wait for one command

@@ -22,7 +22,7 @@ The README has the effect of each row.
 | regression (C13) | Disks stall repeatedly at 80% load, or the capacity is below the load for 1-3 s | **open** | `RecoversFromAColdStartAtFullLoad`, `LossOfCapacityForThreeSecondsCausesNoRefusal` | [overload-limits](bugs/bug-overload-limits.md) |
 | new | An overload exceeds the CPU time of a gateway; all connections are reset; an overload has just begun | **open** | None | [overload-limits](bugs/bug-overload-limits.md) |
 | new | 1,000 clients offer 200,000 ops/s to eight nodes whose cost is 44-48 us/op; goodput falls to 82,000-105,000 | **open** | None | [read-receipts](read-receipts.md#measurements) |
-| new | 60 clients overload a cluster whose disks stall: the read share is 0.69-0.70, at the bound of its test | **open** | `SlowMinorityScenario.StopsRefusingAfterAnOverload/2` | [read-receipts](read-receipts.md#a-marginal-overload-test) |
+| new | 60 clients overload a cluster whose disks stall: the read share is 0.703 against a bound of 0.7, and 0.693 with read receipts, which are therefore reverted | **open** | `SlowMinorityScenario.StopsRefusingAfterAnOverload/2` | [read-receipts](read-receipts.md#a-marginal-overload-test) |
 | R3 | After an interrupted `cluster restart`, its node is drained without that host's `--dir` | **partly fixed, fix left to try** | None | [unsafe-deployment-defaults](bugs/bug-unsafe-deployment-defaults.md) |
 | U11, 3.11 | A bucket cannot serve | impossible for a commit in doubt; three other cases not built | `test_key_of_running_pair_is_readable_while_the_home_is_down` | [u11-keys-locked-while-home-is-down](bugs/bug-u11-keys-locked-while-home-is-down.md) |
 | regression (G22) | During a failover, a hash or string above 1 MiB is changed in part, or thousands of smaller ones are; or over 2 MiB of writes were in flight | the price of 1.5; two attempts failed | `PartialWriteWaitsForNoImage` | [preimages-fill-suffix](bugs/bug-preimages-fill-suffix.md), [recovery-invents-value](bugs/bug-recovery-invents-value.md) |

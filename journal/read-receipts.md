@@ -1,5 +1,8 @@
 # Confirming a read before the syncs of other buckets
 
+**Reverted**, because [an overload test](#a-marginal-overload-test) fails with it. To restore it once that test has a margin,
+revert the commit "Revert read receipts until admission has a margin" and its successor. The text below describes the reverted code.
+
 ## Problem
 
 A read needs the backup's confirmation of its epoch, and got it from the `BatchAck` of the next batch. The
