@@ -23,7 +23,7 @@ behaviour that the test asserted. New tests are not listed.
 
 | Subject | Change | Verdict |
 | --- | --- | --- |
-| Forced recovery (8d90147) | It may halve a trade that only stored its token in the lost bucket. That [was fixed](bugs/bug-forced-voter-halves-a-trade.md) for a checked key, and RESP writes now have a token by default | **Weaker, and not planned.** [token-requests](token-requests.md#one-round) names it as a cost of one round; the known issues omit it. [Since then](bugs/bug-forced-token-bucket-halves-a-trade.md) the trade stays whole, and the loss of all of it is listed as open |
+| Forced recovery (8d90147) | It may halve a trade that only stored its token in the lost bucket. That [was fixed](bugs/bug-forced-voter-halves-a-trade.md) for a checked key, and RESP writes now have a token by default | Weaker; [restored](bugs/bug-forced-token-bucket-halves-a-trade.md) |
 | A lone disk after an unclean reboot, and a cold start without a majority | They wait for a confirmation | Planned |
 | "Outside the failure model" | Replaces "What cannot be detected" | Planned |
 | 2.8, a copied etcd member | Left the open bugs without a fix, and its test is deleted | Planned: the guarantees state it |

@@ -12,7 +12,6 @@ The README has the effect of each row.
 | --- | --- | --- | --- | --- |
 | | **Lost data and wrong answers** | | | |
 | W4, 2.3 | A connection breaks under a write or `WATCH` of a key that is exempt from tokens | impossible; refused by default | | [tokens-by-default](tokens-by-default.md) |
-| regression | A token's bucket loses both disks before any bucket of the keys has a durable record of the acknowledged commit | **partly fixed**: the trade is never halved, but may be missing | `AcknowledgedTradeThatNoKeyBucketHasCommittedSurvivesItsTokenBucket` | [forced-token-bucket-halves-a-trade](bugs/bug-forced-token-bucket-halves-a-trade.md) |
 | W11, 2.4 | A token without an issue time is resent after its retention, through a client or gateway that does not know its first send | impossible; fixed with an issue time | `test_caller_disconnected_for_the_whole_retention_pays_once` | [w11-token-applies-twice](bugs/bug-w11-token-applies-twice.md) |
 | W11 | Release 0.2.0 or earlier stored a token with a retention above the default, and a long outage precedes the upgrade or `backup recover` | fixed up to the default; format 3 stores no retention | `LongTtlSurvivesAnOutageThatAWriteFollows` | [w11-token-applies-twice](bugs/bug-w11-token-applies-twice.md), [restore-drops-extended-tokens](bugs/bug-restore-drops-extended-tokens.md) |
 | X19 | `SCAN` runs beside a transaction | impossible for a whole iteration; an atomic page is not built | `test_scan_returns_no_part_of_a_transaction` | [x19-dbsize-is-no-snapshot](bugs/bug-x19-dbsize-is-no-snapshot.md) |

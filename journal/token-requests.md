@@ -64,11 +64,9 @@ answers itself (`MUTATION_HOME_ANSWERS_ITSELF`). The model has 1,077,965 states 
 A conflict is final for a call without retries, and may come from a second send of the same token. Only a common home can tell. At first
 such calls always took two rounds. Now they try one, and repeat a conflict at a home.
 
-TTLs rule out one round, because buckets evaluate at different times. That would have made `SET key value EX 60` with an untagged token take two.
-But if one bucket has all keys, its evaluation is the time of the transaction, so that case is allowed.
-
-Costs: the token's bucket is now a voter, so the loss of both of its disks during a commit can lose that trade. At first it could also [halve it](bugs/bug-forced-token-bucket-halves-a-trade.md).
-A single key with an untagged token is locked for a round trip. A single *hot* key is not, so its untagged token takes two rounds; its `{tag}` avoids that.
+At first a bucket with only the token could vote too. The loss of both of its disks could then
+[halve or lose a trade](bugs/bug-forced-token-bucket-halves-a-trade.md), so such a transaction takes two rounds again.
+The row of the untagged token below is from before that change.
 
 ### Measurements
 

@@ -8,18 +8,6 @@
  * Each MUTATION_* macro removes one rule of the protocol, and must give a counterexample.
  */
 
-/* With HAS_LOST_HOME, the home has only the token, and is recovered by force at any point. */
-#if defined(MUTATION_FORGET_TOKEN_COMMIT_EARLY) || defined(MUTATION_LOST_HOME_IGNORES_RECORDS) || \
-    defined(MUTATION_CLIENT_COMMITS_AFTER_SEARCH) || defined(MUTATION_CLIENT_COMMITS_INHERITED_PREPARE)
-#define HAS_LOST_HOME
-#endif
-#ifdef HAS_LOST_HOME
-#define BUCKET_COUNT 3
-#ifndef MAX_FAILOVERS
-#define MAX_FAILOVERS 1
-#endif
-#endif
-
 #ifndef BUCKET_COUNT
 #define BUCKET_COUNT 2 /* At most 3. */
 #endif
@@ -43,7 +31,6 @@ typedef Primary {
   bit is_fenced;          /* The watermark of the client's session covers the attempt. */
   bit is_outcome_durable; /* OutcomeRecord::is_durable. */
   bit is_lazy_entry_acknowledged; /* By a backup that may only have had it in memory. */
-  bit has_answered_search;
   bit has_confirmed_read  /* Its backup has confirmed a read that started after the commit. */
 };
 
@@ -73,12 +60,6 @@ bit was_home_told_without_results;
 bit was_commit_sent;
 bit was_abort_sent;
 byte acknowledgements = 1 << HOME;
-
-/* LostDecisionRecovery. */
-bit is_home_lost;
-bit was_client_commit_sent; /* Only with HAS_LOST_HOME. */
-bit was_record_found;
-byte search_answers = 1 << HOME;
 
 /* What some client has been told, by a reply or by a read. */
 bit was_commit_observed;
@@ -150,24 +131,8 @@ bit was_read_confirmed;
 #define MAY_ANNOUNCE IS_LAZY_ENTRY_COMMITTED
 #endif
 
-#ifdef MUTATION_CLIENT_COMMITS_AFTER_SEARCH
-#define MAY_HOME_ABORT (epoch != BUCKET.prepare_epoch)
-#elif defined(MUTATION_CLIENT_COMMITS_INHERITED_PREPARE)
-#define MAY_HOME_ABORT SELF.has_answered_search
-#else
-#define MAY_HOME_ABORT (SELF.has_answered_search || epoch != BUCKET.prepare_epoch)
-#endif
-
-#ifdef HAS_LOST_HOME
-#define HAS_APPLIED_DECISION (SELF.entry != PREPARED)
-#else
-#define HAS_APPLIED_DECISION (!HAS_RECORD)
-#endif
-
 #ifdef MUTATION_FORGET_ON_ALL_PREPARED
 #define MAY_FORGET was_all_prepared_sent
-#elif defined(HAS_LOST_HOME) && !defined(MUTATION_FORGET_TOKEN_COMMIT_EARLY)
-#define MAY_FORGET (acknowledgements == ALL_BUCKETS) /* DecisionCode::kRecoverableCommit. */
 #else
 #define MAY_FORGET was_commit_sent
 #endif
@@ -260,8 +225,7 @@ end:
   :: d_step {
        SELF.entry == PREPARED &&
        (bucket == HOME -> (was_home_told_with_results || was_home_told_without_results)
-                        : (was_all_prepared_sent || was_commit_sent ||
-                           (was_client_commit_sent && !MAY_HOME_ABORT))) ->
+                        : (was_all_prepared_sent || was_commit_sent)) ->
        assert(bucket != HOME || !was_home_told_without_results); /* A replay has its results. */
 #ifdef MUTATION_LAZY_COMMIT_BY_RESTARTED_BACKUP /* Nothing else reads this bit. */
        SELF.is_lazy_entry_acknowledged = IS_PREPARE_COMMITTED;
@@ -274,43 +238,26 @@ end:
        SELF.entry = FORGOTTEN
      }
   :: d_step {
-       was_commit_sent && HAS_APPLIED_DECISION && MAY_ACKNOWLEDGE ->
+       was_commit_sent && !HAS_RECORD && MAY_ACKNOWLEDGE ->
        acknowledgements = acknowledgements | BUCKET_BIT
      }
-
-  :: d_step {
-       is_home_lost && IS_LOG_COMMITTED && !(search_answers & BUCKET_BIT) ->
-       SELF.has_answered_search = true;
-       search_answers = search_answers | BUCKET_BIT;
-#ifndef MUTATION_LOST_HOME_IGNORES_RECORDS
-       was_record_found = was_record_found || SELF.entry == COMMITTED
-#endif
-     }
-#ifdef HAS_LOST_HOME
-  :: d_step { /* The loss may cost an acknowledged commit, but never a part of it. */
-       bucket != HOME && HAS_NEW_VALUES && IS_LOG_COMMITTED ->
-       assert(buckets[BUCKET_COUNT - bucket].committed_entry != ABORTED)
-     }
-#endif
 
   /* A read of a locked key waits. No read waits for a commit entry. */
   :: d_step { HAS_NEW_VALUES -> observe_commit() }
   :: d_step { /* Atomicity, durability and no stale read. */
-       HAS_OLD_VALUES && IS_CURRENT -> assert(!was_commit_observed || is_home_lost)
+       HAS_OLD_VALUES && IS_CURRENT -> assert(!was_commit_observed)
      }
   :: d_step { /* The client asks the backup itself, and the primary may answer much later. */
        was_commit_observed && IS_CURRENT && !was_read_confirmed ->
        was_read_confirmed = true;
        SELF.has_confirmed_read = true
      }
-  :: d_step { SELF.has_confirmed_read && MAY_ANSWER_READ -> assert(!HAS_OLD_VALUES || is_home_lost) }
-  od unless { bucket == HOME && is_home_lost -> goto end_lost };
-end_lost:
-  false
+  :: d_step { SELF.has_confirmed_read && MAY_ANSWER_READ -> assert(!HAS_OLD_VALUES) }
+  od
 }
 
 /* OneRoundRecovery and OutcomeAnnouncer on the home's primary of one epoch. */
-proctype Home(byte bucket; byte epoch) provided (!is_home_lost) {
+proctype Home(byte bucket; byte epoch) {
 end:
   do
   :: d_step { was_query_sent && SELF.entry == PREPARED -> was_vote_query_sent = true }
@@ -349,35 +296,6 @@ end:
   od
 }
 
-/* The home's members are gone, and so are their commit messages. It restarts empty. */
-proctype LostHome() {
-  byte epoch;
-  d_step {
-    is_home_lost = true;
-    was_all_prepared_sent = false;
-    was_commit_sent = false;
-    /* Nothing reads the rest again. Clearing it merges states. */
-    for (epoch : 0 .. EPOCH_COUNT - 1) {
-      primaries[epoch].entry = EMPTY;
-      primaries[epoch].is_fenced = false;
-      primaries[epoch].is_outcome_durable = false
-    }
-    buckets[HOME].epoch = 0;
-    buckets[HOME].committed_entry = EMPTY;
-    buckets[HOME].is_prepare_in_flight = false;
-    was_home_told_with_results = false;
-    was_vote_query_sent = false;
-    was_no_vote_sent = false;
-    was_query_sent = true;
-    yes_votes = 0
-  };
-end:
-  if
-  :: d_step { search_answers == ALL_BUCKETS && was_record_found -> was_commit_sent = true }
-  :: d_step { search_answers == ALL_BUCKETS && !was_record_found -> was_abort_sent = true }
-  fi
-}
-
 /* The client's map may be stale, but shows only epochs that have been active. */
 inline send_prepare() {
   BUCKET.was_prepare_sent = true;
@@ -405,11 +323,7 @@ end:
        client_votes == ALL_BUCKETS ->
        observe_commit();
        was_home_told_with_results = true;
-#ifdef HAS_LOST_HOME
-       was_client_commit_sent = true
-#else
        was_all_prepared_sent = true
-#endif
      }
 #ifdef MUTATION_ABORT_ON_TIMEOUT
   :: was_abort_sent = true
@@ -422,10 +336,6 @@ init {
   byte epoch;
   atomic {
     run Client();
-#ifdef HAS_LOST_HOME
-    was_read_confirmed = true; /* Omits that read, which the other configuration covers. */
-    run LostHome();
-#endif
     for (epoch : 0 .. EPOCH_COUNT - 1) {
       run Home(HOME, epoch);
       for (bucket : 0 .. BUCKET_COUNT - 1) { run Participant(bucket, epoch) }

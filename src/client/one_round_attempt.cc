@@ -1,13 +1,11 @@
 #include "client/one_round_attempt.h"
 
 #include <algorithm>
-#include <functional>
 #include <utility>
 
 #include "client/operation_codec.h"
 #include "common/check.h"
 #include "protocol/relative_ttl.h"
-#include "protocol/token_record.h"
 
 namespace pairkv {
 namespace {
@@ -22,15 +20,10 @@ std::unique_ptr<OneRoundAttempt> OneRoundAttempt::TryStart(
     BucketId home, bool retries_failed_check, Time node_deadline, BucketRequest::Handler& handler) {
   Dispatcher& dispatcher = context.dispatcher;
   const bool has_token = IsTokenKey(operations[0].key);
-  // Expiry needs one time for all keys, which a single bucket has by itself.
-  const auto key_buckets = buckets.subspan(has_token ? kTokenOperationCount : 0);
-  const bool has_one_key_bucket =
-      std::ranges::adjacent_find(key_buckets, std::not_equal_to()) == key_buckets.end();
-  const auto key_operations = operations.last(key_buckets.size());
   if ((has_token && context.now() < context.one_round_token_time) ||
       dispatcher.round_trip() > context.tuning().max_one_round_latency ||
       dispatcher.HasLoad(context.options.one_round.max_load) ||
-      (!has_one_key_bucket && std::ranges::any_of(key_operations, DependsOnTime<Operation>))) {
+      std::ranges::any_of(operations, DependsOnTime<Operation>)) {
     return nullptr;
   }
   size_t value_bytes = 0;
@@ -40,10 +33,12 @@ std::unique_ptr<OneRoundAttempt> OneRoundAttempt::TryStart(
   GroupByBucket(buckets, order, groups);
   const auto is_ready = [&](const Group& group) { return dispatcher.CanSendNow(group.bucket); };
   // A bucket that is recovered by force has lost its vote. That must not damage a transaction
-  // which only read its keys. LostDecisionRecovery covers a home with only the token.
+  // which only read its keys, or only stored its token there.
+  const auto is_key_write = [&](uint32_t index) {
+    return IsWrite(operations[index].code) && !IsTokenKey(operations[index].key);
+  };
   const auto has_write = [&](const Group& group) {
-    return std::any_of(order.begin() + group.begin, order.begin() + group.end,
-                       [&](uint32_t index) { return IsWrite(operations[index].code); });
+    return std::any_of(order.begin() + group.begin, order.begin() + group.end, is_key_write);
   };
   if (groups.size() > kMaxOneRoundBucketCount || value_bytes > kMaxValueBytesInAll ||
       !std::ranges::all_of(groups, is_ready) || !std::ranges::all_of(groups, has_write)) {
@@ -129,11 +124,6 @@ void OneRoundAttempt::RecordVote(Part& part, const Reply& reply) {
   if (reply.code == ReplyCode::kOk) {
     part.vote = Vote::kPrepared;
     part.results = reply.body;
-    // A single bucket with keys cannot disagree with another.
-    if (part.bucket == home_ && !result_sources_.empty() && parts_.size() > 2 &&
-        part.end - part.begin == kTokenOperationCount) {
-      home_epoch_ = EncodeToString(part.request->epoch());
-    }
   } else if (reply.code == ReplyCode::kUnknown) {
     part.vote = Vote::kUnknown;
   } else {
@@ -164,9 +154,7 @@ void OneRoundAttempt::SendOutcome(bool is_commit, std::string_view results) {
   for (const Part& part : parts_) {
     if (part.vote == Vote::kRefused) continue;
     const bool has_token = part.bucket == home_ && !result_sources_.empty();
-    FinishBody finish{home_, sequence_, is_commit, has_token ? results : ""};
-    if (is_commit && part.bucket != home_) finish.home_epoch = home_epoch_;
-    Encoder(buffer).Write(finish);
+    Encoder(buffer).Write(FinishBody{home_, sequence_, is_commit, has_token ? results : ""});
     context_.dispatcher.SendWithoutReply(RequestKind::kFinish, part.bucket, buffer.view());
     buffer.Clear();
   }

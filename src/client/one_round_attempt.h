@@ -77,8 +77,7 @@ class OneRoundAttempt {
   std::string result_sources_;         // See PrepareOperations.
   bool retries_failed_check_ = false;  // The caller retries after any kCheckFailed.
   bool is_aborted_ = false;
-  std::string home_epoch_;  // See FinishBody.
-  Reply reply_;             // The refusal to report, with the index in the whole transaction.
+  Reply reply_;  // The refusal to report, with the index in the whole transaction.
   std::string reply_body_;
 };
 

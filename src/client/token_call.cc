@@ -14,6 +14,7 @@
 namespace pairkv {
 namespace {
 
+constexpr size_t kGuardCount = 2;
 constexpr Outcome kGroupReferenceTag = Outcome::kUnknown;
 // A larger transaction is sent again only after a read has found its token unused and unlocked.
 constexpr size_t kMaxDirectRetryBytes = size_t{64} << 10U;
@@ -79,7 +80,7 @@ bool TokenCall::Validate() {
       operations().begin(),
       {{.code = OpCode::kCheckAbsent, .key = key},
        {OpCode::kStoreResults, 0, key, EncodeToString(request), std::move(header), retention_ms}});
-  set_guard_count(kTokenOperationCount);
+  set_guard_count(kGuardCount);
   return true;
 }
 
@@ -131,15 +132,15 @@ void TokenCall::EndAttempts(Result result) {
   }
   if (result.is_committed()) {
     context().unknown_sends.RemoveToken(options().token);
-    result.results.erase(result.results.begin(), result.results.begin() + kTokenOperationCount);
+    result.results.erase(result.results.begin(), result.results.begin() + kGuardCount);
     return FinishWith(std::move(result));
   }
   const bool is_failed_check = result.outcome == Outcome::kCheckFailed;
-  if (is_failed_check && result.failed_index < kTokenOperationCount) {
+  if (is_failed_check && result.failed_index < kGuardCount) {
     context().CountEvent("client_token_replays");
     return FinishFromRecord(result.current.value);
   }
-  result.failed_index -= std::min(result.failed_index, kTokenOperationCount);
+  result.failed_index -= std::min(result.failed_index, kGuardCount);
   const UpdateStep* update = options().update.get();
   if (is_failed_check && update != nullptr && result.failed_index < update->key_count) {
     return FinishWith(std::move(result));
@@ -266,7 +267,7 @@ void TokenCall::FinishFromRecord(std::string_view value) {
       codes = ListUserCodes();
     }
     ResultView view;
-    for (size_t index = 0; index < kTokenOperationCount; ++index) decoder.Read(view);
+    for (size_t index = 0; index < kGuardCount; ++index) decoder.Read(view);
     if (!DecodeStoredResults(decoder, codes, result)) return Abort(ErrorCode::kNone);
   } else {
     OperationResult& current = result.current;
@@ -274,7 +275,7 @@ void TokenCall::FinishFromRecord(std::string_view value) {
                  current.value);
     const bool is_index_valid = is_lookup || options().update != nullptr ||
                                 result.failed_index == 0 ||
-                                result.failed_index < operations().size() - kTokenOperationCount;
+                                result.failed_index < operations().size() - kGuardCount;
     if (!IsStorableFailure(result) || !is_index_valid) return Abort(ErrorCode::kNone);
   }
   if (!decoder.ok() || !decoder.empty()) return Abort(ErrorCode::kNone);
@@ -319,7 +320,7 @@ bool TokenCall::DecodeStoredResults(Decoder& decoder, const std::vector<OpCode>&
 
 std::vector<OpCode> TokenCall::ListUserCodes() const {
   std::vector<OpCode> codes;
-  for (size_t index = kTokenOperationCount; index < operations().size(); ++index) {
+  for (size_t index = kGuardCount; index < operations().size(); ++index) {
     codes.push_back(operations()[index].code);
   }
   return codes;

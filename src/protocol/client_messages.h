@@ -150,10 +150,8 @@ struct FinishBody {
   uint64_t sequence = 0;
   bool is_commit = false;
   std::string_view results;  // Of the transaction, for a home with a token.
-  // Empty, or the Epoch in which a home with only the token voted. See LostDecisionRecovery.
-  std::string_view home_epoch;
   PAIRKV_FIELDS(home, sequence, is_commit)
-  PAIRKV_TRAILING_FIELDS(results, home_epoch)  // From format 5 on.
+  PAIRKV_TRAILING_FIELDS(results)  // From format 5 on.
 };
 
 struct ListKeysBody {

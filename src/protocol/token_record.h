@@ -15,9 +15,6 @@ namespace pairkv {
 // any more, so the home of a request with larger ones must be the token's bucket.
 inline constexpr size_t kMaxDeferredResultBytes = size_t{64} << 10U;
 
-// A request with a single token starts with a check that it is unused, and the write of its record.
-inline constexpr size_t kTokenOperationCount = 2;
-
 // What the caller has said of a token's age. It is equal in all sends of the token.
 struct TokenIssue {
   uint64_t time_ms = 0;       // A Unix time, or 0 for none.

@@ -93,8 +93,7 @@ size_t CountTokenOperations(OperationSpan operations) {
   if (operations.size() == 1) {
     return operations[0].code == OpCode::kGet || StoresFailure(operations[0]) ? 1 : 0;
   }
-  return GuardsToken(operations[0], operations[1]) ? kTokenOperationCount
-                                                   : CountRangeTokens(operations);
+  return GuardsToken(operations[0], operations[1]) ? 2 : CountRangeTokens(operations);
 }
 
 }  // namespace
@@ -109,7 +108,7 @@ Verdict ValidateOperations(OperationSpan operations) {
       error = ValidateHashReplacement(operation, operations.size());
     }
     // The two operations that the client adds for a token do not count against the limits.
-    if (IsTokenKey(operation.key) && token_operation_count < kTokenOperationCount) {
+    if (IsTokenKey(operation.key) && token_operation_count < 2) {
       ++token_operation_count;
     } else if (error == ErrorCode::kNone &&
                !size.AddOperation(operation.code, UnescapeKey(operation.key).size() +

@@ -1,6 +1,5 @@
 #include "transaction/lost_decision_recovery.h"
 
-#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -8,29 +7,8 @@
 
 namespace pairkv {
 
-bool LostDecisionRecovery::IsRecoverable(const OutcomeRecord& outcome) {
-  const CommitDecision& decision = outcome.decision;
-  if (!decision.attempt.is_one_round()) return decision.attempt.is_recoverable;
-  const bool is_rebuilt = std::ranges::count(decision.participants, decision.attempt.home) == 0;
-  return is_rebuilt || (!outcome.results.empty() && decision.participants.size() > 2);
-}
-
-bool LostDecisionRecovery::MayHomeAbort(const Bucket& bucket, const AttemptId& attempt,
-                                        Epoch home_epoch) const {
-  const PreparedWrite* prepared = bucket.state.FindPreparedWrite(attempt);
-  // The searches that an earlier primary answered are unknown.
-  if (prepared != nullptr && prepared->entry.result.stamp.epoch != bucket.primary_epoch)
-    return true;
-  const auto entry = searched_epochs_.find(attempt.home);
-  return entry != searched_epochs_.end() && entry->second > home_epoch;
-}
-
 bool LostDecisionRecovery::EnsureDecisions(const Bucket& home, const AttemptId& attempt) {
-  // The ID of a one-round attempt shows neither its token nor its epoch, which is 0.
-  const bool may_be_recoverable =
-      attempt.is_one_round() ? context_.node.cluster_format_version >= kVersion5FormatVersion
-                             : attempt.is_recoverable;
-  if (!may_be_recoverable || attempt.epoch >= home.state.GetForcedEpoch()) return true;
+  if (!attempt.is_recoverable || attempt.epoch >= home.state.GetForcedEpoch()) return true;
   const auto [entry, is_new] = searches_.try_emplace(home.id);
   Search& search = entry->second;
   for (BucketId bucket = 0; is_new && bucket < context_.node.map.bucket_count(); ++bucket) {
@@ -46,21 +24,15 @@ bool LostDecisionRecovery::EnsureDecisions(const Bucket& home, const AttemptId& 
 }
 
 void LostDecisionRecovery::OnVoteQuery(NodeId home_node, Bucket& bucket, const VoteQuery& query) {
-  if (query.attempt.home >= context_.node.map.bucket_count()) return;
-  Epoch& searched_epoch = searched_epochs_[query.attempt.home];
-  searched_epoch = std::max(searched_epoch, query.attempt.epoch);
   KnownAttempts known;
-  const auto add_attempt = [&](const AttemptId& id, bool has_token, bool has_committed,
-                               const CommitTime& time) {
-    if (id.home != query.attempt.home || !(id.is_one_round() ? has_token : id.is_recoverable))
-      return;
+  const auto add_attempt = [&](const AttemptId& id, bool has_committed, const CommitTime& time) {
+    if (id.home != query.attempt.home || !id.is_recoverable) return;
     known.attempts.push_back({id, has_committed});
     if (context_.node.cluster_format_version >= kVersion5FormatVersion) known.times.push_back(time);
   };
-  for (const auto& [id, prepared] : bucket.state.prepared_writes())
-    add_attempt(id, !prepared.entry.result_sources.empty(), false, {});
+  for (const auto& [id, prepared] : bucket.state.prepared_writes()) add_attempt(id, false, {});
   for (const auto& [id, outcome] : bucket.state.outcomes())
-    add_attempt(id, !outcome.results.empty(), true, outcome.decision.time);
+    add_attempt(id, true, outcome.decision.time);
   context_.replicator.WhenCommitted(
       bucket, EncodeToString(known),
       [this, home_node, query](CommitStatus status, std::string_view body) {
@@ -94,10 +66,7 @@ bool LostDecisionRecovery::OnVote(NodeId sender, const Vote& vote) {
 void LostDecisionRecovery::AppendDecisions(Bucket& home, Search search) {
   for (const auto& attempt : search.committed_attempts) {
     const AttemptId& id = attempt.first;
-    if (id.epoch >= home.state.GetForcedEpoch() || home.state.FindOutcome(id) != nullptr ||
-        home.state.HasPrepared(id)) {
-      continue;
-    }
+    if (id.epoch >= home.state.GetForcedEpoch() || home.state.FindOutcome(id) != nullptr) continue;
     context_.node.CountEvent("lost_decisions_rebuilt");
     context_.replicator.Append(
         home,

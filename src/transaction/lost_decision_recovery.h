@@ -12,8 +12,7 @@ namespace pairkv {
 
 // The participants of a recoverable attempt keep its commit until all have applied it. The home no
 // longer knows them, so it asks every bucket: with a VoteQuery whose attempt has its current epoch
-// and the sequence 0. The body of the Vote is a KnownAttempts. It also lists the one-round
-// attempts with a token, whose home may have none of their keys.
+// and the sequence 0. The body of the Vote is a KnownAttempts.
 class LostDecisionRecovery {
  public:
   // Follows the commit of a rebuilt decision.
@@ -24,18 +23,10 @@ class LostDecisionRecovery {
 
   static bool IsSearch(const AttemptId& id) { return !id.is_one_round() && id.sequence == 0; }
 
-  // Returns true if the participants keep their records of `outcome`, which is that of the home,
-  // until all have applied it.
-  static bool IsRecoverable(const OutcomeRecord& outcome);
-
   // Returns true if `home` would have the decision of `attempt`, had any participant applied it.
   // Otherwise it starts or continues the search.
   bool EnsureDecisions(const Bucket& home, const AttemptId& attempt);
   void OnPrimaryEnded(BucketId home) { searches_.erase(home); }
-
-  // Returns true if a search may have found no commit of the one-round `attempt` in `bucket`, after
-  // its home voted in `home_epoch`. A commit by the client could then contradict the home's abort.
-  bool MayHomeAbort(const Bucket& bucket, const AttemptId& attempt, Epoch home_epoch) const;
 
   void OnVoteQuery(NodeId home_node, Bucket& bucket, const VoteQuery& query);
   // Returns false if `vote` is malformed.
@@ -65,8 +56,6 @@ class LostDecisionRecovery {
   TransactionContext& context_;
   CommitHandler on_commit_;
   std::map<BucketId, Search> searches_;  // By home, for its current epoch.
-  std::map<BucketId, Epoch>
-      searched_epochs_;  // By home, the latest search that this node answered.
 };
 
 }  // namespace pairkv

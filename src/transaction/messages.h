@@ -73,8 +73,6 @@ enum class DecisionCode : uint8_t {
   kPending,
   // A one-round attempt has committed, but a later primary of its home may ask for the votes again.
   kAllPrepared,
-  // As kCommit in one round, but the participant keeps its record until a kAbort. From format 5 on.
-  kRecoverableCommit,
 };
 
 struct Decision {

@@ -21,9 +21,9 @@ void OneRoundRecovery::OnDecisionQuery(NodeId participant, Bucket& home,
     if (query.bucket == home.id && !outcome->results.empty()) return;
     const bool is_durable =
         announcer_.IsAnnounced(attempt) || IsPlanted(PlantedBug::kAnnounceUnsyncedOutcome);
-    context_.peers.Send(participant, Decision{attempt, query.bucket,
-                                              is_durable ? OutcomeAnnouncer::GetCommitCode(*outcome)
-                                                         : DecisionCode::kAllPrepared});
+    context_.peers.Send(participant,
+                        Decision{attempt, query.bucket,
+                                 is_durable ? DecisionCode::kCommit : DecisionCode::kAllPrepared});
   } else if (const PreparedWrite* prepared = home.state.FindPreparedWrite(attempt)) {
     context_.node.CountEvent("one_round_vote_queries");
     const auto& voters = voters_[attempt];
@@ -35,9 +35,6 @@ void OneRoundRecovery::OnDecisionQuery(NodeId participant, Bucket& home,
     }
     // Without the query's ID, so that a waiting write keeps waiting for the votes.
     context_.peers.Send(participant, Decision{attempt, query.bucket, DecisionCode::kPending});
-  } else if (!announcer_.lost_decisions().EnsureDecisions(home, attempt)) {
-    context_.peers.Send(participant,
-                        Decision{attempt, query.bucket, DecisionCode::kPending, query.query_id});
   } else {
     context_.responder.Fence(attempt);
     SendWhenCommitted(home, {}, [this, participant, query](std::string_view /*payload*/) {

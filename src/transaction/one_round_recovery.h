@@ -12,7 +12,7 @@ namespace pairkv {
 // asks each one. A bucket that has not prepared fences the attempt, so no vote ever changes.
 class OneRoundRecovery {
  public:
-  OneRoundRecovery(TransactionContext& context, OutcomeAnnouncer& announcer)
+  OneRoundRecovery(TransactionContext& context, const OutcomeAnnouncer& announcer)
       : context_(context), announcer_(announcer) {}
 
   // These two run at the home.
@@ -31,7 +31,7 @@ class OneRoundRecovery {
   void EraseResolvedAttempts();
 
   TransactionContext& context_;
-  OutcomeAnnouncer& announcer_;
+  const OutcomeAnnouncer& announcer_;
   // For each attempt that this home has asked about: the body of each bucket's vote to commit.
   std::map<AttemptId, std::map<BucketId, std::string>> voters_;
   Timer cleanup_timer_{context_.node.runtime, [this] { EraseResolvedAttempts(); }};

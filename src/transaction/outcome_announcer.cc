@@ -12,19 +12,13 @@ Decision BuildCommit(const OutcomeRecord& outcome, BucketId bucket) {
   const CommitDecision& commit = outcome.decision;
   return {.attempt = commit.attempt,
           .bucket = bucket,
-          .code = OutcomeAnnouncer::GetCommitCode(outcome),
+          .code = DecisionCode::kCommit,
           .results = commit.results_bucket == bucket ? outcome.results : std::string_view(),
           .time = commit.time,
           .deferred_mutations = FindDeferredMutations(commit.deferred_writes, bucket)};
 }
 
 }  // namespace
-
-DecisionCode OutcomeAnnouncer::GetCommitCode(const OutcomeRecord& outcome) {
-  return outcome.decision.attempt.is_one_round() && LostDecisionRecovery::IsRecoverable(outcome)
-             ? DecisionCode::kRecoverableCommit
-             : DecisionCode::kCommit;
-}
 
 void OutcomeAnnouncer::AnnounceCommit(Bucket& home, const AttemptId& attempt) {
   const OutcomeRecord* outcome = home.state.FindOutcome(attempt);
@@ -181,10 +175,9 @@ void OutcomeAnnouncer::OnDecisionAck(NodeId sender, const DecisionAck& ack) {
   }
   if (!buckets.empty()) return;
   unacknowledged_.erase(entry);
-  if (const OutcomeRecord* outcome = home->state.FindOutcome(ack.attempt);
-      outcome != nullptr && LostDecisionRecovery::IsRecoverable(*outcome)) {
+  if (const OutcomeRecord* outcome =
+          ack.attempt.is_recoverable ? home->state.FindOutcome(ack.attempt) : nullptr) {
     for (const BucketId bucket : outcome->decision.participants) {
-      if (bucket == home->id) continue;
       context_.SendToPrimary(bucket, Decision{ack.attempt, bucket, DecisionCode::kAbort},
                              Urgency::kLazy);
     }

@@ -15,8 +15,6 @@ class OutcomeAnnouncer {
  public:
   explicit OutcomeAnnouncer(TransactionContext& context) : context_(context) {}
 
-  static DecisionCode GetCommitCode(const OutcomeRecord& outcome);
-
   // The decision for `attempt` is durable on both members of `home`.
   void AnnounceCommit(Bucket& home, const AttemptId& attempt);
   // Follows AnnounceCommit. The reply for a recoverable attempt waits until a participant on

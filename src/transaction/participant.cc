@@ -84,7 +84,7 @@ void Participant::OnPrepareRequest(const Caller& caller, Bucket& bucket, const R
             (has_token && header.home == bucket.id && operation.code != OpCode::kStoreResultRange));
   };
   if (!std::ranges::all_of(operations, is_allowed) ||
-      part.result_sources.size() > kMaxOperationCount + kTokenOperationCount ||
+      part.result_sources.size() > kMaxOperationCount + 2 ||
       (has_token && context_.node.cluster_format_version < kVersion5FormatVersion)) {
     return context_.RefuseMalformed(caller);
   }
@@ -143,7 +143,15 @@ void Participant::RunPrepare(const Job& job, Bucket& bucket, OperationSpan opera
     return SendRefusal(job, {ReplyCode::kNotApplied});
   }
   if (evaluation.verdict.ok() && !prepare.is_unlocked) {
-    if (prepare.attempt.is_one_round() && !FitsOneRound(job, operations, evaluation)) {
+    // Once every bucket has prepared, nobody can refuse the joined results, or a key that has
+    // expired before the last evaluation. Nor does anybody choose a CommitTime.
+    const bool needs_commit_time =
+        evaluation.relative_mutations.size() > evaluation.mutations.size();
+    const size_t max_result_bytes =
+        job.result_sources.empty() ? kMaxResultBytes : kMaxDeferredResultBytes;
+    if (prepare.attempt.is_one_round() &&
+        (evaluation.body.size() > max_result_bytes / kMaxOneRoundBucketCount ||
+         evaluation.min_ttl_ms != 0 || needs_commit_time)) {
       return SendRefusal(job, {ReplyCode::kNotApplied});
     }
     if (!bucket.state.HasRoomForResults() &&
@@ -158,21 +166,6 @@ void Participant::RunPrepare(const Job& job, Bucket& bucket, OperationSpan opera
     AppendPrepare(job, bucket, operations, evaluation, time_ms);
   }
   SendVoteWhenCommitted(job, bucket, evaluation);
-}
-
-// Once every bucket has prepared, nobody can refuse the joined results, or a key that has expired
-// before the last evaluation. Nor does anybody choose a CommitTime.
-bool Participant::FitsOneRound(const Job& job, OperationSpan operations,
-                               const Evaluation& evaluation) {
-  const size_t max_result_bytes =
-      job.result_sources.empty() ? kMaxResultBytes : kMaxDeferredResultBytes;
-  // If the other bucket has only the token, this evaluation is the time of the transaction.
-  const bool has_all_keys = job.prepare.attempt.home != job.prepare.bucket &&
-                            operations.size() + kTokenOperationCount == job.result_sources.size();
-  const bool depends_on_time = evaluation.min_ttl_ms != 0 ||
-                               evaluation.relative_mutations.size() > evaluation.mutations.size();
-  return evaluation.body.size() <= max_result_bytes / kMaxOneRoundBucketCount &&
-         (has_all_keys || !depends_on_time);
 }
 
 void Participant::ResumePrepare(const Job& job, const LockWait& wait) {
@@ -262,7 +255,7 @@ void Participant::RefuseRoute(const Job& job) {
 }
 
 void Participant::OnDecision(NodeId sender, Bucket& bucket, const Decision& decision) {
-  if (decision.code == DecisionCode::kPending || decision.code > DecisionCode::kRecoverableCommit) {
+  if (decision.code == DecisionCode::kPending || decision.code > DecisionCode::kAllPrepared) {
     return lock_waiters_.OnStillPending(decision);
   }
   const AttemptId& attempt = decision.attempt;
@@ -282,8 +275,8 @@ void Participant::OnDecision(NodeId sender, Bucket& bucket, const Decision& deci
       AppendResolve(bucket, {attempt, decision.code != DecisionCode::kAbort, decision.results, time,
                              decision.deferred_mutations});
   // The home will not ask for the vote again. It calls a commit that it has forgotten an abort.
-  const bool is_finished = decision.code == DecisionCode::kAbort ||
-                           (attempt.is_one_round() && decision.code == DecisionCode::kCommit);
+  const bool is_finished = attempt.is_one_round() ? decision.code != DecisionCode::kAllPrepared
+                                                  : decision.code == DecisionCode::kAbort;
   if (is_finished && attempt.home != bucket.id && bucket.state.FindOutcome(attempt) != nullptr) {
     context_.replicator.Append(bucket, ForgetEntry{attempt}, Urgency::kLazy);
   }
@@ -296,8 +289,7 @@ void Participant::OnDecision(NodeId sender, Bucket& bucket, const Decision& deci
         bucket, {}, [this, sender, ack](CommitStatus status, std::string_view /*payload*/) {
           if (status != CommitStatus::kEpochEnded) context_.peers.Send(sender, ack);
         });
-  } else if (decision.code == DecisionCode::kCommit ||
-             decision.code == DecisionCode::kRecoverableCommit) {
+  } else if (decision.code == DecisionCode::kCommit) {
     context_.replicator.WhenCommittedLazily(
         bucket, [this, sender, ack](CommitStatus status, std::string_view /*payload*/) {
           if (status != CommitStatus::kEpochEnded) context_.peers.SendLazily(sender, ack);
@@ -314,11 +306,6 @@ void Participant::OnFinishRequest(const Caller& caller, const Request& request) 
     return;
   }
   const AttemptId attempt = MakeOneRoundId(caller, finish.home, finish.sequence);
-  if (Epoch home_epoch = 0; !finish.home_epoch.empty() && (!Decode(finish.home_epoch, home_epoch) ||
-                                                           announcer_.lost_decisions().MayHomeAbort(
-                                                               *bucket, attempt, home_epoch))) {
-    return;  // The home decides.
-  }
   if (AppendResolve(*bucket, {attempt, finish.is_commit, finish.results})) {
     lock_waiters_.OnUnlocked(bucket->id, attempt);
   } else if (!finish.is_commit) {

@@ -52,7 +52,6 @@ class Participant {
   // Locks, evaluates, appends the prepare entry and votes. `operations` are those of `job`.
   void RunPrepare(const Job& job, Bucket& bucket, OperationSpan operations, const LockWait& wait);
   void ReplacePrepare(Job job, Bucket& bucket, OperationSpan operations, const FixedTime& fixed);
-  static bool FitsOneRound(const Job& job, OperationSpan operations, const Evaluation& evaluation);
   void ResumePrepare(const Job& job, const LockWait& wait);
   // Returns kOk if `job` may append its entry now, apart from locks.
   ReplyCode CheckAdmission(const Job& job, const Bucket& bucket);

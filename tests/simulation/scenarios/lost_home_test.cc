@@ -3,7 +3,6 @@
 
 #include "tests/simulation/cluster/convergence.h"
 #include "tests/simulation/scenarios/raw_request.h"
-#include "tests/unit/known_issue.h"
 #include "transaction/messages.h"
 
 namespace pairkv::lost_home_test {
@@ -121,7 +120,7 @@ class LostVoterScenario : public LostHomeScenario {
  protected:
   LostVoterScenario() : LostHomeScenario(OneRoundOptions{}) {}
 
-  // The lost bucket has only the token, and is the home. The call ends before the recovery.
+  // The lost bucket has only the token. The call ends before the recovery.
   const Scenario::PendingResult& StartTokenTrade() {
     for (const std::string& key : keys_) scenario_.Read(key, /*client_index=*/0);
     cluster_.RunFor(200ms);
@@ -193,46 +192,16 @@ INSTANTIATE_TEST_SUITE_P(AtEachStep, LostTokenVoterScenario,
                          testing::Values(0us, 100us, 200us, 400us, 700us, 1ms, 1500us, 2ms, 3ms,
                                          5ms, 10ms, 30ms, 100ms, 300ms, 900ms));
 
-TEST_F(LostVoterScenario, LateOutcomeOfTheClientDoesNotOvertakeTheAbortOfTheRecoveredHome) {
-  const auto& result = StartTokenTrade();
-  const BucketId late_bucket = scenario_.GetRoute(trade_keys_[0]).bucket;
-  cluster_.set_frame_hook([&](const SimFrame& frame) {
-    Request request;
-    if (frame.type != Request::kType || !Decode(frame.payload, request) ||
-        request.kind != RequestKind::kFinish) {
-      return FrameAction::kDeliver;
-    }
-    return request.bucket == late_bucket ? FrameAction::kHold : FrameAction::kDrop;
-  });
-  ASSERT_TRUE(scenario_.WaitForResult(result).is_committed());
-  cluster_.RunFor(200us);  // The outcomes are sent.
-  LoseHome();
-  DropDecisions({trade_keys_[0]});
-  // HealCluster would release the held outcome.
-  for (const SimProgram* node : cluster_.nodes()) cluster_.RestorePower(node->host);
-  StartRecovery();
-  // Only the two copies of `late_bucket` are still prepared.
-  ASSERT_TRUE(cluster_.PollUntil([&] { return scenario_.CountLocks() == 2; }, kRecoveryTimeout));
-  scenario_.network().ReleaseHeldFrames();
-  cluster_.RunFor(10ms);
-  cluster_.set_frame_hook(nullptr);
-  ASSERT_EQ(WaitForCheck(cluster_, CheckConverged, kRecoveryTimeout), absl::OkStatus());
-  ExpectAllOrNothing(scenario_, trade_keys_, Outcome::kUnknown);
-}
-
 TEST_F(LostVoterScenario, AcknowledgedTradeThatNoKeyBucketHasCommittedSurvivesItsTokenBucket) {
   const auto& result = StartTokenTrade();
   DropOutcomes(trade_keys_);
   ASSERT_TRUE(scenario_.WaitForResult(result).is_committed());
   LoseAndRecoverHome();
-  ExpectAllOrNothing(scenario_, trade_keys_, Outcome::kUnknown);
-  ExpectKnownIssue(scenario_.Read(trade_keys_[0]).empty(),
-                   "journal/bugs/bug-forced-token-bucket-halves-a-trade.md");
+  ExpectAllOrNothing(scenario_, trade_keys_, Outcome::kCommitted);
 }
 
 TEST_F(LostVoterScenario, KeyBucketsForgetTheCommitOfATokenWithoutAFault) {
   ASSERT_TRUE(scenario_.WaitForResult(StartTokenTrade()).is_committed());
-  EXPECT_EQ(scenario_.GetClient(0).process->counters().Get("client_one_round_commits"), 1);
   ExpectNoTransactionState();
 }
 

@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Its token and its two keys are on three pairs without a common node.
+// Its three keys are on three pairs without a common node. The token is in the first one's bucket.
 struct Trade {
   explicit Trade(uint32_t max_format_version = kMaxFormatVersion)
       : scenario(/*bucket_count=*/3, {}, max_format_version) {
@@ -57,7 +57,7 @@ struct Trade {
   const std::string token = "{" + keys[0] + "}";
   bool retries_conflicts = true;
   std::vector<Operation> operations = {MakeIncrement(keys[1], 5), MakeIncrement(keys[2], 7),
-                                       MakeIncrement(keys[1], 11)};
+                                       MakeIncrement(keys[1], 11), MakeIncrement(keys[0])};
 };
 
 TEST(OneRoundTokenScenario, TakesOneRoundFromFormat5On) {
@@ -68,21 +68,11 @@ TEST(OneRoundTokenScenario, TakesOneRoundFromFormat5On) {
   }
 }
 
-TEST(OneRoundTokenScenario, TtlsAllowOneRoundOnlyIfOneBucketHasAllKeys) {
+TEST(OneRoundTokenScenario, BucketWithOnlyTheTokenDoesNotVoteInOneRound) {
   Trade trade;
-  const auto execute = [&](std::vector<Operation> operations, const std::string& name) {
-    return trade.scenario.Execute(0, std::move(operations), {.token = trade.token + name});
-  };
-  const Operation lease{.code = OpCode::kSet, .key = trade.keys[1], .value = "1", .number = 900};
-  ASSERT_TRUE(execute({lease}, "a").is_committed());
-  ASSERT_TRUE(execute({MakeIncrement(trade.keys[1])}, "b").is_committed());
-  EXPECT_EQ(trade.CountOneRoundCommits(), 2);
-  ASSERT_TRUE(execute(MakeTrade({trade.keys[1], trade.keys[2]}), "c").is_committed());
-  ASSERT_TRUE(execute(MakeTrade({trade.keys[1], trade.keys[0]}), "d").is_committed());
-  EXPECT_EQ(trade.CountOneRoundCommits(), 2);
-  EXPECT_EQ(trade.scenario.Read(trade.keys[1]), "4");
-  trade.cluster.RunFor(1s);
-  EXPECT_EQ(trade.scenario.Read(trade.keys[1]), "");
+  trade.operations.pop_back();
+  trade.ExpectOneCommit(trade.Start());
+  EXPECT_EQ(trade.CountOneRoundCommits(), 0);
 }
 
 // One bucket has committed and the other is prepared when the home asks for their votes.
@@ -145,7 +135,7 @@ TEST(OneRoundTokenScenario, LargeResultsAreRecordedByTheirOwnHome) {
     trade.operations.push_back(MakeGet(key));
     trade.ExpectOneCommit(trade.Start());
     EXPECT_EQ(trade.CountOneRoundCommits(), 0);
-    EXPECT_EQ(trade.scenario.WaitForResult(trade.Start()).results.at(3).value, value);
+    EXPECT_EQ(trade.scenario.WaitForResult(trade.Start()).results.at(4).value, value);
   }
 }
 

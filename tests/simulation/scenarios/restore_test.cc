@@ -254,7 +254,8 @@ TEST(RestoreScenario, OneRoundTokenThatWasPreparedReplaysItsResults) {
                ? FrameAction::kDrop
                : FrameAction::kDeliver;
   });
-  const std::vector<Operation> trade = {MakeIncrement(keys[2], 5), MakeIncrement(keys[1], 7)};
+  const std::vector<Operation> trade = {MakeIncrement(keys[2], 5), MakeIncrement(keys[1], 7),
+                                        MakeIncrement(keys[0])};
   const CallOptions options{.token = "{" + keys[0] + "}"};
   ASSERT_TRUE(source.Execute(0, trade, options).is_committed());
   MemoryBackupStorage storage;
