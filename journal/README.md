@@ -79,6 +79,7 @@ the present.
 
 ## Redis protocol
 
+- [client-packages](client-packages.md): who resends, and what counts as an outcome
 - [resp-front-end](resp-front-end.md): pipelines that are ordered and still fast
 - [unlocked-reads](unlocked-reads.md): merging reads with writes without locking the reads
 - [pipelines-on-hot-keys](pipelines-on-hot-keys.md): pipelines and `WATCH` trades that share keys
@@ -148,6 +149,8 @@ the present.
 
 ## Tests and measurement
 
+- [reference-run](reference-run.md): eight nodes on eight cores, against 0.2.1
+- [unity-builds](unity-builds.md): a full build in 26 CPU-minutes instead of 65
 - [simulator](simulator.md): deterministic simulation, and planted bugs
 - [history-checker](history-checker.md): deciding strict serializability from a record of calls
 - [model-checking](model-checking.md): the spin models

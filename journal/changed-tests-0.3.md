@@ -65,3 +65,10 @@ behaviour that the test asserted. New tests are not listed.
 | `one_round.pml` | One more assertion, and two mutations |
 | The simulator's and `pairkv chaos`'s faults | Zone faults are added. The simulator's CPU cost is off unless a test sets it |
 | `src/checker` | Unchanged |
+
+## After the review
+
+These changes followed, and no independent review has seen them. The three rollback scenarios hide the rollback again, seeds with single
+faults get no confirmation, the test of moved directories runs 0.1.3, and the shutdown test has its 50 sends. The overload tests were
+ported in fc4115d, two of them as expected failures. The one-round token tests now also write a key in the token's bucket, because a
+bucket with only the token [takes two rounds](bugs/bug-forced-token-bucket-halves-a-trade.md).

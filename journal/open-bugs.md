@@ -12,7 +12,7 @@ The README has the effect of each row.
 | --- | --- | --- | --- | --- |
 | | **Lost data and wrong answers** | | | |
 | W4, 2.3 | A connection breaks under a write or `WATCH` of a key that is exempt from tokens | impossible; refused by default | | [tokens-by-default](tokens-by-default.md) |
-| W11, 2.4 | A token without an issue time is resent after its retention, through a client or gateway that does not know its first send | impossible; fixed with an issue time | `test_caller_disconnected_for_the_whole_retention_pays_once` | [w11-token-applies-twice](bugs/bug-w11-token-applies-twice.md) |
+| W11, 2.4 | A token without an issue time, or first sent before format 5 was active, is resent after its retention, through a client or gateway that does not know its first send | impossible; fixed with an issue time | `test_caller_disconnected_for_the_whole_retention_pays_once` | [w11-token-applies-twice](bugs/bug-w11-token-applies-twice.md) |
 | W11 | Release 0.2.0 or earlier stored a token with a retention above the default, and a long outage precedes the upgrade or `backup recover` | fixed up to the default; format 3 stores no retention | `LongTtlSurvivesAnOutageThatAWriteFollows` | [w11-token-applies-twice](bugs/bug-w11-token-applies-twice.md), [restore-drops-extended-tokens](bugs/bug-restore-drops-extended-tokens.md) |
 | X19 | `SCAN` runs beside a transaction | impossible for a whole iteration; an atomic page is not built | `test_scan_returns_no_part_of_a_transaction` | [x19-dbsize-is-no-snapshot](bugs/bug-x19-dbsize-is-no-snapshot.md) |
 | | **Crashes** | | | |
@@ -20,7 +20,8 @@ The README has the effect of each row.
 | | **Refusals and delays** | | | |
 | regression (C13) | Disks stall repeatedly at 80% load, or the capacity is below the load for 1-3 s | **open** | `RecoversFromAColdStartAtFullLoad`, `LossOfCapacityForThreeSecondsCausesNoRefusal` | [overload-limits](bugs/bug-overload-limits.md) |
 | new | An overload exceeds the CPU time of a gateway; all connections are reset; an overload has just begun | **open** | None | [overload-limits](bugs/bug-overload-limits.md) |
-| new | 1,000 clients offer 200,000 ops/s to eight nodes whose cost is 44-48 us/op; goodput falls to 82,000-105,000 | **open** | None | [read-receipts](read-receipts.md#measurements) |
+| new | 1,000 clients offer 200,000 ops/s to eight nodes whose cost is 44-48 us/op; goodput falls to 82,000-105,000 | seen at d76caa8; eb4ab06 kept 209,000-220,000 of 300,000 | None | [read-receipts](read-receipts.md#measurements), [reference-run](reference-run.md) |
+| new | Single stalls of 130-200 ms without a fault make up to 1.7% of a 10 s run's trades late | **open**, not traced | None | [reference-run](reference-run.md#the-late-trades-at-100000-opss) |
 | new | 60 clients overload a cluster whose disks stall: the read share is 0.703 against a bound of 0.7, and 0.693 with read receipts, which are therefore reverted | **open** | `SlowMinorityScenario.StopsRefusingAfterAnOverload/2` | [read-receipts](read-receipts.md#a-marginal-overload-test) |
 | R3 | After an interrupted `cluster restart`, its node is drained without that host's `--dir` | **partly fixed, fix left to try** | None | [unsafe-deployment-defaults](bugs/bug-unsafe-deployment-defaults.md) |
 | U11, 3.11 | A bucket cannot serve | impossible for a commit in doubt; three other cases not built | `test_key_of_running_pair_is_readable_while_the_home_is_down` | [u11-keys-locked-while-home-is-down](bugs/bug-u11-keys-locked-while-home-is-down.md) |
@@ -240,6 +241,12 @@ Each counts as open. G22, G26, K13 and L3 are in the table above; the others hav
 
 None of these has an expected-failure test.
 
+- `RepeatedFalseEvictionsLimitTheirOwnRate` failed with 11 of 16 other seeds before zones, and was not tried again. The wait of a new node for all
+  controllers fails four scripted scenarios, which therefore run without it; that is not traced. The random seeds run with it.
+- One starved, overloaded run resent 107,000 datagrams without packet loss. The [suspected trigger](loss-repair.md) is removed, but not confirmed.
+- Not restored after the [review of changed tests](changed-tests-0.3.md): seeds with overlapping faults confirm disks after any lost disk, and the
+  25 s overload with a creeping latency has only a successor of 12 s.
+- `bench --valkey` has no `--overwrite` guard, and `bench` checks only 20,000 existing keys. `etcdutl` and real etcd 3.5 were never run.
 - `RareStallsOfEveryNodeDelayNoFailover` passes, but exceeds its 130 ms by up to 2 ms with 2 of 16 other seeds ([zones](zones.md)).
 - Not tried on real processes: 3.7 and 3.16. [Unchanged limits](documented-limits.md): 4.1, 4.3, 4.4, 5.1, 5.4, 5.5,
   5.8, 6.8 and 6.9.
