@@ -68,7 +68,28 @@ behaviour that the test asserted. New tests are not listed.
 
 ## After the review
 
-These changes followed, and no independent review has seen them. The three rollback scenarios hide the rollback again, seeds with single
+These changes followed. The three rollback scenarios hide the rollback again, seeds with single
 faults get no confirmation, the test of moved directories runs 0.1.3, and the shutdown test has its 50 sends. The overload tests were
 ported in fc4115d, two of them as expected failures. The one-round token tests now also write a key in the token's bucket, because a
 bucket with only the token [takes two rounds](bugs/bug-forced-token-bucket-halves-a-trade.md).
+
+## Second review
+
+A second model-labelled review read the changes from b55440b to eb4ab06. **The tests below are looser than their predecessors, and are not restored.**
+
+| Test | Before | Now |
+| --- | --- | --- |
+| `LossOfCapacityForThreeSecondsCausesNoRefusal` | No failure | An expected failure |
+| `RecoversFromAColdStartAtFullLoad` | No failure, over 80% goodput | An expected failure with one client; it cannot fail with 10 or 60 |
+| `FailoverCausesNoRefusal` | 1.4 times the remaining capacity | 0.87 times |
+| `KeepsGoodputInALongMildOverload` | 30 s at 2x | 12 s at 1.2x |
+| `OpenLoopScenario` | 80% from 0.7 s on, every call within 125 ms, under 1% late commits | 50% in the first second; late commits and 2% of the refusals are unbounded |
+| `KeepsThroughputOnASlowNetwork` | 60 ms for 18 s, 70% | About 10 ms for 4 s, 90% |
+| `ClosedLoopScenario`; `ClosedLoopThatGrowsGraduallyIsNeverRefused` | 10 s; 8 s with 90% throughput | 6 s; 4 s without that assertion |
+| `SlowDisksCauseNoRefusal` | 120 ms for 5 s | 50-60 ms for each disk operation, for 4 s |
+| `StalledOwnersLeaveAShareToTheOthers`, new in this release | 50% for one owner | 40% |
+| `ABatchAndTheWindowShareOneChargedCopyOfAnEntry`, new in this release | A lower bound of 0.75x | None; a later assertion mostly covers it |
+| `test_prepared_write_with_many_result_records_opens` | Also with 0.1.3 | Without |
+
+Six other tests were deleted with the unreleased changes that were undone: moves by memory, restarts without a drain, and one round for a bucket
+with only the token. The review found no loss or wrong answer in eb4ab06. Only the client enforces its rule, and no released client breaks it.

@@ -244,8 +244,8 @@ None of these has an expected-failure test.
 - `RepeatedFalseEvictionsLimitTheirOwnRate` failed with 11 of 16 other seeds before zones, and was not tried again. The wait of a new node for all
   controllers fails four scripted scenarios, which therefore run without it; that is not traced. The random seeds run with it.
 - One starved, overloaded run resent 107,000 datagrams without packet loss. The [suspected trigger](loss-repair.md) is removed, but not confirmed.
-- Not restored after the [review of changed tests](changed-tests-0.3.md): seeds with overlapping faults confirm disks after any lost disk, and the
-  25 s overload with a creeping latency has only a successor of 12 s.
+- Not restored after the [review of changed tests](changed-tests-0.3.md): seeds with overlapping faults confirm disks after any lost disk, and
+  [most overload tests are milder](changed-tests-0.3.md#second-review) than those of 0.2.1, which breaks the rule for fault tests.
 - `bench --valkey` has no `--overwrite` guard, and `bench` checks only 20,000 existing keys. `etcdutl` and real etcd 3.5 were never run.
 - `RareStallsOfEveryNodeDelayNoFailover` passes, but exceeds its 130 ms by up to 2 ms with 2 of 16 other seeds ([zones](zones.md)).
 - Not tried on real processes: 3.7 and 3.16. [Unchanged limits](documented-limits.md): 4.1, 4.3, 4.4, 5.1, 5.4, 5.5,
