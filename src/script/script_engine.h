@@ -1,0 +1,78 @@
+// Runs Lua scripts on a view of their declared keys, without changing any stored key.
+#ifndef PAIRKV_SCRIPT_SCRIPT_ENGINE_H_
+#define PAIRKV_SCRIPT_SCRIPT_ENGINE_H_
+
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "protocol/script_limits.h"
+#include "store/record.h"
+
+namespace pairkv::script {
+
+struct ScriptKey {
+  std::string_view key;  // In stored form (protocol/keys.h). Not a token's.
+  // Of type kNone if the key is absent or has expired. The `value` of a hash without `hash` is its
+  // pairs as in store/encoded_hash.h, of any count.
+  RecordView record;
+  // Ends a script that adds this key or a field, or makes its value longer. kNone allows that.
+  ErrorCode growth_error = ErrorCode::kNone;
+  // If true, the key's mutations are one kPut, kPutHash or kDelete, which needs no previous value.
+  bool needs_whole_value = false;
+};
+
+struct ScriptInput {
+  std::string_view digest;  // protocol/script_digest.h.
+  // Only read if the engine has not cached `digest`. Empty if the caller does not have it.
+  std::string_view body;
+  // KEYS, in order. A key may repeat; then its first element counts and gets the mutations.
+  std::span<const ScriptKey> keys;
+  std::span<const std::string_view> arguments;  // ARGV.
+  uint64_t now_ms = 0;                          // Unix time, for TTLs and TIME.
+  uint64_t random_seed = 0;                     // Of math.random.
+  bool is_read_only = false;                    // A write command is an error.
+};
+
+enum class ScriptStatus : uint8_t {
+  kReturned,  // The caller applies the mutations. The reply is not an error.
+  // The script raised or returned an error, did not compile or exceeded a limit. The reply is one
+  // ScriptReplyType::kError, and there are no mutations.
+  kFailed,
+  kBodyMissing,  // Nothing ran. Call again with the body.
+};
+
+// Its views are valid until the engine's next call.
+struct ScriptOutput {
+  ScriptStatus status = ScriptStatus::kFailed;
+  std::string_view reply;  // protocol/script_reply.h.
+  // For each element of ScriptInput::keys, its encoded Mutations, or empty if it was not written.
+  // Expiry times are absolute.
+  std::span<const std::string_view> mutations;
+  // The work that the call took, in steps of about 5 ns. A trade takes about 1,000.
+  uint64_t step_count = 0;
+};
+
+// One serves all buckets of a node. It allocates its Lua heap at the first call.
+class ScriptEngine {
+ public:
+  ScriptEngine();
+  ~ScriptEngine();
+
+  // Accepts any input, and returns within a few milliseconds.
+  ScriptOutput RunScript(const ScriptInput& input);
+  // Returns the error reply of a `body` that does not compile, or else an empty string.
+  std::string CheckSyntax(std::string_view body);
+
+ private:
+  class Implementation;
+
+  Implementation& GetImplementation();
+
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace pairkv::script
+
+#endif  // PAIRKV_SCRIPT_SCRIPT_ENGINE_H_
