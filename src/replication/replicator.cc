@@ -184,6 +184,7 @@ bool Replicator::OnBatchAck(NodeId peer, const BatchAck& ack) {
       on_rejected_(*bucket);
     }
   }
+  ack_durations_.RecordDuration(context_.runtime.GetTime() - batch.seal_time);
   batch.mismatched = ack.mismatched;
   context_.memory.SetBackupState(peer, ack.growth_level);
   // An earlier send of the batch may have arrived, although the latest one has failed.
@@ -343,6 +344,7 @@ void Replicator::SealBatch(Link& link) {
   PAIRKV_CHECK(!are_batches_held_, "sealing a batch for peer={} during a hold", link.peer);
   PendingBatch& batch = *link.sealed.emplace_back(std::exchange(link.open, OpenBatch(link)));
   batch.log_position = 0;
+  batch.seal_time = context_.runtime.GetTime();
   // The next batch is probably as large, and its buffers were last used milliseconds ago.
   link.open->waiters.PrefetchSpace(batch.waiters.byte_count());
   if (batch.needs_sync) {
@@ -438,6 +440,8 @@ void Replicator::CompleteBatches(Link& link) {
     account_.RemoveBytes(batch->retained_bytes - batch->item_bytes);
     link.retained_bytes -= batch->retained_bytes;
     link.item_bytes -= batch->item_bytes;
+    if (batch->needs_sync)
+      commit_durations_.RecordDuration(context_.runtime.GetTime() - batch->seal_time);
     if (batch->needs_sync || IsPlanted(PlantedBug::kStableBeforeSync)) MarkStable(link, *batch);
     link.window->ReleaseBlock(std::move(batch->block));
     batch->waiters.Visit([&](const Waiter& waiter) {

@@ -117,6 +117,7 @@ class Replicator {
     uint64_t sequence = 0;
     bool needs_sync = false;
     LogPosition log_position = 0;
+    Time seal_time{};
     size_t retained_bytes = 0;
     size_t item_bytes = 0;  // `retained_bytes` without the waiters and their results.
     std::shared_ptr<EntryWindow::Block> block;  // Null until the batch is sealed.
@@ -206,6 +207,10 @@ class Replicator {
   std::map<BucketId, PreimageTracker> preimage_trackers_;
   bool are_batches_held_ = false;
   uint64_t& batch_counter_;
+  // From the seal of a batch until its BatchAck, and until the commit of one that needs a sync.
+  DurationHistogram& ack_durations_ = context_.runtime.counters().GetHistogram("replication_ack");
+  DurationHistogram& commit_durations_ =
+      context_.runtime.counters().GetHistogram("replication_commit");
   Timer flush_timer_;
   Timer supervision_timer_;
   DigestQueue digests_{context_, [this](Bucket& bucket) { SendDigestSlice(bucket); }};

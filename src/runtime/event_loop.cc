@@ -176,6 +176,7 @@ class LinuxEventLoop final : public EventLoop {
     const Time wake_time = UpdateTime();
     // Unless the poll has waited, its input has arrived at any time since the previous one.
     const Duration busy_duration = start_time - std::exchange(last_wake_time_, wake_time);
+    iteration_durations_.RecordDuration(busy_duration);
     const bool has_waited =
         timeout > Duration::zero() && wake_time - start_time > busy_duration / 8;
     input_scheduler_.set_arrival_time(has_waited ? wake_time : wake_time - busy_duration / 2);
@@ -264,6 +265,7 @@ class LinuxEventLoop final : public EventLoop {
   Time cached_time_{};
   Time last_wake_time_{};
   uint64_t& iteration_count_ = counters().Get("event_loop_iterations");
+  DurationHistogram& iteration_durations_ = counters().GetHistogram("event_loop_iteration");
 
   std::atomic<bool> is_stop_requested_ = false;
   std::mutex posted_mutex_;

@@ -191,7 +191,7 @@ class FileDisk final : public Disk {
              StatusCallback done) override {
     absl::StatusOr<std::shared_ptr<WritableFile>> file = GetOpenFile(name);
     if (!file.ok()) return PostResult(file.status(), std::move(done));
-    PendingWrite write{*std::move(file), offset, bytes, std::move(done), loop_.GetTime()};
+    PendingWrite write{*std::move(file), offset, bytes, std::move(done), loop_.ReadPreciseTime()};
     if (!SubmitToRing(write)) WriteOnThread(std::move(write));
   }
 
@@ -271,7 +271,7 @@ class FileDisk final : public Disk {
 
   // May destroy this object.
   void FinishWrite(PendingWrite& write, const absl::Status& status) {
-    sync_durations_.RecordDuration(loop_.GetTime() - write.start_time);
+    sync_durations_.RecordDuration(loop_.ReadPreciseTime() - write.start_time);
     write.done(status);
   }
 

@@ -46,7 +46,9 @@ def test_node_exports_its_histograms_and_version(shared_cluster):
     samples = dict(line.split() for line in text.splitlines() if not line.startswith("#"))
     version = run_pairkv("--version").stdout.split()[1]
     assert samples[f'pairkv_build_info{{version="{version}"}}'] == "1"
-    for name in ("pairkv_disk_sync_seconds", "pairkv_node_request_seconds"):
+    topics = ["disk_sync", "node_request", "event_loop_iteration"]
+    topics += ["replication_ack", "replication_commit"]
+    for name in (f"pairkv_{topic}_seconds" for topic in topics):
         assert samples[name + '_bucket{le="+Inf"}'] == samples[name + "_count"]
         assert 0 < float(samples[name + "_sum"]) / int(samples[name + "_count"]) < 5
 
